@@ -19,6 +19,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [kernel](kernel.md) | A small kernel decides, and steering only asks. It is explored exhaustively among four validators, fuzzed among more, and checked by planted faults. |
 | [steering](steering.md) | Every steering rule, and what switching it off costs. |
 | [final-runs](final-runs.md) | Every scenario on the second design, in simulated time and on real machines. |
+| [counting-afresh](counting-afresh.md) | The mended count at 400 simulated validators pays no cheater, and keeps its limits on wrong and stopped claims. One scenario now misses its limit on the wait. |
 | [when-to-accept](when-to-accept.md) | Accept only when the ballot's whole bar is met. Accepting at a majority gains 0.2 s at the median, and loses up to 3 s at p99. |
 | [reading-sources](reading-sources.md) | Read each source in a call of its own, which proved cheaper as well as safer than one call for all. |
 | [seats-own-answer](seats-own-answer.md) | A seat hears each site's latest report, reads again when they differ, and probes before it blames itself. Six pages a question buy about a second. |

@@ -61,7 +61,7 @@ The fuzzer plays 80 blocks among 4 to 100 validators with the real ladders, epoc
 ## Planted faults
 
 There are 40, the three that the old tests missed among them, and each fails a test. One survived at first: letting one model family
-decide alone. The fuzzer seldom stops a hearing at exactly five seats of one family, so that rule now has a test of its own.
+decide alone. The fuzzer seldom stops a hearing at exactly five seats of one family, so that rule now has a test of its own. The reviews' fixes [added more](counting-afresh.md#the-kernel).
 
 ## What none of this found
 

@@ -8,4 +8,4 @@
 
 **Tests.** `TestAClaimantShopsForADrawOnAnotherPolicy`, `TestACountOfAKnownDrawHasThatDrawsShareOfTheRisk`, `TestAllOfAContractsDrawsShareItsRisk`, the kernel's oracle and a planted fault.
 
-**Cost.** Among 400, the first sure rung of such a question has 32 seats on the network's thousandth hearing, 39 on its millionth and 45 on its billionth. So the first question to join a hearing usually makes it grow. The scenarios were not measured again at 400.
+**Cost.** Among 400, the first sure rung of such a question has 32 seats on the network's thousandth hearing, 39 on its millionth and 45 on its billionth. So the first question to join a hearing usually makes it grow. Four scenarios were [measured again at 400](../counting-afresh.md), with all the fixes together.

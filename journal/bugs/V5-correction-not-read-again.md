@@ -8,6 +8,6 @@
 
 **What failed.** We first looked for a shift in the answers, by seat and by time of commitment. That left 2.4% to 4.7% among 40, and 1.4% among 400. Most of what remained showed no such shift.
 
-**Tests.** `TestACorrectionBetweenTwoCallsIsReadAgain` and `TestAStoryThatIsCorrectedIsReadAgain`. On the scenario, no clear claim ended undetermined among 40 on eight seeds. Among 400 it was 0.04% of the worst class on one seed, before the rule for scattered answers was added.
+**Tests.** `TestACorrectionBetweenTwoCallsIsReadAgain` and `TestAStoryThatIsCorrectedIsReadAgain`. On the scenario, no clear claim ended undetermined among 40 on eight seeds. Among 400 it was 0.04% of the worst class on one seed, before the rule for scattered answers was added, and [none on two seeds](../counting-afresh.md) since.
 
 **Cost.** A true disagreement is heard at least twice. On `peak` among 100, seats went from 15.1 a question to 16.3. The stories of splits and of withholding end as before, some rounds later, and `withholding.txt` runs 20 s longer to show that.

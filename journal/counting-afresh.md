@@ -1,0 +1,60 @@
+# The mended count, at 400 validators
+
+The fixes of the [H series](bugs/README.md) changed the count's rules. These are all the runs that were finished on the mended rules at that size.
+**None paid a cheater or broke a promise, and each kept its limits on wrong and stopped claims. `wronged` missed its limit on the wait on two seeds of three.**
+
+## In simulated time
+
+`tallyhall-lab sim --scenario scenarios/NAME.yaml --seed N`, on seeds that had not been used before. Seeds from 8201 ran at `10d9c1f`. Seed 8101 had the same count, but not yet
+the [wait for a passage](bugs/X3-answer-without-articles.md). Later fixes of other things are not measured. Two of them touch the count: [M27](bugs/M27-amendment-between-readings.md), and the rounds of a fresh draw.
+
+| scenario | seed | questions | wrong | clear claims undetermined, worst class | targets stopped | p99, s | seats | limits missed |
+|---|---|---|---|---|---|---|---|---|
+| `cheaters` | 8201 | 143,838 | 0 | 0 |  | 22.3 | 21.7 | none |
+| `cheaters` | 8202 | 144,185 | 0 | 0 |  | 22.5 | 21.8 | none |
+| `cheaters` | 8203 | 143,410 | 0 | 0 |  | 22.2 | 21.1 | none |
+| `targeted` | 8101 | 143,790 | 0.0098% | 0.26% | 1.8% | 37.3 | 18.0 | none |
+| `targeted` | 8201 | 143,838 | 0.0098% | 0.18% | 1.4% | 39.2 | 17.5 | none |
+| `targeted` | 8202 | 144,185 | 0.0084% | 0.17% | 1.3% | 37.9 | 22.4 | none |
+| `targeted` | 8203 | 143,410 | 0.0049% | 0.17% | 1.1% | 39.2 | 19.4 | none |
+| `wronged` | 8101 | 143,790 | 0 | 0 | 0 | 42.5 | 17.0 | `wait_p99_s`, of 40 |
+| `wronged` | 8201 | 143,838 | 0 | 0 | 0 | 41.0 | 17.4 | `wait_p99_s`, of 40 |
+| `wronged` | 8202 | 144,185 | 0 | 0 | 0 | 38.8 | 17.6 | none |
+| `stealth` | 8101 | 240,537 | 0.54% | 0 |  | 39.0 | 18.9 | none |
+| `stealth` | 8201 | 239,769 | 0.52% | 0 |  | 37.9 | 19.0 | none |
+| `stealth` | 8202 | 240,277 | 0.51% | 0 |  | 39.0 | 19.2 | none |
+| `corrections` | 8101 | 11,933 | 0 | 0 |  | 38.4 | 62.6 | none |
+| `corrections` | 8201 | 11,995 | 0 | 0 |  | 39.1 | 61.8 | none |
+
+- **The waits have grown.** [Before the fixes](final-runs.md), the p99 was 33 to 36 s on `wronged`, 34 to 36 s on `targeted`, and 20 s on `cheaters`. On seed 8101, most of the slowest claims of `wronged`
+  waited for an appeal that was read three times. Ambiguous claims, which are now read up to five times, took over a quarter of all seats. Nothing was tuned to win that back.
+- **Most targets that were stopped ended undetermined,** 37 of 51 on seed 8101. We take those for hard questions, which [promise 7 does not cover](../docs/LIMITS.md#no-answer-or-a-late-one): `wronged` has no hard ones, and lost none.
+- Among 40, `corrections` left no clear claim undetermined on seeds 8201 to 8205.
+
+## New liars
+
+The stealthy have three more [tactics](../docs/BENCHMARKS.md), for the attacks that the reviews found. Each ran once as `stealth` among 40, on seed 8201, and none has run at 400.
+No answer was wrong, no clear claim ended undetermined, and no limit was missed. The report does not grade beginnings; `TestEachLiarDoesWhatItSays` checks that none is moved.
+
+| tactic | the attacks of | p99, s | seats |
+|---|---|---|---|
+| `redate` | H6, H8, H10 and H36 | 28.7 | 10.7 |
+| `cling` | H3 | 24.8 | 9.0 |
+| `trickle` | H32 | 29.9 | 18.5 |
+
+`pull` and `ambush` already made the attacks of H15 and H4. Those on articles, and those by an asker who shops for a draw, are staged only in `internal/hall`: the scenarios' templates have no articles, and their `risk` is too small to shop for.
+
+## The kernel
+
+Five of the six [explorations](kernel.md#exploring-it) were run, and passed. **That of two thresholds on one hearing, which is the largest, was not run.**
+
+| what may happen | commit | states | transitions |
+|---|---|---|---|
+| every step of an appeal a side | `10d9c1f` | 347,369 | 7,468,010 |
+| two appeals a side, with "nothing reported" | `abdefd0` | 194,704 | 2,286,342 |
+| reading again, and parking | `abdefd0` | 72,567 | 846,024 |
+| two questions on one docket | `abdefd0` | 196,326 | 3,913,810 |
+| two questions in order of submission | `abdefd0` | 192,884 | 3,868,266 |
+
+The fuzzer found nothing in five minutes on one worker, which was only 1,887 whole runs. Of 74 planted faults, four failed no test at first. Three needed a sharper case, and one named the wrong test.
+Those four, and one more that was added, are now caught. Eleven of the faults lie where the kernel's own tests do not reach, and each names the test that catches it.
