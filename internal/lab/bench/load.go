@@ -45,6 +45,8 @@ type asker struct {
 	windows  []window    // that it has seen open
 	left     map[int]int // its side's appeals, when it first saw each answer
 	watching bool        // for the end of a dispute
+
+	taken atomic.Bool // some node has acknowledged it, if only as the client gave up on a 429 from two others
 }
 
 // A window is named by the answers that fell before it, and the appeals of its side that its answer has survived.
@@ -122,7 +124,7 @@ func (a *asker) ask() {
 	default:
 		a.refused.Add(1)
 		a.update(func(s *report.Summary) { s.Refused = true })
-		if !<-resent {
+		if !<-resent && !a.taken.Load() {
 			return
 		}
 		// It still counts as refused, but the network now owes it an end.
@@ -177,6 +179,9 @@ func (e errand) observe(x client.Exchange) {
 	e.checker.Observe(event)
 	if errors.Is(x.Err, syscall.EMFILE) || errors.Is(x.Err, syscall.EADDRNOTAVAIL) {
 		e.starved.Add(1)
+	}
+	if x.Err == nil && x.Op == "ask" {
+		e.taken.Store(true)
 	}
 	if x.Err == nil && !e.aside {
 		e.react(x.Node, x.Question, event.Got)
