@@ -38,6 +38,16 @@ func (f *Fetch) lastRead() *Fetch {
 	return f
 }
 
+// oldest returns the first of the hearings that still wait for a fetch, or 0 for a probe.
+func (f *Fetch) oldest() (first record.HearingID) {
+	for _, t := range f.waiting {
+		if !t.done && (first == 0 || t.Hearing < first) {
+			first = t.Hearing
+		}
+	}
+	return first
+}
+
 // For returns the application in whose name it is sent.
 func (f *Fetch) For() string { return cmp.Or(f.standIn, f.App) }
 

@@ -156,7 +156,7 @@ func (j *Judge) Ready() Work {
 		c.page = c.on.got
 	}
 	for _, f := range work.Fetches {
-		f.began, f.startedAt = j.clock, j.now
+		f.began, f.startedAt, f.Oldest = j.clock, j.now, f.oldest()
 	}
 	work.Records.Health = j.health()
 	busy := len(j.tasks)+len(j.fetches.resting)+len(j.calls.resting) > 0 || j.web.inDoubt() || j.model.inDoubt() || j.said != record.Health{}

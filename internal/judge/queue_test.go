@@ -196,3 +196,19 @@ func TestAnothersWantOfWorkersFailsNoFetchThatItShares(t *testing.T) {
 		}
 	}
 }
+
+func TestAFetchNamesTheOldestHearingThatWantsIt(t *testing.T) {
+	s := busyStage()
+	for _, place := range []string{"kessa", "tarn", "tarn", "kessa"} {
+		s.seat("insurer", place)
+	}
+	fetches := s.begin()
+	for _, f := range fetches {
+		if f.Oldest != 1 && f.Oldest != 2 || strings.Contains(f.URL, "kessa") != (f.Oldest == 1) {
+			t.Errorf("%s is fetched for hearing %d", f.URL, f.Oldest)
+		}
+	}
+	if len(fetches) != 6 {
+		t.Errorf("it began %d fetches", len(fetches))
+	}
+}

@@ -32,6 +32,7 @@ type Work struct {
 // A Fetch asks for one page.
 type Fetch struct {
 	source.Request
+	Oldest record.HearingID // of those that wanted it when it began. If its site has a line, that is its place
 
 	job
 	held      []string  // the applications that have been asked to wait for it, or had no worker

@@ -39,6 +39,7 @@ type name struct {
 
 type request struct {
 	names   []name
+	rank    func() uint64
 	granted chan struct{}
 }
 
@@ -49,7 +50,13 @@ func New(n int, limits ...int) *Queue {
 
 // Await waits for a turn, for as long as ctx lasts. Done must be called once.
 func (q *Queue) Await(ctx context.Context, names ...string) (done func(), err error) {
-	r := &request{granted: make(chan struct{})}
+	return q.AwaitRanked(ctx, func() uint64 { return 0 }, names...)
+}
+
+// AwaitRanked is like Await, but of requests with the same names the one of the lowest rank goes first, whenever it came.
+// A rank may change during the wait.
+func (q *Queue) AwaitRanked(ctx context.Context, rank func() uint64, names ...string) (done func(), err error) {
+	r := &request{rank: rank, granted: make(chan struct{})}
 	for level, text := range names {
 		r.names = append(r.names, name{level, text})
 	}
@@ -132,8 +139,11 @@ func (q *Queue) neediest(now time.Time) int {
 		}
 		return cmp.Or(cmp.Compare(q.held[a], q.held[b]), cmp.Compare(q.owed(a, now), q.owed(b, now)))
 	}
+	precedes := func(a, b *request) bool {
+		return cmp.Or(slices.CompareFunc(a.names, b.names, compare), cmp.Compare(a.rank(), b.rank())) < 0
+	}
 	for i, r := range q.waiting {
-		if (best < 0 || slices.CompareFunc(r.names, q.waiting[best].names, compare) < 0) && q.allows(r) {
+		if (best < 0 || precedes(r, q.waiting[best])) && q.allows(r) {
 			best = i
 		}
 	}

@@ -21,6 +21,9 @@ const (
 	maxRedirects = 5
 	maxAddress   = 4096 // bytes
 
+	// redirectWait is how long a redirect may wait for its turn. To give up sooner would waste the turns that led to it.
+	redirectWait = 30 * time.Second
+
 	// copyLife is how long a site's word is taken that a copy is still good. If that was a fault, no date or tag need show it.
 	copyLife = time.Minute
 )
@@ -60,23 +63,30 @@ const (
 )
 
 // follow takes redirects one at a time, so that each host on the way gets its own manners and keys.
-// It calls sending before each request leaves.
+// It calls sending before each request leaves. Waiting for a turn uses none of the time that the sites are given.
 func (f *Fetcher) follow(ctx context.Context, address string, why purpose, sending func()) (download, error) {
+	deadline, longest := time.Now().Add(f.timeout), f.timeout/2
 	to, err := resolve(new(url.URL), address)
 	for range 1 + maxRedirects {
 		if err != nil || len(to.String()) > maxAddress || CheckURL(to.String(), true) != nil {
 			return download{}, errAddress
 		}
 		if why == forPage {
-			if err := f.checkRobots(ctx, to); err != nil {
+			checking, cancel := context.WithDeadline(ctx, deadline)
+			defer cancel()
+			if err := f.checkRobots(checking, to); err != nil {
 				return download{}, err
 			}
 		}
-		if err := f.takeTurn(ctx, to); err != nil {
+		joined := time.Now()
+		if err := f.takeTurn(ctx, to, longest); err != nil {
 			return download{}, err
 		}
+		deadline, longest = deadline.Add(time.Since(joined)), max(longest, redirectWait)
 		sending()
-		d, getErr := f.get(ctx, to, why)
+		getting, cancel := context.WithDeadline(ctx, deadline)
+		d, getErr := f.get(getting, to, why)
+		cancel()
 		if getErr != nil || d.location == "" {
 			return d, getErr
 		}

@@ -13,10 +13,10 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -43,9 +43,11 @@ type Fetcher struct {
 	rate         float64
 	hosts        map[string]Host
 
-	bytes  *semaphore.Weighted
-	pool   pool
-	unsent singleflight.Group // the reads that are waiting for their sites
+	bytes *semaphore.Weighted
+	pool  pool
+
+	mu     sync.Mutex
+	unsent map[readKey]*sharedRead // the reads that are waiting for their sites
 
 	sites  *cache[*site]
 	holds  *cache[hold]        // by the keys of holdsOn, and the longest by origin
@@ -63,7 +65,7 @@ func New(cfg Config) (*Fetcher, error) {
 	return &Fetcher{
 		transport: transport, allowPrivate: cfg.AllowPrivate, userAgent: cfg.userAgent(), hosts: hosts,
 		maxBytes: min(cmp.Or(cfg.MaxBytes, bound.MaxData), bound.MaxData), timeout: cfg.Timeout.Or(defaultTimeout), rate: cmp.Or(cfg.Rate, defaultRate),
-		bytes: semaphore.NewWeighted(allBytes), pool: newPool(),
+		bytes: semaphore.NewWeighted(allBytes), pool: newPool(), unsent: map[readKey]*sharedRead{},
 		sites: newCache[*site](knownSites, 1), holds: newCache[hold](4*knownSites, 1),
 		robots: newCache[*robotsFile](robotsBytes, robotsOverhead), copies: newCache[download](copiesBytes, copyOverhead),
 	}, nil
@@ -74,17 +76,49 @@ func New(cfg Config) (*Fetcher, error) {
 // An application's reads of one page share a request until it is sent. So each gets a page
 // that is newer than its call, and a site's rate does not limit how many can want the page.
 func (f *Fetcher) Read(ctx context.Context, request source.Request) source.Page {
-	key := fmt.Sprintf("%q %#v", applicationOf(ctx), request)
-	page, _, _ := f.unsent.Do(key, func() (any, error) {
-		return f.read(ctx, request, sync.OnceFunc(func() { f.unsent.Forget(key) })), nil
-	})
-	return page.(source.Page)
+	key := readKey{applicationOf(ctx), request}
+	shared, isFirst := f.share(key, rankOf(ctx)())
+	if isFirst {
+		stopSharing := sync.OnceFunc(func() {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			delete(f.unsent, key)
+		})
+		shared.page = f.read(context.WithValue(ctx, rankKey{}, shared.rank.Load), request, stopSharing)
+		stopSharing()
+		close(shared.done)
+	}
+	<-shared.done
+	return shared.page
+}
+
+type readKey struct {
+	application string
+	request     source.Request
+}
+
+type sharedRead struct {
+	rank atomic.Uint64 // the lowest of those who want it
+	done chan struct{}
+	page source.Page
+}
+
+func (f *Fetcher) share(key readKey, rank uint64) (shared *sharedRead, isFirst bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	shared, isKnown := f.unsent[key]
+	if !isKnown {
+		shared = &sharedRead{done: make(chan struct{})}
+		f.unsent[key] = shared
+	}
+	if !isKnown || rank < shared.rank.Load() {
+		shared.rank.Store(rank)
+	}
+	return shared, !isKnown
 }
 
 func (f *Fetcher) read(ctx context.Context, request source.Request, sending func()) source.Page {
-	downloading, cancel := context.WithTimeout(ctx, f.timeout)
-	defer cancel()
-	d, err := f.follow(downloading, request.URL, forPage, sending)
+	d, err := f.follow(ctx, request.URL, forPage, sending)
 	if err != nil {
 		return f.failedDownload(request.URL, err)
 	}
@@ -122,8 +156,6 @@ func (f *Fetcher) pageOf(ctx context.Context, request source.Request, d download
 
 // Download returns a page as its site sent it, for a person to keep. Validators use [Fetcher.Read].
 func (f *Fetcher) Download(ctx context.Context, address string) (body []byte, contentType string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, f.timeout)
-	defer cancel()
 	d, err := f.follow(ctx, address, forPage, func() {})
 	switch {
 	case err != nil:

@@ -55,17 +55,34 @@ type waitError struct{ until time.Time }
 
 func (e waitError) Error() string { return "wait until " + e.until.UTC().Format(time.RFC3339) }
 
-// takeTurn waits until a request may be sent, unless that would take half the time that is left.
-func (f *Fetcher) takeTurn(ctx context.Context, address *url.URL) error {
+type rankKey struct{}
+
+// Ranked gives the reads under a context a place in their sites' lines. Of one application's, the lowest goes first.
+// So a read that found no turn loses nothing by coming again, and validators that rank alike finish the same work first.
+func Ranked(ctx context.Context, rank uint64) context.Context {
+	return context.WithValue(ctx, rankKey{}, func() uint64 { return rank })
+}
+
+func rankOf(ctx context.Context) func() uint64 {
+	if rank, ranked := ctx.Value(rankKey{}).(func() uint64); ranked {
+		return rank
+	}
+	return func() uint64 { return 0 }
+}
+
+// takeTurn waits until a request may be sent, unless that would take too long, or half of the time that a context has left.
+func (f *Fetcher) takeTurn(ctx context.Context, address *url.URL, longest time.Duration) error {
 	if err := f.checkHold(ctx, address); err != nil {
 		return err
 	}
 	s := f.siteOf(address)
-	deadline, _ := ctx.Deadline()
-	latest := deadline.Add(-time.Until(deadline) / 2)
+	if deadline, ends := ctx.Deadline(); ends {
+		longest = min(longest, time.Until(deadline)/2)
+	}
+	latest := time.Now().Add(longest)
 	inLine, cancel := context.WithDeadline(ctx, latest)
 	defer cancel()
-	done, err := s.line.Await(inLine, applicationOf(ctx))
+	done, err := s.line.AwaitRanked(inLine, rankOf(ctx), applicationOf(ctx))
 	if err != nil {
 		return cmp.Or(ctx.Err(), error(waitError{time.Now()}))
 	}
@@ -204,7 +221,7 @@ func (f *Fetcher) renewRobots(ctx context.Context, origin string, file *robotsFi
 }
 
 func (f *Fetcher) fetchRobots(ctx context.Context, origin string) (robots.Rules, error) {
-	d, err := f.follow(ctx, origin+"/robots.txt", forRobots, func() {})
+	d, err := f.follow(Ranked(ctx, 0), origin+"/robots.txt", forRobots, func() {}) // Reads of every rank wait for it.
 	switch {
 	case err == errRedirects:
 		return robots.Rules{}, nil

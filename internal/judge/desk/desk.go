@@ -191,7 +191,7 @@ func (d *Desk) begin(ctx context.Context, work judge.Work) {
 }
 
 func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
-	page := d.web.Read(web.For(ctx, f.For()), f.Request)
+	page := d.web.Read(web.Ranked(web.For(ctx, f.For()), uint64(f.Oldest)), f.Request)
 
 	d.counting.Lock()
 	d.counts.Fetches++
