@@ -575,6 +575,41 @@ func TestNoLiarTurnsAStatusBackInARetryOrAList(t *testing.T) {
 	}
 }
 
+// lists is a node that gives this page, and refuses any read of one question.
+func lists(status int, code client.Code, questions ...client.Question) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/questions" {
+			_ = json.NewEncoder(w).Encode(client.QuestionList{Questions: questions})
+			return
+		}
+		w.WriteHeader(status)
+		_ = json.NewEncoder(w).Encode(client.Problem{Code: code})
+	}
+}
+
+func TestALiarCannotHaveMoreThanAPageReadAgain(t *testing.T) {
+	n, honest := newNetwork(t), lists(http.StatusNotFound, client.CodeNotFound)
+	invented := slices.Repeat([]client.Question{{ID: client.QuestionID("acme", "none")}}, 1001)
+	c := n.clientInTurn(lists(http.StatusNotFound, client.CodeNotFound, invented...), honest, honest, honest)
+	for q, err := range c.Questions(t.Context(), client.Filter{}) {
+		t.Errorf("it lists %q (%v)", q.ID, err)
+	}
+	if len(n.seen) != 3 {
+		t.Errorf("it made %d requests, where the liar's and two more would do", len(n.seen))
+	}
+}
+
+func TestAListIsNotCutShortInSilenceByARevocation(t *testing.T) {
+	n, behind := newNetwork(t), lists(http.StatusUnauthorized, client.CodeBadCredentials)
+	c := n.clientInTurn(lists(http.StatusUnauthorized, client.CodeBadCredentials, n.acknowledged("k")), behind, behind, behind)
+	var last error
+	for _, last = range c.Questions(t.Context(), client.Filter{}) {
+	}
+	if client.ErrorCode(last) != client.CodeBadCredentials {
+		t.Errorf("it ended with %v", last)
+	}
+}
+
 func TestAReceiptOfThisCallProvesAnOpenStatusByItself(t *testing.T) {
 	for name, c := range map[string]struct {
 		sealedAccepted bool

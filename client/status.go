@@ -1,8 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"net/http"
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,8 +15,10 @@ import (
 // A status must not go backward beside a receipt or in a list either. Witnesses for
 // each would cost too much, so these are the ways in which most can do without.
 
-// rereads is how many of a page's questions are read again at once.
-const rereads = 8
+const (
+	rereads = 8    // of a page's questions, at once
+	maxPage = 1000 // questions; no honest node lists more
+)
 
 // sealedStatus returns the open status that a proved receipt gives its question, if that is for r's present
 // signature, or else "". The question stood so during this very call, so no earlier read can have shown more.
@@ -67,17 +70,20 @@ func (c *Client) submit(ctx context.Context, k *call[Question]) (*Question, erro
 
 // witnessedPage reads a page of questions. Honest nodes list them at different heights, so no
 // two pages need be alike. Each status that over a third of them do not bear out is read by itself.
+//
+// The first page is the one that is shown, since liars could always arrange to be last.
 func (c *Client) witnessedPage(ctx context.Context, k *call[QuestionList]) (*QuestionList, error) {
+	var page *QuestionList
 	listed := witnesses{}
 	word := func(q *Question) string { return q.ID + " " + string(q.Status) }
-	k.word = answered
-	k.heed = func(node int, page *QuestionList) {
-		for i := range page.Questions {
-			listed.add(word(&page.Questions[i]), node)
+	k.check, k.word = checkPage, answered
+	k.heed = func(node int, reply *QuestionList) {
+		page = cmp.Or(page, reply)
+		for i := range reply.Questions {
+			listed.add(word(&reply.Questions[i]), node)
 		}
 	}
-	page, err := k.anywhere(ctx, c)
-	if err != nil {
+	if _, err := k.anywhere(ctx, c); err != nil {
 		return nil, err
 	}
 	reading, ctx := errgroup.WithContext(ctx)
@@ -86,7 +92,7 @@ func (c *Client) witnessedPage(ctx context.Context, k *call[QuestionList]) (*Que
 		if q := &page.Questions[i]; len(listed[word(q)]) < c.toBelieve() {
 			reading.Go(func() error {
 				read, err := c.Get(ctx, q.ID)
-				if status := StatusCode(err); status == http.StatusNotFound || status == http.StatusForbidden || status == http.StatusUnauthorized {
+				if code := ErrorCode(err); code == CodeNotFound || code == CodeForbidden || code == CodeUnauthenticated {
 					read, err = new(Question), nil // A liar listed it.
 				}
 				if err == nil {
@@ -96,7 +102,19 @@ func (c *Client) witnessedPage(ctx context.Context, k *call[QuestionList]) (*Que
 			})
 		}
 	}
-	err = reading.Wait()
+	err := reading.Wait()
 	page.Questions = slices.DeleteFunc(page.Questions, func(q Question) bool { return q.ID == "" })
 	return page, err
+}
+
+// checkPage sees that a page can be read again: honest nodes could never bear out an id that is misspelt.
+func checkPage(page *QuestionList) (proved bool, _ error) {
+	misspelt := func(q Question) bool {
+		id, err := record.ParseQuestionID(q.ID)
+		return err != nil || id.String() != q.ID
+	}
+	if len(page.Questions) > maxPage || slices.ContainsFunc(page.Questions, misspelt) {
+		return false, fmt.Errorf("%w: it is no page of questions", ErrBadProof)
+	}
+	return false, nil
 }

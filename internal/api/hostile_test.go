@@ -84,3 +84,23 @@ func TestOneStrangerCannotTakeEveryTurn(t *testing.T) {
 		}
 	})
 }
+
+// A signature's header is all that it takes to get past the schema.
+func TestAStrangerWhoSkipsTheSchemaGetsNothingFinal(t *testing.T) {
+	n := newNetwork(t)
+	question := "/v1/questions/" + n.ask("k")
+	headers := []string{"Authorization: ", "Tallyhall-App: acme", "Tallyhall-Signature: " + strings.Repeat("00", 64)}
+	for _, write := range []string{
+		ask, "POST " + question + "/appeals", "POST " + question + "/erasures", "POST /v1/questions/none/appeals", "POST /v1/questions/none/erasures",
+		"POST /v1/templates", "POST /v1/contracts", "POST /v1/templates/port_closure/contracts", "POST /v1/applications",
+		"POST /v1/keys", "DELETE /v1/keys/none", "POST /v1/account/keepers", "POST /v1/account/cap",
+		"POST /v1/contracts/kessa/amendments", "POST /v1/contracts/kessa/renewals", "POST /v1/contracts/kessa/cancellations",
+		"POST /v1/contracts/kessa/watch", "DELETE /v1/contracts/kessa/watch", "POST /v1/contracts/kessa/sweeps",
+	} {
+		for _, body := range []string{"", "null", "[]", "7", "{}", `{"args":null,"contracts":null,"params":null,"links":[null],"key":null,"overturns":-1}`, `{"args":[{"statement":1}]}`} {
+			if response, text := n.curl(0, write, body, headers...); response.StatusCode != http.StatusBadRequest && response.StatusCode != http.StatusUnauthorized {
+				t.Errorf("%s with %s: got %d %.200s", write, body, response.StatusCode, text)
+			}
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
 )
 
 func TestAPassIsGoodOnlyForItsCallAndItsValidator(t *testing.T) {
@@ -32,6 +34,20 @@ func TestAPassIsGoodOnlyForItsCallAndItsValidator(t *testing.T) {
 		forged := *pass
 		if forge(&forged); forged.Genuine(network, 2) {
 			t.Errorf("it holds with %s", name)
+		}
+	}
+}
+
+// With a point of small order for a key, or for all that a forger may choose, any response would do.
+func TestNoPassIsMadeOfSmallPoints(t *testing.T) {
+	network, honest := Network{1}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey)
+	for _, point := range curve.EIGHT_TORSION {
+		small := must(point.MarshalBinary())
+		for _, key := range []ed25519.PublicKey{small, honest} {
+			forged := Pass{Call: Call{App: "acme", Key: key, Signature: small}, Commitment: small, Response: make([]byte, 32)}
+			if forged.Genuine(network, 2) {
+				t.Errorf("it holds with %x under the key %x", small, key)
+			}
 		}
 	}
 }

@@ -164,7 +164,7 @@ func (f *Fetcher) Download(ctx context.Context, address string) (body []byte, co
 		return nil, "", fmt.Errorf("HTTP %d", d.status)
 	}
 	defer d.release()
-	if d.stopsShort() {
+	if len(d.body) == 0 || d.stopsShort() {
 		return nil, "", errors.New("it stops short")
 	}
 	return unpack(d.body, d.contentType, f.maxBytes)

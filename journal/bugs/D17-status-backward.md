@@ -37,3 +37,5 @@ and the cases "list", "ask" and "ask all" of [sdk/lies.json](../../sdk/lies.json
 A liar among those, or a list that changes fast, can have every question on the page read again. An appeal without a reason now goes to as many nodes as one with. None of this was measured at 400.
 
 **Left.** The rest of a listed question, totals, search, the overview, and events that are not results are one node's word, as the guide says. A liar can still leave a question out of a list.
+
+The witnesses of a list brought [D54](D54-last-liar-chooses-a-list.md).

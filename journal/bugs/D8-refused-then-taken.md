@@ -46,7 +46,9 @@ Three cases had been left open. All are fixed. Two more are in [D34](D34-refused
 - **An appeal that got no reply, carried against a later answer.** An appeal now names its answer, by how many had been overturned before it, and the books refuse it against any other.
   The number is signed beside the digest, so an appeal that was taken is the same one when it is sent again, whatever has changed since. It can only grow, so that refusal needs no note.
   A caller that gives none means the answer that stands. The SDKs then sign for the first, and for the next only once over a third of the nodes say that it has changed, which takes no right to read.
-  `TestAnAppealIsNotOfAnAnswerThatAnotherPartyWon`, `TestAnAppealIsOnlyOfTheAnswerThatStood` and `TestAnAppealIsOfTheAnswerThatItNames` show it. The other two SDKs are held to a vector.
+  `TestAnAppealIsNotOfAnAnswerThatAnotherPartyWon`, `TestAnAppealIsOnlyOfTheAnswerThatStood` and `TestAnAppealIsOfTheAnswerThatItNames` show it. The other two SDKs are held to a vector, and tested against nodes that lie about the change.
   An appeal takes one more byte on the log, and one that names no answer takes a refusal for each overturn. An earlier fix, which compared the times of one key's signatures, is gone with its rows.
 
 An appeal that is filed while the other side's is being heard still waits its turn, and is then heard whichever answer stands. That is so whoever carries it.
+
+In Python each new signature for an appeal had a timeout of its own. So a client's only node could say for ever that the answer had changed. It now gives up in time (`test_an_appeal_gives_up_on_an_answer_that_keeps_changing`).

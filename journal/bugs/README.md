@@ -213,6 +213,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D51](D51-another-keys-refusal.md): a refusal under another key made the keepers drop an appeal's reason
 - [D52](D52-keepers-unguarded.md): a keeper had no guard against a panic, and no bound on its polling
 - [D53](D53-idle-stream-keeps-a-refusal.md): in Python, a node that served an empty stream did not take back its refusal
+- [D54](D54-last-liar-chooses-a-list.md): the liar who answered last chose a list, and could hang it
+- [D55](D55-misspelt-limit.md): in TypeScript, a misspelt limit was no limit
 
 ## Found from outside
 

@@ -6,7 +6,7 @@
 // follows the name after an @, escaped.
 //
 // A page that was fetched has a note beside it, with its address and its type as the site gave them.
-// Such a file stands for that address alone.
+// Such a file stands only for addresses with the same [Name].
 package saved
 
 import (

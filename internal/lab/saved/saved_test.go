@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
 	"testing/fstest"
 
@@ -75,5 +76,17 @@ func TestAFetchedPageIsNotWhatAValidatorReads(t *testing.T) {
 		if tried, read := keeper.Read(t.Context(), request), fetcher.Read(t.Context(), request); tried.Text != read.Text {
 			t.Errorf("%s: a validator reads %q, and the trial %q", path, read.Text, tried.Text)
 		}
+	}
+}
+
+func TestAnEmptyReplyIsNotSavedAsAPage(t *testing.T) {
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Content-Type", "text/plain") }))
+	defer site.Close()
+	fetcher, _ := web.New(web.Config{AllowPrivate: true})
+	defer fetcher.Close()
+	keeper, request := Keeper{t.TempDir(), fetcher}, source.Request{URL: site.URL + "/news"}
+	tried, read := keeper.Read(t.Context(), request), fetcher.Read(t.Context(), request)
+	if saved, _ := os.ReadDir(keeper.Dir); tried.Outcome != read.Outcome || tried.Reason != read.Reason || len(saved) > 0 {
+		t.Errorf("a validator reads %+v, and the trial %+v, having saved %v", read, tried, saved)
 	}
 }

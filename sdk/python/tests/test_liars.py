@@ -320,3 +320,63 @@ def test_blank_arguments_do_not_make_a_proved_result_unreadable() -> None:
 def test_a_question_with_deep_metadata_can_be_read() -> None:
     pending = LIES["replies"]["pending"]["body"] | {"metadata": {"": json.loads("[" * 509 + "]" * 509)}}
     assert client(lambda request: httpx.Response(200, json=pending)).get(FINAL["id"]).status == "pending"
+
+
+def listed(questions: list[Any], status: int, code: str) -> tuple[list[Any], int]:
+    """Has the first node list these, and the others none. Returns the list, and how many reads of one question were refused."""
+    pages, reads = count(), count()
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        if request.url.path == "/v1/questions":
+            return httpx.Response(200, json={"questions": [] if next(pages) else questions})
+        next(reads)
+        return httpx.Response(status, json={"code": code})
+
+    return list(client(reply, 4, patience=60).questions()), next(reads)
+
+
+def test_a_liar_cannot_have_more_than_a_page_read_again() -> None:
+    assert listed([{"id": FINAL["id"], "status": "pending"}] * 1001, 404, "not_found") == ([], 0)
+
+
+def test_a_list_is_not_cut_short_in_silence_by_a_revocation() -> None:
+    with pytest.raises(RefusedError):
+        listed([FINAL], 401, "bad_credentials")
+
+
+def appealed(stands: int, overturns: int | None = None) -> tuple[str, set[int]]:
+    """Appeals at seven nodes, of which the first two that are asked lie. Returns the refusal, and the answers signed for."""
+    asked: dict[str, int] = {}
+    signed, lock = set[int](), threading.Lock()
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        named = json.loads(request.content)["overturns"]
+        with lock:
+            signed.add(named)
+            lies = asked.setdefault(request.url.host, len(asked)) < 2
+        return httpx.Response(409, json={"code": "answer_changed" if lies or named < stands else "not_appealable"})
+
+    with pytest.raises(RefusedError) as refusal:
+        client(reply, patience=60).appeal(FINAL["id"], "a", "It was open.", overturns=overturns)
+    return refusal.value.code, signed
+
+
+def test_an_appeal_is_signed_for_the_next_answer_only_once_an_honest_node_says_that_it_has_changed() -> None:
+    assert appealed(0) == ("not_appealable", {0})
+    assert appealed(2) == ("not_appealable", {0, 1, 2})
+
+
+def test_an_appeal_that_names_its_answer_is_signed_for_no_other() -> None:
+    assert appealed(2, 0) == ("answer_changed", {0})
+    assert appealed(2, 1) == ("answer_changed", {1})
+
+
+def test_an_appeal_gives_up_on_an_answer_that_keeps_changing() -> None:
+    turns = count()
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        time.sleep(0.01)  # So a hundred turns outlast the timeout.
+        return httpx.Response(409, json={"code": "answer_changed" if next(turns) < 100 else "not_appealable"})
+
+    with pytest.raises(GaveUpError):
+        client(reply, 1, timeout=0.2).appeal(FINAL["id"], "a")

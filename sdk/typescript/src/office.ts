@@ -150,11 +150,14 @@ export class Office {
 
   /** Lets another key sign too. It can have no more scopes, and no longer a life, than the client's own. */
   async addKey(key: api.Key, options?: CallOptions): Promise<void> {
+    onlyMembers(key, "name", "public_key", "scopes", "expires_at");
+    const expires = key.expires_at ? Date.parse(key.expires_at) : undefined;
+    if (Number.isNaN(expires)) throw new TypeError("expires_at is a time, like 2027-01-31T00:00:00Z");
     const signed = JSON.stringify({
       name: key.name || undefined,
       public: base64.encode(hex.decode(key.public_key)),
       scopes: allScopes.filter((scope) => key.scopes.includes(scope)),
-      expires: key.expires_at ? Date.parse(key.expires_at) : undefined,
+      expires,
     });
     await this.#session.acknowledge(
       { kind: "add_key", key: crypto.randomUUID(), body: signed },
@@ -196,7 +199,9 @@ export class Office {
   }
 
   /** Replaces the cap, and `{}` removes it. At the cap, new questions are refused with the code `cap_reached`. */
-  async setCap({ daily, monthly, pause_watches }: api.Cap, options?: CallOptions): Promise<void> {
+  async setCap(cap: api.Cap, options?: CallOptions): Promise<void> {
+    onlyMembers(cap, "daily", "monthly", "pause_watches");
+    const { daily, monthly, pause_watches } = cap;
     // What is signed leaves out all that is zero.
     const body = JSON.stringify({ daily, monthly, pause_watches }, (_, value) => value || undefined);
     await this.#session.acknowledge(
@@ -258,4 +263,10 @@ export class Office {
     const call = { path: "/v1/epochs", method: "POST", headers, body, believe: (reply: api.Epoch) => reply, word };
     return this.#session.nodes.anywhere(call, this.#session.signal(options));
   }
+}
+
+/** No node looks at a member that is not signed. So a misspelt limit would be no limit, and nobody would say so. */
+function onlyMembers<T extends object>(given: T, ...known: (keyof T)[]): void {
+  const unknown = Object.keys(given).find((name) => !known.includes(name as keyof T));
+  if (unknown !== undefined) throw new TypeError(`${unknown} is none of ${known.join(", ")}`);
 }

@@ -1,6 +1,6 @@
 // A status must not go backward beside a receipt or in a list either. Witnesses for
 // each would cost too much, so these are the ways in which most can do without.
-import { RefusedError } from "./errors.js";
+import { BadProofError, RefusedError } from "./errors.js";
 import { enough, Witnesses } from "./nodes.js";
 import type { Session } from "./session.js";
 import type { Request } from "./signing.js";
@@ -8,6 +8,8 @@ import type { Acknowledged, CallOptions, Reported } from "./types.js";
 import { hasEnded } from "./verifier.js";
 
 const rereads = 8; // of a page's questions, at once
+const maxPage = 1000; // questions; no honest node lists more
+const unreadable = ["not_found", "forbidden", "unauthenticated"];
 
 const onlyIfAccepted =
   "position answer ranges note waits_behind appealable appealable_until windows appeals_heard overturns".split(" ");
@@ -40,6 +42,8 @@ interface Page {
 /**
  * Reads a page of questions. Honest nodes list them at different heights, so no two pages
  * need be alike. Each status that over a third of them do not bear out is read by itself.
+ *
+ * The first page is the one that is shown, since liars could always arrange to be last.
  */
 export async function witnessedPage(
   session: Session,
@@ -48,11 +52,19 @@ export async function witnessedPage(
   options?: CallOptions,
 ): Promise<Page> {
   const [listed, borneOut] = [new Witnesses(session.nodes.urls.length), new Set<string>()];
-  const word = ({ id, status }: Reported) => `${id} ${status}`;
+  const word = ({ id, status }: Reported) => JSON.stringify([id, status]);
+  let first: Page | undefined;
   const believe = (page: Page, node: string) => {
     const questions = page.questions ?? [];
+    // Honest nodes could never bear out an id that is misspelt.
+    if (
+      questions.length > maxPage ||
+      !questions.every(({ id }) => typeof id === "string" && /^[0-9a-f]{32}$/.test(id))
+    ) {
+      throw new BadProofError("it is no page of questions");
+    }
     for (const q of questions) if (enough(listed.report(word(q), node))) borneOut.add(word(q));
-    return { ...page, questions };
+    return (first ??= { ...page, questions });
   };
   const call = { ...session.reading(path), believe, word: () => "answered" };
   const page = await session.nodes.anywhere(call, session.signal(options));
@@ -61,7 +73,7 @@ export async function witnessedPage(
     try {
       return [borneOut.has(word(q)) ? q : await reread(q.id)];
     } catch (error) {
-      if (error instanceof RefusedError && [401, 403, 404].includes(error.problem.status)) return []; // A liar listed it.
+      if (error instanceof RefusedError && unreadable.includes(error.code)) return []; // A liar listed it.
       throw error;
     }
   };

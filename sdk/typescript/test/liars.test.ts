@@ -8,14 +8,14 @@ import type { Open } from "../src/types.js";
 const vectors = JSON.parse(readFileSync(new URL("../../../../docs/vectors.json", import.meta.url), "utf8"));
 const [undetermined, final] = vectors.results.map((result: { question: unknown }) => result.question);
 
-function client(nodes: number, reply: (url: URL) => Response | Promise<Response>, patience = 20) {
+function client(nodes: number, reply: (url: URL, body: string) => Response | Promise<Response>, patience = 20) {
   return new Tallyhall({
     nodes: Array.from({ length: nodes }, (_, i) => `http://127.0.0.1/${i}`),
     network: vectors.network,
     publicKey: vectors.public_key,
     token: vectors.tokens[0].token,
     patience,
-    fetch: async (url) => reply(new URL(String(url))),
+    fetch: async (url, init) => reply(new URL(String(url)), String(init?.body)),
   });
 }
 
@@ -223,4 +223,61 @@ test("a receipt that a node has altered beside its proof is refused", async () =
     assert.deepEqual((await hall.ask(row)).receipt, body.receipt);
     assert.throws(() => hall.verifier.receipt({ ...body.receipt, ...lie }), BadProofError);
   }
+});
+
+const place = (asked: Set<string>, url: URL, node = url.pathname.split("/")[1]!) => [...asked.add(node)].indexOf(node);
+
+/** Has the first node that is asked list these, and the others none. All refuse a read of one question. */
+function listing(questions: object[], status: number, code: string) {
+  const [asked, reads] = [new Set<string>(), [] as URL[]];
+  const reply = (url: URL) => {
+    if (url.pathname.endsWith("/questions")) return Response.json({ questions: place(asked, url) ? [] : questions });
+    return (reads.push(url), Response.json({ code }, { status }));
+  };
+  return { first: client(4, reply, 60_000).questions().next(), reads };
+}
+
+test("a liar cannot have more than a page read again", async () => {
+  const { first, reads } = listing(Array(1001).fill({ id: final.id }), 404, "not_found");
+  assert.deepEqual([(await first).done, reads.length], [true, 0]);
+});
+
+test("a list is not cut short in silence by a revocation", async () => {
+  await assert.rejects(listing([final], 401, "bad_credentials").first, { code: "bad_credentials" });
+});
+
+/** Appeals at seven nodes, of which the first two that are asked lie. Returns the refusal, and the answers signed for. */
+async function appealed(stands: number, overturns?: number): Promise<[string, ...number[]]> {
+  const [asked, signed] = [new Set<string>(), new Set<number>()];
+  const reply = (url: URL, body: string) => {
+    const named: number = JSON.parse(body).overturns;
+    signed.add(named);
+    const code = place(asked, url) < 2 || named < stands ? "answer_changed" : "not_appealable";
+    return Response.json({ code }, { status: 409 });
+  };
+  const refusal = await client(7, reply, 60_000)
+    .appeal(final.id, "a", "It was open.", { overturns })
+    .catch((error) => error);
+  return [refusal.code, ...signed];
+}
+
+test("an appeal is signed for the next answer only once an honest node says that it has changed", async () => {
+  assert.deepEqual(await appealed(0), ["not_appealable", 0]);
+  assert.deepEqual(await appealed(2), ["not_appealable", 0, 1, 2]);
+});
+
+test("an appeal that names its answer is signed for no other", async () => {
+  assert.deepEqual(await appealed(2, 0), ["answer_changed", 0]);
+  assert.deepEqual(await appealed(2, 1), ["answer_changed", 1]);
+});
+
+test("a key or a cap with a misspelt member is never signed", async () => {
+  let sent = 0;
+  const hall = client(1, () => (sent++, Response.json({ code: "invalid" }, { status: 422 })));
+  const scopes: ["read"] = ["read"];
+  await assert.rejects(hall.createToken({ scopes, ...{ expiresAt: "2027-01-31T00:00:00Z" } }), TypeError);
+  await assert.rejects(hall.createToken({ scopes, expires_at: "next week" }), TypeError);
+  await assert.rejects(hall.setCap({ monthly: 0, ...{ dayly: 1000 } }), TypeError);
+  assert.equal(sent, 0);
+  await assert.rejects(hall.createToken({ scopes, expires_at: "2027-01-31T00:00:00Z" }), RefusedError); // control
 });

@@ -1,6 +1,7 @@
 """The client."""
 
 import json
+import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
@@ -12,7 +13,7 @@ import httpx
 
 from . import asking
 from . import openapi as api
-from .errors import BadProofError, RefusedError, UndeterminedError
+from .errors import BadProofError, GaveUpError, RefusedError, UndeterminedError
 from .models import Acknowledged, Ended, Event, Filter, Final, Open, Question, Receipt, Row, Undetermined
 from .nodes import Call, Nodes, in_full
 from .office import Office
@@ -121,14 +122,15 @@ class Tallyhall(Policies, Office):
         Give the `overturns` that you read with the answer, or 0 if it had none, to appeal that answer or none.
         Without it, this appeals the one that stands during the call.
         """
-        answer = overturns or 0
-        while True:
+        answer, deadline = overturns or 0, self._session.deadline()
+        while time.monotonic() < deadline:
             try:
                 return self._appeal(id, key, reason, links, answer)
             except RefusedError as refusal:
                 if refusal.code != "answer_changed" or overturns is not None:
                     raise
             answer += 1
+        raise GaveUpError("time ran out, and the answer was still said to have changed")
 
     def _appeal(self, id: str, key: str, reason: str, links: Sequence[str], overturns: int) -> Acknowledged:
         def send(salt: str) -> Acknowledged:

@@ -3,6 +3,7 @@
 Witnesses for each would cost too much, so these are the ways in which most can do without.
 """
 
+import re
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, cast
@@ -15,6 +16,7 @@ from .session import Session, part
 from .signing import Request
 
 REREADS = 8  # of a page's questions, at once
+MAX_PAGE = 1000  # questions; no honest node lists more
 ONLY_IF_ACCEPTED = {"position", "answer", "ranges", "note", "waits_behind"}
 ONLY_IF_ACCEPTED |= {"appealable", "appealable_until", "windows", "appeals_heard", "overturns"}
 
@@ -52,21 +54,26 @@ def witnessed_page(session: Session, path: str) -> dict[str, Any]:
     """Reads a page of questions. Honest nodes list them at different heights, so no two pages need be alike.
 
     Each status that over a third of them do not bear out is read by itself.
+    The first page is the one that is shown, since liars could always arrange to be last.
     """
-    listed, borne_out = Witnesses(len(session.nodes.urls)), set[str]()
+    listed, borne_out, pages = Witnesses(len(session.nodes.urls)), set[str](), list[dict[str, Any]]()
 
     def word(q: api.Question) -> str:
         return f"{q['id']} {q['status']}"
 
     def believe(page: Any, node: str) -> dict[str, Any]:
         questions = list(page.get("questions") or ())
+        # Honest nodes could never bear out an id that is misspelt.
+        if len(questions) > MAX_PAGE or not all(re.fullmatch("[0-9a-f]{32}", q["id"]) for q in questions):
+            raise BadProofError("it is no page of questions")
         borne_out.update(word(q) for q in questions if listed.report(word(q), node).enough)
-        return {**page, "questions": questions}
+        pages.append({**page, "questions": questions})
+        return pages[0]
 
     call = Call("GET", path, believe, lambda: session.credentials(path), word=lambda _: "answered")
     page = session.nodes.anywhere(call, session.deadline())
     with ThreadPoolExecutor(REREADS) as pool:
-        confirmed = pool.map(lambda q: q if word(q) in borne_out else _reread(session, str(q["id"])), page["questions"])
+        confirmed = pool.map(lambda q: q if word(q) in borne_out else _reread(session, q["id"]), page["questions"])
         return page | {"questions": [q for q in confirmed if q]}
 
 
@@ -80,6 +87,6 @@ def _reread(session: Session, id: str) -> api.Question | None:
     try:
         return session.read(f"/v1/questions/{part(id)}", believe, lambda q: None if "proof" in q else q["status"])
     except RefusedError as refusal:
-        if refusal.status not in (401, 403, 404):
+        if refusal.code not in ("not_found", "forbidden", "unauthenticated"):
             raise
         return None  # A liar listed it.

@@ -1,0 +1,15 @@
+# D54: the liar who answered last chose a list, and could hang it
+
+**How it showed.** In an attack on the fix of [D17](D17-status-backward.md), in all three SDKs. A liar who answered after an honest node gave an empty page, and that was the list.
+Liars can always be slow, so among many nodes they could have emptied nearly every list. One who listed an id that no honest node would repeat, such as one in capitals, hung the call until its deadline, as a test showed in Go.
+Nothing but 64 MiB bounded how many invented questions were read again. And if a key was revoked after a page had been read, questions were left out of it with no error.
+
+**Cause.** The page that was shown was the last witness's, as in [D46](D46-last-witness-chooses.md). Its ids were read again unchecked. Any 401 was taken to mean that a liar had listed the question.
+
+**Fix.** The first page is shown, which comes from a node chosen by chance. A page with a misspelt id, or with over 1,000 questions, counts as a false proof. Bad credentials end the list with their error.
+
+**Tests.** The cases "list" of [sdk/lies.json](../../sdk/lies.json), `TestALiarCannotHaveMoreThanAPageReadAgain`, `TestAListIsNotCutShortInSilenceByARevocation`, and their twins in TypeScript and Python.
+
+**Cost.** None.
+
+**Left.** A liar who is asked first can still leave questions out, or end a list early, as before D17's fix. It can also have up to 1,000 questions read again.

@@ -1,0 +1,14 @@
+# D55: in TypeScript, a misspelt limit was no limit
+
+**How it showed.** In an attack on the fix of [D34](D34-refused-by-the-schema.md), `createToken` with `expiresAt` for `expires_at` signed and sent a key that never expires. `setCap` with `dayly` signed a request that removes the cap.
+The compiler catches that only in an object that is written out in the call.
+
+**Cause.** The SDK signs only the members that it knows. For a key, the node's schema used to refuse the others, and since D34's fix it does not. For a cap they were never sent.
+
+**Fix.** Both calls throw a `TypeError` for an unknown member, and sign nothing. So does a time that cannot be read. Go has types for these, and Python named arguments.
+
+**Test.** "a key or a cap with a misspelt member is never signed".
+
+**Cost.** None.
+
+**Left.** Whoever signs by hand must still send what it signed, and spell it rightly.
