@@ -29,7 +29,8 @@ with a load of over 200 lost ten so, before [V6](V6-behind-is-not-offline.md) wa
 
 They were run once more after the models' queues stopped counting, on a machine with a load of about 100. The twelve refused 26% and lost no clear claim, with 1.2 GB. With 384 slots, 48% were refused and none was lost.
 With five of sixteen starved, 0.03% of the clear claims got no answer, for reasons that were not kept, with 1.0 GB. That run also had 196 violations. The five that were printed were acknowledged claims whose end no client saw.
-Their clients had been refused by two nodes, and had probably had a third's receipt in the same moment. The lab's clients now wait for such a claim.
+Their clients had been refused by two nodes, and had probably had a third's receipt in the same moment. The lab's clients now wait for such a claim. No test stages that.
+A run after that had no violation, refused 27%, and again left 0.03% of the clear claims without an answer.
 
 **Still open.** A burst into a network that has had no queue gets in whole, since nothing yet shows what the models can do. It is answered, but late: those four took up to twelve minutes, with a patience of one or less.
 Questions on sites that hang are late in the same way, since they use up their patience only in their turns.
@@ -37,7 +38,7 @@ Before the models' queues stopped counting, of 1,000 fresh random scenarios thre
 `TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime` is the first, and is expected to fail. There the models end a hearing in about three seconds. The door refuses 92%, but some 40 questions get in at the start, and 17 more as an outage of the models empties their queues.
 
 Since then more trials outlast their drain, because what was given up is now heard to its end. Of 437 fresh ones, many with two payers, four did (1030080, 1030082, 1030193 and 1030293), and none failed otherwise. With a longer drain all four ended, with no violation.
-Two of them end in time if the queues count. Earlier forms of the same fixes had 3 fail of 222, 2 of 221 and 4 of 482. One of the last, 1020144, still loses 17 of 158 clear claims of one kind with the default pages and models, and was not traced.
+Two of them end in time if the queues count. Earlier forms of the same fixes had 3 fail of 222, 2 of 221 and 4 of 482. One of the last, 1020144, still loses 17 of 158 clear claims of one kind with the default pages and models. There two of seven validators withhold, so a sure count needs all five of the others to agree.
 
 Three stricter doors were tried on the first three scenarios, and none was kept.
 
