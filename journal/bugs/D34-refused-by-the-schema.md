@@ -20,3 +20,10 @@ One case of the fourth sends a body that is not the one signed, and now wants 40
 A text has at most 2,048 characters in a batch too. After a 400 or a 413 a signed write may still be taken, so it must keep its key.
 
 The fix also brought a part of [D55](D55-misspelt-limit.md).
+
+## Found in attacking the fix
+
+TypeScript and Python signed an empty link, or one with a space. A node gives that 400, but links are signed as one line, so the same signature holds for no links, or for two, and a liar could carry those.
+Both now refuse to sign it, as Go does (`test_links_that_a_liar_could_carry_as_other_links_are_never_signed`, and its twin in TypeScript).
+
+`TestAStrangerWhoSkipsTheSchemaGetsNothingFinal` sends empty and ill-formed bodies with a false signature to each single write, and gets only 400 and 401.

@@ -380,3 +380,12 @@ def test_an_appeal_gives_up_on_an_answer_that_keeps_changing() -> None:
 
     with pytest.raises(GaveUpError):
         client(reply, 1, timeout=0.2).appeal(FINAL["id"], "a")
+
+
+@pytest.mark.parametrize("link", ["", "https://a.example/ https://b.example/"])
+def test_links_that_a_liar_could_carry_as_other_links_are_never_signed(link: str) -> None:
+    hall = client(lambda request: httpx.Response(400, json={"code": "malformed"}), 1)
+    with pytest.raises(ValueError, match="a link"):
+        hall.ask(ROW.contract, ROW.key, links=[link])
+    with pytest.raises(ValueError, match="a link"):
+        hall.appeal(FINAL["id"], "a", links=[link])

@@ -100,6 +100,9 @@ export class Session {
     if ("key" in draft && !/^[!-~]{1,128}$/.test(draft.key ?? "")) {
       throw new TypeError("an idempotency key is 1 to 128 characters of printable ASCII, without spaces");
     }
+    // Links are signed as one line, so the signature would hold for other links, which a liar could carry.
+    if (draft.links?.some((link) => !link || link.includes(" ")))
+      throw new TypeError("a link is not empty, and has no spaces");
     return { ...draft, app: this.author.app };
   }
 

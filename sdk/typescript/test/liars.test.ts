@@ -281,3 +281,11 @@ test("a key or a cap with a misspelt member is never signed", async () => {
   assert.equal(sent, 0);
   await assert.rejects(hall.createToken({ scopes, expires_at: "2027-01-31T00:00:00Z" }), RefusedError); // control
 });
+
+test("links that a liar could carry as other links are never signed", async () => {
+  const hall = client(1, () => Response.json({ code: "malformed" }, { status: 400 }));
+  for (const links of [[""], ["https://a.example/ https://b.example/"]]) {
+    await assert.rejects(hall.ask({ ...row, links }), TypeError);
+    await assert.rejects(hall.appeal(final.id, "a", "", { links }), TypeError);
+  }
+});

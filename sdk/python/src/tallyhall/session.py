@@ -69,6 +69,9 @@ class Session:
     def request(self, kind: Kind, key: str = "", subject: str = "", body: str = "", **beside: Any) -> Request:
         if kind not in UNKEYED and not re.fullmatch("[!-~]{1,128}", key):
             raise ValueError("an idempotency key is 1 to 128 characters of printable ASCII, without spaces")
+        # Links are signed as one line, so the signature would hold for other links, which a liar could carry.
+        if any(not link or " " in link for link in beside.get("links") or ()):
+            raise ValueError("a link is not empty, and has no spaces")
         return Request(kind, self.author.app, key, subject, body, **beside)
 
     def write(
