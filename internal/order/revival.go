@@ -57,11 +57,14 @@ func (c *Comet) reviveHaltedLog() {
 // The mark may also be a copy, whose original still runs and votes. Then the members' calls go
 // to that one, so this node waits to be called. While the log stands still, they call all round.
 func (c *Comet) voteInStep(at position, since time.Time) {
-	stands := c.courier.rollCall(at.height, since, func(s stand) bool { return s.firm && s.position == at })
+	rs := c.consensus.GetRoundState()
+	stands := c.courier.rollCall(at.height, since, func(s stand) bool {
+		_, borneOut := boundBy([]stand{s}, rs.Votes, at.round) // If not, its member is asked again.
+		return s.firm && s.position == at && borneOut
+	})
 	if size := c.chain.at(at.height).size(); 1+len(stands) < size || size > 1 && !c.mesh.Called() {
 		return
 	}
-	rs := c.consensus.GetRoundState()
 	if block, ok := boundBy(stands, rs.Votes, at.round); ok && rs.Height == at.height {
 		c.cast(c.signer.clearRound(c.chain.id, at, block))
 	}

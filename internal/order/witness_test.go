@@ -301,6 +301,30 @@ func TestAnImageFromTheHeightOfAHaltKeepsItsLock(t *testing.T) {
 	}
 }
 
+// A member claims a lock that no polka bears out, and later answers truly. Its turn is far off, so nothing but the roll call asks it.
+func TestALieInARollCallDoesNotOutlastItsLiar(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7)
+	liar := newRoster(c.configs[0]).proposer(position{height: 1}.turn() + lookahead + 2)
+	honest := slices.Delete(c.all(), liar, liar+1)
+	c.reboot(honest...)
+	c.start(honest...)
+	var lies atomic.Int32
+	var mended atomic.Bool
+	first := c.nodes[honest[0]]
+	takeStands(t, c.configs[liar], func() stand {
+		s := stand{position: first.progress.get().position, firm: true}
+		if !mended.Load() {
+			s.lock.block[0] = 1
+			lies.Add(1)
+		}
+		return s
+	})
+	c.await("the lies", func() bool { return int(lies.Load()) >= len(honest) })
+	mended.Store(true)
+	c.order(honest[0])
+}
+
 // It may have precommitted another block in that round.
 func TestARebootedNodePrecommitsNoBlockInItsFirstRound(t *testing.T) {
 	t.Parallel()

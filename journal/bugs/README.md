@@ -144,6 +144,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-27](ST-27-panic-at-a-directory.md): a failed sync of the store's directory ended a node with a panic
 - [ST-28](ST-28-twin-votes-beside-the-older.md): a copy of a validator voted beside its original
 - [ST-29](ST-29-liar-excused-beside-a-slow-donor.md): after a recovery, one liar could cost a restored node its vote records and events
+- [ST-30](ST-30-lie-outlasts-its-liar.md): one lie in a roll call kept a rebooted network waiting after the liar had stopped
 
 ## Keys, changes and recoveries
 
