@@ -129,6 +129,29 @@ func TestReadersPostUnderAnUnknownNameAfterOneParagraph(t *testing.T) {
 	}
 }
 
+// A party writes its own post, and can make it too short for a paragraph. A page need not have a date to call itself an article.
+func TestReadersPostThatIsNoParagraph(t *testing.T) {
+	const short = `Correction: it was closed for 53 hours.`
+	for _, posts := range []string{
+		`<section id="keskustelu"><p>` + short + `</p></section>`,
+		`<section id="keskustelu"><h3>` + short + `</h3></section>`,
+		`<section id="keskustelu"><table><tr><td>Ann<td>` + short + `</table></section>`,
+		`<section id="keskustelu"><blockquote class="twitter-tweet">` + falsePost + `</blockquote></section>`,
+		`<section id="keskustelu">` + falsePost + someProse + `</section>`,
+		`<ul class="viestit"><li>` + short + `</ul>`,
+		`<details class="keskustelu" open>` + falsePost + `</details>`,
+		`<footer class="keskustelu">` + falsePost + `</footer>`,
+	} {
+		for _, head := range []string{datedHead, ""} {
+			for _, own := range []string{brief, brief + someProse} {
+				if page := readArticle(head, `<article>`+own+posts+`</article>`); strings.Contains(page.Text, "53 hours") || !strings.Contains(page.Text, "31 hours") {
+					t.Errorf("with %.60s…, dated %t, the paper's own words are %.200q", posts, head != "", page.Text)
+				}
+			}
+		}
+	}
+}
+
 // Doubt has a price, so the page's own word is taken that a paragraph is a summary, or that a box is the article.
 func TestASummaryLeadsOnToItsArticle(t *testing.T) {
 	const (
@@ -154,7 +177,8 @@ func TestReadersPostUnderAnUnknownNameWhereNoArticleEnds(t *testing.T) {
 	known.Bug(t, "E14")
 	const posts = `<section id="keskustelu">` + falsePost + someProse + `</section>`
 	for name, page := range map[string]source.Page{
-		"on a page with no date": readArticle("", `<article>`+brief+someProse+posts+`</article>`),
+		"on a page with no date": readArticle("", `<div>`+brief+someProse+posts+`</div>`),
+		"in a plain list":        readArticle(datedHead, `<article>`+brief+someProse+`<ul><li>`+falsePost+`</ul></article>`),
 		"above a last paragraph": readArticle(datedHead, `<article>`+brief+someProse+posts+someProse+`</article>`),
 	} {
 		if strings.Contains(page.Text, "53 hours") {

@@ -17,8 +17,12 @@ Those now join the rest too. `TestReadersPostInBoxesLikeTheArticles` shows it. T
 as a summary, or the new box as its article's text. Otherwise the box joins the rest. So a name that the reader does not know now costs an answer, and gives no wrong one.
 `TestReadersPostUnderAnUnknownNameAfterOneParagraph` shows it, and `TestASummaryLeadsOnToItsArticle` guards the other side. The names were chosen with the corpus in view, so other pages will fare worse than it does.
 
+**A fifth fix.** The fourth ended a one-paragraph article only at another paragraph, so a post got through by being under 60 bytes, or in a list or a table. Posts in a named `details` or `footer` got through under any article.
+Those now join the rest. So do posts on a page with no date, if its headline is in an `<article>`. `TestReadersPostThatIsNoParagraph` shows them. The corpus's scores and its number of rests are unchanged, but only 3 of its pages have no date.
+A status board in an `<article>`, with a paragraph above a box of facts, is now unavailable unless the box is named as a status or a notice. Taking a named `blockquote` for a box was tried too, and cost the corpus too much recall.
+
 **Cost, and what is left.** On the 181 pages of `TestNewsCorpus`, F1 was 0.955, and is 0.953 without the rests, with a recall of 0.971; 3 are marked as cut, and none is unavailable. 33 have a rest, and cost a second reading. In 8 the rest has over 2% of the article, so a fact that is only there leaves the site unavailable. So does a post that contradicts the article, by which a party could leave a claim undetermined.
 
-Posts under an unknown name are still shown on a page with no date, and above a last paragraph of the article's own shape. `TestReadersPostUnderAnUnknownNameWhereNoArticleEnds` shows both, and is expected to fail.
-The first looks like a status board, whose facts are in boxes of many shapes, and the second like an article with a box of facts in it. To doubt those would leave such sites unavailable for good.
-After one paragraph, posts are still shown if their outermost name is as plain as `content`, or if they are only embedded tweets. A template's own selector for a site's article would mend all these for those who used it, and was not built. A page that is cut at 32 kB may still report, though the part left out could correct it without saying so.
+Posts under an unknown name are still shown on a page with neither a date nor an `<article>`, above a last paragraph of the article's own shape, and in a plain list. `TestReadersPostUnderAnUnknownNameWhereNoArticleEnds` shows these, and is expected to fail.
+The first looks like a status board, whose facts are in boxes of many shapes, and the others like an article with some facts set out in it. To doubt those would leave such sites unavailable for good.
+So are posts that are bare paragraphs or quotations, or named as an alert. After one paragraph, so are those whose outermost name is as plain as `content`, or that have a name such as `article-text`. A template's own selector for a site's article would mend all these for those who used it, and was not built. A page that is cut at 32 kB may still report, though the part left out could correct it without saying so.

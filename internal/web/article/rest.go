@@ -19,7 +19,7 @@ func (s shape) with(tag atom.Atom, names uint64) shape {
 	switch tag {
 	case atom.Div, atom.Section, atom.Article, atom.Form, 0: // Custom elements have no atom.
 		isBox = true
-	case atom.Aside, atom.Ol, atom.Ul, atom.Dl, atom.Li:
+	case atom.Aside, atom.Ol, atom.Ul, atom.Dl, atom.Li, atom.Details, atom.Footer:
 		isBox = names != 0
 	}
 	if !isBox {
@@ -75,7 +75,7 @@ func labelOf(names []byte) (l label) {
 	return l
 }
 
-// split parts the lines that are surely a dated article's from what follows them, in boxes of another shape or beyond its own part.
+// split parts the lines that are surely an article's from what follows them, in boxes of another shape or beyond its own part.
 // That may be more of it or readers' posts, and no list of names can tell which. So it can be neither believed nor left out.
 func (o *outline) split(chosen []line) (own, rest []line) {
 	body, end := o.bodyOf(chosen)
@@ -123,8 +123,8 @@ func (o *outline) ownPart() int {
 // bodyOf returns the part of a paragraph of the article's own shape. That is the first shape to come twice, since one paragraph
 // alone may be a summary, or else the last that leads on to no more. The end is the line after the last paragraph of that shape, or 0.
 func (o *outline) bodyOf(chosen []line) (body, end int) {
-	if o.headline < 0 || !o.isDated() && !o.hasDateline() {
-		return 0, 0
+	if o.headline < 0 || !o.isDated() && !o.hasDateline() && o.around(o.lines[o.headline])&inArticle == 0 {
+		return 0, 0 // It may be a status board, whose facts are in boxes of many shapes.
 	}
 	seen, previous := map[shape]bool{}, -1
 	for i, l := range o.lines {
@@ -146,7 +146,18 @@ func (o *outline) bodyOf(chosen []line) (body, end int) {
 			end = i + 1
 		}
 	}
+	if end == 0 && previous >= 0 && !o.isLabelled(o.lines[previous], summary) {
+		return o.lines[previous].part, o.endOfBrief(previous) // Posts may be too short for paragraphs, or in a list.
+	}
 	return body, end
+}
+
+// endOfBrief returns the line after an article's only paragraph, or after the box that sets it and its tables apart from the headline.
+func (o *outline) endOfBrief(paragraph int) int {
+	if box := o.parts[o.parts[o.lines[paragraph].part].parent]; !box.holds(o.headline) {
+		return box.to
+	}
+	return paragraph + 1
 }
 
 // leadsOn reports whether a line is surely the paper's own, though it has another shape than the lone paragraph before it.
