@@ -235,3 +235,55 @@ func TestACountWaitsForAPassage(t *testing.T) {
 		}
 	}
 }
+
+// While a count is held for a passage, more seats are called. Those that lie can neither turn it nor void it.
+func TestAttackTurningACountThatWaitsForAPassage(t *testing.T) {
+	t.Parallel()
+	for _, lie := range []string{reads(53).answer, "nothing", "withhold", "junk", "no-pages"} {
+		l := newLedgerHall(t, 40, noBench)
+		l.mind = func(d kernel.Duty) conduct {
+			if int(d.To) < ballot.Liars(40) && !slices.Contains(d.Roster.Order(d.Draw, 7), d.To) {
+				return conduct{answer: lie}
+			}
+			return conduct{answer: reads(12).answer, terse: true}
+		}
+		l.create("plain", "p", `{"threshold":48}`)
+		l.create("plain", "q", `{"threshold":10}`)
+		for i := range 3 {
+			incident := fmt.Sprint("i", i)
+			first := l.ask("p", incident)
+			l.run(5 * time.Second)
+			second := l.ask("q", incident)
+			for pays, id := range []record.QuestionID{first, second} {
+				if q := l.await(id, 2*time.Minute); q.Status != certificate.Final || q.Paid != int64(100*pays) {
+					t.Errorf("where liars say %s, it is %s", lie, tellOf(q))
+				}
+			}
+		}
+	}
+}
+
+// Seats wait for a page that is missing in any appeal but one against "too early".
+func TestAnAppealIsToldWhetherItsAnswerWasTooEarly(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		policy, answer string
+		tooEarly       bool
+	}{{"over-48", "nothing", true}, {"unproven", "nothing", false}, {"over-48", reads(53).answer, false}} {
+		l, heard := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.AppealWindow = time.Minute }), false
+		l.mind = func(d kernel.Duty) conduct {
+			heard = heard || d.Appeal
+			if d.TooEarly != (d.Appeal && c.tooEarly) {
+				t.Errorf("%v: in stage %d, too early: %t", c, d.Stage, d.TooEarly)
+			}
+			return conduct{answer: c.answer}
+		}
+		id := l.must("payer", record.Ask, c.policy, "{}")
+		l.run(10 * time.Second)
+		l.must("claimant", record.Appeal, id.String(), "")
+		l.run(10 * time.Second)
+		if !heard {
+			t.Errorf("%v: no appeal was heard", c)
+		}
+	}
+}

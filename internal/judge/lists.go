@@ -19,7 +19,7 @@ func (j *Judge) openList(t *task, s *site, p *page) voice {
 	case p.chore == nil:
 		p.chore = newChore(p.fetch, func(got *source.Page) { p.listing = articles.Survey(got) })
 		return voice{state: fetching}
-	case p.fetch.got.Emptied && !j.hasWaited(t):
+	case p.fetch.got.Emptied && !j.hasWaited(t, p):
 		return unreadable // In the end it has only rolled over, or a site that lists little could have any answer voided.
 	case p.fetch.got.Loose && (p.listing.Site == "" || source.Moved(p.fetch.URL, p.fetch.got.URL) && len(p.listing.Picked) == 0):
 		return unreadable // Any page of HTML is a list, an apology for an outage too, or the home page to which it leads.

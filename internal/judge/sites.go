@@ -106,12 +106,14 @@ func (t *task) mayFollow(s *site, p, other *page) bool {
 // only if its site still says that there is no such page: pages vanish, and only a report overturns a report.
 func (j *Judge) doesWithout(t *task, p *page) bool {
 	isGone := p.fetch.got.Outcome == source.Missing && !source.Moved(p.fetch.URL, p.fetch.got.URL)
-	isRecent := p.fetch.began >= t.LinksDue-2*shelfLife // The seat may have stood in the model's queue since.
-	return p.kind == linked && j.hasWaited(t) && isRecent && (isGone || !t.reliesOn(p))
+	return p.kind == linked && j.hasWaited(t, p) && (isGone || !t.reliesOn(p))
 }
 
-// hasWaited reports whether a task is an appeal that has waited as long as it may for what may be a passing fault.
-func (j *Judge) hasWaited(t *task) bool { return t.Appeal && j.clock >= t.LinksDue }
+// hasWaited reports whether a task is an appeal that has waited as long as it may for a page whose fault may pass.
+func (j *Judge) hasWaited(t *task, p *page) bool {
+	isRecent := p.fetch.began >= t.LinksDue-2*shelfLife // The seat may have stood in the model's queue since.
+	return t.Appeal && j.clock >= t.LinksDue && isRecent
+}
 
 // hear returns a site's latest report. One that rests on a link alone needs the lists on other sites, since any may have its correction.
 func (j *Judge) hear(t *task, s *site) voice {

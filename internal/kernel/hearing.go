@@ -50,6 +50,7 @@ type origin struct {
 	Cited    []string
 	Relied   []string
 	LinksDue certificate.Clock
+	TooEarly bool
 	Subject  contract.Subject
 	Stage    int                  // which appeal, or 0
 	Parent   *certificate.Hearing // whose texts it weighs, if it is on wordings

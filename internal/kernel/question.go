@@ -56,7 +56,7 @@ func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int) {
 // comes from the latest hearing on the subject, if that is recent enough. The asker has no choice.
 func (k *Kernel) hear(q *Question) {
 	r := &q.is.Record
-	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), LinksDue: r.LinksDue(), Stage: r.Stage()}
+	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), LinksDue: r.LinksDue(), TooEarly: q.wasTooEarly(), Stage: r.Stage()}
 	subject, err := q.asked.WithLinks(o.Cited).Subject()
 	if err != nil {
 		k.fail(q, err)
@@ -68,6 +68,12 @@ func (k *Kernel) hear(q *Question) {
 		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, o.Stage == 0)
 	}
 	k.wait(q, h)
+}
+
+// wasTooEarly reports whether that is the answer which stands.
+func (q *Question) wasTooEarly() bool {
+	outcome := q.is.Record.Outcome()
+	return outcome != nil && string(outcome.Answer) == string(contract.TooEarly.JSON())
 }
 
 func (q *Question) asker() *certificate.Question {
@@ -181,7 +187,7 @@ func (k *Kernel) weighWordings(q *Question, r *certificate.Round, of contract.Su
 	if h := k.shared[subject]; h != nil {
 		return h
 	}
-	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Relied: q.is.Record.Relied(), LinksDue: q.LinksDue(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
+	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Relied: q.is.Record.Relied(), LinksDue: q.LinksDue(), TooEarly: q.wasTooEarly(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
 	return k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
 }
 

@@ -20,7 +20,7 @@ That still left an answer bare if all who were asked had restarted, fallen behin
 A seat that has forgotten its grounds reads the subject again, and gives the new ones if they bear out its vote. If none has come in the usual time for a reveal, the hearing grows to 24 seats,
 which a third of liars fill less than once in 10^11 draws. The count goes on after one last chance, about 25 s, since nothing depends on a passage.
 
-**Tests.** `TestAnAnswerHasAPassageThoughLiarsGiveNone`, `TestACountWaitsForAPassage`, and the judge's story `explaining.txt`. The hall's stage now explains when it is asked, so the first test marks its liars as terse, and asserts what it did.
+**Tests.** `TestAnAnswerHasAPassageThoughLiarsGiveNone`, `TestACountWaitsForAPassage`, `TestAttackTurningACountThatWaitsForAPassage`, and the judge's story `explaining.txt`. The hall's stage now explains when it is asked, so the first test marks its liars as terse, and asserts what it did.
 The lab's liars now invent a passage. Without one their false answers drew honest seats in and lost, so the attacks would have grown weaker.
 
 **Cost.** An answer that would have been bare takes one more trip through the log, and a reading after a restart. A hearing's saved state has two new fields.

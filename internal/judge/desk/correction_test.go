@@ -174,6 +174,51 @@ func TestCitedArticleThatStaysGoneVoidsTheAnswer(t *testing.T) {
 	}
 }
 
+// Finding nothing counts for the answer under appeal, and lets other pages decide. So "no such page" may hide a correction as well as any fault.
+func TestAnAppealWaitsForAPageThatIsMissing(t *testing.T) {
+	for name, c := range map[string]struct {
+		template       string
+		stale, missing []string
+		inTheEnd       string
+	}{
+		"every page":       {byPages, nil, []string{"times/kessa", "tribune/kessa"}, nothing},
+		"the primary page": {byPrimary, []string{"times/kessa", "tribune/kessa"}, []string{"maritime/kessa"}, paid},
+		"a site's second page": {`
+name: two
+sources: [{pages: '["http://times.example/kessa"]'}, {pages: '["http://times.example/errata"]'}]
+quorum: authority` + answerForm, []string{"times/kessa"}, []string{"times/errata"}, paid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, c.template)
+			for _, address := range c.stale {
+				s.serve(address, article(monday, says53))
+			}
+			s.expect(hearing{}, c.inTheEnd)
+			s.expect(hearing{appeal: true}, waits)
+			s.expect(hearing{appeal: true, late: true}, c.inTheEnd)
+			for _, address := range c.missing {
+				s.serve(address, article(tuesday, says31))
+			}
+			s.expect(hearing{appeal: true}, notPaid)
+		})
+	}
+	t.Run("the appellant's link", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		links := append(s.reported(), s.serve("times/news/errata", http.NotFound), s.serve("tribune/news/errata", http.NotFound))
+		s.expect(hearing{appeal: true, links: links}, waits)
+		s.expect(hearing{appeal: true, late: true, links: links}, paid)
+	})
+	t.Run("the answer under appeal is only that it is too early", func(t *testing.T) {
+		newSeat(t, byPages).expect(hearing{appeal: true, tooEarly: true}, nothing)
+	})
+	t.Run("a page that could change nothing", func(t *testing.T) {
+		s := newSeat(t, byPages)
+		s.serve("times/kessa", article(tuesday, says31))
+		s.serve("tribune/kessa", article(tuesday, says31))
+		s.expect(hearing{appeal: true}, notPaid)
+	})
+}
+
 // An appeal goes on though a feed has rolled over, and so it must if the last entry has gone too, once it has waited for that to mend.
 func TestFeedThatHasEmptiedVoidsAnAppeal(t *testing.T) {
 	s := newSeat(t, byFeeds)
