@@ -114,7 +114,6 @@ func TestANewcomerThatIsNeededLaterRevivesTheLog(t *testing.T) {
 func TestAWipedNewcomerCannotReviveTheLog(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()
-	c.await("a signature of node 3", func() bool { return c.hasSigned(3) }) // or it would count as wiped too
 	c.stop(3)
 	c.wipe(c.recruit(4))
 	epoch := c.change(0, c.decree(1, c.all()...))

@@ -113,11 +113,15 @@ func (c *cluster) unwatchVotes(node *Comet) {
 	private(node.consensus, "evsw").Interface().(events.EventSwitch).RemoveListener("test")
 }
 
-// run starts every node, and waits until all of them vote.
+// run starts every node, and waits until each has voted. One that has only been
+// cleared to vote has a mark like a founder's, and could not help to restart the log.
 func (c *cluster) run() *cluster {
 	c.t.Helper()
 	c.start(c.all()...)
 	c.awaitVoting(c.all()...)
+	for _, i := range c.all() {
+		c.await(fmt.Sprint("a signature of node ", i), func() bool { return c.hasSigned(i) })
+	}
 	return c
 }
 

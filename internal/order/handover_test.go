@@ -77,7 +77,6 @@ func (w *withholder) handover() (_ handover, ok bool) {
 // validator 0 hands in. If it tells, validator 0 answers one inquiry with the handover that only it can make.
 func strandAChange(t *testing.T, tell bool) *cluster {
 	c := newCluster(t, 4).run()
-	c.await("a signature of node 3", func() bool { return c.hasSigned(3) })
 	c.stop(3)
 	liar := c.nodes[0]
 	c.unwatchVotes(liar) // It signs twice, and now hears of that.

@@ -688,9 +688,6 @@ func TestAForgottenRecoveryCannotHaltALaterHistory(t *testing.T) {
 func TestANodeThatRecoveredAloneFollowsTheNextRecovery(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()
-	for i := range 3 { // One that has never signed could not help to restart the log.
-		c.await("a signature", func() bool { return c.hasSigned(i) })
-	}
 	holdings, r := c.survey(c.all()...)
 	endorsements, err := c.endorse(r, holdings, c.all()...)
 	if err = errors.Join(err, c.install(3, r, holdings, endorsements)); err != nil {
