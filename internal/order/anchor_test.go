@@ -143,7 +143,7 @@ func TestOnePeerCannotHoldALaggardsEar(t *testing.T) {
 	t.Parallel()
 	l := newLiar(t)
 	g := l.victim.gossip
-	link := l.dial(newPeers(l.victim).service(), statusFrame(moment{}))
+	link := l.gossipLink()
 	defer link.Close()
 	fetched := make(chan bool, 1)
 	go func() { fetched <- g.fetch(&peer{link: link}) }()

@@ -72,6 +72,15 @@ func (l *liar) dial(service string, greeting frame) *mesh.Link {
 	return link
 }
 
+// gossipLink dials again if it must, as a peer does: a busy machine can outlast a dial's one second.
+func (l *liar) gossipLink() (link *mesh.Link) {
+	l.await("a link", func() bool {
+		link = l.dial(newPeers(l.victim).service(), statusFrame(moment{}))
+		return link != nil
+	})
+	return link
+}
+
 func TestJunkGetsItsSenderBanned(t *testing.T) {
 	t.Parallel()
 	at, bomb := position{height: 1}, bytes.Repeat([]byte{0x22, 0}, 4<<20)
@@ -92,8 +101,7 @@ func TestJunkGetsItsSenderBanned(t *testing.T) {
 			l.victim.conduct.halted = func() bool { return false } // It has no peers to make blocks with.
 			l.victim.gossip.intake.Lock()                          // Junk is refused without it.
 			defer l.victim.gossip.intake.Unlock()
-			link := l.dial(newPeers(l.victim).service(), statusFrame(moment{}))
-			_ = link.Write(junk) // The victim may hang up halfway.
+			_ = l.gossipLink().Write(junk) // The victim may hang up halfway.
 			select {
 			case member := <-l.banned:
 				if member != l.self {
