@@ -135,14 +135,13 @@ func (b *Books) claimOn(s *shift, w *Watch, c *Contract) *Refusal {
 	if asking.exhausted(owner.Asking, b.Now.Clock) {
 		return rationed
 	}
-	work := policyWork + template.parsed.Work.Question
-	s.work, owner.Asking = s.work+work, asking.charge(owner.Asking, b.Now.Clock, work)
-
 	ask := &Ask{
 		Submission: record.Submission{App: Watcher, Key: fmt.Sprintf("%s/%d", c.ID, b.Now.Height), Args: c.Watch.Args},
 		Unix:       b.Now.Unix, Version: len(c.History), Sure: true,
 	}
 	found := b.worth(c.copy(), template, ask, w)
+	work := policyWork + template.parsed.Work.Question + found.work
+	s.work, owner.Asking = s.work+work, asking.charge(owner.Asking, b.Now.Clock, work)
 	if !found.changes.IsZero() {
 		b.reconsider(c, max(found.changes.UnixMilli(), b.nextLook(c)))
 	}
@@ -193,9 +192,10 @@ func (b *Books) nextLook(c *Contract) int64 {
 type prospect struct {
 	incident contract.Incident
 	award    int64
-	due      bool      // it would bring more than the policy has had, or close a market
-	behind   [][]byte  // if not, the args of claims for what the finding may hide, and then award is 0
-	changes  time.Time // when that may be otherwise; zero if never
+	due      bool          // it would bring more than the policy has had, or close a market
+	behind   [][]byte      // if not, the args of claims for what the finding may hide, and then award is 0
+	changes  time.Time     // when that may be otherwise; zero if never
+	work     time.Duration // that it took to look behind
 }
 
 // worth tries a claim on a copy of a policy. Nothing is due if its contract fails.
@@ -230,7 +230,8 @@ func (b *Books) worth(c Contract, template *Template, ask *Ask, w *Watch) (p pro
 		_, p.due, _ = c.settle(asCase, ruling, answer, 0)
 	}
 	if !p.due {
-		p.award, p.behind = 0, asCase.Behind(answer, max(ruling.Award, earlier.Award))
+		p.award = 0
+		p.behind, p.work = asCase.Behind(answer, max(ruling.Award, earlier.Award))
 	}
 	return p
 }

@@ -48,8 +48,9 @@ type Ask struct {
 	Case     *contract.Case     `cbor:"-"`
 
 	// These are for its admission alone.
-	Yield    Yield `cbor:"-"`
-	HasPlace bool  `cbor:"-"` // in its line, however long that is
+	Yield     Yield         `cbor:"-"`
+	HasPlace  bool          `cbor:"-"` // in its line, however long that is
+	HeadStart time.Duration `cbor:"-"` // it stands there as if it had been asked so much earlier
 }
 
 // A Yield is how many hundredths of a shared limit a new question must leave to others.
@@ -89,11 +90,13 @@ func (b *Books) holderRationed(c *Contract) bool {
 	return c.HolderOwes > b.Now.Clock+(holderBurst-1)*holderEvery
 }
 
-// holderYield has an owner's holders take turns. Nothing tells its own keys from its customers', so a policy
-// yields half of what they share if it was just made or asked on, and less for each doubling of the time since.
-func (b *Books) holderYield(c *Contract) Yield {
+// takeTurn has an owner's holders take turns. Nothing tells its own keys from its customers', so the policy that has
+// been idle for longest comes first. That time is its head start in their line. Of what else they share, it yields
+// half if it was just made or asked on, and less for each doubling of the time since.
+func (b *Books) takeTurn(c *Contract, ask *Ask) {
 	idle := max(b.Now.Clock-c.HolderOwes, 0)
-	return Yield(max(50-2*bits.Len64(uint64(idle/time.Second)), 0))
+	ask.HeadStart, ask.HasPlace = idle, c.HolderOpen == 0
+	ask.Yield = Yield(max(50-2*bits.Len64(uint64(idle/time.Second)), 0))
 }
 
 func (b *Books) chargeHolder(v *visit, c *Contract) {
@@ -104,11 +107,11 @@ func (b *Books) chargeHolder(v *visit, c *Contract) {
 	}
 }
 
-// Closed takes the news that a question has its result.
+// Closed takes the news that a question has its result. Its policy was not idle until now.
 func (b *Books) Closed(ask *Ask) {
 	if ask.App != Watcher && b.Accounts[ask.App] == nil {
 		c := b.Contract(ask.Contract)
-		c.HolderOpen--
+		c.HolderOpen, c.HolderOwes = c.HolderOpen-1, max(c.HolderOwes, b.Now.Clock)
 		b.store(c)
 	}
 }
@@ -189,7 +192,7 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 	}
 	ask := &Ask{ID: id, Request: v.digest, Contract: c.ID, Owner: c.Owner, Submission: v.Submission()}
 	if v.account == nil {
-		ask.Yield, ask.HasPlace = b.holderYield(c), c.HolderOpen == 0
+		b.takeTurn(c, ask)
 	}
 	open, refusal := b.considerOpening(v, c, ask)
 	if open == nil {

@@ -46,7 +46,7 @@ func (c *Contract) checkLimits(v *visit, template *Template, terms *contract.Ter
 		return nil
 	}
 	earlier = slices.CompactFunc(earlier, (*contract.Terms).SameLimits)
-	v.work += 2 * time.Duration(1+len(earlier)) * template.parsed.Work.Deductible
+	v.work += 4 * time.Duration(1+len(earlier)) * template.parsed.Work.Deductible
 	if err := terms.MayFollow(earlier); err != nil {
 		return refusal(Invalid, "params", "%v", err)
 	}

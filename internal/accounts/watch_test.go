@@ -293,6 +293,22 @@ func TestAnEndedPolicyIsReviewedEverMoreRarely(t *testing.T) {
 	}
 }
 
+// The award has a waiting period, which ends when the watch has slowed to a check in four or eight days.
+func TestASlowedWatchStillClaimsWhatTimeBrings(t *testing.T) {
+	s := bareStage(t)
+	waiting := strings.Replace(closure, "award: '", `award: 'asked < answer.began + duration("2400h") ? 0 : `, 1)
+	s.want(taken, s.request("insurer", record.Publish, "", waiting))
+	s.create("p", `"watch":{"every":"24h"},"cover":{"until":`+in(2*day)+`}`)
+	s.pass(4 * day)
+	for days := 4; days < 112; days++ {
+		if _, claims := s.watchFor(1, steady(60)); len(claims) > 0 {
+			return
+		}
+		s.pass(day)
+	}
+	t.Error("ten days after the waiting period, there is no claim")
+}
+
 func book(n, places int, more string) string {
 	list := make([]string, n)
 	for i := range list {
@@ -332,12 +348,33 @@ func TestOneRequestAsksEveryPolicyOnASubject(t *testing.T) {
 	}
 }
 
+var spannedClosure = strings.NewReplacer("within: 72h}", "within: 72h, from: from, before: before}",
+	"\nargs:\n", "\nargs:\n  from: {type: time, default: '1970-01-01T00:00:00Z'}\n  before: {type: time, default: '9999-01-01T00:00:00Z'}\n").Replace(closure)
+
+// The finding is worth nothing under any period, so no claim is opened. It is ruled on under each all the same.
+func TestALookBehindIsPaidForByThePeriod(t *testing.T) {
+	owed := func(periods int) time.Duration {
+		s := bareStage(t)
+		s.want(taken, s.request("insurer", record.Publish, "", spannedClosure))
+		s.create("p", everyMinute)
+		for i := range periods {
+			s.want(taken, s.request("insurer", record.Amend, "p", fmt.Sprintf(`{"from":%s,"params":{"payout":%d}}`, in(time.Duration(1+i)*time.Minute), i)))
+		}
+		s.pass(4 * day)
+		s.wantClaims("", 2, steady(10))
+		s.want(taken, s.request("insurer", record.Amend, "p", `{"params":{"payout":1000}}`))
+		s.pass(time.Second)
+		return s.books.Accounts["insurer"].Asking - s.now.Clock
+	}
+	if few, many := owed(1), owed(200); many < few+4*time.Millisecond {
+		t.Errorf("the owner owes %v for a look behind one period, and %v for 200", few, many)
+	}
+}
+
 // The finding wavers about the threshold. Under it, it may hide a closure under the policy's earlier terms.
 func TestLooksBehindDoNotRenewACloseCallsLuck(t *testing.T) {
 	s := bareStage(t)
-	spanned := strings.NewReplacer("within: 72h}", "within: 72h, from: from, before: before}",
-		"\nargs:\n", "\nargs:\n  from: {type: time, default: '1970-01-01T00:00:00Z'}\n  before: {type: time, default: '9999-01-01T00:00:00Z'}\n")
-	s.want(taken, s.request("insurer", record.Publish, "", spanned.Replace(closure)))
+	s.want(taken, s.request("insurer", record.Publish, "", spannedClosure))
 	s.create("p", everyMinute+`,"params":{"place":"kessa","threshold":10}`)
 	s.want(taken, s.request("insurer", record.Amend, "p", `{"from":`+in(time.Hour)+`,"params":{"threshold":48}}`))
 	s.pass(4 * day)

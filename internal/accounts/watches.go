@@ -141,6 +141,9 @@ func (v *visit) scheduleOf(wanted *record.Schedule, template *Template, terms *c
 	if err != nil {
 		return nil, refusal(Invalid, "watch.args", "%v", err)
 	}
+	if over := len(merge(s.Args, template.parsed.SpanArgs(anyDay, anyDay))) - contract.MaxArgs; over > 0 {
+		return nil, refusal(Invalid, "watch.args", "they leave no room to look behind a finding, with the args that incident names; make them %d bytes shorter", over)
+	}
 	// Policies share a watch only if silence means the same to them at the same time.
 	times := appendTime(appendTime(nil, asCase.Earliest().Unix()), asCase.Deadline().Unix())
 	digest := record.Hash("watch", subject.Key[:], times)

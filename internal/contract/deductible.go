@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"math"
 	"slices"
 
 	"cel.dev/cel-go/common/types"
@@ -17,13 +18,19 @@ func (t *Template) countsLosses() bool {
 	return slices.ContainsFunc(t.counters(), func(p *program) bool { return p.reads("award", "") || p != nil && !p.reads("paid", "") })
 }
 
-// meetDeductible returns the largest loss that would be paid nothing, and the scope as that loss would leave it.
-func (t *Template) meetDeductible(s *scope) (loss int64, met *scope) {
+// largestLoss returns the largest that would be paid no more than so much.
+func (t *Template) largestLoss(s *scope, most int64) (loss int64) {
 	for step := int64(1) << (deductibleBits - 1); step > 0; step /= 2 {
-		if paid, err := t.payIn(s.owed(loss+step), loss+step); err == nil && paid == 0 {
+		if paid, err := t.payIn(s.owed(loss+step), loss+step); err == nil && paid <= most {
 			loss += step
 		}
 	}
+	return loss
+}
+
+// meetDeductible returns the largest loss that would be paid nothing, and the scope as that loss would leave it.
+func (t *Template) meetDeductible(s *scope) (loss int64, met *scope) {
+	loss = t.largestLoss(s, 0)
 	next, err := advance(s.state, t.counters(), s.owed(loss))
 	if loss == 0 || err != nil {
 		return 0, s
@@ -33,13 +40,23 @@ func (t *Template) meetDeductible(s *scope) (loss int64, met *scope) {
 	return loss, met
 }
 
-// deductible returns how much of the first loss is paid nothing only because it is the first. Rounding,
-// or a deductible for each claim, takes from every loss alike. It also reports whether any loss is paid at all.
-func (t *Template) deductible(s *scope) (aggregate int64, pays bool) {
+// deductible returns bounds on how much of the first loss is paid nothing only because it is the first. That is how much larger
+// it must be than a later one, to be paid as much. They are compared above all that takes from every loss alike: rounding, a
+// deductible for each claim, or a franchise. If no two payments differ there, it is known only to be no more than what is paid nothing.
+// Terms that pay no loss at all have none that is lower or higher than another's.
+func (t *Template) deductible(s *scope) (least, most int64) {
 	first, met := t.meetDeductible(s)
-	later, _ := t.meetDeductible(met)
-	paid, _ := t.payIn(met.owed(later+1), later+1) // terms that fail allow nothing
-	return max(first-later, 0), paid > 0
+	later := t.largestLoss(met, 0)
+	smallest, _ := t.payIn(met.owed(later+1), later+1) // terms that fail allow nothing
+	if smallest == 0 {
+		return math.MaxInt64, 0
+	}
+	alike := t.largestLoss(met, smallest)
+	if more, _ := t.payIn(met.owed(alike+1), alike+1); more <= smallest {
+		return max(first-later, 0), first
+	}
+	exact := max(t.largestLoss(s, smallest)-alike, 0)
+	return exact, exact
 }
 
 // owed returns a fresh scope for settling, with another award.
@@ -87,10 +104,10 @@ func (t *Terms) MayFollow(earlier []*Terms) error {
 	}
 	s := &scope{terms: t}
 	s.state, _ = decode(template.state, initial, MaxState) // it has just been written
-	own, _ := template.deductible(s)
+	_, own := template.deductible(s)
 	isLower := func(terms *Terms) bool {
-		theirs, pays := template.deductible(s.under(terms, 0))
-		return pays && theirs < own
+		theirs, _ := template.deductible(s.under(terms, 0))
+		return theirs < own
 	}
 	if slices.ContainsFunc(earlier, isLower) {
 		return &Error{Field: "params", Problem: "raises the deductible, so what is paid would depend on the order of claims", Fix: fix}

@@ -10,20 +10,17 @@ import (
 // Some sources give the greatest of several incidents. One that a policy does not cover can then hide one that it
 // does. Their templates name two args that narrow a question to a span of time, so that a watch can look behind it.
 
-const (
-	// hidesFor is how far from an incident's beginning another is looked for.
-	hidesFor = 30 * 24 * time.Hour
-	// mostHiding bounds the periods that are tried, and so the work.
-	mostHiding = 8
-)
+// hidesFor is how far from an incident's beginning another is looked for.
+const hidesFor = 30 * 24 * time.Hour
 
 // Behind returns args that ask about each other period of cover, nearest first, in which
 // an answer may hide an incident that is worth over so much. What is hidden is no greater than it.
-func (c *Case) Behind(a Answer, worth int64) (args [][]byte) {
+// It also returns about the most time that this took.
+func (c *Case) Behind(a Answer, worth int64) (args [][]byte, work time.Duration) {
 	t := c.template
 	a, err := t.adopt(a)
 	if t.span == nil || err != nil || t.Beginning(a) == 0 {
-		return nil
+		return nil, 0
 	}
 	began, _ := c.began(a)
 	first, last := c.searched(began)
@@ -40,12 +37,20 @@ func (c *Case) Behind(a Answer, worth int64) (args [][]byte) {
 		}
 	}
 	slices.SortStableFunc(near, func(i, j int) int { return cmp.Compare(distance(i), distance(j)) })
-	for _, i := range near[:min(len(near), mostHiding)] {
+	for _, i := range near {
 		if ruling, _, err := c.ruleUnder(i, a); err == nil && ruling.Award > worth {
-			args = append(args, fmt.Appendf(nil, "{%q:%q,%q:%q}", t.span[0], wholeSecond(from(i)), t.span[1], wholeSecond(until(i))))
+			args = append(args, t.SpanArgs(from(i), until(i)))
 		}
 	}
-	return args
+	return args, time.Duration(len(near)) * max(t.rulingWork(a), ordinaryRuling)
+}
+
+// SpanArgs returns the args that narrow a question to a span of time, if there are any. Their length is the same for every span.
+func (t *Template) SpanArgs(from, before time.Time) []byte {
+	if t.span == nil {
+		return nil
+	}
+	return fmt.Appendf(nil, "{%q:%q,%q:%q}", t.span[0], wholeSecond(from), t.span[1], wholeSecond(before))
 }
 
 // searched returns the span in which incidents are looked for behind one. It keeps within any that the question names.
@@ -63,4 +68,4 @@ func (c *Case) searched(began time.Time) (from, before time.Time) {
 }
 
 // wholeSecond rounds up, since incidents begin on whole seconds and cover need not.
-func wholeSecond(t time.Time) string { return t.Add(time.Second - 1).Format(time.RFC3339) }
+func wholeSecond(t time.Time) string { return t.Add(time.Second - 1).UTC().Format(time.RFC3339) }

@@ -102,6 +102,19 @@ const (
 	comparisons, ordinaryComparison = 400 * maxPredicateCentres, time.Microsecond
 )
 
+// rulingWork is about the most time that ruling on an answer takes, under one period's terms.
+func (t *Template) rulingWork(a Answer) time.Duration {
+	return workOf(t.award, t.premature) + t.probingWork(a)
+}
+
+// probingWork is the part of that which goes on finding the least award over a bound.
+func (t *Template) probingWork(a Answer) time.Duration {
+	if a.IsZero() || !a.body.bounded {
+		return 0
+	}
+	return time.Duration(min(maxProbes*t.award.limit, maxProbeSteps)) * stepTime
+}
+
 // triedWithTexts is about the most answers that one count tries with every seat's text.
 const triedWithTexts = 12
 
@@ -109,12 +122,9 @@ const triedWithTexts = 12
 // price allows for: under earlier terms, all over a bound, and with each other's texts. It is nearly always 0.
 func (c *Case) ExtraWork(answers []Answer) (work time.Duration) {
 	t := c.template
-	probing := time.Duration(min(maxProbes*t.award.limit, maxProbeSteps)) * stepTime
 	for _, a := range answers {
-		each := workOf(t.award, t.premature)
-		if !a.IsZero() && a.body.bounded {
-			each, work = each+probing, work+max(probing-freeProbeSteps*stepTime, 0)
-		}
+		each := t.rulingWork(a)
+		work += max(t.probingWork(a)-freeProbeSteps*stepTime, 0)
 		earlier := each * time.Duration(len(c.earlierPeriods(a)))
 		work += earlier
 		if t.textMatters {

@@ -42,7 +42,7 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 		if !ask.Check { // which can pay nothing, and so takes none of the risk
 			q.Earlier, q.Joint = h.books.Enter(ask.Contract)
 		}
-		h.kernel.Ask(q, ask.Case, ask.Size)
+		h.kernel.Ask(q, ask.Case, ask.Size, ask.HeadStart)
 	}, nil
 }
 

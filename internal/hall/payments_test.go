@@ -552,6 +552,42 @@ func TestOnlyTheAggregateDeductibleCountsAsRaised(t *testing.T) {
 	}
 }
 
+// Under a franchise, a loss up to so much is paid nothing, and a greater one in full. That takes nothing off the aggregate deductible.
+func TestAFranchiseHidesNoRaisedDeductible(t *testing.T) {
+	t.Parallel()
+	franchise := strings.NewReplacer("award - params.each", "award * math.least(award / (params.each + 1), 1)").Replace(ledgerShared)
+	for change, refused := range map[string]bool{
+		`{"each":2000}`:                                false,
+		`{"each":0}`:                                   false,
+		`{"each":7000}`:                                false,
+		`{"share":80}`:                                 false,
+		`{"each":0,"deductible":4500}`:                 false,
+		`{"each":2000,"deductible":6000}`:              true,
+		`{"each":3000,"deductible":7000}`:              true,
+		`{"each":7500,"deductible":7000}`:              true,
+		`{"each":7500,"deductible":7000,"cover":7000}`: true,
+	} {
+		totals := map[int64]bool{}
+		for _, days := range [][]time.Duration{{5, 20}, {20, 5}} {
+			l := newLedgerHall(t, 4)
+			l.must("payer", record.Publish, "", franchise)
+			l.create("tiered", "p", `{"threshold":48,"payout":2000,"cover":50000,"deductible":5000,"share":100,"each":1000}`)
+			l.skipTo(10 * ledgerDay)
+			if refusal := l.offer(l.sign("payer", record.Amend, "p", `{"params":`+change+`}`)); (refusal != nil) != refused {
+				t.Errorf("%s gets %v", change, refusal)
+			}
+			l.skipTo(40 * ledgerDay)
+			for _, day := range days {
+				l.claim("p", ledgerLasted(day*ledgerDay, 200))
+			}
+			totals[l.paidOn("p")] = true
+		}
+		if len(totals) > 1 {
+			t.Errorf("after %s, the same closures were paid %v", change, totals)
+		}
+	}
+}
+
 // Whatever amendments of a deductible are taken, some closures come to the same in any order.
 func TestADeductibleComesToTheSameInAnyOrder(t *testing.T) {
 	t.Parallel()

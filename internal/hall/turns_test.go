@@ -274,11 +274,16 @@ func TestSitesThatHangDelayOnlyTheirOwnApplication(t *testing.T) {
 	}
 }
 
-// heldJunk makes a real policy, and then junk that its payer holds under another key. Each call of flood asks ten questions that hang.
-func heldJunk(t *testing.T, junk int) (l *stage, flood func()) {
+// heldJunk makes a real policy, and so much later junk that its payer holds under another key. Each call of flood asks ten questions that hang.
+func heldJunk(t *testing.T, junk int, later time.Duration) (l *stage, flood func()) {
 	l = newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
 	mask := ed25519.NewKeyFromSeed(slices.Repeat([]byte{7}, ed25519.SeedSize)).Public().(ed25519.PublicKey)
 	policies := []string{fmt.Sprintf(`{"id":"real","params":{"threshold":48},"holder":"%x"}`, fuzzHolder)}
+	if later > 0 {
+		l.must("payer", record.Create, "plain", "["+policies[0]+"]")
+		l.pass(later)
+		policies = nil
+	}
 	for i := range junk {
 		policies = append(policies, fmt.Sprintf(`{"id":"j%d","params":{"threshold":48},"holder":"%x"}`, i, mask))
 	}
@@ -297,10 +302,10 @@ func heldJunk(t *testing.T, junk int) (l *stage, flood func()) {
 	}
 }
 
-// The claim has its place, at the end. It is not heard until all the junk has been.
+// Junk that is as old as the real policy, and has been saved, is just like other customers' policies.
 func TestAPayerDelaysItsHolderWithQuestionsThatHang(t *testing.T) {
 	known.Bug(t, "M10")
-	l, flood := heldJunk(t, 1000)
+	l, flood := heldJunk(t, 1000, 0)
 	for range time.Minute / blockTime {
 		flood()
 		l.block()
@@ -310,10 +315,95 @@ func TestAPayerDelaysItsHolderWithQuestionsThatHang(t *testing.T) {
 	}
 }
 
+// The claim is heard at once, but its sites are down then. Its next try is due later, and stands behind all that was due before.
+func TestAPayerDelaysItsHoldersSecondTry(t *testing.T) {
+	known.Bug(t, "M10")
+	l, flood := heldJunk(t, 1000, time.Second)
+	for range time.Minute / blockTime {
+		flood()
+		l.block()
+	}
+	usual, tried := l.mind, record.HearingID(0)
+	l.mind = func(d kernel.Duty) conduct {
+		if d.Asker.Contract != "real" {
+			return usual(d)
+		}
+		tried = d.Hearing
+		l.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.NoPages}}})
+		return conduct{answer: "silent"}
+	}
+	id := l.must(record.HolderName(fuzzHolder), record.Ask, "real", "{}")
+	l.pass(5 * time.Minute)
+	if l.mind = usual; tried != 0 && l.await(id, 30*time.Minute) == nil {
+		t.Error("the claim has no answer 30 minutes after its sites came back")
+	}
+}
+
+// The junk is a second newer than the real policy. The claim waits for room, and for none of the line.
+func TestAHolderPassesPoliciesThatAreNewer(t *testing.T) {
+	t.Parallel()
+	l, flood := heldJunk(t, 1000, time.Second)
+	for range time.Minute / blockTime {
+		flood()
+		l.block()
+	}
+	if q := l.await(l.must(record.HolderName(fuzzHolder), record.Ask, "real", "{}"), 5*time.Minute); q == nil || q.Paid != 100 {
+		t.Errorf("after five minutes the claim is %s", ledgerTell(q))
+	}
+}
+
+// The payer has saved up accepted answers on newer junk. As their holder it appeals one each second, and those appeals hang.
+func TestAppealsOnNewerPoliciesDoNotPassAHolder(t *testing.T) {
+	t.Parallel()
+	const junk = 600
+	l, _ := heldJunk(t, 1, time.Second)
+	l.must("payer", record.Publish, "", fmt.Sprintf(template, "slow", "", "", everyTime+"appeal_window: 24h"))
+	var policies []string
+	for i := range junk {
+		policies = append(policies, fmt.Sprintf(`{"id":"s%d","params":{"threshold":48},"holder":"%x"}`, i, fuzzHolder))
+	}
+	l.must("payer", record.Create, "slow", "["+strings.Join(policies, ",")+"]")
+	hanging, holder := l.mind, record.HolderName(fuzzHolder)
+	l.mind = func(kernel.Duty) conduct { return conduct{answer: `{"hours":53}`} }
+	var saved []record.QuestionID
+	for i := range junk {
+		saved = append(saved, l.must(holder, record.Ask, fmt.Sprint("s", i), "{}"))
+	}
+	l.pass(time.Minute)
+	l.mind = hanging
+	for i, id := range saved {
+		if i == 60 {
+			l.must(holder, record.Ask, "real", `{"incident":"real"}`)
+		}
+		l.must(holder, record.Appeal, id.String(), "")
+		l.block()
+	}
+	if l.paidOn("real") != 100 {
+		t.Error("the claim is not paid after nine minutes")
+	}
+}
+
+// The junk is as old as the real policy, but each has had its question since. The payer asks again as soon as it may.
+func TestJunkPassesAHolderOnlyOnce(t *testing.T) {
+	t.Parallel()
+	l, flood := heldJunk(t, 200, 0)
+	run := func(d time.Duration) {
+		for range d / (5 * time.Second) {
+			flood()
+			l.pass(5 * time.Second)
+		}
+	}
+	run(time.Hour)
+	l.must(record.HolderName(fuzzHolder), record.Ask, "real", "{}")
+	if run(5 * time.Minute); l.paidOn("real") != 100 {
+		t.Error("the claim is not paid after five minutes")
+	}
+}
+
 // A payer holds junk policies itself, and asks about sites that hang. That takes little of its holders' time, but fills their line.
 func TestAPayerKeepsItsHolderOutByFillingTheHoldersLine(t *testing.T) {
 	t.Parallel()
-	l, flood := heldJunk(t, 2000)
+	l, flood := heldJunk(t, 2000, 0)
 	claim := l.sign(record.HolderName(fuzzHolder), record.Ask, "real", "{}")
 	for block := range 20 * time.Minute / blockTime {
 		flood()

@@ -465,28 +465,43 @@ func (s *stage) feed(shocks ...any) {
 
 const quakeParams = `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":6,"payout":1000}]}`
 
+var quakeWithNotes = strings.Replace(string(examples.Source("earthquake_cover")), "\nargs:\n", "\nargs:\n  notes: {type: list, max: 256, of: time}\n", 1)
+
+func watchWithNotes(n int) string {
+	return `{"every":"1m","args":{"notes":[` + strings.Repeat(`"2027-01-01T00:00:00.00000000Z",`, n-1) + `"2027-01-01T00:00:00Z"]}}`
+}
+
+// Its args fit a question, but not with two more. It would miss a hidden shock in silence.
+func TestAWatchThatCouldNotLookBehindIsRefused(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", quakeWithNotes)
+	l.create("earthquake_cover", "p", quakeParams)
+	refusal := l.offer(l.sign("payer", record.Watch, "p", watchWithNotes(contract.MaxArgs/32-1)))
+	if refusal == nil || refusal.Code != accounts.Invalid || !strings.Contains(refusal.Error(), "no room to look behind") {
+		t.Errorf("it gets %v", refusal)
+	}
+}
+
 // The policy "a" comes first in the pass, and its cover begins after the main shock. That of "b" has the main shock.
 func TestALookBehindHoldsUpNoOtherPolicy(t *testing.T) {
 	t.Parallel()
-	const notes = "\nargs:\n  notes: {type: list, max: 256, of: time}\n"
-	source := strings.Replace(string(examples.Source("earthquake_cover")), "\nargs:\n", notes, 1)
 	for name, c := range map[string]struct {
 		until string
-		notes int   // in the watch's args, of 32 bytes each
-		paid  int64 // to "a"
+		notes int // in the watch's args, of 32 bytes each
 	}{
-		"control":                  {ledgerAt(9 * ledgerDay), 1, 1000},
-		"cover to the end of time": {"9999-12-31T23:59:59.999Z", 1, 1000},
-		"no room for more args":    {ledgerAt(9 * ledgerDay), contract.MaxArgs/32 - 1, 0},
+		"control":                  {ledgerAt(9 * ledgerDay), 1},
+		"cover to the end of time": {"9999-12-31T23:59:59.999Z", 1},
+		"just room for more args":  {ledgerAt(9 * ledgerDay), contract.MaxArgs/32 - 2},
 	} {
 		l := newLedgerHall(t, 4)
-		l.must("payer", record.Publish, "", source)
-		watch := `"watch":{"every":"1m","args":{"notes":[` + strings.Repeat(`"2027-01-01T00:00:00.00000000Z",`, c.notes-1) + `"2027-01-01T00:00:00Z"]}}`
+		l.must("payer", record.Publish, "", quakeWithNotes)
+		watch := `"watch":` + watchWithNotes(c.notes)
 		l.create("earthquake_cover", "a", quakeParams, watch, fmt.Sprintf(`"cover":{"from":%q,"until":%q}`, ledgerAt(ledgerDay), c.until))
 		l.create("earthquake_cover", "b", quakeParams, watch)
 		l.feed(feedShock(ledgerDay-time.Minute, 7.5), feedShock(ledgerDay+time.Minute, 6.5))
 		l.skipTo(ledgerDay + time.Hour)
-		if l.pass(5 * time.Minute); l.paidOn("a") != c.paid || l.paidOn("b") != 1000 {
+		if l.pass(5 * time.Minute); l.paidOn("a") != 1000 || l.paidOn("b") != 1000 {
 			t.Errorf("%s: they were paid %d and %d; the watch has %s", name, l.paidOn("a"), l.paidOn("b"), l.findingOf("b"))
 		}
 	}
@@ -530,5 +545,21 @@ func TestAWatchLooksBehindEachPeriodBeforeItRests(t *testing.T) {
 		if l.pass(15 * time.Minute); l.paidOn("p") != want.paid || len(l.final) > want.claims {
 			t.Errorf("a shock of %v: %d claims were paid %d, want %+v", magnitude, len(l.final), l.paidOn("p"), want)
 		}
+	}
+}
+
+// The covered shock is in the farthest of twenty periods. Under the others, not even the stronger one would be paid.
+func TestAWatchLooksBehindManyPeriods(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.publishExample("earthquake_cover")
+	l.create("earthquake_cover", "p", quakeParams, `"watch":{"every":"1m"}`, `"cover":{"until":`+insuredAt(20*time.Hour)+`}`)
+	for i := range 19 {
+		l.must("payer", record.Amend, "p", fmt.Sprintf(`{"from":%s,"params":{"tiers":[{"magnitude":8,"payout":%d}]}}`, insuredAt(time.Duration(1+i)*time.Hour), 999-i))
+	}
+	l.feed(feedShock(time.Minute, 6.5), feedShock(21*time.Hour, 7.5))
+	l.skipTo(22 * time.Hour)
+	if l.pass(3 * time.Minute); l.paidOn("p") != 1000 {
+		t.Errorf("%d claims were paid %d", len(l.final), l.paidOn("p"))
 	}
 }

@@ -30,15 +30,16 @@ type questionState struct {
 	Disputed bool               // it is in the census as such
 	Passed   *certificate.Round // a round whose count has passed, and whose text is being weighed
 
+	HeadStart   certificate.Clock // it stands in line as if it had been asked so much earlier
 	KeptWaiting certificate.Clock // by the network itself, in its present stage
 	Queued      certificate.Clock // the part of that which was in the models' queues
 	GuestOf     string            // the payer in whose turn it came into memory, if it did not fit
 }
 
 // Ask takes a new question. Its id must never have been used, and its case must have a subject.
-func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int) {
+func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int, headStart certificate.Clock) {
 	asked.Asked = k.is.Now
-	q := &Question{is: questionState{Record: asked, Size: size}, asked: c, payer: k.host.Books.Payer(&asked)}
+	q := &Question{is: questionState{Record: asked, Size: size, HeadStart: headStart}, asked: c, payer: k.host.Books.Payer(&asked)}
 	k.questions[asked.ID] = q
 	if asked.Limits.Check {
 		k.is.Census.Checks++

@@ -31,7 +31,7 @@ func (l Line) compare(m Line) int {
 type Order uint8
 
 const (
-	ByTurn     Order = iota // by when a hearing is due; if that was at once, by when its first question was asked
+	ByTurn     Order = iota // by when a hearing is due; if that was at once, by the earliest [Question.Since] of its questions
 	ByDeadline              // by when the first of its questions runs out of patience
 	orders
 )
@@ -117,7 +117,8 @@ func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket) {
 			tickets = append(tickets, ticket{Line: line, Place: [orders]certificate.Clock{turn, q.Deadline()}})
 		}
 		t := &tickets[places[line]]
-		t.Place[ByDeadline], t.Questions, t.Bytes = min(t.Place[ByDeadline], q.Deadline()), t.Questions+1, t.Bytes+q.is.Size
+		t.Place[ByTurn], t.Place[ByDeadline] = min(t.Place[ByTurn], turn), min(t.Place[ByDeadline], q.Deadline())
+		t.Questions, t.Bytes = t.Questions+1, t.Bytes+q.is.Size
 	}
 	return tickets
 }

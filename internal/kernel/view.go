@@ -200,8 +200,8 @@ func (q *Question) Payer() string { return q.payer }
 // IsCheck reports whether it is a watch's check, which leaves no record.
 func (q *Question) IsCheck() bool { return q.is.Record.Limits.Check }
 
-// Since returns when it was asked.
-func (q *Question) Since() certificate.Clock { return q.is.Record.Asked.Clock }
+// Since returns its place in its payer's line: when it was asked, less any head start. It is never 0.
+func (q *Question) Since() certificate.Clock { return max(q.is.Record.Asked.Clock-q.is.HeadStart, 1) }
 
 // Pays reports whether a vote would be awarded anything on this question.
 func (q *Question) Pays(vote record.Vote) bool {

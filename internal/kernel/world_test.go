@@ -195,7 +195,7 @@ func (w *world) ask(policy, incident string) {
 	q.Earlier = uint64(len(w.asked))
 	q.Submission.Args = fmt.Appendf(nil, `{"incident": %q}`, incident)
 	w.asked = append(w.asked, q.ID)
-	w.k.Ask(q, w.Case(&q), 0)
+	w.k.Ask(q, w.Case(&q), 0, 0)
 }
 
 func (w *world) appeal(id record.QuestionID, side certificate.Side) {

@@ -15,7 +15,7 @@ import (
 // give each a turn, whatever anyone asks afterward:
 //
 //   - A payer may always have its equal share of the room, and more while there is any.
-//   - No new hearing passes an older one of the same payer that is due.
+//   - No new hearing passes an older one of the same payer that is due. A holder's is as old as its policy has been idle.
 //   - In each block, a line whose payer has room, and has paid for its last turns, moves by at least one.
 //
 // The wait costs no patience, and nor does one in the models' queues, so it is the door that keeps it short: see [Steering.Crowded].
@@ -116,11 +116,12 @@ func (s *Steering) takeOn(h *kernel.Hearing, p *plan, waiting []*kernel.Question
 
 func (s *Steering) mayStart(h *kernel.Hearing, q *kernel.Question) bool {
 	l := s.lane(q.Payer())
-	if h.Appeal() || h.OnWordings() || q.Repeats() > 0 {
-		// What has begun goes ahead of new questions. But holders' appeals have no ration to bound them.
+	first := l.Next == 0 || q.Since() < l.Next
+	if h.Appeal() && first || h.OnWordings() || q.Repeats() > 0 {
+		// What has begun goes ahead of new questions. But holders' appeals have no ration to bound them, so an appeal keeps its question's place.
 		return s.room(l, 2*s.mostLive()) > 0
 	}
-	return s.room(l, s.capacity()) > 0 && (l.Next == 0 || q.Since() < l.Next) && !s.shortHanded()
+	return s.room(l, s.capacity()) > 0 && first && !s.shortHanded()
 }
 
 // shortHanded reports whether too few are present to decide anything, and those have a queue.

@@ -24,8 +24,21 @@ The tests are `TestAPayerKeepsItsHolderOutWithHoldersOfItsOwn`, `TestAPayerKeeps
 That costs a burst of claims on new policies up to half of the holders' share. A holder's claim may wait for longer than the ten minutes that the door otherwise allows. Behind 2,000 questions
 that hang, on a network with room for 20 hearings, it waited 4 hours 35 minutes. A policy's row has one more field.
 
-**Still open.** Junk that is older than the real policy, and has been saved, comes before it, once each. 12,000 such policies keep it out for over ten minutes: `TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved`, which is expected to fail.
-No order of serving can cure that. They look just like 12,000 earlier customers with a claim each, and one of those must come last. Only a price for a policy, or a bound on their number, would bound the delay, and policies are nearly free.
-The wait in the line has no bound either, and for that the junk need not be older: a place in the line is at its end. Behind 1,000 newer policies with a question each that hangs, a claim had no answer after 30 minutes:
-`TestAPayerDelaysItsHolderWithQuestionsThatHang`, which is expected to fail. Serving the line by the policies' idle time would cure that for newer junk, and has not been tried.
+**The order of the line.** A place in the line was at its end, so junk that was made after the real policy, or used again and again, held a claim up for hours. A holder's question now stands in the line as of when its
+policy was made, or last had a question. So its first try waits for at most one turn of each policy that has been idle for as long, and for the tries that were due before then. The payer cannot add to those afterward.
+The tests are `TestAHolderPassesPoliciesThatAreNewer` and `TestJunkPassesAHolderOnlyOnce`. In both the claim is paid within five minutes, and was not before.
+
+That alone left a way round. An appeal passed the whole line, so appeals that hung, of answers saved up on newer junk, kept the room full. An appeal now keeps its question's place: `TestAppealsOnNewerPoliciesDoNotPassAHolder`.
+So a holder's appeal can wait behind claims on older policies, as its question did.
+
+In a burst of honest claims, holders are now heard by the age of their policies, and not in the order of asking. A question's saved state has one more field.
+
+**Still open.** Junk that is as old as the real policy, and has been saved, comes before it, once each. 12,000 such policies keep it out for over ten minutes, and 1,000 with a question that hangs keep it waiting for over 30:
+`TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved` and `TestAPayerDelaysItsHolderWithQuestionsThatHang`, which are expected to fail.
+No order of serving can cure that. They look just like earlier customers with a claim each, and one of those must come last. Taking turns by the holder's key would cure nothing, since keys are free.
+Only a price for a policy, or a bound on their number, would bound the delay, and policies are nearly free.
+
+A claim that needs a second try, since its own sites were down, takes its place as of when that try is due. Junk of any age is then ahead of it: `TestAPayerDelaysItsHoldersSecondTry`, which is expected to fail.
+Letting a try keep its first place was not done, since older junk would then pass a claim with every one of its tries.
+
 A claimant that is an application, and is named in `askers`, is not affected.

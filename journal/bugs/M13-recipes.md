@@ -19,4 +19,4 @@ An attack on that found [M30](M30-a-refused-claim-stalls-a-watch.md) and [M31](M
 **Cost.** Two new keys in a template. After a strong shock, a policy whose cover ended or began within 30 days of it gets claims that may find nothing. They are repeated as close calls are:
 seven times in the first day if it is checked every minute, and ever more rarely after that.
 
-**Left.** Within one period of cover, a weaker event is seen only once the stronger has left the feed. So is one in a period whose terms would pay no more for the stronger, or that is not among the nearest eight. A hidden shock that is reported late waits for the next of those claims.
+**Left.** Within one period of cover, a weaker event is seen only once the stronger has left the feed. So is one in a period whose terms would pay no more for the stronger. A hidden shock that is reported late waits for the next of those claims.

@@ -8,8 +8,8 @@ A lowered deductible had a smaller fault of the same kind. An earlier loss that 
 **Cause.** After a raise, no way of paying can be right. C and A alone are under both deductibles, and B may never be claimed, so they must get 0. If B is claimed then, it must bring all 6,000.
 But its award is 4,000, and `Verify` holds every result to its award. The loss counts twice: it is paid under the old terms, and meets the new deductible too.
 
-**Fix.** An amendment that raises an aggregate deductible is refused. The owner ends the period and renews. A template does not declare its deductible, so it is found by running `settle`: it is the
-largest loss that is paid nothing, less the largest that still is once that one has been counted ([M33](M33-coinsurance-taken-for-a-deductible.md)).
+**Fix.** An amendment that raises an aggregate deductible is refused. The owner ends the period and renews. A template does not declare its deductible, so it is found by running `settle`: it is how much
+larger the first loss must be than a later one, to be paid as much ([M33](M33-coinsurance-taken-for-a-deductible.md), [M34](M34-a-franchise-hid-a-deductible.md)).
 
 A deductible that only falls never counts a loss twice. Each amended state keeps what its own incidents lost to the deductible, and an earlier claim brings that back, as far as the later terms would pay it.
 

@@ -7,8 +7,9 @@ Args that left no room for two more did the same.
 
 **Fix.** A look behind goes no further than 30 days from the finding. A pass goes on past a claim that is refused as invalid, since waiting cannot mend that.
 
-**Test.** `TestALookBehindHoldsUpNoOtherPolicy`, in `internal/hall`.
+A watch whose args left no room still could not look behind, and did not say so. It is now refused when it is made, with the bytes that it is over.
 
-**Cost.** None.
+**Tests.** `TestALookBehindHoldsUpNoOtherPolicy` and `TestAWatchThatCouldNotLookBehindIsRefused`, in `internal/hall`. The first had a case with no room, which can no longer be staged. It now has one with just enough, which is paid.
+No known input still makes a watch's claim invalid, so no test reaches that part of the pass.
 
-**Left.** A watch whose args are within about 60 bytes of their limit of 8 kB cannot look behind, and does not say so.
+**Cost.** On a template that looks behind, a watch's args have about 60 bytes less than 8 kB.

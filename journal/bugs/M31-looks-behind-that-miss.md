@@ -12,4 +12,7 @@ If the terms had changed seven times between the two shocks, only three periods 
 **Also.** A look behind made the watch forget what its last claim had been for. So a finding that wavered about a threshold seemed new each time, and a close call was claimed 360 times in a day, any of which luck could pay.
 The watch now remembers: `TestLooksBehindDoNotRenewACloseCallsLuck`, in `internal/accounts`.
 
-**Cost.** Up to eight claims that may find nothing between two rests, where there was one. A watch's row for a policy has one more field.
+Only the nearest eight periods were tried, even if none of those could pay, and the rulings under them were not charged for. Now all are tried, and the owner pays for each ruling.
+The tests are `TestAWatchLooksBehindManyPeriods`, in `internal/hall`, and `TestALookBehindIsPaidForByThePeriod`, in `internal/accounts`.
+
+**Cost.** Between two rests there is a claim that may find nothing for each period that might pay, where there was one. Each waits for the last to end. By its price, a look behind the most periods that a policy can have takes 5 ms, or under a quarter of a second with the costliest award. A watch's row for a policy has one more field.

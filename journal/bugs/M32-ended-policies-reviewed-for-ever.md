@@ -7,6 +7,6 @@ Each look is charged to the owner's ration, which the claims on its live policie
 
 **Fix.** Once a policy's pace has slowed, time alone has it looked at no more often than that.
 
-**Test.** `TestAnEndedPolicyIsReviewedEverMoreRarely`, in `internal/accounts`.
+**Test.** `TestAnEndedPolicyIsReviewedEverMoreRarely`, in `internal/accounts`. `TestASlowedWatchStillClaimsWhatTimeBrings` shows that a waiting period is still paid.
 
-**Cost.** A finding that comes to pay by time alone, over 30 days after the cover, is claimed up to one check's interval later.
+**Cost.** A finding that comes to pay by time alone, over 30 days after the cover, is claimed up to one check's interval later. If it pays only between two such looks, it needs a claim by hand.

@@ -59,6 +59,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M31](M31-looks-behind-that-miss.md): a watch looked behind a shock, and still missed the covered one
 - [M32](M32-ended-policies-reviewed-for-ever.md): a watched policy was looked at every ten minutes for ever
 - [M33](M33-coinsurance-taken-for-a-deductible.md): a share of coinsurance was taken for a raised deductible
+- [M34](M34-a-franchise-hid-a-deductible.md): a franchise hid a raised deductible, and the order of claims changed the total
 
 ## Policies, watches and the ledger
 
