@@ -119,7 +119,9 @@ class Hostile:
                 return reply
             return attempt
         early, timely = judged("A32", [404]), judged("A33", [202])
-        if (await c.persist(early, 30)).doubt or not await c.create("acme", "port", [self.policy(name, sites)]) or (await c.persist(timely, 30)).doubt:
+        if (await c.persist(early, 30)).doubt or not await c.create("acme", "port", [self.policy(name, sites)]):
+            return "nothing"
+        if all(reply.doubt for reply in await asyncio.gather(*(c.persist(timely, 30) for _ in range(3)))):  # Its first copies race each other.
             return "nothing"
         self.seen += [(now(), until, attempt) for attempt in (early, timely)]
         sent = []
