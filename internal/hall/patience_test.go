@@ -60,6 +60,43 @@ func TestSlowSeatsAreLetFinish(t *testing.T) {
 	}
 }
 
+// Every seat waits ten minutes for its turn at a site, says so as a judge does, and drops its work when it is released.
+func TestWaitingForASitesRateUsesUpNoPatience(t *testing.T) {
+	t.Parallel()
+	for _, validators := range []record.Validator{4, 40} {
+		cfg := hall.DefaultConfig(make([]hall.Member, validators))
+		cfg.Patience = time.Minute
+		s := newStage(t, cfg)
+		s.alone = true
+		s.allAnswer("silent") // so the stage only reveals for them
+		s.request(record.Request{Kind: record.Ask, App: "payer", Key: "q", Subject: "over-60", Body: []byte(`{"incident": "gale"}`)})
+
+		id, turn, waiting := record.QuestionFor("payer", "q"), s.now.Add(10*time.Minute), map[record.Validator]kernel.Duty{}
+		for s.ended[id] == nil {
+			for _, duty := range s.block().Duties {
+				switch duty.Kind {
+				case kernel.Sit:
+					waiting[duty.To] = duty
+					s.say(0, duty.To, record.Records{Excuses: []record.Excuse{{Hearing: duty.Hearing, Trouble: record.Slow}}})
+				case kernel.Release:
+					delete(waiting, duty.To)
+				}
+			}
+			for v := range validators {
+				if duty, waits := waiting[v]; waits && s.now.Before(turn) {
+					s.say(0, v, record.Records{Health: []record.Health{{Backlog: record.InLine}}})
+				} else if waits {
+					delete(waiting, v)
+					s.sit(duty, conduct{answer: `{"hours": 53}`}, record.Salt{byte(v)})
+				}
+			}
+		}
+		if q := s.ended[id]; q.Status != certificate.Final {
+			t.Errorf("with %d validators it ended %v %q", validators, q.Status, q.Reason)
+		}
+	}
+}
+
 // Promise 8. Nobody lies, the patience is an hour, and a reading takes 8 s. The question's pages are down for well under an hour.
 // The pause has grown so long that the next try is at the very end of the patience, so that try must be let finish.
 func TestAnOutageShorterThanThePatienceCostsTheAnswer(t *testing.T) {

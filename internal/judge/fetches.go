@@ -17,6 +17,8 @@ const (
 	shelfLife = 8 * time.Second
 	// maxRetryWait is the longest that a seat waits for a site that asks it to.
 	maxRetryWait = 10 * time.Second
+	// maxPutOff is how long a site may go on asking. While its validator has any queue, a seat that waits uses up no patience.
+	maxPutOff = time.Minute
 )
 
 // fetch returns a fetch that is new enough for a task, sharing one if it can. It is queued once a task awaits it.
@@ -47,6 +49,9 @@ func (f *Fetch) oldest() (first record.HearingID) {
 	}
 	return first
 }
+
+// inLine reports whether a fetch lacks only its turn at the validator's own rate, though its site may be holding another application that shares it.
+func (f *Fetch) inLine() bool { return f.got.NoTurn || f.noTurn && !f.over() }
 
 // For returns the application in whose name it is sent.
 func (f *Fetch) For() string { return cmp.Or(f.standIn, f.App) }
@@ -80,12 +85,19 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 		return
 	}
 	next, isHeld := failed, page.Reason == source.AskedToWait || page.Reason == source.Busy
+	putOff := page.Reason == source.AskedToWait && !page.NoTurn
+	if putOff {
+		f.putOffAt = cmp.Or(f.putOffAt, now)
+	} else {
+		f.putOffAt, f.noTurn = time.Time{}, page.NoTurn
+	}
 	switch {
 	case page.Outcome != source.Unavailable:
 		next, f.earlier = done, nil
 		f.digest = record.Hash("page", []byte(page.URL), []byte(page.Text))
 	case page.Reason == source.Unreachable:
 		next = f.fail()
+	case putOff && now.Sub(f.putOffAt) > maxPutOff:
 	case isHeld && f.passOn(now):
 		next = queued
 	case isHeld && f.retryAt.Sub(now) <= maxRetryWait:

@@ -127,6 +127,8 @@ func (j *Judge) health() []record.Health {
 	var now record.Health
 	if backlog := j.Backlog(); backlog >= leastBacklog {
 		now.Backlog = backlog.Round(time.Millisecond)
+	} else if j.now.Sub(j.inLine) < record.HealthEvery {
+		now.Backlog = record.InLine
 	} else if j.now.Sub(j.laboured) < record.HealthEvery {
 		now.Backlog = record.Labouring
 	}

@@ -71,6 +71,7 @@ type Judge struct {
 	said       record.Health
 	saidAt     time.Time
 	laboured   time.Time // when it last had a long task under way
+	inLine     time.Time // and one that waited for a site's rate
 
 	work   Work
 	wakeAt time.Time

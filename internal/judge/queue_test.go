@@ -212,3 +212,26 @@ func TestAFetchNamesTheOldestHearingThatWantsIt(t *testing.T) {
 		t.Errorf("it began %d fetches", len(fetches))
 	}
 }
+
+// The site holds a stranger for a day. It asks for the page for which the insurer stands in line.
+func TestAHeldApplicationTakesNoPlaceInALineFromAnother(t *testing.T) {
+	s := busyStage()
+	s.seat("stranger", "kessa")
+	s.seat("insurer", "kessa")
+	s.judge.OnDuties(s.now(), s.hallClock(), s.duties)
+	for ; s.clock < 3*time.Minute; s.clock += step {
+		s.judge.OnTick(s.now())
+		work := s.judge.Ready()
+		for _, f := range work.Fetches {
+			page := source.Page{URL: f.URL, Reason: source.AskedToWait, NoTurn: true}
+			if f.For() == "stranger" {
+				page.NoTurn, page.RetryAt = false, s.now().Add(24*time.Hour)
+			}
+			s.judge.OnFetched(s.now(), f, page)
+		}
+		s.tell(work.Records)
+	}
+	if said := s.out.String(); strings.Contains(said, "could not be read") || strings.Contains(said, "backlog: 1ms") || !strings.Contains(said, "backlog: 2ms") {
+		t.Error(said)
+	}
+}

@@ -106,7 +106,7 @@ func (t *task) mayFollow(s *site, p, other *page) bool {
 // only if its site still says that there is no such page: pages vanish, and only a report overturns a report.
 func (j *Judge) doesWithout(t *task, p *page) bool {
 	isGone := p.fetch.got.Outcome == source.Missing && !source.Moved(p.fetch.URL, p.fetch.got.URL)
-	return p.kind == linked && j.hasWaited(t, p) && (isGone || !t.reliesOn(p))
+	return p.kind == linked && j.hasWaited(t, p) && !p.fetch.inLine() && (isGone || !t.reliesOn(p))
 }
 
 // hasWaited reports whether a task is an appeal that has waited as long as it may for a page whose fault may pass.

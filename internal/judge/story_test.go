@@ -25,7 +25,7 @@ import (
 // judge, run it with -rewrite and read the difference. The commands are:
 //
 //	judge [TEMPLATE] [slots=16]   starts afresh, with a template from testdata
-//	sites ADDRESS=PAGE…   a PAGE is hours, (any text), down, walled or paywalled; an ADDRESS is a, or a/news/x
+//	sites ADDRESS=PAGE…   a PAGE is hours, (any text), down, walled, paywalled or crowded; an ADDRESS is a, or a/news/x
 //	page ADDRESS says=PAGE [day=N] [listed=N] [headline=TEXT] [to=ADDRESS] [cut] [unlisted] [rows=(N,…)] [lists=(ADDRESS,…)] [entries=(ADDRESS,…)] [wait=TIME]
 //	web up | down
 //	model up | down | busy
@@ -133,6 +133,9 @@ func (s *stage) run(t *testing.T, c command) {
 }
 
 func pageOf(address, says string) source.Page {
+	if says == "crowded" { // by the validator's own requests
+		return source.Page{URL: long(address), Reason: source.AskedToWait, NoTurn: true}
+	}
 	if reason := map[string]source.Reason{"down": source.Unreachable, "walled": source.BotWall, "paywalled": source.Paywall}[says]; reason != 0 {
 		return source.Failed(long(address), reason, "")
 	}

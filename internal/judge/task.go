@@ -94,10 +94,13 @@ func (j *Judge) progress(t *task) {
 	if !t.done && j.now.Sub(t.began) >= record.LongTask {
 		j.laboured = j.now
 	}
-	// A queue or an outage is the validator's state, which its health tells.
+	if slices.ContainsFunc(t.sites, (*site).hasLine) {
+		j.inLine = j.now
+	}
+	// The model's queue or an outage is the validator's state, which its health tells.
 	late := j.due(t, t.began.Add(slowAfter*(j.calls.latency+j.fetches.latency)))
 	switch {
-	case !late || t.done || t.slow || j.said != record.Health{}:
+	case !late || t.done || t.slow || j.said != record.Health{} && j.said != record.Health{Backlog: record.InLine}:
 	case slices.ContainsFunc(t.sites, (*site).retriesNonsense):
 		j.giveUp(t, record.Nonsense) // That is the truer reason. A reply that does come is kept for the next call.
 	default:
@@ -107,6 +110,10 @@ func (j *Judge) progress(t *task) {
 }
 
 func (s *site) retriesNonsense() bool { return s.voice.call != nil && s.voice.call.nonsense > 0 }
+
+func (s *site) hasLine() bool {
+	return slices.ContainsFunc(s.pages, func(p *page) bool { return p.fetch.inLine() })
+}
 
 // step does the next thing, and reports whether another may follow at once.
 func (j *Judge) step(t *task) bool {

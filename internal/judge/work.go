@@ -38,6 +38,8 @@ type Fetch struct {
 	held      []string  // the applications that have been asked to wait for it, or had no worker
 	standIn   string    // another that wants it, and has not been
 	retryAt   time.Time // when the first of their waits ends
+	putOffAt  time.Time // since when its site has only asked it to wait
+	noTurn    bool      // its last try before that found no turn
 	earlier   *Fetch    // the last of this page that succeeded, until this one has
 	began     certificate.Clock
 	startedAt time.Time

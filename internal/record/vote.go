@@ -218,6 +218,9 @@ const LongTask = 20 * time.Second
 // Labouring is the backlog that it then reports, if its model has no queue.
 const Labouring = time.Millisecond
 
+// InLine is the backlog that it reports while seats wait for a site's rate. That is a queue, but it delays no other work.
+const InLine = 2 * Labouring
+
 // Health is the state of a validator, whatever the subject.
 type Health struct {
 	_       struct{} `cbor:",toarray"`

@@ -175,7 +175,7 @@ func (f *Fetcher) failedDownload(address string, err error) source.Page {
 	wait, mustWait := errors.AsType[waitError](err)
 	switch {
 	case mustWait:
-		page.Reason, page.RetryAt = source.AskedToWait, wait.until
+		page.Reason, page.RetryAt, page.NoTurn = source.AskedToWait, wait.until, wait.noTurn
 	case errors.Is(err, ErrPrivate) || errors.Is(err, errAddress):
 		page.Reason = source.Refused
 	case errors.Is(err, bound.ErrTooLarge):

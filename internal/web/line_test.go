@@ -55,7 +55,7 @@ func (s *busySite) want(ctx context.Context, path string, within time.Duration) 
 		const rest = 200 * time.Millisecond
 		request := source.Request{URL: "http://times.example" + path}
 		page := s.fetcher.Read(ctx, request)
-		for ; page.Reason == source.AskedToWait && time.Since(s.began) < within; page = s.fetcher.Read(ctx, request) {
+		for ; page.NoTurn && time.Since(s.began) < within; page = s.fetcher.Read(ctx, request) {
 			time.Sleep(rest)
 		}
 		if took := time.Since(s.began); page.Err() != nil || took > within {

@@ -51,7 +51,10 @@ func (f *Fetcher) siteOf(address *url.URL) *site {
 }
 
 // A waitError is a fetch that must not be made yet.
-type waitError struct{ until time.Time }
+type waitError struct {
+	until  time.Time
+	noTurn bool // by the operator's rate, and not at the site's wish
+}
 
 func (e waitError) Error() string { return "wait until " + e.until.UTC().Format(time.RFC3339) }
 
@@ -84,7 +87,7 @@ func (f *Fetcher) takeTurn(ctx context.Context, address *url.URL, longest time.D
 	defer cancel()
 	done, err := s.line.AwaitRanked(inLine, rankOf(ctx), applicationOf(ctx))
 	if err != nil {
-		return cmp.Or(ctx.Err(), error(waitError{time.Now()}))
+		return cmp.Or(ctx.Err(), error(waitError{until: time.Now(), noTurn: true}))
 	}
 	defer done()
 	turn := s.limiter.Reserve()
@@ -94,7 +97,7 @@ func (f *Fetcher) takeTurn(ctx context.Context, address *url.URL, longest time.D
 	}
 	if wait > time.Until(latest) {
 		turn.Cancel()
-		return waitError{time.Now().Add(wait)}
+		return waitError{until: time.Now().Add(wait), noTurn: true}
 	}
 	select {
 	case <-time.After(wait):
@@ -120,7 +123,7 @@ func (f *Fetcher) checkHold(ctx context.Context, address *url.URL) error {
 	ofAddress, ofApplication, ofAll := holdsOn(address, applicationOf(ctx))
 	for _, key := range []string{ofAddress, ofApplication, ofAll} {
 		if h, _ := f.holds.get(key); time.Now().Before(h.until) {
-			return waitError{h.until}
+			return waitError{until: h.until}
 		}
 	}
 	return nil
@@ -146,7 +149,7 @@ func (f *Fetcher) noteRetryAfter(ctx context.Context, address *url.URL, response
 	for _, key := range []string{originOf(address), ofAddress, ofApplication} {
 		f.extendHold(key, refused)
 	}
-	return waitError{refused.until}
+	return waitError{until: refused.until}
 }
 
 func (f *Fetcher) extendHold(key string, h hold) {

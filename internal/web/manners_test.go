@@ -109,7 +109,7 @@ func TestRetryAfterHoldsTheWholeHost(t *testing.T) {
 		f := fetcher(t, Config{AllowPrivate: true})
 		for i := range 100 {
 			page := read(t, f, fmt.Sprint(h.URL, "/", i))
-			if page.Reason != source.AskedToWait || time.Until(page.RetryAt) < 50*time.Minute || h.requests.Load() != 1 {
+			if page.Reason != source.AskedToWait || page.NoTurn || time.Until(page.RetryAt) < 50*time.Minute || h.requests.Load() != 1 {
 				t.Fatalf("after %d requests: %v", h.requests.Load(), page.Err())
 			}
 		}

@@ -89,6 +89,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [V10](V10-link-passed-over-in-a-queue.md): a seat in a long queue passed over a link that had been down for seconds
 - [V11](V11-divided-count-waits-for-the-away.md): a count that a correction had divided was not read again while any seat was away
 - [V12](V12-a-sites-line.md): a few dozen claims on one site could keep each other from ever being read
+- [V13](V13-a-sites-rate-used-up-patience.md): claims that waited for a site's rate were given up, and a link could be passed over for it
 
 ## Evidence
 

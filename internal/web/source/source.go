@@ -27,6 +27,7 @@ type Page struct {
 	Reason  Reason    // why it is unavailable
 	Detail  string    // for the operator; it may differ between validators
 	RetryAt time.Time // when a site that asked us to wait may be asked again
+	NoTurn  bool      // that was only the operator's rate, so it says nothing of the site
 
 	Headline string
 	// Text begins with the headline. Two visits to an unchanged article give the same text.
