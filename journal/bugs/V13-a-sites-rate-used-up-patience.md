@@ -11,6 +11,6 @@ In a judge's story, an appeal whose links were due was heard without one that ha
 No appeal does without such a link. A site that itself asks for a moment, again and again, now counts as unavailable after a minute, or its questions would not end while the validator had any queue.
 
 **Tests.** `TestWaitingForASitesRateUsesUpNoPatience`, `TestAHeldApplicationTakesNoPlaceInALineFromAnother`, the last story of `judge/testdata/stories/links.txt`, and the last two of `trouble.txt`.
-On real validators all 240 were then answered, in two minutes. That run depends on the machine's speed, so it is not among the tests.
+On real validators all 240 were then answered, in two minutes. So were 760, in six minutes, with one validator killed and restarted. Those runs depend on the machine's speed, so they are not among the tests.
 
 **Cost, and what is left.** Such a burst is still taken whole and answered late, which is the open half of V1. While any site has a line, other hearings too use up no patience for as long as their seats are still trying.
