@@ -204,11 +204,12 @@ func TestAStrangerGetsNoLink(t *testing.T) {
 			t.Error("a stranger was told the node's status")
 		}
 	}
-	link, err := l.mesh.Dial(t.Context(), cfg.Self, service)
-	if err == nil {
-		_, err = readFrame(link, statusLimits, patience)
-	}
-	if err != nil {
+	var link *mesh.Link
+	l.await("a member's link", func() bool { // A busy machine can outlast a dial's one second.
+		link, err = l.mesh.Dial(t.Context(), cfg.Self, service)
+		return err == nil
+	})
+	if _, err := readFrame(link, statusLimits, patience); err != nil {
 		t.Errorf("a member got %v", err)
 	}
 }

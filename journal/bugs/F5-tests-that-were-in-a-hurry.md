@@ -1,4 +1,4 @@
-# F5: four tests took for granted what a busy machine does not give
+# F5: several tests took for granted what a busy machine does not give
 
 Each was found by running it over and over at a load of 100 to 500 on 32 cores, or by reading. In each the test was wrong, and what it asserts is as it was.
 
@@ -6,6 +6,7 @@ Each was found by running it over and over at a load of 100 to 500 on 32 cores, 
 |---|---|---|---|
 | `TestARecoveryThatIsDroppedLeavesTheMarksConfirmed` | 4 of 180 runs waited in vain for a block | It stopped the nodes once all were cleared to vote. One might not have signed yet, and a mark with no vote may be a founder's old copy, so that node rightly would not help to restart the log. | Every test's cluster now runs until each node has signed. Three tests had such a wait of their own. It then passed 452 times of 452. |
 | `TestJunkGetsItsSenderBanned` | a nil link, in 4 of about 60 runs beside 49 other tests on three cores | It dialled once. A dial has one second and a handshake three, and the failures' times fit those. | It dials again, as a peer does, and still sends its junk only once. |
+| `TestAStrangerGetsNoLink` | a member's dial timed out, in 1 of about 20 such runs | The same. | The member dials again. |
 | `TestClaims/overturned` | its appeal came too late, once | It files two claims and waits two seconds for a correction before it appeals. At a load of 130 that took 5.1 s of a window of 8. | Its template has a window of 30 s. |
 | two tests of revocation in `api` | by reading | Their controls gave a webhook or a stream three seconds to deliver. | What must come has a minute. What must not come is listened for as long as before. |
 

@@ -257,4 +257,4 @@ and which test shows it. Those that are still open are in the README's [known is
 - [F2](F2-a-clear-claim-that-was-not.md): the lab's own outside check failed now and then, on a claim that it took for clear
 - [F3](F3-a-busy-heir-began-again.md): on a starved machine, a validator that had left never finished handing on its statements
 - [F4](F4-a-test-read-the-last-page.md): a test of the explorer could act on the page that it was leaving
-- [F5](F5-tests-that-were-in-a-hurry.md): four tests took for granted what a busy machine does not give
+- [F5](F5-tests-that-were-in-a-hurry.md): several tests took for granted what a busy machine does not give
