@@ -50,7 +50,7 @@ type RowResult struct {
 	Problem  *Problem  `json:"problem,omitempty" doc:"Otherwise. After a 429 or a 503, send the row again."`
 }
 
-// A RowError is why one row was not taken.
+// A RowError is why one row was not taken. If a node refused it, but not [RefusedForGood], it may yet be.
 type RowError struct {
 	Row int // from 1
 	Err error

@@ -599,6 +599,46 @@ func TestALiarCannotHaveMoreThanAPageReadAgain(t *testing.T) {
 	}
 }
 
+// A list is one node's word, so its first node can leave questions out, rewind it or end it. It can invent none.
+func TestALiarWhoIsAskedFirstChoosesWhatAListLeavesOut(t *testing.T) {
+	n := newNetwork(t)
+	a, b := n.acknowledged("a"), n.acknowledged("b")
+	pages := func(byCursor map[string]client.QuestionList) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/v1/questions" {
+				lists(http.StatusNotFound, client.CodeNotFound)(w, r)
+				return
+			}
+			_ = json.NewEncoder(w).Encode(byCursor[r.URL.Query().Get("cursor")])
+		}
+	}
+	page := func(next string, questions ...client.Question) client.QuestionList {
+		return client.QuestionList{Questions: questions, Next: next}
+	}
+	honest := pages(map[string]client.QuestionList{"": page("b", a), "a": page("b", a), "b": page("", b)})
+	for name, c := range map[string]struct {
+		liar http.HandlerFunc
+		want []string
+	}{
+		"control":    {honest, []string{a.ID, b.ID}},
+		"leaves out": {pages(map[string]client.QuestionList{"": page("b"), "b": page("", b)}), []string{b.ID}},
+		"ends":       {pages(map[string]client.QuestionList{"": page("", a)}), []string{a.ID}},
+		"rewinds":    {pages(map[string]client.QuestionList{"": page("a", a), "a": page("", a)}), []string{a.ID, a.ID}},
+		"invents":    {pages(map[string]client.QuestionList{"": page("", n.acknowledged("none"))}), nil},
+	} {
+		var got []string
+		for q, err := range n.clientInTurn(c.liar, honest, honest, honest).Questions(t.Context(), client.Filter{}) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			got = append(got, q.ID)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: it lists %v, not %v", name, got, c.want)
+		}
+	}
+}
+
 func TestAListIsNotCutShortInSilenceByARevocation(t *testing.T) {
 	n, behind := newNetwork(t), lists(http.StatusUnauthorized, client.CodeBadCredentials)
 	c := n.clientInTurn(lists(http.StatusUnauthorized, client.CodeBadCredentials, n.acknowledged("k")), behind, behind, behind)

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 )
 
@@ -69,6 +70,16 @@ func StatusCode(err error) int {
 		return problem.Status
 	}
 	return 0
+}
+
+// RefusedForGood reports whether err says that a write will never be taken. After any other
+// refusal, a node that has seen the write may still carry it, so keep its idempotency key.
+func RefusedForGood(err error) bool {
+	switch StatusCode(err) {
+	case http.StatusForbidden, http.StatusNotFound, http.StatusConflict, http.StatusUnprocessableEntity:
+		return true
+	}
+	return false
 }
 
 // ErrorCode returns the code of the [Problem] in err, or "".

@@ -74,10 +74,13 @@ func (b *books) unsent() (claims []claim, err error) {
 	return claims, err
 }
 
-// sent forgets the claims that were refused, so that they can be mended.
+// sent forgets the claims that were refused for good, so that they can be mended.
 func (b *books) sent(claims []claim, refused map[string]error) error {
 	return b.Update(func(tx *bbolt.Tx) (err error) {
 		for _, c := range claims {
+			if mayYetBeTaken(refused[c.ID]) {
+				continue
+			}
 			id := []byte(c.ID)
 			if err = errors.Join(err, tx.Bucket(unsentClaims).Delete(id)); refused[c.ID] != nil {
 				err = errors.Join(err, tx.Bucket(allClaims).Delete(id), tx.Bucket(openClaims).Delete(id))

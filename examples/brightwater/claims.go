@@ -75,6 +75,9 @@ func (o *office) send(ctx context.Context) (refused map[string]error, err error)
 		for _, f := range failures {
 			c := some[f.Row-1]
 			refused[c.ID] = fmt.Errorf("claim %q: %w", c.Reference, f.Err)
+			if mayYetBeTaken(f.Err) {
+				refused[c.ID] = fmt.Errorf("%w; it may yet be taken, so it stays in the books as it is, and the next run sends it again", refused[c.ID])
+			}
 		}
 		if err := o.books.sent(some, refused); err != nil {
 			return nil, err
@@ -82,6 +85,11 @@ func (o *office) send(ctx context.Context) (refused map[string]error, err error)
 		bar.Add(len(some))
 	}
 	return refused, nil
+}
+
+// mayYetBeTaken reports whether a claim that nodes refused could still be carried by one that saw it.
+func mayYetBeTaken(refusal error) bool {
+	return client.StatusCode(refusal) != 0 && !client.RefusedForGood(refusal)
 }
 
 // pay follows the network's results from where the books stop. The stream
@@ -92,10 +100,11 @@ func (o *office) pay(ctx context.Context, forEver bool) error {
 	if err != nil {
 		return err
 	}
-	for _, why := range refused {
-		fmt.Fprintln(os.Stderr, why)
-	}
 	cursor, open, err := o.books.standing()
+	for id, why := range refused {
+		fmt.Fprintln(os.Stderr, why)
+		delete(open, id) // This run cannot count on its ever being asked.
+	}
 	if err != nil || len(open) == 0 && !forEver {
 		return err
 	}

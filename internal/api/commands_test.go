@@ -19,6 +19,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/cli"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -180,12 +181,58 @@ func TestAnErasureThatIsConfirmedErases(t *testing.T) {
 	}
 }
 
-// This is the last step of e2e's brightwaterSamples, with one lying node.
-func TestBrightwaterBooksEveryClaimThatItFiled(t *testing.T) {
-	program := filepath.Join(t.TempDir(), "brightwater")
+func buildBrightwater(t *testing.T) (program string) {
+	program = filepath.Join(t.TempDir(), "brightwater")
 	if out, err := exec.Command("go", "build", "-o", program, "../../examples/brightwater").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
+	return program
+}
+
+// brightwater returns a way to run the program in dir against some nodes, which gives what it printed.
+func (n *network) brightwater(program, dir string) func(urls []string, args ...string) string {
+	return func(urls []string, args ...string) string {
+		var nodes []map[string]string
+		for _, url := range urls {
+			nodes = append(nodes, map[string]string{"url": url})
+		}
+		info, _ := json.Marshal(map[string]any{"app": "acme", "token": token, "network": n.config.Network.String(), "public_key": n.group.Key.String(), "nodes": nodes})
+		check(n.t, os.WriteFile(filepath.Join(dir, "dev.json"), info, 0o600))
+		ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
+		defer cancel()
+		cmd := exec.CommandContext(ctx, program, append([]string{"-network", "dev.json"}, args...)...)
+		cmd.Dir = dir
+		out, _ := cmd.CombinedOutput()
+		return string(out)
+	}
+}
+
+// A liar may yet carry such a claim. An office that forgot it would not wait for it, and might file it under another reference.
+func TestBrightwaterKeepsAClaimThatMayYetBeTaken(t *testing.T) {
+	program, n := buildBrightwater(t), newNetwork(t)
+	for status, kept := range map[int]bool{400: true, 401: true, 402: true, 413: true, 422: false} {
+		dir, reference := t.TempDir(), "BW-"+strconv.Itoa(status)
+		brightwater := n.brightwater(program, dir)
+		refuses := n.urls[n.serve(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(client.BatchReply{Results: []client.RowResult{{Row: 1, Problem: &client.Problem{Status: status}}}})
+		}))]
+		file := func(url, rows string) string {
+			check(t, os.WriteFile(filepath.Join(dir, "claims.csv"), []byte("claim,policy,incident,statement\n"+rows), 0o600))
+			return brightwater([]string{url}, "claim", "claims.csv")
+		}
+		if said := file(refuses, reference+",kessa,,\n"); strings.Contains(said, "may yet be taken") != kept {
+			t.Errorf("after a %d it says: %s", status, said)
+		}
+		file(n.urls[0], "")
+		if reply, _ := n.curl(0, "GET /v1/questions/"+client.QuestionID("acme", reference), ""); (reply.StatusCode == http.StatusOK) != kept {
+			t.Errorf("after a %d and another run, its question gets %d", status, reply.StatusCode)
+		}
+	}
+}
+
+// This is the last step of e2e's brightwaterSamples, with one lying node.
+func TestBrightwaterBooksEveryClaimThatItFiled(t *testing.T) {
+	program := buildBrightwater(t)
 	for name, lying := range map[string]bool{"control": false, "one liar of four": true} {
 		n, dir := newNetwork(t), t.TempDir()
 		honest := proxy(n.urls[0])
@@ -203,20 +250,7 @@ func TestBrightwaterBooksEveryClaimThatItFiled(t *testing.T) {
 			}
 			_ = json.NewEncoder(w).Encode(reply)
 		})
-		brightwater := func(urls []string, args ...string) string {
-			var nodes []map[string]string
-			for _, url := range urls {
-				nodes = append(nodes, map[string]string{"url": url})
-			}
-			info, _ := json.Marshal(map[string]any{"app": "acme", "token": token, "network": n.config.Network.String(), "public_key": n.group.Key.String(), "nodes": nodes})
-			check(t, os.WriteFile(filepath.Join(dir, "dev.json"), info, 0o600))
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			cmd := exec.CommandContext(ctx, program, append([]string{"-network", "dev.json"}, args...)...)
-			cmd.Dir = dir
-			out, _ := cmd.CombinedOutput()
-			return string(out)
-		}
+		brightwater := n.brightwater(program, dir)
 		file := func(urls []string, reference string) {
 			check(t, os.WriteFile(filepath.Join(dir, "claims.csv"), []byte("claim,policy,incident,statement\n"+reference+",kessa,,\n"), 0o600))
 			if out := brightwater(urls, "claim", "claims.csv"); !strings.Contains(out, "1 claims are filed") {
@@ -278,7 +312,7 @@ func TestALiarCannotEndACommandsWaitForAnAnswer(t *testing.T) {
 // A node that has seen a request may yet carry it, and under another key it would then be taken twice.
 func TestAWriteThatMayYetBeTakenGivesItsKey(t *testing.T) {
 	n := newNetwork(t)
-	for _, status := range []int{http.StatusServiceUnavailable, http.StatusPaymentRequired} {
+	for _, status := range []int{http.StatusServiceUnavailable, http.StatusPaymentRequired, http.StatusBadRequest, http.StatusRequestEntityTooLarge} {
 		node := n.urls[n.serve(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))]
 		for _, line := range []string{
 			"ask kessa", "appeal " + client.QuestionID("acme", "k") + " corrected", "contract sweep kessa",
@@ -288,5 +322,26 @@ func TestAWriteThatMayYetBeTakenGivesItsKey(t *testing.T) {
 				t.Errorf("after a %d, `%s` says: %s", status, line, said)
 			}
 		}
+	}
+}
+
+func TestTheCommandAppealsOnlyTheAnswerThatItNames(t *testing.T) {
+	n := newNetwork(t)
+	id := n.ask("k")
+	appeal := func(flags ...string) int {
+		return n.command(append([]string{"appeal", id, "", "--node", n.urls[0]}, flags...)...)
+	}
+	n.runUntil(id, certificate.Accepted)
+	n.says = strings.Replace(answer, "53", "31", 1)
+	if code := appeal(); code != 0 {
+		t.Fatalf("control: it exits with %d", code)
+	}
+	n.run(id, func(q *kernel.Open) bool { return !q.Disputed() })
+
+	if code := appeal("--overturns", "0"); code != 4 {
+		t.Errorf("an appeal of the answer that was overturned exits with %d", code)
+	}
+	if code := appeal("--overturns", "1"); code != 0 {
+		t.Errorf("an appeal of the answer that stands exits with %d", code)
 	}
 }

@@ -393,6 +393,13 @@ func TestWhatTheLogWouldTakeGetsNoFinalRefusal(t *testing.T) {
 	n.expect(0, "POST "+path, `{"links":1}`, 401, "in hexadecimal", "Tallyhall-App: acme", "Tallyhall-Signature: none")
 }
 
+// Promise A32 is that nothing changes after any status from 400 to 422.
+func TestAWriteThatGot400IsNeverTaken(t *testing.T) {
+	known.Bug(t, "D56")
+	spoilt := record.Request{Kind: record.Ask, Key: "k", Subject: "kessa", Body: []byte("{}")}
+	newNetwork(t).wantNeverTaken("/v1/contracts/kessa/questions", `{"args":{},"links":1}`, spoilt, http.StatusBadRequest)
+}
+
 // If the first row is refused, its key is free, and a liar could carry the second.
 func TestOnlyTheBooksRefuseASignedRowForItsKey(t *testing.T) {
 	_, refused, err := newNetwork(t).client().AskAll(t.Context(), []client.Row{

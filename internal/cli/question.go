@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,11 +49,10 @@ func askCommand() *cobra.Command {
 // withKey adds a write's key to its error, unless that is a refusal for good. A node that
 // has seen the request may still carry it, and under a new key it would be taken twice.
 func withKey(err error, key string) error {
-	switch client.StatusCode(err) {
-	case 0, http.StatusUnauthorized, http.StatusPaymentRequired, http.StatusTooManyRequests:
-		return fmt.Errorf("%w\nit may yet be taken; to be sure, ask again with --key %s", err, key)
+	if client.RefusedForGood(err) {
+		return err
 	}
-	return err
+	return fmt.Errorf("%w\nit may yet be taken; to be sure, ask again with --key %s", err, key)
 }
 
 func showCommand() *cobra.Command {
@@ -78,21 +76,30 @@ func showCommand() *cobra.Command {
 func appealCommand() *cobra.Command {
 	var key string
 	var links []string
+	var overturns uint16
 	var wait waitFlag
-	cmd := online(&cobra.Command{
+	var cmd *cobra.Command
+	cmd = online(&cobra.Command{
 		Use:     "appeal ID REASON",
 		Short:   "Have more validators, freshly drawn, read the sources as they are now",
 		Example: `  tallyhall appeal 3f9c… "The harbour master corrected the hours." --wait final`,
 		Args:    cobra.ExactArgs(2),
 	}, func(ctx context.Context, s session, args []string) error {
 		key = cmp.Or(key, rand.Text())
-		q, err := s.Appeal(ctx, args[0], key, args[1], links...)
+		var q *client.Question
+		var err error
+		if cmd.Flags().Changed("overturns") {
+			q, err = s.AppealAnswer(ctx, &client.Question{ID: args[0], Overturns: int(overturns)}, key, args[1], links...)
+		} else {
+			q, err = s.Appeal(ctx, args[0], key, args[1], links...)
+		}
 		if err != nil {
 			return withKey(err, key)
 		}
 		return s.show(ctx, q, wait)
 	})
 	cmd.Flags().StringVar(&key, "key", "", "the idempotency key (default random)")
+	cmd.Flags().Uint16Var(&overturns, "overturns", 0, "appeal only the answer that show --json gave with this number, or 0 if it gave none (default whichever stands)")
 	cmd.Flags().StringArrayVar(&links, "link", nil, "an article for them to read too, such as a correction")
 	wait.register(cmd)
 	return cmd

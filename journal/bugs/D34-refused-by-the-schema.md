@@ -17,7 +17,7 @@ The log cannot note a refusal of the envelope instead. Any liar could then spoil
 One case of the fourth sends a body that is not the one signed, and now wants 401. It is still never taken.
 
 **Cost.** Whoever signs is no longer told of a misspelt member that it did not sign, and gets the books' words for a fault, and not the schema's. A signed watch of `null` stops the watch, by `POST` too.
-A text has at most 2,048 characters in a batch too. After a 400 or a 413 a signed write may still be taken, so it must keep its key.
+A text has at most 2,048 characters in a batch too. After a 400 or a 413 a signed write may still be taken, so it must keep its key ([D56](D56-refusals-that-are-not-final.md)).
 
 The fix also brought a part of [D55](D55-misspelt-limit.md).
 

@@ -22,7 +22,7 @@ a claim that had been filed afresh was paid twice, and a claimant's appeals were
 A refused signed request now goes on the log once, and counts against what its node may waste for that application: by the prices, about four a second at each of 400 nodes. Past that the node says 503.
 Each revocation leaves a row on the shelf.
 
-**Left.** A 401, a 402, a 429 and silence are not final until the signature expires.
+**Left.** A 400, a 401, a 402, a 413, a 429 and silence are not final until the signature expires ([D56](D56-refusals-that-are-not-final.md)).
 A node that is sent a bearer token signs for itself, and its refusals are not noted.
 
 ## Found in attacking the fix
@@ -52,3 +52,6 @@ Three cases had been left open. All are fixed. Two more are in [D34](D34-refused
 An appeal that is filed while the other side's is being heard still waits its turn, and is then heard whichever answer stands. That is so whoever carries it.
 
 In Python each new signature for an appeal had a timeout of its own. So a client's only node could say for ever that the answer had changed. It now gives up in time (`test_an_appeal_gives_up_on_an_answer_that_keeps_changing`).
+
+The command had no way to name an answer, so its appeal could be of one that had replaced what its user read. It now takes `--overturns` (`TestTheCommandAppealsOnlyTheAnswerThatItNames`), as Go has `AppealAnswer`.
+An appeal that names none is still of the answer that stands, since promise A11 allows it no 409 while one does.

@@ -4,7 +4,7 @@
 
 **Cause.** A saved page's type and address were worked out from its file's name.
 
-**Fix.** A fetched page has a note beside it, with its address and its type. Such a file stands only for addresses that have the same name, as its `http` and `https` forms do.
+**Fix.** A fetched page has a note beside it, with its address and its type. Such a file stands for that address alone.
 
 **Tests.** `TestAFetchedPageIsNotWhatAValidatorReads`.
 
@@ -13,3 +13,7 @@
 ## Found in attacking the fix
 
 An empty reply was saved as a page, for good, where a validator finds the site unreachable. It is no longer saved (`TestAnEmptyReplyIsNotSavedAsAPage`).
+
+A fetched page also stood for every address with the same file name: `/x/` for `/x/index`, `/x//index` and `/x%2Findex`, and `http` for `https`. The note's address must now be the very one,
+and a page whose file is taken gets one that is named by its address's hash (`TestAFetchedPageStandsForItsOwnAddressAlone`). Only `dev --pages`, whose web has no `https`, still serves such a page at its `http` address.
+A page that is saved by hand has no note, and stands for all addresses of its name.

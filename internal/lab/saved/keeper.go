@@ -44,7 +44,7 @@ func (k Keeper) save(address string, body []byte, contentType string) error {
 		}
 	}
 	if _, err := fs.Stat(os.DirFS(k.Dir), name); err == nil {
-		name = spareFile(Name(address))
+		name = spareFile(address)
 	}
 	local, err := filepath.Localize(name)
 	if err != nil {

@@ -6,11 +6,12 @@
 // follows the name after an @, escaped.
 //
 // A page that was fetched has a note beside it, with its address and its type as the site gave them.
-// Such a file stands only for addresses with the same [Name].
+// Such a file stands for that address alone.
 package saved
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -51,7 +52,7 @@ func Name(address string) string {
 func (p Pages) File(address string) (body []byte, contentType string, err error) {
 	name := Name(address)
 	for _, dir := range p {
-		if body, contentType, err := fetched(dir, name); err == nil {
+		if body, contentType, err := fetched(dir, address); err == nil {
 			return body, contentType, nil
 		}
 		for _, kind := range kinds {
@@ -82,10 +83,19 @@ func filesFor(name string) (files []string) {
 	return append(files, name)
 }
 
-func fetched(dir fs.FS, name string) (body []byte, contentType string, err error) {
-	for _, file := range append(filesFor(name), spareFile(name)) {
+// asAsked returns an address as its site is asked for it. Many of those can have one [Name].
+func asAsked(address string) string {
+	u, err := url.Parse(address)
+	if err != nil {
+		return address
+	}
+	return u.Scheme + "://" + source.Host(u.Host) + u.RequestURI()
+}
+
+func fetched(dir fs.FS, address string) (body []byte, contentType string, err error) {
+	for _, file := range append(filesFor(Name(address)), spareFile(address)) {
 		var n note
-		if text, err := fs.ReadFile(dir, file+noteSuffix); err == nil && json.Unmarshal(text, &n) == nil && Name(n.URL) == name {
+		if text, err := fs.ReadFile(dir, file+noteSuffix); err == nil && json.Unmarshal(text, &n) == nil && asAsked(n.URL) == asAsked(address) {
 			body, err := fs.ReadFile(dir, file)
 			return body, n.Type, err
 		}
@@ -101,7 +111,9 @@ func byHand(dir fs.FS, file string) ([]byte, error) {
 }
 
 // spareFile is for a page whose usual file another has, as /report.json has that of a /report in JSON.
-func spareFile(name string) string { return name + "@" }
+func spareFile(address string) string {
+	return fmt.Sprintf("%s@@%.6x", Name(address), sha256.Sum256([]byte(asAsked(address))))
+}
 
 // Read returns what a validator would make of a page. One that is not saved is missing.
 func (p Pages) Read(_ context.Context, request source.Request) source.Page {

@@ -1,10 +1,12 @@
 package saved
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"testing"
 	"testing/fstest"
 
@@ -88,5 +90,24 @@ func TestAnEmptyReplyIsNotSavedAsAPage(t *testing.T) {
 	tried, read := keeper.Read(t.Context(), request), fetcher.Read(t.Context(), request)
 	if saved, _ := os.ReadDir(keeper.Dir); tried.Outcome != read.Outcome || tried.Reason != read.Reason || len(saved) > 0 {
 		t.Errorf("a validator reads %+v, and the trial %+v, having saved %v", read, tried, saved)
+	}
+}
+
+func TestAFetchedPageStandsForItsOwnAddressAlone(t *testing.T) {
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, "This is "+r.RequestURI) }))
+	defer site.Close()
+	fetcher, _ := web.New(web.Config{AllowPrivate: true})
+	defer fetcher.Close()
+	keeper, paths := Keeper{t.TempDir(), fetcher}, []string{"/x/", "/x/index", "/x/index.txt", "/x//index", "/x%2Findex"}
+	pages := Pages{os.DirFS(keeper.Dir)}
+	for _, read := range []func(context.Context, source.Request) source.Page{keeper.Read, pages.Read} {
+		for _, path := range paths {
+			if got := read(t.Context(), source.Request{URL: site.URL + path}); got.Text != "This is "+path {
+				t.Errorf("%s: got %+v", path, got)
+			}
+		}
+	}
+	if got := pages.Read(t.Context(), source.Request{URL: strings.Replace(site.URL, "http", "https", 1) + "/x/"}); got.Outcome != source.Missing {
+		t.Errorf("the page that was fetched by http stands for that of https: %+v", got)
 	}
 }

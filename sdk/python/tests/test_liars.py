@@ -389,3 +389,22 @@ def test_links_that_a_liar_could_carry_as_other_links_are_never_signed(link: str
         hall.ask(ROW.contract, ROW.key, links=[link])
     with pytest.raises(ValueError, match="a link"):
         hall.appeal(FINAL["id"], "a", links=[link])
+
+
+def test_a_key_that_expired_in_1970_is_not_signed_as_one_that_never_does() -> None:
+    hall = client(lambda request: httpx.Response(401, json={"code": "bad_credentials"}), 1)
+    with pytest.raises(ValueError, match="expires_at"):
+        hall.create_token("desk", ["read"], expires_at=datetime.fromtimestamp(0, UTC))
+
+
+@pytest.mark.parametrize("status", [400, 402, 413, 422])
+def test_a_refusal_says_whether_it_is_for_good_and_the_write_has_had_no_other_key(status: int) -> None:
+    keys = set()
+
+    def refuse(request: httpx.Request) -> httpx.Response:
+        keys.add(request.headers["Idempotency-Key"])
+        return httpx.Response(status, json={})
+
+    with pytest.raises(RefusedError) as refusal:
+        client(refuse, 4).ask(ROW.contract, ROW.key)
+    assert (refusal.value.for_good, keys) == (status == 422, {ROW.key})

@@ -31,6 +31,11 @@ export class RefusedError extends Error {
   get code(): string {
     return this.problem.code;
   }
+
+  /** Whether a write will never be taken. If not, a node that has seen it may still carry it, so keep its key. */
+  get forGood(): boolean {
+    return [403, 404, 409, 422].includes(this.problem.status);
+  }
 }
 
 /** The question has ended, and will never have an answer. */

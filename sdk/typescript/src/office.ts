@@ -151,8 +151,9 @@ export class Office {
   /** Lets another key sign too. It can have no more scopes, and no longer a life, than the client's own. */
   async addKey(key: api.Key, options?: CallOptions): Promise<void> {
     onlyMembers(key, "name", "public_key", "scopes", "expires_at");
-    const expires = key.expires_at ? Date.parse(key.expires_at) : undefined;
-    if (Number.isNaN(expires)) throw new TypeError("expires_at is a time, like 2027-01-31T00:00:00Z");
+    const expires = key.expires_at == null ? undefined : Date.parse(key.expires_at);
+    // On the log, 0 is never.
+    if (Number.isNaN(expires) || expires === 0) throw new TypeError("expires_at is a time, like 2027-01-31T00:00:00Z");
     const signed = JSON.stringify({
       name: key.name || undefined,
       public: base64.encode(hex.decode(key.public_key)),
@@ -202,6 +203,8 @@ export class Office {
   async setCap(cap: api.Cap, options?: CallOptions): Promise<void> {
     onlyMembers(cap, "daily", "monthly", "pause_watches");
     const { daily, monthly, pause_watches } = cap;
+    if (![daily, monthly].every((limit) => Number.isInteger(limit ?? 0)))
+      throw new TypeError("a cap is a whole number");
     // What is signed leaves out all that is zero.
     const body = JSON.stringify({ daily, monthly, pause_watches }, (_, value) => value || undefined);
     await this.#session.acknowledge(

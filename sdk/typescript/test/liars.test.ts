@@ -8,14 +8,18 @@ import type { Open } from "../src/types.js";
 const vectors = JSON.parse(readFileSync(new URL("../../../../docs/vectors.json", import.meta.url), "utf8"));
 const [undetermined, final] = vectors.results.map((result: { question: unknown }) => result.question);
 
-function client(nodes: number, reply: (url: URL, body: string) => Response | Promise<Response>, patience = 20) {
+function client(
+  nodes: number,
+  reply: (url: URL, body: string, headers: Headers) => Response | Promise<Response>,
+  patience = 20,
+) {
   return new Tallyhall({
     nodes: Array.from({ length: nodes }, (_, i) => `http://127.0.0.1/${i}`),
     network: vectors.network,
     publicKey: vectors.public_key,
     token: vectors.tokens[0].token,
     patience,
-    fetch: async (url, init) => reply(new URL(String(url)), String(init?.body)),
+    fetch: async (url, init) => reply(new URL(String(url)), String(init?.body), new Headers(init?.headers)),
   });
 }
 
@@ -280,6 +284,28 @@ test("a key or a cap with a misspelt member is never signed", async () => {
   await assert.rejects(hall.setCap({ monthly: 0, ...{ dayly: 1000 } }), TypeError);
   assert.equal(sent, 0);
   await assert.rejects(hall.createToken({ scopes, expires_at: "2027-01-31T00:00:00Z" }), RefusedError); // control
+});
+
+test("a limit that cannot be read is not signed as no limit", async () => {
+  const hall = client(1, () => Response.json({ code: "invalid" }, { status: 422 }));
+  for (const daily of [Number(undefined), "" as unknown as number]) {
+    await assert.rejects(hall.setCap({ daily }), TypeError);
+  }
+  for (const expires_at of ["", "1970-01-01T00:00:00Z"]) {
+    await assert.rejects(hall.createToken({ scopes: ["read"], expires_at }), TypeError);
+  }
+});
+
+test("a refusal says whether it is for good, and the write has had no other key", async () => {
+  for (const status of [400, 402, 413, 422]) {
+    const keys = new Set<string | null>();
+    const hall = client(
+      4,
+      (_url, _body, headers) => (keys.add(headers.get("Idempotency-Key")), Response.json({}, { status })),
+    );
+    await assert.rejects(hall.ask(row), (error: RefusedError) => error.forGood === (status === 422));
+    assert.deepEqual([...keys], [row.key]);
+  }
 });
 
 test("links that a liar could carry as other links are never signed", async () => {

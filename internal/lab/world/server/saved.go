@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/saved"
@@ -13,11 +14,20 @@ import (
 // templates that it knows nothing of. Call it before the server serves.
 func (s *Server) AddSaved(pages saved.Pages) { s.saved = append(s.saved, pages...) }
 
+// savedFile lets a page that was fetched by https stand in for its http form, since the world speaks only that.
+func (s *Server) savedFile(address string) (body []byte, contentType string, err error) {
+	body, contentType, err = s.saved.File(address)
+	if rest, plain := strings.CutPrefix(address, "http://"); err != nil && plain {
+		return s.saved.File("https://" + rest)
+	}
+	return body, contentType, err
+}
+
 func (s *Server) serveSaved(w http.ResponseWriter, r *http.Request) (served bool) {
 	if s.saved == nil {
 		return false
 	}
-	body, contentType, err := s.saved.File("http://" + r.Host + r.URL.RequestURI())
+	body, contentType, err := s.savedFile("http://" + r.Host + r.URL.RequestURI())
 	if err != nil {
 		return false
 	}
@@ -38,7 +48,7 @@ func (s *Server) skims(p prompt) bool {
 	case len(p.pages) == 0:
 		return false
 	}
-	_, _, err := s.saved.File(p.url)
+	_, _, err := s.savedFile(p.url)
 	return p.foreign || err == nil
 }
 

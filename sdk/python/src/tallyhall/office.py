@@ -43,6 +43,8 @@ class Office:
         if expires_at:
             sent["expires_at"] = whole = expires_at.replace(microsecond=0)
             signed["expires"] = 1000 * int(whole.timestamp())
+            if not signed["expires"]:  # On the log, 0 is never.
+                raise ValueError("expires_at has passed")
         request = self._session.request(Kind.ADD_KEY, uuid4().hex, body=compact(signed))
         return self._session.acknowledge(request, "/v1/keys", compact(sent))
 
