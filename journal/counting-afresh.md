@@ -6,7 +6,7 @@ The fixes of the [H series](bugs/README.md) changed the count's rules. These are
 ## In simulated time
 
 `tallyhall-lab sim --scenario scenarios/NAME.yaml --seed N`, on seeds that had not been used before. Seeds from 8201 ran at `10d9c1f`. Seed 8101 had the same count, but not yet
-the [wait for a passage](bugs/X3-answer-without-articles.md). Later fixes of other things are not measured. Two of them touch the count: [M27](bugs/M27-amendment-between-readings.md), and the rounds of a fresh draw.
+the [wait for a passage](bugs/X3-answer-without-articles.md). Later fixes of other things are not measured. Some touch the count: [M27](bugs/M27-amendment-between-readings.md), the rounds of a fresh draw, and H38 to H40.
 
 | scenario | seed | questions | wrong | clear claims undetermined, worst class | targets stopped | p99, s | seats | limits missed |
 |---|---|---|---|---|---|---|---|---|
@@ -30,6 +30,20 @@ the [wait for a passage](bugs/X3-answer-without-articles.md). Later fixes of oth
   waited for an appeal that was read three times. Ambiguous claims, which are now read up to five times, took over a quarter of all seats. Nothing was tuned to win that back.
 - **Most targets that were stopped ended undetermined,** 37 of 51 on seed 8101. We take those for hard questions, which [promise 7 does not cover](../docs/LIMITS.md#no-answer-or-a-late-one): `wronged` has no hard ones, and lost none.
 - Among 40, `corrections` left no clear claim undetermined on seeds 8201 to 8205.
+
+### The wait in `wronged`
+
+Are the five readings of an ambiguous claim needless? We ran seed 8101 with `--steer repeats=1`, which allows two, beside the default. These runs are smaller than 400, where it was not tried.
+
+| scenario | validators | readings | p99, s | seats | clear claims undetermined, worst class |
+|---|---|---|---|---|---|
+| `wronged` | 100 | 5 | 34.3 | 17.9 | 0 |
+| `wronged` | 100 | 2 | 33.1 | 17.0 | 0 |
+| `corrections` | 40 | 5 | 32.6 | 23.2 | 0 |
+| `corrections` | 40 | 2 | 33.1 | 23.2 | 1.9%, where the limit is 0.1% |
+
+So fewer readings win about a second, and lose clear claims. In any one reading, a claim with two true answers looks like one whose story is being corrected.
+Among 100, 85% of the slowest 2% waited for targeted claims, most of which were appealed twice and never read again. The readings stay.
 
 ## New liars
 

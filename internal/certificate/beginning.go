@@ -78,7 +78,20 @@ func (k *Counter) dated(t Tally, weights []int) Tally {
 
 // Firm is [Counter.Tally], except that a count is still open while liars could have chosen its
 // beginning. That is while some other beginning could be the one that all the honest share.
-func (k *Counter) Firm() Tally {
+// It is for a hearing that is over, and so takes the missing to be the faulty, if they are few enough.
+func (k *Counter) Firm() Tally { return k.firm(0) }
+
+// SoFar is [Counter.Firm], for a hearing that goes on. Liars need no model, so the missing may all be honest seats that are still reading.
+func (k *Counter) SoFar() Tally {
+	missing := k.roster.Size()
+	for _, weight := range k.weights(func(int) bool { return true }) {
+		missing -= weight
+	}
+	return k.firm(missing)
+}
+
+// firm allows that so many more seats may yet give one beginning.
+func (k *Counter) firm(coming int) Tally {
 	t := k.Tally()
 	if t.Verdict != Passed || t.Upholds || k.voteOf(t.Leader).began == 0 {
 		return t
@@ -87,15 +100,22 @@ func (k *Counter) Firm() Tally {
 	// Liars and one slip are more than a third. So that many will do only where the honest would have outvoted them.
 	fair := k.roster.Size()-t.Revealed <= liars && !all.outvote(all[t.Leader])
 	var fewest ballot.Set
+	margin, stands := 0, true // by how many those outnumber their rival's seats, and whether it passes if no more come
 	for _, rival := range all.rivals(all[t.Leader]) {
 		against := ballot.SetOf(len(all), func(seat int) bool { return all[seat] != 0 && all[seat] != rival })
-		refuted := reaches(against, k.ladders.Sure) || against.Len() >= k.ladders.Backing || fair && against.Len() > liars
-		if !refuted && (fewest == nil || against.Len() < fewest.Len()) {
-			fewest = against
+		lead := against.Len() - ballot.SetOf(len(all), func(seat int) bool { return all[seat] != 0 && all[seat] == rival }).Len()
+		sure, bare := reaches(against, k.ladders.Sure) || against.Len() >= k.ladders.Backing, fair && against.Len() > liars
+		stands = stands && (sure || bare)
+		if refuted := sure || bare && lead >= coming; !refuted && (fewest == nil || against.Len() < fewest.Len()) {
+			fewest, margin = against, lead
 		}
 	}
-	if fewest != nil {
-		t.Count, t.Hopeless = Count{Agreed: fewest}, false
+	if fewest == nil {
+		return t
+	}
+	t.Count, t.Hopeless, t.Stands = Count{Agreed: fewest}, false, stands
+	if margin >= 0 && len(all) == k.roster.Size() { // Those who are away are waited for, if they could outvote it.
+		t.waitFor(margin + 1)
 	}
 	return t
 }

@@ -41,6 +41,8 @@ type Tally struct {
 	// Hopeless says that everyone has been called, and that those who are missing
 	// could change nothing: they cannot settle the count, or cannot overturn a sure answer.
 	Hopeless bool
+	// Stands says that it is open only for the sake of the missing, and passes if they never come.
+	Stands bool
 }
 
 // A Counter counts one hearing for one question, again and again as votes come.
@@ -152,13 +154,36 @@ func (k *Counter) middle(weights []int) int {
 	return class[max(k.asCase.Median(answers, classWeights), 0)]
 }
 
-// widest returns the vote that the most seats are near, of those that are eligible, unless as many agree with the middle one.
-// Trying every text with every answer would take too long, so only those two are tried.
-func (k *Counter) widest(weights []int, middle int, eligible func(*position) bool) int {
+// mostSiftings bounds the work of finding the widest answer, where the award reads text.
+const mostSiftings = 3
+
+// widest returns the eligible vote that the most seats agree with, or a given one if as many agree with that.
+// Trying every text with every answer would take too long, so it goes by numbers, and sifts out the seats whose texts mislead it.
+func (k *Counter) widest(weights []int, best int, eligible func(*position) bool) int {
+	weights, most := slices.Clone(weights), k.agreeing(&k.votes[best]).Len()
+	for range mostSiftings {
+		support := k.support(weights, eligible)
+		next := slices.Index(support, slices.Max(support))
+		if support[next] == 0 {
+			break
+		}
+		if agree := k.agreeing(&k.votes[next]).Len(); agree > most {
+			best, most = next, agree
+		}
+		if most >= support[next] {
+			break
+		}
+		k.sift(weights, &k.votes[next])
+	}
+	return best
+}
+
+// support returns the weight that is near each eligible vote which has any itself.
+func (k *Counter) support(weights []int, eligible func(*position) bool) []int {
 	k.alike = append(k.alike, make([][]bool, len(k.votes)-len(k.alike))...)
 	support := make([]int, len(k.votes))
 	for i := range k.votes {
-		if !eligible(&k.votes[i]) {
+		if weights[i] == 0 || !eligible(&k.votes[i]) {
 			continue
 		}
 		for j := range k.votes {
@@ -170,10 +195,22 @@ func (k *Counter) widest(weights []int, middle int, eligible func(*position) boo
 			}
 		}
 	}
-	if widest := slices.Index(support, slices.Max(support)); k.agreeing(&k.votes[widest]).Len() > k.agreeing(&k.votes[middle]).Len() {
-		return widest
+	return support
+}
+
+// sift divides the votes by whether their texts fit an answer, and takes away the weight of the
+// lighter side. On a clear question the honest seats' texts are all on one side, and are the most.
+func (k *Counter) sift(weights []int, centre *position) {
+	fits, weighs := make([]bool, len(weights)), map[bool]int{}
+	for i, weight := range weights {
+		fits[i] = weight > 0 && centre.fits(k.asCase, k.votes[i].answer)
+		weighs[fits[i]] += weight
 	}
-	return middle
+	for i := range weights {
+		if weighs[fits[i]] < weighs[!fits[i]] {
+			weights[i] = 0
+		}
+	}
 }
 
 // agreeing returns the seats whose answers are equivalent to one.
@@ -247,10 +284,16 @@ func (k *Counter) bearOut(t *Tally) {
 	case lacking <= 0:
 		t.Upholds, t.Hopeless = true, len(k.h.Seats) == k.roster.Size()
 	case lacking <= k.roster.Size()-t.Revealed: // The missing could bear it out, so they are called and waited for, even after a split.
-		t.Count, t.Hopeless, t.Needs = Count{Agreed: t.Agreed}, false, slices.Clone(t.Needs)
-		top := &t.Needs[len(t.Needs)-1]
-		top.Bar = min(top.Bar, t.Agreed.Len()+lacking)
+		t.Count, t.Hopeless = Count{Agreed: t.Agreed}, false
+		t.waitFor(lacking)
 	}
+}
+
+// waitFor says that so many more answers could settle an open count, even if they would reach no bar.
+func (t *Tally) waitFor(answers int) {
+	t.Needs = slices.Clone(t.Needs)
+	top := &t.Needs[len(t.Needs)-1]
+	top.Bar = min(top.Bar, t.Agreed.Len()+answers)
 }
 
 // needsSure reports whether an answer needs a sure count, and not just an ordinary one, to be accepted or upheld.

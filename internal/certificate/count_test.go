@@ -365,3 +365,38 @@ func TestASplitsBarHasNoArticleReliedOn(t *testing.T) {
 		t.Errorf("%d of the first %d seats have an article relied on, whatever the risk", rung.Bar, rung.Seats)
 	}
 }
+
+// Everyone is called and nobody is away, but liars need no model, and so answer first. One honest seat has slipped.
+func TestACountTakesNoBeginningFromLiarsWhileTheHonestRead(t *testing.T) {
+	c := caseOf(closures)
+	k := NewCounter(new(Question), c, hearingOf(c, closed(133, 60, 44, "gale"), closed(1, 60, 45, "gale"), closed(133, 60, 39, "gale"), group{133, ""}), among(400))
+	if got := k.SoFar(); got.Verdict == Passed {
+		t.Errorf("%s passes", k.voteOf(got.Leader).answer.JSON())
+	}
+}
+
+// Every honest seat agrees with a strike of 51.5 hours. Liars drag the median down, and
+// give numbers that more seats are near, but that the honest seats' text does not fit.
+func TestACountIsNotVoidedByDecoysThatFitNoHonestText(t *testing.T) {
+	c := caseOf(strings.Replace(closures, "answer.hours > 48", "answer.hours > (answer.cause == 'strike' ? 50 : 48)", 1))
+	groups := []group{closed(100, 50.5, 39, "strike"), closed(100, 51.5, 39, "strike"), closed(67, 53, 39, "strike"), closed(113, 48.2, 39, "gale")}
+	for i := range 20 {
+		groups = append(groups, closed(1, 49.6+float64(i)/100, 39, "gale"))
+	}
+	if got := NewCounter(new(Question), c, hearingOf(c, groups...), among(400)).Firm(); got.Verdict != Passed {
+		t.Errorf("it is %v, with %d agreeing", got.Verdict, got.Agreed.Len())
+	}
+}
+
+// Validators leave during every round of a first answer, so that each has a fresh draw.
+func TestFreshDrawsShareTheirStagesRisk(t *testing.T) {
+	c, q, total := caseOf(delays), new(Question), 0.0
+	for epoch := range uint64(FirstRounds) {
+		h := &Hearing{Draw: Draw{Epoch: epoch}}
+		total += among(400).Ladders(h, c.Template(), q, 0).SureRisk
+		q.Conclude(Round{Hearing: h, Count: Count{Verdict: Repeated}})
+	}
+	if total > c.Template().Risk/2 {
+		t.Errorf("they give liars a chance of %.2g, and the whole contract's risk is %g", total, c.Template().Risk)
+	}
+}

@@ -67,8 +67,8 @@ func (r *Roster) Order(d Draw, seats int) []record.Validator {
 	return order[:min(len(order), seats)]
 }
 
-// repeatNines is how many times stricter, in powers of ten, the bars are when a
-// draw reads again. All such tries together then add about 1% to the liars' chance.
+// repeatNines is how many times stricter, in powers of ten, the bars are when a stage reads
+// again, by the same draw or a fresh one. All such tries together then add about 1% to the liars' chance.
 const repeatNines = 3
 
 // Ladders returns the bars of a hearing under a template, for one stage of a question.
@@ -80,7 +80,8 @@ func (r *Roster) Ladders(h *Hearing, t *contract.Template, q *Question, stage in
 	if h.Draw.Height < q.Asked.Height { // Its asker may have picked this hearing, from all that the network has held.
 		strictness = strictness.For(uint64(h.ID), stage)
 	}
-	if h.Repeat {
+	redrawn := slices.ContainsFunc(q.Rounds, func(r Round) bool { return r.Appeal == stage && r.Hearing.Draw.Epoch < h.Draw.Epoch })
+	if h.Repeat || redrawn {
 		strictness.Nines += repeatNines
 	}
 	return ballot.LaddersFor(ballot.Population{Validators: r.Size(), Last: h.Draw.Last.Len(), Committee: r.Committee}, strictness)

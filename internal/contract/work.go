@@ -116,7 +116,7 @@ func (t *Template) probingWork(a Answer) time.Duration {
 }
 
 // triedWithTexts is about the most answers that one count tries with every seat's text.
-const triedWithTexts = 12
+const triedWithTexts = 16
 
 // ExtraWork is about the most time that ruling on some answers takes beyond what a question's
 // price allows for: under earlier terms, all over a bound, and with each other's texts. It is nearly always 0.

@@ -3,11 +3,14 @@ package hall_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -46,26 +49,46 @@ func TestAttackMovingABeginning(t *testing.T) {
 	}
 }
 
-// Honest validators who differ on the beginning, within its tolerance, still get their claim paid, and without a wait.
+// claimOnBeginnings makes ten claims, on which the honest give so many beginnings, and runs for a minute.
+func claimOnBeginnings(t *testing.T, kinds record.Validator, liar conduct) *crowd {
+	c := newCrowd(t, 100, noBench)
+	c.run(40 * time.Second)
+	for v := range record.Validator(100) {
+		c.behave(v, began(time.Duration(10+v%kinds)*time.Second, "gale"))
+		if c.lies(v) {
+			c.behave(v, liar)
+		}
+	}
+	for i := range 10 {
+		c.ask("dated", fmt.Sprint("i", i))
+	}
+	c.run(time.Minute)
+	return c
+}
+
+// Honest validators who differ on the beginning, within its tolerance, still get their claim paid.
+// They wait only for a third that is down, and that could outvote them.
 func TestBeginningsThatHonestlyDifferStopNoClaim(t *testing.T) {
 	t.Parallel()
 	for _, kinds := range []record.Validator{2, 3, 5} {
 		for _, liar := range []conduct{{answer: "withhold"}, {answer: "down"}, began(0, "gale")} {
-			c := newCrowd(t, 100, noBench)
-			c.run(40 * time.Second)
-			for v := range record.Validator(100) {
-				c.behave(v, began(time.Duration(10+v%kinds)*time.Second, "gale"))
-				if c.lies(v) {
-					c.behave(v, liar)
-				}
+			c := claimOnBeginnings(t, kinds, liar)
+			if liar.answer == "down" && kinds < 5 {
+				c.run(c.cfg.Patience)
 			}
-			for i := range 10 {
-				c.ask("dated", fmt.Sprint("i", i))
-			}
-			c.run(time.Minute)
 			if n := c.count(awarded); n != 10 {
-				t.Errorf("with %d beginnings and liars who %v, %d of 10 were awarded within a minute", kinds, liar, n)
+				t.Errorf("with %d beginnings and liars who %v, %d of 10 were awarded in time", kinds, liar, n)
 			}
+		}
+	}
+}
+
+// For that minute, the log is one that liars and a slip could write in an outage.
+func TestBeginningsThatHonestlyDifferWaitForNoOutage(t *testing.T) {
+	known.Bug(t, "H38")
+	for _, kinds := range []record.Validator{2, 3} {
+		if n := claimOnBeginnings(t, kinds, conduct{answer: "down"}).count(awarded); n != 10 {
+			t.Errorf("with %d beginnings and a third down, %d of 10 were awarded within a minute", kinds, n)
 		}
 	}
 }
@@ -137,4 +160,39 @@ func TestLiarsMoveABeginningThatAllTheHonestShare(t *testing.T) {
 			t.Errorf("after %v, the incident that was paid is %s", q.Ended.Clock-q.Asked.Clock, tellOf(q))
 		}
 	})
+}
+
+// The same incidents. Liars need no model, an honest seat or two slip, and the last validators answer late, though well within the patience.
+func TestLiarsMoveABeginningWhileTheHonestRead(t *testing.T) {
+	t.Parallel()
+	truth, misdated, misread := closureOf(60, 39*time.Second, "gale"), closureOf(60, 45*time.Second, "gale"), closureOf(12, 39*time.Second, "gale")
+	for name, test := range map[string]struct {
+		validators, late int
+		slips            []conduct
+		meanwhile        string
+		lasts            time.Duration
+	}{
+		"slower models":    {16, 5, []conduct{misdated}, "silent", 10 * time.Second},
+		"a brief outage":   {400, 133, []conduct{misdated}, "no-model", time.Minute},
+		"a smaller outage": {16, 4, []conduct{misread, misread}, "no-model", time.Minute},
+	} {
+		c, liars := newCrowd(t, test.validators), ballot.Liars(test.validators)
+		c.run(time.Minute)
+		c.allAnswer(closureOf(60, 10*time.Second, "gale").answer)
+		c.end(c.ask("dated", "first"))
+		c.allAnswer(truth.answer)
+		copy(c.conduct, append(slices.Repeat([]conduct{closureOf(60, 44*time.Second, "gale")}, liars), test.slips...))
+		lateOnes := func(do conduct) {
+			for v := test.validators - test.late; v < test.validators; v++ {
+				c.behave(record.Validator(v), do)
+			}
+		}
+		lateOnes(conduct{answer: test.meanwhile})
+		id := c.ask("dated", "again")
+		c.run(test.lasts)
+		lateOnes(truth)
+		if q := c.end(id); q.Paid > 0 || q.Status != certificate.Final {
+			t.Errorf("%s: the incident that was paid is %s", name, tellOf(q))
+		}
+	}
 }

@@ -373,6 +373,52 @@ func TestHonestBeginningsOnBothSidesOfAnAmendmentArePaid(t *testing.T) {
 	}
 }
 
+// straddled asks among 200, under a policy that was amended half an hour into the second day.
+func straddled(t *testing.T, source string, answer func(v int) string) *certificate.Question {
+	l := newLedgerHall(t, 200)
+	l.must("payer", record.Publish, "", source)
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":100}`)
+	l.skipTo(ledgerDay + 30*time.Minute)
+	l.must("payer", record.Amend, "p", `{"params":{"cover":50000}}`)
+	l.skipTo(12 * ledgerDay)
+	l.mind = func(d kernel.Duty) conduct { return conduct{answer: answer(int(d.To))} }
+	return l.await(l.ask("p", "storm"), 5*time.Minute)
+}
+
+// The honest divide evenly, and all give one award. A third deny it.
+func TestLiarsStopAClaimWhoseBeginningsStraddleAnAmendment(t *testing.T) {
+	known.Bug(t, "M27")
+	q := straddled(t, ledgerByIncident, func(v int) string {
+		if v < 66 {
+			return ledgerLasted(ledgerDay, 12)
+		}
+		return ledgerLasted(ledgerDay+time.Duration(v%2)*time.Hour, 53)
+	})
+	if q == nil || q.Paid == 0 {
+		t.Errorf("it is %s", ledgerTell(q))
+	}
+}
+
+// A strike pays over 50 hours, and a gale over 48. Liars side with the fewer of the honest, with a number that no honest text fits.
+func TestDecoysUnderOtherTermsVoidNoClaim(t *testing.T) {
+	t.Parallel()
+	source := strings.NewReplacer("hours: int}", "hours: int, cause: text}", "{within: 2}}", "{within: 2}, cause: {principle: They name the same cause.}}",
+		"> params.threshold ?", "> params.threshold + (answer.cause == 'strike' ? 2 : 0) ?").Replace(ledgerByIncident)
+	q := straddled(t, source, func(v int) string {
+		const answer = `{"began":%q,"hours":%d,"cause":%q}`
+		switch {
+		case v < 66:
+			return fmt.Sprintf(answer, ledgerAt(ledgerDay+time.Hour), 50, "gale")
+		case v < 101:
+			return fmt.Sprintf(answer, ledgerAt(ledgerDay+time.Hour), 52, "strike")
+		}
+		return fmt.Sprintf(answer, ledgerAt(ledgerDay), 52, "strike")
+	})
+	if q == nil || q.Paid != 100 || !strings.Contains(string(q.Outcome().Answer), `"strike","hours":52`) {
+		t.Errorf("it is %s", ledgerTell(q))
+	}
+}
+
 // So an answer is not upheld by one with the same award under different terms.
 func TestABeginningThatIsCorrectedAcrossAnAmendmentGetsItsOwnLimit(t *testing.T) {
 	t.Parallel()

@@ -50,6 +50,9 @@ var mutants = map[string][5]string{
 	"a known draw takes no share":         {"certificate/hearing.go", "if h.Draw.Height < q.Asked.Height {", "if false {"},
 	"silence gives a new answer":          {"certificate/count.go", "p.missed = true", "p.missed = false"},
 	"liars and a slip give a beginning":   {"certificate/beginning.go", "k.roster.Size()-t.Revealed <= liars && ", ""},
+	"those still reading are faulty":      {"certificate/beginning.go", " && lead >= coming", ""},
+	"decoys are not sifted out":           {"certificate/count.go", "k.sift(weights, &k.votes[next])", ""},
+	"a fresh draw keeps the first bars":   {"certificate/hearing.go", "h.Repeat || redrawn", "h.Repeat || redrawn && false"},
 	"a window passes unseen":              {"certificate/question.go", " && e.Sealed >= opened.Height", ""},
 	"any article is relied on":            {"certificate/articles.go", "Relied: relied}", "Relied: true}"},
 	"liars keep an article in doubt":      {"certificate/articles.go", "if n.doubted != nil {", "if false {"},
@@ -90,6 +93,7 @@ var mutants = map[string][5]string{
 	"a split is not read again":              {"steering/hearing.go", "t.Verdict == certificate.Split && s.deservesAnother(h, p, q)", "false", "hall", "Stories"},
 	"a short count is not read again":        {"steering/hearing.go", "stuck && s.deservesAnother(v.Hearing, p, q)", "stuck && false", "hall", "CorrectionBetweenTwoCalls"},
 	"a pause uses up the readings":           {"steering/hearing.go", " && s.drawnOut(h, p):", " && false:", "hall", "PauseDrewOut"},
+	"a beginning waits for no outage":        {"certificate/beginning.go", "t.waitFor(margin + 1)", "", "hall", "WhileTheHonestRead"},
 	"the reach is of one draw":               {"api/view/reach.go", "Last: last,", "Last: 0 * last,", "api/view", "ReachIsNotTheWorst"},
 }
 

@@ -104,7 +104,7 @@ func (q *Question) Tally() certificate.Tally {
 		if q.counter == nil {
 			q.counter = certificate.NewCounter(&q.is.Record, q.asked, &h.is.Record, h.roster)
 		}
-		q.tally = new(q.counter.Firm())
+		q.tally = new(q.counter.SoFar())
 		if q.counter.NeedsArticles(*q.tally) && !q.is.Record.Limits.Check {
 			h.naming(&q.is.Record).Delay(q.tally)
 		}
@@ -122,7 +122,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	case otherwise == certificate.Short && trouble == record.Well:
 		tally = counter.Last()
 	default:
-		tally = counter.Firm() // It waits for its articles no longer.
+		tally = counter.Firm() // It waits for its articles, or for the missing, no longer.
 	}
 	round := certificate.Round{Appeal: q.is.Record.Stage(), Hearing: h.frozen(), Count: tally.Count, Articles: h.naming(&q.is.Record).Articles}
 	if q.is.Passed != nil {

@@ -281,10 +281,10 @@ const wideCall = 64
 // readsAgain reports whether the same draw should read the subject again. While a correction passes
 // through the sites, seats differ by when they looked. More of them would differ too, but a moment later all agree.
 func (s *Steering) readsAgain(v *survey, p *plan, want want, q *kernel.Question) bool {
-	if !q.MayRepeat() {
+	t := q.Tally()
+	if !q.MayRepeat() || t.Stands {
 		return false
 	}
-	t := q.Tally()
 	wide := want.seats > max(v.Seats(), min(wideCall, v.Validators()-1))
 	outOfStep := (wide || want.hopeless) && 2*v.mixed > v.count[answered] && (q.Repeats() == 0 || v.Seats() <= 2*wideCall)
 	heard := v.Seats() == v.Validators() && v.expected() == 0 && !s.inQueue(v) && (v.count[away] == 0 || s.doesWithoutTheAway(v, q))

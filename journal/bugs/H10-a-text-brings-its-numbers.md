@@ -23,6 +23,5 @@ only texts that fit are offered (`Round.NextOffer`). What passes always goes int
 **Tests.** `TestACountTakesNoBeginningFromATextThatFitsNoHonestAnswer`, `TestACountClimbsPastANumberThatFitsNoHonestText`, and two planted faults.
 `TestACountTakesOnlyItsTextFromAWordingThatChangesTheRuling` had a liar lead with a number that the true text does not fit. It now asserts that this seat does not lead, and the same answer as before.
 
-**Cost.** Where the award reads text, a count rules on each different answer up to about twelve more times, and its application is charged for that. Trying every text with every answer would take too long,
-so the search for the best supported answer still goes by numbers, and falls back on the middle one. By reasoning, liars could use that to stop a claim that lies within the tolerance of a text's threshold,
-if honest numbers are also too far apart for a dragged median to pass. That was not staged.
+**Cost.** Where the award reads text, a count rules on each different answer up to about sixteen more times, and its application is charged for that. Trying every text with every answer would take too long,
+so the search for the best supported answer went by numbers alone. Liars could mislead it: see [H39](H39-decoy-numbers.md).

@@ -12,7 +12,7 @@
 
 **Left.** The last rung's bar is fixed, so its risk cannot be shared out. That is 1e-66 among 400, and 4e-18 among 100. In a network that is too small for its risk, each hearing has the published figure anew.
 
-No fix is possible there. Ask only that a claim be paid when every honest validator agrees, whatever the liars say. Among 16, that is 11 votes against 5. Five liars and six slips write the same votes, against
+No count of one reading can mend that. Ask only that a claim be paid when every honest validator agrees, whatever the liars say. Among 16, that is 11 votes against 5. Five liars and six slips write the same votes, against
 five honest ones, and no rule can tell the two apart. So under any rule, each hearing has at least this chance of paying falsely:
 
 | validators | slips needed | least chance under any rule | under ours |
@@ -24,6 +24,9 @@ five honest ones, and no rule can tell the two apart. So under any rule, each he
 
 Slips are independent, so those chances add up without bound. Raising the last bar to the least chance would only put that off, and would let the liars and a single slip stop any claim.
 Raising it further would let the liars stop every claim alone. Answering a question from an earlier hearing for ever would miss corrections, and a claimant can change its arguments.
-Only refusing all further questions keeps the sum under the risk, and that lets any asker use up a policy.
+Refusing all further questions keeps the sum under the risk, but lets any asker use up a policy.
+
+That leaves one way, which was not tried. Later questions could have to pass ever more readings in a row. It would help only if a validator's slips on one subject were independent,
+and a model that reads the same pages again may well repeat its mistake. Each reading would also give liars and slips another chance to stop a true claim.
 
 `TestASmallNetworkSharesOutAllOfItsRisk` shows it, and is expected to fail. A way around the shares by another contract is [H25](H25-shopping-for-a-draw.md).

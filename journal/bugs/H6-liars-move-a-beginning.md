@@ -21,7 +21,7 @@ A beginning is now firm on more seats than liars and slips could be. A bare thir
 `Counter.Last` asks the same, and no longer for the median. The tests are `TestACountTakesNoBeginningFromLiarsAndOneSlip`, `TestACountIsNotVoidedByALiarWhoHoldsTheMedianBeginning` and a planted fault.
 It costs a wait where honest validators differ on a beginning and over a third are away.
 
-A third way, with nobody away, is [H36](H36-liars-reveal-first.md).
+Two more ways, with nobody away, are [H36](H36-liars-reveal-first.md) and [H38](H38-liars-answer-before-the-honest.md).
 
 ## Open, and no rule can close it
 
@@ -39,5 +39,5 @@ Nor does paying with both beginnings on record. Let a second claim come, on whic
 paying it, the third demands it, and the log is again the same. Hearing the first claim anew needs pages that may be gone.
 
 So a rule can only choose which row to fail. Never to pay in doubt would let the liars alone stop every claim whose honest beginnings divide between about a third and two thirds.
-The count pays instead, unless the seats against some other beginning could all be liars. Liars then need nearly half of the honest away as well, and gain only where two incidents lie within the tolerance of the template's hours.
+The count pays instead, unless the seats against some other beginning could all be liars. Liars then need nearly half of the honest away for the whole patience as well, and gain only where two incidents lie within the tolerance of the template's hours.
 `TestACountKnowsTheHonestBeginningWithAThirdMissing` shows a failure on each side of that line, and is expected to fail.

@@ -1,6 +1,6 @@
 # M27: an amendment between honest readings of a beginning voids a claim
 
-**This is fixed for a network of 150 validators or more, and open for a smaller one.**
+**This is fixed for a network of 150 validators or more in which nearly all answer truly. It is open for a smaller one, and against a lying third.**
 
 **How it showed.** Half of the validators put a closure's beginning an hour after the others, which is within the tolerance, and the policy was amended in between.
 On either reading 1,000 was due. The claim was undetermined, and so would the next have been.
@@ -20,4 +20,6 @@ liars and slips reach only with the contract's risk. So the terms are an honest 
 **Still open.** At the default risk, the seats needed are 176 of 400, 74 of 150, 54 of 100 and 10 of 16. So a small network cannot pass an even division:
 `TestAnAmendmentBetweenHonestBeginningsVoidsAClaim`, on 16, is expected to fail. A lower bar would trade this for a wrong payment. Eight of 16 are also five liars and three slips, which
 happens 1.5% of the time at the assumed error rate, and the votes then look just the same. Whichever side were taken, liars could be on it. They would choose the limit, and the terms of the incident's later parts.
+Nor does size help against a lying third. The honest then give each side only a third of the seats, so liars stop the claim by voting against it or staying silent.
+`TestLiarsStopAClaimWhoseBeginningsStraddleAnAmendment`, on 200, is expected to fail.
 Where the two terms give different awards, the claim is a close call like any other.

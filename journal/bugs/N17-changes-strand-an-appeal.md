@@ -8,6 +8,6 @@
 
 **Test.** `TestChangesInARowDoNotStrandAnAppeal`, in `internal/hall`, with four changes.
 
-**Cost.** Liars get one more draw for each change. They cannot bring one about, since it takes over two thirds.
+**Cost.** Liars get one more draw for each change, [at the bars of a repeat](H40-fresh-draws-spend-the-risk.md). They cannot bring one about, since it takes over two thirds.
 
 **Left.** The rounds are bounded, as promised, so enough changes still end a question as undetermined. After a first answer that took one round, that is fourteen within one appeal, each of which leaves its hearing stuck.

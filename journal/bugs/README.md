@@ -31,6 +31,9 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H35](H35-split-bars-plant-an-article.md): the bars of a split had an article relied on, whatever the contract's risk
 - [H36](H36-liars-reveal-first.md): liars who revealed first moved a beginning, with nobody away
 - [H37](H37-a-pause-uses-up-the-readings.md): a pause used up the readings of a story that was being corrected
+- [H38](H38-liars-answer-before-the-honest.md): liars and a slip moved a beginning while honest seats were still reading
+- [H39](H39-decoy-numbers.md): decoy numbers voided a clear claim whose award reads text
+- [H40](H40-fresh-draws-spend-the-risk.md): each fresh draw had its stage's whole share of the risk again
 
 ## Payments and prices
 

@@ -1,0 +1,20 @@
+# H38: liars and a slip moved a beginning while honest seats were still reading
+
+**How it showed.** An incident that had been paid was paid again, with the liars' beginning. Among 16 it took one honest slip, and five honest validators whose models were 10 s slower. Nobody was away.
+Among 400 it took one slip and an outage of a minute. And among 16, two slips on the hours did as well, with four validators away for a minute.
+
+**Cause.** Once no more than a third were missing, just over a third could settle a beginning. That took the missing to be the faulty, though liars need no model and so are never the last.
+[H6](H6-liars-move-a-beginning.md) shows that this cannot be helped at the end of the patience, but the rule also served from the first second.
+And a hearing was given up on as withheld, when those who were away could not bring it to a bar, though they could outvote its beginning.
+
+**Fix.** While a hearing goes on, a bare third rules a beginning out only if that could not get a majority from the missing (`Counter.SoFar`). Those who are away are waited for if they could give it one.
+Once the patience is over, or the missing are seen to withhold, the count is taken as before.
+
+**Tests.** `TestLiarsMoveABeginningWhileTheHonestRead`, `TestACountTakesNoBeginningFromLiarsWhileTheHonestRead`, and two planted faults.
+
+**Cost, which is listed as a known issue.** Where honest validators divide between two or three beginnings, the count waits for the seats that could tip it. It is not read again meanwhile.
+If a third are down, or are liars who pretend to be, the claim is paid only when they return or its patience ends. Among 100 that took the default hour, where it took under a minute.
+
+`TestBeginningsThatHonestlyDifferStopNoClaim` asked for a minute in nine cases. Seven still keep that. In the other two it now asks that every claim is paid once the patience is over,
+and their old limit is in `TestBeginningsThatHonestlyDifferWaitForNoOutage`, which is expected to fail. Both cannot hold: for that minute, honest validators who divide
+evenly with liars away write the same log as liars and a slip do with honest ones away. A second payment cannot be taken back, so the wait was chosen.
