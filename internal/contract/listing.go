@@ -78,7 +78,8 @@ func (a *Articles) reach(list *source.Page) Reach {
 			dates = append(dates, e.Date)
 		}
 	}
-	if list.Rolls && !slices.IsSortedFunc(dates, time.Time.Compare) {
+	rolls := list.Rolls || list.Found && slices.ContainsFunc(list.Entries, a.isOtherNews) // The site may ignore the search.
+	if rolls && !slices.IsSortedFunc(dates, time.Time.Compare) {
 		// Old entries above the newest are pinned there, and show nothing of those that were dropped.
 		dates = dates[max(slices.IndexFunc(dates, func(t time.Time) bool { return !t.Before(a.From) }), 0):]
 	}
@@ -87,12 +88,21 @@ func (a *Articles) reach(list *source.Page) Reach {
 		return HasGaps
 	case slices.ContainsFunc(dates, a.From.After):
 		return ReachesBack
-	case list.Rolls || len(list.Entries) >= source.FullList && len(dates) > 0:
+	case rolls || len(list.Entries) >= source.FullList && len(dates) > 0:
 		return RolledOver
 	case len(list.Entries) > 0 && len(dates) == 0:
 		return ReachesBack // So a sitemap or a search with no dates is taken to have all.
 	}
 	return NoReach
+}
+
+// isOtherNews reports whether an entry shows none of the words.
+func (a *Articles) isOtherNews(e source.Entry) bool {
+	text := " " + normalise(e.Title+" "+e.Summary)
+	if u := parseAddress(e.URL); u != nil {
+		text += " " + normalise(u.Path)
+	}
+	return !slices.ContainsFunc(a.Words, func(word string) bool { return mentions(text, word) })
 }
 
 // reachWithoutArticles is that of a list with no article's address on it, which cannot make up for

@@ -112,7 +112,7 @@ func (j *Judge) OnDuties(now time.Time, clock certificate.Clock, duties []kernel
 		t := j.byHearing[duty.Hearing]
 		switch {
 		case duty.Kind == kernel.Reveal:
-			j.reveal(duty, j.groundsOf(duty.Hearing))
+			j.reveal(duty, j.groundsBehind(duty))
 			fallthrough
 		case duty.Kind == kernel.Release:
 			j.release(duty.Hearing)

@@ -98,7 +98,7 @@ func (j *Judge) open(t *task, s *site, p *page) voice {
 		return unreadable
 	case got.Outcome == source.Missing && (moved || p.isList() || p.kind == found && s.trusts(p.lister) || t.reliesOn(p)):
 		return unreadable // A site that lists an article, has served it, or sends us on to another page, has not denied that there is one.
-	case got.Outcome == source.Missing && t.Appeal && !t.TooEarly && !j.hasWaited(t, p):
+	case got.Outcome == source.Missing && t.Appeal && !t.TooEarly && !j.staysMissing(t, p):
 		return unreadable // It may have the correction, and be back in a moment.
 	case got.Outcome == source.Missing:
 		return voice{state: silent}

@@ -20,6 +20,8 @@ type grounds struct {
 	evidence []record.Evidence
 	mixed    bool
 	articles []string
+
+	commitment record.Commitment // to the vote
 }
 
 // voteFor commits to an answer, which those of the reports bear out. Without any, all are cited.
@@ -67,6 +69,9 @@ func (j *Judge) commit(t *task, vote record.Vote, g *grounds) {
 	if g != nil && t.Case.Template().TakesLinks() {
 		commit = commit.Naming(g.articles, salt)
 	}
+	if g != nil {
+		g.commitment = commit.Commitment
+	}
 	j.work.Records.Commits = append(j.work.Records.Commits, commit)
 	j.spoken.Add(t.Hearing, g)
 	j.drop(t)
@@ -107,6 +112,14 @@ func (j *Judge) groundsOf(hearing record.HearingID) *grounds {
 		g, _ = j.former.Peek(hearing)
 	}
 	return g
+}
+
+// groundsBehind returns those of the commitment that is on the log. A seat that was called again before that may have made another.
+func (j *Judge) groundsBehind(duty kernel.Duty) *grounds {
+	if g := j.groundsOf(duty.Hearing); g != nil && g.commitment == duty.Commitment {
+		return g
+	}
+	return nil
 }
 
 // giveUp ends a task that lacks what it needs, once it is clear that the fault

@@ -54,7 +54,8 @@ type stage struct {
 
 	terms   *contract.Terms
 	matters map[record.HearingID]*kernel.Matter
-	duties  []kernel.Duty // for the next block
+	logged  map[record.HearingID]record.Commitment // the first on each
+	duties  []kernel.Duty                          // for the next block
 	out     strings.Builder
 }
 
@@ -62,6 +63,7 @@ func newStage(template string, slots int) *stage {
 	s := &stage{
 		slots: slots, terms: must(must(contract.Parse([]byte(template))).Bind(nil)),
 		pages: map[string]source.Page{}, slips: map[string]string{}, matters: map[record.HearingID]*kernel.Matter{},
+		logged: map[record.HearingID]record.Commitment{},
 	}
 	s.restart()
 	return s
@@ -147,6 +149,7 @@ func describe(c *judge.Call) string {
 
 func (s *stage) tell(said record.Records) {
 	for _, c := range said.Commits {
+		s.logged[c.Hearing] = cmp.Or(s.logged[c.Hearing], c.Commitment)
 		vote, _ := c.Open(self, record.SaltFor(secret, c.Hearing, s.matters[c.Hearing].Draw.Seed))
 		if m := s.matters[c.Hearing]; m.Offered != nil {
 			s.printf("h%d commits to texts %0*b", c.Hearing, len(m.Offered), vote[0])

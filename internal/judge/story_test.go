@@ -111,7 +111,7 @@ func (s *stage) run(t *testing.T, c command) {
 		fallthrough
 	case "again", "reveal", "release":
 		kind := map[string]kernel.DutyKind{"reveal": kernel.Reveal, "release": kernel.Release}[c.verb]
-		s.duties = append(s.duties, kernel.Duty{Kind: kind, Matter: s.matters[hearing(c.subject())], Spare: c.has("spare"), Explain: true})
+		s.duties = append(s.duties, kernel.Duty{Kind: kind, Matter: s.matters[hearing(c.subject())], Spare: c.has("spare"), Explain: true, Commitment: s.logged[hearing(c.subject())]})
 	case "explain":
 		m := s.matters[hearing(c.subject())]
 		revealed := must(m.Case.Template().ParseAnswer(answerOf(c.text("says", ""))))
@@ -220,6 +220,17 @@ func TestASeatKeepsItsPassagesWhileItsHearingIsParked(t *testing.T) {
 	}
 	if parked, usual := revealed("release h1"), revealed("advance 0s"); parked != usual {
 		t.Errorf("after parking:\n%s\nwithout:\n%s", parked, usual)
+	}
+}
+
+// A seat that is called again before its commitment is on the log may commit to another answer. The log keeps the first.
+func TestASeatThatCommitsTwiceGivesNoPassageOfItsOtherVote(t *testing.T) {
+	for _, meanwhile := range []string{"restart", "release h1"} {
+		s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 16)
+		s.play(t, "sites a=53 b=53 c=53", "sit h1", "advance 2s", meanwhile, "advance 20s", "sites a=31 b=31 c=31", "advance 20s", "again h1", "advance 5s", "reveal h1", "advance 1s")
+		if out := s.out.String(); strings.Count(out, "commits") != 2 || !strings.Contains(out, "reveals") || strings.Contains(out, `"31" cut`) {
+			t.Errorf("after %s:\n%s", meanwhile, out)
+		}
 	}
 }
 

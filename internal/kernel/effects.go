@@ -95,7 +95,8 @@ type Duty struct {
 	Spare   bool   // for Sit: its seconds are not worth extra model calls
 	Explain bool   // for Reveal and Explain: add the wording and the evidence
 
-	Revealed contract.Answer // for Explain: the seat's own answer
+	Commitment record.Commitment // for Reveal: the seat's first, which is the one that counts
+	Revealed   contract.Answer   // for Explain: the seat's own answer
 }
 
 // A DutyKind says what to do about a matter.
@@ -155,7 +156,10 @@ func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 func (h *Hearing) duty(seat int, kind DutyKind) Duty {
 	step := &h.is.Steps[seat]
 	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Payer: h.is.Bill.Payer, Spare: step.Spare, Explain: step.Explain}
-	if kind == Explain {
+	switch kind {
+	case Reveal:
+		duty.Commitment = h.is.Record.Seats[seat].Commitment
+	case Explain:
 		duty.Revealed = h.answer(seat)
 	}
 	return duty

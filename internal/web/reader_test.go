@@ -152,6 +152,22 @@ func TestReadersPostThatIsNoParagraph(t *testing.T) {
 	}
 }
 
+// The box that sets a brief apart from its headline may hold the posts too.
+func TestReadersShortPostInTheBoxOfABrief(t *testing.T) {
+	const short = `Correction: it was closed for 53 hours.`
+	headline, paragraph, _ := strings.Cut(brief, "</h1>")
+	for _, posts := range []string{
+		`<section id="keskustelu"><p>` + short + `</p></section>`,
+		`<section id="keskustelu"><table><tr><td>Ann<td>` + short + `</table></section>`,
+		`<ul class="viestit"><li>` + short + `</ul>`,
+	} {
+		page := readArticle(datedHead, `<article>`+headline+`</h1><div>`+paragraph+posts+`</div></article>`)
+		if strings.Contains(page.Text, "53 hours") || !strings.Contains(page.Text, "31 hours") {
+			t.Errorf("with %.60s…, the paper's own words are %.200q", posts, page.Text)
+		}
+	}
+}
+
 // Doubt has a price, so the page's own word is taken that a paragraph is a summary, or that a box is the article.
 func TestASummaryLeadsOnToItsArticle(t *testing.T) {
 	const (

@@ -15,3 +15,12 @@ So do the feeds of the examples' sample pages, and those in the test of [G1](G1-
 
 **Cost.** A site that is younger than the template's dates cannot show silence, since its feed is just what a short one is that has rolled over.
 Nor can a search of few results whose words are in its path, under an unusual name, or not among the template's.
+
+## Found in attacking the fix
+
+A site that ignores `?q=`, and serves its three latest entries, was still taken to have searched, and the seat voted "nothing reported". Now each entry must show one of the template's words, in its title, summary or path.
+Otherwise the list must reach back like any feed. Two more rows of `TestAShortFeedWhoseAddressHasAQueryIsNotTakenForSilence` show it.
+The control "a search whose feed has few entries" served just such other news, and so pinned this. Its entry now names the port, and it asks for the same vote.
+
+**Cost, and what is left.** A true search that finds the word only in an article's body cannot show silence, unless it reaches back.
+A feed that ignores the search still passes for one while it is empty, or while all its few entries have one of the words.

@@ -19,7 +19,7 @@ At first an appeal took an empty feed as rolled over at once, so a fault of a fe
 
 **Cost.** An appeal that needs a site whose feed is empty takes nearly its whole patience. Beside a dead feed, a link that reports where the named pages are silent still leaves its site unavailable.
 
-**What is left, and why.** A correction is missed if it is only on a page that answers 404 for the whole patience, or only behind a feed that is empty for that long.
+**What is left, and why.** A correction is missed if it is only in a cited article that answers 404 for the whole patience, or only behind a feed that is empty for that long.
 `TestACorrectionThatIsMissingForAWholePatienceIsNotPaidOver` shows it, and is expected to fail. No rule can mend it and keep the promises:
 
 1. Take two worlds. In one the article was true, and was deleted. In the other it was corrected, and a fault hides it. Every request that any validator makes within the patience gets the same bytes in both.
@@ -33,12 +33,16 @@ a feed that still lists the article, a feed that is missing too, a redirect, or 
 ## Found in attacking the fix
 
 A page that the template names, or an appellant's link, was not waited for at all when it answered 404. So a fault of a moment hid a correction: the seat found nothing, which counts for the answer under appeal,
-or went by the papers in place of the primary site, or by a site's older page. Now an appeal waits for any missing page that could change its answer, as long as for a link.
+or went by the papers in place of the primary site, or by a site's older page. Now an appeal waits for any missing page that could change its answer, for about half a minute.
 `TestAnAppealWaitsForAPageThatIsMissing` shows all four. A page that is still missing then has vanished, even if seats relied on it, for the reason above. Under any other fault a named page is waited for to the end, as before.
 
-**Cost.** Such an appeal takes nearly its whole patience, and holds up its contract's later claims. That includes every appeal under a template whose primary site says nothing by a 404, and an appeal against a "no" for want of reports, if its pages do not exist.
-An appellant, or a seat that names an article, can bring that about with an address that never existed. An appeal against "too early" does not wait, since its pages are usually missing and it denies nothing: `TestAnAppealIsToldWhetherItsAnswerWasTooEarly`.
-A first try had those wait too, and trial 100047 of the swarm then left claims open at its end.
-A hearing's saved origin has a new field. The outside check's trial `vanished` now has a patience of 12 s, where it had 30 minutes, which is longer than a run.
+At first it waited as long as for a link that is down. But a 404 is how most sites say nothing. So every appeal under a template whose primary site was silent held its contract for nearly a patience, an hour by default,
+and so did one against a "no" for want of reports. An appellant, or one seat, could do the same at will with an address that never existed. `TestAnAppealDoesNotWaitLongForAPageThatNobodyReliedOn` shows these.
+The outside check's trial `vanished` had been given a patience of 12 s, since its appeal would no longer have ended in a run, which breaks `P1.ends`. It has its 30 minutes again.
 
+**Cost.** Such an appeal takes half a minute and one more try, and holds up its contract's later claims for that long. An appeal against "too early" does not wait, since its pages are usually missing and it denies nothing: `TestAnAppealIsToldWhetherItsAnswerWasTooEarly`.
+A first try had those wait too, and trial 100047 of the swarm then left claims open at its end. A hearing's saved origin has a new field.
+
+**Left.** A named page or a link that is missing for longer still hides its correction, and a seat may go by a fetch of up to 16 s before.
+`TestACorrectionOnANamedPageThatIsMissingForHalfAMinuteIsNotPaidOver` shows it, and is expected to fail. Any longer wait is paid by every appeal that has a silent site.
 A 404 is still believed at once in a first hearing, and at an appeal's last try even if the page was there earlier.

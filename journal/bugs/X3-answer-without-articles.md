@@ -32,3 +32,9 @@ Both were asked within two seconds before all four were killed, on a story that 
 `TestASeatKeepsItsPassagesThoughItRestartsAndThePagesChange` shows it, and is expected to fail. A seat could write its grounds to its disk as it commits, or hide them in its commitment at several times a small hearing's bytes. Neither was tried.
 A liar may invent a passage, and the record names whose it is. An article that only some honest seats saw is read, but may not be known as relied on.
 A correction could also be [crowded out](H27-correction-crowded-out.md) of the next appeal.
+
+## Found in attacking the fix: the passages of another vote
+
+A seat that restarted or was parked while its commitment was on its way was called again, and could commit to another answer. The log keeps the first, but the seat revealed it with the grounds of the second.
+So the record showed "31 hours" as the passage behind a vote for 53. Now the duty to reveal names the commitment that counts, and a seat gives no grounds of another. It can still be recalled, and then reads again.
+`TestASeatThatCommitsTwiceGivesNoPassageOfItsOtherVote` shows it. No format changed.

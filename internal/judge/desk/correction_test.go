@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/model"
 )
 
@@ -217,6 +218,42 @@ quorum: authority` + answerForm, []string{"times/kessa"}, []string{"times/errata
 		s.serve("tribune/kessa", article(tuesday, says31))
 		s.expect(hearing{appeal: true}, notPaid)
 	})
+}
+
+// A 404 is how most sites say nothing, and anyone can name an address that never existed. Neither may hold a contract for a patience.
+func TestAnAppealDoesNotWaitLongForAPageThatNobodyReliedOn(t *testing.T) {
+	t.Run("a primary site with nothing to say", func(t *testing.T) {
+		s := newSeat(t, byPrimary)
+		for _, site := range twoPapers {
+			s.serve(site+"/kessa", article(monday, says53))
+		}
+		s.expect(hearing{appeal: true, retried: true}, paid)
+	})
+	t.Run("an incident that no site has heard of", func(t *testing.T) {
+		newSeat(t, byPages).expect(hearing{appeal: true, retried: true}, nothing)
+	})
+	t.Run("an invented link", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		cited := s.reported()
+		links := append([]string{s.serve("times/news/invented", http.NotFound)}, cited...)
+		s.expect(hearing{appeal: true, retried: true, links: links, relied: cited}, paid)
+	})
+	t.Run("control: an article that was relied on", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		cited := []string{s.serve("times/news/closed", http.NotFound), s.serve("tribune/news/closed", http.NotFound)}
+		s.expect(hearing{appeal: true, retried: true, links: cited, relied: cited}, waits)
+	})
+}
+
+// The seat sees the same here as when the primary site has nothing to say.
+func TestACorrectionOnANamedPageThatIsMissingForHalfAMinuteIsNotPaidOver(t *testing.T) {
+	known.Bug(t, "E23")
+	s := newSeat(t, byPrimary)
+	for _, site := range twoPapers {
+		s.serve(site+"/kessa", article(monday, says53))
+	}
+	s.serve("maritime/kessa", http.NotFound) // by a fault, as it is corrected
+	s.expect(hearing{appeal: true, retried: true}, notPaid, waits)
 }
 
 // An appeal goes on though a feed has rolled over, and so it must if the last entry has gone too, once it has waited for that to mend.

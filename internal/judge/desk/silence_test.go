@@ -250,7 +250,8 @@ func TestListThatHidesItsArticlesIsTakenForSilence(t *testing.T) {
 	t.Run("control: a search whose feed has few entries", func(t *testing.T) {
 		s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?q=kessa", 1))
 		for _, site := range twoPapers {
-			s.serve(site+"/feed", rss("", recent[:3]...))
+			s.serve(site+"/news/fair", article("2020-01-31T09:00:00Z", "The fair of Kessa opens today."))
+			s.serve(site+"/feed", rss("", item{"/news/fair", "A fair in Kessa", "2020-01-31T09:00:00Z"}))
 		}
 		s.expect(hearing{}, nothing)
 	})
@@ -270,17 +271,20 @@ func TestAShortFeedWhoseAddressHasAQueryIsNotTakenForSilence(t *testing.T) {
 		query string
 		feed  http.HandlerFunc
 	}{
-		"a format":                          {"format=rss", short},
-		"a format, and no entries":          {"format=rss", rss("")},
-		"a path in the place of a search":   {"q=rss.xml", short},
-		"a section with the subject's name": {"section=kessa", short},
-		"a search that leads to the feed":   {"q=kessa", redirect("/latest?format=rss")},
-		"a search whose items are renamed":  {"q=kessa", rss("<story><link>/news/closed</link></story>")},
+		"a format":                           {"format=rss", short},
+		"a format, and no entries":           {"format=rss", rss("")},
+		"a path in the place of a search":    {"q=rss.xml", short},
+		"a section with the subject's name":  {"section=kessa", short},
+		"a feed that ignores the search":     {"q=kessa", short},
+		"one that also has a headline on it": {"q=kessa", rss("", item{"/news/fair", "A fair in Kessa", "2020-01-31T09:00:00Z"}, item{"/news/cup", "Football", "2020-01-30T09:00:00Z"})},
+		"a search that leads to the feed":    {"q=kessa", redirect("/latest?format=rss")},
+		"a search whose items are renamed":   {"q=kessa", rss("<story><link>/news/closed</link></story>")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?"+c.query, 1))
 			s.reported()
 			for _, site := range twoPapers {
+				s.serve(site+"/news/fair", article("2020-01-31T09:00:00Z", "The fair of Kessa opens today."))
 				s.serve(site+"/feed", c.feed)
 				s.serve(site+"/latest", short)
 			}

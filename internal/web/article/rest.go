@@ -147,17 +147,9 @@ func (o *outline) bodyOf(chosen []line) (body, end int) {
 		}
 	}
 	if end == 0 && previous >= 0 && !o.isLabelled(o.lines[previous], summary) {
-		return o.lines[previous].part, o.endOfBrief(previous) // Posts may be too short for paragraphs, or in a list.
+		return o.lines[previous].part, previous + 1 // Posts may be too short for paragraphs, or in a list.
 	}
 	return body, end
-}
-
-// endOfBrief returns the line after an article's only paragraph, or after the box that sets it and its tables apart from the headline.
-func (o *outline) endOfBrief(paragraph int) int {
-	if box := o.parts[o.parts[o.lines[paragraph].part].parent]; !box.holds(o.headline) {
-		return box.to
-	}
-	return paragraph + 1
 }
 
 // leadsOn reports whether a line is surely the paper's own, though it has another shape than the lone paragraph before it.

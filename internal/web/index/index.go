@@ -32,6 +32,7 @@ type list struct {
 	entries, indexes   []source.Entry
 	cut, rolls, loose  bool
 	isSitemap, emptied bool
+	found              bool
 	hasOtherItems      bool // it has links in elements that are not known as entries
 }
 
@@ -41,6 +42,7 @@ func (l *list) doubtIfShort(isSearch bool) {
 	switch {
 	case len(l.indexes) > 0 || len(l.entries) >= source.FullList:
 	case isSearch && (len(l.entries) > 0 || !l.hasOtherItems):
+		l.found = true
 	case l.isSitemap:
 		l.rolls = l.rolls || len(l.entries) == 0 || slices.ContainsFunc(l.entries, func(e source.Entry) bool { return !e.Date.IsZero() })
 	case len(l.entries) == 0:
@@ -83,7 +85,7 @@ func Parse(body []byte, request source.Request) (source.Page, error) {
 	entries, entriesCut := tidy(l.entries, base)
 	indexes, indexesCut := tidy(l.indexes, base)
 	slices.SortStableFunc(indexes, newestFirst)
-	return source.Page{Entries: entries, Indexes: indexes, Cut: l.cut || entriesCut || indexesCut, Rolls: l.rolls, Loose: l.loose, Emptied: l.emptied}, nil
+	return source.Page{Entries: entries, Indexes: indexes, Cut: l.cut || entriesCut || indexesCut, Rolls: l.rolls, Loose: l.loose, Emptied: l.emptied, Found: l.found}, nil
 }
 
 // maxListed is twice what a sitemap may hold.

@@ -48,6 +48,7 @@ type Page struct {
 	Rolls   bool    // the list may have dropped older entries, or go on at another address
 	Loose   bool    // it is a mere page of links, and does not say that a search found nothing; or a feed of another form
 	Emptied bool    // it is a feed with nothing in it, and is no search
+	Found   bool    // it is a feed of few entries, which are all that there are if the site did search
 }
 
 // A search that gives FullList entries may have found more.
