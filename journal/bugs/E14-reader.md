@@ -21,7 +21,7 @@ as a summary, or the new box as its article's text. Otherwise the box joins the 
 Those now join the rest. So do posts on a page with no date, if its headline is in an `<article>`. `TestReadersPostThatIsNoParagraph` shows them. The corpus's scores and its number of rests are unchanged, but only 3 of its pages have no date.
 A status board in an `<article>`, with a paragraph above a box of facts, is now unavailable unless the box is named as a status or a notice. Taking a named `blockquote` for a box was tried too, and cost the corpus too much recall.
 
-That fix still believed the whole box of a lone paragraph, if the headline was outside it, and so any short posts in that box: `TestReadersShortPostInTheBoxOfABrief`. A brief now always ends at its paragraph, so a named box of facts under it joins the rest.
+That fix still believed the whole box of a lone paragraph, if the headline was outside it, and so any short posts in that box: `TestReadersShortPostInTheBoxOfABrief`. A brief now ends at that box's last part of its own shape, so a named box of facts below that joins the rest. To end it always at its paragraph cost the corpus too much recall.
 
 **Cost, and what is left.** On the 181 pages of `TestNewsCorpus`, F1 was 0.955, and is 0.953 without the rests, with a recall of 0.971; 3 are marked as cut, and none is unavailable. 33 have a rest, and cost a second reading. In 8 the rest has over 2% of the article, so a fact that is only there leaves the site unavailable. So does a post that contradicts the article, by which a party could leave a claim undetermined.
 

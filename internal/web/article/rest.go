@@ -147,9 +147,24 @@ func (o *outline) bodyOf(chosen []line) (body, end int) {
 		}
 	}
 	if end == 0 && previous >= 0 && !o.isLabelled(o.lines[previous], summary) {
-		return o.lines[previous].part, previous + 1 // Posts may be too short for paragraphs, or in a list.
+		return o.lines[previous].part, o.endOfBrief(previous) // Posts may be too short for paragraphs, or in a list.
 	}
 	return body, end
+}
+
+// endOfBrief returns the line after an article's only paragraph. If a box sets that apart from
+// the headline, it goes on through that box's last part of the same shape, such as a plain list under a table.
+func (o *outline) endOfBrief(paragraph int) int {
+	own, end := o.parts[o.lines[paragraph].part], paragraph+1
+	if o.parts[own.parent].holds(o.headline) {
+		return end
+	}
+	for _, p := range o.parts {
+		if p.parent == own.parent && p.shape == own.shape {
+			end = max(end, p.to)
+		}
+	}
+	return end
 }
 
 // leadsOn reports whether a line is surely the paper's own, though it has another shape than the lone paragraph before it.
