@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"slices"
@@ -93,14 +94,20 @@ func (s script) restart() {
 	s.victim = s.nodes[self]
 }
 
-// call has L call the victim at its address, as members do while the log stands still.
-func (s script) call() {
-	s.await("a call to get through", func() bool {
-		if link, err := s.mesh.Dial(s.t.Context(), s.victim.cfg.Self, newInquiries(s.victim).service()); err == nil {
-			link.Close()
-		}
-		return s.victim.mesh.Called()
-	})
+// call has members call the victim where it listens, as they call its address while the log stands still.
+func (s script) call(turns ...int64) {
+	cfg := s.victim.cfg
+	for _, turn := range turns {
+		caller, err := mesh.Listen(freeAddr(s.t), s.member(turn).Key)
+		s.must(err)
+		s.t.Cleanup(func() { caller.Close() })
+		s.await("a call to get through", func() bool {
+			if link, err := caller.DialAnyone(s.t.Context(), cmp.Or(cfg.Listen, cfg.Members[cfg.Self].Addr), newInquiries(s.victim).service()); err == nil {
+				link.Close()
+			}
+			return s.victim.mesh.Callers()[mesh.Key(s.member(turn).Key.Public().(ed25519.PublicKey))]
+		})
+	}
 }
 
 // Of four members, A is a real node, and the test speaks for the rest. Only L lies.

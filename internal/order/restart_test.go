@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // All these tests also fail if any key signs twice. See watchVotes.
@@ -167,27 +169,47 @@ func TestTheNewerTwinTakesOverAndTheOlderStops(t *testing.T) {
 	}
 }
 
-// The log stands still for a while, as on a busy network, and every other member answers the twin's roll call.
-func TestATwinDoesNotVoteBesideTheOlderWhileTheLogStandsStill(t *testing.T) {
-	t.Parallel()
-	s := script{newLiar(t, func(cfg *Config) { cfg.Pace = time.Hour })}
+// twinOfAVoter returns a script whose victim is a copy of a node that still runs, and has prevoted
+// another block than the copy would. The log stands still, and every other member answers roll calls.
+func twinOfAVoter(t *testing.T) (s script, twin int) {
+	s = script{newLiar(t, func(cfg *Config) { cfg.Pace = time.Hour })}
 	for _, turn := range []int64{turnL, turnB, turnC} {
 		answerRollCalls(t, s.member(turn))
 	}
-	self := s.victim.cfg.Self
-	twin := s.configs[self]
-	twin.Listen, twin.Mark = freeAddr(t), s.copyMark(self)
-	s.configs, s.disks, s.nodes = append(s.configs, twin), append(s.disks, s.image(self)), append(s.nodes, nil)
-	s.start(4)
-	s.call()
+	self, twin := s.victim.cfg.Self, len(s.nodes)
+	cfg := s.configs[self]
+	cfg.Listen, cfg.Mark = freeAddr(t), s.copyMark(self)
+	s.configs, s.disks, s.nodes = append(s.configs, cfg), append(s.disks, s.image(self)), append(s.nodes, nil)
+	s.start(twin)
+	s.call(turnL, turnC)
 	s.propose(0, "x")
 	s.await("the older's prevote", func() bool { return s.hasSigned(self) })
 
-	s.victim = s.nodes[4]
+	s.victim = s.nodes[twin]
 	s.propose(0, "y")
 	s.reach(0, cstypes.RoundStepPrevote)
-	s.standStill(4)
-	if s.hasSigned(4) {
+	return s, twin
+}
+
+// Only a liar calls the twin.
+func TestATwinDoesNotVoteBesideTheOlderWhileTheLogStandsStill(t *testing.T) {
+	t.Parallel()
+	s, twin := twinOfAVoter(t)
+	s.call(turnL)
+	s.standStill(twin)
+	if s.hasSigned(twin) {
+		t.Error("both twins have voted in one round")
+	}
+}
+
+// The host name now leads to the twin, so honest members call it.
+func TestATwinThatTakesTheAddressDoesNotVoteBesideTheOlder(t *testing.T) {
+	known.Bug(t, "ST-28")
+	s, twin := twinOfAVoter(t)
+	s.call(turnB, turnC)
+	called := time.Now()
+	s.await("it to sign, or a minute to pass", func() bool { return s.hasSigned(twin) || time.Since(called) > time.Minute })
+	if s.hasSigned(twin) {
 		t.Error("both twins have voted in one round")
 	}
 }

@@ -6,6 +6,8 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
 // reviveHaltedLog makes the one exception to the clearance's rule, and returns
@@ -53,21 +55,32 @@ func (c *Comet) reviveHaltedLog() {
 }
 
 // voteInStep casts a round's votes, once every other member has said that it stands there.
-//
-// The mark may also be a copy, whose original still runs and votes. Then the members' calls go
-// to that one, so this node waits to be called. While the log stands still, they call all round.
 func (c *Comet) voteInStep(at position, since time.Time) {
 	rs := c.consensus.GetRoundState()
 	stands := c.courier.rollCall(at.height, since, func(s stand) bool {
 		_, borneOut := boundBy([]stand{s}, rs.Votes, at.round) // If not, its member is asked again.
 		return s.firm && s.position == at && borneOut
 	})
-	if size := c.chain.at(at.height).size(); 1+len(stands) < size || size > 1 && !c.mesh.Called() {
+	if roster := c.chain.at(at.height); 1+len(stands) < roster.size() || !c.isAtItsAddress(roster) {
 		return
 	}
 	if block, ok := boundBy(stands, rs.Votes, at.round); ok && rs.Height == at.height {
 		c.cast(c.signer.clearRound(c.chain.id, at, block))
 	}
+}
+
+// isAtItsAddress reports whether more members have called this node than could all be liars.
+//
+// Its mark may be a copy, whose original still runs and votes. Honest members then call
+// that one. While the log stands still they call all round, so the wait is short.
+func (c *Comet) isAtItsAddress(r *roster) bool {
+	keys, callers := c.mesh.Callers(), 0
+	for _, member := range r.turns {
+		if member != c.cfg.Self && keys[mesh.Key(r.members[member].Key)] {
+			callers++
+		}
+	}
+	return r.size() == 1 || callers > r.size()-r.supermajority()
 }
 
 // cast gives consensus votes of this node's that it has not asked for just now.

@@ -210,7 +210,7 @@ func (s *script) rollBackALock(withMemory bool) (types.BlockID, frame) {
 	s.cluster.votes.Clear() // Its callers judge what it signs.
 	s.start(self)
 	s.victim = s.nodes[self]
-	s.call()
+	s.call(turnL, turnC)
 	s.hear(0, precommit, nothing, turnL, turnC)
 	s.hear(0, prevote, nothing, turnL, turnC)
 	return x, majorityFrame(kindPolka, polka)
@@ -281,8 +281,10 @@ func TestAnImageFromTheHeightOfAHaltKeepsItsLock(t *testing.T) {
 			s.reach(1, cstypes.RoundStepPrevote)
 			say(1, lock{}, turnL, turnC)
 			waitsAt(slot{1, 0, precommit}, "B may yet precommit in round 0")
+			stands[turnB].Store(&stand{position: position{1, 1}})
+			waitsAt(slot{1, 0, precommit}, "B's stand is not firm, and tells nothing of its lock")
 			s.restart() // Having signed makes it no surer.
-			s.call()
+			s.call(turnL, turnC)
 			say(1, onX, turnB)
 			if late {
 				waitsAt(slot{1, 0, precommit}, "B is locked by a polka that it has not seen")

@@ -11,4 +11,8 @@ At its second turn a liar gave the rest of the history without votes or notices,
 
 **Cost.** If the one honest disk lacks records that a liar has, that liar can hold the transfer to 1,000 heights and results in each round of turns.
 
-**Left.** If the honest disk gives less than that in a round, as when it cannot be reached just then, it looks like a liar who only pretends to have the records. The restored node then goes without them. They stay on that disk.
+**Left.** `TestALiarIsNotExcusedWhileTheDonorWithTheRecordsIsSlow` is expected to fail. If the honest disk gives less than that in a round, as when it cannot be reached just then, the restored node goes without the records. They stay on that disk.
+
+No rule of waiting mends that. Take three donors: one lacks the records, one is empty, and one is silent. Either the first is the one honest disk and the third lies, and then the transfer must end, or the log stays halted.
+Or the first lies and the third is honest and slow. The asker hears the same in both cases, however long it waits. Counting any progress as help would serve a donor that is only slow, but a liar could then keep the log halted for a round of turns at each height.
+A true fix would fetch the missing records later, from whoever has them. That was not built.

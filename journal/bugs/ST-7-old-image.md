@@ -42,7 +42,7 @@ The first used to assert that no slot is signed twice, with a locked member who 
 Two tests in `internal/order` are expected to fail.
 
 `TestAnImageFromTheHeightOfAHaltSignsNoSlotTwice`. A node on such an image can still sign a second vote in a slot, such as a precommit of nothing. That forks no log, but it is evidence against the validator.
-To end it, members would have to leave a round without voting in it, which CometBFT does not provide for. That was not built. The same goes for [a copy that takes the address](ST-28-twin-votes-beside-the-older.md) of a node that still runs.
+To end it, members would have to leave a round without voting in it, which CometBFT does not provide for. That was not built. [A copy that takes the address](ST-28-twin-votes-beside-the-older.md) of a node that still runs has the same fault.
 
 `TestAMachineThatIsRolledBackWithItsMemoryKeepsItsLock`. Such a machine counts toward the faulty third while a halted log restarts. **No fix is possible** that lets a log go on with under a third away.
 Take four validators: A, the honest B and C, and L. B cannot be heard.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -396,6 +397,24 @@ func TestALiarIsNotExcusedWhileAnotherDonorGivesTheRecords(t *testing.T) {
 	if _, err := a.Fetch(t.Context(), func() uint64 { return 1 }); err != nil || turns != 1 {
 		t.Errorf("the trickle had %d turns: %v", turns, err)
 	}
+}
+
+// As above, but the honest disk gives nothing in its first turn, as when it is busy or cannot be reached just then.
+func TestALiarIsNotExcusedWhileTheDonorWithTheRecordsIsSlow(t *testing.T) {
+	known.Bug(t, "ST-29")
+	p := newPast(t)
+	stingy, empty := p.donor(), peer{Donor: NewDonor(p.open(vfs.NewMem()), anchor)}
+	p.must(stingy.store.ExpireRecords(time.UnixMilli(p.blocks[heights-1].Level.Total.Unix)))
+	turns := 0
+	slow := peer{Donor: p.donor(), edit: func(frames [][]byte) [][]byte {
+		if turns++; turns == 1 {
+			return nil
+		}
+		return frames
+	}}
+	a := p.asker(p.open(vfs.NewCrashableMem()), peer{Donor: stingy}, empty, slow)
+	a.Trickle = Trickle
+	p.rescue(a, 0)
 }
 
 func TestATransferSurvivesAPowerLossAfterAnyFrame(t *testing.T) {

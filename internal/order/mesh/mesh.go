@@ -69,7 +69,6 @@ type Mesh struct {
 	links   map[*Link]bool // the open ones that lead to members
 	inbound map[caller][]*Link
 	banned  map[Key]time.Time // until when
-	called  bool              // by a member
 }
 
 type caller struct {
@@ -143,11 +142,16 @@ func (m *Mesh) Pardon() {
 
 func (m *Mesh) isBanned(key Key) bool { return time.Now().Before(m.banned[key]) }
 
-// Called reports whether any member has opened a link to this mesh, and so found it at its member's address.
-func (m *Mesh) Called() bool {
+// Callers returns the keys of the members that have ever opened a link to this mesh.
+func (m *Mesh) Callers() map[Key]bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.called
+	keys := map[Key]bool{}
+	for from := range m.inbound {
+		keys[from.key] = true
+	}
+	delete(keys, Key{}) // the strangers
+	return keys
 }
 
 // Close stops listening. Links end with the contexts given to Serve and Dial.
@@ -191,8 +195,6 @@ func (m *Mesh) admit(link *Link) {
 	from, limit := caller{link.Key, link.service}, linksPerMember
 	if link.Member == Stranger {
 		from.key, limit = Key{}, strangersLinks
-	} else {
-		m.called = true
 	}
 	// Short calls that are over must not push out a long one.
 	links := append(slices.DeleteFunc(m.inbound[from], func(l *Link) bool { return l.Context().Err() != nil }), link)
