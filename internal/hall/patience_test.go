@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -342,5 +343,47 @@ func TestLiarsWhoCommitOneByOneCannotPreventTheLastTry(t *testing.T) {
 	}
 	if q := c.ended[id]; !paid(q) {
 		t.Errorf("the pages were back after 30 s, and after %v it is %s", q.Ended.Clock-q.Asked.Clock, tellOf(q))
+	}
+}
+
+// A validator reports a queue for all of its seats at once, even for one that is stuck on something else. Here one honest
+// validator does so, as other work keeps it busy, and its seat never speaks. A liar says the same, and the count needs either.
+func TestAQueueThatNeverEndsKeepsNoQuestionForEver(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 4, func(cfg *hall.Config) { cfg.Patience = time.Minute })
+	c.allAnswer(`{"hours": 60}`)
+	c.conduct[0].answer, c.conduct[1].answer = "swamped", "swamped"
+	id := c.ask("over-48", "gale")
+	c.run(11 * time.Hour)
+	if q := c.ended[id]; q != nil {
+		t.Fatalf("eleven hours in the queues left it %s", tellOf(q))
+	}
+	c.end(id)
+}
+
+// Nobody lies, and nothing is down. A story's number grows until 100 s after the claim, and every version of it pays. Starved
+// validators get to the pages up to 30 s apart, so each reading is divided, until its readings or its patience are used up.
+func TestStarvedValidatorsAnswerAClaimOnAGrowingStory(t *testing.T) {
+	known.Bug(t, "V17")
+	claim := func(apart time.Duration) *certificate.Question {
+		c := newCrowd(t, 16, func(cfg *hall.Config) { cfg.Patience = 90 * time.Second })
+		c.allAnswer("silent") // so the stage only reveals for them
+		id, asked, due := c.ask("over-48", "gale"), c.now, map[time.Time][]kernel.Duty{}
+		for c.ended[id] == nil && c.now.Sub(asked) < time.Hour {
+			for _, duty := range c.block().Duties {
+				if at := c.now.Add(time.Duration(duty.To) * apart); duty.Kind == kernel.Sit {
+					due[at] = append(due[at], duty)
+					c.say(0, duty.To, record.Records{Excuses: []record.Excuse{{Hearing: duty.Hearing, Trouble: record.Slow}}})
+				}
+			}
+			version := min(c.now.Sub(asked), 100*time.Second) / (10 * time.Second)
+			for _, duty := range due[c.now] {
+				c.sit(duty, reads(float64(50+5*version)), record.Salt{byte(duty.To)})
+			}
+		}
+		return c.ended[id]
+	}
+	if prompt, starved := claim(0), claim(2*time.Second); paid(prompt) && !paid(starved) {
+		t.Errorf("prompt validators pay it, but after %d readings and %v it is %s", len(starved.Rounds), starved.Ended.Clock-starved.Asked.Clock, tellOf(starved))
 	}
 }

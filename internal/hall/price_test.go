@@ -182,15 +182,17 @@ func TestSavedUpQuestionsOnALongHistoryAreLetGoAtOnce(t *testing.T) {
 	}
 }
 
+// dearQuestions is a template whose questions are dear to take up, and share a hearing if their x is the same.
+var dearQuestions = "name: dear\nargs: {x: int}\nstate: {s: {type: list, max: 256, initial: '[]', of: {type: object, fields: {b: {type: list, of: number, max: 256}}}}}\n" +
+	"settle: {state: {s: state.s}}\n" + strings.NewReplacer("Is it so?", "Is {{ args.x }} so?", "once", "every_time").Replace(insuredPlainEnd)
+
 // A question is paid for once, and a site that stays down has it brought back and parked again for up to 30 days.
 func TestParkedQuestionsComeBackOnlyWithinTheirRation(t *testing.T) {
 	t.Parallel()
 	const hearings, each, span = 200, 20, 2 * time.Minute
-	source := "name: dear\nargs: {x: int}\nstate: {s: {type: list, max: 256, initial: '[]', of: {type: object, fields: {b: {type: list, of: number, max: 256}}}}}\n" +
-		"settle: {state: {s: state.s}}\n" + strings.NewReplacer("Is it so?", "Is {{ args.x }} so?", "once", "every_time").Replace(insuredPlainEnd)
-	price := must(contract.Parse([]byte(source))).Work.Question
+	price := must(contract.Parse([]byte(dearQuestions))).Work.Question
 	l := newLedgerHall(t, 4)
-	l.must("payer", record.Publish, "", source)
+	l.must("payer", record.Publish, "", dearQuestions)
 	l.create("dear", "p", "{}")
 	tries := 0
 	l.mind = func(duty kernel.Duty) conduct {
@@ -269,5 +271,38 @@ func TestOneExplanationIsKeptOnceForEveryQuestionThatSharesIt(t *testing.T) {
 					open, size>>20, each>>10, l.hall.Books().Accounts["payer"].OpenBytes>>20, refusal)
 			}
 		})
+	}
+}
+
+// The claimant has forty questions parked on a site that is down, and the payer has joined each with a crowd of its own.
+// Whoever's turn brings a hearing back pays for all of it. So the claimant's line stands still, and its claim on other pages waits.
+func TestAnothersCrowdOnParkedHearingsHoldsUpNoLine(t *testing.T) {
+	known.Bug(t, "V16")
+	const hearings = 40
+	price := must(contract.Parse([]byte(dearQuestions))).Work.Question
+	waitBeside := func(crowd int) time.Duration {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", dearQuestions)
+		l.create("dear", "p", "{}")
+		ledgerOwnPolicy(l, "")
+		l.pages["latest"] = "no-pages"
+		for x := range hearings {
+			args := fmt.Sprintf(`{"x":%d}`, x)
+			l.request(l.sign("claimant", record.Ask, "p", args))
+			for range crowd {
+				l.request(l.sign("payer", record.Ask, "p", args))
+			}
+			l.mustTake()
+			l.pass(2 * time.Duration(crowd) * price)
+		}
+		l.pass(2 * time.Minute)
+		q := l.await(l.ask("own", "storm"), 10*time.Minute)
+		if q == nil {
+			return 10 * time.Minute
+		}
+		return q.Accepted.Clock - q.Asked.Clock
+	}
+	if alone, joined := waitBeside(0), waitBeside(int(time.Second/price)); joined > alone+10*time.Second {
+		t.Errorf("a claim took %v beside another's crowds, and %v without them", joined, alone)
 	}
 }

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -153,10 +154,13 @@ func (q *Question) CanDoWithout() bool {
 	return q.is.Passed != nil && (len(q.is.Passed.Wordings) == 0 || !q.asked.Template().TextMatters())
 }
 
+// mostQueued bounds the time in the models' queues that a stage is excused. It rests on the seats' word, and must not keep a question for ever.
+const mostQueued = 12 * time.Hour
+
 // NoteQueue says that a hearing's seats have stood in the models' queues since a time. That is no fault, so it uses up no patience.
 func (k *Kernel) NoteQueue(h *Hearing, since certificate.Clock) {
 	for _, q := range h.waiting {
-		queued := max(k.is.Now.Clock-max(since, q.is.Record.Began().Clock), 0)
+		queued := min(max(k.is.Now.Clock-max(since, q.is.Record.Began().Clock), 0), mostQueued-q.is.Queued)
 		q.is.KeptWaiting, q.is.Queued = q.is.KeptWaiting+queued, q.is.Queued+queued
 	}
 }

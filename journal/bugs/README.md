@@ -93,6 +93,9 @@ and which test shows it. Those that are still open are in the README's [known is
 - [V11](V11-divided-count-waits-for-the-away.md): a count that a correction had divided was not read again while any seat was away
 - [V12](V12-a-sites-line.md): a few dozen claims on one site could keep each other from ever being read
 - [V13](V13-a-sites-rate-used-up-patience.md): claims that waited for a site's rate were given up, and a link could be passed over for it
+- [V15](V15-a-queue-without-end.md): seats that reported a queue could keep a question open for ever
+- [V16](V16-anothers-crowd.md): an application can make another pay for its crowd of parked questions
+- [V17](V17-starved-validators-read-far-apart.md): starved validators read a changing story far apart, and seem to disagree
 
 ## Evidence
 

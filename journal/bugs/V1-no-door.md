@@ -30,7 +30,7 @@ with a load of over 200 lost ten so, before [V6](V6-behind-is-not-offline.md) wa
 They were run once more after the models' queues stopped counting, on a machine with a load of about 100. The twelve refused 26% and lost no clear claim, with 1.2 GB. With 384 slots, 48% were refused and none was lost.
 With five of sixteen starved, 0.03% of the clear claims got no answer, for reasons that were not kept, with 1.0 GB. That run also had 196 violations. The five that were printed were acknowledged claims whose end no client saw.
 Their clients had been refused by two nodes, and had probably had a third's receipt in the same moment. The lab's clients now wait for such a claim. No test stages that.
-A run after that had no violation, refused 27%, and again left 0.03% of the clear claims without an answer.
+A run after that had no violation, refused 27%, and again left 0.03% of the clear claims without an answer. A later run traced such losses to [V17](V17-starved-validators-read-far-apart.md).
 
 **Still open.** A burst into a network that has had no queue gets in whole, since nothing yet shows what the models can do. It is answered, but late: those four took up to twelve minutes, with a patience of one or less.
 Questions on sites that hang are late in the same way, since they use up their patience only in their turns.

@@ -12,4 +12,11 @@ And a count whose missing seats stand in the models' queues is not read again, w
 
 **Cost.** A divided count that does need the missing seats is read up to three more times while it waits. The story `two_of_seven_down` shows those readings, and ends with the same answer half a second later.
 
-**Left.** The trial itself corrects its story every 2.7 s, faster than a hearing reads, and still loses 34 of those 283. Reading again at once lost fewer, but used up an appeal's rounds within seconds of an outage.
+**A second cause.** The trial itself still lost 34 of those 283, which was put down to its story being corrected every 2.7 s. An independent review traced them instead to the wait of 20 s.
+A withheld reveal shows after about 12 s. If the seats that were away could not complete the count, it was given up then, after one reading. Now it is read again at that moment.
+The story `divided_and_withheld` shows it, and the trial is among the swarm's past failures. With the default pages and models, its story lost 87 clear claims in one run before this, and none after.
+
+**Left.** A count that is given up in that way later than 20 s after its call does not get the reading that was kept. Giving it that was tried, and left 111 questions of the swarm's past failure 19385 open at the end of its drain.
+
+That trial ends 10 s before its drain does, and by luck: of seven other seeds, four left a question or two open before this fix. Its two sites conflict for good, and each reading takes about 30 s.
+Its questions may have five readings and then three on appeal, after up to 90 s in an outage and its queue. Waiting less for benched seats in a new reading was tried. It ended the trial no sooner, and was not kept.

@@ -10,6 +10,6 @@ With 43,500 such questions on about thirty hearings, each minute cost a node 2 t
 **Test.** `TestParkedQuestionsComeBackOnlyWithinTheirRation`, in `internal/hall`.
 
 **Cost.** After an outage, questions that share hearings come back at about 4,000 a second for each payer. A payer that shares a parked hearing with another's crowd pays for the crowd when its own turn brings it back.
-For 20,000 plain questions that stops its line for about a second. Charging each its own would let an application in debt ride on its holders' line.
+For 20,000 plain questions that stops its line for about a second, and dear ones stop it for far longer, which is an open bug ([V16](V16-anothers-crowd.md)).
 
 **Left.** One hearing still comes back in one block, whatever its size. The room for open questions bounds that.
