@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -548,6 +549,26 @@ func TestOnlyTheAggregateDeductibleCountsAsRaised(t *testing.T) {
 		}
 		if len(totals) > 1 {
 			t.Errorf("after %s, the same closures were paid %v", change, totals)
+		}
+	}
+}
+
+// The earlier closure meets the aggregate deductible. Claimed last, it must bring the 3,000 that the later one bore, and its own 500.
+func TestASharedLossComesToTheSameInAnyOrder(t *testing.T) {
+	known.Bug(t, "M35")
+	for _, order := range [][]int{{0, 1}, {1, 0}} {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", ledgerShared)
+		l.create("tiered", "p", `{"threshold":48,"payout":2000,"cover":50000,"deductible":3000,"share":50,"each":0}`)
+		l.skipTo(10 * ledgerDay)
+		l.must("payer", record.Amend, "p", `{"params":{"share":100,"each":1000}}`)
+		l.skipTo(40 * ledgerDay)
+		closures := []string{ledgerLasted(ledgerDay, 100), ledgerLasted(12*ledgerDay, 200)}
+		for _, i := range order {
+			l.claim("p", closures[i])
+		}
+		if l.paidOn("p") != 7500 {
+			t.Errorf("claims in the order %d were paid %d, want 7500", order, l.paidOn("p"))
 		}
 	}
 }

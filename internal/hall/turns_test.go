@@ -383,6 +383,37 @@ func TestAppealsOnNewerPoliciesDoNotPassAHolder(t *testing.T) {
 	}
 }
 
+// The junk is older, keeps the line full for many times the appeal's patience, and is asked again as soon as it may be.
+func TestAnAppealOutlastsALineThatIsAheadOfIt(t *testing.T) {
+	t.Parallel()
+	l, flood := heldJunk(t, 200, 0)
+	l.must("payer", record.Publish, "", fmt.Sprintf(template, "brief", "", "", everyTime+"appeal_window: 1m\npatience: 2m"))
+	l.must("payer", record.Create, "brief", fmt.Sprintf(`[{"id":"new","params":{"threshold":48},"holder":"%x"}]`, fuzzHolder))
+	hanging, holder, hours := l.mind, record.HolderName(fuzzHolder), 10
+	l.mind = func(d kernel.Duty) conduct {
+		if d.Asker.Contract != "new" {
+			return hanging(d)
+		}
+		return conduct{answer: fmt.Sprintf(`{"hours":%d}`, hours)}
+	}
+	id := l.must(holder, record.Ask, "new", "{}")
+	l.pass(10 * time.Second)
+	for range 20 {
+		flood()
+		l.block()
+	}
+	hours = 53
+	l.must(holder, record.Appeal, id.String(), "")
+	filed := l.now
+	for l.ended[id] == nil && l.now.Sub(filed) < time.Hour {
+		flood()
+		l.pass(5 * time.Second)
+	}
+	if took := l.now.Sub(filed); l.paidOn("new") != 100 || took < 10*time.Minute {
+		t.Errorf("after %v the claim is %s", took, ledgerTell(l.ended[id]))
+	}
+}
+
 // The junk is as old as the real policy, but each has had its question since. The payer asks again as soon as it may.
 func TestJunkPassesAHolderOnlyOnce(t *testing.T) {
 	t.Parallel()

@@ -29,7 +29,7 @@ policy was made, or last had a question. So its first try waits for at most one 
 The tests are `TestAHolderPassesPoliciesThatAreNewer` and `TestJunkPassesAHolderOnlyOnce`. In both the claim is paid within five minutes, and was not before.
 
 That alone left a way round. An appeal passed the whole line, so appeals that hung, of answers saved up on newer junk, kept the room full. An appeal now keeps its question's place: `TestAppealsOnNewerPoliciesDoNotPassAHolder`.
-So a holder's appeal can wait behind claims on older policies, as its question did.
+So a holder's appeal can wait behind claims on older policies, even those that were asked after it. So can a payer's appeal of a holder's claim. That uses up no patience: `TestAnAppealOutlastsALineThatIsAheadOfIt`.
 
 In a burst of honest claims, holders are now heard by the age of their policies, and not in the order of asking. A question's saved state has one more field.
 
