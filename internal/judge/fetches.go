@@ -77,6 +77,24 @@ func (f *Fetch) passOn(now time.Time) bool {
 	return false
 }
 
+// A span is from the first time that a site put an application off to the last. A wait
+// in line between them does not start it afresh, since the retries may be what fills the line.
+type span struct{ first, last time.Time }
+
+func (f *Fetch) notePutOff(now time.Time) {
+	if f.putOff == nil {
+		f.putOff = make(map[string]span)
+	}
+	f.putOff[f.For()] = span{cmp.Or(f.putOff[f.For()].first, now), now}
+}
+
+func (f *Fetch) allPutOffTooLong() bool {
+	return !slices.ContainsFunc(f.waiting, func(t *task) bool {
+		s := f.putOff[t.Asker.Owner]
+		return !t.done && s.last.Sub(s.first) <= maxPutOff
+	})
+}
+
 // OnFetched takes the outcome of a fetch.
 func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 	j.now, f.got, f.site = now, page, page.Site()
@@ -87,9 +105,9 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 	next, isHeld := failed, page.Reason == source.AskedToWait || page.Reason == source.Busy
 	putOff := page.Reason == source.AskedToWait && !page.NoTurn
 	if putOff {
-		f.putOffAt = cmp.Or(f.putOffAt, now)
+		f.notePutOff(now)
 	} else {
-		f.putOffAt, f.noTurn = time.Time{}, page.NoTurn
+		f.noTurn = page.NoTurn
 	}
 	switch {
 	case page.Outcome != source.Unavailable:
@@ -97,7 +115,7 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 		f.digest = record.Hash("page", []byte(page.URL), []byte(page.Text))
 	case page.Reason == source.Unreachable:
 		next = f.fail()
-	case putOff && now.Sub(f.putOffAt) > maxPutOff:
+	case putOff && f.allPutOffTooLong():
 	case isHeld && f.passOn(now):
 		next = queued
 	case isHeld && f.retryAt.Sub(now) <= maxRetryWait:

@@ -235,3 +235,26 @@ func TestAHeldApplicationTakesNoPlaceInALineFromAnother(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+// A site that asks for a moment on several pages fills its own line with the retries, so that some of them find no turn.
+func TestASiteThatAsksForTimeKeepsNoSeatForEverThoughItHasALine(t *testing.T) {
+	for _, applications := range [][]string{{"stranger"}, {"stranger", "accomplice"}} {
+		s, tries := busyStage(), map[string]int{}
+		for _, app := range applications {
+			s.seat(app, "kessa")
+		}
+		s.judge.OnDuties(s.now(), s.hallClock(), s.duties)
+		for ; s.clock < 2*time.Minute; s.clock += step {
+			s.judge.OnTick(s.now())
+			work := s.judge.Ready()
+			for _, f := range work.Fetches {
+				tries[f.URL]++
+				s.judge.OnFetched(s.now(), f, source.Page{URL: f.URL, Reason: source.AskedToWait, NoTurn: tries[f.URL]%7 == 0})
+			}
+			s.tell(work.Records)
+		}
+		if said := s.out.String(); strings.Count(said, "could not be read") != len(applications) {
+			t.Errorf("%s: %s", applications, said)
+		}
+	}
+}

@@ -35,12 +35,12 @@ type Fetch struct {
 	Oldest record.HearingID // of those that wanted it when it began. If its site has a line, that is its place
 
 	job
-	held      []string  // the applications that have been asked to wait for it, or had no worker
-	standIn   string    // another that wants it, and has not been
-	retryAt   time.Time // when the first of their waits ends
-	putOffAt  time.Time // since when its site has only asked it to wait
-	noTurn    bool      // its last try before that found no turn
-	earlier   *Fetch    // the last of this page that succeeded, until this one has
+	held      []string        // the applications that have been asked to wait for it, or had no worker
+	standIn   string          // another that wants it, and has not been
+	retryAt   time.Time       // when the first of their waits ends
+	putOff    map[string]span // by application
+	noTurn    bool            // its last try that the site did not put off found no turn
+	earlier   *Fetch          // the last of this page that succeeded, until this one has
 	began     certificate.Clock
 	startedAt time.Time
 	got       source.Page

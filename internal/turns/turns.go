@@ -11,8 +11,10 @@ import (
 )
 
 // A turn leaves its client in debt for debtFactor times as long as it lasted, and for maxDebt at most.
+// In a line the factor is lineFactor.
 const (
 	debtFactor = 2
+	lineFactor = 40
 	maxDebt    = 2 * time.Minute
 )
 
@@ -23,6 +25,7 @@ const (
 // A request may have several names, such as an application and then a site. Each later one breaks ties.
 type Queue struct {
 	limits []int // of turns that one name may hold, for each of a request's names
+	factor time.Duration
 
 	mu      sync.Mutex
 	free    int
@@ -45,7 +48,15 @@ type request struct {
 
 // New returns a queue with n turns, whose requests have as many names as there are limits.
 func New(n int, limits ...int) *Queue {
-	return &Queue{limits: limits, free: n, held: map[name]int{}, debts: map[name]time.Time{}}
+	return &Queue{limits: limits, factor: debtFactor, free: n, held: map[name]int{}, debts: map[name]time.Time{}}
+}
+
+// NewLine returns a queue with one turn, whose requests have one name. A debt lasts for so many turns that the names go round,
+// whatever their requests' ranks, and however soon those give up. Only among more than some forty do ranks decide.
+func NewLine() *Queue {
+	q := New(1, 1)
+	q.factor = lineFactor
+	return q
 }
 
 // Await waits for a turn, for as long as ctx lasts. Done must be called once.
@@ -108,7 +119,7 @@ func (q *Queue) release(r *request, lasted time.Duration) {
 	now := time.Now()
 	q.free++
 	for _, n := range r.names {
-		q.debts[n] = now.Add(min(q.owed(n, now)+debtFactor*lasted, maxDebt))
+		q.debts[n] = now.Add(min(q.owed(n, now)+q.factor*lasted, maxDebt))
 		q.held[n]--
 		if q.held[n] == 0 {
 			delete(q.held, n)

@@ -77,7 +77,7 @@ func TestOneSiteCannotTakeEveryWorker(t *testing.T) {
 		w.Write(packed)
 	})
 	f := fetcher(t, Config{AllowPrivate: true})
-	d, _ := f.follow(t.Context(), hostile.URL, forPage, func() {})
+	d, _ := f.download(t.Context(), hostile.URL, func() {})
 
 	// The site's costly pages are parsed one at a time, and while one is, any other site's page is read.
 	var running atomic.Int32
@@ -141,7 +141,7 @@ func TestDownloadsAreChargedToTheirSite(t *testing.T) {
 	var held []download
 	for err == nil && len(held) < 10 {
 		var d download
-		d, err = f.follow(t.Context(), large.URL, forPage, func() {})
+		d, err = f.download(t.Context(), large.URL, func() {})
 		held = append(held, d)
 	}
 	if err != errBusy {

@@ -62,31 +62,38 @@ const (
 	forRobots
 )
 
+// A trip is all the requests of one read, those for a robots.txt included.
+type trip struct {
+	left    time.Duration // of the time that the sites are given. Waiting for a turn uses none of it
+	longest time.Duration // that the next request may wait for its turn
+}
+
+func (f *Fetcher) download(ctx context.Context, address string, sending func()) (download, error) {
+	return f.follow(ctx, &trip{left: f.timeout, longest: f.timeout / 2}, address, forPage, sending)
+}
+
 // follow takes redirects one at a time, so that each host on the way gets its own manners and keys.
-// It calls sending before each request leaves. Waiting for a turn uses none of the time that the sites are given.
-func (f *Fetcher) follow(ctx context.Context, address string, why purpose, sending func()) (download, error) {
-	deadline, longest := time.Now().Add(f.timeout), f.timeout/2
+// It calls sending before each request leaves.
+func (f *Fetcher) follow(ctx context.Context, t *trip, address string, why purpose, sending func()) (download, error) {
 	to, err := resolve(new(url.URL), address)
 	for range 1 + maxRedirects {
 		if err != nil || len(to.String()) > maxAddress || CheckURL(to.String(), true) != nil {
 			return download{}, errAddress
 		}
 		if why == forPage {
-			checking, cancel := context.WithDeadline(ctx, deadline)
-			defer cancel()
-			if err := f.checkRobots(checking, to); err != nil {
+			if err := f.checkRobots(ctx, t, to); err != nil {
 				return download{}, err
 			}
 		}
-		joined := time.Now()
-		if err := f.takeTurn(ctx, to, longest); err != nil {
+		if err := f.takeTurn(ctx, to, t.longest); err != nil {
 			return download{}, err
 		}
-		deadline, longest = deadline.Add(time.Since(joined)), max(longest, redirectWait)
 		sending()
+		deadline := time.Now().Add(t.left)
 		getting, cancel := context.WithDeadline(ctx, deadline)
 		d, getErr := f.get(getting, to, why)
 		cancel()
+		t.left, t.longest = time.Until(deadline), max(t.longest, redirectWait)
 		if getErr != nil || d.location == "" {
 			return d, getErr
 		}

@@ -118,7 +118,7 @@ func (f *Fetcher) share(key readKey, rank uint64) (shared *sharedRead, isFirst b
 }
 
 func (f *Fetcher) read(ctx context.Context, request source.Request, sending func()) source.Page {
-	d, err := f.follow(ctx, request.URL, forPage, sending)
+	d, err := f.download(ctx, request.URL, sending)
 	if err != nil {
 		return f.failedDownload(request.URL, err)
 	}
@@ -156,7 +156,7 @@ func (f *Fetcher) pageOf(ctx context.Context, request source.Request, d download
 
 // Download returns a page as its site sent it, for a person to keep. Validators use [Fetcher.Read].
 func (f *Fetcher) Download(ctx context.Context, address string) (body []byte, contentType string, err error) {
-	d, err := f.follow(ctx, address, forPage, func() {})
+	d, err := f.download(ctx, address, func() {})
 	switch {
 	case err != nil:
 		return nil, "", err

@@ -18,6 +18,7 @@ import (
 type busySite struct {
 	t       *testing.T
 	fetcher *Fetcher
+	answer  http.HandlerFunc
 	takes   time.Duration // to answer
 	began   time.Time
 	reads   sync.WaitGroup
@@ -25,7 +26,7 @@ type busySite struct {
 
 func withBusySite(t *testing.T, takes time.Duration, play func(*busySite)) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &busySite{t: t, fetcher: fetcher(t, Config{Rate: defaultRate, Timeout: config.Duration(defaultTimeout)})}
+		s := &busySite{t: t, answer: news, fetcher: fetcher(t, Config{Rate: defaultRate, Timeout: config.Duration(defaultTimeout)})}
 		s.fetcher.transport.RegisterProtocol("http", s)
 		for i := range defaultRate * burstSeconds { // robots.txt, and what the site may be sent after a rest
 			read(t, s.fetcher, fmt.Sprint("http://times.example/", i))
@@ -43,7 +44,7 @@ func (s *busySite) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, r.Context().Err()
 	}
 	w := httptest.NewRecorder()
-	news(w, r)
+	s.answer(w, r)
 	response := w.Result()
 	response.ContentLength = int64(w.Body.Len())
 	return response, nil
@@ -107,6 +108,71 @@ func TestASharedReadHasTheLowestRankOfThoseWhoWantIt(t *testing.T) {
 		for _, rank := range []uint64{3, 1} {
 			synctest.Wait()
 			s.want(Ranked(s.t.Context(), rank), "/feed", 2*time.Second)
+		}
+	})
+}
+
+// crowd has some applications ask for more than the site's rate, for hearings that are older than any other, until stop is called.
+func (s *busySite) crowd(applications int) (stop func()) {
+	ctx, stop := context.WithCancel(s.t.Context())
+	for i := range 4 * applications {
+		s.reads.Go(func() {
+			ctx := Ranked(For(ctx, fmt.Sprint("stranger ", i%applications)), 1)
+			for ctx.Err() == nil {
+				s.fetcher.Read(ctx, source.Request{URL: fmt.Sprint("http://times.example/crowd/", i)})
+			}
+		})
+		time.Sleep(7 * time.Millisecond)
+	}
+	return stop
+}
+
+func TestOthersOlderHearingsDoNotKeepASiteFromAnApplication(t *testing.T) {
+	for _, applications := range []int{3, 20} {
+		for _, path := range []string{"/new", "/old?to=/new", "/old?to=http://www.times.example/new"} { // The last needs another robots.txt.
+			withBusySite(t, 100*time.Millisecond, func(s *busySite) {
+				defer s.crowd(applications)()
+				time.Sleep(time.Minute)
+				s.began = time.Now()
+				s.want(Ranked(For(s.t.Context(), "insurer"), 2), path, time.Minute)
+				time.Sleep(time.Minute + time.Second)
+			})
+		}
+	}
+}
+
+// Each step leads to a new host, whose robots.txt redirects for ever. No appeal does without a link that only finds no turn.
+func TestASiteCannotPassItsRedirectsOffAsALine(t *testing.T) {
+	withBusySite(t, 0, func(s *busySite) {
+		hosts := 0
+		s.answer = func(w http.ResponseWriter, r *http.Request) {
+			to := r.URL.Path
+			if to != "/robots.txt" {
+				hosts++
+				to = fmt.Sprintf("http://%d.times.example/", hosts)
+			}
+			http.Redirect(w, r, to, http.StatusFound)
+		}
+		for range 10 {
+			if page := read(s.t, s.fetcher, "http://times.example/errata"); page.Reason != source.Unreachable {
+				s.t.Errorf("with nobody else in the line: %v, no turn: %t", page.Err(), page.NoTurn)
+			}
+		}
+	})
+}
+
+// What a robots.txt says is kept for all, and so is a failure to fetch it.
+func TestARobotsFileIsNotCalledUnreachableForAnotherSitesDelay(t *testing.T) {
+	withBusySite(t, defaultTimeout/4, func(s *busySite) {
+		s.answer = func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/late" {
+				time.Sleep(defaultTimeout * 2 / 3)
+			}
+			news(w, r)
+		}
+		s.fetcher.Read(For(s.t.Context(), "stranger"), source.Request{URL: "http://times.example/late?to=http://post.example/"})
+		if page := s.fetcher.Read(For(s.t.Context(), "insurer"), source.Request{URL: "http://post.example/"}); page.Err() != nil {
+			s.t.Error(page.Err())
 		}
 	})
 }

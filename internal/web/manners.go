@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -46,7 +45,7 @@ func (f *Fetcher) siteOf(address *url.URL) *site {
 	}
 	return f.sites.getOrAdd(name, func() *site {
 		burst := int(min(max(perSecond*burstSeconds, 2), 1e6))
-		return &site{name, rate.NewLimiter(rate.Limit(perSecond), burst), turns.New(1, 1), semaphore.NewWeighted(siteBytes)}
+		return &site{name, rate.NewLimiter(rate.Limit(perSecond), burst), turns.NewLine(), semaphore.NewWeighted(siteBytes)}
 	})
 }
 
@@ -172,7 +171,7 @@ func originOf(address *url.URL) string { return address.Scheme + "://" + address
 
 // A robotsFile is one origin's robots.txt, which one fetch at a time may renew.
 type robotsFile struct {
-	mu      sync.Mutex
+	lock    *semaphore.Weighted
 	rules   robots.Rules
 	known   bool
 	err     error // why it is not known
@@ -180,37 +179,41 @@ type robotsFile struct {
 }
 
 // checkRobots returns an error unless an address is known to be allowed.
-func (f *Fetcher) checkRobots(ctx context.Context, address *url.URL) error {
+func (f *Fetcher) checkRobots(ctx context.Context, t *trip, address *url.URL) error {
 	if f.hosts[address.Host].IgnoreRobots {
 		return nil
 	}
-	origin := originOf(address)
-	file := f.robots.getOrAdd(origin, func() *robotsFile { return new(robotsFile) })
-	file.mu.Lock()
-	if time.Now().After(file.expires) {
-		if err := f.checkHold(ctx, address); err != nil { // It may be on this application alone, so it must not be kept for all.
-			file.mu.Unlock()
-			return err
-		}
-		f.renewRobots(ctx, origin, file)
-	}
-	rules, known, err := file.rules, file.known, file.err
-	file.mu.Unlock()
-	switch {
-	case !known:
-		return err
-	case !rules.Allow(address):
+	rules, err := f.rulesFor(ctx, t, address)
+	if err == nil && !rules.Allow(address) {
 		return source.Robots
 	}
-	return nil
+	return err
+}
+
+func (f *Fetcher) rulesFor(ctx context.Context, t *trip, address *url.URL) (robots.Rules, error) {
+	origin := originOf(address)
+	file := f.robots.getOrAdd(origin, func() *robotsFile { return &robotsFile{lock: semaphore.NewWeighted(1)} })
+	waiting, cancel := context.WithTimeout(ctx, f.timeout+t.longest) // Whoever holds it for longer is in a line.
+	defer cancel()
+	if file.lock.Acquire(waiting, 1) != nil {
+		return robots.Rules{}, cmp.Or(ctx.Err(), error(waitError{until: time.Now(), noTurn: true}))
+	}
+	defer file.lock.Release(1)
+	if time.Now().After(file.expires) {
+		if err := f.checkHold(ctx, address); err != nil { // It may be on this application alone, so it must not be kept for all.
+			return robots.Rules{}, err
+		}
+		f.renewRobots(ctx, t, origin, file)
+	}
+	return file.rules, file.err
 }
 
 // renewRobots keeps the old rules if the file cannot be reached. With none, the RFC forbids everything.
-func (f *Fetcher) renewRobots(ctx context.Context, origin string, file *robotsFile) {
-	rules, err := f.fetchRobots(ctx, origin)
+func (f *Fetcher) renewRobots(ctx context.Context, t *trip, origin string, file *robotsFile) {
+	rules, err := f.fetchRobots(ctx, t, origin)
 	switch {
 	case err == nil:
-		file.rules, file.known, file.expires = rules, true, time.Now().Add(robotsLife)
+		file.rules, file.known, file.err, file.expires = rules, true, nil, time.Now().Add(robotsLife)
 		f.robots.put(origin, file, robotsOverhead+rules.Size())
 	case file.known:
 		file.expires = time.Now().Add(time.Minute)
@@ -223,8 +226,11 @@ func (f *Fetcher) renewRobots(ctx context.Context, origin string, file *robotsFi
 	}
 }
 
-func (f *Fetcher) fetchRobots(ctx context.Context, origin string) (robots.Rules, error) {
-	d, err := f.follow(Ranked(ctx, 0), origin+"/robots.txt", forRobots, func() {}) // Reads of every rank wait for it.
+func (f *Fetcher) fetchRobots(ctx context.Context, t *trip, origin string) (robots.Rules, error) {
+	// Reads of every rank and application wait for it, so it has its own time, however little this one has left.
+	own := trip{left: f.timeout, longest: t.longest}
+	d, err := f.follow(Ranked(ctx, 0), &own, origin+"/robots.txt", forRobots, func() {})
+	t.left, t.longest = t.left-(f.timeout-own.left), own.longest
 	switch {
 	case err == errRedirects:
 		return robots.Rules{}, nil

@@ -97,6 +97,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [V15](V15-a-queue-without-end.md): seats that reported a queue could keep a question open for ever
 - [V16](V16-anothers-crowd.md): an application can make another pay for its crowd of parked questions
 - [V17](V17-starved-validators-read-far-apart.md): starved validators read a changing story far apart, and seem to disagree
+- [V18](V18-a-site-passed-for-a-line.md): a site could pass its own delays off as the validator's rate, for ever
+- [V19](V19-three-applications-kept-a-site.md): three applications could keep a site from a fourth
 
 ## Evidence
 
