@@ -60,7 +60,7 @@ No answer was wrong, no clear claim ended undetermined, and no limit was missed.
 
 ## The kernel
 
-Five of the six [explorations](kernel.md#exploring-it) were run, and passed. **That of two thresholds on one hearing, which is the largest, was not run.**
+Five of the six [explorations](kernel.md#exploring-it) were run, and passed. **That of two thresholds on one hearing, which is the largest, was not finished.** It was stopped after 27 minutes on a busy machine, and had found nothing by then.
 
 | what may happen | commit | states | transitions |
 |---|---|---|---|
