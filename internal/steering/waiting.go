@@ -149,7 +149,7 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 // moment from which it [Steering.doesWithoutTheAway]. They could not complete it, so it need not wait for that.
 func (s *Steering) readsAgainEarly(h *kernel.Hearing, p *plan, waiting []*kernel.Question) bool {
 	t := waiting[0].Tally()
-	divided := t.Revealed >= t.Needs.Top().Bar && t.Revealed > t.Agreed.Len()
+	divided := t.Revealed >= t.Needs.Top().Bar && t.Revealed > t.Agreed.Len() && !t.Stands
 	return divided && s.now.Clock < h.Called().Clock+record.LongTask && s.hasTimeToRepeat(waiting...) && s.deservesAnother(h, p, waiting[0])
 }
 
