@@ -23,4 +23,5 @@ Otherwise the list must reach back like any feed. Two more rows of `TestAShortFe
 The control "a search whose feed has few entries" served just such other news, and so pinned this. Its entry now names the port, and it asks for the same vote.
 
 **Cost, and what is left.** A true search that finds the word only in an article's body cannot show silence, unless it reaches back.
-A feed that ignores the search still passes for one while it is empty, or while all its few entries have one of the words.
+A feed that ignores the search still passes for one while it is empty, or while all its few entries have one of the words. That is a known issue, and `TestAFeedThatIgnoresItsSearchAndLooksLikeOneIsNotTakenForSilence` is expected to fail.
+A true search gives the very same reply, so no rule on that reply can tell them apart. A second request, without the search, might. That was not tried.

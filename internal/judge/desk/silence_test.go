@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 const (
@@ -287,6 +289,25 @@ func TestAShortFeedWhoseAddressHasAQueryIsNotTakenForSilence(t *testing.T) {
 				s.serve(site+"/news/fair", article("2020-01-31T09:00:00Z", "The fair of Kessa opens today."))
 				s.serve(site+"/feed", c.feed)
 				s.serve(site+"/latest", short)
+			}
+			s.expect(hearing{}, paid, waits)
+		})
+	}
+}
+
+// The feed has rolled over since the closure was reported, and what is left is just what a true search could give.
+func TestAFeedThatIgnoresItsSearchAndLooksLikeOneIsNotTakenForSilence(t *testing.T) {
+	known.Bug(t, "E22")
+	for name, feed := range map[string]http.HandlerFunc{
+		"it is empty":                   rss(""),
+		"all its entries have the word": rss("", item{"/news/fair", "A fair in Kessa", "2020-01-31T09:00:00Z"}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?q=kessa", 1))
+			s.reported()
+			for _, site := range twoPapers {
+				s.serve(site+"/news/fair", article("2020-01-31T09:00:00Z", "The fair of Kessa opens today."))
+				s.serve(site+"/feed", feed)
 			}
 			s.expect(hearing{}, paid, waits)
 		})
