@@ -12,10 +12,9 @@ Once the patience is over, or the missing are seen to withhold, the count is tak
 
 **Tests.** `TestLiarsMoveABeginningWhileTheHonestRead`, `TestACountTakesNoBeginningFromLiarsWhileTheHonestRead`, and two planted faults.
 
-**Cost, which is listed as a known issue.** Where honest validators divide between two or three beginnings, the count waits for the seats that could tip it. It is not read again while they are away.
+**Cost, which is listed as a known issue.** Where honest validators divide between two or three beginnings, the count waits for the seats that could tip it. It is not read again meanwhile.
 If a third are down, or are liars who pretend to be, the claim is paid only when they return or its patience ends. Among 100 that took the default hour, where it took under a minute.
 Where the honest divide evenly between two, fewer will do: one down of 7, two of 16, four of 40 and ten of 100 each held a claim for its patience. An appeal that would overturn a denial waits likewise.
-A third that commit and then withhold have it read five times, which took 70 to 90 s among 7, 16 and 40, where it took about 10 to 20.
 All those claims were paid in the end. None waited for an outage when four in five of the honest gave one beginning.
 
 `TestBeginningsThatHonestlyDifferStopNoClaim` asked for a minute in nine cases. Seven still keep that. In the other two it now asks that every claim is paid once the patience is over,
