@@ -387,3 +387,36 @@ func TestStarvedValidatorsAnswerAClaimOnAGrowingStory(t *testing.T) {
 		t.Errorf("prompt validators pay it, but after %d readings and %v it is %s", len(starved.Rounds), starved.Ended.Clock-starved.Asked.Clock, tellOf(starved))
 	}
 }
+
+// As in the story divided_and_withheld, two liars say that their models are down and three withhold their reveals. Corrections
+// divide every reading but the last that is allowed, which is kept for the two's return. If the honest are slow to read, the count
+// is given up over 20 s after its call, and without that reading.
+func TestADividedCountThatIsGivenUpLateHasTheReadingThatWasKept(t *testing.T) {
+	known.Bug(t, "V11")
+	claim := func(takes time.Duration) *certificate.Question {
+		c := newCrowd(t, 16)
+		c.allAnswer("silent") // so the stage only reveals for them
+		copy(c.conduct, []conduct{{answer: "no-model"}, {answer: "no-model"}, {answer: "withhold"}, {answer: "withhold"}, {answer: "withhold"}})
+		const firstHonest, firstCorrected = 5, 11
+		id, asked, due := c.ask("over-48", "gale"), c.now, map[time.Time][]kernel.Duty{}
+		for c.ended[id] == nil && c.now.Sub(asked) < time.Hour {
+			for _, duty := range c.block().Duties {
+				if at := c.now.Add(takes); duty.Kind == kernel.Sit && duty.To >= firstHonest {
+					due[at] = append(due[at], duty)
+					c.say(0, duty.To, record.Records{Excuses: []record.Excuse{{Hearing: duty.Hearing, Trouble: record.Slow}}})
+				}
+			}
+			for _, duty := range due[c.now] {
+				hours := 53.0
+				if duty.To >= firstCorrected || int(duty.Hearing) > c.cfg.Steering.Repeats {
+					hours = 90
+				}
+				c.sit(duty, reads(hours), record.Salt{byte(duty.To)})
+			}
+		}
+		return c.ended[id]
+	}
+	if prompt, slow := claim(0), claim(25*time.Second); paid(prompt) && !paid(slow) {
+		t.Errorf("prompt validators pay it at reading %d, but after %d slow readings it is %s", len(prompt.Rounds), len(slow.Rounds), tellOf(slow))
+	}
+}

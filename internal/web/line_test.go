@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -130,15 +131,26 @@ func (s *busySite) crowd(applications int) (stop func()) {
 func TestOthersOlderHearingsDoNotKeepASiteFromAnApplication(t *testing.T) {
 	for _, applications := range []int{3, 20} {
 		for _, path := range []string{"/new", "/old?to=/new", "/old?to=http://www.times.example/new"} { // The last needs another robots.txt.
-			withBusySite(t, 100*time.Millisecond, func(s *busySite) {
-				defer s.crowd(applications)()
-				time.Sleep(time.Minute)
-				s.began = time.Now()
-				s.want(Ranked(For(s.t.Context(), "insurer"), 2), path, time.Minute)
-				time.Sleep(time.Minute + time.Second)
-			})
+			wantBehindACrowd(t, applications, path)
 		}
 	}
+}
+
+// A debt is forgotten before so many have had their turns. One round of them all would take about half of the minute.
+func TestOverFortyApplicationsDoNotKeepASiteFromAnother(t *testing.T) {
+	known.Bug(t, "V19")
+	wantBehindACrowd(t, 60, "/new")
+}
+
+// wantBehindACrowd has an application ask for one page of a site that others have crowded for a minute. It must be read within another.
+func wantBehindACrowd(t *testing.T, applications int, path string) {
+	withBusySite(t, 100*time.Millisecond, func(s *busySite) {
+		defer s.crowd(applications)()
+		time.Sleep(time.Minute)
+		s.began = time.Now()
+		s.want(Ranked(For(s.t.Context(), "insurer"), 2), path, time.Minute)
+		time.Sleep(time.Minute + time.Second)
+	})
 }
 
 // Each step leads to a new host, whose robots.txt redirects for ever. No appeal does without a link that only finds no turn.

@@ -17,6 +17,8 @@ A withheld reveal shows after about 12 s. If the seats that were away could not 
 The story `divided_and_withheld` shows it, and the trial is among the swarm's past failures. With the default pages and models, its story lost 87 clear claims in one run before this, and none after.
 
 **Left.** A count that is given up in that way later than 20 s after its call does not get the reading that was kept. Giving it that was tried, and left 111 questions of the swarm's past failure 19385 open at the end of its drain.
+`TestADividedCountThatIsGivenUpLateHasTheReadingThatWasKept` shows it, and is expected to fail. Corrections divide a claim's first four readings. Prompt validators pay it at the fifth.
+If they take 25 s to read, it ends after the fourth, undetermined as a disagreement.
 
 That trial ends 10 s before its drain does, and by luck: of seven other seeds, four left a question or two open before this fix. Its two sites conflict for good, and each reading takes about 30 s.
 Its questions may have five readings and then three on appeal, after up to 90 s in an outage and its queue. Waiting less for benched seats in a new reading was tried. It ended the trial no sooner, and was not kept.

@@ -10,3 +10,4 @@ Since [V13](V13-a-sites-rate-used-up-patience.md) its question would not even ha
 **Test.** `TestOthersOlderHearingsDoNotKeepASiteFromAnApplication`, with 3 and 20 others, and with redirects.
 
 **What is left.** If over forty applications crowd one site at once, the oldest hearings still go first. A longer round would outlast the 30 s for which a redirect waits.
+`TestOverFortyApplicationsDoNotKeepASiteFromAnother` shows it, and is expected to fail. Behind sixty others, an application gets no turn in a minute, though one round of them all would take about half of that.
