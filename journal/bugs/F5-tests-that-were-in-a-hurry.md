@@ -14,3 +14,6 @@ Each was found by running it over and over at a load of 100 to 500 on 32 cores, 
 At a load of over 400, many tests on real processes run out of time, or miss an appeal window of 8 s. Their limits are as they were.
 
 A test on real processes that fails now prints each node's height and last lines, and `scripts/digest` shows those and the failing message.
+
+In one run of CI at a load of about 270, `TestTheChecksPassATrueTranscriptAndCatchEachLie` failed too. Its validators run under the race detector, and its clients ask at a fixed rate and send again whatever gets no reply.
+The nodes fell behind, and answered mostly with 503 or not at all. No result was wrong or lost, but the last reading of their histories ran out of its two minutes, and the removed node had not yet exited. The test is as it was, and this is not mended.

@@ -12,3 +12,5 @@ The lab lifts the rate, so no scenario showed it. An operator's node has it by d
 **Tests.** `TestReadsThatWaitForASiteShareOneRequest`, which lost 131 of its 200 reads before, and `TestAReadSharesNoRequestThatWasSentBeforeIt`. The test of the upgrade is as it was.
 
 **Cost.** None was seen. Sites get fewer requests.
+
+**Afterward.** That test passed 43 times of 43 on a busier machine, with no median over 3 s. An attack on the fix found more at the default rate: [V12](V12-a-sites-line.md) and [V13](V13-a-sites-rate-used-up-patience.md).
