@@ -532,24 +532,31 @@ func TestOnlyTheAggregateDeductibleCountsAsRaised(t *testing.T) {
 		`{"share":80,"deductible":5001}`: true,
 		`{"each":0,"deductible":6000}`:   true,
 	} {
-		totals := map[int64]bool{}
-		for _, days := range [][]time.Duration{{1, 5, 20, 25}, {25, 20, 1, 5}, {5, 20, 25, 1}} {
-			l := newLedgerHall(t, 4)
-			l.must("payer", record.Publish, "", ledgerShared)
-			l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000,"share":100,"each":1000}`)
-			l.skipTo(10 * ledgerDay)
-			if refusal := l.offer(l.sign("payer", record.Amend, "p", `{"params":`+change+`}`)); (refusal != nil) != refused {
-				t.Errorf("%s gets %v", change, refusal)
-			}
-			l.skipTo(40 * ledgerDay)
-			for _, day := range days {
-				l.claim("p", ledgerLasted(day*ledgerDay, 200))
-			}
-			totals[l.paidOn("p")] = true
+		amendDeductible(t, ledgerShared, `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000,"share":100,"each":1000}`, change, refused,
+			[][]time.Duration{{1, 5, 20, 25}, {25, 20, 1, 5}, {5, 20, 25, 1}})
+	}
+}
+
+// amendDeductible offers a change of params on day 10. Long closures that began on some days must then come to the same in each order.
+func amendDeductible(t *testing.T, template, params, change string, refused bool, orders [][]time.Duration) {
+	t.Helper()
+	totals := map[int64]bool{}
+	for _, days := range orders {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", template)
+		l.create("tiered", "p", params)
+		l.skipTo(10 * ledgerDay)
+		if refusal := l.offer(l.sign("payer", record.Amend, "p", `{"params":`+change+`}`)); (refusal != nil) != refused {
+			t.Errorf("%s gets %v", change, refusal)
 		}
-		if len(totals) > 1 {
-			t.Errorf("after %s, the same closures were paid %v", change, totals)
+		l.skipTo(40 * ledgerDay)
+		for _, day := range days {
+			l.claim("p", ledgerLasted(day*ledgerDay, 200))
 		}
+		totals[l.paidOn("p")] = true
+	}
+	if len(totals) > 1 {
+		t.Errorf("after %s, the same closures were paid %v", change, totals)
 	}
 }
 
@@ -588,24 +595,8 @@ func TestAFranchiseHidesNoRaisedDeductible(t *testing.T) {
 		`{"each":7500,"deductible":7000}`:              true,
 		`{"each":7500,"deductible":7000,"cover":7000}`: true,
 	} {
-		totals := map[int64]bool{}
-		for _, days := range [][]time.Duration{{5, 20}, {20, 5}} {
-			l := newLedgerHall(t, 4)
-			l.must("payer", record.Publish, "", franchise)
-			l.create("tiered", "p", `{"threshold":48,"payout":2000,"cover":50000,"deductible":5000,"share":100,"each":1000}`)
-			l.skipTo(10 * ledgerDay)
-			if refusal := l.offer(l.sign("payer", record.Amend, "p", `{"params":`+change+`}`)); (refusal != nil) != refused {
-				t.Errorf("%s gets %v", change, refusal)
-			}
-			l.skipTo(40 * ledgerDay)
-			for _, day := range days {
-				l.claim("p", ledgerLasted(day*ledgerDay, 200))
-			}
-			totals[l.paidOn("p")] = true
-		}
-		if len(totals) > 1 {
-			t.Errorf("after %s, the same closures were paid %v", change, totals)
-		}
+		amendDeductible(t, franchise, `{"threshold":48,"payout":2000,"cover":50000,"deductible":5000,"share":100,"each":1000}`, change, refused,
+			[][]time.Duration{{5, 20}, {20, 5}})
 	}
 }
 
