@@ -138,7 +138,7 @@ func TestOthersOlderHearingsDoNotKeepASiteFromAnApplication(t *testing.T) {
 
 // A debt is forgotten before so many have had their turns. One round of them all would take about half of the minute.
 func TestOverFortyApplicationsDoNotKeepASiteFromAnother(t *testing.T) {
-	known.Bug(t, "V19")
+	known.BugByTiming(t, "V19")
 	wantBehindACrowd(t, 60, "/new")
 }
 
