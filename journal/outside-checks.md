@@ -119,4 +119,24 @@ Each of these runs was of one network, on a busy machine. `P8.link` broke in eac
 To see that the new rows can fail, one run (seed 103019) had faults planted together. The Go SDK skipped two checks of proofs and believed one node's refusal, Python believed one node, TypeScript allowed a gap in a stream,
 Brightwater moved its cursor before it booked, and keepers did not repair each other. That broke `A29.result`, `A29.taken`, `A29.refusal`, `A29.open`, `A29.stream`, `A30` and `A15`. `A29.ends` and `A29.token` have failed only in the self-test.
 
-The default with all seven networks has not been run yet.
+Three more short runs, on commits before e3f7900, each broke only `P8.link`.
+
+- Seed 848032, at 7 validators: 8 times of 25. Its record was not kept.
+- The plan `sdks`, at 4 validators: 6 times of 19.
+- Seed 60508, at 4 validators and with no faults: 3 times of 9.
+
+## Seed 144898, at e3f7900
+
+A fifth independent review made the first default run with all seven networks, once, with 152,861 claims acknowledged, 10,891 appeals and 179 faults. It took under nine minutes. **It failed.**
+No result changed, came out of order or was paid twice. Every plan struck, though the 19 validators needed no recovery. The rows of the SDKs and Brightwater held, and `P8.uncited` had no case.
+
+| row | broken | bug | what the record shows |
+|---|---|---|---|
+| `P8.link` | 87 of 286 | E4, open | Every case is the trial "link article down past patience", of which there were 96. In each, the links were still down when the last appeal was decided, and each appeal took over half of its patience. The answer that stood was too high in 42, and too low in 45 |
+| `R17` | 6 of 148,348 | X3, open, and once the bound of X11's fix | All were on a story that kept changing. In five, every seat that agreed was killed between its commitment and its reveal. The sixth is below |
+| `A27.ended` | 11 of 1,342 | waived | |
+
+**An answer can lack a passage though seats that agree never restart.** Among seven validators with two liars, five seats agreed. Two of them were killed, and the count waited 15 s for the first one's reveal.
+The other three had revealed at once. Each then sat in over 1,400 other hearings before the count passed, and a judge [keeps the grounds of 1,024](bugs/X11-parking-loses-passages.md). By then the pages said something else.
+By the code, only the first seat was asked to explain, and the others had forgotten their grounds when they were recalled. The record does not show who was asked, and the case was not reproduced.
+The answer was right, and paid nothing. X3's test shows only the loss by a restart.
