@@ -137,6 +137,6 @@ No result changed, came out of order or was paid twice. Every plan struck, thoug
 | `A27.ended` | 11 of 1,342 | waived | |
 
 **An answer can lack a passage though seats that agree never restart.** Among seven validators with two liars, five seats agreed. Two of them were killed, and the count waited 15 s for the first one's reveal.
-The other three had revealed at once. Each then sat in over 1,400 other hearings before the count passed, and a judge [keeps the grounds of 1,024](bugs/X11-parking-loses-passages.md). By then the pages said something else.
+The other three had revealed at once. Each then sat in over 1,400 other hearings before the count passed, and a judge kept the grounds of 1,024. By then the pages said something else.
 By the code, only the first seat was asked to explain, and the others had forgotten their grounds when they were recalled. The record does not show who was asked, and the case was not reproduced.
-The answer was right, and paid nothing. X3's test shows only the loss by a restart.
+The answer was right, and paid nothing. That path has since been [staged and mended](bugs/X11-parking-loses-passages.md), and the check has not been run again.

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
@@ -11,7 +12,9 @@ import (
 // These bound the grounds that are kept. If some that were forgotten are needed, the subject is read again.
 const (
 	maxSpoken = 1 << 16
-	maxFormer = 1 << 10
+	// Of the hearings that a seat has left it keeps the latest few, and more while their counts may still recall it.
+	leastFormer, maxFormer = 1 << 10, 1 << 13
+	recallWithin           = time.Minute
 )
 
 // The grounds of a vote are for people, for appeals, and for pacing. No answer passes by them.
@@ -22,6 +25,7 @@ type grounds struct {
 	articles []string
 
 	commitment record.Commitment // to the vote
+	left       time.Time         // when the seat revealed, or was released
 }
 
 // voteFor commits to an answer, which those of the reports bear out. Without any, all are cited.
@@ -100,9 +104,22 @@ func (j *Judge) explain(duty kernel.Duty, g *grounds) bool {
 
 // release lets a hearing call this seat again. It may instead ask for the grounds, so those are kept a while.
 func (j *Judge) release(hearing record.HearingID) {
-	if g, spoke := j.spoken.Peek(hearing); spoke {
-		j.spoken.Remove(hearing)
-		j.former.Add(hearing, g)
+	g, spoke := j.spoken.Peek(hearing)
+	if !spoke {
+		return
+	}
+	j.spoken.Remove(hearing)
+	if g == nil {
+		j.former.Remove(hearing)
+		return
+	}
+	g.left = j.now
+	j.former.Add(hearing, g)
+	for j.former.Len() > leastFormer {
+		if _, oldest, _ := j.former.GetOldest(); j.now.Sub(oldest.left) < recallWithin {
+			return
+		}
+		j.former.RemoveOldest()
 	}
 }
 

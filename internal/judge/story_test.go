@@ -223,6 +223,25 @@ func TestASeatKeepsItsPassagesWhileItsHearingIsParked(t *testing.T) {
 	}
 }
 
+// The count waits for a seat that has been killed, and then recalls those that revealed at once.
+func TestABusySeatKeepsItsPassagesUntilItIsRecalled(t *testing.T) {
+	s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 16)
+	s.play(t, "sites a=53 b=53 c=53", "sit h1", "advance 2s", "reveal h1", "sites a=31 b=31 c=31")
+	for wave := range 15 {
+		var sit, reveal []string
+		for i := range 100 {
+			other := 2 + 100*wave + i
+			sit, reveal = append(sit, fmt.Sprint("sit h", other)), append(reveal, fmt.Sprint("reveal h", other))
+		}
+		s.play(t, slices.Concat(sit, []string{"advance 2s"}, reveal)...)
+	}
+	s.out.Reset()
+	s.play(t, "explain h1 says=53", "advance 5s")
+	if !strings.Contains(s.out.String(), `"53" cut`) {
+		t.Errorf("it gives no passage:\n%s", s.out.String())
+	}
+}
+
 // A seat that is called again before its commitment is on the log may commit to another answer. The log keeps the first.
 func TestASeatThatCommitsTwiceGivesNoPassageOfItsOtherVote(t *testing.T) {
 	for _, meanwhile := range []string{"restart", "release h1"} {
