@@ -231,14 +231,35 @@ func (m *Mesh) addresses(number int) (addrs []string) {
 	return addrs
 }
 
-// DialAnyone is Dial to whoever answers at an address.
+// DialAnyone is Dial to whoever answers at an address, unless that is one member at another's.
 func (m *Mesh) DialAnyone(ctx context.Context, addr, service string) (*Link, error) {
 	dialer := net.Dialer{Timeout: dialTimeout}
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	return m.handshake(ctx, tls.Client(conn, m.tlsConfig(service)))
+	config := m.tlsConfig(service)
+	config.VerifyConnection = func(state tls.ConnectionState) error { return m.checkPlace(state.PeerCertificates[0], addr) }
+	return m.handshake(ctx, tls.Client(conn, config))
+}
+
+// checkPlace refuses a member that answers at another's address. It runs before this end shows its own key,
+// or a liar could pass its calls on to any node, which would count them among its [Mesh.Callers].
+func (m *Mesh) checkPlace(cert *x509.Certificate, addr string) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var isMember, isTaken bool
+	for _, member := range m.members {
+		answers, livesThere := member.Key.Equal(cert.PublicKey), member.Addr == addr
+		if answers && livesThere {
+			return nil
+		}
+		isMember, isTaken = isMember || answers, isTaken || livesThere
+	}
+	if isMember && isTaken {
+		return errors.New("another member answers at " + addr)
+	}
+	return nil
 }
 
 func (m *Mesh) tlsConfig(services ...string) *tls.Config {

@@ -54,3 +54,30 @@ func TestShortCallsDoNotEndALongOne(t *testing.T) {
 	}
 	echo(long)
 }
+
+// Member 1 lies: its address leads to a copy of member 2, which nobody calls at its own.
+func TestALiarCannotPassItsCallersOnToAnotherMember(t *testing.T) {
+	var meshes []*Mesh
+	var members []Member
+	for number := range 3 {
+		public, private, _ := ed25519.GenerateKey(nil)
+		m, err := Listen("127.0.0.1:0", private)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer m.Close()
+		meshes, members = append(meshes, m), append(members, Member{Number: number, Key: public, Addr: m.listener.Addr().String()})
+	}
+	members[1].Addr, members[2].Addr = members[2].Addr, members[1].Addr
+	for _, m := range meshes {
+		m.SetMembers(members)
+	}
+	honest, twin, served := meshes[0], meshes[2], make(chan struct{})
+	go twin.Serve(t.Context(), Service{Name: "any", Serve: func(*Link) { close(served) }})
+	if _, err := honest.DialAnyone(t.Context(), members[1].Addr, "any"); err == nil {
+		<-served
+	}
+	if len(twin.Callers()) > 0 {
+		t.Error("the copy takes a call to the liar for a call to itself")
+	}
+}
