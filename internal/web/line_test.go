@@ -173,6 +173,23 @@ func TestASiteCannotPassItsRedirectsOffAsALine(t *testing.T) {
 	})
 }
 
+// Its robots.txt is slow to ask for no time at all, so each read asks for it in turn while the others wait.
+func TestASiteCannotPassItsSlowRefusalsOffAsALine(t *testing.T) {
+	withBusySite(t, defaultTimeout-100*time.Millisecond, func(s *busySite) {
+		s.answer = func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Retry-After", "0")
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+		for i := range 5 {
+			s.reads.Go(func() {
+				if page := read(s.t, s.fetcher, fmt.Sprint("http://post.example/", i)); page.Reason != source.AskedToWait || page.NoTurn {
+					s.t.Errorf("with nobody in the site's line: %v, no turn: %t", page.Err(), page.NoTurn)
+				}
+			})
+		}
+	})
+}
+
 // What a robots.txt says is kept for all, and so is a failure to fetch it.
 func TestARobotsFileIsNotCalledUnreachableForAnotherSitesDelay(t *testing.T) {
 	withBusySite(t, defaultTimeout/4, func(s *busySite) {

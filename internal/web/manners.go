@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -172,6 +173,7 @@ func originOf(address *url.URL) string { return address.Scheme + "://" + address
 // A robotsFile is one origin's robots.txt, which one fetch at a time may renew.
 type robotsFile struct {
 	lock    *semaphore.Weighted
+	putOffs atomic.Int64 // renewals at which the site asked for time; read without the lock
 	rules   robots.Rules
 	known   bool
 	err     error // why it is not known
@@ -193,10 +195,12 @@ func (f *Fetcher) checkRobots(ctx context.Context, t *trip, address *url.URL) er
 func (f *Fetcher) rulesFor(ctx context.Context, t *trip, address *url.URL) (robots.Rules, error) {
 	origin := originOf(address)
 	file := f.robots.getOrAdd(origin, func() *robotsFile { return &robotsFile{lock: semaphore.NewWeighted(1)} })
-	waiting, cancel := context.WithTimeout(ctx, f.timeout+t.longest) // Whoever holds it for longer is in a line.
+	waiting, cancel := context.WithTimeout(ctx, f.timeout+t.longest)
 	defer cancel()
+	putOffs := file.putOffs.Load()
 	if file.lock.Acquire(waiting, 1) != nil {
-		return robots.Rules{}, cmp.Or(ctx.Err(), error(waitError{until: time.Now(), noTurn: true}))
+		inLine := file.putOffs.Load() == putOffs // Nothing else keeps the lock for so long.
+		return robots.Rules{}, cmp.Or(ctx.Err(), error(waitError{until: time.Now(), noTurn: inLine}))
 	}
 	defer file.lock.Release(1)
 	if time.Now().After(file.expires) {
@@ -211,6 +215,7 @@ func (f *Fetcher) rulesFor(ctx context.Context, t *trip, address *url.URL) (robo
 // renewRobots keeps the old rules if the file cannot be reached. With none, the RFC forbids everything.
 func (f *Fetcher) renewRobots(ctx context.Context, t *trip, origin string, file *robotsFile) {
 	rules, err := f.fetchRobots(ctx, t, origin)
+	var wait waitError
 	switch {
 	case err == nil:
 		file.rules, file.known, file.err, file.expires = rules, true, nil, time.Now().Add(robotsLife)
@@ -219,8 +224,11 @@ func (f *Fetcher) renewRobots(ctx context.Context, t *trip, origin string, file 
 		file.expires = time.Now().Add(time.Minute)
 	case ctx.Err() == context.Canceled: // Our caller left, which says nothing of the site.
 		file.err = err
-	case errors.As(err, new(waitError)): // Holds are kept apart, each for those whom it binds.
+	case errors.As(err, &wait): // Holds are kept apart, each for those whom it binds.
 		file.err = fmt.Errorf("robots.txt: %w", err)
+		if !wait.noTurn {
+			file.putOffs.Add(1)
+		}
 	default:
 		file.err, file.expires = fmt.Errorf("robots.txt: %w", err), time.Now().Add(robotsRetry)
 	}

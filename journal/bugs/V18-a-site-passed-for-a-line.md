@@ -14,4 +14,7 @@ A fetch fails once its site has put off each application that wants it twice, ov
 
 **Tests.** `TestASiteCannotPassItsRedirectsOffAsALine`, `TestARobotsFileIsNotCalledUnreachableForAnotherSitesDelay` and `TestASiteThatAsksForTimeKeepsNoSeatForEverThoughItHasALine`. None was run on real validators.
 
+**Found by a later review.** A robots.txt that took nearly its whole `timeout` to ask for no time was asked for by each read in turn. Of five links to its site, three then ended as having found no turn, with nobody in the line.
+A read that gives up waiting now counts as put off, if the site put off a renewal meanwhile. `TestASiteCannotPassItsSlowRefusalsOffAsALine` shows it.
+
 **Cost, and what is left.** A read can take twice its `timeout`, besides its waits. One that is led on so can take 42 turns, or 21 s at the default rate, so many such links still make an appeal late.
