@@ -11,4 +11,4 @@
 **Found by the next outside check.** On seed 144898 a count waited 15 s for a seat that had been killed. The three that had revealed sat in 1,400 other hearings meanwhile, and the answer had no passage.
 A judge now also keeps the grounds of the last minute, up to 8,192 hearings. `TestABusySeatKeepsItsPassagesUntilItIsRecalled` stages that case. What is forgotten even so is [X3](X3-answer-without-articles.md)'s.
 
-**Cost.** A few megabytes of memory, by estimate, and up to about 180 if every vote has the most evidence that it may.
+**Cost.** A few megabytes of memory, by estimate, and up to about 315 if every vote has the most evidence that it may.
