@@ -146,6 +146,10 @@ func (j *Judge) giveUp(t *task, trouble record.Trouble) {
 		j.due(t, j.now.Add(tick))
 		return
 	}
+	if t.Kind == kernel.Explain && j.now.Sub(t.began) < seeksPassageFor { // It is recalled only once.
+		t.sites, t.wakeAt = nil, j.now.Add(siteLag)
+		return
+	}
 	j.heard.sites.Remove(t.occasion()) // or it would meet the same failures whenever it was called again
 	j.excuse(t, trouble)
 	j.drop(t)

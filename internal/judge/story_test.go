@@ -242,6 +242,17 @@ func TestABusySeatKeepsItsPassagesUntilItIsRecalled(t *testing.T) {
 	}
 }
 
+// A seat is recalled only once. Just after a restart it has no page to probe with, and cannot tell its own trouble from the subject's.
+func TestARecalledSeatReadsAgainAfterAnOutage(t *testing.T) {
+	for _, outage := range [][2]string{{"web down", "web up"}, {"sites a=down b=down c=down", "sites a=53 b=53 c=53"}} {
+		s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 16)
+		s.play(t, "sites a=53 b=53 c=53", "sit h1", "advance 2s", "restart", outage[0], "reveal h1", "advance 1s", "explain h1 says=53", "advance 7s", outage[1], "advance 5s")
+		if !strings.Contains(s.out.String(), `"53" cut`) {
+			t.Errorf("after %q it gives no passage:\n%s", outage[0], s.out.String())
+		}
+	}
+}
+
 // A seat that is called again before its commitment is on the log may commit to another answer. The log keeps the first.
 func TestASeatThatCommitsTwiceGivesNoPassageOfItsOtherVote(t *testing.T) {
 	for _, meanwhile := range []string{"restart", "release h1"} {

@@ -48,6 +48,8 @@ const (
 	slowAfter = 4
 	// siteLag is how long sites that conflict are given to come into step.
 	siteLag = 2 * time.Second
+	// seeksPassageFor is how long a seat that was recalled goes on trying to read again. Its count waits for less.
+	seeksPassageFor = time.Minute
 )
 
 func (j *Judge) newTask(duty kernel.Duty) *task {

@@ -240,6 +240,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [X10](X10-unpaid-answers-article.md): an appeal did not wait for the article of an answer that paid nothing
 - [X11](X11-parking-loses-passages.md): parking a hearing lost its passages
 - [X12](X12-texts-weighed-on-a-failed-fetch.md): a site that was down for seconds held a claim for its whole patience
+- [X13](X13-recalled-in-an-outage.md): a seat that was recalled in a short outage gave no passage
 
 ## Commands, alerts and the explorer
 
