@@ -76,4 +76,4 @@ That is 1,000 to 5,100 a second, but for 390 in the second run of `FuzzBatch`, w
 ## What is left
 
 A hostile application can still slow every node until it is suspended, since the bytes of votes have no price. Several queues are shared with no ration: the workers for PDFs and
-slow pages, the agenda of watches, webhooks' replays and keepers' disks. We found those by reading, and did not measure them. [LIMITS.md](../docs/SECURITY.md#what-is-not-stopped) lists them.
+slow pages, the agenda of watches, webhooks' replays and keepers' disks. We found those by reading, and did not measure them. [SECURITY.md](../docs/SECURITY.md#what-is-not-stopped) lists them.
