@@ -17,13 +17,14 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-func TestAnAcknowledgedStatementIsKept(t *testing.T) {
-	n := newNetwork(t)
+// withCarelessCarrier has validator 6 carry requests to the log, and hand their texts to nobody.
+func withCarelessCarrier(t *testing.T) (n *network, liar int) {
+	n = newNetwork(t)
 	check(t, n.client().SetKeepers(t.Context(), 0, 1, 2))
-	// Validator 6 carries requests to the log, and hands their texts to nobody.
 	config := n.nodes[0].config
 	config.Self = 6
 	alone := func(ctx context.Context, _ record.Validator) (keeper.Link, error) {
@@ -32,14 +33,33 @@ func TestAnAcknowledgedStatementIsKept(t *testing.T) {
 		return pipe{t.Context(), back, there}, nil
 	}
 	config.Keeper = keeper.New(6, t.TempDir(), api.Rules(n.config.Network, n.nodes[0]), alone, slog.New(slog.DiscardHandler))
-	liar := n.serve(api.New(config, n.nodes[0]))
+	return n, n.serve(api.New(config, n.nodes[0]))
+}
 
+func TestAnAcknowledgedStatementIsKept(t *testing.T) {
+	n, liar := withCarelessCarrier(t)
 	for name, first := range map[string]int{"control": 0, "through-the-liar": liar} {
 		q, err := n.client().From(first).Ask(t.Context(), "kessa", name, nil, client.WithStatement("We lay at anchor."))
 		check(t, err)
 		if texts, err := n.client().Statements(t.Context(), q.ID); err != nil || texts[0].Status != "kept" {
 			t.Errorf("%s: Ask succeeded with a proved receipt, and the statement is %q (%v)", name, texts[0].Status, err)
 		}
+	}
+}
+
+// A caller that asks one node, as with curl, has only its word that the text was kept.
+func TestAStatementThatOneNodeAcknowledgedIsKept(t *testing.T) {
+	known.Bug(t, "D7")
+	n, liar := withCarelessCarrier(t)
+	honest := n.urls[:liar]
+	n.urls = n.urls[liar:]
+	q, err := n.client().Ask(t.Context(), "kessa", "k", nil, client.WithStatement("We lay at anchor."))
+	check(t, err)
+	n.urls = honest
+	texts, err := n.client().Statements(t.Context(), q.ID)
+	check(t, err)
+	if texts[0].Status != "kept" {
+		t.Errorf("its receipt is proved, and the statement is %s", texts[0].Status)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -113,6 +114,19 @@ func TestAMadeUpNoSurvivesBothAppeals(t *testing.T) {
 	later := c.end(c.ask("closes", "real"))
 	if q.Status == certificate.Final && string(q.Outcome().Answer) == `{"hours":3}` || later.Paid != 100 {
 		t.Errorf("within %d questions, a report that five liars made up is %s, sure=%v.\nThe real closure is then %s", tries, tellOf(q), q.Sure, tellOf(later))
+	}
+}
+
+// The promise was that only a report overturns a report.
+func TestATrueNoOutlivesItsPages(t *testing.T) {
+	known.Bug(t, "H4")
+	c := newCrowd(t, 100)
+	c.agreeOn(`{"hours": 3}`)
+	id := c.accept()
+	c.agreeOn("nothing")
+	c.appeal(id, certificate.Claimant)
+	if q := c.end(id); q.Status != certificate.Final || string(q.Outcome().Answer) != `{"hours":3}` {
+		t.Errorf("every seat read the report, and once it has vanished the claim is %s", tellOf(q))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -159,8 +160,7 @@ func TestChangesWhileAnAppealsPagesAreDownDoNotUseUpItsRounds(t *testing.T) {
 }
 
 // Three of ten withhold their answers. Each change takes three others just after their call, so that the appeal cannot end.
-func TestChangesInARowDoNotStrandAnAppeal(t *testing.T) {
-	t.Parallel()
+func appealThroughChanges(t *testing.T) *certificate.Question {
 	c := newCrowd(t, 10)
 	c.allAnswer(`{"hours": 60}`)
 	id, heard := c.accept(), map[record.HearingID]bool{}
@@ -180,7 +180,19 @@ func TestChangesInARowDoNotStrandAnAppeal(t *testing.T) {
 		first := record.Validator(3 * change)
 		c.swapValidators(reads(60), first, first+1, first+2)
 	}
-	if q := c.end(id); !paid(q) || q.Appeals[0].Result != certificate.Lost {
+	return c.end(id)
+}
+
+func TestChangesInARowDoNotStrandAnAppeal(t *testing.T) {
+	t.Parallel()
+	if q := appealThroughChanges(t); !paid(q) || q.Appeals[0].Result != certificate.Lost {
 		t.Errorf("every honest validator agrees, and after %d rounds it is %s", len(q.Rounds), tellOf(q))
+	}
+}
+
+func TestAnAppealHasAtMostThreeRounds(t *testing.T) {
+	known.Bug(t, "N17")
+	if rounds := appealThroughChanges(t).Rounds; len(rounds) > certificate.AppealRounds && rounds[len(rounds)-1-certificate.AppealRounds].Appeal > 0 {
+		t.Errorf("the question had %d rounds, of which its first answer took one", len(rounds))
 	}
 }

@@ -455,6 +455,21 @@ func TestARenewalReopensAMarket(t *testing.T) {
 	}
 }
 
+// The promise was that a renewal starts a fresh state.
+func TestARenewalOfAPolicyThatPaysOnceHasAFreshState(t *testing.T) {
+	known.Bug(t, "M21")
+	n := newLedgerHall(t, 16)
+	n.publishExample("event_market")
+	n.create("event_market", "bridge", insuredMarket("2027-03-31"), `"cover":{"until":`+insuredAt(82*ledgerDay)+`}`)
+	fresh := n.stateOf("bridge")
+	n.must("payer", record.Renew, "bridge", `{"until":`+insuredAt(200*ledgerDay)+`}`)
+	n.skipTo(80 * ledgerDay)
+	n.claimWith("bridge", "{}", "nothing")
+	if n.skipTo(85 * ledgerDay); n.stateOf("bridge") != fresh {
+		t.Errorf("after the renewal the state is %s, and not %s", n.stateOf("bridge"), fresh)
+	}
+}
+
 var ledgerDeductible = strings.NewReplacer(
 	"params: {", "params: {deductible: int, ",
 	"state: {paid_so_far: {", "state: {losses: {type: int, initial: 0}, paid_so_far: {",

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -142,6 +143,22 @@ func TestOneApplicationHasAHostHeldForAll(t *testing.T) {
 		if (page.Err() == nil) != step.isRead || int(h.requests.Load()) != step.requests {
 			t.Fatalf("%+v: after %d requests, %v", step, h.requests.Load(), page.Err())
 		}
+	}
+}
+
+// The promise was that nothing is sent to a host that has asked for time.
+func TestAHostThatAsksForTimeIsSentNothingMore(t *testing.T) {
+	known.Bug(t, "E21")
+	h := host(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Retry-After", "86400")
+		w.WriteHeader(http.StatusTooManyRequests)
+	})
+	f := fetcher(t, Config{AllowPrivate: true})
+	for _, application := range []string{"insurer", "another"} {
+		f.Read(For(t.Context(), application), source.Request{URL: h.URL + "/" + application})
+	}
+	if h.requests.Load() > 1 {
+		t.Errorf("it was sent %d requests", h.requests.Load())
 	}
 }
 

@@ -17,3 +17,8 @@ If the host's `robots.txt` was no longer in the cache, the application that was 
 and the others were told to wait the whole day. An application that is held now does not renew the file: `TestOneApplicationsHoldIsNotKeptAsTheHostsRobotsFile`.
 
 The same happened if the file had moved to another host, where the application was held. A wait is now never kept as the reason: `TestOneApplicationsHoldIsNotKeptAsARobotsFileThatHasMoved`.
+
+## Left
+
+The documents promised that nothing is sent to a host that has said `Retry-After`. It may now get requests until it has refused a second application. `TestAHostThatAsksForTimeIsSentNothingMore` shows it, and is expected to fail.
+The reply does not say whether it speaks for one address or for the host, and only another request can tell. So a rule that never sends one lets any application stop the others' claims, which is the worse fault.

@@ -9,3 +9,8 @@
 **Tests.** `TestAMadeUpNoSurvivesBothAppeals`, and the planted fault "silence upholds a made-up report". The kernel's oracle stated the old rule, and now states this one.
 
 **Cost.** An honest ordinary "no" whose pages have vanished is overturned on appeal to "too early", which pays nothing either. Under a template whose deadline pays, it is overturned to that, as before.
+
+**Left.** That cost breaks an earlier promise, that only a report overturns a report. `TestATrueNoOutlivesItsPages` shows it, and is expected to fail.
+An appeal sees the same whether five seats made the report up or its pages have vanished, so no rule for appeals can keep both promises. Only a sure count before the pages go could tell them apart.
+We tried giving every report one, and that test then passed. But in one simulated `peak` at 100 validators it took 34 seats a question for 16, the median wait was 42 s where the limit is 15, and 7% of the claims were refused. It was not kept.
+A template that wants this has `audit: all`.

@@ -9,3 +9,6 @@
 **Test.** `TestARenewalReopensAMarket`.
 
 **Cost.** Under `pays: once`, a renewal does not run `initial` again.
+
+**Left.** The documents promised both that a renewal starts a fresh state, and that such a policy pays once in its life. A market's outcome is its state, so both can hold only if it is never renewed, and the second was kept.
+`TestARenewalOfAPolicyThatPaysOnceHasAFreshState` shows the first, and is expected to fail.

@@ -11,3 +11,6 @@
 **Cost.** Liars get one more draw for each change, [at the bars of a repeat](H40-fresh-draws-spend-the-risk.md). They cannot bring one about, since it takes over two thirds.
 
 **Left.** The rounds are bounded, as promised, so enough changes still end a question as undetermined. After a first answer that took one round, that is fourteen within one appeal, each of which leaves its hearing stuck.
+
+The fix also breaks the promise of three rounds for each appeal, though not the bound on a whole question. `TestAnAppealHasAtMostThreeRounds` shows it, and is expected to fail.
+A hearing whose seats have left can end only by a fresh draw, so an appeal that meets three such changes must have a fourth round or lose its answer. We keep the answer.
