@@ -140,3 +140,35 @@ No result changed, came out of order or was paid twice. Every plan struck, thoug
 The other three had revealed at once. Each then sat in over 1,400 other hearings before the count passed, and a judge kept the grounds of 1,024. By then the pages said something else.
 By the code, only the first seat was asked to explain, and the others had forgotten their grounds when they were recalled. The record does not show who was asked, and the case was not reproduced.
 The answer was right, and paid nothing. That path has since been [staged and mended](bugs/X11-parking-loses-passages.md), and the check has not been run again.
+
+## Seeds 194695 and 718747, at 03404b7
+
+A sixth independent review traced one default run, and made another. **Both failed.** No result changed, came out of order or was paid twice. Every plan struck, and `P8.uncited` had no case.
+
+| | seed 194695 | seed 718747 |
+|---|---|---|
+| acknowledged, appeals, faults | 159,424, 11,793, 187 | 161,779, 11,614, 186 |
+| `P8.link` | 88 of 293 | 90 of 291 |
+| `P8.reason` | 1 of 9,014 | none of 10,122 |
+| `R17` | 10 of 153,381 | 3 of 155,414 |
+| `A27.ended`, waived | 20 of 1,381 | 18 of 1,419 |
+
+| row | cases | bug | what the record shows |
+|---|---|---|---|
+| `P8.link` | 178 | E4 | Each is the trial "link article down past patience". The links were down until the last appeal was decided, no round cited them, and each appeal was lost after over half of its patience. The answer that stood was too high in 94, and too low in 84 |
+| `R17` | 10 | X3 | Every seat that agreed was stopped between its commitment and its reveal, and the story had changed when it was back. In three, some came back with an empty or an old disk |
+| `R17` | 3 | [X13](bugs/X13-recalled-in-an-outage.md), new | They were stopped likewise, but the story never changed. The web was down for 7 s just as they were recalled |
+| `P8.reason` | 1 | E4, and X14, new | Four honest seats passed over links that were down, and two lied. The fifth came back after the patience, and read the correction. It ended in "the validators disagreed", with no second reading |
+
+No row forbids a disagreement on a story that changed meanwhile, and these runs had 35. In 19, the first reading took 5 to 38 s, as it does in a fault, and a prompt second one was divided, and was the last. That is X15.
+Five were appeals whose three readings took from 3 to 56 s each, among faults. The other 11 ended on a reading of under 7 s, with no one cause found.
+
+**The case of H37 was run again.** Its network was the third of seed 294213: `--validators 7 --rate 100 --seed 294215 --faults kill,pause,partition,outage,liars`, here at 01bfed6 and on a busy machine.
+Of 34,693 claims, 66 ended undetermined, where 1,027 had. 61 were faults that outlasted a short patience, and five were appeals like those above. `P8.link` broke 13 times of 43, all by E4, and `R17` 5 times of 33,040, all by X3, in one kill of all seven.
+
+**Four plans could have struck in name alone.** The check now also counts the liars' false votes, the lies that traitors told, the nodes that warned of their own clocks, and the time for which starved threads had no processor.
+One short run at 4 validators (seed 190942) had 2,141, 895, 1 and 23 s, and broke only `P8.link`, in that same trial. A default run has time for three to five of the traitors' six ways, and these two had all six between them.
+
+**The documents were held against the frozen list,** promise by promise. Fixes had narrowed five without a known issue, and each now has one, and a test:
+A15 ([D7](bugs/D7-acknowledged-statement-lost.md)), R10 ([H4](bugs/H4-made-up-no.md)), J6 ([E21](bugs/E21-retry-after-holds-all.md)), L6 ([M21](bugs/M21-renewed-market.md)) and R8 ([N17](bugs/N17-changes-strand-an-appeal.md)).
+Four more have a new refusal or wait, which their guides give as a fix's cost: an appeal of an answer that has been overturned (A11), a webhook whose key has ended (A23), a ceremony that lacks five sixths (O4 and O5), and progress with clocks that are over 2 s apart.

@@ -10,7 +10,7 @@ And readings that were dropped for a silent seat used up the four that there are
 **Fix.** A count that fails after its hearing had to wait for a seat, or for the log, is read again while rounds are left (`drawnOut`, in `steering/hearing.go`). The repeats have the stricter bars as before.
 
 **Tests.** `TestAReadingThatAPauseDrewOutIsReadAgain`, in `internal/hall`, and a planted fault. We also simulated seven validators, of whom two lie and one is always paused, with a correction every 9 s.
-On three seeds of about 3,200 claims, 169, 29 and 209 ended undetermined before the fix, and 12, 5 and 5 after it. The outside check itself was not run again on that seed.
+On three seeds of about 3,200 claims, 169, 29 and 209 ended undetermined before the fix, and 12, 5 and 5 after it. The outside check was later [run again](../outside-checks.md#seeds-194695-and-718747-at-03404b7) on that network and seed. It left 66 of 34,693 undetermined, of which five were disagreements, each in an appeal.
 
 **Cost.** Those runs took 1 to 10% more seats. A claim on which validators really differ can take all 12 rounds if seats are late in each, which liars can arrange.
 
