@@ -35,9 +35,12 @@ type Revision struct {
 	Until  int64  // the same as From for a cancellation
 	Params []byte // nil if they are those of the revision before
 	// State is what final outcomes under it, and under the earlier revisions of its period, have left. A policy and each
-	// renewal starts one. An amendment shares the one before, unless it changes the limits; see tabs.go. Under pays: once, all share the first.
+	// renewal starts one. An amendment shares the one before, unless it changes the limits; see tabs.go.
 	State []byte
-	Borne int64 // see [contract.Tab]
+	// An amendment that has a state also keeps its own outcomes; see replay.go.
+	Earned  int64         // by them
+	Replay  time.Duration // the price of settling them again
+	Arrears int64         // that the period which it starts has earned, and no result has yet had room for
 
 	terms *contract.Terms // its Params, once they have been parsed; no part of what is stored
 }
@@ -247,8 +250,7 @@ func (c *Contract) revision(kind record.Kind, change record.Amendment, now int64
 
 func timeText(unix int64) string { return time.UnixMilli(unix).UTC().Format(time.RFC3339) }
 
-// giveTerms gives a new revision its params, and a renewal its fresh state. A policy that pays once in all
-// has one state for life, or a renewal would reopen a market that had closed.
+// giveTerms gives a new revision its params, and a renewal its fresh state.
 func (c *Contract) giveTerms(v *visit, template *Template, r *Revision, changed json.RawMessage) *Refusal {
 	if r.Kind == record.Cancel {
 		if before := max(c.follows(len(c.History), r.From), 0); !bytes.Equal(c.Params(before), c.Params(len(c.History)-1)) {
@@ -273,16 +275,32 @@ func (c *Contract) giveTerms(v *visit, template *Template, r *Revision, changed 
 	if err == nil {
 		err = before.MayBecome(terms)
 	}
-	if err == nil && r.Kind == record.Renew && !template.parsed.Sole() {
-		r.State, err = terms.InitialState()
+	if err == nil && r.Kind == record.Renew {
+		r.State, err = c.renewedState(v, template, terms)
 	}
 	if err != nil {
 		return refusal(Invalid, "params", "%v", err)
 	}
-	if r.Kind == record.Amend && !before.SameLimits(terms) {
-		return c.checkLimits(v, template, terms, r.From)
+	if r.Kind == record.Amend && !template.parsed.Sole() && !before.SameLimits(terms) {
+		return c.checkLimits(v, template, terms)
 	}
 	return nil
+}
+
+// renewedState returns the state that a renewal starts with. A policy that pays
+// once in all keeps whatever outcomes have changed, or a market that had closed would reopen.
+func (c *Contract) renewedState(v *visit, template *Template, terms *contract.Terms) ([]byte, error) {
+	fresh, err := terms.InitialState()
+	if err != nil || !template.parsed.Sole() {
+		return fresh, err
+	}
+	last := c.tabOf(len(c.History) - 1)
+	before, err := v.bind(template, c.Params(last))
+	if err != nil {
+		return nil, err
+	}
+	began, _ := before.InitialState() // that period began with it
+	return template.parsed.Carry(fresh, began, c.History[last].State), nil
 }
 
 // merge returns an object with some of its members replaced, or nil if changed is not an object.

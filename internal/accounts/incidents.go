@@ -20,6 +20,7 @@ type event struct {
 	Anchor      int64
 	First, Last int64    // the beginnings that have been settled
 	Award       int64    // the highest so far
+	Paid        int64    // by its results, which is never more
 	Edges       [2]int64 // what was due to beginnings within the tolerance of each end of its hours
 }
 
@@ -53,6 +54,9 @@ func (e *event) owes(in contract.Incident, award int64) int64 {
 	return max(award-e.Award, 0)
 }
 
+// roomFor returns the most that a result with some award may pay, so that the event has no more than that in all.
+func (e *event) roomFor(award int64) int64 { return max(award-e.Paid, 0) }
+
 // eventsAround returns the few events that an incident may be part of or near to, oldest first.
 func (b *Books) eventsAround(contract string, in contract.Incident) (events []event) {
 	reach := in.Reach() + in.Tolerance
@@ -80,6 +84,7 @@ func (b *Books) eventOf(contract string, in contract.Incident) event {
 		}
 	}
 	if including == nil {
+		fresh.Paid = fresh.Award
 		return fresh
 	}
 	return slices.MaxFunc(including, func(a, b event) int { return cmp.Compare(a.Award, b.Award) })
@@ -112,7 +117,7 @@ func (b *Books) begun(v *visit, c *Contract, template *contract.Template) (begin
 }
 
 // noteAward adds an incident to its event, and keeps that.
-func (b *Books) noteAward(contract string, e event, in contract.Incident, award int64) {
+func (b *Books) noteAward(contract string, e event, in contract.Incident, award, paid int64) {
 	due := e.owes(in, award)
 	if e.distance(in) > in.Within-in.Tolerance {
 		*e.edge(in) += due
@@ -121,5 +126,6 @@ func (b *Books) noteAward(contract string, e event, in contract.Incident, award 
 		b.reconsider(b.Peek(contract), b.Now.Unix)
 	}
 	e.First, e.Last, e.Award = min(e.First, in.Began), max(e.Last, in.Began), e.Award+due
+	e.Paid += paid
 	b.put(appendTime(incidentSection.key(contract), e.Anchor), e)
 }

@@ -1,16 +1,20 @@
 package accounts
 
 import (
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// Notes say why a final outcome is paid less than its award.
+// Notes say why a final outcome is not simply paid its award.
 const (
 	NoteAlreadyPaid = "already_paid"    // its incident has had as much before
 	NoteDifference  = "paid_difference" // its incident has had a smaller award before
+	NoteArrears     = "paid_arrears"    // it brings what an earlier result had no room for
+	NoteMoreOwed    = "more_owed"       // it has no room for all that its period is owed
+	NoteNotReplayed = "not_replayed"    // later terms have had too many outcomes to settle again
 )
 
 // Case rebuilds a question's case exactly as it was when it was asked.
@@ -91,7 +95,7 @@ func (c *Contract) Binding(template *Template, revision int) record.Binding {
 // A Settlement is what a final outcome comes to.
 type Settlement struct {
 	Paid int64
-	Note string        // "", or why less was due than the award
+	Note string        // the notes that apply, joined by commas
 	Work time.Duration // that it took, beyond its template's price
 }
 
@@ -123,26 +127,41 @@ func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 		earlier = b.eventOf(ask.Contract, incident)
 	}
 	due := earlier.owes(incident, ruling.Award)
-	if once && due == 0 {
-		b.noteAward(ask.Contract, earlier, incident, ruling.Award)
-		return Settlement{Note: NoteAlreadyPaid}, nil
-	}
-
 	c := b.Contract(ask.Contract)
-	paid, changed, err := c.settle(ask.Case, ruling, answer, due)
-	work := c.tabWork(ask.Case.Template(), ruling.Terms)
-	if err != nil {
-		return Settlement{Work: work}, err
+	settled, changed := Settlement{Note: NoteAlreadyPaid}, false
+	if !once || due > 0 {
+		if settled, changed, err = b.earn(c, ask, ruling, answer, due); err != nil {
+			return settled, err
+		} else if earlier.Award > 0 {
+			settled.note(NoteDifference)
+		}
 	}
-	if changed {
+	arrears := c.arrears(ruling.Terms)
+	before := *arrears
+	settled.balance(arrears, earlier.roomFor(ruling.Award))
+	if changed || *arrears != before {
 		b.store(c)
 	}
-	if once {
-		b.noteAward(c.ID, earlier, incident, ruling.Award)
+	if *arrears > before { // A watch's finding may have room for them.
+		b.reconsider(c, b.Now.Unix)
 	}
-	settled := Settlement{Paid: paid, Work: work}
-	if earlier.Award > 0 {
-		settled.Note = NoteDifference
+	if once {
+		b.noteAward(c.ID, earlier, incident, ruling.Award, settled.Paid)
 	}
 	return settled, nil
 }
+
+// balance pays what an outcome has earned, and its period's arrears, as far as there is room. The rest is left as arrears.
+func (s *Settlement) balance(arrears *int64, room int64) {
+	owed := plus(s.Paid, *arrears)
+	paid := min(owed, room)
+	if paid > s.Paid {
+		s.Note = strings.TrimPrefix(s.Note, NoteAlreadyPaid)
+		s.note(NoteArrears)
+	}
+	if s.Paid, *arrears = paid, owed-paid; *arrears > 0 {
+		s.note(NoteMoreOwed)
+	}
+}
+
+func (s *Settlement) note(note string) { s.Note = strings.TrimPrefix(s.Note+","+note, ",") }

@@ -16,9 +16,8 @@ import (
 // maxLimits bounds the tabs of one period, and so the work of settling.
 const maxLimits = 16
 
-// checkLimits refuses an amendment that would give its period too many limits, or a higher deductible.
-func (c *Contract) checkLimits(v *visit, template *Template, terms *contract.Terms, from int64) *Refusal {
-	var earlier []*contract.Terms
+// checkLimits refuses an amendment that would give its period too many limits.
+func (c *Contract) checkLimits(v *visit, template *Template, terms *contract.Terms) *Refusal {
 	limits, later := 1, terms
 	for i := len(c.History) - 1; ; i = c.parent(i) {
 		r := &c.History[i]
@@ -30,37 +29,23 @@ func (c *Contract) checkLimits(v *visit, template *Template, terms *contract.Ter
 			if !before.SameLimits(later) {
 				limits, later = limits+1, before
 			}
-			if r.From < from { // or they are replaced before their time
-				earlier = append(earlier, before)
-			}
-			from = min(from, r.From)
 		}
 		if limits > maxLimits {
 			return refusal(Forbidden, "params", "a period of cover may have %d different limits; end it, and renew the policy with these", maxLimits)
 		}
 		if r.Kind == record.Create || r.Kind == record.Renew {
-			break
+			return nil
 		}
 	}
-	if template.parsed.Sole() || earlier == nil {
-		return nil
-	}
-	earlier = slices.CompactFunc(earlier, (*contract.Terms).SameLimits)
-	v.work += 4 * time.Duration(1+len(earlier)) * template.parsed.Work.Deductible
-	if err := terms.MayFollow(earlier); err != nil {
-		return refusal(Invalid, "params", "%v", err)
-	}
-	return nil
 }
 
-// tabWork is about the most time that a period's tabs add to settling.
+// tabWork is about the most time that a policy's other states add to settling.
 func (c *Contract) tabWork(template *contract.Template, revision int) time.Duration {
-	n := time.Duration(len(c.tabs(revision)))
-	work := (n*n-1)*template.Work.Settle + (n-1)*time.Duration(len(c.Params(revision))+contract.MaxState)*byteWork
-	if revision > 0 {
-		work += template.Work.Deductible
+	if template.Sole() {
+		return time.Duration(3*(len(c.History)-1)*template.StateSize()) * byteWork
 	}
-	return work
+	n := time.Duration(len(c.tabs(revision)))
+	return (n*n-1)*template.Work.Settle + (n-1)*time.Duration(len(c.Params(revision))+contract.MaxState)*byteWork
 }
 
 // tabOf returns the revision that holds the state which another one sees.
@@ -69,11 +54,6 @@ func (c *Contract) tabOf(revision int) int {
 		revision = c.parent(revision)
 	}
 	return revision
-}
-
-func (c *Contract) tab(revision int, terms *contract.Terms) contract.Tab {
-	r := &c.History[revision]
-	return contract.Tab{Terms: terms, State: c.History[c.tabOf(revision)].State, Amended: r.Kind == record.Amend, Borne: r.Borne}
 }
 
 // tabs returns the revisions that hold a state in the same period as one, in order.
@@ -94,24 +74,85 @@ func (c *Contract) tabs(revision int) []int {
 // State returns the state of the whole period that a revision belongs to.
 func (c *Contract) State(revision int) []byte { return c.History[slices.Max(c.tabs(revision))].State }
 
-// settle pays what is due under a ruling, and reports whether the contract, which must be the caller's own copy, has changed.
-func (c *Contract) settle(asCase *contract.Case, ruling contract.Ruling, answer contract.Answer, due int64) (paid int64, changed bool, err error) {
+// tabsFrom returns the tab of a ruling's terms, which may be a new one, and the later ones of its period. It also returns the revisions that hold them.
+func (c *Contract) tabsFrom(asCase *contract.Case, ruling contract.Ruling) (tabs []contract.Tab, holders []int) {
 	own := ruling.Terms
 	for c.History[own].State == nil && (asCase.Template().Sole() || asCase.Terms(own).SameLimits(asCase.Terms(c.parent(own)))) {
 		own = c.parent(own)
 	}
-	holders, tabs := []int{own}, []contract.Tab{c.tab(own, asCase.Terms(ruling.Terms))}
+	tabs, holders = []contract.Tab{{Terms: asCase.Terms(ruling.Terms), State: c.History[c.tabOf(own)].State}}, []int{own}
 	for _, i := range c.tabs(own) {
 		if i > own {
-			terms, _ := asCase.Template().Rebind(c.Params(i)) // they were bound when it was made
-			holders, tabs = append(holders, i), append(tabs, c.tab(i, terms))
+			tabs, holders = append(tabs, contract.Tab{Terms: c.termsOf(asCase.Template(), i), State: c.History[i].State}), append(holders, i)
 		}
 	}
-	next, paid, err := asCase.SettleTabs(ruling, answer, due, tabs)
-	for i, tab := range next {
-		if r := &c.History[holders[i]]; !bytes.Equal(tab.State, tabs[i].State) || tab.Borne != tabs[i].Borne {
-			r.State, r.Borne, changed = tab.State, tab.Borne, true
-		}
-	}
-	return paid, changed, err
+	return tabs, holders
 }
+
+// termsOf returns those of a revision. The contract must be the caller's own copy.
+func (c *Contract) termsOf(template *contract.Template, revision int) *contract.Terms {
+	for c.History[revision].Params == nil {
+		revision--
+	}
+	r := &c.History[revision]
+	if r.terms == nil || r.terms.Template() != template {
+		r.terms, _ = template.Rebind(r.Params) // they were bound when it was made
+	}
+	return r.terms
+}
+
+// changesState reports whether an answer that is due nothing would still change its policy's state.
+func (c *Contract) changesState(asCase *contract.Case, ruling contract.Ruling, answer contract.Answer) bool {
+	tabs, _ := c.tabsFrom(asCase, ruling)
+	next, _, err := asCase.SettleTabs(ruling, answer, 0, tabs[:1])
+	return err == nil && !bytes.Equal(next[0].State, tabs[0].State)
+}
+
+// earn applies an outcome to a contract, which must be the caller's own copy, and reports whether that
+// has changed. The settlement's Paid is all that the outcome earns, which can be more than its result has room for.
+func (b *Books) earn(c *Contract, ask *Ask, ruling contract.Ruling, answer contract.Answer, due int64) (s Settlement, changed bool, err error) {
+	template := ask.Case.Template()
+	tabs, holders := c.tabsFrom(ask.Case, ruling)
+	s.Work = c.tabWork(template, ruling.Terms)
+	next, paid, err := ask.Case.SettleTabs(ruling, answer, due, tabs[:1])
+	if err != nil {
+		return s, false, err
+	}
+	matters := due > 0 || !bytes.Equal(next[0].State, tabs[0].State)
+	if len(tabs) > 1 {
+		if work := c.replayWork(holders[1:]); matters && work > maxReplayWork {
+			s.Note = NoteNotReplayed
+		} else if matters {
+			tabs[0].InOrder, tabs[0].Gain = next[0].State, paid
+			b.replay(c, template, tabs, holders)
+			share := b.shareOf(b.Payer(ask))
+			s.Work, share.Asking = s.Work+work, asking.charge(share.Asking, b.Now.Clock, work)
+		}
+		if next, paid, err = ask.Case.SettleTabs(ruling, answer, due, tabs); err != nil {
+			return s, false, err
+		}
+	}
+	if matters && c.History[holders[0]].Kind == record.Amend {
+		b.keepOutcome(c, holders[0], template, outcome{Terms: ruling.Terms, Unix: ask.Unix, Args: ask.Args, Answer: answer.JSON(), Due: due})
+		c.History[holders[0]].State, changed = next[0].State, true
+	}
+	for i, tab := range next {
+		r := &c.History[holders[i]]
+		if !bytes.Equal(tab.State, tabs[i].State) {
+			r.State, changed = tab.State, true
+		}
+		if tab.Paid > 0 && r.Kind == record.Amend {
+			r.Earned, changed = plus(r.Earned, tab.Paid), true
+		}
+	}
+	for i := range c.History { // Under pays: once, every period learns what has happened in any.
+		if r := &c.History[i]; template.Sole() && changed && r.State != nil && i != holders[0] {
+			r.State = template.Carry(r.State, tabs[0].State, next[0].State)
+		}
+	}
+	s.Paid = paid
+	return s, changed, nil
+}
+
+// arrears returns those of the period that a revision belongs to.
+func (c *Contract) arrears(revision int) *int64 { return &c.History[c.tabs(revision)[0]].Arrears }

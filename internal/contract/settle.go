@@ -3,7 +3,6 @@ package contract
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"cel.dev/cel-go/common/types"
@@ -12,10 +11,14 @@ import (
 // A Tab is a policy's state as one version of its terms sees it: after the
 // incidents that began under those terms, or under earlier ones of the same period.
 type Tab struct {
-	Terms   *Terms
-	State   []byte
-	Amended bool  // its period began under other terms
-	Borne   int64 // if so, what the incidents under its own have lost to the deductible
+	Terms *Terms
+	State []byte
+	Paid  int64 // how much of the outcome that has just been settled went to its own incidents
+
+	// InOrder is the state that it would have with that outcome, had the claims come in the order of their terms, and Gain
+	// is how much more would then have been paid, up to this tab. They are zero if that is not known.
+	InOrder []byte
+	Gain    int64
 }
 
 // SameLimits reports whether two versions of a policy's terms differ in nothing that settle.pay reads.
@@ -41,8 +44,8 @@ func (c *Case) Settle(state []byte, a Answer, award int64) (next []byte, paid in
 }
 
 // SettleTabs applies a final outcome to the tab of the terms that its ruling names, which is the first, and to those of the period's
-// later terms. award is what is still due. It returns the next tabs, and what is
-// paid, which is never more. An answer that is inconclusive or not covered pays and changes nothing.
+// later terms. award is what is still due. It returns the next tabs, and what the outcome earns: what its own terms give, or the last
+// tab's Gain if that is more. Only a Gain can exceed the award. An answer that is inconclusive or not covered earns and changes nothing.
 func (c *Case) SettleTabs(ruling Ruling, a Answer, award int64, tabs []Tab) (next []Tab, paid int64, err error) {
 	t := c.template
 	var reading *object
@@ -68,20 +71,37 @@ func (c *Case) SettleTabs(ruling Ruling, a Answer, award int64, tabs []Tab) (nex
 	if err != nil {
 		return nil, 0, err
 	}
-	next, paid = slices.Clone(tabs), leastOf(rooms)
-	if tabs[0].Amended {
-		next[0].Borne += min(t.borne(scopes[0], award, paid), math.MaxInt64-tabs[0].Borne)
-	}
+	next = slices.Clone(tabs)
+	own := slices.MinFunc(rooms, func(a, b room) int { return cmp.Compare(a.most, b.most) }).most
 	for i, s := range scopes {
-		if i > 0 { // Had this one come first, later incidents would have borne less of the deductible. That is made good here.
-			refund := min(tabs[i].Borne, rooms[i].own, leastOf(rooms[i:])-paid)
-			next[i].Borne, paid = next[i].Borne-refund, paid+refund
+		// What a tab's incidents gain counts in every later tab too, whose own may have used up the room for it.
+		upToHere := max(own, slices.MinFunc(tabs[i:], func(a, b Tab) int { return cmp.Compare(a.Gain, b.Gain) }).Gain)
+		next[i].State, next[i].Paid, paid = tabs[i].InOrder, upToHere-paid, upToHere
+		if tabs[i].InOrder != nil && paid == tabs[i].Gain {
+			continue
 		}
 		if next[i].State, err = advance(s.state, t.update, s.under(rooms[i].terms, types.Int(paid))); err != nil {
 			return nil, 0, err
 		}
 	}
 	return next, paid, nil
+}
+
+// Carry returns a state with the changes that led from one other state to another. If those do not fit, it returns the last.
+func (t *Template) Carry(state, from, to []byte) []byte {
+	var all [3]*object
+	for i, encoded := range [][]byte{state, from, to} {
+		all[i], _ = decode(t.state, encoded, MaxState) // the books wrote it
+	}
+	for i, changed := range all[2].values {
+		if changed.Equal(all[1].values[i]) != types.True {
+			all[0].values[i] = changed
+		}
+	}
+	if carried := appendJSON(nil, all[0]); len(carried) <= MaxState {
+		return carried
+	}
+	return to
 }
 
 // under returns a fresh scope for settling, with other terms.
@@ -91,13 +111,8 @@ func (s *scope) under(terms *Terms, paid types.Int) *scope {
 
 // A room is how much of an award one tab allows.
 type room struct {
-	own   int64  // under its own terms
-	most  int64  // under those or any earlier ones, back to the incident's
+	most  int64  // under its own terms or any earlier ones, back to the incident's
 	terms *Terms // that allow the most
-}
-
-func leastOf(rooms []room) int64 {
-	return slices.MinFunc(rooms, func(a, b room) int { return cmp.Compare(a.most, b.most) }).most
 }
 
 // rooms returns that of each tab from an incident's own on, all of which must have room for what it is paid.
@@ -108,10 +123,9 @@ func (t *Template) rooms(tabs []*scope, award int64) (rooms []room, _ error) {
 		if err != nil && i == 0 { // A later tab may be over its limit, which its terms need not have foreseen.
 			return nil, err
 		}
-		r := room{own: most, most: most, terms: tabs[0].terms}
+		r := room{most: most, terms: tabs[0].terms}
 		for _, later := range tabs[1 : i+1] {
 			allowed, failure := t.payIn(tab.under(later.terms, 0), award) // terms that fail allow nothing
-			r.own = allowed
 			if allowed > r.most || err != nil {
 				r.most, r.terms, err = allowed, later.terms, failure
 			}

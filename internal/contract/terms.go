@@ -78,16 +78,7 @@ func (t *Terms) MayBecome(next *Terms) error {
 			return &Error{Field: "params." + f.name, Problem: "says what is asked, where or when, so it cannot be amended", Fix: "cancel the policy, and make a new one"}
 		}
 	}
-	if t.template.Sole() && !t.beginsLike(next) { // Or it would sell a cover that the old state does not pay.
-		return &Error{Field: "params", Problem: "would change how the state begins, and a policy that pays once keeps its state", Fix: "cancel the policy, and make a new one"}
-	}
 	return nil
-}
-
-func (t *Terms) beginsLike(other *Terms) bool {
-	own, errOwn := t.InitialState()
-	others, err := other.InitialState()
-	return errOwn == nil && err == nil && slices.Equal(own, others)
 }
 
 // A Period is a stretch of cover under one version of a policy's terms.

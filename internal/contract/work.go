@@ -20,8 +20,6 @@ type Work struct {
 	Policy   time.Duration // to check a policy's terms, and make its first state
 	Question time.Duration // all the rest that every node runs
 	Settle   time.Duration // the part of that which settles one state
-
-	Deductible time.Duration // to find an aggregate deductible, once a policy has been amended
 }
 
 // ParseWork is about the most time that [Parse] can take.
@@ -81,9 +79,6 @@ func (p *parser) divideWork() (w Work) {
 		w.Policy += initial.work
 	}
 	w.Settle = workOf(p.pay) + workOf(p.update...)
-	if p.countsLosses() {
-		w.Deductible = deductibleBits*workOf(p.pay) + 2*w.Settle
-	}
 	var comparing []*program
 	for _, r := range p.rules {
 		comparing = append(comparing, r.predicate)

@@ -2,8 +2,6 @@ package hall_test
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -470,178 +468,6 @@ func TestARenewalOfAPolicyThatPaysOnceHasAFreshState(t *testing.T) {
 	}
 }
 
-var ledgerDeductible = strings.NewReplacer(
-	"params: {", "params: {deductible: int, ",
-	"state: {paid_so_far: {", "state: {losses: {type: int, initial: 0}, paid_so_far: {",
-	"math.least(award,", "math.least(math.greatest(award - math.greatest(params.deductible - state.losses, 0), 0),",
-	"state: {paid_so_far: state", "state: {losses: state.losses + award, paid_so_far: state",
-).Replace(ledgerByIncident)
-
-// The first so much of a period's losses is not paid. Claiming a later closure first must neither avoid that, nor have it borne twice.
-func TestALoweredDeductibleReachesBackward(t *testing.T) {
-	t.Parallel()
-	for _, change := range []string{`{"deductible":0}`, `{"deductible":2000}`, `{"cover":99000}`} {
-		for _, days := range [][]time.Duration{{1, 5, 20}, {20, 1, 5}, {5, 20, 1}} {
-			l := newLedgerHall(t, 4)
-			l.must("payer", record.Publish, "", ledgerDeductible)
-			l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`)
-			l.skipTo(10 * ledgerDay)
-			l.must("payer", record.Amend, "p", `{"params":`+change+`}`)
-			l.skipTo(40 * ledgerDay)
-			for _, day := range days {
-				l.claim("p", ledgerLasted(day*ledgerDay, 200))
-			}
-			if l.paidOn("p") != 7000 {
-				t.Errorf("after %s, claims on the days %d were paid %d, want 7000", change, days, l.paidOn("p"))
-			}
-		}
-	}
-}
-
-// POLICIES.md: nothing changes backward, in whatever order the claims come. No way of paying keeps to that once a deductible is raised.
-func TestARaisedDeductibleMakesTheOrderOfClaimsMatter(t *testing.T) {
-	t.Parallel()
-	perClaim := strings.NewReplacer("params.deductible - state.losses", "params.deductible", "state.paid_so_far, 0", "state.losses, 0").Replace(ledgerDeductible)
-	byAnswer := strings.Replace(ledgerDeductible, "params.deductible -", "params.deductible * answer.hours / 200 -", 1)
-	for name, c := range map[string]struct {
-		template string
-		day      time.Duration
-		changes  []string // of which only the last may be refused
-		refused  bool
-	}{
-		"raised":                  {ledgerDeductible, 10, []string{`{"deductible":9000}`}, true},
-		"raised by one":           {ledgerDeductible, 10, []string{`{"deductible":5001}`}, true},
-		"lowered, and put back":   {ledgerDeductible, 10, []string{`{"deductible":0}`, `{"deductible":5000}`}, true},
-		"behind a limit of 0":     {ledgerDeductible, 10, []string{`{"deductible":9000,"cover":0}`, `{"cover":50000}`}, true},
-		"for some answers":        {byAnswer, 10, []string{`{"deductible":9000}`}, true},
-		"before the cover begins": {ledgerDeductible, 0, []string{`{"deductible":7000}`, `{"deductible":9000}`}, false},
-		"of each claim":           {perClaim, 10, []string{`{"deductible":9000}`}, false},
-	} {
-		l := newLedgerHall(t, 4)
-		l.must("payer", record.Publish, "", c.template)
-		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`, fmt.Sprintf(`"cover":{"from":%q,"until":%q}`, ledgerAt(ledgerDay), ledgerAt(50*ledgerDay)))
-		l.skipTo(c.day*ledgerDay + time.Hour)
-		for i, change := range c.changes {
-			if refusal := l.offer(l.sign("payer", record.Amend, "p", `{"params":`+change+`}`)); (refusal != nil) != (c.refused && i == len(c.changes)-1) {
-				t.Errorf("%s: %s gets %v", name, change, refusal)
-			}
-		}
-		l.must("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q,"params":{"deductible":9000}}`, ledgerAt(99*ledgerDay)))
-	}
-}
-
-// ledgerShared pays a share of what is left after a deductible for each claim, and one for them all.
-var ledgerShared = strings.NewReplacer(
-	"params: {", "params: {share: int, each: int, ",
-	"math.greatest(award - math.greatest(params.deductible - state.losses, 0), 0),",
-	"math.greatest(award - params.each - math.greatest(params.deductible - state.losses, 0), 0) * params.share / 100,",
-).Replace(ledgerDeductible)
-
-// A loss can also be paid nothing by rounding, or by a deductible of its own. Neither is part of the aggregate one.
-func TestOnlyTheAggregateDeductibleCountsAsRaised(t *testing.T) {
-	t.Parallel()
-	for change, refused := range map[string]bool{
-		`{"share":80}`:                   false,
-		`{"share":0}`:                    false,
-		`{"each":2000}`:                  false,
-		`{"share":80,"deductible":5001}`: true,
-		`{"each":0,"deductible":6000}`:   true,
-	} {
-		amendDeductible(t, ledgerShared, `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000,"share":100,"each":1000}`, change, refused,
-			[][]time.Duration{{1, 5, 20, 25}, {25, 20, 1, 5}, {5, 20, 25, 1}})
-	}
-}
-
-// amendDeductible offers a change of params on day 10. Long closures that began on some days must then come to the same in each order.
-func amendDeductible(t *testing.T, template, params, change string, refused bool, orders [][]time.Duration) {
-	t.Helper()
-	totals := map[int64]bool{}
-	for _, days := range orders {
-		l := newLedgerHall(t, 4)
-		l.must("payer", record.Publish, "", template)
-		l.create("tiered", "p", params)
-		l.skipTo(10 * ledgerDay)
-		if refusal := l.offer(l.sign("payer", record.Amend, "p", `{"params":`+change+`}`)); (refusal != nil) != refused {
-			t.Errorf("%s gets %v", change, refusal)
-		}
-		l.skipTo(40 * ledgerDay)
-		for _, day := range days {
-			l.claim("p", ledgerLasted(day*ledgerDay, 200))
-		}
-		totals[l.paidOn("p")] = true
-	}
-	if len(totals) > 1 {
-		t.Errorf("after %s, the same closures were paid %v", change, totals)
-	}
-}
-
-// The earlier closure meets the aggregate deductible. Claimed last, it must bring the 3,000 that the later one bore, and its own 500.
-func TestASharedLossComesToTheSameInAnyOrder(t *testing.T) {
-	known.Bug(t, "M35")
-	for _, order := range [][]int{{0, 1}, {1, 0}} {
-		l := newLedgerHall(t, 4)
-		l.must("payer", record.Publish, "", ledgerShared)
-		l.create("tiered", "p", `{"threshold":48,"payout":2000,"cover":50000,"deductible":3000,"share":50,"each":0}`)
-		l.skipTo(10 * ledgerDay)
-		l.must("payer", record.Amend, "p", `{"params":{"share":100,"each":1000}}`)
-		l.skipTo(40 * ledgerDay)
-		closures := []string{ledgerLasted(ledgerDay, 100), ledgerLasted(12*ledgerDay, 200)}
-		for _, i := range order {
-			l.claim("p", closures[i])
-		}
-		if l.paidOn("p") != 7500 {
-			t.Errorf("claims in the order %d were paid %d, want 7500", order, l.paidOn("p"))
-		}
-	}
-}
-
-// Under a franchise, a loss up to so much is paid nothing, and a greater one in full. That takes nothing off the aggregate deductible.
-func TestAFranchiseHidesNoRaisedDeductible(t *testing.T) {
-	t.Parallel()
-	franchise := strings.NewReplacer("award - params.each", "award * math.least(award / (params.each + 1), 1)").Replace(ledgerShared)
-	for change, refused := range map[string]bool{
-		`{"each":2000}`:                                false,
-		`{"each":0}`:                                   false,
-		`{"each":7000}`:                                false,
-		`{"share":80}`:                                 false,
-		`{"each":0,"deductible":4500}`:                 false,
-		`{"each":2000,"deductible":6000}`:              true,
-		`{"each":3000,"deductible":7000}`:              true,
-		`{"each":7500,"deductible":7000}`:              true,
-		`{"each":7500,"deductible":7000,"cover":7000}`: true,
-	} {
-		amendDeductible(t, franchise, `{"threshold":48,"payout":2000,"cover":50000,"deductible":5000,"share":100,"each":1000}`, change, refused,
-			[][]time.Duration{{5, 20}, {20, 5}})
-	}
-}
-
-// Whatever amendments of a deductible are taken, some closures come to the same in any order.
-func TestADeductibleComesToTheSameInAnyOrder(t *testing.T) {
-	t.Parallel()
-	counted := strings.Replace(ledgerDeductible, "state.losses + award", "state.losses + award - paid", 1)
-	for seed := range uint64(60) {
-		total := func(order []int) int64 {
-			l, random := newLedgerHall(t, 4), rand.New(rand.NewPCG(seed, 0))
-			l.must("payer", record.Publish, "", []string{ledgerDeductible, counted}[seed%2])
-			l.create("tiered", "p", fmt.Sprintf(`{"threshold":48,"payout":1000,"cover":50000,"deductible":%d}`, 500*random.IntN(20)))
-			for i := range 2 {
-				l.skipTo(time.Duration(18+20*i) * ledgerDay)
-				l.offer(l.sign("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d,"deductible":%d}}`, 60000+i, 500*random.IntN(16))))
-			}
-			l.skipTo(60 * ledgerDay)
-			hours := random.Perm(6)
-			for _, i := range order {
-				l.claim("p", ledgerLasted(time.Duration(1+10*i)*ledgerDay, 50*(1+hours[i]%3)))
-			}
-			return l.paidOn("p")
-		}
-		order := rand.New(rand.NewPCG(seed, 1)).Perm(6)[:2+seed%5]
-		if got, want := total(order), total(slices.Sorted(slices.Values(order))); got != want {
-			t.Errorf("seed %d: in the order %v they were paid %d, and in their own %d", seed, order, got, want)
-		}
-	}
-}
-
 const ledgerSingle = `
 name: single
 params: {cover: int, threshold: int}
@@ -655,36 +481,38 @@ pays: once
 state: {left: {type: int, initial: params.cover}}
 settle: {pay: 'math.least(award, state.left)', state: {left: state.left - paid}}`
 
-// Either the amendment should be refused, as such a renewal is, or the policy should go on as it now stands.
+// "An amendment does not run initial again", and a renewal does.
 func TestAnAmendedPolicyThatPaysOnceCanBeRenewed(t *testing.T) {
 	t.Parallel()
-	l := newLedgerHall(t, 4)
-	l.must("payer", record.Publish, "", ledgerSingle)
-	l.create("single", "p", `{"cover":1000,"threshold":48}`, fmt.Sprintf(`"cover":{"until":%q}`, ledgerAt(10*ledgerDay)))
-	l.offer(l.sign("payer", record.Amend, "p", `{"params":{"cover":5000}}`))
-	if refusal := l.offer(l.sign("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q}`, ledgerAt(20*ledgerDay)))); refusal != nil {
-		t.Errorf("a renewal that changes nothing is refused: %v", refusal)
+	for day, due := range map[time.Duration]int64{5: 1000, 15: 5000} {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", ledgerSingle)
+		l.create("single", "p", `{"cover":1000,"threshold":48}`, fmt.Sprintf(`"cover":{"until":%q}`, ledgerAt(10*ledgerDay)))
+		l.must("payer", record.Amend, "p", `{"params":{"cover":5000}}`)
+		l.must("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q}`, ledgerAt(20*ledgerDay)))
+		l.skipTo(day * ledgerDay)
+		if q := l.claim("p", `{"hours":53}`); q.Paid != due {
+			t.Errorf("on day %d it is %s, want %d paid", day, ledgerTell(q), due)
+		}
 	}
 }
 
-// A policy that pays once keeps its state through a renewal, so a renewal must not sell a cover that the state would never pay.
+// A policy that pays once keeps what outcomes have changed, whether they came before a renewal was booked or after. The rest starts afresh.
 func TestARenewalOfAPolicyThatPaysOnceIsHeldToItsOldCover(t *testing.T) {
 	t.Parallel()
 	l := newLedgerHall(t, 4)
-	l.must("payer", record.Publish, "", ledgerSingle)
+	l.must("payer", record.Publish, "", strings.NewReplacer("state: {left: {", "state: {tries: {type: int, initial: 0}, left: {", "{left: state", "{tries: state.tries + 1, left: state").Replace(ledgerSingle))
 	l.create("single", "p", `{"cover":1000,"threshold":48}`, fmt.Sprintf(`"cover":{"until":%q}`, ledgerAt(10*ledgerDay)))
-	renew := func(params string) *accounts.Refusal {
-		return l.offer(l.sign("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q,"params":%s}`, ledgerAt(20*ledgerDay), params)))
-	}
-	due := int64(5000)
-	if renew(`{"cover":5000}`) != nil {
-		if refusal := renew(`{"threshold":50}`); refusal != nil {
-			t.Fatal(refusal)
-		}
-		due = 1000
-	}
+	l.claim("p", `{"hours":5}`)
+	l.must("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q,"params":{"cover":5000}}`, ledgerAt(20*ledgerDay)))
+	l.claim("p", `{"hours":5}`)
 	l.skipTo(15 * ledgerDay)
-	if q := l.claim("p", `{"hours":53}`); q.Paid != due {
-		t.Errorf("it is %s, want %d paid", ledgerTell(q), due)
+	if q := l.claim("p", `{"hours":53}`); q.Paid != 5000 {
+		t.Errorf("it is %s, want 5000 paid", ledgerTell(q))
+	}
+	l.must("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q,"params":{"cover":9000}}`, ledgerAt(30*ledgerDay)))
+	l.skipTo(25 * ledgerDay)
+	if q := l.claim("p", `{"hours":53}`); q.Paid != 0 || l.stateOf("p") != `{"left":0,"tries":3}` {
+		t.Errorf("after another renewal it is %s, and the state %s", ledgerTell(q), l.stateOf("p"))
 	}
 }

@@ -4,11 +4,11 @@
 
 **Cause.** Since [M5](M5-both-sides-of-a-market.md) a market's outcome is in its state, which a renewal started afresh.
 
-**Fix.** A policy that pays once in all has one state for life.
+**Fix.** A policy that pays once in all keeps, for life, each field of its state that an outcome has changed ([M25](M25-renewal-keeps-old-cover.md)).
 
 **Test.** `TestARenewalReopensAMarket`.
 
-**Cost.** Under `pays: once`, a renewal does not run `initial` again.
+**Cost.** Under `pays: once`, a renewal starts only the other fields afresh.
 
 **Left.** The documents promised both that a renewal starts a fresh state, and that such a policy pays once in its life. A market's outcome is its state, so both can hold only if it is never renewed, and the second was kept.
 `TestARenewalOfAPolicyThatPaysOnceHasAFreshState` shows the first, and is expected to fail.

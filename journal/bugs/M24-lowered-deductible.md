@@ -6,8 +6,8 @@ With the last claimed first, they were paid 11,000.
 **Cause.** So that a deductible is not borne twice, an earlier incident got at least what its own terms give on the state of the whole period ([Y7](Y7-raised-limit.md)). That state counted the
 later loss toward the deductible, though it had been paid in full.
 
-**Fix.** Each state also keeps what its incidents lost to the deductible. An earlier incident gains no more than later ones have lost. [M26](M26-raised-deductible.md) made that sum exact.
+**Fix.** An earlier incident gains no more than later ones have lost by coming first. That is found by settling them again: see [M35](M35-a-refund-cut-short.md).
 
 **Test.** `TestALoweredDeductibleReachesBackward`.
 
-**Cost.** A policy's revision has one more number, which changes its format.
+**Cost.** That of M35.

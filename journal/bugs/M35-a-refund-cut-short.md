@@ -1,14 +1,19 @@
-# M35: after a change of both share and deductible, an earlier incident that is claimed late brings too little
+# M35: after a change of both share and deductible, an earlier incident that was claimed late brought too little
 
 **How it showed.** A policy paid half of each loss after an aggregate deductible of 3,000. It was amended to pay all, less 1,000 for each claim. A closure before the change was worth 4,000, and one after it 8,000.
-In order they were paid 7,500 in all. The other way round they were paid 7,000. Neither set of terms alone makes the order matter for these two.
+In order they were paid 7,500 in all. The other way round they were paid 7,000.
 
-**Cause.** A late claim on an earlier incident brings what later ones have borne of the aggregate deductible ([M26](M26-raised-deductible.md)). That and its own payment are held to the most that either set of terms would pay for its award.
-This is meant to keep them within the limit. But `settle.pay` does not tell a limit from a share or a deductible for each claim, so those cut the refund too.
+**Cause.** The books guessed at a template's deductible and its limit by probing `settle.pay`, and worked a refund out from those. Probing cannot tell a limit from a share, a franchise or a deductible for each claim.
+[M33](M33-coinsurance-taken-for-a-deductible.md) and [M34](M34-a-franchise-hid-a-deductible.md) had the same cause. A better guess was tried, which mended 24 of 800 random histories and spoiled 10.
 
-**Tried.** The room was worked out for the award and the refunds together. That cured this case. In 800 random histories with two amendments, each claimed in four orders, it brought 24 nearer to the total in order.
-It took 10 further from it. In those that were read, a limit had been changed too, and more was paid than in order. So it was not kept.
+**Fix.** Nothing is guessed. The outcomes under each amended limit are kept. A claim under an earlier limit has them settled again by the template itself, as if it had come first. It earns what its own terms give,
+or what the period would then have been paid more, whichever is greater. What does not fit within its award is kept as arrears ([M26](M26-raised-deductible.md)). The probing is deleted, with all that it refused.
 
-**Test.** `TestASharedLossComesToTheSameInAnyOrder`, in `internal/hall`, which is expected to fail.
+**Tests.** `TestASharedLossComesToTheSameInAnyOrder`. `TestAnyTermsComeToTheSameInAnyOrder` changes the share, both deductibles and a limit that is reached, twice, on six templates, and claims in a random order.
+In 3,000 such histories the total was always that of the order of the terms.
 
-**Left.** All of it. A cure seems to need a template to say which part of `settle.pay` is its limit. No shipped example has an aggregate deductible.
+**Cost.** Each outcome under an amended limit takes a row on the shelf. A late claim is charged for settling them again. A revision and an incident's row have new fields.
+
+**Bounds.** One claim may take a second of the hall's time, by its price, or a policy could stall every node. That is about 3,000 later outcomes of an ordinary template. Beyond that the late claim is paid what its own terms give,
+and says `not_replayed`: `TestALateClaimSaysIfLaterOutcomesWereTooManyToSettleAgain`. Where a limit is lowered, an earlier incident keeps its own whenever it is claimed, so the total can be more than in order, as it is meant to.
+Claims under one limit are settled as they become final, so a template that itself pays by their order still does.

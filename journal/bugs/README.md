@@ -63,7 +63,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M32](M32-ended-policies-reviewed-for-ever.md): a watched policy was looked at every ten minutes for ever
 - [M33](M33-coinsurance-taken-for-a-deductible.md): a share of coinsurance was taken for a raised deductible
 - [M34](M34-a-franchise-hid-a-deductible.md): a franchise hid a raised deductible, and the order of claims changed the total
-- [M35](M35-a-refund-cut-short.md): after a change of both share and deductible, an earlier incident that is claimed late brings too little
+- [M35](M35-a-refund-cut-short.md): after a change of both share and deductible, an earlier incident that was claimed late brought too little
 
 ## Policies, watches and the ledger
 

@@ -1,0 +1,240 @@
+package hall_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+var ledgerDeductible = strings.NewReplacer(
+	"params: {", "params: {deductible: int, ",
+	"state: {paid_so_far: {", "state: {losses: {type: int, initial: 0}, paid_so_far: {",
+	"math.least(award,", "math.least(math.greatest(award - math.greatest(params.deductible - state.losses, 0), 0),",
+	"state: {paid_so_far: state", "state: {losses: state.losses + award, paid_so_far: state",
+).Replace(ledgerByIncident)
+
+// The first so much of a period's losses is not paid. Claiming a later closure first must neither avoid that, nor have it borne twice.
+func TestALoweredDeductibleReachesBackward(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{`{"deductible":0}`, `{"deductible":2000}`, `{"cover":99000}`} {
+		for _, days := range [][]time.Duration{{1, 5, 20}, {20, 1, 5}, {5, 20, 1}} {
+			l := newLedgerHall(t, 4)
+			l.must("payer", record.Publish, "", ledgerDeductible)
+			l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`)
+			l.skipTo(10 * ledgerDay)
+			l.must("payer", record.Amend, "p", `{"params":`+change+`}`)
+			l.skipTo(40 * ledgerDay)
+			for _, day := range days {
+				l.claim("p", ledgerLasted(day*ledgerDay, 200))
+			}
+			if l.paidOn("p") != 7000 {
+				t.Errorf("after %s, claims on the days %d were paid %d, want 7000", change, days, l.paidOn("p"))
+			}
+		}
+	}
+}
+
+// ledgerRaised has a deductible of 5,000 raised to 9,000 on day 10. Closures of 200 hours are worth 4,000 each.
+func ledgerRaised(t *testing.T, more ...string) *stage {
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", ledgerDeductible)
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`, more...)
+	l.skipTo(10 * ledgerDay)
+	l.must("payer", record.Amend, "p", `{"params":{"deductible":9000}}`)
+	l.skipTo(40 * ledgerDay)
+	return l
+}
+
+// In order, these are paid 0, 3,000 and 3,000. Claimed last, the second earns all 6,000, and its result has room for only 4,000.
+func TestARaisedDeductibleMakesTheOrderOfClaimsMatter(t *testing.T) {
+	t.Parallel()
+	l := ledgerRaised(t)
+	for _, c := range []struct {
+		day  time.Duration
+		paid int64
+		note string
+	}{
+		{20, 0, ""}, {1, 0, ""}, {5, 4000, accounts.NoteMoreOwed}, {5, 0, accounts.NoteAlreadyPaid + "," + accounts.NoteMoreOwed},
+		{20, 2000, accounts.NoteArrears}, {20, 0, accounts.NoteAlreadyPaid}, {1, 0, accounts.NoteAlreadyPaid}, {30, 4000, ""},
+	} {
+		if q := l.claim("p", ledgerLasted(c.day*ledgerDay, 200)); q.Paid != c.paid || q.Note != c.note {
+			t.Errorf("the closure of day %d is %s, want %d paid and %q", c.day, ledgerTell(q), c.paid, c.note)
+		}
+	}
+}
+
+func TestAWatchClaimsArrears(t *testing.T) {
+	t.Parallel()
+	l := ledgerRaised(t, insuredWatch)
+	l.pages["latest"] = ledgerLasted(20*ledgerDay, 200)
+	l.pass(time.Minute)
+	l.claim("p", ledgerLasted(ledgerDay, 200))
+	l.claim("p", ledgerLasted(5*ledgerDay, 200))
+	if l.pass(5 * time.Minute); l.paidOn("p") != 6000 || len(l.final) != 4 {
+		t.Errorf("%d claims were paid %d, want 4 and 6000", len(l.final), l.paidOn("p"))
+	}
+}
+
+// A template that is costly by its price can have only a few outcomes settled again. The late claim gets what its own terms give, and says so.
+func TestALateClaimSaysIfLaterOutcomesWereTooManyToSettleAgain(t *testing.T) {
+	t.Parallel()
+	list := "[" + strings.Repeat("1,", 14) + "1]"
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", strings.Replace(ledgerDeductible, "params.payout : 0", "params.payout : false && "+list+".all(a, "+list+".all(b, a > 0)) ? 1 : 0", 1))
+	l.create("tiered", "p", `{"threshold":48,"payout":2000,"cover":500000,"deductible":5000}`)
+	l.skipTo(10 * ledgerDay)
+	l.must("payer", record.Amend, "p", `{"params":{"cover":900000}}`)
+	l.skipTo(200 * ledgerDay)
+	for day := time.Duration(20); day < 200; day += 5 {
+		l.claim("p", ledgerLasted(day*ledgerDay, 200))
+	}
+	if q := l.claim("p", ledgerLasted(ledgerDay, 200)); q.Paid != 3000 || q.Note != accounts.NoteNotReplayed {
+		t.Errorf("it is %s", ledgerTell(q))
+	}
+}
+
+// ledgerShared pays a share of what is left after a deductible for each claim, and one for them all.
+var ledgerShared = strings.NewReplacer(
+	"params: {", "params: {share: int, each: int, ",
+	"math.greatest(award - math.greatest(params.deductible - state.losses, 0), 0),",
+	"math.greatest(award - params.each - math.greatest(params.deductible - state.losses, 0), 0) * params.share / 100,",
+).Replace(ledgerDeductible)
+
+// A loss can also be paid nothing by rounding, or by a deductible of its own. Neither is part of the aggregate one.
+func TestOnlyTheAggregateDeductibleCountsAsRaised(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{`{"share":80}`, `{"share":0}`, `{"each":2000}`, `{"share":80,"deductible":5001}`, `{"each":0,"deductible":6000}`} {
+		amendDeductible(t, ledgerShared, `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000,"share":100,"each":1000}`, change,
+			[][]time.Duration{{1, 5, 20, 25}, {25, 20, 1, 5}, {5, 20, 25, 1}})
+	}
+}
+
+// amendDeductible changes some params on day 10. Long closures that began on some days must then come to the same in each order.
+func amendDeductible(t *testing.T, template, params, change string, orders [][]time.Duration) {
+	t.Helper()
+	totals := map[int64]bool{}
+	for _, days := range orders {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", template)
+		l.create("tiered", "p", params)
+		l.skipTo(10 * ledgerDay)
+		l.must("payer", record.Amend, "p", `{"params":`+change+`}`)
+		l.skipTo(40 * ledgerDay)
+		for _, day := range days {
+			l.claim("p", ledgerLasted(day*ledgerDay, 200))
+		}
+		if l.final[len(l.final)-1].Note == accounts.NoteMoreOwed {
+			l.claim("p", ledgerLasted(20*ledgerDay, 200))
+		}
+		totals[l.paidOn("p")] = true
+	}
+	if len(totals) > 1 {
+		t.Errorf("after %s, the same closures were paid %v", change, totals)
+	}
+}
+
+// The earlier closure meets the aggregate deductible. Claimed last, it must bring the 3,000 that the later one bore, and its own 500.
+func TestASharedLossComesToTheSameInAnyOrder(t *testing.T) {
+	t.Parallel()
+	for _, order := range [][]int{{0, 1}, {1, 0}} {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", ledgerShared)
+		l.create("tiered", "p", `{"threshold":48,"payout":2000,"cover":50000,"deductible":3000,"share":50,"each":0}`)
+		l.skipTo(10 * ledgerDay)
+		l.must("payer", record.Amend, "p", `{"params":{"share":100,"each":1000}}`)
+		l.skipTo(40 * ledgerDay)
+		closures := []string{ledgerLasted(ledgerDay, 100), ledgerLasted(12*ledgerDay, 200)}
+		for _, i := range order {
+			l.claim("p", closures[i])
+		}
+		if l.paidOn("p") != 7500 {
+			t.Errorf("claims in the order %d were paid %d, want 7500", order, l.paidOn("p"))
+		}
+	}
+}
+
+// Under a franchise, a loss up to so much is paid nothing, and a greater one in full. That takes nothing off the aggregate deductible.
+var ledgerFranchise = strings.Replace(ledgerShared, "award - params.each", "award * math.least(award / (params.each + 1), 1)", 1)
+
+func TestAFranchiseHidesNoRaisedDeductible(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{
+		`{"each":2000}`, `{"each":0}`, `{"each":7000}`, `{"share":80}`, `{"each":0,"deductible":4500}`, `{"each":2000,"deductible":6000}`,
+		`{"each":3000,"deductible":7000}`, `{"each":7500,"deductible":7000}`, `{"each":7500,"deductible":7000,"cover":7000}`,
+	} {
+		amendDeductible(t, ledgerFranchise, `{"threshold":48,"payout":2000,"cover":50000,"deductible":5000,"share":100,"each":1000}`, change,
+			[][]time.Duration{{5, 20}, {20, 5}})
+	}
+}
+
+// ledgerTotal claims some closures in an order, and any again for as long as more is owed. A seed gives their lengths, and the policy's terms: three
+// closures began under each of three sets, which change(0) to change(2) give. It returns what was paid, of which no closure may have over its award.
+func ledgerTotal(t *testing.T, template string, seed uint64, change func(*rand.Rand, int) string, order []int) int64 {
+	l, random := newLedgerHall(t, 4), rand.New(rand.NewPCG(seed, 0))
+	l.must("payer", record.Publish, "", template)
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,`+change(random, 0)+`}`)
+	for i := range 2 {
+		l.skipTo(time.Duration(28+30*i) * ledgerDay)
+		l.must("payer", record.Amend, "p", `{"params":{`+change(random, i+1)+`}}`)
+	}
+	l.skipTo(90 * ledgerDay)
+	hours, had, owed := random.Perm(9), map[int]int64{}, false
+	for n, i := range slices.Concat(order, order) {
+		if n >= len(order) && !owed {
+			break
+		}
+		q := l.claim("p", ledgerLasted(time.Duration(1+10*i)*ledgerDay, 50*(1+hours[i]%3)))
+		had[i], owed = had[i]+q.Paid, strings.Contains(q.Note, accounts.NoteMoreOwed)
+		if had[i] > q.Outcome().Ruling.Award {
+			t.Errorf("seed %d: closure %d has had %d, and is %s", seed, i, had[i], ledgerTell(q))
+		}
+	}
+	return l.paidOn("p")
+}
+
+// Whatever becomes of a deductible, some closures come to the same in any order.
+func TestADeductibleComesToTheSameInAnyOrder(t *testing.T) {
+	t.Parallel()
+	counted := strings.Replace(ledgerDeductible, "state.losses + award", "state.losses + award - paid", 1)
+	change := func(random *rand.Rand, i int) string {
+		return fmt.Sprintf(`"cover":%d,"deductible":%d`, 60000+i, 500*random.IntN(20))
+	}
+	for seed := range uint64(60) {
+		template, order := []string{ledgerDeductible, counted}[seed%2], rand.New(rand.NewPCG(seed, 1)).Perm(9)[:2+seed%7]
+		if got, want := ledgerTotal(t, template, seed, change, order), ledgerTotal(t, template, seed, change, slices.Sorted(slices.Values(order))); got != want {
+			t.Errorf("seed %d: in the order %v they were paid %d, and in their own %d", seed, order, got, want)
+		}
+	}
+}
+
+// Shares, limits that are reached, and deductibles of several kinds all change together. Under one set of terms, such
+// a template may itself pay by the order of claims, so only claims under different terms change places.
+func TestAnyTermsComeToTheSameInAnyOrder(t *testing.T) {
+	t.Parallel()
+	templates := []string{
+		ledgerShared, ledgerFranchise,
+		strings.Replace(ledgerShared, "state.losses + award", "state.losses + award - paid", 1),
+		strings.Replace(ledgerShared, "params.deductible - state.losses", "params.deductible * answer.hours / 100 - state.losses", 1),
+		strings.Replace(ledgerShared, "params.deductible - state.losses", "params.deductible / 4 * (1 - math.least(state.paid_so_far, 1))", 1),
+		strings.Replace(ledgerShared, "award - params.each", "math.least(award, 1500 + params.each)", 1),
+	}
+	for seed := range uint64(*ledgerSeeds / 20) {
+		seed += uint64(*ledgerFrom)
+		var cover int
+		change := func(random *rand.Rand, i int) string {
+			cover = cover*min(i, 1) + []int{1, 2000, 5000, 50000}[random.IntN(4)]
+			return fmt.Sprintf(`"cover":%d,"deductible":%d,"share":%d,"each":%d`, cover, 1000*random.IntN(8), 100-25*random.IntN(3), 500*random.IntN(3))
+		}
+		template, order := templates[seed%6], rand.New(rand.NewPCG(seed, 1)).Perm(9)[:2+seed%7]
+		byTerms := slices.SortedStableFunc(slices.Values(order), func(a, b int) int { return a/3 - b/3 })
+		if got, want := ledgerTotal(t, template, seed, change, order), ledgerTotal(t, template, seed, change, byTerms); got != want {
+			t.Errorf("seed %d: in the order %v they were paid %d, and in that of their terms %d", seed, order, got, want)
+		}
+	}
+}
