@@ -11,10 +11,8 @@ import (
 )
 
 // A turn leaves its client in debt for debtFactor times as long as it lasted, and for maxDebt at most.
-// In a line the factor is lineFactor.
 const (
 	debtFactor = 2
-	lineFactor = 40
 	maxDebt    = 2 * time.Minute
 )
 
@@ -25,7 +23,6 @@ const (
 // A request may have several names, such as an application and then a site. Each later one breaks ties.
 type Queue struct {
 	limits []int // of turns that one name may hold, for each of a request's names
-	factor time.Duration
 
 	mu      sync.Mutex
 	free    int
@@ -42,32 +39,17 @@ type name struct {
 
 type request struct {
 	names   []name
-	rank    func() uint64
 	granted chan struct{}
 }
 
 // New returns a queue with n turns, whose requests have as many names as there are limits.
 func New(n int, limits ...int) *Queue {
-	return &Queue{limits: limits, factor: debtFactor, free: n, held: map[name]int{}, debts: map[name]time.Time{}}
-}
-
-// NewLine returns a queue with one turn, whose requests have one name. A debt lasts for so many turns that the names go round,
-// whatever their requests' ranks, and however soon those give up. Only among more than some forty do ranks decide.
-func NewLine() *Queue {
-	q := New(1, 1)
-	q.factor = lineFactor
-	return q
+	return &Queue{limits: limits, free: n, held: map[name]int{}, debts: map[name]time.Time{}}
 }
 
 // Await waits for a turn, for as long as ctx lasts. Done must be called once.
 func (q *Queue) Await(ctx context.Context, names ...string) (done func(), err error) {
-	return q.AwaitRanked(ctx, func() uint64 { return 0 }, names...)
-}
-
-// AwaitRanked is like Await, but of requests with the same names the one of the lowest rank goes first, whenever it came.
-// A rank may change during the wait.
-func (q *Queue) AwaitRanked(ctx context.Context, rank func() uint64, names ...string) (done func(), err error) {
-	r := &request{rank: rank, granted: make(chan struct{})}
+	r := &request{granted: make(chan struct{})}
 	for level, text := range names {
 		r.names = append(r.names, name{level, text})
 	}
@@ -119,7 +101,7 @@ func (q *Queue) release(r *request, lasted time.Duration) {
 	now := time.Now()
 	q.free++
 	for _, n := range r.names {
-		q.debts[n] = now.Add(min(q.owed(n, now)+q.factor*lasted, maxDebt))
+		q.debts[n] = now.Add(min(q.owed(n, now)+debtFactor*lasted, maxDebt))
 		q.held[n]--
 		if q.held[n] == 0 {
 			delete(q.held, n)
@@ -150,11 +132,8 @@ func (q *Queue) neediest(now time.Time) int {
 		}
 		return cmp.Or(cmp.Compare(q.held[a], q.held[b]), cmp.Compare(q.owed(a, now), q.owed(b, now)))
 	}
-	precedes := func(a, b *request) bool {
-		return cmp.Or(slices.CompareFunc(a.names, b.names, compare), cmp.Compare(a.rank(), b.rank())) < 0
-	}
 	for i, r := range q.waiting {
-		if (best < 0 || precedes(r, q.waiting[best])) && q.allows(r) {
+		if (best < 0 || slices.CompareFunc(r.names, q.waiting[best].names, compare) < 0) && q.allows(r) {
 			best = i
 		}
 	}

@@ -21,8 +21,8 @@ const (
 	maxRedirects = 5
 	maxAddress   = 4096 // bytes
 
-	// redirectWait is how long a redirect may wait for its turn. To give up sooner would waste the turns that led to it.
-	redirectWait = 30 * time.Second
+	firstWait    = 2500 * time.Millisecond // for a read's first turn
+	redirectWait = 30 * time.Second        // for each later one, behind its own application's older work
 
 	// copyLife is how long a site's word is taken that a copy is still good. If that was a fault, no date or tag need show it.
 	copyLife = time.Minute
@@ -33,6 +33,7 @@ var unaskedEncodings = []string{"br", "zstd", "deflate", "compress"}
 
 var (
 	errRedirects = fmt.Errorf("more than %d redirects", maxRedirects)
+	errDetours   = errors.New("the robots.txt files on its way took too many requests")
 	errAddress   = errors.New("it is not an address like https://example.com/path")
 	errOtherCopy = errors.New("it says that another copy than ours is unchanged")
 	errBusy      = errors.New("too much is being downloaded at once")
@@ -64,12 +65,14 @@ const (
 
 // A trip is all the requests of one read, those for a robots.txt included.
 type trip struct {
-	left    time.Duration // of the time that the sites are given. Waiting for a turn uses none of it
-	longest time.Duration // that the next request may wait for its turn
+	began     time.Time
+	left      time.Duration // of the time that the sites are given. Waiting for a turn uses none of it
+	sent      int           // requests, each of which took a turn
+	forRobots int           // of those. After as many as one file may need, it asks for no other, but the next read goes on from there
 }
 
 func (f *Fetcher) download(ctx context.Context, address string, sending func()) (download, error) {
-	return f.follow(ctx, &trip{left: f.timeout, longest: f.timeout / 2}, address, forPage, sending)
+	return f.follow(ctx, &trip{began: time.Now(), left: f.timeout}, address, forPage, sending)
 }
 
 // follow takes redirects one at a time, so that each host on the way gets its own manners and keys.
@@ -85,7 +88,7 @@ func (f *Fetcher) follow(ctx context.Context, t *trip, address string, why purpo
 				return download{}, err
 			}
 		}
-		if err := f.takeTurn(ctx, to, t.longest); err != nil {
+		if err := f.takeTurn(ctx, t, to); err != nil {
 			return download{}, err
 		}
 		sending()
@@ -93,7 +96,7 @@ func (f *Fetcher) follow(ctx context.Context, t *trip, address string, why purpo
 		getting, cancel := context.WithDeadline(ctx, deadline)
 		d, getErr := f.get(getting, to, why)
 		cancel()
-		t.left, t.longest = time.Until(deadline), max(t.longest, redirectWait)
+		t.left = time.Until(deadline)
 		if getErr != nil || d.location == "" {
 			return d, getErr
 		}

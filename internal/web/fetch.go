@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -49,10 +50,12 @@ type Fetcher struct {
 	mu     sync.Mutex
 	unsent map[readKey]*sharedRead // the reads that are waiting for their sites
 
+	renewals singleflight.Group // of robots.txt, by application and origin
+
 	sites  *cache[*site]
-	holds  *cache[hold]        // by the keys of holdsOn, and the longest by origin
-	robots *cache[*robotsFile] // by origin
-	copies *cache[download]    // by address
+	holds  *cache[hold]       // by the keys of holdsOn, and the longest by origin
+	robots *cache[robotsFile] // by origin; changed only under mu
+	copies *cache[download]   // by address
 }
 
 // New returns a fetcher. It ignores the environment's proxy variables.
@@ -67,7 +70,7 @@ func New(cfg Config) (*Fetcher, error) {
 		maxBytes: min(cmp.Or(cfg.MaxBytes, bound.MaxData), bound.MaxData), timeout: cfg.Timeout.Or(defaultTimeout), rate: cmp.Or(cfg.Rate, defaultRate),
 		bytes: semaphore.NewWeighted(allBytes), pool: newPool(), unsent: map[readKey]*sharedRead{},
 		sites: newCache[*site](knownSites, 1), holds: newCache[hold](4*knownSites, 1),
-		robots: newCache[*robotsFile](robotsBytes, robotsOverhead), copies: newCache[download](copiesBytes, copyOverhead),
+		robots: newCache[robotsFile](robotsBytes, robotsOverhead), copies: newCache[download](copiesBytes, copyOverhead),
 	}, nil
 }
 

@@ -6,12 +6,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/config"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -22,12 +22,17 @@ type busySite struct {
 	answer  http.HandlerFunc
 	takes   time.Duration // to answer
 	began   time.Time
+	sent    atomic.Int64
 	reads   sync.WaitGroup
 }
 
 func withBusySite(t *testing.T, takes time.Duration, play func(*busySite)) {
+	withSiteAt(t, defaultRate, takes, play)
+}
+
+func withSiteAt(t *testing.T, rate float64, takes time.Duration, play func(*busySite)) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &busySite{t: t, answer: news, fetcher: fetcher(t, Config{Rate: defaultRate, Timeout: config.Duration(defaultTimeout)})}
+		s := &busySite{t: t, answer: news, fetcher: fetcher(t, Config{Rate: rate, Timeout: config.Duration(defaultTimeout)})}
 		s.fetcher.transport.RegisterProtocol("http", s)
 		for i := range defaultRate * burstSeconds { // robots.txt, and what the site may be sent after a rest
 			read(t, s.fetcher, fmt.Sprint("http://times.example/", i))
@@ -39,6 +44,7 @@ func withBusySite(t *testing.T, takes time.Duration, play func(*busySite)) {
 }
 
 func (s *busySite) RoundTrip(r *http.Request) (*http.Response, error) {
+	s.sent.Add(1)
 	select {
 	case <-time.After(s.takes):
 	case <-r.Context().Done():
@@ -136,10 +142,25 @@ func TestOthersOlderHearingsDoNotKeepASiteFromAnApplication(t *testing.T) {
 	}
 }
 
-// A debt is forgotten before so many have had their turns. One round of them all would take about half of the minute.
+// One round of them all takes about half of the minute.
 func TestOverFortyApplicationsDoNotKeepASiteFromAnother(t *testing.T) {
-	known.BugByTiming(t, "V19")
 	wantBehindACrowd(t, 60, "/new")
+}
+
+// A turn may be further off than a first request waits, and a round longer than a redirect waits behind its own application.
+func TestEachRequestHasItsTurnWithinARound(t *testing.T) {
+	for rate, applications := range map[float64]int{defaultRate: 100, 0.3: 3, 0.1: 5, 0.02: 2} {
+		for path, requests := range map[string]int{"/new": 1, "/old?to=/new": 2, "/old?to=http://www.times.example/new": 3} {
+			withSiteAt(t, rate, 100*time.Millisecond, func(s *busySite) {
+				defer s.crowd(applications)()
+				time.Sleep(time.Minute)
+				s.began = time.Now()
+				rounds := time.Duration(float64(requests*(applications+1))/rate*float64(time.Second)) + time.Second
+				s.want(Ranked(For(s.t.Context(), "insurer"), 2), path, rounds)
+				time.Sleep(rounds + time.Second)
+			})
+		}
+	}
 }
 
 // wantBehindACrowd has an application ask for one page of a site that others have crowded for a minute. It must be read within another.
@@ -153,18 +174,22 @@ func wantBehindACrowd(t *testing.T, applications int, path string) {
 	})
 }
 
-// Each step leads to a new host, whose robots.txt redirects for ever. No appeal does without a link that only finds no turn.
+// leadOn has each step lead to a new host, whose robots.txt redirects for ever.
+func (s *busySite) leadOn() {
+	var hosts atomic.Int64
+	s.answer = func(w http.ResponseWriter, r *http.Request) {
+		to := r.URL.Path
+		if to != "/robots.txt" {
+			to = fmt.Sprintf("http://%d.times.example/", hosts.Add(1))
+		}
+		http.Redirect(w, r, to, http.StatusFound)
+	}
+}
+
+// No appeal does without a link that only finds no turn.
 func TestASiteCannotPassItsRedirectsOffAsALine(t *testing.T) {
 	withBusySite(t, 0, func(s *busySite) {
-		hosts := 0
-		s.answer = func(w http.ResponseWriter, r *http.Request) {
-			to := r.URL.Path
-			if to != "/robots.txt" {
-				hosts++
-				to = fmt.Sprintf("http://%d.times.example/", hosts)
-			}
-			http.Redirect(w, r, to, http.StatusFound)
-		}
+		s.leadOn()
 		for range 10 {
 			if page := read(s.t, s.fetcher, "http://times.example/errata"); page.Reason != source.Unreachable {
 				s.t.Errorf("with nobody else in the line: %v, no turn: %t", page.Err(), page.NoTurn)
@@ -173,7 +198,72 @@ func TestASiteCannotPassItsRedirectsOffAsALine(t *testing.T) {
 	})
 }
 
-// Its robots.txt is slow to ask for no time at all, so each read asks for it in turn while the others wait.
+// An appeal can have 64 links. Each may take six requests for its page, five for robots.txt files, and six for one more.
+func TestLinksThatAreLedOnTakeFewTurns(t *testing.T) {
+	const links, turns = 64, 6 + 5 + 6
+	withBusySite(t, 0, func(s *busySite) {
+		s.leadOn()
+		s.sent.Store(0)
+		for i := range links {
+			s.reads.Go(func() {
+				for read(s.t, s.fetcher, fmt.Sprint("http://times.example/errata/", i)).NoTurn {
+				}
+			})
+		}
+		if s.reads.Wait(); s.sent.Load() > links*turns {
+			s.t.Errorf("%d links took %d turns, and %s", links, s.sent.Load(), time.Since(s.began))
+		}
+	})
+}
+
+// Each host has moved to the next, with its robots.txt. A judge tries three times.
+func TestAPageThatHasMovedFiveTimesIsReadInThreeTries(t *testing.T) {
+	withBusySite(t, 0, func(s *busySite) {
+		s.answer = func(w http.ResponseWriter, r *http.Request) {
+			if host := r.URL.Host; len(host) < len("post.example")+maxRedirects*len("w.") {
+				http.Redirect(w, r, "http://w."+host+r.URL.Path, http.StatusMovedPermanently)
+			} else {
+				news(w, r)
+			}
+		}
+		read(s.t, s.fetcher, "http://post.example/")
+		read(s.t, s.fetcher, "http://post.example/")
+		if page := read(s.t, s.fetcher, "http://post.example/"); page.Err() != nil {
+			s.t.Error(page.Err())
+		}
+	})
+}
+
+// A host's robots.txt has moved to where a stranger is held, so each of its many tries takes a turn and is then put off.
+// If the insurer were told that it had been put off too, its fetch would fail after a minute.
+func TestAHeldApplicationsTriesForARobotsFileKeepNoOtherWaiting(t *testing.T) {
+	withBusySite(t, 100*time.Millisecond, func(s *busySite) {
+		s.answer = func(w http.ResponseWriter, r *http.Request) {
+			switch r.URL.Host + r.URL.Path {
+			case "old.times.example/robots.txt":
+				http.Redirect(w, r, "http://post.example/robots.txt", http.StatusMovedPermanently)
+			case "post.example/busy":
+				w.Header().Set("Retry-After", "86400")
+				w.WriteHeader(http.StatusTooManyRequests)
+			default:
+				news(w, r)
+			}
+		}
+		stranger := For(s.t.Context(), "stranger")
+		s.fetcher.Read(stranger, source.Request{URL: "http://post.example/busy"})
+		for i := range 100 {
+			s.reads.Go(func() { s.fetcher.Read(stranger, source.Request{URL: fmt.Sprint("http://old.times.example/", i)}) })
+		}
+		synctest.Wait()
+		s.began = time.Now()
+		s.want(For(s.t.Context(), "insurer"), "?to=http://old.times.example/news", 3*time.Second)
+		for i := range 100 {
+			s.reads.Go(func() { s.fetcher.Read(stranger, source.Request{URL: fmt.Sprint("http://old.times.example/more/", i)}) })
+		}
+	})
+}
+
+// Its robots.txt is slow to ask for no time at all, while the other reads wait for it.
 func TestASiteCannotPassItsSlowRefusalsOffAsALine(t *testing.T) {
 	withBusySite(t, defaultTimeout-100*time.Millisecond, func(s *busySite) {
 		s.answer = func(w http.ResponseWriter, _ *http.Request) {
