@@ -281,14 +281,10 @@ func (b *Books) hasRoom(payer *room, questions, size int) bool {
 	return payer.Open+questions <= max(4*left, reserved, 1) && payer.OpenBytes+size < maxOpenBytes
 }
 
-// Fits reports whether the questions that a payer has on a parked hearing may come back into memory. In its own turn
-// they need room, or that it has no others there, which time brings about. In another's they may take well over its room,
-// so that it seldom delays the other's question by sharing the hearing.
-func (b *Books) Fits(name string, questions, size int, ownTurn bool) bool {
+// Fits reports whether the questions that a payer has on a parked hearing may come back into memory.
+// They need room, or that it has no others there, which time brings about.
+func (b *Books) Fits(name string, questions, size int) bool {
 	payer := b.roomOf(name)
-	if !ownTurn && payer.Open+questions <= 2*b.settings.MaxOpen && payer.OpenBytes+size <= 2*maxOpenBytes {
-		return true
-	}
 	return payer.Open == 0 || b.hasRoom(payer, questions, size)
 }
 

@@ -275,9 +275,9 @@ func TestOneExplanationIsKeptOnceForEveryQuestionThatSharesIt(t *testing.T) {
 }
 
 // The claimant has forty questions parked on a site that is down, and the payer has joined each with a crowd of its own.
-// Whoever's turn brings a hearing back pays for all of it. So the claimant's line stands still, and its claim on other pages waits.
+// If the claimant's turns paid for those, its line would stand still, and its claim on other pages would wait.
 func TestAnothersCrowdOnParkedHearingsHoldsUpNoLine(t *testing.T) {
-	known.Bug(t, "V16")
+	t.Parallel()
 	const hearings = 40
 	price := must(contract.Parse([]byte(dearQuestions))).Work.Question
 	waitBeside := func(crowd int) time.Duration {

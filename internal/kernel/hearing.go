@@ -38,6 +38,7 @@ type hearingState struct {
 	Parked  certificate.Moment // when it first was
 	Trouble record.Trouble     // and why, the last time
 	Resumed uint64             // the height at which it last came back
+	Tickets int                // in lines, of questions that have yet to come back to it
 
 	Hush     Hush
 	Withheld ballot.Set // see [Kernel.Accuse]
@@ -106,7 +107,7 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 	}
 }
 
-// leave takes a hearing out of memory, and lets its seats go.
+// leave takes a hearing out of memory, and lets its seats go. It is kept on the shelf while any of its questions are.
 func (k *Kernel) leave(h *Hearing) {
 	for i := range h.is.Record.Seats {
 		if h.is.Record.Seats[i].Vote == 0 || h.is.Steps[i].Explain {
@@ -115,6 +116,9 @@ func (k *Kernel) leave(h *Hearing) {
 	}
 	k.unshare(h)
 	delete(k.hearings, h.ID())
+	if h.is.Tickets > 0 {
+		k.shelve(h)
+	}
 }
 
 func (k *Kernel) unshare(h *Hearing) {

@@ -49,8 +49,8 @@ type Books interface {
 	Binding(*certificate.Question) record.Binding
 	// Payer names whom a question's time and memory are charged to. It is never empty.
 	Payer(*certificate.Question) string
-	// Fits reports whether some of a payer's questions may come back into memory: in its own turn, or in another's.
-	Fits(payer string, questions, size int, ownTurn bool) bool
+	// Fits reports whether some of a payer's questions may come back into memory.
+	Fits(payer string, questions, size int) bool
 	// PayCount charges a question's application for a costly count, unless it owes too much for those.
 	PayCount(*certificate.Question, time.Duration) bool
 	// PayTurn charges a payer, on the same ration, for questions that its turn has brought back. Owes reports whether that is used up.
@@ -89,7 +89,6 @@ type Kernel struct {
 	shared    map[[16]byte]*Hearing // by subject
 	undrawn   []*Hearing            // awaiting their seals, oldest first
 	undrawnOf map[string]int        // how many of those each payer called
-	guests    map[string]int        // how many questions in memory are each payer's guests
 	timers    *btree.BTreeG[timer]
 	stirred   []string // contracts whose dockets may have to go on the shelf, or get a timer
 	touched   []*Hearing
@@ -118,7 +117,7 @@ type state struct {
 // New returns the kernel of a network on whose log nothing has happened yet.
 func New(host Host, roster *certificate.Roster) *Kernel {
 	const degree = 32
-	k := &Kernel{shared: map[[16]byte]*Hearing{}, undrawnOf: map[string]int{}, guests: map[string]int{}, timers: btree.NewG(degree, timer.before)}
+	k := &Kernel{shared: map[[16]byte]*Hearing{}, undrawnOf: map[string]int{}, timers: btree.NewG(degree, timer.before)}
 	k.host, k.is = host, state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Dockets: map[string]*docket{}, Lines: map[Line]length{}}
 	k.hearings, k.questions, k.placed = map[record.HearingID]*Hearing{}, map[record.QuestionID]*Question{}, map[place]*Question{}
 	return k

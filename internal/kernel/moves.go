@@ -177,7 +177,7 @@ func (q *Question) Deadline() certificate.Clock {
 // LinksDue returns when the question's appeal stops waiting for links that are down.
 func (q *Question) LinksDue() certificate.Clock { return q.is.Record.LinksDue() + q.is.KeptWaiting }
 
-// Retire forgets a hearing on which no question waits.
+// Retire lets go of a hearing on which no question in memory waits.
 func (k *Kernel) Retire(h *Hearing) {
 	if k.movable(h) && len(h.waiting) == 0 {
 		k.leave(h)

@@ -33,7 +33,7 @@ type questionState struct {
 	HeadStart   certificate.Clock // it stands in line as if it had been asked so much earlier
 	KeptWaiting certificate.Clock // by the network itself, in its present stage
 	Queued      certificate.Clock // the part of that which was in the models' queues
-	GuestOf     string            // the payer in whose turn it came into memory, if it did not fit
+	Stay        stay              // while it is parked
 }
 
 // Ask takes a new question. Its id must never have been used, and its case must have a subject.

@@ -19,7 +19,7 @@ const (
 	docketTable   = "kd" // contract → docket
 	timerTable    = "kt" // due, contract → nothing
 	hearingTable  = "qh" // id → parked hearing
-	lineTable     = "kl" // line, order, place, id → nothing
+	lineTable     = "kl" // line, order, place, hearing, first question → ticket
 )
 
 // A question stays in memory unless its window, or its way to the head of its docket, is longer than this,
@@ -93,9 +93,6 @@ func (k *Kernel) load(q *Question) {
 
 func (k *Kernel) remember(q *Question) {
 	q.asked, q.payer, k.questions[q.is.Record.ID] = k.host.Books.Case(&q.is.Record), k.host.Books.Payer(&q.is.Record), q
-	if q.is.GuestOf != "" {
-		k.guests[q.is.GuestOf]++
-	}
 	if q.is.Record.Position > 0 {
 		k.placed[q.place()] = q
 	}
@@ -104,10 +101,6 @@ func (k *Kernel) remember(q *Question) {
 func (k *Kernel) forget(q *Question) {
 	delete(k.questions, q.is.Record.ID)
 	delete(k.placed, q.place())
-	if q.is.GuestOf != "" {
-		k.guests[q.is.GuestOf]--
-		q.is.GuestOf = ""
-	}
 	k.host.Books.Unload(&q.is.Record, q.is.Size)
 }
 
@@ -124,19 +117,4 @@ func (k *Kernel) rest(q *Question) {
 	k.host.Shelf.Put(q.stub().placeKey(r.Contract), address)
 	k.stirred = append(k.stirred, r.Contract)
 	k.is.Census.Shelved++
-}
-
-// A savedHearing is one that is out of memory, with those who wait on it.
-type savedHearing struct {
-	_       struct{} `cbor:",toarray"`
-	State   hearingState
-	Waiting []record.QuestionID
-}
-
-func (h *Hearing) saved() savedHearing {
-	saved := savedHearing{State: h.is}
-	for _, q := range h.waiting {
-		saved.Waiting = append(saved.Waiting, q.is.Record.ID)
-	}
-	return saved
 }

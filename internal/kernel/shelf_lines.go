@@ -13,8 +13,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
-// A Line is where one payer's parked hearings wait. A hearing that several payers share stands in the
-// line of each, and comes back by whichever is quickest. So nobody waits behind another's questions.
+// A Line is where one payer's parked questions wait. They come back only in its own turn, to a hearing that
+// another's turn may have brought back already. So nobody waits behind another's questions, or pays for them.
 //
 // The questions of a contract in quarantine have a line of their own, which stands still until the release.
 type Line struct {
@@ -46,30 +46,31 @@ type length struct {
 	Hearings, Queued int
 }
 
-// A ticket is a hearing's place in one line, and the memory that it will need for that line's questions.
+// A ticket is the place in one line of its questions on one hearing, and the memory that they will need.
 type ticket struct {
-	_                struct{} `cbor:",toarray"`
-	Line             Line
-	Place            [orders]certificate.Clock
-	Questions, Bytes int
+	_       struct{} `cbor:",toarray"`
+	Line    Line
+	Place   [orders]certificate.Clock
+	Queued  bool // it was due at once
+	Hearing record.HearingID
+	Waiting []record.QuestionID
+	Bytes   int
 }
 
-func (t *ticket) key(by Order, id record.HearingID) []byte {
-	return slices.Concat(t.Line.prefix(by), record.Number(uint64(t.Place[by])), record.Number(id))
+// key names a question too, since those that come out of quarantine may join a line that has others on their hearing.
+func (t *ticket) key(by Order) []byte {
+	return slices.Concat(t.Line.prefix(by), record.Number(uint64(t.Place[by])), record.Number(t.Hearing), t.Waiting[0][:])
 }
 
-// A parkedHearing is one that is on the shelf.
-type parkedHearing struct {
+// A stay is a parked question's time on the shelf.
+type stay struct {
 	_          struct{} `cbor:",toarray"`
-	Saved      savedHearing
-	Tickets    []ticket
 	Since, Due certificate.Clock
 	Outage     certificate.Clock // the kernel's, when it was parked
 }
 
 // Park is a move: it puts a hearing and its questions on the shelf, until it is due and has its turn.
-// Waiting uses up no round, and the draw stays as it is. The last seats are let go if they have not
-// committed, since far fewer may do once the trouble is over.
+// Waiting uses up no round, and the draw stays as it is.
 func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 	if !k.movable(h) || len(h.waiting) == 0 {
 		return
@@ -79,27 +80,32 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 		h.is.Parked = k.is.Now
 	}
 	h.is.Trouble = why
-	k.leave(h)
-	for n := h.Seats() - 1; n >= 0 && h.is.Record.Seats[n].Committed == 0; n-- {
-		h.is.Record.Seats, h.is.Steps = h.is.Record.Seats[:n], h.is.Steps[:n]
-	}
-	now := k.is.Now.Clock
-	p := &parkedHearing{Saved: h.saved(), Tickets: k.tickets(h, due), Since: now, Due: max(due, now), Outage: k.is.Outage}
-	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(p))
-	for _, t := range p.Tickets {
+	for _, t := range k.tickets(h, due) {
+		row := record.Encode(&t)
 		for by := range orders {
-			k.host.Shelf.Put(t.key(by, h.ID()), []byte{1})
+			k.host.Shelf.Put(t.key(by), row)
 		}
+		k.count(h, &t, +1)
 	}
-	k.count(p, +1)
+	k.leave(h)
+	now := k.is.Now.Clock
 	for _, q := range h.waiting {
 		if first {
 			k.notify(Parked, q, q.is.Record.Stage())
 		}
-		q.hearing = nil
+		q.hearing, q.is.Stay = nil, stay{Since: now, Due: max(due, now), Outage: k.is.Outage}
 		k.rest(q)
 	}
 	h.waiting = nil
+}
+
+// shelve keeps a hearing that has left memory. Its last seats are let go if they
+// have not committed, since far fewer may do once the trouble is over.
+func (k *Kernel) shelve(h *Hearing) {
+	for n := h.Seats() - 1; n >= 0 && h.is.Record.Seats[n].Committed == 0; n-- {
+		h.is.Record.Seats, h.is.Steps = h.is.Record.Seats[:n], h.is.Steps[:n]
+	}
+	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(&h.is))
 }
 
 func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket) {
@@ -114,27 +120,26 @@ func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket) {
 		}
 		if _, has := places[line]; !has {
 			places[line] = len(tickets)
-			tickets = append(tickets, ticket{Line: line, Place: [orders]certificate.Clock{turn, q.Deadline()}})
+			tickets = append(tickets, ticket{Line: line, Place: [orders]certificate.Clock{turn, q.Deadline()}, Queued: due <= k.is.Now.Clock, Hearing: h.ID()})
 		}
 		t := &tickets[places[line]]
 		t.Place[ByTurn], t.Place[ByDeadline] = min(t.Place[ByTurn], turn), min(t.Place[ByDeadline], q.Deadline())
-		t.Questions, t.Bytes = t.Questions+1, t.Bytes+q.is.Size
+		t.Waiting, t.Bytes = append(t.Waiting, q.is.Record.ID), t.Bytes+q.is.Size
 	}
 	return tickets
 }
 
-func (k *Kernel) count(p *parkedHearing, n int) {
-	k.is.Census.Parked += n * len(p.Saved.Waiting)
-	for _, t := range p.Tickets {
-		l := k.is.Lines[t.Line]
-		l.Hearings += n
-		if p.Due == p.Since {
-			l.Queued += n
-		}
-		k.is.Lines[t.Line] = l
-		if l.Hearings == 0 {
-			delete(k.is.Lines, t.Line)
-		}
+func (k *Kernel) count(h *Hearing, t *ticket, n int) {
+	h.is.Tickets += n
+	k.is.Census.Parked += n * len(t.Waiting)
+	l := k.is.Lines[t.Line]
+	l.Hearings += n
+	if t.Queued {
+		l.Queued += n
+	}
+	k.is.Lines[t.Line] = l
+	if l.Hearings == 0 {
+		delete(k.is.Lines, t.Line)
 	}
 }
 
@@ -154,16 +159,16 @@ func (k *View) Owes(payer string) bool { return k.host.Books.Owes(payer) }
 // NoteOutage is a move: it says that too few validators have been able to work since the last block.
 func (k *Kernel) NoteOutage() { k.is.Outage += k.is.Now.Clock - k.is.Elapsed.Clock }
 
-// keptWaiting returns for how long a hearing has been due, and passed over by a network that could work.
+// keptWaiting returns for how long a question has been due, and passed over by a network that could work.
 // That is no fault, so it uses up no patience.
-func (k *View) keptWaiting(p *parkedHearing) certificate.Clock {
+func (k *View) keptWaiting(s stay) certificate.Clock {
 	last := k.is.Elapsed.Clock
-	return max(min(last-p.Due, last-p.Since-(k.is.Outage-p.Outage)), 0)
+	return max(min(last-s.Due, last-s.Since-(k.is.Outage-s.Outage)), 0)
 }
 
 // A Turn is what came of serving a line.
 type Turn struct {
-	Resumed []*Hearing
+	Resumed []*Hearing        // those that were not in memory already
 	Next    certificate.Clock // the place of the first hearing that is due and was left, or 0
 	Cramped bool              // it was left for want of memory
 }
@@ -185,58 +190,51 @@ func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 		if i >= most || (lines * spent).over() {
 			break
 		}
-		p := k.parked(record.HearingID(binary.BigEndian.Uint64(key[8:])))
-		guests, fits := k.roomFor(p, line)
-		if !fits {
+		t := shelving.Decode[ticket](k.host.Shelf.Get(append(line.prefix(by), key...)))
+		if !k.host.Books.Fits(line.Payer, len(t.Waiting), t.Bytes) {
 			turn.Cramped = true
 			break
 		}
-		before := spent
-		turn.Resumed, turn.Next = append(turn.Resumed, k.resume(p, guests, &spent)), 0
+		before, h := spent, k.hearings[t.Hearing]
+		if h != nil {
+			k.rejoin(h, t, &spent)
+		} else {
+			h = &Hearing{is: *k.parked(t.Hearing)}
+			k.rejoin(h, t, &spent)
+			k.resume(h)
+			turn.Resumed = append(turn.Resumed, h)
+		}
+		turn.Next = 0
 		k.host.Books.PayTurn(line.Payer, time.Duration(spent-before)-leastWork)
 	}
 	return turn
 }
 
-// roomFor reports whether a hearing may come back in a line's turn. No other payer can prevent that by staying full: its
-// questions then come as guests, and the map gives their host. A payer has one hearing's guests at a time, which bounds the memory.
-func (k *Kernel) roomFor(p *parkedHearing, line Line) (guests map[string]string, fits bool) {
-	guests = map[string]string{}
-	for _, t := range p.Tickets {
-		switch {
-		case k.host.Books.Fits(t.Line.Payer, t.Questions, t.Bytes, t.Line == line):
-		case t.Line == line || k.guests[line.Payer] > 0:
-			return nil, false
-		default:
-			guests[t.Line.Payer] = line.Payer
-		}
-	}
-	return guests, true
+func (k *View) parked(id record.HearingID) *hearingState {
+	return shelving.Decode[hearingState](k.host.Shelf.Get(hearingKey(id)))
 }
 
-func (k *View) parked(id record.HearingID) *parkedHearing {
-	return shelving.Decode[parkedHearing](k.host.Shelf.Get(hearingKey(id)))
-}
-
-func (k *Kernel) resume(p *parkedHearing, guests map[string]string, spent *work) *Hearing {
-	h := &Hearing{is: p.Saved.State}
-	k.host.Shelf.Delete(hearingKey(h.ID()))
-	for _, t := range p.Tickets {
-		for by := range orders {
-			k.host.Shelf.Delete(t.key(by, h.ID()))
-		}
+// rejoin brings a ticket's questions back to their hearing.
+func (k *Kernel) rejoin(h *Hearing, t *ticket, spent *work) {
+	for by := range orders {
+		k.host.Shelf.Delete(t.key(by))
 	}
-	k.count(p, -1)
-	h.is.Resumed = k.is.Now.Height
-	for _, id := range p.Saved.Waiting {
+	k.count(h, t, -1)
+	for _, id := range t.Waiting {
 		q := k.peek(id)
-		q.is.GuestOf = guests[k.host.Books.Payer(&q.is.Record)]
 		k.load(q)
-		q.is.KeptWaiting += k.keptWaiting(p)
+		q.is.KeptWaiting, q.is.Stay = q.is.KeptWaiting+k.keptWaiting(q.is.Stay), stay{}
 		h.is.Origin.LinksDue = q.LinksDue() // An appeal's hearing has one question.
 		spent.takeUp(q)
 		h.attach(q)
 	}
+	k.touch(h)
+}
+
+// resume takes a hearing off the shelf.
+func (k *Kernel) resume(h *Hearing) {
+	k.host.Shelf.Delete(hearingKey(h.ID()))
+	h.is.Resumed = k.is.Now.Height
 	k.enter(h, k.host.Books.Case(h.is.Origin.Asker))
 	for i := range h.is.Record.Seats {
 		if kind, owes := h.owed(i); owes {
@@ -244,6 +242,4 @@ func (k *Kernel) resume(p *parkedHearing, guests map[string]string, spent *work)
 			k.assign(h, i, kind)
 		}
 	}
-	k.touch(h)
-	return h
 }

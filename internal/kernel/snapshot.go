@@ -88,3 +88,18 @@ func Restore(host Host, snapshot []byte) (_ *Kernel, rest []byte, err error) {
 	}
 	return k, rest, nil
 }
+
+// A savedHearing is one in a snapshot, with those in memory who wait on it.
+type savedHearing struct {
+	_       struct{} `cbor:",toarray"`
+	State   hearingState
+	Waiting []record.QuestionID
+}
+
+func (h *Hearing) saved() savedHearing {
+	saved := savedHearing{State: h.is}
+	for _, q := range h.waiting {
+		saved.Waiting = append(saved.Waiting, q.is.Record.ID)
+	}
+	return saved
+}

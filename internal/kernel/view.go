@@ -32,7 +32,7 @@ type Census struct {
 	Pending, Accepted int // each is one of the two
 	Disputed          int // the accepted that are under appeal
 	Checks            int // watches' checks, which are neither
-	Shelved, Parked   int // those on disk, and those of them whose hearings are there too
+	Shelved, Parked   int // those on disk, and those of them that wait for a hearing
 }
 
 func (k *Kernel) dispute(q *Question, disputed bool) {
@@ -275,12 +275,14 @@ func (k *View) Question(id record.QuestionID) *Open {
 	if q.is.Waits == 0 {
 		return o
 	}
-	var h hearingState
-	if q.hearing != nil {
-		h = q.hearing.is
+	if q.hearing == nil {
+		o.KeptWaiting += k.keptWaiting(q.is.Stay)
+	}
+	var h *hearingState
+	if live := k.hearings[q.is.Waits]; live != nil {
+		h = &live.is
 	} else {
-		p := k.parked(q.is.Waits)
-		h, o.KeptWaiting = p.Saved.State, o.KeptWaiting+k.keptWaiting(p)
+		h = k.parked(q.is.Waits)
 	}
 	o.Parked, o.Trouble = h.Parked, h.Trouble
 	round := certificate.Round{Appeal: o.Stage(), Hearing: h.Record.Clone()}

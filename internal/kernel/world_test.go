@@ -235,7 +235,7 @@ func (w *world) Held(contract string) bool                             { return 
 func (w *world) Binding(*certificate.Question) record.Binding          { return record.Binding{} }
 func (w *world) Load(*certificate.Question, int)                       {}
 func (w *world) Payer(q *certificate.Question) string                  { return q.Contract }
-func (w *world) Fits(string, int, int, bool) bool                      { return true }
+func (w *world) Fits(string, int, int) bool                            { return true }
 func (w *world) PayBytes(*certificate.Question, record.Validator, int) {}
 
 func (w *world) Hire(q *certificate.Question, _ []record.Validator) string { return q.Owner }
