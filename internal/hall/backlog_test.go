@@ -418,6 +418,33 @@ func TestAnApplicationThatIsOverItsRoomKeepsAnothersLineStill(t *testing.T) {
 	}
 }
 
+// Two applications share a hearing that is parked. One's contract is in quarantine until long after the other's has ended.
+func TestQuestionsThatComeBackLaterAreAnsweredByTheSameHearing(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.alone = false
+	l.must("claimant", record.Create, "plain", `[{"id":"own","params":{"threshold":48}}]`)
+	l.pages["storm"] = "no-pages"
+	asks := []record.Request{l.sign("claimant", record.Ask, "own", `{"incident":"storm"}`), l.sign("payer", record.Ask, "over-48", `{"incident":"storm"}`)}
+	l.mustTake(asks...)
+	early, late := record.QuestionFor("claimant", asks[0].Key), record.QuestionFor("payer", asks[1].Key)
+	l.order(record.Quarantine, "over-48")
+	l.run(10 * time.Second)
+
+	l.pages["storm"] = `{"hours":53}`
+	for range time.Minute / blockTime {
+		if l.block(); l.hall.Question(late) == nil || l.hall.Census().Shelved == 0 {
+			t.Fatal("the other's turn brought it back")
+		}
+	}
+	l.pages["storm"] = "no-pages"
+	l.order(record.Release, "over-48")
+	first, second := l.ended[early], l.await(late, time.Minute)
+	if first == nil || second == nil || second.Paid == 0 || second.Rounds[0].Hearing.ID != first.Rounds[0].Hearing.ID {
+		t.Errorf("the first is %s, and the second %s", ledgerTell(first), ledgerTell(second))
+	}
+}
+
 // An application and its holders take turns to bring back each other's questions.
 func TestAttackBringingBackTooMuchInAnothersTurn(t *testing.T) {
 	t.Parallel()

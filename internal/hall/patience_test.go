@@ -98,6 +98,39 @@ func TestWaitingForASitesRateUsesUpNoPatience(t *testing.T) {
 	}
 }
 
+// An appellant's many links keep each seat in a site's line for five minutes, and then fail. Once they are due, it votes without them.
+func TestLinksThatFillASitesLineCostAnAppealFewTries(t *testing.T) {
+	t.Parallel()
+	const patience, try = time.Hour, 5 * time.Minute
+	c := newCrowd(t, 4, func(cfg *hall.Config) { cfg.Patience = patience })
+	c.allAnswer(`{"hours": 60}`)
+	id := c.accept()
+	c.allAnswer("silent") // so the stage only reveals for them
+	c.appeal(id, certificate.Payer)
+	filed, ends := c.now, map[time.Time][]kernel.Duty{}
+	for c.ended[id] == nil && c.now.Sub(filed) < 2*(patience+try) {
+		for _, duty := range c.block().Duties {
+			if duty.Kind == kernel.Sit {
+				ends[c.now.Add(try)] = append(ends[c.now.Add(try)], duty)
+				c.say(0, duty.To, record.Records{Excuses: []record.Excuse{{Hearing: duty.Hearing, Trouble: record.Slow}}})
+			}
+		}
+		for v := range record.Validator(4) {
+			c.say(0, v, record.Records{Health: []record.Health{{Backlog: record.InLine}}})
+		}
+		for _, duty := range ends[c.now] {
+			answer := conduct{answer: "no-pages"}
+			if c.hall.Now().Clock >= duty.LinksDue {
+				answer = reads(60)
+			}
+			c.sit(duty, answer, record.Salt{byte(duty.To)})
+		}
+	}
+	if q := c.ended[id]; q == nil || q.Status != certificate.Final {
+		t.Errorf("after %v it is %s", c.now.Sub(filed), ledgerTell(q))
+	}
+}
+
 // Promise 8. Nobody lies, the patience is an hour, and a reading takes 8 s. The question's pages are down for well under an hour.
 // The pause has grown so long that the next try is at the very end of the patience, so that try must be let finish.
 func TestAnOutageShorterThanThePatienceCostsTheAnswer(t *testing.T) {

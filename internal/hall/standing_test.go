@@ -191,3 +191,19 @@ func TestAnOutageIsNotPunishedWhenItIsOver(t *testing.T) {
 		t.Errorf("it stands at %+v", seen.Standing)
 	}
 }
+
+// So many honest validators have lost their models that the liars are half of those who are present.
+func TestLiarsCannotShutTheHallWhileHonestModelsAreDown(t *testing.T) {
+	t.Parallel()
+	for _, validators := range []record.Validator{4, 31} {
+		c := newCrowd(t, int(validators))
+		for v := range validators {
+			c.behave(v, []conduct{{answer: "no-model"}, {answer: "swamped"}, reads(12)}[v%3])
+		}
+		for range 60 {
+			if c.block(); c.hall.Shut() {
+				t.Fatalf("of %d, under a third have shut it by saying that they have a queue", validators)
+			}
+		}
+	}
+}

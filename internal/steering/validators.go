@@ -125,7 +125,8 @@ func (s *Steering) callRoll() (leavers uint64) {
 	s.is.Pressure = 0
 	if len(backlogs) > 0 && !s.dark() {
 		slices.Sort(backlogs)
-		s.is.Pressure = min(backlogs[len(backlogs)/2], longestDelay)
+		middle := min(len(backlogs)/2, len(backlogs)-1-ballot.Liars(s.k.Roster().Size())) // Liars may be most of those present.
+		s.is.Pressure = min(backlogs[middle], longestDelay)
 	}
 	return leavers
 }

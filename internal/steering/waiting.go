@@ -29,6 +29,15 @@ func (s *Steering) limit(p *plan, waiting []*kernel.Question) Clock {
 	return max(deadline(waiting), p.Entered) + mostChances*s.timeToFinish()
 }
 
+// nextTry is when a hearing that is parked should be due. Time in a queue uses up no patience, and a party's links can fill
+// a site's line at every try. So an appeal whose seats must start again rests for as long as it has stood in queues.
+func (s *Steering) nextTry(v *survey, p *plan, waiting []*kernel.Question, rest Clock) Clock {
+	if v.Appeal() && v.stopped > 0 {
+		rest = max(rest, waiting[0].Queued())
+	}
+	return min(s.now.Clock+rest, s.retryBy(v, p, waiting))
+}
+
 // retryBy is the latest time for the next try of a parked hearing. An appeal that has waited for its links in vain must
 // have the time to be heard without them. Seats that are only late get their last chance within the patience, if there is time.
 func (s *Steering) retryBy(v *survey, p *plan, waiting []*kernel.Question) Clock {
@@ -135,9 +144,9 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 	case s.dark():
 		s.k.Park(h, s.now.Clock, trouble)
 	case s.unreadable(v, waiting):
-		s.k.Park(h, min(s.now.Clock+max(age/2, soonestRetry), s.retryBy(v, p, waiting)), trouble)
+		s.k.Park(h, s.nextTry(v, p, waiting, max(age/2, soonestRetry)), trouble)
 	case s.now.Clock >= p.Stuck.Clock+s.parksAfter(v, p, waiting[0]):
-		s.k.Park(h, min(s.now.Clock+min(max(age/8, soonestRetry), latestRetry), s.retryBy(v, p, waiting)), trouble)
+		s.k.Park(h, s.nextTry(v, p, waiting, min(max(age/8, soonestRetry), latestRetry)), trouble)
 	default:
 		s.k.Demand()
 		p.Alarm = s.now.Clock + checkEvery

@@ -5,10 +5,8 @@ questions on sites that hang brought back in its own holders' turns. The other's
 
 **Cause.** A shared hearing came back only if every application on it was under twice `max_open`, and nothing may pass it in the line.
 
-**Fix.** In an application's turn, others' questions that do not fit come back as its *guests* (`roomFor`, in `kernel/shelf_lines.go`). It has one hearing's guests at a time.
+**Fix.** An application's turn brings back only its own questions, so only its own room matters ([V16](V16-anothers-crowd.md)). A first fix brought the others along as guests, which still slowed the line.
 
 **Tests.** `TestAnApplicationThatIsOverItsRoomKeepsAnothersLineStill`, in `internal/hall`, in which a hall that is restored from each block's checkpoint must agree. `TestAttackBringingBackTooMuchInAnothersTurn` bounds the memory.
 
-**Cost.** Memory can hold one more hearing's questions for each line's payer. The checkpoint's format changed.
-
-**Left.** Hearings that need guests come back one after another. So a full application that has joined many of another's parked hearings still slows that one's line, and has its new questions refused meanwhile.
+**Cost.** The checkpoint's format changed.

@@ -1,16 +1,14 @@
-# V16: an application can make another pay for its crowd of parked questions
+# V16: an application could make another pay for its crowd of parked questions
 
-**This is open.** `TestAnothersCrowdOnParkedHearingsHoldsUpNoLine`, in `internal/hall`, is expected to fail.
+**How it showed.** One application had 40 questions parked on a site that was down. Another had joined each hearing with a second's worth of dear questions.
+The first one's next claim, on other pages, took 24.5 s to be accepted, and 2 s without the crowds. The wait cost no patience, and so no answer.
 
-**How it shows.** One application has 40 questions parked on a site that is down. Another has joined each hearing with a second's worth of dear questions.
-The first one's next claim, on other pages, takes 24.5 s to be accepted, and 2 s without the crowds. The wait costs no patience, and so no answer.
-The attacker must use the same template, and ask on the same subject while the hearing can still be shared. By reading, a payer can do the same to its holders' line.
+**Cause.** A parked hearing came back whole, in the turn of whichever payer was first, and that one paid for all of its questions ([V9](V9-retries-cost-nothing.md)). While it owed, its line stood still.
 
-**Cause.** The payer in whose turn a hearing comes back pays for all of its questions ([V9](V9-retries-cost-nothing.md)). While it owes, its line stands still, and its new questions do not pass those in it.
+**Fix.** A payer's parked questions come back only in its own turn, into its own room, and at its own cost. If another's turn has brought their hearing back already, they join it there.
+A hearing stays on the shelf while any line has questions for it, even once it has answered the others. So there is still one hearing and one draw for all of them.
+The guests of [H31](H31-a-full-neighbour-stops-a-line.md), and the second room for others' turns, are gone.
 
-**What was considered.** None of these was built.
+**Tests.** `TestAnothersCrowdOnParkedHearingsHoldsUpNoLine` and `TestQuestionsThatComeBackLaterAreAnsweredByTheSameHearing`, in `internal/hall`.
 
-- Charging each payer for its own would let one that is in debt ride on another's turns for nothing, which is V9 again.
-- Keeping a large crowd off another's hearing would give a subject more hearings, and so more draws.
-- A separate line and ration for shared hearings would spare the victim's other questions, though not those that it shares.
-- The whole fix is to leave the questions of a payer that owes on the shelf when another's turn brings their hearing back. A hearing cannot yet be split so.
+**Cost.** A question no longer gets its answer early by another's turn. A hearing that several payers share can be tried once in the turn of each. The rows of the shelf and the checkpoint changed.

@@ -9,12 +9,29 @@ Beside these, a site could use up nearly all of a read's time and then redirect 
 
 **Cause.** [V12](V12-a-sites-line.md) took the line out of a page's time, but not out of its robots.txt's, which got only what the page had left. And any try that found no turn started the minute afresh.
 
-**Fix.** A robots.txt waits for its turns as a page does, and has its own `timeout`. Other reads wait for it only so long, and have then found no turn.
+**Fix.** A robots.txt waits for its turns as a page does, and has its own `timeout`.
 A fetch fails once its site has put off each application that wants it twice, over a minute apart, whatever came between.
 
 **Tests.** `TestASiteCannotPassItsRedirectsOffAsALine`, `TestARobotsFileIsNotCalledUnreachableForAnotherSitesDelay` and `TestASiteThatAsksForTimeKeepsNoSeatForEverThoughItHasALine`. None was run on real validators.
 
-**Found by a later review.** A robots.txt that took nearly its whole `timeout` to ask for no time was asked for by each read in turn. Of five links to its site, three then ended as having found no turn, with nobody in the line.
-A read that gives up waiting now counts as put off, if the site put off a renewal meanwhile. `TestASiteCannotPassItsSlowRefusalsOffAsALine` shows it.
+## Found in attacking the fix
 
-**Cost, and what is left.** A read can take twice its `timeout`, besides its waits. One that is led on so can take 42 turns, or 21 s at the default rate, so many such links still make an appeal late.
+**All applications waited behind one lock for a robots.txt,** in order of arrival, and a read that gave up had to guess why. A file that was slow to ask for no time made three reads of five end as having found no turn,
+with nobody in the line. A count of such refusals mended that. But the lock still let a stranger that was held where the file had moved keep an insurer waiting: behind 100 of its reads, for 8.9 s.
+
+There is now no lock. An application's reads share one try for the file, and whatever comes of it. None waits for another application's.
+The tests are `TestASiteCannotPassItsSlowRefusalsOffAsALine` and `TestAHeldApplicationsTriesForARobotsFileKeepNoOtherWaiting`. A site may be asked for the file once by each application that wants it just then.
+
+**Links that were led on made an appeal late.** One try could take 42 turns, and 64 such links took 19 minutes in simulated time. Worse, that wait used up no patience, and a small network called the seats again 30 s after they gave up.
+So an hour's patience could last for the twelve hours of [V15](V15-a-queue-without-end.md).
+
+A try now asks for no other robots.txt once it has made six requests for those, so it takes 17 turns at most. The files are kept, and a page that has moved through six hosts is read by the third try.
+An appeal whose seats gave up rests for as long as it has stood in queues, which does use up patience. With calls of five minutes and a patience of an hour, it ends after 89 minutes.
+The tests are `TestLinksThatAreLedOnTakeFewTurns`, `TestAPageThatHasMovedFiveTimesIsReadInThreeTries` and, in `internal/hall`, `TestLinksThatFillASitesLineCostAnAppealFewTries`. None was run on real validators.
+
+**New applications cannot keep a fetch that is put off alive.** Each has its own minute, but a fetch can be joined only for its first 16 s. A story in `judge/testdata/stories/trouble.txt` shows it.
+
+**Cost.** A read can take twice its `timeout`, besides its waits. An appeal that meets a fault after a long queue is tried again later than before.
+
+An appeal can still outlast its patience: by less than as much again, and two calls of its seats. A call tries each link up to three times. By arithmetic, at the default rate, that can take 27 minutes for 64 links that are all led on, and three for eight.
+Any link may be the correction, and an honest one may need as many redirects and retries. So a call could be cut short only by passing over such a link, or by breaking the operator's rate. Other applications keep their turns meanwhile.
