@@ -1,64 +1,63 @@
 package record
 
 import (
+	"crypto/ed25519"
 	"crypto/sha512"
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // A Pass shows one validator that its bearer holds a signed [Call], and is no good at any other.
 // The call itself would be, so a node that hands it on would let that validator read as its signer.
 //
 // An Ed25519 signature is a point R and a number s, where anyone can work out sB from R, the key and the message.
-// So s can serve as a secret key, and a pass is R with a Schnorr signature by s of the validator's number.
+// So s can serve as a secret key, and a pass is R with a plain Ed25519 signature, by s, of the validator's number.
 // That is Galindo and Garcia's identity-based signature, with the call as the identity.
+//
+// Both keys are multiplied by the cofactor, since under the rules of ZIP 215 a true call fixes sB only up to a small point.
 type Pass struct {
-	_          struct{} `cbor:",toarray"`
-	Call       Call     // of its signature, only R
-	Commitment []byte
-	Response   []byte
+	_         struct{} `cbor:",toarray"`
+	Call      Call     // of its signature, only R
+	Signature []byte
 }
 
-const pointSize = curve.CompressedPointSize
+const pointSize, cofactor = curve.CompressedPointSize, 8
 
-// PassTo returns the call's pass for one validator. It is false if the call is.
+// PassTo returns the call's pass for one validator. Only whoever knows a true call's s can make one that holds.
 func (c Call) PassTo(v Validator) *Pass {
-	var signature [pointSize + scalar.ScalarSize]byte
+	var signature [ed25519.SignatureSize]byte
 	copy(signature[:], c.Signature)
 	c.Signature = slices.Clone(signature[:pointSize])
-	s := must(scalar.NewFromBytesModOrder(signature[pointSize:]))
-	seed := Hash("pass nonce", signature[:], c.Key, Number(v))
-	nonce := widely(seed[:])
-
-	p := &Pass{Call: c, Commitment: must(timesBase(nonce).MarshalBinary())}
-	response := scalar.New().Mul(p.challenge(timesBase(s), v), s)
-	p.Response = must(response.Add(response, nonce).MarshalBinary())
-	return p
+	secret := must(scalar.NewFromBytesModOrder(signature[pointSize:]))
+	secret.Mul(secret, scalar.NewFromUint64(cofactor))
+	return &Pass{Call: c, Signature: signWith(secret, c.passMessage(v))}
 }
 
 // Genuine reports whether the pass was made for v, from a call that the holder of its key signed for network.
 func (p *Pass) Genuine(network Network, v Validator) bool {
-	key, r, commitment := expand(p.Call.Key), readPoint(p.Call.Signature), readPoint(p.Commitment)
-	response, err := scalar.NewFromCanonicalBytes(p.Response)
-	if key == nil || r == nil || commitment == nil || err != nil {
+	key, r := expand(p.Call.Key), readPoint(p.Call.Signature)
+	if key == nil || r == nil {
 		return false
 	}
-	message := p.Call.message(network)
-	public := curve.NewEdwardsPoint().Mul(&key.point, widely(p.Call.Signature, p.Call.Key, message[:]))
-	public.Add(public, r)
-
-	due := curve.NewEdwardsPoint().Mul(public, p.challenge(public, v))
-	due.Add(due, commitment)
-	return due.Sub(due, timesBase(response)).IsSmallOrder()
+	call, message := p.Call.message(network), p.Call.passMessage(v)
+	public := curve.NewEdwardsPoint().Mul(&key.point, widely(p.Call.Signature, p.Call.Key, call[:]))
+	public.MulByCofactor(public.Add(public, r))
+	return !public.IsIdentity() && voi.VerifyWithOptions(must(public.MarshalBinary()), message[:], p.Signature, zip215)
 }
 
-// challenge leaves out any small part of sB, as the rules of ZIP 215 do.
-func (p *Pass) challenge(public *curve.EdwardsPoint, v Validator) *scalar.Scalar {
-	cleared := must(curve.NewEdwardsPoint().MulByCofactor(public).MarshalBinary())
-	hash := Hash("pass", cleared, p.Call.Signature, p.Call.Key, p.Commitment, Number(v))
-	return widely(hash[:])
+func (c *Call) passMessage(v Validator) Digest { return Hash("pass", c.Signature, c.Key, Number(v)) }
+
+// signWith signs as RFC 8032 does, for a secret number that has no seed. No library takes one.
+// The nonce follows from the secret and the message, as the challenge does, so no nonce meets two challenges.
+func signWith(secret *scalar.Scalar, message Digest) []byte {
+	prefix := Hash("pass nonce", must(secret.MarshalBinary()))
+	nonce := widely(prefix[:], message[:])
+	r := timesBase(nonce)
+	s := scalar.New().Mul(widely(r, timesBase(secret), message[:]), secret)
+	return slices.Concat(r, must(s.Add(s, nonce).MarshalBinary()))
 }
 
 // widely hashes to a number as Ed25519 does.
@@ -67,8 +66,8 @@ func widely(parts ...[]byte) *scalar.Scalar {
 	return must(scalar.NewFromBytesModOrderWide(hash[:]))
 }
 
-func timesBase(n *scalar.Scalar) *curve.EdwardsPoint {
-	return curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, n)
+func timesBase(n *scalar.Scalar) []byte {
+	return must(curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, n).MarshalBinary())
 }
 
 // readPoint returns nil for what is no point of the curve.
