@@ -17,3 +17,7 @@ An empty reply was saved as a page, for good, where a validator finds the site u
 A fetched page also stood for every address with the same file name: `/x/` for `/x/index`, `/x//index` and `/x%2Findex`, and `http` for `https`. The note's address must now be the very one,
 and a page whose file is taken gets one that is named by its address's hash (`TestAFetchedPageStandsForItsOwnAddressAlone`). Only `dev --pages`, whose web has no `https`, still serves such a page at its `http` address.
 A page that is saved by hand has no note, and stands for all addresses of its name.
+
+Two that saved at once, as two commands do, could both find a file free. An address could then read as another's page, or lose its own.
+A file's name is now claimed by making its note, which only one can do, and each file is moved into place whole (`TestPagesThatAreSavedAtOnceAreNotMixedUp`).
+A page that is deleted without its note is fetched again under its hash's name (`TestAPageThatWasDeletedCanBeSavedAgain`).

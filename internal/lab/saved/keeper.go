@@ -2,9 +2,8 @@ package saved
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
-	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -43,9 +42,6 @@ func (k Keeper) save(address string, body []byte, contentType string) error {
 			break
 		}
 	}
-	if _, err := fs.Stat(os.DirFS(k.Dir), name); err == nil {
-		name = spareFile(address)
-	}
 	local, err := filepath.Localize(name)
 	if err != nil {
 		return err
@@ -54,6 +50,32 @@ func (k Keeper) save(address string, body []byte, contentType string) error {
 	if err := os.MkdirAll(filepath.Dir(file), 0o755); err != nil {
 		return err
 	}
+	if !claim(file) {
+		file = filepath.Join(k.Dir, filepath.FromSlash(spareFile(address)))
+	}
+	if err := replace(file, body); err != nil {
+		return err
+	}
 	text, _ := json.Marshal(note{address, contentType}) // They are strings.
-	return errors.Join(os.WriteFile(file, body, 0o644), os.WriteFile(file+noteSuffix, text, 0o644))
+	return replace(file+noteSuffix, text)
+}
+
+// claim takes a file's name, unless a page has it. Others may be saving, in this program or another, so it leaves
+// an empty note: only one can make that, and with it the file stands for no address until its true note is there.
+func claim(file string) bool {
+	if _, err := os.Stat(file); err == nil {
+		return false
+	}
+	empty, err := os.OpenFile(file+noteSuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	return err == nil && empty.Close() == nil
+}
+
+// replace writes a file so that a reader sees all of it or none, however many write it at once.
+func replace(file string, content []byte) error {
+	draft := filepath.Join(filepath.Dir(file), "."+rand.Text())
+	defer os.Remove(draft)
+	if err := os.WriteFile(draft, content, 0o644); err != nil {
+		return err
+	}
+	return os.Rename(draft, file)
 }

@@ -96,18 +96,21 @@ func fetched(dir fs.FS, address string) (body []byte, contentType string, err er
 	for _, file := range append(filesFor(Name(address)), spareFile(address)) {
 		var n note
 		if text, err := fs.ReadFile(dir, file+noteSuffix); err == nil && json.Unmarshal(text, &n) == nil && asAsked(n.URL) == asAsked(address) {
-			body, err := fs.ReadFile(dir, file)
-			return body, n.Type, err
+			if body, err := fs.ReadFile(dir, file); err == nil {
+				return body, n.Type, nil
+			}
 		}
 	}
 	return nil, "", fs.ErrNotExist
 }
 
+// byHand looks for a note last, since a page that is being fetched has one before it has its file.
 func byHand(dir fs.FS, file string) ([]byte, error) {
-	if _, err := fs.Stat(dir, file+noteSuffix); err == nil {
+	body, err := fs.ReadFile(dir, file)
+	if _, unnoted := fs.Stat(dir, file+noteSuffix); unnoted == nil {
 		return nil, fs.ErrNotExist
 	}
-	return fs.ReadFile(dir, file)
+	return body, err
 }
 
 // spareFile is for a page whose usual file another has, as /report.json has that of a /report in JSON.

@@ -2,11 +2,14 @@ package saved
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"testing/fstest"
 
@@ -109,5 +112,43 @@ func TestAFetchedPageStandsForItsOwnAddressAlone(t *testing.T) {
 	}
 	if got := pages.Read(t.Context(), source.Request{URL: strings.Replace(site.URL, "http", "https", 1) + "/x/"}); got.Outcome != source.Missing {
 		t.Errorf("the page that was fetched by http stands for that of https: %+v", got)
+	}
+}
+
+// Keepers share nothing but the directory, so these are as good as several commands. Each address here wants the same file.
+func TestPagesThatAreSavedAtOnceAreNotMixedUp(t *testing.T) {
+	dir := t.TempDir()
+	pages := Pages{os.DirFS(dir)}
+	for round := range 100 {
+		var saving sync.WaitGroup
+		var addresses []string
+		for _, path := range []string{"/", "/", "/index", "/index.txt", "//index"} {
+			addresses = append(addresses, fmt.Sprint("http://a.example/", round, path))
+		}
+		for _, address := range addresses {
+			saving.Go(func() {
+				if body, _, err := pages.File(address); err == nil && string(body) != address {
+					t.Errorf("meanwhile %s reads %q", address, body)
+				}
+				if err := (Keeper{Dir: dir}).save(address, []byte(address), "text/plain"); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		saving.Wait()
+		for _, address := range addresses {
+			if body, _, err := pages.File(address); string(body) != address {
+				t.Fatalf("%s is saved as %q (%v)", address, body, err)
+			}
+		}
+	}
+}
+
+func TestAPageThatWasDeletedCanBeSavedAgain(t *testing.T) {
+	const address = "http://a.example/news"
+	keeper := Keeper{Dir: t.TempDir()}
+	err := errors.Join(keeper.save(address, []byte("old"), "text/plain"), os.Remove(keeper.Dir+"/a.example/news.txt"), keeper.save(address, []byte("new"), "text/plain"))
+	if body, _, _ := (Pages{os.DirFS(keeper.Dir)}).File(address); err != nil || string(body) != "new" {
+		t.Errorf("it reads %q (%v)", body, err)
 	}
 }
