@@ -197,7 +197,7 @@ func (b *batch) weigh(row *batchRow, result RowResult, node int) {
 		if given, needed = row.takers.add(word, node), 1; word != "" {
 			needed = b.toBelieve()
 		}
-	case isRefusal(problem.Status) && len(row.takers) == 0 && !worn(&row.request):
+	case isRefusal(problem) && len(row.takers) == 0 && !worn(&row.request):
 		given, needed = row.refusers.addRefusal(problem, node), b.toRefuse(problem.Status)
 	}
 	if given == 0 {

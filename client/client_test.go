@@ -623,7 +623,8 @@ func TestALiarWhoIsAskedFirstChoosesWhatAListLeavesOut(t *testing.T) {
 		"control":    {honest, []string{a.ID, b.ID}},
 		"leaves out": {pages(map[string]client.QuestionList{"": page("b"), "b": page("", b)}), []string{b.ID}},
 		"ends":       {pages(map[string]client.QuestionList{"": page("", a)}), []string{a.ID}},
-		"rewinds":    {pages(map[string]client.QuestionList{"": page("a", a), "a": page("", a)}), []string{a.ID, a.ID}},
+		"rewinds":    {pages(map[string]client.QuestionList{"": page("a", a), "a": page("", a)}), []string{a.ID}},
+		"repeats":    {pages(map[string]client.QuestionList{"": page("", a, a)}), []string{a.ID}},
 		"invents":    {pages(map[string]client.QuestionList{"": page("", n.acknowledged("none"))}), nil},
 	} {
 		var got []string

@@ -239,7 +239,7 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 				// Its receipt is proved, and no refusal can undo that.
 			case StatusCode(o.err) == http.StatusTooManyRequests && (k.patient || len(agreed) > 0):
 				// Two nodes make a 429, and among many witnesses two liars would nearly always be met.
-			case problem != nil && (isRefusal(problem.Status) || problem.Status == http.StatusTooManyRequests):
+			case problem != nil && (isRefusal(problem) || problem.Status == http.StatusTooManyRequests):
 				if given, needed = refused.addRefusal(problem, o.node), c.toRefuse(problem.Status); given >= needed {
 					return nil, o.node, problem
 				}

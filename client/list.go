@@ -154,12 +154,14 @@ type ApplicationList struct {
 
 // Templates lists every version of every template, by name.
 func (c *Client) Templates(ctx context.Context) iter.Seq2[TemplateSummary, error] {
-	return walk(ctx, c, "/v1/templates", url.Values{}, 0, func(p *TemplateList) ([]TemplateSummary, string) { return p.Templates, p.Next })
+	all := walk(ctx, c, "/v1/templates", url.Values{}, 0, func(p *TemplateList) ([]TemplateSummary, string) { return p.Templates, p.Next })
+	return eachOnce(all, func(t TemplateSummary) string { return t.Name })
 }
 
 // Applications lists all of them for an admin, and for anyone else only itself.
 func (c *Client) Applications(ctx context.Context) iter.Seq2[Application, error] {
-	return walk(ctx, c, "/v1/applications", url.Values{}, 0, func(p *ApplicationList) ([]Application, string) { return p.Applications, p.Next })
+	all := walk(ctx, c, "/v1/applications", url.Values{}, 0, func(p *ApplicationList) ([]Application, string) { return p.Applications, p.Next })
+	return eachOnce(all, func(a Application) string { return a.Name })
 }
 
 // A ContractFilter picks contracts for a list. The zero value picks all.
@@ -170,7 +172,7 @@ type ContractFilter struct {
 }
 
 // Questions lists open questions and then ended ones, each newest first. One
-// that ends during the walk may come twice.
+// that ends during the walk may come once open and again ended.
 //
 // Over a third of the nodes bear out each status, but the rest is one node's word. A list is
 // for looking, not for paying: only [Client.Wait], [Client.Get] and [Client.Stream] check proofs.
@@ -187,11 +189,27 @@ func (c *Client) Claims(ctx context.Context, contract string, f Filter) iter.Seq
 // Contracts lists contracts by id.
 func (c *Client) Contracts(ctx context.Context, f ContractFilter) iter.Seq2[Contract, error] {
 	query := url.Values{"template": {f.Template}, "owner": {f.Owner}, "prefix": {f.Prefix}}
-	return walk(ctx, c, "/v1/contracts", query, f.PageSize, func(p *ContractList) ([]Contract, string) { return p.Contracts, p.Next })
+	all := walk(ctx, c, "/v1/contracts", query, f.PageSize, func(p *ContractList) ([]Contract, string) { return p.Contracts, p.Next })
+	return eachOnce(all, func(contract Contract) string { return contract.ID })
 }
 
 func (f Filter) walk(ctx context.Context, c *Client, path string) iter.Seq2[Question, error] {
-	return walkBy(ctx, c.witnessedPage, path, f.query(), f.PageSize, func(p *QuestionList) ([]Question, string) { return p.Questions, p.Next })
+	all := walkBy(ctx, c.witnessedPage, path, f.query(), f.PageSize, func(p *QuestionList) ([]Question, string) { return p.Questions, p.Next })
+	return eachOnce(all, func(q Question) string { return q.ID + strconv.FormatBool(q.Status.Ended()) })
+}
+
+// eachOnce drops the items whose name has come before. A liar's cursor can rewind a
+// list, and a question that was read again, and had ended, may be on a later page too.
+func eachOnce[T any](all iter.Seq2[T, error], name func(T) string) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		seen := map[string]bool{}
+		for item, err := range all {
+			if (err != nil || !seen[name(item)]) && !yield(item, err) {
+				return
+			}
+			seen[name(item)] = true
+		}
+	}
 }
 
 // walk reads page after page, each from any node. An error is its last word.

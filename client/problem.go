@@ -24,7 +24,7 @@ type Problem struct {
 type Code string
 
 const (
-	CodeMalformed         Code = "malformed"              // 400: the body is not JSON, or the node cannot make out what was signed
+	CodeMalformed         Code = "malformed"              // 400: the body is not JSON
 	CodeUnauthenticated   Code = "unauthenticated"        // 401: there are no credentials
 	CodeBadCredentials    Code = "bad_credentials"        // 401: they are false, unknown, expired or revoked
 	CodeCapReached        Code = "cap_reached"            // 402: this application has spent what its own cap allows
@@ -34,6 +34,7 @@ const (
 	CodeMethodNotAllowed  Code = "method_not_allowed"     // 405
 	CodeConflict          Code = "conflict"               // 409: the name is taken by something different
 	CodeKeyReused         Code = "idempotency_key_reused" // 409: with another body
+	CodeTextErased        Code = "text_erased"            // 409: the same request was taken under this key, but its words can no longer be compared
 	CodeNotAppealable     Code = "not_appealable"         // 409: too early, too late, or this side has no appeal left
 	CodeAnswerChanged     Code = "answer_changed"         // 409: the answer that an appeal names has been overturned
 	CodeNotEnded          Code = "not_ended"              // 409
@@ -44,6 +45,7 @@ const (
 	CodeOverloaded        Code = "overloaded"             // 429: the validators have too much work
 	CodeRateLimited       Code = "rate_limited"           // 429: this application has used its share
 	CodeUnavailable       Code = "unavailable"            // 503: this node cannot be sure
+	CodeUnverified        Code = "unverified"             // 503: it cannot verify what was signed, which may yet be taken; mend the write, and keep its key
 )
 
 // A Fault is one thing wrong with a request.
@@ -72,11 +74,11 @@ func StatusCode(err error) int {
 	return 0
 }
 
-// RefusedForGood reports whether err says that a write will never be taken. After any other
-// refusal, a node that has seen the write may still carry it, so keep its idempotency key.
+// RefusedForGood reports whether err says that a write will never be taken. After any other error, keep its
+// idempotency key. That includes a 400, a 401 and a 413, which may come from a proxy in front of the nodes.
 func RefusedForGood(err error) bool {
 	switch StatusCode(err) {
-	case http.StatusForbidden, http.StatusNotFound, http.StatusConflict, http.StatusUnprocessableEntity:
+	case http.StatusPaymentRequired, http.StatusForbidden, http.StatusNotFound, http.StatusConflict, http.StatusUnprocessableEntity:
 		return true
 	}
 	return false

@@ -150,7 +150,7 @@ func (c *Client) follow(ctx context.Context, after string, query url.Values, che
 			return
 		}
 		refusers := 0
-		if problem, ok := errors.AsType[*Problem](x.Err); ok && isRefusal(x.Status) {
+		if problem, ok := errors.AsType[*Problem](x.Err); ok && isRefusal(problem) {
 			refusers = refused.addRefusal(problem, x.Node)
 		} else if x.Status == http.StatusOK {
 			refused.retract(x.Node) // but no other's refusal, or liars could hide it by serving nothing

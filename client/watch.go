@@ -61,7 +61,8 @@ func (c *Client) Unwatch(ctx context.Context, contract string) error {
 // Watches lists the application's watches, or only those that are failing.
 func (c *Client) Watches(ctx context.Context, onlyFailing bool) iter.Seq2[Watch, error] {
 	query := url.Values{"failing": {strconv.FormatBool(onlyFailing)}}
-	return walk(ctx, c, "/v1/watches", query, 1000, func(p *WatchList) ([]Watch, string) { return p.Watches, p.Next })
+	all := walk(ctx, c, "/v1/watches", query, 1000, func(p *WatchList) ([]Watch, string) { return p.Watches, p.Next })
+	return eachOnce(all, func(w Watch) string { return w.Subject })
 }
 
 // A Sweep asks one question of every policy that an application has on a subject.

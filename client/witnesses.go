@@ -54,9 +54,12 @@ func (w witnesses) disprove(d doubts, by int) {
 	}
 }
 
-// isRefusal leaves out 429, which says nothing of the request but "not now".
-func isRefusal(status int) bool {
-	return status >= 400 && status < 500 && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests
+// isRefusal reports whether sending the same again would be in vain. That leaves out 429, which says nothing of the request but "not now".
+func isRefusal(p *Problem) bool {
+	if p.Status == http.StatusServiceUnavailable {
+		return p.Code == CodeUnverified
+	}
+	return p.Status >= 400 && p.Status < 500 && p.Status != http.StatusRequestTimeout && p.Status != http.StatusTooManyRequests
 }
 
 // toBelieve is how many nodes must give the same report: over a third, if the client doubts its nodes.

@@ -198,7 +198,7 @@ func badInputChangesNothing(l lab) {
 	stranger, err := client.New(client.Config{Nodes: l.Cluster.URLs(), Token: "th_" + strings.Repeat("00", 32) + "_" + l.Info.App})
 	l.check(err)
 	_, err = stranger.Ask(l.ctx, "strict", "bad", nil)
-	refused(401, "token", err)
+	refused(503, "token", err) // Its key may yet be added.
 	_, err = l.Client.Publish(l.ctx, []byte("name: broken\naward: [1"))
 	refused(422, "line", err)
 	refused(422, "threshold_hours", l.Client.Create(l.ctx, "port_closure",

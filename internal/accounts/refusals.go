@@ -60,7 +60,7 @@ func (v *visit) mustRemember(r *Refusal) bool {
 		return false
 	}
 	switch r.Code {
-	case Forbidden, NotFound, TooLate:
+	case Forbidden, NotFound, TooLate, Capped:
 		return true
 	case Invalid, Conflict: // For these, that mostly follows from their own bytes, their template, or a name that is taken for good.
 		return r.passing || v.Kind != record.Ask && v.Kind != record.Publish && v.Kind != record.Create

@@ -184,3 +184,40 @@ func TestACreateWithNoRoomToWatchStaysRefused(t *testing.T) {
 	}
 	s.want(taken, s.briefly(another))
 }
+
+func TestAQuestionThatGot402StaysRefused(t *testing.T) {
+	s := newStage(t)
+	s.create("p", "")
+	s.setCap(`{"daily":5000}`)
+	s.ask("p")
+	s.report("insurer", 1000, 0, 1, 2, 3, 4)
+	s.pass(time.Second)
+	capped := s.briefly(s.request("insurer", record.Ask, "p", "{}"))
+	if told := s.books.Vet(&capped, s); codeOf(told) != accounts.Capped || !told.Unsettled {
+		t.Errorf("before the books remember it, a node is told %+v", told)
+	}
+	s.want(accounts.Capped, capped)
+	if told := s.books.Vet(&capped, s); told.Unsettled || told.RetryAfter == 0 {
+		t.Errorf("once they do, it is told %+v", told)
+	}
+	s.setCap(`{}`)
+	if s.carry(6, capped)[0].Refusal == nil {
+		t.Error("the question that got 402 has been taken")
+	}
+	s.want(taken, s.briefly(capped))
+}
+
+// A key that has expired can be added again, with more scopes.
+func TestARefusalForAScopeOutlastsItsKey(t *testing.T) {
+	s := newStage(t)
+	s.create("p", "")
+	s.want(taken, s.addingKey("insurer", "desk", record.ScopeAsk, time.Minute))
+	cancellation := s.briefly(s.request("insurer", record.Cancel, "p", "{}"))
+	cancellation.Sign(network, keyOf("desk"))
+	s.want(accounts.Forbidden, cancellation)
+	s.pass(2 * time.Minute)
+	s.want(taken, s.addingKey("insurer", "desk", record.AllScopes, 0))
+	if s.carry(6, cancellation)[0].Refusal == nil {
+		t.Error("the cancellation that got 403 has been taken")
+	}
+}

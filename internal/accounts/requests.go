@@ -262,8 +262,9 @@ func (v *visit) permitted() *Refusal {
 	if v.key.Scopes.Has(v.Kind.Scope()) || holderErases || revokesItself {
 		return nil
 	}
-	_, refusal := refuseForGood(Forbidden, "key", "it may %s, and this needs the scope %s", v.key.Scopes, v.Kind.Scope())
-	return refusal
+	r := refusal(Forbidden, "key", "it may %s, and this needs the scope %s", v.key.Scopes, v.Kind.Scope())
+	r.lasting = v.key.Expires == 0 || v.Until <= v.key.Expires // Once it has expired, it can be added again with other scopes.
+	return r
 }
 
 // once takes a request that would do harm if it were done twice. Its application

@@ -159,7 +159,7 @@ func TestOnlyNamedApplicationsMayAsk(t *testing.T) {
 			t.Errorf("on %s: got %v, want status %d", contract, err, want)
 		}
 	}
-	asks("kessa", 401)
+	asks("kessa", 503) // It may yet be enrolled.
 	check(t, n.client().Enrol(ctx, client.Application{Name: "guest", Key: public}))
 	asks("kessa", 403)
 	check(t, n.client().Create(ctx, "port_closure", client.Policy{ID: "shared", Params: []byte(kessa), Askers: []string{"guest"}}))
@@ -232,7 +232,7 @@ func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
 			t.Errorf("%s: a refusal with no code", c.request)
 		}
 	}
-	n.expect(0, ask, `{"args":{}}`, 401, "signature of request", "Tallyhall-App: acme", "Tallyhall-Signature: "+strings.Repeat("00", 64))
+	n.expect(0, ask, `{"args":{}}`, 503, "signature of request", "Tallyhall-App: acme", "Tallyhall-Signature: "+strings.Repeat("00", 64))
 	if len(n.log) != blocks {
 		t.Errorf("%d bad requests reached the log", len(n.log)-blocks)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"reflect"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -34,6 +35,11 @@ func (rawRow) Schema(registry huma.Registry) *huma.Schema {
 	return registry.Schema(reflect.TypeFor[client.SignedRow](), true, "")
 }
 
+func (r rawRow) signed() bool {
+	var row struct{ Signature string }
+	return json.Unmarshal(r.RawMessage, &row) == nil && isSignature(row.Signature)
+}
+
 type batchInput struct {
 	Authorization string `header:"Authorization" hidden:"true"`
 	App           string `header:"Tallyhall-App" doc:"The application that signed the rows."`
@@ -51,7 +57,9 @@ func (s *server) askBatch(ctx context.Context, in *batchInput) (*client.BatchRep
 		return nil, refuse(http.StatusUnprocessableEntity, "body.questions", "there are %d; send from 1 to %d", len(rows), client.MaxBatch)
 	}
 	if _, err := s.identify(ctx, from, from.Authorization == "", record.ScopeAsk); err != nil {
-		return nil, err
+		refusal := asProblem(err)
+		refusal.final = !slices.ContainsFunc(rows, rawRow.signed)
+		return nil, refusal
 	} else if err := s.whole(); err != nil {
 		return nil, err
 	}
@@ -106,12 +114,12 @@ func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*le
 		return asking()
 	}
 	if json.Unmarshal(raw.RawMessage, &row) != nil {
-		return nil, unread(refuse(http.StatusUnprocessableEntity, "row", shape))
+		return nil, unverified(refuse(http.StatusUnprocessableEntity, "row", shape))
 	}
 	from.Signature, from.Until = row.Signature, strconv.FormatInt(row.Until, 10)
 	l, err := asking()
 	if err != nil {
-		return nil, unread(asProblem(err))
+		return nil, temperFor(row.Signature, "signature", asProblem(err))
 	}
 	return l, nil
 }

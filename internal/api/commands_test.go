@@ -210,7 +210,7 @@ func (n *network) brightwater(program, dir string) func(urls []string, args ...s
 // A liar may yet carry such a claim. An office that forgot it would not wait for it, and might file it under another reference.
 func TestBrightwaterKeepsAClaimThatMayYetBeTaken(t *testing.T) {
 	program, n := buildBrightwater(t), newNetwork(t)
-	for status, kept := range map[int]bool{400: true, 401: true, 402: true, 413: true, 422: false} {
+	for status, kept := range map[int]bool{400: true, 401: true, 402: false, 413: true, 422: false} {
 		dir, reference := t.TempDir(), "BW-"+strconv.Itoa(status)
 		brightwater := n.brightwater(program, dir)
 		refuses := n.urls[n.serve(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -312,7 +312,7 @@ func TestALiarCannotEndACommandsWaitForAnAnswer(t *testing.T) {
 // A node that has seen a request may yet carry it, and under another key it would then be taken twice.
 func TestAWriteThatMayYetBeTakenGivesItsKey(t *testing.T) {
 	n := newNetwork(t)
-	for _, status := range []int{http.StatusServiceUnavailable, http.StatusPaymentRequired, http.StatusBadRequest, http.StatusRequestEntityTooLarge} {
+	for _, status := range []int{http.StatusServiceUnavailable, http.StatusUnauthorized, http.StatusBadRequest, http.StatusRequestEntityTooLarge} {
 		node := n.urls[n.serve(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))]
 		for _, line := range []string{
 			"ask kessa", "appeal " + client.QuestionID("acme", "k") + " corrected", "contract sweep kessa",

@@ -145,9 +145,6 @@ type createManyInput struct {
 
 func (s *server) createMany(ctx context.Context, in *createManyInput) (*client.Acknowledgement, error) {
 	list := compact(in.Body.Contracts.RawMessage)
-	if len(list) > record.MaxPolicies {
-		return nil, refuse(http.StatusRequestEntityTooLarge, "body.contracts", "they have %d bytes; send at most %d in each request", len(list), record.MaxPolicies)
-	}
 	return s.acknowledge(ctx, in.Credentials, &record.Request{Kind: record.Create, Subject: in.Template, Body: list})
 }
 

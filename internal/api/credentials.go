@@ -134,10 +134,25 @@ func (s *server) authenticateLetter(ctx context.Context, from Credentials, l *le
 		}
 	}
 	visitOf(ctx).note(who)
-	if err := l.Check(); err != nil {
-		malformed := refuse(http.StatusUnprocessableEntity, "request", "%v", err)
-		malformed.final = true
-		return malformed
+	if refusal := outOfBounds(l.Request); refusal != nil {
+		refusal.final = true
+		return refusal
 	}
 	return nil
+}
+
+// outOfBounds refuses a request that is beyond the bounds of its kind, as the books would.
+func outOfBounds(r *record.Request) *problem {
+	switch err := r.Check(); {
+	case err == nil:
+		return nil
+	case r.Kind == record.Ask && len(r.Body) > record.MaxArgs:
+		return refuse(http.StatusRequestEntityTooLarge, "body.args", "they have %d bytes; send at most %d", len(r.Body), record.MaxArgs)
+	case r.Kind == record.Ask && len(r.Metadata) > record.MaxMetadata:
+		return refuse(http.StatusRequestEntityTooLarge, "body.metadata", "it has %d bytes; send at most %d", len(r.Metadata), record.MaxMetadata)
+	case r.Kind == record.Create && len(r.Body) > record.MaxPolicies:
+		return refuse(http.StatusRequestEntityTooLarge, "body.contracts", "they have %d bytes; send at most %d in each request", len(r.Body), record.MaxPolicies)
+	default:
+		return refuse(http.StatusUnprocessableEntity, "request", "%v", err)
+	}
 }

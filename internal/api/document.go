@@ -50,17 +50,17 @@ func document() huma.Config {
 
 // What each status means, with its codes.
 var statuses = map[int]string{
-	http.StatusBadRequest:            "`malformed`: the body is not JSON, or the node cannot make out what was signed. A signed write may still be taken.",
+	http.StatusBadRequest:            "`malformed`: the body is not JSON.",
 	http.StatusUnauthorized:          "`unauthenticated`: there are no credentials. `bad_credentials`: they are false, unknown, expired or revoked.",
 	http.StatusPaymentRequired:       "`cap_reached`: this application has spent what its own cap allows. Raise the cap, or wait for `Retry-After`.",
 	http.StatusForbidden:             "`forbidden`: this application may not. `insufficient_scope`: it may, but not with this key or token.",
 	http.StatusNotFound:              "`not_found`: it does not exist. A question was never acknowledged.",
-	http.StatusConflict:              "`conflict`: the name is taken by something different. `idempotency_key_reused`: the key was used with another body. `not_appealable`: it is too early or too late, or this side has no appeal left. `answer_changed`: the answer that an appeal names has been overturned. `not_ended`: the question is still open.",
+	http.StatusConflict:              "`conflict`: the name is taken by something different. `idempotency_key_reused`: the key was used with another body. `text_erased`: this request was taken under the key, but its words have been erased and cannot be compared. `not_appealable`: it is too early or too late, or this side has no appeal left. `answer_changed`: the answer that an appeal names has been overturned. `not_ended`: the question is still open.",
 	http.StatusGone:                  "`record_expired`: this node no longer keeps the votes. The result and its proof are kept for good.",
-	http.StatusRequestEntityTooLarge: "`too_large`: send less. A signed write may still be taken.",
+	http.StatusRequestEntityTooLarge: "`too_large`: send less.",
 	http.StatusUnprocessableEntity:   "`invalid`: a field is malformed, or does not suit the template. `unknown_parameter`: the query has one that this operation does not take.",
 	http.StatusTooManyRequests:       "`overloaded`: the validators have too much work. `rate_limited`: this application has used its share. Both come with `Retry-After`.",
-	http.StatusServiceUnavailable:    "`unavailable`: this node cannot be sure. A write may still be taken, so send the same request to another node.",
+	http.StatusServiceUnavailable:    "`unavailable`: this node cannot be sure. A write may still be taken, so send the same request to another node. `unverified`: the node cannot verify what was signed, for the reason that it gives. That may still be taken, so mend the write and keep its key.",
 }
 
 // Anyone may read these, and credentials change nothing. Other reads show more with them.

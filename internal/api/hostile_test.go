@@ -98,7 +98,7 @@ func TestAStrangerWhoSkipsTheSchemaGetsNothingFinal(t *testing.T) {
 		"POST /v1/contracts/kessa/watch", "DELETE /v1/contracts/kessa/watch", "POST /v1/contracts/kessa/sweeps",
 	} {
 		for _, body := range []string{"", "null", "[]", "7", "{}", `{"args":null,"contracts":null,"params":null,"links":[null],"key":null,"overturns":-1}`, `{"args":[{"statement":1}]}`} {
-			if response, text := n.curl(0, write, body, headers...); response.StatusCode != http.StatusBadRequest && response.StatusCode != http.StatusUnauthorized {
+			if response, text := n.curl(0, write, body, headers...); response.StatusCode != http.StatusServiceUnavailable || !strings.Contains(text, `"code":"unverified"`) {
 				t.Errorf("%s with %s: got %d %.200s", write, body, response.StatusCode, text)
 			}
 		}

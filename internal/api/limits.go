@@ -49,7 +49,7 @@ func guard(mux, signed *http.ServeMux) http.Handler {
 			return
 		}
 		if r.Method == http.MethodPost && r.URL.Path != epochsPath && r.URL.Path != forksPath && r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) == "" {
-			anonymous().write(w)
+			v.temper(anonymous()).write(w)
 			return
 		}
 		// A signature covers the body, so a stranger can have any body decoded.

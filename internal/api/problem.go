@@ -26,7 +26,7 @@ const maxFaults = 20
 type problem struct {
 	client.Problem
 	header http.Header
-	final  bool // it is about what was signed: see [unread]
+	final  bool // nobody holds a signature that could undo it: see [unverified]
 }
 
 // huma makes its own refusals through this hook. Ours never echo the input.
@@ -151,7 +151,6 @@ func anonymous() *problem {
 }
 
 var refusalStatus = map[accounts.RefusalCode]int{
-	accounts.Unsigned:    http.StatusUnauthorized,
 	accounts.Forbidden:   http.StatusForbidden,
 	accounts.NotFound:    http.StatusNotFound,
 	accounts.Invalid:     http.StatusUnprocessableEntity,
@@ -165,6 +164,9 @@ var refusalStatus = map[accounts.RefusalCode]int{
 
 // refused passes on the hall's refusal.
 func refused(r *accounts.Refusal) *problem {
+	if r.Code == accounts.Unsigned { // This node has verified it, so a key has just ended, or a clock is wrong.
+		return unsure(r)
+	}
 	p := refuse(cmp.Or(refusalStatus[r.Code], http.StatusUnprocessableEntity), r.Field, "%s", strings.TrimPrefix(r.Detail, r.Field+": "))
 	switch {
 	case r.Code == accounts.Full && r.Field == "network":

@@ -69,10 +69,6 @@ func (s *server) asking(ctx context.Context, from Credentials, contract, key str
 		return nil, refuse(http.StatusUnprocessableEntity, "body.args.statement", "send it once, as statement beside args, since args go on the log")
 	case from.Signature == "" && !bytes.HasPrefix(r.Body, []byte("{")):
 		return nil, refuse(http.StatusUnprocessableEntity, "body.args", "they are not an object; send {} if there are none")
-	case len(r.Body) > record.MaxArgs:
-		return nil, refuse(http.StatusRequestEntityTooLarge, "body.args", "they have %d bytes; send at most %d", len(r.Body), record.MaxArgs)
-	case len(r.Metadata) > record.MaxMetadata:
-		return nil, refuse(http.StatusRequestEntityTooLarge, "body.metadata", "it has %d bytes; send at most %d", len(r.Metadata), record.MaxMetadata)
 	}
 	l := &letter{Request: r, contract: contract}
 	if err := s.authenticateLetter(ctx, from, l, "body.statement", body.Statement+lifted, body.Salt); err != nil {

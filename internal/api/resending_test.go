@@ -1,6 +1,10 @@
 package api_test
 
 import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,10 +16,13 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
 // eavesdropper serves a node honestly, and keeps its last write to send again.
@@ -73,13 +80,14 @@ func TestARefusedRequestStaysRefused(t *testing.T) {
 func TestAWriteIsSignedForAShortTime(t *testing.T) {
 	n := newNetwork(t)
 	for until, status := range map[time.Time]int{
-		time.Now().Add(record.SignatureLife): 202, time.Now().Add(-time.Second): 401, time.Now().Add(time.Hour): 401, time.UnixMilli(0): 401,
+		time.Now().Add(record.SignatureLife): 202, time.Now().Add(-time.Second): 503, time.Now().Add(time.Hour): 503, time.UnixMilli(0): 503,
 	} {
 		r := record.Request{Kind: record.Ask, App: "acme", Key: "k", Subject: "kessa", Body: []byte("{}"), Until: until.UnixMilli()}
 		r.Sign(n.config.Network, n.key)
 		signed := []string{"Idempotency-Key: k", "Tallyhall-App: acme", fmt.Sprintf("Tallyhall-Signature: %x", r.Signature)}
-		n.expect(0, "POST /v1/contracts/kessa/questions", `{"args":{}}`, status, "", append(signed, fmt.Sprint("Tallyhall-Until: ", r.Until))...)
-		n.expect(0, "POST /v1/contracts/kessa/questions", `{"args":{}}`, 401, "signature of request", append(signed, fmt.Sprint("Tallyhall-Until: ", r.Until+1))...)
+		want := map[int]string{202: "receipt", 503: "check your clock"}[status]
+		n.expect(0, "POST /v1/contracts/kessa/questions", `{"args":{}}`, status, want, append(signed, fmt.Sprint("Tallyhall-Until: ", r.Until))...)
+		n.expect(0, "POST /v1/contracts/kessa/questions", `{"args":{}}`, 503, "signature of request", append(signed, fmt.Sprint("Tallyhall-Until: ", r.Until+1))...)
 	}
 }
 
@@ -310,13 +318,20 @@ func TestAHoldersAppealOfNoQuestionStaysRefused(t *testing.T) {
 	}
 }
 
+// sign makes a request acme's, and returns its headers.
+func (n *network) sign(r *record.Request, key ed25519.PrivateKey) []string {
+	r.App, r.Until = "acme", time.Now().Add(record.SignatureLife).UnixMilli()
+	r.Sign(n.config.Network, key)
+	return []string{
+		"Idempotency-Key: " + r.Key, "Tallyhall-App: acme", fmt.Sprintf("Tallyhall-Key: %x", key.Public()),
+		fmt.Sprintf("Tallyhall-Signature: %x", r.Signature), fmt.Sprint("Tallyhall-Until: ", r.Until),
+	}
+}
+
 // sendSigned signs a request, and sends it in a body that the signature does not cover. It returns the request as a liar could carry it.
 func (n *network) sendSigned(path, body string, r record.Request, status int) *record.Request {
 	n.t.Helper()
-	r.App, r.Until = "acme", time.Now().Add(record.SignatureLife).UnixMilli()
-	r.Sign(n.config.Network, n.key)
-	n.expect(0, "POST "+path, body, status, "", "Idempotency-Key: "+r.Key,
-		"Tallyhall-App: acme", fmt.Sprintf("Tallyhall-Signature: %x", r.Signature), fmt.Sprint("Tallyhall-Until: ", r.Until))
+	n.expect(0, "POST "+path, body, status, "", n.sign(&r, n.key)...)
 	return &r
 }
 
@@ -336,7 +351,7 @@ func TestAQuestionThatTheSchemaRefusesIsNeverTaken(t *testing.T) {
 			body = "{}"
 		}
 		if key == "spaced" { // No body can carry it, so this one is not what was signed.
-			status = http.StatusUnauthorized
+			status = http.StatusServiceUnavailable
 		}
 		n.wantNeverTaken("/v1/contracts/kessa/questions", body, record.Request{Kind: record.Ask, Key: key, Subject: "kessa", Body: []byte(args)}, status)
 	}
@@ -373,17 +388,17 @@ func TestWhatTheLogWouldTakeGetsNoFinalRefusal(t *testing.T) {
 		"member": {path, `,"x":1`, record.Request{}, 202},
 		"query":  {path + "?x=1", "", record.Request{}, 202},
 		"salt":   {path, `,"salt":"none"`, record.Request{}, 202},
-		"type":   {path, `,"links":1`, record.Request{}, 400},
-		"path":   {"/v1/contract/kessa/questions", "", record.Request{}, 400},
-		"links":  {path, `,"links":[""]`, record.Request{}, 400},
-		"text":   {path, fmt.Sprintf(`,"statement":%q,"salt":"%x"`, long.Words, long.Salt), record.Request{Text: long.Hash()}, 400},
+		"type":   {path, `,"links":1`, record.Request{}, 503},
+		"path":   {"/v1/contract/kessa/questions", "", record.Request{}, 503},
+		"links":  {path, `,"links":[""]`, record.Request{}, 503},
+		"text":   {path, fmt.Sprintf(`,"statement":%q,"salt":"%x"`, long.Words, long.Salt), record.Request{Text: long.Hash()}, 503},
 	} {
 		r := c.signed
 		r.Kind, r.Key, r.Subject, r.Body = record.Ask, key, "kessa", []byte("{}")
 		sent := n.sendSigned(c.path, `{"args":{}`+c.members+`}`, r, c.status)
 		if c.path == path {
 			row := fmt.Sprintf(`{"contract":"kessa","key":%q,"until":%d,"signature":"%x","args":{}%s}`, key, sent.Until, sent.Signature, c.members)
-			want := map[int]string{202: `"receipt"`, 400: `"status":400`}[c.status]
+			want := map[int]string{202: `"receipt"`, 503: `"status":503,"code":"unverified"`}[c.status]
 			n.expect(0, "POST /v1/questions", `{"questions":[`+row+`]}`, 200, want, "Tallyhall-App: acme", "Authorization: ")
 		}
 		if _, refusal, _ := n.nodes[1].Submit(t.Context(), sent); refusal != nil {
@@ -393,11 +408,87 @@ func TestWhatTheLogWouldTakeGetsNoFinalRefusal(t *testing.T) {
 	n.expect(0, "POST "+path, `{"links":1}`, 401, "in hexadecimal", "Tallyhall-App: acme", "Tallyhall-Signature: none")
 }
 
-// Promise A32 is that nothing changes after any status from 400 to 422.
+// Promise A32 is that nothing changes after any status from 400 to 422. Each envelope here is spoilt, and a liar has the true request.
 func TestAWriteThatGot400IsNeverTaken(t *testing.T) {
-	known.Bug(t, "D56")
-	spoilt := record.Request{Kind: record.Ask, Key: "k", Subject: "kessa", Body: []byte("{}")}
-	newNetwork(t).wantNeverTaken("/v1/contracts/kessa/questions", `{"args":{},"links":1}`, spoilt, http.StatusBadRequest)
+	n := newNetwork(t)
+	const body = `{"args":{}}`
+	for key, spoilt := range map[string]struct{ line, body, header string }{
+		"a-wrong-type":   {ask, `{"args":{},"links":1}`, ""},
+		"no-json":        {ask, `{"args":{}`, ""},
+		"no-body":        {ask, "", ""},
+		"padding":        {ask, body + strings.Repeat(" ", 100_000), ""},
+		"other-args":     {ask, `{"args":{"incident":"x"}}`, ""},
+		"long-args":      {ask, `{"args":{"incident":"` + strings.Repeat("x", 9000) + `"}}`, ""},
+		"another-method": {"PUT /v1/contracts/kessa/questions", body, ""},
+		"another-path":   {"POST /v1/kessa", body, ""},
+		"another-route":  {"POST /v1/questions/none/appeals", body, ""},
+		"no-app":         {ask, body, "Tallyhall-App: "},
+		"another-app":    {ask, body, "Tallyhall-App: nobody"},
+		"another-key":    {ask, body, "Tallyhall-Key: " + strings.Repeat("11", 32)},
+		"another-expiry": {ask, body, "Tallyhall-Until: 1"},
+	} {
+		r := record.Request{Kind: record.Ask, Key: key, Subject: "kessa", Body: []byte("{}")}
+		headers := append(n.sign(&r, n.key), "Authorization: ", cmp.Or(spoilt.header, "Accept: */*"))
+		n.expect(0, spoilt.line, spoilt.body, http.StatusServiceUnavailable, `"code":"unverified"`, headers...)
+		if _, refusal, _ := n.nodes[1].Submit(t.Context(), &r); refusal != nil {
+			t.Errorf("control, %s: %v", key, refusal)
+		}
+	}
+}
+
+// A liar carries the write while its key is live, which is between the two replies.
+func TestAWriteUnderAKeyThatIsNotLiveGetsNoRefusal(t *testing.T) {
+	n := newNetwork(t)
+	public, secret, _ := ed25519.GenerateKey(nil)
+	desk := client.Key{PublicKey: hex.EncodeToString(public), Scopes: []string{"ask"}}
+	r := record.Request{Kind: record.Ask, Key: "k", Subject: "kessa", Body: []byte("{}")}
+	headers := n.sign(&r, secret)
+	n.expect(0, ask, `{"args":{}}`, http.StatusServiceUnavailable, "has no such key", headers...)
+	check(t, n.client().AddKey(t.Context(), desk))
+	if _, refusal, _ := n.nodes[1].Submit(t.Context(), &r); refusal != nil {
+		t.Fatalf("control: %v", refusal)
+	}
+	check(t, n.client().RevokeKey(t.Context(), desk.PublicKey))
+	n.expect(0, ask, `{"args":{}}`, http.StatusServiceUnavailable, "has no such key", headers...)
+}
+
+func TestAWriteThatGot413IsNeverTaken(t *testing.T) {
+	n, long := newNetwork(t), `{"incident":"`+strings.Repeat("x", record.MaxArgs)+`"}`
+	n.wantNeverTaken("/v1/contracts/kessa/questions", `{"args":`+long+`}`, record.Request{Kind: record.Ask, Key: "k", Subject: "kessa", Body: []byte(long)}, http.StatusRequestEntityTooLarge)
+}
+
+func TestAWriteWithNoSignatureGets401(t *testing.T) {
+	n, nobody := newNetwork(t), []string{"Authorization: ", "Tallyhall-App: nobody"}
+	n.expect(0, ask, `{"args":{}}`, http.StatusUnauthorized, "bad_credentials", append(nobody, "Tallyhall-Signature: none")...)
+	n.expect(0, "POST /v1/questions", `{"questions":[{"signature":"none"}]}`, http.StatusUnauthorized, "bad_credentials", nobody...)
+}
+
+// A crowded node's log has no room, which it does not remember.
+type crowded struct{ *node }
+
+func (crowded) Submit(context.Context, *record.Request) (seal.Proof, *accounts.Refusal, error) {
+	return seal.Proof{}, &accounts.Refusal{Code: accounts.Full}, nil
+}
+
+// The node signed it, but has put it on the log, from where anyone could carry it again once an answer stands.
+func TestABearersWriteThatWasCarriedIsRefusedOnlyForGood(t *testing.T) {
+	n := newNetwork(t)
+	appeal := "POST /v1/questions/" + n.ask("k") + "/appeals"
+	n.expect(n.serve(api.New(n.nodes[0].config, crowded{n.nodes[0]})), appeal, "{}", http.StatusServiceUnavailable, "could take another")
+	n.expect(0, appeal, "{}", http.StatusConflict, "not_appealable") // control
+}
+
+// Sending it again would not help, so an SDK must not wait for its deadline. Nor may it say that the write was refused for good.
+func TestAnSDKGivesUpOnAWriteThatCannotBeVerified(t *testing.T) {
+	_, unknown, _ := ed25519.GenerateKey(nil)
+	c := newNetwork(t).clientFor("acme", unknown)
+	_, alone := c.Ask(t.Context(), "kessa", "k", nil)
+	_, _, together := c.AskAll(t.Context(), []client.Row{{Contract: "kessa", Key: "k"}})
+	for _, err := range []error{alone, together} {
+		if client.ErrorCode(err) != client.CodeUnverified || client.RefusedForGood(err) {
+			t.Errorf("it ended with %v", err)
+		}
+	}
 }
 
 // If the first row is refused, its key is free, and a liar could carry the second.
@@ -462,4 +553,6 @@ func TestAClaimWhoseStatementWasErasedIsNotToldToUseANewKey(t *testing.T) {
 	n.expect(0, ask, body, 202, "receipt")
 	check(t, n.client().Erase(t.Context(), "kessa", client.QuestionID("acme", "k")))
 	n.expect(0, ask, body, 409, "a new key would send it twice", bearer(second))
+	n.expect(0, ask, body, 409, `"code":"text_erased"`, bearer(second)) // A program acts on the code.
+	n.expect(0, ask, strings.Replace(body, "{}", `{"incident":"x"}`, 1), 409, `"code":"idempotency_key_reused"`, bearer(second))
 }

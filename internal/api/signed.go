@@ -16,8 +16,9 @@ import (
 // refused the envelope would thus say "no" to what may yet be taken. Nor can the log note such a
 // refusal, or any liar could have a true write refused by spoiling a copy.
 //
-// So a signed write is judged by what was signed, and by the books alone. A node that
-// cannot make out what was signed says just that, and nothing that is final.
+// So a signed write is judged by what was signed, and by the books alone. Until a node has
+// verified the signature under a live key, it can only say that it cannot be sure. That goes for
+// bad credentials too: a key may yet be added, and a copy may have been taken before one ended.
 
 // signedRoutes are the API's routes without its schema.
 func (s *server) signedRoutes() *http.ServeMux {
@@ -42,23 +43,37 @@ func signedWrite(r *http.Request) bool {
 
 // temper returns a refusal as it may be told at this point of the visit.
 func (v *visit) temper(p *problem) *problem {
-	if v.caller.app != "" || !signedWrite(v.request) {
+	switch {
+	case v.caller.app != "" || !signedWrite(v.request):
 		return p
+	case v.request.URL.Path == batchPath:
+		return unverified(p)
 	}
-	told := unread(p)
-	signature, err := hex.DecodeString(v.request.Header.Get(client.HeaderSignature))
-	if told != p && v.request.URL.Path != batchPath && (err != nil || len(signature) != ed25519.SignatureSize) { // That is the first thing to mend.
-		return unauthorised("header."+client.HeaderSignature, "send the %d bytes of an Ed25519 signature, in hexadecimal", ed25519.SignatureSize)
-	}
-	return told
+	return temperFor(v.request.Header.Get(client.HeaderSignature), "header."+client.HeaderSignature, p)
 }
 
-// unread takes the finality out of a refusal that was given before the write's signature was read.
-func unread(p *problem) *problem {
-	if p.final || p.Status != http.StatusNotFound && p.Status != http.StatusUnprocessableEntity {
+// temperFor is temper for one write. If what stands for its signature is none, there is nothing that anyone could carry.
+func temperFor(signature, field string, p *problem) *problem {
+	switch {
+	case isSignature(signature):
+		return unverified(p)
+	case p.Status == http.StatusUnauthorized:
 		return p
 	}
-	told := newProblem(http.StatusBadRequest, p.Detail+"; what was signed may still be taken, so keep its idempotency key")
+	return unauthorised(field, "send the %d bytes of an Ed25519 signature, in hexadecimal", ed25519.SignatureSize)
+}
+
+func isSignature(text string) bool {
+	signature, err := hex.DecodeString(text)
+	return err == nil && len(signature) == ed25519.SignatureSize
+}
+
+// unverified turns a refusal that is not known to be of what was signed into a reply that promises nothing.
+func unverified(p *problem) *problem {
+	if p.final || p.Status >= http.StatusInternalServerError {
+		return p
+	}
+	told := newProblem(http.StatusServiceUnavailable, p.Detail+"; what was signed may still be taken, so keep its idempotency key")
 	told.Errors = p.Errors
-	return told
+	return told.coded(client.CodeUnverified)
 }

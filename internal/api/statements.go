@@ -145,6 +145,9 @@ func (s *server) firstSalt(ctx context.Context, l *letter) ([]byte, error) {
 		if first.Digest().String() != text.Request {
 			continue
 		}
+		if !s.erasedAt(l.contract, l.question, text.App).Before(text.FiledAt) {
+			return nil, refuse(http.StatusConflict, client.HeaderKey, otherWords).coded(client.CodeTextErased)
+		}
 		ctx, cancel := context.WithTimeout(ctx, searchLimit)
 		defer cancel()
 		salt, err := s.cfg.Keeper.Recall(ctx, s.roster(l.contract), l.Request, l.text, first.Text)

@@ -54,7 +54,7 @@ func (s *server) carry(ctx context.Context, r *record.Request) (*client.Receipt,
 	switch {
 	case refusal == nil:
 		return nil, unsure(errors.New("the hall refused a copy of the request, but would take one now"))
-	case unsettled(ctx, refusal):
+	case refusal.Unsettled: // Everyone has seen its signature by now, even if this node made it.
 		return nil, unsure(errors.New("the hall refused a copy of the request, but could take another"))
 	case refusal.Code == accounts.TooLate:
 		if receipt, err := s.takenEarlier(r); receipt != nil || err != nil {
@@ -65,7 +65,7 @@ func (s *server) carry(ctx context.Context, r *record.Request) (*client.Receipt,
 }
 
 // unsettled reports whether a refusal must not be told yet, since others may
-// hold the request's signature, and could have it taken later. Nobody else has one that this node made.
+// hold the request's signature, and could have it taken later. Nobody else has one that this node made and has not carried.
 func unsettled(ctx context.Context, refusal *accounts.Refusal) bool {
 	return refusal.Unsettled && visitOf(ctx).caller.secret == nil
 }

@@ -13,17 +13,23 @@ The TypeScript and Python tests send a claim again under another key, but not an
 
 **Cost.** Each appeal leaves a row on the shelf. Problems have a new field.
 
-**Left.** Once a text has been erased its salt is gone, as it must be, so the same words under another key get 409. Nothing is asked or filed twice.
-No fix is possible. Three things are promised of a request under a used key: the same words get 202, other words get 409, and nobody can test guesses at an erased text.
-If the first two held after an erasure, the status itself would tell any token whether its guess was right. That is so however the salt is made or kept, a secret that all of an application's tokens share included.
-So one of the three must go, and there are only two other choices. To give up the third would let a thief with any token read a short statement that was erased.
-To give up the second would acknowledge words that nobody has ever kept, in place of those that were filed. The 409 loses nothing: it says that the first request stands, and the question can be read by its id.
-The first key is no exception. It holds the salt, so it can send the same request again, and test guesses too.
-`TestAnErasedStatementCannotBeGuessedUnderAnotherToken` holds the third, and `TestTheSameBodyIsTheSameQuestionAfterAnErasure` is marked as expected to fail.
+**Left.** Once a text has been erased, the same words under another of the application's keys get 409 `text_erased`, and not 202. Nothing is asked or filed twice, and the first request stands.
+
+No fix is possible. An erasure promises that the text and its salt are overwritten. What the nodes then have is a hash under 128 secret bits, and the second key knows nothing of those.
+So nothing that they can work out together depends on the words, and the same words must get the reply that other words get. Yet the same words are promised 202, and other words 409. These are all the ways out:
+
+- **Keep something that tells them apart,** be it the salt, a second hash, or a secret that the application's keys share. Then any token, even one that may only ask, can find out an erased text by guessing, and statements are often short or follow a form.
+  A shared secret is worst, since a revoked key would keep it, and could test guesses at later texts with no node's help. To allow only a few guesses would leak less, but after those the same words would get 409 again.
+- **Give any words 202.** Two claims with one key, that differ only in their statements, would then pass for one. The second would be acknowledged and lost.
+- **Give any words 409,** which loses nothing and reveals nothing. That is what is done.
+
+The first key holds the salt, so it can send the same request again, and test guesses too.
+`TestAnErasedStatementCannotBeGuessedUnderAnotherToken` holds that no other can, and `TestTheSameBodyIsTheSameQuestionAfterAnErasure` is marked as expected to fail.
 
 ## Found in attacking the fix
 
-That 409 said "use a new key", which would have asked the claim twice. It now says that the first request stands (`TestAClaimWhoseStatementWasErasedIsNotToldToUseANewKey`).
+That 409 said "use a new key", which would have asked the claim twice. Its code, `idempotency_key_reused`, told a program the same.
+It now has a code of its own, and says that the first request stands (`TestAClaimWhoseStatementWasErasedIsNotToldToUseANewKey`).
 
 The same words also got 409 while only a past keeper or a stand-in had them, since only the first keepers to answer were heard. The node now asks the others too, for up to two seconds,
 which is what other words may wait for their 409 (`TestAFirstSaltIsRecalledFromAPastKeeper`).

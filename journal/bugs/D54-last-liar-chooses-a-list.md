@@ -14,7 +14,7 @@ Nothing but 64 MiB bounded how many invented questions were read again. And if a
 
 **Left.** A liar who is asked first can still leave questions out, or end a list early, as before D17's fix. It can also have up to 1,000 questions read again.
 
-Its cursor can also rewind a list, and it can list a real question that the filter would not. `TestALiarWhoIsAskedFirstChoosesWhatAListLeavesOut` shows a list that is cut, ended and rewound, and that an invented question is dropped.
+It can list a real question that the filter would not, but can no longer [repeat any](D57-rewound-list.md). `TestALiarWhoIsAskedFirstChoosesWhatAListLeavesOut` shows a list that is cut and ended, and that an invented question is dropped.
 
 That breaks no promise. The guide has always called a list one node's word, as the SDKs and `tallyhall questions --help` do, and neither a command nor Brightwater acts on one.
 Promises A18 and A19 are of what an honest node lists. The "result left out" of A29 is the stream's, which is proved to have no gap.

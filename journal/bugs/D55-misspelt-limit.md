@@ -18,3 +18,5 @@ The compiler catches that only in an object that is written out in the call.
 A limit that was spelt rightly could still be none. TypeScript signed a cap of `NaN` or `""`, as an unset variable gives, as no cap, and an `expires_at` of `""` as never.
 In TypeScript and Python, an expiry at the start of 1970 was signed as 0, which on the log is never. All now throw, and sign nothing.
 The tests are "a limit that cannot be read is not signed as no limit" and `test_a_key_that_expired_in_1970_is_not_signed_as_one_that_never_does`.
+
+A second attack found the same in Python: a cap of `None` or `""` removed the cap, and an `expires_at` of `""` was never. Both now raise (`test_a_limit_that_cannot_be_read_is_not_signed_as_no_limit`).

@@ -22,7 +22,7 @@ a claim that had been filed afresh was paid twice, and a claimant's appeals were
 A refused signed request now goes on the log once, and counts against what its node may waste for that application: by the prices, about four a second at each of 400 nodes. Past that the node says 503.
 Each revocation leaves a row on the shelf.
 
-**Left.** A 400, a 401, a 402, a 413, a 429 and silence are not final until the signature expires ([D56](D56-refusals-that-are-not-final.md)).
+**Left.** A 429, a 503 and silence are not final until the signature expires, and do not say that they are. [D56](D56-refusals-that-are-not-final.md) has the rest.
 A node that is sent a bearer token signs for itself, and its refusals are not noted.
 
 ## Found in attacking the fix
@@ -42,7 +42,7 @@ Three cases had been left open. All are fixed. Two more are in [D34](D34-refused
   and past that says 503, which promises nothing. By the prices that is one refusal in 12 s at each of 400 nodes, and some thirty a second at each of four. A refusal now stays on the shelf for 15 minutes at most, where it was an hour.
   `TestAHoldersRefusalHoldsBeforeItsPolicyIsMade`, `TestAHoldersAppealOfNoQuestionStaysRefused` and `TestStrangersCannotUseUpTheRefusalsOfTrueHolders` show it.
 - **An erasure of a question that had not been asked.** The SDKs send its contract in the query, so that a node can check it and carry it, and the books refuse an erasure of no question.
-  Without the contract it gets 401, which is not final. In `TestAnErasureOfNoQuestionStaysRefused` the liar now sends the query again too, and the test asserts the same.
+  Without the contract it gets 503 `unverified`. In `TestAnErasureOfNoQuestionStaysRefused` the liar now sends the query again too, and the test asserts the same.
 - **An appeal that got no reply, carried against a later answer.** An appeal now names its answer, by how many had been overturned before it, and the books refuse it against any other.
   The number is signed beside the digest, so an appeal that was taken is the same one when it is sent again, whatever has changed since. It can only grow, so that refusal needs no note.
   A caller that gives none means the answer that stands. The SDKs then sign for the first, and for the next only once over a third of the nodes say that it has changed, which takes no right to read.

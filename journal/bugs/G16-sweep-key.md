@@ -13,4 +13,4 @@
 ## The other commands
 
 `appeal`, and `contract amend`, `renew` and `cancel`, made a random key too, and never gave it. Run again after a timeout, an appeal could be filed twice, and use up the side's last.
-`ask` did not give its key after a 401 or a 402, which are not final either. All six now give it unless they are refused for good: `TestAWriteThatMayYetBeTakenGivesItsKey`.
+`ask` did not give its key after a 401 or a 402, which were not final either. All six now give it unless they are refused for good: `TestAWriteThatMayYetBeTakenGivesItsKey`.

@@ -228,7 +228,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D53](D53-idle-stream-keeps-a-refusal.md): in Python, a node that served an empty stream did not take back its refusal
 - [D54](D54-last-liar-chooses-a-list.md): the liar who answered last chose a list, and could hang it
 - [D55](D55-misspelt-limit.md): in TypeScript, a misspelt limit was no limit
-- [D56](D56-refusals-that-are-not-final.md): a signed write that got 400, 401, 402 or 413 can still be taken
+- [D56](D56-refusals-that-are-not-final.md): a signed write that got 400, 401, 402 or 413 could still be taken
+- [D57](D57-rewound-list.md): a liar's cursor had an SDK list a result twice
 
 ## Found from outside
 

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -239,7 +238,7 @@ func (d *Dev) start(ctx context.Context) (err error) {
 		return err
 	}
 	// If the first key has been revoked, the cluster was up before, and has its contract.
-	if err := d.createContract(ctx); err != nil && client.StatusCode(err) != http.StatusUnauthorized {
+	if err := d.createContract(ctx); err != nil && client.ErrorCode(err) != client.CodeUnverified {
 		return fmt.Errorf("create the contract %s: %w", Contract, err)
 	}
 

@@ -94,7 +94,7 @@ def test_a_key_is_rotated_and_an_old_claim_can_still_be_sent_again(dev: Any, hal
     new = connect(dev, token=token)
     new.revoke_key(public_key)
     assert new.ask("acme-1", "claim-1", statement="In my own words.").id == first.id
-    with pytest.raises(RefusedError, match="401"):
+    with pytest.raises(RefusedError, match=r"503.*been revoked"):
         old.ask("acme-1", "claim-2")
 
     reader, _ = new.create_token("reader", ["read"], expires_at=NOW + timedelta(1))

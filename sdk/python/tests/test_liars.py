@@ -339,6 +339,17 @@ def test_a_liar_cannot_have_more_than_a_page_read_again() -> None:
     assert listed([{"id": FINAL["id"], "status": "pending"}] * 1001, 404, "not_found") == ([], 0)
 
 
+def test_a_cursor_that_rewinds_a_list_repeats_nothing() -> None:
+    pending = {"id": FINAL["id"], "status": "pending"}
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        page = {"questions": [pending, FINAL], "contracts": [{"id": "kessa"}]}
+        return httpx.Response(200, json=page | {"next": "" if "cursor" in request.url.params else "0."})
+
+    assert [q["status"] for q in client(reply, 1).questions()] == ["pending", "final"]
+    assert len(list(client(reply, 1).contracts())) == 1
+
+
 def test_a_list_is_not_cut_short_in_silence_by_a_revocation() -> None:
     with pytest.raises(RefusedError):
         listed([FINAL], 401, "bad_credentials")
@@ -397,14 +408,24 @@ def test_a_key_that_expired_in_1970_is_not_signed_as_one_that_never_does() -> No
         hall.create_token("desk", ["read"], expires_at=datetime.fromtimestamp(0, UTC))
 
 
-@pytest.mark.parametrize("status", [400, 402, 413, 422])
+def test_a_limit_that_cannot_be_read_is_not_signed_as_no_limit() -> None:
+    hall = client(lambda request: httpx.Response(422, json={"code": "invalid"}), 1)
+    unset: list[Any] = [None, ""]
+    for limit in unset:
+        with pytest.raises(TypeError):
+            hall.set_cap(daily=limit)
+    with pytest.raises(TypeError):
+        hall.create_token("desk", ["read"], expires_at=unset[1])
+
+
+@pytest.mark.parametrize("status", [400, 402, 413, 422, 503])
 def test_a_refusal_says_whether_it_is_for_good_and_the_write_has_had_no_other_key(status: int) -> None:
     keys = set()
 
     def refuse(request: httpx.Request) -> httpx.Response:
         keys.add(request.headers["Idempotency-Key"])
-        return httpx.Response(status, json={})
+        return httpx.Response(status, json={"code": "unverified"} if status == 503 else {})
 
     with pytest.raises(RefusedError) as refusal:
         client(refuse, 4).ask(ROW.contract, ROW.key)
-    assert (refusal.value.for_good, keys) == (status == 422, {ROW.key})
+    assert (refusal.value.for_good, keys) == (status in (402, 422), {ROW.key})

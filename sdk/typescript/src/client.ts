@@ -329,7 +329,7 @@ export class Tallyhall extends Office {
       return this.#session.nodes.anywhere(call, this.#session.signal(options));
     };
     const read = (path: string) => witnessedPage(this.#session, path, reread, options);
-    for await (const page of this.#session.pages(list, filter, options, read)) yield* page.questions;
+    yield* this.#session.list<Reported>(list, "questions", filter, options, read);
   }
 
   /** Returns a row's request, and the body that carries it. A statement among the arguments is taken out. */

@@ -32,9 +32,9 @@ export class RefusedError extends Error {
     return this.problem.code;
   }
 
-  /** Whether a write will never be taken. If not, a node that has seen it may still carry it, so keep its key. */
+  /** Whether a write will never be taken. If not, as after `unverified` or a proxy's 400, keep its key. */
   get forGood(): boolean {
-    return [403, 404, 409, 422].includes(this.problem.status);
+    return [402, 403, 404, 409, 422].includes(this.problem.status);
   }
 }
 

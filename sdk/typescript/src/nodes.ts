@@ -49,7 +49,8 @@ export class Witnesses {
   /** Counts a refusal. Two are enough for "busy", since asking many more would add to the load. */
   refusal({ status, code, salt }: Problem, node: string): Count {
     const needed = Math.min(this.among, status === 429 ? 2 : Math.max(2, this.#beyondLiars));
-    if (!(status >= 400 && status < 500) || status === 408) return { given: 0, needed };
+    const unverified = status === 503 && code === "unverified"; // It would be so however often it was sent.
+    if (!((status >= 400 && status < 500) || unverified) || status === 408) return { given: 0, needed };
     return { given: add(this.#refusals, status === 429 ? "busy" : inFull([status, code, salt]), node), needed };
   }
 

@@ -2380,7 +2380,7 @@ export interface components {
         };
     };
     responses: {
-        /** @description `malformed`: the body is not JSON, or the node cannot make out what was signed. A signed write may still be taken. */
+        /** @description `malformed`: the body is not JSON. */
         BadRequest: {
             headers: {
                 [name: string]: unknown;
@@ -2389,7 +2389,7 @@ export interface components {
                 "application/problem+json": components["schemas"]["Problem"];
             };
         };
-        /** @description `conflict`: the name is taken by something different. `idempotency_key_reused`: the key was used with another body. `not_appealable`: it is too early or too late, or this side has no appeal left. `answer_changed`: the answer that an appeal names has been overturned. `not_ended`: the question is still open. */
+        /** @description `conflict`: the name is taken by something different. `idempotency_key_reused`: the key was used with another body. `text_erased`: this request was taken under the key, but its words have been erased and cannot be compared. `not_appealable`: it is too early or too late, or this side has no appeal left. `answer_changed`: the answer that an appeal names has been overturned. `not_ended`: the question is still open. */
         Conflict: {
             headers: {
                 [name: string]: unknown;
@@ -2434,7 +2434,7 @@ export interface components {
                 "application/problem+json": components["schemas"]["Problem"];
             };
         };
-        /** @description `too_large`: send less. A signed write may still be taken. */
+        /** @description `too_large`: send less. */
         RequestEntityTooLarge: {
             headers: {
                 [name: string]: unknown;
@@ -2443,7 +2443,7 @@ export interface components {
                 "application/problem+json": components["schemas"]["Problem"];
             };
         };
-        /** @description `unavailable`: this node cannot be sure. A write may still be taken, so send the same request to another node. */
+        /** @description `unavailable`: this node cannot be sure. A write may still be taken, so send the same request to another node. `unverified`: the node cannot verify what was signed, for the reason that it gives. That may still be taken, so mend the write and keep its key. */
         ServiceUnavailable: {
             headers: {
                 [name: string]: unknown;

@@ -91,9 +91,22 @@ export class Session {
     }
   }
 
-  /** Yields the items that each page has under a name. */
-  async *list<T>(path: string, name: string, filter: object, options?: CallOptions): AsyncGenerator<T> {
-    for await (const page of this.pages(path, filter, options)) yield* (page as Record<string, T[] | null>)[name] ?? [];
+  /** Yields the items that each page has under a name. Each comes once, though a liar's cursor can rewind a list. */
+  async *list<T>(
+    path: string,
+    name: keyof typeof identities,
+    filter: object,
+    options?: CallOptions,
+    read?: (path: string) => Promise<{ next?: string }>,
+  ): AsyncGenerator<T> {
+    const seen = new Set<unknown>();
+    for await (const page of this.pages(path, filter, options, read)) {
+      for (const item of (page as Record<string, Item[] | null>)[name] ?? []) {
+        const identity = identities[name](item);
+        if (!seen.has(identity)) yield item as T;
+        seen.add(identity);
+      }
+    }
   }
 
   adopt(draft: Draft): Request {
@@ -165,6 +178,17 @@ export class Session {
     return only.anywhere({ path: target, method, body, headers, believe: (reply: T) => reply }, signal);
   }
 }
+
+type Item = Record<string, unknown>;
+
+const identities = {
+  applications: ({ name }: Item) => name,
+  contracts: ({ id }: Item) => id,
+  // A question may come once open, and again ended.
+  questions: ({ id, status }: Item) => `${id} ${status === "pending" || status === "accepted"}`,
+  templates: ({ name }: Item) => name,
+  watches: ({ subject }: Item) => subject,
+};
 
 /** Escapes one part of a path as Go does, so that a node sees the target that was signed. */
 export function part(text: string): string {

@@ -246,6 +246,15 @@ test("a liar cannot have more than a page read again", async () => {
   assert.deepEqual([(await first).done, reads.length], [true, 0]);
 });
 
+test("a cursor that rewinds a list repeats nothing", async () => {
+  const page = { questions: [{ id: final.id, status: "pending" }, final], contracts: [{ id: "kessa" }] };
+  const hall = client(1, (url) => Response.json({ ...page, next: url.searchParams.get("cursor") ? "" : "0." }));
+  const listed: string[] = [];
+  for await (const { status } of hall.questions()) listed.push(status);
+  for await (const { id } of hall.contracts()) listed.push(id);
+  assert.deepEqual(listed, ["pending", "final", "kessa"]);
+});
+
 test("a list is not cut short in silence by a revocation", async () => {
   await assert.rejects(listing([final], 401, "bad_credentials").first, { code: "bad_credentials" });
 });
@@ -297,13 +306,14 @@ test("a limit that cannot be read is not signed as no limit", async () => {
 });
 
 test("a refusal says whether it is for good, and the write has had no other key", async () => {
-  for (const status of [400, 402, 413, 422]) {
+  for (const status of [400, 402, 413, 422, 503]) {
+    const problem = status === 503 ? { code: "unverified" } : {};
     const keys = new Set<string | null>();
     const hall = client(
       4,
-      (_url, _body, headers) => (keys.add(headers.get("Idempotency-Key")), Response.json({}, { status })),
+      (_url, _body, headers) => (keys.add(headers.get("Idempotency-Key")), Response.json(problem, { status })),
     );
-    await assert.rejects(hall.ask(row), (error: RefusedError) => error.forGood === (status === 422));
+    await assert.rejects(hall.ask(row), (error: RefusedError) => error.forGood === [402, 422].includes(status));
     assert.deepEqual([...keys], [row.key]);
   }
 });

@@ -100,7 +100,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     assert.equal((await hall.decide(claim)).seq, final.seq);
     assert.deepEqual((await hall.contract("once")).state, { claims_paid: 1, cover_left: 50, paid_so_far: 100 });
     await assert.rejects(hall.ask({ ...claim, args: {} }), refusal(409));
-    await assert.rejects(new Tallyhall({ ...config, key: generateKey().key }).ask(claim), refusal(401));
+    await assert.rejects(new Tallyhall({ ...config, key: generateKey().key }).ask(claim), { code: "unverified" });
     await assert.rejects(hall.get(questionId("acme", "never")), refusal(404));
   });
 

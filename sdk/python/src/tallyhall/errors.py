@@ -35,8 +35,8 @@ class RefusedError(TallyhallError):
         self.status = problem["status"]
         self.code = problem.get("code", "")
         """Stable, unlike the message: act on this."""
-        self.for_good = self.status in (403, 404, 409, 422)
-        """Whether a write will never be taken. If not, a node that has seen it may still carry it, so keep its key."""
+        self.for_good = self.status in (402, 403, 404, 409, 422)
+        """Whether a write will never be taken. If not, as after `unverified` or a proxy's 400, keep its key."""
 
 
 class UndeterminedError(TallyhallError):

@@ -80,7 +80,8 @@ class Witnesses:
         """Counts a refusal. Two are enough for "busy", since asking many more would add to the load."""
         busy = error.status == 429
         needed = min(self._among, 2 if busy else max(2, self._beyond_liars))
-        if not 400 <= error.status < 500 or error.status == 408:
+        unverified = (error.status, error.code) == (503, "unverified")  # It would be so however often it was sent.
+        if not (400 <= error.status < 500 or unverified) or error.status == 408:
             return Count(0, needed)
         word = "busy" if busy else in_full([error.status, error.code, error.problem.get("salt")])
         return Count(_add(self._refusals[word], node), needed)

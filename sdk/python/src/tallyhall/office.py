@@ -40,7 +40,7 @@ class Office:
         named: dict[str, object] = {"name": name} if name else {}
         signed = named | {"public": _base64(public_key), "scopes": [s for s in get_args(Scope) if s in scopes]}
         sent = named | {"public_key": public_key, "scopes": list(scopes)}
-        if expires_at:
+        if expires_at is not None:
             sent["expires_at"] = whole = expires_at.replace(microsecond=0)
             signed["expires"] = 1000 * int(whole.timestamp())
             if not signed["expires"]:  # On the log, 0 is never.
@@ -70,6 +70,8 @@ class Office:
 
     def set_cap(self, *, daily: int = 0, monthly: int = 0, pause_watches: bool = False) -> Receipt:
         """Replaces the cap, in tokens; 0 is no limit. At the cap, new questions are refused with the code `cap_reached`."""
+        if not all(isinstance(limit, int) for limit in (daily, monthly)):  # An unset variable must not remove the cap.
+            raise TypeError("a cap is a whole number")
         cap = {"daily": daily, "monthly": monthly, "pause_watches": pause_watches}
         request = self._session.request(Kind.SET_CAP, uuid4().hex, body=compact({k: v for k, v in cap.items() if v}))
         return self._session.acknowledge(request, "/v1/account/cap", request.body)

@@ -4,6 +4,7 @@ import re
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from datetime import datetime
+from operator import itemgetter
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
@@ -16,6 +17,13 @@ from .verifier import Verifier
 T = TypeVar("T")
 PAGE_SIZE = 1000
 UNKEYED = (Kind.PUBLISH, Kind.CREATE, Kind.ENROL)
+IDENTITIES: dict[str, Callable[[Any], object]] = {
+    "applications": itemgetter("name"),
+    "contracts": itemgetter("id"),
+    "questions": lambda q: (q["id"], q["status"] in ("pending", "accepted")),  # It may come once open, and again ended.
+    "templates": itemgetter("name"),
+    "watches": itemgetter("subject"),
+}
 
 
 class Session:
@@ -63,8 +71,13 @@ class Session:
     def items(
         self, path: str, name: str, filters: Mapping[str, object], read: Callable[[str], Any] | None = None
     ) -> Iterator[Any]:
+        """Yields each item once, though a liar's cursor can rewind a list."""
+        seen = set[object]()
         for page in self.pages(path, {**filters, "limit": PAGE_SIZE}, read):
-            yield from page.get(name) or ()
+            for item in page.get(name) or ():
+                if (identity := IDENTITIES[name](item)) not in seen:
+                    seen.add(identity)
+                    yield item
 
     def request(self, kind: Kind, key: str = "", subject: str = "", body: str = "", **beside: Any) -> Request:
         if kind not in UNKEYED and not re.fullmatch("[!-~]{1,128}", key):
