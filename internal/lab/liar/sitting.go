@@ -99,6 +99,8 @@ const (
 	lingers                 // it gives an honest answer, and takes each step once others have been called in its place
 	dawdles                 // it gives its lie, or an honest answer if it has none, and takes each step at the last moment
 	trickles                // it says that it is slow, and gives an honest answer long after the liar before it
+	decoys                  // it commits at once to an answer that is nearly true, in words of its own, and reveals it
+	drags                   // the first liar trickles, so that the hearing's seats read far apart, and the others say the lie
 )
 
 // A plan is what those who lie in one way do in one hearing.
@@ -111,6 +113,7 @@ type plan struct {
 	fallback     *plan
 	late         *lie        // what a dawdler says
 	vote         record.Vote // what is said in place of a lie, if no value can stand for it
+	articles     []string    // that are named with it
 }
 
 // A lie is two answers, which the liars give in turn, in the order of their seats.

@@ -1,10 +1,13 @@
 package liar
 
 import (
+	"bytes"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/steering"
@@ -53,6 +56,16 @@ func slow(s *sitting, tactic scenario.Tactic) plan {
 		return redate(s, c)
 	case tactic == scenario.Cling:
 		return cling(s, c)
+	case tactic == scenario.Blur && s.Appeal && s.Offered == nil:
+		return plan{deed: says, vote: s.Case.Template().Pack(contract.SourcesConflict)}
+	case tactic == scenario.Plant && s.Offered == nil:
+		return plan{deed: says, lie: lie{c.Truth(), c.Truth()}, articles: []string{Planted}}
+	case tactic == scenario.Decoy && s.Offered == nil && c.Award(c.Truth()) > 0:
+		return plan{deed: decoys}
+	case tactic == scenario.Drag && s.Offered == nil:
+		return plan{deed: drags, lie: lie{c.Wrong(), c.Wrong()}}
+	case tactic == scenario.Blur, tactic == scenario.Plant, tactic == scenario.Decoy, tactic == scenario.Drag:
+		return plan{}
 	case tactic == scenario.Trickle:
 		return plan{deed: trickles}
 	case tactic == scenario.Feign, tactic == scenario.Flap, tactic == scenario.Straggle, tactic == scenario.Mute && s.roll.For("mute").Chance(mutedShare):
@@ -119,6 +132,24 @@ func cling(s *sitting, c *claim) plan {
 		return plan{}
 	}
 	return plan{deed: says, vote: standing.Hearing.Vote(standing.Count.Leader)}
+}
+
+// Planted is an article that does not exist. An appeal that relied on it could never be heard.
+const Planted = "http://harbour-times.example/news/planted"
+
+// decoy returns one of many answers with a number a little under the truth, each in words of its own. Where the award weighs a
+// text against a number, the search for the best supported answer must sift them out one by one.
+func (s *sitting) decoy(rank int) record.Vote {
+	c, t := s.claims[0], s.Case.Template()
+	said := c.JSON(c.Off(-1 + float64(rank)/float64(s.Roster.Size())))
+	for _, field := range []string{`"summary":"`, `"cause":"`} {
+		said = bytes.Replace(said, []byte(field), []byte(field+strings.Repeat("x", 1+rank)), 1)
+	}
+	answer, err := t.ParseAnswer(said)
+	if err != nil {
+		answer = contract.SourcesConflict
+	}
+	return t.Pack(answer)
 }
 
 // miss returns a near miss, which goes unmarked only if all who are counted on tell it. Liars who each go by their

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/lab/liar"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -139,6 +142,7 @@ func TestEachLiarDoesWhatItSays(t *testing.T) {
 		{scenario.Stealth, scenario.Straggle, []string{"fall behind"}, []string{"commit", "feign trouble"}},
 		{scenario.Stealth, scenario.Redate, []string{"move a beginning"}, []string{"have a moved beginning paid"}},
 		{scenario.Stealth, scenario.Trickle, []string{"plead"}, inHearings},
+		{scenario.Stealth, scenario.Drag, []string{"plead", "lie on other claims"}, nil},
 		{scenario.Stealth, scenario.Flap, []string{"feign trouble"}, []string{"commit"}},
 	} {
 		t.Run(fmt.Sprint(want.behaviour, " ", want.tactic), func(t *testing.T) {
@@ -163,6 +167,12 @@ func TestEachLiarDoesWhatItSays(t *testing.T) {
 
 func TestLiarsWhoClingToACorrectedAnswerDoNotKeepIt(t *testing.T) {
 	t.Parallel()
+	t.Run("cling", func(t *testing.T) { appealCorrections(t, scenario.Cling) })
+	t.Run("blur", func(t *testing.T) { appealCorrections(t, scenario.Blur) })
+}
+
+func appealCorrections(t *testing.T, tactic scenario.Tactic) {
+	t.Parallel()
 	sim := must(newSimulation(parse(`
 duration: 20s
 drain: 300s
@@ -173,7 +183,7 @@ appeals: {share: 1}
 stories: [{at: 1s, claims: 200, over: 15s, places: 10, policies: 50, revise_every: 0s, correct_every: 6s}]
 web: {errors: 0, misleading: 0, injected: 0}
 models: {wrong: 0, hard: 0, ambiguous: 0, malformed: 0}
-faults: {paused: {share: 0}, liars: {stealth: 0.3}, tactic: cling}`), options()))
+faults: {paused: {share: 0}, liars: {stealth: 0.3}, tactic: `+string(tactic)+"}"), options()))
 	did := deeds{}
 	var latest *bulletin
 	for turn := 1; !sim.over(turn); turn++ {
@@ -189,6 +199,54 @@ faults: {paused: {share: 0}, liars: {stealth: 0.3}, tactic: cling}`), options())
 	}
 	if r := sim.conclude(); did["cling and lose"] < 50 || r.Violations > 0 || *r.WrongShare > 0 {
 		t.Errorf("they did %v, with %d violations, and %v of the answers were wrong", did, r.Violations, *r.WrongShare)
+	}
+}
+
+// noteRounds has the stealthy use a tactic, and fails if a claim is stopped or a promise broken.
+func noteRounds(t *testing.T, tactic scenario.Tactic, note func(deeds, *certificate.Round)) deeds {
+	t.Parallel()
+	sim, did := must(newSimulation(parse(`
+duration: 20s
+drain: 300s
+cluster: {validators: 20, patience: 60s}
+policies: {count: 100, places: 20}
+load: {rate: 30, payable: 0.5, borderline: 0}
+appeals: {share: 0.2}
+web: {errors: 0, misleading: 0, injected: 0}
+models: {wrong: 0, hard: 0, ambiguous: 0, malformed: 0}
+faults: {paused: {share: 0}, liars: {stealth: 0.3}, tactic: `+string(tactic)+"}"), options())), deeds{}
+	var latest *bulletin
+	for turn := 1; !sim.over(turn); turn++ {
+		latest = sim.advance(latest, turn)
+		for _, story := range sim.clients.ended {
+			for i := range story.record.Rounds {
+				note(did, &story.record.Rounds[i])
+			}
+		}
+	}
+	if r := sim.conclude(); r.Violations > 0 || r.Undetermined > 0 {
+		t.Errorf("%d claims were undetermined, and these promises were broken: %v", r.Undetermined, r.Verdict.Examples)
+	}
+	return did
+}
+
+func TestLiarsWhoPlantAnArticleDoNotHaveItReliedOn(t *testing.T) {
+	did := noteRounds(t, scenario.Plant, func(did deeds, r *certificate.Round) {
+		did.note("name it", slices.Contains(r.Articles, certificate.Article{Address: liar.Planted}))
+		did.note("have it relied on", r.Ruling.Award > 0 && slices.Contains(r.Articles, certificate.Article{Address: liar.Planted, Relied: true}))
+	})
+	if did["name it"] < 20 || did["have it relied on"] > 0 {
+		t.Errorf("they did %v", did)
+	}
+}
+
+// The liars' words have the policy pay from a little less than the honest seats' do.
+func TestLiarsWhoGiveDecoysStopNoClaim(t *testing.T) {
+	did := noteRounds(t, scenario.Decoy, func(did deeds, r *certificate.Round) {
+		did.note("give decoys", slices.ContainsFunc(r.Hearing.Votes, func(v record.Vote) bool { return bytes.Contains(v, []byte("xx")) }))
+	})
+	if did["give decoys"] < 20 {
+		t.Errorf("they did %v", did)
 	}
 }
 
