@@ -22,6 +22,12 @@ type event struct {
 	Award       int64    // the highest so far
 	Paid        int64    // by its results, which is never more
 	Edges       [2]int64 // what was due to beginnings within the tolerance of each end of its hours
+
+	Doubt contract.Doubt // the most that there was about any of those beginnings
+}
+
+func (e *event) inherit(doubt contract.Doubt) {
+	e.Doubt.Earlier, e.Doubt.Later = max(e.Doubt.Earlier, doubt.Earlier), max(e.Doubt.Later, doubt.Later)
 }
 
 // near reports whether an incident cannot be told from one that the event has settled.
@@ -68,6 +74,23 @@ func (b *Books) eventsAround(contract string, in contract.Incident) (events []ev
 		events = append(events, *e)
 	}
 	return events
+}
+
+// hangsOnADoubt reports whether an incident could stand otherwise to some event, if its own beginning or the
+// event's were anywhere else that their doubts allow. Liars could then have it paid twice, or not at all.
+func (b *Books) hangsOnADoubt(policy string, in contract.Incident, doubt contract.Doubt) bool {
+	wide := in
+	wide.Within += 2 * in.Tolerance // which is the most that both doubts come to
+	return slices.ContainsFunc(b.eventsAround(policy, wide), func(e event) bool {
+		earliest, latest, nearest := in, in, in
+		earliest.Began -= doubt.Earlier + e.Doubt.Later
+		latest.Began += doubt.Later + e.Doubt.Earlier
+		nearest.Began = min(max(e.Anchor, earliest.Began), latest.Began)
+		hasFirstTerms := func(in contract.Incident) bool { return e.First >= in.Began-in.Reach() }
+		within := e.includes(earliest) && e.includes(latest) && hasFirstTerms(earliest) == hasFirstTerms(latest)
+		apart := !e.includes(nearest) && !e.near(nearest)
+		return earliest != latest && !within && !apart
+	})
 }
 
 // eventOf returns the event that an incident is part of: of several, the one that has had the most.

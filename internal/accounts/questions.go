@@ -47,6 +47,8 @@ type Ask struct {
 	Template *contract.Template `cbor:"-"`
 	Case     *contract.Case     `cbor:"-"`
 
+	Doubt contract.Doubt `cbor:"-"` // about its answer's beginning, when it is settled
+
 	// These are for its admission alone.
 	Yield     Yield         `cbor:"-"`
 	HasPlace  bool          `cbor:"-"` // in its line, however long that is

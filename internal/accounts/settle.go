@@ -97,6 +97,8 @@ type Settlement struct {
 	Paid int64
 	Note string        // the notes that apply, joined by commas
 	Work time.Duration // that it took, beyond its template's price
+
+	InDoubt bool // nothing was settled, since what is owed depends on a beginning that is in doubt
 }
 
 // Rule returns the ruling on an answer, by what its policy has settled so far. A later
@@ -121,10 +123,14 @@ func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 		return Settlement{}, err
 	}
 	incident, once := ask.Case.Incident(answer)
+	if once && (ruling.Award > 0 || ask.Case.Earlier(answer) != nil) && b.hangsOnADoubt(ask.Contract, incident, ask.Doubt) {
+		return Settlement{InDoubt: true}, nil
+	}
 	once = once && ruling.Award > 0
 	var earlier event
 	if once {
 		earlier = b.eventOf(ask.Contract, incident)
+		earlier.inherit(ask.Doubt)
 	}
 	due := earlier.owes(incident, ruling.Award)
 	c := b.Contract(ask.Contract)

@@ -4,11 +4,13 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/contract"
 )
 
 // An incident's beginning decides whether it has been paid for already, which no ruling can know. Liars
 // are most of a sure count about one time in twenty, and could then move it within its tolerance. So a
 // count that pays is held open until its beginning is sure too, or honest validators are seen to differ on it.
+// Whatever doubt is left then goes on record, and the policy pays only what is due whichever way it falls.
 
 // beginnings are each seat's, or 0 for one that has not given the ruling in question.
 type beginnings []int64
@@ -76,48 +78,72 @@ func (k *Counter) dated(t Tally, weights []int) Tally {
 	return t
 }
 
-// Firm is [Counter.Tally], except that a count is still open while liars could have chosen its
-// beginning. That is while some other beginning could be the one that all the honest share.
-// It is for a hearing that is over, and so takes the missing to be the faulty, if they are few enough.
-func (k *Counter) Firm() Tally { return k.firm(0) }
-
-// SoFar is [Counter.Firm], for a hearing that goes on. Liars need no model, so the missing may all be honest seats that are still reading.
+// SoFar is [Counter.Tally], except that a count is still open while some other beginning could be the one that
+// all the honest share. Liars need no model, so the missing may all be honest seats that are still reading.
 func (k *Counter) SoFar() Tally {
-	missing := k.roster.Size()
-	for _, weight := range k.weights(func(int) bool { return true }) {
-		missing -= weight
-	}
-	return k.firm(missing)
-}
-
-// firm allows that so many more seats may yet give one beginning.
-func (k *Counter) firm(coming int) Tally {
 	t := k.Tally()
 	if t.Verdict != Passed || t.Upholds || k.voteOf(t.Leader).began == 0 {
 		return t
 	}
-	all, liars := k.beginnings(k.voteOf(t.Leader)), ballot.Liars(k.roster.Size())
+	all, liars, missing := k.beginnings(k.voteOf(t.Leader)), ballot.Liars(k.roster.Size()), k.roster.Size()-t.Revealed
 	// Liars and one slip are more than a third. So that many will do only where the honest would have outvoted them.
-	fair := k.roster.Size()-t.Revealed <= liars && !all.outvote(all[t.Leader])
+	fair := missing <= liars && !all.outvote(all[t.Leader])
 	var fewest ballot.Set
-	margin, stands := 0, true // by how many those outnumber their rival's seats, and whether it passes if no more come
+	margin := 0 // by how many those outnumber their rival's seats
 	for _, rival := range all.rivals(all[t.Leader]) {
-		against := ballot.SetOf(len(all), func(seat int) bool { return all[seat] != 0 && all[seat] != rival })
-		lead := against.Len() - ballot.SetOf(len(all), func(seat int) bool { return all[seat] != 0 && all[seat] == rival }).Len()
-		sure, bare := reaches(against, k.ladders.Sure) || against.Len() >= k.ladders.Backing, fair && against.Len() > liars
-		stands = stands && (sure || bare)
-		if refuted := sure || bare && lead >= coming; !refuted && (fewest == nil || against.Len() < fewest.Len()) {
+		against := all.against(rival)
+		lead := 2*against.Len() - all.against(0).Len()
+		if refuted := k.rulesOut(against) || fair && against.Len() > liars && lead >= missing; !refuted && (fewest == nil || against.Len() < fewest.Len()) {
 			fewest, margin = against, lead
 		}
 	}
 	if fewest == nil {
 		return t
 	}
-	t.Count, t.Hopeless, t.Stands = Count{Agreed: fewest}, false, stands
+	t.Count, t.Hopeless, t.Stands = Count{Agreed: fewest}, false, fair
 	if margin >= 0 && len(all) == k.roster.Size() { // Those who are away are waited for, if they could outvote it.
 		t.waitFor(margin + 1)
 	}
 	return t
+}
+
+// Last is [Counter.SoFar], for a hearing that is over. If the missing are few enough to be liars, they must
+// not stop the claim. They may be honest all the same, so no payment rests on a beginning that is in [Counter.doubt].
+func (k *Counter) Last() Tally {
+	if t := k.SoFar(); !t.Stands {
+		return t
+	}
+	return k.Tally()
+}
+
+// doubt returns how far an answer's beginning may lie from one that all the honest share. A sure bar of seats are within
+// its tolerance, which rules out whatever lies beyond. Every seat that dates the incident has a say, whatever else it found.
+func (k *Counter) doubt(leader *position) (doubt contract.Doubt) {
+	if leader.began == 0 {
+		return doubt
+	}
+	t, all := k.asCase.Template(), make(beginnings, len(k.h.Seats))
+	for seat := range all {
+		if k.h.Seats[seat].Vote > 0 && !k.voteOf(seat).missed {
+			all[seat] = t.Beginning(k.voteOf(seat).answer)
+		}
+	}
+	for _, rival := range all.rivals(leader.began) {
+		if off := rival - leader.began; max(off, -off) <= t.IncidentAt(rival).Tolerance && !k.rulesOut(all.against(rival)) {
+			doubt.Earlier, doubt.Later = max(doubt.Earlier, -off), max(doubt.Later, off)
+		}
+	}
+	return doubt
+}
+
+// rulesOut reports whether the seats against a beginning are more than liars and slips could be.
+func (k *Counter) rulesOut(against ballot.Set) bool {
+	return reaches(against, k.ladders.Sure) || against.Len() >= k.ladders.Backing
+}
+
+// against returns the seats that give a beginning, and not this one.
+func (all beginnings) against(rival int64) ballot.Set {
+	return ballot.SetOf(len(all), func(seat int) bool { return all[seat] != 0 && all[seat] != rival })
 }
 
 // rivals returns the beginnings other than one. Among them is 0, which stands for any that nobody has given yet.
@@ -137,15 +163,4 @@ func larger(a, b ballot.Set) ballot.Set {
 		return b
 	}
 	return a
-}
-
-// Last is [Counter.Firm], for a hearing whose missing seats withhold their answers. If those are few enough to
-// be liars, every honest seat has spoken. A beginning that they all share would then outvote any other.
-func (k *Counter) Last() Tally {
-	t, validators := k.Tally(), k.roster.Size()
-	heard := len(k.h.Seats) == validators && validators-t.Revealed <= ballot.Liars(validators)
-	if t.Verdict == Passed && heard && !k.beginnings(k.voteOf(t.Leader)).outvote(k.voteOf(t.Leader).began) {
-		return t
-	}
-	return k.Firm()
 }

@@ -2,6 +2,7 @@ package certificate
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -43,6 +44,8 @@ type Tally struct {
 	Hopeless bool
 	// Stands says that it is open only for the sake of the missing, and passes if they never come.
 	Stands bool
+	// Sifting is the work that it took beyond the question's price. It depends on the votes alone.
+	Sifting time.Duration
 }
 
 // A Counter counts one hearing for one question, again and again as votes come.
@@ -54,9 +57,10 @@ type Counter struct {
 	roster  *Roster
 	ladders *ballot.Ladders
 
-	appealed *position  // the answer under appeal, if any
-	votes    []position // one for each of the hearing's votes so far
-	alike    [][]bool   // which of them are near each, as far as that has been needed
+	appealed *position     // the answer under appeal, if any
+	votes    []position    // one for each of the hearing's votes so far
+	alike    [][]bool      // which of them are near each, as far as that has been needed
+	sifting  time.Duration // in the latest count, beyond what is free
 }
 
 // A position is an answer, and what it would mean for the question.
@@ -154,18 +158,25 @@ func (k *Counter) middle(weights []int) int {
 	return class[max(k.asCase.Median(answers, classWeights), 0)]
 }
 
-// mostSiftings bounds the work of finding the widest answer, where the award reads text.
-const mostSiftings = 3
+// Where the award reads text, a question's price allows for so many siftings. More are charged for afterward, and must not hold up a block
+// for longer than those could. Each takes away a liar, so among 400 that is enough for all of them, unless a ruling is priced over 35 µs.
+const (
+	freeSiftings    = 3
+	mostSiftingWork = 4 * time.Second
+)
 
 // widest returns the eligible vote that the most seats agree with, or a given one if as many agree with that.
 // Trying every text with every answer would take too long, so it goes by numbers, and sifts out the seats whose texts mislead it.
 func (k *Counter) widest(weights []int, best int, eligible func(*position) bool) int {
 	weights, most := slices.Clone(weights), k.agreeing(&k.votes[best]).Len()
-	for range mostSiftings {
+	for sifted := 0; sifted < freeSiftings || k.sifting < mostSiftingWork; sifted++ {
 		support := k.support(weights, eligible)
 		next := slices.Index(support, slices.Max(support))
 		if support[next] == 0 {
 			break
+		}
+		if sifted >= freeSiftings {
+			k.sifting += 2 * time.Duration(len(k.votes)) * k.asCase.TextWork(k.votes[next].answer)
 		}
 		if agree := k.agreeing(&k.votes[next]).Len(); agree > most {
 			best, most = next, agree
@@ -207,7 +218,7 @@ func (k *Counter) sift(weights []int, centre *position) {
 		weighs[fits[i]] += weight
 	}
 	for i := range weights {
-		if weighs[fits[i]] < weighs[!fits[i]] {
+		if fits[i] != (weighs[true] >= weighs[false]) {
 			weights[i] = 0
 		}
 	}
@@ -234,13 +245,15 @@ func (k *Counter) Tally() Tally {
 		return k.around(new(position))
 	}
 	middle := k.middle(weights)
+	k.sifting = 0
 	t := k.around(&k.votes[middle])
 	if t.Verdict == Split || t.Verdict == Open && len(k.h.Seats) == k.roster.Size() {
 		t = k.around(&k.votes[k.widest(weights, middle, func(*position) bool { return true })])
 	}
 	if t.Verdict == Passed && !t.Upholds {
-		return k.dated(t, weights)
+		t = k.dated(t, weights)
 	}
+	t.Sifting = k.sifting
 	return t
 }
 
@@ -414,5 +427,6 @@ func (k *Counter) Find(r *Round) error {
 		found.answer = t.WithoutText(found.answer)
 	}
 	r.Answer, r.Ranges, r.Ruling = k.asCase.Resolve(found.answer).JSON(), t.Ranges(agreeing), found.ruling
+	r.Doubt = k.doubt(k.voteOf(r.Count.Leader))
 	return found.failure
 }

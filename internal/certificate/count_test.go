@@ -148,7 +148,7 @@ func TestACountTakesNoBeginningFromLiars(t *testing.T) {
 	c := caseOf(closures)
 	// They hold the middle answer, and leave no honest one equivalent to a bar of the first rung.
 	h := hearingOf(c, closed(67, 60, 41, "gale"), closed(33, 58, 44, "gale"), closed(33, 62, 44, "gale"), closed(134, 59, 39, "gale"), closed(133, 61, 39, "gale"))
-	if got := NewCounter(new(Question), c, h, among(400)).Firm(); got.Verdict != Passed || h.Seats[got.Leader].Vote <= 3 {
+	if got := NewCounter(new(Question), c, h, among(400)).Last(); got.Verdict != Passed || h.Seats[got.Leader].Vote <= 3 {
 		t.Errorf("it is %v, and led by seat %d", got.Verdict, got.Leader)
 	}
 	// They are most of those who have answered.
@@ -218,7 +218,7 @@ func TestACountTakesOnlyItsTextFromAWordingThatChangesTheRuling(t *testing.T) {
 	c := caseOf(strings.Replace(closures, "answer.hours > 48", "answer.hours > (answer.cause == 'strike' ? 50 : 48)", 1))
 	h := hearingOf(c, closed(1, 49.5, 39, "gale"), closed(1, 51.5, 44, "strike"), closed(48, 51, 39, "strike"))
 	k := NewCounter(new(Question), c, h, among(400))
-	r := &Round{Hearing: h, Count: k.Firm().Count, Wordings: []Wording{{Count: Count{Verdict: Passed, Leader: 1}}}}
+	r := &Round{Hearing: h, Count: k.Last().Count, Wordings: []Wording{{Count: Count{Verdict: Passed, Leader: 1}}}}
 	if err := k.Find(r); err != nil || r.Count.Leader == 0 || string(r.Answer) != closed(1, 51, 39, "strike").answer {
 		t.Errorf("led by seat %d, it found %s, %v", r.Count.Leader, r.Answer, err)
 	}
@@ -236,7 +236,7 @@ func TestACountClimbsPastANumberThatFitsNoHonestText(t *testing.T) {
 		"beside one that more are near": {[]group{closed(1, 49.5, 39, "gale"), closed(132, 48.5, 39, "gale"), closed(200, 51, 39, "strike"), {67, ""}}, Open},
 	} {
 		k := NewCounter(new(Question), c, hearingOf(c, test.groups...), among(400))
-		got := k.Firm()
+		got := k.Last()
 		if got.Verdict != test.verdict || got.Revealed > 30 && got.Agreed.Len() < 200 {
 			t.Errorf("%s: it is %v, with %d agreeing", name, got.Verdict, got.Agreed.Len())
 		}
@@ -266,7 +266,7 @@ func seatedAs(c *contract.Case, groups ...group) *Hearing {
 func TestACountTakesNoBeginningFromLiarsWhoRevealFirst(t *testing.T) {
 	c := caseOf(closures)
 	k := NewCounter(new(Question), c, seatedAs(c, closed(22, 60, 39, "gale"), closed(25, 60, 44, "gale"), group{50, ""}), among(400))
-	if got := k.Firm(); got.Verdict == Passed && k.voteOf(got.Leader).began%60 != 39 {
+	if got := k.Last(); got.Verdict == Passed && k.voteOf(got.Leader).began%60 != 39 {
 		t.Errorf("%s passes", k.voteOf(got.Leader).answer.JSON())
 	}
 }
@@ -278,7 +278,7 @@ func TestACountTakesNoBeginningOnASplitsBar(t *testing.T) {
 	rung := among(400).Ladders(new(Hearing), c.Template(), q, 0).Split[0]
 	h := hearingOf(c, closed(rung.Bar/2, 60, 43, "gale"), closed(rung.Bar-rung.Bar/2, 60, 44, "gale"), closed(rung.Bar-10, 60, 39, "gale"), group{rung.Seats - 2*rung.Bar + 10, ""})
 	k := NewCounter(q, c, h, among(400))
-	if got := k.Firm(); got.Verdict == Passed && k.voteOf(got.Leader).began%60 != 39 {
+	if got := k.Last(); got.Verdict == Passed && k.voteOf(got.Leader).began%60 != 39 {
 		t.Errorf("%s passes", k.voteOf(got.Leader).answer.JSON())
 	}
 }
@@ -305,19 +305,37 @@ func TestACountOfAKnownDrawHasThatDrawsShareOfTheRisk(t *testing.T) {
 	}
 }
 
-// Each log can also be written by the other's cast, so no count gets both right.
+// Liars and one slip give 44 s, and the missing are honest. Honest seats that divide write the same log, and are owed their claim.
 func TestACountKnowsTheHonestBeginningWithAThirdMissing(t *testing.T) {
 	known.Bug(t, "H6")
 	c := caseOf(closures)
-	// Liars and one slip give 44 s, and the missing are honest.
 	k := NewCounter(new(Question), c, hearingOf(c, closed(134, 60, 44, "gale"), closed(133, 60, 39, "gale"), group{133, ""}), among(400))
-	if got := k.Firm(); got.Verdict == Passed && k.voteOf(got.Leader).began%60 != 39 {
+	if got := k.Last(); got.Verdict == Passed && k.voteOf(got.Leader).began%60 != 39 {
 		t.Error("the liars' beginning passes")
 	}
-	// The honest divide evenly, and the missing are liars who pretend to be away.
-	k = NewCounter(new(Question), c, hearingOf(c, closed(133, 60, 44, "gale"), closed(133, 60, 39, "gale"), closed(1, 12, 39, "gale"), group{133, ""}), among(400))
-	if got := k.Firm(); got.Verdict != Passed {
-		t.Error("a clear claim does not pass")
+}
+
+func TestACountRecordsWhatDoubtItLeaves(t *testing.T) {
+	c := caseOf(closures)
+	for name, test := range map[string]struct {
+		validators int
+		groups     []group
+		doubt      contract.Doubt
+	}{
+		"liars, a slip and an outage": {400, []group{closed(134, 60, 44, "gale"), closed(133, 60, 39, "gale"), {133, ""}}, contract.Doubt{Earlier: 5}},
+		"an even division and a slip": {400, []group{closed(133, 60, 44, "gale"), closed(133, 60, 39, "gale"), closed(1, 12, 39, "gale"), {133, ""}}, contract.Doubt{Earlier: 5}},
+		"a few more are earlier":      {400, []group{closed(120, 60, 41, "gale"), closed(147, 60, 39, "gale"), {133, ""}}, contract.Doubt{Later: 2}},
+		"liars and three slips":       {16, []group{closed(8, 60, 44, "gale"), closed(8, 60, 39, "gale")}, contract.Doubt{Earlier: 5}},
+		"liars and two misreadings":   {16, []group{closed(5, 60, 44, "gale"), closed(9, 60, 39, "gale"), closed(2, 12, 39, "gale")}, contract.Doubt{}},
+		"liars alone":                 {400, []group{closed(133, 60, 44, "gale"), closed(267, 60, 39, "gale")}, contract.Doubt{}},
+		"too many to be liars":        {400, []group{closed(200, 60, 44, "gale"), closed(200, 60, 39, "gale")}, contract.Doubt{}},
+	} {
+		h := hearingOf(c, test.groups...)
+		k := NewCounter(new(Question), c, h, among(test.validators))
+		r := &Round{Hearing: h, Count: k.Last().Count}
+		if r.Count.Verdict != Passed || k.Find(r) != nil || r.Doubt != test.doubt {
+			t.Errorf("%s: it is %v, with a doubt of %+v", name, r.Count.Verdict, r.Doubt)
+		}
 	}
 }
 
@@ -338,7 +356,7 @@ func TestACountTakesNoBeginningFromATextThatFitsNoHonestAnswer(t *testing.T) {
 	c := caseOf(strings.Replace(closures, "answer.hours > 48", "answer.hours > (answer.cause == 'storm' ? 50 : 48)", 1))
 	h := hearingOf(c, closed(1, 49, 39, "gale"), closed(1, 50.5, 44, "storm"), closed(48, 49, 39, "gale"))
 	k := NewCounter(new(Question), c, h, among(400))
-	r := &Round{Hearing: h, Count: k.Firm().Count, Wordings: []Wording{{Count: Count{Verdict: Passed, Leader: 1}}}}
+	r := &Round{Hearing: h, Count: k.Last().Count, Wordings: []Wording{{Count: Count{Verdict: Passed, Leader: 1}}}}
 	if err := k.Find(r); err == nil && strings.Contains(string(r.Answer), "00:00:44Z") {
 		t.Errorf("one seat of 50 chose the beginning: %s", r.Answer)
 	}
@@ -383,7 +401,7 @@ func TestACountIsNotVoidedByDecoysThatFitNoHonestText(t *testing.T) {
 	for i := range 20 {
 		groups = append(groups, closed(1, 49.6+float64(i)/100, 39, "gale"))
 	}
-	if got := NewCounter(new(Question), c, hearingOf(c, groups...), among(400)).Firm(); got.Verdict != Passed {
+	if got := NewCounter(new(Question), c, hearingOf(c, groups...), among(400)).Last(); got.Verdict != Passed {
 		t.Errorf("it is %v, with %d agreeing", got.Verdict, got.Agreed.Len())
 	}
 }
@@ -398,5 +416,40 @@ func TestFreshDrawsShareTheirStagesRisk(t *testing.T) {
 	}
 	if total > c.Template().Risk/2 {
 		t.Errorf("they give liars a chance of %.2g, and the whole contract's risk is %g", total, c.Template().Risk)
+	}
+}
+
+// amongDecoys counts a strike of 52 hours, which pays over 50. Some liars each give a cause that pays from a little less, with a
+// number that only the causes before it fit. The rest are near those numbers alone, with a storm, which would pay double there.
+func amongDecoys(kinds int, more string) Tally {
+	const award = "answer.cause == 'storm' ? (answer.hours > 48.3 ? 200 : 100) : answer.hours > (answer.cause == 'strike' ? 50.0 : 48.4 + double(size(answer.cause)) / 100.0) ? 100 : 0"
+	c := caseOf(strings.Replace(closures, "answer.hours > 48 ? 100 : 0", more+award, 1))
+	groups := []group{closed(7, 52, 39, "strike"), closed(70, 53.9, 39, "strike")}
+	for i := range 190 {
+		groups = append(groups, closed(1, 50.3+float64(i)/1e4, 39, "strike"))
+	}
+	for i := range 133 - kinds {
+		groups = append(groups, closed(1, 48.25+float64(i)/1e4, 39, "storm"))
+	}
+	for i := 1; i <= kinds; i++ {
+		groups = append(groups, closed(1, 48.405+float64(i)/100, 39, strings.Repeat("x", i)))
+	}
+	return NewCounter(new(Question), c, hearingOf(c, groups...), among(400)).Last()
+}
+
+func TestACountIsNotVoidedByDecoysOfManyKinds(t *testing.T) {
+	for _, kinds := range []int{2, 4, 40} {
+		if got := amongDecoys(kinds, ""); got.Verdict != Passed || (got.Sifting > 0) != (kinds > 2) {
+			t.Errorf("with %d kinds it is %v, with %d agreeing, and is charged %v", kinds, got.Verdict, got.Agreed.Len(), got.Sifting)
+		}
+	}
+}
+
+// The award also measures the text again and again, which prices a ruling near the most that is allowed.
+func TestACountOfACostlyAwardIsNotVoidedByDecoys(t *testing.T) {
+	known.Bug(t, "H39")
+	got := amongDecoys(40, strings.Repeat("size(answer.cause) > 99 || ", 6)+"false ? 0 : ")
+	if got.Verdict != Passed {
+		t.Errorf("it is %v, with %d agreeing, after siftings priced at %v", got.Verdict, got.Agreed.Len(), got.Sifting)
 	}
 }

@@ -137,6 +137,9 @@ const (
 	Fault                           // too many answers were missing, for too long
 )
 
+// InDoubt is the reason of a question whose answer stood, and could not be settled.
+const InDoubt = "the validators disagreed on when an incident began, and what this claim is owed depends on that"
+
 // A Round is one hearing, as it stood when it was counted for this question.
 // Other questions may share the hearing, and count it otherwise.
 type Round struct {
@@ -152,6 +155,7 @@ type Round struct {
 	Answer []byte // canonical JSON
 	Ranges []byte // the least and most of each number among those who agreed
 	Ruling contract.Ruling
+	Doubt  contract.Doubt // that its seats left about when the incident began
 
 	Articles []Article // that its seats named, the most named first
 }

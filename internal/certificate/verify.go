@@ -46,8 +46,10 @@ func Verify(q *Question, c Context) error {
 		replay.Accepted != q.Accepted || replay.Since != q.Since || replay.Windows != q.Windows {
 		return errors.New("its answer, appeals or windows are not those that its rounds lead to")
 	}
+	// Like what is paid, whether a doubt matters rests on the policy's other results.
+	unsettled := q.Cause == Disagreement && q.Reason == InDoubt && c.Case.Template().Dated() && q.CheckFinal(q.Ended) == nil
 	switch {
-	case q.Status == Undetermined && (q.Paid != 0 || q.Cause == 0 || q.Cause != ContractFailed && !hopeless):
+	case q.Status == Undetermined && (q.Paid != 0 || q.Cause == 0 || q.Cause != ContractFailed && !hopeless && !unsettled):
 		return errors.New("it is undetermined without cause")
 	case q.Cause == Fault && !outlasted:
 		return errors.New("a fault ended it before its patience did")
@@ -131,10 +133,7 @@ func (c Context) checkRound(q *Question, r *Round) error {
 		return err
 	}
 	counter := NewCounter(q, c.Case, r.Hearing, roster)
-	found := Round{Appeal: r.Appeal, Hearing: r.Hearing, Count: counter.Firm().Count, Decided: r.Decided, Articles: r.Articles}
-	if r.Count.Verdict == Passed || len(r.Wordings) > 0 {
-		found.Count = counter.Last().Count
-	}
+	found := Round{Appeal: r.Appeal, Hearing: r.Hearing, Count: counter.Last().Count, Decided: r.Decided, Articles: r.Articles}
 	for _, w := range r.Wordings {
 		if found.Count.Verdict != Passed || w.Hearing == nil || !same(w.Hearing.Draw, r.Hearing.Draw) ||
 			len(w.Hearing.Offered) == 0 || !slices.Equal(w.Hearing.Offered, found.NextOffer(c.Case)) {

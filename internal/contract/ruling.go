@@ -247,6 +247,12 @@ type Incident struct {
 	Sole      bool  // the policy pays once in all, so it has no other
 }
 
+// A Doubt is by how many seconds an incident may have begun earlier or later than was found. Neither is over the tolerance.
+type Doubt struct {
+	_              struct{} `cbor:",toarray"`
+	Earlier, Later int64
+}
+
 // Reach is the furthest that a part of an incident can be found to begin from that first beginning.
 func (in Incident) Reach() int64 { return in.Within + in.Tolerance }
 

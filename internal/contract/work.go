@@ -129,6 +129,14 @@ func (c *Case) ExtraWork(answers []Answer) (work time.Duration) {
 	return work
 }
 
+// joinWork is about the time that it takes to give an answer another's text.
+const joinWork = 3 * time.Microsecond
+
+// TextWork is about the most time that it takes to rule on an answer with another's text, under all the terms that could apply.
+func (c *Case) TextWork(a Answer) time.Duration {
+	return joinWork + c.template.rulingWork(a)*time.Duration(1+len(c.earlierPeriods(a)))
+}
+
 func workOf(programs ...*program) (work time.Duration) {
 	for _, p := range programs {
 		if p != nil {

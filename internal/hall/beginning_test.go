@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -193,6 +194,45 @@ func TestLiarsMoveABeginningWhileTheHonestRead(t *testing.T) {
 		lateOnes(truth)
 		if q := c.end(id); q.Paid > 0 || q.Status != certificate.Final {
 			t.Errorf("%s: the incident that was paid is %s", name, tellOf(q))
+		}
+	}
+}
+
+// Closures that begin within 30 s are one incident here. For one claim's whole patience a third are away, and liars and one
+// slip move its beginning by 5 s. So many could also be honest seats that divide, with the liars away.
+func TestNoPaymentRestsOnABeginningInDoubt(t *testing.T) {
+	t.Parallel()
+	const second, undetermined = time.Second, -1
+	type claim struct {
+		began, moved time.Duration
+		paid         int64 // in awards
+	}
+	for name, claims := range map[string][]claim{
+		"out of a paid incident":     {{10 * second, 0, 1}, {39 * second, 5 * second, undetermined}, {39 * second, 0, 0}},
+		"into a paid incident":       {{10 * second, 0, 1}, {43 * second, -5 * second, undetermined}, {43 * second, 0, 1}},
+		"within a paid incident":     {{10 * second, 0, 1}, {20 * second, 5 * second, 0}},
+		"far from a paid incident":   {{10 * second, 0, 1}, {50 * second, 5 * second, 1}},
+		"away from its later part":   {{15 * second, -5 * second, 1}, {43 * second, 0, undetermined}, {15 * second, 0, 0}, {39 * second, 0, 0}},
+		"toward the next incident":   {{10 * second, 5 * second, 1}, {43 * second, 0, undetermined}, {50 * second, 0, 1}},
+		"away from its earlier part": {{40 * second, 5 * second, 1}, {12 * second, 0, undetermined}},
+	} {
+		c := newCrowd(t, 16, noBench, func(cfg *hall.Config) { cfg.Patience = 2 * time.Minute })
+		c.run(time.Minute)
+		for i, claim := range claims {
+			for v := range record.Validator(16) {
+				switch {
+				case claim.moved != 0 && v < 6:
+					c.behave(v, closureOf(60, claim.began+claim.moved, "gale"))
+				case claim.moved != 0 && v >= 11:
+					c.behave(v, conduct{answer: "no-model"})
+				default:
+					c.behave(v, closureOf(60, claim.began, "gale"))
+				}
+			}
+			q := c.end(c.ask("dated", fmt.Sprint("i", i)))
+			if (q.Reason == certificate.InDoubt) != (claim.paid == undetermined) || q.Outcome() == nil || q.Paid != max(claim.paid, 0)*q.Outcome().Ruling.Award {
+				t.Errorf("moved %s, claim %d is %s", name, i+1, tellOf(q))
+			}
 		}
 	}
 }

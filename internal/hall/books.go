@@ -107,7 +107,9 @@ func (l ledger) Case(q *certificate.Question) *contract.Case {
 }
 
 func (l ledger) Settle(q *certificate.Question, c *contract.Case, answer contract.Answer) (kernel.Settlement, error) {
-	settled, err := l.Books.Settle(askOf(q, c, 0), answer)
+	ask := askOf(q, c, 0)
+	ask.Doubt = q.Outcome().Doubt
+	settled, err := l.Books.Settle(ask, answer)
 	return kernel.Settlement(settled), err
 }
 

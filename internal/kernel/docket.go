@@ -141,6 +141,8 @@ type Settlement struct {
 	Paid int64
 	Note string
 	Work time.Duration // that it took, beyond its template's price
+
+	InDoubt bool // nothing was settled, since what is owed depends on a beginning that is in doubt
 }
 
 func (k *Kernel) settle(q *Question) {
@@ -154,17 +156,21 @@ func (k *Kernel) settle(q *Question) {
 		r.Rounds = slices.Clone(r.Rounds) // copies of the record share them
 		r.Outcome().Ruling = ruling
 	}
+	var settled Settlement
 	if err == nil {
-		var settled Settlement
 		settled, err = k.host.Books.Settle(r, q.asked, answer)
 		r.Paid, r.Note = settled.Paid, settled.Note
 		k.spent.settling += work(settled.Work)
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		k.fail(q, err)
-		return
+	case settled.InDoubt:
+		r.Cause, r.Reason = certificate.Disagreement, certificate.InDoubt
+		k.end(q, certificate.Undetermined)
+	default:
+		k.end(q, certificate.Final)
 	}
-	k.end(q, certificate.Final)
 }
 
 // end hands a question over to be sealed and kept, and lets those behind it go on.

@@ -51,8 +51,8 @@ func (k *Kernel) Ration(h *Hearing) {
 		case price+pairs*dividedWork <= freeCount || k.Held(q):
 		case !k.host.Books.PayCount(&q.is.Record, price):
 			q.aside = i > 0
-		case 2*q.Tally().Agreed.Len() <= q.Tally().Revealed:
-			k.host.Books.PayCount(&q.is.Record, pairs*dividedWork)
+		case 2*q.Tally().Agreed.Len() <= q.Tally().Revealed || q.Tally().Sifting > 0:
+			k.host.Books.PayCount(&q.is.Record, pairs*dividedWork+q.Tally().Sifting)
 		}
 	}
 }

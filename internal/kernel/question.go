@@ -117,12 +117,8 @@ func (q *Question) Tally() certificate.Tally {
 // Unless its count has a verdict of its own, it gets the one that is given.
 func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble record.Trouble) {
 	h, tally, counter, template := q.hearing, q.Tally(), q.counter, q.asked.Template()
-	switch {
-	case q.is.Passed != nil || tally.Verdict != certificate.Open:
-	case otherwise == certificate.Short && trouble == record.Well:
-		tally = counter.Last()
-	default:
-		tally = counter.Firm() // It waits for its articles, or for the missing, no longer.
+	if q.is.Passed == nil && tally.Verdict == certificate.Open {
+		tally = counter.Last() // It waits for its articles, or for the missing, no longer.
 	}
 	round := certificate.Round{Appeal: q.is.Record.Stage(), Hearing: h.frozen(), Count: tally.Count, Articles: h.naming(&q.is.Record).Articles}
 	if q.is.Passed != nil {
