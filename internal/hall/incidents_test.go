@@ -385,16 +385,35 @@ func straddled(t *testing.T, source string, answer func(v int) string) *certific
 	return l.await(l.ask("p", "storm"), 5*time.Minute)
 }
 
-// The honest divide evenly, and all give one award. A third deny it.
+// The honest divide evenly, and all give one award. A third deny it, find nothing, or stay silent.
 func TestLiarsStopAClaimWhoseBeginningsStraddleAnAmendment(t *testing.T) {
 	known.Bug(t, "M27")
-	q := straddled(t, ledgerByIncident, func(v int) string {
-		if v < 66 {
-			return ledgerLasted(ledgerDay, 12)
+	for _, lie := range []string{ledgerLasted(ledgerDay, 12), "nothing", "silent"} {
+		q := straddled(t, ledgerByIncident, func(v int) string {
+			if v < 66 {
+				return lie
+			}
+			return ledgerLasted(ledgerDay+time.Duration(v%2)*time.Hour, 53)
+		})
+		if q == nil || q.Paid == 0 {
+			t.Errorf("with liars who say %s, it is %s", lie, ledgerTell(q))
 		}
-		return ledgerLasted(ledgerDay+time.Duration(v%2)*time.Hour, 53)
+	}
+}
+
+// Liars and slips put the beginning after a raised limit, and outnumber the honest seats that are there. Nobody appeals.
+func TestLiarsDoNotChooseTheTermsOfAClaim(t *testing.T) {
+	t.Parallel()
+	q := straddled(t, ledgerByIncident, func(v int) string {
+		switch {
+		case v < 75:
+			return ledgerLasted(ledgerDay+time.Hour, 53)
+		case v < 140:
+			return ledgerLasted(ledgerDay, 53)
+		}
+		return "no-model"
 	})
-	if q == nil || q.Paid == 0 {
+	if q != nil && q.Paid > 100 {
 		t.Errorf("it is %s", ledgerTell(q))
 	}
 }

@@ -99,6 +99,7 @@ var mutants = map[string][5]string{
 	"a beginning waits for no outage":        {"certificate/beginning.go", "t.waitFor(margin + 1)", "", "hall", "WhileTheHonestRead"},
 	"a claim in doubt is paid":               {"accounts/settle.go", "b.hangsOnADoubt(ask.Contract, incident, ask.Doubt)", "false", "hall", "NoPaymentRests"},
 	"an incident forgets its doubt":          {"accounts/settle.go", "earlier.inherit(ask.Doubt)", "", "hall", "NoPaymentRests"},
+	"liars choose the terms":                 {"certificate/terms.go", " && t.Agreed.Len() < k.ladders.Backing", " && false", "hall", "DoNotChooseTheTerms"},
 	"the reach is of one draw":               {"api/view/reach.go", "Last: last,", "Last: 0 * last,", "api/view", "ReachIsNotTheWorst"},
 }
 

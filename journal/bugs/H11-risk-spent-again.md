@@ -22,11 +22,24 @@ five honest ones, and no rule can tell the two apart. So under any rule, each he
 | 40 | 14 of 27 | 6.6e-12 | 3.1e-8 |
 | 100 | 34 of 67 | 1.6e-26 | 4e-18, on the last rung |
 
-Slips are independent, so those chances add up without bound. Raising the last bar to the least chance would only put that off, and would let the liars and a single slip stop any claim.
-Raising it further would let the liars stop every claim alone. Answering a question from an earlier hearing for ever would miss corrections, and a claimant can change its arguments.
-Refusing all further questions keeps the sum under the risk, but lets any asker use up a policy.
+That is every rule's dilemma, for each question in turn. Take a claimant who asks about ever new subjects, on which nothing is owed. Slips on different subjects are independent.
 
-That leaves one way, which was not tried. Later questions could have to pass ever more readings in a row. It would help only if a validator's slips on one subject were independent,
-and a model that reads the same pages again may well repeat its mistake. Each reading would also give liars and slips another chance to stop a true claim.
+- If a rule goes on paying on those votes, the chances add up without bound.
+- If it stops after some number of questions, then from there on the liars alone stop every claim. The payer may ask those questions itself. To keep the default `risk`, that number is 0 among 16, and 150 among 40.
+- Nor does that end it. Even a unanimous false vote has a chance, 3e-7 among 7, so in the end the rule must pay nothing at all.
+
+More readings of one question change none of this. The assumptions make validators independent of each other, and not of themselves, and a validator does not call its model again for a page that it has read.
+So a slip may come again in every reading, and ten readings then have the chance of one. Answering from an earlier hearing does not reach a new subject.
+
+**What was tried.** That leaves putting it off, by a last bar that rises toward the number of the honest as a question's share falls. We built that for networks that reach the `risk` at first, and ran it among 50.
+A third denied 3,000 true claims on one policy, and an honest seat slipped one time in 40.
+
+| last bar | false payout, each hearing | true claims that the liars stopped |
+|---|---|---|
+| 30 | 3e-10 | 0 of 3,000 |
+| rising to 34 | falling to 4e-15 | 966 of 3,000 |
+
+In `targeted` among 50, four times as many targets were stopped. The sum still had no bound, and a contract that asked for less safety, or a network that grew from 40 to 50, would become far easier to stop.
+It trades one false payout in three billion tries for a third of the true claims, against the same liars, so it was undone. A network of 100 keeps the default `risk` for 200 million hearings on one contract, and one of 150 for 1e17.
 
 `TestASmallNetworkSharesOutAllOfItsRisk` shows it, and is expected to fail. A way around the shares by another contract is [H25](H25-shopping-for-a-draw.md).

@@ -5,7 +5,7 @@ Of a wide call beyond them, only 25 liars have revealed. The count passed with t
 
 **Cause.** The wait for a beginning ended once enough seats differed from the commonest one, which was taken to show that the honest differ. But if the commonest is the liars', those seats are the honest, and all of one mind.
 
-**Fix.** One rule takes the place of two. A beginning is firm when every other has been ruled out, by more seats giving something else than liars and slips could be (`Counter.Firm`). The bars of a split no longer serve.
+**Fix.** One rule takes the place of two. A beginning is firm when every other has been ruled out, by more seats giving something else than liars and slips could be (`Counter.SoFar`). The bars of a split no longer serve.
 
 **Tests.** `TestACountTakesNoBeginningFromLiarsWhoRevealFirst`, `TestACountTakesNoBeginningOnASplitsBar`, and two planted faults. The lab's liars now try it, under the tactic `redate`.
 

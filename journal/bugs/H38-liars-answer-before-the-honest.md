@@ -18,5 +18,11 @@ Where the honest divide evenly between two, fewer will do: one down of 7, two of
 All those claims were paid in the end. None waited for an outage when four in five of the honest gave one beginning.
 
 `TestBeginningsThatHonestlyDifferStopNoClaim` asked for a minute in nine cases. Seven still keep that. In the other two it now asks that every claim is paid once the patience is over,
-and their old limit is in `TestBeginningsThatHonestlyDifferWaitForNoOutage`, which is expected to fail. Both cannot hold: for that minute, honest validators who divide
-evenly with liars away write the same log as liars and a slip do with honest ones away. A second payment cannot be taken back, so the wait was chosen.
+and their old limit is in `TestBeginningsThatHonestlyDifferWaitForNoOutage`, which is expected to fail.
+
+**The wait is needed.** A count waits only while the seats against some other beginning could all be liars and slips, and the missing could give that one a majority. For that minute,
+honest validators who divide with liars away write the same log as liars and a slip do with honest ones away. So whatever a rule does at once in the first case, it does in the second.
+
+Now that [no payment rests on a doubt](H6-liars-move-a-beginning.md#no-payment-rests-on-a-doubt), we tried taking the count at once, with its doubt. The marked test then passes, and nothing is paid twice.
+But `TestLiarsMoveABeginningWhileTheHonestRead` fails: models that are 10 s slower leave a clear claim undetermined, against promise 8. Waiting only where the doubt matters to this claim would not do either.
+The result would state the liars' beginning for good, and a later claim at the edge of its hours could never be settled. So it was undone.

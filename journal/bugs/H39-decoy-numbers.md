@@ -11,5 +11,22 @@ On a clear question the honest are the larger. One sifting so removes all the de
 
 **Cost.** A search among such decoys rules on each different answer up to five more times. The price of a count allows for sixteen tries where it allowed for twelve.
 
-**Left.** Three answers are tried, since every text with every answer would be 160,000 rulings. By reasoning, liars could still outlast that under an award that gives
-four or more kinds of text different thresholds, all within one tolerance of the true number. That was not staged.
+## Decoys of many kinds
+
+Only three answers were tried. Under an award that gives four kinds of text different thresholds, liars outlasted that: the count was split, with 201 agreeing.
+
+**Fix.** The sifting goes on until no answer could do better. Each sifting takes away a liar, so it ends. Those beyond the third are charged to the application afterward (`Tally.Sifting`),
+and stop once they are priced at 4 s, which is what the dearest count could cost before. Among 400 that outlasts 133 kinds, if a ruling is priced under 35 µs. A plain award on a text and a number is priced at 1.5.
+
+**Tests.** `TestACountIsNotVoidedByDecoysOfManyKinds`, and a planted fault. The lab's liars give decoys under the tactic `decoy`.
+
+**Cost.** A count among 40 kinds of decoy took about 0.1 s.
+
+## Open
+
+The dearest award that a template may have is priced at 270 µs, or 600 µs for an answer that gives only bounds. If all 400 answers differ, the search then ends after 21 or 11 kinds, and sooner if earlier terms may apply.
+
+No search can be both whole and short. An award can make any text fit any number or not, so nothing but a ruling shows whether a seat agrees with an answer. Each of 133 decoys may have all but one seat of a bar,
+and is told from the true answer only by ruling on it with over a hundred texts. With the siftings unbounded, the marked test passes. But an application whose own site makes every seat's answer differ could then have each count priced at over a minute,
+on every node at once. That is worse than a claim that ends undetermined under an award which its holder could read beforehand, so the bound stays.
+`TestACountOfACostlyAwardIsNotVoidedByDecoys` is expected to fail.

@@ -17,9 +17,15 @@ liars and slips reach only with the contract's risk. So the terms are an honest 
 
 **Cost.** Such a claim is heard by nearly everyone. If too many are away for either side to have the seats, it waits for them, where it used to end at once.
 
-**Still open.** At the default risk, the seats needed are 176 of 400, 74 of 150, 54 of 100 and 10 of 16. So a small network cannot pass an even division:
-`TestAnAmendmentBetweenHonestBeginningsVoidsAClaim`, on 16, is expected to fail. A lower bar would trade this for a wrong payment. Eight of 16 are also five liars and three slips, which
-happens 1.5% of the time at the assumed error rate, and the votes then look just the same. Whichever side were taken, liars could be on it. They would choose the limit, and the terms of the incident's later parts.
-Nor does size help against a lying third. The honest then give each side only a third of the seats, so liars stop the claim by voting against it or staying silent.
-`TestLiarsStopAClaimWhoseBeginningsStraddleAnAmendment`, on 200, is expected to fail.
-Where the two terms give different awards, the claim is a close call like any other.
+**Still open, and no rule can close it.** At the default risk, the seats needed are 176 of 400, 74 of 150, 54 of 100 and 10 of 16. What is left is the logs in which neither side has that many.
+
+A final result names one version of the terms, and its proof binds that. Those terms also give the limit that it counts against, and judge the incident's later parts. So a rule must take a side even where both would pay
+the same today, and the wrong side is a wrong answer for good. It cannot be kept as a [doubt](H6-liars-move-a-beginning.md#no-payment-rests-on-a-doubt), as a beginning within its tolerance is. Whichever side it takes, liars could be on it:
+
+- **In a small network,** 8 of 16 are also five liars and three slips, with every other honest seat on the other side. That happens 1.5% of the time at the assumed error rate, and the votes look just the same.
+  `TestAnAmendmentBetweenHonestBeginningsVoidsAClaim` is expected to fail.
+- **At any size, with a third lying or away,** the honest give each side a third of the seats. Among 200, 67 against 67 with 66 missing are also 66 liars and a slip against 67, with 66 honest seats away.
+  Liars who deny the claim and date it do give away more than that, and a rule could use it. But they need not: they can always pretend to be away. `TestLiarsStopAClaimWhoseBeginningsStraddleAnAmendment` is expected to fail.
+
+We ran the count without that bar. The first of those tests then passes, and `TestLiarsDoNotChooseTheTermsOfAClaim` fails: liars have 1,000 paid where the honest seats' terms allow 100.
+That is now a planted fault. An undetermined claim can be made again, so the bar stays. Where the two terms give different awards, the claim is a close call like any other.
