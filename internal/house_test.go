@@ -29,7 +29,7 @@ var mayKnow = map[string]string{
 	"steering":       "record ballot certificate kernel",
 	"hall":           "record accounts contract ballot certificate kernel steering",
 	"judge":          "record contract certificate kernel web/source",
-	"judge/desk":     "record contract certificate kernel judge spending web model",
+	"judge/desk":     "record contract certificate kernel judge spending web model durable",
 	"web":            "config turns",
 	"config":         "",
 	"strictjson":     "",

@@ -4,6 +4,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 )
@@ -23,6 +24,28 @@ func Replace(path string, content []byte, mode os.FileMode) error {
 		return err
 	}
 	return SyncDir(filepath.Dir(path))
+}
+
+// Append adds to a file, which it makes if need be, and its directory too. A loss of power meanwhile may leave a part.
+func Append(path string, content []byte, mode os.FileMode) error {
+	dir := filepath.Dir(path)
+	if os.Mkdir(dir, 0o700) == nil {
+		if err := SyncDir(filepath.Dir(dir)); err != nil {
+			return err
+		}
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, mode)
+	if err != nil {
+		return err
+	}
+	before, err := file.Seek(0, io.SeekEnd)
+	if err == nil {
+		_, err = file.Write(content)
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil || before > 0 {
+		return err
+	}
+	return SyncDir(dir)
 }
 
 // SyncDir makes durable the names that a directory has gained or lost.

@@ -236,6 +236,29 @@ func TestACountWaitsForAPassage(t *testing.T) {
 	}
 }
 
+// A validator keeps its passages until their hearing is over, which one that is on the shelf is not.
+func TestAHearingThatIsParkedIsNotOver(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4, noBench)
+	answer := "no-pages"
+	l.mind = func(kernel.Duty) conduct { return conduct{answer: answer} }
+	l.create("plain", "p", `{"threshold":48}`)
+	id, shelved := l.ask("p", "i"), false
+	for range 100 {
+		l.block()
+		shelved = shelved || l.hall.Census().Parked > 0
+		if l.hall.HearingsOver(0, 1) {
+			t.Fatal("it is over while it waits for its pages")
+		}
+	}
+	answer = reads(12).answer
+	l.await(id, time.Minute)
+	l.run(time.Minute)
+	if !shelved || !l.hall.HearingsOver(0, 1) || l.hall.HearingsOver(0, 2) {
+		t.Errorf("shelved: %t; over: %t; with one that is yet to be called: %t", shelved, l.hall.HearingsOver(0, 1), l.hall.HearingsOver(0, 2))
+	}
+}
+
 // While a count is held for a passage, more seats are called. Those that lie can neither turn it nor void it.
 func TestAttackTurningACountThatWaitsForAPassage(t *testing.T) {
 	t.Parallel()

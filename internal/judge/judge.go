@@ -51,8 +51,7 @@ type Judge struct {
 	tasks     []*task // oldest first, with some that are done
 	byHearing map[record.HearingID]*task
 	// A node that fell behind is handed again all that the log lacks of it, even what is on its way there, and must not do that work twice.
-	spoken *simplelru.LRU[record.HearingID, *grounds] // the hearings on which it has committed
-	former *simplelru.LRU[record.HearingID, *grounds] // and those that it has since revealed or been released from
+	spoken *simplelru.LRU[record.HearingID, *Grounds] // the hearings on which it has committed
 
 	fresh, stale map[source.Request]*Fetch // the shelf: the newest fetch of each page
 	turnAt       certificate.Clock         // when the fresh becomes the stale
@@ -82,8 +81,7 @@ func New(cfg Config) *Judge {
 	slots := max(cfg.Slots, 1)
 	return &Judge{
 		cfg: cfg, byHearing: make(map[record.HearingID]*task),
-		spoken:  newLRU[record.HearingID, *grounds](maxSpoken),
-		former:  newLRU[record.HearingID, *grounds](maxFormer),
+		spoken:  newLRU[record.HearingID, *Grounds](maxSpoken),
 		memory:  newLRU[callKey, *Call](max(cfg.Memory, leastMemory)),
 		undone:  newLRU[callKey, *Call](maxUndone),
 		heard:   newHeard(),
@@ -115,9 +113,9 @@ func (j *Judge) OnDuties(now time.Time, clock certificate.Clock, duties []kernel
 			j.reveal(duty, j.groundsBehind(duty))
 			fallthrough
 		case duty.Kind == kernel.Release:
-			j.release(duty.Hearing)
+			j.spoken.Remove(duty.Hearing) // so the hearing may call this seat again
 			j.drop(t)
-		case duty.Kind == kernel.Explain && j.explain(duty, j.groundsOf(duty.Hearing)):
+		case duty.Kind == kernel.Explain && j.explain(duty):
 		case t == nil && !j.spoken.Contains(duty.Hearing):
 			t = j.newTask(duty)
 			j.tasks, j.byHearing[duty.Hearing] = append(j.tasks, t), t

@@ -55,7 +55,8 @@ type stage struct {
 	terms   *contract.Terms
 	matters map[record.HearingID]*kernel.Matter
 	logged  map[record.HearingID]record.Commitment // the first on each
-	duties  []kernel.Duty                          // for the next block
+	disk    map[record.Commitment]*judge.Grounds
+	duties  []kernel.Duty // for the next block
 	out     strings.Builder
 }
 
@@ -63,14 +64,15 @@ func newStage(template string, slots int) *stage {
 	s := &stage{
 		slots: slots, terms: must(must(contract.Parse([]byte(template))).Bind(nil)),
 		pages: map[string]source.Page{}, slips: map[string]string{}, matters: map[record.HearingID]*kernel.Matter{},
-		logged: map[record.HearingID]record.Commitment{},
+		logged: map[record.HearingID]record.Commitment{}, disk: map[record.Commitment]*judge.Grounds{},
 	}
 	s.restart()
 	return s
 }
 
 func (s *stage) restart() {
-	s.judge = judge.New(judge.Config{Self: self, Secret: secret, Slots: s.slots})
+	recall := func(_ record.HearingID, c record.Commitment) *judge.Grounds { return s.disk[c] }
+	s.judge = judge.New(judge.Config{Self: self, Secret: secret, Slots: s.slots, Recall: recall})
 	s.fetches, s.calls, s.wakeAt = nil, map[time.Duration][]*judge.Call{}, time.Time{}
 }
 
@@ -126,6 +128,9 @@ func (s *stage) take(work judge.Work) (more bool) {
 	}
 	s.list("fetch", fetched)
 	s.list("ask", read)
+	for _, g := range work.Grounds {
+		s.disk[g.Commitment] = g
+	}
 	s.tell(work.Records)
 	s.wakeAt = work.WakeAt
 	for _, c := range work.Chores {

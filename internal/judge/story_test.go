@@ -16,7 +16,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -32,7 +31,7 @@ import (
 //	slip ADDRESS=TEXT   the next reading of that page goes so; "slip judgment" turns the next judgment round
 //	slow ADDRESS   its next reading takes five seconds
 //	sit H [place=kessa] [app=NAME] [ago=TIME] [thrifty] [spare] [appeal[=N]] [repeat] [links=(ADDRESS,…)] [due=TIME] [relied=(ADDRESS,…)] [after=H offered=(CAUSE,…)]
-//	again H, reveal H, explain H says=PAGE, release H, restart, hogs, advance TIME, quietly TIME
+//	again H, reveal H, explain H says=PAGE, release H, restart [emptied], hogs, advance TIME, quietly TIME
 //
 // Hearings are h1, h2 and so on. It is the 20th of the month. Time passes only with advance.
 func TestStories(t *testing.T) {
@@ -115,8 +114,11 @@ func (s *stage) run(t *testing.T, c command) {
 	case "explain":
 		m := s.matters[hearing(c.subject())]
 		revealed := must(m.Case.Template().ParseAnswer(answerOf(c.text("says", ""))))
-		s.duties = append(s.duties, kernel.Duty{Kind: kernel.Explain, Matter: m, Explain: true, Revealed: revealed})
+		s.duties = append(s.duties, kernel.Duty{Kind: kernel.Explain, Matter: m, Explain: true, Revealed: revealed, Commitment: s.logged[m.Hearing]})
 	case "restart":
+		if c.has("emptied") {
+			clear(s.disk)
+		}
 		s.restart()
 	case "hogs":
 		s.printf("hogs: %v", s.judge.Hogs())
@@ -235,10 +237,13 @@ func TestABusySeatKeepsItsPassagesUntilItIsRecalled(t *testing.T) {
 		}
 		s.play(t, slices.Concat(sit, []string{"advance 2s"}, reveal)...)
 	}
-	s.out.Reset()
-	s.play(t, "explain h1 says=53", "advance 5s")
-	if !strings.Contains(s.out.String(), `"53" cut`) {
-		t.Errorf("it gives no passage:\n%s", s.out.String())
+	for _, later := range []string{"advance 0s", "advance 2m"} {
+		s.play(t, later, "sit h9999", "advance 2s", "reveal h9999", "advance 1s")
+		s.out.Reset()
+		s.play(t, "explain h1 says=53", "advance 5s")
+		if !strings.Contains(s.out.String(), `"53" cut`) {
+			t.Errorf("after %s it gives no passage:\n%s", later, s.out.String())
+		}
 	}
 }
 
@@ -266,7 +271,6 @@ func TestASeatThatCommitsTwiceGivesNoPassageOfItsOtherVote(t *testing.T) {
 
 // If every seat does the same, nobody can show what the pages said.
 func TestASeatKeepsItsPassagesThoughItRestartsAndThePagesChange(t *testing.T) {
-	known.Bug(t, "X3")
 	s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 16)
 	s.play(t, "sites a=53 b=53 c=53", "sit h1", "advance 2s", "restart", "sites a=31 b=31 c=31", "reveal h1", "advance 1s", "explain h1 says=53", "advance 5s")
 	if !strings.Contains(s.out.String(), `"53" cut`) {

@@ -148,7 +148,7 @@ func (j *Judge) step(t *task) bool {
 	case answer.IsZero():
 		j.giveUp(t, all.trouble)
 	case t.Offered != nil:
-		j.commit(t, record.Vote{0}, nil)
+		j.commit(t, record.Vote{0}, nil, nil)
 	default:
 		j.voteFor(t, answer, &all, nil)
 	}

@@ -94,7 +94,7 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	case accepted == 0 && blocked:
 		j.giveUp(t, trouble)
 	default:
-		j.commit(t, record.Vote{accepted}, nil)
+		j.commit(t, record.Vote{accepted}, nil, nil)
 	}
 	return false
 }

@@ -16,6 +16,9 @@ type Config struct {
 	Secret [32]byte // salts come from it; it lives with the keys, and outlasts a lost disk
 	Slots  int      // calls that its model can take at once
 	Memory int      // replies that it keeps, so that an unchanged page costs no call; a few thousand by default
+
+	// Recall returns the grounds of a commitment from among those of all earlier [Work], or nil if they have been lost.
+	Recall func(record.HearingID, record.Commitment) *Grounds
 }
 
 // Work is what a judge asks of its caller. Each fetch, call and chore must be
@@ -25,8 +28,20 @@ type Work struct {
 	Fetches []*Fetch
 	Calls   []*Call
 	Chores  []*Chore
+	Grounds []*Grounds     // to save before the commitments are appended, and to keep until their hearings are over
 	Records record.Records // to append to the log
 	WakeAt  time.Time      // when to call [Judge.OnTick]; zero if there is no need
+}
+
+// The Grounds of a vote are for people, and for pacing. No answer passes by them.
+// Pages change, so once they are lost they may never be had again.
+type Grounds struct {
+	_          struct{} `cbor:",toarray"`
+	Hearing    record.HearingID
+	Commitment record.Commitment // to the vote
+	Answer     []byte            // as JSON, with the words that the vote leaves out
+	Evidence   []record.Evidence
+	Mixed      bool // see [record.Reveal]
 }
 
 // A Fetch asks for one page.

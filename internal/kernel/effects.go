@@ -95,7 +95,7 @@ type Duty struct {
 	Spare   bool   // for Sit: its seconds are not worth extra model calls
 	Explain bool   // for Reveal and Explain: add the wording and the evidence
 
-	Commitment record.Commitment // for Reveal: the seat's first, which is the one that counts
+	Commitment record.Commitment // for Reveal and Explain: the seat's first, which is the one that counts
 	Revealed   contract.Answer   // for Explain: the seat's own answer
 }
 
@@ -156,10 +156,8 @@ func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 func (h *Hearing) duty(seat int, kind DutyKind) Duty {
 	step := &h.is.Steps[seat]
 	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Payer: h.is.Bill.Payer, Spare: step.Spare, Explain: step.Explain}
-	switch kind {
-	case Reveal:
-		duty.Commitment = h.is.Record.Seats[seat].Commitment
-	case Explain:
+	duty.Commitment = h.is.Record.Seats[seat].Commitment
+	if kind == Explain {
 		duty.Revealed = h.answer(seat)
 	}
 	return duty

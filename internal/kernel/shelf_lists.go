@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -43,4 +44,17 @@ func (k *View) ShelvedOn(contract string, from Stub) iter.Seq[Stub] {
 	return shelving.List(k.host.Shelf, prefix, start, func(position, address []byte) Stub {
 		return Stub{record.QuestionID(address[8:]), ^binary.BigEndian.Uint64(address), binary.BigEndian.Uint64(position)}
 	})
+}
+
+// HearingsOver reports whether all the hearings from one number up to another have been called, and will ask no more of their seats.
+func (k *View) HearingsOver(first, last record.HearingID) bool {
+	for id := first; id <= last; id++ {
+		if id > k.is.LastHearing || k.hearings[id] != nil {
+			return false
+		}
+	}
+	for parked := range shelving.Under(k.host.Shelf, []byte(hearingTable), record.Number(first)) {
+		return bytes.Compare(parked, record.Number(last)) > 0
+	}
+	return true
 }

@@ -60,6 +60,7 @@ type node struct {
 	log       *order.Comet
 	outbox    *outbox.Outbox
 	desk      *desk.Desk
+	notebook  *desk.Notebook
 	webhooks  *webhook.Board
 	keeper    *keeper.Keeper
 	accessLog *accesslog.File
@@ -180,9 +181,10 @@ func (n *node) live(ctx context.Context) (err error) {
 		Network: h.Network, Self: h.Settings.Self, Key: h.Keys.Signing, Validators: len(h.Genesis.Validators),
 		Append: log.Append, Landed: n.metrics.landed, Rewrite: hooks.Send,
 	})
+	n.notebook = desk.NewNotebook(h.GroundsDir(), n.logger)
 	n.desk = desk.New(judge.Config{
 		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Slots: h.Settings.Slots,
-	}, pages, reader, n.outbox.Say)
+	}, pages, reader, n.notebook, n.outbox.Say)
 	switch err := n.run(ctx); {
 	case err == nil:
 		return nil
@@ -212,6 +214,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.previewBlocks(ctx, previews) })
 	parts.Go(func() error { return n.saveCheckpoints(ctx) })
 	parts.Go(func() error { return n.retireRecords(ctx) })
+	parts.Go(func() error { return n.retireGrounds(ctx) })
 	parts.Go(func() error { return n.rescue(ctx) })
 	parts.Go(func() error { return n.repeatChanges(ctx) })
 	parts.Go(func() error { return n.scrub(ctx) })

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
 )
 
@@ -33,6 +35,17 @@ func (n *node) retireRecords(ctx context.Context) error {
 		if err != nil && ctx.Err() == nil {
 			n.logger.Warn("old vote records cannot be moved or dropped, so they are kept", "error", err)
 		}
+	}
+	return ctx.Err()
+}
+
+// retireGrounds drops the grounds of this validator's votes once no hearing can ask for them.
+func (n *node) retireGrounds(ctx context.Context) error {
+	for ; ctx.Err() == nil; sleep(ctx, time.Minute) {
+		n.notebook.Prune(func(first, last record.HearingID) (over bool) {
+			n.replica.Read(func(h *hall.Hall) { over = h.HearingsOver(first, last) })
+			return over
+		})
 	}
 	return ctx.Err()
 }

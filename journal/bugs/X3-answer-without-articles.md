@@ -28,8 +28,6 @@ The lab's liars now invent a passage. Without one their false answers drew hones
 **Measured.** In the outside check, `R17` held in all 4,031 cases among seven validators that were killed, paused and cut off (seed 916169). Among four, with kills, old disks and outages, it broke in 2 of 14,140 (seed 730870).
 Both were asked within two seconds before all four were killed, on a story that kept changing. On other plans and seeds it had broken about once in a thousand.
 
-**Left.** If every seat has forgotten, and the pages have changed or are down, nobody has a passage. The record then shows the articles' addresses alone, or under a template without `articles` no evidence.
-`TestASeatKeepsItsPassagesThoughItRestartsAndThePagesChange` shows it, and is expected to fail. A seat could write its grounds to its disk as it commits, or hide them in its commitment at several times a small hearing's bytes. Neither was tried.
 A liar may invent a passage, and the record names whose it is. An article that only some honest seats saw is read, but may not be known as relied on.
 A correction could also be [crowded out](H27-correction-crowded-out.md) of the next appeal.
 
@@ -38,3 +36,17 @@ A correction could also be [crowded out](H27-correction-crowded-out.md) of the n
 A seat that restarted or was parked while its commitment was on its way was called again, and could commit to another answer. The log keeps the first, but the seat revealed it with the grounds of the second.
 So the record showed "31 hours" as the passage behind a vote for 53. Now the duty to reveal names the commitment that counts, and a seat gives no grounds of another. It can still be recalled, and then reads again.
 `TestASeatThatCommitsTwiceGivesNoPassageOfItsOtherVote` shows it. No format changed.
+
+## A third fix: the passages are on the disk
+
+A seat had its passages only in memory, and for about a minute after its reveal. If all who agreed were killed before they revealed, or were recalled later than that, and the pages had changed, nobody had any.
+All ten bare answers of one outside run were of seats that were killed between commitment and reveal.
+
+**Fix.** Every seat appends its grounds to a file in `grounds/`, and its commitment leaves only once that is synced. It finds them again by the commitment that is on the log, so never those of another vote.
+They are removed when no hearing of their file is in memory or parked, however long that takes. The directory is outside `data/`, so it outlasts data that is emptied or rolled back. The judge's own memory of former grounds is gone.
+
+**Tests.** `TestASeatKeepsItsPassagesThoughItRestartsAndThePagesChange`, `TestABusySeatKeepsItsPassagesUntilItIsRecalled`, which now also asks after two minutes, `TestPassagesAreOnTheDiskBeforeTheirCommitmentIsSent`,
+`TestATornOrDamagedEntrySpoilsNoOther` and `TestAHearingThatIsParkedIsNotOver`. The stories of a seat that has forgotten now say `restart emptied`, and end as they did.
+
+**Cost.** Each commitment waits for one sync, which it shares with those beside it. Reveals and seals do not wait. A validator whose disk fails that write warns, and votes all the same.
+If every honest seat that agrees loses `grounds/` too, and the pages have changed, every copy is gone, and the record shows the articles' addresses alone.

@@ -50,6 +50,9 @@ type Desk struct {
 	model Model
 	send  func(record.Records)
 
+	notebook *Notebook
+	unsaved  chan judge.Work // grounds, and the commitments that wait for them
+
 	tab   *spending.Tab // like the judge, these two are only for Run
 	clock certificate.Clock
 
@@ -78,11 +81,12 @@ type Counts struct {
 	InputTokens, OutputTokens uint64
 }
 
-// New returns a desk that gives its records to send, which must not block for long.
-func New(cfg judge.Config, web Web, model Model, send func(record.Records)) *Desk {
-	cfg.Memory = cmp.Or(cfg.Memory, memory)
+// New returns a desk that gives its records to send, which must not block for long, and must be safe for concurrent use.
+func New(cfg judge.Config, web Web, model Model, notebook *Notebook, send func(record.Records)) *Desk {
+	cfg.Memory, cfg.Recall = cmp.Or(cfg.Memory, memory), notebook.find
 	return &Desk{
 		judge: judge.New(cfg), web: web, model: model, send: send, tab: spending.NewTab(),
+		notebook: notebook, unsaved: make(chan judge.Work, maxEvents),
 		events:  make(chan event, maxEvents),
 		hurry:   make(chan struct{}, 1),
 		stopped: make(chan struct{}),
@@ -130,6 +134,8 @@ func (d *Desk) Counts() Counts {
 func (d *Desk) Run(ctx context.Context) {
 	defer d.errands.Wait()
 	defer close(d.stopped)
+	defer close(d.unsaved)
+	d.errands.Go(d.saveAndCommit)
 	alarm := time.NewTimer(0)
 	defer alarm.Stop()
 	for {
@@ -167,6 +173,10 @@ func (d *Desk) Run(ctx context.Context) {
 }
 
 func (d *Desk) begin(ctx context.Context, work judge.Work) {
+	if len(work.Grounds) > 0 {
+		d.unsaved <- judge.Work{Grounds: work.Grounds, Records: record.Records{Commits: work.Records.Commits}}
+		work.Records.Commits = nil
+	}
 	if work.Records.Len() > 0 {
 		d.send(work.Records)
 	}
@@ -187,6 +197,18 @@ func (d *Desk) begin(ctx context.Context, work judge.Work) {
 			c.Do()
 			d.post(func(now time.Time) { d.judge.OnDone(now, c) })
 		})
+	}
+}
+
+// saveAndCommit lets commitments go once their grounds are on the disk. Nothing else waits for that.
+func (d *Desk) saveAndCommit() {
+	for all := range d.unsaved {
+		for range len(d.unsaved) {
+			more := <-d.unsaved
+			all.Grounds, all.Records.Commits = append(all.Grounds, more.Grounds...), append(all.Records.Commits, more.Records.Commits...)
+		}
+		d.notebook.save(all.Grounds)
+		d.send(all.Records)
 	}
 }
 

@@ -20,18 +20,22 @@ type webFunc func(url string) source.Page
 func (w webFunc) Read(_ context.Context, r source.Request) source.Page { return w(r.URL) }
 
 // sitting returns a desk that has been called to one hearing, and what it sends.
-func sitting(web Web, m Model) (*Desk, chan record.Records) {
+func sitting(t *testing.T, web Web, m Model) (*Desk, chan record.Records) {
+	return assigned(t.TempDir(), web, m, kernel.Duty{Kind: kernel.Sit})
+}
+
+func assigned(dir string, web Web, m Model, duty kernel.Duty) (*Desk, chan record.Records) {
 	sent := make(chan record.Records, 16)
-	d := New(judge.Config{Slots: 16}, web, m, func(r record.Records) { sent <- r })
-	matter := &kernel.Matter{Hearing: 7, Case: must(must(delays.Bind(nil)).Ask(nil)), Asker: new(certificate.Question), Thrifty: true}
-	d.Assign(1, []kernel.Duty{{Kind: kernel.Sit, Matter: matter}})
+	d := New(judge.Config{Slots: 16}, web, m, notebookIn(dir), func(r record.Records) { sent <- r })
+	duty.Matter = &kernel.Matter{Hearing: 7, Case: must(must(delays.Bind(nil)).Ask(nil)), Asker: new(certificate.Question), Thrifty: true}
+	d.Assign(1, []kernel.Duty{duty})
 	return d, sent
 }
 
 func TestASeatCommitsThroughABusyAndCarelessProvider(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var calls atomic.Int32
-		d, sent := sitting(
+		d, sent := sitting(t,
 			webFunc(func(url string) source.Page { return source.Page{URL: url, Outcome: source.Read, Text: page} }),
 			modelFunc(func(model.Request) (string, error) {
 				switch calls.Add(1) {
@@ -60,7 +64,7 @@ func TestASeatCommitsThroughABusyAndCarelessProvider(t *testing.T) {
 func TestStoppingReportsNoFailureAndHoldsUpNobody(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	d, sent := sitting(webFunc(func(url string) source.Page {
+	d, sent := sitting(t, webFunc(func(url string) source.Page {
 		stop()
 		return source.Failed(url, source.BotWall, "")
 	}), nil)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
@@ -42,7 +44,8 @@ type validator struct {
 	draws  uint64 // so far; makes each fetch, call and delay differ from the last
 
 	process
-	served served
+	served  served
+	grounds *simplelru.LRU[record.Commitment, *judge.Grounds] // on its disk
 }
 
 // A process is what a validator loses when it is killed.
@@ -55,8 +58,19 @@ type process struct {
 	slots   int // that its calls hold
 }
 
+// keptGrounds are fewer than a real disk has, since all the validators share one memory here.
+const keptGrounds = 2 << 10
+
 func newValidator(s *stage, v int) *validator {
-	return &validator{stage: s, self: v, liar: s.liars[v], dice: s.roll.For("validators").Nth(v), now: s.timetable.turns[0], blocks: newProcessor(s, v)}
+	grounds, _ := simplelru.NewLRU[record.Commitment, *judge.Grounds](keptGrounds, nil) // The size is positive.
+	return &validator{
+		stage: s, self: v, liar: s.liars[v], dice: s.roll.For("validators").Nth(v), now: s.timetable.turns[0], blocks: newProcessor(s, v), grounds: grounds,
+	}
+}
+
+func (v *validator) recall(_ record.HearingID, commitment record.Commitment) *judge.Grounds {
+	g, _ := v.grounds.Peek(commitment)
+	return g
 }
 
 func (v *validator) draw() uint64 {
@@ -102,7 +116,7 @@ func (v *validator) apply(b *bulletin, parsed answers) {
 			return
 		}
 		secret := record.Hash("simulated secret", v.network[:], record.Number(v.self))
-		v.judge = judge.New(judge.Config{Self: record.Validator(v.self), Secret: secret, Slots: v.scenario.Models.Slots})
+		v.judge = judge.New(judge.Config{Self: record.Validator(v.self), Secret: secret, Slots: v.scenario.Models.Slots, Recall: v.recall})
 		signs = b.unsealed
 	}
 
@@ -159,6 +173,9 @@ func (v *validator) work(parsed answers) {
 	for _, chore := range work.Chores {
 		chore.Do()
 		v.results.add(v.now, result{chore: chore})
+	}
+	for _, g := range work.Grounds {
+		v.grounds.Add(g.Commitment, g)
 	}
 	v.wake = never
 	if !work.WakeAt.IsZero() {

@@ -25,7 +25,7 @@ import (
 
 // notBackedUp belong to one run or one machine, or are added apart. An old mark of what the validator
 // has signed would be worse than none.
-var notBackedUp = []string{lockFile, controlFile, "signed", "*.log", "*.log.*", "*.new", dataDir + "*"}
+var notBackedUp = []string{lockFile, controlFile, "signed", "*.log", "*.log.*", "*.new", groundsDir, dataDir + "*"}
 
 // backedUpData leaves out the parties' statements, since an erasure could not reach a backup.
 var backedUpData = []string{"format", "store", "log"}

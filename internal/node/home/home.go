@@ -10,6 +10,7 @@
 //	epochs.json     those that the node has seen begin; it writes them again if they are lost
 //	webhooks.json   those that applications have set here; private
 //	signed          how far its key has voted; never restore it from a copy
+//	grounds/        private; the passages behind its votes, until their hearings are over
 //	evidence/       against validators that it has seen sign twice
 //	fork.json       evidence that the network has sealed two histories, if it ever does
 //	vault.age       if the keys and shares are encrypted, the key to them, under a passphrase
@@ -46,6 +47,7 @@ const (
 	lockFile      = "lock"
 	controlFile   = "control.json"
 
+	groundsDir   = "grounds"
 	dataDir      = "data"
 	damagedDir   = "damaged"   // in the data
 	restoringDir = "restoring" // likewise
@@ -84,6 +86,9 @@ func (h *Home) ControlFile() string { return filepath.Join(h.Dir, controlFile) }
 
 // WebhooksFile is outside Data, since no other node could give it back.
 func (h *Home) WebhooksFile() string { return filepath.Join(h.Dir, "webhooks.json") }
+
+// GroundsDir is outside Data, since the pages may have changed, and then nothing could give its passages back.
+func (h *Home) GroundsDir() string { return filepath.Join(h.Dir, groundsDir) }
 
 // EvidenceDir is outside Data too, since this node may be the only witness.
 func (h *Home) EvidenceDir() string { return filepath.Join(h.Dir, "evidence") }
