@@ -78,7 +78,7 @@ func (a *Articles) reach(list *source.Page) Reach {
 			dates = append(dates, e.Date)
 		}
 	}
-	rolls := list.Rolls || list.Found && slices.ContainsFunc(list.Entries, a.isOtherNews) // The site may ignore the search.
+	rolls := list.Rolls || list.Found && slices.ContainsFunc(list.Entries, a.isOtherNews) // It may be on the subject all the same.
 	if rolls && !slices.IsSortedFunc(dates, time.Time.Compare) {
 		// Old entries above the newest are pinned there, and show nothing of those that were dropped.
 		dates = dates[max(slices.IndexFunc(dates, func(t time.Time) bool { return !t.Before(a.From) }), 0):]
@@ -111,10 +111,39 @@ func (a *Articles) reachWithoutArticles(list *source.Page, reach Reach) Reach {
 	if reach == ReachesBack {
 		reach = NoReach
 	}
-	if slices.ContainsFunc(list.Entries, func(e source.Entry) bool {
-		return e.Title != "" && a.Dated(e.Date) && a.Mentions(e.Title+" "+e.Summary)
-	}) {
+	if slices.ContainsFunc(list.Entries, a.isHeadline) {
 		return max(reach, RolledOver)
 	}
 	return reach
+}
+
+// nonsense is a word that no site has printed.
+const nonsense = "zqxjvkwq"
+
+// ControlFor returns a second request to a list's address, which will show whether the site heeds the search in it. No one reply
+// can show that. A search that found something must find nothing for nonsense, and one that found nothing must have left something out.
+func ControlFor(address string, list *source.Page) source.Request {
+	word := nonsense
+	if list.Found && len(list.Entries) == 0 {
+		word = ""
+	}
+	return source.Request{URL: source.Seeking(address, word), List: true, Search: true}
+}
+
+// Heeded reports whether the reply to [ControlFor] shows that a list is the result of a search.
+func (a *Articles) Heeded(list, control *source.Page) bool {
+	switch {
+	case control.Outcome != source.Read || control.Loose || source.Moved(list.URL, control.URL):
+		return false
+	case list.Echoes:
+		return true // Its answer to nonsense says that nothing was found, or repeats that too.
+	case len(list.Entries) > 0:
+		return control.Found && len(control.Entries) == 0
+	}
+	return len(control.Entries) > 0 && !slices.ContainsFunc(control.Entries, a.isHeadline) // Or the search has missed that.
+}
+
+// isHeadline reports whether an entry says itself that it is on the subject.
+func (a *Articles) isHeadline(e source.Entry) bool {
+	return e.Title != "" && a.Dated(e.Date) && a.Mentions(e.Title+" "+e.Summary)
 }

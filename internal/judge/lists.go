@@ -12,16 +12,24 @@ const maxSublists = 4
 
 // openList notes what a list has on the subject. The list itself reports nothing.
 func (j *Judge) openList(t *task, s *site, p *page) voice {
-	articles := t.brief.Articles
+	got := &p.fetch.got
+	if p.ignored {
+		got = got.Unsearched()
+	}
 	switch {
 	case p.fetch.shed:
 		return unreadable
+	case p.control == nil && (got.Found || got.Echoes):
+		p.control = j.fetch(t, contract.ControlFor(p.fetch.URL, got))
+		return j.openList(t, s, p)
 	case p.chore == nil:
-		p.chore = newChore(p.fetch, func(got *source.Page) { p.listing = articles.Survey(got) })
+		if p.control == nil || p.control.over() {
+			p.chore = p.survey(t.brief.Articles)
+		}
 		return voice{state: fetching}
-	case p.fetch.got.Emptied && !j.hasWaited(t, p):
+	case got.Emptied && !j.hasWaited(t, p):
 		return unreadable // In the end it has only rolled over, or a site that lists little could have any answer voided.
-	case p.fetch.got.Loose && (p.listing.Site == "" || source.Moved(p.fetch.URL, p.fetch.got.URL) && len(p.listing.Picked) == 0):
+	case got.Loose && (p.listing.Site == "" || source.Moved(p.fetch.URL, got.URL) && len(p.listing.Picked) == 0):
 		return unreadable // Any page of HTML is a list, an apology for an outage too, or the home page to which it leads.
 	}
 	lister := source.Site(t.brief.Sources[p.source]) // Or a redirect would give it another name.
@@ -40,6 +48,21 @@ func (j *Judge) openList(t *task, s *site, p *page) voice {
 	s.reach = max(s.reach, reach)
 	p.listing = contract.Listing{}
 	return voice{state: silent}
+}
+
+// survey returns the chore that sorts out a list. It is taken for a search only if its control shows that the site heeds one.
+func (p *page) survey(articles *contract.Articles) *Chore {
+	var control source.Page
+	if p.control != nil && !p.control.shed {
+		control = p.control.got
+	}
+	return newChore(p.fetch, func(got *source.Page) {
+		p.ignored = (got.Found || got.Echoes) && !articles.Heeded(got, &control)
+		if p.ignored {
+			got = got.Unsearched()
+		}
+		p.listing = articles.Survey(got)
+	})
 }
 
 // followSublists fetches the lists that a list names, and returns how far back the list goes without those.

@@ -20,6 +20,8 @@ type page struct {
 	fetch   *Fetch
 	listed  time.Time        // the date that its list gave it
 	lister  string           // and the site of the source that led to that list
+	control *Fetch           // of a list that looks like a search: whether its site heeds one,
+	ignored bool             // and that this did not show it
 	chore   *Chore           // that works out one of the next two
 	listing contract.Listing // of a list
 	mapped  contract.Answer  // of data; zero if the mapping failed
@@ -76,6 +78,9 @@ func (j *Judge) openAll(t *task) (listing bool) {
 					again = again || p.isList() && p.opened
 				}
 				j.fetches.await(t, p.fetch)
+				if p.control != nil {
+					j.fetches.await(t, p.control)
+				}
 				if p.chore != nil {
 					j.chores.await(t, p.chore)
 				}

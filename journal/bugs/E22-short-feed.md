@@ -22,6 +22,16 @@ A site that ignores `?q=`, and serves its three latest entries, was still taken 
 Otherwise the list must reach back like any feed. Two more rows of `TestAShortFeedWhoseAddressHasAQueryIsNotTakenForSilence` show it.
 The control "a search whose feed has few entries" served just such other news, and so pinned this. Its entry now names the port, and it asks for the same vote.
 
-**Cost, and what is left.** A true search that finds the word only in an article's body cannot show silence, unless it reaches back.
-A feed that ignores the search still passes for one while it is empty, or while all its few entries have one of the words. That is a known issue, and `TestAFeedThatIgnoresItsSearchAndLooksLikeOneIsNotTakenForSilence` is expected to fail.
-A true search gives the very same reply, so no rule on that reply can tell them apart. A second request, without the search, might. That was not tried.
+**Cost.** A true search that finds the word only in an article's body cannot show silence, unless it reaches back.
+
+## A third fix: a second request
+
+A feed that ignores the search still passed for one while it was empty, or while all its few entries had one of the words. So did a page of the latest news with a headline on the subject, or one with "no results" in it.
+A true search gives the very same reply, so the seat now asks again. If the search found something, the same address must find nothing for a nonsense word. If it gave an empty feed, the address without the search must give entries,
+and no headline on the subject, which the search should have found. Otherwise the list is a plain feed, which must reach back, and for which an appeal waits while it is empty. A report needs no such proof.
+
+**Tests.** `TestAFeedThatIgnoresItsSearchAndLooksLikeOneIsNotTakenForSilence` and `TestASearchMustShowThatItIsOne`. The two controls of `TestListThatHidesItsArticlesIsTakenForSilence` served one reply to every query,
+and so pinned this. Their sites now heed the search, and they ask for the same vote.
+
+**Cost.** One more fetch for a short search, after the first. Subjects share it. A search that gives an empty feed, and nothing without its parameter, cannot show silence: name the site's sitemap beside it.
+A site that does search, and leaves out what it has published, is believed, as is a feed that leaves an article out.

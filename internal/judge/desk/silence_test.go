@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 const (
@@ -245,7 +243,7 @@ func TestListThatHidesItsArticlesIsTakenForSilence(t *testing.T) {
 	t.Run("control: a search whose feed has no entries", func(t *testing.T) {
 		s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?q=kessa", 1))
 		for _, site := range twoPapers {
-			s.serve(site+"/feed", rss(""))
+			s.serve(site+"/feed", searching(rss(""), rss(""), rss("", recent[0])))
 		}
 		s.expect(hearing{}, nothing)
 	})
@@ -253,7 +251,7 @@ func TestListThatHidesItsArticlesIsTakenForSilence(t *testing.T) {
 		s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?q=kessa", 1))
 		for _, site := range twoPapers {
 			s.serve(site+"/news/fair", article("2020-01-31T09:00:00Z", "The fair of Kessa opens today."))
-			s.serve(site+"/feed", rss("", item{"/news/fair", "A fair in Kessa", "2020-01-31T09:00:00Z"}))
+			s.serve(site+"/feed", searching(rss("", item{"/news/fair", "A fair in Kessa", "2020-01-31T09:00:00Z"}), rss(""), rss("", recent[0])))
 		}
 		s.expect(hearing{}, nothing)
 	})
@@ -297,7 +295,6 @@ func TestAShortFeedWhoseAddressHasAQueryIsNotTakenForSilence(t *testing.T) {
 
 // The feed has rolled over since the closure was reported, and what is left is just what a true search could give.
 func TestAFeedThatIgnoresItsSearchAndLooksLikeOneIsNotTakenForSilence(t *testing.T) {
-	known.Bug(t, "E22")
 	for name, feed := range map[string]http.HandlerFunc{
 		"it is empty":                   rss(""),
 		"all its entries have the word": rss("", item{"/news/fair", "A fair in Kessa", "2020-01-31T09:00:00Z"}),
@@ -312,4 +309,68 @@ func TestAFeedThatIgnoresItsSearchAndLooksLikeOneIsNotTakenForSilence(t *testing
 			s.expect(hearing{}, paid, waits)
 		})
 	}
+}
+
+// searching answers a search for Kessa, one for any other word, and a request with no search.
+func searching(kessa, other, plain http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch r.FormValue("q") {
+		case "kessa":
+			kessa(w, r)
+		case "":
+			plain(w, r)
+		default:
+			other(w, r)
+		}
+	}
+}
+
+// A search shows silence only if a second request shows that its site heeds one.
+func TestASearchMustShowThatItIsOne(t *testing.T) {
+	const fairLink = `<ul><li><a href="/news/fair">A fair in Kessa opens its gates</a></ul>`
+	var (
+		empty, fair = rss(""), rss("", item{"/news/fair", "A fair in Kessa", "2020-01-31T09:00:00Z"})
+		football    = rss("", item{"/news/cup", "Football", "2020-01-30T09:00:00Z"})
+		apology     = serving("text/html", strings.Replace(maintenancePage, "</body>", "<p><a href=/news/cup>The cup final goes to a replay</a></body>", 1))
+		latest      = serving("text/html", "<h1>Latest</h1>"+fairLink)
+		noResults   = serving("text/html", "<h1>Search</h1><p>No results were found.</p>")
+	)
+	for name, c := range map[string]struct {
+		list http.HandlerFunc
+		want string
+	}{
+		"a feed that finds nothing, and has other news": {searching(empty, down, football), nothing},
+		"a feed that finds a fair, and no nonsense":     {searching(fair, empty, down), nothing},
+		"a page that finds a fair, and no nonsense":     {searching(latest, noResults, down), nothing},
+		"a page of the latest news, with a headline":    {latest, waits},
+		"one with a headline on talks with no results":  {serving("text/html", "<h1>Latest</h1><ul><li><a href=/news/talks>Talks on fares bring no results so far</a></ul>"), waits},
+		"a feed that misses a report which it has":      {searching(empty, empty, rss("", reportItem)), waits},
+		"the plain feed is down":                        {searching(empty, empty, down), waits},
+		"the plain feed is an apology":                  {searching(empty, empty, apology), waits},
+		"the second search is down":                     {searching(fair, down, football), waits},
+		"the second search is not there":                {searching(fair, http.NotFound, football), waits},
+		"the second search leads to an empty feed":      {searching(fair, redirect("/feed"), empty), waits},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?q=kessa", 1))
+			for _, site := range twoPapers {
+				s.serve(site+"/news/fair", article("2020-01-31T09:00:00Z", "The fair of Kessa opens today."))
+				s.serve(site+"/feed", c.list)
+			}
+			s.expect(hearing{}, c.want)
+		})
+	}
+	t.Run("a report needs no such proof", func(t *testing.T) {
+		s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?q=kessa", 1))
+		s.reported()
+		s.strike(instead(searching(rss("", reportItem), down, down)), "times/feed", "tribune/feed")
+		s.expect(hearing{}, paid)
+	})
+	t.Run("an appeal waits for an empty feed that ignores its search", func(t *testing.T) {
+		s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?q=kessa", 1))
+		cited := s.reported()
+		s.strike(instead(empty), "times/feed", "tribune/feed")
+		s.expect(hearing{appeal: true, links: cited, relied: cited}, waits)
+		s.expect(hearing{appeal: true, late: true, links: cited, relied: cited}, paid)
+	})
 }

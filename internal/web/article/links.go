@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -44,17 +45,21 @@ func Links(page []byte, address *url.URL) (source.Page, error) {
 	if err != nil && (err != source.EmptyShell || titles[0] == 0) {
 		return source.Page{}, err
 	}
-	return source.Page{Entries: entries, Cut: o.cut || len(o.links) > maxLinks, Loose: !answersSearch(text, address)}, nil
+	foundNone := slices.ContainsFunc(chosen, func(l line) bool {
+		return !l.isLink() && o.around(l)&teaser == 0 && noResults.Match(bytes.ToLower(o.textOf(l))) // and not "Talks bring no results"
+	}) || noResults.MatchString(strings.ToLower(o.headlineText()))
+	echoes := !foundNone && repeatsSearch(text, address)
+	return source.Page{Entries: entries, Cut: o.cut || len(o.links) > maxLinks, Loose: !foundNone && !echoes, Echoes: echoes}, nil
 }
 
 var noResults = regexp.MustCompile(`\b(no|0) (search )?(results|matches|articles|stories)\b|nothing (was )?found|did not match any|` +
 	`keine (ergebnisse|treffer)|aucun résultat|sin resultados|nenhum resultado|nessun risultato|ничего не найдено`)
 
-// answersSearch reports whether a page's text says that nothing was found, or repeats what was looked for.
-func answersSearch(text string, address *url.URL) bool {
+// repeatsSearch reports whether a page's text has what was looked for.
+func repeatsSearch(text string, address *url.URL) bool {
 	const shortest = 3
-	text, sought := strings.ToLower(text), source.Sought(address)
-	return noResults.MatchString(text) || len(sought) >= shortest && strings.Contains(text, strings.ToLower(sought))
+	sought := source.Sought(address)
+	return len(sought) >= shortest && strings.Contains(strings.ToLower(text), strings.ToLower(sought))
 }
 
 // titlesUnder counts, for each part, the links in it that are long enough to be titles.

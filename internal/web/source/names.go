@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -76,8 +77,30 @@ func WithoutQuery(address string) string {
 	return address
 }
 
-// Sought returns what an address seems to search for, or "". Most queries only choose a format or a page.
-func Sought(address *url.URL) string {
+// searchParameters are the names under which sites take a search. Most others only choose a format or a page.
+var searchParameters = []string{"q", "s", "query", "search", "keyword", "keywords"}
+
+// Sought returns what an address seems to search for, or "".
+func Sought(address *url.URL) (words string) {
 	query := address.Query()
-	return cmp.Or(query.Get("q"), query.Get("s"), query.Get("query"), query.Get("search"), query.Get("keyword"), query.Get("keywords"))
+	for _, name := range searchParameters {
+		words = cmp.Or(words, query.Get(name))
+	}
+	return words
+}
+
+// Seeking returns an address that searches for another word, or with "" for none.
+func Seeking(address, word string) string {
+	u, err := url.Parse(address)
+	if err != nil {
+		return address
+	}
+	query := u.Query()
+	if i := slices.IndexFunc(searchParameters, func(name string) bool { return query.Get(name) != "" }); i >= 0 && word == "" {
+		query.Del(searchParameters[i])
+	} else if i >= 0 {
+		query.Set(searchParameters[i], word)
+	}
+	u.RawQuery = query.Encode()
+	return u.String()
 }

@@ -49,6 +49,13 @@ type Page struct {
 	Loose   bool    // it is a mere page of links, and does not say that a search found nothing; or a feed of another form
 	Emptied bool    // it is a feed with nothing in it, and is no search
 	Found   bool    // it is a feed of few entries, which are all that there are if the site did search
+	Echoes  bool    // it is a page of links that has the words which were sought, as a search would, or any page with a headline on them
+}
+
+// Unsearched returns what a list shows if its site has ignored the search.
+func (p Page) Unsearched() *Page {
+	p.Rolls, p.Loose, p.Emptied = true, p.Echoes, p.Found && len(p.Entries) == 0
+	return &p
 }
 
 // A search that gives FullList entries may have found more.
