@@ -170,6 +170,9 @@ func (j *Judge) prepare(t *task, p *page) voice {
 	if got.Rest != "" {
 		p.whole = reading(got.Text+"\n"+got.Rest, record.Hash("rest", p.fetch.digest[:], []byte(got.Rest)))
 	}
+	if got.Brief != "" && p.isArticle() {
+		p.reading, p.whole = reading(got.Brief, record.Hash("brief", p.fetch.digest[:], []byte(got.Brief))), p.reading
+	}
 	return voice{state: unread}
 }
 

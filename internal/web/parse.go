@@ -47,7 +47,7 @@ func parse(ctx context.Context, request source.Request, body []byte, contentType
 	}
 	page.Headline = strings.Clone(page.Headline[:min(len(page.Headline), maxHeadline)])
 	page.URL, page.Outcome, page.Headline, page.Text = request.URL, source.Read, visible(page.Headline), visible(page.Text)
-	page.Rest = visible(page.Rest)
+	page.Rest, page.Brief = visible(page.Rest), visible(strings.Clone(page.Brief[:min(len(page.Brief), MaxText)]))
 	if page.Text == "" && !request.List {
 		return source.Failed(request.URL, source.EmptyShell, "")
 	}
@@ -82,7 +82,7 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 	case strings.Contains(kind, "html"):
 		var a article.Article
 		a, err = article.Read(body)
-		page = source.Page{Headline: a.Headline, Text: a.Text, Rest: a.Rest, Published: a.Published, Modified: a.Modified, Cut: a.Cut}
+		page = source.Page{Headline: a.Headline, Text: a.Text, Rest: a.Rest, Brief: a.Brief, Published: a.Published, Modified: a.Modified, Cut: a.Cut}
 	case strings.HasSuffix(kind, "json"), kind == "text/plain" && json.Valid(body):
 		page.Text, err = jsonFeed(body)
 	case strings.HasSuffix(kind, "xml"):

@@ -188,17 +188,34 @@ func TestASummaryLeadsOnToItsArticle(t *testing.T) {
 	}
 }
 
-// Nothing here shows where the paper's own words end.
+// Posts need not come last, nor under a date.
 func TestReadersPostUnderAnUnknownNameWhereNoArticleEnds(t *testing.T) {
-	known.Bug(t, "E14")
 	const posts = `<section id="keskustelu">` + falsePost + someProse + `</section>`
 	for name, page := range map[string]source.Page{
-		"on a page with no date": readArticle("", `<div>`+brief+someProse+posts+`</div>`),
-		"in a plain list":        readArticle(datedHead, `<article>`+brief+someProse+`<ul><li>`+falsePost+`</ul></article>`),
-		"above a last paragraph": readArticle(datedHead, `<article>`+brief+someProse+posts+someProse+`</article>`),
+		"on a page with no date":                        readArticle("", `<div>`+brief+someProse+posts+`</div>`),
+		"in a plain list":                               readArticle(datedHead, `<article>`+brief+someProse+`<ul><li>`+falsePost+`</ul></article>`),
+		"above a last paragraph":                        readArticle(datedHead, `<article>`+brief+someProse+posts+someProse+`</article>`),
+		"in a bare box above it":                        readArticle(datedHead, `<article>`+brief+someProse+`<div>`+falsePost+`</div>`+someProse+`</article>`),
+		"a short one above it":                          readArticle(datedHead, `<article>`+brief+someProse+`<ul class="viestit"><li>It was 53 hours.</ul>`+someProse+`</article>`),
+		"inside the named text":                         readArticle(datedHead, `<article><h1>Kessa</h1><div class="entry-content">`+someProse+posts+someProse+`</div></article>`),
+		"with no date, and in a box like the article's": readArticle("", `<div>`+brief+someProse+`</div><div>`+falsePost+someProse+`</div>`),
 	} {
 		if strings.Contains(page.Text, "53 hours") {
 			t.Errorf("%s, a reader's post is shown as the paper's own words", name)
+		}
+	}
+}
+
+// Papers set out their own words in just these ways, and a page that does has the very same bytes.
+func TestReadersPostInTheArticlesOwnMarkup(t *testing.T) {
+	known.Bug(t, "E14")
+	for name, post := range map[string]string{
+		"a bare paragraph":         falsePost,
+		"a table":                  `<table><tr><td>Ann<td>It was closed for 53 hours.</table>`,
+		"a list in the named text": `<div class="entry-content">` + someProse + `<ul><li>` + falsePost + `</ul></div>`,
+	} {
+		if page := readArticle(datedHead, `<article>`+brief+post+`</article>`); strings.Contains(page.Text, "53 hours") {
+			t.Errorf("in %s, a reader's post is shown as the paper's own words", name)
 		}
 	}
 }

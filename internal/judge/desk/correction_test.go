@@ -357,3 +357,18 @@ func TestWhatFollowsAnArticleNeverDecides(t *testing.T) {
 		})
 	}
 }
+
+// A paragraph above a box, with no date, is a status board if a template names it. If a feed lists it, it is a brief above what may be posts.
+func TestABoxUnderOneParagraphIsBelievedOnlyOnANamedPage(t *testing.T) {
+	page := serving("text/html", `<!doctype html><title>The port of Kessa</title><h1>The port of Kessa</h1>
+<p>This is the latest word from the office of the harbour master on the state of the port.</p><div class="tila"><p>`+says53+`</p></div>`)
+	for template, want := range map[string]string{byPages: paid, byFeeds: waits} {
+		s := newSeat(t, template)
+		s.reported()
+		for _, site := range twoPapers {
+			s.serve(site+"/kessa", page)
+			s.serve(site+"/news/closed", page)
+		}
+		s.expect(hearing{}, want)
+	}
+}

@@ -20,7 +20,8 @@ import (
 type Article struct {
 	Headline            string
 	Text                string // the headline, and then a paragraph or a table's row to a line
-	Rest                string // what follows the text, and may be more of it or readers' posts
+	Rest                string // what is set apart from the text, and may be more of it or readers' posts
+	Brief               string // of what may be a status board: the part of the text that would be left if it were an article
 	Published, Modified time.Time
 	Cut                 bool // it is only a preview, its end was not read, or the article may be among what was left out
 }
@@ -43,7 +44,11 @@ func Read(page []byte) (Article, error) {
 		return Article{}, err
 	}
 	a.Cut = a.Cut || o.mayHaveLost(chosen) || o.head.isForSubscribers && len(a.Text) <= maxPreview
-	if own, rest := o.split(chosen); len(rest) > 0 {
+	switch own, rest := o.split(chosen); {
+	case len(rest) == 0:
+	case o.mayBeBoard(own):
+		a.Brief = o.write(a.Headline, own)
+	default:
 		a.Text, a.Rest = o.write(a.Headline, own), o.write("", rest)
 	}
 	a.Published, a.Modified = o.dates(chosen)

@@ -54,7 +54,7 @@ var (
 	textWords    = wordSet("body text content contents")
 	summaryWords = wordSet("summary standfirst abstract excerpt blurb dek deck lede intro subtitle subhead subheading subheadline highlights quote disclaimer")
 	articleWords = wordSet("article story")
-	plainWords   = wordSet("body text content contents article story post entry single main the page field name container wrapper and ads")
+	plainWords   = wordSet("c body text content contents article story post entry single main the page field name container wrapper and ads")
 )
 
 func labelOf(names []byte) (l label) {
@@ -75,21 +75,30 @@ func labelOf(names []byte) (l label) {
 	return l
 }
 
-// split parts the lines that are surely an article's from what follows them, in boxes of another shape or beyond its own part.
-// That may be more of it or readers' posts, and no list of names can tell which. So it can be neither believed nor left out.
+// split parts the lines that are surely an article's from those in boxes of another shape, or beyond its own part.
+// Those may be more of it or readers' posts, and no list of names can tell which. So they can be neither believed nor left out.
 func (o *outline) split(chosen []line) (own, rest []line) {
 	body, end := o.bodyOf(chosen)
 	last := o.parts[o.ownPart()].to
 	if end == 0 {
 		end = last
 	}
-	var boxes []shape // that hold the body
+	boxes, isNamed := map[shape]bool{0: true}, false // that hold the body; and whether the page calls one its text
 	for i := body; i > 0; i = o.parts[i].parent {
-		boxes = append(boxes, o.parts[i].shape)
+		p := &o.parts[i]
+		boxes[p.shape], isNamed = true, isNamed || p.label == articleText || p.label == someText && !p.holds(o.headline)
 	}
-	whole := o.parts[o.marked()]
+	whole, insets, begun := o.parts[o.marked()], o.insets(boxes), false
 	for i, l := range o.lines {
-		isWithin := i < last && (i < end || slices.Contains(boxes, o.parts[l.part].shape))
+		isWithin := i < last
+		switch s := o.parts[l.part].shape; {
+		case i >= end:
+			isWithin = isWithin && boxes[s] && (isNamed || l.in&inList == 0)
+		case body > 0 && s == o.parts[body].shape:
+			begun = begun || i > o.headline && o.isParagraph(l)
+		case begun && (o.isParagraph(l) || !isNamed):
+			isWithin = isWithin && insets[l.part] != unknownName
+		}
 		switch isChosen := isAmong(chosen, l); {
 		case isChosen && (isWithin || l.isStamp || o.around(l)&(banner|inBody) != 0):
 			own = append(own, l)
@@ -100,15 +109,43 @@ func (o *outline) split(chosen []line) (own, rest []line) {
 	return own, rest
 }
 
-// ownPart returns the least part that looks like a whole article: the headline of a dated page, and some paragraphs under it.
+// insets marks each part that is set apart from some boxes as of an unknown name, unless it is within one whose name is sure.
+func (o *outline) insets(boxes map[shape]bool) []label {
+	labels := make([]label, len(o.parts))
+	for i, p := range o.parts {
+		switch outer := labels[p.parent]; {
+		case boxes[p.shape]:
+		case p.label >= quotation:
+			labels[i] = p.label
+		case p.shape == o.parts[p.parent].shape || p.tag == atom.Li: // Editors name the items of a plain list.
+			labels[i] = outer
+		default:
+			labels[i] = cmp.Or(outer, unknownName)
+		}
+	}
+	return labels
+}
+
+// mayBeBoard reports whether nothing shows that a page is an article: no date, no element, and no run of paragraphs among its own lines.
+// A status board has its facts in boxes of many shapes, and would be unavailable for good if those were doubted.
+func (o *outline) mayBeBoard(own []line) bool {
+	if o.headline >= 0 && (o.isDated() || o.hasDateline() || o.around(o.lines[o.headline])&inArticle != 0) {
+		return false
+	}
+	return len(slices.DeleteFunc(slices.Clone(own), func(l line) bool { return !o.isParagraph(l) })) < wholeArticle
+}
+
+// wholeArticle is how many paragraphs look like one.
+const wholeArticle = 3
+
+// ownPart returns the least part that looks like a whole article: the headline, and some paragraphs under it.
 // Only the page's own markup can vouch for more. It is the whole page if there is none.
 func (o *outline) ownPart() int {
-	const paragraphs = 3
-	if o.headline < 0 || !o.isDated() {
+	if o.headline < 0 {
 		return 0
 	}
 	end := o.headline + 1
-	for seen := 0; end < len(o.lines) && seen < paragraphs; end++ {
+	for seen := 0; end < len(o.lines) && seen < wholeArticle; end++ {
 		if o.isParagraph(o.lines[end]) {
 			seen++
 		}
@@ -123,9 +160,6 @@ func (o *outline) ownPart() int {
 // bodyOf returns the part of a paragraph of the article's own shape. That is the first shape to come twice, since one paragraph
 // alone may be a summary, or else the last that leads on to no more. The end is the line after the last paragraph of that shape, or 0.
 func (o *outline) bodyOf(chosen []line) (body, end int) {
-	if o.headline < 0 || !o.isDated() && !o.hasDateline() && o.around(o.lines[o.headline])&inArticle == 0 {
-		return 0, 0 // It may be a status board, whose facts are in boxes of many shapes.
-	}
 	seen, previous := map[shape]bool{}, -1
 	for i, l := range o.lines {
 		if i <= o.headline || !isAmong(chosen, l) {

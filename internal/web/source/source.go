@@ -34,6 +34,8 @@ type Page struct {
 	Text string
 	// Rest follows an article in boxes of another kind. It may be more of the article, or readers' posts.
 	Rest string
+	// Brief is set if the page may be a status board, whose Text has all its boxes. It is what is sure of that if it is an article.
+	Brief string
 	// These are zero if the page does not state them. A bare date is midnight in UTC.
 	Published, Modified time.Time
 	// Cut means that Text or Entries are not all that there was, so what they do
