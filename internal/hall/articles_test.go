@@ -310,3 +310,27 @@ func TestAnAppealIsToldWhetherItsAnswerWasTooEarly(t *testing.T) {
 		}
 	}
 }
+
+// A liar can neither hide a page that the others read, nor have appeals wait long for one that never existed.
+func TestAnAppealIsToldWhichNamedPagesWereRead(t *testing.T) {
+	t.Parallel()
+	const honest, lie = record.Sources(0b011), record.Sources(0b100)
+	l, heard := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.AppealWindow = time.Minute }), false
+	l.mind = func(d kernel.Duty) conduct {
+		heard = heard || d.Appeal
+		if d.Appeal && d.Read != honest {
+			t.Errorf("the appeal is told of the pages %b", d.Read)
+		}
+		if d.To == 0 {
+			return conduct{answer: reads(53).answer, read: lie}
+		}
+		return conduct{answer: reads(53).answer, read: honest}
+	}
+	id := l.must("payer", record.Ask, "over-48", "{}")
+	l.run(10 * time.Second)
+	l.must("payer", record.Appeal, id.String(), "")
+	l.run(10 * time.Second)
+	if !heard {
+		t.Error("no appeal was heard")
+	}
+}

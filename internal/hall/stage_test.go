@@ -40,6 +40,7 @@ award: 'answer.hours > params.threshold ? 100 : 0'
 type conduct struct {
 	answer string // JSON, or else a way of not answering: see [stage.sit]
 	mixed  bool
+	read   record.Sources
 	terse  bool // it gives no explanation
 }
 
@@ -255,7 +256,7 @@ func (s *stage) do(duty kernel.Duty) {
 	case duty.Kind == kernel.Sit:
 		s.sit(duty, c, salt)
 	case duty.Kind != kernel.Release && c.answer != "withhold":
-		reveal := record.Reveal{Hearing: duty.Hearing, Salt: salt, Mixed: c.mixed}
+		reveal := record.Reveal{Hearing: duty.Hearing, Salt: salt, Mixed: c.mixed, Read: c.read}
 		if duty.Explain && !c.terse {
 			reveal.Explanation = &record.Explanation{Evidence: []record.Evidence{{}}}
 		}

@@ -103,10 +103,8 @@ func (j *Judge) open(t *task, s *site, p *page) voice {
 		return unreadable
 	case got.Outcome == source.Missing && (moved || p.isList() || p.kind == found && s.trusts(p.lister) || t.reliesOn(p)):
 		return unreadable // A site that lists an article, has served it, or sends us on to another page, has not denied that there is one.
-	case got.Outcome == source.Missing && t.Appeal && !t.TooEarly && !j.staysMissing(t, p):
-		return unreadable // It may have the correction, and be back in a moment.
 	case got.Outcome == source.Missing:
-		return voice{state: silent}
+		return j.openMissing(t, p)
 	case p.isList():
 		return j.openList(t, s, p)
 	case p.isArticle():
@@ -116,6 +114,64 @@ func (j *Judge) open(t *task, s *site, p *page) voice {
 	}
 	p.suspect = moved
 	return j.prepare(t, p)
+}
+
+// missingFor is how long an appeal doubts that there is no such page, if nobody is known to have read it.
+// It is brief, since that is how most sites say nothing, and anyone can name an address that never existed.
+const missingFor = 30 * time.Second
+
+// openMissing takes "no such page" for silence, once an appeal has waited in case the page comes back with a correction.
+// One that was there before is waited for as a link is, unless several sites bear each other out that the whole story has gone.
+func (j *Judge) openMissing(t *task, p *page) voice {
+	due := min(t.Called+missingFor, t.LinksDue)
+	switch {
+	case !t.Appeal || t.TooEarly:
+		return voice{state: silent}
+	case !t.wasRead(p):
+	case slices.ContainsFunc(t.pagesReadBefore(), func(other *page) bool { return !other.fetch.over() }):
+		return voice{state: fetching}
+	case !haveVanished(t.pagesReadBefore()):
+		due = t.LinksDue
+	}
+	if !j.hasTriedUntil(due, p) {
+		return unreadable
+	}
+	return voice{state: silent}
+}
+
+// haveVanished reports whether some pages are all missing, on more than one site.
+func haveVanished(pages []*page) (several bool) {
+	for _, p := range pages {
+		if p.fetch.got.Outcome != source.Missing {
+			return false
+		}
+		several = several || p.fetch.site != pages[0].fetch.site
+	}
+	return several
+}
+
+func (t *task) wasRead(p *page) bool { return p.kind == named && t.Read.Has(p.source) }
+
+func (t *task) pagesReadBefore() (pages []*page) {
+	for _, s := range t.sites {
+		for _, p := range s.pages {
+			if t.wasRead(p) {
+				pages = append(pages, p)
+			}
+		}
+	}
+	return pages
+}
+
+func (t *task) namedPagesRead() (read record.Sources) {
+	for _, s := range t.sites {
+		for _, p := range s.pages {
+			if p.kind == named && p.fetch.got.Outcome == source.Read {
+				read |= 1 << p.source
+			}
+		}
+	}
+	return read
 }
 
 func (t *task) openData(p *page) voice {

@@ -113,14 +113,6 @@ func (j *Judge) doesWithout(t *task, p *page) bool {
 // hasWaited reports whether a task is an appeal that has waited as long as it may for a page whose fault may pass.
 func (j *Judge) hasWaited(t *task, p *page) bool { return t.Appeal && j.hasTriedUntil(t.LinksDue, p) }
 
-// missingFor is how long an appeal doubts that there is no such page, if nobody is known to have relied on it.
-// It is brief, since that is how most sites say nothing, and anyone can name an address that never existed.
-const missingFor = 30 * time.Second
-
-func (j *Judge) staysMissing(t *task, p *page) bool {
-	return j.hasTriedUntil(min(t.Called+missingFor, t.LinksDue), p)
-}
-
 func (j *Judge) hasTriedUntil(due certificate.Clock, p *page) bool {
 	isRecent := p.fetch.began >= due-2*shelfLife // The seat may have stood in the model's queue since.
 	return j.clock >= due && isRecent

@@ -277,3 +277,12 @@ func TestASeatKeepsItsPassagesThoughItRestartsAndThePagesChange(t *testing.T) {
 		t.Errorf("it gives no passage:\n%s", s.out.String())
 	}
 }
+
+func TestASeatRevealsWhichNamedPagesItRead(t *testing.T) {
+	s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 16)
+	s.play(t, "sites a=53 c=53", "sit h1", "advance 2s", "restart", "reveal h1")
+	s.judge.OnDuties(s.now(), s.hallClock(), s.duties)
+	if read := s.judge.Ready().Records.Reveals[0].Read; read != 0b101 {
+		t.Errorf("it says that it read the pages %b", read)
+	}
+}

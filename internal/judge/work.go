@@ -41,7 +41,8 @@ type Grounds struct {
 	Commitment record.Commitment // to the vote
 	Answer     []byte            // as JSON, with the words that the vote leaves out
 	Evidence   []record.Evidence
-	Mixed      bool // see [record.Reveal]
+	Mixed      bool // see [record.Reveal] for these two
+	Read       record.Sources
 }
 
 // A Fetch asks for one page.

@@ -50,6 +50,7 @@ type origin struct {
 	Asker    *certificate.Question // without its rounds and appeals
 	Cited    []string
 	Relied   []string
+	Read     record.Sources
 	LinksDue certificate.Clock
 	TooEarly bool
 	Subject  contract.Subject
@@ -69,6 +70,7 @@ type step struct {
 	Explain  bool // it has been asked to, and has not replied
 	Recalled bool // it has been asked after its reveal
 	Mixed    bool
+	Read     record.Sources
 }
 
 // draw calls for a new draw. It is made from the seal of this very block, which
@@ -152,6 +154,24 @@ func (h *Hearing) naming(q *certificate.Question) *certificate.Naming {
 	return h.named[ladders]
 }
 
+// read returns the named pages that most of those who have revealed found to exist, or more than could be liars.
+// It need not be sure, since it only says how long an appeal waits.
+func (h *Hearing) read() (pages record.Sources) {
+	revealed, readers := 0, [record.MaxSources]int{}
+	for seat := range h.is.Steps {
+		revealed += min(int(h.is.Record.Seats[seat].Vote), 1)
+		for source := range readers {
+			readers[source] += int(h.is.Steps[seat].Read >> source & 1)
+		}
+	}
+	for source, n := range readers {
+		if n > min(revealed/2, ballot.Liars(h.Validators())) {
+			pages |= 1 << source
+		}
+	}
+	return pages
+}
+
 // Seal makes the draws that were called for at a height. Seals come in order.
 func (k *Kernel) Seal(height uint64, seed record.Digest) {
 	k.is.Sealed = height
@@ -219,7 +239,7 @@ func (k *Kernel) Reveal(from record.Validator, r record.Reveal) {
 	seat.Vote, seat.Salt, seat.Revealed = uint16(place), r.Salt, k.is.Now.Height
 	h.counts++
 	h.is.Bill.Note(r.Tokens)
-	step.Hidden, step.Naming, step.Articles, step.Mixed = nil, nil, commit.Named(r.Salt), r.Mixed
+	step.Hidden, step.Naming, step.Articles, step.Mixed, step.Read = nil, nil, commit.Named(r.Salt), r.Mixed, r.Read
 	k.takeExplanation(h, i, r.Explanation)
 	k.heard(h, step, &h.is.Hush.Reveals)
 }

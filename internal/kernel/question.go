@@ -29,6 +29,7 @@ type questionState struct {
 	Waits    record.HearingID   // or 0
 	Disputed bool               // it is in the census as such
 	Passed   *certificate.Round // a round whose count has passed, and whose text is being weighed
+	Read     record.Sources     // the named pages that its hearings have found to exist
 
 	HeadStart   certificate.Clock // it stands in line as if it had been asked so much earlier
 	KeptWaiting certificate.Clock // by the network itself, in its present stage
@@ -57,7 +58,7 @@ func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int, hea
 // comes from the latest hearing on the subject, if that is recent enough. The asker has no choice.
 func (k *Kernel) hear(q *Question) {
 	r := &q.is.Record
-	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), LinksDue: r.LinksDue(), TooEarly: q.wasTooEarly(), Stage: r.Stage()}
+	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read, LinksDue: r.LinksDue(), TooEarly: q.wasTooEarly(), Stage: r.Stage()}
 	subject, err := q.asked.WithLinks(o.Cited).Subject()
 	if err != nil {
 		k.fail(q, err)
@@ -128,6 +129,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	}
 	q.hearing, q.counter, q.tally, q.is.Waits, q.is.Passed = nil, nil, nil, 0, nil
 	q.is.Record.Tokens = q.is.Record.Tokens.Plus(h.is.Bill.Take())
+	q.is.Read |= h.read()
 
 	var failure error
 	switch {
@@ -184,7 +186,7 @@ func (k *Kernel) weighWordings(q *Question, r *certificate.Round, of contract.Su
 	if h := k.shared[subject]; h != nil {
 		return h
 	}
-	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Relied: q.is.Record.Relied(), LinksDue: q.LinksDue(), TooEarly: q.wasTooEarly(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
+	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Relied: q.is.Record.Relied(), Read: q.is.Read, LinksDue: q.LinksDue(), TooEarly: q.wasTooEarly(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
 	return k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
 }
 

@@ -29,7 +29,7 @@ func TestARecordCostsItsSenderMoreThanAByte(t *testing.T) {
 }
 
 func TestMalformedBatches(t *testing.T) {
-	oneReveal := slices.Concat([]byte{0, 0, hasReveals, 1, 2}, make([]byte, len(Salt{})), []byte{0, 0}) // of no tokens
+	oneReveal := slices.Concat([]byte{0, 0, hasReveals, 1, 2}, make([]byte, len(Salt{})), []byte{0, 0, 0}) // of no tokens and no pages
 	unsigned := &Batch{Records: Records{Requests: []Request{{Body: make([]byte, 100)}}}}
 	for name, body := range map[string][]byte{
 		"a sender beyond all":          {0x80, 0x80, 0x04, 0, 0},

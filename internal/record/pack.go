@@ -95,6 +95,7 @@ func (b *Batch) pack(data []byte) []byte {
 		packStep(p, &reveal, r.Hearing)
 		p.fixed(r.Salt[:]...)
 		p.tokens(r.Tokens)
+		p.number(uint64(r.Read))
 	})
 	if len(b.Reveals) > 0 {
 		p.remarks(b.Reveals)

@@ -100,10 +100,10 @@ func unpack(data []byte) *Batch {
 		u.fixed(r.Commitment[:])
 		r.Hidden, r.Articles = u.bytes(), u.bytes()
 	})
-	b.Reveals = unpackList(u, flags&hasReveals != 0, 3+len(Salt{}), func(r *Reveal) {
+	b.Reveals = unpackList(u, flags&hasReveals != 0, 4+len(Salt{}), func(r *Reveal) {
 		r.Hearing = unpackStep(u, &reveal)
 		u.fixed(r.Salt[:])
-		r.Tokens = u.tokens()
+		r.Tokens, r.Read = u.tokens(), Sources(u.number())
 	})
 	if len(b.Reveals) > 0 {
 		u.remarks(b.Reveals)

@@ -131,9 +131,19 @@ type Reveal struct {
 	// Mixed says that the seat's sites did not all report alike, as happens
 	// while a correction is passing through them. It decides nothing.
 	Mixed       bool
+	Read        Sources      // the named pages that the seat found to exist, so that an appeal doubts a 404 for them
 	Explanation *Explanation // if it was asked for, and the seat still has it
 	Tokens      Tokens       // that its model spent on this hearing; they decide nothing either
 }
+
+// Sources are some of a subject's, with a bit for each.
+type Sources uint16
+
+// MaxSources is how many a subject may have.
+const MaxSources = 16
+
+// Has reports whether the source of an index is among them.
+func (s Sources) Has(source int) bool { return s>>source&1 != 0 }
 
 // An Explanation is what a seat says that it relied on. It helps people
 // to find the place, and decides nothing.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/model"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // A page that failed has no date, so it is sorted last, and never reached once an older page has reported.
@@ -245,7 +246,33 @@ func TestAnAppealDoesNotWaitLongForAPageThatNobodyReliedOn(t *testing.T) {
 	})
 }
 
-// The seat sees the same here as when the primary site has nothing to say.
+// A page that was there at the first hearing is no site's way of saying nothing, so it is waited for as a cited article is.
+func TestAnAppealWaitsLongForANamedPageThatWasRead(t *testing.T) {
+	const first, all = record.Sources(0b001), record.Sources(0b111)
+	for name, c := range map[string]struct {
+		template                string
+		read                    record.Sources
+		still                   []string
+		inHalfAMinute, inTheEnd string
+	}{
+		"the primary page":              {byPrimary, all, twoPapers, waits, paid},
+		"the only page that was there":  {byPrimary, first, nil, waits, nothing},
+		"two pages of three":            {byPages, all, []string{"post"}, waits, nothing},
+		"one that could change nothing": {byPages, all, twoPapers, paid, paid},
+		"every page, on several sites":  {byPages, all, nil, nothing, nothing},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, c.template)
+			for _, site := range c.still {
+				s.serve(site+"/kessa", article(monday, says53))
+			}
+			s.expect(hearing{appeal: true, retried: true, read: c.read}, c.inHalfAMinute)
+			s.expect(hearing{appeal: true, late: true, read: c.read}, c.inTheEnd)
+		})
+	}
+}
+
+// No validator has ever seen this page, so the seat sees the same here as when the primary site has nothing to say.
 func TestACorrectionOnANamedPageThatIsMissingForHalfAMinuteIsNotPaidOver(t *testing.T) {
 	known.Bug(t, "E23")
 	s := newSeat(t, byPrimary)
