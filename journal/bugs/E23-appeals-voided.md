@@ -19,7 +19,7 @@ At first an appeal took an empty feed as rolled over at once, so a fault of a fe
 
 **Cost.** An appeal that needs a site whose feed is empty takes nearly its whole patience. Beside a dead feed, a link that reports where the named pages are silent still leaves its site unavailable.
 
-**What is left, and why.** A correction is missed if it is only in a cited article that answers 404 for the whole patience, or only behind a feed that is empty for that long.
+**What is left of that, and why.** A correction is missed if it is only in a cited article that answers 404 for the whole patience, or only behind a feed that is empty for that long.
 `TestACorrectionThatIsMissingForAWholePatienceIsNotPaidOver` shows it, and is expected to fail. No rule can mend it and keep the promises:
 
 1. Take two worlds. In one the article was true, and was deleted. In the other it was corrected, and a fault hides it. Every request that any validator makes within the patience gets the same bytes in both.
@@ -43,6 +43,22 @@ The outside check's trial `vanished` had been given a patience of 12 s, since it
 **Cost.** Such an appeal takes half a minute and one more try, and holds up its contract's later claims for that long. An appeal against "too early" does not wait, since its pages are usually missing and it denies nothing: `TestAnAppealIsToldWhetherItsAnswerWasTooEarly`.
 A first try had those wait too, and trial 100047 of the swarm then left claims open at its end. A hearing's saved origin has a new field.
 
-**Left.** A named page or a link that is missing for longer still hides its correction, and a seat may go by a fetch of up to 16 s before.
-`TestACorrectionOnANamedPageThatIsMissingForHalfAMinuteIsNotPaidOver` shows it, and is expected to fail. Any longer wait is paid by every appeal that has a silent site.
-A 404 is still believed at once in a first hearing, and at an appeal's last try even if the page was there earlier.
+## A second fix: a named page that was read
+
+A named page that the first hearing had read, and that then answered 404 for over half a minute, still hid its correction. Or the papers overturned what a primary site had said.
+
+**Fix.** Every reveal says which named pages its seat found to exist. A question remembers those that most of a hearing's seats found, or more than could be liars.
+An appeal waits for such a page as for a cited article, for nearly its whole patience, if it could change the answer. Only if all of them are missing, on more than one site, does half a minute do, since the sites then bear each other out.
+
+**Tests.** `TestAnAppealWaitsLongForANamedPageThatWasRead`, `TestAnAppealIsToldWhichNamedPagesWereRead` and `TestASeatRevealsWhichNamedPagesItRead`.
+
+**Cost.** A reveal has one more byte, and the kernel's saved state a new field. An appeal that needs a page which has since been deleted holds its contract for nearly a patience.
+Liars who hold half of a small hearing can bring that wait about, or shorten it to the half minute.
+
+**Left, and why.** Each of these has the same bytes as a case that must end otherwise.
+
+- A page that was read, and is missing until the patience ends, or at the last try. That is a deleted page, as above. To end undetermined, as for one that is down, would break the promise that only a report overturns a report.
+- A page or a link that no hearing has read, and that is missing for half a minute: `TestACorrectionOnANamedPageThatIsMissingForHalfAMinuteIsNotPaidOver`, which is expected to fail. That is every site with nothing to say.
+  The longer wait was built, and undone, since it held most appeals for an hour.
+- All the pages that were read, on several sites at once, for half a minute. That is a story which has expired, and the longer wait broke `P1.ends` there.
+- A 404 in a first hearing, which has nothing earlier to go by. Its remedy is the appeal.

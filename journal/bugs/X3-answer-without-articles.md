@@ -50,3 +50,6 @@ They are removed when no hearing of their file is in memory or parked, however l
 
 **Cost.** Each commitment waits for one sync, which it shares with those beside it. Reveals and seals do not wait. A validator whose disk fails that write warns, and votes all the same.
 If every honest seat that agrees loses `grounds/` too, and the pages have changed, every copy is gone, and the record shows the articles' addresses alone.
+
+The simulator's kills still lose the grounds, as they did. When it kept them, the swarm's past failure 19385 took another course, and left two questions open at the end of its drain.
+That trial has no margin: on its own seed and the seeds 1 to 11, it left questions open on 6 before this fix, and on 7 with the grounds kept.

@@ -44,29 +44,26 @@ type validator struct {
 	draws  uint64 // so far; makes each fetch, call and delay differ from the last
 
 	process
-	served  served
-	grounds *simplelru.LRU[record.Commitment, *judge.Grounds] // on its disk
+	served served
 }
 
 // A process is what a validator loses when it is killed.
 type process struct {
 	started time.Duration
-	hello   record.Nonce // zero while it is down
-	judge   *judge.Judge // nil until its hello is on the log
+	hello   record.Nonce                                      // zero while it is down
+	judge   *judge.Judge                                      // nil until its hello is on the log
+	grounds *simplelru.LRU[record.Commitment, *judge.Grounds] // a real disk keeps these, so a kill is harsher here
 	results agenda[result]
 	wake    time.Duration
 	slots   int // that its calls hold
 }
 
+func newValidator(s *stage, v int) *validator {
+	return &validator{stage: s, self: v, liar: s.liars[v], dice: s.roll.For("validators").Nth(v), now: s.timetable.turns[0], blocks: newProcessor(s, v)}
+}
+
 // keptGrounds are fewer than a real disk has, since all the validators share one memory here.
 const keptGrounds = 2 << 10
-
-func newValidator(s *stage, v int) *validator {
-	grounds, _ := simplelru.NewLRU[record.Commitment, *judge.Grounds](keptGrounds, nil) // The size is positive.
-	return &validator{
-		stage: s, self: v, liar: s.liars[v], dice: s.roll.For("validators").Nth(v), now: s.timetable.turns[0], blocks: newProcessor(s, v), grounds: grounds,
-	}
-}
 
 func (v *validator) recall(_ record.HearingID, commitment record.Commitment) *judge.Grounds {
 	g, _ := v.grounds.Peek(commitment)
@@ -116,6 +113,7 @@ func (v *validator) apply(b *bulletin, parsed answers) {
 			return
 		}
 		secret := record.Hash("simulated secret", v.network[:], record.Number(v.self))
+		v.grounds, _ = simplelru.NewLRU[record.Commitment, *judge.Grounds](keptGrounds, nil) // The size is positive.
 		v.judge = judge.New(judge.Config{Self: record.Validator(v.self), Secret: secret, Slots: v.scenario.Models.Slots, Recall: v.recall})
 		signs = b.unsealed
 	}
