@@ -253,14 +253,8 @@ func (q *Question) Began() Moment {
 	return q.Appeals[stage-2].Decided
 }
 
-// lastHearing is the end of an appeal's patience that is kept for hearing it without the links that never loaded.
-const lastHearing = time.Minute
-
-// LinksDue returns until when the present stage waits for a link that is down, and that nobody is known to have relied on.
-// Such a link cannot be told from an invented one, with which a party could otherwise void any answer.
-func (q *Question) LinksDue() Clock {
-	return q.Began().Clock + q.Limits.Patience - min(lastHearing, q.Limits.Patience/2)
-}
+// LastHearing returns the time that an appeal needs to be heard without the pages that never loaded.
+func (q *Question) LastHearing() time.Duration { return min(time.Minute, q.Limits.Patience/2) }
 
 // AppealsLeft returns how many more appeals a side may file.
 func (q *Question) AppealsLeft(side Side) int {

@@ -112,6 +112,32 @@ func TestAttackHidingOrPlantingAnArticle(t *testing.T) {
 	}
 }
 
+// A correction whose link comes back in the patience's last minute counts. The hearing without it comes afterward.
+func TestAnAppealWaitsForItsLinksForItsWholePatience(t *testing.T) {
+	t.Parallel()
+	const patience = 3 * time.Minute
+	for back, paid := range map[time.Duration]int{patience - 10*time.Second: 0, time.Hour: 1} {
+		c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.AppealWindow, cfg.Patience = time.Minute, patience })
+		c.insure("feeds", fromFeeds, `{"threshold": 48}`)
+		c.articles = func(kernel.Duty) []string { return []string{"http://a.example/news/closed"} }
+		c.mind = func(d kernel.Duty) conduct {
+			switch now := c.hall.Now().Clock; {
+			case d.Appeal && now >= d.Called+back:
+				return reads(31)
+			case d.Appeal && now < d.LinksDue:
+				return conduct{answer: "no-pages"}
+			}
+			return reads(53)
+		}
+		c.ask("feeds", "i")
+		c.run(10 * time.Second)
+		c.appeal(c.asked[0], certificate.Payer)
+		if q := c.await(c.asked[0], 2*patience); q.Status != certificate.Final || q.Paid != int64(100*paid) {
+			t.Errorf("with a link that is back after %v, it is %s", back, tellOf(q))
+		}
+	}
+}
+
 // An answer that pays nothing can be corrected too. Its appeal must wait for the article on which it rested.
 func TestAnAppealWaitsForTheArticleOfAnAnswerThatPaysNothing(t *testing.T) {
 	t.Parallel()

@@ -174,8 +174,9 @@ func (q *Question) Deadline() certificate.Clock {
 	return q.is.Record.Began().Clock + q.is.Record.Limits.Patience + q.is.KeptWaiting
 }
 
-// LinksDue returns when the question's appeal stops waiting for links that are down.
-func (q *Question) LinksDue() certificate.Clock { return q.is.Record.LinksDue() + q.is.KeptWaiting }
+// LinksDue returns until when the question's appeal waits for a link that is down, and that nobody is known to have relied on.
+// Such a link cannot be told from an invented one, with which a party could otherwise void any answer.
+func (q *Question) LinksDue() certificate.Clock { return q.Deadline() - q.is.Record.LastHearing() }
 
 // Retire lets go of a hearing on which no question in memory waits.
 func (k *Kernel) Retire(h *Hearing) {

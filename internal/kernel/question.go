@@ -58,13 +58,17 @@ func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int, hea
 // comes from the latest hearing on the subject, if that is recent enough. The asker has no choice.
 func (k *Kernel) hear(q *Question) {
 	r := &q.is.Record
-	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read, LinksDue: r.LinksDue(), TooEarly: q.wasTooEarly(), Stage: r.Stage()}
+	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read, TooEarly: q.wasTooEarly(), Stage: r.Stage()}
 	subject, err := q.asked.WithLinks(o.Cited).Subject()
 	if err != nil {
 		k.fail(q, err)
 		return
 	}
 	o.Subject, q.is.KeptWaiting, q.is.Queued = subject, 0, 0
+	if len(o.Cited) > 0 {
+		q.is.KeptWaiting = r.LastHearing() // so that its links have the whole patience
+	}
+	o.LinksDue = q.LinksDue()
 	h := k.shared[subject.Key]
 	if o.Stage > 0 || h == nil || k.is.Now.Age(h.Called()) > r.Limits.MaxAge {
 		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, o.Stage == 0)
