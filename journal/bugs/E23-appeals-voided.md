@@ -62,3 +62,5 @@ Liars who hold half of a small hearing can bring that wait about, or shorten it 
   The longer wait was built, and undone, since it held most appeals for an hour.
 - All the pages that were read, on several sites at once, for half a minute. That is a story which has expired, and the longer wait broke `P1.ends` there.
 - A 404 in a first hearing, which has nothing earlier to go by. Its remedy is the appeal.
+
+Each of these waits may be up to 16 s shorter, since a seat may go by a fetch of that age.
