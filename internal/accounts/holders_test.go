@@ -1,6 +1,7 @@
 package accounts_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -94,19 +95,24 @@ func TestAPayerShutsOutItsClaimantsByHoarding(t *testing.T) {
 }
 
 // Holders have no accounts, so nothing tells the payer's own keys from those of its customers.
-func TestAPayerKeepsItsHolderOutWithHoldersOfItsOwn(t *testing.T) { keepHolderOut(t, 2000, 0) }
+func TestAPayerKeepsItsHolderOutWithHoldersOfItsOwn(t *testing.T) { keepHolderOut(t, 2000, 0, "") }
 
 // The payer has a new policy for each question, but made them after the real one.
-func TestAPayerKeepsItsHolderOutWithNewPolicies(t *testing.T) { keepHolderOut(t, 12_000, time.Hour) }
+func TestAPayerKeepsItsHolderOutWithNewPolicies(t *testing.T) { keepHolderOut(t, 12_000, time.Hour, "") }
 
 // Policies that are older than the real one, and have never been asked on, are just like earlier customers'.
 func TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved(t *testing.T) {
 	known.Bug(t, "M10")
-	keepHolderOut(t, 12_000, -time.Hour)
+	keepHolderOut(t, 12_000, -time.Hour, "")
+}
+
+// The payer can pass for any number of holders, but not for an application.
+func TestAPayerCannotKeepOutAHolderThatHasASponsor(t *testing.T) {
+	keepHolderOut(t, 12_000, -time.Hour, "claimant")
 }
 
 // keepHolderOut has a payer make junk policies so long after a real one, hold them itself, and ask on each in turn as fast as it may.
-func keepHolderOut(t *testing.T, junk int, later time.Duration) {
+func keepHolderOut(t *testing.T, junk int, later time.Duration, sponsor string) {
 	const atOnce = 2000
 	s, _ := trusting(t)
 	s.want(taken, s.request("insurer", record.Publish, "", costlyByPrice()))
@@ -127,6 +133,9 @@ func keepHolderOut(t *testing.T, junk int, later time.Duration) {
 		s.create("p", held)
 	}
 	claim, sent := s.requestBy(record.HolderName(publicOf("ada")), "ada", record.Ask, "p", "{}"), 0
+	if sponsor != "" {
+		claim = s.sponsor(sponsor, "ada", "p")
+	}
 	for range 10 * 60 * 2 {
 		s.pass(time.Second / 2)
 		for {
@@ -145,4 +154,41 @@ func keepHolderOut(t *testing.T, junk int, later time.Duration) {
 		}
 	}
 	t.Errorf("for ten minutes, the holder's claim was refused after every block: %v", s.books.Vet(&claim, s))
+}
+
+// sponsor has an application add a holder's key, and returns the holder's question in its name.
+func (s *stage) sponsor(app, holder, policy string) record.Request {
+	s.t.Helper()
+	s.want(taken, s.request(app, record.AddKey, "", string(must(json.Marshal(record.Key{Public: publicOf(holder), Scopes: record.ScopeAsk})))))
+	return s.requestBy(app, holder, record.Ask, policy, "{}")
+}
+
+func TestASponsorLendsItsHolderARationAndNothingElse(t *testing.T) {
+	s := newStage(t)
+	s.create("p", fmt.Sprintf(`"holder":"%x"`, publicOf("ada")))
+	s.create("other", fmt.Sprintf(`"holder":"%x"`, publicOf("bob")))
+	id := s.want(taken, s.sponsor("stranger", "ada", "p")).Question
+	if payer := s.books.Payer(s.asked[id]); payer != "stranger" {
+		t.Errorf("it stands in the line of %s", payer)
+	}
+	s.want(accounts.Forbidden, s.request("stranger", record.Ask, "p", "{}"))
+	s.want(accounts.Forbidden, s.request("stranger", record.Appeal, id.String(), ""))
+	s.want(accounts.Forbidden, s.requestBy("stranger", "ada", record.Ask, "other", "{}"))
+	s.want(taken, s.requestBy(record.HolderName(publicOf("ada")), "ada", record.Appeal, id.String(), ""))
+	for range 19 {
+		s.want(taken, s.requestBy("stranger", "ada", record.Ask, "p", "{}"))
+	}
+	s.want(accounts.Full, s.requestBy("stranger", "ada", record.Ask, "p", "{}"))
+}
+
+// An erasure counts against a holder's ration, but it is no question, and never ends.
+func TestAHolderThatHasErasedItsWordsKeepsItsPlaceInTheLine(t *testing.T) {
+	s, holder := newStage(t), record.HolderName(publicOf("ada"))
+	s.create("p", fmt.Sprintf(`"holder":"%x"`, publicOf("ada")))
+	first := s.want(taken, s.requestBy(holder, "ada", record.Ask, "p", "{}")).Question
+	s.books.Closed(s.asked[first])
+	s.want(taken, s.requestBy(holder, "ada", record.Erase, "p", first.String()))
+	if next := s.want(taken, s.requestBy(holder, "ada", record.Ask, "p", "{}")).Question; !s.asked[next].HasPlace {
+		t.Error("it has no question open, and no place")
+	}
 }

@@ -101,10 +101,18 @@ func (b *Books) takeTurn(c *Contract, ask *Ask) {
 	ask.Yield = Yield(max(50-2*bits.Len64(uint64(idle/time.Second)), 0))
 }
 
+// sponsored reports whether a policy's holder has signed in the name of an application that has added its key. The
+// question is then that application's, in ration, line and bill. A payer can make any number of holders, but no applications.
+func (v *visit) sponsored(c *Contract) bool {
+	return !c.mayAsk(v.App) && c.Holder != nil && c.Holder.Equal(v.key.Public)
+}
+
 func (b *Books) chargeHolder(v *visit, c *Contract) {
-	if v.account == nil {
-		c.HolderOwes = max(c.HolderOwes, b.Now.Clock) + holderEvery
+	if v.account == nil && v.Kind == record.Ask {
 		c.HolderOpen++
+	}
+	if v.account == nil || v.sponsored(c) {
+		c.HolderOwes = max(c.HolderOwes, b.Now.Clock) + holderEvery
 		b.store(c)
 	}
 }
@@ -181,10 +189,12 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	if !c.mayAsk(v.App) {
+	switch sponsored := v.sponsored(c); {
+	case !sponsored && !c.mayAsk(v.App):
 		return Refuse(Forbidden, "application", "the contract does not name %q among those who may ask", v.App)
-	}
-	if v.account == nil && b.holderRationed(c) {
+	case sponsored && len(v.Text) > 0: // Only a party's can be kept and erased.
+		return Refuse(Forbidden, "statement", "a question in a sponsor's name has none; leave it out")
+	case (sponsored || v.account == nil) && b.holderRationed(c):
 		return nil, holderRation
 	}
 	if v.account != nil {

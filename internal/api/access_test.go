@@ -296,3 +296,24 @@ func TestAStrangerPutsAClaimInAHoldersLists(t *testing.T) {
 		t.Errorf("the holder's own list has %q, asked by %s on a policy of %s: %s, paid %d", q.Key, q.App, q.Owner, q.Status, q.Paid)
 	}
 }
+
+// The holder asks with its own key in the sponsor's name, and follows the claim as itself.
+func TestAHolderAsksThroughASponsor(t *testing.T) {
+	n := newNetwork(t)
+	public, token := client.NewHolder()
+	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Cover: always, Holder: public}))
+	sponsor := n.clientWith(n.enrol("ombudsman"))
+	check(t, sponsor.AddKey(t.Context(), client.Key{PublicKey: public, Scopes: []string{"ask"}}))
+	q, err := n.clientWith(token+"_ombudsman").Ask(t.Context(), "held", "claim-1", nil)
+	check(t, err)
+	n.runUntil(q.ID, certificate.Final)
+	if got := ids(t, n.clientWith(token).Questions(t.Context(), client.Filter{Contract: "held"})); !slices.Contains(got, q.ID) {
+		t.Error("the holder cannot see its claim")
+	}
+	if _, err := n.clientWith(token+"_ombudsman").Ask(t.Context(), "held", "claim-2", nil, client.WithStatement("words")); err == nil {
+		t.Error("it took a statement that nobody would keep")
+	}
+	if _, err := sponsor.Ask(t.Context(), "held", "claim-3", nil); err == nil {
+		t.Error("the sponsor asked by itself")
+	}
+}

@@ -2,6 +2,7 @@ package hall_test
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
@@ -312,6 +313,25 @@ func TestAPayerDelaysItsHolderWithQuestionsThatHang(t *testing.T) {
 	}
 	if q := l.await(l.must(record.HolderName(fuzzHolder), record.Ask, "real", "{}"), 30*time.Minute); q == nil {
 		t.Error("the claim has no answer after 30 minutes, though its own sites work")
+	}
+}
+
+// The same junk is no matter to a holder that asks in the name of an application.
+func TestAPayerCannotDelayAHolderThatHasASponsor(t *testing.T) {
+	t.Parallel()
+	l, flood := heldJunk(t, 1000, 0)
+	for range time.Minute / blockTime {
+		flood()
+		l.block()
+	}
+	l.must("claimant", record.AddKey, "", string(must(json.Marshal(record.Key{Public: fuzzHolder, Scopes: record.ScopeAsk}))))
+	claim := l.sign("claimant", record.Ask, "real", "{}")
+	claim.Signer = record.KeyIDOf(fuzzHolder)
+	if refusal := l.offer(claim); refusal != nil {
+		t.Fatal(refusal)
+	}
+	if q := l.await(record.QuestionFor(claim.App, claim.Key), 30*time.Second); q == nil || q.Paid != 100 {
+		t.Errorf("after 30 seconds the claim is %s", ledgerTell(q))
 	}
 }
 
