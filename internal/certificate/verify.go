@@ -72,7 +72,8 @@ func same(a, b any) bool { return bytes.Equal(record.Encode(a), record.Encode(b)
 // catchUp replays what came before the counting of a block: the acceptance, and the appeals filed.
 func (c Context) catchUp(replay, q *Question, height uint64) error {
 	if outcome := replay.Outcome(); outcome != nil && replay.Status == Pending && !q.Accepted.IsZero() {
-		if q.Accepted.Height < outcome.Decided.Height || q.Accepted != outcome.Decided && !c.Case.Template().InOrder {
+		mayWait := c.Case.Template().InOrder || c.Case.Template().Sole()
+		if q.Accepted != outcome.Decided && (!mayWait || q.Accepted.Height <= outcome.Decided.Height) {
 			return errors.New("it was not accepted when its count passed")
 		}
 		replay.Accept(q.Accepted)

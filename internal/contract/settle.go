@@ -76,11 +76,14 @@ func (c *Case) SettleTabs(ruling Ruling, a Answer, award int64, tabs []Tab) (nex
 	for i, s := range scopes {
 		// What a tab's incidents gain counts in every later tab too, whose own may have used up the room for it.
 		upToHere := max(own, slices.MinFunc(tabs[i:], func(a, b Tab) int { return cmp.Compare(a.Gain, b.Gain) }).Gain)
-		next[i].State, next[i].Paid, paid = tabs[i].InOrder, upToHere-paid, upToHere
-		if tabs[i].InOrder != nil && paid == tabs[i].Gain {
-			continue
-		}
-		if next[i].State, err = advance(s.state, t.update, s.under(rooms[i].terms, types.Int(paid))); err != nil {
+		next[i].Paid, paid = upToHere-paid, upToHere
+		state, err := advance(s.state, t.update, s.under(rooms[i].terms, types.Int(paid)))
+		switch {
+		case tabs[i].InOrder != nil && (paid == tabs[i].Gain || err != nil):
+			next[i].State = tabs[i].InOrder
+		case err == nil:
+			next[i].State = state
+		case i == 0: // A later tab cannot fail the outcome, or later terms could fill its state to the brim.
 			return nil, 0, err
 		}
 	}

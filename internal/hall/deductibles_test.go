@@ -238,3 +238,20 @@ func TestAnyTermsComeToTheSameInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+// The payer makes a later closure worth all that a number can hold, under a limit of 1, and claims it. No more losses can be added to that state.
+func TestLaterTermsOverflowTheStateOfAnEarlierClaim(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", ledgerDeductible)
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":0}`)
+	l.skipTo(10 * ledgerDay)
+	l.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":1,"payout":%d}}`, int64(1e15)))
+	l.skipTo(40 * ledgerDay)
+	l.claim("p", ledgerLasted(20*ledgerDay, 53))
+	for _, day := range []time.Duration{1, 5} {
+		if q := l.claim("p", ledgerLasted(day*ledgerDay, 200)); q.Paid != 4000 {
+			t.Errorf("the closure of day %d is %s", day, ledgerTell(q))
+		}
+	}
+}

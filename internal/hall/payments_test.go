@@ -516,3 +516,20 @@ func TestARenewalOfAPolicyThatPaysOnceIsHeldToItsOldCover(t *testing.T) {
 		t.Errorf("after another renewal it is %s, and the state %s", ledgerTell(q), l.stateOf("p"))
 	}
 }
+
+// Without an incident, terms go by when the question was asked. The claim's sites are down for a moment, and the payer lowers the pot and asks itself.
+func TestAPayerOvertakesAClaimOnAPolicyThatPaysOnce(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", ledgerPaysOnce)
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":5000}`)
+	l.pages["slow"], l.pages["quick"] = "no-pages", ledgerLasted(-ledgerDay, 53)
+	id := l.ask("p", "slow")
+	l.must("payer", record.Amend, "p", `{"params":{"payout":1}}`)
+	l.must("payer", record.Ask, "p", `{"incident":"quick"}`)
+	l.pass(10 * time.Second)
+	l.pages["slow"] = l.pages["quick"]
+	if q := l.await(id, 5*time.Minute); q == nil || q.Paid != 1000 || l.paidOn("p") != 1000 {
+		t.Errorf("the claim is %s, and %d was paid in all", ledgerTell(q), l.paidOn("p"))
+	}
+}

@@ -335,9 +335,9 @@ func TestAPayerCannotDelayAHolderThatHasASponsor(t *testing.T) {
 	}
 }
 
-// The claim is heard at once, but its sites are down then. Its next try is due later, and stands behind all that was due before.
+// The claim is heard at once, but its sites are down then. Its next try is due later, when all the junk has long been.
 func TestAPayerDelaysItsHoldersSecondTry(t *testing.T) {
-	known.Bug(t, "M10")
+	t.Parallel()
 	l, flood := heldJunk(t, 1000, time.Second)
 	for range time.Minute / blockTime {
 		flood()
@@ -354,8 +354,8 @@ func TestAPayerDelaysItsHoldersSecondTry(t *testing.T) {
 	}
 	id := l.must(record.HolderName(fuzzHolder), record.Ask, "real", "{}")
 	l.pass(5 * time.Minute)
-	if l.mind = usual; tried != 0 && l.await(id, 30*time.Minute) == nil {
-		t.Error("the claim has no answer 30 minutes after its sites came back")
+	if l.mind = usual; tried == 0 || l.await(id, 10*time.Minute) == nil {
+		t.Error("the claim has no answer ten minutes after its sites came back")
 	}
 }
 
@@ -522,5 +522,62 @@ func TestWatchesThatHangDoNotCrowdOutThoseThatWork(t *testing.T) {
 	answering = sound
 	if l.pass(45 * time.Minute); len(l.final) != sound {
 		t.Errorf("45 minutes after their sites came back, %d of %d are paid", len(l.final), sound)
+	}
+}
+
+// The payer has a question of its own at the head of a policy, which hangs until it has used up its patience, a try at a time. Waiting for
+// a turn uses up none, and the payer keeps its own line full.
+func TestAPayersOwnLineHoldsUpItsClaimantsDocket(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ order, claimant string }{
+		"its appeal, ahead of a holder":            {"acceptance", record.HolderName(fuzzHolder)},
+		"its question, in the order of submission": {"submission", "claimant"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
+			l.must("payer", record.Publish, "", fmt.Sprintf(template, "brief", "", "", everyTime+"appeal_window: 10s\npatience: 5m\norder: "+c.order))
+			l.must("payer", record.Publish, "", fmt.Sprintf(template, "patient", "", "", everyTime+"patience: 24h"))
+			l.create("brief", "real", `{"threshold":48}`, fmt.Sprintf(`"holder":"%x"`, fuzzHolder))
+			l.create("patient", "junk", `{"threshold":48}`)
+			l.mind = func(d kernel.Duty) conduct {
+				trouble := record.Slow
+				if d.Appeal || ledgerIncident(d.Asker) == "submission" {
+					trouble = record.NoPages
+				} else if d.Asker.Contract == "real" {
+					return conduct{answer: `{"hours":53}`}
+				}
+				l.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: trouble}}})
+				return conduct{answer: "silent"}
+			}
+			decoy := l.must("payer", record.Ask, "real", fmt.Sprintf(`{"incident":%q}`, c.order))
+			l.pass(5 * time.Second)
+			l.offer(l.sign("payer", record.Appeal, decoy.String(), ""))
+			id := l.must(c.claimant, record.Ask, "real", `{"incident":"storm"}`)
+			for i := time.Duration(0); l.ended[id] == nil && i < time.Hour; i += blockTime {
+				ledgerFlood(l, "junk", 2)
+				l.block()
+			}
+			if q := l.ended[id]; q == nil || q.Paid != 100 {
+				t.Errorf("after an hour the claim is %s", ledgerTell(q))
+			}
+		})
+	}
+}
+
+// A site may hold off a payer, by the payer's own doing. The payer has asked the claim's question just before it.
+func TestSeatsLearnOfAnotherNameToFetchIn(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", fmt.Sprintf(template, "shared", "", "", everyTime+"max_age: 1m"))
+	l.create("shared", "p", `{"threshold":48}`)
+	l.mind = func(d kernel.Duty) conduct {
+		if d.Guest != "claimant" {
+			return conduct{answer: "no-pages"}
+		}
+		return conduct{answer: `{"hours":53}`}
+	}
+	l.must("payer", record.Ask, "p", `{"incident":"storm"}`)
+	if q := l.await(l.ask("p", "storm"), time.Minute); q == nil || q.Paid != 100 || q.Rounds[0].Hearing.Called.Height >= q.Asked.Height {
+		t.Errorf("the claim is %s", ledgerTell(q))
 	}
 }

@@ -68,8 +68,12 @@ func (f *Fetch) passOn(now time.Time) bool {
 	}
 	f.held = append(f.held, f.For())
 	for _, t := range f.waiting {
-		if !t.done && !slices.Contains(f.held, t.Asker.Owner) {
-			f.standIn = t.Asker.Owner
+		app := t.Asker.Owner
+		if slices.Contains(f.held, app) && f.got.Reason == source.AskedToWait && !f.got.NoTurn {
+			app = cmp.Or(t.Guest, app) // An owner could have itself held, to keep a claim from being heard.
+		}
+		if !t.done && !slices.Contains(f.held, app) {
+			f.standIn = app
 			return true
 		}
 	}

@@ -19,6 +19,7 @@ type docket struct {
 	_          struct{} `cbor:",toarray"`
 	Head, Last uint64
 	Admitted   uint64            // up to here, each position has been accepted or is a gap
+	Outsider   uint64            // the last position that went to a question [Question.byOutsider]
 	Due        certificate.Clock // when to look at the head again, or 0
 	Stalled    bool              // see [Kernel.noteStall]
 }
@@ -30,7 +31,7 @@ type place struct {
 
 func (q *Question) place() place { return place{q.is.Record.Contract, q.is.Record.Position} }
 
-// place gives a question its position: when its answer is found or, if its template says so, when it is asked.
+// place gives a question its position: when its answer is found or, as [Kernel.Ask] may say, when it is asked.
 func (k *Kernel) place(q *Question) {
 	r := &q.is.Record
 	r.Position = k.host.Books.Place(r.Contract)
@@ -38,6 +39,9 @@ func (k *Kernel) place(q *Question) {
 		k.is.Dockets[r.Contract] = &docket{Head: r.Position, Admitted: r.Position - 1}
 	}
 	k.is.Dockets[r.Contract].Last, k.placed[q.place()] = r.Position, q
+	if q.byOutsider() {
+		k.is.Dockets[r.Contract].Outsider = r.Position
+	}
 }
 
 // admit accepts a question that has its answer, as soon as all with earlier positions have been.

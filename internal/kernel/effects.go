@@ -92,6 +92,7 @@ type Duty struct {
 	To   record.Validator
 	*Matter
 	Payer   string // for Sit: the application that its tokens are spent for
+	Guest   string // an application in whose name to fetch, if a site holds off the owner
 	Spare   bool   // for Sit: its seconds are not worth extra model calls
 	Explain bool   // for Reveal and Explain: add the wording and the evidence
 
@@ -156,7 +157,7 @@ func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 
 func (h *Hearing) duty(seat int, kind DutyKind) Duty {
 	step := &h.is.Steps[seat]
-	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Payer: h.is.Bill.Payer, Spare: step.Spare, Explain: step.Explain}
+	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Payer: h.is.Bill.Payer, Guest: h.is.Guest, Spare: step.Spare, Explain: step.Explain}
 	duty.Commitment = h.is.Record.Seats[seat].Commitment
 	if kind == Explain {
 		duty.Revealed = h.answer(seat)

@@ -48,7 +48,8 @@ func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int, hea
 		return
 	}
 	k.is.Census.Pending++
-	if c.Template().InOrder {
+	// Where the first outcome closes a policy, its owner must not pass a claim with a question under new terms.
+	if c.Template().InOrder || c.Template().Sole() && asked.Submission.App != asked.Owner {
 		k.place(q)
 	}
 	k.hear(q)
@@ -96,6 +97,9 @@ func (k *Kernel) wait(q *Question, h *Hearing) {
 
 func (h *Hearing) attach(q *Question) {
 	q.hearing, q.counter, q.tally, h.waiting = h, nil, nil, append(h.waiting, q)
+	if h.is.Guest == "" && q.payer == q.is.Record.Submission.App && q.payer != h.is.Origin.Asker.Owner {
+		h.is.Guest = q.payer
+	}
 }
 
 // Tally counts the hearing that the question waits on.

@@ -17,49 +17,68 @@ import (
 // another's turn may have brought back already. So nobody waits behind another's questions, or pays for them.
 //
 // The questions of a contract in quarantine have a line of their own, which stands still until the release.
+// Those that [Kernel.holdsOthersUp] have one too, which is served first.
 type Line struct {
 	_        struct{} `cbor:",toarray"`
 	Payer    string
 	Contract string // if it was in quarantine
+	Front    bool
 }
 
 func (l Line) compare(m Line) int {
-	return cmp.Or(cmp.Compare(l.Payer, m.Payer), cmp.Compare(l.Contract, m.Contract))
+	return cmp.Or(cmp.Compare(l.Payer, m.Payer), cmp.Compare(l.rank(), m.rank()), cmp.Compare(l.Contract, m.Contract))
 }
 
-// An Order is one of the two in which each line is kept.
+func (l Line) rank() byte {
+	if l.Front {
+		return 0
+	}
+	return 1
+}
+
+// An Order is one of those in which a line is kept.
 type Order uint8
 
 const (
-	ByTurn     Order = iota // by when a hearing is due; if that was at once, by the earliest [Question.Since] of its questions
-	ByDeadline              // by when the first of its questions runs out of patience
+	ByTurn      Order = iota // by when a hearing is due; if that was at once, by the earliest [Question.Since] of its questions
+	ByDeadline               // by when the first of its questions runs out of patience
+	BySeniority              // by [Question.Since] still, for those that had a head start and wait for another try
 	orders
 )
 
+// mostResting is how many that are not yet due are passed over, in looking for the most senior that is.
+const mostResting = 256
+
 func (l Line) prefix(by Order) []byte {
-	return append([]byte(lineTable+l.Payer+"\x00"+l.Contract+"\x00"), byte(by))
+	return append([]byte(lineTable+l.Payer+"\x00"+l.Contract+"\x00"), l.rank(), byte(by))
 }
 
-// A length is how many hearings are in a line, and how many of those were due at once.
+// A length is how many hearings are in a line, how many of those were due at once, and how many stand by seniority too.
 type length struct {
-	_                struct{} `cbor:",toarray"`
-	Hearings, Queued int
+	_                        struct{} `cbor:",toarray"`
+	Hearings, Queued, Senior int
 }
 
 // A ticket is the place in one line of its questions on one hearing, and the memory that they will need.
 type ticket struct {
 	_       struct{} `cbor:",toarray"`
 	Line    Line
-	Place   [orders]certificate.Clock
-	Queued  bool // it was due at once
+	Place   [orders]certificate.Clock // by seniority, 0 if it has none
+	Queued  bool                      // it was due at once
 	Hearing record.HearingID
 	Waiting []record.QuestionID
 	Bytes   int
 }
 
-// key names a question too, since those that come out of quarantine may join a line that has others on their hearing.
-func (t *ticket) key(by Order) []byte {
-	return slices.Concat(t.Line.prefix(by), record.Number(uint64(t.Place[by])), record.Number(t.Hearing), t.Waiting[0][:])
+// keys returns its key in each order that it stands in. After the place comes the moment from which it may be served in
+// that order. A key names a question too, since those that come out of quarantine may join a line that has others on their hearing.
+func (t *ticket) keys() (keys [][]byte) {
+	for by, from := range [orders]Order{ByTurn, ByDeadline, ByTurn} {
+		if place := t.Place[by]; place != 0 || Order(by) != BySeniority {
+			keys = append(keys, slices.Concat(t.Line.prefix(Order(by)), record.Number(uint64(place)), record.Number(uint64(t.Place[from])), record.Number(t.Hearing), t.Waiting[0][:]))
+		}
+	}
+	return keys
 }
 
 // A stay is a parked question's time on the shelf.
@@ -82,8 +101,8 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 	h.is.Trouble = why
 	for _, t := range k.tickets(h, due) {
 		row := record.Encode(&t)
-		for by := range orders {
-			k.host.Shelf.Put(t.key(by), row)
+		for _, key := range t.keys() {
+			k.host.Shelf.Put(key, row)
 		}
 		k.count(h, &t, +1)
 	}
@@ -111,7 +130,7 @@ func (k *Kernel) shelve(h *Hearing) {
 func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket) {
 	places := map[Line]int{}
 	for _, q := range h.waiting {
-		line, turn := Line{Payer: q.payer}, due
+		line, turn := Line{Payer: q.payer, Front: k.holdsOthersUp(q)}, due
 		if k.Held(q) {
 			line.Contract = q.is.Record.Contract
 		}
@@ -124,9 +143,28 @@ func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket) {
 		}
 		t := &tickets[places[line]]
 		t.Place[ByTurn], t.Place[ByDeadline] = min(t.Place[ByTurn], turn), min(t.Place[ByDeadline], q.Deadline())
+		if q.is.HeadStart > 0 && !t.Queued {
+			t.Place[BySeniority] = min(cmp.Or(t.Place[BySeniority], q.Since()), q.Since())
+		}
 		t.Waiting, t.Bytes = append(t.Waiting, q.is.Record.ID), t.Bytes+q.is.Size
 	}
 	return tickets
+}
+
+// holdsOthersUp reports whether a question may be ahead of claims on its contract, which a payer must not be able to prolong by filling its own
+// line. Two kinds cannot be had in any number: applications' appeals, which have an allowance, and what another application has asked behind.
+// An appeal of a holder's question is left out, since a payer could then pass all of its holders with junk.
+func (k *Kernel) holdsOthersUp(q *Question) bool {
+	r := &q.is.Record
+	if r.Stage() > 0 && record.HolderKey(r.Submission.App) == nil && record.HolderKey(r.Appeals[r.Stage()-1].App) == nil {
+		return true
+	}
+	return r.Position > 0 && !q.byOutsider() && k.peekDocket(r.Contract).Outsider > r.Position
+}
+
+// byOutsider reports whether a question was asked by an application that does not own its contract.
+func (q *Question) byOutsider() bool {
+	return q.payer == q.is.Record.Submission.App && q.payer != q.is.Record.Owner
 }
 
 func (k *Kernel) count(h *Hearing, t *ticket, n int) {
@@ -136,6 +174,9 @@ func (k *Kernel) count(h *Hearing, t *ticket, n int) {
 	l.Hearings += n
 	if t.Queued {
 		l.Queued += n
+	}
+	if t.Place[BySeniority] != 0 {
+		l.Senior += n
 	}
 	k.is.Lines[t.Line] = l
 	if l.Hearings == 0 {
@@ -152,6 +193,9 @@ func (k *View) Lines() []Line {
 
 // Queued counts the hearings in a payer's line that wait for nothing but their turn.
 func (k *View) Queued(payer string) int { return k.is.Lines[Line{Payer: payer}].Queued }
+
+// HasSeniors reports whether any in a line stand [BySeniority].
+func (k *View) HasSeniors(line Line) bool { return k.is.Lines[line].Senior > 0 }
 
 // Owes reports whether a payer's line must stand still until it has paid for its last turns.
 func (k *View) Owes(payer string) bool { return k.host.Books.Owes(payer) }
@@ -178,9 +222,13 @@ type Turn struct {
 // Steering bounds how many hearings come back, but not the questions on each. So the line's payer pays for all but a plain one.
 func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 	var keys [][]byte
+	resting := 0
 	for key := range shelving.Under(k.host.Shelf, line.prefix(by), nil) {
-		if len(keys) > max(most, 0) || certificate.Clock(binary.BigEndian.Uint64(key)) > k.is.Now.Clock {
+		if len(keys) > max(most, 0) || resting > mostResting || certificate.Clock(binary.BigEndian.Uint64(key)) > k.is.Now.Clock {
 			break
+		} else if certificate.Clock(binary.BigEndian.Uint64(key[8:])) > k.is.Now.Clock {
+			resting++
+			continue
 		}
 		keys = append(keys, bytes.Clone(key))
 	}
@@ -216,8 +264,8 @@ func (k *View) parked(id record.HearingID) *hearingState {
 
 // rejoin brings a ticket's questions back to their hearing.
 func (k *Kernel) rejoin(h *Hearing, t *ticket, spent *work) {
-	for by := range orders {
-		k.host.Shelf.Delete(t.key(by))
+	for _, key := range t.keys() {
+		k.host.Shelf.Delete(key)
 	}
 	k.count(h, t, -1)
 	for _, id := range t.Waiting {

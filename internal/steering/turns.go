@@ -29,6 +29,7 @@ type lane struct {
 	Left    int      // how many have in this block
 	Next    Clock    // the place of the first that is due and still parked, or 0
 	Owed    int      // turns that new hearings have given up to older ones, in this block
+	Senior  bool     // the odd turn went by seniority, the last time
 	Cramped bool     // that first one waits for memory
 	Owes    bool     // as the block began, so that lines which share a ration do not starve each other
 }
@@ -156,6 +157,9 @@ func (s *Steering) resume() {
 	for _, line := range lines {
 		s.serve(line, by, elapsed)
 	}
+	for _, line := range lines {
+		s.lane(line.Payer).Owed = 0
+	}
 	if len(lines) > 0 && s.now.Clock >= s.is.Demanded+soonestRetry {
 		s.is.Demanded = s.now.Clock
 		s.k.Demand() // on a quiet log, those who have come back have no other way to show it
@@ -164,13 +168,25 @@ func (s *Steering) resume() {
 
 func (s *Steering) serve(line kernel.Line, by kernel.Order, elapsed Clock) {
 	l := s.lane(line.Payer)
-	turn := s.k.Resume(line, by, min(s.room(l, s.capacity()), s.pace(l, elapsed)+l.Owed)*oneIf(!l.Owes))
+	most := min(s.room(l, s.capacity()), s.pace(l, elapsed)+l.Owed) * oneIf(!l.Owes)
+	// Every other turn of a holders' line is for the oldest policy that is due another try. So
+	// newer policies cannot keep it waiting, and older ones cannot take all the turns with their tries.
+	if most > 0 && by == kernel.ByTurn && s.k.HasSeniors(line) {
+		l.Senior = !l.Senior
+		most -= len(s.bringBack(line, kernel.BySeniority, (most+oneIf(l.Senior))/2).Resumed)
+	}
+	turn := s.bringBack(line, by, most)
+	l.Next, l.Cramped = cmp.Or(l.Next, turn.Next), l.Cramped || turn.Cramped
+}
+
+func (s *Steering) bringBack(line kernel.Line, by kernel.Order, most int) kernel.Turn {
+	turn := s.k.Resume(line, by, most)
 	for _, h := range turn.Resumed {
 		var p plan
 		s.admit(h, &p, line.Payer)
 		s.is.Plans[h.ID()] = p
 	}
-	l.Next, l.Owed, l.Cramped = cmp.Or(l.Next, turn.Next), 0, l.Cramped || turn.Cramped
+	return turn
 }
 
 // pace is by how many hearings a line may shorten in a block. For the busiest payers it

@@ -33,12 +33,22 @@ So a holder's appeal can wait behind claims on older policies, even those that w
 
 In a burst of honest claims, holders are now heard by the age of their policies, and not in the order of asking. A question's saved state has one more field.
 
-**Still open.** Junk that is as old as the real policy, and has been saved, comes before it, once each. 12,000 such policies keep it out for over ten minutes, and 1,000 with a question that hangs keep it waiting for over 30:
-`TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved` and `TestAPayerDelaysItsHolderWithQuestionsThatHang`, which are expected to fail.
-No order of serving can cure that. They look just like earlier customers with a claim each, and one of those must come last. Taking turns by the holder's key would cure nothing, since keys are free.
-Only a price for a policy, or a bound on their number, would bound the delay, and policies are nearly free.
+**A second try.** A claim whose own sites were down took its next place as of when that try was due, behind junk of any age. To let every try keep its first place would let older junk pass a claim with each of
+its tries. So the line is kept in both orders, and they have alternate turns. Newer junk now delays no try, and older junk at most twice as long as before. `TestAPayerDelaysItsHoldersSecondTry` has the claim
+paid within ten minutes of its sites' return. If over 256 older policies are resting between tries, a try has only its ordinary turn.
 
-A claim that needs a second try, since its own sites were down, takes its place as of when that try is due. Junk of any age is then ahead of it: `TestAPayerDelaysItsHoldersSecondTry`, which is expected to fail.
-Letting a try keep its first place was not done, since older junk would then pass a claim with every one of its tries.
+**A sponsor.** A payer can make any number of holders, but no applications. So a holder may now ask in the name of any application that has added its key. The question is then in that application's ration, line and bill,
+and the payer's junk is no matter to it. No format changed. `TestAPayerCannotKeepOutAHolderThatHasASponsor` and `TestAPayerCannotDelayAHolderThatHasASponsor` stage the two attacks below, and the claim is paid within 30 s.
+`TestASponsorLendsItsHolderARationAndNothingElse` and `TestAHolderAsksThroughASponsor` show what it may and may not do. Such a question can have no statement.
+Looking for ways round it found [M37](M37-a-decoy-at-the-head.md) and [M38](M38-a-payer-has-itself-held.md).
 
-A claimant that is an application, and is named in `askers`, is not affected.
+**Still open, for a holder that has no sponsor.** Junk that is as old as the real policy, and has been saved, comes before it, once each. 12,000 such policies keep it out for over ten minutes, and 1,000 with a question that hangs keep it
+waiting for over 30: `TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved` and `TestAPayerDelaysItsHolderWithQuestionsThatHang`, which are expected to fail.
+
+No design can cure that. Take a payer with N honest holders, who all claim at once, each on sites of its own. The network serves only so many a second, so under any rule one of them waits in proportion to N.
+Now let the payer itself play all the others, with the same keys, policies, requests and pages, through the same nodes. The network sees just the same, so that holder waits just as long. It is no help to share by key, by site, by
+carrier, by lot or by work done, since the payer can copy each. Two things break the likeness. One is an identity that the payer cannot make, which is the sponsor. The other is a bound on N, which the payer's room already
+is, at some millions. A bound low enough to matter would refuse an honest insurer's book.
+
+For the same reason such a holder has no name of its own at a site. If a site asks the payer to wait, its holders' claims and its watches wait too (M38). To give its holders together a second name would let one application have a host held for all
+([E21](E21-retry-after-holds-all.md)).

@@ -64,6 +64,11 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M33](M33-coinsurance-taken-for-a-deductible.md): a share of coinsurance was taken for a raised deductible
 - [M34](M34-a-franchise-hid-a-deductible.md): a franchise hid a raised deductible, and the order of claims changed the total
 - [M35](M35-a-refund-cut-short.md): after a change of both share and deductible, an earlier incident that was claimed late brought too little
+- [M36](M36-an-erasure-took-a-holders-place.md): a holder that had erased its words lost its place in the line for good
+- [M37](M37-a-decoy-at-the-head.md): a payer kept a question of its own ahead of a claim for as long as it liked
+- [M38](M38-a-payer-has-itself-held.md): a payer had a site ask it to wait, and its claimants' claims were not heard
+- [M39](M39-a-claim-overtaken.md): a payer lowered the sum, and overtook a claim on a policy that pays once
+- [M40](M40-later-terms-fill-the-state.md): later terms filled the state, and an earlier incident's claim failed
 
 ## Policies, watches and the ledger
 
