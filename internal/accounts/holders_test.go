@@ -98,7 +98,9 @@ func TestAPayerShutsOutItsClaimantsByHoarding(t *testing.T) {
 func TestAPayerKeepsItsHolderOutWithHoldersOfItsOwn(t *testing.T) { keepHolderOut(t, 2000, 0, "") }
 
 // The payer has a new policy for each question, but made them after the real one.
-func TestAPayerKeepsItsHolderOutWithNewPolicies(t *testing.T) { keepHolderOut(t, 12_000, time.Hour, "") }
+func TestAPayerKeepsItsHolderOutWithNewPolicies(t *testing.T) {
+	keepHolderOut(t, 12_000, time.Hour, "")
+}
 
 // Policies that are older than the real one, and have never been asked on, are just like earlier customers'.
 func TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved(t *testing.T) {

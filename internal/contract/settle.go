@@ -21,9 +21,12 @@ type Tab struct {
 	Gain    int64
 }
 
-// SameLimits reports whether two versions of a policy's terms differ in nothing that settle.pay reads.
+// SameLimits reports whether two versions of a policy's terms differ in nothing that settle.pay reads, itself or through the state.
 func (t *Terms) SameLimits(other *Terms) bool {
 	read := usesOf(t.template.pay).params
+	if t.template.pay.reads("state", "") {
+		read |= usesOf(t.template.update...).params
+	}
 	return slices.Equal(t.params.appendSome(nil, read), other.params.appendSome(nil, read))
 }
 

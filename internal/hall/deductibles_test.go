@@ -255,3 +255,18 @@ func TestLaterTermsOverflowTheStateOfAnEarlierClaim(t *testing.T) {
 		}
 	}
 }
+
+// Each claim takes a fee from the limit, which settle.pay does not read. The payer raises that, and claims a later closure.
+func TestAParamThatOnlyTheStateReadsReachesBackward(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", strings.NewReplacer("params: {", "params: {fee: int, ", "state.paid_so_far + paid", "state.paid_so_far + paid + params.fee").Replace(ledgerByIncident))
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"fee":10}`)
+	l.skipTo(10 * ledgerDay)
+	l.must("payer", record.Amend, "p", `{"params":{"fee":50000}}`)
+	l.skipTo(40 * ledgerDay)
+	l.claim("p", ledgerLasted(20*ledgerDay, 10))
+	if q := l.claim("p", ledgerLasted(ledgerDay, 200)); q.Paid != 4000 {
+		t.Errorf("the earlier closure is %s", ledgerTell(q))
+	}
+}

@@ -69,6 +69,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M38](M38-a-payer-has-itself-held.md): a payer had a site ask it to wait, and its claimants' claims were not heard
 - [M39](M39-a-claim-overtaken.md): a payer lowered the sum, and overtook a claim on a policy that pays once
 - [M40](M40-later-terms-fill-the-state.md): later terms filled the state, and an earlier incident's claim failed
+- [M41](M41-a-fee-reached-backward.md): a param that only the state read reached backward
 
 ## Policies, watches and the ledger
 
