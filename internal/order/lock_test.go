@@ -1,7 +1,6 @@
 package order
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"slices"
@@ -101,8 +100,9 @@ func (s script) call(turns ...int64) {
 		caller, err := mesh.Listen(freeAddr(s.t), s.member(turn).Key)
 		s.must(err)
 		s.t.Cleanup(func() { caller.Close() })
+		caller.SetMembers([]mesh.Member{{Number: cfg.Self, Key: s.victim.public(), Addr: cfg.Listen}})
 		s.await("a call to get through", func() bool {
-			if link, err := caller.DialAnyone(s.t.Context(), cmp.Or(cfg.Listen, cfg.Members[cfg.Self].Addr), newInquiries(s.victim).service()); err == nil {
+			if link, err := caller.Dial(s.t.Context(), cfg.Self, newInquiries(s.victim).service()); err == nil {
 				link.Close()
 			}
 			return s.victim.mesh.Callers()[mesh.Key(s.member(turn).Key.Public().(ed25519.PublicKey))]

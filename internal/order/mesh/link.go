@@ -22,7 +22,9 @@ var ErrFrameSize = errors.New("a frame is too large")
 type Link struct {
 	Member int // its number, or Stranger
 	Key    Key
+	Run    string // differs between any two meshes that honestly hold the key
 
+	meant   bool // its caller was calling this member's own address
 	service string
 	conn    *tls.Conn
 	in      *bufio.Reader

@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"maps"
@@ -62,12 +63,14 @@ type Service struct {
 // A Mesh is one member's end of all its links.
 type Mesh struct {
 	cert     tls.Certificate
+	intended tls.Certificate // shown in its place to a member that answers at its own address
 	listener net.Listener
 
 	mu      sync.Mutex
 	members []Member
 	links   map[*Link]bool // the open ones that lead to members
 	inbound map[caller][]*Link
+	callers map[Key]bool
 	banned  map[Key]time.Time // until when
 }
 
@@ -78,10 +81,10 @@ type caller struct {
 
 // Listen binds addr. Nobody is answered until Serve is called.
 func Listen(addr string, key ed25519.PrivateKey) (*Mesh, error) {
-	// The certificate only carries the key: nobody looks at the rest.
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
+	run := rand.Text()
+	cert, err := newCertificate(key, run, false)
+	intended, failed := newCertificate(key, run, true)
+	if err := errors.Join(err, failed); err != nil {
 		return nil, fmt.Errorf("making a certificate: %w", err)
 	}
 	listener, err := net.Listen("tcp", addr)
@@ -90,11 +93,26 @@ func Listen(addr string, key ed25519.PrivateKey) (*Mesh, error) {
 	}
 	return &Mesh{
 		links:    map[*Link]bool{},
-		cert:     tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key},
+		cert:     cert,
+		intended: intended,
 		listener: listener,
 		inbound:  map[caller][]*Link{},
+		callers:  map[Key]bool{},
 		banned:   map[Key]time.Time{},
 	}, nil
+}
+
+// meant is the name on the certificate of a caller who has reached the member that it meant to.
+const meant = "meant for you"
+
+// A certificate carries a key, and two things that its holder says in the handshake. Nobody looks at the rest.
+func newCertificate(key ed25519.PrivateKey, run string, intended bool) (tls.Certificate, error) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{SerialNumber: run}}
+	if intended {
+		template.Subject.CommonName = meant
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }
 
 // SetMembers says who the members are from now on, and closes all links with
@@ -142,16 +160,12 @@ func (m *Mesh) Pardon() {
 
 func (m *Mesh) isBanned(key Key) bool { return time.Now().Before(m.banned[key]) }
 
-// Callers returns the keys of the members that have ever opened a link to this mesh.
+// Callers returns the keys of the members that have ever reached this mesh by calling its own member's address.
+// Anyone who is called can pass the call on to here, so other links do not show that.
 func (m *Mesh) Callers() map[Key]bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	keys := map[Key]bool{}
-	for from := range m.inbound {
-		keys[from.key] = true
-	}
-	delete(keys, Key{}) // the strangers
-	return keys
+	return maps.Clone(m.callers)
 }
 
 // Close stops listening. Links end with the contexts given to Serve and Dial.
@@ -195,6 +209,8 @@ func (m *Mesh) admit(link *Link) {
 	from, limit := caller{link.Key, link.service}, linksPerMember
 	if link.Member == Stranger {
 		from.key, limit = Key{}, strangersLinks
+	} else if link.meant {
+		m.callers[link.Key] = true
 	}
 	// Short calls that are over must not push out a long one.
 	links := append(slices.DeleteFunc(m.inbound[from], func(l *Link) bool { return l.Context().Err() != nil }), link)
@@ -231,35 +247,28 @@ func (m *Mesh) addresses(number int) (addrs []string) {
 	return addrs
 }
 
-// DialAnyone is Dial to whoever answers at an address, unless that is one member at another's.
+// DialAnyone is Dial to whoever answers at an address.
 func (m *Mesh) DialAnyone(ctx context.Context, addr, service string) (*Link, error) {
 	dialer := net.Dialer{Timeout: dialTimeout}
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	config := m.tlsConfig(service)
-	config.VerifyConnection = func(state tls.ConnectionState) error { return m.checkPlace(state.PeerCertificates[0], addr) }
+	config, shown := m.tlsConfig(service), &m.cert
+	config.VerifyConnection = func(state tls.ConnectionState) error { // It runs before this end shows its certificate.
+		if m.livesAt(state.PeerCertificates[0], addr) {
+			shown = &m.intended
+		}
+		return nil
+	}
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return shown, nil }
 	return m.handshake(ctx, tls.Client(conn, config))
 }
 
-// checkPlace refuses a member that answers at another's address. It runs before this end shows its own key,
-// or a liar could pass its calls on to any node, which would count them among its [Mesh.Callers].
-func (m *Mesh) checkPlace(cert *x509.Certificate, addr string) error {
+func (m *Mesh) livesAt(cert *x509.Certificate, addr string) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var isMember, isTaken bool
-	for _, member := range m.members {
-		answers, livesThere := member.Key.Equal(cert.PublicKey), member.Addr == addr
-		if answers && livesThere {
-			return nil
-		}
-		isMember, isTaken = isMember || answers, isTaken || livesThere
-	}
-	if isMember && isTaken {
-		return errors.New("another member answers at " + addr)
-	}
-	return nil
+	return slices.ContainsFunc(m.members, func(member Member) bool { return member.Addr == addr && member.Key.Equal(cert.PublicKey) })
 }
 
 func (m *Mesh) tlsConfig(services ...string) *tls.Config {
@@ -290,7 +299,8 @@ func (m *Mesh) handshake(ctx context.Context, conn *tls.Conn) (*Link, error) {
 		conn.NetConn().Close()
 		return nil, errStranger
 	}
-	link := newLink(ctx, conn, Key(key), state.NegotiatedProtocol)
+	link, said := newLink(ctx, conn, Key(key), state.NegotiatedProtocol), state.PeerCertificates[0].Subject
+	link.Run, link.meant = said.SerialNumber, said.CommonName == meant
 	if err := m.recognize(link); err != nil {
 		link.Close()
 		return nil, err
