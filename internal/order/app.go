@@ -24,6 +24,8 @@ type app struct {
 	untimely  []byte // the hash of the last block that it refused for its stamp
 	overruled int    // how many blocks in a row were decided all the same
 	warning   rate.Sometimes
+	decidedAt time.Time // by its own clock: when it got the last block, or else started
+	busy      bool      // that block had entries
 }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
@@ -49,7 +51,7 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	if moving {
 		txs = slices.Insert(txs[:min(len(txs), maxBlockEntries-1)], 0, m.tx)
 	}
-	txs = slices.Insert(txs, 0, stampTx(a.newStamp()))
+	txs = slices.Insert(txs, 0, stampTx(a.newStamp(req.Time)))
 	const framing = 8
 	room := req.MaxTxBytes
 	for i, tx := range txs {
@@ -105,6 +107,7 @@ func (a *app) hadPolka(hash []byte) bool {
 
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	block := a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs)
+	a.decidedAt, a.busy = a.cfg.Clock().Round(0), len(block.Entries) > 0
 	a.recent.add(block)
 	a.doubtClock(req.Hash, block.Time)
 	a.cfg.Watch.Decided(block, time.Since(a.progress.get().heightSince))
@@ -161,7 +164,8 @@ func (a *app) onStep(rs cstypes.RoundState) {
 		a.gossip.announce()
 		signal(a.courier.wake)
 	}
-	if rs.Step == cstypes.RoundStepNewHeight && (a.pool.hasOwn() || a.ownMotion() != nil) {
+	// Readers wait for the block after one with entries, which dates them and shows that they will last.
+	if rs.Step == cstypes.RoundStepNewHeight && (a.busy || a.pool.hasOwn() || a.ownMotion() != nil) {
 		signal(a.work)
 	}
 }
@@ -187,8 +191,9 @@ func (a *app) onVoting(v *cmtproto.Vote) time.Time {
 		if !block.HashesTo(v.BlockID.Hash) {
 			continue
 		}
-		if stamp, _ := stampOf(block.Txs, block.Time); now.Sub(stamp) > maxVoteDelay {
-			now = stamp.Add(maxVoteDelay)
+		stamp, _ := stampOf(block.Txs, block.Time)
+		if latest := stamp.Add(max(maxVoteDelay, a.staleness())); now.After(latest) {
+			now = latest
 		}
 		now = later(now, block.Time.Add(creep))
 	}

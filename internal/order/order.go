@@ -48,8 +48,8 @@ var (
 type Block struct {
 	Height uint64
 	// Time is the proposer's clock, after it chose the entries, and grows strictly.
-	// A faulty proposer can put it off by a few seconds. It grows by a single
-	// millisecond only if the voters find it further ahead than that.
+	// A faulty proposer can put it off by a few seconds, but not back to before the last
+	// block's entries were offered. It grows by a single millisecond only if the voters find it far ahead.
 	Time time.Time
 	// Lag is how far the median of the voters' clocks at the previous block is behind
 	// Time. No proposer chooses that median, so it is the one to measure short spans by.

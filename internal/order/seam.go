@@ -82,6 +82,7 @@ func (a *app) roundState() *cstypes.RoundState     { return &a.consensus.RoundSt
 func (a *app) round() int32                        { return a.consensus.Round }
 func (a *app) proposer() []byte                    { return a.consensus.Validators.GetProposer().Address }
 func (a *app) prevotes(round int32) *types.VoteSet { return a.consensus.Votes.Prevotes(round) }
+func (a *app) proposedCommit() *types.Commit       { return a.consensus.ProposalBlock.LastCommit }
 
 // heldBlocks are those that consensus can vote for. Either may be nil.
 func (a *app) heldBlocks() []*types.Block {

@@ -3,11 +3,16 @@ package order
 import (
 	"encoding/binary"
 	"time"
+
+	sm "github.com/cometbft/cometbft/state"
 )
 
 // A block's time is its stamp: its proposer's clock, once the entries are chosen. It is
 // the block's first transaction, and no validator prevotes for a block whose stamp is far
 // from its own clock. So it takes over a third of the honest clocks to put the log's time wrong.
+//
+// That leaves a faulty proposer a few seconds by which to date its entries back. But no stamp is from
+// before the last block was decided, so the next block's time is never earlier than an entry was offered.
 //
 // CometBFT's own time for a block is the median in the last commit. That cannot serve. A commit
 // may be just the liars, one wrong clock and a few others, and after a halt it is as old as the halt.
@@ -42,10 +47,14 @@ func (a *app) afterLast(step time.Duration) time.Time {
 }
 
 // newStamp leaves a margin before it creeps, for the voters whose clocks are ahead of this one.
-func (a *app) newStamp() time.Time {
+// For their sake too it is not before the last commit's median, if that could be true.
+func (a *app) newStamp(median time.Time) time.Time {
 	now := a.cfg.Clock()
 	if a.blocks.stamped.Sub(now) > 2*maxSkew {
 		return a.afterLast(creep)
+	}
+	if median.Sub(now) < maxSkew {
+		now = later(now, median)
 	}
 	return later(now, a.afterLast(timeStep))
 }
@@ -57,8 +66,28 @@ func (a *app) timely(stamp time.Time) bool {
 	if stamp.Equal(a.afterLast(creep)) {
 		return a.blocks.stamped.Sub(now) > maxSkew
 	}
-	earliest := later(least, now.Add(-maxSkew-a.progress.get().roundLimit))
+	earliest := later(least, now.Add(-a.staleness()))
+	earliest = later(earliest, a.lastDecided().Truncate(time.Millisecond))
 	return !stamp.Before(earliest) && !stamp.After(later(least, now.Add(maxSkew)))
+}
+
+// staleness is how far behind this node's clock a new block's stamp may be.
+func (a *app) staleness() time.Duration { return maxSkew + a.progress.get().roundLimit }
+
+// lastDecided returns a time that some honest clock showed when the last block already existed. The median
+// of the proposal's commit is one, and any honest proposer can keep to it. But liars and
+// one wrong clock can put that far ahead, so this node's own time of the decision will do too.
+func (a *app) lastDecided() time.Time {
+	if a.blocks.newest.Load() == nil {
+		return time.Time{}
+	}
+	// The header's own time may be a legacy median, which liars alone can choose.
+	commit := a.proposedCommit()
+	median, err := sm.MedianTime(commit, a.chain.at(commit.Height).set)
+	if err != nil || a.decidedAt.Before(median) {
+		return a.decidedAt
+	}
+	return median
 }
 
 func later(a, b time.Time) time.Time {

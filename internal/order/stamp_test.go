@@ -1,15 +1,15 @@
 package order
 
 import (
+	"crypto/ed25519"
 	"log/slog"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
-
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func TestAnEntryThatIsOfferedDuringAHaltIsNotDatedBeforeIt(t *testing.T) {
@@ -118,16 +118,50 @@ func TestClocksThatDifferALittleMakeNoDateCreep(t *testing.T) {
 	}
 }
 
-// To its voters, this is also the block of an honest proposer whose clock or link is a second slow.
+// A reader dates an entry by the block after its own. Here the first is dated a second before its entry was sent, as
+// that of an honest proposer whose clock is slow might be, and the next proposer is faulty too.
 func TestAFaultyProposerCannotDateAnEntryBeforeItWasSent(t *testing.T) {
-	known.Bug(t, "X5")
-	sent := time.Now().Add(time.Hour)
-	l := newLiar(t, func(cfg *Config) { cfg.Pace, cfg.Clock = time.Hour, func() time.Time { return sent } })
-	l.victim.signer.clearAbove(0)
-	l.stamp = stampTx(sent.Add(-time.Second))
-	script{l}.propose(0, "a cancellation")
-	if !l.ownVote().BlockID.IsZero() {
-		t.Error("it voted for a block that is dated a second before its entry was sent")
+	t.Parallel()
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		votes [3]time.Duration // the times in the first block's commit, from when the entry was sent
+		stamp time.Duration    // of the next block
+		voted bool
+	}{
+		"dated back":                            {stamp: -ms},
+		"dated back, by a liar's early vote":    {votes: [3]time.Duration{-900 * ms}, stamp: -900 * ms},
+		"on time":                               {voted: true},
+		"by most clocks, which are a bit slow":  {votes: [3]time.Duration{-500 * ms, -500 * ms}, stamp: -500 * ms, voted: true},
+		"on time, though most votes are ahead":  {votes: [3]time.Duration{9000 * ms, 9000 * ms}, voted: true},
+		"dated back, when most votes are ahead": {votes: [3]time.Duration{9000 * ms, 9000 * ms}, stamp: -ms},
+	} {
+		sent := time.Now().Add(time.Hour).Truncate(ms).UTC()
+		l := newLiar(t, func(cfg *Config) { cfg.Pace, cfg.Clock = time.Hour, func() time.Time { return sent } })
+		s, r := script{l}, l.victim.chain.latest()
+		l.victim.signer.clearAbove(0)
+		l.stamp = stampTx(sent.Add(-time.Second))
+		parts, id := l.makeBlock("a cancellation")
+		votes := types.NewVoteSet(l.state.ChainID, 1, 0, precommit, l.state.Validators)
+		for turn, after := range test.votes {
+			v := l.vote(int64(turn), precommit, id)
+			v.Timestamp = sent.Add(after)
+			v.Signature = ed25519.Sign(s.member(int64(turn)).Key, types.VoteSignBytes(l.state.ChainID, v.ToProto()))
+			_, err := votes.AddVote(v)
+			s.must(err)
+		}
+		commit := votes.MakeExtendedCommit(types.ABCIParams{}).ToCommit()
+		s.must(l.tell(kindDecided, position{height: 1}, encodeDecided(parts, commit)))
+
+		at, state := position{height: 2}, l.victim.consensus.GetState()
+		block, err := state.MakeBlock(2, types.Txs{stampTx(sent.Add(test.stamp))}, commit, nil, r.keys[r.proposer(at.turn())].Address())
+		s.must(err)
+		block.Time, err = sm.MedianTimeLegacy(commit, state.LastValidators) // CometBFT allows it.
+		s.must(err)
+		raw, _ := block.ToProto()
+		s.must(l.show(at, -1, block.Hash(), encode(raw)))
+		if vote := l.ownVote(); vote.Height != 2 || vote.BlockID.IsZero() == test.voted {
+			t.Errorf("%s: the vote is %v", name, vote)
+		}
 	}
 }
 

@@ -87,6 +87,7 @@ type summary struct {
 	Epoch    []byte // the document of the present one; empty for the genesis
 	First    uint64
 	Due      certificate.Clock // when the checkpoint's statement is
+	Lobby    [][]byte
 }
 
 // A draft is a checkpoint that is not sealed yet.
@@ -140,7 +141,7 @@ func (r *Replica) take() *draft {
 	d.due += min(time.Duration(d.cut.Rows())*summingARow, mostSumming)
 	first := record.Encode(summary{
 		Link: r.link, Noticed: r.noticed, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
-		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due,
+		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries,
 	})
 	go d.encode(first, r.hall.Freeze())
 	return d
@@ -217,5 +218,5 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 	r.last.logBytes = s.LogBytes
 	r.taken = &draft{Checkpoint: Checkpoint{Label: label}, due: s.Due, encoded: make(chan struct{})}
 	close(r.taken.encoded)
-	return r.collector.Restore(s.Shares)
+	return errors.Join(r.collector.Restore(s.Shares), r.lobby.restore(s.Lobby))
 }

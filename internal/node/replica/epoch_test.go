@@ -31,7 +31,7 @@ func (s *story) replaceKeys() []byte {
 
 func TestAtABoundaryOldKeysAndOldSharesStopCounting(t *testing.T) {
 	s := begin(t)
-	s.block(s.carry(s.ask("k")))
+	s.enter(s.carry(s.ask("k")))
 	unsealed, inFlight := len(s.Unsealed()), s.shares()
 	s.must(s.Check(inFlight[3])) // and so it is remembered as genuine
 

@@ -121,6 +121,7 @@ func (h *history) fill() {
 	for range h.heard / perBlock {
 		block, asks := h.Inspect(h.next(h.votes(nil)...)), h.asks()
 		block.Batches = append(block.Batches, record.Verified{Batch: &record.Batch{From: 1, Height: block.Height - 1, Records: record.Records{Requests: asks}}})
+		block.Entries = append(block.Entries, (&record.Batch{From: 1}).Sign(h.network, h.keys[1])) // for a checkpoint
 		for i := range asks {
 			block.prechecks[identify(&asks[i], h.genesis.Validators[0].Key)] = &precheck{signed: true}
 		}

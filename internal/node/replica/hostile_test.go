@@ -44,7 +44,7 @@ func FuzzBatch(f *testing.F) {
 			return
 		}
 		s := begin(t)
-		s.block(s.carry(s.ask("first")))
+		s.enter(s.carry(s.ask("first")))
 		batch.From %= validators
 		s.block(batch.Sign(s.network, s.keys[batch.From]))
 		s.block(s.shares()...)

@@ -205,8 +205,12 @@ func (in *Inspector) checkRequests(b *Block, cores int) map[signedRequest]*prech
 }
 
 // signed answers the hall, from what was checked ahead if it can.
-func (in *Inspector) signed(b *Block, request *record.Request, key ed25519.PublicKey) (signed bool) {
-	if v := b.prechecks[identify(request, key)]; v != nil {
+func (in *Inspector) signed(b *Block, l lobby, request *record.Request, key ed25519.PublicKey) (signed bool) {
+	prechecks := b.prechecks
+	if waits(*request) {
+		prechecks = l.prechecks
+	}
+	if v := prechecks[identify(request, key)]; v != nil {
 		v.asked, signed = true, v.signed
 	} else {
 		in.keys.Add(signerOf(request), key)
@@ -218,15 +222,15 @@ func (in *Inspector) signed(b *Block, request *record.Request, key ed25519.Publi
 	return signed
 }
 
-// learn notes whose requests were checked in vain, once the hall has had the block.
-func (in *Inspector) learn(b *Block) {
+// learn notes whose requests were checked in vain, once the hall has had all of a block's.
+func (in *Inspector) learn(height uint64, prechecks map[signedRequest]*precheck) {
 	unasked := map[record.Validator]int{}
-	for _, v := range b.prechecks {
+	for _, v := range prechecks {
 		if v.asked {
 			continue
 		}
 		if unasked[v.carrier]++; unasked[v.carrier] > maxUnasked {
-			in.wary[v.carrier].Store(b.Height + wariness)
+			in.wary[v.carrier].Store(height + wariness)
 		}
 	}
 }

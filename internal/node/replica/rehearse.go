@@ -52,7 +52,7 @@ func (r *Replica) Rehearse(block *Block) {
 	block.rehearsal.done = true
 	var parts sync.WaitGroup
 	parts.Go(func() { block.rehearsal.seals = r.sealsOf(block) })
-	parts.Go(func() { block.rehearsal.archived = r.lookUp(block) })
+	parts.Go(func() { block.rehearsal.archived = r.lookUp() })
 	parts.Wait()
 }
 
@@ -73,9 +73,9 @@ func (r *Replica) sealsOf(block *Block) []seal.Seal {
 	return r.collector.Rehearse(block.shares)
 }
 
-func (r *Replica) lookUp(block *Block) map[record.QuestionID]store.Location {
+func (r *Replica) lookUp() map[record.QuestionID]store.Location {
 	var asked []record.QuestionID
-	for _, batch := range block.Batches {
+	for _, batch := range r.lobby.batches {
 		for i := 0; i < len(batch.Requests) && len(asked) < maxAhead; i++ {
 			if request := &batch.Requests[i]; request.Kind == record.Ask {
 				asked = append(asked, record.QuestionFor(request.App, request.Key))

@@ -24,8 +24,11 @@ func (s *story) falseShares() []byte {
 func TestProposalsThatLoseLeaveNoTrace(t *testing.T) {
 	s := begin(t)
 	other := s.open(vfs.NewMem())
-	_, err := other.Apply(other.Inspect(s.log[0]))
-	s.must(err)
+	s.block(s.carry(s.ask("first"))) // so that each block below has a root
+	for _, block := range s.log {
+		_, err := other.Apply(other.Inspect(block))
+		s.must(err)
+	}
 	for i := 0; s.EndedCount() < 4; i++ {
 		winner := append(s.shares(), s.carry(s.ask(fmt.Sprint(i))))
 		other.Rehearse(other.Preview(s.next(append([][]byte{s.falseShares()}, winner...)...)))
@@ -43,6 +46,7 @@ func TestProposalsThatLoseLeaveNoTrace(t *testing.T) {
 
 func TestAReplayBlamesAFalseShareAgain(t *testing.T) {
 	s := begin(t)
+	s.block(s.carry(s.ask("first")))
 	if blamed := s.block(append(s.shares()[1:], s.carry(s.ask("a")))...).Block.BadShares; len(blamed) > 0 {
 		t.Fatalf("blamed %v", blamed)
 	}
@@ -63,7 +67,8 @@ func TestAReplayBlamesAFalseShareAgain(t *testing.T) {
 
 func TestAProposerWaitsOnlyForThoseWhoWereKeepingUp(t *testing.T) {
 	s := begin(t)
-	s.block(append(s.shares()[:3], s.carry(s.ask("k")))...)
+	s.block(s.carry(s.ask("k")))
+	s.block(s.shares()[:3]...)
 	height, answers := s.Now().Height, s.shares()
 	waited := func() (took time.Duration) {
 		synctest.Test(t, func(t *testing.T) {

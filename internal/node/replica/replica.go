@@ -6,7 +6,7 @@
 // It neither speaks nor knows the time.
 //
 //	before a block  inspect.go rehearse.go responses.go replay.go
-//	applying it     replica.go statements.go epoch.go jam.go checkpoint.go
+//	applying it     replica.go lobby.go statements.go epoch.go jam.go checkpoint.go
 //	readers         archive.go wait.go
 //	checking it     scrub.go fork.go
 package replica
@@ -63,6 +63,7 @@ type Replica struct {
 	collector *seal.Collector
 	link      record.Link   // the last height that needed a seal
 	noticed   record.Digest // the chain of the notices since then
+	lobby     lobby
 	applying  *Block
 	due       bool                            // a checkpoint is to be taken before the next block
 	last      struct{ logBytes, size uint64 } // of the latest checkpoint taken
@@ -105,8 +106,10 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 		Archive: archive{r},
 		Serves:  func(v record.Validator) bool { return v == self },
 		Host: accounts.Host{
-			Shelf:  s.Shelf,
-			Signed: func(request *record.Request, key ed25519.PublicKey) bool { return r.signed(r.applying, request, key) },
+			Shelf: s.Shelf,
+			Signed: func(request *record.Request, key ed25519.PublicKey) bool {
+				return r.signed(r.applying, r.lobby, request, key)
+			},
 		},
 	}
 	var err error
@@ -143,9 +146,11 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 	if err := r.collect(block, &applied.Block, &written); err != nil {
 		return Applied{}, err
 	}
+	var next lobby
+	applied.Block.Batches, next = r.lobby.pass(block)
 	jammed := r.jammed()
 	if jammed {
-		applied.Block.Batches = r.onlyAppeals(block.Batches)
+		applied.Block.Batches = r.onlyAppeals(applied.Block.Batches)
 	}
 	before, draft := r.hall.Now(), r.dueDraft()
 
@@ -162,7 +167,8 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 		return Applied{}, err
 	}
 
-	r.learn(block)
+	r.learn(block.Height, r.lobby.prechecks)
+	r.lobby = next
 	r.waiters.notify(applied, receipts)
 	if applied.Checkpoint, err = r.sealedCheckpoint(written.Seals); err != nil {
 		return Applied{}, err

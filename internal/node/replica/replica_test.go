@@ -60,7 +60,7 @@ func newStory(t testing.TB) *story {
 }
 
 func (s *story) found() {
-	s.block(s.carry(
+	s.enter(s.carry(
 		s.request(record.Publish, "", "", string(examples.Source("port_closure"))),
 		s.request(record.Create, "", "port_closure", "["+policy("p")+"]"),
 	))
@@ -134,6 +134,12 @@ func (s *story) block(entries ...[]byte) Applied {
 	return applied
 }
 
+// enter gives the hall some requests, which takes a block more.
+func (s *story) enter(entries ...[]byte) Applied {
+	s.block(entries...)
+	return s.block()
+}
+
 func (s *story) verify(proof seal.Proof) record.Statement {
 	verifier, _ := seal.NewVerifier(s.network, s.genesis.Seal.Key)
 	statement, err := verifier.Verify(proof)
@@ -160,8 +166,22 @@ func TestWhileSealsHaveStoppedNoNewWorkIsTaken(t *testing.T) {
 		t.Fatalf("%d heights were unsealed, and now %d are", waiting, now)
 	}
 	s.block(s.shares()...)
-	if replies := s.block(s.carry(s.ask("late"))).Effects.Replies; len(replies) != 1 || replies[0].Refusal != nil {
+	if replies := s.enter(s.carry(s.ask("late"))).Effects.Replies; len(replies) != 1 || replies[0].Refusal != nil {
 		t.Errorf("once the seals have come: %+v", replies)
+	}
+}
+
+// The proposer of the block that holds a request chooses that block's date, and could choose one from before it was sent.
+func TestARequestIsDatedByTheBlockAfterItsOwn(t *testing.T) {
+	s := begin(t)
+	id := record.QuestionFor("app", "k")
+	appeal := s.request(record.Appeal, "a", id.String(), "")
+	if replies := s.block(s.carry(s.ask("k"), appeal)).Effects.Replies; len(replies) != 1 || replies[0].Kind != record.Appeal {
+		t.Fatalf("only the appeal may not wait, and the replies are %+v", replies)
+	}
+	next := s.block()
+	if q := s.hall.Question(id); q == nil || q.Asked.Unix != next.Block.Time.UnixMilli() || len(next.Effects.Replies) != 1 {
+		t.Errorf("after the next block, the replies are %+v", next.Effects.Replies)
 	}
 }
 
@@ -192,7 +212,7 @@ func TestAReceiptWaitsForItsSealAndIgnoresASpoiledCopy(t *testing.T) {
 	spoiled.Signature[0]++
 	ctx, cancel := context.WithCancel(t.Context())
 	if _, _, err := s.Receipt(ctx, request.Digest(), func() error {
-		s.block(s.carry(request))
+		s.enter(s.carry(request))
 		cancel()
 		return nil
 	}); !errors.Is(err, context.Canceled) {
@@ -200,7 +220,7 @@ func TestAReceiptWaitsForItsSealAndIgnoresASpoiledCopy(t *testing.T) {
 	}
 
 	proof, refusal, err := s.Receipt(t.Context(), request.Digest(), func() error {
-		s.block(s.carry(spoiled, request))
+		s.enter(s.carry(spoiled, request))
 		s.block(s.shares()...)
 		return nil
 	})

@@ -224,7 +224,7 @@ func TestACheckpointDoesNotGrowWithTheContractsThatWait(t *testing.T) {
 		id := fmt.Sprint("a-policy-with-a-long-name-", i)
 		policies, asks = append(policies, policy(id)), append(asks, s.request(record.Ask, id, id, "{}"))
 	}
-	s.block(s.carry(s.request(record.Create, "many", "port_closure", "["+strings.Join(policies, ",")+"]")))
+	s.enter(s.carry(s.request(record.Create, "many", "port_closure", "["+strings.Join(policies, ",")+"]")))
 	before := len(snapshotOf(s.hall))
 	s.block(s.carry(asks...))
 	for range 120 { // and until the hearings have been forgotten
