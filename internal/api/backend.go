@@ -43,7 +43,8 @@ type Backend interface {
 
 	// Notices visits the notices of one block after another, for as long as visit
 	// returns true. A block's place is how many questions had ended before it,
-	// and its height. It begins with the first whose place is not before the given one.
+	// and its height. It begins with the first whose place is not before the given one,
+	// and leaves out the log's newest block, which a recovery could give up.
 	Notices(ended, height uint64, visit func(ended, height uint64, notices []record.Notice) bool) error
 
 	// WatchHistory is like Watch, and receives after History or Notices has grown.

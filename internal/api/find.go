@@ -107,6 +107,9 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 			latest = seen
 		}
 		if latest.stage == open && (late || latest.question.Reached(want.until)) {
+			if latest.question.Status != client.Pending { // which a receipt shows
+				showsUnsealed(ctx)
+			}
 			return latest, nil
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,5 +32,31 @@ func TestAReadersTimeoutHoldsOnAHaltedLog(t *testing.T) {
 	api.New(n.config, stuck).ServeHTTP(reply, request)
 	if given := <-stuck.given; reply.Code != http.StatusServiceUnavailable || given > 2*time.Second {
 		t.Errorf("a wait of 1s got %d, and could have taken %v", reply.Code, given)
+	}
+}
+
+// A lastBlock is a node whose log halts with the block that brings back a reader's nonce.
+type lastBlock struct {
+	*node
+	synced atomic.Bool
+}
+
+func (l *lastBlock) Sync(ctx context.Context) error {
+	if l.synced.Swap(true) {
+		return context.DeadlineExceeded
+	}
+	return l.node.Sync(ctx)
+}
+
+// A recovery could give that block up, though most disks are left.
+func TestNothingIsToldOfTheLogsNewestBlock(t *testing.T) {
+	n := newNetwork(t)
+	for _, target := range []string{"/v1/questions/" + n.ask("open"), "/v1/questions", "/v1/contracts/none"} {
+		reply, request := httptest.NewRecorder(), httptest.NewRequest("GET", target, nil)
+		request.Header.Set("Authorization", "Bearer "+token)
+		api.New(n.config, &lastBlock{node: n.nodes[0]}).ServeHTTP(reply, request)
+		if reply.Code != http.StatusServiceUnavailable {
+			t.Errorf("%s: got %d", target, reply.Code)
+		}
 	}
 }

@@ -198,6 +198,9 @@ func (s *server) sheet(ctx context.Context, w *walk) *huma.StreamResponse {
 			rows := csv.NewWriter(text)
 			for i := range questions {
 				_ = rows.Write(questions[i].CSV()) // A buffer takes everything.
+				if questions[i].Status == client.Accepted {
+					showsUnsealed(ctx)
+				}
 			}
 			rows.Flush()
 			_ = http.NewResponseController(out).SetWriteDeadline(time.Now().Add(readerLate))

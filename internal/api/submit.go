@@ -44,12 +44,16 @@ func (s *server) carry(ctx context.Context, r *record.Request) (*client.Receipt,
 	if err == nil {
 		err = <-synced
 	}
+	if err == nil && refusal != nil {
+		err = s.backend.Sync(ctx) // The hall takes this node's copy a block after that nonce.
+	}
 	if err != nil {
 		return nil, unsure(err)
 	}
 	if refusal == nil {
 		return client.ReceiptFor(r, proof), nil
 	}
+	showsUnsealed(ctx)
 	refusal = s.foretell(r)
 	switch {
 	case refusal == nil:

@@ -18,10 +18,27 @@ func (s *server) whole() error {
 }
 
 // sync returns once this node has applied all that was ordered before the call.
+// Its caller is about to read what no seal covers.
 func (s *server) sync(ctx context.Context) error {
 	if err := s.whole(); err != nil {
 		return err
 	}
+	if err := s.hearBack(ctx); err != nil {
+		return err
+	}
+	showsUnsealed(ctx)
+	return nil
+}
+
+// showsUnsealed has the reply wait for a block after those that it was read from. Over two
+// thirds of the disks have them by then. A recovery could otherwise give the last one up.
+func showsUnsealed(ctx context.Context) {
+	if v, ok := ctx.Value(visitKey{}).(*visit); ok {
+		v.unsealed.Store(true)
+	}
+}
+
+func (s *server) hearBack(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, syncLimit)
 	defer cancel()
 	if err := s.backend.Sync(ctx); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -12,17 +13,18 @@ import (
 
 // A visit is one HTTP request, as its handler and the access log see it.
 //
-// Every reply leaves through [visit.Write], which keeps two rules for all routes: what
-// a slow client makes a node hold is counted, and nothing goes to a key that has ended.
+// Every reply leaves through [visit.Write], which keeps three rules for all routes: what a slow client makes
+// a node hold is counted, nothing goes to a key that has ended, and nothing is told of the newest block.
 type visit struct {
 	http.ResponseWriter
-	server  *server
-	request *http.Request
-	cancel  context.CancelFunc // tells the handler that nobody is listening
-	seats   []*seat            // that it holds, besides its connection's
-	body    []byte             // only of a call about a webhook, whose signature covers it
-	caller  identity           // once that is proved
-	reading bool               // the reply is for the caller's key alone
+	server   *server
+	request  *http.Request
+	cancel   context.CancelFunc // tells the handler that nobody is listening
+	seats    []*seat            // that it holds, besides its connection's
+	body     []byte             // only of a call about a webhook, whose signature covers it
+	caller   identity           // once that is proved
+	reading  bool               // the reply is for the caller's key alone
+	unsealed atomic.Bool        // see showsUnsealed
 
 	status   int
 	begun    bool // the status has been sent
@@ -107,6 +109,11 @@ func (v *visit) Write(reply []byte) (int, error) {
 		return 0, v.withhold(refusal)
 	}
 	defer release()
+	if v.unsealed.Swap(false) && v.status < http.StatusInternalServerError {
+		if err := v.server.hearBack(v.request.Context()); err != nil {
+			return 0, v.withhold(asProblem(err))
+		}
+	}
 	if v.withheld {
 		return 0, http.ErrBodyNotAllowed
 	}

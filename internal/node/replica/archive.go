@@ -69,9 +69,17 @@ func (r *Replica) Before(owner string, seq uint64, visit func(seq uint64, result
 	return cmp.Or(scanErr, err, r.store.Err())
 }
 
-// Notices visits the notices of each block from a place on, in order.
+// Notices visits the notices of each block from a place on, in order. It leaves out a
+// block until another is known to follow, since a recovery could give it up before then.
 func (r *Replica) Notices(ended, height uint64, visit func(ended, height uint64, notices []record.Notice) bool) error {
-	return r.stored().Notices(ended, height, func(n store.Notices) bool { return visit(n.Ended, n.Height, n.List) })
+	newest := r.Now().Height
+	sealed, err := r.stored().LastSealed()
+	if err != nil {
+		return err
+	}
+	return r.store.Notices(ended, height, func(n store.Notices) bool {
+		return (n.Height < newest || n.Height <= sealed) && visit(n.Ended, n.Height, n.List)
+	})
 }
 
 // OnContract visits a contract's results by rank, sealed or not: from above the

@@ -185,6 +185,26 @@ func TestARequestIsDatedByTheBlockAfterItsOwn(t *testing.T) {
 	}
 }
 
+func TestABlocksEventsAreToldOnceAnotherFollowsIt(t *testing.T) {
+	s := waiting(t)
+	s.block(s.carry(s.ask("k")))
+	for len(s.block(s.votes(nil)...).Effects.Notices) == 0 {
+	}
+	accepted := s.Now().Height
+	told := func() (last uint64) {
+		s.must(s.Notices(0, 0, func(_, height uint64, _ []record.Notice) bool { last = height; return true }))
+		return last
+	}
+	if told() == accepted {
+		t.Fatal("an event was told from the newest block")
+	}
+	grown, stop := s.WatchHistory()
+	defer stop()
+	if s.block(); told() != accepted || len(grown) == 0 {
+		t.Errorf("a block after %d, events are told up to %d, and %d readers woken", accepted, told(), len(grown))
+	}
+}
+
 func TestAResultHasNoProofUntilItIsSealed(t *testing.T) {
 	s := begin(t)
 	id := record.QuestionFor("app", "k")
@@ -234,11 +254,11 @@ func TestJunkForgedAndStaleEntriesAreSkipped(t *testing.T) {
 	good := s.carry(s.ask("k"))
 	s.must(s.Check(good))
 	forged := bytes.Replace(good, []byte("{}"), []byte("[]"), 1) // under a signature that has passed
-	early := (&record.Batch{Height: 2}).Sign(s.network, s.keys[0])
-	if b := s.Inspect(order.Block{Height: 2, Entries: [][]byte{nil, []byte("junk"), forged, early, good}}); b.Skipped != 4 || !bytes.Equal(b.Entries[0], good) {
+	early := (&record.Batch{Height: 3}).Sign(s.network, s.keys[0])
+	if b := s.Inspect(order.Block{Height: 3, Entries: [][]byte{nil, []byte("junk"), forged, early, good}}); b.Skipped != 4 || !bytes.Equal(b.Entries[0], good) {
 		t.Errorf("skipped %d", b.Skipped)
 	}
-	if b := s.Inspect(order.Block{Height: 2 + outbox.Lifetime, Entries: [][]byte{good}}); b.Skipped != 1 {
+	if b := s.Inspect(order.Block{Height: 3 + outbox.Lifetime, Entries: [][]byte{good}}); b.Skipped != 1 {
 		t.Error("a stale batch counted")
 	}
 }

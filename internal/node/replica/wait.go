@@ -16,7 +16,7 @@ func (r *Replica) Watch(id record.QuestionID) (changed <-chan struct{}, stop fun
 	return r.waiters.questions.listen(id)
 }
 
-// WatchHistory returns a channel that receives after any result has been sealed, or any notice made.
+// WatchHistory returns a channel that receives after any result has been sealed, and a block after any notice was made.
 func (r *Replica) WatchHistory() (grown <-chan struct{}, stop func()) {
 	return r.waiters.history.listen(struct{}{})
 }
@@ -56,6 +56,7 @@ type waiters struct {
 	requests  switchboard[record.Digest, reply]
 	history   switchboard[struct{}, struct{}]
 	unsealed  map[uint64]unsealed // since this process started; only for notify
+	quiet     bool                // the last block had no notices; likewise
 }
 
 type unsealed struct {
@@ -91,9 +92,10 @@ func (w *waiters) notify(a Applied, receipts []int) {
 		}
 	}
 
-	if len(a.Effects.Notices) > 0 {
+	if !w.quiet {
 		w.history.broadcast(struct{}{})
 	}
+	w.quiet = len(a.Effects.Notices) == 0
 	height := unsealed{sealed: make(chan struct{})}
 	for _, q := range a.Effects.Ended {
 		height.ended = append(height.ended, q.ID)
