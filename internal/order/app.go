@@ -112,9 +112,10 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 	a.doubtClock(req.Hash, block.Time)
 	a.cfg.Watch.Decided(block, time.Since(a.progress.get().heightSince))
 	a.pool.onBlock(req.Height, req.Txs)
-	a.signer.onDecided(req.Height)
 	if err := a.clearance.onBlock(req.Height, req.Txs); err != nil {
 		a.fail(err)
+	} else if a.clearance.granted() {
+		a.signer.onDecided(req.Height)
 	}
 	if r := a.chain.at(req.Height + 1); r.epoch > 0 && r.first >= req.Height {
 		a.progress.fit(r)

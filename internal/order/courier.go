@@ -40,12 +40,13 @@ type courier struct {
 	changes *rate.Limiter
 
 	mu     sync.Mutex
-	routes []*route        // by member; nil for this one
-	offers []*rate.Limiter // by member
+	routes []*route         // by member; nil for this one
+	offers []*rate.Limiter  // by member
+	askers map[int]position // by member: from where it last made a roll call
 }
 
 func newCourier(c *Comet) *courier {
-	return &courier{Comet: c, wake: make(chan struct{}, 1), changes: rate.NewLimiter(1, 2)}
+	return &courier{Comet: c, wake: make(chan struct{}, 1), changes: rate.NewLimiter(1, 2), askers: map[int]position{}}
 }
 
 // grow makes room for the members with numbers below this one, and divides the
@@ -99,7 +100,7 @@ func (c *courier) run() {
 			at = now.position
 			again.Reset(max(reofferInterval, 2*now.proposeLimit))
 			for ahead := range int64(lookahead + 1) {
-				c.routeAt(at.height+ahead, at.turn()+ahead).ask()
+				c.routeAt(at.height+ahead, at.turn()+ahead).ask(position{})
 			}
 		}
 		// The share keeps a backlog on every node from drowning the proposer.
@@ -146,15 +147,15 @@ func (c *courier) silent(height, turn int64) bool {
 	return !r.asked.IsZero() && time.Since(r.asked) > limit
 }
 
-// rollCall returns the stands at a height that members have taken since the given
+// rollCall returns the stands at this node's height that members have taken since the given
 // time, and that will do. It asks some of the others.
 //
 // It opens few links at a time. When a whole network starts at once, handshakes
 // among all pairs would otherwise slow each other until every one timed out.
-func (c *courier) rollCall(height int64, since time.Time, willDo func(stand) bool) (present []stand) {
+func (c *courier) rollCall(from position, since time.Time, willDo func(stand) bool) (present []stand) {
 	const maxDialing = 16
 	dialing, unlinked := 0, []*route{}
-	roster := c.chain.at(height)
+	roster := c.chain.at(from.height)
 	for _, member := range roster.turns {
 		r := c.route(member)
 		if r == nil {
@@ -163,11 +164,11 @@ func (c *courier) rollCall(height int64, since time.Time, willDo func(stand) boo
 		r.mu.Lock()
 		said, answered, state, asked, link := r.stand, r.answered, r.state, r.asked, r.answerer
 		r.mu.Unlock()
-		here := said.height == height && answered.After(since) && willDo(said)
+		here := said.height == from.height && answered.After(since) && willDo(said)
 		switch {
 		case here && !roster.holds(member, link.Key[:]):
 			link.Close() // A replaced key does not speak for its member.
-			r.ask()
+			r.ask(from)
 		case here:
 			present = append(present, said)
 		case state == routeDialing:
@@ -175,13 +176,13 @@ func (c *courier) rollCall(height int64, since time.Time, willDo func(stand) boo
 		case state == routeIdle:
 			unlinked = append(unlinked, r)
 		case asked.IsZero() || time.Since(asked) > answerPatience:
-			r.ask()
+			r.ask(from)
 		}
 	}
 	slices.SortFunc(unlinked, func(a, b *route) int { return a.called.Compare(b.called) })
 	for _, r := range unlinked[:min(len(unlinked), max(0, maxDialing-dialing))] {
 		r.called = time.Now()
-		r.ask()
+		r.ask(from)
 	}
 	return present
 }
@@ -200,7 +201,8 @@ func (c *courier) serve(link *mesh.Link) (err error) {
 func (c *courier) receive(link *mesh.Link, f frame) error {
 	switch tx := f.body(); {
 	case f.kind() == kindAsk:
-		return cmp.Or(c.conduct.charge(link, f), link.Write(c.stand().frame()))
+		c.followRollCalls(link, f.at())
+		return cmp.Or(c.conduct.charge(link, f), link.Write(c.standFor(link).frame()))
 	case isChange(tx):
 		if c.openMotion() == nil && c.changes.Allow() {
 			_ = c.move(c.chain.latest(), tx, false) // It may merely be late.

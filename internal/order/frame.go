@@ -25,7 +25,7 @@ const (
 	kindDecided                  // a block and its commit
 	kindServed                   // ends the answer to a kindWant
 	kindOffer                    // a transaction for the receiver to propose
-	kindAsk                      // asks for a kindStand
+	kindAsk                      // asks for a kindStand; in a roll call, it says where the sender stands
 	kindPruned                   // answers a kindWant for a height that the sender no longer has, with the first that it has
 	kindInquiry                  // asks for the handovers from an epoch on, whose number stands for the height; it lists the recoveries known
 	kindHandover                 // one of them

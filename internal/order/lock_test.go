@@ -245,13 +245,13 @@ func TestNotesThatCannotBeReplayedAreDropped(t *testing.T) {
 	s.find(s.victim.cfg.Self, "x")
 }
 
-// answerRollCalls has a member say, whenever it is asked, that it is at height 1.
+// answerRollCalls has a member say, whenever it is asked, that it is at height 1, in the asker's round.
 func answerRollCalls(t *testing.T, member Config) *mesh.Mesh {
-	return takeStands(t, member, func() stand { return stand{position: position{height: 1}, firm: true} })
+	return takeStands(t, member, func(round int32) stand { return stand{position: position{1, round}, firm: true} })
 }
 
 // takeStands has a member answer each roll call as it is told to.
-func takeStands(t *testing.T, member Config, said func() stand) *mesh.Mesh {
+func takeStands(t *testing.T, member Config, said func(askersRound int32) stand) *mesh.Mesh {
 	m, err := mesh.Listen(member.Members[member.Self].Addr, member.Key)
 	if err != nil {
 		t.Fatal(err)
@@ -265,7 +265,7 @@ func takeStands(t *testing.T, member Config, said func() stand) *mesh.Mesh {
 	go m.Serve(t.Context(), mesh.Service{Name: "offers/" + member.LogID(), Serve: func(link *mesh.Link) {
 		for {
 			f, err := readFrame(link, offerLimits, 0)
-			if err != nil || f.kind() == kindAsk && link.Write(said().frame()) != nil {
+			if err != nil || f.kind() == kindAsk && link.Write(said(f.at().round).frame()) != nil {
 				return
 			}
 		}

@@ -202,14 +202,55 @@ func TestATwinDoesNotVoteBesideTheOlderWhileTheLogStandsStill(t *testing.T) {
 	}
 }
 
-// The host name now leads to the twin, so honest members call it.
+// The host name now leads to the twin, so honest members call it. They do not hear the older, which has voted in round 0.
 func TestATwinThatTakesTheAddressDoesNotVoteBesideTheOlder(t *testing.T) {
-	known.Bug(t, "ST-28")
-	s, twin := twinOfAVoter(t)
+	t.Parallel()
+	s, _ := twinOfAVoter(t)
 	s.call(turnB, turnC)
-	called := time.Now()
-	s.await("it to sign, or a minute to pass", func() bool { return s.hasSigned(twin) || time.Since(called) > time.Minute })
-	if s.hasSigned(twin) {
+	if first := s.voteAfter(-1); first.Round < 2 {
+		t.Errorf("the twin has voted in round %d, which the older may have reached", first.Round)
+	}
+}
+
+// The test is the twin of node 1, and calls node 0.
+func TestAMemberThatHearsTheOlderDoesNotAnswerItsTwin(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).run()
+	twin := &liar{cluster: c, victim: c.nodes[0], self: 1}
+	twin.listen()
+	answers := func(atAHeight bool) func() bool {
+		return func() bool {
+			link, err := twin.mesh.Dial(t.Context(), 0, twin.victim.courier.service())
+			if err != nil {
+				return false
+			}
+			defer link.Close()
+			_ = link.Write(newFrame(kindAsk, position{}, nil)) // The read tells.
+			f, err := readFrame(link, standLimits, patience)
+			return err == nil && f.at().height > 0 == atAHeight
+		}
+	}
+	c.await("the refusal", answers(false))
+	c.stop(1)
+	c.await("an answer", answers(true))
+}
+
+// No honest member hears the older, and a liar shows it the votes of the twin's round.
+func TestATwinDoesNotVoteBesideAnOlderThatOnlyALiarHears(t *testing.T) {
+	known.Bug(t, "ST-28")
+	s, _ := twinOfAVoter(t)
+	s.call(turnB, turnC)
+	first := s.voteAfter(-1)
+	s.victim = s.nodes[s.victim.cfg.Self]
+	for round := range first.Round {
+		s.hear(round+1, prevote, nothing, turnL, turnB, turnC)
+		s.reach(round+1, cstypes.RoundStepNewRound)
+	}
+	shown := time.Now()
+	s.await("it to sign, or a minute to pass", func() bool {
+		return s.victim.signer.hasSignedAfter(position{1, first.Round - 1}) || time.Since(shown) > time.Minute
+	})
+	if s.victim.signer.hasSignedAfter(position{1, first.Round - 1}) {
 		t.Error("both twins have voted in one round")
 	}
 }

@@ -2,8 +2,10 @@ package order
 
 import (
 	"fmt"
+	"math"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
@@ -46,26 +48,35 @@ func (c *Comet) reviveHaltedLog() {
 			moving = time.Now()
 		case now.height == revived:
 		case !c.signer.isConfirmed():
-			c.voteInStep(now.position, moving)
-		case 1+len(c.courier.rollCall(now.height, moving, func(stand) bool { return true })) >= roster.supermajority():
+			c.voteInStep(now, later(moving, now.roundSince))
+		case 1+len(c.courier.rollCall(position{height: now.height}, moving, func(stand) bool { return true })) >= roster.supermajority():
 			revived = now.height
 			c.cast(c.signer.clearOnly(c.chain.id, now.height))
 		}
 	}
 }
 
-// voteInStep casts a round's votes, once every other member has said that it stands there.
-func (c *Comet) voteInStep(at position, since time.Time) {
-	rs := c.consensus.GetRoundState()
-	stands := c.courier.rollCall(at.height, since, func(s stand) bool {
+// voteInStep waits for every other member to say that it has reached this node's round.
+// It then casts its votes there, or leaves for a round in which it may.
+func (c *Comet) voteInStep(now moment, since time.Time) {
+	at, rs := now.position, c.consensus.GetRoundState()
+	stands := c.courier.rollCall(at, since, func(s stand) bool {
 		_, borneOut := boundBy([]stand{s}, rs.Votes, at.round) // If not, its member is asked again.
-		return s.firm && s.position == at && borneOut
+		return s.firm && s.round >= at.round && borneOut
 	})
-	if roster := c.chain.at(at.height); 1+len(stands) < roster.size() || !c.isAtItsAddress(roster) {
+	if roster := c.chain.at(at.height); 1+len(stands) < roster.size() || !c.isAtItsAddress(roster) || rs.Height != at.height {
 		return
 	}
-	if block, ok := boundBy(stands, rs.Votes, at.round); ok && rs.Height == at.height {
-		c.cast(c.signer.clearRound(c.chain.id, at, block))
+	furthest := at.round
+	for _, s := range stands {
+		furthest = max(furthest, min(s.round, math.MaxInt32-2))
+	}
+	if fresh := c.signer.rejoin(position{at.height, furthest + 2}); at.round >= fresh && at.round == furthest {
+		if block, ok := boundBy(stands, rs.Votes, at.round); ok {
+			c.cast(c.signer.clearRound(c.chain.id, at, block))
+		}
+	} else if now.step >= cstypes.RoundStepPrevote && time.Since(now.roundSince) > now.roundLimit { // or a liar could race the rounds
+		leaveRound(c.consensus, at)
 	}
 }
 

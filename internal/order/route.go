@@ -49,7 +49,8 @@ func (r *route) send(f frame) {
 	signal(r.wake)
 }
 
-func (r *route) ask() {
+// ask says where this node stands if it is making a roll call, and nowhere otherwise.
+func (r *route) ask(from position) {
 	if r == nil {
 		return
 	}
@@ -58,7 +59,7 @@ func (r *route) ask() {
 		r.asked = time.Now()
 	}
 	r.mu.Unlock()
-	r.send(newFrame(kindAsk, position{}, nil))
+	r.send(newFrame(kindAsk, from, nil))
 }
 
 func (r *route) takeOutbox() (frames [][]byte) {

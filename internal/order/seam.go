@@ -36,6 +36,18 @@ func listen[T any](cs *consensus.State, event string, f func(T)) error {
 	return source.AddListenerForEvent("order", event, func(data events.EventData) { f(data.(T)) })
 }
 
+// leaveRound has consensus time out of a round, as it does once two thirds have precommitted there.
+// It casts its own precommit first. No timeout can harm safety. One that finds the queue full is dropped.
+func leaveRound(cs *consensus.State, at position) {
+	ticker := private(cs, "timeoutTicker").Elem().Elem().FieldByName("tockChan")
+	queue := reflect.NewAt(ticker.Type(), ticker.Addr().UnsafePointer()).Elem()
+	timeout := reflect.New(queue.Type().Elem()).Elem()
+	for name, value := range map[string]any{"Height": at.height, "Round": at.round, "Step": cstypes.RoundStepPrecommitWait} {
+		timeout.FieldByName(name).Set(reflect.ValueOf(value))
+	}
+	queue.TrySend(timeout)
+}
+
 // discardStatistics empties a queue that would otherwise fill and block
 // consensus, until stop is closed.
 func discardStatistics(cs *consensus.State, stop <-chan struct{}) {

@@ -37,14 +37,14 @@ type signer struct {
 	noted       int   // signatures in this run
 	from, until int64 // the heights cleared
 	forgotten   int64 // a height at which the key signed something that the mark lacks
-	// rejoined is the first round in which it signed with a mark that is not confirmed. See stand.
+	// rejoined is the first round in which it may sign with a mark that is not confirmed. See stand.
 	rejoined position
 	// unheld is the mark's lock, until consensus shows that it holds it too, by asking
 	// for that very precommit while it replays its notes. Asking for a later vote shows
 	// nothing: notes that were made after the data was lost lead there as well.
 	unheld    *types.Vote
 	replaying bool
-	// withheld are the newest votes refused for want of clearance. Consensus
+	// withheld are the votes at the newest height that were refused for want of clearance. Consensus
 	// asks for a vote only once, so a halted log needs these to move again.
 	withheld []cmtproto.Vote
 }
@@ -85,7 +85,8 @@ func (s *signer) testify() error {
 	return s.witness.note(t)
 }
 
-// onDecided confirms a mark that has signed at this height, since all that it may have forgotten is then over.
+// onDecided confirms a mark that has rejoined at this height. The block must hold this run's nonce, or
+// an earlier run may have seen it decided, and have signed at the next height.
 func (s *signer) onDecided(height int64) {
 	if s.hasRejoined(height) {
 		if err := s.vouch(); err != nil {
@@ -141,8 +142,7 @@ func (s *signer) SignVote(chainID string, v *cmtproto.Vote) error {
 	defer s.mu.Unlock()
 	err := s.signVote(chainID, v)
 	if errors.Is(err, errNotCleared) {
-		const kept = 4 // two rounds
-		s.withheld = append(s.withheld[max(0, len(s.withheld)-kept+1):], *v)
+		s.withheld = append(slices.DeleteFunc(s.withheld, func(old cmtproto.Vote) bool { return old.Height < v.Height }), *v)
 	}
 	return err
 }
@@ -185,7 +185,7 @@ func (s *signer) allows(at slot) error {
 		return errNotCleared
 	case at.Height >= s.from && at.Height <= s.until:
 		return nil
-	case at.Height > s.from && at.Height == s.rejoined.height && at.Step == 0:
+	case at.Height > s.from && at.Height == s.rejoined.height && at.Round >= s.rejoined.round && at.Step == 0:
 		return nil // A proposal decides nothing, and consensus asks for it before any roll call could end.
 	}
 	return errNotCleared
@@ -245,15 +245,22 @@ func (s *signer) clearOnly(chainID string, height int64) (votes []*cmtproto.Vote
 	return votes
 }
 
+// rejoin takes a round that no earlier run can have reached, and returns the earliest that is known at its height.
+func (s *signer) rejoin(fresh position) (round int32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.rejoined.height != fresh.height || fresh.round < s.rejoined.round {
+		s.rejoined = fresh
+	}
+	return s.rejoined.round
+}
+
 // clearRound signs the votes withheld in one round, as a [stand] allows. Its prevote is for the given block, if any.
 func (s *signer) clearRound(chainID string, at position, bound types.BlockID) (votes []*cmtproto.Vote) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if at.height <= s.from || at.height == s.forgotten {
+	if at.height <= s.from || at.height == s.forgotten || at.height != s.rejoined.height || at.round < s.rejoined.round {
 		return nil
-	}
-	if s.rejoined.height != at.height {
-		s.rejoined = at
 	}
 	for _, v := range s.withheld {
 		next := slot{at.height, at.round, v.Type}
@@ -262,8 +269,6 @@ func (s *signer) clearRound(chainID string, at position, bound types.BlockID) (v
 		}
 		if v.Type == cmtproto.PrevoteType && !bound.IsZero() {
 			v.BlockID = bound.ToProto()
-		} else if v.Type == cmtproto.PrecommitType && at == s.rejoined {
-			v.BlockID = cmtproto.BlockID{}
 		}
 		if s.sign(chainID, next, &v) == nil {
 			votes = append(votes, &v)

@@ -7,19 +7,20 @@ import (
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
 // A stand is a member's answer to a roll call.
 //
-// A node that has rebooted may be on an image from this very height, and have forgotten
-// a precommit that helps to decide a block. But that block's polka, and its commit, each
-// need some honest member with a current disk. So until the height is decided, the node
-// votes in a round only once every member stands in that round, and:
+// A node that has rebooted may be on an image from this very height, and have forgotten votes, even
+// a precommit that helps to decide a block. But nobody leaves a round that no honest member with a current
+// disk has reached, and that block's polka, and its commit, each need such a member too. So until the height is decided:
 //
-//   - It precommits no block in the first of these rounds. It cannot have precommitted one in
-//     a later round, which no such member had reached. So no round decides two blocks.
-//   - It prevotes as if the members' locks were its own. They have left the earlier rounds, so
-//     their locks show all that those can decide. So no later round decides another block.
+//   - The node signs nothing until two rounds after the furthest member's. It cannot have been there
+//     before, so it uses no slot twice. It leaves the earlier rounds without voting, and the members follow.
+//   - It votes in a round only once every member stands in it, and prevotes as if their locks were its own. They have
+//     left the earlier rounds, so their locks show all that those can decide. So no later round decides another block.
 //
 // A liar can only keep it waiting, as it could by staying away.
 type stand struct {
@@ -61,14 +62,45 @@ func standIn(f frame) stand {
 	return s
 }
 
-// stand answers a roll call. A node that may have been further says that it is nowhere.
-func (c *Comet) stand() stand {
+// standFor answers a roll call. A node that may have been further says that it is nowhere.
+// So does one that hears from another run of the caller's key, which may be voting.
+func (c *Comet) standFor(caller *mesh.Link) stand {
 	now := c.progress.get()
-	if c.doubt(now.height) != nil {
+	if c.doubt(now.height) != nil || c.gossip.hearsTwinOf(caller) {
 		return stand{}
 	}
 	saved := now.step >= cstypes.RoundStepPrevote // Consensus syncs its notes before it asks for a vote.
 	return stand{now.position, saved && !c.signer.hasSignedAfter(now.position), now.lock}
+}
+
+// hearsTwinOf asks of gossip alone, whose links do not outlast a machine that has lost power.
+func (g *gossip) hearsTwinOf(link *mesh.Link) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.ContainsFunc(g.peers, func(p *peer) bool { return p.link.Key == link.Key && p.link.Run != link.Run })
+}
+
+// followRollCalls leaves this node's round once so many have left it that it can gather no majority.
+// They cannot all be liars. It prevotes first, so that it owes no vote to anyone who stays behind.
+func (c *courier) followRollCalls(caller *mesh.Link, from position) {
+	now := c.progress.get()
+	r := c.chain.at(now.height)
+	ahead := func(p position) bool { return p.height == now.height && p.round > now.round }
+	if !ahead(from) || !r.holds(caller.Member, caller.Key[:]) {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.askers[caller.Member] = from
+	gone := 0
+	for _, p := range c.askers {
+		if ahead(p) {
+			gone++
+		}
+	}
+	if gone > r.size()-r.supermajority() && now.step >= cstypes.RoundStepPrevote {
+		leaveRound(c.consensus, now.position)
+	}
 }
 
 // boundBy returns the block that the members' locks call for in a round, or zero if they leave the choice free.

@@ -18,6 +18,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
 // reboot stops nodes, and empties their machines' memory.
@@ -220,86 +221,147 @@ func TestAMachineThatIsRolledBackWithItsMemoryKeepsItsLock(t *testing.T) {
 	known.Bug(t, "ST-7")
 	s := newScript(t)
 	s.rollBackALock(true)
-	s.expectOnePrecommit()
-}
-
-// Nobody who answers is locked, so A ends round 0 with a precommit of nothing. That forks no log, but is a second signature.
-func TestAnImageFromTheHeightOfAHaltSignsNoSlotTwice(t *testing.T) {
-	known.Bug(t, "ST-7")
-	s := newScript(t)
-	answerRollCalls(t, s.member(turnB))
-	s.rollBackALock(false)
-	s.expectOnePrecommit()
-}
-
-func (s script) expectOnePrecommit() {
 	s.await("it to sign, or a minute to pass", func() bool {
 		return s.precommitted(0, nothing) != nil || time.Since(s.victim.progress.get().heightSince) > time.Minute
 	})
 	if s.precommitted(0, nothing) != nil {
-		s.t.Error("it has precommitted both X and nothing in round 0")
+		t.Error("it has precommitted both X and nothing in round 0")
 	}
 }
 
-// Every member answers A's roll calls, since B has yet to see L's precommit. Any prevote of A's in round 1
+// voteAfter waits for the victim to sign in a later round, and returns the first such vote.
+func (s script) voteAfter(round int32) (first *cmtproto.Vote) {
+	s.await("its vote", func() bool {
+		_, votes := s.victim.signer.signed()
+		if i := slices.IndexFunc(votes, func(v *cmtproto.Vote) bool { return v.Round > round }); i >= 0 {
+			first = votes[i]
+		}
+		return first != nil
+	})
+	return first
+}
+
+// Nobody who answers is locked. A precommit of nothing in round 0 would fork no log, but be a second
+// signature. So might any vote in round 1, which A could have reached by the precommits of round 0.
+func TestAnImageFromTheHeightOfAHaltSignsNoSlotTwice(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	answerRollCalls(t, s.member(turnB))
+	s.rollBackALock(false)
+	if first := s.voteAfter(0); first.Round < 2 || s.precommitted(0, nothing) != nil {
+		t.Errorf("it has voted in round %d, and its second precommit of round 0 is %v", first.Round, s.precommitted(0, nothing))
+	}
+}
+
+// Every member answers A's roll calls, since B has yet to see L's precommit. Any prevote of A's
 // but one for X would make a polka with those of C and L, and free B from its lock too.
 func TestAnImageFromTheHeightOfAHaltKeepsItsLock(t *testing.T) {
 	t.Parallel()
 	for name, late := range map[string]bool{"B is locked when it answers": false, "B locks after its first answer": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := script{newLiar(t, func(cfg *Config) { cfg.Pace = time.Hour })}
-			var stands [3]atomic.Pointer[stand]
-			say := func(round int32, held lock, turns ...int64) {
-				for _, turn := range turns {
-					stands[turn].Store(&stand{position{1, round}, true, held})
-				}
-			}
-			say(0, lock{}, turnL, turnB, turnC)
-			for turn := range stands {
-				takeStands(t, s.member(int64(turn)), func() stand { return *stands[turn].Load() })
-			}
-			waitsAt := func(last slot, why string) {
+			s := newScript(t)
+			var ofB atomic.Pointer[stand]
+			say := func(round int32, held lock) { ofB.Store(&stand{position{1, round}, true, held}) }
+			say(0, lock{})
+			takeStands(t, s.member(turnB), func(int32) stand { return *ofB.Load() })
+			last := slot{1, 0, prevote}
+			waitsIn := func(round int32, why string) {
+				s.reach(round, cstypes.RoundStepPrevote)
 				s.await("it to wait", s.victim.Unconfirmed)
 				time.Sleep(time.Second) // for the roll call
-				if m, _ := readMark(s.victim.cfg); m.Last != last {
-					t.Fatalf("it has signed at %v, though %s", m.Last, why)
+				if m, _ := readMark(s.victim.cfg); m.Last != last || s.victim.progress.get().round != round {
+					t.Fatalf("it has signed at %v, and is at %v, though %s", m.Last, s.victim.progress.get().position, why)
 				}
 			}
 			_, id := s.block(0, "x")
-			onX := lock{0, [32]byte(id.Hash)}
+			onX, held := lock{0, [32]byte(id.Hash)}, lock{}
 			if !late {
-				say(0, onX, turnB)
+				held = onX
+				say(0, held)
 			}
 			x, polka := s.rollBackALock(false)
 			showPolka := func() { s.must(s.tell(kindPolka, polka.at(), polka.body())) }
+			votesForX := func(round int32) {
+				v := s.voteAfter(last.Round)
+				if last = (slot{1, v.Round, v.Type}); v.Round != round || !bytes.Equal(v.BlockID.Hash, x.Hash) {
+					t.Fatalf("X may be decided, and in round %d it has voted for %x", v.Round, v.BlockID.Hash)
+				}
+			}
 			if !late {
-				waitsAt(slot{1, 0, prevote}, "B is locked by a polka that it has not seen")
+				waitsIn(0, "B is locked by a polka that it has not seen")
 				showPolka()
 			}
 
-			s.reach(1, cstypes.RoundStepPrevote)
-			say(1, lock{}, turnL, turnC)
-			waitsAt(slot{1, 0, precommit}, "B may yet precommit in round 0")
-			stands[turnB].Store(&stand{position: position{1, 1}})
-			waitsAt(slot{1, 0, precommit}, "B's stand is not firm, and tells nothing of its lock")
-			s.restart() // Having signed makes it no surer.
-			s.call(turnL, turnC)
-			say(1, onX, turnB)
-			if late {
-				waitsAt(slot{1, 0, precommit}, "B is locked by a polka that it has not seen")
+			waitsIn(1, "B may yet precommit in round 0")
+			say(1, held)
+			waitsIn(2, "B may yet precommit in round 1")
+			ofB.Store(&stand{position: position{1, 2}})
+			waitsIn(2, "B's stand is not firm, and tells nothing of its lock")
+			if say(2, onX); late {
+				waitsIn(2, "B is locked by a polka that it has not seen")
 			}
 			showPolka()
-			var last *cmtproto.Vote
-			s.await("its prevote of round 1", func() bool {
-				_, votes := s.victim.signer.signed()
-				last = votes[len(votes)-1]
-				return last.Round == 1
-			})
-			if !bytes.Equal(last.BlockID.Hash, x.Hash) {
-				t.Errorf("X may be decided, and it has voted for %x", last.BlockID.Hash)
-			}
+			votesForX(2)
+
+			s.restart() // Having signed makes it no surer.
+			s.call(turnL, turnC)
+			showPolka() // L has prevoted twice, so the notes do not show it.
+			waitsIn(3, "B may yet precommit in round 2")
+			say(3, onX)
+			s.reach(4, cstypes.RoundStepPrevote)
+			say(4, onX)
+			votesForX(4)
 		})
+	}
+}
+
+// Those that were only killed must leave the rounds too, though too few have voted there.
+func TestALogGoesOnWhenSomeOfItsMachinesHaveRebooted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5).run()
+	for rebooted := range 3 {
+		c.order(c.all()...)
+		c.stop(c.all()...)
+		c.reboot(c.all()[:1+rebooted]...)
+		c.run()
+	}
+	c.order(c.all()...)
+	c.agree(c.all()...)
+}
+
+// Its first round comes by the roll call alone, so the others must get its votes in the rounds that it has left.
+func TestANodeThatIsVouchedForAfterLeavingRoundsCastsItsVotesThere(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	takeStands(t, s.member(turnB), func(round int32) stand { return stand{position: position{1, min(round, 1)}, firm: true} })
+	s.rollBackALock(false)
+	s.reach(2, cstypes.RoundStepPrevote)
+	s.must(s.victim.Vouch())
+	s.await("its precommits", func() bool {
+		votes, own := s.victim.consensus.GetRoundState().Votes, s.victim.chain.latest().keys[s.victim.cfg.Self].Address()
+		return votes.Precommits(0).GetByAddress(own) != nil && votes.Precommits(1).GetByAddress(own) != nil
+	})
+}
+
+func TestANodeLeavesARoundOnlyAfterMoreThanTheLiars(t *testing.T) {
+	t.Parallel()
+	s, _ := lockedScript(t, plainPolka)
+	ask := func(turn int64) {
+		cfg := s.member(turn)
+		s.victim.courier.followRollCalls(&mesh.Link{Member: cfg.Self, Key: mesh.Key(cfg.Members[cfg.Self].Key)}, position{1, 1})
+	}
+	ask(turnL)
+	ask(turnL)
+	time.Sleep(time.Second)
+	if round := s.victim.progress.get().round; round > 0 {
+		t.Fatalf("one liar has taken it to round %d", round)
+	}
+	ask(turnB)
+	s.reach(1, cstypes.RoundStepNewRound)
+	s.restart()
+	if now := s.victim.progress.get(); now.round != 1 || now.lock == (lock{}) {
+		t.Errorf("after a restart it is at %v, with the lock %v", now.position, now.lock)
 	}
 }
 
@@ -314,7 +376,7 @@ func TestALieInARollCallDoesNotOutlastItsLiar(t *testing.T) {
 	var lies atomic.Int32
 	var mended atomic.Bool
 	first := c.nodes[honest[0]]
-	takeStands(t, c.configs[liar], func() stand {
+	takeStands(t, c.configs[liar], func(int32) stand {
 		s := stand{position: first.progress.get().position, firm: true}
 		if !mended.Load() {
 			s.lock.block[0] = 1
@@ -327,18 +389,21 @@ func TestALieInARollCallDoesNotOutlastItsLiar(t *testing.T) {
 	c.order(honest[0])
 }
 
-// It may have precommitted another block in that round.
-func TestARebootedNodePrecommitsNoBlockInItsFirstRound(t *testing.T) {
+// It may have signed anything in the rounds before.
+func TestARebootedNodeSignsNothingBeforeItsFreshRound(t *testing.T) {
 	t.Parallel()
 	restart := restarts(t)
 	os.Remove(restart().witness.file)
 	s := restart()
-	for round, want := range []int{0, 32} {
+	s.rejoin(position{5, 2})
+	s.rejoin(position{5, 9}) // by a liar's word
+	for round, want := range []int{0, 0, 1} {
 		v := voteFor(precommit, 5, "a")
 		v.Round = int32(round)
+		proposed := s.SignProposal("test", &cmtproto.Proposal{Height: 5, Round: v.Round}) == nil
 		expect(t, s, v, errNotCleared)
-		if votes := s.clearRound("test", position{5, v.Round}, nothing); len(votes) != 1 || len(votes[0].BlockID.Hash) != want {
-			t.Errorf("in round %d it casts %v", round, votes)
+		if votes := s.clearRound("test", position{5, v.Round}, nothing); len(votes) != want || proposed != (want > 0) {
+			t.Errorf("in round %d it casts %v, and proposes: %v", round, votes, proposed)
 		}
 	}
 	if restart().isConfirmed() {
