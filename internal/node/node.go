@@ -216,6 +216,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.retireRecords(ctx) })
 	parts.Go(func() error { return n.retireGrounds(ctx) })
 	parts.Go(func() error { return n.rescue(ctx) })
+	parts.Go(func() error { return n.mendRecords(ctx) })
 	parts.Go(func() error { return n.repeatChanges(ctx) })
 	parts.Go(func() error { return n.scrub(ctx) })
 	parts.Go(func() error { return n.awaitRebuilt(ctx) })

@@ -65,6 +65,33 @@ func (n *node) rescue(ctx context.Context) error {
 	}
 }
 
+// mendRecords asks for the vote records that a snapshot came without, ever less often while none come.
+func (n *node) mendRecords(ctx context.Context) error {
+	const leastRest, longestRest = time.Second, 10 * time.Minute
+	var first uint64
+	for rest := leastRest; ctx.Err() == nil; sleep(ctx, rest) {
+		lacking, err := n.store.NextLacking(0)
+		if err != nil {
+			return err
+		}
+		if rest = min(2*rest, longestRest); lacking != first {
+			first, rest = lacking, leastRest
+		}
+		if lacking == 0 {
+			continue
+		}
+		epochs := n.log.Epochs()
+		asker, err := n.newAsker(epochs[len(epochs)-1].Members)
+		if err == nil {
+			err = asker.Mend(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
 func (n *node) newAsker(members []order.Member) (*snapshot.Asker, error) {
 	h := n.home
 	donors := slices.DeleteFunc(rand.Perm(len(members)), func(v int) bool { return len(members[v].Key) == 0 })

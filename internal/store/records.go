@@ -110,6 +110,14 @@ func (s *Store) join(height uint64, stored []byte) (whole []byte, _ error) {
 // are kept, or 0. A height keeps all of its records or none.
 func (s *Store) NextRecorded(from uint64) (height uint64, err error) { return s.first(votes, from) }
 
+// NextLacking returns the first height, from this one on, that was written as [Block.Lacking], or 0.
+func (s *Store) NextLacking(from uint64) (height uint64, err error) { return s.first(lacking, from) }
+
+// ForgetLack takes a height out of those.
+func (s *Store) ForgetLack(height uint64) error {
+	return s.Fail(s.db.Delete(numberKey(lacking, height), pebble.NoSync))
+}
+
 // ExpireRecords drops the vote records of the questions that ended before a time, and the notices until then.
 func (s *Store) ExpireRecords(before time.Time) error {
 	oldest, last, err := s.recordedBefore(before)

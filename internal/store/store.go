@@ -32,6 +32,7 @@ import (
 const (
 	byContract = 'c' // contract, rank → sequence number
 	notices    = 'e' // results before a block, its height → its notices; pruned
+	lacking    = 'g' // height → nothing, while its vote records or notices are yet to be fetched
 	byID       = 'i' // question → Location
 	spotless   = 'k' // height → nothing
 	levels     = 'l' // height → Level
@@ -73,6 +74,8 @@ type Block struct {
 	Notices Notices
 	// Spotless says that no signature or share in the block proved false.
 	Spotless bool
+	// Lacking says that it comes without vote records or notices that are wanted.
+	Lacking bool
 }
 
 // maxRetainedBatch is the largest batch whose memory serves for the next block too.
@@ -176,6 +179,9 @@ func (s *Store) Write(b Block) error {
 		set(numberKey(levels, b.Level.Height), b.Level.encode())
 		if b.Spotless {
 			set(numberKey(spotless, b.Level.Height), nil)
+		}
+		if b.Lacking {
+			set(numberKey(lacking, b.Level.Height), nil)
 		}
 	}
 	for i := range b.Results {

@@ -114,8 +114,8 @@ func (a *Asker) takeTurn(ctx context.Context, donor int, least uint64) (*Snapsho
 	t := &transfer{Asker: a, donor: donor, alarm: time.AfterFunc(a.Turn, func() { cancel(errTurnEnd) })}
 	defer t.alarm.Stop()
 	t.helped = a.given-a.givenBy[donor] > a.Trickle
-	err := t.resume()
-	if err != nil {
+	last, err := a.Store.LastSealed()
+	if err = cmp.Or(err, t.resumeAfter(last)); err != nil {
 		return nil, err
 	}
 	if t.link, err = a.Call(ctx, donor); err != nil {
@@ -123,7 +123,7 @@ func (a *Asker) takeTurn(ctx context.Context, donor int, least uint64) (*Snapsho
 	}
 	defer t.link.Close()
 	delete(a.empty, donor)
-	t.want = want{After: t.last.Height, Least: least, Since: time.Now().Add(-a.KeepRecords).UnixMilli()}
+	t.want = want{After: t.last.Height, Least: least, Since: a.since()}
 	snapshot, err := t.run()
 	if err != nil && context.Cause(ctx) == errTurnEnd {
 		a.noteSlow(t)
@@ -131,6 +131,8 @@ func (a *Asker) takeTurn(ctx context.Context, donor int, least uint64) (*Snapsho
 	}
 	return snapshot, err
 }
+
+func (a *Asker) since() int64 { return time.Now().Add(-a.KeepRecords).UnixMilli() }
 
 // noteSlow lengthens the turns once an honest donor must have found them short.
 func (a *Asker) noteSlow(t *transfer) {

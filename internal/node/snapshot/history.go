@@ -12,11 +12,10 @@ import (
 
 var errUnrecorded = errors.New("the donor lacks vote records or notices that another may have")
 
-// resume finds where the store's sealed history ends.
-func (t *transfer) resume() error {
-	height, err := t.Store.LastSealed()
-	if err != nil || height == 0 {
-		return err
+// resumeAfter goes on from a sealed height in the store, or from the genesis.
+func (t *transfer) resumeAfter(height uint64) error {
+	if height == 0 {
+		return nil
 	}
 	last, err := t.Store.Level(height)
 	if err == nil {
@@ -32,14 +31,15 @@ func (t *transfer) readLevel(l *level) error {
 		return err
 	}
 	recorded := l.Recorded == l.Height
-	lacking := !recorded && l.Total.Ended > t.ended || !l.hasNotices()
-	if lacking && l.Total.Unix >= t.want.Since && !t.excused(l) {
+	lacking := t.lacks(l) && l.Total.Unix >= t.want.Since
+	if lacking && !t.excused(l) {
 		return errUnrecorded
 	}
 	if err := t.readNotices(l); err != nil {
 		return err
 	}
 	block := store.Block{Level: store.Level{Height: l.Height, Total: l.Total, Notices: l.Chain, Leaves: leaves}, Seals: map[uint64][]byte{l.Height: l.Seal}}
+	block.Lacking = lacking
 	for seq, previous := t.ended+1, 0; seq <= l.Total.Ended; seq++ {
 		var r result
 		if err := t.read(maxResultBytes, &r); err != nil {
@@ -66,6 +66,11 @@ func (t *transfer) readLevel(l *level) error {
 	t.last, t.ended = record.Link{Height: l.Height, Root: root}, l.Total.Ended
 	t.given += 1 + len(block.Results)
 	return t.Store.Write(block)
+}
+
+// lacks reports whether the next height comes without its vote records or its notices.
+func (t *transfer) lacks(l *level) bool {
+	return l.Recorded != l.Height && l.Total.Ended > t.ended || !l.hasNotices()
 }
 
 // hasNotices reports whether the heading lists all the notices that its seal covers.
@@ -125,7 +130,7 @@ func (t *transfer) checkLevel(l *level) (leaves []record.Digest, root record.Dig
 	return leaves, tree.Root(), nil
 }
 
-// excused reports whether to do without a height's vote records or notices. Operators keep
+// excused reports whether to do without a height's vote records or notices, until [Asker.Mend] finds them. Operators keep
 // them for different times, and a liar may only pretend to lack them, so they
 // are given up once more donors lack them than could all be liars.
 //

@@ -17,7 +17,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -194,10 +193,20 @@ func (p *past) asker(s *store.Store, peers ...peer) *Asker {
 // rescue expects the asker to end up with the whole truth, and nothing else.
 func (p *past) rescue(a *Asker, recordsFrom uint64) {
 	p.Helper()
+	p.holds(a, p.fetch(a), recordsFrom)
+}
+
+func (p *past) fetch(a *Asker) *Snapshot {
+	p.Helper()
 	ctx, cancel := context.WithTimeout(p.Context(), time.Minute)
 	defer cancel()
 	got, err := a.Fetch(ctx, func() uint64 { return 1 })
 	p.must(err)
+	return got
+}
+
+func (p *past) holds(a *Asker, got *Snapshot, recordsFrom uint64) {
+	p.Helper()
 	if !reflect.DeepEqual(got, &Snapshot{Checkpoint: p.checkpoint, Anchor: record.Number(checkpointHeight)}) {
 		p.Fatalf("got the checkpoint %+v", got.Checkpoint.Label)
 	}
@@ -251,7 +260,7 @@ func editLevel(frame []byte, edit func(*level)) []byte {
 	return record.Encode(h)
 }
 
-// Each lie is told at each frame in turn, by the donor that is asked first.
+// Each lie is told at each frame in turn, by the donor that is asked first: for a snapshot, and for the records that one came without.
 func TestNoLieGetsThrough(t *testing.T) {
 	lies := map[string]func(frames [][]byte, i int) [][]byte{
 		"stop":          func(f [][]byte, i int) [][]byte { return f[:i] },
@@ -283,7 +292,8 @@ func TestNoLieGetsThrough(t *testing.T) {
 		},
 	}
 	p := newPast(t)
-	donor := p.donor()
+	donor, stingy := p.donor(), peer{Donor: p.donor()}
+	p.must(stingy.store.ExpireRecords(time.UnixMilli(epoch + heights)))
 	for name, lie := range lies {
 		for i := range answer(donor, record.Encode(want{})) {
 			t.Run(fmt.Sprint(name, " at ", i), func(t *testing.T) {
@@ -292,6 +302,14 @@ func TestNoLieGetsThrough(t *testing.T) {
 				p.TB = t
 				liar := peer{Donor: donor, edit: func(frames [][]byte) [][]byte { return lie(frames, i) }}
 				p.rescue(p.asker(p.open(vfs.NewCrashableMem()), liar, peer{Donor: donor}), 0)
+				if i > framesPerHeight {
+					return
+				}
+				s := p.open(vfs.NewCrashableMem())
+				liar.edit = func(frames [][]byte) [][]byte { return lie(frames, min(i, len(frames)-1)) }
+				got, a := p.fetch(p.asker(s, stingy, stingy)), p.asker(s, liar, peer{Donor: donor})
+				p.must(a.Mend(t.Context()))
+				p.holds(a, got, 0)
 			})
 		}
 	}
@@ -401,7 +419,6 @@ func TestALiarIsNotExcusedWhileAnotherDonorGivesTheRecords(t *testing.T) {
 
 // As above, but the honest disk gives nothing in its first turn, as when it is busy or cannot be reached just then.
 func TestALiarIsNotExcusedWhileTheDonorWithTheRecordsIsSlow(t *testing.T) {
-	known.Bug(t, "ST-29")
 	p := newPast(t)
 	stingy, empty := p.donor(), peer{Donor: NewDonor(p.open(vfs.NewMem()), anchor)}
 	p.must(stingy.store.ExpireRecords(time.UnixMilli(p.blocks[heights-1].Level.Total.Unix)))
@@ -414,7 +431,40 @@ func TestALiarIsNotExcusedWhileTheDonorWithTheRecordsIsSlow(t *testing.T) {
 	}}
 	a := p.asker(p.open(vfs.NewCrashableMem()), peer{Donor: stingy}, empty, slow)
 	a.Trickle = Trickle
-	p.rescue(a, 0)
+	got := p.fetch(a)
+	p.must(a.Mend(t.Context()))
+	p.holds(a, got, 0)
+}
+
+// The first donor has none of the records, the second only the later ones, and the third is away at first.
+func TestRecordsThatWereDoneWithoutAreAskedForUntilTheyComeOrExpire(t *testing.T) {
+	p := newPast(t)
+	stingy, partial, away := p.donor(), p.donor(), true
+	third := p.blocks[2].Level
+	p.must(stingy.store.ExpireRecords(time.UnixMilli(epoch + heights)))
+	p.must(partial.store.ExpireRecords(time.UnixMilli(third.Total.Unix)))
+	whole := peer{Donor: p.donor(), edit: func(frames [][]byte) [][]byte {
+		if away {
+			return nil
+		}
+		return frames
+	}}
+	for _, expired := range []bool{false, true} {
+		s := p.open(vfs.NewCrashableMem())
+		got := p.fetch(p.asker(s, peer{Donor: stingy}, peer{Donor: stingy}))
+		a := p.asker(s, peer{Donor: stingy}, peer{Donor: partial}, whole)
+		away = true
+		p.must(a.Mend(t.Context()))
+		p.holds(a, got, third.Height)
+
+		if away = expired; expired {
+			a.KeepRecords = -time.Until(time.UnixMilli(epoch).Add(time.Hour))
+		}
+		p.must(a.Mend(t.Context()))
+		if height, _ := s.NextLacking(0); height > 0 {
+			t.Errorf("expired is %v, and it would ask for height %d again", expired, height)
+		}
+	}
 }
 
 func TestATransferSurvivesAPowerLossAfterAnyFrame(t *testing.T) {
