@@ -2,9 +2,12 @@ package order
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
+	"log/slog"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -97,21 +100,43 @@ func TestJunkGetsItsSenderBanned(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			l := newLiar(t)
+			silence := silences{slog.DiscardHandler, make(chan struct{}, 1)}
+			l := newLiar(t, func(cfg *Config) { cfg.Logger = slog.New(silence) })
 			l.victim.conduct.halted = func() bool { return false } // It has no peers to make blocks with.
 			l.victim.gossip.intake.Lock()                          // Junk is refused without it.
 			defer l.victim.gossip.intake.Unlock()
-			_ = l.gossipLink().Write(junk) // The victim may hang up halfway.
-			select {
-			case member := <-l.banned:
-				if member != l.self {
-					t.Errorf("member %d was banned for what %d sent", member, l.self)
+			for deadline := time.After(patience); ; {
+				_ = l.gossipLink().Write(junk) // The victim may hang up halfway.
+				select {
+				case member := <-l.banned:
+					if member != l.self {
+						t.Errorf("member %d was banned for what %d sent", member, l.self)
+					}
+					return
+				case <-silence.heard: // The machine stalled, and the victim hung up before it had read the junk.
+				case <-deadline:
+					t.Fatal("nobody was banned")
 				}
-			case <-time.After(patience):
-				t.Fatal("nobody was banned")
 			}
 		})
 	}
+}
+
+// silences is a log that tells when its node drops a peer for having sent nothing.
+type silences struct {
+	slog.Handler
+	heard chan struct{}
+}
+
+func (silences) Enabled(context.Context, slog.Level) bool { return true }
+
+func (s silences) Handle(_ context.Context, r slog.Record) error {
+	for attr := range r.Attrs {
+		if err, ok := attr.Value.Any().(error); ok && r.Message == "lost a peer" && errors.Is(err, os.ErrDeadlineExceeded) {
+			signal(s.heard)
+		}
+	}
+	return nil
 }
 
 func TestABanHoldsOnlyWhileTheLogMoves(t *testing.T) {

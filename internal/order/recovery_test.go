@@ -210,6 +210,22 @@ func TestARecoveryKeepsAllThatWasReadAtADiskThatIsLeft(t *testing.T) {
 	}
 }
 
+// That is why nothing is told of a block until another follows it. Here the two disks with the newest blocks are lost.
+func TestARecoveryKeepsEveryBlockThatAnotherHasFollowed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.order(c.all()...)
+	c.stop(3)
+	c.order(0, 1, 2)
+	c.cutPower(2)
+	followed := c.block(0, c.nodes[0].Head()-1)
+	c.wipe(0)
+	c.wipe(1)
+	if _, r := c.survey(c.all()...); uint64(r.Height) < followed.Height {
+		t.Errorf("block %d was followed by another, and the plan goes on from %d", followed.Height, r.Height)
+	}
+}
+
 // The one disk that is left lacks only the last block. Holdings warn of a loss if one has signed above the next height.
 func TestARecoveryKeepsTheLastBlockOrShowsItsLoss(t *testing.T) {
 	known.Bug(t, "X9")

@@ -6,12 +6,12 @@ Each was found by running it over and over at a load of 100 to 500 on 32 cores, 
 |---|---|---|---|
 | `TestARecoveryThatIsDroppedLeavesTheMarksConfirmed` | 4 of 180 runs waited in vain for a block | It stopped the nodes once all were cleared to vote. One might not have signed yet, and a mark with no vote may be a founder's old copy, so that node rightly would not help to restart the log. | Every test's cluster now runs until each node has signed. Three tests had such a wait of their own. It then passed 452 times of 452. |
 | `TestJunkGetsItsSenderBanned` | a nil link, in 4 of about 60 runs beside 49 other tests on three cores | It dialled once. A dial has one second and a handshake three, and the failures' times fit those. | It dials again, as a peer does, and still sends its junk only once. |
+| the same test | nobody was banned, once in those runs | A node hangs up on a peer that is silent for two seconds. If the machine stalls for that long after the dial, the junk is never read. Stopping the test's process for 2.2 s at random brings that about. | It sends the junk again only if the victim's log says that it hung up for silence. |
 | `TestAStrangerGetsNoLink` | a member's dial timed out, in 1 of about 20 such runs | The same. | The member dials again. |
 | `TestClaims/overturned` | its appeal came too late, once | It files two claims and waits two seconds for a correction before it appeals. At a load of 130 that took 5.1 s of a window of 8. | Its template has a window of 30 s. |
 | two tests of revocation in `api` | by reading | Their controls gave a webhook or a stream three seconds to deliver. | What must come has a minute. What must not come is listened for as long as before. |
 
-**What is left.** In those same runs, `TestJunkGetsItsSenderBanned` once saw nobody banned. That was not traced, and did not come again in 295 runs of it alone.
-At a load of over 400, many tests on real processes run out of time, or miss an appeal window of 8 s. Their limits are as they were.
+**What is left.** At a load of over 400, many tests on real processes run out of time, or miss an appeal window of 8 s. Their limits are as they were.
 
 A test on real processes that fails now prints each node's height and last lines, and `scripts/digest` shows those and the failing message.
 

@@ -12,12 +12,21 @@ At first one call was enough, and an independent review had a liar make it.
 **Test.** `TestATwinDoesNotVoteBesideTheOlderWhileTheLogStandsStill`, in `internal/order`, stages the standstill and the liar's call. It fails if one call is enough. The test that first showed the bug is unchanged. Nobody calls its twin, so no stall can clear that one.
 The scripted members of the tests of [ST-7](ST-7-old-image.md) now call their victim, as real ones do.
 
-**Found by a later review.** One liar could still supply every caller, by leading its own address to the copy. Honest members who called the liar showed their keys to the copy before they saw who had answered.
-A caller now hangs up before it shows its key, if one member answers at another's address. `TestALiarCannotPassItsCallersOnToAnotherMember`, in `internal/order/mesh`, shows the miscount; the second vote was not staged.
-A liar who holds an address among a member's contacts, and not in the roster, can still pass that member's call on.
+**Found by later reviews.** One liar could still supply every caller, by leading its own address to the copy, or an address among a member's contacts.
+At first a caller hung up if one member answered at another's address. That missed the contacts, and kept a node with an old roster from hearing a member who had moved to such an address.
+Now a caller says in its certificate, once it has seen who answers, whether that member is at its own address. Only such calls count.
+`TestALiarCannotPassItsCallersOnToAnotherMember`, in `internal/order/mesh`, has both addresses. The second vote was not staged.
 
-**Cost.** A rebooted node that too few members can reach at its address does not help to restart the log until its operator vouches. A restart was run with 31 validators on a sparse mesh, and not with 400.
+**A copy that has taken over the address** is called by honest members. Two rules now hold it back. A member that still has the original's gossip does not answer the copy's roll call, which needs every member.
+A machine that has lost power leaves no such link for more than two seconds. And the copy signs only in [rounds that the original cannot have reached](ST-7-old-image.md).
+`TestAMemberThatHearsTheOlderDoesNotAnswerItsTwin` and `TestATwinThatTakesTheAddressDoesNotVoteBesideTheOlder` show these. The second used to ask that the copy never signs, though no member heard the original.
+It then cannot tell that it is not the original after a reboot, and must sign. The test now asks that it signs in no round that the original may have.
 
-**Left.** `TestATwinThatTakesTheAddressDoesNotVoteBesideTheOlder` is expected to fail. A copy that has taken over the address is called by honest members, and can still vote beside an original that is running.
-It is then an image from the height of a halt, with a vote that it does not know of, which [ST-7](ST-7-old-image.md) leaves open. Members could say in their answers that the key still has another link open, but a
-machine that has lost power leaves such links too. That was not built. The guide's rules, to turn the old node off and never to copy `signed`, each prevent it.
+**Cost.** A rebooted node that too few members can reach at its address does not help to restart the log until its operator vouches, and nor does a copy while a member hears its original. A restart was run with 31 validators on a sparse mesh, and not with 400.
+
+**Left.** `TestATwinDoesNotVoteBesideAnOlderThatOnlyALiarHears` is expected to fail. If no honest member hears the original during the roll call, and it is then shown the votes of the copy's round but not the copy's own, it votes there too.
+That takes an operator who has copied `signed`, moved the address and left the old node running. The guide's rules, to turn the old node off and never to copy `signed`, each prevent it.
+
+No rule for the copy can mend that. To it and to every honest member, an original that is cut off is one that has lost power, and then the copy must vote. So the original would have to stop itself.
+All that it sees is a height that has taken a few rounds, which happens whenever two proposers in a row are down. Every validator would then have to ask two thirds, in each such round, whether its key has started elsewhere.
+That is a roll call of all by all in the ordinary running of the log, and it was judged a greater danger than this bug, without being built. A copy of the machine's memory too would [pass even that](ST-7-old-image.md#left).

@@ -11,8 +11,16 @@ At its second turn a liar gave the rest of the history without votes or notices,
 
 **Cost.** If the one honest disk lacks records that a liar has, that liar can hold the transfer to 1,000 heights and results in each round of turns.
 
-**Left.** `TestALiarIsNotExcusedWhileTheDonorWithTheRecordsIsSlow` is expected to fail. If the honest disk gives less than that in a round, as when it cannot be reached just then, the restored node goes without the records. They stay on that disk.
+## A donor that is slow or away
+
+If the honest disk gave less than that in a round, as when it could not be reached just then, the restored node still went without the records.
 
 No rule of waiting mends that. Take three donors: one lacks the records, one is empty, and one is silent. Either the first is the one honest disk and the third lies, and then the transfer must end, or the log stays halted.
-Or the first lies and the third is honest and slow. The asker hears the same in both cases, however long it waits. Counting any progress as help would serve a donor that is only slow, but a liar could then keep the log halted for a round of turns at each height.
-A true fix would fetch the missing records later, from whoever has them. That was not built.
+Or the first lies and the third is honest and slow. The asker hears the same in both cases, however long it waits.
+
+**Fix.** The transfer ends, and the store notes each height that came without its records or notices. The node asks every other validator for those, until it has them or they are older than its `keep_records` (`snapshot/mend.go`).
+It asks after a second, and then ever less often, down to every ten minutes. What comes is held to the seals, as in a snapshot.
+
+**Tests.** `TestALiarIsNotExcusedWhileTheDonorWithTheRecordsIsSlow` asserts what it did, after one round of that asking. `TestRecordsThatWereDoneWithoutAreAskedForUntilTheyComeOrExpire` is new, and `TestNoLieGetsThrough` tells its lies there too.
+
+**Cost.** Until they come, the node serves results without those records, and a reader who follows its events passes over the missing ones. Such a reader has to read again.

@@ -24,31 +24,31 @@ Three more faults of the witness are in [ST-22](ST-22-witness-not-heeded.md), an
 
 Every member is then at that height, so the roll call passed. But the node had forgotten its lock, and with one liar it could decide a second block.
 
-**Fix.** An answer to a roll call now gives the member's round and lock (`order/stand.go`). Until that height is decided, a node with no witness votes in a round only once every member stands in it.
-It precommits no block in the first such round, and it prevotes as if the members' locks were its own. Signing no longer gives it a witness that confirms its mark; the end of the height does.
+It could also sign a second vote in a slot, which is evidence against the validator.
 
-That is enough while every two thirds hold an honest member with a current disk. One such member prevoted the block before the reboot, so a forgotten precommit is of no later round than the first.
-And one must precommit the block, then or later. It has left that round before anyone without a witness votes in the next, so its lock is known by then.
+**Fix.** An answer to a roll call gives the member's round and lock (`order/stand.go`). Until that height is decided, a node with no witness signs nothing before the second round after the furthest member's.
+It leaves the earlier rounds without voting, by a timeout that it gives to CometBFT, and a member follows once more have left than could all be liars.
+From there it votes in a round only once every member stands in it, and prevotes as if the members' locks were its own. Its mark is confirmed once a block holds its nonce.
+
+That is enough while every two thirds hold an honest member with a current disk. Nobody leaves a round that no such member has reached, so the node cannot have been two rounds further than they.
+And one such member must precommit a block for it to be decided. It has left that round before anyone without a witness votes, so its lock is known by then.
 
 An earlier try allowed no restart without a witness or an operator's word. A network that had only lost power then stood still until its operators came, so it was not kept.
 
-**Tests.** `TestAnImageFromTheHeightOfAHaltKeepsItsLock`, `TestARebootedNodePrecommitsNoBlockInItsFirstRound` and `TestALogGoesOnAfterEveryMachineLosesPowerAmidItsVotes`, in `internal/order`.
-The first used to assert that no slot is signed twice, with a locked member who answered as if it were not. It now asserts that the node waits for that lock and then votes by it. The old assertion is kept, below.
+**Tests.** `TestAnImageFromTheHeightOfAHaltKeepsItsLock`, `TestAnImageFromTheHeightOfAHaltSignsNoSlotTwice`, `TestARebootedNodeSignsNothingBeforeItsFreshRound`, `TestANodeLeavesARoundOnlyAfterMoreThanTheLiars`,
+`TestANodeThatIsVouchedForAfterLeavingRoundsCastsItsVotesThere`, `TestALogGoesOnWhenSomeOfItsMachinesHaveRebooted` and `TestALogGoesOnAfterEveryMachineLosesPowerAmidItsVotes`, in `internal/order`.
+The first now expects its vote two rounds on. The third replaces a test that the node precommits no block in its first round, in which it now signs nothing.
 
-**Cost.** The first block after such a reboot takes a round more, and each of its rounds a roll call. That was run at 4 validators, and not at 400. The answer to a roll call is a new kind of frame.
+**Cost.** The first block after such a reboot takes two rounds more, and each of its rounds a roll call. That was not run at 400 validators. The answer to a roll call is a new kind of frame.
+A liar who always says that it is a round ahead keeps the nodes leaving rounds, ever more slowly, and the first rounds after that have longer timeouts.
 
 ## Left
 
-Two tests in `internal/order` are expected to fail.
-
-`TestAnImageFromTheHeightOfAHaltSignsNoSlotTwice`. A node on such an image can still sign a second vote in a slot, such as a precommit of nothing. That forks no log, but it is evidence against the validator.
-To end it, members would have to leave a round without voting in it, which CometBFT does not provide for. That was not built. [A copy that takes the address](ST-28-twin-votes-beside-the-older.md) of a node that still runs has the same fault.
-
-`TestAMachineThatIsRolledBackWithItsMemoryKeepsItsLock`. Such a machine counts toward the faulty third while a halted log restarts. **No fix is possible** that lets a log go on with under a third away.
+`TestAMachineThatIsRolledBackWithItsMemoryKeepsItsLock`, in `internal/order`, is expected to fail. Such a machine counts toward the faulty third while a halted log restarts. **No fix is possible** that lets a log go on with under a third away.
 Take four validators: A, the honest B and C, and L. B cannot be heard.
 
-1. In one run, A prevotes X and is paused. B has crashed. L is honest, and votes for nothing, as does C. Only one validator is faulty, so A, C and L must go on, and may decide Y.
-2. In another, A also precommits X, and B and L with it. A is then put back to the instant of that pause. B is cut off. L lies: it shows B its precommit of X, and tells A and C just what it told them in the first run.
+1. In one run, A is paused, and later goes on. B has crashed. L is honest, and nobody has heard of a block X. Only one validator is faulty, so A, C and L must go on, and decide some Y.
+2. In another, A is not paused. It decides X with B and L, while C hears nothing of that. A is then put back to the instant of that pause. B is cut off. L lies: it tells A and C just what it told them in the first run.
 
 A's disk, its memory, its clock and all that it hears are the same in both runs, and so are C's. So they decide Y in the second too, where B has decided X. A rule that waits for B in the second run waits for it in the first, for ever.
 Having other members note each vote first does not help. A must make do with two of them, which can be B and L.

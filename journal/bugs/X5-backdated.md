@@ -12,16 +12,19 @@ The three cases that first showed it, on four real validators, now pass as well.
 
 **Cost.** See ST-5.
 
-**Left.** A faulty proposer can date its block back by 2 s and the time that its round allows, but never before the last block. That time is a fraction of a second in a small network at ease, and grows with load and with each failed round.
+## A faulty proposer
 
-`TestAFaultyProposerCannotDateAnEntryBeforeItWasSent`, in `internal/order`, shows this, and is expected to fail.
+A faulty proposer could still date its block back by 2 s and the time that its round allows, and with it a request that an accomplice had handed to it alone.
+No voter can refuse that block: it is, byte for byte, that of an honest proposer whose clock or link is slow.
 
-**No voter can refuse such a block.** One that is dated back by a second is, byte for byte and at every voter, that of an honest proposer whose clock or link is a second slow. To refuse it is to refuse that one, and only moves the bound.
-Nor can voters go by when they first saw an entry, or by a time in it: a cheater signs its own request, and hands it to the faulty proposer alone.
+**Fix.** A block's requests wait for the next block, and bear its date (`replica/lobby.go`). No validator votes for a block that is dated before the last was decided: by the median of that commit,
+or by its own clock if that is earlier (`order/stamp.go`). Either is a time that some honest clock showed when the request was already in a block. Votes do not wait, so a hearing is as quick as before.
+Nor do appeals, since a window must not close on one that is in the log. An appeal's date can still be early, and nothing turns on it.
 
-**The date could come from elsewhere, at a price.** The precommits that decide a block are made after its entries, and bear their voters' clocks. Their median lies between two honest clocks, so with it no liar could date
-an entry earlier than the slowest honest clock. But nodes hold different commits of a block, and agree on one only in the next. Every block would have to wait for the next before it is applied, which is up to a second in an idle network,
-and delays each step of a hearing. Liars and one wrong clock can also choose that median ([ST-5](ST-5-wrong-clock.md)), so it would have to be held near the stamp. That was not built.
+**Tests.** `TestARequestIsDatedByTheBlockAfterItsOwn` in `internal/node/replica`, and `TestAFaultyProposerCannotDateAnEntryBeforeItWasSent` in `internal/order`.
+The second used to ask that the backdated block be refused. It now lets that block pass, and asks it of the block that dates its entries. The replica's older tests give their requests a block more.
 
-**No rule removes all of it.** A run in which the honest clocks are a second slow, and a request is sent at noon, looks the same to every node as one in which they are right, and it was sent a second before.
-So a date is never surer than the clocks, which may be 2 s off.
+**Cost.** Every request but an appeal is acknowledged a block later. A block with entries is followed at once by another, even an empty one. Checkpoints hold the waiting requests, so their format has changed.
+The simulator does not wait, and the published figures of speed are from before this.
+
+A date is never surer than the honest clocks. A run in which they are a second slow, and a request is sent at noon, looks the same to every node as one in which they are right, and it was sent a second before.

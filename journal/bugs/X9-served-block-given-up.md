@@ -11,16 +11,25 @@ that appeals were lost. `tallyhall recover` went on from block 343 and warned of
 
 **Cost.** One more sync of the disk for each block, also while a node catches up. It was not timed.
 
+## A block that only the lost disks had
+
+One node can decide a block while the others have only voted for it. If that node had served from it and then lost its disk, with a third of the disks in all, the recovery gave the block up.
+
+**Fix.** Nothing is told of a block until another has followed it. Over two thirds voted for that one, and each had synced the block before. So a recovery keeps it if any one of them is honest and brings its disk.
+Events wait for the next block (`replica/archive.go`). A reply that shows what no seal covers waits for a second nonce, made after it was read (`api/sync.go`). Receipts and results always came with a later block's seal.
+What a node gives only as it last saw it, such as its height and the standings, does not wait.
+
+**Tests.** `TestABlocksEventsAreToldOnceAnotherFollowsIt` in `internal/node/replica`, `TestNothingIsToldOfTheLogsNewestBlock` in `internal/api`, and `TestARecoveryKeepsEveryBlockThatAnotherHasFollowed` in `internal/order`.
+
+**Cost.** Events come a block later, which in an idle network can be a second. A read of anything unsealed waits for two nonces, where it waited for one.
+
 ## Left
 
-If every node that had the last block loses its disk, a recovery gives that block up, and cannot show whether there was one. Events and statuses that those nodes had served from it are then undone, and their ids may come to mean other events.
-That takes a third of the disks at once, and it was not seen in a run. `TestARecoveryKeepsTheLastBlockOrShowsItsLoss` stages it, and is expected to fail.
+If over two thirds of the validators lose their disks, lie or are left out, a recovery can give up blocks that were served, and cannot show whether there were any.
+`TestARecoveryKeepsTheLastBlockOrShowsItsLoss` stages it, and is expected to fail.
 
-**If all who voted for that block lose their disks, no recovery can keep it, or tell that it is lost.** Of four validators, one stops after block 10. In one run the others stop there too, and in another they decide block 11 and serve it. Then all three lose their disks.
-All that is left is the same in both runs, byte for byte. Serving a block later does not help: a log that goes on with one validator away must serve what that one lacks.
+**No recovery can then keep them, or tell that they are lost.** Of four validators, one stops after block 10. In one run the others stop there too, and in another they decide block 11 and serve it. Then all three lose their disks.
+All that is left is the same in both runs, byte for byte. Serving a block later does not help: a log that goes on with one validator away must serve what that one lacks. Nor does refusing such a recovery bring the block back.
 
 So only the applications know. `recover` now says at its first stop, and when it has finished, that the next block may have been served, and the guide says how to find that in an event's id and what applications should then do.
 That is a warning and no fix, so the bug stays open.
-
-That argument needs over two thirds of the disks to be lost, or to be liars'. With fewer, some disk that is left holds the block and its polka, though perhaps not its commit. That case could be saved, and was not built.
-The operators would sign the commit before they recover. That takes a further step of the ceremony, and every signer must be barred from that height for good: if they gave the recovery up and the log went on, the commit would be a fork.
