@@ -432,3 +432,35 @@ func TestALogGoesOnAfterEveryMachineLosesPowerAmidItsVotes(t *testing.T) {
 	}
 	c.agree(c.all()...)
 }
+
+// Half of the machines come back on images from a moment before the power failed. The cluster watches for a second vote in any slot.
+func TestImagesFromJustBeforeAHaltSignNothingTwice(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	for i := range c.configs {
+		c.configs[i].Pace = time.Millisecond
+	}
+	c.run()
+	for range *restores / 2 {
+		c.order(c.all()...)
+		history := c.agree(2)
+		marks, images := []string{c.copyMark(0), c.copyMark(1)}, []vfs.FS{c.image(0), c.image(1)}
+		c.append(rand.N(4))
+		time.Sleep(rand.N(20 * time.Millisecond))
+		c.cutPower(c.all()...)
+		c.reboot(0, 1)
+		for i, image := range images {
+			c.restore(i, image)
+			c.configs[i].Mark = marks[i]
+		}
+		c.start(c.all()...)
+		voting := func() bool { return c.nodes[0].Voting() && c.nodes[1].Voting() }
+		c.await("the log to go on, or a node to be shown a vote that it has forgotten", func() bool { return voting() || c.barred() > 0 })
+		if !voting() {
+			c.recover(c.all()...)
+		}
+		c.keeps(0, history)
+		c.awaitVoting(c.all()...)
+	}
+	c.agree(c.all()...)
+}

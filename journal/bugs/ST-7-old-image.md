@@ -37,6 +37,7 @@ An earlier try allowed no restart without a witness or an operator's word. A net
 
 **Tests.** `TestAnImageFromTheHeightOfAHaltKeepsItsLock`, `TestAnImageFromTheHeightOfAHaltSignsNoSlotTwice`, `TestARebootedNodeSignsNothingBeforeItsFreshRound`, `TestANodeLeavesARoundOnlyAfterMoreThanTheLiars`,
 `TestANodeThatIsVouchedForAfterLeavingRoundsCastsItsVotesThere`, `TestALogGoesOnWhenSomeOfItsMachinesHaveRebooted` and `TestALogGoesOnAfterEveryMachineLosesPowerAmidItsVotes`, in `internal/order`.
+`TestImagesFromJustBeforeAHaltSignNothingTwice` rolls back two real nodes of four at random instants. Of six runs of twenty rollbacks, four had a second signature before the rule of the two rounds, and none after.
 The first now expects its vote two rounds on. The third replaces a test that the node precommits no block in its first round, in which it now signs nothing.
 
 **Cost.** The first block after such a reboot takes two rounds more, and each of its rounds a roll call. That was not run at 400 validators. The answer to a roll call is a new kind of frame.
