@@ -223,13 +223,16 @@ func TestMain(m *testing.M) {
 // recordBriefly runs four validators through a change and then a cut, and
 // returns the transcript by way of a file.
 func recordBriefly(t *testing.T) *Transcript {
-	transcript, err := locally(t.Context(), t.TempDir(), 4, 15, io.Discard, func(ctx context.Context, o *operators) error {
+	const leastClaims = 200 // so that each lie finds something to be planted in, however slow the machine
+	transcript, err := locally(t.Context(), t.TempDir(), 4, pace{rate: 15, mostUnanswered: 45}, io.Discard, func(ctx context.Context, o *operators) error {
 		rest(ctx, 5*time.Second)
 		swap := &change{add: one, remove: one, rival: true}
 		if err := o.suffer(ctx, fault{victims: spare, strike: pause, change: swap}); err != nil {
 			return err
 		}
 		rest(ctx, 3*time.Second)
+		for o.clients.made() < leastClaims && rest(ctx, 100*time.Millisecond) {
+		}
 		return o.suffer(ctx, fault{victims: spare, lasts: time.Second})
 	})
 	must(t, err)

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +39,8 @@ type clients struct {
 	*recorder
 	app   string
 	world *server.Server
+
+	unanswered atomic.Int64 // claims that are still being asked
 
 	mu     sync.Mutex
 	keys   []string        // all that were ever sent
@@ -99,20 +102,39 @@ func (c *clients) shiftNews(ctx context.Context) {
 	}
 }
 
+// A pace is how hard the clients press.
+type pace struct {
+	rate int // claims a second
+
+	// If it is set, nobody new comes while so many wait for their first definite reply. Clients send again whatever
+	// gets none, so on a machine that cannot keep up with the rate they would otherwise leave the nodes no time for anything else.
+	mostUnanswered int64
+}
+
 // load makes claims at a steady rate until asking ends, and then waits for
 // them until ctx does. Bystanders read old questions and contracts meanwhile.
-func (c *clients) load(ctx, asking context.Context, rate int) {
+func (c *clients) load(ctx, asking context.Context, pace pace) {
 	var claims errgroup.Group
 	claims.SetLimit(maxClaims)
 	claims.Go(func() error { c.follow(asking); return nil })
-	ticks := time.NewTicker(time.Second / time.Duration(rate))
+	ticks := time.NewTicker(time.Second / time.Duration(pace.rate))
 	defer ticks.Stop()
 	for n := 0; asking.Err() == nil; n++ {
 		<-ticks.C
+		for pace.mostUnanswered > 0 && c.unanswered.Load() >= pace.mostUnanswered && asking.Err() == nil {
+			<-ticks.C
+		}
 		claims.TryGo(func() error { c.claim(ctx, fmt.Sprint("claim-", n)); return nil })
 		claims.TryGo(func() error { c.browse(ctx); return nil })
 	}
 	claims.Wait()
+}
+
+// made counts the claims so far.
+func (c *clients) made() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.keys)
 }
 
 func chance(p float64) bool { return rand.Float64() < p }
@@ -160,9 +182,11 @@ func (c *clients) claim(ctx context.Context, key string) {
 	ask, id := anyAsk(key), questionID(c.app, key)
 	var aside sync.WaitGroup
 	defer aside.Wait()
+	c.unanswered.Add(1)
 	switch roll := rand.Float64(); {
 	case roll < 0.05: // gives up after one try
 		c.anywhere(ctx, ask)
+		c.unanswered.Add(-1)
 		return
 	case roll < 0.10: // races itself
 		aside.Go(func() { c.insist(ctx, ask) })
@@ -174,6 +198,7 @@ func (c *clients) claim(ctx context.Context, key string) {
 		c.anywhere(ctx, misask(key))
 	}
 	c.insist(ctx, ask)
+	c.unanswered.Add(-1)
 
 	appeals, appealed := chance(0.08) || strings.Contains(ask.Body, "shifting"), false
 	var q question
@@ -211,9 +236,7 @@ func (c *clients) claim(ctx context.Context, key string) {
 }
 
 func (c *clients) browse(ctx context.Context) {
-	c.mu.Lock()
-	key := fmt.Sprint("claim-", rand.IntN(len(c.keys)+10)) // a few are yet to be asked
-	c.mu.Unlock()
+	key := fmt.Sprint("claim-", rand.IntN(c.made()+10)) // a few are yet to be asked
 	switch roll, contract := rand.Float64(), contracts[rand.IntN(len(contracts))]; {
 	case roll < 0.2:
 		c.anywhere(ctx, stateOf(contract))

@@ -40,7 +40,7 @@ type operators struct {
 // faults whose name matches strikes its processes in turn.
 func Locally(ctx context.Context, dir string, validators, rate int, only *regexp.Regexp, progress io.Writer) (*Transcript, error) {
 	chosen := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !only.MatchString(f.name) })
-	return locally(ctx, dir, validators, rate, progress, func(ctx context.Context, o *operators) error {
+	return locally(ctx, dir, validators, pace{rate: rate}, progress, func(ctx context.Context, o *operators) error {
 		for _, f := range chosen {
 			if !rest(ctx, 4*time.Second+rand.N(4*time.Second)) {
 				return ctx.Err()
@@ -54,7 +54,7 @@ func Locally(ctx context.Context, dir string, validators, rate int, only *regexp
 	})
 }
 
-func locally(ctx context.Context, dir string, validators, rate int, progress io.Writer, during func(context.Context, *operators) error) (*Transcript, error) {
+func locally(ctx context.Context, dir string, validators int, pace pace, progress io.Writer, during func(context.Context, *operators) error) (*Transcript, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	listener, err := ports.Listen()
@@ -62,7 +62,7 @@ func locally(ctx context.Context, dir string, validators, rate int, progress io.
 		return nil, err
 	}
 	defer listener.Close()
-	o := &operators{Network: Network{World: "http://" + listener.Addr().String()}, rate: rate, progress: progress, numbers: validators}
+	o := &operators{Network: Network{World: "http://" + listener.Addr().String()}, rate: pace.rate, progress: progress, numbers: validators}
 	if o.Places, err = cluster.Loopback(validators, 0); err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func locally(ctx context.Context, dir string, validators, rate int, progress io.
 	if err := o.cluster.Start(); err != nil {
 		return nil, err
 	}
-	return o.record(ctx, listener, rate, progress, func(ctx context.Context, c *clients, t *Transcript) error {
+	return o.record(ctx, listener, pace, progress, func(ctx context.Context, c *clients, t *Transcript) error {
 		o.clients, o.transcript = c, t
 		defer o.inspect()
 		return during(ctx, o)

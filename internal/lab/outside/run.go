@@ -99,10 +99,10 @@ type Run struct {
 // Record serves the world, and records clients on a network whose validators
 // someone else runs.
 func (n Network) Record(ctx context.Context, listener net.Listener, run Run) (*Transcript, error) {
-	return n.record(ctx, listener, run.Rate, run.Progress, func(ctx context.Context, _ *clients, _ *Transcript) error { return run.During(ctx) })
+	return n.record(ctx, listener, pace{rate: run.Rate}, run.Progress, func(ctx context.Context, _ *clients, _ *Transcript) error { return run.During(ctx) })
 }
 
-func (n Network) record(ctx context.Context, listener net.Listener, rate int, progress io.Writer, during func(context.Context, *clients, *Transcript) error) (*Transcript, error) {
+func (n Network) record(ctx context.Context, listener net.Listener, pace pace, progress io.Writer, during func(context.Context, *clients, *Transcript) error) (*Transcript, error) {
 	plan := n.plan()
 	network, key, app, err := plan.Identity()
 	if err != nil {
@@ -117,7 +117,7 @@ func (n Network) record(ctx context.Context, listener net.Listener, rate int, pr
 	// The cover runs out amid a payout, and amid the run, so the order of settling shows in what is paid.
 	t := &Transcript{
 		App: app.Name, Network: network.String(), PublicKey: key.String(),
-		MaxRounds: plan.Hall.MaxRounds(), Window: plan.Hall.AppealWindow, Cover: int64(rate)*30*payout + payout/2,
+		MaxRounds: plan.Hall.MaxRounds(), Window: plan.Hall.AppealWindow, Cover: int64(pace.rate)*30*payout + payout/2,
 	}
 
 	ctx, stop := context.WithCancel(ctx)
@@ -147,7 +147,7 @@ func (n Network) record(ctx context.Context, listener net.Listener, rate int, pr
 		stopAsking()
 		time.AfterFunc(endLimit, giveUp)
 	}()
-	c.load(following, asking, rate)
+	c.load(following, asking, pace)
 
 	fmt.Fprintf(progress, "%4.0f s  the last look at every node\n", c.now().Seconds())
 	sweeping, cancel := context.WithTimeout(ctx, endLimit)
