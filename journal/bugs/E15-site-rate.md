@@ -4,8 +4,8 @@
 
 **Cause.** A site's two requests a second went to whoever came first.
 
-**Fix.** Requests queue for a site's rate by application, with `turns.Queue`.
+**Fix.** Applications take turns at a site's rate ([V19](V19-three-applications-kept-a-site.md)).
 
 **Tests.** `TestOneApplicationTakesASitesWholeRate`.
 
-**Cost, and what is left.** A request that will find no turn now waits for half of its time limit before it says so.
+**Cost, and what is left.** A request that will find no turn now waits for 2.5 s before it says so.

@@ -22,6 +22,6 @@ The test was at fault, since it offered a load whatever the machine could do. It
 and the run was stopped after seven. Without the race detector that core bore ten times the rate, and a node's profile showed no one costly place.
 
 Its clients now make no new claim while 45 are still being asked, which is three seconds' worth, and they make at least 200. On a machine that keeps up the rate is as it was, and so are all checks and time limits.
-On one core it then passed each time, in 71 to 138 s. `tallyhall-lab review` keeps its fixed rate.
+On one core it then passed four times of four, in 71 to 138 s, and twice with two runs on one core. `tallyhall-lab review` keeps its fixed rate.
 
 That run also shows that a node gives its log no priority over its clients. Nodes that have too little of a processor even to answer their requests stand still until those ease.

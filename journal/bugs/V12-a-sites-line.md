@@ -13,7 +13,7 @@ The lab lifts the rate, so no scenario showed it, as with [V8](V8-one-page-fetch
 **Cause.** A request waited in its site's line for half of the time that it had left, and then went to the back. So in a full line only those that had waited nearly 2.5 s were sent.
 A redirect then had too little time to reach the front, and the whole rate went on first steps, for as long as the claims were tried. A slow site got only the rest of the 5 s, and was called unreachable.
 
-**Fix.** Time in the line is not taken from the site's. A redirect waits for its turn for up to 30 s. An application's requests are served by the oldest hearing that wants them (`web.Ranked`),
+**Fix.** Time in the line is not taken from the site's. A redirect waits for its turn for 30 s, and a round of the applications. An application's requests are served by the oldest hearing that wants them (`web.Ranked`),
 so one that comes again keeps its place, and all validators finish the same hearings first.
 
 **Tests.** The four in `internal/web/line_test.go`, in simulated time, and `TestAFetchNamesTheOldestHearingThatWantsIt`.
