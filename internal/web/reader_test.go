@@ -198,6 +198,10 @@ func TestReadersPostUnderAnUnknownNameWhereNoArticleEnds(t *testing.T) {
 		"in a bare box above it":                        readArticle(datedHead, `<article>`+brief+someProse+`<div>`+falsePost+`</div>`+someProse+`</article>`),
 		"a short one above it":                          readArticle(datedHead, `<article>`+brief+someProse+`<ul class="viestit"><li>It was 53 hours.</ul>`+someProse+`</article>`),
 		"inside the named text":                         readArticle(datedHead, `<article><h1>Kessa</h1><div class="entry-content">`+someProse+posts+someProse+`</div></article>`),
+		"above the headline":                            readArticle(datedHead, `<article>`+posts+brief+someProse+`</article>`),
+		"above an article with no date":                 readArticle("", posts+`<div>`+brief+someProse+`</div>`),
+		"in a named figure":                             readArticle(datedHead, `<article>`+brief+someProse+`<figure class="viesti">`+falsePost+`</figure></article>`),
+		"quoted in another post":                        readArticle(datedHead, `<article>`+brief+someProse+`<div class="viesti"><div class="quote">`+falsePost+`</div></div>`+someProse+`</article>`),
 		"with no date, and in a box like the article's": readArticle("", `<div>`+brief+someProse+`</div><div>`+falsePost+someProse+`</div>`),
 	} {
 		if strings.Contains(page.Text, "53 hours") {

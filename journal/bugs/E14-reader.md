@@ -27,7 +27,10 @@ That fix still believed the whole box of a lone paragraph, if the headline was o
 `TestReadersPostUnderAnUnknownNameWhereNoArticleEnds`. An undated page with under three paragraphs of its own may be a status board. It is doubted in the same way if a list or a link led to it,
 and shown whole if the template names it: `TestABoxUnderOneParagraphIsBelievedOnlyOnANamedPage`. One of the names for an article's text was added with the corpus in view.
 
-**Cost.** On the 181 pages of `TestNewsCorpus`, F1 was 0.955, and is 0.953 without the rests, with a recall of 0.970; 3 are marked as cut, and none is unavailable. 38 have a rest, and cost a second reading. In 10 the rest has over 2% of the article, so a fact that is only there leaves the site unavailable.
+**Found in attacking the sixth.** Posts were still believed above the headline, in a named `figure`, and among the paragraphs if one was quoted in another under a name such as `quote`. Those now join the rest, in four more rows of
+`TestReadersPostUnderAnUnknownNameWhereNoArticleEnds`.
+
+**Cost.** On the 181 pages of `TestNewsCorpus`, F1 was 0.955, and is 0.953 without the rests, with a recall of 0.970; 3 are marked as cut, and none is unavailable. 39 have a rest, and cost a second reading. In 10 the rest has over 2% of the article, so a fact that is only there leaves the site unavailable.
 So does a post that contradicts the article, by which a party could leave a claim undetermined, and a status board with three paragraphs above a box of facts that is not named as a status or a notice.
 
 **What is left, and why.** A post is believed if its site marks it up as papers do their own words. `TestReadersPostInTheArticlesOwnMarkup` shows that, and is expected to fail. For each such page there is one with the same bytes
@@ -36,6 +39,7 @@ in which the words are the paper's, so a rule can only believe both or doubt bot
 - **Bare paragraphs and quotations, and boxes named as the article's text, a summary or an alert, or placed as a summary is.** That is what articles are made of. To doubt those is to believe no article.
 - **Tables, plain lists among the paragraphs, and lists or short lines inside the box that the page names as its text.** To doubt most of these was built. The corpus's recall fell to 0.960 and its F1 to 0.948, where its test asks for 0.97 and 0.95,
   since whole articles of results or of points are set out so.
+- **A paragraph, a list's item or a table with a name of its own.** To doubt the first two was built, and recall fell to 0.938 and to 0.9698. To doubt a named table cost the corpus nothing, but that is where notices put their facts, so it was not kept.
 - **The boxes of a named page that looks like a status board.** Its facts are in those, so to doubt them leaves every such source unavailable for good. The template's author chose that page, and `tallyhall read` shows what is believed of it.
 
 A page that is cut at 32 kB may still report, though the part left out could correct it without saying so.

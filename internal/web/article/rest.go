@@ -19,7 +19,7 @@ func (s shape) with(tag atom.Atom, names uint64) shape {
 	switch tag {
 	case atom.Div, atom.Section, atom.Article, atom.Form, 0: // Custom elements have no atom.
 		isBox = true
-	case atom.Aside, atom.Ol, atom.Ul, atom.Dl, atom.Li, atom.Details, atom.Footer:
+	case atom.Aside, atom.Ol, atom.Ul, atom.Dl, atom.Li, atom.Details, atom.Footer, atom.Figure, atom.Fieldset:
 		isBox = names != 0
 	}
 	if !isBox {
@@ -96,7 +96,7 @@ func (o *outline) split(chosen []line) (own, rest []line) {
 			isWithin = isWithin && boxes[s] && (isNamed || l.in&inList == 0)
 		case body > 0 && s == o.parts[body].shape:
 			begun = begun || i > o.headline && o.isParagraph(l)
-		case begun && (o.isParagraph(l) || !isNamed):
+		case i < o.headline && o.isProse(l), begun && (o.isParagraph(l) || !isNamed):
 			isWithin = isWithin && insets[l.part] != unknownName
 		}
 		switch isChosen := isAmong(chosen, l); {
@@ -115,7 +115,7 @@ func (o *outline) insets(boxes map[shape]bool) []label {
 	for i, p := range o.parts {
 		switch outer := labels[p.parent]; {
 		case boxes[p.shape]:
-		case p.label >= quotation:
+		case p.label >= quotation && (p.label != summary || outer != unknownName): // A post may quote another, or have an excerpt.
 			labels[i] = p.label
 		case p.shape == o.parts[p.parent].shape || p.tag == atom.Li: // Editors name the items of a plain list.
 			labels[i] = outer
