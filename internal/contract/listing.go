@@ -124,7 +124,7 @@ const nonsense = "zqxjvkwq"
 // can show that. A search that found something must find nothing for nonsense, and one that found nothing must have left something out.
 func ControlFor(address string, list *source.Page) source.Request {
 	word := nonsense
-	if list.Found && len(list.Entries) == 0 {
+	if list.Denies || list.Found && len(list.Entries) == 0 {
 		word = ""
 	}
 	return source.Request{URL: source.Seeking(address, word), List: true, Search: true}
@@ -133,15 +133,32 @@ func ControlFor(address string, list *source.Page) source.Request {
 // Heeded reports whether the reply to [ControlFor] shows that a list is the result of a search.
 func (a *Articles) Heeded(list, control *source.Page) bool {
 	switch {
-	case control.Outcome != source.Read || control.Loose || source.Moved(list.URL, control.URL):
+	case control.Outcome != source.Read || source.Moved(list.URL, control.URL):
 		return false
-	case list.Echoes:
-		return true // Its answer to nonsense says that nothing was found, or repeats that too.
+	case list.Denies: // With no search it does not say so, and is no apology either.
+		return control.Loose && slices.ContainsFunc(control.Entries, a.isArticle)
+	case control.Loose:
+		return false
+	case list.Echoes: // A page may repeat any word above the same news, and leave the search to a script.
+		return !control.Echoes || a.hasFindBeyond(list, control)
 	case len(list.Entries) > 0:
 		return control.Found && len(control.Entries) == 0
 	}
 	return len(control.Entries) > 0 && !slices.ContainsFunc(control.Entries, a.isHeadline) // Or the search has missed that.
 }
+
+// hasFindBeyond reports whether a list has an article that shows one of the words, and that another lacks.
+func (a *Articles) hasFindBeyond(list, other *source.Page) bool {
+	common := map[string]bool{}
+	for _, e := range other.Entries {
+		common[source.WithoutQuery(e.URL)] = true
+	}
+	return slices.ContainsFunc(list.Entries, func(e source.Entry) bool {
+		return !common[source.WithoutQuery(e.URL)] && a.isArticle(e) && !a.isOtherNews(e)
+	})
+}
+
+func (a *Articles) isArticle(e source.Entry) bool { return a.Admits(source.WithoutQuery(e.URL)) }
 
 // isHeadline reports whether an entry says itself that it is on the subject.
 func (a *Articles) isHeadline(e source.Entry) bool {

@@ -19,7 +19,7 @@ func (j *Judge) openList(t *task, s *site, p *page) voice {
 	switch {
 	case p.fetch.shed:
 		return unreadable
-	case p.control == nil && (got.Found || got.Echoes):
+	case p.control == nil && got.SeemsSought():
 		p.control = j.fetch(t, contract.ControlFor(p.fetch.URL, got))
 		return j.openList(t, s, p)
 	case p.chore == nil:
@@ -57,7 +57,7 @@ func (p *page) survey(articles *contract.Articles) *Chore {
 		control = p.control.got
 	}
 	return newChore(p.fetch, func(got *source.Page) {
-		p.ignored = (got.Found || got.Echoes) && !articles.Heeded(got, &control)
+		p.ignored = got.SeemsSought() && !articles.Heeded(got, &control)
 		if p.ignored {
 			got = got.Unsearched()
 		}

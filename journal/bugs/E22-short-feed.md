@@ -35,3 +35,13 @@ and so pinned this. Their sites now heed the search, and they ask for the same v
 
 **Cost.** One more fetch for a short search, after the first. Subjects share it. A search that gives an empty feed, and nothing without its parameter, cannot show silence: name the site's sitemap beside it.
 A site that does search, and leaves out what it has published, is believed, as is a feed that leaves an article out.
+
+## Found in attacking the third fix
+
+Two kinds of page still passed for a search, and the seat voted "nothing reported". One is the latest news with "no results" in a summary or in its headline, which got no second request.
+The other repeats any word that is sought above the same news, as when a script would fill in the results. Its second request showed only that it repeats.
+
+Now a page that says that nothing was found, and has headlines, must list articles without the search and not say so there. If a page only repeats the nonsense too,
+the search must have an article on the subject which that page lacks. Seven more rows of `TestASearchMustShowThatItIsOne` show it.
+
+**Cost.** A true search that finds nothing cannot show silence if it says so in words that the reader does not know. Nor can one that says so above other headlines, if its words are in its path or its blank form lists no article.

@@ -327,29 +327,47 @@ func searching(kessa, other, plain http.HandlerFunc) http.HandlerFunc {
 
 // A search shows silence only if a second request shows that its site heeds one.
 func TestASearchMustShowThatItIsOne(t *testing.T) {
-	const fairLink = `<ul><li><a href="/news/fair">A fair in Kessa opens its gates</a></ul>`
+	const (
+		fairLink = `<ul><li><a href="/news/fair">A fair in Kessa opens its gates</a></ul>`
+		cupLink  = `<ul><li><a href="/news/cup">The cup final goes to a replay</a></ul>`
+		talks    = `<h2><a href="/news/talks">Talks on fares go into a second week</a></h2><p>They have brought no results so far, both sides said on Friday.</p>`
+	)
+	echo := func(links string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			serving("text/html", "<h1>You searched for "+r.FormValue("q")+"</h1>"+links)(w, r)
+		}
+	}
 	var (
-		empty, fair = rss(""), rss("", item{"/news/fair", "A fair in Kessa", "2020-01-31T09:00:00Z"})
-		football    = rss("", item{"/news/cup", "Football", "2020-01-30T09:00:00Z"})
-		apology     = serving("text/html", strings.Replace(maintenancePage, "</body>", "<p><a href=/news/cup>The cup final goes to a replay</a></body>", 1))
-		latest      = serving("text/html", "<h1>Latest</h1>"+fairLink)
-		noResults   = serving("text/html", "<h1>Search</h1><p>No results were found.</p>")
+		empty, fair   = rss(""), rss("", item{"/news/fair", "A fair in Kessa", "2020-01-31T09:00:00Z"})
+		football      = rss("", item{"/news/cup", "Football", "2020-01-30T09:00:00Z"})
+		apology       = serving("text/html", strings.Replace(maintenancePage, "</body>", "<p><a href=/news/cup>The cup final goes to a replay</a></body>", 1))
+		latest        = serving("text/html", "<h1>Latest</h1>"+fairLink)
+		noResults     = serving("text/html", "<h1>Search</h1><p>No results were found.</p>")
+		noneAndLatest = serving("text/html", "<h1>Search</h1><p>No results were found.</p>"+cupLink)
+		form          = serving("text/html", "<h1>Search</h1>"+cupLink)
 	)
 	for name, c := range map[string]struct {
 		list http.HandlerFunc
 		want string
 	}{
-		"a feed that finds nothing, and has other news": {searching(empty, down, football), nothing},
-		"a feed that finds a fair, and no nonsense":     {searching(fair, empty, down), nothing},
-		"a page that finds a fair, and no nonsense":     {searching(latest, noResults, down), nothing},
-		"a page of the latest news, with a headline":    {latest, waits},
-		"one with a headline on talks with no results":  {serving("text/html", "<h1>Latest</h1><ul><li><a href=/news/talks>Talks on fares bring no results so far</a></ul>"), waits},
-		"a feed that misses a report which it has":      {searching(empty, empty, rss("", reportItem)), waits},
-		"the plain feed is down":                        {searching(empty, empty, down), waits},
-		"the plain feed is an apology":                  {searching(empty, empty, apology), waits},
-		"the second search is down":                     {searching(fair, down, football), waits},
-		"the second search is not there":                {searching(fair, http.NotFound, football), waits},
-		"the second search leads to an empty feed":      {searching(fair, redirect("/feed"), empty), waits},
+		"a feed that finds nothing, and has other news":    {searching(empty, down, football), nothing},
+		"a feed that finds a fair, and no nonsense":        {searching(fair, empty, down), nothing},
+		"a page that finds a fair, and no nonsense":        {searching(latest, noResults, down), nothing},
+		"a page of the latest news, with a headline":       {latest, waits},
+		"one with a headline on talks with no results":     {serving("text/html", "<h1>Latest</h1><ul><li><a href=/news/talks>Talks on fares bring no results so far</a></ul>"), waits},
+		"one with a summary of such talks":                 {serving("text/html", "<h1>Latest</h1>"+talks), waits},
+		"one that leads with such talks":                   {serving("text/html", "<h1>Talks bring no results</h1>"+cupLink), waits},
+		"no results, above the latest news":                {searching(noneAndLatest, down, form), nothing},
+		"the same, and its form is an apology":             {searching(noneAndLatest, down, serving("text/html", "<h1>Sorry</h1>"+filler)), waits},
+		"a page that repeats any search, and finds a fair": {searching(echo(fairLink+cupLink), echo(cupLink), down), nothing},
+		"one whose results a script would fill in":         {echo(cupLink), waits},
+		"one that has the fair whatever is sought":         {echo(fairLink), waits},
+		"a feed that misses a report which it has":         {searching(empty, empty, rss("", reportItem)), waits},
+		"the plain feed is down":                           {searching(empty, empty, down), waits},
+		"the plain feed is an apology":                     {searching(empty, empty, apology), waits},
+		"the second search is down":                        {searching(fair, down, football), waits},
+		"the second search is not there":                   {searching(fair, http.NotFound, football), waits},
+		"the second search leads to an empty feed":         {searching(fair, redirect("/feed"), empty), waits},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?q=kessa", 1))

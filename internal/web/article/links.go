@@ -49,7 +49,9 @@ func Links(page []byte, address *url.URL) (source.Page, error) {
 		return !l.isLink() && o.around(l)&teaser == 0 && noResults.Match(bytes.ToLower(o.textOf(l))) // and not "Talks bring no results"
 	}) || noResults.MatchString(strings.ToLower(o.headlineText()))
 	echoes := !foundNone && repeatsSearch(text, address)
-	return source.Page{Entries: entries, Cut: o.cut || len(o.links) > maxLinks, Loose: !foundNone && !echoes, Echoes: echoes}, nil
+	return source.Page{
+		Entries: entries, Cut: o.cut || len(o.links) > maxLinks, Loose: !foundNone && !echoes, Echoes: echoes, Denies: foundNone && titles[0] > 0,
+	}, nil
 }
 
 var noResults = regexp.MustCompile(`\b(no|0) (search )?(results|matches|articles|stories)\b|nothing (was )?found|did not match any|` +

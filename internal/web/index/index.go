@@ -32,7 +32,8 @@ type list struct {
 	entries, indexes   []source.Entry
 	cut, rolls, loose  bool
 	isSitemap, emptied bool
-	found, echoes      bool
+	found              bool
+	echoes, denies     bool
 	hasOtherItems      bool // it has links in elements that are not known as entries
 }
 
@@ -75,7 +76,7 @@ func Parse(body []byte, request source.Request) (source.Page, error) {
 	case bytes.HasPrefix(body, []byte("<")):
 		var links source.Page
 		links, err = article.Links(body, base)
-		l = list{entries: links.Entries, cut: links.Cut, rolls: links.Loose, loose: links.Loose, echoes: links.Echoes}
+		l = list{entries: links.Entries, cut: links.Cut, rolls: links.Loose, loose: links.Loose, echoes: links.Echoes, denies: links.Denies}
 	default:
 		err = ErrNoList
 	}
@@ -85,7 +86,10 @@ func Parse(body []byte, request source.Request) (source.Page, error) {
 	entries, entriesCut := tidy(l.entries, base)
 	indexes, indexesCut := tidy(l.indexes, base)
 	slices.SortStableFunc(indexes, newestFirst)
-	return source.Page{Entries: entries, Indexes: indexes, Cut: l.cut || entriesCut || indexesCut, Rolls: l.rolls, Loose: l.loose, Emptied: l.emptied, Found: l.found, Echoes: l.echoes}, nil
+	return source.Page{
+		Entries: entries, Indexes: indexes, Cut: l.cut || entriesCut || indexesCut,
+		Rolls: l.rolls, Loose: l.loose, Emptied: l.emptied, Found: l.found, Echoes: l.echoes, Denies: l.denies,
+	}, nil
 }
 
 // maxListed is twice what a sitemap may hold.

@@ -52,11 +52,15 @@ type Page struct {
 	Emptied bool    // it is a feed with nothing in it, and is no search
 	Found   bool    // it is a feed of few entries, which are all that there are if the site did search
 	Echoes  bool    // it is a page of links that has the words which were sought, as a search would, or any page with a headline on them
+	Denies  bool    // it is a page of links that says that nothing was found, as a search would above the latest news, or a summary of that news
 }
+
+// SeemsSought reports whether a list looks like the result of a search, which only a second request can confirm.
+func (p *Page) SeemsSought() bool { return p.Found || p.Echoes || p.Denies }
 
 // Unsearched returns what a list shows if its site has ignored the search.
 func (p Page) Unsearched() *Page {
-	p.Rolls, p.Loose, p.Emptied = true, p.Echoes, p.Found && len(p.Entries) == 0
+	p.Rolls, p.Loose, p.Emptied = true, p.Echoes || p.Denies, p.Found && len(p.Entries) == 0
 	return &p
 }
 
