@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -358,5 +359,72 @@ func TestAnAppealIsToldWhichNamedPagesWereRead(t *testing.T) {
 	l.run(10 * time.Second)
 	if !heard {
 		t.Error("no appeal was heard")
+	}
+}
+
+// appealsMisled has a third of the validators vote truly and lie about the pages. It counts the appeals, of 300, that are told something.
+func appealsMisled(t *testing.T, hours float64, honest, lie record.Sources, isMisled func(kernel.Duty) bool) int {
+	c := newCrowd(t, 100, noBench, func(cfg *hall.Config) { cfg.AppealWindow = 10 * time.Second })
+	c.hall.Books().Accounts["payer"].Allowance = 1000
+	heard, misled := map[record.QuestionID]bool{}, map[record.QuestionID]bool{}
+	c.mind = func(d kernel.Duty) conduct {
+		if d.Appeal {
+			heard[d.Asker.ID] = true
+		}
+		if d.Appeal && isMisled(d) {
+			misled[d.Asker.ID] = true
+		}
+		if c.lies(d.To) {
+			return conduct{answer: reads(hours).answer, read: lie}
+		}
+		return conduct{answer: reads(hours).answer, read: honest}
+	}
+	const claims = 300
+	for range claims {
+		c.appeal(c.accept(), certificate.Payer)
+	}
+	c.run(time.Minute)
+	if len(heard) != claims {
+		t.Fatalf("%d appeals were heard", len(heard))
+	}
+	return len(misled)
+}
+
+// A third sometimes hold half of a small hearing. To cut an appeal's wait short they must hold three quarters.
+func TestAttackCuttingShortTheWaitForAPage(t *testing.T) {
+	t.Parallel()
+	hidden := appealsMisled(t, 53, 0b01, 0b00, func(d kernel.Duty) bool { return !d.Read.Has(0) })
+	planted := appealsMisled(t, 53, 0b01, 0b11, func(d kernel.Duty) bool { return d.SurelyRead.Has(1) })
+	if hidden > 2 || planted > 2 {
+		t.Errorf("of 300 appeals, %d are not told of the page that was read, and %d are sure of one on another site", hidden, planted)
+	}
+}
+
+// The hearing of an answer that pays nothing is so small that liars may hold nearly all of it. Its record is then that of honest seats and one liar.
+func TestLiarsCannotHideThatAPageWasRead(t *testing.T) {
+	known.Bug(t, "E23")
+	if hidden := appealsMisled(t, 12, 0b1, 0b0, func(d kernel.Duty) bool { return !d.Read.Has(0) }); hidden > 0 {
+		t.Errorf("of 300 appeals, %d are not told of the page that was read", hidden)
+	}
+}
+
+// A named page, or an empty feed, is owed the whole patience as a link is.
+func TestAnAppealWithNoLinksWaitsForItsWholePatience(t *testing.T) {
+	t.Parallel()
+	const patience = 3 * time.Minute
+	c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.AppealWindow, cfg.Patience = time.Minute, patience })
+	c.mind = func(d kernel.Duty) conduct {
+		switch now := c.hall.Now().Clock; {
+		case d.Appeal && now >= d.Called+patience-10*time.Second:
+			return reads(31)
+		case d.Appeal && now < d.LinksDue:
+			return conduct{answer: "no-pages"}
+		}
+		return conduct{answer: reads(53).answer, read: 0b1}
+	}
+	id := c.accept()
+	c.appeal(id, certificate.Payer)
+	if q := c.await(id, 2*patience); q.Status != certificate.Final || q.Paid != 0 {
+		t.Errorf("with a corrected page that is back within the patience, it is %s", tellOf(q))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -24,12 +25,18 @@ const (
 // fetch returns a fetch that is new enough for a task, sharing one if it can. It is queued once a task awaits it.
 func (j *Judge) fetch(t *task, request source.Request) *Fetch {
 	f := cmp.Or(j.fresh[request], j.stale[request])
-	tooOld := f != nil && (f.phase == running || f.phase == done) && (f.began < t.Called || f.startedAt.Before(t.doubted))
+	tooOld := f != nil && (f.phase == running || f.phase == done) && (f.began < t.Called || f.startedAt.Before(t.doubted) || j.hasOutwaited(t, f))
 	if f == nil || f.phase == failed || tooOld {
 		f = &Fetch{Request: request, earlier: f.lastRead()}
 		j.fresh[request] = f
 	}
 	return f
+}
+
+// hasOutwaited reports whether a fetch found nothing before the end of an appeal's wait for it. The page may have come back since.
+func (j *Judge) hasOutwaited(t *task, f *Fetch) bool {
+	hasPassed := func(due certificate.Clock) bool { return f.began < due && due <= j.clock }
+	return t.Appeal && (f.got.Outcome == source.Missing || f.got.Emptied) && (hasPassed(t.Called+missingFor) || hasPassed(t.LinksDue))
 }
 
 // lastRead returns the latest fetch of this page that succeeded, if any.

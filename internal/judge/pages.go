@@ -128,9 +128,9 @@ func (j *Judge) openMissing(t *task, p *page) voice {
 	case !t.Appeal || t.TooEarly:
 		return voice{state: silent}
 	case !t.wasRead(p):
-	case slices.ContainsFunc(t.pagesReadBefore(), func(other *page) bool { return !other.fetch.over() }):
+	case slices.ContainsFunc(t.namedPages(), func(other *page) bool { return !other.fetch.over() }):
 		return voice{state: fetching}
-	case !haveVanished(t.pagesReadBefore()):
+	case !t.hasVanished():
 		due = t.LinksDue
 	}
 	if !j.hasTriedUntil(due, p) {
@@ -139,23 +139,27 @@ func (j *Judge) openMissing(t *task, p *page) voice {
 	return voice{state: silent}
 }
 
-// haveVanished reports whether some pages are all missing, on more than one site.
-func haveVanished(pages []*page) (several bool) {
-	for _, p := range pages {
-		if p.fetch.got.Outcome != source.Missing {
+// hasVanished reports whether the pages that were read before are all missing, on more than one site, and no other is there.
+// A seat votes once it has heard enough, so a page that was slow may not be among those that were read.
+func (t *task) hasVanished() bool {
+	sites := map[string]bool{}
+	for _, p := range t.namedPages() {
+		switch outcome := p.fetch.got.Outcome; {
+		case outcome == source.Read, t.wasRead(p) && outcome != source.Missing:
 			return false
+		case t.SurelyRead.Has(p.source): // Or liars could make up the second site.
+			sites[p.fetch.site] = true
 		}
-		several = several || p.fetch.site != pages[0].fetch.site
 	}
-	return several
+	return len(sites) > 1
 }
 
 func (t *task) wasRead(p *page) bool { return p.kind == named && t.Read.Has(p.source) }
 
-func (t *task) pagesReadBefore() (pages []*page) {
+func (t *task) namedPages() (pages []*page) {
 	for _, s := range t.sites {
 		for _, p := range s.pages {
-			if t.wasRead(p) {
+			if p.kind == named {
 				pages = append(pages, p)
 			}
 		}
@@ -164,11 +168,9 @@ func (t *task) pagesReadBefore() (pages []*page) {
 }
 
 func (t *task) namedPagesRead() (read record.Sources) {
-	for _, s := range t.sites {
-		for _, p := range s.pages {
-			if p.kind == named && p.fetch.got.Outcome == source.Read {
-				read |= 1 << p.source
-			}
+	for _, p := range t.namedPages() {
+		if p.fetch.got.Outcome == source.Read {
+			read |= 1 << p.source
 		}
 	}
 	return read

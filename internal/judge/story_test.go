@@ -286,3 +286,19 @@ func TestASeatRevealsWhichNamedPagesItRead(t *testing.T) {
 		t.Errorf("it says that it read the pages %b", read)
 	}
 }
+
+// A try that comes once a wait is over must ask the site again, or a page that came back in its last seconds is missed.
+func TestAnAppealsLastTryDoesNotGoByAnEarlier404(t *testing.T) {
+	for name, sit := range map[string]string{
+		"a page that nobody has read": "sit h1 appeal ago=25s due=1h links=(a/news/errata,b/news/errata)",
+		"a cited article":             "sit h1 appeal due=5s links=(a/news/errata,b/news/errata) relied=(a/news/errata,b/news/errata)",
+	} {
+		s := newStage(string(must(os.ReadFile("testdata/feeds.yaml"))), 16)
+		s.play(t, sit, "advance 3s", "release h1", "page a/news/errata says=31 day=16 unlisted", "page b/news/errata says=31 day=16 unlisted", "advance 3s")
+		s.out.Reset()
+		s.play(t, "again h1", "advance 3s")
+		if !strings.Contains(s.out.String(), `commits to {"hours":31}`) {
+			t.Errorf("%s is back, and is not read:\n%s", name, s.out.String())
+		}
+	}
+}

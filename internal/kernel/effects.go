@@ -124,10 +124,11 @@ type Matter struct {
 	Thrifty bool              // model calls matter more than seconds
 
 	// An appeal waits for any link that is down until LinksDue, and after that only for those that honest seats have relied on.
-	LinksDue certificate.Clock
-	Relied   []string
-	Read     record.Sources // the named pages that earlier hearings found to exist
-	TooEarly bool           // the answer under appeal is that, so it pays nothing and denies nothing
+	LinksDue   certificate.Clock
+	Relied     []string
+	Read       record.Sources // the named pages that earlier hearings may have found to exist
+	SurelyRead record.Sources // and those that they did
+	TooEarly   bool           // the answer under appeal is that, so it pays nothing and denies nothing
 
 	Asker  *certificate.Question // without its rounds and appeals
 	Draw   certificate.Draw
@@ -140,7 +141,7 @@ func (h *Hearing) describe(asked *contract.Case) *Matter {
 	m := &Matter{
 		Hearing: r.ID, Case: asked.WithLinks(o.Cited), Subject: o.Subject, Called: r.Called.Clock, Appeal: h.Appeal(), Stage: o.Stage,
 		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: o.Relied,
-		Read: o.Read, TooEarly: o.TooEarly,
+		Read: o.Read, SurelyRead: o.SurelyRead, TooEarly: o.TooEarly,
 	}
 	for _, seat := range r.Offered {
 		answer, _ := asked.Template().Unpack(o.Parent.Vote(seat)) // it was admitted

@@ -47,16 +47,17 @@ type hearingState struct {
 
 // An origin is enough to tell a seat what to do, after the question that called the hearing has gone.
 type origin struct {
-	_        struct{}              `cbor:",toarray"`
-	Asker    *certificate.Question // without its rounds and appeals
-	Cited    []string
-	Relied   []string
-	Read     record.Sources
-	LinksDue certificate.Clock
-	TooEarly bool
-	Subject  contract.Subject
-	Stage    int                  // which appeal, or 0
-	Parent   *certificate.Hearing // whose texts it weighs, if it is on wordings
+	_          struct{}              `cbor:",toarray"`
+	Asker      *certificate.Question // without its rounds and appeals
+	Cited      []string
+	Relied     []string
+	Read       record.Sources
+	SurelyRead record.Sources
+	LinksDue   certificate.Clock
+	TooEarly   bool
+	Subject    contract.Subject
+	Stage      int                  // which appeal, or 0
+	Parent     *certificate.Hearing // whose texts it weighs, if it is on wordings
 }
 
 // A step is what a seat is doing, which its record need not keep.
@@ -155,9 +156,9 @@ func (h *Hearing) naming(q *certificate.Question) *certificate.Naming {
 	return h.named[ladders]
 }
 
-// read returns the named pages that most of those who have revealed found to exist, or more than could be liars.
-// It need not be sure, since it only says how long an appeal waits.
-func (h *Hearing) read() (pages record.Sources) {
+// read returns the named pages that its seats may have found to exist, and those that they surely did. Either yes or no is sure
+// if more say so than could be liars, or over three quarters. A doubt only makes an appeal wait longer, but one seat must not cause that.
+func (h *Hearing) read() (maybe, surely record.Sources) {
 	revealed, readers := 0, [record.MaxSources]int{}
 	for seat := range h.is.Steps {
 		revealed += min(int(h.is.Record.Seats[seat].Vote), 1)
@@ -165,12 +166,16 @@ func (h *Hearing) read() (pages record.Sources) {
 			readers[source] += int(h.is.Steps[seat].Read >> source & 1)
 		}
 	}
+	unsure := min(3*revealed/4, ballot.Liars(h.Validators()))
 	for source, n := range readers {
-		if n > min(revealed/2, ballot.Liars(h.Validators())) {
-			pages |= 1 << source
+		if n > unsure {
+			surely |= 1 << source
+		}
+		if n > unsure || n > 0 && revealed-n <= unsure {
+			maybe |= 1 << source
 		}
 	}
-	return pages
+	return maybe, surely
 }
 
 // Seal makes the draws that were called for at a height. Seals come in order.

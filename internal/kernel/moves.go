@@ -178,6 +178,13 @@ func (q *Question) Deadline() certificate.Clock {
 // Such a link cannot be told from an invented one, with which a party could otherwise void any answer.
 func (q *Question) LinksDue() certificate.Clock { return q.Deadline() - q.is.Record.LastHearing() }
 
+// extend gives an appeal the time for its last hearing, once, so that the pages for which it waits have its whole patience.
+func (q *Question) extend() {
+	if q.is.Record.Stage() > 0 && !q.is.Extended {
+		q.is.KeptWaiting, q.is.Extended = q.is.KeptWaiting+q.is.Record.LastHearing(), true
+	}
+}
+
 // Retire lets go of a hearing on which no question in memory waits.
 func (k *Kernel) Retire(h *Hearing) {
 	if k.movable(h) && len(h.waiting) == 0 {

@@ -23,17 +23,19 @@ type Question struct {
 }
 
 type questionState struct {
-	_        struct{} `cbor:",toarray"`
-	Record   certificate.Question
-	Size     int                // in memory, as the books reckon it
-	Waits    record.HearingID   // or 0
-	Disputed bool               // it is in the census as such
-	Passed   *certificate.Round // a round whose count has passed, and whose text is being weighed
-	Read     record.Sources     // the named pages that its hearings have found to exist
+	_          struct{} `cbor:",toarray"`
+	Record     certificate.Question
+	Size       int                // in memory, as the books reckon it
+	Waits      record.HearingID   // or 0
+	Disputed   bool               // it is in the census as such
+	Passed     *certificate.Round // a round whose count has passed, and whose text is being weighed
+	Read       record.Sources     // the named pages that its hearings may have found to exist
+	SurelyRead record.Sources     // and those that they did
 
 	HeadStart   certificate.Clock // it stands in line as if it had been asked so much earlier
 	KeptWaiting certificate.Clock // by the network itself, in its present stage
 	Queued      certificate.Clock // the part of that which was in the models' queues
+	Extended    bool              // that has an appeal's last hearing in it
 	Stay        stay              // while it is parked
 }
 
@@ -59,15 +61,16 @@ func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int, hea
 // comes from the latest hearing on the subject, if that is recent enough. The asker has no choice.
 func (k *Kernel) hear(q *Question) {
 	r := &q.is.Record
-	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read, TooEarly: q.wasTooEarly(), Stage: r.Stage()}
+	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read, SurelyRead: q.is.SurelyRead, TooEarly: q.wasTooEarly(), Stage: r.Stage()}
 	subject, err := q.asked.WithLinks(o.Cited).Subject()
 	if err != nil {
 		k.fail(q, err)
 		return
 	}
 	o.Subject, q.is.KeptWaiting, q.is.Queued = subject, 0, 0
+	q.is.Extended = false
 	if len(o.Cited) > 0 {
-		q.is.KeptWaiting = r.LastHearing() // so that its links have the whole patience
+		q.extend()
 	}
 	o.LinksDue = q.LinksDue()
 	h := k.shared[subject.Key]
@@ -137,7 +140,8 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	}
 	q.hearing, q.counter, q.tally, q.is.Waits, q.is.Passed = nil, nil, nil, 0, nil
 	q.is.Record.Tokens = q.is.Record.Tokens.Plus(h.is.Bill.Take())
-	q.is.Read |= h.read()
+	maybe, surely := h.read()
+	q.is.Read, q.is.SurelyRead = q.is.Read|maybe, q.is.SurelyRead|surely
 
 	var failure error
 	switch {
@@ -194,7 +198,7 @@ func (k *Kernel) weighWordings(q *Question, r *certificate.Round, of contract.Su
 	if h := k.shared[subject]; h != nil {
 		return h
 	}
-	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Relied: q.is.Record.Relied(), Read: q.is.Read, LinksDue: q.LinksDue(), TooEarly: q.wasTooEarly(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
+	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Relied: q.is.Record.Relied(), Read: q.is.Read, SurelyRead: q.is.SurelyRead, LinksDue: q.LinksDue(), TooEarly: q.wasTooEarly(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
 	return k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
 }
 

@@ -99,6 +99,9 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 		h.is.Parked = k.is.Now
 	}
 	h.is.Trouble = why
+	if why == record.NoPages {
+		h.waiting[0].extend() // An appeal's hearing has one question.
+	}
 	for _, t := range k.tickets(h, due) {
 		row := record.Encode(&t)
 		for _, key := range t.keys() {

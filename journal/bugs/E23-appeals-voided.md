@@ -53,14 +53,28 @@ An appeal waits for such a page as for a cited article, for nearly its whole pat
 **Tests.** `TestAnAppealWaitsLongForANamedPageThatWasRead`, `TestAnAppealIsToldWhichNamedPagesWereRead` and `TestASeatRevealsWhichNamedPagesItRead`.
 
 **Cost.** A reveal has one more byte, and the kernel's saved state a new field. An appeal that needs a page which has since been deleted holds its contract for nearly a patience.
-Liars who hold half of a small hearing can bring that wait about, or shorten it to the half minute.
 
-**Left, and why.** Each of these has the same bytes as a case that must end otherwise.
+## Found in attacking the second fix
+
+- **Liars who held half of a hearing could shorten the wait to half a minute,** by denying the page, or by claiming another site's so that the story seemed to have expired. With a third of 100 lying,
+  that worked in 9 and 6 of 300 appeals against a payout, and in 60 of 300 against an answer that paid nothing. Now either word takes over three quarters of a hearing, or more than could be liars, and a doubt means the long wait.
+  It then worked in none, and in 10. `TestAttackCuttingShortTheWaitForAPage` and `TestOnlyPagesThatWereSurelyReadShowThatAStoryHasGone` show it.
+- **A story passed for expired while one of its pages was still there,** if that had been too slow for the first hearing. A row of `TestAnAppealWaitsLongForANamedPageThatWasRead` shows it.
+- **An appeal with no links gave up its patience's last minute,** or half of a short one. It now has that afterward, as [one with links does](E4-links-down.md), once it has been parked for want of a page: `TestAnAppealWithNoLinksWaitsForItsWholePatience`.
+  A first try gave it to every appeal that had named pages. The swarm's past failure 1010073 then left two claims open at the end of its drain.
+- **The try that ended a wait could go by a 404 of 16 s before.** It now asks the site again: `TestAnAppealsLastTryDoesNotGoByAnEarlier404`.
+
+**Cost.** Liars who hold a quarter of a hearing can have an appeal wait a patience for a named page that never existed, if it could change the answer. A third of 100 were believed in 251 of 300 appeals, and before in 6.
+That costs time and no answer. The kernel's saved state has two more fields.
+
+**Left, and why.** Each of these has the same bytes as a case that must end otherwise, or sooner. The first and the last cannot be mended. The others could, by making every such appeal wait a patience.
 
 - A page that was read, and is missing until the patience ends, or at the last try. That is a deleted page, as above. To end undetermined, as for one that is down, would break the promise that only a report overturns a report.
 - A page or a link that no hearing has read, and that is missing for half a minute: `TestACorrectionOnANamedPageThatIsMissingForHalfAMinuteIsNotPaidOver`, which is expected to fail. That is every site with nothing to say.
   The longer wait was built, and undone, since it held most appeals for an hour.
 - All the pages that were read, on several sites at once, for half a minute. That is a story which has expired, and the longer wait broke `P1.ends` there.
+- A page that liars deny, if they hold over three quarters of a hearing: `TestLiarsCannotHideThatAPageWasRead`, which is expected to fail. That is also the record of a few liars who claim a page.
+  To believe any one seat would let one validator hold up those appeals for a patience.
 - A 404 in a first hearing, which has nothing earlier to go by. Its remedy is the appeal.
 
-Each of these waits may be up to 16 s shorter, since a seat may go by a fetch of that age.
+A seat that is already at work when a wait ends may go by a fetch that began up to 16 s before that.

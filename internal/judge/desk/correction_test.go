@@ -255,11 +255,12 @@ func TestAnAppealWaitsLongForANamedPageThatWasRead(t *testing.T) {
 		still                   []string
 		inHalfAMinute, inTheEnd string
 	}{
-		"the primary page":              {byPrimary, all, twoPapers, waits, paid},
-		"the only page that was there":  {byPrimary, first, nil, waits, nothing},
-		"two pages of three":            {byPages, all, []string{"post"}, waits, nothing},
-		"one that could change nothing": {byPages, all, twoPapers, paid, paid},
-		"every page, on several sites":  {byPages, all, nil, nothing, nothing},
+		"the primary page":                                    {byPrimary, all, twoPapers, waits, paid},
+		"the only page that was there":                        {byPrimary, first, nil, waits, nothing},
+		"two pages of three":                                  {byPages, all, []string{"post"}, waits, nothing},
+		"one that could change nothing":                       {byPages, all, twoPapers, paid, paid},
+		"two pages, beside one that came too late to be read": {byPages, 0b011, []string{"post"}, waits, nothing},
+		"every page, on several sites":                        {byPages, all, nil, nothing, nothing},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSeat(t, c.template)
@@ -270,6 +271,11 @@ func TestAnAppealWaitsLongForANamedPageThatWasRead(t *testing.T) {
 			s.expect(hearing{appeal: true, late: true, read: c.read}, c.inTheEnd)
 		})
 	}
+}
+
+// Or liars could make a primary page that is missing look like a whole story that has expired.
+func TestOnlyPagesThatWereSurelyReadShowThatAStoryHasGone(t *testing.T) {
+	newSeat(t, byPrimary).expect(hearing{appeal: true, retried: true, read: 0b111, doubted: 0b110}, waits)
 }
 
 // No validator has ever seen this page, so the seat sees the same here as when the primary site has nothing to say.
