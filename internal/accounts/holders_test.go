@@ -194,3 +194,34 @@ func TestAHolderThatHasErasedItsWordsKeepsItsPlaceInTheLine(t *testing.T) {
 		t.Error("it has no question open, and no place")
 	}
 }
+
+// No ration refuses a holder's appeal, so a payer can run up any debt at once, on junk that is newer than the real policy. It then asks as fast as it may.
+func TestAPayerKeepsItsHolderOutWithAppealsOfItsOwn(t *testing.T) {
+	const junk = 2000
+	s, _ := trusting(t)
+	s.create("p", fmt.Sprintf(`"holder":"%x"`, publicOf("ada")))
+	s.pass(time.Hour)
+	var policies []string
+	for i := range junk {
+		policies = append(policies, fmt.Sprintf(`{"id":"j%d","params":{"place":"kessa"},"holder":"%x"}`, i, publicOf("mask")))
+	}
+	s.want(taken, s.request("insurer", record.Create, "closure", "["+strings.Join(policies, ",")+"]"))
+	asMask := func(kind record.Kind, subject, body string) accounts.Reply {
+		return s.carry(3, s.requestBy(record.HolderName(publicOf("mask")), "mask", kind, subject, body))[0]
+	}
+	for i := range junk {
+		asMask(record.Ask, fmt.Sprint("j", i), "{}")
+	}
+	for _, ask := range s.drain() {
+		asMask(record.Appeal, ask.ID.String(), "")
+	}
+	s.pass(time.Second)
+	sent := 0
+	for sent < junk && asMask(record.Ask, fmt.Sprint("j", sent), "{}").Refusal == nil {
+		sent++
+	}
+	claim := s.requestBy(record.HolderName(publicOf("ada")), "ada", record.Ask, "p", "{}")
+	if refusal := s.books.Vet(&claim, s); refusal != nil || len(s.appeals) != junk || sent > 20 {
+		t.Errorf("after %d appeals, %d more questions were taken at once, and the holder's claim gets %v", len(s.appeals), sent, refusal)
+	}
+}

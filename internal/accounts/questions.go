@@ -81,7 +81,7 @@ const (
 	holderEvery = 3 * time.Minute
 	holderBurst = 20
 
-	// holderAppealWork is charged to the ration of the owner's holders, or a payer
+	// holderAppealWork is charged to the owner's holders, or a payer
 	// could name itself holder of a million policies and appeal without limit.
 	holderAppealWork = 25 * time.Millisecond
 )
@@ -209,6 +209,9 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 	open, refusal := b.considerOpening(v, c, ask)
 	if open == nil {
 		return nil, refusal
+	}
+	if v.account == nil {
+		v.work += b.surcharge(c)
 	}
 	return func() {
 		b.recent.add(c, v.contractBytes)

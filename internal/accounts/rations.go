@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -89,6 +90,7 @@ type share struct {
 type usage struct {
 	share                        // of its own questions, and the time of its watches'
 	Holders        share         // of its holders', apart, so that it cannot use that up
+	Afterward      time.Duration // a debt of its holders', for what no ration could refuse: see [Books.surcharge]
 	Watching       room          // of its watches, apart, so that its own questions cannot blind them
 	Building       time.Duration // a debt
 	Checks, Sweeps int           // its watches' checks a day, and its sweeps under way
@@ -128,6 +130,8 @@ func (b *Books) heeds(carrier record.Validator, debts *waste, v visit) bool {
 func (b *Books) chargePayer(v *visit) {
 	switch {
 	case v.payer == nil || v.work == 0:
+	case v.account == nil && v.Kind == record.Appeal:
+		v.payer.Afterward = asking.charge(v.payer.Afterward, b.Now.Clock, v.work)
 	case v.account == nil:
 		v.payer.Holders.Asking = asking.charge(v.payer.Holders.Asking, b.Now.Clock, v.work)
 	case v.Kind == record.Ask || v.Kind == record.Appeal:
@@ -135,6 +139,27 @@ func (b *Books) chargePayer(v *visit) {
 	default:
 		v.payer.Building = building.charge(v.payer.Building, b.Now.Clock, v.work)
 	}
+}
+
+// chargeAfterward charges for a question's work that its price did not allow for.
+func (b *Books) chargeAfterward(ask *Ask, work time.Duration) {
+	debt := &b.payerOf(ask).Asking
+	if strings.HasSuffix(b.Payer(ask), ofHolders) {
+		debt = &b.payerOf(ask).Afterward
+	}
+	*debt = asking.charge(*debt, b.Now.Clock, work)
+}
+
+// surcharge is what a holder's question pays in advance, for all that could follow it, while its owner's holders
+// owe for what has followed theirs. To refuse them all meanwhile would let a payer shut them out with a debt of any size.
+func (b *Books) surcharge(c *Contract) (work time.Duration) {
+	if !asking.exhausted(b.Accounts[c.Owner].Afterward, b.Now.Clock) {
+		return 0
+	}
+	for i := range c.History {
+		work += c.History[i].Replay
+	}
+	return min(work, maxReplayWork) + 2*holderAppealWork
 }
 
 // PayCount charges for a count that costs far more than its question's price allowed for.

@@ -31,14 +31,16 @@ func outcomesOf(contract string, tab int) []byte {
 }
 
 // keepOutcome adds one to a tab's, unless those are too many to be settled again. Their price only grows, so it keeps them in order.
-func (b *Books) keepOutcome(c *Contract, tab int, template *contract.Template, o outcome) {
-	r := &c.History[tab]
+func (b *Books) keepOutcome(c *Contract, tab int, ask *Ask, answer contract.Answer, terms int, due int64) {
+	r, template := &c.History[tab], ask.Case.Template()
 	if r.Replay > maxReplayWork {
 		return
 	}
+	o := outcome{Terms: terms, Unix: ask.Unix, Args: ask.Args, Answer: answer.JSON(), Due: due}
 	b.put(appendTime(outcomesOf(c.ID, tab), int64(r.Replay)), o)
 	weight := contract.Weight(o.Args) + contract.Weight(o.Answer) + 2*template.StateSize()
-	r.Replay += leastReplayWork + 2*template.Work.Question + time.Duration(weight)*byteWork
+	ruling := template.Work.Question + ask.Case.ExtraWork([]contract.Answer{answer})
+	r.Replay += leastReplayWork + 2*ruling + time.Duration(weight)*byteWork
 }
 
 // replayWork is the price of settling the outcomes of some tabs again.

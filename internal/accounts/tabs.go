@@ -125,15 +125,15 @@ func (b *Books) earn(c *Contract, ask *Ask, ruling contract.Ruling, answer contr
 		} else if matters {
 			tabs[0].InOrder, tabs[0].Gain = next[0].State, paid
 			b.replay(c, template, tabs, holders)
-			share := b.shareOf(b.Payer(ask))
-			s.Work, share.Asking = s.Work+work, asking.charge(share.Asking, b.Now.Clock, work)
+			b.chargeAfterward(ask, work)
+			s.Work += work
 		}
 		if next, paid, err = ask.Case.SettleTabs(ruling, answer, due, tabs); err != nil {
 			return s, false, err
 		}
 	}
 	if matters && c.History[holders[0]].Kind == record.Amend {
-		b.keepOutcome(c, holders[0], template, outcome{Terms: ruling.Terms, Unix: ask.Unix, Args: ask.Args, Answer: answer.JSON(), Due: due})
+		b.keepOutcome(c, holders[0], ask, answer, ruling.Terms, due)
 		c.History[holders[0]].State, changed = next[0].State, true
 	}
 	for i, tab := range next {
