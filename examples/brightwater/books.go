@@ -74,11 +74,11 @@ func (b *books) unsent() (claims []claim, err error) {
 	return claims, err
 }
 
-// sent forgets the claims that were refused for good, so that they can be mended.
+// sent forgets the claims that were refused for good for a fault of their own, so that they can be mended.
 func (b *books) sent(claims []claim, refused map[string]error) error {
 	return b.Update(func(tx *bbolt.Tx) (err error) {
 		for _, c := range claims {
-			if mayYetBeTaken(refused[c.ID]) {
+			if whyToKeep(refused[c.ID]) != "" {
 				continue
 			}
 			id := []byte(c.ID)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 
@@ -75,8 +76,8 @@ func (o *office) send(ctx context.Context) (refused map[string]error, err error)
 		for _, f := range failures {
 			c := some[f.Row-1]
 			refused[c.ID] = fmt.Errorf("claim %q: %w", c.Reference, f.Err)
-			if mayYetBeTaken(f.Err) {
-				refused[c.ID] = fmt.Errorf("%w; it may yet be taken, so it stays in the books as it is, and the next run sends it again", refused[c.ID])
+			if why := whyToKeep(f.Err); why != "" {
+				refused[c.ID] = fmt.Errorf("%w; %s, so it stays in the books as it is, and the next run sends it again", refused[c.ID], why)
 			}
 		}
 		if err := o.books.sent(some, refused); err != nil {
@@ -87,9 +88,15 @@ func (o *office) send(ctx context.Context) (refused map[string]error, err error)
 	return refused, nil
 }
 
-// mayYetBeTaken reports whether a claim that nodes refused could still be carried by one that saw it.
-func mayYetBeTaken(refusal error) bool {
-	return client.StatusCode(refusal) != 0 && !client.RefusedForGood(refusal)
+// whyToKeep says why a claim that nodes refused must not be struck out, if it must not.
+func whyToKeep(refusal error) string {
+	switch status := client.StatusCode(refusal); {
+	case status == http.StatusPaymentRequired:
+		return "it only waits for the spending cap to lift"
+	case status != 0 && !client.RefusedForGood(refusal): // A node that saw it could still carry it.
+		return "it may yet be taken"
+	}
+	return ""
 }
 
 // pay follows the network's results from where the books stop. The stream

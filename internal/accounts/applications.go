@@ -57,11 +57,11 @@ func (b *Books) considerEnrol(v *visit) (Action, *Refusal) {
 	}
 	switch err := strictjson.Unmarshal(v.Body, &app); {
 	case err != nil:
-		return Refuse(Invalid, "body", "send a JSON object with a name, a key and an allowance")
+		return refuseForGood(Invalid, "body", "send a JSON object with a name, a key and an allowance")
 	case !validName.MatchString(app.Name):
-		return Refuse(Invalid, "name", nameRule)
+		return refuseForGood(Invalid, "name", nameRule)
 	case !record.SoundKey(app.Key):
-		return Refuse(Invalid, "key", "send the %d bytes of an Ed25519 public key, in base64", ed25519.PublicKeySize)
+		return refuseForGood(Invalid, "key", "send the %d bytes of an Ed25519 public key, in base64", ed25519.PublicKeySize)
 	}
 	if earlier := b.Accounts[app.Name]; earlier != nil {
 		if !earlier.Dropped && earlier.Key.Equal(app.Key) && earlier.Allowance == app.Allowance && earlier.Admin == app.Admin {

@@ -59,7 +59,7 @@ func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
 				return nil, refusal
 			}
 			if v.work > maxCreateWork {
-				return Refuse(Invalid, "contracts", "this template's are costly to make; leave out any that are made, and send at most %d at a time", max(i, 1))
+				return nil, tooCostly(earlier, "this template's are costly to make; leave out any that are made, and send at most %d at a time", max(i, 1))
 			}
 			made[i], room = c, room-contractBytes(c.ID, record.Encode(c))-c.toReserve(template)
 		}
@@ -104,13 +104,20 @@ func (b *Books) newPolicies(v *visit, template *Template) (drafts, made []draft,
 			return nil, nil, d.refusal(Conflict, "id", "another contract is named %q; choose a new id", p.ID)
 		}
 		if v.work > maxCreateWork {
-			return nil, nil, refusal(Invalid, "contracts", "send at most %d of these at a time", i)
+			return nil, nil, tooCostly(made, "send at most %d of these at a time", i)
 		}
 		if !taken {
 			origins[p.ID], drafts = d.origin, append(drafts, d)
 		}
 	}
 	return drafts, made, nil
+}
+
+// tooCostly refuses a request for its price. That can fall if it repeats contracts, which are priced by their size.
+func tooCostly(repeated []draft, format string, most int) *Refusal {
+	r := refusal(Invalid, "contracts", format, most)
+	r.passing = len(repeated) > 0
+	return r
 }
 
 // originOf can be short: whoever made two collide would only fool itself.

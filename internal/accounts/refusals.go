@@ -41,7 +41,9 @@ func (b *Books) Spent(app string, signer record.KeyID, request record.Digest, un
 // refusedBefore returns the refusal that covers a request's signature, or nil.
 func (b *Books) refusedBefore(v *visit) *Refusal {
 	if row := b.refused(signedName(v.App, v.key, v.digest)); row != nil && v.Until <= row.Until {
-		return refusal(row.Code, row.Field, "it was refused when it was first sent; sign it again, to have it heard afresh")
+		r := refusal(row.Code, row.Field, "it was refused when it was first sent; sign it again, to have it heard afresh")
+		r.Covers = row.Until
+		return r
 	}
 	return nil
 }

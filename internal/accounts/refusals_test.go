@@ -2,6 +2,7 @@ package accounts_test
 
 import (
 	"encoding/hex"
+	"sort"
 	"strings"
 	"testing"
 	"time"
@@ -169,6 +170,28 @@ func TestACreateThatWasTooCostlyStaysRefused(t *testing.T) {
 	s.want(taken, creating(many/2))
 	if s.carry(6, whole)[0].Refusal == nil {
 		t.Error("the policies that got 422 have been made")
+	}
+}
+
+// What a create costs depends on the stored size of the contracts that it repeats, and a contract shrinks when its watch stops.
+func TestACreateThatWasTooCostlyStaysRefusedWhenItsContractsShrink(t *testing.T) {
+	s, _ := trusting(t)
+	const digits = "[0, 1, 2, 3, 4, 5, 6, 7, 8, 9]"
+	costly := strings.Replace(closure, "closure", "costly", 1) + "require:\n  it is slow: '" + digits + ".all(i, [0, 1, 2].all(j, i + j + params.payout >= 0))'\n"
+	s.want(taken, s.request("insurer", record.Publish, "", costly))
+	const made = `{"id":"p","params":{"place":"kessa"}},`
+	creating := func(repeats int, id string) record.Request {
+		return s.briefly(s.request("insurer", record.Create, "costly", "["+strings.Repeat(made, repeats)+`{"id":"`+id+`","params":{"place":"kessa"}}]`))
+	}
+	s.want(taken, creating(0, "p"))
+	s.want(taken, s.request("insurer", record.Watch, "p", `{"every":"1h","args":{"incident":"`+strings.Repeat("x", 40)+`"}}`))
+	whole := creating(sort.Search(6000, func(n int) bool { return s.books.Vet(new(creating(n, "q")), s) != nil }), "q")
+	if told := s.want(accounts.Invalid, whole).Refusal; !strings.Contains(told.Detail, "at a time") {
+		t.Fatalf("control: %v", told)
+	}
+	s.want(taken, s.request("insurer", record.Watch, "p", "null"))
+	if s.carry(6, whole)[0].Refusal == nil {
+		t.Error("the policy that got 422 has been made")
 	}
 }
 

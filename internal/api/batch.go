@@ -37,7 +37,7 @@ func (rawRow) Schema(registry huma.Registry) *huma.Schema {
 
 func (r rawRow) signed() bool {
 	var row struct{ Signature string }
-	return json.Unmarshal(r.RawMessage, &row) == nil && isSignature(row.Signature)
+	return json.Unmarshal(r.RawMessage, &row) == nil && mayBeSignature(row.Signature)
 }
 
 type batchInput struct {

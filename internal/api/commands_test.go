@@ -24,7 +24,9 @@ import (
 )
 
 // command runs tallyhall with the founders' key, and returns its exit code.
-func (n *network) command(args ...string) int {
+func (n *network) command(args ...string) int { return n.commandWith(token, args...) }
+
+func (n *network) commandWith(token string, args ...string) int {
 	n.t.Setenv("TALLYHALL_TOKEN", token)
 	n.t.Setenv("TALLYHALL_NETWORK", n.config.Network.String())
 	n.t.Setenv("TALLYHALL_PUBLIC_KEY", n.group.Key.String())
@@ -210,7 +212,7 @@ func (n *network) brightwater(program, dir string) func(urls []string, args ...s
 // A liar may yet carry such a claim. An office that forgot it would not wait for it, and might file it under another reference.
 func TestBrightwaterKeepsAClaimThatMayYetBeTaken(t *testing.T) {
 	program, n := buildBrightwater(t), newNetwork(t)
-	for status, kept := range map[int]bool{400: true, 401: true, 402: false, 413: true, 422: false} {
+	for status, kept := range map[int]bool{400: true, 401: true, 402: true, 413: true, 422: false} {
 		dir, reference := t.TempDir(), "BW-"+strconv.Itoa(status)
 		brightwater := n.brightwater(program, dir)
 		refuses := n.urls[n.serve(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -220,7 +222,7 @@ func TestBrightwaterKeepsAClaimThatMayYetBeTaken(t *testing.T) {
 			check(t, os.WriteFile(filepath.Join(dir, "claims.csv"), []byte("claim,policy,incident,statement\n"+rows), 0o600))
 			return brightwater([]string{url}, "claim", "claims.csv")
 		}
-		if said := file(refuses, reference+",kessa,,\n"); strings.Contains(said, "may yet be taken") != kept {
+		if said := file(refuses, reference+",kessa,,\n"); strings.Contains(said, "stays in the books") != kept || strings.Contains(said, "may yet be taken") != (kept && status != 402) {
 			t.Errorf("after a %d it says: %s", status, said)
 		}
 		file(n.urls[0], "")
@@ -321,6 +323,19 @@ func TestAWriteThatMayYetBeTakenGivesItsKey(t *testing.T) {
 			if said := n.complaint(append(strings.Fields(line), "--node", node, "--timeout", "100ms")...); !strings.Contains(said, "again with --key ") {
 				t.Errorf("after a %d, `%s` says: %s", status, line, said)
 			}
+		}
+	}
+}
+
+// A script that tries again after a failure, and not after a refusal, would go on for ever.
+func TestACommandWithARevokedTokenExitsAsRefused(t *testing.T) {
+	n := newNetwork(t)
+	revoked, key, err := n.client().NewToken(t.Context(), "desk", client.AllScopes(), time.Time{})
+	check(t, err)
+	check(t, n.client().RevokeKey(t.Context(), key.PublicKey))
+	for _, line := range []string{"ask kessa", "contract cancel kessa", "contract show kessa"} {
+		if code := n.commandWith(revoked, append(strings.Fields(line), "--node", n.urls[0])...); code != 4 {
+			t.Errorf("`%s` exits with %d", line, code)
 		}
 	}
 }

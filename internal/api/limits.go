@@ -45,7 +45,7 @@ func guard(mux, signed *http.ServeMux) http.Handler {
 		defer slot.leave()
 		v.seats = append(v.seats, slot)
 		if _, pattern := mux.Handler(r); pattern == "" {
-			v.temper(noRoute(mux, r)).write(w)
+			v.temperAstray(noRoute(mux, r)).write(w)
 			return
 		}
 		if r.Method == http.MethodPost && r.URL.Path != epochsPath && r.URL.Path != forksPath && r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) == "" {

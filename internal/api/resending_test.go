@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -476,6 +477,82 @@ func TestABearersWriteThatWasCarriedIsRefusedOnlyForGood(t *testing.T) {
 	appeal := "POST /v1/questions/" + n.ask("k") + "/appeals"
 	n.expect(n.serve(api.New(n.nodes[0].config, crowded{n.nodes[0]})), appeal, "{}", http.StatusServiceUnavailable, "could take another")
 	n.expect(0, appeal, "{}", http.StatusConflict, "not_appealable") // control
+}
+
+// An unheard node's requests reach other validators, and no block.
+type unheard struct {
+	*node
+	sent chan record.Request
+}
+
+func (s unheard) Submit(_ context.Context, r *record.Request) (seal.Proof, *accounts.Refusal, error) {
+	s.sent <- *r
+	return seal.Proof{}, nil, context.DeadlineExceeded
+}
+
+// reachCap has acme spend more than its cap allows.
+func (n *network) reachCap() {
+	n.runUntil(n.ask("costly"), certificate.Final)
+	check(n.t, n.client().SetCap(n.t.Context(), client.Cap{Daily: 1000}))
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var reports []*record.Batch
+	for v := range record.Validator(validators) {
+		reports = append(reports, &record.Batch{From: v, Records: record.Records{Spent: []record.Spent{{App: "acme", Tokens: record.Tokens{Input: 1000}}}}})
+	}
+	n.append(reports...)
+	n.append()
+}
+
+// After a 503 a bearer sends the same again, as it is told to. A liar has the signature that the first node made.
+func TestABearersRefusalHoldsForItsEarlierTry(t *testing.T) {
+	n := newNetwork(t)
+	first := unheard{n.nodes[0], make(chan record.Request, 1)}
+	n.expect(n.serve(api.New(first.config, first)), ask, `{"args":{}}`, http.StatusServiceUnavailable, "send the same request")
+	n.reachCap()
+	n.expect(1, ask, `{"args":{}}`, http.StatusPaymentRequired, "raise the cap")
+	check(t, n.client().SetCap(t.Context(), client.Cap{}))
+	if _, refusal, _ := n.nodes[1].Submit(t.Context(), new(<-first.sent)); refusal == nil {
+		t.Error("the question that got 402 has been taken")
+	}
+	n.expect(0, ask, `{"args":{}}`, http.StatusAccepted, "receipt") // Its sender can still have it taken.
+}
+
+func TestAQuestionThatGot402IsTakenUnderItsKeyOnceTheCapIsRaised(t *testing.T) {
+	n := newNetwork(t)
+	n.reachCap()
+	if _, err := n.client().Ask(t.Context(), "kessa", "k", nil); client.ErrorCode(err) != client.CodeCapReached {
+		t.Fatalf("control: %v", err)
+	}
+	check(t, n.client().SetCap(t.Context(), client.Cap{}))
+	_, err := n.client().Ask(t.Context(), "kessa", "k", nil)
+	check(t, err)
+}
+
+// The appeal was too early at a node whose clock is an hour fast. A bearer cannot sign it again for itself.
+func TestAFastClockDoesNotKeepABearersAppealOut(t *testing.T) {
+	n := newNetwork(t)
+	id := n.ask("k")
+	early := record.Request{Kind: record.Appeal, App: "acme", Key: "a", Subject: id, Until: time.Now().Add(time.Hour).UnixMilli()}
+	early.Sign(n.config.Network, n.key)
+	if _, refusal, _ := n.nodes[1].Submit(t.Context(), &early); refusal == nil || refusal.Code != accounts.TooLate {
+		t.Fatalf("control: %v", refusal)
+	}
+	n.runUntil(id, certificate.Accepted)
+	n.expect(0, "POST /v1/questions/"+id+"/appeals", "{}", http.StatusAccepted, `"disputed":true`, "Idempotency-Key: a")
+}
+
+// Whoever signs by hand can spell a true signature wrongly, and a client can be given a wrong address. A liar would mend either.
+func TestAMisspeltSignatureOrBatchGetsNoRefusal(t *testing.T) {
+	n := newNetwork(t)
+	r := record.Request{Kind: record.Ask, Key: "k", Subject: "kessa", Body: []byte("{}")}
+	headers := append(n.sign(&r, n.key), "Authorization: ")
+	for _, spelt := range []string{base64.StdEncoding.EncodeToString(r.Signature), fmt.Sprintf("%#x", r.Signature)} {
+		n.expect(0, ask, `{"args":{}}`, http.StatusServiceUnavailable, `"code":"unverified"`, append(headers, "Tallyhall-Signature: "+spelt)...)
+		batch := fmt.Sprintf(`{"questions":[{"contract":"kessa","key":"k","until":%d,"signature":%q,"args":{}}]}`, r.Until, spelt)
+		n.expect(0, "POST /v1/questions", batch, http.StatusOK, `"code":"unverified"`, "Authorization: ", "Tallyhall-App: acme")
+	}
+	n.expect(0, "POST /v1/v1/questions", "{}", http.StatusServiceUnavailable, "no such endpoint", "Authorization: ", "Tallyhall-App: acme")
 }
 
 // Sending it again would not help, so an SDK must not wait for its deadline. Nor may it say that the write was refused for good.

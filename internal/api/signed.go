@@ -2,7 +2,6 @@ package api
 
 import (
 	"crypto/ed25519"
-	"encoding/hex"
 	"net/http"
 	"strings"
 
@@ -36,9 +35,14 @@ func signedWrite(r *http.Request) bool {
 	case r.Method == http.MethodGet, r.Method == http.MethodHead:
 		return false
 	case r.URL.Path == batchPath:
-		return r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) != ""
+		return signedRows(r)
 	}
 	return r.Header.Get(client.HeaderSignature) != "" && !strings.HasPrefix(r.URL.Path, webhooksPath) && r.URL.Path != epochsPath && r.URL.Path != forksPath
+}
+
+// signedRows reports whether a request has the headers of a batch whose signatures are in its body.
+func signedRows(r *http.Request) bool {
+	return r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) != ""
 }
 
 // temper returns a refusal as it may be told at this point of the visit.
@@ -52,10 +56,18 @@ func (v *visit) temper(p *problem) *problem {
 	return temperFor(v.request.Header.Get(client.HeaderSignature), "header."+client.HeaderSignature, p)
 }
 
+// temperAstray is temper for a request that has no route, and so may be a batch whatever its path.
+func (v *visit) temperAstray(p *problem) *problem {
+	if r := v.request; r.Method == http.MethodPost && signedRows(r) && r.Header.Get(client.HeaderSignature) == "" {
+		return unverified(p)
+	}
+	return v.temper(p)
+}
+
 // temperFor is temper for one write. If what stands for its signature is none, there is nothing that anyone could carry.
 func temperFor(signature, field string, p *problem) *problem {
 	switch {
-	case isSignature(signature):
+	case mayBeSignature(signature):
 		return unverified(p)
 	case p.Status == http.StatusUnauthorized:
 		return p
@@ -63,10 +75,8 @@ func temperFor(signature, field string, p *problem) *problem {
 	return unauthorised(field, "send the %d bytes of an Ed25519 signature, in hexadecimal", ed25519.SignatureSize)
 }
 
-func isSignature(text string) bool {
-	signature, err := hex.DecodeString(text)
-	return err == nil && len(signature) == ed25519.SignatureSize
-}
+// mayBeSignature goes by length alone, since a liar would read one that is in base64 or has a prefix.
+func mayBeSignature(text string) bool { return len(text) >= ed25519.SignatureSize }
 
 // unverified turns a refusal that is not known to be of what was signed into a reply that promises nothing.
 func unverified(p *problem) *problem {

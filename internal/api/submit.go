@@ -68,10 +68,10 @@ func (s *server) carry(ctx context.Context, r *record.Request) (*client.Receipt,
 	return nil, refused(refusal)
 }
 
-// unsettled reports whether a refusal must not be told yet, since others may
-// hold the request's signature, and could have it taken later. Nobody else has one that this node made and has not carried.
+// unsettled reports whether a refusal must not be told yet, since others may hold a signature of the request, and could
+// have it taken later. For a bearer that is one which another node made and carried, as none would have for what does not exist yet.
 func unsettled(ctx context.Context, refusal *accounts.Refusal) bool {
-	return refusal.Unsettled && visitOf(ctx).caller.secret == nil
+	return refusal.Unsettled && (visitOf(ctx).caller.secret == nil || refusal.Code != accounts.NotFound)
 }
 
 // takenEarlier returns the first receipt of an appeal whose question has since
@@ -109,7 +109,7 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 		}
 		defer done()
 	}
-	refusal := s.foretell(r)
+	refusal := s.foretellAfresh(ctx, r)
 	switch {
 	case refusal == nil || unsettled(ctx, refusal):
 		return s.vetRepeat(r, refusal)
@@ -123,7 +123,7 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 	if err := s.sync(ctx); err != nil {
 		return err
 	}
-	refusal = s.foretell(r)
+	refusal = s.foretellAfresh(ctx, r)
 	if refusal == nil || unsettled(ctx, refusal) {
 		return s.vetRepeat(r, refusal)
 	}
@@ -148,6 +148,17 @@ func (s *server) foretell(r *record.Request) *accounts.Refusal {
 	var finish func(locked func(look func())) *accounts.Refusal
 	s.backend.Read(func(h *hall.Hall) { finish = h.VetApart(r) })
 	return finish(func(look func()) { s.backend.Read(func(*hall.Hall) { look() }) })
+}
+
+// foretellAfresh signs a bearer's request again if an old refusal covers this signature, as one does that a faster clock dated.
+func (s *server) foretellAfresh(ctx context.Context, r *record.Request) *accounts.Refusal {
+	refusal, secret := s.foretell(r), visitOf(ctx).caller.secret
+	if refusal == nil || refusal.Covers == 0 || secret == nil {
+		return refusal
+	}
+	r.Until = refusal.Covers + 1
+	r.Sign(s.cfg.Network, secret)
+	return s.foretell(r)
 }
 
 // admit turns new questions away while the validator is overloaded. One that is

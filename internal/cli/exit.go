@@ -38,7 +38,7 @@ func withExitCode(err error) error {
 		return exitError{exitUndetermined, err}
 	case errors.Is(err, client.ErrBadProof):
 		return exitError{exitNotProved, err}
-	case status >= 400 && status < 500:
+	case status >= 400 && status < 500, client.ErrorCode(err) == client.CodeUnverified:
 		return exitError{exitRefused, err}
 	}
 	return err

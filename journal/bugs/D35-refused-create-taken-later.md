@@ -11,3 +11,8 @@ The second is remembered like any other.
 **Tests.** `TestACreateThatWasTooCostlyStaysRefused` and `TestACreateWithNoRoomToWatchStaysRefused`.
 
 **Cost.** A request with some new policies pays again for those in it that are made already, and the limit now counts its last policy too.
+
+## Found in attacking the fix
+
+A contract that a request repeats is priced by its stored size, and that shrinks when its watch stops. A request that was just too costly could then be taken.
+That refusal is now remembered if the request repeats a contract, which puts its work on the log once (`TestACreateThatWasTooCostlyStaysRefusedWhenItsContractsShrink`).

@@ -9,7 +9,7 @@ A 402 was not noted on the log, so the request could be carried once the cap had
 **Fix.** A node refuses a signed write only after it has verified the signature under a live key, and then only if no block could take it or the log has noted the refusal. The guide has its old words again.
 
 - Before that point it says 503 with the new code `unverified`, names the same fault, and says to keep the key. One function does that for every route and every row (`api/signed.go`).
-  It goes for a key that is unknown, expired or revoked too: one may yet be added, and a copy may have been taken before one ended. Only what does not even have the form of a signature gets 401.
+  It goes for a key that is unknown, expired or revoked too: one may yet be added, and a copy may have been taken before one ended. Only what is too short to hold a signature gets 401.
 - The log notes a 402, as it does a 404. A 413 is given once the signature has shown that what was signed is itself too large.
 - The SDKs stop when over a third of their nodes say `unverified`, so a wrong key or clock still fails at once. That error is not a refusal for good: the commands print their key, and Brightwater keeps its claim.
 
@@ -26,8 +26,15 @@ The others are `TestAWriteUnderAKeyThatIsNotLiveGetsNoRefusal`, `TestAQuestionTh
 and "a refusal says whether it is for good, and the write has had no other key", with its twin in Python.
 Older tests that wanted 400 or 401 for a signed write now want 503, and those that held a 402 not to be for good now hold that it is.
 
-**Cost.** A signed write with a wrong key or clock gets 503 where it got 401, and its command exits with 1 where it was 4. So does a whole signed batch whose key may not ask. Bearers and reads get what they did.
-A signed question at the cap now goes on the log once, within what its node may waste for that application, and past that gets 503. Brightwater strikes out a claim that got 402, to be filed again.
+**Cost.** A signed write with a wrong key or clock gets 503 where it got 401. So does a whole signed batch whose key may not ask. Reads get what they did.
+A signed question at the cap now goes on the log once, within what its node may waste for that application, and past that gets 503.
 
-**What no node can speak for.** A proxy, or the HTTP server for what is not HTTP, may give 400, 401 or 413 by itself, so the SDKs do not count those as for good.
+**What no node can speak for.** A proxy, or the HTTP server for what is not HTTP, may give 400, 401 or 413 by itself, and a batch that names no application gets 401 unread. So the SDKs do not count those as for good.
 And no refusal binds a later change that two thirds of the validators sign, such as new rules, or making that very token an administrator's key.
+
+## Found in attacking the fix
+
+- Brightwater struck out a claim that got 402, since that was now for good, so no later run sent it. It keeps it again, as its guide says (`TestBrightwaterKeepsAClaimThatMayYetBeTaken`, whose row for 402 is as it was).
+- A command with a revoked token exited with 1, as if trying again could help. It exits with 4 again, and still prints its key (`TestACommandWithARevokedTokenExitsAsRefused`).
+- A true signature in base64, or after `0x`, got 401, and a signed batch at a wrong path got 404. A liar could carry either. Both now get `unverified` (`TestAMisspeltSignatureOrBatchGetsNoRefusal`).
+- A bearer's refusal did not hold for its earlier try ([D58](D58-a-bearers-earlier-try.md)), and a create could still [become cheap enough](D35-refused-create-taken-later.md#found-in-attacking-the-fix).

@@ -23,7 +23,7 @@ A refused signed request now goes on the log once, and counts against what its n
 Each revocation leaves a row on the shelf.
 
 **Left.** A 429, a 503 and silence are not final until the signature expires, and do not say that they are. [D56](D56-refusals-that-are-not-final.md) has the rest.
-A node that is sent a bearer token signs for itself, and its refusals are not noted.
+A node that is sent a bearer token signs for itself, and [its refusals are noted too](D58-a-bearers-earlier-try.md).
 
 ## Found in attacking the fix
 

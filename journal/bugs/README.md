@@ -236,6 +236,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D55](D55-misspelt-limit.md): in TypeScript, a misspelt limit was no limit
 - [D56](D56-refusals-that-are-not-final.md): a signed write that got 400, 401, 402 or 413 could still be taken
 - [D57](D57-rewound-list.md): a liar's cursor had an SDK list a result twice
+- [D58](D58-a-bearers-earlier-try.md): a bearer's refusal did not hold for its earlier try, and could outlast its cause
 
 ## Found from outside
 
