@@ -172,3 +172,5 @@ One short run at 4 validators (seed 190942) had 2,141, 895, 1 and 23 s, and brok
 **The documents were held against the frozen list,** promise by promise. Fixes had narrowed five without a known issue, and each now has one, and a test:
 A15 ([D7](bugs/D7-acknowledged-statement-lost.md)), R10 ([H4](bugs/H4-made-up-no.md)), J6 ([E21](bugs/E21-retry-after-holds-all.md)), L6 ([M21](bugs/M21-renewed-market.md)) and R8 ([N17](bugs/N17-changes-strand-an-appeal.md)).
 Four more have a new refusal or wait, which their guides give as a fix's cost: an appeal of an answer that has been overturned (A11), a webhook whose key has ended (A23), a ceremony that lacks five sixths (O4 and O5), and progress with clocks that are over 2 s apart.
+
+**The network that showed X13 was run again** at 7f400de, after its fix and X3's (19 validators, seed 194698). `R17` held in all 16,977 cases. `P8.link` broke 13 times of 43, all by E4, and nothing else but the waived row.

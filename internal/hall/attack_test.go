@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -523,6 +524,38 @@ func TestAReadingThatAPauseDrewOutIsReadAgain(t *testing.T) {
 	c.finish()
 	if q := c.ended[id]; !paid(q) {
 		t.Errorf("it ended after %d of its %d rounds: %s", len(q.Rounds), certificate.FirstRounds, q.Reason)
+	}
+}
+
+// The pauses are over within a minute, and the patience is an hour.
+func TestAnAppealOutlastsPausesInAllItsReadings(t *testing.T) {
+	known.Bug(t, "H37")
+	const paused = 6
+	c, hearings := newCrowd(t, 7, noBench), map[record.HearingID]bool{}
+	c.divide(reads(3), reads(60))
+	id := c.accept()
+	c.slowDown(func(v record.Validator) time.Duration {
+		if v == paused && len(hearings) <= certificate.AppealRounds {
+			return 12 * time.Second
+		}
+		return 0
+	})
+	c.mind = func(d kernel.Duty) conduct {
+		if d.Appeal {
+			hearings[d.Hearing] = true
+		}
+		switch readings := float64(min(len(hearings), certificate.AppealRounds+1)); {
+		case c.lies(d.To):
+			return reads(3)
+		case d.To == paused && readings <= certificate.AppealRounds:
+			return reads(70 + 10*readings)
+		default:
+			return reads(60 + 10*readings)
+		}
+	}
+	c.appeal(id, certificate.Payer)
+	if q := c.end(id); !paid(q) {
+		t.Errorf("after %d rounds and %v it is %s", len(q.Rounds), q.Ended.Clock-q.Asked.Clock, tellOf(q))
 	}
 }
 

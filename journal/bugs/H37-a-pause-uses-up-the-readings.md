@@ -14,4 +14,6 @@ On three seeds of about 3,200 claims, 169, 29 and 209 ended undetermined before 
 
 **Cost.** Those runs took 1 to 10% more seats. A claim on which validators really differ can take all 12 rounds if seats are late in each, which liars can arrange.
 
-**Left.** Rounds are bounded, so a story that is corrected during every one of them still ends as a disagreement.
+**Left.** Rounds are bounded, so a story that is corrected during every one of them still ends as a disagreement. An appeal has only three, and three outside checks lost ten claims in that way, most of them among seven validators with two liars.
+`TestAnAppealOutlastsPausesInAllItsReadings` shows it, and is expected to fail. Nothing foretells the next pause, so any bounded number of readings can be spoiled.
+We tried lending an appeal the rounds that its first answer did not need. The check of its record then refused the fourth reading, since three is a rule and a promise, and we left that as it is.
