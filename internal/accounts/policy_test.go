@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -221,5 +223,45 @@ func TestAHoldersPoliciesAreFoundWithoutReadingOthers(t *testing.T) {
 		if got := fmt.Sprint(slices.Collect(s.books.HeldBy(publicOf("ada"), from))); got != want {
 			t.Errorf("from %q she holds %s", from, got)
 		}
+	}
+}
+
+// Two policies have the same terms, which change twice. One hears each closure's true beginning. The other hears it moved as far
+// as a doubt allows, though not across a change, which no count lets pass. Whatever that one settles, both must pay alike.
+func TestWhatIsSettledInDoubtIsWhatIsOwed(t *testing.T) {
+	t.Parallel()
+	random, settled, inDoubt := rand.New(rand.NewPCG(6, 0)), 0, 0
+	hours := func(most int) time.Duration { return time.Duration(random.IntN(most+1)) * time.Hour }
+	for history := range 40 {
+		s, changes := newStage(t), []time.Duration{10*day + hours(12), 13*day + hours(12)}
+		for _, policy := range []string{"true", "moved"} {
+			s.create(policy, "")
+			for i, from := range changes {
+				s.want(taken, s.request("insurer", record.Amend, policy, fmt.Sprintf(`{"params":{"payout":%d},"from":%s}`, 70+60*i, in(from))))
+			}
+		}
+		s.pass(30 * day)
+		for range 12 {
+			began, lasted := 7*day+3*day*time.Duration(random.IntN(3))+hours(10), 60+60*float64(random.IntN(2))
+			earlier, later := hours(2), hours(2)
+			if random.IntN(3) > 0 || slices.ContainsFunc(changes, func(at time.Duration) bool { return (at - began).Abs() <= earlier+later }) {
+				earlier, later = 0, 0
+			}
+			ask := s.ask("moved")
+			ask.Doubt = contract.Doubt{Earlier: int64(earlier.Seconds()), Later: int64(later.Seconds())}
+			got := must(s.books.Settle(ask, closed(ask, began+[]time.Duration{earlier, 0, -later}[random.IntN(3)], lasted)))
+			s.books.Ended(ask)
+			if got.InDoubt {
+				inDoubt++
+				continue
+			}
+			settled++
+			if got.Paid != s.settle(s.ask("true"), began, lasted).Paid {
+				t.Fatalf("in history %d, a closure that began at %v was paid %+v", history, began, got)
+			}
+		}
+	}
+	if inDoubt == 0 || settled < inDoubt {
+		t.Errorf("%d claims were settled, and %d were not", settled, inDoubt)
 	}
 }
