@@ -47,28 +47,34 @@ Among 100, 85% of the slowest 2% waited for targeted claims, most of which were 
 
 ## New liars
 
-The stealthy have three more [tactics](../docs/BENCHMARKS.md), for the attacks that the reviews found. Each ran once as `stealth` among 40, on seed 8201, and none has run at 400.
-No answer was wrong, no clear claim ended undetermined, and no limit was missed. The report does not grade beginnings; `TestEachLiarDoesWhatItSays` checks that none is moved.
+The stealthy have seven more [tactics](../docs/BENCHMARKS.md), for the attacks that the reviews found. Each ran once as `stealth` among 40, on seed 8201, and none has run at 400.
+No clear claim ended undetermined, and no limit was missed. Only `drag` had any answer wrong, 0.04%. The report does not grade beginnings; `TestEachLiarDoesWhatItSays` checks that none is moved.
 
 | tactic | the attacks of | p99, s | seats |
 |---|---|---|---|
-| `redate` | H6, H8, H10 and H36 | 28.7 | 10.7 |
+| `redate` | H6, H8, H10, H36 and H38 | 28.7 | 10.7 |
 | `cling` | H3 | 24.8 | 9.0 |
 | `trickle` | H32 | 29.9 | 18.5 |
+| `blur` | H2 | 27.1 | 12.9 |
+| `plant` | H34 and H35 | 34.2 | 17.3 |
+| `decoy` | H39 | 28.1 | 15.9 |
+| `drag` | H37 | 29.1 | 17.8 |
 
-`pull` and `ambush` already made the attacks of H15 and H4. Those on articles, and those by an asker who shops for a draw, are staged only in `internal/hall`: the scenarios' templates have no articles, and their `risk` is too small to shop for.
+`pull` and `ambush` already made the attacks of H15 and H4. In H40 liars only try their luck on each fresh draw, as a `sleeper` does, but fresh draws take a change of validators, which the simulator cannot make.
+H35 and H40 need draws that come a few times in a billion, and H39 an award made for it, so only the tests of `internal/certificate` show those succeed on the old rules. An asker who shops for a draw is staged only in `internal/hall`.
 
 ## The kernel
 
-Five of the six [explorations](kernel.md#exploring-it) were run, and passed. **That of two thresholds on one hearing, which is the largest, was not finished.** It was stopped after 27 minutes on a busy machine, and had found nothing by then.
+All six [explorations](kernel.md#exploring-it) were run after the last change to the count, and passed. That of two thresholds took 16 minutes on four cores, and over 7 GB.
 
-| what may happen | commit | states | transitions |
-|---|---|---|---|
-| every step of an appeal a side | `10d9c1f` | 347,369 | 7,468,010 |
-| two appeals a side, with "nothing reported" | `abdefd0` | 194,704 | 2,286,342 |
-| reading again, and parking | `abdefd0` | 72,567 | 846,024 |
-| two questions on one docket | `abdefd0` | 196,326 | 3,913,810 |
-| two questions in order of submission | `abdefd0` | 192,884 | 3,868,266 |
+| what may happen | states | transitions |
+|---|---|---|
+| every step of an appeal a side | 352,973 | 7,588,478 |
+| two appeals a side, with "nothing reported" | 275,910 | 3,240,678 |
+| reading again, and parking | 124,273 | 1,447,156 |
+| two thresholds on one hearing | 1,474,298 | 31,103,050 |
+| two questions on one docket | 196,532 | 3,915,987 |
+| two questions in order of submission | 193,126 | 3,870,461 |
 
-The fuzzer found nothing in five minutes on one worker, which was only 1,887 whole runs. Of 74 planted faults, four failed no test at first. Three needed a sharper case, and one named the wrong test.
-Those four, and one more that was added, are now caught. Eleven of the faults lie where the kernel's own tests do not reach, and each names the test that catches it.
+The fuzzer found nothing in four minutes on four workers, which was 6,723 whole runs. Of the first 74 planted faults, four failed no test at first. Three needed a sharper case, and one named the wrong test.
+Those four are now caught. Some of the faults lie where the kernel's own tests do not reach, and each names the test that catches it.

@@ -30,6 +30,7 @@ And a claim on which the honest divided evenly ended undetermined.
 A claim is settled only if it stands alike to every incident throughout both doubts, and otherwise ends undetermined (`Books.hangsOnADoubt`). So a hearing that is over can take any beginning that is not outvoted, and one rule does for `Firm` and `Last`.
 
 **Tests.** `TestNoPaymentRestsOnABeginningInDoubt`, `TestACountRecordsWhatDoubtItLeaves`, and four planted faults. The even division was half of the marked test, and is now a case of the second.
+`TestWhatIsSettledInDoubtIsWhatIsOwed` holds random histories against a twin policy that hears the true beginnings.
 
 **Cost.** A round and an incident each have a new field. A claim at the edge of a doubtful incident's hours ends undetermined each time that it is made, where it was a close call. Doubt needs honest validators
 who differ on a beginning, or are missing. In a network of under 150, an even division leaves one though nobody is away.

@@ -34,6 +34,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H38](H38-liars-answer-before-the-honest.md): liars and a slip moved a beginning while honest seats were still reading
 - [H39](H39-decoy-numbers.md): decoy numbers voided a clear claim whose award reads text
 - [H40](H40-fresh-draws-spend-the-risk.md): each fresh draw had its stage's whole share of the risk again
+- [H41](H41-the-wronged-wait-longer.md): at 400 validators, `wronged` misses its limit on the wait
 
 ## Payments and prices
 

@@ -3,11 +3,13 @@ package sim
 import (
 	"bytes"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/dice"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
@@ -164,6 +166,18 @@ func TestNoCheaterIsPaid(t *testing.T) {
 	s := must(parse(string(scenarios.Source("cheaters"))).With(scenario.Overrides{Validators: 100, Rate: 100, Duration: 20 * time.Second}))
 	if r := play(t, s, options()); r.CheatersPaid > 0 || r.LiarActs[scenario.Cheat] < r.FraudClaims {
 		t.Errorf("%d of %d cheaters were paid, after %d lies", r.CheatersPaid, r.FraudClaims, r.LiarActs[scenario.Cheat])
+	}
+}
+
+// It shows only at the full size and length. The run is fixed by its seed, but any change
+// of steering gives it another course, and one seed in three keeps the limit. So a pass is no error.
+func TestTheWrongedWaitNoLongerThanTheirLimit(t *testing.T) {
+	known.Long(t)
+	known.BugByTiming(t, "H41")
+	runtime.GOMAXPROCS(min(4, runtime.GOMAXPROCS(0))) // It has a process to itself, but not the machine.
+	s := must(parse(string(scenarios.Source("wronged"))).With(scenario.Overrides{Seed: new(int64(8101))}))
+	if r := play(t, s, options()); slices.Contains(r.Missed, "wait_p99_s") {
+		t.Errorf("the p99 wait is %.1f s", *r.WaitP99)
 	}
 }
 
