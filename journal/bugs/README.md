@@ -164,6 +164,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-28](ST-28-twin-votes-beside-the-older.md): a copy of a validator voted beside its original
 - [ST-29](ST-29-liar-excused-beside-a-slow-donor.md): after a recovery, one liar could cost a restored node its vote records and events
 - [ST-30](ST-30-lie-outlasts-its-liar.md): one lie in a roll call kept a rebooted network waiting after the liar had stopped
+- [ST-31](ST-31-replaced-key-votes-in-the-next-epoch.md): a replaced key's vote for an emergency order counted in the next epoch
 
 ## Keys, changes and recoveries
 

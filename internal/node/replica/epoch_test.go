@@ -64,3 +64,26 @@ func TestAtABoundaryOldKeysAndOldSharesStopCounting(t *testing.T) {
 		t.Error("the restarted replica differs")
 	}
 }
+
+// A vote for an emergency order has no signature but its batch's, and waits a block like any request.
+func TestAStolenKeysVoteDoesNotWaitItsWayIntoTheNextEpoch(t *testing.T) {
+	s := begin(t)
+	vote := func(v int) []byte {
+		order := record.OrderBody{Validator: record.Validator(v), Action: record.Suspend, Target: "app"}
+		request := record.Request{Kind: record.Order, Body: order.Encode()}
+		request.Sign(s.network, s.keys[v])
+		return s.entry(v, record.Records{Requests: []record.Request{request}})
+	}
+	s.block(vote(3), s.carry(s.ask("k")))
+	s.must(s.Begin(s.replaceKeys(), uint64(len(s.log)+1)))
+	s.enter(vote(0), vote(1))
+	if s.hall.Books().Suspended("app") {
+		t.Fatal("two validators of four made an order, with a key that had been replaced")
+	}
+	if s.EndedCount() == 0 && s.hall.Question(record.QuestionFor("app", "k")) == nil {
+		t.Error("a request that another validator carried was lost at the boundary")
+	}
+	if replies := s.enter(vote(3)).Effects.Replies; !s.hall.Books().Suspended("app") {
+		t.Errorf("the new key's vote made no order: %+v", replies)
+	}
+}

@@ -50,6 +50,11 @@ func (l *lobby) admit(entry []byte, batch record.Batch) *record.Batch {
 	return &batch
 }
 
+// dismiss drops what these validators carried. Their keys have been replaced, and may have been stolen.
+func (l *lobby) dismiss(carriers []record.Validator) {
+	l.batches = slices.DeleteFunc(l.batches, func(b record.Verified) bool { return slices.Contains(carriers, b.From) })
+}
+
 // restore takes the entries of a sealed checkpoint, whose signatures were checked when they came.
 func (l *lobby) restore(entries [][]byte) error {
 	for _, entry := range entries {

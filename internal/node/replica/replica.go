@@ -142,6 +142,7 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 		if applied.Block.Change, err = r.begin(block.Epoch); err != nil {
 			return Applied{}, err
 		}
+		r.lobby.dismiss(applied.Block.Change.NewKeys)
 	}
 	if err := r.collect(block, &applied.Block, &written); err != nil {
 		return Applied{}, err
