@@ -49,7 +49,7 @@ func (s *server) publish(ctx context.Context, in *publishInput) (*client.Templat
 	if err != nil {
 		return nil, err
 	}
-	template, err := s.template(ctx, &templateInput{Name: parsed.Ref()})
+	template, err := s.showTemplate(parsed.Ref())
 	if err != nil {
 		return nil, err
 	}
@@ -62,19 +62,22 @@ type templateInput struct {
 }
 
 func (s *server) template(ctx context.Context, in *templateInput) (*client.Template, error) {
-	var t *accounts.Template // It never changes.
-	var versions []*accounts.Template
-	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
-		if t = h.Books().Template(in.Name); t != nil {
-			versions = h.Books().Versions(t.Parsed().Name)
-		}
-		return t != nil
-	})
-	if err != nil {
+	if err := s.sync(ctx); err != nil {
 		return nil, err
 	}
+	return s.showTemplate(in.Name)
+}
+
+func (s *server) showTemplate(name string) (*client.Template, error) {
+	var t *accounts.Template // It never changes.
+	var versions []*accounts.Template
+	s.backend.Read(func(h *hall.Hall) {
+		if t = h.Books().Template(name); t != nil {
+			versions = h.Books().Versions(t.Parsed().Name)
+		}
+	})
 	if t == nil {
-		return nil, refuse(http.StatusNotFound, "path.name", "no template is named %q; publish it first", in.Name)
+		return nil, refuse(http.StatusNotFound, "path.name", "no template is named %q; publish it first", name)
 	}
 	shown := &client.Template{Name: t.Name, Owner: t.Owner, Source: string(t.Source), Risk: t.Parsed().Risk}
 	shown.About, shown.TakesLinks = t.Parsed().About, t.Parsed().TakesLinks()

@@ -51,7 +51,7 @@ func (l *lastBlock) Sync(ctx context.Context) error {
 // A recovery could give that block up, though most disks are left.
 func TestNothingIsToldOfTheLogsNewestBlock(t *testing.T) {
 	n := newNetwork(t)
-	for _, target := range []string{"/v1/questions/" + n.ask("open"), "/v1/questions", "/v1/contracts/none"} {
+	for _, target := range []string{"/v1/questions/" + n.ask("open"), "/v1/questions", "/v1/contracts/none", "/v1/templates/port_closure"} {
 		reply, request := httptest.NewRecorder(), httptest.NewRequest("GET", target, nil)
 		request.Header.Set("Authorization", "Bearer "+token)
 		api.New(n.config, &lastBlock{node: n.nodes[0]}).ServeHTTP(reply, request)

@@ -23,6 +23,9 @@ What a node gives only as it last saw it, such as its height and the standings, 
 
 **Cost.** Events come a block later, which in an idle network can be a second. A read of anything unsealed waits for two nonces, where it waited for one.
 
+An independent review found that a template was still read with no wait, since it never changes. But a recovery could give up the block that took it, and its name then go to other terms.
+It now waits like the rest, so a node that is cut off no longer serves it. The test in `internal/api` has that route too.
+
 ## Left
 
 If over two thirds of the validators lose their disks, lie or are left out, a recovery can give up blocks that were served, and cannot show whether there were any.
