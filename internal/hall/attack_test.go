@@ -559,6 +559,35 @@ func TestAnAppealOutlastsPausesInAllItsReadings(t *testing.T) {
 	}
 }
 
+// The one honest validator that a count lacks is back about when the patience ends, and reads a correction that the others did not see.
+func TestASeatThatReturnsAtTheEndOfThePatienceDoesNotMakeADisagreement(t *testing.T) {
+	t.Parallel()
+	const late, patience = 6, 90 * time.Second
+	claim := func(away time.Duration, appealed bool) *certificate.Question {
+		c := newCrowd(t, 7, noBench, func(cfg *hall.Config) { cfg.Patience = patience })
+		c.divide(reads(3), reads(60))
+		id := c.ask("over-48", "kessa")
+		if appealed {
+			c.answer(id)
+			c.appeal(id, certificate.Payer)
+		}
+		c.block()
+		c.behave(late, conduct{answer: "down"})
+		c.run(away)
+		c.divide(reads(3), reads(70))
+		c.slowDown(func(record.Validator) time.Duration { return 4 * time.Second })
+		c.behave(late, conduct{})
+		return c.end(id)
+	}
+	for away := patience - 6*time.Second; away < patience+3*time.Second; away += blockTime {
+		for _, appealed := range []bool{false, true} {
+			if q := claim(away, appealed); q.Cause == certificate.Disagreement || !paid(q) && away < patience-time.Second {
+				t.Errorf("after %v away, and appealed=%v, it is %s", away, appealed, tellOf(q))
+			}
+		}
+	}
+}
+
 // With a predicate, the median tries only 16 answers. Liars who fill those cost seats, and not the claim. This passes.
 func TestLiarsWhoFillTheMediansTriesCostOnlySeats(t *testing.T) {
 	l := newLedgerHall(t, 100, func(cfg *hall.Config) { cfg.Steering.BenchShare = 0 })

@@ -31,7 +31,7 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 		return accounts.Refuse(accounts.Full, "network", "its validators are far behind with their work; retry in a few seconds")
 	}
 	limits := h.limits(ask)
-	if !ask.HasPlace && h.steering.Crowded(h.books.Payer(ask), ask.Yield.Of(limits.Patience)) {
+	if !ask.HasPlace && h.crowded(ask, ask.Yield.Of(limits.Patience)) {
 		return accounts.Refuse(accounts.Full, "application", "too many of its questions are waiting to be heard; retry in a few seconds")
 	}
 	return func() {
@@ -44,6 +44,12 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 		}
 		h.kernel.Ask(q, ask.Case, ask.Size, ask.HeadStart)
 	}, nil
+}
+
+// crowded holds a watch only to the queue that there is. Nobody is given a receipt for what it asks, or is there to ask again.
+func (h *Hall) crowded(ask *accounts.Ask, patience certificate.Clock) bool {
+	payer := h.books.Payer(ask)
+	return h.steering.Crowded(payer, patience) || ask.App != accounts.Watcher && h.steering.Overbooked(payer, ask.Template.Name, patience)
 }
 
 // limits returns a new question's. What a watch asks is heard afresh, since a

@@ -10,7 +10,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -302,22 +301,9 @@ func TestAQuarantineDoesNotUseUpTheWaitForLinks(t *testing.T) {
 // Three of seven are honest, and apply each block 20 s late. The count needs one of them.
 func TestValidatorsThatAreBehindAreLetFinish(t *testing.T) {
 	t.Parallel()
-	const late = int(20 * time.Second / blockTime)
 	c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.Patience = 15 * time.Second })
 	c.allAnswer(`{"hours": 60}`)
-	held := map[int][]record.Verified{}
-	c.tamper = func(b *hall.Block) {
-		height := int(b.Height)
-		b.Batches = append(slices.DeleteFunc(b.Batches, func(batch record.Verified) bool {
-			if batch.From < 3 {
-				held[height+late] = append(held[height+late], batch)
-			}
-			return batch.From < 3
-		}), held[height]...)
-	}
-	for range 2 * late { // Each block needs a seal, which shows how far they have got.
-		c.mustTake(record.Request{Kind: record.Create, App: "payer", Subject: "plain", Body: fmt.Appendf(nil, `[{"id": "p%d", "params": {"threshold": 1}}]`, c.hall.Now().Height)})
-	}
+	c.lagBehind(20*time.Second, func(v record.Validator) bool { return v < 3 })
 	id := c.ask("over-48", "gale")
 	if c.finish(); !paid(c.ended[id]) {
 		t.Errorf("it was not paid: %s", c.ended[id].Reason)
@@ -394,12 +380,12 @@ func TestAQueueThatNeverEndsKeepsNoQuestionForEver(t *testing.T) {
 	c.end(id)
 }
 
-// Nobody lies, and nothing is down. A story's number grows until 100 s after the claim, and every version of it pays. Starved
-// validators get to the pages up to 30 s apart, so each reading is divided, until its readings or its patience are used up.
+// Nobody lies, and nothing is down. A story's number grows for minutes after the claim, and every version of it pays. Starved
+// validators get to the pages up to 45 s apart, so each reading is divided, for longer than the patience or than all the readings would take.
 func TestStarvedValidatorsAnswerAClaimOnAGrowingStory(t *testing.T) {
-	known.Bug(t, "V17")
-	claim := func(apart time.Duration) *certificate.Question {
-		c := newCrowd(t, 16, func(cfg *hall.Config) { cfg.Patience = 90 * time.Second })
+	t.Parallel()
+	claim := func(apart, grows, patience time.Duration) *certificate.Question {
+		c := newCrowd(t, 16, func(cfg *hall.Config) { cfg.Patience = patience })
 		c.allAnswer("silent") // so the stage only reveals for them
 		id, asked, due := c.ask("over-48", "gale"), c.now, map[time.Time][]kernel.Duty{}
 		for c.ended[id] == nil && c.now.Sub(asked) < time.Hour {
@@ -409,23 +395,27 @@ func TestStarvedValidatorsAnswerAClaimOnAGrowingStory(t *testing.T) {
 					c.say(0, duty.To, record.Records{Excuses: []record.Excuse{{Hearing: duty.Hearing, Trouble: record.Slow}}})
 				}
 			}
-			version := min(c.now.Sub(asked), 100*time.Second) / (10 * time.Second)
+			version := min(c.now.Sub(asked), grows) / (10 * time.Second)
 			for _, duty := range due[c.now] {
 				c.sit(duty, reads(float64(50+5*version)), record.Salt{byte(duty.To)})
 			}
 		}
 		return c.ended[id]
 	}
-	if prompt, starved := claim(0), claim(2*time.Second); paid(prompt) && !paid(starved) {
-		t.Errorf("prompt validators pay it, but after %d readings and %v it is %s", len(starved.Rounds), starved.Ended.Clock-starved.Asked.Clock, tellOf(starved))
+	for patience, grows := range map[time.Duration]time.Duration{90 * time.Second: 100 * time.Second, 40 * time.Minute: 30 * time.Minute} {
+		for _, apart := range []time.Duration{0, 2 * time.Second, 3 * time.Second} {
+			if q := claim(apart, grows, patience); !paid(q) {
+				t.Errorf("with seats %v apart, after %d readings and %v it is %s", apart, len(q.Rounds), q.Ended.Clock-q.Asked.Clock, tellOf(q))
+			}
+		}
 	}
 }
 
 // As in the story divided_and_withheld, two liars say that their models are down and three withhold their reveals. Corrections
-// divide every reading but the last that is allowed, which is kept for the two's return. If the honest are slow to read, the count
-// is given up over 20 s after its call, and without that reading.
+// divide every reading but the last that is allowed, which is kept for the two's return. If the honest are slow to read, the
+// withholding shows over 20 s after the call.
 func TestADividedCountThatIsGivenUpLateHasTheReadingThatWasKept(t *testing.T) {
-	known.Bug(t, "V11")
+	t.Parallel()
 	claim := func(takes time.Duration) *certificate.Question {
 		c := newCrowd(t, 16)
 		c.allAnswer("silent") // so the stage only reveals for them
@@ -449,7 +439,127 @@ func TestADividedCountThatIsGivenUpLateHasTheReadingThatWasKept(t *testing.T) {
 		}
 		return c.ended[id]
 	}
-	if prompt, slow := claim(0), claim(25*time.Second); paid(prompt) && !paid(slow) {
+	if prompt, slow := claim(0), claim(25*time.Second); !paid(prompt) || !paid(slow) {
 		t.Errorf("prompt validators pay it at reading %d, but after %d slow readings it is %s", len(prompt.Rounds), len(slow.Rounds), tellOf(slow))
+	}
+}
+
+// lagBehind has some validators apply every block so late, and runs until that shows. It returns a function that ends the lag.
+func (c *crowd) lagBehind(late time.Duration, lags func(record.Validator) bool) (catchUp func()) {
+	held, blocks := map[uint64][]record.Verified{}, uint64(late/blockTime)
+	c.tamper = func(b *hall.Block) {
+		b.Batches = append(slices.DeleteFunc(b.Batches, func(batch record.Verified) bool {
+			if lags(batch.From) && blocks > 0 {
+				held[b.Height+blocks] = append(held[b.Height+blocks], batch)
+			}
+			return lags(batch.From) && blocks > 0
+		}), held[b.Height]...)
+	}
+	for range 2 * blocks { // Each block needs a seal, which shows how far they have got.
+		c.mustTake(record.Request{Kind: record.Create, App: "payer", Subject: "plain", Body: fmt.Appendf(nil, `[{"id": "p%d", "params": {"threshold": 1}}]`, c.hall.Now().Height)})
+	}
+	return func() { blocks = 0 }
+}
+
+// The count needs one of three validators that are 20 s behind, and the story grows faster than that.
+// They stay behind for longer than all the readings would take, but not for as long as the patience.
+func TestTheLastReadingOfAMovingStoryWaitsForStarvedValidators(t *testing.T) {
+	t.Parallel()
+	for _, appealed := range []bool{false, true} {
+		c := newCrowd(t, 7, noBench, func(cfg *hall.Config) { cfg.AppealWindow = time.Minute })
+		c.allAnswer(`{"hours": 50}`)
+		var id record.QuestionID
+		if appealed {
+			id = c.accept()
+		}
+		starved, began := true, c.now
+		catchUp := c.lagBehind(20*time.Second, func(v record.Validator) bool { return v < 3 })
+		c.mind = func(d kernel.Duty) conduct {
+			version := c.now.Sub(began) / (10 * time.Second)
+			if starved && d.To < 3 {
+				version += 2
+			}
+			return reads(float64(50 + 5*version))
+		}
+		if appealed {
+			c.appeal(id, certificate.Payer)
+		} else {
+			id = c.ask("over-48", "gale")
+		}
+		c.run(20 * time.Minute)
+		starved = false
+		catchUp()
+		if q := c.end(id); !paid(q) {
+			t.Errorf("with appealed=%v, after %d readings it is %s", appealed, len(q.Rounds), tellOf(q))
+		}
+	}
+}
+
+// One site is false for good. Some models believe it, and the rest find that the sources conflict, whenever they look.
+// Prompt readings could all fall within one correction, so they are made. Slow ones cannot.
+func TestSitesThatConflictForGoodAreNotReadFiveTimesSlowly(t *testing.T) {
+	t.Parallel()
+	for takes, want := range map[time.Duration]int{0: 5, 18 * time.Second: 3} {
+		c := newCrowd(t, 16, noBench)
+		c.slowDown(func(record.Validator) time.Duration { return takes })
+		c.mind = func(d kernel.Duty) conduct {
+			if d.To%2 == 0 {
+				return conduct{answer: "conflict", mixed: true}
+			}
+			return conduct{answer: `{"hours": 3}`, mixed: true}
+		}
+		if q := c.end(c.ask("over-48", "gale")); q.Cause != certificate.Disagreement || len(q.Rounds) != want {
+			t.Errorf("after %d readings of %v it is %s; want %d readings", len(q.Rounds), takes, tellOf(q), want)
+		}
+	}
+}
+
+// A second reading needs no seal, so nothing else on a quiet log shows that an honest seat is paused as it is called.
+// It then takes as long as the others, and the count needs it.
+func TestASeatThatIsPausedAtItsCallIsNotTakenToWithhold(t *testing.T) {
+	t.Parallel()
+	const mistaken, paused = 3, 9
+	c, again := newCrowd(t, 10, noBench), false
+	c.slowDown(func(record.Validator) time.Duration { return 16 * time.Second })
+	c.allAnswer(`{"hours": 60}`)
+	c.claim(1, 20)
+	c.finish()
+	c.mind = func(d kernel.Duty) conduct {
+		if d.Repeat && !again {
+			again, c.down[paused] = true, true
+		}
+		if c.lies(d.To) || d.To == mistaken || d.To == paused && !d.Repeat {
+			return reads(3)
+		}
+		return reads(60)
+	}
+	id := c.ask("over-48", "gale")
+	for !again {
+		c.block()
+	}
+	c.run(17 * time.Second)
+	c.behave(paused, conduct{})
+	if q := c.end(id); !paid(q) {
+		t.Errorf("it is %s", tellOf(q))
+	}
+}
+
+// The count needs a seat that says that it is slow, and then that it has stopped, for pages that are down for a moment.
+// A proposer puts the two on the log the other way round.
+func TestAnOldWordThatASeatIsSlowDoesNotHideThatItHasStopped(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.Patience = time.Minute })
+	back := c.hall.Now().Clock + 10*time.Second
+	c.mind = func(d kernel.Duty) conduct {
+		if d.To == 2 && c.hall.Now().Clock < back {
+			c.say(1, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.NoPages}, {Hearing: d.Hearing, Trouble: record.Slow}}})
+		}
+		if c.lies(d.To) || d.To == 2 && c.hall.Now().Clock < back {
+			return conduct{answer: "silent"}
+		}
+		return reads(60)
+	}
+	if q := c.end(c.ask("over-48", "gale")); !paid(q) {
+		t.Errorf("it is %s", tellOf(q))
 	}
 }

@@ -275,6 +275,8 @@ func (s *stage) sit(duty kernel.Duty, c conduct, salt record.Salt) {
 		return
 	case "junk":
 		vote = record.Vote{0xff, 0xff}
+	case "conflict":
+		vote = t.Pack(contract.SourcesConflict)
 	case "nothing", "withhold":
 		vote = t.Pack(contract.NothingReported)
 	default:

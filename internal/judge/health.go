@@ -2,6 +2,7 @@ package judge
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -122,7 +123,7 @@ func (j *Judge) probes() (fetches []*Fetch, calls []*Call) {
 	return fetches, calls
 }
 
-// health returns a report if the validator's state has changed, or is due to be repeated.
+// health returns a report if the validator has yet to give one, or its state has changed, or is due to be repeated.
 func (j *Judge) health() []record.Health {
 	var now record.Health
 	if backlog := j.Backlog(); backlog >= leastBacklog {
@@ -140,11 +141,12 @@ func (j *Judge) health() []record.Health {
 	case j.web.down:
 		now.Trouble = record.NoPages
 	}
-	news := now.Trouble != j.said.Trouble || now.Backlog > 2*j.said.Backlog || now.Backlog == 0 && j.said.Backlog > 0 && j.now.Sub(j.saidAt) >= 2*tick
+	news := j.saidAt.IsZero() || now.Trouble != j.said.Trouble || now.Backlog > 2*j.said.Backlog || now.Backlog == 0 && j.said.Backlog > 0 && j.now.Sub(j.saidAt) >= 2*tick
 	if !news && (now == record.Health{} || j.now.Sub(j.saidAt) < record.HealthEvery) {
 		return nil
 	}
 	j.said, j.saidAt = now, j.now
+	now.Slots = uint16(min(j.calls.limit, math.MaxUint16))
 	return []record.Health{now}
 }
 

@@ -74,6 +74,10 @@ func (s *stage) restart() {
 	recall := func(_ record.HearingID, c record.Commitment) *judge.Grounds { return s.disk[c] }
 	s.judge = judge.New(judge.Config{Self: self, Secret: secret, Slots: s.slots, Recall: recall})
 	s.fetches, s.calls, s.wakeAt = nil, map[time.Duration][]*judge.Call{}, time.Time{}
+	s.judge.OnTick(s.now())
+	if said := s.judge.Ready().Records.Health; !slices.Equal(said, []record.Health{{Slots: uint16(min(s.slots, 1<<16-1))}}) {
+		panic(fmt.Sprint("a judge should begin by saying how many slots it has, and said ", said))
+	}
 }
 
 func (s *stage) now() time.Time { return epoch.Add(s.clock) }

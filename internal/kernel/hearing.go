@@ -275,7 +275,9 @@ func (k *Kernel) Excuse(from record.Validator, e record.Excuse, asOf uint64) {
 	if !seated || e.Trouble == record.Well || e.Trouble >= record.Offline || asOf < h.is.Resumed {
 		return
 	}
-	if seat := &h.is.Record.Seats[i]; seat.Committed == 0 && seat.Trouble != e.Trouble {
+	seat := &h.is.Record.Seats[i]
+	stale := e.Trouble == record.Slow && seat.Trouble != record.Well // One that has stopped says no more until it is called again.
+	if seat.Committed == 0 && seat.Trouble != e.Trouble && !stale {
 		seat.Trouble = e.Trouble
 		h.copy = nil
 		k.touch(h)

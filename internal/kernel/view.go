@@ -222,6 +222,79 @@ func (q *Question) Repeats() (n int) {
 	return n
 }
 
+// Spare counts the readings that may still follow its present one.
+func (q *Question) Spare() int { return q.is.Record.RoundsLeft() - 1 }
+
+// A Trend is what a question's readings show of its pages, taken together.
+// Validators who really differ do so in much the same way each time.
+type Trend struct {
+	// Seats are some of the latest reading's, and New are those of them whose reports have trebled their support since the one before.
+	Seats, New int
+	// Conflicts are when the readings were called in which over a fifth of the seats found that the sources conflict.
+	Conflicts []certificate.Moment
+}
+
+// Moving reports whether the pages have changed between the last two readings, by the word of over a third of the seats.
+func (t Trend) Moving() bool { return 3*t.New > t.Seats }
+
+// Trend compares the question's readings. The present one counts once it has seats.
+func (q *Question) Trend() (t Trend) {
+	var earlier, latest sample
+	add := func(h *certificate.Hearing) {
+		earlier, latest = latest, q.sample(h)
+		if 5*latest.support(q.asked, contract.SourcesConflict) > latest.seats {
+			t.Conflicts = append(t.Conflicts, h.Called)
+		}
+	}
+	for _, r := range q.is.Record.Rounds {
+		add(r.Hearing)
+	}
+	if q.hearing.Seats() > 0 && !q.hearing.OnWordings() {
+		add(&q.hearing.is.Record)
+	}
+	t.Seats, t.New = latest.seats, latest.newSince(q.asked, earlier)
+	return t
+}
+
+// A sample is the first seats of a reading that have revealed. A draw is in random order, so a few speak for all.
+type sample struct {
+	answers []contract.Answer
+	giving  map[int]int // seats, by answer
+	seats   int
+}
+
+const sampledSeats = 24
+
+func (q *Question) sample(h *certificate.Hearing) sample {
+	s := sample{answers: h.Answers(q.asked.Template()), giving: map[int]int{}}
+	for i := 0; i < len(h.Seats) && s.seats < sampledSeats; i++ {
+		if vote := int(h.Seats[i].Vote); vote > 0 {
+			s.giving[vote-1]++
+			s.seats++
+		}
+	}
+	return s
+}
+
+func (s sample) support(c *contract.Case, answer contract.Answer) (n int) {
+	for vote, seats := range s.giving {
+		if c.Alike(answer, s.answers[vote]) {
+			n += seats
+		}
+	}
+	return n
+}
+
+// newSince counts the seats whose reports have trebled their support.
+func (s sample) newSince(c *contract.Case, earlier sample) (n int) {
+	for vote, seats := range s.giving {
+		if a := s.answers[vote]; a.Inconclusive() == "" && s.support(c, a)*earlier.seats >= 3*earlier.support(c, a)*s.seats {
+			n += seats
+		}
+	}
+	return n
+}
+
 // An Open is a copy of a question that has not ended, with what it waits for.
 // A round that is under way is the last of its rounds, and has no verdict or has wordings to come.
 type Open struct {

@@ -84,6 +84,7 @@ func (b *Batch) pack(data []byte) []byte {
 	flags |= packList(p, hasHealth, b.Health, func(r *Health) {
 		p.fixed(byte(r.Trouble))
 		p.number(uint64(min(max(r.Backlog.Milliseconds(), 0), math.MaxInt32)))
+		p.number(uint64(r.Slots))
 	})
 	flags |= packList(p, hasCommits, b.Commits, func(r *Commit) {
 		packStep(p, &commit, r.Hearing)

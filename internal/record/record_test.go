@@ -36,7 +36,7 @@ func fullBatch() *Batch {
 			Wording: []byte(`[12]`), Evidence: []Evidence{{Source: 2, Address: "http://a.example/1", ReadAt: 5, Passage: "12 hours", Cut: true}},
 		}}},
 		Excuses: []Excuse{{Hearing: 4, Trouble: NoModel}},
-		Health:  []Health{{Trouble: NoPages, Backlog: 1500 * time.Millisecond}},
+		Health:  []Health{{Trouble: NoPages, Backlog: 1500 * time.Millisecond, Slots: 384}},
 		Shares:  []Share{{Height: 6, Signature: []byte("share")}},
 		Nonces:  []Nonce{{5}},
 		Spent:   []Spent{{App: "insurer", Since: time.Hour, Tokens: Tokens{Input: 1 << 40, Output: 7}}},

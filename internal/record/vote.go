@@ -236,6 +236,7 @@ type Health struct {
 	_       struct{} `cbor:",toarray"`
 	Trouble Trouble
 	Backlog time.Duration // how long new work would wait for its model; sent in whole milliseconds
+	Slots   uint16        // calls that its model can take at once, or 0 if it does not say
 }
 
 // An Excuse is trouble with one subject alone. Unless it is [Slow], its sender

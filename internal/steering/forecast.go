@@ -185,7 +185,7 @@ func (o outlook) suffice(v *survey, t *certificate.Tally) (enough, covered bool)
 	}
 	wide := v.Seats() > wideCall && v.expected() > v.Seats()/8
 	// Where opinion is divided, no bar is in sight, and waiting for the slowest would gain nothing.
-	return enough || wide, covered || o.seen > 0 && v.count[hidden] > 4*v.count[awaited]
+	return enough || wide, covered || o.seen > 0 && v.count[hidden] > 0 && v.count[hidden]+v.count[answered] > 4*v.count[awaited]
 }
 
 // next returns the seats of the lowest higher rung that should decide, or 0 if those present can reach none.

@@ -29,6 +29,8 @@ func newGauge(guess Clock) *gauge {
 	return &gauge{Usual: guess, Recent: slices.Repeat([]Clock{guess}, mostFromABlock)}
 }
 
+func (g *gauge) isGuess() bool { return len(g.Recent) <= 2*mostFromABlock }
+
 func (g *gauge) observe(delay Clock) { g.samples = append(g.samples, min(max(delay, 0), longestDelay)) }
 
 // settle keeps an even spread of this block's samples. The median is taken across blocks,

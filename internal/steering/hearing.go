@@ -52,7 +52,7 @@ func (s *Steering) steer(h *kernel.Hearing) {
 	if p.Queued {
 		s.k.NoteQueue(h, p.Looked.Clock)
 	}
-	p.Looked, p.Queued = s.now, false
+	p.Looked, p.Queued, s.latestTrend = s.now, false, nil
 	s.k.Hush(h, kernel.Hush{})
 	s.k.Ration(h)
 	if s.seeksPassage(h, &p) {
@@ -216,6 +216,10 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		p.Alarm = s.now.Clock + 1
 		return
 	}
+	if rest := s.rest(h, waiting); rest > 0 {
+		s.k.Park(h, s.now.Clock+rest, record.Slow)
+		return
+	}
 	if h.Seats() == 0 {
 		p.Sure = slices.ContainsFunc(waiting, func(q *kernel.Question) bool { return s.startsSure(h, q) })
 	}
@@ -231,7 +235,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		if s.outOfPatience(v, p, waiting) {
 			return
 		}
-	case s.hasTimeToRepeat(waiting...) && s.readsAgain(v, p, want, waiting[0]):
+	case s.readsAgain(v, p, want, waiting[0]) && s.hasTimeToRepeat(h, p, waiting...):
 		if v.expected() <= v.count[answered]/4 {
 			s.k.Repeat(h)
 		}
@@ -273,65 +277,11 @@ func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Questio
 	})
 	p.Stuck = certificate.Moment{}
 	s.k.Seat(v.Hearing, seats, spare)
+	s.k.Demand() // On a quiet log, nothing else would show that a seat has yet to see its call.
 }
 
 // wideCall is as many seats as it is worth calling before asking whether the pages were moving.
 const wideCall = 64
-
-// readsAgain reports whether the same draw should read the subject again. While a correction passes
-// through the sites, seats differ by when they looked. More of them would differ too, but a moment later all agree.
-func (s *Steering) readsAgain(v *survey, p *plan, want want, q *kernel.Question) bool {
-	t := q.Tally()
-	if !q.MayRepeat() || t.Stands {
-		return false
-	}
-	wide := want.seats > max(v.Seats(), min(wideCall, v.Validators()-1))
-	outOfStep := (wide || want.hopeless) && 2*v.mixed > v.count[answered] && (q.Repeats() == 0 || v.Seats() <= 2*wideCall)
-	heard := v.Seats() == v.Validators() && v.expected() == 0 && !s.inQueue(v) && (v.count[away] == 0 || s.doesWithoutTheAway(v, q))
-	stuck := want.hopeless || heard && t.Revealed > t.Agreed.Len()
-	return outOfStep && q.Repeats() < s.settings.Repeats || stuck && s.deservesAnother(v.Hearing, p, q)
-}
-
-// doesWithoutTheAway reports whether a divided count has waited long enough for seats that may be liars, and that
-// it would not need if the rest came to agree. It keeps one reading for their return, when they will see later pages.
-func (s *Steering) doesWithoutTheAway(v *survey, q *kernel.Question) bool {
-	t, repeats := q.Tally(), s.settings.Repeats
-	if v.Appeal() {
-		repeats = certificate.AppealRounds - 1
-	}
-	return t.Revealed >= t.Needs.Top().Bar && q.Repeats()+1 < repeats && s.now.Clock >= v.Called().Clock+record.LongTask
-}
-
-// hasTimeToRepeat reports whether some questions all have the patience left for another reading. The models' queues
-// never cost one its second. But they earn it no more, or a question that divides the validators would lengthen them.
-func (s *Steering) hasTimeToRepeat(waiting ...*kernel.Question) bool {
-	return !slices.ContainsFunc(waiting, func(q *kernel.Question) bool {
-		return s.now.Clock >= q.Deadline()-q.Queued()*Clock(oneIf(q.Repeats() > 0))
-	})
-}
-
-// mostVersions is how many a hearing may meet, of pages that are being corrected. Answers that scatter more widely would do so again.
-const mostVersions = 4
-
-// deservesAnother reports whether a count that is about to fail should be read again instead. A correction
-// need leave no sign, since each seat's own sites may be in step. So a divided count has a second reading, and
-// one whose seats agree on what is owed, and differ only on the facts, has more. One that a fault drew out may use every round.
-func (s *Steering) deservesAnother(h *kernel.Hearing, p *plan, q *kernel.Question) bool {
-	switch t := q.Tally(); {
-	case !q.MayRepeat() || s.settings.Repeats == 0 || t.Upholds || mostVersions*t.Agreed.Len() < t.Revealed || !s.hasTimeToRepeat(q):
-		return false
-	case (t.Hopeless || t.Verdict == certificate.Split) && s.drawnOut(h, p):
-		return true
-	default:
-		return q.Repeats() == 0 || q.Repeats() < s.settings.Repeats && t.SameRuling >= ballot.Strictness{TwoThirds: true}.Floor(t.Revealed)
-	}
-}
-
-// drawnOut reports whether a hearing has had to wait for some of its seats, or for the log. Those seats read later pages than the rest.
-func (s *Steering) drawnOut(h *kernel.Hearing, p *plan) bool {
-	halted := s.now.Age(h.Called()) - (s.now.Clock - h.Called().Clock)
-	return !p.Stuck.IsZero() || h.WasParked() || halted > shortPause
-}
 
 // dropsText reports whether to stop weighing texts that are not finding favour. The first is dropped
 // quickly, since others follow. The last are dropped once a call is wide enough to outvote a third of liars nine times in ten.

@@ -6,6 +6,7 @@
 //	steering.go    the order of things in a block
 //	settings.go    every number that can be tuned
 //	hearing.go     the next move in one hearing
+//	repeats.go     when the same draw reads again
 //	forecast.go    how many seats will probably be enough
 //	passages.go    who is asked to explain an answer
 //	turns.go       which hearings may be under way, and when new questions are refused
@@ -32,11 +33,12 @@ type Clock = certificate.Clock
 
 // A Steering belongs to one kernel. It is changed only within a block.
 type Steering struct {
-	k        *kernel.Kernel
-	settings Settings
-	is       state
-	now      certificate.Moment
-	latest   survey
+	k           *kernel.Kernel
+	settings    Settings
+	is          state
+	now         certificate.Moment
+	latest      survey
+	latestTrend *kernel.Trend // for one look at a hearing
 }
 
 type state struct {
@@ -46,6 +48,7 @@ type state struct {
 	Lag                         Clock      // how long roll calls have lately waited for stragglers
 	Present                     int
 	Pressure                    Clock // the middle validator's backlog
+	Slots                       int   // the middle validator's, or 0 until enough have said
 	Saturated                   Clock // until when the models are taken to be working as fast as they can
 	Reviewed, Resumed, Demanded Clock // when each was last done
 
@@ -65,7 +68,6 @@ type plan struct {
 	Alarm    Clock              // when to look at it again unasked
 	Payer    string             // in whose name it is under way; none if it is kept only to be shared
 	Entered  Clock              // since when
-	Sequel   bool               // it carries on the work of another, as a repeat or on wordings
 	Looked   certificate.Moment // when it was last looked at,
 	Queued   bool               // and whether it then stood in the models' queues
 	Awaits   uint64             // the bits of the validators that it expects, so that few are looked at when one leaves

@@ -25,7 +25,7 @@ type lane struct {
 	_       struct{} `cbor:",toarray"`
 	Live    int      // those that are under way
 	Stay    Clock    // for how long they have lately been, on average
-	Rate    int      // at which they have lately left, in an hour, sequels aside
+	Rate    int      // at which they have lately left, in an hour, less the repeats and wordings that took their places
 	Left    int      // how many have in this block
 	Next    Clock    // the place of the first that is due and still parked, or 0
 	Owed    int      // turns that new hearings have given up to older ones, in this block
@@ -79,8 +79,9 @@ func (s *Steering) room(l *lane, capacity int) int {
 
 // admit lets a hearing be under way, in a payer's name.
 func (s *Steering) admit(h *kernel.Hearing, p *plan, payer string) {
-	p.Payer, p.Entered, p.Sequel = payer, s.now.Clock, h.OnWordings() || h.Waiting()[0].Repeats() > 0
-	s.lane(payer).Live++
+	l, sequel := s.lane(payer), h.OnWordings() || h.Waiting()[0].Repeats() > 0
+	p.Payer, p.Entered = payer, s.now.Clock
+	l.Live, l.Left = l.Live+1, l.Left-oneIf(sequel)
 	s.is.Live++
 }
 
@@ -91,7 +92,7 @@ func (s *Steering) dismiss(p *plan) {
 	}
 	l := s.lane(p.Payer)
 	l.Stay += (s.now.Clock - p.Entered - l.Stay) / stayMemory
-	l.Live, l.Left = l.Live-1, l.Left+oneIf(!p.Sequel)
+	l.Live, l.Left = l.Live-1, l.Left+1
 	s.is.Live--
 	p.Payer = ""
 }
@@ -207,18 +208,55 @@ func (s *Steering) busiest(l *lane) bool { return l.Live*len(s.is.Lanes) >= s.is
 // over half of its patience, or take memory that an older one waits for.
 func (s *Steering) Crowded(payer string, patience Clock) bool {
 	l := s.is.Lanes[payer]
-	return l != nil && (l.Cramped || s.expectedWait(payer, l) > min(patience/2, longestQueue))
+	return l != nil && (l.Cramped || s.expectedWait(payer, l) > longestWait(patience))
+}
+
+func longestWait(patience Clock) Clock { return min(patience/2, longestQueue) }
+
+// What a hearing costs shows only afterward, so the door prices each as a dear one: it needs a sure count, and each
+// seat holds a slot for each of its sites, for as long as a whole reading takes.
+const (
+	dearSeats, usualSites = 24, 3
+	// A little is taken however short the patience, and no more than untimedQueue while the time of a reading is a guess.
+	shortestQueue, untimedQueue = 30 * time.Second, 2 * time.Minute
+)
+
+// Overbooked reports whether a payer has more hearings than the network is known to be able to end in time, either by the
+// rate at which it has lately ended them, or by its slots. A burst, or what an outage stores up, is in before any queue shows it.
+func (s *Steering) Overbooked(payer, template string, patience Clock) bool {
+	l, within := cmp.Or(s.is.Lanes[payer], new(lane)), max(longestWait(patience), shortestQueue)
+	all, reading, validators := s.inHand(payer, l), firstReading, s.k.Roster().Size()
+	if s.is.Slots == 0 || l.timeFor(all) <= within {
+		return false
+	}
+	if g := s.is.Reading[template]; g != nil && !g.isGuess() {
+		reading = max(reading, g.Usual)
+	} else {
+		within = min(within, untimedQueue)
+	}
+	others := min(s.is.Live-l.Live, all*len(s.is.Lanes)) // The models serve the applications in turn.
+	each := reading * Clock(min(dearSeats, validators)*usualSites) / Clock(validators*s.is.Slots)
+	return each*Clock(all+others) > within
+}
+
+// inHand counts a payer's hearings that are under way, or wait only for their draws or their turns.
+func (s *Steering) inHand(payer string, l *lane) int {
+	return l.Live + s.k.Queued(payer) + s.k.Undrawn(payer)
+}
+
+// timeFor is how long some hearings take to leave, at the lane's rate.
+func (l *lane) timeFor(hearings int) Clock {
+	return min(time.Hour/Clock(max(l.Rate, 1)), longestQueue) * Clock(hearings)
 }
 
 // expectedWait is how long a payer's line will take. While the models work as fast as they can, hearings that are under
-// way wait too, and a burst is in before any queue shows it. It is then how long all that the payer has will take.
+// way wait too. It is then how long all that the payer has will take.
 func (s *Steering) expectedWait(payer string, l *lane) (wait Clock) {
-	queued := s.k.Queued(payer)
 	if !s.dark() { // An outage alone is no reason to refuse.
-		wait = l.Stay * Clock(queued) / Clock(max(l.Live, s.share(s.capacity())))
+		wait = l.Stay * Clock(s.k.Queued(payer)) / Clock(max(l.Live, s.share(s.capacity())))
 	}
-	if all := l.Live + queued + s.k.Undrawn(payer); s.now.Clock < s.is.Saturated && s.busiest(l) && all > s.k.Roster().Size() {
-		wait = max(wait, min(time.Hour/Clock(max(l.Rate, 1)), longestQueue)*Clock(all))
+	if all := s.inHand(payer, l); s.now.Clock < s.is.Saturated && s.busiest(l) && all > s.k.Roster().Size() {
+		wait = max(wait, l.timeFor(all))
 	}
 	return wait
 }

@@ -20,6 +20,7 @@ type Validator struct {
 	Health   record.Health
 	Reported Clock  // when it last gave its health,
 	AsOf     uint64 // and the last block that it had applied then
+	Slots    int    // that it last said its model has
 	Away     bool   // it is absent, or in trouble
 	Left     uint64 // the height at which it last went away
 	Returned Clock  // when it last started, or came back from trouble or from more than a short pause
@@ -56,7 +57,7 @@ func (s *Steering) Hear(batch *record.Batch) {
 	if batch.Height > v.AsOf {
 		v.Reported, v.AsOf = now.Clock, batch.Height
 	}
-	v.Health = batch.Health[n-1]
+	v.Health, v.Slots = batch.Health[n-1], cmp.Or(int(batch.Health[n-1].Slots), v.Slots)
 }
 
 // A rollCall is a height that every validator had to sign, and when half of them had.
@@ -97,6 +98,7 @@ func (s *Steering) callRoll() (leavers uint64) {
 		s.is.RollCall, s.is.RollCalls = call.Height, s.is.RollCalls[1:]
 	}
 	var backlogs []Clock
+	var slots []int
 	s.is.Present = 0
 	for number, v := range s.members {
 		if s.now.Clock > v.Reported+healthLapses {
@@ -117,12 +119,19 @@ func (s *Steering) callRoll() (leavers uint64) {
 		if v.Away || v.Health.Backlog > 0 {
 			v.Hindered = s.now.Clock
 		}
+		if v.Slots > 0 {
+			slots = append(slots, v.Slots)
+		}
 		if !v.Away {
 			s.is.Present++
 			backlogs = append(backlogs, v.Health.Backlog)
 		}
 	}
-	s.is.Pressure = 0
+	s.is.Pressure, s.is.Slots = 0, 0
+	if len(slots) > 2*ballot.Liars(s.k.Roster().Size()) { // The middle one is then within what the honest say.
+		slices.Sort(slots)
+		s.is.Slots = slots[len(slots)/2]
+	}
 	if len(backlogs) > 0 && !s.dark() {
 		slices.Sort(backlogs)
 		middle := min(len(backlogs)/2, len(backlogs)-1-ballot.Liars(s.k.Roster().Size())) // Liars may be most of those present.
@@ -140,6 +149,15 @@ func (s *Steering) latelyRunning(h *kernel.Hearing, number record.Validator) boo
 // behind reports whether one is absent only for want of processors: it has gone on applying blocks since it fell behind.
 func (s *Steering) behind(h *kernel.Hearing, number record.Validator) bool {
 	return s.is.Validators[number].Advanced > s.is.Validators[number].Current && s.latelyRunning(h, number)
+}
+
+// starved reports whether the network is strained, or over a twentieth of the validators are behind.
+func (s *Steering) starved(h *kernel.Hearing) bool {
+	behind := 0
+	for number := range s.members {
+		behind += oneIf(s.behind(h, number))
+	}
+	return s.strained() || 20*behind > s.k.Roster().Size()
 }
 
 // manyStraggle reports whether over a twentieth are applying blocks, and have yet to reach a height.

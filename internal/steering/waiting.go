@@ -127,7 +127,7 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 	})
 	age, until := s.now.Clock-h.Called().Clock, deadline(waiting)
 	switch {
-	case s.startsOver(v, waiting), withheld && s.readsAgainEarly(h, p, waiting):
+	case s.startsOver(v, waiting), withheld && s.readsAgainInstead(h, p, waiting):
 		s.k.Repeat(h)
 		return false
 	case withheld, s.k.Deserted(h) && waiting[0].CanDoWithout():
@@ -152,14 +152,6 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 		p.Alarm = s.now.Clock + checkEvery
 	}
 	return true
-}
-
-// readsAgainEarly reports whether a divided count that is about to be given up has yet to reach the
-// moment from which it [Steering.doesWithoutTheAway]. They could not complete it, so it need not wait for that.
-func (s *Steering) readsAgainEarly(h *kernel.Hearing, p *plan, waiting []*kernel.Question) bool {
-	t := waiting[0].Tally()
-	divided := t.Revealed >= t.Needs.Top().Bar && t.Revealed > t.Agreed.Len() && !t.Stands
-	return divided && s.now.Clock < h.Called().Clock+record.LongTask && s.hasTimeToRepeat(waiting...) && s.deservesAnother(h, p, waiting[0])
 }
 
 // startsOver reports whether a hearing that has lost validators should have a fresh draw. That uses a round, of

@@ -103,10 +103,12 @@ and which test shows it. Those that are still open are in the README's [known is
 - [V13](V13-a-sites-rate-used-up-patience.md): claims that waited for a site's rate were given up, and a link could be passed over for it
 - [V15](V15-a-queue-without-end.md): seats that reported a queue could keep a question open for ever
 - [V16](V16-anothers-crowd.md): an application could make another pay for its crowd of parked questions
-- [V17](V17-starved-validators-read-far-apart.md): starved validators read a changing story far apart, and seem to disagree
+- [V17](V17-starved-validators-read-far-apart.md): starved validators read a changing story far apart, and seemed to disagree
 - [V18](V18-a-site-passed-for-a-line.md): a site could pass its own delays off as the validator's rate, for ever
 - [V19](V19-three-applications-kept-a-site.md): three applications could keep a site from a fourth
 - [V25](V25-liars-set-the-backlog.md): liars could shut the door while honest models were down
+- [V26](V26-slow-after-stopped.md): an old word that a seat was slow hid that it had stopped
+- [V27](V27-paused-at-its-call.md): a seat that was paused as it was called was named as withholding
 
 ## Evidence
 

@@ -32,21 +32,21 @@ With five of sixteen starved, 0.03% of the clear claims got no answer, for reaso
 Their clients had been refused by two nodes, and had probably had a third's receipt in the same moment. The lab's clients now wait for such a claim. No test stages that.
 A run after that had no violation, refused 27%, and again left 0.03% of the clear claims without an answer. A later run traced such losses to [V17](V17-starved-validators-read-far-apart.md).
 
-**Still open.** A burst into a network that has had no queue gets in whole, since nothing yet shows what the models can do. It is answered, but late: those four took up to twelve minutes, with a patience of one or less.
-Questions on sites that hang are late in the same way, since they use up their patience only in their turns.
-Before the models' queues stopped counting, of 1,000 fresh random scenarios three had questions open when their drain ended (720348, 720860 and 720874), and none failed otherwise. With a longer drain all three ended, with no violation.
-`TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime` is the first, and is expected to fail. There the models end a hearing in about three seconds. The door refuses 92%, but some 40 questions get in at the start, and 17 more as an outage of the models empties their queues.
+**A burst into an idle network.** That still got in whole, since no queue had yet shown what the models could do, and so did all that came during an outage. The four bursts took up to twelve minutes, with a patience of one or less.
+Of 1,437 fresh random scenarios, seven had questions open when their drain ended. Three doors that went only by queues and rates were tried, and none cured that.
 
-Since then more trials outlast their drain, because what was given up is now heard to its end. Of 437 fresh ones, many with two payers, four did (1030080, 1030082, 1030193 and 1030293), and none failed otherwise. With a longer drain all four ended, with no violation.
-Two of them end in time if the queues count. Earlier forms of the same fixes had 3 fail of 222, 2 of 221 and 4 of 482. One of the last, 1020144, still loses 17 of 158 clear claims of one kind with the default pages and models. There two of seven validators withhold, so a sure count needs all five of the others to agree.
+Now each validator reports its slots. A question is refused if its application has more hearings than the network is known to be able to end in time, by either its slots or its recent rate (`Steering.Overbooked`).
+What a hearing will cost is not known, so by slots each is priced as a dear one. The rate now leaves out hearings that only gave way to a repeat.
+Of the 1,961 questions that the swarm's trial 720874 took, 1,657 were open at the end of its drain. It now takes about 100, and ends them with 90 s to spare.
 
-Three stricter doors were tried on the first three scenarios, and none was kept.
+**Its tests.** `TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime`, in `internal/lab/sim`, holds two of the four bursts to the checker's limit on each stage. 720874 and 1030193 are among the swarm's past failures.
+The test of a burst that outlasts its patience now has the validators overstate their slots, so that the burst still gets in.
 
-| the door | what came of it |
-|---|---|
-| shuts when saturated models fail | all three still failed |
-| allows a wait of a minute, for ten | all three still failed, and a scenario that passes had 44% refused, for 9% |
-| does that, and takes only 20 hearings for each validator until a rate is known | 720860 passed, with 94% refused, though that network answers nearly all of them in time. The other two still failed |
+That first test used to play the trial 720348, which now passes. But it does so on only 7 of 12 seeds, and for another reason than its burst: with 17 questions spread evenly over its 87 s, it still fails on 4 of 24.
+Its sites conflict, a third of its validators lie and a third are paused, and five readings and two outages take about as long as its drain.
 
-Validators could report what their models can do. That was not built. It would shorten the four bursts, but by arithmetic it would not cure 720348 or 720874: at a committee's calls for each question, they let in about 5 s and 30 s
-of work, and `outage` must take about as much as the second. Their real cost, of calling everyone and of appeals, is ten times that, and shows only afterward.
+**Its cost.** A health report is a byte or two longer, and each validator sends one as it starts. COST
+An outage is now a reason to refuse, once it has stored up both ten minutes of the application's usual traffic (or half its patience) and more than the slots could clear in that time.
+
+**What no door can know.** It cannot foresee that models will be slower than they have been, that most validators overstate their slots, or that a site will hang. What it took is then answered late, and is not given up.
+A watch's questions, and those of a holder that has none open, are not held to the slots. Nobody is there to send the first again, and the second must not be shut out ([M10](M10-a-payer-shuts-out-its-claimants.md)).

@@ -16,9 +16,16 @@ And a count whose missing seats stand in the models' queues is not read again, w
 A withheld reveal shows after about 12 s. If the seats that were away could not complete the count, it was given up then, after one reading. Now it is read again at that moment.
 The story `divided_and_withheld` shows it, and the trial is among the swarm's past failures. With the default pages and models, its story lost 87 clear claims in one run before this, and none after.
 
-**Left.** A count that is given up in that way later than 20 s after its call does not get the reading that was kept. Giving it that was tried, and left 111 questions of the swarm's past failure 19385 open at the end of its drain.
-`TestADividedCountThatIsGivenUpLateHasTheReadingThatWasKept` shows it, and is expected to fail. Corrections divide a claim's first four readings. Prompt validators pay it at the fifth.
-If they take 25 s to read, it ends after the fourth, undetermined as a disagreement.
+**A third cause.** A count that was given up in that way later than 20 s after its call did not get the reading that was kept, so slow validators lost a claim that prompt ones paid.
+Now it gets that reading whenever the withholding shows. `TestADividedCountThatIsGivenUpLateHasTheReadingThatWasKept` shows it.
 
-That trial ends 10 s before its drain does, and by luck: of seven other seeds, four left a question or two open before this fix. Its two sites conflict for good, and each reading takes about 30 s.
-Its questions may have five readings and then three on appeal, after up to 90 s in an outage and its queue. Waiting less for benched seats in a new reading was tried. It ended the trial no sooner, and was not kept.
+That had been tried before, and left 111 questions of the swarm's past failure 19385 open at the end of its drain. The trial passed only by luck: 6 of 12 seeds left some open. It was slow for four reasons.
+
+- Some of its sites conflict for good. Each seat then looks four times, so a reading takes 20 to 30 s, and a question had up to nine to no purpose. Now sites that have conflicted in three readings, over more than a minute,
+  are not read again unless the reports are changing (`TestSitesThatConflictForGoodAreNotReadFiveTimesSlowly`). Stopping after two readings, or after three however quick, lost claims on a story whose sites were 12 s apart. This rule lost no more there.
+- A commitment that came after the others was not closed until the silent liars were overdue, though its answer might have ended the reading. Now it is closed at once if few seats are still awaited.
+- The door went by the rate at which first readings ended, though many only gave way to another ([V1](V1-no-door.md)).
+- A seat that had stopped could be taken to be still at work ([V26](V26-slow-after-stopped.md)).
+
+MARGIN
+Reading again from 20 s on without the seats that are merely late was tried too. It ended the trial no sooner, and lost more claims on that story.

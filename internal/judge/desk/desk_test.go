@@ -2,6 +2,7 @@ package desk
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -26,7 +27,11 @@ func sitting(t *testing.T, web Web, m Model) (*Desk, chan record.Records) {
 
 func assigned(dir string, web Web, m Model, duty kernel.Duty) (*Desk, chan record.Records) {
 	sent := make(chan record.Records, 16)
-	d := New(judge.Config{Slots: 16}, web, m, notebookIn(dir), func(r record.Records) { sent <- r })
+	d := New(judge.Config{Slots: 16}, web, m, notebookIn(dir), func(r record.Records) {
+		if r.Len() > 1 || !slices.Equal(r.Health, []record.Health{{Slots: 16}}) { // which every judge begins with
+			sent <- r
+		}
+	})
 	duty.Matter = &kernel.Matter{Hearing: 7, Case: must(must(delays.Bind(nil)).Ask(nil)), Asker: new(certificate.Question), Thrifty: true}
 	d.Assign(1, []kernel.Duty{duty})
 	return d, sent

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 )
 
@@ -18,9 +19,9 @@ type overloadTally struct {
 }
 
 // tallyOverload plays a scenario to its end. The lab's checker must find nothing but what is excused.
-func tallyOverload(t *testing.T, source string, excused ...check.Rule) (tally overloadTally) {
+func tallyOverload(t *testing.T, source string, o Options, excused ...check.Rule) (tally overloadTally) {
 	t.Helper()
-	sim := must(newSimulation(parse(source), options()))
+	sim := must(newSimulation(parse(source), o))
 	var latest *bulletin
 	for turn := 1; !sim.over(turn); turn++ {
 		latest = sim.advance(latest, turn)
@@ -66,7 +67,7 @@ cluster: {validators: 4, patience: 2m}
 policies: {count: 400, places: 40}
 load: {rate: %d}
 models: {slots: %d, latency: {median: 4s, p99: 12s}}
-faults: {paused: {share: 0}}`, load.rate, load.slots))
+faults: {paused: {share: 0}}`, load.rate, load.slots), options())
 			t.Logf("%d clear claims acknowledged, %d refused; the longest wait was %v", got.acknowledged, got.refused, got.longestWait.Round(time.Second))
 			if n := len(got.outOfPatience); n > 0 {
 				t.Errorf("with no fault at all, %d acknowledged clear claims ended undetermined, such as: %s", n, got.outOfPatience[0].shown.Reason)
@@ -75,21 +76,46 @@ faults: {paused: {share: 0}}`, load.rate, load.slots))
 	}
 }
 
-// A burst is in before any queue shows how little the models can do, and takes them many times the patience.
-// That is late, which is an open bug. But it is no fault, and must cost no answer.
-func TestABurstThatOutlastsItsPatienceInTheModelsQueuesIsAnswered(t *testing.T) {
-	t.Parallel()
-	for validators, rate := range map[int]int{4: 40, 40: 150} {
-		t.Run(fmt.Sprint(validators, " validators"), func(t *testing.T) {
-			t.Parallel()
-			got := tallyOverload(t, fmt.Sprintf(`
+func burst(validators, rate int) string {
+	return fmt.Sprintf(`
 duration: 5s
 drain: 30m
 cluster: {validators: %d, patience: 30s}
 policies: {count: 400, places: 40}
 load: {rate: %d}
 models: {slots: 2, latency: {median: 4s, p99: 12s}}
-faults: {paused: {share: 0}}`, validators, rate), check.EndsInTime)
+faults: {paused: {share: 0}}`, validators, rate)
+}
+
+var burstRates = map[int]int{4: 40, 40: 150} // by validators
+
+// No queue has yet shown how little the models can do. The checker holds what is taken to its patience.
+func TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime(t *testing.T) {
+	t.Parallel()
+	for validators, rate := range burstRates {
+		if got := tallyOverload(t, burst(validators, rate), options()); got.acknowledged == 0 || len(got.outOfPatience) > 0 {
+			t.Errorf("%d validators took %d clear claims, and %d ran out of patience", validators, got.acknowledged, len(got.outOfPatience))
+		}
+	}
+}
+
+// The models can do far less than the validators say, so a burst gets in, and takes them many times the patience.
+// That is no fault, and must cost no answer.
+func TestABurstThatOutlastsItsPatienceInTheModelsQueuesIsAnswered(t *testing.T) {
+	t.Parallel()
+	o := options()
+	o.tap = func(block hall.Block) hall.Block {
+		for _, batch := range block.Batches {
+			for i := range batch.Health {
+				batch.Health[i].Slots = 1000
+			}
+		}
+		return block
+	}
+	for validators, rate := range burstRates {
+		t.Run(fmt.Sprint(validators, " validators"), func(t *testing.T) {
+			t.Parallel()
+			got := tallyOverload(t, burst(validators, rate), o, check.EndsInTime)
 			if n := len(got.outOfPatience); n > 0 || got.longestWait < 5*time.Minute {
 				t.Errorf("%d of %d clear claims ran out of patience, and the longest wait was %v", n, got.acknowledged, got.longestWait)
 			}
@@ -115,7 +141,7 @@ cluster: {validators: 7, patience: 10m}
 policies: {count: 700, places: 70}
 load: {rate: 5}
 models: {slots: 64, latency: {median: 6s, p99: 18s}}
-faults: {paused: {share: 0}, events: `+events+`}`)
+faults: {paused: {share: 0}, events: `+events+`}`, options())
 			var lastEarly time.Duration
 			overtook := 0
 			for _, c := range got.all {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 )
 
@@ -94,13 +93,5 @@ func TestTheRiskAllowsCheatersOnlyInSmallNetworks(t *testing.T) {
 		if allowed := cheatersAllowed(s, 100); (allowed == 0) != none || allowed > 50 {
 			t.Errorf("%d validators may pay %d of 100 cheaters", validators, allowed)
 		}
-	}
-}
-
-// These models can do very little, and nothing shows that before the first questions are in. They are answered after the drain has ended.
-func TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime(t *testing.T) {
-	known.Bug(t, "V1")
-	if err := Draw(720348).Play(t.Context()).Failure; err != nil {
-		t.Error(err)
 	}
 }

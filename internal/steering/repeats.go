@@ -1,0 +1,128 @@
+package steering
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// readsAgain reports whether the same draw should read the subject again. While a correction passes
+// through the sites, seats differ by when they looked. More of them would differ too, but a moment later all agree.
+func (s *Steering) readsAgain(v *survey, p *plan, want want, q *kernel.Question) bool {
+	t := q.Tally()
+	if !q.MayRepeat() || t.Stands {
+		return false
+	}
+	wide := want.seats > max(v.Seats(), min(wideCall, v.Validators()-1))
+	outOfStep := (wide || want.hopeless) && 2*v.mixed > v.count[answered] && (q.Repeats() == 0 || v.Seats() <= 2*wideCall)
+	heard := v.Seats() == v.Validators() && v.expected() == 0 && !s.inQueue(v) && (v.count[away] == 0 || s.doesWithoutTheAway(v, q))
+	stuck := want.hopeless || heard && t.Revealed > t.Agreed.Len()
+	return outOfStep && q.Repeats() < s.settings.Repeats && !s.conflictsForGood(q) || stuck && s.deservesAnother(v.Hearing, p, q)
+}
+
+// doesWithoutTheAway reports whether a divided count has waited long enough for seats that may be liars, and that
+// it would not need if the rest came to agree. It keeps one reading for their return, when they will see later pages.
+func (s *Steering) doesWithoutTheAway(v *survey, q *kernel.Question) bool {
+	t, repeats := q.Tally(), s.settings.Repeats
+	if v.Appeal() {
+		repeats = certificate.AppealRounds - 1
+	}
+	return t.Revealed >= t.Needs.Top().Bar && s.now.Clock >= v.Called().Clock+record.LongTask && (q.Repeats()+1 < repeats || q.Spare() > 1 && s.trend(q).Moving())
+}
+
+// readsAgainInstead reports whether a count that is about to be given up is divided, and has a reading left.
+// Those who are away could not complete it, so none is kept for their return.
+func (s *Steering) readsAgainInstead(h *kernel.Hearing, p *plan, waiting []*kernel.Question) bool {
+	t := waiting[0].Tally()
+	divided := t.Revealed >= t.Needs.Top().Bar && t.Revealed > t.Agreed.Len() && !t.Stands
+	return divided && s.hasTimeToRepeat(h, p, waiting...) && s.deservesAnother(h, p, waiting[0])
+}
+
+// hasTimeToRepeat reports whether some questions all have the patience left for another reading. The models' queues never
+// cost one its second. But they earn it no more, or a question that divides the validators would lengthen them. A reading that
+// a fault drew out need only have begun in time. And while the pages keep moving, it is the readings that are too slow, which is no fault.
+func (s *Steering) hasTimeToRepeat(h *kernel.Hearing, p *plan, waiting ...*kernel.Question) bool {
+	return !slices.ContainsFunc(waiting, func(q *kernel.Question) bool {
+		at := s.now.Clock
+		if s.dividedByFault(h, p, q.Tally()) {
+			at = h.Called().Clock
+		}
+		return at >= q.Deadline()-q.Queued()*Clock(oneIf(q.Repeats() > 0)) && !s.trend(q).Moving()
+	})
+}
+
+// A prompt reading may meet mostVersions of pages that are being corrected. Answers that scatter more widely would do so again.
+const (
+	mostVersions  = 4
+	promptReading = record.LongTask / 2
+)
+
+// deservesAnother reports whether a count that is about to fail should be read again instead. A correction need leave
+// no sign, since each seat's own sites may be in step. So a divided count has a second reading, and one whose seats agree on what
+// is owed, and differ only on the facts, has more. One that a fault drew out, or whose pages keep moving, may use every round.
+func (s *Steering) deservesAnother(h *kernel.Hearing, p *plan, q *kernel.Question) bool {
+	switch t := q.Tally(); {
+	case !q.MayRepeat() || s.settings.Repeats == 0 || t.Upholds || !s.hasTimeToRepeat(h, p, q) || s.conflictsForGood(q):
+		return false
+	case mostVersions*t.Agreed.Len() < t.Revealed:
+		return q.Repeats() == 0 && s.now.Age(h.Called()) > promptReading || s.trend(q).Moving()
+	case q.Repeats() == 0:
+		return true
+	case s.dividedByFault(h, p, t): // Once nothing new comes of it, no reading is begun that the end of the patience may cut short.
+		return q.Repeats() < s.settings.Repeats || s.trend(q).New > 0 || s.now.Clock+2*(s.now.Clock-h.Called().Clock) < q.Deadline()
+	default:
+		return q.Repeats() < s.settings.Repeats && t.SameRuling >= ballot.Strictness{TwoThirds: true}.Floor(t.Revealed) || s.trend(q).Moving()
+	}
+}
+
+// dividedByFault reports whether a count has failed after waiting for some of its seats, or for the log. Those seats read later pages than the rest.
+func (s *Steering) dividedByFault(h *kernel.Hearing, p *plan, t certificate.Tally) bool {
+	halted := s.now.Age(h.Called()) - (s.now.Clock - h.Called().Clock)
+	drawnOut := !p.Stuck.IsZero() || h.WasParked() || halted > shortPause
+	return drawnOut && (t.Hopeless || t.Verdict == certificate.Split)
+}
+
+// trend is costly, and the same for all the questions on a hearing that have been read again.
+func (s *Steering) trend(q *kernel.Question) kernel.Trend {
+	if q.Repeats() == 0 {
+		return kernel.Trend{}
+	}
+	if s.latestTrend == nil {
+		s.latestTrend = new(q.Trend())
+	}
+	return *s.latestTrend
+}
+
+// Sites that have conflicted in so many readings, and for so long, are taken not to be passing a correction on.
+const (
+	lastingConflicts  = 3
+	longestCorrection = time.Minute
+)
+
+// conflictsForGood reports whether they have, and nothing new has come of it. Such readings are the slowest, since each seat looks four times.
+func (s *Steering) conflictsForGood(q *kernel.Question) bool {
+	t := s.trend(q)
+	return len(t.Conflicts) >= lastingConflicts && s.now.Age(t.Conflicts[0]) > longestCorrection && !t.Moving()
+}
+
+// rest returns how long a new reading of moving pages should wait, lest the rounds run out before the pages have settled or the
+// validators have caught up. A first answer spreads its last few over its patience. An appeal holds up
+// its contract, so it keeps only its last, and only while validators are short of processors.
+func (s *Steering) rest(h *kernel.Hearing, waiting []*kernel.Question) Clock {
+	q, left, rest := waiting[0], deadline(waiting)-s.now.Clock, Clock(0)
+	switch {
+	case h.Seats() > 0 || h.OnWordings() || q.Repeats() < 2:
+	case h.Appeal() && s.starved(h):
+		rest = min(left, latestRetry)
+	case !h.Appeal() && !h.WasParked():
+		rest = left >> (2 * q.Spare())
+	}
+	if rest < soonestRetry || !s.trend(q).Moving() {
+		return 0
+	}
+	return rest
+}
