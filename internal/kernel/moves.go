@@ -110,6 +110,9 @@ func (k *Kernel) Repeat(h *Hearing) {
 		r.Subject, o.Parent, shared = o.Subject.Key, nil, false
 	}
 	next := k.call(r, o, again[0].asked, shared)
+	if r.Repeat {
+		next.is.Withheld = h.is.Withheld
+	}
 	for _, q := range again {
 		k.conclude(q, certificate.Repeated, record.Well)
 		k.wait(q, next)

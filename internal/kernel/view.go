@@ -150,6 +150,9 @@ func (h *Hearing) Seat(i int) Seat {
 // Vote returns what a seat revealed, or nil.
 func (h *Hearing) Vote(seat int) record.Vote { return bytes.Clone(h.is.Record.Vote(seat)) }
 
+// Accused reports whether a seat has been said to withhold, in this hearing or in an earlier reading by its draw.
+func (h *Hearing) Accused(seat int) bool { return h.is.Withheld.Has(seat) }
+
 // Explained reports whether any of some seats has given evidence.
 func (h *Hearing) Explained(seats ballot.Set) bool {
 	return slices.ContainsFunc(h.is.Record.Accounts, func(a certificate.Account) bool { return seats.Has(a.Seat) && len(a.Explanation.Evidence) > 0 })
@@ -218,6 +221,18 @@ func (q *Question) Repeats() (n int) {
 	rounds := q.is.Record.Rounds
 	for n < len(rounds) && rounds[len(rounds)-1-n].Count.Verdict == certificate.Repeated {
 		n++
+	}
+	return n
+}
+
+// Unheard counts the latest readings of the present stage in which a seat was called, and said nothing at all.
+func (q *Question) Unheard(seat int) (n int) {
+	rounds := q.is.Record.Rounds
+	for ; n < q.Repeats(); n++ {
+		seats := rounds[len(rounds)-1-n].Hearing.Seats
+		if seat >= len(seats) || seats[seat].Committed > 0 || seats[seat].Trouble != record.Well {
+			break
+		}
 	}
 	return n
 }

@@ -25,7 +25,7 @@ type lane struct {
 	_       struct{} `cbor:",toarray"`
 	Live    int      // those that are under way
 	Stay    Clock    // for how long they have lately been, on average
-	Rate    int      // at which they have lately left, in an hour, less the repeats and wordings that took their places
+	Rate    int      // at which they have lately left, in an hour, less the repeats, wordings and appeals that followed them
 	Left    int      // how many have in this block
 	Next    Clock    // the place of the first that is due and still parked, or 0
 	Owed    int      // turns that new hearings have given up to older ones, in this block
@@ -79,7 +79,7 @@ func (s *Steering) room(l *lane, capacity int) int {
 
 // admit lets a hearing be under way, in a payer's name.
 func (s *Steering) admit(h *kernel.Hearing, p *plan, payer string) {
-	l, sequel := s.lane(payer), h.OnWordings() || h.Waiting()[0].Repeats() > 0
+	l, sequel := s.lane(payer), h.Appeal() || h.OnWordings() || h.Waiting()[0].Repeats() > 0
 	p.Payer, p.Entered = payer, s.now.Clock
 	l.Live, l.Left = l.Live+1, l.Left-oneIf(sequel)
 	s.is.Live++

@@ -73,12 +73,12 @@ func (s *Steering) inQueue(v *survey) bool {
 func (s *Steering) letsFinish(v *survey, p *plan, waiting []*kernel.Question) bool {
 	left := deadline(waiting) - s.now.Clock
 	last := left <= 0 || left <= s.timeToFinish() && v.stopped == 0
-	working, chances := v.excuses-v.stopped+s.seatsBehind(v, last), Clock(mostChances)
+	working, chances := v.excuses-v.stopped+s.seatsBehind(v, waiting[0], last), Clock(mostChances)
 	if left <= 0 || v.stopped > 0 { // Those that have stopped can be called again only by parking.
 		chances = 1
 	}
 	if last {
-		working += max(v.count[silent]-p.Withheld.Len(), 0)
+		working += s.quietlyWorking(v, p, waiting[0], left <= 0)
 	}
 	t := waiting[0].Tally()
 	matter := working > v.stopped || working > 0 && t.Agreed.Len()+working >= t.Needs.Top().Bar
@@ -89,12 +89,25 @@ func (s *Steering) letsFinish(v *survey, p *plan, waiting []*kernel.Question) bo
 	return matter && !s.dark() && s.now.Clock < since+chances*s.timeToFinish()
 }
 
-// seatsBehind counts the seats that will come to their call late, unless it is taken back. At the end
-// of the patience so may any that was lately running, whose pause is no fault that has outlasted it.
-func (s *Steering) seatsBehind(v *survey, last bool) (seats int) {
+// muteAfter is how many readings a seat may let pass without a word, and still be waited for once the patience is over.
+const muteAfter = 3
+
+// quietlyWorking counts the silent seats that may yet be at work.
+func (s *Steering) quietlyWorking(v *survey, p *plan, q *kernel.Question, overdue bool) (seats int) {
 	for i, stance := range v.stances[:v.Seats()] {
 		seat := v.Seat(i)
-		coming := s.behind(v.Hearing, seat.Validator) || last && s.latelyRunning(v.Hearing, seat.Validator)
+		mute := overdue && seat.Committed == 0 && s.is.Validators[seat.Validator].Health.Backlog == 0 && q.Unheard(i) >= muteAfter
+		seats += oneIf(stance == silent && !p.Withheld.Has(i) && !mute)
+	}
+	return seats
+}
+
+// seatsBehind counts the seats that will come to their call late, unless it is taken back. At the end
+// of the patience so may any that was lately running, whose pause is no fault that has outlasted it.
+func (s *Steering) seatsBehind(v *survey, q *kernel.Question, last bool) (seats int) {
+	for i, stance := range v.stances[:v.Seats()] {
+		seat := v.Seat(i)
+		coming := s.behind(v.Hearing, seat.Validator) || last && s.latelyRunning(v.Hearing, seat.Validator) && q.Unheard(i) < muteAfter
 		seats += oneIf(stance == away && seat.Trouble == record.Well && coming)
 	}
 	return seats
@@ -125,13 +138,15 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 		t := q.Tally()
 		return t.Agreed.Len()+worthWaiting >= t.Needs.Top().Bar
 	})
+	if withheld {
+		s.k.Accuse(h, p.Withheld)
+	}
 	age, until := s.now.Clock-h.Called().Clock, deadline(waiting)
 	switch {
 	case s.startsOver(v, waiting), withheld && s.readsAgainInstead(h, p, waiting):
 		s.k.Repeat(h)
 		return false
 	case withheld, s.k.Deserted(h) && waiting[0].CanDoWithout():
-		s.k.Accuse(h, p.Withheld)
 		s.k.GiveUp(h, record.Well)
 		return false
 	case s.inQueue(v):
@@ -197,12 +212,13 @@ func (s *Steering) mayYetPass(v *survey, p *plan, q *kernel.Question) bool {
 }
 
 // findWithholders notes the seats that have stayed silent through their last chance, though on the log
-// and with no queue for all of it. Going away afterward earns no other.
+// and with no queue for all of it. Going away afterward earns no other, and nor does another reading.
 func (s *Steering) findWithholders(v *survey, p *plan) {
 	p.Withheld = ballot.SetOf(v.Seats(), func(i int) bool {
 		seat := v.Seat(i)
 		validator := &s.is.Validators[seat.Validator]
-		return p.Withheld.Has(i) || v.stances[i] == silent && validator.Heard >= p.Stuck.Height && validator.Advanced >= s.lastChanceEnds(seat)
+		hadIt := v.Accused(i) || validator.Heard >= p.Stuck.Height && validator.Advanced >= s.lastChanceEnds(seat)
+		return p.Withheld.Has(i) || v.stances[i] == silent && hadIt
 	})
 }
 
