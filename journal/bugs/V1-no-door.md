@@ -36,7 +36,7 @@ A run after that had no violation, refused 27%, and again left 0.03% of the clea
 Of 1,437 fresh random scenarios, seven had questions open when their drain ended. Three doors that went only by queues and rates were tried, and none cured that.
 
 Now each validator reports its slots. A question is refused if its application has more hearings than the network is known to be able to end in time, by either its slots or its recent rate (`Steering.Overbooked`).
-What a hearing will cost is not known, so by slots each is priced as a dear one. The rate now leaves out hearings that only gave way to a repeat.
+What a hearing will cost is not known, so by slots each is priced as a dear one. The rate is now net of the repeats and appeals that follow, without which the swarm's trial 3 took more than it could end.
 Of the 1,961 questions that the swarm's trial 720874 took, 1,657 were open at the end of its drain. It now takes about 100, and ends them with 90 s to spare.
 
 **Its tests.** `TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime`, in `internal/lab/sim`, holds two of the four bursts to the checker's limit on each stage. 720874 and 1030193 are among the swarm's past failures.
@@ -45,7 +45,7 @@ The test of a burst that outlasts its patience now has the validators overstate 
 That first test used to play the trial 720348, which now passes. But it does so on only 7 of 12 seeds, and for another reason than its burst: with 17 questions spread evenly over its 87 s, it still fails on 4 of 24.
 Its sites conflict, a third of its validators lie and a third are paused, and five readings and two outages take about as long as its drain.
 
-**Its cost.** A health report is a byte or two longer, and each validator sends one as it starts. COST
+**Its cost.** A health report is a byte or two longer, and each validator sends one as it starts. In simulation at 40 validators, `peak`, `outage`, `appeals` and `faults` still refuse nothing. The swarm's worlds, many of which are short of slots, are refused more.
 An outage is now a reason to refuse, once it has stored up both ten minutes of the application's usual traffic (or half its patience) and more than the slots could clear in that time.
 
 **What no door can know.** It cannot foresee that models will be slower than they have been, that most validators overstate their slots, or that a site will hang. What it took is then answered late, and is not given up.

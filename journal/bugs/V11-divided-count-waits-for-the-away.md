@@ -27,5 +27,9 @@ That had been tried before, and left 111 questions of the swarm's past failure 1
 - The door went by the rate at which first readings ended, though many only gave way to another ([V1](V1-no-door.md)).
 - A seat that had stopped could be taken to be still at work ([V26](V26-slow-after-stopped.md)).
 
-MARGIN
+On eight seeds it now ends at least a minute before its drain does, and refuses over half of its questions, where it refused hardly any.
+
+The past failure 1105 proved as lucky: four of six seeds left questions open. Its silent liars had a new last chance of 28 s in each reading, and another after the patience.
+Now a seat that has been seen to withhold gets no other in the same draw's later readings. And once the patience is over, one that has let three readings pass without a word is waited for no longer than usual. On ten seeds nothing is left open.
+
 Reading again from 20 s on without the seats that are merely late was tried too. It ended the trial no sooner, and lost more claims on that story.

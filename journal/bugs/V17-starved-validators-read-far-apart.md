@@ -14,7 +14,7 @@ An appeal has only three, and holds up its contract. It keeps its last for as lo
 So such a claim is now lost only if the story and the want of processors both outlast the patience, or if a new fault spoils the last reading, which nothing can foresee.
 
 **Tests.** `TestStarvedValidatorsAnswerAClaimOnAGrowingStory` and `TestTheLastReadingOfAMovingStoryWaitsForStarvedValidators`, in `internal/hall`. The first now also has seats 45 s apart, and a story that grows for half an hour.
-BENCH
+The run with starved processes was not made again.
 
 **Cost.** A claim on a story that never settles takes twelve readings and its whole patience to end undetermined, where it took five. With a short patience, those readings may outlast it.
 A site that gives new answers each time can cause that for its own application's questions, which pay for it.
