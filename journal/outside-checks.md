@@ -158,9 +158,9 @@ A sixth independent review traced one default run, and made another. **Both fail
 | `P8.link` | 178 | E4 | Each is the trial "link article down past patience". The links were down until the last appeal was decided, no round cited them, and each appeal was lost after over half of its patience. The answer that stood was too high in 94, and too low in 84 |
 | `R17` | 10 | X3 | Every seat that agreed was stopped between its commitment and its reveal, and the story had changed when it was back. In three, some came back with an empty or an old disk |
 | `R17` | 3 | [X13](bugs/X13-recalled-in-an-outage.md), new | They were stopped likewise, but the story never changed. The web was down for 7 s just as they were recalled |
-| `P8.reason` | 1 | E4, and X14, new | Four honest seats passed over links that were down, and two lied. The fifth came back after the patience, and read the correction. It ended in "the validators disagreed", with no second reading |
+| `P8.reason` | 1 | E4, and [X14](bugs/X14-late-seat-makes-a-disagreement.md), new | Four honest seats passed over links that were down, and two lied. The fifth came back after the patience, and read the correction. It ended in "the validators disagreed", with no second reading |
 
-No row forbids a disagreement on a story that changed meanwhile, and these runs had 35. In 19, the first reading took 5 to 38 s, as it does in a fault, and a prompt second one was divided, and was the last. That is X15.
+No row forbids a disagreement on a story that changed meanwhile, and these runs had 35. In 19, the first reading took 5 to 38 s, as it does in a fault, and a prompt second one was divided, and was the last. That is [X15](bugs/X15-a-pause-uses-up-the-second-reading.md).
 Five were appeals whose three readings took from 3 to 56 s each, among faults. The other 11 ended on a reading of under 7 s, with no one cause found.
 
 **The case of H37 was run again.** Its network was the third of seed 294213: `--validators 7 --rate 100 --seed 294215 --faults kill,pause,partition,outage,liars`, here at 01bfed6 and on a busy machine.
@@ -174,3 +174,4 @@ A15 ([D7](bugs/D7-acknowledged-statement-lost.md)), R10 ([H4](bugs/H4-made-up-no
 Four more have a new refusal or wait, which their guides give as a fix's cost: an appeal of an answer that has been overturned (A11), a webhook whose key has ended (A23), a ceremony that lacks five sixths (O4 and O5), and progress with clocks that are over 2 s apart.
 
 **The network that showed X13 was run again** at 7f400de, after its fix and X3's (19 validators, seed 194698). `R17` held in all 16,977 cases. `P8.link` broke 13 times of 43, all by E4, and nothing else but the waived row.
+So were those of X14 and X15 (7 validators, seeds 194700 and 194697), on a draft of their fixes. Each broke only `P8.link`, by E4: 14 times of 45, and 10 of 41. The second had one disagreement where it had 12, and that was in an appeal.

@@ -588,6 +588,33 @@ func TestASeatThatReturnsAtTheEndOfThePatienceDoesNotMakeADisagreement(t *testin
 	}
 }
 
+// A pause spoils the first reading, and a correction the second. With no pause, a divided count has another.
+func TestAReadingThatAPauseSpoiledDoesNotUseUpTheSecond(t *testing.T) {
+	t.Parallel()
+	const paused = 6
+	c, hearings := newCrowd(t, 7, noBench), map[record.HearingID]bool{}
+	c.slowDown(func(v record.Validator) time.Duration {
+		if v == paused && len(hearings) == 1 {
+			return 12 * time.Second
+		}
+		return 0
+	})
+	c.mind = func(d kernel.Duty) conduct {
+		switch hearings[d.Hearing] = true; {
+		case c.lies(d.To):
+			return reads(190)
+		case len(hearings) == 1 && d.To != paused:
+			return reads(60)
+		case len(hearings) == 1 || len(hearings) == 2 && d.To < 5:
+			return reads(30)
+		}
+		return reads(70)
+	}
+	if q := c.end(c.ask("over-48", "kessa")); !paid(q) {
+		t.Errorf("after %d readings it is %s", len(q.Rounds), tellOf(q))
+	}
+}
+
 // With a predicate, the median tries only 16 answers. Liars who fill those cost seats, and not the claim. This passes.
 func TestLiarsWhoFillTheMediansTriesCostOnlySeats(t *testing.T) {
 	l := newLedgerHall(t, 100, func(cfg *hall.Config) { cfg.Steering.BenchShare = 0 })

@@ -254,6 +254,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [X11](X11-parking-loses-passages.md): parking a hearing lost its passages
 - [X12](X12-texts-weighed-on-a-failed-fetch.md): a site that was down for seconds held a claim for its whole patience
 - [X13](X13-recalled-in-an-outage.md): a seat that was recalled in a short outage gave no passage
+- [X14](X14-late-seat-makes-a-disagreement.md): a seat that came back at the end of the patience made a disagreement
+- [X15](X15-a-pause-uses-up-the-second-reading.md): a reading that a pause spoiled used up the second
 
 ## Commands, alerts and the explorer
 
