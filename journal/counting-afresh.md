@@ -65,16 +65,16 @@ H35 and H40 need draws that come a few times in a billion, and H39 an award made
 
 ## The kernel
 
-All six [explorations](kernel.md#exploring-it) were run after the last change to the count, and passed. That of two thresholds took 16 minutes on four cores, and over 7 GB.
+All six [explorations](kernel.md#exploring-it) were run after the last change to the count, and passed. That of two thresholds took 16 minutes on four cores, and over 7 GB. It ran before the latest changes to parking, settling and an appeal's links.
 
 | what may happen | states | transitions |
 |---|---|---|
-| every step of an appeal a side | 352,973 | 7,588,478 |
+| every step of an appeal a side | 386,583 | 8,311,146 |
 | two appeals a side, with "nothing reported" | 275,910 | 3,240,678 |
-| reading again, and parking | 124,273 | 1,447,156 |
+| reading again, and parking | 116,517 | 1,356,978 |
 | two thresholds on one hearing | 1,474,298 | 31,103,050 |
-| two questions on one docket | 196,532 | 3,915,987 |
-| two questions in order of submission | 193,126 | 3,870,461 |
+| two questions on one docket | 196,552 | 3,915,991 |
+| two questions in order of submission | 193,141 | 3,871,842 |
 
 The fuzzer found nothing in four minutes on four workers, which was 6,723 whole runs. Of the first 74 planted faults, four failed no test at first. Three needed a sharper case, and one named the wrong test.
 Those four are now caught. Some of the faults lie where the kernel's own tests do not reach, and each names the test that catches it.
