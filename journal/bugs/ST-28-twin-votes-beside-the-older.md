@@ -29,4 +29,9 @@ That takes an operator who has copied `signed`, moved the address and left the o
 
 No rule for the copy can mend that. To it and to every honest member, an original that is cut off is one that has lost power, and then the copy must vote. So the original would have to stop itself.
 All that it sees is a height that has taken a few rounds, which happens whenever two proposers in a row are down. Every validator would then have to ask two thirds, in each such round, whether its key has started elsewhere.
-That is a roll call of all by all in the ordinary running of the log, and it was judged a greater danger than this bug, without being built. A copy of the machine's memory too would [pass even that](ST-7-old-image.md#left).
+A copy of the machine's memory too would [pass even that](ST-7-old-image.md#left).
+
+**That was built, and not kept.** From round 2 on, a node cast its votes only once two thirds had answered it, and a member answered no run of a key but the last that had made a roll call at that height.
+With three of ten down, the log made 38 blocks in 40 s, as it does without the rule. But answers need a direct link, where votes are relayed. With two of seven down, and one link cut between two of the rest,
+it made 5 blocks and then stood in round 2 for the other 35 s. Without the rule it made 38. So one bad link would halt a log that runs today, to guard against three mistakes of an operator and a liar together.
+It was given up there, before the second vote was staged against it. This is a failed attempt, and no proof that there is no fix.
