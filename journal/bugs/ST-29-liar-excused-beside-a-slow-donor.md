@@ -23,4 +23,14 @@ It asks after a second, and then ever less often, down to every ten minutes. Wha
 
 **Tests.** `TestALiarIsNotExcusedWhileTheDonorWithTheRecordsIsSlow` asserts what it did, after one round of that asking. `TestRecordsThatWereDoneWithoutAreAskedForUntilTheyComeOrExpire` is new, and `TestNoLieGetsThrough` tells its lies there too.
 
-**Cost.** Until they come, the node serves results without those records, and a reader who follows its events passes over the missing ones. Such a reader has to read again.
+**Cost.** Until they come, the node serves results without those records.
+
+## A reader who passed over the gap
+
+An independent review found that a stream or a webhook at such a node went past the missing events in silence, and so never got them.
+
+**Fix.** While a height from before a recovery is lacking, the node gives no events from before it (`replica/archive.go`). A page gets 503, a stream ends, and a webhook waits. Results alone, and all that comes after the gap, are served.
+
+**Test.** `TestNoReaderPassesOverEventsThatAreStillAskedFor`, in `internal/node/replica`, fails without the fix.
+
+**Cost.** If the one disk kept its records for less long than this node does, they never come. Readers from before the gap then wait until it is older than this node's `keep_records`, or its operator lowers that.

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -74,12 +76,36 @@ func (r *Replica) Before(owner string, seq uint64, visit func(seq uint64, result
 func (r *Replica) Notices(ended, height uint64, visit func(ended, height uint64, notices []record.Notice) bool) error {
 	newest := r.Now().Height
 	sealed, err := r.stored().LastSealed()
-	if err != nil {
+	if err = cmp.Or(err, r.checkWhole(ended, height)); err != nil {
 		return err
 	}
 	return r.store.Notices(ended, height, func(n store.Notices) bool {
 		return (n.Height < newest || n.Height <= sealed) && visit(n.Ended, n.Height, n.List)
 	})
+}
+
+var errAwaited = errors.New("it has yet to get some events from before a recovery; ask another node, start later, or ask for results alone")
+
+// checkWhole fails if notices from a place on are still being asked for, since a reader would pass over them for good.
+//
+// That is only before a recovery, when one disk may have them all. Others that a snapshot came
+// without are lacked by an honest donor too, and so are older than some operator keeps them.
+func (r *Replica) checkWhole(ended, height uint64) error {
+	if r.Recovered == nil || r.Recovered() < max(height, 1) {
+		return nil
+	}
+	if ended > 0 {
+		after := uint64(math.MaxUint64)
+		if err := r.store.After(ended-1, func(last store.Result) bool { after = last.Location.Height + 1; return false }); err != nil {
+			return err
+		}
+		height = max(height, after)
+	}
+	lacking, err := r.store.NextLacking(height)
+	if lacking > 0 && lacking <= r.Recovered() {
+		return errAwaited
+	}
+	return err
 }
 
 // OnContract visits a contract's results by rank, sealed or not: from above the

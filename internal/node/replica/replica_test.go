@@ -205,6 +205,35 @@ func TestABlocksEventsAreToldOnceAnotherFollowsIt(t *testing.T) {
 	}
 }
 
+// The height of the second result is stored as a snapshot leaves one whose donors had no notices for it.
+func TestNoReaderPassesOverEventsThatAreStillAskedFor(t *testing.T) {
+	s := begin(t)
+	for i := range uint64(2) {
+		for s.block(s.carry(s.ask(fmt.Sprint(i)))); s.EndedCount() == i; {
+			s.block(s.shares()...)
+		}
+	}
+	second, err := s.store.Result(2)
+	s.must(err)
+	gap := second.Location.Height
+	level, err := s.store.Level(gap)
+	s.must(err)
+	s.must(s.store.Write(store.Block{Level: level, Lacking: true}))
+	waits := func(recovered, ended, height uint64) bool {
+		s.Recovered = func() uint64 { return recovered }
+		return s.Notices(ended, height, func(uint64, uint64, []record.Notice) bool { return true }) != nil
+	}
+	if !waits(gap, 0, 0) || !waits(gap, 1, 0) || !waits(gap, 1, gap-1) {
+		t.Error("a reader passed over the gap")
+	}
+	if waits(gap, 2, 0) || waits(gap, 9, 0) || waits(gap+1, 2, gap+1) || waits(gap-1, 0, 0) {
+		t.Error("a reader waits who is past the gap, or for notices that an honest donor has let go")
+	}
+	if s.must(s.store.ForgetLack(gap)); waits(gap, 0, 0) {
+		t.Error("a reader waits though they have come")
+	}
+}
+
 func TestAResultHasNoProofUntilItIsSealed(t *testing.T) {
 	s := begin(t)
 	id := record.QuestionFor("app", "k")
