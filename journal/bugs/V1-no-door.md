@@ -45,8 +45,10 @@ The test of a burst that outlasts its patience now has the validators overstate 
 That first test used to play the trial 720348, which now passes. But it does so on only 7 of 12 seeds, and for another reason than its burst: with 17 questions spread evenly over its 87 s, it still fails on 4 of 24.
 Its sites conflict, a third of its validators lie and a third are paused, and five readings and two outages take about as long as its drain.
 
-**Its cost.** A health report is a byte or two longer, and each validator sends one as it starts. In simulation at 40 validators, `peak`, `outage`, `appeals` and `faults` still refuse nothing. The swarm's worlds, many of which are short of slots, are refused more.
+**Its cost.** A health report is a byte or two longer, and each validator sends one as it starts. In simulation at 40 validators, `peak`, `outage`, `appeals` and `faults` still refuse nothing. Over 300 of the swarm's worlds, many of which are short of slots, 8% of the questions are refused, for 5.5%.
 An outage is now a reason to refuse, once it has stored up both ten minutes of the application's usual traffic (or half its patience) and more than the slots could clear in that time.
 
 **What no door can know.** It cannot foresee that models will be slower than they have been, that most validators overstate their slots, or that a site will hang. What it took is then answered late, and is not given up.
 A watch's questions, and those of a holder that has none open, are not held to the slots. Nobody is there to send the first again, and the second must not be shut out ([M10](M10-a-payer-shuts-out-its-claimants.md)).
+
+The swarm still leaves a few trials open at their drain ([the swarm](../swarm.md#a-thousand-under-the-stricter-checks)).
