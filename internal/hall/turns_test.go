@@ -571,13 +571,32 @@ func TestSeatsLearnOfAnotherNameToFetchIn(t *testing.T) {
 	l.must("payer", record.Publish, "", fmt.Sprintf(template, "shared", "", "", everyTime+"max_age: 1m"))
 	l.create("shared", "p", `{"threshold":48}`)
 	l.mind = func(d kernel.Duty) conduct {
-		if d.Guest != "claimant" {
+		if !slices.Contains(d.Guests, "claimant") {
 			return conduct{answer: "no-pages"}
 		}
 		return conduct{answer: `{"hours":53}`}
 	}
 	l.must("payer", record.Ask, "p", `{"incident":"storm"}`)
 	if q := l.await(l.ask("p", "storm"), time.Minute); q == nil || q.Paid != 100 || q.Rounds[0].Hearing.Called.Height >= q.Asked.Height {
+		t.Errorf("the claim is %s", ledgerTell(q))
+	}
+}
+
+// The seats stand in the payer's own line at a site, and are still there when a claim joins the payer's hearing.
+func TestSeatsThatAreAtWorkLearnOfAGuest(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", fmt.Sprintf(template, "shared", "", "", everyTime+"max_age: 1m"))
+	l.create("shared", "p", `{"threshold":48}`)
+	l.mind = func(d kernel.Duty) conduct {
+		if !slices.Contains(d.Guests, "claimant") {
+			return conduct{answer: "silent"}
+		}
+		return conduct{answer: `{"hours":53}`}
+	}
+	l.must("payer", record.Ask, "p", `{"incident":"storm"}`)
+	l.run(2 * time.Second)
+	if q := l.await(l.ask("p", "storm"), 15*time.Second); q == nil || q.Paid != 100 || q.Rounds[0].Hearing.Called.Height >= q.Asked.Height {
 		t.Errorf("the claim is %s", ledgerTell(q))
 	}
 }

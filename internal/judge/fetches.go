@@ -63,7 +63,18 @@ func (f *Fetch) inLine() bool { return f.got.NoTurn || f.noTurn && !f.over() }
 // For returns the application in whose name it is sent.
 func (f *Fetch) For() string { return cmp.Or(f.standIn, f.App) }
 
-// passOn finds another application to send a fetch for, since a site's hold or a want of workers may be one's alone.
+// wantedBy yields the applications that still wait for a fetch, perhaps more than once.
+func (f *Fetch) wantedBy(yield func(string) bool) {
+	for _, t := range f.waiting {
+		for _, app := range t.applications() {
+			if !t.done && !yield(app) {
+				return
+			}
+		}
+	}
+}
+
+// passOn finds another application to send a fetch for, since a site's hold, its line or a want of workers may be one's alone.
 // It notes when the first of their waits ends.
 func (f *Fetch) passOn(now time.Time) bool {
 	retryAt := f.got.RetryAt
@@ -74,12 +85,8 @@ func (f *Fetch) passOn(now time.Time) bool {
 		f.retryAt = retryAt
 	}
 	f.held = append(f.held, f.For())
-	for _, t := range f.waiting {
-		app := t.Asker.Owner
-		if slices.Contains(f.held, app) && f.got.Reason == source.AskedToWait && !f.got.NoTurn {
-			app = cmp.Or(t.Guest, app) // An owner could have itself held, to keep a claim from being heard.
-		}
-		if !t.done && !slices.Contains(f.held, app) {
+	for app := range f.wantedBy {
+		if !slices.Contains(f.held, app) {
 			f.standIn = app
 			return true
 		}
@@ -100,10 +107,12 @@ func (f *Fetch) notePutOff(now time.Time) {
 }
 
 func (f *Fetch) allPutOffTooLong() bool {
-	return !slices.ContainsFunc(f.waiting, func(t *task) bool {
-		s := f.putOff[t.Asker.Owner]
-		return !t.done && s.last.Sub(s.first) <= maxPutOff
-	})
+	for app := range f.wantedBy {
+		if s := f.putOff[app]; s.last.Sub(s.first) <= maxPutOff {
+			return false
+		}
+	}
+	return true
 }
 
 // OnFetched takes the outcome of a fetch.

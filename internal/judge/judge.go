@@ -119,6 +119,8 @@ func (j *Judge) OnDuties(now time.Time, clock certificate.Clock, duties []kernel
 		case t == nil && !j.spoken.Contains(duty.Hearing):
 			t = j.newTask(duty)
 			j.tasks, j.byHearing[duty.Hearing] = append(j.tasks, t), t
+		case t != nil:
+			j.welcome(t, duty.Guests)
 		}
 	}
 	// New tasks start last, so that one released in the same breath costs nothing.

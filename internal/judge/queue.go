@@ -46,7 +46,7 @@ type queue[J interface{ state() *job }] struct {
 	latency         time.Duration // a moving mean, of those that succeed
 }
 
-// A lane is one application's part of a queue. A job has a ticket for each task
+// A lane is one application's part of a queue. A job has a ticket for each application of each task
 // that wants it, lest one application's flood hold up a page that another needs too.
 type lane[J any] struct {
 	app              string
@@ -96,13 +96,30 @@ func (q *queue[J]) await(t *task, work J) {
 	if j.phase != queued {
 		return
 	}
-	l := q.lane(t.Asker.Owner)
-	line := &l.firsts
+	for _, app := range t.applications() {
+		q.lane(app).add(t, ticket[J]{t, work})
+	}
+}
+
+// lineOf returns the line that a task's tickets stand in, and the place after them.
+func (l *lane[J]) lineOf(t *task) (line *[]ticket[J], end int) {
+	line = &l.firsts
 	if t.Appeal {
 		line = &l.appeals
 	}
-	place := sort.Search(len(*line), func(i int) bool { return t.before((*line)[i].task) })
-	*line = slices.Insert(*line, place, ticket[J]{t, work})
+	return line, sort.Search(len(*line), func(i int) bool { return t.before((*line)[i].task) })
+}
+
+func (l *lane[J]) add(t *task, tickets ...ticket[J]) {
+	line, end := l.lineOf(t)
+	*line = slices.Insert(*line, end, tickets...)
+}
+
+// welcome gives a task's new guest the tickets that its owner holds.
+func (q *queue[J]) welcome(t *task, guest string) {
+	line, end := q.lane(t.Asker.Owner).lineOf(t)
+	start := sort.Search(end, func(i int) bool { return !(*line)[i].task.before(t) })
+	q.lane(guest).add(t, (*line)[start:end]...)
 }
 
 // before orders tasks alike at every validator, so that hearings end one by one, and not all late.

@@ -77,6 +77,42 @@ func TestSitesThatHangHoldUpOnlyTheirOwnApplication(t *testing.T) {
 	}
 }
 
+// A payer's older hearings take all of its turns at a site, and perhaps all of its fetches. Other
+// applications wait on its newest hearing: from the start, or only once the seat is at work.
+func TestAPayersOlderWorkHoldsUpNoGuestOfItsHearing(t *testing.T) {
+	for _, older := range []int{10, 1000} {
+		for _, joinsLater := range []bool{false, true} {
+			s := busyStage()
+			inFlight := s.flood("payer", older)
+			s.seat("payer", "claimed")
+			sit := s.duties[0]
+			sit.Asker.Asked.Clock++
+			if joinsLater {
+				inFlight = append(inFlight, s.begin()...)
+			}
+			sit.Guests = []string{"accomplice", "claimant"}
+			s.duties = []kernel.Duty{sit}
+			sent := map[string]bool{}
+			for range 4 {
+				noTurn := append(inFlight, s.begin()...)
+				for _, f := range noTurn {
+					if f.For() == "claimant" {
+						sent[f.URL] = true
+					}
+					page := source.Failed(f.URL, source.AskedToWait, "")
+					page.RetryAt, page.NoTurn = s.now(), true
+					s.judge.OnFetched(s.now(), f, page)
+				}
+				s.judge.OnTick(s.now())
+				inFlight = nil
+			}
+			if len(sent) != 3 {
+				t.Errorf("behind %d hearings, %d of 3 pages were asked for in the claimant's name (it joined later: %v)", older, len(sent), joinsLater)
+			}
+		}
+	}
+}
+
 // Sites that hang would otherwise build a queue that outlives its questions.
 func TestFetchesThatNobodyWantsAreNeverMade(t *testing.T) {
 	s := busyStage()

@@ -68,6 +68,19 @@ func (j *Judge) newTask(duty kernel.Duty) *task {
 	return t
 }
 
+// applications returns those whose turns a task may take. It has the first that comes, so none waits behind another's work.
+func (t *task) applications() []string { return append([]string{t.Asker.Owner}, t.Guests...) }
+
+// welcome notes the applications that have joined a task's hearing since it began.
+func (j *Judge) welcome(t *task, guests []string) {
+	for _, guest := range guests[min(len(t.Guests), len(guests)):] {
+		t.Guests = append(slices.Clip(t.Guests), guest)
+		j.fetches.welcome(t, guest)
+		j.calls.welcome(t, guest)
+		j.chores.welcome(t, guest)
+	}
+}
+
 // begin has a task fetch its sources and links, and forget what it had of them.
 func (j *Judge) begin(t *task) {
 	t.sites = make([]*site, 0, t.brief.Sites)

@@ -91,10 +91,10 @@ type Duty struct {
 	Kind DutyKind
 	To   record.Validator
 	*Matter
-	Payer   string // for Sit: the application that its tokens are spent for
-	Guest   string // an application in whose name to fetch, if a site holds off the owner
-	Spare   bool   // for Sit: its seconds are not worth extra model calls
-	Explain bool   // for Reveal and Explain: add the wording and the evidence
+	Payer   string   // for Sit: the application that its tokens are spent for
+	Guests  []string // the applications whose turns the work may take, besides the asker's owner
+	Spare   bool     // for Sit: its seconds are not worth extra model calls
+	Explain bool     // for Reveal and Explain: add the wording and the evidence
 
 	Commitment record.Commitment // for Reveal and Explain: the seat's first, which is the one that counts
 	Revealed   contract.Answer   // for Explain: the seat's own answer
@@ -104,7 +104,7 @@ type Duty struct {
 type DutyKind uint8
 
 const (
-	Sit     DutyKind = iota // read, and commit; it is repeated for a seat that is called again
+	Sit     DutyKind = iota // read, and commit; it is repeated for a seat that is called again, and for a new guest
 	Reveal                  // show the salt
 	Release                 // the hearing needs nothing more for now; forget that it was ever asked for
 	Explain                 // reveal once more, with an explanation; read again for that if need be
@@ -158,7 +158,7 @@ func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 
 func (h *Hearing) duty(seat int, kind DutyKind) Duty {
 	step := &h.is.Steps[seat]
-	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Payer: h.is.Bill.Payer, Guest: h.is.Guest, Spare: step.Spare, Explain: step.Explain}
+	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Payer: h.is.Bill.Payer, Guests: h.is.Guests, Spare: step.Spare, Explain: step.Explain}
 	duty.Commitment = h.is.Record.Seats[seat].Commitment
 	if kind == Explain {
 		duty.Revealed = h.answer(seat)

@@ -34,7 +34,7 @@ type hearingState struct {
 	Shared bool // later questions on its subject may join it
 	Joined int  // how many have
 	Bill   spending.Bill
-	Guest  string // the first application to wait on it that does not own the contract of its origin
+	Guests []string // the applications that have waited on it, besides the owner of its origin's contract
 
 	Parked  certificate.Moment // when it first was
 	Trouble record.Trouble     // and why, the last time

@@ -95,14 +95,30 @@ func (k *Kernel) wait(q *Question, h *Hearing) {
 	q.is.Waits = h.ID()
 	h.is.Joined++
 	h.attach(q)
+	k.welcome(h, q)
 	k.touch(h)
+}
+
+// welcome lets a hearing's seats work in the name of a question's application too. Whoever
+// called the hearing, or owns the contract, could otherwise keep it behind older work of its own.
+func (k *Kernel) welcome(h *Hearing, q *Question) {
+	app := q.is.Record.Owner
+	if q.byOutsider() {
+		app = q.payer
+	}
+	if app == h.is.Origin.Asker.Owner || slices.Contains(h.is.Guests, app) {
+		return
+	}
+	h.is.Guests = append(slices.Clip(h.is.Guests), app)
+	for i, seat := range h.is.Record.Seats {
+		if seat.Committed == 0 && (seat.Trouble == record.Well || seat.Trouble == record.Slow) {
+			k.assign(h, i, Sit)
+		}
+	}
 }
 
 func (h *Hearing) attach(q *Question) {
 	q.hearing, q.counter, q.tally, h.waiting = h, nil, nil, append(h.waiting, q)
-	if h.is.Guest == "" && q.payer == q.is.Record.Submission.App && q.payer != h.is.Origin.Asker.Owner {
-		h.is.Guest = q.payer
-	}
 }
 
 // Tally counts the hearing that the question waits on.

@@ -149,5 +149,5 @@ func TestAHeldApplicationFailsNoFetchThatItShares(t *testing.T) {
 		s.fetcher.Read(web.For(t.Context(), "stranger"), source.Request{URL: busy})
 	}
 	s.expect(hearing{beside: "stranger"}, paid)
-	s.expect(hearing{app: "stranger", guest: "claimant"}, paid) // Nor does it keep a claim on its own policy from being heard.
+	s.expect(hearing{app: "stranger", guests: []string{"claimant"}}, paid) // Nor does it keep a claim on its own policy from being heard.
 }
