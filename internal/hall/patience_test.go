@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -104,10 +105,41 @@ func TestLinksThatFillASitesLineCostAnAppealFewTries(t *testing.T) {
 	c := newCrowd(t, 4, func(cfg *hall.Config) { cfg.Patience = patience })
 	c.allAnswer(`{"hours": 60}`)
 	id := c.accept()
-	c.allAnswer("silent") // so the stage only reveals for them
+	c.allAnswer("silent")
 	c.appeal(id, certificate.Payer)
-	filed, ends := c.now, map[time.Time][]kernel.Duty{}
-	for c.ended[id] == nil && c.now.Sub(filed) < 2*(patience+try) {
+	if q := c.awaitThroughLines(id, try, 2*(patience+try)); q == nil || q.Status != certificate.Final {
+		t.Errorf("after twice its patience and two tries it is %s", ledgerTell(q))
+	}
+}
+
+// The same, with a contract that has chosen a short patience so that no party can hold it up for long.
+// A first hearing whose own page is down does as well, where answers become final in the order of asking.
+func TestAPartysLinksHoldUpAContractForFarOverItsPatience(t *testing.T) {
+	known.Bug(t, "V18")
+	const patience, try = time.Minute, 20 * time.Minute
+	for _, appealed := range []bool{true, false} {
+		c := newCrowd(t, 4, func(cfg *hall.Config) { cfg.Patience = patience })
+		var id record.QuestionID
+		if appealed {
+			c.allAnswer(`{"hours": 60}`)
+			id = c.accept()
+			c.allAnswer("silent")
+			c.appeal(id, certificate.Payer)
+		} else {
+			c.allAnswer("silent")
+			id = c.must("payer", record.Ask, "in-order", `{"incident":"decoy"}`)
+		}
+		if c.awaitThroughLines(id, try, 10*patience) == nil {
+			t.Errorf("it is still open after ten times its patience (appealed: %v)", appealed)
+		}
+	}
+}
+
+// awaitThroughLines is [stage.await] for seats that stand in a site's line at each try. They must
+// be "silent", so that the stage only reveals for them.
+func (c *crowd) awaitThroughLines(id record.QuestionID, try, most time.Duration) *certificate.Question {
+	began, ends := c.now, map[time.Time][]kernel.Duty{}
+	for c.ended[id] == nil && c.now.Sub(began) < most {
 		for _, duty := range c.block().Duties {
 			if duty.Kind == kernel.Sit {
 				ends[c.now.Add(try)] = append(ends[c.now.Add(try)], duty)
@@ -119,15 +151,13 @@ func TestLinksThatFillASitesLineCostAnAppealFewTries(t *testing.T) {
 		}
 		for _, duty := range ends[c.now] {
 			answer := conduct{answer: "no-pages"}
-			if c.hall.Now().Clock >= duty.LinksDue {
+			if duty.Appeal && c.hall.Now().Clock >= duty.LinksDue {
 				answer = reads(60)
 			}
 			c.sit(duty, answer, record.Salt{byte(duty.To)})
 		}
 	}
-	if q := c.ended[id]; q == nil || q.Status != certificate.Final {
-		t.Errorf("after %v it is %s", c.now.Sub(filed), ledgerTell(q))
-	}
+	return c.ended[id]
 }
 
 // Promise 8. Nobody lies, the patience is an hour, and a reading takes 8 s. The question's pages are down for well under an hour.

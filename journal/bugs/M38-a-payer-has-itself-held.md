@@ -5,6 +5,7 @@
 **Cause.** Such a wait holds the rest of the host for one application ([E21](E21-retry-after-holds-all.md)), and pages were fetched in the name of the policy's owner alone.
 
 **Fix.** A hearing remembers the first other application that waits on it, even if the owner's own question called it. A fetch that a site puts off for the owner is sent in that name.
+Since [V30](V30-a-claim-in-anothers-name.md) it remembers them all.
 
 **Tests.** `TestAHeldApplicationFailsNoFetchThatItShares`, in `internal/judge/desk`, and `TestSeatsLearnOfAnotherNameToFetchIn`, in `internal/hall`.
 

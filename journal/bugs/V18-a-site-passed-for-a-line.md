@@ -33,5 +33,12 @@ The tests are `TestLinksThatAreLedOnTakeFewTurns`, `TestAPageThatHasMovedFiveTim
 
 **Cost.** A read can take twice its `timeout`, besides its waits. An appeal that meets a fault after a long queue is tried again later than before.
 
-An appeal can still outlast its patience: by less than as much again, and two calls of its seats. A call tries each link up to three times. By arithmetic, at the default rate, that can take 27 minutes for 64 links that are all led on, and three for eight.
+## Still open
+
+A contract's `patience` was promised to bound how long a party can hold it up. An appeal can outlast it: by less than as much again, and two calls of its seats. A call tries each link up to three times. By arithmetic, at the default rate, that can take 27 minutes for 64 links that are all led on, and three for eight.
 Any link may be the correction, and an honest one may need as many redirects and retries. So a call could be cut short only by passing over such a link, or by breaking the operator's rate. Other applications keep their turns meanwhile.
+
+A first hearing does not rest so, and each of its tries in a line is excused, up to those twelve hours. Where answers become final in the order of asking, later claims wait behind it.
+To have it rest too would not shorten the worst case. A payer's own older hearings can keep its question in a site's line all the time, and an honest burst of claims on one site looks just the same ([V13](V13-a-sites-rate-used-up-patience.md)).
+
+`TestAPartysLinksHoldUpAContractForFarOverItsPatience`, in `internal/hall`, has both kinds with a patience of a minute and calls of twenty, and is expected to fail.

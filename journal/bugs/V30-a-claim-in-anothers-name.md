@@ -1,0 +1,16 @@
+# V30: a claim was read in another application's name, and waited behind that one's older work
+
+**How it showed.** A payer's older hearings took all of its turns at a site. Another application had a claim on its newest hearing. None of that claim's pages was ever asked for in the claimant's name,
+so it stood behind all of the payer's retries, which is excused for up to twelve hours. A sponsor was no help. Any application could do the same to another's own contract, by asking on its subject just before it.
+
+**Cause.** A seat queued all of a hearing's fetches and readings under the owner of the contract that called it. [M38](M38-a-payer-has-itself-held.md) added one more name, but only for a site's `Retry-After`,
+only for the first application to join, and only for seats that were called afterward.
+
+**Fix.** A hearing keeps the name of every application that has waited on it, and seats that are at work are told of each new one. Its work stands in the queue of each, and takes the first turn that comes.
+A fetch that finds no turn at a site in one name is tried in the next.
+
+**Tests.** `TestAPayersOlderWorkHoldsUpNoGuestOfItsHearing`, in `internal/judge`, and `TestSeatsThatAreAtWorkLearnOfAGuest`, in `internal/hall`. Neither runs a site's real line, or real validators.
+
+**Cost.** A claim on another's contract now uses its own application's turns too, and counts when a node decides whom to refuse. A hearing's saved state has a list of names, where it had one.
+
+A holder with no sponsor still has only its payer's name ([M10](M10-a-payer-shuts-out-its-claimants.md)).
