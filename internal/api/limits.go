@@ -31,7 +31,7 @@ var errNoTurn = errors.New("it is busy with other large requests")
 
 // guard bounds the requests in progress, turns anonymous writes away unread,
 // and gives the mux's own errors the form of every other.
-func guard(mux, signed *http.ServeMux) http.Handler {
+func guard(mux, signed *http.ServeMux, stile *stile) http.Handler {
 	slots, large := newRoom(maxRequests), newLargeTurns()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -44,7 +44,12 @@ func guard(mux, signed *http.ServeMux) http.Handler {
 		}
 		defer slot.leave()
 		v.seats = append(v.seats, slot)
-		if _, pattern := mux.Handler(r); pattern == "" {
+		_, pattern := mux.Handler(r)
+		if err := stile.pass(r.Context(), v.client()+" "+pattern); err != nil { // An appeal must not wait behind new questions.
+			unsure(err).write(w)
+			return
+		}
+		if pattern == "" {
 			v.temperAstray(noRoute(mux, r)).write(w)
 			return
 		}

@@ -18,10 +18,10 @@ A test on real processes that fails now prints each node's height and last lines
 In one run of CI at a load of about 270, `TestTheChecksPassATrueTranscriptAndCatchEachLie` failed too. Its validators run under the race detector, and its clients ask at a fixed rate and send again whatever gets no reply.
 The nodes fell behind, and answered mostly with 503 or not at all. No result was wrong or lost, but the last reading of their histories ran out of its two minutes, and the removed node had not yet exited.
 
-The test was at fault, since it offered a load whatever the machine could do. It was tried with all of its processes on one core. The clients' retries then took the nodes' time, the log stood still for minutes,
+It offered a load whatever the machine could do. It was tried with all of its processes on one core. The clients' retries then took the nodes' time, the log stood still for minutes,
 and the run was stopped after seven. Without the race detector that core bore ten times the rate, and a node's profile showed no one costly place.
 
 Its clients now make no new claim while 45 are still being asked, which is three seconds' worth, and they make at least 200. On a machine that keeps up the rate is as it was, and so are all checks and time limits.
 On one core it then passed four times of four, in 71 to 138 s, and twice with two runs on one core. `tallyhall-lab review` keeps its fixed rate.
 
-That run also shows that a node gives its log no priority over its clients. Nodes that have too little of a processor even to answer their requests stand still until those ease.
+That test is less strict on a slow machine, and the halt was the nodes' fault: [V31](V31-clients-went-ahead-of-the-log.md). So the old load is kept as it was, in `TestClientsThatNeverEaseOffAreAnsweredInTime`, which is marked for what is left of that bug.

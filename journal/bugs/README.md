@@ -110,6 +110,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [V26](V26-slow-after-stopped.md): an old word that a seat was slow hid that it had stopped
 - [V27](V27-paused-at-its-call.md): a seat that was paused as it was called was named as withholding
 - [V30](V30-a-claim-in-anothers-name.md): a claim was read in another application's name, and waited behind that one's older work
+- [V31](V31-clients-went-ahead-of-the-log.md): a node that was short of processors served its clients ahead of its log
 
 ## Evidence
 

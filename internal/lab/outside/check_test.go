@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/node"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
@@ -179,14 +180,25 @@ var lies = []struct {
 	{"a node that gave up", Operable, func(f forgery) { f.Stops = []Stop{{Code: 1, Shares: 1}} }},
 }
 
-func TestTheChecksPassATrueTranscriptAndCatchEachLie(t *testing.T) {
-	truth := recordBriefly(t)
+func mustBeClean(t *testing.T, truth *Transcript) {
 	verdict, err := Check(truth)
 	must(t, err)
 	if !verdict.Clean() {
 		verdict.Print(t.Output())
 		t.Fatal("a true transcript is not clean:", verdict.Examples)
 	}
+}
+
+// It fails only if the nodes cannot keep up with the rate: under the race detector, with about one core for all.
+func TestClientsThatNeverEaseOffAreAnsweredInTime(t *testing.T) {
+	known.BugByTiming(t, "V31")
+	mustBeClean(t, recordBriefly(t, pace{rate: 15}, 0))
+}
+
+func TestTheChecksPassATrueTranscriptAndCatchEachLie(t *testing.T) {
+	const leastClaims = 200 // so that each lie finds something to be planted in, however slow the machine
+	truth := recordBriefly(t, pace{rate: 15, mostUnanswered: 45}, leastClaims)
+	mustBeClean(t, truth)
 	verifier, err := truth.verifier() // which remembers the true seals
 	must(t, err)
 	for _, lie := range lies {
@@ -222,9 +234,8 @@ func TestMain(m *testing.M) {
 
 // recordBriefly runs four validators through a change and then a cut, and
 // returns the transcript by way of a file.
-func recordBriefly(t *testing.T) *Transcript {
-	const leastClaims = 200 // so that each lie finds something to be planted in, however slow the machine
-	transcript, err := locally(t.Context(), t.TempDir(), 4, pace{rate: 15, mostUnanswered: 45}, io.Discard, func(ctx context.Context, o *operators) error {
+func recordBriefly(t *testing.T, pace pace, leastClaims int) *Transcript {
+	transcript, err := locally(t.Context(), t.TempDir(), 4, pace, io.Discard, func(ctx context.Context, o *operators) error {
 		rest(ctx, 5*time.Second)
 		swap := &change{add: one, remove: one, rival: true}
 		if err := o.suffer(ctx, fault{victims: spare, strike: pause, change: swap}); err != nil {

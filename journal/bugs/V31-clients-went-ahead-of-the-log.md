@@ -1,0 +1,23 @@
+# V31: a node that was short of processors served its clients ahead of its log
+
+**How it showed.** Four validators under the race detector shared one core with their clients, who made 15 claims a second and sent again whatever got no reply.
+After the first minute the log made two blocks in three minutes, so nothing that had been acknowledged could end. The same load had failed once on a very busy machine ([F5](F5-tests-that-were-in-a-hurry.md)).
+
+**Cause.** Go gives every goroutine an equal turn, and each step of the log waited behind all the requests that were ready to run. The 429 was no help, since it comes only after a request's key
+has been worked out, and the log must move for the hall to see that it is crowded.
+
+**Fix.** Once a node has needed over 2 s to hear back from its log, requests pass one at a time for each processor (`internal/api/stile.go`). Each first lets other work run, until a processor is free or for 250 ms.
+Addresses and routes take turns, so an appeal does not wait behind a flood of questions. A request that has not passed in 8 s gets 503.
+
+On one core the log then went on, at a block every five or six seconds on average, with pauses of about half a minute. Both of two runs got through their change of validators, in 160 s and 317 s. Without the fix none had, when stopped after about four minutes.
+Two cores kept up either way. It was not run at full size.
+
+**Test.** `TestAFloodOfRequestsDoesNotGoAheadOfASlowLog`, in `internal/api`.
+
+**Cost.** A node whose log is slow, and which has no processor free, takes as few as four requests a second for each. A node that keeps up, or is idle in an outage, is as it was.
+
+**Still open.** Such nodes are slow to answer anyone until the clients ease off. Even to refuse a request takes a processor, and the clients may send any number.
+A node also sees only its own goroutines, and not the other processes that starve it. `TestClientsThatNeverEaseOffAreAnsweredInTime` is the run above, and is expected to fail on about one core under the race detector.
+It passes on a machine that keeps up.
+
+Three other forms were tried on that core. To yield only once, or to rest as long as the yield took, kept the log moving, but the change was not done after four minutes. With no limit on the wait, the nodes served only requests whose clients had left.
