@@ -44,13 +44,12 @@ func guard(mux, signed *http.ServeMux, stile *stile) http.Handler {
 		}
 		defer slot.leave()
 		v.seats = append(v.seats, slot)
-		_, pattern := mux.Handler(r)
-		if err := stile.pass(r.Context(), v.client()+" "+pattern); err != nil { // An appeal must not wait behind new questions.
-			unsure(err).write(w)
+		if _, pattern := mux.Handler(r); pattern == "" {
+			v.temperAstray(noRoute(mux, r)).write(w)
 			return
 		}
-		if pattern == "" {
-			v.temperAstray(noRoute(mux, r)).write(w)
+		if err := stile.pass(r); err != nil {
+			unsure(err).write(w)
 			return
 		}
 		if r.Method == http.MethodPost && r.URL.Path != epochsPath && r.URL.Path != forksPath && r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) == "" {

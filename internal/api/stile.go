@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"net/http"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -40,13 +42,15 @@ func newStile() *stile {
 
 var errShort = errors.New("it is short of processors, and its log comes first")
 
-// pass waits behind the earlier requests of a lane, for at most turnLimit.
-func (s *stile) pass(ctx context.Context, lane string) error {
-	if !s.slow.Load() {
+// pass waits behind an address's earlier reads, or its writes, for at most turnLimit.
+// An appeal never waits: the log that went ahead of it would close its window.
+func (s *stile) pass(r *http.Request) error {
+	if !s.slow.Load() || strings.HasSuffix(r.URL.Path, "/appeals") {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, turnLimit)
+	ctx, cancel := context.WithTimeout(r.Context(), turnLimit)
 	defer cancel()
+	lane := clientAt(r.RemoteAddr) + " " + r.Method
 	for _, g := range []gate{s.lanes[maphash.String(s.seed, lane)%uint64(len(s.lanes))], s.all} {
 		select {
 		case g <- struct{}{}:

@@ -7,16 +7,18 @@ After the first minute the log made two blocks in three minutes, so nothing that
 has been worked out, and the log must move for the hall to see that it is crowded.
 
 **Fix.** Once a node has needed over 2 s to hear back from its log, requests pass one at a time for each processor (`internal/api/stile.go`). Each first lets other work run, until a processor is free or for 250 ms.
-Addresses and routes take turns, so an appeal does not wait behind a flood of questions. A request that has not passed in 8 s gets 503.
+Addresses take turns, and a request that has not passed in 8 s gets 503. An appeal never waits there, since its window closes as the log moves.
 
 On one core the log then went on, at a block every five or six seconds on average, with pauses of about half a minute. Both of two runs got through their change of validators, in 160 s and 317 s. Without the fix none had, when stopped after about four minutes.
 Two cores kept up either way. It was not run at full size.
+In those runs appeals still waited like the rest. One was followed to its end: it broke no promise, but none of its appeals was taken.
 
 **Test.** `TestAFloodOfRequestsDoesNotGoAheadOfASlowLog`, in `internal/api`.
 
 **Cost.** A node whose log is slow, and which has no processor free, takes as few as four requests a second for each. A node that keeps up, or is idle in an outage, is as it was.
 
 **Still open.** Such nodes are slow to answer anyone until the clients ease off. Even to refuse a request takes a processor, and the clients may send any number.
+A flood that is sent as appeals can still stop the log, which costs only time. A party that cannot get a read through may learn of an answer too late to appeal.
 A node also sees only its own goroutines, and not the other processes that starve it. `TestClientsThatNeverEaseOffAreAnsweredInTime` is the run above, and is expected to fail on about one core under the race detector.
 It passes on a machine that keeps up.
 
