@@ -46,7 +46,7 @@ type Question struct {
 	Position uint64          `json:"position,omitempty" doc:"Its place on its contract, from 1. Outcomes become final in this order."`
 	Answer   json.RawMessage `json:"answer,omitempty" doc:"Present while accepted, and when final."`
 	Ranges   json.RawMessage `json:"ranges,omitempty" doc:"With the answer: for each of its numbers, the min and the max among the validators who agreed."`
-	Note     string          `json:"note,omitempty" doc:"Codes for why less is due than the answer alone suggests, such as already_paid, joined by commas."`
+	Note     string          `json:"note,omitempty" doc:"Codes for why the sum differs from what the answer alone suggests, such as already_paid or paid_arrears, joined by commas. After more_owed or not_replayed, asking again may bring more."`
 	Award    int64           `json:"award" doc:"What the answer is worth."`
 	Paid     int64           `json:"paid" doc:"What settling paid of the award; 0 until final."`
 	Tokens   Tokens          `json:"tokens" doc:"What its finished rounds cost, by their seats' reports. Of questions that share a hearing, the first to be decided shows its cost."`

@@ -244,3 +244,33 @@ func TestAttackLookingUpForFree(t *testing.T) {
 		t.Errorf("%d were looked up in one block", hall.lookups)
 	}
 }
+
+// Each late claim has all the later outcomes settled again. These were all asked before any of that was charged, so no ration refused them.
+func TestAttackLateClaimsInFlightTogether(t *testing.T) {
+	const each = 300
+	s, _ := trusting(t)
+	s.create("p", "")
+	s.pass(each * 5 * day)
+	s.want(taken, s.request("insurer", record.Amend, "p", `{"params":{"cover":200000000}}`))
+	s.pass(each * 5 * day)
+	for i := range time.Duration(each) {
+		s.pays(100, "p", (each+i)*5*day+day, 53)
+	}
+	var late []*accounts.Ask
+	for range each {
+		late = append(late, s.ask("p"))
+	}
+	var work time.Duration
+	for i, ask := range late {
+		settled := s.settle(ask, time.Duration(i)*5*day+day, 53)
+		if work += settled.Work; settled.Paid != 100 {
+			t.Fatalf("late claim %d comes to %+v", i, settled)
+		}
+	}
+	if work > 3*time.Second {
+		t.Errorf("at one moment, one application's claims took %v to settle", work)
+	}
+	if again := s.settle(s.ask("p"), day, 53); again.Paid != 0 || again.Note != accounts.NoteAlreadyPaid {
+		t.Errorf("the next claim comes to %+v", again)
+	}
+}

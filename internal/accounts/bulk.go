@@ -26,6 +26,13 @@ var bulky = refusal(Full, "application", "the answers to its questions are so lo
 
 func (b *Books) carrying() ration { return ration{oneIn: b.validators, grace: bulkGrace} }
 
+// longVotesWork is a price that holds questions to the ration for bytes, if each has eight hearings of the longest votes and their explanations.
+func (b *Books) longVotesWork() time.Duration {
+	const hearings, explanations = 8, 128 << 10
+	bytes := hearings * (b.validators*(record.MaxVote+record.MaxArticles) + explanations)
+	return time.Duration(bytes) * bulkByteWork / time.Duration(asking.oneIn)
+}
+
 // PayBytes charges a share for the bytes by which a validator's vote is longer than usual.
 func (b *Books) PayBytes(payer string, v record.Validator, excess int) {
 	a := b.shareOf(payer)

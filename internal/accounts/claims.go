@@ -226,7 +226,9 @@ func (b *Books) worth(c Contract, template *Template, ask *Ask, w *Watch) (p pro
 		return p
 	}
 	p.award, p.due = ruling.Award, earlier.owes(p.incident, ruling.Award) > 0
-	p.due = p.due || min(*c.arrears(ruling.Terms), earlier.roomFor(ruling.Award)) > 0
+	if period := c.period(ruling.Terms); period.Arrears > 0 || period.Behind {
+		p.due = p.due || earlier.roomFor(ruling.Award) > 0
+	}
 	if p.incident.Sole && !p.due {
 		p.due = c.changesState(asCase, ruling, answer)
 	}

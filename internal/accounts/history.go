@@ -37,10 +37,11 @@ type Revision struct {
 	// State is what final outcomes under it, and under the earlier revisions of its period, have left. A policy and each
 	// renewal starts one. An amendment shares the one before, unless it changes the limits; see tabs.go.
 	State []byte
-	// An amendment that has a state also keeps its own outcomes; see replay.go.
+	// An amendment that has a state also keeps its own outcomes, as does a period that is behind; see replay.go.
 	Earned  int64         // by them
 	Replay  time.Duration // the price of settling them again
 	Arrears int64         // that the period which it starts has earned, and no result has yet had room for
+	Behind  bool          // that period has a [rerun] to finish
 
 	terms *contract.Terms // its Params, once they have been parsed; no part of what is stored
 }

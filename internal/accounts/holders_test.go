@@ -225,3 +225,34 @@ func TestAPayerKeepsItsHolderOutWithAppealsOfItsOwn(t *testing.T) {
 		t.Errorf("after %d appeals, %d more questions were taken at once, and the holder's claim gets %v", len(s.appeals), sent, refusal)
 	}
 }
+
+// Long votes are known only afterward, so junk that is newer than the real policy can run up any debt. The payer then asks as fast as it may.
+func TestAPayerKeepsItsHolderOutWithLongVotes(t *testing.T) {
+	const junk = 100
+	s, _ := trusting(t)
+	s.create("p", fmt.Sprintf(`"holder":"%x"`, publicOf("ada")))
+	s.pass(time.Hour)
+	for i := range junk {
+		s.create(fmt.Sprint("j", i), fmt.Sprintf(`"holder":"%x"`, publicOf("mask")))
+	}
+	asMask := func(i int) accounts.Reply {
+		return s.carry(3, s.requestBy(record.HolderName(publicOf("mask")), "mask", record.Ask, fmt.Sprint("j", i), "{}"))[0]
+	}
+	holders := s.books.Payer(s.asked[asMask(0).Question])
+	for v := range record.Validator(7) {
+		s.books.PayBytes(holders, v, 100_000*record.MaxVote)
+	}
+	claim, sent := s.requestBy(record.HolderName(publicOf("ada")), "ada", record.Ask, "p", "{}"), 0
+	for range 10 {
+		s.pass(time.Second / 2)
+		if s.books.Vet(&claim, s) == nil && sent > 0 {
+			break
+		}
+		for sent < junk && asMask(sent).Refusal == nil {
+			sent++
+		}
+	}
+	if refusal := s.books.Vet(&claim, s); refusal != nil || sent > 5 {
+		t.Errorf("%d more questions were taken, and the holder's claim gets %v", sent, refusal)
+	}
+}

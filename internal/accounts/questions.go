@@ -247,7 +247,14 @@ func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refus
 		v.work = max(v.work+template.parsed.Work.Question+linkWork(ask.Links), leastQuestionWork)
 		v.work += c.tabWork(template.parsed, ask.Version-1)
 		v.bound = c.Binding(template, ask.Version-1)
+		period, behind := c.periodBehind()
+		if behind = behind && !ask.Check; behind {
+			v.work += min(c.replayWork(c.tabs(period)), maxReplayWork)
+		}
 		return func() {
+			if behind {
+				b.catchUp(b.Contract(c.ID), template.parsed, period)
+			}
 			b.Resumed(ask)
 			b.meterOf(v.payer).Asked++
 			open()
@@ -283,7 +290,7 @@ func (b *Books) roomFor(c *Contract, ask *Ask) *Refusal {
 		return refusal(Full, "application", "it has %d questions open; retry when some have ended", room.Open)
 	case asking.less(yield).exhausted(share.Asking, b.Now.Clock):
 		return rationed
-	case b.carrying().less(yield).exhausted(share.BulkDebt, b.Now.Clock):
+	case share != &payer.Holders && b.carrying().exhausted(share.BulkDebt, b.Now.Clock): // Holders pay a surcharge instead.
 		return bulky
 	}
 	return nil

@@ -1,7 +1,6 @@
 package accounts
 
 import (
-	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -52,9 +51,10 @@ type ration struct {
 }
 
 var (
-	asking   = ration{oneIn: 2, grace: 4 * time.Second}
-	counting = ration{oneIn: 2, grace: 4 * time.Second}
-	building = ration{oneIn: 4, grace: 20 * time.Second}
+	asking    = ration{oneIn: 2, grace: 4 * time.Second}
+	counting  = ration{oneIn: 2, grace: 4 * time.Second}
+	replaying = ration{oneIn: 4, grace: 4 * time.Second}
+	building  = ration{oneIn: 4, grace: 20 * time.Second}
 )
 
 // WasteGrace is how far ahead a carrier's debt may run before it goes unheeded.
@@ -82,6 +82,7 @@ func (r *room) seenBy(y Yield) *room {
 // A share is the time and memory that some questions have used.
 type share struct {
 	Asking, Counting time.Duration // debts; the second is for hearings that were costly to count or to resume
+	Replaying        time.Duration // a debt, for outcomes that late claims have had settled again
 	room
 	bulk
 }
@@ -90,7 +91,7 @@ type share struct {
 type usage struct {
 	share                        // of its own questions, and the time of its watches'
 	Holders        share         // of its holders', apart, so that it cannot use that up
-	Afterward      time.Duration // a debt of its holders', for what no ration could refuse: see [Books.surcharge]
+	Afterward      time.Duration // a debt of its holders', for appeals, which no ration refuses: see [Books.surcharge]
 	Watching       room          // of its watches, apart, so that its own questions cannot blind them
 	Building       time.Duration // a debt
 	Checks, Sweeps int           // its watches' checks a day, and its sweeps under way
@@ -141,25 +142,17 @@ func (b *Books) chargePayer(v *visit) {
 	}
 }
 
-// chargeAfterward charges for a question's work that its price did not allow for.
-func (b *Books) chargeAfterward(ask *Ask, work time.Duration) {
-	debt := &b.payerOf(ask).Asking
-	if strings.HasSuffix(b.Payer(ask), ofHolders) {
-		debt = &b.payerOf(ask).Afterward
-	}
-	*debt = asking.charge(*debt, b.Now.Clock, work)
-}
-
 // surcharge is what a holder's question pays in advance, for all that could follow it, while its owner's holders
 // owe for what has followed theirs. To refuse them all meanwhile would let a payer shut them out with a debt of any size.
 func (b *Books) surcharge(c *Contract) (work time.Duration) {
-	if !asking.exhausted(b.Accounts[c.Owner].Afterward, b.Now.Clock) {
-		return 0
+	owner := b.Accounts[c.Owner]
+	if asking.exhausted(owner.Afterward, b.Now.Clock) {
+		work += 2 * holderAppealWork
 	}
-	for i := range c.History {
-		work += c.History[i].Replay
+	if b.carrying().exhausted(owner.Holders.BulkDebt, b.Now.Clock) {
+		work += b.longVotesWork()
 	}
-	return min(work, maxReplayWork) + 2*holderAppealWork
+	return work
 }
 
 // PayCount charges for a count that costs far more than its question's price allowed for.

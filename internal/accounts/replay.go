@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
@@ -14,7 +15,7 @@ import (
 
 const (
 	leastReplayWork = 250 * time.Microsecond // for one outcome
-	maxReplayWork   = time.Second            // for one claim
+	maxReplayWork   = time.Second            // at a time
 )
 
 // An outcome is all that settle reads of one, but the state.
@@ -30,12 +31,14 @@ func outcomesOf(contract string, tab int) []byte {
 	return appendTime(outcomeSection.key(contract), int64(tab))
 }
 
-// keepOutcome adds one to a tab's, unless those are too many to be settled again. Their price only grows, so it keeps them in order.
+// keepsOutcomes reports whether a tab's may have to be settled again. The first of a period has nothing before it, but for its own in a [rerun].
+func (c *Contract) keepsOutcomes(tab int) bool {
+	return c.History[tab].Kind == record.Amend || c.History[tab].Behind
+}
+
+// keepOutcome adds one to a tab's. Their price only grows, so it keeps them in order.
 func (b *Books) keepOutcome(c *Contract, tab int, ask *Ask, answer contract.Answer, terms int, due int64) {
 	r, template := &c.History[tab], ask.Case.Template()
-	if r.Replay > maxReplayWork {
-		return
-	}
 	o := outcome{Terms: terms, Unix: ask.Unix, Args: ask.Args, Answer: answer.JSON(), Due: due}
 	b.put(appendTime(outcomesOf(c.ID, tab), int64(r.Replay)), o)
 	weight := contract.Weight(o.Args) + contract.Weight(o.Answer) + 2*template.StateSize()
@@ -51,18 +54,46 @@ func (c *Contract) replayWork(holders []int) (work time.Duration) {
 	return work
 }
 
+// payReplay charges for settling outcomes again as a late claim becomes final. Any number of those may be in
+// flight, and none can be refused or made to wait. So it reports false if the work must be left to a [rerun].
+func (b *Books) payReplay(c *Contract, ask *Ask, tab int, work time.Duration) bool {
+	debt := &b.shareOf(b.Payer(ask)).Replaying
+	if work > maxReplayWork || c.period(tab).Behind || replaying.exhausted(*debt, b.Now.Clock) {
+		return false
+	}
+	*debt = replaying.charge(*debt, b.Now.Clock, work)
+	return true
+}
+
 // replay works out InOrder and Gain for each tab after the first, from those of the one before it.
 func (b *Books) replay(c *Contract, template *contract.Template, tabs []contract.Tab, holders []int) {
 	for i := 1; i < len(tabs); i++ {
-		state, earned := tabs[i-1].InOrder, int64(0)
-		for _, row := range shelving.Under(b.host.Shelf, outcomesOf(c.ID, holders[i]), nil) {
-			o := shelving.Decode[outcome](row)
-			if next, paid, err := o.settle(c.termsOf(template, o.Terms), state); err == nil { // or it would have been undetermined
-				state, earned = next, plus(earned, paid)
-			}
-		}
-		tabs[i].InOrder, tabs[i].Gain = state, plus(tabs[i-1].Gain, earned-c.History[holders[i]].Earned)
+		t := replayed{Tab: holders[i], State: tabs[i-1].InOrder}
+		b.replayUpTo(c, template, &t, c.History[t.Tab].Replay)
+		tabs[i].InOrder, tabs[i].Gain = t.State, plus(tabs[i-1].Gain, t.Earned-c.History[t.Tab].Earned)
 	}
+}
+
+// replayed is what a tab's outcomes come to when they are settled again, as far as they have been.
+type replayed struct {
+	_      struct{} `cbor:",toarray"`
+	Tab    int
+	Done   time.Duration // of their price
+	State  []byte
+	Earned int64
+}
+
+func (b *Books) replayUpTo(c *Contract, template *contract.Template, t *replayed, until time.Duration) {
+	for key, row := range shelving.Under(b.host.Shelf, outcomesOf(c.ID, t.Tab), appendTime(nil, int64(t.Done))) {
+		if at, _ := cutTime(key); time.Duration(at) >= until {
+			break
+		}
+		o := shelving.Decode[outcome](row)
+		if next, paid, err := o.settle(c.termsOf(template, o.Terms), t.State); err == nil { // or it would have been undetermined
+			t.State, t.Earned = next, plus(t.Earned, paid)
+		}
+	}
+	t.Done = until
 }
 
 func (o *outcome) settle(terms *contract.Terms, state []byte) (next []byte, paid int64, err error) {
@@ -75,6 +106,96 @@ func (o *outcome) settle(terms *contract.Terms, state []byte) (next []byte, paid
 		return nil, 0, err
 	}
 	return asCase.Settle(state, answer, o.Due)
+}
+
+// A rerun is a replay that was put off. Each new question on the policy pays for a part of it in advance, and what it finds is arrears.
+type rerun struct {
+	_     struct{}   `cbor:",toarray"`
+	Start replayed   // the earliest tab that has had a late outcome, as it stood before that
+	Tabs  []replayed // from that one on, as far as it has got
+	Again bool       // another must follow it
+}
+
+func rerunOf(contract string, period int) []byte {
+	return appendTime(rerunSection.key(contract), int64(period))
+}
+
+// fallBehind notes that a tab, in some state, is to have an outcome for which later ones have not been settled
+// again. One that is due nothing lets a rerun go on, since a payer can have any number of those.
+func (b *Books) fallBehind(c *Contract, tab int, state []byte, due int64) {
+	key, r := rerunOf(c.ID, c.tabs(tab)[0]), &c.History[tab]
+	run := &rerun{Start: replayed{Tab: tab, Done: r.Replay, State: state, Earned: r.Earned}}
+	if c.period(tab).Behind {
+		if earlier := shelving.Decode[rerun](b.host.Shelf.Get(key)); earlier.Start.Tab <= tab {
+			run = earlier
+		}
+	}
+	if due > 0 {
+		run.Tabs = nil
+	}
+	c.period(tab).Behind, run.Again = true, len(run.Tabs) > 0
+	b.put(key, run)
+}
+
+// periodBehind returns the first revision of a period that has a rerun. Several take turns.
+func (c *Contract) periodBehind() (period int, ok bool) {
+	var periods []int
+	for i := range c.History {
+		if c.History[i].Behind {
+			periods = append(periods, i)
+		}
+	}
+	if periods == nil {
+		return 0, false
+	}
+	return periods[c.Questions%uint64(len(periods))], true
+}
+
+// catchUp goes on with a period's rerun, for as long as one question has paid for. The contract must be the caller's own copy.
+func (b *Books) catchUp(c *Contract, template *contract.Template, period int) {
+	key := rerunOf(c.ID, period)
+	run, left := shelving.Decode[rerun](b.host.Shelf.Get(key)), maxReplayWork
+	if len(run.Tabs) == 0 {
+		run.Tabs = []replayed{run.Start}
+	}
+	for _, tab := range c.tabs(period) {
+		if last := run.Tabs[len(run.Tabs)-1]; tab < last.Tab {
+			continue
+		} else if tab > last.Tab {
+			run.Tabs = append(run.Tabs, replayed{Tab: tab, State: last.State})
+		}
+		t := &run.Tabs[len(run.Tabs)-1]
+		work := min(c.History[tab].Replay-t.Done, left)
+		b.replayUpTo(c, template, t, t.Done+work)
+		if left -= work; t.Done < c.History[tab].Replay {
+			b.put(key, run)
+			return
+		}
+	}
+	c.adopt(run.Tabs)
+	if c.History[period].Behind = run.Again; run.Again {
+		b.put(key, rerun{Start: run.Start})
+	} else {
+		b.host.Shelf.Delete(key)
+	}
+	b.store(c)
+	b.reconsider(c, b.Now.Unix)
+}
+
+// adopt has some tabs stand as they would have in order, unless they would then have been paid less.
+func (c *Contract) adopt(tabs []replayed) {
+	var gain int64
+	for _, t := range tabs {
+		gain = plus(gain, t.Earned-c.History[t.Tab].Earned)
+	}
+	if gain < 0 {
+		return
+	}
+	for _, t := range tabs {
+		c.History[t.Tab].State, c.History[t.Tab].Earned = t.State, t.Earned
+	}
+	period := c.period(tabs[0].Tab)
+	period.Arrears = plus(period.Arrears, gain)
 }
 
 // plus adds two amounts, and stops at the ends of their range.

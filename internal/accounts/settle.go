@@ -14,7 +14,7 @@ const (
 	NoteDifference  = "paid_difference" // its incident has had a smaller award before
 	NoteArrears     = "paid_arrears"    // it brings what an earlier result had no room for
 	NoteMoreOwed    = "more_owed"       // it has no room for all that its period is owed
-	NoteNotReplayed = "not_replayed"    // later terms have had too many outcomes to settle again
+	NoteNotReplayed = "not_replayed"    // its period has outcomes that are yet to be settled again, so more may be owed
 )
 
 // Case rebuilds a question's case exactly as it was when it was asked.
@@ -142,13 +142,16 @@ func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 			settled.note(NoteDifference)
 		}
 	}
-	arrears := c.arrears(ruling.Terms)
-	before := *arrears
-	settled.balance(arrears, earlier.roomFor(ruling.Award))
-	if changed || *arrears != before {
+	period := c.period(ruling.Terms)
+	before := period.Arrears
+	settled.balance(&period.Arrears, earlier.roomFor(ruling.Award))
+	if period.Behind {
+		settled.note(NoteNotReplayed)
+	}
+	if changed || period.Arrears != before {
 		b.store(c)
 	}
-	if *arrears > before { // A watch's finding may have room for them.
+	if period.Arrears > before || period.Behind { // A watch's finding may have room for what is owed.
 		b.reconsider(c, b.Now.Unix)
 	}
 	if once {

@@ -23,6 +23,7 @@ const (
 	incidentSection section = 'i' // contract, beginning: an [event]
 	memberSection   section = 'm' // owner, subject, contract: a [member] of a watch
 	outcomeSection  section = 'o' // contract, revision, order: an [outcome]
+	rerunSection    section = 'p' // contract, the first revision of a period: a [rerun]
 	refusedSection  section = 'n' // application, public key and a request's digest: a [refused]
 	requestSection  section = 'r' // application, idempotency key: the digest of a request that was taken
 	revokedSection  section = 'v' // application, public key: one that was revoked

@@ -120,19 +120,20 @@ func (b *Books) earn(c *Contract, ask *Ask, ruling contract.Ruling, answer contr
 	}
 	matters := due > 0 || !bytes.Equal(next[0].State, tabs[0].State)
 	if len(tabs) > 1 {
-		if work := c.replayWork(holders[1:]); matters && work > maxReplayWork {
-			s.Note = NoteNotReplayed
-		} else if matters {
+		if work := c.replayWork(holders[1:]); matters && b.payReplay(c, ask, holders[0], work) {
 			tabs[0].InOrder, tabs[0].Gain = next[0].State, paid
 			b.replay(c, template, tabs, holders)
-			b.chargeAfterward(ask, work)
 			s.Work += work
 		}
 		if next, paid, err = ask.Case.SettleTabs(ruling, answer, due, tabs); err != nil {
 			return s, false, err
 		}
+		if matters && tabs[0].InOrder == nil {
+			b.fallBehind(c, holders[0], tabs[0].State, due)
+			changed = true
+		}
 	}
-	if matters && c.History[holders[0]].Kind == record.Amend {
+	if matters && c.keepsOutcomes(holders[0]) {
 		b.keepOutcome(c, holders[0], ask, answer, ruling.Terms, due)
 		c.History[holders[0]].State, changed = next[0].State, true
 	}
@@ -141,7 +142,7 @@ func (b *Books) earn(c *Contract, ask *Ask, ruling contract.Ruling, answer contr
 		if !bytes.Equal(tab.State, tabs[i].State) {
 			r.State, changed = tab.State, true
 		}
-		if tab.Paid > 0 && r.Kind == record.Amend {
+		if tab.Paid > 0 && c.keepsOutcomes(holders[i]) {
 			r.Earned, changed = plus(r.Earned, tab.Paid), true
 		}
 	}
@@ -154,5 +155,5 @@ func (b *Books) earn(c *Contract, ask *Ask, ruling contract.Ruling, answer contr
 	return s, changed, nil
 }
 
-// arrears returns those of the period that a revision belongs to.
-func (c *Contract) arrears(revision int) *int64 { return &c.History[c.tabs(revision)[0]].Arrears }
+// period returns the first revision of the period that another belongs to.
+func (c *Contract) period(revision int) *Revision { return &c.History[c.tabs(revision)[0]] }

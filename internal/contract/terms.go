@@ -72,8 +72,12 @@ func (t *Terms) MayBecome(next *Terms) error {
 	if t.template.digest != next.template.digest {
 		return &Error{Field: "template", Problem: "cannot be amended", Fix: "cancel the policy, and make a new one"}
 	}
+	fixed := t.template.subjectUses.params
+	if t.template.Dated() || t.template.PaysOnce() { // Otherwise terms go by when a question is asked, and no watch goes by these times.
+		fixed |= usesOf(t.template.earliest, t.template.deadline).params
+	}
 	for i, f := range t.template.params.fields {
-		field := (t.template.subjectUses.params | usesOf(t.template.earliest, t.template.deadline).params) & (1 << i)
+		field := fixed & (1 << i)
 		if !slices.Equal(t.params.appendSome(nil, field), next.params.appendSome(nil, field)) {
 			return &Error{Field: "params." + f.name, Problem: "says what is asked, where or when, so it cannot be amended", Fix: "cancel the policy, and make a new one"}
 		}

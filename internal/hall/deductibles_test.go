@@ -81,12 +81,12 @@ func TestAWatchClaimsArrears(t *testing.T) {
 	}
 }
 
-// A template that is costly by its price can have only a few outcomes settled again. The late claim gets what its own terms give, and says so.
+// A template that is costly by its price can have only a few outcomes settled again at a time. The late claim gets what its
+// own terms give, and says so. Asking again brings the 5,000 of the deductible that later closures bore in its place.
 func TestALateClaimSaysIfLaterOutcomesWereTooManyToSettleAgain(t *testing.T) {
 	t.Parallel()
-	list := "[" + strings.Repeat("1,", 14) + "1]"
 	l := newLedgerHall(t, 4)
-	l.must("payer", record.Publish, "", strings.Replace(ledgerDeductible, "params.payout : 0", "params.payout : false && "+list+".all(a, "+list+".all(b, a > 0)) ? 1 : 0", 1))
+	l.must("payer", record.Publish, "", costlyAward(ledgerDeductible))
 	l.create("tiered", "p", `{"threshold":48,"payout":2000,"cover":500000,"deductible":5000}`)
 	l.skipTo(10 * ledgerDay)
 	l.must("payer", record.Amend, "p", `{"params":{"cover":900000}}`)
@@ -96,6 +96,12 @@ func TestALateClaimSaysIfLaterOutcomesWereTooManyToSettleAgain(t *testing.T) {
 	}
 	if q := l.claim("p", ledgerLasted(ledgerDay, 200)); q.Paid != 3000 || q.Note != accounts.NoteNotReplayed {
 		t.Errorf("it is %s", ledgerTell(q))
+	}
+	for range 5 {
+		l.claim("p", ledgerLasted(ledgerDay, 200))
+	}
+	if last := l.final[len(l.final)-1]; l.paidOn("p") != 37*8000-5000 || last.Note != accounts.NoteAlreadyPaid {
+		t.Errorf("%d was paid in all, and the last claim is %s", l.paidOn("p"), ledgerTell(last))
 	}
 }
 
@@ -190,7 +196,7 @@ func ledgerTotal(t *testing.T, template string, seed uint64, change func(*rand.R
 			break
 		}
 		q := l.claim("p", ledgerLasted(time.Duration(1+10*i)*ledgerDay, 50*(1+hours[i]%3)))
-		had[i], owed = had[i]+q.Paid, strings.Contains(q.Note, accounts.NoteMoreOwed)
+		had[i], owed = had[i]+q.Paid, strings.Contains(q.Note, accounts.NoteMoreOwed) || strings.Contains(q.Note, accounts.NoteNotReplayed)
 		if had[i] > q.Outcome().Ruling.Award {
 			t.Errorf("seed %d: closure %d has had %d, and is %s", seed, i, had[i], ledgerTell(q))
 		}
@@ -210,6 +216,43 @@ func TestADeductibleComesToTheSameInAnyOrder(t *testing.T) {
 		if got, want := ledgerTotal(t, template, seed, change, order), ledgerTotal(t, template, seed, change, slices.Sorted(slices.Values(order))); got != want {
 			t.Errorf("seed %d: in the order %v they were paid %d, and in their own %d", seed, order, got, want)
 		}
+	}
+}
+
+// costlyAward makes a template's award so costly by its price, though it takes no time, that a second settles only a few outcomes again.
+func costlyAward(template string) string {
+	list := "[" + strings.Repeat("1,", 14) + "1]"
+	return strings.Replace(template, "params.payout : 0", "params.payout : false && "+list+".all(a, "+list+".all(b, a > 0)) ? 1 : 0", 1)
+}
+
+// A template counts every claim. The payer makes too many to settle again at once under a later limit, and goes on making them under the earlier one.
+func TestAPayerBuriesARefundUnderClaimsThatAreWorthNothing(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", strings.NewReplacer("state: {losses: {", "state: {claims: {type: int, initial: 0}, losses: {",
+		"state: {losses: state", "state: {claims: state.claims + 1, losses: state").Replace(costlyAward(ledgerDeductible)))
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`)
+	l.skipTo(10 * ledgerDay)
+	l.must("payer", record.Amend, "p", `{"params":{"cover":90000}}`)
+	l.skipTo(40 * ledgerDay)
+	l.claim("p", ledgerLasted(20*ledgerDay, 200))
+	for range 120 {
+		l.claim("p", ledgerLasted(30*ledgerDay, 1))
+	}
+	if q := l.claim("p", ledgerLasted(ledgerDay, 200)); q.Paid != 0 || q.Note != accounts.NoteNotReplayed {
+		t.Fatalf("the late claim is %s", ledgerTell(q))
+	}
+	for range 20 {
+		l.claim("p", ledgerLasted(5*ledgerDay, 1))
+	}
+	if q := l.claim("p", ledgerLasted(ledgerDay, 200)); q.Paid != 3000 {
+		t.Errorf("asked again, it is %s", ledgerTell(q))
+	}
+	for range 40 {
+		l.claim("p", ledgerLasted(ledgerDay, 200))
+	}
+	if state := l.stateOf("p"); l.paidOn("p") != 3000 || state != `{"claims":142,"losses":8000,"paid_so_far":3000}` {
+		t.Errorf("%d was paid, and the state is %s", l.paidOn("p"), state)
 	}
 }
 

@@ -188,6 +188,34 @@ func TestAnAmendmentReachesBackward(t *testing.T) {
 	}
 }
 
+// Without an incident or a watch, every term goes by when a question is asked. The first claim is still being heard when not_before is moved.
+func TestNotBeforeCanBeAmendedWhereEveryAnswerPays(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", strings.Replace(ledgerTiered, "params: {", "params: {opens: time, ", 1)+"not_before: params.opens\npays: every_time\n")
+	l.create("tiered", "p", fmt.Sprintf(`{"threshold":48,"payout":1000,"cover":5000,"opens":%q}`, ledgerAt(0)))
+	l.skipTo(5 * ledgerDay)
+	l.pages["slow"] = "no-pages"
+	id := l.ask("p", "slow")
+	l.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"opens":%q}}`, ledgerAt(50*ledgerDay)))
+	l.pages["slow"] = ledgerLasted(ledgerDay, 53)
+	first := l.await(id, 5*time.Minute)
+	if second := l.claim("p", l.pages["slow"]); first == nil || first.Paid != 1000 || second.Paid != 0 {
+		t.Errorf("the first claim is %s, and the second %s", ledgerTell(first), ledgerTell(second))
+	}
+}
+
+// "Its params can be amended from now on", but for those that the subject reads.
+func TestNotBeforeCanBeAmendedWhereIncidentsAreDated(t *testing.T) {
+	known.Bug(t, "M9")
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", strings.Replace(ledgerByIncident, "params: {", "params: {opens: time, ", 1)+"not_before: params.opens\n")
+	l.create("tiered", "p", fmt.Sprintf(`{"threshold":48,"payout":1000,"cover":5000,"opens":%q}`, ledgerAt(0)))
+	if refusal := l.offer(l.sign("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"opens":%q}}`, ledgerAt(50*ledgerDay)))); refusal != nil {
+		t.Errorf("it gets %v", refusal)
+	}
+}
+
 // "More than three hours" reaches the tier of 180 minutes, whatever the higher tiers are.
 func TestABoundIsAwardedNothingOnAPolicyWithManyTiers(t *testing.T) {
 	t.Parallel()
@@ -410,6 +438,17 @@ func TestAPeriodHasSixteenLimitsAtMost(t *testing.T) {
 	l.skipTo(101 * ledgerDay)
 	if refusal := amend(`{"cover":17}`); refusal != nil {
 		t.Errorf("the next period gets %v", refusal)
+	}
+}
+
+// "Its params can be amended from now on", in up to 256 versions.
+func TestAPeriodCanHaveASeventeenthLimit(t *testing.T) {
+	known.Bug(t, "Y7")
+	l := ledgerPort(t, 1)
+	for limit := 2; limit <= 17; limit++ {
+		if refusal := l.offer(l.sign("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d}}`, limit))); refusal != nil {
+			t.Errorf("limit %d gets %v", limit, refusal)
+		}
 	}
 }
 

@@ -564,6 +564,43 @@ func TestAPayersOwnLineHoldsUpItsClaimantsDocket(t *testing.T) {
 	}
 }
 
+// A side that is losing a market has a question at its head, which hangs, and keeps its own line full.
+func TestAClaimantsOwnLineHoldsUpAMarket(t *testing.T) {
+	t.Parallel()
+	for name, other := range map[string]string{"the owner": "payer", "the holder": record.HolderName(fuzzHolder)} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
+			l.must("payer", record.Publish, "", fmt.Sprintf(template, "market", "", "", "pays: once\nappeal_window: 10s\npatience: 5m"))
+			l.must("payer", record.Publish, "", fmt.Sprintf(template, "patient", "", "", everyTime+"patience: 24h"))
+			l.create("market", "real", `{"threshold":48}`, fmt.Sprintf(`"holder":"%x"`, fuzzHolder))
+			l.create("patient", "junk", `{"threshold":48}`)
+			l.mind = func(d kernel.Duty) conduct {
+				trouble := record.Slow
+				if ledgerIncident(d.Asker) == "decoy" {
+					trouble = record.NoPages
+				} else if d.Asker.Contract == "real" {
+					return conduct{answer: `{"hours":53}`}
+				}
+				l.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: trouble}}})
+				return conduct{answer: "silent"}
+			}
+			l.ask("real", "decoy")
+			id := l.must(other, record.Ask, "real", `{"incident":"storm"}`)
+			for i := time.Duration(0); l.ended[id] == nil && i < time.Hour; i += blockTime {
+				for j := range 2 {
+					if r := l.sign("claimant", record.Ask, "junk", fmt.Sprintf(`{"incident":"j%d-%d"}`, i, j)); l.hall.Vet(&r) == nil {
+						l.request(r)
+					}
+				}
+				l.block()
+			}
+			if q := l.ended[id]; q == nil || q.Paid != 100 {
+				t.Errorf("after an hour the question is %s", ledgerTell(q))
+			}
+		})
+	}
+}
+
 // A site may hold off a payer, by the payer's own doing. The payer has asked the claim's question just before it.
 func TestSeatsLearnOfAnotherNameToFetchIn(t *testing.T) {
 	t.Parallel()

@@ -19,7 +19,8 @@ type docket struct {
 	_          struct{} `cbor:",toarray"`
 	Head, Last uint64
 	Admitted   uint64            // up to here, each position has been accepted or is a gap
-	Outsider   uint64            // the last position that went to a question [Question.byOutsider]
+	LastSide   string            // the [Question.side] that has the last position,
+	LastOther  uint64            // and the last position that any other has
 	Due        certificate.Clock // when to look at the head again, or 0
 	Stalled    bool              // see [Kernel.noteStall]
 }
@@ -38,10 +39,16 @@ func (k *Kernel) place(q *Question) {
 	if k.loadDocket(r.Contract) == nil {
 		k.is.Dockets[r.Contract] = &docket{Head: r.Position, Admitted: r.Position - 1}
 	}
-	k.is.Dockets[r.Contract].Last, k.placed[q.place()] = r.Position, q
-	if q.byOutsider() {
-		k.is.Dockets[r.Contract].Outsider = r.Position
+	d := k.is.Dockets[r.Contract]
+	if q.side() != d.LastSide {
+		d.LastSide, d.LastOther = q.side(), d.Last
 	}
+	d.Last, k.placed[q.place()] = r.Position, q
+}
+
+// hasOthersBehind reports whether another side has a later position than a question's.
+func (d *docket) hasOthersBehind(q *Question) bool {
+	return q.side() != d.LastSide || d.LastOther > q.is.Record.Position
 }
 
 // admit accepts a question that has its answer, as soon as all with earlier positions have been.

@@ -102,10 +102,7 @@ func (k *Kernel) wait(q *Question, h *Hearing) {
 // welcome lets a hearing's seats work in the name of a question's application too. Whoever
 // called the hearing, or owns the contract, could otherwise keep it behind older work of its own.
 func (k *Kernel) welcome(h *Hearing, q *Question) {
-	app := q.is.Record.Owner
-	if q.byOutsider() {
-		app = q.payer
-	}
+	app := q.side()
 	if app == h.is.Origin.Asker.Owner || slices.Contains(h.is.Guests, app) {
 		return
 	}

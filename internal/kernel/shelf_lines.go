@@ -154,7 +154,7 @@ func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket) {
 	return tickets
 }
 
-// holdsOthersUp reports whether a question may be ahead of claims on its contract, which a payer must not be able to prolong by filling its own
+// holdsOthersUp reports whether a question may be ahead of claims on its contract, which no party must be able to prolong by filling its own
 // line. Two kinds cannot be had in any number: applications' appeals, which have an allowance, and what another application has asked behind.
 // An appeal of a holder's question is left out, since a payer could then pass all of its holders with junk.
 func (k *Kernel) holdsOthersUp(q *Question) bool {
@@ -162,12 +162,15 @@ func (k *Kernel) holdsOthersUp(q *Question) bool {
 	if r.Stage() > 0 && record.HolderKey(r.Submission.App) == nil && record.HolderKey(r.Appeals[r.Stage()-1].App) == nil {
 		return true
 	}
-	return r.Position > 0 && !q.byOutsider() && k.peekDocket(r.Contract).Outsider > r.Position
+	return r.Position > 0 && k.peekDocket(r.Contract).hasOthersBehind(q)
 }
 
-// byOutsider reports whether a question was asked by an application that does not own its contract.
-func (q *Question) byOutsider() bool {
-	return q.payer == q.is.Record.Submission.App && q.payer != q.is.Record.Owner
+// side names the application that asked a question. Holders and watches count as the owner, which can make any number of them.
+func (q *Question) side() string {
+	if q.payer == q.is.Record.Submission.App {
+		return q.payer
+	}
+	return q.is.Record.Owner
 }
 
 func (k *Kernel) count(h *Hearing, t *ticket, n int) {

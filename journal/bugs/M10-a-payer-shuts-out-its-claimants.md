@@ -40,6 +40,9 @@ paid within ten minutes of its sites' return. If over 256 older policies are res
 **A debt from appeals.** No ration refuses a holder's appeal, but each was charged to the ration for holders' questions. So appeals on new junk ran up a debt of any size, and every holder was refused until it was paid.
 That debt is now kept apart. While it lasts, each question pays for its appeals in advance, so about ten a second are still taken, the oldest policies first: `TestAPayerKeepsItsHolderOutWithAppealsOfItsOwn`.
 
+**A debt from long votes.** Those are known only afterward, so junk of any age could run up a debt of any size, and every holder was refused until it was paid. While it lasts, each question now pays in advance for
+eight hearings of the longest votes: `TestAPayerKeepsItsHolderOutWithLongVotes`. By that price, about one a second is then taken with 7 validators, and one in 11 seconds with 400, the oldest policies first.
+
 **A sponsor.** A payer can make any number of holders, but no applications. So a holder may now ask in the name of any application that has added its key. The question is then in that application's ration, line and bill,
 and the payer's junk is no matter to it. No format changed. `TestAPayerCannotKeepOutAHolderThatHasASponsor` and `TestAPayerCannotDelayAHolderThatHasASponsor` stage the two attacks below, and the claim is paid within 30 s.
 `TestASponsorLendsItsHolderARationAndNothingElse` and `TestAHolderAsksThroughASponsor` show what it may and may not do. Such a question can have no statement.
@@ -52,9 +55,6 @@ No design can cure that. Take a payer with N honest holders, who all claim at on
 Now let the payer itself play all the others, with the same keys, policies, requests and pages, through the same nodes. The network sees just the same, so that holder waits just as long. It is no help to share by key, by site, by
 carrier, by lot or by work done, since the payer can copy each. Two things break the likeness. One is an identity that the payer cannot make, which is the sponsor. The other is a bound on N, which the payer's room already
 is, at some millions. A bound low enough to matter would refuse an honest insurer's book.
-
-By the code, junk of any age can also run up a debt for long votes, since those are known only afterward. All holders are then refused until it is paid, and the oldest policies get in first. One question's hearings can take
-seconds of that ration, so a price in advance would hold honest holders to under one claim a second.
 
 For the same reason such a holder has no name of its own at a site. If a site asks the payer to wait, its holders' claims and its watches wait too (M38). To give its holders together a second name would let one application have a host held for all
 ([E21](E21-retry-after-holds-all.md)).

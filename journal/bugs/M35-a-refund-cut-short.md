@@ -14,6 +14,9 @@ In 3,000 such histories the total was always that of the order of the terms.
 
 **Cost.** Each outcome under an amended limit takes a row on the shelf. A late claim is charged for settling them again. A revision and an incident's row have new fields.
 
-**Bounds.** One claim may take a second of the hall's time, by its price, or a policy could stall every node. That is about 3,000 later outcomes of an ordinary template. Beyond that the late claim is paid what its own terms give,
-and says `not_replayed`: `TestALateClaimSaysIfLaterOutcomesWereTooManyToSettleAgain`. Where a limit is lowered, an earlier incident keeps its own whenever it is claimed, so the total can be more than in order, as it is meant to.
+**Found later.** One claim could take a second of the hall's time, which is about 3,000 later outcomes of an ordinary template. Beyond that it was paid only what its own terms gave, for good. That was the same
+underpayment, and under a template that counts every claim a payer could bring it about. The work is now put off, as [M42](M42-late-claims-in-flight.md) describes, and asking again brings the rest:
+`TestALateClaimSaysIfLaterOutcomesWereTooManyToSettleAgain` and `TestAPayerBuriesARefundUnderClaimsThatAreWorthNothing`.
+
+**Bounds.** Where a limit is lowered, an earlier incident keeps its own whenever it is claimed, so the total can be more than in order, as it is meant to.
 Claims under one limit are settled as they become final, so a template that itself pays by their order still does.

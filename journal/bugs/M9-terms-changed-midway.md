@@ -6,7 +6,7 @@ and the main shock got 0 where 49,000 was due.
 **Cause.** `too_early_if`, `not_before` and `deadline` were read from the terms in force when the question was asked. And each part of an incident was judged by the
 terms of its own beginning, since a count knows nothing of what the policy has settled.
 
-**Fix.** `too_early_if` reads the terms that would judge the answer. Params that `not_before` or `deadline` reads cannot be amended.
+**Fix.** `too_early_if` reads the terms that would judge the answer. Params that `not_before` or `deadline` reads cannot be amended, if the template has an `incident` or `pays: once`.
 
 Whether an answer is a later part is known only when those ahead of it are final, so the count allows for both. It also rules under any terms that ended within reach of the
 beginning. Two answers are equivalent only if those rulings agree, and one that could pay under them needs a sure count. The books then pick the ruling, when the answer is found and
@@ -24,3 +24,8 @@ split it. Those rulings are charged to the ration for counting. A renewal cannot
 
 **Left.** `Verify` checks that the earlier terms were within reach, and not that an earlier part existed. As with what is paid, that rests on the policy's other results.
 The owner's new terms could still void a later part, which is [M20](M20-terms-that-void-a-claim.md).
+
+**A promise that gave way.** The documents promised that any param which the subject does not read can be amended. `TestNotBeforeCanBeAmendedWhereIncidentsAreDated` is expected to fail. `not_before` makes a question too early
+whatever is found, and a deadline answers for silence. Neither then has a beginning to choose the terms by, so a new value would apply to claims on earlier incidents too. Settling outcomes again does not help, since such a claim has none.
+The refusal was lifted for every template with no `incident`, and then put back for `pays: once`, on reading how watches are shared: by one pair of these times, where an amendment that is booked gives a policy two.
+Where every answer pays it stays lifted: `TestNotBeforeCanBeAmendedWhereEveryAnswerPays`.

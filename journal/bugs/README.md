@@ -71,6 +71,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M39](M39-a-claim-overtaken.md): a payer lowered the sum, and overtook a claim on a policy that pays once
 - [M40](M40-later-terms-fill-the-state.md): later terms filled the state, and an earlier incident's claim failed
 - [M41](M41-a-fee-reached-backward.md): a param that only the state read reached backward
+- [M42](M42-late-claims-in-flight.md): late claims that were in flight together could take any amount of every node's time
+- [M43](M43-a-claimant-blocks-a-market.md): a claimant kept a market from closing for as long as it liked
 
 ## Policies, watches and the ledger
 

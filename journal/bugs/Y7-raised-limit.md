@@ -16,3 +16,7 @@ A first version let a limit that was lowered and put back share the first one's 
 A second let a raise reopen two lower limits that were used up: `TestARaisedLimitDoesNotReopenLimitsThatWereUsedUp`.
 
 **Cost.** A period keeps a state for each limit, and a question is priced for them. An amendment that would give one period a seventeenth limit is refused (`TestAPeriodHasSixteenLimitsAtMost`).
+
+**A promise that gave way.** The documents promised 256 versions, with any params. `TestAPeriodCanHaveASeventeenthLimit` is expected to fail. Each later state must have room under its own limit or one before it, so one claim
+runs `settle.pay` for each pair of limits. That is 136 times for 16, and would be 32,896 for 256, in one step that cannot be put off, since it says what is paid. Settling outcomes again ([M35](M35-a-refund-cut-short.md)) does not replace it:
+that gives the total in order, and an earlier incident keeps its own limit even where that is more. A renewal starts the count again.

@@ -86,6 +86,8 @@ func reason(r *client.Record, p *client.Proposal, attribution string, factors []
 		return report + ", which is too vague to show that this policy pays"
 	case noted(contract.NotWorkedOut):
 		return report + ", from which this policy’s rules could not work out an award"
+	case noted(accounts.NoteMoreOwed), noted(accounts.NoteNotReplayed):
+		return report + ", and this policy may owe more, since an earlier incident was claimed late"
 	case noted(accounts.NoteArrears):
 		return report + ", and this policy still owed something since an earlier incident was claimed late"
 	case noted(accounts.NoteAlreadyPaid):

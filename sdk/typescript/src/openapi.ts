@@ -1307,7 +1307,7 @@ export interface components {
             links?: string[] | null;
             /** @description As it was sent. */
             metadata?: unknown;
-            /** @description Codes for why less is due than the answer alone suggests, such as already_paid, joined by commas. */
+            /** @description Codes for why the sum differs from what the answer alone suggests, such as already_paid or paid_arrears, joined by commas. After more_owed or not_replayed, asking again may bring more. */
             note?: string;
             /**
              * Format: int64
@@ -1718,7 +1718,7 @@ export interface components {
             links?: string[] | null;
             /** @description As it was sent. */
             metadata?: unknown;
-            /** @description Codes for why less is due than the answer alone suggests, such as already_paid, joined by commas. */
+            /** @description Codes for why the sum differs from what the answer alone suggests, such as already_paid or paid_arrears, joined by commas. After more_owed or not_replayed, asking again may bring more. */
             note?: string;
             /**
              * Format: int64
