@@ -9,9 +9,9 @@ has been worked out, and the log must move for the hall to see that it is crowde
 **Fix.** Once a node has needed over 2 s to hear back from its log, requests pass one at a time for each processor (`internal/api/stile.go`). Each first lets other work run, until a processor is free or for 250 ms.
 Addresses take turns, and a request that has not passed in 8 s gets 503. An appeal never waits there, since its window closes as the log moves.
 
-On one core the log then went on, at a block every five or six seconds on average, with pauses of about half a minute. Both of two runs got through their change of validators, in 160 s and 317 s. Without the fix none had, when stopped after about four minutes.
-Two cores kept up either way. It was not run at full size.
-In those runs appeals still waited like the rest. One was followed to its end: it broke no promise, but none of its appeals was taken.
+On one core the log then went on, in four runs of four, at a block every five or six seconds on average, with pauses of about half a minute. That is too slow for the run to pass.
+In the first two, appeals still waited like the rest, and the change of validators was done after 160 s and 317 s. One was followed to its end: it broke no promise, but none of its appeals was taken.
+In the other two, as the code now is, the change was not done in time. Two cores kept up with or without an earlier form of the fix. It was not run at full size.
 
 **Test.** `TestAFloodOfRequestsDoesNotGoAheadOfASlowLog`, in `internal/api`.
 
