@@ -419,6 +419,28 @@ func TestFreshDrawsShareTheirStagesRisk(t *testing.T) {
 	}
 }
 
+// Each stage in turn has every round that it can: the earlier ones took one each.
+func TestAppealsThatBorrowRoundsKeepToTheRisk(t *testing.T) {
+	const appeals = 6
+	c, total := caseOf(delays), 0.0
+	for stage := range 1 + appeals {
+		q := &Question{Rounds: make([]Round, stage), Appeals: make([]Appeal, stage)}
+		for i := range q.Rounds {
+			q.Rounds[i] = Round{Appeal: i, Hearing: new(Hearing)}
+		}
+		for i := range stage - 1 {
+			q.Appeals[i].Result = Lost
+		}
+		for h := new(Hearing); q.RoundsLeft() > 0; h = (&Hearing{Repeat: true}) {
+			total += among(400).Ladders(h, c.Template(), q, stage).SureRisk
+			q.Conclude(Round{Appeal: stage, Hearing: h, Count: Count{Verdict: Repeated}})
+		}
+	}
+	if total > c.Template().Risk/2 { // The first question of a contract has half.
+		t.Errorf("they give liars a chance of %.2g, and the whole contract's risk is %g", total, c.Template().Risk)
+	}
+}
+
 // amongDecoys counts a strike of 52 hours, which pays over 50. Some liars each give a cause that pays from a little less, with a
 // number that only the causes before it fit. The rest are near those numbers alone, with a storm, which would pay double there.
 func amongDecoys(kinds int, more string) Tally {

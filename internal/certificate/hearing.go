@@ -68,7 +68,7 @@ func (r *Roster) Order(d Draw, seats int) []record.Validator {
 }
 
 // repeatNines is how many times stricter, in powers of ten, the bars are when a stage reads
-// again, by the same draw or a fresh one. All such tries together then add about 1% to the liars' chance.
+// again, by the same draw or a fresh one. All such tries together then add 1 or 2% to the liars' chance.
 const repeatNines = 3
 
 // Ladders returns the bars of a hearing under a template, for one stage of a question.

@@ -74,7 +74,7 @@ const (
 // Sides lists both.
 var Sides = [...]Side{Payer, Claimant}
 
-// The most rounds that the first answer, and each appeal, may take.
+// The rounds that the first answer, and each appeal, have for their own.
 const (
 	FirstRounds  = 12
 	AppealRounds = 3
@@ -223,23 +223,8 @@ func (q *Question) Stage() int {
 // Disputed reports whether an accepted answer is under appeal.
 func (q *Question) Disputed() bool { return q.Status == Accepted && q.Stage() > 0 }
 
-// RoundsLeft returns how many more rounds the present stage may finish.
-func (q *Question) RoundsLeft() int {
-	stage, left := q.Stage(), AppealRounds
-	if stage == 0 {
-		left = FirstRounds
-	}
-	for i := range q.Rounds {
-		if q.Rounds[i].Appeal == stage {
-			left--
-		}
-	}
-	return left
-}
-
-// DrawsLeft is RoundsLeft for a round that is drawn afresh since validators have left. No party can
-// bring that about, so it may also have the rounds that the earlier stages did not need.
-func (q *Question) DrawsLeft() int { return FirstRounds + q.Stage()*AppealRounds - len(q.Rounds) }
+// RoundsLeft returns how many more rounds the present stage may finish: its own, and those that the earlier stages did not need.
+func (q *Question) RoundsLeft() int { return FirstRounds + q.Stage()*AppealRounds - len(q.Rounds) }
 
 // Began returns when the present stage did. Its hearing is as of then, and its patience runs from then.
 func (q *Question) Began() Moment {

@@ -123,7 +123,7 @@ func (c Context) checkShort(q *Question, found *Round, validators int) error {
 }
 
 func (c Context) checkRound(q *Question, r *Round) error {
-	if r.Appeal != q.Stage() || r.Appeal == 0 && q.Standing > 0 || q.DrawsLeft() < 1 {
+	if r.Appeal != q.Stage() || r.Appeal == 0 && q.Standing > 0 || q.RoundsLeft() < 1 {
 		return errors.New("the question was not due a hearing")
 	}
 	roster, err := c.checkHearing(r.Hearing, r.Decided)
@@ -186,8 +186,6 @@ func (c Context) checkCall(q *Question, h *Hearing) error {
 		before := q.Rounds[n-1].Hearing.Draw
 		if h.Called != q.Rounds[n-1].Decided || !(h.Repeat && same(h.Draw, before) || fresh && h.Draw.Epoch > before.Epoch) {
 			return errors.New("reading again must not draw afresh")
-		} else if h.Repeat && q.RoundsLeft() < 1 {
-			return errors.New("it had no round left in which to read again")
 		}
 		return nil
 	}

@@ -3,6 +3,7 @@ package hall_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -527,15 +527,15 @@ func TestAReadingThatAPauseDrewOutIsReadAgain(t *testing.T) {
 	}
 }
 
-// The pauses are over within a minute, and the patience is an hour.
-func TestAnAppealOutlastsPausesInAllItsReadings(t *testing.T) {
-	known.Bug(t, "H37")
+// appealThroughPauses has one honest seat of seven read late in so many of an appeal's readings. The story is
+// corrected in the meantime. The patience is an hour.
+func appealThroughPauses(t *testing.T, spoiled int, liar conduct, hours func(reading int, late bool) float64) *certificate.Question {
 	const paused = 6
 	c, hearings := newCrowd(t, 7, noBench), map[record.HearingID]bool{}
 	c.divide(reads(3), reads(60))
 	id := c.accept()
 	c.slowDown(func(v record.Validator) time.Duration {
-		if v == paused && len(hearings) <= certificate.AppealRounds {
+		if v == paused && len(hearings) <= spoiled {
 			return 12 * time.Second
 		}
 		return 0
@@ -544,18 +544,47 @@ func TestAnAppealOutlastsPausesInAllItsReadings(t *testing.T) {
 		if d.Appeal {
 			hearings[d.Hearing] = true
 		}
-		switch readings := float64(min(len(hearings), certificate.AppealRounds+1)); {
-		case c.lies(d.To):
-			return reads(3)
-		case d.To == paused && readings <= certificate.AppealRounds:
-			return reads(70 + 10*readings)
-		default:
-			return reads(60 + 10*readings)
+		if c.lies(d.To) {
+			return liar
 		}
+		return reads(hours(min(len(hearings), spoiled+1), d.To == paused && len(hearings) <= spoiled))
 	}
 	c.appeal(id, certificate.Payer)
-	if q := c.end(id); !paid(q) {
-		t.Errorf("after %d rounds and %v it is %s", len(q.Rounds), q.Ended.Clock-q.Asked.Clock, tellOf(q))
+	return c.end(id)
+}
+
+func correctedInEach(reading int, late bool) float64 {
+	if late {
+		reading++
+	}
+	return 60 + 10*float64(reading)
+}
+
+func TestAnAppealOutlastsPausesInAllItsReadings(t *testing.T) {
+	t.Parallel()
+	for _, liar := range []conduct{reads(3), {answer: "silent"}} {
+		for _, spoiled := range []int{certificate.AppealRounds, certificate.FirstRounds} {
+			if q := appealThroughPauses(t, spoiled, liar, correctedInEach); !paid(q) {
+				t.Errorf("with %d readings spoiled, and liars who say %s, it is %s", spoiled, liar.answer, tellOf(q))
+			}
+		}
+	}
+}
+
+func TestAnAppealWhosePausesNeverEndWaitsItsWholePatience(t *testing.T) {
+	t.Parallel()
+	q := appealThroughPauses(t, 100, reads(3), correctedInEach)
+	if waited := q.Ended.Clock - q.Appeals[0].Filed.Clock; q.Cause != certificate.Fault || waited < q.Limits.Patience || len(q.Rounds) > certificate.FirstRounds+certificate.AppealRounds {
+		t.Errorf("after %d rounds and %v it is %s", len(q.Rounds), waited, tellOf(q))
+	}
+}
+
+// One seat differs from the rest in the same way each time. That is new only after a reading that did without it.
+func TestAnAppealThatFindsNothingNewBorrowsNoMore(t *testing.T) {
+	t.Parallel()
+	q := appealThroughPauses(t, 100, reads(3), func(_ int, late bool) float64 { return correctedInEach(0, late) })
+	if len(q.Rounds) > 2+certificate.AppealRounds || !strings.Contains(q.Reason, "some answered 12s after others") {
+		t.Errorf("after %d rounds it is %s", len(q.Rounds), tellOf(q))
 	}
 }
 
@@ -563,9 +592,9 @@ func TestAnAppealOutlastsPausesInAllItsReadings(t *testing.T) {
 func TestASeatThatReturnsAtTheEndOfThePatienceDoesNotMakeADisagreement(t *testing.T) {
 	t.Parallel()
 	const late, patience = 6, 90 * time.Second
-	claim := func(away time.Duration, appealed bool) *certificate.Question {
+	claim := func(away time.Duration, appealed bool, liar conduct) *certificate.Question {
 		c := newCrowd(t, 7, noBench, func(cfg *hall.Config) { cfg.Patience = patience })
-		c.divide(reads(3), reads(60))
+		c.divide(liar, reads(60))
 		id := c.ask("over-48", "kessa")
 		if appealed {
 			c.answer(id)
@@ -574,15 +603,18 @@ func TestASeatThatReturnsAtTheEndOfThePatienceDoesNotMakeADisagreement(t *testin
 		c.block()
 		c.behave(late, conduct{answer: "down"})
 		c.run(away)
-		c.divide(reads(3), reads(70))
+		c.divide(liar, reads(70))
 		c.slowDown(func(record.Validator) time.Duration { return 4 * time.Second })
 		c.behave(late, conduct{})
 		return c.end(id)
 	}
 	for away := patience - 6*time.Second; away < patience+3*time.Second; away += blockTime {
 		for _, appealed := range []bool{false, true} {
-			if q := claim(away, appealed); q.Cause == certificate.Disagreement || !paid(q) && away < patience-time.Second {
+			if q := claim(away, appealed, reads(3)); q.Cause == certificate.Disagreement || !paid(q) && away < patience-time.Second {
 				t.Errorf("after %v away, and appealed=%v, it is %s", away, appealed, tellOf(q))
+			}
+			if q := claim(away, appealed, conduct{answer: "silent"}); q.Cause == certificate.Disagreement || !paid(q) && away < patience-5*time.Second {
+				t.Errorf("after %v away, and appealed=%v, with liars who withhold, it is %s", away, appealed, tellOf(q))
 			}
 		}
 	}

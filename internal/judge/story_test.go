@@ -251,7 +251,7 @@ func TestABusySeatKeepsItsPassagesUntilItIsRecalled(t *testing.T) {
 func TestARecalledSeatReadsAgainAfterAnOutage(t *testing.T) {
 	for _, outage := range [][2]string{{"web down", "web up"}, {"sites a=down b=down c=down", "sites a=53 b=53 c=53"}} {
 		s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 16)
-		s.play(t, "sites a=53 b=53 c=53", "sit h1", "advance 2s", "restart", outage[0], "reveal h1", "advance 1s", "explain h1 says=53", "advance 7s", outage[1], "advance 5s")
+		s.play(t, "sites a=53 b=53 c=53", "sit h1", "advance 2s", "restart emptied", outage[0], "reveal h1", "advance 1s", "explain h1 says=53", "advance 7s", outage[1], "advance 5s")
 		if !strings.Contains(s.out.String(), `"53" cut`) {
 			t.Errorf("after %q it gives no passage:\n%s", outage[0], s.out.String())
 		}

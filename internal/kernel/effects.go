@@ -1,9 +1,11 @@
 package kernel
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -66,6 +68,8 @@ func whyNoAnswer(h *Hearing, t certificate.Tally, trouble record.Trouble) (certi
 	count := fmt.Sprintf("%d of the %d who answered were of one mind", t.Agreed.Len(), t.Revealed)
 	if t.Revealed == 0 {
 		count = "nobody answered"
+	} else if apart := h.apart(); apart > record.LongTask/2 {
+		count += fmt.Sprintf(" (some answered %v after others)", apart.Round(time.Second))
 	}
 	switch {
 	case t.Verdict == certificate.Split || t.Hopeless:
@@ -84,6 +88,17 @@ func whyNoAnswer(h *Hearing, t certificate.Tally, trouble record.Trouble) (certi
 	}
 	return certificate.Disagreement, fmt.Sprintf("the validators disagreed: %s, %d were needed, and these withheld their answers: %s",
 		count, t.Needs.Top().Bar, strings.Join(withheld, " "))
+}
+
+// apart returns how far apart the seats that have revealed were asked to. Pages may have changed in that time.
+func (h *Hearing) apart() time.Duration {
+	var first, last certificate.Clock
+	for i, seat := range h.is.Record.Seats {
+		if since := h.is.Steps[i].Since; seat.Vote > 0 {
+			first, last = min(cmp.Or(first, since), since), max(last, since)
+		}
+	}
+	return last - first
 }
 
 // A Duty is work that one validator owes to a hearing.

@@ -123,7 +123,7 @@ func (k *Kernel) Repeat(h *Hearing) {
 func (q *Question) MayRepeat() bool { return q.is.Passed == nil && q.is.Record.RoundsLeft() > 1 }
 
 // MayStartOver reports whether a question's hearing could be followed by a fresh draw, if validators have left.
-func (q *Question) MayStartOver() bool { return !q.CanDoWithout() && q.is.Record.DrawsLeft() > 1 }
+func (q *Question) MayStartOver() bool { return !q.CanDoWithout() && q.is.Record.RoundsLeft() > 1 }
 
 // Deserted reports whether some of a hearing's validators have left, or have new keys.
 func (k *Kernel) Deserted(h *Hearing) bool {

@@ -14,7 +14,7 @@ import (
 // through the sites, seats differ by when they looked. More of them would differ too, but a moment later all agree.
 func (s *Steering) readsAgain(v *survey, p *plan, want want, q *kernel.Question) bool {
 	t := q.Tally()
-	if !q.MayRepeat() || t.Stands {
+	if t.Stands || !s.hasRound(v.Hearing, p, q) {
 		return false
 	}
 	wide := want.seats > max(v.Seats(), min(wideCall, v.Validators()-1))
@@ -22,6 +22,16 @@ func (s *Steering) readsAgain(v *survey, p *plan, want want, q *kernel.Question)
 	heard := v.Seats() == v.Validators() && v.expected() == 0 && !s.inQueue(v) && (v.count[away] == 0 || s.doesWithoutTheAway(v, q))
 	stuck := want.hopeless || heard && t.Revealed > t.Agreed.Len()
 	return outOfStep && q.Repeats() < s.settings.Repeats && !s.conflictsForGood(q) || stuck && s.deservesAnother(v.Hearing, p, q)
+}
+
+// hasRound reports whether a question has a round for another reading. An appeal holds up its contract, so it takes more
+// than its own only within its patience, and only if the pages are moving, or a fault drew out a reading that found something new.
+func (s *Steering) hasRound(h *kernel.Hearing, p *plan, q *kernel.Question) bool {
+	if !q.MayRepeat() || !h.Appeal() || q.Repeats()+1 < certificate.AppealRounds {
+		return q.MayRepeat()
+	}
+	t := s.trend(q)
+	return h.Called().Clock < q.Deadline() && (t.Moving() || t.New > 0 && s.drawnOut(h, p))
 }
 
 // doesWithoutTheAway reports whether a divided count has waited long enough for seats that may be liars, and that
@@ -48,7 +58,7 @@ func (s *Steering) readsAgainInstead(h *kernel.Hearing, p *plan, waiting []*kern
 func (s *Steering) hasTimeToRepeat(h *kernel.Hearing, p *plan, waiting ...*kernel.Question) bool {
 	return !slices.ContainsFunc(waiting, func(q *kernel.Question) bool {
 		at := s.now.Clock
-		if s.dividedByFault(h, p, q.Tally()) {
+		if s.drawnOut(h, p) {
 			at = h.Called().Clock
 		}
 		return at >= q.Deadline()-q.Queued()*Clock(oneIf(q.Repeats() > 0)) && !s.trend(q).Moving()
@@ -66,7 +76,7 @@ const (
 // is owed, and differ only on the facts, has more. One that a fault drew out, or whose pages keep moving, may use every round.
 func (s *Steering) deservesAnother(h *kernel.Hearing, p *plan, q *kernel.Question) bool {
 	switch t := q.Tally(); {
-	case !q.MayRepeat() || s.settings.Repeats == 0 || t.Upholds || !s.hasTimeToRepeat(h, p, q) || s.conflictsForGood(q):
+	case !s.hasRound(h, p, q) || s.settings.Repeats == 0 || t.Upholds || !s.hasTimeToRepeat(h, p, q) || s.conflictsForGood(q):
 		return false
 	case mostVersions*t.Agreed.Len() < t.Revealed:
 		return q.Repeats() == 0 && s.now.Age(h.Called()) > promptReading || s.trend(q).Moving()
@@ -79,11 +89,15 @@ func (s *Steering) deservesAnother(h *kernel.Hearing, p *plan, q *kernel.Questio
 	}
 }
 
-// dividedByFault reports whether a count has failed after waiting for some of its seats, or for the log. Those seats read later pages than the rest.
-func (s *Steering) dividedByFault(h *kernel.Hearing, p *plan, t certificate.Tally) bool {
+// drawnOut reports whether a reading has waited for some of its seats, or for the log. Those seats read later pages than the rest.
+func (s *Steering) drawnOut(h *kernel.Hearing, p *plan) bool {
 	halted := s.now.Age(h.Called()) - (s.now.Clock - h.Called().Clock)
-	drawnOut := !p.Stuck.IsZero() || h.WasParked() || halted > shortPause
-	return drawnOut && (t.Hopeless || t.Verdict == certificate.Split)
+	return !p.Stuck.IsZero() || h.WasParked() || halted > shortPause
+}
+
+// dividedByFault reports whether a count has failed after that.
+func (s *Steering) dividedByFault(h *kernel.Hearing, p *plan, t certificate.Tally) bool {
+	return s.drawnOut(h, p) && (t.Hopeless || t.Verdict == certificate.Split)
 }
 
 // trend is costly, and the same for all the questions on a hearing that have been read again.
@@ -110,15 +124,15 @@ func (s *Steering) conflictsForGood(q *kernel.Question) bool {
 }
 
 // rest returns how long a new reading of moving pages should wait, lest the rounds run out before the pages have settled or the
-// validators have caught up. A first answer spreads its last few over its patience. An appeal holds up
-// its contract, so it keeps only its last, and only while validators are short of processors.
+// validators have caught up. The last few are spread over the patience. An appeal
+// also waits while validators are short of processors.
 func (s *Steering) rest(h *kernel.Hearing, waiting []*kernel.Question) Clock {
 	q, left, rest := waiting[0], deadline(waiting)-s.now.Clock, Clock(0)
 	switch {
 	case h.Seats() > 0 || h.OnWordings() || q.Repeats() < 2:
 	case h.Appeal() && s.starved(h):
 		rest = min(left, latestRetry)
-	case !h.Appeal() && !h.WasParked():
+	case !h.WasParked():
 		rest = left >> (2 * q.Spare())
 	}
 	if rest < soonestRetry || !s.trend(q).Moving() {

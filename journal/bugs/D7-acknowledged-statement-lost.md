@@ -13,7 +13,7 @@ Signatures of the keepers were considered. But any validator may stand in for a 
 files statements slowly. That was not measured. The benchmark's clients set `TakeOneWord`, and send what they did before.
 
 **Left.** A caller with `curl` must send the request to other nodes itself. If it asks one node, and that one lies, it has a true receipt and its text is lost.
-`TestAStatementThatOneNodeAcknowledgedIsKept` shows it, and is expected to fail. The node could prove that an honest validator has the text only by the signatures of over a third of all, who would each have seen it.
+`TestAStatementThatOneNodeAcknowledgedIsKept` shows it, and is expected to fail. No rule can stop a liar from writing 202, and three signatures may all be liars'. The node could prove that an honest validator has the text only by the signatures of over a third of all, who would each have seen it.
 Having so many keep it was tried [below](#keepers-who-all-lie), and not kept.
 
 ## Keepers who all lie

@@ -21,4 +21,8 @@ The same happened if the file had moved to another host, where the application w
 ## Left
 
 The documents promised that nothing is sent to a host that has said `Retry-After`. It may now get requests until it has refused a second application. `TestAHostThatAsksForTimeIsSentNothingMore` shows it, and is expected to fail.
-The reply does not say whether it speaks for one address or for the host, and only another request can tell. So a rule that never sends one lets any application stop the others' claims, which is the worse fault.
+The reply does not say whether it speaks for one address or for the host, and only another request can tell. So that test and `TestOneApplicationHasAHostHeldForAll` show a validator the same thing:
+a 429 for one application, and then another's request for another page. One wants it sent, and the other does not. We held the host for all again, and the first then passed and the second failed.
+
+To have the other claims wait, with their patience stopped, does not help: the stranger asks again each day, and they never end. To hold the host for a shorter time breaks the promise too.
+So a rule that never sends that request lets any application stop the others' claims, which is the worse fault.

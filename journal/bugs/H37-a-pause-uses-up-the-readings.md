@@ -14,6 +14,21 @@ On three seeds of about 3,200 claims, 169, 29 and 209 ended undetermined before 
 
 **Cost.** Those runs took 1 to 10% more seats. A claim on which validators really differ can take all 12 rounds if seats are late in each, which liars can arrange.
 
-**Left.** Rounds are bounded, so a story that is corrected during every one of them still ends as a disagreement. An appeal has only three, and three outside checks lost ten claims in that way, most of them among seven validators with two liars.
-`TestAnAppealOutlastsPausesInAllItsReadings` shows it, and is expected to fail. Nothing foretells the next pause, so any bounded number of readings can be spoiled.
-We tried lending an appeal the rounds that its first answer did not need. The check of its record then refused the fourth reading, since three is a rule and a promise, and we left that as it is.
+## The same in an appeal
+
+**How it showed.** An appeal had only three rounds, and pauses could spoil them all. Three outside checks lost ten claims in that way, most of them among seven validators with two liars. Each ended within minutes, as a disagreement.
+
+**Fix.** An appeal may have the rounds that the earlier stages did not need, as [a fresh draw](N17-changes-strand-an-appeal.md) already could. It takes them only within its patience, and only if the pages are moving,
+or a fault drew out a reading that found something new (`hasRound`). While the pages move, its last few are spread over its patience, as a first answer's are. So pauses that stop cost only time.
+A reason now also says if some seats answered over 10 s after others.
+
+Each further reading has a thousandth of its stage's share of the `risk`. The sixth appeal can have 23 of them, which adds 2.3% to a share of 1/64, and the shares leave more than that unused.
+
+**Tests.** `TestAnAppealOutlastsPausesInAllItsReadings`, with 3 and 12 readings spoiled, and with liars who vote or withhold. `TestAnAppealWhosePausesNeverEndWaitsItsWholePatience` ends as a fault.
+`TestAnAppealThatFindsNothingNewBorrowsNoMore` has a planted fault, and `TestAppealsThatBorrowRoundsKeepToTheRisk` adds the risk up. The real networks were not run again.
+
+**Cost.** The promise of three rounds for each appeal gives way here too. Nothing foretells a pause, so any three readings can be spoiled, and both promises cannot hold. `max_rounds` is the same.
+An appeal on a story that never settles holds up its contract for its whole patience. A network that is [too small for its `risk`](H11-risk-spent-again.md) has its published risk in each of these readings.
+
+**Left.** Rounds are bounded, so a story that is corrected during every one of them, to the end of the patience, has no answer. Nor has one that is changed back before each reading, so that the seats divide in the same way each time.
+That cannot be told from validators who really differ.

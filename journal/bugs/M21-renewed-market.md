@@ -12,3 +12,7 @@
 
 **Left.** The documents promised both that a renewal starts a fresh state, and that such a policy pays once in its life. A market's outcome is its state, so both can hold only if it is never renewed, and the second was kept.
 `TestARenewalOfAPolicyThatPaysOnceHasAFreshState` shows the first, and is expected to fail.
+We gave every renewal a fresh state again. That test then passed, and this bug came back.
+
+Nor can the books close the contract apart from its state. A market that closes on "no" pays nothing and changes its state, and so does a loss that only uses up a deductible, whose policy must stay open.
+And those who bet are paid by what the state says, so it may not be blank after the renewal. To refuse the renewal [was tried](M25-renewal-keeps-old-cover.md), and one can be booked before there is an outcome.

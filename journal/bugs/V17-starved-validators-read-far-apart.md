@@ -10,7 +10,7 @@ With more patience it stopped at five readings, or at one if its answers scatter
 While it moves, the count may use all its rounds, whatever is left of its patience. A first reading that scatters has a second if it took over 10 s.
 
 Rounds are bounded, so they must not be spent before the trouble is over. A first answer rests before its last few, and keeps the very last for the end of its patience.
-An appeal has only three, and holds up its contract. It keeps its last for as long as validators are behind the log, up to its patience.
+[So does an appeal](H37-a-pause-uses-up-the-readings.md#the-same-in-an-appeal). From its third reading on, it also waits for as long as validators are behind the log, up to its patience.
 So such a claim is now lost only if the story and the want of processors both outlast the patience, or if a new fault spoils the last reading, which nothing can foresee.
 
 **Tests.** `TestStarvedValidatorsAnswerAClaimOnAGrowingStory` and `TestTheLastReadingOfAMovingStoryWaitsForStarvedValidators`, in `internal/hall`. The first now also has seats 45 s apart, and a story that grows for half an hour.

@@ -8,6 +8,7 @@ A validator that has just started has no page to probe with, so it did not take 
 
 **Fix.** A recalled seat that cannot read tries again every 2 s, until its hearing releases it, or for a minute.
 
-**Test.** `TestARecalledSeatReadsAgainAfterAnOutage`, in `internal/judge`. With this fix and [the passages on the disk](X3-answer-without-articles.md), that network and seed were run again, and `R17` held in all 16,977 cases.
+**Test.** `TestARecalledSeatReadsAgainAfterAnOutage`, in `internal/judge`. Once passages were kept on the disk, it passed without this fix, since its seat had no need to read again. The seat now loses its disk too.
+With this fix and [the passages on the disk](X3-answer-without-articles.md), that network and seed were run again, and `R17` held in all 16,977 cases.
 
 **Cost.** Up to 24 seats go on fetching pages that are down, for that time and within their rates. That was not measured.

@@ -10,3 +10,8 @@ Four honest seats had voted while the appellant's links were down ([E4](E4-links
 **Test.** `TestASeatThatReturnsAtTheEndOfThePatienceDoesNotMakeADisagreement`, in `internal/hall`, for a first answer and for an appeal.
 
 **Cost.** A question can end one reading later.
+
+## Found in attacking the fix
+
+It held only for a count that had become hopeless. Liars who withhold their votes keep a count from that, so the claim still ended as a disagreement. The rule now asks only whether the reading was drawn out, and the test has such liars too.
+With them, a seat that returned 3 s before the end of the patience, and needed 4 s to read, was not waited for. That claim ends as a fault.
