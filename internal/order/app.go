@@ -24,8 +24,8 @@ type app struct {
 	untimely  []byte // the hash of the last block that it refused for its stamp
 	overruled int    // how many blocks in a row were decided all the same
 	warning   rate.Sometimes
-	decidedAt time.Time // by its own clock: when it got the last block, or else started
-	busy      bool      // that block had entries
+	decided   glance // when it got the last block, or else started
+	busy      bool   // that block had entries
 }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
@@ -107,7 +107,7 @@ func (a *app) hadPolka(hash []byte) bool {
 
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	block := a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs)
-	a.decidedAt, a.busy = a.cfg.Clock().Round(0), len(block.Entries) > 0
+	a.decided, a.busy = a.glance(), len(block.Entries) > 0
 	a.recent.add(block)
 	a.doubtClock(req.Hash, block.Time)
 	a.cfg.Watch.Decided(block, time.Since(a.progress.get().heightSince))

@@ -122,7 +122,7 @@ func (c *Comet) assemble() (err error) {
 	if err != nil {
 		return err
 	}
-	app := &app{Comet: c, address: cmted.PubKey(c.public()).Address(), warning: rate.Sometimes{Interval: time.Minute}, decidedAt: c.cfg.Clock().Round(0)}
+	app := &app{Comet: c, address: cmted.PubKey(c.public()).Address(), warning: rate.Sometimes{Interval: time.Minute}, decided: c.glance()}
 	c.signer = newSigner(c.cfg, mark, app, c.fail)
 	head := state.LastBlockHeight
 	at := position{height: head + 1}

@@ -53,10 +53,16 @@ func (a *app) newStamp(median time.Time) time.Time {
 	if a.blocks.stamped.Sub(now) > 2*maxSkew {
 		return a.afterLast(creep)
 	}
-	if median.Sub(now) < maxSkew {
+	if median.Sub(now) < maxSkew && !a.atBound(median) {
 		now = later(now, median)
 	}
 	return later(now, a.afterLast(timeStep))
+}
+
+// atBound reports whether a commit's median is as early or as late as onVoting lets it be. It then tells of no clock.
+func (a *app) atBound(median time.Time) bool {
+	last := a.blocks.newest.Load()
+	return last != nil && (!median.After(last.Time.Add(creep)) || median.Sub(a.blocks.stamped) >= maxVoteDelay)
 }
 
 // timely reports whether a new block may bear a stamp. It may have been on its way for as long as
@@ -84,10 +90,26 @@ func (a *app) lastDecided() time.Time {
 	// The header's own time may be a legacy median, which liars alone can choose.
 	commit := a.proposedCommit()
 	median, err := sm.MedianTime(commit, a.chain.at(commit.Height).set)
-	if err != nil || a.decidedAt.Before(median) {
-		return a.decidedAt
+	if own := a.decided.by(a.cfg.Clock()); err != nil || own.Before(median) {
+		return own
 	}
 	return median
+}
+
+// A glance is what a node's clock showed when something happened.
+type glance struct {
+	shown time.Time
+	at    time.Time // only to tell how long ago that was
+}
+
+func (c *Comet) glance() glance { return glance{c.cfg.Clock().Round(0), time.Now()} }
+
+// by returns the time of the glance by a clock that shows now, and may have been set back since.
+func (g glance) by(now time.Time) time.Time {
+	if now.Before(g.shown) {
+		return now.Add(-time.Since(g.at))
+	}
+	return g.shown
 }
 
 func later(a, b time.Time) time.Time {

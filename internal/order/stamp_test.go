@@ -78,6 +78,25 @@ func TestClocksThatJumpTogetherMoveNoTime(t *testing.T) {
 	}
 }
 
+// Two clocks of four were a year ahead as they voted for the first block, so the median of its commit is as late as it may be.
+// They are right again. No block is dated by that median when it comes near.
+func TestAMedianOfClocksThatHadJumpedDatesNoBlock(t *testing.T) {
+	t.Parallel()
+	now := time.Now().Truncate(time.Second)
+	newApp := func(stamped, header time.Time) *app {
+		a := &app{Comet: &Comet{cfg: Config{Clock: func() time.Time { return now }}, blocks: &blockStore{stamped: stamped}}}
+		a.blocks.newest.Store(&types.SignedHeader{Header: &types.Header{Time: header}})
+		return a
+	}
+	past, soon := now.Add(time.Second-maxVoteDelay), now.Add(time.Second)
+	if stamp := newApp(past, past).newStamp(soon); !stamp.Equal(now) {
+		t.Errorf("the next block is dated %v ahead", stamp.Sub(now))
+	}
+	if stamp := newApp(now.Add(-time.Second), soon).newStamp(soon.Add(creep)); !stamp.Equal(now) {
+		t.Errorf("a later block is dated %v ahead", stamp.Sub(now))
+	}
+}
+
 // The step of one millisecond has readers keep time by counting blocks, which liars could make race.
 func TestOnlyDatesThatAreFarAheadMayCreep(t *testing.T) {
 	t.Parallel()
@@ -125,6 +144,7 @@ func TestAFaultyProposerCannotDateAnEntryBeforeItWasSent(t *testing.T) {
 	const ms = time.Millisecond
 	for name, test := range map[string]struct {
 		votes [3]time.Duration // the times in the first block's commit, from when the entry was sent
+		jump  time.Duration    // of the voter's own clock, while that block is decided
 		stamp time.Duration    // of the next block
 		voted bool
 	}{
@@ -133,10 +153,14 @@ func TestAFaultyProposerCannotDateAnEntryBeforeItWasSent(t *testing.T) {
 		"on time":                               {voted: true},
 		"by most clocks, which are a bit slow":  {votes: [3]time.Duration{-500 * ms, -500 * ms}, stamp: -500 * ms, voted: true},
 		"on time, though most votes are ahead":  {votes: [3]time.Duration{9000 * ms, 9000 * ms}, voted: true},
+		"on time, and its own clock was ahead":  {votes: [3]time.Duration{9000 * ms, 9000 * ms}, jump: time.Minute, voted: true},
 		"dated back, when most votes are ahead": {votes: [3]time.Duration{9000 * ms, 9000 * ms}, stamp: -ms},
 	} {
 		sent := time.Now().Add(time.Hour).Truncate(ms).UTC()
-		l := newLiar(t, func(cfg *Config) { cfg.Pace, cfg.Clock = time.Hour, func() time.Time { return sent } })
+		var ahead atomic.Int64
+		l := newLiar(t, func(cfg *Config) {
+			cfg.Pace, cfg.Clock = time.Hour, func() time.Time { return sent.Add(time.Duration(ahead.Load())) }
+		})
 		s, r := script{l}, l.victim.chain.latest()
 		l.victim.signer.clearAbove(0)
 		l.stamp = stampTx(sent.Add(-time.Second))
@@ -150,9 +174,11 @@ func TestAFaultyProposerCannotDateAnEntryBeforeItWasSent(t *testing.T) {
 			s.must(err)
 		}
 		commit := votes.MakeExtendedCommit(types.ABCIParams{}).ToCommit()
+		ahead.Store(int64(test.jump))
 		s.must(l.tell(kindDecided, position{height: 1}, encodeDecided(parts, commit)))
 
 		at, state := position{height: 2}, l.victim.consensus.GetState()
+		ahead.Store(0)
 		block, err := state.MakeBlock(2, types.Txs{stampTx(sent.Add(test.stamp))}, commit, nil, r.keys[r.proposer(at.turn())].Address())
 		s.must(err)
 		block.Time, err = sm.MedianTimeLegacy(commit, state.LastValidators) // CometBFT allows it.

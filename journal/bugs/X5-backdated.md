@@ -27,4 +27,8 @@ The second used to ask that the backdated block be refused. It now lets that blo
 **Cost.** Every request but an appeal is acknowledged a block later. A block with entries is followed at once by another, even an empty one. Checkpoints hold the waiting requests, so their format has changed.
 The simulator does not wait, and the published figures of speed are from before this.
 
+**A bug of that fix.** `TestClocksThatJumpTogetherMoveNoTime` then failed once. Two clocks of four had been a year ahead as a block was decided, so its median was 10 s ahead. Once they were right again, they refused every block until
+that median came near, and the next proposer then took it for its date, 2 s ahead. A clock that has been set back now reckons the last decision by the time that has passed, and no proposer goes by a median that is at a bound of the votes' times.
+`TestAMedianOfClocksThatHadJumpedDatesNoBlock` and a further row of the faulty proposer's test show the two.
+
 A date is never surer than the honest clocks. A run in which they are a second slow, and a request is sent at noon, looks the same to every node as one in which they are right, and it was sent a second before.
