@@ -30,7 +30,7 @@ type Refusal struct {
 	Detail string // the problem and its fix
 
 	RetryAfter time.Duration // until a cap lifts by itself
-	Covers     int64         // if it only repeats an old refusal: the latest expiry of the signatures that this holds for
+	Covers     int64         // if the books have noted a refusal: the latest expiry of the signatures that this holds for
 
 	// Unsettled is set by [Books.Vet] if a later block could still take the request.
 	// Carrying it to the log settles that, one way or the other, and its carrier then owes Debt.

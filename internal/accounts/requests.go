@@ -166,6 +166,8 @@ func (b *Books) VetApart(r *record.Request, questions Questions) (finish func(lo
 			if refusal == nil || refusal.Code != before.Code || refusal.Field != before.Field {
 				return before
 			}
+			refusal = new(*refusal)
+			refusal.Covers = before.Covers
 		case v.mustRemember(refusal):
 			refusal = new(*refusal)
 			refusal.Unsettled, refusal.Debt = true, wasting.charge(0, 0, signatureWork+v.work+rememberWork)

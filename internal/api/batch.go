@@ -53,13 +53,12 @@ type batchInput struct {
 // alone, or in any other batch.
 func (s *server) askBatch(ctx context.Context, in *batchInput) (*client.BatchReply, error) {
 	rows, from := in.Body.Questions, Credentials{Authorization: in.Authorization, App: in.App, Signer: in.Signer}
-	if len(rows) == 0 || len(rows) > client.MaxBatch {
-		return nil, refuse(http.StatusUnprocessableEntity, "body.questions", "there are %d; send from 1 to %d", len(rows), client.MaxBatch)
-	}
-	if _, err := s.identify(ctx, from, from.Authorization == "", record.ScopeAsk); err != nil {
+	if _, err := s.identify(ctx, from, from.Authorization == "" && from.App != "", record.ScopeAsk); err != nil {
 		refusal := asProblem(err)
 		refusal.final = !slices.ContainsFunc(rows, rawRow.signed)
 		return nil, refusal
+	} else if len(rows) == 0 || len(rows) > client.MaxBatch {
+		return nil, refuse(http.StatusUnprocessableEntity, "body.questions", "there are %d; send from 1 to %d", len(rows), client.MaxBatch)
 	} else if err := s.whole(); err != nil {
 		return nil, err
 	}

@@ -119,8 +119,7 @@ func (s *server) authenticateLetter(ctx context.Context, from Credentials, l *le
 		return refuse(http.StatusUnprocessableEntity, "body.links", "a link is not empty, and has no spaces")
 	}
 	if who.secret != nil {
-		l.Until = time.Now().Add(record.SignatureLife).UnixMilli()
-		l.Sign(s.cfg.Network, who.secret)
+		s.signFor(who.secret, l.Request, 0)
 	} else {
 		l.Until, _ = strconv.ParseInt(from.Until, 10, 64)
 		l.Signer = record.KeyIDOf(who.key.Public)
@@ -139,6 +138,13 @@ func (s *server) authenticateLetter(ctx context.Context, from Credentials, l *le
 		return refusal
 	}
 	return nil
+}
+
+// signFor signs a bearer's request, to outlast any note that covers the signatures up to an expiry. It goes by the log's time and
+// not by this node's. So a node that has caught up signs for no shorter than another did before, and its note covers that try too.
+func (s *server) signFor(secret ed25519.PrivateKey, r *record.Request, covered int64) {
+	s.backend.Read(func(h *hall.Hall) { r.Until = max(h.Now().Unix+record.SignatureLife.Milliseconds(), covered+1) })
+	r.Sign(s.cfg.Network, secret)
 }
 
 // outOfBounds refuses a request that is beyond the bounds of its kind, as the books would.

@@ -52,7 +52,7 @@ func guard(mux, signed *http.ServeMux, stile *stile) http.Handler {
 			unsure(err).write(w)
 			return
 		}
-		if r.Method == http.MethodPost && r.URL.Path != epochsPath && r.URL.Path != forksPath && r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) == "" {
+		if r.Method == http.MethodPost && r.URL.Path != epochsPath && r.URL.Path != forksPath && namesNobody(r) && !signedBatch(r) {
 			v.temper(anonymous()).write(w)
 			return
 		}

@@ -27,6 +27,7 @@ type problem struct {
 	client.Problem
 	header http.Header
 	final  bool // nobody holds a signature that could undo it: see [unverified]
+	dated  bool // the log has refused one signature, and not the request: see [twiceForBearers]
 }
 
 // huma makes its own refusals through this hook. Ours never echo the input.

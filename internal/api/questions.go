@@ -132,6 +132,13 @@ func (s *server) submitOn(ctx context.Context, l letter) (*client.Question, erro
 // deliver gets a letter's request on the log and its text on the keepers'
 // disks, side by side, and shows the question after that.
 func (s *server) deliver(ctx context.Context, l letter) (*client.Question, error) {
+	return twiceForBearers(ctx, l.Request, func(r *record.Request) (*client.Question, error) {
+		l.Request = r
+		return s.deliverOnce(ctx, l)
+	})
+}
+
+func (s *server) deliverOnce(ctx context.Context, l letter) (*client.Question, error) {
 	if err := s.screen(ctx, l.Request); err != nil {
 		return nil, err
 	}

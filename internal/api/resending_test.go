@@ -11,9 +11,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -516,6 +518,105 @@ func TestABearersRefusalHoldsForItsEarlierTry(t *testing.T) {
 		t.Error("the question that got 402 has been taken")
 	}
 	n.expect(0, ask, `{"args":{}}`, http.StatusAccepted, "receipt") // Its sender can still have it taken.
+}
+
+// The first try is signed at a node whose clock is ahead, or that has seen more of the log than the next.
+func TestABearersRefusalHoldsWhateverTheNodesTakeTheTimeToBe(t *testing.T) {
+	for name, c := range map[string]struct {
+		lead time.Duration
+		lags bool
+	}{"a fast clock": {lead: time.Minute}, "a very fast clock": {lead: 24 * time.Hour}, "a node that is behind": {lags: true}} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			n.set(1, func(node *node) { node.lags = c.lags })
+			n.idle(10 * time.Second)
+			first, now := unheard{n.nodes[0], make(chan record.Request, 1)}, time.Now()
+			synctest.Test(t, func(*testing.T) {
+				time.Sleep(time.Until(now.Add(c.lead)))
+				r := httptest.NewRequest(http.MethodPost, "/v1/contracts/kessa/questions", strings.NewReader(`{"args":{}}`))
+				r.Header = http.Header{"Authorization": {"Bearer " + token}, "Idempotency-Key": {"k"}}
+				api.New(first.config, first).ServeHTTP(httptest.NewRecorder(), r)
+			})
+			n.reachCap()
+			n.expect(1, ask, `{"args":{}}`, http.StatusPaymentRequired, "raise the cap")
+			check(t, n.client().SetCap(t.Context(), client.Cap{}))
+			if _, refusal, _ := n.nodes[1].Submit(t.Context(), new(<-first.sent)); refusal == nil {
+				t.Error("the question that got 402 has been taken")
+			}
+			n.expect(0, ask, `{"args":{}}`, http.StatusAccepted, "receipt")
+		})
+	}
+}
+
+// idle lets the log's time pass.
+func (n *network) idle(d time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for range d / (100 * time.Millisecond) {
+		n.append()
+	}
+}
+
+// The first try was signed to outlast an old note. That note does not hold for it, though it says the same.
+func TestAnOldNoteDoesNotSpeakForABearersLaterTry(t *testing.T) {
+	n := newNetwork(t)
+	n.reachCap()
+	old := record.Request{Kind: record.Ask, App: "acme", Key: "k", Subject: "kessa", Body: []byte("{}"), Until: time.Now().Add(time.Hour).UnixMilli()}
+	old.Sign(n.config.Network, n.key)
+	if _, refusal, _ := n.nodes[1].Submit(t.Context(), &old); refusal == nil || refusal.Code != accounts.Capped {
+		t.Fatalf("control: %v", refusal)
+	}
+	check(t, n.client().SetCap(t.Context(), client.Cap{}))
+	first := unheard{n.nodes[0], make(chan record.Request, 1)}
+	n.expect(n.serve(api.New(first.config, first)), ask, `{"args":{}}`, http.StatusServiceUnavailable, "send the same request")
+	check(t, n.client().SetCap(t.Context(), client.Cap{Daily: 1000}))
+	n.expect(1, ask, `{"args":{}}`, http.StatusPaymentRequired, "raise the cap")
+	check(t, n.client().SetCap(t.Context(), client.Cap{}))
+	if _, refusal, _ := n.nodes[1].Submit(t.Context(), new(<-first.sent)); refusal == nil {
+		t.Error("the question that got 402 has been taken")
+	}
+}
+
+// What it signs by the last block that it has seen has expired, as after a long halt.
+func TestANodeThatIsFarBehindTakesABearersWrite(t *testing.T) {
+	n := newNetwork(t)
+	n.set(1, func(node *node) { node.lags = true })
+	n.idle(record.SignatureLife + time.Second)
+	n.expect(1, ask, `{"args":{},"statement":"The cranes stood idle."}`, http.StatusAccepted, "receipt")
+}
+
+func TestAWeakOrRevokedTokenPutsNoRefusalOnTheLog(t *testing.T) {
+	n := newNetwork(t)
+	weak, _, err := n.client().NewToken(t.Context(), "weak", []string{"read"}, time.Time{})
+	check(t, err)
+	revoked, key, err := n.client().NewToken(t.Context(), "revoked", client.AllScopes(), time.Time{})
+	check(t, err)
+	check(t, n.client().RevokeKey(t.Context(), key.PublicKey))
+	id, blocks := n.ask("open"), func() (blocks int) {
+		n.set(0, func(node *node) { blocks = node.applied })
+		return blocks
+	}
+	before := blocks()
+	for token, status := range map[string]int{weak: http.StatusForbidden, revoked: http.StatusUnauthorized} {
+		n.expect(0, ask, `{"args":{}}`, status, "", "Authorization: Bearer "+token)
+		n.expect(0, "POST /v1/questions/"+id+"/appeals", "{}", status, "", "Authorization: Bearer "+token)
+		n.expect(0, "POST /v1/contracts/kessa/cancellations", "{}", status, "", "Authorization: Bearer "+token)
+	}
+	if blocks() != before {
+		t.Errorf("they made %d blocks", blocks()-before)
+	}
+}
+
+// A liar can try each application's name until the signatures hold.
+func TestASignedBatchThatNamesNoApplicationGetsNoRefusal(t *testing.T) {
+	n := newNetwork(t)
+	r := record.Request{Kind: record.Ask, Key: "k", Subject: "kessa", Body: []byte("{}")}
+	n.sign(&r, n.key)
+	batch := fmt.Sprintf(`{"questions":[{"contract":"kessa","key":"k","until":%d,"signature":"%x","args":{}}]}`, r.Until, r.Signature)
+	n.expect(0, "POST /v1/questions", batch, http.StatusServiceUnavailable, `"code":"unverified"`, "Authorization: ")
+	for _, unsigned := range []string{`{"questions":[{"contract":"kessa","key":"k","args":{}}]}`, "{}", ""} {
+		n.expect(0, "POST /v1/questions", unsigned, http.StatusUnauthorized, "unauthenticated", "Authorization: ")
+	}
 }
 
 func TestAQuestionThatGot402IsTakenUnderItsKeyOnceTheCapIsRaised(t *testing.T) {

@@ -35,14 +35,18 @@ func signedWrite(r *http.Request) bool {
 	case r.Method == http.MethodGet, r.Method == http.MethodHead:
 		return false
 	case r.URL.Path == batchPath:
-		return signedRows(r)
+		return signedBatch(r)
 	}
 	return r.Header.Get(client.HeaderSignature) != "" && !strings.HasPrefix(r.URL.Path, webhooksPath) && r.URL.Path != epochsPath && r.URL.Path != forksPath
 }
 
-// signedRows reports whether a request has the headers of a batch whose signatures are in its body.
-func signedRows(r *http.Request) bool {
-	return r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) != ""
+// signedBatch reports whether a request may have signatures in its body. If it names no application, a liar could still guess that.
+func signedBatch(r *http.Request) bool {
+	return r.URL.Path == batchPath && r.Header.Get("Authorization") == "" && r.ContentLength != 0
+}
+
+func namesNobody(r *http.Request) bool {
+	return r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) == ""
 }
 
 // temper returns a refusal as it may be told at this point of the visit.
@@ -58,7 +62,7 @@ func (v *visit) temper(p *problem) *problem {
 
 // temperAstray is temper for a request that has no route, and so may be a batch whatever its path.
 func (v *visit) temperAstray(p *problem) *problem {
-	if r := v.request; r.Method == http.MethodPost && signedRows(r) && r.Header.Get(client.HeaderSignature) == "" {
+	if r := v.request; r.Method == http.MethodPost && r.Header.Get("Authorization") == "" && !namesNobody(r) && r.Header.Get(client.HeaderSignature) == "" {
 		return unverified(p)
 	}
 	return v.temper(p)

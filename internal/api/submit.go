@@ -16,10 +16,22 @@ import (
 // submit gets an authenticated request on the log, and returns its receipt.
 // By then this node has applied all that was ordered before the call.
 func (s *server) submit(ctx context.Context, r *record.Request) (*client.Receipt, error) {
-	if err := s.screen(ctx, r); err != nil {
-		return nil, err
+	return twiceForBearers(ctx, r, func(r *record.Request) (*client.Receipt, error) {
+		if err := s.screen(ctx, r); err != nil {
+			return nil, err
+		}
+		return s.carry(ctx, r)
+	})
+}
+
+// twiceForBearers tries again if the log has refused a signature that this node made. The node may have been
+// behind then, so that the signature had expired, or the note misses an earlier try. By now it has caught up.
+func twiceForBearers[T any](ctx context.Context, r *record.Request, try func(*record.Request) (T, error)) (T, error) {
+	reply, err := try(r)
+	if p, ok := errors.AsType[*problem](err); ok && p.dated && visitOf(ctx).caller.secret != nil {
+		return try(new(*r))
 	}
-	return s.carry(ctx, r)
+	return reply, err
 }
 
 // screen turns away what this node should not carry to the log.
@@ -65,7 +77,9 @@ func (s *server) carry(ctx context.Context, r *record.Request) (*client.Receipt,
 			return receipt, err
 		}
 	}
-	return nil, refused(refusal)
+	told := refused(refusal)
+	told.dated = isDated(refusal)
+	return nil, told
 }
 
 // unsettled reports whether a refusal must not be told yet, since others may hold a signature of the request, and could
@@ -150,16 +164,18 @@ func (s *server) foretell(r *record.Request) *accounts.Refusal {
 	return finish(func(look func()) { s.backend.Read(func(*hall.Hall) { look() }) })
 }
 
-// foretellAfresh signs a bearer's request again if an old refusal covers this signature, as one does that a faster clock dated.
+// foretellAfresh signs a bearer's request again if its signature has expired, or an old refusal covers it.
 func (s *server) foretellAfresh(ctx context.Context, r *record.Request) *accounts.Refusal {
 	refusal, secret := s.foretell(r), visitOf(ctx).caller.secret
-	if refusal == nil || refusal.Covers == 0 || secret == nil {
+	if refusal == nil || !isDated(refusal) || secret == nil {
 		return refusal
 	}
-	r.Until = refusal.Covers + 1
-	r.Sign(s.cfg.Network, secret)
+	s.signFor(secret, r, refusal.Covers)
 	return s.foretell(r)
 }
+
+// isDated reports whether a refusal may not hold for a signature that expires later.
+func isDated(r *accounts.Refusal) bool { return r.Covers != 0 || r.Code == accounts.Unsigned }
 
 // admit turns new questions away while the validator is overloaded. One that is
 // already on the log costs nothing more, and its sender must get to hear of it.

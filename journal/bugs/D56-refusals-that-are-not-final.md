@@ -29,7 +29,7 @@ Older tests that wanted 400 or 401 for a signed write now want 503, and those th
 **Cost.** A signed write with a wrong key or clock gets 503 where it got 401. So does a whole signed batch whose key may not ask. Reads get what they did.
 A signed question at the cap now goes on the log once, within what its node may waste for that application, and past that gets 503.
 
-**What no node can speak for.** A proxy, or the HTTP server for what is not HTTP, may give 400, 401 or 413 by itself, and a batch that names no application gets 401 unread. So the SDKs do not count those as for good.
+**What no node can speak for.** A proxy, or the HTTP server for what is not HTTP, may give 400, 401 or 413 by itself. So the SDKs do not count those as for good.
 And no refusal binds a later change that two thirds of the validators sign, such as new rules, or making that very token an administrator's key.
 
 ## Found in attacking the fix
@@ -37,4 +37,6 @@ And no refusal binds a later change that two thirds of the validators sign, such
 - Brightwater struck out a claim that got 402, since that was now for good, so no later run sent it. It keeps it again, as its guide says (`TestBrightwaterKeepsAClaimThatMayYetBeTaken`, whose row for 402 is as it was).
 - A command with a revoked token exited with 1, as if trying again could help. It exits with 4 again, and still prints its key (`TestACommandWithARevokedTokenExitsAsRefused`).
 - A true signature in base64, or after `0x`, got 401, and a signed batch at a wrong path got 404. A liar could carry either. Both now get `unverified` (`TestAMisspeltSignatureOrBatchGetsNoRefusal`).
+- A signed batch that named no application got 401 unread, and a liar could guess the name. It is now read, and gets `unverified` if a row has a signature or the body cannot be read (`TestASignedBatchThatNamesNoApplicationGetsNoRefusal`).
+  A stranger could already have any batch read, by naming any application. What has no credentials, no signature's header and no route is still told 404, since nothing shows it to be a write.
 - A bearer's refusal did not hold for its earlier try ([D58](D58-a-bearers-earlier-try.md)), and a create could still [become cheap enough](D35-refused-create-taken-later.md#found-in-attacking-the-fix).

@@ -15,5 +15,18 @@ If an old note covers the signature that a node has just made, it signs again, t
 **Cost.** A bearer's 402, and those of its 403s, 409s and 422s that a later block could undo, take a block and count against what the node may waste for that application. Past that they are 503s.
 On four validators, twelve senders at their cap began to get 503 within seven seconds. An appeal, a holder's claim, a revocation and a new cap then each went through in under a second.
 
-**What a note covers.** It holds for every signature that expires no later, for a bearer as for a signer. If the first node's clock is ahead of the second's by more than the time between the tries, the first try is not among those.
-It is then as its own reply said: it may still be taken, at most once under its key.
+## Found in attacking the fix
+
+A note holds for the signatures that expire no later than its own. Twice it missed the first try, which was then taken after a 402.
+
+- The first node's clock was ahead of the second's by more than the time between the tries.
+- The first try had been signed to outlast an old note. The second node gave the same refusal as that note, and so noted nothing.
+
+**Fix.** A node dates a bearer's signature by the log's time, and not by its own. If the log refuses it, the node, which has caught up by then, signs and tries once more.
+That signature expires no sooner than any that an honest node has made before. The second try also serves a node that was so far behind that its first signature had expired.
+An old note always makes a node sign again.
+
+**Tests.** `TestABearersRefusalHoldsWhateverTheNodesTakeTheTimeToBe`, `TestAnOldNoteDoesNotSpeakForABearersLaterTry` and `TestANodeThatIsFarBehindTakesABearersWrite`.
+`TestAWeakOrRevokedTokenPutsNoRefusalOnTheLog` shows an attack that failed.
+
+**Cost.** A bearer's noted refusal goes on the log twice, so it takes twice as long, and the 503s begin after half as many. The figures above are from before that.
