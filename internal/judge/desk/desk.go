@@ -200,14 +200,14 @@ func (d *Desk) begin(ctx context.Context, work judge.Work) {
 	}
 }
 
-// saveAndCommit lets commitments go once their grounds are on the disk. Nothing else waits for that.
+// saveAndCommit lets commitments go once their grounds are on the disk, or are overdue there. Nothing else waits for that.
 func (d *Desk) saveAndCommit() {
 	for all := range d.unsaved {
 		for range len(d.unsaved) {
 			more := <-d.unsaved
 			all.Grounds, all.Records.Commits = append(all.Grounds, more.Grounds...), append(all.Records.Commits, more.Records.Commits...)
 		}
-		d.notebook.save(all.Grounds)
+		d.notebook.saveInTime(all.Grounds)
 		d.send(all.Records)
 	}
 }

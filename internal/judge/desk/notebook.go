@@ -24,22 +24,47 @@ import (
 // A file is for a run of hearings, and only grows until all of those are over. An entry is its commitment,
 // a checksum and the grounds. It is found by searching for the commitment, so a torn write spoils no other.
 //
-// No answer depends on grounds, so a disk that fails costs a warning and no vote.
+// No answer depends on grounds, so a disk that fails or hangs costs a warning and no vote.
 type Notebook struct {
 	dir    string
 	logger *slog.Logger
 	seldom rate.Sometimes
+	saving chan struct{} // full while a write is under way
 }
 
-const hearingsInFile = 1 << 10
+const (
+	hearingsInFile = 1 << 10
+	longestSave    = 4 * time.Second // A vote may wait for two, and must still be well within [record.LongTask].
+)
 
 // NewNotebook returns the notebook in a directory, which is made when it is first needed.
 func NewNotebook(dir string, logger *slog.Logger) *Notebook {
-	return &Notebook{dir: dir, logger: logger, seldom: rate.Sometimes{Interval: time.Minute}}
+	return &Notebook{dir: dir, logger: logger, seldom: rate.Sometimes{Interval: time.Minute}, saving: make(chan struct{}, 1)}
 }
 
 func (n *Notebook) fileOf(hearing record.HearingID) string {
 	return filepath.Join(n.dir, strconv.FormatUint(uint64(hearing-hearing%hearingsInFile), 10))
+}
+
+// saveInTime is save, but it stops waiting for a disk that hangs. Only one write is ever left hanging.
+func (n *Notebook) saveInTime(grounds []*judge.Grounds) {
+	overdue, saved := time.After(longestSave), make(chan struct{})
+	select {
+	case n.saving <- struct{}{}:
+		go func() {
+			n.save(grounds)
+			<-n.saving
+			close(saved)
+		}()
+	case <-overdue:
+		n.check(os.ErrDeadlineExceeded)
+		return
+	}
+	select {
+	case <-saved:
+	case <-overdue:
+		n.check(os.ErrDeadlineExceeded)
+	}
 }
 
 // save returns once some grounds would outlast a loss of power.

@@ -1,0 +1,40 @@
+package desk
+
+import (
+	"io"
+	"os"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+)
+
+func TestASeatVotesThoughItsDiskIsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		if err := os.Symlink("/dev/full", notebookIn(dir).fileOf(1)); err != nil {
+			t.Fatal(err)
+		}
+		if said := firstWord(t, dir, page, kernel.Duty{Kind: kernel.Sit}); len(said.Commits) != 1 {
+			t.Errorf("it says %+v", said)
+		}
+	})
+}
+
+// To open a pipe that nobody reads hangs, as a disk may.
+func TestVotesDoNotWaitForADiskThatHangs(t *testing.T) {
+	t.Parallel()
+	n := notebookIn(t.TempDir())
+	if err := syscall.Mkfifo(n.fileOf(1), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	n.saveInTime([]*judge.Grounds{groundsOf(1)})
+	n.saveInTime([]*judge.Grounds{groundsOf(2)})
+
+	pipe := must(os.Open(n.fileOf(1)))
+	defer pipe.Close()
+	must(io.ReadAll(pipe))
+	n.saving <- struct{}{} // The first write has ended, and there was no second.
+}
