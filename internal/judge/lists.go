@@ -19,11 +19,13 @@ func (j *Judge) openList(t *task, s *site, p *page) voice {
 	switch {
 	case p.fetch.shed:
 		return unreadable
-	case p.control == nil && got.SeemsSought():
-		p.control = j.fetch(t, contract.ControlFor(p.fetch.URL, got))
+	case p.controls == nil && got.SeemsSought():
+		for _, request := range contract.ControlsFor(p.fetch.URL, got) {
+			p.controls = append(p.controls, j.fetch(t, request))
+		}
 		return j.openList(t, s, p)
 	case p.chore == nil:
-		if p.control == nil || p.control.over() {
+		if !slices.ContainsFunc(p.controls, func(f *Fetch) bool { return !f.over() }) {
 			p.chore = p.survey(t.brief.Articles)
 		}
 		return voice{state: fetching}
@@ -50,14 +52,17 @@ func (j *Judge) openList(t *task, s *site, p *page) voice {
 	return voice{state: silent}
 }
 
-// survey returns the chore that sorts out a list. It is taken for a search only if its control shows that the site heeds one.
+// survey returns the chore that sorts out a list. It is taken for a search only if its controls show that the site heeds one.
 func (p *page) survey(articles *contract.Articles) *Chore {
-	var control source.Page
-	if p.control != nil && !p.control.shed {
-		control = p.control.got
+	controls := make([]*source.Page, len(p.controls))
+	for i, f := range p.controls {
+		controls[i] = new(source.Page)
+		if !f.shed {
+			*controls[i] = f.got
+		}
 	}
 	return newChore(p.fetch, func(got *source.Page) {
-		p.ignored = got.SeemsSought() && !articles.Heeded(got, &control)
+		p.ignored = got.SeemsSought() && !articles.Heeded(got, controls)
 		if p.ignored {
 			got = got.Unsearched()
 		}

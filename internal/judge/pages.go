@@ -15,21 +15,21 @@ const day = 24 * time.Hour
 
 // A page is a task's hold on one address.
 type page struct {
-	kind    kind
-	source  int // the index of the source that led to it
-	fetch   *Fetch
-	listed  time.Time        // the date that its list gave it
-	lister  string           // and the site of the source that led to that list
-	control *Fetch           // of a list that looks like a search: whether its site heeds one,
-	ignored bool             // and that this did not show it
-	chore   *Chore           // that works out one of the next two
-	listing contract.Listing // of a list
-	mapped  contract.Answer  // of data; zero if the mapping failed
-	opened  bool             // all that can be done without a model has been
-	plain   voice            // what it says, if that takes no model
-	reading *query           // otherwise
-	whole   *query           // with the rest of the page, if that may be readers' posts
-	suspect bool             // it may be a stand-in for the page, so its silence shows nothing
+	kind     kind
+	source   int // the index of the source that led to it
+	fetch    *Fetch
+	listed   time.Time        // the date that its list gave it
+	lister   string           // and the site of the source that led to that list
+	controls []*Fetch         // of a list that looks like a search: whether its site heeds one,
+	ignored  bool             // and that these did not show it
+	chore    *Chore           // that works out one of the next two
+	listing  contract.Listing // of a list
+	mapped   contract.Answer  // of data; zero if the mapping failed
+	opened   bool             // all that can be done without a model has been
+	plain    voice            // what it says, if that takes no model
+	reading  *query           // otherwise
+	whole    *query           // with the rest of the page, if that may be readers' posts
+	suspect  bool             // it may be a stand-in for the page, so its silence shows nothing
 }
 
 type kind uint8
@@ -78,8 +78,8 @@ func (j *Judge) openAll(t *task) (listing bool) {
 					again = again || p.isList() && p.opened
 				}
 				j.fetches.await(t, p.fetch)
-				if p.control != nil {
-					j.fetches.await(t, p.control)
+				for _, control := range p.controls {
+					j.fetches.await(t, control)
 				}
 				if p.chore != nil {
 					j.chores.await(t, p.chore)

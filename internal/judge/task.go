@@ -127,7 +127,7 @@ func (j *Judge) progress(t *task) {
 func (s *site) retriesNonsense() bool { return s.voice.call != nil && s.voice.call.nonsense > 0 }
 
 func (s *site) hasLine() bool {
-	return slices.ContainsFunc(s.pages, func(p *page) bool { return p.fetch.inLine() || p.control != nil && p.control.inLine() })
+	return slices.ContainsFunc(s.pages, func(p *page) bool { return p.fetch.inLine() || slices.ContainsFunc(p.controls, (*Fetch).inLine) })
 }
 
 // step does the next thing, and reports whether another may follow at once.

@@ -45,3 +45,9 @@ Now a page that says that nothing was found, and has headlines, must list articl
 the search must have an article on the subject which that page lacks. Seven more rows of `TestASearchMustShowThatItIsOne` show it.
 
 **Cost.** A true search that finds nothing cannot show silence if it says so in words that the reader does not know. Nor can one that says so above other headlines, if its words are in its path or its blank form lists no article.
+
+An empty feed still passed for a search if it was an old copy, such as a cache keeps, of a feed that ignores the search and has since filled and rolled over. The address without the search had entries, as a true search's has.
+Now an empty feed must also be empty for the nonsense word. Two more rows of `TestASearchMustShowThatItIsOne` show it. The row "a feed that finds nothing, and has other news" had that request fail, which was then never sent.
+Its site now answers it, and it asks for the same vote.
+
+**Cost.** A third request for a search that gives an empty feed. A site that serves an empty copy for every search is believed, since those are the bytes of a true search that finds nothing.
