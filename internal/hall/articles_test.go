@@ -428,3 +428,61 @@ func TestAnAppealWithNoLinksWaitsForItsWholePatience(t *testing.T) {
 		t.Errorf("with a corrected page that is back within the patience, it is %s", tellOf(q))
 	}
 }
+
+const longWait = 3 * time.Minute
+
+// lateFaults say what an honest seat does, and may stop a validator.
+var lateFaults = map[string]func(*crowd) conduct{
+	"a validator is stopped": func(c *crowd) conduct {
+		c.down[6] = true
+		return reads(53)
+	},
+	"the sites are down": func(*crowd) conduct { return conduct{answer: "no-pages"} },
+}
+
+// afterAWait has an appeal against a payout wait for a page that never comes, while the liars withhold their votes.
+// A fault begins as that wait ends. It returns how the question ended, and how long after the appeal.
+func afterAWait(t *testing.T, fault func(*crowd) conduct, lasts time.Duration) (*certificate.Question, time.Duration) {
+	c := newCrowd(t, 7, noBench, func(cfg *hall.Config) { cfg.AppealWindow, cfg.Patience = 10*time.Second, longWait })
+	c.divide(reads(53), reads(53))
+	id := c.accept()
+	c.appeal(id, certificate.Payer)
+	appealed, struck := c.hall.Now().Clock, true
+	c.mind = func(d kernel.Duty) conduct {
+		switch {
+		case c.lies(d.To):
+			return conduct{answer: "silent"}
+		case d.Kind == kernel.Sit && c.hall.Now().Clock < d.LinksDue:
+			return conduct{answer: "no-pages"}
+		case struck:
+			return fault(c)
+		}
+		return reads(53)
+	}
+	if c.await(id, longWait+lasts) != nil {
+		return c.ended[id], c.ended[id].Ended.Clock - appealed
+	}
+	struck = false
+	c.behave(6, reads(53))
+	q := c.end(id)
+	return q, q.Ended.Clock - appealed
+}
+
+// An appellant can have an appeal wait for a link, and liars for a named page. That must use up no patience with faults.
+func TestAFaultAfterAnAppealsWaitForAPageCostsNoAnswer(t *testing.T) {
+	t.Parallel()
+	for name, fault := range lateFaults {
+		if q, _ := afterAWait(t, fault, longWait-10*time.Second); !paid(q) {
+			t.Errorf("%s for less than the patience, and it is %s", name, tellOf(q))
+		}
+	}
+}
+
+func TestAnAppealIsReprievedOnlyOnce(t *testing.T) {
+	t.Parallel()
+	for name, fault := range lateFaults {
+		if q, took := afterAWait(t, fault, time.Hour); q.Cause != certificate.Fault || took < 2*longWait || took > 2*longWait+time.Minute {
+			t.Errorf("%s for good, and after %v it is %s", name, took, tellOf(q))
+		}
+	}
+}

@@ -179,13 +179,42 @@ func (q *Question) Deadline() certificate.Clock {
 
 // LinksDue returns until when the question's appeal waits for a link that is down, and that nobody is known to have relied on.
 // Such a link cannot be told from an invented one, with which a party could otherwise void any answer.
-func (q *Question) LinksDue() certificate.Clock { return q.Deadline() - q.is.Record.LastHearing() }
+func (q *Question) LinksDue() certificate.Clock {
+	return q.Deadline() - max(q.is.Extended, q.is.Record.LastHearing())
+}
 
 // extend gives an appeal the time for its last hearing, once, so that the pages for which it waits have its whole patience.
 func (q *Question) extend() {
-	if q.is.Record.Stage() > 0 && !q.is.Extended {
-		q.is.KeptWaiting, q.is.Extended = q.is.KeptWaiting+q.is.Record.LastHearing(), true
+	if q.is.Record.Stage() > 0 && q.is.Extended == 0 {
+		q.extendBy(q.is.Record.LastHearing())
 	}
+}
+
+func (q *Question) extendBy(more certificate.Clock) {
+	q.is.KeptWaiting, q.is.Extended = q.is.KeptWaiting+more, q.is.Extended+more
+}
+
+// lackPages notes that an appeal will wait for pages until its next try.
+func (q *Question) lackPages(now, due certificate.Clock) {
+	q.extend()
+	if q.is.Record.Stage() > 0 && now < q.LinksDue() {
+		q.is.LackedPages = min(due, q.LinksDue())
+	}
+}
+
+// Reprieve is a move: it gives an appeal that is out of patience a whole one from the end of its wait for pages, and reports
+// whether any of that is left. A party or liars can cause such a wait, and a minute's fault would then cost the answer.
+func (k *Kernel) Reprieve(h *Hearing) bool {
+	if !k.movable(h) || len(h.waiting) == 0 {
+		return false
+	}
+	q := h.waiting[0] // An appeal's hearing has one question.
+	until := q.is.LackedPages + q.is.Record.Limits.Patience
+	if q.is.LackedPages == 0 || q.CanDoWithout() || until <= max(k.is.Now.Clock, q.Deadline()) {
+		return false
+	}
+	q.extendBy(until - q.Deadline())
+	return true
 }
 
 // Retire lets go of a hearing on which no question in memory waits.

@@ -35,7 +35,8 @@ type questionState struct {
 	HeadStart   certificate.Clock // it stands in line as if it had been asked so much earlier
 	KeptWaiting certificate.Clock // by the network itself, in its present stage
 	Queued      certificate.Clock // the part of that which was in the models' queues
-	Extended    bool              // that has an appeal's last hearing in it
+	Extended    certificate.Clock // and the part that an appeal has after its wait for pages
+	LackedPages certificate.Clock // until when it has waited for those
 	Stay        stay              // while it is parked
 }
 
@@ -68,7 +69,7 @@ func (k *Kernel) hear(q *Question) {
 		return
 	}
 	o.Subject, q.is.KeptWaiting, q.is.Queued = subject, 0, 0
-	q.is.Extended = false
+	q.is.Extended, q.is.LackedPages = 0, 0
 	if len(o.Cited) > 0 {
 		q.extend()
 	}

@@ -100,7 +100,7 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 	}
 	h.is.Trouble = why
 	if why == record.NoPages {
-		h.waiting[0].extend() // An appeal's hearing has one question.
+		h.waiting[0].lackPages(k.is.Now.Clock, due) // An appeal's hearing has one question.
 	}
 	for _, t := range k.tickets(h, due) {
 		row := record.Encode(&t)

@@ -178,9 +178,10 @@ func (s *Steering) startsOver(v *survey, waiting []*kernel.Question) bool {
 
 // outOfPatience gives up on the questions that are, and reports false. But if seats stopped trying before then, their
 // trouble may have ended in time. So it first parks the hearing for a last try, however long others have kept it in memory.
+// An appeal that spent its patience in waiting for pages is parked too, with another.
 func (s *Steering) outOfPatience(v *survey, p *plan, waiting []*kernel.Question) (parked bool) {
 	trouble, _ := s.missing(v, p)
-	if v.stopped > 0 && p.Entered < deadline(waiting) {
+	if v.stopped > 0 && p.Entered < deadline(waiting) || s.k.Reprieve(v.Hearing) {
 		s.k.Park(v.Hearing, s.now.Clock, trouble)
 		return true
 	}

@@ -65,7 +65,7 @@ An appeal waits for such a page as for a cited article, for nearly its whole pat
 - **The try that ended a wait could go by a 404 of 16 s before.** It now asks the site again: `TestAnAppealsLastTryDoesNotGoByAnEarlier404`.
 
 **Cost.** Liars who hold a quarter of a hearing can have an appeal wait a patience for a named page that never existed, if it could change the answer. A third of 100 were believed in 251 of 300 appeals, and before in 6.
-That costs time and no answer. The kernel's saved state has two more fields.
+Alone that costs time and no answer. Beside a short fault it could cost one, which is [mended](E29-a-wait-used-up-the-patience.md). The kernel's saved state has two more fields.
 
 **Left, and why.** Each of these has the same bytes as a case that must end otherwise, or sooner. The first and the last cannot be mended. The others could, by making every such appeal wait a patience.
 

@@ -5,7 +5,7 @@
 **Cause.** An appeal passed over such a page, lest one that hangs void any answer. And a link that failed had no date, so an older article spoke first.
 
 **Fix.** An appeal waits for every link that it cannot read, until `LinksDue`, the end of its patience. It then has one more minute for the last hearing, or half of a patience under two minutes.
-At first that was taken out of the patience, so a link that came back late in it was missed: `TestAnAppealWaitsForItsLinksForItsWholePatience`. A parked appeal is tried again by then. After that a seat passes over a link at its first failure, unless honest seats relied on it. Then it never votes, and the question ends undetermined.
+At first that was taken out of the patience, so a link that came back late in it was missed: `TestAnAppealWaitsForItsLinksForItsWholePatience`. A parked appeal is tried again by then. After that a seat passes over a link at its first failure, unless honest seats relied on it. Then it never votes, and the question ends undetermined, [a patience later](E29-a-wait-used-up-the-patience.md).
 
 **Tests.** `TestAppealDoesNotWaitForALinkThatIsDown`, the judge's stories in `links.txt`, and `TestFinalAnswers` on four real validators: a cited article that is down for 25 s, one that is down for good, and an invented link that hangs. In a run of the outside check on four validators, `P8.cited` and `P8.reason` held, and so did `P8.link` wherever the link came back in time.
 

@@ -140,6 +140,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [E23](E23-appeals-voided.md): an appeal voided an answer, though nothing was against it
 - [E24](E24-no-half-answer.md): a model could not give half an answer
 - [E28](E28-held-application-fails-a-shared-fetch.md): an application that a site held failed another's hearing
+- [E29](E29-a-wait-used-up-the-patience.md): an appeal's wait for a page used up its patience with faults
 
 ## The log and the disk
 

@@ -1,0 +1,16 @@
+# E29: an appeal's wait for a page used up its patience with faults
+
+**How it showed.** In an attack on the fix of [E23](E23-appeals-voided.md). Liars can have an appeal wait a whole patience for a named page that never existed, and any appellant can [with a link](E4-links-down.md).
+Alone that cost only time, on 4 to 100 simulated validators whose liars were silent or away, excused themselves, withheld their reveals or voted wrongly.
+But if a seventh of the validators, or one of four, then stopped for 150 s of a patience of five minutes, a right payout ended undetermined. Its reason said that they had been offline for longer than the patience.
+So it did if the sites were down for that long.
+
+**Cause.** The wait counted as patience spent, so only the minute of the last hearing was left for any fault.
+
+**Fix.** The kernel notes until when an appeal was parked for want of pages, up to `LinksDue`. An appeal that is about to be given up has a whole patience from then. `LinksDue` does not move, so that happens once.
+
+**Tests.** `TestAFaultAfterAnAppealsWaitForAPageCostsNoAnswer` and `TestAnAppealIsReprievedOnlyOnce`.
+
+**Cost.** An appeal whose sites are down for good ends undetermined after two patiences, where it took one. Seats give the same excuse for a page that they will do without as for one that they cannot.
+A first try spared those appeals, and so left a short outage of the sites able to void an answer. The kernel's saved state has one more field.
+The lab's checker still holds each stage to one and a half patiences and a last try. No trial of the swarm's test passes that, but an appeal with a long patience in a longer outage would.
