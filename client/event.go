@@ -28,6 +28,8 @@ type Event struct {
 	Seq      uint64    `json:"seq,omitempty" doc:"Of a result: its place among all results, from 1."`
 	Side     string    `json:"side,omitempty" enum:"payer,claimant" doc:"Of an appeal."`
 	Question Question  `json:"question" doc:"As this step left it."`
+
+	MissedAfter string `json:"missed_after,omitempty" doc:"If set, the node lacks some events between the one with this id and this one, and has gone on without them. None is a result. Read from there again, later or at another node."`
 }
 
 // ResultEvent returns the event of a question's end.

@@ -83,9 +83,14 @@ func (c *Client) Events(ctx context.Context, after string, types ...EventType) i
 			last = max(last, e.Seq)
 			return nil
 		}
+		var untold string
 		c.follow(ctx, start, url.Values{"types": {strings.Join(names, ",")}}, check, func(e Event, err error) bool {
-			unwanted := err == nil && len(types) > 0 && !slices.Contains(types, e.Type)
-			return unwanted || yield(e, err)
+			untold = cmp.Or(untold, e.MissedAfter)
+			if err == nil && len(types) > 0 && !slices.Contains(types, e.Type) {
+				return true
+			}
+			e.MissedAfter, untold = untold, ""
+			return yield(e, err)
 		})
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -132,7 +133,7 @@ func TestBeingNamedPutsNothingInAnApplicationsLists(t *testing.T) {
 		n.expect(0, "GET "+list+"owner=*", "", 200, unwanted, bearer(broker))
 	}
 	for payer, want := range map[string]string{"nobody": "[its-own]", "acme": "[unwanted-decoy its-own]"} {
-		events, _, err := api.Feed(n.nodes[0]).Next(t.Context(), "broker", []string{payer}, "0")
+		events, _, err := api.Feed(n.nodes[0]).Next(t.Context(), "broker", []string{payer}, webhook.Place{ID: "0"})
 		check(t, err)
 		var keys []string
 		for _, event := range events {

@@ -47,6 +47,10 @@ type Backend interface {
 	// and leaves out the log's newest block, which a recovery could give up.
 	Notices(ended, height uint64, visit func(ended, height uint64, notices []record.Notice) bool) error
 
+	// Lacking returns the first height, from such a place on, up to which notices
+	// may be missing, or 0. They may come later, or never.
+	Lacking(ended, height uint64) (uint64, error)
+
 	// WatchHistory is like Watch, and receives after History or Notices has grown.
 	WatchHistory() (grown <-chan struct{}, stop func())
 

@@ -63,6 +63,8 @@ type EventList struct {
 	Events []client.Event `json:"events" nullable:"false"`
 	Next   string         `json:"next" doc:"Pass it as after to read on, even after an empty page."`
 	More   bool           `json:"more" doc:"False once you have caught up."`
+
+	MissedAfter string `json:"missed_after,omitempty" doc:"As in an event, and set even if the page has none."`
 }
 
 func (s *server) eventPage(ctx context.Context, in *EventFilter) (*EventList, error) {
@@ -70,11 +72,14 @@ func (s *server) eventPage(ctx context.Context, in *EventFilter) (*EventList, er
 	if err != nil {
 		return nil, err
 	}
-	next, err := s.nextEvents(ctx, who, in, after, true)
+	next, err := s.nextEvents(ctx, who, in, stretch{through: after, more: true})
 	if err != nil {
 		return nil, err
 	}
-	return &EventList{Events: append([]client.Event{}, next.events...), Next: next.through.String(), More: next.more}, nil
+	page := &EventList{Next: next.through.String(), More: next.more, MissedAfter: next.missed}
+	next.tell()
+	page.Events = append([]client.Event{}, next.events...)
+	return page, nil
 }
 
 func (s *server) beginEvents(ctx context.Context, filter *EventFilter) (who *reader, after eventPlace, err error) {
@@ -116,12 +121,13 @@ func (s *server) stream(ctx context.Context, w http.ResponseWriter, who *reader,
 	w.Header().Set("X-Accel-Buffering", "no") // for nginx
 	control := http.NewResponseController(w)
 
-	for behind := true; ctx.Err() == nil; {
-		next, err := s.nextEvents(ctx, who, filter, after, behind)
+	for last := (stretch{through: after, more: true}); ctx.Err() == nil; {
+		next, err := s.nextEvents(ctx, who, filter, last)
 		if err != nil {
 			return
 		}
-		after, behind = next.through, next.more
+		next.tell()
+		last = stretch{through: next.through, more: next.more, missed: next.missed}
 		text, err := next.serverSent()
 		if err != nil {
 			return
@@ -130,7 +136,7 @@ func (s *server) stream(ctx context.Context, w http.ResponseWriter, who *reader,
 		if _, err := w.Write(text); err != nil || control.Flush() != nil {
 			return
 		}
-		if behind {
+		if next.more {
 			continue
 		}
 		select {
@@ -147,7 +153,7 @@ func (s *server) stream(ctx context.Context, w http.ResponseWriter, who *reader,
 // serverSent writes a stretch as a stream has it.
 func (s stretch) serverSent() ([]byte, error) {
 	if len(s.events) == 0 {
-		return fmt.Appendf(nil, "id: %s\n\n", s.through), nil // It moves the reader's cursor, and is no event.
+		return fmt.Appendf(nil, "id: %s\n\n", cmp.Or(s.missed, s.through.String())), nil // It moves the reader's cursor, and is no event.
 	}
 	var text bytes.Buffer
 	encoder := json.NewEncoder(&text)
@@ -164,15 +170,15 @@ func (s stretch) serverSent() ([]byte, error) {
 
 // nextEvents makes a reader that is catching up take turns with other heavy
 // work, since any stranger can ask for the whole of history.
-func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilter, after eventPlace, behind bool) (stretch, error) {
-	if behind {
+func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilter, last stretch) (stretch, error) {
+	if last.more {
 		done, err := s.costly(ctx)
 		if err != nil {
 			return stretch{}, err
 		}
 		defer done()
 	}
-	next, err := eventsAfter(s.backend, after, filter.wantsNotices())
+	next, err := eventsAfter(s.backend, last, filter.wantsNotices())
 	if err != nil {
 		return next, unsure(err)
 	}

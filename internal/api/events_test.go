@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 )
@@ -119,4 +120,70 @@ func TestListsReachTheQuestionsThatWaitOnDisk(t *testing.T) {
 		t.Errorf("listed %v", got)
 	}
 	n.expect(1, "GET /v1/search?q="+want[1][:8], "", 200, `"waits_behind":{"id":"`+want[0])
+}
+
+// Validator 0 was restored without the block in which the second claim was accepted, and may never get it.
+func TestAGapHoldsNoResultBackAndIsTold(t *testing.T) {
+	n := newNetwork(t)
+	n.runUntil(n.ask("first"), certificate.Final)
+	second := n.ask("second")
+	n.runUntil(second, certificate.Accepted)
+	var gap uint64
+	n.set(0, func(v *node) { gap = v.hall.Now().Height; v.lacking = gap })
+	n.runUntil(second, certificate.Final)
+	n.runUntil(n.ask("third"), certificate.Final)
+	const want = "first accepted, first final, (missed after 1) second final, third accepted, third final"
+	story := func(events []client.Event) string {
+		var steps []string
+		for _, e := range events {
+			step := e.Question.Key + " " + string(e.Type[len("question."):])
+			if e.MissedAfter != "" {
+				step = "(missed after " + e.MissedAfter + ") " + step
+			}
+			steps = append(steps, step)
+		}
+		return strings.Join(steps, ", ")
+	}
+
+	var paged []client.Event
+	for page := (api.EventList{More: true}); page.More; paged = append(paged, page.Events...) {
+		_, text := n.curl(0, "GET /v1/events/page?after="+page.Next, "")
+		page = api.EventList{}
+		check(t, json.Unmarshal([]byte(text), &page))
+	}
+	if got := story(paged); got != want {
+		t.Errorf("the pages have: %s", got)
+	}
+	n.expect(0, "GET /v1/events/page?after=1&contract=another", "", 200, `"missed_after":"1"`)
+
+	n.set(1, func(v *node) { v.lacking = gap })
+	streamed := func(last string, types ...client.EventType) (events []client.Event) {
+		for e, err := range n.client().Events(t.Context(), "0", types...) {
+			check(t, err)
+			if events = append(events, e); strings.HasSuffix(story(events), last) {
+				break
+			}
+		}
+		return events
+	}
+	if got := story(streamed("third final")); got != want {
+		t.Errorf("the stream has: %s", got)
+	}
+	if got := story(streamed("third accepted", client.EventAccepted)); got != "first accepted, (missed after 1) third accepted" {
+		t.Errorf("the stream of acceptances has: %s", got)
+	}
+
+	// A webhook that has been sent nothing since the gap gets what was missing, once that has come.
+	feed := api.Feed(n.nodes[0])
+	_, place, err := feed.Next(t.Context(), "acme", nil, webhook.Place{ID: "1"})
+	check(t, err)
+	if want := (webhook.Place{ID: "3", Missed: "1"}); place != want {
+		t.Errorf("a webhook has come to %+v", place)
+	}
+	n.set(0, func(v *node) { v.lacking = 0 })
+	events, place, err := feed.Next(t.Context(), "acme", nil, place)
+	check(t, err)
+	if got := story(events); !strings.HasPrefix(got, "second accepted, second final") || place.Missed != "" {
+		t.Errorf("it has gone on to %+v, with: %s", place, got)
+	}
 }

@@ -71,6 +71,16 @@ type stretch struct {
 	events  []client.Event
 	through eventPlace
 	more    bool // it is likely that others are ready
+	// missed is the id after which notices may have been left out, until the reader is told. No cursor
+	// that outlasts this one may pass it till then. Nobody waits for them, since that would hold results back.
+	missed string
+}
+
+// tell has the first event say what was missed.
+func (s *stretch) tell() {
+	if len(s.events) > 0 {
+		s.events[0].MissedAfter, s.missed = s.missed, ""
+	}
 }
 
 type placed struct {
@@ -81,7 +91,15 @@ type placed struct {
 
 // eventsAfter merges results and notices. It reads the results first, so every
 // notice that comes before the last of them is in the store by then.
-func eventsAfter(backend Backend, after eventPlace, withNotices bool) (stretch, error) {
+//
+// A reader who has had no event since it missed some goes back for them, once they have come.
+func eventsAfter(backend Backend, last stretch, withNotices bool) (stretch, error) {
+	after, missed := last.through, last.missed
+	if gap, ok := parseEventPlace(missed); ok {
+		if lacking, err := backend.Lacking(gap.seq, gap.height); err == nil && lacking == 0 {
+			after, missed = gap, ""
+		}
+	}
 	archived, err := backend.History(after.seq, eventPage, false)
 	if err != nil {
 		return stretch{}, err
@@ -96,7 +114,11 @@ func eventsAfter(backend Backend, after eventPlace, withNotices bool) (stretch, 
 	}
 	// Notices that follow a result wait for its seal.
 	lastSeq, notices := after.seq+uint64(len(archived)), 0
+	var lacking uint64
 	if withNotices {
+		if lacking, err = backend.Lacking(after.seq, after.height); err != nil { // First, since they may come meanwhile.
+			return stretch{}, err
+		}
 		err = backend.Notices(after.seq, after.height, func(ended, height uint64, list []record.Notice) bool {
 			for i := 0; i < len(list) && ended <= lastSeq && notices < eventPage; i++ {
 				if place := (eventPlace{ended, height, uint64(i)}); place.compare(after) > 0 {
@@ -110,12 +132,19 @@ func eventsAfter(backend Backend, after eventPlace, withNotices bool) (stretch, 
 		lastSeq = all[len(all)-1].seq // Later results may have notices before them that were not read.
 	}
 	slices.SortFunc(all, func(a, b placed) int { return a.compare(b.eventPlace) })
-	found := stretch{through: after, more: len(all) >= eventPage}
+	found := stretch{through: after, more: len(all) >= eventPage, missed: missed}
 	size, known := 0, applied(backend)
 	for _, e := range all {
 		if e.seq > lastSeq || e.block > known || size > maxPageBytes {
 			found.more = e.block <= known && (found.more || size > maxPageBytes)
 			break
+		}
+		if lacking > 0 && e.block >= lacking && found.missed == "" {
+			if len(found.events) > 0 {
+				found.more = true // The next stretch begins at the gap.
+				break
+			}
+			found.missed = after.String()
 		}
 		found.events, found.through, size = append(found.events, e.Event), e.eventPlace, size+sizeOf(&e.Question)
 	}
@@ -138,14 +167,17 @@ func (f feed) Live(app string, key ed25519.PublicKey) (live bool) {
 	return live && len(key) > 0
 }
 
-func (f feed) Next(ctx context.Context, app string, payers []string, after string) (own []client.Event, through string, err error) {
+func (f feed) Next(ctx context.Context, app string, payers []string, after webhook.Place) ([]client.Event, webhook.Place, error) {
 	grown, stop := f.backend.WatchHistory()
 	defer stop()
-	place, _ := parseEventPlace(after) // It was checked when the webhook was set.
+	last := stretch{missed: after.Missed}
+	last.through, _ = parseEventPlace(after.ID) // It was checked when the webhook was set.
 	for {
-		own, through, err := f.read(ctx, app, payers, place)
-		if through != "" || err != nil {
-			return own, cmp.Or(through, after), err
+		next, err := f.read(ctx, app, payers, last)
+		if err != nil {
+			return nil, after, err
+		} else if next.through != last.through || next.missed != last.missed {
+			return next.events, webhook.Place{ID: next.through.String(), Missed: next.missed}, nil
 		}
 		select {
 		case <-grown:
@@ -157,17 +189,14 @@ func (f feed) Next(ctx context.Context, app string, payers []string, after strin
 }
 
 // read takes a turn, since an application can replay the whole of history to each of its webhooks, over and over.
-func (f feed) read(ctx context.Context, app string, payers []string, after eventPlace) (own []client.Event, through string, err error) {
+func (f feed) read(ctx context.Context, app string, payers []string, last stretch) (stretch, error) {
 	done, err := f.turns.Await(ctx, app)
 	if err != nil {
-		return nil, "", err
+		return stretch{}, err
 	}
 	defer done()
-	next, err := eventsAfter(f.backend, after, true)
-	if err != nil {
-		return nil, "", err
-	}
-	for _, event := range next.events {
+	next, err := eventsAfter(f.backend, last, true)
+	next.events = slices.DeleteFunc(next.events, func(event client.Event) bool {
 		q := &event.Question
 		concerned := q.Owner == app || q.App == app
 		if !concerned && slices.Contains(payers, q.Owner) {
@@ -176,10 +205,7 @@ func (f feed) read(ctx context.Context, app string, payers []string, after event
 				concerned = c != nil && c.IsParty(app)
 			})
 		}
-		through = event.ID
-		if concerned {
-			own = append(own, event)
-		}
-	}
-	return own, through, nil
+		return !concerned
+	})
+	return next, err
 }

@@ -219,6 +219,7 @@ type node struct {
 	replaying  bool // it knows that it is behind
 	cutOff     bool
 	overloaded bool
+	lacking    uint64 // a height whose notices it has not got
 
 	hall     *hall.Hall
 	applied  int
@@ -244,11 +245,24 @@ func (n *node) Notices(ended, height uint64, visit func(uint64, uint64, []record
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, block := range n.notices {
-		if (block.ended > ended || block.ended == ended && block.height >= height) && !visit(block.ended, block.height, block.list) {
+		if block.from(ended, height) && block.height != n.lacking && !visit(block.ended, block.height, block.list) {
 			break
 		}
 	}
 	return nil
+}
+
+func (b notices) from(ended, height uint64) bool {
+	return b.ended > ended || b.ended == ended && b.height >= height
+}
+
+func (n *node) Lacking(ended, height uint64) (uint64, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if slices.ContainsFunc(n.notices, func(b notices) bool { return b.height == n.lacking && b.from(ended, height) }) {
+		return n.lacking, nil
+	}
+	return 0, nil
 }
 
 func (n *node) Epoch() *epoch.Epoch { return n.epoch }

@@ -73,6 +73,10 @@ func (b backend) Notices(ended, height uint64, visit func(ended, height uint64, 
 	return b.replica.Notices(ended, height, visit)
 }
 
+func (b backend) Lacking(ended, height uint64) (uint64, error) {
+	return b.replica.Lacking(ended, height)
+}
+
 func (b backend) OnContract(contract string, rank uint64, downward bool, visit func(uint64, *record.Result) bool) error {
 	return b.replica.OnContract(contract, rank, downward, visit)
 }

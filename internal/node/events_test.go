@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
@@ -100,4 +103,88 @@ func TestEventsOutlastASnapshot(t *testing.T) {
 			t.Errorf("%s, with no error or trouble shown, the webhook and the stream gave %s", name, got)
 		}
 	}
+}
+
+// Three disks are lost, and the fourth has let its old events go. So the others ask for them in vain.
+func TestEventsThatNoDiskHasHoldNoResultBack(t *testing.T) {
+	known.Long(t)
+	n := start(t)
+	n.forgetEventsAt(3)
+	for _, lost := range n.Cluster.Nodes[:3] {
+		n.must(errors.Join(lost.Wipe(), os.Remove(lost.Home.MarkFile())))
+	}
+	n.recoverWhole()
+	n.startAll()
+	n.agree(0)
+
+	var page []client.Event
+	n.await("a page", func() bool { page = n.eventsAt(0); return len(page) > 0 })
+	posted := make(chan client.Event, 1)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var delivery client.WebhookEvent
+		if json.NewDecoder(r.Body).Decode(&delivery) == nil && len(posted) == 0 {
+			posted <- delivery.Data
+		}
+	}))
+	defer receiver.Close()
+	n.await("a webhook", func() bool {
+		_, err := n.Client.SetWebhookAt(n.ctx, 0, client.Webhook{Name: "books", URL: receiver.URL, Secret: client.NewWebhookSecret()})
+		return err == nil
+	})
+	n.await("a delivery", func() bool { return len(posted) > 0 })
+	for _, e := range append(page, <-posted) {
+		if e.Seq != 1 || e.MissedAfter != "0" {
+			t.Errorf("event %s came first, and says that those after %q were missed", e.ID, e.MissedAfter)
+		}
+	}
+}
+
+// Validator 0 loses its disk. Two donors lack the old events, and the one that has them is off while it is restored.
+func TestEventsThatWereDoneWithoutComeLater(t *testing.T) {
+	known.Long(t)
+	n := start(t)
+	v := n.Cluster.Nodes
+	n.forgetEventsAt(1, 2)
+	var want []client.Event
+	n.await("the events", func() bool { want = n.eventsAt(3); return len(want) > 0 && want[len(want)-1].Seq == 1 })
+	n.must(v[0].Wipe())
+	v[3].Kill()
+	snapshots := n.said(0, "installing a snapshot")
+	n.must(v[0].Start())
+	n.await("a snapshot", func() bool { return n.said(0, "installing a snapshot") > snapshots })
+	n.must(v[3].Start())
+	n.await("the events that it lacked", func() bool { return reflect.DeepEqual(n.eventsAt(0), want) })
+}
+
+// forgetEventsAt has a question end, and waits until these validators have only its result, and no log from that time.
+func (n *network) forgetEventsAt(forgetful ...int) {
+	for v := range n.Cluster.Nodes {
+		n.restartResettled(v, func(s *home.Settings) {
+			s.KeepLog = config.Duration(5 * time.Second)
+			if slices.Contains(forgetful, v) {
+				s.KeepRecords = config.Duration(time.Second)
+			}
+		})
+	}
+	n.ask(1)
+	n.agree(0, 1, 2, 3)
+	for _, v := range forgetful {
+		n.await("the events to expire", func() bool {
+			events := n.eventsAt(v)
+			return len(events) == 1 && events[0].Seq == 1
+		})
+	}
+	n.prunePast(forgetful...)
+}
+
+// eventsAt returns a validator's first page, or nothing if it cannot give one just now.
+func (n *network) eventsAt(v int) []client.Event {
+	request, _ := http.NewRequestWithContext(n.ctx, http.MethodGet, n.Cluster.Nodes[v].URL+"/v1/events/page", nil)
+	request.Header.Set("Authorization", "Bearer "+n.Info.Token)
+	var page struct{ Events []client.Event }
+	if reply, err := http.DefaultClient.Do(request); err == nil {
+		defer reply.Body.Close()
+		_ = json.NewDecoder(reply.Body).Decode(&page) // A refusal has no events.
+	}
+	return page.Events
 }

@@ -165,7 +165,6 @@ func (n *node) live(ctx context.Context) (err error) {
 		return err
 	}
 	n.replica.Listener, n.replica.Cold, n.metrics = n, n.coldRecords(), newMetrics(n)
-	n.replica.Recovered = func() uint64 { return n.log.Recovered() }
 	cfg, err := n.logConfig()
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -40,7 +41,7 @@ type lanes struct {
 func (b *Board) follow(ctx context.Context, h *hook, feed Feed) {
 	l := &lanes{board: b, hook: h, feed: feed, room: make(chan struct{}, maxAhead), posting: make(chan struct{}, maxPosting), queue: map[string][]*parcel{}}
 	defer l.running.Wait()
-	for after := h.Through; ctx.Err() == nil; {
+	for after := (Place{ID: h.Through}); ctx.Err() == nil; {
 		var events []client.Event
 		b.persist(ctx, h, "", func() error {
 			next, through, err := feed.Next(ctx, h.App, h.Payers, after)
@@ -52,10 +53,11 @@ func (b *Board) follow(ctx context.Context, h *hook, feed Feed) {
 		})
 		for _, event := range events {
 			if len(h.Types) == 0 || slices.Contains(h.Types, event.Type) {
+				event.MissedAfter, after.Missed = after.Missed, ""
 				l.add(ctx, &parcel{event: &event, through: event.ID})
 			}
 		}
-		l.add(ctx, &parcel{through: after, delivered: true})
+		l.add(ctx, &parcel{through: cmp.Or(after.Missed, after.ID), delivered: true})
 	}
 }
 

@@ -46,13 +46,21 @@ type Config struct {
 
 // A Feed is the history of events, as each application may follow it.
 type Feed interface {
-	// Next waits until history goes on past the event with the id after. It returns
-	// those in the next stretch that concern app, and the id at which that stretch ends.
+	// Next waits until history goes on past a place. It returns the events
+	// in the next stretch that concern app, and the place at which that stretch ends.
 	// Those are on its own contracts and questions, and on the payers' contracts that name it.
-	Next(ctx context.Context, app string, payers []string, after string) (events []client.Event, through string, err error)
+	Next(ctx context.Context, app string, payers []string, after Place) (events []client.Event, through Place, err error)
 
 	// Live reports whether a key may still act for app, as of every event that Next has returned.
 	Live(app string, key ed25519.PublicKey) bool
+}
+
+// A Place is how far a hook has read.
+type Place struct {
+	ID string // of the last event
+	// Missed is the id after which the feed lacked events, until an event has said so to the receiver.
+	// If they come before then, the feed goes back for them.
+	Missed string
 }
 
 // A Refusal says what is wrong with a hook.

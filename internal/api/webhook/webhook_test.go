@@ -28,11 +28,11 @@ var secret = client.NewWebhookSecret()
 // A history has so many results, dealt in turn to so many contracts.
 type history struct{ results, contracts int }
 
-func (h history) Next(ctx context.Context, _ string, _ []string, after string) (events []client.Event, through string, _ error) {
-	last, _ := strconv.Atoi(after)
+func (h history) Next(ctx context.Context, _ string, _ []string, after Place) (events []client.Event, through Place, _ error) {
+	last, _ := strconv.Atoi(after.ID)
 	for seq := last + 1; seq <= min(h.results, last+128); seq++ {
 		event := client.ResultEvent(uint64(seq), client.Question{Contract: fmt.Sprint(seq % h.contracts), Status: client.Final})
-		events, through = append(events, event), event.ID
+		events, through = append(events, event), Place{ID: event.ID}
 	}
 	if events == nil {
 		<-ctx.Done()

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -76,7 +75,7 @@ func (r *Replica) Before(owner string, seq uint64, visit func(seq uint64, result
 func (r *Replica) Notices(ended, height uint64, visit func(ended, height uint64, notices []record.Notice) bool) error {
 	newest := r.Now().Height
 	sealed, err := r.stored().LastSealed()
-	if err = cmp.Or(err, r.checkWhole(ended, height)); err != nil {
+	if err != nil {
 		return err
 	}
 	return r.store.Notices(ended, height, func(n store.Notices) bool {
@@ -84,28 +83,17 @@ func (r *Replica) Notices(ended, height uint64, visit func(ended, height uint64,
 	})
 }
 
-var errAwaited = errors.New("it has yet to get some events from before a recovery; ask another node, start later, or ask for results alone")
-
-// checkWhole fails if notices from a place on are still being asked for, since a reader would pass over them for good.
-//
-// That is only before a recovery, when one disk may have them all. Others that a snapshot came
-// without are lacked by an honest donor too, and so are older than some operator keeps them.
-func (r *Replica) checkWhole(ended, height uint64) error {
-	if r.Recovered == nil || r.Recovered() < max(height, 1) {
-		return nil
+// Lacking returns the first sealed height, from a place on, whose notices a snapshot may have come without, or 0.
+func (r *Replica) Lacking(ended, height uint64) (uint64, error) {
+	lacking, err := r.stored().NextLacking(height)
+	if err != nil || lacking == 0 || ended == 0 {
+		return lacking, err
 	}
-	if ended > 0 {
-		after := uint64(math.MaxUint64)
-		if err := r.store.After(ended-1, func(last store.Result) bool { after = last.Location.Height + 1; return false }); err != nil {
-			return err
-		}
-		height = max(height, after)
+	after := uint64(math.MaxUint64)
+	if err := r.store.After(ended-1, func(last store.Result) bool { after = last.Location.Height + 1; return false }); err != nil {
+		return 0, err
 	}
-	lacking, err := r.store.NextLacking(height)
-	if lacking > 0 && lacking <= r.Recovered() {
-		return errAwaited
-	}
-	return err
+	return r.store.NextLacking(max(height, after))
 }
 
 // OnContract visits a contract's results by rank, sealed or not: from above the

@@ -43,8 +43,6 @@ type Replica struct {
 	Listener Listener
 	// Cold, if set as early, is where to look for the vote records that the store has let go.
 	Cold *store.Cold
-	// Recovered, if set as early, returns the height from which the log's latest recovery went on.
-	Recovered func() uint64
 
 	genesis  *home.Genesis
 	store    *store.Store

@@ -219,18 +219,19 @@ func TestNoReaderPassesOverEventsThatAreStillAskedFor(t *testing.T) {
 	level, err := s.store.Level(gap)
 	s.must(err)
 	s.must(s.store.Write(store.Block{Level: level, Lacking: true}))
-	waits := func(recovered, ended, height uint64) bool {
-		s.Recovered = func() uint64 { return recovered }
-		return s.Notices(ended, height, func(uint64, uint64, []record.Notice) bool { return true }) != nil
+	told := func(ended, height uint64) bool {
+		lacking, err := s.Lacking(ended, height)
+		s.must(errors.Join(err, s.Notices(ended, height, func(uint64, uint64, []record.Notice) bool { return true })))
+		return lacking == gap
 	}
-	if !waits(gap, 0, 0) || !waits(gap, 1, 0) || !waits(gap, 1, gap-1) {
-		t.Error("a reader passed over the gap")
+	if !told(0, 0) || !told(1, 0) || !told(1, gap-1) {
+		t.Error("a reader passed over the gap in silence")
 	}
-	if waits(gap, 2, 0) || waits(gap, 9, 0) || waits(gap+1, 2, gap+1) || waits(gap-1, 0, 0) {
-		t.Error("a reader waits who is past the gap, or for notices that an honest donor has let go")
+	if told(2, 0) || told(9, 0) || told(2, gap+1) {
+		t.Error("a reader is told who is past the gap")
 	}
-	if s.must(s.store.ForgetLack(gap)); waits(gap, 0, 0) {
-		t.Error("a reader waits though they have come")
+	if s.must(s.store.ForgetLack(gap)); told(0, 0) {
+		t.Error("a reader is told though they have come")
 	}
 }
 

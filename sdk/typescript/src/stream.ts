@@ -40,8 +40,12 @@ export async function* events(session: Session, options: EventOptions): AsyncGen
   };
   // Results are fetched even if they are not wanted, since they move the cursor at once.
   const fetched: Event["type"][] = types.length > 0 ? [...types, "question.final", "question.undetermined"] : [];
+  let untold: string | undefined;
   for await (const event of follow(session, { ...options, after, types: fetched }, check)) {
-    if (types.length === 0 || types.includes(event.type)) yield event;
+    untold ??= event.missed_after;
+    if (types.length > 0 && !types.includes(event.type)) continue;
+    yield untold ? { ...event, missed_after: untold } : event;
+    untold = undefined;
   }
 }
 

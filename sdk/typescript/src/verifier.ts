@@ -139,7 +139,8 @@ export class Verifier {
     const question = this.question(reported.question);
     if (hasEnded(question)) {
       const { seq, status, ended_at } = question;
-      return { id: String(seq), seq, type: `question.${status}`, at: ended_at.toISOString(), question };
+      const missed = reported.missed_after ? { missed_after: reported.missed_after } : {};
+      return { id: String(seq), seq, type: `question.${status}`, at: ended_at.toISOString(), question, ...missed };
     }
     if (reported.type === "question.final" || reported.type === "question.undetermined") {
       throw new BadProofError("the event has no result");

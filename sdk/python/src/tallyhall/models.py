@@ -134,6 +134,8 @@ class Event:
     at: datetime
     question: Question
     side: str | None = None
+    missed_after: str | None = None
+    """If set, the node lacks some events since the one with this id. None is a result. Read from there again."""
 
 
 class Filter(TypedDict, total=False):

@@ -4,6 +4,7 @@ import re
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import httpx
@@ -34,9 +35,12 @@ def events(session: Session, after: str, types: Sequence[str], filters: Mapping[
 
     # Results are fetched even if they are not wanted, since they move the cursor at once.
     fetched = [*types, "question.final", "question.undetermined"] if types else []
+    untold = None
     for event in follow(session, after, {**filters, "types": ",".join(fetched)}, check):
+        untold = untold or event.missed_after
         if not types or event.type in types:
-            yield event
+            yield replace(event, missed_after=untold)
+            untold = None
 
 
 class _Cursor:

@@ -105,14 +105,15 @@ class Verifier:
     def event(self, reported: api.Event) -> Event:
         """Lets nothing pass for a result that is not proved. Any other event is one node's word."""
         question = self.question(reported["question"])
+        missed = reported.get("missed_after")
         if not isinstance(question, Open):
-            return Event(str(question.seq), f"question.{question.status}", question.ended_at, question)
+            return Event(str(question.seq), f"question.{question.status}", question.ended_at, question, None, missed)
         if reported["type"] in ("question.final", "question.undetermined"):
             raise BadProofError("the event has no result")
         if not isinstance(reported["id"], str) or "-" not in reported["id"]:
             raise BadProofError("an event that is no result has the id of one")
         at = datetime.fromisoformat(reported["at"])
-        return Event(reported["id"], reported["type"], at, question, reported.get("side"))
+        return Event(reported["id"], reported["type"], at, question, reported.get("side"), missed)
 
     def receipt(self, proof: api.Proof, request: Request) -> Receipt:
         """Checks that the network took a request. The template and the terms that it returns are as sealed."""
