@@ -51,6 +51,10 @@ type Backend interface {
 	// may be missing, or 0. They may come later, or never.
 	Lacking(ended, height uint64) (uint64, error)
 
+	// RecoveryBefore returns the time of the last recovery that a block at this
+	// height comes after, or zero. It may be called inside Notices.
+	RecoveryBefore(height uint64) time.Time
+
 	// WatchHistory is like Watch, and receives after History or Notices has grown.
 	WatchHistory() (grown <-chan struct{}, stop func())
 

@@ -187,3 +187,36 @@ func TestAGapHoldsNoResultBackAndIsTold(t *testing.T) {
 		t.Errorf("it has gone on to %+v, with: %s", place, got)
 	}
 }
+
+// A reader was served an event, whose block a recovery then gave up. Another block has that height now.
+func TestAnEventsIDFromABlockThatWasGivenUpIsToldAndNotUsedAgain(t *testing.T) {
+	n := newNetwork(t)
+	n.runUntil(n.ask("first"), certificate.Final)
+	var kept uint64
+	n.set(0, func(v *node) { kept = v.hall.Now().Height })
+	n.runUntil(n.ask("second"), certificate.Final)
+	read := func(after string) (page api.EventList) {
+		_, text := n.curl(0, "GET /v1/events/page?after="+after, "")
+		check(t, json.Unmarshal([]byte(text), &page))
+		return page
+	}
+	before := read("0").Events
+	n.recovered.Store(kept)
+	after, lost := read("0").Events, before[2].ID
+	if len(after) != 4 || after[0].ID != before[0].ID || after[2].ID == lost || after[3].ID != "2" {
+		t.Fatalf("the events %+v have become %+v", before, after)
+	}
+
+	n.expect(0, "GET /v1/events/page?after="+lost, "", 422, "a recovery has given up")
+	n.expect(0, "GET /v1/events?after="+lost, "", 422, "a recovery has given up")
+	for i, e := range after {
+		if rest := read(e.ID).Events; len(rest) != len(after)-1-i {
+			t.Errorf("%d events follow %s", len(rest), e.ID)
+		}
+	}
+	n.expect(0, "GET /v1/events/page?after="+read("now").Next, "", 200, `"events":[]`)
+	_, place, err := api.Feed(n.nodes[0]).Next(t.Context(), "acme", nil, webhook.Place{ID: lost})
+	if check(t, err); place.ID != "1" {
+		t.Errorf("a webhook goes on from %s, and not from its last result", place.ID)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"math"
 	"net/http"
 	"regexp"
 	"slices"
@@ -26,7 +25,26 @@ const eventPage = 128
 // An eventPlace orders events, the same at every node, and as text is an event's
 // id. A result has only its seq. A notice has that of the last result before its
 // block, and then the block's height and its own place in the block.
-type eventPlace struct{ seq, height, index uint64 }
+//
+// A recovery uses heights again, so the millions of the last number name the block's history.
+type eventPlace struct{ seq, height, index, history uint64 }
+
+const perHistory, histories = 1_000_000, 999
+
+// historyAt names the history of a height by the last recovery before it, or is 0 if there was none.
+// To count them would not do, since one recovery can give up another.
+func historyAt(backend Backend, height uint64) uint64 {
+	if at := backend.RecoveryBefore(height); !at.IsZero() {
+		return 1 + uint64(at.Unix())%histories
+	}
+	return 0
+}
+
+// givenUp reports whether a place is in a block that a recovery has given up.
+func (p eventPlace) givenUp(backend Backend) bool {
+	history := historyAt(backend, p.height)
+	return history != 0 && history != p.history
+}
 
 func (p eventPlace) compare(q eventPlace) int {
 	return cmp.Or(cmp.Compare(p.seq, q.seq), cmp.Compare(p.height, q.height), cmp.Compare(p.index, q.index))
@@ -36,7 +54,7 @@ func (p eventPlace) String() string {
 	if p.height == 0 {
 		return strconv.FormatUint(p.seq, 10)
 	}
-	return fmt.Sprintf("%d-%d-%d", p.seq, p.height, p.index)
+	return fmt.Sprintf("%d-%d-%d", p.seq, p.height, p.history*perHistory+p.index)
 }
 
 var eventID = regexp.MustCompile(`^([0-9]{1,18})(?:-([0-9]{1,18})-([0-9]{1,9}))?$`)
@@ -49,6 +67,7 @@ func parseEventPlace(id string) (p eventPlace, ok bool) {
 	for i, n := range []*uint64{&p.seq, &p.height, &p.index} {
 		*n, _ = strconv.ParseUint(numbers[i+1], 10, 64) // A result's has only the first.
 	}
+	p.history, p.index = p.index/perHistory, p.index%perHistory
 	return p, true
 }
 
@@ -56,12 +75,16 @@ func parseEventPlace(id string) (p eventPlace, ok bool) {
 func (s *server) eventPlace(field, after string) (eventPlace, error) {
 	if after == "now" {
 		now := eventPlace{seq: s.backend.Health().Ended}
-		s.backend.Read(func(h *hall.Hall) { now.height, now.index = h.Now().Height, math.MaxInt32/4 })
+		s.backend.Read(func(h *hall.Hall) { now.height, now.index = h.Now().Height, perHistory-1 })
+		now.history = historyAt(s.backend, now.height)
 		return now, nil
 	}
 	place, ok := parseEventPlace(cmp.Or(after, "0"))
 	if !ok {
 		return place, refuse(http.StatusUnprocessableEntity, field, "it is not an event's id; pass that of your last event, 0 or now")
+	}
+	if place.givenUp(s.backend) {
+		return place, refuse(http.StatusUnprocessableEntity, field, "a recovery has given up this event's block, and undone its events; read again from your last result")
 	}
 	return place, nil
 }
@@ -121,7 +144,7 @@ func eventsAfter(backend Backend, last stretch, withNotices bool) (stretch, erro
 		}
 		err = backend.Notices(after.seq, after.height, func(ended, height uint64, list []record.Notice) bool {
 			for i := 0; i < len(list) && ended <= lastSeq && notices < eventPage; i++ {
-				if place := (eventPlace{ended, height, uint64(i)}); place.compare(after) > 0 {
+				if place := (eventPlace{ended, height, uint64(i), historyAt(backend, height)}); place.compare(after) > 0 {
 					all, notices = append(all, placed{place, view.Event(place.String(), &list[i]), height}), notices+1
 				}
 			}
@@ -174,9 +197,12 @@ func (f feed) Next(ctx context.Context, app string, payers []string, after webho
 	last.through, _ = parseEventPlace(after.ID) // It was checked when the webhook was set.
 	for {
 		next, err := f.read(ctx, app, payers, last)
-		if err != nil {
+		switch {
+		case err != nil:
 			return nil, after, err
-		} else if next.through != last.through || next.missed != last.missed {
+		case last.through.givenUp(f.backend): // Asked after the read, since the node may only just have heard.
+			return nil, webhook.Place{ID: eventPlace{seq: last.through.seq}.String()}, nil
+		case next.through != last.through || next.missed != last.missed:
 			return next.events, webhook.Place{ID: next.through.String(), Missed: next.missed}, nil
 		}
 		select {

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,6 +52,8 @@ var (
 // A network is two nodes on a log in memory. Each runs a real hall and makes
 // real seals, but the test decides when time passes and when validators work.
 type network struct {
+	recovered atomic.Uint64 // the height from which a recovery went on
+
 	t       testing.TB
 	config  api.Config
 	epoch   *epoch.Epoch
@@ -263,6 +266,13 @@ func (n *node) Lacking(ended, height uint64) (uint64, error) {
 		return n.lacking, nil
 	}
 	return 0, nil
+}
+
+func (n *network) RecoveryBefore(height uint64) time.Time {
+	if from := n.recovered.Load(); from > 0 && height > from {
+		return time.Unix(1_800_000_000, 0)
+	}
+	return time.Time{}
 }
 
 func (n *node) Epoch() *epoch.Epoch { return n.epoch }

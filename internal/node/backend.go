@@ -77,6 +77,8 @@ func (b backend) Lacking(ended, height uint64) (uint64, error) {
 	return b.replica.Lacking(ended, height)
 }
 
+func (b backend) RecoveryBefore(height uint64) time.Time { return b.log.RecoveryBefore(height) }
+
 func (b backend) OnContract(contract string, rank uint64, downward bool, visit func(uint64, *record.Result) bool) error {
 	return b.replica.OnContract(contract, rank, downward, visit)
 }

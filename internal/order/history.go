@@ -172,6 +172,11 @@ func (c *Comet) Recovered() uint64 {
 	return uint64(all[len(all)-1].Height)
 }
 
+// RecoveryBefore returns the time of the last recovery that a block at this height comes after, or zero.
+func (c *Comet) RecoveryBefore(height uint64) time.Time {
+	return c.chain.recoveries().below(int64(height)).last().Time
+}
+
 // onRecovery acts on one that this node took no part in, or had forgotten.
 func (c *Comet) onRecovery(givenUp error) {
 	c.signer.onRecovery(c.chain.recoveries())
