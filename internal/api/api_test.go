@@ -128,6 +128,8 @@ func TestACutOffNodeServesOnlyWhatHasEnded(t *testing.T) {
 	n.set(1, func(node *node) { node.cutOff = true })
 
 	n.expect(1, "GET /v1/questions/"+ended, "", 200, `"proof"`)
+	n.expect(1, "GET /v1/questions/"+ended+"/record", "", 200, ended)
+	n.expect(1, "GET /v1/questions/"+ended+"/export", "", 200, "port_closure")
 	n.expect(1, "GET /v1/status", "", 200, `"max_rounds":30`)
 	for _, path := range []string{"questions/" + open, "questions/" + client.QuestionID("acme", "never"), "contracts/kessa", "contracts/none", "templates/none"} {
 		n.expect(1, "GET /v1/"+path, "", 503, "another")

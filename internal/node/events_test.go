@@ -137,6 +137,11 @@ func TestEventsThatNoDiskHasHoldNoResultBack(t *testing.T) {
 			t.Errorf("event %s came first, and says that those after %q were missed", e.ID, e.MissedAfter)
 		}
 	}
+
+	// No id of a later block is as it would have been without the recovery.
+	n.await("a refusal", func() bool {
+		return n.fetchWithAppToken(0, "/v1/events/page?after=1-999999999-0", new(any)) == http.StatusUnprocessableEntity
+	})
 }
 
 // Validator 0 loses its disk. Two donors lack the old events, and the one that has them is off while it is restored.

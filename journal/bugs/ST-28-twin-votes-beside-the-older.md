@@ -34,4 +34,12 @@ A copy of the machine's memory too would [pass even that](ST-7-old-image.md#left
 **That was built, and not kept.** From round 2 on, a node cast its votes only once two thirds had answered it, and a member answered no run of a key but the last that had made a roll call at that height.
 With three of ten down, the log made 38 blocks in 40 s, as it does without the rule. But answers need a direct link, where votes are relayed. With two of seven down, and one link cut between two of the rest,
 it made 5 blocks and then stood in round 2 for the other 35 s. Without the rule it made 38. So one bad link would halt a log that runs today, to guard against three mistakes of an operator and a liar together.
-It was given up there, before the second vote was staged against it. This is a failed attempt, and no proof that there is no fix.
+
+**A second attempt asked less.** The copy's roll call needs every member, so every honest one knows of it, and answers from over a third are enough. With those seven and one link cut, the log then made 37 blocks in 40 s.
+With two links cut at one node it made 6, and stood in round 2 for the other 34 s, where it makes 37 without the rule. It was not kept either, and the second vote was staged against neither.
+
+**The news does not fit inside a vote,** which would need no direct link. The original must learn that its own key has called, and a false alarm would silence a validator that the log needs.
+Any liar can make a roll call too, so a vote must tell which of the members have, at about a bit for each. All that is signed in a vote and free to choose is its time, of at most twelve bytes, and there can be 400 members.
+One bit, for "somebody has called", could only start the asking above, and a liar could set it off at will.
+
+These are failed attempts, and no proof that there is no fix. They do not rule out a signed list that is relayed beside every late vote, and saved before each answer to a roll call. That changes how all votes travel, and was not built.

@@ -29,8 +29,14 @@ It asks after a second, and then ever less often, down to every ten minutes. Wha
 
 An independent review found that a stream or a webhook at such a node went past the missing events in silence, and so never got them.
 
-**Fix.** While a height from before a recovery is lacking, the node gives no events from before it (`replica/archive.go`). A page gets 503, a stream ends, and a webhook waits. Results alone, and all that comes after the gap, are served.
+The first fix had readers wait at the gap, and was worse. If no disk had the events, a page got 503 and a webhook sent nothing, not even results, until the gap was older than `keep_records`: 30 days by default.
+A second review staged that on four real nodes. No wait can end on proof that the events are gone, since one liar can stay silent, or say that it has them.
 
-**Test.** `TestNoReaderPassesOverEventsThatAreStillAskedFor`, in `internal/node/replica`, fails without the fix.
+**Fix.** Nobody waits, and the reader is told (`api/feed.go`). The first event that it is sent after a gap has `missed_after`, the id from which to read again, and so has a page, even an empty one.
+Until such an event has gone out, neither a stream's idle `id` nor a webhook's saved place passes the gap, and both go back for the missing events if those come. The SDKs pass the field on, even from an event that their filter drops.
+This holds for every gap that a snapshot left, with or without a recovery, and whatever the donors said.
 
-**Cost.** If the one disk kept its records for less long than this node does, they never come. Readers from before the gap then wait until it is older than this node's `keep_records`, or its operator lowers that.
+**Tests.** On real nodes, `TestEventsThatNoDiskHasHoldNoResultBack` fails with the wait, and `TestEventsThatWereDoneWithoutComeLater` fails if the node does not ask again.
+`TestAGapHoldsNoResultBackAndIsTold`, in `internal/api`, has pages, streams and the webhooks' feed. `TestNoReaderPassesOverEventsThatAreStillAskedFor`, in `internal/node/replica`, asked for the wait at some places, and now asks that the gap is known at the same ones.
+
+**Cost.** Events and pages have one more field. A reader who was told has to read again by itself, and then gets those events out of order.

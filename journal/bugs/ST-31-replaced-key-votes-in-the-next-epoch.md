@@ -9,3 +9,6 @@
 **Test.** `TestAStolenKeysVoteDoesNotWaitItsWayIntoTheNextEpoch`, in `internal/node/replica`, fails without the fix.
 
 **Cost.** A client whose request such a validator carried in that block sends it again, as it would have a block later.
+
+A second review found no request that this loses. A dropped one gets neither a receipt nor a refusal, and is taken when it is sent again. What else waits is judged by the new epoch's keys, and by the next block's date.
+So a proposer can make a signature run out in the lobby, as it could by leaving the request out, but cannot have one taken after its time. `TestWhatWaitsAtABoundaryIsJudgedAsIfItCameAfter` holds these.

@@ -24,7 +24,19 @@ What a node gives only as it last saw it, such as its height and the standings, 
 **Cost.** Events come a block later, which in an idle network can be a second. A read of anything unsealed waits for two nonces, where it waited for one.
 
 An independent review found that a template was still read with no wait, since it never changes. But a recovery could give up the block that took it, and its name then go to other terms.
-It now waits like the rest, so a node that is cut off no longer serves it. The test in `internal/api` has that route too.
+It now waits like the rest, so a node that is cut off no longer serves it. The test in `internal/api` has that route too. Such a node still serves an ended question, its record and its export.
+
+## An id that meant another event
+
+Where a recovery did give up a served block, the new block of that height used its events' ids again. A reader who came back with one skipped the new events in silence, and a webhook's receiver dropped them as repeats.
+
+**Fix.** An id names its history: the millions of its last number come from the time of the last recovery before its block (`api/feed.go`). With no recovery, ids are as they were.
+An id of another history gets 422, and a webhook that stood at one goes back to its last result.
+
+**Test.** `TestAnEventsIDFromABlockThatWasGivenUpIsToldAndNotUsedAgain`, in `internal/api`. The test on real nodes of [ST-29](ST-29-liar-excused-beside-a-slow-donor.md) has a true recovery name the history.
+
+**Cost.** The id has room for 999 names. So if one recovery gives up another, there is one chance in 999 that the two cannot be told apart.
+A result's id is its `seq`, and names no history. It need not: two sealed results with one `seq` are a fork, which their proofs show to whoever holds both.
 
 ## Left
 

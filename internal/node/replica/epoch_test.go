@@ -87,3 +87,31 @@ func TestAStolenKeysVoteDoesNotWaitItsWayIntoTheNextEpoch(t *testing.T) {
 		t.Errorf("the new key's vote made no order: %+v", replies)
 	}
 }
+
+func TestWhatWaitsAtABoundaryIsJudgedAsIfItCameAfter(t *testing.T) {
+	s := begin(t)
+	dropped, tight := s.ask("dropped"), s.ask("tight")
+	tight.Until = s.next().Time.UnixMilli() + 1 // It outlasts its own block, and not the next.
+	tight.Sign(s.network, s.keys[0])
+	s.block(s.entry(3, record.Records{Requests: []record.Request{dropped}}), s.carry(tight))
+	s.must(s.Begin(s.replaceKeys(), uint64(len(s.log)+1)))
+	if replies := s.block().Effects.Replies; len(replies) != 1 || replies[0].Request != tight.Digest() || replies[0].Refusal == nil {
+		t.Fatalf("the one must get no reply, and the other be refused: %+v", replies)
+	}
+	if replies := s.enter(s.carry(dropped)).Effects.Replies; len(replies) != 1 || replies[0].Refusal != nil {
+		t.Errorf("sent again, the dropped request gets %+v", replies)
+	}
+
+	// The next epoch gives the application another key.
+	s.block(s.carry(s.ask("deposed")))
+	draft := s.Epoch().Draft()
+	draft.Hall.Applications = []record.Application{{Name: "app", Key: s.genesis.Validators[1].Key}}
+	d := draft.Document()
+	for v, key := range s.keys {
+		d.Signatures = append(d.Signatures, d.Sign(record.Validator(v), key))
+	}
+	s.must(s.Begin(d.Encode(), uint64(len(s.log)+1)))
+	if replies := s.block().Effects.Replies; len(replies) != 1 || replies[0].Refusal == nil {
+		t.Errorf("a key that was deposed gets %+v", replies)
+	}
+}

@@ -432,6 +432,14 @@ func TestALiarIsNotExcusedWhileTheDonorWithTheRecordsIsSlow(t *testing.T) {
 	a := p.asker(p.open(vfs.NewCrashableMem()), peer{Donor: stingy}, empty, slow)
 	a.Trickle = Trickle
 	got := p.fetch(a)
+	for _, block := range p.blocks { // Until then, whatever is missing is known to be, so that readers are told.
+		for _, result := range block.Results {
+			kept, _ := a.Store.Record(result)
+			if lacking, _ := a.Store.NextLacking(block.Level.Height); kept == nil && lacking != block.Level.Height {
+				t.Errorf("height %d has no vote records, and is taken for whole", block.Level.Height)
+			}
+		}
+	}
 	p.must(a.Mend(t.Context()))
 	p.holds(a, got, 0)
 }

@@ -1191,6 +1191,8 @@ export interface components {
             at: string;
             /** @description The same at every node. Pass it as after to read on. A result's is its seq. */
             id: string;
+            /** @description If set, the node lacks some events between the one with this id and this one, and has gone on without them. None is a result. Read from there again, later or at another node. */
+            missed_after?: string;
             /** @description As this step left it. */
             question: components["schemas"]["Question"];
             /**
@@ -1208,6 +1210,8 @@ export interface components {
         };
         EventList: {
             events: components["schemas"]["Event"][];
+            /** @description As in an event, and set even if the page has none. */
+            missed_after?: string;
             /** @description False once you have caught up. */
             more: boolean;
             /** @description Pass it as after to read on, even after an empty page. */

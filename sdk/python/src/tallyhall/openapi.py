@@ -763,6 +763,7 @@ class CreateManyInputBody(TypedDict):
 class Event(TypedDict):
     at: str
     id: str
+    missed_after: NotRequired[str]
     question: Question
     seq: NotRequired[int]
     side: NotRequired[Literal["payer", "claimant"]]
@@ -779,6 +780,7 @@ class Event(TypedDict):
 
 class EventList(TypedDict):
     events: list[Event]
+    missed_after: NotRequired[str]
     more: bool
     next: str
 
