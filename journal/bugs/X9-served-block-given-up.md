@@ -36,7 +36,7 @@ An id of another history gets 422, and a webhook that stood at one goes back to 
 **Test.** `TestAnEventsIDFromABlockThatWasGivenUpIsToldAndNotUsedAgain`, in `internal/api`. The test on real nodes of [ST-29](ST-29-liar-excused-beside-a-slow-donor.md) has a true recovery name the history.
 
 **Cost.** The id has room for 999 names. So if one recovery gives up another, there is one chance in 999 that the two cannot be told apart.
-A result's id is its `seq`, and names no history. It need not: two sealed results with one `seq` are a fork, which their proofs show to whoever holds both.
+A result's id is its `seq`, and names no history. So after a recovery that gives up a result, a reader who comes back with its `seq` is not told by the id. That is a case of [two histories](../../docs/OPERATING.md#two-histories).
 
 ## Left
 

@@ -44,7 +44,7 @@ func (history) Live(string, ed25519.PublicKey) bool { return true }
 
 var three = history{results: 3, contracts: 1}
 
-func run(t testing.TB, file string, cfg Config, feed history) (_ *Board, stop func()) {
+func run(t testing.TB, file string, cfg Config, feed Feed) (_ *Board, stop func()) {
 	b, err := Open(file, cfg, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
@@ -191,5 +191,35 @@ func BenchmarkAStory(b *testing.B) {
 		receive(b, board, "books", func(string, *http.Request) int { time.Sleep(50 * time.Millisecond); return 200 })
 		until(func() bool { return board.Status("acme", "books").Through == "30000" })
 		stop()
+	}
+}
+
+// A gapped history lacks some events after the first result.
+type gapped struct{ history }
+
+func (g gapped) Next(ctx context.Context, app string, payers []string, after Place) ([]client.Event, Place, error) {
+	switch after.ID {
+	case "0":
+		return nil, Place{ID: "1"}, nil
+	case "1":
+		return nil, Place{ID: "2", Missed: "1"}, nil // The second result is another application's.
+	}
+	events, through, err := g.history.Next(ctx, app, payers, after)
+	through.Missed = after.Missed
+	return events, through, err
+}
+
+func TestAHooksPlaceDoesNotPassAGapUntilItsReceiverIsTold(t *testing.T) {
+	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, gapped{three})
+	var places []string
+	receive(t, b, "books", func(string, *http.Request) int {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		places = append(places, b.hooks[0].Through)
+		return 200
+	})
+	until(func() bool { return b.Status("acme", "books").Through == "3" })
+	if places[0] != "1" {
+		t.Errorf("before the receiver had heard of the gap, its place was %s", places[0])
 	}
 }
