@@ -140,7 +140,8 @@ func TestEventsThatNoDiskHasHoldNoResultBack(t *testing.T) {
 
 	// No id of a later block is as it would have been without the recovery.
 	n.await("a refusal", func() bool {
-		return n.fetchWithAppToken(0, "/v1/events/page?after=1-999999999-0", new(any)) == http.StatusUnprocessableEntity
+		status, _ := n.eventsAfter(0, "1-999999999-0")
+		return status == http.StatusUnprocessableEntity
 	})
 }
 
@@ -151,7 +152,10 @@ func TestEventsThatWereDoneWithoutComeLater(t *testing.T) {
 	v := n.Cluster.Nodes
 	n.forgetEventsAt(1, 2)
 	var want []client.Event
-	n.await("the events", func() bool { want = n.eventsAt(3); return len(want) > 0 && want[len(want)-1].Seq == 1 })
+	n.await("the events", func() bool {
+		want = n.eventsAt(3)
+		return len(want) > 0 && want[len(want)-1].Seq == 1 && want[0].MissedAfter == ""
+	})
 	n.must(v[0].Wipe())
 	v[3].Kill()
 	snapshots := n.said(0, "installing a snapshot")
@@ -184,12 +188,18 @@ func (n *network) forgetEventsAt(forgetful ...int) {
 
 // eventsAt returns a validator's first page, or nothing if it cannot give one just now.
 func (n *network) eventsAt(v int) []client.Event {
-	request, _ := http.NewRequestWithContext(n.ctx, http.MethodGet, n.Cluster.Nodes[v].URL+"/v1/events/page", nil)
+	_, events := n.eventsAfter(v, "0")
+	return events
+}
+
+func (n *network) eventsAfter(v int, id string) (status int, _ []client.Event) {
+	request, _ := http.NewRequestWithContext(n.ctx, http.MethodGet, n.Cluster.Nodes[v].URL+"/v1/events/page?after="+id, nil)
 	request.Header.Set("Authorization", "Bearer "+n.Info.Token)
 	var page struct{ Events []client.Event }
 	if reply, err := http.DefaultClient.Do(request); err == nil {
 		defer reply.Body.Close()
 		_ = json.NewDecoder(reply.Body).Decode(&page) // A refusal has no events.
+		status = reply.StatusCode
 	}
-	return page.Events
+	return status, page.Events
 }
