@@ -23,11 +23,31 @@ type event struct {
 	Paid        int64    // by its results, which is never more
 	Edges       [2]int64 // what was due to beginnings within the tolerance of each end of its hours
 
-	Doubt contract.Doubt // the most that there was about any of those beginnings
+	// Its anchor, first and last again, had each beginning been as early as its doubt allows, and as late.
+	Early, Late bounds
+	Doubted     bool // any of them was, which also leaves Edges in doubt
 }
 
-func (e *event) inherit(doubt contract.Doubt) {
-	e.Doubt.Earlier, e.Doubt.Later = max(e.Doubt.Earlier, doubt.Earlier), max(e.Doubt.Later, doubt.Later)
+type bounds struct {
+	_                   struct{} `cbor:",toarray"`
+	Anchor, First, Last int64
+}
+
+func (b *bounds) add(began int64) {
+	if *b == (bounds{}) {
+		*b = bounds{Anchor: began, First: began, Last: began}
+	}
+	b.First, b.Last = min(b.First, began), max(b.Last, began)
+}
+
+func (b bounds) event() *event { return &event{Anchor: b.Anchor, First: b.First, Last: b.Last} }
+
+// inherit keeps only as much of a doubt as could move the event's bounds. Anyone
+// may claim on it again, so liars could otherwise wait for their chance to unsettle it.
+func (e *event) inherit(in contract.Incident, doubt contract.Doubt) {
+	e.Early.add(in.Began - doubt.Earlier)
+	e.Late.add(in.Began + doubt.Later)
+	e.Doubted = e.Doubted || doubt != contract.Doubt{}
 }
 
 // near reports whether an incident cannot be told from one that the event has settled.
@@ -81,17 +101,20 @@ func (b *Books) eventsAround(contract string, in contract.Incident) (events []ev
 func (b *Books) hangsOnADoubt(policy string, in contract.Incident, doubt contract.Doubt) bool {
 	wide := in
 	wide.Within += 2 * in.Tolerance // which is the most that both doubts come to
+	earliest, latest := in, in
+	earliest.Began, latest.Began = in.Began-doubt.Earlier, in.Began+doubt.Later
 	return slices.ContainsFunc(b.eventsAround(policy, wide), func(e event) bool {
-		earliest, latest, nearest := in, in, in
-		earliest.Began -= doubt.Earlier + e.Doubt.Later
-		latest.Began += doubt.Later + e.Doubt.Earlier
-		nearest.Began = min(max(e.Anchor, earliest.Began), latest.Began)
-		hasFirstTerms := func(in contract.Incident) bool { return e.First >= in.Began-in.Reach() }
-		within := e.includes(earliest) && e.includes(latest) && hasFirstTerms(earliest) == hasFirstTerms(latest)
-		apart := !e.includes(nearest) && !e.near(nearest)
-		return earliest != latest && !within && !apart
+		early, late := e.Early.event(), e.Late.event()
+		within := late.includes(earliest) && early.includes(latest) && late.lendsTerms(earliest) == early.lendsTerms(latest)
+		apart := earliest.Began > late.Anchor && late.isApart(earliest) || latest.Began < early.Anchor && early.isApart(latest)
+		return (earliest != latest || e.Doubted) && !within && !apart
 	})
 }
+
+func (e *event) isApart(in contract.Incident) bool { return !e.includes(in) && !e.near(in) }
+
+// lendsTerms reports whether an incident reaches back to the event's first beginning.
+func (e *event) lendsTerms(in contract.Incident) bool { return e.First >= in.Began-in.Reach() }
 
 // eventOf returns the event that an incident is part of: of several, the one that has had the most.
 // Otherwise it returns a new one. If corrections have carried a beginning out of

@@ -130,7 +130,7 @@ func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 	var earlier event
 	if once {
 		earlier = b.eventOf(ask.Contract, incident)
-		earlier.inherit(ask.Doubt)
+		earlier.inherit(incident, ask.Doubt)
 	}
 	due := earlier.owes(incident, ruling.Award)
 	c := b.Contract(ask.Contract)

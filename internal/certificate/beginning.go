@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
@@ -98,11 +99,27 @@ func (k *Counter) SoFar() Tally {
 		}
 	}
 	if fewest == nil {
-		return t
+		return k.awaitCertainty(t, missing)
 	}
 	t.Count, t.Hopeless, t.Stands = Count{Agreed: fewest}, false, fair
 	if margin >= 0 && len(all) == k.roster.Size() { // Those who are away are waited for, if they could outvote it.
 		t.waitFor(margin + 1)
+	}
+	return t
+}
+
+// awaitCertainty holds a count open while the missing could remove a doubt about its beginning. That
+// would stay with the incident for good, so a seat that is slow or away would cost some claim its answer.
+func (k *Counter) awaitCertainty(t Tally, missing int) Tally {
+	if missing == 0 || missing > ballot.Liars(k.roster.Size()) { // With more, only a sure bar has passed it.
+		return t
+	}
+	for _, against := range k.doubted(k.voteOf(t.Leader)) {
+		if lacking := k.ladders.Backing - against.Len(); lacking <= missing {
+			t.Count, t.Hopeless, t.Stands = Count{Agreed: against}, false, true
+			t.waitFor(lacking)
+			break
+		}
 	}
 	return t
 }
@@ -116,24 +133,34 @@ func (k *Counter) Last() Tally {
 	return k.Tally()
 }
 
-// doubt returns how far an answer's beginning may lie from one that all the honest share. A sure bar of seats are within
-// its tolerance, which rules out whatever lies beyond. Every seat that dates the incident has a say, whatever else it found.
+// doubt returns how far an answer's beginning may lie from one that all the honest share.
 func (k *Counter) doubt(leader *position) (doubt contract.Doubt) {
-	if leader.began == 0 {
-		return doubt
-	}
-	t, all := k.asCase.Template(), make(beginnings, len(k.h.Seats))
-	for seat := range all {
-		if k.h.Seats[seat].Vote > 0 && !k.voteOf(seat).missed {
-			all[seat] = t.Beginning(k.voteOf(seat).answer)
-		}
-	}
-	for _, rival := range all.rivals(leader.began) {
-		if off := rival - leader.began; max(off, -off) <= t.IncidentAt(rival).Tolerance && !k.rulesOut(all.against(rival)) {
-			doubt.Earlier, doubt.Later = max(doubt.Earlier, -off), max(doubt.Later, off)
-		}
+	for off := range k.doubted(leader) {
+		doubt.Earlier, doubt.Later = max(doubt.Earlier, -off), max(doubt.Later, off)
 	}
 	return doubt
+}
+
+// doubted yields how much later each such beginning is, and the seats against it. A sure bar of seats are within the answer's
+// tolerance, which rules out whatever lies beyond. Every seat that dates the incident has a say, whatever else it found.
+func (k *Counter) doubted(leader *position) iter.Seq2[int64, ballot.Set] {
+	return func(yield func(int64, ballot.Set) bool) {
+		if leader.began == 0 {
+			return
+		}
+		t, all := k.asCase.Template(), make(beginnings, len(k.h.Seats))
+		for seat := range all {
+			if k.h.Seats[seat].Vote > 0 && !k.voteOf(seat).missed {
+				all[seat] = t.Beginning(k.voteOf(seat).answer)
+			}
+		}
+		for _, rival := range all.rivals(leader.began) {
+			off := rival - leader.began
+			if max(off, -off) <= t.IncidentAt(rival).Tolerance && !k.rulesOut(all.against(rival)) && !yield(off, all.against(rival)) {
+				return
+			}
+		}
+	}
 }
 
 // rulesOut reports whether the seats against a beginning are more than liars and slips could be.

@@ -61,6 +61,7 @@ type Counter struct {
 	votes    []position    // one for each of the hearing's votes so far
 	alike    [][]bool      // which of them are near each, as far as that has been needed
 	sifting  time.Duration // in the latest count, beyond what is free
+	allowed  time.Duration // for that
 }
 
 // A position is an answer, and what it would mean for the question.
@@ -84,7 +85,7 @@ func (p *position) pays() bool {
 
 // NewCounter returns a counter for the question's present stage.
 func NewCounter(q *Question, c *contract.Case, h *Hearing, roster *Roster) *Counter {
-	k := &Counter{q: q, asCase: c, h: h, roster: roster, ladders: roster.Ladders(h, c.Template(), q, q.Stage())}
+	k := &Counter{q: q, asCase: c, h: h, roster: roster, ladders: roster.Ladders(h, c.Template(), q, q.Stage()), allowed: mostSiftingWork}
 	if outcome := q.Outcome(); outcome != nil {
 		k.appealed = new(k.position(outcome.Taken(c)))
 	}
@@ -169,7 +170,7 @@ const (
 // Trying every text with every answer would take too long, so it goes by numbers, and sifts out the seats whose texts mislead it.
 func (k *Counter) widest(weights []int, best int, eligible func(*position) bool) int {
 	weights, most := slices.Clone(weights), k.agreeing(&k.votes[best]).Len()
-	for sifted := 0; sifted < freeSiftings || k.sifting < mostSiftingWork; sifted++ {
+	for sifted := 0; sifted < freeSiftings || k.sifting < k.allowed; sifted++ {
 		support := k.support(weights, eligible)
 		next := slices.Index(support, slices.Max(support))
 		if support[next] == 0 {
@@ -255,6 +256,14 @@ func (k *Counter) Tally() Tally {
 	}
 	t.Sifting = k.sifting
 	return t
+}
+
+// Sifts reports whether the count would take more siftings than are free. It makes only the first of those.
+func (k *Counter) Sifts() bool {
+	k.allowed = 1
+	sifts := k.Tally().Sifting > 0
+	k.allowed = mostSiftingWork
+	return sifts
 }
 
 // around counts those who agree with one answer.

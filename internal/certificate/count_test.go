@@ -315,6 +315,15 @@ func TestACountKnowsTheHonestBeginningWithAThirdMissing(t *testing.T) {
 	}
 }
 
+// The missing are too few to remove the doubt, but they could give the other beginning a majority.
+func TestACountWaitsForThoseWhoCouldOutvoteItsBeginning(t *testing.T) {
+	c := caseOf(closures)
+	h := hearingOf(c, closed(140, 60, 44, "gale"), closed(130, 60, 39, "gale"), closed(100, 12, 39, "gale"), group{30, ""})
+	if got := NewCounter(new(Question), c, h, among(400)).SoFar(); got.Verdict != Open || !got.Stands {
+		t.Errorf("it is %v", got.Verdict)
+	}
+}
+
 func TestACountRecordsWhatDoubtItLeaves(t *testing.T) {
 	c := caseOf(closures)
 	for name, test := range map[string]struct {

@@ -47,7 +47,7 @@ func Verify(q *Question, c Context) error {
 		return errors.New("its answer, appeals or windows are not those that its rounds lead to")
 	}
 	// Like what is paid, whether a doubt matters rests on the policy's other results.
-	unsettled := q.Cause == Disagreement && q.Reason == InDoubt && c.Case.Template().Dated() && q.CheckFinal(q.Ended) == nil
+	unsettled := q.Cause == Disagreement && q.Reason == InDoubt && q.CheckFinal(q.Ended) == nil && c.paysByIncident(q.Outcome())
 	switch {
 	case q.Status == Undetermined && (q.Paid != 0 || q.Cause == 0 || q.Cause != ContractFailed && !hopeless && !unsettled):
 		return errors.New("it is undetermined without cause")
@@ -65,6 +65,16 @@ func Verify(q *Question, c Context) error {
 		return fmt.Errorf("it paid %d of an award of %d", q.Paid, q.Outcome().Ruling.Award)
 	}
 	return nil
+}
+
+// paysByIncident reports whether what is owed for a round's answer could depend on when its incident began.
+func (c Context) paysByIncident(r *Round) bool {
+	answer, err := c.Case.Template().ParseResult(r.Answer)
+	if err != nil {
+		return false
+	}
+	incident, once := c.Case.Incident(answer)
+	return once && !incident.Sole && (r.Ruling.Award > 0 || c.Case.Earlier(answer) != nil)
 }
 
 func same(a, b any) bool { return bytes.Equal(record.Encode(a), record.Encode(b)) }

@@ -677,3 +677,30 @@ func TestLiarsWhoFillTheMediansTriesCostOnlySeats(t *testing.T) {
 		}
 	}
 }
+
+// An application's own site gives each seat an answer that no other's text fits, so a count sifts through them all. Its
+// ration must hold that back as it does other work, though each of its questions is the first on its hearing.
+func TestSiftingIsHeldToItsRation(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 40, noBench)
+	award := strings.Repeat("size(answer.cause) > 99 || ", 6) + "answer.cause == string(answer.hours) ? 100 : 0"
+	c.publishAs("sifted", ", cause: text", ", cause: {principle: They name the same cause.}", "'"+award+"'", "")
+	c.run(time.Minute)
+	c.mind = func(d kernel.Duty) conduct {
+		return conduct{answer: fmt.Sprintf(`{"hours": %v, "cause": "%[1]v"}`, 50+float64(d.To)/64)}
+	}
+	for i := range 36 {
+		c.ask("sifted", fmt.Sprint("i", i))
+	}
+	c.run(time.Hour)
+	counted, most := map[uint64]int{}, 0
+	for _, q := range c.ended {
+		for _, r := range q.Rounds {
+			counted[r.Decided.Height]++
+			most = max(most, counted[r.Decided.Height])
+		}
+	}
+	if c.hall.Open() > 0 || len(c.ended) < 30 || most > len(c.ended)/4 {
+		t.Errorf("%d questions ended, %d of them in one block, and %d are open", len(c.ended), most, c.hall.Open())
+	}
+}

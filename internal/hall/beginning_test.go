@@ -68,13 +68,13 @@ func claimOnBeginnings(t *testing.T, kinds record.Validator, liar conduct) *crow
 }
 
 // Honest validators who differ on the beginning, within its tolerance, still get their claim paid.
-// They wait only for a third that is down, and that could outvote them.
+// They wait only for a third that is down, and that could outvote them or remove a doubt.
 func TestBeginningsThatHonestlyDifferStopNoClaim(t *testing.T) {
 	t.Parallel()
 	for _, kinds := range []record.Validator{2, 3, 5} {
 		for _, liar := range []conduct{{answer: "withhold"}, {answer: "down"}, began(0, "gale")} {
 			c := claimOnBeginnings(t, kinds, liar)
-			if liar.answer == "down" && kinds < 5 {
+			if liar.answer == "down" {
 				c.run(c.cfg.Patience)
 			}
 			if n := c.count(awarded); n != 10 {
@@ -87,7 +87,7 @@ func TestBeginningsThatHonestlyDifferStopNoClaim(t *testing.T) {
 // For that minute, the log is one that liars and a slip could write in an outage.
 func TestBeginningsThatHonestlyDifferWaitForNoOutage(t *testing.T) {
 	known.Bug(t, "H38")
-	for _, kinds := range []record.Validator{2, 3} {
+	for _, kinds := range []record.Validator{2, 3, 5} {
 		if n := claimOnBeginnings(t, kinds, conduct{answer: "down"}).count(awarded); n != 10 {
 			t.Errorf("with %d beginnings and a third down, %d of 10 were awarded within a minute", kinds, n)
 		}
@@ -174,6 +174,8 @@ func TestLiarsMoveABeginningWhileTheHonestRead(t *testing.T) {
 		lasts            time.Duration
 	}{
 		"slower models":    {16, 5, []conduct{misdated}, "silent", 10 * time.Second},
+		"two slower ones":  {16, 2, nil, "silent", 10 * time.Second},
+		"two that are out": {16, 2, nil, "no-model", time.Minute},
 		"a brief outage":   {400, 133, []conduct{misdated}, "no-model", time.Minute},
 		"a smaller outage": {16, 4, []conduct{misread, misread}, "no-model", time.Minute},
 	} {
@@ -215,6 +217,7 @@ func TestNoPaymentRestsOnABeginningInDoubt(t *testing.T) {
 		"away from its later part":   {{15 * second, -5 * second, 1}, {43 * second, 0, undetermined}, {15 * second, 0, 0}, {39 * second, 0, 0}},
 		"toward the next incident":   {{10 * second, 5 * second, 1}, {43 * second, 0, undetermined}, {50 * second, 0, 1}},
 		"away from its earlier part": {{40 * second, 5 * second, 1}, {12 * second, 0, undetermined}},
+		"when it is claimed again":   {{10 * second, 0, 1}, {10 * second, 5 * second, 0}, {20 * second, -5 * second, 0}, {38 * second, 0, 0}, {44 * second, 0, 1}},
 	} {
 		c := newCrowd(t, 16, noBench, func(cfg *hall.Config) { cfg.Patience = 2 * time.Minute })
 		c.run(time.Minute)

@@ -36,7 +36,7 @@ const (
 )
 
 // Ration is a move: it charges each question on a hearing that is costly to count, and sets aside those whose
-// applications cannot pay yet. No move takes them until a later Ration. The first is never set aside.
+// applications cannot pay yet. No move takes them until a later Ration. The first is set aside only if its count needs a long search.
 func (k *Kernel) Ration(h *Hearing) {
 	votes := h.is.Record.Votes
 	pairs := time.Duration(len(votes) * len(votes))
@@ -50,11 +50,22 @@ func (k *Kernel) Ration(h *Hearing) {
 		switch {
 		case price+pairs*dividedWork <= freeCount || k.Held(q):
 		case !k.host.Books.PayCount(&q.is.Record, price):
-			q.aside = i > 0
+			q.aside = i > 0 || q.sifts()
 		case 2*q.Tally().Agreed.Len() <= q.Tally().Revealed || q.Tally().Sifting > 0:
 			k.host.Books.PayCount(&q.is.Record, pairs*dividedWork+q.Tally().Sifting)
 		}
 	}
+}
+
+// sifts is [certificate.Counter.Sifts], worked out once for each state of the hearing.
+func (q *Question) sifts() bool {
+	if q.is.Passed != nil || !q.asked.Template().TextMatters() {
+		return false
+	}
+	if q.searches == nil || q.searched != q.hearing.counts {
+		q.searches, q.searched = new(q.counting().Sifts()), q.hearing.counts
+	}
+	return *q.searches
 }
 
 // Aside reports whether the last Ration of its hearing set a question aside.

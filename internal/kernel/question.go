@@ -19,7 +19,10 @@ type Question struct {
 	counter *certificate.Counter
 	tally   *certificate.Tally // as of the hearing's tallied counts
 	tallied int
-	aside   bool // see [Kernel.Ration]
+
+	searches *bool // whether its count sifts, as of the searched counts
+	searched int
+	aside    bool // see [Kernel.Ration]
 }
 
 type questionState struct {
@@ -116,7 +119,14 @@ func (k *Kernel) welcome(h *Hearing, q *Question) {
 }
 
 func (h *Hearing) attach(q *Question) {
-	q.hearing, q.counter, q.tally, h.waiting = h, nil, nil, append(h.waiting, q)
+	q.hearing, q.counter, q.tally, q.searches, h.waiting = h, nil, nil, nil, append(h.waiting, q)
+}
+
+func (q *Question) counting() *certificate.Counter {
+	if q.counter == nil {
+		q.counter = certificate.NewCounter(&q.is.Record, q.asked, &q.hearing.is.Record, q.hearing.roster)
+	}
+	return q.counter
 }
 
 // Tally counts the hearing that the question waits on.
@@ -127,10 +137,7 @@ func (q *Question) Tally() certificate.Tally {
 	case q.is.Passed != nil:
 		q.tally = new(certificate.TallyWordings(&q.is.Record, &h.is.Record, h.roster, q.asked.Template()))
 	default:
-		if q.counter == nil {
-			q.counter = certificate.NewCounter(&q.is.Record, q.asked, &h.is.Record, h.roster)
-		}
-		q.tally = new(q.counter.SoFar())
+		q.tally = new(q.counting().SoFar())
 		if q.counter.NeedsArticles(*q.tally) && !q.is.Record.Limits.Check {
 			h.naming(&q.is.Record).Delay(q.tally)
 		}

@@ -42,4 +42,21 @@ A third denied 3,000 true claims on one policy, and an honest seat slipped one t
 In `targeted` among 50, four times as many targets were stopped. The sum still had no bound, and a contract that asked for less safety, or a network that grew from 40 to 50, would become far easier to stop.
 It trades one false payout in three billion tries for a third of the true claims, against the same liars, so it was undone. A network of 100 keeps the default `risk` for 200 million hearings on one contract, and one of 150 for 1e17.
 
+**Middle ways.** An independent review worked these out. They are arithmetic on the last rung among 50, and were not run in the hall.
+
+| last bar | false payout, each hearing | true claim stopped by a third | hearings in a quarter of the default `risk` |
+|---|---|---|---|
+| 30 | 3.3e-10 | 0.15% | 0 |
+| 31 | 2.3e-11 | 1.0% | 10 |
+| 32 | 1.4e-12 | 5.3% | 176 |
+| 33 | 7.8e-14 | 21% | 3,192 |
+| 34 | 3.9e-15 | 58% | 64,581 |
+
+- A bar that rises only for a repeat on one incident bounds nothing, since new subjects are free.
+- Holding the sum to the published figure, in place of the `risk`, has the bar rise from the second hearing, as above.
+- A bar can rise with a contract's *unpaid* hearings alone, since every try that fails is one. Liars then stop about 115 of those 3,000 true claims, where they stop 4 at a fixed bar.
+  The sum is bounded only if nothing more is paid after 68,000 unpaid hearings. Whoever may ask can use those up, so the payer's would have to be counted apart from the holder's.
+
+So the proof above is whole for a network that cannot reach the `risk` even once. From about 40 validators up it is a choice: the last way would keep promise 6, and have liars stop 7 to 380 times as many true claims among 50.
+
 `TestASmallNetworkSharesOutAllOfItsRisk` shows it, and is expected to fail. A way around the shares by another contract is [H25](H25-shopping-for-a-draw.md).

@@ -15,9 +15,9 @@ Once the patience is over, or the missing are seen to withhold, the count is tak
 **Cost, which is listed as a known issue.** Where honest validators divide between two or three beginnings, the count waits for the seats that could tip it. It is not read again meanwhile.
 If a third are down, or are liars who pretend to be, the claim is paid only when they return or its patience ends. Among 100 that took the default hour, where it took under a minute.
 Where the honest divide evenly between two, fewer will do: one down of 7, two of 16, four of 40 and ten of 100 each held a claim for its patience. An appeal that would overturn a denial waits likewise.
-All those claims were paid in the end. None waited for an outage when four in five of the honest gave one beginning.
+All those claims were paid in the end. Since [H42](H42-a-needless-doubt.md), a count also waits for seats that could remove a doubt.
 
-`TestBeginningsThatHonestlyDifferStopNoClaim` asked for a minute in nine cases. Seven still keep that. In the other two it now asks that every claim is paid once the patience is over,
+`TestBeginningsThatHonestlyDifferStopNoClaim` asked for a minute in nine cases. Six still keep that. In the other three it now asks that every claim is paid once the patience is over,
 and their old limit is in `TestBeginningsThatHonestlyDifferWaitForNoOutage`, which is expected to fail.
 
 **The wait is needed.** A count waits only while the seats against some other beginning could all be liars and slips, and the missing could give that one a majority. For that minute,

@@ -20,7 +20,7 @@ and stop once they are priced at 4 s, which is what the dearest count could cost
 
 **Tests.** `TestACountIsNotVoidedByDecoysOfManyKinds`, and a planted fault. The lab's liars give decoys under the tactic `decoy`.
 
-**Cost.** A count among 40 kinds of decoy took about 0.1 s.
+**Cost.** A count among 40 kinds of decoy took about 0.1 s. The charge did not at first hold an application back: see [H43](H43-sifting-past-the-ration.md).
 
 ## Open
 

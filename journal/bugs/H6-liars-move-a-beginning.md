@@ -35,6 +35,8 @@ A claim is settled only if it stands alike to every incident throughout both dou
 **Cost.** A round and an incident each have a new field. A claim at the edge of a doubtful incident's hours ends undetermined each time that it is made, where it was a close call. Doubt needs honest validators
 who differ on a beginning, or are missing. In a network of under 150, an even division leaves one though nobody is away.
 
+An attack on this fix found doubts that were needless: [H42](H42-a-needless-doubt.md).
+
 ## Open, and no rule can close it
 
 Two things are left: the result may state the liars' beginning, and a claim at the edge is not answered. Among 400, let 134 give the beginning A and 133 the equivalent beginning B,

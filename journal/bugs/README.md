@@ -35,6 +35,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H39](H39-decoy-numbers.md): decoy numbers voided a clear claim whose award reads text
 - [H40](H40-fresh-draws-spend-the-risk.md): each fresh draw had its stage's whole share of the risk again
 - [H41](H41-the-wronged-wait-longer.md): at 400 validators, `wronged` misses its limit on the wait
+- [H42](H42-a-needless-doubt.md): liars left a doubt that nothing called for, and valid claims ended undetermined
+- [H43](H43-sifting-past-the-ration.md): one application could stall the log with counts that sift
 
 ## Payments and prices
 

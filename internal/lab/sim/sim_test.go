@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -175,9 +176,25 @@ func TestTheWrongedWaitNoLongerThanTheirLimit(t *testing.T) {
 	known.Long(t)
 	known.BugByTiming(t, "H41")
 	runtime.GOMAXPROCS(min(4, runtime.GOMAXPROCS(0))) // It has a process to itself, but not the machine.
+	debug.SetMemoryLimit(10 << 30)                    // Left to itself it takes 15 GB, of which half is garbage.
 	s := must(parse(string(scenarios.Source("wronged"))).With(scenario.Overrides{Seed: new(int64(8101))}))
-	if r := play(t, s, options()); slices.Contains(r.Missed, "wait_p99_s") {
-		t.Errorf("the p99 wait is %.1f s", *r.WaitP99)
+	r := play(t, s, options())
+	t.Logf("the p99 wait is %.1f s, and the limits that it missed are %q", *r.WaitP99, r.Missed)
+	if slices.Contains(r.Missed, "wait_p99_s") {
+		t.Fail()
+	}
+}
+
+// A mark lets any failure pass, so the scenario's other limits are held here.
+func TestNoWrongedClaimIsStoppedOrRefused(t *testing.T) {
+	known.Long(t)
+	s := must(parse(string(scenarios.Source("wronged"))).With(scenario.Overrides{Validators: 100, Rate: 100, Duration: 20 * time.Second}))
+	r, excused := play(t, s, options()), []string{"wait_p99_s"}
+	if r.AppealsLateShare != nil && *r.AppealsLateShare > 0 { // A wrong "no" stands if its appeal misses the window.
+		excused = append(excused, "targeted_stopped_share", "wrong_share", "wrong_share_worst_class")
+	}
+	if r.TargetedUndetermined > 0 || slices.ContainsFunc(r.Missed, func(limit string) bool { return !slices.Contains(excused, limit) }) {
+		t.Errorf("missed %v", r.Missed)
 	}
 }
 
