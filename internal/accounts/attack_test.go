@@ -274,3 +274,50 @@ func TestAttackLateClaimsInFlightTogether(t *testing.T) {
 		t.Errorf("the next claim comes to %+v", again)
 	}
 }
+
+// A claim runs settle.pay for each pair of its period's limits, and that cannot be put off. So it must have been
+// paid for: though the policy has since been renewed, or its limits have had no claim yet, or came after the question.
+func TestAttackSettlingUnderManyLimitsForThePriceOfOne(t *testing.T) {
+	const limits, claims = 16, 50
+	list := "[" + strings.Repeat("1,", 14) + "1]"
+	slow := strings.NewReplacer("name: closure", "name: slow", "pay: math.least(award,", "pay: >-\n    math.least(false && "+list+".all(a, "+list+".all(b, a > 0)) ? 0 : award,").Replace(closure)
+	for _, steps := range []string{"amend use renew ask", "amend ask use", "ask amend use"} {
+		t.Run(steps, func(t *testing.T) {
+			s, _ := trusting(t)
+			s.want(taken, s.request("insurer", record.Publish, "", slow))
+			s.want(taken, s.request("insurer", record.Create, "slow", `[{"id":"p","params":{"place":"kessa"},"cover":{"until":`+in(1000*day)+`}}]`))
+			var asks []*accounts.Ask
+			var charged, work time.Duration
+			for step := range strings.FieldsSeq(steps) {
+				switch step {
+				case "amend":
+					for i := 1; i < limits; i++ {
+						s.pass(10 * day)
+						s.want(taken, s.request("insurer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d}}`, 10000+i)))
+						charged += (s.books.Accounts["insurer"].Building - s.now.Clock) / 4
+					}
+				case "use":
+					for i := time.Duration(1); i < limits; i++ {
+						s.pass(day)
+						s.pays(100, "p", i*10*day+day, 53)
+					}
+				case "renew":
+					s.want(taken, s.request("insurer", record.Renew, "p", `{"until":`+in(2000*day)+`}`))
+				case "ask":
+					for range claims {
+						s.pass(time.Minute)
+						asks = append(asks, s.ask("p"))
+						s.books.Enter("p") // as the hall does
+						charged += (s.books.Accounts["insurer"].Asking - s.now.Clock) / 2
+					}
+				}
+			}
+			for _, ask := range asks {
+				work += s.settle(ask, day, 1).Work
+			}
+			if work == 0 || work > charged {
+				t.Errorf("settling was priced at %v, and %v was charged", work, charged)
+			}
+		})
+	}
+}

@@ -191,7 +191,14 @@ func (b *Books) considerRevise(v *visit) (Action, *Refusal) {
 		if v.Kind == record.Renew {
 			v.lastly = func() *Refusal { return b.roomToWatch(v.account, c) }
 		}
-		return func() { b.storeRevised(c) }, nil
+		added, refusal := c.considerLimits(v, template.parsed)
+		if refusal != nil {
+			return nil, refusal
+		}
+		return func() {
+			v.account.Building = building.charge(v.account.Building, b.Now.Clock, added)
+			b.storeRevised(c)
+		}, nil
 	})
 }
 
@@ -281,9 +288,6 @@ func (c *Contract) giveTerms(v *visit, template *Template, r *Revision, changed 
 	}
 	if err != nil {
 		return refusal(Invalid, "params", "%v", err)
-	}
-	if r.Kind == record.Amend && !template.parsed.Sole() && !before.SameLimits(terms) {
-		return c.checkLimits(v, template, terms)
 	}
 	return nil
 }

@@ -245,7 +245,9 @@ func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refus
 		ask.detach()
 		ask.Case, ask.Size = asCase, ask.bytes()+size+weight-len(ask.Args)
 		v.work = max(v.work+template.parsed.Work.Question+linkWork(ask.Links), leastQuestionWork)
-		v.work += c.tabWork(template.parsed, ask.Version-1)
+		if !ask.Check { // Its incident may be of any period, and each limit may have its tab by then.
+			v.work += c.tabWork(template.parsed, c.mostLimits(template.parsed))
+		}
 		v.bound = c.Binding(template, ask.Version-1)
 		period, behind := c.periodBehind()
 		if behind = behind && !ask.Check; behind {

@@ -13,39 +13,54 @@ import (
 // under which something is settled has a state of its own, a [contract.Tab], which leaves out
 // the incidents that began later. The last tab of a period has them all.
 
-// maxLimits bounds the tabs of one period, and so the work of settling.
-const maxLimits = 16
+// A period may have plainLimits whatever its template, and more while a claim under them all is priced within maxTabWork.
+const (
+	plainLimits = 16
+	maxTabWork  = time.Second / 2
+)
 
-// checkLimits refuses an amendment that would give its period too many limits.
-func (c *Contract) checkLimits(v *visit, template *Template, terms *contract.Terms) *Refusal {
-	limits, later := 1, terms
-	for i := len(c.History) - 1; ; i = c.parent(i) {
-		r := &c.History[i]
-		if r.Params != nil || r.Kind == record.Renew {
-			before, err := v.bind(template, c.Params(i))
-			if err != nil {
-				return refusal(Invalid, "params", "%v", err)
-			}
-			if !before.SameLimits(later) {
-				limits, later = limits+1, before
-			}
-		}
-		if limits > maxLimits {
-			return refusal(Forbidden, "params", "a period of cover may have %d different limits; end it, and renew the policy with these", maxLimits)
-		}
-		if r.Kind == record.Create || r.Kind == record.Renew {
-			return nil
+// mostLimits counts those of the period that has the most. The contract must be the caller's own copy.
+func (c *Contract) mostLimits(template *contract.Template) int {
+	if len(c.History) == 1 || template.Sole() {
+		return 1
+	}
+	limits := make([]int, len(c.History))
+	for i := range c.History {
+		if kind := c.History[i].Kind; kind == record.Create || kind == record.Renew {
+			limits[i] = 1
+		} else if limits[i] = limits[c.parent(i)]; !c.termsOf(template, i).SameLimits(c.termsOf(template, c.parent(i))) {
+			limits[i]++
 		}
 	}
+	return slices.Max(limits)
 }
 
-// tabWork is about the most time that a policy's other states add to settling.
-func (c *Contract) tabWork(template *contract.Template, revision int) time.Duration {
+// tabWork is about the most time that a policy's other states add to settling, among so many tabs.
+func (c *Contract) tabWork(template *contract.Template, tabs int) time.Duration {
 	if template.Sole() {
 		return time.Duration(3*(len(c.History)-1)*template.StateSize()) * byteWork
 	}
-	n := time.Duration(len(c.tabs(revision)))
-	return (n*n-1)*template.Work.Settle + (n-1)*time.Duration(len(c.Params(revision))+contract.MaxState)*byteWork
+	if tabs == 1 {
+		return 0
+	}
+	n, size := time.Duration(tabs), template.StateSize() // that each other tab reads
+	for i := range c.History {
+		size += len(c.History[i].Params)
+	}
+	return (n*n-1)*template.Work.Settle + time.Duration((tabs-1)*size+c.paramWeight())*byteWork
+}
+
+// considerLimits refuses the last revision if its limit would make settling too costly. Otherwise it returns what
+// that adds to the price of the questions that were asked before it. Any of those may still be open, and settling cannot be put off.
+func (c *Contract) considerLimits(v *visit, template *contract.Template) (added time.Duration, _ *Refusal) {
+	v.work += time.Duration(c.paramWeight()) * byteWork
+	before := Contract{History: c.History[:len(c.History)-1]}
+	had, has := before.mostLimits(template), c.mostLimits(template)
+	work := c.tabWork(template, has)
+	if has > max(had, plainLimits) && work > maxTabWork {
+		return 0, refusal(Forbidden, "params", "a period of cover with %d different limits would be too costly to settle; end it, and renew the policy with these", has)
+	}
+	return time.Duration(c.Questions) * (work - before.tabWork(template, had)), nil
 }
 
 // tabOf returns the revision that holds the state which another one sees.
@@ -113,7 +128,7 @@ func (c *Contract) changesState(asCase *contract.Case, ruling contract.Ruling, a
 func (b *Books) earn(c *Contract, ask *Ask, ruling contract.Ruling, answer contract.Answer, due int64) (s Settlement, changed bool, err error) {
 	template := ask.Case.Template()
 	tabs, holders := c.tabsFrom(ask.Case, ruling)
-	s.Work = c.tabWork(template, ruling.Terms)
+	s.Work = c.tabWork(template, len(tabs))
 	next, paid, err := ask.Case.SettleTabs(ruling, answer, due, tabs[:1])
 	if err != nil {
 		return s, false, err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -311,5 +312,37 @@ func TestAParamThatOnlyTheStateReadsReachesBackward(t *testing.T) {
 	l.claim("p", ledgerLasted(20*ledgerDay, 10))
 	if q := l.claim("p", ledgerLasted(ledgerDay, 200)); q.Paid != 4000 {
 		t.Errorf("the earlier closure is %s", ledgerTell(q))
+	}
+}
+
+// In order, these are paid 0, 3,000 and 3,000. The late one's result has room for 4,000, and by then the others' pages have gone.
+func TestArrearsOutlastThePagesOfTheirIncidents(t *testing.T) {
+	known.Bug(t, "M44")
+	l := ledgerRaised(t)
+	for _, day := range []time.Duration{20, 1, 5, 5, 30} {
+		l.claim("p", ledgerLasted(day*ledgerDay, 200))
+	}
+	if l.claim("p", "nothing"); l.paidOn("p") != 10000 {
+		t.Errorf("%d was paid, want 10000", l.paidOn("p"))
+	}
+}
+
+// The same claims, on a template that pays every answer. Two were still being heard when the deductible was raised.
+func TestArrearsArePaidWhereEveryAnswerPays(t *testing.T) {
+	known.Bug(t, "M44")
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", strings.Replace(ledgerDeductible, "incident: {began: began, within: 72h}", "pays: every_time", 1))
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`)
+	closure := ledgerLasted(0, 200)
+	l.skipTo(40 * ledgerDay)
+	l.pages["slow"] = "no-pages"
+	first, second := l.ask("p", "slow"), l.ask("p", "slow")
+	l.must("payer", record.Amend, "p", `{"params":{"deductible":9000}}`)
+	l.claim("p", closure)
+	l.pages["slow"] = closure
+	l.await(first, 5*time.Minute)
+	l.await(second, 5*time.Minute)
+	if l.claim("p", closure); l.paidOn("p") != 10000 {
+		t.Errorf("%d claims were paid %d, want 10000", len(l.final), l.paidOn("p"))
 	}
 }

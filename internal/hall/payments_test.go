@@ -422,9 +422,19 @@ func TestARaisedLimitDoesNotReopenLimitsThatWereUsedUp(t *testing.T) {
 	}
 }
 
+// ledgerCostly has a policy whose settle is priced at over 2 ms, though it takes no time.
+func ledgerCostly(t *testing.T, more ...string) *stage {
+	l, list := newLedgerHall(t, 4), insuredList(44, "1")
+	zero := "(false && " + list + ".all(a, " + list + ".all(b, a + b > 0)) ? 1 : 0)"
+	l.must("payer", record.Publish, "", strings.NewReplacer("pay: math.least(award,", "pay: >-\n    math.least(award + "+zero+",",
+		"state.paid_so_far + paid}", "'state.paid_so_far + paid + "+zero+"'}").Replace(ledgerByIncident))
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1}`, more...)
+	return l
+}
+
 func TestAPeriodHasSixteenLimitsAtMost(t *testing.T) {
 	t.Parallel()
-	l := ledgerPort(t, 1, fmt.Sprintf(`"cover":{"until":%q}`, ledgerAt(100*ledgerDay)))
+	l := ledgerCostly(t, fmt.Sprintf(`"cover":{"until":%q}`, ledgerAt(100*ledgerDay)))
 	amend := func(params string) *accounts.Refusal {
 		return l.offer(l.sign("payer", record.Amend, "p", `{"params":`+params+`}`))
 	}
@@ -443,8 +453,24 @@ func TestAPeriodHasSixteenLimitsAtMost(t *testing.T) {
 
 // "Its params can be amended from now on", in up to 256 versions.
 func TestAPeriodCanHaveASeventeenthLimit(t *testing.T) {
+	t.Parallel()
+	const limits = 256
+	l := ledgerPort(t, 1000)
+	for i := 1; i < limits; i++ {
+		l.skipTo(time.Duration(10*i) * ledgerDay)
+		l.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d}}`, 1000*(i+1)))
+	}
+	l.skipTo(10 * limits * ledgerDay)
+	for _, c := range []struct{ limit, paid int64 }{{256, 5000}, {17, 5000}, {3, 3000}, {1, 0}} {
+		if q := l.claim("p", ledgerClosed(time.Duration(10*c.limit-9)*ledgerDay, 53)); q.Paid != c.paid {
+			t.Errorf("the closure under limit %d is %s, want %d paid", c.limit, ledgerTell(q), c.paid)
+		}
+	}
+}
+
+func TestAPeriodThatIsCostlyToSettleCanHaveASeventeenthLimit(t *testing.T) {
 	known.Bug(t, "Y7")
-	l := ledgerPort(t, 1)
+	l := ledgerCostly(t)
 	for limit := 2; limit <= 17; limit++ {
 		if refusal := l.offer(l.sign("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d}}`, limit))); refusal != nil {
 			t.Errorf("limit %d gets %v", limit, refusal)

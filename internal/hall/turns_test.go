@@ -601,6 +601,50 @@ func TestAClaimantsOwnLineHoldsUpAMarket(t *testing.T) {
 	}
 }
 
+// A question that is the payer's own doing hangs ahead of the holder's, and the payer fills the line in which it waits.
+func TestAPayersOwnLineHoldsUpAHolderThatHasNoSponsor(t *testing.T) {
+	known.Bug(t, "M46")
+	for name, terms := range map[string]string{"its question": everyTime + "order: submission", "its watch's claim": "pays: once"} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
+			l.must("payer", record.Publish, "", fmt.Sprintf(template, "market", "", "", terms+"\nappeal_window: 10s\npatience: 5m"))
+			l.must("payer", record.Publish, "", fmt.Sprintf(template, "patient", "", "", "pays: once\npatience: 24h"))
+			l.create("market", "real", `{"threshold":48}`, fmt.Sprintf(`"holder":"%x"`, fuzzHolder))
+			l.create("patient", "junk", `{"threshold":48}`)
+			l.mind = func(d kernel.Duty) conduct {
+				trouble := record.Slow
+				if d.Asker.Limits.Check || ledgerIncident(d.Asker) == "storm" {
+					return conduct{answer: `{"hours":53}`}
+				} else if ledgerIncident(d.Asker) == "decoy" {
+					trouble = record.NoPages
+				}
+				l.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: trouble}}})
+				return conduct{answer: "silent"}
+			}
+			junk := func(key string) record.Request { return l.sign("payer", record.Ask, "junk", `{"incident":"`+key+`"}`) }
+			if terms == "pays: once" {
+				l.must("payer", record.Watch, "real", `{"every":"5s","args":{"incident":"decoy"}}`)
+				l.pass(20 * time.Second)
+				junk = func(key string) record.Request {
+					return l.sign("payer", record.Create, "patient", `[{"id":"`+key+`","params":{"threshold":48},"watch":{"every":"1m","args":{"incident":"`+key+`"}}}]`)
+				}
+			} else {
+				l.must("payer", record.Ask, "real", `{"incident":"decoy"}`)
+			}
+			id := l.must(record.HolderName(fuzzHolder), record.Ask, "real", `{"incident":"storm"}`)
+			for i := time.Duration(0); l.ended[id] == nil && i < time.Hour; i += blockTime {
+				if r := junk(fmt.Sprint("j", i.Milliseconds())); i < 10*time.Minute && l.hall.Vet(&r) == nil {
+					l.request(r)
+				}
+				l.block()
+			}
+			if q := l.ended[id]; q == nil || q.Paid != 100 {
+				t.Errorf("after an hour the holder's claim is %s", ledgerTell(q))
+			}
+		})
+	}
+}
+
 // A site may hold off a payer, by the payer's own doing. The payer has asked the claim's question just before it.
 func TestSeatsLearnOfAnotherNameToFetchIn(t *testing.T) {
 	t.Parallel()
