@@ -26,10 +26,13 @@ func (c *Contract) mostLimits(template *contract.Template) int {
 	}
 	limits := make([]int, len(c.History))
 	for i := range c.History {
-		if kind := c.History[i].Kind; kind == record.Create || kind == record.Renew {
+		switch r := &c.History[i]; {
+		case r.Kind == record.Create || r.Kind == record.Renew:
 			limits[i] = 1
-		} else if limits[i] = limits[c.parent(i)]; !c.termsOf(template, i).SameLimits(c.termsOf(template, c.parent(i))) {
-			limits[i]++
+		case r.Params == nil || c.termsOf(template, i).SameLimits(c.termsOf(template, c.parent(i))):
+			limits[i] = limits[c.parent(i)]
+		default:
+			limits[i] = limits[c.parent(i)] + 1
 		}
 	}
 	return slices.Max(limits)

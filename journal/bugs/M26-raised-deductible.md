@@ -9,7 +9,7 @@ In order they were paid 0, 3,000 and 3,000. In two other orders they were paid 4
 That broke a promise: any param that the subject does not read can be amended. A renewal was no substitute, since it starts the limit again.
 
 **Fix.** Every such amendment is taken. The later outcomes are settled again ([M35](M35-a-refund-cut-short.md)), which shows that 6,000 is due. B's result pays 4,000 and says `more_owed`. The rest is the period's arrears, which come with
-the next result on an incident that has had less than its award. There always is one, since all that is owed is part of some award. So asking again on C brings 2,000, with the note `paid_arrears`, and a watch asks by itself.
+the next result on an incident that has had less than its award. There is such an incident, since all that is owed is part of some award, though a claim on it may no longer be borne out ([M44](M44-arrears-with-no-result.md)). So asking again on C brings 2,000, with the note `paid_arrears`, and a watch asks by itself.
 
 **Tests.** `TestARaisedDeductibleMakesTheOrderOfClaimsMatter` asserted the refusal, and now asserts each payment. `TestAWatchClaimsArrears`. `TestADeductibleComesToTheSameInAnyOrder` raises and lowers it in 60 random histories,
 and holds every incident to its award.

@@ -8,4 +8,4 @@
 
 **Test.** `TestAParamThatOnlyTheStateReadsReachesBackward`, in `internal/hall`.
 
-**Cost.** A change of such a param counts toward a period's 16 limits. No shipped example is affected.
+**Cost.** A change of such a param counts toward a period's limits. No shipped example is affected.

@@ -75,6 +75,9 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M41](M41-a-fee-reached-backward.md): a param that only the state read reached backward
 - [M42](M42-late-claims-in-flight.md): late claims that were in flight together could take any amount of every node's time
 - [M43](M43-a-claimant-blocks-a-market.md): a claimant kept a market from closing for as long as it liked
+- [M44](M44-arrears-with-no-result.md): what a late claim showed to be owed could stay unpaid for good
+- [M45](M45-limits-that-nobody-paid-for.md): claims under many limits took work that nobody had paid for
+- [M46](M46-a-holder-behind-its-payer.md): a payer keeps its holder waiting behind a question of its own
 
 ## Policies, watches and the ledger
 

@@ -15,8 +15,9 @@ A first version let a limit that was lowered and put back share the first one's 
 
 A second let a raise reopen two lower limits that were used up: `TestARaisedLimitDoesNotReopenLimitsThatWereUsedUp`.
 
-**Cost.** A period keeps a state for each limit, and a question is priced for them. An amendment that would give one period a seventeenth limit is refused (`TestAPeriodHasSixteenLimitsAtMost`).
+**Cost.** A period keeps a state for each limit, and a question is priced for them. A period may have 16, and more while a claim under them all is priced within half a second. That became safe once the work was paid for ([M45](M45-limits-that-nobody-paid-for.md)).
+`TestAPeriodCanHaveASeventeenthLimit` gives `port_closure` 256. With claims under all of those, a late one under the first took about 40 ms. `TestAPeriodHasSixteenLimitsAtMost` now asserts the refusal on a costly template.
 
-**A promise that gave way.** The documents promised 256 versions, with any params. `TestAPeriodCanHaveASeventeenthLimit` is expected to fail. Each later state must have room under its own limit or one before it, so one claim
-runs `settle.pay` for each pair of limits. That is 136 times for 16, and would be 32,896 for 256, in one step that cannot be put off, since it says what is paid. Settling outcomes again ([M35](M35-a-refund-cut-short.md)) does not replace it:
+**A promise that gave way.** The documents promised 256 versions, with any params. That still fails where `settle` is costly or the params are long, so `TestAPeriodThatIsCostlyToSettleCanHaveASeventeenthLimit` is expected to fail. Each later state must have room under its own limit or one before it, so one claim
+runs `settle.pay` for each pair of limits. That is 136 times for 16, and 32,896 for 256, which would be a minute for the costliest `settle.pay`, in one step that cannot be put off, since it says what is paid. Settling outcomes again ([M35](M35-a-refund-cut-short.md)) does not replace it:
 that gives the total in order, and an earlier incident keeps its own limit even where that is more. A renewal starts the count again.
