@@ -593,3 +593,112 @@ func TestAnOldWordThatASeatIsSlowDoesNotHideThatItHasStopped(t *testing.T) {
 		t.Errorf("it is %s", tellOf(q))
 	}
 }
+
+// The count needs an honest seat that is away for five minutes, and the sites are corrected meanwhile. What the liars say must not matter.
+func TestLiarsCannotCutReadingsShortBySayingThatSourcesConflict(t *testing.T) {
+	t.Parallel()
+	for _, validators := range []int{4, 7, 16} {
+		for _, lie := range []conduct{reads(3), {answer: "conflict"}} {
+			for _, takes := range []time.Duration{0, 15 * time.Second} {
+				c, late := newCrowd(t, validators, noBench), record.Validator(validators-2)
+				c.slowDown(func(record.Validator) time.Duration { return takes })
+				c.divide(lie, reads(60))
+				c.behave(late, conduct{answer: "down"})
+				id := c.ask("over-48", "gale")
+				c.run(5 * time.Minute)
+				c.divide(lie, reads(70))
+				c.behave(late, conduct{})
+				if q := c.end(id); !paid(q) {
+					t.Errorf("when liars among %d say %s, after %d readings of %v it is %s", validators, lie.answer, len(q.Rounds), takes, tellOf(q))
+				}
+			}
+		}
+	}
+}
+
+// Nobody is away. The honest all find that the claim is owed, and a correction divides each of their first four slow readings.
+func TestLiarsCannotMakeACorrectionPassForALastingConflict(t *testing.T) {
+	t.Parallel()
+	for _, lie := range []conduct{reads(3), {answer: "conflict"}} {
+		c := newCrowd(t, 16, noBench)
+		c.slowDown(func(record.Validator) time.Duration { return 18 * time.Second })
+		c.mind = func(d kernel.Duty) conduct {
+			switch {
+			case c.lies(d.To):
+				return lie
+			case d.To < 10 && int(d.Hearing) <= c.cfg.Steering.Repeats:
+				return reads(60)
+			}
+			return reads(70)
+		}
+		if q := c.end(c.ask("over-48", "gale")); !paid(q) {
+			t.Errorf("when the liars say %s, after %d readings it is %s", lie.answer, len(q.Rounds), tellOf(q))
+		}
+	}
+}
+
+// Liars who differ have the count read again while an honest seat is away. It is back within the patience, and at work when that ends.
+func TestASeatThatWasAwayForThreeReadingsIsLetFinish(t *testing.T) {
+	t.Parallel()
+	const late, patience = 5, 2 * time.Minute
+	for _, lie := range []conduct{{answer: "silent"}, reads(3)} {
+		for _, early := range []time.Duration{2 * time.Second, 5 * time.Second, 10 * time.Second} {
+			c := newCrowd(t, 7, noBench, func(cfg *hall.Config) { cfg.Patience = patience })
+			c.divide(lie, reads(60))
+			c.behave(late, conduct{answer: "down"})
+			id := c.ask("over-48", "gale")
+			c.run(patience - early)
+			c.slowDown(func(v record.Validator) time.Duration {
+				return map[record.Validator]time.Duration{late: 15 * time.Second}[v]
+			})
+			c.behave(late, conduct{})
+			if q := c.end(id); !paid(q) {
+				t.Errorf("when the liars say %s, and it is back %v early, after %d readings it is %s", lie.answer, early, len(q.Rounds), tellOf(q))
+			}
+		}
+	}
+}
+
+// Liars who differ have the count read again before its slowest honest seat has had the time to speak, and the patience is short.
+func TestASlowSeatThatThreeReadingsDidNotWaitForIsLetFinish(t *testing.T) {
+	t.Parallel()
+	const slow = 6
+	for patience := 20 * time.Second; patience <= time.Minute; patience += 5 * time.Second {
+		c := newCrowd(t, 7, noBench, func(cfg *hall.Config) { cfg.Patience = patience })
+		c.divide(reads(200), reads(60))
+		c.slowDown(func(v record.Validator) time.Duration {
+			return map[record.Validator]time.Duration{slow: 18 * time.Second}[v]
+		})
+		if q := c.end(c.ask("over-48", "gale")); !paid(q) {
+			t.Errorf("with a patience of %v, after %d readings it is %s", patience, len(q.Rounds), tellOf(q))
+		}
+	}
+}
+
+// The pages stand still, and the count needs two honest seats that are away for five minutes. The liars say something new each time.
+func TestLiarsCannotMakeStillPagesSeemToMove(t *testing.T) {
+	t.Parallel()
+	for validators, away := range map[int]int{16: 2, 40: 4, 100: 10} {
+		c := newCrowd(t, validators, noBench)
+		c.mind = func(d kernel.Duty) conduct {
+			if c.lies(d.To) {
+				return reads(float64(100 + 10*d.Hearing))
+			}
+			return reads(60)
+		}
+		for i := range 6 {
+			behave := func(how conduct) {
+				for v := range away {
+					c.behave(record.Validator(validators-2-v), how)
+				}
+			}
+			behave(conduct{answer: "down"})
+			id := c.ask("over-48", fmt.Sprint("gale", i))
+			c.run(5 * time.Minute)
+			behave(conduct{})
+			if q := c.end(id); !paid(q) || len(q.Rounds) > 1+c.cfg.Steering.Repeats || q.Ended.Clock-q.Asked.Clock > 7*time.Minute {
+				t.Errorf("among %d, after %d readings and %v it is %s", validators, len(q.Rounds), q.Ended.Clock-q.Asked.Clock, tellOf(q))
+			}
+		}
+	}
+}

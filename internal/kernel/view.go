@@ -225,13 +225,16 @@ func (q *Question) Repeats() (n int) {
 	return n
 }
 
-// Unheard counts the latest readings of the present stage in which a seat was called, and said nothing at all.
-func (q *Question) Unheard(seat int) (n int) {
+// Unheard counts the latest readings of the present stage in which a seat was called, and said
+// nothing at all. It leaves out those that gave it no time to speak after some moment.
+func (q *Question) Unheard(seat int, after certificate.Clock) (n int) {
 	rounds := q.is.Record.Rounds
-	for ; n < q.Repeats(); n++ {
-		seats := rounds[len(rounds)-1-n].Hearing.Seats
-		if seat >= len(seats) || seats[seat].Committed > 0 || seats[seat].Trouble != record.Well {
+	for _, r := range slices.Backward(rounds[len(rounds)-q.Repeats():]) {
+		if seats := r.Hearing.Seats; seat >= len(seats) || seats[seat].Committed > 0 || seats[seat].Trouble != record.Well {
 			break
+		}
+		if r.Decided.Clock >= max(r.Hearing.Called.Clock, after)+record.LongTask {
+			n++
 		}
 	}
 	return n
@@ -243,21 +246,26 @@ func (q *Question) Spare() int { return q.is.Record.RoundsLeft() - 1 }
 // A Trend is what a question's readings show of its pages, taken together.
 // Validators who really differ do so in much the same way each time.
 type Trend struct {
-	// Seats are some of the latest reading's, and New are those of them whose reports have trebled their support since the one before.
+	// Seats were called to the latest reading, and New are those of them whose reports have trebled their support since the one before.
 	Seats, New int
-	// Conflicts are when the readings were called in which over a fifth of the seats found that the sources conflict.
+	// Conflicts are when the readings were called in which over a third of the seats found that the sources conflict.
 	Conflicts []certificate.Moment
+	// Witnessed is set if more found so in the latest than could be lying.
+	Witnessed bool
 }
 
 // Moving reports whether the pages have changed between the last two readings, by the word of over a third of the seats.
+// Those that have not answered count too, or the liars would be a third of the rest.
 func (t Trend) Moving() bool { return 3*t.New > t.Seats }
 
 // Trend compares the question's readings. The present one counts once it has seats.
 func (q *Question) Trend() (t Trend) {
-	var earlier, latest sample
+	earlier, latest := new(certificate.Hearing), new(certificate.Hearing)
 	add := func(h *certificate.Hearing) {
-		earlier, latest = latest, q.sample(h)
-		if 5*latest.support(q.asked, contract.SourcesConflict) > latest.seats {
+		earlier, latest = latest, h
+		conflicting := q.sample(h, len(h.Seats)).support(q.asked, contract.SourcesConflict)
+		t.Witnessed = conflicting > ballot.Liars(q.hearing.Validators())
+		if 3*conflicting > len(h.Seats) {
 			t.Conflicts = append(t.Conflicts, h.Called)
 		}
 	}
@@ -267,11 +275,12 @@ func (q *Question) Trend() (t Trend) {
 	if q.hearing.Seats() > 0 && !q.hearing.OnWordings() {
 		add(&q.hearing.is.Record)
 	}
-	t.Seats, t.New = latest.seats, latest.newSince(q.asked, earlier)
+	t.Seats = len(latest.Seats)
+	t.New = q.sample(latest, t.Seats).trebled(q.asked, q.sample(earlier, sampledSeats), q.sample(latest, sampledSeats))
 	return t
 }
 
-// A sample is the first seats of a reading that have revealed. A draw is in random order, so a few speak for all.
+// A sample is the first seats of a reading that have revealed. A draw is in random order, so a few show what support a report has.
 type sample struct {
 	answers []contract.Answer
 	giving  map[int]int // seats, by answer
@@ -280,9 +289,9 @@ type sample struct {
 
 const sampledSeats = 24
 
-func (q *Question) sample(h *certificate.Hearing) sample {
+func (q *Question) sample(h *certificate.Hearing, most int) sample {
 	s := sample{answers: h.Answers(q.asked.Template()), giving: map[int]int{}}
-	for i := 0; i < len(h.Seats) && s.seats < sampledSeats; i++ {
+	for i := 0; i < len(h.Seats) && s.seats < most; i++ {
 		if vote := int(h.Seats[i].Vote); vote > 0 {
 			s.giving[vote-1]++
 			s.seats++
@@ -300,10 +309,10 @@ func (s sample) support(c *contract.Case, answer contract.Answer) (n int) {
 	return n
 }
 
-// newSince counts the seats whose reports have trebled their support.
-func (s sample) newSince(c *contract.Case, earlier sample) (n int) {
+// trebled counts the seats whose reports have trebled their support from one sample to another.
+func (s sample) trebled(c *contract.Case, from, to sample) (n int) {
 	for vote, seats := range s.giving {
-		if a := s.answers[vote]; a.Inconclusive() == "" && s.support(c, a)*earlier.seats >= 3*earlier.support(c, a)*s.seats {
+		if a := s.answers[vote]; a.Inconclusive() == "" && to.support(c, a)*from.seats >= 3*from.support(c, a)*to.seats {
 			n += seats
 		}
 	}

@@ -76,7 +76,7 @@ const (
 // is owed, and differ only on the facts, has more. One that a fault drew out, or whose pages keep moving, may use every round.
 func (s *Steering) deservesAnother(h *kernel.Hearing, p *plan, q *kernel.Question) bool {
 	switch t := q.Tally(); {
-	case !s.hasRound(h, p, q) || s.settings.Repeats == 0 || t.Upholds || !s.hasTimeToRepeat(h, p, q) || s.conflictsForGood(q):
+	case !s.hasRound(h, p, q) || s.settings.Repeats == 0 || t.Upholds || !s.hasTimeToRepeat(h, p, q) || s.conflictsForGood(q) && s.trend(q).Witnessed:
 		return false
 	case mostVersions*t.Agreed.Len() < t.Revealed:
 		return q.Repeats() == 0 && s.now.Age(h.Called()) > promptReading || s.trend(q).Moving()

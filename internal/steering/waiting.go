@@ -84,9 +84,21 @@ func (s *Steering) letsFinish(v *survey, p *plan, waiting []*kernel.Question) bo
 	matter := working > v.stopped || working > 0 && t.Agreed.Len()+working >= t.Needs.Top().Bar
 	since := p.Stuck.Clock
 	for i := range v.Seats() {
-		since = max(since, v.Seat(i).Since) // One that has committed at last has yet to reveal.
+		seat := v.Seat(i)
+		since = max(since, seat.Since) // One that has committed at last has yet to reveal.
+		if v.stances[i] == silent && !p.Withheld.Has(i) {
+			since = max(since, s.backInTime(seat, waiting[0]))
+		}
 	}
 	return matter && !s.dark() && s.now.Clock < since+chances*s.timeToFinish()
+}
+
+// backInTime returns when a seat last came back, or 0 if that was after a question's patience. Its last chance runs from then.
+func (s *Steering) backInTime(seat kernel.Seat, q *kernel.Question) Clock {
+	if at := s.is.Validators[seat.Validator].Returned; at < q.Deadline() {
+		return at
+	}
+	return 0
 }
 
 // muteAfter is how many readings a seat may let pass without a word, and still be waited for once the patience is over.
@@ -96,7 +108,7 @@ const muteAfter = 3
 func (s *Steering) quietlyWorking(v *survey, p *plan, q *kernel.Question, overdue bool) (seats int) {
 	for i, stance := range v.stances[:v.Seats()] {
 		seat := v.Seat(i)
-		mute := overdue && seat.Committed == 0 && s.is.Validators[seat.Validator].Health.Backlog == 0 && q.Unheard(i) >= muteAfter
+		mute := overdue && seat.Committed == 0 && s.is.Validators[seat.Validator].Health.Backlog == 0 && q.Unheard(i, s.backInTime(seat, q)) >= muteAfter
 		seats += oneIf(stance == silent && !p.Withheld.Has(i) && !mute)
 	}
 	return seats
@@ -107,7 +119,7 @@ func (s *Steering) quietlyWorking(v *survey, p *plan, q *kernel.Question, overdu
 func (s *Steering) seatsBehind(v *survey, q *kernel.Question, last bool) (seats int) {
 	for i, stance := range v.stances[:v.Seats()] {
 		seat := v.Seat(i)
-		coming := s.behind(v.Hearing, seat.Validator) || last && s.latelyRunning(v.Hearing, seat.Validator) && q.Unheard(i) < muteAfter
+		coming := s.behind(v.Hearing, seat.Validator) || last && s.latelyRunning(v.Hearing, seat.Validator) && q.Unheard(i, 0) < muteAfter
 		seats += oneIf(stance == away && seat.Trouble == record.Well && coming)
 	}
 	return seats

@@ -118,6 +118,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [V27](V27-paused-at-its-call.md): a seat that was paused as it was called was named as withholding
 - [V30](V30-a-claim-in-anothers-name.md): a claim was read in another application's name, and waited behind that one's older work
 - [V31](V31-clients-went-ahead-of-the-log.md): a node that was short of processors served its clients ahead of its log
+- [V32](V32-liars-set-the-trend.md): liars could end a claim's readings, or use them up
+- [V33](V33-a-working-seat-was-not-let-finish.md): an honest seat that was at work at the end of the patience was not let finish
 
 ## Evidence
 

@@ -42,7 +42,8 @@ Of the 1,961 questions that the swarm's trial 720874 took, 1,657 were open at th
 **Its tests.** `TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime`, in `internal/lab/sim`, holds two of the four bursts to the checker's limit on each stage. 720874 and 1030193 are among the swarm's past failures.
 The test of a burst that outlasts its patience now has the validators overstate their slots, so that the burst still gets in.
 
-That first test used to play the trial 720348, which now passes. But it does so on only 7 of 12 seeds, and for another reason than its burst: with 17 questions spread evenly over its 87 s, it still fails on 4 of 24.
+The swarm's test of the same name plays the trial 720348, as it always has, and now passes. It was taken out for a while, and an independent review put it back. On other seeds that world still leaves a question or two open at its drain,
+on 3 to 5 of 12, and for another reason than its burst: with 17 questions spread evenly over its 87 s, it fails on 4 of 24.
 Its sites conflict, a third of its validators lie and a third are paused, and five readings and two outages take about as long as its drain.
 
 **Its cost.** A health report is a byte or two longer, and each validator sends one as it starts. In simulation at 40 validators, `peak`, `outage`, `appeals` and `faults` still refuse nothing. Over 300 of the swarm's worlds, many of which are short of slots, 8% of the questions are refused, for 5.5%.

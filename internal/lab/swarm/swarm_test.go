@@ -95,3 +95,10 @@ func TestTheRiskAllowsCheatersOnlyInSmallNetworks(t *testing.T) {
 		}
 	}
 }
+
+// These models can do very little, and nothing shows that before the first questions are in.
+func TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime(t *testing.T) {
+	if err := Draw(720348).Play(t.Context()).Failure; err != nil {
+		t.Error(err)
+	}
+}
