@@ -702,3 +702,18 @@ func TestLiarsCannotMakeStillPagesSeemToMove(t *testing.T) {
 		}
 	}
 }
+
+// One site of three is false, and the other two take up a correction 15 s apart. The last appeal is heard in between.
+func TestAnAppealOutwaitsSitesThatConflictForAMoment(t *testing.T) {
+	known.Bug(t, "V34")
+	c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.MaxAppeals = 1 })
+	c.agreeOn(`{"hours": 60}`)
+	id := c.accept()
+	c.agreeOn("conflict")
+	c.appeal(id, certificate.Payer)
+	c.run(15 * time.Second)
+	c.agreeOn(`{"hours": 70}`)
+	if q := c.end(id); !paid(q) {
+		t.Errorf("it is %s", tellOf(q))
+	}
+}

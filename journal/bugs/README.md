@@ -120,6 +120,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [V31](V31-clients-went-ahead-of-the-log.md): a node that was short of processors served its clients ahead of its log
 - [V32](V32-liars-set-the-trend.md): liars could end a claim's readings, or use them up
 - [V33](V33-a-working-seat-was-not-let-finish.md): an honest seat that was at work at the end of the patience was not let finish
+- [V34](V34-an-appeal-meets-a-passing-conflict.md): an appeal that is heard while the sites conflict for a moment overturns a true answer
 
 ## Evidence
 

@@ -49,6 +49,11 @@ Its sites conflict, a third of its validators lie and a third are paused, and fi
 **Its cost.** A health report is a byte or two longer, and each validator sends one as it starts. In simulation at 40 validators, `peak`, `outage`, `appeals` and `faults` still refuse nothing. Over 300 of the swarm's worlds, many of which are short of slots, 8% of the questions are refused, for 5.5%.
 An outage is now a reason to refuse, once it has stored up both ten minutes of the application's usual traffic (or half its patience) and more than the slots could clear in that time.
 
+**The review's runs, after that.** They were made once each, on a machine with a load of about 100, before [V32](V32-liars-set-the-trend.md) and [V33](V33-a-working-seat-was-not-let-finish.md) were fixed.
+The twelve starved validators refused 33%, and with five of sixteen starved, 12% were refused. Neither run lost a clear claim or had a violation, and no validator took over 0.6 GB.
+On four real validators, an application that filled the hall did not shut out another, and a costly sweep did not hold up an ordinary claim.
+`TestAThirdCanNeitherShutNorOpenTheDoorByWhatItSaysOfItsSlots`, in `internal/lab/sim`, has liars misreport their slots.
+
 **What no door can know.** It cannot foresee that models will be slower than they have been, that most validators overstate their slots, or that a site will hang. What it took is then answered late, and is not given up.
 A watch's questions, and those of a holder that has none open, are not held to the slots. Nobody is there to send the first again, and the second must not be shut out ([M10](M10-a-payer-shuts-out-its-claimants.md)).
 

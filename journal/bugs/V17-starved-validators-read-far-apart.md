@@ -14,7 +14,9 @@ Rounds are bounded, so they must not be spent before the trouble is over. A firs
 So such a claim is now lost only if the story and the want of processors both outlast the patience, or if a new fault spoils the last reading, which nothing can foresee.
 
 **Tests.** `TestStarvedValidatorsAnswerAClaimOnAGrowingStory` and `TestTheLastReadingOfAMovingStoryWaitsForStarvedValidators`, in `internal/hall`. The first now also has seats 45 s apart, and a story that grows for half an hour.
-The run with starved processes was not made again.
+The run with starved processes was made again, once, and lost no clear claim.
+
+A story that never stops growing, with seats 2 or 3 s apart, ends as a disagreement after twelve readings. The reason says how far apart the seats answered. With a patience of 90 s that took four to six minutes.
 
 **Cost.** A claim on a story that never settles takes twelve readings and its whole patience to end undetermined, where it took five. With a short patience, those readings may outlast it.
 A site that gives new answers each time can cause that for its own application's questions, which pay for it.

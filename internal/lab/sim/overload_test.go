@@ -99,6 +99,25 @@ func TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime(t *testing.T) {
 	}
 }
 
+func TestAThirdCanNeitherShutNorOpenTheDoorByWhatItSaysOfItsSlots(t *testing.T) {
+	t.Parallel()
+	taken := func(claimed uint16) int {
+		o := options()
+		o.tap = func(block hall.Block) hall.Block {
+			for _, batch := range block.Batches {
+				if batch.From < 2 && len(batch.Health) > 0 {
+					batch.Health[len(batch.Health)-1].Slots = claimed
+				}
+			}
+			return block
+		}
+		return tallyOverload(t, burst(7, 40), o).acknowledged
+	}
+	if few, truth, many := taken(1), taken(2), taken(1000); few != truth || many != truth {
+		t.Errorf("the door takes %d claims, but %d if they say few, and %d if many", truth, few, many)
+	}
+}
+
 // The models can do far less than the validators say, so a burst gets in, and takes them many times the patience.
 // That is no fault, and must cost no answer.
 func TestABurstThatOutlastsItsPatienceInTheModelsQueuesIsAnswered(t *testing.T) {

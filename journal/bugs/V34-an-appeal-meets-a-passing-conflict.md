@@ -1,0 +1,14 @@
+# V34: an appeal that is heard while the sites conflict for a moment overturns a true answer
+
+**Open.**
+
+**How it showed.** The swarm's trial 1060948 loses 15 of 171 clear claims on a story, with the default pages and models. Twelve are about one incident. Each of the four that were traced had the right answer
+accepted, was appealed at once, and became final as "the sources conflict", by a sure count of mostly honest seats. That world allows one appeal.
+
+**Cause.** One of the incident's three sites is false. The other two take up the story's corrections only every 17 s, each at its own time, so for a while all three differ. A seat gives sites that conflict two seconds.
+So the seats agree, the count passes, and nothing is read again. Without the false site the twelve are not lost. The answer is true of the pages at that moment, and pays nothing, so the claimant must appeal or ask again.
+
+**What was tried.** An appeal's seats gave such sites 15 s, and then 45 s. Either cures the trial. But every appeal whose sites conflict for good then takes that much longer in each reading,
+and the trial 720348 ([V1](V1-no-door.md)) left questions open with both. Nor does a longer wait mend the cause, since sites that are further apart outlast it. It was undone.
+
+**Test.** `TestAnAppealOutwaitsSitesThatConflictForAMoment`, in `internal/hall`, is marked as expected to fail.
