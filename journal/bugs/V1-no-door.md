@@ -42,9 +42,14 @@ Of the 1,961 questions that the swarm's trial 720874 took, 1,657 were open at th
 **Its tests.** `TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime`, in `internal/lab/sim`, holds two of the four bursts to the checker's limit on each stage. 720874 and 1030193 are among the swarm's past failures.
 The test of a burst that outlasts its patience now has the validators overstate their slots, so that the burst still gets in.
 
-The swarm's test of the same name plays the trial 720348, as it always has, and now passes. It was taken out for a while, and an independent review put it back. On other seeds that world still leaves a question or two open at its drain,
-on 3 to 5 of 12, and for another reason than its burst: with 17 questions spread evenly over its 87 s, it fails on 4 of 24.
-Its sites conflict, a third of its validators lie and a third are paused, and five readings and two outages take about as long as its drain.
+**What is left, and open.** The swarm's trial 720348 showed this bug. The door now takes about 20 of its questions, but on about half of all seeds a few are still open when its drain ends.
+Its test was taken out for a while, when its own seed happened to pass. An independent review put it back, marked as expected to fail, and it now goes on to other seeds. It has the same name, in `internal/lab/swarm`.
+
+Each validator there has two slots, the sites conflict, a third of the validators lie and a third are paused. A question takes up to six readings by nearly everyone, of 20 to 50 s each, across two outages, and the models are busy throughout.
+So its first answer and its appeal together outlast the drain, though on the five seeds that were traced each stage kept to the checker's limit, and every question ended.
+
+Pricing each hearing two, four and eight times as high was tried. 10, 10 and 14 of 24 seeds failed, against 13. With only 17 questions, spread evenly over its 87 s, 4 of 24 still fail.
+Before [V32](V32-liars-set-the-trend.md) and [V33](V33-a-working-seat-was-not-let-finish.md) were fixed, 9 of 24 failed. Their fixes read more and wait longer, though so small a difference may be chance.
 
 **Its cost.** A health report is a byte or two longer, and each validator sends one as it starts. In simulation at 40 validators, `peak`, `outage`, `appeals` and `faults` still refuse nothing. Over 300 of the swarm's worlds, many of which are short of slots, 8% of the questions are refused, for 5.5%.
 An outage is now a reason to refuse, once it has stored up both ten minutes of the application's usual traffic (or half its patience) and more than the slots could clear in that time.

@@ -9,6 +9,6 @@ accepted, was appealed at once, and became final as "the sources conflict", by a
 So the seats agree, the count passes, and nothing is read again. Without the false site the twelve are not lost. The answer is true of the pages at that moment, and pays nothing, so the claimant must appeal or ask again.
 
 **What was tried.** An appeal's seats gave such sites 15 s, and then 45 s. Either cures the trial. But every appeal whose sites conflict for good then takes that much longer in each reading,
-and the trial 720348 ([V1](V1-no-door.md)) left questions open with both. Nor does a longer wait mend the cause, since sites that are further apart outlast it. It was undone.
+while it holds up its contract. The trial 720348 ([V1](V1-no-door.md)), whose own seed passed at the time, failed with both, though no more of its other seeds did at 15 s. Nor does a longer wait mend the cause, since sites that are further apart outlast it. It was undone.
 
 **Test.** `TestAnAppealOutwaitsSitesThatConflictForAMoment`, in `internal/hall`, is marked as expected to fail.

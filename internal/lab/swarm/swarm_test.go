@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 )
 
@@ -96,9 +97,15 @@ func TestTheRiskAllowsCheatersOnlyInSmallNetworks(t *testing.T) {
 	}
 }
 
-// These models can do very little, and nothing shows that before the first questions are in.
+// These models can do very little, and nothing shows that before the first questions are in. Some are answered
+// after the drain has ended. About half of all seeds pass, so the trial's own is followed by others.
 func TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime(t *testing.T) {
-	if err := Draw(720348).Play(t.Context()).Failure; err != nil {
-		t.Error(err)
+	known.Bug(t, "V1")
+	for i := range int64(24) {
+		trial := Draw(720348)
+		trial.Scenario.Seed += i
+		if err := trial.Play(t.Context()).Failure; err != nil {
+			t.Fatalf("on seed %d: %v", trial.Scenario.Seed, err)
+		}
 	}
 }
