@@ -8,7 +8,7 @@
 //	who is asking  credentials.go signed.go privacy.go visit.go keys.go
 //	questions      questions.go batch.go submit.go find.go records.go statements.go
 //	many at once   lists.go filter.go reports.go history.go feed.go events.go webhooks.go
-//	the frame      routes.go document.go problem.go serve.go limits.go shares.go room.go stile.go
+//	the frame      routes.go document.go problem.go serve.go limits.go shares.go room.go
 package api
 
 import (
@@ -70,9 +70,8 @@ type server struct {
 
 // New returns the handler of the whole API, with the explorer at its root.
 func New(cfg Config, backend Backend) http.Handler {
-	stile := newStile()
 	s := &server{
-		cfg: cfg, backend: timed{backend, stile},
+		cfg: cfg, backend: backend,
 		costlyTurns: newTurns(maxCostly), scanTurn: newTurns(1),
 		streams: newPools(maxStreams), replyBytes: newPools(maxReplyBytes),
 		searches: rate.NewLimiter(searchesPerSecond, searchesPerSecond),
@@ -84,5 +83,5 @@ func New(cfg Config, backend Backend) http.Handler {
 	describe(routes.OpenAPI())
 	reference.Mount(mux, routes.OpenAPI())
 	explorer.Mount(mux)
-	return s.withProbes(s.withVisits(guard(mux, s.signedRoutes(), stile)))
+	return s.withProbes(s.withVisits(guard(mux, s.signedRoutes())))
 }

@@ -2,13 +2,16 @@ package api_test
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,6 +139,47 @@ func TestACutOffNodeServesOnlyWhatHasEnded(t *testing.T) {
 	}
 	n.expect(1, ask, `{"args":{}}`, 503, "another")
 	n.expect(1, "POST /v1/contracts/none/questions", `{"args":{}}`, 503, "another")
+}
+
+// slowToFail is a node that waits for its log in vain, as a real one does when it is cut off.
+type slowToFail struct{ api.Backend }
+
+func (slowToFail) Sync(context.Context) error {
+	time.Sleep(2100 * time.Millisecond)
+	return context.DeadlineExceeded
+}
+
+// Other work keeps the node's one processor busy. To hold the readers back would do its log no good.
+func TestABusyNodeThatIsCutOffServesEveryReaderOfWhatHasEnded(t *testing.T) {
+	const readers = 200
+	n := newNetwork(t)
+	ended := n.ask("ended")
+	n.runUntil(ended, certificate.Final)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	handler := api.New(n.nodes[1].config, slowToFail{n.nodes[1]})
+	get := func(path string) int {
+		r, w := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
+		r.Header.Set("Authorization", "Bearer "+token)
+		handler.ServeHTTP(w, r)
+		return w.Code
+	}
+	get("/v1/contracts/kessa")
+
+	var left, refused atomic.Int64
+	left.Store(readers)
+	for range readers {
+		go func() {
+			defer left.Add(-1)
+			if get("/v1/questions/"+ended) != http.StatusOK {
+				refused.Add(1)
+			}
+		}()
+	}
+	for left.Load() > 0 { // the other work
+	}
+	if refused.Load() > 0 {
+		t.Errorf("%d of %d readers were refused", refused.Load(), readers)
+	}
 }
 
 func TestOverloadRefusesOnlyNewQuestions(t *testing.T) {

@@ -31,7 +31,7 @@ var errNoTurn = errors.New("it is busy with other large requests")
 
 // guard bounds the requests in progress, turns anonymous writes away unread,
 // and gives the mux's own errors the form of every other.
-func guard(mux, signed *http.ServeMux, stile *stile) http.Handler {
+func guard(mux, signed *http.ServeMux) http.Handler {
 	slots, large := newRoom(maxRequests), newLargeTurns()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -46,10 +46,6 @@ func guard(mux, signed *http.ServeMux, stile *stile) http.Handler {
 		v.seats = append(v.seats, slot)
 		if _, pattern := mux.Handler(r); pattern == "" {
 			v.temperAstray(noRoute(mux, r)).write(w)
-			return
-		}
-		if err := stile.pass(r); err != nil {
-			unsure(err).write(w)
 			return
 		}
 		if r.Method == http.MethodPost && r.URL.Path != epochsPath && r.URL.Path != forksPath && namesNobody(r) && !signedBatch(r) {

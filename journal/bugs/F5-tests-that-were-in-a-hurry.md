@@ -24,4 +24,4 @@ and the run was stopped after seven. Without the race detector that core bore te
 Its clients now make no new claim while 45 are still being asked, which is three seconds' worth, and they make at least 200. On a machine that keeps up the rate is as it was, and so are all checks and time limits.
 On one core it then passed four times of four, in 71 to 138 s, and twice with two runs on one core. `tallyhall-lab review` keeps its fixed rate.
 
-That test is less strict on a slow machine, and the halt was the nodes' fault: [V31](V31-clients-went-ahead-of-the-log.md). So the old load is kept as it was, in `TestClientsThatNeverEaseOffAreAnsweredInTime`, which is marked for what is left of that bug.
+That test is less strict on a slow machine, and the halt was the nodes' fault: [V31](V31-clients-went-ahead-of-the-log.md). So the old load is kept as it was, in `TestClientsThatNeverEaseOffAreAnsweredInTime`, which is marked for that bug.
