@@ -29,7 +29,7 @@ type Event struct {
 	Side     string    `json:"side,omitempty" enum:"payer,claimant" doc:"Of an appeal."`
 	Question Question  `json:"question" doc:"As this step left it."`
 
-	MissedAfter string `json:"missed_after,omitempty" doc:"If set, the node lacks some events between the one with this id and this one, and has gone on without them. None is a result. Read from there again, later or at another node."`
+	MissedAfter string `json:"missed_after,omitempty" doc:"If set, the node lacks some events after the one with this id, and has gone on without them. They may lie beyond this event too. None is a result. Read from there again, later or at another node."`
 }
 
 // ResultEvent returns the event of a question's end.

@@ -44,14 +44,14 @@ func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Event, erro
 			if e.Seq <= last || previous > last || e.Question.Owner != c.cfg.App {
 				return fmt.Errorf("%w: event %s is not the next result after %d", ErrBadProof, e.ID, last)
 			}
-			last = e.Seq
+			last, e.MissedAfter = e.Seq, "" // No result is ever missed.
 			return nil
 		}
 		if c.cfg.Key == nil {
 			yield(Event{}, errors.New("a stream of an application's results needs its key or a token"))
 			return
 		}
-		c.follow(ctx, strconv.FormatUint(after, 10), query, check, yield)
+		c.follow(ctx, strconv.FormatUint(after, 10), "", query, check, yield)
 	}
 }
 
@@ -76,16 +76,21 @@ func (c *Client) Events(ctx context.Context, after string, types ...EventType) i
 			return
 		}
 		last := placeOf(start)[0]
+		var untold, spare string
+		if after == "now" {
+			spare = strconv.FormatUint(last, 10)
+		}
 		check := func(e *Event, _ uint64) error {
 			if e.Question.Status.Ended() && e.Seq <= last {
 				return fmt.Errorf("%w: result %d does not follow %d", ErrBadProof, e.Seq, last)
 			}
+			if e.MissedAfter != "" { // Not from where the node says, or a liar could have results repeated or skipped.
+				untold = cmp.Or(untold, strconv.FormatUint(last, 10))
+			}
 			last = max(last, e.Seq)
 			return nil
 		}
-		var untold string
-		c.follow(ctx, start, url.Values{"types": {strings.Join(names, ",")}}, check, func(e Event, err error) bool {
-			untold = cmp.Or(untold, e.MissedAfter)
+		c.follow(ctx, start, spare, url.Values{"types": {strings.Join(names, ",")}}, check, func(e Event, err error) bool {
 			if err == nil && len(types) > 0 && !slices.Contains(types, e.Type) {
 				return true
 			}
@@ -138,7 +143,9 @@ type follower struct {
 	check   func(e *Event, previous uint64) error
 }
 
-func (c *Client) follow(ctx context.Context, after string, query url.Values, check func(*Event, uint64) error, yield func(Event, error) bool) {
+// follow begins from spare, if there is one, when the nodes find after invalid. A liar may have chosen
+// that for "now", in a block that a recovery gave up.
+func (c *Client) follow(ctx context.Context, after, spare string, query url.Values, check func(*Event, uint64) error, yield func(Event, error) bool) {
 	f := follower{c, after, witnesses{}, map[int][]string{}, query, check}
 	nodes, refused := tour{doubts: c.doubts, first: c.first}, witnesses{}
 	var last error
@@ -163,6 +170,8 @@ func (c *Client) follow(ctx context.Context, after string, query url.Values, che
 		switch {
 		case x.Err == nil:
 			return
+		case refusers >= c.toRefuse(x.Status) && x.Status == http.StatusUnprocessableEntity && f.after == after && spare != "":
+			f.after, spare, refused = spare, "", witnesses{}
 		case refusers >= c.toRefuse(x.Status):
 			yield(Event{}, x.Err)
 			return

@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,4 +60,57 @@ func TestJunkNoticesCannotStarveEvents(t *testing.T) {
 		}
 		t.Errorf("%d honest nodes have sent the same notice, and the client has not got past it", nodes-liars)
 	})
+}
+
+// The liar answers first, with an early place in a block that a recovery has given up. It serves a notice from there too.
+func TestALiarCannotHaveEventsFromNowRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const givenUp = "0-999-0"
+		n := newNetwork(t)
+		result, _ := json.Marshal(n.entry(1))
+		var liar atomic.Value
+		node := func(w http.ResponseWriter, r *http.Request) {
+			liar.CompareAndSwap(nil, r.Host)
+			switch after, lies := r.FormValue("after"), liar.Load() == r.Host; {
+			case after == "now" && lies:
+				fmt.Fprintf(w, `{"next":%q}`, givenUp)
+			case after == "now":
+				fmt.Fprint(w, `{"next":"0-999-7999999"}`)
+			case lies:
+				fmt.Fprintln(w, `data: {"id":"0-1000-0","question":{"status":"pending"}}`)
+			case after == givenUp:
+				http.Error(w, `{"status":422,"code":"invalid"}`, http.StatusUnprocessableEntity)
+			default:
+				fmt.Fprintf(w, "data: %s\n", result)
+			}
+		}
+		for e, err := range n.clientInMemory(time.Second, node, node, node, node).Events(t.Context(), "now") {
+			if err != nil {
+				t.Fatal(err)
+			} else if e.Seq == 1 {
+				return
+			}
+		}
+	})
+}
+
+// A reader who went by the liar's word would get old results again, or none for good.
+func TestALiarCannotChooseWhereAReaderReadsAgain(t *testing.T) {
+	for _, lie := range []string{"0", "999999", "now"} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNetwork(t)
+			event := n.entry(2)
+			event.MissedAfter = lie
+			result, _ := json.Marshal(event)
+			hall := n.clientInMemory(time.Second, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, "data: %s\n", result) })
+			for want, events := range map[string]iter.Seq2[client.Event, error]{"1": hall.Events(t.Context(), "1"), "": hall.Stream(t.Context(), 1)} {
+				for e, err := range events {
+					if err != nil || e.MissedAfter != want {
+						t.Errorf("told %q, it reads again from %q, want %q (%v)", lie, e.MissedAfter, want, err)
+					}
+					break
+				}
+			}
+		})
+	}
 }

@@ -40,3 +40,6 @@ This holds for every gap that a snapshot left, with or without a recovery, and w
 `TestAGapHoldsNoResultBackAndIsTold`, in `internal/api`, has pages, streams and the webhooks' feed. `TestNoReaderPassesOverEventsThatAreStillAskedFor`, in `internal/node/replica`, asked for the wait at some places, and now asks that the gap is known at the same ones.
 
 **Cost.** Events and pages have one more field. A reader who was told has to read again by itself, and then gets those events out of order.
+
+A third review found that the SDKs passed on whatever a node put in the field. A reader who read again from a liar's `0` got old results again, and from its `999999` none.
+They now put the reader's last result there, and Go's `Stream` drops the field. `TestALiarCannotChooseWhereAReaderReadsAgain`, in `client`, and its like in the other two SDKs fail without that.

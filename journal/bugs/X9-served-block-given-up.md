@@ -38,6 +38,10 @@ An id of another history gets 422, and a webhook that stood at one goes back to 
 **Cost.** The id has room for 999 names. So if one recovery gives up another, there is one chance in 999 that the two cannot be told apart.
 A result's id is its `seq`, and names no history. So after a recovery that gives up a result, a reader who comes back with its `seq` is not told by the id. That is a case of [two histories](../../docs/OPERATING.md#two-histories).
 
+An independent review found that one liar could then end any SDK's events from `now`. An SDK takes the earliest place that it is given for that, and the liar gave one that honest nodes refuse.
+If that place gets 422, an SDK now begins at the result before it, so a liar can still only make events begin early. An id that the application gave is refused as before.
+`TestALiarCannotHaveEventsFromNowRefused`, in `client`, and its like in the other two SDKs fail without that.
+
 ## Left
 
 If over two thirds of the validators lose their disks, lie or are left out, a recovery can give up blocks that were served, and cannot show whether there were any.

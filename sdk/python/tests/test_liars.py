@@ -429,3 +429,41 @@ def test_a_refusal_says_whether_it_is_for_good_and_the_write_has_had_no_other_ke
     with pytest.raises(RefusedError) as refusal:
         client(refuse, 4).ask(ROW.contract, ROW.key)
     assert (refusal.value.for_good, keys) == (status in (402, 422), {ROW.key})
+
+
+def served(*events: object) -> httpx.Response:
+    return httpx.Response(200, text="".join(f"data: {json.dumps(event)}\n\n" for event in events))
+
+
+NOTICE = LIES["replies"]["events"]["events"][1]
+
+
+@pytest.mark.parametrize("said", ["7", "0", "999999", "now", 5])
+def test_a_gap_is_told_once_and_no_liar_chooses_where_to_read_again(said: object) -> None:
+    def told(*types: str) -> list[str | None]:
+        events = ({"question": UNDETERMINED}, NOTICE | {"missed_after": said}, {"question": FINAL})
+        stream = client(lambda request: served(*events)).events(types=types)
+        return [event.missed_after for event in islice(stream, len(types) or 3)]
+
+    assert told() == [None, "7", None]
+    assert told("question.final") == ["7"]
+    result = next(client(lambda request: served({"question": FINAL, "missed_after": said})).events("7"))
+    assert result.missed_after == "7"
+
+
+def test_a_liar_cannot_have_events_from_now_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tallyhall.stream.backoff", lambda failures: 0)
+    given_up = "7-999-0"
+    first: dict[str, str] = {}
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        after, lies = request.url.params["after"], first.setdefault("liar", request.url.host) == request.url.host
+        if after == "now":
+            return httpx.Response(200, json={"next": given_up if lies else "7-999-7999999"})
+        if lies:
+            return served(NOTICE)
+        return httpx.Response(422, json={"code": "invalid"}) if after == given_up else served({"question": FINAL})
+
+    assert ids(client(reply, 4, patience=60).events("now"))[-1] == "9"
+    with pytest.raises(RefusedError):  # A reader who was served that event must hear that it is undone.
+        ids(client(reply, 4, patience=60).events(given_up))

@@ -1191,7 +1191,7 @@ export interface components {
             at: string;
             /** @description The same at every node. Pass it as after to read on. A result's is its seq. */
             id: string;
-            /** @description If set, the node lacks some events between the one with this id and this one, and has gone on without them. None is a result. Read from there again, later or at another node. */
+            /** @description If set, the node lacks some events after the one with this id, and has gone on without them. They may lie beyond this event too. None is a result. Read from there again, later or at another node. */
             missed_after?: string;
             /** @description As this step left it. */
             question: components["schemas"]["Question"];

@@ -33,16 +33,18 @@ export async function* events(session: Session, options: EventOptions): AsyncGen
   const { types = [] } = options;
   const after = options.after === "now" ? await present(session, options) : (options.after ?? "0");
   let last = placeOf(after)[0]!;
-  const check = ({ question: q }: Event) => {
+  const spare = options.after === "now" ? String(last) : undefined;
+  let untold: string | undefined;
+  const check = ({ question: q, missed_after }: Event) => {
+    // Not from where the node says, or a liar could have results repeated or skipped.
+    if (missed_after) untold ??= String(last);
     if (!hasEnded(q)) return;
     if (q.seq <= last) throw new BadProofError(`result ${q.seq} does not follow ${last}`);
     last = q.seq;
   };
   // Results are fetched even if they are not wanted, since they move the cursor at once.
   const fetched: Event["type"][] = types.length > 0 ? [...types, "question.final", "question.undetermined"] : [];
-  let untold: string | undefined;
-  for await (const event of follow(session, { ...options, after, types: fetched }, check)) {
-    untold ??= event.missed_after;
+  for await (const event of follow(session, { ...options, after, types: fetched }, check, spare)) {
     if (types.length > 0 && !types.includes(event.type)) continue;
     yield untold ? { ...event, missed_after: untold } : event;
     untold = undefined;
@@ -103,15 +105,19 @@ function placeOf(id: string): number[] {
   return [...id.split("-"), 0, 0].slice(0, 3).map(Number);
 }
 
-/** Follows events from one node after another. If check throws, the node is left. */
+/**
+ * Follows events from one node after another. If check throws, the node is left. It begins from spare if the
+ * nodes find its start invalid. A liar may have chosen that for "now", in a block that a recovery gave up.
+ */
 export async function* follow(
   { nodes, verifier, signer }: Session,
   options: EventOptions,
   check: (event: Event) => void,
+  spare?: string,
 ): AsyncGenerator<Event> {
   const cursor = new Cursor(options.after ?? "0", nodes.urls.length);
   const { types = [], contract = "", owner = "" } = options;
-  const witnesses = new Witnesses(nodes.urls.length);
+  let witnesses = new Witnesses(nodes.urls.length);
   let failures = 0;
   for (const node of nodes.tour()) {
     options.signal?.throwIfAborted();
@@ -137,8 +143,10 @@ export async function* follow(
         error instanceof RefusedError &&
         error.problem.status !== 429 &&
         enough(witnesses.refusal(error.problem, node))
-      )
-        throw error;
+      ) {
+        if (error.problem.status !== 422 || cursor.after !== options.after || !spare) throw error;
+        [cursor.after, spare, witnesses] = [spare, undefined, new Witnesses(nodes.urls.length)];
+      }
       if (error instanceof BadProofError) nodes.doubt(node);
       if (!visit.signal.aborted) options.onFailure?.(error, node);
     } finally {

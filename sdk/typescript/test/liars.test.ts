@@ -3,6 +3,7 @@ import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
 import { Tallyhall } from "../src/client.js";
 import { BadProofError, RefusedError } from "../src/errors.js";
+import type { EventOptions } from "../src/stream.js";
 import type { Open } from "../src/types.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../../docs/vectors.json", import.meta.url), "utf8"));
@@ -324,4 +325,37 @@ test("links that a liar could carry as other links are never signed", async () =
     await assert.rejects(hall.ask({ ...row, links }), TypeError);
     await assert.rejects(hall.appeal(final.id, "a", "", { links }), TypeError);
   }
+});
+
+const parked = { id: "7-5-0", type: "question.parked", question: { id: "q", status: "pending" } };
+
+test("a gap is told once, and no liar chooses where to read again", async () => {
+  const told = async (options: EventOptions, ...served: object[]) => {
+    const got = [];
+    for await (const { seq, missed_after } of client(4, () => events(...served), 1e8).events(options)) {
+      if (got.push(missed_after) && seq === 9) break;
+    }
+    return got;
+  };
+  for (const missed_after of ["7", "0", "999999", "now", 5]) {
+    const served = [{ question: undetermined }, { ...parked, missed_after }, { question: final }];
+    assert.deepEqual(await told({}, ...served), [undefined, "7", undefined]);
+    assert.deepEqual(await told({ types: ["question.final"] }, ...served), ["7"]);
+    assert.deepEqual(await told({ after: "7" }, { question: final, missed_after }), ["7"]);
+  }
+});
+
+test("a liar cannot have events from now refused", async () => {
+  const givenUp = "7-999-0";
+  let liar: string | undefined;
+  const reply = (url: URL) => {
+    const [after, node] = [url.searchParams.get("after"), url.pathname.split("/")[1]];
+    const lies = (liar ??= node) === node;
+    if (after === "now") return Response.json({ next: lies ? givenUp : "7-999-7999999" });
+    if (lies) return events(parked);
+    return after === givenUp ? Response.json({ code: "invalid" }, { status: 422 }) : events({ question: final });
+  };
+  await assert.doesNotReject(ids(client(4, reply, 1e8).events({ after: "now" })));
+  // A reader who was served that event must hear that it is undone.
+  await assert.rejects(ids(client(4, reply, 1e8).events({ after: givenUp })), RefusedError);
 });

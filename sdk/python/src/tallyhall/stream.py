@@ -23,11 +23,15 @@ EVENT_ID = re.compile(r"[0-9]{1,18}(-[0-9]{1,18}-[0-9]{1,9})?")
 
 def events(session: Session, after: str, types: Sequence[str], filters: Mapping[str, str]) -> Iterator[Event]:
     """Yields events of any type. Results must come in order."""
-    after = _present(session) if after == "now" else after or "0"
-    last = _place(after)[0]
+    start = _present(session) if after == "now" else after or "0"
+    last = _place(start)[0]
+    spare = str(last) if after == "now" else None
+    untold: str | None = None
 
     def check(event: Event) -> None:
-        nonlocal last
+        nonlocal last, untold
+        if event.missed_after:  # Not from where the node says, or a liar could have results repeated or skipped.
+            untold = untold or str(last)
         if not isinstance(event.question, Open):
             if event.question.seq <= last:
                 raise BadProofError(f"result {event.id} does not follow {last}")
@@ -35,9 +39,7 @@ def events(session: Session, after: str, types: Sequence[str], filters: Mapping[
 
     # Results are fetched even if they are not wanted, since they move the cursor at once.
     fetched = [*types, "question.final", "question.undetermined"] if types else []
-    untold = None
-    for event in follow(session, after, {**filters, "types": ",".join(fetched)}, check):
-        untold = untold or event.missed_after
+    for event in follow(session, start, {**filters, "types": ",".join(fetched)}, check, spare):
         if not types or event.type in types:
             yield replace(event, missed_after=untold)
             untold = None
@@ -94,8 +96,13 @@ def _place(id: str) -> list[int]:
     return [int(number) for number in id.split("-")]
 
 
-def follow(session: Session, after: str, filters: Mapping[str, str | None], check: Callable[[Event], None]) -> Iterator[Event]:
-    """Never ends by itself. If check raises, the node is left for another."""
+def follow(
+    session: Session, after: str, filters: Mapping[str, str | None], check: Callable[[Event], None], spare: str | None = None
+) -> Iterator[Event]:
+    """Never ends by itself. If check raises, the node is left for another.
+
+    It begins from spare if the nodes find after invalid. A liar may have put "now" in a block that a recovery gave up.
+    """
     nodes = session.nodes
     cursor = _Cursor(after, len(nodes.urls))
     failures, witnesses = 0, Witnesses(len(nodes.urls))
@@ -119,7 +126,10 @@ def follow(session: Session, after: str, filters: Mapping[str, str | None], chec
             if isinstance(error, ForkError) or nodes.http.is_closed:
                 raise
             if isinstance(error, RefusedError) and error.status != 429 and witnesses.refusal(error, node).enough:
-                raise
+                if error.status != 422 or cursor.after != after or spare is None:
+                    raise
+                cursor.after, spare = spare, None
+                witnesses.forget_refusals()
         failures += 1
         time.sleep(backoff(failures))
 
