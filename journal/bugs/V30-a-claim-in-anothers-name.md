@@ -14,3 +14,6 @@ A fetch that finds no turn at a site in one name is tried in the next.
 **Cost.** A claim on another's contract now uses its own application's turns too, and counts when a node decides whom to refuse. A hearing's saved state has a list of names, where it had one.
 
 A holder with no sponsor still has only its payer's name ([M10](M10-a-payer-shuts-out-its-claimants.md)).
+
+An independent review tried one seat with up to 300 guests, at a site that put them off. The names are tried one after another, so the last of 300 had its pages after 30 s, at a tenth of a second for each try.
+The work of a whole turn of the names grows as the cube of their number, and was half a second for those. A guest that never finds a turn keeps the seat waiting, as [a payer that crowds a site](V18-a-site-passed-for-a-line.md) can.
