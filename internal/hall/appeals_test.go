@@ -383,3 +383,37 @@ func TestAWindowPassesBeforeAnyValidatorHasSeenIt(t *testing.T) {
 		})
 	}
 }
+
+// A wrong "no" is appealed with 2 s of its window left. The next blocks are liars', and leave the appeal out.
+func appealPastCensors(t *testing.T, censors record.Validator) {
+	c := newCrowd(t, 40, noBench)
+	c.run(time.Minute)
+	c.agreeOn(reads(12).answer)
+	id := c.accept()
+	c.agreeOn(reads(60).answer)
+	c.run(c.cfg.AppealWindow - 2*time.Second)
+	c.appeal(id, certificate.Claimant)
+	var held []record.Verified
+	var next record.Validator
+	c.tamper = func(b *hall.Block) {
+		b.Batches, held = append(held, b.Batches...), nil
+		if next < censors {
+			b.Proposer, b.Batches, held = next, nil, b.Batches
+			next++
+		}
+	}
+	if q := c.end(id); !paid(q) {
+		t.Errorf("after %d censors, the claim is %s", censors, tellOf(q))
+	}
+}
+
+func TestCensorsOnlyDelayAnAppealWhileItsWindowLasts(t *testing.T) {
+	t.Parallel()
+	appealPastCensors(t, 3)
+}
+
+func TestCensorsAtTheEndOfAWindowKeepNoAppealOut(t *testing.T) {
+	known.Bug(t, "H44")
+	appealPastCensors(t, 4)
+	appealPastCensors(t, 13)
+}

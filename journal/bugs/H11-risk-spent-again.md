@@ -54,9 +54,36 @@ It trades one false payout in three billion tries for a third of the true claims
 
 - A bar that rises only for a repeat on one incident bounds nothing, since new subjects are free.
 - Holding the sum to the published figure, in place of the `risk`, has the bar rise from the second hearing, as above.
-- A bar can rise with a contract's *unpaid* hearings alone, since every try that fails is one. Liars then stop about 115 of those 3,000 true claims, where they stop 4 at a fixed bar.
-  The sum is bounded only if nothing more is paid after 68,000 unpaid hearings. Whoever may ask can use those up, so the payer's would have to be counted apart from the holder's.
+- A bar can rise with a contract's *unpaid* hearings alone, since every try that fails is one.
 
-So the proof above is whole for a network that cannot reach the `risk` even once. From about 40 validators up it is a choice: the last way would keep promise 6, and have liars stop 7 to 380 times as many true claims among 50.
+**A second attempt** built that last way. A question's record held how many before it had paid nothing, and each bar in turn served until it had spent its part of the `risk`.
+The first hearings of 100,000 unpaid questions then added up to under 1e-9 among 40, 50 and 60. Among 50 the bar was 31 at first, 32 from 10 unpaid questions, 33 from 186, 34 from 3,378, and more than all the honest from 35,668.
+Among 40 it was all 27 of the honest from 1, and more than that from 38.
+
+In the hall, the payer first asked some questions on which nothing was owed. A third then denied true claims, and an honest seat slipped about one time in 40, anew in each reading.
+
+| validators | unpaid questions first | true claims | unpaid at the fixed bar | unpaid at the rising bar |
+|---|---|---|---|---|
+| 40 | 0 | 1,000 | 0 | 902 |
+| 40 | 100 | 200 | 1 | 200 |
+| 50 | 0 | 1,000 | 0 | 0 |
+| 50 | 300 | 200 | 0 | 7 |
+| 50 | 4,000 | 200 | 0 | 69 |
+
+The simulator ran three scenarios for a minute, at 60 claims a second. No cheater was paid under either rule. With the rising bar the lab's checker also reported up to 14 violations in a run, which were not traced.
+
+| | among 40, fixed | among 40, rising | among 50, fixed | among 50, rising |
+|---|---|---|---|---|
+| `targeted`, targets stopped | 3 of 71 | 13 of 71 | 1 of 74 | 1 of 74 |
+| `wronged`, targets stopped | 0 of 72 | 12 of 72 | 0 of 84 | 0 of 84 |
+| `cheaters`, frauds paid | 0 of 355 | 0 of 355 | 0 of 355 | 0 of 355 |
+
+It was undone, for three reasons.
+
+- A claim that liars stop is unpaid too, so it raises the bar for the next. Among 40 the liars alone shut a policy for as long as they like, with no help from its payer.
+- A payer can run the count up with idle questions, and the count never falls. Counting its questions apart would not help where it makes its customers' claims itself, as Brightwater does. A watch's checks were not counted.
+- It does not keep promise 6 in full. A claim that is owed a little is a try at a larger award, and is not unpaid when that fails. That is by argument, and was not run.
+
+So promise 6 cannot be kept by any bar that lets a third lie and still pays true claims for ever. A bar that keeps it for longer lets the same liars stop valid claims for good, which is far likelier than the false payout that it prevents.
 
 `TestASmallNetworkSharesOutAllOfItsRisk` shows it, and is expected to fail. A way around the shares by another contract is [H25](H25-shopping-for-a-draw.md).

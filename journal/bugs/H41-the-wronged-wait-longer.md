@@ -9,7 +9,8 @@ needs a sure count, larger than the one before, and sure counts have grown with 
 We also built a rule that reads no more once seven seats in eight have answered as they did the time before. It lost no clear claim in `corrections` among 40, on two seeds. Among 280 it won about a second and a tenth of the seats.
 That is under half of what seed 8101 lacks, so it was not kept. It was not run at 400.
 
-**Test.** `TestTheWrongedWaitNoLongerThanTheirLimit` runs seed 8101, and is expected to fail. On later rules it was run once, and passed, which is no error. That took 140 s on four cores, and 14.9 GB. It has since been given a soft limit of 10 GiB, with which it has not been timed.
-A mark lets any failure pass, so `TestNoWrongedClaimIsStoppedOrRefused` holds the scenario's other limits, among 100.
-It excuses a wrong "no" only in a run where an appeal missed its window. Of seeds 20 to 34, that happened on 21: an appeal that was sent with 2.6 s left was refused 3.3 s later, for a cause that was not traced. Seed 26 missed the wait, with 41.4 s. Nothing smaller had shown it: the whole scenario gives 34 s among 100 and 200,
+**Test.** `TestTheWrongedWaitNoLongerThanTheirLimit` runs seed 8101, and is expected to fail. On later rules it passed twice, which is no error, the second time with 37.4 s.
+That run took 280 s on a crowded machine, 650 s of processor time, and 9.8 GiB under its soft limit of 10. With no limit it had taken 140 s and 14.9 GB.
+A mark lets any failure pass, so `TestNoWrongedClaimIsStoppedOrRefused` holds the scenario's other limits, among 100, on the scenario's own seed.
+Of seeds 20 to 34 at that size, 21 lost a claim to [censors](H44-censors-at-a-windows-end.md), and 26 missed the wait, with 41.4 s. Nothing smaller had shown it: the whole scenario gives 34 s among 100 and 200,
 and a run of 20 s among 280 misses the limit on the old rules too.

@@ -37,6 +37,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H41](H41-the-wronged-wait-longer.md): at 400 validators, `wronged` misses its limit on the wait
 - [H42](H42-a-needless-doubt.md): liars left a doubt that nothing called for, and valid claims ended undetermined
 - [H43](H43-sifting-past-the-ration.md): one application could stall the log with counts that sift
+- [H44](H44-censors-at-a-windows-end.md): liars who propose the last blocks of a window keep an appeal out
 
 ## Payments and prices
 

@@ -189,11 +189,8 @@ func TestTheWrongedWaitNoLongerThanTheirLimit(t *testing.T) {
 func TestNoWrongedClaimIsStoppedOrRefused(t *testing.T) {
 	known.Long(t)
 	s := must(parse(string(scenarios.Source("wronged"))).With(scenario.Overrides{Validators: 100, Rate: 100, Duration: 20 * time.Second}))
-	r, excused := play(t, s, options()), []string{"wait_p99_s"}
-	if r.AppealsLateShare != nil && *r.AppealsLateShare > 0 { // A wrong "no" stands if its appeal misses the window.
-		excused = append(excused, "targeted_stopped_share", "wrong_share", "wrong_share_worst_class")
-	}
-	if r.TargetedUndetermined > 0 || slices.ContainsFunc(r.Missed, func(limit string) bool { return !slices.Contains(excused, limit) }) {
+	r := play(t, s, options())
+	if r.TargetedUndetermined > 0 || slices.ContainsFunc(r.Missed, func(limit string) bool { return limit != "wait_p99_s" }) {
 		t.Errorf("missed %v", r.Missed)
 	}
 }
