@@ -20,6 +20,9 @@ const (
 	EventUndetermined EventType = "question.undetermined" // proved
 )
 
+// IsResult reports whether the step is a question's end.
+func (t EventType) IsResult() bool { return t == EventFinal || t == EventUndetermined }
+
 // An Event is one step in a question's life. Only its end is proved.
 type Event struct {
 	ID       string    `json:"id" doc:"The same at every node. Pass it as after to read on. A result's is its seq."`
@@ -42,7 +45,7 @@ func ResultEvent(seq uint64, q Question) Event {
 func checkEvent(v *Verifier, e *Event) (previous uint64, err error) {
 	q := &e.Question
 	if !q.Status.Ended() {
-		if e.Type == EventFinal || e.Type == EventUndetermined || e.Seq != 0 {
+		if e.Type.IsResult() || e.Seq != 0 {
 			return 0, fmt.Errorf("%w: a question that is %s has no result", ErrBadProof, q.Status)
 		}
 		if !strings.Contains(e.ID, "-") {

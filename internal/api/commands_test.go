@@ -36,12 +36,14 @@ func (n *network) commandWith(token string, args ...string) int {
 }
 
 // complaint runs a command, and returns what it wrote to standard error.
-func (n *network) complaint(args ...string) string {
-	file, err := os.Create(filepath.Join(n.t.TempDir(), "stderr"))
+func (n *network) complaint(args ...string) string { return n.written(&os.Stderr, args...) }
+
+func (n *network) written(to **os.File, args ...string) string {
+	file, err := os.Create(filepath.Join(n.t.TempDir(), "written"))
 	check(n.t, err)
 	defer file.Close()
-	defer func(was *os.File) { os.Stderr = was }(os.Stderr)
-	os.Stderr = file
+	defer func(was *os.File) { *to = was }(*to)
+	*to = file
 	n.command(args...)
 	said, err := os.ReadFile(file.Name())
 	check(n.t, err)

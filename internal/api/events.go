@@ -33,7 +33,7 @@ type EventFilter struct {
 }
 
 func (f *EventFilter) wantsNotices() bool {
-	isNotice := func(t string) bool { return t != string(client.EventFinal) && t != string(client.EventUndetermined) }
+	isNotice := func(t string) bool { return !client.EventType(t).IsResult() }
 	return len(f.Types) == 0 || slices.ContainsFunc(f.Types, isNotice)
 }
 

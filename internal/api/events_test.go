@@ -3,6 +3,7 @@ package api_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -171,6 +172,10 @@ func TestAGapHoldsNoResultBackAndIsTold(t *testing.T) {
 	}
 	if got := story(streamed("third accepted", client.EventAccepted)); got != "first accepted, (missed after 1) third accepted" {
 		t.Errorf("the stream of acceptances has: %s", got)
+	}
+
+	if said := n.written(&os.Stdout, "events", "--node", n.urls[0], "--after", "0", "--limit", "3"); !strings.Contains(said, "--after 1 ") {
+		t.Errorf("the command passes the gap in silence:\n%s", said)
 	}
 
 	// A webhook that has been sent nothing since the gap gets what was missing, once that has come.

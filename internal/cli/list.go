@@ -119,6 +119,9 @@ func eventsCommand() *cobra.Command {
 		for e, err := range atMost(limit, s.Events(ctx, after, eventTypes(types)...)) {
 			if err == nil {
 				err = s.print(e, func() {
+					if e.MissedAfter != "" {
+						explain.Printf(s.out, "A node lacks some events here, none of them a result. Ask again with --after %s later.", e.MissedAfter)
+					}
 					explain.Printf(s.out, "%s  %s  %s on %s: %s", e.ID, e.Type, e.Question.Key, e.Question.Contract, explain.Status(&e.Question))
 				})
 			}

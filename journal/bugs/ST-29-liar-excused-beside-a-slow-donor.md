@@ -43,3 +43,5 @@ This holds for every gap that a snapshot left, with or without a recovery, and w
 
 A third review found that the SDKs passed on whatever a node put in the field. A reader who read again from a liar's `0` got old results again, and from its `999999` none.
 They now put the reader's last result there, and Go's `Stream` drops the field. `TestALiarCannotChooseWhereAReaderReadsAgain`, in `client`, and its like in the other two SDKs fail without that.
+`tallyhall events` still passed a gap in silence, unless it printed JSON. And a webhook that takes only results was told to replay, though it had missed nothing.
+Both are mended, with a step in `TestAGapHoldsNoResultBackAndIsTold` and with `TestAHookThatTakesOnlyResultsHasMissedNothing`.

@@ -51,6 +51,9 @@ func (b *Board) follow(ctx context.Context, h *hook, feed Feed) {
 			events, after = next, through
 			return nil
 		})
+		if !h.wantsNotices() {
+			after.Missed = "" // No result is ever missed.
+		}
 		for _, event := range events {
 			if len(h.Types) == 0 || slices.Contains(h.Types, event.Type) {
 				event.MissedAfter, after.Missed = after.Missed, ""
@@ -59,6 +62,10 @@ func (b *Board) follow(ctx context.Context, h *hook, feed Feed) {
 		}
 		l.add(ctx, &parcel{through: cmp.Or(after.Missed, after.ID), delivered: true})
 	}
+}
+
+func (h *hook) wantsNotices() bool {
+	return len(h.Types) == 0 || slices.ContainsFunc(h.Types, func(t client.EventType) bool { return !t.IsResult() })
 }
 
 func (l *lanes) add(ctx context.Context, p *parcel) {

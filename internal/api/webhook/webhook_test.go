@@ -3,6 +3,7 @@ package webhook
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -221,5 +222,26 @@ func TestAHooksPlaceDoesNotPassAGapUntilItsReceiverIsTold(t *testing.T) {
 	until(func() bool { return b.Status("acme", "books").Through == "3" })
 	if places[0] != "1" {
 		t.Errorf("before the receiver had heard of the gap, its place was %s", places[0])
+	}
+}
+
+// To be told would have it replay, and get its results twice for nothing.
+func TestAHookThatTakesOnlyResultsHasMissedNothing(t *testing.T) {
+	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, gapped{three})
+	posted := make(chan client.WebhookEvent, 1)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var delivery client.WebhookEvent
+		_ = json.NewDecoder(r.Body).Decode(&delivery) // An empty one fails below.
+		select {
+		case posted <- delivery:
+		default:
+		}
+	}))
+	defer receiver.Close()
+	if _, err := b.Set("acme", nil, client.Webhook{Name: "books", URL: receiver.URL, Secret: secret, Types: []client.EventType{client.EventFinal}}); err != nil {
+		t.Fatal(err)
+	}
+	if e := (<-posted).Data; e.ID != "3" || e.MissedAfter != "" {
+		t.Errorf("result %s says that events after %q were missed", e.ID, e.MissedAfter)
 	}
 }
