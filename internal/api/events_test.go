@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func (n *network) say(answer string) { n.set(0, func(*node) { n.says = answer }) }
@@ -190,6 +191,32 @@ func TestAGapHoldsNoResultBackAndIsTold(t *testing.T) {
 	check(t, err)
 	if got := story(events); !strings.HasPrefix(got, "second accepted, second final") || place.Missed != "" {
 		t.Errorf("it has gone on to %+v, with: %s", place, got)
+	}
+}
+
+// The missing events come while a reader does no more than follow its cursor.
+func TestAReaderThatHasPassedAGapGetsItsEventsWhenTheyCome(t *testing.T) {
+	known.Bug(t, "ST-29")
+	n := newNetwork(t)
+	n.runUntil(n.ask("first"), certificate.Final)
+	second := n.ask("second")
+	n.runUntil(second, certificate.Accepted)
+	n.set(0, func(v *node) { v.lacking = v.hall.Now().Height })
+	n.runUntil(second, certificate.Final)
+
+	var page api.EventList
+	var events []client.Event
+	read := func() {
+		_, text := n.curl(0, "GET /v1/events/page?after="+page.Next, "")
+		page = api.EventList{}
+		check(t, json.Unmarshal([]byte(text), &page))
+		events = append(events, page.Events...)
+	}
+	read()
+	n.set(0, func(v *node) { v.lacking = 0 })
+	read()
+	if len(events) != 4 {
+		t.Errorf("it has had %d events of two acceptances and two results", len(events))
 	}
 }
 

@@ -45,3 +45,8 @@ A third review found that the SDKs passed on whatever a node put in the field. A
 They now put the reader's last result there, and Go's `Stream` drops the field. `TestALiarCannotChooseWhereAReaderReadsAgain`, in `client`, and its like in the other two SDKs fail without that.
 `tallyhall events` still passed a gap in silence, unless it printed JSON. And a webhook that takes only results was told to replay, though it had missed nothing.
 Both are mended, with a step in `TestAGapHoldsNoResultBackAndIsTold` and with `TestAHookThatTakesOnlyResultsHasMissedNothing`.
+
+## Left
+
+A reader who only follows its cursor never gets the events of a gap that it has passed, though promises A22 and A23 say that it does. `TestAReaderThatHasPassedAGapGetsItsEventsWhenTheyCome`, in `internal/api`, is marked for that.
+A cursor is a place in one order, so the reader must either wait at the gap or pass it. Waiting was built and undone, as told above: one liar, or the loss of every copy, makes it endless, and results wait too.
