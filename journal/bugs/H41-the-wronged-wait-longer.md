@@ -1,13 +1,13 @@
 # H41: at 400 validators, `wronged` misses its limit on the wait
 
-**How it shows.** The p99 wait was 42.5, 41.0 and 38.8 s on three seeds, where the limit is 40 s. Before the fixes of this series it was 33 to 36 s. The limits on wrong and stopped claims are kept.
+**How it shows.** The p99 wait was 42.5, 41.0 and 38.8 s on seeds 8101, 8201 and 8202, where the limit is 40 s. On later rules they gave 37.4, 40.2 and 38.0 s, so 8201 still misses it, narrowly. Before the fixes of this series it was 33 to 36 s. The limits on wrong and stopped claims are kept.
 
-**Cause.** On seed 8101, the slowest 1% spend 21 s behind other claims on their policy. Those claims had a wrong "no" from five liars, the claimant's appeal, and two by the payer. Each of those appeals
+**Cause.** On seed 8101, the slowest 1% spent 21 s behind other claims on their policy. Those claims had a wrong "no" from five liars, the claimant's appeal, and two by the payer. Each of those appeals
 needs a sure count, larger than the one before, and sure counts have grown with the [shares of the risk](H11-risk-spent-again.md). Claims with two true answers, which are [read five times](V5-correction-not-read-again.md), are among the slowest too.
 
 **What was tried.** Smaller sure counts would give up promise 6. [Two readings in place of five](../counting-afresh.md#the-wait-in-wronged) win about a second among 100, 200 and 280, and lose clear claims.
 We also built a rule that reads no more once seven seats in eight have answered as they did the time before. It lost no clear claim in `corrections` among 40, on two seeds. Among 280 it won about a second and a tenth of the seats.
-That is under half of what seed 8101 lacks, so it was not kept. It was not run at 400.
+That is under half of what seed 8101 lacked, so it was not kept. It was not run at 400.
 
 **Test.** `TestTheWrongedWaitNoLongerThanTheirLimit` runs seed 8101, and is expected to fail. On later rules it passed twice, which is no error, the second time with 37.4 s.
 That run took 280 s on a crowded machine, 650 s of processor time, and 9.8 GiB under its soft limit of 10. With no limit it had taken 140 s and 14.9 GB.

@@ -13,6 +13,6 @@ So it only makes the loss rarer. It also changed 23 of the hall's stories and fa
 **Left.** No number of proposers is sure, short of one more than the liars. Among 400 that is 134 blocks after every window, or about 50 s at the simulator's pace.
 The kernel cannot go by when an appeal was sent, since it learns of one only from a block, and an answer that is final must stay so. A whole cure needs a log whose voters refuse a block that leaves out an appeal, and ours has no such rule.
 
-A party can lower its risk by appealing early, and a template by a longer `window`. A claim that was wrongly denied can be made again, but a payer's lost appeal cannot.
+A party can lower its risk by appealing early, and a template by a longer `appeal_window`. A claim that was wrongly denied can be made again, but a payer's lost appeal cannot.
 
 **Tests.** `TestCensorsAtTheEndOfAWindowKeepNoAppealOut` shows it, and is expected to fail. `TestCensorsOnlyDelayAnAppealWhileItsWindowLasts` is its control.
