@@ -647,6 +647,27 @@ func TestAReadingThatAPauseSpoiledDoesNotUseUpTheSecond(t *testing.T) {
 	}
 }
 
+// One honest seat misses the first reading, and is the only one to see a correction in the second. In a third, all would.
+func TestOneSeatThatSeesACorrectionDoesNotEndTheClaim(t *testing.T) {
+	t.Parallel()
+	const late = 6
+	c, hearings := newCrowd(t, 7, noBench), map[record.HearingID]bool{}
+	c.mind = func(d kernel.Duty) conduct {
+		switch hearings[d.Hearing] = true; {
+		case c.lies(d.To):
+			return reads(190)
+		case len(hearings) == 1 && d.To == late:
+			return conduct{answer: "silent"}
+		case len(hearings) == 1 || len(hearings) == 2 && d.To != late:
+			return reads(30)
+		}
+		return reads(60)
+	}
+	if q := c.end(c.ask("over-48", "kessa")); !paid(q) {
+		t.Errorf("after %d readings it is %s", len(q.Rounds), tellOf(q))
+	}
+}
+
 // With a predicate, the median tries only 16 answers. Liars who fill those cost seats, and not the claim. This passes.
 func TestLiarsWhoFillTheMediansTriesCostOnlySeats(t *testing.T) {
 	l := newLedgerHall(t, 100, func(cfg *hall.Config) { cfg.Steering.BenchShare = 0 })

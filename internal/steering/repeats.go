@@ -73,7 +73,8 @@ const (
 
 // deservesAnother reports whether a count that is about to fail should be read again instead. A correction need leave
 // no sign, since each seat's own sites may be in step. So a divided count has a second reading, and one whose seats agree on what
-// is owed, and differ only on the facts, has more. One that a fault drew out, or whose pages keep moving, may use every round.
+// is owed, and differ only on the facts, has more. So has one in which any seat found something new, since a third of
+// liars leave none to spare. One that a fault drew out, or whose pages keep moving, may use every round.
 func (s *Steering) deservesAnother(h *kernel.Hearing, p *plan, q *kernel.Question) bool {
 	switch t := q.Tally(); {
 	case !s.hasRound(h, p, q) || s.settings.Repeats == 0 || t.Upholds || !s.hasTimeToRepeat(h, p, q) || s.conflictsForGood(q) && s.trend(q).Witnessed:
@@ -85,7 +86,8 @@ func (s *Steering) deservesAnother(h *kernel.Hearing, p *plan, q *kernel.Questio
 	case s.dividedByFault(h, p, t): // Once nothing new comes of it, no reading is begun that the end of the patience may cut short.
 		return q.Repeats() < s.settings.Repeats || s.trend(q).New > 0 || s.now.Clock+2*(s.now.Clock-h.Called().Clock) < q.Deadline()
 	default:
-		return q.Repeats() < s.settings.Repeats && t.SameRuling >= ballot.Strictness{TwoThirds: true}.Floor(t.Revealed) || s.trend(q).Moving()
+		mayAgree := t.SameRuling >= ballot.Strictness{TwoThirds: true}.Floor(t.Revealed) || s.trend(q).New > 0
+		return q.Repeats() < s.settings.Repeats && mayAgree || s.trend(q).Moving()
 	}
 }
 
