@@ -175,3 +175,16 @@ Four more have a new refusal or wait, which their guides give as a fix's cost: a
 
 **The network that showed X13 was run again** at 7f400de, after its fix and X3's (19 validators, seed 194698). `R17` held in all 16,977 cases. `P8.link` broke 13 times of 43, all by E4, and nothing else but the waived row.
 So were those of X14 and X15 (7 validators, seeds 194700 and 194697), on a draft of their fixes. Each broke only `P8.link`, by E4: 14 times of 45, and 10 of 41. The second had one disagreement where it had 12, and that was in an appeal.
+
+## Seed 773401452, at 2d04504
+
+A seventh independent review made the first default run since requests were applied a block later, and appeals waited their whole patience. It had 147,981 claims acknowledged, 8,857 appeals and 169 faults.
+Other work shared the 32 cores, and the load was seen at 39 to 174. **It failed,** by E4 alone. No result changed, came out of order or was paid twice. Every plan struck, `P8.uncited` had no case, and the checker needed no change.
+
+| row | broken | bug | what the record shows |
+|---|---|---|---|
+| `P8.link` | 77 of 262 | E4 | Each is the trial "link article down past patience". The links were down until the last appeal was decided, no round cited them, and each appeal was lost after more than its whole patience |
+| `A27.ended` | 21 of 1,245 | waived | In one no fault was under way: a node serves an ended question without making sure that it is not behind |
+
+`R17` held in all 143,566 cases. No row forbids a disagreement on a story that changed meanwhile, and there were 19. Seventeen are [X16](bugs/X16-one-seat-sees-a-correction.md), which is new, and fixed. Its page has the other two.
+That commit still had the door of [V31](bugs/V31-clients-went-ahead-of-the-log.md), which was undone afterward, and other fixes came after it.
