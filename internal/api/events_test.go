@@ -207,10 +207,11 @@ func TestAReaderThatHasPassedAGapGetsItsEventsWhenTheyCome(t *testing.T) {
 	var page api.EventList
 	var events []client.Event
 	read := func() {
-		_, text := n.curl(0, "GET /v1/events/page?after="+page.Next, "")
-		page = api.EventList{}
-		check(t, json.Unmarshal([]byte(text), &page))
-		events = append(events, page.Events...)
+		for page.More = true; page.More; events = append(events, page.Events...) {
+			_, text := n.curl(0, "GET /v1/events/page?after="+page.Next, "")
+			page = api.EventList{}
+			check(t, json.Unmarshal([]byte(text), &page))
+		}
 	}
 	read()
 	n.set(0, func(v *node) { v.lacking = 0 })
