@@ -188,3 +188,6 @@ Other work shared the 32 cores, and the load was seen at 39 to 174. **It failed,
 
 `R17` held in all 143,566 cases. No row forbids a disagreement on a story that changed meanwhile, and there were 19. Seventeen are [X16](bugs/X16-one-seat-sees-a-correction.md), which is new, and fixed. Its page has the other two.
 That commit still had the door of [V31](bugs/V31-clients-went-ahead-of-the-log.md), which was undone afterward, and other fixes came after it.
+
+**The network that showed X16 was run again** with its fix (7 validators, seed 773401454), while the machine's load fell to 6. Of 33,160 claims none ended in a disagreement, where 17 had. `P8.link` broke 12 times of 41, all by E4, and nothing else but the waived row.
+The first run's machine was far busier, so the fix need not be the whole reason.
