@@ -48,7 +48,7 @@ type Question struct {
 	Ranges   json.RawMessage `json:"ranges,omitempty" doc:"With the answer: for each of its numbers, the min and the max among the validators who agreed."`
 	Note     string          `json:"note,omitempty" doc:"Codes for why the sum differs from what the answer alone suggests, such as already_paid or paid_arrears, joined by commas. After more_owed or not_replayed, asking again may bring more."`
 	Award    int64           `json:"award" doc:"What the answer is worth."`
-	Paid     int64           `json:"paid" doc:"What settling paid of the award; 0 until final."`
+	Paid     int64           `json:"paid" doc:"What settling paid of the award, with any arrears if the note says paid_arrears; 0 until final."`
 	Tokens   Tokens          `json:"tokens" doc:"What its finished rounds cost, by their seats' reports. Of questions that share a hearing, the first to be decided shows its cost."`
 
 	Disputed        bool      `json:"disputed" doc:"The answer is under appeal."`

@@ -226,8 +226,8 @@ func (b *Books) worth(c Contract, template *Template, ask *Ask, w *Watch) (p pro
 		return p
 	}
 	p.award, p.due = ruling.Award, earlier.owes(p.incident, ruling.Award) > 0
-	if period := c.period(ruling.Terms); period.Arrears > 0 || period.Behind {
-		p.due = p.due || earlier.roomFor(ruling.Award) > 0
+	if _, behind := c.periodBehind(); behind || *c.arrears() > 0 {
+		p.due = true
 	}
 	if p.incident.Sole && !p.due {
 		p.due = c.changesState(asCase, ruling, answer)

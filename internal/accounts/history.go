@@ -40,8 +40,8 @@ type Revision struct {
 	// An amendment that has a state also keeps its own outcomes, as does a period that is behind; see replay.go.
 	Earned  int64         // by them
 	Replay  time.Duration // the price of settling them again
-	Arrears int64         // that the period which it starts has earned, and no result has yet had room for
-	Behind  bool          // that period has a [rerun] to finish
+	Arrears int64         // in the first: what the policy has earned, and no result has yet had room for
+	Behind  bool          // the period which it starts has a [rerun] to finish
 
 	terms *contract.Terms // its Params, once they have been parsed; no part of what is stored
 }

@@ -20,7 +20,7 @@ type event struct {
 	Anchor      int64
 	First, Last int64    // the beginnings that have been settled
 	Award       int64    // the highest so far
-	Paid        int64    // by its results, which is never more
+	Paid        int64    // of that, by its results
 	Edges       [2]int64 // what was due to beginnings within the tolerance of each end of its hours
 
 	// Its anchor, first and last again, had each beginning been as early as its doubt allows, and as late.

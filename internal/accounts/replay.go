@@ -121,8 +121,8 @@ func rerunOf(contract string, period int) []byte {
 }
 
 // fallBehind notes that a tab, in some state, is to have an outcome for which later ones have not been settled
-// again. One that is due nothing lets a rerun go on, since a payer can have any number of those.
-func (b *Books) fallBehind(c *Contract, tab int, state []byte, due int64) {
+// again. One that is paid nothing lets a rerun go on, since a payer can have any number of those.
+func (b *Books) fallBehind(c *Contract, tab int, state []byte, paid int64) {
 	key, r := rerunOf(c.ID, c.tabs(tab)[0]), &c.History[tab]
 	run := &rerun{Start: replayed{Tab: tab, Done: r.Replay, State: state, Earned: r.Earned}}
 	if c.period(tab).Behind {
@@ -130,7 +130,7 @@ func (b *Books) fallBehind(c *Contract, tab int, state []byte, due int64) {
 			run = earlier
 		}
 	}
-	if due > 0 {
+	if paid > 0 {
 		run.Tabs = nil
 	}
 	c.period(tab).Behind, run.Again = true, len(run.Tabs) > 0
@@ -194,8 +194,7 @@ func (c *Contract) adopt(tabs []replayed) {
 	for _, t := range tabs {
 		c.History[t.Tab].State, c.History[t.Tab].Earned = t.State, t.Earned
 	}
-	period := c.period(tabs[0].Tab)
-	period.Arrears = plus(period.Arrears, gain)
+	*c.arrears() = plus(*c.arrears(), gain)
 }
 
 // plus adds two amounts, and stops at the ends of their range.

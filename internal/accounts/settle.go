@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"math"
 	"strings"
 	"time"
 
@@ -13,8 +14,8 @@ const (
 	NoteAlreadyPaid = "already_paid"    // its incident has had as much before
 	NoteDifference  = "paid_difference" // its incident has had a smaller award before
 	NoteArrears     = "paid_arrears"    // it brings what an earlier result had no room for
-	NoteMoreOwed    = "more_owed"       // it has no room for all that its period is owed
-	NoteNotReplayed = "not_replayed"    // its period has outcomes that are yet to be settled again, so more may be owed
+	NoteMoreOwed    = "more_owed"       // it has no room for all that its policy owes
+	NoteNotReplayed = "not_replayed"    // its policy has outcomes that are yet to be settled again, so more may be owed
 )
 
 // Case rebuilds a question's case exactly as it was when it was asked.
@@ -142,29 +143,38 @@ func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 			settled.note(NoteDifference)
 		}
 	}
-	period := c.period(ruling.Terms)
-	before := period.Arrears
-	settled.balance(&period.Arrears, earlier.roomFor(ruling.Award))
-	if period.Behind {
+	before, room := *c.arrears(), ruling.Award
+	if due > 0 { // Otherwise nothing that it pays is its incident's.
+		room = earlier.roomFor(ruling.Award)
+	}
+	if plus(settled.Paid, before) > room && ask.Case.MayExceedAward(ruling) {
+		room = math.MaxInt64
+	}
+	settled.balance(c.arrears(), ruling.Award, room)
+	_, behind := c.periodBehind()
+	if behind {
 		settled.note(NoteNotReplayed)
 	}
-	if changed || period.Arrears != before {
+	if changed || *c.arrears() != before {
 		b.store(c)
 	}
-	if period.Arrears > before || period.Behind { // A watch's finding may have room for what is owed.
+	if *c.arrears() > before || behind { // A claim on a watch's finding can bring what is owed.
 		b.reconsider(c, b.Now.Unix)
 	}
 	if once {
-		b.noteAward(c.ID, earlier, incident, ruling.Award, settled.Paid)
+		b.noteAward(c.ID, earlier, incident, ruling.Award, min(settled.Paid, earlier.roomFor(ruling.Award)))
 	}
 	return settled, nil
 }
 
-// balance pays what an outcome has earned, and its period's arrears, as far as there is room. The rest is left as arrears.
-func (s *Settlement) balance(arrears *int64, room int64) {
+// arrears are the whole policy's, since a period that has ended may never have another result.
+func (c *Contract) arrears() *int64 { return &c.History[0].Arrears }
+
+// balance pays what an outcome has earned, and its policy's arrears, as far as there is room. The rest is left as arrears.
+func (s *Settlement) balance(arrears *int64, award, room int64) {
 	owed := plus(s.Paid, *arrears)
 	paid := min(owed, room)
-	if paid > s.Paid {
+	if paid > min(s.Paid, award) {
 		s.Note = strings.TrimPrefix(s.Note, NoteAlreadyPaid)
 		s.note(NoteArrears)
 	}

@@ -61,8 +61,8 @@ func Verify(q *Question, c Context) error {
 	if err := q.CheckFinal(q.Ended); err != nil {
 		return err
 	}
-	if q.Paid < 0 || q.Paid > q.Outcome().Ruling.Award {
-		return fmt.Errorf("it paid %d of an award of %d", q.Paid, q.Outcome().Ruling.Award)
+	if ruling := q.Outcome().Ruling; q.Paid < 0 || q.Paid > ruling.Award && !c.Case.MayExceedAward(ruling) {
+		return fmt.Errorf("it paid %d of an award of %d", q.Paid, ruling.Award)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -61,8 +62,8 @@ func TestARaisedDeductibleMakesTheOrderOfClaimsMatter(t *testing.T) {
 		paid int64
 		note string
 	}{
-		{20, 0, ""}, {1, 0, ""}, {5, 4000, accounts.NoteMoreOwed}, {5, 0, accounts.NoteAlreadyPaid + "," + accounts.NoteMoreOwed},
-		{20, 2000, accounts.NoteArrears}, {20, 0, accounts.NoteAlreadyPaid}, {1, 0, accounts.NoteAlreadyPaid}, {30, 4000, ""},
+		{20, 0, ""}, {1, 0, ""}, {5, 4000, accounts.NoteMoreOwed}, {5, 2000, accounts.NoteArrears},
+		{5, 0, accounts.NoteAlreadyPaid}, {20, 0, accounts.NoteAlreadyPaid}, {1, 0, accounts.NoteAlreadyPaid}, {30, 4000, ""},
 	} {
 		if q := l.claim("p", ledgerLasted(c.day*ledgerDay, 200)); q.Paid != c.paid || q.Note != c.note {
 			t.Errorf("the closure of day %d is %s, want %d paid and %q", c.day, ledgerTell(q), c.paid, c.note)
@@ -181,7 +182,8 @@ func TestAFranchiseHidesNoRaisedDeductible(t *testing.T) {
 }
 
 // ledgerTotal claims some closures in an order, and any again for as long as more is owed. A seed gives their lengths, and the policy's terms: three
-// closures began under each of three sets, which change(0) to change(2) give. It returns what was paid, of which no closure may have over its award.
+// closures began under each of three sets, which change(0) to change(2) give. It returns what was paid.
+// No result may pay over its award, nor all of them over the awards of the closures so far, and one that is repeated may bring only arrears.
 func ledgerTotal(t *testing.T, template string, seed uint64, change func(*rand.Rand, int) string, order []int) int64 {
 	l, random := newLedgerHall(t, 4), rand.New(rand.NewPCG(seed, 0))
 	l.must("payer", record.Publish, "", template)
@@ -191,15 +193,19 @@ func ledgerTotal(t *testing.T, template string, seed uint64, change func(*rand.R
 		l.must("payer", record.Amend, "p", `{"params":{`+change(random, i+1)+`}}`)
 	}
 	l.skipTo(90 * ledgerDay)
-	hours, had, owed := random.Perm(9), map[int]int64{}, false
+	hours, awarded, owed := random.Perm(9), int64(0), false
 	for n, i := range slices.Concat(order, order) {
 		if n >= len(order) && !owed {
 			break
 		}
 		q := l.claim("p", ledgerLasted(time.Duration(1+10*i)*ledgerDay, 50*(1+hours[i]%3)))
-		had[i], owed = had[i]+q.Paid, strings.Contains(q.Note, accounts.NoteMoreOwed) || strings.Contains(q.Note, accounts.NoteNotReplayed)
-		if had[i] > q.Outcome().Ruling.Award {
-			t.Errorf("seed %d: closure %d has had %d, and is %s", seed, i, had[i], ledgerTell(q))
+		award, repeated := q.Outcome().Ruling.Award, n >= len(order)
+		if !repeated {
+			awarded += award
+		}
+		owed = strings.Contains(q.Note, accounts.NoteMoreOwed) || strings.Contains(q.Note, accounts.NoteNotReplayed)
+		if q.Paid > award || l.paidOn("p") > awarded || repeated && q.Paid > 0 && !strings.Contains(q.Note, accounts.NoteArrears) {
+			t.Errorf("seed %d: %d has been paid of %d, and closure %d is %s", seed, l.paidOn("p"), awarded, i, ledgerTell(q))
 		}
 	}
 	return l.paidOn("p")
@@ -246,8 +252,8 @@ func TestAPayerBuriesARefundUnderClaimsThatAreWorthNothing(t *testing.T) {
 	for range 20 {
 		l.claim("p", ledgerLasted(5*ledgerDay, 1))
 	}
-	if q := l.claim("p", ledgerLasted(ledgerDay, 200)); q.Paid != 3000 {
-		t.Errorf("asked again, it is %s", ledgerTell(q))
+	if q := l.claim("p", ledgerLasted(ledgerDay, 200)); l.paidOn("p") != 3000 {
+		t.Errorf("%d has been paid, and asked again, it is %s", l.paidOn("p"), ledgerTell(q))
 	}
 	for range 40 {
 		l.claim("p", ledgerLasted(ledgerDay, 200))
@@ -317,7 +323,7 @@ func TestAParamThatOnlyTheStateReadsReachesBackward(t *testing.T) {
 
 // In order, these are paid 0, 3,000 and 3,000. The late one's result has room for 4,000, and by then the others' pages have gone.
 func TestArrearsOutlastThePagesOfTheirIncidents(t *testing.T) {
-	known.Bug(t, "M44")
+	t.Parallel()
 	l := ledgerRaised(t)
 	for _, day := range []time.Duration{20, 1, 5, 5, 30} {
 		l.claim("p", ledgerLasted(day*ledgerDay, 200))
@@ -329,7 +335,7 @@ func TestArrearsOutlastThePagesOfTheirIncidents(t *testing.T) {
 
 // The same claims, on a template that pays every answer. Two were still being heard when the deductible was raised.
 func TestArrearsArePaidWhereEveryAnswerPays(t *testing.T) {
-	known.Bug(t, "M44")
+	t.Parallel()
 	l := newLedgerHall(t, 4)
 	l.must("payer", record.Publish, "", strings.Replace(ledgerDeductible, "incident: {began: began, within: 72h}", "pays: every_time", 1))
 	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`)
@@ -344,5 +350,122 @@ func TestArrearsArePaidWhereEveryAnswerPays(t *testing.T) {
 	l.await(second, 5*time.Minute)
 	if l.claim("p", closure); l.paidOn("p") != 10000 {
 		t.Errorf("%d claims were paid %d, want 10000", len(l.final), l.paidOn("p"))
+	}
+}
+
+// The period that owes has ended, and its pages have gone. A claim that finds nothing brings the rest, and only once.
+func TestArrearsOutlastTheirPeriod(t *testing.T) {
+	t.Parallel()
+	l := ledgerRaised(t, fmt.Sprintf(`"cover":{"until":%q}`, ledgerAt(50*ledgerDay)))
+	for _, day := range []time.Duration{20, 1, 5} {
+		l.claim("p", ledgerLasted(day*ledgerDay, 200))
+	}
+	l.must("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q}`, ledgerAt(90*ledgerDay)))
+	l.skipTo(100 * ledgerDay)
+	if q := l.claim("p", ledgerLasted(60*ledgerDay, 1)); q.Paid != 2000 || q.Note != accounts.NoteArrears {
+		t.Errorf("the claim in the next period is %s", ledgerTell(q))
+	}
+	for _, page := range []string{"nothing", ledgerLasted(20*ledgerDay, 200), ledgerLasted(ledgerDay, 200)} {
+		if q := l.claim("p", page); q.Paid != 0 {
+			t.Errorf("asked again, it is %s", ledgerTell(q))
+		}
+	}
+}
+
+// Straight after the late claim, no page can be had any more, so no question becomes final.
+func TestArrearsOutlastEveryPageOfTheirPolicy(t *testing.T) {
+	known.Bug(t, "M44")
+	l := ledgerRaised(t)
+	for _, day := range []time.Duration{20, 1, 5} {
+		l.claim("p", ledgerLasted(day*ledgerDay, 200))
+	}
+	l.pages["gone"] = "no-pages"
+	if q := l.await(l.ask("p", "gone"), 24*time.Hour); l.paidOn("p") != 6000 {
+		t.Errorf("%d was paid, want 6000, and the last claim is %s", l.paidOn("p"), ledgerTell(q))
+	}
+}
+
+// Only a result that is part of no incident, on a policy whose limits were amended, may pay more than its award.
+func TestVerifyAllowsOnlyArrearsBeyondAnAward(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		change string
+		hours  int
+		sound  bool
+	}{{`{"deductible":9000}`, 1, true}, {`{"deductible":9000}`, 200, false}, {`{"payout":2000}`, 1, false}} {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", ledgerDeductible)
+		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`)
+		l.must("payer", record.Amend, "p", `{"params":`+c.change+`}`)
+		l.skipTo(40 * ledgerDay)
+		q := *l.claim("p", ledgerLasted(20*ledgerDay, c.hours))
+		q.Paid = q.Outcome().Ruling.Award + 1
+		if err := certificate.Verify(&q, certificate.Context{Case: l.hall.Case(&q), Roster: l.hall.RosterOf, Seal: sealOf}); (err == nil) != c.sound {
+			t.Errorf("after %s, a closure of %d hours that is paid over its award gets %v", c.change, c.hours, err)
+		}
+	}
+}
+
+func TestAWatchThatFindsNoLossClaimsArrears(t *testing.T) {
+	t.Parallel()
+	l := ledgerRaised(t, insuredWatch)
+	l.pages["latest"] = ledgerLasted(30*ledgerDay, 1)
+	l.pass(time.Minute)
+	for _, day := range []time.Duration{20, 1, 5} {
+		l.claim("p", ledgerLasted(day*ledgerDay, 200))
+	}
+	if l.pass(5 * time.Minute); l.paidOn("p") != 6000 || len(l.final) != 4 {
+		t.Errorf("%d claims were paid %d, want 4 and 6000", len(l.final), l.paidOn("p"))
+	}
+}
+
+// Some claims award nothing, and may bring arrears at any point. The total is still that of the order of the terms.
+func TestArrearsArePaidOnceInAnyOrder(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		template, order := []string{ledgerDeductible, ledgerEveryTime}[seed%2], rand.New(rand.NewPCG(seed, 1)).Perm(6)[:3+seed%4]
+		total := func(order []int) int64 {
+			l, random := newLedgerHall(t, 4), rand.New(rand.NewPCG(seed, 0))
+			l.must("payer", record.Publish, "", template)
+			l.create("tiered", "p", fmt.Sprintf(`{"threshold":48,"payout":1000,"cover":50000,"deductible":%d}`, 1000*random.IntN(8)))
+			l.skipTo(28 * ledgerDay)
+			l.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"deductible":%d}}`, 8000+1000*random.IntN(8)))
+			l.skipTo(90 * ledgerDay)
+			for _, i := range order {
+				if l.claim("p", ledgerLasted(time.Duration(1+10*i)*ledgerDay, 200)); random.IntN(2) == 0 {
+					l.claim("p", "nothing")
+				}
+			}
+			l.claim("p", "nothing")
+			return l.paidOn("p")
+		}
+		if got, want := total(order), total(slices.Sorted(slices.Values(order))); got != want {
+			t.Errorf("seed %d: in the order %v they were paid %d, and in their own %d", seed, order, got, want)
+		}
+	}
+}
+
+// ledgerEveryTime pays every answer, by the terms under which its closure began.
+var ledgerEveryTime = strings.Replace(ledgerDeductible, "incident: {began", "pays: every_time\nincident: {began", 1)
+
+// The first limit is 1, so once that is used up the payer's claims under it cost it nothing. The late closure meets the deductible,
+// of which later ones bore 5,000. The payer claims it again after each of the holder's questions.
+func TestAPayerRestartsAReplayWhereEveryAnswerPays(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", costlyAward(ledgerEveryTime))
+	l.create("tiered", "p", `{"threshold":48,"payout":2000,"cover":1,"deductible":5000}`)
+	l.skipTo(10 * ledgerDay)
+	l.must("payer", record.Amend, "p", `{"params":{"cover":9000000}}`)
+	l.skipTo(40 * ledgerDay)
+	for range 120 {
+		l.claim("p", ledgerLasted(20*ledgerDay, 200))
+	}
+	for range 20 {
+		l.claim("p", ledgerLasted(ledgerDay, 200))
+		l.claim("p", "nothing")
+	}
+	if want := int64(120*8000 + 1); l.paidOn("p") != want {
+		t.Errorf("%d was paid, want %d, and the last claim is %s", l.paidOn("p"), want, ledgerTell(l.final[len(l.final)-1]))
 	}
 }

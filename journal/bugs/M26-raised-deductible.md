@@ -8,10 +8,10 @@ In order they were paid 0, 3,000 and 3,000. In two other orders they were paid 4
 **What was undone.** An amendment that raised an aggregate deductible was refused, and so was any change of limits if `settle` counted unpaid losses and read the answer, the args or the clock.
 That broke a promise: any param that the subject does not read can be amended. A renewal was no substitute, since it starts the limit again.
 
-**Fix.** Every such amendment is taken. The later outcomes are settled again ([M35](M35-a-refund-cut-short.md)), which shows that 6,000 is due. B's result pays 4,000 and says `more_owed`. The rest is the period's arrears, which come with
-the next result on an incident that has had less than its award. There is such an incident, since all that is owed is part of some award, though a claim on it may no longer be borne out ([M44](M44-arrears-with-no-result.md)). So asking again on C brings 2,000, with the note `paid_arrears`, and a watch asks by itself.
+**Fix.** Every such amendment is taken. The later outcomes are settled again ([M35](M35-a-refund-cut-short.md)), which shows that 6,000 is due. B's result pays 4,000 and says `more_owed`. The rest is the policy's arrears, which come with
+the next result that has room for them ([M44](M44-arrears-with-no-result.md)). So asking again brings 2,000, with the note `paid_arrears`, and a watch asks by itself.
 
 **Tests.** `TestARaisedDeductibleMakesTheOrderOfClaimsMatter` asserted the refusal, and now asserts each payment. `TestAWatchClaimsArrears`. `TestADeductibleComesToTheSameInAnyOrder` raises and lowers it in 60 random histories,
-and holds every incident to its award.
+and holds every result to its award.
 
 **Cost.** It can take one more claim to be paid in full, and a claim that is repeated can then pay something.

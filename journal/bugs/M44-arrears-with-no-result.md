@@ -3,13 +3,20 @@
 **How it showed.** A deductible was raised from 5,000 to 9,000. Four closures were due 10,000 in all, and were paid 8,000. One was claimed late and earned 6,000, but its award was 4,000. By then the pages of the closures
 that had been paid short were gone. Under `pays: every_time` the same happened with every page there, to two claims that were still being heard when the deductible was raised.
 
-**Cause.** Arrears ([M26](M26-raised-deductible.md)) come only with a result in their period that is paid less than its award. That needs a new hearing to bear out an incident which was paid short. Where every answer pays, asking again is a new loss,
-which is paid in full and has no room. A refund that is put off ([M42](M42-late-claims-in-flight.md)) becomes arrears too, so it runs the same risk.
+**Cause.** Arrears ([M26](M26-raised-deductible.md)) came only with a result in their period that was paid less than its award. That needed a new hearing to bear out an incident which was paid short. Where every answer pays, asking again is a new loss,
+which is paid in full and has no room. A refund that is put off ([M42](M42-late-claims-in-flight.md)) becomes arrears too, so it ran the same risk.
 
-**Tests.** `TestArrearsOutlastThePagesOfTheirIncidents` and `TestArrearsArePaidWhereEveryAnswerPays`, in `internal/hall`. Both are expected to fail.
+**Fix.** Arrears belong to the whole policy, and no longer need the incident that was paid short. A result that is part of no incident brings them all: one that awards nothing or finds nothing, or any under `pays: every_time`.
+A repeated claim brings up to its award each time. A watch asks whatever its finding is. Arrears rest on earlier sure counts, so the answer of the result that brings them decides only when they are paid.
 
-**What was tried.** The late result was let pay all that it had earned. `Verify` then refused it: "it paid 6000 of an award of 4000". With that check taken out both tests passed, but incidents were paid more than their awards,
-and `TestADeductibleComesToTheSameInAnyOrder` and `TestAnyTermsComeToTheSameInAnyOrder` failed. It was undone. That check is the only bound on a payment that one result can prove.
+`Verify` and the books share one rule, `Case.MayExceedAward`. A result on an incident still never passes its award, and nor does any on a policy whose limits had not been amended when it was asked.
 
-**Why it is open.** When the earlier results became final they were right, since the late incident might never have been claimed, and they never change. The late one may not pass its award. Any other needs a count that bears it out.
-So one of those promises would have to give way. The results do say `more_owed` or `not_replayed`.
+**Tests.** `TestArrearsOutlastThePagesOfTheirIncidents`, `TestArrearsArePaidWhereEveryAnswerPays`, `TestArrearsOutlastTheirPeriod`, `TestAWatchThatFindsNoLossClaimsArrears`, `TestArrearsArePaidOnceInAnyOrder`
+and `TestVerifyAllowsOnlyArrearsBeyondAnAward`, in `internal/hall`. Three older ones said which result brings the arrears, and now expect them sooner, with the same totals. The random histories held all the results on an incident to its award.
+They now hold each result to its award and the policy to the sum of its awards, and let a repeated claim bring nothing but arrears.
+
+**Cost.** `paid` can be more than `award`, and the results on one incident can add up to more than it, always with the note `paid_arrears`. Where the first is allowed, one record no longer bounds its own payment, and only the seal vouches for it.
+
+**What is left.** Money moves only with a final result. If every page that a policy could ask about is gone straight after the late claim, every question ends undetermined, and the arrears stay unpaid.
+`TestArrearsOutlastEveryPageOfTheirPolicy` shows that, and is expected to fail. Letting the late result pay all that it had earned was tried and undone, since one claim on an incident then passed its award, and `Verify` could bound
+no payment on such a policy. It would not help a refund that is put off either.

@@ -79,6 +79,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M44](M44-arrears-with-no-result.md): what a late claim showed to be owed could stay unpaid for good
 - [M45](M45-limits-that-nobody-paid-for.md): claims under many limits took work that nobody had paid for
 - [M46](M46-a-holder-behind-its-payer.md): a payer keeps its holder waiting behind a question of its own
+- [M47](M47-a-replay-restarted.md): where every answer pays, a payer could restart a replay for ever
 
 ## Policies, watches and the ledger
 

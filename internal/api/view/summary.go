@@ -41,7 +41,11 @@ func Summary(r *client.Record, c *contract.Case, links []string) *client.Summary
 			s.Factors = append(s.Factors, client.Factor(f))
 		}
 		why := reason(r, round.Proposal, attribution(round, c.Template()), s.Factors, c.UnderOlderTerms(answer))
-		s.Why = cmp.Or(inconclusive(r, c, answer), verdict(r, round.Proposal.Award)+": "+why) + "."
+		unsettled := inconclusive(r, c, answer)
+		if unsettled != "" && r.Paid > 0 {
+			unsettled += ". " + verdict(r, 0) + ", which this policy still owed since an earlier incident was claimed late"
+		}
+		s.Why = cmp.Or(unsettled, verdict(r, round.Proposal.Award)+": "+why) + "."
 	}
 	return s
 }
@@ -76,6 +80,8 @@ func reason(r *client.Record, p *client.Proposal, attribution string, factors []
 	facts, terms := finding(p, factors)
 	report := attribution + " " + facts
 	switch {
+	case noted(accounts.NoteArrears) && !noted(accounts.NoteMoreOwed) && !noted(accounts.NoteNotReplayed):
+		return report + ", and this policy still owed something since an earlier incident was claimed late"
 	case noted(contract.OutsideCover):
 		return report + ", but the incident falls outside this policy’s period of cover"
 	case noted(contract.BeganAfterAsked):
@@ -88,8 +94,6 @@ func reason(r *client.Record, p *client.Proposal, attribution string, factors []
 		return report + ", from which this policy’s rules could not work out an award"
 	case noted(accounts.NoteMoreOwed), noted(accounts.NoteNotReplayed):
 		return report + ", and this policy may owe more, since an earlier incident was claimed late"
-	case noted(accounts.NoteArrears):
-		return report + ", and this policy still owed something since an earlier incident was claimed late"
 	case noted(accounts.NoteAlreadyPaid):
 		return report + ", but this policy has settled that incident already"
 	case noted(accounts.NoteDifference):

@@ -1322,7 +1322,7 @@ export interface components {
             owner: string;
             /**
              * Format: int64
-             * @description What settling paid of the award; 0 until final.
+             * @description What settling paid of the award, with any arrears if the note says paid_arrears; 0 until final.
              */
             paid: number;
             /** @description Why it cannot go on for now. */
@@ -1733,7 +1733,7 @@ export interface components {
             owner: string;
             /**
              * Format: int64
-             * @description What settling paid of the award; 0 until final.
+             * @description What settling paid of the award, with any arrears if the note says paid_arrears; 0 until final.
              */
             paid: number;
             /** @description Why it cannot go on for now. */
