@@ -122,7 +122,8 @@ func rerunOf(contract string, period int) []byte {
 
 // fallBehind notes that a tab, in some state, is to have an outcome for which later ones have not been settled
 // again. One that is paid nothing lets a rerun go on, since a payer can have any number of those.
-func (b *Books) fallBehind(c *Contract, tab int, state []byte, paid int64) {
+// The states that the rerun has already taken past that tab will be adopted, so they are given the outcome.
+func (b *Books) fallBehind(c *Contract, tab int, state []byte, paid int64, give func(states []*[]byte)) {
 	key, r := rerunOf(c.ID, c.tabs(tab)[0]), &c.History[tab]
 	run := &rerun{Start: replayed{Tab: tab, Done: r.Replay, State: state, Earned: r.Earned}}
 	if c.period(tab).Behind {
@@ -133,8 +134,19 @@ func (b *Books) fallBehind(c *Contract, tab int, state []byte, paid int64) {
 	if paid > 0 {
 		run.Tabs = nil
 	}
+	give(run.past(tab))
 	c.period(tab).Behind, run.Again = true, len(run.Tabs) > 0
 	b.put(key, run)
+}
+
+// past returns the states that should have a tab's next outcome, if the rerun will not come to it by itself.
+func (r *rerun) past(tab int) (states []*[]byte) {
+	for i := range r.Tabs {
+		if r.Tabs[i].Tab >= tab && r.Tabs[len(r.Tabs)-1].Tab > tab {
+			states = append(states, &r.Tabs[i].State)
+		}
+	}
+	return states
 }
 
 // periodBehind returns the first revision of a period that has a rerun. Several take turns.

@@ -147,7 +147,7 @@ func (b *Books) earn(c *Contract, ask *Ask, ruling contract.Ruling, answer contr
 			return s, false, err
 		}
 		if matters && tabs[0].InOrder == nil {
-			b.fallBehind(c, holders[0], tabs[0].State, paid)
+			b.fallBehind(c, holders[0], tabs[0].State, paid, func(states []*[]byte) { ask.Case.SettleUnpaid(ruling, answer, due, states) })
 			changed = true
 		}
 	}

@@ -60,12 +60,7 @@ func (c *Case) Settle(state []byte, a Answer, award int64) (next []byte, paid in
 // tab's Gain if that is more. Only a Gain can exceed the award. An answer that is inconclusive or not covered earns and changes nothing.
 func (c *Case) SettleTabs(ruling Ruling, a Answer, award int64, tabs []Tab) (next []Tab, paid int64, err error) {
 	t := c.template
-	var reading *object
-	if ruling.Notes(EarlierTerms) {
-		_, reading, _ = c.ruleEarlier(ruling.Terms, a) // the ruling has noted any failure
-	} else {
-		_, reading, err = c.rule(a)
-	}
+	reading, err := c.readingOf(ruling, a)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -100,6 +95,34 @@ func (c *Case) SettleTabs(ruling Ruling, a Answer, award int64, tabs []Tab) (nex
 		}
 	}
 	return next, paid, nil
+}
+
+// readingOf returns an answer as settle sees it, or nil if it settles nothing.
+func (c *Case) readingOf(ruling Ruling, a Answer) (reading *object, err error) {
+	if ruling.Notes(EarlierTerms) {
+		_, reading, _ = c.ruleEarlier(ruling.Terms, a) // the ruling has noted any failure
+	} else {
+		_, reading, err = c.rule(a)
+	}
+	return reading, err
+}
+
+// SettleUnpaid applies an outcome that has been paid nothing to some more states, in place. One that cannot take it stays as it is.
+func (c *Case) SettleUnpaid(ruling Ruling, a Answer, award int64, states []*[]byte) {
+	if len(states) == 0 {
+		return
+	}
+	reading, err := c.readingOf(ruling, a)
+	if err != nil || reading == nil {
+		return
+	}
+	for _, state := range states {
+		s := scope{question: c, answer: reading, award: types.Int(award)}
+		s.state, _ = decode(c.template.state, *state, MaxState) // the books wrote it
+		if next, err := advance(s.state, c.template.update, s.under(c.Terms(ruling.Terms), 0)); err == nil {
+			*state = next
+		}
+	}
 }
 
 // Carry returns a state with the changes that led from one other state to another. If those do not fit, it returns the last.

@@ -184,6 +184,7 @@ func TestAFranchiseHidesNoRaisedDeductible(t *testing.T) {
 // ledgerTotal claims some closures in an order, and any again for as long as more is owed. A seed gives their lengths, and the policy's terms: three
 // closures began under each of three sets, which change(0) to change(2) give. It returns what was paid.
 // No result may pay over its award, nor all of them over the awards of the closures so far, and one that is repeated may bring only arrears.
+// It must bring all that it has room for, and once nothing more is owed, no claim may bring anything.
 func ledgerTotal(t *testing.T, template string, seed uint64, change func(*rand.Rand, int) string, order []int) int64 {
 	l, random := newLedgerHall(t, 4), rand.New(rand.NewPCG(seed, 0))
 	l.must("payer", record.Publish, "", template)
@@ -207,8 +208,18 @@ func ledgerTotal(t *testing.T, template string, seed uint64, change func(*rand.R
 		if q.Paid > award || l.paidOn("p") > awarded || repeated && q.Paid > 0 && !strings.Contains(q.Note, accounts.NoteArrears) {
 			t.Errorf("seed %d: %d has been paid of %d, and closure %d is %s", seed, l.paidOn("p"), awarded, i, ledgerTell(q))
 		}
+		if strings.Contains(q.Note, accounts.NoteMoreOwed) && q.Paid != award {
+			t.Errorf("seed %d: closure %d had room for more, and is %s", seed, i, ledgerTell(q))
+		}
 	}
-	return l.paidOn("p")
+	total := l.paidOn("p")
+	for _, i := range order {
+		l.claim("p", ledgerLasted(time.Duration(1+10*i)*ledgerDay, 50*(1+hours[i]%3)))
+	}
+	if l.claim("p", "nothing"); owed || l.paidOn("p") != total {
+		t.Errorf("seed %d: %d was paid, and %d once all were claimed again; more was said to be owed: %v", seed, total, l.paidOn("p"), owed)
+	}
+	return total
 }
 
 // Whatever becomes of a deductible, some closures come to the same in any order.
@@ -467,5 +478,74 @@ func TestAPayerRestartsAReplayWhereEveryAnswerPays(t *testing.T) {
 	}
 	if want := int64(120*8000 + 1); l.paidOn("p") != want {
 		t.Errorf("%d was paid, want %d, and the last claim is %s", l.paidOn("p"), want, ledgerTell(l.final[len(l.final)-1]))
+	}
+}
+
+// Only so many claims are covered, paid or not. The last two are late, and one comes when the replay for the other is under way.
+func TestAReplayForgetsNoClaimThatCameMeanwhile(t *testing.T) {
+	t.Parallel()
+	const covered = 60
+	for _, hours := range []int{1, 200} {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", strings.NewReplacer("state: {losses: {", "state: {claims: {type: int, initial: 0}, losses: {",
+			"state: {losses: state", "state: {claims: state.claims + 1, losses: state",
+			"math.least(math.greatest(award -", fmt.Sprintf("math.least(math.greatest(award * int(math.least(math.greatest(%d - state.claims, 0), 1)) -", covered+2)).Replace(costlyAward(ledgerEveryTime)))
+		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":9000000,"deductible":50000}`)
+		l.skipTo(10 * ledgerDay)
+		l.must("payer", record.Amend, "p", `{"params":{"deductible":0}}`)
+		l.skipTo(40 * ledgerDay)
+		for range covered {
+			l.claim("p", ledgerLasted(20*ledgerDay, 200))
+		}
+		for range 2 {
+			if q := l.claim("p", ledgerLasted(ledgerDay, hours)); q.Note != accounts.NoteNotReplayed {
+				t.Fatalf("a late claim is %s", ledgerTell(q))
+			}
+		}
+		for range 20 {
+			l.claim("p", ledgerLasted(20*ledgerDay, 200))
+		}
+		if last := l.final[len(l.final)-1]; l.paidOn("p") != covered*4000 || last.Note != "" {
+			t.Errorf("after late claims of %d hours, %d was paid, want %d, and the last is %s", hours, l.paidOn("p"), covered*4000, ledgerTell(last))
+		}
+	}
+}
+
+// Late claims come while replays are put off, under three deductibles, with claims that find nothing among them.
+func TestReplaysThatArePutOffComeToTheSameInAnyOrder(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		template := []string{ledgerEveryTime, strings.Replace(ledgerEveryTime, "state.losses + award", "state.losses + award - paid", 1)}[seed%2]
+		random := rand.New(rand.NewPCG(seed, 0))
+		cover := 0
+		terms := func() string { // A limit never falls, since what was paid is not taken back.
+			cover += 40000 * random.IntN(5)
+			return fmt.Sprintf(`"cover":%d,"deductible":%d`, 1+cover, 3000*random.IntN(30))
+		}
+		first, second, third := terms(), terms(), terms()
+		days := slices.Repeat([]time.Duration{25}, 50)
+		for range 30 {
+			days = append(days, time.Duration(5+10*random.IntN(3)))
+		}
+		total := func(days []time.Duration) int64 {
+			l := newLedgerHall(t, 4)
+			l.must("payer", record.Publish, "", costlyAward(template))
+			l.create("tiered", "p", `{"threshold":48,"payout":1000,`+first+`}`)
+			for i, params := range []string{second, third} {
+				l.skipTo(time.Duration(10+10*i) * ledgerDay)
+				l.must("payer", record.Amend, "p", `{"params":{`+params+`}}`)
+			}
+			l.skipTo(40 * ledgerDay)
+			for _, day := range days {
+				l.claim("p", ledgerLasted(day*ledgerDay, 200))
+			}
+			for range 30 {
+				l.claim("p", "nothing")
+			}
+			return l.paidOn("p")
+		}
+		if got, want := total(days), total(slices.Sorted(slices.Values(days))); got != want {
+			t.Errorf("seed %d: they were paid %d, and in order %d, under %s, %s and %s", seed, got, want, first, second, third)
+		}
 	}
 }

@@ -13,9 +13,10 @@ A repeated claim brings up to its award each time. A watch asks whatever its fin
 
 **Tests.** `TestArrearsOutlastThePagesOfTheirIncidents`, `TestArrearsArePaidWhereEveryAnswerPays`, `TestArrearsOutlastTheirPeriod`, `TestAWatchThatFindsNoLossClaimsArrears`, `TestArrearsArePaidOnceInAnyOrder`
 and `TestVerifyAllowsOnlyArrearsBeyondAnAward`, in `internal/hall`. Three older ones said which result brings the arrears, and now expect them sooner, with the same totals. The random histories held all the results on an incident to its award.
-They now hold each result to its award and the policy to the sum of its awards, and let a repeated claim bring nothing but arrears.
+They now hold each result to its award and the policy to the sum of its awards, and let a repeated claim bring nothing but arrears. Once nothing is said to be owed, every claim is made again, and must bring nothing.
 
 **Cost.** `paid` can be more than `award`, and the results on one incident can add up to more than it, always with the note `paid_arrears`. Where the first is allowed, one record no longer bounds its own payment, and only the seal vouches for it.
+Promises L7 and R5 then hold for each sum, but not for the result that brings it: that may be a repeat of an incident which was paid in full, or have only an ordinary count. The outside check amends no limit, so it never sees arrears.
 
 **What is left.** Money moves only with a final result. If every page that a policy could ask about is gone straight after the late claim, every question ends undetermined, and the arrears stay unpaid.
 `TestArrearsOutlastEveryPageOfTheirPolicy` shows that, and is expected to fail. Letting the late result pay all that it had earned was tried and undone, since one claim on an incident then passed its award, and `Verify` could bound

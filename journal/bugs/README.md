@@ -80,6 +80,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M45](M45-limits-that-nobody-paid-for.md): claims under many limits took work that nobody had paid for
 - [M46](M46-a-holder-behind-its-payer.md): a payer keeps its holder waiting behind a question of its own
 - [M47](M47-a-replay-restarted.md): where every answer pays, a payer could restart a replay for ever
+- [M48](M48-a-claim-that-a-replay-forgot.md): a replay that was put off forgot a claim that came meanwhile, and a policy paid too much
 
 ## Policies, watches and the ledger
 
