@@ -717,3 +717,24 @@ func TestAnAppealOutwaitsSitesThatConflictForAMoment(t *testing.T) {
 		t.Errorf("it is %s", tellOf(q))
 	}
 }
+
+// A correction divides the honest seats. One of them was away for less than the patience, and each takes 15 s to read.
+// Once all had spoken, the count would be read again and pass.
+func TestADividedCountWaitsForTheSeatThatWouldHaveItReadAgain(t *testing.T) {
+	t.Parallel()
+	const late = 5
+	for lie, away := range map[string]time.Duration{"no-pages": time.Minute, "silent": 100 * time.Second, "withhold": 100 * time.Second} {
+		c := newCrowd(t, 7, noBench, func(cfg *hall.Config) { cfg.Patience = 2 * time.Minute })
+		c.slowDown(func(record.Validator) time.Duration { return 15 * time.Second })
+		c.divide(conduct{answer: lie}, reads(60))
+		c.behave(late, conduct{answer: "down"})
+		id := c.ask("over-48", "gale")
+		c.run(10 * time.Second)
+		c.divide(conduct{answer: lie}, reads(70))
+		c.run(away - 10*time.Second)
+		c.behave(late, conduct{})
+		if q := c.end(id); !paid(q) {
+			t.Errorf("when the liars' conduct is %s, after %d readings it is %s", lie, len(q.Rounds), tellOf(q))
+		}
+	}
+}

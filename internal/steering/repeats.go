@@ -46,9 +46,9 @@ func (s *Steering) doesWithoutTheAway(v *survey, q *kernel.Question) bool {
 
 // readsAgainInstead reports whether a count that is about to be given up is divided, and has a reading left.
 // Those who are away could not complete it, so none is kept for their return.
-func (s *Steering) readsAgainInstead(h *kernel.Hearing, p *plan, waiting []*kernel.Question) bool {
+func (s *Steering) readsAgainInstead(h *kernel.Hearing, p *plan, waiting []*kernel.Question, worthWaiting int) bool {
 	t := waiting[0].Tally()
-	divided := t.Revealed >= t.Needs.Top().Bar && t.Revealed > t.Agreed.Len() && !t.Stands
+	divided := t.Revealed+worthWaiting >= t.Needs.Top().Bar && t.Revealed > t.Agreed.Len() && !t.Stands
 	return divided && s.hasTimeToRepeat(h, p, waiting...) && s.deservesAnother(h, p, waiting[0])
 }
 

@@ -69,7 +69,8 @@ func (s *Steering) inQueue(v *survey) bool {
 }
 
 // letsFinish reports whether a hearing that is stuck should be left alone, since seats are still at work on it. To
-// park it or give it up would have them drop that work. Liars can say that they are, so they must be many, or enough to decide.
+// park it or give it up would have them drop that work. Liars can say that they are, so they must be many, or enough
+// to decide the count or to have it read again.
 func (s *Steering) letsFinish(v *survey, p *plan, waiting []*kernel.Question) bool {
 	left := deadline(waiting) - s.now.Clock
 	last := left <= 0 || left <= s.timeToFinish() && v.stopped == 0
@@ -81,7 +82,7 @@ func (s *Steering) letsFinish(v *survey, p *plan, waiting []*kernel.Question) bo
 		working += s.quietlyWorking(v, p, waiting[0], left <= 0)
 	}
 	t := waiting[0].Tally()
-	matter := working > v.stopped || working > 0 && t.Agreed.Len()+working >= t.Needs.Top().Bar
+	matter := working > v.stopped || working > 0 && t.Revealed+working >= t.Needs.Top().Bar
 	since := p.Stuck.Clock
 	for i := range v.Seats() {
 		seat := v.Seat(i)
@@ -155,7 +156,7 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 	}
 	age, until := s.now.Clock-h.Called().Clock, deadline(waiting)
 	switch {
-	case s.startsOver(v, waiting), withheld && s.readsAgainInstead(h, p, waiting):
+	case s.startsOver(v, waiting), withheld && s.readsAgainInstead(h, p, waiting, worthWaiting):
 		s.k.Repeat(h)
 		return false
 	case withheld, s.k.Deserted(h) && waiting[0].CanDoWithout():

@@ -124,6 +124,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [V32](V32-liars-set-the-trend.md): liars could end a claim's readings, or use them up
 - [V33](V33-a-working-seat-was-not-let-finish.md): an honest seat that was at work at the end of the patience was not let finish
 - [V34](V34-an-appeal-meets-a-passing-conflict.md): an appeal that is heard while the sites conflict for a moment overturns a true answer
+- [V36](V36-the-seat-that-earns-a-reading.md): a divided count did not wait for the seat that would have had it read again
 
 ## Evidence
 
