@@ -191,3 +191,15 @@ That commit still had the door of [V31](bugs/V31-clients-went-ahead-of-the-log.m
 
 **The network that showed X16 was run again** with its fix (7 validators, seed 773401454), while the machine's load fell to 6. Of 33,160 claims none ended in a disagreement, where 17 had. `P8.link` broke 12 times of 41, all by E4, and nothing else but the waived row.
 The first run's machine was far busier, so the fix need not be the whole reason.
+
+## Seed 849320322, at cf83853
+
+An eighth independent review made one default run, with 155,694 claims acknowledged, 10,175 appeals and 169 faults. Other work shared the 32 cores, and the load was seen at 21 to 225. **It failed,** by E4 alone.
+No result changed, came out of order or was paid twice. Every plan struck, though two of the three networks with the plan `recover` needed no recovery. `P8.uncited` had no case.
+
+| row | broken | bug | what the record shows |
+|---|---|---|---|
+| `P8.link` | 85 of 275 | E4 | Each is the trial "link article down past patience". No round cited the links, and each appeal was lost after more than its whole patience. In 84 the links were down until the last appeal was decided, and in one until 0.2 s before. The answer that stood was too high in 44, and too low in 41 |
+| `A27.ended` | 30 of 1,195 | waived | Each was during a fault |
+
+`R17` held in all 151,159 cases. Of 466 claims that ended undetermined, 465 were faults that outlasted a patience of 12 s. The other was a disagreement, after five rounds, on a story that kept changing. No row forbids that, and it was not traced.
