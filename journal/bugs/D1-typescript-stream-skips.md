@@ -1,5 +1,7 @@
 # D1: one lying node made the TypeScript stream skip any result
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** A node sent an open question with the members `seq`, `previous` and `owner`. `stream()` yielded it as a result, and moved its cursor to that `seq`.
 One payout was then never delivered, or with a large number none ever again.
 

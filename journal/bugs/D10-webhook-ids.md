@@ -1,5 +1,7 @@
 # D10: a webhook that was used as the guide says paid twice, or never
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** The guide says to drop repeats by `webhook-id`. In an independent review's test, a lying node sent one proved result under three ids, and a payout of 5 was booked as 15.
 Or it first sent an unproved notice under the result's id, and the payout was booked as 0.
 

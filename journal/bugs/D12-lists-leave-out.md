@@ -1,5 +1,7 @@
 # D12: lists of results left payouts out
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** An independent review passed a cursor to an honest node that was a block behind, and the list skipped a payout. A question that was appealed off the shelf while a list was made was in none of its pages.
 
 **Cause.** A list of only ended questions waited for no nonce. Memory was read only before the shelf.

@@ -1,5 +1,7 @@
 # D13: permissions were checked on old state
 
+**Found by** an independent review of the API and the SDKs, and by an independent check of the promises from outside.
+
 Also found as X7.
 
 **How it showed.** In independent reviews, a node that was a little behind gave a revoked token claims and terms from after its revocation, and let it set a webhook.

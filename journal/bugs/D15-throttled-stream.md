@@ -1,5 +1,7 @@
 # D15: one lying node throttled a stream without end, or blinded the events
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** A node that let out one true result every eight seconds kept the client with it, whatever the backlog. In `Events`, one notice with a far id became the cursor at the honest nodes too.
 
 **Cause.** Each event renewed a node's turn, and each event's id moved the cursor, proved or not. So did the id that the first node gave for "now".

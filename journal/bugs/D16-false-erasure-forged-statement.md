@@ -1,5 +1,7 @@
 # D16: one lying node defeated a confirmed erasure, and forged a statement
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** A node said that a question was pending on another of the owner's contracts, and carried the erasure that was then signed. The command exited 0, and the keepers kept the text.
 A node also gave other words as the claimant's, with their own hash, and the SDK took them.
 

@@ -1,5 +1,7 @@
 # D17: a status went backward in search, in the overview and within one client
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** After `final`, an independent review saw `pending` in a search at another honest node, and `accepted` in the overview of the same node.
 
 **Cause.** Search waited for no nonce, and the overview was a copy up to a second old.

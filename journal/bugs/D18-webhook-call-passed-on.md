@@ -1,5 +1,7 @@
 # D18: a lying node turned a call about its own webhook against an honest node's
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** The liar gave another validator's number as its own, and passed on the call that was then signed. Removing the webhook at the liar removed it at the honest node.
 
 **Cause.** The SDKs asked the node itself for the number that they signed.

@@ -1,5 +1,7 @@
 # D19: streams and webhooks skipped events in silence after a snapshot
 
+**Found by** two independent reviews, one of the API and the SDKs and one of storage, and by an independent check of the promises from outside.
+
 Also found as ST-14 and X6.
 
 **How it showed.** In three independent reviews, a node that had been off for longer than `keep_log`, or had lost its disk, answered 200 without the events of that time. One webhook lost 981.

@@ -1,5 +1,7 @@
 # D2: a stranger could exhaust the memory of any node that has TLS
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** An independent review grew a real validator from 86 MB to 4,200 MB in 43 s, from one address and with no credentials.
 
 **Cause.** TLS turned HTTP/2 on, which allows 250 requests to a connection. A webhook's body was awaited before the request was counted, and a reply

@@ -1,5 +1,7 @@
 # D20: with one lying node, Brightwater never booked a payout
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** A claim's result lay behind the books' cursor. A node said `pending` beside the true receipt, so the claim stayed open, no later run mended it, and `pay` never ended.
 
 **Cause.** Brightwater dropped the proved results that it had no claim for, such as a sweep's or a holder's, and relied on one node's reply to get one back.

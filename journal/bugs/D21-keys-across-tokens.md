@@ -1,5 +1,7 @@
 # D21: an idempotency key did not hold across an application's own tokens
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** In an independent review's tests, the same appeal under a rotated key filed a second one, and used up the side's last.
 The same claim from a second token that could only ask got 409, "use a new key".
 

@@ -1,5 +1,7 @@
 # D22: strangers at five addresses could hold all of a node's streams
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** In an independent review's test, an application's own stream then got 503.
 
 **Cause.** Streams were shared by address alone. They need no credentials and never end, so a limit on the rate of requests did not help.

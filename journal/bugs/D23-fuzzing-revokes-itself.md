@@ -1,5 +1,7 @@
 # D23: the fuzzing of the API failed now and then
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** In an independent review, `scripts/check-openapi` failed on seeds 4 and 5. Until its last line it had passed, because every check accepts a 401.
 
 **Cause.** The fuzzer found its own public key in a reply and, once it had added another lasting key, revoked its own.

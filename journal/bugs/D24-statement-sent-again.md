@@ -1,5 +1,7 @@
 # D24: a keeper destroyed a statement that had been sent again
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** In an independent review's test, a first attempt left its text with a keeper and never reached the log. A quarter of an hour later the keeper said "I have it" to the second,
 and its review then destroyed that copy as an orphan, just before the request landed.
 

@@ -1,5 +1,7 @@
 # D25: a keeper with a slow clock dropped a reason that it said it kept
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** In an independent review's test, the keepers' clocks were ten seconds slow. An appeal just after an erasure was acknowledged, and its reason was nowhere.
 
 **Cause.** A text whose request was not yet on the log was dated by the keeper's clock, and that was compared with the log's time of the erasure.

@@ -1,5 +1,7 @@
 # D26: a token could gain a scope, or outlive itself
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** In an independent review's test, a token with only `manage` read private claims by making their policy public. An administrator's token for an hour enrolled an administrator for good.
 
 **Cause.** The rule that a key makes nothing greater than itself was applied only to adding and revoking keys.

@@ -1,5 +1,7 @@
 # D27: any application could put a claim in a holder's lists
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** In two independent reviews, a stranger made a policy that named a holder's public key and had a claim paid on it. That claim was then in the holder's own list.
 
 **Cause.** A holder's lists had every question on a policy that named it, and anyone can name a holder.

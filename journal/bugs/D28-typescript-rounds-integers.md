@@ -1,5 +1,7 @@
 # D28: TypeScript rounded big integers in a proved result
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** The sealed metadata had 9007199254740993, and the SDK gave 9007199254740992. Arguments and answers were read in the same way.
 
 **Cause.** `JSON.parse` makes every number a double.

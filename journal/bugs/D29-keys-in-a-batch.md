@@ -1,5 +1,7 @@
 # D29: a batch took keys that no single request could send
 
+**Found by** an independent review, by reading.
+
 **How it showed.** An independent review saw it by reading. A row with a line break in its key was taken.
 
 **Cause.** A batch's rows skip the schema, so that one bad row costs the others nothing, and only the schema had the rule. API.md says that a row is just what it would be alone, and can be sent again alone.

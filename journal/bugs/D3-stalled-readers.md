@@ -1,5 +1,7 @@
 # D3: a stranger who stopped reading could exhaust a node's memory
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** An independent review asked for `/v1/history?limit=5000` and read nothing. 191 such connections grew a real validator from 165 MB to 4,209 MB.
 
 **Cause.** A page was built whole, bounded by count and not by bytes, and kept until the reader took it. Lists, the CSV and events were alike.

@@ -1,5 +1,7 @@
 # D30: a thief could keep a stolen token from being revoked
 
+**Found by** an attack on the fix of [D8](D8-refused-then-taken.md).
+
 **How it showed.** In an attack on the fix of [D8](D8-refused-then-taken.md), eight signed amendments with bad params left an honest node unheard for that application.
 The hall then passed over all that the node carried for it but new questions and appeals, so a revocation too. A token that can only ask does the same with sweeps, and can do it at every node.
 

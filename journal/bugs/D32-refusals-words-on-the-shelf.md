@@ -1,5 +1,7 @@
 # D32: a refusal put its words on every validator's shelf
 
+**Found by** an attack on the fix of [D8](D8-refused-then-taken.md).
+
 **How it showed.** In an attack on the fix of [D8](D8-refused-then-taken.md), one refused amendment of 30 kB left 120 kB on the shelf, which no limit on an application's bytes counted.
 
 **Cause.** The books remembered the whole refusal, whose words quote the request. Some of those words come from Go's own JSON decoder, so by reading, validators built with different

@@ -1,5 +1,7 @@
 # D33: strangers at several addresses could take all of a node's connections and requests
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** It was left over from [D2](D2-http2-memory.md). With 8,192 strangers' bodies that never came, an application's question got 503.
 Sixteen, from two addresses, took every turn for batches and large bodies.
 

@@ -1,5 +1,7 @@
 # D34: a request that the API's schema refused could still be taken
 
+**Found by** an attack on the fix of [D8](D8-refused-then-taken.md).
+
 **How it showed.** In an attack on the fix of [D8](D8-refused-then-taken.md), signed requests got 422 from a node, and were taken when a validator put them in its own batch.
 The fault was in what was signed, as with `args` of `null`, or beside it, as with an unknown member or a statement of over 2,048 characters. A claimant who then claimed under a new key could be paid twice.
 A row of a batch likewise got 409 for a key that an earlier row had used, even if that one was refused.

@@ -1,5 +1,7 @@
 # D35: policies that got 422 could be made later
 
+**Found by** an attack on the fix of [D8](D8-refused-then-taken.md).
+
 **How it showed.** In an attack on the fix of [D8](D8-refused-then-taken.md), a request for many policies was refused as too costly. Its sender made half of them, and a validator then carried the first request, which made the rest.
 Likewise a policy that had no room for its watch was made once another watch had stopped.
 

@@ -1,5 +1,7 @@
 # D4: totals and the CSV counted a payout twice
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** With over 5,000 questions open, an independent review found 10 totals of 40 wrong on four honest validators.
 
 **Cause.** A question that ended between a page's look at the hall and its look at the archive was shown as final in its place among the open, and again among the ended.

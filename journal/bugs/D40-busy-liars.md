@@ -1,5 +1,7 @@
 # D40: two liars could fail most reads that need witnesses, and most batches
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** With two liars of seven saying 429, `Get`, `Keys` and `Statements` failed although an honest node had answered, and so did `AskAll`. `token revoke NAME` and `app rotate` begin with such a read.
 
 **Cause.** The fixes of D11, D16 and D17 made those reads gather over a third of the nodes, while two nodes still made a 429. The more witnesses a call needed, the surer it was to meet two liars first.

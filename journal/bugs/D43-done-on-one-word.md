@@ -1,5 +1,7 @@
 # D43: one node could say that a sweep was done, or that an epoch had begun
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** `Sweep` and `HandIn` returned the first node's reply. So `contract sweep` could end early with a false count, and `change submit` could print "has begun" for a change that a liar had dropped, such as its own removal.
 
 **Cause.** Neither has a proof, and neither asked for witnesses.

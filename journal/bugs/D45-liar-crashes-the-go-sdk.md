@@ -1,5 +1,7 @@
 # D45: one lying node could crash a program that used the Go SDK
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A node gave a statement's time the zone `+24:00`, and `Statements` panicked. `Keys` compares its replies in the same way.
 
 **Cause.** To compare witnesses, the client writes each reply out again, and took a failure for a bug of its own. Go reads such a time, and refuses to write it.

@@ -1,5 +1,7 @@
 # D46: the last witness chose an open question's deadlines, and the words of a receipt
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A liar who was the last witness of an accepted question could say that it might be appealed for another day, or no longer, or that it had another key. A payer who believed the first would miss its appeal.
 
 **Cause.** Witnesses agreed on seven fields, and the caller got the whole of the last reply. TypeScript also gave back a node's description of a receipt, having checked only its proof.

@@ -1,5 +1,7 @@
 # D47: junk notices could starve `Events`
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** Among 100 nodes, 33 liars each sent 10,000 false notices in their turns. All 67 honest nodes sent the same true one, and the cursor never moved past it. With more notices than fit in a turn, the results behind them were never reached.
 
 **Cause.** The client forgot all witnesses once it held 100,000 notices, which ten liars could bring about before a third of the nodes had been heard.

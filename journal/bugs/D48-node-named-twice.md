@@ -1,5 +1,7 @@
 # D48: a node that was named twice was two witnesses
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** The Go client took the same URL twice as two nodes. Python did so if the two differed in case or in a default port. TypeScript did not.
 
 **Cause.** Go counts witnesses by their place in the list, and Python compared URLs as they were written.

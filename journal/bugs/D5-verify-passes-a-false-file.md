@@ -1,5 +1,7 @@
 # D5: `verify` exited 0 for a file whose `paid` was false
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** For `"paid":9000000,"PAID":100` it checked the 100, while jq, Python and JavaScript read 9,000,000. An undecided question could pass
 as final in the same way, and so could a forged export with any true receipt in it.
 

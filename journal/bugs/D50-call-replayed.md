@@ -1,5 +1,7 @@
 # D50: a validator that is asked in a search can read the statement
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A statement's only keeper was out of reach for a moment, so the reader's node asked the other validators. One of them sent the same message to the keeper, and was shown the words.
 It was no keeper, and had never been sent the text.
 

@@ -1,5 +1,7 @@
 # D51: a refusal under another key made the keepers drop an appeal's reason
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A question's texts had been erased. A second token of the application signed the same appeal too early, and was refused. The first key then sent that appeal.
 The keeper confirmed its reason without storing it, and the log took the appeal. A thief needs a token that may appeal, and to be shown the request beforehand, as by a lying node. A token that may only read cannot do it.
 

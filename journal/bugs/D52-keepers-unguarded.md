@@ -1,5 +1,7 @@
 # D52: a keeper had no guard against a panic, and no bound on its polling
 
+**Found by** reading. The record does not say whose.
+
 **How it showed.** Both were found by reading, and then shown by tests. With rules that panic, one peer's message ended the process. No message is known that makes the real rules panic.
 A node whose texts had all of 400 validators as keepers greeted them 400 times a second, and looked up every owner's keepers as often.
 

@@ -1,5 +1,7 @@
 # D54: the liar who answered last chose a list, and could hang it
 
+**Found by** an attack on the fix of [D17](D17-status-backward.md).
+
 **How it showed.** In an attack on the fix of [D17](D17-status-backward.md), in all three SDKs. A liar who answered after an honest node gave an empty page, and that was the list.
 Liars can always be slow, so among many nodes they could have emptied nearly every list. One who listed an id that no honest node would repeat, such as one in capitals, hung the call until its deadline, as a test showed in Go.
 Nothing but 64 MiB bounded how many invented questions were read again. And if a key was revoked after a page had been read, questions were left out of it with no error.

@@ -1,5 +1,7 @@
 # D55: in TypeScript, a misspelt limit was no limit
 
+**Found by** an attack on the fix of [D34](D34-refused-by-the-schema.md).
+
 **How it showed.** In an attack on the fix of [D34](D34-refused-by-the-schema.md), `createToken` with `expiresAt` for `expires_at` signed and sent a key that never expires. `setCap` with `dayly` signed a request that removes the cap.
 The compiler catches that only in an object that is written out in the call.
 

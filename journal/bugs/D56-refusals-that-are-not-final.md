@@ -1,5 +1,7 @@
 # D56: a signed write that got 400, 401, 402 or 413 could still be taken
 
+**Found by** an attack on the fix of [D34](D34-refused-by-the-schema.md).
+
 **How it showed.** In an attack on the fix of [D34](D34-refused-by-the-schema.md). Promise A32 is that nothing changes after any status from 400 to 422.
 [D8](D8-refused-then-taken.md) and D34 had made that true only of 403, 404, 409 and 422, and the guide had been reworded to say less. A sender who trusted the promise could claim again under a new key, and be paid twice.
 

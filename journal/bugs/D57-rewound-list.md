@@ -1,5 +1,7 @@
 # D57: a liar's cursor had an SDK list a result twice
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A node that was asked first for a page gave a cursor from earlier in the list. Honest nodes then served the same questions again, and all three SDKs yielded them. Whoever added up a list counted them twice.
 
 **Cause.** A cursor is one node's word, and the SDKs did not remember what they had yielded.

@@ -1,5 +1,7 @@
 # D58: a bearer's refusal did not hold for its earlier try, and could outlast its cause
 
+**Found by** an attack on the fix of [D56](D56-refusals-that-are-not-final.md).
+
 **How it showed.** In an attack on the fix of [D56](D56-refusals-that-are-not-final.md). A question under a bearer token got 503 at one node, and was sent again to another, as that reply asks. There it got 402.
 The cap was raised, and a liar carried the signature that the first node had made. A sender who had claimed again under a new key would be paid twice.
 

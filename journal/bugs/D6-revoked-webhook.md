@@ -1,5 +1,7 @@
 # D6: a revoked token's webhook went on receiving every private claim
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** An independent review set a webhook with a token, revoked the token, and was still sent the claims that followed.
 
 **Cause.** A webhook kept only the name of its application.

@@ -1,5 +1,7 @@
 # D7: one lying node lost a statement that was acknowledged
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** A node carried the request, returned its true receipt, and handed the text to nobody. The SDK reported success, and the words were gone.
 
 **Cause.** The receipt proves that the hash is on the log. That the text was kept was one node's word.

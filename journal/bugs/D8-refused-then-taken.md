@@ -1,5 +1,7 @@
 # D8: a request that was refused could be taken later
 
+**Found by** three independent reviews: of the API and the SDKs, of contracts and money, and of the kernel.
+
 Also found as M6 and H13.
 
 **How it showed.** In three independent reviews, whoever had seen a refused request carried it again once things had changed. A revoked key came back, a cancelled policy was renewed,

@@ -1,5 +1,7 @@
 # D9: liars could fake a refusal far more often than once in 6,500 calls
 
+**Found by** an independent review of the API and the SDKs.
+
 **How it showed.** With 13 liars of 40, `Decide` returned 422 or 402 for an acknowledged question in five calls of five, and the other SDKs did the like. Two liars of seven did it with 429.
 Liars with neighbouring numbers had a sound row of a batch refused in 38 calls of 200.
 

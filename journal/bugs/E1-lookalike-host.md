@@ -1,5 +1,7 @@
 # E1: a lookalike host spoke for a trusted site, and was sent its key
 
+**Found by** an independent review of evidence.
+
 **How it showed.** An independent review linked `http://t%C4%B0mes.example/news/x`. Four real validators paid a claimant on its own pages. The same trick got an operator's key, and shut off the true site with one `Retry-After`.
 
 **Cause.** `strings.ToLower` makes a plain i of U+0130. The HTTP client does not, and dials another domain.

@@ -1,5 +1,7 @@
 # E10: a redirect gave a site a second voice, or took another's
 
+**Found by** an independent review of evidence.
+
 **How it showed.** A feed that redirected to its owner's second domain made a quorum alone. Two sites that redirected to posts on honest sites' forums replaced those sites' reports.
 
 **Cause.** A list's site was where its redirects ended, and of two reports that led to one site the later stood.

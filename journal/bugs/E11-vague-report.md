@@ -1,5 +1,7 @@
 # E11: a vague report ended the reading early
 
+**Found by** an independent review of evidence.
+
 **How it showed.** With "more than 24 hours", 53 and 53, a seat that heard the first two voted for an answer worth nothing. With five sites it could pay wrongly.
 
 **Cause.** A bound backs any number within it. It was counted toward the margin over the unread sites, though it would back those too.

@@ -1,5 +1,7 @@
 # E12: entries that were never read counted as silence
 
+**Found by** an independent review of evidence.
+
 **How it showed.** A valid claim got "nothing reported" if three later articles filled `most`, if links had a tracking parameter, or if the feed had a second page or had rolled over. Three older headlines with a preferred word pushed out a correction.
 
 **Cause.** The judge read the few entries that it picked, and took the rest to say nothing.

@@ -1,5 +1,7 @@
 # E13: a fault was kept as the page's copy, and HTML that stopped short was whole
 
+**Found by** an independent review of evidence.
+
 **How it showed.** After one bad reply, a truthful 304 renewed it until the page next changed. HTML with no stated length that ended "came to 5" was read as whole.
 
 **Cause.** A reply was kept before it was parsed, and nothing checked that a page of HTML had ended.

@@ -1,5 +1,7 @@
 # E14: the reader dropped corrections and added readers' posts, and did not say so
 
+**Found by** an independent review of evidence.
+
 **How it showed.** A correction in an aside or a footer was dropped, and so was a body that is streamed in. A long post under `discussion` became the article. A sidebar lent its date, and a comment could make a report a wall.
 
 **Cause.** The reader went by lists of names, took the first date in the markup, and never asked how much it had left out.

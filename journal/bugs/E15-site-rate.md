@@ -1,5 +1,7 @@
 # E15: one application took all of a site's rate
 
+**Found by** an independent review of evidence.
+
 **How it showed.** Beside 200 questions of a stranger's, on the same sites, a hearing that took 65 ms got no vote.
 
 **Cause.** A site's two requests a second went to whoever came first.

@@ -1,5 +1,7 @@
 # E17: a list that hid its articles was taken for silence
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** Two papers had reported 53 hours, and a seat voted "nothing reported", which is a final no after the deadline. Their feeds were empty, or had renamed their items, or led through a counter on another domain, or had rolled over under one old entry that was pinned. Or an index named a sitemap on another domain, or one of pages that are no articles.
 
 **Cause.** Any list that could be parsed, and had one old entry or few entries, was taken to be whole.

@@ -1,5 +1,7 @@
 # E18: a correction was still passed over
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** In each a seat voted for 53 hours, where the sites had come to say 31 or could not be heard.
 
 - A linked notice outranked the primary site's own page, if that gave only its day, or had been corrected since.

@@ -1,5 +1,7 @@
 # E19: data of another form was still taken for no rows
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A drought cover paid on no wet days, where there were four. The data had an error beside an empty list, or gave its numbers as texts or with a unit, or had renamed its XML items.
 
 **Cause.** The checks of E6 asked only whether names were there.

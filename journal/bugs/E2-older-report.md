@@ -1,5 +1,7 @@
 # E2: while a feed was down, an older report spoke for its site
 
+**Found by** an independent review of evidence.
+
 **How it showed.** Two papers had corrected 53 hours to 31, and their feeds were down for 25 s. An appeal read what had been cited, and four real validators paid.
 
 **Cause.** A page that failed had no date, so it was sorted last, and never reached once an older page had reported.

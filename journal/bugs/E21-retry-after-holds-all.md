@@ -1,5 +1,7 @@
 # E21: one application could have a host held for all, for a day
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A stranger named an address at which a site answers 429 with `Retry-After`. No other application could then read any page of that host.
 
 **Cause.** The wait was kept by host alone, and any application can choose an address.

@@ -1,5 +1,7 @@
 # E22: a short feed was taken to be whole
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** Two papers had reported 53 hours, and their feeds kept only the three latest entries. A seat voted "nothing reported", which is a final no after the deadline.
 So it did for a sitemap of the last days' news, with few entries.
 

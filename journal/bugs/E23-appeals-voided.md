@@ -1,5 +1,7 @@
 # E23: an appeal voided an answer, though nothing was against it
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** In three ways, no seat ever voted in an appeal.
 
 - The cited articles had been deleted. But only a report overturns a report.

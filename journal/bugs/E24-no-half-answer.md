@@ -1,5 +1,7 @@
 # E24: a model could not give half an answer
 
+**Found by** reading. The record does not say whose.
+
 **How it showed.** By reading the request. The fix of [E3](E3-unread-correction.md) needs a model to give `null` for what a correction leaves out. The schema forbade that, and the instructions
 asked for "not_reported". A model that is held to the schema could only invent the rest, or let the corrected report stand.
 

@@ -1,5 +1,7 @@
 # E28: an application that a site held failed another's hearing
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A stranger had two sites hold it for a day, and then asked for the same pages as an insurer. The seat gave no vote in the insurer's hearing.
 
 **Cause.** Since [E21](E21-retry-after-holds-all.md) a hold may be on one application. But hearings share a fetch, which was sent in the name of whichever had its turn first.

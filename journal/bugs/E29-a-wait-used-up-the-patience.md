@@ -1,5 +1,7 @@
 # E29: an appeal's wait for a page used up its patience with faults
 
+**Found by** an attack on the fix of [E23](E23-appeals-voided.md).
+
 **How it showed.** In an attack on the fix of [E23](E23-appeals-voided.md). Liars can have an appeal wait a whole patience for a named page that never existed, and any appellant can [with a link](E4-links-down.md).
 Alone that cost only time, on 4 to 100 simulated validators whose liars were silent or away, excused themselves, withheld their reveals or voted wrongly.
 But if a seventh of the validators, or one of four, then stopped for 150 s of a patience of five minutes, a right payout ended undetermined. Its reason said that they had been offline for longer than the patience.

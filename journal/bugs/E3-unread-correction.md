@@ -1,5 +1,7 @@
 # E3: a correction that failed in passing let the corrected report be paid
 
+**Found by** an independent review of evidence.
+
 **How it showed.** The correction came back blank, stopped short, was refused by the provider, or waited too long for a worker. Or the model read it, but it was cut or gave half an answer. Each time the seat voted for the report before it.
 
 **Cause.** The judge told faults that pass from faults that last, and let the older report stand behind the second kind. It cannot tell them apart.

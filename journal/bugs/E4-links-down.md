@@ -1,5 +1,7 @@
 # E4: an appeal did not wait for a link or a cited article that was down
 
+**Found by** an independent review of evidence, and by an independent check of the promises from outside.
+
 **How it showed.** A cited article was corrected in place, or the payer linked a correction, and that page was down for 25 s. The old answer became final and was paid. Two reviews found it; the other called it X1.
 
 **Cause.** An appeal passed over such a page, lest one that hangs void any answer. And a link that failed had no date, so an older article spoke first.

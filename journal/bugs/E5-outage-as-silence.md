@@ -1,5 +1,7 @@
 # E5: a maintenance page or a consent wall was taken for silence
 
+**Found by** an independent review of evidence.
+
 **How it showed.** With a maintenance page in place of the feeds for 25 s, four real validators gave a valid claim a final no. In place of a correction or a primary site, it let other reports decide.
 
 **Cause.** Any HTML was a list, an article that led elsewhere was silent, and a redirect to a 404 was a page that does not exist.

@@ -1,5 +1,7 @@
 # E6: an error, or data of another form, was taken for no rows
 
+**Found by** an independent review of evidence.
+
 **How it showed.** `{"error": "daily quota exceeded"}`, a renamed list or column, and a line of words all matched nothing. A drought cover then paid on no wet days, where there were four.
 
 **Cause.** A selector did not tell a list that is missing from one that is empty.

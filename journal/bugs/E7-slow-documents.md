@@ -1,5 +1,7 @@
 # E7: two documents stopped every selector on a validator
 
+**Found by** an independent review of evidence.
+
 **How it showed.** A CSV header of 7 MB, 199,000 XML comments in a row, or a name of 3 MB each kept a worker for minutes. With two, one application had the whole slow lane.
 
 **Cause.** That work was charged no steps, and an application could hold every worker of a lane.

@@ -1,5 +1,7 @@
 # E8: one application filled a validator's memory with headlines
 
+**Found by** an independent review of evidence.
+
 **How it showed.** Three hearings that were over still held 186 MB, and 512 could have held 32 GB.
 
 **Cause.** A page's text was cut at 32 kB, but not its headline. The judge bounded the hearings and the calls that it keeps by their number alone.

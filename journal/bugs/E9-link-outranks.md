@@ -1,5 +1,7 @@
 # E9: a link outranked the correction
 
+**Found by** an independent review of evidence.
+
 **How it showed.** A linked report beat a correction of the same day, and a linked notice beat a status page that has no date. A link that led from the primary site to a paper hid the primary's own report.
 
 **Cause.** Pages were sorted by their own dates alone, and a tie went to the link.

@@ -1,5 +1,7 @@
 # F1: several tests failed now and then, and two of the causes were in the product
 
+**Found by** an independent review, which ran the tests on a crowded machine.
+
 **How it showed.** An independent review ran the tests under the race detector, many packages at once on three cores.
 
 | test | cause | fix |

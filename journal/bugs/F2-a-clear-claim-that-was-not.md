@@ -1,5 +1,7 @@
 # F2: the lab's own outside check failed now and then, on a claim that it took for clear
 
+**Found by** a failure of the outside check's own test.
+
 **How it showed.** `TestTheChecksPassATrueTranscriptAndCatchEachLie` failed once: a claim on the incident `short-9` ended "the validators disagreed: 2 of the 4". It then passed 48 times, which clears nothing, so we read the votes of 18 runs.
 
 **The cause.** The test was wrong, and the system right. Its world has families of models that find some incidents hard, and always misread those. In 27 of 35 hearings on `short-9`, validator 2 answered, and said 54.75 hours for 9.25.

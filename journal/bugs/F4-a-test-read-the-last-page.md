@@ -1,5 +1,7 @@
 # F4: a test of the explorer could act on the page that it was leaving
 
+**Found by** a failure of a test of the explorer, on a busy machine.
+
 **How it showed.** On a busy machine, the clerk who follows claims to their end once waited in vain for a policy's page.
 
 **The cause.** The test was wrong. It went to a claim, waited for the claim's key to show, and moved the focus to the link to its policy. But the list of claims stays on the screen until the new page has come, and has both the key and such a link.

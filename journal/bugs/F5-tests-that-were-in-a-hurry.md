@@ -1,5 +1,7 @@
 # F5: several tests took for granted what a busy machine does not give
 
+**Found by** running the tests over and over on a busy machine, and by reading.
+
 Each was found by running it over and over at a load of 100 to 500 on 32 cores, or by reading. In each the test was wrong, and what it asserts is as it was.
 
 | test | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # G10: dev ignored --appeal-window on an existing directory
 
+**Found by** an independent review of the commands and their guides.
+
 **How it showed.** `dev --appeal-window 5m` ran with the 5 s of an earlier run, and said nothing.
 
 **The cause.** Only `--validators` was compared with the network that was there.

@@ -1,5 +1,7 @@
 # G11: a refused init left a vault behind
 
+**Found by** an independent review of the commands and their guides.
+
 **How it showed.** After `init --encrypt` was refused over an existing validator, the node could write no secret without a passphrase.
 
 **The cause.** The vault was made before the directory was looked at.

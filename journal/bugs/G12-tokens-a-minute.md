@@ -1,5 +1,7 @@
 # G12: twice the tokens of a minute were sent to a provider
 
+**Found by** an independent review of the commands and their guides.
+
 **How it showed.** With `tokens_per_minute` at 400,000, a minute that followed a quiet one sent 799,000.
 
 **Cause.** The limit was a bucket that held a minute's tokens, and filled again meanwhile.

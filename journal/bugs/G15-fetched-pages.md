@@ -1,5 +1,7 @@
 # G15: contract try showed other text than validators read
 
+**Found by** an independent review of the commands and their guides.
+
 **How it showed.** With `--fetch`, a charset that only the header named was lost, and `/report` was served from the saved `/report.json`.
 
 **Cause.** A saved page's type and address were worked out from its file's name.

@@ -1,5 +1,7 @@
 # G16: a sweep that got no reply did not give its key
 
+**Found by** an independent review, by reading.
+
 **How it showed.** An independent review saw it by reading. `contract sweep` that timed out before it was acknowledged did not print its random key, so running it again could sweep twice.
 
 **The cause.** Only the errors after the acknowledgement named the key.

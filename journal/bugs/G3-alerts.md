@@ -1,5 +1,7 @@
 # G3: three alerts missed their event, and a panel showed the wrong thing
 
+**Found by** an independent review of the commands and their guides.
+
 **How it showed.** No alert fired for a double signature. `DataWasDamaged` missed a rebuild that fell between two scrapes. `ClaimsAreSlow` could not fire with an appeal window of two hours. The panel "Oldest open claim" read 0 while a claim was stuck.
 
 **The cause.** No rule read the count of double signatures. The rebuild's gauge was 1 only while it lasted. The wait included the window, and its highest bucket was 74 minutes. The panel's query was of the models' queue.

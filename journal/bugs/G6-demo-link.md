@@ -1,5 +1,7 @@
 # G6: the link that the demo prints led nowhere
 
+**Found by** an independent review of the commands and their guides.
+
 **How it showed.** It opened "Not found".
 
 **The cause.** It lacked the route `#/claims/`.

@@ -1,5 +1,7 @@
 # G7: totals went negative
 
+**Found by** an independent review of the commands and their guides.
+
 **How it showed.** In an independent review, two payouts of 5 × 10^18 added up to −8,446,744,073,709,551,616.
 
 **Cause.** The node and the Go SDK added awards in 64 bits.

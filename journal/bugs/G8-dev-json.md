@@ -1,5 +1,7 @@
 # G8: dev deleted a file of the user's
 
+**Found by** an independent review of the commands and their guides.
+
 **How it showed.** `dev --dir DIR` removed a `dev.json` that the user had there.
 
 **The cause.** It took any file of that name for one that a killed run had left.

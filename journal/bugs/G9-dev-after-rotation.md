@@ -1,5 +1,7 @@
 # G9: dev never started again after a rotation
 
+**Found by** an independent review of the commands and their guides.
+
 **How it showed.** After `app rotate --revoke`, `dev` on that directory failed with 401.
 
 **The cause.** At every start it sent its contract again, under the first key.

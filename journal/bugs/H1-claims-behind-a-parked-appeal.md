@@ -1,5 +1,7 @@
 # H1: claims behind a parked appeal filled the hall, and none ever ended
 
+**Found by** two independent reviews, one of the kernel and one of contracts and money.
+
 Also M1. An appeal was parked because its sites were down, and later claims on its policy were accepted and waited behind it in memory. Once they
 filled the application's room, the appeal was never resumed, even past its patience. Nobody had to lie. An application that kept itself full also kept
 parked another's question that shared its hearing.

@@ -1,5 +1,7 @@
 # H10: an answer that no honest seat agreed with led by its text
 
+**Found by** an independent review of the kernel.
+
 **How it showed.** Liars refused the first text, and voted only for that of a liar whose number was far out. Its whole answer was accepted, though no honest seat of the committee agreed with the number.
 
 **Cause.** Whoever's text passed took the lead. A vote on texts does not look at numbers. The tests' stage did look at them, which hid this.

@@ -1,5 +1,7 @@
 # H11: the risk was spent three times a question, and without bound by asking again
 
+**Found by** an independent review of the kernel.
+
 **How it showed.** With a `risk` of 1e-3, one policy was asked 3,000 times, and a false award was paid. One question's three hearings had 1.95e-9 in all, for a risk of 1e-9.
 
 **Cause.** Every fresh draw was given the whole risk.

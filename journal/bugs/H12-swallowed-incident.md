@@ -1,5 +1,7 @@
 # H12: a second incident was denied well outside the tolerance
 
+**Found by** an independent review of the kernel.
+
 **How it showed.** With outages at hours 0, 23 and 34, on a policy that counts 24 hours as one, the third was `already_paid`.
 
 **Cause.** An event took in whatever began within twice the tolerance of any beginning that it had settled, even one that had paid nothing.

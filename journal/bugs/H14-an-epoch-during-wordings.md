@@ -1,5 +1,7 @@
 # H14: a change of validators during wordings voided a clear claim
 
+**Found by** two independent reviews, one of the kernel and one of keys and seals.
+
 Also N7. Where the award reads a text, an epoch just after the count ended a unanimous claim as a disagreement, and named those who had left as withholders. With no liars, it could stay parked for its whole patience.
 
 **Cause.** A hearing on wordings is by the draw of its count, and was never drawn afresh. Those who left were seats that never answer.

@@ -1,5 +1,7 @@
 # H2: every seat read the correction, and the old answer was paid
 
+**Found by** an independent review of the kernel.
+
 **How it showed.** A mistaken report was accepted and then corrected. In both of the payer's appeals every seat revealed the correction, and both were lost. Nobody lied.
 
 **Cause.** An appeal counted for the standing answer every vote that was not a conclusive report. That took in a report that is too early, a bound that spans the threshold, and "the sources conflict".

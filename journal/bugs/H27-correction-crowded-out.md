@@ -1,5 +1,7 @@
 # H27: liars crowded a correction out of the next appeal
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A payout was overturned by a correction, which then left the feeds. The claimant appealed. That hearing read the old report and not the correction, and the award was paid.
 
 **Cause.** Only a count that paid climbed on until its articles were known to be relied on. Liars named other articles, so the correction was not. An appeal reads 64 links, and the appellants' and the liars' came first.

@@ -1,5 +1,7 @@
 # H3: liars alone bore out a payout in a split appeal
 
+**Found by** an independent review of the kernel.
+
 **How it showed.** A report was corrected, and honest validators differed on the new number. With 72 of 400 late, the 133 liars were two fifths of those who had answered. The appeal split, and the old answer was paid.
 
 **Cause.** A split measured the old answer's support among those who had answered. And the bar among everyone, 161 of 400, was only what leaves too few for another answer. Liars and slips reach it 2 times in 10,000. A side's first appeal could also be lost to an ordinary count, which they reach one time in a hundred.

@@ -1,5 +1,7 @@
 # H31: an application that was over its room stopped another's line, and shut its door
 
+**Found by** an independent review of the fix of [Y1](Y1-one-application-shuts-the-hall.md).
+
 An independent review of the fix of [Y1](Y1-one-application-shuts-the-hall.md) found it. One application joined another's hearing with many questions, and it was parked. The first then kept twice `max_open` in memory, by having its
 questions on sites that hang brought back in its own holders' turns. The other's question was still parked 20 minutes after its page came back, and its new ones were refused.
 

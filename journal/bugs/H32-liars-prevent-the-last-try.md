@@ -1,5 +1,7 @@
 # H32: liars who committed one by one voided a clear claim
 
+**Found by** an independent review of the fix of [X2](X2-slow-seats.md).
+
 An independent review of the fix of [X2](X2-slow-seats.md) found it. Of 100 validators, some honest ones could not load the pages for 30 s. A third said that they were slow, and one of those committed every 25 s.
 With a patience of a minute, the claim ended undetermined after 3m45s, and the reason blamed a fault that had outlasted it.
 

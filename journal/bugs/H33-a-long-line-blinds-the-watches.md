@@ -1,5 +1,7 @@
 # H33: an application's own questions blinded its watches
 
+**Found by** an independent review of the fix of [V1](V1-no-door.md).
+
 An independent review of the fix of [V1](V1-no-door.md) found it. A payer asked two questions a second about sites that hang. An hour after the news, its watched policy had not been paid, and every check was refused.
 A payer that is only busy would do the same.
 

@@ -1,5 +1,7 @@
 # H34: a payer shopped for a draw that planted an article, and voided a true claim
 
+**Found by** an independent review of the fix of [H25](H25-shopping-for-a-draw.md).
+
 An independent review of the fix of [H25](H25-shopping-for-a-draw.md) found it. With a `risk` of 1e-2, a payer asked 1,480 questions on a decoy policy, until liars held the first seats of a draw.
 A true claim joined that hearing. The liars voted for it, and named an article that hangs. The payer appealed, the appeal waited for that article, and the claim ended undetermined.
 

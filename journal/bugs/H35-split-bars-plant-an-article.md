@@ -1,5 +1,7 @@
 # H35: the bars of a split had an article relied on, whatever the contract's risk
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** Among 400 validators, an article that 100 of the first 208 seats named was relied on, also for the millionth question of a contract with a `risk` of 1e-12.
 Liars hold that many in about 3 draws of 100 billion. So it was remote, but more than that question's share, and every draw gave the chance anew. The test seats them by hand.
 

@@ -1,5 +1,7 @@
 # H36: liars who revealed first moved a beginning, with nobody away
 
+**Found by** reading the rule for [H35](H35-split-bars-plant-an-article.md). The record does not say who read it.
+
 **How it showed.** Reading the rule for [H35](H35-split-bars-plant-an-article.md) found it, and two tests seat it by hand. Among 400, the first 22 seats are honest and give one beginning.
 Of a wide call beyond them, only 25 liars have revealed. The count passed with the liars' beginning. It also did so if liars held the bar of a split and gave two beginnings, whatever the contract's `risk`.
 

@@ -1,5 +1,7 @@
 # H37: a pause used up the readings of a story that was being corrected
 
+**Found by** [an outside check](../outside-checks.md).
+
 **How it showed.** In one [outside check](../outside-checks.md), a network of seven with two liars left 1,027 claims undetermined. Of those, 65 were faults that outlasted a short patience.
 The other 962 were on stories that are corrected every 4 to 12 s, and ended as disagreements, 839 of them after two rounds of 12. In the last reading of every one, the story was corrected and honest seats differed.
 The largest groups had readings of 10 to 40 s, in which some seats were paused or cut off, and read long after the others.

@@ -1,5 +1,7 @@
 # H38: liars and a slip moved a beginning while honest seats were still reading
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** An incident that had been paid was paid again, with the liars' beginning. Among 16 it took one honest slip, and five honest validators whose models were 10 s slower. Nobody was away.
 Among 400 it took one slip and an outage of a minute. And among 16, two slips on the hours did as well, with four validators away for a minute.
 

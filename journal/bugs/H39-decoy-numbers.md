@@ -1,5 +1,7 @@
 # H39: decoy numbers voided a clear claim whose award reads text
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** Among 400, every honest seat agreed with a strike of 51.5 hours, and a strike pays over 50. Liars dragged the median down, and gave gales of just under 50, which pay from 48. The count was split, with 220 agreeing.
 
 **Cause.** The search for the best supported answer went by numbers alone, and tried the texts on only one. More seats were near the liars' number than near any other, but no honest text fitted it. [H10](H10-a-text-brings-its-numbers.md) had foreseen this.

@@ -1,5 +1,7 @@
 # H4: a made-up "no" survived both appeals
 
+**Found by** an independent review of the kernel.
+
 **How it showed.** Nothing had been reported. Five liars who held a committee made up a report that paid nothing. Every seat of both appeals truthfully found nothing, and was counted for it. It became final, marked sure, and closed the contract.
 
 **Cause.** Finding nothing counted for any standing report, unless finding nothing would pay.

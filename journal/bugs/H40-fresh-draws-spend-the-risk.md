@@ -1,5 +1,7 @@
 # H40: each fresh draw had its stage's whole share of the risk again
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A first answer that is drawn afresh in all of its 12 rounds gave liars a chance of 2e-9 among 400, where the whole contract's `risk` is 1e-9. It takes a change of validators for each draw, so it was remote.
 [N17](N17-changes-strand-an-appeal.md) had given appeals more such draws.
 

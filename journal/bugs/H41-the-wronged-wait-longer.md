@@ -1,5 +1,7 @@
 # H41: at 400 validators, `wronged` misses its limit on the wait
 
+**Found by** simulations of the scenario `wronged` among 400.
+
 **How it shows.** The p99 wait was 42.5, 41.0 and 38.8 s on seeds 8101, 8201 and 8202, where the limit is 40 s. On later rules they gave 37.4, 40.2 and 38.0 s, so 8201 still misses it, narrowly. Before the fixes of this series it was 33 to 36 s. The limits on wrong and stopped claims are kept.
 
 **Cause.** On seed 8101, the slowest 1% spent 21 s behind other claims on their policy. Those claims had a wrong "no" from five liars, the claimant's appeal, and two by the payer. Each of those appeals

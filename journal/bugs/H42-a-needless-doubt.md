@@ -1,5 +1,7 @@
 # H42: liars left a doubt that nothing called for, and valid claims ended undetermined
 
+**Found by** an attack on the fix of [H6](H6-liars-move-a-beginning.md).
+
 **How it showed.** In two ways, both from the fix that keeps [payments off a doubt](H6-liars-move-a-beginning.md#no-payment-rests-on-a-doubt). Neither needed a slip of a model in the claim that was lost.
 
 - Among 16, five liars moved a beginning, and two honest validators were 10 s slower, or away for a minute. The nine could not be outvoted, so the count passed at once, one seat short of certainty.

@@ -1,5 +1,7 @@
 # H43: one application could stall the log with counts that sift
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** An application's own site gives each seat an answer that no other's text fits. No liar is needed. With a cheap award, one such count among 400 was priced at 1.3 s, and took 0.5 s on a busy machine.
 Among 40, all 38 such questions of an application were counted in one block, though its ration had room for only a few.
 

@@ -1,5 +1,7 @@
 # H44: liars who propose the last blocks of a window keep an appeal out
 
+**Found by** a simulation of the scenario `wronged` among 100.
+
 **How it showed.** In `wronged` among 100, on seed 21, five liars passed a wrong "no". Its window of 5 s opened at 10.8 s. The claimant sent its appeal to an honest node at 13.2 s, and proposers had it from 14.6 s.
 The next five blocks were all liars', and left it out. The first honest proposer took it at 16.5 s, when the window had closed. So the wrong "no" stood. The lab's client did nothing wrong. That was one of seeds 20 to 34.
 

@@ -1,5 +1,7 @@
 # H6: liars moved a beginning that all the honest shared
 
+**Found by** an independent review of the kernel.
+
 **How it showed.** An incident that had been paid was paid again, with a beginning that only liars gave. Either they held the middle answer and left no honest one fit to lead, or they were most of those who answered during an outage.
 
 **Cause.** The leader fell back to the middle answer, whatever its beginning. And a count whose beginning was not firm was taken as it stood when its hearing was given up.

@@ -1,5 +1,7 @@
 # H7: a fault shorter than the patience, or a quarantine, cost the answer
 
+**Found by** two independent reviews, one of the kernel and one of keys and seals.
+
 Also N10. Pages that were down for 55 minutes of an hour's patience, or a quarantine of two hours, left a clear claim undetermined, with a reason that was untrue.
 
 **Causes.** The last try was cut off after 15 s, even while its seats were answering. Time in quarantine, and in the queue, used up the patience.

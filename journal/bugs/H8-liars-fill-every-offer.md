@@ -1,5 +1,7 @@
 # H8: liars filled every offer of texts, and voided a clear claim
 
+**Found by** an independent review of the kernel.
+
 **How it showed.** Honest seats gave two equivalent beginnings. Liars gave the one between, and a false text. All 21 texts that were offered were theirs, and 20 of 20 claims ended undetermined.
 
 **Cause.** Seats with the leader's beginning were offered first, since a text brought its beginning with it.

@@ -1,5 +1,7 @@
 # M10: a payer could shut its claimants out for as long as it liked
 
+**Found by** an independent review of contracts and money.
+
 Nine questions a second kept its ration empty, so every honest node refused its holders. And by letting junk contracts' states grow past its room, it had every question on all its contracts refused.
 
 **Cause.** A holder's questions were charged to the owner's own ration and room, and the check on an owner's stored bytes applied to everyone's questions.

@@ -1,5 +1,7 @@
 # M11: a watch missed payments in seven ways
 
+**Found by** an independent review of contracts and money.
+
 **How it showed.** A watched policy was not paid, though a claim by hand would have been, when (a) a closure crept just over its threshold, (b) a delay was announced ahead,
 (c) the claim was inconclusive, (d) the book was large and changing, (e) another policy's terms resolved the check, (f) the cover had just ended, or (g) the template read `today`.
 

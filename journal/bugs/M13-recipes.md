@@ -1,5 +1,7 @@
 # M13: a recipe lost a millimetre, and an uncovered shock hid a covered one
 
+**Found by** an independent review of contracts and money.
+
 **How it showed.** Under `drought_cover`, rain of exactly 250 mm in tenths was awarded 1,960 and not 2,000. Under `earthquake_cover`, no question could reach a covered shock
 if a stronger one came later on the day that the cover ended.
 

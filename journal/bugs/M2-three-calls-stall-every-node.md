@@ -1,5 +1,7 @@
 # M2: three calls from any application stopped every node
 
+**Found by** an independent review of contracts and money.
+
 A template declared lists of objects whose 32 fields default to lists of 256. Each `{}` in a question then cost about 2,000 times its price, and one sweep made every block take two minutes.
 
 **Cause.** To see whether a field was set, its default was compared with itself. The same comparison, in `has()`, was priced as one step.

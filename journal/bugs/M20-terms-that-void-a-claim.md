@@ -1,5 +1,7 @@
 # M20: an owner voided the later part of an incident with terms that did not judge it
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A first closure was paid, and the owner amended the policy. With a threshold between honest readings of 200 and 201 hours, a claim on the later part was undetermined,
 though 3,000 was due on either reading. So it was if the owner put the threshold back at once, or chose one that made the award divide by zero. With a threshold above a report of
 "over 200 hours", the owner's appeal overturned the claim once the pages had vanished.

@@ -1,5 +1,7 @@
 # M21: a renewal reopened a market
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** `event_market` closed on "no". After a renewal, a late report had Yes paid too. The other way round, Yes was paid, and the state then said "no".
 
 **Cause.** Since [M5](M5-both-sides-of-a-market.md) a market's outcome is in its state, which a renewal started afresh.

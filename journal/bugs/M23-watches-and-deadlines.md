@@ -1,5 +1,7 @@
 # M23: a watch missed a deadline's award, or claimed one against its own finding
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** In three ways. A claim for a deadline's award missed, and was never opened again. A report that settled nothing ("shipped") vanished, and the deadline's award was never claimed.
 And a watch that had found "yes" opened a claim after the reports had vanished, which closed a market on "no".
 

@@ -1,5 +1,7 @@
 # M24: a lowered deductible reached backward
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A policy left the first 5,000 of its losses unpaid, and that was amended to 0. Two closures before the change and one after were worth 4,000 each. Claimed in order they were paid 7,000.
 With the last claimed first, they were paid 11,000.
 

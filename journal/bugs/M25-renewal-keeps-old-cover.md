@@ -1,5 +1,7 @@
 # M25: a renewal sold a cover that its state did not pay
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A template that pays once began its state with `params.cover`, and paid no more than was left. A policy was renewed from 1,000 to 5,000, and a claim with an award of 5,000 was paid 1,000.
 
 **Cause.** After [M21](M21-renewed-market.md) such a policy kept its whole state through a renewal, whatever `initial` would now give.

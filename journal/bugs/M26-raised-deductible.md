@@ -1,5 +1,7 @@
 # M26: after a deductible was amended, the total depended on the order of claims
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A policy left the first 5,000 of its losses unpaid, and that was amended to 9,000. Closures A and B before the change, and C after it, were worth 4,000 each.
 In order they were paid 0, 3,000 and 3,000. In two other orders they were paid 4,000 and 7,000 in all.
 

@@ -1,5 +1,7 @@
 # M27: an amendment between honest readings of a beginning voids a claim
 
+**Found by** someone whom the record does not name.
+
 **This is fixed for a network of 150 validators or more in which nearly all answer truly. It is open for a smaller one, and against a lying third.**
 
 **How it showed.** Half of the validators put a closure's beginning an hour after the others, which is within the tolerance, and the policy was amended in between.

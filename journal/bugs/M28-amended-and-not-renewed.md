@@ -1,5 +1,7 @@
 # M28: after an amendment, a policy that pays once could not be renewed as it stood
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A template that pays once began its state with `params.cover`. The cover was amended from 1,000 to 5,000, though the state would still pay only 1,000, and a renewal that changed nothing was then refused.
 
 **Cause.** The first fix of [M25](M25-renewal-keeps-old-cover.md) held a renewal to the state that the policy began with, and did not hold an amendment to it.

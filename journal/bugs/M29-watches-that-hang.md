@@ -1,5 +1,7 @@
 # M29: watches on sites that hang crowded out those that worked
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** An insurer watched 300 subjects whose sites hung, on a network with room for 20 hearings. Five minutes after the news, none of its five sound watches had claimed.
 It takes no malice: one large site that is down does it.
 

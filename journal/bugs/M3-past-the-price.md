@@ -1,5 +1,7 @@
 # M3: three more ways to cost far more than the price
 
+**Found by** an independent review of contracts and money.
+
 | how it showed | cause | fix |
 |---|---|---|
 | Three requests for policies with different schedules, priced at 170 ms each, took 1.6, 5.6 and 10.8 s | A watch kept a count for every schedule in its one row | Each schedule has a row of its own, and the watch keeps only the shortest |

@@ -1,5 +1,7 @@
 # M30: one claim that could not be taken stopped a watch for every policy after it
 
+**Found by** an attack on the fix of [M13](M13-recipes.md).
+
 **How it showed.** An earthquake policy's cover began just after a strong shock, and ran to `9999-12-31T23:59:59.999Z`. No policy after it in the watch got a claim, though the shock was covered for them.
 
 **Cause.** The look behind the shock ([M13](M13-recipes.md)) rounded that end up to the year 10000, and its args were refused. A pass took every refusal to mean that there was no room yet, and tried the same policy every second.

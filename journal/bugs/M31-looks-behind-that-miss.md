@@ -1,5 +1,7 @@
 # M31: a watch looked behind a shock, and still missed the covered one
 
+**Found by** an attack on the fix of [M13](M13-recipes.md).
+
 **How it showed.** A covered shock was hidden by a stronger one after the cover. It was not paid if the watch had a `before` of its own, or `null` for its args.
 If the terms had changed seven times between the two shocks, only three periods had been tried after 15 checks.
 

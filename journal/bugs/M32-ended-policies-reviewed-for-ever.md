@@ -1,5 +1,7 @@
 # M32: a watched policy was looked at every ten minutes for ever
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A template read `asked`, and its watch had a finding. A year after a policy's cover had ended, it was still looked at over 4,300 times a month.
 Each look is charged to the owner's ration, which the claims on its live policies need, and ended policies only grow in number.
 

@@ -1,5 +1,7 @@
 # M33: a share of coinsurance was taken for a raised deductible
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A policy had an aggregate deductible of 5,000, and one of 1,000 for each claim. Lowering its share from 100% to 80% was refused as raising the deductible, and so was raising the one for each claim.
 Raising the aggregate to 6,000 was taken, if the other fell to 0 in the same amendment.
 

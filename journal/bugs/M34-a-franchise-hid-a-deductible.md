@@ -1,5 +1,7 @@
 # M34: a franchise hid a raised deductible, and the order of claims changed the total
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A template paid nothing on a loss of up to 1,000, and a greater one in full, after an aggregate deductible of 5,000. An amendment to 2,000 and 6,000 was taken.
 Two closures were then paid 10,000 in one order, and 11,000 in the other. Dropping the franchise alone was refused, as raising the deductible.
 

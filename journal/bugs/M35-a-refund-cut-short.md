@@ -1,5 +1,7 @@
 # M35: after a change of both share and deductible, an earlier incident that was claimed late brought too little
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A policy paid half of each loss after an aggregate deductible of 3,000. It was amended to pay all, less 1,000 for each claim. A closure before the change was worth 4,000, and one after it 8,000.
 In order they were paid 7,500 in all. The other way round they were paid 7,000.
 

@@ -1,5 +1,7 @@
 # M37: a payer kept a question of its own ahead of a claim for as long as it liked
 
+**Found by** a search for ways round the fix of [M10](M10-a-payer-shuts-out-its-claimants.md).
+
 **How it showed.** A payer asked on a policy, and appealed the answer, with a hearing that hung. It kept its own line full of junk. A named application's claim was accepted behind that answer, and was not final four hours later, on a
 template with five minutes of patience. Under `order: submission` the payer needed no appeal.
 

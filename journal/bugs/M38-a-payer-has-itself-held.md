@@ -1,5 +1,7 @@
 # M38: a payer had a site ask it to wait, and its claimants' claims were not heard
 
+**Found by** a search for ways round the fix of [M10](M10-a-payer-shuts-out-its-claimants.md).
+
 **How it showed.** A payer named an address at which each of a policy's sites answers 429 with `Retry-After`. No seat could then read those sites for a claim by another application on that policy.
 
 **Cause.** Such a wait holds the rest of the host for one application ([E21](E21-retry-after-holds-all.md)), and pages were fetched in the name of the policy's owner alone.

@@ -1,5 +1,7 @@
 # M39: a payer lowered the sum, and overtook a claim on a policy that pays once
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A claim that was due 1,000 was slow to be heard. The payer amended the payout to 1, and asked itself. That was final first, and the claim got `already_paid`.
 
 **Cause.** Without an incident, terms go by when a question was asked, but the one payment went to whichever was accepted first.

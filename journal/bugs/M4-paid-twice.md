@@ -1,5 +1,7 @@
 # M4: the very same claim was paid twice
 
+**Found by** two independent reviews, one of contracts and money and one of the kernel.
+
 Also found as H5.
 
 **How it showed.** On `earthquake_cover`, shocks on days 1 and 7 were one event, paid 1,000 and 49,000. A shock on day 9 made a second event. The claim on day 7,

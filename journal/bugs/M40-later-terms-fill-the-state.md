@@ -1,5 +1,7 @@
 # M40: later terms filled the state, and an earlier incident's claim failed
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A template added up all losses. The payer amended the payout to the largest number that a state can hold, under a limit of 1, and claimed a later closure. Every claim on an earlier one,
 each due 4,000, was then undetermined: the contract had failed.
 

@@ -1,5 +1,7 @@
 # M42: late claims that were in flight together could take any amount of every node's time
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** An application had 300 outcomes under an amended limit, and then asked 300 questions on earlier incidents at once. Settling them was priced at 24 s, where its ration allows a burst of 2.
 That grows with the product of the two numbers, up to a second for each open question.
 

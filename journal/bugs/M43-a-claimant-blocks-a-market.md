@@ -1,5 +1,7 @@
 # M43: a claimant kept a market from closing for as long as it liked
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** An application that may ask on a policy with `pays: once` asked a question that hung, and kept its own line full of junk. The owner's question, or the holder's, had its answer at once,
 and was still open an hour later, on a template with five minutes of patience.
 

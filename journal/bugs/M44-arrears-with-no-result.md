@@ -1,5 +1,7 @@
 # M44: what a late claim showed to be owed could stay unpaid for good
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A deductible was raised from 5,000 to 9,000. Four closures were due 10,000 in all, and were paid 8,000. One was claimed late and earned 6,000, but its award was 4,000. By then the pages of the closures
 that had been paid short were gone. Under `pays: every_time` the same happened with every page there, to two claims that were still being heard when the deductible was raised.
 

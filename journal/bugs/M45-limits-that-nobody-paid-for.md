@@ -1,5 +1,7 @@
 # M45: claims under many limits took work that nobody had paid for
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A policy had 16 limits and a costly `settle.pay`. Settling 50 questions was priced at 2 s, and their application had been charged 24 ms or less.
 
 **Cause.** A claim runs `settle.pay` for each pair of its period's limits ([Y7](Y7-raised-limit.md)). A question was priced only for those of the newest period, and of them only for those that had had a claim. So it was enough to renew the policy,

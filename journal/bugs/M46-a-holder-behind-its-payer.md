@@ -1,5 +1,7 @@
 # M46: a payer keeps its holder waiting behind a question of its own
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** Under `order: submission` the payer asked a question that hung, and filled its own line with junk. Under `pays: once` it did the same with a watch's claim, and its watches' line.
 The holder's claim had its answer at once, and was still open an hour later, on a template with five minutes of patience.
 

@@ -1,5 +1,7 @@
 # M47: where every answer pays, a payer could restart a replay for ever
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A dated template said `pays: every_time`, and its first limit was used up. A late claim's replay was put off ([M42](M42-late-claims-in-flight.md)). The payer claimed that closure again after each of the holder's questions,
 which cost it nothing. After 20 rounds a refund of 5,000 was still unpaid. It came once the payer stopped.
 

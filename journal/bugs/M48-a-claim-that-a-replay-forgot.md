@@ -1,5 +1,7 @@
 # M48: a replay that was put off forgot a claim that came meanwhile, and a policy paid too much
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A template covered 62 claims, paid or not. Sixty were paid under amended terms. Two late ones were paid nothing, and the second came while the replay for the first was under way ([M42](M42-late-claims-in-flight.md)).
 The next claim was the 63rd, and was paid 4,000.
 

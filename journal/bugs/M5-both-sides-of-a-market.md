@@ -1,5 +1,7 @@
 # M5: both sides of the example market were paid
 
+**Found by** an independent review of contracts and money.
+
 **How it showed.** With both sides of `event_market` watched, Yes was paid. The feeds rolled over, and at the deadline No was paid too. By hand, a late report did the same the other way round.
 
 **Cause.** There were two. A watch was given its check's answer after the deadline had turned silence into "it did not happen", so it took that for news. And each side

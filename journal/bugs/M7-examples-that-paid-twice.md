@@ -1,5 +1,7 @@
 # M7: a bounty, and the tutorial's inspection, were paid twice
 
+**Found by** an independent review of contracts and money.
+
 **How it showed.** A bounty whose reward was raised paid a second winner the difference. `inspection_score` paid one inspection again after a renewal, and again for each spelling of its name.
 
 **Cause.** `pays: once` was settled as one incident, which is topped up by a larger award. The inspection was known only by a list of names in the state, which a renewal empties.

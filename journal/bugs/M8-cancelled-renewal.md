@@ -1,5 +1,7 @@
 # M8: a cancelled renewal still governed
 
+**Found by** an independent review of contracts and money.
+
 **How it showed.** A renewal was booked with a payout of 90,000, and the policy was cancelled and reinstated. A closure was paid 90,000 where 5,000 was owed. With a later
 start booked, it was `outside_cover`.
 

@@ -1,5 +1,7 @@
 # M9: an owner changed the terms after the incident had begun
 
+**Found by** an independent review of contracts and money.
+
 **How it showed.** In two ways. One amendment made every claim on a closure `too_early` for good. And once a foreshock was paid, the owner amended or cancelled,
 and the main shock got 0 where 49,000 was due.
 

@@ -1,5 +1,7 @@
 # N1: a change halted the log with no liar, and a recovery then left no node able to start
 
+**Found by** an independent review of keys and seals.
+
 **How it showed.** Nodes had the handover of a change that was decided at height H, but not block H, after all were killed at that instant or a liar showed it. No block ever came. `recover` then succeeded, and every node that took part refused to start.
 
 **Cause.** A node never helps to restart a height that it knows to be decided, and nothing gave consensus the commit that the handover holds. A recovery kept the handovers above its block, and the next start refused them as given up.

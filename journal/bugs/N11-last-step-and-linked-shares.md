@@ -1,5 +1,7 @@
 # N11: joining could not resume after a crash in its last step, and a backup left out linked shares
 
+**Found by** an independent review of keys and seals.
+
 **How it showed.** After a crash just behind `keys.json`, every rerun of `found join` failed. After one just before `signed`, the rerun left the node with no mark.
 And a backup passed over `shares/` if that was a link.
 

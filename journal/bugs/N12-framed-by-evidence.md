@@ -1,5 +1,7 @@
 # N12: `tallyhall evidence` named honest validators
 
+**Found by** independent reviews, by reading.
+
 **How it showed.** The reviews read two ways in the code. A thief whose stolen key had been replaced could make "proved: validator 7 signed twice" at will. And after a recovery,
 a vote from the blocks that were given up, with the same validator's new vote at that step, passed for a double signature.
 

@@ -1,5 +1,7 @@
 # N14: one header from a forgotten recovery halted any node that saw it
 
+**Found by** an independent review of the fix of [N2](N2-replay-after-recovery.md).
+
 **How it showed.** A recovery went on from old disks. Later those were lost, and a second went on from the disk of a validator that had taken no part, and had later blocks. A liar showed a header from between the two.
 The node concluded that its own history had been given up, and halted. An independent review found it in the fix of [N2](N2-replay-after-recovery.md).
 

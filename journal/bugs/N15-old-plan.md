@@ -1,5 +1,7 @@
 # N15: an old recovery could be done again
 
+**Found by** an independent review.
+
 **How it showed.** After a recovery, every validator went back to the same backups a second time. With the first recovery's files in the folder, each endorsed that plan again, and needed nobody else to finish it.
 The new history would bear the name of the last, so all that was signed in that would count again, as in [N2](N2-replay-after-recovery.md). It takes a liar, or only the same folder. An independent review found it.
 

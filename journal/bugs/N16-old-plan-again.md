@@ -1,5 +1,7 @@
 # N16: an old recovery could still be done again, from images or by its date
 
+**Found by** an independent review of the fix of [N15](N15-old-plan.md).
+
 **How it showed.** An independent review found two ways round the fix for [N15](N15-old-plan.md). Either gives a new history the name of the last, so that what was signed in that counts again.
 - A validator went back a second time to an image of its whole disk. Its mark was old, not lost, and it endorsed the first recovery's plan again and finished it.
 - A plan that was dated ten minutes ahead was endorsed at once. Until that date it would pass for new, and would outrank a later recovery that had forgotten it.

@@ -1,5 +1,7 @@
 # N17: three changes in a row voided a payout under appeal
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** Three changes each took validators that an appeal's hearing needed. Every honest validator agreed with the answer, but the appeal waited out its patience, and the claim ended undetermined.
 
 **Cause.** A fresh draw [takes a round](H14-an-epoch-during-wordings.md), and an appeal has three. One that had read again had fewer still.

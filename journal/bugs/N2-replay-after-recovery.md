@@ -1,5 +1,7 @@
 # N2: after a recovery, replayed batches paid a false claim or halted every node
 
+**Found by** two independent reviews, one of keys and seals and one of storage.
+
 Also found as ST-8.
 
 **How it showed.** After `recover --accept-loss` the log goes over the same heights and hearing numbers again. One validator of four kept the batches of

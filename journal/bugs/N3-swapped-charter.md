@@ -1,5 +1,7 @@
 # N3: whoever could write to the folder made founders join a network whose key was theirs
 
+**Found by** an independent review of keys and seals.
+
 **How it showed.** A stranger left its own `change.json` beside the founders' true charter, and each `found join` made a validator of the stranger's network. Swapping the charter
 between two reads did the like in 143 of 500 tries.
 

@@ -1,5 +1,7 @@
 # N4: `keys decrypt` without its passphrase file destroyed the keys, and reported success
 
+**Found by** an independent review of keys and seals.
+
 **How it showed.** With the passphrase's file missing, the command decrypted nothing, destroyed `vault.age`, and exited with 0.
 
 **Cause.** The error for the missing passphrase was taken for "there is no such secret".

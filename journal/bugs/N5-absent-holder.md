@@ -1,5 +1,7 @@
 # N5: one liar, and one operator who was truly away, stopped the seals for good
 
+**Found by** an independent review of keys and seals.
+
 **How it showed.** Of four validators, one missed a ceremony, and a liar dealt it a false piece. The others named it as `--away`, and signed. Two honest shares were left, and a seal, a mend and another change each need three.
 
 **Cause.** Whoever was named as away counted as having checked its pieces. A founding had no such guard at all, and only a warning in the guide.

@@ -1,5 +1,7 @@
 # N6: replacing a stolen administrator's key did not shut the thief out
 
+**Found by** an independent review of keys and seals.
+
 **How it showed.** If the robbed administrator had been enrolled by another, `--admin` deposed none of those that the thief had enrolled. And an administrator that was dropped, and appointed again with its first key, got back the thief's keys in place of that one.
 
 **Cause.** Only the validators' old list was searched for revoked keys, and an account kept its keys if the one named was that of its enrolment.

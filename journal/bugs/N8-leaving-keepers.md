@@ -1,5 +1,7 @@
 # N8: a change of keepers and one lost disk lost acknowledged statements
 
+**Found by** an independent review of keys and seals.
+
 **How it showed.** A change removed two of a statement's three keepers while the third had lost its disk. The two stopped at the boundary, and their operators destroyed their directories, as the guide said.
 
 **Cause.** A leaver stopped at once, and its peers dropped its key. Only keepers that stayed filled the new ones.

@@ -1,5 +1,7 @@
 # N9: a liar made its own share zero, and all signed what could not start
 
+**Found by** an independent review of keys and seals.
+
 **How it showed.** The last dealer chose a true deal by which its own share was zero. No node could start from the genesis. The log refused such a change, and its newcomers could join no other.
 
 **Cause.** The ceremony did not check the public shares, as nodes do.

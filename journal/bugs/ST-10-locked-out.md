@@ -1,5 +1,7 @@
 # ST-10: a liar locked everyone out of snapshots
 
+**Found by** an independent review of storage.
+
 **How it showed.** A liar asked each donor for a snapshot 400 times a second, and hung up. 40 s after it had stopped, a wiped node still had no snapshot of three results.
 
 **Cause.** Each call reserved 256 kB of an allowance that all askers shared, and a caller that hung up left its reservation as a debt. Turns went by frame, too, so large frames crowded out small ones. Answers about epochs had the same shape.

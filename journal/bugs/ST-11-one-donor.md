@@ -1,5 +1,7 @@
 # ST-11: a recovery from one disk never ended if that disk kept votes for less time
 
+**Found by** an independent review of storage.
+
 **How it showed.** The others refused the only donor's snapshot for ever, since it lacked vote records, and the log stayed halted.
 
 **Cause.** An asker did without records only once more donors lacked them than can be liars. Donors that had no snapshot at all just hung up, and did not count.

@@ -1,5 +1,7 @@
 # ST-12: `backup` and `restore` left data out, and reported success
 
+**Found by** an independent review of storage.
+
 **How it showed.** `backup` passed over `shares/`, `data/store` or `data/log` if it was a link. `restore` put nothing into a `data/` that was an empty mounted disk.
 
 **Cause.** The walk followed links only to files, and took a link to nowhere for a file that had just been removed. The restore passed over whatever existed.

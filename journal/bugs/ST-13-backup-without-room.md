@@ -1,5 +1,7 @@
 # ST-13: a backup that found no room hung the node
 
+**Found by** an independent review of storage.
+
 **How it showed.** The node served nothing, ignored SIGTERM, and did not exit.
 
 **Cause.** The backup's copy of the log was written through the fuse, which stops a failing goroutine for good. That one held a lock that the node needs to end.

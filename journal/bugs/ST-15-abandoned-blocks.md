@@ -1,5 +1,7 @@
 # ST-15: a node restored after a recovery took the blocks that had been given up
 
+**Found by** an independent review of storage.
+
 **How it showed.** A validator lost its machine some time after a recovery, and came back with its keys alone. A liar handed it the abandoned blocks, which are truly signed, and it took them.
 
 **Cause.** Recoveries were kept only in the file `signed`, which no backup has, and no peer could prove one.

@@ -1,5 +1,7 @@
 # ST-16: one liar wrote three times the peak's log to every disk
 
+**Found by** an independent review of storage.
+
 **How it showed.** On an idle network of four, one validator filled its own blocks with junk. Every log grew by 39 GB an hour, where the guide's sizing implies 13 GB at the peak. Disks that were sized by it would fill together.
 
 **Cause.** The log was pruned by age alone.

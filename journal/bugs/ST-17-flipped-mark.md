@@ -1,5 +1,7 @@
 # ST-17: a flipped bit in the mark silenced a node that said it voted
 
+**Found by** an independent review of storage.
+
 **How it showed.** One bit made the height in `signed` larger. The node then refused every signature, though its status said that it voted. With one other node down, the log halted, and nobody said why.
 
 **Cause.** The mark had no checksum.

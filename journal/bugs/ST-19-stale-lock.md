@@ -1,5 +1,7 @@
 # ST-19: a node that skipped a round stayed locked against the rest
 
+**Found by** reading CometBFT beside our gossip. The record does not say who read it.
+
 **How it showed.** It was found by reading CometBFT beside our gossip, and then staged. A node is locked on X, and lags. It hears the polka for Y of round 1 before it enters that round, and the votes of round 2 take it on before it has voted there.
 It then holds that polka, and is still locked. By reading, if the others are locked on Y and the liars fall silent, no round ever succeeds.
 

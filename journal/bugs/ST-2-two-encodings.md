@@ -1,5 +1,7 @@
 # ST-2: one block in two encodings put honest nodes into a crash loop
 
+**Found by** an independent review of storage.
+
 **How it showed.** A proposer gave one member its block with the header last, or with another round in its last commit, and gave the rest the plain one. That member's consensus panicked when the majority formed, and again at every start.
 
 **Cause.** Consensus takes two blocks with one hash to be the same. But the hash fixes neither the encoding, nor the height, round and block that the last commit names. The notes that led to the panic were synced, and replayed at each start.

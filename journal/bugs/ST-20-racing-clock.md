@@ -1,5 +1,7 @@
 # ST-20: a liar and one wrong clock made windows and deadlines race
 
+**Found by** an independent review of the fix of [ST-5](ST-5-wrong-clock.md).
+
 **How it showed.** An independent review of the fix for [ST-5](ST-5-wrong-clock.md) gave the hall's clock the blocks that the two can bring about. In one minute it ran for over nine,
 so an appeal window could close long before its date. Four real nodes with no liar, two of whose clocks were 1.5 s ahead, made such blocks too.
 

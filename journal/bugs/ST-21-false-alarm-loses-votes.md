@@ -1,5 +1,7 @@
 # ST-21: one liar could cost a lagging node its vote records and events
 
+**Found by** an independent review of the fixes of [ST-9](ST-9-blocks-by-the-drop.md) and [ST-11](ST-11-one-donor.md).
+
 **How it showed.** An independent review read the fixes for [ST-9](ST-9-blocks-by-the-drop.md) and [ST-11](ST-11-one-donor.md) together, and staged the transfer. A liar's "pruned" makes a node that lags ask for a snapshot.
 The honest donors have no checkpoint that is as new as it wants. At its second turn the liar gives the history without votes or notices, and the node stores that.
 By reading, the loss stays, since applying the log does not write a height that is stored already.

@@ -1,5 +1,7 @@
 # ST-22: the witness let one old image pass, barred sound disks, and could be made to overwrite a file
 
+**Found by** an independent review of the fix of [ST-7](ST-7-old-image.md).
+
 **How it showed.** An independent review of the fix for [ST-7](ST-7-old-image.md) staged three faults.
 - An image from just after a founding or a recovery was not barred, though the witness knew of later votes. `vouch`, or a full roll call, then let it sign again.
 - A sound mark was barred by the witness of another network that had had its directory, or of a history that a recovery had given up, if that recovery was run where the witness was out of reach.

@@ -1,5 +1,7 @@
 # ST-24: the tests failed on a system with no `/dev/shm`
 
+**Found by** an independent review.
+
 **How it showed.** An independent review pointed `TALLYHALL_WITNESS_DIR` at a place that does not exist, which is how macOS looks to a node. The demo ran, and ran again in the same directory.
 But `TestNodesThatWereAllOffForLongBriefEachOther` failed, and so would `scripts/check`.
 

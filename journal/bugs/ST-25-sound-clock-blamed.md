@@ -1,5 +1,7 @@
 # ST-25: a sound node was told to check its clock
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** Just after a plain restart, a node logged that the others had taken a block whose time it refused.
 
 **Cause.** One refusal was enough. But the first proposal that a node judges after a restart or a pause may be stale.

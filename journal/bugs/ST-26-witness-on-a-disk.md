@@ -1,5 +1,7 @@
 # ST-26: a witness on a disk confirmed an old image
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** `TALLYHALL_WITNESS_DIR` could name any directory. One on the validator's own disk went back with that disk's image and confirmed the old mark, so [ST-7](ST-7-old-image.md) was back, with no warning.
 `TestNodesFindASecondHistoryByThemselves` makes its fork in just that way.
 

@@ -1,5 +1,7 @@
 # ST-27: a failed sync of the store's directory ended a node with a panic
 
+**Found by** a run with injected faults of the disk.
+
 **How it showed.** Under injected faults, a node now and then ended with Pebble's stack trace and no message. It always restarted well, and nothing was lost.
 
 **Cause.** Pebble syncs a database's directory after it has moved a marker, and panics if that fails. It moves one when it makes a database, a manifest or a backup. The faults that were called reads could fail any call, a sync too.

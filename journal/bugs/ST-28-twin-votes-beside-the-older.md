@@ -1,5 +1,7 @@
 # ST-28: a copy of a validator voted beside its original
 
+**Found by** a failure of `TestTheNewerTwinTakesOverAndTheOlderStops`, on a busy machine.
+
 **How it showed.** `TestTheNewerTwinTakesOverAndTheOlderStops` failed once on a busy machine: the key had prevoted twice in one round.
 
 **Cause.** A second node with a copy of the mark waits for its nonce, at which the older one stops. But if the log stood still for a second, it took that for a halt. Every other member answered its roll call,

@@ -1,5 +1,7 @@
 # ST-29: after a recovery, one liar could cost a restored node its vote records and events
 
+**Found by** an independent review.
+
 **How it showed.** An independent review staged a transfer after a recovery. The one honest disk had every record, but needed several turns. Another validator was still empty.
 At its second turn a liar gave the rest of the history without votes or notices, and the node stored that.
 

@@ -1,5 +1,7 @@
 # ST-3: one liar halted the log with two proposals
 
+**Found by** an independent review of storage.
+
 **How it showed.** A proposer gave A block Y, and B and C block X. It showed its precommit of X only to A, gave B and C one for nothing, and fell silent. A waited for X for ever, and B and C lacked a quorum.
 
 **Cause.** Consensus keeps one vote from each validator, unless it is told that a block has a majority. Our gossip told it only of the polka for a node's valid block. The stock reactor also tells of precommits.

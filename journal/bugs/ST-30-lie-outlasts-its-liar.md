@@ -1,5 +1,7 @@
 # ST-30: one lie in a roll call kept a rebooted network waiting after the liar had stopped
 
+**Found by** an independent review.
+
 **How it showed.** An independent review rebooted six validators of seven. The seventh claimed a lock that no polka bore out, and then answered truly. The log stayed halted, though every member was back.
 
 **Cause.** Under the fix for [ST-7](ST-7-old-image.md), a node waits while a lock is not borne out. But its roll call counted that answer as given, and did not ask again.

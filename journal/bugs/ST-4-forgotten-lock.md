@@ -1,5 +1,7 @@
 # ST-4: a node that lost its data forgot its lock at its next restart, and the log forked
 
+**Found by** an independent review of storage.
+
 **How it showed.** A node precommitted X in round 0 and nothing in round 1, and lost `data/`. It heard both rounds again, without the polka, and was rightly barred. After one more restart it voted for Y, and with one liar two blocks were decided at one height.
 
 **Cause.** The signer believed that consensus remembered everything if the replay asked for the mark's last signature. Notes that were made after the loss lead there too.

@@ -1,5 +1,7 @@
 # ST-5: one wrong clock and the liars moved the network's date for good
 
+**Found by** an independent review of storage.
+
 **How it showed.** One honest clock was 400 days ahead for three seconds, and one liar of four dated its votes alike. A running policy expired, every vote record was dropped, and new results were sealed with the false date.
 
 **Cause.** A block's time was the median in the last commit. A commit may be just the liars, one wrong clock and a few others. Nobody compared it with a clock, and time never goes back.

@@ -1,5 +1,7 @@
 # ST-6: a liar hid the one current disk in a recovery, and final results were lost
 
+**Found by** an independent review of storage.
+
 **How it showed.** A liar wrote an older block over the holding of the one operator who had a current disk. The others saw four taking part, confirmed a time a few seconds before the halt, and recovered without it.
 
 **Cause.** Holdings were not signed, and two thirds of the endorsements were enough. The holder's own command would have objected, but nobody waited for it.

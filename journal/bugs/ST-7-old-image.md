@@ -1,5 +1,7 @@
 # ST-7: an old image of a whole disk forked the log
 
+**Found by** an independent review of storage.
+
 **How it showed.** One honest node on an old image, one liar that did the same, and one honest node that had only been off restarted the log at the old height. A result that had been final was then not found.
 
 **Cause.** `signed` lies beside `data/`, and goes back with it. From its disk alone a node cannot tell that from a restart, and two thirds were enough to restart a halted log.

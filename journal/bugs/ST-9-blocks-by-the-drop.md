@@ -1,5 +1,7 @@
 # ST-9: a liar kept a node from ever asking for a snapshot
 
+**Found by** an independent review of storage.
+
 **How it showed.** A liar had kept the blocks that all others had pruned, and handed a wiped node one every 1.5 s. The node fell ever further behind.
 
 **Cause.** A node asked for a snapshot only after 2 s with no block. It also listened to one peer for as long as that sent eight blocks a second, which is slower than a busy log grows.

@@ -1,5 +1,7 @@
 # V1: overload was never refused, and acknowledged claims were lost to their patience
 
+**Found by** an independent review of overload.
+
 Twelve validators on two cores refused none of 20,103 questions, and then lost 16% of the clear ones. The reason blamed models that had never been asked.
 
 **Cause.** Only the models' queue could shut the door, and `most_live` capped that queue first. The surplus waited on disk, used up its patience there, and then had 15 s.

@@ -1,5 +1,7 @@
 # V10: a seat in a long queue passed over a link that had been down for seconds
 
+**Found by** someone whom the record does not name.
+
 An appeal linked a correction, whose page was down for five seconds as the seats were called. They then stood in their models' queues until the links were due, and voted without it, for an answer that pays.
 It takes a queue, or a pause, nearly as long as the patience.
 

@@ -1,5 +1,7 @@
 # V11: a count that a correction had divided was not read again while any seat was away
 
+**Found by** [the swarm](../swarm.md).
+
 The swarm found this once it failed on missed limits. In trial 1010073, with the default pages and models, 118 of 283 payable claims ended undetermined.
 A third of the validators lied, and some feigned an outage.
 

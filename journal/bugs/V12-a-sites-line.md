@@ -1,5 +1,7 @@
 # V12: a few dozen claims on one site could keep each other from ever being read
 
+**Found by** an attack on the fix of [V8](V8-one-page-fetched-for-each-hearing.md).
+
 **How it showed.** Four validators as `tallyhall init` makes them were asked 150 clear claims in six seconds, each on pages of its own, with a patience of three minutes and no fault.
 
 | the three sites that some claims shared | before | after |

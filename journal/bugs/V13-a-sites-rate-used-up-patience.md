@@ -1,5 +1,7 @@
 # V13: claims that waited for a site's rate were given up, and a link could be passed over for it
 
+**Found by** an attack on the fix of [V8](V8-one-page-fetched-for-each-hearing.md).
+
 **How it showed.** Four validators as `tallyhall init` makes them were asked 240 clear claims at once, each on its own pages of the same two sites, with a patience of 20 s and no fault.
 All were acknowledged, and 172 ended undetermined as "too slow", though no site had been asked for most of them. With the default patience that would take some 7,000 pages of one site.
 

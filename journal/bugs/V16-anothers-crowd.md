@@ -1,5 +1,7 @@
 # V16: an application could make another pay for its crowd of parked questions
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** One application had 40 questions parked on a site that was down. Another had joined each hearing with a second's worth of dear questions.
 The first one's next claim, on other pages, took 24.5 s to be accepted, and 2 s without the crowds. The wait cost no patience, and so no answer.
 

@@ -1,5 +1,7 @@
 # V17: starved validators read a changing story far apart, and seemed to disagree
 
+**Found by** a run with starved validators, made for [V1](V1-no-door.md).
+
 **How it showed.** Sixteen honest validators, five of them short of processors, lost about 0.03% of clear claims ([V1](V1-no-door.md)). The three that were traced were on a breaking story.
 Each had two or three readings of 20 to 55 s, in which the seats gave four to nine different answers. Each ended as a disagreement 92 to 109 s after it was asked, with a patience of 90 s.
 

@@ -1,5 +1,7 @@
 # V18: a site could pass its own delays off as the validator's rate, for ever
 
+**Found by** a further look at the default rate of a site, after [V8](V8-one-page-fetched-for-each-hearing.md).
+
 **How it showed.** Since [V13](V13-a-sites-rate-used-up-patience.md), a page that finds no turn uses up no patience, and no appeal does without it. In simulated time a site could bring that about on every try.
 
 - One link led through new hosts, each with a robots.txt that redirects. With nobody else in the line, ten reads of ten ended as having found no turn. So an appellant's link could hold up an appeal.

@@ -1,5 +1,7 @@
 # V19: three applications could keep a site from a fourth
 
+**Found by** a further look at the default rate of a site, after [V8](V8-one-page-fetched-for-each-hearing.md).
+
 **How it showed.** In simulated time, three applications with older hearings kept asking one site for more than its rate. A fourth got no turn for its one page in the minute for which it tried.
 Since [V13](V13-a-sites-rate-used-up-patience.md) its question would not even have run out of patience.
 

@@ -1,5 +1,7 @@
 # V2: new questions, or a neighbour's dead sites, kept parked claims from ever ending
 
+**Found by** two independent reviews, one of overload and one of payments, waiting and restarts.
+
 Also Y2. One application asked 60 questions a second about sites that hang. Another's clear claims were still parked after ten minutes, with a patience of two. With no
 fault at all, 600 questions a second kept older ones parked for as long as they came.
 

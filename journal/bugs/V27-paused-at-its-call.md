@@ -1,5 +1,7 @@
 # V27: a seat that was paused as it was called was named as withholding
 
+**Found by** [the swarm](../swarm.md).
+
 **How it showed.** In the swarm's trial 1040626, with slow models and pauses of 17 s, a reason named an honest validator 29 s into a question's eighth reading.
 
 **Cause.** A pause renews a seat's last chance, but shows only when a seal goes unsigned. A repeat needs no seal, and nor does calling more seats. So on a quiet log the pause went unseen, and counted against the 20 s in which a seat must speak.

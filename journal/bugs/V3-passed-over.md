@@ -1,5 +1,7 @@
 # V3: a short outage on a busy network cost a claim its whole patience
 
+**Found by** two independent reviews, one of overload and one of payments, waiting and restarts.
+
 Also Y5. What an outage of 20 s had parked stayed parked until its patience ended, while thousands of later claims were paid. It then had 15 s, and could end undetermined.
 
 **Causes.** The line was served only while the models had no queue, and new questions went past it. A quarantined contract's hearings were resumed and parked again every 5 s, and used up the pace.

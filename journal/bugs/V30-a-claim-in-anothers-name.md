@@ -1,5 +1,7 @@
 # V30: a claim was read in another application's name, and waited behind that one's older work
 
+**Found by** someone whom the record does not name.
+
 **How it showed.** A payer's older hearings took all of its turns at a site. Another application had a claim on its newest hearing. None of that claim's pages was ever asked for in the claimant's name,
 so it stood behind all of the payer's retries, which is excused for up to twelve hours. A sponsor was no help. Any application could do the same to another's own contract, by asking on its subject just before it.
 

@@ -1,5 +1,7 @@
 # V31: a node that was short of processors served its clients ahead of its log
 
+**Found by** a run of four validators on one core, with a load that had failed a test on a busy machine.
+
 **How it showed.** Four validators under the race detector shared one core with their clients, who made 15 claims a second and sent again whatever got no reply.
 After the first minute the log made two blocks in three minutes, so nothing that had been acknowledged could end. The same load had failed once on a very busy machine ([F5](F5-tests-that-were-in-a-hurry.md)).
 

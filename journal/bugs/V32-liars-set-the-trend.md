@@ -1,5 +1,7 @@
 # V32: liars could end a claim's readings, or use them up
 
+**Found by** an independent review of the fixes of [V11](V11-divided-count-waits-for-the-away.md) and [V17](V17-starved-validators-read-far-apart.md).
+
 An independent review found both in the fixes of [V11](V11-divided-count-waits-for-the-away.md) and [V17](V17-starved-validators-read-far-apart.md), which compare a question's readings.
 
 **Ending them.** Sites were taken to conflict for good on the word of a fifth of the seats, and a third may lie. So liars who voted "the sources conflict" had a count given up after three readings.

@@ -1,5 +1,7 @@
 # V33: an honest seat that was at work at the end of the patience was not let finish
 
+**Found by** an independent review.
+
 **How it showed.** An independent review staged three claims that needed one honest seat. Each ended blaming models that were slow "for longer than the contract's patience", though no fault had lasted so long.
 
 **Causes.**

@@ -1,5 +1,7 @@
 # V34: an appeal that is heard while the sites conflict for a moment overturns a true answer
 
+**Found by** [the swarm](../swarm.md).
+
 **Open.**
 
 **How it showed.** The swarm's trial 1060948 loses 15 of 171 clear claims on a story, with the default pages and models. Twelve are about one incident. Each of the four that were traced had the right answer

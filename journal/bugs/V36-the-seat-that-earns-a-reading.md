@@ -1,5 +1,7 @@
 # V36: a divided count did not wait for the seat that would have had it read again
 
+**Found by** an independent review of the fixes of [X16](X16-one-seat-sees-a-correction.md) and [V33](V33-a-working-seat-was-not-let-finish.md).
+
 **How it showed.** An independent review attacked the fixes of [X16](X16-one-seat-sees-a-correction.md) and [V33](V33-a-working-seat-was-not-let-finish.md), and found this older bug. Of seven validators two lied, a reading took 15 s, and a correction divided the honest.
 With one of those away for 60 s or 100 s of a patience of two minutes, a clear claim ended undetermined after one reading of twelve. One reason blamed the sources, which were never down.
 

@@ -1,5 +1,7 @@
 # V4: the sealed reason named honest validators as withholding
 
+**Found by** an independent review of overload.
+
 When liars withheld and a count fell short, the reason listed every seat without a vote, even those known to be down or without a model.
 
 **Cause.** The kernel wrote the list from the hearing alone, and ignored what steering had seen.

@@ -1,5 +1,7 @@
 # V5: a correction between two calls ended a valid claim after one round
 
+**Found by** an independent review of overload.
+
 **How it showed.** The first seats read the old pages and the rest the new. Both paid, and the claim ended "the validators disagreed" with eleven rounds unused. On `scenarios/extra/corrections.yaml`, which corrects a story every 4 s, 15% of the clear claims in the worst class ended so among 40 simulated validators.
 
 **Cause.** A draw read again only if most seats saw their own sites out of step. And a split could not be read again at all.

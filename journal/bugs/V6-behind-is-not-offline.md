@@ -1,5 +1,7 @@
 # V6: validators that were only behind were blamed as offline
 
+**Found by** a check of the fix of [V1](V1-no-door.md).
+
 It was found while checking the fix of [V1](V1-no-door.md). On twelve starved validators with no fault, four close calls ended with "validators were offline, for longer than the contract's patience".
 A validator that is paused for three seconds, just as the patience ends, did the same in a random scenario.
 

@@ -1,5 +1,7 @@
 # V7: in `patient`, acknowledgements took a minute and a half
 
+**Found by** a run of the scenario `patient` on 40 real validators.
+
 On 40 real validators, once tens of thousands of questions were open, new ones waited 91 s to be acknowledged. The lab's own process used about eight cores.
 
 **Cause.** It was the lab's clients. Each held a socket and signed a read every 3 s, all through a window of five minutes. That is 60,000 sockets, where the process may have 20,000.

@@ -1,5 +1,7 @@
 # V8: claims on one page piled up behind its site's rate
 
+**Found by** a failure in CI.
+
 **How it showed.** `TestARollingUpgradeSwitchesTheRulesAtAnEpoch` ran out of its four minutes once in CI. Run again and again on a busy machine, it usually had a median wait of 3 s,
 but in 16 runs of 50 the claims piled up, to a median of 7 to 68 s, and two ran out of time. Blocks came at their usual pace. A validator had a hundred fetches of the same three pages waiting for their sites.
 

@@ -1,5 +1,7 @@
 # V9: parked questions were tried again for a month, at no price
 
+**Found by** someone whom the record does not name.
+
 A question is paid for once. If its site stays down for too many seats, its hearing comes back from the shelf and is parked again at least every 30 s, until its patience ends.
 With 43,500 such questions on about thirty hearings, each minute cost a node 2 to 7 s, or about their whole price. An application could add to them without limit.
 

@@ -1,5 +1,7 @@
 # X10: an appeal did not wait for the article of an answer that paid nothing
 
+**Found by** [an outside check](../outside-checks.md).
+
 **How it showed.** In the outside check, at 19 validators, five seats found a closure of 31 hours, which paid nothing. The articles were corrected to 55 hours and left their feeds. They were down
 when the claimant appealed, and stayed down. The appeal passed over them, and "too early" became final, where the question should have ended undetermined (row `P7.denied`).
 

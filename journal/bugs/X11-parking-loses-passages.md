@@ -1,5 +1,7 @@
 # X11: parking a hearing lost its passages
 
+**Found by** [an outside check](../outside-checks.md).
+
 **How it showed.** In [the outside check](../outside-checks.md) on seed 194413, eight final answers cited no page, though no seat of theirs had restarted or lied. All eight had been parked during a partition. The answers were right.
 
 **Cause.** Parking releases the seats that have committed and not yet revealed. A judge that was released forgot its grounds, so its reveal after the hearing resumed had no passage.

@@ -1,5 +1,7 @@
 # X12: a site that was down for seconds held a claim for its whole patience
 
+**Found by** [an outside check](../outside-checks.md).
+
 **How it showed.** In [the outside check](../outside-checks.md) on seed 477523, one claim was still parked for its pages five minutes after an outage of five seconds (row `P1.ends`).
 Its template has a text that a model compares. Later claims on the same pages were answered.
 

@@ -1,5 +1,7 @@
 # X13: a seat that was recalled in a short outage gave no passage
 
+**Found by** [an outside check](../outside-checks.md).
+
 **How it showed.** In [the outside check](../outside-checks.md) on seed 194695, three answers among 19 validators cited no page, though their stories never changed. They were right, and paid nothing.
 All the validators were killed between commitment and reveal, and the web was down for the first 7 s after they came back. Each count then waited 20 s more for a passage, with the pages up, and none came.
 

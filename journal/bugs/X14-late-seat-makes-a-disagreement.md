@@ -1,5 +1,7 @@
 # X14: a seat that came back at the end of the patience made a disagreement
 
+**Found by** [an outside check](../outside-checks.md).
+
 **How it showed.** In [the outside check](../outside-checks.md) on seed 194695, an appeal among seven validators ended in "the validators disagreed", though the sites said one thing throughout.
 Four honest seats had voted while the appellant's links were down ([E4](E4-links-down.md)), and two lied. The fifth had been switched off. It came back after the links had, and read the correction.
 

@@ -1,5 +1,7 @@
 # X16: one seat that saw a correction ended a clear claim
 
+**Found by** [an outside check](../outside-checks.md).
+
 **How it showed.** An [outside check](../outside-checks.md#seed-773401452-at-2d04504) left 17 clear claims undetermined after two or three of their twelve readings, among seven validators of whom two lied.
 Mostly, honest seats had missed the earlier readings. In the last, the story was corrected, and just one honest seat saw that. No row forbids it, since the story had changed.
 

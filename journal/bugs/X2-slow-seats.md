@@ -1,5 +1,7 @@
 # X2: a healthy network parked slow seats again and again, and then blamed a fault
 
+**Found by** an independent check of the promises from outside.
+
 Among 16 validators or more, a subject that took each of them 6 s was never answered. Each said that it was slow, the hearing was parked, and they dropped their work.
 
 **Cause.** Steering counted "slow" with the excuses of seats that had stopped trying, and took the subject for unreadable.

@@ -1,5 +1,7 @@
 # X3: an answer was accepted with no evidence, so its appeal went wrong either way
 
+**Found by** an independent review of payments, waiting and restarts, and by an independent check of the promises from outside.
+
 **How it showed.** Only one or two seats explained themselves. If they lied, dissented or restarted, the answer cited nothing. Once the feeds had rolled over, an appeal then missed a correction. Or, as Y4, the payer added links to early articles, and overturned 17 of 200 true claims.
 
 **Cause.** What an appeal reads was left to steering, and taken on one seat's word.

@@ -1,5 +1,7 @@
 # X4: after a halt, a hearing of any age answered a new claim
 
+**Found by** an independent check of the promises from outside.
+
 **How it showed.** The log halted for an hour, in which a report was corrected. The next claim, with a `max_age` of a minute, was paid on the hearing from before.
 
 **Cause.** The age was measured on the network's clock, which stands still while the log does. Pages do not.

@@ -1,5 +1,7 @@
 # X5: a request that was sent during a halt was dated before it
 
+**Found by** an independent check of the promises from outside.
+
 **How it showed.** A closure began 2 s into a partition. A cancellation that was sent 5 s later took effect before the closure, a policy that was bought then paid for it, and a claim that was sent then was refused as asked too early.
 
 **Cause.** A block's time was that of the votes on the block before. So the first block after a halt bore the time at which the halt began, as did every request in it.

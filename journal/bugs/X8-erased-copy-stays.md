@@ -1,5 +1,7 @@
 # X8: an erased statement stayed on a keeper's disk
 
+**Found by** an independent check of the promises from outside.
+
 **How it showed.** An independent review sent a statement with a request that was refused, as well as with the one that was taken. A copy that reached a slow keeper after the erasure was still on its disk 30 s later.
 
 **Cause.** A copy that was not on the log was dated by its arrival, so it looked newer than the erasure.

@@ -1,5 +1,7 @@
 # X9: a recovery gave up a block that a node with a current disk had served
 
+**Found by** [an outside check](../outside-checks.md).
+
 **How it showed.** In the outside check's plan `images`, all four validators were killed and two went back to old images. The third had kept its disk, and had just sent two events of block 344,
 that appeals were lost. `tallyhall recover` went on from block 343 and warned of no loss. One event's id then meant another event, and the second was gone (rows `A20` and `A22`). No result or receipt changed.
 

@@ -1,5 +1,7 @@
 # Y1: one application shut the hall to all others, even once it was suspended
 
+**Found by** an independent review of payments, waiting and restarts.
+
 It parked one hearing of 5,000 questions, filled its four fifths with answers behind a page that stayed down, and let the hearing come back. It then had more than
 `max_open`, and every other application was refused with "it has 0 questions open".
 

@@ -1,5 +1,7 @@
 # Y11: a closure that was redated within the tolerance was paid twice
 
+**Found by** an independent review of payments, waiting and restarts.
+
 **How it showed.** A closure at hour 94 joined the event of hour 0, and was paid 3,000. Redated to hour 98 it was a new event, and was paid 4,000.
 
 **Cause.** A beginning that joined an event from beyond its hours left no trace in it.

@@ -1,5 +1,7 @@
 # Y12: a window passed before any validator had seen it
 
+**Found by** an independent review of payments, waiting and restarts.
+
 **How it showed.** Every hall was stalled behind consensus, which went on with empty blocks. An answer was accepted and became final meanwhile.
 
 **Cause.** The network's clock waits only for blocks that need a seal, and one that opens a window needed none.

@@ -1,5 +1,7 @@
 # Y13: dropped applications kept all the room for watches
 
+**Found by** an independent review of payments, waiting and restarts.
+
 **How it showed.** Four applications took all 400 checks a second, and were dropped. A year later, no other could have a watch.
 
 **Cause.** Only its owner can end a watch, and its checks were counted though none was made.

@@ -1,5 +1,7 @@
 # Y14: `Verify` passed records that break the rules
 
+**Found by** an independent review of payments, waiting and restarts.
+
 **How it showed.** It passed a unanimous payout that was relabelled as a fault, and an appeal that was filed a day after its window. Such a file still failed its seal.
 
 **Cause.** It took any count as given up, and did not look at the patience or at a window's end.

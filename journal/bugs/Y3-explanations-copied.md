@@ -1,5 +1,7 @@
 # Y3: one liar's explanation was kept once for every question that shared it
 
+**Found by** an independent review of payments, waiting and restarts.
+
 With five liars of sixteen, a checkpoint of 8,000 open questions took 156 MB, and they were charged as 2 MB.
 
 **Cause.** An explanation may have 40 kB. It was paid for once, and copied into the record of each question on its hearing.

@@ -1,5 +1,7 @@
 # Y6: a watch never claimed again after a passing mistake
 
+**Found by** an independent review of payments, waiting and restarts.
+
 **How it showed.** The pages were wrong for three seconds, while the watch's claim or the payer's appeal was heard. The claim was final at 0, and no other was opened.
 
 **Cause.** A policy got one claim for each finding, and later checks that gave the same were no news.

@@ -1,5 +1,7 @@
 # Y7: raising a limit took an earlier incident's payment
 
+**Found by** an independent review of payments, waiting and restarts.
+
 **How it showed.** A limit was raised from 10,000 to 50,000, and a later closure was paid 10,000. An earlier one, claimed after that, got 0.
 
 **Cause.** `settle.pay` read the limit of the incident's own terms, and a state that all versions of the period shared.

@@ -1,5 +1,7 @@
 # Y8: a payer's accomplice used up the holder's appeals
 
+**Found by** an independent review of payments, waiting and restarts.
+
 **How it showed.** The payer named a second application of its own as an appellant. That appealed twice at once, and the holder had none left when the report was corrected.
 
 **Cause.** All who are not the payer shared one side's appeals, and the payer chooses who they are.
