@@ -53,7 +53,8 @@ They are removed when no hearing of their file is in memory or parked, however l
 **Measured.** In one short outside run among four validators, with kills, outages and lost disks, `R17` held in all 5,134 cases (seed 194695), and each validator kept 0.5 MB.
 
 **Cost.** Each commitment waits for one sync, which it shares with those beside it. Reveals and seals do not wait. A validator whose disk fails that write warns, and votes all the same (`TestASeatVotesThoughItsDiskIsFull`).
-At first a write that hung kept back every later commitment. Now a vote waits at most 8 s for the disk, and then goes without (`TestVotesDoNotWaitForADiskThatHangs`). A read of `grounds/` that hangs would still stop that validator's judge.
+At first a write that hung kept back every later commitment. Now a vote waits at most 8 s for the disk, and then goes without (`TestVotesDoNotWaitForADiskThatHangs`). A read that hung stopped that validator's whole judge.
+Now the judge waits 4 s for one, and does without its grounds until that read has ended (`TestRevealsDoNotWaitForADiskThatHangs` and `TestOnlyOneReadIsLeftHanging`).
 If every honest seat that agrees loses `grounds/` too, and the pages have changed, every copy is gone, and the record shows the articles' addresses alone.
 
 The simulator's kills still lose the grounds, as they did. When it kept them, the swarm's past failure 19385 took another course, and left two questions open at the end of its drain.

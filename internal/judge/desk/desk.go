@@ -83,7 +83,7 @@ type Counts struct {
 
 // New returns a desk that gives its records to send, which must not block for long, and must be safe for concurrent use.
 func New(cfg judge.Config, web Web, model Model, notebook *Notebook, send func(record.Records)) *Desk {
-	cfg.Memory, cfg.Recall = cmp.Or(cfg.Memory, memory), notebook.find
+	cfg.Memory, cfg.Recall = cmp.Or(cfg.Memory, memory), notebook.findInTime
 	return &Desk{
 		judge: judge.New(cfg), web: web, model: model, send: send, tab: spending.NewTab(),
 		notebook: notebook, unsaved: make(chan judge.Work, maxEvents),

@@ -29,17 +29,22 @@ type Notebook struct {
 	dir    string
 	logger *slog.Logger
 	seldom rate.Sometimes
-	saving chan struct{} // full while a write is under way
+
+	saving, reading chan struct{} // each is full while one is under way
 }
 
 const (
 	hearingsInFile = 1 << 10
 	longestSave    = 4 * time.Second // A vote may wait for two, and must still be well within [record.LongTask].
+	longestRead    = 4 * time.Second // The whole judge waits for it.
 )
 
 // NewNotebook returns the notebook in a directory, which is made when it is first needed.
 func NewNotebook(dir string, logger *slog.Logger) *Notebook {
-	return &Notebook{dir: dir, logger: logger, seldom: rate.Sometimes{Interval: time.Minute}, saving: make(chan struct{}, 1)}
+	return &Notebook{
+		dir: dir, logger: logger, seldom: rate.Sometimes{Interval: time.Minute},
+		saving: make(chan struct{}, 1), reading: make(chan struct{}, 1),
+	}
 }
 
 func (n *Notebook) fileOf(hearing record.HearingID) string {
@@ -82,6 +87,28 @@ func (n *Notebook) save(grounds []*judge.Grounds) {
 func entryOf(g *judge.Grounds) []byte {
 	encoded := record.Encode(g)
 	return slices.Concat(g.Commitment[:], binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded)
+}
+
+// findInTime is find for one caller, but it stops waiting for a disk that hangs. Until that read ends, it finds nothing.
+func (n *Notebook) findInTime(hearing record.HearingID, commitment record.Commitment) *judge.Grounds {
+	found := make(chan *judge.Grounds, 1)
+	select {
+	case n.reading <- struct{}{}:
+		go func() {
+			g := n.find(hearing, commitment)
+			<-n.reading
+			found <- g
+		}()
+	default:
+		return nil
+	}
+	select {
+	case g := <-found:
+		return g
+	case <-time.After(longestRead):
+		n.check(os.ErrDeadlineExceeded)
+		return nil
+	}
 }
 
 // find returns the grounds of a commitment, or nil.
