@@ -161,6 +161,25 @@ with no promise broken. That happened in 1040013, the one failure of 300 other n
 
 That review ran the three again, and 1077001, with a drain of twenty minutes and the same patience. The checker, which holds each stage to its patience, the door's wait and a last try, found no violation.
 In 1060393, 1060842 and 1077001 the longest-lived question was an ambiguous one, which liars held for a whole patience by feigning an outage or staying silent. In 1060540 it had four appeals, one after another.
-So it is the swarm that asks for more than is promised: one drain for all of a question's stages. It has been left as strict as it was.
+So it is the swarm that asks for more than is promised: one drain for all of a question's stages. It has been left as strict as it was. They were [traced again](#traced-again) on later rules.
 
 An earlier thousand, before the last of those fixes, had five trials open and one that lost clear claims (1050248). There, as in 1020144, a third withhold their reveals in a small network, so one or two honest seats that differ leave a count short.
+
+## Traced again
+
+At `de4c28b2` five trials still had questions open at their drain. Each was run again with `drain: 20m`, and the `patience` that it had had. **Every question ended.**
+
+| trial | open at the drain | patience | the question that lived longest | ended after |
+|---|---|---|---|---|
+| 1060393 | 1 | 99 s | an ambiguous one, on which seven liars of 23 stayed silent | 135 s |
+| 1060540 | 11 | 134 s | a targeted one, with four appeals, none of which took a patience | 225 s |
+| 1040013 | 54 | 135 s | an ambiguous one, in whose appeal the liars said that they lacked the pages | 288 s |
+| 1077001 | 3 | 149 s | the same | 335 s |
+| 1060842 | 47 | 346 s | the same | 810 s |
+
+The first two break no promise: the drain is only shorter than their stages together. In the last three an appeal took two patiences, where it had taken one before [E29](bugs/E29-a-wait-used-up-the-patience.md) was fixed.
+The checker objects to one such appeal in 1060842, of 705 s, and to nothing else. That is now part of the open bug [V18](bugs/V18-a-site-passed-for-a-line.md), with a test of its own.
+
+**880079 is a false alarm.** The checker says that six honest validators could have settled a question that blames the models' replies. Of 40, 20 agreed, where 24 were needed, and 17 never voted in three readings, saying that their models' replies made no sense.
+Three of those show no trouble in the record, since a seat's excuse is cleared when it is called again, and the last try ended before they had spoken. They had given that excuse six to eight times each in the last reading, and never a vote.
+The other three were never called, and could have made only 23. So the fault did outlast the patience, and the reason is true. The check is left as strict as it was, since a record alone cannot tell such a seat from a sound one.

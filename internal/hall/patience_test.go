@@ -135,6 +135,29 @@ func TestAPartysLinksHoldUpAContractForFarOverItsPatience(t *testing.T) {
 	}
 }
 
+// The honest divide on an appeal, and the liars could settle it. They say that they lack its pages, which all others have read.
+func TestLiarsWhoSayThatTheyLackPagesHoldUpAContractForOnePatience(t *testing.T) {
+	known.Bug(t, "V18")
+	const patience = 10 * time.Minute
+	c := newCrowd(t, 16, noBench, func(cfg *hall.Config) { cfg.Patience = patience })
+	c.agreeOn(`{"hours": 60}`)
+	id := c.accept()
+	c.mind = func(d kernel.Duty) conduct {
+		switch {
+		case c.lies(d.To):
+			return conduct{answer: "no-pages"}
+		case d.To%2 == 0:
+			return reads(60)
+		}
+		return reads(30)
+	}
+	c.appeal(id, certificate.Payer)
+	q := c.end(id)
+	if took := q.Ended.Clock - q.Appeals[0].Filed.Clock; took > patience+3*time.Minute {
+		t.Errorf("after %v it is %s", took, tellOf(q))
+	}
+}
+
 // awaitThroughLines is [stage.await] for seats that stand in a site's line at each try. They must
 // be "silent", so that the stage only reveals for them.
 func (c *crowd) awaitThroughLines(id record.QuestionID, try, most time.Duration) *certificate.Question {

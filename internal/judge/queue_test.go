@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -110,6 +111,33 @@ func TestAPayersOlderWorkHoldsUpNoGuestOfItsHearing(t *testing.T) {
 				t.Errorf("behind %d hearings, %d of 3 pages were asked for in the claimant's name (it joined later: %v)", older, len(sent), joinsLater)
 			}
 		}
+	}
+}
+
+// A fetch that a site puts off is tried in each guest's name, and the whole judge waits while it is passed on.
+func TestPassingAFetchOnCostsNoMoreThanItsGuests(t *testing.T) {
+	known.BugByTiming(t, "V30")
+	quickestTry := func(guests int) time.Duration {
+		s := busyStage()
+		s.seat("payer", "claimed")
+		for i := range guests {
+			s.duties[0].Guests = append(s.duties[0].Guests, fmt.Sprint("guest-", i))
+		}
+		quickest, fetches := time.Hour, s.begin()
+		for range 5 {
+			began := time.Now()
+			for _, f := range fetches {
+				page := source.Failed(f.URL, source.AskedToWait, "")
+				page.RetryAt = s.now().Add(time.Second)
+				s.judge.OnFetched(s.now(), f, page)
+			}
+			fetches = s.begin()
+			quickest = min(quickest, time.Since(began))
+		}
+		return quickest
+	}
+	if few, many := quickestTry(300), quickestTry(3000); many > 30*few {
+		t.Errorf("one try takes %v with 300 guests, and %v with ten times as many", few, many)
 	}
 }
 

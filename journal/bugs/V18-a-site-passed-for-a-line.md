@@ -44,3 +44,8 @@ A first hearing does not rest so, and each of its tries in a line is excused, up
 To have it rest too would not shorten the worst case. A payer's own older hearings can keep its question in a site's line all the time, and an honest burst of claims on one site looks just the same ([V13](V13-a-sites-rate-used-up-patience.md)).
 
 `TestAPartysLinksHoldUpAContractForFarOverItsPatience`, in `internal/hall`, has both kinds with a patience of a minute and calls of twenty, and is expected to fail.
+
+**Liars can take two patiences too.** An appeal that has waited for pages has [a whole patience more](E29-a-wait-used-up-the-patience.md), and a hearing is parked for pages if that is the commonest excuse, whoever gives it.
+So where the honest divide, liars who say that they lack the pages hold up the contract for twice its patience. Tracing [the swarm's open trials](../swarm.md#traced-again) found that.
+`TestLiarsWhoSayThatTheyLackPagesHoldUpAContractForOnePatience` takes 20 minutes for a patience of ten, and is expected to fail. No fix was built. To heed only excuses from more seats than could be lying would cure it,
+but, by reading, a party's site could then refuse just under a third of the validators, and leave a short fault to cost the answer, which is worse.

@@ -15,7 +15,7 @@ But beside a third of liars, one seat is enough to divide it.
 **Cost.** A count that really divides the validators can take five readings where it took two, if a liar keeps changing its answer, or a model does.
 In 100 new trials of the swarm, from 880001, the fix made next to no difference: 2,104 of 70,887 questions were undetermined, for 2,103.
 The trial 880079 fails with it and without it, on the lab's check of a reason. That reason looks true: of 40 seats, the same 17 said that their models' replies made no sense, and 20 agreed, where 24 were needed.
-The check counts three of the 17 as able to answer, since the last round shows no trouble for them, and the two before do.
+The check counts three of the 17 as able to answer, since the last round shows no trouble for them, and the two before do. [A later trace](../swarm.md#traced-again) bore that out.
 
 **What it does not reach.** Two more claims in that run were on stories that were corrected during every reading, which is a [known limit](../../docs/LIMITS.md#no-answer-or-a-late-one).
 One was an appeal that had had its three. In the other the story changed and changed back, and the same seats gave the same answers twice, as validators do who really differ.

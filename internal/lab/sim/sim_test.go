@@ -170,7 +170,7 @@ func TestNoCheaterIsPaid(t *testing.T) {
 	}
 }
 
-// It shows only at the full size and length. The run is fixed by its seed, but any change
+// This is at the full size and length. The run is fixed by its seed, but any change
 // of steering gives it another course, and one seed in three keeps the limit. So a pass is no error.
 func TestTheWrongedWaitNoLongerThanTheirLimit(t *testing.T) {
 	known.Long(t)
@@ -182,6 +182,18 @@ func TestTheWrongedWaitNoLongerThanTheirLimit(t *testing.T) {
 	t.Logf("the p99 wait is %.1f s, and the limits that it missed are %q", *r.WaitP99, r.Missed)
 	if slices.Contains(r.Missed, "wait_p99_s") {
 		t.Fail()
+	}
+}
+
+// Among 100, about one seed in fifteen misses the limit, and takes seconds. The first here did when this was written.
+func TestTheWrongedKeepToTheirLimitOnEverySeed(t *testing.T) {
+	known.Long(t)
+	known.BugByTiming(t, "H41")
+	for seed := int64(26); seed < 56; seed++ {
+		s := must(parse(string(scenarios.Source("wronged"))).With(scenario.Overrides{Validators: 100, Rate: 100, Duration: 20 * time.Second, Seed: &seed}))
+		if r := play(t, s, options()); slices.Contains(r.Missed, "wait_p99_s") {
+			t.Fatalf("on seed %d the p99 wait is %.1f s", seed, *r.WaitP99)
+		}
 	}
 }
 
