@@ -57,6 +57,8 @@ type Config struct {
 
 	// TakeOneWord spares the requests that have over a third of the nodes confirm an open
 	// status, a list or the keeping of a text. It is for tools that audit each node's replies.
+	// Such a read then takes one request, in place of two among 4 nodes or 134 among 400
+	// (journal/bugs/D17-status-backward.md). It is off since one liar is then believed.
 	TakeOneWord bool
 
 	Patience time.Duration // with one node, before another is asked too; 3 s by default

@@ -29,9 +29,11 @@ type Policy struct {
 	Askers     []string        `json:"askers,omitempty" doc:"Other applications that may ask and appeal."`
 	Appellants []string        `json:"appellants,omitempty" doc:"Other applications that may only appeal."`
 	Holder     string          `json:"holder,omitempty" pattern:"^[0-9a-f]{64}$" doc:"A public key, which may read, ask and appeal without being enrolled."`
-	Public     bool            `json:"public,omitempty" doc:"Anyone may read it and its questions."`
-	Cover      Cover           `json:"cover,omitzero" required:"false"`
-	Watch      *Schedule       `json:"watch,omitempty"`
+	// Public lets anyone check the contract's answers with no key, as a market's traders must. It is off since claims
+	// are private. Not measured; the nearest entry is journal/access.md.
+	Public bool      `json:"public,omitempty" doc:"Anyone may read it and its questions."`
+	Cover  Cover     `json:"cover,omitzero" required:"false"`
+	Watch  *Schedule `json:"watch,omitempty"`
 }
 
 // A Contract is a template with its parameters filled in, and what it

@@ -58,5 +58,7 @@ type Application struct {
 	Name      string `json:"name"`
 	Key       []byte `json:"key" doc:"Its Ed25519 public key."`
 	Allowance int    `json:"allowance" doc:"Appeals that it may lose in an hour."`
-	Admin     bool   `json:"admin,omitempty" doc:"It may enrol others."`
+	// Admin lets it enrol others. It is off since a thief of its key could too: give it only to whoever
+	// runs enrolment. Not measured; see journal/membership.md.
+	Admin bool `json:"admin,omitempty" doc:"It may enrol others."`
 }

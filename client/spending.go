@@ -22,9 +22,11 @@ func (t Tokens) Plus(more Tokens) Tokens { return Tokens{t.Input + more.Input, t
 
 // A Cap limits what an application spends, in tokens of both kinds together. The zero Cap is no limit.
 type Cap struct {
-	Daily        uint64 `json:"daily,omitempty" maximum:"9007199254740991" doc:"Tokens in a day of UTC, input and output together. Absent, or 0, for no limit."`
-	Monthly      uint64 `json:"monthly,omitempty" maximum:"9007199254740991" doc:"The same, in a calendar month."`
-	PauseWatches bool   `json:"pause_watches,omitempty" doc:"At the cap, watches stop checking too, and may miss an incident. Otherwise they go on spending."`
+	Daily   uint64 `json:"daily,omitempty" maximum:"9007199254740991" doc:"Tokens in a day of UTC, input and output together. Absent, or 0, for no limit."`
+	Monthly uint64 `json:"monthly,omitempty" maximum:"9007199254740991" doc:"The same, in a calendar month."`
+	// PauseWatches makes the cap hold for watches too. It is off since a missed incident falls on the holder: turn it on
+	// if the budget matters more. Not measured; see journal/counting-tokens.md.
+	PauseWatches bool `json:"pause_watches,omitempty" doc:"At the cap, watches stop checking too, and may miss an incident. Otherwise they go on spending."`
 }
 
 // Spending is what validators' models have spent for an application. Days and months are those of UTC.

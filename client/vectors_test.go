@@ -17,6 +17,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
+// -update rewrites what this test compares with, so give it after a change that you meant. It is off, or the
+// test could never fail. Not measured, and in no journal entry.
 var update = flag.Bool("update", false, "write docs/vectors.json")
 
 type object = map[string]any

@@ -16,6 +16,8 @@ import (
 // findBrowser returns "" if there is none. One that is named by
 // $TALLYHALL_BROWSER must work, so that CI cannot skip these tests unnoticed.
 func findBrowser() string {
+	// A browser that is named cannot be skipped, so CI names one. It is unset so that a machine with none can run
+	// the rest. Not measured; the nearest entry is journal/explorer.md.
 	if named := os.Getenv("TALLYHALL_BROWSER"); named != "" {
 		return named
 	}
@@ -135,6 +137,8 @@ const violations = `window.found = undefined, axe.run().then(
 // audit needs the file that $TALLYHALL_AXE names, which scripts/check-explorer fetches.
 func (b browser) audit(name string) {
 	b.Helper()
+	// It finds faults of accessibility, and is off since axe must be fetched. CI sets it, and so should you when a
+	// page changes. Not measured; the nearest entry is journal/explorer.md.
 	file := os.Getenv("TALLYHALL_AXE")
 	if file == "" {
 		return
@@ -166,6 +170,8 @@ func (b browser) look(name string) {
 		if over := b.eval("document.documentElement.scrollWidth - document.documentElement.clientWidth"); over != "0" {
 			b.Errorf("%s is %s pixels too wide for a screen of %d", name, over, width)
 		}
+		// Set this to look over a change of layout. It is off since no test reads the pictures. Not
+		// measured; the nearest entry is journal/explorer.md.
 		if dir := os.Getenv("TALLYHALL_SCREENSHOTS"); dir != "" {
 			picture, err := chromedp.Run(b.tab, chromedp.FullScreenshot(100))
 			b.check(err)

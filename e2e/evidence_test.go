@@ -223,6 +223,8 @@ pays: once
 // week returns the US Geological Survey's feed from $TALLYHALL_CORPUS, or else one
 // like it: far longer than a model is shown, with its strongest earthquake near the end.
 func week() ([]byte, error) {
+	// The real feed has oddities that ours may lack. It is not kept here, so set this if you have it and have changed how data
+	// is read. Not measured; the nearest entry is journal/the-template-language.md.
 	if dir := os.Getenv("TALLYHALL_CORPUS"); dir != "" {
 		return os.ReadFile(filepath.Join(dir, "feeds/usgs-all-week.json"))
 	}

@@ -20,6 +20,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
+// -update rewrites what this test compares with, so give it after a change that you meant. It is off, or the
+// test could never fail. Not measured, and in no journal entry.
 var update = flag.Bool("update", false, "save this version's data, proofs and exports in testdata/formats")
 
 // A specimen is what one version of the rules left behind: a validator's backup, whose

@@ -21,6 +21,8 @@ import (
 // well, so what counts is that it takes our requests, that its nonsense is
 // handled, and that the reasons which people are shown are true.
 func TestARealModel(t *testing.T) {
+	// It is off since the model must be downloaded and its server built. Run it after a change to prompts or the model's client.
+	// It showed 9 replies of 12 cut off under a schema (journal/seats-own-answer.md).
 	address := os.Getenv("TALLYHALL_REAL_MODEL")
 	if address == "" {
 		t.Skip("TALLYHALL_REAL_MODEL is not set")

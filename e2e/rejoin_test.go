@@ -16,6 +16,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 )
 
+// With -rejoin 1000000, a wiped node was voting again after 53 s (journal/snapshots.md). It is off since
+// settling so many takes minutes. Give it after a change to snapshots.
 var rejoinResults = flag.Int("rejoin", 0, "measure how long a wiped node takes to rejoin a network with this many results")
 
 // This is a measurement, and is skipped unless it is asked for:

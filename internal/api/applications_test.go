@@ -18,6 +18,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 )
 
+// -update rewrites what this test compares with, so give it after a change that you meant. It is off, or the
+// test could never fail. Not measured, and in no journal entry.
 var update = flag.Bool("update", false, "write docs/openapi.json")
 
 // The TypeScript SDK's types are generated from this file.

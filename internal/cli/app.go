@@ -91,6 +91,8 @@ it is revoked, so that your servers can change over one at a time.`,
 			explain.Printf(s.out, "if it leaked, revoke those that you do not know: tallyhall token list --app %s --key-file %s", account.App, args[0])
 		})
 	})
+	// --revoke stops a stolen key at once, so give it after a leak. It is off so that programs with the old key go on
+	// working meanwhile. Not measured; the nearest entry is journal/first-day.md.
 	cmd.Flags().BoolVar(&revoke, "revoke", false, "end the old key at once, as after a leak")
 	return cmd
 }
@@ -161,6 +163,8 @@ func appEnrolCommand() *cobra.Command {
 		return s.print(app, func() { explain.Printf(s.out, "enrolled %s", app.Name) })
 	})
 	cmd.Flags().IntVar(&app.Allowance, "allowance", 60, "appeals that it may lose in an hour")
+	// --admin lets it enrol others. It is off since a thief of its key could too: give it only to whoever
+	// runs enrolment. Not measured; see journal/membership.md.
 	cmd.Flags().BoolVar(&app.Admin, "admin", false, "let it enrol others")
 	return cmd
 }

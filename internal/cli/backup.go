@@ -49,7 +49,11 @@ $` + home.PassphraseVariable + ` names. FILE is replaced only once the new backu
 		},
 	}, &dir)
 	jsonFlag(cmd)
+	// --no-data makes a small backup, which will do while peers have the data. It is off since all may lose
+	// theirs. Not measured; see journal/an-operator-from-the-guide.md.
 	cmd.Flags().BoolVar(&noData, "no-data", false, "leave out the log and the results, which peers can give back")
+	// --unencrypted needs no passphrase. It is off since the file holds your keys: give it only if something
+	// else encrypts them. Not measured, and in no journal entry.
 	cmd.Flags().BoolVar(&unencrypted, "unencrypted", false, "write a plain .tar.zst, if you protect it some other way")
 	return cmd
 }

@@ -68,6 +68,8 @@ other also gives out new shares of the seal's key.`,
 	flags.StringToStringVar(&change.Move, "move", nil, "a validator, and its new HOST:PORT")
 	flags.StringToStringVar(&change.Set, "set", nil, "a setting and its new value; tallyhall change settings lists them")
 	flags.IntVar(&change.Upgrade, "upgrade", 0, "the version of the rules to switch to, once all run a release that knows it")
+	// --reshare keeps a leaked share from counting with later ones, so give it after a leak. It is off since it takes a
+	// whole ceremony. Not measured; see journal/resharing.md.
 	flags.BoolVar(&change.Reshare, "reshare", false, "renew the shares of the seal's key, though the validators stay the same")
 	flags.StringToStringVar(&change.Admins, "admin", nil, "an application that may enrol others, and its new public key")
 	flags.StringSliceVar(&change.DropAdmins, "drop-admin", nil, "an administrator that is to sign nothing more")

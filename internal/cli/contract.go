@@ -99,6 +99,8 @@ func contractCreateCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&one.Askers, "asker", nil, "another application that may ask and appeal")
 	cmd.Flags().StringSliceVar(&one.Appellants, "appellant", nil, "another application that may only appeal")
 	cmd.Flags().StringVar(&one.Holder, "holder", "", "the public key of a holder, who may read, ask and appeal; see token holder")
+	// --public lets anyone check the contract's answers with no key, as a market's traders must. It is off since
+	// claims are private. Not measured; the nearest entry is journal/access.md.
 	cmd.Flags().BoolVar(&one.Public, "public", false, "let anyone read it and its questions")
 	policyFlags(cmd, &one, &every)
 	for _, name := range []string{"asker", "appellant", "holder", "public"} {

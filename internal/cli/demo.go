@@ -46,6 +46,7 @@ func demoCommand() *cobra.Command {
 		},
 	}
 	devFlags(cmd, &options)
+	// --exit suits a script. It is off so that a person can look round afterward. Not measured, and in no journal entry.
 	cmd.Flags().BoolVar(&exit, "exit", false, "stop the network once the story has ended")
 	return cmd
 }

@@ -55,6 +55,8 @@ func orderCommand(action record.OrderAction, target, short string) *cobra.Comman
 			}
 		},
 	}, &dir)
+	// --no-wait suits a script, or a vote that others will join much later. It is off so that you see the order
+	// take effect. Not measured; the nearest entry is journal/accounts.md.
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "end once your own vote is on the log")
 	jsonFlag(cmd)
 	return cmd

@@ -28,6 +28,8 @@ type attendance struct {
 
 func (a *attendance) flags(cmd *cobra.Command) {
 	dirFlag(cmd, &a.dir)
+	// --away lets a ceremony end without someone. It is off since that validator then goes unheard: give it once you
+	// know that it is away. Not measured; see journal/bugs/N5-absent-holder.md.
 	cmd.Flags().StringSliceVar(&a.away, "away", nil, "a validator not to wait for, in the rounds that can do without it")
 }
 

@@ -39,6 +39,8 @@ func contractLintCommand() *cobra.Command {
 			return nil
 		},
 	}
+	// --strict keeps doubtful templates out, as in your CI. It is off since a sound template can have
+	// warnings. Not measured; the nearest entry is journal/thirty-rules.md.
 	cmd.Flags().BoolVar(&strict, "strict", false, "fail on warnings too")
 	cmd.Flags().Bool("json", false, "print a line of JSON for each file")
 	return cmd

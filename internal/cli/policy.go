@@ -94,6 +94,8 @@ func amendCommand() *cobra.Command {
 	}
 	cmd.Flags().Var(timeFlag{&change.From}, "from", "when it takes effect (default now)")
 	cmd.Flags().Var(timeFlag{&change.Until}, "until", "a new end of cover")
+	// --public lets anyone check the contract's answers with no key, as a market's traders must. It is off since
+	// claims are private. Not measured; the nearest entry is journal/access.md.
 	cmd.Flags().BoolVar(&public, "public", false, "let anyone read the policy and its questions, or with =false stop that")
 	return revising(cmd, func(ctx context.Context, s session, id, key string, params []byte) error {
 		change.Params = params

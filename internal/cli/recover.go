@@ -59,8 +59,14 @@ finished, start your node again.`,
 			})
 		},
 	}, &dir)
+	// --without lets a recovery go on while some are away. It names nobody by default, since their disks may have the newest
+	// blocks: give it once you cannot reach them. Not measured; see journal/recovery.md.
 	cmd.Flags().IntSliceVar(&run.Without, "without", nil, "numbers of validators that will take no part, and whose data is given up")
+	// --last-block confirms where the log halted, so that no later block is given up unnoticed. It has no default, since only a person
+	// knows: give it once you have checked the block's time. Not measured; see journal/recovery.md.
 	cmd.Flags().Int64Var(&run.LastBlock, "last-block", 0, "the height at which you know that the log halted")
+	// --accept-loss restarts a log whose last blocks are gone. It is off since sealed results may go with them: give it
+	// only when no newer disk can be found. Not measured; see journal/recovery.md.
 	cmd.Flags().BoolVar(&run.AcceptLoss, "accept-loss", false, "go on even though blocks that were decided are on no disk any more")
 	cmd.Flags().Bool("json", false, "print the recovery as JSON")
 	return cmd

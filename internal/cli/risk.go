@@ -40,6 +40,8 @@ func riskCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().Float64Var(&risk, "risk", 1e-9, "the chance that liars get an award paid that is not owed")
+	// --two-thirds shows the bars of a template with that floor, so give it for one. It is off as the floor is:
+	// see [contract.Template]. Not measured, and in no journal entry.
 	cmd.Flags().BoolVar(&twoThirds, "two-thirds", false, "put no bar under two thirds of its seats, instead of 60%")
 	cmd.Flags().IntVar(&validators, "validators", 400, "the size of the network")
 	cmd.Flags().IntVar(&benched, "benched", 0, "how many validators are benched")

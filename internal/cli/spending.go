@@ -95,8 +95,12 @@ appeals, holders' claims and watches, so the bill can still grow.`,
 		return s.print(spent, func() { tellSpending(s.printer, spent, trial.Price{}) })
 	})
 	flags := cmd.Flags()
+	// A cap bounds the bill. There is none by default, since it refuses claims: set one if you have a
+	// budget. Not measured; see journal/counting-tokens.md.
 	flags.Uint64Var(&limit.Daily, "daily", 0, "tokens in a day, input and output together")
 	flags.Uint64Var(&limit.Monthly, "monthly", 0, "tokens in a calendar month")
+	// --pause-watches makes the cap hold for watches too. It is off since a missed incident falls on the holder: turn it on
+	// if the budget matters more. Not measured; see journal/counting-tokens.md.
 	flags.BoolVar(&limit.PauseWatches, "pause-watches", false, "at the cap, stop watches from checking too")
 	flags.BoolVar(&none, "none", false, "remove the cap")
 	return cmd

@@ -60,7 +60,11 @@ It exits 0 if every case ends as expected, and 1 if not.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.cases, "cases", "", "the cases to try (default cases/FILE, beside FILE)")
 	flags.StringVar(&f.pages, "pages", "", "the saved pages, as HOST/PATH.html (default pages, beside FILE)")
+	// --fetch saves you gathering pages by hand, so give it for a new case. It is off so that a trial is repeatable, and
+	// calls no site. Not measured; the nearest entry is journal/authors.md.
 	flags.BoolVar(&f.fetch, "fetch", false, "fetch pages that are not saved yet, and save them")
+	// --models shows how real models read your template, so give it before you publish one. It is off since they
+	// need keys and cost money. Not measured; see journal/authors.md.
 	flags.StringVar(&f.models, "models", "", "a YAML list of real models, to use in place of the stubs")
 	flags.IntVar(&f.stubs, "stubs", 7, "how many stub models")
 	flags.Float64Var(&f.least, "agreement", 0.8, "the share of votes that must agree, or a case is split")

@@ -23,16 +23,24 @@ const (
 
 // A Template is a kind of contract, with its parameters still open.
 type Template struct {
-	Name      string
-	Version   int // from 1; see [Template.Ref]
-	About     string
-	Risk      float64 // of a false outcome that pays
-	AuditAll  bool    // audit outcomes that pay nothing, too
-	InOrder   bool    // accept in submission order
-	TwoThirds bool    // a rung's floor is two thirds of its seats, not 60%
+	Name    string
+	Version int // from 1; see [Template.Ref]
+	About   string
+	Risk    float64 // of a false outcome that pays
+	// AuditAll holds a "no" to the risk too. Turn it on where a wrong "no" profits someone. It is off for its cost: a sure count for
+	// every report took 34 seats a question in place of 16, at the peak among 100 (journal/bugs/H4-made-up-no.md).
+	AuditAll bool
+	// InOrder accepts questions in the order of their submission. Turn it on where the first to ask must be the
+	// first paid. It is off since one slow question then holds up all behind it. Not measured; the nearest entry is
+	// journal/bugs/M46-a-holder-behind-its-payer.md.
+	InOrder bool
+	// TwoThirds makes a rung's floor two thirds of its seats, not 60%. Turn it on only where a contract's terms demand that majority.
+	// It is off since a third can then block every answer. Not measured, and in no journal entry.
+	TwoThirds bool
 	Work      Work
 
 	// Each of these is nil where the template leaves it to the network.
+	// The hall's Config says what MaxAge and Thrifty gain, why they are off, and when to turn them on.
 	Window   *time.Duration // for each side to appeal in
 	Patience *time.Duration // how long a question waits out a fault
 	MaxAge   *time.Duration // how old a hearing may be, and still answer a question

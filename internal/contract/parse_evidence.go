@@ -35,10 +35,15 @@ func (p *parser) evidence(root node, subject vars) {
 	switch quorum := root.get("quorum"); {
 	case !quorum.present() || quorum.yaml.Value == "majority":
 	case quorum.yaml.Value == "authority":
+		// One site then decides alone, with no second to wait for. Choose it where only one publishes the fact. It is off since that
+		// site's mistake becomes the answer. Not measured; the nearest entry is journal/thirty-rules.md.
 		p.authority = true
 	default:
 		p.quorum = p.expression(quorum, subject, types.IntType)
 	}
+	// A primary site decides alone while it reports: with one, 27 of 30 real rules could be written, where 7 could
+	// (journal/thirty-rules.md). Name one if a rule names an official source. There is none by default, since that
+	// site is trusted, and waited for when it is down.
 	switch primary := root.get("primary"); {
 	case !primary.present():
 	case p.authority:
@@ -50,6 +55,8 @@ func (p *parser) evidence(root node, subject vars) {
 	if slices.ContainsFunc(p.sources, func(g *sourceGroup) bool { return g.index }) {
 		articles.required("say which of an index's entries to read: give pattern, words and from")
 	}
+	// With articles, seats follow an index to its reports, and take the parties' links. Give it for news. It is off since only an
+	// author knows which addresses are a site's own words. Not measured; the nearest entry is journal/seats-own-answer.md.
 	p.articles = p.articleRules(articles, subject)
 	prompt := root.get("prompt")
 	if p.usesModel() {
@@ -59,6 +66,8 @@ func (p *parser) evidence(root node, subject vars) {
 		prompt.fail("is empty", "write the question that a model must answer")
 	}
 	p.prompt = p.pattern(prompt, subject)
+	// With combine, sites whose numbers differ still give an answer. Use it where estimates really vary. It is off since a
+	// misreading then passes unnoticed. Not measured; see journal/the-template-language.md.
 	p.combinations(root.get("combine"))
 }
 

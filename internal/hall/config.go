@@ -27,8 +27,13 @@ type Config struct {
 	// These apply to a template that names none of its own.
 	AppealWindow time.Duration `json:"appeal_window"`
 	Patience     time.Duration `json:"patience"`
-	MaxAge       time.Duration `json:"max_age"`
-	Thrifty      bool          `json:"thrifty"`
+	// MaxAge lets a recent hearing answer a new question. With a minute, `book` read 3.7 pages a question, and 7.4 on the first
+	// design, which had none (journal/final-runs.md); it was not measured alone. It is 0 since such an answer can be that stale.
+	// Raise it where many policies ask about one slow subject.
+	MaxAge time.Duration `json:"max_age"`
+	// Thrifty spares model calls: about 30 pages a question in place of 43, at the peak among 400 (journal/pages-read.md). It is off
+	// since the p99 wait was 34 s in place of 27. Turn it on where the bill matters more than seconds.
+	Thrifty bool `json:"thrifty"`
 
 	Steering steering.Settings `json:"steering"`
 }

@@ -16,6 +16,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
+// With -large, up to 1.5 million states are explored. It is off since that took 27 minutes on four cores:
+// give it after any change to the kernel's rules (journal/kernel.md).
 var large = flag.Bool("large", false, "explore the kernel at the largest sizes, which takes minutes on many cores")
 
 // toy is a ladder of three rungs for four validators, one of whom may be benched.

@@ -10,6 +10,8 @@ import (
 	"testing"
 )
 
+// With -mutants, the tests are tested: one of the first 40 faults had survived them (journal/kernel.md). It is off since it builds
+// the kernel anew for each. CI gives it, and so should you when you change these tests.
 var plant = flag.Bool("mutants", false, "plant faults in the kernel one by one, and check that each fails a test")
 
 // mutants are faults, each made by replacing one piece of a file. One that

@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// Long tests reach sizes that others do not. They are off to keep the usual run short: CI runs them, and so should you after a
+	// change to the kernel or the log. Not measured; the nearest entry is journal/membership.md.
 	longVariable  = "TALLYHALL_LONG"       // if set, long tests run
 	tallyVariable = "TALLYHALL_KNOWN_BUGS" // a file that gets a line for each marked test that ran
 	childVariable = "TALLYHALL_KNOWN_BUG"  // the test that this process was started to run

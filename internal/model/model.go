@@ -29,17 +29,25 @@ type Config struct {
 	// KeyHeader names the header that takes the bare key, if it is not to be a bearer token.
 	KeyHeader string `json:"key_header,omitempty" yaml:"key_header"`
 	// NoSchema is for a server that fails on structured output without saying that it is to blame.
+	// It is off since a schema keeps replies in form, and a server that refuses one plainly is asked again
+	// without. Not measured; the nearest entry is journal/seats-own-answer.md.
 	NoSchema bool `json:"no_schema,omitempty" yaml:"no_schema"`
 
 	// Limits to stay within; none by default.
+	// They spare a provider's 429s, so set them to your plan's, which only you know. The gain was not
+	// measured; see journal/bugs/G12-tokens-a-minute.md.
 	RequestsPerMinute int `json:"requests_per_minute,omitempty" yaml:"requests_per_minute"`
 	TokensPerMinute   int `json:"tokens_per_minute,omitempty" yaml:"tokens_per_minute"` // sent, at four bytes each
 
 	// HTTP2 says that a provider at an http:// URL speaks HTTP/2, so that all calls
 	// can share one connection. At an https:// URL this is negotiated.
+	// It cut the client's CPU for a fetch and a call from 10.2 to 1.3 ms (journal/extraction.md). It is off since a server that
+	// lacks it would fail every call. Turn it on for a busy local server that has it.
 	HTTP2 bool `json:"http2,omitempty" yaml:"http2"`
 
 	// Fallback takes the calls that this provider fails, or has no room for.
+	// Name one to keep voting through an outage. There is none by default: it needs an account, and if all share
+	// one, they share its mistakes. Not measured, and in no journal entry.
 	Fallback *Config `json:"fallback,omitempty" yaml:"fallback"`
 }
 

@@ -40,8 +40,12 @@ func testimonyOf(log string, m mark) testimony {
 
 const (
 	// witnessVariable names a directory in memory to use in place of /dev/shm.
+	// Set it on a system that has none, so that a halted log can restart unaided. It is unset since only the operator knows
+	// such a place. Not measured; see journal/bugs/ST-24-no-place-for-witnesses.md.
 	witnessVariable = "TALLYHALL_WITNESS_DIR"
 	// anywhereVariable lets a test keep its stand-in for a machine's memory on a disk.
+	// Never set it elsewhere: such a witness goes back with the disk's image. There is no gain to
+	// measure; see journal/bugs/ST-26-witness-on-a-disk.md.
 	anywhereVariable = "TALLYHALL_TEST_WITNESS_ON_DISK"
 	// testimonyFormat has one length, so that each write replaces the last whole.
 	testimonyFormat = "%s %020d %010d %02d %s %020d %020d\n"

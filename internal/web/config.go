@@ -21,7 +21,9 @@ type Config struct {
 	// Proxy is a URL such as http://user:password@host:3128. It may be a private
 	// address. A proxy resolves names itself, so it must itself refuse those that
 	// lead somewhere private; addresses spelled out in a URL are still refused here.
-	Proxy        string          `json:"proxy,omitempty" yaml:"proxy,omitempty"`
+	Proxy string `json:"proxy,omitempty" yaml:"proxy,omitempty"`
+	// AllowPrivate lets contracts name private addresses, as tests and dev clusters must. Leave it off elsewhere, or any
+	// application could read your own network. Not measured, and in no journal entry.
 	AllowPrivate bool            `json:"allow_private,omitempty" yaml:"allow_private,omitempty"`
 	MaxBytes     int64           `json:"max_bytes,omitempty" yaml:"max_bytes,omitempty"` // lowers the limit for every kind of page
 	Timeout      config.Duration `json:"timeout,omitempty" yaml:"timeout,omitempty"`     // for a download, with its redirects; 5 s by default
@@ -35,10 +37,12 @@ type Config struct {
 // A Host holds what an operator has agreed with one host. In its values, ${NAME}
 // stands for an environment variable.
 type Host struct {
-	Headers      map[string]string `json:"headers,omitempty" yaml:"headers,omitempty"`
-	Query        map[string]string `json:"query,omitempty" yaml:"query,omitempty"`
-	Rate         float64           `json:"rate,omitempty" yaml:"rate,omitempty"`
-	IgnoreRobots bool              `json:"ignore_robots,omitempty" yaml:"ignore_robots,omitempty"` // for an API whose owner invites programs
+	Headers map[string]string `json:"headers,omitempty" yaml:"headers,omitempty"`
+	Query   map[string]string `json:"query,omitempty" yaml:"query,omitempty"`
+	Rate    float64           `json:"rate,omitempty" yaml:"rate,omitempty"`
+	// IgnoreRobots reads what robots.txt forbids. It is off out of respect for the site: turn it on for an API
+	// whose owner invites programs. Not measured, and in no journal entry.
+	IgnoreRobots bool `json:"ignore_robots,omitempty" yaml:"ignore_robots,omitempty"`
 }
 
 const (

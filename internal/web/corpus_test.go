@@ -15,6 +15,7 @@ import (
 // and so are not here. TALLYHALL_NEWS names a folder with the NAME.html.gz files and
 // the ground-truth.json of github.com/scrapinghub/article-extraction-benchmark.
 func TestNewsCorpus(t *testing.T) {
+	// Set it after a change to the reader, whose F1 on those pages was 0.955 (journal/reading-pages.md).
 	folder := os.Getenv("TALLYHALL_NEWS")
 	if folder == "" {
 		t.Skip("TALLYHALL_NEWS is not set")

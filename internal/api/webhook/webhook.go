@@ -40,8 +40,10 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 // Config is an operator's settings. The zero value posts directly, and only to
 // the public internet. The fields mean what they do in [web.Config].
 type Config struct {
-	Proxy        string `json:"proxy,omitempty"`
-	AllowPrivate bool   `json:"allow_private,omitempty"`
+	Proxy string `json:"proxy,omitempty"`
+	// AllowPrivate lets webhooks reach private addresses. It is off since any application could then post into your own network. Turn
+	// it on in a dev cluster, or if you trust them all. Not measured, and in no journal entry.
+	AllowPrivate bool `json:"allow_private,omitempty"`
 }
 
 // A Feed is the history of events, as each application may follow it.

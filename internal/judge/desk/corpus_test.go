@@ -20,6 +20,8 @@ import (
 // TestRepliesToRealPages shows, with -v, what is made of each reply in
 // $TALLYHALL_CORPUS/replies/cases.json. Real pages belong to their publishers, so they are not kept here.
 func TestRepliesToRealPages(t *testing.T) {
+	// Set it, if you have them, after a change to how replies are checked. Not measured; the
+	// nearest entry is journal/seats-own-answer.md.
 	dir := os.Getenv("TALLYHALL_CORPUS")
 	if dir == "" {
 		t.Skip("TALLYHALL_CORPUS is not set")

@@ -36,6 +36,7 @@ type Plan struct {
 
 	// Ceremony generates the seal's key as independent operators do. Otherwise it
 	// is dealt, which is far quicker for a large network, and can follow a Seed.
+	// Turn it on to exercise the founding, as a dev cluster does. Not measured; the nearest entry is journal/founding.md.
 	Ceremony bool
 
 	App             string        // the application's name; "lab" by default

@@ -40,6 +40,8 @@ and its own --shard. Then gather their files for bench merge. See docs/BENCHMARK
 	flags := cmd.Flags()
 	flags.StringVar(&f.records, "records", "", "write every vote record to `FILE`, one JSON object a line")
 	flags.StringVar(&f.options.Dir, "dir", "", "keep the validators' logs and disks in `DIR`, which must be new")
+	// --profile shows where a real validator's time goes, so give it when one is slow. It is off since it opens a port that
+	// asks for no key. Not measured; the nearest entry is journal/node-cpu.md.
 	flags.StringVar(&f.options.Profile, "profile", "", "have this machine's first validator serve Go's profiler at `HOST:PORT`")
 	flags.StringSliceVar(&f.options.Hosts, "hosts", nil, "the `NAMES` of all machines, separated by commas")
 	flags.IntVar(&f.options.Shard, "shard", 0, "this machine's index in --hosts, from 0")

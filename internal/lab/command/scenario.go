@@ -42,6 +42,8 @@ func (f *scenarioFlags) registerInputs(cmd *cobra.Command) {
 
 // registerReplace is for the commands that know of a change of validators, which sim does not.
 func (f *scenarioFlags) registerReplace(cmd *cobra.Command) {
+	// --replace tests a change of validators under load, so give it after work on epochs. It is off since the scenarios' limits
+	// suppose none. journal/membership.md has such a run; there is no gain to measure.
 	cmd.Flags().Float64Var(&f.overrides.Replaced, "replace", 0, "replace this `SHARE` of the validators with newcomers, a third of the way through")
 }
 

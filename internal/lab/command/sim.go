@@ -61,8 +61,14 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 	cmd.AddCommand(swarmCommand(), gridCommand())
 	flags.register(cmd)
 	cmd.Flags().DurationVar(&options.LogDelay, "log-delay", time.Second, "a record takes 0.5 to 1.5 times this to reach the log")
+	// --vote-cost lets slow machines fall behind: without it, sim missed an overload that refused 24% of real questions
+	// (journal/losing-a-tenth.md). It is 0 since the cost depends on the machine. Give it to study overload.
 	cmd.Flags().DurationVar(&options.VoteCost, "vote-cost", 0, "what one vote takes a median machine to apply, such as 3us; slower machines fall behind")
+	// --slowest and --cpuprofile explain a run that missed a limit, or was slow. They are off since most runs need no
+	// explaining. Not measured; the nearest entry is journal/simulator.md.
 	cmd.Flags().IntVar(&options.Slowest, "slowest", 0, "say where the time went, with the stories of `N` slow, undetermined and wrong questions")
+	// --steer shows what a rule is worth, so give it before you change one. It is off so that runs are of the
+	// real settings. journal/steering.md has each rule's figures.
 	cmd.Flags().StringVar(&steer, "steer", "", "change the settings of steering, as in spare=0,first_spell=30s")
 	cmd.Flags().StringVar(&profile, "cpuprofile", "", "write a CPU profile to `FILE`")
 	return cmd

@@ -35,9 +35,10 @@ type Cluster struct {
 	Committee    int           `yaml:"committee" is:"positive"`
 	AppealWindow time.Duration `yaml:"appeal_window"`
 	MaxAppeals   int           `yaml:"max_appeals"` // for each question and side
-	MaxAge       time.Duration `yaml:"max_age"`
-	Patience     time.Duration `yaml:"patience,omitempty" is:"positive"` // 0 if not given: see [Scenario.Patience]
-	Speed        string        `yaml:"speed"`
+	// MaxAge and a Speed of thrifty are off as they are in a network. The hall's Config has their figures and journal entries.
+	MaxAge   time.Duration `yaml:"max_age"`
+	Patience time.Duration `yaml:"patience,omitempty" is:"positive"` // 0 if not given: see [Scenario.Patience]
+	Speed    string        `yaml:"speed"`
 }
 
 // Speeds names the choices between seconds and model calls.
@@ -53,6 +54,8 @@ type Policies struct {
 	Skew   float64            `yaml:"skew"`
 	Kinds  map[string]float64 `yaml:"kinds"`
 
+	// Neighbour tests fairness between payers, so set it after work on that. It is off since bench has only
+	// one. Not measured; the nearest entry is journal/sharing.md.
 	Neighbour float64 `yaml:"neighbour,omitempty" is:"share"` // of them, that a second application owns and asks on
 }
 
@@ -67,11 +70,13 @@ type Load struct {
 	Borderline float64 `yaml:"borderline" is:"share"`
 	Fraud      float64 `yaml:"fraud" is:"share"`
 	Unique     float64 `yaml:"unique" is:"share"`
-	Targeted   float64 `yaml:"targeted" is:"share"`
-	Pleading   float64 `yaml:"pleading" is:"share"`
-	Repeat     float64 `yaml:"repeat" is:"share"`
-	Resend     float64 `yaml:"resend" is:"share"`
-	Reads      float64 `yaml:"reads"`
+	// Targeted, Pleading and Repeat, like Wronged, Silent, Noise, Sticky and the stories, are 0 unless a scenario is about them, so
+	// that a miss has one cause. None has a gain to measure; the nearest entry is journal/world.md.
+	Targeted float64 `yaml:"targeted" is:"share"`
+	Pleading float64 `yaml:"pleading" is:"share"`
+	Repeat   float64 `yaml:"repeat" is:"share"`
+	Resend   float64 `yaml:"resend" is:"share"`
+	Reads    float64 `yaml:"reads"`
 }
 
 // A Step changes the rate from its time on.
@@ -135,7 +140,10 @@ type Latency struct {
 
 // Faults describes what goes wrong with the validators themselves.
 type Faults struct {
-	Paused Paused             `yaml:"paused"`
+	Paused Paused `yaml:"paused"`
+	// Liars, Events and Replaced are off so that each scenario names its own troubles. A Tactic holds the liars to
+	// one attack, to measure it alone; without one they mix them. None has a gain to measure. See
+	// journal/liars-under-hearings.md and journal/membership.md.
 	Liars  map[string]float64 `yaml:"liars" is:"share"` // by Behaviour
 	Events []Event            `yaml:"events"`
 	Tactic Tactic             `yaml:"tactic,omitempty"`

@@ -17,9 +17,13 @@ import (
 type Settings struct {
 	Self record.Validator `json:"self"`
 
-	API     string `json:"api"`                // host:port to serve HTTP at
+	API string `json:"api"` // host:port to serve HTTP at
+	// TLS keeps private claims from eavesdroppers. It is off since it needs your certificate. Turn it on unless a proxy in
+	// front does it. Not measured; the nearest entry is journal/bugs/D2-http2-memory.md.
 	TLSCert string `json:"tls_cert,omitempty"` // PEM files; with them the API is HTTPS
 	TLSKey  string `json:"tls_key,omitempty"`
+	// Metrics feeds the alerts, so turn it on in production. Pprof shows where time and memory go, so turn it on to trace a slow node.
+	// Both are off since they ask for no key. Not measured; the nearest entry is journal/node-cpu.md.
 	Metrics string `json:"metrics,omitempty"` // host:port for Prometheus; keep it private
 	Pprof   string `json:"pprof,omitempty"`   // host:port for Go's profiler; keep it private
 
@@ -42,10 +46,14 @@ type Settings struct {
 	// is kept for good. The default is 30 days.
 	KeepRecords config.Duration `json:"keep_records,omitempty"`
 	// ColdRecords is a directory to which votes are then moved. Without one they are dropped.
+	// Name one to serve old votes from a cheaper disk. It is off since it grows for good, and results need
+	// no votes. The saving was not measured; see journal/shelf.md.
 	ColdRecords string `json:"cold_records,omitempty"`
 
 	// ExcuseForksThrough is the height up to which another history's seals raise no
 	// alarm. Operators set it together, once they have chosen which history to keep.
+	// Only then can a halted node go on. Until then it is 0, since it silences the proof of a fork.
+	// There is no gain to measure; see journal/two-histories.md.
 	ExcuseForksThrough uint64 `json:"excuse_forks_through,omitempty"`
 
 	LogLevel  slog.Level `json:"log_level"`

@@ -36,6 +36,8 @@ var ErrNoPassphrase = errors.New("set $" + PassphraseVariable + " to the name of
 var unlocked sync.Map // *age.X25519Identity, by the content of its vault
 
 func passphrase() (string, error) {
+	// A passphrase protects the keys on a stolen disk. There is none by default, since the node cannot start without it. Set one if
+	// you can keep it on another disk. Not measured; the nearest entry is journal/bugs/N4-decrypt-destroys-keys.md.
 	path := os.Getenv(PassphraseVariable)
 	if path == "" {
 		return "", ErrNoPassphrase

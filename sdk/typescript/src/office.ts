@@ -124,6 +124,8 @@ export class Office {
   }
 
   /** Lets another application sign requests. Only an admin may. */
+  // `admin` lets it enrol others. It is off since a thief of its key could too: give it only to whoever
+  // runs enrolment. Not measured; see journal/membership.md.
   async enrol(app: Omit<api.Application, "key"> & { publicKey: Uint8Array }, options?: CallOptions): Promise<void> {
     const body = JSON.stringify({
       name: app.name,
@@ -200,6 +202,8 @@ export class Office {
   }
 
   /** Replaces the cap, and `{}` removes it. At the cap, new questions are refused with the code `cap_reached`. */
+  // `pause_watches` makes the cap hold for watches too. It is off since a missed incident falls on the holder: turn it
+  // on if the budget matters more. Not measured; see journal/counting-tokens.md.
   async setCap(cap: api.Cap, options?: CallOptions): Promise<void> {
     onlyMembers(cap, "daily", "monthly", "pause_watches");
     const { daily, monthly, pause_watches } = cap;

@@ -20,6 +20,8 @@ class Office:
 
     def enrol(self, name: str, public_key: str, *, allowance: int, admin: bool = False) -> Receipt:
         """Lets another application sign requests, and lose so many appeals an hour. Only an admin may."""
+        # `admin` lets it enrol others. It is off since a thief of its key could too: give it only to whoever
+        # runs enrolment. Not measured; see journal/membership.md.
         application = {"name": name, "key": _base64(public_key), "allowance": allowance}
         body = compact(application | {"admin": True} if admin else application)
         return self._session.acknowledge(self._session.request(Kind.ENROL, body=body), "/v1/applications", body)
@@ -72,6 +74,8 @@ class Office:
         """Replaces the cap, in tokens; 0 is no limit. At the cap, new questions are refused with the code `cap_reached`."""
         if not all(isinstance(limit, int) for limit in (daily, monthly)):  # An unset variable must not remove the cap.
             raise TypeError("a cap is a whole number")
+        # `pause_watches` makes the cap hold for watches too. It is off since a missed incident falls on the holder:
+        # turn it on if the budget matters more. Not measured; see journal/counting-tokens.md.
         cap = {"daily": daily, "monthly": monthly, "pause_watches": pause_watches}
         request = self._session.request(Kind.SET_CAP, uuid4().hex, body=compact({k: v for k, v in cap.items() if v}))
         return self._session.acknowledge(request, "/v1/account/cap", request.body)
