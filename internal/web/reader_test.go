@@ -210,6 +210,18 @@ func TestReadersPostUnderAnUnknownNameWhereNoArticleEnds(t *testing.T) {
 	}
 }
 
+// Notices put their facts in tables, so one is doubted only if it has a name, and that is no word for a table.
+func TestReadersPostInANamedTable(t *testing.T) {
+	for names, believed := range map[string]bool{``: true, ` class="table table-striped"`: true, ` id="t1" class="facts"`: true, ` class="keskustelu"`: false} {
+		for _, after := range []string{"", someProse} {
+			page := readArticle(datedHead, `<article>`+brief+someProse+`<table`+names+`><tr><td>Ann<td>It was closed for 53 hours.</table>`+after+`</article>`)
+			if strings.Contains(page.Text, "53 hours") != believed || strings.Contains(page.Rest, "53 hours") == believed {
+				t.Errorf("with <table%s>, the rest is %q, and the text ends %q", names, page.Rest, page.Text[max(len(page.Text)-60, 0):])
+			}
+		}
+	}
+}
+
 // Papers set out their own words in just these ways, and a page that does has the very same bytes.
 func TestReadersPostInTheArticlesOwnMarkup(t *testing.T) {
 	known.Bug(t, "E14")

@@ -32,6 +32,9 @@ and shown whole if the template names it: `TestABoxUnderOneParagraphIsBelievedOn
 **Found in attacking the sixth.** Posts were still believed above the headline, in a named `figure`, and among the paragraphs if one was quoted in another under a name such as `quote`. Those now join the rest, in four more rows of
 `TestReadersPostUnderAnUnknownNameWhereNoArticleEnds`.
 
+**A seventh fix.** Posts were believed in a table with a name of its own. Such a table now joins the rest, unless its name has a word such as `table`, `data` or `facts`: `TestReadersPostInANamedTable`.
+The corpus's scores are unchanged. A dated notice whose facts are only in a table under another name is now unavailable, as one with a named box of facts was.
+
 **Cost.** On the 181 pages of `TestNewsCorpus`, F1 was 0.955, and is 0.953 without the rests, with a recall of 0.970; 3 are marked as cut, and none is unavailable. 39 have a rest, and cost a second reading. In 10 the rest has over 2% of the article, so a fact that is only there leaves the site unavailable.
 So does a post that contradicts the article, by which a party could leave a claim undetermined, and a status board with three paragraphs above a box of facts that is not named as a status or a notice.
 
@@ -39,9 +42,10 @@ So does a post that contradicts the article, by which a party could leave a clai
 in which the words are the paper's, so a rule can only believe both or doubt both.
 
 - **Bare paragraphs and quotations, and boxes named as the article's text, a summary or an alert, or placed as a summary is.** That is what articles are made of. To doubt those is to believe no article.
-- **Tables, plain lists among the paragraphs, and lists or short lines inside the box that the page names as its text.** To doubt most of these was built. The corpus's recall fell to 0.960 and its F1 to 0.948, where its test asks for 0.97 and 0.95,
+- **Plain tables, plain lists among the paragraphs, and lists or short lines inside the box that the page names as its text.** To doubt most of these was built. The corpus's recall fell to 0.960 and its F1 to 0.948, where its test asks for 0.97 and 0.95,
   since whole articles of results or of points are set out so.
-- **A paragraph, a list's item or a table with a name of its own.** To doubt the first two was built, and recall fell to 0.938 and to 0.9698. To doubt a named table cost the corpus nothing, but that is where notices put their facts, so it was not kept.
+- **A paragraph or a list's item with a name of its own.** To doubt those was built, and recall fell to 0.938 and to 0.9698.
 - **The boxes of a named page that looks like a status board.** Its facts are in those, so to doubt them leaves every such source unavailable for good. The template's author chose that page, and `tallyhall read` shows what is believed of it.
 
-A page that is cut at 32 kB may still report, though the part left out could correct it without saying so.
+A page that is cut at 32 kB may still report, though the part left out could correct it without saying so. A line that does say so is kept. Any other makes a page that contradicts itself, which is the site's own fault.
+To refuse every such page would let a party make a true report unreadable, by posting enough under it.

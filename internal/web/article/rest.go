@@ -19,7 +19,7 @@ func (s shape) with(tag atom.Atom, names uint64) shape {
 	switch tag {
 	case atom.Div, atom.Section, atom.Article, atom.Form, 0: // Custom elements have no atom.
 		isBox = true
-	case atom.Aside, atom.Ol, atom.Ul, atom.Dl, atom.Li, atom.Details, atom.Footer, atom.Figure, atom.Fieldset:
+	case atom.Aside, atom.Ol, atom.Ul, atom.Dl, atom.Li, atom.Details, atom.Footer, atom.Figure, atom.Fieldset, atom.Table:
 		isBox = names != 0
 	}
 	if !isBox {
@@ -54,6 +54,7 @@ var (
 	textWords    = wordSet("body text content contents")
 	summaryWords = wordSet("summary standfirst abstract excerpt blurb dek deck lede intro subtitle subhead subheading subheadline highlights quote disclaimer")
 	articleWords = wordSet("article story")
+	tableWords   = wordSet("table tbl datatable wikitable tablepress data facts results") // A table that is called so is as plain as one with no name.
 	plainWords   = wordSet("c body text content contents article story post entry single main the page field name container wrapper and ads")
 )
 

@@ -50,7 +50,7 @@ type extras struct {
 // settingOf reads an element's attributes, and returns what the element says of itself.
 func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes bool) (own setting, more extras) {
 	own = settingOfTag(tag)
-	isHidden, isStreamed := false, false
+	isHidden, isStreamed, holdsFacts := false, false, false
 	for hasAttributes {
 		var key, value []byte
 		key, value, hasAttributes = tokens.TagAttr()
@@ -83,11 +83,15 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 			}
 		case "class", "id":
 			isStreamed = isStreamed || string(key) == "id" && streamedID.Match(value)
+			holdsFacts = holdsFacts || tag == atom.Table && anyWord(value, tableWords)
 			own |= s.settingOfNames(tag, string(key) == "id", value)
 			more.names, more.label = more.names+hashNames(value), max(more.label, labelOf(value))
 		default:
 			isHidden = isHidden || hiddenBy(key, value)
 		}
+	}
+	if tag == atom.Table && holdsFacts {
+		more.names = 0
 	}
 	if isStreamed {
 		more.label = streamed
