@@ -338,15 +338,15 @@ func TestAnAppealIsToldWhetherItsAnswerWasTooEarly(t *testing.T) {
 	}
 }
 
-// A liar can neither hide a page that the others read, nor have appeals wait long for one that never existed.
+// A liar can neither hide a page that the others read, nor make sure of one that never existed. It may be the only honest seat, so its page is waited for.
 func TestAnAppealIsToldWhichNamedPagesWereRead(t *testing.T) {
 	t.Parallel()
 	const honest, lie = record.Sources(0b011), record.Sources(0b100)
 	l, heard := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.AppealWindow = time.Minute }), false
 	l.mind = func(d kernel.Duty) conduct {
 		heard = heard || d.Appeal
-		if d.Appeal && d.Read != honest {
-			t.Errorf("the appeal is told of the pages %b", d.Read)
+		if d.Appeal && (d.Read != honest|lie || d.SurelyRead != honest) {
+			t.Errorf("the appeal is told of the pages %b, and is sure of %b", d.Read, d.SurelyRead)
 		}
 		if d.To == 0 {
 			return conduct{answer: reads(53).answer, read: lie}
@@ -390,7 +390,7 @@ func appealsMisled(t *testing.T, hours float64, honest, lie record.Sources, isMi
 	return len(misled)
 }
 
-// A third sometimes hold half of a small hearing. To cut an appeal's wait short they must hold three quarters.
+// A third sometimes hold half of a small hearing. To cut an appeal's wait short they must hold three quarters, or all of it.
 func TestAttackCuttingShortTheWaitForAPage(t *testing.T) {
 	t.Parallel()
 	hidden := appealsMisled(t, 53, 0b01, 0b00, func(d kernel.Duty) bool { return !d.Read.Has(0) })
@@ -400,9 +400,9 @@ func TestAttackCuttingShortTheWaitForAPage(t *testing.T) {
 	}
 }
 
-// The hearing of an answer that pays nothing is so small that liars may hold nearly all of it. Its record is then that of honest seats and one liar.
+// The hearing of an answer that pays nothing is so small that liars may hold nearly all of it.
 func TestLiarsCannotHideThatAPageWasRead(t *testing.T) {
-	known.Bug(t, "E23")
+	t.Parallel()
 	if hidden := appealsMisled(t, 12, 0b1, 0b0, func(d kernel.Duty) bool { return !d.Read.Has(0) }); hidden > 0 {
 		t.Errorf("of 300 appeals, %d are not told of the page that was read", hidden)
 	}
@@ -475,6 +475,15 @@ func TestAFaultAfterAnAppealsWaitForAPageCostsNoAnswer(t *testing.T) {
 		if q, _ := afterAWait(t, fault, longWait-10*time.Second); !paid(q) {
 			t.Errorf("%s for less than the patience, and it is %s", name, tellOf(q))
 		}
+	}
+}
+
+// The sites are down from the appeal on, so their fault has outlasted the patience when the wait for pages ends.
+func TestAnAppealWhoseSitesStayDownEndsWithItsPatience(t *testing.T) {
+	known.Bug(t, "E29")
+	q, took := afterAWait(t, lateFaults["the sites are down"], time.Hour)
+	if took > longWait+q.LastHearing()+30*time.Second {
+		t.Errorf("with a patience of %v, after %v it is %s", longWait, took, tellOf(q))
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func TestAnEntryThatIsOfferedDuringAHaltIsNotDatedBeforeIt(t *testing.T) {
@@ -75,6 +77,18 @@ func TestClocksThatJumpTogetherMoveNoTime(t *testing.T) {
 		if time.Until(b.Time) > 0 || time.Until(b.Time.Add(-b.Lag)) > maxVoteDelay {
 			t.Fatalf("block %d has the time %v, and its header %v", b.Height, b.Time, b.Time.Add(-b.Lag))
 		}
+	}
+}
+
+// Three of four are running and connected, which is all that progress is promised to need. One of them has a clock that is an hour slow.
+func TestTheLogGoesOnWithOneValidatorDownAndOneWrongClock(t *testing.T) {
+	known.Bug(t, "ST-5")
+	c := newCluster(t, 4)
+	c.configs[0].Clock = func() time.Time { return time.Now().Add(-time.Hour) }
+	c.run().order(c.all()...)
+	c.stop(3)
+	if !c.goesOn(0, 1, 2) {
+		t.Error("the log stands still")
 	}
 }
 

@@ -69,14 +69,23 @@ An appeal waits for such a page as for a cited article, for nearly its whole pat
 **Cost.** Liars who hold a quarter of a hearing can have an appeal wait a patience for a named page that never existed, if it could change the answer. A third of 100 were believed in 251 of 300 appeals, and before in 6.
 Alone that costs time and no answer. Beside a short fault it could cost one, which is [mended](E29-a-wait-used-up-the-patience.md). The kernel's saved state has two more fields.
 
-**Left, and why.** Each of these has the same bytes as a case that must end otherwise, or sooner. The first and the last cannot be mended. The others could, by making every such appeal wait a patience.
+## A third fix: links, and any one seat's word
+
+Two short waits were left only to save time, and each could cost a wrong payment.
+
+- **An appellant's link that answered 404 for half a minute** hid its correction. Any link is now waited for until the patience ends, as one that is down always was: `TestAnAppealWaitsLongForALinkThatIsMissing`.
+- **Liars who held over three quarters of a small hearing** could deny that a page was read. Any one seat's word now brings the long wait: `TestLiarsCannotHideThatAPageWasRead`.
+
+Two older tests pinned the short waits. The row for an invented link has moved into the first test above, and still asks that it voids nothing. `TestAnAppealIsToldWhichNamedPagesWereRead` now asks that one liar's page is waited for, but not taken as sure.
+
+**Cost.** An appeal with a mistyped link, or one that a party or a seat has invented, holds its contract for a patience, as one with a link that hangs did already. So does one in which a single liar has claimed a named page that could change the answer. Before, that took a quarter of a hearing.
+
+**Left, and why.** Each of these has the same bytes as a case that must end otherwise, or sooner.
 
 - A page that was read, and is missing until the patience ends, or at the last try. That is a deleted page, as above. To end undetermined, as for one that is down, would break the promise that only a report overturns a report.
-- A page or a link that no hearing has read, and that is missing for half a minute: `TestACorrectionOnANamedPageThatIsMissingForHalfAMinuteIsNotPaidOver`, which is expected to fail. That is every site with nothing to say.
-  The longer wait was built, and undone, since it held most appeals for an hour.
-- All the pages that were read, on several sites at once, for half a minute. That is a story which has expired, and the longer wait broke `P1.ends` there.
-- A page that liars deny, if they hold over three quarters of a hearing: `TestLiarsCannotHideThatAPageWasRead`, which is expected to fail. That is also the record of a few liars who claim a page.
-  To believe any one seat would let one validator hold up those appeals for a patience.
+- A named page that no seat says it has read, and that is missing for half a minute: `TestACorrectionOnANamedPageThatIsMissingForHalfAMinuteIsNotPaidOver`, which is expected to fail. That is every site with nothing to say, and also the record of a hearing whose seats all lie.
+  The longer wait was built, and undone, since it held most appeals for an hour, with no liar and no fault. No party chooses such a page, so nothing marks the few that are worth the wait. An appellant who knows of a correction at an address that the template takes as a link can now have it waited for.
+- All the pages that were read, on several sites at once, for half a minute. That is a story which has expired. The longer wait was built there too, and broke `P1.ends`.
 - A 404 in a first hearing, which has nothing earlier to go by. Its remedy is the appeal.
 
 A seat that is already at work when a wait ends may go by a fetch that began up to 16 s before that.

@@ -16,3 +16,11 @@ So it did if the sites were down for that long.
 **Cost.** An appeal whose sites are down for good ends undetermined after two patiences, where it took one. Seats give the same excuse for a page that they will do without as for one that they cannot.
 A first try spared those appeals, and so left a short outage of the sites able to void an answer. The kernel's saved state has one more field.
 The lab's checker still holds each stage to one and a half patiences and a last try. No trial of the swarm's test passes that, but an appeal with a long patience in a longer outage would.
+
+**Open.** A stage is promised to end with its patience, so that cost is a broken promise. `TestAnAppealWhoseSitesStayDownEndsWithItsPatience` shows it, and is expected to fail. It gave way to promise 8:
+
+1. An appeal waits for a link that is down for its whole patience, and only then is heard without it.
+2. A fault may begin just then. If it is shorter than the patience, it must not cost the answer.
+3. So that appeal must be able to last two patiences.
+
+That does not hold of an appeal whose sites were down from the start. It could end after one, if a seat's excuse said whether it would ever do without the page. That changes the records, gains only time, and was not built.

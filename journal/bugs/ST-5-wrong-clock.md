@@ -20,3 +20,6 @@ At first it followed the median alone, and the outside check then saw a window o
 **Left.** A faulty proposer can bring the hall's clock on by that 1.25 s at once, and then hold it still for up to 2 s. If over a third of the honest clocks are ahead alike, and the liars join them, the date moves until real time has caught up. The simulator still dates a block by the median, and a skewed validator loses no votes there.
 
 An independent review of this fix found that liars could still make the hall's clock race: see [ST-20](ST-20-racing-clock.md).
+
+**Open.** Progress is promised while over two thirds are running and connected, and the cost above breaks that. `TestTheLogGoesOnWithOneValidatorDownAndOneWrongClock` shows it, and is expected to fail.
+With one of four away, one wrong clock and one liar may be two of the three that are left, and agree with each other. So the date cannot go by the most of them, and a wrong date cannot be taken back.

@@ -221,7 +221,7 @@ quorum: authority` + answerForm, []string{"times/kessa"}, []string{"times/errata
 	})
 }
 
-// A 404 is how most sites say nothing, and anyone can name an address that never existed. Neither may hold a contract for a patience.
+// A 404 is how most sites say nothing. That may not hold a contract for a patience.
 func TestAnAppealDoesNotWaitLongForAPageThatNobodyReliedOn(t *testing.T) {
 	t.Run("a primary site with nothing to say", func(t *testing.T) {
 		s := newSeat(t, byPrimary)
@@ -233,17 +233,24 @@ func TestAnAppealDoesNotWaitLongForAPageThatNobodyReliedOn(t *testing.T) {
 	t.Run("an incident that no site has heard of", func(t *testing.T) {
 		newSeat(t, byPages).expect(hearing{appeal: true, retried: true}, nothing)
 	})
-	t.Run("an invented link", func(t *testing.T) {
-		s := newSeat(t, byFeeds)
-		cited := s.reported()
-		links := append([]string{s.serve("times/news/invented", http.NotFound)}, cited...)
-		s.expect(hearing{appeal: true, retried: true, links: links, relied: cited}, paid)
-	})
 	t.Run("control: an article that was relied on", func(t *testing.T) {
 		s := newSeat(t, byFeeds)
 		cited := []string{s.serve("times/news/closed", http.NotFound), s.serve("tribune/news/closed", http.NotFound)}
 		s.expect(hearing{appeal: true, retried: true, links: cited, relied: cited}, waits)
 	})
+}
+
+// An appellant links to corrections, which answer 404 for over half a minute. If they were invented, they still void nothing.
+func TestAnAppealWaitsLongForALinkThatIsMissing(t *testing.T) {
+	s := newSeat(t, byFeeds)
+	cited := s.reported()
+	links := append([]string{s.serve("times/news/errata", http.NotFound), s.serve("tribune/news/errata", http.NotFound)}, cited...)
+	s.expect(hearing{appeal: true, retried: true, links: links, relied: cited}, waits)
+	s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, paid)
+	for _, site := range twoPapers {
+		s.serve(site+"/news/errata", article(tuesday, says31))
+	}
+	s.expect(hearing{appeal: true, retried: true, links: links, relied: cited}, notPaid)
 }
 
 // A page that was there at the first hearing is no site's way of saying nothing, so it is waited for as a cited article is.
