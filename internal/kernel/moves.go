@@ -91,12 +91,12 @@ func (k *Kernel) Decide(h *Hearing) {
 }
 
 // Repeat has the same draw read the subject again, for the questions whose counts
-// have not passed and that have a round to spare. Only a draw that has lost validators to
+// have not passed, or only unsettle a report, and that have a round to spare. Only a draw that has lost validators to
 // a change of epoch is made afresh. If it was weighing texts, the whole round starts over.
 func (k *Kernel) Repeat(h *Hearing) {
 	deserted := k.Deserted(h)
 	again := k.take(h, func(q *Question) bool {
-		return (q.MayRepeat() || deserted && q.MayStartOver()) && q.Tally().Verdict != certificate.Passed
+		return (q.MayRepeat() || deserted && q.MayStartOver()) && (q.Tally().Verdict != certificate.Passed || q.Tally().Unsettles)
 	})
 	if len(again) == 0 {
 		return

@@ -179,7 +179,7 @@ func oneIf(b bool) int {
 	return 0
 }
 
-// decide has the kernel act on the counts that have a verdict, unless a split is to be read again.
+// decide has the kernel act on the counts that have a verdict, unless a split or a conflict is to be read again.
 func (s *Steering) decide(h *kernel.Hearing, p *plan) {
 	decided, again := false, false
 	for _, q := range h.Waiting() {
@@ -187,7 +187,7 @@ func (s *Steering) decide(h *kernel.Hearing, p *plan) {
 			continue
 		}
 		t := q.Tally()
-		again = again || t.Verdict == certificate.Split && s.deservesAnother(h, p, q)
+		again = again || t.Verdict == certificate.Split && s.deservesAnother(h, p, q) || t.Unsettles && s.outwaitsConflict(q)
 		decided, p.Passed = decided || t.Verdict != certificate.Open, p.Passed || t.Verdict == certificate.Passed
 		if t.Sure && !h.OnWordings() && s.settings.RecallPayouts > 0 {
 			s.is.Paid[h.Subject().Pages] = payout{Vote: h.Vote(t.Leader), At: s.now.Clock}
@@ -216,7 +216,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		p.Alarm = s.now.Clock + 1
 		return
 	}
-	if rest := s.rest(h, waiting); rest > 0 {
+	if rest := max(s.rest(h, waiting), s.restFromConflict(h, waiting[0])); rest > 0 {
 		s.k.Park(h, s.now.Clock+rest, record.Slow)
 		return
 	}
