@@ -28,7 +28,7 @@ type Event struct {
 	ID       string    `json:"id" doc:"The same at every node. Pass it as after to read on. A result's is its seq."`
 	Type     EventType `json:"type" enum:"question.accepted,question.appealed,question.upheld,question.overturned,question.parked,question.final,question.undetermined"`
 	At       time.Time `json:"at" doc:"By the log's time."`
-	Seq      uint64    `json:"seq,omitempty" doc:"Of a result: its place among all results, from 1."`
+	Seq      uint64    `json:"seq,omitempty" doc:"Of a result: its number among all results, in order from 1. A recovery leaves a gap, so that none is used twice."`
 	Side     string    `json:"side,omitempty" enum:"payer,claimant" doc:"Of an appeal."`
 	Question Question  `json:"question" doc:"As this step left it."`
 

@@ -10,7 +10,7 @@ type NodeStatus struct {
 	CaughtUp   bool   `json:"caught_up"`
 	Overloaded bool   `json:"overloaded" doc:"New questions are being refused with 429."`
 	Open       int    `json:"open" doc:"Questions that have not ended."`
-	Ended      uint64 `json:"ended"`
+	Ended      uint64 `json:"ended" doc:"The seq of the newest result. Until a recovery, that is how many questions have ended."`
 
 	Halted   string `json:"halted,omitempty" doc:"Why this node has stopped on purpose. It then answers all else with 503."`
 	Trouble  string `json:"trouble,omitempty" doc:"Why a node that has not halted is not caught up."`

@@ -155,7 +155,7 @@ type Page struct {
 
 // An Entry is one ended question. Its Seq is the same at every node.
 type Entry struct {
-	Seq      uint64   `json:"seq" doc:"From 1."`
+	Seq      uint64   `json:"seq" doc:"In order, from 1. A recovery leaves a gap."`
 	Question Question `json:"question"`
 	Record   *Record  `json:"record,omitempty"`
 }

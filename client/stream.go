@@ -35,7 +35,8 @@ var (
 //
 // It moves to another node when one fails, lies or skips, and otherwise after three
 // times Patience, so that none can hold it back. It ends when ctx does, when the
-// nodes refuse it, or at a [Fork], with that as its one error.
+// nodes refuse it, or at a [Fork], with that as its one error. They refuse, with 422,
+// the Seq of a result that a recovery has undone.
 func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		last := after
@@ -51,7 +52,7 @@ func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Event, erro
 			yield(Event{}, errors.New("a stream of an application's results needs its key or a token"))
 			return
 		}
-		c.follow(ctx, strconv.FormatUint(after, 10), "", query, check, yield)
+		c.follow(ctx, strconv.FormatUint(after, 10), nil, query, check, yield)
 	}
 }
 
@@ -76,9 +77,15 @@ func (c *Client) Events(ctx context.Context, after string, types ...EventType) i
 			return
 		}
 		last := placeOf(start)[0]
-		var untold, spare string
+		var untold string
+		var earlier func(string) string
 		if after == "now" {
-			spare = strconv.FormatUint(last, 10)
+			earlier = func(refused string) string {
+				if !strings.Contains(refused, "-") {
+					last = 0
+				}
+				return strconv.FormatUint(last, 10)
+			}
 		}
 		check := func(e *Event, _ uint64) error {
 			if e.Question.Status.Ended() && e.Seq <= last {
@@ -90,7 +97,7 @@ func (c *Client) Events(ctx context.Context, after string, types ...EventType) i
 			last = max(last, e.Seq)
 			return nil
 		}
-		c.follow(ctx, start, spare, url.Values{"types": {strings.Join(names, ",")}}, check, func(e Event, err error) bool {
+		c.follow(ctx, start, earlier, url.Values{"types": {strings.Join(names, ",")}}, check, func(e Event, err error) bool {
 			if err == nil && len(types) > 0 && !slices.Contains(types, e.Type) {
 				return true
 			}
@@ -143,9 +150,9 @@ type follower struct {
 	check   func(e *Event, previous uint64) error
 }
 
-// follow begins from spare, if there is one, when the nodes find after invalid. A liar may have chosen
-// that for "now", in a block that a recovery gave up.
-func (c *Client) follow(ctx context.Context, after, spare string, query url.Values, check func(*Event, uint64) error, yield func(Event, error) bool) {
+// follow begins earlier, if it may, when the nodes find after invalid. A liar may have chosen
+// that for "now", in a block or at a result that a recovery gave up.
+func (c *Client) follow(ctx context.Context, after string, earlier func(refused string) string, query url.Values, check func(*Event, uint64) error, yield func(Event, error) bool) {
 	f := follower{c, after, witnesses{}, map[int][]string{}, query, check}
 	nodes, refused := tour{doubts: c.doubts, first: c.first}, witnesses{}
 	var last error
@@ -170,8 +177,9 @@ func (c *Client) follow(ctx context.Context, after, spare string, query url.Valu
 		switch {
 		case x.Err == nil:
 			return
-		case refusers >= c.toRefuse(x.Status) && x.Status == http.StatusUnprocessableEntity && f.after == after && spare != "":
-			f.after, spare, refused = spare, "", witnesses{}
+		case refusers >= c.toRefuse(x.Status) && x.Status == http.StatusUnprocessableEntity && f.after == after && after != "0" && earlier != nil:
+			after, refused = earlier(after), witnesses{}
+			f.after = after
 		case refusers >= c.toRefuse(x.Status):
 			yield(Event{}, x.Err)
 			return

@@ -94,6 +94,37 @@ func TestALiarCannotHaveEventsFromNowRefused(t *testing.T) {
 	})
 }
 
+// The liar's "now" follows result 5, which a recovery gave up.
+func TestALiarCannotPutNowAtAResultThatWasGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		result, _ := json.Marshal(n.entry(1))
+		var liar atomic.Value
+		node := func(w http.ResponseWriter, r *http.Request) {
+			liar.CompareAndSwap(nil, r.Host)
+			switch after, lies := r.FormValue("after"), liar.Load() == r.Host; {
+			case after == "now" && lies:
+				fmt.Fprint(w, `{"next":"5-999-0"}`)
+			case after == "now":
+				fmt.Fprint(w, `{"next":"180000000000001-999-7999999"}`)
+			case after != "0":
+				http.Error(w, `{"status":422,"code":"invalid"}`, http.StatusUnprocessableEntity)
+			default:
+				fmt.Fprintf(w, "data: %s\n", result)
+			}
+		}
+		hall := n.clientInMemory(time.Second, node, node, node, node)
+		for want, events := range map[int]iter.Seq2[client.Event, error]{0: hall.Events(t.Context(), "now"), 422: hall.Stream(t.Context(), 5)} {
+			for e, err := range events {
+				if client.StatusCode(err) != want || want == 0 && e.Seq != 1 {
+					t.Errorf("got event %q and %v, want the status %d", e.ID, err, want)
+				}
+				break
+			}
+		}
+	})
+}
+
 // A reader who went by the liar's word would get old results again, or none for good.
 func TestALiarCannotChooseWhereAReaderReadsAgain(t *testing.T) {
 	for _, lie := range []string{"0", "999999", "now"} {

@@ -37,12 +37,12 @@ type Backend interface {
 	Watch(record.QuestionID) (changed <-chan struct{}, stop func())
 
 	// History returns up to limit questions whose results are sealed, in the
-	// order that they ended, from the one whose Seq is after+1. It reads their
+	// order that they ended, from the first whose Seq is above after. It reads their
 	// vote records only if asked to.
 	History(after uint64, limit int, records bool) ([]Ended, error)
 
 	// Notices visits the notices of one block after another, for as long as visit
-	// returns true. A block's place is how many questions had ended before it,
+	// returns true. A block's place is the Seq of the last result before it,
 	// and its height. It begins with the first whose place is not before the given one,
 	// and leaves out the log's newest block, which a recovery could give up.
 	Notices(ended, height uint64, visit func(ended, height uint64, notices []record.Notice) bool) error
@@ -91,7 +91,7 @@ type Backend interface {
 
 // An Ended is a question as the archive keeps it.
 type Ended struct {
-	Seq     uint64      // its place among all ended questions, from 1; only History must set it
+	Seq     uint64      // as in [record.Statement]; only History must set it
 	Encoded []byte      // of the [certificate.Question]; nil once this node no longer keeps it
 	Proof   *seal.Proof // of its result; nil until that is sealed
 }
@@ -102,5 +102,5 @@ type Health struct {
 	Overloaded bool          // new questions should be refused
 	Hogs       []string      // if set, only those of these applications
 	Backlog    time.Duration // how long new work would queue
-	Ended      uint64        // questions so far
+	Ended      uint64        // the Seq of the last result
 }

@@ -180,7 +180,7 @@ func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilte
 	}
 	next, err := eventsAfter(s.backend, last, filter.wantsNotices())
 	if err != nil {
-		return next, unsure(err)
+		return next, unreadable("query.after", err)
 	}
 	next.events = slices.DeleteFunc(next.events, func(e client.Event) bool { return !filter.passes(&e) || !who.sees(&e.Question) })
 	return next, nil

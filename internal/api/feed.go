@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -46,6 +47,35 @@ func (p eventPlace) givenUp(backend Backend) bool {
 	return history != 0 && history != p.history
 }
 
+// undone means that a reader's last result was given up by a recovery. It is the seq of the last before that one that stands.
+type undone uint64
+
+func (u undone) Error() string {
+	return fmt.Sprintf("no result has this seq. If you had one, a recovery has undone it, and all yours above %d that are older, and their questions may end again; see to those, and read again from %[1]d", uint64(u))
+}
+
+// resultsAfter is [Backend.History], but gives [undone] once the results have passed over this seq.
+func resultsAfter(backend Backend, seq uint64, limit int, records bool) ([]Ended, error) {
+	archived, err := backend.History(seq, limit, records)
+	if err != nil || len(archived) == 0 || archived[0].Seq == seq+1 {
+		return archived, err
+	}
+	var kept uint64
+	err = backend.Before("", seq+1, func(found uint64, _ *record.Result) bool { kept = found; return false })
+	if err == nil && kept != seq {
+		return nil, undone(kept)
+	}
+	return archived, err
+}
+
+// unreadable is the reply to an error of [resultsAfter]. The field is where the reader gave its seq.
+func unreadable(field string, err error) error {
+	if lost, ok := errors.AsType[undone](err); ok {
+		return refuse(http.StatusUnprocessableEntity, field, "%s", lost)
+	}
+	return unsure(err)
+}
+
 func (p eventPlace) compare(q eventPlace) int {
 	return cmp.Or(cmp.Compare(p.seq, q.seq), cmp.Compare(p.height, q.height), cmp.Compare(p.index, q.index))
 }
@@ -86,6 +116,9 @@ func (s *server) eventPlace(field, after string) (eventPlace, error) {
 	if place.givenUp(s.backend) {
 		return place, refuse(http.StatusUnprocessableEntity, field, "a recovery has given up this event's block, and undone its events; read again from your last result")
 	}
+	if _, err := resultsAfter(s.backend, place.seq, 1, false); err != nil {
+		return place, unreadable(field, err)
+	}
 	return place, nil
 }
 
@@ -123,20 +156,20 @@ func eventsAfter(backend Backend, last stretch, withNotices bool) (stretch, erro
 			after, missed = gap, ""
 		}
 	}
-	archived, err := backend.History(after.seq, eventPage, false)
+	archived, err := resultsAfter(backend, after.seq, eventPage, false)
 	if err != nil {
 		return stretch{}, err
 	}
 	var all []placed
+	lastSeq, notices := after.seq, 0 // Notices that follow a result wait for its seal.
 	for _, ended := range archived {
+		lastSeq = ended.Seq
 		seen, err := unarchive(&ended, false)
 		if err != nil {
 			return stretch{}, err
 		}
 		all = append(all, placed{eventPlace{seq: ended.Seq}, client.ResultEvent(ended.Seq, seen.question), ended.Proof.Height})
 	}
-	// Notices that follow a result wait for its seal.
-	lastSeq, notices := after.seq+uint64(len(archived)), 0
 	var lacking uint64
 	if withNotices {
 		if lacking, err = backend.Lacking(after.seq, after.height); err != nil { // First, since they may come meanwhile.
@@ -197,7 +230,9 @@ func (f feed) Next(ctx context.Context, app string, payers []string, after webho
 	last.through, _ = parseEventPlace(after.ID) // It was checked when the webhook was set.
 	for {
 		next, err := f.read(ctx, app, payers, last)
-		switch {
+		switch lost, isLost := errors.AsType[undone](err); {
+		case isLost:
+			return nil, after, webhook.Undone(lost)
 		case err != nil:
 			return nil, after, err
 		case last.through.givenUp(f.backend): // Asked after the read, since the node may only just have heard.

@@ -30,9 +30,9 @@ func (s *server) history(ctx context.Context, in *historyInput) (*client.Page, e
 	defer done()
 	page, size := &client.Page{Ended: []client.Entry{}, Next: in.After}, 0
 	for left := in.Limit; left > 0; left -= historyAtOnce {
-		archived, err := s.backend.History(page.Next, min(left, historyAtOnce), client.Detail(in.Detail) == client.Records)
+		archived, err := resultsAfter(s.backend, page.Next, min(left, historyAtOnce), client.Detail(in.Detail) == client.Records)
 		if err != nil {
-			return nil, unsure(err)
+			return nil, unreadable("query.after", err)
 		}
 		for _, ended := range archived {
 			entry, err := s.entry(who, &ended, client.Detail(in.Detail))

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,6 +23,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/config"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
+	"github.com/tallyhall/tallyhall/internal/lab/dev"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/order"
 )
@@ -177,6 +179,86 @@ func TestARecoveryDoesNotTakeTheWordOfAStaleMark(t *testing.T) {
 	}
 	if err := n.recover("--last-block", reached); err == nil || !strings.Contains(err.Error(), "blocks would be lost") {
 		t.Fatalf("with the height that the operators saw: %v", err)
+	}
+}
+
+// As above, but the operators go on from that disk. Results 3 and 4 were served, and are given up.
+func TestTheSeqOfAResultThatWasGivenUpIsToldAndNotUsedAgain(t *testing.T) {
+	n := start(t)
+	v := n.Cluster.Nodes
+	n.refit(func(s *home.Settings) { s.KeepLog = config.Duration(time.Second) })
+	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer receiver.Close()
+	hookHas := func(what string, has func(*client.WebhookStatus) bool) {
+		n.await(what, func() bool { hook, err := n.Client.WebhookAt(n.ctx, 0, "books"); return err == nil && has(hook) })
+	}
+	_, err := n.Client.SetWebhookAt(n.ctx, 0, client.Webhook{Name: "books", URL: receiver.URL, Secret: client.NewWebhookSecret()})
+	n.must(err)
+	n.ask(2)
+	n.agree(3)
+	v[3].Kill()
+	n.ask(2)
+	n.agree(0)
+	hookHas("four results", func(hook *client.WebhookStatus) bool { return hook.Through == "4" })
+	n.await("its cursor to be saved", func() bool {
+		saved, _ := os.ReadFile(v[0].Home.WebhooksFile())
+		return bytes.Contains(saved, []byte(`"through":"4"`))
+	})
+	for _, lost := range v[:3] {
+		n.must(errors.Join(lost.Wipe(), os.Remove(lost.Home.MarkFile())))
+	}
+	n.recoverWhole()
+	n.startAll()
+	n.Client, err = client.New(client.Config{ // The old one would report two histories.
+		Nodes: n.Cluster.URLs(), Validators: dev.Numbered(n.Cluster.URLs()), App: n.Info.App, Key: n.Cluster.App.Key, Network: n.Info.Network, PublicKey: n.Info.PublicKey,
+	})
+	n.must(err)
+	delete(n.results, n.asked[2])
+	delete(n.results, n.asked[3])
+	n.asked = n.asked[:2]
+	n.ask(3)
+	n.agree(0, 1, 2, 3)
+
+	for e, err := range n.Client.Stream(n.ctx, 4) {
+		if client.StatusCode(err) != http.StatusUnprocessableEntity || !strings.Contains(err.Error(), "read again from 2") {
+			t.Fatalf("a reader who had results 3 and 4 gets result %d, and %v", e.Seq, err)
+		}
+		break
+	}
+	for _, path := range []string{"/v1/history?after=3", "/v1/events/page?after=3"} {
+		if status := n.fetchWithAppToken(1, path, new(any)); status != http.StatusUnprocessableEntity {
+			t.Errorf("%s gets %d", path, status)
+		}
+	}
+	var seqs []uint64
+	for e, err := range n.Client.Stream(n.ctx, 2) {
+		n.must(err)
+		if seqs = append(seqs, e.Seq); len(seqs) == 3 {
+			break
+		}
+	}
+	if seqs[0] <= 4 || seqs[2] != seqs[0]+2 {
+		t.Errorf("the results after the recovery are %d", seqs)
+	}
+	hookHas("the webhook to tell", func(hook *client.WebhookStatus) bool {
+		return hook.Through == "4" && hook.Trouble != nil && strings.Contains(hook.Trouble.Last, "replay it from 2")
+	})
+	_, err = n.Client.ReplayWebhookAt(n.ctx, 0, "books", "2")
+	n.must(err)
+	hookHas("the new results", func(hook *client.WebhookStatus) bool { return hook.Through == fmt.Sprint(seqs[2]) })
+
+	// A snapshot and a scrub pass the gap too.
+	n.prunePast(0, 2, 3)
+	n.must(errors.Join(v[1].Wipe(), v[1].Start()))
+	n.agree(1)
+	v[1].Kill()
+	scrubs := n.said(1, "found sound")
+	n.must(v[1].Start())
+	n.await("a scrub", func() bool { return n.said(1, "found sound") > scrubs })
+	n.ask(1)
+	n.agree(0, 1)
+	if page, err := n.Client.HistoryAt(n.ctx, 1, 0, 100, client.Proofs); err != nil || len(page.Ended) != 6 || page.Next != seqs[2]+1 || n.said(1, "has been rebuilt") > 0 {
+		t.Errorf("the restored validator has %+v, and %v", page, err)
 	}
 }
 

@@ -177,6 +177,9 @@ func (c *Comet) RecoveryBefore(height uint64) time.Time {
 	return c.chain.recoveries().below(int64(height)).last().Time
 }
 
+// Recovered returns the time of the last recovery that the block comes after, or zero.
+func (b Block) Recovered() time.Time { return parseRecoveries([]byte(b.History)).last().Time }
+
 // onRecovery acts on one that this node took no part in, or had forgotten.
 func (c *Comet) onRecovery(givenUp error) {
 	c.signer.onRecovery(c.chain.recoveries())

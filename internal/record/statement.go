@@ -9,9 +9,11 @@ type Statement struct {
 	State   *Digest `cbor:"4,keyasint,omitempty"` // of a checkpoint taken a little earlier
 	Total   *Total  `cbor:"5,keyasint,omitempty"`
 
-	// Seq comes with a Result, and is its place among all results, from 1. A
-	// reader that follows the results can thus tell that none was left out.
+	// Seq comes with a Result, and numbers all results in order, from 1.
 	Seq uint64 `cbor:"6,keyasint,omitempty"`
+	// Skipped comes with the first Result after a recovery, and is how many numbers were passed over just
+	// before it. No others are, so a reader that follows the results can tell that none was left out.
+	Skipped uint64 `cbor:"13,keyasint,omitempty"`
 	// Previous comes with a Result too, and is the Seq of the last one on a
 	// contract of the same owner, or 0. It serves a reader who may see no others.
 	Previous uint64 `cbor:"8,keyasint,omitempty"`
@@ -94,6 +96,6 @@ type Link struct {
 // digests, so without it a node could pass a result off as one of those.
 type Total struct {
 	_     struct{} `cbor:",toarray"`
-	Ended uint64   // questions since the genesis, this height's included
+	Ended uint64   // the Seq of the last result, at this height or before
 	Unix  int64    // the block's time in milliseconds
 }

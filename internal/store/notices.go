@@ -9,7 +9,7 @@ import (
 // Notices are one block's.
 type Notices struct {
 	_      struct{} `cbor:",toarray"`
-	Ended  uint64   // questions before the block
+	Ended  uint64   // the seq of the last result before the block
 	Height uint64
 	List   []record.Notice
 }

@@ -62,6 +62,15 @@ func (s *Store) Result(seq uint64) (result Result, err error) {
 	return result, err
 }
 
+// NextResult returns the sequence number that follows one, which must not be the last.
+func (s *Store) NextResult(seq uint64) (uint64, error) {
+	next, err := s.first(results, seq+1)
+	if err == nil && next == 0 {
+		err = s.Fail(fmt.Errorf("the result after %d is missing", seq))
+	}
+	return next, err
+}
+
 // After visits the results that follow seq in the order of ending, for as long
 // as visit returns true.
 func (s *Store) After(seq uint64, visit func(Result) bool) error {

@@ -38,11 +38,32 @@ An id of another history gets 422, and a webhook that stood at one goes back to 
 **Test.** `TestAnEventsIDFromABlockThatWasGivenUpIsToldAndNotUsedAgain`, in `internal/api`. The test on real nodes of [ST-29](ST-29-liar-excused-beside-a-slow-donor.md) has a true recovery name the history.
 
 **Cost.** The id has room for 999 names. So if one recovery gives up another, there is one chance in 999 that the two cannot be told apart.
-A result's id is its `seq`, and names no history. So after a recovery that gives up a result, a reader who comes back with its `seq` is not told by the id. That is a case of [two histories](../../docs/OPERATING.md#two-histories).
 
 An independent review found that one liar could then end any SDK's events from `now`. An SDK takes the earliest place that it is given for that, and the liar gave one that honest nodes refuse.
 If that place gets 422, an SDK now begins at the result before it, so a liar can still only make events begin early. An id that the application gave is refused as before.
 `TestALiarCannotHaveEventsFromNowRefused`, in `client`, and its like in the other two SDKs fail without that.
+
+## A seq that meant another result
+
+A result's id is its `seq`, which named no history. After a recovery that gave up results 3 and 4, the next two took those numbers. A reader who came back with 4 skipped both in silence, and a webhook's receiver dropped them as repeats.
+
+**No fix can keep `seq` without gaps.** A reader who had the old 4 and one who has the new 4 send the same request, and need different replies. An id that named the history would not help those who keep the `seq`, as API.md tells them to.
+No promise asks that there be no gap, and one asks that a `seq` mean one question.
+
+**Fix.** The first result after a recovery is numbered from the recovery's time, at 100 to the millisecond (`replica/statements.go`). No earlier history can have got that far, even one whose own recovery was given up.
+Its sealed statement says how many numbers were skipped, so a snapshot and a scrub still show that no result is left out. Once the results have passed over a `seq`, it gets 422 for events, for history and for a webhook, with the last that stands (`api/feed.go`).
+All three SDKs end their streams with that refusal. A webhook that stood there waits to be replayed, since its receiver may have paid on a question that will end again. With no recovery, no byte of any format differs.
+
+A liar could have put `now` at such a number, to have an SDK's events refused. They then begin from the start, which a liar could always bring about.
+
+**Tests.** `TestTheSeqOfAResultThatWasGivenUpIsToldAndNotUsedAgain`, in `internal/node`, has real processes, a stream, a webhook, a snapshot and a scrub.
+`TestALiarCannotPutNowAtAResultThatWasGivenUp` is in `client`, and its like in the other two SDKs.
+
+**Cost.** Every recovery leaves a gap, since none can be sure that it lost nothing. From then on a `seq` has 15 digits, and `ended` in a node's status is the newest `seq` and no count.
+The store then takes itself for large, and does without its deepest filters. That was not timed. A webhook also waits if the lost results that it passed were only other applications'.
+
+A reader is told only once a new result has ended. One who is not told gets the new results all the same, so a question can come twice, with two results: from a lying node that does not refuse, or by a webhook whose own place was lost or behind.
+That is a case of [two histories](../../docs/OPERATING.md#two-histories).
 
 ## Left
 

@@ -32,6 +32,14 @@ var errFeed = errors.New("this node cannot read its events")
 // errKeyEnded holds a hook where it is, so that its owner loses nothing by changing keys, and a thief gets nothing more.
 var errKeyEnded = errors.New("the key that set this webhook has expired or been revoked; set it again with another")
 
+// Undone, from a [Feed], holds a hook where it is until its owner replays it, since the receiver may have acted on
+// results whose questions will end again. It is the seq of the last result before those.
+type Undone uint64
+
+func (u Undone) Error() string {
+	return fmt.Sprintf("a recovery has undone the results above %d that this webhook had passed, and their questions may end again; see to those, and replay it from %[1]d", uint64(u))
+}
+
 // errGone is how Standard Webhooks lets a receiver say "stop".
 var errGone = errors.New("the receiver answered 410, so the webhook is removed")
 
@@ -109,6 +117,8 @@ func (a answered) Error() string { return fmt.Sprintf("the receiver answered %d"
 func tell(err error) string {
 	if status, ok := errors.AsType[answered](err); ok {
 		return status.Error()
+	} else if undone, ok := errors.AsType[Undone](err); ok {
+		return undone.Error()
 	} else if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return "the receiver's certificate does not hold"
 	} else if errors.Is(err, errGone) || errors.Is(err, errFeed) || errors.Is(err, errKeyEnded) {

@@ -13,7 +13,7 @@ import (
 
 // An Ended is a question as the archive keeps it.
 type Ended struct {
-	Seq     uint64      // its place in the order of ending, from 1
+	Seq     uint64      // as in [record.Statement]
 	Encoded []byte      // nil once it has expired
 	Proof   *seal.Proof // nil until its height is sealed
 }
@@ -36,7 +36,7 @@ func (r *Replica) Ended(id record.QuestionID) (*Ended, error) {
 // maxHistoryBytes ends a page of history early: a disputed question's record can be large.
 const maxHistoryBytes = 16 << 20
 
-// History returns up to limit sealed results, from the one whose Seq is after+1.
+// History returns up to limit sealed results, from the first whose Seq is above after.
 // It reads their vote records only if asked to.
 func (r *Replica) History(after uint64, limit int, records bool) (history []Ended, err error) {
 	size := 0
@@ -144,7 +144,7 @@ func (r *Replica) SealAt(height uint64) (*seal.Proof, error) {
 	return r.prove(height, 1, record.Encode(level.Summary()))
 }
 
-// EndedCount returns how many questions have ended.
+// EndedCount returns the Seq of the last result. Until a recovery, that is how many questions have ended.
 func (r *Replica) EndedCount() uint64 {
 	r.stored()
 	return r.ended.Load()

@@ -73,6 +73,7 @@ type Block struct {
 	// SignedFor is the network in this block's history: see [record.Network.In].
 	SignedFor record.Network
 
+	spentSeqs uint64 // its results are numbered above this
 	prechecks map[signedRequest]*precheck
 	rehearsal rehearsal
 	stored    []record.Digest // its leaves, if it is being replayed and was spotless
@@ -164,7 +165,7 @@ func (in *Inspector) Inspect(raw order.Block) (b *Block) {
 
 func (in *Inspector) newBlock(raw order.Block, e *Epoch) *Block {
 	heard := hall.Block{Height: raw.Height, Time: raw.Time, Lag: raw.Lag, Proposer: record.Validator(raw.Proposer)}
-	return &Block{Block: heard, Epoch: e, SignedFor: in.network.In(raw.History)}
+	return &Block{Block: heard, Epoch: e, SignedFor: in.network.In(raw.History), spentSeqs: spentSeqs(raw.Recovered())}
 }
 
 func (in *Inspector) inspect(b *Block, entries [][]byte, cores int) *Block {

@@ -191,7 +191,7 @@ func (r *Replica) keep(block *Block, applied *Applied, written *store.Block, d *
 		r.noticed = record.ChainNotice(r.noticed, notice.Digest())
 	}
 	if d != nil || applied.Effects.NeedsSeal {
-		receipts = r.state(statements{written}, *applied, d, block.stored)
+		receipts = r.state(statements{written}, *applied, d, block)
 		if err := r.store.Err(); err != nil {
 			return nil, err // The statements rest on what it could not read.
 		}

@@ -120,10 +120,15 @@ func (r *Replica) checkHeight(height uint64) error {
 	if _, err := r.verifier.Verify(seal.NewTree(level.Leaves).Prove(height, seal.Signature(signature), 0, link)); err != nil {
 		return r.store.Fail(fmt.Errorf("height %d is not what was sealed after height %d", height, before.Height))
 	}
-	for seq := ended + 1; seq <= level.Total.Ended; seq++ {
-		if err := r.checkResult(level, seq); err != nil {
+	for ended < level.Total.Ended {
+		seq, err := r.store.NextResult(ended)
+		if err != nil {
 			return err
 		}
+		if err := r.checkResult(level, ended, seq); err != nil {
+			return err
+		}
+		ended = seq
 	}
 	return nil
 }
@@ -142,7 +147,7 @@ func (r *Replica) sealedBefore(height uint64) (link record.Link, ended uint64, e
 	return link, level.Total.Ended, nil
 }
 
-func (r *Replica) checkResult(level store.Level, seq uint64) error {
+func (r *Replica) checkResult(level store.Level, before, seq uint64) error {
 	stored, err := r.store.Result(seq)
 	if err != nil {
 		return err
@@ -150,6 +155,9 @@ func (r *Replica) checkResult(level store.Level, seq uint64) error {
 	var sealed record.Statement
 	if stored.Leaf != slices.Index(level.Leaves, seal.Leaf(stored.Statement)) || record.Decode(stored.Statement, &sealed) != nil || sealed.Seq != seq {
 		return r.store.Fail(fmt.Errorf("result %d is not the one that was sealed", seq))
+	}
+	if seq-sealed.Skipped != before+1 {
+		return r.store.Fail(fmt.Errorf("the result after %d is missing", before))
 	}
 	result := sealed.Result
 	want := store.Location{Seq: seq, Height: level.Height, Request: result.Request}

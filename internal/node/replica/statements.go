@@ -3,6 +3,7 @@ package replica
 import (
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
@@ -18,9 +19,13 @@ type statements struct{ block *store.Block }
 
 // state lists what a block's seal will vouch for, and returns the leaf of each
 // reply that took its request. Snapshots rely on the link and the total coming first.
-func (r *Replica) state(leaves statements, applied Applied, d *draft, stored []record.Digest) (receipts []int) {
-	level, ended := &leaves.block.Level, applied.Effects.Ended
-	level.Total = record.Total{Ended: r.ended.Add(uint64(len(ended))), Unix: applied.Block.Time.UnixMilli()}
+func (r *Replica) state(leaves statements, applied Applied, d *draft, block *Block) (receipts []int) {
+	level, ended, stored := &leaves.block.Level, applied.Effects.Ended, block.stored
+	var skipped uint64
+	if len(ended) > 0 {
+		skipped = block.spentSeqs - min(block.spentSeqs, r.ended.Load())
+	}
+	level.Total = record.Total{Ended: r.ended.Add(skipped + uint64(len(ended))), Unix: applied.Block.Time.UnixMilli()}
 	leaves.add(record.Statement{Link: &r.link})
 	level.Notices, r.noticed = r.noticed, record.Digest{}
 	leaves.add(level.Summary())
@@ -35,14 +40,25 @@ func (r *Replica) state(leaves statements, applied Applied, d *draft, stored []r
 		if latest[owner] == 0 {
 			latest[owner] = r.previous(owner, seq)
 		}
-		leaves.addResult(e, seq, latest[owner])
-		latest[owner] = seq
+		leaves.addResult(e, seq, skipped, latest[owner])
+		latest[owner], skipped = seq, 0
 	}
 	if d != nil {
 		d.height = level.Height
 		d.leaf, _ = leaves.add(d.Statement())
 	}
 	return receipts
+}
+
+// seqsPerMilli is more results than any network ends in a millisecond, on average. It keeps a seq to 15 digits.
+const seqsPerMilli = 100
+
+// spentSeqs returns a seq that no result can have passed before a recovery, or 0 if there was none.
+//
+// A recovery may have given up results that were served, and nothing that is left need show it. If their numbers were used
+// again, a reader who came back with one would skip other results. It may have given up other recoveries too, so only its time will do.
+func spentSeqs(recovered time.Time) uint64 {
+	return uint64(max(0, recovered.UnixMilli())) * seqsPerMilli
 }
 
 // previous returns the seq of an owner's last result before the given one, or 0.
@@ -118,9 +134,9 @@ func joined(q *certificate.Question) (hearings []*certificate.Hearing) {
 	return hearings
 }
 
-func (s statements) addResult(e ending, seq, previous uint64) {
+func (s statements) addResult(e ending, seq, skipped, previous uint64) {
 	result := &e.result
-	leaf, statement := s.add(record.Statement{Result: result, Seq: seq, Previous: previous, Grounds: &e.grounds})
+	leaf, statement := s.add(record.Statement{Result: result, Seq: seq, Skipped: skipped, Previous: previous, Grounds: &e.grounds})
 	s.block.Results = append(s.block.Results, store.Result{
 		Location: store.Location{Seq: seq, Height: s.block.Level.Height, Request: result.Request},
 		ID:       result.Question, Leaf: leaf, Statement: statement, Record: e.encoded, Shared: e.shared,

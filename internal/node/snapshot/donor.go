@@ -118,8 +118,11 @@ func (g gift) sendHistory(through uint64) error {
 				return err
 			}
 		}
-		for height = l.Height; ended < l.Total.Ended; ended++ {
-			if err := g.sendResult(ended+1, l.Recorded == height); err != nil {
+		for height = l.Height; ended < l.Total.Ended; {
+			if ended, err = g.store.NextResult(ended); err != nil {
+				return err
+			}
+			if err := g.sendResult(ended, l.Recorded == height); err != nil {
 				return err
 			}
 		}

@@ -51,6 +51,7 @@ func (t *transfer) readLevel(l *level) error {
 			record.Decode(r.Statement, &s) != nil || s.Result == nil {
 			return fmt.Errorf("%w: result %d is not the one that was sealed", errLie, seq)
 		}
+		seq += s.Skipped
 		if !recorded {
 			r.Record = nil
 		} else if record.Hash("record", r.Record) != s.Result.Record {

@@ -467,3 +467,18 @@ def test_a_liar_cannot_have_events_from_now_refused(monkeypatch: pytest.MonkeyPa
     assert ids(client(reply, 4, patience=60).events("now"))[-1] == "9"
     with pytest.raises(RefusedError):  # A reader who was served that event must hear that it is undone.
         ids(client(reply, 4, patience=60).events(given_up))
+
+
+def test_a_liar_cannot_put_now_at_a_result_that_was_given_up(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tallyhall.stream.backoff", lambda failures: 0)
+    first: dict[str, str] = {}
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        after, lies = request.url.params["after"], first.setdefault("liar", request.url.host) == request.url.host
+        if after == "now":
+            return httpx.Response(200, json={"next": "12-999-0" if lies else "180000000000001-999-7999999"})
+        return served({"question": FINAL}) if after == "0" else httpx.Response(422, json={"code": "invalid"})
+
+    assert ids(client(reply, 4, patience=60).events("now"))[-1] == "9"
+    with pytest.raises(RefusedError):  # A reader who was served that result must hear that it is undone.
+        ids(client(reply, 4, patience=60).events("12"))

@@ -33,7 +33,11 @@ export async function* events(session: Session, options: EventOptions): AsyncGen
   const { types = [] } = options;
   const after = options.after === "now" ? await present(session, options) : (options.after ?? "0");
   let last = placeOf(after)[0]!;
-  const spare = options.after === "now" ? String(last) : undefined;
+  const stepBack = (refused: string) => {
+    if (!refused.includes("-")) last = 0;
+    return String(last);
+  };
+  const earlier = options.after === "now" ? stepBack : undefined;
   let untold: string | undefined;
   const check = ({ question: q, missed_after }: Event) => {
     // Not from where the node says, or a liar could have results repeated or skipped.
@@ -44,7 +48,7 @@ export async function* events(session: Session, options: EventOptions): AsyncGen
   };
   // Results are fetched even if they are not wanted, since they move the cursor at once.
   const fetched: Event["type"][] = types.length > 0 ? [...types, "question.final", "question.undetermined"] : [];
-  for await (const event of follow(session, { ...options, after, types: fetched }, check, spare)) {
+  for await (const event of follow(session, { ...options, after, types: fetched }, check, earlier)) {
     if (types.length > 0 && !types.includes(event.type)) continue;
     yield untold ? { ...event, missed_after: untold } : event;
     untold = undefined;
@@ -106,16 +110,17 @@ function placeOf(id: string): number[] {
 }
 
 /**
- * Follows events from one node after another. If check throws, the node is left. It begins from spare if the
- * nodes find its start invalid. A liar may have chosen that for "now", in a block that a recovery gave up.
+ * Follows events from one node after another. If check throws, the node is left. It begins earlier, if it may, when the
+ * nodes find its start invalid. A liar may have chosen that for "now", in a block or at a result that a recovery gave up.
  */
 export async function* follow(
   { nodes, verifier, signer }: Session,
   options: EventOptions,
   check: (event: Event) => void,
-  spare?: string,
+  earlier?: (refused: string) => string,
 ): AsyncGenerator<Event> {
-  const cursor = new Cursor(options.after ?? "0", nodes.urls.length);
+  let start = options.after ?? "0";
+  const cursor = new Cursor(start, nodes.urls.length);
   const { types = [], contract = "", owner = "" } = options;
   let witnesses = new Witnesses(nodes.urls.length);
   let failures = 0;
@@ -144,8 +149,9 @@ export async function* follow(
         error.problem.status !== 429 &&
         enough(witnesses.refusal(error.problem, node))
       ) {
-        if (error.problem.status !== 422 || cursor.after !== options.after || !spare) throw error;
-        [cursor.after, spare, witnesses] = [spare, undefined, new Witnesses(nodes.urls.length)];
+        if (error.problem.status !== 422 || cursor.after !== start || start === "0" || !earlier) throw error;
+        cursor.after = start = earlier(start);
+        witnesses = new Witnesses(nodes.urls.length);
       }
       if (error instanceof BadProofError) nodes.doubt(node);
       if (!visit.signal.aborted) options.onFailure?.(error, node);

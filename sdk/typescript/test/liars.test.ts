@@ -359,3 +359,16 @@ test("a liar cannot have events from now refused", async () => {
   // A reader who was served that event must hear that it is undone.
   await assert.rejects(ids(client(4, reply, 1e8).events({ after: givenUp })), RefusedError);
 });
+
+test("a liar cannot put now at a result that was given up", async () => {
+  let liar: string | undefined;
+  const reply = (url: URL) => {
+    const [after, node] = [url.searchParams.get("after"), url.pathname.split("/")[1]];
+    const lies = (liar ??= node) === node;
+    if (after === "now") return Response.json({ next: lies ? "12-999-0" : "180000000000001-999-7999999" });
+    return after === "0" ? events({ question: final }) : Response.json({ code: "invalid" }, { status: 422 });
+  };
+  await assert.doesNotReject(ids(client(4, reply, 1e8).events({ after: "now" })));
+  // A reader who was served that result must hear that it is undone.
+  await assert.rejects(ids(client(4, reply, 1e8).events({ after: "12" })), RefusedError);
+});

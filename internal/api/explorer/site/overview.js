@@ -24,7 +24,7 @@ export async function overview() {
       ["Validators", link("validators", `${serving} of ${node.validators}`), `present, and ${o.benched} benched`, o.absent || o.benched ? "warn" : "plain"]),
     el("div.columns.even",
       card("Load, in open claims", loadChart(), el("p.faint", `${pace()} · ${count(o.hearings, "hearing")} under way · model queue ${seconds(o.backlog_s)}`)),
-      card("Waits", waitChart(timed.toReversed()), el("p.faint", `From claim to result, for the last ${timed.length} that you may read. ${number(node.ended)} have ended in all.`))),
+      card("Waits", waitChart(timed.toReversed()), el("p.faint", `From claim to result, for the last ${timed.length} that you may read. The newest of all is number ${number(node.ended)}.`))),
     o.oldest.length > 0 && card("Waiting longest", claimTable(o.oldest.slice(0, 5), ["#Open for", q => seconds(q.wait_s)])),
   ] };
 }

@@ -25,8 +25,13 @@ def events(session: Session, after: str, types: Sequence[str], filters: Mapping[
     """Yields events of any type. Results must come in order."""
     start = _present(session) if after == "now" else after or "0"
     last = _place(start)[0]
-    spare = str(last) if after == "now" else None
     untold: str | None = None
+
+    def earlier(refused: str) -> str:
+        nonlocal last
+        if "-" not in refused:
+            last = 0
+        return str(last)
 
     def check(event: Event) -> None:
         nonlocal last, untold
@@ -39,7 +44,7 @@ def events(session: Session, after: str, types: Sequence[str], filters: Mapping[
 
     # Results are fetched even if they are not wanted, since they move the cursor at once.
     fetched = [*types, "question.final", "question.undetermined"] if types else []
-    for event in follow(session, start, {**filters, "types": ",".join(fetched)}, check, spare):
+    for event in follow(session, start, {**filters, "types": ",".join(fetched)}, check, earlier if after == "now" else None):
         if not types or event.type in types:
             yield replace(event, missed_after=untold)
             untold = None
@@ -97,11 +102,15 @@ def _place(id: str) -> list[int]:
 
 
 def follow(
-    session: Session, after: str, filters: Mapping[str, str | None], check: Callable[[Event], None], spare: str | None = None
+    session: Session,
+    after: str,
+    filters: Mapping[str, str | None],
+    check: Callable[[Event], None],
+    earlier: Callable[[str], str] | None = None,
 ) -> Iterator[Event]:
     """Never ends by itself. If check raises, the node is left for another.
 
-    It begins from spare if the nodes find after invalid. A liar may have put "now" in a block that a recovery gave up.
+    It begins earlier, if it may, when the nodes find after invalid. A liar may have put "now" in what a recovery gave up.
     """
     nodes = session.nodes
     cursor = _Cursor(after, len(nodes.urls))
@@ -126,9 +135,9 @@ def follow(
             if isinstance(error, ForkError) or nodes.http.is_closed:
                 raise
             if isinstance(error, RefusedError) and error.status != 429 and witnesses.refusal(error, node).enough:
-                if error.status != 422 or cursor.after != after or spare is None:
+                if error.status != 422 or cursor.after != after or after == "0" or earlier is None:
                     raise
-                cursor.after, spare = spare, None
+                cursor.after = after = earlier(after)
                 witnesses.forget_refusals()
         failures += 1
         time.sleep(backoff(failures))
