@@ -1,8 +1,12 @@
 package order
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -172,13 +176,16 @@ func TestTheNewerTwinTakesOverAndTheOlderStops(t *testing.T) {
 // twinOfAVoter returns a script whose victim is a copy of a node that still runs, and has prevoted
 // another block than the copy would. The log stands still, and every other member answers roll calls.
 func twinOfAVoter(t *testing.T) (s script, twin int) {
-	s = script{newLiar(t, func(cfg *Config) { cfg.Pace = time.Hour })}
-	for _, turn := range []int64{turnL, turnB, turnC} {
-		answerRollCalls(t, s.member(turn))
-	}
+	s = newScript(t)
+	answerRollCalls(t, s.member(turnB))
+	return s, s.twin()
+}
+
+// twin starts that copy, and makes it the victim.
+func (s script) twin() int {
 	self, twin := s.victim.cfg.Self, len(s.nodes)
 	cfg := s.configs[self]
-	cfg.Listen, cfg.Mark = freeAddr(t), s.copyMark(self)
+	cfg.Listen, cfg.Mark = freeAddr(s.t), s.copyMark(self)
 	s.configs, s.disks, s.nodes = append(s.configs, cfg), append(s.disks, s.image(self)), append(s.nodes, nil)
 	s.start(twin)
 	s.call(turnL, turnC)
@@ -188,7 +195,7 @@ func twinOfAVoter(t *testing.T) (s script, twin int) {
 	s.victim = s.nodes[twin]
 	s.propose(0, "y")
 	s.reach(0, cstypes.RoundStepPrevote)
-	return s, twin
+	return twin
 }
 
 // Only a liar calls the twin.
@@ -202,13 +209,62 @@ func TestATwinDoesNotVoteBesideTheOlderWhileTheLogStandsStill(t *testing.T) {
 	}
 }
 
-// The host name now leads to the twin, so honest members call it. They do not hear the older, which has voted in round 0.
+// slotsUsed returns every slot in which a node has signed, proposals too. Its mark's file has a line for each of its first few hundred.
+func (c *cluster) slotsUsed(node int) (used []slot) {
+	file, _ := os.ReadFile(c.configs[node].Mark) // Without it, there are none.
+	for line := range bytes.Lines(file) {
+		if m, ok := parseMark(line); ok && m.Last != (slot{}) {
+			used = append(used, m.Last)
+		}
+	}
+	return used
+}
+
+// The host name now leads to the twin, so honest members call it. While any of them hears the older, the twin signs nothing.
+// If none does, the older could as well have lost power, and the twin must sign. All that it signs then comes after
+// the furthest round to which the members' votes so far can take the older, which is taken there.
 func TestATwinThatTakesTheAddressDoesNotVoteBesideTheOlder(t *testing.T) {
 	t.Parallel()
-	s, _ := twinOfAVoter(t)
-	s.call(turnB, turnC)
-	if first := s.voteAfter(-1); first.Round < 2 {
-		t.Errorf("the twin has voted in round %d, which the older may have reached", first.Round)
+	t.Run("one member hears the older", func(t *testing.T) {
+		t.Parallel()
+		s := newScript(t)
+		b := s.member(turnB).Self
+		s.configs[b].Pace = time.Hour
+		s.start(b)
+		s.await("B to hear the older", func() bool {
+			unlinked, _ := s.nodes[b].gossip.survey(s.victim.chain.latest())
+			return !slices.Contains(unlinked, s.victim.cfg.Self)
+		})
+		twin := s.twin()
+		s.call(turnB, turnC)
+		s.standStill(twin)
+		if used, round := s.slotsUsed(twin), s.victim.progress.get().round; len(used) > 0 || round > 0 {
+			t.Errorf("the twin has signed at %v, and is in round %d", used, round)
+		}
+	})
+	for _, furthest := range []int32{0, 2} { // The older proposes in round 3.
+		t.Run(fmt.Sprint("none does, and one is in round ", furthest), func(t *testing.T) {
+			t.Parallel()
+			s := newScript(t)
+			older := s.victim
+			takeStands(t, s.member(turnB), func(round int32) stand { return stand{position: position{1, max(round, furthest)}, firm: true} })
+			twin := s.twin()
+			s.victim = older
+			for round := range furthest + 1 {
+				s.hear(round, precommit, nothing, turnL, turnB, turnC)
+				s.await("the older's vote", func() bool { return older.signer.hasSignedAfter(position{1, round}) })
+			}
+			if used := s.slotsUsed(twin); len(used) > 0 {
+				t.Fatalf("the twin has signed at %v, before honest members called it", used)
+			}
+			s.victim = s.nodes[twin]
+			s.call(turnB, turnC)
+			s.voteAfter(-1)
+			olders, twins := s.slotsUsed(older.cfg.Self), s.slotsUsed(twin)
+			if olders[len(olders)-1].Round != furthest+1 || twins[0].Round <= furthest+1 {
+				t.Errorf("the older has signed at %v, and the twin at %v", olders, twins)
+			}
+		})
 	}
 }
 
