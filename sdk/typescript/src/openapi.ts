@@ -1168,7 +1168,7 @@ export interface components {
             record?: components["schemas"]["Record"];
             /**
              * Format: int64
-             * @description From 1.
+             * @description In order, from 1. A recovery leaves a gap.
              */
             seq: number;
         };
@@ -1197,7 +1197,7 @@ export interface components {
             question: components["schemas"]["Question"];
             /**
              * Format: int64
-             * @description Of a result: its place among all results, from 1.
+             * @description Of a result: its number among all results, in order from 1. A recovery leaves a gap, so that none is used twice.
              */
             seq?: number;
             /**
@@ -1497,7 +1497,10 @@ export interface components {
             caught_up: boolean;
             /** Format: int64 */
             committee: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description The seq of the newest result. Until a recovery, that is how many questions have ended.
+             */
             ended: number;
             /**
              * Format: int64
