@@ -22,7 +22,8 @@ Now a caller says in its certificate, once it has seen who answers, whether that
 **A copy that has taken over the address** is called by honest members. Two rules now hold it back. A member that still has the original's gossip does not answer the copy's roll call, which needs every member.
 A machine that has lost power leaves no such link for more than two seconds. And the copy signs only in [rounds that the original cannot have reached](ST-7-old-image.md).
 `TestAMemberThatHearsTheOlderDoesNotAnswerItsTwin` and `TestATwinThatTakesTheAddressDoesNotVoteBesideTheOlder` show these. The second used to ask that the copy never signs, though no member heard the original.
-It then cannot tell that it is not the original after a reboot, and must sign. The test now asks that it signs in no round that the original may have.
+It then cannot tell that it is not the original after a reboot, and must sign. The test asks that as before if one real member hears the original. If none does, it takes the original as far as the members' votes so far allow,
+and asks that every signature of the copy's, proposals too, is in a later round. It fails if the copy begins one round sooner, or counts from its own round and not the furthest member's.
 
 **Cost.** A rebooted node that too few members can reach at its address does not help to restart the log until its operator vouches, and nor does a copy while a member hears its original. A restart was run with 31 validators on a sparse mesh, and not with 400.
 
@@ -44,4 +45,16 @@ With two links cut at one node it made 6, and stood in round 2 for the other 34 
 Any liar can make a roll call too, so a vote must tell which of the members have, at about a bit for each. All that is signed in a vote and free to choose is its time, of at most twelve bytes, and there can be 400 members.
 One bit, for "somebody has called", could only start the asking above, and a liar could set it off at will.
 
-These are failed attempts, and no proof that there is no fix. They do not rule out a signed list that is relayed beside every late vote, and saved before each answer to a roll call. That changes how all votes travel, and was not built.
+**A third attempt relayed signed lists.** Before it answered the roll call of a run with no witness, a member saved that run's name. On entering each round but the first it signed its list, which travelled as votes do.
+From round 2 on, a node signed only once more members than could all be liars had listed no other run of its key. That stopped the second vote, which the same script still drew with false lists.
+It needs no direct link: with two of seven down and two links cut at one node, the log made 36 blocks in 40 s, with the rule and without. The package's other tests passed, but for one whose scripted members give no lists.
+
+But a copy that never signs can then halt the log. Of four validators, one was cut off and another went down. A copy of the first ran for five seconds and was turned off, and the original came back.
+In 4 runs of 16 the log then stood in round 2 for all of the 25 s that it was watched, since the lists silenced the original. Without the rule it never did. In 9 of those runs, and 6 of the 16 without the rule, the copy's nonce stopped the original, as it should.
+A restart mends that, but would not clear the lists. So it was not kept.
+
+To list only a copy that every member has answered would spare that case, but not one in which the copy is turned off just afterward. Members would also have to strike a run from their lists, and leave together the rounds in which it may have signed.
+That was not built, and nothing here proves it impossible.
+
+**A mark cannot be tied to its machine at no cost.** A disk that is put in a new machine after a loss of power, at the old address, must go on by itself, as must a container that is started on another host.
+A clone of that disk on that new machine is the same in every byte, and in all that the machine says of itself. So a tie that holds the clone back for its operator's word halts those logs too. This was not built.
