@@ -225,10 +225,7 @@ func (b *Books) worth(c Contract, template *Template, ask *Ask, w *Watch) (p pro
 	if err != nil {
 		return p
 	}
-	p.award, p.due = ruling.Award, earlier.owes(p.incident, ruling.Award) > 0
-	if _, behind := c.periodBehind(); behind || *c.arrears() > 0 {
-		p.due = true
-	}
+	p.award, p.due = ruling.Award, earlier.owes(p.incident, ruling.Award) > 0 || c.mayOwe()
 	if p.incident.Sole && !p.due {
 		p.due = c.changesState(asCase, ruling, answer)
 	}

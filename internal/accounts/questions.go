@@ -38,7 +38,7 @@ type Ask struct {
 	Begun   []int64 // the beginnings of its incidents that were under way when terms of it ended, as far as was known then
 	Size    int     // the bytes that it is charged for while it is in memory, and for each time that it is read from the shelf
 
-	Sure bool // even a "no" needs a sure count, since nobody is there to appeal it
+	Sure bool // even a "no" needs a sure count, since nobody is there to appeal it, or it may bring arrears
 	// A Check is a watch's. It has no position, window or result, shares no earlier
 	// hearing, waits for its own Patience, and ends with [Books.Checked].
 	Check    bool
@@ -47,7 +47,9 @@ type Ask struct {
 	Template *contract.Template `cbor:"-"`
 	Case     *contract.Case     `cbor:"-"`
 
-	Doubt contract.Doubt `cbor:"-"` // about its answer's beginning, when it is settled
+	// These are for its settling alone.
+	Doubt   contract.Doubt `cbor:"-"` // about its answer's beginning
+	WasSure bool           `cbor:"-"` // its answer has had a sure count
 
 	// These are for its admission alone.
 	Yield     Yield         `cbor:"-"`
@@ -224,6 +226,7 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refusal) {
 	template := b.Template(c.Template)
 	ask.Unix, ask.Version, ask.Template = b.Now.Unix, len(c.History), template.parsed
+	ask.Sure = ask.Sure || !ask.Check && c.mayOwe()
 	v.payer = b.payerOf(ask)
 	if refusal := b.roomFor(c, ask); refusal != nil {
 		return nil, refusal

@@ -13,7 +13,7 @@ import (
 const (
 	NoteAlreadyPaid = "already_paid"    // its incident has had as much before
 	NoteDifference  = "paid_difference" // its incident has had a smaller award before
-	NoteArrears     = "paid_arrears"    // it brings what an earlier result had no room for
+	NoteArrears     = "paid_arrears"    // it brings what other results were paid short
 	NoteMoreOwed    = "more_owed"       // it has no room for all that its policy owes
 	NoteNotReplayed = "not_replayed"    // its policy has outcomes that are yet to be settled again, so more may be owed
 )
@@ -147,7 +147,8 @@ func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 	if due > 0 { // Otherwise nothing that it pays is its incident's.
 		room = earlier.roomFor(ruling.Award)
 	}
-	if plus(settled.Paid, before) > room && ask.Case.MayExceedAward(ruling) {
+	// An award has had a sure count. Without one there is no room, unless it has had that too.
+	if plus(settled.Paid, before) > room && ask.WasSure && ask.Case.MayExceedAward(ruling) {
 		room = math.MaxInt64
 	}
 	settled.balance(c.arrears(), ruling.Award, room)
@@ -169,6 +170,12 @@ func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 
 // arrears are the whole policy's, since a period that has ended may never have another result.
 func (c *Contract) arrears() *int64 { return &c.History[0].Arrears }
+
+// mayOwe reports whether a policy's next result may bring arrears.
+func (c *Contract) mayOwe() bool {
+	_, behind := c.periodBehind()
+	return behind || *c.arrears() > 0
+}
 
 // balance pays what an outcome has earned, and its policy's arrears, as far as there is room. The rest is left as arrears.
 func (s *Settlement) balance(arrears *int64, award, room int64) {

@@ -64,6 +64,9 @@ func Verify(q *Question, c Context) error {
 	if ruling := q.Outcome().Ruling; q.Paid < 0 || q.Paid > ruling.Award && !c.Case.MayExceedAward(ruling) {
 		return fmt.Errorf("it paid %d of an award of %d", q.Paid, ruling.Award)
 	}
+	if q.Paid > 0 && !q.Sure {
+		return fmt.Errorf("it paid %d without a sure count", q.Paid)
+	}
 	return nil
 }
 

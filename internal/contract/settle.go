@@ -30,13 +30,14 @@ func (t *Terms) SameLimits(other *Terms) bool {
 	return slices.Equal(t.params.appendSome(nil, read), other.params.appendSome(nil, read))
 }
 
-// MayExceedAward reports whether a ruling's result may pay more than its award, to bring what earlier results had no room for.
-// Only an amended limit leaves any such sum, and a result that is part of an incident always keeps within its award.
+// MayExceedAward reports whether a ruling's result may pay more than its award, to bring what other results were paid short.
+// Only an amended limit leaves any such sum. A result on an incident may bring it only if a limit has changed since that began.
 func (c *Case) MayExceedAward(ruling Ruling) bool {
-	if c.template.Sole() || c.template.pays == oncePerIncident && ruling.Award > 0 {
-		return false
+	since := c.cover
+	if c.template.pays == oncePerIncident && ruling.Award > 0 {
+		since = c.cover[ruling.Terms:]
 	}
-	return slices.ContainsFunc(c.cover[1:], func(p Period) bool { return !p.Terms.SameLimits(c.cover[0].Terms) })
+	return !c.template.Sole() && slices.ContainsFunc(since[1:], func(p Period) bool { return !p.Terms.SameLimits(since[0].Terms) })
 }
 
 // Terms returns those of one period of the case's cover.

@@ -114,7 +114,7 @@ func (l ledger) Case(q *certificate.Question) *contract.Case {
 
 func (l ledger) Settle(q *certificate.Question, c *contract.Case, answer contract.Answer) (kernel.Settlement, error) {
 	ask := askOf(q, c, 0)
-	ask.Doubt = q.Outcome().Doubt
+	ask.Doubt, ask.WasSure = q.Outcome().Doubt, q.Sure
 	settled, err := l.Books.Settle(ask, answer)
 	return kernel.Settlement(settled), err
 }

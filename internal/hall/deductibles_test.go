@@ -1,6 +1,7 @@
 package hall_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -43,17 +45,40 @@ func TestALoweredDeductibleReachesBackward(t *testing.T) {
 }
 
 // ledgerRaised has a deductible of 5,000 raised to 9,000 on day 10. Closures of 200 hours are worth 4,000 each.
-func ledgerRaised(t *testing.T, more ...string) *stage {
+func ledgerRaised(t *testing.T) *stage {
 	l := newLedgerHall(t, 4)
 	l.must("payer", record.Publish, "", ledgerDeductible)
-	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`, more...)
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`)
 	l.skipTo(10 * ledgerDay)
 	l.must("payer", record.Amend, "p", `{"params":{"deductible":9000}}`)
 	l.skipTo(40 * ledgerDay)
 	return l
 }
 
-// In order, these are paid 0, 3,000 and 3,000. Claimed last, the second earns all 6,000, and its result has room for only 4,000.
+// ledgerOwing is ledgerRaised with claims on the days 20, 1 and 5, of which the last was asked before the amendment. Its
+// record knows of no other limit, so it keeps within its award, and leaves 2,000 as arrears. A watch finds the page latest.
+func ledgerOwing(t *testing.T, latest string, more ...string) *stage {
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", ledgerDeductible)
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`, more...)
+	l.skipTo(10 * ledgerDay)
+	l.pages["slow"] = "no-pages"
+	late := l.ask("p", "slow")
+	l.must("payer", record.Amend, "p", `{"params":{"deductible":9000}}`)
+	l.skipTo(40 * ledgerDay)
+	l.pages["latest"] = latest
+	if l.pass(time.Minute); len(l.final) == 0 {
+		l.claim("p", ledgerLasted(20*ledgerDay, 200))
+	}
+	l.claim("p", ledgerLasted(ledgerDay, 200))
+	l.pages["slow"] = ledgerLasted(5*ledgerDay, 200)
+	if q := l.await(late, 5*time.Minute); q == nil || q.Paid != 4000 || q.Note != accounts.NoteMoreOwed {
+		t.Fatalf("the late claim is %s", ledgerTell(q))
+	}
+	return l
+}
+
+// In order, these are paid 0, 3,000 and 3,000. Claimed last, the second brings all 6,000.
 func TestARaisedDeductibleMakesTheOrderOfClaimsMatter(t *testing.T) {
 	t.Parallel()
 	l := ledgerRaised(t)
@@ -62,7 +87,7 @@ func TestARaisedDeductibleMakesTheOrderOfClaimsMatter(t *testing.T) {
 		paid int64
 		note string
 	}{
-		{20, 0, ""}, {1, 0, ""}, {5, 4000, accounts.NoteMoreOwed}, {5, 2000, accounts.NoteArrears},
+		{20, 0, ""}, {1, 0, ""}, {5, 6000, accounts.NoteArrears},
 		{5, 0, accounts.NoteAlreadyPaid}, {20, 0, accounts.NoteAlreadyPaid}, {1, 0, accounts.NoteAlreadyPaid}, {30, 4000, ""},
 	} {
 		if q := l.claim("p", ledgerLasted(c.day*ledgerDay, 200)); q.Paid != c.paid || q.Note != c.note {
@@ -73,20 +98,15 @@ func TestARaisedDeductibleMakesTheOrderOfClaimsMatter(t *testing.T) {
 
 func TestAWatchClaimsArrears(t *testing.T) {
 	t.Parallel()
-	l := ledgerRaised(t, insuredWatch)
-	l.pages["latest"] = ledgerLasted(20*ledgerDay, 200)
-	l.pass(time.Minute)
-	l.claim("p", ledgerLasted(ledgerDay, 200))
-	l.claim("p", ledgerLasted(5*ledgerDay, 200))
+	l := ledgerOwing(t, ledgerLasted(20*ledgerDay, 200), insuredWatch)
 	if l.pass(5 * time.Minute); l.paidOn("p") != 6000 || len(l.final) != 4 {
 		t.Errorf("%d claims were paid %d, want 4 and 6000", len(l.final), l.paidOn("p"))
 	}
 }
 
-// A template that is costly by its price can have only a few outcomes settled again at a time. The late claim gets what its
-// own terms give, and says so. Asking again brings the 5,000 of the deductible that later closures bore in its place.
-func TestALateClaimSaysIfLaterOutcomesWereTooManyToSettleAgain(t *testing.T) {
-	t.Parallel()
+// A template that is costly by its price can have only a few outcomes settled again at a time. In
+// ledgerBehind, a late claim has had what its own terms give, and later closures have borne 5,000 in its place.
+func ledgerBehind(t *testing.T) *stage {
 	l := newLedgerHall(t, 4)
 	l.must("payer", record.Publish, "", costlyAward(ledgerDeductible))
 	l.create("tiered", "p", `{"threshold":48,"payout":2000,"cover":500000,"deductible":5000}`)
@@ -99,6 +119,13 @@ func TestALateClaimSaysIfLaterOutcomesWereTooManyToSettleAgain(t *testing.T) {
 	if q := l.claim("p", ledgerLasted(ledgerDay, 200)); q.Paid != 3000 || q.Note != accounts.NoteNotReplayed {
 		t.Errorf("it is %s", ledgerTell(q))
 	}
+	return l
+}
+
+// The late claim says that its replay was put off, and asking again brings the rest.
+func TestALateClaimSaysIfLaterOutcomesWereTooManyToSettleAgain(t *testing.T) {
+	t.Parallel()
+	l := ledgerBehind(t)
 	for range 5 {
 		l.claim("p", ledgerLasted(ledgerDay, 200))
 	}
@@ -136,9 +163,6 @@ func amendDeductible(t *testing.T, template, params, change string, orders [][]t
 		l.skipTo(40 * ledgerDay)
 		for _, day := range days {
 			l.claim("p", ledgerLasted(day*ledgerDay, 200))
-		}
-		if l.final[len(l.final)-1].Note == accounts.NoteMoreOwed {
-			l.claim("p", ledgerLasted(20*ledgerDay, 200))
 		}
 		totals[l.paidOn("p")] = true
 	}
@@ -181,45 +205,87 @@ func TestAFranchiseHidesNoRaisedDeductible(t *testing.T) {
 	}
 }
 
-// ledgerTotal claims some closures in an order, and any again for as long as more is owed. A seed gives their lengths, and the policy's terms: three
-// closures began under each of three sets, which change(0) to change(2) give. It returns what was paid.
-// No result may pay over its award, nor all of them over the awards of the closures so far, and one that is repeated may bring only arrears.
-// It must bring all that it has room for, and once nothing more is owed, no claim may bring anything.
+// A ledgerLoss is a closure under one set of params.
+type ledgerLoss struct {
+	version      int
+	params, page string
+}
+
+// ledgerInOrder settles losses in the order of their terms, by the template alone, with no books. It returns what they are paid, in all and under each version.
+func ledgerInOrder(source string, losses []ledgerLoss) (total int64, each [3]int64) {
+	template := must(contract.Parse([]byte(source)))
+	var state []byte
+	for _, loss := range slices.SortedStableFunc(slices.Values(losses), func(a, b ledgerLoss) int { return a.version - b.version }) {
+		terms := must(template.Bind([]byte(loss.params)))
+		if state == nil {
+			state = must(terms.InitialState())
+		}
+		asCase, answer := must(contract.Cover{{Terms: terms}}.Ask([]byte("{}"), founded.Add(90*ledgerDay))), must(template.ParseResult([]byte(loss.page)))
+		next, paid, err := asCase.Settle(state, answer, must(asCase.Rule(answer)).Award)
+		state, total = must(next, err), total+paid
+		each[loss.version] += paid
+	}
+	return total, each
+}
+
+// ledgerTotal claims some closures in an order. A seed gives their lengths, and the policy's terms: three closures began under each of
+// three sets, which change(0) to change(2) give. It returns what was paid.
+//
+// Each result must bring the total to just what the closures so far come to in order. If a limit has fallen the total may be more,
+// but only by what was due earlier under some terms and is not taken back, and within the highest limit. Nothing is left owing, and no repeat pays.
 func ledgerTotal(t *testing.T, template string, seed uint64, change func(*rand.Rand, int) string, order []int) int64 {
 	l, random := newLedgerHall(t, 4), rand.New(rand.NewPCG(seed, 0))
 	l.must("payer", record.Publish, "", template)
-	l.create("tiered", "p", `{"threshold":48,"payout":1000,`+change(random, 0)+`}`)
-	for i := range 2 {
-		l.skipTo(time.Duration(28+30*i) * ledgerDay)
-		l.must("payer", record.Amend, "p", `{"params":{`+change(random, i+1)+`}}`)
+	var params []string
+	var covers []int64
+	for i := range 3 {
+		params = append(params, `{"threshold":48,"payout":1000,`+change(random, i)+`}`)
+		var terms ledgerTerms
+		_ = json.Unmarshal([]byte(params[i]), &terms)
+		if covers = append(covers, terms.Cover); i == 0 {
+			l.create("tiered", "p", params[i])
+		} else {
+			l.skipTo(time.Duration(30*i-2) * ledgerDay)
+			l.must("payer", record.Amend, "p", `{"params":`+params[i]+`}`)
+		}
 	}
 	l.skipTo(90 * ledgerDay)
-	hours, awarded, owed := random.Perm(9), int64(0), false
-	for n, i := range slices.Concat(order, order) {
-		if n >= len(order) && !owed {
-			break
-		}
-		q := l.claim("p", ledgerLasted(time.Duration(1+10*i)*ledgerDay, 50*(1+hours[i]%3)))
-		award, repeated := q.Outcome().Ruling.Award, n >= len(order)
-		if !repeated {
-			awarded += award
-		}
-		owed = strings.Contains(q.Note, accounts.NoteMoreOwed) || strings.Contains(q.Note, accounts.NoteNotReplayed)
-		if q.Paid > award || l.paidOn("p") > awarded || repeated && q.Paid > 0 && !strings.Contains(q.Note, accounts.NoteArrears) {
-			t.Errorf("seed %d: %d has been paid of %d, and closure %d is %s", seed, l.paidOn("p"), awarded, i, ledgerTell(q))
-		}
-		if strings.Contains(q.Note, accounts.NoteMoreOwed) && q.Paid != award {
-			t.Errorf("seed %d: closure %d had room for more, and is %s", seed, i, ledgerTell(q))
-		}
-	}
-	total := l.paidOn("p")
+	var losses []ledgerLoss
+	var awarded int64
+	var everDue [3]int64
+	hours := random.Perm(9)
 	for _, i := range order {
-		l.claim("p", ledgerLasted(time.Duration(1+10*i)*ledgerDay, 50*(1+hours[i]%3)))
+		loss := ledgerLoss{i / 3, params[i/3], ledgerLasted(time.Duration(1+10*i)*ledgerDay, 50*(1+hours[i]%3))}
+		for loss.version > 0 && params[loss.version-1] == loss.params { // An amendment that changes nothing starts no new limit.
+			loss.version--
+		}
+		losses = append(losses, loss)
+		total, each := ledgerInOrder(template, losses)
+		for version, due := range each {
+			everDue[version] = max(everDue[version], due)
+		}
+		least, most := total-l.paidOn("p"), total-l.paidOn("p")
+		if !slices.IsSorted(covers) {
+			most = everDue[0] + everDue[1] + everDue[2] - l.paidOn("p")
+		}
+		q := l.claim("p", loss.page)
+		award, note := q.Outcome().Ruling.Award, ""
+		if awarded += award; q.Paid > award {
+			note = accounts.NoteArrears
+		}
+		if q.Paid < least || q.Paid > most || q.Note != note || l.paidOn("p") > min(awarded, slices.Max(covers)) {
+			t.Errorf("seed %d: under %s, closure %d of %d is due %d to %d, and is %s", seed, params, i, order, least, most, ledgerTell(q))
+		}
 	}
-	if l.claim("p", "nothing"); owed || l.paidOn("p") != total {
-		t.Errorf("seed %d: %d was paid, and %d once all were claimed again; more was said to be owed: %v", seed, total, l.paidOn("p"), owed)
+	for _, loss := range losses {
+		if q := l.claim("p", loss.page); q.Paid != 0 || q.Note != accounts.NoteAlreadyPaid {
+			t.Errorf("seed %d: claimed again, a closure is %s", seed, ledgerTell(q))
+		}
 	}
-	return total
+	if q := l.claim("p", "nothing"); q.Paid != 0 || q.Note != "" {
+		t.Errorf("seed %d: a claim that finds nothing is %s", seed, ledgerTell(q))
+	}
+	return l.paidOn("p")
 }
 
 // Whatever becomes of a deductible, some closures come to the same in any order.
@@ -300,6 +366,60 @@ func TestAnyTermsComeToTheSameInAnyOrder(t *testing.T) {
 	}
 }
 
+// A limit of 10,000 is lowered to 5,000. In order, the later closure gets only what the earlier has left of that. Claimed first it
+// must get 4,000, since the earlier may never be claimed. The earlier must too, or the amendment would have reached backward.
+func TestALoweredLimitTakesNothingFromAnEarlierIncident(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		days []time.Duration
+		paid []int64
+	}{{[]time.Duration{1, 20, 5, 25}, []int64{4000, 1000, 4000, 0}}, {[]time.Duration{20, 1, 25, 5}, []int64{4000, 4000, 0, 2000}}} {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", ledgerByIncident)
+		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":10000}`)
+		l.skipTo(10 * ledgerDay)
+		l.must("payer", record.Amend, "p", `{"params":{"cover":5000}}`)
+		l.skipTo(40 * ledgerDay)
+		for i, day := range c.days {
+			if q := l.claim("p", ledgerLasted(day*ledgerDay, 200)); q.Paid != c.paid[i] {
+				t.Errorf("of the days %d, the closure of day %d is %s, want %d paid", c.days, day, ledgerTell(q), c.paid[i])
+			}
+		}
+	}
+}
+
+// Limits fall as well as rise, while shares and deductibles change. Of other seeds, a few come short, as the next test does.
+func TestALoweredLimitPaysOnlyWhatWasOnceDue(t *testing.T) {
+	t.Parallel()
+	change := func(random *rand.Rand, _ int) string {
+		return fmt.Sprintf(`"cover":%d,"deductible":%d,"share":%d,"each":%d`, 1+2000*random.IntN(7), 1000*random.IntN(8), 100-25*random.IntN(3), 500*random.IntN(3))
+	}
+	for seed := range uint64(*ledgerSeeds / 40) {
+		seed += uint64(*ledgerFrom)
+		ledgerTotal(t, []string{ledgerShared, ledgerFranchise}[seed%2], seed, change, rand.New(rand.NewPCG(seed, 1)).Perm(9)[:2+seed%7])
+	}
+}
+
+// A limit of 1,000 is raised, with a deductible, and then put back. In order, the closures of the days 1, 5, 15 and 25 are paid 1,000, 0, 4,000 and 0.
+// The 1,000 that the last is paid by coming first is set against the first closure, and again against the refund that the second brings.
+func TestAPaymentUnderALoweredLimitIsSetOffOnlyOnce(t *testing.T) {
+	known.Bug(t, "M50")
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", ledgerShared)
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000,"deductible":0,"share":100,"each":1000}`)
+	for i, params := range []string{`{"cover":50000,"deductible":5000,"each":0}`, `{"cover":1000,"deductible":0}`} {
+		l.skipTo(time.Duration(10+10*i) * ledgerDay)
+		l.must("payer", record.Amend, "p", `{"params":`+params+`}`)
+	}
+	l.skipTo(40 * ledgerDay)
+	for _, day := range []time.Duration{25, 1, 15} {
+		l.claim("p", ledgerLasted(day*ledgerDay, 200))
+	}
+	if l.claim("p", ledgerLasted(5*ledgerDay, 50)); l.paidOn("p") != 5000 {
+		t.Errorf("%d was paid, want 5000", l.paidOn("p"))
+	}
+}
+
 // The payer makes a later closure worth all that a number can hold, under a limit of 1, and claims it. No more losses can be added to that state.
 func TestLaterTermsOverflowTheStateOfAnEarlierClaim(t *testing.T) {
 	t.Parallel()
@@ -335,8 +455,8 @@ func TestAParamThatOnlyTheStateReadsReachesBackward(t *testing.T) {
 // In order, these are paid 0, 3,000 and 3,000. The late one's result has room for 4,000, and by then the others' pages have gone.
 func TestArrearsOutlastThePagesOfTheirIncidents(t *testing.T) {
 	t.Parallel()
-	l := ledgerRaised(t)
-	for _, day := range []time.Duration{20, 1, 5, 5, 30} {
+	l := ledgerOwing(t, "")
+	for _, day := range []time.Duration{5, 30} {
 		l.claim("p", ledgerLasted(day*ledgerDay, 200))
 	}
 	if l.claim("p", "nothing"); l.paidOn("p") != 10000 {
@@ -367,10 +487,7 @@ func TestArrearsArePaidWhereEveryAnswerPays(t *testing.T) {
 // The period that owes has ended, and its pages have gone. A claim that finds nothing brings the rest, and only once.
 func TestArrearsOutlastTheirPeriod(t *testing.T) {
 	t.Parallel()
-	l := ledgerRaised(t, fmt.Sprintf(`"cover":{"until":%q}`, ledgerAt(50*ledgerDay)))
-	for _, day := range []time.Duration{20, 1, 5} {
-		l.claim("p", ledgerLasted(day*ledgerDay, 200))
-	}
+	l := ledgerOwing(t, "", fmt.Sprintf(`"cover":{"until":%q}`, ledgerAt(50*ledgerDay)))
 	l.must("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q}`, ledgerAt(90*ledgerDay)))
 	l.skipTo(100 * ledgerDay)
 	if q := l.claim("p", ledgerLasted(60*ledgerDay, 1)); q.Paid != 2000 || q.Note != accounts.NoteArrears {
@@ -385,7 +502,7 @@ func TestArrearsOutlastTheirPeriod(t *testing.T) {
 
 // Straight after the late claim, no page can be had any more, so no question becomes final.
 func TestArrearsOutlastEveryPageOfTheirPolicy(t *testing.T) {
-	known.Bug(t, "M44")
+	t.Parallel()
 	l := ledgerRaised(t)
 	for _, day := range []time.Duration{20, 1, 5} {
 		l.claim("p", ledgerLasted(day*ledgerDay, 200))
@@ -396,35 +513,98 @@ func TestArrearsOutlastEveryPageOfTheirPolicy(t *testing.T) {
 	}
 }
 
-// Only a result that is part of no incident, on a policy whose limits were amended, may pay more than its award.
+// The late claim's replay is put off, and then no page can be had any more. Later closures bore 5,000 in its place.
+func TestArrearsThatWerePutOffOutlastEveryPage(t *testing.T) {
+	known.Bug(t, "M44")
+	l := ledgerBehind(t)
+	l.pages["gone"] = "no-pages"
+	for range 5 {
+		l.await(l.ask("p", "gone"), 24*time.Hour)
+	}
+	if q := l.await(l.ask("p", "gone"), 24*time.Hour); l.paidOn("p") != 37*8000-5000 {
+		t.Errorf("%d was paid, and the last claim is %s", l.paidOn("p"), ledgerTell(q))
+	}
+}
+
+// The closure of day 5 has been paid its award. Claimed again, it brings the policy's arrears.
+func TestARepeatedClaimPaysNothingThoughArrearsAreOwed(t *testing.T) {
+	known.Bug(t, "M49")
+	if q := ledgerOwing(t, "").claim("p", ledgerLasted(5*ledgerDay, 200)); q.Paid != 0 {
+		t.Errorf("it is %s", ledgerTell(q))
+	}
+}
+
+func TestALateClaimIsPaidNoMoreThanItsAward(t *testing.T) {
+	known.Bug(t, "M49")
+	l := ledgerRaised(t)
+	for _, day := range []time.Duration{20, 1, 5} {
+		if q := l.claim("p", ledgerLasted(day*ledgerDay, 200)); q.Paid > q.Outcome().Ruling.Award {
+			t.Errorf("the closure of day %d is %s", day, ledgerTell(q))
+		}
+	}
+}
+
+// A claim that finds nothing would need only an ordinary count. One is in flight as the arrears arise, and one is asked after.
+func TestArrearsComeOnlyWithASureCount(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 100)
+	l.must("payer", record.Publish, "", ledgerDeductible)
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`)
+	l.skipTo(10 * ledgerDay)
+	l.pages["slow"] = "no-pages"
+	late := l.ask("p", "slow")
+	l.must("payer", record.Amend, "p", `{"params":{"deductible":9000}}`)
+	l.skipTo(40 * ledgerDay)
+	l.claim("p", ledgerLasted(20*ledgerDay, 200))
+	l.claim("p", ledgerLasted(ledgerDay, 200))
+	l.pages["slow"] = ledgerLasted(5*ledgerDay, 200)
+	for i := 0; i < 1000 && l.hall.Record(late).Status == certificate.Pending; i++ {
+		l.block()
+	}
+	q := *l.await(l.ask("p", "first"), time.Hour)
+	if q.Sure || q.Paid != 0 || q.Note != accounts.NoteMoreOwed {
+		t.Errorf("the first is %s, and sure: %v", ledgerTell(&q), q.Sure)
+	}
+	if q.Paid = 2000; certificate.Verify(&q, certificate.Context{Case: l.hall.Case(&q), Roster: l.hall.RosterOf, Seal: sealOf}) == nil {
+		t.Error("a payment with an ordinary count verifies")
+	}
+	if q := l.await(l.ask("p", "second"), time.Hour); !q.Sure || q.Paid != 2000 {
+		t.Errorf("the second is %s, and sure: %v", ledgerTell(q), q.Sure)
+	}
+	if q := l.await(l.ask("p", "third"), time.Hour); q.Sure || q.Paid != 0 {
+		t.Errorf("the third is %s, and sure: %v", ledgerTell(q), q.Sure)
+	}
+}
+
+// A result may pay more than its award only if a limit was amended: since its incident began, if it is part of one.
 func TestVerifyAllowsOnlyArrearsBeyondAnAward(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		change string
+		day    time.Duration
 		hours  int
 		sound  bool
-	}{{`{"deductible":9000}`, 1, true}, {`{"deductible":9000}`, 200, false}, {`{"payout":2000}`, 1, false}} {
+	}{
+		{`{"deductible":9000}`, 20, 1, true}, {`{"deductible":9000}`, 20, 200, false}, {`{"payout":2000}`, 20, 1, false},
+		{`{"deductible":9000}`, 5, 200, true}, {`{"payout":2000}`, 5, 200, false},
+	} {
 		l := newLedgerHall(t, 4)
 		l.must("payer", record.Publish, "", ledgerDeductible)
 		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`)
+		l.skipTo(10 * ledgerDay)
 		l.must("payer", record.Amend, "p", `{"params":`+c.change+`}`)
 		l.skipTo(40 * ledgerDay)
-		q := *l.claim("p", ledgerLasted(20*ledgerDay, c.hours))
+		q := *l.claim("p", ledgerLasted(c.day*ledgerDay, c.hours))
 		q.Paid = q.Outcome().Ruling.Award + 1
 		if err := certificate.Verify(&q, certificate.Context{Case: l.hall.Case(&q), Roster: l.hall.RosterOf, Seal: sealOf}); (err == nil) != c.sound {
-			t.Errorf("after %s, a closure of %d hours that is paid over its award gets %v", c.change, c.hours, err)
+			t.Errorf("after %s, a closure of %d hours on day %d that is paid over its award gets %v", c.change, c.hours, c.day, err)
 		}
 	}
 }
 
 func TestAWatchThatFindsNoLossClaimsArrears(t *testing.T) {
 	t.Parallel()
-	l := ledgerRaised(t, insuredWatch)
-	l.pages["latest"] = ledgerLasted(30*ledgerDay, 1)
-	l.pass(time.Minute)
-	for _, day := range []time.Duration{20, 1, 5} {
-		l.claim("p", ledgerLasted(day*ledgerDay, 200))
-	}
+	l := ledgerOwing(t, ledgerLasted(30*ledgerDay, 1), insuredWatch)
 	if l.pass(5 * time.Minute); l.paidOn("p") != 6000 || len(l.final) != 4 {
 		t.Errorf("%d claims were paid %d, want 4 and 6000", len(l.final), l.paidOn("p"))
 	}
@@ -507,6 +687,49 @@ func TestAReplayForgetsNoClaimThatCameMeanwhile(t *testing.T) {
 		}
 		if last := l.final[len(l.final)-1]; l.paidOn("p") != covered*4000 || last.Note != "" {
 			t.Errorf("after late claims of %d hours, %d was paid, want %d, and the last is %s", hours, l.paidOn("p"), covered*4000, ledgerTell(last))
+		}
+	}
+}
+
+// Claims come under three deductibles while replays are put off, and some are paid nothing. After each, the state must
+// have them all, once. In the end they must have had what they would in order, or more if a limit fell, within the highest.
+func TestTheStateHasEveryClaimWhileReplaysArePutOff(t *testing.T) {
+	t.Parallel()
+	template := strings.NewReplacer("state: {losses: {", "state: {claims: {type: int, initial: 0}, losses: {",
+		"state: {losses: state", "state: {claims: state.claims + 1, losses: state").Replace(costlyAward(ledgerEveryTime))
+	for seed := range uint64(*ledgerSeeds / 250) {
+		seed += uint64(*ledgerFrom)
+		l, random := newLedgerHall(t, 4), rand.New(rand.NewPCG(seed, 0))
+		l.must("payer", record.Publish, "", template)
+		var params []string
+		var highest int64
+		for i := range 3 {
+			cover := 1 + 40000*random.Int64N(3+4*int64(i))
+			params, highest = append(params, fmt.Sprintf(`{"threshold":48,"payout":1000,"cover":%d,"deductible":%d}`, cover, 3000*random.IntN(30))), max(highest, cover)
+			if i == 0 {
+				l.create("tiered", "p", params[i])
+			} else {
+				l.skipTo(time.Duration(10*i) * ledgerDay)
+				l.must("payer", record.Amend, "p", `{"params":`+params[i]+`}`)
+			}
+		}
+		l.skipTo(40 * ledgerDay)
+		var losses []ledgerLoss
+		var awarded int64
+		for n := 1; n <= 100; n++ {
+			i := []int{1, 2, 2, 0}[random.IntN(3+min(n/60, 1))]
+			loss := ledgerLoss{i, params[i], ledgerLasted(time.Duration(5+10*i)*ledgerDay, []int{1, 100, 200}[random.IntN(3)])}
+			q := l.claim("p", loss.page)
+			losses, awarded = append(losses, loss), awarded+q.Outcome().Ruling.Award
+			if want := fmt.Sprintf(`{"claims":%d,"losses":%d,"paid_so_far":%d}`, n, awarded, l.paidOn("p")); l.stateOf("p") != want {
+				t.Fatalf("seed %d: the state is %s, want %s, and the last claim is %s", seed, l.stateOf("p"), want, ledgerTell(q))
+			}
+		}
+		for range 20 {
+			l.claim("p", "nothing")
+		}
+		if least, _ := ledgerInOrder(template, losses); l.paidOn("p") < least || l.paidOn("p") > highest {
+			t.Errorf("seed %d: under %s, %d was paid, and %d is due in order", seed, params, l.paidOn("p"), least)
 		}
 	}
 }

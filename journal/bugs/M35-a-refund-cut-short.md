@@ -9,7 +9,7 @@ In order they were paid 7,500 in all. The other way round they were paid 7,000.
 [M33](M33-coinsurance-taken-for-a-deductible.md) and [M34](M34-a-franchise-hid-a-deductible.md) had the same cause. A better guess was tried, which mended 24 of 800 random histories and spoiled 10.
 
 **Fix.** Nothing is guessed. The outcomes under each amended limit are kept. A claim under an earlier limit has them settled again by the template itself, as if it had come first. It earns what its own terms give,
-or what the period would then have been paid more, whichever is greater. What does not fit within its award is kept as arrears ([M26](M26-raised-deductible.md)). The probing is deleted, with all that it refused.
+or what the period would then have been paid more, whichever is greater. That can be more than its award ([M26](M26-raised-deductible.md)). The probing is deleted, with all that it refused.
 
 **Tests.** `TestASharedLossComesToTheSameInAnyOrder`. `TestAnyTermsComeToTheSameInAnyOrder` changes the share, both deductibles and a limit that is reached, twice, on six templates, and claims in a random order.
 In 3,000 such histories the total was always that of the order of the terms.
@@ -21,4 +21,7 @@ underpayment, and under a template that counts every claim a payer could bring i
 `TestALateClaimSaysIfLaterOutcomesWereTooManyToSettleAgain` and `TestAPayerBuriesARefundUnderClaimsThatAreWorthNothing`.
 
 **Bounds.** Where a limit is lowered, an earlier incident keeps its own whenever it is claimed, so the total can be more than in order, as it is meant to.
+Say 10,000 is lowered to 5,000, with a closure worth 4,000 on each side. In order they get 4,000 and 1,000. Claimed first, the later must get 4,000, since the earlier may never be claimed. To pay the earlier only 1,000 then would let
+the amendment reach backward. `TestALoweredLimitTakesNothingFromAnEarlierIncident` shows both orders. `TestALoweredLimitPaysOnlyWhatWasOnceDue` bounds the excess: in 8,000 random histories, the total never passed
+the highest limit, nor the sum of the most that was at some time due in order under each set of terms. Two came short, which is [M50](M50-set-off-twice.md).
 Claims under one limit are settled as they become final, so a template that itself pays by their order still does.

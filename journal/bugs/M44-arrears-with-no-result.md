@@ -11,15 +11,23 @@ which is paid in full and has no room. A refund that is put off ([M42](M42-late-
 **Fix.** Arrears belong to the whole policy, and no longer need the incident that was paid short. A result that is part of no incident brings them all: one that awards nothing or finds nothing, or any under `pays: every_time`.
 A repeated claim brings up to its award each time. A watch asks whatever its finding is. Arrears rest on earlier sure counts, so the answer of the result that brings them decides only when they are paid.
 
-`Verify` and the books share one rule, `Case.MayExceedAward`. A result on an incident still never passes its award, and nor does any on a policy whose limits had not been amended when it was asked.
+**Found later,** by an independent review. That left three faults. If every page was gone straight after the late claim, no result came. A repeat of an incident that was paid in full was the usual way to be paid, against "an incident pays once".
+And a result that found nothing could bring money on an ordinary count, against "what pays needs a sure count".
+
+**Second fix.** The late claim's own result brings all that it has earned, so ordinarily there are no arrears. Where there are, only a sure count brings them, and a question that is asked while its policy may owe any needs one.
+`Verify` refuses any payment without a sure count. It shares one rule with the books, `Case.MayExceedAward`: a result on an incident may pass its award only if a limit was amended between its beginning and its claim, and any other only if one was amended before it was asked.
 
 **Tests.** `TestArrearsOutlastThePagesOfTheirIncidents`, `TestArrearsArePaidWhereEveryAnswerPays`, `TestArrearsOutlastTheirPeriod`, `TestAWatchThatFindsNoLossClaimsArrears`, `TestArrearsArePaidOnceInAnyOrder`
-and `TestVerifyAllowsOnlyArrearsBeyondAnAward`, in `internal/hall`. Three older ones said which result brings the arrears, and now expect them sooner, with the same totals. The random histories held all the results on an incident to its award.
-They now hold each result to its award and the policy to the sum of its awards, and let a repeated claim bring nothing but arrears. Once nothing is said to be owed, every claim is made again, and must bring nothing.
+and `TestVerifyAllowsOnlyArrearsBeyondAnAward`, in `internal/hall`.
+`TestArrearsOutlastEveryPageOfTheirPolicy` and `TestArrearsComeOnlyWithASureCount` fail without the second fix. The random histories now hold every result to the exact sum, which the template alone works out, and let no repeat pay.
 
-**Cost.** `paid` can be more than `award`, and the results on one incident can add up to more than it, always with the note `paid_arrears`. Where the first is allowed, one record no longer bounds its own payment, and only the seal vouches for it.
-Promises L7 and R5 then hold for each sum, but not for the result that brings it: that may be a repeat of an incident which was paid in full, or have only an ordinary count. The outside check amends no limit, so it never sees arrears.
+**Cost.** `paid` can be more than `award`: see [M49](M49-more-than-the-award.md). A "no" on a policy that may owe arrears takes the seats of a sure count.
 
-**What is left.** Money moves only with a final result. If every page that a policy could ask about is gone straight after the late claim, every question ends undetermined, and the arrears stay unpaid.
-`TestArrearsOutlastEveryPageOfTheirPolicy` shows that, and is expected to fail. Letting the late result pay all that it had earned was tried and undone, since one claim on an incident then passed its award, and `Verify` could bound
-no payment on such a policy. It would not help a refund that is put off either.
+**What is left.** Arrears still arise in three ways. The replay is put off ([M42](M42-late-claims-in-flight.md)). The late claim was asked before the amendment, so that its record cannot show why it should pass its award. Or it awards nothing,
+had an ordinary count, and still changes what others are due. If every page that the policy could ask about is then gone, every question ends undetermined, and the arrears stay unpaid. `TestArrearsThatWerePutOffOutlastEveryPage` shows that, and is expected to fail.
+
+These were weighed, and not built:
+
+- An undetermined result could bring them. But `paid` is promised to be 0 unless a result is final, and clients pay only on those.
+- The late claim could wait for its replay. But the ration for that is the payer's, which could then hold up the whole claim, and all behind it.
+- The amendments that can lead to arrears could be refused. Once a replay can be put off, that is any change of limits under an aggregate deductible, and which templates have one cannot be told ([M35](M35-a-refund-cut-short.md)).

@@ -11,5 +11,6 @@ Claims were settled by those until a second pass had finished.
 **Fix.** Such an outcome is also applied to the states that the replay has already worked out, as one that was paid nothing. The second pass still puts it in its place.
 
 **Tests.** `TestAReplayForgetsNoClaimThatCameMeanwhile`, in `internal/hall`, fails without the fix. `TestReplaysThatArePutOffComeToTheSameInAnyOrder` passed on 200 histories, with it and without, and keeps eight.
+An independent review added `TestTheStateHasEveryClaimWhileReplaysArePutOff`, which checks the state after every claim of a random history, and also fails without the fix.
 
 **Cost.** Such a claim advances each of its period's later states once more.

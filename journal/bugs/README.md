@@ -81,6 +81,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M46](M46-a-holder-behind-its-payer.md): a payer keeps its holder waiting behind a question of its own
 - [M47](M47-a-replay-restarted.md): where every answer pays, a payer could restart a replay for ever
 - [M48](M48-a-claim-that-a-replay-forgot.md): a replay that was put off forgot a claim that came meanwhile, and a policy paid too much
+- [M49](M49-more-than-the-award.md): a result can pay more than its award, and a repeated claim can bring arrears
+- [M50](M50-set-off-twice.md): after a limit was raised and lowered again, a late claim can bring too small a refund
 
 ## Policies, watches and the ledger
 

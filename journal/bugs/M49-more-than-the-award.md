@@ -1,0 +1,14 @@
+# M49: a result can pay more than its award, and a repeated claim can bring arrears
+
+**How it showed.** An independent review found that the fix of [M44](M44-arrears-with-no-result.md) breaks two promises to the letter. `paid` was to be a part of `award`, and a repeated claim was to pay nothing.
+A deductible is raised from 5,000 to 9,000. Closures A and B before that, and C after it, are worth 4,000 each. Claimed in the order C, A, B, they are paid 0, 0 and 6,000.
+
+**Cause.** C and A alone are under both deductibles, and B may never be claimed, so they must get 0. With B, 6,000 is due, and B's may be the last result that the policy ever has.
+So either that result passes its award, or money that is owed can stay unpaid, or the amendment is refused. The last was tried, and undone ([M26](M26-raised-deductible.md)).
+
+**What is mended.** A repeat used to be the usual way to get the rest. It now pays only where arrears were left, in the three ways that M44 lists. To forbid that too would leave them unpaid wherever the pages show nothing but that incident.
+Nothing is paid without a sure count, and the policy as a whole is paid no sum twice.
+
+**Tests.** `TestALateClaimIsPaidNoMoreThanItsAward` and `TestARepeatedClaimPaysNothingThoughArrearsAreOwed`, in `internal/hall`. Both are expected to fail.
+
+**Cost.** Such a result always has the note `paid_arrears`. Its record does not bound its payment, so only the seal vouches for that. A policy whose limits were never amended is not affected. The outside check amends no limit, so it never sees this.
