@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -82,6 +83,9 @@ func (m *mapping) rows(values []any, s *scope) ([]ref.Val, error) {
 		row *object
 		key float64
 	}
+	if bad := m.checkNamed(values); bad != nil {
+		return nil, bad
+	}
 	var kept []keyed
 	for n, value := range values {
 		var bad *Error
@@ -110,6 +114,18 @@ func (m *mapping) rows(values []any, s *scope) ([]ref.Val, error) {
 	return rows, nil
 }
 
+// checkNamed lets a default stand in only for a member that the data is seen to have,
+// if only as null. One that was renamed would otherwise be its default in every row.
+func (m *mapping) checkNamed(values []any) *Error {
+	for i, f := range m.row.fields {
+		isNamed := func(value any) bool { _, named := descend(value, m.paths[i]); return named }
+		if f.fallback != nil && len(values) > 0 && !slices.ContainsFunc(values, isNamed) {
+			return &Error{Field: "rows." + f.name, Problem: "is missing from every row", Fix: "select only the values that have it"}
+		}
+	}
+	return nil
+}
+
 func evalOr(p *program, fallback ref.Val, s *scope) (ref.Val, error) {
 	if p == nil {
 		return fallback, nil
@@ -117,12 +133,15 @@ func evalOr(p *program, fallback ref.Val, s *scope) (ref.Val, error) {
 	return p.eval(s)
 }
 
+// doubtfulComma finds a number such as 12,500. A model is asked in English, but a file may be from anywhere.
+var doubtfulComma = regexp.MustCompile(`[^\d,.]\d{1,3},\d{3}[^\d,.]`)
+
 // read takes one row's fields from a selected value.
 func (m *mapping) read(value any, budget *meter) (*object, *Error) {
 	const fieldSteps = 8
 	row := newObject(m.row)
 	for i, f := range m.row.fields {
-		leaf := descend(value, m.paths[i])
+		leaf, _ := descend(value, m.paths[i])
 		if number, ok := leaf.(float64); ok && f.kind == textKind { // A CSV file cannot say that 404 is a name.
 			leaf = string(appendNumber(nil, number))
 		}
@@ -132,6 +151,8 @@ func (m *mapping) read(value any, budget *meter) (*object, *Error) {
 		switch blank := leaf == nil || leaf == "" && f.kind != textKind || err != nil; {
 		case budget.left < 0:
 			bad = &Error{Problem: costsTooMuch, Fix: "select fewer values"}
+		case !blank && (f.kind == numberKind || f.kind == intKind) && raw[0] == '"' && doubtfulComma.Match(raw):
+			bad = &Error{Problem: "has a comma that may mark thousands or decimals", Fix: "choose data that has no commas in its numbers"}
 		case !blank:
 			row.values[i], bad = forgiving.value(f, raw)
 		case f.fallback == nil:
@@ -145,23 +166,26 @@ func (m *mapping) read(value any, budget *meter) (*object, *Error) {
 	return row, nil
 }
 
-// descend follows keys and indexes into decoded JSON. It returns nil where there is nothing.
-func descend(value any, path []string) any {
+// descend follows keys and indexes into decoded JSON. It returns nil where there is nothing,
+// and then named tells a null from a member that is not there.
+func descend(value any, path []string) (_ any, named bool) {
 	for _, step := range path {
 		switch inside := value.(type) {
 		case map[string]any:
-			value = inside[step]
+			if value, named = inside[step]; !named {
+				return nil, false
+			}
 		case []any:
 			i, err := strconv.Atoi(step)
 			if err != nil || i < 0 || i >= len(inside) {
-				return nil
+				return nil, false
 			}
 			value = inside[i]
 		default:
-			return nil
+			return nil, value == nil
 		}
 	}
-	return value
+	return value, true
 }
 
 // splitPath reads a path such as geometry.coordinates.1. A lone dot is the value itself.

@@ -100,6 +100,8 @@ func TestQuantities(t *testing.T) {
 		{"", "$27.2 billion", "27200000000"}, {"billions of dollars", "$27.2 billion", "27.2"}, {"USD million", "1.5bn", "1500"}, {"billion", "27.2", "27.2"},
 		{"°F", "33°F", "33"}, {"degrees Fahrenheit", "33 degrees", "33"}, {"", "33°F", "33"}, {"celsius", "-4 °C", "-4"}, {"celsius", "33°F", ""},
 		{"", "more than 4,000", `{"over":4000}`}, {"", "4,000 or more people", `{"at_least":4000}`}, {"hours", "two to three days", `{"at_least":48,"at_most":72}`},
+		{"billions of dollars", "$27,200,000,000", ""}, {"billions of dollars", "27,200,000,000 dollars", ""}, {"USD million", "$5 to $6 million", `{"at_least":5,"at_most":6}`},
+		{"dollars", "¥500 million", ""}, {"dollars", "€5-6", ""}, {"CHF", "over €5", ""}, {"EUR", "€5", "5"}, {"dollars per barrel", "$80", "80"},
 		{"", "5m", ""}, {"", "many", ""}, {"", "infinity", ""}, {"", "2025-06-01", ""}, {"", "not more than 5", ""},
 	} {
 		template := editedCase(fmt.Sprintf("answer: {n: {type: number, unit: %q}}", c[0]), "equivalence: {n: exact}", "award: 1").Template()
@@ -164,8 +166,13 @@ func TestDataIsMappedWithNoModel(t *testing.T) {
 	}
 	for features, want := range map[string]string{
 		strings.Repeat(quake("5", "1")+",", 5000) + quake(`"6.4"`, "9") + "," + quake("null", "1") + "," + quake("7", "600"): `{"n":6.4,"when":"2027-01-01T00:00:00Z"} <nil>`,
-		quake("7", "600"):       `{"inconclusive":"nothing_reported"} <nil>`,
-		quake("7", "null"):      " rows[0].depth: is missing; give it a default, or select only the values that have it",
+		quake("7", "600"):  `{"inconclusive":"nothing_reported"} <nil>`,
+		quake("7", "null"): " rows[0].depth: is missing; give it a default, or select only the values that have it",
+		quake("null", "1"): `{"n":0,"when":"2027-01-01T00:00:00Z"} <nil>`,
+		strings.Replace(quake("7", "1"), "mag", "magnitude", 1):                     " rows.mag: is missing from every row; select only the values that have it",
+		strings.Replace(quake("7", "1"), `"mag":7,`, "", 1) + "," + quake("5", "1"): `{"n":5,"when":"2027-01-01T00:00:00Z"} <nil>`,
+		quake(`"6,400"`, "1"):   " rows[0].mag: has a comma that may mark thousands or decimals; choose data that has no commas in its numbers",
+		quake(`"6,400.5"`, "1"): `{"n":6400.5,"when":"2027-01-01T00:00:00Z"} <nil>`,
 		quake(`"strong"`, "10"): ` rows[0].mag: cannot be "\"strong\""; give a value of type number`,
 	} {
 		values := must(must(selector.Compile(spec)).Select([]byte(`{"features":[` + features + `]}`)))

@@ -11,11 +11,15 @@ import (
 
 const amount = `([-+]?(?:[1-9]\d{0,2}(?:,\d{3})+|\d+)(?:\.\d+)?|[a-z]+\b)`
 
+const multipliers = `(k|bn|thousand|million|billion|trillion)\b`
+
+var multiplier = regexp.MustCompile(multipliers)
+
 // quantity matches one number, with a hedge before it, and a multiplier and a unit after
 // it. It must not match "2h 30m" or "1,5": a model can be asked again, but a misread
 // number becomes a vote.
 var quantity = regexp.MustCompile(`^(?:(?:about|approx\.?|approximately|around|roughly|nearly|some) )?[~≈]? ?(?:us)?[$€£¥]? ?` + amount +
-	` ?(?:(k|bn|thousand|million|billion|trillion)\b ?)?(?:(?:°|degrees?) ?)?([a-z%]*)\.?$`)
+	` ?(?:` + multipliers + ` ?)?(?:(?:°|degrees?) ?)?([a-z%]*)\.?$`)
 
 // These match bounds. What they capture is then read as a quantity.
 var (
@@ -48,10 +52,32 @@ func (s *shape) looseQuantity(text string) ref.Val {
 		n.low, ok = looseNumber(text, s.unit)
 		n.high = n.low
 	}
-	if !ok {
+	if !ok || !fitsCurrency(text, s.unit) {
 		return nil
 	}
 	return s.fromInterval(n)
+}
+
+// currencies has what a unit may call the money that a sign stands for.
+var currencies = map[string][]string{
+	"$": {"$", "dollar", "usd", "cad", "aud", "nzd", "peso"}, "€": {"€", "eur"}, "£": {"£", "pound", "gbp", "sterling"}, "¥": {"¥", "yen", "jpy", "yuan", "cny"},
+}
+
+// fitsCurrency reports whether a text's signs of money, if it has any, are those of a unit.
+func fitsCurrency(text, unit string) bool {
+	wanted, zeros := splitUnit(unit)
+	for sign, names := range currencies {
+		if !strings.Contains(text, sign) {
+			continue
+		}
+		if wanted != "" && !slices.ContainsFunc(names, func(name string) bool { return strings.Contains(unit, name) }) {
+			return false
+		}
+		if zeros > 0 && !multiplier.MatchString(text) {
+			return false // Of billions, "$27,200" may be a sum in full or a cell of a table.
+		}
+	}
+	return true
 }
 
 // secondsIn has the units of time, which are converted to a field's own unit.
@@ -84,6 +110,8 @@ func looseNumber(text, unit string) (float64, bool) {
 	zeros := 0
 	if match[2] != "" {
 		zeros = zerosIn[match[2]] - wantedZeros
+	} else if wantedZeros > 0 && match[3] != "" {
+		return 0, false // Of millions of tonnes, "27,200 tonnes" is not 27,200.
 	}
 	f, err := strconv.ParseFloat(digits+"e"+strconv.Itoa(zeros), 64)
 	if err != nil {

@@ -155,6 +155,10 @@ and which test shows it. Those that are still open are in the README's [known is
 - [E24](E24-no-half-answer.md): a model could not give half an answer
 - [E28](E28-held-application-fails-a-shared-fetch.md): an application that a site held failed another's hearing
 - [E29](E29-a-wait-used-up-the-patience.md): an appeal's wait for a page used up its patience with faults
+- [E50](E50-a-filter-that-cannot-match.md): a filter that could never match was believed to have found no rows
+- [E51](E51-a-default-in-every-row.md): a renamed member was its default in every row
+- [E52](E52-a-decimal-comma.md): a decimal comma with three places was read as thousands
+- [E53](E53-an-amount-misread.md): a model copied an amount truly, and it was misread
 
 ## The log and the disk
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"regexp"
 	"strings"
 )
@@ -65,7 +66,7 @@ func findEnvelope(text string) (envelope, error) {
 		if e.Answer == nil {
 			e.Answer = object // Small models often leave the envelope off.
 		}
-		if found.Answer != nil && !bytes.Equal(found.Answer, e.Answer) {
+		if found.Answer != nil && !bytes.Equal(found.Answer, e.Answer) || contradictsItself(object, fieldDepth) {
 			return envelope{}, errors.New("it has more than one answer")
 		}
 		found, text = e, rest
@@ -74,6 +75,35 @@ func findEnvelope(text string) (envelope, error) {
 		return envelope{}, errors.New("it has no JSON object")
 	}
 	return found, nil
+}
+
+// fieldDepth is how deep a field can lie: in the envelope, its answer, and a schema that a model has echoed.
+const fieldDepth = 3
+
+// contradictsItself reports whether valid JSON gives one member two values, within so many levels of objects.
+// Decoding would keep the last. Several quotes are no contradiction.
+func contradictsItself(value []byte, levels int) bool {
+	decoder := json.NewDecoder(bytes.NewReader(value))
+	if open, _ := decoder.Token(); open != json.Delim('{') || levels == 0 {
+		return false
+	}
+	given := map[string]json.RawMessage{}
+	for decoder.More() {
+		var member json.RawMessage
+		key, _ := decoder.Token()
+		if decoder.Decode(&member) != nil {
+			return true
+		}
+		name := strings.ToLower(fmt.Sprint(key))
+		if name == "quote" || name == "quotes" {
+			continue
+		}
+		if earlier, ok := given[name]; ok && !bytes.Equal(earlier, member) || contradictsItself(member, levels-1) {
+			return true
+		}
+		given[name] = member
+	}
+	return false
 }
 
 // mend cuts the object that text begins with, and mends the slips that leave no

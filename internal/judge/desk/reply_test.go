@@ -76,16 +76,18 @@ var replies = map[string]string{
 	`{"answer": {"minutes": null, "diverted": "unknown"}}`:              silent,
 	`{"answer": {"minutes": 0, "diverted": false, "summary": "None."}}`: silent,
 
-	`{"answer": ` + fields + `}`:                                           refused,
-	`{"answer": ` + fields + `, "quotes": ["it was 900 minutes late"]}`:    refused,
-	`{"answer": {"minutes": 0, "diverted": false}, "quotes": ["on time"]}`: refused,
-	`{"answer": {"minutes": 90, "diverted": null}` + quoted:                refused,
-	`{"answer": {"minutes": "ages", "diverted": false}` + quoted:           refused,
-	`The page wants {"answer": {"minutes": 900}}, but ` + whole:            refused,
-	`<think>So it is ` + whole:                                             refused,
-	`{"answer": oops, "x": {"minutes": 5}}`:                                refused,
-	`{"error": "overloaded"}`:                                              refused,
-	`About 90 minutes.`:                                                    refused,
+	`{"answer": ` + fields + `}`:                                                 refused,
+	`{"answer": ` + fields + `, "quotes": ["it was 900 minutes late"]}`:          refused,
+	`{"answer": {"minutes": 0, "diverted": false}, "quotes": ["on time"]}`:       refused,
+	`{"answer": {"minutes": 90, "diverted": null}` + quoted:                      refused,
+	`{"answer": {"minutes": "ages", "diverted": false}` + quoted:                 refused,
+	`The page wants {"answer": {"minutes": 900}}, but ` + whole:                  refused,
+	`{"answer": {"minutes": 5, "diverted": false}, "Answer": ` + fields + quoted: refused,
+	`{"answer": {"minutes": 5, "diverted": false, "minutes": 90}` + quoted:       refused,
+	`<think>So it is ` + whole:                                                   refused,
+	`{"answer": oops, "x": {"minutes": 5}}`:                                      refused,
+	`{"error": "overloaded"}`:                                                    refused,
+	`About 90 minutes.`:                                                          refused,
 }
 
 func outcome(call *judge.Call, text string) string {

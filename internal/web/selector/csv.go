@@ -17,6 +17,9 @@ import (
 // decodeCSV returns an object for each row, whose members the first row names.
 // A row of another length is an error, since it is how a file that was cut short ends.
 func decodeCSV(body []byte, segments []segment) (any, error) {
+	if !bytes.Contains(bytes.TrimSpace(body), []byte("\n")) {
+		body = bytes.ReplaceAll(body, []byte("\r"), []byte("\n")) // as some spreadsheets still end their lines
+	}
 	// Public bodies like to put notes above the table. Further down, "#1" may be data.
 	for bytes.HasPrefix(body, []byte("#")) && !bytes.HasPrefix(body, []byte("#,")) {
 		_, body, _ = bytes.Cut(body, []byte("\n"))
@@ -38,7 +41,7 @@ func decodeCSV(body []byte, segments []segment) (any, error) {
 	if slices.ContainsFunc(names, isLong) {
 		return nil, errLongName
 	}
-	rows := []any{}
+	rows, texts := []any{}, textsSought(segments)
 	for {
 		cells, err := reader.Read()
 		switch {
@@ -51,10 +54,41 @@ func decodeCSV(body []byte, segments []segment) (any, error) {
 		}
 		row := make(map[string]any, len(cells))
 		for i, cell := range cells {
-			row[names[i]] = valueOf(strings.TrimSpace(cell))
+			row[names[i]] = texts[names[i]].valueOf(strings.TrimSpace(cell))
 		}
 		rows = append(rows, row)
 	}
+}
+
+// sought is what a selector seeks in a column as text. A CSV file cannot say that 72503 is a name, but a filter can.
+type sought struct {
+	all   bool // a pattern is to match them
+	cells map[string]bool
+}
+
+func textsSought(segments []segment) map[string]sought {
+	columns := map[string]sought{}
+	for _, s := range segments {
+		for _, c := range s.comparisons() {
+			column, seen := columns[c.path[0]]
+			if !seen {
+				column.cells = map[string]bool{}
+			}
+			column.all = column.all || c.isPattern()
+			if c.isText && c.isEquality() {
+				column.cells[c.constant] = true
+			}
+			columns[c.path[0]] = column
+		}
+	}
+	return columns
+}
+
+func (s sought) valueOf(cell string) any {
+	if cell != "" && (s.all || s.cells[cell]) {
+		return cell
+	}
+	return valueOf(cell)
 }
 
 func separatorOf(body []byte) byte {

@@ -56,6 +56,12 @@ func (s segment) checkEmpty(values []any, w *walk) error {
 			return lacks("number for " + strings.Join(path, "."))
 		}
 	}
+	for _, c := range s.comparisons() {
+		w.spend(len(items) * len(c.path) * stepsPerVisit)
+		if c.failsByType(items) {
+			return lacks("value of the type that the filter gives for " + strings.Join(c.path, "."))
+		}
+	}
 	return nil
 }
 
@@ -84,6 +90,7 @@ func selectsBy[S spec.Selector](s segment) bool {
 const (
 	quotedName = `"(?:[^"\\]|\\.)*"`
 	memberPath = `@((?:\[` + quotedName + `\])+)`
+	constant   = `(` + quotedName + `|-?\d[\d.e+-]*)`
 )
 
 var (
@@ -91,6 +98,7 @@ var (
 	// These find a member in a filter as the library prints it, with what is on either side.
 	operand = regexp.MustCompile(`([=<>] )?` + memberPath + `( [=<>!]|,)?`)
 	measure = regexp.MustCompile(`(\d [<>]=? )?` + memberPath + `( [<>]=? -?\d)?`)
+	against = regexp.MustCompile(memberPath + `( [=!<>]=?|,) ` + constant + `|` + constant + ` ([=!<>]=?) ` + memberPath)
 )
 
 // compared returns the members whose values a segment's filters look at. One that is only tested for may well be absent.
@@ -100,21 +108,71 @@ func (s segment) compared() [][]string { return s.members(operand) }
 func (s segment) measured() [][]string { return s.members(measure) }
 
 func (s segment) members(inUse *regexp.Regexp) (paths [][]string) {
-	text := s.String()
-	if strings.Count(withoutLiterals(text, true), "?") != 1 {
-		return nil // In a filter within a filter, @ is something else.
-	}
-	for _, match := range inUse.FindAllStringSubmatch(text, -1) {
-		if match[1]+match[3] == "" {
-			continue
+	for _, match := range inUse.FindAllStringSubmatch(s.filter(), -1) {
+		if match[1]+match[3] != "" {
+			paths = append(paths, namesIn(match[2]))
 		}
-		path := memberName.FindAllString(match[2], -1)
-		for i := range path {
-			path[i], _ = strconv.Unquote(path[i]) // The library quoted it.
-		}
-		paths = append(paths, path)
 	}
 	return paths
+}
+
+// filter returns the text of a segment that has one filter. In a filter within a filter, @ is something else.
+func (s segment) filter() string {
+	if text := s.String(); strings.Count(withoutLiterals(text, true), "?") == 1 {
+		return text
+	}
+	return ""
+}
+
+func namesIn(path string) []string {
+	names := memberName.FindAllString(path, -1)
+	for i := range names {
+		names[i], _ = strconv.Unquote(names[i]) // The library quoted it.
+	}
+	return names
+}
+
+// A comparison holds a member against a text or a number. To JSONPath the two are never equal, and in no order.
+type comparison struct {
+	path     []string
+	operator string // a comma if the constant is a pattern
+	constant string
+	isText   bool
+}
+
+func (s segment) comparisons() (all []comparison) {
+	for _, match := range against.FindAllStringSubmatch(s.filter(), -1) {
+		path, operator, constant := match[1]+match[6], match[2]+match[5], match[3]+match[4]
+		text, err := strconv.Unquote(constant)
+		if err == nil {
+			constant = text
+		}
+		all = append(all, comparison{namesIn(path), strings.TrimSpace(operator), constant, err == nil})
+	}
+	return all
+}
+
+func (c comparison) isPattern() bool  { return c.operator == "," }
+func (c comparison) isEquality() bool { return c.operator == "==" || c.operator == "!=" }
+
+// failsByType reports whether items may have failed a comparison only by having a number for a text, or a text for a number.
+func (c comparison) failsByType(items []any) bool {
+	number := valueOf(c.constant)
+	if f, err := strconv.ParseFloat(c.constant, 64); err == nil && !c.isText {
+		number = f
+	}
+	var hasText, hasNumber, nearMiss bool
+	for _, item := range items {
+		switch value, _ := member(item, c.path); value := value.(type) {
+		case string:
+			hasText = true
+			nearMiss = nearMiss || !c.isText && valueOf(value) == number
+		case float64:
+			hasNumber = true
+			nearMiss = nearMiss || c.isText && any(value) == number
+		}
+	}
+	return c.operator == "==" && nearMiss || c.isText && !c.isEquality() && hasNumber && !hasText
 }
 
 func member(value any, path []string) (_ any, ok bool) {
@@ -151,8 +209,39 @@ func checkHeader(header []string, segments []segment) error {
 
 const xmlName = `[\pL_][\pL\pN_.:-]*`
 
-// leadingSteps splits an XPath such as count(/rain/day[mm > 0]) into /rain, /day and mm.
-var leadingSteps = regexp.MustCompile(`^(?:[a-z-]+ ?\( ?)*((?://?` + xmlName + `)*?)(//?` + xmlName + `)(?:\[ ?(@?` + xmlName + `) ?[=<>!]|[\[) ]|/[@*]|/text\(|$)`)
+var (
+	// leadingSteps splits an XPath such as count(/rain/day[mm > 0]) into /rain, /day and [mm > 0].
+	leadingSteps = regexp.MustCompile(`^(?:[a-z-]+ ?\( ?)*((?://?` + xmlName + `)*?)(//?` + xmlName + `)(?:((?: ?\[[^\[\]]*\])+)|[\[) ]|/[@*]|/text\(|$)`)
+	// xmlOperand finds a name or a path in a predicate, with what is on either side.
+	xmlOperand = regexp.MustCompile(`([<>]=?|=)? ?([/@\pL_][/@\pL\pN_.:-]*) ?([<>(,]|!?=)?`)
+	// orderedText finds a text that something is to be more or less than.
+	orderedText = regexp.MustCompile(`[<>]=?\s*['"]([^'"]*)['"]|['"]([^'"]*)['"]\s*[<>]`)
+)
+
+// xmlOperands returns what predicates compare, and which of those are to be more or less than something.
+func xmlOperands(predicates string) (compared, measured []string) {
+	for _, match := range xmlOperand.FindAllStringSubmatch(predicates, -1) {
+		name, beside := match[2], match[1]+match[3]
+		if beside == "" || match[3] == "(" || name[0] == '/' || slices.Contains([]string{"and", "or", "div", "mod"}, name) {
+			continue
+		}
+		compared = append(compared, name)
+		if strings.ContainsAny(beside, "<>") {
+			measured = append(measured, name)
+		}
+	}
+	return compared, measured
+}
+
+// checkOrdered refuses such as date >= '2027-01-04'. XPath 1.0 orders only numbers, so that is never true.
+func checkOrdered(path string) error {
+	for _, match := range orderedText.FindAllStringSubmatch(path, -1) {
+		if _, err := strconv.ParseFloat(match[1]+match[2], 64); err != nil {
+			return fmt.Errorf("%w: XPath can say only of numbers which is more; compare dates in `where`", ErrOtherForm)
+		}
+	}
+	return nil
+}
 
 // mayBeEmpty are the roots of the documents that are known to be lists, even with no items.
 var mayBeEmpty = []string{"rss", "feed", "RDF"}
@@ -168,19 +257,28 @@ func checkXML(bare string, document *xmlquery.Node, m *meter) error {
 	if steps == nil {
 		steps = []string{"", "", "/*[local-name() != 'html' and local-name() != 'error']", ""}
 	}
-	parent, item, compared := steps[1], steps[1]+steps[2], steps[3]
+	parent, item := steps[1], steps[1]+steps[2]
+	compared, measured := xmlOperands(steps[3])
 	root := document.SelectElement("*")
 	isFeed := root != nil && slices.Contains(mayBeEmpty, root.Data)
 	isEmptyList := func() bool {
 		return isFeed || root != nil && strings.TrimSpace(root.InnerText()) == "" && len(root.Attr) == 0 && root.SelectElement("*") == nil
 	}
 	hasOtherItems := func() bool {
-		return compared != "" && exists(parent+"/*/"+compared) || !isFeed && exists(parent+"/*[name() = name(following-sibling::*)]")
+		return slices.ContainsFunc(compared, func(name string) bool { return exists(parent + "/*/" + name) }) ||
+			!isFeed && exists(parent+"/*[name() = name(following-sibling::*)]")
 	}
 	switch {
 	case exists(item):
-		if compared != "" && !exists(item+"/"+compared) {
-			return lacks(compared)
+		for _, name := range compared {
+			if !exists(item + "/" + name) {
+				return lacks(name)
+			}
+		}
+		for _, name := range measured {
+			if !exists(item + "/" + name + "[number(.) = number(.)]") {
+				return lacks("number for " + name)
+			}
 		}
 	case parent != "" && !strings.HasPrefix(parent, "//"):
 		if !exists(parent) || exists(parent+"/*[local-name() = 'error']") || hasOtherItems() {

@@ -39,6 +39,10 @@ func TestSelect(t *testing.T) {
 		{JSON, `$.features[-2:].mag`, quakes, `[6.4,null]`},
 		{JSON, `$.*`, `{"d":4,"b":2,"e":5,"a":1,"c":3}`, `[1,2,3,4,5]`},
 		{CSV, `$[?@.date >= '2026-01-01']`, weather, `[{"date":"2026-01-01","rain":10.9,"station":"007"},{"date":"2026-01-02","rain":null,"station":"a;b"}]`},
+		{CSV, `$[?@.id == '72503'].mm`, "id,mm\n72503,4\n\"72503\",5\n72504,6\n", `[4,5]`},
+		{CSV, `$[?'-99' != @.mm && @.mm < 5].mm`, "id,mm\nK,-99\nK,4\n", `[4]`},
+		{CSV, `$[?match(@.id, '725..')].mm`, "id,mm\n72503,4\n007,5\n", `[4]`},
+		{CSV, `$[?@.id == 72503].mm`, "id,mm\r72503,4\r72504,5\r", `[4]`},
 		{XML, `//item[g:level='Red']`, alerts, `[{"@id":"1","level":"Red","n":["2","3"]}]`},
 		{XML, `//item/@id | //item[last()]/g:level`, alerts, `["1","Green"]`},
 		{XML, `sum(//n)`, alerts, `[5]`},
@@ -130,6 +134,13 @@ func TestMatchingNothingMustBeShown(t *testing.T) {
 		{Spec{JSON, "$[?0.5 <= @.mm]"}, `[{"mm": 0}, {"mm": null}]`, `[{"mm": "4"}, {"mm": null}]`},
 		{Spec{JSON, "$[?@.day > '2020']"}, `[{"day": "2019"}]`, `[{"date": "2021"}]`},
 		{Spec{XML, "count(/rain/day)"}, "<rain><station>7</station><unit>mm</unit></rain>", "<rain><station>7</station><date>4</date><date>9</date></rain>"},
+		{Spec{JSON, "$[?@.id == '72503']"}, `[{"id": 72504}, {"id": null}]`, `[{"id": 72503}, {"id": "K"}]`},
+		{Spec{JSON, "$[?72503 == @.id]"}, `[{"id": "72504"}]`, `[{"id": "72503"}]`},
+		{Spec{JSON, "$[?search(@.id, '725')]"}, `[{"id": null}]`, `[{"id": 72503}]`},
+		{Spec{CSV, "$[?@.day >= '2027-01-04']"}, "day,mm\n2027-01-03,4\n", "day,mm\n20270105,4\n"},
+		{Spec{XML, "/rain/day[id = 'K' and mm >= 1]"}, "<rain><day><id>K</id><mm>0</mm></day></rain>", "<rain><day><id>K</id><rain>4</rain></day></rain>"},
+		{Spec{XML, "/rain/day[@id = 'K'][1 <= mm]"}, `<rain><day id="K"><mm> 0 </mm></day></rain>`, `<rain><day id="K"><mm>4 mm</mm></day></rain>`},
+		{Spec{XML, "/rain/day[contains(at/name, 'K') and position() > 0]"}, "<rain><day><at><name>N</name></at></day></rain>", "<rain><day><at>K</at></day></rain>"},
 		{Spec{JSON, "$[0]"}, `[]`, `{"error": "quota"}`},
 		{Spec{CSV, "$[*]"}, "day,mm\n", "Sorry, try later\n"},
 		{Spec{CSV, "$[*].mm"}, "day,mm\n", "day,rain\n"},
@@ -142,6 +153,14 @@ func TestMatchingNothingMustBeShown(t *testing.T) {
 		}
 		if got, err := run(c.spec, c.other); !errors.Is(err, ErrOtherForm) {
 			t.Errorf("%s of %s: got %s, %v", c.spec.Path, c.other, got, err)
+		}
+	}
+}
+
+func TestXPathCannotOrderDates(t *testing.T) {
+	for _, date := range []string{"2027-01-05", "20270105"} {
+		if got, err := run(Spec{XML, "/rain/day[date >= '2027-01-04']"}, "<rain><day><date>"+date+"</date></day></rain>"); !errors.Is(err, ErrOtherForm) {
+			t.Errorf("%s: got %s, %v", date, got, err)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package selector
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -59,7 +60,7 @@ func selectXML(path string, body []byte, m *meter) ([]any, error) {
 		values = append(values, result)
 	}
 	if len(values) == 0 || values[0] == 0.0 || values[0] == false || values[0] == "" {
-		return values, checkXML(bare, document, m)
+		return values, cmp.Or(checkXML(bare, document, m), checkOrdered(path))
 	}
 	return values, nil
 }

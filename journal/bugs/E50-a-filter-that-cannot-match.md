@@ -1,0 +1,15 @@
+# E50: a filter that could never match was believed to have found no rows
+
+**Found by** an independent tester of the clients and connectors.
+
+**How it showed.** A drought cover paid on no wet days, where there were three. Its station was `72503`, which the CSV file's reader made a number and the template gave as a text.
+The same came of a date compared with `>=` in XML, of a CSV file whose lines end in a carriage return, and of an XML member that was renamed, if it was not the first in its predicate.
+
+**Cause.** [E6](E6-no-rows.md) and [E19](E19-no-rows-again.md) asked whether names were there, and numbers where a number was the bound. Nobody asked whether the comparison could ever be true.
+
+**Fix.** A CSV cell stays a text if the filter seeks that text in its column, or matches the column to a pattern. When nothing matches in JSON or CSV, the data is unavailable if a row missed only by its type,
+or has only numbers where a text is the bound. In XML every name that the predicates compare must be there, each that is ordered must be a number somewhere, and no bound may be a text. A carriage return can end a line.
+
+**Tests.** Rows of `TestSelect` and `TestMatchingNothingMustBeShown`, and `TestXPathCannotOrderDates`, in `internal/web/selector`.
+
+**Cost.** An XML source that orders dates in its path is unavailable, and must compare them in `where`. The checks still run only when nothing matches, and do not look into a filter within a filter.

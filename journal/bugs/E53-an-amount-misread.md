@@ -1,0 +1,13 @@
+# E53: a model copied an amount truly, and it was misread
+
+**Found by** an independent tester of the clients and connectors.
+
+**How it showed.** With `unit: billions of dollars`, "$27,200,000,000" was final as that many billions. With `unit: dollars`, "¥500 million" was 500 million dollars. Of two different answers in one object, the last was taken. Each paid a claim.
+
+**Cause.** A unit's zeros were applied only beside a multiplier, a sign of money was thrown away, and JSON's decoder keeps a member's last value.
+
+**Fix.** All three are refused, and the model is asked again. Where the unit has a multiplier, an amount with a sign or a unit of its own needs one too. A sign must be that of the unit's money.
+
+**Tests.** Rows of `TestQuantities` in `internal/contract`, and of `TestReplies` in `internal/judge/desk`.
+
+**Cost.** A second call for such a reply. Data with a sign is unavailable if the unit names money that is not known to have that sign. A bare number is still taken to be in the unit that was asked for.
