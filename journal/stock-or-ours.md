@@ -93,6 +93,7 @@ A panic is still not caught where a node is the caller: when it fetches a snapsh
 
 **Random lies.** In `TestRandomLiesNeitherCrashNorHaltNorForkTheLog`, as many members as may be faulty hold their own keys and lie at random: several blocks and encodings, votes and majorities that only some are shown, extreme values and replays.
 Honest nodes restart meanwhile, and the liars fall silent at awkward moments. It ran for nine minutes at 4 and at 7 with no crash, halt or fork: 6,378 blocks, of which 928 were the liars', and 205 restarts. After the last changes to voting it ran for half an hour at both sizes, on a crowded machine, again with none: 10,810 blocks, of which 1,516 were the liars', and 345 restarts.
+On de4c28b, `go test ./internal/order -run TestRandomLies -lies 30m -timeout 45m -v` passed again, with the seed 1, on a crowded machine. At 4 there were 11,400 blocks, of which 1,547 were the liars', and 323 restarts. At 7 there were 9,943, of which 1,607 were the liars', and 393 restarts.
 
 To see whether it can find anything, we took fixes out. Without that of ST-2, its first version met the crash within seconds at 7, though not in 100 s at 4. Without that of ST-3 it met nothing, until the liars learned to hide their precommits and
 when to fall silent. It then met the halt at both sizes within two minutes.
