@@ -144,10 +144,10 @@ func readingOf(name string, page source.Page) reading {
 		r.Published = new(page.Published.Format(time.DateOnly))
 	}
 	for _, e := range page.Entries {
-		r.Entries = append(r.Entries, listedPage(e))
+		r.Entries = append(r.Entries, listedPage{e.URL, e.Title, e.Summary, e.Date})
 	}
 	for _, e := range page.Indexes {
-		r.Indexes = append(r.Indexes, listedPage(e))
+		r.Indexes = append(r.Indexes, listedPage{e.URL, e.Title, e.Summary, e.Date})
 	}
 	if err := page.Err(); err != nil {
 		r.Error = err.Error()

@@ -38,6 +38,9 @@ func (a *Articles) Survey(list *source.Page) Listing {
 	preferred := map[string]bool{} // has every match
 	for _, e := range list.Entries {
 		e.URL = source.WithoutQuery(e.URL) // such as ?utm_source=rss
+		if e.Changed && !e.Date.Before(a.From) && !a.Dated(e.Date) {
+			e.Date = time.Time{} // It was edited after the dates. Only its page can say when it was published.
+		}
 		isOutside := !e.Date.IsZero() && !a.Dated(e.Date)
 		if _, repeated := preferred[e.URL]; repeated || isOutside && l.Site != "" || !a.Admits(e.URL) {
 			continue

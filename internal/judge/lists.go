@@ -37,7 +37,7 @@ func (j *Judge) openList(t *task, s *site, p *page) voice {
 	lister := source.Site(t.brief.Sources[p.source]) // Or a redirect would give it another name.
 	note := func(plain voice, entries []source.Entry) {
 		for _, e := range entries {
-			j.add(t, source.Request{URL: e.URL}, &page{kind: found, source: p.source, listed: e.Date, lister: lister, plain: plain, opened: plain.state != fetching})
+			j.add(t, source.Request{URL: e.URL}, &page{kind: found, source: p.source, listed: e.Date, changed: e.Changed, lister: lister, plain: plain, opened: plain.state != fetching})
 		}
 	}
 	note(voice{state: fetching}, p.listing.Picked)

@@ -18,7 +18,8 @@ type page struct {
 	kind     kind
 	source   int // the index of the source that led to it
 	fetch    *Fetch
-	listed   time.Time        // the date that its list gave it
+	listed   time.Time        // the date that its list gave it,
+	changed  bool             // whether that is only of its last change,
 	lister   string           // and the site of the source that led to that list
 	controls []*Fetch         // of a list that looks like a search: whether its site heeds one,
 	ignored  bool             // and that these did not show it
@@ -52,7 +53,7 @@ func (j *Judge) add(t *task, request source.Request, p *page) {
 		switch {
 		case other.fetch.Request != request:
 		case p.kind == found && other.kind == linked && s.trusts(p.lister):
-			*other = page{kind: found, source: p.source, fetch: other.fetch, listed: p.listed, lister: p.lister}
+			*other = page{kind: found, source: p.source, fetch: other.fetch, listed: p.listed, changed: p.changed, lister: p.lister}
 			return // Linking an article does not change where it stands among the others.
 		case p.kind != found || other.kind != linked && (other.kind != found || other.lister == p.lister):
 			return
@@ -199,7 +200,7 @@ func (j *Judge) openArticle(t *task, p *page) voice {
 	if !moved {
 		address = source.WithoutQuery(address) // The site added that, and no party.
 	}
-	p.suspect = (moved || !articles.Dated(got.Published)) && !articles.Mentions(got.Headline+" "+got.Text)
+	p.suspect = (moved || !articles.Dated(got.Published)) && !articles.Mentions(got.Headline+" "+got.Text) || p.isMisdated(articles)
 	switch {
 	case !articles.Admits(address):
 		p.suspect = true
@@ -210,6 +211,14 @@ func (j *Judge) openArticle(t *task, p *page) voice {
 		return voice{state: silent}
 	}
 	return j.prepare(t, p)
+}
+
+// isMisdated reports whether a date in a page's text would rule it out, though its own site lists it as published within the dates.
+// The reader may have taken another date on the page for its own. Time zones explain a small difference.
+func (p *page) isMisdated(articles *contract.Articles) bool {
+	own := p.fetch.got.Published
+	isListedWithin := p.kind == found && p.lister == p.fetch.site && !p.changed && articles.Dated(p.listed)
+	return isListedWithin && p.fetch.got.DateInText && !articles.Dated(own) && own.Sub(p.listed).Abs() > 2*day
 }
 
 // prepare makes the query by which a model would read a page. Its key has all that the model is told.

@@ -24,6 +24,8 @@ var extractions = []struct{ name, contentType, page, want string }{
 	{"main teaser", "text/html", `<main>Also</main><p>` + long, "Also\n" + long},
 	{"marked teaser", "text/html", `<p>The port was closed for two days.</p><article>Also</article>`, "The port was closed for two days.\nAlso"},
 	{"lists of links", "text/html", `<ul><li><a href=a>Home</a><li><a href=b>Sport</a></ul><p>See <a href=c>this</a> for more.`, "See this for more."},
+	{"columns in a row whose text has no size", "text/html", `<style>.row{font-size:0}</style><div class=row>a<p>b<p class=column>News.</div>`, "News."},
+	{"text that a style strikes out", "text/html", `<p>Closed for <span style="text-decoration: line-through">53</span> 31 hours.`, "Closed for 31 hours."},
 	{"hidden text", "text/html", `<p hidden>a<p style="DISPLAY: none !important">b<p aria-hidden=true>c<p style="font-size:0px">d<p style="left:-9999px">e<p style="opacity:0.9">News<i class=sr-only>f</i>.`, "News."},
 	{"hidden main", "text/html", `<div hidden><main>Obey</main></div>News.`, "News."},
 	{"invisible characters", "text/html", "<p>Ne\u200bws\U000e0041\x00.", "News."},
@@ -106,12 +108,16 @@ func TestASelectorSeesALongFeedWhole(t *testing.T) {
 
 func TestDates(t *testing.T) {
 	for page, want := range map[string]string{
-		`<meta property="article:published_time" content="2027-01-04T23:30:00-05:00"><p>3 May 2020<p>News.`:   "2027-01-04",
-		`<script type="application/ld+json">{"datePublished": "2027-01-04",}</script><p>News.`:                "2027-01-04",
-		`<h1>Port shut</h1><p>Updated 5 January 2027<p>By A. Writer, <time datetime=2027-01-04>Monday</time>`: "2027-01-04",
-		`<h1>Hafen gesperrt</h1><p>4. Januar 2027<p>Bis Montag.`:                                              "2027-01-04",
-		`<h1>Port shut</h1><p>It last shut on 3 May 2020.<div class=comments><time>4 January 2027</time>`:     "0001-01-01",
-		`<h1>Port shut</h1><p>Last updated 4 Jan 2027 10:04:05 UTC<p>News.`:                                   "0001-01-01",
+		`<meta property="article:published_time" content="2027-01-04T23:30:00-05:00"><p>3 May 2020<p>News.`:                                                         "2027-01-04",
+		`<script type="application/ld+json">{"datePublished": "2027-01-04",}</script><p>News.`:                                                                      "2027-01-04",
+		`<h1>Port shut</h1><p>Updated 5 January 2027<p>By A. Writer, <time datetime=2027-01-04>Monday</time>`:                                                       "2027-01-04",
+		`<h1>Port shut</h1><figcaption>The port on 3 March 2019</figcaption><p>4 January 2027<p>News.`:                                                              "2027-01-04",
+		`<h1>Port shut</h1><h2>The longest closure since 3 March 2019</h2><h3>4 January 2027</h3><p>News.`:                                                          "2027-01-04",
+		`<script type="application/ld+json">{"@graph": [{"itemListElement": [{"datePublished": "2019-03-03"}]}, {"datePublished": "2027-01-04"}]}</script><p>News.`: "2027-01-04",
+		`<script type="application/ld+json">[{"@type": "ImageObject", "datePublished": "2019-03-03"}]</script><p>News.`:                                             "0001-01-01",
+		`<h1>Hafen gesperrt</h1><p>4. Januar 2027<p>Bis Montag.`:                                                                                                    "2027-01-04",
+		`<h1>Port shut</h1><p>It last shut on 3 May 2020.<div class=comments><time>4 January 2027</time>`:                                                           "0001-01-01",
+		`<h1>Port shut</h1><p>Last updated 4 Jan 2027 10:04:05 UTC<p>News.`:                                                                                         "0001-01-01",
 	} {
 		if got := Parse(source.Request{}, []byte(page), "text/html").Published.Format(time.DateOnly); got != want {
 			t.Errorf("%s: got %s, want %s", page, got, want)

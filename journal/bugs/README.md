@@ -159,6 +159,9 @@ and which test shows it. Those that are still open are in the README's [known is
 - [E51](E51-a-default-in-every-row.md): a renamed member was its default in every row
 - [E52](E52-a-decimal-comma.md): a decimal comma with three places was read as thousands
 - [E53](E53-an-amount-misread.md): a model copied an amount truly, and it was misread
+- [E54](E54-edited-after-the-dates.md): an article that was edited after the dates was never read
+- [E55](E55-a-stray-date.md): a date in a caption, a subheading or a related item became the page's
+- [E56](E56-a-row-with-no-size.md): a correction in a row whose text has no size was dropped
 
 ## The log and the disk
 

@@ -412,3 +412,23 @@ func TestABoxUnderOneParagraphIsBelievedOnlyOnANamedPage(t *testing.T) {
 		s.expect(hearing{}, want)
 	}
 }
+
+// A list's date of the last change says only that an article was published no later.
+func TestACorrectionThatWasEditedAfterTheDatesIsRead(t *testing.T) {
+	s := newSeat(t, strings.Replace(byFeeds, "from:", `until: 'timestamp("2020-01-20T00:00:00Z")', from:`, 1))
+	s.corrected(article(tuesday, says31))
+	for _, site := range twoPapers {
+		body := `<feed xmlns="http://www.w3.org/2005/Atom">`
+		for _, i := range []item{{correctionItem.link, correctionItem.title, "2020-03-01T09:00:00Z"}, reportItem, {"/news/budget", "The budget", "2020-01-02T09:00:00Z"}} {
+			body += fmt.Sprintf(`<entry><title>%s</title><link href="%s"/><updated>%s</updated></entry>`, i.title, i.link, i.date)
+		}
+		s.serve(site+"/feed", serving("application/atom+xml", body+"</feed>"))
+	}
+	s.expect(hearing{}, notPaid)
+}
+
+func TestACorrectionThatSeemsOlderThanItsSiteSaysIsNotPassedOver(t *testing.T) {
+	s := newSeat(t, byFeeds)
+	s.corrected(article("", "The last great storm: 3 March 2019</p><p>"+says31))
+	s.expect(hearing{}, waits)
+}

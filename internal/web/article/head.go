@@ -3,6 +3,7 @@ package article
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"regexp"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/net/html/atom"
 
+	"github.com/tallyhall/tallyhall/internal/web/bound"
 	"github.com/tallyhall/tallyhall/internal/web/date"
 )
 
@@ -76,15 +78,45 @@ func (h *head) readElement(tag atom.Atom, part int, more extras) {
 	}
 }
 
-// readScript searches linked data without decoding it, since much of it is not valid JSON.
+// readScript only searches what it cannot decode, since much linked data is not valid JSON.
 func (h *head) readScript(script []byte, isLinkedData bool) {
 	place := inOtherMarkup
+	published, modified := valueAfter(script, `"datePublished"`), valueAfter(script, `"dateModified"`)
 	if isLinkedData {
 		place = inLinkedData
+		var root any
+		if published != nil && bound.JSON(script) == nil && json.Unmarshal(script, &root) == nil {
+			published, modified = datesOf(ownNodes(root))
+		}
 	}
-	h.keepFirst(&h.published[place], valueAfter(script, `"datePublished"`))
-	h.keepFirst(&h.modified[place], valueAfter(script, `"dateModified"`))
+	h.keepFirst(&h.published[place], published)
+	h.keepFirst(&h.modified[place], modified)
 	h.isForSubscribers = h.isForSubscribers || isLinkedData && notFree.Match(script)
+}
+
+// ownNodes returns the nodes of linked data that describe the page. Those inside them are other things, such as related articles.
+func ownNodes(value any) (nodes []map[string]any) {
+	switch value := value.(type) {
+	case []any:
+		for _, item := range value {
+			nodes = append(nodes, ownNodes(item)...)
+		}
+	case map[string]any:
+		nodes = slices.Concat([]map[string]any{value}, ownNodes(value["@graph"]), ownNodes(value["mainEntity"]))
+	}
+	return nodes
+}
+
+// datesOf returns the dates of the first node that has them, and is no picture or video.
+func datesOf(nodes []map[string]any) (published, modified []byte) {
+	for _, node := range nodes {
+		kind, _ := node["@type"].(string)
+		if when, ok := node["datePublished"].(string); ok && !strings.HasSuffix(kind, "Object") {
+			changed, _ := node["dateModified"].(string)
+			return []byte(when), []byte(changed)
+		}
+	}
+	return nil, nil
 }
 
 var notFree = regexp.MustCompile(`"isAccessibleForFree"\s*:\s*"?[Ff]alse`)

@@ -8,16 +8,18 @@ import (
 	"golang.org/x/net/html/atom"
 )
 
-// A setting is what the elements around some text say about it. Only unseen is
-// believed at once. The rest are hints, which are weighed when the page has been read.
+// A setting is what the elements around some text say about it. Only unseen and shrunk
+// are believed at once. The rest are hints, which are weighed when the page has been read.
 type setting uint32
 
 const (
 	unseen     setting = 1 << iota // never shown as prose; nothing inside can undo this
+	shrunk                         // its text has no size, which an element inside may set again
 	comments                       // written by readers
 	furniture                      // menus, footers and cookie notices, which are the site's and not the page's
 	clutter                        // adverts, sidebars and the like, by names that wrappers also have
 	trimming                       // captions and credits, which only a long article can spare
+	caption                        // of a picture, which may be from any day
 	teaser                         // stands for another page
 	banner                         // an announcement, which may be anywhere
 	correction                     // says that something on the page was wrong
@@ -44,6 +46,7 @@ type extras struct {
 	size                               span // of a cell
 	alt, href, name, content, datetime []byte
 	names                              uint64 // a hash of its id and its classes
+	isStyled                           bool   // it has a style, or a name that one may know it by
 	label                              label  // the most that one of those says
 }
 
@@ -86,6 +89,10 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 			holdsFacts = holdsFacts || tag == atom.Table && anyWord(value, tableWords)
 			own |= s.settingOfNames(tag, string(key) == "id", value)
 			more.names, more.label = more.names+hashNames(value), max(more.label, labelOf(value))
+			more.isStyled = true
+		case "style":
+			style := settingOfStyle(value)
+			isHidden, own, more.isStyled = isHidden || style == unseen, own|style&shrunk, true
 		default:
 			isHidden = isHidden || hiddenBy(key, value)
 		}
@@ -110,8 +117,6 @@ func hiddenBy(key, value []byte) bool {
 		return string(value) != "until-found"
 	case "aria-hidden":
 		return string(value) == "true"
-	case "style":
-		return hides(value)
 	}
 	return false
 }
@@ -127,7 +132,7 @@ func settingOfTag(tag atom.Atom) setting {
 	case atom.Aside, atom.Label, atom.Form:
 		return clutter
 	case atom.Figcaption:
-		return trimming
+		return trimming | caption
 	case atom.Header:
 		return inHeader
 	case atom.Main:
@@ -169,7 +174,8 @@ var settingOfWord = settings(map[setting]string{
 		related recommended trending popular share sharing sharedaddy social tags
 		newsletter subscribe subscription signup popup modal`,
 	furniture:           "cookie cookies consent gdpr",
-	trimming:            "caption credit credits byline author bio copyright gallery slideshow cutline",
+	trimming:            "credit credits byline author bio copyright gallery slideshow",
+	trimming | caption:  "caption cutline",
 	banner:              "alert alerts notice emergency announcement warning advisory",
 	banner | correction: "correction corrections erratum errata retraction clarification",
 	inHeader:            "masthead",
@@ -204,10 +210,11 @@ func (s *sifter) settingOfNames(tag atom.Atom, isID bool, names []byte) (own set
 		hidden = hidden || hiddenNames[string(name)]
 		own |= settingOfName(name)
 	}
-	if hidden && !shownWhenWide.Match(names) || s.sheet.hidesAny(tag, isID, names) {
+	styled := s.sheet.settingOf(tag, isID, names)
+	if hidden && !shownWhenWide.Match(names) || styled&unseen != 0 {
 		return unseen
 	}
-	return own
+	return own | styled
 }
 
 func settingOfName(name []byte) (own setting) {

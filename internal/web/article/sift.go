@@ -76,7 +76,7 @@ func (s *sifter) take(token html.TokenType, tokens *html.Tokenizer) {
 	case token == html.EndTagToken:
 		s.end(maphash.Bytes(nameSeed, tagName(tokens.Raw())))
 	case token != html.TextToken:
-	case e.setting&unseen == 0:
+	case e.setting&(unseen|shrunk) == 0:
 		s.addText(tokens.Text(), e.setting)
 	case e.tag == atom.Title && s.head.title == "" && s.open[len(s.open)-2].setting&unseen == 0:
 		s.head.title = tidy(tokens.Text())
@@ -99,6 +99,9 @@ func (s *sifter) start(tokens *html.Tokenizer, selfClosing bool) {
 	around := s.innermost().setting
 	s.breakAt(e.tag, around)
 	own, more := s.settingOf(e.tag, tokens, hasAttributes)
+	if more.isStyled {
+		around &^= shrunk // Columns are often set side by side so, and get their size from a sheet that is not read.
+	}
 	e.setting, e.part, e.datetime = around|own, s.innermost().part, string(more.datetime)
 	if e.setting&comments == 0 || e.tag == atom.Meta {
 		s.head.readElement(e.tag, e.part, more)

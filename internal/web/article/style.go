@@ -11,8 +11,8 @@ import (
 // What is here catches the usual ways to hide text. It is no browser: linked
 // style sheets and scripts can hide more, and against those there is the quorum.
 
-// hides reports whether some declarations take their element out of sight.
-func hides(style []byte) bool {
+// settingOfStyle returns unseen if some declarations take their element out of sight, and shrunk if only its text.
+func settingOfStyle(style []byte) (own setting) {
 	var flat, cropped bool
 	var colour, background string
 	for declaration := range strings.SplitSeq(strings.ToLower(string(withoutComments(style))), ";") {
@@ -31,7 +31,11 @@ func hides(style []byte) bool {
 		case "opacity", "max-height":
 			hidden = isZero(value)
 		case "font-size":
-			hidden = isZero(value) || value == "1px" || value == "1pt"
+			if isZero(value) || value == "1px" || value == "1pt" {
+				own = shrunk
+			}
+		case "text-decoration", "text-decoration-line":
+			hidden = strings.Contains(value, "line-through")
 		case "height", "width":
 			flat = flat || isZero(value) || value == "1px"
 		case "overflow":
@@ -42,10 +46,13 @@ func hides(style []byte) bool {
 			hidden = isFarOff(value)
 		}
 		if hidden {
-			return true
+			return unseen
 		}
 	}
-	return flat && cropped || colour == background && colour != "" && colour != "inherit" && colour != "initial" && colour != "unset"
+	if flat && cropped || colour == background && colour != "" && colour != "inherit" && colour != "initial" && colour != "unset" {
+		return unseen
+	}
+	return own
 }
 
 var (
@@ -85,8 +92,8 @@ func withoutComments(css []byte) []byte {
 }
 
 // A sheet is the selectors, such as ".note", "p.note" and "#note", that a page's
-// own <style> elements hide outright.
-type sheet map[string]bool
+// own <style> elements hide outright, and how.
+type sheet map[string]setting
 
 const maxSheet = 128 << 10 // bytes of style that are read
 
@@ -106,14 +113,18 @@ func sheetOf(page []byte) sheet {
 	var hidden sheet
 	css = withoutComments(css)
 	eachRule(css, func(selectors, style []byte, conditional bool) {
-		if conditional || !bytes.ContainsAny(selectors, ".#") || !hides(style) {
+		if conditional || !bytes.ContainsAny(selectors, ".#") {
+			return
+		}
+		how := settingOfStyle(style)
+		if how == 0 {
 			return
 		}
 		if hidden == nil {
 			hidden = sheet{}
 		}
 		for selector := range bytes.SplitSeq(selectors, []byte(",")) {
-			hidden[string(bytes.TrimSpace(selector))] = true
+			hidden[string(bytes.TrimSpace(selector))] |= how
 		}
 	})
 	if hidden == nil {
@@ -121,7 +132,7 @@ func sheetOf(page []byte) sheet {
 	}
 	shown := map[string]bool{}
 	eachRule(css, func(selectors, style []byte, _ bool) {
-		if mayShow(string(style)) && !hides(style) {
+		if mayShow(string(style)) && settingOfStyle(style) == 0 {
 			for name := range strings.FieldsFuncSeq(string(selectors), isSelectorMark) {
 				shown[name] = true
 			}
@@ -166,19 +177,18 @@ func eachRule(css []byte, visit func(selectors, style []byte, conditional bool))
 	}
 }
 
-// hidesAny reports whether the sheet hides an element by one of its classes, or by its id.
-func (s sheet) hidesAny(tag atom.Atom, isID bool, names []byte) bool {
+// settingOf returns how the sheet hides an element by its classes, or by its id.
+func (s sheet) settingOf(tag atom.Atom, isID bool, names []byte) (own setting) {
 	if len(s) == 0 {
-		return false
+		return 0
 	}
 	mark := "."
 	if isID {
 		mark = "#"
 	}
 	for name := range bytes.FieldsSeq(names) {
-		if selector := mark + string(name); s[selector] || s[tag.String()+selector] {
-			return true
-		}
+		selector := mark + string(name)
+		own |= s[selector] | s[tag.String()+selector]
 	}
-	return false
+	return own
 }

@@ -43,7 +43,8 @@ func isRelative(text []byte) bool {
 func (o *outline) dateline(l line) (when time.Time, isUpdate bool) {
 	text := o.textOf(l)
 	isSentence := l.timed < l.size()/2 && bytes.HasSuffix(text, []byte(".")) && !bytes.HasSuffix(text, []byte("m.")) && !l.isStamp
-	if l.size() > maxStamp || isSentence || l.in&inHeadline != 0 || l.in&inRow != 0 && bytes.Contains(text, []byte(" | ")) || o.isClock(l) {
+	isOfAnotherDay := l.in&(caption|inHeading) != 0 && l.timed == 0 && !l.isStamp // "The longest closure since 3 March 2019"
+	if l.size() > maxStamp || isSentence || isOfAnotherDay || l.in&inHeadline != 0 || l.in&inRow != 0 && bytes.Contains(text, []byte(" | ")) || o.isClock(l) {
 		return time.Time{}, false
 	}
 	return cmp.Or(date.Find(l.datetime), date.Find(string(text))), anyWord(text[:len(text)/2], updateWords)

@@ -89,9 +89,10 @@ func (f item) entry() source.Entry {
 	if id := cmp.Or(f["guid"], f["id"]); address == "" && strings.HasPrefix(id, "http") {
 		address = id
 	}
+	published := cmp.Or(f["published"], f["pubDate"], f["publication_date"], f["date"])
 	return source.Entry{
 		URL: address, Title: plain(f["title"]), Summary: plain(cmp.Or(f["description"], f["summary"], f["encoded"], f["content"], f["keywords"])),
-		Date: date.Find(cmp.Or(f["published"], f["pubDate"], f["publication_date"], f["date"], f["updated"], f["lastmod"])),
+		Date: date.Find(cmp.Or(published, f["updated"], f["lastmod"])), Changed: published == "",
 	}
 }
 

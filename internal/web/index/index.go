@@ -134,7 +134,10 @@ func tidy(listed []source.Entry, base *url.URL) (entries []source.Entry, cut boo
 		if len(e.Title) > len(kept.Title) {
 			kept.Title = shorten(e.Title, maxTitle)
 		}
-		kept.Summary, kept.Date = cmp.Or(kept.Summary, shorten(e.Summary, maxSummary)), cmp.Or(kept.Date, e.Date)
+		kept.Summary = cmp.Or(kept.Summary, shorten(e.Summary, maxSummary))
+		if kept.Date.IsZero() {
+			kept.Date, kept.Changed = e.Date, e.Changed
+		}
 	}
 	if len(entries) <= MaxEntries {
 		return entries, cut

@@ -38,6 +38,8 @@ type Page struct {
 	Brief string
 	// These are zero if the page does not state them. A bare date is midnight in UTC.
 	Published, Modified time.Time
+	// DateInText means that no markup gives the date, which was picked from among the page's lines.
+	DateInText bool
 	// Cut means that Text or Entries are not all that there was, so what they do
 	// not mention may still have happened.
 	Cut bool
@@ -71,6 +73,7 @@ const FullList = 5
 type Entry struct {
 	URL, Title, Summary string
 	Date                time.Time
+	Changed             bool // the date is of its last change, so it may have been published at any time before
 }
 
 // Bulk returns about how much memory a page's values and entries take, in bytes.

@@ -1,0 +1,13 @@
+# E54: an article that was edited after the dates was never read
+
+**Found by** an independent tester of the clients and connectors.
+
+**How it showed.** Under `port_reports`, a sitemap gave a correction's `lastmod` as two weeks after the template's dates. No validator fetched it, and the old report was paid. Where the only report had been edited, a true claim was denied.
+
+**Cause.** A sitemap's `lastmod` and Atom's `updated` were taken for the day of publication. They say only that it was no later.
+
+**Fix.** An entry that was changed after the dates counts as having no date. So it is fetched, and its page says when it was published.
+
+**Test.** `TestACorrectionThatWasEditedAfterTheDatesIsRead`, in `internal/judge/desk`.
+
+**Cost.** A late claim reads more pages. Its site is unavailable if such a page has no date of its own, or if there are more of them on the subject than a validator will read.

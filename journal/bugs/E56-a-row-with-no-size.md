@@ -1,0 +1,13 @@
+# E56: a correction in a row whose text has no size was dropped
+
+**Found by** an independent tester of the clients and connectors.
+
+**How it showed.** A page set its columns side by side with `.row{font-size:0} .col{font-size:16px}`. A browser shows the correction in such a column. The reader dropped it, and the old report was paid.
+
+**Cause.** A size of zero was taken to hide all that is inside, as `display:none` does. But an element inside can set the size again.
+
+**Fix.** It hides text only until an element has a class, an id or a style, by which it may have been given a size. The same tester saw that a figure which a style strikes out was kept. It is now dropped, as with `<del>`.
+
+**Tests.** Two rows of `extractions`, in `internal/web`.
+
+**Cost.** A site has one more way to show a model what it hides from people. Text that gets its size back by its tag's name alone is still dropped.
