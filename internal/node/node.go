@@ -179,7 +179,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	n.donor.Store(snapshot.NewDonor(n.store, log.Anchor))
 	n.outbox = outbox.New(outbox.Config{
 		Network: h.Network, Self: h.Settings.Self, Key: h.Keys.Signing, Validators: len(h.Genesis.Validators),
-		Append: log.Append, Landed: n.metrics.landed, Rewrite: hooks.Send,
+		Append: log.Append, Demand: log.Demand, Landed: n.metrics.landed, Rewrite: hooks.Send,
 	})
 	n.notebook = desk.NewNotebook(h.GroundsDir(), n.logger)
 	n.desk = desk.New(judge.Config{

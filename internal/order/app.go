@@ -40,7 +40,11 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	if moving {
 		share -= len(m.tx)
 	}
-	txs := a.pool.take(share)
+	txs, most := a.pool.take(share), MaxBlockBytes
+	if moving {
+		most -= len(m.tx)
+	}
+	txs = withDemanded(txs, a.gossip.demanded(req.Height), most)
 	if a.cfg.Select != nil {
 		chosen := a.cfg.Select(entriesOf(txs))
 		txs = slices.DeleteFunc(txs, isEntry)
@@ -63,7 +67,25 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	return &abci.ResponsePrepareProposal{Txs: txs}, nil
 }
 
-// ProcessProposal refuses a block that breaks what Block promises to readers.
+// withDemanded puts what is demanded first, and leaves off as much of the rest as then has no room.
+func withDemanded(taken, demanded [][]byte, room int) [][]byte {
+	if len(demanded) == 0 {
+		return taken
+	}
+	first := map[string]bool{}
+	for _, tx := range demanded {
+		first[string(tx)] = true
+	}
+	txs := append(demanded, slices.DeleteFunc(taken, func(tx []byte) bool { return first[string(tx)] })...)
+	for i, tx := range txs {
+		if room -= len(tx); room < 0 || i == maxBlockEntries {
+			return txs[:i]
+		}
+	}
+	return txs
+}
+
+// ProcessProposal refuses a block that breaks what Block promises to readers, or leaves out what was demanded.
 // What the entries say is the readers' business.
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	numbers := len(a.chain.after(req.Height - 1).members) // Newcomers may send their nonces early.
@@ -73,7 +95,7 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 		a.untimely = req.Hash
 	}
 	// CometBFT lets a block name any validator as its proposer, and readers count distinct proposers to outlast censors.
-	fresh := bytes.Equal(req.ProposerAddress, a.proposer()) && timely
+	fresh := bytes.Equal(req.ProposerAddress, a.proposer()) && timely && a.gossip.meetsDemands(position{req.Height, a.round()}, req.Txs)
 	if stamped && withinLimits(req.Txs[1:], numbers) && (fresh || a.hadPolka(req.Hash)) && a.allowsChanges(req.Height, req.Txs) {
 		if a.cfg.Proposed != nil {
 			a.cfg.Proposed(a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs))

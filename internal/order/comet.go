@@ -225,6 +225,15 @@ func (c *Comet) Append(entry []byte) error {
 	return err
 }
 
+// Demand is [Comet.Append] for a short entry that faulty proposers must not be able to keep waiting.
+// Every node hears of it, so it is for few. Those past this member's share of a block wait for the next.
+func (c *Comet) Demand(entry []byte) error {
+	err := c.Append(entry)
+	c.pool.urge(idOf(entryTx(entry)))
+	signal(c.courier.wake)
+	return err
+}
+
 // Voting reports whether this node is a member, and has proved, since it started,
 // that it can sign without contradicting an earlier run.
 func (c *Comet) Voting() bool {

@@ -60,7 +60,7 @@ type Config struct {
 	Logger *slog.Logger
 
 	// Check, if set, decides whether to propose an entry that a
-	// peer offered. It is called concurrently, and does not filter blocks.
+	// peer offered. It is called concurrently, and filters neither blocks nor demands.
 	Check func(entry []byte) error
 
 	// Gather, if set, is called before this node chooses the entries for a height,

@@ -103,6 +103,7 @@ func (c *courier) run() {
 				c.routeAt(at.height+ahead, at.turn()+ahead).ask(position{})
 			}
 		}
+		c.gossip.demand()
 		// The share keeps a backlog on every node from drowning the proposer.
 		share := min(MaxEntryBytes, max(256<<10, 8*MaxBlockBytes/c.chain.at(at.height).size()))
 		offered = c.offer(now, append(c.pool.own(share), c.ownMotion()...), offered)

@@ -32,6 +32,7 @@ const (
 	kindNewest                   // ends the answer to a kindInquiry with the sender's newest header and its commit; see briefing for the height
 	kindCommit                   // precommits of two thirds for one block, from a node that lacks it
 	kindStand                    // answers a roll call; see stand
+	kindDemand                   // a signed entry that the next height's block must hold, unless this one's does; see demand.go
 )
 
 // A position is a round of a height.
@@ -73,7 +74,7 @@ func gossipLimits(numbers int) limits {
 	return limits{
 		kindStatus: 1, kindPull: 0, kindWant: 0, kindServed: 0, kindPruned: 0,
 		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: majorityBytes, kindCommit: majorityBytes,
-		kindPart: maxPartBytes, kindDecided: maxDecidedBytes,
+		kindPart: maxPartBytes, kindDecided: maxDecidedBytes, kindDemand: demandHeaderBytes + maxDemanded,
 	}
 }
 

@@ -42,6 +42,8 @@ type shelf struct {
 	blocks map[int32]*proposed // by round
 	fresh  map[mesh.Key]int    // how many unseen messages each peer has sent
 	shown  map[majority]bool
+
+	demands *demands // which are also of use at the next height
 }
 
 // A proposed block is the first that a round's proposer was seen to sign.
@@ -61,7 +63,7 @@ func newGossip(c *Comet, at position) *gossip {
 }
 
 func newShelf(height int64) *shelf {
-	return &shelf{height: height, seen: map[uint64]*item{}, blocks: map[int32]*proposed{}, fresh: map[mesh.Key]int{}, shown: map[majority]bool{}}
+	return &shelf{height: height, seen: map[uint64]*item{}, blocks: map[int32]*proposed{}, fresh: map[mesh.Key]int{}, shown: map[majority]bool{}, demands: newDemands()}
 }
 
 // onStep follows consensus to a new step.
@@ -72,6 +74,9 @@ func (g *gossip) onStep(rs *cstypes.RoundState) {
 		g.previous, g.open = g.open, newShelf(rs.Height)
 	}
 	g.at = position{rs.Height, rs.Round}
+	if rs.Step == cstypes.RoundStepPrecommit {
+		g.open.demands.binding = len(g.open.demands.list)
+	}
 	for round := range rs.Round + 1 {
 		g.showMajorities(rs, round)
 	}

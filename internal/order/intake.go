@@ -27,7 +27,7 @@ const spotCheckEvery = 16
 
 var (
 	errFlooding = junk(errors.New("more messages than the rounds so far can hold"))
-	errForged   = junk(errors.New("a forged vote or proposal"))
+	errForged   = junk(errors.New("a forged vote, proposal or demand"))
 )
 
 // note records that p holds f, and reports whether f is new and timely. Most

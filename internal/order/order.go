@@ -13,7 +13,7 @@
 //	signing once       signer.go mark.go witness.go clearance.go
 //	after a halt       revival.go stand.go recovery.go history.go briefing.go
 //	time               stamp.go
-//	entries            pool.go courier.go
+//	entries            pool.go courier.go demand.go
 //	peers              roster.go scout.go route.go frame.go, and package mesh
 //	faulty peers       conduct.go evidence.go
 //	votes and blocks   gossip.go peer.go intake.go majority.go catchup.go decided.go
@@ -57,7 +57,7 @@ type Block struct {
 	// Proposer is the number of the validator that chose the entries.
 	Proposer int
 	// Entries are shared among readers, who must not modify them. A faulty
-	// proposer can put anything here, repeats of old entries included.
+	// member can put anything here, repeats of old entries included.
 	Entries [][]byte
 	// Epoch is set on the first block that a new epoch's members decide, and is
 	// the document that made them so. See [Comet.Change].

@@ -116,6 +116,9 @@ func (g *gossip) outgoing(p *peer) (frames [][]byte, wanted int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, s := range []*shelf{g.previous, g.open} {
+		if s.height == p.at.height || s.height+1 == p.at.height {
+			frames = append(frames, s.demands.untold(p)...)
+		}
 		if s.height != p.at.height {
 			continue
 		}
@@ -161,6 +164,8 @@ func (g *gossip) receive(p *peer, f frame) (news bool, err error) {
 		return g.admitPart(p, f)
 	case kindPolka, kindCommit:
 		return g.admitMajority(p, f)
+	case kindDemand:
+		return g.admitDemand(p, f)
 	default:
 		return false, errMalformed
 	}

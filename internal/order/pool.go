@@ -38,6 +38,7 @@ type waiting struct {
 	id     txID
 	tx     []byte
 	height int64 // at which it arrived
+	urgent bool  // it is this node's own, and is demanded
 }
 
 // A queue holds one member's waiting transactions, oldest first.
@@ -96,9 +97,38 @@ func (p *pool) add(member int, height int64, tx []byte) error {
 	if q.bytes+len(tx) > limit || len(q.txs) >= maxQueued {
 		return ErrFull
 	}
-	q.txs, q.bytes = append(q.txs, waiting{id, tx, p.height}), q.bytes+len(tx)
+	q.txs, q.bytes = append(q.txs, waiting{id: id, tx: tx, height: p.height}), q.bytes+len(tx)
 	p.queued[id]++
 	return nil
+}
+
+// urge marks one of this node's transactions as urgent, if it is still waiting.
+func (p *pool) urge(id txID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	own := p.queues[p.self].txs
+	if i := slices.IndexFunc(own, func(w waiting) bool { return w.id == id }); i >= 0 {
+		own[i].urgent = true
+	}
+}
+
+// urgent returns those that are so marked, oldest first.
+func (p *pool) urgent() (txs []waiting) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, w := range p.queues[p.self].txs {
+		if w.urgent {
+			txs = append(txs, w)
+		}
+	}
+	return txs
+}
+
+// landed reports whether the newest block, which is at this height, is known to hold a transaction.
+func (p *pool) landed(id txID, height int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.recent[id] == height
 }
 
 // setNonce sets the one transaction that goes ahead of this node's others.

@@ -33,17 +33,35 @@ func freshNonce() (nonce record.Nonce) {
 	return nonce
 }
 
+// send puts a batch's appeals in batches of their own, which are short enough to be demanded.
 func (o *Outbox) send(batch *record.Batch) {
+	appeals, others := &record.Batch{From: batch.From, Height: batch.Height}, []record.Request(nil)
+	for _, r := range batch.Requests {
+		if r.Kind == record.Appeal {
+			appeals.Requests = append(appeals.Requests, r)
+		} else {
+			others = append(others, r)
+		}
+	}
+	if appeals.Len() > 0 {
+		o.launch(appeals, maxAppealBytes, o.Demand)
+	}
+	if batch.Requests = others; batch.Len() > 0 {
+		o.launch(batch, record.MaxEntry, o.Append)
+	}
+}
+
+func (o *Outbox) launch(batch *record.Batch, maxBytes int, offer func(entry []byte) error) {
 	o.mu.Lock()
 	network := o.Network
 	o.mu.Unlock()
 	sign := func(b *record.Batch) []byte { return b.Sign(network, o.Key) }
 	entry := sign(batch)
-	if len(entry) > record.MaxEntry && batch.Len() > 1 {
+	if len(entry) > maxBytes && batch.Len() > 1 {
 		rest := *batch
 		batch.Records, rest.Records = halve(batch.Records)
-		o.send(batch)
-		o.send(&rest)
+		o.launch(batch, maxBytes, offer)
+		o.launch(&rest, maxBytes, offer)
 		return
 	}
 	f := &flight{network: network, height: batch.Height, records: batch.Records, size: len(entry), sent: time.Now()}
@@ -61,7 +79,7 @@ func (o *Outbox) send(batch *record.Batch) {
 	o.mu.Unlock()
 
 	for _, entry := range entries {
-		if err := o.Append(entry); err != nil && len(entry) <= record.MaxEntry {
+		if err := offer(entry); err != nil && len(entry) <= record.MaxEntry {
 			o.mu.Lock()
 			o.recall(id)
 			o.behind = true // until the next block, which makes room in the log's queue

@@ -32,6 +32,9 @@ const (
 	blockPatience = time.Second // how long records then wait for a block to respond to
 	maxHold       = 50 * time.Millisecond
 
+	// maxAppealBytes is of a batch of several appeals. A validator may demand only a few kilobytes of a block.
+	maxAppealBytes = 2 << 10
+
 	maxWaiting       = 100_000  // records; past it all but shares are dropped, and their seats stay silent
 	maxRequestBytes  = 16 << 20 // waiting; past it requests are refused
 	maxInFlightBytes = 32 << 20 // past it records wait
@@ -52,6 +55,8 @@ type Config struct {
 	Key        ed25519.PrivateKey
 	Validators int
 	Append     func(entry []byte) error
+	// Demand is Append for a batch of appeals, which no proposer may keep out until their windows close.
+	Demand func(entry []byte) error
 
 	// Landed, if set, is told how long each batch took to come back.
 	Landed func(time.Duration)

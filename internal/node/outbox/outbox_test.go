@@ -3,6 +3,7 @@ package outbox
 import (
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -19,13 +20,14 @@ type rig struct {
 
 	appending sync.Mutex
 	appended  [][]byte
+	demanded  int
 	refuse    bool
 }
 
 func run(t *testing.T, story func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &rig{T: t}
-		d.Outbox = New(Config{Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Validators: 300, Append: d.append})
+		d.Outbox = New(Config{Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Validators: 300, Append: d.append, Demand: d.demand})
 		go d.Outbox.Run(t.Context())
 		d.block()
 		story(d)
@@ -41,6 +43,13 @@ func (d *rig) append(entry []byte) error {
 	}
 	d.appended = append(d.appended, entry)
 	return nil
+}
+
+func (d *rig) demand(entry []byte) error {
+	d.appending.Lock()
+	d.demanded++
+	d.appending.Unlock()
+	return d.append(entry)
 }
 
 // sent waits, and expects this many batches to have been appended.
@@ -81,6 +90,24 @@ func passed(fence <-chan struct{}) bool {
 
 func commit(ballot record.HearingID) record.Records {
 	return record.Records{Commits: []record.Commit{{Hearing: ballot}}}
+}
+
+func TestAppealsAreDemandedInShortBatchesOfTheirOwn(t *testing.T) {
+	run(t, func(d *rig) {
+		d.Say(commit(1))
+		d.Carry(record.Request{Kind: record.Ask, Signature: make([]byte, ed25519.SignatureSize)})
+		for _, size := range []int{maxAppealBytes, 10, 10} {
+			d.Carry(record.Request{Kind: record.Appeal, Signature: make([]byte, ed25519.SignatureSize), Body: make([]byte, size)})
+		}
+		d.greet()
+		var requests []int
+		for _, a := range d.sent(time.Second, 3) {
+			requests = append(requests, len(a.Batch.Requests))
+		}
+		if d.demanded != 2 || !slices.Equal(requests, []int{1, 2, 1}) {
+			t.Errorf("%d batches were demanded, and they have %v requests", d.demanded, requests)
+		}
+	})
 }
 
 func TestNothingIsSaidUntilTheGreetingComesBack(t *testing.T) {

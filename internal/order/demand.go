@@ -1,0 +1,195 @@
+package order
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+// A proposer may leave out what it likes, and that costs most entries only a turn. But one that is
+// late may be worthless, so its member also demands it: it signs it for the open height, and gossip
+// floods that. A validator that had the demand when it voted for that height's block does not prevote
+// for a next block that still leaves the entry out. So once over a third of the validators are honest and have it,
+// no run of faulty proposers can put the entry off by more than one block.
+//
+// An honest proposer must always be able to satisfy every honest voter, or liars could halt the log.
+//
+//   - It has what they have. They passed each demand on ahead of their votes, and still do at the next height.
+//   - It has room. Each member may demand only a share of a block. One that signs more is owed nothing
+//     at that height, and the demand that shows it is passed on like the others.
+//   - Nobody asks what the entries say, since nodes that are at different blocks could differ on that.
+
+const (
+	// demandRoom is how much of a block all members together may demand, by weight.
+	demandRoom = MaxBlockBytes - MaxEntryBytes
+	// maxDemanded is a member's share in a small network.
+	maxDemanded = 16 << 10
+	// demandRounds is for how many rounds demands hold up a height. If a third are faulty, the chance of
+	// so many faulty proposers in a row is under one in 10^15 at each turn. So by then something else is wrong.
+	demandRounds = 32
+
+	// A demand's body is its member's number, a signature, and a transaction.
+	demandHeaderBytes = 2 + ed25519.SignatureSize
+)
+
+func (r *roster) demandShare() int { return min(maxDemanded, demandRoom/r.size()) }
+
+type demandID struct {
+	member int
+	tx     txID
+}
+
+func (id demandID) signed(r *roster, height int64) []byte {
+	return fmt.Appendf(nil, "tallyhall demand %s %d %d %x", r.chainID, height, id.member, id.tx)
+}
+
+type demand struct {
+	item
+	id     demandID
+	excess bool // it took its member past its share
+}
+
+func (d *demand) tx() []byte { return d.frame.body()[demandHeaderBytes:] }
+
+// demands are those of one height. The gossip's mutex guards them.
+type demands struct {
+	list    []*demand // in order of arrival
+	binding int       // how many had come when this node last precommitted
+	byID    map[demandID]*demand
+	weights map[int]int   // by member
+	told    map[*peer]int // how many were considered for each
+}
+
+func newDemands() *demands {
+	return &demands{byID: map[demandID]*demand{}, weights: map[int]int{}, told: map[*peer]int{}}
+}
+
+// wants reports whether a demand would be news. It notes that a peer, if any, holds one that is not.
+func (ds *demands) wants(id demandID, share int, from *peer) bool {
+	d := ds.byID[id]
+	if d != nil && from != nil && !slices.Contains(d.holders, from) {
+		d.holders = append(d.holders, from)
+	}
+	return d == nil && ds.weights[id.member] <= share
+}
+
+func (ds *demands) add(id demandID, f frame, share int, from *peer) {
+	d := &demand{item: item{frame: f, holders: []*peer{from}}, id: id}
+	ds.weights[id.member] += weight(d.tx())
+	d.excess = ds.weights[id.member] > share
+	ds.list, ds.byID[id] = append(ds.list, d), d
+}
+
+// untold returns the frames that a peer is not known to have.
+func (ds *demands) untold(p *peer) (frames [][]byte) {
+	if ds.told[p] == len(ds.list) {
+		return nil
+	}
+	for _, d := range ds.list[ds.told[p]:] {
+		if !slices.Contains(d.holders, p) {
+			frames = append(frames, d.frame)
+		}
+	}
+	ds.told[p] = len(ds.list)
+	return frames
+}
+
+// demandsAt returns a height's demands, which are none unless it is the open one or the last. The caller holds mu.
+func (g *gossip) demandsAt(height int64) (_ *demands, kept bool) {
+	for _, s := range []*shelf{g.previous, g.open} {
+		if s.height == height && height > 0 {
+			return s.demands, true
+		}
+	}
+	return newDemands(), false
+}
+
+// demand signs this node's urgent transactions for the open height, oldest first, as far as its share goes.
+func (g *gossip) demand() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	height, ds := g.open.height, g.open.demands
+	r := g.chain.at(height)
+	if !g.servesIn(r) {
+		return
+	}
+	for _, w := range g.pool.urgent() {
+		id := demandID{g.cfg.Self, w.id}
+		if ds.byID[id] == nil && ds.weights[id.member]+weight(w.tx) <= r.demandShare() {
+			ds.add(id, demandFrame(r, height, id, g.cfg.Key, w.tx), r.demandShare(), nil)
+			g.wakePeers()
+		}
+	}
+}
+
+func demandFrame(r *roster, height int64, id demandID, key ed25519.PrivateKey, tx []byte) frame {
+	member := binary.BigEndian.AppendUint16(nil, uint16(id.member))
+	return newFrame(kindDemand, position{height: height}, slices.Concat(member, ed25519.Sign(key, id.signed(r, height)), tx))
+}
+
+func (g *gossip) admitDemand(p *peer, f frame) (news bool, err error) {
+	height, body := f.at().height, f.body()
+	if height < 1 || f.at().round != 0 || len(body) < demandHeaderBytes || !isEntry(body[demandHeaderBytes:]) {
+		return false, errMalformed
+	}
+	signature, tx := body[2:demandHeaderBytes], body[demandHeaderBytes:]
+	id := demandID{int(binary.BigEndian.Uint16(body)), idOf(tx)}
+
+	g.mu.Lock()
+	ds, kept := g.demandsAt(height)
+	r := g.chain.at(height) // which is certain, if they are kept
+	wanted := kept && ds.wants(id, r.demandShare(), p)
+	g.mu.Unlock()
+	switch {
+	case !wanted:
+		return false, nil
+	case !r.has(id.member) || weight(tx) > r.demandShare():
+		return false, errMalformed
+	case !r.keys[id.member].VerifySignature(id.signed(r, height), signature):
+		return false, errForged
+	}
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !ds.wants(id, r.demandShare(), p) {
+		return false, nil
+	}
+	ds.add(id, f, r.demandShare(), p)
+	g.wakePeers()
+	return true, nil
+}
+
+// demanded returns all that any honest voter may require of the block at a height.
+func (g *gossip) demanded(height int64) (txs [][]byte) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	ds, _ := g.demandsAt(height - 1)
+	taken := map[txID]bool{}
+	for _, d := range ds.list {
+		if !d.excess && !taken[d.id.tx] && !g.pool.landed(d.id.tx, height-1) {
+			txs, taken[d.id.tx] = append(txs, d.tx()), true
+		}
+	}
+	return txs
+}
+
+// meetsDemands reports whether a new block holds all that this node requires of it.
+func (g *gossip) meetsDemands(at position, txs [][]byte) bool {
+	if at.round >= demandRounds {
+		return true
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	ds, _ := g.demandsAt(at.height - 1)
+	owed := map[string]bool{}
+	for _, d := range ds.list[:ds.binding] {
+		if ds.weights[d.id.member] <= g.chain.at(at.height-1).demandShare() && !g.pool.landed(d.id.tx, at.height-1) {
+			owed[string(d.tx())] = true
+		}
+	}
+	for _, tx := range txs {
+		delete(owed, string(tx))
+	}
+	return len(owed) == 0
+}

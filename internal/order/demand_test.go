@@ -1,0 +1,196 @@
+package order
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
+)
+
+// demandOf signs a demand with a member's key.
+func (c *cluster) demandOf(member int, height int64, entry []byte) frame {
+	tx := entryTx(entry)
+	return demandFrame(newRoster(c.configs[member]), height, demandID{member, idOf(tx)}, c.configs[member].Key, tx)
+}
+
+func (c *Comet) hear(from int, f frame) (news bool, err error) {
+	return c.gossip.receive(&peer{link: &mesh.Link{Member: from}}, f)
+}
+
+func padded(size int, name ...any) []byte { return fmt.Appendf(nil, "%-*s", size, fmt.Sprint(name...)) }
+
+// perShare is how many of a flood's entries fill a share.
+const perShare = 4
+
+// pastCensors returns the height at which an appeal lands, if the first proposers leave it out, and take only a share of the others.
+// It is demanded, after those, while too few nodes run to decide the first block. So nothing depends on how fast it spreads.
+func pastCensors(t *testing.T, censors int, others ...[]byte) uint64 {
+	c := newCluster(t, 7)
+	turns := newRoster(c.configs[0]).turns
+	for _, i := range turns[:censors] {
+		turnsLeft := 2 // Only so many, since the honest may not be cleared to propose yet.
+		c.configs[i].Select = func(entries [][]byte) [][]byte {
+			if turnsLeft--; turnsLeft < 0 {
+				return entries
+			}
+			return slices.DeleteFunc(entries[:min(len(entries), perShare)], func(e []byte) bool { return string(e) == "appeal" })
+		}
+	}
+	late, early, carrier := turns[:3], turns[3:], turns[6]
+	c.start(early...)
+	for _, entry := range append(others, []byte("appeal")) {
+		if err := c.nodes[carrier].Demand(entry); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, i := range early {
+		c.await("a demand to spread", func() bool { return len(c.nodes[i].gossip.demanded(2)) > 0 })
+	}
+	c.start(late...)
+	return c.find(carrier, "appeal").Height
+}
+
+func TestNoRunOfCensorsPutsADemandOffByMoreThanABlock(t *testing.T) {
+	t.Parallel()
+	for _, censors := range []int{2, 6} {
+		if height := pastCensors(t, censors); height > 2 {
+			t.Errorf("%d censors kept it out until block %d", censors, height)
+		}
+	}
+}
+
+// The other side has sent the same node enough appeals to use its share of five blocks.
+func TestAnAppealBehindAFloodOfOthersGetsPastCensors(t *testing.T) {
+	known.BugByTiming(t, "H44")
+	var others [][]byte
+	for i := range 5 * perShare {
+		others = append(others, padded(maxDemanded/perShare-weight(entryTx(nil)), i))
+	}
+	if height := pastCensors(t, 6, others...); height > 2 {
+		t.Errorf("censors kept it out until block %d", height)
+	}
+}
+
+// The liar does not vote, so every block needs each of the others.
+func TestALiarsDemandsHaltNothing(t *testing.T) {
+	t.Parallel()
+	const liar = 3
+	for name, show := range map[string]func(to int, height int64) [][]byte{
+		"one that only one node is shown": func(to int, height int64) (entries [][]byte) {
+			return [][]byte{padded(100, height)}[:1-min(to, 1)]
+		},
+		"a whole share for each node": func(to int, height int64) [][]byte {
+			return [][]byte{padded(maxDemanded/3, to, height, "a"), padded(maxDemanded/2, to, height, "b")}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4).run()
+			c.stop(liar)
+			until := c.nodes[0].Head() + 12
+			c.await("a dozen blocks", func() bool {
+				for to, node := range c.nodes[:liar] {
+					now := node.progress.get()
+					if now.round >= demandRounds {
+						t.Fatalf("the voters had to give up their demands\n%s", c)
+					}
+					for _, entry := range show(to, now.height) {
+						if _, err := node.hear(liar, c.demandOf(liar, now.height, entry)); err != nil {
+							t.Fatal(err)
+						}
+					}
+				}
+				c.append(0)
+				return c.nodes[0].Head() >= until
+			})
+			c.agree(0, 1, 2)
+		})
+	}
+}
+
+func TestWhatAVoterRequires(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	g, next, other := l.victim.gossip, position{height: 2}, l.victim.chain.latest().proposer(1)
+	hear := func(member int, entry []byte) (news bool) {
+		t.Helper()
+		news, err := l.victim.hear(l.self, l.demandOf(member, 1, entry))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return news
+	}
+	precommit := func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.open.demands.binding = len(g.open.demands.list)
+	}
+	expect := func(what string, holds bool) {
+		t.Helper()
+		if !holds {
+			t.Error("it is not so that", what)
+		}
+	}
+	appeal := []byte("appeal")
+	expect("a demand is news once", hear(other, appeal) && !hear(other, appeal))
+	expect("one that came after the vote binds nobody", g.meetsDemands(next, nil))
+	precommit()
+	expect("one that came before it does", !g.meetsDemands(next, nil) && g.meetsDemands(next, [][]byte{entryTx(appeal)}))
+	expect("that ends with the last round", g.meetsDemands(position{2, demandRounds}, nil))
+
+	hear(l.self, padded(maxDemanded/2, "first"))
+	precommit()
+	expect("a liar's binds too", !g.meetsDemands(next, [][]byte{entryTx(appeal)}) && g.meetsDemands(next, g.demanded(2)))
+	expect("one past the share is passed on, and no more", hear(l.self, padded(maxDemanded/2, "second")) && !hear(l.self, []byte("third")))
+	expect("it takes no room", len(g.demanded(2)) == 2)
+	expect("it voids its signer's alone", g.meetsDemands(next, [][]byte{entryTx(appeal)}) && !g.meetsDemands(next, nil))
+
+	l.victim.pool.onBlock(1, [][]byte{entryTx(appeal)})
+	expect("what has landed is not owed again", g.meetsDemands(next, nil) && len(g.demanded(2)) == 1)
+}
+
+func TestBadDemandsAreJunk(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	good := l.demandOf(l.self, 1, []byte("appeal"))
+	with := func(i int, b byte) frame {
+		f := slices.Clone(good)
+		f[frameHeaderBytes+i] ^= b
+		return f
+	}
+	for name, f := range map[string]frame{
+		"in another's name": with(1, 1),
+		"of a stranger":     with(0, 0xff),
+		"of another entry":  with(demandHeaderBytes+1, 1),
+		"of no entry":       with(demandHeaderBytes, tagEntry^tagChange),
+		"of another height": newFrame(kindDemand, position{height: 1}, l.demandOf(l.self, 2, []byte("appeal")).body()),
+		"too long":          l.demandOf(l.self, 1, padded(maxDemanded)),
+		"cut short":         good[:frameHeaderBytes+demandHeaderBytes-1],
+	} {
+		if _, err := l.victim.hear(l.self, f); !errors.Is(err, errJunk) {
+			t.Errorf("one %s: %v", name, err)
+		}
+	}
+	if news, err := l.victim.hear(l.self, l.demandOf(l.self, 2, []byte("early"))); news || err != nil {
+		t.Errorf("one for a later height: %v, %v", news, err)
+	}
+}
+
+func TestDemandsFitInAFullBlock(t *testing.T) {
+	t.Parallel()
+	var demanded, taken [][]byte
+	for i := range demandRoom / maxDemanded {
+		demanded = append(demanded, entryTx(padded(maxDemanded-weight(entryTx(nil)), i)))
+	}
+	for i := range 4 {
+		taken = append(taken, demanded[i], entryTx(bytes.Repeat([]byte{byte(i)}, MaxEntryBytes-maxDemanded)))
+	}
+	change := append([]byte{tagChange}, make([]byte, MaxEntryBytes)...)
+	txs := withDemanded(taken, demanded, MaxBlockBytes-len(change))
+	if len(txs) != len(demanded) || !withinLimits(append(txs, change), 4) {
+		t.Errorf("beside the longest change, a block has %d transactions, of which %d were demanded", len(txs), len(demanded))
+	}
+}
