@@ -141,8 +141,11 @@ func (a *Articles) Admits(address string) bool {
 
 // Dated reports whether an article of this date can be about the subject. One with no date cannot.
 func (a *Articles) Dated(t time.Time) bool {
-	return a != nil && !t.IsZero() && !t.Before(a.From) && (a.Until.IsZero() || t.Before(a.Until))
+	return a != nil && !t.IsZero() && !a.Early(t) && (a.Until.IsZero() || t.Before(a.Until))
 }
+
+// Early reports whether a date is surely before the first that counts. One with no hour may mean any time of its day.
+func (a *Articles) Early(t time.Time) bool { return t.Before(a.From) && !t.Equal(a.From.Truncate(day)) }
 
 // Mentions reports whether a text has all of the words.
 func (a *Articles) Mentions(text string) bool { return a.hasWords(" " + normalise(text)) }

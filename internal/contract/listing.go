@@ -38,7 +38,7 @@ func (a *Articles) Survey(list *source.Page) Listing {
 	preferred := map[string]bool{} // has every match
 	for _, e := range list.Entries {
 		e.URL = source.WithoutQuery(e.URL) // such as ?utm_source=rss
-		if e.Changed && !e.Date.Before(a.From) && !a.Dated(e.Date) {
+		if e.Changed && !a.Early(e.Date) && !a.Dated(e.Date) {
 			e.Date = time.Time{} // It was edited after the dates. Only its page can say when it was published.
 		}
 		isOutside := !e.Date.IsZero() && !a.Dated(e.Date)
@@ -84,12 +84,12 @@ func (a *Articles) reach(list *source.Page) Reach {
 	rolls := list.Rolls || list.Found && slices.ContainsFunc(list.Entries, a.isOtherNews) // It may be on the subject all the same.
 	if rolls && !slices.IsSortedFunc(dates, time.Time.Compare) {
 		// Old entries above the newest are pinned there, and show nothing of those that were dropped.
-		dates = dates[max(slices.IndexFunc(dates, func(t time.Time) bool { return !t.Before(a.From) }), 0):]
+		dates = dates[max(slices.IndexFunc(dates, func(t time.Time) bool { return !a.Early(t) }), 0):]
 	}
 	switch {
 	case list.Cut:
 		return HasGaps
-	case slices.ContainsFunc(dates, a.From.After):
+	case slices.ContainsFunc(dates, a.Early):
 		return ReachesBack
 	case rolls || len(list.Entries) >= source.FullList && len(dates) > 0:
 		return RolledOver

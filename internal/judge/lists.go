@@ -77,7 +77,7 @@ func (j *Judge) followSublists(t *task, p *page) contract.Reach {
 		switch {
 		case source.Site(index.URL) != got.Site():
 			reach = max(reach, contract.RolledOver) // It is not read, so the others must reach back.
-		case !index.Date.IsZero() && index.Date.Before(t.brief.Articles.From):
+		case !index.Date.IsZero() && t.brief.Articles.Early(index.Date):
 			reach = max(reach, contract.ReachesBack)
 		case p.kind == sublist || followed == maxSublists:
 			reach = contract.HasGaps

@@ -80,7 +80,7 @@ func (t *task) rank(s *site, p *page) rank {
 	switch {
 	case p.restsOnList() && p.lister != s.name && (wasRead || s.named), p.kind == linked && wasRead && p.fetch.site != s.name:
 		return hearsay
-	case p.kind == named && (p.date().IsZero() || t.brief.Articles != nil && p.date().Before(t.brief.Articles.From)):
+	case p.kind == named && (p.date().IsZero() || t.brief.Articles != nil && t.brief.Articles.Early(p.date())):
 		return live
 	case !p.date().IsZero() && !p.isList():
 		return dated

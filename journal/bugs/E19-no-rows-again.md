@@ -10,4 +10,4 @@
 
 **Tests.** Rows of `TestDataOfAnotherFormIsTakenForNoRows` and `TestMatchingNothingMustBeShown`.
 
-**Cost, and what is left.** Data in which the compared member is `null` in every row is unavailable. An error under another name is still missed, and so are numbers with a unit in XML, and data of which only some rows have changed their form.
+**Cost, and what is left.** Data in which the compared member is `null` in every row is unavailable. An error under another name is still missed, and so is data of which only some rows have renamed a member. [E50](E50-a-filter-that-cannot-match.md) mended numbers with a unit.

@@ -7,9 +7,9 @@ The same came of a date compared with `>=` in XML, of a CSV file whose lines end
 
 **Cause.** [E6](E6-no-rows.md) and [E19](E19-no-rows-again.md) asked whether names were there, and numbers where a number was the bound. Nobody asked whether the comparison could ever be true.
 
-**Fix.** A CSV cell stays a text if the filter seeks that text in its column, or matches the column to a pattern. When nothing matches in JSON or CSV, the data is unavailable if a row missed only by its type,
-or has only numbers where a text is the bound. In XML every name that the predicates compare must be there, each that is ordered must be a number somewhere, and no bound may be a text. A carriage return can end a line.
+**Fix.** A CSV cell stays a text if the filter seeks that text in its column, or matches the column to a pattern. Data is unavailable if any row missed only by its type or has a figure such as `06.4` or `1,250` where numbers are ordered,
+or if it has only numbers where a text is the bound. In XML every name that the predicates compare must be there, each that is ordered must be a number somewhere, and no bound may be a text. A carriage return can end a line.
 
-**Tests.** Rows of `TestSelect` and `TestMatchingNothingMustBeShown`, and `TestXPathCannotOrderDates`, in `internal/web/selector`.
+**Tests.** Rows of `TestSelect` and `TestMatchingNothingMustBeShown`, `TestNoRowIsPassedOverForHowItIsWritten` and `TestXPathCannotOrderDates`, in `internal/web/selector`.
 
-**Cost.** An XML source that orders dates in its path is unavailable, and must compare them in `where`. The checks still run only when nothing matches, and do not look into a filter within a filter.
+**Cost.** An XML source that orders dates in its path is unavailable, and must compare them in `where`. One odd figure in a column that is ordered makes a whole file unavailable. Names are checked only when nothing matches, and no check looks into a filter within a filter.

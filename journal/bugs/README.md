@@ -162,6 +162,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [E54](E54-edited-after-the-dates.md): an article that was edited after the dates was never read
 - [E55](E55-a-stray-date.md): a date in a caption, a subheading or a related item became the page's
 - [E56](E56-a-row-with-no-size.md): a correction in a row whose text has no size was dropped
+- [E57](E57-a-date-with-no-hour.md): a report of the first day was silence if its date had no hour
+- [E58](E58-half-a-correction-paraphrased.md): half a correction was silence if the model paraphrased its quote
 
 ## The log and the disk
 

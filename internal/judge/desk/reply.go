@@ -26,10 +26,14 @@ func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 	form := formOf(call.Template)
 	stated, unstated := form.sortFields(e.Answer)
 	quoted := quotes(e.Quotes, e.Quote)
+	found := passage(call.Page.Text, quoted)
 	switch {
 	case meansSilence(e.Inconclusive) || unstated > 0 && (len(stated) == 0 || call.Repair != ""):
 		// A model that is reminded of a field, and still cannot fill it, has found half an answer, which is none.
-		return partly(stated, passage(call.Page.Text, quoted)), nil
+		if len(stated) > 0 && len(quoted) > 0 && found == "" {
+			return malformed(errNoQuote) // It may be half of a correction.
+		}
+		return partly(stated, found), nil
 	case string(e.Answer) == "null" || stated == nil && meansSilence(decode(e.Answer)):
 		return silence, nil
 	}
@@ -38,19 +42,19 @@ func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 	if err != nil || stated == nil {
 		return malformed(errors.Join(err, errForm))
 	}
-	found := passage(call.Page.Text, quoted)
 	if (len(quoted) == 0 || call.Page.Cut) && !form.affirms(answer) {
 		return partly(stated, found), nil // It gave "no" for what it did not see.
 	}
 	if found == "" {
-		return malformed(errors.New("it has no quote that is on the page, word for word"))
+		return malformed(errNoQuote)
 	}
 	return judge.Reply{Answer: answer, Passage: found}, nil
 }
 
 var (
-	silence = judge.Reply{Answer: contract.NothingReported}
-	errForm = errors.New(`the answer must follow the schema, or be "` + notReported + `"`)
+	silence    = judge.Reply{Answer: contract.NothingReported}
+	errNoQuote = errors.New("it has no quote that is on the page, word for word")
+	errForm    = errors.New(`the answer must follow the schema, or be "` + notReported + `"`)
 )
 
 // partly returns no answer, but keeps what the page does state, since that may correct an earlier report.

@@ -141,6 +141,14 @@ func TestAPageThatWasCutCannotSayThatNothingHappened(t *testing.T) {
 	}
 }
 
+func TestHalfAnAnswerWithAParaphraseIsNotTakenForSilence(t *testing.T) {
+	call := reading(page)
+	call.Repair = "it is missing a field"
+	if got := outcome(call, `{"answer": {"minutes": 90, "diverted": null}, "quotes": ["an hour and a half behind"]}`); got != refused {
+		t.Errorf("it is taken as %s", got)
+	}
+}
+
 func TestPassages(t *testing.T) {
 	const page = "Côte d’Ivoire’s port — Abidjan — was shut for 53\nhours, costing $4,000 and 2.5 days. It fell to -3. WINDS...65 MPH.\n港口关闭了53小时。"
 	for quote, want := range map[string]string{

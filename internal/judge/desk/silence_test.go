@@ -394,3 +394,12 @@ func TestASearchMustShowThatItIsOne(t *testing.T) {
 		s.expect(hearing{appeal: true, late: true, links: cited, relied: cited}, paid)
 	})
 }
+
+func TestAReportOfTheFirstDayWithNoHourIsNotTakenForSilence(t *testing.T) {
+	s := newSeat(t, strings.Replace(byFeeds, "2020-01-10T00:00:00Z", "2020-01-10T08:00:00Z", 1))
+	for _, site := range twoPapers {
+		s.serve(site+reportItem.link, article("2020-01-10", says53))
+		s.feed(site, item{reportItem.link, reportItem.title, "2020-01-10"})
+	}
+	s.expect(hearing{}, paid)
+}

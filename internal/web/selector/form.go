@@ -25,7 +25,6 @@ func (s segment) checkEmpty(values []any, w *walk) error {
 	if !slices.ContainsFunc(values, func(v any) bool { list, ok := v.([]any); return !ok || len(list) > 0 }) && !s.names() {
 		return nil
 	}
-	var items []any
 	isList := false
 	for _, value := range values {
 		switch value.(type) {
@@ -34,16 +33,11 @@ func (s segment) checkEmpty(values []any, w *walk) error {
 		case map[string]any:
 			isList = isList || !s.counts()
 		}
-		items = append(items, w.children(value)...)
 	}
 	if s.names() || !isList {
 		return lacks(s.String())
 	}
-	if s.IsDescendant() {
-		for i := 0; i < len(items); i++ {
-			items = append(items, w.children(items[i])...)
-		}
-	}
+	items := s.items(values, w)
 	for _, path := range s.compared() {
 		w.spend(len(items) * len(path) * stepsPerVisit)
 		if len(items) > 0 && !slices.ContainsFunc(items, func(item any) bool { _, ok := member(item, path); return ok }) {
@@ -56,13 +50,37 @@ func (s segment) checkEmpty(values []any, w *walk) error {
 			return lacks("number for " + strings.Join(path, "."))
 		}
 	}
-	for _, c := range s.comparisons() {
-		w.spend(len(items) * len(c.path) * stepsPerVisit)
-		if c.failsByType(items) {
+	return nil
+}
+
+// checkTypes returns an error if a filter may have passed over any item only for how a value is written.
+func (s segment) checkTypes(values []any, w *walk) error {
+	comparisons := s.comparisons()
+	if len(comparisons) == 0 {
+		return nil
+	}
+	items, named := s.items(values, w), map[string]bool{}
+	for _, c := range comparisons {
+		named[c.constant] = named[c.constant] || c.isText // as -99 is, where it means "not measured"
+	}
+	for _, c := range comparisons {
+		w.spend(len(items) * len(c.path) * stepsPerVisit / bytesPerFilterStep)
+		if c.failsByType(items, named) {
 			return lacks("value of the type that the filter gives for " + strings.Join(c.path, "."))
 		}
 	}
 	return nil
+}
+
+// items returns all that a segment chooses among.
+func (s segment) items(values []any, w *walk) (items []any) {
+	for _, value := range values {
+		items = append(items, w.children(value)...)
+	}
+	for i := 0; s.IsDescendant() && i < len(items); i++ {
+		items = append(items, w.children(items[i])...)
+	}
+	return items
 }
 
 // errorNames are those under which a service that keeps its form, with an empty list, says why.
@@ -156,24 +174,34 @@ func (c comparison) isPattern() bool  { return c.operator == "," }
 func (c comparison) isEquality() bool { return c.operator == "==" || c.operator == "!=" }
 
 // failsByType reports whether items may have failed a comparison only by having a number for a text, or a text for a number.
-func (c comparison) failsByType(items []any) bool {
+func (c comparison) failsByType(items []any, named map[string]bool) bool {
 	number := valueOf(c.constant)
-	if f, err := strconv.ParseFloat(c.constant, 64); err == nil && !c.isText {
-		number = f
+	if !c.isText {
+		number, _ = strconv.ParseFloat(c.constant, 64)
 	}
-	var hasText, hasNumber, nearMiss bool
+	var hasText, hasNumber, missesNumber, hasFigure bool
 	for _, item := range items {
 		switch value, _ := member(item, c.path); value := value.(type) {
 		case string:
 			hasText = true
-			nearMiss = nearMiss || !c.isText && valueOf(value) == number
+			hasFigure = hasFigure || !named[value] && figure.MatchString(value[:min(len(value), maxName)])
+			missesNumber = missesNumber || !c.isText && valueOf(value) == number
 		case float64:
 			hasNumber = true
-			nearMiss = nearMiss || c.isText && any(value) == number
+			missesNumber = missesNumber || c.isText && value == number
 		}
 	}
-	return c.operator == "==" && nearMiss || c.isText && !c.isEquality() && hasNumber && !hasText
+	switch {
+	case c.isEquality():
+		return missesNumber
+	case c.isText:
+		return hasNumber && !hasText
+	}
+	return hasFigure
 }
+
+// figure finds a text such as "06.4", "1,250" or "4 mm". One such as "NA" is meant to be in no order.
+var figure = regexp.MustCompile(`^\W{0,3}\d`)
 
 func member(value any, path []string) (_ any, ok bool) {
 	for _, name := range path {
@@ -246,13 +274,31 @@ func checkOrdered(path string) error {
 // mayBeEmpty are the roots of the documents that are known to be lists, even with no items.
 var mayBeEmpty = []string{"rss", "feed", "RDF"}
 
+// finds reports whether a path matches anything, if it is one that can be asked.
+func finds(path string, document *xmlquery.Node, m *meter) (found, asked bool) {
+	expression, err := xpath.Compile(path)
+	return err == nil && expression.Select(&navigator{*xmlquery.CreateXPathNavigator(document), m, 1}).MoveNext(), err == nil
+}
+
+// checkFigures returns an error if any item has a text such as "1,250" where an XPath orders numbers.
+func checkFigures(bare string, document *xmlquery.Node, m *meter) error {
+	steps := leadingSteps.FindStringSubmatch(bare)
+	if steps == nil {
+		return nil
+	}
+	_, measured := xmlOperands(steps[3])
+	for _, name := range measured {
+		if found, _ := finds(steps[1]+steps[2]+"/"+name+"[not(number(.) = number(.)) and translate(., '0123456789', '') != string(.)]", document, m); found {
+			return lacks("number in every " + name)
+		}
+	}
+	return nil
+}
+
 // checkXML returns an error if a document lacks the parent of the items that an XPath
 // begins with, or if it has such items and none has what the XPath compares.
 func checkXML(bare string, document *xmlquery.Node, m *meter) error {
-	exists := func(path string) bool {
-		expression, err := xpath.Compile(path)
-		return err != nil || expression.Select(&navigator{*xmlquery.CreateXPathNavigator(document), m, 1}).MoveNext()
-	}
+	exists := func(path string) bool { found, asked := finds(path, document, m); return found || !asked }
 	steps := leadingSteps.FindStringSubmatch(bare)
 	if steps == nil {
 		steps = []string{"", "", "/*[local-name() != 'html' and local-name() != 'error']", ""}

@@ -45,6 +45,9 @@ func selectJSON(path string, body []byte, decode func([]byte, []segment) (any, e
 		for _, value := range values {
 			w.apply(segment, value)
 		}
+		if err := segment.checkTypes(values, &w); err != nil {
+			return nil, err
+		}
 		if len(w.found) == 0 {
 			return w.found, cmp.Or(segment.checkEmpty(values, &w), checkNoError(root))
 		}

@@ -164,3 +164,22 @@ func TestXPathCannotOrderDates(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRowIsPassedOverForHowItIsWritten(t *testing.T) {
+	for _, c := range []struct {
+		spec             Spec
+		body, odd, plain string
+	}{
+		{Spec{CSV, "$[?@.mm >= 1].mm"}, "day,mm\n1,4\n2,%\n", "06.4", "NA"},
+		{Spec{CSV, "$[?@.mm >= 1].mm"}, "day,mm\n1,4\n2,%\n", `"1,250"`, ""},
+		{Spec{JSON, "$[?@.id == '7'].mm"}, `[{"id": "7", "mm": 4}, {"id": %, "mm": 9}]`, "7", "8"},
+		{Spec{XML, "sum(/rain/day[mm >= 1]/mm)"}, "<rain><day><mm>4</mm></day><day><mm>%</mm></day></rain>", "1,250", " 0 "},
+	} {
+		if got, err := run(c.spec, strings.Replace(c.body, "%", c.plain, 1)); got != "[4]" || err != nil {
+			t.Errorf("%s with %q: got %s, %v", c.spec.Path, c.plain, got, err)
+		}
+		if got, err := run(c.spec, strings.Replace(c.body, "%", c.odd, 1)); !errors.Is(err, ErrOtherForm) {
+			t.Errorf("%s with %q: got %s, %v", c.spec.Path, c.odd, got, err)
+		}
+	}
+}

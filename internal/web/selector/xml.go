@@ -59,6 +59,9 @@ func selectXML(path string, body []byte, m *meter) ([]any, error) {
 	default:
 		values = append(values, result)
 	}
+	if err := checkFigures(bare, document, m); err != nil {
+		return nil, err
+	}
 	if len(values) == 0 || values[0] == 0.0 || values[0] == false || values[0] == "" {
 		return values, cmp.Or(checkXML(bare, document, m), checkOrdered(path))
 	}

@@ -1,0 +1,13 @@
+# E57: a report of the first day was silence if its date had no hour
+
+**Found by** an independent tester of the clients and connectors, who read the code. It was then shown in a test, and not on real nodes.
+
+**How it showed.** A template counted articles from 08:00. Two papers reported that day and gave only the date, and the seat voted that nothing was reported.
+
+**Cause.** A bare date is kept as midnight, and was compared as if that were its hour.
+
+**Fix.** It is too early only if its whole day is (`Articles.Early`). That also decides whether a list reaches back.
+
+**Test.** `TestAReportOfTheFirstDayWithNoHourIsNotTakenForSilence`, in `internal/judge/desk`.
+
+**Cost.** An article from earlier on that day is read too, if neither it nor its list gives the hour.
