@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -105,13 +106,17 @@ func (f *Founder) Keys(c *Ceremony) (record.Validator, home.Keys, error) {
 	return s.number, f.keys(secret), err
 }
 
-// Init keeps a new founder in dir, and returns the path of its card.
+// Init keeps a new founder in dir, and returns the path of its card. Only now is it
+// sure that the key has never voted, so the mark is made here, and no ceremony makes one.
 func Init(dir string, f *Founder, settings home.Settings) (string, error) {
 	if err := cmp.Or(Vacant(dir), os.MkdirAll(dir, 0o700)); err != nil {
 		return "", err
 	}
 	card, err := json.MarshalIndent(f.Card, "", "\t")
 	if err != nil {
+		return "", err
+	}
+	if err := order.Found((&home.Home{Dir: dir}).MarkFile(), f.Card.Key); err != nil {
 		return "", err
 	}
 	if err := errors.Join(home.WritePrivate(filepath.Join(dir, home.SettingsFile), settings), f.save(dir)); err != nil {

@@ -2,7 +2,6 @@ package founding
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -254,7 +253,7 @@ func TestBadCharters(t *testing.T) {
 }
 
 // `found join` and `change join` say that it is safe to stop them and run them again.
-// Each case stops the last step at one of its files.
+// Each case stops the last step at one of its files, or `init` at the mark.
 func TestJoiningGoesOnAfterACrashInItsLastStep(t *testing.T) {
 	m := meet(t, 4)
 	m.hold(nil, nil, nil, nil)
@@ -262,12 +261,19 @@ func TestJoiningGoesOnAfterACrashInItsLastStep(t *testing.T) {
 		t.Run(file, func(t *testing.T) {
 			dir := t.TempDir()
 			obstacle := filepath.Join(dir, file+".new", "in the way")
-			_, err := Init(dir, m.founders[1], home.Settings{Slots: 1})
-			m.check(errors.Join(err, os.MkdirAll(obstacle, 0o700)))
-			if _, err := Step(dir, m.Folder); err == nil {
+			begin := func() error { _, err := Init(dir, m.founders[1], home.Settings{Slots: 1}); return err }
+			stopped := func() error { _, err := Step(dir, m.Folder); return err }
+			if file == "signed" {
+				stopped = begin
+			} else {
+				m.check(begin())
+			}
+			if m.check(os.MkdirAll(obstacle, 0o700)); stopped() == nil {
 				t.Fatal("it did not stop")
 			}
-			m.check(os.RemoveAll(filepath.Dir(obstacle)))
+			if m.check(os.RemoveAll(filepath.Dir(obstacle))); file == "signed" {
+				m.check(begin())
+			}
 			if _, err := Step(dir, m.Folder); err != nil {
 				t.Errorf("running it again: %v", err)
 			} else if !exists(dir, "signed") {
@@ -275,4 +281,33 @@ func TestJoiningGoesOnAfterACrashInItsLastStep(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The backup is from before the ceremony, and the key may have voted for months since.
+func TestJoiningAgainFromABackupMakesNoMark(t *testing.T) {
+	joinFromABackup := func(w *network, name string, ceremony func()) {
+		var backup bytes.Buffer
+		w.check((&home.Home{Dir: w.dirs[name]}).Archive(&backup, ""))
+		if ceremony(); !exists(w.dirs[name], "signed") {
+			t.Errorf("%s has no mark in its first directory", name)
+		}
+		w.dirs[name] = t.TempDir()
+		_, err := home.Restore(&backup, w.dirs[name])
+		w.check(err)
+		if w.step(name); exists(w.home(name).Dir, "signed") {
+			t.Errorf("%s was restored, and has a mark that says that it never voted", name)
+		}
+	}
+	w := &network{meeting: meet(t, 4), dirs: map[string]string{}}
+	for _, f := range w.founders {
+		w.init(f)
+	}
+	joinFromABackup(w, "v001", func() {
+		w.meeting.hold(nil, nil, nil, nil)
+		for _, f := range w.founders {
+			w.step(f.Card.Name)
+		}
+	})
+	w.propose(Change{Add: w.card("newcomer")})
+	joinFromABackup(w, "newcomer", func() { w.hold(nil, nil, nil, nil); w.step("newcomer") })
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/node/home"
-	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
@@ -26,12 +25,6 @@ func (o *operator) finish() (*home.Home, error) {
 	var settings home.Settings
 	if err := home.ReadPrivate(filepath.Join(o.home.Dir, home.SettingsFile), &settings); err != nil {
 		return nil, err
-	}
-	// The mark comes before the keys. Beside keys, a missing mark must be taken for a lost one.
-	if o.home.Genesis == nil {
-		if err := order.Found(o.home.MarkFile()); err != nil {
-			return nil, err
-		}
 	}
 	if settings.Self = o.number; o.Change != nil {
 		return o.join(settings)

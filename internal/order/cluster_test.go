@@ -47,7 +47,7 @@ func newCluster(t testing.TB, size int) *cluster {
 		public, private, _ := ed25519.GenerateKey(nil)
 		members[i] = Member{Key: public, Addr: freeAddr(t)}
 		cfg := Config{Dir: t.TempDir(), Mark: newMark(t), Network: "test", Genesis: genesis, Members: members, Self: i, Key: private, Pace: 20 * time.Millisecond, Follow: followDecree}
-		if err := Found(cfg.Mark); err != nil {
+		if err := Found(cfg.Mark, public); err != nil {
 			t.Fatal(err)
 		}
 		c.configs, c.disks = append(c.configs, cfg), append(c.disks, vfs.NewCrashableMem())

@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -49,17 +50,22 @@ type mark struct {
 	// be an old one, so the key may have voted until then, after any older recovery.
 	Surveyed time.Time `json:"surveyed,omitzero"`
 
+	// Unused is the key for which [Found] made the mark, until that signs. Another may be put beside it.
+	Unused ed25519.PublicKey `json:"unused,omitempty"`
+
 	Lost bool `json:"lost,omitempty"` // there was no file, so nothing is known
 }
 
-// Found writes the mark of a key that has not voted yet, unless it has one. That
+// Found writes the mark of a key that has just been made, unless there is one. That
 // lets it vote at its first height without first proving that it never has:
 // height 1 for a founder, and the first of its epoch for a newcomer.
-func Found(markFile string) error {
+//
+// Only the key's maker may call it. A key that is read from a disk may be a copy of one that has voted.
+func Found(markFile string, key ed25519.PublicKey) error {
 	if _, err := os.Stat(markFile); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return mark{}.begin(markFile)
+	return mark{Unused: key}.begin(markFile)
 }
 
 // begin saves a mark that is known to be the newest.
@@ -104,7 +110,9 @@ func readMark(cfg Config) (m mark, err error) {
 	end := bytes.LastIndexByte(file, '\n')
 	whole, torn := file[:max(0, end)], file[end+1:]
 	for _, line := range [][]byte{torn, whole[bytes.LastIndexByte(whole, '\n')+1:]} {
-		if m, ok := parseMark(line); ok {
+		if m, ok := parseMark(line); ok && m.Unused != nil && !m.Unused.Equal(cfg.Key.Public()) {
+			return mark{Lost: true}, nil
+		} else if ok {
 			return m, nil
 		}
 	}
@@ -169,7 +177,7 @@ func (m mark) after(at slot, vote *cmtproto.Vote) mark {
 	if at.Height > m.Last.Height {
 		m.Votes, m.Lock = nil, nil
 	}
-	m.Last, m.Lost, m.Surveyed = at, false, time.Time{}
+	m.Last, m.Lost, m.Surveyed, m.Unused = at, false, time.Time{}, nil
 	if vote != nil {
 		m.Votes, m.Time = append(m.Votes[max(0, len(m.Votes)-kept+1):len(m.Votes):len(m.Votes)], encode(vote)), vote.Timestamp
 	}

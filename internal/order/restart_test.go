@@ -103,7 +103,7 @@ func TestAnEmptyDiskCannotReviveAHaltedLog(t *testing.T) {
 	t.Parallel()
 	for name, empty := range map[string]func(*cluster){
 		"wiped":       func(c *cluster) { c.wipe(0) },
-		"as it began": func(c *cluster) { c.wipe(0); _ = Found(c.configs[0].Mark) },
+		"as it began": func(c *cluster) { c.wipe(0); _ = Found(c.configs[0].Mark, c.configs[0].Members[0].Key) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"os"
@@ -202,5 +203,21 @@ func TestNoFlippedBitTakesAMarkBack(t *testing.T) {
 		if m, failed := readMark(s.cfg); errors.Join(err, failed) != nil || !m.Lost && m.sum() != s.mark.sum() {
 			t.Fatalf("with bit %d flipped, the mark is %+v: %v", bit, m, errors.Join(err, failed))
 		}
+	}
+}
+
+// An operator runs init on a new machine, and then restores an older key into that directory.
+func TestTheMarkOfAnUnusedKeyIsNoOtherKeysMark(t *testing.T) {
+	public, unused, _ := ed25519.GenerateKey(nil)
+	_, restored, _ := ed25519.GenerateKey(nil)
+	file := newMark(t)
+	if err := Found(file, public); err != nil {
+		t.Fatal(err)
+	}
+	if m, err := readMark(Config{Mark: file, Key: unused}); err != nil || m.Lost {
+		t.Errorf("its own key has no mark: %v", err)
+	}
+	if m, err := readMark(Config{Mark: file, Key: restored}); err != nil || !m.Lost {
+		t.Errorf("another key is taken never to have voted: %v", err)
 	}
 }

@@ -195,6 +195,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-29](ST-29-liar-excused-beside-a-slow-donor.md): after a recovery, one liar could cost a restored node its vote records and events
 - [ST-30](ST-30-lie-outlasts-its-liar.md): one lie in a roll call kept a rebooted network waiting after the liar had stopped
 - [ST-31](ST-31-replaced-key-votes-in-the-next-epoch.md): a replaced key's vote for an emergency order counted in the next epoch
+- [ST-40](ST-40-backup-from-before-joining.md): a backup from before joining gave a key that had voted a clean mark, and the log forked
 
 ## Keys, changes and recoveries
 
