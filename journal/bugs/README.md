@@ -270,6 +270,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D56](D56-refusals-that-are-not-final.md): a signed write that got 400, 401, 402 or 413 could still be taken
 - [D57](D57-rewound-list.md): a liar's cursor had an SDK list a result twice
 - [D58](D58-a-bearers-earlier-try.md): a bearer's refusal did not hold for its earlier try, and could outlast its cause
+- [D60](D60-refused-contracts-block-a-webhook.md): a receiver that refused 64 contracts' events got no other contract's
 
 ## Found from outside
 

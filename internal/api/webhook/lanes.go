@@ -90,27 +90,29 @@ func (l *lanes) add(ctx context.Context, p *parcel) {
 	}
 }
 
-// run empties one contract's lane. It keeps its turn while it retries, so a
-// receiver that is down hears from few lanes, and seldom.
+// run empties one contract's lane.
 func (l *lanes) run(ctx context.Context, p *parcel) {
 	for p != nil {
-		select {
-		case l.posting <- struct{}{}:
-		case <-ctx.Done():
-			return
-		}
-		taken := l.board.persist(ctx, l.hook, p.event.ID, func() error {
-			if !l.feed.Live(l.hook.App, l.hook.Key) {
-				return errKeyEnded
-			}
-			return l.board.post(ctx, l.hook, p.event)
-		})
-		<-l.posting
+		taken := l.board.persist(ctx, l.hook, p.event.ID, func() error { return l.try(ctx, p) })
 		if !taken {
 			return
 		}
 		p = l.finish(p)
 	}
+}
+
+// try holds a turn for one request only, or the lanes that a receiver refuses would shut out the rest.
+func (l *lanes) try(ctx context.Context, p *parcel) error {
+	select {
+	case l.posting <- struct{}{}:
+		defer func() { <-l.posting }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if !l.feed.Live(l.hook.App, l.hook.Key) {
+		return errKeyEnded
+	}
+	return l.board.post(ctx, l.hook, p.event)
 }
 
 // finish returns the next parcel in the same lane, or nil.

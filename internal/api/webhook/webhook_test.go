@@ -162,6 +162,27 @@ func TestContractsGoSideBySideAndEachInOrder(t *testing.T) {
 	until(func() bool { return b.Status("acme", "books").Through == "400" })
 }
 
+func TestRefusedContractsHoldUpNoOther(t *testing.T) {
+	const contracts = 8 * maxPosting
+	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, history{contracts, contracts})
+	taken := make(chan struct{}, 1)
+	receive(t, b, "books", func(id string, _ *http.Request) int {
+		if id != fmt.Sprint(contracts) {
+			return 404
+		}
+		taken <- struct{}{}
+		return 200
+	})
+	select {
+	case <-taken:
+	case <-time.After(30 * time.Second):
+		t.Fatal("the one contract that the receiver takes was never tried")
+	}
+	if through := b.Status("acme", "books").Through; through != "0" {
+		t.Errorf("the hook has passed refused events, and is at %s", through)
+	}
+}
+
 func TestAReplaySendsEventsAgain(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, three)
 	taken := make(chan string, 10)
