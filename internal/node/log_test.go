@@ -130,6 +130,23 @@ func TestANodeStopsAtAnEpochOtherThanTheOneOnItsFile(t *testing.T) {
 	n.await("the refusal", func() bool { return n.said(1, "may have forged it") > 0 })
 }
 
+func TestANodeWritesADamagedFileOfEpochsAgain(t *testing.T) {
+	n := start(t)
+	document, _ := n.propose()
+	n.begin(document, 0, 1, 2, 3)
+	v := n.Cluster.Nodes[1]
+	path := filepath.Join(v.Home.Dir, "epochs.json")
+	for _, harm := range []func([]byte) []byte{flipMiddle, half} {
+		v.Kill()
+		sound, err := os.ReadFile(path)
+		n.must(err)
+		n.must(os.WriteFile(path, harm(slices.Clone(sound)), 0o600))
+		n.must(v.Start())
+		n.must(v.WaitReady(n.ctx))
+		n.await("the file", func() bool { now, _ := os.ReadFile(path); return bytes.Equal(now, sound) })
+	}
+}
+
 // One validator sends each of the others a proposal for height 0, whose signature is one byte.
 func TestOneFrameFromALiarEndsNoValidator(t *testing.T) {
 	n := start(t)

@@ -102,6 +102,11 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 	}
 	sleep(ctx, time.Duration(damaged-1)*rebuildBackoff)
 	logger := h.Settings.Logger(os.Stderr)
+	if mended, err := h.MendEpochs(); err != nil {
+		return fail(logger, err)
+	} else if mended {
+		logger.Warn("epochs.json is damaged, or of another genesis; it is kept as epochs.json.damaged, and will be written again")
+	}
 	var damagedAt int64
 	if damaged > 0 {
 		damagedAt = time.Now().Unix()

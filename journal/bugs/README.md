@@ -196,6 +196,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-30](ST-30-lie-outlasts-its-liar.md): one lie in a roll call kept a rebooted network waiting after the liar had stopped
 - [ST-31](ST-31-replaced-key-votes-in-the-next-epoch.md): a replaced key's vote for an emergency order counted in the next epoch
 - [ST-40](ST-40-backup-from-before-joining.md): a backup from before joining gave a key that had voted a clean mark, and the log forked
+- [ST-41](ST-41-webhook-after-a-recovery.md): after a recovery that gave up results, a webhook passed over new ones in silence
+- [ST-42](ST-42-damage-outside-the-data.md): a flipped bit outside `data/` made a webhook skip results, or kept a node from starting
 
 ## Keys, changes and recoveries
 

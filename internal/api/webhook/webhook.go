@@ -11,12 +11,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -24,7 +21,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/web"
 )
 
@@ -105,12 +101,8 @@ func Open(file string, cfg Config, logger *slog.Logger) (*Board, error) {
 		Transport: transport, Timeout: receiverLate,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
-	saved, err := os.ReadFile(file)
-	if err == nil {
-		err = json.Unmarshal(saved, &b.hooks)
-	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("read %s: %w", file, err)
+	if b.hooks, err = load(file, logger); err != nil {
+		return nil, err
 	}
 	return b, nil
 }
@@ -275,13 +267,4 @@ func (b *Board) saveCursors() {
 		return
 	}
 	b.moved = false
-}
-
-// save replaces the file whole, or not at all. It holds secrets.
-func save(file string, hooks []*hook) error {
-	content, err := json.Marshal(hooks)
-	if err != nil {
-		return err
-	}
-	return durable.Replace(file, append(content, '\n'), 0o600)
 }

@@ -10,7 +10,9 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
+	"reflect"
 	"strconv"
 	"strings"
 	"sync"
@@ -108,6 +110,36 @@ func TestARetrySurvivesARestartAndHoldsUpNobodyElse(t *testing.T) {
 	}
 	if b.Status("acme", "gone") != nil || b.Status("other", "sound") != nil {
 		t.Error("a hook came back, or is shown to another application")
+	}
+}
+
+func TestNoFlippedBitChangesAHook(t *testing.T) {
+	file, logger := filepath.Join(t.TempDir(), "webhooks.json"), slog.New(slog.DiscardHandler)
+	b, stop := run(t, file, Config{AllowPrivate: true}, three)
+	receive(t, b, "books", func(string, *http.Request) int { return 200 })
+	until(func() bool { return b.Status("acme", "books").Through == "3" })
+	stop()
+	want, _ := Open(file, Config{}, logger)
+	sound, _ := os.ReadFile(file)
+	flip := func(file string, at int) {
+		content := []byte(string(sound))
+		content[at] ^= 2
+		if err := os.WriteFile(file, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for at := range sound {
+		for _, damaged := range []string{file, file + ".copy"} { // Each is mended before the other is hit.
+			flip(damaged, at)
+			if got, err := Open(file, Config{}, logger); err != nil || !reflect.DeepEqual(got.hooks, want.hooks) {
+				t.Fatalf("with byte %d of %s changed, the hook is another: %v", at, damaged, err)
+			}
+		}
+	}
+	flip(file, 20)
+	flip(file+".copy", 20)
+	if _, err := Open(file, Config{}, logger); err == nil {
+		t.Error("both files are damaged, and nobody is told")
 	}
 }
 

@@ -63,7 +63,7 @@ func addTree(archive *tar.Writer, dir, under string, wanted func(name string) bo
 		return err
 	}
 	for _, entry := range entries {
-		if !wanted(entry.Name()) {
+		if entry.Name() == lostAndFound || !wanted(entry.Name()) {
 			continue
 		}
 		from, name := filepath.Join(dir, entry.Name()), path.Join(under, entry.Name())
@@ -153,7 +153,7 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 func (h *Home) checkNoData() error {
 	held, _ := os.ReadDir(h.Data()) // If it cannot be read, it cannot be written.
 	for _, entry := range held {
-		if entry.Name() != restoringDir && entry.Name() != "lost+found" {
+		if entry.Name() != restoringDir && entry.Name() != lostAndFound {
 			return fmt.Errorf("%s is not empty, and may be newer than the backup; move it away first", h.Data())
 		}
 	}

@@ -127,6 +127,18 @@ func TestABackupFailsWhileALinkedDiskIsAway(t *testing.T) {
 	}
 }
 
+// Only root can read those folders. A link that leads nowhere is as unreadable to a test that root runs.
+func TestTheLostAndFoundOfAMountedDiskIsLeftAlone(t *testing.T) {
+	h := directory(t, map[string]string{SettingsFile: "{}", KeysFile: "{}", "shares/1.json": "{}", "data/store/1.sst": "results"})
+	for _, disk := range []string{"", sharesDir, "data/store"} {
+		found := filepath.Join(h.Dir, disk, "lost+found")
+		noError(t, errors.Join(os.Mkdir(found, 0o700), os.Symlink("nowhere", filepath.Join(found, "#12"))))
+	}
+	noError(t, h.Archive(io.Discard, h.Data()))
+	t.Setenv(PassphraseVariable, filepath.Join(directory(t, map[string]string{"words": "open sesame"}).Dir, "words"))
+	noError(t, Encrypt(h.Dir))
+}
+
 func TestARestorePassesNothingOver(t *testing.T) {
 	files := map[string]string{SettingsFile: "{}", KeysFile: "keys", vaultFile: "vault", "shares/1.json": "share", "data/log/1.sst": "blocks"}
 	h := directory(t, files)

@@ -2,11 +2,13 @@ package home
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 )
 
@@ -26,6 +28,28 @@ func (h *Home) readChain(name string) (epoch.Chain, [][]byte, error) {
 		return nil, nil, fmt.Errorf("%s: %w; is this the right genesis?", path, err)
 	}
 	return chain, documents, nil
+}
+
+// MendEpochs cuts a damaged file of epochs back to those that still hold, and reports whether it did.
+// The node writes the rest again, as it does if the file is lost.
+func (h *Home) MendEpochs() (mended bool, _ error) {
+	path := filepath.Join(h.Dir, epochsFile)
+	file, err := readPrivate(path)
+	if _, _, damage := h.Epochs(); damage == nil || err != nil {
+		return false, damage
+	}
+	var documents [][]byte
+	_ = json.Unmarshal(file, &documents) // What it cannot read is lost.
+	sound, last := 0, h.Genesis.Epoch(h.Network)
+	for ; sound < len(documents); sound++ {
+		if last, err = last.Next(documents[sound]); err != nil {
+			break
+		}
+	}
+	if err := durable.Replace(path+".damaged", file, 0o600); err != nil {
+		return false, err
+	}
+	return true, WritePrivate(path, documents[:sound])
 }
 
 // SaveEpochs keeps the documents that the log has taken, for the operator's

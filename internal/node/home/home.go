@@ -8,7 +8,7 @@
 //	changes/        a copy of the folder of each change that it has signed
 //	admission.json  for one who joined later, the epochs up to that which let it in
 //	epochs.json     those that the node has seen begin; it writes them again if they are lost
-//	webhooks.json   those that applications have set here; private
+//	webhooks.json   those that applications have set here; private, and kept twice
 //	signed          how far its key has voted; never restore it from a copy
 //	grounds/        private; the passages behind its votes, until their hearings are over
 //	evidence/       against validators that it has seen sign twice
@@ -51,6 +51,8 @@ const (
 	dataDir      = "data"
 	damagedDir   = "damaged"   // in the data
 	restoringDir = "restoring" // likewise
+	// lostAndFound is in any directory that is a disk of its own, and only root can read it.
+	lostAndFound = "lost+found"
 	// StagingDir is where, in the data, a backup is put together.
 	StagingDir = "staging"
 )

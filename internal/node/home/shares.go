@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -29,7 +30,7 @@ func shareFile(key seal.PublicKey) string {
 // shareFiles are named as within dir.
 func shareFiles(dir string) []string {
 	names, _ := fs.Glob(os.DirFS(dir), sharesDir+"/*") // fails only for a bad pattern
-	return names
+	return slices.DeleteFunc(names, func(name string) bool { return filepath.Base(name) == lostAndFound })
 }
 
 // KeepShare makes a share for an epoch durable. The node may be running.
