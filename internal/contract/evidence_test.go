@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -23,7 +24,9 @@ func TestWeighing(t *testing.T) {
 	}{
 		{"two report, and three are silent", "", "53, 54", 0, closed("53")},
 		{"three unread sites could outvote two", "", "53, 54", 3, wait},
-		{"one could not", "", "53, 54", 1, closed("53")},
+		{"one could not", "", "53, 53", 1, closed("53")},
+		{"but it could say which of two is the middle", "", "53, 54", 1, wait},
+		{"as one does that is too far off to back either", "", "53, 54, 70", 0, closed("54")},
 		{"one site alone", "", "53", 0, nothing},
 		{"one site, and one unread", "", "53", 1, wait},
 		{"nobody, and one unread", "", "", 1, nothing},
@@ -42,7 +45,8 @@ func TestWeighing(t *testing.T) {
 		{"all are over 48", "largest", "50, 60, 72", 0, closed("60")},
 		{"one site cannot raise it", "largest", "20, 5000", 0, closed("20")},
 		{"an unread site could raise it", "largest", "50, 60, 72", 1, wait},
-		{"but only within the tolerance", "largest", "53, 54", 1, closed("53")},
+		{"even if only within the tolerance", "largest", "53, 54", 1, wait},
+		{"but not past two that are equal", "largest", "53, 53", 1, closed("53")},
 		{"a bound and a number", "largest", "more than two days, 53", 0, closed(`{"at_most":53,"over":48}`)},
 		{"the least", "smallest", "50, 60, 72, 80", 0, closed("60")},
 		{"the middle", "median", "50, 60, 72, 80, 900", 0, closed("72")},
@@ -318,5 +322,49 @@ func TestNoEarlyAnswerChangesAnAward(t *testing.T) {
 	try(nil, Answer{}, 0)
 	if wrong > 0 {
 		t.Errorf("%d are wrong", wrong)
+	}
+}
+
+// nearSites returns a question that pays for over 45.1 hours, on a cover that ends at noon on 10 June.
+func nearSites() (*Case, func(hour int, hours float64) Answer) {
+	template := must(Parse(edited("answer: {hours: number, began: time}", "equivalence: {hours: {within: 2}, began: {within: 12h}}",
+		"incident: {began: began, within: 72h}", "award: 'answer.hours > 45.1 ? 900 : 0'")))
+	c := must(Cover{{june(1, 0), june(10, 12), must(template.Bind([]byte("{" + sites + "}")))}}.Ask(nil, june(20, 0)))
+	return c, func(hour int, hours float64) Answer {
+		return c.answer(fmt.Sprintf(`{"hours":%g,"began":%q}`, hours, june(10, hour).Format(time.RFC3339)))
+	}
+}
+
+// Two sites of three have one ruling, though not the same values. The third says anything, and any of them is heard last.
+func TestOneSiteOfThreeDecidesNothingWithinTheTolerance(t *testing.T) {
+	c, report := nearSites()
+	for _, honest := range [][2]Answer{
+		{report(22, 55), report(22, 55)}, {report(22, 54), report(22, 56)}, {report(13, 55), report(22, 55)}, // after the cover
+		{report(11, 46), report(11, 46)}, {report(11, 46), report(11, 47.5)}, {report(2, 46), report(11, 46)}, // due
+		{report(11, 45), report(11, 45)}, {report(11, 45), report(11, 43.5)}, // too short
+	} {
+		due := must(c.Award(honest[0]))
+		for _, hour := range []int{0, 11, 13, 17, 23} {
+			for _, hours := range []float64{20, 44.2, 45.5, 46.5, 55} {
+				for place := range 3 {
+					reports := slices.Insert([]Answer{honest[0], honest[1]}, place, report(hour, hours))
+					for unknown := range 2 {
+						got, _ := c.Weigh(reports[:3-unknown], 2, unknown)
+						if (unknown == 0 || !got.IsZero()) && must(c.Award(got)) != due {
+							t.Fatalf("%s with %d unheard give %s, though %d is due", reports, unknown, got, due)
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+// Only two sites report. One says that it began within the cover, and the other that it did not.
+func TestOneSiteOfTwoDecidesNothingWithinTheTolerance(t *testing.T) {
+	known.Bug(t, "E40")
+	c, report := nearSites()
+	if got, _ := c.Weigh([]Answer{report(11, 55), report(22, 55)}, 2, 0); must(c.Award(got)) > 0 {
+		t.Errorf("%s is paid on one site's word", got)
 	}
 }

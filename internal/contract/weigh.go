@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -47,11 +48,7 @@ func (c *Case) Weigh(reports []Answer, quorum, unknown int) (answer Answer, back
 	default:
 		return Answer{}, nil
 	}
-	backers := make([]Answer, len(backing))
-	for i, voice := range backing {
-		backers[i] = reports[voice]
-	}
-	answer = c.template.combine(reports[centre], backers, quorum, unknown)
+	answer = c.template.combine(reports[centre], pick(reports, backing), pick(reports, voices), quorum, unknown)
 	if answer.Inconclusive() != "" || answer.IsZero() {
 		return answer, nil
 	}
@@ -84,12 +81,16 @@ func (c *Case) bestBacked(reports []Answer, voices []int) (centre int, backing [
 	if len(best) == 0 {
 		return 0, nil
 	}
-	candidates := make([]Answer, len(best))
-	for i, voice := range best {
-		candidates[i] = reports[voice]
-	}
-	centre = best[c.Median(candidates, nil)]
+	centre = best[c.Median(pick(reports, best), nil)]
 	return centre, backers(centre)
+}
+
+func pick(reports []Answer, indexes []int) []Answer {
+	picked := make([]Answer, len(indexes))
+	for i, index := range indexes {
+		picked[i] = reports[index]
+	}
+	return picked
 }
 
 // backs reports whether one site's report bears out another's. "More than two days" bears
@@ -123,12 +124,27 @@ func (r *rule) overlap(a, b interval) bool {
 	return low <= high || within(low, high, r.tolerance(low, high))
 }
 
-// combine returns centre with its numbers made from all the reports that back it.
-func (t *Template) combine(centre Answer, backers []Answer, quorum, unknown int) Answer {
+// combine returns centre with its numbers and times made from all the reports that back it, which are most of the voices.
+//
+// A seat does not see the thresholds or the cover, and either may lie between any two values. So a
+// value is settled only if the unknown sites could not move it at all, even within its tolerance.
+func (t *Template) combine(centre Answer, backers, voices []Answer, quorum, unknown int) Answer {
 	worded := &object{t.result, slices.Clone(centre.body.worded.values)}
 	for i := range t.rules {
 		r := &t.rules[i]
-		if !r.field.takesBounds || worded.get(i) == nil {
+		if worded.get(i) == nil {
+			continue
+		}
+		bounded := slices.ContainsFunc(backers, func(a Answer) bool { return isInterval(a.body.checked.values[i]) })
+		if !bounded && r.applies(&centre.body.checked) && r.combination == byAgreement && (r.kind == toleranceRule || r.kind == predicateRule) {
+			middle, settled := r.middle(i, backers, voices, unknown)
+			if !settled {
+				return Answer{}
+			}
+			worded.values[i] = middle
+			continue
+		}
+		if !r.field.takesBounds {
 			continue
 		}
 		spans := make([]interval, len(backers))
@@ -150,7 +166,32 @@ func (t *Template) combine(centre Answer, backers []Answer, quorum, unknown int)
 	return answer
 }
 
-// isSettled reports whether the unknown sites would leave a number within its tolerance, whatever they said.
+// middle returns the median of field i, or the lower of two, and whether the unknown sites would leave it so.
+// A site that is beyond the tolerance backs nothing, but still says which of those within it is the middle.
+func (r *rule) middle(i int, backers, voices []Answer, unknown int) (_ ref.Val, settled bool) {
+	order := func(a, b Answer) int {
+		x, y := a.body.checked.values[i], b.body.checked.values[i]
+		if r.field.numeric() || r.field.temporal() {
+			return cmp.Compare(spanOf(x).low, spanOf(y).low)
+		}
+		return bytes.Compare(appendJSON(nil, x), appendJSON(nil, y))
+	}
+	rising := slices.Clone(backers)
+	if r.kind == toleranceRule {
+		rising = slices.DeleteFunc(slices.Clone(voices), func(a Answer) bool { return !r.applies(&a.body.checked) })
+	}
+	slices.SortStableFunc(rising, order)
+	highest := (len(rising) + unknown - 1) / 2 // if all the unknown were above
+	if highest < unknown || order(rising[highest-unknown], rising[highest]) != 0 {
+		return nil, false
+	}
+	if isInterval(rising[highest].body.checked.values[i]) { // It begins among the backers' numbers.
+		return r.middle(i, backers, backers, unknown)
+	}
+	return rising[highest].body.worded.values[i], true
+}
+
+// isSettled reports whether the unknown sites would leave a number as it is, whatever they said.
 func (r *rule) isSettled(combined interval, spans []interval, quorum, unknown int) bool {
 	extremes := []float64{r.field.min, r.field.max}
 	if r.combination == byAgreement {
@@ -169,7 +210,7 @@ func (r *rule) isSettled(combined interval, spans []interval, quorum, unknown in
 	}
 	for _, extreme := range extremes {
 		all := append(slices.Repeat([]interval{{low: extreme, high: extreme}}, unknown), spans...)
-		if !r.near(combined, r.combine(all, quorum)) {
+		if n := r.combine(all, quorum); n.first(r.field) != combined.first(r.field) || n.last(r.field) != combined.last(r.field) {
 			return false
 		}
 	}

@@ -164,6 +164,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [E56](E56-a-row-with-no-size.md): a correction in a row whose text has no size was dropped
 - [E57](E57-a-date-with-no-hour.md): a report of the first day was silence if its date had no hour
 - [E58](E58-half-a-correction-paraphrased.md): half a correction was silence if the model paraphrased its quote
+- [E40](E40-one-site-within-the-tolerance.md): one site of three decided a payout, by being off within the tolerance
 
 ## The log and the disk
 

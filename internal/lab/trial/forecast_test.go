@@ -18,8 +18,8 @@ func TestAForecastScalesASeatToANetwork(t *testing.T) {
 	if !near(f.Denial.Money, 5*seat) || f.Payout.Seats < 20 || f.Payout.Seats > 40 || !near(f.Everyone.InputTokens, 400*seat) {
 		t.Errorf("a seat takes %.0f, and the forecast is %+v", seat, f)
 	}
-	// Every validator is drawn on every day, and reads two sites once.
-	if !near(f.Watch.Calls, 30*400*2) {
+	// Every validator is drawn on every day, and reads two sites once. The five in seven that do not round 60.5 hours to 61 need the third.
+	if !near(f.Watch.Calls, 30*400*(2+5.0/7)) {
 		t.Errorf("a watch takes %+v", f.Watch)
 	}
 }
