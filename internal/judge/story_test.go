@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -300,5 +301,15 @@ func TestAnAppealsLastTryDoesNotGoByAnEarlier404(t *testing.T) {
 		if !strings.Contains(s.out.String(), `commits to {"hours":31}`) {
 			t.Errorf("%s is back, and is not read:\n%s", name, s.out.String())
 		}
+	}
+}
+
+// The model finds that the three sites give one cause. Only the first has the word that the award looks for.
+func TestOneSitesChoiceOfWordsDecidesNothing(t *testing.T) {
+	known.Bug(t, "E41")
+	s := newStage(string(must(os.ReadFile("testdata/blame.yaml"))), 16)
+	s.play(t, "sites a=(53 stormy-not-fog) b=(53 storm) c=(53 storms)", "sit h1", "advance 10s")
+	if strings.Contains(s.out.String(), "which pays") {
+		t.Errorf("it would pay on one site's word:\n%s", s.out.String())
 	}
 }

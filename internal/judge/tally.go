@@ -68,3 +68,6 @@ func (all *tally) admit(s *site) bool {
 }
 
 func (all *tally) underWay() int { return all.count[fetching] + all.count[reading] }
+
+// unheard counts the sites that may yet report.
+func (all *tally) unheard() int { return len(all.sites) - len(all.reports) - all.count[silent] }

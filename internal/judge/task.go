@@ -61,8 +61,10 @@ func (j *Judge) newTask(duty kernel.Duty) *task {
 		repeat = t.Called
 	}
 	t.asking = record.Hash("asking", []byte(t.brief.Prompt), record.Number(uint64(t.Stage)), record.Number(uint64(repeat)))
-	if t.Offered != nil {
+	if t.Case.Template().Judged() {
 		t.judgments = make(map[record.Digest]*query)
+	}
+	if t.Offered != nil {
 		t.sites = j.heard.get(t.occasion()) // those that this seat heard on the subject itself, if it did
 	}
 	return t
@@ -139,6 +141,12 @@ func (j *Judge) step(t *task) bool {
 		return true
 	}
 	answer, backing := t.weigh(&all)
+	if backing != nil && t.Offered == nil && t.Case.Template().TextMatters() {
+		var judging bool
+		if answer, backing, judging = j.chooseText(t, answer, &all, backing); judging {
+			return false
+		}
+	}
 	reported := !answer.IsZero() && answer.Inconclusive() == ""
 	switch {
 	case reported && t.Offered != nil:
@@ -170,7 +178,7 @@ func (j *Judge) step(t *task) bool {
 
 // weigh returns the answer that the sites give, unless those that have not been heard could change it.
 func (t *task) weigh(all *tally) (_ contract.Answer, backing []int) {
-	heard, unheard := len(all.reports), len(all.sites)-len(all.reports)-all.count[silent]
+	heard, unheard := len(all.reports), all.unheard()
 	if heard < all.quorum && heard+unheard >= all.quorum {
 		return contract.Answer{}, nil // This is most of the time, and costs the contract nothing.
 	}

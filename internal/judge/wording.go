@@ -1,6 +1,9 @@
 package judge
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -58,8 +61,51 @@ type occasion struct {
 
 func (t *task) occasion() occasion { return occasion{t.Draw.Number, t.Repeat} }
 
+// chooseText gives an answer the text of a site that a quorum bear out, and more than say otherwise. It is for text that the contract
+// reads, since a count goes by the rulings on the seats' own texts. Like [task.weigh], it gives no answer while the unheard could matter.
+func (j *Judge) chooseText(t *task, answer contract.Answer, all *tally, backing []int) (_ contract.Answer, bearers []int, judging bool) {
+	sameWords := make([]int, len(all.reports))
+	for _, i := range backing {
+		for _, other := range backing {
+			if t.Case.SameWords(all.reports[i].answer, all.reports[other].answer) {
+				sameWords[i]++
+			}
+		}
+	}
+	needed, otherwise := max(all.quorum, (len(all.reports)+all.unheard())/2+1), contract.SourcesConflict
+	if all.unheard() > 0 {
+		otherwise = contract.Answer{}
+	}
+	for _, author := range slices.SortedStableFunc(slices.Values(backing), func(a, b int) int { return cmp.Compare(sameWords[b], sameWords[a]) }) {
+		text, _ := t.Case.Template().WithTextOf(answer, all.reports[author].answer)
+		var count [unavailable + 1]int
+		bearers = nil
+		for _, i := range backing {
+			if sameWords[author] >= needed && !t.Case.SameWords(text, all.reports[i].answer) {
+				continue
+			}
+			judgments := slices.DeleteFunc(t.Case.Judgments(text, all.reports[i].answer), func(j contract.Judgment) bool { return j.Criteria })
+			v := j.compare(t, judgments, all.reports[i].page)
+			count[v.state]++
+			all.trouble = max(all.trouble, v.trouble)
+			if v.state == reports {
+				bearers = append(bearers, i)
+			}
+		}
+		switch lacking := needed - count[reports]; {
+		case lacking <= 0:
+			return text, bearers, false
+		case lacking <= count[reading]:
+			return contract.Answer{}, nil, true
+		case lacking <= count[reading]+count[unavailable]:
+			otherwise = contract.Answer{}
+		}
+	}
+	return otherwise, nil, false
+}
+
 // voteOnWordings accepts each offered text that a quorum of the seat's own
-// sites bears out. Its own answer has the words of one site, which may be the one that lies.
+// sites bears out. Its own answer may have the words of one site, which may be the one that lies.
 func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	var accepted byte
 	var open, short, blocked bool         // a text waits for a judgment, for another site, or for one that is unavailable
@@ -67,7 +113,7 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	for i, offered := range t.Offered {
 		var count [unavailable + 1]int
 		for _, report := range all.reports {
-			v := j.compare(t, offered, report)
+			v := j.compare(t, t.Case.Judgments(offered, report.answer), report.page)
 			count[v.state]++
 			trouble, backed = max(trouble, v.trouble), backed || v.state == reports
 		}
@@ -99,12 +145,12 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	return false
 }
 
-// compare finds whether a site reports an offered text, or is silent on it. A
+// compare finds by some judgments whether a page reports a text, or is silent on it. A
 // no is asked again. Each page has its own calls, so that one wrong yes cannot make a quorum.
-func (j *Judge) compare(t *task, offered contract.Answer, report voice) voice {
+func (j *Judge) compare(t *task, judgments []contract.Judgment, p *page) voice {
 	result := voice{state: reports}
-	for _, judgment := range t.Case.Judgments(offered, report.answer) {
-		q := t.judging(judgment, report.page)
+	for _, judgment := range judgments {
+		q := t.judging(judgment, p)
 		c := j.nth(q, 0)
 		j.calls.await(t, c)
 		if c.phase == done && !c.reply.Yes {
