@@ -45,6 +45,9 @@ func (c *Case) Behind(a Answer, worth int64) (args [][]byte, work time.Duration)
 	return args, time.Duration(len(near)) * max(t.rulingWork(a), ordinaryRuling)
 }
 
+// Spans reports whether the sources give the greatest of several incidents, and a question can be narrowed to a span of time.
+func (t *Template) Spans() bool { return t.span != nil }
+
 // SpanArgs returns the args that narrow a question to a span of time, if there are any. Their length is the same for every span.
 func (t *Template) SpanArgs(from, before time.Time) []byte {
 	if t.span == nil {

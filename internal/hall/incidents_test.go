@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -456,5 +457,58 @@ func TestABeginningThatIsCorrectedAcrossAnAmendmentGetsItsOwnLimit(t *testing.T)
 	l.must("payer", record.Appeal, id.String(), "")
 	if q := l.await(id, time.Minute); q == nil || q.Paid != 100 {
 		t.Errorf("it is %s", ledgerTell(q))
+	}
+}
+
+// A shock of 7.1 on day 1 is claimed on day 7. The feed has changed by the payer's appeal.
+func TestAnAppealDoesNotTakeALaterShockForACorrection(t *testing.T) {
+	t.Parallel()
+	elsewhere := func(at time.Duration) any {
+		shock := feedShock(at, 3).(map[string]any)
+		shock["geometry"] = map[string]any{"coordinates": []any{90.0, 0.0}}
+		return shock
+	}
+	main, aftershock, afterAsking := feedShock(ledgerDay, 7.1), feedShock(6*ledgerDay, 3), 7*ledgerDay+5*time.Second
+	for name, c := range map[string]struct {
+		feed []any
+		paid int64
+	}{
+		"it has rolled off, and an aftershock remains":    {[]any{aftershock, elsewhere(2 * ledgerDay)}, 50000},
+		"it has rolled off, and another has come since":   {[]any{feedShock(afterAsking, 3)}, 50000},
+		"a stronger one has come since":                   {[]any{main, feedShock(afterAsking, 7.4)}, 50000},
+		"it is corrected, behind one that has come since": {[]any{feedShock(ledgerDay, 5), feedShock(afterAsking+8*ledgerDay, 7.4)}, 0},
+		"it is corrected to less than its aftershock":     {[]any{feedShock(ledgerDay, 2), aftershock}, 0},
+		"it is withdrawn from a feed that reaches back":   {[]any{aftershock, elsewhere(time.Hour)}, 0},
+		"it is redated to after the cover":                {[]any{feedShock(5*ledgerDay, 7.1)}, 0},
+	} {
+		l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.AppealWindow = time.Minute })
+		l.publishExample("earthquake_cover")
+		l.create("earthquake_cover", "p", `{"feed":"http://agency.example/week.json","east":20,"tiers":[{"magnitude":7,"payout":50000}]}`, `"cover":{"until":`+insuredAt(3*ledgerDay)+`}`)
+		l.skipTo(7 * ledgerDay)
+		l.feed(main, aftershock)
+		id := l.must("claimant", record.Ask, "p", "{}")
+		l.run(10 * time.Second)
+		l.feed(c.feed...)
+		l.must("payer", record.Appeal, id.String(), "")
+		if q := l.await(id, 5*time.Minute); q.Status != certificate.Final || q.Paid != c.paid {
+			t.Errorf("%s: %s, want %d", name, ledgerTell(q), c.paid)
+		}
+	}
+}
+
+// The sites' pages on the latest closure have gone on to the next, which began before the claim.
+func TestAnAppealDoesNotTakeALaterClosureForACorrection(t *testing.T) {
+	known.Bug(t, "H50")
+	l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.AppealWindow = time.Minute })
+	l.publishExample("port_closure")
+	l.create("port_closure", "p", fmt.Sprintf(`{"sites":%s,"place":"kessa","threshold_hours":48,"payout":5000,"cover":9000}`, insuredSites))
+	l.skipTo(10 * ledgerDay)
+	l.allAnswer(`{"closed":true,"hours":55,"began":` + insuredAt(ledgerDay) + `}`)
+	id := l.must("claimant", record.Ask, "p", "{}")
+	l.run(10 * time.Second)
+	l.allAnswer(`{"closed":true,"hours":3,"began":` + insuredAt(9*ledgerDay) + `}`)
+	l.must("payer", record.Appeal, id.String(), "")
+	if q := l.await(id, 5*time.Minute); q.Paid != 5000 {
+		t.Errorf("another closure overturned it: %s", ledgerTell(q))
 	}
 }

@@ -184,7 +184,7 @@ func (t *task) openData(p *page) voice {
 	case p.fetch.shed:
 		return unreadable
 	case p.chore == nil:
-		p.chore = newChore(p.fetch, func(got *source.Page) { p.mapped, _ = t.Case.Map(p.source, got.Values) })
+		p.chore = newChore(p.fetch, func(got *source.Page) { p.mapped, _ = t.Case.MapAgain(p.source, got.Values, t.Report) })
 		return voice{state: fetching}
 	case p.mapped.IsZero():
 		return unreadable

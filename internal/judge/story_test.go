@@ -313,3 +313,31 @@ func TestOneSitesChoiceOfWordsDecidesNothing(t *testing.T) {
 		t.Errorf("it would pay on one site's word:\n%s", s.out.String())
 	}
 }
+
+// The closure under appeal was on the 10th. The feed now begins with another, of the 15th.
+func TestASeatFindsNothingOnAFeedThatTheReportHasRolledOff(t *testing.T) {
+	s := newStage(`
+name: spans
+args: {place: slug, from: {type: time, default: "1970-01-01T00:00:00Z"}, before: {type: time, default: "9999-01-01T00:00:00Z"}}
+sources:
+  - data: '"http://a.example/" + args.place'
+    select: $[*]
+    row: {hours: number, began: time}
+    where: args.from <= row.began && row.began < args.before
+    answer: {hours: "rows[0].hours", began: "rows[0].began"}
+quorum: authority
+answer: {hours: number, began: time}
+equivalence: {hours: {within: 2}, began: {within: 1h}}
+incident: {began: began, within: 72h, from: from, before: before}
+award: 'answer.hours > 48.0 ? 1000 : 0'`, 16)
+	day := func(n int) string { return epoch.AddDate(0, 0, n-epoch.Day()).Format(time.RFC3339) }
+	feed := pageOf("a", "")
+	feed.Values = []any{map[string]any{"hours": 3.0, "began": day(15)}}
+	s.pages["a"] = feed
+	s.play(t, "sit h1 appeal")
+	m := s.matters[1]
+	m.Report = must(m.Case.Template().ParseAnswer(fmt.Appendf(nil, `{"hours":53,"began":%q}`, day(10))))
+	if s.play(t, "advance 2s"); !strings.Contains(s.out.String(), "nothing_reported") {
+		t.Errorf("it takes the later closure for a correction:\n%s", s.out.String())
+	}
+}

@@ -141,9 +141,10 @@ type Matter struct {
 	// An appeal waits for any link that is down until LinksDue, and after that only for those that honest seats have relied on.
 	LinksDue   certificate.Clock
 	Relied     []string
-	Read       record.Sources // the named pages that earlier hearings may have found to exist
-	SurelyRead record.Sources // and those that they did
-	TooEarly   bool           // the answer under appeal is that, so it pays nothing and denies nothing
+	Read       record.Sources  // the named pages that earlier hearings may have found to exist
+	SurelyRead record.Sources  // and those that they did
+	TooEarly   bool            // the answer under appeal is that, so it pays nothing and denies nothing
+	Report     contract.Answer // under appeal, if it is one for [contract.Case.MapAgain]. No model sees it.
 
 	Asker  *certificate.Question // without its rounds and appeals
 	Draw   certificate.Draw
@@ -157,6 +158,9 @@ func (h *Hearing) describe(asked *contract.Case) *Matter {
 		Hearing: r.ID, Case: asked.WithLinks(o.Cited), Subject: o.Subject, Called: r.Called.Clock, Appeal: h.Appeal(), Stage: o.Stage,
 		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: o.Relied,
 		Read: o.Read, SurelyRead: o.SurelyRead, TooEarly: o.TooEarly,
+	}
+	if len(o.Report) > 0 {
+		m.Report, _ = asked.Template().ParseResult(o.Report) // it was accepted
 	}
 	for _, seat := range r.Offered {
 		answer, _ := asked.Template().Unpack(o.Parent.Vote(seat)) // it was admitted

@@ -55,6 +55,7 @@ type origin struct {
 	SurelyRead record.Sources
 	LinksDue   certificate.Clock
 	TooEarly   bool
+	Report     []byte // the answer under appeal, if finding nothing would uphold it
 	Subject    contract.Subject
 	Stage      int                  // which appeal, or 0
 	Parent     *certificate.Hearing // whose texts it weighs, if it is on wordings

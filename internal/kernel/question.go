@@ -65,7 +65,7 @@ func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int, hea
 // comes from the latest hearing on the subject, if that is recent enough. The asker has no choice.
 func (k *Kernel) hear(q *Question) {
 	r := &q.is.Record
-	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read, SurelyRead: q.is.SurelyRead, TooEarly: q.wasTooEarly(), Stage: r.Stage()}
+	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read, SurelyRead: q.is.SurelyRead, TooEarly: q.wasTooEarly(), Report: q.sureReport(), Stage: r.Stage()}
 	subject, err := q.asked.WithLinks(o.Cited).Subject()
 	if err != nil {
 		k.fail(q, err)
@@ -88,6 +88,15 @@ func (k *Kernel) hear(q *Question) {
 func (q *Question) wasTooEarly() bool {
 	outcome := q.is.Record.Outcome()
 	return outcome != nil && string(outcome.Answer) == string(contract.TooEarly.JSON())
+}
+
+// sureReport returns the answer which stands, if it is a report that a sure count has seen, and its seats need it to read a feed.
+func (q *Question) sureReport() []byte {
+	t, outcome := q.asked.Template(), q.is.Record.Outcome()
+	if outcome == nil || !q.is.Record.Sure || !t.Spans() || !q.asked.Reports(outcome.Taken(q.asked)) {
+		return nil
+	}
+	return outcome.Answer
 }
 
 func (q *Question) asker() *certificate.Question {
@@ -219,7 +228,7 @@ func (k *Kernel) weighWordings(q *Question, r *certificate.Round, of contract.Su
 	if h := k.shared[subject]; h != nil {
 		return h
 	}
-	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Relied: q.is.Record.Relied(), Read: q.is.Read, SurelyRead: q.is.SurelyRead, LinksDue: q.LinksDue(), TooEarly: q.wasTooEarly(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
+	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Relied: q.is.Record.Relied(), Read: q.is.Read, SurelyRead: q.is.SurelyRead, LinksDue: q.LinksDue(), TooEarly: q.wasTooEarly(), Report: q.sureReport(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
 	return k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
 }
 

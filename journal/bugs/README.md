@@ -38,6 +38,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H42](H42-a-needless-doubt.md): liars left a doubt that nothing called for, and valid claims ended undetermined
 - [H43](H43-sifting-past-the-ration.md): one application could stall the log with counts that sift
 - [H44](H44-censors-at-a-windows-end.md): liars who propose the last blocks of a window keep an appeal out
+- [H50](H50-a-later-incident-overturns.md): an appeal overturned a true payout with a different incident
 
 ## Payments and prices
 
