@@ -1,6 +1,10 @@
 package accounts
 
-import "github.com/tallyhall/tallyhall/internal/record"
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
 
 // A party's statements and reasons are never on the log: a few validators keep
 // them. An erasure tells those validators to forget, and stays on the shelf for
@@ -19,6 +23,25 @@ func (b *Books) ErasedAt(contract string, id record.QuestionID, author string) (
 		}
 	}
 	return unix
+}
+
+// Reason returns the hash of an appeal's reason, and when that was filed, or nil. The vote record
+// has them too, but each node keeps those for as long as it likes, and every keeper must judge a text alike.
+func (b *Books) Reason(contract string, id record.QuestionID, author string, appeal record.Digest) (hash []byte, unix int64) {
+	if value := b.host.Shelf.Get(reasonKey(contract, id, author, appeal)); value != nil {
+		unix, hash = cutTime(value)
+	}
+	return slices.Clone(hash), unix
+}
+
+func (b *Books) noteReason(contract string, a *Appeal) {
+	if len(a.Text) > 0 {
+		b.host.Shelf.Put(reasonKey(contract, a.Question, a.App, a.Request), append(appendTime(nil, b.Now.Unix), a.Text...))
+	}
+}
+
+func reasonKey(contract string, id record.QuestionID, author string, appeal record.Digest) []byte {
+	return reasonSection.key(contract, id.String(), author, string(appeal[:]))
 }
 
 // considerErase lets a contract's owner erase every text on a question, and any other party its own.

@@ -377,6 +377,7 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 	}
 	file := func() {
 		b.host.Shelf.Put(name, v.digest[:])
+		b.noteReason(c.ID, appeal)
 		hear()
 	}
 	a := v.account

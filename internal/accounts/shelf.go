@@ -25,6 +25,7 @@ const (
 	outcomeSection  section = 'o' // contract, revision, order: an [outcome]
 	rerunSection    section = 'p' // contract, the first revision of a period: a [rerun]
 	refusedSection  section = 'n' // application, public key and a request's digest: a [refused]
+	reasonSection   section = 'q' // contract, question, author, an appeal's digest: when it was filed, and its reason's hash
 	requestSection  section = 'r' // application, idempotency key: the digest of a request that was taken
 	revokedSection  section = 'v' // application, public key: one that was revoked
 	sweepSection    section = 's' // application, idempotency key: a [Sweep]

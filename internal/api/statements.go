@@ -283,27 +283,39 @@ func (r rules) Erased(e *keeper.Entry) (erased, sure bool) {
 
 func (r rules) Orphaned(e *keeper.Entry) bool {
 	f := r.fateOf(e)
-	return f.filed.IsZero() && !f.mayCome && !f.forgotten
+	return f.filed.IsZero() && !f.mayCome
 }
 
 func (r rules) Filed(e *keeper.Entry) (bool, error) {
-	seen, err := r.look(e.Question, true)
-	if err != nil {
-		return false, err
-	} else if seen.stage == unsealed {
+	seen, err := r.look(e.Question, false)
+	hash, filed := r.filing(e, &seen.question)
+	switch {
+	case !filed.IsZero():
+		return hash == hex.EncodeToString(e.Text.Hash()) && e.Text.Check() == nil, nil
+	case seen.stage == unsealed:
 		return false, errors.New("its question is being sealed")
 	}
-	filed := slices.ContainsFunc(written(seen), func(text client.Statement) bool {
-		return text.Request == e.Request.String() && text.App == e.Author && text.Hash == hex.EncodeToString(e.Text.Hash())
+	return false, err
+}
+
+// filing returns the hash that the log has for an entry's request, and since when, or a zero time.
+// It reads no vote record, which this node may lack while others still show the text.
+func (r rules) filing(e *keeper.Entry, q *client.Question) (hash string, filed time.Time) {
+	if q.StatementHash != "" && q.Request == e.Request.String() && q.App == e.Author && q.Contract == e.Contract {
+		return q.StatementHash, q.AskedAt
+	}
+	r.backend.Read(func(h *hall.Hall) {
+		if reason, unix := h.Books().Reason(e.Contract, e.Question, e.Author, e.Request); reason != nil {
+			hash, filed = hex.EncodeToString(reason), time.UnixMilli(unix)
+		}
 	})
-	return filed && seen.question.Contract == e.Contract && e.Text.Check() == nil, nil
+	return hash, filed
 }
 
 // A fate is what has become of a text's request.
 type fate struct {
-	filed     time.Time // zero if this node does not find it on the log
-	mayCome   bool      // it may yet find it
-	forgotten bool      // the question's record is gone, which alone would tell of an appeal
+	filed   time.Time // zero if this node does not find it on the log
+	mayCome bool      // it may yet find it
 }
 
 func (r rules) fateOf(e *keeper.Entry) fate {
@@ -311,17 +323,15 @@ func (r rules) fateOf(e *keeper.Entry) fate {
 	r.backend.Read(func(h *hall.Hall) {
 		void = e.Until <= h.Now().Unix || h.Books().Spent(e.Author, e.Signer, e.Request, e.Until)
 	})
-	seen, err := r.look(e.Question, true)
-	for _, text := range written(seen) {
-		if text.Request == e.Request.String() {
-			return fate{filed: text.FiledAt}
-		}
-	}
+	seen, err := r.look(e.Question, false)
+	_, filed := r.filing(e, &seen.question)
 	switch {
+	case !filed.IsZero():
+		return fate{filed: filed}
 	case err != nil || seen.stage == unsealed:
 		return fate{mayCome: true}
 	case seen.stage == sealed:
-		return fate{forgotten: seen.record == nil}
+		return fate{}
 	}
 	keyTaken := seen.stage == open && e.Kind == record.Ask
 	return fate{mayCome: !void && !keyTaken}

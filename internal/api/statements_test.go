@@ -19,6 +19,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -202,5 +203,111 @@ func TestAnotherKeysRefusalDestroysNoReason(t *testing.T) {
 	}
 	if texts, err := c.Statements(t.Context(), id); err != nil || texts[0].Text != words {
 		t.Errorf("the keeper confirmed the reason and the log took the appeal, and the reason is %+v (%v)", texts, err)
+	}
+}
+
+// reasonAfterAnErasure has node 1 keep the reason of an appeal that followed an erasure. It returns the question, and the erasure's height.
+func (n *network) reasonAfterAnErasure(words string) (id string, erasure int) {
+	id = n.ask("k")
+	n.runUntil(id, certificate.Accepted)
+	c := n.client()
+	check(n.t, c.SetKeepers(n.t.Context(), 1))
+	check(n.t, c.Erase(n.t.Context(), "kessa", id))
+	n.set(0, func(*node) { erasure = len(n.log) })
+	_, err := c.From(1).Appeal(n.t.Context(), id, "a", words)
+	check(n.t, err)
+	return id, erasure
+}
+
+// A replayer is a node that has been restarted, and has got only so far with its log.
+type replayer struct {
+	*node
+	early *hall.Hall
+}
+
+func (n *network) replayTo(height int) *replayer {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	books := accounts.Host{Signed: func(*record.Request, ed25519.PublicKey) bool { return true }}
+	early, err := hall.New(n.epoch.Hall, hall.Host{Host: books, Archive: archive{new(node)}, Serves: func(record.Validator) bool { return true }})
+	check(n.t, err)
+	for _, block := range n.log[:height] {
+		early.Apply(block)
+	}
+	return &replayer{node: n.nodes[0], early: early}
+}
+
+func (r *replayer) Health() api.Health { return api.Health{} }
+
+func (r *replayer) Read(read func(*hall.Hall)) {
+	r.node.Read(func(*hall.Hall) { read(r.early) })
+}
+
+// A copy from a repair has no signature to say that its request may still come.
+func TestAReplayedErasureDestroysNoLaterReason(t *testing.T) {
+	const words = "It was 31 hours."
+	n, quiet := newNetwork(t), slog.New(slog.DiscardHandler)
+	id, erasure := n.reasonAfterAnErasure(words)
+	question, _ := record.ParseQuestionID(id)
+	check(t, n.client().SetKeepers(t.Context(), 0))
+	n.awaitText(words, true)
+	repaired, err := os.ReadFile(filepath.Join(n.nodes[0].dir, "texts"))
+	check(t, err)
+	restart := func(t *testing.T) (dir string, rules keeper.Rules) {
+		dir = t.TempDir()
+		check(t, os.WriteFile(filepath.Join(dir, "texts"), repaired, 0o600))
+		return dir, api.Rules(n.config.Network, n.replayTo(erasure))
+	}
+	has := func(dir string) bool {
+		kept, _ := os.ReadFile(filepath.Join(dir, "texts"))
+		return bytes.Contains(kept, []byte(words))
+	}
+
+	t.Run("at a keeper", func(t *testing.T) {
+		dir, rules := restart(t)
+		k := keeper.New(0, dir, rules, nil, quiet)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		k.OnErasure(question)
+		if k.Run(ctx); !has(dir) {
+			t.Error("nobody erased the reason, and its keeper has destroyed it")
+		}
+	})
+	t.Run("at one that has left", func(t *testing.T) {
+		dir, rules := restart(t)
+		heirs := t.TempDir()
+		heir := keeper.New(1, heirs, api.Rules(n.config.Network, n.nodes[1]), nil, quiet)
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		running.Go(func() { heir.Run(t.Context()) })
+		dial := func(ctx context.Context, _ record.Validator) (keeper.Link, error) {
+			there, back := make(chan []byte), make(chan []byte)
+			go heir.Inherit(ctx, pipe{ctx, there, back})
+			return pipe{ctx, back, there}, nil
+		}
+		roster := func(string) keeper.Roster { return keeper.Roster{Named: 1, Order: []record.Validator{1}} }
+		if check(t, keeper.Bequeath(t.Context(), dir, rules, roster, dial, quiet)); !has(heirs) {
+			t.Error("nobody erased the reason, and it was not handed on")
+		}
+	})
+}
+
+// Operators differ in how long they keep votes, and a newcomer has none of the others' cold files.
+func TestAReasonIsKeptWithoutItsVoteRecord(t *testing.T) {
+	const words = "It was 31 hours."
+	for name, forgetful := range map[string]int{"by a new keeper": 0, "by the old one": 1} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			id, _ := n.reasonAfterAnErasure(words)
+			question, _ := record.ParseQuestionID(id)
+			n.runUntil(id, certificate.Final)
+			n.set(forgetful, func(at *node) { at.ended[at.find(question)].Encoded = nil })
+			n.nodes[1].config.Keeper.OnErasure(question) // as its hourly review would
+			check(t, n.client().SetKeepers(t.Context(), 0))
+			n.awaitText(words, true)
+
+			check(t, n.client().Erase(t.Context(), "kessa", id))
+			n.awaitText(words, false)
+		})
 	}
 }

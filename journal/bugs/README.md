@@ -276,6 +276,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D57](D57-rewound-list.md): a liar's cursor had an SDK list a result twice
 - [D58](D58-a-bearers-earlier-try.md): a bearer's refusal did not hold for its earlier try, and could outlast its cause
 - [D60](D60-refused-contracts-block-a-webhook.md): a receiver that refused 64 contracts' events got no other contract's
+- [D61](D61-replayed-erasure.md): a restart replayed an erasure, and the keepers destroyed a later reason
+- [D62](D62-reasons-without-votes.md): a keeper that lacked the votes on a question dropped its reasons
 
 ## Found from outside
 

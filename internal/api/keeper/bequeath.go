@@ -31,7 +31,7 @@ func Bequeath(ctx context.Context, dir string, rules Rules, heirs func(owner str
 		after = page[len(page)-1].slot
 		byOwner := map[string][]Entry{}
 		for _, h := range page {
-			if h.Entry != nil && !k.erased(h.Entry) {
+			if h.Entry != nil && !k.erasedAfterFiling(h.Entry) { // It cannot sync any more.
 				owner := rules.Owner(h.Contract)
 				byOwner[owner] = append(byOwner[owner], *h.Entry)
 			}

@@ -126,7 +126,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		var err error
 		select {
 		case id := <-k.erasing:
-			err = k.safe.destroy(ctx, id[:], k.erased)
+			err = k.erase(ctx, id)
 		case <-again.C:
 			for id := range k.doubts.Range {
 				k.doubts.Delete(id)
@@ -147,7 +147,32 @@ func (k *Keeper) Run(ctx context.Context) {
 	}
 }
 
-// erased reports whether an entry is surely erased. If that is in doubt, it will be looked at again.
+// erase destroys a question's erased texts. That a request is not on the log counts only after a sync:
+// a node that replays its log has texts on its disk whose requests it has yet to meet again.
+func (k *Keeper) erase(ctx context.Context, id record.QuestionID) error {
+	var unfiled bool
+	err := k.safe.destroy(ctx, id[:], func(e *Entry) bool {
+		if k.erasedAfterFiling(e) {
+			return true
+		}
+		unfiled = k.erased(e) || unfiled
+		return false
+	})
+	if err != nil || !unfiled {
+		return err
+	} else if err := k.rules.Sync(ctx); err != nil {
+		return err
+	}
+	return k.safe.destroy(ctx, id[:], k.erased)
+}
+
+// erasedAfterFiling reports whether the log has an entry's request, and then its erasure. No later block can change that.
+func (k *Keeper) erasedAfterFiling(e *Entry) bool {
+	filed, _ := k.rules.Filed(e)
+	return filed && k.erased(e)
+}
+
+// erased reports whether an entry is surely erased, if this node has synced since it took it. If that is in doubt, it will be looked at again.
 func (k *Keeper) erased(e *Entry) bool {
 	erased, sure := k.rules.Erased(e)
 	if !sure {
