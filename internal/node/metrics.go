@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -94,7 +95,7 @@ func newMetrics(n *node) *metrics {
 	gauge("halted", "1 once this validator has stopped on purpose; it then has no other metric.", func() float64 { return 0 })
 	gauge("rebuilding", "1 while this validator is replacing damaged data from its peers.", func() float64 { return oneIf(n.rebuilding.Load()) })
 	gauge("damaged_at_seconds", "When this process began to replace damaged data, in Unix time; 0 if it has not.", func() float64 { return float64(n.damagedAt) })
-	gauge("unrepaired_keepers", "Validators that may lack statements which this one has, and which they should keep.", func() float64 { return float64(n.keeper.Unrepaired()) })
+	gauge("unrepaired_keepers", "Validators that may lack statements which this one has, and which they should keep.", func() float64 { return float64(n.keeper.Unrepaired(context.Background())) })
 	gauge("overloaded", "1 while this validator refuses new questions.", func() float64 { return oneIf(backend{n}.Health().Overloaded) })
 	gauge("model_backlog_seconds", "How long new work would queue for the model.", func() float64 { return n.desk.Backlog().Seconds() })
 	total("log_bytes_total", "Bytes of entries on the log, since the genesis.", n.replica.LogBytes)

@@ -23,6 +23,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -89,6 +90,8 @@ type Keeper struct {
 	repairs sync.Map // by validator
 	erasing chan record.QuestionID
 	overdue chan struct{} // more was erased than erasing holds
+
+	reviewed atomic.Bool // owners is complete
 }
 
 // New returns a keeper whose texts are in dir. It opens nothing until it must.
@@ -137,6 +140,9 @@ func (k *Keeper) Run(ctx context.Context) {
 		case <-next.C:
 			next.Reset(reviewEvery)
 			err = k.review(ctx)
+			if err == nil {
+				k.reviewed.Store(true)
+			}
 		case <-ctx.Done():
 			return
 		}

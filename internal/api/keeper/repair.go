@@ -19,6 +19,7 @@ const (
 	repairGap   = 25 * time.Millisecond // on average, between one node's passes, however many keepers it repairs
 	repairRest  = 10                    // times as long as a pass took, so that a keeper who feigns losses wastes little
 	maxOffered  = 400                   // labels in one message
+	countLimit  = time.Second           // for a keeper to show that it is still repaired, while somebody waits for the count
 )
 
 // A label names a text, and tells nothing that is not on the log.
@@ -35,8 +36,8 @@ type label struct {
 // what it had, nor whom to ask.
 type repair struct {
 	*Keeper
-	to     record.Validator
-	behind atomic.Bool
+	to    record.Validator
+	whole atomic.Pointer[basis] // that of the last pass, if it left the keeper lacking nothing
 
 	basis basis
 	upTo  int64 // while the basis holds, it has all that it should of the file before this offset
@@ -49,14 +50,45 @@ type basis struct {
 	since        time.Time
 }
 
+// holds reports whether nothing has changed since.
+func (was basis) holds(now basis) bool {
+	return was.ours == now.ours && was.theirs == now.theirs && slices.Equal(was.owners, now.owners)
+}
+
 // Unrepaired returns how many validators may lack texts that this one has and they should keep.
-func (k *Keeper) Unrepaired() (n int) {
-	for _, r := range k.repairs.Range {
-		if r.(*repair).behind.Load() {
-			n++
-		}
+// Operators wipe disks on the strength of a 0, so it asks each whether it has lost any since its repair.
+func (k *Keeper) Unrepaired(ctx context.Context) int {
+	if !k.reviewed.Load() && k.safe.exists() {
+		return 1 // or more: it has yet to see whose texts it has
 	}
-	return n
+	ctx, cancel := context.WithTimeout(ctx, countLimit)
+	defer cancel()
+	var n atomic.Int64
+	var asking sync.WaitGroup
+	for v, owners := range k.ownersByKeeper() {
+		asking.Go(func() {
+			if r, begun := k.repairs.Load(v); !begun || !r.(*repair).stillWhole(ctx, owners) {
+				n.Add(1)
+			}
+		})
+	}
+	asking.Wait()
+	return int(n.Load())
+}
+
+func (r *repair) stillWhole(ctx context.Context, owners []string) bool {
+	was := r.whole.Load()
+	if was == nil {
+		return false
+	}
+	now, err := r.greet(ctx, owners)
+	return err == nil && was.holds(now)
+}
+
+// greet returns the basis as it is now.
+func (r *repair) greet(ctx context.Context, owners []string) (basis, error) {
+	greeting, err := r.send(ctx, message{})
+	return basis{r.safe.generation.Load(), greeting.Generation, owners, time.Now()}, err
 }
 
 // repairOthers starts a repair for each keeper of this safe's texts. They run
@@ -70,7 +102,6 @@ func (k *Keeper) repairOthers(ctx context.Context) {
 		}
 		for v := range k.ownersByKeeper() {
 			r := &repair{Keeper: k, to: v}
-			r.behind.Store(true)
 			if _, begun := k.repairs.LoadOrStore(v, r); !begun {
 				running.Go(func() { r.run(ctx) })
 			}
@@ -102,7 +133,11 @@ func (r *repair) run(ctx context.Context) {
 			return
 		}
 		worked, err := r.pass(ctx, owners)
-		r.behind.Store(err != nil)
+		if err == nil {
+			r.whole.Store(new(r.basis))
+		} else {
+			r.whole.Store(nil)
+		}
 		if err != nil && ctx.Err() == nil {
 			r.logger.Debug("a keeper's statements will be compared again", "validator", r.to, "error", err)
 		}
@@ -115,14 +150,13 @@ func (r *repair) run(ctx context.Context) {
 // pass offers what is new since the last one, or everything if the basis has
 // changed. It returns how long it spent on this validator's own disk.
 func (r *repair) pass(ctx context.Context, owners []string) (worked time.Duration, err error) {
-	greeting, err := r.send(ctx, message{})
+	now, err := r.greet(ctx, owners)
 	if err != nil {
 		return 0, err
 	}
-	now := basis{r.safe.generation.Load(), greeting.Generation, owners, time.Now()}
-	if was := r.basis; was.ours != now.ours || was.theirs != now.theirs || !slices.Equal(was.owners, owners) || time.Since(was.since) > reviewEvery {
+	if !r.basis.holds(now) || time.Since(r.basis.since) > reviewEvery {
 		r.basis, r.upTo = now, 0
-		r.behind.Store(true)
+		r.whole.Store(nil)
 	}
 	next, err := r.safe.indexed()
 	if err != nil || next == r.upTo {

@@ -192,3 +192,38 @@ func TestABusyHeirGetsFurtherWithEachTry(t *testing.T) {
 		}
 	}
 }
+
+// An operator wipes the next machine as soon as the count is 0.
+func TestNoKeeperIsCountedAsRepairedBeforeItIs(t *testing.T) {
+	t.Parallel()
+	_, text := letter(0)
+	n := newNetwork(t)
+	n.name(0, 3)
+	n.give(0, 0, 1)
+	gate := func(after string, holder, keeper int) {
+		for n.keepers[holder].Unrepaired(t.Context()) > 0 {
+			time.Sleep(time.Millisecond)
+		}
+		if !slices.Contains(n.holders(text.Words), keeper) {
+			t.Errorf("after %s the count is 0, and validator %d lacks the text", after, keeper)
+		}
+		n.awaitTexts(keeper, 0, 1)
+	}
+	wipe := func(v int) {
+		n.stops[v]()
+		n.must(os.RemoveAll(filepath.Dir(n.file(v))))
+		n.start(v)
+	}
+	gate("the first text", 0, 3)
+	gate("a repair", 0, 3)
+	wipe(3)
+	gate("a wipe", 0, 3)
+
+	n.stops[0]()
+	wipe(3)
+	n.start(0)
+	gate("the holder's restart", 0, 3)
+
+	n.name(0, 3, 4)
+	gate("a change of keepers", 0, 4)
+}
