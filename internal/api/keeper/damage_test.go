@@ -1,9 +1,11 @@
 package keeper
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -39,5 +41,37 @@ func TestADamagedIndexIsMadeAgain(t *testing.T) {
 	}
 	if found, err := count(); err != nil || found != entries {
 		t.Errorf("the next time it found %d of %d: %v", found, entries, err)
+	}
+}
+
+// Pebble tries a failed flush again for ever, as on a full disk.
+func TestASafeClosesThoughItsIndexCannotBeWritten(t *testing.T) {
+	for name, entries := range map[string]int{"one entry": 1, "more than the index holds in memory": 100_000} {
+		s := &safe{dir: t.TempDir()}
+		kept := &Entry{Question: record.QuestionID{1}}
+		if err := errors.Join(s.put(kept), os.RemoveAll(filepath.Join(s.dir, "index"))); err != nil {
+			t.Fatal(err)
+		}
+		closed := make(chan struct{})
+		go func() {
+			defer close(closed)
+			_ = s.use(func() error {
+				for i := 1; i < entries; i++ {
+					_ = s.addToIndex(slotOf(kept, int64(i), 1))
+				}
+				return nil
+			})
+			s.close()
+		}()
+		select {
+		case <-closed:
+		case <-time.After(time.Minute):
+			t.Fatalf("%s: the node cannot stop", name)
+		}
+		again := &safe{dir: s.dir}
+		if has, err := again.has(kept.label()); !has {
+			t.Errorf("%s: what was confirmed is gone: %v", name, err)
+		}
+		again.close()
 	}
 }

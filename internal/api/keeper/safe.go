@@ -23,6 +23,7 @@ import (
 const (
 	headerSize = 8 // an entry's length, and its checksum
 	maxEntry   = record.MaxText + 1<<10
+	neverStall = 1 << 20 // unwritten tables of the index, which the file's own syncs keep far fewer
 )
 
 // indexedKey holds how much of the file the index covers. Every other key is longer.
@@ -40,6 +41,7 @@ type safe struct {
 	life  sync.RWMutex // held to use the file and the index, and alone to open or close them
 	file  *os.File
 	index *pebble.DB
+	stuck chan struct{} // receives when the index has failed to write, as on a full disk
 	shut  bool
 
 	damaged atomic.Bool // the index has proved so, and is to be made again
@@ -122,7 +124,19 @@ func (s *safe) open() (err error) {
 
 func (s *safe) openIndex() error {
 	options := &pebble.Options{DisableWAL: true, CacheSize: 2 << 20, MemTableSize: 2 << 20, Logger: quiet{}}
-	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { s.damaged.Store(true) }}
+	// Pebble tries a failed flush again for ever, so nothing may wait for one: neither a writer, nor close.
+	options.MemTableStopWritesThreshold, options.L0StopWritesThreshold = neverStall, neverStall
+	stuck := make(chan struct{}, 1)
+	s.stuck = stuck
+	options.EventListener = &pebble.EventListener{
+		DataCorruption: func(pebble.DataCorruptionInfo) { s.damaged.Store(true) },
+		BackgroundError: func(error) {
+			select {
+			case stuck <- struct{}{}:
+			default:
+			}
+		},
+	}
 	index, err := pebble.Open(filepath.Join(s.dir, "index"), options)
 	if err != nil {
 		return err
@@ -366,7 +380,13 @@ func (s *safe) close() {
 	s.life.Lock()
 	defer s.life.Unlock()
 	if s.index != nil {
-		_ = errors.Join(s.index.Flush(), s.index.Close(), s.file.Close())
+		if flushed, err := s.index.AsyncFlush(); err == nil {
+			select {
+			case <-flushed:
+			case <-s.stuck:
+			}
+		}
+		_ = errors.Join(s.index.Close(), s.file.Close())
 	}
 	s.index, s.shut = nil, true
 }
