@@ -44,7 +44,7 @@ type Tally struct {
 	Hopeless bool
 	// Stands says that it is open only for the sake of the missing, and passes if they never come.
 	Stands bool
-	// Unsettles says that it has passed, and would put "the sources conflict" in the place of a report.
+	// Unsettles says that it has passed as "the sources conflict", for a first answer or in the place of a report. A watch's check is made again anyway.
 	// Sites conflict while they take up a correction, so it alone may be read again though it has passed.
 	Unsettles bool
 	// Sifting is the work that it took beyond the question's price. It depends on the votes alone.
@@ -262,7 +262,10 @@ func (k *Counter) Tally() Tally {
 }
 
 func (k *Counter) unsettles(c Count) bool {
-	return c.Verdict == Passed && k.appealed != nil && k.voteOf(c.Leader).answer == contract.SourcesConflict && k.asCase.Reports(k.appealed.answer)
+	if c.Verdict != Passed || k.q.Limits.Check || k.voteOf(c.Leader).answer != contract.SourcesConflict {
+		return false
+	}
+	return k.appealed == nil || k.asCase.Reports(k.appealed.answer)
 }
 
 // Sifts reports whether the count would take more siftings than are free. It makes only the first of those.

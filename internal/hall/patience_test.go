@@ -787,6 +787,40 @@ func TestAConflictThatLastsOverturnsAReportInTime(t *testing.T) {
 	}
 }
 
+func TestAFirstAnswerOutwaitsSitesThatConflictForAMoment(t *testing.T) {
+	t.Parallel()
+	for _, liar := range []conduct{{answer: "conflict"}, {answer: "withhold"}, {answer: "no-pages"}} {
+		c := newCrowd(t, 16, noBench)
+		c.divide(liar, conduct{answer: "conflict"})
+		id := c.ask("over-48", "gale")
+		c.run(55 * time.Second)
+		c.divide(liar, reads(60))
+		if q := c.end(id); !paid(q) {
+			t.Errorf("when liars say %s, it is %s", liar.answer, tellOf(q))
+		}
+	}
+}
+
+// Questions keep joining the hearings on one subject. None is read again for another's sake.
+func TestQuestionsThatShareALastingConflictEachEndInTime(t *testing.T) {
+	t.Parallel()
+	for _, validators := range []int{4, 16, 100} {
+		c := newCrowd(t, validators)
+		c.agreeOn("conflict")
+		for range 150 {
+			c.ask("over-48", "gale")
+			c.run(700 * time.Millisecond)
+		}
+		c.finish()
+		for _, id := range c.asked {
+			q := c.ended[id]
+			if took := q.Accepted.Clock - q.Asked.Clock; !strings.Contains(tellOf(q), "sources_conflict") || took < time.Minute || took > 75*time.Second || len(q.Rounds) > 5 {
+				t.Errorf("among %d, after %d readings and %v it is %s", validators, len(q.Rounds), took, tellOf(q))
+			}
+		}
+	}
+}
+
 // The two true sites take up a correction five minutes apart.
 func TestAnAppealOutwaitsSitesThatConflictForMinutes(t *testing.T) {
 	known.Bug(t, "V34")

@@ -240,11 +240,11 @@ func (q *Question) Unheard(seat int, after certificate.Clock) (n int) {
 	return n
 }
 
-// Unsettled returns when those earlier readings of the present appeal ended whose counts passed as "the sources conflict".
+// Unsettled returns when those earlier readings of the present stage ended whose counts passed as "the sources conflict".
 func (q *Question) Unsettled() (at []certificate.Clock) {
 	rounds := q.is.Record.Rounds
 	for _, r := range rounds[len(rounds)-q.Repeats():] {
-		if r.Appeal == 0 || r.Count.Bar == 0 {
+		if r.Count.Bar == 0 {
 			continue
 		}
 		all := q.sample(r.Hearing, len(r.Hearing.Seats))

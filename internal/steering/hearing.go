@@ -187,7 +187,7 @@ func (s *Steering) decide(h *kernel.Hearing, p *plan) {
 			continue
 		}
 		t := q.Tally()
-		again = again || t.Verdict == certificate.Split && s.deservesAnother(h, p, q) || t.Unsettles && s.outwaitsConflict(q)
+		again = again || t.Verdict == certificate.Split && s.deservesAnother(h, p, q)
 		decided, p.Passed = decided || t.Verdict != certificate.Open, p.Passed || t.Verdict == certificate.Passed
 		if t.Sure && !h.OnWordings() && s.settings.RecallPayouts > 0 {
 			s.is.Paid[h.Subject().Pages] = payout{Vote: h.Vote(t.Leader), At: s.now.Clock}
@@ -197,6 +197,7 @@ func (s *Steering) decide(h *kernel.Hearing, p *plan) {
 		s.k.Repeat(h)
 	}
 	if decided {
+		s.k.Outwait(h, s.outwaitsConflict)
 		s.k.Decide(h)
 	}
 }
@@ -216,7 +217,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		p.Alarm = s.now.Clock + 1
 		return
 	}
-	if rest := max(s.rest(h, waiting), s.restFromConflict(h, waiting[0])); rest > 0 {
+	if rest := max(s.rest(h, waiting), s.restFromConflict(h, waiting)); rest > 0 {
 		s.k.Park(h, s.now.Clock+rest, record.Slow)
 		return
 	}

@@ -125,7 +125,7 @@ func (s *Steering) conflictsForGood(q *kernel.Question) bool {
 	return len(t.Conflicts) >= lastingConflicts && s.now.Age(t.Conflicts[0]) > longestCorrection && !t.Moving()
 }
 
-// outwaitsConflict reports whether an appeal should read again before a conflict of the sites overturns a report.
+// outwaitsConflict reports whether a question should be read again before a conflict of the sites is taken for its answer.
 func (s *Steering) outwaitsConflict(q *kernel.Question) bool {
 	since := s.now.Clock
 	if unsettled := q.Unsettled(); len(unsettled) > 0 {
@@ -140,17 +140,20 @@ func (s *Steering) lastLook(q *kernel.Question, since Clock) Clock {
 }
 
 // restFromConflict returns how long the next of those readings should wait. The first comes early, since most such conflicts are short.
-func (s *Steering) restFromConflict(h *kernel.Hearing, q *kernel.Question) Clock {
+func (s *Steering) restFromConflict(h *kernel.Hearing, waiting []*kernel.Question) Clock {
 	if h.Seats() > 0 || h.OnWordings() {
 		return 0
 	}
-	unsettled := q.Unsettled()
-	if len(unsettled) == 0 || unsettled[len(unsettled)-1] != h.Called().Clock {
-		return 0
-	}
-	due := s.lastLook(q, unsettled[0])
-	if len(unsettled) == 1 {
-		due = min(due, unsettled[0]+longestCorrection/3)
+	due := never
+	for _, q := range waiting {
+		unsettled := q.Unsettled()
+		if len(unsettled) == 0 || unsettled[len(unsettled)-1] != h.Called().Clock {
+			return 0
+		}
+		due = min(due, s.lastLook(q, unsettled[0]))
+		if len(unsettled) == 1 {
+			due = min(due, unsettled[0]+longestCorrection/3)
+		}
 	}
 	return due - s.now.Clock
 }
