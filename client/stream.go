@@ -52,7 +52,8 @@ func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Event, erro
 			yield(Event{}, errors.New("a stream of an application's results needs its key or a token"))
 			return
 		}
-		c.follow(ctx, strconv.FormatUint(after, 10), nil, query, check, yield)
+		f := follower{Client: c, after: strconv.FormatUint(after, 10), query: query, check: check}
+		f.follow(ctx, nil, yield)
 	}
 }
 
@@ -97,7 +98,8 @@ func (c *Client) Events(ctx context.Context, after string, types ...EventType) i
 			last = max(last, e.Seq)
 			return nil
 		}
-		c.follow(ctx, start, earlier, url.Values{"types": {strings.Join(names, ",")}}, check, func(e Event, err error) bool {
+		f := follower{Client: c, after: start, scanned: map[int]string{}, query: url.Values{"types": {strings.Join(names, ",")}}, check: check}
+		f.follow(ctx, earlier, func(e Event, err error) bool {
 			if err == nil && len(types) > 0 && !slices.Contains(types, e.Type) {
 				return true
 			}
@@ -148,12 +150,18 @@ type follower struct {
 	firsts  map[int][]string // each node's first few of those, which no junk from the others can crowd out
 	query   url.Values
 	check   func(e *Event, previous uint64) error
+
+	// scanned is how far past after each node says that it has looked, which may be more than it can
+	// in one turn. Only that node is told, so a liar blinds no other. It is nil for a stream, which
+	// takes no node's word, and whose results the nodes find by an index.
+	scanned map[int]string
 }
 
 // follow begins earlier, if it may, when the nodes find after invalid. A liar may have chosen
 // that for "now", in a block or at a result that a recovery gave up.
-func (c *Client) follow(ctx context.Context, after string, earlier func(refused string) string, query url.Values, check func(*Event, uint64) error, yield func(Event, error) bool) {
-	f := follower{c, after, witnesses{}, map[int][]string{}, query, check}
+func (f *follower) follow(ctx context.Context, earlier func(refused string) string, yield func(Event, error) bool) {
+	c, after := f.Client, f.after
+	f.notices, f.firsts = witnesses{}, map[int][]string{}
 	nodes, refused := tour{doubts: c.doubts, first: c.first}, witnesses{}
 	var last error
 	for hasty := 0; ctx.Err() == nil; hasty++ {
@@ -169,7 +177,9 @@ func (c *Client) follow(ctx context.Context, after string, earlier func(refused 
 			return
 		}
 		refusers := 0
-		if problem, ok := errors.AsType[*Problem](x.Err); ok && isRefusal(problem) {
+		if x.Status == http.StatusUnprocessableEntity && f.scanned[x.Node] != "" {
+			delete(f.scanned, x.Node) // A recovery may have given up that place, and none of the reader's.
+		} else if problem, ok := errors.AsType[*Problem](x.Err); ok && isRefusal(problem) {
 			refusers = refused.addRefusal(problem, x.Node)
 		} else if x.Status == http.StatusOK {
 			refused.retract(x.Node) // but no other's refusal, or liars could hide it by serving nothing
@@ -208,7 +218,14 @@ func (f *follower) visit(ctx context.Context, node int, take func(e Event, isNew
 	}
 	lines := bufio.NewScanner(response.Body)
 	lines.Buffer(nil, maxEvent)
-	for notices := 0; lines.Scan(); {
+	for notices, bare := 0, ""; lines.Scan(); {
+		if len(lines.Bytes()) == 0 && f.scanned != nil && eventID.MatchString(bare) {
+			f.scanned[node] = bare
+		}
+		bare = ""
+		if id, ok := bytes.CutPrefix(lines.Bytes(), []byte("id: ")); ok {
+			bare = string(id) // unless an event's data follows
+		}
 		data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data:")) // An event is always one line.
 		if !ok {
 			continue
@@ -249,6 +266,7 @@ func (f *follower) advance(e *Event, node int) (isNew bool) {
 		f.after = e.ID
 		delete(f.notices, name)
 		clear(f.firsts)
+		clear(f.scanned)
 	} else if len(f.firsts[node]) < maxNotices/2/len(f.cfg.Nodes) {
 		f.firsts[node] = append(f.firsts[node], name)
 	}
@@ -256,7 +274,7 @@ func (f *follower) advance(e *Event, node int) (isNew bool) {
 }
 
 func (f *follower) open(ctx context.Context, node int) (*http.Response, error) {
-	f.query.Set("after", f.after)
+	f.query.Set("after", cmp.Or(f.scanned[node], f.after))
 	target := "/v1/events?" + f.query.Encode()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.cfg.Nodes[node]+target, nil)
 	if err == nil {

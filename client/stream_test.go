@@ -16,6 +16,7 @@ import (
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -197,6 +198,63 @@ func TestOneNodeCannotBlindEventsAtTheOthers(t *testing.T) {
 			}
 		}
 		t.Error("after one event from a liar, visits to other nodes brought no result")
+	})
+}
+
+// The reader's next event lies five turns' scanning away. Node 0 says at once that it has looked far past it,
+// and nodes 1 and 2 have looked into what a recovery gave up.
+func TestEventsCrossAGapThatTakesManyTurnsToScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		node := func(w http.ResponseWriter, r *http.Request) {
+			switch after, _ := strconv.Atoi(r.FormValue("after")); {
+			case r.URL.Host == "0":
+				fmt.Fprint(w, "id: 999999\n\n")
+			case after == 77:
+				w.WriteHeader(http.StatusUnprocessableEntity)
+				return
+			case r.URL.Host != "3":
+				fmt.Fprint(w, "id: 77\n\n")
+			case after < 5:
+				fmt.Fprintf(w, "id: %d\n\nid: 99\n", after+1) // and the turn ends within an event
+			case after == 5:
+				data, _ := json.Marshal(n.result("acme", 9, 0))
+				fmt.Fprintf(w, "id: 9\ndata: %s\n\n", data)
+			}
+			<-r.Context().Done()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		for e, err := range n.clientInMemory(time.Second, node, node, node, node).Events(ctx, "0") {
+			if err != nil || e.Seq != 9 {
+				t.Errorf("it gave result %d, and %v", e.Seq, err)
+			}
+			break
+		}
+	})
+}
+
+// Any one of these honest nodes would reach the event in its second turn.
+func TestEventsCrossAGapAsSoonAmongManyNodes(t *testing.T) {
+	known.Bug(t, "D65")
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		node := func(w http.ResponseWriter, r *http.Request) {
+			if r.FormValue("after") == "0" {
+				fmt.Fprint(w, "id: 1\n\n")
+				<-r.Context().Done()
+				return
+			}
+			streams(n.entry(1), n.entry(2))(w, r)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for _, err := range n.clientInMemory(3*time.Second, slices.Repeat([]http.HandlerFunc{node}, 100)...).Events(ctx, "0") {
+			if err != nil {
+				t.Error(err)
+			}
+			break
+		}
 	})
 }
 

@@ -41,6 +41,10 @@ type Backend interface {
 	// vote records only if asked to.
 	History(after uint64, limit int, records bool) ([]Ended, error)
 
+	// QuietUntil returns the last of the sealed results that follow seq before any on
+	// an owner's contracts, or else seq. It takes no longer if there are many.
+	QuietUntil(owner string, seq uint64) (uint64, error)
+
 	// Notices visits the notices of one block after another, for as long as visit
 	// returns true. A block's place is the Seq of the last result before it,
 	// and its height. It begins with the first whose place is not before the given one,

@@ -183,5 +183,12 @@ func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilte
 		return next, unreadable("query.after", err)
 	}
 	next.events = slices.DeleteFunc(next.events, func(e client.Event) bool { return !filter.passes(&e) || !who.sees(&e.Question) })
+	// An SDK's stream resumes only from a proved result, so the next must come within one turn, however
+	// many of others' lie between. Nobody else may jump so, since that would show where the owner's are.
+	if next.more && !filter.wantsNotices() && who.app != "" && filter.Owner == who.app {
+		if next.through.seq, err = s.backend.QuietUntil(who.app, next.through.seq); err != nil {
+			return next, unsure(err)
+		}
+	}
 	return next, nil
 }

@@ -412,6 +412,18 @@ func (n *node) History(after uint64, limit int, _ bool) (page []api.Ended, _ err
 	return page, nil
 }
 
+func (n *node) QuietUntil(owner string, seq uint64) (uint64, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, e := range n.ended {
+		if e.Seq > seq && e.question.Owner == owner {
+			break
+		}
+		seq = max(seq, e.Seq)
+	}
+	return seq, nil
+}
+
 func (n *node) WatchHistory() (<-chan struct{}, func()) { return n.Watch(record.QuestionID{}) }
 
 func (n *node) Before(_ string, seq uint64, visit func(uint64, *record.Result) bool) error {

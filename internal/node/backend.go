@@ -69,6 +69,10 @@ func (b backend) Before(owner string, seq uint64, visit func(uint64, *record.Res
 	return b.replica.Before(owner, seq, visit)
 }
 
+func (b backend) QuietUntil(owner string, seq uint64) (uint64, error) {
+	return b.replica.QuietUntil(owner, seq)
+}
+
 func (b backend) Notices(ended, height uint64, visit func(ended, height uint64, notices []record.Notice) bool) error {
 	return b.replica.Notices(ended, height, visit)
 }

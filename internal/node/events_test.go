@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,9 +16,13 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/config"
 	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/lab/dev"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // A validator is off while a claim is accepted, and comes back with its disk intact, after the log has been pruned.
@@ -53,6 +58,52 @@ func TestEventsAreNotSkippedInSilenceAfterASnapshot(t *testing.T) {
 	_, want := accepted(0)
 	if status, got := accepted(1); status == http.StatusOK && !slices.Equal(got, want) {
 		t.Errorf("validator 1 answers 200 with the acceptances of %v, and validator 0 with those of %v; both windows are open", got, want)
+	}
+}
+
+// An SDK's stream begins each turn at its last result, so a node must not have to read all that lie between two.
+func TestAQuietOwnersResultsAreFoundWithoutReadingTheOthers(t *testing.T) {
+	n := start(t)
+	public, key, _ := ed25519.GenerateKey(nil)
+	n.must(n.Client.Enrol(n.ctx, client.Application{Name: "quiet", Key: public, Allowance: 10}))
+	busyToken := n.Info.Token
+	n.Info.Token = record.Token("quiet", key)
+	quiet := n.through(n.Cluster.Nodes[0])
+	busy, err := n.Client.Contract(n.ctx, dev.Contract)
+	n.must(err)
+	n.must(quiet.Create(n.ctx, "port_closure", client.Policy{ID: "mine", Params: busy.Params, Cover: client.Cover{From: world.Dawn}}))
+	var want []string
+	for _, key := range []string{"first", "second"} {
+		n.ask(130) // over a page
+		n.agree(0)
+		q, err := quiet.Ask(n.ctx, "mine", key, json.RawMessage("{}"))
+		n.must(err)
+		_, err = quiet.GetAt(n.ctx, 0, q.ID, client.UntilFinal, time.Minute)
+		n.must(err)
+		want = append(want, q.ID)
+	}
+	read := func(owner string) (ids, places []string) {
+		for page := (api.EventList{More: true}); page.More; places = append(places, page.Next) {
+			target := "/v1/events/page?types=question.final&owner=" + owner + "&after=" + page.Next
+			page = api.EventList{}
+			if status := n.fetchWithAppToken(0, target, &page); status != http.StatusOK {
+				t.Fatalf("%s: %d", target, status)
+			}
+			for _, e := range page.Events {
+				ids = append(ids, e.Question.ID)
+			}
+		}
+		return ids, places
+	}
+	if got, places := read("quiet"); !slices.Equal(got, want) || !slices.Equal(places, []string{"130", "261", "262"}) {
+		t.Errorf("its results are %v, and the pages that ended at %v had %v", want, places, got)
+	}
+	n.Info.Token = busyToken
+	if got, _ := read(n.Info.App); len(got) != len(n.asked) {
+		t.Errorf("the busy owner got %d of its %d results", len(got), len(n.asked))
+	}
+	if _, places := read("quiet"); slices.Contains(places, "130") {
+		t.Errorf("the pages show another application where a private result is: %v", places)
 	}
 }
 

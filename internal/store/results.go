@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -108,6 +109,17 @@ func (s *Store) OfOwner(owner string, seq uint64, visit func(seq uint64) bool) e
 		}
 		return nil
 	})
+}
+
+// NextOfOwner returns the first sequence number above seq of a result on one owner's contracts, or 0.
+func (s *Store) NextOfOwner(owner string, seq uint64) (next uint64, err error) {
+	err = s.iterate(&pebble.IterOptions{LowerBound: append(ownerKey(owner, seq), 0), UpperBound: append(ownerKey(owner, math.MaxUint64), 0, 0)}, func(it *pebble.Iterator) error {
+		if it.First() {
+			next = binary.BigEndian.Uint64(it.Key()[len(it.Key())-8:])
+		}
+		return nil
+	})
+	return next, err
 }
 
 // OnContract visits a contract's results whose [record.Result.Rank] is above

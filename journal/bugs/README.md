@@ -280,6 +280,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D62](D62-reasons-without-votes.md): a keeper that lacked the votes on a question dropped its reasons
 - [D63](D63-repaired-too-early.md): `tallyhall_unrepaired_keepers` was 0 before a repair had begun
 - [D64](D64-keeper-hangs-on-a-full-disk.md): a keeper whose disk was full hung, where it should stop
+- [D65](D65-a-quiet-stream-stalls.md): beside a busy application, a quiet one's stream never gave another result
 
 ## Found from outside
 

@@ -70,6 +70,26 @@ func (r *Replica) Before(owner string, seq uint64, visit func(seq uint64, result
 	return cmp.Or(scanErr, err, r.store.Err())
 }
 
+// QuietUntil returns the last of the sealed results that follow seq before any on an owner's contracts, or else seq.
+func (r *Replica) QuietUntil(owner string, seq uint64) (uint64, error) {
+	sealed, err := r.stored().LastSealed() // First, so that the index knows of every result that is passed.
+	if err != nil {
+		return 0, err
+	}
+	next, err := r.stored().NextOfOwner(owner, seq)
+	if err != nil {
+		return 0, err
+	}
+	until := seq
+	err = r.store.Before(cmp.Or(next, math.MaxUint64), func(result store.Result) bool {
+		if result.Location.Height <= sealed {
+			until = max(seq, result.Location.Seq)
+		}
+		return result.Location.Height > sealed
+	})
+	return until, err
+}
+
 // Notices visits the notices of each block from a place on, in order. It leaves out a
 // block until another is known to follow, since a recovery could give it up before then.
 func (r *Replica) Notices(ended, height uint64, visit func(ended, height uint64, notices []record.Notice) bool) error {

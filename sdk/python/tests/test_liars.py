@@ -158,6 +158,25 @@ def test_one_node_cannot_throttle_a_stream() -> None:
     assert ids(client(in_turn(httpx.Response(200, content=drip()), honest), patience=0.1).events())[-1] == "9"
 
 
+def test_events_cross_a_gap_that_takes_many_turns_to_scan() -> None:
+    """Node 0 says that it has looked far past the event, and nodes 1 and 2 have looked into what a recovery gave up."""
+    visits = count()
+
+    def node(request: httpx.Request) -> httpx.Response:
+        after = int(request.url.params["after"])
+        if next(visits) > 24:
+            pytest.fail("the client gets nowhere")
+        if after == 77:
+            return httpx.Response(422, json={"code": "invalid"})
+        if request.url.host != "n3":
+            return httpx.Response(200, text=f"id: {999999 if request.url.host == 'n0' else 77}\n\n")
+        if after == 2:
+            return httpx.Response(200, text=f"id: 9\ndata: {json.dumps({'question': FINAL})}\n\n")
+        return httpx.Response(200, text=f"id: {after + 1}\n\nid: 99\n")
+
+    assert next(client(node, 4).events()).id == "9"
+
+
 def test_a_node_is_not_asked_whose_webhooks_it_has() -> None:
     with pytest.raises(ValueError, match="number of the validator"):
         client(lambda request: httpx.Response(200, json={"validator": 1})).remove_webhook("http://n0", "books")

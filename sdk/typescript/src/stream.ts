@@ -48,7 +48,7 @@ export async function* events(session: Session, options: EventOptions): AsyncGen
   };
   // Results are fetched even if they are not wanted, since they move the cursor at once.
   const fetched: Event["type"][] = types.length > 0 ? [...types, "question.final", "question.undetermined"] : [];
-  for await (const event of follow(session, { ...options, after, types: fetched }, check, earlier)) {
+  for await (const event of follow(session, { ...options, after, types: fetched, scans: true }, check, earlier)) {
     if (types.length > 0 && !types.includes(event.type)) continue;
     yield untold ? { ...event, missed_after: untold } : event;
     untold = undefined;
@@ -61,6 +61,8 @@ class Cursor {
   #notices: Witnesses;
   /** Each node's first few of those, which no junk from the others can crowd out. */
   readonly #firsts = new Map<string, string[]>();
+  /** How far past `after` each node says that it has looked, which only that node is told. */
+  readonly scanned = new Map<string, string>();
 
   constructor(
     public after: string,
@@ -82,6 +84,7 @@ class Cursor {
     if (enough(this.#notices.report(hasEnded(question) ? undefined : name, node))) {
       this.after = id;
       this.#notices.forget(name);
+      this.scanned.clear();
       this.#firsts.clear();
     } else if (firsts.length < maxNotices / 2 / this.among) {
       firsts.push(name);
@@ -112,10 +115,13 @@ function placeOf(id: string): number[] {
 /**
  * Follows events from one node after another. If check throws, the node is left. It begins earlier, if it may, when the
  * nodes find its start invalid. A liar may have chosen that for "now", in a block or at a result that a recovery gave up.
+ *
+ * With scans, each node goes on from where it says that it had looked, since the next event may be more than a turn away.
+ * A stream takes no node's word, and the nodes find its results by an index.
  */
 export async function* follow(
   { nodes, verifier, signer }: Session,
-  options: EventOptions,
+  options: EventOptions & { scans?: boolean },
   check: (event: Event) => void,
   earlier?: (refused: string) => string,
 ): AsyncGenerator<Event> {
@@ -129,13 +135,18 @@ export async function* follow(
     // Nothing makes a turn longer, since a node that withholds results can let them out one by one.
     const visit = within(options.signal, 3 * nodes.patience);
     try {
-      const target = `/v1/events?${new URLSearchParams({ after: cursor.after, types: types.join(), contract, owner })}`;
+      const after = cursor.scanned.get(node) ?? cursor.after;
+      const target = `/v1/events?${new URLSearchParams({ after, types: types.join(), contract, owner })}`;
       const headers = signer?.call("GET", target);
       const response = await nodes.fetch(node + target, { headers, redirect: "error", signal: visit.signal });
       if (!response.ok) throw new RefusedError(problemIn(await readBounded(response), response));
       witnesses.retract(node);
       let notices = 0;
-      for await (const { data } of messagesIn(response)) {
+      for await (const { id = "", data } of messagesIn(response)) {
+        if (!data) {
+          if (options.scans && eventId.test(id)) cursor.scanned.set(node, id);
+          continue;
+        }
         const event = verifier.event(JSON.parse(data));
         check(event);
         failures = 0;
@@ -144,7 +155,9 @@ export async function* follow(
       }
     } catch (error) {
       if (error instanceof ForkError) throw await nodes.raiseAlarm(error);
-      if (
+      if (error instanceof RefusedError && error.problem.status === 422 && cursor.scanned.has(node)) {
+        cursor.scanned.delete(node); // A recovery may have given up that place, and none of the reader's.
+      } else if (
         error instanceof RefusedError &&
         error.problem.status !== 429 &&
         enough(witnesses.refusal(error.problem, node))
@@ -162,14 +175,20 @@ export async function* follow(
   }
 }
 
+/** Yields an id that stands alone too, with no data. The parser passes over those. */
 async function* messagesIn(response: Response): AsyncGenerator<EventSourceMessage> {
   const messages: EventSourceMessage[] = [];
   const parser = createParser({ onEvent: (message) => messages.push(message) });
-  let unparsed = 0;
+  let unparsed = "";
   for await (const piece of pieces(response)) {
-    parser.feed(piece);
-    unparsed = messages.length > 0 ? 0 : unparsed + piece.length;
-    if (unparsed > maxEvent) throw new Error("an event is too long");
-    yield* messages.splice(0);
+    for (const line of piece.split(/(?<=\n)/)) {
+      parser.feed(line);
+      unparsed += line;
+      const id = unparsed.length < 64 ? /^\s*id: (\S+)\r?\n\r?\n$/.exec(unparsed)?.[1] : undefined;
+      if (id) messages.push({ id, data: "" });
+      if (messages.length > 0) unparsed = "";
+      if (unparsed.length > maxEvent) throw new Error("an event is too long");
+      yield* messages.splice(0);
+    }
   }
 }

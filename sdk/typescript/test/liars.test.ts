@@ -95,6 +95,20 @@ test("one node cannot throttle a stream", async () => {
   for await (const { seq } of hall.events({ signal: AbortSignal.timeout(20_000) })) if (seq === 9) break;
 });
 
+// Node 0 says that it has looked far past the event, and nodes 1 and 2 have looked into what a recovery gave up.
+test("events cross a gap that takes many turns to scan", async () => {
+  const node = ({ pathname, searchParams }: URL) => {
+    const after = Number(searchParams.get("after"));
+    if (after === 77) return Response.json({ code: "invalid" }, { status: 422 });
+    if (!pathname.startsWith("/3/")) return new Response(`id: ${pathname.startsWith("/0/") ? 999999 : 77}\n\n`);
+    return after === 2 ? events({ question: final }) : new Response(`id: ${after + 1}\n\nid: 99\n`);
+  };
+  const { value } = await client(4, node, 1000)
+    .events({ signal: AbortSignal.timeout(60_000) })
+    .next();
+  assert.equal(value.seq, 9);
+});
+
 test("a node is not asked whose webhooks it has", async () => {
   const hall = client(1, () => Response.json({ validator: 1 }));
   await assert.rejects(hall.removeWebhook("http://127.0.0.1/0", "books"), /number of the validator/);

@@ -44,7 +44,9 @@ def events(session: Session, after: str, types: Sequence[str], filters: Mapping[
 
     # Results are fetched even if they are not wanted, since they move the cursor at once.
     fetched = [*types, "question.final", "question.undetermined"] if types else []
-    for event in follow(session, start, {**filters, "types": ",".join(fetched)}, check, earlier if after == "now" else None):
+    for event in follow(
+        session, start, {**filters, "types": ",".join(fetched)}, check, earlier if after == "now" else None, scans=True
+    ):
         if not types or event.type in types:
             yield replace(event, missed_after=untold)
             untold = None
@@ -55,6 +57,7 @@ class _Cursor:
 
     def __init__(self, after: str, among: int) -> None:
         self.after = after
+        self.scanned: dict[str, str] = {}  # how far past it each node says that it has looked, which only that node is told
         self._notices = Witnesses(among)  # the events since then, which each node sends again
         self._firsts: defaultdict[str, list[str]] = defaultdict(list)  # of each node, which no other's junk can crowd out
         self._share = MAX_NOTICES // 2 // among
@@ -75,6 +78,7 @@ class _Cursor:
             self.after = event.id
             known.pop(name, None)
             self._firsts.clear()
+            self.scanned.clear()
         elif len(self._firsts[node]) < self._share:
             self._firsts[node].append(name)
         return is_new
@@ -107,20 +111,26 @@ def follow(
     filters: Mapping[str, str | None],
     check: Callable[[Event], None],
     earlier: Callable[[str], str] | None = None,
+    scans: bool = False,
 ) -> Iterator[Event]:
     """Never ends by itself. If check raises, the node is left for another.
 
     It begins earlier, if it may, when the nodes find after invalid. A liar may have put "now" in what a recovery gave up.
+
+    With scans, each node goes on from where it says that it had looked, since the next event may be more than a turn away.
+    A stream takes no node's word, and the nodes find its results by an index.
     """
     nodes = session.nodes
     cursor = _Cursor(after, len(nodes.urls))
     failures, witnesses = 0, Witnesses(len(nodes.urls))
     for node in nodes.tour():
-        notices = 0
+        notices, start = 0, cursor.scanned.get(node, cursor.after)
         try:
-            for message in _messages(session, node, "/v1/events" + query({"after": cursor.after, **filters})):
+            for message in _messages(session, node, "/v1/events" + query({"after": start, **filters})):
                 witnesses.retract(node)
                 if not message.data:
+                    if scans and EVENT_ID.fullmatch(message.id):
+                        cursor.scanned[node] = message.id
                     continue
                 event = session.verifier.event(message.json())
                 check(event)
@@ -134,7 +144,9 @@ def follow(
             nodes.note(node, error)
             if isinstance(error, ForkError) or nodes.http.is_closed:
                 raise
-            if isinstance(error, RefusedError) and error.status != 429 and witnesses.refusal(error, node).enough:
+            if isinstance(error, RefusedError) and error.status == 422 and node in cursor.scanned:
+                del cursor.scanned[node]  # A recovery may have given up that place, and none of the reader's.
+            elif isinstance(error, RefusedError) and error.status != 429 and witnesses.refusal(error, node).enough:
                 if error.status != 422 or cursor.after != after or after == "0" or earlier is None:
                     raise
                 cursor.after = after = earlier(after)
