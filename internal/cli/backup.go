@@ -115,8 +115,9 @@ func restoreCommand() *cobra.Command {
 	cmd := dirFlag(&cobra.Command{
 		Use:   "restore FILE --dir DIR",
 		Short: "Put a backup into a new directory, or its data into one that has lost that",
-		Long: `Restore puts a backup into DIR. If DIR still has its keys, only the data is restored.
-It replaces no file. Make sure that the old node is off before you start this one.`,
+		Long: `Restore puts a backup into DIR. If DIR still has its keys, only the data is restored,
+and the shares if it has none. It replaces no file. Make sure that the old node is off
+before you start this one.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			backup, err := os.Open(args[0])
@@ -130,7 +131,7 @@ It replaces no file. Make sure that the old node is off before you start this on
 			}
 			restored := "Restored. If validators have changed since the backup, run tallyhall change join in the folder of each change, oldest first."
 			if onlyData {
-				restored = "Restored the data, and kept the keys and settings that were there."
+				restored = "Restored the data, and kept the keys and settings that were there. If the shares were lost too, it has the backup's: run tallyhall change join in the folder of each later change, oldest first."
 			}
 			p := printerOf(cmd)
 			return p.print(map[string]any{"dir": dir, "only_data": onlyData}, func() {

@@ -149,6 +149,9 @@ func checkRunningRules(ctx context.Context, dir string, folder *founding.Folder)
 	return nil // One that is not running will be started with this release.
 }
 
+// handInTries last a minute. A node takes no commands while it starts, as it does afresh from a snapshot.
+const handInTries = 120
+
 // begin has this operator's node hand in a signed change, once the newcomers are running.
 func (a *attendance) begin(cmd *cobra.Command, folder *founding.Folder) (outcome string, _ error) {
 	ctx := cmd.Context()
@@ -161,6 +164,10 @@ func (a *attendance) begin(cmd *cobra.Command, folder *founding.Folder) (outcome
 	}
 	fmt.Fprintln(cmd.ErrOrStderr(), "The change is signed. Waiting for the log to take it.")
 	number, err := control.Call[uint64](ctx, a.dir, control.HandIn, folder.Document())
+	for tries := 0; errors.Is(err, control.ErrNoAnswer) && tries < handInTries && ctx.Err() == nil; tries++ {
+		time.Sleep(time.Second / 2)
+		number, err = control.Call[uint64](ctx, a.dir, control.HandIn, folder.Document())
+	}
 	return fmt.Sprintf("Epoch %d has begun. Your node needs no restart.", number), err
 }
 

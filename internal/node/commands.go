@@ -49,6 +49,9 @@ func (n *node) handIn(ctx context.Context, document []byte) (number uint64, _ er
 	if err != nil {
 		return 0, err
 	}
+	for uint64(len(n.documents()))+1 < next.Number && ctx.Err() == nil { // A restored node may be epochs behind.
+		sleep(ctx, rescueInterval)
+	}
 	if err := (backend{n}).HandIn(ctx, next.Number, document); err != nil {
 		return 0, err
 	}

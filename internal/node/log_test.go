@@ -1,10 +1,13 @@
 package node_test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,6 +21,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/node"
+	"github.com/tallyhall/tallyhall/internal/node/control"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
@@ -94,6 +98,52 @@ func TestSnapshotsCarryNodesAcrossEpochs(t *testing.T) {
 	n.must(err)
 	n.ask(10)
 	n.agree(1, 2, 4)
+}
+
+// The node's data is from two epochs before the change, and it needs a snapshot, for which it starts afresh.
+func TestJoiningAChangeWaitsForARestoredNode(t *testing.T) {
+	n := start(t)
+	n.refit(func(s *home.Settings) { s.KeepLog = config.Duration(2 * time.Second) })
+	v := n.Cluster.Nodes
+	v[1].Kill()
+	n.must(errors.Join(v[1].Backup(), v[1].Start(), v[1].WaitReady(n.ctx)))
+	stop := n.load()
+	earlier, _, err := n.Cluster.Change(n.ctx, cluster.Change{})
+	n.must(err)
+	n.begin(earlier.Document(), 0, 1, 2, 3)
+	n.prunePast(0, 2, 3)
+	stop()
+	folder, _, err := n.Cluster.Change(n.ctx, cluster.Change{})
+	n.must(err)
+
+	n.must(v[1].Rollback())
+	others := []*cluster.Node{v[0], v[2], v[3]}
+	for _, other := range others {
+		other.Pause()
+	}
+	n.must(v[1].Start())
+	n.await("the node to take commands", func() bool {
+		_, err := control.Call[int](n.ctx, v[1].Home.Dir, control.Rules, nil)
+		return err == nil
+	})
+	join := exec.CommandContext(n.ctx, os.Args[0], "change", "join", folder.Dir, "--dir", v[1].Home.Dir, "--charter", folder.ID)
+	pipe, err := join.StderrPipe()
+	n.must(errors.Join(err, join.Start()))
+	lines := bufio.NewScanner(pipe)
+	for lines.Scan() && !strings.Contains(lines.Text(), "Waiting for the log") {
+	}
+	for _, other := range others {
+		other.Resume()
+	}
+	var said string
+	for lines.Scan() {
+		said += lines.Text() + "\n"
+	}
+	if err := join.Wait(); err != nil || v[1].Status(n.ctx).Epoch != 2 {
+		t.Errorf("it ended in epoch %d, with %v: %s", v[1].Status(n.ctx).Epoch, err, said)
+	} else if n.said(1, "installing a snapshot") == 0 {
+		t.Error("it needed no snapshot")
+	}
 }
 
 // Anyone may hand in a document, and every checkpoint of its epoch will carry it.

@@ -201,6 +201,9 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-40](ST-40-backup-from-before-joining.md): a backup from before joining gave a key that had voted a clean mark, and the log forked
 - [ST-41](ST-41-webhook-after-a-recovery.md): after a recovery that gave up results, a webhook passed over new ones in silence
 - [ST-42](ST-42-damage-outside-the-data.md): a flipped bit outside `data/` made a webhook skip results, or kept a node from starting
+- [ST-43](ST-43-restore-skips-lost-shares.md): `restore` passed over lost shares if the keys were still there
+- [ST-44](ST-44-linked-keys-zeroed.md): rewriting a linked `keys.json` moved the keys off their disk, and zeroed them there
+- [ST-45](ST-45-join-beside-a-restored-node.md): `change join` failed beside a restored node that was catching up
 
 ## Keys, changes and recoveries
 

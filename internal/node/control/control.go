@@ -24,6 +24,9 @@ import (
 // ErrNotRunning means that no node runs in the directory.
 var ErrNotRunning = errors.New("its node is not running")
 
+// ErrNoAnswer means that a node runs, and has dropped the command or not heard it.
+var ErrNoAnswer = errors.New("does not answer; it may be starting, or have halted")
+
 // The commands.
 const (
 	Backup = "backup"  // the reply is the archive
@@ -104,7 +107,7 @@ func answer(w http.ResponseWriter, r *http.Request, handler Handler) {
 	if err == nil {
 		err = handler(r.Context(), request, reply)
 	}
-	if err != nil && reply.begun {
+	if err != nil && (reply.begun || r.Context().Err() != nil) { // A node that is closing has refused nothing.
 		panic(http.ErrAbortHandler)
 	} else if err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
@@ -145,7 +148,7 @@ func Open(ctx context.Context, dir, command string, request any) (io.ReadCloser,
 	call.Header.Set("Authorization", at.Token)
 	reply, err := direct.Do(call)
 	if err != nil {
-		return nil, fmt.Errorf("the node in %s does not answer; it may be starting, or have halted: %w", dir, err)
+		return nil, fmt.Errorf("the node in %s %w: %w", dir, ErrNoAnswer, err)
 	}
 	if reply.StatusCode != http.StatusOK {
 		defer reply.Body.Close()

@@ -102,7 +102,7 @@ func addFile(archive *tar.Writer, path, name string) error {
 
 // Restore puts a backup, encrypted or not, into dir. If dir still has a validator's
 // keys, it restores only the data, since the keys, shares and epochs there are newer
-// than the backup's. It never replaces a file, and changes nothing unless the backup is whole.
+// than the backup's, and the shares too if it has none. It never replaces a file, and changes nothing unless the backup is whole.
 func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 	h := &Home{Dir: dir}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -130,16 +130,24 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 		return false, fmt.Errorf("the backup cannot be read: %w", err)
 	}
 	onlyData = exists(filepath.Join(dir, KeysFile))
+	lostShares := onlyData && !hasShares(dir) && hasShares(files.Dir)
 	databases, err := os.ReadDir(data)
 	switch {
 	case err != nil:
 		return false, err
 	case h.contradicts(files, genesisFile):
 		return false, fmt.Errorf("the backup is of another network than %s", dir)
-	case onlyData && len(databases) == 0:
+	case lostShares && (h.contradicts(files, vaultFile) || files.contradicts(h, vaultFile)):
+		return false, fmt.Errorf("%s has lost its shares, and its keys are not encrypted as the backup's are; restore into a new directory", dir)
+	case onlyData && len(databases) == 0 && !lostShares:
 		return false, fmt.Errorf("the backup holds no data, and %s has its keys already", dir)
 	case !onlyData && exists(filepath.Join(files.Dir, vaultFile)) && h.contradicts(files, vaultFile):
 		return false, fmt.Errorf("%s has a %s that would not open the backup's keys; restore into a new directory", dir, vaultFile)
+	}
+	if shares := filepath.Join(dir, sharesDir); lostShares {
+		if err := errors.Join(os.MkdirAll(shares, 0o700), durable.SyncDir(dir), copyMissing(filepath.Join(files.Dir, sharesDir), shares)); err != nil {
+			return false, err
+		}
 	}
 	for _, entry := range databases {
 		err = cmp.Or(err, os.Rename(filepath.Join(data, entry.Name()), filepath.Join(h.Data(), entry.Name())))
@@ -148,6 +156,10 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 		return onlyData, err
 	}
 	return false, copyMissing(files.Dir, dir)
+}
+
+func hasShares(dir string) bool {
+	return slices.ContainsFunc(shareFiles(dir), func(name string) bool { return path.Ext(name) == ".json" })
 }
 
 func (h *Home) checkNoData() error {

@@ -49,7 +49,7 @@ func TestARestoreNeverRollsAnythingBack(t *testing.T) {
 		t.Error("a new directory did not get just what it should")
 	}
 
-	newer := directory(t, map[string]string{KeysFile: "new", genesisFile: "ours", "signed": "9"})
+	newer := directory(t, map[string]string{KeysFile: "new", genesisFile: "ours", "shares/new.json": "{}", "signed": "9"})
 	_, err = Restore(bytes.NewReader(backup.Bytes()), newer.Dir)
 	noError(t, err)
 	if newer.content(KeysFile) != "new" || newer.content("signed") != "9" || newer.content("shares/old.json") != "" || newer.content("data/store/results") != results {
@@ -63,6 +63,27 @@ func TestARestoreNeverRollsAnythingBack(t *testing.T) {
 		empty := directory(t, nil)
 		if _, err := Restore(bytes.NewReader(backup.Bytes()[:cut]), empty.Dir); err == nil || empty.content(KeysFile) != "" {
 			t.Fatalf("%d of its %d bytes were restored: %v", cut, backup.Len(), err)
+		}
+	}
+}
+
+// The data and the shares were on a disk that is lost, and the keys on another.
+func TestARestoreBringsBackSharesThatAreLostBesideTheKeys(t *testing.T) {
+	h, share := directory(t, map[string]string{SettingsFile: "{}", KeysFile: "old", "data/store/results": "results"}), seal.Secret{31: 7}
+	noError(t, h.KeepShare(1, share))
+	for _, data := range []string{h.Data(), ""} {
+		var backup bytes.Buffer
+		noError(t, h.Archive(&backup, data))
+		lost := directory(t, map[string]string{KeysFile: "new", "shares/lost+found/x": ""})
+		_, err := Restore(bytes.NewReader(backup.Bytes()), lost.Dir)
+		noError(t, err)
+		if _, held := lost.Share(share.Public()); !held || lost.content(KeysFile) != "new" {
+			t.Errorf("it succeeded, with the keys %q, and holding the share is %t", lost.content(KeysFile), held)
+		}
+
+		encrypted := directory(t, map[string]string{KeysFile: "new", vaultFile: "since"})
+		if _, err := Restore(&backup, encrypted.Dir); err == nil || encrypted.content("data/store/results") != "" {
+			t.Errorf("a plain share beside a vault was passed over, or restored: %v", err)
 		}
 	}
 }

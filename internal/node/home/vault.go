@@ -129,11 +129,21 @@ func openVault(dir string) (*age.X25519Identity, error) {
 
 // WriteSecret is [WritePrivate] for a file in dir that is encrypted if dir has a vault.
 func WriteSecret(dir, name string, v any) error {
-	path := filepath.Join(dir, name)
 	key, err := openVault(dir)
 	if err != nil {
 		return err
-	} else if key == nil {
+	}
+	return writeSecret(filepath.Join(dir, name), key, v)
+}
+
+// writeSecret leaves the file plain if key is nil. It follows a link, since the operator has chosen that disk for it.
+func writeSecret(path string, key *age.X25519Identity, v any) (err error) {
+	if exists(path) {
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return err
+		}
+	}
+	if key == nil {
 		return WritePrivate(path, v)
 	}
 	var file bytes.Buffer
@@ -191,7 +201,7 @@ func Encrypt(dir string) error {
 // Decrypt undoes [Encrypt].
 func Decrypt(dir string) error {
 	err := rewriteSecrets(dir, func(name string, secret json.RawMessage) error {
-		return WritePrivate(filepath.Join(dir, name), secret)
+		return writeSecret(filepath.Join(dir, name), nil, secret)
 	})
 	if err != nil {
 		return err

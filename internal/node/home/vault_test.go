@@ -76,3 +76,22 @@ func TestDecryptKeepsTheVaultWhileTheSharesDiskIsAway(t *testing.T) {
 		t.Errorf("the key to the shares is gone: %v", err)
 	}
 }
+
+// An operator keeps the keys on a safer disk, and links to them.
+func TestKeysBehindALinkAreRewrittenWhereTheyAre(t *testing.T) {
+	h, safe := directory(t, map[string]string{"passphrase": "correct horse\n"}), directory(t, nil)
+	t.Setenv(PassphraseVariable, filepath.Join(h.Dir, "passphrase"))
+	h.Keys = Keys{Salt: []byte("salt"), Seal: seal.Secret{31: 7}}
+	link := filepath.Join(h.Dir, KeysFile)
+	noError(t, errors.Join(WriteSecret(safe.Dir, KeysFile, h.Keys), os.Symlink(filepath.Join(safe.Dir, KeysFile), link)))
+	for step, rewrite := range []func() error{func() error { return Encrypt(h.Dir) }, func() error { return Decrypt(h.Dir) }, h.SaveKeys, h.forgetFirstShare} {
+		noError(t, rewrite())
+		if _, err := os.Readlink(link); err != nil {
+			t.Fatalf("after step %d the keys have left their disk, which has %.8q", step, safe.content(KeysFile))
+		}
+	}
+	var kept Keys
+	if err := ReadSecret(safe.Dir, KeysFile, &kept); err != nil || string(kept.Salt) != "salt" || kept.Seal != (seal.Secret{}) {
+		t.Errorf("their disk has %+v: %v", kept, err)
+	}
+}
