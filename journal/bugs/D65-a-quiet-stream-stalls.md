@@ -15,6 +15,9 @@ Those ids are forgotten whenever the cursor moves. If a node answers 422 to its 
 
 **Tests.** `TestAQuietOwnersResultsAreFoundWithoutReadingTheOthers`, and `TestEventsCrossAGapThatTakesManyTurnsToScan` with its twins in TypeScript and Python.
 
+The tester's case, with 950,000 between, now gives the result in a second in all three SDKs. On that network, on a crowded machine, `events` got across in 173 s in TypeScript, and had not in 240 s in Python.
+With 100,000 between and turns of 0.9 s, Python's got across in 39 s, and without the fix had not in 70 s.
+
 **Cost.** One look in the index for each page of a stream that is catching up. No format has changed.
 
 **Left.** `events` still has each node scan for itself, and only in its turn. So it crosses a gap as many times slower than one node could as the client has nodes, and falls behind for as long as others' events come faster than that.
