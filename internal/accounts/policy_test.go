@@ -175,6 +175,9 @@ func TestAHolderAsksWithinARationAndAlwaysAppeals(t *testing.T) {
 	id := s.ask("p").ID.String()
 	for _, code := range []accounts.RefusalCode{taken, taken, accounts.NoAllowance} {
 		s.want(code, s.request("insurer", record.Appeal, id, ""))
+		if code == taken {
+			s.books.Appealed("insurer", true)
+		}
 	}
 	s.want(taken, s.request("insurer", record.Cancel, "p", "{}"))
 	s.order(record.Suspend, "insurer", 0, 1, 2, 3, 4)

@@ -389,16 +389,31 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 		return Refuse(NoAllowance, "application", "it may lose %d appeals an hour, and has used them; retry later", a.Allowance)
 	}
 	return func() {
-		a.Owed = max(a.Owed, b.Now.Clock) + a.appealCost()
+		a.Appealing++
 		file()
 	}, nil
 }
 
 func (a *account) appealCost() time.Duration { return time.Hour / time.Duration(max(a.Allowance, 1)) }
 
-// Refund returns the allowance that app spent on an appeal which it did not lose.
-func (b *Books) Refund(app string) {
-	if a := b.Accounts[app]; a != nil {
-		a.Owed -= a.appealCost()
+// longestBar bounds how long appeals that were lost all at once can keep an application from filing another.
+const longestBar = 24 * time.Hour
+
+// Appealed takes the end of an application's appeal. Only a loss uses its allowance: a fault can keep any
+// number undecided while other windows close. So it may lose more than an hour's at once, and then waits the longer.
+func (b *Books) Appealed(app string, lost bool) {
+	a := b.Accounts[app]
+	if a == nil {
+		return
 	}
+	a.Appealing--
+	if lost {
+		a.Owed = min(max(a.Owed, b.Now.Clock)+a.appealCost(), b.Now.Clock+longestBar)
+	}
+}
+
+// AppealsFew reports whether an appellant has no more appeals undecided than it may lose in an hour. A holder has no such bound.
+func (b *Books) AppealsFew(app string) bool {
+	a := b.Accounts[app]
+	return a != nil && a.Appealing <= a.Allowance
 }

@@ -97,8 +97,9 @@ type usage struct {
 	Checks, Sweeps int           // its watches' checks a day, and its sweeps under way
 	Kept           int           // bytes of templates and contracts
 	// Owed is when its lost appeals will have been forgiven. Each adds its
-	// share of an hour, and an appeal that would pass the hour is refused.
-	Owed time.Duration
+	// share of an hour, and an appeal whose loss would pass the hour is refused.
+	Owed      time.Duration
+	Appealing int `cbor:",omitempty"` // its appeals that are undecided
 }
 
 // waste is what carriers owe for one application's requests.

@@ -304,6 +304,53 @@ func TestOnlyALostAppealUsesTheAllowance(t *testing.T) {
 	}
 }
 
+// The payer may lose two appeals an hour, and files six at once, which an outage holds until every window has closed.
+func TestAppealsThatAreUndecidedUseNoAllowance(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]struct {
+		hours float64
+		paid  int
+		bar   time.Duration
+	}{"they win": {12, 0, 0}, "they lose": {60, 6, 150 * time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 7)
+			c.hall.Books().Accounts["payer"].Allowance = 2
+			c.divide(reads(60), reads(60))
+			c.claim(1, 5)
+			c.accept()
+			c.agreeOn("no-pages")
+			for _, id := range c.asked {
+				c.appeal(id, certificate.Payer)
+			}
+			c.run(15 * time.Second)
+			if c.hall.Books().AppealsFew("payer") {
+				t.Error("any number of appeals would go to the front of a line")
+			}
+			c.divide(reads(then.hours), reads(then.hours))
+			c.expectPaid(then.paid)
+			if n := c.hall.Books().Accounts["payer"].Appealing; n != 0 {
+				t.Errorf("%d appeals are still counted as undecided", n)
+			}
+
+			mayAppeal := func() bool {
+				id := c.accept()
+				c.appeal(id, certificate.Payer)
+				return len(c.end(id).Appeals) > 0
+			}
+			if then.bar > 0 {
+				c.run(then.bar - time.Minute)
+				if mayAppeal() {
+					t.Error("six losses were forgiven at more than two an hour")
+				}
+				c.run(2 * time.Minute)
+			}
+			if !mayAppeal() {
+				t.Error("the payer may not appeal again")
+			}
+		})
+	}
+}
+
 // A claim has been accepted, the report is corrected, and the payer appeals into an outage that outlasts the patience.
 func TestNoOutageHasACorrectedAnswerPaid(t *testing.T) {
 	t.Parallel()

@@ -153,17 +153,24 @@ func clientOf(q *certificate.Question) (app string) {
 	return q.Submission.App
 }
 
-// refund returns the allowance for each appeal that was not lost.
-func (h *Hall) refund(notices []kernel.Notice, ended []*certificate.Question) {
+// tellAppeals reports the end of each appeal, once. One that ends with its question may have had no notice.
+func (h *Hall) tellAppeals(notices []kernel.Notice, ended []*certificate.Question) {
+	told := map[record.Digest]bool{}
+	tell := func(a certificate.Appeal) {
+		if !told[a.Request] {
+			told[a.Request] = true
+			h.books.Appealed(a.App, a.Result == certificate.Lost)
+		}
+	}
 	for _, n := range notices {
-		if n.Kind == kernel.Overturned || n.Kind == kernel.Upheld && n.Question.Appeals[n.Appeal-1].Result == certificate.Lapsed {
-			h.books.Refund(n.Question.Appeals[n.Appeal-1].App)
+		if n.Kind == kernel.Overturned || n.Kind == kernel.Upheld {
+			tell(n.Question.Appeals[n.Appeal-1])
 		}
 	}
 	for _, q := range ended {
 		for _, a := range q.Appeals {
-			if a.Result == certificate.Undecided || a.Result == certificate.Lapsed && a.Decided == q.Ended && q.Status == certificate.Undetermined {
-				h.books.Refund(a.App)
+			if a.Result == certificate.Undecided || a.Decided == q.Ended {
+				tell(a)
 			}
 		}
 	}

@@ -93,7 +93,7 @@ func (h *Hall) Apply(block Block) Effects {
 	h.steering.Steer()
 	out.Effects = h.kernel.End(block.Proposer)
 
-	h.refund(out.Notices, out.Ended)
+	h.tellAppeals(out.Notices, out.Ended)
 	h.tellBooks(out.Checked, out.Ended)
 	for _, reply := range out.Replies {
 		out.NeedsSeal = out.NeedsSeal || reply.Refusal == nil

@@ -155,11 +155,11 @@ func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket) {
 }
 
 // holdsOthersUp reports whether a question may be ahead of claims on its contract, which no party must be able to prolong by filling its own
-// line. Two kinds cannot be had in any number: applications' appeals, which have an allowance, and what another application has asked behind.
+// line. Two kinds cannot be had in any number: the appeals of an application that has few, and what another application has asked behind.
 // An appeal of a holder's question is left out, since a payer could then pass all of its holders with junk.
 func (k *Kernel) holdsOthersUp(q *Question) bool {
 	r := &q.is.Record
-	if r.Stage() > 0 && record.HolderKey(r.Submission.App) == nil && record.HolderKey(r.Appeals[r.Stage()-1].App) == nil {
+	if r.Stage() > 0 && record.HolderKey(r.Submission.App) == nil && k.host.Books.AppealsFew(r.Appeals[r.Stage()-1].App) {
 		return true
 	}
 	return r.Position > 0 && k.peekDocket(r.Contract).hasOthersBehind(q)
