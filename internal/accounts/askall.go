@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -18,7 +19,7 @@ const (
 
 // A Sweep asks one question of every policy that an application has on a
 // subject, some hundreds in each block. The key of each question is the sweep's,
-// a slash, and the policy's id. It lives on the shelf.
+// a slash, and the policy's id, with # and a height if that was used for another. It lives on the shelf.
 type Sweep struct {
 	record.Submission
 	Contract string // the policy that named the subject
@@ -98,7 +99,7 @@ func (b *Books) askMore(s *shift, name string) {
 	b.Accounts[sweep.App].Sweeps--
 }
 
-// askOne returns a refusal only if there is no room yet.
+// askOne returns a refusal only if it is to be tried again.
 func (b *Books) askOne(s *shift, sweep *Sweep, c *Contract) *Refusal {
 	if b.Held(c.ID) || c.End() < b.Now.Unix-sweepsReachBack.Milliseconds() {
 		s.work += shelfWork
@@ -107,6 +108,13 @@ func (b *Books) askOne(s *shift, sweep *Sweep, c *Contract) *Refusal {
 	}
 	ask := &Ask{Submission: sweep.Submission}
 	ask.Key += "/" + c.ID
+	if b.keyIsTaken(s, c, ask) {
+		ask.Key += fmt.Sprint("#", b.Now.Height)
+		s.work += shelfWork
+		if b.keyIsTaken(s, c, ask) {
+			return refusal(Conflict, "Idempotency-Key", "it was used for another question")
+		}
+	}
 	switch refusal := b.open(s, c, ask); {
 	case refusal == nil:
 		sweep.Asked++
@@ -116,4 +124,10 @@ func (b *Books) askOne(s *shift, sweep *Sweep, c *Contract) *Refusal {
 		return refusal
 	}
 	return nil
+}
+
+// keyIsTaken reports whether a question's key was used for another.
+func (b *Books) keyIsTaken(s *shift, c *Contract, ask *Ask) bool {
+	earlier, _, asked := s.questions.Asked(ask.id(), b.Now.Height)
+	return asked && earlier != ask.Submission.Request(c.ID).Digest()
 }

@@ -144,6 +144,8 @@ func (b *Books) weigh(w *Watch, asCase *contract.Case, found Finding) {
 	far, differs := err != nil || lapsed != w.Lapsed || !asCase.Alike(settled, answer), true
 	if !far {
 		differs = !bytes.Equal(packed, template.Pack(template.WithoutText(settled)))
+		// Text that an award reads is news too. It is left out of packed, since its wording may change with every check.
+		differs = differs || template.TextMatters() && !bytes.Equal(template.Pack(answer), template.Pack(settled))
 	}
 	recheck := w.Recheck != 0 && w.Recheck < b.Now.Unix
 	switch d := &w.Doubt; {

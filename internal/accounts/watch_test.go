@@ -348,6 +348,23 @@ func TestOneRequestAsksEveryPolicyOnASubject(t *testing.T) {
 	}
 }
 
+func TestASweepAsksAPolicyWhoseKeyWasUsedForAnotherQuestion(t *testing.T) {
+	s := newStage(t)
+	s.create("a", "")
+	s.create("b", "")
+	all, earlier := s.request("insurer", record.AskAll, "a", `{"incident":"storm"}`), s.request("insurer", record.Ask, "a", "{}")
+	earlier.Key = all.Key + "/b"
+	earlier.Sign(network, keyOf("insurer"))
+	s.want(taken, earlier)
+	s.drain()
+	s.want(taken, all)
+	s.pass(time.Second)
+	asked := s.drain()
+	if sweep := s.books.Sweep("insurer", all.Key); len(asked) != 2 || asked[1].Contract != "b" || !sweep.Done || sweep.Asked != 2 {
+		t.Fatalf("%d were asked, and the sweep is %+v", len(asked), sweep)
+	}
+}
+
 var spannedClosure = strings.NewReplacer("within: 72h}", "within: 72h, from: from, before: before}",
 	"\nargs:\n", "\nargs:\n  from: {type: time, default: '1970-01-01T00:00:00Z'}\n  before: {type: time, default: '9999-01-01T00:00:00Z'}\n").Replace(closure)
 

@@ -144,9 +144,9 @@ func (v *visit) scheduleOf(wanted *record.Schedule, template *Template, terms *c
 	if over := len(merge(s.Args, template.parsed.SpanArgs(anyDay, anyDay))) - contract.MaxArgs; over > 0 {
 		return nil, refusal(Invalid, "watch.args", "they leave no room to look behind a finding, with the args that incident names; make them %d bytes shorter", over)
 	}
-	// Policies share a watch only if silence means the same to them at the same time.
+	// Policies share a watch only if silence means the same to them at the same time, and their subjects never part.
 	times := appendTime(appendTime(nil, asCase.Earliest().Unix()), asCase.Deadline().Unix())
-	digest := record.Hash("watch", subject.Key[:], times)
+	digest := record.Hash("watch", subject.Key[:], append(times, asCase.Course()...))
 	s.Subject = [16]byte(digest[:])
 	return s, nil
 }
@@ -215,6 +215,7 @@ func (b *Books) changeWatch(before, c *Contract) {
 	if before.Watch == nil || c.Watch == nil || c.Watch.Subject != before.Watch.Subject {
 		b.leave(before)
 	}
+	b.reconsider(c, b.Now.Unix) // Its award may read args that its subject does not.
 	b.join(c)
 }
 

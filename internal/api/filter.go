@@ -12,7 +12,7 @@ type Filter struct {
 	Template string `query:"template" maxLength:"128" doc:"Only those on contracts made from this."`
 	Owner    string `query:"owner" maxLength:"128" doc:"Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. Naming an application makes a list of ended questions quick, however many others the network has."`
 	App      string `query:"app" maxLength:"128" doc:"Only those that this application or holder asked."`
-	Key      string `query:"key" maxLength:"128" doc:"Only those asked under this idempotency key, by anyone."`
+	Key      string `query:"key" maxLength:"300" doc:"Only those asked under this idempotency key, by anyone."`
 	Status   string `query:"status" enum:"open,pending,accepted,ended,final,undetermined" doc:"open is pending or accepted; ended is final or undetermined."`
 	Outcome  string `query:"outcome" enum:"awarded,denied,inconclusive" doc:"Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict."`
 

@@ -58,6 +58,16 @@ func TestASweepAsksEveryPolicyOnASubject(t *testing.T) {
 	n.expect(1, "GET /v1/sweeps/calm", "", 404, "no sweep")
 }
 
+func TestTheLongestKeyOfASweepsQuestionCanBeLookedUp(t *testing.T) {
+	n := newNetwork(t)
+	c, ctx, id, key := n.client(), t.Context(), strings.Repeat("p", 100), strings.Repeat("k", 128)
+	check(t, c.Create(ctx, "port_closure", client.Policy{ID: id, Params: []byte(kessa)}))
+	check(t, c.StartSweep(ctx, "kessa", key, nil))
+	check(t, c.StartSweep(ctx, "kessa", key, nil)) // which also makes the next block
+	n.expect(1, "GET /v1/questions?key="+key+"/"+id, "", 200, `"contract":"`+id+`"`)
+	n.expect(1, "GET /v1/search?q="+key+"/"+id, "", 200, `"contract":"`+id+`"`)
+}
+
 func TestAWatchIsShownToItsOwnerAndOnItsPolicy(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx := n.client(), t.Context()

@@ -26,7 +26,7 @@ const (
 )
 
 type searchInput struct {
-	Text string `query:"q" required:"true" minLength:"1" maxLength:"128" doc:"A question's id or its idempotency key, the first 8 digits of an open or recent one's id, or part of a contract's id."`
+	Text string `query:"q" required:"true" minLength:"1" maxLength:"300" doc:"A question's id or its idempotency key, the first 8 digits of an open or recent one's id, or part of a contract's id."`
 }
 
 func (s *server) search(ctx context.Context, in *searchInput) (*client.Matches, error) {

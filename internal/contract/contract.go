@@ -76,14 +76,15 @@ type Template struct {
 	update  []*program // one for each field of state; nil leaves it as it is
 
 	// These are worked out from the rest.
-	subjectUses    uses // all that a seat's answer depends on
-	seatUses       uses // the part of that which does not show in the brief
-	seatReadsToday bool
-	awardReads     fieldSet // of the answer
-	fewestSources  int
-	textMatters    bool
-	answerSchema   []byte
-	riskLine       int
+	subjectUses     uses // all that a seat's answer depends on
+	seatUses        uses // the part of that which does not show in the brief
+	seatReadsToday  bool
+	briefReadsToday bool
+	awardReads      fieldSet // of the answer
+	fewestSources   int
+	textMatters     bool
+	answerSchema    []byte
+	riskLine        int
 }
 
 // A requirement is a condition on params that their shape cannot express.

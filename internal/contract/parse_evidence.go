@@ -212,5 +212,6 @@ func (p *parser) surveySubject() {
 		seat = append(seat, r.predicate) // Sites' reports are weighed by it.
 	}
 	p.seatUses, p.subjectUses = usesOf(seat...), usesOf(slices.Concat(brief, seat)...)
-	p.seatReadsToday = slices.ContainsFunc(seat, func(e *program) bool { return e.reads("today", "") })
+	readsToday := func(e *program) bool { return e.reads("today", "") }
+	p.seatReadsToday, p.briefReadsToday = slices.ContainsFunc(seat, readsToday), slices.ContainsFunc(brief, readsToday)
 }

@@ -64,6 +64,16 @@ func (c *Case) Subject() (Subject, error) {
 	return Subject{Key: [16]byte(key[:]), Pages: [16]byte(pages[:])}, nil
 }
 
+// Course returns what two cases must share, besides their subject on one day, to have the same on every other.
+// It is empty if the day has no say in what is asked or where.
+func (c *Case) Course() []byte {
+	t := c.template
+	if !t.briefReadsToday {
+		return nil
+	}
+	return c.args.appendSome(c.scope().terms.params.appendSome(nil, t.subjectUses.params), t.subjectUses.args)
+}
+
 func appendTime(b []byte, t time.Time) []byte { return binary.AppendVarint(b, t.Unix()) }
 
 func appendTexts(b []byte, texts []string) []byte {

@@ -267,6 +267,87 @@ func TestAWatchDoesNotNoticeThatAPolicyHasChanged(t *testing.T) {
 	}
 }
 
+const watchedLevel = `name: level
+params: {last: {type: date, default: '2099-01-01'}}
+args:
+  over: {type: number, default: 100}
+  until: {type: date, default: '2099-01-01'}
+sources: '"https://gauge.example/" + (today < params.last ? today : params.last) + "/" + (today < args.until ? today : args.until)'
+prompt: What was the level, and why?
+quorum: authority
+answer: {level: number, cause: text}
+equivalence:
+  level: {within: 1}
+  cause: {principle: Both give the same cause.}
+award: 'answer.level > args.over || answer.cause.contains("sabotage") ? 700 : 0'
+pays: once
+`
+
+func TestAWatchWhoseArgsAreChangedIsHeldAgainstTheFinding(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 7)
+	l.must("payer", record.Publish, "", watchedLevel)
+	l.create("level", "p", "{}", `"watch":{"every":"5s"}`)
+	l.reportFor(time.Minute, `{"level":60,"cause":"rain"}`)
+	l.must("payer", record.Watch, "p", `{"every":"5s","args":{"over":50}}`)
+	l.pass(time.Minute)
+	if l.paidOn("p") != 700 {
+		t.Errorf("%d was paid; the watch has %s", l.paidOn("p"), l.findingOf("p"))
+	}
+}
+
+func TestAWatchFollowsACorrectionToATextThatItsAwardReads(t *testing.T) {
+	t.Parallel()
+	for name, wording := range map[string]func(check uint64) string{
+		"in the same words": func(uint64) string { return "sabotage" },
+		"in ever new words": func(check uint64) string { return fmt.Sprint("sabotage ", check) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 7)
+			l.must("payer", record.Publish, "", watchedLevel)
+			l.create("level", "p", "{}", `"watch":{"every":"5s"}`)
+			l.reportFor(time.Minute, `{"level":60,"cause":"rain"}`)
+			l.mind = func(d kernel.Duty) conduct {
+				return conduct{answer: fmt.Sprintf(`{"level":60,"cause":%q}`, wording(d.Asker.Asked.Height))}
+			}
+			l.pass(time.Minute)
+			if l.paidOn("p") != 700 {
+				t.Errorf("%d was paid; the watch has %s", l.paidOn("p"), l.findingOf("p"))
+			}
+		})
+	}
+}
+
+// One season has ended and the other runs, so their addresses were the same only until the first ended.
+func TestPoliciesShareAWatchOnlyIfTheirSubjectsAreTheSameOnEveryDay(t *testing.T) {
+	t.Parallel()
+	for name, ended := range map[string]struct{ params, args string }{
+		"by a param": {`{"last":"2020-01-01"}`, "{}"},
+		"by an arg":  {"{}", `{"until":"2020-01-01"}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 7)
+			l.must("payer", record.Publish, "", watchedLevel)
+			l.create("level", "a-ended", ended.params, `"watch":{"every":"5s","args":`+ended.args+`}`)
+			l.create("level", "runs", "{}", `"watch":{"every":"5s"}`)
+			l.create("level", "runs-too", "{}", `"watch":{"every":"5s","args":{"over":500}}`)
+			l.mind = func(d kernel.Duty) conduct {
+				if strings.Contains(must(d.Case.Brief()).Sources[0], "2020") {
+					return conduct{answer: `{"level":60,"cause":"rain"}`}
+				}
+				return conduct{answer: `{"level":400,"cause":"rain"}`}
+			}
+			l.pass(time.Minute)
+			if l.paidOn("runs") != 700 || l.paidOn("a-ended") != 0 {
+				t.Errorf("%d was paid, and %d for the season that has ended; the watch has %s", l.paidOn("runs"), l.paidOn("a-ended"), l.findingOf("runs"))
+			}
+			if w := l.hall.Books().WatchOf(l.hall.Books().Contract("runs")); w.Policies != 2 {
+				t.Errorf("%d policies share the running season's watch", w.Policies)
+			}
+		})
+	}
+}
+
 // Only its owner can end a watch, and one that has been dropped can sign nothing.
 func TestDroppedApplicationsKeepAllTheRoomForWatches(t *testing.T) {
 	t.Parallel()

@@ -99,6 +99,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [Y12](Y12-window-unseen.md): a window passed before any validator had seen it
 - [Y13](Y13-room-for-watches.md): dropped applications kept all the room for watches
 - [Y14](Y14-verify-passes-bad-records.md): `Verify` passed records that break the rules
+- [Y20](Y20-three-watches-that-never-claimed.md): three ways in which a healthy watch never claimed what was owed
+- [Y21](Y21-a-sweep-passed-a-policy-over.md): a sweep passed over a policy, and said that it had asked it
 
 ## Overload
 
