@@ -667,6 +667,48 @@ func TestASeatThatReturnsAtTheEndOfThePatienceDoesNotMakeADisagreement(t *testin
 	}
 }
 
+// An appeal's links are down for its whole patience, so its seats uphold the old answer. One is cut off meanwhile,
+// and comes back to find the links up, in a reading that began after the patience. One model is wrong.
+func TestASeatThatFindsTheLinksBackAfterThePatienceDoesNotMakeADisagreement(t *testing.T) {
+	t.Parallel()
+	const late, patience = 3, 12 * time.Second
+	overturned := 0
+	for cut := patience - 2*time.Second; cut <= 2*patience; cut += 2 * time.Second {
+		for away := 5 * time.Second; away <= 40*time.Second; away += 5 * time.Second {
+			c := newCrowd(t, 4, noBench, func(cfg *hall.Config) { cfg.Patience = patience })
+			c.divide(reads(3), reads(55))
+			id := c.accept()
+			c.appeal(id, certificate.Claimant)
+			back := c.hall.Now().Clock + cut + away
+			c.mind = func(d kernel.Duty) conduct {
+				switch now := c.hall.Now().Clock; {
+				case c.lies(d.To):
+					return reads(3)
+				case now >= back:
+					return reads(110)
+				case now < d.LinksDue:
+					return conduct{answer: "no-pages"}
+				case d.To == late && d.Kind == kernel.Sit:
+					c.say(0, late, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.Slow}}})
+					return conduct{answer: "silent"}
+				}
+				return reads(55)
+			}
+			c.run(cut)
+			c.behave(late, conduct{answer: "down"})
+			c.run(away)
+			c.behave(late, conduct{})
+			q := c.end(id)
+			if overturned += q.Overturns(); q.Cause == certificate.Disagreement {
+				t.Errorf("with a seat cut off after %v for %v, it is %s after %d readings", cut, away, tellOf(q), len(q.Rounds)-1)
+			}
+		}
+	}
+	if overturned == 0 {
+		t.Error("the correction was never read")
+	}
+}
+
 // A pause spoils the first reading, and a correction the second. With no pause, a divided count has another.
 func TestAReadingThatAPauseSpoiledDoesNotUseUpTheSecond(t *testing.T) {
 	t.Parallel()

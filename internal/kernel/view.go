@@ -225,6 +225,12 @@ func (q *Question) Repeats() (n int) {
 	return n
 }
 
+// LastCalled returns when the reading before the present one was called. There must have been one.
+func (q *Question) LastCalled() certificate.Clock {
+	rounds := q.is.Record.Rounds
+	return rounds[len(rounds)-1].Hearing.Called.Clock
+}
+
 // Unheard counts the latest readings of the present stage in which a seat was called, and said
 // nothing at all. It leaves out those that gave it no time to speak after some moment.
 func (q *Question) Unheard(seat int, after certificate.Clock) (n int) {

@@ -31,7 +31,7 @@ func (s *Steering) hasRound(h *kernel.Hearing, p *plan, q *kernel.Question) bool
 		return q.MayRepeat()
 	}
 	t := s.trend(q)
-	return h.Called().Clock < q.Deadline() && (t.Moving() || t.New > 0 && s.drawnOut(h, p))
+	return h.Called().Clock < q.Deadline() && (t.Moving() || t.New > 0 && s.drawnOut(h, p)) || s.newsCameLate(h, q)
 }
 
 // doesWithoutTheAway reports whether a divided count has waited long enough for seats that may be liars, and that
@@ -61,8 +61,14 @@ func (s *Steering) hasTimeToRepeat(h *kernel.Hearing, p *plan, waiting ...*kerne
 		if s.drawnOut(h, p) {
 			at = h.Called().Clock
 		}
-		return at >= q.Deadline()-q.Queued()*Clock(oneIf(q.Repeats() > 0)) && !s.trend(q).Moving()
+		return at >= q.Deadline()-q.Queued()*Clock(oneIf(q.Repeats() > 0)) && !s.trend(q).Moving() && !s.newsCameLate(h, q)
 	})
+}
+
+// newsCameLate reports whether the first reading to begin after a question's patience has found something new. A fault has brought
+// it so far, and pages that were down may have come back for some seats only. That is no disagreement, so it is read once more.
+func (s *Steering) newsCameLate(h *kernel.Hearing, q *kernel.Question) bool {
+	return q.Repeats() > 0 && q.LastCalled() < q.Deadline() && h.Called().Clock >= q.Deadline() && s.trend(q).New > 0
 }
 
 // A prompt reading may meet mostVersions of pages that are being corrected. Answers that scatter more widely would do so again.
