@@ -26,11 +26,16 @@ const (
 func (j *Judge) fetch(t *task, request source.Request) *Fetch {
 	f := cmp.Or(j.fresh[request], j.stale[request])
 	tooOld := f != nil && (f.phase == running || f.phase == done) && (f.began < t.Called || f.startedAt.Before(t.doubted) || j.hasOutwaited(t, f))
-	if f == nil || f.phase == failed || tooOld {
+	if f == nil || f.phase == failed || tooOld || t.wouldPassOver(f) {
 		f = &Fetch{Request: request, earlier: f.lastRead()}
 		j.fresh[request] = f
 	}
 	return f
+}
+
+// wouldPassOver reports whether a fetch failed before a task that waits for no link was called. The task would take that failure for its own.
+func (t *task) wouldPassOver(f *Fetch) bool {
+	return t.Appeal && t.Called >= t.LinksDue && f.got.Reason == source.Unreachable && f.began < t.Called
 }
 
 // hasOutwaited reports whether a fetch found nothing before the end of an appeal's wait for it. The page may have come back since.

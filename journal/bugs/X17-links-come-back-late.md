@@ -9,6 +9,11 @@ A third was cut off, came back after the links had, and read the correction. The
 
 **Fix.** The first reading to begin after the patience is followed by one more, if any seat gave a new report in it (`newsCameLate`, in `steering/repeats.go`). Only the first, since liars can always give a new report.
 
-**Test.** `TestASeatThatFindsTheLinksBackAfterThePatienceDoesNotMakeADisagreement`, in `internal/hall`, tries 64 times and lengths of the cut.
+That left 4 of 270 on real validators. In the further reading, which came at once, the first two seats voted as before without trying the links: each still had its fetch that had failed seconds earlier.
+So a reading that begins after its links are due now fetches such a page afresh (`wouldPassOver`, in `judge/fetches.go`). With both, none of 270 ended so.
+
+**Tests.** `TestASeatThatFindsTheLinksBackAfterThePatienceDoesNotMakeADisagreement`, in `internal/hall`, tries 64 times and lengths of the cut. The judge's part is the last story in `links.txt`.
 
 **Cost.** A question can end one reading later.
+
+Only one such reading is given. If a liar's new report uses it, and pages then change in the middle of it, the count ends as a disagreement, as any does on a story that is corrected during its last reading.
