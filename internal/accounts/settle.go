@@ -147,11 +147,12 @@ func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 	if due > 0 { // Otherwise nothing that it pays is its incident's.
 		room = earlier.roomFor(ruling.Award)
 	}
+	own := min(settled.Paid, room)
 	// An award has had a sure count. Without one there is no room, unless it has had that too.
 	if plus(settled.Paid, before) > room && ask.WasSure && ask.Case.MayExceedAward(ruling) {
 		room = math.MaxInt64
 	}
-	settled.balance(c.arrears(), ruling.Award, room)
+	settled.balance(c.arrears(), own, room)
 	_, behind := c.periodBehind()
 	if behind {
 		settled.note(NoteNotReplayed)
@@ -178,10 +179,11 @@ func (c *Contract) mayOwe() bool {
 }
 
 // balance pays what an outcome has earned, and its policy's arrears, as far as there is room. The rest is left as arrears.
-func (s *Settlement) balance(arrears *int64, award, room int64) {
+// Only own is the outcome's own: what it has earned, within what its incident has left of its award.
+func (s *Settlement) balance(arrears *int64, own, room int64) {
 	owed := plus(s.Paid, *arrears)
 	paid := min(owed, room)
-	if paid > min(s.Paid, award) {
+	if paid > own {
 		s.Note = strings.TrimPrefix(s.Note, NoteAlreadyPaid)
 		s.note(NoteArrears)
 	}

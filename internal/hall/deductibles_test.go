@@ -209,6 +209,7 @@ func TestAFranchiseHidesNoRaisedDeductible(t *testing.T) {
 type ledgerLoss struct {
 	version      int
 	params, page string
+	earlier      int64 // the award that it had when it was shorter
 }
 
 // ledgerInOrder settles losses in the order of their terms, by the template alone, with no books. It returns what they are paid, in all and under each version.
@@ -221,7 +222,7 @@ func ledgerInOrder(source string, losses []ledgerLoss) (total int64, each [3]int
 			state = must(terms.InitialState())
 		}
 		asCase, answer := must(contract.Cover{{Terms: terms}}.Ask([]byte("{}"), founded.Add(90*ledgerDay))), must(template.ParseResult([]byte(loss.page)))
-		next, paid, err := asCase.Settle(state, answer, must(asCase.Rule(answer)).Award)
+		next, paid, err := asCase.Settle(state, answer, must(asCase.Rule(answer)).Award-loss.earlier)
 		state, total = must(next, err), total+paid
 		each[loss.version] += paid
 	}
@@ -229,11 +230,12 @@ func ledgerInOrder(source string, losses []ledgerLoss) (total int64, each [3]int
 }
 
 // ledgerTotal claims some closures in an order. A seed gives their lengths, and the policy's terms: three closures began under each of
-// three sets, which change(0) to change(2) give. It returns what was paid.
+// three sets, which change(0) to change(2) give. Then some turn out longer, and are claimed again. It returns what had been paid before those, and after.
 //
 // Each result must bring the total to just what the closures so far come to in order. If a limit has fallen the total may be more,
 // but only by what was due earlier under some terms and is not taken back, and within the highest limit. Nothing is left owing, and no repeat pays.
-func ledgerTotal(t *testing.T, template string, seed uint64, change func(*rand.Rand, int) string, order []int) int64 {
+// A result says paid_arrears just when it takes its closure over its award, which needs a limit that was amended since that began.
+func ledgerTotal(t *testing.T, template string, seed uint64, change func(*rand.Rand, int) string, order []int) (totals [2]int64) {
 	l, random := newLedgerHall(t, 4), rand.New(rand.NewPCG(seed, 0))
 	l.must("payer", record.Publish, "", template)
 	var params []string
@@ -253,39 +255,79 @@ func ledgerTotal(t *testing.T, template string, seed uint64, change func(*rand.R
 	var losses []ledgerLoss
 	var awarded int64
 	var everDue [3]int64
-	hours := random.Perm(9)
-	for _, i := range order {
-		loss := ledgerLoss{i / 3, params[i/3], ledgerLasted(time.Duration(1+10*i)*ledgerDay, 50*(1+hours[i]%3))}
-		for loss.version > 0 && params[loss.version-1] == loss.params { // An amendment that changes nothing starts no new limit.
-			loss.version--
+	var awards, had [9]int64 // each closure's highest, and how much of that it has been paid
+	hours, growth := random.Perm(9), random.Perm(9)
+	for round := range totals {
+		for _, i := range order {
+			longer := round * min(growth[i]%3, 2-hours[i]%3) // The award stops growing at 150 hours.
+			if round > 0 && longer == 0 {
+				continue
+			}
+			loss := ledgerLoss{i / 3, params[i/3], ledgerLasted(time.Duration(1+10*i)*ledgerDay, 50*(1+hours[i]%3+longer)), awards[i]}
+			for loss.version > 0 && params[loss.version-1] == loss.params { // An amendment that changes nothing starts no new limit.
+				loss.version--
+			}
+			losses = append(losses, loss)
+			total, each := ledgerInOrder(template, losses)
+			for version, due := range each {
+				everDue[version] = max(everDue[version], due)
+			}
+			least, most := total-l.paidOn("p"), total-l.paidOn("p")
+			if !slices.IsSorted(covers) {
+				most = everDue[0] + everDue[1] + everDue[2] - l.paidOn("p")
+			}
+			q := l.claim("p", loss.page)
+			award := q.Outcome().Ruling.Award
+			var notes []string
+			if round > 0 {
+				notes = append(notes, accounts.NoteDifference)
+			}
+			if had[i]+q.Paid > award {
+				notes = append(notes, accounts.NoteArrears)
+			}
+			ledgerWithinAward(t, seed, q, had[i], params[i/3:])
+			awarded, awards[i], had[i] = awarded+award-awards[i], award, min(had[i]+q.Paid, award)
+			if q.Paid < least || q.Paid > most || q.Note != strings.Join(notes, ",") || l.paidOn("p") > min(awarded, slices.Max(covers)) {
+				t.Errorf("seed %d: under %s, closure %d of %d is due %d to %d, and is %s", seed, params, i, order, least, most, ledgerTell(q))
+			}
 		}
-		losses = append(losses, loss)
-		total, each := ledgerInOrder(template, losses)
-		for version, due := range each {
-			everDue[version] = max(everDue[version], due)
+		for _, loss := range losses {
+			if q := l.claim("p", loss.page); q.Paid != 0 || q.Note != accounts.NoteAlreadyPaid {
+				t.Errorf("seed %d: claimed again, a closure is %s", seed, ledgerTell(q))
+			}
 		}
-		least, most := total-l.paidOn("p"), total-l.paidOn("p")
-		if !slices.IsSorted(covers) {
-			most = everDue[0] + everDue[1] + everDue[2] - l.paidOn("p")
+		if q := l.claim("p", "nothing"); q.Paid != 0 || q.Note != "" {
+			t.Errorf("seed %d: a claim that finds nothing is %s", seed, ledgerTell(q))
 		}
-		q := l.claim("p", loss.page)
-		award, note := q.Outcome().Ruling.Award, ""
-		if awarded += award; q.Paid > award {
-			note = accounts.NoteArrears
-		}
-		if q.Paid < least || q.Paid > most || q.Note != note || l.paidOn("p") > min(awarded, slices.Max(covers)) {
-			t.Errorf("seed %d: under %s, closure %d of %d is due %d to %d, and is %s", seed, params, i, order, least, most, ledgerTell(q))
-		}
+		totals[round] = l.paidOn("p")
 	}
-	for _, loss := range losses {
-		if q := l.claim("p", loss.page); q.Paid != 0 || q.Note != accounts.NoteAlreadyPaid {
-			t.Errorf("seed %d: claimed again, a closure is %s", seed, ledgerTell(q))
-		}
+	return totals
+}
+
+// ledgerWithinAward holds a result, with what its incident had before, to its award. It may pass
+// that only if it says paid_arrears, and these sets of params, which differ only in limits, are not all alike.
+func ledgerWithinAward(t *testing.T, seed uint64, q *certificate.Question, had int64, params []string) {
+	t.Helper()
+	amended := len(slices.Compact(slices.Clone(params))) > 1
+	if q.Paid > 0 && had+q.Paid > q.Outcome().Ruling.Award && !(amended && strings.Contains(q.Note, accounts.NoteArrears)) {
+		t.Errorf("seed %d: under %s, a closure that has had %d is %s", seed, params, had, ledgerTell(q))
 	}
-	if q := l.claim("p", "nothing"); q.Paid != 0 || q.Note != "" {
-		t.Errorf("seed %d: a claim that finds nothing is %s", seed, ledgerTell(q))
+}
+
+// A deductible of 0 is raised to 1,000. The earlier closure turns out longer, and so meets that in the later one's place.
+func TestALargerAwardSaysIfItBringsArrears(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", ledgerDeductible)
+	l.create("tiered", "p", `{"threshold":48,"payout":400,"cover":50000,"deductible":0}`)
+	l.skipTo(10 * ledgerDay)
+	l.must("payer", record.Amend, "p", `{"params":{"deductible":1000}}`)
+	l.skipTo(40 * ledgerDay)
+	l.claim("p", ledgerLasted(ledgerDay, 50))
+	l.claim("p", ledgerLasted(20*ledgerDay, 50))
+	if q := l.claim("p", ledgerLasted(ledgerDay, 100)); q.Paid != 600 || q.Note != accounts.NoteDifference+","+accounts.NoteArrears {
+		t.Errorf("it has had 400, and is %s", ledgerTell(q))
 	}
-	return l.paidOn("p")
 }
 
 // Whatever becomes of a deductible, some closures come to the same in any order.
@@ -622,12 +664,14 @@ func TestArrearsArePaidOnceInAnyOrder(t *testing.T) {
 			l.skipTo(28 * ledgerDay)
 			l.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"deductible":%d}}`, 8000+1000*random.IntN(8)))
 			l.skipTo(90 * ledgerDay)
+			params := []string{"the first deductible", "the raised one"}
 			for _, i := range order {
-				if l.claim("p", ledgerLasted(time.Duration(1+10*i)*ledgerDay, 200)); random.IntN(2) == 0 {
-					l.claim("p", "nothing")
+				q := l.claim("p", ledgerLasted(time.Duration(1+10*i)*ledgerDay, 200))
+				if ledgerWithinAward(t, seed, q, 0, params[i/3:]); random.IntN(2) == 0 {
+					ledgerWithinAward(t, seed, l.claim("p", "nothing"), 0, params)
 				}
 			}
-			l.claim("p", "nothing")
+			ledgerWithinAward(t, seed, l.claim("p", "nothing"), 0, params)
 			return l.paidOn("p")
 		}
 		if got, want := total(order), total(slices.Sorted(slices.Values(order))); got != want {
@@ -718,15 +762,16 @@ func TestTheStateHasEveryClaimWhileReplaysArePutOff(t *testing.T) {
 		var awarded int64
 		for n := 1; n <= 100; n++ {
 			i := []int{1, 2, 2, 0}[random.IntN(3+min(n/60, 1))]
-			loss := ledgerLoss{i, params[i], ledgerLasted(time.Duration(5+10*i)*ledgerDay, []int{1, 100, 200}[random.IntN(3)])}
+			loss := ledgerLoss{i, params[i], ledgerLasted(time.Duration(5+10*i)*ledgerDay, []int{1, 100, 200}[random.IntN(3)]), 0}
 			q := l.claim("p", loss.page)
+			ledgerWithinAward(t, seed, q, 0, params)
 			losses, awarded = append(losses, loss), awarded+q.Outcome().Ruling.Award
 			if want := fmt.Sprintf(`{"claims":%d,"losses":%d,"paid_so_far":%d}`, n, awarded, l.paidOn("p")); l.stateOf("p") != want {
 				t.Fatalf("seed %d: the state is %s, want %s, and the last claim is %s", seed, l.stateOf("p"), want, ledgerTell(q))
 			}
 		}
 		for range 20 {
-			l.claim("p", "nothing")
+			ledgerWithinAward(t, seed, l.claim("p", "nothing"), 0, params)
 		}
 		if least, _ := ledgerInOrder(template, losses); l.paidOn("p") < least || l.paidOn("p") > highest {
 			t.Errorf("seed %d: under %s, %d was paid, and %d is due in order", seed, params, l.paidOn("p"), least)
@@ -760,10 +805,10 @@ func TestReplaysThatArePutOffComeToTheSameInAnyOrder(t *testing.T) {
 			}
 			l.skipTo(40 * ledgerDay)
 			for _, day := range days {
-				l.claim("p", ledgerLasted(day*ledgerDay, 200))
+				ledgerWithinAward(t, seed, l.claim("p", ledgerLasted(day*ledgerDay, 200)), 0, []string{first, second, third})
 			}
 			for range 30 {
-				l.claim("p", "nothing")
+				ledgerWithinAward(t, seed, l.claim("p", "nothing"), 0, []string{first, second, third})
 			}
 			return l.paidOn("p")
 		}

@@ -21,6 +21,8 @@ And a result that found nothing could bring money on an ordinary count, against 
 and `TestVerifyAllowsOnlyArrearsBeyondAnAward`, in `internal/hall`.
 `TestArrearsOutlastEveryPageOfTheirPolicy` and `TestArrearsComeOnlyWithASureCount` fail without the second fix. The random histories now hold every result to the exact sum, which the template alone works out, and let no repeat pay.
 
+An independent tester of the second fix found that it could take an incident over its award and not say so. That is mended: see [M49](M49-more-than-the-award.md#a-larger-award-that-did-not-say-so).
+
 **Cost.** `paid` can be more than `award`: see [M49](M49-more-than-the-award.md). A "no" on a policy that may owe arrears takes the seats of a sure count.
 
 **What is left.** Arrears still arise in three ways. The replay is put off ([M42](M42-late-claims-in-flight.md)). The late claim was asked before the amendment, so that its record cannot show why it should pass its award. Or it awards nothing,

@@ -12,3 +12,15 @@ Nothing is paid without a sure count, and the policy as a whole is paid no sum t
 **Tests.** `TestALateClaimIsPaidNoMoreThanItsAward` and `TestARepeatedClaimPaysNothingThoughArrearsAreOwed`, in `internal/hall`. Both are expected to fail.
 
 **Cost.** Such a result always has the note `paid_arrears`. Its record does not bound its payment, so only the seal vouches for that. A policy whose limits were never amended is not affected. The outside check amends no limit, so it never sees this.
+
+## A larger award that did not say so
+
+An independent tester of M44's second fix found this on real nodes. A deductible of 0 is raised to 1,000. An incident before that is paid 400, and one after it 0. The first then turns out to be worth 800, and was paid 600
+with the note `paid_difference` alone. The policy's total was right, but the incident had 1,000 of an award of 800, and a client could take that for a double payment.
+
+**Cause.** The note came only if a payment passed the whole award, and not if it passed what the incident had left of that. No random history let an award grow.
+
+**Fix.** It comes whenever a result takes its incident over its award (`accounts/settle.go`). No sum changes.
+
+**Tests.** `TestALargerAwardSaysIfItBringsArrears`. The random histories of `ledgerTotal` now claim some closures again as longer ones, and three of those tests fail without the fix.
+All the random histories of deductibles hold each result, with what its incident has had, to its award, unless it says `paid_arrears` and a limit was amended. The second fix had dropped that check.
