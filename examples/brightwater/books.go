@@ -23,8 +23,8 @@ var (
 	allClaims    = []byte("claims")   // question id → claim
 	unsentClaims = []byte("unsent")   // the same, until it has a receipt
 	openClaims   = []byte("open")     // the same, until it has ended; its sequence is the cursor
-	endedClaims  = []byte("ended")    // question id → seq
-	outcomes     = []byte("outcomes") // seq → outcome; only ever appended to
+	endedClaims  = []byte("ended")    // question id → seq; of the result that paid, if a recovery had it end twice
+	outcomes     = []byte("outcomes") // seq → outcome; none is ever removed
 )
 
 // An outcome is a payout, if it is final and has paid something. It keeps its
@@ -32,6 +32,8 @@ var (
 type outcome struct {
 	Reference string
 	Question  client.Question
+	Undone    bool // a recovery of the network has given it up, after it was booked
+	Again     bool // its question has paid before, by another result, so this is no payout
 }
 
 func openBooks(file string) (*books, error) {
@@ -102,18 +104,74 @@ func (b *books) standing() (cursor uint64, open map[string]claim, err error) {
 
 // close is why each payout is written exactly once. One transaction writes it,
 // closes its claim and moves the cursor, so a crash leaves all three or none.
-func (b *books) close(o outcome, seq uint64) error {
+// It returns the outcomes that are news: this one, unless the books had it, and before it any that it shows to be undone.
+func (b *books) close(o outcome, seq uint64) (news []outcome, err error) {
+	err = b.Update(func(tx *bbolt.Tx) (err error) {
+		id, place := []byte(o.Question.ID), placeOf(seq)
+		all, ended, open := tx.Bucket(outcomes), tx.Bucket(endedClaims), tx.Bucket(openClaims)
+		if news, err = undoBetween(all, open.Sequence(), seq); err != nil {
+			return err
+		}
+		if had := all.Get(place); had != nil {
+			err, o.Undone = json.Unmarshal(had, &o), false
+			return errors.Join(err, all.Put(place, encode(o)), open.SetSequence(seq))
+		}
+		var earlier outcome
+		if at := ended.Get(id); at != nil {
+			err = json.Unmarshal(all.Get(at), &earlier)
+		}
+		if o.Again = earlier.Question.Paid > 0; !o.Again {
+			err = errors.Join(err, ended.Put(id, place))
+		}
+		news = append(news, o)
+		return errors.Join(err, all.Put(place, encode(o)), open.Delete(id), open.SetSequence(seq))
+	})
+	return news, err
+}
+
+func placeOf(seq uint64) []byte { return binary.BigEndian.AppendUint64(nil, seq) }
+
+// undoBetween marks the outcomes between two results that follow each other in the stream. There are any only after a rewind.
+func undoBetween(all *bbolt.Bucket, last, next uint64) (undone []outcome, err error) {
+	for {
+		place, value := all.Cursor().Seek(placeOf(last + 1))
+		if place == nil || binary.BigEndian.Uint64(place) >= next {
+			return undone, nil
+		}
+		var o outcome
+		if err := json.Unmarshal(value, &o); err != nil {
+			return nil, err
+		}
+		if last = binary.BigEndian.Uint64(place); !o.Undone {
+			o.Undone = true
+			if err := all.Put(placeOf(last), encode(o)); err != nil {
+				return nil, err
+			}
+			undone = append(undone, o)
+		}
+	}
+}
+
+// rewind has the next run read every result again, so it takes no node's word for what a recovery
+// has kept. That run also sends the open claims again, since the network may have lost them.
+func (b *books) rewind() error {
 	return b.Update(func(tx *bbolt.Tx) error {
-		id, place, open := []byte(o.Question.ID), binary.BigEndian.AppendUint64(nil, seq), tx.Bucket(openClaims)
-		return errors.Join(tx.Bucket(outcomes).Put(place, encode(o)), tx.Bucket(endedClaims).Put(id, place), open.Delete(id), open.SetSequence(seq))
+		open := tx.Bucket(openClaims)
+		return errors.Join(open.ForEach(tx.Bucket(unsentClaims).Put), open.SetSequence(0))
 	})
 }
 
 func (b *books) report(to io.Writer) error {
 	rows := [][]string{{"claim", "policy", "status", "paid", "question"}}
 	err := each(b, outcomes, func(o outcome) {
-		q := o.Question
-		rows = append(rows, []string{o.Reference, q.Contract, string(q.Status), strconv.FormatInt(q.Paid, 10), q.ID})
+		q, status := o.Question, string(o.Question.Status)
+		if o.Again {
+			status, q.Paid = "ended_again", 0
+		}
+		if o.Undone {
+			status = "undone"
+		}
+		rows = append(rows, []string{o.Reference, q.Contract, status, strconv.FormatInt(q.Paid, 10), q.ID})
 	})
 	return errors.Join(err, csv.NewWriter(to).WriteAll(rows))
 }

@@ -116,7 +116,9 @@ func (o *office) pay(ctx context.Context, forEver bool) error {
 		return err
 	}
 	for entry, err := range o.network.Stream(ctx, cursor) {
-		if err != nil {
+		if client.StatusCode(err) == http.StatusUnprocessableEntity {
+			return fmt.Errorf("%w; to go on, run `brightwater rewind`, and then this again", err)
+		} else if err != nil {
 			return err
 		}
 		if err := o.book(entry); err != nil {
@@ -131,11 +133,22 @@ func (o *office) pay(ctx context.Context, forEver bool) error {
 }
 
 func (o *office) book(entry client.Event) error {
-	c := outcome{Reference: o.referenceOf(entry.Question), Question: entry.Question}
-	if err := o.books.close(c, entry.Seq); err != nil {
+	news, err := o.books.close(outcome{Reference: o.referenceOf(entry.Question), Question: entry.Question}, entry.Seq)
+	if err != nil {
 		return err
 	}
-	switch q := entry.Question; {
+	for _, c := range news {
+		c.tell()
+	}
+	return nil
+}
+
+func (c outcome) tell() {
+	switch q := c.Question; {
+	case c.Undone:
+		fmt.Printf("%s on %s: undone by a recovery; a person must look at it\n", c.Reference, q.Contract)
+	case c.Again:
+		fmt.Printf("%s on %s: ended again (%s, %d), and has been paid before; a person must look at it\n", c.Reference, q.Contract, q.Status, q.Paid)
 	case q.Status == client.Final && q.Note != "":
 		fmt.Printf("%s on %s: pay %d (%s)\n", c.Reference, q.Contract, q.Paid, q.Note)
 	case q.Status == client.Final:
@@ -143,7 +156,6 @@ func (o *office) book(entry client.Event) error {
 	default:
 		fmt.Printf("%s on %s: undetermined (%s); a person must look at it\n", c.Reference, q.Contract, q.Reason)
 	}
-	return nil
 }
 
 // referenceOf names a claim by its key, and by who asked it if that was not the office.

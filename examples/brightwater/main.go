@@ -6,6 +6,7 @@
 //	brightwater claim claims.csv      file claims by hand, for policies that are not watched
 //	brightwater pay                   follow, but only until no claim filed by hand is open
 //	brightwater report                print the payouts
+//	brightwater rewind                after a recovery of the network, have the next run read every result again
 package main
 
 import (
@@ -22,7 +23,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 )
 
-var errUsage = errors.New("usage: brightwater [-network FILE] [-books FILE] import CSV | follow | claim CSV | pay | report")
+var errUsage = errors.New("usage: brightwater [-network FILE] [-books FILE] import CSV | follow | claim CSV | pay | report | rewind")
 
 func main() {
 	networkFile := flag.String("network", ".tallyhall/dev.json", "the network and the application, in the form of dev.json")
@@ -49,8 +50,11 @@ func run(ctx context.Context, networkFile, booksFile, command, file string) (err
 		return err
 	}
 	defer o.books.Close()
-	if command == "report" {
+	switch command {
+	case "report":
 		return o.books.report(os.Stdout)
+	case "rewind":
+		return o.books.rewind()
 	}
 	if err := o.connect(networkFile); err != nil {
 		return err

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 func (n *network) say(answer string) { n.set(0, func(*node) { n.says = answer }) }
@@ -251,5 +253,71 @@ func TestAnEventsIDFromABlockThatWasGivenUpIsToldAndNotUsedAgain(t *testing.T) {
 	_, place, err := api.Feed(n.nodes[0]).Next(t.Context(), "acme", nil, webhook.Place{ID: lost})
 	if check(t, err); place.ID != "1" {
 		t.Errorf("a webhook goes on from %s, and not from its last result", place.ID)
+	}
+}
+
+// renumbered is a node whose results have these seqs, as recoveries leave them.
+type renumbered struct {
+	*node
+	seqs []uint64
+}
+
+func (r renumbered) Health() api.Health {
+	health := r.node.Health()
+	health.Ended = r.seqs[len(r.seqs)-1]
+	return health
+}
+
+func (r renumbered) History(after uint64, limit int, records bool) ([]api.Ended, error) {
+	passed, _ := slices.BinarySearch(r.seqs, after+1)
+	page, err := r.node.History(uint64(passed), limit, records)
+	for i := range page {
+		page[i].Seq = r.seqs[passed+i]
+	}
+	return page, err
+}
+
+func (r renumbered) Before(owner string, seq uint64, visit func(uint64, *record.Result) bool) error {
+	below, _ := slices.BinarySearch(r.seqs, seq)
+	return r.node.Before(owner, uint64(below+1), func(nth uint64, result *record.Result) bool { return visit(r.seqs[nth-1], result) })
+}
+
+// twiceRecovered has results 1 and 2, then one from the first of these numbers, and one from the last.
+// Between them is the first number of a recovery that was itself given up.
+func twiceRecovered(t *testing.T) (n *network, backend renumbered, firsts [3]uint64) {
+	n = newNetwork(t)
+	next := func(later time.Duration) (seq uint64) {
+		n.set(0, func(v *node) { seq = record.SpentSeqs(time.UnixMilli(v.hall.Now().Unix).Add(later)) + 1 })
+		return seq
+	}
+	n.runUntil(n.ask("first"), certificate.Final)
+	n.runUntil(n.ask("second"), certificate.Final)
+	firsts[0] = next(0)
+	n.runUntil(n.ask("third"), certificate.Final)
+	firsts[1], firsts[2] = next(time.Millisecond), next(time.Second)
+	n.runUntil(n.ask("fourth"), certificate.Final)
+	return n, renumbered{n.nodes[0], []uint64{1, 2, firsts[0], firsts[2]}}, firsts
+}
+
+// A recovery that was given up may have gone on from result 1. Its readers then never had the two that come next here.
+func TestAReaderOfALostHistoryIsSentBackToAPlaceThatItShares(t *testing.T) {
+	n, backend, firsts := twiceRecovered(t)
+	at := n.serve(api.New(backend.config, backend))
+	for last, from := range map[uint64]uint64{4: 2, firsts[0] + 2: firsts[0], firsts[1]: 0} {
+		for _, path := range []string{"/v1/history", "/v1/events/page"} {
+			n.expect(at, fmt.Sprint("GET ", path, "?after=", last), "", 422, fmt.Sprint("again from ", from, `"`))
+		}
+		if _, _, err := api.Feed(backend).Next(t.Context(), "acme", nil, webhook.Place{ID: fmt.Sprint(last)}); !errors.Is(err, webhook.Undone(from)) {
+			t.Errorf("a webhook at %d is told: %v", last, err)
+		}
+	}
+}
+
+func TestTheOverviewHasResultsFromBeforeARecovery(t *testing.T) {
+	n, backend, _ := twiceRecovered(t)
+	var o client.Overview
+	_, text := n.curl(n.serve(api.New(backend.config, backend)), "GET /v1/overview", "")
+	if check(t, json.Unmarshal([]byte(text), &o)); len(o.Latest) != 4 {
+		t.Errorf("it has %d of the four results", len(o.Latest))
 	}
 }

@@ -47,10 +47,14 @@ func (p eventPlace) givenUp(backend Backend) bool {
 	return history != 0 && history != p.history
 }
 
-// undone means that a reader's last result was given up by a recovery. It is the seq of the last before that one that stands.
+// undone means that a reader's last result was given up by a recovery. It is the seq of the last
+// that the reader's history is known to share with this one, or 0.
 type undone uint64
 
 func (u undone) Error() string {
+	if u == 0 {
+		return "no result has this seq. If you had one, a recovery has undone it, and any of yours that does not come again, and their questions may end again; some may also come that you never had. Read again from 0"
+	}
 	return fmt.Sprintf("no result has this seq. If you had one, a recovery has undone it, and all yours above %d that are older, and their questions may end again; see to those, and read again from %[1]d", uint64(u))
 }
 
@@ -60,12 +64,18 @@ func resultsAfter(backend Backend, seq uint64, limit int, records bool) ([]Ended
 	if err != nil || len(archived) == 0 || archived[0].Seq == seq+1 {
 		return archived, err
 	}
-	var kept uint64
-	err = backend.Before("", seq+1, func(found uint64, _ *record.Result) bool { kept = found; return false })
-	if err == nil && kept != seq {
-		return nil, undone(kept)
+	var kept, spent uint64
+	err = backend.Before("", seq+1, func(found uint64, r *record.Result) bool {
+		kept, spent = found, record.SpentSeqs(time.UnixMilli(r.EndedAt))
+		return false
+	})
+	switch {
+	case err != nil || kept == seq:
+		return archived, err
+	case seq > spent: // It may be numbered from a later recovery, which was given up, and could have gone on from anywhere.
+		return nil, undone(0)
 	}
-	return archived, err
+	return nil, undone(kept)
 }
 
 // unreadable is the reply to an error of [resultsAfter]. The field is where the reader gave its seq.

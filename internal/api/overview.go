@@ -126,7 +126,15 @@ func glanceAtOldest(h *hall.Hall, wanted func(*certificate.Question) bool) []cli
 }
 
 func (s *server) glanceAtLatest(lastSeq uint64) ([]client.Glance, error) {
-	archived, err := s.backend.History(lastSeq-min(lastSeq, latestShown), latestShown, false)
+	after, found := lastSeq, 0
+	err := s.backend.Before("", lastSeq+1, func(seq uint64, _ *record.Result) bool { // A recovery leaves a gap in the numbers.
+		after, found = seq-1, found+1
+		return found < latestShown
+	})
+	if err != nil {
+		return nil, unsure(err)
+	}
+	archived, err := s.backend.History(after, found, false)
 	if err != nil {
 		return nil, unsure(err)
 	}

@@ -1,5 +1,7 @@
 package record
 
+import "time"
+
 // A Statement is something that a seal can prove: the leaves under a sealed
 // root are encoded statements. Exactly one field is set, but for those that come with it.
 type Statement struct {
@@ -98,4 +100,15 @@ type Total struct {
 	_     struct{} `cbor:",toarray"`
 	Ended uint64   // the Seq of the last result, at this height or before
 	Unix  int64    // the block's time in milliseconds
+}
+
+// seqsPerMilli is more results than any network ends in a millisecond, on average. It keeps a seq to 15 digits.
+const seqsPerMilli = 100
+
+// SpentSeqs returns a seq that no result can have passed before a recovery, or 0 if there was none.
+//
+// A recovery may have given up results that were served, and nothing that is left need show it. If their numbers were used
+// again, a reader who came back with one would skip other results. It may have given up other recoveries too, so only its time will do.
+func SpentSeqs(recovered time.Time) uint64 {
+	return uint64(max(0, recovered.UnixMilli())) * seqsPerMilli
 }

@@ -65,6 +65,19 @@ The store then takes itself for large, and does without its deepest filters. Tha
 A reader is told only once a new result has ended. One who is not told gets the new results all the same, so a question can come twice, with two results: from a lying node that does not refuse, or by a webhook whose own place was lost or behind.
 That is a case of [two histories](../../docs/OPERATING.md#two-histories).
 
+## What an independent tester of that fix found
+
+**The 422 could name a place that skips results.** A first recovery gave up results 4 and 5. A second went on from a disk that the first had left out, so they stood again, and the first's results were undone.
+A reader or webhook that had only the first's was told to go on from 5, and never got 4 or 5. The node named the last result that stands below the reader's, which need not be of the reader's history.
+Now it names that only if the reader's `seq` is too low to come from a recovery after that result ended. Otherwise it cannot know where the histories part, and names 0 (`api/feed.go`).
+That rests on a recovery's date being later than the results before it. The cost is one reading of all results. The test is `TestAReaderOfALostHistoryIsSentBackToAPlaceThatItShares`, in `internal/api`.
+
+**Brightwater never booked again** once its last result was undone, since nothing moved its cursor back. `brightwater rewind` now has it read all results again and send its open claims again.
+It marks the results that are gone, books those that it lacks, and does not pay a question that has paid before. The test is `TestTheBooksGoOnAfterARecoveryAndPayNoQuestionTwice`, in `examples/brightwater`.
+
+**The overview's `latest` had nothing from before a recovery,** since it counted back from the newest `seq`. It now walks back through the results: `TestTheOverviewHasResultsFromBeforeARecovery`, in `internal/api`.
+The explorer's results a second leave the jump out too. That has no test.
+
 ## Left
 
 If over two thirds of the validators lose their disks, lie or are left out, a recovery can give up blocks that were served, and cannot show whether there were any.

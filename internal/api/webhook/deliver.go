@@ -33,10 +33,13 @@ var errFeed = errors.New("this node cannot read its events")
 var errKeyEnded = errors.New("the key that set this webhook has expired or been revoked; set it again with another")
 
 // Undone, from a [Feed], holds a hook where it is until its owner replays it, since the receiver may have acted on
-// results whose questions will end again. It is the seq of the last result before those.
+// results whose questions will end again. It is the seq of a result that is known to come before those, or 0.
 type Undone uint64
 
 func (u Undone) Error() string {
+	if u == 0 {
+		return "a recovery has undone results that this webhook had passed, and their questions may end again. They are those that do not come again, and some may come that it never had; replay it from 0"
+	}
 	return fmt.Sprintf("a recovery has undone the results above %d that this webhook had passed, and their questions may end again; see to those, and replay it from %[1]d", uint64(u))
 }
 

@@ -165,7 +165,7 @@ func (in *Inspector) Inspect(raw order.Block) (b *Block) {
 
 func (in *Inspector) newBlock(raw order.Block, e *Epoch) *Block {
 	heard := hall.Block{Height: raw.Height, Time: raw.Time, Lag: raw.Lag, Proposer: record.Validator(raw.Proposer)}
-	return &Block{Block: heard, Epoch: e, SignedFor: in.network.In(raw.History), spentSeqs: spentSeqs(raw.Recovered())}
+	return &Block{Block: heard, Epoch: e, SignedFor: in.network.In(raw.History), spentSeqs: record.SpentSeqs(raw.Recovered())}
 }
 
 func (in *Inspector) inspect(b *Block, entries [][]byte, cores int) *Block {

@@ -3,7 +3,6 @@ package replica
 import (
 	"runtime"
 	"slices"
-	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
@@ -48,17 +47,6 @@ func (r *Replica) state(leaves statements, applied Applied, d *draft, block *Blo
 		d.leaf, _ = leaves.add(d.Statement())
 	}
 	return receipts
-}
-
-// seqsPerMilli is more results than any network ends in a millisecond, on average. It keeps a seq to 15 digits.
-const seqsPerMilli = 100
-
-// spentSeqs returns a seq that no result can have passed before a recovery, or 0 if there was none.
-//
-// A recovery may have given up results that were served, and nothing that is left need show it. If their numbers were used
-// again, a reader who came back with one would skip other results. It may have given up other recoveries too, so only its time will do.
-func spentSeqs(recovered time.Time) uint64 {
-	return uint64(max(0, recovered.UnixMilli())) * seqsPerMilli
 }
 
 // previous returns the seq of an owner's last result before the given one, or 0.

@@ -30,7 +30,8 @@ export async function overview() {
 }
 
 function pace() {
-  const last = samples.at(-1), first = samples.find(s => last.at - s.at < 15_000);
+  const last = samples.at(-1), noJumpSince = s => last.ended - s.ended <= 100 * (last.at - s.at); // as a recovery makes in the numbers
+  const first = samples.find(s => last.at - s.at < 15_000 && noJumpSince(s));
   return first === last ? "Watching" : `${((last.ended - first.ended) * 1000 / (last.at - first.at)).toFixed(1)} results a second`;
 }
 

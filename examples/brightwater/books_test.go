@@ -1,0 +1,64 @@
+package main
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/client"
+)
+
+// A recovery gives up three results, and two of their questions end again. A second brings back the first of the three.
+func TestTheBooksGoOnAfterARecoveryAndPayNoQuestionTwice(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	result := func(seq uint64, id string, paid int64) client.Event {
+		return client.ResultEvent(seq, client.Question{ID: id, Key: id, Contract: "p", Status: client.Final, Paid: paid})
+	}
+	file, a, b := filepath.Join(t.TempDir(), "books"), result(1, "a", 10), result(2, "b", 20)
+	for i, history := range []struct {
+		results []client.Event
+		want    string
+	}{
+		{[]client.Event{a, b, result(3, "c", 0), result(4, "d", 40)}, "a,final,10 b,final,20 c,final,0 d,final,40"},
+		{
+			[]client.Event{a, result(101, "b", 20), result(102, "c", 30), result(103, "e", 50)},
+			"a,final,10 b,undone,20 c,undone,0 d,undone,40 b,ended_again,0 c,final,30 e,final,50",
+		},
+		{
+			[]client.Event{a, b, result(201, "c", 30)},
+			"a,final,10 b,final,20 c,undone,0 d,undone,40 b,undone,0 c,undone,30 e,undone,50 c,ended_again,0",
+		},
+	} {
+		must(run(t.Context(), "", file, "rewind", ""))
+		books, err := openBooks(file)
+		must(err)
+		cursor, _, err := books.standing()
+		must(err)
+		if unsent, _ := books.unsent(); cursor != 0 || len(unsent) != min(i, 1) {
+			t.Errorf("history %d is read from %d, and %v are to be sent", i, cursor, unsent)
+		}
+		open := []claim{{ID: "open"}}
+		_, err = books.enter(open)
+		must(err)
+		must(books.sent(open, nil))
+		for _, e := range history.results {
+			must((&office{books: books}).book(e))
+		}
+		var report strings.Builder
+		must(books.report(&report))
+		must(books.Close())
+		var rows []string
+		for _, row := range strings.Fields(report.String())[1:] {
+			cells := strings.Split(row, ",")
+			rows = append(rows, cells[0]+","+cells[2]+","+cells[3])
+		}
+		if got := strings.Join(rows, " "); got != history.want {
+			t.Errorf("after history %d the books have %s, want %s", i, got, history.want)
+		}
+	}
+}
