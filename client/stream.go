@@ -21,6 +21,8 @@ import (
 const (
 	noticesInTurn = 10_000  // that are taken from one node, before another must bear them out
 	maxNotices    = 100_000 // that are remembered until then
+
+	recoveredSeqs = 1e14 // The results after a recovery, and no others, are numbered from above this.
 )
 
 var (
@@ -39,12 +41,17 @@ var (
 // the Seq of a result that a recovery has undone.
 func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		last := after
+		last, served := after, witnesses{}
 		query := url.Values{"owner": {c.cfg.App}, "types": {string(EventFinal) + "," + string(EventUndetermined)}}
-		check := func(e *Event, previous uint64) error {
+		check := func(e *Event, previous uint64, node int) error {
 			if e.Seq <= last || previous > last || e.Question.Owner != c.cfg.App {
 				return fmt.Errorf("%w: event %s is not the next result after %d", ErrBadProof, e.ID, last)
 			}
+			// Either last was another owner's result, or a recovery has undone it. Then no honest node serves from it.
+			if previous < last && e.Seq > recoveredSeqs && served.add("", node) < c.toBelieve() {
+				return fmt.Errorf("too few nodes have shown that result %d stands", last)
+			}
+			clear(served)
 			last, e.MissedAfter = e.Seq, "" // No result is ever missed.
 			return nil
 		}
@@ -88,7 +95,7 @@ func (c *Client) Events(ctx context.Context, after string, types ...EventType) i
 				return strconv.FormatUint(last, 10)
 			}
 		}
-		check := func(e *Event, _ uint64) error {
+		check := func(e *Event, _ uint64, _ int) error {
 			if e.Question.Status.Ended() && e.Seq <= last {
 				return fmt.Errorf("%w: result %d does not follow %d", ErrBadProof, e.Seq, last)
 			}
@@ -149,7 +156,7 @@ type follower struct {
 	notices witnesses        // the events since then, which each node sends again
 	firsts  map[int][]string // each node's first few of those, which no junk from the others can crowd out
 	query   url.Values
-	check   func(e *Event, previous uint64) error
+	check   func(e *Event, previous uint64, node int) error
 
 	// scanned is how far past after each node says that it has looked, which may be more than it can
 	// in one turn. Only that node is told, so a liar blinds no other. It is nil for a stream, which
@@ -230,7 +237,7 @@ func (f *follower) visit(ctx context.Context, node int, take func(e Event, isNew
 		if !ok {
 			continue
 		}
-		event, err := f.believe(data)
+		event, err := f.believe(data, node)
 		if err != nil {
 			return status, err
 		}
@@ -286,13 +293,13 @@ func (f *follower) open(ctx context.Context, node int) (*http.Response, error) {
 	return f.cfg.HTTP.Do(request)
 }
 
-func (f *follower) believe(data []byte) (event Event, err error) {
+func (f *follower) believe(data []byte, node int) (event Event, err error) {
 	if err := json.Unmarshal(data, &event); err != nil {
 		return event, fmt.Errorf("unreadable event: %w", err)
 	}
 	previous, err := checkEvent(f.verifier, &event)
 	if err == nil {
-		err = f.check(&event, previous)
+		err = f.check(&event, previous, node)
 	}
 	return event, err
 }

@@ -64,6 +64,21 @@ func TestNoNodeCanPutAGapInAStream(t *testing.T) {
 	}
 }
 
+// A recovery has given up the reader's result 5, and the first node serves on from it. For another reader, 5 was a rival's, and stands.
+func TestALiarCannotHideThatAStreamsLastResultIsUndone(t *testing.T) {
+	n := newNetwork(t)
+	result, _ := json.Marshal(n.result("acme", 180000000000001, 3))
+	serves := func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, "data: %s\n\n", result) }
+	for want, honest := range map[int]http.HandlerFunc{422: fails(422), 0: serves} {
+		for e, err := range n.client(serves, honest, honest, honest).Stream(t.Context(), 5) {
+			if client.StatusCode(err) != want || want == 0 && e.Seq == 0 {
+				t.Errorf("got result %d and %v, want the status %d", e.Seq, err, want)
+			}
+			break
+		}
+	}
+}
+
 func TestANodeThatLiedInAStreamIsAskedLast(t *testing.T) {
 	n := newNetwork(t)
 	one, inflated := n.entry(1), n.entry(1)

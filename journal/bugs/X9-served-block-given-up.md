@@ -62,7 +62,7 @@ A liar could have put `now` at such a number, to have an SDK's events refused. T
 **Cost.** Every recovery leaves a gap, since none can be sure that it lost nothing. From then on a `seq` has 15 digits, and `ended` in a node's status is the newest `seq` and no count.
 The store then takes itself for large, and does without its deepest filters. That was not timed. A webhook also waits if the lost results that it passed were only other applications'.
 
-A reader is told only once a new result has ended. One who is not told gets the new results all the same, so a question can come twice, with two results: from a lying node that does not refuse, or by a webhook whose own place was lost or behind.
+A reader is told only once a new result has ended. One who is not told gets the new results all the same, so a question can come twice, with two results: from a lying node that does not refuse, unless it reads by an SDK's `stream`, or by a webhook whose own place was lost or behind.
 That is a case of [two histories](../../docs/OPERATING.md#two-histories).
 
 ## What an independent tester of that fix found
@@ -77,6 +77,10 @@ It marks the results that are gone, books those that it lacks, and does not pay 
 
 **The overview's `latest` had nothing from before a recovery,** since it counted back from the newest `seq`. It now walks back through the results: `TestTheOverviewHasResultsFromBeforeARecovery`, in `internal/api`.
 The explorer's results a second leave the jump out too. That has no test.
+
+**One liar could hide the 422 from an SDK's stream,** by serving the new results from the undone `seq`, so a question could be booked twice. The tester saw this by reading. Such a result names an earlier one than the reader's last as its owner's result before.
+That is also so if the reader began at another owner's `seq`, so it cannot just be refused. Now, if it comes after a recovery, over a third of the nodes must serve it, and no honest one does from an undone `seq`.
+It costs such a reader those visits, once. `TestALiarCannotHideThatAStreamsLastResultIsUndone` is in `client`, and its like in the other two SDKs.
 
 ## Left
 

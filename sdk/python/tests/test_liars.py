@@ -501,3 +501,14 @@ def test_a_liar_cannot_put_now_at_a_result_that_was_given_up(monkeypatch: pytest
     assert ids(client(reply, 4, patience=60).events("now"))[-1] == "9"
     with pytest.raises(RefusedError):  # A reader who was served that result must hear that it is undone.
         ids(client(reply, 4, patience=60).events("12"))
+
+
+def test_a_liar_cannot_hide_that_a_streams_last_result_is_undone(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tallyhall.stream.backoff", lambda failures: 0)
+    statement = cbor2.loads(b64decode(FINAL["proof"]["statement"])) | {6: 180000000000001, 8: 3}
+    result = {"question": FINAL | {"proof": sealed(1, statement)}}
+    refusal = httpx.Response(422, json={"code": "invalid"})
+    with pytest.raises(RefusedError):
+        next(client(in_turn(served(result), refusal), 4, public_key=PUBLIC_KEY).stream(5))
+    # For another reader, 5 was a rival's, and stands.
+    assert next(client(lambda request: served(result), 4, public_key=PUBLIC_KEY).stream(5)).previous == 3

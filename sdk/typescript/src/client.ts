@@ -4,7 +4,7 @@ import { backoff, enough, inFull, sleep, Witnesses, type Call } from "./nodes.js
 import { bytes, fitting, part, Session, type Config, type Envelope } from "./session.js";
 import { digest, questionId, textHash, worn, type Request } from "./signing.js";
 import { beside, witnessedPage } from "./status.js";
-import { events, follow, type EventOptions, type StreamOptions } from "./stream.js";
+import { events, follow, recoveredSeqs, type EventOptions, type StreamOptions } from "./stream.js";
 import type * as api from "./types.js";
 import type { Acknowledged, CallOptions, Ended, Final, Open, Question, Reported, Row } from "./types.js";
 import { hasEnded, type Verifier } from "./verifier.js";
@@ -238,9 +238,14 @@ export class Tallyhall extends Office {
       after: String(after),
       types: ["question.final", "question.undetermined"],
     };
-    const check = ({ id, question: q }: api.Event) => {
+    const served = new Witnesses(this.#session.nodes.urls.length);
+    const check = ({ id, question: q }: api.Event, node: string) => {
       if (!hasEnded(q) || q.seq <= after || q.previous > after || q.owner !== owner) {
         throw new BadProofError(`event ${id} is not the next result after ${after}`);
+      }
+      // Either after was another owner's result, or a recovery has undone it. Then no honest node serves from it.
+      if (q.previous < after && q.seq > recoveredSeqs && !enough(served.report(String(after), node))) {
+        throw new Error(`too few nodes have shown that result ${after} stands`);
       }
       after = q.seq;
     };

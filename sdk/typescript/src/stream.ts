@@ -8,6 +8,8 @@ import { hasEnded } from "./verifier.js";
 const maxEvent = 256 << 10;
 const noticesInTurn = 10_000; // that are taken from one node, before another must bear them out
 const maxNotices = 100_000; // that are remembered until then
+/** The results after a recovery, and no others, are numbered from above this. */
+export const recoveredSeqs = 1e14;
 const eventId = /^\d{1,18}(-\d{1,18}-\d{1,9})?$/;
 
 interface FollowOptions extends CallOptions {
@@ -122,7 +124,7 @@ function placeOf(id: string): number[] {
 export async function* follow(
   { nodes, verifier, signer }: Session,
   options: EventOptions & { scans?: boolean },
-  check: (event: Event) => void,
+  check: (event: Event, node: string) => void,
   earlier?: (refused: string) => string,
 ): AsyncGenerator<Event> {
   let start = options.after ?? "0";
@@ -148,7 +150,7 @@ export async function* follow(
           continue;
         }
         const event = verifier.event(JSON.parse(data));
-        check(event);
+        check(event, node);
         failures = 0;
         if (cursor.advance(event, node)) yield event;
         if (!hasEnded(event.question) && ++notices === noticesInTurn) break;

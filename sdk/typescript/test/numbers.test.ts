@@ -5,6 +5,7 @@ import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { base64, hex } from "@scure/base";
 import { decode, encode } from "cborg";
 import { Tallyhall } from "../src/client.js";
+import { RefusedError } from "../src/errors.js";
 import { eightBytes, hash } from "../src/signing.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../../docs/vectors.json", import.meta.url), "utf8"));
@@ -58,4 +59,23 @@ test("blank arguments do not make a proved result unreadable", async () => {
   const statement = result();
   statement.get(2)[11][2] = new TextEncoder().encode(" \n");
   assert.deepEqual(client().verifier.result(sealed(1, statement)).args, {});
+});
+
+test("a liar cannot hide that a stream's last result is undone", async () => {
+  const question = { ...final, proof: sealed(1, result().set(6, 180000000000001).set(8, 3)) };
+  const first = (serving: number) =>
+    new Tallyhall({
+      nodes: [0, 1, 2, 3].map((i) => `http://127.0.0.1/${i}`),
+      network: vectors.network,
+      publicKey: publicKey.toHex(),
+      token: vectors.tokens[0].token,
+      fetch: async () =>
+        serving-- > 0
+          ? new Response(`data: ${JSON.stringify({ question })}\n\n`)
+          : Response.json({ code: "invalid" }, { status: 422 }),
+    })
+      .stream({ after: 5 })
+      .next();
+  await assert.rejects(first(1), RefusedError);
+  assert.equal((await first(4)).value.previous, 3); // For another reader, 5 was a rival's, and stands.
 });

@@ -15,13 +15,13 @@ from . import asking
 from . import openapi as api
 from .errors import BadProofError, GaveUpError, RefusedError, UndeterminedError
 from .models import Acknowledged, Ended, Event, Filter, Final, Open, Question, Receipt, Row, Undetermined
-from .nodes import Call, Nodes, in_full
+from .nodes import Call, Nodes, Witnesses, in_full
 from .office import Office
 from .policies import Policies
 from .session import Session, part
 from .signing import Kind, Signer, compact, text_hash
 from .status import submit, witnessed_page
-from .stream import events, follow
+from .stream import RECOVERED_SEQS, events, follow
 from .verifier import Verifier
 
 DEADLINE = "appealable_until"
@@ -180,12 +180,16 @@ class Tallyhall(Policies, Office):
         or skips, and every few seconds.
         """
         owner = self._session.author.app
+        served = Witnesses(len(self._session.nodes.urls))
 
-        def check(event: Event) -> None:
+        def check(event: Event, node: str) -> None:
             nonlocal after
             q = event.question
             if isinstance(q, Open) or not q.previous <= after < q.seq or q.owner != owner:
                 raise BadProofError(f"event {event.id} is not the next result after {after}")
+            # Either after was another owner's result, or a recovery has undone it. Then no honest node serves from it.
+            if q.previous < after and q.seq > RECOVERED_SEQS and not served.report(str(after), node).enough:
+                raise LookupError(f"too few nodes have shown that result {after} stands")
             after = q.seq
 
         results = {"owner": owner, "types": "question.final,question.undetermined"}

@@ -18,6 +18,7 @@ from .session import Session, query
 MAX_EVENT = 256 << 10
 NOTICES_IN_TURN = 10_000  # that are taken from one node, before another must bear them out
 MAX_NOTICES = 100_000  # that are remembered until then
+RECOVERED_SEQS = 10**14  # The results after a recovery, and no others, are numbered from above this.
 EVENT_ID = re.compile(r"[0-9]{1,18}(-[0-9]{1,18}-[0-9]{1,9})?")
 
 
@@ -33,7 +34,7 @@ def events(session: Session, after: str, types: Sequence[str], filters: Mapping[
             last = 0
         return str(last)
 
-    def check(event: Event) -> None:
+    def check(event: Event, _node: str) -> None:
         nonlocal last, untold
         if event.missed_after:  # Not from where the node says, or a liar could have results repeated or skipped.
             untold = untold or str(last)
@@ -109,7 +110,7 @@ def follow(
     session: Session,
     after: str,
     filters: Mapping[str, str | None],
-    check: Callable[[Event], None],
+    check: Callable[[Event, str], None],
     earlier: Callable[[str], str] | None = None,
     scans: bool = False,
 ) -> Iterator[Event]:
@@ -133,7 +134,7 @@ def follow(
                         cursor.scanned[node] = message.id
                     continue
                 event = session.verifier.event(message.json())
-                check(event)
+                check(event, node)
                 failures = 0
                 if cursor.advance(event, node):
                     yield event
