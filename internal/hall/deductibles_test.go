@@ -445,7 +445,7 @@ func TestALoweredLimitPaysOnlyWhatWasOnceDue(t *testing.T) {
 // A limit of 1,000 is raised, with a deductible, and then put back. In order, the closures of the days 1, 5, 15 and 25 are paid 1,000, 0, 4,000 and 0.
 // The 1,000 that the last is paid by coming first is set against the first closure, and again against the refund that the second brings.
 func TestAPaymentUnderALoweredLimitIsSetOffOnlyOnce(t *testing.T) {
-	known.Bug(t, "M50")
+	known.Bug(t, "M51")
 	l := newLedgerHall(t, 4)
 	l.must("payer", record.Publish, "", ledgerShared)
 	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000,"deductible":0,"share":100,"each":1000}`)

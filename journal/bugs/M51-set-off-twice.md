@@ -1,4 +1,4 @@
-# M50: after a limit was raised and lowered again, a late claim can bring too small a refund
+# M51: after a limit was raised and lowered again, a late claim can bring too small a refund
 
 **How it showed.** An independent review held each result of random histories to what the template alone pays in order, while limits fell as well as rose. Two of 8,000 came short:
 `go test ./internal/hall -run OnlyWhatWasOnceDue -ledger.n 40 -ledger.from 2330`, and 6950.
