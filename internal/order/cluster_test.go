@@ -275,6 +275,7 @@ func (c *cluster) agree(nodes ...int) (log []Block) {
 type wires struct {
 	mu  sync.Mutex
 	cut func(a, b int) bool
+	far map[int]time.Duration // how long a node's traffic takes, each way. Set it before starting any node
 }
 
 // wire routes all traffic through wires. Call it before starting any node.
@@ -326,14 +327,18 @@ func (w *wires) relay(l net.Listener, addr string, from, to int) {
 // silent for good, which is the worst that a partition can do to it.
 func (w *wires) carry(src, dst net.Conn, a, b int) {
 	defer src.Close()
+	var from io.Reader = src
+	if delay := w.far[a] + w.far[b]; delay > 0 {
+		from = delayed(src, delay)
+	}
 	buffer := make([]byte, 32<<10)
 	for {
-		n, err := src.Read(buffer)
+		n, err := from.Read(buffer)
 		w.mu.Lock()
 		cut := w.cut != nil && (w.cut(a, b) || w.cut(b, a))
 		w.mu.Unlock()
 		if cut {
-			io.Copy(io.Discard, src)
+			io.Copy(io.Discard, from)
 			return
 		}
 		if _, lost := dst.Write(buffer[:n]); err != nil || lost != nil {
@@ -341,4 +346,32 @@ func (w *wires) carry(src, dst net.Conn, a, b int) {
 			return
 		}
 	}
+}
+
+// delayed gives what a reader gives, so much later.
+func delayed(src io.Reader, delay time.Duration) io.Reader {
+	type packet struct {
+		data []byte
+		due  time.Time
+	}
+	r, w := io.Pipe()
+	inFlight := make(chan packet, 1<<12)
+	go func() {
+		defer close(inFlight)
+		for buffer := make([]byte, 32<<10); ; {
+			n, err := src.Read(buffer)
+			if err != nil {
+				return
+			}
+			inFlight <- packet{bytes.Clone(buffer[:n]), time.Now().Add(delay)}
+		}
+	}()
+	go func() {
+		defer w.Close()
+		for p := range inFlight {
+			time.Sleep(time.Until(p.due))
+			w.Write(p.data)
+		}
+	}()
+	return r
 }

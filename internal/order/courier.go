@@ -16,6 +16,8 @@ const (
 	// lookahead is how many turns before its own a proposer is asked whether it
 	// is there. The question also opens the link in good time.
 	lookahead = 3
+	// A node that gets nothing into missedTurns blocks in a row may be far from the others, and acts so for farTurns.
+	missedTurns, farTurns = 3, 200
 	// While a round stands still, offers are repeated this often.
 	reofferInterval = 500 * time.Millisecond
 
@@ -38,6 +40,7 @@ type courier struct {
 	// hundreds of signatures. Liars who use it up delay an honest one until the
 	// turn of the node that was handed it.
 	changes *rate.Limiter
+	reach   reach // for run alone
 
 	mu     sync.Mutex
 	routes []*route         // by member; nil for this one
@@ -115,6 +118,7 @@ func (c *courier) offer(now moment, txs []waiting, before map[txID]int64) (after
 	if now.step > cstypes.RoundStepPropose {
 		first = last // This turn's block is made.
 	}
+	further := c.reach.beyond(now.turn(), txs)
 	after = make(map[txID]int64, len(txs))
 	for _, w := range txs {
 		turn := first
@@ -122,11 +126,44 @@ func (c *courier) offer(now moment, txs []waiting, before map[txID]int64) (after
 			turn = max(first, latest+1)
 		}
 		for ; turn <= last; turn++ {
-			c.routeAt(now.height+turn-now.turn(), turn).send(newFrame(kindOffer, now.position, w.tx))
+			for ahead := turn; ahead <= turn+further; ahead += guestHeights {
+				c.routeAt(now.height+ahead-now.turn(), ahead).send(newFrame(kindOffer, now.position, w.tx))
+			}
 		}
 		after[w.id] = last
 	}
 	return after
+}
+
+// reach notices when a node's offers come too late. A distant node learns late whose turn it is, and
+// its offer then takes as long again, so the next proposer may always have made its block by then.
+type reach struct {
+	turn     int64
+	waiting  []waiting // none of which has left the queue
+	since    int64     // this turn
+	farUntil int64
+}
+
+// beyond returns how many turns past the next ones offers are to go. A node does not know its
+// distance, so it tries all at which an offer is still taken, one for each time that it is kept.
+func (r *reach) beyond(turn int64, txs []waiting) int64 {
+	if turn != r.turn {
+		r.turn = turn
+		waits := make(map[txID]bool, len(txs))
+		for _, w := range txs {
+			waits[w.id] = true
+		}
+		switch {
+		case len(r.waiting) == 0 || slices.ContainsFunc(r.waiting, func(w waiting) bool { return !waits[w.id] }):
+			r.waiting, r.since = txs, turn
+		case turn-r.since >= missedTurns:
+			r.farUntil = turn + farTurns
+		}
+	}
+	if turn < r.farUntil {
+		return recentHeights - 1
+	}
+	return 0
 }
 
 // routeAt returns the way to a turn's proposer, if the turn comes at that height.

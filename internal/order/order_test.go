@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -98,6 +99,36 @@ func TestFaultyProposersOnlyWasteTheirTurns(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Node 0 is two blocks from the others, there and back, so the next proposer has always made its block.
+func TestADistantNodeGetsItsEntriesOntoABusyLog(t *testing.T) {
+	const size, pace = 16, 150 * time.Millisecond
+	c := newCluster(t, size)
+	for i := range c.configs {
+		c.configs[i].Pace = pace
+	}
+	c.wire()
+	c.wires.far = map[int]time.Duration{0: pace * 5 / 4}
+	c.start(c.all()[1:]...)
+	c.awaitVoting(c.all()[1:]...)
+	busy, ctx := c.nodes[1], t.Context()
+	go func() {
+		for i := 0; ctx.Err() == nil; i++ {
+			busy.Append(fmt.Append(nil, "busy ", i))
+			time.Sleep(pace / 3)
+		}
+	}()
+	c.start(0)
+	c.awaitVoting(0)
+	var waits []uint64
+	for range 5 {
+		sent := busy.Head()
+		waits = append(waits, c.find(0, c.append(0)).Height-sent)
+	}
+	if slices.Sort(waits); waits[len(waits)/2] > size/2 {
+		t.Errorf("its entries took %v blocks", waits)
 	}
 }
 

@@ -207,6 +207,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-43](ST-43-restore-skips-lost-shares.md): `restore` passed over lost shares if the keys were still there
 - [ST-44](ST-44-linked-keys-zeroed.md): rewriting a linked `keys.json` moved the keys off their disk, and zeroed them there
 - [ST-45](ST-45-join-beside-a-restored-node.md): `change join` failed beside a restored node that was catching up
+- [ST-50](ST-50-a-distant-node.md): a distant validator got nothing onto a busy log
 
 ## Keys, changes and recoveries
 
