@@ -154,7 +154,7 @@ failure, 11413. Of the other 7,000, only the six that had failed were run again.
 Numbers 1,060,000 to 1,060,999 were run after the fixes of [V1](bugs/V1-no-door.md), [V11](bugs/V11-divided-count-waits-for-the-away.md) and [V17](bugs/V17-starved-validators-read-far-apart.md). A tenth of their questions were refused, and **four failed**.
 
 - Three had questions open when their drain ended (1060393, 1060540 and 1060842). With a longer drain and the same patience they ended within a minute more, with no violation.
-- 1060948 lost 15 of 171 clear claims on a story, even with the default pages and models. It failed before those fixes too. An independent review traced it to appeals that met a passing conflict of the sites, which is [V34](bugs/V34-an-appeal-meets-a-passing-conflict.md).
+- 1060948 lost 15 of 171 clear claims on a story, even with the default pages and models. It failed before those fixes too. An independent review traced it to appeals that met a passing conflict of the sites, which is the open bug [V34](bugs/V34-an-appeal-meets-a-passing-conflict.md).
 
 A trial's patience is three quarters of its drain. Each appeal has a patience of its own, and time in the models' queues is added to it. So liars who hold an ambiguous claim's appeal for its patience, as they may, can outlast the drain
 with no promise broken. That happened in 1040013, the one failure of 300 other numbers. In 1060540, a claim's third appeal was being heard when the drain ended.

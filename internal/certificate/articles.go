@@ -72,7 +72,7 @@ func (r *Roster) beyondLiars(seats ballot.Set, sure ballot.Ladder) bool {
 // count has passed, and is taken if the hearing is given up.
 func (n *Naming) Delay(t *Tally) {
 	if n.doubted != nil {
-		t.Count, t.Unsettles = Count{Agreed: n.doubted}, false
+		t.Count = Count{Agreed: n.doubted}
 	}
 }
 

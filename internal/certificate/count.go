@@ -16,7 +16,7 @@ const (
 	Passed           // a bar of seats agree
 	Split            // honest validators are on both sides
 	Short            // no bar was reached, and it was given up
-	Repeated         // it was read again: no bar was reached, or only by a count that [Tally.Unsettles]
+	Repeated         // no bar was reached, and it was read again
 )
 
 // A Count is a hearing's answers, added up for one question.
@@ -44,9 +44,6 @@ type Tally struct {
 	Hopeless bool
 	// Stands says that it is open only for the sake of the missing, and passes if they never come.
 	Stands bool
-	// Unsettles says that it has passed as "the sources conflict", for a first answer or in the place of a report. A watch's check is made again anyway.
-	// Sites conflict while they take up a correction, so it alone may be read again though it has passed.
-	Unsettles bool
 	// Sifting is the work that it took beyond the question's price. It depends on the votes alone.
 	Sifting time.Duration
 }
@@ -257,15 +254,8 @@ func (k *Counter) Tally() Tally {
 	if t.Verdict == Passed && !t.Upholds {
 		t = k.dated(t, weights)
 	}
-	t.Sifting, t.Unsettles = k.sifting, k.unsettles(t.Count)
+	t.Sifting = k.sifting
 	return t
-}
-
-func (k *Counter) unsettles(c Count) bool {
-	if c.Verdict != Passed || k.q.Limits.Check || k.voteOf(c.Leader).answer != contract.SourcesConflict {
-		return false
-	}
-	return k.appealed == nil || k.asCase.Reports(k.appealed.answer)
 }
 
 // Sifts reports whether the count would take more siftings than are free. It makes only the first of those.

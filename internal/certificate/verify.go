@@ -167,7 +167,7 @@ func (c Context) checkRound(q *Question, r *Round) error {
 		found.Count.Verdict = Short
 	case r.Count.Verdict == Repeated:
 		waited := len(r.Wordings) > 0 || c.Case.Template().TakesLinks() && counter.NeedsArticles(Tally{Count: found.Count})
-		if found.Count.Verdict == Passed && !waited && counter.SoFar().Verdict == Passed && !counter.unsettles(found.Count) {
+		if found.Count.Verdict == Passed && !waited && counter.SoFar().Verdict == Passed {
 			return errors.New("it was read again, though its count had passed")
 		}
 		found.Count.Verdict = Repeated

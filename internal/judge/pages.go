@@ -117,19 +117,17 @@ func (j *Judge) open(t *task, s *site, p *page) voice {
 	return j.prepare(t, p)
 }
 
-// missingFor is how long an appeal doubts that there is no such page, if nobody has read it or linked to it.
-// It is brief, since that is how most sites say nothing.
+// missingFor is how long an appeal doubts that there is no such page, if nobody is known to have read it.
+// It is brief, since that is how most sites say nothing, and anyone can name an address that never existed.
 const missingFor = 30 * time.Second
 
 // openMissing takes "no such page" for silence, once an appeal has waited in case the page comes back with a correction.
-// A link is waited for to the end. So is a page that was there before, unless several sites bear each other out that the whole story has gone.
+// One that was there before is waited for as a link is, unless several sites bear each other out that the whole story has gone.
 func (j *Judge) openMissing(t *task, p *page) voice {
 	due := min(t.Called+missingFor, t.LinksDue)
 	switch {
 	case !t.Appeal || t.TooEarly:
 		return voice{state: silent}
-	case p.kind == linked:
-		due = t.LinksDue
 	case !t.wasRead(p):
 	case slices.ContainsFunc(t.namedPages(), func(other *page) bool { return !other.fetch.over() }):
 		return voice{state: fetching}

@@ -157,8 +157,8 @@ func (h *Hearing) naming(q *certificate.Question) *certificate.Naming {
 	return h.named[ladders]
 }
 
-// read returns the named pages that its seats may have found to exist, and those that they surely did. That is sure if more say so
-// than could be liars, or over three quarters. Any one seat raises a doubt, since it may be the only honest one, and a doubt only makes an appeal wait longer.
+// read returns the named pages that its seats may have found to exist, and those that they surely did. Either yes or no is sure
+// if more say so than could be liars, or over three quarters. A doubt only makes an appeal wait longer, but one seat must not cause that.
 func (h *Hearing) read() (maybe, surely record.Sources) {
 	revealed, readers := 0, [record.MaxSources]int{}
 	for seat := range h.is.Steps {
@@ -172,7 +172,7 @@ func (h *Hearing) read() (maybe, surely record.Sources) {
 		if n > unsure {
 			surely |= 1 << source
 		}
-		if n > 0 {
+		if n > unsure || n > 0 && revealed-n <= unsure {
 			maybe |= 1 << source
 		}
 	}

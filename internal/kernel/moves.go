@@ -95,17 +95,9 @@ func (k *Kernel) Decide(h *Hearing) {
 // a change of epoch is made afresh. If it was weighing texts, the whole round starts over.
 func (k *Kernel) Repeat(h *Hearing) {
 	deserted := k.Deserted(h)
-	k.readAgain(h, deserted, k.take(h, func(q *Question) bool {
+	again := k.take(h, func(q *Question) bool {
 		return (q.MayRepeat() || deserted && q.MayStartOver()) && q.Tally().Verdict != certificate.Passed
-	}))
-}
-
-// Outwait is [Kernel.Repeat] for some of the questions whose counts have passed, but only as a conflict of the sites.
-func (k *Kernel) Outwait(h *Hearing, worthIt func(*Question) bool) {
-	k.readAgain(h, k.Deserted(h), k.take(h, func(q *Question) bool { return q.Tally().Unsettles && q.MayRepeat() && worthIt(q) }))
-}
-
-func (k *Kernel) readAgain(h *Hearing, deserted bool, again []*Question) {
+	})
 	if len(again) == 0 {
 		return
 	}

@@ -246,21 +246,6 @@ func (q *Question) Unheard(seat int, after certificate.Clock) (n int) {
 	return n
 }
 
-// Unsettled returns when those earlier readings of the present stage ended whose counts passed as "the sources conflict".
-func (q *Question) Unsettled() (at []certificate.Clock) {
-	rounds := q.is.Record.Rounds
-	for _, r := range rounds[len(rounds)-q.Repeats():] {
-		if r.Count.Bar == 0 {
-			continue
-		}
-		all := q.sample(r.Hearing, len(r.Hearing.Seats))
-		if all.support(q.asked, contract.SourcesConflict) >= max(r.Count.Bar, ballot.Strictness{}.Floor(all.seats)) {
-			at = append(at, r.Decided.Clock)
-		}
-	}
-	return at
-}
-
 // Spare counts the readings that may still follow its present one.
 func (q *Question) Spare() int { return q.is.Record.RoundsLeft() - 1 }
 

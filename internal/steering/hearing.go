@@ -179,7 +179,7 @@ func oneIf(b bool) int {
 	return 0
 }
 
-// decide has the kernel act on the counts that have a verdict, unless a split or a conflict is to be read again.
+// decide has the kernel act on the counts that have a verdict, unless a split is to be read again.
 func (s *Steering) decide(h *kernel.Hearing, p *plan) {
 	decided, again := false, false
 	for _, q := range h.Waiting() {
@@ -197,7 +197,6 @@ func (s *Steering) decide(h *kernel.Hearing, p *plan) {
 		s.k.Repeat(h)
 	}
 	if decided {
-		s.k.Outwait(h, s.outwaitsConflict)
 		s.k.Decide(h)
 	}
 }
@@ -217,7 +216,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		p.Alarm = s.now.Clock + 1
 		return
 	}
-	if rest := max(s.rest(h, waiting), s.restFromConflict(h, waiting)); rest > 0 {
+	if rest := s.rest(h, waiting); rest > 0 {
 		s.k.Park(h, s.now.Clock+rest, record.Slow)
 		return
 	}

@@ -131,39 +131,6 @@ func (s *Steering) conflictsForGood(q *kernel.Question) bool {
 	return len(t.Conflicts) >= lastingConflicts && s.now.Age(t.Conflicts[0]) > longestCorrection && !t.Moving()
 }
 
-// outwaitsConflict reports whether a question should be read again before a conflict of the sites is taken for its answer.
-func (s *Steering) outwaitsConflict(q *kernel.Question) bool {
-	since := s.now.Clock
-	if unsettled := q.Unsettled(); len(unsettled) > 0 {
-		since = unsettled[0]
-	}
-	return s.now.Clock < s.lastLook(q, since)
-}
-
-// lastLook is when sites that have conflicted since some time are read for the last time. That reading must fit into the patience.
-func (s *Steering) lastLook(q *kernel.Question, since Clock) Clock {
-	return min(since+longestCorrection, q.Deadline()-s.timeToFinish())
-}
-
-// restFromConflict returns how long the next of those readings should wait. The first comes early, since most such conflicts are short.
-func (s *Steering) restFromConflict(h *kernel.Hearing, waiting []*kernel.Question) Clock {
-	if h.Seats() > 0 || h.OnWordings() {
-		return 0
-	}
-	due := never
-	for _, q := range waiting {
-		unsettled := q.Unsettled()
-		if len(unsettled) == 0 || unsettled[len(unsettled)-1] != h.Called().Clock {
-			return 0
-		}
-		due = min(due, s.lastLook(q, unsettled[0]))
-		if len(unsettled) == 1 {
-			due = min(due, unsettled[0]+longestCorrection/3)
-		}
-	}
-	return due - s.now.Clock
-}
-
 // rest returns how long a new reading of moving pages should wait, lest the rounds run out before the pages have settled or the
 // validators have caught up. The last few are spread over the patience. An appeal
 // also waits while validators are short of processors.

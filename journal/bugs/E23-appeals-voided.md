@@ -69,22 +69,29 @@ An appeal waits for such a page as for a cited article, for nearly its whole pat
 **Cost.** Liars who hold a quarter of a hearing can have an appeal wait a patience for a named page that never existed, if it could change the answer. A third of 100 were believed in 251 of 300 appeals, and before in 6.
 Alone that costs time and no answer. Beside a short fault it could cost one, which is [mended](E29-a-wait-used-up-the-patience.md). The kernel's saved state has two more fields.
 
-## A third fix: links, and any one seat's word
+## A third fix, which was undone
 
-Two short waits were left only to save time, and each could cost a wrong payment.
+An appeal waited its whole patience for any link that answered 404, and for a named page that any one seat said it had read. Both short waits can hide a correction, and the longer ones seemed to cost only time.
 
-- **An appellant's link that answered 404 for half a minute** hid its correction. Any link is now waited for until the patience ends, as one that is down always was: `TestAnAppealWaitsLongForALinkThatIsMissing`.
-- **Liars who held over three quarters of a small hearing** could deny that a page was read. Any one seat's word now brings the long wait: `TestLiarsCannotHideThatAPageWasRead`.
+An independent tester of the fix showed that they cost a wrong payment. Both papers put a correction in their feeds. The claimant appealed its own win with an invented link, and the payer appealed at once.
+Each appeal waited a patience for that link, since later appeals read the links of earlier ones. The corrections left the feeds meanwhile, and the claim was paid, in 6 runs of 6 on real nodes. Without the fix it paid nothing.
 
-Two older tests pinned the short waits. The row for an invented link has moved into the first test above, and still asks that it voids nothing. `TestAnAppealIsToldWhichNamedPagesWereRead` now asks that one liar's page is waited for, but not taken as sure.
+One liar could cause the same wait, by naming an invented article or claiming a page. That was not run on real nodes, but a seat is given a liar's article just as it is given a link.
+The short waits lose a correction only if a fault hides its page for half a minute. The long ones let one party, or one validator, hold an appeal at will until the correction had gone. So both were undone.
 
-**Cost.** An appeal with a mistyped link, or one that a party or a seat has invented, holds its contract for a patience, as one with a link that hangs did already. So does one in which a single liar has claimed a named page that could change the answer. Before, that took a quarter of a hearing.
+**Tests.** `TestAnInventedLinkDoesNotOutwaitACorrection`, the row "an invented link" of `TestAnAppealDoesNotWaitLongForAPageThatNobodyReliedOn`, and `TestAnAppealIsToldWhichNamedPagesWereRead` fail with that fix.
+
+**Open: any wait can outlast a feed.** The try that votes reads the feeds as they are then, and nothing keeps what they listed when the appeal was filed. An invented link still buys half a minute. A link that is down buys a patience,
+and so do liars who hold a quarter of a hearing and claim a page. `TestALinkThatIsDownDoesNotOutwaitACorrection` shows it, and is expected to fail. An appellant's own link to the correction is read whatever the feed lists.
+A seat could keep what the lists gave at its earlier tries, but a seat that is called later, or has restarted, would lack it. No fix was built.
 
 **Left, and why.** Each of these has the same bytes as a case that must end otherwise, or sooner.
 
 - A page that was read, and is missing until the patience ends, or at the last try. That is a deleted page, as above. To end undetermined, as for one that is down, would break the promise that only a report overturns a report.
-- A named page that no seat says it has read, and that is missing for half a minute: `TestACorrectionOnANamedPageThatIsMissingForHalfAMinuteIsNotPaidOver`, which is expected to fail. That is every site with nothing to say, and also the record of a hearing whose seats all lie.
-  The longer wait was built, and undone, since it held most appeals for an hour, with no liar and no fault. No party chooses such a page, so nothing marks the few that are worth the wait. An appellant who knows of a correction at an address that the template takes as a link can now have it waited for.
+- A named page that no hearing has read, and that is missing for half a minute: `TestACorrectionOnANamedPageThatIsMissingForHalfAMinuteIsNotPaidOver`, which is expected to fail. That is every site with nothing to say.
+  The longer wait was built, and undone, since it held most appeals for an hour, with no liar and no fault. No party chooses such a page, so nothing marks the few that are worth the wait.
+- A link that no hearing has read, and that is missing for half a minute: `TestACorrectionBehindALinkThatIsMissingForHalfAMinuteIsNotPaidOver`, which is expected to fail. That is also an invented link.
+- A page that liars deny, if they hold over three quarters of a hearing: `TestLiarsCannotHideThatAPageWasRead`, which is expected to fail. That is also the record of a few liars who claim a page.
 - All the pages that were read, on several sites at once, for half a minute. That is a story which has expired. The longer wait was built there too, and broke `P1.ends`.
 - A 404 in a first hearing, which has nothing earlier to go by. Its remedy is the appeal.
 

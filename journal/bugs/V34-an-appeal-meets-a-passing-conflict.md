@@ -2,7 +2,7 @@
 
 **Found by** [the swarm](../swarm.md).
 
-**Open,** for a conflict that lasts over a minute.
+**Open.** `TestAnAppealOutwaitsSitesThatConflictForAMoment` shows it, and is expected to fail.
 
 **How it showed.** The swarm's trial 1060948 loses 15 of 171 clear claims on a story, with the default pages and models. Twelve are about one incident. Each of the four that were traced had the right answer
 accepted, was appealed at once, and became final as "the sources conflict", by a sure count of mostly honest seats. That world allows one appeal.
@@ -15,16 +15,24 @@ A first answer meets the same. The trial 5034 loses 37 of 212 clear claims so, w
 **A first try.** An appeal's seats gave such sites 15 s, and then 45 s. Either cures the trial. But every appeal whose sites conflict for good then takes that much longer in each reading,
 while it holds up its contract. The trial 720348 ([V1](V1-no-door.md)), whose own seed passed at the time, failed with both, though no more of its other seeds did at 15 s. Nor does a longer wait mend the cause, since sites that are further apart outlast it. It was undone.
 
-**Fix.** A count that has passed as "the sources conflict", for a first answer or in an appeal against a report, is read again by the same draw: 20 s later, and a minute later. The hearing is parked meanwhile, so it holds no seat.
-The conflict stands if it is still there, or if no round or no patience is left for another reading. No other count that has passed may be read again, and `Verify` holds records to that.
+**A second try.** A count that had passed as "the sources conflict", for a first answer or in an appeal against a report, was read again by the same draw: 20 s later, and a minute later. That cured both trials,
+and raised the model calls of 5034 from 30 a question to 39. To read again for the whole patience had paid over a correction whose pages expired meanwhile.
 
-**Tests.** `TestAnAppealOutwaitsSitesThatConflictForAMoment`, `TestAConflictOfUnderAMinuteOverturnsNoReport`, `TestAConflictThatLastsOverturnsAReportInTime`, `TestAFirstAnswerOutwaitsSitesThatConflictForAMoment`
-and `TestQuestionsThatShareALastingConflictEachEndInTime`, in `internal/hall`. Both trials are among the swarm's past failures.
+## Found in attacking the second try
 
-**Cost.** An appeal whose sites conflict for good takes a minute longer, while it holds up its contract, and three readings where it took one. It is decided by the pages as they are by then, like one that was filed a minute later.
-A first answer on such sites takes as long, with two more readings by enough seats for a sure count. Its hearing is not shared while it rests, so a busy subject has more hearings.
-In the trial 5034, model calls rose from 30 a question to 39. The scenarios `peak`, `messy` and `story`, at 100 validators, gave the same waits and calls with first answers read again as without.
+An independent tester of the fix showed that a minute does the same. Each case ran on real nodes with honest models, and paid nothing without the fix.
 
-**What is left, and why.** A conflict that lasts longer still overturns the report: `TestAnAppealOutwaitsSitesThatConflictForMinutes` is expected to fail. To read again for the whole patience was built, and undone, since it paid over a correction.
-One site corrected its report, the sites conflicted for ten minutes, and the pages then expired. Seats that find nothing count for the report, so the old award was paid, which is now denied.
-A correction that leaves its feed meanwhile would be lost in the same way. A payment cannot be taken back, and a claim that ends in a conflict can be made again.
+- **A 404 of 15 s had an appeal pay a corrected claim,** in 12 runs of 12. The half minute for a missing page ran from when a reading was called, so the rest had used it up. Nor was a reading told which pages the one before had read.
+- **An appeal forgot a correction that it had read,** and paid, in 6 of 6, with no fault and no liar. The correction left its feed during the rest, and a reading is given only the articles of earlier stages.
+- **A first answer paid too,** in 3 of 3, if nobody appealed. Two sites of four had corrected, and one of those answered 404 for 15 s. A first hearing takes that for silence at once. This was found in following up the first case.
+- **An outage of 33 s left a question undetermined,** "for longer than the contract's patience" of 40 s. Its count had passed before the outage began.
+
+The tester also saw, by reading, that those readings used up an appeal's three rounds, so that a split in the last might not be read again. That was not run.
+
+**It was undone,** for appeals and for first answers. A count that has passed is again never read again, and `Verify` holds records to that. So none of these five can arise.
+
+**Why it was not mended.** The first two causes could each be mended, but they share a deeper one. A count that has seen the correction is thrown away, and a later one decides, which may see less.
+Pages that all expire during the rest, or a 404 that outlasts its wait, would still have the old answer paid. A sound fix would let the conflict stand unless the later seats had read every page that it rested on. That changes the count and the records, and was not built.
+The old bug is the lesser: a payment cannot be taken back, and a claim that ends in a conflict can be made again.
+
+**Tests.** `TestAFaultAfterAConflictWasCountedChangesNothing` and `TestAnAppealDoesNotForgetACorrectionThatItHasRead`, in `internal/hall`, fail with the second try. Its own tests went with it, and the two trials are no longer among the swarm's past failures, since they fail again.

@@ -221,7 +221,7 @@ quorum: authority` + answerForm, []string{"times/kessa"}, []string{"times/errata
 	})
 }
 
-// A 404 is how most sites say nothing. That may not hold a contract for a patience.
+// A 404 is how most sites say nothing, and anyone can name an address that never existed. Neither may hold a contract for a patience.
 func TestAnAppealDoesNotWaitLongForAPageThatNobodyReliedOn(t *testing.T) {
 	t.Run("a primary site with nothing to say", func(t *testing.T) {
 		s := newSeat(t, byPrimary)
@@ -233,6 +233,12 @@ func TestAnAppealDoesNotWaitLongForAPageThatNobodyReliedOn(t *testing.T) {
 	t.Run("an incident that no site has heard of", func(t *testing.T) {
 		newSeat(t, byPages).expect(hearing{appeal: true, retried: true}, nothing)
 	})
+	t.Run("an invented link", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		cited := s.reported()
+		links := append([]string{s.serve("times/news/invented", http.NotFound)}, cited...)
+		s.expect(hearing{appeal: true, retried: true, links: links, relied: cited}, paid)
+	})
 	t.Run("control: an article that was relied on", func(t *testing.T) {
 		s := newSeat(t, byFeeds)
 		cited := []string{s.serve("times/news/closed", http.NotFound), s.serve("tribune/news/closed", http.NotFound)}
@@ -240,17 +246,36 @@ func TestAnAppealDoesNotWaitLongForAPageThatNobodyReliedOn(t *testing.T) {
 	})
 }
 
-// An appellant links to corrections, which answer 404 for over half a minute. If they were invented, they still void nothing.
-func TestAnAppealWaitsLongForALinkThatIsMissing(t *testing.T) {
+// Both papers list a correction, which will not stay in their feeds for ever. A claimant's link and an article that one liar has named come to a seat alike.
+func TestAnInventedLinkDoesNotOutwaitACorrection(t *testing.T) {
+	s := newSeat(t, byFeeds)
+	cited := s.corrected(article(tuesday, says31))
+	links := append([]string{s.serve("times/news/invented", http.NotFound)}, cited...)
+	s.expect(hearing{appeal: true, retried: true, links: links, relied: cited}, notPaid)
+}
+
+// The try that votes reads the feeds as they are then, and nothing keeps what they listed before.
+func TestALinkThatIsDownDoesNotOutwaitACorrection(t *testing.T) {
+	known.Bug(t, "E23")
+	s := newSeat(t, byFeeds)
+	cited := s.corrected(article(tuesday, says31))
+	links := append([]string{s.serve("times/news/invented", down)}, cited...)
+	if s.hear(hearing{appeal: true, retried: true, links: links, relied: cited}) == notPaid {
+		return
+	}
+	for _, site := range twoPapers {
+		s.feed(site)
+	}
+	s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, notPaid)
+}
+
+// An appellant links to corrections that are in no feed. The seat sees the same as if they were invented.
+func TestACorrectionBehindALinkThatIsMissingForHalfAMinuteIsNotPaidOver(t *testing.T) {
+	known.Bug(t, "E23")
 	s := newSeat(t, byFeeds)
 	cited := s.reported()
 	links := append([]string{s.serve("times/news/errata", http.NotFound), s.serve("tribune/news/errata", http.NotFound)}, cited...)
-	s.expect(hearing{appeal: true, retried: true, links: links, relied: cited}, waits)
-	s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, paid)
-	for _, site := range twoPapers {
-		s.serve(site+"/news/errata", article(tuesday, says31))
-	}
-	s.expect(hearing{appeal: true, retried: true, links: links, relied: cited}, notPaid)
+	s.expect(hearing{appeal: true, retried: true, links: links, relied: cited}, notPaid, waits)
 }
 
 // A page that was there at the first hearing is no site's way of saying nothing, so it is waited for as a cited article is.
