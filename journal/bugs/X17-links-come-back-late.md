@@ -5,7 +5,7 @@
 **How it showed.** The outside check broke `P8.reason` on seed 818655769, among four validators. The sites said one thing throughout an appeal, but its links hung past the patience, so two seats voted for the old answer ([E4](E4-links-down.md)).
 A third was cut off, came back after the links had, and read the correction. The fourth's model was wrong. The question ended in "the validators disagreed". On real validators, 3 of 90 staggered appeals met that moment.
 
-**Cause.** [X14](X14-a-late-seat-makes-a-disagreement.md) has a count read again if its reading began within the patience. Here the seat came back during the next, which began after it.
+**Cause.** [X14](X14-late-seat-makes-a-disagreement.md) has a count read again if its reading began within the patience. Here the seat came back during the next, which began after it.
 
 **Fix.** The first reading to begin after the patience is followed by one more, if any seat gave a new report in it (`newsCameLate`, in `steering/repeats.go`). Only the first, since liars can always give a new report.
 
