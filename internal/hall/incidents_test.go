@@ -481,18 +481,31 @@ func TestAnAppealDoesNotTakeALaterShockForACorrection(t *testing.T) {
 		"it is withdrawn from a feed that reaches back":   {[]any{aftershock, elsewhere(time.Hour)}, 0},
 		"it is redated to after the cover":                {[]any{feedShock(5*ledgerDay, 7.1)}, 0},
 	} {
-		l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.AppealWindow = time.Minute })
-		l.publishExample("earthquake_cover")
-		l.create("earthquake_cover", "p", `{"feed":"http://agency.example/week.json","east":20,"tiers":[{"magnitude":7,"payout":50000}]}`, `"cover":{"until":`+insuredAt(3*ledgerDay)+`}`)
-		l.skipTo(7 * ledgerDay)
-		l.feed(main, aftershock)
-		id := l.must("claimant", record.Ask, "p", "{}")
-		l.run(10 * time.Second)
-		l.feed(c.feed...)
-		l.must("payer", record.Appeal, id.String(), "")
-		if q := l.await(id, 5*time.Minute); q.Status != certificate.Final || q.Paid != c.paid {
+		if q := appealOnFeeds(t, []any{main, aftershock}, c.feed); q.Status != certificate.Final || q.Paid != c.paid {
 			t.Errorf("%s: %s, want %d", name, ledgerTell(q), c.paid)
 		}
+	}
+}
+
+// appealOnFeeds returns how a claim of day 7 ends, if it is heard on one feed and the payer's appeal on another.
+func appealOnFeeds(t *testing.T, first, second []any) *certificate.Question {
+	l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.AppealWindow = time.Minute })
+	l.publishExample("earthquake_cover")
+	l.create("earthquake_cover", "p", `{"feed":"http://agency.example/week.json","east":20,"tiers":[{"magnitude":7,"payout":50000}]}`, `"cover":{"until":`+insuredAt(3*ledgerDay)+`}`)
+	l.skipTo(7 * ledgerDay)
+	l.feed(first...)
+	id := l.must("claimant", record.Ask, "p", "{}")
+	l.run(10 * time.Second)
+	l.feed(second...)
+	l.must("payer", record.Appeal, id.String(), "")
+	return l.await(id, 5*time.Minute)
+}
+
+// The feed's only shock is corrected from 7.1 to 5, and put ten minutes later. It would look the same if that were an aftershock.
+func TestAnAppealSeesACorrectionThatMovesAFeedsOldestRowLater(t *testing.T) {
+	known.Bug(t, "H50")
+	if q := appealOnFeeds(t, []any{feedShock(ledgerDay, 7.1)}, []any{feedShock(ledgerDay+10*time.Minute, 5)}); q.Paid != 0 {
+		t.Errorf("the report that was corrected stands: %s", ledgerTell(q))
 	}
 }
 

@@ -16,5 +16,9 @@ A feed that still reaches back is read as before, so a shock that was corrected,
 **Cost.** A hearing's stored origin has one more field. Such an appeal may go through its rows three times. On a feed with no older row, a report whose beginning is put later by more than the tolerance,
 and whose other fields are corrected too, now looks like one that has rolled off, and stands. So does one that was withdrawn, as it always did if nothing took its place.
 
+**The new miss** has a test that is expected to fail, `TestAnAppealSeesACorrectionThatMovesAFeedsOldestRowLater`. A feed had a 7.1, and now has only a 5 that began ten minutes later. If that is a correction nothing is due, and if the 7.1 has rolled off ahead of its aftershock all is.
+The report and the feed are the same in both, so no rule is right for both. To end undetermined was tried: a seat took such a feed for unavailable, unless what it found began after the question. That test then passed, but the true claim that first showed this bug ended undetermined
+and unpaid, for good, since its shock is no longer on the feed. A payer can bring that about by when it appeals, and no party can bring about the miss. So it was undone.
+
 **Left.** Pages that a model reads, and data with no `from` and `before`: `TestAnAppealDoesNotTakeALaterClosureForACorrection`, which is expected to fail. A page that said "55 hours from the 16th" and now says "3 hours from the 24th"
 is the same page whether it was corrected or has gone on to the next closure, so no rule on it is right for both. To take it for silence would pay on a report that was corrected, or pay a misdated incident twice, and a payment cannot be taken back.
