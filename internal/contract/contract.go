@@ -83,6 +83,7 @@ type Template struct {
 	awardReads      fieldSet // of the answer
 	fewestSources   int
 	textMatters     bool
+	searches        []search
 	answerSchema    []byte
 	riskLine        int
 }

@@ -278,3 +278,15 @@ func TestOneCaseServesManyGoroutines(t *testing.T) {
 		}
 	}
 }
+
+// A seat's choice of text depends on the words that are sought, so policies that seek others must not share its vote.
+func TestPoliciesShareAHearingOnlyIfTheySeekTheSameWords(t *testing.T) {
+	template := must(Parse(edited("params: {sites: {type: list, of: url}, word: text, payout: int}", "answer: {cause: text}",
+		"equivalence: {cause: {principle: P}}", "award: 'answer.cause.contains(params.word) ? params.payout : 0'")))
+	subject := func(params string) Subject {
+		return must(must(must(template.Bind([]byte("{" + sites + "," + params + "}"))).Ask(nil)).Subject())
+	}
+	if fog := subject(`"word":"fog","payout":1`); fog != subject(`"word":"fog","payout":2`) || fog == subject(`"word":"ice","payout":1`) {
+		t.Error("the subject should go by the word, and not by the payout")
+	}
+}

@@ -30,6 +30,7 @@ type rule struct {
 
 	onlyIf      int         // the bool field that says whether this one applies, or -1
 	combination combination // of the sites' reports
+	spansTies   bool        // the award reads it and it takes bounds, so an even tie gives both values, of which either would be one site's word
 
 	absolute, relative float64            // of a tolerance; meeting either is enough
 	predicate          *program           // over proposed and own
@@ -56,7 +57,7 @@ func (r *rule) exact() bool {
 func (t *Template) TextMatters() bool { return t.textMatters }
 
 func (t *Template) readsText() bool {
-	for _, p := range append([]*program{t.award, t.premature, t.pay}, t.update...) {
+	for _, p := range t.readers() {
 		for i := range t.rules {
 			if p != nil && t.rules[i].judged() && p.reads("answer", t.rules[i].field.name) {
 				return true

@@ -360,6 +360,31 @@ func TestOneSiteOfThreeDecidesNothingWithinTheTolerance(t *testing.T) {
 	}
 }
 
+// As many sites say 44.2 hours as 46, and the rest are silent or vague. A policy is paid what both would give it, whichever way its award runs.
+func TestAnEvenTieOnANumberPaysNothingOnOneSitesWord(t *testing.T) {
+	for award, want := range map[string]Ruling{
+		"answer.hours < 45.1 ? 900 : 0":   {Note: AcrossThreshold},
+		"answer.hours > 45.1 ? 900 : 0":   {Note: AcrossThreshold},
+		"answer.hours < 45.1 ? 900 : 300": {Award: 300},
+		"answer.hours < 48.0 ? 900 : 0":   {Award: 900},
+		"answer.hours > 48.0 ? 900 : 0":   {},
+	} {
+		c := editedCase(fiveSites, "quorum: 2", "answer: {hours: {type: number, min: 0}}", "equivalence: {hours: {within: 2}}", "award: '"+award+"'")
+		for _, said := range []string{"44.2, 46", "46, 44.2, 46, 44.2", "44.2, 46, over 24"} {
+			var reports []Answer
+			for hours := range strings.SplitSeq(said, ", ") {
+				reports = append(reports, c.answer(`{"hours":"`+hours+`"}`))
+			}
+			for heard := 2; heard <= len(reports); heard++ {
+				got, _ := c.Weigh(reports[:heard], 2, len(reports)-heard)
+				if (heard == len(reports) || !got.IsZero()) && must(c.Rule(got)) != want {
+					t.Errorf("%d of %s give %s, and under %s that is %+v", heard, said, got, award, must(c.Rule(got)))
+				}
+			}
+		}
+	}
+}
+
 // Only two sites report. One says that it began within the cover, and the other that it did not.
 func TestOneSiteOfTwoDecidesNothingWithinTheTolerance(t *testing.T) {
 	known.Bug(t, "E40")

@@ -65,6 +65,11 @@ func parse(source []byte) (*Template, error) {
 	p.surveySubject()
 	p.surveyAward()
 	p.answerSchema, p.Work, p.textMatters = p.describeAnswer(), p.divideWork(), p.readsText()
+	p.searches = p.findSearches()
+	for i := range p.rules {
+		r := &p.rules[i]
+		r.spansTies = r.field.takesBounds && p.award.reads("answer", r.field.name)
+	}
 	if p.Work.Question > maxQuestionWork {
 		return nil, p.award.failure("with the predicates, costs too much to work out for every vote", "use fewer loops, or give the lists and texts that they read a smaller max")
 	}

@@ -25,6 +25,7 @@ type program struct {
 	readsClock bool      // it reads when the question was asked
 	names      []string  // that it reads, as in "own", "answer" and "answer.hours"
 	constants  []float64 // the numbers that it states
+	texts      []string  // and the texts
 }
 
 // uses says which params and args some expressions read.
@@ -45,6 +46,8 @@ func (p *program) survey(vs vars) {
 		switch constant := e.AsLiteral().(type) {
 		case types.Int, types.Double:
 			p.constants = append(p.constants, asFloat(constant))
+		case types.String:
+			p.texts = append(p.texts, string(constant))
 		}
 		v := slices.IndexFunc(vs, func(v *shape) bool { return v.name == e.AsIdent() })
 		if v < 0 {

@@ -137,11 +137,14 @@ func (t *Template) combine(centre Answer, backers, voices []Answer, quorum, unkn
 		}
 		bounded := slices.ContainsFunc(backers, func(a Answer) bool { return isInterval(a.body.checked.values[i]) })
 		if !bounded && r.applies(&centre.body.checked) && r.combination == byAgreement && (r.kind == toleranceRule || r.kind == predicateRule) {
-			middle, settled := r.middle(i, backers, voices, unknown)
+			lower, upper, settled := r.middle(i, backers, voices, unknown)
 			if !settled {
 				return Answer{}
 			}
-			worded.values[i] = middle
+			worded.values[i] = lower.worded.values[i]
+			if low, high := lower.checked.values[i], upper.checked.values[i]; r.spansTies && low != high {
+				worded.values[i] = r.field.fromInterval(between(spanOf(low), spanOf(high)))
+			}
 			continue
 		}
 		if !r.field.takesBounds {
@@ -166,9 +169,9 @@ func (t *Template) combine(centre Answer, backers, voices []Answer, quorum, unkn
 	return answer
 }
 
-// middle returns the median of field i, or the lower of two, and whether the unknown sites would leave it so.
+// middle returns the reports that have the median of field i, which are two on an even tie, and whether the unknown sites would leave it so.
 // A site that is beyond the tolerance backs nothing, but still says which of those within it is the middle.
-func (r *rule) middle(i int, backers, voices []Answer, unknown int) (_ ref.Val, settled bool) {
+func (r *rule) middle(i int, backers, voices []Answer, unknown int) (lower, upper *answerBody, settled bool) {
 	order := func(a, b Answer) int {
 		x, y := a.body.checked.values[i], b.body.checked.values[i]
 		if r.field.numeric() || r.field.temporal() {
@@ -181,14 +184,16 @@ func (r *rule) middle(i int, backers, voices []Answer, unknown int) (_ ref.Val, 
 		rising = slices.DeleteFunc(slices.Clone(voices), func(a Answer) bool { return !r.applies(&a.body.checked) })
 	}
 	slices.SortStableFunc(rising, order)
-	highest := (len(rising) + unknown - 1) / 2 // if all the unknown were above
-	if highest < unknown || order(rising[highest-unknown], rising[highest]) != 0 {
-		return nil, false
+	all := len(rising) + unknown
+	lowest, highest := (all-1)/2-unknown, all/2 // if all the unknown were below, or above
+	if lowest < 0 || unknown > 0 && order(rising[lowest], rising[highest]) != 0 {
+		return nil, nil, false
 	}
-	if isInterval(rising[highest].body.checked.values[i]) { // It begins among the backers' numbers.
+	lower, upper = rising[lowest].body, rising[highest].body
+	if isInterval(lower.checked.values[i]) || isInterval(upper.checked.values[i]) { // It begins among the backers' numbers.
 		return r.middle(i, backers, backers, unknown)
 	}
-	return rising[highest].body.worded.values[i], true
+	return lower, upper, true
 }
 
 // isSettled reports whether the unknown sites would leave a number as it is, whatever they said.
@@ -240,6 +245,9 @@ func (r *rule) combine(spans []interval, quorum int) interval {
 		median := numbers[(len(numbers)-1)/2]
 		// A vague bound backs any number, and must not make two that differ pass for one.
 		if len(numbers) == len(spans) || r.near(median, numbers[0]) && r.near(median, numbers[len(numbers)-1]) {
+			if r.spansTies {
+				return between(median, numbers[len(numbers)/2])
+			}
 			return median
 		}
 	}

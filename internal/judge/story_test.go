@@ -304,13 +304,39 @@ func TestAnAppealsLastTryDoesNotGoByAnEarlier404(t *testing.T) {
 	}
 }
 
-// The model finds that the three sites give one cause. Only the first has the word that the award looks for.
+// pays reports whether a seat's vote pays, on three sites whose causes the model finds alike. It fails if there is no vote for a report.
+func pays(t *testing.T, rule, condition, sites string) bool {
+	template, _, _ := strings.Cut(string(must(os.ReadFile("testdata/blame.yaml"))), "award:")
+	template = strings.Replace(template, "principle", rule, 1) + "params: {word: {type: text, default: fog}}\naward: '" + condition + " ? 1000 : 0'"
+	s := newStage(template, 16)
+	if s.play(t, "sites "+sites, "sit h1", "advance 10s"); !strings.Contains(s.out.String(), `commits to {"cause"`) {
+		t.Fatalf("%s, by %s, on %s:\n%s", condition, rule, sites, s.out.String())
+	}
+	return strings.Contains(s.out.String(), "which pays")
+}
+
+// The first site alone has the word that the award looks for, or alone lacks it.
 func TestOneSitesChoiceOfWordsDecidesNothing(t *testing.T) {
+	for _, rule := range []string{"principle", "criteria"} {
+		for _, condition := range []string{
+			`answer.cause.contains("fog")`, `answer.cause.contains(params.word)`, `answer.cause.endsWith("fog")`,
+			`answer.cause.upperAscii().contains("FOG")`, `["hail", "fog"].exists(w, answer.cause.contains(w))`,
+		} {
+			if pays(t, rule, condition, "a=(53 stormy-not-fog) b=(53 storm) c=(53 storms)") {
+				t.Errorf("%s, by %s, pays on one site's word", condition, rule)
+			}
+			if !pays(t, rule, condition, "a=(53 storm) b=(53 storm-and-fog) c=(53 stormy-fog)") {
+				t.Errorf("%s, by %s, is denied on one site's word", condition, rule)
+			}
+		}
+	}
+}
+
+// The award measures the text, and only the first site's is long.
+func TestOneSitesLengthOfTextDecidesNothing(t *testing.T) {
 	known.Bug(t, "E41")
-	s := newStage(string(must(os.ReadFile("testdata/blame.yaml"))), 16)
-	s.play(t, "sites a=(53 stormy-not-fog) b=(53 storm) c=(53 storms)", "sit h1", "advance 10s")
-	if strings.Contains(s.out.String(), "which pays") {
-		t.Errorf("it would pay on one site's word:\n%s", s.out.String())
+	if pays(t, "principle", "size(answer.cause) > 12", "a=(53 stormy-not-fog) b=(53 storm) c=(53 storms)") {
+		t.Error("it would pay on one site's word")
 	}
 }
 

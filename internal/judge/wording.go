@@ -67,7 +67,7 @@ func (j *Judge) chooseText(t *task, answer contract.Answer, all *tally, backing 
 	sameWords := make([]int, len(all.reports))
 	for _, i := range backing {
 		for _, other := range backing {
-			if t.Case.SameWords(all.reports[i].answer, all.reports[other].answer) {
+			if a, b := all.reports[i].answer, all.reports[other].answer; t.Case.SameWords(a, b) && t.Case.SameFinds(a, b) {
 				sameWords[i]++
 			}
 		}
@@ -81,7 +81,7 @@ func (j *Judge) chooseText(t *task, answer contract.Answer, all *tally, backing 
 		var count [unavailable + 1]int
 		bearers = nil
 		for _, i := range backing {
-			if sameWords[author] >= needed && !t.Case.SameWords(text, all.reports[i].answer) {
+			if sameWords[author] >= needed && !t.Case.SameWords(text, all.reports[i].answer) || !t.Case.SameFinds(text, all.reports[i].answer) {
 				continue
 			}
 			judgments := slices.DeleteFunc(t.Case.Judgments(text, all.reports[i].answer), func(j contract.Judgment) bool { return j.Criteria })
@@ -113,6 +113,9 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	for i, offered := range t.Offered {
 		var count [unavailable + 1]int
 		for _, report := range all.reports {
+			if !t.Case.SameFinds(offered, report.answer) {
+				continue
+			}
 			v := j.compare(t, t.Case.Judgments(offered, report.answer), report.page)
 			count[v.state]++
 			trouble, backed = max(trouble, v.trouble), backed || v.state == reports

@@ -15,6 +15,16 @@ A value is settled only if the sites that have not been heard could not move it 
 **Cost.** Where the first sites differ at all, a seat waits for another, and a thrifty one pays for that reading: a watch on the saved pages of `port_closure` takes 2.7 calls a seat, where it took 2. If that site stays down for the whole patience, the claim is undetermined, though it may be far from any threshold.
 Real sites often differ a little on a time, so this will be common while one of three is down. Sites that give the same values cost nothing more.
 
-**Left.** If all are heard and divide evenly, as two do, there is no middle, and the lower or the earlier is taken: `TestOneSiteOfTwoDecidesNothingWithinTheTolerance`, which is expected to fail.
-A seat cannot mend that alone. Its vote serves policies with any threshold, so either value is one site's word for some policy, and "the sources conflict" would void every claim on two sites that differ by a minute.
-A vote would have to carry both values, and the count would have to rule on each. Numbers can do that today, with `combine: {hours: interval}`. Times cannot, and that change to votes, counts and incidents was not built.
+**An even tie.** If all are heard and divide evenly, as two do, there is no middle. The lower number was taken, so one site could make an award pay that falls as its number rises.
+A number that the award reads is now given as bounds: 44.2 and 46 give `{"at_least": 44.2, "at_most": 46}`. A policy gets what all of that would give it, and `across_threshold` if its threshold lies between.
+The test is `TestAnEvenTieOnANumberPaysNothingOnOneSitesWord`. It costs three things. Such a result has bounds where it had a number, which the lab's checker and grader had to learn to read. Among an even number of sites, the last is waited for if it could make a tie.
+And the [limits on trying bounds](../../docs/CONTRACTS.md#bounds) apply, so an award that reads seven tied numbers, or a costly one that reads a few, is `not_worked_out`.
+
+**What failed.** Bounds were also tried for the cost: a seat voted every median that a site which is down could leave. But bounds that straddle a threshold are an answer, with an award of 0, and not a wait.
+So 44.2 and 46, with a second 46 unheard, got nothing where 900 was due, and `TestOneSiteOfThreeDecidesNothingWithinTheTolerance` failed. It was undone. A count would have to hold back such votes for some of a hearing's questions and not for others, and times would still wait.
+
+For times, a tie was made "the sources conflict". That passed the test below. But two sites that put a beginning an hour apart, days inside the cover and under a tolerance of 12 hours, then voided the claim. That is a commoner wrong answer than the one it mends, so it was undone.
+
+**Left.** On a tie the earlier time is taken: `TestOneSiteOfTwoDecidesNothingWithinTheTolerance`, which is expected to fail. So is the lower of two durations, of two values under a `predicate`, and of two numbers that only `settle` or `too_early_if` reads.
+A seat cannot mend that alone. Its vote serves policies with any cover, which may begin or end between the two times, so either is one site's word for some policy.
+A vote would have to carry both, and the count and the ledger of incidents would have to rule on each. That was not built.

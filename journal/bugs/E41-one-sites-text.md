@@ -16,5 +16,11 @@ or it waits for the sites that could settle that. So a correction changes the se
 **Cost.** Only for templates whose expressions read such text, which no example does. If most sites use the same words, nothing. Otherwise one more round of model calls before the vote, one for each other site,
 and two more rounds for each text that is refused. The hearing on wordings reuses those judgments. Causes that conflict now give "the sources conflict", where they left the claim undetermined.
 
-**Left.** Texts that mean the same can still differ in a word that the award looks for, and `criteria` do not compare sites at all. Then one site's words decide: `TestOneSitesChoiceOfWordsDecidesNothing`, which is expected to fail.
-A seat cannot tell, since the word may be a param, and its vote serves policies with any. A vote would have to carry every site's text, which was not built.
+**A planted word.** Texts that mean the same can still differ in a word that the award looks for, and `criteria` do not compare sites at all. So a site now bears a text out only if the contract's searches find the same in both (`Case.SameFinds`).
+A search is `contains`, `startsWith`, `endsWith`, `==`, `!=`, `in` or a table. Its words are all the texts that its expression states, and those in the params and args that it reads. The hearing on wordings keeps the same rule.
+The words are part of the subject, and no model sees them. The tests are `TestOneSitesChoiceOfWordsDecidesNothing` and `TestPoliciesShareAHearingOnlyIfTheySeekTheSameWords`.
+
+That has two costs, for such templates alone. Policies whose words differ share no hearing. And if no majority of the sites has the same finds, the sources conflict, even over a word that the expression uses for something else.
+
+**Left.** An expression that measures or cuts a text, or puts a word together from params, can still go by one site's: `TestOneSitesLengthOfTextDecidesNothing`, which is expected to fail. So can a word that only earlier terms had, since a seat takes those in force at the question.
+To cover any expression, a seat would have to work out the award on each site's text. But the award holds the threshold, which no seat may go by. Or a vote would have to carry every site's text, which was not built.

@@ -36,7 +36,7 @@ func worth(p Policy, answer []byte, asked time.Time) (award int64, began time.Ti
 	var a struct {
 		Inconclusive, Level, Category string
 		Closed                        bool
-		Hours, Minutes                float64
+		Hours, Minutes                world.Least
 		Began                         time.Time
 	}
 	if err := json.Unmarshal(answer, &a); err != nil || a.Inconclusive != "" {
@@ -45,7 +45,7 @@ func worth(p Policy, answer []byte, asked time.Time) (award int64, began time.Ti
 	pays := false
 	switch p.Template {
 	case "port_closure":
-		pays = a.Closed && a.Hours > t.ThresholdHours
+		pays = a.Closed && float64(a.Hours) > t.ThresholdHours
 	case "wildfire_order":
 		level, known := world.LevelOf(a.Level)
 		from, _ := world.LevelOf(t.PaysFrom)
@@ -54,7 +54,7 @@ func worth(p Policy, answer []byte, asked time.Time) (award int64, began time.Ti
 		pays = slices.Contains(t.Covered, a.Category)
 	case "flight_delay":
 		for _, tier := range t.Tiers {
-			if a.Minutes >= tier.Minutes {
+			if float64(a.Minutes) >= tier.Minutes {
 				pays, t.Payout = true, tier.Payout
 			}
 		}

@@ -100,7 +100,7 @@ func readAnswer(section world.Section, answer []byte, truth world.Value) (world.
 	var fields struct {
 		Inconclusive, Level, Cause, Category string
 		Closed                               *bool
-		Hours, Minutes                       *float64
+		Hours, Minutes                       *world.Least
 	}
 	if json.Unmarshal(answer, &fields) != nil {
 		return world.Value{}, Wrong
@@ -109,9 +109,9 @@ func readAnswer(section world.Section, answer []byte, truth world.Value) (world.
 	case fields.Inconclusive != "":
 		return world.Value{}, Inconclusive
 	case section == world.Port && fields.Closed != nil && fields.Hours != nil:
-		return world.Value{Closed: *fields.Closed, Hours: *fields.Hours}, Right
+		return world.Value{Closed: *fields.Closed, Hours: float64(*fields.Hours)}, Right
 	case section == world.Flight && fields.Minutes != nil:
-		return world.Value{Minutes: *fields.Minutes}, Right
+		return world.Value{Minutes: float64(*fields.Minutes)}, Right
 	case section == world.Wildfire:
 		if level, ok := world.LevelOf(fields.Level); ok {
 			return world.Value{Level: level}, Right
