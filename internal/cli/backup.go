@@ -116,8 +116,8 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore FILE --dir DIR",
 		Short: "Put a backup into a new directory, or its data into one that has lost that",
 		Long: `Restore puts a backup into DIR. If DIR still has its keys, only the data is restored,
-and the shares if it has none. It replaces no file. Make sure that the old node is off
-before you start this one.`,
+and the shares if it has none. It replaces no file, but the node will no longer rely on
+a file "signed" that is there. Make sure that the old node is off before you start this one.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			backup, err := os.Open(args[0])

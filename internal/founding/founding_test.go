@@ -253,33 +253,44 @@ func TestBadCharters(t *testing.T) {
 }
 
 // `found join` and `change join` say that it is safe to stop them and run them again.
-// Each case stops the last step at one of its files, or `init` at the mark.
+// Each case stops the last step at one of its files, or else `init`, which makes another key when it is run again.
 func TestJoiningGoesOnAfterACrashInItsLastStep(t *testing.T) {
 	m := meet(t, 4)
 	m.hold(nil, nil, nil, nil)
-	for _, file := range []string{home.KeysFile, home.SettingsFile, genesisFile, "signed"} {
-		t.Run(file, func(t *testing.T) {
-			dir := t.TempDir()
-			obstacle := filepath.Join(dir, file+".new", "in the way")
-			begin := func() error { _, err := Init(dir, m.founders[1], home.Settings{Slots: 1}); return err }
-			stopped := func() error { _, err := Step(dir, m.Folder); return err }
-			if file == "signed" {
-				stopped = begin
-			} else {
-				m.check(begin())
-			}
-			if m.check(os.MkdirAll(obstacle, 0o700)); stopped() == nil {
-				t.Fatal("it did not stop")
-			}
-			if m.check(os.RemoveAll(filepath.Dir(obstacle))); file == "signed" {
-				m.check(begin())
-			}
-			if _, err := Step(dir, m.Folder); err != nil {
-				t.Errorf("running it again: %v", err)
-			} else if !exists(dir, "signed") {
-				t.Error("it is ready to run, and has no mark: it may not help to start the log")
-			}
-		})
+	initWith := func(f *Founder) func(dir string) error {
+		return func(dir string) error { _, err := Init(dir, f, home.Settings{Slots: 1}); return err }
+	}
+	begin, firstTry := initWith(m.founders[1]), initWith(m.founders[2])
+	step := func(dir string) error { _, err := Step(dir, m.Folder); return err }
+	mark := func(dir string) string { file, _ := os.ReadFile(filepath.Join(dir, "signed")); return string(file) }
+	unbroken := t.TempDir()
+	m.check(begin(unbroken))
+
+	for command, files := range map[string][]string{
+		"join": {home.KeysFile, home.SettingsFile, genesisFile},
+		"init": {"signed", home.FounderFile},
+	} {
+		for _, file := range files {
+			t.Run(command+" at "+file, func(t *testing.T) {
+				dir, stopped := t.TempDir(), firstTry
+				if command == "join" {
+					m.check(begin(dir))
+					stopped = step
+				}
+				obstacle := filepath.Join(dir, file+".new", "in the way")
+				if m.check(os.MkdirAll(obstacle, 0o700)); stopped(dir) == nil {
+					t.Fatal("it did not stop")
+				}
+				if m.check(os.RemoveAll(filepath.Dir(obstacle))); command == "init" {
+					m.check(begin(dir))
+				}
+				if err := step(dir); err != nil {
+					t.Errorf("running it again: %v", err)
+				} else if mark(dir) == "" || mark(dir) != mark(unbroken) {
+					t.Error("it is ready to run, and has no mark of its own key: it may not help to start the log")
+				}
+			})
+		}
 	}
 }
 

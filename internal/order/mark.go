@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -56,16 +57,30 @@ type mark struct {
 	Lost bool `json:"lost,omitempty"` // there was no file, so nothing is known
 }
 
-// Found writes the mark of a key that has just been made, unless there is one. That
+// Found writes the mark of a key that has just been made, in place of any other key's. That
 // lets it vote at its first height without first proving that it never has:
 // height 1 for a founder, and the first of its epoch for a newcomer.
 //
 // Only the key's maker may call it. A key that is read from a disk may be a copy of one that has voted.
 func Found(markFile string, key ed25519.PublicKey) error {
-	if _, err := os.Stat(markFile); !errors.Is(err, fs.ErrNotExist) {
+	return mark{Unused: key}.begin(markFile)
+}
+
+// Unconfirm parts a mark from its witness, as a reboot would, since its key may have run elsewhere meanwhile.
+// It changes the mark, because the node may keep its witness where the caller does not look.
+func Unconfirm(markFile string) error {
+	file, err := os.ReadFile(markFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return mark{Unused: key}.begin(markFile)
+	m, ok := lastMark(file)
+	if !ok {
+		return nil // It counts as lost.
+	}
+	m.Follows = sumOf([]byte(rand.Text()))
+	return m.save(vfs.Default, markFile)
 }
 
 // begin saves a mark that is known to be the newest.
@@ -106,18 +121,24 @@ func readMark(cfg Config) (m mark, err error) {
 	} else if err != nil {
 		return m, fmt.Errorf("reading how far the key has signed: %w", err)
 	}
+	m, ok := lastMark(file)
+	if !ok {
+		cfg.Logger.Warn("the mark of what this key has signed is damaged, and counts as lost", "file", cfg.Mark)
+	}
+	if !ok || m.Unused != nil && !m.Unused.Equal(cfg.Key.Public()) {
+		return mark{Lost: true}, nil
+	}
+	return m, nil
+}
+
+func lastMark(file []byte) (mark, bool) {
 	// A signature whose line is torn never left. But a line that only lacks its end may be one whose end was damaged.
 	end := bytes.LastIndexByte(file, '\n')
 	whole, torn := file[:max(0, end)], file[end+1:]
-	for _, line := range [][]byte{torn, whole[bytes.LastIndexByte(whole, '\n')+1:]} {
-		if m, ok := parseMark(line); ok && m.Unused != nil && !m.Unused.Equal(cfg.Key.Public()) {
-			return mark{Lost: true}, nil
-		} else if ok {
-			return m, nil
-		}
+	if m, ok := parseMark(torn); ok {
+		return m, true
 	}
-	cfg.Logger.Warn("the mark of what this key has signed is damaged, and counts as lost", "file", cfg.Mark)
-	return mark{Lost: true}, nil
+	return parseMark(whole[bytes.LastIndexByte(whole, '\n')+1:])
 }
 
 // save makes the mark its file's only line.

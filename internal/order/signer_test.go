@@ -221,3 +221,16 @@ func TestTheMarkOfAnUnusedKeyIsNoOtherKeysMark(t *testing.T) {
 		t.Errorf("another key is taken never to have voted: %v", err)
 	}
 }
+
+// The first key was lost before its ceremony, and its operator makes a new card.
+func TestANewKeyGetsItsOwnMarkBesideAnothers(t *testing.T) {
+	first, _, _ := ed25519.GenerateKey(nil)
+	public, second, _ := ed25519.GenerateKey(nil)
+	file := newMark(t)
+	if err := errors.Join(Found(file, first), Found(file, public)); err != nil {
+		t.Fatal(err)
+	}
+	if m, err := readMark(Config{Mark: file, Key: second}); err != nil || m.Lost {
+		t.Errorf("its mark counts as lost: %v", err)
+	}
+}

@@ -49,6 +49,48 @@ func (c *cluster) standStill(nodes ...int) {
 	}
 }
 
+// moveAndReturn moves nodes 0 and 1 to other machines, which are lost after a block that node 2 lacks.
+// They are left stopped in their old directories, whose machines have not rebooted, and node 3 is away.
+func moveAndReturn(t *testing.T) (c *cluster, decided Block) {
+	c = newCluster(t, 4).run()
+	c.order(c.all()...)
+	old, disks := slices.Clone(c.configs), slices.Clone(c.disks)
+	for i := range 2 {
+		c.wipe(i)
+		c.start(i)
+		c.awaitVoting(i)
+		c.order(c.all()...)
+	}
+	c.stop(2)
+	c.order(0, 1, 3)
+	decided = c.find(3, c.append(3))
+	c.stop(0, 1, 3)
+	c.configs, c.disks = old, disks
+	return c, decided
+}
+
+func TestARestoreIntoTheDirectoryThatAValidatorLeftForksNothing(t *testing.T) {
+	t.Parallel()
+	c, _ := moveAndReturn(t)
+	for i := range 2 {
+		if err := Unconfirm(c.configs[i].Mark); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.start(0, 1, 2)
+	c.standStill(0, 1)
+}
+
+// Nobody has deleted their marks, or run a restore. They are barred only if node 2 happens to hold their votes at its last height.
+func TestStartingTheDirectoryThatAValidatorLeftForksNothing(t *testing.T) {
+	known.BugByTiming(t, "ST-40")
+	c, decided := moveAndReturn(t)
+	c.start(0, 1, 2)
+	if c.goesOn(2) && !c.block(2, decided.Height).Time.Equal(decided.Time) {
+		t.Errorf("there are two blocks at height %d", decided.Height)
+	}
+}
+
 func TestAfterARebootALogRestartsWithEveryMemberOrOnTheOperatorsWord(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()

@@ -20,4 +20,24 @@ that voids its last vote; a lost mark has no last vote, and stays lost. The lab'
 **Cost.** A reboot between `init` and the first start now loses the witness, where only one after the ceremony did. If a third of the founders are so, the log begins once all are running, or on `vouch`.
 A key that is restored before it ever voted counts as having voted. It votes once the log has added a block without it, and if a third are so, they need `recover`.
 
-**What it does not cover.** A validator that moves leaves its old directory behind, with a witness until that machine reboots. To start the old one again is to run a copy with its `signed`, which the guide forbids.
+## Found by an independent tester of the fix
+
+**A restore into the directory that `init` made still forked the log,** in 4 runs of 4. Two newcomers moved to other machines before they joined, lost those, and restored on the first, which had not rebooted. The mark there was their own key's, and had its witness.
+Now `restore` deletes the mark if it restores the keys. If the keys are there, the validator may still have moved away and come back, so it parts the mark from its witness (`order.Unconfirm`), and the node counts as rebooted.
+The tests are `TestARestoreDoesNotLeaveAMarkAsItWas`, in `internal/node/home`, and `TestARestoreIntoTheDirectoryThatAValidatorLeftForksNothing`, in `internal/order`.
+The cost is that a true mark is deleted too if only the keys were lost, and that a node whose data was restored helps to restart a halted log only with every member, or on `vouch`.
+
+**A second `init` in one directory gave the new key a lost mark,** since the first key's was kept. With two founders of four so, the log never began. `init` now always writes the mark.
+`TestANewKeyGetsItsOwnMarkBesideAnothers` shows it. `TestJoiningGoesOnAfterACrashInItsLastStep` now repeats `init` with another key, as the command does, also after the mark is written, and compares the mark with that of an unbroken run.
+
+**A newcomer that reboots between `init` and joining can halt a running log,** if the new set needs its vote. With four validators becoming five and one down, that happened in 5 runs of 8, until `vouch`. This is kept as a cost, and the guide says so under "Joining".
+Such a directory is the same in every byte as an image from before the ceremony, whose key may have voted since, and to let it vote unasked is the fork above.
+To hold the change back until the newcomer's nonce is in a block might spare the halt. That would change how every epoch begins, and was not built.
+
+## Left
+
+A validator that moves leaves its old directory behind, with a witness until that machine reboots. If it is started there again with no `restore`, its old mark is confirmed.
+`TestStartingTheDirectoryThatAValidatorLeftForksNothing` does that to two of four, beside one that is behind, and is expected to fail. Both keys signed twice, and the log went on, in 6 runs of 8. The guide now says to delete the old directory.
+
+No rule closes that wholly. If the peer that is behind stopped before the move, then the disks, the memories and all that the three can hear are just as after their processes were killed, and then they must go on unaided.
+A node could catch the other cases by doubting its mark once a block shows a later vote of its key. That was not built.

@@ -14,3 +14,6 @@ A start cuts a damaged `epochs.json` back to the epochs that still hold, and the
 
 **Cost.** `webhooks.json` has a new format, and each save writes two files, at most once a second for the cursors. That was not timed.
 A node no longer holds its peers to the epochs that it has cut away, just as if it had lost the file.
+
+**Found by an independent tester of the fix,** as a lead that a test then proved. If `webhooks.json` was missing beside a sound copy, every hook was dropped in silence. Now a missing file is written again like a damaged one, so to drop the hooks, remove both.
+The test is `TestEitherFileOfTheHooksMayBeLost`.

@@ -12,3 +12,7 @@ If the keys have been encrypted or decrypted since the backup, `restore` changes
 **Tests.** `TestARestoreBringsBackSharesThatAreLostBesideTheKeys`. In `TestARestoreNeverRollsAnythingBack`, the newer directory now has a share of its own.
 
 **Cost.** That refusal. Old shares that come back are destroyed again once the node has the latest.
+
+**Found by an independent tester of the fix.** A backup from before the first resharing still gave no share, since a founder's first is in `keys.json`, and the copy that was kept had been blanked.
+`restore` now puts that share into `shares/`, if the directory has the same validator's keys and no share at all. It refuses if it cannot read the backup's keys then. It needs the passphrase of the keys that are there to see the loss, and without it restores only the data.
+Also, a `keys.json` that was a link to a lost disk passed for the keys. That is now refused. The tests are `TestARestoreBringsBackAFoundersFirstShare` and `TestARestoreDoesNotTakeADeadLinkForTheKeys`.

@@ -36,14 +36,13 @@ func save(file string, hooks []*hook) error {
 	return durable.Replace(file, content, 0o600)
 }
 
-// load writes either file again from the other, if it is damaged. With no first file, there are no hooks.
+// load writes either file again from the other, if it is damaged or missing. With neither, there are no hooks.
 func load(file string, logger *slog.Logger) ([]*hook, error) {
 	hooks, first := read(file)
-	if errors.Is(first, os.ErrNotExist) {
-		return nil, nil
-	}
 	copied, second := read(file + copySuffix)
 	switch {
+	case errors.Is(first, os.ErrNotExist) && errors.Is(second, os.ErrNotExist):
+		return nil, nil
 	case first == nil && second == nil:
 		return hooks, nil
 	case first != nil && second != nil:
@@ -51,7 +50,7 @@ func load(file string, logger *slog.Logger) ([]*hook, error) {
 	case first != nil:
 		hooks = copied
 	}
-	logger.Warn("a file of the webhooks is damaged, and is written again from the other", "error", errors.Join(first, second))
+	logger.Warn("a file of the webhooks is damaged or missing, and is written again from the other", "error", errors.Join(first, second))
 	return hooks, save(file, hooks)
 }
 

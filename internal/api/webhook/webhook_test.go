@@ -113,6 +113,21 @@ func TestARetrySurvivesARestartAndHoldsUpNobodyElse(t *testing.T) {
 	}
 }
 
+func TestEitherFileOfTheHooksMayBeLost(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "webhooks.json")
+	b, stop := run(t, file, Config{AllowPrivate: true}, three)
+	receive(t, b, "books", func(string, *http.Request) int { return 200 })
+	stop()
+	for _, lost := range []string{file, file + ".copy", file} { // Each is written again before the other goes.
+		if err := os.Remove(lost); err != nil {
+			t.Fatal(err)
+		}
+		if b, err := Open(file, Config{}, slog.New(slog.DiscardHandler)); err != nil || b.Status("acme", "books") == nil {
+			t.Fatalf("without %s, the hook is gone: %v", lost, err)
+		}
+	}
+}
+
 func TestNoFlippedBitChangesAHook(t *testing.T) {
 	file, logger := filepath.Join(t.TempDir(), "webhooks.json"), slog.New(slog.DiscardHandler)
 	b, stop := run(t, file, Config{AllowPrivate: true}, three)

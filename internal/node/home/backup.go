@@ -18,6 +18,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
 // A backup is a tar archive of a validator's directory, compressed by zstd, whose
@@ -102,7 +104,8 @@ func addFile(archive *tar.Writer, path, name string) error {
 
 // Restore puts a backup, encrypted or not, into dir. If dir still has a validator's
 // keys, it restores only the data, since the keys, shares and epochs there are newer
-// than the backup's, and the shares too if it has none. It never replaces a file, and changes nothing unless the backup is whole.
+// than the backup's, and the shares too if it has none. It replaces no file but
+// the mark, and changes nothing unless the backup is whole.
 func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 	h := &Home{Dir: dir}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -130,7 +133,15 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 		return false, fmt.Errorf("the backup cannot be read: %w", err)
 	}
 	onlyData = exists(filepath.Join(dir, KeysFile))
+	if _, err := os.Stat(filepath.Join(dir, KeysFile)); onlyData && err != nil {
+		return false, fmt.Errorf("%s is a link that leads nowhere; bring its disk back, or remove the link: %w", KeysFile, err)
+	}
 	lostShares := onlyData && !hasShares(dir) && hasShares(files.Dir)
+	first, err := h.lostFirstShare(files)
+	if err != nil {
+		return false, err
+	}
+	lostFirst := first != (seal.Secret{})
 	databases, err := os.ReadDir(data)
 	switch {
 	case err != nil:
@@ -139,13 +150,21 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 		return false, fmt.Errorf("the backup is of another network than %s", dir)
 	case lostShares && (h.contradicts(files, vaultFile) || files.contradicts(h, vaultFile)):
 		return false, fmt.Errorf("%s has lost its shares, and its keys are not encrypted as the backup's are; restore into a new directory", dir)
-	case onlyData && len(databases) == 0 && !lostShares:
+	case onlyData && len(databases) == 0 && !lostShares && !lostFirst:
 		return false, fmt.Errorf("the backup holds no data, and %s has its keys already", dir)
 	case !onlyData && exists(filepath.Join(files.Dir, vaultFile)) && h.contradicts(files, vaultFile):
 		return false, fmt.Errorf("%s has a %s that would not open the backup's keys; restore into a new directory", dir, vaultFile)
 	}
+	if err := h.distrustMark(onlyData); err != nil {
+		return false, err
+	}
 	if shares := filepath.Join(dir, sharesDir); lostShares {
 		if err := errors.Join(os.MkdirAll(shares, 0o700), durable.SyncDir(dir), copyMissing(filepath.Join(files.Dir, sharesDir), shares)); err != nil {
+			return false, err
+		}
+	}
+	if lostFirst {
+		if err := h.KeepShare(0, first); err != nil {
 			return false, err
 		}
 	}
@@ -156,6 +175,33 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 		return onlyData, err
 	}
 	return false, copyMissing(files.Dir, dir)
+}
+
+// distrustMark comes before anything is restored. The validator may have moved away from
+// this directory, and voted elsewhere, so no witness here may confirm its mark. Without
+// the keys, nothing shows that the mark was ever in use beside them.
+func (h *Home) distrustMark(hasKeys bool) error {
+	if hasKeys {
+		return order.Unconfirm(h.MarkFile())
+	}
+	if err := os.Remove(h.MarkFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDir(h.Dir)
+}
+
+// lostFirstShare returns the share that a founder's backup has among its keys, if h has those keys and no share at all.
+func (h *Home) lostFirstShare(backup *Home) (seal.Secret, error) {
+	var ours, theirs Keys
+	if hasShares(h.Dir) || ReadSecret(h.Dir, KeysFile, &ours) != nil || ours.Seal != (seal.Secret{}) || !exists(filepath.Join(backup.Dir, KeysFile)) {
+		return seal.Secret{}, nil
+	}
+	if err := ReadSecret(backup.Dir, KeysFile, &theirs); err != nil {
+		return seal.Secret{}, fmt.Errorf("%s has lost its shares, and the backup's keys cannot be read; restore into a new directory: %w", h.Dir, err)
+	} else if !bytes.Equal(ours.Signing, theirs.Signing) {
+		return seal.Secret{}, nil
+	}
+	return theirs.Seal, nil
 }
 
 func hasShares(dir string) bool {

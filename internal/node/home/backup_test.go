@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
@@ -84,6 +85,63 @@ func TestARestoreBringsBackSharesThatAreLostBesideTheKeys(t *testing.T) {
 		encrypted := directory(t, map[string]string{KeysFile: "new", vaultFile: "since"})
 		if _, err := Restore(&backup, encrypted.Dir); err == nil || encrypted.content("data/store/results") != "" {
 			t.Errorf("a plain share beside a vault was passed over, or restored: %v", err)
+		}
+	}
+}
+
+// A founder's first share is among its keys, until the next is given out.
+func TestARestoreBringsBackAFoundersFirstShare(t *testing.T) {
+	h, share := directory(t, map[string]string{SettingsFile: "{}", "data/store/results": "results"}), seal.Secret{31: 7}
+	noError(t, WriteSecret(h.Dir, KeysFile, Keys{Signing: []byte("ours"), Seal: share}))
+	for _, data := range []string{h.Data(), ""} {
+		var backup bytes.Buffer
+		noError(t, h.Archive(&backup, data))
+		for _, c := range []struct {
+			key         string
+			newer, want bool
+		}{{"ours", false, true}, {"ours", true, false}, {"another's", false, false}} {
+			lost := directory(t, nil)
+			noError(t, WriteSecret(lost.Dir, KeysFile, Keys{Signing: []byte(c.key)}))
+			if c.newer {
+				noError(t, lost.KeepShare(1, seal.Secret{31: 8}))
+			}
+			_, err := Restore(bytes.NewReader(backup.Bytes()), lost.Dir)
+			if _, held := lost.Share(share.Public()); held != c.want || held && err != nil {
+				t.Errorf("%+v: holding the share is %t: %v", c, held, err)
+			}
+		}
+	}
+}
+
+func TestARestoreDoesNotTakeADeadLinkForTheKeys(t *testing.T) {
+	h, lost := directory(t, map[string]string{SettingsFile: "{}", KeysFile: "old", "data/store/results": "results"}), directory(t, nil)
+	var backup bytes.Buffer
+	noError(t, errors.Join(h.Archive(&backup, h.Data()), os.Symlink(filepath.Join(t.TempDir(), "gone"), filepath.Join(lost.Dir, KeysFile))))
+	if _, err := Restore(&backup, lost.Dir); err == nil {
+		t.Error("it succeeded, and there are no keys")
+	}
+}
+
+// The validator has moved away from the directory that init made, and has voted elsewhere.
+func TestARestoreDoesNotLeaveAMarkAsItWas(t *testing.T) {
+	t.Setenv("TALLYHALL_WITNESS_DIR", filepath.Join(t.TempDir(), "none"))
+	for name, backedUp := range map[string]map[string]string{
+		"before joining": {SettingsFile: "{}", FounderFile: "{}"},
+		"after joining":  {SettingsFile: "{}", KeysFile: "{}", "data/store/results": "results"},
+	} {
+		h := directory(t, backedUp)
+		var backup bytes.Buffer
+		noError(t, errors.Join(os.MkdirAll(h.Data(), 0o700), h.Archive(&backup, h.Data())))
+		for _, keys := range []string{FounderFile, KeysFile} {
+			left := directory(t, map[string]string{keys: "{}"})
+			noError(t, order.Found(left.MarkFile(), make([]byte, 32)))
+			before := left.content("signed")
+			_, err := Restore(bytes.NewReader(backup.Bytes()), left.Dir)
+			if after := left.content("signed"); err == nil && (after == before || (after != "") != (keys == KeysFile)) {
+				t.Errorf("a backup from %s, beside %s, left the mark %q", name, keys, after)
+			} else if err != nil && (after != before || keys == FounderFile) {
+				t.Errorf("a backup from %s, beside %s, was refused, and left the mark %q: %v", name, keys, after, err)
+			}
 		}
 	}
 }
