@@ -47,7 +47,8 @@ func (s *server) screen(ctx context.Context, r *record.Request) error {
 
 func (s *server) carry(ctx context.Context, r *record.Request) (*client.Receipt, error) {
 	// A node that is behind may meet an old copy of the request, and take its
-	// fate for news. The nonce rules that out, and travels in the same batch.
+	// fate for news. The nonce rules that out. An appeal travels apart from it, and may land
+	// later, so a refusal is told only if the hall would refuse every copy from now on.
 	ctx, cancel := context.WithTimeout(ctx, submitLimit)
 	defer cancel()
 	synced := make(chan error, 1)

@@ -33,7 +33,15 @@ func (b backend) Submit(ctx context.Context, request *record.Request) (seal.Proo
 			return seal.Proof{}, nil, err
 		}
 	}
-	return b.replica.Receipt(ctx, request.Digest(), func() error { return b.outbox.Carry(*request) })
+	carry := b.outbox.Carry
+	if request.Kind == record.Appeal {
+		b.replica.Read(func(h *hall.Hall) {
+			if h.Waste(request) > 0 {
+				carry = b.outbox.CarryDoubted
+			}
+		})
+	}
+	return b.replica.Receipt(ctx, request.Digest(), func() error { return carry(*request) })
 }
 
 func (b backend) Sync(ctx context.Context) error {

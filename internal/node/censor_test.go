@@ -2,15 +2,21 @@ package node_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"log"
 	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/dev"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 	"github.com/tallyhall/tallyhall/internal/node"
@@ -19,10 +25,12 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// With these arguments the test binary is a validator that leaves out all appeals whenever it is the first to
+// With these arguments the test binary is a validator that leaves out appeals whenever it is the first to
 // propose for a height. If all do so, four play a run of censors that has no end, with honest voters.
+// It takes only as many long ones of strangers as a node may demand. For each of the others, the first
+// censor to see it writes the height to a file that is named for its key.
 func init() {
-	if len(os.Args) != 3 || os.Args[1] != "censor" {
+	if len(os.Args) != 4 || os.Args[1] != "censor" {
 		return
 	}
 	h, err := home.Load(os.Args[2])
@@ -30,33 +38,113 @@ func init() {
 		log.Fatal(err)
 	}
 	log.Fatal(node.Run(context.Background(), h, node.Hooks{Log: func(cfg *order.Config) {
-		gather, first := cfg.Gather, false
+		gather, firstAt := cfg.Gather, uint64(0)
 		cfg.Gather = func(ctx context.Context, height uint64) { // which only a first round does
-			first = true
+			firstAt = height
 			gather(ctx, height)
 		}
 		cfg.Select = func(entries [][]byte) [][]byte {
-			defer func() { first = false }()
-			return slices.DeleteFunc(entries, func(entry []byte) bool {
+			height, room := firstAt, 2
+			firstAt = 0
+			return slices.DeleteFunc(entries, func(entry []byte) (censored bool) {
 				b, err := record.Peek(entry)
-				return first && err == nil && slices.ContainsFunc(b.Requests, func(r record.Request) bool { return r.Kind == record.Appeal })
+				if height == 0 || err != nil {
+					return false
+				}
+				strangers := false
+				for _, r := range b.Requests {
+					if r.Kind == record.Appeal && record.HolderKey(r.App) != nil {
+						strangers = true
+					} else if r.Kind == record.Appeal {
+						censored = true
+						noteOnce(filepath.Join(os.Args[3], r.Key), height)
+					}
+				}
+				if strangers {
+					room--
+				}
+				return censored || strangers && room < 0
 			})
 		}
 	}}))
 }
 
-// A claim is denied, the sites correct themselves, and the appeal is sent to one node, after five proposers have had their turns.
-func TestCensorsAtTheEndOfAWindowKeepNoAppealOut(t *testing.T) {
-	n := startWithWindow(t, 20*time.Second)
+func noteOnce(name string, height uint64) {
+	if file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644); err == nil {
+		fmt.Fprint(file, height)
+		file.Close()
+	}
+}
+
+// A censored network has only censors. Appeals are all sent to one node.
+type censored struct {
+	*network
+	notes     string
+	appellant *client.Client
+}
+
+func startCensors(t *testing.T) censored {
+	n := censored{network: startWithWindow(t, 20*time.Second), notes: t.TempDir()}
 	for _, v := range n.Cluster.Nodes {
 		v.Kill()
-		v.Command = []string{v.Command[0], "censor", v.Home.Dir}
+		v.Command = []string{v.Command[0], "censor", v.Home.Dir, n.notes}
 		n.must(v.Start())
 		n.must(v.WaitReady(n.ctx))
 	}
-	app := n.Cluster.App
-	appellant, err := client.New(client.Config{Nodes: n.Cluster.URLs()[:1], App: app.Name, Key: app.Key, Network: n.Info.Network, PublicKey: n.Info.PublicKey})
+	n.appellant = n.atFirstNode(n.Cluster.App.Name, n.Cluster.App.Key)
+	return n
+}
+
+func (n censored) atFirstNode(app string, key ed25519.PrivateKey) *client.Client {
+	c, err := client.New(client.Config{Nodes: n.Cluster.URLs()[:1], App: app, Key: key, Network: n.Info.Network, PublicKey: n.Info.PublicKey})
 	n.must(err)
+	return c
+}
+
+func (n censored) accepted(contract, key, args string) (id string) {
+	q, err := n.Client.Ask(n.ctx, contract, key, json.RawMessage(args))
+	n.must(err)
+	_, err = n.Client.Wait(n.ctx, q.ID, client.UntilAccepted)
+	n.must(err)
+	return q.ID
+}
+
+// appeal returns how many blocks passed an appeal by, from the first whose proposer had it.
+func (n censored) appeal(id, key string) (blocks int) {
+	ctx, cancel := context.WithTimeout(n.ctx, time.Minute)
+	defer cancel()
+	q, err := n.appellant.Appeal(ctx, id, key, "The papers have corrected the hours.")
+	if err != nil {
+		n.Fatal("the appeal was not taken:", err)
+	}
+	note, _ := os.ReadFile(filepath.Join(n.notes, key))
+	seen, err := strconv.Atoi(string(note))
+	if err != nil {
+		return 0 // It came in a round that was failing anyway.
+	}
+	return int(q.Receipt.Proof.Height) - seen
+}
+
+// expectOneBlock has claims appealed at whatever heights the log has reached, and expects censors to put each off by at most a block.
+// On a busy machine a demand can miss a vote now and then, so a few may take longer.
+func (n censored) expectOneBlock(beforeEach func()) {
+	const appeals, mayBeLate = 8, 2
+	var passedBy []int
+	for i := range appeals {
+		id := n.accepted(dev.Contract, fmt.Sprint("claim-", i), "{}")
+		beforeEach()
+		passedBy = append(passedBy, n.appeal(id, fmt.Sprint("appeal-", i)))
+	}
+	n.Log("blocks that passed each appeal by:", passedBy)
+	if slices.Sort(passedBy); passedBy[appeals-mayBeLate-1] > 1 {
+		n.Error("censors put appeals off by more than a block, so they could keep one out at the end of its window")
+	}
+}
+
+// A claim is denied, the sites correct themselves, and the appeal is sent to one node, after five proposers have had their turns.
+// A real clock cannot be stopped near a window's end. But an appeal that is put off by at most a block needs only that much of it.
+func TestCensorsAtTheEndOfAWindowKeepNoAppealOut(t *testing.T) {
+	n := startCensors(t)
 	sites, _ := json.Marshal(n.Info.Sites)
 	params := fmt.Appendf(nil, `{"sites":%s,"place":"brill","threshold_hours":48,"payout":100,"cover":100}`, sites)
 	n.must(n.Client.Create(n.ctx, "port_closure", client.Policy{ID: "brill", Params: params, Cover: client.Cover{From: world.Dawn}}))
@@ -65,21 +153,38 @@ func TestCensorsAtTheEndOfAWindowKeepNoAppealOut(t *testing.T) {
 		time.Sleep(world.Dev(1).Scenario().Web.StaleUpTo)
 	}
 	report(12)
-	q, err := n.Client.Ask(n.ctx, "brill", "brill", json.RawMessage(`{"incident":"storm"}`))
-	n.must(err)
-	_, err = n.Client.Wait(n.ctx, q.ID, client.UntilAccepted)
-	n.must(err)
+	id := n.accepted("brill", "brill", `{"incident":"storm"}`)
 	accepted := n.status(0).Height
 	report(70)
 	n.await("five proposers", func() bool { return n.status(0).Height > accepted+5 })
+	n.appeal(id, "corrected")
 
-	ctx, cancel := context.WithTimeout(n.ctx, time.Minute)
-	defer cancel()
-	if _, err := appellant.Appeal(ctx, q.ID, "corrected", "The papers have corrected the hours."); err != nil {
-		t.Fatal("the appeal was not taken:", err)
-	}
-	q, err = n.Client.Wait(n.ctx, q.ID, client.UntilFinal)
+	n.expectOneBlock(func() {})
+	q, err := n.Client.Wait(n.ctx, id, client.UntilFinal)
 	if n.must(err); q.Paid != 100 {
 		t.Errorf("the claim is %s, and paid %d on the answer %s", q.Status, q.Paid, q.Answer)
 	}
+}
+
+// Anyone can make a key, and sign appeals of a question that has not been asked. Their refusals go on the log.
+func TestStrangersAppealsLeaveANodeItsDemands(t *testing.T) {
+	n := startCensors(t)
+	public, key, _ := ed25519.GenerateKey(nil)
+	stranger, sent := n.atFirstNode(record.HolderName(public), key), 0
+	var links []string
+	for i := range record.MaxLinks {
+		links = append(links, fmt.Sprint("https://example.com/", i, strings.Repeat("a", record.MaxLink-30)))
+	}
+	ctx, cancel := context.WithCancel(n.ctx)
+	var flood sync.WaitGroup
+	defer flood.Wait()
+	defer cancel()
+	n.expectOneBlock(func() {
+		for range 20 {
+			id := client.QuestionID("nobody", fmt.Sprint(sent))
+			sent++
+			flood.Go(func() { stranger.Appeal(ctx, id, "junk", "", links...) })
+		}
+		time.Sleep(200 * time.Millisecond)
+	})
 }

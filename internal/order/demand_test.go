@@ -2,10 +2,12 @@ package order
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
@@ -72,6 +74,37 @@ func TestAnAppealBehindAFloodOfOthersGetsPastCensors(t *testing.T) {
 	}
 	if height := pastCensors(t, 6, others...); height > 2 {
 		t.Errorf("censors kept it out until block %d", height)
+	}
+}
+
+// Node 0 is several blocks from the others, there and back. They leave the appeal out whenever they are the first to propose.
+func TestADistantNodesAppealGetsPastCensors(t *testing.T) {
+	known.BugByTiming(t, "H44")
+	const size, pace = 13, 200 * time.Millisecond
+	c := newCluster(t, size)
+	for i := range c.configs {
+		first := false
+		c.configs[i].Pace = pace
+		c.configs[i].Gather = func(context.Context, uint64) { first = true }
+		c.configs[i].Select = func(entries [][]byte) [][]byte {
+			defer func() { first = false }()
+			entries = slices.DeleteFunc(entries, func(e []byte) bool { return first && bytes.HasPrefix(e, []byte("appeal")) })
+			return append(entries, []byte("busy"))
+		}
+	}
+	c.wire()
+	c.wires.far = map[int]time.Duration{0: pace * 5 / 4}
+	c.run()
+	for i := range 3 {
+		appeal := fmt.Sprint("appeal ", i)
+		if err := c.nodes[0].Demand([]byte(appeal)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(c.wires.far[0])
+		arrived := c.nodes[1].Head()
+		if blocks := int(c.find(0, appeal).Height) - int(arrived); blocks > 3 {
+			t.Fatalf("it landed %d blocks after it could have reached the others", blocks)
+		}
 	}
 }
 

@@ -34,10 +34,13 @@ func freshNonce() (nonce record.Nonce) {
 }
 
 // send puts a batch's appeals in batches of their own, which are short enough to be demanded.
+//
+// They need no nonce to tell a retry from a replay. A block's replies are given after [Outbox.Applied]
+// has heard of it, so a retry that has missed them is signed for a later height.
 func (o *Outbox) send(batch *record.Batch) {
 	appeals, others := &record.Batch{From: batch.From, Height: batch.Height}, []record.Request(nil)
 	for _, r := range batch.Requests {
-		if r.Kind == record.Appeal {
+		if r.Kind == record.Appeal && !o.takeDoubt(r) {
 			appeals.Requests = append(appeals.Requests, r)
 		} else {
 			others = append(others, r)
@@ -49,6 +52,18 @@ func (o *Outbox) send(batch *record.Batch) {
 	if batch.Requests = others; batch.Len() > 0 {
 		o.launch(batch, record.MaxEntry, o.Append)
 	}
+}
+
+// takeDoubt reports whether a copy of an appeal is not to be demanded, and forgets that copy.
+func (o *Outbox) takeDoubt(appeal record.Request) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	id := string(appeal.Signature)
+	copies := o.doubted[id]
+	if o.doubted[id]--; copies <= 1 {
+		delete(o.doubted, id)
+	}
+	return copies > 0
 }
 
 func (o *Outbox) launch(batch *record.Batch, maxBytes int, offer func(entry []byte) error) {

@@ -34,6 +34,8 @@ const (
 
 	// maxAppealBytes is of a batch of several appeals. A validator may demand only a few kilobytes of a block.
 	maxAppealBytes = 2 << 10
+	// doubtGap is the least time between demands of appeals that this node expects to come to nothing.
+	doubtGap = time.Second
 
 	maxWaiting       = 100_000  // records; past it all but shares are dropped, and their seats stay silent
 	maxRequestBytes  = 16 << 20 // waiting; past it requests are refused
@@ -86,6 +88,9 @@ type Outbox struct {
 	holds        int
 	heldUntil    time.Time
 
+	doubted   map[string]int // by signature: how many waiting copies of an appeal are not to be demanded
+	lastDoubt time.Time      // when one was let through
+
 	greeting  record.Nonce
 	greeted   chan struct{}
 	nextFence chan struct{} // for the nonce of the next batch, if anyone wants one
@@ -100,7 +105,7 @@ func New(cfg Config) *Outbox {
 	o := &Outbox{
 		Config: cfg, gap: gapFor(cfg.Validators),
 		wake: make(chan struct{}, 1), behind: true, greeting: freshNonce(), greeted: make(chan struct{}),
-		flights: map[signature]*flight{},
+		flights: map[signature]*flight{}, doubted: map[string]int{},
 	}
 	o.fences = map[record.Nonce]chan struct{}{o.greeting: o.greeted}
 	o.add(record.Records{Nonces: []record.Nonce{o.greeting}})
@@ -149,11 +154,22 @@ func (o *Outbox) Say(records record.Records) {
 }
 
 // Carry sends an application's request.
-func (o *Outbox) Carry(request record.Request) error {
+func (o *Outbox) Carry(request record.Request) error { return o.carry(request, false) }
+
+// CarryDoubted is Carry for an appeal that this node's hall would not file. Anyone can send those, so they
+// must not use up what the node may demand. A few are demanded all the same, since the hall may be behind.
+func (o *Outbox) CarryDoubted(appeal record.Request) error { return o.carry(appeal, true) }
+
+func (o *Outbox) carry(request record.Request, doubted bool) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.requestBytes >= maxRequestBytes || o.waiting.Len() >= maxWaiting/2 {
 		return ErrFull
+	}
+	if doubted && time.Since(o.lastDoubt) < doubtGap {
+		o.doubted[string(request.Signature)]++
+	} else if doubted {
+		o.lastDoubt = time.Now()
 	}
 	o.add(record.Records{Requests: []record.Request{request}})
 	return nil

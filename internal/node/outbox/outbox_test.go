@@ -110,6 +110,28 @@ func TestAppealsAreDemandedInShortBatchesOfTheirOwn(t *testing.T) {
 	})
 }
 
+func appeal(key byte) record.Request {
+	return record.Request{Kind: record.Appeal, Signature: slices.Repeat([]byte{key}, ed25519.SignatureSize)}
+}
+
+func TestFewDoubtedAppealsAreDemanded(t *testing.T) {
+	run(t, func(d *rig) {
+		for i := range 100 {
+			d.CarryDoubted(appeal(byte(i % 10)))
+		}
+		d.Carry(appeal(10))
+		d.greet()
+		sent := d.sent(doubtGap, 2)
+		if first, rest := sent[0].Batch.Requests, sent[1].Batch.Requests; d.demanded != 1 || len(first) != 2 || len(rest) != 99 || first[1].Signature[0] != 10 {
+			t.Errorf("%d batches were demanded, of %d and %d appeals", d.demanded, len(first), len(rest))
+		}
+		d.CarryDoubted(appeal(1))
+		if d.sent(time.Minute, 1); d.demanded != 2 || len(d.doubted) > 0 {
+			t.Errorf("later, %d were demanded, and %d are remembered", d.demanded, len(d.doubted))
+		}
+	})
+}
+
 func TestNothingIsSaidUntilTheGreetingComesBack(t *testing.T) {
 	run(t, func(d *rig) {
 		d.Say(commit(1))
