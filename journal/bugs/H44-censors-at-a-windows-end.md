@@ -10,7 +10,7 @@ A whole window had passed, as promise 9 says, but the side did not have the use 
 
 **Fix.** The log's voters now refuse a block that leaves out an appeal which they already had (`order/demand.go`). A node sends appeals in short batches of their own, and *demands* each: it signs it for the open height, and gossip floods that.
 A validator that had a demand when it voted for one block does not prevote for a next block that still lacks it. The round fails, and the turn passes on. Windows run by the times of the votes for the block before, and a block's records count before any window closes.
-So an appeal is taken if, by that clock, over a third of the validators are honest and had it in time, however many liars propose in a row. In practice it must reach its node about a block before the deadline that is shown. The hall's rules and the blocks' format are as they were.
+So an appeal is taken if, by that clock, over a third of the validators are honest and had it in time, however many liars propose in a row. In practice it must reach its node about a block before the deadline that is shown, if that node is near the others. The hall's rules and the blocks' format are as they were.
 
 Such a rule could let a liar halt the log, with demands that no proposer can meet. Three things prevent that.
 
@@ -29,16 +29,40 @@ Liars can have every block carry their shares, which come to 1 MiB at most, and 
 | five censors, before and after | 9.5, 9.5 s | 16.5, 16.8 s | 0.184, 0.184 |
 
 In a log of 13, four members did not vote, and showed demands to single nodes at random, within their shares or past them. It made 118 and 100 blocks in 15 s, against 91 to 109 without the demands. Nothing larger was run on real nodes.
-The simulator's liars now leave an appeal out of one block at most. It does not model shares, or the rounds that fail. Seed 21 loses no claim, and its p99 wait goes from 36.7 to 37.3 s.
+
+**The simulator grants more.** Its liars now leave any appeal out of one block at most. Seed 21 loses no claim, and its p99 wait goes from 36.7 to 37.3 s. It has no demands, and so does not model:
+
+- a node's share, or that it demands few of the appeals that it doubts;
+- a demand that comes after the vote, as a distant node's do, whatever `--log-delay` is;
+- peers that keep a demand to themselves, or voters that have lost it in a restart;
+- the round that a censor's refused block costs, the limit of 32 rounds, or liars' own demands.
+
+So no simulation can show what is left below, and `TestNoWrongedClaimIsStoppedOrRefused` holds only for appeals that are demanded in time.
+
+**What an independent tester found.** At near nodes, none of 551 appeals was refused, or passed by more than one censor's block. A distant node's were, which is under *Left*. There were four more leads.
+
+- *Strangers could use up a node's share.* That was so. Anyone can sign an appeal of a question that does not exist, or send again one that it has seen, and the node carries those. Behind 20 of a stranger's, ten or eleven blocks passed each true appeal by.
+  A node now demands every appeal that its own hall would file, but only one a second of the others, which travel with its votes. It demands that one since its hall may be behind. So a flood now takes a party to an answer that can be appealed, which any enrolled application can become.
+  The cost is one more look at the hall for each appeal. And a node that has yet to apply the answer may not demand its appeal, if it has carried another doubted one within the second.
+- *A quick retry might be the same entry as the first try, since appeals travel without a nonce, and get no reply.* It is not so. The outbox hears of a block before anyone is given its replies, so a retry either gets those or is signed for a later height. Of 480 retries of three appeals on four processes, all were acknowledged, the slowest in 0.44 s.
+- *A liar can demand a forged entry.* It can, by design, as it always could put one in its own blocks. Every node skips it. That block's new signatures are then checked one by one, and again if it is replayed. We read this, and did not measure it.
+- *A restarted node has lost the last height's demands.* If it proposes the very next block, that may be refused, which costs one round. We read this too.
 
 **What failed.** We first built a window that needs five proposers *after* its time is up. Every answer became final about four blocks later, and thirteen censors among 40 still kept the appeal out.
 No number of proposers is sure, short of one more than the liars, which among 400 is about 50 s after every window.
 
+For distant nodes, we had a node whose demand had waited two blocks also sign it for the next eight heights. In the test below, the first appeal to be late then took 4 to 8 blocks in seven runs of eight, against 6 to 34 in six runs of six before. That is about as long as real runs of censors are.
+It also signs for heights whose validators are not yet certain, and can take a node past its share, which voids all its demands. We did not keep it. Letting a late demand bind at the next vote was not built: it doubles the room that demands need, changes what voters refuse, and helps only up to a round trip of two blocks.
+
 **Left.** A node demands its appeals oldest first. Its share of a height holds about a dozen short ones that come one by one, or two of the longest, and half of that among 400 validators. Among over about 450, the longest do not fit at all. A party that sends a node more than that, at the right moment, leaves the next appeal there to the proposers' good will until its turn comes.
 With censors at the end of the window, that appeal can still be lost. Shares cannot be unbounded, since they must fit in a block, and a node cannot tell which appeal is the honest one, since a payer can make up holders.
 Gossip must also reach the others. If every peer of the node lies, they can keep its demands to themselves. With a third lying that is so for about one node in 700, where one in three could simply drop the appeal.
-Either way the appellant has no receipt, and can send the same appeal to other nodes.
+And a demand binds only if it comes before the vote at the height for which it was signed. A node whose round trip to the others takes longer than a block is too late at every height, so its appeals have only the proposers' good will.
+Among 13 processes with four censors in a row and a pace of 400 ms, a node that was 260 or 310 ms away each way had 25 of 374 appeals refused, against 7 of 178 with no censoring, and none of 372 at a near node. They were sent one to five blocks before the deadline, and up to four censors' blocks passed one by.
+In each case the appellant has no receipt, and can send the same appeal to other nodes.
 
 **Tests.** `TestCensorsAtTheEndOfAWindowKeepNoAppealOut` runs four processes, each of which leaves out appeals whenever it is the first to propose. It replaces the hall's test of that name, whose log took any block.
+A real clock cannot be stopped at a window's end, so it counts the blocks that pass each of eight appeals by, and six must be within one. It fails if a node demands only at every twentieth height, or every third.
+`TestStrangersAppealsLeaveANodeItsDemands` does the same behind a stranger's flood, and `TestFewDoubtedAppealsAreDemanded` is the outbox's.
 `TestNoRunOfCensorsPutsADemandOffByMoreThanABlock`, `TestALiarsDemandsHaltNothing`, `TestWhatAVoterRequires`, `TestBadDemandsAreJunk` and `TestDemandsFitInAFullBlock` are the log's.
-`TestAnAppealBehindAFloodOfOthersGetsPastCensors` shows what is left, and is expected to fail.
+`TestAnAppealBehindAFloodOfOthersGetsPastCensors` and `TestADistantNodesAppealGetsPastCensors` show what is left, and are expected to fail.
