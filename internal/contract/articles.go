@@ -141,11 +141,27 @@ func (a *Articles) Admits(address string) bool {
 
 // Dated reports whether an article of this date can be about the subject. One with no date cannot.
 func (a *Articles) Dated(t time.Time) bool {
-	return a != nil && !t.IsZero() && !a.Early(t) && (a.Until.IsZero() || t.Before(a.Until))
+	return a != nil && !t.IsZero() && a.Meets(t, t)
 }
 
-// Early reports whether a date is surely before the first that counts. One with no hour may mean any time of its day.
-func (a *Articles) Early(t time.Time) bool { return t.Before(a.From) && !t.Equal(a.From.Truncate(day)) }
+// Meets reports whether any time from earliest to latest can be about the subject.
+func (a *Articles) Meets(earliest, latest time.Time) bool {
+	if isBare(earliest) && !isBare(a.Until) {
+		earliest = earliest.Add(-day / 2) // The day begins sooner in the east.
+	}
+	return !a.Early(latest) && (a.Until.IsZero() || earliest.Before(a.Until))
+}
+
+// Early reports whether a date is surely before the first that counts. One with no hour may mean any time of its day,
+// which in the west ends up to twelve hours later than in UTC. If the first that counts has no hour either, days are compared.
+func (a *Articles) Early(t time.Time) bool {
+	if isBare(t) && !isBare(a.From) {
+		return !t.Add(day + day/2).After(a.From)
+	}
+	return t.Before(a.From)
+}
+
+func isBare(t time.Time) bool { return t.Equal(t.Truncate(day)) }
 
 // Mentions reports whether a text has all of the words.
 func (a *Articles) Mentions(text string) bool { return a.hasWords(" " + normalise(text)) }

@@ -83,7 +83,7 @@ func (m *mapping) rows(values []any, s *scope) ([]ref.Val, error) {
 		row *object
 		key float64
 	}
-	if bad := m.checkNamed(values); bad != nil {
+	if bad := m.checkNamed(values, &s.meter); bad != nil {
 		return nil, bad
 	}
 	var kept []keyed
@@ -114,16 +114,60 @@ func (m *mapping) rows(values []any, s *scope) ([]ref.Val, error) {
 	return rows, nil
 }
 
-// checkNamed lets a default stand in only for a member that the data is seen to have,
-// if only as null. One that was renamed would otherwise be its default in every row.
-func (m *mapping) checkNamed(values []any) *Error {
+// checkNamed lets a default stand in for a member that is null, or that a row merely leaves out. It does not if the member
+// may have been renamed: if no row has it, or a row has another in its place, which none of those with it has.
+func (m *mapping) checkNamed(values []any, budget *meter) *Error {
 	for i, f := range m.row.fields {
-		isNamed := func(value any) bool { _, named := descend(value, m.paths[i]); return named }
-		if f.fallback != nil && len(values) > 0 && !slices.ContainsFunc(values, isNamed) {
-			return &Error{Field: "rows." + f.name, Problem: "is missing from every row", Fix: "select only the values that have it"}
+		if f.fallback == nil {
+			continue
+		}
+		path := m.paths[i]
+		var having []any
+		lacking := make([][]any, len(path)) // by the step that is missing, what should have had it
+		for _, value := range values {
+			switch inside, steps := descend(value, path); {
+			case steps == len(path):
+				having = append(having, value)
+			case inside != nil:
+				lacking[steps] = append(lacking[steps], inside)
+			}
+		}
+		for step, parents := range lacking {
+			switch {
+			case len(parents) == 0:
+			case len(having) == 0:
+				return &Error{Field: "rows." + f.name, Problem: "is missing from every row", Fix: "select only the values that have it"}
+			case haveOtherMembers(parents, having, path[:step], budget):
+				return &Error{Field: "rows." + f.name, Problem: "may have another name in some rows", Fix: "select only the values that have it"}
+			case budget.left < 0:
+				return &Error{Field: "rows." + f.name, Problem: costsTooMuch, Fix: "select fewer values"}
+			}
 		}
 	}
 	return nil
+}
+
+// haveOtherMembers reports whether any of some objects has a member that no row has at a path.
+func haveOtherMembers(objects, rows []any, path []string, budget *meter) bool {
+	known := map[string]bool{}
+	for _, row := range rows {
+		inside, _ := descend(row, path)
+		members, _ := inside.(map[string]any)
+		budget.left -= 1 + len(members)/2
+		for name := range members {
+			known[name] = true
+		}
+	}
+	return slices.ContainsFunc(objects, func(object any) bool {
+		members, isObject := object.(map[string]any)
+		budget.left -= 1 + len(members)/2
+		for name := range members {
+			if !known[name] {
+				return true
+			}
+		}
+		return !isObject && len(known) > 0
+	})
 }
 
 func evalOr(p *program, fallback ref.Val, s *scope) (ref.Val, error) {
@@ -134,14 +178,29 @@ func evalOr(p *program, fallback ref.Val, s *scope) (ref.Val, error) {
 }
 
 // doubtfulComma finds a number such as 12,500. A model is asked in English, but a file may be from anywhere.
-var doubtfulComma = regexp.MustCompile(`[^\d,.]\d{1,3},\d{3}[^\d,.]`)
+var doubtfulComma = regexp.MustCompile(`(^|[^\d,.])\d{1,3},\d{3}($|[^\d,.])`)
+
+func (s *shape) hasDoubtfulComma(value any) bool {
+	switch value := value.(type) {
+	case string:
+		return s.numeric() && doubtfulComma.MatchString(value) || s.item != nil && s.item.hasDoubtfulComma(value)
+	case []any:
+		return s.item != nil && slices.ContainsFunc(value, s.item.hasDoubtfulComma)
+	case map[string]any:
+		return slices.ContainsFunc(s.fields, func(f *shape) bool { return f.hasDoubtfulComma(value[f.name]) })
+	}
+	return false
+}
 
 // read takes one row's fields from a selected value.
 func (m *mapping) read(value any, budget *meter) (*object, *Error) {
 	const fieldSteps = 8
 	row := newObject(m.row)
 	for i, f := range m.row.fields {
-		leaf, _ := descend(value, m.paths[i])
+		leaf, steps := descend(value, m.paths[i])
+		if steps < len(m.paths[i]) {
+			leaf = nil
+		}
 		if number, ok := leaf.(float64); ok && f.kind == textKind { // A CSV file cannot say that 404 is a name.
 			leaf = string(appendNumber(nil, number))
 		}
@@ -151,7 +210,7 @@ func (m *mapping) read(value any, budget *meter) (*object, *Error) {
 		switch blank := leaf == nil || leaf == "" && f.kind != textKind || err != nil; {
 		case budget.left < 0:
 			bad = &Error{Problem: costsTooMuch, Fix: "select fewer values"}
-		case !blank && (f.kind == numberKind || f.kind == intKind) && raw[0] == '"' && doubtfulComma.Match(raw):
+		case !blank && f.hasDoubtfulComma(leaf):
 			bad = &Error{Problem: "has a comma that may mark thousands or decimals", Fix: "choose data that has no commas in its numbers"}
 		case !blank:
 			row.values[i], bad = forgiving.value(f, raw)
@@ -166,26 +225,26 @@ func (m *mapping) read(value any, budget *meter) (*object, *Error) {
 	return row, nil
 }
 
-// descend follows keys and indexes into decoded JSON. It returns nil where there is nothing,
-// and then named tells a null from a member that is not there.
-func descend(value any, path []string) (_ any, named bool) {
-	for _, step := range path {
+// descend follows keys and indexes into decoded JSON as far as it can. It returns what is there, and how many steps it took.
+func descend(value any, path []string) (_ any, steps int) {
+	for steps, step := range path {
+		var next any
+		found := false
 		switch inside := value.(type) {
 		case map[string]any:
-			if value, named = inside[step]; !named {
-				return nil, false
-			}
+			next, found = inside[step]
 		case []any:
 			i, err := strconv.Atoi(step)
-			if err != nil || i < 0 || i >= len(inside) {
-				return nil, false
+			if found = err == nil && 0 <= i && i < len(inside); found {
+				next = inside[i]
 			}
-			value = inside[i]
-		default:
-			return nil, value == nil
 		}
+		if !found {
+			return value, steps
+		}
+		value = next
 	}
-	return value, true
+	return value, len(path)
 }
 
 // splitPath reads a path such as geometry.coordinates.1. A lone dot is the value itself.

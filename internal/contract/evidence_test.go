@@ -106,6 +106,9 @@ func TestQuantities(t *testing.T) {
 		{"", "more than 4,000", `{"over":4000}`}, {"", "4,000 or more people", `{"at_least":4000}`}, {"hours", "two to three days", `{"at_least":48,"at_most":72}`},
 		{"billions of dollars", "$27,200,000,000", ""}, {"billions of dollars", "27,200,000,000 dollars", ""}, {"USD million", "$5 to $6 million", `{"at_least":5,"at_most":6}`},
 		{"dollars", "¥500 million", ""}, {"dollars", "€5-6", ""}, {"CHF", "over €5", ""}, {"EUR", "€5", "5"}, {"dollars per barrel", "$80", "80"},
+		{"$bn", "$27.2 billion", "27.2"}, {"$bn", "$27,200,000,000", ""}, {"£m", "£27.2 million", "27.2"}, {"£m", "£27.2m", "27.2"}, {"USD mn", "$27.2 million", "27.2"},
+		{"$'000", "$2 million", "2000"}, {"m tonnes", "27.2 million", ""}, {"dollars per m", "$5", "5"}, {"m", "5m", "5"}, {"$", "$5", "5"},
+		{"Australian dollars", "US$40", ""}, {"US dollars", "US$40", "40"},
 		{"", "5m", ""}, {"", "many", ""}, {"", "infinity", ""}, {"", "2025-06-01", ""}, {"", "not more than 5", ""},
 	} {
 		template := editedCase(fmt.Sprintf("answer: {n: {type: number, unit: %q}}", c[0]), "equivalence: {n: exact}", "award: 1").Template()
@@ -187,6 +190,52 @@ func TestDataIsMappedWithNoModel(t *testing.T) {
 	}
 	if got := must(c.Rule(NothingReported)); got.Note != OneAuthority {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestNoRowIsMisreadForItsForm(t *testing.T) {
+	c := editedCase(`sources: [{data: params.sites, select: "$[*]", row: {mm: {type: int, at: rain.mm, default: 0}, hours: {type: list, of: number, default: []}}, answer: {n: "sum(rows.map(r, r.mm))"}}]`)
+	for rows, isRead := range map[string]bool{
+		`{"rain":null,"hours":[]}`: true,
+		`{"rain":null,"hours":["1.250"]},{"rain":{"mm":4},"hours":[]},{"rain":{}},{}`: true,
+		`{"rain":null,"hours":[]},{"rain":{"amount":150},"hours":[]}`:                 false,
+		`{"rain":{"mm":4},"hours":[]},{"rain":{"amount":150},"hours":[]}`:             false,
+		`{"rain":{"mm":4},"hours":[]},{"rain":150,"hours":[]}`:                        false,
+		`{"rain":{"mm":4},"hours":["12,500"]}`:                                        false,
+	} {
+		values := must(must(selector.Compile(must(c.Brief()).Request(0).Select)).Select([]byte("[" + rows + "]")))
+		if _, err := c.Map(0, values); (err == nil) != isRead {
+			t.Errorf("%s: got %v", rows, err)
+		}
+	}
+}
+
+func TestANumberWhoseMarksOrUnitAreInDoubtIsRefused(t *testing.T) {
+	known.Bug(t, "E52")
+	c := editedCase(`sources: [{data: params.sites, select: "$[*]", row: {v: {type: number, at: .}}, answer: {n: "int(rows[0].v)"}}]`)
+	if got, err := c.Map(0, []any{"12.000"}); err == nil {
+		t.Errorf("twelve thousand, as a German writes it, is read as %s", got)
+	}
+	template := editedCase("answer: {n: {type: number, unit: billions of dollars}}", "equivalence: {n: exact}", "award: 1").Template()
+	if got, err := template.ParseAnswer([]byte(`{"n":27200000000}`)); err == nil {
+		t.Errorf("a sum in full is read as %s billions", got)
+	}
+}
+
+func TestAMemberThatNewRowsDropIsNotItsDefault(t *testing.T) {
+	known.Bug(t, "E51")
+	c := editedCase(`sources: [{data: params.sites, select: "$[*]", row: {mm: {type: int, default: 0}}, answer: {n: "sum(rows.map(r, r.mm))"}}]`)
+	if got, err := c.Map(0, []any{map[string]any{"mm": 4.0, "rain": 4.0}, map[string]any{"rain": 150.0}}); err == nil {
+		t.Errorf("154 is read as %s", got)
+	}
+}
+
+func TestADayWithNoHourMayBeInAnyZone(t *testing.T) {
+	a := &Articles{From: must(time.Parse(time.RFC3339, "2027-01-04T20:00:00-05:00")), Until: must(time.Parse(time.RFC3339, "2027-01-09T06:00:00+10:00"))}
+	for date, want := range map[string]bool{"2027-01-03": false, "2027-01-04": true, "2027-01-09": true, "2027-01-10": false} {
+		if got := a.Dated(must(time.Parse(time.DateOnly, date))); got != want {
+			t.Errorf("%s: got %t", date, got)
+		}
 	}
 }
 

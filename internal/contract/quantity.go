@@ -32,6 +32,9 @@ var (
 // looseQuantity reads a number, or bounds on one. It returns nil if in doubt.
 func (s *shape) looseQuantity(text string) ref.Val {
 	text = strings.ToLower(strings.TrimSpace(text))
+	if _, zeros := splitUnit(s.unit); zeros > 0 && isMoney(s.unit) {
+		text = shortMillion.ReplaceAllString(text, "$1 million")
+	}
 	n, ok := anyNumber, false
 	lower, upper := lowerBound.FindStringSubmatch(text), upperBound.FindStringSubmatch(text)
 	more, both := orMore.FindStringSubmatch(text), bothBounds.FindStringSubmatch(text)
@@ -63,8 +66,30 @@ var currencies = map[string][]string{
 	"$": {"$", "dollar", "usd", "cad", "aud", "nzd", "peso"}, "€": {"€", "eur"}, "£": {"£", "pound", "gbp", "sterling"}, "¥": {"¥", "yen", "jpy", "yuan", "cny"},
 }
 
+var (
+	shortMillion = regexp.MustCompile(`(\d) ?mn?\b`)
+	otherDollars = regexp.MustCompile(`\b(austral|canad|zealand|hong|singapore|aud|cad|nzd|hkd|sgd|peso)|\b(a|au|c|ca|nz|hk|s|r)\$`)
+	moneyWords   = regexp.MustCompile(`[$€£¥]|\b(dollars?|pesos?|euros?|sterling|yen|yuan|francs?|rupees?|usd|cad|aud|nzd|eur|gbp|jpy|cny|chf|inr)\b`)
+	// signsApart makes words of "$bn" and "$'000".
+	signsApart = strings.NewReplacer("°", " ", "(", " ", ")", " ", ",", " ", "'", " ", "$", " $ ", "€", " € ", "£", " £ ", "¥", " ¥ ")
+)
+
+// zerosOfMoney has the multipliers that only a sum of money leaves in no doubt.
+var zerosOfMoney = map[string]int{"000": 3, "m": 6, "mm": 6, "mn": 6, "mln": 6, "mil": 6, "mio": 6, "b": 9, "bln": 9, "tn": 12, "trn": 12}
+
+func isMoney(unit string) bool { return moneyWords.MatchString(unit) }
+
+// mayMultiply reports whether a unit has a word that may be a multiplier, as in "m tonnes".
+func mayMultiply(unit string) bool {
+	words := strings.Fields(signsApart.Replace(unit))
+	return len(words) > 1 && slices.ContainsFunc(words, func(word string) bool { return zerosOfMoney[plainUnit(word)] > 0 })
+}
+
 // fitsCurrency reports whether a text's signs of money, if it has any, are those of a unit.
 func fitsCurrency(text, unit string) bool {
+	if strings.Contains(text, "us$") && otherDollars.MatchString(unit) {
+		return false
+	}
 	wanted, zeros := splitUnit(unit)
 	for sign, names := range currencies {
 		if !strings.Contains(text, sign) {
@@ -94,7 +119,7 @@ var doubtful = []string{"m", "b", "mn", "dozen", "hundred"}
 
 var numberWords = strings.Fields("zero one two three four five six seven eight nine ten eleven twelve")
 
-var sameUnits = map[string]string{"f": "fahrenheit", "c": "celsius", "%": "percent", "usd": "dollar", "eur": "euro", "gbp": "pound"}
+var sameUnits = map[string]string{"f": "fahrenheit", "c": "celsius", "%": "percent", "usd": "dollar", "eur": "euro", "gbp": "pound", "$": "dollar", "€": "euro", "£": "pound"}
 
 // looseNumber reads text such as "53 hours" or "about $1.4 million" as a number of unit.
 func looseNumber(text, unit string) (float64, bool) {
@@ -108,7 +133,9 @@ func looseNumber(text, unit string) (float64, bool) {
 	}
 	wanted, wantedZeros := splitUnit(unit)
 	zeros := 0
-	if match[2] != "" {
+	if match[2] != "" && wantedZeros == 0 && mayMultiply(unit) {
+		return 0, false
+	} else if match[2] != "" {
 		zeros = zerosIn[match[2]] - wantedZeros
 	} else if wantedZeros > 0 && match[3] != "" {
 		return 0, false // Of millions of tonnes, "27,200 tonnes" is not 27,200.
@@ -130,10 +157,14 @@ func looseNumber(text, unit string) (float64, bool) {
 
 // splitUnit reads a field's unit, such as "hours", "°F" or "billions of dollars".
 func splitUnit(unit string) (name string, zeros int) {
-	for word := range strings.FieldsSeq(strings.ReplaceAll(unit, "°", " ")) {
+	ofMoney := isMoney(unit)
+	for word := range strings.FieldsSeq(signsApart.Replace(unit)) {
+		ofMoney = ofMoney && word != "per" && word != "/" // Dollars per m are not millions.
 		switch word = plainUnit(word); {
 		case zerosIn[word] > 0:
 			zeros = zerosIn[word]
+		case ofMoney && zerosOfMoney[word] > 0:
+			zeros = zerosOfMoney[word]
 		case word != "of" && word != "degree":
 			name = word
 		}

@@ -211,12 +211,44 @@ func (j *Judge) openArticle(t *task, p *page) voice {
 	return j.prepare(t, p)
 }
 
-// isMisdated reports whether a date in a page's text would rule it out, though its own site lists it as published within the dates.
-// The reader may have taken another date on the page for its own. Time zones explain a small difference.
+// isMisdated reports whether a page's date would rule it out, though it may have been published within the dates.
 func (p *page) isMisdated(articles *contract.Articles) bool {
+	own := &p.fetch.got
+	if own.Dating.By == source.ByMarkup || articles.Dated(own.Published) {
+		return false
+	}
+	earliest, latest := p.span()
+	if own.Dating.By == source.ByUpdate {
+		earliest = time.Time{}
+	}
+	return articles.Meets(earliest, latest)
+}
+
+// never is later than any page.
+var never = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// span returns the earliest and the latest that a page may have been published. Unless markup states its date, the reader
+// may have taken another for it. So the page's other dates count too, and its own site's list, unless that bears the date out.
+func (p *page) span() (earliest, latest time.Time) {
+	date, how := p.date(), p.fetch.got.Dating
+	if how.By == source.ByMarkup || !p.isArticle() && how.By != source.ByGuess {
+		return date, date
+	}
 	own := p.fetch.got.Published
-	isListedWithin := p.kind == found && p.lister == p.fetch.site && !p.changed && articles.Dated(p.listed)
-	return isListedWithin && p.fetch.got.DateInText && !articles.Dated(own) && own.Sub(p.listed).Abs() > 2*day
+	isListed := p.kind == found && p.lister == p.fetch.site && !p.listed.IsZero()
+	apart := own.Sub(p.listed).Abs()
+	switch {
+	case isListed && (own.Equal(p.listed) || own.Equal(p.listed.Truncate(day))):
+		return date, date
+	case how.By == source.ByGuess && !isListed:
+		return time.Time{}, never
+	case how.By == source.ByGuess && p.changed:
+		return time.Time{}, p.listed
+	case !isListed || p.changed || how.By == source.ByDateline && apart <= 2*day: // Time zones explain a small difference.
+		return how.Earliest, how.Latest
+	}
+	all := []time.Time{how.Earliest, how.Latest, p.listed}
+	return slices.MinFunc(all, time.Time.Compare), slices.MaxFunc(all, time.Time.Compare)
 }
 
 // prepare makes the query by which a model would read a page. Its key has all that the model is told.
@@ -226,6 +258,9 @@ func (j *Judge) prepare(t *task, p *page) voice {
 		return unreadable // Part of an article may tell its story, but part of a table gives a wrong total.
 	}
 	today, date := j.now.UTC().Truncate(day), cmp.Or(got.Published, p.listed)
+	if got.Dating.By == source.ByGuess && !p.isArticle() {
+		date = time.Time{} // The model would take a board that says "closed since" for an old one.
+	}
 	reading := func(text string, digest record.Digest) *query {
 		return &query{
 			form: Call{Template: t.Case.Template(), Prompt: t.brief.Prompt, Today: today, Page: Page{got.URL, text, date, got.Cut}},

@@ -92,10 +92,12 @@ func (t *task) rank(s *site, p *page) rank {
 
 // mayFollow reports whether a page may be later than another that is sorted before it, for all that their dates show.
 func (t *task) mayFollow(s *site, p, other *page) bool {
-	isNoEarlier := func(date time.Time) bool { return !date.Before(other.date()) || date.Equal(other.date().Truncate(day)) }
+	_, latest := p.span()
+	earliest, _ := other.span()
+	isNoEarlier := func(date time.Time) bool { return !date.Before(earliest) || date.Equal(earliest.Truncate(day)) }
 	switch own, others := t.rank(s, p), t.rank(s, other); {
 	case own == others: // A page that the template names is kept up to date.
-		return own == live || isNoEarlier(p.date()) || p.kind == named && other.isArticle() && isNoEarlier(p.fetch.got.Modified)
+		return own == live || isNoEarlier(latest) || p.kind == named && other.isArticle() && isNoEarlier(p.fetch.got.Modified)
 	case own == hearsay && others == dated: // The list on whose word it rests may be the site's own.
 		return p.restsOnList() && s.trusts(p.lister) && isNoEarlier(p.date())
 	}

@@ -82,7 +82,7 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 	case strings.Contains(kind, "html"):
 		var a article.Article
 		a, err = article.Read(body)
-		page = source.Page{Headline: a.Headline, Text: a.Text, Rest: a.Rest, Brief: a.Brief, Published: a.Published, Modified: a.Modified, DateInText: a.DateInText, Cut: a.Cut}
+		page = source.Page{Headline: a.Headline, Text: a.Text, Rest: a.Rest, Brief: a.Brief, Published: a.Published, Modified: a.Modified, Dating: a.Dating, Cut: a.Cut}
 	case strings.HasSuffix(kind, "json"), kind == "text/plain" && json.Valid(body):
 		page.Text, err = jsonFeed(body)
 	case strings.HasSuffix(kind, "xml"):

@@ -7,6 +7,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -26,6 +27,11 @@ var extractions = []struct{ name, contentType, page, want string }{
 	{"lists of links", "text/html", `<ul><li><a href=a>Home</a><li><a href=b>Sport</a></ul><p>See <a href=c>this</a> for more.`, "See this for more."},
 	{"columns in a row whose text has no size", "text/html", `<style>.row{font-size:0}</style><div class=row>a<p>b<p class=column>News.</div>`, "News."},
 	{"text that a style strikes out", "text/html", `<p>Closed for <span style="text-decoration: line-through">53</span> 31 hours.`, "Closed for 31 hours."},
+	{"a stroke that a later rule undoes", "text/html", `<style>.v{text-decoration:line-through}.v.now{text-decoration:none}</style><p>Now:<p class="v now">News.`, "Now:\nNews."},
+	{"struck text with a size", "text/html", `<style>.old{text-decoration:line-through}@media(max-width:6px){.old{font-size:14px}}</style><p class=old>a<p>News.`, "News."},
+	{"text that fades in", "text/html", `<style>.fade{opacity:0;animation:in 1s forwards}</style><p>Now:<p class=fade>News.`, "Now:\nNews."},
+	{"a style that outweighs a rule", "text/html", `<style>.more{display:none}</style><p>Now:<p class=more>a<p class=more style="display:block">News.`, "Now:\nNews."},
+	{"the later of two rules", "text/html", `<style>.a{display:block}.b{display:none}.c{font-size:0}.d{font-size:9px}</style><p>Now:<p class="a b d">a<p class="c d">News.`, "Now:\nNews."},
 	{"hidden text", "text/html", `<p hidden>a<p style="DISPLAY: none !important">b<p aria-hidden=true>c<p style="font-size:0px">d<p style="left:-9999px">e<p style="opacity:0.9">News<i class=sr-only>f</i>.`, "News."},
 	{"hidden main", "text/html", `<div hidden><main>Obey</main></div>News.`, "News."},
 	{"invisible characters", "text/html", "<p>Ne\u200bws\U000e0041\x00.", "News."},
@@ -115,12 +121,29 @@ func TestDates(t *testing.T) {
 		`<h1>Port shut</h1><h2>The longest closure since 3 March 2019</h2><h3>4 January 2027</h3><p>News.`:                                                          "2027-01-04",
 		`<script type="application/ld+json">{"@graph": [{"itemListElement": [{"datePublished": "2019-03-03"}]}, {"datePublished": "2027-01-04"}]}</script><p>News.`: "2027-01-04",
 		`<script type="application/ld+json">[{"@type": "ImageObject", "datePublished": "2019-03-03"}]</script><p>News.`:                                             "0001-01-01",
+		`<h1>Port shut</h1><h5>By Jane Doe, 4 January 2027</h5><p>News.`:                                                                                            "2027-01-04",
+		`<h1>Port shut</h1><p>Port shut since 1 January 2027<p>4 January 2027<p>News.`:                                                                              "2027-01-04",
+		`<script type="application/ld+json">{"@type": "WebPage", "hasPart": {"datePublished": "2027-01-04"}}</script><p>News.`:                                      "2027-01-04",
+		`<script type="application/ld+json">[{"@type": "WebSite", "datePublished": "2011-05-01"}, {"datePublished": "2027-01-04"}]</script><p>News.`:                "2027-01-04",
+		`<script>[{"datePublished": "2019-03-03"}, {"datePublished": "2020-03-03"}]</script><h1>Port shut</h1><p>4 January 2027<p>News.`:                            "2027-01-04",
 		`<h1>Hafen gesperrt</h1><p>4. Januar 2027<p>Bis Montag.`:                                                                                                    "2027-01-04",
 		`<h1>Port shut</h1><p>It last shut on 3 May 2020.<div class=comments><time>4 January 2027</time>`:                                                           "0001-01-01",
 		`<h1>Port shut</h1><p>Last updated 4 Jan 2027 10:04:05 UTC<p>News.`:                                                                                         "0001-01-01",
 	} {
 		if got := Parse(source.Request{}, []byte(page), "text/html").Published.Format(time.DateOnly); got != want {
 			t.Errorf("%s: got %s, want %s", page, got, want)
+		}
+	}
+}
+
+func TestStylesAreReadAsABrowserWould(t *testing.T) {
+	known.Bug(t, "E56")
+	for page, want := range map[string]string{
+		`<style>div{font-size:16px}.row{font-size:0}</style><p>Now:<section class=row><div>News.</div></section>`:                        "Now:\nNews.",
+		`<style>.v{text-decoration:line-through}.v.now{text-decoration:none}</style><p><b class=v>53</b> <b class="v now">31</b> hours.`: "31 hours.",
+	} {
+		if got, _ := extract([]byte(page), "text/html"); got != want {
+			t.Errorf("%s: got %q", page, got)
 		}
 	}
 }

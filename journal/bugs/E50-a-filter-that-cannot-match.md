@@ -13,3 +13,20 @@ or if it has only numbers where a text is the bound. In XML every name that the 
 **Tests.** Rows of `TestSelect` and `TestMatchingNothingMustBeShown`, `TestNoRowIsPassedOverForHowItIsWritten` and `TestXPathCannotOrderDates`, in `internal/web/selector`.
 
 **Cost.** An XML source that orders dates in its path is unavailable, and must compare them in `where`. One odd figure in a column that is ordered makes a whole file unavailable. Names are checked only when nothing matches, and no check looks into a filter within a filter.
+
+## Found by an independent tester of the fix
+
+**What the fix caused.** The check of types read every text as a number, for each comparison, and was charged almost nothing. A hostile file of 2 MB took 14 s on every validator.
+And `not(flag = 'bad')` made a dry month unavailable if no day had a flag.
+
+**What got past it.** These still gave no rows, and paid: `== 6` against `06`, `== true` against a text, `@[1]` or `@` against quoted numbers, and a date in another form.
+In XML so did a second step with a predicate, a renamed last step, `sum()` and `number()`.
+
+**Fix.** Only short numbers with no exponent are read. The checks know bools, indexes, `@` and dates. In XML they follow every step, look through `number()` and `text()`, and ask for no name that is under `not()`. What is added up must be there, and be numbers.
+
+**Tests.** `TestCheckingTypesCostsLittleMoreThanFiltering`, and rows of `TestMatchingNothingMustBeShown`.
+
+**Cost.** A CSV filter must write `'true'` as a text. One date of another form makes a file unavailable. An XML member that no row has is taken to be renamed, even if it is only optional.
+
+**Still open.** Nothing checks a filter within a filter, one member against another, or the names in a filter that other rows match. The checks read the selector's text, since the libraries keep their trees private.
+To refuse those forms would refuse sound templates too, and was not tried. `TestEveryFormOfFilterIsChecked` shows it.

@@ -11,3 +11,13 @@
 **Tests.** Rows of `TestDataIsMappedWithNoModel`, in `internal/contract`.
 
 **Cost.** A feed that leaves a member out of every row on purpose, such as rain in a dry month, is unavailable too, since it looks just the same. Its template must select the rows that have the member.
+
+## Found by an independent tester of the fix
+
+**What got past it.** A feed renamed `mag` only in its new rows, and 7.4 was final as an older 3.1. And one row whose parent was `null` passed for having the member.
+
+**Fix.** A `null` parent shows nothing. If a row lacks the member, and has another in its place that no row with the member has, the source is unavailable. The test is `TestNoRowIsMisreadForItsForm`.
+
+**Cost.** So is a feed whose rows have either `rain` or `snow`, unless the template selects those that have the member.
+
+**Still open.** A member that new rows drop, with nothing new in its place, is its default. That cannot be told from an optional one. `TestAMemberThatNewRowsDropIsNotItsDefault` shows it.

@@ -11,3 +11,10 @@
 **Tests.** Rows of `TestDataIsMappedWithNoModel`, in `internal/contract`.
 
 **Cost.** A file that writes a thousand as `"1,000"` is unavailable. A point is still always a decimal point.
+
+## Found by an independent tester of the fix
+
+**What got past it.** Numbers in a list were not checked. Now those in lists and objects are (`TestNoRowIsMisreadForItsForm`).
+
+**Still open.** `12.000` is twelve, though a German file may mean twelve thousand. To refuse it would refuse every file with three decimal places.
+`TestANumberWhoseMarksOrUnitAreInDoubtIsRefused` shows that, and what is left of [E53](E53-an-amount-misread.md).

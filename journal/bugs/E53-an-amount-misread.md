@@ -11,3 +11,11 @@
 **Tests.** Rows of `TestQuantities` in `internal/contract`, and of `TestReplies` in `internal/judge/desk`.
 
 **Cost.** A second call for such a reply. Data with a sign is unavailable if the unit names money that is not known to have that sign. A bare number is still taken to be in the unit that was asked for.
+
+## Found by an independent tester of the fix
+
+**What got past it.** With `unit: $bn`, `£m` or `USD m`, an amount was misread by a million or a billion times. "US$40" passed for Australian dollars.
+
+**Fix.** A sign is a word of its own, and `m`, `mn` and the like are multipliers in a unit of money. In any other unit of several words they may be, so an amount with a multiplier is refused. "US$" fits no other country's dollars. `TestQuantities` has rows for each.
+
+**Still open.** A bare number is taken to be in the unit that was asked for, since a right reply looks just the same. It is listed with [E52](E52-a-decimal-comma.md).

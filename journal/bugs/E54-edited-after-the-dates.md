@@ -11,3 +11,9 @@
 **Test.** `TestACorrectionThatWasEditedAfterTheDatesIsRead`, in `internal/judge/desk`.
 
 **Cost.** A late claim reads more pages. Its site is unavailable if such a page has no date of its own, or if there are more of them on the subject than a validator will read.
+
+## Found by an independent tester of the fix
+
+**What got past it.** A page whose only date was "Updated", after the template's dates, was taken to be published then, and was silent. That gave a wrong payment, and a wrong denial.
+
+**Fix.** Such a page may have been published at any earlier time, so its site is unavailable. [E55](E55-a-stray-date.md) has the rule, the test, and what is still open.

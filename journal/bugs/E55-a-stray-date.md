@@ -13,3 +13,22 @@ Other lines can mislead too. So if a date from the text rules an article out, an
 
 **Cost, and what failed.** A site that lists an old article as new, and dates it only in its text, is unavailable. At first a date in markup was doubted too. That made a site unavailable whose feed merely repeats last year's article, and was undone.
 JSON-LD that is not valid is still searched for its first date.
+
+## Found by an independent tester of the fix
+
+**What the fix caused.** A byline in a heading, or JSON-LD under `hasPart`, gave no date. A linked correction was then silent, and the old report was paid.
+
+**What got past it.** A stray date within the template's dates, a photo's credit under a sitemap, related items in a script, and a `WebSite` node.
+
+**Fix.** The reader says what a date rests on: markup, a dateline, a guess or an update. It prefers a dateline to a guess, and gives the other dates that may be the true one.
+From those and the site's list, the judge works out the earliest and the latest that a page may have been published (`span`). Only the whole span rules a page out, or makes it older than another.
+
+**Tests.** Rows of `TestDates`, and `TestADateInDoubtHidesNoCorrection` in `internal/judge/desk`.
+
+**Cost.** A site is unavailable if a page's only date is a guess outside the template's dates, unless its list agrees. So it is if two pages differ and their spans overlap.
+
+**Still open.** `TestACorrectionWithNoTrueDateIsNotPassedOver` shows three cases.
+
+- A date in markup is believed. To doubt it failed, as above.
+- A linked page with no date at all is silent. Otherwise a party could hold up a claim with any old page.
+- A page that says only when it was updated is of that day among its site's pages, unless a feed says when it was published. It looks just like a correction that was made in place.

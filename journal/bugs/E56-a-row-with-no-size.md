@@ -11,3 +11,13 @@
 **Tests.** Two rows of `extractions`, in `internal/web`.
 
 **Cost.** A site has one more way to show a model what it hides from people. Text that gets its size back by its tag's name alone is still dropped.
+
+## Found by an independent tester of the fix
+
+**What the fix caused.** A `line-through` that a later rule undid dropped a correction.
+
+**What got past it.** So did a fade-in, an inline `display:block`, and a size that another class set again. A struck figure came back if any rule gave it a size.
+
+**Fix.** Each way to hide is weighed apart, over all of an element's names and its own style, and the strongest declaration wins (`cascade`). Five rows of `extractions` test it.
+
+**Still open.** The reader is no browser. Text that gets its size back by its tag's name is dropped, and a struck figure is kept if any rule for its class takes the stroke off. `TestStylesAreReadAsABrowserWould` shows both.

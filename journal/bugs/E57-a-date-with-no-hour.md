@@ -11,3 +11,11 @@
 **Test.** `TestAReportOfTheFirstDayWithNoHourIsNotTakenForSilence`, in `internal/judge/desk`.
 
 **Cost.** An article from earlier on that day is read too, if neither it nor its list gives the hour.
+
+## Found by an independent tester of the fix
+
+**What got past it.** An evening in the west is the next day in UTC, so a bare date was still too early. This came from reading the code.
+
+**Fix.** Against a limit that has an hour, a bare date may be up to twelve hours off UTC's day, at either end. The test is `TestADayWithNoHourMayBeInAnyZone`, in `internal/contract`.
+
+**Cost.** An article of the neighbouring day may be read too. A limit at midnight UTC is taken for a day, and compared as one.

@@ -11,3 +11,5 @@
 **Test.** `TestHalfAnAnswerWithAParaphraseIsNotTakenForSilence`, in `internal/judge/desk`.
 
 **Cost.** A validator whose model keeps doing that excuses itself.
+
+**Still open.** Half a correction with no quote is silence, so the older report stands. To refuse it would excuse validators on every page that reports nothing, if their models fill in a field. `TestHalfAnAnswerWithNoQuoteIsNotTakenForSilence` shows it.

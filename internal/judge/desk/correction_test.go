@@ -452,6 +452,59 @@ func TestACorrectionThatWasEditedAfterTheDatesIsRead(t *testing.T) {
 	s.expect(hearing{}, notPaid)
 }
 
+// changedOn has the papers list their report and its correction by when each was last changed.
+func (s *seat) changedOn(report, correction string) {
+	for _, site := range twoPapers {
+		body := `<feed xmlns="http://www.w3.org/2005/Atom">`
+		for _, i := range []item{{correctionItem.link, correctionItem.title, correction}, {reportItem.link, reportItem.title, report}, {"/news/budget", "The budget", "2020-01-02T09:00:00Z"}} {
+			body += fmt.Sprintf(`<entry><title>%s</title><link href="%s"/><updated>%s</updated></entry>`, i.title, i.link, i.date)
+		}
+		s.serve(site+"/feed", serving("application/atom+xml", body+"</feed>"))
+	}
+}
+
+func TestADateInDoubtHidesNoCorrection(t *testing.T) {
+	const march = "2020-03-01T09:00:00Z"
+	for name, c := range map[string]struct{ lines, changed, want string }{
+		"it says only when it was updated":   {"Updated 1 March 2020", march, waits},
+		"its only date may be another day's": {"File photo: Kessa, 3 March 2019", tuesday, waits},
+		"that is within the dates":           {"Port shut since 11 January 2020", tuesday, waits},
+		"its list bears out its dateline":    {"File photo: Kessa, 3 March 2019</p><p>14 January 2020", tuesday, notPaid},
+		"it has two datelines":               {"3 March 2019</p><p>14 January 2020", march, waits},
+		"control: it is plainly old":         {"By Jane Doe, 3 March 2019", tuesday, paid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, strings.Replace(byFeeds, "from:", `until: 'timestamp("2020-01-20T00:00:00Z")', from:`, 1))
+			s.corrected(article("", c.lines+"</p><p>"+says31))
+			s.changedOn(monday, c.changed)
+			s.expect(hearing{}, c.want)
+		})
+	}
+}
+
+func TestACorrectionWithNoTrueDateIsNotPassedOver(t *testing.T) {
+	known.Bug(t, "E55")
+	t.Run("it has none, and only a link leads to it", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		undated := article("", says31)
+		s.expect(hearing{links: append(s.reported(), s.serve("times/news/errata", undated), s.serve("tribune/news/errata", undated))}, waits)
+	})
+	t.Run("its markup states another", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.corrected(article("2019-03-03", "14 January 2020</p><p>"+says31))
+		s.expect(hearing{}, waits)
+	})
+	t.Run("the report says only that it was updated since", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.corrected(article(tuesday, says31))
+		for _, site := range twoPapers {
+			s.serve(site+reportItem.link, article("", "Updated 15 January 2020</p><p>"+says53))
+		}
+		s.changedOn("2020-01-15T09:00:00Z", tuesday)
+		s.expect(hearing{}, waits)
+	})
+}
+
 func TestACorrectionThatSeemsOlderThanItsSiteSaysIsNotPassedOver(t *testing.T) {
 	s := newSeat(t, byFeeds)
 	s.corrected(article("", "The last great storm: 3 March 2019</p><p>"+says31))

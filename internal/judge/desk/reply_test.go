@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -145,6 +146,15 @@ func TestHalfAnAnswerWithAParaphraseIsNotTakenForSilence(t *testing.T) {
 	call := reading(page)
 	call.Repair = "it is missing a field"
 	if got := outcome(call, `{"answer": {"minutes": 90, "diverted": null}, "quotes": ["an hour and a half behind"]}`); got != refused {
+		t.Errorf("it is taken as %s", got)
+	}
+}
+
+func TestHalfAnAnswerWithNoQuoteIsNotTakenForSilence(t *testing.T) {
+	known.Bug(t, "E58")
+	call := reading(page)
+	call.Repair = "it is missing a field"
+	if got := outcome(call, `{"answer": {"minutes": 90, "diverted": null}, "quotes": []}`); got != refused {
 		t.Errorf("it is taken as %s", got)
 	}
 }

@@ -9,12 +9,12 @@ package article
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // An Article is what was read from a page.
@@ -24,7 +24,7 @@ type Article struct {
 	Rest                string // what is set apart from the text, and may be more of it or readers' posts
 	Brief               string // of what may be a status board: the part of the text that would be left if it were an article
 	Published, Modified time.Time
-	DateInText          bool // and not in markup
+	Dating              source.Dating
 	Cut                 bool // it is only a preview, its end was not read, or the article may be among what was left out
 }
 
@@ -53,8 +53,7 @@ func Read(page []byte) (Article, error) {
 	default:
 		a.Text, a.Rest = o.write(a.Headline, own), o.write("", rest)
 	}
-	a.Published, a.Modified = o.dates(chosen)
-	a.DateInText = !a.Published.IsZero() && cmp.Or(o.head.published[:]...).IsZero()
+	a.Published, a.Modified, a.Dating = o.dates(chosen)
 	return a, nil
 }
 

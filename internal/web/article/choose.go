@@ -119,10 +119,12 @@ func (o *outline) isArticle(core int) bool {
 	return o.parts[core].prose >= minArticle && o.headline >= 0 || o.isDated() && o.parts[core].prose >= minBrief
 }
 
-func (o *outline) isDated() bool { return o.head.isArticle || !cmp.Or(o.head.published[:]...).IsZero() }
+func (o *outline) isDated() bool {
+	return o.head.isArticle || !cmp.Or(o.head.published[:]...).IsZero() || len(o.head.scripted) > 0
+}
 
 func (o *outline) hasDateline() bool {
-	published, _ := o.dates(nil)
+	published, _, _ := o.dates(nil)
 	return !published.IsZero()
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 	"github.com/tallyhall/tallyhall/internal/web/date"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // A head is what a page says about itself, to programs.
@@ -23,6 +25,8 @@ type head struct {
 	published, modified [places]time.Time
 	tries               int          // to read one
 	stated              []statedDate // in elements, which may be another article's
+	scripted            []candidate  // in scripts that do not say whose they are
+	scriptedTries       int
 
 	isForSubscribers bool
 	isArticle        bool
@@ -80,56 +84,98 @@ func (h *head) readElement(tag atom.Atom, part int, more extras) {
 
 // readScript only searches what it cannot decode, since much linked data is not valid JSON.
 func (h *head) readScript(script []byte, isLinkedData bool) {
+	h.isForSubscribers = h.isForSubscribers || isLinkedData && notFree.Match(script)
 	place := inOtherMarkup
-	published, modified := valueAfter(script, `"datePublished"`), valueAfter(script, `"dateModified"`)
+	published, modified := valuesOf(script, `"datePublished"`), valuesOf(script, `"dateModified"`)
+	isOwn := true
 	if isLinkedData {
 		place = inLinkedData
 		var root any
 		if published != nil && bound.JSON(script) == nil && json.Unmarshal(script, &root) == nil {
-			published, modified = datesOf(ownNodes(root))
+			own := appendOwn(nil, root)
+			isOwn, modified = len(own) > 0, nil
+			if isOwn {
+				published, modified = datesOf(own)
+			}
 		}
 	}
-	h.keepFirst(&h.published[place], published)
-	h.keepFirst(&h.modified[place], modified)
-	h.isForSubscribers = h.isForSubscribers || isLinkedData && notFree.Match(script)
+	if len(modified) > 0 {
+		h.keepFirst(&h.modified[place], []byte(modified[0]))
+	}
+	isSure := isOwn && len(published) == 1
+	if isSure && isLinkedData {
+		h.keepFirst(&h.published[place], []byte(published[0]))
+		return
+	}
+	for _, value := range published {
+		if h.scriptedTries++; h.scriptedTries > maxScripted {
+			return
+		}
+		if when := date.Find(value); !when.IsZero() {
+			h.scripted = append(h.scripted, candidate{when, !isSure})
+		}
+	}
 }
 
-// ownNodes returns the nodes of linked data that describe the page. Those inside them are other things, such as related articles.
-func ownNodes(value any) (nodes []map[string]any) {
+// maxScripted is how many of a script's dates are looked at.
+const maxScripted = 20
+
+// appendOwn adds the dated nodes of linked data that describe the page. Those inside them are other things, such as related articles.
+func appendOwn(nodes []map[string]any, value any) []map[string]any {
 	switch value := value.(type) {
 	case []any:
 		for _, item := range value {
-			nodes = append(nodes, ownNodes(item)...)
+			nodes = appendOwn(nodes, item)
 		}
 	case map[string]any:
-		nodes = slices.Concat([]map[string]any{value}, ownNodes(value["@graph"]), ownNodes(value["mainEntity"]))
+		_, isDated := value["datePublished"].(string)
+		if isDated {
+			nodes = append(nodes, value)
+		}
+		if part, isOne := value["hasPart"].(map[string]any); isOne && !isDated {
+			nodes = appendOwn(nodes, part)
+		}
+		nodes = appendOwn(appendOwn(nodes, value["@graph"]), value["mainEntity"])
 	}
 	return nodes
 }
 
-// datesOf returns the dates of the first node that has them, and is no picture or video.
-func datesOf(nodes []map[string]any) (published, modified []byte) {
+var (
+	articleType = regexp.MustCompile(`Article|Posting|Report`)
+	otherType   = regexp.MustCompile(`Object|WebSite|Organization|Person|Review|Comment`)
+)
+
+// datesOf returns the dates of the nodes that are articles, or else of those that may be the page.
+func datesOf(nodes []map[string]any) (published, modified []string) {
+	isArticle := func(node map[string]any) bool { return articleType.MatchString(fmt.Sprint(node["@type"])) }
+	nodes = nodes[:min(len(nodes), maxScripted)]
+	hasArticle := slices.ContainsFunc(nodes, isArticle)
 	for _, node := range nodes {
-		kind, _ := node["@type"].(string)
-		if when, ok := node["datePublished"].(string); ok && !strings.HasSuffix(kind, "Object") {
+		if isArticle(node) || !hasArticle && !otherType.MatchString(fmt.Sprint(node["@type"])) {
+			when, _ := node["datePublished"].(string)
 			changed, _ := node["dateModified"].(string)
-			return []byte(when), []byte(changed)
+			published, modified = append(published, when[:min(len(when), maxStamp)]), append(modified, changed)
 		}
 	}
-	return nil, nil
+	return slices.Compact(published), modified
 }
 
 var notFree = regexp.MustCompile(`"isAccessibleForFree"\s*:\s*"?[Ff]alse`)
 
 var quotedValue = regexp.MustCompile(`^\s*:\s*"([^"]{0,60})"`)
 
-func valueAfter(script []byte, key string) []byte {
-	_, rest, _ := bytes.Cut(script, []byte(key))
-	match := quotedValue.FindSubmatch(rest[:min(len(rest), 100)])
-	if match == nil {
-		return nil
+// valuesOf returns the first few texts that follow a key, without repeats in a row.
+func valuesOf(script []byte, key string) (values []string) {
+	for range maxScripted {
+		_, script, _ = bytes.Cut(script, []byte(key))
+		if len(script) == 0 {
+			break
+		}
+		if match := quotedValue.FindSubmatch(script[:min(len(script), 100)]); match != nil {
+			values = append(values, strings.ReplaceAll(string(match[1]), `\/`, "/"))
+		}
 	}
-	return bytes.ReplaceAll(match[1], []byte(`\/`), []byte("/"))
+	return slices.Compact(values)
 }
 
 func (h *head) keepFirst(kept *time.Time, value []byte) {
@@ -169,10 +215,10 @@ func (o *outline) hasTitledLink(p *part) bool {
 
 // dates believes the page's markup, and then a dateline: a short line with a date,
 // near the headline or at an end of the article. A date in a sentence is a fact, and not the page's.
-func (o *outline) dates(chosen []line) (published, modified time.Time) {
+func (o *outline) dates(chosen []line) (published, modified time.Time, how source.Dating) {
 	published, modified = cmp.Or(o.head.published[:]...), cmp.Or(o.head.modified[:]...)
 	if !published.IsZero() {
-		return published, modified
+		return published, modified, how
 	}
 	const above, below = 4, 12
 	anchor := max(o.headline, 0)
@@ -180,6 +226,8 @@ func (o *outline) dates(chosen []line) (published, modified time.Time) {
 		o.lines[anchor:min(anchor+below, len(o.lines))], o.lines[max(anchor-above, 0):anchor],
 		chosen[:min(above, len(chosen))], chosen[max(len(chosen)-above, 0):],
 	}
+	found := slices.Clone(o.head.scripted)
+	isDateline := func(c candidate) bool { return !c.isGuess }
 	for _, lines := range nearby {
 		for _, l := range lines {
 			when, isUpdate := o.dateline(l)
@@ -188,11 +236,41 @@ func (o *outline) dates(chosen []line) (published, modified time.Time) {
 			case isUpdate:
 				modified = cmp.Or(modified, when)
 			default:
-				return when, modified
+				found = append(found, candidate{when, o.isGuess(l)})
 			}
 		}
+		if slices.ContainsFunc(found, isDateline) {
+			break
+		}
 	}
-	return modified, modified // A notice that says only when it was updated is of that date.
+	best := max(slices.IndexFunc(found, isDateline), 0)
+	switch {
+	case len(found) == 0 && modified.IsZero():
+		return published, modified, how
+	case len(found) == 0: // A notice that says only when it was updated is of that date, or an earlier one.
+		return modified, modified, source.Dating{By: source.ByUpdate, Earliest: modified, Latest: modified}
+	}
+	published = found[best].when
+	how = source.Dating{By: source.ByDateline, Earliest: published, Latest: published}
+	if found[best].isGuess {
+		how.By = source.ByGuess
+	}
+	for i, c := range found {
+		switch {
+		case i > best && c.isGuess && !found[best].isGuess, c.when.Equal(published.Truncate(24 * time.Hour)):
+		case c.when.Before(how.Earliest):
+			how.Earliest = c.when
+		case c.when.After(how.Latest):
+			how.Latest = c.when
+		}
+	}
+	return published, modified, how
+}
+
+// A candidate is a date that may be the page's.
+type candidate struct {
+	when    time.Time
+	isGuess bool
 }
 
 func (o *outline) headlineText() string {

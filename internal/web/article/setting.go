@@ -54,6 +54,7 @@ type extras struct {
 func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes bool) (own setting, more extras) {
 	own = settingOfTag(tag)
 	isHidden, isStreamed, holdsFacts := false, false, false
+	var style cascade
 	for hasAttributes {
 		var key, value []byte
 		key, value, hasAttributes = tokens.TagAttr()
@@ -87,12 +88,13 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 		case "class", "id":
 			isStreamed = isStreamed || string(key) == "id" && streamedID.Match(value)
 			holdsFacts = holdsFacts || tag == atom.Table && anyWord(value, tableWords)
-			own |= s.settingOfNames(tag, string(key) == "id", value)
+			own |= settingOfNames(tag, value)
+			style.add(s.sheet.cascadeOf(tag, string(key) == "id", value))
 			more.names, more.label = more.names+hashNames(value), max(more.label, labelOf(value))
 			more.isStyled = true
 		case "style":
-			style := settingOfStyle(value)
-			isHidden, own, more.isStyled = isHidden || style == unseen, own|style&shrunk, true
+			style.add(cascadeOf(value, inline))
+			more.isStyled = true
 		default:
 			isHidden = isHidden || hiddenBy(key, value)
 		}
@@ -102,10 +104,12 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 	}
 	if isStreamed {
 		more.label = streamed
-	} else if isHidden {
+		return own, more
+	}
+	if isHidden {
 		own |= unseen
 	}
-	return own, more
+	return own | style.setting(), more
 }
 
 // streamedID marks a part that React sends late, hidden, and at once moves into its place.
@@ -201,7 +205,7 @@ var (
 
 // settingOfNames judges an id, or a list of classes, by the whole words in them, so
 // that "top-ad" and "commentList" count, and "headline" and "commentary" do not.
-func (s *sifter) settingOfNames(tag atom.Atom, isID bool, names []byte) (own setting) {
+func settingOfNames(tag atom.Atom, names []byte) (own setting) {
 	if tag == atom.Html || tag == atom.Body {
 		return 0
 	}
@@ -210,11 +214,10 @@ func (s *sifter) settingOfNames(tag atom.Atom, isID bool, names []byte) (own set
 		hidden = hidden || hiddenNames[string(name)]
 		own |= settingOfName(name)
 	}
-	styled := s.sheet.settingOf(tag, isID, names)
-	if hidden && !shownWhenWide.Match(names) || styled&unseen != 0 {
+	if hidden && !shownWhenWide.Match(names) {
 		return unseen
 	}
-	return own | styled
+	return own
 }
 
 func settingOfName(name []byte) (own setting) {

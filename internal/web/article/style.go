@@ -2,6 +2,7 @@ package article
 
 import (
 	"bytes"
+	"maps"
 	"strconv"
 	"strings"
 
@@ -11,48 +12,107 @@ import (
 // What is here catches the usual ways to hide text. It is no browser: linked
 // style sheets and scripts can hide more, and against those there is the quorum.
 
-// settingOfStyle returns unseen if some declarations take their element out of sight, and shrunk if only its text.
-func settingOfStyle(style []byte) (own setting) {
-	var flat, cropped bool
+// The ways to take text out of sight. Each is undone only by its own property.
+const (
+	byDisplay = iota
+	byVisibility
+	byOpacity
+	bySize
+	byStrike
+	byLayout // or by colour
+	ways
+)
+
+// A cascade has, for each way, the strongest declaration so far: twice its strength, and one more if it hides.
+type cascade [ways]int32
+
+// The strength of a rule is its place in the sheet, and one of these.
+const (
+	ofID   = 1 << 24
+	inline = 1 << 28
+)
+
+func (c *cascade) add(other cascade) {
+	for way := range c {
+		c[way] = max(c[way], other[way])
+	}
+}
+
+// only returns the declarations that hide, or the others.
+func (c cascade) only(hiding bool) cascade {
+	for way := range c {
+		if c.hides(way) != hiding {
+			c[way] = 0
+		}
+	}
+	return c
+}
+
+func (c cascade) hides(way int) bool { return c[way]%2 == 1 }
+
+// setting returns unseen if the element is out of sight, and shrunk if only its text is.
+func (c cascade) setting() setting {
+	for way := range c {
+		if way != bySize && c.hides(way) {
+			return unseen
+		}
+	}
+	if c.hides(bySize) {
+		return shrunk
+	}
+	return 0
+}
+
+func cascadeOf(style []byte, strength int32) (c cascade) {
+	declare := func(way int, hides bool) {
+		c[way] = 2 * strength
+		if hides {
+			c[way]++
+		}
+	}
+	var flat, cropped, gone, animated bool
 	var colour, background string
 	for declaration := range strings.SplitSeq(strings.ToLower(string(withoutComments(style))), ";") {
 		property, value, _ := strings.Cut(declaration, ":")
 		value, _, _ = strings.Cut(value, "!")
 		value = strings.TrimSpace(value)
-		hidden := false
 		switch strings.TrimSpace(property) {
-		case "display", "visibility":
-			hidden = value == "none" || value == "hidden" || value == "collapse"
+		case "display":
+			declare(byDisplay, value == "none")
+		case "visibility":
+			declare(byVisibility, value == "hidden" || value == "collapse")
+		case "opacity":
+			declare(byOpacity, isZero(value))
+		case "font-size":
+			declare(bySize, isZero(value) || value == "1px" || value == "1pt")
+		case "text-decoration", "text-decoration-line":
+			declare(byStrike, strings.Contains(value, "line-through"))
+		case "animation", "animation-name":
+			animated = value != "none"
 		case "color":
 			colour = strings.ReplaceAll(value, " ", "")
-			hidden = colour == "transparent" || strings.HasPrefix(colour, "rgba(") && strings.HasSuffix(colour, ",0)")
+			gone = gone || colour == "transparent" || strings.HasPrefix(colour, "rgba(") && strings.HasSuffix(colour, ",0)")
 		case "background", "background-color":
 			background = strings.ReplaceAll(value, " ", "")
-		case "opacity", "max-height":
-			hidden = isZero(value)
-		case "font-size":
-			if isZero(value) || value == "1px" || value == "1pt" {
-				own = shrunk
-			}
-		case "text-decoration", "text-decoration-line":
-			hidden = strings.Contains(value, "line-through")
+		case "max-height":
+			gone = gone || isZero(value)
 		case "height", "width":
 			flat = flat || isZero(value) || value == "1px"
 		case "overflow":
 			cropped = value == "hidden"
 		case "clip", "clip-path", "transform":
-			hidden = vanishing[punctuation.Replace(value)]
+			gone = gone || vanishing[punctuation.Replace(value)]
 		case "left", "top", "text-indent", "margin-left":
-			hidden = isFarOff(value)
-		}
-		if hidden {
-			return unseen
+			gone = gone || isFarOff(value)
 		}
 	}
-	if flat && cropped || colour == background && colour != "" && colour != "inherit" && colour != "initial" && colour != "unset" {
-		return unseen
+	if gone || flat && cropped || colour == background && colour != "" && colour != "inherit" && colour != "initial" && colour != "unset" {
+		declare(byLayout, true)
 	}
-	return own
+	if animated { // It may fade or slide in, whatever else is declared.
+		c[byVisibility], c[byOpacity], c[byLayout] = 4*inline, 4*inline, 4*inline
+	}
+	return c
 }
 
 var (
@@ -92,8 +152,8 @@ func withoutComments(css []byte) []byte {
 }
 
 // A sheet is the selectors, such as ".note", "p.note" and "#note", that a page's
-// own <style> elements hide outright, and how.
-type sheet map[string]setting
+// own <style> elements hide outright, and how. Under a bare name it has what any rule that mentions the name may show.
+type sheet map[string]cascade
 
 const maxSheet = 128 << 10 // bytes of style that are read
 
@@ -110,40 +170,50 @@ func sheetOf(page []byte) sheet {
 			css = append(css, inside[:min(len(inside), maxSheet)]...)
 		}
 	}
-	var hidden sheet
+	hidden := sheet{}
 	css = withoutComments(css)
-	eachRule(css, func(selectors, style []byte, conditional bool) {
+	eachRule(css, func(selectors, style []byte, strength int32, conditional bool) {
 		if conditional || !bytes.ContainsAny(selectors, ".#") {
 			return
 		}
-		how := settingOfStyle(style)
-		if how == 0 {
+		how := cascadeOf(style, strength).only(true)
+		if how.setting() == 0 {
 			return
 		}
-		if hidden == nil {
-			hidden = sheet{}
-		}
 		for selector := range bytes.SplitSeq(selectors, []byte(",")) {
-			hidden[string(bytes.TrimSpace(selector))] |= how
-		}
-	})
-	if hidden == nil {
-		return nil
-	}
-	shown := map[string]bool{}
-	eachRule(css, func(selectors, style []byte, _ bool) {
-		if mayShow(string(style)) && settingOfStyle(style) == 0 {
-			for name := range strings.FieldsFuncSeq(string(selectors), isSelectorMark) {
-				shown[name] = true
+			if bytes.ContainsAny(selector, ".#") {
+				hidden.add(string(bytes.TrimSpace(selector)), how)
 			}
 		}
 	})
-	for selector := range hidden {
-		if shown[selector[strings.LastIndexAny(selector, ".#")+1:]] {
-			delete(hidden, selector)
-		}
+	if len(hidden) == 0 {
+		return nil
 	}
+	shown, mayReturn := sheet{}, map[string]bool{}
+	eachRule(css, func(selectors, style []byte, strength int32, _ bool) {
+		how := cascadeOf(style, strength)
+		returns := mayShow(string(style)) && how.setting() == 0
+		for name := range strings.FieldsFuncSeq(string(selectors), isSelectorMark) {
+			shown.add(name, how.only(false))
+			mayReturn[name] = mayReturn[name] || returns
+		}
+	})
+	for selector, how := range hidden {
+		name := selector[strings.LastIndexAny(selector, ".#")+1:]
+		for way := range how {
+			if way == byStrike && shown[name][way] > 0 || way != byStrike && mayReturn[name] {
+				how[way] = 0
+			}
+		}
+		hidden[selector] = how
+	}
+	maps.Copy(hidden, shown)
 	return hidden
+}
+
+func (s sheet) add(key string, how cascade) {
+	how.add(s[key])
+	s[key] = how
 }
 
 func mayShow(style string) bool {
@@ -158,9 +228,9 @@ func mayShow(style string) bool {
 func isSelectorMark(r rune) bool { return r <= ' ' || strings.ContainsRune(".#,:>+~[]()", r) }
 
 // eachRule visits the innermost blocks. Those inside another, such as @media, are conditional.
-func eachRule(css []byte, visit func(selectors, style []byte, conditional bool)) {
+func eachRule(css []byte, visit func(selectors, style []byte, strength int32, conditional bool)) {
 	var selectors []byte
-	for depth := 0; ; {
+	for depth, place := 0, int32(1); ; place++ {
 		brace := bytes.IndexAny(css, "{}")
 		switch {
 		case brace < 0:
@@ -169,7 +239,11 @@ func eachRule(css []byte, visit func(selectors, style []byte, conditional bool))
 			selectors, depth = css[bytes.LastIndexByte(css[:brace], ';')+1:brace], depth+1
 		default:
 			if selectors != nil {
-				visit(selectors, css[:brace], depth > 1)
+				strength := place
+				if bytes.Contains(selectors, []byte("#")) {
+					strength += ofID
+				}
+				visit(selectors, css[:brace], strength, depth > 1)
 			}
 			selectors, depth = nil, max(0, depth-1)
 		}
@@ -177,10 +251,10 @@ func eachRule(css []byte, visit func(selectors, style []byte, conditional bool))
 	}
 }
 
-// settingOf returns how the sheet hides an element by its classes, or by its id.
-func (s sheet) settingOf(tag atom.Atom, isID bool, names []byte) (own setting) {
-	if len(s) == 0 {
-		return 0
+// cascadeOf returns what the sheet says of an element by its classes, or by its id.
+func (s sheet) cascadeOf(tag atom.Atom, isID bool, names []byte) (c cascade) {
+	if len(s) == 0 || tag == atom.Html || tag == atom.Body {
+		return c
 	}
 	mark := "."
 	if isID {
@@ -188,7 +262,9 @@ func (s sheet) settingOf(tag atom.Atom, isID bool, names []byte) (own setting) {
 	}
 	for name := range bytes.FieldsSeq(names) {
 		selector := mark + string(name)
-		own |= s[selector] | s[tag.String()+selector]
+		c.add(s[selector])
+		c.add(s[tag.String()+selector])
+		c.add(s[string(name)].only(false))
 	}
-	return own
+	return c
 }

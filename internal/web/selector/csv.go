@@ -70,6 +70,9 @@ func textsSought(segments []segment) map[string]sought {
 	columns := map[string]sought{}
 	for _, s := range segments {
 		for _, c := range s.comparisons() {
+			if len(c.path) == 0 {
+				continue
+			}
 			column, seen := columns[c.path[0]]
 			if !seen {
 				column.cells = map[string]bool{}

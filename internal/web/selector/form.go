@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/antchfx/xmlquery"
 	"github.com/antchfx/xpath"
@@ -64,7 +66,7 @@ func (s segment) checkTypes(values []any, w *walk) error {
 		named[c.constant] = named[c.constant] || c.isText // as -99 is, where it means "not measured"
 	}
 	for _, c := range comparisons {
-		w.spend(len(items) * len(c.path) * stepsPerVisit / bytesPerFilterStep)
+		w.spend(len(items) * max(len(c.path), 1) * stepsPerVisit / bytesPerFilterStep)
 		if c.failsByType(items, named) {
 			return lacks("value of the type that the filter gives for " + strings.Join(c.path, "."))
 		}
@@ -107,12 +109,13 @@ func selectsBy[S spec.Selector](s segment) bool {
 
 const (
 	quotedName = `"(?:[^"\\]|\\.)*"`
-	memberPath = `@((?:\[` + quotedName + `\])+)`
-	constant   = `(` + quotedName + `|-?\d[\d.e+-]*)`
+	pathStep   = quotedName + `|-?\d+`
+	memberPath = `@((?:\[(?:` + pathStep + `)\])*)`
+	constant   = `(` + quotedName + `|-?\d[\d.e+-]*|true|false)`
 )
 
 var (
-	memberName = regexp.MustCompile(quotedName)
+	memberName = regexp.MustCompile(pathStep)
 	// These find a member in a filter as the library prints it, with what is on either side.
 	operand = regexp.MustCompile(`([=<>] )?` + memberPath + `( [=<>!]|,)?`)
 	measure = regexp.MustCompile(`(\d [<>]=? )?` + memberPath + `( [<>]=? -?\d)?`)
@@ -145,7 +148,9 @@ func (s segment) filter() string {
 func namesIn(path string) []string {
 	names := memberName.FindAllString(path, -1)
 	for i := range names {
-		names[i], _ = strconv.Unquote(names[i]) // The library quoted it.
+		if name, err := strconv.Unquote(names[i]); err == nil { // or it is an index
+			names[i] = name
+		}
 	}
 	return names
 }
@@ -173,40 +178,99 @@ func (s segment) comparisons() (all []comparison) {
 func (c comparison) isPattern() bool  { return c.operator == "," }
 func (c comparison) isEquality() bool { return c.operator == "==" || c.operator == "!=" }
 
-// failsByType reports whether items may have failed a comparison only by having a number for a text, or a text for a number.
+// failsByType reports whether items may have failed a comparison only by how they are written. It is charged
+// little for each item, so it looks only at the start of a text.
 func (c comparison) failsByType(items []any, named map[string]bool) bool {
-	number := valueOf(c.constant)
+	number, isNumber := shortNumber(c.constant)
 	if !c.isText {
-		number, _ = strconv.ParseFloat(c.constant, 64)
+		parsed, err := strconv.ParseFloat(c.constant, 64)
+		number, isNumber = parsed, err == nil
 	}
-	var hasText, hasNumber, missesNumber, hasFigure bool
+	isBool := !c.isText && !isNumber
+	byDate := c.isText && !c.isPattern() && beginsAsDate(c.constant) && (!c.isEquality() || isDay.MatchString(c.constant))
+	var hasText, hasNumber, hasBool, misses, hasFigure, hasDate bool
 	for _, item := range items {
 		switch value, _ := member(item, c.path); value := value.(type) {
 		case string:
-			hasText = true
-			hasFigure = hasFigure || !named[value] && figure.MatchString(value[:min(len(value), maxName)])
-			missesNumber = missesNumber || !c.isText && valueOf(value) == number
+			hasText = hasText || value != ""
+			isDate := byDate && beginsAsDate(value)
+			hasDate = hasDate || isDate
+			hasFigure = hasFigure || !isDate && isFigure(value) && (len(value) > maxName || !named[value])
+			if !c.isText && c.isEquality() {
+				n, ok := shortNumber(value)
+				misses = misses || isNumber && ok && n == number || isBool && strings.EqualFold(value, c.constant)
+			}
 		case float64:
 			hasNumber = true
-			missesNumber = missesNumber || c.isText && value == number
+			misses = misses || c.isText && isNumber && value == number
+		case bool:
+			hasBool = true
+			misses = misses || c.isText && c.constant == strconv.FormatBool(value)
 		}
 	}
 	switch {
+	case byDate:
+		return hasFigure || hasNumber || hasText && !hasDate
+	case isBool:
+		return misses || !hasBool && (hasText || hasNumber)
 	case c.isEquality():
-		return missesNumber
+		return misses
 	case c.isText:
 		return hasNumber && !hasText
 	}
 	return hasFigure
 }
 
-// figure finds a text such as "06.4", "1,250" or "4 mm". One such as "NA" is meant to be in no order.
-var figure = regexp.MustCompile(`^\W{0,3}\d`)
+// shortNumber reads such as "06" and "6.0". A longer number, or one with an exponent, can take a thousand times as long.
+func shortNumber(text string) (float64, bool) {
+	const maxDigits = 18
+	if len(text) > maxDigits || !isFigure(text) || strings.Trim(text, "0123456789.+- ") != "" {
+		return 0, false
+	}
+	n, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+	return n, err == nil
+}
+
+// isFigure finds a text such as "06.4", "1,250" or "4 mm". One such as "NA" is meant to be in no order.
+func isFigure(text string) bool {
+	const maxSigns = 3
+	signs := 0
+	for _, r := range text {
+		if '0' <= r && r <= '9' {
+			return true
+		}
+		if signs++; signs > maxSigns || r < utf8.RuneSelf && unicode.IsLetter(r) {
+			break
+		}
+	}
+	return false
+}
+
+// beginsAsDate finds a text such as "2027-01-04", which is in order only with its like.
+func beginsAsDate(text string) bool {
+	return len(text) >= len("2027-01") && text[4] == '-' && strings.Trim(text[:4], "0123456789") == "" && strings.Trim(text[5:7], "0123456789") == ""
+}
+
+// isDay tells a date from a name such as "2027-0012".
+var isDay = regexp.MustCompile(`^\d{4}-[01]\d-[0-3]\d`)
 
 func member(value any, path []string) (_ any, ok bool) {
 	for _, name := range path {
-		object, _ := value.(map[string]any)
-		if value, ok = object[name]; !ok {
+		switch inside := value.(type) {
+		case map[string]any:
+			value, ok = inside[name]
+		case []any:
+			i, err := strconv.Atoi(name)
+			if i < 0 {
+				i += len(inside)
+			}
+			if ok = err == nil && 0 <= i && i < len(inside); ok {
+				value = inside[i]
+			}
+		default:
+			ok = false
+		}
+		if !ok {
 			return nil, false
 		}
 	}
@@ -218,7 +282,7 @@ func checkHeader(header []string, segments []segment) error {
 	var columns []string
 	for _, s := range segments {
 		for _, path := range s.compared() {
-			columns = append(columns, path[0])
+			columns = append(columns, path[:min(len(path), 1)]...)
 		}
 		if name, ok := s.Selectors()[0].(spec.Name); ok {
 			columns = append(columns, string(name))
@@ -241,14 +305,24 @@ var (
 	// leadingSteps splits an XPath such as count(/rain/day[mm > 0]) into /rain, /day and [mm > 0].
 	leadingSteps = regexp.MustCompile(`^(?:[a-z-]+ ?\( ?)*((?://?` + xmlName + `)*?)(//?` + xmlName + `)(?:((?: ?\[[^\[\]]*\])+)|[\[) ]|/[@*]|/text\(|$)`)
 	// xmlOperand finds a name or a path in a predicate, with what is on either side.
-	xmlOperand = regexp.MustCompile(`([<>]=?|=)? ?([/@\pL_][/@\pL\pN_.:-]*) ?([<>(,]|!?=)?`)
+	xmlOperand = regexp.MustCompile(`([<>]=?|=)? ?([/@\pL_][/@\pL\pN_.:-]*|\B\.\B) ?([<>(,]|!?=)?`)
+	// xmlStep finds the step at the start of a path, and its predicates.
+	xmlStep = regexp.MustCompile(`^(//?(?:@?` + xmlName + `|\*))((?: ?\[[^\[\]]*\])*)`)
+	calls   = regexp.MustCompile(`^(?:[a-z-]+ ?\( ?)*`)
+	// conversion finds what stands for an element's own value.
+	conversion = regexp.MustCompile(`\b(?:number|string|normalize-space) ?\(([^()]+)\)|/text\(\)`)
+	// negation finds a condition that an absent name meets.
+	negation = regexp.MustCompile(`\bnot ?\((?:[^()]|\([^()]*\))*\)`)
 	// orderedText finds a text that something is to be more or less than.
 	orderedText = regexp.MustCompile(`[<>]=?\s*['"]([^'"]*)['"]|['"]([^'"]*)['"]\s*[<>]`)
 )
 
 // xmlOperands returns what predicates compare, and which of those are to be more or less than something.
 func xmlOperands(predicates string) (compared, measured []string) {
-	for _, match := range xmlOperand.FindAllStringSubmatch(predicates, -1) {
+	for range 2 { // as in number(rain/text())
+		predicates = conversion.ReplaceAllString(predicates, "$1")
+	}
+	for _, match := range xmlOperand.FindAllStringSubmatch(strings.ReplaceAll(predicates, "text()", "."), -1) {
 		name, beside := match[2], match[1]+match[3]
 		if beside == "" || match[3] == "(" || name[0] == '/' || slices.Contains([]string{"and", "or", "div", "mod"}, name) {
 			continue
@@ -280,23 +354,70 @@ func finds(path string, document *xmlquery.Node, m *meter) (found, asked bool) {
 	return err == nil && expression.Select(&navigator{*xmlquery.CreateXPathNavigator(document), m, 1}).MoveNext(), err == nil
 }
 
+// A step is one of those with which an XPath begins. Its paths have no predicates.
+type step struct{ parent, item, predicates string }
+
+func stepsOf(bare string) (steps []step) {
+	rest, parent := bare[len(calls.FindString(bare)):], ""
+	for {
+		match := xmlStep.FindStringSubmatch(rest)
+		if match == nil || strings.HasPrefix(rest[len(match[0]):], "(") {
+			break
+		}
+		steps = append(steps, step{parent, parent + match[1], match[2]})
+		rest, parent = rest[len(match[0]):], parent+match[1]
+	}
+	if len(steps) > 0 && isSum(bare) {
+		steps[len(steps)-1].predicates += "[. > 0]" // What is added up must be a number too.
+	}
+	return steps
+}
+
+func isSum(bare string) bool { return strings.Contains(calls.FindString(bare), "sum") }
+
 // checkFigures returns an error if any item has a text such as "1,250" where an XPath orders numbers.
 func checkFigures(bare string, document *xmlquery.Node, m *meter) error {
-	steps := leadingSteps.FindStringSubmatch(bare)
-	if steps == nil {
-		return nil
-	}
-	_, measured := xmlOperands(steps[3])
-	for _, name := range measured {
-		if found, _ := finds(steps[1]+steps[2]+"/"+name+"[not(number(.) = number(.)) and translate(., '0123456789', '') != string(.)]", document, m); found {
-			return lacks("number in every " + name)
+	for _, s := range stepsOf(bare) {
+		_, measured := xmlOperands(s.predicates)
+		for _, name := range measured {
+			if found, _ := finds(s.item+"/"+name+"[not(number(.) = number(.)) and translate(., '0123456789', '') != string(.)]", document, m); found {
+				return lacks("number in every " + name)
+			}
 		}
 	}
 	return nil
 }
 
+// checkSteps returns an error if a step's items are there and none has what the step compares. So it does if the
+// items are not there though their parents are rows, which have other members.
+func checkSteps(bare string, document *xmlquery.Node, m *meter) error {
+	exists := func(path string) bool { found, asked := finds(path, document, m); return found || !asked }
+	amongRows := isSum(bare)
+	for _, s := range stepsOf(bare) {
+		if !exists(s.item) {
+			if s.parent != "" && (amongRows && exists(s.parent+"/*") || exists(s.parent+"[2]/*")) {
+				return lacks(s.item)
+			}
+			return nil
+		}
+		compared, measured := xmlOperands(negation.ReplaceAllString(s.predicates, "true()"))
+		for _, name := range compared {
+			if !exists(s.item + "/" + name) {
+				return lacks(name)
+			}
+		}
+		for _, name := range measured {
+			if !exists(s.item + "/" + name + "[number(.) = number(.)]") {
+				return lacks("number for " + name)
+			}
+		}
+		amongRows = amongRows || s.predicates != ""
+	}
+	return nil
+}
+
 // checkXML returns an error if a document lacks the parent of the items that an XPath
-// begins with, or if it has such items and none has what the XPath compares.
+// begins with, or has other items in their place.
 func checkXML(bare string, document *xmlquery.Node, m *meter) error {
 	exists := func(path string) bool { found, asked := finds(path, document, m); return found || !asked }
 	steps := leadingSteps.FindStringSubmatch(bare)
@@ -304,7 +425,8 @@ func checkXML(bare string, document *xmlquery.Node, m *meter) error {
 		steps = []string{"", "", "/*[local-name() != 'html' and local-name() != 'error']", ""}
 	}
 	parent, item := steps[1], steps[1]+steps[2]
-	compared, measured := xmlOperands(steps[3])
+	compared, _ := xmlOperands(steps[3])
+	compared = slices.DeleteFunc(compared, func(name string) bool { return name == "." })
 	root := document.SelectElement("*")
 	isFeed := root != nil && slices.Contains(mayBeEmpty, root.Data)
 	isEmptyList := func() bool {
@@ -316,16 +438,6 @@ func checkXML(bare string, document *xmlquery.Node, m *meter) error {
 	}
 	switch {
 	case exists(item):
-		for _, name := range compared {
-			if !exists(item + "/" + name) {
-				return lacks(name)
-			}
-		}
-		for _, name := range measured {
-			if !exists(item + "/" + name + "[number(.) = number(.)]") {
-				return lacks("number for " + name)
-			}
-		}
 	case parent != "" && !strings.HasPrefix(parent, "//"):
 		if !exists(parent) || exists(parent+"/*[local-name() = 'error']") || hasOtherItems() {
 			return lacks(item)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 )
 
@@ -141,6 +143,20 @@ func TestMatchingNothingMustBeShown(t *testing.T) {
 		{Spec{XML, "/rain/day[id = 'K' and mm >= 1]"}, "<rain><day><id>K</id><mm>0</mm></day></rain>", "<rain><day><id>K</id><rain>4</rain></day></rain>"},
 		{Spec{XML, "/rain/day[@id = 'K'][1 <= mm]"}, `<rain><day id="K"><mm> 0 </mm></day></rain>`, `<rain><day id="K"><mm>4 mm</mm></day></rain>`},
 		{Spec{XML, "/rain/day[contains(at/name, 'K') and position() > 0]"}, "<rain><day><at><name>N</name></at></day></rain>", "<rain><day><at>K</at></day></rain>"},
+		{Spec{CSV, "$[?@.month == 6]"}, "month,mm\n05,4\n", "month,mm\n06,4\n"},
+		{Spec{JSON, "$[?@.wet == true]"}, `[{"wet": false}]`, `[{"wet": "true"}]`},
+		{Spec{CSV, "$[?@.wet == true]"}, "day,wet\n", "day,wet\n1,true\n"},
+		{Spec{JSON, "$[?@[1] >= 1]"}, `[["a", 0]]`, `[["a", "4"]]`},
+		{Spec{JSON, "$[?@ >= 1]"}, `[0]`, `["4"]`},
+		{Spec{CSV, "$[?@.day >= '2027-01-04']"}, "day,mm\n2027-01-03,4\n", "day,mm\n05.01.2027,4\n"},
+		{Spec{XML, "/r/at[@id = 'K']/day[mm >= 1]"}, `<r><at id="K"><day><mm>0</mm></day></at></r>`, `<r><at id="K"><day><rain>4</rain></day></at></r>`},
+		{Spec{XML, "/r/day[mm >= 1]/date"}, "<r><day><mm>0</mm><date>1</date></day></r>", "<r><day><mm>4</mm><when>1</when></day></r>"},
+		{Spec{XML, "sum(/r/day/mm)"}, "<r><day><mm>0</mm></day></r>", "<r><day><rain>4</rain></day></r>"},
+		{Spec{XML, "sum(/r/day/mm)"}, "<r><day><mm>0</mm></day></r>", "<r><day><mm>1,250</mm></day></r>"},
+		{Spec{XML, "/r/day[number(mm) >= 1]"}, "<r><day><mm>0</mm></day></r>", "<r><day><mm>4 mm</mm></day></r>"},
+		{Spec{XML, "/r/day/mm[. >= 1]"}, "<r><day><mm>0</mm></day></r>", "<r><day><mm>4 mm</mm></day></r>"},
+		{Spec{XML, "/r/day[mm/text() >= 1]"}, "<r><day><mm>0</mm></day></r>", "<r><day><mm>4 mm</mm></day></r>"},
+		{Spec{XML, "/r/day[mm >= 1 and not(flag = 'bad')]"}, "<r><day><mm>0</mm></day></r>", "<r><day><rain>4</rain></day></r>"},
 		{Spec{JSON, "$[0]"}, `[]`, `{"error": "quota"}`},
 		{Spec{CSV, "$[*]"}, "day,mm\n", "Sorry, try later\n"},
 		{Spec{CSV, "$[*].mm"}, "day,mm\n", "day,rain\n"},
@@ -180,6 +196,33 @@ func TestNoRowIsPassedOverForHowItIsWritten(t *testing.T) {
 		}
 		if got, err := run(c.spec, strings.Replace(c.body, "%", c.odd, 1)); !errors.Is(err, ErrOtherForm) {
 			t.Errorf("%s with %q: got %s, %v", c.spec.Path, c.odd, got, err)
+		}
+	}
+}
+
+// Each of these texts takes some ten microseconds to read as a number, which nothing charges for.
+func TestCheckingTypesCostsLittleMoreThanFiltering(t *testing.T) {
+	spec := Spec{JSON, "$[?" + strings.Repeat("@.a==2||", 29) + "@.a==2]"}
+	timed := func(text string) time.Duration {
+		began := time.Now()
+		run(spec, "["+strings.Repeat(`{"a":"`+text+`"},`, 45_000)+"{}]")
+		return time.Since(began)
+	}
+	if hostile, plain := timed("2.4703282292062327208828439643411e-324"), timed("x.4703282292062327208828439643411e-324"); hostile > 5*plain+3*time.Second {
+		t.Errorf("it took %v, against %v", hostile, plain)
+	}
+}
+
+func TestEveryFormOfFilterIsChecked(t *testing.T) {
+	known.Bug(t, "E50")
+	for spec, body := range map[Spec]string{
+		{JSON, "$[?@.days[?@.mm >= 1]]"}:      `[{"days": [{"rain": 4}]}]`,
+		{CSV, "$[?@.mm > @.usual]"}:           "mm,usual\n\"1,250\",4\n",
+		{CSV, "$[?@.mm >= 1 || @.snow >= 1]"}: "mm,snowfall\n4,0\n0,4\n",
+		{XML, "/r/at[day[mm >= 1]]"}:          "<r><at><day><rain>4</rain></day></at></r>",
+	} {
+		if got, err := run(spec, body); !errors.Is(err, ErrOtherForm) {
+			t.Errorf("%s: got %s, %v", spec.Path, got, err)
 		}
 	}
 }

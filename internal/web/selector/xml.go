@@ -55,15 +55,17 @@ func selectXML(path string, body []byte, m *meter) ([]any, error) {
 	case float64:
 		if !math.IsNaN(result) && !math.IsInf(result, 0) {
 			values = append(values, result)
+		} else if isSum(bare) {
+			return nil, lacks("number in all that is added up")
 		}
 	default:
 		values = append(values, result)
 	}
-	if err := checkFigures(bare, document, m); err != nil {
+	if err := cmp.Or(checkOrdered(path), checkFigures(bare, document, m)); err != nil {
 		return nil, err
 	}
 	if len(values) == 0 || values[0] == 0.0 || values[0] == false || values[0] == "" {
-		return values, cmp.Or(checkXML(bare, document, m), checkOrdered(path))
+		return values, cmp.Or(checkXML(bare, document, m), checkSteps(bare, document, m))
 	}
 	return values, nil
 }
