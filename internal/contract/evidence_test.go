@@ -409,6 +409,81 @@ func TestOneSiteOfThreeDecidesNothingWithinTheTolerance(t *testing.T) {
 	}
 }
 
+// spanSites returns a question that pays for over 48 hours between two times, which are given in hours from 10 June.
+func spanSites() (*Case, func(began, ended int) Answer) {
+	c := editedCase("answer: {began: time, ended: time}", "equivalence: {began: {within: 3h}, ended: {within: 3h}}",
+		"award: 'hours(answer.ended - answer.began) > 48.0 ? 900 : 0'")
+	return c, func(began, ended int) Answer {
+		return c.answer(fmt.Sprintf(`{"began":%q,"ended":%q}`, june(10, began).Format(time.RFC3339), june(10, ended).Format(time.RFC3339)))
+	}
+}
+
+// Two sites agree, though not to the hour. A third is far off, or silent. The answer is all one site's.
+func TestASiteThatBacksNothingCannotMixTwoOthersValues(t *testing.T) {
+	span, lasted := spanSites()
+	port, closure := nearSites()
+	for _, c := range []struct {
+		*Case
+		reports [3]Answer
+	}{
+		{span, [3]Answer{lasted(0, 47), lasted(2, 49), lasted(-100, 200)}},
+		{span, [3]Answer{lasted(0, 49), lasted(2, 51), lasted(20, 30)}},
+		{span, [3]Answer{lasted(0, 53), lasted(2, 51), NothingReported}},
+		{port, [3]Answer{closure(11, 45), closure(13, 46), closure(-200, 500)}}, // too short, and after the cover
+	} {
+		for place := range 3 {
+			got, _ := c.Weigh(slices.Concat(c.reports[place:], c.reports[:place]), 2, 0)
+			if got.String() != c.reports[0].String() && got.String() != c.reports[1].String() {
+				t.Errorf("%s give %s", c.reports, got)
+			}
+		}
+	}
+}
+
+// Two sites say 47 hours. A third is within the tolerance of both, and has the earlier beginning with the later end.
+func TestOneSiteWithinTheToleranceCannotMixTwoOthersValues(t *testing.T) {
+	known.Bug(t, "E40")
+	c, lasted := spanSites()
+	if got, _ := c.Weigh([]Answer{lasted(0, 47), lasted(2, 49), lasted(0, 49)}, 2, 0); must(c.Award(got)) > 0 {
+		t.Errorf("%s is paid on one site's word", got)
+	}
+}
+
+func TestChoicesAreNotWeighedByTheirSpelling(t *testing.T) {
+	c := editedCase("answer: {level: {type: choice, of: [low, medium, high]}}", "award: 1",
+		`equivalence: {level: {predicate: 'proposed == own || proposed == "medium" || own == "medium"'}}`)
+	for said, want := range map[string]string{"low medium high": "medium", "low low medium": "low", "high medium medium": "medium", "high high medium": "high"} {
+		var reports []Answer
+		for level := range strings.FieldsSeq(said) {
+			reports = append(reports, c.answer(`{"level":"`+level+`"}`))
+		}
+		for place := range 3 {
+			for unknown := range 2 {
+				got, _ := c.Weigh(slices.Concat(reports[place:], reports[:place])[:3-unknown], 2, unknown)
+				if (unknown == 0 || !got.IsZero()) && got.String() != `{"level":"`+want+`"}` {
+					t.Errorf("%s, turned by %d, with %d unheard give %s, want %s", said, place, unknown, got, want)
+				}
+			}
+		}
+	}
+}
+
+// Two sites put a number on either side of a threshold, and a third gives a bound.
+func TestABoundHasItsSayInATie(t *testing.T) {
+	for _, c := range []struct {
+		bound, pays string
+		want        int64
+	}{{"over 48", "> 48.0", 900}, {"over 48", "> 48.5", 0}, {"under 48", "< 48.0", 900}, {"under 48", "> 48.0", 0}, {"over 24", "> 48.0", 0}} {
+		k := editedCase("answer: {hours: {type: number, min: 0}}", "equivalence: {hours: {within: 2}}", "award: 'answer.hours "+c.pays+" ? 900 : 0'")
+		reports := []Answer{k.answer(`{"hours":49}`), k.answer(`{"hours":"` + c.bound + `"}`), k.answer(`{"hours":47.5}`)}
+		for place := range 3 {
+			if got, _ := k.Weigh(slices.Concat(reports[place:], reports[:place]), 2, 0); must(k.Award(got)) != c.want {
+				t.Errorf("%s give %s, though %d is due if it is %s", reports, got, c.want, c.pays)
+			}
+		}
+	}
+}
+
 // As many sites say 44.2 hours as 46, and the rest are silent or vague. A policy is paid what both would give it, whichever way its award runs.
 func TestAnEvenTieOnANumberPaysNothingOnOneSitesWord(t *testing.T) {
 	for award, want := range map[string]Ruling{

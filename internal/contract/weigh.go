@@ -1,11 +1,11 @@
 package contract
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"slices"
 
+	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 )
 
@@ -48,7 +48,14 @@ func (c *Case) Weigh(reports []Answer, quorum, unknown int) (answer Answer, back
 	default:
 		return Answer{}, nil
 	}
-	answer = c.template.combine(reports[centre], pick(reports, backing), pick(reports, voices), quorum, unknown)
+	backers := pick(reports, backing)
+	sides := slices.Clone(backers)
+	for _, i := range voices {
+		if !slices.Contains(backing, i) {
+			sides = append(sides, c.template.sideOf(reports[i], backers)...)
+		}
+	}
+	answer = c.template.combine(reports[centre], backers, sides, quorum, unknown)
 	if answer.Inconclusive() != "" || answer.IsZero() {
 		return answer, nil
 	}
@@ -93,6 +100,28 @@ func pick(reports []Answer, indexes []int) []Answer {
 	return picked
 }
 
+// sideOf returns the backer that is nearest to a report which backs nothing, or none if all are as near. The report counts as that
+// backer's, whole. If it had a say in each field apart, it could make of two sites' values an answer that neither would bear out.
+func (t *Template) sideOf(report Answer, backers []Answer) []Answer {
+	distance := func(backer Answer) (sum float64) {
+		for i := range t.rules {
+			if r := &t.rules[i]; r.kind == toleranceRule && r.applies(&report.body.checked) && r.applies(&backer.body.checked) {
+				a, b := spanOf(report.body.checked.values[i]), spanOf(backer.body.checked.values[i])
+				gap, size := max(0, a.low-b.high, b.low-a.high), asFloat(report.body.checked.values[i])
+				gap /= cmp.Or(r.tolerance(size, size), 1)
+				sum += gap * gap
+			}
+		}
+		return sum
+	}
+	byDistance := func(a, b Answer) int { return cmp.Compare(distance(a), distance(b)) }
+	nearest := slices.MinFunc(backers, byDistance)
+	if byDistance(nearest, slices.MaxFunc(backers, byDistance)) == 0 {
+		return nil
+	}
+	return []Answer{nearest}
+}
+
 // backs reports whether one site's report bears out another's. "More than two days" bears
 // out 53 hours, and 53 hours bears out "more than two days".
 func (c *Case) backs(report, centre Answer) bool {
@@ -125,11 +154,13 @@ func (r *rule) overlap(a, b interval) bool {
 }
 
 // combine returns centre with its numbers and times made from all the reports that back it, which are most of the voices.
+// sides has those reports, and one of them again for each other site that is nearest to it.
 //
 // A seat does not see the thresholds or the cover, and either may lie between any two values. So a
 // value is settled only if the unknown sites could not move it at all, even within its tolerance.
-func (t *Template) combine(centre Answer, backers, voices []Answer, quorum, unknown int) Answer {
+func (t *Template) combine(centre Answer, backers, sides []Answer, quorum, unknown int) Answer {
 	worded := &object{t.result, slices.Clone(centre.body.worded.values)}
+	var tied *answerBody // the report that the first tie went to
 	for i := range t.rules {
 		r := &t.rules[i]
 		if worded.get(i) == nil {
@@ -137,13 +168,19 @@ func (t *Template) combine(centre Answer, backers, voices []Answer, quorum, unkn
 		}
 		bounded := slices.ContainsFunc(backers, func(a Answer) bool { return isInterval(a.body.checked.values[i]) })
 		if !bounded && r.applies(&centre.body.checked) && r.combination == byAgreement && (r.kind == toleranceRule || r.kind == predicateRule) {
-			lower, upper, settled := r.middle(i, backers, voices, unknown)
+			lower, upper, settled := r.middle(i, centre, sides, unknown)
 			if !settled {
 				return Answer{}
 			}
 			worded.values[i] = lower.worded.values[i]
-			if low, high := lower.checked.values[i], upper.checked.values[i]; r.spansTies && low != high {
+			switch low, high := lower.checked.values[i], upper.checked.values[i]; {
+			case low.Equal(high) == types.True:
+			case r.spansTies:
 				worded.values[i] = r.field.fromInterval(between(spanOf(low), spanOf(high)))
+			case tied == nil:
+				tied = lower
+			case tied == upper:
+				worded.values[i] = upper.worded.values[i]
 			}
 			continue
 		}
@@ -170,30 +207,27 @@ func (t *Template) combine(centre Answer, backers, voices []Answer, quorum, unkn
 }
 
 // middle returns the reports that have the median of field i, which are two on an even tie, and whether the unknown sites would leave it so.
-// A site that is beyond the tolerance backs nothing, but still says which of those within it is the middle.
-func (r *rule) middle(i int, backers, voices []Answer, unknown int) (lower, upper *answerBody, settled bool) {
-	order := func(a, b Answer) int {
-		x, y := a.body.checked.values[i], b.body.checked.values[i]
-		if r.field.numeric() || r.field.temporal() {
-			return cmp.Compare(spanOf(x).low, spanOf(y).low)
+// Values that have no order have no median: it is the one that most sites give, or else the centre's, which they all back.
+func (r *rule) middle(i int, centre Answer, sides []Answer, unknown int) (lower, upper *answerBody, settled bool) {
+	value := func(a Answer) ref.Val { return a.body.checked.values[i] }
+	sides = slices.DeleteFunc(slices.Clone(sides), func(a Answer) bool { return !r.applies(&a.body.checked) })
+	all := len(sides) + unknown
+	if !r.field.numeric() && !r.field.temporal() {
+		for _, a := range sides {
+			same := slices.DeleteFunc(slices.Clone(sides), func(b Answer) bool { return value(a).Equal(value(b)) != types.True })
+			if 2*len(same) > all {
+				return a.body, a.body, true
+			}
 		}
-		return bytes.Compare(appendJSON(nil, x), appendJSON(nil, y))
+		return centre.body, centre.body, unknown == 0
 	}
-	rising := slices.Clone(backers)
-	if r.kind == toleranceRule {
-		rising = slices.DeleteFunc(slices.Clone(voices), func(a Answer) bool { return !r.applies(&a.body.checked) })
-	}
-	slices.SortStableFunc(rising, order)
-	all := len(rising) + unknown
+	order := func(a, b Answer) int { return cmp.Compare(asFloat(value(a)), asFloat(value(b))) }
+	slices.SortStableFunc(sides, order)
 	lowest, highest := (all-1)/2-unknown, all/2 // if all the unknown were below, or above
-	if lowest < 0 || unknown > 0 && order(rising[lowest], rising[highest]) != 0 {
+	if lowest < 0 || unknown > 0 && order(sides[lowest], sides[highest]) != 0 {
 		return nil, nil, false
 	}
-	lower, upper = rising[lowest].body, rising[highest].body
-	if isInterval(lower.checked.values[i]) || isInterval(upper.checked.values[i]) { // It begins among the backers' numbers.
-		return r.middle(i, backers, backers, unknown)
-	}
-	return lower, upper, true
+	return sides[lowest].body, sides[highest].body, true
 }
 
 // isSettled reports whether the unknown sites would leave a number as it is, whatever they said.
@@ -245,10 +279,18 @@ func (r *rule) combine(spans []interval, quorum int) interval {
 		median := numbers[(len(numbers)-1)/2]
 		// A vague bound backs any number, and must not make two that differ pass for one.
 		if len(numbers) == len(spans) || r.near(median, numbers[0]) && r.near(median, numbers[len(numbers)-1]) {
-			if r.spansTies {
-				return between(median, numbers[len(numbers)/2])
+			if !r.spansTies {
+				return median
 			}
-			return median
+			// A bound that rules out part of a tie has its say: 47.5, 49 and "over 48" give what is over 48, up to 49.
+			from, to := median, numbers[len(numbers)/2]
+			if n := rising[middle]; from.first(r.field) < n.first(r.field) && n.first(r.field) <= to.last(r.field) {
+				from = n
+			}
+			if n := byHigh[len(spans)/2]; from.first(r.field) <= n.last(r.field) && n.last(r.field) < to.last(r.field) {
+				to = n
+			}
+			return between(from, to)
 		}
 	}
 	if reached.first(r.field) > within.last(r.field) || math.IsInf(reached.low, 0) && math.IsInf(within.high, 0) {

@@ -14,7 +14,8 @@ or it waits for the sites that could settle that. So a correction changes the se
 **Tests.** The last five of the judge's stories in `wordings`.
 
 **Cost.** Only for templates whose expressions read such text, which no example does. If most sites use the same words, nothing. Otherwise one more round of model calls before the vote, one for each other site,
-and two more rounds for each text that is refused. The hearing on wordings reuses those judgments. Causes that conflict now give "the sources conflict", where they left the claim undetermined.
+and two more rounds for each text that is refused. The hearing on wordings reuses those judgments. Causes that conflict now give "the sources conflict". In a first hearing they left the claim undetermined, but in an appeal they left the payout standing.
+So a payer's appeal now overturns an accepted payout if the sites have come to say gale, fog and ice, though the award pays on each. An independent tester of the fix showed that.
 
 **A planted word.** Texts that mean the same can still differ in a word that the award looks for, and `criteria` do not compare sites at all. So a site now bears a text out only if the contract's searches find the same in both (`Case.SameFinds`).
 A search is `contains`, `startsWith`, `endsWith`, `==`, `!=`, `in` or a table. Its words are all the texts that its expression states, and those in the params and args that it reads. The hearing on wordings keeps the same rule.
