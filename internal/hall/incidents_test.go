@@ -473,8 +473,6 @@ func TestAnAppealDoesNotTakeALaterShockForACorrection(t *testing.T) {
 		feed []any
 		paid int64
 	}{
-		"it has rolled off, and an aftershock remains":    {[]any{aftershock, elsewhere(2 * ledgerDay)}, 50000},
-		"it has rolled off, and another has come since":   {[]any{feedShock(afterAsking, 3)}, 50000},
 		"a stronger one has come since":                   {[]any{main, feedShock(afterAsking, 7.4)}, 50000},
 		"it is corrected, behind one that has come since": {[]any{feedShock(ledgerDay, 5), feedShock(afterAsking+8*ledgerDay, 7.4)}, 0},
 		"it is corrected to less than its aftershock":     {[]any{feedShock(ledgerDay, 2), aftershock}, 0},
@@ -503,9 +501,27 @@ func appealOnFeeds(t *testing.T, first, second []any) *certificate.Question {
 
 // The feed's only shock is corrected from 7.1 to 5, and put ten minutes later. It would look the same if that were an aftershock.
 func TestAnAppealSeesACorrectionThatMovesAFeedsOldestRowLater(t *testing.T) {
-	known.Bug(t, "H50")
+	t.Parallel()
 	if q := appealOnFeeds(t, []any{feedShock(ledgerDay, 7.1)}, []any{feedShock(ledgerDay+10*time.Minute, 5)}); q.Paid != 0 {
 		t.Errorf("the report that was corrected stands: %s", ledgerTell(q))
+	}
+}
+
+// A shock of 4 has rolled off the feed, and the agency has listed a 7.1 that came before the claim.
+func TestAnAppealSeesAStrongerShockOnceTheReportHasRolledOff(t *testing.T) {
+	t.Parallel()
+	if q := appealOnFeeds(t, []any{feedShock(time.Hour, 4)}, []any{feedShock(2*ledgerDay, 7.1)}); q.Paid != 50000 {
+		t.Errorf("the weaker shock stands: %s", ledgerTell(q))
+	}
+}
+
+// A true shock of 7.1 has rolled off the feed, and there is only an aftershock, from before the claim or since.
+func TestAnAppealDoesNotTakeAnAftershockForACorrection(t *testing.T) {
+	known.Bug(t, "H50")
+	for _, at := range []time.Duration{6 * ledgerDay, 7*ledgerDay + 5*time.Second} {
+		if q := appealOnFeeds(t, []any{feedShock(ledgerDay, 7.1)}, []any{feedShock(at, 3)}); q.Paid != 50000 {
+			t.Errorf("the aftershock overturned it: %s", ledgerTell(q))
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/known"
@@ -340,8 +341,8 @@ func TestOneSitesLengthOfTextDecidesNothing(t *testing.T) {
 	}
 }
 
-// The closure under appeal was on the 10th. The feed now begins with another, of the 15th.
-func TestASeatFindsNothingOnAFeedThatTheReportHasRolledOff(t *testing.T) {
+// The closure under appeal was on the 10th. The feed now begins with another, of the 15th, a day after the question.
+func TestASeatLeavesOutWhatBeganAfterTheQuestion(t *testing.T) {
 	s := newStage(`
 name: spans
 args: {place: slug, from: {type: time, default: "1970-01-01T00:00:00Z"}, before: {type: time, default: "9999-01-01T00:00:00Z"}}
@@ -358,12 +359,13 @@ incident: {began: began, within: 72h, from: from, before: before}
 award: 'answer.hours > 48.0 ? 1000 : 0'`, 16)
 	day := func(n int) string { return epoch.AddDate(0, 0, n-epoch.Day()).Format(time.RFC3339) }
 	feed := pageOf("a", "")
-	feed.Values = []any{map[string]any{"hours": 3.0, "began": day(15)}}
+	feed.Values = []any{map[string]any{"hours": 3.0, "began": day(15)}, map[string]any{"hours": 53.0, "began": day(10)}}
 	s.pages["a"] = feed
 	s.play(t, "sit h1 appeal")
 	m := s.matters[1]
+	m.Case = must(contract.Cover{{Terms: s.terms}}.Ask([]byte(`{"place":"kessa"}`), epoch.AddDate(0, 0, 14-epoch.Day())))
 	m.Report = must(m.Case.Template().ParseAnswer(fmt.Appendf(nil, `{"hours":53,"began":%q}`, day(10))))
-	if s.play(t, "advance 2s"); !strings.Contains(s.out.String(), "nothing_reported") {
+	if s.play(t, "advance 2s"); !strings.Contains(s.out.String(), `"hours":53`) {
 		t.Errorf("it takes the later closure for a correction:\n%s", s.out.String())
 	}
 }
