@@ -176,7 +176,7 @@ func TestAHolderAsksWithinARationAndAlwaysAppeals(t *testing.T) {
 	for _, code := range []accounts.RefusalCode{taken, taken, accounts.NoAllowance} {
 		s.want(code, s.request("insurer", record.Appeal, id, ""))
 		if code == taken {
-			s.books.Appealed("insurer", true)
+			s.books.Appealed("insurer", "", true)
 		}
 	}
 	s.want(taken, s.request("insurer", record.Cancel, "p", "{}"))

@@ -75,6 +75,7 @@ type Appeal struct {
 	Text     []byte
 	// Overturns names the answer that it is against. It is nil if the appeal was not signed for the API.
 	Overturns *uint64
+	Asker     string // the [Books.Payer] of its question, which [Questions.ConsiderAppeal] fills in
 }
 
 // A holder has no account, so its ration is kept on its policy, where the payer
@@ -136,8 +137,8 @@ func (b *Books) payerOf(ask *Ask) *account {
 	return b.Accounts[ask.Owner]
 }
 
-// An owner's holders, and its watches, are payers of their own, whose names end so. No application's name does.
-const ofHolders, ofWatches = "/holders", "/watches"
+// An owner's holders, its watches, and its appeals of others' questions are payers of their own, whose names end so. No application's name does.
+const ofHolders, ofWatches, ofAppeals = "/holders", "/watches", "/appeals"
 
 // Payer names the line in which a question waits for its turn, and the room that it takes.
 func (b *Books) Payer(ask *Ask) string {
@@ -151,7 +152,10 @@ func (b *Books) Payer(ask *Ask) string {
 }
 
 func (b *Books) accountOf(payer string) *account {
-	return b.Accounts[strings.TrimSuffix(strings.TrimSuffix(payer, ofHolders), ofWatches)]
+	for _, suffix := range [...]string{ofHolders, ofWatches, ofAppeals} {
+		payer = strings.TrimSuffix(payer, suffix)
+	}
+	return b.Accounts[payer]
 }
 
 // shareOf returns the rations that a payer's work is charged to. Watches use their owner's, and come before it in each block.
@@ -309,10 +313,11 @@ func (b *Books) hasRoom(payer *room, questions, size int) bool {
 }
 
 // Fits reports whether the questions that a payer has on a parked hearing may come back into memory.
-// They need room, or that it has no others there, which time brings about.
+// They need room, or that it has no others there, which time brings about. A line of appeals has
+// no room of its own. Its hearings have one question each, so steering's bound on those will do, as it does for a new appeal.
 func (b *Books) Fits(name string, questions, size int) bool {
 	payer := b.roomOf(name)
-	return payer.Open == 0 || b.hasRoom(payer, questions, size)
+	return strings.HasSuffix(name, ofAppeals) || payer.Open == 0 || b.hasRoom(payer, questions, size)
 }
 
 // detach copies what an ask shares with its batch, all of which it would otherwise keep in memory.
@@ -389,7 +394,10 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 		return Refuse(NoAllowance, "application", "it may lose %d appeals an hour, and has used them; retry later", a.Allowance)
 	}
 	return func() {
-		a.Appealing++
+		if a.Appealing == nil {
+			a.Appealing = map[string]int{}
+		}
+		a.Appealing[appeal.Asker]++
 		file()
 	}, nil
 }
@@ -401,19 +409,25 @@ const longestBar = 24 * time.Hour
 
 // Appealed takes the end of an application's appeal. Only a loss uses its allowance: a fault can keep any
 // number undecided while other windows close. So it may lose more than an hour's at once, and then waits the longer.
-func (b *Books) Appealed(app string, lost bool) {
+func (b *Books) Appealed(app, asker string, lost bool) {
 	a := b.Accounts[app]
 	if a == nil {
 		return
 	}
-	a.Appealing--
+	a.Appealing[asker]--
+	if a.Appealing[asker] == 0 {
+		delete(a.Appealing, asker)
+	}
 	if lost {
 		a.Owed = min(max(a.Owed, b.Now.Clock)+a.appealCost(), b.Now.Clock+longestBar)
 	}
 }
 
-// AppealsFew reports whether an appellant has no more appeals undecided than it may lose in an hour. A holder has no such bound.
-func (b *Books) AppealsFew(app string) bool {
+// AppealsFew reports whether an appellant has no more appeals of one payer's questions undecided than it may lose in an hour. A holder has no such bound.
+func (b *Books) AppealsFew(app, asker string) bool {
 	a := b.Accounts[app]
-	return a != nil && a.Appealing <= a.Allowance
+	return a != nil && a.Appealing[asker] <= a.Allowance
 }
+
+// AppealsPayer names the line for an application's appeals of others' questions, when it has many. Its own questions cannot fill that.
+func (b *Books) AppealsPayer(app string) string { return app + ofAppeals }

@@ -99,7 +99,7 @@ type usage struct {
 	// Owed is when its lost appeals will have been forgiven. Each adds its
 	// share of an hour, and an appeal whose loss would pass the hour is refused.
 	Owed      time.Duration
-	Appealing int `cbor:",omitempty"` // its appeals that are undecided
+	Appealing map[string]int `cbor:",omitempty"` // its appeals that are undecided, by the payer of their questions
 }
 
 // waste is what carriers owe for one application's requests.

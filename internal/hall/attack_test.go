@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -323,12 +324,12 @@ func TestAppealsThatAreUndecidedUseNoAllowance(t *testing.T) {
 				c.appeal(id, certificate.Payer)
 			}
 			c.run(15 * time.Second)
-			if c.hall.Books().AppealsFew("payer") {
+			if c.hall.Books().AppealsFew("payer", "payer") {
 				t.Error("any number of appeals would go to the front of a line")
 			}
 			c.divide(reads(then.hours), reads(then.hours))
 			c.expectPaid(then.paid)
-			if n := c.hall.Books().Accounts["payer"].Appealing; n != 0 {
+			if n := c.hall.Books().Accounts["payer"].Appealing["payer"]; n != 0 {
 				t.Errorf("%d appeals are still counted as undecided", n)
 			}
 
@@ -706,6 +707,48 @@ func TestASeatThatFindsTheLinksBackAfterThePatienceDoesNotMakeADisagreement(t *t
 	}
 	if overturned == 0 {
 		t.Error("the correction was never read")
+	}
+}
+
+// The same, but the report is corrected again in the middle of the one reading that follows. One more would find the honest agreed.
+func TestACorrectionInTheReadingAfterTheLinksCameBackDoesNotMakeADisagreement(t *testing.T) {
+	known.Bug(t, "X17")
+	const late, patience = 3, 12 * time.Second
+	for cut := patience - 2*time.Second; cut <= 2*patience; cut += 2 * time.Second {
+		for away := 5 * time.Second; away <= 40*time.Second; away += 5 * time.Second {
+			c := newCrowd(t, 4, noBench, func(cfg *hall.Config) { cfg.Patience = patience })
+			c.divide(reads(3), reads(55))
+			id := c.accept()
+			c.appeal(id, certificate.Claimant)
+			back, since := c.hall.Now().Clock+cut+away, map[record.HearingID]bool{}
+			c.mind = func(d kernel.Duty) conduct {
+				now := c.hall.Now().Clock
+				if now >= back {
+					since[d.Hearing] = true
+				}
+				switch {
+				case c.lies(d.To):
+					return reads(3)
+				case len(since) > 2 || len(since) == 2 && d.To == late:
+					return reads(220)
+				case now >= back:
+					return reads(110)
+				case now < d.LinksDue:
+					return conduct{answer: "no-pages"}
+				case d.To == late && d.Kind == kernel.Sit:
+					c.say(0, late, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.Slow}}})
+					return conduct{answer: "silent"}
+				}
+				return reads(55)
+			}
+			c.run(cut)
+			c.behave(late, conduct{answer: "down"})
+			c.run(away)
+			c.behave(late, conduct{})
+			if q := c.end(id); q.Cause == certificate.Disagreement {
+				t.Errorf("with a seat cut off after %v for %v, it is %s after %d readings", cut, away, tellOf(q), len(q.Rounds)-1)
+			}
+		}
 	}
 }
 

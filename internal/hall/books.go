@@ -86,6 +86,7 @@ func (h intake) ConsiderAppeal(a *accounts.Appeal) (accounts.Action, *accounts.R
 	case *a.Overturns > stands:
 		return accounts.Refuse(accounts.TooLate, "overturns", "there is no such answer yet; give %d", stands)
 	}
+	a.Asker = ledger{h.books}.Payer(q)
 	return func() {
 		h.kernel.Appeal(a.Question, certificate.Appeal{Request: a.Request, App: a.App, Side: side, Text: a.Text, Links: a.Links})
 	}, nil
@@ -156,21 +157,21 @@ func clientOf(q *certificate.Question) (app string) {
 // tellAppeals reports the end of each appeal, once. One that ends with its question may have had no notice.
 func (h *Hall) tellAppeals(notices []kernel.Notice, ended []*certificate.Question) {
 	told := map[record.Digest]bool{}
-	tell := func(a certificate.Appeal) {
+	tell := func(q *certificate.Question, a certificate.Appeal) {
 		if !told[a.Request] {
 			told[a.Request] = true
-			h.books.Appealed(a.App, a.Result == certificate.Lost)
+			h.books.Appealed(a.App, ledger{h.books}.Payer(q), a.Result == certificate.Lost)
 		}
 	}
 	for _, n := range notices {
 		if n.Kind == kernel.Overturned || n.Kind == kernel.Upheld {
-			tell(n.Question.Appeals[n.Appeal-1])
+			tell(n.Question, n.Question.Appeals[n.Appeal-1])
 		}
 	}
 	for _, q := range ended {
 		for _, a := range q.Appeals {
 			if a.Result == certificate.Undecided || a.Decided == q.Ended {
-				tell(a)
+				tell(q, a)
 			}
 		}
 	}

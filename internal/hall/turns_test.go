@@ -564,6 +564,86 @@ func TestAPayersOwnLineHoldsUpItsClaimantsDocket(t *testing.T) {
 	}
 }
 
+// ledgerStock has one application ask 300 questions that are accepted, and another appeal them all, which is more than its
+// allowance. Appeals hang, except on the policy "real". Before they are filed, meanwhile is called.
+func ledgerStock(t *testing.T, asker, appellant string, meanwhile func(*stage)) *stage {
+	l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
+	l.hall.Books().Accounts[appellant].Allowance = 2
+	l.must("payer", record.Publish, "", fmt.Sprintf(template, "brief", "", "", everyTime+"appeal_window: 10s\npatience: 5m"))
+	l.must("payer", record.Publish, "", fmt.Sprintf(template, "patient", "", "", everyTime+"appeal_window: 1h\npatience: 1m"))
+	l.create("brief", "real", `{"threshold":48}`, fmt.Sprintf(`"holder":"%x"`, fuzzHolder))
+	l.create("patient", "junk", `{"threshold":48}`)
+	l.mind = func(d kernel.Duty) conduct {
+		if d.Appeal && d.Asker.Contract == "junk" {
+			return conduct{answer: "silent"}
+		}
+		return conduct{answer: `{"hours":53}`}
+	}
+	var appeals []record.Request
+	for i := range 300 {
+		id := l.must(asker, record.Ask, "junk", fmt.Sprintf(`{"incident":"j%d"}`, i))
+		appeals = append(appeals, l.sign(appellant, record.Appeal, id.String(), ""))
+	}
+	l.pass(time.Minute)
+	meanwhile(l)
+	l.say(0, 0, record.Records{Requests: appeals})
+	l.pass(2 * time.Second)
+	if n := l.hall.Books().Accounts[appellant].Appealing[asker]; n != len(appeals) {
+		t.Fatalf("%d appeals are undecided", n)
+	}
+	return l
+}
+
+func TestAppealsInAnyNumberDoNotFillTheLineOfWhoeverAsked(t *testing.T) {
+	t.Parallel()
+	for asker, appellant := range map[string]string{"claimant": "payer", "payer": "claimant"} {
+		t.Run(appellant, func(t *testing.T) {
+			l := ledgerStock(t, asker, appellant, func(*stage) {})
+			id := l.must(asker, record.Ask, "real", `{"incident":"storm"}`)
+			if q := l.await(id, 30*time.Second); q == nil || q.Paid != 100 {
+				t.Errorf("after half a minute the %s's new question is %s", asker, ledgerTell(q))
+			}
+		})
+	}
+}
+
+// The payer has appealed all of the claimant's stock. Those appeals have a line apart, so others do not wait behind them.
+func TestAppealsOfOneApplicationsClaimsDoNotHoldUpOtherAppeals(t *testing.T) {
+	t.Parallel()
+	l := ledgerStock(t, "claimant", "payer", func(*stage) {})
+	id := l.must("payer", record.Ask, "real", `{"incident":"storm"}`)
+	l.pass(3 * time.Second)
+	l.must("payer", record.Appeal, id.String(), "")
+	if q := l.await(id, 30*time.Second); q == nil || q.Paid != 100 {
+		t.Errorf("after half a minute the question is %s", ledgerTell(q))
+	}
+}
+
+// claimBehindAParkedAppeal has the payer appeal a question of its own, behind a stock of other appeals. Only then does a claim come.
+func claimBehindAParkedAppeal(t *testing.T, claimant string) {
+	var decoy record.QuestionID
+	l := ledgerStock(t, "payer", "payer", func(l *stage) {
+		decoy = l.must("payer", record.Ask, "real", `{"incident":"decoy"}`)
+		l.pass(3 * time.Second)
+	})
+	l.must("payer", record.Appeal, decoy.String(), "")
+	l.pass(2 * time.Second)
+	id := l.must(claimant, record.Ask, "real", `{"incident":"storm"}`)
+	if q := l.await(id, 2*time.Minute); q == nil || q.Paid != 100 {
+		t.Errorf("after two minutes the claim is %s", ledgerTell(q))
+	}
+}
+
+func TestAParkedAppealGoesToTheFrontWhenAClaimComesBehindIt(t *testing.T) {
+	t.Parallel()
+	claimBehindAParkedAppeal(t, "claimant")
+}
+
+func TestAPayersAppealsHoldUpAHolderThatHasNoSponsor(t *testing.T) {
+	known.Bug(t, "M46")
+	claimBehindAParkedAppeal(t, record.HolderName(fuzzHolder))
+}
+
 // A side that is losing a market has a question at its head, which hangs, and keeps its own line full.
 func TestAClaimantsOwnLineHoldsUpAMarket(t *testing.T) {
 	t.Parallel()

@@ -42,6 +42,9 @@ func (k *Kernel) place(q *Question) {
 	d := k.is.Dockets[r.Contract]
 	if q.side() != d.LastSide {
 		d.LastSide, d.LastOther = q.side(), d.Last
+		if d.LastOther >= d.Head && k.is.Census.Parked > 0 {
+			k.setTimer(r.Contract, k.is.Now.Clock) // for [Kernel.bringForward]
+		}
 	}
 	d.Last, k.placed[q.place()] = r.Position, q
 }
@@ -115,7 +118,8 @@ func (k *Kernel) moveDocket(contract string, d *docket) {
 		k.setTimer(contract, k.is.Now.Clock+heldFor)
 		return
 	}
-	unfinished := k.admitInOrder(contract)
+	unfinished := k.bringForward(contract, d)
+	unfinished = k.admitInOrder(contract) || unfinished
 	k.settleDocket(contract, d)
 	if unfinished && d.Head <= d.Last {
 		k.setTimer(contract, k.is.Now.Clock+1)

@@ -103,11 +103,11 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 		h.waiting[0].lackPages(k.is.Now.Clock, due) // An appeal's hearing has one question.
 	}
 	for _, t := range k.tickets(h, due) {
-		row := record.Encode(&t)
-		for _, key := range t.keys() {
-			k.host.Shelf.Put(key, row)
+		k.enqueue(&t)
+		h.is.Tickets++
+		if q := h.waiting[0]; q.is.Record.Stage() > 0 && !t.Line.Front {
+			k.host.Shelf.Put(rearKey(q.place()), record.Encode(&t))
 		}
-		k.count(h, &t, +1)
 	}
 	k.leave(h)
 	now := k.is.Now.Clock
@@ -133,7 +133,7 @@ func (k *Kernel) shelve(h *Hearing) {
 func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket) {
 	places := map[Line]int{}
 	for _, q := range h.waiting {
-		line, turn := Line{Payer: q.payer, Front: k.holdsOthersUp(q)}, due
+		line, turn := Line{Payer: k.WaitsAs(q), Front: k.holdsOthersUp(q)}, due
 		if k.Held(q) {
 			line.Contract = q.is.Record.Contract
 		}
@@ -154,15 +154,56 @@ func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket) {
 	return tickets
 }
 
+// WaitsAs names the payer whose line and share a question uses. That is its own, unless it is under appeal
+// by another application that has appealed many of that payer's, and could otherwise fill its line.
+func (k *View) WaitsAs(q *Question) string {
+	if r := &q.is.Record; r.Stage() > 0 {
+		if app := r.Appeals[r.Stage()-1].App; app != q.side() && record.HolderKey(app) == nil && !k.host.Books.AppealsFew(app, q.payer) {
+			return k.host.Books.AppealsPayer(app)
+		}
+	}
+	return q.payer
+}
+
 // holdsOthersUp reports whether a question may be ahead of claims on its contract, which no party must be able to prolong by filling its own
 // line. Two kinds cannot be had in any number: the appeals of an application that has few, and what another application has asked behind.
 // An appeal of a holder's question is left out, since a payer could then pass all of its holders with junk.
 func (k *Kernel) holdsOthersUp(q *Question) bool {
 	r := &q.is.Record
-	if r.Stage() > 0 && record.HolderKey(r.Submission.App) == nil && k.host.Books.AppealsFew(r.Appeals[r.Stage()-1].App) {
+	if r.Stage() > 0 && record.HolderKey(r.Submission.App) == nil && k.host.Books.AppealsFew(r.Appeals[r.Stage()-1].App, q.payer) {
 		return true
 	}
 	return r.Position > 0 && k.peekDocket(r.Contract).hasOthersBehind(q)
+}
+
+func rearOf(contract string) []byte { return append([]byte(rearTable+contract), 0) }
+func rearKey(p place) []byte        { return binary.BigEndian.AppendUint64(rearOf(p.contract), p.position) }
+
+// bringForward moves a contract's parked appeals to the front of their lines, if another side has since taken a position behind them.
+func (k *Kernel) bringForward(contract string, d *docket) (unfinished bool) {
+	if d.LastOther < d.Head || k.is.Census.Parked == 0 {
+		return false
+	}
+	var keys [][]byte
+	for key := range shelving.Under(k.host.Shelf, rearOf(contract), nil) {
+		position := binary.BigEndian.Uint64(key)
+		if position > d.LastOther {
+			break
+		}
+		if unfinished = k.spent.settling.over(); unfinished {
+			break
+		}
+		k.spent.settling += work(leastWork)
+		keys = append(keys, rearKey(place{contract, position}))
+	}
+	for _, key := range keys {
+		t := shelving.Decode[ticket](k.host.Shelf.Get(key))
+		k.host.Shelf.Delete(key)
+		k.dequeue(t)
+		t.Line.Front = true
+		k.enqueue(t)
+	}
+	return unfinished
 }
 
 // side names the application that asked a question. Holders and watches count as the owner, which can make any number of them.
@@ -173,8 +214,22 @@ func (q *Question) side() string {
 	return q.is.Record.Owner
 }
 
-func (k *Kernel) count(h *Hearing, t *ticket, n int) {
-	h.is.Tickets += n
+func (k *Kernel) enqueue(t *ticket) {
+	row := record.Encode(t)
+	for _, key := range t.keys() {
+		k.host.Shelf.Put(key, row)
+	}
+	k.count(t, +1)
+}
+
+func (k *Kernel) dequeue(t *ticket) {
+	for _, key := range t.keys() {
+		k.host.Shelf.Delete(key)
+	}
+	k.count(t, -1)
+}
+
+func (k *Kernel) count(t *ticket, n int) {
 	k.is.Census.Parked += n * len(t.Waiting)
 	l := k.is.Lines[t.Line]
 	l.Hearings += n
@@ -270,13 +325,14 @@ func (k *View) parked(id record.HearingID) *hearingState {
 
 // rejoin brings a ticket's questions back to their hearing.
 func (k *Kernel) rejoin(h *Hearing, t *ticket, spent *work) {
-	for _, key := range t.keys() {
-		k.host.Shelf.Delete(key)
-	}
-	k.count(h, t, -1)
+	k.dequeue(t)
+	h.is.Tickets--
 	for _, id := range t.Waiting {
 		q := k.peek(id)
 		k.load(q)
+		if q.is.Record.Stage() > 0 && !t.Line.Front {
+			k.host.Shelf.Delete(rearKey(q.place()))
+		}
 		q.is.KeptWaiting, q.is.Stay = q.is.KeptWaiting+k.keptWaiting(q.is.Stay), stay{}
 		h.is.Origin.LinksDue = q.LinksDue() // An appeal's hearing has one question.
 		spent.takeUp(q)

@@ -197,9 +197,6 @@ func (h *Hearing) Strays() ballot.Set {
 // Asked returns a copy of the question's record, and the question under its terms.
 func (q *Question) Asked() (*certificate.Question, *contract.Case) { return q.copy(), q.asked }
 
-// Payer returns whom its time and memory are charged to.
-func (q *Question) Payer() string { return q.payer }
-
 // IsCheck reports whether it is a watch's check, which leaves no record.
 func (q *Question) IsCheck() bool { return q.is.Record.Limits.Check }
 

@@ -100,16 +100,16 @@ func (s *Steering) dismiss(p *plan) {
 // takeOn finds room for a hearing that questions wait on, or else parks it and reports false. It is under way
 // in the name of one of their payers, so nobody can keep another's room by joining its hearings.
 func (s *Steering) takeOn(h *kernel.Hearing, p *plan, waiting []*kernel.Question) bool {
-	if slices.ContainsFunc(waiting, func(q *kernel.Question) bool { return q.Payer() == p.Payer }) {
+	if slices.ContainsFunc(waiting, func(q *kernel.Question) bool { return s.k.WaitsAs(q) == p.Payer }) {
 		return true
 	}
 	s.dismiss(p)
 	first := slices.IndexFunc(waiting, func(q *kernel.Question) bool { return h.Seats() > 0 || s.mayStart(h, q) })
 	if first >= 0 {
-		s.admit(h, p, waiting[first].Payer())
+		s.admit(h, p, s.k.WaitsAs(waiting[first]))
 		return true
 	}
-	l := s.lane(waiting[0].Payer())
+	l := s.lane(s.k.WaitsAs(waiting[0]))
 	l.Next = min(cmp.Or(l.Next, never), waiting[0].Since())
 	l.Owed += oneIf(!s.shortHanded())
 	s.k.Park(h, s.now.Clock, record.Slow)
@@ -117,7 +117,7 @@ func (s *Steering) takeOn(h *kernel.Hearing, p *plan, waiting []*kernel.Question
 }
 
 func (s *Steering) mayStart(h *kernel.Hearing, q *kernel.Question) bool {
-	l := s.lane(q.Payer())
+	l := s.lane(s.k.WaitsAs(q))
 	first := l.Next == 0 || q.Since() < l.Next
 	if h.Appeal() && first || h.OnWordings() || q.Repeats() > 0 {
 		// What has begun goes ahead of new questions. But holders' appeals have no ration to bound them, so an appeal keeps its question's place.

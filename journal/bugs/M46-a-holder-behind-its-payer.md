@@ -9,6 +9,7 @@ The holder's claim had its answer at once, and was still open an hour later, on 
 but a holder with no sponsor counts as the owner.
 
 **Test.** `TestAPayersOwnLineHoldsUpAHolderThatHasNoSponsor`, in `internal/hall`. It is expected to fail.
+So is `TestAPayersAppealsHoldUpAHolderThatHasNoSponsor`: since [M50](M50-appeals-in-flight.md), a payer that has more appeals of its own questions undecided than its allowance can do the same with one of those, under any order.
 
 **What was tried.** The owner's question was made to use its patience while it waited, if the holder's was behind it. The claim then took 9 minutes behind the watch, but 47 behind the owner's question, which still needed its turn in order to end.
 So the wait had no bound, and the promise that only faults use up patience was broken. It was undone.

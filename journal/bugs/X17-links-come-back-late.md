@@ -16,4 +16,6 @@ So a reading that begins after its links are due now fetches such a page afresh 
 
 **Cost.** A question can end one reading later.
 
-Only one such reading is given. If a liar's new report uses it, and pages then change in the middle of it, the count ends as a disagreement, as any does on a story that is corrected during its last reading.
+**Still open.** Only one such reading is given. If the pages change again in the middle of it, the count ends as a disagreement, as any does on a story that is corrected during its last reading.
+`TestACorrectionInTheReadingAfterTheLinksCameBackDoesNotMakeADisagreement`, in `internal/hall`, shows that in 36 of its 64 timings, and is expected to fail.
+A liar's new report might also use the reading up. Two attempts to stage that gave no disagreement, which does not prove that it cannot.
