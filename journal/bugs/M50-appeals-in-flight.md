@@ -26,7 +26,8 @@ The appellant's ordinary line would not do, since it could fill that to hold the
 **A claim waited behind an appeal that had been parked before it came.** A payer appealed 9,000 of its own questions, and then one more, behind which the broker claimed. That appeal was heard after 199 s.
 Whether it stood at the front was decided only when it was parked. Now the shelf lists, by contract, the parked appeals that are not at the front. They are moved there when another side takes a position behind them, as many as a block has time for (`Kernel.bringForward`).
 
-**Tests.** `TestAppealsInAnyNumberDoNotFillTheLineOfWhoeverAsked`, `TestAppealsOfOneApplicationsClaimsDoNotHoldUpOtherAppeals` and `TestAParkedAppealGoesToTheFrontWhenAClaimComesBehindIt`, in `internal/hall`.
+**Tests.** `TestAppealsInAnyNumberDoNotFillTheLineOfWhoeverAsked` and `TestAParkedAppealGoesToTheFrontWhenAClaimComesBehindIt`, in `internal/hall`, fail without the change.
+`TestAppealsOfOneApplicationsClaimsDoNotHoldUpOtherAppeals` passed before too, and guards against the cure.
 
 **Cost.** An application that appeals many of another's questions has one more share of the hearings while it does. The shelf has one more table, and an account counts its appeals by asker.
 Appeals that are under way still take their askers' memory, and may take their turns at the validators' models.
