@@ -26,6 +26,8 @@ The appellant's ordinary line would not do, since it could fill that to hold the
 **A claim waited behind an appeal that had been parked before it came.** A payer appealed 9,000 of its own questions, and then one more, behind which the broker claimed. That appeal was heard after 199 s.
 Whether it stood at the front was decided only when it was parked. Now the shelf lists, by contract, the parked appeals that are not at the front. They are moved there when another side takes a position behind them, as many as a block has time for (`Kernel.bringForward`).
 
+With both changes, on four real validators, the broker's claims took 0.7 to 0.8 s throughout. The appeal was heard after 8.0 s, and after 7.3 s where the claim came first.
+
 **Tests.** `TestAppealsInAnyNumberDoNotFillTheLineOfWhoeverAsked` and `TestAParkedAppealGoesToTheFrontWhenAClaimComesBehindIt`, in `internal/hall`, fail without the change.
 `TestAppealsOfOneApplicationsClaimsDoNotHoldUpOtherAppeals` passed before too, and guards against the cure.
 
