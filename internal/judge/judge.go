@@ -13,6 +13,7 @@
 //	task.go     one seat on a hearing, and what it needs next
 //	pages.go    what one page says before a model has read it
 //	lists.go    the articles that feeds and sitemaps lead to
+//	leads.go    keeping those while an appeal waits
 //	sites.go    finding each site's latest report, or that it has none
 //	tally.go    one voice for each site
 //	wording.go  voting on texts that only a model can compare
@@ -60,6 +61,7 @@ type Judge struct {
 	memory  *simplelru.LRU[callKey, *Call] // those that are done, and have let go of their pages
 	undone  *simplelru.LRU[callKey, *Call]
 	heard   *heard
+	trails  *simplelru.LRU[trail, []*lead]
 	fetches queue[*Fetch]
 	calls   queue[*Call]
 	chores  queue[*Chore]
@@ -85,6 +87,7 @@ func New(cfg Config) *Judge {
 		memory:  newLRU[callKey, *Call](max(cfg.Memory, leastMemory)),
 		undone:  newLRU[callKey, *Call](maxUndone),
 		heard:   newHeard(),
+		trails:  newLRU[trail, []*lead](maxTrails),
 		proven:  newLRU[string, []*Fetch](provenApps),
 		chores:  queue[*Chore]{limit: maxChores, perApp: maxChores / 2},
 		fetches: queue[*Fetch]{limit: maxFetches, perApp: maxFetches / 2},

@@ -35,14 +35,22 @@ func (j *Judge) openList(t *task, s *site, p *page) voice {
 		return unreadable // Any page of HTML is a list, an apology for an outage too, or the home page to which it leads.
 	}
 	lister := source.Site(t.brief.Sources[p.source]) // Or a redirect would give it another name.
-	note := func(plain voice, entries []source.Entry) {
-		for _, e := range entries {
-			j.add(t, source.Request{URL: e.URL}, &page{kind: found, source: p.source, listed: e.Date, changed: e.Changed, lister: lister, plain: plain, opened: plain.state != fetching})
-		}
+	note := func(l *lead, plain voice, dropped bool) {
+		j.add(t, source.Request{URL: l.URL}, &page{
+			kind: found, source: p.source, listed: l.Date, changed: l.Changed, lister: lister, lead: l, dropped: dropped, plain: plain, opened: plain.state != fetching,
+		})
 	}
-	note(voice{state: fetching}, p.listing.Picked)
-	note(voice{state: unfetched}, p.listing.Spare)
-	note(unreadable, p.listing.Beyond)
+	listed, dropped := j.leadsOf(t, p)
+	for i, l := range slices.Concat(listed, dropped) {
+		plain := voice{state: fetching}
+		if l.spare {
+			plain.state = unfetched
+		}
+		note(l, plain, i >= len(listed))
+	}
+	for _, e := range p.listing.Beyond {
+		note(&lead{Entry: e}, unreadable, false)
+	}
 	reach := j.followSublists(t, p)
 	if name := p.listing.Site; name != "" && t.site(name).trusts(lister) {
 		s = t.site(name) // A feed may be on another domain than its articles.

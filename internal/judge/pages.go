@@ -21,6 +21,8 @@ type page struct {
 	listed   time.Time        // the date that its list gave it,
 	changed  bool             // whether that is only of its last change,
 	lister   string           // and the site of the source that led to that list
+	lead     *lead            // of an article that was found,
+	dropped  bool             // and that no list has it any more
 	controls []*Fetch         // of a list that looks like a search: whether its site heeds one,
 	ignored  bool             // and that these did not show it
 	chore    *Chore           // that works out one of the next two
@@ -53,9 +55,10 @@ func (j *Judge) add(t *task, request source.Request, p *page) {
 		switch {
 		case other.fetch.Request != request:
 		case p.kind == found && other.kind == linked && s.trusts(p.lister):
-			*other = page{kind: found, source: p.source, fetch: other.fetch, listed: p.listed, changed: p.changed, lister: p.lister}
+			*other = page{kind: found, source: p.source, fetch: other.fetch, listed: p.listed, changed: p.changed, lister: p.lister, lead: p.lead, dropped: p.dropped}
 			return // Linking an article does not change where it stands among the others.
 		case p.kind != found || other.kind != linked && (other.kind != found || other.lister == p.lister):
+			other.dropped = other.dropped && p.dropped
 			return
 		}
 	}
@@ -99,6 +102,9 @@ func (j *Judge) open(t *task, s *site, p *page) voice {
 	}
 	got := &p.fetch.got
 	moved := source.Moved(p.fetch.URL, got.URL)
+	if p.lead != nil && got.Outcome == source.Read {
+		p.lead.read = true
+	}
 	switch {
 	case got.Outcome == source.Unavailable:
 		return unreadable

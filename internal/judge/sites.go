@@ -107,9 +107,11 @@ func (t *task) mayFollow(s *site, p, other *page) bool {
 // doesWithout reports whether an appeal goes on without a link that it could not read. It must in the
 // end, or a link that hangs could void any answer. But it does without one that honest seats have read
 // only if its site still says that there is no such page: pages vanish, and only a report overturns a report.
+// An article that its list has dropped is like a link in both.
 func (j *Judge) doesWithout(t *task, p *page) bool {
 	isGone := p.fetch.got.Outcome == source.Missing && !source.Moved(p.fetch.URL, p.fetch.got.URL)
-	return p.kind == linked && j.hasWaited(t, p) && !p.fetch.inLine() && (isGone || !t.reliesOn(p))
+	wasRead := t.reliesOn(p) || p.dropped && p.lead.read
+	return (p.kind == linked || p.dropped) && j.hasWaited(t, p) && !p.fetch.inLine() && (isGone || !wasRead)
 }
 
 // hasWaited reports whether a task is an appeal that has waited as long as it may for a page whose fault may pass.

@@ -81,11 +81,27 @@ The short waits lose a correction only if a fault hides its page for half a minu
 
 **Tests.** `TestAnInventedLinkDoesNotOutwaitACorrection`, the row "an invented link" of `TestAnAppealDoesNotWaitLongForAPageThatNobodyReliedOn`, and `TestAnAppealIsToldWhichNamedPagesWereRead` fail with that fix.
 
-**Open: any wait can outlast a feed.** The try that votes reads the feeds as they are then, and nothing keeps what they listed when the appeal was filed. An invented link still buys half a minute. A link that is down buys a patience,
-and so do liars who hold a quarter of a hearing and claim a page. `TestALinkThatIsDownDoesNotOutwaitACorrection` shows it, and is expected to fail. An appellant's own link to the correction is read whatever the feed lists.
-A seat could keep what the lists gave at its earlier tries, but a seat that is called later, or has restarted, would lack it. No fix was built.
+## A fourth fix: a wait outlasted a feed
 
-**Left, and why.** Each of these has the same bytes as a case that must end otherwise, or sooner.
+The try that voted read the feeds as they were then. So a claimant's link that was down, on a trusted site, held an appeal for a patience while a correction left its feed, and the claim was paid.
+On four real nodes that happened in 9 cases of 9, with a link that answered 503 or hung, and one correction or two.
+
+**Fix.** A seat keeps the addresses that each list gave it during an appeal. At a later try it fetches those that the list has dropped, and hears them as if they were still listed, with the list's dates.
+It keeps the reports as well as the corrections, and no page's text, so a vote still rests on pages that were fetched for it. If it cannot read one, it waits as for a link. One that it has had before is done without only if it has been deleted.
+
+**Tests.** `TestALinkThatIsDownDoesNotOutwaitACorrection`. None of the 9 cases is paid now, on 4 nodes or on 16. A true claim is still paid, even if its articles are deleted during the wait.
+
+**Cost.** Up to 16 kB for each of 8,192 lists, and no change of format. An article that a site both drops and deletes during an appeal is waited for, for up to a patience, if it could change the answer.
+If the seat had read it, and it stays down or redirects, the question ends undetermined, as if it were still listed. If a correction is deleted and its report is only dropped, the report counts.
+
+**Open: a seat that did not see the list.** The addresses are in memory, and on no record. `TestASeatThatMissedTheEarlierTriesFindsACorrectionThatHasLeftItsFeed` shows it, and is expected to fail.
+With one of four nodes restarted after the corrections had left their feeds, the claim was not paid. With two it ended undetermined, and with three it was paid, as before the fix.
+A seat that is first called after that lacks them too, though the same seats are called again at each try. Nothing is kept of a list with too many articles on the subject, of one that its index no longer names,
+or of a correction that comes and goes between two tries. To put the addresses on the log would change the records, and give liars more links to invent. That was not built. An appellant's own link to the correction is read whatever the feed lists.
+
+## What is left
+
+Each of these has the same bytes as a case that must end otherwise, or sooner.
 
 - A page that was read, and is missing until the patience ends, or at the last try. That is a deleted page, as above. To end undetermined, as for one that is down, would break the promise that only a report overturns a report.
 - A named page that no hearing has read, and that is missing for half a minute: `TestACorrectionOnANamedPageThatIsMissingForHalfAMinuteIsNotPaidOver`, which is expected to fail. That is every site with nothing to say.

@@ -254,19 +254,65 @@ func TestAnInventedLinkDoesNotOutwaitACorrection(t *testing.T) {
 	s.expect(hearing{appeal: true, retried: true, links: links, relied: cited}, notPaid)
 }
 
-// The try that votes reads the feeds as they are then, and nothing keeps what they listed before.
-func TestALinkThatIsDownDoesNotOutwaitACorrection(t *testing.T) {
-	known.Bug(t, "E23")
-	s := newSeat(t, byFeeds)
-	cited := s.corrected(article(tuesday, says31))
+// heldUp has an appeal try once while both papers list a correction, and wait for a claimant's link. The feeds then drop
+// the whole story. It returns the appeal's last try.
+func (s *seat) heldUp(correction http.HandlerFunc) hearing {
+	cited := s.corrected(correction)
 	links := append([]string{s.serve("times/news/invented", down)}, cited...)
-	if s.hear(hearing{appeal: true, retried: true, links: links, relied: cited}) == notPaid {
-		return
-	}
+	s.expect(hearing{appeal: true, retried: true, links: links, relied: cited}, waits)
 	for _, site := range twoPapers {
 		s.feed(site)
 	}
-	s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, notPaid)
+	return hearing{appeal: true, late: true, links: links, relied: cited}
+}
+
+func TestALinkThatIsDownDoesNotOutwaitACorrection(t *testing.T) {
+	correction := article(tuesday, says31)
+	for name, c := range map[string]struct {
+		listed, dropped http.HandlerFunc
+		want            string
+	}{
+		"it is still there":                     {correction, correction, notPaid},
+		"only its feed gave it a date":          {article("", says31), article("", says31), notPaid},
+		"it was down while it was listed":       {down, correction, notPaid},
+		"it was read, and is down now":          {correction, down, waits},
+		"it has been corrected again":           {correction, article(tuesday, says53), paid},
+		"it has been deleted":                   {correction, http.NotFound, paid},
+		"it was never there, and is down still": {down, down, paid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			last := s.heldUp(c.listed)
+			for _, site := range twoPapers {
+				s.serve(site+"/news/correction", c.dropped)
+			}
+			s.expect(last, c.want)
+		})
+	}
+	t.Run("it is missing, and the appeal has time left", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		last := s.heldUp(correction)
+		s.serve("times/news/invented", http.NotFound)
+		s.strike(instead(http.NotFound), "times/news/correction", "tribune/news/correction")
+		s.expect(hearing{appeal: true, retried: true, links: last.links, relied: last.relied}, waits)
+	})
+	t.Run("a first hearing has no leads", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.heldUp(correction)
+		s.expect(hearing{}, nothing)
+	})
+}
+
+// It has restarted, or was called late. What a list gave the others is on no record.
+func TestASeatThatMissedTheEarlierTriesFindsACorrectionThatHasLeftItsFeed(t *testing.T) {
+	known.Bug(t, "E23")
+	last := newSeat(t, byFeeds).heldUp(article(tuesday, says31))
+	s := newSeat(t, byFeeds)
+	s.corrected(article(tuesday, says31))
+	for _, site := range twoPapers {
+		s.feed(site)
+	}
+	s.expect(last, notPaid, waits)
 }
 
 // An appellant links to corrections that are in no feed. The seat sees the same as if they were invented.
