@@ -24,6 +24,7 @@ var (
 	unsentClaims = []byte("unsent")   // the same, until it has a receipt
 	openClaims   = []byte("open")     // the same, until it has ended; its sequence is the cursor
 	endedClaims  = []byte("ended")    // question id → seq; of the result that paid, if a recovery had it end twice
+	heldPolicies = []byte("held")     // those on which a recovery has undone a payout
 	outcomes     = []byte("outcomes") // seq → outcome; none is ever removed
 )
 
@@ -34,6 +35,7 @@ type outcome struct {
 	Question  client.Question
 	Undone    bool // a recovery of the network has given it up, after it was booked
 	Again     bool // its question has paid before, by another result, so this is no payout
+	Held      bool // the network has forgotten a payout on its policy, and this may be the same
 }
 
 func openBooks(file string) (*books, error) {
@@ -42,7 +44,7 @@ func openBooks(file string) (*books, error) {
 		return nil, fmt.Errorf("open %s (is another brightwater using it?): %w", file, err)
 	}
 	return &books{db}, db.Update(func(tx *bbolt.Tx) error {
-		for _, name := range [][]byte{allClaims, unsentClaims, openClaims, endedClaims, outcomes} {
+		for _, name := range [][]byte{allClaims, unsentClaims, openClaims, endedClaims, heldPolicies, outcomes} {
 			if _, err := tx.CreateBucketIfNotExists(name); err != nil {
 				return err
 			}
@@ -112,17 +114,24 @@ func (b *books) close(o outcome, seq uint64) (news []outcome, err error) {
 		if news, err = undoBetween(all, open.Sequence(), seq); err != nil {
 			return err
 		}
+		held := tx.Bucket(heldPolicies)
+		for _, undone := range news {
+			if undone.Question.Paid > 0 {
+				err = errors.Join(err, held.Put([]byte(undone.Question.Contract), []byte{1}))
+			}
+		}
 		if had := all.Get(place); had != nil {
-			err, o.Undone = json.Unmarshal(had, &o), false
+			err, o.Undone = errors.Join(err, json.Unmarshal(had, &o)), false
 			return errors.Join(err, all.Put(place, encode(o)), open.SetSequence(seq))
 		}
 		var earlier outcome
 		if at := ended.Get(id); at != nil {
-			err = json.Unmarshal(all.Get(at), &earlier)
+			err = errors.Join(err, json.Unmarshal(all.Get(at), &earlier))
 		}
 		if o.Again = earlier.Question.Paid > 0; !o.Again {
 			err = errors.Join(err, ended.Put(id, place))
 		}
+		o.Held = !o.Again && o.Question.Paid > 0 && held.Get([]byte(o.Question.Contract)) != nil
 		news = append(news, o)
 		return errors.Join(err, all.Put(place, encode(o)), open.Delete(id), open.SetSequence(seq))
 	})
@@ -152,13 +161,9 @@ func undoBetween(all *bbolt.Bucket, last, next uint64) (undone []outcome, err er
 	}
 }
 
-// rewind has the next run read every result again, so it takes no node's word for what a recovery
-// has kept. That run also sends the open claims again, since the network may have lost them.
+// rewind has the next run read every result again, so it takes no node's word for what a recovery has kept.
 func (b *books) rewind() error {
-	return b.Update(func(tx *bbolt.Tx) error {
-		open := tx.Bucket(openClaims)
-		return errors.Join(open.ForEach(tx.Bucket(unsentClaims).Put), open.SetSequence(0))
-	})
+	return b.Update(func(tx *bbolt.Tx) error { return tx.Bucket(openClaims).SetSequence(0) })
 }
 
 func (b *books) report(to io.Writer) error {
@@ -167,6 +172,9 @@ func (b *books) report(to io.Writer) error {
 		q, status := o.Question, string(o.Question.Status)
 		if o.Again {
 			status, q.Paid = "ended_again", 0
+		}
+		if o.Held {
+			status = "held"
 		}
 		if o.Undone {
 			status = "undone"

@@ -1,14 +1,21 @@
 package main
 
 import (
+	"context"
+	"crypto/ed25519"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 )
 
-// A recovery gives up three results, and two of their questions end again. A second brings back the first of the three.
+// A recovery gives up three results, and two of their questions end again. A watch finds the third's incident again, as d2.
+// A second brings back the first of the three.
 func TestTheBooksGoOnAfterARecoveryAndPayNoQuestionTwice(t *testing.T) {
 	must := func(err error) {
 		t.Helper()
@@ -17,7 +24,7 @@ func TestTheBooksGoOnAfterARecoveryAndPayNoQuestionTwice(t *testing.T) {
 		}
 	}
 	result := func(seq uint64, id string, paid int64) client.Event {
-		return client.ResultEvent(seq, client.Question{ID: id, Key: id, Contract: "p", Status: client.Final, Paid: paid})
+		return client.ResultEvent(seq, client.Question{ID: id, Key: id, Contract: id[:1], Status: client.Final, Paid: paid})
 	}
 	file, a, b := filepath.Join(t.TempDir(), "books"), result(1, "a", 10), result(2, "b", 20)
 	for i, history := range []struct {
@@ -26,12 +33,12 @@ func TestTheBooksGoOnAfterARecoveryAndPayNoQuestionTwice(t *testing.T) {
 	}{
 		{[]client.Event{a, b, result(3, "c", 0), result(4, "d", 40)}, "a,final,10 b,final,20 c,final,0 d,final,40"},
 		{
-			[]client.Event{a, result(101, "b", 20), result(102, "c", 30), result(103, "e", 50)},
-			"a,final,10 b,undone,20 c,undone,0 d,undone,40 b,ended_again,0 c,final,30 e,final,50",
+			[]client.Event{a, result(101, "b", 20), result(102, "c", 30), result(103, "e", 50), result(104, "d2", 40)},
+			"a,final,10 b,undone,20 c,undone,0 d,undone,40 b,ended_again,0 c,final,30 e,final,50 d2,held,40",
 		},
 		{
 			[]client.Event{a, b, result(201, "c", 30)},
-			"a,final,10 b,final,20 c,undone,0 d,undone,40 b,undone,0 c,undone,30 e,undone,50 c,ended_again,0",
+			"a,final,10 b,final,20 c,undone,0 d,undone,40 b,undone,0 c,undone,30 e,undone,50 d2,undone,40 c,ended_again,0",
 		},
 	} {
 		must(run(t.Context(), "", file, "rewind", ""))
@@ -39,8 +46,8 @@ func TestTheBooksGoOnAfterARecoveryAndPayNoQuestionTwice(t *testing.T) {
 		must(err)
 		cursor, _, err := books.standing()
 		must(err)
-		if unsent, _ := books.unsent(); cursor != 0 || len(unsent) != min(i, 1) {
-			t.Errorf("history %d is read from %d, and %v are to be sent", i, cursor, unsent)
+		if unsent, _ := books.unsent(); cursor != 0 || len(unsent) > 0 {
+			t.Errorf("history %d is read from %d, and a refusal could strike out %v", i, cursor, unsent)
 		}
 		open := []claim{{ID: "open"}}
 		_, err = books.enter(open)
@@ -60,5 +67,34 @@ func TestTheBooksGoOnAfterARecoveryAndPayNoQuestionTwice(t *testing.T) {
 		if got := strings.Join(rows, " "); got != history.want {
 			t.Errorf("after history %d the books have %s, want %s", i, got, history.want)
 		}
+	}
+}
+
+func TestAClaimThatHasItsReceiptIsSentAgainWhileItIsOpen(t *testing.T) {
+	ctx, sent := context.WithTimeout(t.Context(), time.Minute)
+	defer sent()
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); strings.Contains(string(body), "BW-2") {
+			sent()
+		}
+		w.WriteHeader(http.StatusNotFound)
+	}))
+	defer node.Close()
+	_, key, _ := ed25519.GenerateKey(nil)
+	network, err := client.New(client.Config{Nodes: []string{node.URL}, App: "office", Key: key, Network: strings.Repeat("00", 32)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	books, err := openBooks(filepath.Join(t.TempDir(), "books"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer books.Close()
+	lost := []claim{{ID: "lost", Reference: "BW-2", Policy: "p", Incident: "latest"}}
+	books.enter(lost)
+	books.sent(lost, nil)
+	(&office{network: network, books: books}).remind(ctx, time.Millisecond)
+	if _, open, _ := books.standing(); ctx.Err() != context.Canceled || len(open) != 1 {
+		t.Errorf("the wait for it ended with %q, and %v are open", ctx.Err(), open)
 	}
 }

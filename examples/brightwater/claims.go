@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 )
@@ -115,6 +118,11 @@ func (o *office) pay(ctx context.Context, forEver bool) error {
 	if err != nil || len(open) == 0 && !forEver {
 		return err
 	}
+	ctx, stop := context.WithCancel(ctx)
+	var reminding sync.WaitGroup
+	reminding.Go(func() { o.remind(ctx, firstReminder) })
+	defer reminding.Wait()
+	defer stop()
 	for entry, err := range o.network.Stream(ctx, cursor) {
 		if client.StatusCode(err) == http.StatusUnprocessableEntity {
 			return fmt.Errorf("%w; to go on, run `brightwater rewind`, and then this again", err)
@@ -130,6 +138,32 @@ func (o *office) pay(ctx context.Context, forEver bool) error {
 		}
 	}
 	return nil
+}
+
+const firstReminder, lastReminder = 30 * time.Second, time.Hour
+
+// remind sends the open claims again, ever more rarely. A recovery of the network can lose one that
+// has its receipt, and nothing shows that. A refusal strikes none out: its policy may have been lost too.
+func (o *office) remind(ctx context.Context, wait time.Duration) {
+	for ; ; wait = min(2*wait, lastReminder) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		var rows []client.Row
+		trouble := each(o.books, openClaims, func(c claim) { rows = append(rows, c.question()) })
+		for some := range slices.Chunk(rows, stride) {
+			_, failures, err := o.network.AskAll(ctx, some)
+			trouble = errors.Join(trouble, err)
+			for _, f := range failures {
+				trouble = errors.Join(trouble, fmt.Errorf("claim %q is still open: %w", some[f.Row-1].Key, f.Err))
+			}
+		}
+		if trouble != nil && ctx.Err() == nil {
+			fmt.Fprintln(os.Stderr, trouble)
+		}
+	}
 }
 
 func (o *office) book(entry client.Event) error {
@@ -149,6 +183,8 @@ func (c outcome) tell() {
 		fmt.Printf("%s on %s: undone by a recovery; a person must look at it\n", c.Reference, q.Contract)
 	case c.Again:
 		fmt.Printf("%s on %s: ended again (%s, %d), and has been paid before; a person must look at it\n", c.Reference, q.Contract, q.Status, q.Paid)
+	case c.Held:
+		fmt.Printf("%s on %s: %d is held, since a recovery undid a payout on this policy; a person must look at it\n", c.Reference, q.Contract, q.Paid)
 	case q.Status == client.Final && q.Note != "":
 		fmt.Printf("%s on %s: pay %d (%s)\n", c.Reference, q.Contract, q.Paid, q.Note)
 	case q.Status == client.Final:

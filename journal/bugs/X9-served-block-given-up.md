@@ -72,8 +72,12 @@ A reader or webhook that had only the first's was told to go on from 5, and neve
 Now it names that only if the reader's `seq` is too low to come from a recovery after that result ended. Otherwise it cannot know where the histories part, and names 0 (`api/feed.go`).
 That rests on a recovery's date being later than the results before it. The cost is one reading of all results. The test is `TestAReaderOfALostHistoryIsSentBackToAPlaceThatItShares`, in `internal/api`.
 
-**Brightwater never booked again** once its last result was undone, since nothing moved its cursor back. `brightwater rewind` now has it read all results again and send its open claims again.
+**Brightwater never booked again** once its last result was undone, since nothing moved its cursor back. `brightwater rewind` now has it read all results again.
 It marks the results that are gone, books those that it lacks, and does not pay a question that has paid before. The test is `TestTheBooksGoOnAfterARecoveryAndPayNoQuestionTwice`, in `examples/brightwater`.
+
+An independent tester of that fix had a watch find an undone incident again under a new id, which was booked as a second payout. Payouts on such a policy are now held for a person, for good.
+The tester also showed that an open claim which the recovery lost was never sent again if the last result stood, and was struck out if its policy was lost too. Open claims are now sent again from time to time,
+and no refusal of that strikes one out (`TestAClaimThatHasItsReceiptIsSentAgainWhileItIsOpen`).
 
 **The overview's `latest` had nothing from before a recovery,** since it counted back from the newest `seq`. It now walks back through the results: `TestTheOverviewHasResultsFromBeforeARecovery`, in `internal/api`.
 The explorer's results a second leave the jump out too. That has no test.
