@@ -210,15 +210,26 @@ func TestNoRowIsMisreadForItsForm(t *testing.T) {
 	}
 }
 
+func TestABillionBillionsIsASumInFull(t *testing.T) {
+	for unit, isRead := range map[string]bool{"billions of dollars": false, "$tn": false, "millions of rupiah": true, "dollars": true} {
+		template := editedCase("answer: {n: {type: number, unit: "+unit+"}}", "equivalence: {n: exact}", "award: 1").Template()
+		for _, n := range []string{"27200000000", "-27200000000", `"27,200,000,000"`} {
+			if got, err := template.ParseAnswer([]byte(`{"n":` + n + `}`)); (err == nil) != isRead {
+				t.Errorf("%s in %s: got %s, %v", n, unit, got, err)
+			}
+		}
+	}
+}
+
 func TestANumberWhoseMarksOrUnitAreInDoubtIsRefused(t *testing.T) {
 	known.Bug(t, "E52")
 	c := editedCase(`sources: [{data: params.sites, select: "$[*]", row: {v: {type: number, at: .}}, answer: {n: "int(rows[0].v)"}}]`)
 	if got, err := c.Map(0, []any{"12.000"}); err == nil {
 		t.Errorf("twelve thousand, as a German writes it, is read as %s", got)
 	}
-	template := editedCase("answer: {n: {type: number, unit: billions of dollars}}", "equivalence: {n: exact}", "award: 1").Template()
-	if got, err := template.ParseAnswer([]byte(`{"n":27200000000}`)); err == nil {
-		t.Errorf("a sum in full is read as %s billions", got)
+	template := editedCase("answer: {n: {type: number, unit: millions of dollars}}", "equivalence: {n: exact}", "award: 1").Template()
+	if got, err := template.ParseAnswer([]byte(`{"n":2720000}`)); err == nil {
+		t.Errorf("a sum in full is read as %s millions", got)
 	}
 }
 

@@ -125,6 +125,9 @@ func (m manner) scalar(s *shape, raw []byte) ref.Val {
 		}
 	case intKind, numberKind:
 		if f, ok := plainNumber(raw); ok {
+			if m == forgiving && isInFull(f, s.unit) {
+				return nil
+			}
 			return s.number(f)
 		}
 		if raw[0] == '{' {

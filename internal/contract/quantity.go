@@ -141,7 +141,7 @@ func looseNumber(text, unit string) (float64, bool) {
 		return 0, false // Of millions of tonnes, "27,200 tonnes" is not 27,200.
 	}
 	f, err := strconv.ParseFloat(digits+"e"+strconv.Itoa(zeros), 64)
-	if err != nil {
+	if err != nil || isInFull(f, unit) {
 		return 0, false
 	}
 	given := plainUnit(match[3])
@@ -153,6 +153,16 @@ func looseNumber(text, unit string) (float64, bool) {
 		return f * from / to, true
 	}
 	return f, wanted == "" && !slices.Contains(doubtful, given)
+}
+
+// isInFull reports whether a number is too large to be of a unit such as billions. A million millions may be meant, as of yen.
+func isInFull(f float64, unit string) bool {
+	const billion = 1e9
+	if -billion < f && f < billion {
+		return false
+	}
+	_, zeros := splitUnit(unit)
+	return zeros >= zerosIn["billion"]
 }
 
 // splitUnit reads a field's unit, such as "hours", "°F" or "billions of dollars".

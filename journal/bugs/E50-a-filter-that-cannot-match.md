@@ -28,5 +28,17 @@ In XML so did a second step with a predicate, a renamed last step, `sum()` and `
 
 **Cost.** A CSV filter must write `'true'` as a text. One date of another form makes a file unavailable. An XML member that no row has is taken to be renamed, even if it is only optional.
 
-**Still open.** Nothing checks a filter within a filter, one member against another, or the names in a filter that other rows match. The checks read the selector's text, since the libraries keep their trees private.
-To refuse those forms would refuse sound templates too, and was not tried. `TestEveryFormOfFilterIsChecked` shows it.
+## A last attempt
+
+**Fix.** A CSV file must have every column that the selector names, even if some rows match. JSON or CSV is unavailable if a filter orders two members, and a row has a number for one and a figure such as `1,250` for the other. Three rows of `TestNoRowIsPassedOverForHowItIsWritten` test that.
+
+**Cost.** One selector can no longer serve CSV files that name a column differently, by joining the names with `||`.
+
+**What failed.** Two stricter rules were built, and undone.
+
+- To refuse every filter within a filter refused `$.features[?@.tags[?@ == 'a']]`, the plain way to seek a tag, and so failed `TestSelect`.
+- To check the names in JSON and XML even when rows match failed no test, but it cannot be right. Under `$[?@.mm >= 1 || @.snow >= 1]`, the bytes `[{"mm": 4}, {"mm": 0, "depth": 4}]` come both from a feed that has renamed `snow`
+  and from one that leaves it out when none fell. The second would be unavailable all summer.
+
+**Still open.** Nothing checks a filter within a filter, or the names in a JSON or XML filter that other rows match. Two members that are tested for equality, or are both texts, are compared as they are written.
+The checks read the selector's text, since the libraries keep their trees private. `TestEveryFormOfFilterIsChecked` shows the first two.

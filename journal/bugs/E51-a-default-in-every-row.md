@@ -20,4 +20,11 @@
 
 **Cost.** So is a feed whose rows have either `rain` or `snow`, unless the template selects those that have the member.
 
-**Still open.** A member that new rows drop, with nothing new in its place, is its default. That cannot be told from an optional one. `TestAMemberThatNewRowsDropIsNotItsDefault` shows it.
+## A last attempt
+
+**What failed.** A rule that every row must have the member mended the case below, and was undone. It failed `TestDataIsMappedWithNoModel` and `TestNoRowIsMisreadForItsForm`, since a member that some rows leave out is what a `default` is for.
+
+No rule can do both. Take `[{"mm": 4, "rain": 4}, {"rain": 150}]`, and the sum of `mm` with a default of 0. If `rain` is the new name for `mm`, the truth is 154.
+If `rain` is the month's total so far, and a dry day has no `mm`, it is 4. The template and the bytes are the same.
+
+**Still open.** A member that new rows drop, with nothing new in its place, is its default. A field with no default is safe. `TestAMemberThatNewRowsDropIsNotItsDefault` shows it.

@@ -16,5 +16,16 @@
 
 **What got past it.** Numbers in a list were not checked. Now those in lists and objects are (`TestNoRowIsMisreadForItsForm`).
 
-**Still open.** `12.000` is twelve, though a German file may mean twelve thousand. To refuse it would refuse every file with three decimal places.
-`TestANumberWhoseMarksOrUnitAreInDoubtIsRefused` shows that, and what is left of [E53](E53-an-amount-misread.md).
+## A last attempt
+
+**Fix.** A number of a billion or more is refused if its unit is billions or trillions, since it can only be a sum in full. The test is `TestABillionBillionsIsASumInFull`. It costs a second call for such a reply.
+
+**What failed.** Two stricter rules were built, and undone.
+
+- To refuse a text or a cell such as `12.000` failed `TestNoRowIsMisreadForItsForm`. It would also refuse plain coordinates, such as `39.544` in the GDACS feed.
+  The file `day;mm`, `1;12.000` is byte for byte the same from a gauge that gives three places and from an office that marks thousands.
+- To refuse every bare number whose unit has a multiplier failed no test of `internal/contract` or the examples. But a bare number is just what a model is asked for, so it refuses the right reply.
+  In millions, `{"n": 2720000}` is right for a page that says "2.72 trillion", and wrong for one that says "2,720,000".
+
+**Still open.** `12.000` is twelve, though a German file may mean twelve thousand. Any other bare number is taken to be in the unit that was asked for.
+`TestANumberWhoseMarksOrUnitAreInDoubtIsRefused` shows both. The second is what is left of [E53](E53-an-amount-misread.md).

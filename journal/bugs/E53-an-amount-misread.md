@@ -18,4 +18,4 @@
 
 **Fix.** A sign is a word of its own, and `m`, `mn` and the like are multipliers in a unit of money. In any other unit of several words they may be, so an amount with a multiplier is refused. "US$" fits no other country's dollars. `TestQuantities` has rows for each.
 
-**Still open.** A bare number is taken to be in the unit that was asked for, since a right reply looks just the same. It is listed with [E52](E52-a-decimal-comma.md).
+**Still open.** A bare number, short of a billion billions, is taken to be in the unit that was asked for, since a right reply looks just the same. It is listed with [E52](E52-a-decimal-comma.md).

@@ -27,8 +27,16 @@ From those and the site's list, the judge works out the earliest and the latest 
 
 **Cost.** A site is unavailable if a page's only date is a guess outside the template's dates, unless its list agrees. So it is if two pages differ and their spans overlap.
 
-**Still open.** `TestACorrectionWithNoTrueDateIsNotPassedOver` shows three cases.
+## A last attempt
 
-- A date in markup is believed. To doubt it failed, as above.
-- A linked page with no date at all is silent. Otherwise a party could hold up a claim with any old page.
-- A page that says only when it was updated is of that day among its site's pages, unless a feed says when it was published. It looks just like a correction that was made in place.
+**Fix.** An article that says only when it was updated may be older than any other of its site's, unless a list says when it was published. So the others are read too, and the site is unavailable if one differs.
+The test is `TestAReportThatWasOnlyUpdatedHidesNoCorrection`.
+
+**Cost.** More pages are read on such a site. It is also unavailable if that article is itself the correction, and an older one that differs is still listed or is linked.
+
+**What failed.** Two more rules were built. Each mended its case, and was undone.
+
+- To make a site unavailable for a linked page with no date failed the story `finding`. One link to any undated page on a trusted site excused the validator, so a party could stop any claim.
+- To doubt a date in markup that the site's list contradicts failed the same story. Feeds that repeat last year's article excused the validator, where the answer is that nothing was reported.
+
+**Still open.** A date in markup is believed, and a linked page with no date at all is silent. `TestACorrectionWithNoTrueDateIsNotPassedOver` shows both.

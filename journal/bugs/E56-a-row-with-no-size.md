@@ -20,4 +20,13 @@
 
 **Fix.** Each way to hide is weighed apart, over all of an element's names and its own style, and the strongest declaration wins (`cascade`). Five rows of `extractions` test it.
 
-**Still open.** The reader is no browser. Text that gets its size back by its tag's name is dropped, and a struck figure is kept if any rule for its class takes the stroke off. `TestStylesAreReadAsABrowserWould` shows both.
+## A last attempt
+
+**What failed.** Two rules made the page unavailable where its styles are in doubt. Each stopped its misreading, and neither cost any of the 181 pages of `TestNewsCorpus`. Both were undone, since they refuse pages that are now read rightly.
+
+- To refuse a page that has text with no size failed `TestAwkwardPages` and two rows of `extractions`. That is a common way to hide text, and a scrap of it anywhere would put the whole page out of reach.
+- To refuse a page that uses a class which one rule strikes and another does not failed the row "a stroke that a later rule undoes". Its correction could then never be read.
+
+To tell these pages apart, the reader must match whole selectors against elements, as a browser does. That is possible, and was not built.
+
+**Still open.** Text that gets its size back by its tag's name is dropped, and a struck figure is kept if any rule for its class takes the stroke off. `TestStylesAreReadAsABrowserWould` shows both.

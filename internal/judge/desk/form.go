@@ -90,6 +90,21 @@ func (s *shape) json() json.RawMessage {
 func (f *form) affirms(answer contract.Answer) bool {
 	var values map[string]any
 	_ = json.Unmarshal(answer.JSON(), &values) // It is an object.
+	return f.anyAffirms(values)
+}
+
+// halfAffirms is affirms for the fields that half an answer states.
+func (f *form) halfAffirms(stated map[string]json.RawMessage) bool {
+	values := map[string]any{}
+	for name, raw := range stated {
+		if value := decode(raw); !meansSilence(value) {
+			values[name] = value
+		}
+	}
+	return f.anyAffirms(values)
+}
+
+func (f *form) anyAffirms(values map[string]any) bool {
 	typed, worded := false, false
 	for name, field := range f.answer.Properties {
 		switch {

@@ -30,7 +30,8 @@ func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 	switch {
 	case meansSilence(e.Inconclusive) || unstated > 0 && (len(stated) == 0 || call.Repair != ""):
 		// A model that is reminded of a field, and still cannot fill it, has found half an answer, which is none.
-		if len(stated) > 0 && len(quoted) > 0 && found == "" {
+		needsQuote := len(quoted) > 0 || !meansSilence(e.Inconclusive) && form.halfAffirms(stated)
+		if len(stated) > 0 && needsQuote && found == "" {
 			return malformed(errNoQuote) // It may be half of a correction.
 		}
 		return partly(stated, found), nil

@@ -151,10 +151,25 @@ func TestHalfAnAnswerWithAParaphraseIsNotTakenForSilence(t *testing.T) {
 }
 
 func TestHalfAnAnswerWithNoQuoteIsNotTakenForSilence(t *testing.T) {
-	known.Bug(t, "E58")
 	call := reading(page)
 	call.Repair = "it is missing a field"
-	if got := outcome(call, `{"answer": {"minutes": 90, "diverted": null}, "quotes": []}`); got != refused {
+	for text, want := range map[string]string{
+		`{"answer": {"minutes": 90, "diverted": null}, "quotes": []}`:                   refused,
+		`{"answer": {"minutes": null, "diverted": true}}`:                               refused,
+		`{"answer": {"minutes": null, "diverted": null, "summary": "It is on fares."}}`: silent,
+		`{"answer": {"minutes": 90, "diverted": null}, "inconclusive": "not_reported"}`: silent,
+	} {
+		if got := outcome(call, text); got != want {
+			t.Errorf("%s is taken as %s", text, got)
+		}
+	}
+}
+
+func TestHalfADenialWithNoQuoteIsNotTakenForSilence(t *testing.T) {
+	known.Bug(t, "E58")
+	call := reading("The flight was not diverted after all.")
+	call.Repair = "it is missing a field"
+	if got := outcome(call, `{"answer": {"minutes": null, "diverted": false}, "quotes": []}`); got != refused {
 		t.Errorf("it is taken as %s", got)
 	}
 }

@@ -48,7 +48,7 @@ func decodeCSV(body []byte, segments []segment) (any, error) {
 		case errors.Is(err, io.EOF) && len(rows) == 0:
 			return rows, checkHeader(header, segments)
 		case errors.Is(err, io.EOF):
-			return rows, nil
+			return rows, checkColumns(header, columnsIn(segments))
 		case err != nil:
 			return nil, fmt.Errorf("decode CSV: %w", err)
 		}

@@ -74,6 +74,28 @@ func (s segment) checkTypes(values []any, w *walk) error {
 	return nil
 }
 
+// checkPairs returns an error if a filter orders two members, of which one is a number and the other a figure such as "1,250".
+func (s segment) checkPairs(values []any, w *walk) error {
+	for _, match := range orderedPair.FindAllStringSubmatch(s.filter(), -1) {
+		left, right := namesIn(match[1]), namesIn(match[2])
+		for _, item := range s.items(values, w) {
+			w.spend((len(left) + len(right)) * stepsPerVisit / bytesPerFilterStep)
+			a, _ := member(item, left)
+			b, _ := member(item, right)
+			if isNumberAndFigure(a, b) || isNumberAndFigure(b, a) {
+				return lacks("numbers for both " + strings.Join(left, ".") + " and " + strings.Join(right, "."))
+			}
+		}
+	}
+	return nil
+}
+
+func isNumberAndFigure(a, b any) bool {
+	_, isNumber := a.(float64)
+	text, _ := b.(string)
+	return isNumber && isFigure(text)
+}
+
 // items returns all that a segment chooses among.
 func (s segment) items(values []any, w *walk) (items []any) {
 	for _, value := range values {
@@ -120,6 +142,8 @@ var (
 	operand = regexp.MustCompile(`([=<>] )?` + memberPath + `( [=<>!]|,)?`)
 	measure = regexp.MustCompile(`(\d [<>]=? )?` + memberPath + `( [<>]=? -?\d)?`)
 	against = regexp.MustCompile(memberPath + `( [=!<>]=?|,) ` + constant + `|` + constant + ` ([=!<>]=?) ` + memberPath)
+
+	orderedPair = regexp.MustCompile(memberPath + ` [<>]=? ` + memberPath)
 )
 
 // compared returns the members whose values a segment's filters look at. One that is only tested for may well be absent.
@@ -277,9 +301,8 @@ func member(value any, path []string) (_ any, ok bool) {
 	return value, true
 }
 
-// checkHeader tells a table with no rows from a line of words.
-func checkHeader(header []string, segments []segment) error {
-	var columns []string
+// columnsIn returns the columns that a selector compares or picks.
+func columnsIn(segments []segment) (columns []string) {
 	for _, s := range segments {
 		for _, path := range s.compared() {
 			columns = append(columns, path[:min(len(path), 1)]...)
@@ -288,15 +311,26 @@ func checkHeader(header []string, segments []segment) error {
 			columns = append(columns, string(name))
 		}
 	}
+	return columns
+}
+
+// checkColumns holds even if some rows match. Every row has every column, so one that is absent is not merely optional.
+func checkColumns(header, columns []string) error {
 	for _, column := range columns {
 		if !slices.ContainsFunc(header, func(name string) bool { return strings.TrimSpace(name) == column }) {
 			return lacks("column " + column)
 		}
 	}
+	return nil
+}
+
+// checkHeader tells a table with no rows from a line of words.
+func checkHeader(header []string, segments []segment) error {
+	columns := columnsIn(segments)
 	if len(columns) == 0 && (len(header) == 1 || strings.HasPrefix(header[1], " ")) {
 		return lacks("table")
 	}
-	return nil
+	return checkColumns(header, columns)
 }
 
 const xmlName = `[\pL_][\pL\pN_.:-]*`

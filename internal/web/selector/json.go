@@ -45,7 +45,7 @@ func selectJSON(path string, body []byte, decode func([]byte, []segment) (any, e
 		for _, value := range values {
 			w.apply(segment, value)
 		}
-		if err := segment.checkTypes(values, &w); err != nil {
+		if err := cmp.Or(segment.checkTypes(values, &w), segment.checkPairs(values, &w)); err != nil {
 			return nil, err
 		}
 		if len(w.found) == 0 {

@@ -188,6 +188,9 @@ func TestNoRowIsPassedOverForHowItIsWritten(t *testing.T) {
 	}{
 		{Spec{CSV, "$[?@.mm >= 1].mm"}, "day,mm\n1,4\n2,%\n", "06.4", "NA"},
 		{Spec{CSV, "$[?@.mm >= 1].mm"}, "day,mm\n1,4\n2,%\n", `"1,250"`, ""},
+		{Spec{CSV, "$[?@.mm > @.usual].mm"}, "mm,usual\n4,3\n%,4\n", `"1,250"`, "NA"},
+		{Spec{JSON, "$[?@.usual <= @.mm].mm"}, `[{"mm": 4, "usual": 3}, {"mm": %, "usual": 4}]`, `"9"`, "null"},
+		{Spec{CSV, "$[?@.mm >= 1 || @.snow >= 1].mm"}, "mm,%\n4,0\n0,0\n", "snowfall", " snow"},
 		{Spec{JSON, "$[?@.id == '7'].mm"}, `[{"id": "7", "mm": 4}, {"id": %, "mm": 9}]`, "7", "8"},
 		{Spec{XML, "sum(/rain/day[mm >= 1]/mm)"}, "<rain><day><mm>4</mm></day><day><mm>%</mm></day></rain>", "1,250", " 0 "},
 	} {
@@ -216,10 +219,9 @@ func TestCheckingTypesCostsLittleMoreThanFiltering(t *testing.T) {
 func TestEveryFormOfFilterIsChecked(t *testing.T) {
 	known.Bug(t, "E50")
 	for spec, body := range map[Spec]string{
-		{JSON, "$[?@.days[?@.mm >= 1]]"}:      `[{"days": [{"rain": 4}]}]`,
-		{CSV, "$[?@.mm > @.usual]"}:           "mm,usual\n\"1,250\",4\n",
-		{CSV, "$[?@.mm >= 1 || @.snow >= 1]"}: "mm,snowfall\n4,0\n0,4\n",
-		{XML, "/r/at[day[mm >= 1]]"}:          "<r><at><day><rain>4</rain></day></at></r>",
+		{JSON, "$[?@.days[?@.mm >= 1]]"}:       `[{"days": [{"rain": 4}]}]`,
+		{JSON, "$[?@.mm >= 1 || @.snow >= 1]"}: `[{"mm": 4, "snowfall": 0}, {"mm": 0, "snowfall": 4}]`,
+		{XML, "/r/at[day[mm >= 1]]"}:           "<r><at><day><rain>4</rain></day></at></r>",
 	} {
 		if got, err := run(spec, body); !errors.Is(err, ErrOtherForm) {
 			t.Errorf("%s: got %s, %v", spec.Path, got, err)
