@@ -84,7 +84,7 @@ type censored struct {
 }
 
 func startCensors(t *testing.T) censored {
-	n := censored{network: startFor(t, 20*time.Second, 8*time.Minute), notes: t.TempDir()}
+	n := censored{network: startWithWindow(t, 20*time.Second), notes: t.TempDir()}
 	for _, v := range n.Cluster.Nodes {
 		v.Kill()
 		v.Command = []string{v.Command[0], "censor", v.Home.Dir, n.notes}

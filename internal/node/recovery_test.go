@@ -47,15 +47,11 @@ type network struct {
 func start(t *testing.T) *network { return startWithWindow(t, time.Second) }
 
 func startWithWindow(t *testing.T, window time.Duration) *network {
-	return startFor(t, window, 4*time.Minute)
-}
-
-func startFor(t *testing.T, window, limit time.Duration) *network {
 	if testing.Short() {
 		t.Skip("starts processes")
 	}
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
 	n := &network{T: t, ctx: ctx, results: map[string]*client.Question{}}
 	n.options = dev.Options{Dir: t.TempDir(), Validators: 4, AppealWindow: window, CheckpointEvery: 2 * time.Second}
