@@ -71,7 +71,7 @@ func (n *node) trouble() (trouble, nextStep string) {
 			`Start every node that still has its data. If the log stays halted, run tallyhall recover: see "A third or more are lost" in docs/OPERATING.md.`
 	case n.log.Unconfirmed() && still >= longSilence:
 		return "the log has halted, and since its machine started this node cannot tell that its disk was not rolled back",
-			`Start every validator. If some stay away, and this disk is not from an image or a copy, run tallyhall vouch: see "After an outage" in docs/OPERATING.md.`
+			`Start every validator. If some stay away, this disk is not from an image or a copy, and the validator has never run elsewhere since, run tallyhall vouch: see "After an outage" in docs/OPERATING.md.`
 	case n.caughtUp():
 		return "", ""
 	case n.rebuilding.Load():

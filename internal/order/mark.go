@@ -232,3 +232,10 @@ func (m mark) votes() (votes []*cmtproto.Vote) {
 	}
 	return votes
 }
+
+// HasVoted reports whether a mark shows a signature. Such a one tells a recovery how far the log had come.
+func HasVoted(markFile string) bool {
+	file, _ := os.ReadFile(markFile)
+	m, _ := lastMark(file)
+	return m.Last.Height > 0
+}

@@ -25,7 +25,11 @@ A key that is restored before it ever voted counts as having voted. It votes onc
 **A restore into the directory that `init` made still forked the log,** in 4 runs of 4. Two newcomers moved to other machines before they joined, lost those, and restored on the first, which had not rebooted. The mark there was their own key's, and had its witness.
 Now `restore` deletes the mark if it restores the keys. If the keys are there, the validator may still have moved away and come back, so it parts the mark from its witness (`order.Unconfirm`), and the node counts as rebooted.
 The tests are `TestARestoreDoesNotLeaveAMarkAsItWas`, in `internal/node/home`, and `TestARestoreIntoTheDirectoryThatAValidatorLeftForksNothing`, in `internal/order`.
-The cost is that a true mark is deleted too if only the keys were lost, and that a node whose data was restored helps to restart a halted log only with every member, or on `vouch`.
+The cost is that a node whose data was restored helps to restart a halted log only with every member, or on `vouch`.
+
+At first a mark that showed votes was deleted too. Another independent tester showed that `recover` then no longer knew that blocks would be lost, and gave up a paid claim with no `--accept-loss`.
+Such a mark is now kept, and only parted from its witness (`TestARestoreKeepsAMarkThatShowsVotes`). That tester also forked the log from a directory that was left, by vouching as the status advised,
+and by starting it after `restore` had refused a backup with no data. Both messages now warn of that. They are cases of what is left, below.
 
 **A second `init` in one directory gave the new key a lost mark,** since the first key's was kept. With two founders of four so, the log never began. `init` now always writes the mark.
 `TestANewKeyGetsItsOwnMarkBesideAnothers` shows it. `TestJoiningGoesOnAfterACrashInItsLastStep` now repeats `init` with another key, as the command does, also after the mark is written, and compares the mark with that of an unbroken run.

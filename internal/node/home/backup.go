@@ -151,7 +151,7 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 	case lostShares && (h.contradicts(files, vaultFile) || files.contradicts(h, vaultFile)):
 		return false, fmt.Errorf("%s has lost its shares, and its keys are not encrypted as the backup's are; restore into a new directory", dir)
 	case onlyData && len(databases) == 0 && !lostShares && !lostFirst:
-		return false, fmt.Errorf("the backup holds no data, and %s has its keys already", dir)
+		return false, fmt.Errorf("the backup holds no data, and %s has its keys already; if the validator has run anywhere else since, delete its file signed before you start it", dir)
 	case !onlyData && exists(filepath.Join(files.Dir, vaultFile)) && h.contradicts(files, vaultFile):
 		return false, fmt.Errorf("%s has a %s that would not open the backup's keys; restore into a new directory", dir, vaultFile)
 	}
@@ -179,9 +179,9 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 
 // distrustMark comes before anything is restored. The validator may have moved away from
 // this directory, and voted elsewhere, so no witness here may confirm its mark. Without
-// the keys, nothing shows that the mark was ever in use beside them.
+// the keys, a mark that shows no vote may never have been in use beside them.
 func (h *Home) distrustMark(hasKeys bool) error {
-	if hasKeys {
+	if hasKeys || order.HasVoted(h.MarkFile()) {
 		return order.Unconfirm(h.MarkFile())
 	}
 	if err := os.Remove(h.MarkFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -2,12 +2,14 @@ package home
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -143,6 +145,29 @@ func TestARestoreDoesNotLeaveAMarkAsItWas(t *testing.T) {
 				t.Errorf("a backup from %s, beside %s, was refused, and left the mark %q: %v", name, keys, after, err)
 			}
 		}
+	}
+}
+
+// A recovery learns from the marks how far the log had come.
+func TestARestoreKeepsAMarkThatShowsVotes(t *testing.T) {
+	t.Setenv("TALLYHALL_WITNESS_DIR", filepath.Join(t.TempDir(), "none"))
+	var backup bytes.Buffer
+	noError(t, directory(t, map[string]string{SettingsFile: "{}", KeysFile: "{}"}).Archive(&backup, ""))
+	lostKeys := directory(t, nil)
+	public, key, _ := ed25519.GenerateKey(nil)
+	noError(t, order.Found(lostKeys.MarkFile(), public))
+	log, err := order.Open(order.Config{
+		Dir: t.TempDir(), Mark: lostKeys.MarkFile(), Network: "test", Genesis: time.Now(),
+		Members: []order.Member{{Key: public, Addr: "127.0.0.1:0"}}, Key: key,
+	})
+	noError(t, err)
+	_, err = log.Block(t.Context(), 2)
+	noError(t, errors.Join(err, log.Close()))
+
+	_, err = Restore(&backup, lostKeys.Dir)
+	noError(t, err)
+	if !order.HasVoted(lostKeys.MarkFile()) {
+		t.Error("the mark no longer shows that its key has voted")
 	}
 }
 
