@@ -9,7 +9,8 @@ import (
 // MapAgain is [Case.Map] for an appeal against a report that a sure count has seen, or just that if report is zero.
 //
 // Where the sources give the greatest of several incidents, one that began after the question takes the report's place without
-// correcting it, and hides whether it was corrected. So such incidents are left out, if anything earlier is there.
+// correcting it, and hides whether it was corrected. So such incidents are left out, if anything earlier is there
+// that could be the report's. An aftershock alone would overturn a report that has only rolled off.
 func (c *Case) MapAgain(i int, values []any, report Answer) (Answer, error) {
 	t := c.template
 	found, err := c.Map(i, values)
@@ -21,7 +22,7 @@ func (c *Case) MapAgain(i int, values []any, report Answer) (Answer, error) {
 		return found, nil
 	}
 	earlier, err := c.untilAsked().Map(i, values)
-	if err == nil && earlier.Inconclusive() != "" {
+	if err == nil && (earlier.Inconclusive() != "" || c.Misses(found, report) && t.Beginning(earlier) > first.Began+first.Tolerance) {
 		return found, nil
 	}
 	return earlier, err

@@ -432,21 +432,43 @@ func spanSites() (*Case, func(began, ended int) Answer) {
 // Two sites agree, though not to the hour. A third is far off, or silent. The answer is all one site's.
 func TestASiteThatBacksNothingCannotMixTwoOthersValues(t *testing.T) {
 	span, lasted := spanSites()
-	port, closure := nearSites()
-	for _, c := range []struct {
-		*Case
-		reports [3]Answer
-	}{
-		{span, [3]Answer{lasted(0, 47), lasted(2, 49), lasted(-100, 200)}},
-		{span, [3]Answer{lasted(0, 49), lasted(2, 51), lasted(20, 30)}},
-		{span, [3]Answer{lasted(0, 53), lasted(2, 51), NothingReported}},
-		{port, [3]Answer{closure(11, 45), closure(13, 46), closure(-200, 500)}}, // too short, and after the cover
+	for _, reports := range [][3]Answer{
+		{lasted(0, 47), lasted(2, 49), lasted(-100, 200)},
+		{lasted(0, 49), lasted(2, 51), lasted(20, 30)},
+		{lasted(0, 53), lasted(2, 51), NothingReported},
 	} {
 		for place := range 3 {
-			got, _ := c.Weigh(slices.Concat(c.reports[place:], c.reports[:place]), 2, 0)
-			if got.String() != c.reports[0].String() && got.String() != c.reports[1].String() {
-				t.Errorf("%s give %s", c.reports, got)
+			got, _ := span.Weigh(slices.Concat(reports[place:], reports[:place]), 2, 0)
+			if got.String() != reports[0].String() && got.String() != reports[1].String() {
+				t.Errorf("%s give %s", reports, got)
 			}
+		}
+	}
+}
+
+// The third site is nearer to one in its date, and to the other in its number. At most one site would have the claim paid.
+func TestASiteThatIsFarOffBreaksNoTieByItsDate(t *testing.T) {
+	c, closure := nearSites()
+	for _, reports := range [][3]Answer{
+		{closure(11, 45), closure(13, 46), closure(-200, 500)}, // too short, and after the cover
+		{closure(0, 46), closure(11, 44.5), closure(-48, 41)},
+	} {
+		for place := range 3 {
+			if got, _ := c.Weigh(slices.Concat(reports[place:], reports[:place]), 2, 0); must(c.Rule(got)).Award > 0 {
+				t.Errorf("%s give %s, which is paid", reports, got)
+			}
+		}
+	}
+}
+
+func TestATieOnNumbersThatCannotBeBoundsGoesToTheLower(t *testing.T) {
+	for _, award := range []string{"1", "'answer.before - answer.after >= 10.0 ? 900 : 0'"} {
+		c := editedCase("answer: {began: time, before: number, after: number}", "equivalence: {began: {within: 2h}, before: {within: 3}, after: {within: 3}}", "award: "+award)
+		got, _ := c.Weigh([]Answer{
+			c.answer(`{"began":"2027-06-10T10:00:00Z","before":102,"after":91}`), c.answer(`{"began":"2027-06-10T11:00:00Z","before":100,"after":89}`),
+		}, 2, 0)
+		if got.String() != c.answer(`{"began":"2027-06-10T10:00:00Z","before":100,"after":89}`).String() {
+			t.Errorf("under the award %s: got %s", award, got)
 		}
 	}
 }

@@ -100,26 +100,25 @@ func pick(reports []Answer, indexes []int) []Answer {
 	return picked
 }
 
-// sideOf returns the backer that is nearest to a report which backs nothing, or none if all are as near. The report counts as that
-// backer's, whole. If it had a say in each field apart, it could make of two sites' values an answer that neither would bear out.
+// sideOf returns the backer that is nearest in every field to a report which backs nothing, or none if no one is, or all are. The report counts
+// as that backer's, whole. If it had a say in each field apart, it could make of two sites' values an answer that neither would bear out.
 func (t *Template) sideOf(report Answer, backers []Answer) []Answer {
-	distance := func(backer Answer) (sum float64) {
-		for i := range t.rules {
-			if r := &t.rules[i]; r.kind == toleranceRule && r.applies(&report.body.checked) && r.applies(&backer.body.checked) {
-				a, b := spanOf(report.body.checked.values[i]), spanOf(backer.body.checked.values[i])
-				gap, size := max(0, a.low-b.high, b.low-a.high), asFloat(report.body.checked.values[i])
-				gap /= cmp.Or(r.tolerance(size, size), 1)
-				sum += gap * gap
-			}
+	gap := func(backer Answer, i int) float64 {
+		if r := &t.rules[i]; r.kind != toleranceRule || !r.applies(&report.body.checked) || !r.applies(&backer.body.checked) {
+			return 0
 		}
-		return sum
+		a, b := spanOf(report.body.checked.values[i]), spanOf(backer.body.checked.values[i])
+		return max(0, a.low-b.high, b.low-a.high)
 	}
-	byDistance := func(a, b Answer) int { return cmp.Compare(distance(a), distance(b)) }
-	nearest := slices.MinFunc(backers, byDistance)
-	if byDistance(nearest, slices.MaxFunc(backers, byDistance)) == 0 {
+	nearest := slices.Clone(backers)
+	for i := range t.rules {
+		least := gap(slices.MinFunc(backers, func(a, b Answer) int { return cmp.Compare(gap(a, i), gap(b, i)) }), i)
+		nearest = slices.DeleteFunc(nearest, func(a Answer) bool { return gap(a, i) > least })
+	}
+	if len(nearest) == 0 || len(nearest) == len(backers) {
 		return nil
 	}
-	return []Answer{nearest}
+	return nearest[:1]
 }
 
 // backs reports whether one site's report bears out another's. "More than two days" bears
@@ -179,7 +178,7 @@ func (t *Template) combine(centre Answer, backers, sides []Answer, quorum, unkno
 				worded.values[i] = r.field.fromInterval(between(spanOf(low), spanOf(high)))
 			case tied == nil:
 				tied = lower
-			case tied == upper:
+			case tied == upper && !r.field.numeric():
 				worded.values[i] = upper.worded.values[i]
 			}
 			continue

@@ -474,6 +474,7 @@ func TestAnAppealDoesNotTakeALaterShockForACorrection(t *testing.T) {
 		paid int64
 	}{
 		"a stronger one has come since":                   {[]any{main, feedShock(afterAsking, 7.4)}, 50000},
+		"it has rolled off, and another has come since":   {[]any{aftershock, feedShock(afterAsking+2*ledgerDay, 4)}, 50000},
 		"it is corrected, behind one that has come since": {[]any{feedShock(ledgerDay, 5), feedShock(afterAsking+8*ledgerDay, 7.4)}, 0},
 		"it is corrected to less than its aftershock":     {[]any{feedShock(ledgerDay, 2), aftershock}, 0},
 		"it is withdrawn from a feed that reaches back":   {[]any{aftershock, elsewhere(time.Hour)}, 0},

@@ -48,6 +48,7 @@ func (j *Judge) leadsOf(t *task, list *page) (listed, dropped []*lead) {
 		}
 		listed = append(listed, l)
 	}
+	dropped = slices.DeleteFunc(dropped, func(old *lead) bool { return old.wasRevised(list.fetch.got.Entries, listed) })
 	switch all := slices.Concat(listed, dropped); {
 	case !t.Appeal || len(all) == 0:
 	case len(list.listing.Beyond) > 0 || bulkOf(all) > maxTrailBulk:
@@ -56,6 +57,12 @@ func (j *Judge) leadsOf(t *task, list *page) (listed, dropped []*lead) {
 		j.trails.Add(t.trail(list), all)
 	}
 	return listed, dropped
+}
+
+// wasRevised reports whether a list has redated a lead or taken it out, which is its site's own word. A list rolls off only its oldest.
+func (l *lead) wasRevised(entries []source.Entry, listed []*lead) bool {
+	return slices.ContainsFunc(entries, func(e source.Entry) bool { return source.WithoutQuery(e.URL) == l.URL }) ||
+		slices.ContainsFunc(listed, func(other *lead) bool { return !other.Date.IsZero() && other.Date.Before(l.Date) })
 }
 
 func bulkOf(leads []*lead) (bytes int) {

@@ -94,6 +94,9 @@ It keeps the reports as well as the corrections, and no page's text, so a vote s
 **Cost.** Up to 16 kB for each of 8,192 lists, and no change of format. An article that a site both drops and deletes during an appeal is waited for, for up to a patience, if it could change the answer.
 If the seat had read it, and it stays down or redirects, the question ends undetermined, as if it were still listed. If a correction is deleted and its report is only dropped, the report counts.
 
+An independent tester of that fix had appeals pay on a date that the feed had since corrected, and on an article that the site had taken out. A lead is now forgotten if its list has redated it,
+or still has an older article on the subject (`TestAnAppealForgetsALeadThatItsListHasRevised`). So a correction that leaves a feed while its report stays is missed, as before the fix.
+
 **Open: a seat that did not see the list.** The addresses are in memory, and on no record. `TestASeatThatMissedTheEarlierTriesFindsACorrectionThatHasLeftItsFeed` shows it, and is expected to fail.
 With one of four nodes restarted after the corrections had left their feeds, the claim was not paid. With two it ended undetermined, and with three it was paid, as before the fix.
 A seat that is first called after that lacks them too, though the same seats are called again at each try. Nothing is kept of a list with too many articles on the subject, of one that its index no longer names,

@@ -19,7 +19,7 @@ It holds in an appeal too, so an accepted payout can be lost, at a moment that t
 **An even tie.** If all are heard and divide evenly, as two do, there is no middle. The lower number was taken, so one site could make an award pay that falls as its number rises.
 A number that the award reads is now given as bounds: 44.2 and 46 give `{"at_least": 44.2, "at_most": 46}`. A policy gets what all of that would give it, and `across_threshold` if its threshold lies between.
 The test is `TestAnEvenTieOnANumberPaysNothingOnOneSitesWord`. It costs three things. Such a result has bounds where it had a number, which the lab's checker and grader had to learn to read. Among an even number of sites, the last is waited for if it could make a tie.
-And the [limits on trying bounds](../../docs/CONTRACTS.md#bounds) apply, so an award that reads seven tied numbers, or a costly one that reads a few, is `not_worked_out`.
+And the [limits on trying bounds](../../docs/CONTRACTS.md#bounds) apply.
 
 **What the fix broke.** An independent tester of the fix found two wrong answers that it caused, and one that got past it. All three are mended.
 
@@ -28,12 +28,18 @@ And the [limits on trying bounds](../../docs/CONTRACTS.md#bounds) apply, so an a
 - Choices and texts under a `predicate` were put in order by their bytes, so the middle of low, medium and high was low. The answer is now the value that most sites give, or else the one that most back: `TestChoicesAreNotWeighedByTheirSpelling`.
 - A bound had no say between two numbers, so 47.5, 49 and "over 48" were denied on a threshold of 48. They now give `{"over": 48, "at_most": 49}`, if the award reads the number: `TestABoundHasItsSayInATie`.
 
+A second tester found three more that those mends and the bounds had caused, and gave the cures.
+
+- Nearness was summed over the fields, so a stale page that said 55 counted for 70.2 against 69, by its date, and a claim was paid. A site now counts for a backer only if that is nearest in every field: `TestASiteThatIsFarOffBreaksNoTieByItsDate`.
+- A tied number followed the site with the earlier time, so the higher of two losses was paid. And two tied numbers gave two ranges, which were tried at a corner that no site gave.
+  Bounds are now voted only if the award reads one such number, and any other is the lower: `TestATieOnNumbersThatCannotBeBoundsGoesToTheLower`.
+
 **What failed.** Bounds were also tried for the cost: a seat voted every median that a site which is down could leave. But bounds that straddle a threshold are an answer, with an award of 0, and not a wait.
 So 44.2 and 46, with a second 46 unheard, got nothing where 900 was due, and `TestOneSiteOfThreeDecidesNothingWithinTheTolerance` failed. It was undone. A count would have to hold back such votes for some of a hearing's questions and not for others, and times would still wait.
 
 For times, a tie was made "the sources conflict". That passed the test below. But two sites that put a beginning an hour apart, days inside the cover and under a tolerance of 12 hours, then voided the claim. That is a commoner wrong answer than the one it mends, so it was undone.
 
-**Left.** On a tie the earlier time is taken: `TestOneSiteOfTwoDecidesNothingWithinTheTolerance`, which is expected to fail. So is the lower of two durations, of two values under a `predicate`, and of two numbers that only `settle` or `too_early_if` reads.
+**Left.** On a tie the earlier time is taken: `TestOneSiteOfTwoDecidesNothingWithinTheTolerance`, which is expected to fail. So is the lower of two durations, of two values under a `predicate`, and of two numbers that only `settle` or `too_early_if` reads, or that the award reads beside another.
 A seat cannot mend that alone. Its vote serves policies with any cover, which may begin or end between the two times, so either is one site's word for some policy.
 A vote would have to carry both, and the count and the ledger of incidents would have to rule on each. That was not built.
 

@@ -10,6 +10,9 @@ A shock that came after the claim did the same, even with the first still on the
 **Partly fixed.** The count cannot do better. If it took every later shock for silence, a 7.1 that was corrected to less than its aftershock would be paid. But a seat has the rows. Where the template maps data and its `incident` has `from` and `before`,
 an appeal's seats are given the sure report that stands (`Case.MapAgain`). They leave out what began after the question, if anything earlier is there. So a shock that comes after the claim no longer overturns one that is still on the feed.
 
+A second tester showed that this let an aftershock overturn a report that had rolled off, where the shock after the claim had counted as silence. That case is as it was before the fix again.
+So a shock that is corrected to less than its aftershock, behind a stronger one that is beyond `within`, is still paid.
+
 **Tests.** `TestAnAppealDoesNotTakeALaterShockForACorrection` and `TestASeatLeavesOutWhatBeganAfterTheQuestion`.
 
 **Cost.** A hearing's stored origin has one more field. Such an appeal may go through its rows twice.

@@ -303,6 +303,23 @@ func TestALinkThatIsDownDoesNotOutwaitACorrection(t *testing.T) {
 	})
 }
 
+// What seemed a correction is an old story that the feeds misdated, or one that the papers take back.
+func TestAnAppealForgetsALeadThatItsListHasRevised(t *testing.T) {
+	for name, items := range map[string][]item{
+		"it is redated":   {{correctionItem.link, correctionItem.title, "2019-01-14T09:00:00Z"}},
+		"it is taken out": {reportItem},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			last := s.heldUp(article("", says31))
+			for _, site := range twoPapers {
+				s.feed(site, items...)
+			}
+			s.expect(last, paid)
+		})
+	}
+}
+
 // It has restarted, or was called late. What a list gave the others is on no record.
 func TestASeatThatMissedTheEarlierTriesFindsACorrectionThatHasLeftItsFeed(t *testing.T) {
 	known.Bug(t, "E23")

@@ -19,6 +19,9 @@ func (n *Least) UnmarshalJSON(raw []byte) error {
 	if tie.Low == nil || tie.High == nil {
 		return fmt.Errorf("%s is neither a number nor a range", raw)
 	}
+	if *tie.High > 1.25**tie.Low+15 {
+		return fmt.Errorf("%s is wider than any example's tolerance", raw)
+	}
 	*n = Least(*tie.Low)
 	return nil
 }
