@@ -203,3 +203,19 @@ No result changed, came out of order or was paid twice. Every plan struck, thoug
 | `A27.ended` | 30 of 1,195 | waived | Each was during a fault |
 
 `R17` held in all 151,159 cases. Of 466 claims that ended undetermined, 465 were faults that outlasted a patience of 12 s. The other was a disagreement, after five rounds, on a story that kept changing. No row forbids that, and it was not traced.
+
+## Seed 818655769, at de4c28b and at 4a2ca71
+
+An independent tester made one default run at de4c28b, with 154,475 claims acknowledged, on 32 cores that other work shared. **It failed,** and one row by a new bug.
+
+| row | broken | bug | what the record shows |
+|---|---|---|---|
+| `P8.reason` | 1 of 6,426 | [X17](bugs/X17-links-come-back-late.md) | An appeal's links came back just after its patience, and it ended "the validators disagreed" |
+| `P8.link` | 85 of 287 | E4 | All were traced |
+| `A27.ended` | 27 of 1,330 | waived | |
+
+A run of 7 validators on seed 324096232, with 21,026 claims, broke `P8.link` 22 times of 69, all by E4, and nothing else but the waived row.
+Another tester ran the first seed again at 4a2ca71, with the fix of X17. `P8.reason` held in 4,369 cases, `P8.link` broke 67 times of 208, all by E4, and the waived row 35 times of 1,099.
+
+**These rows miss much.** With checkers and pages of their own, three testers of de4c28b showed 23 bugs on real nodes, most of them in plain use: sites that differ within a tolerance, data and dates that are misread,
+the default allowance of appeals, and backups from before a founding. This check has one style of page, sites that agree, and an allowance of a million. It also cannot read an answer that is a range.

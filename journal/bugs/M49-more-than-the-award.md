@@ -1,5 +1,7 @@
 # M49: a result can pay more than its award, and a repeated claim can bring arrears
 
+**Found by** an independent review of the fix of M44.
+
 **How it showed.** An independent review found that the fix of [M44](M44-arrears-with-no-result.md) breaks two promises to the letter. `paid` was to be a part of `award`, and a repeated claim was to pay nothing.
 A deductible is raised from 5,000 to 9,000. Closures A and B before that, and C after it, are worth 4,000 each. Claimed in the order C, A, B, they are paid 0, 0 and 6,000.
 

@@ -1,5 +1,7 @@
 # M51: after a limit was raised and lowered again, a late claim can bring too small a refund
 
+**Found by** an independent review of amended limits.
+
 **How it showed.** An independent review held each result of random histories to what the template alone pays in order, while limits fell as well as rose. Two of 8,000 came short:
 `go test ./internal/hall -run OnlyWhatWasOnceDue -ledger.n 40 -ledger.from 2330`, and 6950.
 
