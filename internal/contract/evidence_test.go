@@ -108,6 +108,7 @@ func TestQuantities(t *testing.T) {
 		{"dollars", "¥500 million", ""}, {"dollars", "€5-6", ""}, {"CHF", "over €5", ""}, {"EUR", "€5", "5"}, {"dollars per barrel", "$80", "80"},
 		{"$bn", "$27.2 billion", "27.2"}, {"$bn", "$27,200,000,000", ""}, {"£m", "£27.2 million", "27.2"}, {"£m", "£27.2m", "27.2"}, {"USD mn", "$27.2 million", "27.2"},
 		{"$'000", "$2 million", "2000"}, {"m tonnes", "27.2 million", ""}, {"dollars per m", "$5", "5"}, {"m", "5m", "5"}, {"$", "$5", "5"},
+		{"$/1,000 gallons", "$60", "60"}, {"€/1,000 litres", "1.65 thousand", ""},
 		{"Australian dollars", "US$40", ""}, {"US dollars", "US$40", "40"},
 		{"", "5m", ""}, {"", "many", ""}, {"", "infinity", ""}, {"", "2025-06-01", ""}, {"", "not more than 5", ""},
 	} {

@@ -169,7 +169,7 @@ func isInFull(f float64, unit string) bool {
 func splitUnit(unit string) (name string, zeros int) {
 	ofMoney := isMoney(unit)
 	for word := range strings.FieldsSeq(signsApart.Replace(unit)) {
-		ofMoney = ofMoney && word != "per" && word != "/" // Dollars per m are not millions.
+		ofMoney = ofMoney && word != "per" && !strings.Contains(word, "/") // Dollars per m are not millions.
 		switch word = plainUnit(word); {
 		case zerosIn[word] > 0:
 			zeros = zerosIn[word]

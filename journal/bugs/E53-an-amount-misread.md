@@ -18,4 +18,10 @@
 
 **Fix.** A sign is a word of its own, and `m`, `mn` and the like are multipliers in a unit of money. In any other unit of several words they may be, so an amount with a multiplier is refused. "US$" fits no other country's dollars. `TestQuantities` has rows for each.
 
+## Found by an independent tester of the second fix
+
+**What the fix caused.** `unit: €/1,000 litres` was read as thousands, so "1.65 thousand" was final as 1.65.
+
+**Fix.** No short multiplier counts after a word with a slash. Such a reply is refused, and a plain "$60" is read. `TestQuantities` has both.
+
 **Still open.** A bare number, short of a billion billions, is taken to be in the unit that was asked for, since a right reply looks just the same. It is listed with [E52](E52-a-decimal-comma.md).

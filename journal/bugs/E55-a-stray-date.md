@@ -27,6 +27,13 @@ From those and the site's list, the judge works out the earliest and the latest 
 
 **Cost.** A site is unavailable if a page's only date is a guess outside the template's dates, unless its list agrees. So it is if two pages differ and their spans overlap.
 
+## Found by an independent tester of the second fix
+
+**What the fix caused.** A byline such as "4 January 2027 · 5 min read" was only a guess, so a masthead's date beat it, and an old story that was linked passed as new and paid.
+And an embedded post or a related article in JSON-LD outranked the page's own node, so a correction was missed.
+
+**Fix.** Words in lower case make a guess only of a heading. An article's node outranks no other that may be the page. Two rows of `TestDates` test it.
+
 ## A last attempt
 
 **Fix.** An article that says only when it was updated may be older than any other of its site's, unless a list says when it was published. So the others are read too, and the site is unavailable if one differs.
@@ -39,4 +46,4 @@ The test is `TestAReportThatWasOnlyUpdatedHidesNoCorrection`.
 - To make a site unavailable for a linked page with no date failed the story `finding`. One link to any undated page on a trusted site excused the validator, so a party could stop any claim.
 - To doubt a date in markup that the site's list contradicts failed the same story. Feeds that repeat last year's article excused the validator, where the answer is that nothing was reported.
 
-**Still open.** A date in markup is believed, and a linked page with no date at all is silent. `TestACorrectionWithNoTrueDateIsNotPassedOver` shows both.
+**Still open.** A date in markup is believed, even that of a related article under `hasPart`, and a linked page with no date at all is silent. `TestACorrectionWithNoTrueDateIsNotPassedOver` shows each.

@@ -20,6 +20,12 @@
 
 **Fix.** Each way to hide is weighed apart, over all of an element's names and its own style, and the strongest declaration wins (`cascade`). Five rows of `extractions` test it.
 
+## Found by an independent tester of the second fix
+
+**What the fix caused.** `.withdrawn{display:none}` lost to any rule that mentioned the element's other class, such as `.note img{display:block}`. A withdrawn figure was read, and paid.
+
+**Fix.** Such a rule can give back only a size. A row of `extractions` tests it. Text that one class hides and another shows again is dropped, as it was at first.
+
 ## A last attempt
 
 **What failed.** Two rules made the page unavailable where its styles are in doubt. Each stopped its misreading, and neither cost any of the 181 pages of `TestNewsCorpus`. Both were undone, since they refuse pages that are now read rightly.

@@ -552,6 +552,12 @@ func TestACorrectionWithNoTrueDateIsNotPassedOver(t *testing.T) {
 		undated := article("", says31)
 		s.expect(hearing{links: append(s.reported(), s.serve("times/news/errata", undated), s.serve("tribune/news/errata", undated))}, waits)
 	})
+	t.Run("its markup dates only a part, which is another article", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		const part = `<script type="application/ld+json">{"@type": "WebPage", "hasPart": {"@type": "NewsArticle", "datePublished": "2019-03-03"}}</script>`
+		s.corrected(article("", part+"14 January 2020</p><p>"+says31))
+		s.expect(hearing{}, notPaid)
+	})
 	t.Run("its markup states another", func(t *testing.T) {
 		s := newSeat(t, byFeeds)
 		s.corrected(article("2019-03-03", "14 January 2020</p><p>"+says31))

@@ -145,13 +145,12 @@ var (
 	otherType   = regexp.MustCompile(`Object|WebSite|Organization|Person|Review|Comment`)
 )
 
-// datesOf returns the dates of the nodes that are articles, or else of those that may be the page.
+// datesOf returns the dates of the nodes that may be the page. An article among them may be another one, so it outranks none.
 func datesOf(nodes []map[string]any) (published, modified []string) {
 	isArticle := func(node map[string]any) bool { return articleType.MatchString(fmt.Sprint(node["@type"])) }
 	nodes = nodes[:min(len(nodes), maxScripted)]
-	hasArticle := slices.ContainsFunc(nodes, isArticle)
 	for _, node := range nodes {
-		if isArticle(node) || !hasArticle && !otherType.MatchString(fmt.Sprint(node["@type"])) {
+		if isArticle(node) || !otherType.MatchString(fmt.Sprint(node["@type"])) {
 			when, _ := node["datePublished"].(string)
 			changed, _ := node["dateModified"].(string)
 			published, modified = append(published, when[:min(len(when), maxStamp)]), append(modified, changed)

@@ -264,7 +264,7 @@ func (s sheet) cascadeOf(tag atom.Atom, isID bool, names []byte) (c cascade) {
 		selector := mark + string(name)
 		c.add(s[selector])
 		c.add(s[tag.String()+selector])
-		c.add(s[string(name)].only(false))
+		c.add(cascade{bySize: s[string(name)].only(false)[bySize]}) // A rule that only mentions a name may be for another element.
 	}
 	return c
 }

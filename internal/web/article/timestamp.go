@@ -56,14 +56,14 @@ func (o *outline) dateline(l line) (when time.Time, isUpdate bool) {
 }
 
 // isGuess reports whether a line with a date may be speaking of another day, as "The longest closure since 3 March 2019" does.
-// A dateline has little but a time, and names.
+// A heading that is a dateline has little but a time, and names. Other bylines may say more, such as "5 min read".
 func (o *outline) isGuess(l line) bool {
 	const maxParticle = 3 // bytes, as in "de" and "and"
 	text := o.textOf(l)
 	switch {
 	case l.in&caption != 0 || anyWord(text, strayWords):
 		return true
-	case l.isStamp || l.timed > 0 || anyWord(text[:len(text)/2], bylineWords):
+	case l.in&inHeading == 0 || l.isStamp || l.timed > 0 || anyWord(text[:len(text)/2], bylineWords):
 		return false
 	}
 	for word := range strings.FieldsFuncSeq(string(text), func(r rune) bool { return !unicode.IsLetter(r) }) {
