@@ -128,7 +128,7 @@ func (m *mapping) checkNamed(values []any, budget *meter) *Error {
 			switch inside, steps := descend(value, path); {
 			case steps == len(path):
 				having = append(having, value)
-			case inside != nil:
+			case !isNothing(inside):
 				lacking[steps] = append(lacking[steps], inside)
 			}
 		}
@@ -145,6 +145,12 @@ func (m *mapping) checkNamed(values []any, budget *meter) *Error {
 		}
 	}
 	return nil
+}
+
+// isNothing reports whether a value is null, or what some formats write for it: <rain/> or [].
+func isNothing(value any) bool {
+	list, isList := value.([]any)
+	return value == nil || value == "" || isList && len(list) == 0
 }
 
 // haveOtherMembers reports whether any of some objects has a member that no row has at a path.

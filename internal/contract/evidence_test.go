@@ -199,6 +199,7 @@ func TestNoRowIsMisreadForItsForm(t *testing.T) {
 	for rows, isRead := range map[string]bool{
 		`{"rain":null,"hours":[]}`: true,
 		`{"rain":null,"hours":["1.250"]},{"rain":{"mm":4},"hours":[]},{"rain":{}},{}`: true,
+		`{"rain":""},{"rain":[]},{"rain":{"mm":4},"hours":[]}`:                        true,
 		`{"rain":null,"hours":[]},{"rain":{"amount":150},"hours":[]}`:                 false,
 		`{"rain":{"mm":4},"hours":[]},{"rain":{"amount":150},"hours":[]}`:             false,
 		`{"rain":{"mm":4},"hours":[]},{"rain":150,"hours":[]}`:                        false,

@@ -139,6 +139,13 @@ func TestDates(t *testing.T) {
 	}
 }
 
+func TestATeaserPutsNoDatelineInDoubt(t *testing.T) {
+	const page = `<h1>Port shut</h1><p>4 January 2027<p>News.<div><a href=/fish>Fish prices rise again in the town</a> <time>3 March 2019</time></div>`
+	if got := Parse(source.Request{}, []byte(page), "text/html"); !got.Dating.Earliest.Equal(got.Published) {
+		t.Errorf("it is of %v, or as early as %v", got.Published, got.Dating.Earliest)
+	}
+}
+
 func TestStylesAreReadAsABrowserWould(t *testing.T) {
 	known.Bug(t, "E56")
 	for page, want := range map[string]string{

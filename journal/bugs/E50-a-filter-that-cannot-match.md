@@ -28,6 +28,15 @@ In XML so did a second step with a predicate, a renamed last step, `sum()` and `
 
 **Cost.** A CSV filter must write `'true'` as a text. One date of another form makes a file unavailable. An XML member that no row has is taken to be renamed, even if it is only optional.
 
+## Found by an independent tester of the second fix
+
+**What the fix caused.** Four sound selectors were unavailable: `[station='K' and rain!='<0.1']`, `@.alerts[0].level` when every list was empty, a sum for one station when another had "<0.1", and `/data/station[@id='K']/alert` on a day with no alert.
+
+**Fix.** Texts are scanned one by one. Empty lists need have no members. The check of figures keeps a plain choice in the step before. One element that is chosen by an attribute may have no items, unless it has several of another name.
+Rows of `TestMatchingNothingMustBeShown` and `TestNoRowIsPassedOverForHowItIsWritten` test each.
+
+**Cost.** In such an element, a lone item that was renamed is again taken for none, since the bytes may be those of a quiet day. `/data/station/alert` is still unavailable if there are several stations and no alert. `TestEveryFormOfFilterIsChecked` shows both.
+
 ## A last attempt
 
 **Fix.** A CSV file must have every column that the selector names, even if some rows match. JSON or CSV is unavailable if a filter orders two members, and a row has a number for one and a figure such as `1,250` for the other. Three rows of `TestNoRowIsPassedOverForHowItIsWritten` test that.

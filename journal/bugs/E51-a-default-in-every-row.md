@@ -20,6 +20,12 @@
 
 **Cost.** So is a feed whose rows have either `rain` or `snow`, unless the template selects those that have the member.
 
+## Found by an independent tester of the second fix
+
+**What the fix caused.** With `at: precip.mm`, one `<precip/>` or `[]` made a source unavailable.
+
+**Fix.** An empty text or list counts as a `null` parent. `TestNoRowIsMisreadForItsForm` has a row for it.
+
 ## A last attempt
 
 **What failed.** A rule that every row must have the member mended the case below, and was undone. It failed `TestDataIsMappedWithNoModel` and `TestNoRowIsMisreadForItsForm`, since a member that some rows leave out is what a `default` is for.

@@ -33,6 +33,9 @@ From those and the site's list, the judge works out the earliest and the latest 
 And an embedded post or a related article in JSON-LD outranked the page's own node, so a correction was missed.
 
 **Fix.** Words in lower case make a guess only of a heading. An article's node outranks no other that may be the page. Two rows of `TestDates` test it.
+A teaser below a dateline made a claim wait, and now puts it in no doubt (`TestATeaserPutsNoDatelineInDoubt`).
+
+**Cost.** A script's dates for related items still widen a dateline's span, so a story that develops can wait under a sitemap. One of them may be the page's true date, and to ignore it could hide a correction. The marked test below has a row for it.
 
 ## A last attempt
 

@@ -558,6 +558,13 @@ func TestACorrectionWithNoTrueDateIsNotPassedOver(t *testing.T) {
 		s.corrected(article("", part+"14 January 2020</p><p>"+says31))
 		s.expect(hearing{}, notPaid)
 	})
+	t.Run("a script dates related items, and its list says only when it was changed", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		const related = `<script>[{"datePublished": "2019-03-03"}, {"datePublished": "2020-01-14"}]</script>`
+		s.corrected(article("", related+"14 January 2020</p><p>"+says31))
+		s.changedOn(monday, "2020-01-15T09:00:00Z")
+		s.expect(hearing{}, notPaid)
+	})
 	t.Run("its markup states another", func(t *testing.T) {
 		s := newSeat(t, byFeeds)
 		s.corrected(article("2019-03-03", "14 January 2020</p><p>"+says31))

@@ -209,8 +209,10 @@ func (o *outline) isAnothers(i int) bool {
 // hasTitledLink reports whether a part begins as a teaser does.
 func (o *outline) hasTitledLink(p *part) bool {
 	const lines = 3
-	return slices.ContainsFunc(o.lines[min(p.from, p.to):min(p.to, p.from+lines)], func(l line) bool { return 2*l.linked > l.size() && l.linked >= minTitle && !l.isStamp })
+	return slices.ContainsFunc(o.lines[min(p.from, p.to):min(p.to, p.from+lines)], line.isTitledLink)
 }
+
+func (l line) isTitledLink() bool { return 2*l.linked > l.size() && l.linked >= minTitle && !l.isStamp }
 
 // dates believes the page's markup, and then a dateline: a short line with a date,
 // near the headline or at an end of the article. A date in a sentence is a fact, and not the page's.
@@ -234,6 +236,7 @@ func (o *outline) dates(chosen []line) (published, modified time.Time, how sourc
 			case when.IsZero() || o.isAnothers(l.part):
 			case isUpdate:
 				modified = cmp.Or(modified, when)
+			case l.isTitledLink() && !anyWord(o.textOf(l), bylineWords) && slices.ContainsFunc(found, isDateline): // a teaser
 			default:
 				found = append(found, candidate{when, o.isGuess(l)})
 			}

@@ -42,17 +42,31 @@ func (s segment) checkEmpty(values []any, w *walk) error {
 	items := s.items(values, w)
 	for _, path := range s.compared() {
 		w.spend(len(items) * len(path) * stepsPerVisit)
-		if len(items) > 0 && !slices.ContainsFunc(items, func(item any) bool { _, ok := member(item, path); return ok }) {
+		if len(items) > 0 && !anyHas(items, path) && !endsInEmptyLists(items, path) {
 			return lacks(strings.Join(path, "."))
 		}
 	}
 	for _, path := range s.measured() {
 		isNumber := func(item any) bool { value, _ := member(item, path); _, ok := value.(float64); return ok }
-		if len(items) > 0 && !slices.ContainsFunc(items, isNumber) {
+		if len(items) > 0 && !slices.ContainsFunc(items, isNumber) && !endsInEmptyLists(items, path) {
 			return lacks("number for " + strings.Join(path, "."))
 		}
 	}
 	return nil
+}
+
+func anyHas(items []any, path []string) bool {
+	return slices.ContainsFunc(items, func(item any) bool { _, ok := member(item, path); return ok })
+}
+
+// endsInEmptyLists reports whether a path such as alerts[0].level finds nothing only because the lists are empty.
+func endsInEmptyLists(items []any, path []string) bool {
+	index := slices.IndexFunc(path, func(name string) bool { _, err := strconv.Atoi(name); return err == nil })
+	return index > 0 && anyHas(items, path[:index]) && !slices.ContainsFunc(items, func(item any) bool {
+		value, _ := member(item, path[:index])
+		list, isList := value.([]any)
+		return value != nil && (!isList || len(list) > 0)
+	})
 }
 
 // checkTypes returns an error if a filter may have passed over any item only for how a value is written.
@@ -347,8 +361,10 @@ var (
 	conversion = regexp.MustCompile(`\b(?:number|string|normalize-space) ?\(([^()]+)\)|/text\(\)`)
 	// negation finds a condition that an absent name meets.
 	negation = regexp.MustCompile(`\bnot ?\((?:[^()]|\([^()]*\))*\)`)
-	// orderedText finds a text that something is to be more or less than.
-	orderedText = regexp.MustCompile(`[<>]=?\s*['"]([^'"]*)['"]|['"]([^'"]*)['"]\s*[<>]`)
+	// xmlText finds each text, with any sign on either side that something is to be more or less than it.
+	xmlText = regexp.MustCompile(`([<>]=?\s*)?(?:'([^']*)'|"([^"]*)")(\s*[<>])?`)
+	// plainChoice finds a predicate such as [@id = 'K'].
+	plainChoice = regexp.MustCompile(`^\[ ?@?` + xmlName + ` ?= ?(?:'[^']*'|"[^"]*") ?\]$`)
 )
 
 // xmlOperands returns what predicates compare, and which of those are to be more or less than something.
@@ -371,8 +387,8 @@ func xmlOperands(predicates string) (compared, measured []string) {
 
 // checkOrdered refuses such as date >= '2027-01-04'. XPath 1.0 orders only numbers, so that is never true.
 func checkOrdered(path string) error {
-	for _, match := range orderedText.FindAllStringSubmatch(path, -1) {
-		if _, err := strconv.ParseFloat(match[1]+match[2], 64); err != nil {
+	for _, match := range xmlText.FindAllStringSubmatch(path, -1) {
+		if _, err := strconv.ParseFloat(match[2]+match[3], 64); err != nil && match[1]+match[4] != "" {
 			return fmt.Errorf("%w: XPath can say only of numbers which is more; compare dates in `where`", ErrOtherForm)
 		}
 	}
@@ -407,14 +423,25 @@ func stepsOf(bare string) (steps []step) {
 	return steps
 }
 
+// chosenParent returns a step's parent, with its predicate if that is a plain choice in the path as it was written.
+func (s step) chosenParent(written []step) string {
+	for _, w := range written {
+		if w.item == s.parent && plainChoice.MatchString(w.predicates) {
+			return s.parent + w.predicates
+		}
+	}
+	return s.parent
+}
+
 func isSum(bare string) bool { return strings.Contains(calls.FindString(bare), "sum") }
 
 // checkFigures returns an error if any item has a text such as "1,250" where an XPath orders numbers.
-func checkFigures(bare string, document *xmlquery.Node, m *meter) error {
+func checkFigures(path, bare string, document *xmlquery.Node, m *meter) error {
+	written := stepsOf(path)
 	for _, s := range stepsOf(bare) {
 		_, measured := xmlOperands(s.predicates)
 		for _, name := range measured {
-			if found, _ := finds(s.item+"/"+name+"[not(number(.) = number(.)) and translate(., '0123456789', '') != string(.)]", document, m); found {
+			if found, _ := finds(s.chosenParent(written)+s.item[len(s.parent):]+"/"+name+"[not(number(.) = number(.)) and translate(., '0123456789', '') != string(.)]", document, m); found {
 				return lacks("number in every " + name)
 			}
 		}
@@ -423,12 +450,17 @@ func checkFigures(bare string, document *xmlquery.Node, m *meter) error {
 }
 
 // checkSteps returns an error if a step's items are there and none has what the step compares. So it does if the
-// items are not there though their parents are rows, which have other members.
-func checkSteps(bare string, document *xmlquery.Node, m *meter) error {
+// items are not there though their parents are rows, which have other members. One parent that is chosen by an attribute
+// is no row, and may be an empty list unless it has other items.
+func checkSteps(path, bare string, document *xmlquery.Node, m *meter) error {
 	exists := func(path string) bool { found, asked := finds(path, document, m); return found || !asked }
 	amongRows := isSum(bare)
 	for _, s := range stepsOf(bare) {
 		if !exists(s.item) {
+			if chosen := s.chosenParent(stepsOf(path)); !isSum(bare) && s.predicates == "" && strings.Contains(chosen, "[@") &&
+				exists(chosen) && !exists(chosen+"[2]") && !exists(chosen+"/*[local-name() = 'error' or name() = name(following-sibling::*)]") {
+				return nil
+			}
 			if s.parent != "" && (amongRows && exists(s.parent+"/*") || exists(s.parent+"[2]/*")) {
 				return lacks(s.item)
 			}

@@ -157,6 +157,11 @@ func TestMatchingNothingMustBeShown(t *testing.T) {
 		{Spec{XML, "/r/day/mm[. >= 1]"}, "<r><day><mm>0</mm></day></r>", "<r><day><mm>4 mm</mm></day></r>"},
 		{Spec{XML, "/r/day[mm/text() >= 1]"}, "<r><day><mm>0</mm></day></r>", "<r><day><mm>4 mm</mm></day></r>"},
 		{Spec{XML, "/r/day[mm >= 1 and not(flag = 'bad')]"}, "<r><day><mm>0</mm></day></r>", "<r><day><rain>4</rain></day></r>"},
+		{Spec{JSON, "$[?@.alerts[0].level == 'red']"}, `[{"alerts": []}]`, `[{"alerts": []}, {"alerts": [{"grade": "red"}]}]`},
+		{Spec{JSON, "$[?@.alerts[0].level > 2]"}, `[{"alerts": []}]`, `[{"warnings": []}]`},
+		{Spec{XML, "/r/at[@id = 'K']/alert"}, `<r><at id="K"><name>K</name></at><at id="L"><name>L</name></at></r>`, `<r><at id="K"><warning/><warning/></at></r>`},
+		{Spec{XML, "/r/day[@at = 'K']/mm"}, `<r><day at="L"><mm>4</mm></day></r>`, `<r><day at="K"><rain>4</rain></day><day at="K"><rain>4</rain></day></r>`},
+		{Spec{XML, "/r/day[id = 'K' and mm != '<0.1']"}, "<r><day><id>K</id><mm>&lt;0.1</mm></day></r>", "<r><day><id>K</id><rain>4</rain></day></r>"},
 		{Spec{JSON, "$[0]"}, `[]`, `{"error": "quota"}`},
 		{Spec{CSV, "$[*]"}, "day,mm\n", "Sorry, try later\n"},
 		{Spec{CSV, "$[*].mm"}, "day,mm\n", "day,rain\n"},
@@ -192,6 +197,7 @@ func TestNoRowIsPassedOverForHowItIsWritten(t *testing.T) {
 		{Spec{JSON, "$[?@.usual <= @.mm].mm"}, `[{"mm": 4, "usual": 3}, {"mm": %, "usual": 4}]`, `"9"`, "null"},
 		{Spec{CSV, "$[?@.mm >= 1 || @.snow >= 1].mm"}, "mm,%\n4,0\n0,0\n", "snowfall", " snow"},
 		{Spec{JSON, "$[?@.id == '7'].mm"}, `[{"id": "7", "mm": 4}, {"id": %, "mm": 9}]`, "7", "8"},
+		{Spec{XML, "sum(/rain/day[id = 'K']/mm)"}, "<rain><day><id>K</id><mm>4</mm></day><day><id>%</id><mm>1,250</mm></day></rain>", "K", "L"},
 		{Spec{XML, "sum(/rain/day[mm >= 1]/mm)"}, "<rain><day><mm>4</mm></day><day><mm>%</mm></day></rain>", "1,250", " 0 "},
 	} {
 		if got, err := run(c.spec, strings.Replace(c.body, "%", c.plain, 1)); got != "[4]" || err != nil {
@@ -221,10 +227,14 @@ func TestEveryFormOfFilterIsChecked(t *testing.T) {
 	for spec, body := range map[Spec]string{
 		{JSON, "$[?@.days[?@.mm >= 1]]"}:       `[{"days": [{"rain": 4}]}]`,
 		{JSON, "$[?@.mm >= 1 || @.snow >= 1]"}: `[{"mm": 4, "snowfall": 0}, {"mm": 0, "snowfall": 4}]`,
+		{XML, "/r/at[@id = 'K']/alert"}:        `<r><at id="K"><warning>Flood</warning></at></r>`,
 		{XML, "/r/at[day[mm >= 1]]"}:           "<r><at><day><rain>4</rain></day></at></r>",
 	} {
 		if got, err := run(spec, body); !errors.Is(err, ErrOtherForm) {
 			t.Errorf("%s: got %s, %v", spec.Path, got, err)
 		}
+	}
+	if got, err := run(Spec{XML, "/r/at/alert"}, "<r><at><name>K</name></at><at><name>L</name></at></r>"); got != "[]" || err != nil {
+		t.Errorf("a day with no alert: got %s, %v", got, err)
 	}
 }
