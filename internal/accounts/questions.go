@@ -152,10 +152,8 @@ func (b *Books) Payer(ask *Ask) string {
 }
 
 func (b *Books) accountOf(payer string) *account {
-	for _, suffix := range [...]string{ofHolders, ofWatches, ofAppeals} {
-		payer = strings.TrimSuffix(payer, suffix)
-	}
-	return b.Accounts[payer]
+	app, _, _ := strings.Cut(payer, "/")
+	return b.Accounts[app]
 }
 
 // shareOf returns the rations that a payer's work is charged to. Watches use their owner's, and come before it in each block.
@@ -429,5 +427,5 @@ func (b *Books) AppealsFew(app, asker string) bool {
 	return a != nil && a.Appealing[asker] <= a.Allowance
 }
 
-// AppealsPayer names the line for an application's appeals of others' questions, when it has many. Its own questions cannot fill that.
-func (b *Books) AppealsPayer(app string) string { return app + ofAppeals }
+// AppealsPayer names the line for an application's appeals of one asker's questions, when it has many. Neither its own questions nor an accomplice's can fill that.
+func (b *Books) AppealsPayer(app, asker string) string { return app + "/" + asker + ofAppeals }

@@ -215,7 +215,7 @@ func TestNoRowIsMisreadForItsForm(t *testing.T) {
 func TestABillionBillionsIsASumInFull(t *testing.T) {
 	for unit, isRead := range map[string]bool{"billions of dollars": false, "$tn": false, "millions of rupiah": true, "dollars": true} {
 		template := editedCase("answer: {n: {type: number, unit: "+unit+"}}", "equivalence: {n: exact}", "award: 1").Template()
-		for _, n := range []string{"27200000000", "-27200000000", `"27,200,000,000"`} {
+		for _, n := range []string{"27200000000", "-27200000000", `"27,200,000,000"`, `{"at_least":27200000000}`} {
 			if got, err := template.ParseAnswer([]byte(`{"n":` + n + `}`)); (err == nil) != isRead {
 				t.Errorf("%s in %s: got %s, %v", n, unit, got, err)
 			}

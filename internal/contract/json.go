@@ -131,6 +131,11 @@ func (m manner) scalar(s *shape, raw []byte) ref.Val {
 			return s.number(f)
 		}
 		if raw[0] == '{' {
+			for _, bound := range members(raw) {
+				if f, _ := plainNumber(bound); m == forgiving && isInFull(f, s.unit) {
+					return nil
+				}
+			}
 			return s.readInterval(raw)
 		}
 		if quoted && m == forgiving {

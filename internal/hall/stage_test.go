@@ -75,7 +75,7 @@ type stage struct {
 
 func newStage(t testing.TB, cfg hall.Config) *stage {
 	n := len(cfg.Members)
-	cfg.Applications = []record.Application{{Name: "payer", Allowance: 100}, {Name: "claimant", Allowance: 100}}
+	cfg.Applications = append([]record.Application{{Name: "payer", Allowance: 100}, {Name: "claimant", Allowance: 100}}, cfg.Applications...)
 	s := &stage{
 		t: t, cfg: cfg, now: founded, conduct: make([]conduct, n), down: make([]bool, n),
 		ended: map[record.QuestionID]*certificate.Question{},

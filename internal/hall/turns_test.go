@@ -567,7 +567,9 @@ func TestAPayersOwnLineHoldsUpItsClaimantsDocket(t *testing.T) {
 // ledgerStock has one application ask 300 questions that are accepted, and another appeal them all, which is more than its
 // allowance. Appeals hang, except on the policy "real". Before they are filed, meanwhile is called.
 func ledgerStock(t *testing.T, asker, appellant string, meanwhile func(*stage)) *stage {
-	l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
+	l := newLedgerHall(t, 4, func(cfg *hall.Config) {
+		cfg.Steering.MostLive, cfg.Applications = 5, []record.Application{{Name: "broker", Allowance: 100}}
+	})
 	l.hall.Books().Accounts[appellant].Allowance = 2
 	l.must("payer", record.Publish, "", fmt.Sprintf(template, "brief", "", "", everyTime+"appeal_window: 10s\npatience: 5m"))
 	l.must("payer", record.Publish, "", fmt.Sprintf(template, "patient", "", "", everyTime+"appeal_window: 1h\npatience: 1m"))
@@ -616,6 +618,25 @@ func TestAppealsOfOneApplicationsClaimsDoNotHoldUpOtherAppeals(t *testing.T) {
 	l.must("payer", record.Appeal, id.String(), "")
 	if q := l.await(id, 30*time.Second); q == nil || q.Paid != 100 {
 		t.Errorf("after half a minute the question is %s", ledgerTell(q))
+	}
+}
+
+// The payer has appealed a stock of an accomplice's questions, and then more of another's claims than its allowance.
+func TestAppealsOfAnAccomplicesQuestionsDoNotHoldUpThoseOfAnothersClaims(t *testing.T) {
+	t.Parallel()
+	l := ledgerStock(t, "claimant", "payer", func(l *stage) {
+		l.must("payer", record.Create, "brief", `[{"id":"brokered","askers":["broker"],"params":{"threshold":48}}]`)
+	})
+	var ids []record.QuestionID
+	for i := range 5 {
+		ids = append(ids, l.must("broker", record.Ask, "brokered", fmt.Sprintf(`{"incident":"storm%d"}`, i)))
+	}
+	l.pass(3 * time.Second)
+	for _, id := range ids {
+		l.must("payer", record.Appeal, id.String(), "")
+	}
+	if q := l.await(ids[len(ids)-1], time.Minute); q == nil || q.Paid != 100 {
+		t.Errorf("after a minute the last claim is %s", ledgerTell(q))
 	}
 }
 

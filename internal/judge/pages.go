@@ -230,12 +230,6 @@ func (p *page) isMisdated(articles *contract.Articles) bool {
 	return articles.Meets(earliest, latest)
 }
 
-// isOnlyUpdated reports whether nothing says when an article was published, but only when it was last changed.
-// It may be an old report that was merely touched after its correction.
-func (p *page) isOnlyUpdated() bool {
-	return p.isArticle() && p.fetch.got.Dating.By == source.ByUpdate && (p.listed.IsZero() || p.changed)
-}
-
 // never is later than any page.
 var never = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
 

@@ -94,9 +94,6 @@ func (t *task) rank(s *site, p *page) rank {
 func (t *task) mayFollow(s *site, p, other *page) bool {
 	_, latest := p.span()
 	earliest, _ := other.span()
-	if other.isOnlyUpdated() {
-		earliest = time.Time{}
-	}
 	isNoEarlier := func(date time.Time) bool { return !date.Before(earliest) || date.Equal(earliest.Truncate(day)) }
 	switch own, others := t.rank(s, p), t.rank(s, other); {
 	case own == others: // A page that the template names is kept up to date.

@@ -43,8 +43,8 @@ type Books interface {
 	Held(contract string) bool
 	// AppealsFew reports whether an appellant has so few appeals of a payer's questions undecided that they may stand at the front of its line.
 	AppealsFew(app, payer string) bool
-	// AppealsPayer names the line for an application's appeals of others' questions, when it has more.
-	AppealsPayer(app string) string
+	// AppealsPayer names the line for an application's appeals of another payer's questions, when it has more.
+	AppealsPayer(app, payer string) string
 	// Rule returns the ruling on an answer, by what its contract has settled so far.
 	Rule(contract string, c *contract.Case, answer contract.Answer) (contract.Ruling, error)
 	// Settle applies a final answer. After an error, nothing has changed.

@@ -159,7 +159,7 @@ func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket) {
 func (k *View) WaitsAs(q *Question) string {
 	if r := &q.is.Record; r.Stage() > 0 {
 		if app := r.Appeals[r.Stage()-1].App; app != q.side() && record.HolderKey(app) == nil && !k.host.Books.AppealsFew(app, q.payer) {
-			return k.host.Books.AppealsPayer(app)
+			return k.host.Books.AppealsPayer(app, q.payer)
 		}
 	}
 	return q.payer

@@ -232,7 +232,7 @@ func (w *world) Settle(q *certificate.Question, c *contract.Case, answer contrac
 }
 
 func (w *world) Held(contract string) bool                             { return w.held[contract] }
-func (w *world) AppealsPayer(app string) string                        { return app }
+func (w *world) AppealsPayer(app, _ string) string                     { return app }
 func (w *world) AppealsFew(_, _ string) bool                           { return true }
 func (w *world) Binding(*certificate.Question) record.Binding          { return record.Binding{} }
 func (w *world) Load(*certificate.Question, int)                       {}

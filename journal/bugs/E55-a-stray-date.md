@@ -39,14 +39,10 @@ A teaser below a dateline made a claim wait, and now puts it in no doubt (`TestA
 
 ## A last attempt
 
-**Fix.** An article that says only when it was updated may be older than any other of its site's, unless a list says when it was published. So the others are read too, and the site is unavailable if one differs.
-The test is `TestAReportThatWasOnlyUpdatedHidesNoCorrection`.
+**What failed.** Three more rules were built. Each mended its case, and was undone.
 
-**Cost.** More pages are read on such a site. It is also unavailable if that article is itself the correction, and an older one that differs is still listed or is linked.
-
-**What failed.** Two more rules were built. Each mended its case, and was undone.
-
+- To let any other article be later than one that says only when it was updated. An independent tester had a running story end undetermined, and a payer void a true payout by linking the first day's report.
 - To make a site unavailable for a linked page with no date failed the story `finding`. One link to any undated page on a trusted site excused the validator, so a party could stop any claim.
 - To doubt a date in markup that the site's list contradicts failed the same story. Feeds that repeat last year's article excused the validator, where the answer is that nothing was reported.
 
-**Still open.** A date in markup is believed, even that of a related article under `hasPart`, and a linked page with no date at all is silent. `TestACorrectionWithNoTrueDateIsNotPassedOver` shows each.
+**Still open.** A report that says only when it was updated is of that day. A date in markup is believed, even that of a related article under `hasPart`, and a linked page with no date at all is silent. `TestACorrectionWithNoTrueDateIsNotPassedOver` shows each.

@@ -570,23 +570,15 @@ func TestACorrectionWithNoTrueDateIsNotPassedOver(t *testing.T) {
 		s.corrected(article("2019-03-03", "14 January 2020</p><p>"+says31))
 		s.expect(hearing{}, waits)
 	})
-}
-
-func TestAReportThatWasOnlyUpdatedHidesNoCorrection(t *testing.T) {
-	for name, c := range map[string]struct{ other, want string }{
-		"another article differs": {says31, waits},
-		"control: it agrees":      {says53, paid},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newSeat(t, byFeeds)
-			s.corrected(article(tuesday, c.other))
-			for _, site := range twoPapers {
-				s.serve(site+reportItem.link, article("", "Updated 15 January 2020</p><p>"+says53))
-			}
-			s.changedOn("2020-01-15T09:00:00Z", tuesday)
-			s.expect(hearing{}, c.want)
-		})
-	}
+	t.Run("the report says only that it was updated since", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.corrected(article(tuesday, says31))
+		for _, site := range twoPapers {
+			s.serve(site+reportItem.link, article("", "Updated 15 January 2020</p><p>"+says53))
+		}
+		s.changedOn("2020-01-15T09:00:00Z", tuesday)
+		s.expect(hearing{}, waits)
+	})
 }
 
 func TestACorrectionThatSeemsOlderThanItsSiteSaysIsNotPassedOver(t *testing.T) {
