@@ -331,3 +331,21 @@ func TestAFailingDiskStopsItsNodeAlone(t *testing.T) {
 	_ = c.nodes[0].Close() // It fails too, but returns.
 	c.nodes[0] = nil
 }
+
+// Each of a bare majority has prevoted, and lost its notes. They hear all those prevotes again before their round begins.
+func TestPrevotesThatAllComeEarlyDoNotHaltTheLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	up := c.all()[:3]
+	for _, i := range up {
+		c.start(i)
+		node := c.nodes[i]
+		node.cast(node.signer.clearOnly(node.chain.id, 1))
+		c.await("its prevote", func() bool { _, votes := node.signer.signed(); return len(votes) > 0 })
+		c.restore(i, vfs.NewCrashableMem())
+		c.configs[i].Pace = 3 * time.Second
+	}
+	c.start(up...)
+	c.awaitVoting(up...)
+	c.agree(up...)
+}

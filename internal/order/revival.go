@@ -36,6 +36,9 @@ func (c *Comet) reviveHaltedLog() {
 			repeated = now.height
 			c.cast(votes) // Everyone may have lost them, and they cannot be signed again.
 		}
+		if signed == now.height && now.halted() {
+			countEarlyPrevotes(c.consensus)
+		}
 
 		roster := c.chain.at(now.height)
 		from, _ := c.chain.tenure(c.cfg.Self, c.public())

@@ -37,12 +37,23 @@ func listen[T any](cs *consensus.State, event string, f func(T)) error {
 }
 
 // leaveRound has consensus time out of a round, as it does once two thirds have precommitted there.
-// It casts its own precommit first. No timeout can harm safety. One that finds the queue full is dropped.
-func leaveRound(cs *consensus.State, at position) {
+// It casts its own precommit first.
+func leaveRound(cs *consensus.State, at position) { timeOut(cs, at, cstypes.RoundStepPrecommitWait) }
+
+// countEarlyPrevotes has consensus go on to its precommit if it holds prevotes of two thirds. It counts
+// them only as one arrives, and relies on its own to come after the step has begun. One from an earlier run may not.
+func countEarlyPrevotes(cs *consensus.State) {
+	if rs := cs.GetRoundState(); rs.Step == cstypes.RoundStepPrevote && rs.Votes.Prevotes(rs.Round).HasTwoThirdsAny() {
+		timeOut(cs, position{rs.Height, rs.Round}, cstypes.RoundStepPrevoteWait)
+	}
+}
+
+// timeOut ends one of consensus's waits. No timeout can harm safety. One that finds the queue full is dropped.
+func timeOut(cs *consensus.State, at position, wait cstypes.RoundStepType) {
 	ticker := private(cs, "timeoutTicker").Elem().Elem().FieldByName("tockChan")
 	queue := reflect.NewAt(ticker.Type(), ticker.Addr().UnsafePointer()).Elem()
 	timeout := reflect.New(queue.Type().Elem()).Elem()
-	for name, value := range map[string]any{"Height": at.height, "Round": at.round, "Step": cstypes.RoundStepPrecommitWait} {
+	for name, value := range map[string]any{"Height": at.height, "Round": at.round, "Step": wait} {
 		timeout.FieldByName(name).Set(reflect.ValueOf(value))
 	}
 	queue.TrySend(timeout)

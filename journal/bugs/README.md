@@ -208,6 +208,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-44](ST-44-linked-keys-zeroed.md): rewriting a linked `keys.json` moved the keys off their disk, and zeroed them there
 - [ST-45](ST-45-join-beside-a-restored-node.md): `change join` failed beside a restored node that was catching up
 - [ST-50](ST-50-a-distant-node.md): a distant validator got nothing onto a busy log
+- [ST-51](ST-51-prevotes-that-came-early.md): a restarted log stood still if all its prevotes came early
 
 ## Keys, changes and recoveries
 
