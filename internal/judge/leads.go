@@ -48,7 +48,10 @@ func (j *Judge) leadsOf(t *task, list *page) (listed, dropped []*lead) {
 		}
 		listed = append(listed, l)
 	}
-	dropped = slices.DeleteFunc(dropped, func(old *lead) bool { return old.wasRevised(list.fetch.got.Entries, listed) })
+	if slices.ContainsFunc(dropped, func(old *lead) bool { return old.wasRevised(list.fetch.got.Entries, listed) }) {
+		dropped = nil // All of them, or a report could be kept without its correction.
+		j.trails.Remove(t.trail(list))
+	}
 	switch all := slices.Concat(listed, dropped); {
 	case !t.Appeal || len(all) == 0:
 	case len(list.listing.Beyond) > 0 || bulkOf(all) > maxTrailBulk:

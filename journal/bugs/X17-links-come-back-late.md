@@ -19,3 +19,6 @@ So a reading that begins after its links are due now fetches such a page afresh 
 **Still open.** Only one such reading is given. If the pages change again in the middle of it, the count ends as a disagreement, as any does on a story that is corrected during its last reading.
 `TestACorrectionInTheReadingAfterTheLinksCameBackDoesNotMakeADisagreement`, in `internal/hall`, shows that in 36 of its 64 timings, and is expected to fail.
 A liar's new report might also use the reading up. Two attempts to stage that gave no disagreement, which does not prove that it cannot.
+
+The outside check then showed the false reason once with no second change of the pages (seed 422476, 4 validators). The last reading seems to have begun just within the patience, so it got no further one.
+That is a guess from the record: 182 timings in the hall's simulator did not repeat it, and no test shows it.

@@ -320,6 +320,33 @@ func TestAnAppealForgetsALeadThatItsListHasRevised(t *testing.T) {
 	}
 }
 
+// The feeds keep only a notice that is dated between a report and its correction.
+func TestAnAppealKeepsNoReportWithoutItsCorrection(t *testing.T) {
+	s := newSeat(t, byFeeds)
+	s.corrected(article(tuesday, says31))
+	links := []string{s.serve("times/news/invented", down)}
+	s.expect(hearing{appeal: true, retried: true, links: links}, waits)
+	const between = "2020-01-13T22:00:00Z"
+	for _, site := range twoPapers {
+		s.serve(site+"/news/notice", article(between, "Kessa has a new harbour master."))
+		s.feed(site, item{"/news/notice", "Kessa has a new harbour master", between})
+	}
+	s.expect(hearing{appeal: true, late: true, links: links}, nothing)
+}
+
+func TestALeadThatWasRevisedStaysForgotten(t *testing.T) {
+	s := newSeat(t, byFeeds)
+	last := s.heldUp(article("", says31))
+	for _, site := range twoPapers {
+		s.feed(site, item{correctionItem.link, correctionItem.title, "2019-01-14T09:00:00Z"}, item{reportItem.link, reportItem.title, "2019-01-13T09:00:00Z"})
+	}
+	s.expect(hearing{appeal: true, retried: true, links: last.links, relied: last.relied}, waits)
+	for _, site := range twoPapers {
+		s.feed(site)
+	}
+	s.expect(last, paid)
+}
+
 // It has restarted, or was called late. What a list gave the others is on no record.
 func TestASeatThatMissedTheEarlierTriesFindsACorrectionThatHasLeftItsFeed(t *testing.T) {
 	known.Bug(t, "E23")
