@@ -72,7 +72,15 @@ build/tallyhall-lab sim --scenario scenarios/targeted.yaml --validators 400 --se
 None had a violation, left a question unfinished, paid a cheater, or paid an incident twice or short. The wrong answers are within the limits, which are 0.2% in `third` and 0.1% in `targeted`.
 In `targeted` the liars stopped 2.3% of their targets. Only `overload` refused questions: 32% of them.
 
-The same seed on `de4c28b2`, which has fewer of the fixes, has no result yet.
+We ran the four with a miss or a wrong answer on `de4c28b2` too, which has fewer of the fixes, with the same seed. We did not trace the differences, and one seed does not tell them from chance.
+
+| scenario | `de4c28b2` | `3700ed7b` | |
+|---|---|---|---|
+| `targeted`, p99 | 39.7 s | 42.7 s | the miss is new |
+| `targeted`, wrong answers and targets stopped | 0.006% and 1.6% | 0.012% and 2.3% | within the limits in both |
+| `wronged`, p99 | 38.4 s | 40.1 s | new on this seed, and [known on others](bugs/H41-the-wronged-wait-longer.md) |
+| `overload`, p99 of those acknowledged | 63.6 s | 64.0 s | missed in both |
+| `third`, wrong answers | 0.001% | 0.001% | within the limit in both |
 
 **Ten scenarios have no result.** `appeals` was stopped at 15 GB to keep within the memory that we had. `faults`, `outage`, `thrifty` and `peak` were stopped to make room for the runs on `de4c28b2`.
 `stealth`, `worst`, `book`, `patient` and `large` were not started.
