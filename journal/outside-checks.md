@@ -219,3 +219,16 @@ Another tester ran the first seed again at 4a2ca71, with the fix of X17. `P8.rea
 
 **These rows miss much.** With checkers and pages of their own, three testers of de4c28b showed 23 bugs on real nodes, most of them in plain use: sites that differ within a tolerance, data and dates that are misread,
 the default allowance of appeals, and backups from before a founding. This check has one style of page, sites that agree, and an allowance of a million. It also cannot read an answer that is a range.
+
+## Seeds 422476 and 449089, at 5ac1119
+
+Another independent tester made two default runs on the merged fixes, with 124,068 and 127,726 claims acknowledged. Other work shared the 32 cores, and the load was seen at over 300. **Both failed.**
+No result changed, came out of order or was paid twice. `P8.uncited` had no case, and the network of 19 needed no recovery.
+
+| row | broken, first run | second | bug | what the record shows |
+|---|---|---|---|---|
+| `P8.link` | 70 of 217 | 74 of 228 | E4 | Each is the trial "link article down past patience" |
+| `P8.reason` | 1 of 4,751 | 0 | [X17](bugs/X17-links-come-back-late.md), which is still open | An accepted claim ended "the validators disagreed", though the sites had said one thing throughout |
+| `A27.ended` | 11 of 1,025 | 11 of 1,038 | waived | |
+
+Mends to how pages are read, sites are weighed and appeals stand in line came after that commit, and so did the fix of [ST-51](bugs/ST-51-prevotes-that-came-early.md).
