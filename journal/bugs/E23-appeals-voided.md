@@ -98,6 +98,7 @@ An independent tester of that fix had appeals pay on a date that the feed had si
 or still has an older article on the subject (`TestAnAppealForgetsALeadThatItsListHasRevised`). So a correction that leaves a feed while its report stays is missed, as before the fix.
 A third tester showed that this could forget a correction and keep its report, and that a forgotten lead could come back. One such change now makes a seat forget all that the list has dropped:
 `TestAnAppealKeepsNoReportWithoutItsCorrection` and `TestALeadThatWasRevisedStaysForgotten`.
+A fourth tester showed the price on real nodes: a correction that has rolled off is forgotten too if its site then redates or retitles another article, and the old report is paid. That is open, and no test shows it.
 
 **Open: a seat that did not see the list.** The addresses are in memory, and on no record. `TestASeatThatMissedTheEarlierTriesFindsACorrectionThatHasLeftItsFeed` shows it, and is expected to fail.
 With one of four nodes restarted after the corrections had left their feeds, the claim was not paid. With two it ended undetermined, and with three it was paid, as before the fix.

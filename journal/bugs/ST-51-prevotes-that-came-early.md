@@ -13,3 +13,5 @@ The failed run kept no votes, so this was inferred from its steps and then stage
 **Test.** `TestPrevotesThatAllComeEarlyDoNotHaltTheLog`, in `internal/order`. Without the fix its three nodes stay at the prevote until it gives up.
 
 **Cost.** Such a restart waits a little over a second for the log to count as halted. No format or message changes.
+
+An independent tester then showed it on real nodes: without the fix the log stood still in 5 runs of 5, and with it went on in 34 of 34. In 396 restarts of whole networks there was no halt and no double signature.
