@@ -7,7 +7,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -25,7 +24,7 @@ var extractions = []struct{ name, contentType, page, want string }{
 	{"main teaser", "text/html", `<main>Also</main><p>` + long, "Also\n" + long},
 	{"marked teaser", "text/html", `<p>The port was closed for two days.</p><article>Also</article>`, "The port was closed for two days.\nAlso"},
 	{"lists of links", "text/html", `<ul><li><a href=a>Home</a><li><a href=b>Sport</a></ul><p>See <a href=c>this</a> for more.`, "See this for more."},
-	{"columns in a row whose text has no size", "text/html", `<style>.row{font-size:0}</style><div class=row>a<p>b<p class=column>News.</div>`, "News."},
+	{"columns in a row whose text has no size", "text/html", `<link rel=stylesheet href=a.css><style>.row{font-size:0}</style><div class=row>a<i>b</i><p class=column>News.</div>`, "News."},
 	{"text that a style strikes out", "text/html", `<p>Closed for <span style="text-decoration: line-through">53</span> 31 hours.`, "Closed for 31 hours."},
 	{"a stroke that a later rule undoes", "text/html", `<style>.v{text-decoration:line-through}.v.now{text-decoration:none}</style><p>Now:<p class="v now">News.`, "Now:\nNews."},
 	{"struck text with a size", "text/html", `<style>.old{text-decoration:line-through}@media(max-width:6px){.old{font-size:14px}}</style><p class=old>a<p>News.`, "News."},
@@ -147,7 +146,7 @@ func TestATeaserPutsNoDatelineInDoubt(t *testing.T) {
 }
 
 func TestStylesAreReadAsABrowserWould(t *testing.T) {
-	known.Bug(t, "E56")
+	const script, linked = `<script src=a.js></script>`, `<link rel=stylesheet href=a.css>`
 	for page, want := range map[string]string{
 		`<style>div{font-size:16px}.row{font-size:0}</style><p>Now:<section class=row><div>News.</div></section>`:                        "Now:\nNews.",
 		`<style>.v{text-decoration:line-through}.v.now{text-decoration:none}</style><p><b class=v>53</b> <b class="v now">31</b> hours.`: "31 hours.",
@@ -156,9 +155,58 @@ func TestStylesAreReadAsABrowserWould(t *testing.T) {
 			t.Errorf("%s: got %q", page, got)
 		}
 	}
+	// Each page says "News.", and none says "53".
+	for _, c := range [][2]string{
+		{`.story .old{display:none}`, script + `<p class=old>News.<div class=story><p class=old>53</div>`},
+		{`.story>b{display:none}`, `<p class=story><b>53</b><i><b>News.</b></i>`},
+		{`h2+p,h2~.old{display:none}`, `<p class=old>News.<h2></h2><p>53<p class=old>53`},
+		{`table>tbody>tr:not(:last-child){display:none}`, `<table><tr><td>53<tr><td>News.</table>`},
+		{`p:nth-of-type(2n+1){opacity:0}`, `<hr><p>53<p>News.<p>53`},
+		{`[data-is^="with" i]{text-decoration:line-through}`, script + `<p data-is=Withdrawn>53<p data-is=new>News.`},
+		{`.a\:b,.\31 0{display:none}`, `<p class=a:b>53<p class=10>53<p class=a>News.`},
+		{`#a{display:block}.b.b{display:none}.c{display:block}`, `<p id=a class=b>News.<p class="b c">53`},
+		{`.a{display:none}.b{display:block}`, script + `<p class="b a">News.<p class=a>53`},
+		{`.a{display:none!important}.b{display:block!important}`, `<p class=a style=display:block>53<p class=b style=display:none>News.`},
+		{`p{display:block}@layer a,b;@layer b{i{display:none}}@layer a{#a{display:inline}#b{display:none}}`, `<p id=b>News.<i id=a>53</i>`},
+		{`.a{color:red;&.b{display:none}>i{display:none}}`, `<p class="a b">53<p class=a>News.<i>53</i>`},
+		{`.a{content:"}/*";background:url(a'b)}.b{display:none}.a,,.c{display:none}.a::after{display:none}`, `<p class=a>News.<p class=b>53`},
+		{`.a{visibility:hidden}.a b{visibility:visible}`, `<p class=a>53 <b>News.</b>`},
+		{`.a{font:0/0 a}i{font-size:2em}b{font:700 1rem serif}`, `<p class=a>53 <i class=c>53</i> <b>News.</b>`},
+		{`.a{text-decoration:line-through}a:hover,.a b{text-decoration:none}`, `<p>News.<a class=a>53 <b>53</b></a>`},
+		{`@media screen{.a{display:none}}@media print{.a{display:block}.b{display:none}}`, `<p class=a>53<p class=b>News.`},
+		{`.a{display:none}`, `<!-- <style>.b{display:none}</style> --><noscript><style>.b{display:none}</style></noscript><p class=a>53<p class=b>News.`},
+		{`p{color:transparent;background-clip:text}.a .b{left:50%;margin-left:-480px}`, `<p class=a><b class=b>News.</b>`},
+
+		// A wider screen, a reader, a script or a linked sheet may bring these into sight.
+		{`.a{display:none}@media(min-width:40em){.a{display:block}}`, `<p class=a>News.`},
+		{`.a{display:none}input:checked~.a{display:block}`, `<input><p class=a>News.`},
+		{`.a{display:none}.a.open{display:block}`, script + `<p class=a>News.`},
+		{`.a{opacity:0;transition:opacity 1s}.b{opacity:0}p{transition:color 1s}`, script + `<p class=a>News.<p class=b>53`},
+		{`.a:not(.open){display:none}`, script + `<p class=a>News.`},
+		{`.is-collapsed .a,.tab-content>.tab-pane{display:none}`, script + `<div class="is-collapsed tab-content"><p class="a tab-pane">News.</div>`},
+		{`.a p~p,.wait .b,[x-cloak]{display:none}`, `<body class=wait>` + script + `<div class=a><p><p class=b x-cloak>News.</div>`},
+		{`.a ul{font-size:0}`, linked + `<div class=a><ul>53<li>News.</ul></div>`},
+	} {
+		page := "<style>" + c[0] + "</style>" + c[1] + "<div>End.</div>"
+		if got, err := extract([]byte(page), "text/html"); got != "News.\nEnd." {
+			t.Errorf("%s: got %q, %v", page, got, err)
+		}
+	}
+}
+
+func TestMatchingStylesIsBounded(t *testing.T) {
+	for _, page := range []string{
+		"<style>i " + strings.Repeat("div ", 30) + "{display:none}</style>" + strings.Repeat("<div>", 250) + "News.",
+		"<style>i~p{display:none}</style>" + strings.Repeat("<p>News.", 90_000),
+	} {
+		if got, err := extract([]byte(page), "text/html"); !errors.Is(err, source.Unreadable) {
+			t.Errorf("%.40s: got %.40q, %v", page, got, err)
+		}
+	}
 }
 
 func FuzzExtract(f *testing.F) {
+	f.Add([]byte(`<style>@layer a{p:not(.a,[b^="c" i])>i:nth-child(2n+1){font:0/0 a;&.\31 ~b{color:red!important}}}</style><p><i>a</i>b`), "text/html")
 	for _, c := range extractions {
 		f.Add([]byte(c.page), c.contentType)
 	}

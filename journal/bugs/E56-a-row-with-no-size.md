@@ -26,13 +26,30 @@
 
 **Fix.** Such a rule can give back only a size. A row of `extractions` tests it. Text that one class hides and another shows again is dropped, as it was at first.
 
-## A last attempt
+## Refusing pages in doubt
 
 **What failed.** Two rules made the page unavailable where its styles are in doubt. Each stopped its misreading, and neither cost any of the 181 pages of `TestNewsCorpus`. Both were undone, since they refuse pages that are now read rightly.
 
 - To refuse a page that has text with no size failed `TestAwkwardPages` and two rows of `extractions`. That is a common way to hide text, and a scrap of it anywhere would put the whole page out of reach.
 - To refuse a page that uses a class which one rule strikes and another does not failed the row "a stroke that a later rule undoes". Its correction could then never be read.
 
-To tell these pages apart, the reader must match whole selectors against elements, as a browser does. That is possible, and was not built.
+Text that got its size back by its tag's name was thus still dropped, and a struck figure was kept if any rule for its class took the stroke off.
 
-**Still open.** Text that gets its size back by its tag's name is dropped, and a struck figure is kept if any rule for its class takes the stroke off. `TestStylesAreReadAsABrowserWould` shows both.
+## Matching whole selectors
+
+**Fix.** The rules by name are gone. The reader keeps a page's elements as a tree, matches whole selectors against it, and weighs each property by `!important`, layer, specificity and order.
+It knows combinators, attributes, `:not`, `:is`, `:nth-child` and their kin, nested rules and `@media`. Size, colour and visibility are inherited, and can be set again inside.
+
+A browser knows more: its screen, what its scripts did, and the linked sheets. So a match is yes, no or maybe. A rule hides only on a yes, and can show on a maybe.
+On a page with scripts, a rule that hides must name its subject, and must not rest on what a script is likely to change. A stroke is taken as it was sent.
+
+**Tests.** `TestStylesAreReadAsABrowserWould`, which is no longer marked and has 27 more pages, and `TestMatchingStylesIsBounded`. The first row of `extractions` for this bug now links a sheet, since without one a browser shows nothing of it.
+
+**Measured.** On 3,024 random pages with no script, the words that were kept differed from those that Chromium shows on 1,627 before, and on none after.
+Of the 181 pages of `TestNewsCorpus`, 176 give the same text. Four lose such as "Loading ..." and "Image 1 of 5", and one gains two lines of a writer's details. F1 is still 0.953.
+
+**Cost.** A page on which styles hide something is sifted twice, and that corpus takes up to twice as long to read. A page whose rules take over 30 million steps is unreadable: the costliest of the corpus takes 1.3 million, and the worst hostile page that was tried took 0.8 s.
+Text that a rule such as `.story .extra` hides is now dropped even if a script would show it by setting its style, as it always was under `.extra`.
+An offset hides text only from 500 pixels, or 999 for a margin, since less is used to lay pages out.
+
+**What no reader without scripts can know** is in [SOURCES.md](../../docs/SOURCES.md). On a page with scripts, `.old p{display:none}` hides nothing, since "read more" is written just so.

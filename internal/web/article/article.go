@@ -59,7 +59,10 @@ func Read(page []byte) (Article, error) {
 
 // Text returns all the visible text in a piece of HTML, such as a feed's summary.
 func Text(markup []byte) string {
-	o := sift(markup, nil)
+	o, err := visibleOutline(markup)
+	if err != nil {
+		return ""
+	}
 	defer o.release()
 	return o.write("", o.lines)
 }
@@ -68,11 +71,9 @@ func outlineOf(page []byte) (*outline, error) {
 	if err := bound.HTML(page); err != nil {
 		return nil, err
 	}
-	hidden := sheetOf(page)
-	o := sift(page, hidden)
-	if len(o.lines) == 0 && len(hidden) > 0 {
-		o.release()
-		o = sift(page, nil) // The whole page waits for a script to reveal it.
+	o, err := visibleOutline(page)
+	if err != nil {
+		return nil, err
 	}
 	if o.stopsShort {
 		o.release()
@@ -81,6 +82,28 @@ func outlineOf(page []byte) (*outline, error) {
 	if o.cut && len(o.lines) == 0 {
 		o.release()
 		return nil, fmt.Errorf("%w: its markup is too deep or too wide", bound.ErrTooLarge)
+	}
+	return o, nil
+}
+
+// visibleOutline sifts a page again if styles hide any of it, which only the whole page can tell.
+func visibleOutline(page []byte) (*outline, error) {
+	o, t := sift(page, nil)
+	for _, s := range []*sheet{sheetOf(t), {isPartial: true}} { // If its sheet leaves nothing, the page waits for a script to reveal it.
+		hidden, err := looks(t, s)
+		if err != nil {
+			o.release()
+			return nil, err
+		}
+		if hidden == nil {
+			break
+		}
+		seen, _ := sift(page, hidden)
+		if len(seen.lines) > 0 || len(s.hiding) == 0 {
+			o.release()
+			return seen, nil
+		}
+		seen.release()
 	}
 	return o, nil
 }

@@ -8,13 +8,13 @@ import (
 	"golang.org/x/net/html/atom"
 )
 
-// A setting is what the elements around some text say about it. Only unseen and shrunk
+// A setting is what the elements around some text say about it. Only unseen and blank
 // are believed at once. The rest are hints, which are weighed when the page has been read.
 type setting uint32
 
 const (
 	unseen     setting = 1 << iota // never shown as prose; nothing inside can undo this
-	shrunk                         // its text has no size, which an element inside may set again
+	blank                          // its own text has no size or is invisible, though that of an element inside may be seen
 	comments                       // written by readers
 	furniture                      // menus, footers and cookie notices, which are the site's and not the page's
 	clutter                        // adverts, sidebars and the like, by names that wrappers also have
@@ -46,7 +46,6 @@ type extras struct {
 	size                               span // of a cell
 	alt, href, name, content, datetime []byte
 	names                              uint64 // a hash of its id and its classes
-	isStyled                           bool   // it has a style, or a name that one may know it by
 	label                              label  // the most that one of those says
 }
 
@@ -54,10 +53,11 @@ type extras struct {
 func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes bool) (own setting, more extras) {
 	own = settingOfTag(tag)
 	isHidden, isStreamed, holdsFacts := false, false, false
-	var style cascade
+	s.attributes = s.attributes[:0]
 	for hasAttributes {
 		var key, value []byte
 		key, value, hasAttributes = tokens.TagAttr()
+		s.attributes = append(append(append(append(s.attributes, key...), 0), value...), 0)
 		switch string(key) {
 		case "rowspan":
 			more.size.rows = spanOf(value, maxSpanRows)
@@ -89,12 +89,7 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 			isStreamed = isStreamed || string(key) == "id" && streamedID.Match(value)
 			holdsFacts = holdsFacts || tag == atom.Table && anyWord(value, tableWords)
 			own |= settingOfNames(tag, value)
-			style.add(s.sheet.cascadeOf(tag, string(key) == "id", value))
 			more.names, more.label = more.names+hashNames(value), max(more.label, labelOf(value))
-			more.isStyled = true
-		case "style":
-			style.add(cascadeOf(value, inline))
-			more.isStyled = true
 		default:
 			isHidden = isHidden || hiddenBy(key, value)
 		}
@@ -109,7 +104,7 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 	if isHidden {
 		own |= unseen
 	}
-	return own | style.setting(), more
+	return own, more
 }
 
 // streamedID marks a part that React sends late, hidden, and at once moves into its place.

@@ -23,8 +23,11 @@ type sifter struct {
 	open    []element
 	tables  []table // those that are open, after one for stray cells
 	spanned int     // cells filled in
-	sheet   sheet
-	unended bool // it began as a whole page, whose end has not come
+	unended bool    // it began as a whole page, whose end has not come
+
+	tree       tree
+	looks      []setting // of the tree's nodes, if an earlier pass has found any that styles hide
+	attributes []byte    // of the last tag, as a node has them
 
 	ended  int  // lines, empty ones too
 	line   line // the one being written, at the end of the text
@@ -38,6 +41,7 @@ type element struct {
 	name    uint64 // a hash, since custom elements have no atom
 	setting setting
 	part    int
+	node    int
 
 	textFrom int    // where its text starts
 	link     int    // if it is one, counted from 1
@@ -46,8 +50,8 @@ type element struct {
 
 var nameSeed = maphash.MakeSeed()
 
-func sift(page []byte, hidden sheet) *outline {
-	s := &sifter{outline: newOutline(), open: make([]element, 1, 32), tables: []table{{}}, sheet: hidden}
+func sift(page []byte, looks []setting) (*outline, *tree) {
+	s := &sifter{outline: newOutline(), open: make([]element, 1, 32), tables: []table{{}}, tree: newTree(), looks: looks}
 	tokens := bound.NewTokenizer(page)
 	for token := tokens.Next(); token != html.ErrorToken && len(s.open) <= bound.MaxDepth; token = tokens.Next() {
 		s.take(token, tokens.Tokenizer)
@@ -62,7 +66,7 @@ func sift(page []byte, hidden sheet) *outline {
 	for i := range s.parts {
 		s.parts[i].to = min(s.parts[i].to, len(s.lines)) // The last line may have come to nothing.
 	}
-	return s.outline
+	return s.outline, &s.tree
 }
 
 func needsEndTag(e element) bool {
@@ -76,12 +80,14 @@ func (s *sifter) take(token html.TokenType, tokens *html.Tokenizer) {
 	case token == html.EndTagToken:
 		s.end(maphash.Bytes(nameSeed, tagName(tokens.Raw())))
 	case token != html.TextToken:
-	case e.setting&(unseen|shrunk) == 0:
+	case e.setting&(unseen|blank) == 0:
 		s.addText(tokens.Text(), e.setting)
 	case e.tag == atom.Title && s.head.title == "" && s.open[len(s.open)-2].setting&unseen == 0:
 		s.head.title = tidy(tokens.Text())
 	case e.tag == atom.P && e.setting&aside == 0 && len(tokens.Raw()) >= minSentence:
 		s.hidden += len(tokens.Raw())
+	case e.tag == atom.Style:
+		s.tree.addSheet(e.node, tokens.Raw())
 	case e.tag == atom.Script:
 		s.head.readScript(tokens.Raw(), e.setting&linkedData != 0)
 	}
@@ -96,11 +102,12 @@ func (s *sifter) start(tokens *html.Tokenizer, selfClosing bool) {
 	for endedBy(s.innermost().tag, e.tag) {
 		s.pop()
 	}
-	around := s.innermost().setting
+	around := s.innermost().setting &^ blank
 	s.breakAt(e.tag, around)
 	own, more := s.settingOf(e.tag, tokens, hasAttributes)
-	if more.isStyled {
-		around &^= shrunk // Columns are often set side by side so, and get their size from a sheet that is not read.
+	e.node = s.tree.add(s.innermost().node, e.tag, name, s.attributes)
+	if s.looks != nil {
+		own |= s.looks[e.node]
 	}
 	e.setting, e.part, e.datetime = around|own, s.innermost().part, string(more.datetime)
 	if e.setting&comments == 0 || e.tag == atom.Meta {
