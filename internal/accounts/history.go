@@ -37,8 +37,12 @@ type Revision struct {
 	// State is what final outcomes under it, and under the earlier revisions of its period, have left. A policy and each
 	// renewal starts one. An amendment shares the one before, unless it changes the limits; see tabs.go.
 	State []byte
+	// InOrder is what State would be had the claims come in the order of their terms, or nil if that is the same. Short is
+	// how much more its own incidents would then have had. While its period is behind, both may wait for the [rerun].
+	InOrder []byte
+	Short   int64
 	// An amendment that has a state also keeps its own outcomes, as does a period that is behind; see replay.go.
-	Earned  int64         // by them
+	Earned  int64         // by them, in order
 	Replay  time.Duration // the price of settling them again
 	Arrears int64         // in the first: what the policy has earned, and no result has yet had room for
 	Behind  bool          // the period which it starts has a [rerun] to finish

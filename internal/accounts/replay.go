@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"bytes"
 	"math"
 	"time"
 
@@ -12,6 +13,10 @@ import (
 // An incident that is claimed late would have changed what later ones were paid: it might have met a deductible that
 // they bore in its place. Nothing but a template's own settle can say by how much. So the outcomes under each amended
 // limit are kept, and a claim under an earlier one has them settled again, as if it had come first.
+//
+// Under a lowered limit, what was paid can part for good from what would have been in order. So each tab has both
+// states. An outcome's own terms read the first, and a replay starts from the second. The outcome earns what its
+// own terms give, or what brings its period's total up to that in order, whichever is more.
 
 const (
 	leastReplayWork = 250 * time.Microsecond // for one outcome
@@ -56,22 +61,73 @@ func (c *Contract) replayWork(holders []int) (work time.Duration) {
 
 // payReplay charges for settling outcomes again as a late claim becomes final. Any number of those may be in
 // flight, and none can be refused or made to wait. So it reports false if the work must be left to a [rerun].
-func (b *Books) payReplay(c *Contract, ask *Ask, tab int, work time.Duration) bool {
+func (b *Books) payReplay(ask *Ask, work time.Duration) bool {
 	debt := &b.shareOf(b.Payer(ask)).Replaying
-	if work > maxReplayWork || c.period(tab).Behind || replaying.exhausted(*debt, b.Now.Clock) {
+	if work > maxReplayWork || replaying.exhausted(*debt, b.Now.Clock) {
 		return false
 	}
 	*debt = replaying.charge(*debt, b.Now.Clock, work)
 	return true
 }
 
-// replay works out InOrder and Gain for each tab after the first, from those of the one before it.
-func (b *Books) replay(c *Contract, template *contract.Template, tabs []contract.Tab, holders []int) {
-	for i := 1; i < len(tabs); i++ {
-		t := replayed{Tab: holders[i], State: tabs[i-1].InOrder}
-		b.replayUpTo(c, template, &t, c.History[t.Tab].Replay)
-		tabs[i].InOrder, tabs[i].Gain = t.State, plus(tabs[i-1].Gain, t.Earned-c.History[t.Tab].Earned)
+// replay returns how one tab and the later ones of its period would stand in order.
+func (b *Books) replay(c *Contract, template *contract.Template, first replayed, later []int) []replayed {
+	tabs := []replayed{first}
+	for i, tab := range later {
+		t := replayed{Tab: tab, State: tabs[i].State}
+		b.replayUpTo(c, template, &t, c.History[tab].Replay)
+		tabs = append(tabs, t)
 	}
+	return tabs
+}
+
+// gains returns how much more their period would have been paid in order, up to each of its last tabs.
+func (c *Contract) gains(tabs []replayed) (gains []int64) {
+	gain := c.shortBefore(tabs[0].Tab)
+	for _, t := range tabs {
+		gain = plus(gain, c.short(t))
+		gains = append(gains, gain)
+	}
+	return gains
+}
+
+// short is how much more a tab's own incidents would have had in order.
+func (c *Contract) short(t replayed) int64 {
+	r := &c.History[t.Tab]
+	return plus(r.Short, t.Earned-r.Earned)
+}
+
+// shortBefore is that for all the earlier tabs of a period.
+func (c *Contract) shortBefore(tab int) (short int64) {
+	for _, i := range c.tabs(tab) {
+		if i < tab {
+			short = plus(short, c.History[i].Short)
+		}
+	}
+	return short
+}
+
+// standing returns how a tab, which may be a new one, stood in order when that was last worked out.
+func (c *Contract) standing(tab int) replayed {
+	r, holder := &c.History[tab], &c.History[c.tabOf(tab)]
+	t := replayed{Tab: tab, Done: r.Replay, State: holder.InOrder, Earned: r.Earned}
+	if t.State == nil {
+		t.State = holder.State
+	}
+	return t
+}
+
+// stand gives a tab both of its states, after its own incidents have been paid so much more. It reports whether anything has changed.
+func (c *Contract) stand(state []byte, paid int64, t replayed) (changed bool) {
+	r, was := &c.History[t.Tab], c.History[t.Tab]
+	r.State, r.InOrder, r.Short = state, t.State, plus(c.short(t), -paid)
+	if bytes.Equal(r.InOrder, r.State) {
+		r.InOrder = nil
+	}
+	if c.keepsOutcomes(t.Tab) {
+		r.Earned = t.Earned
+	}
+	return !bytes.Equal(r.State, was.State) || !bytes.Equal(r.InOrder, was.InOrder) || r.Short != was.Short || r.Earned != was.Earned
 }
 
 // replayed is what a tab's outcomes come to when they are settled again, as far as they have been.
@@ -83,6 +139,12 @@ type replayed struct {
 	Earned int64
 }
 
+// after returns how a tab stands after one more outcome.
+func (t replayed) after(state []byte, paid int64) replayed {
+	t.State, t.Earned = state, plus(t.Earned, paid)
+	return t
+}
+
 func (b *Books) replayUpTo(c *Contract, template *contract.Template, t *replayed, until time.Duration) {
 	for key, row := range shelving.Under(b.host.Shelf, outcomesOf(c.ID, t.Tab), appendTime(nil, int64(t.Done))) {
 		if at, _ := cutTime(key); time.Duration(at) >= until {
@@ -90,7 +152,7 @@ func (b *Books) replayUpTo(c *Contract, template *contract.Template, t *replayed
 		}
 		o := shelving.Decode[outcome](row)
 		if next, paid, err := o.settle(c.termsOf(template, o.Terms), t.State); err == nil { // or it would have been undetermined
-			t.State, t.Earned = next, plus(t.Earned, paid)
+			*t = t.after(next, paid)
 		}
 	}
 	t.Done = until
@@ -111,7 +173,7 @@ func (o *outcome) settle(terms *contract.Terms, state []byte) (next []byte, paid
 // A rerun is a replay that was put off. Each new question on the policy pays for a part of it in advance, and what it finds is arrears.
 type rerun struct {
 	_     struct{}   `cbor:",toarray"`
-	Start replayed   // the earliest tab that has had a late outcome, as it stood before that
+	Start replayed   // the earliest tab that has had a late outcome, as it stood in order before that
 	Tabs  []replayed // from that one on, as far as it has got
 	Again bool       // another must follow it
 }
@@ -120,12 +182,12 @@ func rerunOf(contract string, period int) []byte {
 	return appendTime(rerunSection.key(contract), int64(period))
 }
 
-// fallBehind notes that a tab, in some state, is to have an outcome for which later ones have not been settled
+// fallBehind notes that a tab, which stands so in order, is to have an outcome for which later ones have not been settled
 // again. One that is paid nothing lets a rerun go on, since a payer can have any number of those.
 // The states that the rerun has already taken past that tab will be adopted, so they are given the outcome.
-func (b *Books) fallBehind(c *Contract, tab int, state []byte, paid int64, give func(states []*[]byte)) {
-	key, r := rerunOf(c.ID, c.tabs(tab)[0]), &c.History[tab]
-	run := &rerun{Start: replayed{Tab: tab, Done: r.Replay, State: state, Earned: r.Earned}}
+func (b *Books) fallBehind(c *Contract, start replayed, paid int64, give func(states []*[]byte)) {
+	tab, run := start.Tab, &rerun{Start: start}
+	key := rerunOf(c.ID, c.tabs(tab)[0])
 	if c.period(tab).Behind {
 		if earlier := shelving.Decode[rerun](b.host.Shelf.Get(key)); earlier.Start.Tab <= tab {
 			run = earlier
@@ -194,19 +256,19 @@ func (b *Books) catchUp(c *Contract, template *contract.Template, period int) {
 	b.reconsider(c, b.Now.Unix)
 }
 
-// adopt has some tabs stand as they would have in order, unless they would then have been paid less.
+// adopt takes how some tabs would stand in order. They do then stand so, unless their period would have been paid less.
 func (c *Contract) adopt(tabs []replayed) {
-	var gain int64
-	for _, t := range tabs {
-		gain = plus(gain, t.Earned-c.History[t.Tab].Earned)
+	gains, paid := c.gains(tabs), int64(0)
+	gain := gains[len(gains)-1]
+	for i, t := range tabs {
+		if gain < 0 {
+			c.stand(c.History[t.Tab].State, 0, t)
+			continue
+		}
+		c.stand(t.State, plus(gains[i], -paid), t)
+		paid = gains[i]
 	}
-	if gain < 0 {
-		return
-	}
-	for _, t := range tabs {
-		c.History[t.Tab].State, c.History[t.Tab].Earned = t.State, t.Earned
-	}
-	*c.arrears() = plus(*c.arrears(), gain)
+	*c.arrears() = plus(*c.arrears(), max(gain, 0))
 }
 
 // plus adds two amounts, and stops at the ends of their range.

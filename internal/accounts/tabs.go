@@ -136,32 +136,44 @@ func (b *Books) earn(c *Contract, ask *Ask, ruling contract.Ruling, answer contr
 	if err != nil {
 		return s, false, err
 	}
-	matters := due > 0 || !bytes.Equal(next[0].State, tabs[0].State)
-	if len(tabs) > 1 {
-		if work := c.replayWork(holders[1:]); matters && b.payReplay(c, ask, holders[0], work) {
-			tabs[0].InOrder, tabs[0].Gain = next[0].State, paid
-			b.replay(c, template, tabs, holders)
-			s.Work += work
+	before := c.standing(holders[0])
+	own, settledAgain := before.after(next[0].State, paid), c.History[c.tabOf(holders[0])].InOrder != nil
+	if settledAgain {
+		own, s.Work = before, s.Work+template.Work.Settle
+		alone := []contract.Tab{{Terms: tabs[0].Terms, State: before.State}}
+		if next, paid, err := ask.Case.SettleTabs(ruling, answer, due, alone); err == nil { // or it would have been undetermined
+			own = before.after(next[0].State, paid)
 		}
+	}
+	matters := due > 0 || !bytes.Equal(next[0].State, tabs[0].State) || !bytes.Equal(own.State, before.State)
+	var inOrder []replayed // of each tab, with this outcome, if that is worked out now
+	switch work := c.replayWork(holders[1:]); {
+	case !matters || c.period(holders[0]).Behind:
+	case len(tabs) == 1 || b.payReplay(ask, work):
+		inOrder, s.Work = b.replay(c, template, own, holders[1:]), s.Work+work
+		for i, gain := range c.gains(inOrder) {
+			tabs[i].InOrder, tabs[i].Gain = inOrder[i].State, gain
+		}
+	}
+	if len(tabs) > 1 || settledAgain {
 		if next, paid, err = ask.Case.SettleTabs(ruling, answer, due, tabs); err != nil {
 			return s, false, err
 		}
-		if matters && tabs[0].InOrder == nil {
-			b.fallBehind(c, holders[0], tabs[0].State, paid, func(states []*[]byte) { ask.Case.SettleUnpaid(ruling, answer, due, states) })
-			changed = true
-		}
+	}
+	if matters && inOrder == nil && len(tabs) > 1 {
+		b.fallBehind(c, before, paid, func(states []*[]byte) { ask.Case.SettleUnpaid(ruling, answer, due, states) })
+		changed = true
 	}
 	if matters && c.keepsOutcomes(holders[0]) {
 		b.keepOutcome(c, holders[0], ask, answer, ruling.Terms, due)
-		c.History[holders[0]].State, changed = next[0].State, true
+		changed = true
 	}
 	for i, tab := range next {
-		r := &c.History[holders[i]]
-		if !bytes.Equal(tab.State, tabs[i].State) {
-			r.State, changed = tab.State, true
-		}
-		if tab.Paid > 0 && c.keepsOutcomes(holders[i]) {
-			r.Earned, changed = plus(r.Earned, tab.Paid), true
+		switch {
+		case inOrder != nil:
+			changed = c.stand(tab.State, tab.Paid, inOrder[i]) || changed
+		case matters || !bytes.Equal(tab.State, tabs[i].State):
+			changed = c.stand(tab.State, tab.Paid, c.standing(holders[i])) || changed
 		}
 	}
 	for i := range c.History { // Under pays: once, every period learns what has happened in any.

@@ -430,7 +430,7 @@ func TestALoweredLimitTakesNothingFromAnEarlierIncident(t *testing.T) {
 	}
 }
 
-// Limits fall as well as rise, while shares and deductibles change. Of other seeds, a few come short, as the next test does.
+// Limits fall as well as rise, while shares and deductibles change.
 func TestALoweredLimitPaysOnlyWhatWasOnceDue(t *testing.T) {
 	t.Parallel()
 	change := func(random *rand.Rand, _ int) string {
@@ -443,9 +443,29 @@ func TestALoweredLimitPaysOnlyWhatWasOnceDue(t *testing.T) {
 }
 
 // A limit of 1,000 is raised, with a deductible, and then put back. In order, the closures of the days 1, 5, 15 and 25 are paid 1,000, 0, 4,000 and 0.
-// The 1,000 that the last is paid by coming first is set against the first closure, and again against the refund that the second brings.
+// The 1,000 that the last is paid by coming first is set against the first closure, so it must not be against the refund that the second brings.
 func TestAPaymentUnderALoweredLimitIsSetOffOnlyOnce(t *testing.T) {
-	known.Bug(t, "M51")
+	t.Parallel()
+	l := ledgerSetOff(t)
+	if l.claim("p", ledgerLasted(5*ledgerDay, 50)); l.paidOn("p") != 5000 {
+		t.Errorf("%d was paid, want 5000", l.paidOn("p"))
+	}
+}
+
+// The same, but the claimant has used up its ration for settling again.
+func TestAPaymentUnderALoweredLimitIsSetOffOnlyOnceByAReplayThatWasPutOff(t *testing.T) {
+	t.Parallel()
+	l := ledgerSetOff(t)
+	l.hall.Books().Accounts["claimant"].Replaying = l.hall.Now().Clock + time.Hour
+	if q := l.claim("p", ledgerLasted(5*ledgerDay, 50)); q.Note != accounts.NoteNotReplayed {
+		t.Fatalf("the late claim is %s", ledgerTell(q))
+	}
+	if l.claim("p", "nothing"); l.paidOn("p") != 5000 {
+		t.Errorf("%d was paid, want 5000", l.paidOn("p"))
+	}
+}
+
+func ledgerSetOff(t *testing.T) *stage {
 	l := newLedgerHall(t, 4)
 	l.must("payer", record.Publish, "", ledgerShared)
 	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000,"deductible":0,"share":100,"each":1000}`)
@@ -457,9 +477,7 @@ func TestAPaymentUnderALoweredLimitIsSetOffOnlyOnce(t *testing.T) {
 	for _, day := range []time.Duration{25, 1, 15} {
 		l.claim("p", ledgerLasted(day*ledgerDay, 200))
 	}
-	if l.claim("p", ledgerLasted(5*ledgerDay, 50)); l.paidOn("p") != 5000 {
-		t.Errorf("%d was paid, want 5000", l.paidOn("p"))
-	}
+	return l
 }
 
 // The payer makes a later closure worth all that a number can hold, under a limit of 1, and claims it. No more losses can be added to that state.

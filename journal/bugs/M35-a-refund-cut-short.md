@@ -23,5 +23,5 @@ underpayment, and under a template that counts every claim a payer could bring i
 **Bounds.** Where a limit is lowered, an earlier incident keeps its own whenever it is claimed, so the total can be more than in order, as it is meant to.
 Say 10,000 is lowered to 5,000, with a closure worth 4,000 on each side. In order they get 4,000 and 1,000. Claimed first, the later must get 4,000, since the earlier may never be claimed. To pay the earlier only 1,000 then would let
 the amendment reach backward. `TestALoweredLimitTakesNothingFromAnEarlierIncident` shows both orders. `TestALoweredLimitPaysOnlyWhatWasOnceDue` bounds the excess: in 8,000 random histories, the total never passed
-the highest limit, nor the sum of the most that was at some time due in order under each set of terms. Two came short, which is [M51](M51-set-off-twice.md).
+the highest limit, nor the sum of the most that was at some time due in order under each set of terms. Two came short, which was [M51](M51-set-off-twice.md).
 Claims under one limit are settled as they become final, so a template that itself pays by their order still does.
