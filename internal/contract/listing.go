@@ -37,11 +37,7 @@ func (a *Articles) Survey(list *source.Page) Listing {
 	var matches []source.Entry
 	preferred := map[string]bool{} // has every match
 	for _, e := range list.Entries {
-		e.URL = source.WithoutQuery(e.URL) // such as ?utm_source=rss
-		if e.Changed && !a.Early(e.Date) && !a.Dated(e.Date) {
-			e.Date = time.Time{} // It was edited after the dates. Only its page can say when it was published.
-		}
-		isOutside := !e.Date.IsZero() && !a.Dated(e.Date)
+		e, isOutside := a.place(e)
 		if _, repeated := preferred[e.URL]; repeated || isOutside && l.Site != "" || !a.Admits(e.URL) {
 			continue
 		}
@@ -72,6 +68,26 @@ func (a *Articles) Survey(list *source.Page) Listing {
 		l.Beyond = slices.Compact([]source.Entry{rest[0], rest[len(rest)-1]})
 	}
 	return l
+}
+
+// Find returns a list's entry for an article, whatever its headline, and whether the list puts it outside the dates.
+func (a *Articles) Find(list *source.Page, address string) (entry source.Entry, isListed, isOutside bool) {
+	for _, e := range list.Entries {
+		if strings.HasPrefix(e.URL, address) && source.WithoutQuery(e.URL) == address && (!isListed || isOutside) {
+			entry, isOutside = a.place(e)
+			isListed = true
+		}
+	}
+	return entry, isListed, isOutside
+}
+
+// place returns an entry as it is to be taken, and whether that is outside the dates.
+func (a *Articles) place(e source.Entry) (_ source.Entry, isOutside bool) {
+	e.URL = source.WithoutQuery(e.URL) // such as ?utm_source=rss
+	if e.Changed && !a.Early(e.Date) && !a.Dated(e.Date) {
+		e.Date = time.Time{} // It was edited after the dates. Only its page can say when it was published.
+	}
+	return e, !e.Date.IsZero() && !a.Dated(e.Date)
 }
 
 func (a *Articles) reach(list *source.Page) Reach {

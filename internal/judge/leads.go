@@ -3,6 +3,7 @@ package judge
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -14,8 +15,9 @@ import (
 // Only the address is kept, and the article is fetched again. A seat that restarts has no leads.
 type lead struct {
 	source.Entry
-	spare bool // it is fetched only if its turn comes
-	read  bool // this seat has had it from its site
+	newest time.Time // of the dates that its list has given it
+	spare  bool      // it is fetched only if its turn comes
+	read   bool      // this seat has had it from its site
 }
 
 // A trail is one list in one appeal. The next appeal needs none of its leads, since it is given what this one cited.
@@ -33,28 +35,48 @@ const (
 
 func (t *task) trail(list *page) trail { return trail{t.Asker.ID, t.Stage, list.fetch.URL} }
 
-// leadsOf returns the articles that a list has on the subject, and those that it has dropped since an earlier try. Too many
-// are all forgotten, since a report must not be kept without its correction.
+// leadsOf returns the articles that a list has on the subject, and those that it has dropped since an earlier try, or no longer
+// shows to be on the subject. A new date or headline is a site's word on that one article. But if there are too many, or one has been
+// taken out, they are all forgotten, since a report must not be kept without its correction.
 func (j *Judge) leadsOf(t *task, list *page) (listed, dropped []*lead) {
+	var earlier []*lead
 	if t.Appeal {
-		dropped, _ = j.trails.Get(t.trail(list))
-		dropped = slices.Clone(dropped)
+		earlier, _ = j.trails.Get(t.trail(list))
+		earlier = slices.Clone(earlier)
 	}
 	for i, e := range slices.Concat(list.listing.Picked, list.listing.Spare) {
-		l := &lead{Entry: source.Entry{URL: strings.Clone(e.URL), Date: e.Date, Changed: e.Changed}, spare: i >= len(list.listing.Picked)}
-		if at := slices.IndexFunc(dropped, func(old *lead) bool { return old.URL == e.URL }); at >= 0 {
-			l.read = dropped[at].read
-			dropped = slices.Delete(dropped, at, at+1)
+		l := &lead{Entry: source.Entry{URL: strings.Clone(e.URL)}}
+		if at := slices.IndexFunc(earlier, func(old *lead) bool { return old.URL == e.URL }); at >= 0 {
+			*l = *earlier[at]
+			earlier = slices.Delete(earlier, at, at+1)
 		}
+		l.spare = i >= len(list.listing.Picked)
+		l.redate(e)
 		listed = append(listed, l)
 	}
-	if slices.ContainsFunc(dropped, func(old *lead) bool { return old.wasRevised(list.fetch.got.Entries, listed) }) {
-		dropped = nil // All of them, or a report could be kept without its correction.
-		j.trails.Remove(t.trail(list))
+	var gone, unpicked []*lead
+	for _, old := range earlier {
+		l := *old
+		e, isListed, isOutside := t.brief.Articles.Find(&list.fetch.got, l.URL)
+		if !e.Date.IsZero() {
+			l.redate(e)
+		}
+		if isListed {
+			unpicked = append(unpicked, &l)
+		} else {
+			gone = append(gone, &l)
+		}
+		if !isOutside {
+			dropped = append(dropped, &l)
+		}
+	}
+	isCrowded, staying := len(list.listing.Beyond) > 0, slices.Concat(listed, unpicked)
+	if isCrowded && len(unpicked) > 0 || slices.ContainsFunc(gone, func(l *lead) bool { return l.wasTakenOut(staying) }) {
+		dropped = nil
 	}
 	switch all := slices.Concat(listed, dropped); {
-	case !t.Appeal || len(all) == 0:
-	case len(list.listing.Beyond) > 0 || bulkOf(all) > maxTrailBulk:
+	case !t.Appeal:
+	case len(all) == 0 || isCrowded || bulkOf(all) > maxTrailBulk:
 		j.trails.Remove(t.trail(list))
 	default:
 		j.trails.Add(t.trail(list), all)
@@ -62,10 +84,18 @@ func (j *Judge) leadsOf(t *task, list *page) (listed, dropped []*lead) {
 	return listed, dropped
 }
 
-// wasRevised reports whether a list has redated a lead or taken it out, which is its site's own word. A list rolls off only its oldest.
-func (l *lead) wasRevised(entries []source.Entry, listed []*lead) bool {
-	return slices.ContainsFunc(entries, func(e source.Entry) bool { return source.WithoutQuery(e.URL) == l.URL }) ||
-		slices.ContainsFunc(listed, func(other *lead) bool { return !other.Date.IsZero() && other.Date.Before(l.Date) })
+// redate gives a lead the date that its list has for it now.
+func (l *lead) redate(e source.Entry) {
+	l.Date, l.Changed = e.Date, e.Changed
+	if e.Date.After(l.newest) {
+		l.newest = e.Date
+	}
+}
+
+// wasTakenOut reports whether a lead has left its list while an older one stays, which is its site's own word. A list rolls off
+// only its oldest. One that has been redated may have kept its place, so it must have been older by every date that it had.
+func (l *lead) wasTakenOut(staying []*lead) bool {
+	return slices.ContainsFunc(staying, func(other *lead) bool { return !other.newest.IsZero() && other.newest.Before(l.Date) })
 }
 
 func bulkOf(leads []*lead) (bytes int) {

@@ -98,7 +98,16 @@ An independent tester of that fix had appeals pay on a date that the feed had si
 or still has an older article on the subject (`TestAnAppealForgetsALeadThatItsListHasRevised`). So a correction that leaves a feed while its report stays is missed, as before the fix.
 A third tester showed that this could forget a correction and keep its report, and that a forgotten lead could come back. One such change now makes a seat forget all that the list has dropped:
 `TestAnAppealKeepsNoReportWithoutItsCorrection` and `TestALeadThatWasRevisedStaysForgotten`.
-A fourth tester showed the price on real nodes: a correction that has rolled off is forgotten too if its site then redates or retitles another article, and the old report is paid. That is open, and no test shows it.
+A fourth tester showed the price on real nodes: a correction that has rolled off is forgotten too if its site then redates or retitles another article, and the old report is paid.
+
+**Fix.** A new date or headline is a site's word on that article alone. A lead that its list still has takes the list's date, whatever its headline, and is forgotten only if that is outside the template's dates. The others stay.
+Nor does an article that was redated show that a later one was taken out, unless it was the older by every date that it had. `TestAnEditToAFeedDoesNotMakeAnAppealForgetACorrection` shows seven such edits.
+On four real nodes the redated and retitled cases now pay nothing, and the cases of the second and third testers end as they did.
+
+**Cost.** An article whose new headline lacks the template's words is still read by a seat that saw the old one. A correction that its list redates out of the dates no longer takes a dropped report with it, just as if that were still listed.
+
+**Open: an article that is taken out.** If one leaves a list while an older one stays, the seat still forgets all that the list has dropped, and so perhaps a correction. `TestAnArticleThatIsTakenOutDoesNotMakeAnAppealForgetACorrection` is expected to fail.
+Its feeds change just as those of `TestAnAppealKeepsNoReportWithoutItsCorrection` do, where to keep what rolled off pays on a false report. Only the text of the article that was taken out tells them apart, and that may have been deleted. To read it was not built.
 
 **Open: a seat that did not see the list.** The addresses are in memory, and on no record. `TestASeatThatMissedTheEarlierTriesFindsACorrectionThatHasLeftItsFeed` shows it, and is expected to fail.
 With one of four nodes restarted after the corrections had left their feeds, the claim was not paid. With two it ended undetermined, and with three it was paid, as before the fix.

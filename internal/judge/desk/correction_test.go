@@ -306,8 +306,10 @@ func TestALinkThatIsDownDoesNotOutwaitACorrection(t *testing.T) {
 // What seemed a correction is an old story that the feeds misdated, or one that the papers take back.
 func TestAnAppealForgetsALeadThatItsListHasRevised(t *testing.T) {
 	for name, items := range map[string][]item{
-		"it is redated":   {{correctionItem.link, correctionItem.title, "2019-01-14T09:00:00Z"}},
-		"it is taken out": {reportItem},
+		"it is redated":                            {{correctionItem.link, correctionItem.title, "2019-01-14T09:00:00Z"}},
+		"it is taken out":                          {reportItem},
+		"it is redated and retitled":               {{correctionItem.link, "From the archive", "2019-01-14T09:00:00Z"}},
+		"it is taken out, and the report retitled": {{reportItem.link, "A storm", monday}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSeat(t, byFeeds)
@@ -332,6 +334,61 @@ func TestAnAppealKeepsNoReportWithoutItsCorrection(t *testing.T) {
 		s.feed(site, item{"/news/notice", "Kessa has a new harbour master", between})
 	}
 	s.expect(hearing{appeal: true, late: true, links: links}, nothing)
+}
+
+// noticed has an appeal try once while both papers list some notices above a correction and its report. It returns the appeal's next try, and its last.
+func (s *seat) noticed(notices ...item) (next, last hearing) {
+	cited := s.corrected(article(tuesday, says31))
+	for _, site := range twoPapers {
+		for _, notice := range notices {
+			s.serve(site+notice.link, article("", "Kessa has a new harbour master."))
+		}
+		s.feed(site, append(notices, correctionItem, reportItem)...)
+	}
+	links := append([]string{s.serve("times/news/invented", down)}, cited...)
+	next = hearing{appeal: true, retried: true, links: links, relied: cited}
+	s.expect(next, waits)
+	return next, hearing{appeal: true, late: true, links: links, relied: cited}
+}
+
+var noticeItem = item{"/news/notice", "Kessa has a new harbour master", "2020-01-15T09:00:00Z"}
+
+// The report is still read, since the first hearing cited it. Each row has what the feeds list at the later tries.
+func TestAnEditToAFeedDoesNotMakeAnAppealForgetACorrection(t *testing.T) {
+	redated := func(date string) item { return item{noticeItem.link, noticeItem.title, date} }
+	for name, tries := range map[string][][]item{
+		"control: the story rolls off":           {{noticeItem}},
+		"a notice is redated out of the dates":   {{redated("2019-01-15T09:00:00Z")}},
+		"that comes after the story has gone":    {{noticeItem}, {redated("2019-01-15T09:00:00Z")}},
+		"it is redated to before the correction": {{redated(monday)}, {redated(monday)}},
+		"it is retitled":                         {{{noticeItem.link, "A new master", noticeItem.date}}},
+		"it is retitled and redated":             {{{noticeItem.link, "A new master", "2020-01-16T09:00:00Z"}}},
+		"it is retitled, and then rolls off":     {{{noticeItem.link, "A new master", noticeItem.date}}, {}},
+		"the correction is retitled":             {{noticeItem, {correctionItem.link, "We were wrong", tuesday}, reportItem}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			next, last := s.noticed(noticeItem)
+			for _, items := range tries {
+				for _, site := range twoPapers {
+					s.feed(site, items...)
+				}
+				s.expect(next, waits)
+			}
+			s.expect(last, notPaid)
+		})
+	}
+}
+
+// By its feeds, this is TestAnAppealKeepsNoReportWithoutItsCorrection: one article rolls off, the next stays, and the last is taken out.
+func TestAnArticleThatIsTakenOutDoesNotMakeAnAppealForgetACorrection(t *testing.T) {
+	known.Bug(t, "E23")
+	s := newSeat(t, byFeeds)
+	_, last := s.noticed(item{"/news/again", noticeItem.title, "2020-01-16T09:00:00Z"}, noticeItem)
+	for _, site := range twoPapers {
+		s.feed(site, noticeItem)
+	}
+	s.expect(last, notPaid, waits)
 }
 
 func TestALeadThatWasRevisedStaysForgotten(t *testing.T) {
