@@ -710,7 +710,55 @@ func TestASeatThatFindsTheLinksBackAfterThePatienceDoesNotMakeADisagreement(t *t
 	}
 }
 
-// The same, but the report is corrected again in the middle of the one reading that follows. One more would find the honest agreed.
+// The same, but the models have a short queue. The reading that the seat comes back to begins within the patience, and yet is the last.
+func TestAQueueAtTheModelsDoesNotMakeADisagreementOfLinksThatCameBack(t *testing.T) {
+	t.Parallel()
+	const late, patience = 3, 12 * time.Second
+	overturned := 0
+	for cut := 2 * time.Second; cut <= patience+time.Second; cut += 3500 * time.Millisecond {
+		for away := 6 * time.Second; away <= 34*time.Second; away += 4 * time.Second {
+			c := newCrowd(t, 4, noBench, func(cfg *hall.Config) { cfg.Patience = patience })
+			c.divide(reads(3), reads(55))
+			id := c.accept()
+			c.appeal(id, certificate.Claimant)
+			c.tamper = func(b *hall.Block) {
+				for v := range record.Validator(4) {
+					batch := &record.Batch{From: v, Height: b.Height - 1, Records: record.Records{Health: []record.Health{{Backlog: 500 * time.Millisecond}}}}
+					if !c.down[v] {
+						b.Batches = append(b.Batches, record.Verified{Batch: batch})
+					}
+				}
+			}
+			back := c.hall.Now().Clock + cut + away - 3*time.Second
+			c.mind = func(d kernel.Duty) conduct {
+				switch now := c.hall.Now().Clock; {
+				case now >= back && !c.lies(d.To):
+					return reads(110)
+				case now < d.LinksDue:
+					return conduct{answer: "no-pages"}
+				case c.lies(d.To):
+					return reads(3)
+				case d.To == late && d.Kind == kernel.Sit:
+					return conduct{answer: "silent"}
+				}
+				return reads(55)
+			}
+			c.run(cut)
+			c.behave(late, conduct{answer: "down"})
+			c.run(away)
+			c.behave(late, conduct{})
+			q := c.end(id)
+			if overturned += q.Overturns(); q.Cause == certificate.Disagreement {
+				t.Errorf("with a seat cut off after %v for %v, it is %s after %d readings", cut, away, tellOf(q), len(q.Rounds)-1)
+			}
+		}
+	}
+	if overturned == 0 {
+		t.Error("the correction was never read")
+	}
+}
+
+// With no queue, the report is corrected again in the middle of the one reading that follows. One more would find the honest agreed.
 func TestACorrectionInTheReadingAfterTheLinksCameBackDoesNotMakeADisagreement(t *testing.T) {
 	known.Bug(t, "X17")
 	const late, patience = 3, 12 * time.Second

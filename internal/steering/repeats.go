@@ -55,20 +55,27 @@ func (s *Steering) readsAgainInstead(h *kernel.Hearing, p *plan, waiting []*kern
 // hasTimeToRepeat reports whether some questions all have the patience left for another reading. The models' queues never
 // cost one its second. But they earn it no more, or a question that divides the validators would lengthen them. A reading that
 // a fault drew out need only have begun in time. And while the pages keep moving, it is the readings that are too slow, which is no fault.
+// An appeal's links may come back in its last reading, so that is followed by one more if it brings news, by whichever rule it is the last.
 func (s *Steering) hasTimeToRepeat(h *kernel.Hearing, p *plan, waiting ...*kernel.Question) bool {
 	return !slices.ContainsFunc(waiting, func(q *kernel.Question) bool {
 		at := s.now.Clock
 		if s.drawnOut(h, p) {
 			at = h.Called().Clock
 		}
-		return at >= q.Deadline()-q.Queued()*Clock(oneIf(q.Repeats() > 0)) && !s.trend(q).Moving() && !s.newsCameLate(h, q)
+		end := q.Deadline() - q.Queued()*Clock(oneIf(q.Repeats() > 0))
+		return at >= end && !s.trend(q).Moving() && !s.newsCameLate(h, q) && !(h.Appeal() && s.bringsNews(q, end))
 	})
 }
 
 // newsCameLate reports whether the first reading to begin after a question's patience has found something new. A fault has brought
 // it so far, and pages that were down may have come back for some seats only. That is no disagreement, so it is read once more.
 func (s *Steering) newsCameLate(h *kernel.Hearing, q *kernel.Question) bool {
-	return q.Repeats() > 0 && q.LastCalled() < q.Deadline() && h.Called().Clock >= q.Deadline() && s.trend(q).New > 0
+	return h.Called().Clock >= q.Deadline() && s.bringsNews(q, q.Deadline())
+}
+
+// bringsNews reports whether a reading has found something new since the one before it, and that one began before some time.
+func (s *Steering) bringsNews(q *kernel.Question, by Clock) bool {
+	return q.Repeats() > 0 && q.LastCalled() < by && s.trend(q).New > 0
 }
 
 // A prompt reading may meet mostVersions of pages that are being corrected. Answers that scatter more widely would do so again.

@@ -20,5 +20,15 @@ So a reading that begins after its links are due now fetches such a page afresh 
 `TestACorrectionInTheReadingAfterTheLinksCameBackDoesNotMakeADisagreement`, in `internal/hall`, shows that in 36 of its 64 timings, and is expected to fail.
 A liar's new report might also use the reading up. Two attempts to stage that gave no disagreement, which does not prove that it cannot.
 
-The outside check then showed the false reason once with no second change of the pages (seed 422476, 4 validators). The last reading seems to have begun just within the patience, so it got no further one.
-That is a guess from the record: 182 timings in the hall's simulator did not repeat it, and no test shows it.
+## A second form: a queue at the models
+
+The outside check then showed the false reason once with no second change of the pages (seed 422476, 4 validators), while the network was flooded. 182 timings in the hall's simulator did not repeat it, since they had no queue.
+
+**Cause.** Time in the models' queues puts off a question's deadline, but earns it no further reading. So a reading could begin before the deadline, and still be the last. It was then not "the first to begin after the patience", and got no other.
+With a queue of half a second, the simulator gave the record's shape in 11 of 32 timings: a second reading from 20.5 s to 36 s, in which one seat answered 14 s after the rest. The record does not show its own queue, so this is a match and no proof.
+
+**Fix.** An appeal's reading that brings a new report has time for another if the one before it began within the patience, less the queues (`bringsNews`, in `steering/repeats.go`). None of 288 timings then ended in a disagreement.
+
+**Test.** `TestAQueueAtTheModelsDoesNotMakeADisagreementOfLinksThatCameBack`, in `internal/hall`.
+
+**Cost.** An appeal can end one more reading later, and a liar's new report can cause that.
