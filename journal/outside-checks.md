@@ -218,7 +218,7 @@ A run of 7 validators on seed 324096232, with 21,026 claims, broke `P8.link` 22 
 Another tester ran the first seed again at 4a2ca71, with the fix of X17. `P8.reason` held in 4,369 cases, `P8.link` broke 67 times of 208, all by E4, and the waived row 35 times of 1,099.
 
 **These rows miss much.** With checkers and pages of their own, three testers of de4c28b showed 23 bugs on real nodes, most of them in plain use: sites that differ within a tolerance, data and dates that are misread,
-the default allowance of appeals, and backups from before a founding. This check has one style of page, sites that agree, and an allowance of a million. It also cannot read an answer that is a range.
+the default allowance of appeals, and backups from before a founding. This check has one style of page, sites that agree, and an allowance of a million. It could not then read an answer that is a range. It now can, though none of its stories gives one.
 
 ## Seeds 422476 and 449089, at 5ac1119
 
@@ -228,7 +228,7 @@ No result changed, came out of order or was paid twice. `P8.uncited` had no case
 | row | broken, first run | second | bug | what the record shows |
 |---|---|---|---|---|
 | `P8.link` | 70 of 217 | 74 of 228 | E4 | Each is the trial "link article down past patience" |
-| `P8.reason` | 1 of 4,751 | 0 | [X17](bugs/X17-links-come-back-late.md), which is still open | An accepted claim ended "the validators disagreed", though the sites had said one thing throughout |
+| `P8.reason` | 1 of 4,751 | 0 | [X17](bugs/X17-links-come-back-late.md), in a form that has since been mended | An accepted claim ended "the validators disagreed", though the sites had said one thing throughout |
 | `A27.ended` | 11 of 1,025 | 11 of 1,038 | waived | |
 
 Mends to how pages are read, sites are weighed and appeals stand in line came after that commit, and so did the fix of [ST-51](bugs/ST-51-prevotes-that-came-early.md).

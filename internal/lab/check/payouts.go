@@ -36,7 +36,8 @@ func worth(p Policy, answer []byte, asked time.Time) (award int64, began time.Ti
 	var a struct {
 		Inconclusive, Level, Category string
 		Closed                        bool
-		Hours, Minutes                world.Least
+		Hours                         world.LeastHours
+		Minutes                       world.LeastMinutes
 		Began                         time.Time
 	}
 	if err := json.Unmarshal(answer, &a); err != nil || a.Inconclusive != "" {

@@ -180,6 +180,26 @@ var lies = []struct {
 	{"a node that gave up", Operable, func(f forgery) { f.Stops = []Stop{{Code: 1, Shares: 1}} }},
 }
 
+func TestARangeIsDueWhatItsLowEndIs(t *testing.T) {
+	for hours, allowed := range map[string][]int64{
+		`49`:                             {payout},
+		`{"at_least":48.5,"at_most":50}`: {payout},
+		`{"at_least":47.5,"at_most":49}`: {0},
+		`{"at_least":44.2,"at_most":46}`: {0},
+		`{"at_least":49,"at_most":52}`:   nil, // wider than the tolerance
+		`{"over":48}`:                    nil, // no site of this world says so
+	} {
+		for _, award := range []int64{0, payout} {
+			result := outcome{Contract: paysOnce, Status: "final", Position: 1, Answer: rawText(`{"closed":true,"hours":` + hours + `}`), Award: award, Paid: award}
+			c := &checker{Transcript: &Transcript{Cover: payout}, Verdict: newVerdict(), results: map[string]sight{"": {question: question{outcome: result}}}}
+			c.settle(paysOnce)
+			if passed := c.Broken[PaidOnce] == 0; passed != slices.Contains(allowed, award) {
+				t.Errorf("with %s hours, an award of %d passes: %v", hours, award, passed)
+			}
+		}
+	}
+}
+
 func mustBeClean(t *testing.T, truth *Transcript) {
 	verdict, err := Check(truth)
 	must(t, err)

@@ -2,11 +2,14 @@ package outside
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"math"
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
 // A glimpse says that a count which only ever grows was between two values, at
@@ -115,11 +118,12 @@ func (c *checker) settle(contract string) []payment {
 		if result.Status != "final" {
 			continue
 		}
-		answer := parse[struct {
+		var answer struct {
 			Closed bool
-			Hours  float64
+			Hours  world.LeastHours
 			Began  time.Time
-		}](string(result.Answer))
+		}
+		err := json.Unmarshal([]byte(result.Answer), &answer)
 		var award int64
 		if answer.Closed && answer.Hours > 48 {
 			award = payout
@@ -130,7 +134,7 @@ func (c *checker) settle(contract string) []payment {
 			due = min(max(award-paidFor[answer.Began], 0), left)
 			paidFor[answer.Began] += due
 		}
-		c.expect(PaidOnce, result.Award == award && result.Paid == due, fmt.Sprintf("%s is due %d of %d", result.ID, due, award), result.in)
+		c.expect(PaidOnce, err == nil && result.Award == award && result.Paid == due, fmt.Sprintf("%s is due %d of %d for %s", result.ID, due, award, result.Answer), result.in)
 		if left -= due; due > 0 {
 			payments = append(payments, payment{result.Position, left})
 		}

@@ -100,7 +100,8 @@ func readAnswer(section world.Section, answer []byte, truth world.Value) (world.
 	var fields struct {
 		Inconclusive, Level, Cause, Category string
 		Closed                               *bool
-		Hours, Minutes                       *world.Least
+		Hours                                *world.LeastHours
+		Minutes                              *world.LeastMinutes
 	}
 	if json.Unmarshal(answer, &fields) != nil {
 		return world.Value{}, Wrong
