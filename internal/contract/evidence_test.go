@@ -109,7 +109,7 @@ func TestQuantities(t *testing.T) {
 		{"$bn", "$27.2 billion", "27.2"}, {"$bn", "$27,200,000,000", ""}, {"£m", "£27.2 million", "27.2"}, {"£m", "£27.2m", "27.2"}, {"USD mn", "$27.2 million", "27.2"},
 		{"$'000", "$2 million", "2000"}, {"m tonnes", "27.2 million", ""}, {"dollars per m", "$5", "5"}, {"m", "5m", "5"}, {"$", "$5", "5"},
 		{"$/1,000 gallons", "$60", "60"}, {"€/1,000 litres", "1.65 thousand", ""},
-		{"Australian dollars", "US$40", ""}, {"US dollars", "US$40", "40"},
+		{"Australian dollars", "US$40", ""}, {"US dollars", "US$40", "40"}, {"US dollars, not Canadian", "US$60", "60"}, {"Canadian dollars per US dollar", "US$2", ""},
 		{"", "5m", ""}, {"", "many", ""}, {"", "infinity", ""}, {"", "2025-06-01", ""}, {"", "not more than 5", ""},
 	} {
 		template := editedCase(fmt.Sprintf("answer: {n: {type: number, unit: %q}}", c[0]), "equivalence: {n: exact}", "award: 1").Template()
@@ -232,6 +232,22 @@ func TestANumberWhoseMarksOrUnitAreInDoubtIsRefused(t *testing.T) {
 	template := editedCase("answer: {n: {type: number, unit: millions of dollars}}", "equivalence: {n: exact}", "award: 1").Template()
 	if got, err := template.ParseAnswer([]byte(`{"n":2720000}`)); err == nil {
 		t.Errorf("a sum in full is read as %s millions", got)
+	}
+}
+
+func TestASumWithASignAndNoMultiplierIsRead(t *testing.T) {
+	known.Bug(t, "E52")
+	template := editedCase("answer: {n: {type: number, unit: $m}}", "equivalence: {n: exact}", "award: 1").Template()
+	if got, err := template.ParseAnswer([]byte(`{"n":"$60"}`)); got.String() != `{"n":60}` {
+		t.Errorf("a cell of a table in millions is read as %s, %v", got, err)
+	}
+}
+
+func TestARowWithANoteInPlaceOfAMemberHasItsDefault(t *testing.T) {
+	known.Bug(t, "E51")
+	c := editedCase(`sources: [{data: params.sites, select: "$[*]", row: {mm: {type: int, default: 0}}, answer: {n: "sum(rows.map(r, r.mm))"}}]`)
+	if _, err := c.Map(0, []any{map[string]any{"note": "gauge down"}, map[string]any{"mm": 150.0}}); err != nil {
+		t.Error(err)
 	}
 }
 

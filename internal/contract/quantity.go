@@ -69,6 +69,7 @@ var currencies = map[string][]string{
 var (
 	shortMillion = regexp.MustCompile(`(\d) ?mn?\b`)
 	otherDollars = regexp.MustCompile(`\b(austral|canad|zealand|hong|singapore|aud|cad|nzd|hkd|sgd|peso)|\b(a|au|c|ca|nz|hk|s|r)\$`)
+	usDollars    = regexp.MustCompile(`^(us dollars?|usd|us\$),? \(?(not|per) `)
 	moneyWords   = regexp.MustCompile(`[$€£¥]|\b(dollars?|pesos?|euros?|sterling|yen|yuan|francs?|rupees?|usd|cad|aud|nzd|eur|gbp|jpy|cny|chf|inr)\b`)
 	// signsApart makes words of "$bn" and "$'000".
 	signsApart = strings.NewReplacer("°", " ", "(", " ", ")", " ", ",", " ", "'", " ", "$", " $ ", "€", " € ", "£", " £ ", "¥", " ¥ ")
@@ -87,7 +88,7 @@ func mayMultiply(unit string) bool {
 
 // fitsCurrency reports whether a text's signs of money, if it has any, are those of a unit.
 func fitsCurrency(text, unit string) bool {
-	if strings.Contains(text, "us$") && otherDollars.MatchString(unit) {
+	if strings.Contains(text, "us$") && otherDollars.MatchString(unit) && !usDollars.MatchString(unit) {
 		return false
 	}
 	wanted, zeros := splitUnit(unit)

@@ -49,5 +49,23 @@ Rows of `TestMatchingNothingMustBeShown` and `TestNoRowIsPassedOverForHowItIsWri
 - To check the names in JSON and XML even when rows match failed no test, but it cannot be right. Under `$[?@.mm >= 1 || @.snow >= 1]`, the bytes `[{"mm": 4}, {"mm": 0, "depth": 4}]` come both from a feed that has renamed `snow`
   and from one that leaves it out when none fell. The second would be unavailable all summer.
 
-**Still open.** Nothing checks a filter within a filter, or the names in a JSON or XML filter that other rows match. Two members that are tested for equality, or are both texts, are compared as they are written.
-The checks read the selector's text, since the libraries keep their trees private. `TestEveryFormOfFilterIsChecked` shows the first two.
+## Filters within filters
+
+**Fix.** A filter within a filter is now checked against the lists that it looks in, and the outer one against its own rows. In XML, `/r/at[day[mm >= 1]]` is checked as `/r/at/day[mm >= 1]`, if there are days.
+Two members are refused if they would compare otherwise as numbers, as `4 == "4"` and `"9" < "10"` would. A sum over a feed with no items, or over an element with nothing in it, is 0.
+Rows of `TestMatchingNothingMustBeShown` and `TestNoRowIsPassedOverForHowItIsWritten` test each.
+
+**Cost.** Such filters now have the costs of plain ones: one odd figure, or a member that no item has, makes the data unavailable.
+
+**Still open.** A list that an inner filter looks in may be absent, so one that was renamed is taken for none. An inner filter after a wildcard is not checked, nor in XML any but the first,
+nor one after `or` or under `not()`. Nor are the names in a JSON or XML filter that other rows match. `TestEveryFormOfFilterIsChecked` shows the first and the last.
+
+Some sound data is unavailable, since data that would give a wrong answer looks the same. `TestOddDataThatIsSoundIsRead` shows each.
+
+| sound | looks like |
+|---|---|
+| `== false` on a member that has only such texts as "May" | a feed that now writes "no" or "nein" |
+| a sum over a list with a title and no rows | a notice that the service is down |
+| a sum over `T`, for a trace | one over `M`, for missing |
+| a row for the year's total, dated `2026` | a row whose date has another form |
+| several stations, and no alert | alerts that were renamed |

@@ -34,3 +34,4 @@ No rule can do both. Take `[{"mm": 4, "rain": 4}, {"rain": 150}]`, and the sum o
 If `rain` is the month's total so far, and a dry day has no `mm`, it is 4. The template and the bytes are the same.
 
 **Still open.** A member that new rows drop, with nothing new in its place, is its default. A field with no default is safe. `TestAMemberThatNewRowsDropIsNotItsDefault` shows it.
+A row such as `{"note": "gauge down"}` makes the source unavailable, since the note may be the member under a new name, or say that its value is not the default. `TestARowWithANoteInPlaceOfAMemberHasItsDefault` shows that.

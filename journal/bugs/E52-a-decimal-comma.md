@@ -27,5 +27,13 @@
 - To refuse every bare number whose unit has a multiplier failed no test of `internal/contract` or the examples. But a bare number is just what a model is asked for, so it refuses the right reply.
   In millions, `{"n": 2720000}` is right for a page that says "2.72 trillion", and wrong for one that says "2,720,000".
 
-**Still open.** `12.000` is twelve, though a German file may mean twelve thousand. Any other bare number is taken to be in the unit that was asked for.
+## Where the file itself tells
+
+**Fix.** A CSV file is unavailable if a selected column has a number such as `12.000` and none such as `12.5`, and either that column has `1.234.567`, or commas do not separate the cells and some cell has a decimal comma.
+The test is `TestAPointIsNotDecimalInAFileThatShowsOtherwise`.
+
+**Cost.** A selector that takes whole rows of such a file is refused even if the template reads only other columns.
+
+**Still open.** Where nothing else in a CSV file tells, and in JSON and XML, `12.000` is twelve, though a German file may mean twelve thousand. Any other bare number is taken to be in the unit that was asked for.
 `TestANumberWhoseMarksOrUnitAreInDoubtIsRefused` shows both. The second is what is left of [E53](E53-an-amount-misread.md).
+Under `$m`, "$60" is refused, since it may be sixty dollars or a cell of a table in millions. A model that will give nothing else makes the claim wait (`TestASumWithASignAndNoMultiplierIsRead`).

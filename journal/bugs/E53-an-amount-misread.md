@@ -23,5 +23,6 @@
 **What the fix caused.** `unit: €/1,000 litres` was read as thousands, so "1.65 thousand" was final as 1.65.
 
 **Fix.** No short multiplier counts after a word with a slash. Such a reply is refused, and a plain "$60" is read. `TestQuantities` has both.
+"US$60" was also refused under "US dollars, not Canadian". It is now read.
 
 **Still open.** A bare number, short of a billion billions, is taken to be in the unit that was asked for, since a right reply looks just the same. It is listed with [E52](E52-a-decimal-comma.md).

@@ -46,3 +46,4 @@ A teaser below a dateline made a claim wait, and now puts it in no doubt (`TestA
 - To doubt a date in markup that the site's list contradicts failed the same story. Feeds that repeat last year's article excused the validator, where the answer is that nothing was reported.
 
 **Still open.** A report that says only when it was updated is of that day. A date in markup is believed, even that of a related article under `hasPart`, and a linked page with no date at all is silent. `TestACorrectionWithNoTrueDateIsNotPassedOver` shows each.
+A linked old story that shows a second, recent date makes a claim wait, since either may be the true one, and to believe the wrong one once paid a claim. `TestAnOldStoryThatShowsASecondDateHoldsNobodyUp` shows that.

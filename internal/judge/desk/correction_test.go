@@ -665,6 +665,13 @@ func TestACorrectionWithNoTrueDateIsNotPassedOver(t *testing.T) {
 	})
 }
 
+func TestAnOldStoryThatShowsASecondDateHoldsNobodyUp(t *testing.T) {
+	known.Bug(t, "E55")
+	s := newSeat(t, byFeeds)
+	old := article("", "3 March 2019</p><p>"+says53+"</p><p>13 January 2020")
+	s.expect(hearing{links: []string{s.serve("times/news/old", old), s.serve("tribune/news/old", old)}}, nothing)
+}
+
 func TestACorrectionThatSeemsOlderThanItsSiteSaysIsNotPassedOver(t *testing.T) {
 	s := newSeat(t, byFeeds)
 	s.corrected(article("", "The last great storm: 3 March 2019</p><p>"+says31))

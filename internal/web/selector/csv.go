@@ -2,6 +2,7 @@ package selector
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -41,23 +42,69 @@ func decodeCSV(body []byte, segments []segment) (any, error) {
 	if slices.ContainsFunc(names, isLong) {
 		return nil, errLongName
 	}
-	rows, texts := []any{}, textsSought(segments)
+	rows, texts, marks := []any{}, textsSought(segments), make([]numberMarks, len(header))
 	for {
 		cells, err := reader.Read()
 		switch {
 		case errors.Is(err, io.EOF) && len(rows) == 0:
 			return rows, checkHeader(header, segments)
 		case errors.Is(err, io.EOF):
-			return rows, checkColumns(header, columnsIn(segments))
+			return rows, cmp.Or(checkColumns(header, columnsIn(segments)), checkPoints(names, marks, separator, segments))
 		case err != nil:
 			return nil, fmt.Errorf("decode CSV: %w", err)
 		}
 		row := make(map[string]any, len(cells))
 		for i, cell := range cells {
-			row[names[i]] = texts[names[i]].valueOf(strings.TrimSpace(cell))
+			cell = strings.TrimSpace(cell)
+			row[names[i]] = texts[names[i]].valueOf(cell)
+			marks[i] |= marksOf(cell)
 		}
 		rows = append(rows, row)
 	}
+}
+
+// numberMarks are what a column's cells show of how it writes numbers.
+type numberMarks uint8
+
+const (
+	pointInDoubt numberMarks = 1 << iota // 12.000
+	decimalPoint                         // 12.5 or 0.125
+	pointsInARow                         // 1.234.567
+	decimalComma                         // 12,5 or 1.200,50
+)
+
+var (
+	thousandsByPoints = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(\.\d{3})+$`)
+	decimalsByComma   = regexp.MustCompile(`^[-+]?(\d+|\d{1,3}(\.\d{3})+),\d\d?$`)
+)
+
+func marksOf(cell string) numberMarks {
+	switch points := strings.Count(cell, "."); {
+	case !isFigure(cell):
+	case strings.Contains(cell, ",") && decimalsByComma.MatchString(cell):
+		return decimalComma
+	case points > 1 && thousandsByPoints.MatchString(cell):
+		return pointsInARow
+	case points == 1 && thousandsByPoints.MatchString(cell):
+		return pointInDoubt
+	case points == 1 && number.MatchString(cell):
+		return decimalPoint
+	}
+	return 0
+}
+
+// checkPoints refuses a number such as 12.000 if the file shows that its point may mark thousands: its column has
+// 1.234.567, or the file has a decimal comma. A column that has 12.5 too is not in doubt, nor one that is left out.
+func checkPoints(names []string, marks []numberMarks, separator byte, segments []segment) error {
+	hasCommas := separator != ',' && slices.ContainsFunc(marks, func(m numberMarks) bool { return m&decimalComma != 0 })
+	picksOne := len(segments) > 0 && segments[len(segments)-1].names() && len(segments[len(segments)-1].Selectors()) == 1
+	named := columnsIn(segments)
+	for i, m := range marks {
+		if m&(pointInDoubt|decimalPoint) == pointInDoubt && (hasCommas || m&pointsInARow != 0) && (!picksOne || slices.Contains(named, names[i])) {
+			return fmt.Errorf("%w: a point in column %s may mark thousands or decimals", ErrOtherForm, names[i])
+		}
+	}
+	return nil
 }
 
 // sought is what a selector seeks in a column as text. A CSV file cannot say that 72503 is a name, but a filter can.

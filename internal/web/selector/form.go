@@ -1,6 +1,7 @@
 package selector
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -52,6 +53,11 @@ func (s segment) checkEmpty(values []any, w *walk) error {
 			return lacks("number for " + strings.Join(path, "."))
 		}
 	}
+	for _, f := range s.inner {
+		if err := f.checkEmpty(f.listsIn(items, w), w); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -69,7 +75,16 @@ func endsInEmptyLists(items []any, path []string) bool {
 	})
 }
 
-// checkTypes returns an error if a filter may have passed over any item only for how a value is written.
+// checkWritten returns an error if a filter, or one within it, may have passed over any item only for how a value is written.
+func (s segment) checkWritten(values []any, w *walk) error {
+	err := cmp.Or(s.checkTypes(values, w), s.checkPairs(values, w))
+	for _, f := range s.inner {
+		err = cmp.Or(err, f.checkWritten(f.listsIn(s.items(values, w), w), w))
+	}
+	return err
+}
+
+// checkTypes looks at the members that a filter holds against constants.
 func (s segment) checkTypes(values []any, w *walk) error {
 	comparisons := s.comparisons()
 	if len(comparisons) == 0 {
@@ -88,15 +103,15 @@ func (s segment) checkTypes(values []any, w *walk) error {
 	return nil
 }
 
-// checkPairs returns an error if a filter orders two members, of which one is a number and the other a figure such as "1,250".
+// checkPairs returns an error if a filter compares two members that would compare otherwise as numbers.
 func (s segment) checkPairs(values []any, w *walk) error {
-	for _, match := range orderedPair.FindAllStringSubmatch(s.filter(), -1) {
-		left, right := namesIn(match[1]), namesIn(match[2])
+	for _, match := range pair.FindAllStringSubmatch(s.filter, -1) {
+		left, right := namesIn(match[1]), namesIn(match[3])
 		for _, item := range s.items(values, w) {
 			w.spend((len(left) + len(right)) * stepsPerVisit / bytesPerFilterStep)
 			a, _ := member(item, left)
 			b, _ := member(item, right)
-			if isNumberAndFigure(a, b) || isNumberAndFigure(b, a) {
+			if isOrder := match[2][0] == '<' || match[2][0] == '>'; isMiscompared(a, b, isOrder) || isMiscompared(b, a, isOrder) {
 				return lacks("numbers for both " + strings.Join(left, ".") + " and " + strings.Join(right, "."))
 			}
 		}
@@ -104,10 +119,39 @@ func (s segment) checkPairs(values []any, w *walk) error {
 	return nil
 }
 
-func isNumberAndFigure(a, b any) bool {
-	_, isNumber := a.(float64)
+// isMiscompared finds such as 4 < "1,250", 4 == "4" and "9" < "10", none of which is true to JSONPath.
+func isMiscompared(a, b any, isOrder bool) bool {
 	text, _ := b.(string)
-	return isNumber && isFigure(text)
+	if !isFigure(text) {
+		return false
+	}
+	switch a := a.(type) {
+	case float64:
+		if isOrder {
+			return true
+		}
+		n, ok := markedNumber(text)
+		return ok && n == a
+	case string:
+		if isOrder {
+			m, isNumber := markedNumber(a)
+			n, ok := markedNumber(text)
+			return isNumber && ok && cmp.Compare(m, n) != cmp.Compare(a, text)
+		}
+	}
+	return false
+}
+
+// markedNumber reads a short number that may have commas, as "1,250" and "9,5" do.
+func markedNumber(text string) (float64, bool) {
+	const maxLength = 24
+	if len(text) > maxLength {
+		return 0, false
+	}
+	if _, after, _ := strings.Cut(text, ","); len(after) < len("000") {
+		return shortNumber(strings.Replace(text, ",", ".", 1))
+	}
+	return shortNumber(strings.ReplaceAll(text, ",", ""))
 }
 
 // items returns all that a segment chooses among.
@@ -157,7 +201,7 @@ var (
 	measure = regexp.MustCompile(`(\d [<>]=? )?` + memberPath + `( [<>]=? -?\d)?`)
 	against = regexp.MustCompile(memberPath + `( [=!<>]=?|,) ` + constant + `|` + constant + ` ([=!<>]=?) ` + memberPath)
 
-	orderedPair = regexp.MustCompile(memberPath + ` [<>]=? ` + memberPath)
+	pair = regexp.MustCompile(memberPath + ` ([=!<>]=?) ` + memberPath)
 )
 
 // compared returns the members whose values a segment's filters look at. One that is only tested for may well be absent.
@@ -167,7 +211,7 @@ func (s segment) compared() [][]string { return s.members(operand) }
 func (s segment) measured() [][]string { return s.members(measure) }
 
 func (s segment) members(inUse *regexp.Regexp) (paths [][]string) {
-	for _, match := range inUse.FindAllStringSubmatch(s.filter(), -1) {
+	for _, match := range inUse.FindAllStringSubmatch(s.filter, -1) {
 		if match[1]+match[3] != "" {
 			paths = append(paths, namesIn(match[2]))
 		}
@@ -175,12 +219,55 @@ func (s segment) members(inUse *regexp.Regexp) (paths [][]string) {
 	return paths
 }
 
-// filter returns the text of a segment that has one filter. In a filter within a filter, @ is something else.
-func (s segment) filter() string {
-	if text := s.String(); strings.Count(withoutLiterals(text, true), "?") == 1 {
-		return text
+// An innerFilter is one such as days[?@.mm >= 1] within another, where @ is something else.
+type innerFilter struct {
+	path []string
+	segment
+}
+
+// filterMark finds a text, a member with a filter on it, any other filter, or a bracket.
+var filterMark = regexp.MustCompile(quotedName + `|` + memberPath + `\[\?|\[\?|\[|\]`)
+
+// splitFilter takes the filters within a segment's filter out of its text, and leaves a wildcard for each.
+func splitFilter(text string) (outer string, inner []innerFilter) {
+	var kept, depth, from int
+	var member string
+	own := strings.Index(text, "?")
+	for _, at := range filterMark.FindAllStringIndex(text, -1) {
+		switch mark := text[at[0]:at[1]]; {
+		case mark[0] == '"':
+		case mark != "]":
+			if depth > 0 {
+				depth++
+			} else if strings.HasSuffix(mark, "?") && at[0] > own {
+				depth, from, member = 1, at[1]-len("[?"), mark
+			}
+		case depth > 1:
+			depth--
+		case depth == 1:
+			outer, kept, depth = outer+text[kept:from]+"[*]", at[1], 0
+			if member[0] == '@' {
+				filter, deeper := splitFilter(text[from:kept])
+				inner = append(inner, innerFilter{namesIn(member), segment{Segment: spec.Child(spec.Wildcard()), filter: filter, inner: deeper}})
+			}
+		}
 	}
-	return ""
+	if outer += text[kept:]; strings.Count(withoutLiterals(outer, true), "?") != 1 {
+		return "", nil
+	}
+	return outer, inner
+}
+
+// listsIn returns what an inner filter chooses from. An item may well have none.
+func (f innerFilter) listsIn(items []any, w *walk) (lists []any) {
+	w.spend(len(items) * max(len(f.path), 1) * stepsPerVisit / bytesPerFilterStep)
+	for _, item := range items {
+		switch value, _ := member(item, f.path); value.(type) {
+		case []any, map[string]any:
+			lists = append(lists, value)
+		}
+	}
+	return lists
 }
 
 func namesIn(path string) []string {
@@ -202,7 +289,7 @@ type comparison struct {
 }
 
 func (s segment) comparisons() (all []comparison) {
-	for _, match := range against.FindAllStringSubmatch(s.filter(), -1) {
+	for _, match := range against.FindAllStringSubmatch(s.filter, -1) {
 		path, operator, constant := match[1]+match[6], match[2]+match[5], match[3]+match[4]
 		text, err := strconv.Unquote(constant)
 		if err == nil {
@@ -363,6 +450,8 @@ var (
 	negation = regexp.MustCompile(`\bnot ?\((?:[^()]|\([^()]*\))*\)`)
 	// xmlText finds each text, with any sign on either side that something is to be more or less than it.
 	xmlText = regexp.MustCompile(`([<>]=?\s*)?(?:'([^']*)'|"([^"]*)")(\s*[<>])?`)
+	// innerStep finds a step with predicates of its own, inside the last predicate that has begun.
+	innerStep = regexp.MustCompile(`^((?:[^\[\]]|\[[^\[\]]*\])*)\[(?:([^\[\]]*) and)? ?(` + xmlName + `(?:/` + xmlName + `)*)((?: ?\[[^\[\]]*\])+)`)
 	// plainChoice finds a predicate such as [@id = 'K'].
 	plainChoice = regexp.MustCompile(`^\[ ?@?` + xmlName + ` ?= ?(?:'[^']*'|"[^"]*") ?\]$`)
 )
@@ -417,7 +506,7 @@ func stepsOf(bare string) (steps []step) {
 		steps = append(steps, step{parent, parent + match[1], match[2]})
 		rest, parent = rest[len(match[0]):], parent+match[1]
 	}
-	if len(steps) > 0 && isSum(bare) {
+	if len(steps) > 0 && isSum(bare) && !strings.HasPrefix(strings.TrimSpace(rest), "[") {
 		steps[len(steps)-1].predicates += "[. > 0]" // What is added up must be a number too.
 	}
 	return steps
@@ -461,7 +550,8 @@ func checkSteps(path, bare string, document *xmlquery.Node, m *meter) error {
 				exists(chosen) && !exists(chosen+"[2]") && !exists(chosen+"/*[local-name() = 'error' or name() = name(following-sibling::*)]") {
 				return nil
 			}
-			if s.parent != "" && (amongRows && exists(s.parent+"/*") || exists(s.parent+"[2]/*")) {
+			isAddedAttribute := isSum(bare) && strings.HasPrefix(s.item[len(s.parent):], "/@")
+			if s.parent != "" && (amongRows && exists(s.parent+"/*") || isAddedAttribute && exists(s.parent+"/@*") || exists(s.parent+"[2]/*")) {
 				return lacks(s.item)
 			}
 			return nil
@@ -480,6 +570,48 @@ func checkSteps(path, bare string, document *xmlquery.Node, m *meter) error {
 		amongRows = amongRows || s.predicates != ""
 	}
 	return nil
+}
+
+// checkInner checks a predicate within a predicate, so /r/at[day[mm >= 1]] as if it were /r/at/day[mm >= 1]. There may be no days.
+func checkInner(path, bare string, foundNothing bool, document *xmlquery.Node, m *meter) error {
+	flatten := func(path string) string {
+		match := innerStep.FindStringSubmatch(path)
+		if match == nil {
+			return ""
+		}
+		outer := strings.TrimSpace(match[1][len(calls.FindString(match[1])):])
+		if choice := "[" + match[2] + "]"; plainChoice.MatchString(choice) {
+			outer += choice
+		}
+		return outer + "/" + match[3] + match[4]
+	}
+	path, bare = flatten(path), flatten(bare)
+	steps := stepsOf(bare)
+	if len(steps) == 0 {
+		return nil
+	}
+	err := checkFigures(path, bare, document, m)
+	if hasItems, _ := finds(steps[len(steps)-1].item, document, m); hasItems && foundNothing {
+		return cmp.Or(err, checkSteps(path, bare, document, m))
+	}
+	return err
+}
+
+// addsUpEmptyList reports whether a sum is over the rows of a feed that has none, or of an element that has nothing at all.
+func addsUpEmptyList(bare string, document *xmlquery.Node, m *meter) bool {
+	const listRowAndMember = 3
+	steps := stepsOf(bare)
+	if !isSum(bare) || len(steps) < listRowAndMember || strings.Count(bare, "(") > 1 || strings.Contains(bare, "|") {
+		return false
+	}
+	rows, added := steps[len(steps)-2], steps[len(steps)-1]
+	others := "[* or @* or normalize-space(.) != '']"
+	if rows.item == "/rss/channel/item" || rows.item == "/feed/entry" {
+		others = "[item or entry or error or ./" + added.item[len(added.parent):] + "]"
+	}
+	hasList, _ := finds(rows.parent, document, m)
+	hasOthers, asked := finds(rows.parent+others, document, m)
+	return hasList && asked && !hasOthers
 }
 
 // checkXML returns an error if a document lacks the parent of the items that an XPath

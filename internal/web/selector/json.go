@@ -45,7 +45,7 @@ func selectJSON(path string, body []byte, decode func([]byte, []segment) (any, e
 		for _, value := range values {
 			w.apply(segment, value)
 		}
-		if err := cmp.Or(segment.checkTypes(values, &w), segment.checkPairs(values, &w)); err != nil {
+		if err := segment.checkWritten(values, &w); err != nil {
 			return nil, err
 		}
 		if len(w.found) == 0 {
@@ -62,7 +62,9 @@ func selectJSON(path string, body []byte, decode func([]byte, []segment) (any, e
 // A segment is one step of a path, such as ".name" or "..[?@.size > 3]".
 type segment struct {
 	*spec.Segment
-	queries int // in its filters
+	queries int    // in its filters
+	filter  string // as the library prints it, if there is just one, and without the filters within it
+	inner   []innerFilter
 }
 
 // union finds brackets with several selectors, such as [*,*], which double the work at each level.
@@ -87,7 +89,8 @@ func parsePath(path string, m *meter) ([]segment, error) {
 			}
 			queries += strings.Count(filter, "@")
 		}
-		segments = append(segments, segment{s, queries})
+		filter, inner := splitFilter(s.String())
+		segments = append(segments, segment{s, queries, filter, inner})
 	}
 	return segments, nil
 }

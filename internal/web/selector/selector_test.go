@@ -162,6 +162,15 @@ func TestMatchingNothingMustBeShown(t *testing.T) {
 		{Spec{XML, "/r/at[@id = 'K']/alert"}, `<r><at id="K"><name>K</name></at><at id="L"><name>L</name></at></r>`, `<r><at id="K"><warning/><warning/></at></r>`},
 		{Spec{XML, "/r/day[@at = 'K']/mm"}, `<r><day at="L"><mm>4</mm></day></r>`, `<r><day at="K"><rain>4</rain></day><day at="K"><rain>4</rain></day></r>`},
 		{Spec{XML, "/r/day[id = 'K' and mm != '<0.1']"}, "<r><day><id>K</id><mm>&lt;0.1</mm></day></r>", "<r><day><id>K</id><rain>4</rain></day></r>"},
+		{Spec{JSON, "$[?@.days[?@.mm >= 1]]"}, `[{"days": [{"mm": 0}]}, {"days": []}, {"days": null}, {}]`, `[{"days": [{"rain": 4}]}]`},
+		{Spec{JSON, "$[?@.id == '[?]' && @.tags[?@ == 'a]']]"}, `[{"id": "[?]", "tags": []}]`, `[{"name": "[?]", "tags": ["a]"]}]`},
+		{Spec{JSON, "$..[?@.days[0].hours[?@.gusts[?@.kn > 40]]]"}, `[{"days": [{"hours": [{"gusts": [{"kn": 4}]}]}]}]`, `[{"days": [{"hours": [{"gusts": [{"mph": 90}]}]}]}]`},
+		{Spec{JSON, "$[?@.days[*].hours[?@.mm >= 1] && @.id == 'K']"}, `[{"id": "K", "days": [{"hours": [{"mm": 0}]}]}]`, `[{"days": []}]`},
+		{Spec{XML, "/r/at[day[mm >= 1]]"}, "<r><at><day><mm>0</mm></day></at></r>", "<r><at><day><rain>4</rain></day></at></r>"},
+		{Spec{XML, "count(/r/at[id = 'K' and all/alert[level = 'red']])"}, "<r><at><id>K</id></at><at><id>L</id></at></r>", "<r><at><id>K</id><all><alert><grade>red</grade></alert></all></at></r>"},
+		{Spec{XML, "sum(/rss/channel/item/mm)"}, "<rss><channel><title>Rain</title></channel></rss>", "<rss><channel><day><mm>4</mm></day></channel></rss>"},
+		{Spec{XML, "sum(/rss/channel/item/@mm)"}, "<rss><channel><title>Rain</title></channel></rss>", `<rss><channel><item rain="4"/></channel></rss>`},
+		{Spec{XML, "sum(/r/day/mm)"}, "<r> </r>", "<r><message>quota</message></r>"},
 		{Spec{JSON, "$[0]"}, `[]`, `{"error": "quota"}`},
 		{Spec{CSV, "$[*]"}, "day,mm\n", "Sorry, try later\n"},
 		{Spec{CSV, "$[*].mm"}, "day,mm\n", "day,rain\n"},
@@ -197,6 +206,12 @@ func TestNoRowIsPassedOverForHowItIsWritten(t *testing.T) {
 		{Spec{JSON, "$[?@.usual <= @.mm].mm"}, `[{"mm": 4, "usual": 3}, {"mm": %, "usual": 4}]`, `"9"`, "null"},
 		{Spec{CSV, "$[?@.mm >= 1 || @.snow >= 1].mm"}, "mm,%\n4,0\n0,0\n", "snowfall", " snow"},
 		{Spec{JSON, "$[?@.id == '7'].mm"}, `[{"id": "7", "mm": 4}, {"id": %, "mm": 9}]`, "7", "8"},
+		{Spec{JSON, "$[?@.hours[?@ >= 1]].mm"}, `[{"mm": 4, "hours": [4]}, {"mm": 9, "hours": [%]}]`, `"9"`, `"NA"`},
+		{Spec{JSON, "$[?@.mm == @.most].mm"}, `[{"mm": 4, "most": 4}, {"mm": 9, "most": %}]`, `"9"`, `"12"`},
+		{Spec{JSON, "$[?@.high > @.low].mm"}, `[{"mm": 4, "high": "2027-01-10", "low": "2027-01-09"}, {"mm": 9, "high": "%", "low": "9"}]`, "10", "8"},
+		{Spec{CSV, "$[?@.mm > @.usual].mm"}, "mm;usual\n4;3\n%;9,500\n", "12,500", "1,250"},
+		{Spec{XML, "sum(/r/at[day[mm >= 1]]/n)"}, "<r><at><n>4</n><day><mm>4</mm></day></at><at><n>9</n><day><mm>%</mm></day></at></r>", "1,250", "T"},
+		{Spec{XML, "count(/r/at[@id = 'K' and day[mm >= 1]]) * 4"}, "<r><at id='K'><day><mm>4</mm></day></at><at id='%'><day><mm>1,250</mm></day></at></r>", "K", "L"},
 		{Spec{XML, "sum(/rain/day[id = 'K']/mm)"}, "<rain><day><id>K</id><mm>4</mm></day><day><id>%</id><mm>1,250</mm></day></rain>", "K", "L"},
 		{Spec{XML, "sum(/rain/day[mm >= 1]/mm)"}, "<rain><day><mm>4</mm></day><day><mm>%</mm></day></rain>", "1,250", " 0 "},
 	} {
@@ -205,6 +220,22 @@ func TestNoRowIsPassedOverForHowItIsWritten(t *testing.T) {
 		}
 		if got, err := run(c.spec, strings.Replace(c.body, "%", c.odd, 1)); !errors.Is(err, ErrOtherForm) {
 			t.Errorf("%s with %q: got %s, %v", c.spec.Path, c.odd, got, err)
+		}
+	}
+}
+
+func TestAPointIsNotDecimalInAFileThatShowsOtherwise(t *testing.T) {
+	for _, c := range []struct{ path, body, want string }{
+		{"$[0].n", "n;mm\n12.000;4,5\n", ""},
+		{"$[0]", "day,n\n1,12.000\n2,1.234.567\n", ""},
+		{"$[?@.n > 1000].day", "day;n\n1;12.000\n2;950,50\n", ""},
+		{"$[0].day", "day;n;mm\n1;12.000;4,5\n", "[1]"},
+		{"$[0].n", "day;n\n01.02.2027;12.000\n", "[12]"},
+		{"$[0].n", "n;mm\n39.544;4,5\n39.5;0\n", "[39.544]"},
+		{"$[0].n", "n,flags\n39.544,\"1,2\"\n", "[39.544]"},
+	} {
+		if got, err := run(Spec{CSV, c.path}, c.body); c.want == "" && !errors.Is(err, ErrOtherForm) || c.want != "" && got != c.want {
+			t.Errorf("%s of %q: got %s, %v", c.path, c.body, got, err)
 		}
 	}
 }
@@ -225,16 +256,32 @@ func TestCheckingTypesCostsLittleMoreThanFiltering(t *testing.T) {
 func TestEveryFormOfFilterIsChecked(t *testing.T) {
 	known.Bug(t, "E50")
 	for spec, body := range map[Spec]string{
-		{JSON, "$[?@.days[?@.mm >= 1]]"}:       `[{"days": [{"rain": 4}]}]`,
+		{JSON, "$[?@.days[?@.mm >= 1]]"}:       `[{"dates": [{"mm": 4}]}]`,
 		{JSON, "$[?@.mm >= 1 || @.snow >= 1]"}: `[{"mm": 4, "snowfall": 0}, {"mm": 0, "snowfall": 4}]`,
 		{XML, "/r/at[@id = 'K']/alert"}:        `<r><at id="K"><warning>Flood</warning></at></r>`,
-		{XML, "/r/at[day[mm >= 1]]"}:           "<r><at><day><rain>4</rain></day></at></r>",
+		{XML, "/r/at[day[mm >= 1]]"}:           "<r><at><date><mm>4</mm></date></at></r>",
 	} {
 		if got, err := run(spec, body); !errors.Is(err, ErrOtherForm) {
 			t.Errorf("%s: got %s, %v", spec.Path, got, err)
 		}
 	}
-	if got, err := run(Spec{XML, "/r/at/alert"}, "<r><at><name>K</name></at><at><name>L</name></at></r>"); got != "[]" || err != nil {
-		t.Errorf("a day with no alert: got %s, %v", got, err)
+}
+
+// Each of these is sound, but cannot be told from data whose form has changed.
+func TestOddDataThatIsSoundIsRead(t *testing.T) {
+	known.Bug(t, "E50")
+	for _, c := range []struct {
+		spec       Spec
+		body, want string
+	}{
+		{Spec{XML, "/r/at/alert"}, "<r><at><name>K</name></at><at><name>L</name></at></r>", "[]"},
+		{Spec{JSON, "$[?@.dry_since == false]"}, `[{"dry_since": "May"}]`, "[]"},
+		{Spec{XML, "sum(/r/day/mm)"}, "<r><title>Wet days</title></r>", "[0]"},
+		{Spec{XML, "sum(/r/day/mm)"}, "<r><day><mm>T</mm></day><day><mm>4</mm></day></r>", "[4]"},
+		{Spec{CSV, "$[?@.day >= '2026-12-01'].mm"}, "day,mm\n2026-12-01,4\n2026,120\n", "[4]"},
+	} {
+		if got, err := run(c.spec, c.body); got != c.want || err != nil {
+			t.Errorf("%s of %s: got %s, %v", c.spec.Path, c.body, got, err)
+		}
 	}
 }

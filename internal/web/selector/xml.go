@@ -61,10 +61,11 @@ func selectXML(path string, body []byte, m *meter) ([]any, error) {
 	default:
 		values = append(values, result)
 	}
-	if err := cmp.Or(checkOrdered(path), checkFigures(path, bare, document, m)); err != nil {
+	foundNothing := len(values) == 0 || values[0] == 0.0 || values[0] == false || values[0] == ""
+	if err := cmp.Or(checkOrdered(path), checkFigures(path, bare, document, m), checkInner(path, bare, foundNothing, document, m)); err != nil {
 		return nil, err
 	}
-	if len(values) == 0 || values[0] == 0.0 || values[0] == false || values[0] == "" {
+	if foundNothing && !addsUpEmptyList(bare, document, m) {
 		return values, cmp.Or(checkXML(bare, document, m), checkSteps(path, bare, document, m))
 	}
 	return values, nil
