@@ -333,6 +333,26 @@ func TestOneSitesChoiceOfWordsDecidesNothing(t *testing.T) {
 	}
 }
 
+// Two sites word one text alike, but the award tells their causes apart. So they are no majority, and the third site bears the second out.
+func TestWordsThatTheAwardTellsApartAreNotTheSame(t *testing.T) {
+	template, _, _ := strings.Cut(string(must(os.ReadFile("testdata/blame.yaml"))), "award:")
+	template = strings.NewReplacer("type: number, min: 0", "type: text", "within: 2", "principle: As long.", "principle: The same cause.", "criteria: A cause.").Replace(template)
+	s := newStage(template+`award: 'answer.cause.contains("fog") ? 1000 : 0'`, 16)
+	if s.play(t, "sites a=(53 storm) b=(53 fog) c=(530 fog)", "sit h1", "advance 10s"); !strings.Contains(s.out.String(), `{"cause":"fog","hours":"53"}`) {
+		t.Errorf("it should take the first site that another bears out:\n%s", s.out.String())
+	}
+}
+
+// The model finds both offered texts alike to the sites', but only one is without the word that the award looks for.
+func TestAnOfferedTextIsRefusedIfItPlantsAWord(t *testing.T) {
+	template, _, _ := strings.Cut(string(must(os.ReadFile("testdata/blame.yaml"))), "award:")
+	s := newStage(template+`award: 'answer.cause.contains("fog") ? 1000 : 0'`, 16)
+	s.play(t, "sites a=(53 storm) b=(53 storm) c=(53 storms)", "sit h1", "advance 5s", "sit h2 after=h1 offered=(stormy-not-fog, stormy)", "advance 10s")
+	if !strings.Contains(s.out.String(), "h2 commits to texts 10") {
+		t.Errorf("it should accept the second text alone:\n%s", s.out.String())
+	}
+}
+
 // The award measures the text, and only the first site's is long.
 func TestOneSitesLengthOfTextDecidesNothing(t *testing.T) {
 	known.Bug(t, "E41")
