@@ -640,6 +640,46 @@ func TestAppealsOfAnAccomplicesQuestionsDoNotHoldUpThoseOfAnothersClaims(t *test
 	}
 }
 
+// Three appeals wait for pages. Within the allowance they stand at the front of their asker's line. Past it they are
+// at the rear, and in a line apart if the appellant is another application.
+func TestAppealsStandAtTheFrontOnlyWithinTheAllowance(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		asker     string
+		allowance int
+		want      kernel.Line
+	}{
+		{"payer", 3, kernel.Line{Payer: "payer", Rank: kernel.Front}},
+		{"payer", 2, kernel.Line{Payer: "payer"}},
+		{"claimant", 3, kernel.Line{Payer: "claimant", Rank: kernel.Front}},
+		{"claimant", 2, kernel.Line{Payer: "payer/claimant/appeals"}},
+	} {
+		l := newLedgerHall(t, 4)
+		l.hall.Books().Accounts["payer"].Allowance = c.allowance
+		l.must("payer", record.Publish, "", fmt.Sprintf(template, "slow", "", "", everyTime+"appeal_window: 1h"))
+		l.create("slow", "p", `{"threshold":48}`)
+		l.mind = func(d kernel.Duty) conduct {
+			if d.Appeal {
+				return conduct{answer: "no-pages"}
+			}
+			return conduct{answer: `{"hours":53}`}
+		}
+		var appeals []record.Request
+		for i := range 3 {
+			id := l.must(c.asker, record.Ask, "p", fmt.Sprintf(`{"incident":"storm%d"}`, i))
+			appeals = append(appeals, l.sign("payer", record.Appeal, id.String(), ""))
+		}
+		l.pass(10 * time.Second)
+		l.say(0, 0, record.Records{Requests: appeals})
+		for i := 0; i < 100 && l.hall.Census().Parked < len(appeals); i++ {
+			l.block()
+		}
+		if got := l.hall.Lines(); !slices.Equal(got, []kernel.Line{c.want}) {
+			t.Errorf("with an allowance of %d, appeals of the %s's questions wait in %+v, want %+v", c.allowance, c.asker, got, c.want)
+		}
+	}
+}
+
 // claimBehindAParkedAppeal has the payer appeal a question of its own, behind a stock of other appeals. Only then does a claim come.
 func claimBehindAParkedAppeal(t *testing.T, claimant string) {
 	var decoy record.QuestionID
@@ -661,8 +701,53 @@ func TestAParkedAppealGoesToTheFrontWhenAClaimComesBehindIt(t *testing.T) {
 }
 
 func TestAPayersAppealsHoldUpAHolderThatHasNoSponsor(t *testing.T) {
-	known.Bug(t, "M46")
+	t.Parallel()
 	claimBehindAParkedAppeal(t, record.HolderName(fuzzHolder))
+}
+
+// The payer appeals a question of its own on each of 300 newer policies, and has a holder of its own claim behind each. Those appeals hang.
+func TestAPayersOwnHoldersBringNoJunkAheadOfARealClaim(t *testing.T) {
+	t.Parallel()
+	for name, claimant := range map[string]string{"a holder's": record.HolderName(fuzzHolder), "an application's": "claimant"} {
+		t.Run(name, func(t *testing.T) {
+			const junk = 300
+			l, holder := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 }), record.HolderName(fuzzHolder)
+			l.hall.Books().Accounts["payer"].Allowance = 2
+			l.must("payer", record.Publish, "", fmt.Sprintf(template, "slow", "", "", everyTime+"appeal_window: 1h\npatience: 1m"))
+			l.must("payer", record.Publish, "", fmt.Sprintf(template, "brief", "", "", everyTime+"appeal_window: 10s"))
+			l.create("brief", "real", `{"threshold":48}`, fmt.Sprintf(`"holder":"%x"`, fuzzHolder))
+			l.pass(time.Second)
+			l.mind = func(d kernel.Duty) conduct {
+				if d.Appeal && d.Asker.Contract != "real" {
+					return conduct{answer: "silent"}
+				}
+				return conduct{answer: `{"hours":53}`}
+			}
+			var appeals []record.Request
+			for i := range junk {
+				policy := fmt.Sprint("j", i)
+				l.create("slow", policy, `{"threshold":48}`, fmt.Sprintf(`"holder":"%x"`, fuzzHolder))
+				appeals = append(appeals, l.sign("payer", record.Appeal, l.must("payer", record.Ask, policy, "{}").String(), ""))
+			}
+			l.pass(time.Minute)
+			for i := range junk {
+				l.must(holder, record.Ask, fmt.Sprint("j", i), "{}")
+			}
+			l.pass(time.Minute)
+			decoy := l.must("payer", record.Ask, "real", `{"incident":"decoy"}`)
+			l.pass(3 * time.Second)
+			l.say(0, 0, record.Records{Requests: appeals})
+			l.pass(2 * time.Second)
+			l.must("payer", record.Appeal, decoy.String(), "")
+			l.pass(2 * time.Second)
+			if !slices.Contains(l.hall.Lines(), kernel.Line{Payer: "payer", Rank: kernel.Middle}) {
+				t.Fatalf("the junk waits in %+v", l.hall.Lines())
+			}
+			if q := l.await(l.must(claimant, record.Ask, "real", `{"incident":"storm"}`), 2*time.Minute); q == nil || q.Paid != 100 {
+				t.Errorf("after two minutes the claim is %s", ledgerTell(q))
+			}
+		})
+	}
 }
 
 // A side that is losing a market has a question at its head, which hangs, and keeps its own line full.
@@ -704,7 +789,7 @@ func TestAClaimantsOwnLineHoldsUpAMarket(t *testing.T) {
 
 // A question that is the payer's own doing hangs ahead of the holder's, and the payer fills the line in which it waits.
 func TestAPayersOwnLineHoldsUpAHolderThatHasNoSponsor(t *testing.T) {
-	known.Bug(t, "M46")
+	t.Parallel()
 	for name, terms := range map[string]string{"its question": everyTime + "order: submission", "its watch's claim": "pays: once"} {
 		t.Run(name, func(t *testing.T) {
 			l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
@@ -743,6 +828,64 @@ func TestAPayersOwnLineHoldsUpAHolderThatHasNoSponsor(t *testing.T) {
 				t.Errorf("after an hour the holder's claim is %s", ledgerTell(q))
 			}
 		})
+	}
+}
+
+// The payer has ten questions ahead of the claim, which hang. For a holder they come forward one at a time.
+func TestAPayersQuestionsHoldUpAHolderOneAfterAnother(t *testing.T) {
+	known.Bug(t, "M46")
+	l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
+	l.must("payer", record.Publish, "", fmt.Sprintf(template, "brief", "", "", everyTime+"order: submission\nappeal_window: 10s\npatience: 5m"))
+	l.must("payer", record.Publish, "", fmt.Sprintf(template, "patient", "", "", everyTime+"patience: 24h"))
+	l.create("brief", "real", `{"threshold":48}`, fmt.Sprintf(`"holder":"%x"`, fuzzHolder))
+	l.create("patient", "junk", `{"threshold":48}`)
+	l.mind = func(d kernel.Duty) conduct {
+		trouble := record.Slow
+		if ledgerIncident(d.Asker) == "storm" {
+			return conduct{answer: `{"hours":53}`}
+		} else if d.Asker.Contract == "real" {
+			trouble = record.NoPages
+		}
+		l.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: trouble}}})
+		return conduct{answer: "silent"}
+	}
+	ledgerFlood(l, "real", 10)
+	id := l.must(record.HolderName(fuzzHolder), record.Ask, "real", `{"incident":"storm"}`)
+	for i := time.Duration(0); l.ended[id] == nil && i < time.Hour; i += blockTime {
+		ledgerFlood(l, "junk", 2)
+		l.block()
+	}
+	if q := l.ended[id]; q == nil || q.Paid != 100 {
+		t.Errorf("after an hour the claim is %s", ledgerTell(q))
+	}
+}
+
+// The payer fills its line first, and the questions that it then asks are parked there before the claim comes. Some share a hearing with junk.
+func TestAParkedQuestionComesForwardWhenAClaimComesBehindIt(t *testing.T) {
+	t.Parallel()
+	for _, claimant := range []string{record.HolderName(fuzzHolder), "claimant"} {
+		l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
+		l.must("payer", record.Publish, "", fmt.Sprintf(template, "brief", "", "", everyTime+"order: submission\nappeal_window: 10s\npatience: 5m"))
+		l.must("payer", record.Publish, "", fmt.Sprintf(template, "patient", "", "", everyTime+"patience: 24h"))
+		l.create("brief", "real", `{"threshold":48}`, fmt.Sprintf(`"holder":"%x"`, fuzzHolder))
+		l.create("patient", "junk", `{"threshold":48}`)
+		l.mind = func(d kernel.Duty) conduct {
+			if d.Asker.Contract != "junk" {
+				return conduct{answer: `{"hours":53}`}
+			}
+			l.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.Slow}}})
+			return conduct{answer: "silent"}
+		}
+		ledgerFlood(l, "junk", 300)
+		l.create("brief", "other", `{"threshold":48}`)
+		l.say(0, 0, record.Records{Requests: []record.Request{
+			l.sign("payer", record.Ask, "other", `{"incident":"decoy"}`), l.sign("payer", record.Ask, "real", `{"incident":"decoy"}`),
+			l.sign("payer", record.Ask, "real", `{"incident":"decoy"}`), l.sign("payer", record.Ask, "real", `{"incident":"second"}`),
+		}})
+		l.pass(5 * time.Second)
+		if q := l.await(l.must(claimant, record.Ask, "real", `{"incident":"storm"}`), 10*time.Minute); q == nil || q.Paid != 100 || q.Position != 4 {
+			t.Errorf("after ten minutes the claim is %s", ledgerTell(q))
+		}
 	}
 }
 

@@ -23,6 +23,9 @@ type docket struct {
 	LastOther  uint64            // and the last position that any other has
 	Due        certificate.Clock // when to look at the head again, or 0
 	Stalled    bool              // see [Kernel.noteStall]
+
+	LastHolder  uint64            // the last position that a holder with no sponsor has,
+	HolderSince certificate.Clock // and its [Question.Since]
 }
 
 type place struct {
@@ -46,12 +49,25 @@ func (k *Kernel) place(q *Question) {
 			k.setTimer(r.Contract, k.is.Now.Clock) // for [Kernel.bringForward]
 		}
 	}
+	if q.isHolders() {
+		d.LastHolder, d.HolderSince = r.Position, q.Since()
+		if d.LastHolder > d.Head && k.is.Census.Parked > 0 {
+			k.setTimer(r.Contract, k.is.Now.Clock) // for [Kernel.bringHeadForward]
+		}
+	}
 	d.Last, k.placed[q.place()] = r.Position, q
 }
 
 // hasOthersBehind reports whether another side has a later position than a question's.
 func (d *docket) hasOthersBehind(q *Question) bool {
 	return q.side() != d.LastSide || d.LastOther > q.is.Record.Position
+}
+
+// holdsAHolderUp reports whether a question is at the head, with a holder's behind it. It then stands in the middle of its line, as of
+// [docket.HolderSince]. A payer can put a holder of its own behind any junk, so that must not reach the front. But it passes a real holder's
+// only with an older policy, and one question at a time, just as in the holders' own line.
+func (d *docket) holdsAHolderUp(q *Question) bool {
+	return q.is.Record.Position == d.Head && d.LastHolder > d.Head && !q.isHolders()
 }
 
 // admit accepts a question that has its answer, as soon as all with earlier positions have been.
@@ -139,6 +155,7 @@ func (k *Kernel) settleDocket(contract string, d *docket) {
 		}
 		r := &q.is.Record
 		if r.Status != certificate.Accepted || r.Disputed() {
+			k.bringHeadForward(q)
 			return // it is reviewed when that changes
 		}
 		if opened := r.LatestWindow(); !k.is.Elapsed.Covers(opened, r.Limits.Window) {

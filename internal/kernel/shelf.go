@@ -20,7 +20,8 @@ const (
 	timerTable    = "kt" // due, contract → nothing
 	hearingTable  = "qh" // id → parked hearing
 	lineTable     = "kl" // line, order, place, hearing, first question → ticket
-	rearTable     = "kr" // contract, position → the ticket of an appeal that is not at the front of its line
+	rearTable     = "kr" // contract, position → the key of a listed ticket, for an appeal that is not at the front of its line
+	ticketTable   = "kf" // first question → listed ticket
 )
 
 // A question stays in memory unless its window, or its way to the head of its docket, is longer than this,

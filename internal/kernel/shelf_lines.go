@@ -17,23 +17,25 @@ import (
 // another's turn may have brought back already. So nobody waits behind another's questions, or pays for them.
 //
 // The questions of a contract in quarantine have a line of their own, which stands still until the release.
-// Those that [Kernel.holdsOthersUp] have one too, which is served first.
+// Those that others wait behind have one too, by their [Rank].
 type Line struct {
 	_        struct{} `cbor:",toarray"`
 	Payer    string
 	Contract string // if it was in quarantine
-	Front    bool
+	Rank     Rank
 }
+
+// A Rank says which of a payer's lines is served first: the highest.
+type Rank uint8
+
+const (
+	Rear   Rank = iota
+	Middle      // see [docket.holdsAHolderUp]
+	Front       // see [Kernel.holdsOthersUp]
+)
 
 func (l Line) compare(m Line) int {
-	return cmp.Or(cmp.Compare(l.Payer, m.Payer), cmp.Compare(l.rank(), m.rank()), cmp.Compare(l.Contract, m.Contract))
-}
-
-func (l Line) rank() byte {
-	if l.Front {
-		return 0
-	}
-	return 1
+	return cmp.Or(cmp.Compare(l.Payer, m.Payer), cmp.Compare(m.Rank, l.Rank), cmp.Compare(l.Contract, m.Contract))
 }
 
 // An Order is one of those in which a line is kept.
@@ -46,11 +48,14 @@ const (
 	orders
 )
 
+// mostListed is how many questions a listed ticket holds, since it may be read for each of them. listedWork is the price of reading one's name.
+const mostListed, listedWork = 1000, time.Microsecond
+
 // mostResting is how many that are not yet due are passed over, in looking for the most senior that is.
 const mostResting = 256
 
 func (l Line) prefix(by Order) []byte {
-	return append([]byte(lineTable+l.Payer+"\x00"+l.Contract+"\x00"), l.rank(), byte(by))
+	return append([]byte(lineTable+l.Payer+"\x00"+l.Contract+"\x00"), byte(l.Rank), byte(by))
 }
 
 // A length is how many hearings are in a line, how many of those were due at once, and how many stand by seniority too.
@@ -68,7 +73,10 @@ type ticket struct {
 	Hearing record.HearingID
 	Waiting []record.QuestionID
 	Bytes   int
+	Listed  bool // it can be found by its first question, since claims may come to wait behind one of them
 }
+
+func ticketKey(first record.QuestionID) []byte { return append([]byte(ticketTable), first[:]...) }
 
 // keys returns its key in each order that it stands in. After the place comes the moment from which it may be served in
 // that order. A key names a question too, since those that come out of quarantine may join a line that has others on their hearing.
@@ -78,6 +86,9 @@ func (t *ticket) keys() (keys [][]byte) {
 			keys = append(keys, slices.Concat(t.Line.prefix(Order(by)), record.Number(uint64(place)), record.Number(uint64(t.Place[from])), record.Number(t.Hearing), t.Waiting[0][:]))
 		}
 	}
+	if t.Listed {
+		keys = append(keys, ticketKey(t.Waiting[0]))
+	}
 	return keys
 }
 
@@ -85,7 +96,8 @@ func (t *ticket) keys() (keys [][]byte) {
 type stay struct {
 	_          struct{} `cbor:",toarray"`
 	Since, Due certificate.Clock
-	Outage     certificate.Clock // the kernel's, when it was parked
+	Outage     certificate.Clock  // the kernel's, when it was parked
+	Ticket     *record.QuestionID // the first on its ticket, if it has a position and was not parked at the front
 }
 
 // Park is a move: it puts a hearing and its questions on the shelf, until it is due and has its turn.
@@ -102,11 +114,12 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 	if why == record.NoPages {
 		h.waiting[0].lackPages(k.is.Now.Clock, due) // An appeal's hearing has one question.
 	}
-	for _, t := range k.tickets(h, due) {
+	tickets, listed := k.tickets(h, due)
+	for _, t := range tickets {
 		k.enqueue(&t)
 		h.is.Tickets++
-		if q := h.waiting[0]; q.is.Record.Stage() > 0 && !t.Line.Front {
-			k.host.Shelf.Put(rearKey(q.place()), record.Encode(&t))
+		if q := h.waiting[0]; q.is.Record.Stage() > 0 && t.Listed {
+			k.host.Shelf.Put(rearKey(q.place()), ticketKey(t.Waiting[0]))
 		}
 	}
 	k.leave(h)
@@ -115,7 +128,7 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 		if first {
 			k.notify(Parked, q, q.is.Record.Stage())
 		}
-		q.hearing, q.is.Stay = nil, stay{Since: now, Due: max(due, now), Outage: k.is.Outage}
+		q.hearing, q.is.Stay = nil, stay{Since: now, Due: max(due, now), Outage: k.is.Outage, Ticket: listed[q]}
 		k.rest(q)
 	}
 	h.waiting = nil
@@ -130,28 +143,34 @@ func (k *Kernel) shelve(h *Hearing) {
 	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(&h.is))
 }
 
-func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket) {
-	places := map[Line]int{}
+// tickets returns those of a hearing's questions, and the [stay.Ticket] of each.
+func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket, listed map[*Question]*record.QuestionID) {
+	places, listed := map[Line]int{}, map[*Question]*record.QuestionID{}
 	for _, q := range h.waiting {
-		line, turn := Line{Payer: k.WaitsAs(q), Front: k.holdsOthersUp(q)}, due
+		rank, since := k.rankOf(q)
+		line, turn := Line{Payer: k.WaitsAs(q), Rank: rank}, due
 		if k.Held(q) {
 			line.Contract = q.is.Record.Contract
 		}
 		if due <= k.is.Now.Clock {
-			turn = q.Since()
+			turn = since
 		}
-		if _, has := places[line]; !has {
+		lists := q.is.Record.Position > 0 && rank != Front
+		if i, has := places[line]; !has || len(tickets[i].Waiting) >= mostListed && (lists || tickets[i].Listed) {
 			places[line] = len(tickets)
 			tickets = append(tickets, ticket{Line: line, Place: [orders]certificate.Clock{turn, q.Deadline()}, Queued: due <= k.is.Now.Clock, Hearing: h.ID()})
 		}
 		t := &tickets[places[line]]
 		t.Place[ByTurn], t.Place[ByDeadline] = min(t.Place[ByTurn], turn), min(t.Place[ByDeadline], q.Deadline())
-		if q.is.HeadStart > 0 && !t.Queued {
-			t.Place[BySeniority] = min(cmp.Or(t.Place[BySeniority], q.Since()), q.Since())
+		if (q.is.HeadStart > 0 || line.Rank == Middle) && !t.Queued {
+			t.Place[BySeniority] = min(cmp.Or(t.Place[BySeniority], since), since)
 		}
 		t.Waiting, t.Bytes = append(t.Waiting, q.is.Record.ID), t.Bytes+q.is.Size
+		if lists {
+			t.Listed, listed[q] = true, new(t.Waiting[0])
+		}
 	}
-	return tickets
+	return tickets, listed
 }
 
 // WaitsAs names the payer whose line and share a question uses. That is its own, unless it is under appeal
@@ -165,12 +184,25 @@ func (k *View) WaitsAs(q *Question) string {
 	return q.payer
 }
 
+// rankOf returns where a question stands in its line, and as of when.
+func (k *Kernel) rankOf(q *Question) (Rank, certificate.Clock) {
+	if k.holdsOthersUp(q) {
+		return Front, q.Since()
+	}
+	if r := &q.is.Record; r.Position > 0 {
+		if d := k.peekDocket(r.Contract); d.holdsAHolderUp(q) {
+			return Middle, d.HolderSince
+		}
+	}
+	return Rear, q.Since()
+}
+
 // holdsOthersUp reports whether a question may be ahead of claims on its contract, which no party must be able to prolong by filling its own
 // line. Two kinds cannot be had in any number: the appeals of an application that has few, and what another application has asked behind.
 // An appeal of a holder's question is left out, since a payer could then pass all of its holders with junk.
 func (k *Kernel) holdsOthersUp(q *Question) bool {
 	r := &q.is.Record
-	if r.Stage() > 0 && record.HolderKey(r.Submission.App) == nil && k.host.Books.AppealsFew(r.Appeals[r.Stage()-1].App, q.payer) {
+	if r.Stage() > 0 && !q.isHolders() && k.host.Books.AppealsFew(r.Appeals[r.Stage()-1].App, q.payer) {
 		return true
 	}
 	return r.Position > 0 && k.peekDocket(r.Contract).hasOthersBehind(q)
@@ -197,14 +229,42 @@ func (k *Kernel) bringForward(contract string, d *docket) (unfinished bool) {
 		keys = append(keys, rearKey(place{contract, position}))
 	}
 	for _, key := range keys {
-		t := shelving.Decode[ticket](k.host.Shelf.Get(key))
+		t := shelving.Decode[ticket](k.host.Shelf.Get(k.host.Shelf.Get(key)))
 		k.host.Shelf.Delete(key)
 		k.dequeue(t)
-		t.Line.Front = true
+		t.Line.Rank = Front
 		k.enqueue(t)
 	}
 	return unfinished
 }
+
+// bringHeadForward moves the ticket of the question at a docket's head, if that is parked and has since come to deserve a better place.
+func (k *Kernel) bringHeadForward(q *Question) {
+	if q.is.Stay.Ticket == nil {
+		return
+	}
+	q.payer = k.host.Books.Payer(&q.is.Record)
+	rank, since := k.rankOf(q)
+	if rank == Rear {
+		return
+	}
+	t, by := shelving.Decode[ticket](k.host.Shelf.Get(ticketKey(*q.is.Stay.Ticket))), BySeniority
+	k.spent.settling += work(leastWork + time.Duration(len(t.Waiting))*listedWork)
+	if t.Queued {
+		by = ByTurn
+	}
+	if rank < t.Line.Rank || rank == t.Line.Rank && (rank == Front || t.Place[by] <= since) {
+		return
+	}
+	k.dequeue(t)
+	t.Line.Rank = rank
+	if rank == Middle {
+		t.Place[by] = since
+	}
+	k.enqueue(t)
+}
+
+func (q *Question) isHolders() bool { return record.HolderKey(q.is.Record.Submission.App) != nil }
 
 // side names the application that asked a question. Holders and watches count as the owner, which can make any number of them.
 func (q *Question) side() string {
@@ -330,7 +390,7 @@ func (k *Kernel) rejoin(h *Hearing, t *ticket, spent *work) {
 	for _, id := range t.Waiting {
 		q := k.peek(id)
 		k.load(q)
-		if q.is.Record.Stage() > 0 && !t.Line.Front {
+		if q.is.Record.Stage() > 0 && t.Listed {
 			k.host.Shelf.Delete(rearKey(q.place()))
 		}
 		q.is.KeptWaiting, q.is.Stay = q.is.KeptWaiting+k.keptWaiting(q.is.Stay), stay{}

@@ -169,7 +169,7 @@ func (s *Steering) resume() {
 
 func (s *Steering) serve(line kernel.Line, by kernel.Order, elapsed Clock) {
 	l := s.lane(line.Payer)
-	most := min(s.room(l, s.capacity()), s.pace(l, elapsed)+l.Owed) * oneIf(!l.Owes)
+	most := min(s.room(l, s.capacity()), s.pace(l, elapsed)+l.Owed) * oneIf(!l.Owes && !l.Cramped) // or the rear could keep taking the memory that the front waits for
 	// Every other turn of a holders' line is for the oldest policy that is due another try. So
 	// newer policies cannot keep it waiting, and older ones cannot take all the turns with their tries.
 	if most > 0 && by == kernel.ByTurn && s.k.HasSeniors(line) {

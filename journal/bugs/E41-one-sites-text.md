@@ -19,7 +19,7 @@ So a payer's appeal now overturns an accepted payout if the sites have come to s
 
 **A planted word.** Texts that mean the same can still differ in a word that the award looks for, and `criteria` do not compare sites at all. So a site now bears a text out only if the contract's searches find the same in both (`Case.SameFinds`).
 A search is `contains`, `startsWith`, `endsWith`, `==`, `!=`, `in` or a table. Its words are all the texts that its expression states, and those in the params and args that it reads. The hearing on wordings keeps the same rule.
-The words are part of the subject, and no model sees them. The tests are `TestOneSitesChoiceOfWordsDecidesNothing` and `TestPoliciesShareAHearingOnlyIfTheySeekTheSameWords`.
+The words are part of the subject, and no model sees them. The tests are `TestOneSitesChoiceOfWordsDecidesNothing`, `TestWordsThatTheAwardTellsApartAreNotTheSame`, `TestAnOfferedTextIsRefusedIfItPlantsAWord` and `TestPoliciesShareAHearingOnlyIfTheySeekTheSameWords`.
 
 That has two costs, for such templates alone. Policies whose words differ share no hearing. And if no majority of the sites has the same finds, the sources conflict, even over a word that the expression uses for something else.
 

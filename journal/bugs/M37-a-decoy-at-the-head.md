@@ -13,5 +13,5 @@ template with five minutes of patience. Under `order: submission` the payer need
 
 **Cost.** A parked appeal comes back ahead of its application's other parked questions. A docket and a line have one more field.
 
-**Left.** A question that was parked before the claim came goes to the front only from its next try, unless it is under appeal ([M50](M50-appeals-in-flight.md)). An appeal of a holder's question, and a question that only a holder's is behind, keep their ordinary places, since a payer can
+**Left.** A question that was parked before the claim came goes to the front only from its next try, unless it is under appeal ([M50](M50-appeals-in-flight.md)) or at the head ([M46](M46-a-holder-behind-its-payer.md)). An appeal of a holder's question, and a question that only a holder's is behind, do not go to the front, since a payer can
 stage any number of those. That is [M10](M10-a-payer-shuts-out-its-claimants.md), and a sponsored claim behind them brings them forward.

@@ -29,7 +29,7 @@ Whether it stood at the front was decided only when it was parked. Now the shelf
 With both changes, on four real validators, the broker's claims took 0.7 to 0.8 s throughout. The appeal was heard after 8.0 s, and after 7.3 s where the claim came first.
 
 **Tests.** `TestAppealsInAnyNumberDoNotFillTheLineOfWhoeverAsked` and `TestAParkedAppealGoesToTheFrontWhenAClaimComesBehindIt`, in `internal/hall`, fail without the change.
-`TestAppealsOfOneApplicationsClaimsDoNotHoldUpOtherAppeals` passed before too, and guards against the cure.
+`TestAppealsOfOneApplicationsClaimsDoNotHoldUpOtherAppeals` passed before too, and guards against the cure. `TestAppealsStandAtTheFrontOnlyWithinTheAllowance` pins the line on both sides of the allowance.
 
 **Cost.** An application that appeals many of another's questions has one more share of the hearings while it does. The shelf has one more table, and an account counts its appeals by asker.
 Appeals that are under way still take their askers' memory, and may take their turns at the validators' models.
@@ -37,4 +37,4 @@ Appeals that are under way still take their askers' memory, and may take their t
 Another tester filled that line with appeals of an accomplice's questions, and appeals of a third application's claims waited 140 s behind them. There is now a line for each appellant and asker, and they waited 0.3 s.
 The test is `TestAppealsOfAnAccomplicesQuestionsDoNotHoldUpThoseOfAnothersClaims`. The cost is one more share for each such pair.
 
-**Left.** A holder with no sponsor counts as the owner, so its claim does not bring such an appeal forward. That is under [M46](M46-a-holder-behind-its-payer.md), with a test that is expected to fail.
+**Left.** A holder with no sponsor counts as the owner, so its claim brings such appeals forward only one at a time, and not to the front. That is under [M46](M46-a-holder-behind-its-payer.md).
