@@ -11,11 +11,11 @@ import (
 
 // Notes say why a final outcome is not simply paid its award.
 const (
-	NoteAlreadyPaid = "already_paid"    // its incident has had as much before
-	NoteDifference  = "paid_difference" // its incident has had a smaller award before
-	NoteArrears     = "paid_arrears"    // it brings what other results were paid short
-	NoteMoreOwed    = "more_owed"       // it has no room for all that its policy owes
-	NoteNotReplayed = "not_replayed"    // its policy has outcomes that are yet to be settled again, so more may be owed
+	NoteAlreadyPaid = "already_paid"       // its incident has had as much before
+	NoteDifference  = "paid_difference"    // its incident has had a smaller award before
+	NoteArrears     = contract.PaidArrears // it brings what other results were paid short
+	NoteMoreOwed    = "more_owed"          // it has no room for all that its policy owes
+	NoteNotReplayed = "not_replayed"       // its policy has outcomes that are yet to be settled again, so more may be owed
 )
 
 // Case rebuilds a question's case exactly as it was when it was asked.

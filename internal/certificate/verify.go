@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -61,13 +62,19 @@ func Verify(q *Question, c Context) error {
 	if err := q.CheckFinal(q.Ended); err != nil {
 		return err
 	}
-	if ruling := q.Outcome().Ruling; q.Paid < 0 || q.Paid > ruling.Award && !c.Case.MayExceedAward(ruling) {
+	if ruling := q.Outcome().Ruling; q.Paid < 0 || q.Paid > ruling.Award && !c.mayBringArrears(q) {
 		return fmt.Errorf("it paid %d of an award of %d", q.Paid, ruling.Award)
 	}
 	if q.Paid > 0 && !q.Sure {
 		return fmt.Errorf("it paid %d without a sure count", q.Paid)
 	}
 	return nil
+}
+
+// mayBringArrears reports whether a result says that it brings what earlier ones were paid short, and there could be any such.
+// How much rests on those results, which its record does not hold.
+func (c Context) mayBringArrears(q *Question) bool {
+	return strings.Contains(q.Note, contract.PaidArrears) && q.Position > 1 && c.Case.MayExceedAward(q.Outcome().Ruling)
 }
 
 // paysByIncident reports whether what is owed for a round's answer could depend on when its incident began.

@@ -30,14 +30,19 @@ func (t *Terms) SameLimits(other *Terms) bool {
 	return slices.Equal(t.params.appendSome(nil, read), other.params.appendSome(nil, read))
 }
 
+// PaidArrears is the note of a result that brings what other results were paid short.
+const PaidArrears = "paid_arrears"
+
 // MayExceedAward reports whether a ruling's result may pay more than its award, to bring what other results were paid short.
-// Only an amended limit leaves any such sum. A result on an incident may bring it only if a limit has changed since that began.
+// Only an amended limit leaves any such sum, and only if settle.pay reads the state.
+// A result on an incident may bring it only if a limit has changed since that began.
 func (c *Case) MayExceedAward(ruling Ruling) bool {
 	since := c.cover
 	if c.template.pays == oncePerIncident && ruling.Award > 0 {
 		since = c.cover[ruling.Terms:]
 	}
-	return !c.template.Sole() && slices.ContainsFunc(since[1:], func(p Period) bool { return !p.Terms.SameLimits(since[0].Terms) })
+	return !c.template.Sole() && c.template.pay.reads("state", "") &&
+		slices.ContainsFunc(since[1:], func(p Period) bool { return !p.Terms.SameLimits(since[0].Terms) })
 }
 
 // Terms returns those of one period of the case's cover.

@@ -654,10 +654,38 @@ func TestVerifyAllowsOnlyArrearsBeyondAnAward(t *testing.T) {
 		l.skipTo(10 * ledgerDay)
 		l.must("payer", record.Amend, "p", `{"params":`+c.change+`}`)
 		l.skipTo(40 * ledgerDay)
+		l.claim("p", ledgerLasted(30*ledgerDay, 200))
 		q := *l.claim("p", ledgerLasted(c.day*ledgerDay, c.hours))
-		q.Paid = q.Outcome().Ruling.Award + 1
+		q.Paid, q.Note = q.Outcome().Ruling.Award+1, accounts.NoteArrears
 		if err := certificate.Verify(&q, certificate.Context{Case: l.hall.Case(&q), Roster: l.hall.RosterOf, Seal: sealOf}); (err == nil) != c.sound {
 			t.Errorf("after %s, a closure of %d hours on day %d that is paid over its award gets %v", c.change, c.hours, c.day, err)
+		}
+	}
+}
+
+// A limit has been amended since the closure began, and still nothing can have been paid short, or the result does not say so.
+func TestVerifyHoldsAResultToItsAwardIfItCanBringNoArrears(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		template, note string
+		first          bool
+	}{
+		"it is its policy's first":       {ledgerDeductible, accounts.NoteArrears, true},
+		"it has no note":                 {ledgerDeductible, "", false},
+		"no payment depends on the last": {strings.NewReplacer("- state.losses", "", "- state.paid_so_far", "").Replace(ledgerDeductible), accounts.NoteArrears, false},
+	} {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", c.template)
+		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":1000}`)
+		l.skipTo(10 * ledgerDay)
+		l.must("payer", record.Amend, "p", `{"params":{"deductible":9000}}`)
+		if l.skipTo(40 * ledgerDay); !c.first {
+			l.claim("p", ledgerLasted(20*ledgerDay, 200))
+		}
+		q := *l.claim("p", ledgerLasted(5*ledgerDay, 200))
+		q.Paid, q.Note = q.Outcome().Ruling.Award+1, c.note
+		if certificate.Verify(&q, certificate.Context{Case: l.hall.Case(&q), Roster: l.hall.RosterOf, Seal: sealOf}) == nil {
+			t.Errorf("%s, and a result that pays more than its award verifies", name)
 		}
 	}
 }

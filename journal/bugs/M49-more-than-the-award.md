@@ -15,6 +15,14 @@ Nothing is paid without a sure count, and the policy as a whole is paid no sum t
 
 **Cost.** Such a result always has the note `paid_arrears`. Its record does not bound its payment, so only the seal vouches for that. A policy whose limits were never amended is not affected. The outside check amends no limit, so it never sees this.
 
+## What `Verify` can bound
+
+`Verify` holds a result to its award unless all of these are so: it says `paid_arrears`, it is not its policy's first, a limit was amended, and `settle.pay` reads the state. At first it asked only for the amendment.
+`TestVerifyHoldsAResultToItsAwardIfItCanBringNoArrears` shows the other three.
+
+Past that, one record has no true bound for every template. Take one that pays nothing until an incident under the first terms has been claimed. That claim then brings the awards of all the later incidents, and its record is the same whatever those were.
+To bound the sum takes all of the policy's results, which together never pay more than they award.
+
 ## A larger award that did not say so
 
 An independent tester of M44's second fix found this on real nodes. A deductible of 0 is raised to 1,000. An incident before that is paid 400, and one after it 0. The first then turns out to be worth 800, and was paid 600
