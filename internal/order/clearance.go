@@ -27,6 +27,7 @@ var ErrDisplaced = errors.New("another node has taken over this validator's key"
 // start over more than once, or the node would for ever chase its own nonces.
 type clearance struct {
 	key    ed25519.PrivateKey
+	line   uint64 // of the mark
 	chain  *chain
 	signer *signer
 	pool   *pool
@@ -40,13 +41,20 @@ type clearance struct {
 	harmless []string
 }
 
-// A nonce is its tag, a height, random bytes, and a signature of those.
-const nonceSignedBytes = 1 + 8 + 16
+// A nonce is its tag, a height, its mark's line, random bytes, and a signature of those.
+const nonceSignedBytes = 1 + 8 + 8 + 8
 
-// message names the history, or a nonce that a recovery gave up could displace its maker's next run.
-func (c *clearance) message(tx []byte) []byte {
-	return fmt.Appendf(nil, "tallyhall log nonce %s %s%s", c.chain.id, tx[:nonceSignedBytes], c.history)
+// nonceSays returns the newest block that a nonce's maker had seen, and the line of its mark.
+func nonceSays(tx []byte) (seen int64, line uint64) {
+	return int64(binary.BigEndian.Uint64(tx[1:])), binary.BigEndian.Uint64(tx[9:])
 }
+
+// nonceMessage names the history, or a nonce that a recovery gave up could displace its maker's next run.
+func nonceMessage(log string, tx, history []byte) []byte {
+	return fmt.Appendf(nil, "tallyhall log nonce %s %s%s", log, tx[:nonceSignedBytes], history)
+}
+
+func (c *clearance) message(tx []byte) []byte { return nonceMessage(c.chain.id, tx, c.history) }
 
 func isNonce(tx []byte) bool {
 	return len(tx) == nonceSignedBytes+ed25519.SignatureSize && tx[0] == tagNonce
@@ -57,7 +65,8 @@ func (c *clearance) offerNonce(seen int64) {
 	tx := make([]byte, nonceSignedBytes)
 	tx[0] = tagNonce
 	binary.BigEndian.PutUint64(tx[1:], uint64(seen))
-	rand.Read(tx[9:])
+	binary.BigEndian.PutUint64(tx[9:], c.line)
+	rand.Read(tx[17:])
 	c.nonce = append(tx, ed25519.Sign(c.key, c.message(tx))...)
 	c.harmless = append(c.harmless, string(c.nonce))
 	c.pool.setNonce(c.nonce)
@@ -77,7 +86,7 @@ func (c *clearance) onBlock(height int64, txs [][]byte) error {
 		if !isNonce(tx) || !ed25519.Verify(public, c.message(tx), tx[nonceSignedBytes:]) {
 			continue
 		}
-		switch seen := int64(binary.BigEndian.Uint64(tx[1:])); {
+		switch seen, _ := nonceSays(tx); {
 		case bytes.Equal(tx, c.nonce):
 			c.nonce, c.heldAt = nil, height
 			c.pool.setNonce(nil)

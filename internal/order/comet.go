@@ -131,10 +131,14 @@ func (c *Comet) assemble() (err error) {
 	c.pool = newPool(c.cfg.Self, c.cfg.Self+1, at.height)
 	c.conduct = newConduct(c.cfg, c.mesh, func() bool { return c.progress.get().halted() })
 	c.gossip, c.courier = newGossip(c, at), newCourier(c)
-	c.clearance = &clearance{key: c.cfg.Key, chain: c.chain, history: c.chain.recoveries().list(), signer: c.signer, pool: c.pool}
+	c.clearance = &clearance{key: c.cfg.Key, line: mark.Line, chain: c.chain, history: c.chain.recoveries().list(), signer: c.signer, pool: c.pool}
 	c.clearance.offerNonce(head)
 	c.chain.grown, c.chain.onRecovery = c.onEpoch, c.onRecovery
 	c.signer.onRecovery(c.chain.recoveries())
+	blocks.inspect = c.signer.inspect
+	if err := c.inspectNewest(); err != nil {
+		return err
+	}
 	c.briefing = newBriefing(c, mark)
 	c.regroup()
 	c.leaveIfPast(head)

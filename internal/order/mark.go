@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -54,7 +55,21 @@ type mark struct {
 	// Unused is the key for which [Found] made the mark, until that signs. Another may be put beside it.
 	Unused ed25519.PublicKey `json:"unused,omitempty"`
 
+	// Line tells this mark and its successors from others of the same key, and is named by its runs' nonces.
+	// It is zero for the mark that was made with the key, and drawn anew when a mark is lost.
+	Line uint64 `json:"line,omitempty"`
+	// Cleared is the height of the last block that cleared a run of this line, since the latest recovery.
+	Cleared int64 `json:"cleared,omitempty"`
+	// Outdated means that the key was seen to have gone on without this mark. See outdated.go.
+	Outdated bool `json:"outdated,omitempty"`
+
 	Lost bool `json:"lost,omitempty"` // there was no file, so nothing is known
+}
+
+func lostMark() mark {
+	var line [8]byte
+	rand.Read(line[:])
+	return mark{Lost: true, Line: binary.BigEndian.Uint64(line[:])}
 }
 
 // Found writes the mark of a key that has just been made, in place of any other key's. That
@@ -79,8 +94,13 @@ func Unconfirm(markFile string) error {
 	if !ok {
 		return nil // It counts as lost.
 	}
+	return m.unconfirmed().save(vfs.Default, markFile)
+}
+
+// unconfirmed returns the mark so changed that no witness knows it.
+func (m mark) unconfirmed() mark {
 	m.Follows = sumOf([]byte(rand.Text()))
-	return m.save(vfs.Default, markFile)
+	return m
 }
 
 // begin saves a mark that is known to be the newest.
@@ -117,7 +137,7 @@ func parseMark(line []byte) (m mark, ok bool) {
 func readMark(cfg Config) (m mark, err error) {
 	file, err := os.ReadFile(cfg.Mark)
 	if errors.Is(err, fs.ErrNotExist) {
-		return mark{Lost: true}, nil
+		return lostMark(), nil
 	} else if err != nil {
 		return m, fmt.Errorf("reading how far the key has signed: %w", err)
 	}
@@ -126,7 +146,7 @@ func readMark(cfg Config) (m mark, err error) {
 		cfg.Logger.Warn("the mark of what this key has signed is damaged, and counts as lost", "file", cfg.Mark)
 	}
 	if !ok || m.Unused != nil && !m.Unused.Equal(cfg.Key.Public()) {
-		return mark{Lost: true}, nil
+		return lostMark(), nil
 	}
 	return m, nil
 }
@@ -198,7 +218,7 @@ func (m mark) after(at slot, vote *cmtproto.Vote) mark {
 	if at.Height > m.Last.Height {
 		m.Votes, m.Lock = nil, nil
 	}
-	m.Last, m.Lost, m.Surveyed, m.Unused = at, false, time.Time{}, nil
+	m.Last, m.Lost, m.Outdated, m.Surveyed, m.Unused = at, false, false, time.Time{}, nil
 	if vote != nil {
 		m.Votes, m.Time = append(m.Votes[max(0, len(m.Votes)-kept+1):len(m.Votes):len(m.Votes)], encode(vote)), vote.Timestamp
 	}

@@ -10,7 +10,7 @@
 //
 //	what callers see   order.go config.go
 //	running consensus  comet.go app.go stores.go progress.go seam.go
-//	signing once       signer.go mark.go witness.go clearance.go
+//	signing once       signer.go mark.go witness.go clearance.go outdated.go
 //	after a halt       revival.go stand.go recovery.go history.go briefing.go
 //	time               stamp.go
 //	entries            pool.go courier.go demand.go

@@ -325,5 +325,5 @@ func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorseme
 	if err := c.disk.dropNotes(); err != nil {
 		return nil, err
 	}
-	return nil, mark{Time: c.mark.Time, Recoveries: c.chain.recoveries().then(r)}.begin(c.cfg.Mark)
+	return nil, mark{Time: c.mark.Time, Line: c.mark.Line, Recoveries: c.chain.recoveries().then(r)}.begin(c.cfg.Mark)
 }

@@ -131,7 +131,7 @@ func (c *Comet) Unconfirmed() bool {
 }
 
 // Vouch takes an operator's word that the mark is just as this key last left it.
-// It is refused by a node that has reason to doubt that it may sign.
+// It is refused by a node that has reason to doubt that it may sign, or has seen that it is not so.
 func (c *Comet) Vouch() error {
 	if doubt := c.doubt(c.progress.get().height); doubt != nil {
 		return fmt.Errorf("this node may not help to restart the log: %w", doubt)

@@ -36,6 +36,7 @@ type signer struct {
 	confirmed   bool  // the mark is known to be the newest: by its witness, its operator, or a block that was decided in this run
 	noted       int   // signatures in this run
 	from, until int64 // the heights cleared
+	cleared     int64 // the mark's Cleared, from its next signature on
 	forgotten   int64 // a height at which the key signed something that the mark lacks
 	// rejoined is the first round in which it may sign with a mark that is not confirmed. See stand.
 	rejoined position
@@ -55,7 +56,7 @@ type voter interface {
 }
 
 func newSigner(cfg Config, m mark, v voter, fail func(error)) *signer {
-	s := &signer{cfg: cfg, disk: vfs.Default, voter: v, witness: witnessOf(cfg.Mark), fail: fail, mark: m, unheld: m.lock(), replaying: true}
+	s := &signer{cfg: cfg, disk: vfs.Default, voter: v, witness: witnessOf(cfg.Mark), fail: fail, mark: m, cleared: m.Cleared, unheld: m.lock(), replaying: true}
 	if misplacedWitness() {
 		cfg.Logger.Warn(witnessVariable + " names no directory in memory, and is not used: every restart counts as a reboot")
 	}
@@ -88,10 +89,13 @@ func (s *signer) testify() error {
 // onDecided confirms a mark that has rejoined at this height. The block must hold this run's nonce, or
 // an earlier run may have seen it decided, and have signed at the next height.
 func (s *signer) onDecided(height int64) {
-	if s.hasRejoined(height) {
-		if err := s.vouch(); err != nil {
-			s.fail(err)
-		}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.rejoined.height != height {
+		return
+	}
+	if err := s.confirm(); err != nil {
+		s.fail(err)
 	}
 }
 
@@ -105,6 +109,9 @@ func (s *signer) hasRejoined(height int64) bool {
 func (s *signer) vouch() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.isOutdated() {
+		return errOutdated
+	}
 	return s.confirm()
 }
 
@@ -195,6 +202,7 @@ func (s *signer) allows(at slot) error {
 func (s *signer) note(at slot, vote *cmtproto.Vote) error {
 	defer func(began time.Time) { s.cfg.Watch.Wrote(time.Since(began), true) }(time.Now())
 	s.mark, s.unheld = s.mark.after(at, vote), nil
+	s.mark.Cleared = s.cleared
 	const rewriteEvery = 256 // and at the first, which drops a line that a crash has torn
 	write := s.mark.add
 	if s.noted%rewriteEvery == 0 {
@@ -217,7 +225,7 @@ func (s *signer) note(at slot, vote *cmtproto.Vote) error {
 func (s *signer) clearAbove(height int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.from, s.until = height+1, math.MaxInt64
+	s.cleared, s.from, s.until = height, height+1, math.MaxInt64
 }
 
 // revoke allows no height at all.
@@ -232,7 +240,7 @@ func (s *signer) revoke() {
 func (s *signer) clearOnly(chainID string, height int64) (votes []*cmtproto.Vote) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if height <= s.from || height <= s.until {
+	if height <= s.from || height <= s.until || s.isOutdated() {
 		return nil
 	}
 	s.from, s.until = height, height
@@ -324,8 +332,9 @@ func (s *signer) onRecovery(all recoveries) {
 		return
 	}
 	if news.void(s.mark.Last.Height, s.mark.Time) {
-		s.mark, s.unheld = mark{Time: s.mark.Time}, nil
+		s.mark, s.unheld = mark{Time: s.mark.Time, Line: s.mark.Line}, nil
 	}
+	s.mark.Cleared, s.cleared = 0, 0 // Heights begin again, and no older nonce counts.
 	if s.mark.Recoveries = all; s.mark.Lost {
 		return // They are saved with its first signature.
 	}
@@ -365,4 +374,10 @@ func (s *signer) onStrayVote(v *types.Vote) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.forgotten = max(s.forgotten, v.Height)
+	if !s.lacks(v) {
+		return
+	}
+	if err := s.outdate(); err != nil {
+		s.fail(err)
+	}
 }

@@ -27,8 +27,9 @@ type blockStore struct {
 	disk    *disk
 	chain   *chain
 	fail    func(error)
-	newest  atomic.Pointer[types.SignedHeader] // nil before the first
-	stamped time.Time                          // the newest block's time, or the genesis's; for consensus's goroutine alone
+	inspect func(*types.Block, *types.Commit) error // sees each block before the disk does
+	newest  atomic.Pointer[types.SignedHeader]      // nil before the first
+	stamped time.Time                               // the newest block's time, or the genesis's; for consensus's goroutine alone
 }
 
 func (s *blockStore) Height() int64                      { return s.disk.height() }
@@ -44,6 +45,9 @@ func (s *blockStore) LoadBlockMeta(height int64) *types.BlockMeta {
 
 func (s *blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
 	err := s.chain.onBlock(block, commit)
+	if err == nil {
+		err = s.inspect(block, commit)
+	}
 	if err == nil {
 		err = s.disk.appendBlock(encodeDecided(parts, commit))
 	}

@@ -81,10 +81,58 @@ func TestARestoreIntoTheDirectoryThatAValidatorLeftForksNothing(t *testing.T) {
 	c.standStill(0, 1)
 }
 
-// Nobody has deleted their marks, or run a restore. They are barred only if node 2 happens to hold their votes at its last height.
+// Nobody has deleted their marks, or run a restore.
 func TestStartingTheDirectoryThatAValidatorLeftForksNothing(t *testing.T) {
-	known.BugByTiming(t, "ST-40")
+	t.Parallel()
 	c, decided := moveAndReturn(t)
+	c.start(0, 1, 2)
+	if c.goesOn(2) && !c.block(2, decided.Height).Time.Equal(decided.Time) {
+		t.Errorf("there are two blocks at height %d", decided.Height)
+	}
+}
+
+// What they have seen outlasts a restart, and an operator's word. With every member there, the log goes on all the same.
+func TestTheDirectoryThatAValidatorLeftWaitsForEveryMember(t *testing.T) {
+	t.Parallel()
+	c, decided := moveAndReturn(t)
+	c.start(0, 1, 2)
+	c.standStill(0, 1)
+	c.stop(0, 1)
+	c.start(0, 1)
+	c.standStill(0, 1)
+	if c.nodes[0].Vouch() == nil {
+		t.Error("an operator's word overruled the blocks")
+	}
+	c.start(3)
+	c.resume()
+	c.keeps(0, []Block{decided})
+	c.order(c.all()...)
+
+	c.stop(c.all()...) // Their marks are current again.
+	c.start(0, 1, 2)
+	c.order(0, 1, 2)
+}
+
+// Against the guide, nodes 0 and 1 move with their marks, while the log stands still. Node 2 is off from then on.
+// So all that the three have is just as if they had only been killed.
+func TestTheOriginalsOfMarksThatWereCopiedForkNothing(t *testing.T) {
+	known.BugByTiming(t, "ST-40")
+	c := newCluster(t, 4).run()
+	c.order(c.all()...)
+	c.stop(c.all()...)
+	old, disks := slices.Clone(c.configs), slices.Clone(c.disks)
+	for i := range 2 {
+		c.disks[i], c.configs[i].Mark = c.image(i), c.copyMark(i)
+	}
+	c.start(0, 1, 3)
+	for _, node := range c.nodes[:2] {
+		if err := node.Vouch(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	decided := c.find(3, c.append(3))
+	c.stop(0, 1, 3)
+	c.configs, c.disks = old, disks
 	c.start(0, 1, 2)
 	if c.goesOn(2) && !c.block(2, decided.Height).Time.Equal(decided.Time) {
 		t.Errorf("there are two blocks at height %d", decided.Height)

@@ -38,10 +38,32 @@ and by starting it after `restore` had refused a backup with no data. Both messa
 Such a directory is the same in every byte as an image from before the ceremony, whose key may have voted since, and to let it vote unasked is the fork above.
 To hold the change back until the newcomer's nonce is in a block might spare the halt. That would change how every epoch begins, and was not built.
 
+## The directory that a validator has left
+
+A validator that moves leaves its old directory behind, with a witness until that machine reboots. If it was started there again with no `restore`, its old mark was confirmed.
+With two of four so, beside one that was behind, both keys signed twice and the log went on, in 6 runs of 8. On four real processes, a final claim then got 404.
+
+**Fix.** A mark is now *outdated* by either of two signs (`order/outdated.go`). Its node then counts as rebooted, also after a restart, and refuses `vouch`. That ends when it next signs, above its own nonce or in step with every member.
+
+- A commit, or a peer at the open height, shows a vote of its key that is later than the mark.
+- A block holds a nonce that its key made with another mark, since this one was last cleared. For that, each mark that takes the place of a lost one draws a number, and nonces name it.
+
+Votes alone would miss a key that the commits happen to leave out. But a restored key signs only above a block that holds its nonce, so the old directory must take that block before it comes to any height at which the key has signed.
+
+Both signs are signatures of the key itself, and are checked. A liar can repeat old ones, but a mark accounts for every vote up to its last, every nonce of its own, every nonce from before it was cleared, and all from before a recovery.
+So a node that was only killed is never outdated. One that is outdated still votes as soon as the running log holds its nonce.
+
+The same four processes now stay halted, and refuse `vouch`. Once the fourth is back they go on by themselves, with the claim as it was.
+
+**Tests.** `TestStartingTheDirectoryThatAValidatorLeftForksNothing`, `TestTheDirectoryThatAValidatorLeftWaitsForEveryMember`, `TestOnlyWhatAMarkCannotAccountForOutdatesIt` and `TestAnOutdatedMarkSignsOnlyOnceItsNonceIsInABlock`, in `internal/order`.
+
+**Cost.** The mark has three more fields, and half of a nonce's random bytes now name its mark. If a halted log needs an outdated node while a validator stays away, it takes `recover`, where a restart or `vouch` was enough.
+That goes too for an old image whose later votes are in the blocks, and for an original that a second node has displaced, even if that one never voted.
+
 ## Left
 
-A validator that moves leaves its old directory behind, with a witness until that machine reboots. If it is started there again with no `restore`, its old mark is confirmed.
-`TestStartingTheDirectoryThatAValidatorLeftForksNothing` does that to two of four, beside one that is behind, and is expected to fail. Both keys signed twice, and the log went on, in 6 runs of 8. The guide now says to delete the old directory.
+A key can come to vote elsewhere with no nonce of another mark: if its `signed` was copied, which the guide forbids, or if a recovery gave it a new one. Then only a later vote, or a block from after the recovery, warns the old directory.
+And a node that skips the nonce's block, because its peers have pruned that, has only the votes in the commits that follow.
 
-No rule closes that wholly. If the peer that is behind stopped before the move, then the disks, the memories and all that the three can hear are just as after their processes were killed, and then they must go on unaided.
-A node could catch the other cases by doubting its mark once a block shows a later vote of its key. That was not built.
+`TestTheOriginalsOfMarksThatWereCopiedForkNothing` copies two marks of four while the log stands still, and is expected to fail. No rule can mend that case. The peer that is behind stopped before the move,
+so the disks, the memories and all that the three can hear are just as after their processes were killed, and then they must go on unaided. The guide still says to delete the old directory.
