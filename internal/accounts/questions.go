@@ -228,7 +228,7 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refusal) {
 	template := b.Template(c.Template)
 	ask.Unix, ask.Version, ask.Template = b.Now.Unix, len(c.History), template.parsed
-	ask.Sure = ask.Sure || !ask.Check && c.mayOwe()
+	ask.Sure = ask.Sure || !ask.Check && (c.mayOwe() || c.anyMayEarn(template.parsed))
 	v.payer = b.payerOf(ask)
 	if refusal := b.roomFor(c, ask); refusal != nil {
 		return nil, refusal

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -176,6 +177,13 @@ func (c *Contract) arrears() *int64 { return &c.History[0].Arrears }
 func (c *Contract) mayOwe() bool {
 	_, behind := c.periodBehind()
 	return behind || *c.arrears() > 0
+}
+
+// anyMayEarn reports whether an outcome that awards nothing could, by coming late, show that later ones were paid short.
+// Its own result can bring that only after a sure count, and there may never be another.
+func (c *Contract) anyMayEarn(template *contract.Template) bool {
+	amends := func(r Revision) bool { return r.Kind == record.Amend && r.Params != nil }
+	return slices.ContainsFunc(c.History, amends) && !template.Sole() && template.CountsNoAward()
 }
 
 // balance pays what an outcome has earned, and its policy's arrears, as far as there is room. The rest is left as arrears.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/types"
 )
 
@@ -43,6 +45,26 @@ func (c *Case) MayExceedAward(ruling Ruling) bool {
 	}
 	return !c.template.Sole() && c.template.pay.reads("state", "") &&
 		slices.ContainsFunc(since[1:], func(p Period) bool { return !p.Terms.SameLimits(since[0].Terms) })
+}
+
+// CountsNoAward reports whether an outcome that awards nothing might change what others are paid.
+// It cannot if each field of the state that settle.pay reads is only a sum of awards and payments.
+func (t *Template) CountsNoAward() bool {
+	for i, p := range t.update {
+		if field := t.state.fields[i].name; p != nil && t.pay.reads("state", field) && !onlyTotals(p.tree.Expr(), field) {
+			return true
+		}
+	}
+	return false
+}
+
+// onlyTotals reports whether an expression is a field of the state, plus or minus any of award and paid.
+func onlyTotals(e ast.Expr, field string) bool {
+	if call := e.AsCall(); call.FunctionName() == operators.Add || call.FunctionName() == operators.Subtract {
+		term := call.Args()[1].AsIdent()
+		return (term == "award" || term == "paid") && onlyTotals(call.Args()[0], field)
+	}
+	return e.Kind() == ast.SelectKind && e.AsSelect().Operand().AsIdent() == "state" && e.AsSelect().FieldName() == field
 }
 
 // Terms returns those of one period of the case's cover.

@@ -636,6 +636,26 @@ func TestArrearsComeOnlyWithASureCount(t *testing.T) {
 	}
 }
 
+// The first closure of a period is not paid, however short. The short one that is claimed late awards nothing, and shows that the later was due 4,000.
+// Where only sums are kept, such a claim can bring nothing, and needs no sure count.
+func TestALateClaimThatAwardsNothingBringsWhatItShowsToBeOwed(t *testing.T) {
+	t.Parallel()
+	counting := strings.NewReplacer("state.losses + award", "state.losses + params.deductible").Replace(ledgerDeductible)
+	for template, want := range map[string]int64{counting: 4000, ledgerDeductible: 0} {
+		l := newLedgerHall(t, 100)
+		l.must("payer", record.Publish, "", template)
+		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`)
+		l.skipTo(10 * ledgerDay)
+		l.must("payer", record.Amend, "p", `{"params":{"cover":90000}}`)
+		l.skipTo(40 * ledgerDay)
+		l.claim("p", ledgerLasted(20*ledgerDay, 200))
+		l.pages["short"] = ledgerLasted(ledgerDay, 1)
+		if q := l.await(l.ask("p", "short"), time.Hour); q.Paid != want || q.Limits.Sure != (want > 0) {
+			t.Errorf("it is %s, and needed a sure count: %v; want %d paid", ledgerTell(q), q.Limits.Sure, want)
+		}
+	}
+}
+
 // A result may pay more than its award only if a limit was amended: since its incident began, if it is part of one.
 func TestVerifyAllowsOnlyArrearsBeyondAnAward(t *testing.T) {
 	t.Parallel()

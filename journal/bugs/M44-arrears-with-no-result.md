@@ -25,11 +25,19 @@ An independent tester of the second fix found that it could take an incident ove
 
 **Cost.** `paid` can be more than `award`: see [M49](M49-more-than-the-award.md). A "no" on a policy that may owe arrears takes the seats of a sure count.
 
-**What is left.** Arrears still arise in three ways. The replay is put off ([M42](M42-late-claims-in-flight.md)). The late claim was asked before the amendment, so that its record cannot show why it should pass its award. Or it awards nothing,
-had an ordinary count, and still changes what others are due. If every page that the policy could ask about is then gone, every question ends undetermined, and the arrears stay unpaid. `TestArrearsThatWerePutOffOutlastEveryPage` shows that, and is expected to fail.
+**Third fix.** A late claim that awards nothing can still change what others are due, as where a template counts closures of any length. With an ordinary count it left arrears. Once a policy's params have been amended,
+its questions now need a sure count, unless each field that `settle.pay` reads is only a sum of awards and payments, as in `port_closure` (`Template.CountsNoAward`). That costs seats for each "no" on such a policy.
+`TestALateClaimThatAwardsNothingBringsWhatItShowsToBeOwed` fails without it.
+
+**What is left.** Arrears still arise in two ways. The replay is put off ([M42](M42-late-claims-in-flight.md)). Or the late claim was asked before the amendment, so that its record cannot show why it should pass its award.
+If every page that the policy could ask about is then gone, every question ends undetermined, and the arrears stay unpaid. `TestArrearsThatWerePutOffOutlastEveryPage` shows that, and is expected to fail.
+
+**What failed.** The late claim was made to wait at the head of its docket, while its replay went on a second at a time on the asker's ration. With 120 later outcomes of a costly template it then brought all that was owed,
+after 52 s where it had taken 7.5 s. But the payer can make such claims too. With 30 of those ahead of it, another application's ordinary claim took 26 minutes, and with 300 it took 4 hours 17 minutes. Without the change both took 7.5 s.
+To exempt the payer's claims is no cure, since it could then claim the late incident itself, and leave the refund to a later result as now. So it was undone.
 
 These were weighed, and not built:
 
 - An undetermined result could bring them. But `paid` is promised to be 0 unless a result is final, and clients pay only on those.
-- The late claim could wait for its replay. But the ration for that is the payer's, which could then hold up the whole claim, and all behind it.
+- A claim that was asked before the amendment could pass its award. But `Verify` could then hold hardly any result to its award, even on a policy that was never amended ([M49](M49-more-than-the-award.md)), and replays that are put off would remain.
 - The amendments that can lead to arrears could be refused. Once a replay can be put off, that is any change of limits under an aggregate deductible, and which templates have one cannot be told ([M35](M35-a-refund-cut-short.md)).

@@ -8,7 +8,7 @@ A deductible is raised from 5,000 to 9,000. Closures A and B before that, and C 
 **Cause.** C and A alone are under both deductibles, and B may never be claimed, so they must get 0. With B, 6,000 is due, and B's may be the last result that the policy ever has.
 So either that result passes its award, or money that is owed can stay unpaid, or the amendment is refused. The last was tried, and undone ([M26](M26-raised-deductible.md)).
 
-**What is mended.** A repeat used to be the usual way to get the rest. It now pays only where arrears were left, in the three ways that M44 lists. To forbid that too would leave them unpaid wherever the pages show nothing but that incident.
+**What is mended.** A repeat used to be the usual way to get the rest. It now pays only where arrears were left, in the two ways that M44 lists. To forbid that too would leave them unpaid wherever the pages show nothing but that incident.
 Nothing is paid without a sure count, and the policy as a whole is paid no sum twice.
 
 **Tests.** `TestALateClaimIsPaidNoMoreThanItsAward` and `TestARepeatedClaimPaysNothingThoughArrearsAreOwed`, in `internal/hall`. Both are expected to fail.
