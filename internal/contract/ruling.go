@@ -2,6 +2,7 @@ package contract
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -58,7 +59,7 @@ func (c *Case) Award(a Answer) (int64, error) {
 	return ruling.Award, err
 }
 
-// rule also returns the reading of the answer that the award is for, or nil if no terms applied.
+// rule also returns the reading of the answer that the award is for, or nil if no terms applied, or it cannot tell whether it pays.
 func (c *Case) rule(a Answer) (_ Ruling, reading *object, _ error) {
 	ruling := Ruling{Terms: c.current}
 	resolved := c.Resolve(a)
@@ -97,6 +98,9 @@ func (c *Case) ruleUnder(period int, a Answer) (ruling Ruling, reading *object, 
 		s := c.scopeOf(period, reading)
 		ruling.Award, ruling.Note, err = c.leastAward(s)
 		reading = s.answer
+		if ruling.Note != "" { // Settling would take its award of 0 for a denial, which may close a policy.
+			reading = nil
+		}
 	} else {
 		ruling.Award, err = c.exactAward(period, a)
 	}
@@ -178,21 +182,28 @@ func (c *Case) isPremature(a Answer) bool {
 	return len(periods) > 0 && !slices.ContainsFunc(periods, func(period int) bool { return !c.prematureUnder(period, a) })
 }
 
-// prematureUnder applies too_early_if. A number that is known by its bounds is taken at its
-// least. Once the deadline has passed, the answer that it gives is not too early, whoever gives it.
+// prematureUnder applies too_early_if. A number that is known by its bounds is taken at its least, and at
+// its most if that is stated. Once the deadline has passed, the answer that it gives is not too early, whoever gives it.
 func (c *Case) prematureUnder(period int, a Answer) bool {
 	t := c.template
 	if t.premature == nil || c.pastDeadline() && a.body.packed == t.lapsed.body.packed {
 		return false
 	}
-	s := c.scopeOf(period, &object{t.answer, slices.Clone(a.body.checked.values)})
-	for i, v := range s.answer.values {
-		if n, ok := v.(interval); ok {
-			s.answer.values[i] = n.probes(t.rules[i].field, nil)[0]
+	holdsAt := func(most bool) bool {
+		s := c.scopeOf(period, &object{t.answer, slices.Clone(a.body.checked.values)})
+		for i, v := range s.answer.values {
+			if n, ok := v.(interval); ok {
+				ends := n.probes(t.rules[i].field, nil)
+				s.answer.values[i] = ends[0]
+				if most && !math.IsInf(n.high, 0) {
+					s.answer.values[i] = ends[len(ends)-1]
+				}
+			}
 		}
+		v, err := t.premature.eval(s)
+		return err != nil || v == types.True // If it fails, the question can at least be asked again.
 	}
-	v, err := t.premature.eval(s)
-	return err != nil || v == types.True // If it fails, the question can at least be asked again.
+	return holdsAt(false) || a.body.bounded && holdsAt(true)
 }
 
 // Reports says whether an answer rests on reports of this question's incident, and they tell whether it pays.

@@ -85,7 +85,7 @@ func (c *Case) Settle(state []byte, a Answer, award int64) (next []byte, paid in
 
 // SettleTabs applies a final outcome to the tab of the terms that its ruling names, which is the first, and to those of the period's
 // later terms. award is what is still due. It returns the next tabs, and what the outcome earns: what its own terms give, or the last
-// tab's Gain if that is more. Only a Gain can exceed the award. An answer that is inconclusive or not covered earns and changes nothing.
+// tab's Gain if that is more. Only a Gain can exceed the award. An answer that is inconclusive, not covered or too vague earns and changes nothing.
 func (c *Case) SettleTabs(ruling Ruling, a Answer, award int64, tabs []Tab) (next []Tab, paid int64, err error) {
 	t := c.template
 	reading, err := c.readingOf(ruling, a)

@@ -85,6 +85,44 @@ func TestSilenceBecomesNoAtTheDeadline(t *testing.T) {
 	}
 }
 
+func TestBoundsAreTooEarlyIfEitherEndIs(t *testing.T) {
+	terms := editedCase(`too_early_if: answer.n > 48 && asked < timestamp("2027-06-10T00:00:00Z")`, "award: 'answer.n <= 48 ? 1 : 0'").terms()
+	for _, c := range []struct {
+		asked time.Time
+		price string
+		want  Ruling
+	}{
+		{june(5, 0), "47-49", Ruling{Note: NotYet}}, {june(5, 0), "over 48", Ruling{Note: NotYet}},
+		{june(5, 0), "46-48", Ruling{Award: 1}}, {june(5, 0), "under 49", Ruling{Award: 1}},
+		{june(5, 0), "over 40", Ruling{Note: AcrossThreshold}}, {june(10, 0), "47-49", Ruling{Note: AcrossThreshold}},
+	} {
+		k := must(Cover{{Terms: terms}}.Ask(nil, c.asked))
+		if got := must(k.Rule(k.answer(`{"n":"` + c.price + `"}`))); got != c.want {
+			t.Errorf("%s on %v: got %+v", c.price, c.asked, got)
+		}
+	}
+}
+
+func TestAnAnswerThatCannotTellLeavesAMarketOpen(t *testing.T) {
+	const open = `{"winner":"open"}`
+	c := editedCase("answer: {a: int, b: int, c: int}", "equivalence: {a: exact, b: exact, c: exact}", "pays: once",
+		"award: 'answer.a > 48 && answer.b > 48 && answer.c > 48 ? 100 : 0'",
+		`state: {winner: {type: choice, of: [open, "yes", "no"], initial: '"open"'}}`,
+		`settle: {state: {winner: 'award > 0 ? "yes" : "no"'}}`)
+	for doc, want := range map[string][2]string{
+		`{"a":"47-49","b":50,"c":50}`:           {AcrossThreshold, open},
+		`{"a":"40-60","b":"40-60","c":"40-60"}`: {NotWorkedOut, open},
+		`{"a":"46-48","b":50,"c":50}`:           {"", `{"winner":"no"}`},
+		`{"a":"49-51","b":50,"c":50}`:           {"", `{"winner":"yes"}`},
+	} {
+		ruling := must(c.Rule(c.answer(doc)))
+		state, _, err := c.Settle([]byte(open), c.answer(doc), ruling.Award)
+		if got := [2]string{ruling.Note, string(state)}; got != want || err != nil {
+			t.Errorf("%s: got %v, %v", doc, got, err)
+		}
+	}
+}
+
 func TestAPriceThatIsNotYetReachedLeavesTheQuestionOpen(t *testing.T) {
 	terms := editedCase(`too_early_if: answer.n < 3000 && asked < timestamp("2027-06-10T00:00:00Z")`, "award: 'answer.n >= 3000 ? 1 : 0'").terms()
 	for _, c := range []struct {

@@ -102,12 +102,12 @@ func (t *Template) rulingWork(a Answer) time.Duration {
 	return workOf(t.award, t.premature) + t.probingWork(a)
 }
 
-// probingWork is the part of that which goes on finding the least award over a bound.
+// probingWork is the part of that which goes on finding the least award over a bound, and on trying too_early_if at its other end.
 func (t *Template) probingWork(a Answer) time.Duration {
 	if a.IsZero() || !a.body.bounded {
 		return 0
 	}
-	return time.Duration(min(maxProbes*t.award.limit, maxProbeSteps)) * stepTime
+	return time.Duration(min(maxProbes*t.award.limit, maxProbeSteps))*stepTime + workOf(t.premature)
 }
 
 // triedWithTexts is about the most answers that one count tries with every seat's text.

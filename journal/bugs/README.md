@@ -83,6 +83,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M47](M47-a-replay-restarted.md): where every answer pays, a payer could restart a replay for ever
 - [M48](M48-a-claim-that-a-replay-forgot.md): a replay that was put off forgot a claim that came meanwhile, and a policy paid too much
 - [M49](M49-more-than-the-award.md): a result can pay more than its award, and a repeated claim can bring arrears
+- [M56](M56-cannot-tell-closed-a-market.md): an answer that could not tell whether it paid closed a market on "no"
 - [M51](M51-set-off-twice.md): after a limit was raised and lowered again, a late claim could bring too small a refund
 - [M50](M50-appeals-in-flight.md): a payer that had lost no appeal was refused one, and a corrected report was paid
 
