@@ -2,6 +2,8 @@ package contract
 
 import (
 	"bytes"
+	"errors"
+	"slices"
 	"strings"
 
 	"cel.dev/cel-go/common/types/ref"
@@ -109,6 +111,17 @@ func (s *shape) missedBy(doc []byte) (missed bool) {
 	return missed
 }
 
+// LacksOnlyConditional reports whether an answer has every field that is always needed, but not one that its only_if calls for.
+func (t *Template) LacksOnlyConditional(doc []byte) bool {
+	_, err := t.ParseAnswer(doc)
+	bad, _ := errors.AsType[*Error](err)
+	return bad != nil && bad.Problem == isMissing && slices.ContainsFunc(t.rules, func(r rule) bool {
+		return r.onlyIf >= 0 && bad.Field == "answer."+r.field.name
+	})
+}
+
+const isMissing = "is missing"
+
 // check makes an answer of values that fit their fields. It takes worded for its own.
 func (t *Template) check(worded *object) (_ Answer, err error) {
 	body := &answerBody{template: t, worded: worded, checked: object{t.answer, make([]ref.Val, len(t.rules))}}
@@ -120,7 +133,7 @@ func (t *Template) check(worded *object) (_ Answer, err error) {
 			worded.values[i], checked.values[i] = nil, r.field.blank()
 			continue
 		case v == nil && r.kind != uncheckedRule && !r.judged():
-			return Answer{}, &Error{Field: "answer." + r.field.name, Problem: "is missing", Fix: "give a value of type " + string(r.field.kind) + samples[r.field.kind]}
+			return Answer{}, &Error{Field: "answer." + r.field.name, Problem: isMissing, Fix: "give a value of type " + string(r.field.kind) + samples[r.field.kind]}
 		}
 		if checked.values[i], err = r.view(v); err != nil {
 			return Answer{}, err

@@ -176,6 +176,8 @@ func (j *Judge) latestOf(t *task, s *site, pages []*page) voice {
 	switch {
 	case latest.page == nil && (s.reach == contract.HasGaps || s.reach == contract.RolledOver && !t.Appeal):
 		return unreadable // An appeal has what was cited before the feeds rolled over. Or waiting for that would void any answer.
+	case latest.page == nil && slices.ContainsFunc(partials, t.isNearlyWhole):
+		return unreadable // It says that the thing happened, and how, so its site is not silent.
 	case latest.page == nil:
 		return voice{state: silent}
 	case slices.ContainsFunc(partials, func(partial string) bool { return t.contradicts(partial, latest.answer) }):
@@ -236,6 +238,10 @@ func (j *Judge) ask(t *task, s *site, p *page, q *query) voice {
 		return voice{state: unavailable, trouble: record.NoPages, partial: c.reply.Partial}
 	}
 	return voice{state: silent, partial: c.reply.Partial}
+}
+
+func (t *task) isNearlyWhole(partial string) bool {
+	return t.Case.Template().LacksOnlyConditional([]byte(partial))
 }
 
 // contradicts reports whether the fields that a later page states would make another answer of a report.

@@ -677,3 +677,28 @@ func TestACorrectionThatSeemsOlderThanItsSiteSaysIsNotPassedOver(t *testing.T) {
 	s.corrected(article("", "The last great storm: 3 March 2019</p><p>"+says31))
 	s.expect(hearing{}, waits)
 }
+
+// A field under only_if is not required by the schema, and a follow-up seldom says again when a closure began.
+func TestAFollowUpWithNoBeginningIsHalfAnAnswer(t *testing.T) {
+	const whole = `{"began":"2020-01-11T00:00:00Z","closed":true,"hours":53}`
+	template := strings.NewReplacer("{closed: bool,", "{closed: bool, began: {type: time, only_if: closed},", "{closed: exact,", "{closed: exact, began: {within: 36h},").Replace(byFeeds)
+	for name, c := range map[string]struct{ first, later, want string }{
+		"it bears the report out": {whole, `{"closed":true,"began":null,"hours":53}`, whole},
+		"it leaves the field out": {whole, `{"closed":true,"hours":53}`, whole},
+		"it corrects the report":  {whole, `{"closed":true,"began":null,"hours":31}`, waits},
+		"it is all that there is": {`"not_reported"`, `{"closed":true,"began":null,"hours":53}`, waits},
+		"it needs no beginning":   {whole, `{"closed":false,"began":null,"hours":0}`, `{"closed":false,"hours":0}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, template)
+			s.corrected(article(tuesday, "Traders count the cost."))
+			s.thinkSo(func(page, _ string) (string, error) {
+				if strings.Contains(page, says53) {
+					return `{"answer": ` + c.first + `, "quote": "closed for 53 hours"}`, nil
+				}
+				return `{"answer": ` + c.later + `, "quote": "count the cost"}`, nil
+			})
+			s.expect(hearing{}, c.want)
+		})
+	}
+}

@@ -25,6 +25,10 @@ func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 	}
 	form := formOf(call.Template)
 	stated, unstated := form.sortFields(e.Answer)
+	fields, _ := json.Marshal(stated) // They were decoded from JSON.
+	if len(stated) > 0 && call.Template.LacksOnlyConditional(fields) {
+		unstated++ // The schema lets a model leave it out, or give null.
+	}
 	quoted := quotes(e.Quotes, e.Quote)
 	found := passage(call.Page.Text, quoted)
 	switch {
@@ -38,7 +42,6 @@ func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 	case string(e.Answer) == "null" || stated == nil && meansSilence(decode(e.Answer)):
 		return silence, nil
 	}
-	fields, _ := json.Marshal(stated) // They were decoded from JSON.
 	answer, err := call.Template.ParseAnswer(fields)
 	if err != nil || stated == nil {
 		return malformed(errors.Join(err, errForm))

@@ -180,7 +180,7 @@ func (o *outline) isBanner(l line) bool {
 // Several are the times of a live blog's entries.
 func (o *outline) withoutClock(lines []line) []line {
 	first := slices.IndexFunc(lines, o.isClock)
-	if first < 0 || slices.ContainsFunc(lines[first+1:], o.isClock) {
+	if first < 0 || slices.ContainsFunc(lines[first+1:], o.isClock) || first > 0 && o.isValueOf(lines[first-1], lines[first]) {
 		return lines
 	}
 	return slices.Delete(lines, first, first+1)

@@ -17,6 +17,7 @@ const maxStamp = 100 // bytes
 var (
 	updateWords = wordSet("updated modified revised aktualisiert actualizado atualizado aggiornato")
 	bylineWords = wordSet("by von par por published posted publicado pubblicato")
+	visitWords  = wordSet("update updated modified generated retrieved refreshed live current server now today clock")
 	strayWords  = wordSet("since until photo photograph foto picture image")
 	stampWords  = wordSet(`updated published posted modified generated retrieved refreshed live last first page at on of as a an about
 		ago just now today yesterday t z am pm utc gmt cet cest bst est edt pst pdt st nd rd th
@@ -39,6 +40,13 @@ func (o *outline) tellsOnlyTime(l line) bool {
 // next. Editors do not date their work to the second.
 func (o *outline) isClock(l line) bool {
 	return l.datetime == "" && l.isStamp && (isRelative(o.textOf(l)) || toTheSecond.Match(o.textOf(l)))
+}
+
+// isValueOf reports whether a time is a fact that the line above it names, as "Closed from" does and "Last updated" does not.
+func (o *outline) isValueOf(label, l line) bool {
+	name, value := o.textOf(label), o.textOf(l)
+	isLabel := label.size() < minSentence && !label.isStamp && !label.isLink() && !o.isByline(label) && !bytes.HasSuffix(name, []byte("."))
+	return isLabel && string(name) != o.headlineText() && !anyWord(name, visitWords) && !anyWord(value, visitWords) && !isRelative(value)
 }
 
 func isRelative(text []byte) bool {
