@@ -2,7 +2,9 @@ package contract
 
 import (
 	"fmt"
+	"net/url"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -124,13 +126,23 @@ func afterStars(patterns []string) (bytes int) {
 // template's pattern, and with no query or other part that a server might echo or follow.
 func (a *Articles) Admits(address string) bool {
 	u := parseAddress(address)
-	if a == nil || u == nil || strings.ContainsAny(address, "?#") || strings.ContainsAny(u.Path, "?#;\\% ") {
+	if a == nil || u == nil || strings.ContainsAny(address, "?# ") || strings.ContainsAny(u.Path, "?#;\\") || isAmbiguous(u.Path) {
 		return false
 	}
 	plain := strings.TrimSuffix(u.Path, "/")
-	if path.Clean(plain) != plain || strings.Contains(strings.ToLower(address), "%2f") {
-		return false
-	}
+	return path.Clean(plain) == plain && !strings.Contains(strings.ToLower(address), "%2f") && a.fits(u)
+}
+
+// ambiguous finds what a server might decode a second time, or trim to a segment of dots.
+var ambiguous = regexp.MustCompile(`%([[:xdigit:]]{2}|[uU][[:xdigit:]]{4})|/[. ]* [. ]*(/|$)`)
+
+func isAmbiguous(path string) bool {
+	return strings.ContainsAny(path, "% ") && ambiguous.MatchString(path)
+}
+
+// fits reports whether an address is on a trusted host, and of the template's pattern.
+func (a *Articles) fits(u *url.URL) bool {
+	plain := strings.TrimSuffix(u.Path, "/")
 	return slices.ContainsFunc(a.patterns, func(pattern string) bool {
 		host, glob := splitPattern(pattern)
 		trusted := host == bareHost(u.Host) || host == "" && slices.Contains(a.hosts, bareHost(u.Host))

@@ -132,6 +132,7 @@ func TestOnlyArticlesCanBeLinked(t *testing.T) {
 		"http://a.example/news/x/comments": false, "http://a.example/search/kessa-shut": false, "http://a.example/news/x?q=shut": false,
 		"http://a.example/news/x?": false, "http://a.example/news/x#c9": false, "http://forum.a.example/news/x": false, "http://z.example/news/x": false,
 		"http://a.example/news/..": false, "http://a.example/news/..%2fsearch": false, "http://a.example/news/%252e": false, "http://a.example/news/x;q=1": false,
+		"http://a.example/news/Notice%2012.pdf": true, "http://a.example/news/100%25-open": true, "http://a.example/news/..%20": false, "http://a.example/news/a b": false,
 		"http://a.example@z.example/news/x": false, "http://a.example:81/news/x": false, "http://a.example/2027/kessa": false,
 	} {
 		linked := c.WithLinks([]string{link, link})

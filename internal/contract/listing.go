@@ -17,6 +17,7 @@ type Listing struct {
 	Picked []source.Entry // the newest, those with a preferred word, and then the next newest
 	Spare  []source.Entry // to be read if none that is later reports
 	Beyond []source.Entry // stand for those that are too many to read: the newest, and the last, which may have no date
+	Barred []source.Entry // stand likewise for those that fit the pattern, at addresses that are not safe to ask for
 	Site   string         // that its first article is on, whatever the subject; "" if it lists none
 	Reach  Reach
 }
@@ -34,11 +35,17 @@ const (
 // Survey sorts out the entries of a list.
 func (a *Articles) Survey(list *source.Page) Listing {
 	l := Listing{Reach: a.reach(list)}
-	var matches []source.Entry
+	var matches, barred []source.Entry
 	preferred := map[string]bool{} // has every match
 	for _, e := range list.Entries {
 		e, isOutside := a.place(e)
-		if _, repeated := preferred[e.URL]; repeated || isOutside && l.Site != "" || !a.Admits(e.URL) {
+		if _, repeated := preferred[e.URL]; repeated || isOutside && l.Site != "" {
+			continue
+		}
+		if !a.Admits(e.URL) {
+			if u := parseAddress(e.URL); !isOutside && u != nil && a.fits(u) && a.Mentions(e.Title+" "+e.Summary+" "+u.Path) {
+				barred = append(barred, e)
+			}
 			continue
 		}
 		if l.Site == "" {
@@ -52,7 +59,8 @@ func (a *Articles) Survey(list *source.Page) Listing {
 	if l.Site == "" {
 		l.Reach = a.reachWithoutArticles(list, l.Reach)
 	}
-	slices.SortFunc(matches, func(x, y source.Entry) int { return cmp.Or(y.Date.Compare(x.Date), strings.Compare(x.URL, y.URL)) })
+	slices.SortFunc(matches, newestFirst)
+	slices.SortFunc(barred, newestFirst)
 	for _, onlyPreferred := range []bool{true, false} {
 		matches = slices.DeleteFunc(matches, func(e source.Entry) bool {
 			picked := len(l.Picked) == 0 || len(l.Picked) < a.Most && (preferred[e.URL] || !onlyPreferred)
@@ -63,10 +71,7 @@ func (a *Articles) Survey(list *source.Page) Listing {
 		})
 	}
 	spare := min(len(matches), maxSpare)
-	l.Spare = matches[:spare]
-	if rest := matches[spare:]; len(rest) > 0 {
-		l.Beyond = slices.Compact([]source.Entry{rest[0], rest[len(rest)-1]})
-	}
+	l.Spare, l.Beyond, l.Barred = matches[:spare], endsOf(matches[spare:]), endsOf(barred)
 	return l
 }
 
@@ -88,6 +93,17 @@ func (a *Articles) place(e source.Entry) (_ source.Entry, isOutside bool) {
 		e.Date = time.Time{} // It was edited after the dates. Only its page can say when it was published.
 	}
 	return e, !e.Date.IsZero() && !a.Dated(e.Date)
+}
+
+func newestFirst(x, y source.Entry) int {
+	return cmp.Or(y.Date.Compare(x.Date), strings.Compare(x.URL, y.URL))
+}
+
+func endsOf(entries []source.Entry) []source.Entry {
+	if len(entries) == 0 {
+		return nil
+	}
+	return slices.Compact([]source.Entry{entries[0], entries[len(entries)-1]})
 }
 
 func (a *Articles) reach(list *source.Page) Reach {

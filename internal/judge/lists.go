@@ -48,7 +48,7 @@ func (j *Judge) openList(t *task, s *site, p *page) voice {
 		}
 		note(l, plain, i >= len(listed))
 	}
-	for _, e := range p.listing.Beyond {
+	for _, e := range slices.Concat(p.listing.Beyond, p.listing.Barred) {
 		note(&lead{Entry: e}, unreadable, false)
 	}
 	reach := j.followSublists(t, p)

@@ -171,6 +171,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [E58](E58-half-a-correction-paraphrased.md): half a correction was silence if the model paraphrased its quote
 - [E63](E63-a-sum-of-a-renamed-attribute.md): a sum over an attribute that was renamed was 0
 - [E70](E70-a-follow-up-with-no-beginning.md): a follow-up that gave the hours and no beginning voided a clear claim
+- [E72](E72-a-space-in-an-address.md): a listed article with a space in its address was passed over
 - [E40](E40-one-site-within-the-tolerance.md): one site of three decided a payout, by being off within the tolerance
 - [E41](E41-one-sites-text.md): one site's text kept a corrected payout through both appeals, or voided a clear claim
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -698,6 +699,26 @@ func TestAFollowUpWithNoBeginningIsHalfAnAnswer(t *testing.T) {
 				}
 				return `{"answer": ` + c.later + `, "quote": "count the cost"}`, nil
 			})
+			s.expect(hearing{}, c.want)
+		})
+	}
+}
+
+func TestAListedArticleWithAnOddAddressIsNotPassedOver(t *testing.T) {
+	for name, c := range map[string]struct{ link, date, want string }{
+		"a space":                         {"/news/Kessa%20port", tuesday, notPaid},
+		"a percent sign":                  {"/news/kessa-100%25-open", tuesday, notPaid},
+		"a question mark":                 {"/news/kessa-open%3F", tuesday, waits},
+		"control: it is older":            {"/news/kessa-open%3F", "2020-01-11T09:00:00Z", paid},
+		"control: it is of no such shape": {"/video/kessa;1", tuesday, paid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			s.reported()
+			for _, site := range twoPapers {
+				s.serve(site+must(url.PathUnescape(c.link)), article(c.date, says31))
+				s.feed(site, item{c.link, correctionItem.title, c.date}, reportItem)
+			}
 			s.expect(hearing{}, c.want)
 		})
 	}
