@@ -7,7 +7,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/tallyhall/tallyhall/internal/web/date"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -31,13 +33,28 @@ func Links(page []byte, address *url.URL) (source.Page, error) {
 		base = address
 	}
 	titles := o.titlesUnder()
-	var entries []source.Entry
+	var (
+		entries  []source.Entry
+		doubted  = map[int]listDate{} // by entry
+		headings int
+	)
 	for _, k := range o.links[:min(len(o.links), maxLinks)] {
 		to, err := base.Parse(strings.TrimSpace(string(k.address)))
 		if err != nil || o.parts[k.part].within&(aside) != 0 {
 			continue
 		}
-		entries = append(entries, o.entryOf(k, to.String(), titles))
+		entry, when := o.entryOf(k, to.String(), titles)
+		if when.trust == inDoubt {
+			doubted[len(entries)] = when
+		} else {
+			entry.Date, entry.Changed = when.date, when.isUpdate
+		}
+		entries, headings = append(entries, entry), headings+min(titles[k.part], 1)
+	}
+	if 2*len(doubted) > headings || len(doubted) >= source.FullList { // That is how this list dates its entries.
+		for i, when := range doubted {
+			entries[i].Date, entries[i].Changed = when.date, when.isUpdate
+		}
 	}
 	// A script that has yet to fill a list leaves only short links, such as "Home".
 	text := o.write(o.headlineText(), chosen)
@@ -80,12 +97,12 @@ func (o *outline) titlesUnder() []int {
 	return titles
 }
 
-func (o *outline) entryOf(k link, address string, titles []int) source.Entry {
+func (o *outline) entryOf(k link, address string, titles []int) (entry source.Entry, when listDate) {
 	const maxLines, maxSummary = 8, 1000
-	entry := source.Entry{URL: address, Title: o.textBetween(k.from, min(k.to, k.from+maxHeadline))}
+	entry = source.Entry{URL: address, Title: o.textBetween(k.from, min(k.to, k.from+maxHeadline))}
 	item := &o.parts[k.part]
 	if titles[k.part] == 0 {
-		return entry
+		return entry, when
 	}
 	for item.parent > 0 {
 		parent := &o.parts[item.parent]
@@ -96,14 +113,60 @@ func (o *outline) entryOf(k link, address string, titles []int) source.Entry {
 	}
 	var summary []string
 	for _, l := range o.lines[min(item.from, item.to):min(item.to, item.from+maxLines)] {
-		when, _ := o.dateline(l)
-		entry.Date = cmp.Or(entry.Date, when)
+		if other := o.listDateOf(l, k); other.trust > when.trust {
+			when = other
+		}
 		if text := o.textBetween(l.from, min(l.to, l.from+maxSummary)); text != entry.Title && !l.isStamp {
 			summary = append(summary, text)
 		}
 	}
 	entry.Summary = strings.Join(summary, " ")
-	return entry
+	return entry, when
+}
+
+// A listDate is what one line says of when an entry was published.
+type listDate struct {
+	date     time.Time
+	isUpdate bool
+	trust    trust
+}
+
+type trust uint8
+
+const (
+	noDate   trust = iota
+	inDoubt        // it is in the title, or is a guess, so it may be the day of something else
+	ofLine         // a short line has it, among other words
+	ofUpdate       // the entry may be older
+	ofStamp        // a line tells nothing else, or marks it as a time
+)
+
+func (o *outline) listDateOf(l line, title link) listDate {
+	when, _ := o.dateline(l)
+	if when.IsZero() {
+		return listDate{}
+	}
+	text, isStamp := o.textOf(l), l.isStamp || l.datetime != ""
+	if l.from < title.to && title.from < l.to && !l.isStamp {
+		beside := o.textBetween(l.from, title.from) + " " + o.textBetween(title.to, l.to)
+		switch own := cmp.Or(date.Find(l.datetime), date.Find(beside)); {
+		case !own.IsZero():
+			when, text = own, []byte(beside)
+		case anyWord(text, strayWords):
+			return listDate{}
+		default:
+			return listDate{when, anyWord(text, updateWords), inDoubt}
+		}
+	}
+	switch isUpdate := anyWord(text, updateWords); {
+	case !isStamp && anyWord(text, strayWords):
+		return listDate{when, isUpdate, inDoubt}
+	case isUpdate:
+		return listDate{when, true, ofUpdate}
+	case isStamp:
+		return listDate{when, false, ofStamp}
+	}
+	return listDate{when, false, ofLine}
 }
 
 // textBetween may span lines, which the outline keeps with a space between.

@@ -96,3 +96,37 @@ func TestAListCannotMultiplyItsAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestHowAPageOfLinksDatesItsEntries(t *testing.T) {
+	const (
+		plain = `<li><a href=/b>Fish prices rise at the market</a><p>2 January 2027`
+		alike = `<li><a href=/b>2 January 2027: fish prices rise</a>`
+		none  = "0001-01-01"
+	)
+	for _, c := range []struct{ entry, other, want string }{
+		{`<h2><a href=/a>Port shut</a></h2><p>Updated 4 January 2027`, plain, "2027-01-04 changed"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Updated 5 January 2027<p>4 January 2027`, plain, "2027-01-04"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Updated 5 January 2027<p>It last shut on 3 March 2019`, plain, "2027-01-05 changed"},
+		{`<h2><a href=/a>Worst storm since 3 March 2019</a></h2><p>4 January 2027`, plain, "2027-01-04"},
+		{`<a href=/a>Worst storm since 3 March 2019</a> (4 January 2027)`, plain, "2027-01-04"},
+		{`<a href=/a>Worst storm since 3 March 2019</a>`, alike, none},
+		{`<a href=/a>Port is to open on 1 March 2027</a>`, plain, none},
+		{`<h2><a href=/a>Port shut</a></h2><p>It last shut on 3 March 2019<p>4 January 2027`, plain, "2027-01-04"},
+		{`<h2><a href=/a>Port shut</a></h2><p>File photo, 3 March 2019`, plain, none},
+		{`<a href=/a>4 January 2027: the port is shut</a>`, alike, "2027-01-04"},
+		{`<a href=/a><h2>The port is shut by a storm</h2><p>4 January 2027</p></a>`, plain, "2027-01-04"},
+		{`4 January 2027 <a href=/a>Port shut until further notice</a>`, plain, "2027-01-04"},
+	} {
+		list, err := Parse([]byte("<h1>News</h1><ul><li>"+c.entry+c.other+"</ul>"), source.Request{URL: "https://news.example"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		got := list.Entries[0].Date.Format(time.DateOnly)
+		if list.Entries[0].Changed {
+			got += " changed"
+		}
+		if got != c.want {
+			t.Errorf("%s: got %s, want %s", c.entry, got, c.want)
+		}
+	}
+}
