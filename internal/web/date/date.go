@@ -23,7 +23,7 @@ var forms = []*regexp.Regexp{
 	regexp.MustCompile(`\b(?P<day>\d\d?) (?P<month>\pL{3}) (?P<year>\d\d) `), // RFC 822
 }
 
-var clock = regexp.MustCompile(`^[\s,|@-]*(?:at |um |à )?(\d\d?):(\d\d)(?::(\d\d)(?:\.\d+)?)?\s*(?:([ap])\.?m\b\.?)?\s*(?:(?:gmt|utc)?([-+]\d\d?):?(\d\d)?|([a-z]+))?`)
+var clock = regexp.MustCompile(`^[\s,|@-]*(?:at |um |à )?(\d\d?):(\d\d)(?::(\d\d)(?:\.\d+)?)?[\s\pZ]*(?:([ap])\.?[\s\pZ]?m\b\.?)?\s*(?:(?:gmt|utc)?([-+]\d\d?):?(\d\d)?|([a-z]+))?`)
 
 // Find returns the date in a short text, with its time of day if one follows, or
 // the zero time. Where no zone is known it takes UTC, which is at worst hours out.
