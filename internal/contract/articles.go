@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"cel.dev/cel-go/common/types"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -176,13 +178,13 @@ func (a *Articles) Early(t time.Time) bool {
 func isBare(t time.Time) bool { return t.Equal(t.Truncate(day)) }
 
 // Mentions reports whether a text has all of the words.
-func (a *Articles) Mentions(text string) bool { return a.hasWords(" " + normalise(text)) }
+func (a *Articles) Mentions(text string) bool { return a.hasWords(searchable(text)) }
 
 // searchedBy reports whether an address searches for one of the words. The name of its parameter
 // would not show that: some sites serve their plain feed at ?q=rss.xml.
 func (a *Articles) searchedBy(address string) bool {
 	u := parseAddress(address)
-	return u != nil && slices.ContainsFunc(a.Words, func(word string) bool { return mentions(" "+normalise(source.Sought(u)), word) })
+	return u != nil && slices.ContainsFunc(a.Words, func(word string) bool { return mentions(searchable(source.Sought(u)), word) })
 }
 
 func (a *Articles) hasWords(normal string) bool {
@@ -193,13 +195,43 @@ func (a *Articles) hasWords(normal string) bool {
 // and "closure", and "port" does not find "report". A script without spaces has no starts.
 func mentions(text, choices string) bool {
 	for word := range strings.SplitSeq(choices, "|") {
-		word = normalise(word)
-		if word != "" && word[0] < utf8.RuneSelf {
-			word = " " + word
-		}
-		if strings.Contains(text, word) {
+		if hasStart(text, word) || !isASCII(word) && hasStart(text, umlauts.Replace(strings.ToLower(word))) {
 			return true
 		}
 	}
 	return false
+}
+
+func hasStart(text, word string) bool {
+	word = normalise(unaccented(word))
+	if word != "" && word[0] < utf8.RuneSelf {
+		word = " " + word
+	}
+	return strings.Contains(text, word)
+}
+
+// searchable returns a text as [mentions] takes it.
+func searchable(text string) string { return " " + normalise(unaccented(text)) }
+
+// These are how addresses spell the letters that are more than a plain one with an accent.
+var (
+	ligatures = strings.NewReplacer("ß", "ss", "æ", "ae", "œ", "oe", "ø", "o", "ł", "l", "đ", "d", "ð", "d", "þ", "th", "ı", "i")
+	umlauts   = strings.NewReplacer("ä", "ae", "ö", "oe", "ü", "ue", "ø", "oe", "å", "aa")
+)
+
+// unaccented drops accents, as most addresses do, and the invisible characters that say where a word may break.
+func unaccented(text string) string {
+	if isASCII(text) {
+		return text
+	}
+	return ligatures.Replace(norm.NFC.String(strings.Map(func(r rune) rune {
+		if '\u0300' <= r && r <= '\u036f' || strings.ContainsRune("\u00ad\u200b\u2060\ufeff", r) {
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, norm.NFD.String(text))))
+}
+
+func isASCII(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf })
 }

@@ -161,6 +161,21 @@ func TestEntriesArePickedByWordsAndDates(t *testing.T) {
 	}
 }
 
+func TestWordsAreFoundHoweverTheyAreSpelled(t *testing.T) {
+	for _, c := range []struct {
+		word, text string
+		want       bool
+	}{
+		{"Málaga", "/port-of-malaga-closed", true}, {"Malaga", "MÁLAGA", true}, {"Málaga", "Ma\u0301laga", true}, {"Kessa", "Kes\u00adsa", true},
+		{"Lübeck", "/hafen-luebeck", true}, {"Lübeck", "/hafen-lubeck", true}, {"Tromsø", "/tromso", true}, {"İzmir", "/izmir", true}, {"부산", "부산항", true},
+		{"Málaga", "/malta", false}, {"Évora", "/devorar", false}, {"부사", "부산", false},
+	} {
+		if got := (&Articles{Words: []string{c.word}}).Mentions(c.text); got != c.want {
+			t.Errorf("%s in %s: got %t", c.word, c.text, got)
+		}
+	}
+}
+
 func TestDataIsMappedWithNoModel(t *testing.T) {
 	c := editedCase("quorum: authority", "prompt:", "answer: {n: number, when: time}", "equivalence: {n: exact, when: exact}", "award: 1", `sources:
   - data: '"https://quakes.example/week.json"'

@@ -26,10 +26,12 @@ type Listing struct {
 type Reach uint8
 
 const (
-	NoReach     Reach = iota // it is too short to have dropped any entries, and shows nothing of the other lists
-	RolledOver               // it may have dropped entries from within the dates
-	ReachesBack              // to before the dates, which makes up for another list that does not
-	HasGaps                  // a part of it was not read
+	NoReach             Reach = iota // it is too short to have dropped any entries, and shows nothing of the other lists
+	RolledOver                       // it may have dropped entries from within the dates
+	ReachesBack                      // to before the dates, which makes up for another list that does not
+	Blind                            // it has articles that may be within the dates, and shows nothing of their subjects
+	ReachesBackByTitles              // which alone makes up for that
+	HasGaps                          // a part of it was not read
 )
 
 // Survey sorts out the entries of a list.
@@ -51,13 +53,18 @@ func (a *Articles) Survey(list *source.Page) Listing {
 		if l.Site == "" {
 			l.Site = source.Site(e.URL)
 		}
-		if text := " " + normalise(e.Title+" "+e.Summary+" "+parseAddress(e.URL).Path); !isOutside && a.hasWords(text) {
+		if text := searchable(e.Title + " " + e.Summary + " " + parseAddress(e.URL).Path); !isOutside && a.hasWords(text) {
 			matches = append(matches, e)
 			preferred[e.URL] = slices.ContainsFunc(a.prefer, func(word string) bool { return mentions(text, word) })
 		}
 	}
-	if l.Site == "" {
+	switch {
+	case l.Site == "":
 		l.Reach = a.reachWithoutArticles(list, l.Reach)
+	case a.isBlind(list):
+		l.Reach = max(l.Reach, Blind)
+	case l.Reach == ReachesBack && isMostlyTitled(list):
+		l.Reach = ReachesBackByTitles
 	}
 	slices.SortFunc(matches, newestFirst)
 	slices.SortFunc(barred, newestFirst)
@@ -131,11 +138,69 @@ func (a *Articles) reach(list *source.Page) Reach {
 	return NoReach
 }
 
+func isTitled(e source.Entry) bool { return e.Title != "" || e.Summary != "" }
+
+func isMostlyTitled(list *source.Page) bool {
+	titled := 0
+	for _, e := range list.Entries {
+		if isTitled(e) {
+			titled++
+		}
+	}
+	return 2*titled > len(list.Entries)
+}
+
+// isBlind reports whether most of a list's articles could not show the words, and one of those may be within the dates.
+// Such an article has no title, and an address that differs from another only in its numbers, or is in another script than the words.
+// A few are no sign: most sites have a page or two with no name.
+func (a *Articles) isBlind(list *source.Page) bool {
+	if len(a.Words) == 0 || isMostlyTitled(list) {
+		return false
+	}
+	needsOtherScript := slices.ContainsFunc(a.Words, func(word string) bool {
+		return !slices.ContainsFunc(strings.Split(unaccented(word), "|"), func(choice string) bool { return isASCII(normalise(choice)) })
+	})
+	type group struct {
+		size    int
+		matters bool
+	}
+	articles, groups := 0, map[string]group{} // by the words of their addresses
+	for _, e := range list.Entries {
+		if !a.isArticle(e) {
+			continue
+		}
+		articles++
+		if isTitled(e) {
+			continue
+		}
+		path := parseAddress(source.WithoutQuery(e.URL)).Path
+		words := wordsOf(path)
+		if needsOtherScript && isASCII(path) {
+			words = ""
+		}
+		mayBeWithin := e.Date.IsZero() || a.Dated(e.Date) || e.Changed && !a.Early(e.Date)
+		groups[words] = group{groups[words].size + 1, groups[words].matters || mayBeWithin && !a.Mentions(path)}
+	}
+	nameless, matters := 0, false
+	for _, g := range groups {
+		if g.size > 1 {
+			nameless, matters = nameless+g.size, matters || g.matters
+		}
+	}
+	return matters && 2*nameless > articles
+}
+
+// wordsOf returns the parts of a path that have no digit.
+func wordsOf(path string) string {
+	parts := strings.FieldsFunc(path, func(r rune) bool { return strings.ContainsRune("/-_.,+ ", r) })
+	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return isASCII(part) && strings.ContainsAny(part, "0123456789") }), " ")
+}
+
 // isOtherNews reports whether an entry shows none of the words.
 func (a *Articles) isOtherNews(e source.Entry) bool {
-	text := " " + normalise(e.Title+" "+e.Summary)
+	text := searchable(e.Title + " " + e.Summary)
 	if u := parseAddress(e.URL); u != nil {
-		text += " " + normalise(u.Path)
+		text += searchable(u.Path)
 	}
 	return !slices.ContainsFunc(a.Words, func(word string) bool { return mentions(text, word) })
 }

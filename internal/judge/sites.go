@@ -174,7 +174,7 @@ func (j *Judge) latestOf(t *task, s *site, pages []*page) voice {
 		}
 	}
 	switch {
-	case latest.page == nil && (s.reach == contract.HasGaps || s.reach == contract.RolledOver && !t.Appeal):
+	case latest.page == nil && (s.reach == contract.HasGaps || (s.reach == contract.RolledOver || s.reach == contract.Blind) && !t.Appeal):
 		return unreadable // An appeal has what was cited before the feeds rolled over. Or waiting for that would void any answer.
 	case latest.page == nil && slices.ContainsFunc(partials, t.isNearlyWhole):
 		return unreadable // It says that the thing happened, and how, so its site is not silent.

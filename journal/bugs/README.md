@@ -174,6 +174,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [E72](E72-a-space-in-an-address.md): a listed article with a space in its address was passed over
 - [E73](E73-a-date-on-a-page-of-links.md): on a page of links, "Updated" or a date in a headline hid the article
 - [E75](E75-p-m-with-a-space.md): "3:15 p. m." was read as a quarter past three in the morning
+- [E71](E71-a-sitemap-of-numbers.md): a sitemap whose addresses could not show the words was taken for silence
 - [E40](E40-one-site-within-the-tolerance.md): one site of three decided a payout, by being off within the tolerance
 - [E41](E41-one-sites-text.md): one site's text kept a corrected payout through both appeals, or voided a clear claim
 

@@ -403,3 +403,53 @@ func TestAReportOfTheFirstDayWithNoHourIsNotTakenForSilence(t *testing.T) {
 	}
 	s.expect(hearing{}, paid)
 }
+
+// sitemap lists entries such as "/news/1 2020-01-13", whose dates may be left out.
+func sitemap(root, element string, entries ...string) http.HandlerFunc {
+	var body strings.Builder
+	for _, entry := range entries {
+		address, changed, _ := strings.Cut(entry, " ")
+		fmt.Fprintf(&body, "<%s><loc>%s</loc><lastmod>%s</lastmod></%[1]s>", element, address, changed)
+	}
+	return serving("text/xml", "<"+root+">"+body.String()+"</"+root+">")
+}
+
+func urlset(entries ...string) http.HandlerFunc { return sitemap("urlset", "url", entries...) }
+
+func sitemapIndex(entries ...string) http.HandlerFunc {
+	return sitemap("sitemapindex", "sitemap", entries...)
+}
+
+func TestASitemapThatCannotShowTheWordsShowsNoSilence(t *testing.T) {
+	var (
+		numbers    = urlset("/news/48213 2020-01-13", "/news/48100 2020-01-02")
+		names      = urlset("/news/cup-final 2020-01-13", "/news/budget 2020-01-02")
+		rolledOver = rss("", item{"/news/48999", "Football", "2020-01-30T09:00:00Z"})
+	)
+	for name, c := range map[string]struct {
+		word          string
+		feed, sitemap http.HandlerFunc
+		want          string
+	}{
+		"numbers":                            {"kessa", numbers, numbers, waits},
+		"numbers, beside a feed that rolled": {"kessa", rolledOver, numbers, waits},
+		"sections and codes, with no dates":  {"kessa", rolledOver, urlset("/news/world-c4gz8x1k", "/news/world-d7hq2m9p"), waits},
+		"numbers, in an index with old ones": {"kessa", sitemapIndex("/sitemap 2020-01-13", "/old 2019-01-01"), numbers, waits},
+		"names in another script":            {"Кесса", rolledOver, names, waits},
+		"control: names":                     {"kessa", rolledOver, names, nothing},
+		"control: names, and a few numbers":  {"kessa", rolledOver, urlset("/news/1 2020-01-13", "/news/2", "/news/cup", "/news/fish", "/news/budget 2020-01-02"), nothing},
+		"control: numbers, all of them old":  {"kessa", rolledOver, urlset("/news/1 2020-01-01", "/news/2 2020-01-02"), nothing},
+		"control: a feed that reaches back":  {"kessa", rss("", item{"/news/48100", "The budget", "2020-01-02T09:00:00Z"}), numbers, nothing},
+		"control: a feed with the report":    {"kessa", rss("", reportItem), numbers, paid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, strings.NewReplacer("articles:", `  - index: '["times", "tribune"].map(s, "http://" + s + ".example/sitemap")'`+"\narticles:", "kessa", c.word).Replace(byFeeds))
+			s.reported()
+			for _, site := range twoPapers {
+				s.serve(site+"/feed", c.feed)
+				s.serve(site+"/sitemap", c.sitemap)
+			}
+			s.expect(hearing{}, c.want)
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# E71: a sitemap whose addresses could not show the words was taken for silence
+
+**Found by** an independent tester of the clients and connectors.
+
+**How it showed.** Two sites had reported 53 hours, at addresses such as `/news/48213`, on sitemaps with no titles. The claim was finally denied. So was one about Málaga, whose address said `malaga`, and one whose title had a soft hyphen within the port's name.
+
+**Cause.** An entry without the words was taken to be on another subject, even if it had no words at all. And the words had to match in their accents, with nothing invisible between their letters.
+
+**Fix.** Accents and invisible breaks are dropped from both sides, and `ü` also finds `ue`. A list is blind if most of its articles have no title, and addresses that differ only in their numbers or are in another script than the words, and if one of those may be within the dates. Its site is then not silent, unless a list with titles reaches back. A report still stands, and an appeal goes on, as with a feed that has rolled over.
+
+**Tests.** `TestASitemapThatCannotShowTheWordsShowsNoSilence` in `internal/judge/desk`, and `TestWordsAreFoundHoweverTheyAreSpelled` in `internal/contract`.
+
+**Cost, and what is left.** A site that offers only such a sitemap is unavailable unless a party links its report. A few nameless addresses among many with names are still passed over, or most sitemaps could never show silence. So is an article whose name leaves out the words.
