@@ -7,9 +7,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-// maxSublists is how many of the lists that a list names are read, the newest first.
-const maxSublists = 4
-
 // openList notes what a list has on the subject. The list itself reports nothing.
 func (j *Judge) openList(t *task, s *site, p *page) voice {
 	got := &p.fetch.got
@@ -87,7 +84,7 @@ func (j *Judge) followSublists(t *task, p *page) contract.Reach {
 			reach = max(reach, contract.RolledOver) // It is not read, so the others must reach back.
 		case !index.Date.IsZero() && t.brief.Articles.Early(index.Date):
 			reach = max(reach, contract.ReachesBack)
-		case p.kind == sublist || followed == maxSublists:
+		case p.kind == sublist || followed == source.MaxSublists:
 			reach = contract.HasGaps
 		default:
 			j.add(t, source.Request{URL: index.URL, List: true}, &page{kind: sublist, source: p.source})

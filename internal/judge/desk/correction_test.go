@@ -2,6 +2,7 @@ package desk_test
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"fmt"
 	"io"
@@ -722,4 +723,49 @@ func TestAListedArticleWithAnOddAddressIsNotPassedOver(t *testing.T) {
 			s.expect(hearing{}, c.want)
 		})
 	}
+}
+
+// inParts has the papers list their report in the first of so many sitemaps with no dates, and their correction in another.
+func (s *seat) inParts(parts, corrected int) {
+	for _, site := range twoPapers {
+		s.serve(site+"/news/kessa-closed", article(monday, says53))
+		s.serve(site+"/news/kessa-correction", article(tuesday, says31))
+		var addresses []string
+		for i := range parts {
+			entry := cmp.Or(map[int]string{0: "/news/kessa-closed", corrected: "/news/kessa-correction"}[i], "/news/budget")
+			addresses = append(addresses, s.serve(fmt.Sprint(site, "/part-", i), urlset(entry)))
+		}
+		s.serve(site+"/feed", sitemapIndex(addresses...))
+	}
+}
+
+func TestACorrectionAtTheEndOfALongSitemapIsRead(t *testing.T) {
+	for _, parts := range []int{5, 40} {
+		s := newSeat(t, byFeeds)
+		s.inParts(parts, parts-1)
+		s.expect(hearing{}, notPaid)
+	}
+	s := newSeat(t, byFeeds)
+	s.inParts(2, 1)
+	entries := []string{"/news/kessa-closed"}
+	for i := range 5000 {
+		entries = append(entries, fmt.Sprint("/news/fish-", i))
+	}
+	s.strike(instead(urlset(append(entries, "/news/kessa-correction")...)), "times/feed", "tribune/feed")
+	s.expect(hearing{}, notPaid)
+}
+
+// Most large sites have more parts than are read, and their reports must count.
+func TestAReportStandsThoughItsSitemapIsLong(t *testing.T) {
+	s := newSeat(t, byFeeds)
+	s.inParts(40, -1)
+	s.expect(hearing{}, paid)
+}
+
+// The seat sees the same here as in the test above.
+func TestACorrectionInTheMiddleOfALongSitemapIsNotPaidOver(t *testing.T) {
+	known.Bug(t, "E74")
+	s := newSeat(t, byFeeds)
+	s.inParts(40, 20)
+	s.expect(hearing{}, notPaid, waits)
 }

@@ -85,6 +85,9 @@ func Parse(body []byte, request source.Request) (source.Page, error) {
 	}
 	entries, entriesCut := tidy(l.entries, base)
 	indexes, indexesCut := tidy(l.indexes, base)
+	if len(indexes) > source.MaxSublists {
+		indexes = fromBothEnds(indexes)
+	}
 	slices.SortStableFunc(indexes, newestFirst)
 	return source.Page{
 		Entries: entries, Indexes: indexes, Cut: l.cut || entriesCut || indexesCut,
@@ -142,8 +145,21 @@ func tidy(listed []source.Entry, base *url.URL) (entries []source.Entry, cut boo
 	if len(entries) <= MaxEntries {
 		return entries, cut
 	}
+	entries = fromBothEnds(entries)
 	slices.SortStableFunc(entries, newestFirst)
 	return slices.Clone(entries[:MaxEntries]), true
+}
+
+// fromBothEnds returns the first, the last, the second, and so on. Where dates do not say, the newest may be at either end.
+func fromBothEnds(entries []source.Entry) []source.Entry {
+	mixed := make([]source.Entry, len(entries))
+	for i := range mixed {
+		mixed[i] = entries[i/2]
+		if i%2 == 1 {
+			mixed[i] = entries[len(entries)-1-i/2]
+		}
+	}
+	return mixed
 }
 
 func resolve(base *url.URL, address string) string {

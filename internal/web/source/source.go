@@ -69,6 +69,9 @@ func (p Page) Unsearched() *Page {
 // A search that gives FullList entries may have found more.
 const FullList = 5
 
+// MaxSublists is how many of the lists that a list names are read, the newest first.
+const MaxSublists = 12
+
 // An Entry is one item of a list. Only its URL is sure to be set.
 type Entry struct {
 	URL, Title, Summary string

@@ -1,0 +1,17 @@
+# E74: a report stood though the part of the sitemap with its correction was never read
+
+**Found by** an independent tester of the clients and connectors.
+
+**How it showed.** Two sites had corrected 53 hours to 31, and the claim was paid. Their sitemaps had five parts with no dates, oldest first, or five sections of which four had changed more lately, or over 5,000 entries with no dates.
+
+**Cause.** Only four parts were read. Where there were no dates the first parts and entries were kept, which are usually the oldest. And a gap bars silence, but no report ([E17](E17-lists-that-hide.md)).
+
+**Fix.** Twelve parts are read. Where dates do not say which parts or entries are the newest, they are taken from both ends.
+
+**Test.** `TestACorrectionAtTheEndOfALongSitemapIsRead`, in `internal/judge/desk`.
+
+**Cost.** Up to eight more requests for an index, which is four seconds at the default rate. A fault in any of them makes the site unavailable. More sites can now show that they are silent.
+
+**What failed.** To let no report stand beside a gap. Then a site with a long sitemap never has a voice, though it has corrected nothing, and `TestAReportStandsThoughItsSitemapIsLong` failed. It was undone.
+
+**Still open.** A correction that is only in a part which is not read is missed. `TestACorrectionInTheMiddleOfALongSitemapIsNotPaidOver` shows it.
