@@ -176,6 +176,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [E75](E75-p-m-with-a-space.md): "3:15 p. m." was read as a quarter past three in the morning
 - [E71](E71-a-sitemap-of-numbers.md): a sitemap whose addresses could not show the words was taken for silence
 - [E74](E74-a-part-of-a-sitemap-unread.md): a report stood though the part of the sitemap with its correction was never read
+- [E76](E76-one-day-outside-utc.md): outside UTC, two reports of one day voided a claim
 - [E40](E40-one-site-within-the-tolerance.md): one site of three decided a payout, by being off within the tolerance
 - [E41](E41-one-sites-text.md): one site's text kept a corrected payout through both appeals, or voided a clear claim
 

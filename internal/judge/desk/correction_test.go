@@ -769,3 +769,25 @@ func TestACorrectionInTheMiddleOfALongSitemapIsNotPaidOver(t *testing.T) {
 	s.inParts(40, 20)
 	s.expect(hearing{}, notPaid, waits)
 }
+
+// The pages show only their day where they were written, and the feed has their hours.
+func TestAFeedOrdersOneDaysReportsInAnyZone(t *testing.T) {
+	for name, c := range map[string]struct{ report, correction, want string }{
+		"New York":                         {"2020-01-13T10:00:00-05:00", "2020-01-13T21:00:00-05:00", notPaid},
+		"New York, both late, told in UTC": {"2020-01-14T01:00:00Z", "2020-01-14T02:00:00Z", notPaid},
+		"Tokyo":                            {"2020-01-13T08:00:00+09:00", "2020-01-13T15:00:00+09:00", notPaid},
+		"Tokyo, at midnight in UTC":        {"2020-01-13T08:00:00+09:00", "2020-01-13T09:00:00+09:00", notPaid},
+		"control: UTC":                     {"2020-01-13T10:00:00Z", "2020-01-13T21:00:00Z", notPaid},
+		"control: a time of another day":   {"2020-01-14T15:00:00Z", "2020-01-13T21:00:00Z", waits},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			for _, site := range twoPapers {
+				s.serve(site+reportItem.link, article("", "13 January 2020</p><p>"+says53))
+				s.serve(site+correctionItem.link, article("", "13 January 2020</p><p>"+says31))
+				s.feed(site, item{correctionItem.link, correctionItem.title, c.correction}, item{reportItem.link, reportItem.title, c.report})
+			}
+			s.expect(hearing{}, c.want)
+		})
+	}
+}
