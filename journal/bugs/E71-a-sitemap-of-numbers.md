@@ -10,4 +10,4 @@
 
 **Tests.** `TestASitemapThatCannotShowTheWordsShowsNoSilence` in `internal/judge/desk`, and `TestWordsAreFoundHoweverTheyAreSpelled` in `internal/contract`.
 
-**Cost, and what is left.** A site that offers only such a sitemap is unavailable unless a party links its report. A few nameless addresses among many with names are still passed over, or most sitemaps could never show silence. So is an article whose name leaves out the words.
+**Cost, and what is left.** A site that offers only such a sitemap is unavailable unless a party links its report. A few nameless addresses among many with names are still passed over, or most sitemaps could never show silence. `TestANamelessReportAmongNamedArticlesIsNotTakenForSilence` shows it.

@@ -10,4 +10,4 @@
 
 **Test.** `TestHowAPageOfLinksDatesItsEntries`, in `internal/web/index`.
 
-**Cost, and what is left.** A few more articles are fetched. A list whose only old date was in one headline no longer reaches back. A short summary with no full stop, and with none of those words, still dates an entry that has no other date.
+**Cost, and what is left.** A few more articles are fetched. A list whose only old date was in one headline no longer reaches back. A short summary with no full stop, and with none of those words, still dates an entry that has no plainer date. `TestASummarysDateIsNotItsEntrys` shows it.

@@ -10,4 +10,4 @@
 
 **Test.** Three rows of `TestFind`, in `internal/web/date`.
 
-**Cost, and what is left.** None. Other words for the afternoon, such as "de la tarde", are not known.
+**Cost, and what is left.** None. Other words for the afternoon, such as "de la tarde", are not known. `TestTheAfternoonInWords` shows it.

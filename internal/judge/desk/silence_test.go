@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 const (
@@ -452,4 +454,15 @@ func TestASitemapThatCannotShowTheWordsShowsNoSilence(t *testing.T) {
 			s.expect(hearing{}, c.want)
 		})
 	}
+}
+
+// The seat sees the same here as on a site that has a page or two with no name, and nothing to say.
+func TestANamelessReportAmongNamedArticlesIsNotTakenForSilence(t *testing.T) {
+	known.Bug(t, "E71")
+	s := newSeat(t, byFeeds)
+	for _, site := range twoPapers {
+		s.serve(site+"/news/48213", article(monday, says53))
+		s.serve(site+"/feed", urlset("/news/48213 2020-01-13", "/news/cup-final 2020-01-13", "/news/budget 2020-01-02"))
+	}
+	s.expect(hearing{}, paid, waits)
 }

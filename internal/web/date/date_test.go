@@ -3,6 +3,8 @@ package date
 import (
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func TestFind(t *testing.T) {
@@ -30,5 +32,12 @@ func TestFind(t *testing.T) {
 		if got := Find(text).Format(time.RFC3339); got != want {
 			t.Errorf("%s: got %s, want %s", text, got, want)
 		}
+	}
+}
+
+func TestTheAfternoonInWords(t *testing.T) {
+	known.Bug(t, "E75")
+	if got := Find("2 de enero de 2026, 3:15 de la tarde"); got.Hour() == 3 {
+		t.Errorf("got %v", got)
 	}
 }

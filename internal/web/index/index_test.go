@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -128,5 +129,14 @@ func TestHowAPageOfLinksDatesItsEntries(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%s: got %s, want %s", c.entry, got, c.want)
 		}
+	}
+}
+
+// Such a line cannot be told from a byline.
+func TestASummarysDateIsNotItsEntrys(t *testing.T) {
+	known.Bug(t, "E73")
+	list, _ := Parse([]byte(`<h1>News</h1><ul><li><h2><a href=/a>Port shut</a></h2><p>It last shut on 3 March 2019</ul>`), source.Request{URL: "https://news.example"})
+	if got := show(list.Entries); strings.HasSuffix(got, "2019-03-03") {
+		t.Errorf("got %s", got)
 	}
 }
