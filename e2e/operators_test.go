@@ -216,6 +216,8 @@ func TestOperatorsActInAnEmergency(t *testing.T) {
 	f.run(f.as("acme", "contract create port_closure shaky "+string(f.policy("shaky", "kessa", `"threshold_hours":24`).Params)), "")
 	f.insurePort("port_closure", "kessa")
 	f.run("emergency suspend nobody --dir ada", "error: no application is named")
+	f.run("emergency resume nobody --dir ada", "error: no application is named")
+	f.run("emergency release nothing --dir ada", "error: no contract is named")
 
 	for _, c := range []struct{ order, undo, refusal string }{
 		{"suspend acme", "resume acme", "suspended"},

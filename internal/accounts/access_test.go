@@ -81,6 +81,20 @@ func TestANewKeyInTheSettingsShutsOutAThief(t *testing.T) {
 	}
 }
 
+func TestAnApplicationThatIsAppointedKeepsItsAllowance(t *testing.T) {
+	s := newStage(t)
+	acme := record.Application{Name: "acme", Key: publicOf("acme"), Allowance: 5000}
+	s.want(taken, s.request("insurer", record.Enrol, "", string(must(json.Marshal(acme)))))
+	acme.Allowance, acme.Admin = 60, true
+	s.settings.Applications = append(slices.Clone(s.settings.Applications), acme)
+	for range 2 {
+		s.books.Adopt(s.settings)
+		if now, _ := s.books.Application("acme"); now.Allowance != 5000 || !now.Admin {
+			t.Errorf("it is %+v", now)
+		}
+	}
+}
+
 func TestKeepersAreThreeUnlessNamedAndOutlastAnyWhoLeave(t *testing.T) {
 	s := newStage(t)
 	if keepers := s.books.Keepers("insurer"); len(keepers) != 3 {
@@ -154,6 +168,14 @@ func TestOverTwoThirdsSuspendAnApplicationAndLoseNothing(t *testing.T) {
 	if orders := s.books.Orders(); len(orders) != 0 {
 		t.Errorf("the old votes counted again: %+v", orders)
 	}
+}
+
+func TestWhatWasCreatedIsAcknowledgedAgainDuringASuspension(t *testing.T) {
+	s := newStage(t)
+	s.create("p", "")
+	s.order(record.Suspend, "insurer", 0, 1, 2, 3, 4)
+	s.want(taken, s.creating("p", ""))
+	s.want(accounts.Forbidden, s.creating("q", ""))
 }
 
 func TestAQuarantineHoldsOneContract(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -20,6 +21,14 @@ const (
 )
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+// CheckName refuses a name that no application may have. The books build others from it, with marks that it must lack.
+func CheckName(app string) error {
+	if !validName.MatchString(app) {
+		return fmt.Errorf("%q cannot be an application's name: %s", app, nameRule)
+	}
+	return nil
+}
 
 // An account is an application, its keys, and what it has used.
 type account struct {
@@ -122,6 +131,10 @@ func (b *Books) reenrol(old []record.Application) {
 		a.Keepers = KeepersAfter(name, a.Keepers, b.settings.Members, b.isMember)
 	}
 	for _, app := range b.settings.Applications {
+		isSetAnew := slices.ContainsFunc(old, func(was record.Application) bool { return was.Name == app.Name && was.Allowance != app.Allowance })
+		if a := b.Accounts[app.Name]; a != nil && !isSetAnew {
+			app.Allowance = max(app.Allowance, a.Allowance) // To appoint it takes none of its appeals away.
+		}
 		b.enrol(app)
 	}
 }

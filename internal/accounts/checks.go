@@ -18,7 +18,7 @@ const Watcher = "tallyhall:watch"
 const (
 	// A check waits out faults for one turn of its schedule, within these bounds.
 	minCheckPatience, maxCheckPatience = 30 * time.Second, 5 * time.Minute
-	// abandonAfter gives up on a check whose policy was quarantined while it was under way.
+	// abandonAfter gives up on a check that has been kept waiting.
 	abandonAfter = 2 * maxCheckPatience
 
 	// A subject on which validators keep splitting is checked half as often each time, within
@@ -57,7 +57,7 @@ func (b *Books) check(s *shift, name string, at int64) {
 		return
 	}
 	b.scheduleCheck(w, 0)
-	if w.Checking == 0 || b.Now.Unix > w.Checking+abandonAfter.Milliseconds() {
+	if w.Checking == 0 || b.Held(w.CheckedOn) || b.Now.Unix > w.Checking+abandonAfter.Milliseconds() {
 		b.openCheck(s, w)
 	}
 	b.keepWatch(w)
@@ -69,6 +69,7 @@ func (b *Books) openCheck(s *shift, w *Watch) {
 		w.Trouble = "the check was refused: " + b.atCap(owner).Error()
 		return
 	}
+	var on string
 	var refused *Refusal
 	for _, id := range b.Members(w, len(b.Emergency.Contracts)+1) {
 		c := b.fetch(s, id)
@@ -78,6 +79,7 @@ func (b *Books) openCheck(s *shift, w *Watch) {
 			Patience: min(max(w.Every, minCheckPatience), maxCheckPatience), Yield: w.yield(b.Now.Unix),
 		})
 		if !b.Held(id) {
+			on = id
 			break
 		}
 	}
@@ -85,7 +87,7 @@ func (b *Books) openCheck(s *shift, w *Watch) {
 		w.Trouble = "the check was refused: " + refused.Error()
 		return
 	}
-	w.Checking = b.Now.Unix
+	w.Checking, w.CheckedOn = b.Now.Unix, on
 }
 
 // yield keeps watches on sites that hang from crowding out the others. One whose last check failed joins only a line that is

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -36,12 +37,16 @@ func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
 	if template == nil {
 		return Refuse(NotFound, "template", "none is named %q; publish it first", v.Subject)
 	}
-	if refusal := b.mayBuild(v.account); refusal != nil {
-		return nil, refusal
+	barred := b.mayBuild(v.account)
+	if building.exhausted(v.account.Building, b.Now.Clock) {
+		return nil, barred
 	}
 	v.bound = template.binding()
 	drafts, earlier, refusal := b.newPolicies(v, template)
-	if len(drafts) == 0 {
+	if len(drafts) == 0 && refusal == nil { // A repeat is acknowledged during a suspension too.
+		return nil, nil
+	}
+	if refusal = cmp.Or(barred, refusal); refusal != nil {
 		return nil, refusal
 	}
 	now, room := b.Now.Unix, maxKept-v.account.Kept

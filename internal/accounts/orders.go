@@ -70,19 +70,10 @@ func (b *Books) considerOrder(v *visit, mayVote func(record.Validator) bool) (Ac
 	if !mayVote(o.Validator) {
 		return Refuse(Unsigned, "validator", "only validator %d can cast its vote", o.Validator)
 	}
-	undoes := o.Action == record.Resume || o.Action == record.Release
-	switch o.Action {
-	case record.Suspend, record.Resume:
-		if b.Accounts[o.Target] == nil {
-			return Refuse(NotFound, "target", "no application is named %q", o.Target)
-		}
-	case record.Quarantine, record.Release:
-		if b.stored(o.Target) == nil {
-			return Refuse(NotFound, "target", "no contract is named %q", o.Target)
-		}
-	default:
-		return Refuse(Invalid, "action", "use suspend, resume, quarantine or release")
+	if refusal := b.CheckOrder(o.Action, o.Target); refusal != nil {
+		return nil, refusal
 	}
+	undoes := o.Action == record.Resume || o.Action == record.Release
 	serial := b.Serial(o.Action, o.Target)
 	switch inForce := serial%2 == 1; {
 	case inForce != undoes && (o.Serial == serial || o.Serial+1 == serial):
@@ -103,6 +94,23 @@ func (b *Books) considerOrder(v *visit, mayVote func(record.Validator) bool) (Ac
 		return Refuse(Full, "validator", "it has voted for %d orders that lack enough votes; each lapses after a day", own)
 	}
 	return func() { b.cast(o) }, nil
+}
+
+// CheckOrder refuses an action that is unknown, or whose target does not exist.
+func (b *Books) CheckOrder(action record.OrderAction, target string) *Refusal {
+	switch action {
+	case record.Suspend, record.Resume:
+		if b.Accounts[target] == nil {
+			return refusal(NotFound, "target", "no application is named %q", target)
+		}
+	case record.Quarantine, record.Release:
+		if b.stored(target) == nil {
+			return refusal(NotFound, "target", "no contract is named %q", target)
+		}
+	default:
+		return refusal(Invalid, "action", "use suspend, resume, quarantine or release")
+	}
+	return nil
 }
 
 func (b *Books) cast(o record.OrderBody) {

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/bits"
 	"slices"
 	"strings"
@@ -354,7 +355,7 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 	}
 	v.work += shelfWork
 	name := appealSection.key(v.App, string(id[:]), v.Key)
-	if earlier := b.host.Shelf.Get(name); earlier != nil && !bytes.Equal(earlier, v.digest[:]) {
+	if earlier := b.host.Shelf.Get(name); earlier != nil && !bytes.HasPrefix(earlier, v.digest[:]) {
 		return refuseForGood(Conflict, "Idempotency-Key", "it was used for another appeal of this question; send the same body, or use a new key")
 	}
 	_, contract, asked := v.questions.Asked(id, v.height)
@@ -379,7 +380,7 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 		return nil, refusal
 	}
 	file := func() {
-		b.host.Shelf.Put(name, v.digest[:])
+		b.host.Shelf.Put(name, slices.Concat(v.digest[:], record.Number(b.Now.Height)))
 		b.noteReason(c.ID, appeal)
 		hear()
 	}
@@ -398,6 +399,17 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 		a.Appealing[appeal.Asker]++
 		file()
 	}, nil
+}
+
+// AppealTaken returns the height at which an appeal was taken, if it was.
+func (b *Books) AppealTaken(appeal *record.Request) (height uint64, taken bool) {
+	id, err := record.ParseQuestionID(appeal.Subject)
+	digest := appeal.Digest()
+	filed, taken := bytes.CutPrefix(b.host.Shelf.Get(appealSection.key(appeal.App, string(id[:]), appeal.Key)), digest[:])
+	if err != nil || !taken || len(filed) == 0 {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(filed), true
 }
 
 func (a *account) appealCost() time.Duration { return time.Hour / time.Duration(max(a.Allowance, 1)) }

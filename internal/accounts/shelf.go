@@ -15,7 +15,7 @@ import (
 type section byte
 
 const (
-	appealSection   section = 'a' // application, question, idempotency key: the digest of an appeal that was taken
+	appealSection   section = 'a' // application, question, idempotency key: the digest of an appeal that was taken, and at what height
 	expiredSection  section = 'c' // contract: one whose cover has ended
 	erasureSection  section = 'e' // contract, question, author: when its texts were erased
 	everySection    section = 'f' // owner, subject, schedule: how many of a watch's policies ask for it

@@ -220,6 +220,17 @@ func TestAClaimThatAFaultOrAQuarantineStoppedIsOpenedLater(t *testing.T) {
 	s.wantClaims("high", 3, steady(80))
 }
 
+func TestAQuarantineThatHoldsACheckDoesNotBlindTheOtherPolicies(t *testing.T) {
+	s := watchedStage(t)
+	s.watchFor(1, steady(0))
+	s.pass(time.Minute)
+	if check := s.drain()[0]; check.Contract != "high" {
+		t.Fatalf("the check is on %q", check.Contract)
+	}
+	s.order(record.Quarantine, "high", 0, 1, 2, 3, 4)
+	s.wantClaims("low", 3, steady(80))
+}
+
 func TestAWatchSlowsAfterItsCoverAndReturnsWithARenewal(t *testing.T) {
 	s := newStage(t)
 	s.create("p", everyMinute+`,"cover":{"until":`+in(5*time.Minute)+`}`)

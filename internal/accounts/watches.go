@@ -56,11 +56,12 @@ type Watch struct {
 	Policies int
 	Every    time.Duration // the quickest pace of any of them
 
-	Due      int64
-	Checking int64  // when the check under way began; 0 if there is none
-	Checked  int64  // when a check last gave an answer
-	Failed   int64  // when the last that was heard gave none; 0 if it did
-	Trouble  string // why the latest one gave none; "" if it did
+	Due       int64
+	Checking  int64  // when the check under way began; 0 if there is none
+	CheckedOn string // the policy on which it was asked, whose quarantine would hold it
+	Checked   int64  // when a check last gave an answer
+	Failed    int64  // when the last that was heard gave none; 0 if it did
+	Trouble   string // why the latest one gave none; "" if it did
 
 	Tokens record.Tokens // that its checks have cost
 

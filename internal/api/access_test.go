@@ -179,6 +179,22 @@ func TestTokensHaveScopesExpireAndAreRevoked(t *testing.T) {
 	n.expect(1, ask, `{"args":{}}`, 401, "expired", bearer(asks))
 }
 
+func TestATokenExpiresThoughTheLogStandsStill(t *testing.T) {
+	n := newNetwork(t)
+	id := n.ask("first")
+	n.runUntil(id, certificate.Final)
+	token := func(expires time.Time) string {
+		token, _, err := n.client().NewToken(t.Context(), "desk", []string{"read"}, expires)
+		check(t, err)
+		n.expect(1, "GET /v1/questions/"+id, "", 200, "final", bearer(token)) // The log's time is long ago.
+		return token
+	}
+	past, future := token(time.Now().Add(-time.Minute)), token(time.Now().Add(time.Hour))
+	n.set(1, func(node *node) { node.cutOff = true })
+	n.expect(1, "GET /v1/questions/"+id, "", 503, "", bearer(past))
+	n.expect(1, "GET /v1/questions/"+id, "", 200, "final", bearer(future))
+}
+
 func TestAKeyIsRotatedWithNoDowntime(t *testing.T) {
 	n := newNetwork(t)
 	old, ctx := n.client(), t.Context()

@@ -65,7 +65,8 @@ func (s *server) identify(ctx context.Context, from Credentials, signed bool, ne
 	var live bool
 	err = s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
 		who.key, live = liveKey(h, who.app, public)
-		return live
+		// The log's time decides an expiry, but this node may not have heard it for long.
+		return live && (who.key.Expires == 0 || time.Now().UnixMilli() < who.key.Expires)
 	})
 	switch {
 	case err != nil:

@@ -133,6 +133,27 @@ func TestAnAppealSentAgainUnderAnotherTokenIsTheSameAppeal(t *testing.T) {
 	}
 }
 
+func TestAnAppealIsAcknowledgedAgainAfterTheVotesAreDropped(t *testing.T) {
+	n := newNetwork(t)
+	c, ctx, id := n.client(), t.Context(), n.ask("k")
+	n.runUntil(id, certificate.Accepted)
+	first, err := c.Appeal(ctx, id, "appeal-1", "It was 31 hours.")
+	check(t, err)
+	n.runUntil(id, certificate.Final)
+	for v := range n.nodes {
+		n.set(v, func(node *node) {
+			node.catchUp()
+			node.ended[0].Encoded = nil
+		})
+	}
+	if again, err := c.Appeal(ctx, id, "appeal-1", "It was 31 hours."); err != nil || again.Receipt.Request != first.Receipt.Request {
+		t.Errorf("sent again: %v", err)
+	}
+	if _, err := c.Appeal(ctx, id, "appeal-2", "It was 31 hours."); client.StatusCode(err) != 409 {
+		t.Errorf("another: %v", err)
+	}
+}
+
 func TestAReceiptSaysHowItsQuestionStands(t *testing.T) {
 	n := newNetwork(t)
 	for _, status := range []certificate.Status{certificate.Pending, certificate.Accepted, certificate.Final} {

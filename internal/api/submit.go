@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/accounts"
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -89,26 +88,14 @@ func unsettled(ctx context.Context, refusal *accounts.Refusal) bool {
 	return refusal.Unsettled && (visitOf(ctx).caller.secret == nil || refusal.Code != accounts.NotFound)
 }
 
-// takenEarlier returns the first receipt of an appeal whose question has since
-// ended, or nil. The hall has forgotten the appeal, but the vote record has not.
+// takenEarlier returns the first receipt of an appeal whose question has since ended, or nil.
 func (s *server) takenEarlier(appeal *record.Request) (*client.Receipt, error) {
-	id, _ := record.ParseQuestionID(appeal.Subject) // The hall has read it.
-	ended, err := s.backend.Ended(id)
-	if err != nil {
-		return nil, unsure(err)
-	}
-	if ended == nil || ended.Encoded == nil {
+	var height uint64
+	var taken bool
+	if s.backend.Read(func(h *hall.Hall) { height, taken = h.Books().AppealTaken(appeal) }); !taken {
 		return nil, nil
 	}
-	var q certificate.Question
-	if err := record.Decode(ended.Encoded, &q); err != nil {
-		return nil, unsure(err)
-	}
-	i := slices.IndexFunc(q.Appeals, func(filed certificate.Appeal) bool { return filed.Request == appeal.Digest() })
-	if i < 0 {
-		return nil, nil
-	}
-	proof, err := s.backend.ReceiptAt(q.Appeals[i].Filed.Height, appeal.Digest())
+	proof, err := s.backend.ReceiptAt(height, appeal.Digest())
 	if proof == nil {
 		return nil, unsure(cmp.Or(err, errors.New("the appeal's receipt is not sealed yet")))
 	}

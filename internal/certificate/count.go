@@ -301,7 +301,11 @@ func (k *Counter) hold(centre *position, agreed ballot.Set, needsSure bool) Tall
 // it than liars and slips could. The missing bear out nothing, so an outage cannot have a corrected answer
 // stand. Nor do liars gain by staying away: where their absence can cost an answer, so could their votes.
 func (k *Counter) bearOut(t *Tally) {
-	lacking := k.ladders.Backing - k.agreeing(k.appealed).Len()
+	backers := k.agreeing(k.appealed)
+	lacking := k.ladders.Backing - backers.Len()
+	if !k.roster.spans(k.h, backers, len(k.h.Seats)) {
+		lacking = max(lacking, 1)
+	}
 	switch {
 	case lacking <= 0:
 		t.Upholds, t.Hopeless = true, len(k.h.Seats) == k.roster.Size()
@@ -377,7 +381,10 @@ func (t *Tally) weigh(h *Hearing, roster *Roster, leastSeats int, needsSure bool
 	if needsSure {
 		t.Needs = t.Ladders.Sure.From(leastSeats)
 	}
-	t.Hopeless = all == roster.Size() && agreed.Len()+all-t.Revealed < t.Needs.Top().Bar
+	if all == roster.Size() {
+		atBest := ballot.SetOf(all, func(i int) bool { return agreed.Has(i) || !revealed.Has(i) })
+		t.Hopeless = atBest.Len() < t.Needs.Top().Bar || !roster.spans(h, atBest, all)
+	}
 
 	decide := func(l ballot.Ladder, verdict Verdict, reaches func(ballot.Rung) bool) bool {
 		i := slices.IndexFunc(l, func(r ballot.Rung) bool { return r.Seats <= all && reaches(r) })
@@ -390,7 +397,7 @@ func (t *Tally) weigh(h *Hearing, roster *Roster, leastSeats int, needsSure bool
 	// beyond a rung must not put those who agree under the floor.
 	prevails := agreed.Len() >= ballot.Strictness{}.Floor(t.Revealed)
 	passes := func(r ballot.Rung) bool {
-		return prevails && agreed.Below(r.Seats) >= r.Bar && (r.Seats == roster.Size() || roster.spans(h, t.Agreed, r.Seats))
+		return prevails && agreed.Below(r.Seats) >= r.Bar && roster.spans(h, agreed, r.Seats)
 	}
 	t.Sure = decide(t.Ladders.Sure.From(leastSeats), Passed, passes)
 	if !t.Sure && !decide(t.Needs, Passed, passes) {

@@ -96,6 +96,11 @@ func TestReplacedKeysSignForTheirOwnSet(t *testing.T) {
 }
 
 func TestWhatNoSignaturesCanAllow(t *testing.T) {
+	appoint := func(name string) func(*epoch.Epoch) {
+		return func(e *epoch.Epoch) {
+			e.Hall.Applications = []record.Application{{Name: name, Key: validator(9).Key, Admin: true}}
+		}
+	}
 	for want, spoil := range map[string]func(*epoch.Epoch){
 		"4 to 4096 validators, not 3": func(e *epoch.Epoch) { e.Remove(0); e.Remove(1) },
 		"too many validators at once": func(e *epoch.Epoch) { e.Remove(0); e.Validators[1] = validator(100) },
@@ -112,6 +117,8 @@ func TestWhatNoSignaturesCanAllow(t *testing.T) {
 		"at least one seat":     func(e *epoch.Epoch) { e.Hall.Committee = 0 },
 		"of this network":       func(e *epoch.Epoch) { e.Previous = record.Digest{2}.String() },
 		"is in epoch 0":         func(e *epoch.Epoch) { e.Number++ },
+		`"ops/admin" cannot be`: appoint("ops/admin"),
+		`"" cannot be`:          appoint(""),
 	} {
 		first := genesis(5)
 		draft := first.Draft()

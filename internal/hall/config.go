@@ -92,5 +92,10 @@ func (c *Config) Check() error {
 	case min(c.AppealWindow, c.MaxAge) < 0 || max(c.AppealWindow, c.Patience, c.MaxAge) > longestWait:
 		return errors.New("appeal_window, patience and max_age cannot be negative, or over a year")
 	}
+	for _, app := range c.Applications {
+		if err := accounts.CheckName(app.Name); err != nil {
+			return err
+		}
+	}
 	return c.Steering.Check()
 }

@@ -351,6 +351,33 @@ func TestAQuarantineDoesNotUseUpTheWaitForLinks(t *testing.T) {
 	}
 }
 
+// The models are down for part of a quarantine, and the pages for a moment at its end.
+func TestAnOutageDuringAQuarantineUsesUpNoPatience(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]time.Duration{"it begins during the quarantine": 0, "it has parked the claim already": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.Patience = 2 * time.Minute })
+			c.allAnswer("no-model")
+			id := c.ask("over-48", "gale")
+			c.run(before)
+			c.order(record.Quarantine, "over-48")
+			for range 30 { // Other claims show that the models are down.
+				c.ask("over-60", "gale")
+				c.run(10 * time.Second)
+			}
+			c.allBehave(reads(60))
+			c.run(2 * time.Minute)
+			c.allBehave(conduct{answer: "no-pages"})
+			c.order(record.Release, "over-48")
+			c.run(20 * time.Second)
+			c.allBehave(reads(60))
+			if c.finish(); !paid(c.ended[id]) {
+				t.Errorf("it was not paid: %s", c.ended[id].Reason)
+			}
+		})
+	}
+}
+
 // Three of seven are honest, and apply each block 20 s late. The count needs one of them.
 func TestValidatorsThatAreBehindAreLetFinish(t *testing.T) {
 	t.Parallel()

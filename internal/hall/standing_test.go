@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -60,6 +62,50 @@ func TestOneMisreadingCountsOnce(t *testing.T) {
 	if seen := c.hall.Validators()[7]; seen.Marked != 1 || seen.Benched {
 		t.Errorf("it stands at %+v", seen.Standing)
 	}
+}
+
+// One group has three fifths of the seats, which is the bar of a hearing that has called everyone.
+func TestOneOperatorOrFamilyCannotOutvoteAllTheOthers(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"operator", "family"} {
+		for _, size := range []int{5, 10, 40} {
+			for others, do := range map[string]conduct{"dissent": reads(12), "have no model": {answer: "no-model"}} {
+				t.Run(fmt.Sprint("one ", kind, " among ", size, ", and the others ", others), func(t *testing.T) {
+					if outvotes(t, size, size*3/5, kind, do) {
+						t.Error("the claim was paid")
+					}
+				})
+			}
+		}
+	}
+}
+
+// Those outside the largest family are no more than may be faulty, so the count does not insist on one of them.
+func TestOneFamilyOfOverTwoThirdsCannotOutvoteTheOthers(t *testing.T) {
+	known.Bug(t, "H54")
+	if outvotes(t, 7, 5, "family", reads(12)) {
+		t.Error("the claim was paid")
+	}
+}
+
+// outvotes reports whether a claim is paid on the word of the first validators, who have one operator or family.
+func outvotes(t *testing.T, validators, first int, kind string, others conduct) bool {
+	c := newCrowd(t, validators, func(cfg *hall.Config) {
+		cfg.Patience = time.Minute
+		for v := range cfg.Members {
+			group := fmt.Sprint(max(v, first-1))
+			cfg.Members[v] = map[string]hall.Member{"operator": {Operator: group}, "family": {Family: group}}[kind]
+		}
+	})
+	c.mind = func(d kernel.Duty) conduct {
+		if int(d.To) < first {
+			return reads(60)
+		}
+		return others
+	}
+	id := c.ask("over-48", "gale")
+	c.finish()
+	return paid(c.ended[id])
 }
 
 // With two operators or families of equal size, one committee in sixteen would be left to one of them alone.

@@ -380,7 +380,7 @@ func (w *world) reaches(h *certificate.Hearing, ladder ballot.Ladder, least int,
 		others := slices.DeleteFunc(slices.Clone(roster.Members), func(m certificate.Member) bool { return m.Gone || m.Family == "false" })
 		oneFamily := 3*len(others) < roster.Size()
 		return rung.Seats <= len(h.Seats) && agreed >= rung.Bar &&
-			(rung.Seats == roster.Size() || rung.Seats >= least && (len(families) > 1 || oneFamily))
+			(rung.Seats == roster.Size() || rung.Seats >= least) && (len(families) > 1 || oneFamily)
 	})
 }
 

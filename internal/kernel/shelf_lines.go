@@ -98,6 +98,7 @@ type stay struct {
 	Since, Due certificate.Clock
 	Outage     certificate.Clock  // the kernel's, when it was parked
 	Ticket     *record.QuestionID // the first on its ticket, if it has a position and was not parked at the front
+	Held       bool               // its contract was in quarantine then
 }
 
 // Park is a move: it puts a hearing and its questions on the shelf, until it is due and has its turn.
@@ -128,7 +129,7 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 		if first {
 			k.notify(Parked, q, q.is.Record.Stage())
 		}
-		q.hearing, q.is.Stay = nil, stay{Since: now, Due: max(due, now), Outage: k.is.Outage, Ticket: listed[q]}
+		q.hearing, q.is.Stay = nil, stay{Since: now, Due: max(due, now), Outage: k.is.Outage, Ticket: listed[q], Held: k.Held(q)}
 		k.rest(q)
 	}
 	h.waiting = nil
@@ -325,9 +326,12 @@ func (k *View) Owes(payer string) bool { return k.host.Books.Owes(payer) }
 func (k *Kernel) NoteOutage() { k.is.Outage += k.is.Now.Clock - k.is.Elapsed.Clock }
 
 // keptWaiting returns for how long a question has been due, and passed over by a network that could work.
-// That is no fault, so it uses up no patience.
-func (k *View) keptWaiting(s stay) certificate.Clock {
-	last := k.is.Elapsed.Clock
+// That is no fault, so it uses up no patience. Nor does an outage during a quarantine, when it could not have been heard anyway.
+func (k *View) keptWaiting(q *Question) certificate.Clock {
+	s, last := q.is.Stay, k.is.Elapsed.Clock
+	if s.Held || k.Held(q) {
+		return max(last-s.Due, 0)
+	}
 	return max(min(last-s.Due, last-s.Since-(k.is.Outage-s.Outage)), 0)
 }
 
@@ -393,7 +397,7 @@ func (k *Kernel) rejoin(h *Hearing, t *ticket, spent *work) {
 		if q.is.Record.Stage() > 0 && t.Listed {
 			k.host.Shelf.Delete(rearKey(q.place()))
 		}
-		q.is.KeptWaiting, q.is.Stay = q.is.KeptWaiting+k.keptWaiting(q.is.Stay), stay{}
+		q.is.KeptWaiting, q.is.Stay = q.is.KeptWaiting+k.keptWaiting(q), stay{}
 		h.is.Origin.LinksDue = q.LinksDue() // An appeal's hearing has one question.
 		spent.takeUp(q)
 		h.attach(q)

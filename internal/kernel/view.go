@@ -376,7 +376,7 @@ func (k *View) Question(id record.QuestionID) *Open {
 		return o
 	}
 	if q.hearing == nil {
-		o.KeptWaiting += k.keptWaiting(q.is.Stay)
+		o.KeptWaiting += k.keptWaiting(q)
 	}
 	var h *hearingState
 	if live := k.hearings[q.is.Waits]; live != nil {

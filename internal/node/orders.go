@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,6 +17,10 @@ import (
 func (n *node) voteForOrder(ctx context.Context, order control.Order) (control.Order, error) {
 	if err := (backend{n}).Sync(ctx); err != nil {
 		return order, err
+	}
+	var refusal *accounts.Refusal
+	if n.replica.Read(func(h *hall.Hall) { refusal = h.Books().CheckOrder(order.Action, order.Target) }); refusal != nil {
+		return order, errors.New(refusal.Detail)
 	}
 	order, voted := n.countVotes(order)
 	if voted {

@@ -39,6 +39,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H43](H43-sifting-past-the-ration.md): one application could stall the log with counts that sift
 - [H44](H44-censors-at-a-windows-end.md): liars who propose the last blocks of a window keep an appeal out
 - [H50](H50-a-later-incident-overturns.md): an appeal overturned a true payout with a different incident
+- [H54](H54-one-family-alone.md): one model family, or one operator, passed a sure count alone
 
 ## Payments and prices
 
@@ -102,6 +103,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [Y14](Y14-verify-passes-bad-records.md): `Verify` passed records that break the rules
 - [Y20](Y20-three-watches-that-never-claimed.md): three ways in which a healthy watch never claimed what was owed
 - [Y21](Y21-a-sweep-passed-a-policy-over.md): a sweep passed over a policy, and said that it had asked it
+- [M57](M57-a-quarantine-blinds-a-watch.md): one policy's quarantine blinded the watch of its siblings
 
 ## Overload
 
@@ -132,6 +134,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [V33](V33-a-working-seat-was-not-let-finish.md): an honest seat that was at work at the end of the patience was not let finish
 - [V34](V34-an-appeal-meets-a-passing-conflict.md): an appeal that is heard while the sites conflict for a moment overturns a true answer
 - [V36](V36-the-seat-that-earns-a-reading.md): a divided count did not wait for the seat that would have had it read again
+- [V37](V37-an-outage-in-a-quarantine.md): an outage during a quarantine used up the patience of the questions that it held
 
 ## Evidence
 
@@ -236,6 +239,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [N15](N15-old-plan.md): an old recovery could be done again
 - [N16](N16-old-plan-again.md): an old recovery could still be done again, from images or by its date
 - [N17](N17-changes-strand-an-appeal.md): three changes in a row voided a payout under appeal
+- [N18](N18-an-administrators-name.md): an administrator whose name had a slash crashed every node, for good
+- [N19](N19-an-appointment-cut-the-allowance.md): to appoint an application an administrator cut its allowance of appeals
 
 ## The API and the SDKs
 
@@ -298,6 +303,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D63](D63-repaired-too-early.md): `tallyhall_unrepaired_keepers` was 0 before a repair had begun
 - [D64](D64-keeper-hangs-on-a-full-disk.md): a keeper whose disk was full hung, where it should stop
 - [D65](D65-a-quiet-stream-stalls.md): beside a busy application, a quiet one's stream never gave another result
+- [D69](D69-taken-and-then-refused.md): an appeal or a create that had been taken was refused when it was sent again
+- [D70](D70-an-expiry-while-the-log-stands.md): an expired token went on reading while the log stood still
 
 ## Found from outside
 
@@ -335,6 +342,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [G15](G15-fetched-pages.md): contract try showed other text than validators read
 - [G16](G16-sweep-key.md): a sweep that got no reply did not give its key
 - [G17](G17-ask-again-seconds.md): "Ask again…" dropped the seconds of a time
+- [G18](G18-a-release-of-nothing.md): a release of a name that does not exist was said to be in force
 
 ## Tests
 
