@@ -119,7 +119,7 @@ func (r *Request) Digest() Digest {
 
 // Sign signs the request for one network.
 func (r *Request) Sign(network Network, key ed25519.PrivateKey) {
-	message := r.message(network)
+	message := r.Message(network)
 	r.Signer, r.Signature = KeyIDOf(key.Public().(ed25519.PublicKey)), ed25519.Sign(key, message[:])
 }
 
@@ -130,10 +130,11 @@ func (r *Request) SignedBy(network Network, key ed25519.PublicKey) bool {
 
 // Signing returns what [Request.SignedBy] checks.
 func (r *Request) Signing(network Network, key ed25519.PublicKey) Signing {
-	return Signing{key, r.message(network), r.Signature}
+	return Signing{key, r.Message(network), r.Signature}
 }
 
-func (r *Request) message(network Network) Digest {
+// Message returns what is signed for the request.
+func (r *Request) Message(network Network) Digest {
 	digest := r.Digest()
 	parts := [][]byte{network[:], digest[:], Number(uint64(r.Until))}
 	if r.Overturns > 0 {

@@ -28,6 +28,30 @@ func TestAFloodersRequestsAreNotCheckedAhead(t *testing.T) {
 	}
 }
 
+// A liar carries a genuine request beside a copy that differs only in what is signed but no part of the digest.
+// Nodes check ahead only the signers that they remember, so they must find the same either way.
+func TestAnAlteredCopyDoesNotShareTheVerdictOnASignature(t *testing.T) {
+	for name, alter := range map[string]func(*record.Request){
+		"until":     func(r *record.Request) { r.Until++ },
+		"overturns": func(r *record.Request) { r.Overturns++ },
+	} {
+		s := begin(t)
+		genuine := s.ask("k")
+		altered := genuine
+		alter(&altered)
+		key, known := s.Inspector.keys.Get(signerOf(&genuine))
+		if !known {
+			t.Fatal("nothing would be checked ahead")
+		}
+		for _, requests := range [][]record.Request{{genuine, altered}, {altered, genuine}} {
+			b := s.Inspect(s.next(s.carry(requests...)))
+			if l := (lobby{prechecks: b.prechecks}); !s.signed(b, l, &genuine, key) || s.signed(b, l, &altered, key) {
+				t.Errorf("%s: one copy was judged by the other's signature", name)
+			}
+		}
+	}
+}
+
 // FuzzBatch has a validator sign any bytes, and follows them through the seals, the hall and the store.
 func FuzzBatch(f *testing.F) {
 	seeds := begin(f)

@@ -88,8 +88,9 @@ type precheck struct {
 	signed, asked bool
 }
 
+// A signedRequest is all that the check of a signature depends on. The request's digest would not do: more is signed.
 type signedRequest struct {
-	request        record.Digest
+	message        record.Digest
 	key, signature string
 }
 
@@ -192,7 +193,7 @@ func (in *Inspector) checkRequests(b *Block, cores int) map[signedRequest]*prech
 		for i := 0; i < len(batch.Requests) && len(jobs) < maxAhead && b.Height > in.wary[batch.From].Load(); i++ {
 			if key, known := in.keys.Get(signerOf(&batch.Requests[i])); known {
 				v := &precheck{request: &batch.Requests[i], key: key, carrier: batch.From}
-				if id := identify(v.request, v.key); prechecks[id] == nil {
+				if id := in.identify(v.request, v.key); prechecks[id] == nil {
 					prechecks[id], jobs = v, append(jobs, v)
 					signings = append(signings, v.request.Signing(in.network, v.key))
 				}
@@ -211,7 +212,7 @@ func (in *Inspector) signed(b *Block, l lobby, request *record.Request, key ed25
 	if waits(*request) {
 		prechecks = l.prechecks
 	}
-	if v := prechecks[identify(request, key)]; v != nil {
+	if v := prechecks[in.identify(request, key)]; v != nil {
 		v.asked, signed = true, v.signed
 	} else {
 		in.keys.Add(signerOf(request), key)
@@ -236,8 +237,8 @@ func (in *Inspector) learn(height uint64, prechecks map[signedRequest]*precheck)
 	}
 }
 
-func identify(request *record.Request, key ed25519.PublicKey) signedRequest {
-	return signedRequest{request.Digest(), string(key), string(request.Signature)}
+func (in *Inspector) identify(request *record.Request, key ed25519.PublicKey) signedRequest {
+	return signedRequest{request.Message(in.network), string(key), string(request.Signature)}
 }
 
 // inGroups does jobs on several cores, and returns their results in order. The
