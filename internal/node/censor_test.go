@@ -27,7 +27,7 @@ import (
 
 // With these arguments the test binary is a validator that leaves out appeals whenever it is the first to
 // propose for a height. If all do so, four play a run of censors that has no end, with honest voters.
-// It takes only as many long ones of strangers as a node may demand. For each of the others, the first
+// It takes only as many long ones of a flood as a node may demand. For each of the others, the first
 // censor to see it writes the height to a file that is named for its key.
 func init() {
 	if len(os.Args) != 4 || os.Args[1] != "censor" {
@@ -51,19 +51,19 @@ func init() {
 				if height == 0 || err != nil {
 					return false
 				}
-				strangers := false
+				flood := false
 				for _, r := range b.Requests {
-					if r.Kind == record.Appeal && record.HolderKey(r.App) != nil {
-						strangers = true
+					if r.Kind == record.Appeal && strings.HasPrefix(r.Key, "junk") {
+						flood = true
 					} else if r.Kind == record.Appeal {
 						censored = true
 						noteOnce(filepath.Join(os.Args[3], r.Key), height)
 					}
 				}
-				if strangers {
+				if flood {
 					room--
 				}
-				return censored || strangers && room < 0
+				return censored || flood && room < 0
 			})
 		}
 	}}))
@@ -171,10 +171,6 @@ func TestStrangersAppealsLeaveANodeItsDemands(t *testing.T) {
 	n := startCensors(t)
 	public, key, _ := ed25519.GenerateKey(nil)
 	stranger, sent := n.atFirstNode(record.HolderName(public), key), 0
-	var links []string
-	for i := range record.MaxLinks {
-		links = append(links, fmt.Sprint("https://example.com/", i, strings.Repeat("a", record.MaxLink-30)))
-	}
 	ctx, cancel := context.WithCancel(n.ctx)
 	var flood sync.WaitGroup
 	defer flood.Wait()
@@ -183,7 +179,32 @@ func TestStrangersAppealsLeaveANodeItsDemands(t *testing.T) {
 		for range 20 {
 			id := client.QuestionID("nobody", fmt.Sprint(sent))
 			sent++
-			flood.Go(func() { stranger.Appeal(ctx, id, "junk", "", links...) })
+			flood.Go(func() { stranger.Appeal(ctx, id, "junk", "", longLinks()...) })
+		}
+		time.Sleep(200 * time.Millisecond)
+	})
+}
+
+func longLinks() (links []string) {
+	for i := range record.MaxLinks {
+		links = append(links, fmt.Sprint("https://example.com/", i, strings.Repeat("a", record.MaxLink-30)))
+	}
+	return links
+}
+
+// A party appeals one answer under many keys at once. The hall would file any of them, until it has filed one.
+func TestAPartysAppealsOfOneAnswerLeaveANodeItsDemands(t *testing.T) {
+	n := startCensors(t)
+	ctx, cancel := context.WithCancel(n.ctx)
+	var flood sync.WaitGroup
+	defer flood.Wait()
+	defer cancel()
+	floods := 0
+	n.expectOneBlock(func() {
+		floods++
+		id := n.accepted(dev.Contract, fmt.Sprint("decoy-", floods), "{}")
+		for i := range 20 {
+			flood.Go(func() { n.appellant.Appeal(ctx, id, fmt.Sprint("junk-", i), "", longLinks()...) })
 		}
 		time.Sleep(200 * time.Millisecond)
 	})

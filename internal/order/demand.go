@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -19,6 +20,9 @@ import (
 //   - It has room. Each member may demand only a share of a block. One that signs more is owed nothing
 //     at that height, and the demand that shows it is passed on like the others.
 //   - Nobody asks what the entries say, since nodes that are at different blocks could differ on that.
+//
+// A distant member's demands are all for heights that the others have left. Its peers second those: each
+// demands the entry in its own name, from its own share. So voters and proposers need no other rule for them.
 
 const (
 	// demandRoom is how much of a block all members together may demand, by weight.
@@ -117,8 +121,56 @@ func (g *gossip) demand() {
 	for _, w := range g.pool.urgent() {
 		id := demandID{g.cfg.Self, w.id}
 		if ds.byID[id] == nil && ds.weights[id.member]+weight(w.tx) <= r.demandShare() {
-			ds.add(id, demandFrame(r, height, id, g.cfg.Key, w.tx), r.demandShare(), nil)
+			f := demandFrame(r, height, id, g.cfg.Key, w.tx)
+			ds.add(id, f, r.demandShare(), nil)
+			for _, p := range g.peers {
+				if p.at.height > height+1 { // The shelf offers it nothing so old.
+					p.requests = append(p.requests, f)
+				}
+			}
 			g.wakePeers()
+		}
+	}
+}
+
+// notePlea keeps, as far as one share goes, what a peer has demanded in its own name. The caller holds mu.
+func (g *gossip) notePlea(p *peer, plea waiting) {
+	if plea.height > g.open.height {
+		return
+	}
+	p.pleas = slices.DeleteFunc(p.pleas, func(old waiting) bool { return old.id == plea.id })
+	room := g.chain.at(g.open.height).demandShare()
+	for _, old := range p.pleas {
+		room -= weight(old.tx)
+	}
+	if weight(plea.tx) <= room {
+		p.pleas = append(p.pleas, plea)
+	}
+}
+
+// second demands what peers have demanded before, and not at the open height. The caller holds mu.
+//
+// It is called just ahead of this node's prevote. By then a peer that is near has spoken for itself. Liars can ask
+// for as much, so the peers take turns in a random order, and half of the share is kept for this node's own.
+func (g *gossip) second() {
+	height, ds := g.open.height, g.open.demands
+	r := g.chain.at(height)
+	var lines [][]waiting
+	for _, p := range g.peers {
+		// An older one may be in a block that the pool has forgotten.
+		p.pleas = slices.DeleteFunc(p.pleas, func(w waiting) bool { return w.height <= height-recentHeights || g.pool.isRecent(w.id) })
+		lines = append(lines, slices.DeleteFunc(slices.Clone(p.pleas), func(w waiting) bool { return ds.byID[demandID{p.link.Member, w.id}] != nil }))
+	}
+	rand.Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+	for place := 0; len(lines) > 0 && g.servesIn(r); place++ {
+		lines = slices.DeleteFunc(lines, func(line []waiting) bool { return place >= len(line) })
+		for _, line := range lines {
+			w := line[place]
+			id := demandID{g.cfg.Self, w.id}
+			if ds.byID[id] == nil && ds.weights[id.member]+weight(w.tx) <= r.demandShare()/2 {
+				ds.add(id, demandFrame(r, height, id, g.cfg.Key, w.tx), r.demandShare(), nil)
+				g.wakePeers()
+			}
 		}
 	}
 }
@@ -137,6 +189,9 @@ func (g *gossip) admitDemand(p *peer, f frame) (news bool, err error) {
 	id := demandID{int(binary.BigEndian.Uint16(body)), idOf(tx)}
 
 	g.mu.Lock()
+	if id.member == p.link.Member { // The link shows whose it is.
+		g.notePlea(p, waiting{id: id.tx, tx: tx, height: height})
+	}
 	ds, kept := g.demandsAt(height)
 	r := g.chain.at(height) // which is certain, if they are kept
 	wanted := kept && ds.wants(id, r.demandShare(), p)

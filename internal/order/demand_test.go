@@ -79,7 +79,6 @@ func TestAnAppealBehindAFloodOfOthersGetsPastCensors(t *testing.T) {
 
 // Node 0 is several blocks from the others, there and back. They leave the appeal out whenever they are the first to propose.
 func TestADistantNodesAppealGetsPastCensors(t *testing.T) {
-	known.BugByTiming(t, "H44")
 	const size, pace = 13, 200 * time.Millisecond
 	c := newCluster(t, size)
 	for i := range c.configs {
@@ -106,6 +105,98 @@ func TestADistantNodesAppealGetsPastCensors(t *testing.T) {
 			t.Fatalf("it landed %d blocks after it could have reached the others", blocks)
 		}
 	}
+}
+
+// pleader links a node to a peer that hears nothing, and returns how that peer demands entries at a height.
+func (c *cluster) pleader(node *Comet, member int) func(height int64, entries ...[]byte) {
+	p := &peer{link: &mesh.Link{Member: member}}
+	node.gossip.mu.Lock()
+	defer node.gossip.mu.Unlock()
+	node.gossip.peers = append(node.gossip.peers, p)
+	return func(height int64, entries ...[]byte) {
+		for _, entry := range entries {
+			if _, err := node.gossip.receive(p, c.demandOf(member, height, entry)); err != nil {
+				c.t.Fatal(err)
+			}
+		}
+	}
+}
+
+func TestWhatANodeSeconds(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	g, far := l.victim.gossip, l.victim.chain.latest().proposer(1)
+	ofLiar, ofFar := l.pleader(l.victim, l.self), l.pleader(l.victim, far)
+	// seconded moves gossip alone to a height, and returns what it demands there, and their weight.
+	seconded := func(height int64, meanwhile func()) (entries []string, total int) {
+		g.mu.Lock()
+		g.open = newShelf(height)
+		g.mu.Unlock()
+		meanwhile()
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.second()
+		for _, d := range g.open.demands.list {
+			if d.id.member == g.cfg.Self {
+				entries = append(entries, string(d.tx()[1:]))
+			}
+		}
+		return entries, g.open.demands.weights[g.cfg.Self]
+	}
+	expect := func(what string, height int64, meanwhile func(), want ...string) {
+		t.Helper()
+		if got, _ := seconded(height, meanwhile); !slices.Equal(got, want) {
+			t.Errorf("%s: it seconds %q", what, got)
+		}
+	}
+	nothing := func() {}
+	expect("in time", 20, func() { ofFar(20, []byte("a")) })
+	expect("made again in time", 21, func() { ofFar(21, []byte("a")) })
+	expect("not made again", 22, nothing, "a")
+	l.victim.pool.onBlock(22, [][]byte{entryTx([]byte("a"))})
+	expect("landed", 23, func() { ofFar(21, []byte("a")) })
+	expect("late", 24, func() { ofFar(20, []byte("b")) }, "b")
+	expect("too old to tell", 20+recentHeights, nothing)
+
+	for height := int64(40); ; height++ {
+		entries, total := seconded(height, func() {
+			for i := range 100 {
+				ofLiar(height-2, padded(maxDemanded/2-weight(entryTx(nil)), height, i))
+			}
+			ofFar(height-2, []byte("c"))
+		})
+		if total > maxDemanded/2 || height > 100 {
+			t.Fatalf("beside a liar's, it seconds a weight of %d at height %d", total, height)
+		} else if slices.Contains(entries, "c") {
+			break
+		}
+	}
+}
+
+// The liar does not vote, and has each node second other entries.
+func TestWhatALiarHasSecondedHaltsNothing(t *testing.T) {
+	t.Parallel()
+	const liar = 3
+	c := newCluster(t, 4).run()
+	c.stop(liar)
+	var pleas []func(int64, ...[]byte)
+	for _, node := range c.nodes[:liar] {
+		pleas = append(pleas, c.pleader(node, liar))
+	}
+	until := c.nodes[0].Head() + 12
+	c.await("a dozen blocks", func() bool {
+		for to, plead := range pleas {
+			now := c.nodes[to].progress.get()
+			if now.round >= demandRounds {
+				t.Fatalf("the voters had to give up their demands\n%s", c)
+			}
+			c.serial++
+			plead(max(1, now.height-2), padded(maxDemanded/5, "junk", c.serial))
+		}
+		c.append(0)
+		return c.nodes[0].Head() >= until
+	})
+	c.agree(0, 1, 2)
 }
 
 // The liar does not vote, so every block needs each of the others.

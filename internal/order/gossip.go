@@ -74,6 +74,9 @@ func (g *gossip) onStep(rs *cstypes.RoundState) {
 		g.previous, g.open = g.open, newShelf(rs.Height)
 	}
 	g.at = position{rs.Height, rs.Round}
+	if rs.Step == cstypes.RoundStepPrevote {
+		g.second()
+	}
 	if rs.Step == cstypes.RoundStepPrecommit {
 		g.open.demands.binding = len(g.open.demands.list)
 	}

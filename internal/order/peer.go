@@ -19,11 +19,12 @@ type peer struct {
 	link *mesh.Link
 	wake chan struct{}
 
-	at       position // where it last said that it was
-	cursor   int      // items before this were considered at that position
-	pulled   position // the round whose large parts it asked for
-	requests [][]byte // ours, not yet sent
-	wanted   int64    // a height from which it wants blocks, until it is served
+	at       position  // where it last said that it was
+	cursor   int       // items before this were considered at that position
+	pulled   position  // the round whose large parts it asked for
+	requests [][]byte  // ours, not yet sent
+	wanted   int64     // a height from which it wants blocks, until it is served
+	pleas    []waiting // what it has lately demanded in its own name, and for which height
 	served   chan struct{}
 }
 

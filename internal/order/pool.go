@@ -131,6 +131,13 @@ func (p *pool) landed(id txID, height int64) bool {
 	return p.recent[id] == height
 }
 
+// isRecent reports whether one of the last [recentHeights] blocks is known to hold a transaction.
+func (p *pool) isRecent(id txID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.recent[id] > 0
+}
+
 // setNonce sets the one transaction that goes ahead of this node's others.
 func (p *pool) setNonce(tx []byte) {
 	p.mu.Lock()

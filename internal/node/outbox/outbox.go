@@ -90,6 +90,9 @@ type Outbox struct {
 
 	doubted   map[string]int // by signature: how many waiting copies of an appeal are not to be demanded
 	lastDoubt time.Time      // when one was let through
+	// appealed are those whose appeals were taken for demanding since a time, at most doubtGap before the last.
+	appealed      map[appellant]bool
+	appealedSince time.Time
 
 	greeting  record.Nonce
 	greeted   chan struct{}
@@ -166,6 +169,7 @@ func (o *Outbox) carry(request record.Request, doubted bool) error {
 	if o.requestBytes >= maxRequestBytes || o.waiting.Len() >= maxWaiting/2 {
 		return ErrFull
 	}
+	doubted = doubted || o.noteAppeal(request)
 	if doubted && time.Since(o.lastDoubt) < doubtGap {
 		o.doubted[string(request.Signature)]++
 	} else if doubted {
@@ -173,6 +177,30 @@ func (o *Outbox) carry(request record.Request, doubted bool) error {
 	}
 	o.add(record.Records{Requests: []record.Request{request}})
 	return nil
+}
+
+// An appellant is a party to one question.
+type appellant struct {
+	app      string
+	question record.QuestionID
+}
+
+// noteAppeal reports whether a party has just appealed the same question. Until the hall has
+// filed one of those it would file any, so a single answer would be enough for a flood.
+func (o *Outbox) noteAppeal(r record.Request) (again bool) {
+	if r.Kind != record.Appeal {
+		return false
+	}
+	question, err := record.ParseQuestionID(r.Subject)
+	if err != nil {
+		return false
+	}
+	if time.Since(o.appealedSince) >= doubtGap {
+		o.appealed, o.appealedSince = map[appellant]bool{}, time.Now()
+	}
+	party := appellant{r.App, question}
+	again, o.appealed[party] = o.appealed[party], true
+	return again
 }
 
 // Fence returns a channel that is closed once this node has applied every block

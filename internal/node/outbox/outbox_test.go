@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -128,6 +129,30 @@ func TestFewDoubtedAppealsAreDemanded(t *testing.T) {
 		d.CarryDoubted(appeal(1))
 		if d.sent(time.Minute, 1); d.demanded != 2 || len(d.doubted) > 0 {
 			t.Errorf("later, %d were demanded, and %d are remembered", d.demanded, len(d.doubted))
+		}
+	})
+}
+
+func TestAPartysRepeatedAppealsOfOneQuestionAreDoubted(t *testing.T) {
+	run(t, func(d *rig) {
+		carry := func(key byte, app, question string) {
+			r := appeal(key)
+			r.App, r.Subject = app, question
+			d.Carry(r)
+		}
+		first, second := record.QuestionID{0xab}.String(), record.QuestionID{0xcd}.String()
+		for i := range byte(100) {
+			carry(i, "payer", []string{first, strings.ToUpper(first)}[i%2])
+		}
+		carry(100, "holder", first)
+		carry(101, "payer", second)
+		d.greet()
+		var demanded []byte
+		for _, r := range d.sent(doubtGap, 2)[0].Batch.Requests {
+			demanded = append(demanded, r.Signature[0])
+		}
+		if d.demanded != 1 || !slices.Equal(demanded, []byte{0, 1, 100, 101}) {
+			t.Errorf("%d batches were demanded, and the first has the appeals %v", d.demanded, demanded)
 		}
 	})
 }
