@@ -2,7 +2,6 @@ package judge
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -89,9 +88,12 @@ func (f *Fetch) passOn(now time.Time) bool {
 	if len(f.held) == 0 || retryAt.Before(f.retryAt) {
 		f.retryAt = retryAt
 	}
-	f.held = append(f.held, f.For())
+	if f.held == nil {
+		f.held = map[string]bool{}
+	}
+	f.held[f.For()] = true
 	for app := range f.wantedBy {
-		if !slices.Contains(f.held, app) {
+		if !f.held[app] {
 			f.standIn = app
 			return true
 		}

@@ -161,9 +161,12 @@ func (j *Judge) Hogs() (hogs []string) {
 	if j.calls.queued <= maxBacklog*j.calls.limit {
 		return nil
 	}
-	worst := slices.MaxFunc(j.calls.lanes, func(a, b *lane[*Call]) int { return a.queued() - b.queued() })
+	worst := 0
 	for _, l := range j.calls.lanes {
-		if 2*l.queued() >= worst.queued() {
+		worst = max(worst, l.queued())
+	}
+	for _, l := range j.calls.lanes {
+		if 2*l.queued() >= worst {
 			hogs = append(hogs, l.app)
 		}
 	}

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"cmp"
+	"container/heap"
 	"slices"
 	"sort"
 	"time"
@@ -41,7 +42,9 @@ func (j *job) over() bool { return j.phase == done || j.phase == failed }
 type queue[J interface{ state() *job }] struct {
 	limit, perApp   int
 	running, queued int
-	lanes           []*lane[J] // of the applications with jobs queued or running
+	lanes           map[string]*lane[J] // of the applications with jobs queued or running
+	opened          int                 // how many lanes there have been
+	drained         []*lane[J]          // those that may be empty. If so, they go when the next is opened
 	resting         []J
 	latency         time.Duration // a moving mean, of those that succeed
 }
@@ -50,6 +53,8 @@ type queue[J interface{ state() *job }] struct {
 // that wants it, lest one application's flood hold up a page that another needs too.
 type lane[J any] struct {
 	app              string
+	number           int  // in the order of opening
+	drained          bool // it is among the queue's
 	running, started int
 	servedAt         time.Time
 	firsts, appeals  []ticket[J] // the oldest question first
@@ -74,12 +79,30 @@ func (l *lane[J]) line() *[]ticket[J] {
 }
 
 func (q *queue[J]) lane(app string) *lane[J] {
-	if i := slices.IndexFunc(q.lanes, func(l *lane[J]) bool { return l.app == app }); i >= 0 {
-		return q.lanes[i]
+	if l := q.lanes[app]; l != nil {
+		return l
 	}
-	q.lanes = slices.DeleteFunc(q.lanes, func(l *lane[J]) bool { return l.queued()+l.running == 0 })
-	q.lanes = append(q.lanes, &lane[J]{app: app})
-	return q.lanes[len(q.lanes)-1]
+	for _, l := range q.drained {
+		if l.drained = false; l.empty() {
+			delete(q.lanes, l.app)
+		}
+	}
+	if len(q.lanes) == 0 {
+		q.lanes = map[string]*lane[J]{} // A map that has been large stays slow to go through.
+	}
+	l := &lane[J]{app: app, number: q.opened, drained: true}
+	q.lanes[app], q.drained = l, []*lane[J]{l}
+	q.opened++
+	return l
+}
+
+func (l *lane[J]) empty() bool { return l.queued()+l.running == 0 }
+
+// noteDrained must follow whatever takes from a lane.
+func (q *queue[J]) noteDrained(l *lane[J]) {
+	if l.empty() && !l.drained {
+		l.drained, q.drained = true, append(q.drained, l)
+	}
 }
 
 // await has a task told when a job is over, and queues the job if need be.
@@ -139,7 +162,18 @@ func (q *queue[J]) requeue(work J) {
 
 // start returns the jobs that can begin. One that nobody wants by its turn is never run.
 func (q *queue[J]) start(now time.Time) (started []J) {
-	for l := q.neediest(); l != nil && q.running < q.limit; l = q.neediest() {
+	if q.running >= q.limit {
+		return nil
+	}
+	for ready := q.ready(); len(*ready) > 0 && q.running < q.limit; {
+		if q.queued == 0 { // The tickets that are left are all for jobs that have had their turn.
+			for _, l := range *ready {
+				l.firsts, l.appeals = nil, nil
+				q.noteDrained(l)
+			}
+			break
+		}
+		l := heap.Pop(ready).(*lane[J])
 		line := l.line()
 		next := (*line)[0]
 		(*line)[0], *line = ticket[J]{}, (*line)[1:]
@@ -154,23 +188,50 @@ func (q *queue[J]) start(now time.Time) (started []J) {
 			j.phase, j.waiting = idle, nil
 			q.queued--
 		}
+		if q.mayStart(l) {
+			heap.Push(ready, l)
+		}
+		q.noteDrained(l)
 	}
 	return started
 }
 
-func (q *queue[J]) neediest() (next *lane[J]) {
+func (q *queue[J]) mayStart(l *lane[J]) bool { return l.queued() > 0 && l.running < q.perApp }
+
+// ready returns the lanes that could start a job.
+func (q *queue[J]) ready() *byNeed[J] {
+	var ready byNeed[J]
 	for _, l := range q.lanes {
-		if l.queued() > 0 && l.running < q.perApp && (next == nil || cmp.Or(l.running-next.running, l.servedAt.Compare(next.servedAt)) < 0) {
-			next = l
+		if q.mayStart(l) {
+			ready = append(ready, l)
 		}
 	}
-	return next
+	heap.Init(&ready)
+	return &ready
+}
+
+// byNeed is a heap of lanes, whose first goes next. A hearing can have thousands of guests, each with a ticket to get past.
+type byNeed[J any] []*lane[J]
+
+func (h byNeed[J]) Less(i, k int) bool {
+	return cmp.Or(h[i].running-h[k].running, h[i].servedAt.Compare(h[k].servedAt), h[i].number-h[k].number) < 0
+}
+
+func (h byNeed[J]) Len() int      { return len(h) }
+func (h byNeed[J]) Swap(i, k int) { h[i], h[k] = h[k], h[i] }
+func (h *byNeed[J]) Push(l any)   { *h = append(*h, l.(*lane[J])) }
+
+func (h *byNeed[J]) Pop() (l any) {
+	l, *h = (*h)[len(*h)-1], (*h)[:len(*h)-1]
+	return l
 }
 
 // end frees a job's place, and says what becomes of it. If it is over, it returns the tasks to tell.
 func (q *queue[J]) end(now time.Time, work J, next phase) (waiting []*task) {
 	j := work.state()
-	q.lane(j.App).running--
+	l := q.lane(j.App)
+	l.running--
+	q.noteDrained(l)
 	q.running--
 	if next == done {
 		q.latency += (now.Sub(j.since) - q.latency) / 64

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -116,7 +115,6 @@ func TestAPayersOlderWorkHoldsUpNoGuestOfItsHearing(t *testing.T) {
 
 // A fetch that a site puts off is tried in each guest's name, and the whole judge waits while it is passed on.
 func TestPassingAFetchOnCostsNoMoreThanItsGuests(t *testing.T) {
-	known.BugByTiming(t, "V30")
 	quickestTry := func(guests int) time.Duration {
 		s := busyStage()
 		s.seat("payer", "claimed")
@@ -124,15 +122,18 @@ func TestPassingAFetchOnCostsNoMoreThanItsGuests(t *testing.T) {
 			s.duties[0].Guests = append(s.duties[0].Guests, fmt.Sprint("guest-", i))
 		}
 		quickest, fetches := time.Hour, s.begin()
-		for range 5 {
+		tries := 3000 / guests // in each sample, so that a busy machine interrupts both alike
+		for range 20 {
 			began := time.Now()
-			for _, f := range fetches {
-				page := source.Failed(f.URL, source.AskedToWait, "")
-				page.RetryAt = s.now().Add(time.Second)
-				s.judge.OnFetched(s.now(), f, page)
+			for range tries {
+				for _, f := range fetches {
+					page := source.Failed(f.URL, source.AskedToWait, "")
+					page.RetryAt = s.now().Add(time.Second)
+					s.judge.OnFetched(s.now(), f, page)
+				}
+				fetches = s.begin()
 			}
-			fetches = s.begin()
-			quickest = min(quickest, time.Since(began))
+			quickest = min(quickest, time.Since(began)/time.Duration(tries))
 		}
 		return quickest
 	}

@@ -51,7 +51,7 @@ type Fetch struct {
 	Oldest record.HearingID // of those that wanted it when it began. If its site has a line, that is its place
 
 	job
-	held      []string        // the applications that have been asked to wait for it, or had no worker
+	held      map[string]bool // the applications that have been asked to wait for it, or had no worker
 	standIn   string          // another that wants it, and has not been
 	retryAt   time.Time       // when the first of their waits ends
 	putOff    map[string]span // by application

@@ -20,6 +20,12 @@ A holder with no sponsor still has only its payer's name ([M10](M10-a-payer-shut
 An independent review tried one seat with up to 300 guests, at a site that put them off. The names are tried one after another, so the last of 300 had its pages after 30 s, at a tenth of a second for each try.
 The work of a whole turn of the names grows as the cube of their number, and was half a second for those. A guest that never finds a turn keeps the seat waiting, as [a payer that crowds a site](V18-a-site-passed-for-a-line.md) can.
 
-**Still open.** Nothing bounds a hearing's guests but the number of applications that have been enrolled. One try of a seat's three pages took 1.8 ms with 300 guests and 153 ms with 3,000, and the whole judge waits for it.
-`TestPassingAFetchOnCostsNoMoreThanItsGuests`, in `internal/judge`, shows that, and is expected to fail. No fix was built. The fetch's list of names, the search for a lane, the dropping of empty lanes and the choice of the next
-each go through all the guests once for each guest. So it would take a new queue, and that queue orders all of a judge's work.
+## Thousands of guests
+
+Nothing bounds a hearing's guests but the number of applications that have been enrolled. One try of a seat's three pages took 1.8 ms with 300 guests and 153 ms with 3,000, and the whole judge waits for it.
+The fetch's list of names, the search for a lane, the dropping of empty lanes and the choice of the next each went through all the guests once for each guest.
+
+**Fix.** The names are a set, lanes are found by name, only those that have drained are looked at for dropping, and the next is taken from a heap (`judge/queue.go`). Jobs start in the same order as before.
+One try now takes 0.3 ms and 3 to 5 ms, on a crowded machine. It still gives every guest a ticket, so a whole turn of the names grows as the square of their number.
+
+**Test.** `TestPassingAFetchOnCostsNoMoreThanItsGuests`, in `internal/judge`.
