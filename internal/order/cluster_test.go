@@ -275,7 +275,14 @@ func (c *cluster) agree(nodes ...int) (log []Block) {
 type wires struct {
 	mu  sync.Mutex
 	cut func(a, b int) bool
-	far map[int]time.Duration // how long a node's traffic takes, each way. Set it before starting any node
+	far map[int]time.Duration // how long a node's traffic takes, each way
+}
+
+// distance delays a node's traffic, each way. Call it before starting any node.
+func (w *wires) distance(node int, delay time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.far = map[int]time.Duration{node: delay}
 }
 
 // wire routes all traffic through wires. Call it before starting any node.
@@ -328,7 +335,10 @@ func (w *wires) relay(l net.Listener, addr string, from, to int) {
 func (w *wires) carry(src, dst net.Conn, a, b int) {
 	defer src.Close()
 	var from io.Reader = src
-	if delay := w.far[a] + w.far[b]; delay > 0 {
+	w.mu.Lock()
+	delay := w.far[a] + w.far[b]
+	w.mu.Unlock()
+	if delay > 0 {
 		from = delayed(src, delay)
 	}
 	buffer := make([]byte, 32<<10)

@@ -92,7 +92,7 @@ func TestADistantNodesAppealGetsPastCensors(t *testing.T) {
 		}
 	}
 	c.wire()
-	c.wires.far = map[int]time.Duration{0: pace * 5 / 4}
+	c.wires.distance(0, pace*5/4)
 	c.run()
 	for i := range 3 {
 		appeal := fmt.Sprint("appeal ", i)

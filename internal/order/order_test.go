@@ -110,7 +110,7 @@ func TestADistantNodeGetsItsEntriesOntoABusyLog(t *testing.T) {
 		c.configs[i].Pace = pace
 	}
 	c.wire()
-	c.wires.far = map[int]time.Duration{0: pace * 5 / 4}
+	c.wires.distance(0, pace*5/4)
 	c.start(c.all()[1:]...)
 	c.awaitVoting(c.all()[1:]...)
 	busy, ctx := c.nodes[1], t.Context()
