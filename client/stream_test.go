@@ -16,7 +16,6 @@ import (
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -243,30 +242,6 @@ func TestEventsCrossAGapThatTakesManyTurnsToScan(t *testing.T) {
 		for e, err := range n.clientInMemory(time.Second, node, node, node, node).Events(ctx, "0") {
 			if err != nil || e.Seq != 9 {
 				t.Errorf("it gave result %d, and %v", e.Seq, err)
-			}
-			break
-		}
-	})
-}
-
-// Any one of these honest nodes would reach the event in its second turn.
-func TestEventsCrossAGapAsSoonAmongManyNodes(t *testing.T) {
-	known.Bug(t, "D65")
-	synctest.Test(t, func(t *testing.T) {
-		n := newNetwork(t)
-		node := func(w http.ResponseWriter, r *http.Request) {
-			if r.FormValue("after") == "0" {
-				fmt.Fprint(w, "id: 1\n\n")
-				<-r.Context().Done()
-				return
-			}
-			streams(n.entry(1), n.entry(2))(w, r)
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		for _, err := range n.clientInMemory(3*time.Second, slices.Repeat([]http.HandlerFunc{node}, 100)...).Events(ctx, "0") {
-			if err != nil {
-				t.Error(err)
 			}
 			break
 		}

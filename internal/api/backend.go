@@ -45,6 +45,10 @@ type Backend interface {
 	// an owner's contracts, or else seq. It takes no longer if there are many.
 	QuietUntil(owner string, seq uint64) (uint64, error)
 
+	// UneventfulUntil is QuietUntil for all of an application's events: the results
+	// and the notices, on its contracts and of the questions that it asked.
+	UneventfulUntil(app string, seq uint64) (uint64, error)
+
 	// Notices visits the notices of one block after another, for as long as visit
 	// returns true. A block's place is the Seq of the last result before it,
 	// and its height. It begins with the first whose place is not before the given one,

@@ -183,12 +183,30 @@ func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilte
 		return next, unreadable("query.after", err)
 	}
 	next.events = slices.DeleteFunc(next.events, func(e client.Event) bool { return !filter.passes(&e) || !who.sees(&e.Question) })
-	// An SDK's stream resumes only from a proved result, so the next must come within one turn, however
-	// many of others' lie between. Nobody else may jump so, since that would show where the owner's are.
-	if next.more && !filter.wantsNotices() && who.app != "" && filter.Owner == who.app {
-		if next.through.seq, err = s.backend.QuietUntil(who.app, next.through.seq); err != nil {
-			return next, unsure(err)
-		}
+	// An SDK resumes only from a proved result, so the next must come within one turn, however
+	// many of others' lie between. Nobody else may jump so, since that would show where the reader's are.
+	switch own := who.app != "" && filter.Owner == who.app; {
+	case !next.more:
+	case own && !filter.wantsNotices():
+		next.through.seq, err = s.backend.QuietUntil(who.app, next.through.seq)
+	case own || who.narrow:
+		next.through, err = s.pastOthers(who.app, next)
+	}
+	if err != nil {
+		return next, unsure(err)
 	}
 	return next, nil
+}
+
+// pastOthers returns how far a reader of an application's events can jump from the end of a stretch.
+// The index does not know whose the missing notices are, so a reader comes to those page by page, and notes the gap.
+func (s *server) pastOthers(app string, last stretch) (eventPlace, error) {
+	from := last.through
+	before, errBefore := s.backend.Lacking(from.seq, from.height)
+	seq, err := s.backend.UneventfulUntil(app, from.seq)
+	after, errAfter := s.backend.Lacking(from.seq, from.height) // A gap may be filled meanwhile, or come.
+	if err = errors.Join(errBefore, err, errAfter); err != nil || seq == from.seq || before+after > 0 && last.missed == "" {
+		return from, err
+	}
+	return eventPlace{seq: seq}, nil
 }

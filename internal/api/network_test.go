@@ -424,6 +424,9 @@ func (n *node) QuietUntil(owner string, seq uint64) (uint64, error) {
 	return seq, nil
 }
 
+// UneventfulUntil has no index, and so passes nothing.
+func (n *node) UneventfulUntil(_ string, seq uint64) (uint64, error) { return seq, nil }
+
 func (n *node) WatchHistory() (<-chan struct{}, func()) { return n.Watch(record.QuestionID{}) }
 
 func (n *node) Before(_ string, seq uint64, visit func(uint64, *record.Result) bool) error {

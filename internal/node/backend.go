@@ -77,6 +77,10 @@ func (b backend) Before(owner string, seq uint64, visit func(uint64, *record.Res
 	return b.replica.Before(owner, seq, visit)
 }
 
+func (b backend) UneventfulUntil(app string, seq uint64) (uint64, error) {
+	return b.replica.UneventfulUntil(app, seq)
+}
+
 func (b backend) QuietUntil(owner string, seq uint64) (uint64, error) {
 	return b.replica.QuietUntil(owner, seq)
 }

@@ -107,6 +107,53 @@ func TestAQuietOwnersResultsAreFoundWithoutReadingTheOthers(t *testing.T) {
 	}
 }
 
+// An SDK's events gives each node only a turn, so none may have to read all that lie between two of the reader's.
+// They must be the very events that a scan finds: on its own contract, and of what it asked on another's.
+func TestAQuietApplicationsEventsAreFoundWithoutReadingTheOthers(t *testing.T) {
+	n := start(t)
+	public, key, _ := ed25519.GenerateKey(nil)
+	n.must(n.Client.Enrol(n.ctx, client.Application{Name: "quiet", Key: public, Allowance: 10}))
+	n.Info.Token = record.Token("quiet", key)
+	quiet := n.through(n.Cluster.Nodes[0])
+	busy, err := n.Client.Contract(n.ctx, dev.Contract)
+	n.must(err)
+	cover := client.Cover{From: world.Dawn}
+	n.must(quiet.Create(n.ctx, "port_closure", client.Policy{ID: "mine", Params: busy.Params, Cover: cover, Askers: []string{n.Info.App}}))
+	n.must(n.Client.Create(n.ctx, "port_closure", client.Policy{ID: "theirs", Params: busy.Params, Cover: cover, Askers: []string{"quiet"}}))
+	for contract, asker := range map[string]*client.Client{"mine": n.Client, "theirs": quiet} {
+		n.ask(300) // With their notices, over four pages.
+		n.agree(0)
+		q, err := asker.Ask(n.ctx, contract, contract, json.RawMessage("{}"))
+		n.must(err)
+		n.ask(100) // Their notices come between its notice and its result.
+		_, err = quiet.GetAt(n.ctx, 0, q.ID, client.UntilFinal, time.Minute)
+		n.must(err)
+	}
+	n.agree(0)
+	read := func(filter string) (ids []string, empty int) {
+		for page := (api.EventList{More: true}); page.More; {
+			target := "/v1/events/page?" + filter + "&after=" + page.Next
+			page = api.EventList{}
+			if status := n.fetchWithAppToken(0, target, &page); status != http.StatusOK {
+				t.Fatalf("%s: %d", target, status)
+			}
+			for _, e := range page.Events {
+				ids = append(ids, e.ID)
+			}
+			if len(page.Events) == 0 {
+				empty++
+			}
+		}
+		return ids, empty
+	}
+	want, scanned := read("owner=*")
+	got, empty := read("")
+	t.Logf("empty pages: %d, and %d in a scan", empty, scanned)
+	if len(want) != 4 || !slices.Equal(got, want) || empty >= scanned {
+		t.Errorf("it got %v beside %d empty pages, and a scan finds %v beside %d", got, empty, want, scanned)
+	}
+}
+
 // A node that was off for longer than keep_log comes back by a snapshot. Its disk is whole, and nobody lies to the client.
 func TestEventsOutlastASnapshot(t *testing.T) {
 	const away = 3

@@ -33,6 +33,16 @@ func (n Notices) All(yield func(Placed) bool) {
 	}
 }
 
+// applications returns those that own the contracts of the notices' questions, or asked those.
+func (n Notices) applications() map[string]bool {
+	apps := map[string]bool{}
+	for i := range n.List {
+		state := &n.List[i].Standing.State
+		apps[state.Owner], apps[state.Asked.App] = true, true
+	}
+	return apps
+}
+
 // Notices visits those of one block after another, from the first that is not
 // before the given place, for as long as visit returns true.
 func (s *Store) Notices(ended, height uint64, visit func(Notices) bool) error {

@@ -34,6 +34,7 @@ type Result struct {
 	Shared []*Part `cbor:"-"`
 	// These are also only for Write, which indexes by them.
 	Owner    string `cbor:"-"`
+	Asker    string `cbor:"-"`
 	Contract string `cbor:"-"`
 	Rank     uint64 `cbor:"-"`
 }
@@ -42,6 +43,10 @@ func idKey(id record.QuestionID) []byte { return append([]byte{byID}, id[:]...) 
 
 func contractKey(contract string, rank uint64) []byte {
 	return binary.BigEndian.AppendUint64(append([]byte{byContract, byte(len(contract))}, contract...), rank)
+}
+
+func appKey(app string, ended uint64) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte{byApp, byte(len(app))}, app...), ended)
 }
 
 func ownerKey(owner string, seq uint64) []byte {
@@ -116,6 +121,21 @@ func (s *Store) NextOfOwner(owner string, seq uint64) (next uint64, err error) {
 	err = s.iterate(&pebble.IterOptions{LowerBound: append(ownerKey(owner, seq), 0), UpperBound: append(ownerKey(owner, math.MaxUint64), 0, 0)}, func(it *pebble.Iterator) error {
 		if it.First() {
 			next = binary.BigEndian.Uint64(it.Key()[len(it.Key())-8:])
+		}
+		return nil
+	})
+	return next, err
+}
+
+// NextOfApp returns a sequence number such that no event of an application lies between result seq and the last
+// result below that number, or 0 if none follows seq. Its events are the results and notices on its contracts, and of what it asked.
+func (s *Store) NextOfApp(app string, seq uint64) (next uint64, err error) {
+	if next, err = s.NextOfOwner(app, seq); err != nil {
+		return 0, err
+	}
+	err = s.iterate(&pebble.IterOptions{LowerBound: appKey(app, seq), UpperBound: appKey(app, cmp.Or(next, math.MaxUint64))}, func(it *pebble.Iterator) error {
+		if it.First() {
+			next = 1 + binary.BigEndian.Uint64(it.Key()[len(it.Key())-8:])
 		}
 		return nil
 	})

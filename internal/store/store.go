@@ -30,6 +30,7 @@ import (
 // Every key starts with its table. The large values are under keys that only
 // grow, so that compactions seldom have to move them.
 const (
+	byApp      = 'a' // application, results before an event of its own that byOwner lacks → nothing
 	byContract = 'c' // contract, rank → sequence number
 	notices    = 'e' // results before a block, its height → its notices; pruned
 	lacking    = 'g' // height → nothing, while its vote records or notices are yet to be fetched
@@ -191,12 +192,18 @@ func (s *Store) Write(b Block) error {
 		set(idKey(r.ID), s.encode(&r.Location))
 		set(contractKey(r.Contract, r.Rank), record.Number(r.Location.Seq))
 		set(ownerKey(r.Owner, r.Location.Seq), nil)
+		if r.Asker != r.Owner {
+			set(appKey(r.Asker, r.Location.Seq-1), nil)
+		}
 		if r.Record != nil {
 			s.writeRecord(r, set)
 		}
 	}
 	if n := b.Notices; len(n.List) > 0 {
 		set(numberKey(notices, n.Ended, n.Height), s.encode(n))
+		for app := range n.applications() {
+			set(appKey(app, n.Ended), nil)
+		}
 	}
 	for height, signature := range b.Seals {
 		set(numberKey(seals, height), signature)

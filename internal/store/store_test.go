@@ -231,3 +231,23 @@ func TestALongHistoryDoesWithoutItsDeepestFilters(t *testing.T) {
 		t.Error("a long one must not, and must find the same")
 	}
 }
+
+func TestAnApplicationsNextEventIsFoundByTheIndex(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	defer s.Close()
+	result := func(seq uint64, owner, asker string) Result {
+		return Result{Location: Location{Seq: seq}, Owner: owner, Asker: asker}
+	}
+	notice := func(ended uint64, owner, asker string) Notices {
+		state := record.Result{Owner: owner, Asked: record.Submission{App: asker}}
+		return Notices{Ended: ended, Height: ended, List: []record.Notice{{Standing: record.Standing{State: state}}}}
+	}
+	must(t, s.Write(Block{Results: []Result{result(5, "ab", "ab"), result(10, "a", "a"), result(20, "b", "a")}, Notices: notice(0, "a", "a")}))
+	must(t, s.Write(Block{Notices: notice(30, "a", "b")}))
+	must(t, s.Write(Block{Notices: notice(40, "b", "a"), Results: []Result{result(45, "b", "b")}}))
+	for seq, want := range map[uint64]uint64{0: 1, 1: 10, 9: 10, 10: 20, 19: 20, 20: 31, 30: 31, 31: 41, 41: 0} {
+		if got, err := s.NextOfApp("a", seq); got != want || err != nil {
+			t.Errorf("after result %d, it may pass those below %d, and not %d: %v", seq, got, want, err)
+		}
+	}
+}

@@ -10,7 +10,7 @@ and take no node's word for their place. So each turn began again at the last re
 
 **Fix.** A node finds a reader's own results by the store's index of owners, so `stream` needs no scan, and still heeds no bare id. It jumps only to a sealed result, and only for the owner itself, since the place would show others where its results are.
 
-Notices have no such index. So `events` keeps each node's last bare id, and goes on from it **at that node alone**: a liar can skip only what it could have withheld.
+Notices had no such index. So `events` keeps each node's last bare id, and goes on from it **at that node alone**: a liar can skip only what it could have withheld.
 Those ids are forgotten whenever the cursor moves. If a node answers 422 to its own id, as after a recovery, that id is dropped, and the refusal is not counted.
 
 **Tests.** `TestAQuietOwnersResultsAreFoundWithoutReadingTheOthers`, and `TestEventsCrossAGapThatTakesManyTurnsToScan` with its twins in TypeScript and Python.
@@ -20,6 +20,18 @@ With 100,000 between and turns of 0.9 s, Python's got across in 39 s, and withou
 
 **Cost.** One look in the index for each page of a stream that is catching up. No format has changed.
 
-**Left.** `events` still has each node scan for itself, and only in its turn. So it crosses a gap as many times slower than one node could as the client has nodes, and falls behind for as long as others' events come faster than that.
-`TestEventsCrossAGapAsSoonAmongManyNodes` shows it, and is expected to fail. To tell a node how far another has looked would let a liar blind the reader, as in D15, and a longer turn would let one hold it.
-The cure is an index of notices and results by application, which changes the store's format and was not built. Meanwhile keep books by `stream`, or use a webhook.
+## An index for `events`
+
+`events` still had each node scan for itself, and only in its turn. So it crossed a gap as many times slower than one node could as the client has nodes, and fell behind for as long as others' events came faster than that.
+To tell a node how far another has looked would let a liar blind the reader, as in D15, and a longer turn would let one hold it.
+
+**Fix.** The store also notes between which results each application has a notice, or the result of a question that it asked on another's contract. With the index of owners, that finds all that `events` gives.
+After a full page, a node jumps to the last sealed result before the reader's next event (`api/events.go`). It does not jump over notices that a snapshot came without, until it has noted that gap for `missed_after`.
+
+**Tests.** `TestAQuietApplicationsEventsAreFoundWithoutReadingTheOthers`, in `internal/node`, compares it with a scan on real processes, and `TestAnApplicationsNextEventIsFoundByTheIndex` is the store's.
+They replace `TestEventsCrossAGapAsSoonAmongManyNodes`, whose nodes were scripted to scan. The case with 950,000 between was not run again.
+
+**Cost.** The store has a new table, which is never pruned: up to a short key for each application in each block with notices, and one for each result that its owner did not ask for.
+Data that an earlier build wrote lacks it, and a reader could be led past its notices there, so do not carry such data over.
+
+A node still reads through the notices between two results that follow each other, and all events up to a gap that a snapshot has left. So does it for a request that names a contract, or another owner, which no SDK's `events` does.

@@ -72,11 +72,21 @@ func (r *Replica) Before(owner string, seq uint64, visit func(seq uint64, result
 
 // QuietUntil returns the last of the sealed results that follow seq before any on an owner's contracts, or else seq.
 func (r *Replica) QuietUntil(owner string, seq uint64) (uint64, error) {
+	return r.lastSealedBelow((*store.Store).NextOfOwner, owner, seq)
+}
+
+// UneventfulUntil is QuietUntil for all of an application's events: its notices too, and the results of what it asked.
+func (r *Replica) UneventfulUntil(app string, seq uint64) (uint64, error) {
+	return r.lastSealedBelow((*store.Store).NextOfApp, app, seq)
+}
+
+// lastSealedBelow returns the last of the sealed results that follow seq and are below what an index gives, or else seq.
+func (r *Replica) lastSealedBelow(nextOf func(*store.Store, string, uint64) (uint64, error), app string, seq uint64) (uint64, error) {
 	sealed, err := r.stored().LastSealed() // First, so that the index knows of every result that is passed.
 	if err != nil {
 		return 0, err
 	}
-	next, err := r.stored().NextOfOwner(owner, seq)
+	next, err := nextOf(r.stored(), app, seq)
 	if err != nil {
 		return 0, err
 	}

@@ -128,6 +128,6 @@ func (s statements) addResult(e ending, seq, skipped, previous uint64) {
 	s.block.Results = append(s.block.Results, store.Result{
 		Location: store.Location{Seq: seq, Height: s.block.Level.Height, Request: result.Request},
 		ID:       result.Question, Leaf: leaf, Statement: statement, Record: e.encoded, Shared: e.shared,
-		Owner: result.Owner, Contract: result.Contract, Rank: result.Rank(seq),
+		Owner: result.Owner, Asker: result.Asked.App, Contract: result.Contract, Rank: result.Rank(seq),
 	})
 }

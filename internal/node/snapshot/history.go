@@ -61,7 +61,7 @@ func (t *transfer) readLevel(l *level) error {
 		block.Results = append(block.Results, store.Result{
 			Location: store.Location{Seq: seq, Height: l.Height, Request: s.Result.Request},
 			ID:       s.Result.Question, Leaf: r.Leaf, Statement: r.Statement, Record: r.Record,
-			Owner: s.Result.Owner, Contract: s.Result.Contract, Rank: s.Result.Rank(seq),
+			Owner: s.Result.Owner, Asker: s.Result.Asked.App, Contract: s.Result.Contract, Rank: s.Result.Rank(seq),
 		})
 	}
 	t.last, t.ended = record.Link{Height: l.Height, Root: root}, l.Total.Ended
