@@ -21,7 +21,7 @@ Such a rule could let a liar halt the log, with demands that no proposer can mee
 If all of that failed, voters would give up their demands after 32 rounds of one height. With a third faulty, under one turn in 10^15 begins so long a run of faulty proposers.
 
 **Cost.** There is a new kind of message between validators. Each appeal is flooded once or twice, and every node checks one to three more signatures for it. A censor's turn now fails, as a dead proposer's does.
-Liars can have every block carry their shares, which come to 1 MiB at most, and can have twice that flooded at each height. No window is longer.
+Liars can have every block carry their shares, which come to 1 MiB at most, and can have twice that flooded at each height. Seconding, below, adds as much again to each block. No window is longer.
 
 | 16 processes on a crowded machine, 610 claims and 181 appeals, one run each | median wait | p99 | cores for each |
 |---|---|---|---|
@@ -39,10 +39,10 @@ In a log of 13, four members did not vote, and showed demands to single nodes at
 
 So no simulation can show what is left below, and `TestNoWrongedClaimIsStoppedOrRefused` holds only for appeals that are demanded in time.
 
-**What an independent tester found.** At near nodes, none of 551 appeals was refused, or passed by more than one censor's block. A distant node's were, which is under *Left*. There were four more leads.
+**What an independent tester found.** At near nodes, none of 551 appeals was refused, or passed by more than one censor's block. A distant node's were, which is under *Distant nodes*. There were four more leads.
 
 - *Strangers could use up a node's share.* That was so. Anyone can sign an appeal of a question that does not exist, or send again one that it has seen, and the node carries those. Behind 20 of a stranger's, ten or eleven blocks passed each true appeal by.
-  A node now demands every appeal that its own hall would file, but only one a second of the others, which travel with its votes. It demands that one since its hall may be behind. So a flood now takes a party to an answer that can be appealed, which any enrolled application can become.
+  A node now demands every appeal that its own hall would file, but only one a second of the others, which travel with its votes. It demands that one since its hall may be behind. So a flood now takes a party to answers that can be appealed, which any enrolled application can become.
   The cost is one more look at the hall for each appeal. And a node that has yet to apply the answer may not demand its appeal, if it has carried another doubted one within the second.
 - *A quick retry might be the same entry as the first try, since appeals travel without a nonce, and get no reply.* It is not so. The outbox hears of a block before anyone is given its replies, so a retry either gets those or is signed for a later height. Of 480 retries of three appeals on four processes, all were acknowledged, the slowest in 0.44 s.
 - *A liar can demand a forged entry.* It can, by design, as it always could put one in its own blocks. Every node skips it. That block's new signatures are then checked one by one, and again if it is replayed. We read this, and did not measure it.
@@ -54,15 +54,33 @@ No number of proposers is sure, short of one more than the liars, which among 40
 For distant nodes, we had a node whose demand had waited two blocks also sign it for the next eight heights. In the test below, the first appeal to be late then took 4 to 8 blocks in seven runs of eight, against 6 to 34 in six runs of six before. That is about as long as real runs of censors are.
 It also signs for heights whose validators are not yet certain, and can take a node past its share, which voids all its demands. We did not keep it. Letting a late demand bind at the next vote was not built: it doubles the room that demands need, changes what voters refuse, and helps only up to a round trip of two blocks.
 
-**Left.** A node demands its appeals oldest first. Its share of a height holds about a dozen short ones that come one by one, or two of the longest, and half of that among 400 validators. Among over about 450, the longest do not fit at all. A party that sends a node more than that, at the right moment, leaves the next appeal there to the proposers' good will until its turn comes.
-With censors at the end of the window, that appeal can still be lost. Shares cannot be unbounded, since they must fit in a block, and a node cannot tell which appeal is the honest one, since a payer can make up holders.
+**Distant nodes.** A demand binds only if it comes before the vote at the height for which it was signed. A node whose round trip to the others takes longer than a block was too late at every height.
+Among 13 processes with four censors in a row and a pace of 400 ms, a node that was 260 or 310 ms away each way had 25 of 374 appeals refused, against 7 of 178 with no censoring, and none of 372 at a near node.
+
+Now its peers *second* its demands. Just before its prevote, a node looks at what each peer has demanded over their link in the last seven heights. What has not landed, and that peer has not demanded at the open height, it demands in its own name.
+That comes out of its own share, so what voters refuse is as it was, and so is the room that a proposer needs. A near node has always spoken for itself by then, so its appeals cost no more.
+In a log of 13 whose first proposers all censor, a node two and a half blocks away, there and back, now has its appeals land within three blocks of reaching the others, in 18 runs of 18. Without this it failed in 3 of 3.
+
+Liars can have junk seconded too. So peers take turns in a random order, and a node seconds only while it has used under half of its share. The junk that liars can put in every block thus grows from 1 MiB to 2,
+and an appeal that comes after a node's prevote may find only half a share left at that height.
+
+**A flood from one answer.** Until the hall has filed a party's appeal, it would file any of them. So one answer, appealed under 20 keys at once, filled a node's share, and nine or ten blocks passed each true appeal by, on four processes.
+A party's further appeals of one question within a second now count as doubted. In the same run, none was passed by more than one block.
+
+**Left.** A node demands its appeals oldest first. Its share of a height holds about a dozen short ones that come one by one, or two of the longest, and half of that among 400 validators. Among over about 450, the longest do not fit at all.
+A party that appeals more *answers* than that at one node, at the right moment, leaves the next appeal there to the proposers' good will until its turn comes. With censors at the end of the window, that appeal can still be lost.
+
+No order of the appeals mends that, since a payer can make up holders, whose appeals a node cannot tell from an honest one. Nor do larger shares, or handing the rest to peers: a block has room for about 400 of the longest appeals,
+and at the peak thousands of answers can be appealed at once. It would take windows that stay open while any node says that it has appeals waiting, and then one liar could hold up every answer. None of those was built.
+
 Gossip must also reach the others. If every peer of the node lies, they can keep its demands to themselves. With a third lying that is so for about one node in 700, where one in three could simply drop the appeal.
-And a demand binds only if it comes before the vote at the height for which it was signed. A node whose round trip to the others takes longer than a block is too late at every height, so its appeals have only the proposers' good will.
-Among 13 processes with four censors in a row and a pace of 400 ms, a node that was 260 or 310 ms away each way had 25 of 374 appeals refused, against 7 of 178 with no censoring, and none of 372 at a near node. They were sent one to five blocks before the deadline, and up to four censors' blocks passed one by.
+Nothing is seconded for a node whose round trip takes over seven blocks, nor an appeal that needs over half a share, as the longest do among over about 200 validators. Liars that crowd all of a distant node's peers can put its seconding off by chance.
 In each case the appellant has no receipt, and can send the same appeal to other nodes.
 
 **Tests.** `TestCensorsAtTheEndOfAWindowKeepNoAppealOut` runs four processes, each of which leaves out appeals whenever it is the first to propose. It replaces the hall's test of that name, whose log took any block.
 A real clock cannot be stopped at a window's end, so it counts the blocks that pass each of eight appeals by, and six must be within one. It fails if a node demands only at every twentieth height, or every third.
 `TestStrangersAppealsLeaveANodeItsDemands` does the same behind a stranger's flood, and `TestFewDoubtedAppealsAreDemanded` is the outbox's.
 `TestNoRunOfCensorsPutsADemandOffByMoreThanABlock`, `TestALiarsDemandsHaltNothing`, `TestWhatAVoterRequires`, `TestBadDemandsAreJunk` and `TestDemandsFitInAFullBlock` are the log's.
-`TestAnAppealBehindAFloodOfOthersGetsPastCensors` and `TestADistantNodesAppealGetsPastCensors` show what is left, and are expected to fail.
+`TestADistantNodesAppealGetsPastCensors`, `TestWhatANodeSeconds` and `TestWhatALiarHasSecondedHaltsNothing` are those of seconding.
+`TestAPartysAppealsOfOneAnswerLeaveANodeItsDemands` and `TestAPartysRepeatedAppealsOfOneQuestionAreDoubted` are those of a flood from one answer.
+`TestAnAppealBehindAFloodOfOthersGetsPastCensors` shows what is left, and is expected to fail.
