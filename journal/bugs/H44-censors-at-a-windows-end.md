@@ -60,6 +60,7 @@ Among 13 processes with four censors in a row and a pace of 400 ms, a node that 
 Now its peers *second* its demands. Just before its prevote, a node looks at what each peer has demanded over their link in the last seven heights. What has not landed, and that peer has not demanded at the open height, it demands in its own name.
 That comes out of its own share, so what voters refuse is as it was, and so is the room that a proposer needs. A near node has always spoken for itself by then, so its appeals cost no more.
 In a log of 13 whose first proposers all censor, a node two and a half blocks away, there and back, now has its appeals land within three blocks of reaching the others, in 18 runs of 18. Without this it failed in 3 of 3.
+On the 13 processes at 310 ms, no appeal of 162 was then passed by more than one censor's block. Two were refused, which no censor had passed by: they were sent about a second before the deadline.
 
 Liars can have junk seconded too. So peers take turns in a random order, and a node seconds only while it has used under half of its share. The junk that liars can put in every block thus grows from 1 MiB to 2,
 and an appeal that comes after a node's prevote may find only half a share left at that height.

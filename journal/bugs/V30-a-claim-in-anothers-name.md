@@ -25,7 +25,7 @@ The work of a whole turn of the names grows as the cube of their number, and was
 Nothing bounds a hearing's guests but the number of applications that have been enrolled. One try of a seat's three pages took 1.8 ms with 300 guests and 153 ms with 3,000, and the whole judge waits for it.
 The fetch's list of names, the search for a lane, the dropping of empty lanes and the choice of the next each went through all the guests once for each guest.
 
-**Fix.** The names are a set, lanes are found by name, only those that have drained are looked at for dropping, and the next is taken from a heap (`judge/queue.go`). Jobs start in the same order as before.
-One try now takes 0.3 ms and 3 to 5 ms, on a crowded machine. It still gives every guest a ticket, so a whole turn of the names grows as the square of their number.
+**Fix.** The names are a set, lanes are found by name, only those that have drained are looked at for dropping, and the next is taken from a heap (`judge/queue.go`). Spent tickets go all at once when no job is queued. Jobs start in the same order as before.
+One try now takes under 5 ms with 3,000, on a crowded machine. It still gives every guest a ticket, so a whole turn of the names grows as the square of their number.
 
 **Test.** `TestPassingAFetchOnCostsNoMoreThanItsGuests`, in `internal/judge`.
