@@ -197,6 +197,34 @@ func TestTheWrongedKeepToTheirLimitOnEverySeed(t *testing.T) {
 	}
 }
 
+func TestThriftyClaimsKeepToTheirPagesAmong400(t *testing.T) {
+	known.Long(t)
+	known.BugByTiming(t, "H57")
+	wantKeptAmong400(t, "thrifty", 5531, 20*time.Second, "pages_read_per_question")
+}
+
+func TestTargetedClaimsKeepToTheirWaitAmong400(t *testing.T) {
+	known.Long(t)
+	known.BugByTiming(t, "H57")
+	wantKeptAmong400(t, "targeted", 1, 20*time.Second, "wait_p99_s")
+}
+
+func TestWhatIsTakenInAnOverloadKeepsToItsWaitAmong400(t *testing.T) {
+	known.Long(t)
+	known.BugByTiming(t, "H57")
+	wantKeptAmong400(t, "overload", 7243, 62*time.Second, "acknowledged_wait_p99_s")
+}
+
+// wantKeptAmong400 plays the start of a scenario at its full size, in a process that a mark has given it.
+func wantKeptAmong400(t *testing.T, name string, seed int64, duration time.Duration, limit string) {
+	runtime.GOMAXPROCS(min(3, runtime.GOMAXPROCS(0)))
+	debug.SetMemoryLimit(10 << 30)
+	s := must(parse(string(scenarios.Source(name))).With(scenario.Overrides{Validators: 400, Seed: &seed, Duration: duration}))
+	if r := play(t, s, options()); slices.Contains(r.Missed, limit) {
+		t.Errorf("it missed %q", r.Missed)
+	}
+}
+
 // A mark lets any failure pass, so the scenario's other limits are held here.
 func TestNoWrongedClaimIsStoppedOrRefused(t *testing.T) {
 	known.Long(t)
