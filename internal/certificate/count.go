@@ -71,6 +71,7 @@ type position struct {
 	earlier []contract.Ruling // that it would get as a later part of an incident
 	failure error
 	began   int64 // its incident, if it pays for that
+	early   bool  // it is a report that comes to "too early", whatever its figures
 	missed  bool  // it found nothing, and stands for the answer under appeal
 }
 
@@ -95,6 +96,7 @@ func NewCounter(q *Question, c *contract.Case, h *Hearing, roster *Roster) *Coun
 func positionOf(c *contract.Case, answer contract.Answer) position {
 	p := position{answer: answer, earlier: c.Earlier(answer)}
 	p.ruling, p.failure = c.Rule(answer)
+	p.early = p.ruling.Notes(contract.NotYet) && c.Resolve(answer) == contract.TooEarly
 	if p.pays() {
 		p.began = c.Template().Beginning(answer)
 	}
@@ -112,9 +114,10 @@ func (k *Counter) position(answer contract.Answer) position {
 	return p
 }
 
-// near reports whether an answer has another's ruling, and lies within its tolerance.
+// near reports whether an answer has another's ruling, and lies within its tolerance. Reports that are too early
+// all come to one answer, so a figure that is still moving divides nobody.
 func (k *Counter) near(centre, p *position) bool {
-	return centre == p || centre.sameRuling(p) && k.asCase.Alike(centre.answer, p.answer)
+	return centre == p || centre.early && p.early && centre.ruling == p.ruling || centre.sameRuling(p) && k.asCase.Alike(centre.answer, p.answer)
 }
 
 // equivalent also asks that the centre would keep its ruling with the other's text. So whichever

@@ -152,7 +152,7 @@ func (c *Case) Resolve(a Answer) Answer {
 	switch {
 	case a.IsZero():
 		return a
-	case c.asked.Before(c.Earliest()), c.isPremature(a):
+	case c.TooSoon(), c.isPremature(a):
 		return TooEarly
 	case a != NothingReported:
 		return a
@@ -161,6 +161,9 @@ func (c *Case) Resolve(a Answer) Answer {
 	}
 	return TooEarly
 }
+
+// TooSoon reports whether the question was asked before the earliest moment. That is part of its subject.
+func (c *Case) TooSoon() bool { return c.asked.Before(c.Earliest()) }
 
 func (c *Case) pastDeadline() bool {
 	return c.template.deadline != nil && !c.asked.Before(c.Deadline())

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -185,6 +187,32 @@ func TestAnAmendmentReachesBackward(t *testing.T) {
 				t.Errorf("a closure of 90 hours that began before the amendment: %s", ledgerTell(q))
 			}
 		})
+	}
+}
+
+// Each validator fetches another value of a figure that is still moving.
+func TestAMovingFigureIsTooEarlyAndNoDisagreement(t *testing.T) {
+	t.Parallel()
+	const rule = "too_early_if: answer.hours <= params.threshold"
+	notBefore := func(at time.Duration) string { return fmt.Sprintf("not_before: timestamp(%q)", ledgerAt(at)) }
+	for _, c := range []struct {
+		rule       string
+		soon, want bool
+	}{{rule, false, true}, {notBefore(3 * ledgerDay), true, true}, {notBefore(ledgerDay), false, false}} {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", strings.Replace(insuredOngoing, rule, c.rule, 1))
+		l.create("ongoing", "p", `{"place":"kessa","threshold":48,"payout":5000}`)
+		l.skipTo(2 * ledgerDay)
+		l.mind = func(d kernel.Duty) conduct {
+			if d.Early != c.soon {
+				t.Errorf("%s: a seat is told that it is early: %t", c.rule, d.Early)
+			}
+			return conduct{answer: fmt.Sprintf(`{"began":%s,"hours":%d}`, insuredAt(ledgerDay), 10*d.To)}
+		}
+		q := l.await(l.must("claimant", record.Ask, "p", "{}"), 5*time.Minute)
+		if early := q.Status == certificate.Final && string(q.Outcome().Answer) == contract.TooEarly.String(); early != c.want {
+			t.Errorf("%s: %s", c.rule, ledgerTell(q))
+		}
 	}
 }
 

@@ -280,6 +280,15 @@ func TestASeatKeepsItsPassagesThoughItRestartsAndThePagesChange(t *testing.T) {
 	}
 }
 
+func TestASeatNeedsNoSiteBeforeTheEarliestMoment(t *testing.T) {
+	s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 16)
+	s.play(t, "sites a=down b=down c=down", "sit h1")
+	s.matters[1].Early = true
+	if s.play(t, "advance 2s"); s.out.String() != ` 0.0s h1 commits to {"inconclusive":"too_early"}`+"\n" {
+		t.Errorf("it goes:\n%s", s.out.String())
+	}
+}
+
 func TestASeatRevealsWhichNamedPagesItRead(t *testing.T) {
 	s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 16)
 	s.play(t, "sites a=53 c=53", "sit h1", "advance 2s", "restart", "reveal h1")

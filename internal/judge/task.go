@@ -102,6 +102,10 @@ func (j *Judge) begin(t *task) {
 
 // progress takes a task as far as it can go with what has arrived.
 func (j *Judge) progress(t *task) {
+	if t.Early && !t.done {
+		j.voteFor(t, contract.TooEarly, &tally{}, nil)
+		return
+	}
 	if t.sites == nil && !t.done {
 		j.begin(t)
 	}

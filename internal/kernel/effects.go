@@ -137,6 +137,7 @@ type Matter struct {
 	Stage   int               // which of its question's appeals, from 1
 	Offered []contract.Answer // if set, vote on these texts, and do not give an answer
 	Thrifty bool              // model calls matter more than seconds
+	Early   bool              // it was asked before the template's earliest moment, so the sites have no say
 
 	// An appeal waits for any link that is down until LinksDue, and after that only for those that honest seats have relied on.
 	LinksDue   certificate.Clock
@@ -159,6 +160,7 @@ func (h *Hearing) describe(asked *contract.Case) *Matter {
 		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: o.Relied,
 		Read: o.Read, SurelyRead: o.SurelyRead, TooEarly: o.TooEarly,
 	}
+	m.Early = asked.TooSoon() && !h.OnWordings()
 	if len(o.Report) > 0 {
 		m.Report, _ = asked.Template().ParseResult(o.Report) // it was accepted
 	}
