@@ -1,11 +1,13 @@
 package certificate
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // Feeds roll over, so an appeal must be told which articles an answer rested on. Every seat names its own.
@@ -45,10 +47,10 @@ func NamingOf(h *Hearing, roster *Roster, ladders *ballot.Ladders, namedBy func(
 	addresses := slices.SortedFunc(maps.Keys(namers), func(a, b string) int {
 		return cmp.Or(len(namers[b])-len(namers[a]), cmp.Compare(a, b))
 	})
-	n, bytes := new(Naming), 0
+	n, size := new(Naming), 0
 	for _, address := range addresses[:min(len(addresses), mostArticles)] {
-		bytes += len(address)
-		if bytes > mostArticleBytes {
+		size += len(address)
+		if size > mostArticleBytes {
 			break
 		}
 		naming := ballot.SetOf(len(h.Seats), func(seat int) bool { return slices.Contains(namedBy(seat), address) })
@@ -65,6 +67,24 @@ func NamingOf(h *Hearing, roster *Roster, ladders *ballot.Ladders, namedBy func(
 // beyondLiars reports whether some seats are more than liars could be: in all, or on a rung of a sure count.
 func (r *Roster) beyondLiars(seats ballot.Set, sure ballot.Ladder) bool {
 	return seats.Len() > ballot.Liars(r.Size()) || reaches(seats, sure)
+}
+
+// Voices returns what the sites reported to the seats that agree, if more of those heard just the same than liars could be.
+// They are taken whole, or two seats that read on either side of a correction could make it pass for old.
+func (t *Tally) Voices(roster *Roster, heardBy func(seat int) record.Voices) record.Voices {
+	tried := map[string]bool{"": true}
+	for seat := range t.Agreed.All {
+		voices := heardBy(seat)
+		if tried[string(voices)] {
+			continue
+		}
+		tried[string(voices)] = true
+		same := ballot.SetOf(roster.Size(), func(other int) bool { return t.Agreed.Has(other) && bytes.Equal(heardBy(other), voices) })
+		if roster.beyondLiars(same, t.Ladders.Sure) {
+			return voices
+		}
+	}
+	return nil
 }
 
 // Delay holds a count open while an article is in doubt. Liars could otherwise keep one that

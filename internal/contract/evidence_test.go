@@ -584,3 +584,15 @@ func TestOneSiteOfTwoDecidesNothingWithinTheTolerance(t *testing.T) {
 		t.Errorf("%s is paid on one site's word", got)
 	}
 }
+
+func TestReadingsOfOneFigureAreAlikeAsQuoted(t *testing.T) {
+	c := editedCase("answer: {hours: {type: number, min: 0}}", "equivalence: {hours: {within: 2}}", "award: 1")
+	for _, test := range [][3]string{
+		{"46.5", "closed from 2027-06-01T09:46:46Z for 47 hours", "47"}, {"47.25", "not 49 hours, but 47.", "47"},
+		{"31", "closed for 55 hours", "31"}, {"48", "closed for two days", "48"}, {"0", "NaN, Inf or -1", "0"}, {`"over 46"`, "47", `"over 46"`},
+	} {
+		if got, want := c.template.AsQuoted(c.answer(`{"hours":`+test[0]+`}`), test[1]), c.answer(`{"hours":`+test[2]+`}`); got.String() != want.String() {
+			t.Errorf("%s in %q gives %s", test[0], test[1], got)
+		}
+	}
+}

@@ -41,6 +41,7 @@ type conduct struct {
 	answer string // JSON, or else a way of not answering: see [stage.sit]
 	mixed  bool
 	read   record.Sources
+	voices record.Voices
 	terse  bool // it gives no explanation
 }
 
@@ -256,7 +257,7 @@ func (s *stage) do(duty kernel.Duty) {
 	case duty.Kind == kernel.Sit:
 		s.sit(duty, c, salt)
 	case duty.Kind != kernel.Release && c.answer != "withhold":
-		reveal := record.Reveal{Hearing: duty.Hearing, Salt: salt, Mixed: c.mixed, Read: c.read}
+		reveal := record.Reveal{Hearing: duty.Hearing, Salt: salt, Mixed: c.mixed, Read: c.read, Voices: c.voices}
 		if duty.Explain && !c.terse {
 			reveal.Explanation = &record.Explanation{Evidence: []record.Evidence{{}}}
 		}

@@ -14,6 +14,9 @@ const maxSpoken = 1 << 16
 // voteFor commits to an answer, which those of the reports bear out. Without any, all are cited.
 func (j *Judge) voteFor(t *task, answer contract.Answer, all *tally, backing []int) {
 	g := &Grounds{Hearing: t.Hearing, Answer: answer.JSON(), Mixed: t.look > once || len(backing) < len(all.reports), Read: t.namedPagesRead()}
+	if backing != nil {
+		g.Voices = t.voices(all)
+	}
 	for i, report := range all.reports {
 		if backing != nil && !slices.Contains(backing, i) || len(g.Evidence) == record.MaxEvidence {
 			continue
@@ -71,7 +74,7 @@ func (j *Judge) commit(t *task, vote record.Vote, g *Grounds, articles []string)
 func (j *Judge) reveal(duty kernel.Duty, g *Grounds) {
 	reveal := record.Reveal{Hearing: duty.Hearing, Salt: record.SaltFor(j.cfg.Secret, duty.Hearing, duty.Draw.Seed)}
 	if g != nil {
-		reveal.Mixed, reveal.Read = g.Mixed, g.Read
+		reveal.Mixed, reveal.Read, reveal.Voices = g.Mixed, g.Read, g.Voices
 		if duty.Explain {
 			reveal.Explanation = &record.Explanation{Wording: duty.Case.Template().Abridge(g.Answer), Evidence: g.Evidence}
 		}

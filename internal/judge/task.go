@@ -145,6 +145,9 @@ func (j *Judge) step(t *task) bool {
 		return true
 	}
 	answer, backing := t.weigh(&all)
+	if again := t.reconsider(answer, &all); again != answer {
+		answer, backing = again, nil
+	}
 	if backing != nil && t.Offered == nil && t.Case.Template().TextMatters() {
 		var judging bool
 		if answer, backing, judging = j.chooseText(t, answer, &all, backing); judging {

@@ -41,8 +41,9 @@ type Grounds struct {
 	Commitment record.Commitment // to the vote
 	Answer     []byte            // as JSON, with the words that the vote leaves out
 	Evidence   []record.Evidence
-	Mixed      bool // see [record.Reveal] for these two
+	Mixed      bool // see [record.Reveal] for these three
 	Read       record.Sources
+	Voices     record.Voices
 }
 
 // A Fetch asks for one page.

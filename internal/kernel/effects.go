@@ -129,7 +129,7 @@ const (
 type Matter struct {
 	Hearing record.HearingID
 	// Case is that of the question which called the hearing. Others may share the
-	// hearing, so a seat must go by its subject alone, and never by its awards.
+	// hearing, so a seat must go by its subject alone, and never by its awards. Only an appeal's hearing is its own.
 	Case    *contract.Case
 	Subject contract.Subject
 	Called  certificate.Clock // pages must have been fetched no earlier
@@ -145,7 +145,8 @@ type Matter struct {
 	Read       record.Sources  // the named pages that earlier hearings may have found to exist
 	SurelyRead record.Sources  // and those that they did
 	TooEarly   bool            // the answer under appeal is that, so it pays nothing and denies nothing
-	Report     contract.Answer // under appeal, if it is one for [contract.Case.MapAgain]. No model sees it.
+	Report     contract.Answer // under appeal, if finding nothing would uphold it. No model sees it.
+	Voices     record.Voices   // that it was made of, if they differed and are known
 
 	Asker  *certificate.Question // without its rounds and appeals
 	Draw   certificate.Draw
@@ -158,7 +159,7 @@ func (h *Hearing) describe(asked *contract.Case) *Matter {
 	m := &Matter{
 		Hearing: r.ID, Case: asked.WithLinks(o.Cited), Subject: o.Subject, Called: r.Called.Clock, Appeal: h.Appeal(), Stage: o.Stage,
 		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: o.Relied,
-		Read: o.Read, SurelyRead: o.SurelyRead, TooEarly: o.TooEarly,
+		Read: o.Read, SurelyRead: o.SurelyRead, TooEarly: o.TooEarly, Voices: o.Voices,
 	}
 	m.Early = asked.TooSoon() && !h.OnWordings()
 	if len(o.Report) > 0 {

@@ -55,7 +55,8 @@ type origin struct {
 	SurelyRead record.Sources
 	LinksDue   certificate.Clock
 	TooEarly   bool
-	Report     []byte // the answer under appeal, if finding nothing would uphold it
+	Report     []byte        // the answer under appeal, if finding nothing would uphold it
+	Voices     record.Voices // that it was made of, if those are known
 	Subject    contract.Subject
 	Stage      int                  // which appeal, or 0
 	Parent     *certificate.Hearing // whose texts it weighs, if it is on wordings
@@ -74,6 +75,7 @@ type step struct {
 	Recalled bool // it has been asked after its reveal
 	Mixed    bool
 	Read     record.Sources
+	Voices   record.Voices
 }
 
 // draw calls for a new draw. It is made from the seal of this very block, which
@@ -247,6 +249,7 @@ func (k *Kernel) Reveal(from record.Validator, r record.Reveal) {
 	h.counts++
 	h.is.Bill.Note(r.Tokens)
 	step.Hidden, step.Naming, step.Articles, step.Mixed, step.Read = nil, nil, commit.Named(r.Salt), r.Mixed, r.Read
+	step.Voices = r.Voices
 	k.takeExplanation(h, i, r.Explanation)
 	k.heard(h, step, &h.is.Hush.Reveals)
 }

@@ -34,6 +34,7 @@ type questionState struct {
 	Passed     *certificate.Round // a round whose count has passed, and whose text is being weighed
 	Read       record.Sources     // the named pages that its hearings may have found to exist
 	SurelyRead record.Sources     // and those that they did
+	Voices     record.Voices      // that the answer which stands was made of, if they differed and are known
 
 	HeadStart   certificate.Clock // it stands in line as if it had been asked so much earlier
 	KeptWaiting certificate.Clock // by the network itself, in its present stage
@@ -65,7 +66,7 @@ func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int, hea
 // comes from the latest hearing on the subject, if that is recent enough. The asker has no choice.
 func (k *Kernel) hear(q *Question) {
 	r := &q.is.Record
-	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read, SurelyRead: q.is.SurelyRead, TooEarly: q.wasTooEarly(), Report: q.sureReport(), Stage: r.Stage()}
+	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read, SurelyRead: q.is.SurelyRead, TooEarly: q.wasTooEarly(), Report: q.sureReport(), Voices: q.is.Voices, Stage: r.Stage()}
 	subject, err := q.asked.WithLinks(o.Cited).Subject()
 	if err != nil {
 		k.fail(q, err)
@@ -90,10 +91,10 @@ func (q *Question) wasTooEarly() bool {
 	return outcome != nil && string(outcome.Answer) == string(contract.TooEarly.JSON())
 }
 
-// sureReport returns the answer which stands, if it is a report that a sure count has seen, and its seats need it to read a feed.
+// sureReport returns the answer which stands, if it is a report that a sure count has seen.
 func (q *Question) sureReport() []byte {
-	t, outcome := q.asked.Template(), q.is.Record.Outcome()
-	if outcome == nil || !q.is.Record.Sure || !t.Spans() || !q.asked.Reports(outcome.Taken(q.asked)) {
+	outcome := q.is.Record.Outcome()
+	if outcome == nil || !q.is.Record.Sure || !q.asked.Reports(outcome.Taken(q.asked)) {
 		return nil
 	}
 	return outcome.Answer
@@ -191,6 +192,12 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	}
 	if round.Answer != nil && failure == nil {
 		_, round.Ruling, failure = k.rule(q, &round)
+	}
+	if round.Count.Verdict == certificate.Passed && !round.Count.Upholds {
+		q.is.Voices = nil
+		if !template.Judged() {
+			q.is.Voices = tally.Voices(h.roster, func(seat int) record.Voices { return h.is.Steps[seat].Voices })
+		}
 	}
 	round.Decided = k.is.Now
 	switch hopeless := q.is.Record.Conclude(round); {

@@ -134,13 +134,18 @@ func (p *packer) flag(set bool) {
 func (p *packer) remarks(reveals []Reveal) {
 	var readAt int64
 	for {
-		i := slices.IndexFunc(reveals, func(r Reveal) bool { return r.Mixed || r.Explanation != nil })
+		i := slices.IndexFunc(reveals, func(r Reveal) bool { return r.Mixed || len(r.Voices) > 0 || r.Explanation != nil })
 		p.number(uint64(i + 1))
 		if i < 0 {
 			return
 		}
 		r := &reveals[i]
-		p.flag(r.Mixed)
+		voices := uint64(len(r.Voices)) << 1 // Mixed shares its byte.
+		if r.Mixed {
+			voices |= 1
+		}
+		p.number(voices)
+		p.fixed(r.Voices...)
 		p.flag(r.Explanation != nil)
 		if r.Explanation != nil {
 			p.explanation(r.Explanation, &readAt)

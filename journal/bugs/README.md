@@ -39,6 +39,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H43](H43-sifting-past-the-ration.md): one application could stall the log with counts that sift
 - [H44](H44-censors-at-a-windows-end.md): liars who propose the last blocks of a window keep an appeal out
 - [H50](H50-a-later-incident-overturns.md): an appeal overturned a true payout with a different incident
+- [H53](H53-one-silent-site-overturns.md): one site that went silent overturned a sure answer, with no new report
 - [H54](H54-one-family-alone.md): one model family, or one operator, passed a sure count alone
 - [H55](H55-too-early-ended-undetermined.md): a question that was too early ended undetermined
 - [H57](H57-three-more-limits-on-speed.md): at 400 validators, `thrifty`, `targeted` and `overload` miss limits on pages or the wait

@@ -1,0 +1,105 @@
+package judge
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Only a report overturns a report, and sites drop their pages one at a time. A count sees only a seat's whole
+// answer, so it is the seat that must tell a report which has lost a site from one that has been corrected.
+
+// voices returns what the sites report, if they differ. The hall keeps none for an answer with text that a model compares.
+func (t *task) voices(all *tally) record.Voices {
+	template := t.Case.Template()
+	if template.Judged() {
+		return nil
+	}
+	var (
+		each   []record.Voice
+		differ bool
+		last   []byte
+	)
+	for _, v := range all.reports {
+		packed := template.Pack(template.AsQuoted(v.answer, v.passage))
+		differ = differ || last != nil && !bytes.Equal(packed, last)
+		each, last = append(each, record.VoiceOf(v.page.site(), packed)), packed
+	}
+	if !differ {
+		return nil
+	}
+	return record.VoicesOf(each...)
+}
+
+// isOld reports whether a site says what it did when the report under appeal was made.
+func (t *task) isOld(v voice) bool {
+	template := t.Case.Template()
+	quoted := template.AsQuoted(v.answer, v.passage)
+	return t.Voices.Has(record.VoiceOf(v.page.site(), template.Pack(quoted))) && t.equivalent(quoted, v.answer)
+}
+
+// equivalent reports whether two answers are alike, and mean the same for an appeal's question.
+func (t *task) equivalent(centre, a contract.Answer) bool {
+	own, errOwn := t.Case.Rule(a)
+	ruling, err := t.Case.Rule(centre)
+	return errOwn == nil && err == nil && own == ruling && t.Case.Alike(centre, a) && t.Case.SameWords(centre, a)
+}
+
+// reconsider returns the vote of a seat in an appeal against a sure report, given the answer that its sites now come to.
+// It is the zero value while a site that is being read could change it.
+func (t *task) reconsider(answer contract.Answer, all *tally) contract.Answer {
+	if t.Report.IsZero() || t.Offered != nil || answer.IsZero() || t.equivalent(t.Report, answer) {
+		return answer
+	}
+	var old, news []contract.Answer
+	for _, v := range all.reports {
+		switch {
+		case t.Case.Misses(v.answer, t.Report): // It has gone on to a later incident, and so is silent on this one.
+		case t.equivalent(t.Report, v.answer), t.isOld(v):
+			old = append(old, v.answer)
+		default:
+			news = append(news, v.answer)
+		}
+	}
+	coming := all.underWay() + all.count[unread]
+	switch {
+	case t.Case.Misses(answer, t.Report):
+		return t.unlessDenied(answer, news, coming)
+	case len(news) > 0:
+	case coming > 0:
+		return contract.Answer{}
+	case all.unheard() == 0 && t.hasOnlyLost(old, all):
+		return contract.NothingReported // which counts for the report
+	}
+	return answer
+}
+
+// hasOnlyLost reports whether some of the report's sites have gone, and it would stand if they still gave it.
+// So even liars who held its whole count cannot keep it against sites that would outvote the silent.
+func (t *task) hasOnlyLost(old []contract.Answer, all *tally) bool {
+	lost := max(min(t.Voices.Len(), len(all.sites)), len(all.reports)) - len(old)
+	if lost == 0 {
+		return false
+	}
+	whole, _ := t.Case.Weigh(append(old, slices.Repeat([]contract.Answer{t.Report}, lost)...), all.quorum, 0)
+	return t.equivalent(t.Report, whole)
+}
+
+// unlessDenied keeps corrections that are too few for a quorum from passing for silence. Two are enough, or one if every site was needed.
+// One of many may have been false all along, and any number may have been outranked by a primary site.
+func (t *task) unlessDenied(nothing contract.Answer, news []contract.Answer, coming int) contract.Answer {
+	enough := 2
+	if t.brief.Articles == nil && t.brief.Quorum == t.brief.Sites {
+		enough = 1
+	}
+	denials := len(slices.DeleteFunc(news, func(a contract.Answer) bool { return !t.Case.Denies(a, t.Report) }))
+	switch {
+	case t.brief.Primary != "", denials+coming < enough:
+		return nothing
+	case denials < enough:
+		return contract.Answer{}
+	}
+	return contract.SourcesConflict
+}
