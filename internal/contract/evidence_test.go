@@ -110,6 +110,8 @@ func TestQuantities(t *testing.T) {
 		{"$'000", "$2 million", "2000"}, {"m tonnes", "27.2 million", ""}, {"dollars per m", "$5", "5"}, {"m", "5m", "5"}, {"$", "$5", "5"},
 		{"$/1,000 gallons", "$60", "60"}, {"€/1,000 litres", "1.65 thousand", ""},
 		{"Australian dollars", "US$40", ""}, {"US dollars", "US$40", "40"}, {"US dollars, not Canadian", "US$60", "60"}, {"Canadian dollars per US dollar", "US$2", ""},
+		{"hours per day", "8 hours", "8"}, {"hours a week", "90 minutes", "1.5"}, {"hours of outage per day", "8 hours", "8"}, {"hours in the day", "8 hours", ""},
+		{"mm per hour", "2 days", ""}, {"hours per day", "8", "8"}, {"length of a closure in hours", "2 days", "48"},
 		{"", "5m", ""}, {"", "many", ""}, {"", "infinity", ""}, {"", "2025-06-01", ""}, {"", "not more than 5", ""},
 	} {
 		template := editedCase(fmt.Sprintf("answer: {n: {type: number, unit: %q}}", c[0]), "equivalence: {n: exact}", "award: 1").Template()

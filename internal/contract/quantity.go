@@ -146,6 +146,9 @@ func looseNumber(text, unit string) (float64, bool) {
 		return 0, false
 	}
 	given := plainUnit(match[3])
+	if secondsIn[wanted] > 0 {
+		wanted = timeMeasured(unit)
+	}
 	from, to := secondsIn[given], secondsIn[wanted]
 	switch {
 	case given == "" || given == wanted || from == to && to > 0 || given == "m" && to == 60:
@@ -154,6 +157,24 @@ func looseNumber(text, unit string) (float64, bool) {
 		return f * from / to, true
 	}
 	return f, wanted == "" && !slices.Contains(doubtful, given)
+}
+
+// timeMeasured returns the unit of time in which a unit counts: hours, for "hours per day". If
+// there is none, as in "mm per hour", or it is in doubt, it returns the whole unit, which no word equals.
+func timeMeasured(unit string) string {
+	measured, previous := unit, ""
+	for word := range strings.FieldsSeq(signsApart.Replace(unit)) {
+		name, isPeriod := plainUnit(word), slices.Contains([]string{"per", "/", "a", "an", "each", "every"}, previous)
+		previous = word
+		switch {
+		case secondsIn[name] == 0 || isPeriod:
+		case measured != unit && secondsIn[measured] != secondsIn[name]:
+			return unit
+		default:
+			measured = name
+		}
+	}
+	return measured
 }
 
 // isInFull reports whether a number is too large to be of a unit such as billions. A million millions may be meant, as of yen.

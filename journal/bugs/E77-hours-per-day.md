@@ -1,0 +1,13 @@
+# E77: under `unit: hours per day`, "8 hours" was read as 0.333
+
+**Found by** an independent tester of the clients and connectors.
+
+**How it showed.** A model gave "8 hours" for a field in hours per day. The final answer was 0.333, and paid nothing of 1,000.
+
+**Cause.** A time was converted to the unit's last word.
+
+**Fix.** A unit of time after "per", "a", "each" or "every" is a period, and nothing is converted to it. If the unit has no other, or two that differ, a text with a unit of time is refused.
+
+**Tests.** Rows of `TestQuantities`.
+
+**Cost.** Under a unit such as "hours in the day", the model must give a bare number.
