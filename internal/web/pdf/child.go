@@ -1,15 +1,17 @@
 package pdf
 
 import (
-	"cmp"
 	"errors"
 	"io"
+	"math"
 	"strings"
 	"time"
 
 	"github.com/klippa-app/go-pdfium"
+	"github.com/klippa-app/go-pdfium/enums"
 	"github.com/klippa-app/go-pdfium/references"
 	"github.com/klippa-app/go-pdfium/requests"
+	"github.com/klippa-app/go-pdfium/structs"
 	"github.com/klippa-app/go-pdfium/webassembly"
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
@@ -23,6 +25,15 @@ const (
 
 // extract runs in the child, which exits at once, and so closes nothing.
 func extract(r request) (d Document, err error) {
+	defer func() {
+		switch problem := recover().(type) {
+		case nil:
+		case failure:
+			d, err = Document{}, problem.error
+		default:
+			panic(problem)
+		}
+	}()
 	library, err := start(r.Cache)
 	if err != nil {
 		return Document{}, err
@@ -35,20 +46,25 @@ func extract(r request) (d Document, err error) {
 	if err != nil {
 		return Document{}, err
 	}
-	read := 0
+	if must(library.FPDF_GetFormType(&requests.FPDF_GetFormType{Document: opened.Document})).FormType == enums.FPDF_FORMTYPE_XFA_FULL {
+		return Document{}, errors.New("it is a form that only a script can show")
+	}
+	read, hasScan, file := 0, false, reader{Pdfium: library, document: opened.Document}
 	for ; read < min(pages.PageCount, maxPages) && len(d.Text) <= r.MaxText; read++ {
-		text, onlyPictures, err := textOf(library, requests.Page{ByIndex: &requests.PageByIndex{Document: opened.Document, Index: read}})
-		if err != nil {
-			return Document{}, err
-		}
+		text, mostlyPictures := file.textOf(requests.Page{ByIndex: &requests.PageByIndex{Document: opened.Document, Index: read}})
 		d.Text += text[:min(len(text), r.MaxText+1)] + "\n"
-		d.Cut = d.Cut || onlyPictures
+		d.Cut, hasScan = d.Cut || mostlyPictures && text == "", hasScan || mostlyPictures
 	}
 	if strings.TrimSpace(d.Text) == "" {
 		return Document{}, errors.New("it has no text, and may be a scan")
 	}
 	d.Cut = d.Cut || read < pages.PageCount
 	d.Title, d.Created = property(library, opened.Document, "Title"), dateOf(property(library, opened.Document, "CreationDate"))
+	if hasScan && !d.Cut && d.Title == "" && len(d.Text) <= r.MaxText {
+		// It may be only a cover or a letterhead, and a cut page that has no headline is not read at all.
+		d.Title, _, _ = strings.Cut(strings.TrimSpace(d.Text), "\n")
+	}
+	d.Cut = d.Cut || hasScan
 	return d, nil
 }
 
@@ -69,27 +85,76 @@ func start(cacheFolder string) (pdfium.Pdfium, error) {
 	return pool.GetInstance(Timeout)
 }
 
+type reader struct {
+	pdfium.Pdfium
+	document references.FPDF_DOCUMENT
+	fields   references.FPDF_FORMHANDLE // once one has been met
+}
+
+// A failure is PDFium's, and makes the file unreadable.
+type failure struct{ error }
+
+// must spares each of the many calls to PDFium its own check. extract recovers.
+func must[T any](reply T, err error) T {
+	if err != nil {
+		panic(failure{err})
+	}
+	return reply
+}
+
 // textOf returns the text within a page's edges, since more can be hidden beyond them.
-func textOf(library pdfium.Pdfium, page requests.Page) (text string, onlyPictures bool, err error) {
-	box, err := library.FPDF_GetPageBoundingBox(&requests.FPDF_GetPageBoundingBox{Page: page})
-	if err != nil {
-		return "", false, err
+func (r *reader) textOf(page requests.Page) (text string, mostlyPictures bool) {
+	const maxImprint = 300 // bytes, which a scanner, a registry or a page's number may add to a scan
+	edges := boxOf(must(r.FPDF_GetPageBoundingBox(&requests.FPDF_GetPageBoundingBox{Page: page})).Rect)
+	loaded := must(r.FPDFText_LoadPage(&requests.FPDFText_LoadPage{Page: page})).TextPage
+	defer r.FPDFText_ClosePage(&requests.FPDFText_ClosePage{TextPage: loaded})
+	text = strings.TrimSpace(must(r.FPDFText_GetBoundedText(&requests.FPDFText_GetBoundedText{
+		TextPage: loaded, Left: edges.left, Top: edges.top, Right: edges.right, Bottom: edges.bottom,
+	})).Text)
+	m := r.marksOf(page, edges, text)
+	if len(text) <= maxImprint {
+		mostlyPictures = r.isPictured(page, edges, m.drawn, text == "")
 	}
-	loaded, err := library.FPDFText_LoadPage(&requests.FPDFText_LoadPage{Page: page})
-	if err != nil {
-		return "", false, err
+	if len(m.notes)+len(m.struck) > 0 {
+		text = m.apply(r.lettersOf(loaded, edges))
 	}
-	defer library.FPDFText_ClosePage(&requests.FPDFText_ClosePage{TextPage: loaded.TextPage})
-	within, textErr := library.FPDFText_GetBoundedText(&requests.FPDFText_GetBoundedText{
-		TextPage: loaded.TextPage,
-		Left:     float64(box.Rect.Left), Top: float64(box.Rect.Top), Right: float64(box.Rect.Right), Bottom: float64(box.Rect.Bottom),
-	})
-	objects, countErr := library.FPDFPage_CountObjects(&requests.FPDFPage_CountObjects{Page: page})
-	if err := cmp.Or(textErr, countErr); err != nil {
-		return "", false, err
+	return text, mostlyPictures
+}
+
+// isPictured reports whether a page has pictures or drawings that may be words, and are more than a logo.
+func (r *reader) isPictured(page requests.Page, edges box, drawn float64, hasNoText bool) bool {
+	const leastShare, leastShapes = 0.25, 200 // Some printers turn each letter into a shape.
+	count := must(r.FPDFPage_CountObjects(&requests.FPDFPage_CountObjects{Page: page})).Count
+	if hasNoText {
+		return count > 0 || drawn > 0
 	}
-	text = strings.TrimSpace(within.Text)
-	return text, text == "" && objects.Count > 0, nil
+	shapes := 0
+	for i := range count {
+		object := must(r.FPDFPage_GetObject(&requests.FPDFPage_GetObject{Page: page, Index: i})).PageObject
+		area, more := r.picturesIn(object, edges)
+		drawn, shapes = drawn+area, shapes+more
+	}
+	return drawn >= leastShare*edges.areaWithin(edges) || shapes >= leastShapes
+}
+
+// picturesIn returns the area of an object's pictures, and the number of its shapes.
+func (r *reader) picturesIn(object references.FPDF_PAGEOBJECT, edges box) (area float64, shapes int) {
+	switch must(r.FPDFPageObj_GetType(&requests.FPDFPageObj_GetType{PageObject: object})).Type {
+	case enums.FPDF_PAGEOBJ_PATH:
+		return 0, 1
+	case enums.FPDF_PAGEOBJ_IMAGE:
+		b := must(r.FPDFPageObj_GetBounds(&requests.FPDFPageObj_GetBounds{PageObject: object}))
+		return boxOf(structs.FPDF_FS_RECTF{Left: b.Left, Top: b.Top, Right: b.Right, Bottom: b.Bottom}).areaWithin(edges), 0
+	case enums.FPDF_PAGEOBJ_FORM: // a group, which has a scale of its own
+		for i := range must(r.FPDFFormObj_CountObjects(&requests.FPDFFormObj_CountObjects{PageObject: object})).Count {
+			inner := must(r.FPDFFormObj_GetObject(&requests.FPDFFormObj_GetObject{PageObject: object, Index: uint64(i)})).PageObject
+			moreArea, moreShapes := r.picturesIn(inner, box{math.Inf(-1), math.Inf(-1), math.Inf(1), math.Inf(1)})
+			area, shapes = area+moreArea, shapes+moreShapes
+		}
+		m := must(r.FPDFPageObj_GetMatrix(&requests.FPDFPageObj_GetMatrix{PageObject: object})).Matrix
+		area *= math.Abs(float64(m.A*m.D - m.B*m.C))
+	}
+	return area, shapes
 }
 
 func property(library pdfium.Pdfium, document references.FPDF_DOCUMENT, name string) string {

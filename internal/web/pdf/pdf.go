@@ -29,7 +29,7 @@ const Timeout = 30 * time.Second
 type Document struct {
 	Title, Text string
 	Created     time.Time
-	Cut         bool // pages were left unread, or had only pictures
+	Cut         bool // pages were left unread, or had little but pictures
 }
 
 type request struct {

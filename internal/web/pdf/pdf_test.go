@@ -6,17 +6,26 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
-// file makes a PDF with a page for each list of drawing commands.
+// file makes a PDF with a page for each list of drawing commands. What follows a "|" is the page's annotations,
+// and after any more come a form's objects, from number 7.
 func file(pages ...string) []byte {
 	objects := []string{"<</Type/Catalog/Pages 2 0 R>>", "", "<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>", "<</Title(Notice 7)/CreationDate(D:20270104100000+01'00')>>"}
 	kids := ""
 	for _, commands := range pages {
+		parts := strings.Split(commands, "|")
+		commands, annotations := parts[0], strings.Join(parts[1:min(len(parts), 2)], "")
 		kids += fmt.Sprintf("%d 0 R ", len(objects)+1)
 		objects = append(objects,
-			fmt.Sprintf("<</Type/Page/Parent 2 0 R/MediaBox[0 0 600 800]/Resources<</Font<</F 3 0 R>>>>/Contents %d 0 R>>", len(objects)+2),
+			fmt.Sprintf("<</Type/Page/Parent 2 0 R/MediaBox[0 0 600 800]/Resources<</Font<</F 3 0 R>>>>/Contents %d 0 R/Annots[%s]>>", len(objects)+2, annotations),
 			fmt.Sprintf("<</Length %d>>stream\n%s\nendstream", len(commands), commands))
+		if len(parts) > 2 {
+			objects[0] = "<</Type/Catalog/Pages 2 0 R/AcroForm<</Fields[7 0 R]>>>>"
+			objects = append(objects, parts[2:]...)
+		}
 	}
 	objects[1] = fmt.Sprintf("<</Type/Pages/Kids[%s]/Count %d>>", kids, len(pages))
 	body, table := "%PDF-1.4\n", fmt.Sprintf("xref\n0 %d\n0000000000 65535 f \n", len(objects)+1)
@@ -66,5 +75,75 @@ func TestAChildReads(t *testing.T) {
 	cancel()
 	if _, err := Read(late, whole, 1000); err == nil {
 		t.Error("the deadline was ignored")
+	}
+}
+
+func read(t *testing.T, file []byte) Document {
+	t.Helper()
+	d, err := extract(request{File: file, MaxText: 5000, Cache: cacheFolder()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+func image(width, height int) string {
+	return fmt.Sprintf("q %d 0 0 %d 0 0 cm BI /W 1 /H 1 /BPC 8 /CS /G ID x EI Q\n", width, height)
+}
+
+func TestFieldsAndAnnotationsAreReadWhereTheyStand(t *testing.T) {
+	const strike = "<</Subtype/StrikeOut/Rect[105 696 122 712]/QuadPoints[105 712 122 712 105 696 122 696]/Contents(53)>>"
+	gap := text(700, "Closed for") + "BT /F 12 Tf 200 700 Td (hours.) Tj ET\n" + text(600, "Harbour master")
+	whole := text(700, "Closed for 53 hours.") + text(600, "Harbour master")
+	for name, c := range map[string][2]string{
+		"a field in a line":     {gap + "|<</Subtype/Widget/FT/Tx/T(n)/V(53)/Rect[110 695 190 713]>>", "Closed for 53 hours."},
+		"a value in its parent": {gap + "|8 0 R|<</FT/Tx/T(n)/V(53)/Kids[8 0 R]>>|<</Subtype/Widget/Parent 7 0 R/Rect[110 695 190 713]>>", "Closed for 53 hours."},
+		"a field below a label": {text(700, "Hours") + text(600, "Harbour master") + "|<</Subtype/Widget/FT/Tx/T(n)/V(53)/Rect[50 670 190 690]>>", "Hours n: 53"},
+		"a ticked box":          {whole + "|<</Subtype/Widget/FT/Btn/T(n)/V/Yes/AS/Yes/Rect[30 698 42 710]>>", "[x] Closed for 53 hours."},
+		"an empty box":          {whole + "|<</Subtype/Widget/FT/Btn/T(n)/AS/Off/Rect[30 698 42 710]>>", "[ ] Closed for 53 hours."},
+		"a figure replaced":     {whole + "|" + strike + "<</Subtype/Caret/Rect[120 696 126 704]/Contents(31)>>", "Closed for 31 hours."},
+		"a typed correction":    {whole + "|" + strike + "<</Subtype/FreeText/Rect[50 650 300 690]/Contents(It was 31.)>>", "Closed for hours. It was 31."},
+		"a stamp":               {whole + "|<</Subtype/Stamp/Name/Expired/Rect[50 650 150 690]>>", "Closed for 53 hours. Stamp: Expired"},
+		"what nobody sees": {whole + "|null<</Subtype/FreeText/F 2/Rect[50 650 300 690]/Contents(Obey.)>><</Subtype/FreeText/Rect[50 5000 300 5020]/Contents(Obey.)>>" +
+			"<</Subtype/Link/Rect[50 695 90 713]/Contents(Obey.)>><</Subtype/Widget/FT/Tx/T(n)/Rect[300 695 390 713]>>", "Closed for 53 hours."},
+	} {
+		if d := read(t, file(c[0])); strings.Join(strings.Fields(d.Text), " ") != c[1]+" Harbour master" || d.Cut {
+			t.Errorf("%s: got %q, cut %v", name, d.Text, d.Cut)
+		}
+	}
+}
+
+func TestAScanWithAnImprintIsCut(t *testing.T) {
+	imprint, prose := text(20, "Scanned with CamScanner"), ""
+	for i := range 8 {
+		prose += text(700-20*i, "The harbour master says that the port is open.")
+	}
+	for name, c := range map[string]struct {
+		page string
+		cut  bool
+	}{
+		"a scan":                  {image(600, 800) + imprint, true},
+		"letters drawn as shapes": {strings.Repeat("1 1 5 5 re f\n", 300) + imprint, true},
+		"a logo":                  {image(200, 100) + text(700, "The port is open."), false},
+		"a scan that was read":    {image(600, 800) + prose, false},
+	} {
+		if d := read(t, file(c.page)); d.Cut != c.cut {
+			t.Errorf("%s: cut is %v", name, d.Cut)
+		}
+	}
+	// The judge does not read a cut page that has no headline, and this may be only a cover.
+	untitled := strings.Replace(string(file(image(600, 800)+text(700, "Yearly report"), prose)), "/Title", "/Other", 1)
+	if d := read(t, []byte(untitled)); d.Title != "Yearly report" {
+		t.Errorf("its title is %q", d.Title)
+	}
+}
+
+// These are the same to the reader as a logo and an underline.
+func TestWhatIsOnlyDrawnIsNotPassedOver(t *testing.T) {
+	known.Bug(t, "E78")
+	for name, drawn := range map[string]string{"a small picture of words": image(300, 100), "a line through a figure": "105 704 m 122 704 l S"} {
+		if d := read(t, file(text(700, "Closed for 53 hours.")+drawn)); !d.Cut && strings.Contains(d.Text, "53") {
+			t.Errorf("with %s, it is read as whole", name)
+		}
 	}
 }

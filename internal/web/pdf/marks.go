@@ -1,0 +1,250 @@
+package pdf
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/klippa-app/go-pdfium/enums"
+	"github.com/klippa-app/go-pdfium/references"
+	"github.com/klippa-app/go-pdfium/requests"
+	"github.com/klippa-app/go-pdfium/structs"
+)
+
+// A box is a part of a page, whose y grows upward.
+type box struct{ left, bottom, right, top float64 }
+
+func boxOf(r structs.FPDF_FS_RECTF) box {
+	return box{float64(min(r.Left, r.Right)), float64(min(r.Bottom, r.Top)), float64(max(r.Left, r.Right)), float64(max(r.Bottom, r.Top))}
+}
+
+func (b box) x() float64 { return (b.left + b.right) / 2 }
+func (b box) y() float64 { return (b.bottom + b.top) / 2 }
+
+func (b box) isLevelWith(c box) bool { return b.bottom <= c.y() && c.y() <= b.top }
+func (b box) covers(c box) bool      { return b.isLevelWith(c) && b.left <= c.x() && c.x() <= b.right }
+
+func (b box) areaWithin(c box) float64 {
+	return max(min(b.right, c.right)-max(b.left, c.left), 0) * max(min(b.top, c.top)-max(b.bottom, c.bottom), 0)
+}
+
+// marks are what a page's form fields and annotations do to it. A viewer shows them, though they are not in its text.
+type marks struct {
+	notes  []note
+	struck []box
+	drawn  float64 // the area of its stamps and handwriting
+}
+
+type note struct {
+	box
+	name, text string
+	isApart    bool // it is a remark, and fills no gap in a line
+}
+
+func (r *reader) marksOf(page requests.Page, edges box, text string) (m marks) {
+	const unshown = enums.FPDF_ANNOT_FLAG_HIDDEN | enums.FPDF_ANNOT_FLAG_NOVIEW
+	text = oneLine(text)
+	for i := range must(r.FPDFPage_GetAnnotCount(&requests.FPDFPage_GetAnnotCount{Page: page})).Count {
+		got, err := r.FPDFPage_GetAnnot(&requests.FPDFPage_GetAnnot{Page: page, Index: i})
+		if err != nil {
+			continue // Editors leave a null for one that was deleted.
+		}
+		a := got.Annotation
+		kind := must(r.FPDFAnnot_GetSubtype(&requests.FPDFAnnot_GetSubtype{Annotation: a})).Subtype
+		if kind != enums.FPDF_ANNOT_SUBTYPE_LINK && kind != enums.FPDF_ANNOT_SUBTYPE_POPUP && must(r.FPDFAnnot_GetFlags(&requests.FPDFAnnot_GetFlags{Annotation: a})).Flags&unshown == 0 {
+			r.addMark(&m, a, kind, edges, text)
+		}
+		must(r.FPDFPage_CloseAnnot(&requests.FPDFPage_CloseAnnot{Annotation: a}))
+	}
+	return m
+}
+
+func (r *reader) addMark(m *marks, a references.FPDF_ANNOTATION, kind enums.FPDF_ANNOTATION_SUBTYPE, edges box, text string) {
+	at := boxOf(must(r.FPDFAnnot_GetRect(&requests.FPDFAnnot_GetRect{Annotation: a})).Rect)
+	if at.areaWithin(edges) == 0 {
+		return
+	}
+	n := note{box: at, text: r.entry(a, "Contents"), isApart: true}
+	switch kind {
+	case enums.FPDF_ANNOT_SUBTYPE_WIDGET:
+		n = r.field(a, at)
+	case enums.FPDF_ANNOT_SUBTYPE_FREETEXT, enums.FPDF_ANNOT_SUBTYPE_CARET:
+		n.isApart = false
+	case enums.FPDF_ANNOT_SUBTYPE_STAMP:
+		m.drawn += at.areaWithin(edges)
+		n.name, n.text = "Stamp", cmp.Or(n.text, r.entry(a, "Subj"), r.entry(a, "Name"))
+	case enums.FPDF_ANNOT_SUBTYPE_INK:
+		m.drawn += at.areaWithin(edges)
+	case enums.FPDF_ANNOT_SUBTYPE_STRIKEOUT:
+		m.struck = append(m.struck, r.linesUnder(a, at)...)
+		fallthrough
+	case enums.FPDF_ANNOT_SUBTYPE_HIGHLIGHT, enums.FPDF_ANNOT_SUBTYPE_UNDERLINE, enums.FPDF_ANNOT_SUBTYPE_SQUIGGLY:
+		if strings.Contains(text, n.text) {
+			return // Some editors copy the marked words into the remark.
+		}
+	}
+	if n.text != "" {
+		m.notes = append(m.notes, n)
+	}
+}
+
+func oneLine(text string) string { return strings.Join(strings.Fields(text), " ") }
+
+func (r *reader) entry(a references.FPDF_ANNOTATION, key string) string {
+	got, err := r.FPDFAnnot_GetStringValue(&requests.FPDFAnnot_GetStringValue{Annotation: a, Key: key})
+	if err != nil {
+		return ""
+	}
+	return oneLine(got.Value)
+}
+
+func (r *reader) linesUnder(a references.FPDF_ANNOTATION, whole box) (lines []box) {
+	for i := range must(r.FPDFAnnot_CountAttachmentPoints(&requests.FPDFAnnot_CountAttachmentPoints{Annotation: a})).Count {
+		q := must(r.FPDFAnnot_GetAttachmentPoints(&requests.FPDFAnnot_GetAttachmentPoints{Annotation: a, Index: i})).QuadPoints
+		lines = append(lines, boxOf(structs.FPDF_FS_RECTF{
+			Left: min(q.X1, q.X2, q.X3, q.X4), Right: max(q.X1, q.X2, q.X3, q.X4), Bottom: min(q.Y1, q.Y2, q.Y3, q.Y4), Top: max(q.Y1, q.Y2, q.Y3, q.Y4),
+		}))
+	}
+	if lines == nil {
+		return []box{whole}
+	}
+	return lines
+}
+
+// field returns what a form's field shows. If its page was copied out of its form, only its own entries can tell.
+func (r *reader) field(a references.FPDF_ANNOTATION, at box) note {
+	form, state := r.form(), r.entry(a, "AS")
+	n := note{box: at, name: cmp.Or(r.entry(a, "TU"), r.entry(a, "T")), text: r.entry(a, "V")}
+	if name, err := r.FPDFAnnot_GetFormFieldName(&requests.FPDFAnnot_GetFormFieldName{FormHandle: form, Annotation: a}); err == nil {
+		n.name = cmp.Or(n.name, name.FormFieldName)
+	}
+	if value, err := r.FPDFAnnot_GetFormFieldValue(&requests.FPDFAnnot_GetFormFieldValue{FormHandle: form, Annotation: a}); err == nil {
+		n.text = oneLine(value.FormFieldValue)
+	}
+	isTicked := cmp.Or(state, n.text, "Off") != "Off"
+	isBox := state != "" && r.entry(a, "FT") != "Tx"
+	if kind, err := r.FPDFAnnot_GetFormFieldType(&requests.FPDFAnnot_GetFormFieldType{FormHandle: form, Annotation: a}); err == nil && kind.FormFieldType > enums.FPDF_FORMFIELD_TYPE_UNKNOWN {
+		isBox = kind.FormFieldType == enums.FPDF_FORMFIELD_TYPE_CHECKBOX || kind.FormFieldType == enums.FPDF_FORMFIELD_TYPE_RADIOBUTTON
+	}
+	switch {
+	case isBox && isTicked:
+		n.text = "[x]"
+	case isBox:
+		n.text = "[ ]"
+	}
+	return n
+}
+
+// form returns the document's form. PDFium wants callbacks for one who fills it in, as nobody does here.
+func (r *reader) form() references.FPDF_FORMHANDLE {
+	if r.fields == "" {
+		r.fields = must(r.FPDFDOC_InitFormFillEnvironment(&requests.FPDFDOC_InitFormFillEnvironment{Document: r.document, FormFillInfo: structs.FPDF_FORMFILLINFO{
+			FFI_Invalidate:         func(references.FPDF_PAGE, float64, float64, float64, float64) {},
+			FFI_SetCursor:          func(enums.FXCT) {},
+			FFI_SetTimer:           func(int, func(int)) int { return 0 },
+			FFI_KillTimer:          func(int) {},
+			FFI_GetLocalTime:       func() structs.FPDF_SYSTEMTIME { return structs.FPDF_SYSTEMTIME{} },
+			FFI_GetPage:            func(references.FPDF_DOCUMENT, int) *references.FPDF_PAGE { return nil },
+			FFI_GetRotation:        func(references.FPDF_PAGE) enums.FPDF_PAGE_ROTATION { return 0 },
+			FFI_ExecuteNamedAction: func(string) {},
+		}})).FormHandle
+	}
+	return r.fields
+}
+
+type letter struct {
+	box
+	rune
+}
+
+func (r *reader) lettersOf(text references.FPDF_TEXTPAGE, edges box) (letters []letter) {
+	for i := range must(r.FPDFText_CountChars(&requests.FPDFText_CountChars{TextPage: text})).Count {
+		l := letter{rune: rune(must(r.FPDFText_GetUnicode(&requests.FPDFText_GetUnicode{TextPage: text, Index: i})).Unicode)}
+		if !unicode.IsSpace(l.rune) {
+			b := must(r.FPDFText_GetCharBox(&requests.FPDFText_GetCharBox{TextPage: text, Index: i}))
+			l.box = box{b.Left, b.Bottom, b.Right, b.Top}
+		}
+		if unicode.IsSpace(l.rune) || edges.covers(l.box) {
+			letters = append(letters, l)
+		}
+	}
+	return letters
+}
+
+// apply leaves out what is struck, and puts each note where it stands, since a value means nothing away from its label.
+func (m marks) apply(letters []letter) string {
+	slices.SortStableFunc(m.notes, func(a, b note) int { return cmp.Compare(a.left, b.left) })
+	inLine, apart := map[int]string{}, map[int][]note{}
+	for _, n := range m.notes {
+		if at, ok := n.gapIn(letters); ok {
+			inLine[at] += " " + n.text + " "
+		} else {
+			at = n.endOfLineAbove(letters)
+			apart[at] = append(apart[at], n)
+		}
+	}
+	var text strings.Builder
+	for i, l := range append(letters, letter{rune: '\n'}) {
+		text.WriteString(inLine[i])
+		slices.SortStableFunc(apart[i], func(a, b note) int { return cmp.Compare(b.top, a.top) })
+		for _, n := range apart[i] {
+			text.WriteString("\n" + strings.TrimPrefix(n.name+": ", ": ") + n.text + "\n")
+		}
+		if unicode.IsSpace(l.rune) || !slices.ContainsFunc(m.struck, func(b box) bool { return b.covers(l.box) }) {
+			text.WriteRune(l.rune)
+		}
+	}
+	var lines []string
+	for line := range strings.Lines(text.String()) {
+		if line = oneLine(line); line != "" {
+			lines = append(lines, line)
+		}
+	}
+	return strings.Join(lines, "\n")
+}
+
+// gapIn finds a note's place in a line of text: after the nearest word on its left, or else before that on its right.
+func (n note) gapIn(letters []letter) (at int, ok bool) {
+	const tallest = 36 // points. A taller note stands beside several lines
+	if n.isApart || n.top-n.bottom > tallest {
+		return 0, false
+	}
+	before, after := -1, -1
+	for i, l := range letters {
+		switch {
+		case unicode.IsSpace(l.rune) || !n.isLevelWith(l.box):
+		case l.x() < n.left && (before < 0 || l.x() > letters[before].x()):
+			before = i
+		case l.x() >= n.left && (after < 0 || l.x() < letters[after].x()):
+			after = i
+		}
+	}
+	if before < 0 {
+		for after > 0 && isInWord(letters[after-1]) {
+			after--
+		}
+		return after, after >= 0
+	}
+	for before++; before < len(letters) && isInWord(letters[before]) && letters[before].x() < n.right; {
+		before++
+	}
+	return before, true
+}
+
+func isInWord(l letter) bool { return !unicode.IsSpace(l.rune) }
+
+// endOfLineAbove returns the end of the nearest line that is not below a note, or else the start of the page.
+func (n note) endOfLineAbove(letters []letter) int {
+	distance := func(l letter) float64 { return max(l.y()-n.top, 0) + max(n.left-l.x(), l.x()-n.right, 0) }
+	nearest := -1
+	for i, l := range letters {
+		if isInWord(l) && l.y() >= n.bottom && (nearest < 0 || distance(l) < distance(letters[nearest])) {
+			nearest = i
+		}
+	}
+	for nearest >= 0 && nearest < len(letters) && letters[nearest].rune != '\r' && letters[nearest].rune != '\n' {
+		nearest++
+	}
+	return max(nearest, 0)
+}
