@@ -43,6 +43,7 @@ func decodeCSV(body []byte, segments []segment) (any, error) {
 		return nil, errLongName
 	}
 	rows, texts, marks := []any{}, textsSought(segments), make([]numberMarks, len(header))
+	shared, named := sharedNames(names), columnsIn(segments)
 	for {
 		cells, err := reader.Read()
 		switch {
@@ -59,8 +60,36 @@ func decodeCSV(body []byte, segments []segment) (any, error) {
 			row[names[i]] = texts[names[i]].valueOf(cell)
 			marks[i] |= marksOf(cell)
 		}
+		for _, columns := range shared {
+			name, first := names[columns[0]], strings.TrimSpace(cells[columns[0]])
+			if !slices.ContainsFunc(columns, func(i int) bool { return strings.TrimSpace(cells[i]) != first }) {
+				continue
+			}
+			if slices.Contains(named, name) {
+				return nil, fmt.Errorf("%w: several columns are called %s", ErrOtherForm, name)
+			}
+			all := make([]any, len(columns)) // A template that reads one value there refuses a list, and others lose nothing.
+			for k, i := range columns {
+				all[k] = valueOf(strings.TrimSpace(cells[i]))
+			}
+			row[name] = all
+		}
 		rows = append(rows, row)
 	}
+}
+
+// sharedNames returns the columns of each name that several have.
+func sharedNames(names []string) (shared [][]int) {
+	columns := map[string][]int{}
+	for i, name := range names {
+		columns[name] = append(columns[name], i)
+	}
+	for i, name := range names {
+		if same := columns[name]; len(same) > 1 && same[0] == i {
+			shared = append(shared, same)
+		}
+	}
+	return shared
 }
 
 // numberMarks are what a column's cells show of how it writes numbers.

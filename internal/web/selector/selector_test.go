@@ -240,6 +240,17 @@ func TestAPointIsNotDecimalInAFileThatShowsOtherwise(t *testing.T) {
 	}
 }
 
+func TestColumnsOfOneNameAreNotTakenForOne(t *testing.T) {
+	const body = "day,rain,rain,flag,flag\n1,55,2.17,a,a\n"
+	for path, want := range map[string]string{
+		"$[0].rain": "", "$[?@.rain > 50].day": "", "$[0].day": "[1]", "$[0].flag": `["a"]`, "$[0]": `[{"day":1,"flag":"a","rain":[55,2.17]}]`,
+	} {
+		if got, err := run(Spec{CSV, path}, body); want == "" && !errors.Is(err, ErrOtherForm) || want != "" && got != want {
+			t.Errorf("%s: got %s, %v", path, got, err)
+		}
+	}
+}
+
 // Each of these texts takes some ten microseconds to read as a number, which nothing charges for.
 func TestCheckingTypesCostsLittleMoreThanFiltering(t *testing.T) {
 	spec := Spec{JSON, "$[?" + strings.Repeat("@.a==2||", 29) + "@.a==2]"}
