@@ -279,7 +279,7 @@ func (j *Judge) prepare(t *task, p *page) voice {
 		p.whole = reading(got.Text+"\n"+got.Rest, record.Hash("rest", p.fetch.digest[:], []byte(got.Rest)))
 	}
 	if got.Brief != "" && p.isArticle() {
-		p.reading, p.whole = reading(got.Brief, record.Hash("brief", p.fetch.digest[:], []byte(got.Brief))), p.reading
+		p.reading, p.whole = reading(got.Brief, record.Hash("brief", p.fetch.digest[:], []byte(got.Brief))), cmp.Or(p.whole, p.reading)
 	}
 	return voice{state: unread}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -24,6 +25,14 @@ var (
 
 func isAmong(keys []string, key string) bool {
 	return slices.Contains(keys, keySeparators.Replace(strings.ToLower(key)))
+}
+
+// moment finds a date, a time of day, or the seconds since 1970.
+var moment = regexp.MustCompile(`\d:\d\d|\d[-/.]\d\d?[-/.]\d|\pL,? \d{4}\b|^(1\d{9}|20\d\d[01]\d[0-3]\d)`)
+
+// isEnvelope reports whether a key in such a place is one of them. What is "generated" may also be power or waste.
+func isEnvelope(key, value string) bool {
+	return isAmong(envelopeKeys, key) && (!strings.EqualFold(key, "generated") || moment.MatchString(value))
 }
 
 // jsonFeed returns each value on a line, in a canonical form. Like xmlFeed,
@@ -55,12 +64,18 @@ func jsonFeed(body []byte) (string, error) {
 func dropEnvelope(value any) {
 	object, _ := value.(map[string]any)
 	for key, inner := range object {
-		if isAmong(envelopeKeys, key) {
+		if isEnvelope(key, scalar(inner)) {
 			delete(object, key)
 		} else if isAmong(envelopeParts, key) {
 			dropEnvelope(inner)
 		}
 	}
+}
+
+func scalar(value any) string {
+	number, _ := value.(json.Number)
+	text, _ := value.(string)
+	return text + string(number)
 }
 
 // xmlFeed returns a line for each element that has text or attributes. RSS and
@@ -69,6 +84,7 @@ func xmlFeed(body []byte) (string, error) {
 	decoder := bound.NewXMLDecoder(body)
 	var text strings.Builder
 	var open xmlElement
+	var path []string
 	for text.Len() <= MaxText {
 		token, err := decoder.Token()
 		if errors.Is(err, io.EOF) {
@@ -84,31 +100,41 @@ func xmlFeed(body []byte) (string, error) {
 			}
 		case xml.StartElement:
 			open.writeTo(&text)
-			open = xmlElement{name: token.Name.Local}
+			open = xmlElement{name: token.Name.Local, isRoot: len(path) == 0, inEnvelope: holdsEnvelope(path)}
+			path = append(path, token.Name.Local)
+			open.holdsEnvelope = holdsEnvelope(path)
 			if token.Name.Local != "rss" {
 				open.attributes = token.Attr
 			}
 		case xml.EndElement:
 			open.writeTo(&text)
-			open = xmlElement{}
+			open, path = xmlElement{}, path[:len(path)-1]
 		}
 	}
 	return text.String(), nil
+}
+
+// holdsEnvelope reports whether a path leads to the top of a document, or to a part that is set aside for its envelope.
+func holdsEnvelope(path []string) bool {
+	return len(path) > 0 && !slices.ContainsFunc(path[1:], func(name string) bool { return name != "channel" && !isAmong(envelopeParts, name) })
 }
 
 type xmlElement struct {
 	name       string
 	attributes []xml.Attr
 	text       []byte
+
+	isRoot, inEnvelope, holdsEnvelope bool
 }
 
 func (e xmlElement) writeTo(out *strings.Builder) {
-	if isAmong(envelopeKeys, e.name) {
+	if e.inEnvelope && isEnvelope(e.name, string(bytes.TrimSpace(e.text))) {
 		return
 	}
 	var attributes []string
 	for _, a := range e.attributes {
-		if a.Name.Space != "xmlns" && a.Name.Local != "xmlns" && !isAmong(envelopeKeys, a.Name.Local) {
+		isOfEnvelope := e.isRoot && isAmong(envelopeKeys, a.Name.Local) || e.holdsEnvelope && isEnvelope(a.Name.Local, a.Value)
+		if a.Name.Space != "xmlns" && a.Name.Local != "xmlns" && !isOfEnvelope {
 			attributes = append(attributes, a.Name.Local+"="+a.Value)
 		}
 	}

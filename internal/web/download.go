@@ -3,16 +3,19 @@ package web
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/pdf"
 	"github.com/tallyhall/tallyhall/internal/web/robots"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -195,10 +198,13 @@ func describe(address *url.URL, response *http.Response) download {
 	if d.status/100 == 3 {
 		d.location = header.Get("Location")
 	}
-	// A page that changed in the second in which it was sent could change again under the same date.
+	// A page that changed in the second in which it was sent could change again under the same date,
+	// and under the same tag, which many servers make of that date and the length.
 	modified, err := http.ParseTime(header.Get("Last-Modified"))
 	if sent, _ := http.ParseTime(header.Get("Date")); err == nil && sent.Sub(modified) > time.Second {
 		d.lastModified = header.Get("Last-Modified")
+	} else if err == nil {
+		d.etag = ""
 	}
 	return d
 }
@@ -207,13 +213,22 @@ func (d download) hasPage() bool {
 	return !d.challenged && (d.status == http.StatusOK || d.status == http.StatusNonAuthoritativeInfo)
 }
 
-// stopsShort reports whether a page of HTML has nothing to show that all of it came. Gzip would.
+// stopsShort reports whether a page of HTML or plain text has nothing to show that all of it came. Gzip would.
 func (d download) stopsShort() bool {
 	const tail = 64 << 10
 	kind, _ := kindOf(d.body, d.contentType)
-	return d.unframed && strings.Contains(kind, "html") && !isPacked(d.body) &&
-		!bytes.Contains(bytes.ToLower(d.body[max(len(d.body)-tail, 0):]), []byte("</html"))
+	end := d.body[max(len(d.body)-tail, 0):]
+	switch {
+	case !d.unframed || isPacked(d.body) || pdf.Is(d.body):
+		return false
+	case strings.Contains(kind, "html"):
+		return !bytes.Contains(bytes.ToLower(end), []byte("</html"))
+	}
+	return (kind == "text/plain" || strings.HasSuffix(kind, "csv")) && !textEnd.Match(end) && !json.Valid(d.body)
 }
+
+// textEnd finds the end of a line, a bulletin, a sentence or a tag. "6." may be the start of 6.4.
+var textEnd = regexp.MustCompile(`([\n\r\x03\x1a>。]|\pL[.!?])[ \x00]*$`)
 
 // keepCopy remembers a page that the site can later say is unchanged.
 func (f *Fetcher) keepCopy(key string, d download) {

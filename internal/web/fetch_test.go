@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -142,6 +143,50 @@ func TestHTMLThatStopsShortIsTakenForWhole(t *testing.T) {
 	})
 	if page := f.Read(t.Context(), source.Request{URL: "https://times.example/kessa"}); page.Err() == nil && !page.Cut {
 		t.Errorf("it is read as whole, and ends %q", page.Text[len(page.Text)-30:])
+	}
+}
+
+func readUnframed(t *testing.T, contentType, body string) source.Page {
+	f := internet(t, Config{Hosts: map[string]Host{"agency.example": {IgnoreRobots: true}}}, func(_ string, w http.ResponseWriter, _ *http.Request) {
+		hangUp(w, "Content-Type: "+contentType+"\r\n", body)
+	})
+	return f.Read(t.Context(), source.Request{URL: "https://agency.example/latest"})
+}
+
+func TestPlainTextThatStopsShortIsUnavailable(t *testing.T) {
+	for body, isWhole := range map[string]bool{
+		"Hours closed: 5": false, "The magnitude was 6.": false, "day,mm\n1,5": false, `{"mag": 6`: false,
+		"Hours closed: 53\n": true, "It was closed for 53 hours.": true, `{"mag": 6.4}`: true,
+	} {
+		for _, contentType := range []string{"text/plain", "text/csv"} {
+			if page := readUnframed(t, contentType, body); (page.Err() == nil) != isWhole {
+				t.Errorf("%q as %s: got %v", body, contentType, page.Err())
+			}
+		}
+	}
+}
+
+// A whole text may be these very bytes.
+func TestPlainTextThatStopsAtTheEndOfALineIsUnavailable(t *testing.T) {
+	known.Bug(t, "E85")
+	if page := readUnframed(t, "text/csv", "day,mm\n1,5\n"); page.Err() == nil && !page.Cut {
+		t.Error("it is read as whole")
+	}
+}
+
+// Many servers make a tag of a file's length and the second in which it changed.
+func TestACorrectionWithinTheSecondOfItsTagIsRead(t *testing.T) {
+	written, hours := time.Now(), make(chan string, 2)
+	hours <- "53"
+	hours <- "31"
+	f := internet(t, Config{Hosts: map[string]Host{"agency.example": {IgnoreRobots: true}}}, func(_ string, w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"6b2f1c00-14"`)
+		w.Header().Set("Date", written.UTC().Format(http.TimeFormat))
+		http.ServeContent(w, r, "", written, strings.NewReader("Closed for "+<-hours+" hours."))
+	})
+	f.text(t.Context(), "https://agency.example/latest")
+	if text, err := f.text(t.Context(), "https://agency.example/latest"); text != "Closed for 31 hours." {
+		t.Errorf("got %q, %v", text, err)
 	}
 }
 

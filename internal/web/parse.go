@@ -82,7 +82,9 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 	case strings.Contains(kind, "html"):
 		var a article.Article
 		a, err = article.Read(body)
-		page = source.Page{Headline: a.Headline, Text: a.Text, Rest: a.Rest, Brief: a.Brief, Published: a.Published, Modified: a.Modified, Dating: a.Dating, Cut: a.Cut}
+		isPart, moved := showsAnother(a, request.URL)
+		page = source.Page{Headline: a.Headline, Text: a.Text, Rest: a.Rest, Brief: a.Brief, Published: a.Published, Modified: a.Modified, Dating: a.Dating, Cut: a.Cut || isPart}
+		err = cmp.Or(err, moved)
 	case strings.HasSuffix(kind, "json"), kind == "text/plain" && json.Valid(body):
 		page.Text, err = jsonFeed(body)
 	case strings.HasSuffix(kind, "xml"):
@@ -152,6 +154,9 @@ func cut(text string, most int) string {
 	return strings.Clone(text)
 }
 
+// lineEnds makes one kind of them all. Weather bulletins end a line with two returns and a feed.
+var lineEnds = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n", "\v", "\n", "\f", "\n", "\u0085", "\n", "\u2028", "\n", "\u2029", "\n")
+
 // visible drops broken characters, and those that show as nothing, in which instructions can hide.
 func visible(text string) string {
 	return strings.TrimSpace(strings.Map(func(r rune) rune {
@@ -159,5 +164,5 @@ func visible(text string) string {
 			return r
 		}
 		return -1
-	}, strings.ToValidUTF8(text, "")))
+	}, lineEnds.Replace(strings.ToValidUTF8(text, ""))))
 }

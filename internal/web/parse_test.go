@@ -47,6 +47,10 @@ var extractions = []struct{ name, contentType, page, want string }{
 	{"charset in the page", "text/html", "<meta charset=shift_jis><p>\x8d\x60", "港"},
 	{"no content type", "", "<html><p>Fermé", "Fermé"},
 	{"feed", "application/geo+json", `{"z": 12345678901234567890, "generated_at": 5, "a": ["<b>"]}`, `{"a":["<b>"],"z":12345678901234567890}`},
+	{"lines that end in other ways", "text/plain", "Gate 5\r3 hours\r\nlate\r\r\non\f4\u20285", "Gate 5\n3 hours\nlate\non\n4\n5"},
+	{"power that was generated", "text/xml", `<r><generated>6360</generated><month generated="4"><generated>530</generated><request_id>7</request_id></month></r>`, "generated: 6360\nmonth (generated=4)\ngenerated: 530\nrequest_id: 7"},
+	{"the same in JSON", "application/json", `{"generated": {"wind": 530}, "meta": {"generated": 1798761600000}}`, `{"generated":{"wind":530},"meta":{}}`},
+	{"an envelope in XML", "text/xml", `<rss><channel><lastBuildDate>now</lastBuildDate><meta><generated>2027-01-04T10:00:00Z</generated></meta><title>News.</title></channel></rss>`, "title: News."},
 	{"plain text", "text/plain", " a < b\n", "a < b"},
 }
 

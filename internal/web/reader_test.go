@@ -243,3 +243,65 @@ func TestTheRestIsCutWithTheText(t *testing.T) {
 		t.Errorf("%d bytes of text and %d of the rest; cut: %t", len(page.Text), len(page.Rest), page.Cut)
 	}
 }
+
+// aria-hidden hides nothing on a screen, but a style that is not read often hides a box that has it.
+func TestWhatOnlyScreenReadersSkipIsRead(t *testing.T) {
+	const correction = `Correction: the port was closed for 53 hours, and not for 31.`
+	for markup, want := range map[string]string{
+		`<p><span aria-hidden="true">` + correction + `</span><span class="sr-only">` + correction + `</span></p>`: "text",
+		`<dialog open>` + correction + `</dialog>`:                                           "text",
+		`<p class="hidden min-[600px]:block">` + correction + `</p>`:                         "text",
+		`<p class="hidden 2xl:block">` + correction + `</p>`:                                 "text",
+		`<div aria-hidden="true"><p>` + correction + `</p></div>`:                            "rest",
+		`<dialog>` + correction + `</dialog>`:                                                "",
+		`<p aria-hidden="true" style="display:none">` + correction + `</p>`:                  "",
+		`<nav aria-hidden="true">The 53 hours that shook the town, and more.</nav>`:          "",
+		`<p>It is open. <span class="material-icons" aria-hidden="true">53 hours</span></p>`: "",
+	} {
+		page := readArticle(datedHead, `<article>`+brief+someProse+markup+`</article>`)
+		if strings.Contains(page.Text, "53 hours") != (want == "text") || strings.Contains(page.Rest, "53 hours") != (want == "rest") || page.Cut {
+			t.Errorf("with %.50s…, the rest is %q, and the text ends %q", markup, page.Rest, page.Text[max(len(page.Text)-70, 0):])
+		}
+	}
+}
+
+func TestAPageThatShowsAnotherIsNotWhole(t *testing.T) {
+	const board = `<h1>Port of Kessa</h1><p>Closures are shown below.</p>`
+	refresh := func(content string) string { return `<meta http-equiv="Refresh" content="` + content + `">` }
+	for _, c := range [][3]string{
+		{refresh("0; url=/status/new"), board, "unavailable"},
+		{refresh("0;URL='?id=7'"), brief + someProse, "unavailable"},
+		{refresh("5; https://port.example/"), board, "cut"},
+		{refresh("10"), board, "whole"},
+		{refresh("10; url=/news/kessa?again=1"), board, "whole"},
+		{refresh("900; url=/logout"), board, "whole"},
+		{`<noscript>` + refresh("0; url=/plain") + `</noscript>`, board, "whole"},
+
+		{"", board + `<iframe src="/status/new"></iframe>`, "cut"},
+		{"", board + `<iframe src="about:blank" data-src="https://boards.example/7"></iframe>`, "cut"},
+		{datedHead, board + someProse + `<object data="https://files.example/notice.pdf"></object>`, "cut"},
+		{"", board + someProse + `<iframe src="https://weather.example/kessa"></iframe>`, "whole"},
+		{"", board + `<iframe src="https://www.youtube.com/embed/7"></iframe>`, "whole"},
+		{"", board + `<iframe src="/a" width=1 height=1></iframe><iframe src="/b" style="display:none"></iframe><iframe src="/c" hidden></iframe><iframe></iframe>`, "whole"},
+		{"", board + `<aside><iframe src="/a"></iframe></aside><iframe class="top-ad" src="/b"></iframe><div class=comments><iframe src="/c"></iframe></div>`, "whole"},
+		{datedHead, brief + strings.Repeat(someProse, 4) + `<iframe src="/chart"></iframe>`, "whole"},
+	} {
+		page, got := readArticle(c[0], c[1]), "whole"
+		if page.Err() != nil {
+			got = "unavailable"
+		} else if page.Cut {
+			got = "cut"
+		}
+		if got != c[2] {
+			t.Errorf("%s … %s is %s", c[0], c[1][max(len(c[1])-80, 0):], got)
+		}
+	}
+}
+
+// Most pages of this length have some frame, and to doubt them all would let none be silent.
+func TestAFrameOnALongPageIsNotPassedOver(t *testing.T) {
+	known.Bug(t, "E80")
+	if page := readArticle("", `<h1>Port of Kessa</h1>`+strings.Repeat(someProse, 4)+`<iframe src="/closures"></iframe>`); !page.Cut {
+		t.Error("it is read as whole")
+	}
+}

@@ -183,6 +183,15 @@ and which test shows it. Those that are still open are in the README's [known is
 - [E71](E71-a-sitemap-of-numbers.md): a sitemap whose addresses could not show the words was taken for silence
 - [E74](E74-a-part-of-a-sitemap-unread.md): a report stood though the part of the sitemap with its correction was never read
 - [E76](E76-one-day-outside-utc.md): outside UTC, two reports of one day voided a claim
+- [E77](E77-hours-per-day.md): under `unit: hours per day`, "8 hours" was read as 0.333
+- [E78](E78-what-a-pdf-shows-beside-its-text.md): a PDF's form fields, annotations and stamped scans were dropped, and it counted as whole
+- [E79](E79-aria-hidden.md): text that only screen readers skip was dropped
+- [E80](E80-a-page-that-shows-another.md): a page that only led to another, or framed it, was silent
+- [E81](E81-generated.md): an XML element named `generated` was dropped at any depth
+- [E82](E82-two-columns-of-one-name.md): of two CSV columns with one name, the last was taken
+- [E83](E83-lines-that-end-in-returns.md): lines that ended in a lone return were glued together
+- [E84](E84-xml-base.md): a feed's `xml:base` was ignored
+- [E85](E85-a-stale-tag-and-a-broken-text.md): a change within the second of an ETag was missed, and plain text that broke off was whole
 - [E40](E40-one-site-within-the-tolerance.md): one site of three decided a payout, by being off within the tolerance
 - [E41](E41-one-sites-text.md): one site's text kept a corrected payout through both appeals, or voided a clear claim
 

@@ -587,6 +587,19 @@ func TestABoxUnderOneParagraphIsBelievedOnlyOnANamedPage(t *testing.T) {
 	}
 }
 
+// Such a brief has a rest too, if it has a box that may be out of sight.
+func TestABoxThatMayBeHiddenIsDoubtedUnderABriefToo(t *testing.T) {
+	page := serving("text/html", `<!doctype html><title>The port of Kessa</title><h1>The port of Kessa</h1>
+<p>This is the latest word from the office of the harbour master on the state of the port.</p>
+<div class="tila"><p>The office is open on weekdays, and answers letters within a week or so.</p></div><p aria-hidden="true">`+says53+`</p>`)
+	s := newSeat(t, byFeeds)
+	s.reported()
+	for _, site := range twoPapers {
+		s.serve(site+"/news/closed", page)
+	}
+	s.expect(hearing{}, waits)
+}
+
 // A list's date of the last change says only that an article was published no later.
 func TestACorrectionThatWasEditedAfterTheDatesIsRead(t *testing.T) {
 	s := newSeat(t, strings.Replace(byFeeds, "from:", `until: 'timestamp("2020-01-20T00:00:00Z")', from:`, 1))

@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/web/bound"
@@ -26,6 +27,9 @@ type Article struct {
 	Published, Modified time.Time
 	Dating              source.Dating
 	Cut                 bool // it is only a preview, its end was not read, or the article may be among what was left out
+
+	Frames  []string // the addresses of the documents that it shows within itself, as it gives them
+	Refresh string   // the delay and the address of a page that is to take its place, as in "0; url=/new"
 }
 
 // maxPreview is the most that a paywall is taken to show, in bytes. Many send the whole article all the same.
@@ -34,13 +38,13 @@ const maxPreview = 2000
 // Read returns the article on a page in UTF-8. If the page is a wall or a shell,
 // the error is that [source.Reason].
 func Read(page []byte) (Article, error) {
-	o, err := outlineOf(page)
+	o, err := outlineOf(page, false)
 	if err != nil {
 		return Article{}, err
 	}
 	defer o.release()
 	chosen := o.choose()
-	a := Article{Headline: o.headlineText(), Cut: o.cut}
+	a := Article{Headline: o.headlineText(), Cut: o.cut, Frames: o.ownFrames(), Refresh: o.refresh}
 	a.Text = o.write(a.Headline, chosen)
 	if err := o.obstacle(page, a); err != nil {
 		return Article{}, err
@@ -54,12 +58,16 @@ func Read(page []byte) (Article, error) {
 		a.Text, a.Rest = o.write(a.Headline, own), o.write("", rest)
 	}
 	a.Published, a.Modified, a.Dating = o.dates(chosen)
+	if o.hasMuted {
+		more, err := mutedText(page, a)
+		a.Rest, a.Cut = strings.TrimSpace(a.Rest+"\n"+more), a.Cut || err != nil
+	}
 	return a, nil
 }
 
 // Text returns all the visible text in a piece of HTML, such as a feed's summary.
 func Text(markup []byte) string {
-	o, err := visibleOutline(markup)
+	o, err := visibleOutline(markup, false)
 	if err != nil {
 		return ""
 	}
@@ -67,11 +75,11 @@ func Text(markup []byte) string {
 	return o.write("", o.lines)
 }
 
-func outlineOf(page []byte) (*outline, error) {
+func outlineOf(page []byte, withMuted bool) (*outline, error) {
 	if err := bound.HTML(page); err != nil {
 		return nil, err
 	}
-	o, err := visibleOutline(page)
+	o, err := visibleOutline(page, withMuted)
 	if err != nil {
 		return nil, err
 	}
@@ -87,8 +95,8 @@ func outlineOf(page []byte) (*outline, error) {
 }
 
 // visibleOutline sifts a page again if styles hide any of it, which only the whole page can tell.
-func visibleOutline(page []byte) (*outline, error) {
-	o, t := sift(page, nil)
+func visibleOutline(page []byte, withMuted bool) (*outline, error) {
+	o, t := sift(page, nil, withMuted)
 	for _, s := range []*sheet{sheetOf(t), {isPartial: true}} { // If its sheet leaves nothing, the page waits for a script to reveal it.
 		hidden, err := looks(t, s)
 		if err != nil {
@@ -98,7 +106,7 @@ func visibleOutline(page []byte) (*outline, error) {
 		if hidden == nil {
 			break
 		}
-		seen, _ := sift(page, hidden)
+		seen, _ := sift(page, hidden, withMuted)
 		if len(seen.lines) > 0 || len(s.hiding) == 0 {
 			o.release()
 			return seen, nil

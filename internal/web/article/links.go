@@ -22,7 +22,7 @@ const (
 // entry's summary and date come from the largest part that leads to no other title.
 // Links in menus and in readers' comments are left out.
 func Links(page []byte, address *url.URL) (source.Page, error) {
-	o, err := outlineOf(page)
+	o, err := outlineOf(page, false)
 	if err != nil {
 		return source.Page{}, err
 	}

@@ -14,11 +14,14 @@ type outline struct {
 	links  []link
 	text   []byte // of all the lines
 	head   head
+	frames []frame
 	cut    bool
 	hidden int // bytes of prose
 
-	stopsShort bool // it ends inside a part that needs an end tag
-	headline   int  // a line, or -1
+	refresh    string // what its <meta> says of loading a page in its place
+	hasMuted   bool   // a muted box was left out
+	stopsShort bool   // it ends inside a part that needs an end tag
+	headline   int    // a line, or -1
 }
 
 // A part is an element that can be seen.

@@ -36,6 +36,7 @@ const (
 	inRow
 	inPre
 	linkedData // a script that describes the page
+	muted      // a box that screen readers are to skip, and that a style which is not read may well hide
 )
 
 // aside is all that stands beside an article.
@@ -52,7 +53,7 @@ type extras struct {
 // settingOf reads an element's attributes, and returns what the element says of itself.
 func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes bool) (own setting, more extras) {
 	own = settingOfTag(tag)
-	isHidden, isStreamed, holdsFacts := false, false, false
+	isHidden, isMuted, isIcon, isStreamed, isOpen, holdsFacts := false, false, tag == atom.I, false, false, false
 	s.attributes = s.attributes[:0]
 	for hasAttributes {
 		var key, value []byte
@@ -85,13 +86,18 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 			if bytes.HasSuffix(value, []byte("/Comment")) || bytes.HasSuffix(value, []byte("/UserComments")) {
 				own |= comments
 			}
+		case "hidden":
+			isHidden = string(value) != "until-found"
+		case "aria-hidden":
+			isMuted = string(value) == "true"
+		case "open":
+			isOpen = true
 		case "class", "id":
+			isIcon = isIcon || bytes.Contains(value, []byte("icon")) || bytes.Contains(value, []byte("material-symbols"))
 			isStreamed = isStreamed || string(key) == "id" && streamedID.Match(value)
 			holdsFacts = holdsFacts || tag == atom.Table && anyWord(value, tableWords)
 			own |= settingOfNames(tag, value)
 			more.names, more.label = more.names+hashNames(value), max(more.label, labelOf(value))
-		default:
-			isHidden = isHidden || hiddenBy(key, value)
 		}
 	}
 	if tag == atom.Table && holdsFacts {
@@ -101,8 +107,17 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 		more.label = streamed
 		return own, more
 	}
-	if isHidden {
+	switch {
+	case tag == atom.Dialog && isOpen:
+		own |= banner
+	case tag == atom.Dialog:
 		own |= unseen
+	}
+	switch {
+	case isHidden || isMuted && isIcon:
+		own |= unseen
+	case isMuted && !isPhrase(tag):
+		own |= muted
 	}
 	return own, more
 }
@@ -110,20 +125,10 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 // streamedID marks a part that React sends late, hidden, and at once moves into its place.
 var streamedID = regexp.MustCompile(`^S:[0-9a-f]+$`)
 
-func hiddenBy(key, value []byte) bool {
-	switch string(key) {
-	case "hidden":
-		return string(value) != "until-found"
-	case "aria-hidden":
-		return string(value) == "true"
-	}
-	return false
-}
-
 func settingOfTag(tag atom.Atom) setting {
 	switch tag {
 	case atom.Title, atom.Script, atom.Style, atom.Noscript, atom.Template, atom.Iframe, atom.Noframes, atom.Noembed,
-		atom.Object, atom.Svg, atom.Canvas, atom.Audio, atom.Video, atom.Select, atom.Datalist, atom.Textarea, atom.Button, atom.Dialog,
+		atom.Object, atom.Svg, atom.Canvas, atom.Audio, atom.Video, atom.Select, atom.Datalist, atom.Textarea, atom.Button,
 		atom.Del, atom.S, atom.Strike: // A figure that was struck out would read as if it still stood.
 		return unseen
 	case atom.Nav, atom.Footer, atom.Menu:
@@ -195,7 +200,7 @@ var (
 	// Names like "has-sidebar", "comments-open" and "tag-social" describe an element, and do not say what it is.
 	describingWords = wordSet("has with without no not is tag category tone open enabled disabled")
 	// shownWhenWide finds the classes that undo "hidden" on all but a phone.
-	shownWhenWide = regexp.MustCompile(`\b(sm|md|lg|xl)[:-](block|flex|grid|inline|table)`)
+	shownWhenWide = regexp.MustCompile(`\b(sm|md|lg|2?xl|min-\[[^\]\s]*\])[:-](block|flex|grid|inline|table)`)
 )
 
 // settingOfNames judges an id, or a list of classes, by the whole words in them, so

@@ -25,6 +25,8 @@ type sifter struct {
 	spanned int     // cells filled in
 	unended bool    // it began as a whole page, whose end has not come
 
+	withMuted bool // muted boxes are taken to be in sight
+
 	tree       tree
 	looks      []setting // of the tree's nodes, if an earlier pass has found any that styles hide
 	attributes []byte    // of the last tag, as a node has them
@@ -50,8 +52,8 @@ type element struct {
 
 var nameSeed = maphash.MakeSeed()
 
-func sift(page []byte, looks []setting) (*outline, *tree) {
-	s := &sifter{outline: newOutline(), open: make([]element, 1, 32), tables: []table{{}}, tree: newTree(), looks: looks}
+func sift(page []byte, looks []setting, withMuted bool) (*outline, *tree) {
+	s := &sifter{outline: newOutline(), open: make([]element, 1, 32), tables: []table{{}}, tree: newTree(), looks: looks, withMuted: withMuted}
 	tokens := bound.NewTokenizer(page)
 	for token := tokens.Next(); token != html.ErrorToken && len(s.open) <= bound.MaxDepth; token = tokens.Next() {
 		s.take(token, tokens.Tokenizer)
@@ -109,10 +111,15 @@ func (s *sifter) start(tokens *html.Tokenizer, selfClosing bool) {
 	if s.looks != nil {
 		own |= s.looks[e.node]
 	}
+	if own&muted != 0 && !s.withMuted {
+		s.hasMuted = s.hasMuted || (around|own)&unseen == 0
+		own |= unseen
+	}
 	e.setting, e.part, e.datetime = around|own, s.innermost().part, string(more.datetime)
 	if e.setting&comments == 0 || e.tag == atom.Meta {
 		s.head.readElement(e.tag, e.part, more)
 	}
+	s.noteOthers(e, around)
 	s.unended = s.unended || e.tag == atom.Html || e.tag == atom.Body
 	if around&unseen == 0 {
 		s.enter(e, more, around)

@@ -24,10 +24,19 @@ func tagName(tag []byte) []byte {
 // isBlock reports whether an element starts a new line.
 func isBlock(tag atom.Atom) bool {
 	switch tag {
-	case atom.Address, atom.Article, atom.Aside, atom.Blockquote, atom.Br, atom.Caption, atom.Dd, atom.Details,
+	case atom.Address, atom.Article, atom.Aside, atom.Blockquote, atom.Br, atom.Caption, atom.Dd, atom.Details, atom.Dialog,
 		atom.Div, atom.Dl, atom.Dt, atom.Fieldset, atom.Figcaption, atom.Figure, atom.Footer, atom.Form,
 		atom.H1, atom.H2, atom.H3, atom.H4, atom.H5, atom.H6, atom.Header, atom.Hr, atom.Li, atom.Main, atom.Nav,
 		atom.Ol, atom.P, atom.Pre, atom.Section, atom.Summary, atom.Table, atom.Tr, atom.Ul:
+		return true
+	}
+	return false
+}
+
+// isPhrase reports whether an element is for a few words within a line.
+func isPhrase(tag atom.Atom) bool {
+	switch tag {
+	case atom.Abbr, atom.B, atom.Data, atom.Em, atom.Mark, atom.Small, atom.Span, atom.Strong, atom.Time:
 		return true
 	}
 	return false

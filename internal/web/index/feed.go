@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -29,9 +30,10 @@ func isFeed(body []byte) bool {
 }
 
 // parseXML reads RSS, Atom and sitemaps alike: each is a run of items, whose fields differ only in name.
-func parseXML(body []byte) (l list, err error) {
+func parseXML(body []byte, address *url.URL) (l list, err error) {
 	decoder := bound.NewXMLDecoder(body)
 	var open []string
+	bases := bases{open: []*url.URL{address}, room: maxAddresses}
 	for {
 		token, err := decoder.Token()
 		if errors.Is(err, io.EOF) {
@@ -42,7 +44,9 @@ func parseXML(body []byte) (l list, err error) {
 		switch token := token.(type) {
 		case xml.EndElement:
 			open = open[:len(open)-1]
+			bases.leave()
 		case xml.StartElement:
+			bases.enter(baseOf(token))
 			to := l.placeFor(token.Name.Local, open)
 			if to == nil {
 				l.rolls = l.rolls || isNextPage(token)
@@ -55,11 +59,59 @@ func parseXML(body []byte) (l list, err error) {
 			if err != nil {
 				return list{}, fmt.Errorf("decode XML: %w", err)
 			}
-			l.add(to, fields.entry())
+			entry := fields.entry()
+			bases.enter(fields[linkBase])
+			entry.URL = bases.resolve(entry.URL)
+			bases.leave()
+			bases.leave()
+			if bases.room < 0 {
+				l.cut = true
+				return l, nil
+			}
+			l.add(to, entry)
 			l.rolls = l.rolls || token.Name.Local != "url" && len(l.entries) >= source.FullList
 		}
 	}
 }
+
+// bases are the addresses that links start from in each open element, which xml:base may change.
+type bases struct {
+	open []*url.URL // after the document's own
+	room int        // bytes, since every link repeats its base
+}
+
+func baseOf(element xml.StartElement) string {
+	for _, a := range element.Attr {
+		if a.Name.Local == "base" && a.Name.Space == "http://www.w3.org/XML/1998/namespace" {
+			return strings.TrimSpace(a.Value)
+		}
+	}
+	return ""
+}
+
+func (b *bases) enter(stated string) {
+	base := b.open[len(b.open)-1]
+	if stated != "" && b.room >= 0 {
+		if to, err := base.Parse(stated); err == nil {
+			base, b.room = to, b.room-len(to.String())
+		}
+	}
+	b.open = append(b.open, base)
+}
+
+func (b *bases) leave() { b.open = b.open[:len(b.open)-1] }
+
+func (b *bases) resolve(link string) string {
+	base := b.open[len(b.open)-1]
+	if base == b.open[0] {
+		return link
+	}
+	b.room -= len(base.String())
+	return resolve(base, link)
+}
+
+// linkBase is the field for the xml:base of an item's link. No element has such a name.
+const linkBase = "link base"
 
 // linkHolders are the elements of a feed that have a link, and are no entries.
 var linkHolders = []string{"channel", "feed", "image", "textInput", "textinput"}
@@ -123,6 +175,9 @@ func readItem(decoder *bound.XMLDecoder) (item, error) {
 				name = ""
 			case depth == 0:
 				name, text = token.Name.Local, append(text[:0], alternateLink(token)...)
+				if name == "link" && fields[name] == "" {
+					fields[linkBase] = baseOf(token)
+				}
 			default:
 				text = append(text, ' ')
 			}

@@ -71,7 +71,7 @@ func Parse(body []byte, request source.Request) (source.Page, error) {
 	case bytes.HasPrefix(body, []byte("http")):
 		l = parseLines(body)
 	case isFeed(body):
-		l, err = parseXML(body)
+		l, err = parseXML(body, base)
 		l.doubtIfShort(isSearch)
 	case bytes.HasPrefix(body, []byte("<")):
 		var links source.Page
@@ -108,7 +108,7 @@ func (l *list) add(to *[]source.Entry, entry source.Entry) {
 
 // parseLines reads the plainest sitemap, which is an address on each line.
 func parseLines(body []byte) (l list) {
-	for line := range bytes.Lines(body) {
+	for line := range bytes.FieldsFuncSeq(body, func(r rune) bool { return r == '\n' || r == '\r' }) {
 		l.loose = l.loose || bytes.ContainsRune(bytes.TrimSpace(line), ' ')
 		l.add(&l.entries, source.Entry{URL: string(line)})
 	}

@@ -36,6 +36,9 @@ func TestParse(t *testing.T) {
 			<url><loc>/b</loc><news:news><news:title>Port shut</news:title><news:publication_date>2027-01-04</news:publication_date></news:news></url></urlset>`,
 			"/a|||2027-01-02\n/b|Port shut||2027-01-04"},
 		{"a plain sitemap", "https://news.example/a\r\nhttps://news.example/b\n", "/a|||\n/b|||"},
+		{"one whose lines end in returns", "https://news.example/a\rhttps://news.example/b\r", "/a|||\n/b|||"},
+		{"Atom with bases", `<feed xml:base="/news/"><entry xml:base="2027/"><link href="a"/></entry><entry><link href="b"/></entry>
+			<entry><link rel="edit" xml:base="/edit/" href="c"/><link xml:base="/old/" href="c"/></entry><entry><title>No link</title></entry></feed>`, "/news/2027/a|||\n/news/b|||\n/old/c|||"},
 		{"JSON Feed", `{"version": "https://jsonfeed.org/version/1.1", "items": [{"url": "/a", "title": "Port shut", "date_published": "2027-01-04T00:00:00Z"}]}`, "/a|Port shut||2027-01-04"},
 		{"an empty feed", `<rss><channel></channel></rss>`, ""},
 		{"search results", `<!DOCTYPE html><nav><a href="/">Home</a></nav><h1>Results</h1><ul>

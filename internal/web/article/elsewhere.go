@@ -1,0 +1,70 @@
+package article
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/html/atom"
+)
+
+// A frame shows another document within a page.
+type frame struct {
+	address string
+	part    int // that holds it
+}
+
+// noteOthers keeps what an element says of another document that a browser would show.
+func (s *sifter) noteOthers(e element, around setting) {
+	const maxFrames = 100
+	n := s.tree.nodes[e.node]
+	switch e.tag {
+	case atom.Meta:
+		if strings.EqualFold(n.value("http-equiv"), "refresh") && around&(unseen|comments) == 0 {
+			s.refresh = cmp.Or(s.refresh, n.value("content"))
+		}
+	case atom.Iframe, atom.Frame, atom.Embed, atom.Object:
+		address := strings.TrimSpace(cmp.Or(n.value("data-src"), n.value("src"), n.value("data")))
+		_, isHidden := n.attribute("hidden")
+		own := settingOfNames(e.tag, []byte(n.value("class")+" "+n.value("id")))
+		if s.looks != nil {
+			own |= s.looks[e.node]
+		}
+		isShown := !isHidden && around&unseen == 0 && own&(unseen|aside) == 0 && !isSpeck(n.value("width")) && !isSpeck(n.value("height"))
+		if isShown && (address != "" || n.value("srcdoc") != "") && len(s.frames) < maxFrames {
+			s.frames = append(s.frames, frame{address, e.part})
+		}
+	}
+}
+
+func isSpeck(size string) bool {
+	const least = 40 // pixels, which a counter or a button does not have
+	pixels, err := strconv.Atoi(strings.TrimSuffix(size, "px"))
+	return err == nil && pixels < least
+}
+
+// ownFrames returns the addresses of the frames that are not in a menu, an advert or the like.
+func (o *outline) ownFrames() (addresses []string) {
+	for _, f := range o.frames {
+		if o.parts[f.part].within&aside == 0 {
+			addresses = append(addresses, f.address)
+		}
+	}
+	return addresses
+}
+
+// mutedText returns the lines that an article would gain if its muted boxes are in sight.
+func mutedText(page []byte, a Article) (string, error) {
+	o, err := outlineOf(page, true)
+	if err != nil {
+		return "", err
+	}
+	defer o.release()
+	known := map[string]bool{}
+	for line := range strings.SplitSeq(a.Text+"\n"+a.Rest, "\n") {
+		known[line] = true
+	}
+	chosen := slices.Clone(o.choose())
+	return o.write("", slices.DeleteFunc(chosen, func(l line) bool { return l.in&muted == 0 || known[string(o.textOf(l))] })), nil
+}

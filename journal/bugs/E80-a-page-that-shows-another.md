@@ -1,0 +1,16 @@
+# E80: a page that only led to another, or framed it, was silent
+
+**Found by** an independent tester of the clients and connectors.
+
+**How it showed.** One named page said that it had moved, with `<meta http-equiv="refresh">`. Another had a heading and an `<iframe>` with the status board. Both were silent, and true claims were denied.
+
+**Cause.** The reader looked at neither.
+
+**Fix.** A page that goes on to another address within a second is unavailable, and one that does so within thirty is cut. A page with a frame or an embedded file is cut if it has at most 300 bytes of text,
+or 1,200 if the frame is of its own site, a PDF or a Google document. Frames do not count if they are hidden, tiny, in an advert or a sidebar, or those of a known player, map or button.
+
+**Tests.** `TestAPageThatShowsAnotherIsNotWhole`.
+
+**Cost.** Neither is followed, so such a claim waits: name the address that the page leads to. A very short board with an unknown widget cannot be silent. None of 181 real news pages is newly cut or unavailable.
+
+**Still open.** A frame on a longer page is passed over. Most news pages have some frame, and a page that is cut can never be silent. `TestAFrameOnALongPageIsNotPassedOver` shows it.
