@@ -112,7 +112,7 @@ type Question struct {
 	Standing int                // the round whose answer stands, from 1
 	Sure     bool               // a sure count gave or upheld that answer
 	Since    Moment             // when it was accepted, or displaced another
-	Windows  [len(Sides)]Moment // when each side's latest window opened; zero once it has been used
+	Windows  [len(Sides)]Moment // when each side's latest window opened; zero once all on that side have used it
 
 	Bound  record.Binding // once it has ended
 	Paid   int64
@@ -265,6 +265,21 @@ func (q *Question) IsSpent(side Side, app string) bool {
 	return q.appealsLeft(side, q.isApart(app)) <= 0
 }
 
+// IsWaiting reports whether an appellant's own appeal is undecided. As with [Question.IsSpent], an application's is not a holder's.
+func (q *Question) IsWaiting(side Side, app string) bool { return q.waits(side, q.isApart(app)) }
+
+func (q *Question) waits(side Side, apart bool) bool {
+	return slices.ContainsFunc(q.Appeals, func(a Appeal) bool {
+		return a.Side == side && q.isApart(a.App) == apart && a.Result == Undecided
+	})
+}
+
+// hasAppellant reports whether anyone on a side has an appeal left, and none waiting.
+func (q *Question) hasAppellant(side Side) bool {
+	ready := func(apart bool) bool { return q.appealsLeft(side, apart) > 0 && !q.waits(side, apart) }
+	return ready(false) || side == Claimant && q.Joint && ready(true)
+}
+
 func (q *Question) isApart(app string) bool { return q.Joint && record.HolderKey(app) != nil }
 
 func (q *Question) appealsLeft(side Side, apart bool) int {
@@ -292,15 +307,17 @@ func (q *Question) stand(at Moment) {
 
 // openWindow passes over a side whose appeal is waiting: its window opens when that is decided.
 func (q *Question) openWindow(side Side, at Moment) {
-	waiting := slices.ContainsFunc(q.Appeals, func(a Appeal) bool { return a.Side == side && a.Result == Undecided })
-	if !waiting && q.AppealsLeft(side) > 0 {
+	if q.hasAppellant(side) {
 		q.Windows[side] = at
 	}
 }
 
-// File adds an appeal. It uses its own side's window, and leaves the other's alone.
+// File adds an appeal. It uses its own side's window, unless another on that side still may, and leaves the other's alone.
 func (q *Question) File(a Appeal) {
-	q.Appeals, q.Windows[a.Side] = append(q.Appeals, a), Moment{}
+	q.Appeals = append(q.Appeals, a)
+	if !q.hasAppellant(a.Side) {
+		q.Windows[a.Side] = Moment{}
+	}
 }
 
 // Conclude adds a round that is over, and does what follows from it. It reports

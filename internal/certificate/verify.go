@@ -113,7 +113,7 @@ func (c Context) catchUp(replay, q *Question, height uint64) error {
 
 // couldFile reports whether an appellant had an appeal left, and its side's window was open.
 func (q *Question) couldFile(a Appeal) bool {
-	if a.Side > Claimant || q.IsSpent(a.Side, a.App) {
+	if a.Side > Claimant || q.IsSpent(a.Side, a.App) || q.IsWaiting(a.Side, a.App) {
 		return false
 	}
 	opened := q.Windows[a.Side]

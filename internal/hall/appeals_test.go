@@ -291,6 +291,43 @@ func TestAPayersAccompliceUsesUpTheHoldersAppeals(t *testing.T) {
 	}
 }
 
+// The payer names the appellants, so one of theirs must not keep the holder's appeal out, nor the other way round.
+func TestAHolderAppealsWhileThePayersNomineeIsHeard(t *testing.T) {
+	t.Parallel()
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey)
+	holder := record.HolderName(key)
+	for name, appellants := range map[string][]string{"the nominee first": {"claimant", holder}, "the holder first": {holder, "claimant"}} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 16, func(cfg *hall.Config) { cfg.AppealWindow = time.Minute })
+			l.must("payer", record.Create, "plain", fmt.Sprintf(`[{"id":"p","params":{"threshold":48},"holder":"%x","appellants":["claimant"]}]`, key))
+			l.pages["latest"] = `{"hours":31}`
+			id := l.must("payer", record.Ask, "p", "{}")
+			l.pass(5 * time.Second)
+			for range 2 { // Each has two, and may have one of them undecided.
+				var appeals []record.Request
+				for _, app := range []string{appellants[0], appellants[0], appellants[1], appellants[1]} {
+					r := l.sign(app, record.Appeal, id.String(), "")
+					if app == holder {
+						r.Signer = record.KeyIDOf(key)
+					}
+					appeals = append(appeals, r)
+				}
+				l.say(0, 0, record.Records{Requests: appeals})
+				l.pass(10 * time.Second)
+			}
+			var heard []string
+			for _, a := range l.await(id, 5*time.Minute).Appeals {
+				if a.Result == certificate.Lost {
+					heard = append(heard, a.App)
+				}
+			}
+			if !slices.Equal(heard, slices.Repeat(appellants, 2)) {
+				t.Errorf("the appeals that were heard are those of %q", heard)
+			}
+		})
+	}
+}
+
 // Verify is to recompute all of a record. These are records that no hall would write.
 func TestVerifyPassesRecordsThatBreakTheRules(t *testing.T) {
 	t.Parallel()

@@ -64,7 +64,7 @@ var mutants = map[string][5]string{
 	"an appeal may be no larger":          {"certificate/count.go", "seats = max(seats, count.Seats+1, 2*k.roster.Committee+1)", "seats = 0"},
 	"one model family decides":            {"certificate/count.go", "return operators && families\n", "return operators\n"},
 	"a text needs no agreement":           {"certificate/count.go", "t.Judged() && r.wording() == nil", "false"},
-	"an appeal closes the other window":   {"certificate/question.go", "q.Appeals, q.Windows[a.Side] = append(q.Appeals, a), Moment{}", "q.Appeals, q.Windows = append(q.Appeals, a), [2]Moment{}"},
+	"an appeal closes the other window":   {"certificate/question.go", "q.Windows[a.Side] = Moment{}", "q.Windows = [2]Moment{}"},
 	"the sides share their appeals":       {"certificate/question.go", "if q.Appeals[i].Side == side && ", "if "},
 	"a new answer opens no window":        {"certificate/question.go", "q.stand(r.Decided)", "_ = r"},
 	"a plain answer outlives a lapse":     {"certificate/question.go", "return !passed && !r.Count.Upholds", "return false"},

@@ -251,6 +251,8 @@ func (k *Kernel) fail(q *Question, err error) {
 	k.end(q, certificate.Undetermined)
 }
 
+var errBeingHeard = errors.New("this side's appeal is being heard already; wait for its verdict")
+
 // MayAppeal says why an appeal by a side would not be heard now. Nothing that the other side does can cause that.
 func (k *View) MayAppeal(q *certificate.Question, side certificate.Side) error {
 	switch opened := q.Windows[side]; {
@@ -261,17 +263,22 @@ func (k *View) MayAppeal(q *certificate.Question, side certificate.Side) error {
 	case !opened.IsZero():
 		return nil
 	case q.AppealsLeft(side) > 0:
-		return errors.New("this side's appeal is being heard already; wait for its verdict")
+		return errBeingHeard
 	}
 	return errors.New("this side has used all of its appeals")
 }
 
 // MayFile is [View.MayAppeal] for one of a side's appellants.
 func (k *View) MayFile(q *certificate.Question, side certificate.Side, app string) error {
-	if err := k.MayAppeal(q, side); err != nil || !q.IsSpent(side, app) {
+	switch err := k.MayAppeal(q, side); {
+	case err != nil:
 		return err
+	case q.IsSpent(side, app):
+		return errors.New("it has used all of its appeals; a holder and the applications on its side each have their own")
+	case q.IsWaiting(side, app):
+		return errBeingHeard
 	}
-	return errors.New("it has used all of its appeals; a holder and the applications on its side each have their own")
+	return nil
 }
 
 // Appeal files an appeal, if it may be. One that is filed during another waits its turn.
