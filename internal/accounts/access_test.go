@@ -124,6 +124,28 @@ func TestTheOwnerErasesAnyTextAndOthersTheirOwn(t *testing.T) {
 	}
 }
 
+func TestAValidatorListsOnlyItsOwnWebhooksAndNeverGoesBack(t *testing.T) {
+	s := newStage(t)
+	list := func(v record.Validator, app string, serial uint64, hook string) record.Request {
+		body := record.HookList{Validator: v, App: app, Serial: serial, Hooks: map[string]string{"name": hook}}
+		return record.Request{Kind: record.ListHooks, Body: body.Encode()}
+	}
+	s.want(taken, list(0, "insurer", 2, "new"))
+	s.want(taken, list(0, "insurer", 2, "new"))
+	s.want(accounts.Conflict, list(0, "insurer", 2, "late"))
+	s.want(accounts.NotFound, list(0, "nobody", 1, "new"))
+	s.want(accounts.Unsigned, list(1, "insurer", 1, "forged"))
+	if own, other := s.books.HookList(0, "insurer"), s.books.HookList(1, "insurer"); own.Hooks["name"] != "new" || other.Serial != 0 {
+		t.Errorf("the lists are %+v and %+v", own, other)
+	}
+	for serial := range uint64(100) {
+		s.carry(1, list(1, "insurer", serial+1, "flood"))
+	}
+	if flooded := s.books.HookList(1, "insurer"); flooded.Serial != 32 {
+		t.Errorf("one block took %d lists of one validator", flooded.Serial)
+	}
+}
+
 func voteOf(v record.Validator, action record.OrderAction, target string, serial uint64) record.Request {
 	return record.Request{Kind: record.Order, Body: record.OrderBody{Validator: v, Action: action, Target: target, Serial: serial}.Encode()}
 }

@@ -55,6 +55,7 @@ type Books struct {
 	validators int // in this epoch
 	carried    map[batchID]bool
 	probed     map[record.Validator]time.Duration // in this block; see [Books.heeds]
+	listed     map[record.Validator]int           // in this block; see [maxHookLists]
 }
 
 // state is the part of a snapshot that is small enough to encode at once.
@@ -76,6 +77,7 @@ type state struct {
 // New returns the books of a network on whose log nothing has happened yet.
 func New(settings Settings, host Host) *Books {
 	b := &Books{host: host, contracts: newTable(), carried: map[batchID]bool{}, probed: map[record.Validator]time.Duration{}}
+	b.listed = map[record.Validator]int{}
 	b.state = state{Accounts: map[string]*account{}, NextDue: never, Emergency: newEmergency(), Reported: map[record.Validator]record.Tokens{}}
 	if host.Shelf == nil {
 		b.ownShelf = newTable()
@@ -114,6 +116,7 @@ func (b *Books) isMember(v record.Validator) bool {
 func (b *Books) Begin(now Now, questions Questions) {
 	b.Now = now
 	clear(b.probed)
+	clear(b.listed)
 	b.forgetBatches()
 	b.forgetVotes()
 	b.settleAccounts()

@@ -13,8 +13,8 @@ import (
 // or quarantine a contract, and undo that. An order stops new work and destroys
 // nothing:
 //
-//   - A suspended application can only appeal and revoke its keys, and nobody
-//     can ask on its contracts. Its open questions go on to their end.
+//   - A suspended application can only appeal and revoke its keys and webhooks, and
+//     nobody can ask on its contracts. Its open questions go on to their end.
 //   - A quarantined contract takes no new question, and its open ones wait.
 const (
 	voteLife        = 24 * time.Hour

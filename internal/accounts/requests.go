@@ -99,6 +99,8 @@ func (b *Books) hear(carrier record.Validator, v *visit) (Action, *Refusal) {
 	}
 	if v.Kind == record.Order {
 		return b.hearOrder(carrier, v)
+	} else if v.Kind == record.ListHooks {
+		return b.hearHookList(carrier, v)
 	}
 	if refusal := b.identify(v); refusal != nil {
 		return nil, refusal
@@ -195,6 +197,8 @@ func (b *Books) Waste(r *record.Request, questions Questions) time.Duration {
 func (b *Books) probe(v *visit) (Action, *Refusal) {
 	if v.Kind == record.Order {
 		return b.considerOrder(v, b.isMember)
+	} else if v.Kind == record.ListHooks {
+		return b.considerHookList(v, b.isMember)
 	} else if refusal := b.identify(v); refusal != nil {
 		return nil, refusal
 	}

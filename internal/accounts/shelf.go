@@ -21,6 +21,7 @@ const (
 	everySection    section = 'f' // owner, subject, schedule: how many of a watch's policies ask for it
 	holderSection   section = 'h' // holder's key, contract: a policy that it holds
 	incidentSection section = 'i' // contract, beginning: an [event]
+	hookSection     section = 'k' // application, validator: a [record.HookList]
 	memberSection   section = 'm' // owner, subject, contract: a [member] of a watch
 	outcomeSection  section = 'o' // contract, revision, order: an [outcome]
 	rerunSection    section = 'p' // contract, the first revision of a period: a [rerun]

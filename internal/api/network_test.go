@@ -355,7 +355,11 @@ func (n *node) Submit(_ context.Context, r *record.Request) (seal.Proof, *accoun
 	if n.cutOff {
 		return seal.Proof{}, nil, context.DeadlineExceeded
 	}
-	n.append(&record.Batch{Records: record.Records{Requests: []record.Request{*r}}})
+	batch := &record.Batch{Records: record.Records{Requests: []record.Request{*r}}}
+	if r.Kind == record.ListHooks {
+		batch.From = n.config.Self
+	}
+	n.append(batch)
 	n.catchUp()
 	return n.receipts[r.Digest()], n.replies[0].Refusal, nil
 }
@@ -499,7 +503,7 @@ func (n *network) serve(handler http.Handler) int {
 
 // withWebhooks serves a node again, with webhooks.
 func (n *network) withWebhooks(v int) int {
-	board, err := webhook.Open(filepath.Join(n.t.TempDir(), "webhooks.json"), webhook.Config{AllowPrivate: true}, slog.New(slog.DiscardHandler))
+	board, err := webhook.Open(filepath.Join(n.t.TempDir(), "webhooks.json"), webhook.Config{AllowPrivate: true}, api.Ledger(n.nodes[v], n.nodes[v].config.Self), slog.New(slog.DiscardHandler))
 	check(n.t, err)
 	var running sync.WaitGroup
 	running.Go(func() { board.Run(n.t.Context(), api.Feed(n.nodes[v])) })

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // receiver returns a URL, and the bodies that are posted to it.
@@ -189,4 +190,26 @@ func TestARevokedKeyCannotReadTermsThatWereMadeLater(t *testing.T) {
 	check(t, n.client().RevokeKey(t.Context(), key.PublicKey))
 	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "later", Params: []byte(kessa), Cover: always}))
 	n.expect(1, "GET /v1/contracts/later", "", 401, "bad_credentials", bearer(stolen))
+}
+
+func TestASuspendedApplicationCanOnlyRemoveItsWebhooks(t *testing.T) {
+	n := newNetwork(t)
+	at := n.withWebhooks(1)
+	c := n.client()
+	hook := client.Webhook{Name: "books", URL: "http://127.0.0.1:1/", Secret: client.NewWebhookSecret()}
+	_, err := c.SetWebhookAt(t.Context(), at, hook)
+	check(t, err)
+	n.mu.Lock()
+	for v := range record.Validator(validators) {
+		vote := record.OrderBody{Validator: v, Action: record.Suspend, Target: "acme"}
+		n.append(&record.Batch{From: v, Records: record.Records{Requests: []record.Request{{Kind: record.Order, Body: vote.Encode()}}}})
+	}
+	n.mu.Unlock()
+	hook.Name = "another"
+	_, set := c.SetWebhookAt(t.Context(), at, hook)
+	_, replayed := c.ReplayWebhookAt(t.Context(), at, "books", "0")
+	if client.StatusCode(set) != http.StatusForbidden || client.StatusCode(replayed) != http.StatusForbidden {
+		t.Errorf("setting one gets %v, and replaying one %v", set, replayed)
+	}
+	check(t, c.RemoveWebhookAt(t.Context(), at, "books"))
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"net/http"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -40,7 +42,7 @@ type setWebhookInput struct {
 }
 
 func (s *server) setWebhook(ctx context.Context, in *setWebhookInput) (*client.WebhookStatus, error) {
-	who, err := s.webhookChanger(ctx, in.AtNode)
+	who, err := s.webhookSetter(ctx, in.AtNode)
 	if err != nil {
 		return nil, err
 	}
@@ -49,13 +51,23 @@ func (s *server) setWebhook(ctx context.Context, in *setWebhookInput) (*client.W
 		return nil, err
 	}
 	in.Body.After = after.String()
-	status, err := s.cfg.Webhooks.Set(who.app, who.key.Public, in.Body)
-	if refusal, ok := errors.AsType[*webhook.Refusal](err); ok {
-		return nil, refuse(http.StatusUnprocessableEntity, "body."+refusal.Field, "%s", refusal.Detail)
-	} else if err != nil {
-		return nil, unsure(errDisk)
+	ctx, cancel := context.WithTimeout(ctx, submitLimit)
+	defer cancel()
+	status, err := s.cfg.Webhooks.Set(ctx, who.app, who.key.Public, in.Body)
+	return status, unchanged(err)
+}
+
+// unchanged is the reply to a change of a webhook that has failed, or nil.
+func unchanged(err error) error {
+	switch refusal, refused := errors.AsType[*webhook.Refusal](err); {
+	case err == nil:
+		return nil
+	case refused:
+		return refuse(http.StatusUnprocessableEntity, "body."+refusal.Field, "%s", refusal.Detail)
+	case errors.Is(err, webhook.ErrUnnoted):
+		return unsure(webhook.ErrUnnoted)
 	}
-	return status, nil
+	return unsure(errDisk)
 }
 
 func (s *server) webhooks(ctx context.Context, in *AtNode) (*client.WebhookList, error) {
@@ -94,7 +106,7 @@ type replayInput struct {
 }
 
 func (s *server) replayWebhook(ctx context.Context, in *replayInput) (*client.WebhookStatus, error) {
-	who, err := s.webhookChanger(ctx, in.AtNode)
+	who, err := s.webhookSetter(ctx, in.AtNode)
 	if err != nil {
 		return nil, err
 	}
@@ -119,10 +131,12 @@ type Removed struct {
 
 func (s *server) removeWebhook(ctx context.Context, in *WebhookPath) (Removed, error) {
 	who, err := s.webhookChanger(ctx, in.AtNode)
-	if err == nil && s.cfg.Webhooks.Remove(who.app, in.Name) != nil {
-		err = unsure(errDisk)
+	if err != nil {
+		return Removed{}, err
 	}
-	return Removed{in.Name}, err
+	ctx, cancel := context.WithTimeout(ctx, submitLimit)
+	defer cancel()
+	return Removed{in.Name}, unchanged(s.cfg.Webhooks.Remove(ctx, who.app, in.Name))
 }
 
 // webhookOwner returns who made a call. A webhook sends claims
@@ -152,4 +166,43 @@ func (s *server) webhookChanger(ctx context.Context, at AtNode) (*reader, error)
 		return nil, err
 	}
 	return s.webhookOwner(ctx, at)
+}
+
+// webhookSetter also refuses a suspended application. That may still remove one, as it may revoke a key, so that it can stop a leak.
+func (s *server) webhookSetter(ctx context.Context, at AtNode) (*reader, error) {
+	who, err := s.webhookChanger(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	var suspended bool
+	if s.backend.Read(func(h *hall.Hall) { suspended = h.Books().Suspended(who.app) }); suspended {
+		return nil, refuse(http.StatusForbidden, "application", "the validators have suspended %q; retry once they resume it", who.app)
+	}
+	return who, nil
+}
+
+// Ledger returns the log as one validator's webhooks use it.
+func Ledger(backend Backend, self record.Validator) webhook.Ledger { return hookLedger{backend, self} }
+
+type hookLedger struct {
+	backend Backend
+	self    record.Validator
+}
+
+func (l hookLedger) Sync(ctx context.Context) error { return l.backend.Sync(ctx) }
+
+func (l hookLedger) Read(app string) webhook.Note {
+	var list record.HookList
+	l.backend.Read(func(h *hall.Hall) { list = h.Books().HookList(l.self, app) })
+	return webhook.Note{Serial: list.Serial, Hooks: list.Hooks}
+}
+
+func (l hookLedger) Write(ctx context.Context, app string, note webhook.Note) error {
+	list := record.HookList{Validator: l.self, App: app, Serial: note.Serial, Hooks: note.Hooks}
+	blank := make([]byte, ed25519.SignatureSize) // Every request has room for one, though only its batch's counts here.
+	_, refusal, err := l.backend.Submit(ctx, &record.Request{Kind: record.ListHooks, Body: list.Encode(), Signature: blank})
+	if refusal != nil {
+		return errors.New(refusal.Detail)
+	}
+	return err
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -22,6 +23,15 @@ func (n *node) serveCommands(ctx context.Context) error {
 		control.Orders: control.JSON(n.orders),
 		control.Vouch:  control.JSON(func(_ context.Context, none struct{}) (struct{}, error) { return none, n.log.Vouch() }),
 		control.Rules:  control.JSON(func(context.Context, struct{}) (int, error) { return epoch.Version, nil }),
+	})
+}
+
+// serveHaltedCommands gives backups of the databases, which are closed by now, and refuses all else.
+func (n *node) serveHaltedCommands(ctx context.Context, reason error) error {
+	refuse := func(context.Context, []byte, io.Writer) error { return fmt.Errorf("the node has halted: %w", reason) }
+	return control.Serve(ctx, n.home, map[string]control.Handler{
+		control.Backup: func(_ context.Context, _ []byte, w io.Writer) error { return n.home.Archive(w, n.home.Data()) },
+		control.HandIn: refuse, control.Vote: refuse, control.Orders: refuse, control.Vouch: refuse, control.Rules: refuse,
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -42,6 +43,22 @@ func (n *network) report(v int, fork client.Fork) (status int) {
 	}
 	reply.Body.Close()
 	return reply.StatusCode
+}
+
+// Its operator is told to keep a copy of the data, and the node stays up to say why it has halted.
+func TestAHaltedNodeCanBeBackedUp(t *testing.T) {
+	n := start(t)
+	n.ask(1)
+	n.agree(0)
+	v, proof, file := n.Cluster.Nodes[0], n.results[n.asked[0]].Proof, filepath.Join(t.TempDir(), "backup")
+	n.report(0, client.Fork{One: *proof, Other: n.forge(proof.Height).Proof})
+	n.await("a halt", func() bool { return n.status(0).Halted != "" })
+	n.command("backup", file, "--dir", v.Home.Dir, "--unencrypted")
+	restored := &home.Home{Dir: filepath.Join(t.TempDir(), "restored")}
+	n.command("restore", file, "--dir", restored.Dir)
+	if held, err := os.ReadDir(restored.StoreDir()); len(held) == 0 {
+		t.Errorf("the backup has no store: %v", err)
+	}
 }
 
 func TestTwoSealsForOneHeightHaltEveryNodeUntilOperatorsExcuseThem(t *testing.T) {

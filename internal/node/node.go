@@ -78,6 +78,7 @@ type node struct {
 	forked      chan struct{}             // closed by then
 	comparisons peerLimiter
 	backingUp   sync.Mutex
+	oldRecords  sync.Mutex // or one that came during a move to cold storage could be dropped uncopied
 
 	signed      func()                    // lets the outbox go on, once the block being applied has its share
 	proposals   chan order.Block          // the latest
@@ -157,7 +158,7 @@ func (n *node) live(ctx context.Context) (err error) {
 		return fmt.Errorf("the model settings: %w", err)
 	}
 	defer reader.Close()
-	if n.webhooks, err = webhook.Open(h.WebhooksFile(), h.Settings.Webhooks, n.logger); err != nil {
+	if n.webhooks, err = webhook.Open(h.WebhooksFile(), h.Settings.Webhooks, api.Ledger(backend{n}, h.Settings.Self), n.logger); err != nil {
 		return fmt.Errorf("the webhooks: %w", err)
 	}
 

@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
 )
@@ -16,7 +19,44 @@ func (n *node) coldRecords() *store.Cold {
 	if n.home.Settings.ColdRecords == "" {
 		return nil
 	}
-	return &store.Cold{FS: vfs.Default, Dir: n.home.Settings.ColdRecords}
+	writer := fmt.Sprintf("%.8s-%d", n.home.Network.String(), n.home.Settings.Self)
+	return &store.Cold{FS: vfs.Default, Dir: n.home.Settings.ColdRecords, Writer: writer}
+}
+
+// coldPatience is how long a snapshot waits for a cold disk.
+const coldPatience = 10 * time.Second
+
+// recordsWanted returns how far back a snapshot should bring vote records. With cold
+// storage that is to where it ends, or as far as peers have them if that cannot be told.
+func (n *node) recordsWanted() time.Duration {
+	_, keep := n.home.Settings.Retention()
+	cold := n.coldRecords()
+	if cold == nil {
+		return keep
+	}
+	read := make(chan []byte, 1)
+	go func() {
+		last, _ := cold.Last()
+		read <- last
+	}()
+	var last certificate.Question
+	select {
+	case encoded := <-read:
+		if record.Decode(encoded, &last) == nil {
+			return max(keep, time.Since(time.UnixMilli(last.Ended.Unix)))
+		}
+	case <-time.After(coldPatience):
+	}
+	return time.Since(time.UnixMilli(0))
+}
+
+// recordsSought returns for how long to ask again for the vote records that a snapshot came without.
+func (n *node) recordsSought() time.Duration {
+	_, keep := n.home.Settings.Retention()
+	if n.coldRecords() == nil {
+		return keep
+	}
+	return max(keep, home.DefaultKeepRecords)
 }
 
 // retireRecords drops or moves the vote records that are older than the operator wants to keep
@@ -30,7 +70,9 @@ func (n *node) retireRecords(ctx context.Context) error {
 			err = n.store.ExpireRecords(before)
 		}
 		for more := cold != nil; more && err == nil; {
+			n.oldRecords.Lock()
 			more, err = n.store.MoveRecords(ctx, before, *cold)
+			n.oldRecords.Unlock()
 		}
 		if err != nil && ctx.Err() == nil {
 			n.logger.Warn("old vote records cannot be moved or dropped, so they are kept", "error", err)

@@ -44,11 +44,12 @@ func (n *node) rescue(ctx context.Context) error {
 			continue
 		}
 		n.logger.Warn("the next block has been pruned; asking for a snapshot", "height", n.replica.Now().Height)
-		epochs := n.log.Epochs()
-		asker, err := n.newAsker(epochs[len(epochs)-1].Members)
+		epochs, began := n.log.Epochs(), time.Now()
+		asker, err := n.newAsker(epochs[len(epochs)-1].Members, n.recordsWanted())
 		if err != nil {
 			return err
 		}
+		asker.Began = began
 		fetched, err := asker.Fetch(ctx, func() uint64 {
 			if len(n.log.Epochs()) > len(epochs) {
 				return 0 // Start over with the new members. The history so far is kept.
@@ -81,9 +82,11 @@ func (n *node) mendRecords(ctx context.Context) error {
 			continue
 		}
 		epochs := n.log.Epochs()
-		asker, err := n.newAsker(epochs[len(epochs)-1].Members)
+		asker, err := n.newAsker(epochs[len(epochs)-1].Members, n.recordsSought())
 		if err == nil {
+			n.oldRecords.Lock()
 			err = asker.Mend(ctx)
+			n.oldRecords.Unlock()
 		}
 		if err != nil {
 			return err
@@ -92,7 +95,7 @@ func (n *node) mendRecords(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (n *node) newAsker(members []order.Member) (*snapshot.Asker, error) {
+func (n *node) newAsker(members []order.Member, keepRecords time.Duration) (*snapshot.Asker, error) {
 	h := n.home
 	donors := slices.DeleteFunc(rand.Perm(len(members)), func(v int) bool { return len(members[v].Key) == 0 })
 	validators := len(donors)
@@ -100,7 +103,6 @@ func (n *node) newAsker(members []order.Member) (*snapshot.Asker, error) {
 	if n.hooks.Donors != nil {
 		n.hooks.Donors(donors)
 	}
-	_, keepRecords := h.Settings.Retention()
 	verifier, err := seal.NewVerifier(h.Network, h.Genesis.Seal.Key)
 	return &snapshot.Asker{
 		Network: h.Network, Verifier: verifier, Store: n.store, CheckAnchor: n.log.CheckAnchor, Logger: n.logger,

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -117,6 +118,14 @@ func (n *network) prunePast(validators ...int) {
 	}
 }
 
+// command runs one of an operator's, which must succeed.
+func (n *network) command(args ...string) {
+	n.Helper()
+	if said, err := exec.CommandContext(n.ctx, os.Args[0], args...).CombinedOutput(); err != nil {
+		n.Fatalf("%s: %v: %s", args[0], err, said)
+	}
+}
+
 func (n *network) said(v int, words string) int {
 	output, _ := os.ReadFile(n.Cluster.Nodes[v].LogFile())
 	return strings.Count(string(output), words)
@@ -199,6 +208,36 @@ func TestVoteRecordsAreStillServedFromColdStorage(t *testing.T) {
 	})
 	_, err := n.Client.From(0).EncodedRecord(n.ctx, n.results[n.asked[0]])
 	n.must(err)
+}
+
+// Validator 0 keeps votes for a second before it moves them, and is away for longer. Its peers keep them for a month.
+func TestColdStorageHasNoHoleAfterALostDisk(t *testing.T) {
+	n := start(t)
+	v, cold := n.Cluster.Nodes, t.TempDir()
+	v[0].Home.Settings.KeepRecords, v[0].Home.Settings.ColdRecords = config.Duration(time.Second), cold
+	for i := range v {
+		n.restartResettled(i, func(s *home.Settings) { s.KeepLog = config.Duration(time.Second) })
+	}
+	files := func() int {
+		names, _ := filepath.Glob(filepath.Join(cold, "*.sst"))
+		return len(names)
+	}
+	n.ask(1)
+	n.agree(0)
+	n.await("a cold file", func() bool { return files() > 0 })
+	n.must(v[0].Wipe())
+	n.ask(2)
+	n.agree(1)
+	n.prunePast(1, 2, 3)
+	n.must(errors.Join(v[0].Start(), v[0].WaitReady(n.ctx)))
+	n.agree(0)
+	for _, id := range n.asked {
+		_, err := n.Client.From(0).EncodedRecord(n.ctx, n.results[id])
+		if status := n.fetchWithAppToken(0, "/v1/questions/"+id+"/record", new(any)); err != nil || status != http.StatusOK {
+			t.Fatalf("a record gets %d, and %v", status, err)
+		}
+	}
+	n.await("another cold file", func() bool { return files() > 1 })
 }
 
 // Validator 0 asks the honest donors for a snapshot over and over, 400 times a second each, and

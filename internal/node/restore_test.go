@@ -262,6 +262,48 @@ func TestTheSeqOfAResultThatWasGivenUpIsToldAndNotUsedAgain(t *testing.T) {
 	}
 }
 
+// After the backup, one webhook is removed and another moved. The third must go on by itself.
+func TestARestoredNodePostsNothingToAReceiverThatWasDropped(t *testing.T) {
+	n := start(t)
+	var posted sync.Map
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { posted.Store(r.URL.Path, true) }))
+	defer receiver.Close()
+	set := func(name, path string) error {
+		_, err := n.Client.SetWebhookAt(n.ctx, 0, client.Webhook{Name: name, URL: receiver.URL + path, Secret: client.NewWebhookSecret()})
+		return err
+	}
+	reached := func(path string) bool { _, ok := posted.Load(path); return ok }
+	v, file := n.Cluster.Nodes[0], filepath.Join(t.TempDir(), "backup")
+	n.must(errors.Join(set("vendor", "/ex-vendor"), set("books", "/old-url"), set("audit", "/kept")))
+	n.command("backup", file, "--dir", v.Home.Dir, "--unencrypted")
+	n.ask(1) // The backup's cursors are before this one too.
+	n.agree(0)
+	n.must(errors.Join(n.Client.RemoveWebhookAt(n.ctx, 0, "vendor"), set("books", "/new-url")))
+	v.Kill()
+	n.must(os.RemoveAll(v.Home.Dir))
+	n.command("restore", file, "--dir", v.Home.Dir)
+	posted.Clear()
+	n.must(errors.Join(v.Start(), v.WaitReady(n.ctx)))
+	n.ask(1)
+	n.agree(0)
+	n.await("the unchanged webhook", func() bool {
+		hook, err := n.Client.WebhookAt(n.ctx, 0, "audit")
+		return err == nil && hook.Through == "2"
+	})
+	if reached("/ex-vendor") || reached("/old-url") || !reached("/kept") {
+		t.Fatalf("posts have reached the removed webhook: %t, the old URL: %t, the unchanged one: %t", reached("/ex-vendor"), reached("/old-url"), reached("/kept"))
+	}
+	if _, err := n.Client.WebhookAt(n.ctx, 0, "vendor"); client.StatusCode(err) != http.StatusNotFound {
+		t.Errorf("the removed webhook gets %v", err)
+	}
+	n.await("the moved webhook to tell", func() bool {
+		hook, err := n.Client.WebhookAt(n.ctx, 0, "books")
+		return err == nil && hook.Trouble != nil && strings.Contains(hook.Trouble.Last, "set it again")
+	})
+	n.must(set("books", "/new-url"))
+	n.await("the new URL", func() bool { return reached("/new-url") })
+}
+
 // Validators 0 and 1 have lost everything but their keys. Validator 2 is honest, has a current disk, and takes part.
 // Validator 3 lies: it shows a block of a few seconds before the halt, and writes the same over the holding of validator 2.
 func TestALiarCannotHideTheOneCurrentDiskInARecovery(t *testing.T) {

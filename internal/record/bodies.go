@@ -78,3 +78,15 @@ const (
 	Quarantine OrderAction = "quarantine" // a contract
 	Release    OrderAction = "release"
 )
+
+// A HookList is a validator's note of the webhooks that one application has there, by which it can
+// tell that its own disk is out of date. It counts only in that validator's own batch, and decides nothing.
+type HookList struct {
+	Validator Validator         `json:"validator"`
+	App       string            `json:"app"`
+	Serial    uint64            `json:"serial"` // above that of the list which it replaces
+	Hooks     map[string]string `json:"hooks"`  // digests: of each one's settings, by that of its name
+}
+
+// Encode returns the body of the request.
+func (l HookList) Encode() []byte { return must(json.Marshal(l)) }

@@ -31,6 +31,7 @@ const (
 	Watch                     // subject: a contract's id; body: a [Schedule] as JSON, or null to stop
 	AskAll                    // as Ask, of every policy that shares that contract's subject
 	SetCap                    // subject: empty; body: a [Cap], as JSON
+	ListHooks                 // subject: empty; body: a [HookList], as JSON
 )
 
 // The most that a request may hold.
@@ -70,6 +71,7 @@ var kinds = map[Kind]kindRules{
 	Watch:     {"watch", MaxChange, true, ScopeManage},
 	AskAll:    {"ask_all", MaxArgs, true, ScopeAsk},
 	SetCap:    {"set_cap", MaxReason, true, ScopeManage},
+	ListHooks: {"list_hooks", MaxReason, false, 0},
 }
 
 func (k Kind) String() string { return cmp.Or(kinds[k].name, "unknown") }

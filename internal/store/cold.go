@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"strings"
 	"time"
 
@@ -23,22 +25,28 @@ import (
 type Cold struct {
 	FS  vfs.FS
 	Dir string
+	// Writer tells this validator's unfinished file from those of others that share the directory.
+	Writer string
 }
 
 const (
-	coldName = "records-%012d-%012d.sst" // its first and last height
+	// A file is named for its first and last height, and its content. Another history, or another
+	// validator, may have other records at the same heights, and must not replace it.
+	coldName    = "records-%012d-%012d-%x.sst"
+	coldHeights = "records-%d-%d"
 	// coldBytes of records, before they are compressed, end a file at the next height.
 	coldBytes = 256 << 20
 )
 
 // MoveRecords moves to one new file the oldest vote records of the questions that ended
 // before a time. The store drops them only once that is durable. It reports whether more are left.
+// Nobody may write records as old meanwhile.
 func (s *Store) MoveRecords(ctx context.Context, before time.Time, to Cold) (more bool, _ error) {
 	oldest, last, err := s.recordedBefore(before)
 	if err != nil || last == 0 {
 		return false, err
 	}
-	draft := to.FS.PathJoin(to.Dir, "records.new")
+	draft := to.FS.PathJoin(to.Dir, "records-"+to.Writer+".new")
 	file, err := to.FS.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return false, err
@@ -47,17 +55,18 @@ func (s *Store) MoveRecords(ctx context.Context, before time.Time, to Cold) (mor
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{
 		BlockSize: 256 << 10, Compression: sstable.ZstdCompression, TableFormat: sstable.TableFormatPebblev4,
 	})
-	through, err := s.copyRecords(ctx, oldest, last, table)
+	sum := sha256.New()
+	through, err := s.copyRecords(ctx, oldest, last, table, sum)
 	if err := cmp.Or(err, table.Close()); err != nil {
 		return false, err
 	}
-	if err := pebblefs.Rename(to.FS, draft, to.FS.PathJoin(to.Dir, fmt.Sprintf(coldName, oldest, through))); err != nil {
+	if err := pebblefs.Rename(to.FS, draft, to.FS.PathJoin(to.Dir, fmt.Sprintf(coldName, oldest, through, sum.Sum(nil)[:8]))); err != nil {
 		return false, err
 	}
 	return through < last, s.dropRecords(oldest, through)
 }
 
-func (s *Store) copyRecords(ctx context.Context, oldest, last uint64, to *sstable.Writer) (through uint64, _ error) {
+func (s *Store) copyRecords(ctx context.Context, oldest, last uint64, to *sstable.Writer, sum hash.Hash) (through uint64, _ error) {
 	var size int
 	var coldErr error
 	err := s.span(votes, oldest, func(it *pebble.Iterator) error {
@@ -72,6 +81,7 @@ func (s *Store) copyRecords(ctx context.Context, oldest, last uint64, to *sstabl
 			if err != nil {
 				return err
 			}
+			sum.Write(whole)
 			through, size, coldErr = height, size+len(whole), cmp.Or(to.Set(it.Key(), whole), ctx.Err())
 		}
 		through = last
@@ -80,23 +90,48 @@ func (s *Store) copyRecords(ctx context.Context, oldest, last uint64, to *sstabl
 	return through, cmp.Or(err, coldErr)
 }
 
-// Record returns a result's vote record, or nil if no file has it. The caller must hold it to the result's digest.
-func (c Cold) Record(r Result) (whole []byte, _ error) {
+// Record returns a result's vote record, or nil if no file has one that is sound.
+// A file from a history that was given up may have another's in its place.
+func (c Cold) Record(r Result, sound func(whole []byte) bool) (whole []byte, _ error) {
 	names, err := c.FS.List(c.Dir)
+	key := numberKey(votes, r.Location.Height, uint64(r.Leaf))
 	for _, name := range names {
-		var first, last uint64
-		_, other := fmt.Sscanf(name, strings.ReplaceAll(coldName, "012", ""), &first, &last)
-		if other != nil || r.Location.Height < first || r.Location.Height > last {
+		if first, last := heightsOf(name); r.Location.Height < first || r.Location.Height > last {
 			continue
 		}
-		whole, err = c.read(name, numberKey(votes, r.Location.Height, uint64(r.Leaf)))
-		if whole != nil {
+		whole, err = c.read(name, key)
+		if whole != nil && sound(whole) {
 			return whole, nil
 		}
 	}
 	return nil, err
 }
 
+// Last returns the vote record that is highest on the log, or nil if there is none.
+func (c Cold) Last() (whole []byte, _ error) {
+	names, err := c.FS.List(c.Dir)
+	var highest uint64
+	var in string
+	for _, name := range names {
+		if _, last := heightsOf(name); last > highest {
+			highest, in = last, name
+		}
+	}
+	if in == "" {
+		return nil, err
+	}
+	return c.read(in, nil)
+}
+
+// heightsOf returns zeros for any other file.
+func heightsOf(name string) (first, last uint64) {
+	if _, err := fmt.Sscanf(name, coldHeights, &first, &last); err != nil || !strings.HasSuffix(name, ".sst") {
+		return 0, 0
+	}
+	return first, last
+}
+
+// read returns a file's last value if the key is nil.
 func (c Cold) read(name string, key []byte) (value []byte, err error) {
 	file, err := c.FS.Open(c.FS.PathJoin(c.Dir, name))
 	if err != nil {
@@ -115,7 +150,11 @@ func (c Cold) read(name string, key []byte) (value []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if found := it.SeekGE(key, 0); found != nil && bytes.Equal(found.K.UserKey, key) {
+	found := it.SeekGE(key, 0)
+	if key == nil {
+		found = it.Last()
+	}
+	if found != nil && (key == nil || bytes.Equal(found.K.UserKey, key)) {
 		value, _, err = found.Value(nil)
 	}
 	return bytes.Clone(value), cmp.Or(err, it.Close())

@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -70,15 +72,81 @@ func TestRecordsAreDroppedOnlyOnceTheyAreInColdStorage(t *testing.T) {
 	for height := range uint64(30) {
 		must(t, s.Write(sharing(height+1)))
 	}
-	if _, err := s.MoveRecords(t.Context(), time.UnixMilli(9), Cold{disk, "away"}); err == nil || s.Err() != nil || kept(t, 30, s.Record) != 1 {
+	if _, err := s.MoveRecords(t.Context(), time.UnixMilli(9), Cold{FS: disk, Dir: "away"}); err == nil || s.Err() != nil || kept(t, 30, s.Record) != 1 {
 		t.Fatalf("with no cold disk: %v, and the store has %v", err, s.Err())
 	}
 	for _, before := range []int64{9, 9, 21} {
-		_, err := s.MoveRecords(t.Context(), time.UnixMilli(before), Cold{disk, ""})
+		_, err := s.MoveRecords(t.Context(), time.UnixMilli(before), Cold{FS: disk})
 		must(t, err)
 	}
-	cold := Cold{disk.CrashClone(vfs.CrashCloneCfg{}), ""}
-	if warm, moved := kept(t, 30, s.Record), kept(t, 20, cold.Record); warm != 21 || moved != 1 {
+	cold := Cold{FS: disk.CrashClone(vfs.CrashCloneCfg{})}
+	if warm, moved := kept(t, 30, s.Record), kept(t, 20, sealedIn(cold)); warm != 21 || moved != 1 {
 		t.Errorf("the store has records from %d, and cold storage from %d", warm, moved)
+	}
+}
+
+// sealedIn reads cold storage as a node does, which knows each record's digest.
+func sealedIn(cold Cold) func(Result) ([]byte, error) {
+	return func(r Result) ([]byte, error) {
+		return cold.Record(r, func(whole []byte) bool { return bytes.Equal(whole, r.Record) })
+	}
+}
+
+// A recovery uses heights again, so two files may hold different records at the same ones.
+func TestColdFilesOfAHistoryThatWasGivenUpHideNoOthers(t *testing.T) {
+	for _, heights := range []uint64{10, 20} { // of the other history: with 20, both files span the same
+		cold, s, other := Cold{FS: vfs.NewMem()}, open(t, vfs.NewMem()), open(t, vfs.NewMem())
+		var givenUp []Result
+		for height := range uint64(20) {
+			must(t, s.Write(sharing(height+1)))
+			if block := sharing(height + 1); height < heights {
+				for i := range block.Results {
+					block.Results[i].Record = append([]byte("given up"), block.Results[i].Record...)
+				}
+				givenUp = append(givenUp, block.Results...)
+				must(t, other.Write(block))
+			}
+		}
+		for _, from := range []*Store{other, s} {
+			_, err := from.MoveRecords(t.Context(), time.UnixMilli(99), cold)
+			must(t, errors.Join(err, from.Close()))
+		}
+		if first := kept(t, 20, sealedIn(cold)); first != 1 {
+			t.Errorf("cold storage has records from %d", first)
+		}
+		for _, r := range givenUp {
+			if got, _ := sealedIn(cold)(r); got == nil {
+				t.Fatalf("the older file's record at height %d is hidden or replaced", r.Location.Height)
+			}
+		}
+	}
+}
+
+// interrupted has something else happen once a file has been created.
+type interrupted struct {
+	vfs.FS
+	by func()
+}
+
+func (i interrupted) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	defer i.by()
+	return i.FS.Create(name, category)
+}
+
+// One validator begins a file while another writes its own, and is then killed.
+func TestValidatorsMayShareAColdDirectory(t *testing.T) {
+	disk, s, other := vfs.NewMem(), open(t, vfs.NewMem()), open(t, vfs.NewMem())
+	defer s.Close()
+	defer other.Close()
+	for height := range uint64(20) {
+		must(t, errors.Join(s.Write(sharing(height+1)), other.Write(sharing(height+1))))
+	}
+	killed, kill := context.WithCancel(t.Context())
+	kill()
+	begin := func() { _, _ = other.MoveRecords(killed, time.UnixMilli(99), Cold{FS: disk, Writer: "1"}) }
+	_, err := s.MoveRecords(t.Context(), time.UnixMilli(99), Cold{FS: interrupted{disk, begin}, Writer: "0"})
+	must(t, err)
+	if first := kept(t, 20, sealedIn(Cold{FS: disk})); first != 1 {
+		t.Errorf("the records were dropped, and cold storage has them from %d", first)
 	}
 }

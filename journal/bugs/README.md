@@ -43,6 +43,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H54](H54-one-family-alone.md): one model family, or one operator, passed a sure count alone
 - [H55](H55-too-early-ended-undetermined.md): a question that was too early ended undetermined
 - [H57](H57-three-more-limits-on-speed.md): at 400 validators, `thrifty`, `targeted` and `overload` miss limits on pages or the wait
+- [H56](H56-a-holder-behind-a-nominee.md): a holder's appeal got a final 409 while the payer's nominee's was heard
 
 ## Payments and prices
 
@@ -233,6 +234,10 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-45](ST-45-join-beside-a-restored-node.md): `change join` failed beside a restored node that was catching up
 - [ST-50](ST-50-a-distant-node.md): a distant validator got nothing onto a busy log
 - [ST-51](ST-51-prevotes-that-came-early.md): a restarted log stood still if all its prevotes came early
+- [ST-55](ST-55-a-hole-in-cold-storage.md): votes that grew old while a node was away never reached its cold storage
+- [ST-56](ST-56-cold-files-of-another-history.md): cold files of a history that was given up hid or lost records at the same heights
+- [ST-57](ST-57-a-shared-cold-directory.md): validators that shared a cold directory could lose records
+- [ST-58](ST-58-backup-beside-a-halted-node.md): `backup` failed beside a halted node
 
 ## Keys, changes and recoveries
 
@@ -315,6 +320,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D63](D63-repaired-too-early.md): `tallyhall_unrepaired_keepers` was 0 before a repair had begun
 - [D64](D64-keeper-hangs-on-a-full-disk.md): a keeper whose disk was full hung, where it should stop
 - [D65](D65-a-quiet-stream-stalls.md): beside a busy application, a quiet one's stream never gave another result
+- [D68](D68-restored-webhooks.md): `restore` brought back a webhook that had been removed, or its old URL
 - [D69](D69-taken-and-then-refused.md): an appeal or a create that had been taken was refused when it was sent again
 - [D70](D70-an-expiry-while-the-log-stands.md): an expired token went on reading while the log stood still
 - [D71](D71-a-copy-shared-a-signatures-verdict.md): one liar had a false signature taken, and split the honest nodes

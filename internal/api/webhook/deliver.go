@@ -124,7 +124,7 @@ func tell(err error) string {
 		return undone.Error()
 	} else if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return "the receiver's certificate does not hold"
-	} else if errors.Is(err, errGone) || errors.Is(err, errFeed) || errors.Is(err, errKeyEnded) {
+	} else if errors.Is(err, errGone) || errors.Is(err, errFeed) || errors.Is(err, errKeyEnded) || errors.Is(err, errOutdated) {
 		return strings.SplitN(err.Error(), "\n", 2)[0]
 	}
 	return fmt.Sprintf("the receiver could not be reached, or did not answer within %s", receiverLate)

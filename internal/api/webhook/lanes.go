@@ -41,6 +41,9 @@ type lanes struct {
 func (b *Board) follow(ctx context.Context, h *hook, feed Feed) {
 	l := &lanes{board: b, hook: h, feed: feed, room: make(chan struct{}, maxAhead), posting: make(chan struct{}, maxPosting), queue: map[string][]*parcel{}}
 	defer l.running.Wait()
+	if !b.persist(ctx, h, "", func() error { return b.confirm(ctx, h) }) {
+		return
+	}
 	for after := (Place{ID: h.Through}); ctx.Err() == nil; {
 		var events []client.Event
 		b.persist(ctx, h, "", func() error {

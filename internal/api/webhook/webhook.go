@@ -71,12 +71,15 @@ type Board struct {
 	file    string
 	private bool // receivers may have private addresses
 	http    *http.Client
+	ledger  Ledger
 	logger  *slog.Logger
 	added   chan struct{}
 
 	mu    sync.Mutex
 	hooks []*hook
 	moved bool // some cursor has moved since the last save
+
+	changing map[string]chan struct{} // by application; full during a change
 }
 
 type hook struct {
@@ -84,14 +87,16 @@ type hook struct {
 	Key ed25519.PublicKey `json:"key"` // that set it; the hook lasts no longer
 	client.Webhook
 	Through string `json:"through"`
+	Serial  uint64 `json:"serial,omitempty"` // of the [Note] that it was set with
 
 	// These are not saved, so a restart tries every receiver again at once.
-	trouble *client.WebhookTrouble
-	stop    context.CancelFunc // nil until it runs
+	standing standing
+	trouble  *client.WebhookTrouble
+	stop     context.CancelFunc // nil until it runs
 }
 
 // Open reads the hooks that are kept in a file, if it exists.
-func Open(file string, cfg Config, logger *slog.Logger) (*Board, error) {
+func Open(file string, cfg Config, ledger Ledger, logger *slog.Logger) (*Board, error) {
 	transport, err := web.Transport(web.Config{Proxy: cfg.Proxy, AllowPrivate: cfg.AllowPrivate})
 	if err != nil {
 		return nil, err
@@ -101,6 +106,7 @@ func Open(file string, cfg Config, logger *slog.Logger) (*Board, error) {
 		Transport: transport, Timeout: receiverLate,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
+	b.ledger, b.changing = ledger, map[string]chan struct{}{}
 	if b.hooks, err = load(file, logger); err != nil {
 		return nil, err
 	}
@@ -109,31 +115,32 @@ func Open(file string, cfg Config, logger *slog.Logger) (*Board, error) {
 
 // Set adds one of app's hooks, and returns once that is on the disk. If the
 // name is in use, the URL, the secret and the key change and the cursor stays, so
-// setting a hook twice repeats and skips nothing.
-func (b *Board) Set(app string, key ed25519.PublicKey, w client.Webhook) (*client.WebhookStatus, error) {
+// setting a hook twice repeats and skips nothing. The caller must have synced, as for [Board.Remove].
+func (b *Board) Set(ctx context.Context, app string, key ed25519.PublicKey, w client.Webhook) (*client.WebhookStatus, error) {
 	w.After = cmp.Or(w.After, "0")
 	if refusal := b.check(w); refusal != nil {
 		return nil, refusal
 	}
+	h := &hook{App: app, Key: key, Webhook: w, Through: w.After, standing: current}
+	if err := b.change(ctx, app, w.Name, h); err != nil {
+		return nil, err
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	h, old := &hook{App: app, Key: key, Webhook: w, Through: w.After}, b.find(app, w.Name)
-	if old != nil {
-		h.After, h.Through = old.After, old.Through
-	}
-	others, own := b.without(old), 0
+	return h.status(), nil
+}
+
+func (b *Board) checkRoom(h *hook) error {
+	others, own := b.without(b.find(h.App, h.Name)), 0
 	for _, other := range others {
-		if other.App == app {
+		if other.App == h.App {
 			own++
 		}
 	}
 	if own >= maxPerApp || len(others) >= maxHooks {
-		return nil, &Refusal{"name", fmt.Sprintf("a node keeps %d webhooks, and %d for one application; remove one, or use another node", maxHooks, maxPerApp)}
+		return &Refusal{"name", fmt.Sprintf("a node keeps %d webhooks, and %d for one application; remove one, or use another node", maxHooks, maxPerApp)}
 	}
-	if err := b.replace(old, append(others, h)); err != nil {
-		return nil, err
-	}
-	return h.status(), nil
+	return nil
 }
 
 // Replay moves a hook's cursor to just after an event. It returns nil if app has no such hook.
@@ -144,7 +151,7 @@ func (b *Board) Replay(app, name, after string) (*client.WebhookStatus, error) {
 	if old == nil {
 		return nil, nil
 	}
-	h := &hook{App: app, Key: old.Key, Webhook: old.Webhook, Through: after}
+	h := &hook{App: app, Key: old.Key, Webhook: old.Webhook, Through: after, Serial: old.Serial, standing: old.standing}
 	return h.status(), b.replace(old, append(b.without(old), h))
 }
 
@@ -162,14 +169,9 @@ func (b *Board) List(app string) []client.WebhookStatus {
 	return list
 }
 
-// Remove forgets one of app's hooks, if there is one.
-func (b *Board) Remove(app, name string) error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if old := b.find(app, name); old != nil {
-		return b.replace(old, b.without(old))
-	}
-	return nil
+// Remove forgets one of app's hooks, if there is one. The caller must have synced, so that the [Ledger] is current.
+func (b *Board) Remove(ctx context.Context, app, name string) error {
+	return b.change(ctx, app, name, nil)
 }
 
 // Status says how one of app's hooks is doing, or returns nil.

@@ -47,8 +47,45 @@ func (history) Live(string, ed25519.PublicKey) bool { return true }
 
 var three = history{results: 3, contracts: 1}
 
+// A memory is a [Ledger] for one application.
+type memory struct {
+	sync.Mutex
+	note Note
+	away atomic.Bool
+}
+
+var ledgers sync.Map
+
+func ledgerOf(file string) *memory {
+	m, _ := ledgers.LoadOrStore(file, new(memory))
+	return m.(*memory)
+}
+
+func (m *memory) Sync(context.Context) error {
+	if m.away.Load() {
+		return io.EOF
+	}
+	return nil
+}
+
+func (m *memory) Read(string) Note {
+	m.Lock()
+	defer m.Unlock()
+	return m.note
+}
+
+func (m *memory) Write(ctx context.Context, _ string, note Note) error {
+	m.Lock()
+	defer m.Unlock()
+	if err := m.Sync(ctx); err != nil {
+		return err
+	}
+	m.note = note
+	return nil
+}
+
 func run(t testing.TB, file string, cfg Config, feed Feed) (_ *Board, stop func()) {
-	b, err := Open(file, cfg, slog.New(slog.DiscardHandler))
+	b, err := Open(file, cfg, ledgerOf(file), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -71,7 +108,7 @@ func receive(t testing.TB, b *Board, name string, answer func(id string, r *http
 		w.WriteHeader(answer(r.Header.Get("webhook-id"), r))
 	}))
 	t.Cleanup(receiver.Close)
-	if _, err := b.Set("acme", nil, client.Webhook{Name: name, URL: receiver.URL, Secret: secret}); err != nil {
+	if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: name, URL: receiver.URL, Secret: secret}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -113,6 +150,56 @@ func TestARetrySurvivesARestartAndHoldsUpNobodyElse(t *testing.T) {
 	}
 }
 
+func TestAnOldFileIsHeldAgainstTheLedger(t *testing.T) {
+	file, cfg := filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}
+	ledger := ledgerOf(file)
+	var posts atomic.Int64
+	count := func(string, *http.Request) int { posts.Add(1); return 200 }
+	b, stop := run(t, file, cfg, history{})
+	receive(t, b, "moved", count)
+	receive(t, b, "removed", count)
+	early := ledger.Read("acme")
+	receive(t, b, "kept", func(string, *http.Request) int { return 200 })
+	old, _ := os.ReadFile(file)
+	receive(t, b, "moved", count)
+	ledger.away.Store(true)
+	if err := b.Remove(t.Context(), "acme", "removed"); !errors.Is(err, ErrUnnoted) || b.Status("acme", "removed") == nil {
+		t.Fatalf("a removal that the ledger did not hear gets %v", err)
+	}
+	ledger.away.Store(false)
+	err := b.Remove(t.Context(), "acme", "removed")
+	stop()
+	if err := errors.Join(err, os.WriteFile(file, old, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+
+	ledger.away.Store(true)
+	b, stop = run(t, file, cfg, three)
+	until(func() bool { return b.Status("acme", "removed").Trouble != nil })
+	ledger.away.Store(false)
+	for range 2 { // Neither a replay, a change of another hook nor a restart lets the outdated one go.
+		until(func() bool {
+			trouble := b.Status("acme", "moved").Trouble
+			return b.Status("acme", "kept").Through == "3" && b.Status("acme", "removed") == nil && trouble != nil && trouble.Last == errOutdated.Error()
+		})
+		b.Replay("acme", "moved", "0")
+		until(func() bool { return b.Status("acme", "moved").Trouble != nil })
+		receive(t, b, "other", func(string, *http.Request) int { return 200 })
+		stop()
+		b, stop = run(t, file, cfg, three)
+	}
+	if posts.Load() > 0 {
+		t.Fatalf("%d events went to receivers that had been dropped", posts.Load())
+	}
+	receive(t, b, "moved", count)
+	until(func() bool { return b.Status("acme", "moved").Through == "3" })
+	stop()
+
+	ledger.note = early // as after a recovery: here the file is the newer
+	b, _ = run(t, file, cfg, history{results: 4, contracts: 1})
+	until(func() bool { return b.Status("acme", "moved").Through+b.Status("acme", "kept").Through == "44" })
+}
+
 func TestEitherFileOfTheHooksMayBeLost(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b, stop := run(t, file, Config{AllowPrivate: true}, three)
@@ -122,7 +209,7 @@ func TestEitherFileOfTheHooksMayBeLost(t *testing.T) {
 		if err := os.Remove(lost); err != nil {
 			t.Fatal(err)
 		}
-		if b, err := Open(file, Config{}, slog.New(slog.DiscardHandler)); err != nil || b.Status("acme", "books") == nil {
+		if b, err := Open(file, Config{}, nil, slog.New(slog.DiscardHandler)); err != nil || b.Status("acme", "books") == nil {
 			t.Fatalf("without %s, the hook is gone: %v", lost, err)
 		}
 	}
@@ -134,7 +221,7 @@ func TestNoFlippedBitChangesAHook(t *testing.T) {
 	receive(t, b, "books", func(string, *http.Request) int { return 200 })
 	until(func() bool { return b.Status("acme", "books").Through == "3" })
 	stop()
-	want, _ := Open(file, Config{}, logger)
+	want, _ := Open(file, Config{}, nil, logger)
 	sound, _ := os.ReadFile(file)
 	flip := func(file string, at int) {
 		content := []byte(string(sound))
@@ -146,14 +233,14 @@ func TestNoFlippedBitChangesAHook(t *testing.T) {
 	for at := range sound {
 		for _, damaged := range []string{file, file + ".copy"} { // Each is mended before the other is hit.
 			flip(damaged, at)
-			if got, err := Open(file, Config{}, logger); err != nil || !reflect.DeepEqual(got.hooks, want.hooks) {
+			if got, err := Open(file, Config{}, nil, logger); err != nil || !reflect.DeepEqual(got.hooks, want.hooks) {
 				t.Fatalf("with byte %d of %s changed, the hook is another: %v", at, damaged, err)
 			}
 		}
 	}
 	flip(file, 20)
 	flip(file+".copy", 20)
-	if _, err := Open(file, Config{}, logger); err == nil {
+	if _, err := Open(file, Config{}, nil, logger); err == nil {
 		t.Error("both files are damaged, and nobody is told")
 	}
 }
@@ -161,7 +248,7 @@ func TestNoFlippedBitChangesAHook(t *testing.T) {
 func TestAHookCannotReachTheOperatorsNetwork(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{}, three)
 	for _, url := range []string{"http://127.0.0.1/", "http://169.254.169.254/", "http://[::1]/", "http://db.internal/", "file:///etc/passwd"} {
-		if _, err := b.Set("acme", nil, client.Webhook{Name: "h", URL: url, Secret: secret}); err == nil {
+		if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: "h", URL: url, Secret: secret}); err == nil {
 			t.Errorf("%s was taken", url)
 		}
 	}
@@ -177,7 +264,7 @@ func TestAnApplicationHasOnlySoManyHooks(t *testing.T) {
 	stop()
 	for i := range maxPerApp + 1 {
 		for range 2 {
-			_, err := b.Set("acme", nil, client.Webhook{Name: fmt.Sprint(i), URL: "http://127.0.0.1:1/", Secret: secret})
+			_, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: fmt.Sprint(i), URL: "http://127.0.0.1:1/", Secret: secret})
 			if (err == nil) != (i < maxPerApp) {
 				t.Errorf("hook %d: %v", i, err)
 			}
@@ -246,7 +333,7 @@ func TestAReplaySendsEventsAgain(t *testing.T) {
 
 func TestTroubleDoesNotDescribeTheOperatorsNetwork(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{Proxy: "http://127.0.0.1:1"}, three)
-	b.Set("acme", nil, client.Webhook{Name: "books", URL: "http://insurer.example/", Secret: secret})
+	b.Set(t.Context(), "acme", nil, client.Webhook{Name: "books", URL: "http://insurer.example/", Secret: secret})
 	until(func() bool { return b.Status("acme", "books").Trouble != nil })
 	if said := b.Status("acme", "books").Trouble.Last; strings.Contains(said, "127.0.0.1") || strings.Contains(said, "refused") {
 		t.Error(said)
@@ -306,7 +393,7 @@ func TestAHookThatTakesOnlyResultsHasMissedNothing(t *testing.T) {
 		}
 	}))
 	defer receiver.Close()
-	if _, err := b.Set("acme", nil, client.Webhook{Name: "books", URL: receiver.URL, Secret: secret, Types: []client.EventType{client.EventFinal}}); err != nil {
+	if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: "books", URL: receiver.URL, Secret: secret, Types: []client.EventType{client.EventFinal}}); err != nil {
 		t.Fatal(err)
 	}
 	if e := (<-posted).Data; e.ID != "3" || e.MissedAfter != "" {

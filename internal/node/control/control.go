@@ -25,7 +25,7 @@ import (
 var ErrNotRunning = errors.New("its node is not running")
 
 // ErrNoAnswer means that a node runs, and has dropped the command or not heard it.
-var ErrNoAnswer = errors.New("does not answer; it may be starting, or have halted")
+var ErrNoAnswer = errors.New("does not answer; it may be starting")
 
 // The commands.
 const (

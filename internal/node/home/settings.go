@@ -60,9 +60,12 @@ type Settings struct {
 	LogFormat LogFormat  `json:"log_format,omitempty"`
 }
 
+// DefaultKeepRecords is how long most validators keep votes.
+const DefaultKeepRecords = 30 * 24 * time.Hour
+
 // Retention returns KeepLog and KeepRecords, or their defaults.
 func (s *Settings) Retention() (log, records time.Duration) {
-	return s.KeepLog.Or(time.Hour), s.KeepRecords.Or(30 * 24 * time.Hour)
+	return s.KeepLog.Or(time.Hour), s.KeepRecords.Or(DefaultKeepRecords)
 }
 
 // A LogFormat is "text", the default, or "json".

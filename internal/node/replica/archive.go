@@ -202,10 +202,10 @@ func (r *Replica) withProof(result store.Result, withRecord bool) (Ended, error)
 // coldRecord returns nil unless cold storage has the very record that was sealed. A result is served without it.
 func (r *Replica) coldRecord(result store.Result) []byte {
 	var sealed record.Statement
-	encoded, err := r.Cold.Record(result)
-	if err != nil || record.Decode(result.Statement, &sealed) != nil || sealed.Result == nil || sealed.Result.Record != record.Hash("record", encoded) {
+	if record.Decode(result.Statement, &sealed) != nil || sealed.Result == nil {
 		return nil
 	}
+	encoded, _ := r.Cold.Record(result, func(whole []byte) bool { return record.Hash("record", whole) == sealed.Result.Record })
 	return encoded
 }
 

@@ -59,6 +59,8 @@ type Asker struct {
 	Trickle int
 	// KeepRecords is how far back vote records are wanted.
 	KeepRecords time.Duration
+	// Began, unless it is zero, is the time from which that is counted, however long the transfer takes.
+	Began time.Time
 	// Recovered returns the height up to which a recovery may have left the history on one disk.
 	Recovered func() uint64
 
@@ -132,7 +134,7 @@ func (a *Asker) takeTurn(ctx context.Context, donor int, least uint64) (*Snapsho
 	return snapshot, err
 }
 
-func (a *Asker) since() int64 { return time.Now().Add(-a.KeepRecords).UnixMilli() }
+func (a *Asker) since() int64 { return cmp.Or(a.Began, time.Now()).Add(-a.KeepRecords).UnixMilli() }
 
 // noteSlow lengthens the turns once an honest donor must have found them short.
 func (a *Asker) noteSlow(t *transfer) {
