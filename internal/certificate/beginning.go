@@ -115,7 +115,7 @@ func (k *Counter) awaitCertainty(t Tally, missing int) Tally {
 		return t
 	}
 	for _, against := range k.doubted(k.voteOf(t.Leader)) {
-		if lacking := k.ladders.Backing - against.Len(); lacking <= missing {
+		if lacking := max(k.ladders.Backing-against.Len(), 1); lacking <= missing {
 			t.Count, t.Hopeless, t.Stands = Count{Agreed: against}, false, true
 			t.waitFor(lacking)
 			break
@@ -163,9 +163,9 @@ func (k *Counter) doubted(leader *position) iter.Seq2[int64, ballot.Set] {
 	}
 }
 
-// rulesOut reports whether the seats against a beginning are more than liars and slips could be.
+// rulesOut reports whether the seats against a beginning are more than liars and slips could be, and not all of one operator or family.
 func (k *Counter) rulesOut(against ballot.Set) bool {
-	return reaches(against, k.ladders.Sure) || against.Len() >= k.ladders.Backing
+	return (reaches(against, k.ladders.Sure) || against.Len() >= k.ladders.Backing) && k.roster.spans(k.h, against, len(k.h.Seats))
 }
 
 // against returns the seats that give a beginning, and not this one.

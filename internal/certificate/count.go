@@ -318,6 +318,15 @@ func (k *Counter) bearOut(t *Tally) {
 	}
 }
 
+// Lacks returns how many more must agree for the last rung to pass. An open count whose bar is reached lacks a seat of another operator or family.
+func (t *Tally) Lacks() int {
+	lacks := t.Needs.Top().Bar - t.Agreed.Len()
+	if t.Verdict == Open {
+		return max(lacks, 1)
+	}
+	return lacks
+}
+
 // waitFor says that so many more answers could settle an open count, even if they would reach no bar.
 func (t *Tally) waitFor(answers int) {
 	t.Needs = slices.Clone(t.Needs)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // awardOnData maps a feed's values to an answer, and rules on it.
@@ -33,14 +34,67 @@ func awardOnData(t *testing.T, source []byte, params, args string, period contra
 	return ruling, answer
 }
 
-// "We pay 40 for each millimetre by which the season's rain falls short of 300." The rain comes to exactly 250.
-func TestTheDroughtRecipeLosesAMillimetreToRounding(t *testing.T) {
+// recipe returns a template of docs/RECIPES.md.
+func recipe(t *testing.T, name string) []byte {
 	recipes, err := os.ReadFile("../../docs/RECIPES.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, rest, _ := strings.Cut(string(recipes), "name: drought_cover")
-	source, _, _ := strings.Cut("name: drought_cover"+rest, "```")
+	_, rest, _ := strings.Cut(string(recipes), "name: "+name)
+	source, _, _ := strings.Cut("name: "+name+rest, "```")
+	return []byte(source)
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// Whoever pays the other side on a "No" must not then be told to pay "Yes".
+func TestTheMarketRecipesCloseOnTheirFirstOutcome(t *testing.T) {
+	for name, market := range map[string]struct{ params, no, yes string }{
+		"who_won": {`{"official":"https://a.example/r","feeds":["https://b.example/f","https://c.example/f"],"articles":["https://b.example/n/*"],
+			"contest":"c","words":["w"],"opens":"2027-01-01","closes":"2027-02-01T00:00:00Z","candidate":"c"}`,
+			`{"won":false}`, `{"won":true,"declared":"2027-01-20T00:00:00Z"}`},
+		"price_at_noon": {`{"symbol":"s","day":"2027-01-20","low":100,"high":110}`, `{"close":99}`, `{"close":101}`},
+		"price_reached": {`{"symbol":"s","start":"2027-01-01T00:00:00Z","end":"2027-02-01T00:00:00Z","target":100}`, `{"highest":99}`, `{"highest":101}`},
+		"daily_high":    {`{"page":"https://a.example/r","station":"s","day":"2027-01-20","zone":"UTC","low":74,"high":75}`, `{"degrees":73}`, `{"degrees":74}`},
+	} {
+		template := must(contract.Parse(recipe(t, name)))
+		terms := must(template.Bind([]byte(market.params)))
+		c := must(contract.Cover{{Terms: terms}}.Ask(nil, time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)))
+		payouts := func(answers ...string) (sum int64) {
+			state := must(terms.InitialState())
+			for _, doc := range answers {
+				answer := must(template.ParseAnswer([]byte(doc)))
+				next, paid, err := c.Settle(state, answer, must(c.Rule(answer)).Award)
+				state, sum = must(next, err), sum+paid
+			}
+			return sum
+		}
+		if yes, afterNo := payouts(market.yes), payouts(market.no, market.yes); yes != 100 || afterNo != 0 {
+			t.Errorf("%s pays %d on Yes, and %d on Yes after No", name, yes, afterNo)
+		}
+	}
+}
+
+// The inspection was held at 08:00 in Sydney, which is 21:00 of the day before in UTC, and the agreement began two hours later.
+func TestAnIncidentThatIsKnownByItsDateIsNotCoveredAfterward(t *testing.T) {
+	known.Bug(t, "M58")
+	template := must(contract.Parse(examples.Source("inspection_score")))
+	terms := must(template.Bind([]byte(`{"sites":["https://a.example","https://b.example","https://c.example"],"premises":"p","pass_mark":70,"bonus":1000}`)))
+	from := time.Date(2027, 1, 19, 23, 0, 0, 0, time.UTC)
+	c := must(contract.Cover{{From: from, Terms: terms}}.Ask([]byte(`{"inspection":"i"}`), from.AddDate(0, 0, 5)))
+	if ruling := must(c.Rule(must(template.ParseAnswer([]byte(`{"score":80,"held":"2027-01-20"}`))))); ruling.Award > 0 {
+		t.Errorf("it is awarded %d", ruling.Award)
+	}
+}
+
+// "We pay 40 for each millimetre by which the season's rain falls short of 300." The rain comes to exactly 250.
+func TestTheDroughtRecipeLosesAMillimetreToRounding(t *testing.T) {
+	source := recipe(t, "drought_cover")
 	first := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	for name, tenths := range map[string][2]float64{"control": {25, 25}, "in tenths": {11, 39}} {
 		t.Run(name, func(t *testing.T) {
@@ -49,7 +103,7 @@ func TestTheDroughtRecipeLosesAMillimetreToRounding(t *testing.T) {
 				rows = append(rows, map[string]any{"date": first.AddDate(0, 0, day).Format(time.DateOnly), "precipitation": tenths[day/50] / 10})
 			}
 			const params = `{"file":"http://met.example/a.csv","first":"2027-01-01","last":"2027-04-10","trigger":300,"per_millimetre":40,"limit":8000}`
-			if ruling, answer := awardOnData(t, []byte(source), params, "{}", contract.Period{From: first}, first.AddDate(0, 6, 0), rows); ruling.Award != 2000 {
+			if ruling, answer := awardOnData(t, source, params, "{}", contract.Period{From: first}, first.AddDate(0, 6, 0), rows); ruling.Award != 2000 {
 				t.Errorf("%s is awarded %d, want 2000", answer, ruling.Award)
 			}
 		})

@@ -38,12 +38,15 @@ func reads(hours float64) conduct { return conduct{answer: fmt.Sprintf(`{"hours"
 func (c *crowd) lies(v record.Validator) bool { return int(v) < ballot.Liars(len(c.down)) }
 
 // divide gives the liars one conduct, and the others another.
-func (c *crowd) divide(liar, honest conduct) {
+func (c *crowd) divide(liar, honest conduct) { c.divideAt(ballot.Liars(len(c.down)), liar, honest) }
+
+// divideAt gives so many validators one conduct, and the others another.
+func (c *crowd) divideAt(first int, theirs, others conduct) {
 	c.mind = func(d kernel.Duty) conduct {
-		if c.lies(d.To) {
-			return liar
+		if int(d.To) < first {
+			return theirs
 		}
-		return honest
+		return others
 	}
 }
 

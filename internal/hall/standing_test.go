@@ -90,22 +90,49 @@ func TestOneFamilyOfOverTwoThirdsCannotOutvoteTheOthers(t *testing.T) {
 
 // outvotes reports whether a claim is paid on the word of the first validators, who have one operator or family.
 func outvotes(t *testing.T, validators, first int, kind string, others conduct) bool {
-	c := newCrowd(t, validators, func(cfg *hall.Config) {
-		cfg.Patience = time.Minute
+	c := newCrowd(t, validators, firstAreOf(kind, first), func(cfg *hall.Config) { cfg.Patience = time.Minute })
+	c.divideAt(first, reads(60), others)
+	id := c.ask("over-48", "gale")
+	c.finish()
+	return paid(c.ended[id])
+}
+
+// firstAreOf gives so many validators one operator or family, and each of the others its own.
+func firstAreOf(kind string, first int) func(*hall.Config) {
+	return func(cfg *hall.Config) {
 		for v := range cfg.Members {
 			group := fmt.Sprint(max(v, first-1))
 			cfg.Members[v] = map[string]hall.Member{"operator": {Operator: group}, "family": {Family: group}}[kind]
 		}
-	})
-	c.mind = func(d kernel.Duty) conduct {
-		if int(d.To) < first {
-			return reads(60)
-		}
-		return others
 	}
-	id := c.ask("over-48", "gale")
-	c.finish()
-	return paid(c.ended[id])
+}
+
+// The patience is an hour, and a crowd gives up after ten minutes.
+func TestAnAppealInWhichOneFamilyStandsAloneEndsOnceAllHaveAnswered(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 5, firstAreOf("family", 3))
+	c.agreeOn(`{"hours": 60}`)
+	id := c.accept()
+	c.divideAt(3, reads(60), reads(12))
+	c.appeal(id, certificate.Payer)
+	if c.finish(); paid(c.ended[id]) {
+		t.Error("one family bore the payout out")
+	}
+}
+
+// Closures that begin within 30 s are one incident here. One family dates the second 5 s late, which is within the tolerance.
+func TestOneFamilyCannotMoveABeginningOutOfAPaidIncident(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{5, 10} {
+		c := newCrowd(t, size, firstAreOf("family", size*3/5))
+		c.run(time.Minute)
+		c.agreeOn(closureOf(60, 10*time.Second, "gale").answer)
+		first := c.end(c.ask("dated", "first"))
+		c.divideAt(size*3/5, closureOf(60, 44*time.Second, "gale"), closureOf(60, 39*time.Second, "gale"))
+		if second := c.end(c.ask("dated", "second")); !paid(first) || paid(second) {
+			t.Errorf("among %d, the first is %s and the second %s", size, tellOf(first), tellOf(second))
+		}
+	}
 }
 
 // With two operators or families of equal size, one committee in sixteen would be left to one of them alone.

@@ -149,7 +149,7 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 	trouble, worthWaiting := s.missing(v, p)
 	withheld := h.Seats() == h.Validators() && !slices.ContainsFunc(waiting, func(q *kernel.Question) bool {
 		t := q.Tally()
-		return t.Agreed.Len()+worthWaiting >= t.Needs.Top().Bar
+		return worthWaiting >= t.Lacks()
 	})
 	if withheld {
 		s.k.Accuse(h, p.Withheld)
@@ -222,7 +222,7 @@ func (s *Steering) mayYetPass(v *survey, p *plan, q *kernel.Question) bool {
 	if p.Stuck.IsZero() || s.now.Clock < p.Stuck.Clock+s.lastChance() {
 		coming += v.count[silent]
 	}
-	return t.Agreed.Len()+coming >= t.Needs.Top().Bar
+	return coming >= t.Lacks()
 }
 
 // findWithholders notes the seats that have stayed silent through their last chance, though on the log
@@ -243,7 +243,7 @@ const mostChances = 6
 // a last chance, but it is also how a seat that has excused itself comes to be called again.
 func (s *Steering) parksAfter(v *survey, p *plan, q *kernel.Question) Clock {
 	switch t := q.Tally(); {
-	case t.Agreed.Len()+v.stopped >= t.Needs.Top().Bar:
+	case v.stopped >= t.Lacks():
 		return 0
 	case v.count[silent] == 0 && p.Withheld.Len() == 0:
 		return 2 * s.timeToCommit(v.Hearing)

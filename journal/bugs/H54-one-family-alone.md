@@ -14,5 +14,9 @@
 **Cost.** Where one family or operator has from three fifths to two thirds of the validators, a claim waits while all the others are down, and is undetermined if they all dissent.
 If the liars are all among those others, few honest ones may be left, and their slip then costs a clear claim its answer.
 
+**Found by an independent tester of the fix.** One family could still date an incident against all the others, within the tolerance, and have it paid twice. A rival beginning is now ruled out only by seats of two
+operators and families: `TestOneFamilyCannotMoveABeginningOutOfAPaidIncident`. And the fix had an appeal in which one family stood alone wait out its patience, since steering saw that the bar was reached.
+It now asks the count how many seats it lacks: `TestAnAppealInWhichOneFamilyStandsAloneEndsOnceAllHaveAnswered`.
+
 **Left.** The rule is still off if one family or operator has over two thirds. The rest could then all be faulty, and to insist on one of them would let them stop every answer.
 Their dissent cannot be told from that of liars. `TestOneFamilyOfOverTwoThirdsCannotOutvoteTheOthers` shows it, and is expected to fail.

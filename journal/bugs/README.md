@@ -91,6 +91,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M56](M56-cannot-tell-closed-a-market.md): an answer that could not tell whether it paid closed a market on "no"
 - [M51](M51-set-off-twice.md): after a limit was raised and lowered again, a late claim could bring too small a refund
 - [M50](M50-appeals-in-flight.md): a payer that had lost no appeal was refused one, and a corrected report was paid
+- [M58](M58-a-date-is-midnight-in-utc.md): an incident that is known by its date is taken to begin at 00:00 UTC
+- [M59](M59-recipes-left-a-market-open.md): the recipes for markets paid "Yes" after a final "No"
 
 ## Policies, watches and the ledger
 
