@@ -139,8 +139,13 @@ func TestJoiningAChangeWaitsForARestoredNode(t *testing.T) {
 	for lines.Scan() {
 		said += lines.Text() + "\n"
 	}
-	if err := join.Wait(); err != nil || v[1].Status(n.ctx).Epoch != 2 {
-		t.Errorf("it ended in epoch %d, with %v: %s", v[1].Status(n.ctx).Epoch, err, said)
+	err = join.Wait()
+	status := n.status(1)
+	for ; status.Network == "" && n.ctx.Err() == nil; status = n.status(1) { // After a snapshot it takes commands before its API listens.
+		time.Sleep(5 * time.Millisecond)
+	}
+	if err != nil || status.Epoch != 2 {
+		t.Errorf("it ended in epoch %d, with %v: %s", status.Epoch, err, said)
 	} else if n.said(1, "installing a snapshot") == 0 {
 		t.Error("it needed no snapshot")
 	}
