@@ -2,6 +2,7 @@ package contract
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -170,10 +171,10 @@ func (a *Articles) isBlind(list *source.Page) bool {
 			continue
 		}
 		articles++
-		if isTitled(e) {
+		path := parseAddress(source.WithoutQuery(e.URL)).Path
+		if isTitled(e) || archive.MatchString(path) {
 			continue
 		}
-		path := parseAddress(source.WithoutQuery(e.URL)).Path
 		words := wordsOf(path)
 		if needsOtherScript && isASCII(path) {
 			words = ""
@@ -189,6 +190,9 @@ func (a *Articles) isBlind(list *source.Page) bool {
 	}
 	return matters && 2*nameless > articles
 }
+
+// archive finds the address of a year or a month, such as /news/2026, which is seldom an article's.
+var archive = regexp.MustCompile(`/(199|20[0-2])\d([/-](0[1-9]|1[0-2]))?/?$`)
 
 // wordsOf returns the parts of a path that have no digit.
 func wordsOf(path string) string {

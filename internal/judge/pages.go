@@ -244,7 +244,7 @@ func (p *page) span() (earliest, latest time.Time) {
 	isListed := p.kind == found && p.lister == p.fetch.site && !p.listed.IsZero()
 	apart := own.Sub(p.listed).Abs()
 	switch {
-	case isListed && (own.Equal(p.listed) || own.Equal(p.listed.Truncate(day)) || !p.hourAbroad().IsZero()):
+	case isListed && (own.Equal(p.listed) || own.Equal(p.listed.Truncate(day))):
 		return date, date
 	case how.By == source.ByGuess && !isListed:
 		return time.Time{}, never
@@ -289,32 +289,10 @@ func (j *Judge) prepare(t *task, p *page) voice {
 // advert, or by a sitemap that says so.
 func (p *page) date() time.Time {
 	own := p.fetch.got.Published
-	switch abroad := p.hourAbroad(); {
-	case own.IsZero() || p.suspect && p.isArticle():
-		return p.listed
-	case !abroad.IsZero():
-		return abroad
-	case own.Equal(p.listed.Truncate(day)):
+	if own.IsZero() || p.suspect && p.isArticle() || own.Equal(p.listed.Truncate(day)) {
 		return p.listed
 	}
 	return own
-}
-
-// hourAbroad is for a page that gives only its day, and that its site lists at a time which is of that day only east or west
-// of UTC. Such times are squeezed into the day's first or last second: they keep their order, and the page keeps its day.
-func (p *page) hourAbroad() time.Time {
-	const east, west, squeeze = 14 * time.Hour, 12 * time.Hour, 100_000
-	own, by := p.fetch.got.Published, p.fetch.got.Dating.By
-	hour, minute, second := p.listed.Clock()
-	isTimed := p.kind == found && p.lister == p.fetch.site && !p.changed && hour+minute+second > 0
-	switch since := p.listed.Sub(own); {
-	case !isTimed || !own.Equal(own.Truncate(day)) || by != source.ByMarkup && by != source.ByDateline:
-	case -east < since && since <= 0:
-		return own.Add((east + since) / squeeze)
-	case day <= since && since < day+west:
-		return own.Add(day - (day+west-since)/squeeze)
-	}
-	return time.Time{}
 }
 
 // site returns on whose word a page's report rests. If only a list says when it was published, that is

@@ -7,6 +7,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -59,6 +60,14 @@ func TestExtract(t *testing.T) {
 		if got, err := extract([]byte(c.page), c.contentType); got != c.want || err != nil {
 			t.Errorf("%s: got %q, %v; want %q", c.name, got, err, c.want)
 		}
+	}
+}
+
+// It cannot be told from the clock of the visit.
+func TestALoneTimeWithNoLabelIsKept(t *testing.T) {
+	known.Bug(t, "E70")
+	if got, _ := extract([]byte(`<h1>Port closed</h1><p>2026-12-17 10:00:00 UTC<p>It stayed shut for 53 hours.`), "text/html"); !strings.Contains(got, "10:00:00") {
+		t.Errorf("got %q", got)
 	}
 }
 

@@ -52,10 +52,13 @@ Rows of `TestMatchingNothingMustBeShown` and `TestNoRowIsPassedOverForHowItIsWri
 ## Filters within filters
 
 **Fix.** A filter within a filter is now checked against the lists that it looks in, and the outer one against its own rows. In XML, `/r/at[day[mm >= 1]]` is checked as `/r/at/day[mm >= 1]`, if there are days.
-Two members are refused if they would compare otherwise as numbers, as `4 == "4"` and `"9" < "10"` would. A sum over a feed with no items, or over an element with nothing in it, is 0.
+Two members are refused if they would compare otherwise as numbers, as `4 == "4"` and `"9" < "10"` would.
 Rows of `TestMatchingNothingMustBeShown` and `TestNoRowIsPassedOverForHowItIsWritten` test each.
 
 **Cost.** Such filters now have the costs of plain ones: one odd figure, or a member that no item has, makes the data unavailable.
+
+**What that caused,** as an independent tester found. It also made a sum over an empty feed or element 0. So a drought cover paid on `<r><error>Quota exceeded</error><days/></r>`, and on a feed titled "Service temporarily unavailable". That part is undone.
+And sound data waited for an odd value in an item that the filter ruled out anyway. An inner filter is now not held to items that a name rules out, as `@.id == 'K' && ...` and `[name = 'gust' and ...]` do. Rows of the same two tests show both.
 
 **Still open.** A list that an inner filter looks in may be absent, so one that was renamed is taken for none. An inner filter after a wildcard is not checked, nor in XML any but the first,
 nor one after `or` or under `not()`. Nor are the names in a JSON or XML filter that other rows match. `TestEveryFormOfFilterIsChecked` shows the first and the last.
@@ -65,7 +68,7 @@ Some sound data is unavailable, since data that would give a wrong answer looks 
 | sound | looks like |
 |---|---|
 | `== false` on a member that has only such texts as "May" | a feed that now writes "no" or "nein" |
-| a sum over a list with a title and no rows | a notice that the service is down |
+| a sum over a list with no rows | a notice that the service is down |
 | a sum over `T`, for a trace | one over `M`, for missing |
 | a row for the year's total, dated `2026` | a row whose date has another form |
 | several stations, and no alert | alerts that were renamed |

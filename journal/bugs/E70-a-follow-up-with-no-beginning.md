@@ -10,4 +10,4 @@
 
 **Tests.** `TestAFollowUpWithNoBeginningIsHalfAnAnswer` in `internal/judge/desk`, and three rows of `extractions` in `internal/web`.
 
-**Cost, and what is left.** A running clock under a label that we do not know is kept, so such a page is read anew at each visit. A lone time to the second with no label above it is still taken for a clock.
+**Cost, and what is left.** A running clock under a label that we do not know is kept, so such a page is read anew at each visit. A lone time to the second with no label above it is still taken for a clock, since nothing tells them apart, and to keep a clock makes every visit look like news. A claim that needs that time can end undetermined. `TestALoneTimeWithNoLabelIsKept` shows it.

@@ -10,4 +10,6 @@
 
 **Tests.** `TestASitemapThatCannotShowTheWordsShowsNoSilence` in `internal/judge/desk`, and `TestWordsAreFoundHoweverTheyAreSpelled` in `internal/contract`.
 
-**Cost, and what is left.** A site that offers only such a sitemap is unavailable unless a party links its report. A few nameless addresses among many with names are still passed over, or most sitemaps could never show silence. `TestANamelessReportAmongNamedArticlesIsNotTakenForSilence` shows it.
+**What that caused,** as an independent tester found. A part of a sitemap with only `/news/2025` and `/news/2026` was blind, so its site could never be silent. An address that ends in a year, or a year and a month, is now not counted as nameless. Two rows of the first test show it.
+
+**Cost, and what is left.** A site that offers only such a sitemap is unavailable unless a party links its report. A few nameless addresses among many with names are still passed over, as are numbers that may be years, or most sitemaps could never show silence. `TestANamelessReportAmongNamedArticlesIsNotTakenForSilence` shows it.

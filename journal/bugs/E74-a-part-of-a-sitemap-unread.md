@@ -10,8 +10,9 @@
 
 **Test.** `TestACorrectionAtTheEndOfALongSitemapIsRead`, in `internal/judge/desk`.
 
-**Cost.** Up to eight more requests for an index, which is four seconds at the default rate. A fault in any of them makes the site unavailable. More sites can now show that they are silent.
+**Cost.** Up to eight more requests for an index, which is four seconds at the default rate. A fault in any of them makes the site unavailable. More sites can now show that they are silent. The unread gap of a long sitemap with no dates has moved from its end to its middle, so a correction there can be missed where it was not before.
 
 **What failed.** To let no report stand beside a gap. Then a site with a long sitemap never has a voice, though it has corrected nothing, and `TestAReportStandsThoughItsSitemapIsLong` failed. It was undone.
 
 **Still open.** A correction that is only in a part which is not read is missed. `TestACorrectionInTheMiddleOfALongSitemapIsNotPaidOver` shows it.
+An independent tester also found that a report which once stood now waits if the fifth part is missing. That stays, since the part may have the correction. `TestAReportStandsThoughAPartOfItsSitemapIsGone` shows it.

@@ -4,10 +4,10 @@
 
 **How it showed.** A site in New York reported 31 hours at 10:00, and 53 at 21:00. Its pages showed only their day, and its feed had the times. The claim ended undetermined, as did one on a site in Tokyo. The same site in UTC was paid.
 
-**Cause.** A list could add the hour to a page's day only if that was the same day in UTC. So one of the two had no hour, and either might be the later.
+**Cause.** A list adds the hour to a page's day only if that is the same day in UTC. So one of the two has no hour, and either may be the later.
 
-**Fix.** The site's own list may add a time of publication that is of that day in any zone, even if the list tells it in UTC. That orders the day's pages, and moves none to another day.
+**What failed.** A site's own list was allowed to add a time that is of the page's day in any zone. An independent tester found that this paid over corrections in two cases that had waited.
+In Tokyo, a report whose dateline said 07:00, which is read as UTC, passed for later than a correction that the feed put at 08:30. And a feed that redated an edited report to the next morning put it after its correction.
+The first could be mended, but the second looks the same as an evening's report in the far west. A wrong payment is worse than a wait, so the fix was undone. `TestAFeedsHourPutsNoReportAfterItsCorrection` in `internal/judge/desk` keeps both cases.
 
-**Test.** `TestAFeedOrdersOneDaysReportsInAnyZone`, in `internal/judge/desk`.
-
-**Cost, and what is left.** A feed that redates an edited article is believed up to twelve hours past the end of its day in UTC. A feed on another domain, or a time of the last change, still adds only an hour of the day in UTC, so such a claim can wait.
+**Still open.** Such a claim ends undetermined. `TestAFeedOrdersOneDaysReportsInAnyZone` shows it.

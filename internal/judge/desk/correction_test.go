@@ -783,24 +783,60 @@ func TestACorrectionInTheMiddleOfALongSitemapIsNotPaidOver(t *testing.T) {
 	s.expect(hearing{}, notPaid, waits)
 }
 
-// The pages show only their day where they were written, and the feed has their hours.
+// onOneDay has the papers show only the day of their correction, and list that and their report at these times.
+func (s *seat) onOneDay(dateline, report, correction string) {
+	for _, site := range twoPapers {
+		s.serve(site+reportItem.link, article("", dateline+"</p><p>"+says53))
+		s.serve(site+correctionItem.link, article("", "13 January 2020</p><p>"+says31))
+		s.feed(site, item{correctionItem.link, correctionItem.title, correction}, item{reportItem.link, reportItem.title, report})
+	}
+}
+
 func TestAFeedOrdersOneDaysReportsInAnyZone(t *testing.T) {
-	for name, c := range map[string]struct{ report, correction, want string }{
-		"New York":                         {"2020-01-13T10:00:00-05:00", "2020-01-13T21:00:00-05:00", notPaid},
-		"New York, both late, told in UTC": {"2020-01-14T01:00:00Z", "2020-01-14T02:00:00Z", notPaid},
-		"Tokyo":                            {"2020-01-13T08:00:00+09:00", "2020-01-13T15:00:00+09:00", notPaid},
-		"Tokyo, at midnight in UTC":        {"2020-01-13T08:00:00+09:00", "2020-01-13T09:00:00+09:00", notPaid},
-		"control: UTC":                     {"2020-01-13T10:00:00Z", "2020-01-13T21:00:00Z", notPaid},
-		"control: a time of another day":   {"2020-01-14T15:00:00Z", "2020-01-13T21:00:00Z", waits},
+	known.Bug(t, "E76")
+	for _, times := range [][2]string{
+		{"2020-01-13T10:00:00-05:00", "2020-01-13T21:00:00-05:00"},
+		{"2020-01-14T01:00:00Z", "2020-01-14T02:00:00Z"},
+		{"2020-01-13T08:00:00+09:00", "2020-01-13T15:00:00+09:00"},
+		{"2020-01-13T08:00:00+09:00", "2020-01-13T09:00:00+09:00"},
+	} {
+		s := newSeat(t, byFeeds)
+		s.onOneDay("13 January 2020", times[0], times[1])
+		s.expect(hearing{}, notPaid)
+	}
+}
+
+func TestAFeedsHourPutsNoReportAfterItsCorrection(t *testing.T) {
+	for name, c := range map[string]struct{ dateline, report, correction, want string }{
+		"Tokyo, and the report has its hour": {"13 January 2020, 07:00", "2020-01-13T07:00:00+09:00", "2020-01-13T08:30:00+09:00", waits},
+		"the report is redated next morning": {"13 January 2020", "2020-01-14T09:00:00Z", "2020-01-13T15:00:00Z", waits},
+		"control: UTC":                       {"13 January 2020", "2020-01-13T10:00:00Z", "2020-01-13T21:00:00Z", notPaid},
+		"control: a time of another day":     {"13 January 2020", "2020-01-14T15:00:00Z", "2020-01-13T21:00:00Z", waits},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSeat(t, byFeeds)
-			for _, site := range twoPapers {
-				s.serve(site+reportItem.link, article("", "13 January 2020</p><p>"+says53))
-				s.serve(site+correctionItem.link, article("", "13 January 2020</p><p>"+says31))
-				s.feed(site, item{correctionItem.link, correctionItem.title, c.correction}, item{reportItem.link, reportItem.title, c.report})
-			}
+			s.onOneDay(c.dateline, c.report, c.correction)
 			s.expect(hearing{}, c.want)
 		})
 	}
+}
+
+// The seat would see the same if that part had a correction.
+func TestAReportStandsThoughAPartOfItsSitemapIsGone(t *testing.T) {
+	known.Bug(t, "E74")
+	s := newSeat(t, byFeeds)
+	s.inParts(5, -1)
+	s.strike(instead(http.NotFound), "times/part-4", "tribune/part-4")
+	s.expect(hearing{}, paid)
+}
+
+// The seat would see the same if that article were a correction.
+func TestAnOldArticleAtARefusedAddressHoldsNobodyUp(t *testing.T) {
+	known.Bug(t, "E72")
+	s := newSeat(t, byFeeds)
+	for _, site := range twoPapers {
+		s.serve(site+"/news/kessa-closed", article(monday, says53))
+		s.serve(site+"/feed", urlset("/news/kessa-closed", "/news/what-next-for-kessa%3F"))
+	}
+	s.expect(hearing{}, paid)
 }

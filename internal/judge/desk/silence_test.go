@@ -433,16 +433,18 @@ func TestASitemapThatCannotShowTheWordsShowsNoSilence(t *testing.T) {
 		feed, sitemap http.HandlerFunc
 		want          string
 	}{
-		"numbers":                            {"kessa", numbers, numbers, waits},
-		"numbers, beside a feed that rolled": {"kessa", rolledOver, numbers, waits},
-		"sections and codes, with no dates":  {"kessa", rolledOver, urlset("/news/world-c4gz8x1k", "/news/world-d7hq2m9p"), waits},
-		"numbers, in an index with old ones": {"kessa", sitemapIndex("/sitemap 2020-01-13", "/old 2019-01-01"), numbers, waits},
-		"names in another script":            {"Кесса", rolledOver, names, waits},
-		"control: names":                     {"kessa", rolledOver, names, nothing},
-		"control: names, and a few numbers":  {"kessa", rolledOver, urlset("/news/1 2020-01-13", "/news/2", "/news/cup", "/news/fish", "/news/budget 2020-01-02"), nothing},
-		"control: numbers, all of them old":  {"kessa", rolledOver, urlset("/news/1 2020-01-01", "/news/2 2020-01-02"), nothing},
-		"control: a feed that reaches back":  {"kessa", rss("", item{"/news/48100", "The budget", "2020-01-02T09:00:00Z"}), numbers, nothing},
-		"control: a feed with the report":    {"kessa", rss("", reportItem), numbers, paid},
+		"numbers":                             {"kessa", numbers, numbers, waits},
+		"numbers, beside a feed that rolled":  {"kessa", rolledOver, numbers, waits},
+		"sections and codes, with no dates":   {"kessa", rolledOver, urlset("/news/world-c4gz8x1k", "/news/world-d7hq2m9p"), waits},
+		"numbers, in an index with old ones":  {"kessa", sitemapIndex("/sitemap 2020-01-13", "/old 2019-01-01"), numbers, waits},
+		"names in another script":             {"Кесса", rolledOver, names, waits},
+		"numbers that pass through the years": {"kessa", rolledOver, urlset("/news/2028", "/news/2029", "/news/2030", "/news/2031", "/news/2032"), waits},
+		"a part that has only archives":       {"kessa", names, urlset("/news/2019", "/news/2020", "/news/2020-01"), nothing},
+		"control: names":                      {"kessa", rolledOver, names, nothing},
+		"control: names, and a few numbers":   {"kessa", rolledOver, urlset("/news/1 2020-01-13", "/news/2", "/news/cup", "/news/fish", "/news/budget 2020-01-02"), nothing},
+		"control: numbers, all of them old":   {"kessa", rolledOver, urlset("/news/1 2020-01-01", "/news/2 2020-01-02"), nothing},
+		"control: a feed that reaches back":   {"kessa", rss("", item{"/news/48100", "The budget", "2020-01-02T09:00:00Z"}), numbers, nothing},
+		"control: a feed with the report":     {"kessa", rss("", reportItem), numbers, paid},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSeat(t, strings.NewReplacer("articles:", `  - index: '["times", "tribune"].map(s, "http://" + s + ".example/sitemap")'`+"\narticles:", "kessa", c.word).Replace(byFeeds))

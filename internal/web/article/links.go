@@ -113,7 +113,7 @@ func (o *outline) entryOf(k link, address string, titles []int) (entry source.En
 	}
 	var summary []string
 	for _, l := range o.lines[min(item.from, item.to):min(item.to, item.from+maxLines)] {
-		if other := o.listDateOf(l, k); other.trust > when.trust {
+		if other := o.listDateOf(l, k); when.trust == noDate || when.trust < ofNames && other.trust == ofStamp {
 			when = other
 		}
 		if text := o.textBetween(l.from, min(l.to, l.from+maxSummary)); text != entry.Title && !l.isStamp {
@@ -131,14 +131,15 @@ type listDate struct {
 	trust    trust
 }
 
+// An entry's first date stands, unless it may be of something else and a later line is plainly the dateline.
 type trust uint8
 
 const (
-	noDate   trust = iota
-	inDoubt        // it is in the title, or is a guess, so it may be the day of something else
-	ofLine         // a short line has it, among other words
-	ofUpdate       // the entry may be older
-	ofStamp        // a line tells nothing else, or marks it as a time
+	noDate  trust = iota
+	inDoubt       // it is in the title, or is a guess, so it may be the day of something else
+	ofLine        // it is of an update, or a line has it among other words
+	ofNames       // a line has only names beside it
+	ofStamp       // a line tells nothing else, or begins as a byline does
 )
 
 func (o *outline) listDateOf(l line, title link) listDate {
@@ -146,27 +147,30 @@ func (o *outline) listDateOf(l line, title link) listDate {
 	if when.IsZero() {
 		return listDate{}
 	}
-	text, isStamp := o.textOf(l), l.isStamp || l.datetime != ""
+	text := o.textOf(l)
 	if l.from < title.to && title.from < l.to && !l.isStamp {
 		beside := o.textBetween(l.from, title.from) + " " + o.textBetween(title.to, l.to)
 		switch own := cmp.Or(date.Find(l.datetime), date.Find(beside)); {
-		case !own.IsZero():
+		case own.Equal(when) || !own.IsZero() && !hasProse([]byte(beside)):
 			when, text = own, []byte(beside)
 		case anyWord(text, strayWords):
-			return listDate{}
+			return listDate{trust: ofLine} // It dates nothing, nor may a summary in its stead.
 		default:
 			return listDate{when, anyWord(text, updateWords), inDoubt}
 		}
 	}
-	switch isUpdate := anyWord(text, updateWords); {
+	first, _, _ := bytes.Cut(bytes.TrimSpace(text), []byte(" "))
+	switch isUpdate, isStamp := anyWord(text, updateWords), l.isStamp || anyWord(first, bylineWords); {
 	case !isStamp && anyWord(text, strayWords):
 		return listDate{when, isUpdate, inDoubt}
 	case isUpdate:
-		return listDate{when, true, ofUpdate}
+		return listDate{when, true, ofLine}
 	case isStamp:
 		return listDate{when, false, ofStamp}
+	case hasProse(text):
+		return listDate{when, false, ofLine}
 	}
-	return listDate{when, false, ofLine}
+	return listDate{when, false, ofNames}
 }
 
 // textBetween may span lines, which the outline keeps with a space between.

@@ -66,7 +66,6 @@ func (o *outline) dateline(l line) (when time.Time, isUpdate bool) {
 // isGuess reports whether a line with a date may be speaking of another day, as "The longest closure since 3 March 2019" does.
 // A heading that is a dateline has little but a time, and names. Other bylines may say more, such as "5 min read".
 func (o *outline) isGuess(l line) bool {
-	const maxParticle = 3 // bytes, as in "de" and "and"
 	text := o.textOf(l)
 	switch {
 	case l.in&caption != 0 || anyWord(text, strayWords):
@@ -74,6 +73,12 @@ func (o *outline) isGuess(l line) bool {
 	case l.in&inHeading == 0 || l.isStamp || l.timed > 0 || anyWord(text[:len(text)/2], bylineWords):
 		return false
 	}
+	return hasProse(text)
+}
+
+// hasProse reports whether a text has more than a time, and names.
+func hasProse(text []byte) bool {
+	const maxParticle = 3 // bytes, as in "de" and "and"
 	for word := range strings.FieldsFuncSeq(string(text), func(r rune) bool { return !unicode.IsLetter(r) }) {
 		first, _ := utf8.DecodeRuneInString(word)
 		if unicode.IsLower(first) && len(word) > maxParticle && !stampWords[word] && date.Find("1 "+word+" 2020").IsZero() {

@@ -119,6 +119,18 @@ func TestHowAPageOfLinksDatesItsEntries(t *testing.T) {
 		{`<h2><a href=/a>Port shut</a></h2><p>File photo, 3 March 2019`, plain, none},
 		{`<a href=/a>4 January 2027: the port is shut</a>`, alike, "2027-01-04"},
 		{`<a href=/a><h2>The port is shut by a storm</h2><p>4 January 2027</p></a>`, plain, "2027-01-04"},
+		{`<h2><a href=/a>Port shut</a></h2><p>By Jo Smith, 4 January 2027<p>The worst since <time datetime=2019-03-03>March 2019</time>`, plain, "2027-01-04"},
+		{`<h2><a href=/a>Port shut</a></h2><p>The worst since <time datetime=2019-03-03>March 2019</time><p>By Jo Smith, 4 January 2027`, plain, "2027-01-04"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Jo Smith, 4 January 2027, 5 min read<p>It last shut in <time datetime=2019-03-03>March 2019</time>`, plain, "2027-01-04"},
+		{`<h2><a href=/a>Port shut</a></h2><p>By Jo Smith, 4 January 2027<p>Updated 6 January 2027`, plain, "2027-01-04"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Jo Smith, 4 January 2027, 5 min read<p>Updated 6 January 2027`, plain, "2027-01-04"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Updated 6 January 2027<p>By Jo Smith, 4 January 2027`, plain, "2027-01-04"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Jo Smith, 4 January 2027<p>3 March 2019`, plain, "2027-01-04"},
+		{`<h2><a href=/a>Port shut</a></h2><p>By Jo Smith, 4 January 2027 (photo: AP)<p>It last shut on 3 March 2019`, plain, "2027-01-04"},
+		{`<h2><a href=/a>Port shut since 3 January 2027</a></h2><p>It last shut on 3 March 2019`, plain, none},
+		{`<h2><a href=/a>4 January 2027: the port is shut</a></h2><p>It last shut on 3 March 2019`, alike, "2027-01-04"},
+		{`<h2><a href=/a>4 January 2027: the port is shut</a></h2><p>Updated 6 January 2027`, alike, "2027-01-04"},
+		{`<a href=/a>4 January 2027: the port is shut</a> as it last was shut on 3 March 2019`, alike, "2027-01-04"},
 		{`4 January 2027 <a href=/a>Port shut until further notice</a>`, plain, "2027-01-04"},
 	} {
 		list, err := Parse([]byte("<h1>News</h1><ul><li>"+c.entry+c.other+"</ul>"), source.Request{URL: "https://news.example"})

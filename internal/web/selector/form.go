@@ -77,11 +77,42 @@ func endsInEmptyLists(items []any, path []string) bool {
 
 // checkWritten returns an error if a filter, or one within it, may have passed over any item only for how a value is written.
 func (s segment) checkWritten(values []any, w *walk) error {
-	err := cmp.Or(s.checkTypes(values, w), s.checkPairs(values, w))
-	for _, f := range s.inner {
-		err = cmp.Or(err, f.checkWritten(f.listsIn(s.items(values, w), w), w))
+	return cmp.Or(s.checkTypes(values, w), s.checkPairs(values, w), s.checkWithin(values, w))
+}
+
+// checkWithin checks the filters within a filter, on the items for which they may decide.
+func (s segment) checkWithin(values []any, w *walk) error {
+	if len(s.inner) == 0 {
+		return nil
 	}
-	return err
+	items := s.chosen(values, w)
+	for _, f := range s.inner {
+		chosen := f.chosen(f.listsIn(items, w), w)
+		if err := f.checkWritten([]any{chosen}, w); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// chosen returns the items that a filter does not rule out by a name, as @.id == 'K' && ... does those of other stations.
+func (s segment) chosen(values []any, w *walk) []any {
+	items := s.items(values, w)
+	if strings.ContainsAny(strings.ReplaceAll(withoutLiterals(s.filter, true), "!=", ""), "|!") {
+		return items
+	}
+	for _, c := range s.comparisons() {
+		if c.operator != "==" || !c.isText || isDay.MatchString(c.constant) {
+			continue
+		}
+		w.spend(len(items) * max(len(c.path), 1) * stepsPerVisit / bytesPerFilterStep)
+		items = slices.DeleteFunc(items, func(item any) bool {
+			value, _ := member(item, c.path)
+			name, isText := value.(string)
+			return isText && name != c.constant
+		})
+	}
+	return items
 }
 
 // checkTypes looks at the members that a filter holds against constants.
@@ -452,6 +483,8 @@ var (
 	xmlText = regexp.MustCompile(`([<>]=?\s*)?(?:'([^']*)'|"([^"]*)")(\s*[<>])?`)
 	// innerStep finds a step with predicates of its own, inside the last predicate that has begun.
 	innerStep = regexp.MustCompile(`^((?:[^\[\]]|\[[^\[\]]*\])*)\[(?:([^\[\]]*) and)? ?(` + xmlName + `(?:/` + xmlName + `)*)((?: ?\[[^\[\]]*\])+)`)
+	// leadingChoice finds the name with which predicates such as [name = 'gust' and value >= 1] begin.
+	leadingChoice = regexp.MustCompile(`^ ?\[ ?(@?` + xmlName + ` ?= ?(?:'[^']*'|"[^"]*")) ?(?:and |\])`)
 	// plainChoice finds a predicate such as [@id = 'K'].
 	plainChoice = regexp.MustCompile(`^\[ ?@?` + xmlName + ` ?= ?(?:'[^']*'|"[^"]*") ?\]$`)
 )
@@ -524,13 +557,15 @@ func (s step) chosenParent(written []step) string {
 
 func isSum(bare string) bool { return strings.Contains(calls.FindString(bare), "sum") }
 
+const xmlFigure = "[not(number(.) = number(.)) and translate(., '0123456789', '') != string(.)]"
+
 // checkFigures returns an error if any item has a text such as "1,250" where an XPath orders numbers.
 func checkFigures(path, bare string, document *xmlquery.Node, m *meter) error {
 	written := stepsOf(path)
 	for _, s := range stepsOf(bare) {
 		_, measured := xmlOperands(s.predicates)
 		for _, name := range measured {
-			if found, _ := finds(s.chosenParent(written)+s.item[len(s.parent):]+"/"+name+"[not(number(.) = number(.)) and translate(., '0123456789', '') != string(.)]", document, m); found {
+			if found, _ := finds(s.chosenParent(written)+s.item[len(s.parent):]+"/"+name+xmlFigure, document, m); found {
 				return lacks("number in every " + name)
 			}
 		}
@@ -574,44 +609,37 @@ func checkSteps(path, bare string, document *xmlquery.Node, m *meter) error {
 
 // checkInner checks a predicate within a predicate, so /r/at[day[mm >= 1]] as if it were /r/at/day[mm >= 1]. There may be no days.
 func checkInner(path, bare string, foundNothing bool, document *xmlquery.Node, m *meter) error {
-	flatten := func(path string) string {
+	flatten := func(path string) (items, predicates string) {
 		match := innerStep.FindStringSubmatch(path)
 		if match == nil {
-			return ""
+			return "", ""
 		}
 		outer := strings.TrimSpace(match[1][len(calls.FindString(match[1])):])
 		if choice := "[" + match[2] + "]"; plainChoice.MatchString(choice) {
 			outer += choice
 		}
-		return outer + "/" + match[3] + match[4]
+		return outer + "/" + match[3], match[4]
 	}
-	path, bare = flatten(path), flatten(bare)
+	items, predicates := flatten(path)
+	bareItems, barePredicates := flatten(bare)
+	path, bare = items+predicates, bareItems+barePredicates
 	steps := stepsOf(bare)
 	if len(steps) == 0 {
 		return nil
 	}
-	err := checkFigures(path, bare, document, m)
+	if choice := leadingChoice.FindStringSubmatch(predicates); choice != nil && !strings.Contains(barePredicates, " or ") {
+		items += "[" + choice[1] + "]"
+	}
+	_, measured := xmlOperands(barePredicates)
+	for _, name := range measured {
+		if found, _ := finds(items+"/"+name+xmlFigure, document, m); found {
+			return lacks("number in every " + name)
+		}
+	}
 	if hasItems, _ := finds(steps[len(steps)-1].item, document, m); hasItems && foundNothing {
-		return cmp.Or(err, checkSteps(path, bare, document, m))
+		return checkSteps(path, bare, document, m)
 	}
-	return err
-}
-
-// addsUpEmptyList reports whether a sum is over the rows of a feed that has none, or of an element that has nothing at all.
-func addsUpEmptyList(bare string, document *xmlquery.Node, m *meter) bool {
-	const listRowAndMember = 3
-	steps := stepsOf(bare)
-	if !isSum(bare) || len(steps) < listRowAndMember || strings.Count(bare, "(") > 1 || strings.Contains(bare, "|") {
-		return false
-	}
-	rows, added := steps[len(steps)-2], steps[len(steps)-1]
-	others := "[* or @* or normalize-space(.) != '']"
-	if rows.item == "/rss/channel/item" || rows.item == "/feed/entry" {
-		others = "[item or entry or error or ./" + added.item[len(added.parent):] + "]"
-	}
-	hasList, _ := finds(rows.parent, document, m)
-	hasOthers, asked := finds(rows.parent+others, document, m)
-	return hasList && asked && !hasOthers
+	return nil
 }
 
 // checkXML returns an error if a document lacks the parent of the items that an XPath

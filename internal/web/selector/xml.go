@@ -65,7 +65,7 @@ func selectXML(path string, body []byte, m *meter) ([]any, error) {
 	if err := cmp.Or(checkOrdered(path), checkFigures(path, bare, document, m), checkInner(path, bare, foundNothing, document, m)); err != nil {
 		return nil, err
 	}
-	if foundNothing && !addsUpEmptyList(bare, document, m) {
+	if foundNothing {
 		return values, cmp.Or(checkXML(bare, document, m), checkSteps(path, bare, document, m))
 	}
 	return values, nil
