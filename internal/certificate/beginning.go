@@ -110,13 +110,14 @@ func (k *Counter) SoFar() Tally {
 
 // awaitCertainty holds a count open while the missing could remove a doubt about its beginning. That
 // would stay with the incident for good, so a seat that is slow or away would cost some claim its answer.
+// A doubt that a sure bar of seats find in their own sites is a true one, and more seats would only find it too.
 func (k *Counter) awaitCertainty(t Tally, missing int) Tally {
-	if missing == 0 || missing > ballot.Liars(k.roster.Size()) { // With more, only a sure bar has passed it.
+	if missing == 0 {
 		return t
 	}
-	for _, against := range k.doubted(k.voteOf(t.Leader)) {
-		if lacking := max(k.ladders.Backing-against.Len(), 1); lacking <= missing {
-			t.Count, t.Hopeless, t.Stands = Count{Agreed: against}, false, true
+	for _, d := range k.doubted(k.voteOf(t.Leader)) {
+		if lacking := max(k.ladders.Backing-d.against.Len(), 1); lacking <= missing && !k.rulesOut(d.sharing) {
+			t.Count, t.Hopeless, t.Stands = Count{Agreed: larger(d.against, d.sharing)}, false, true
 			t.waitFor(lacking)
 			break
 		}
@@ -141,22 +142,34 @@ func (k *Counter) doubt(leader *position) (doubt contract.Doubt) {
 	return doubt
 }
 
-// doubted yields how much later each such beginning is, and the seats against it. A sure bar of seats are within the answer's
+// A division is the seats that rule out some beginning, and those whose own sites leave it open beside another.
+type division struct{ against, sharing ballot.Set }
+
+// doubted yields how much later each such beginning is, and how the seats divide on it. A sure bar of seats are within the answer's
 // tolerance, which rules out whatever lies beyond. Every seat that dates the incident has a say, whatever else it found.
-func (k *Counter) doubted(leader *position) iter.Seq2[int64, ballot.Set] {
-	return func(yield func(int64, ballot.Set) bool) {
+func (k *Counter) doubted(leader *position) iter.Seq2[int64, division] {
+	return func(yield func(int64, division) bool) {
 		if leader.began == 0 {
 			return
 		}
-		t, all := k.asCase.Template(), make(beginnings, len(k.h.Seats))
-		for seat := range all {
+		seats := len(k.h.Seats)
+		earliest, latest := make(beginnings, seats), make(beginnings, seats)
+		for seat := range seats {
 			if k.h.Seats[seat].Vote > 0 && !k.voteOf(seat).missed {
-				all[seat] = t.Beginning(k.voteOf(seat).answer)
+				earliest[seat], latest[seat] = k.voteOf(seat).earliest, k.voteOf(seat).latest
 			}
 		}
-		for _, rival := range all.rivals(leader.began) {
+		for _, rival := range slices.Concat(earliest, latest).rivals(leader.began) {
 			off := rival - leader.began
-			if max(off, -off) <= t.IncidentAt(rival).Tolerance && !k.rulesOut(all.against(rival)) && !yield(off, all.against(rival)) {
+			if max(off, -off) > k.asCase.Template().IncidentAt(rival).Tolerance {
+				continue
+			}
+			allows := func(seat int) bool { return earliest[seat] <= rival && rival <= latest[seat] }
+			d := division{
+				against: ballot.SetOf(seats, func(seat int) bool { return earliest[seat] != 0 && !allows(seat) }),
+				sharing: ballot.SetOf(seats, func(seat int) bool { return earliest[seat] != latest[seat] && allows(seat) }),
+			}
+			if !k.rulesOut(d.against) && !yield(off, d) {
 				return
 			}
 		}

@@ -44,6 +44,8 @@ type Tally struct {
 	Hopeless bool
 	// Stands says that it is open only for the sake of the missing, and passes if they never come.
 	Stands bool
+	// Unheard says that a bar of seats have done without a site that could change this question's ruling. It must be read again.
+	Unheard bool
 	// Sifting is the work that it took beyond the question's price. It depends on the votes alone.
 	Sifting time.Duration
 }
@@ -73,7 +75,12 @@ type position struct {
 	began   int64 // its incident, if it pays for that
 	early   bool  // it is a report that comes to "too early", whatever its figures
 	missed  bool  // it found nothing, and stands for the answer under appeal
+
+	earliest, latest int64 // that its sites leave that beginning, whatever it pays
 }
+
+// unheard is the ruling on a vote that a site which is down could change. It agrees with no answer.
+var unheard = contract.Ruling{Note: "unheard"}
 
 func (p *position) sameRuling(o *position) bool {
 	return p.ruling == o.ruling && (p.failure == nil) == (o.failure == nil) && !contract.Clash(p.earlier, o.earlier)
@@ -103,8 +110,14 @@ func positionOf(c *contract.Case, answer contract.Answer) position {
 	return p
 }
 
-func (k *Counter) position(answer contract.Answer) position {
-	p := positionOf(k.asCase, answer)
+func (k *Counter) position(vote contract.Answer) position {
+	answer, settled := k.asCase.Choose(vote)
+	p := position{answer: answer, ruling: unheard}
+	if !settled {
+		return p
+	}
+	p = positionOf(k.asCase, answer)
+	p.earliest, p.latest = k.asCase.Template().Beginnings(vote, answer)
 	// Feeds roll over and pages vanish, so a seat that finds nothing counts for a report
 	// that a sure count has seen. Liars may have made up any other.
 	if k.appealed != nil && k.q.Sure && k.asCase.Reports(k.appealed.answer) && k.asCase.Misses(answer, k.appealed.answer) {
@@ -280,6 +293,8 @@ func (k *Counter) around(centre *position) Tally {
 		t = k.hold(centre, finders, t.NeedsSure)
 	}
 	switch {
+	case t.Verdict == Passed && centre.ruling == unheard:
+		t.Count, t.Unheard = Count{Agreed: t.Agreed}, true
 	case t.Verdict == Passed:
 		t.Leader, t.Upholds = k.leader(t.Count, centre), upholds
 	case k.q.Sure:
@@ -341,6 +356,7 @@ func (k *Counter) needsSure(centre *position) bool {
 		stage > 0 && k.q.IsSpent(k.q.Appeals[stage-1].Side, k.q.Appeals[stage-1].App) || // it is its appellant's last
 		centre.failure != nil || // it ends the question, with no appeal
 		k.asCase.Template().TextMatters() || // so does having no text to offer but liars'
+		centre.ruling == unheard || // the next reading will wait for that site
 		k.q.Sure || // a sure count has gone before
 		k.h.Draw.Height < k.q.Began().Height || // its seats may have been known to whoever asked
 		k.q.Limits.Sure || k.asCase.Template().AuditAll

@@ -178,9 +178,10 @@ func (h *Hearing) Answers(t *contract.Template) []contract.Answer {
 	return answers
 }
 
-// answer returns what one seat revealed, unpacked.
-func (h *Hearing) answer(t *contract.Template, seat int) contract.Answer {
-	answer, _ := t.Unpack(h.Vote(seat)) // it was taken
+// answer returns what one seat's vote gives to a question. The seat must agree with a count that has passed.
+func (h *Hearing) answer(c *contract.Case, seat int) contract.Answer {
+	vote, _ := c.Template().Unpack(h.Vote(seat)) // it was taken
+	answer, _ := c.Choose(vote)
 	return answer
 }
 

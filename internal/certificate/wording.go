@@ -28,7 +28,7 @@ func (p *position) fits(c *contract.Case, text contract.Answer) bool {
 func (r *Round) NextOffer(c *contract.Case) []int {
 	t, h := c.Template(), r.Hearing
 	switch {
-	case !t.Judged() || r.Count.Upholds || r.wording() != nil || contract.IsInconclusive(h.Vote(r.Count.Leader)):
+	case !t.Judged() || r.Count.Upholds || r.wording() != nil || h.answer(c, r.Count.Leader).Inconclusive() != "":
 		return nil
 	case len(r.Wordings) == 0:
 		return []int{r.Count.Leader}
@@ -36,9 +36,9 @@ func (r *Round) NextOffer(c *contract.Case) []int {
 		return nil
 	}
 	var offer []int
-	leader, offered := positionOf(c, h.answer(t, r.Count.Leader)), (len(r.Wordings)-1)*mostOffered
+	leader, offered := positionOf(c, h.answer(c, r.Count.Leader)), (len(r.Wordings)-1)*mostOffered
 	for seat := range r.Count.Agreed.All {
-		if len(offer) < offered+mostOffered && leader.fits(c, h.answer(t, seat)) {
+		if len(offer) < offered+mostOffered && leader.fits(c, h.answer(c, seat)) {
 			offer = append(offer, seat)
 		}
 	}
@@ -51,10 +51,9 @@ func (r *Round) NextOffer(c *contract.Case) []int {
 // Taken returns the answer of a round that has passed, before it is resolved. It is the
 // leader's, with the text that passed. A vote on texts looks at nothing else, so it supplies nothing else.
 func (r *Round) Taken(c *contract.Case) contract.Answer {
-	t := c.Template()
-	taken := r.Hearing.answer(t, r.Count.Leader)
+	taken := r.Hearing.answer(c, r.Count.Leader)
 	if r.Author() != r.Count.Leader {
-		taken, _ = t.WithTextOf(taken, r.Hearing.answer(t, r.Author())) // it fits, since it was offered
+		taken, _ = c.Template().WithTextOf(taken, r.Hearing.answer(c, r.Author())) // it fits, since it was offered
 	}
 	return taken
 }

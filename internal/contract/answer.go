@@ -29,6 +29,7 @@ type answerBody struct {
 	template     *Template
 	worded       *object // as the model put it
 	checked      object  // as rules and expressions see it: see rule.view
+	spread       *spread // of a vote, or nil
 }
 
 // Validators can agree on these as on any other answer. They are awarded nothing.

@@ -84,6 +84,7 @@ type Template struct {
 	fewestSources   int
 	textMatters     bool
 	searches        []search
+	measuresText    bool
 	answerSchema    []byte
 	riskLine        int
 }

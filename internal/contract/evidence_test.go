@@ -511,9 +511,8 @@ func TestATieOnNumbersThatCannotBeBoundsGoesToTheLower(t *testing.T) {
 
 // Two sites say 47 hours. A third is within the tolerance of both, and has the earlier beginning with the later end.
 func TestOneSiteWithinTheToleranceCannotMixTwoOthersValues(t *testing.T) {
-	known.Bug(t, "E40")
 	c, lasted := spanSites()
-	if got, _ := c.Weigh([]Answer{lasted(0, 47), lasted(2, 49), lasted(0, 49)}, 2, 0); must(c.Award(got)) > 0 {
+	if got := c.counted(lasted(0, 47), lasted(2, 49), lasted(0, 49)); must(c.Award(got)) > 0 {
 		t.Errorf("%s is paid on one site's word", got)
 	}
 }
@@ -580,9 +579,8 @@ func TestAnEvenTieOnANumberPaysNothingOnOneSitesWord(t *testing.T) {
 
 // Only two sites report. One says that it began within the cover, and the other that it did not.
 func TestOneSiteOfTwoDecidesNothingWithinTheTolerance(t *testing.T) {
-	known.Bug(t, "E40")
 	c, report := nearSites()
-	if got, _ := c.Weigh([]Answer{report(11, 55), report(22, 55)}, 2, 0); must(c.Award(got)) > 0 {
+	if got := c.counted(report(11, 55), report(22, 55)); must(c.Award(got)) > 0 {
 		t.Errorf("%s is paid on one site's word", got)
 	}
 }
@@ -596,5 +594,171 @@ func TestReadingsOfOneFigureAreAlikeAsQuoted(t *testing.T) {
 		if got, want := c.template.AsQuoted(c.answer(`{"hours":`+test[0]+`}`), test[1]), c.answer(`{"hours":`+test[2]+`}`); got.String() != want.String() {
 			t.Errorf("%s in %q gives %s", test[0], test[1], got)
 		}
+	}
+}
+
+// logged returns a seat's vote as it comes off the log, or the zero value if it has none. So many more sites are down for good.
+func (c *Case) logged(down int, reports ...Answer) Answer {
+	answer, backing := c.WeighWithout(reports, 2, down)
+	if down == 0 {
+		answer, backing = c.Weigh(reports, 2, 0)
+	}
+	if vote := c.Vote(answer, reports, backing, down); !vote.IsZero() {
+		return must(c.template.Unpack(c.template.Pack(vote)))
+	}
+	return Answer{}
+}
+
+// counted returns what a count makes of a seat that has heard all its sites.
+func (c *Case) counted(reports ...Answer) Answer {
+	chosen, _ := c.Choose(c.logged(0, reports...))
+	return chosen
+}
+
+// Two sites have one ruling, whether or not they back each other, and the third says anything.
+func TestOneSiteOfThreeDecidesNoRulingOnTwoFields(t *testing.T) {
+	span, lasted := spanSites()
+	cover, closure := nearSites()
+	var spans, closures []Answer
+	for _, a := range []int{-3, 0, 2, 4} {
+		for _, b := range []int{46, 47, 49, 51, 53} {
+			spans, closures = append(spans, lasted(a, b)), append(closures, closure(11+3*a, float64(b)/2+21))
+		}
+	}
+	for c, reports := range map[*Case][]Answer{span: spans, cover: closures} {
+		for i, a := range reports {
+			for _, b := range reports[i:] {
+				due := must(c.Award(a))
+				for _, third := range reports {
+					got := c.counted(third, a, b)
+					if due == must(c.Award(b)) && due != must(c.Award(got)) && (c.Alike(a, b) || c.Reports(got)) {
+						t.Fatalf("%s and %s are both worth %d, and with %s give %s", a, b, due, third, got)
+					}
+				}
+			}
+		}
+	}
+}
+
+// Only two sites report. A policy gets what both would give it, and is not denied on the word of one.
+func TestAnEvenTieIsRuledOnForEachPolicy(t *testing.T) {
+	const conflict = -1
+	for _, c := range []struct {
+		field, rule, award, a, b string
+		want                     int64
+	}{
+		{"time", "within: 3h", `answer.x < timestamp("2027-06-10T12:00:00Z") ? 900 : 0`, `"2027-06-10T11:00:00Z"`, `"2027-06-10T13:00:00Z"`, conflict},
+		{"time", "within: 3h", `answer.x > timestamp("2027-06-10T12:00:00Z") ? 900 : 0`, `"2027-06-10T11:00:00Z"`, `"2027-06-10T13:00:00Z"`, conflict},
+		{"time", "within: 3h", `answer.x > timestamp("2027-06-01T12:00:00Z") ? 900 : 0`, `"2027-06-10T11:00:00Z"`, `"2027-06-10T13:00:00Z"`, 900},
+		{"time", "within: 3h", `answer.x < timestamp("2027-06-01T12:00:00Z") ? 900 : 0`, `"2027-06-10T11:00:00Z"`, `"2027-06-10T13:00:00Z"`, 0},
+		{"duration", "within: 3h", `answer.x < duration("48h") ? 900 : 0`, `"47h"`, `"49h"`, conflict},
+		{"duration", "within: 3h", `answer.x < duration("48h") ? 900 : 300`, `"47h"`, `"49h"`, 300},
+		{"{type: choice, of: [low, high]}", "predicate: 'true'", `answer.x == "low" ? 900 : 0`, `"low"`, `"high"`, conflict},
+		{"{type: choice, of: [low, high]}", "predicate: 'true'", `answer.x == "low" ? 900 : 300`, `"low"`, `"high"`, 300},
+	} {
+		k := editedCase("answer: {x: "+c.field+"}", "equivalence: {x: {"+c.rule+"}}", "award: '"+c.award+"'")
+		a, b := k.answer(`{"x":`+c.a+`}`), k.answer(`{"x":`+c.b+`}`)
+		for _, got := range []Answer{k.counted(a, b), k.counted(b, NothingReported, a)} {
+			if (got == SourcesConflict) != (c.want == conflict) || must(k.Award(got)) != max(c.want, 0) {
+				t.Errorf("%s and %s give %s under %s", c.a, c.b, got, c.award)
+			}
+		}
+	}
+}
+
+// Two sites are outside the bracket, one on each side. They do not outvote the middle, or no bracket would pay.
+func TestOneBracketPaysThoughMostSitesAreOutsideIt(t *testing.T) {
+	for low, want := range map[int]int64{70: 0, 72: 900, 74: 0} {
+		c := editedCase("answer: {high: int, at: time}", "equivalence: {high: {within: 2}, at: {within: 3h}}",
+			fmt.Sprintf(`award: 'answer.at > timestamp("2027-06-01T00:00:00Z") && answer.high >= %d && answer.high <= %d ? 900 : 0'`, low, low+1))
+		at := func(hour, high int) Answer {
+			return c.answer(fmt.Sprintf(`{"high":%d,"at":%q}`, high, june(10, hour).Format(time.RFC3339)))
+		}
+		if got := c.counted(at(14, 71), at(15, 72), at(16, 74)); must(c.Award(got)) != want || !c.Reports(got) {
+			t.Errorf("the bracket from %d gets %s", low, got)
+		}
+	}
+}
+
+func TestAVoteDoesWithoutASiteOnlyIfThatCouldChangeNothing(t *testing.T) {
+	c, report := nearSites()
+	for _, test := range []struct {
+		a, b    Answer
+		settled bool
+	}{
+		{report(0, 55), report(2, 56), true}, {report(0, 30), report(2, 31), true}, {report(13, 55), report(22, 56), true},
+		{report(0, 44.2), report(0, 46), false}, {report(11, 55), report(22, 55), false}, {report(11, 45), report(13, 46), false},
+	} {
+		got, settled := c.Choose(c.logged(1, test.a, test.b))
+		if settled != test.settled || settled && must(c.Rule(got)) != must(c.Rule(test.a)) {
+			t.Errorf("%s and %s give %s, and settled is %t", test.a, test.b, got, settled)
+		}
+	}
+	if vote := c.logged(2, report(0, 55), report(2, 56)); !vote.IsZero() {
+		t.Errorf("two sites that are down could outvote %s", vote)
+	}
+	c = editedCase("answer: {hours: number, cause: text}", "equivalence: {hours: {within: 2}, cause: {principle: The same cause.}}",
+		`award: 'answer.hours > 48.0 && answer.cause.contains("sabotage") ? 900 : 0'`)
+	if got, settled := c.Choose(c.logged(1, c.answer(`{"hours":55,"cause":"sabotage"}`), c.answer(`{"hours":56,"cause":"sabotage"}`))); !settled {
+		t.Errorf("%s waits, under an award that reads its text", got)
+	}
+	c = editedCase("answer: {loss: int}", "equivalence: {loss: {within: 200}}", "award: 5000", `settle: {pay: "math.least(award, answer.loss)"}`)
+	if vote := c.logged(1, c.answer(`{"loss":900}`), c.answer(`{"loss":1100}`)); !vote.IsZero() {
+		t.Errorf("the site that is down could change what %s is paid", vote)
+	}
+}
+
+// Four sites of five have settled each field's middle, but two of them would pay and two would not.
+func TestASiteIsWaitedForIfItCouldTipARulingOnTwoFields(t *testing.T) {
+	c, lasted := spanSites()
+	if got, _ := c.Weigh([]Answer{lasted(0, 47), lasted(0, 49), lasted(0, 49), lasted(2, 49)}, 2, 1); !got.IsZero() {
+		t.Errorf("got %s", got)
+	}
+}
+
+// A third of the seats fill their votes with reports, and then all do, as an application's own sites could make them.
+func TestOnlyReportsThatLiarsCouldNotHaveSentAreChargedFor(t *testing.T) {
+	c, report := nearSites()
+	var reports []Answer
+	for i := range maxReports {
+		reports = append(reports, report(i%8, 55+float64(i)/10))
+	}
+	votes := slices.Repeat([]Answer{c.logged(0, reports...)}, 400)
+	if work := c.ChoosingWork(append(votes[:133:133], report(0, 55)), 133); work != 0 {
+		t.Errorf("liars cost the application %v", work)
+	}
+	if work := c.ChoosingWork(votes, 133); work == 0 || work > 400*maxChoosingWork {
+		t.Errorf("its own sites cost it %v", work)
+	}
+}
+
+// Any liar can send these. Each is refused, or is ruled on like any other vote.
+func TestADamagedSpreadIsHarmless(t *testing.T) {
+	c, report := nearSites()
+	sound := c.template.Pack(c.logged(1, report(0, 55), report(2, 56), report(3, 56), report(-200, 5)))
+	for i := range sound {
+		for b := range 256 {
+			for _, packed := range [][]byte{slices.Concat(sound[:i], []byte{byte(b)}, sound[i+1:]), slices.Concat(sound[:i], []byte{byte(b)})} {
+				vote, err := c.template.Unpack(packed)
+				if err != nil {
+					continue
+				}
+				chosen, _ := c.Choose(vote)
+				c.ExtraWork([]Answer{vote})
+				if earliest, latest := c.template.Beginnings(vote, chosen); earliest > latest || !slices.Equal(c.template.Pack(vote), packed) {
+					t.Fatalf("%x gives %s", packed, vote)
+				}
+			}
+		}
+	}
+}
+
+// No ruling shows what settle reads, and the lower number pays more.
+func TestOneSiteOfTwoDecidesNothingThatOnlySettleReads(t *testing.T) {
+	known.Bug(t, "E40")
+	c := editedCase("answer: {salvage: int}", "equivalence: {salvage: {within: 200}}", "award: 5000", `settle: {pay: "award - answer.salvage"}`)
+	got := c.counted(c.answer(`{"salvage":900}`), c.answer(`{"salvage":1100}`))
+	if _, paid, err := c.Settle([]byte("{}"), got, 5000); err == nil && paid > 3900 {
+		t.Errorf("%d is paid on one site's word", paid)
 	}
 }

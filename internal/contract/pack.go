@@ -14,11 +14,8 @@ import (
 )
 
 // A packed answer starts with one byte: 0 if the checked fields follow, in the
-// order that the template declares them, or else 1 + an index into inconclusives.
+// order that the template declares them, or else 1 + an index into inconclusives, or [spreadMark].
 var inconclusives = []Answer{TooEarly, SourcesConflict, NothingReported}
-
-// IsInconclusive reports whether a packed answer is one of those.
-func IsInconclusive(packed []byte) bool { return packed[0] > 0 }
 
 var errUnpackable = &Error{Field: "answer", Problem: "is not a packed answer of this template"}
 
@@ -26,6 +23,9 @@ var errUnpackable = &Error{Field: "answer", Problem: "is not a packed answer of 
 // [MaxAnswer] bytes. Answers that the rules see alike give the same bytes, but text
 // that a model compares keeps its words. It is nil if a does not fit the template.
 func (t *Template) Pack(a Answer) []byte {
+	if !a.IsZero() && a.body.spread != nil {
+		return []byte(a.body.spread.packed)
+	}
 	a, err := t.adopt(a)
 	if err != nil {
 		return nil
@@ -130,6 +130,8 @@ func (t *Template) Unpack(b []byte) (Answer, error) {
 		return Answer{}, errUnpackable
 	case len(b) == 1 && b[0] > 0 && int(b[0]) <= len(inconclusives):
 		return inconclusives[b[0]-1], nil
+	case b[0] == spreadMark:
+		return t.unpackSpread(b)
 	}
 	u := unpacker{rest: string(b[1:])}
 	worded := newObject(t.result)

@@ -65,7 +65,7 @@ func parse(source []byte) (*Template, error) {
 	p.surveySubject()
 	p.surveyAward()
 	p.answerSchema, p.Work, p.textMatters = p.describeAnswer(), p.divideWork(), p.readsText()
-	p.searches = p.findSearches()
+	p.searches, p.measuresText = p.findSearches(), p.measures()
 	var read []*rule
 	for i := range p.rules {
 		if r := &p.rules[i]; r.field.takesBounds && !r.exact() && p.award.reads("answer", r.field.name) {

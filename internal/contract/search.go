@@ -3,6 +3,7 @@ package contract
 import (
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/operators"
@@ -60,6 +61,63 @@ func (p *program) callsOn(field string) (calls []string) {
 		}
 	}
 	return calls
+}
+
+// MeasuresText reports whether a ruling does more with a text that a model compares than to look for stated words in it.
+// No seat can then tell which texts it treats alike, so a vote carries each site's.
+func (t *Template) MeasuresText() bool { return t.measuresText }
+
+func (t *Template) measures() bool {
+	for _, p := range []*program{t.award, t.premature} {
+		for i := range t.rules {
+			if name := t.rules[i].field.name; t.rules[i].judged() && p.reads("answer", name) && !p.onlySearches(name) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// onlySearches reports whether each use of a field of that name is a search, for a word that no function makes.
+func (p *program) onlySearches(field string) bool {
+	callOf := func(e ast.NavigableExpr) string {
+		if e.Kind() != ast.CallKind {
+			return ""
+		}
+		return e.AsCall().FunctionName()
+	}
+	var isMade func(e ast.NavigableExpr) bool
+	isMade = func(e ast.NavigableExpr) bool { return callOf(e) != "" || slices.ContainsFunc(e.Children(), isMade) }
+	for _, e := range subexpressions(p.tree) {
+		if e.Kind() != ast.SelectKind || e.AsSelect().FieldName() != field || e.AsSelect().IsTestOnly() {
+			continue
+		}
+		use, within := e.Parent()
+		for within && (callOf(use) == "lowerAscii" || callOf(use) == "upperAscii") {
+			e = use
+			use, within = e.Parent()
+		}
+		if !within || finders[callOf(use)] == nil || slices.ContainsFunc(use.Children(), func(o ast.NavigableExpr) bool { return o.ID() != e.ID() && isMade(o) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// CountsFinds reports whether it may be left to a count to say that different finds come to the same. It may if all of them show in a ruling.
+func (t *Template) CountsFinds() bool {
+	return t.searches != nil && !slices.ContainsFunc(t.searches, func(s search) bool { return s.by != t.award && s.by != t.premature })
+}
+
+// TextLength returns how long the text is that a model compares.
+func (t *Template) TextLength(a Answer) (n int) {
+	a, err := t.adopt(a)
+	for i := 0; err == nil && a.Inconclusive() == "" && i < len(t.rules); i++ {
+		if text, _ := a.body.checked.values[i].(types.String); t.rules[i].judged() {
+			n += utf8.RuneCountInString(string(text))
+		}
+	}
+	return n
 }
 
 // soughtWords returns the texts that the searching expressions state, and those in the params and args that they read.

@@ -27,6 +27,28 @@ const (
 // An answer needs its quorum of sites, and more of them than say otherwise. Silence is not
 // a vote. The answer is the zero value while the unknown sites could still change it.
 func (c *Case) Weigh(reports []Answer, quorum, unknown int) (answer Answer, backing []int) {
+	return c.weigh(reports, quorum, unknown, unknown)
+}
+
+// WeighWithout is [Case.Weigh] for sites that stay down. It has an answer if all that they could do is to move a middle among
+// the values that the others give. Only a count can tell whether that matters, so the answer must go through [Case.Vote].
+func (c *Case) WeighWithout(reports []Answer, quorum, down int) (answer Answer, backing []int) {
+	answer, backing = c.weigh(reports, quorum, down, 0)
+	if backing == nil {
+		return Answer{}, nil
+	}
+	t, backers := c.template, pick(reports, backing)
+	for i := range t.rules {
+		settles := func(p *program) bool { return p.reads("answer", t.rules[i].field.name) }
+		if !t.rules[i].judged() && (settles(t.pay) || slices.ContainsFunc(t.update, settles)) && differIn(i, backers) {
+			return Answer{}, nil // No ruling would show what it changes.
+		}
+	}
+	return answer, backing
+}
+
+// weigh waits for so many of the unknown sites as are tipping, if they could move a middle.
+func (c *Case) weigh(reports []Answer, quorum, unknown, tipping int) (answer Answer, backing []int) {
 	reports = slices.Clone(reports)
 	var voices []int
 	for i := range reports {
@@ -55,14 +77,25 @@ func (c *Case) Weigh(reports []Answer, quorum, unknown int) (answer Answer, back
 			sides = append(sides, c.template.sideOf(reports[i], backers)...)
 		}
 	}
-	answer = c.template.combine(reports[centre], backers, sides, quorum, unknown)
+	answer = c.template.combine(reports[centre], backers, sides, quorum, unknown, tipping)
 	if answer.Inconclusive() != "" || answer.IsZero() {
 		return answer, nil
 	}
 	if unknown > 0 && against > 0 && slices.ContainsFunc(answer.body.checked.values, isInterval) {
 		return Answer{}, nil // One more bound could bring in those that differ, and so narrow this one.
 	}
+	if tipping > 0 && !c.template.mostGive(backers, len(voices)+tipping) {
+		return Answer{}, nil
+	}
 	return answer, backing
+}
+
+// mostGive reports whether most of so many sites are sure to have the middle's ruling. Where that can turn on two fields, they must give both alike.
+func (t *Template) mostGive(backers []Answer, sites int) bool {
+	return len(t.differing(backers)) < 2 || slices.ContainsFunc(backers, func(a Answer) bool {
+		same := slices.DeleteFunc(slices.Clone(backers), func(b Answer) bool { return t.differing([]Answer{a, b}) != nil })
+		return 2*len(same) > sites
+	})
 }
 
 // boundsReconcile reports whether one vague report could back numbers that conflict, and so make an answer of them.
@@ -157,7 +190,7 @@ func (r *rule) overlap(a, b interval) bool {
 //
 // A seat does not see the thresholds or the cover, and either may lie between any two values. So a
 // value is settled only if the unknown sites could not move it at all, even within its tolerance.
-func (t *Template) combine(centre Answer, backers, sides []Answer, quorum, unknown int) Answer {
+func (t *Template) combine(centre Answer, backers, sides []Answer, quorum, unknown, tipping int) Answer {
 	worded := &object{t.result, slices.Clone(centre.body.worded.values)}
 	var tied *answerBody // the report that the first tie went to
 	for i := range t.rules {
@@ -167,7 +200,7 @@ func (t *Template) combine(centre Answer, backers, sides []Answer, quorum, unkno
 		}
 		bounded := slices.ContainsFunc(backers, func(a Answer) bool { return isInterval(a.body.checked.values[i]) })
 		if !bounded && r.applies(&centre.body.checked) && r.combination == byAgreement && (r.kind == toleranceRule || r.kind == predicateRule) {
-			lower, upper, settled := r.middle(i, centre, sides, unknown)
+			lower, upper, settled := r.middle(i, centre, sides, tipping)
 			if !settled {
 				return Answer{}
 			}

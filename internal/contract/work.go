@@ -118,6 +118,9 @@ const triedWithTexts = 16
 func (c *Case) ExtraWork(answers []Answer) (work time.Duration) {
 	t := c.template
 	for _, a := range answers {
+		if !a.IsZero() && a.body.spread != nil {
+			a = a.body.spread.dearest(c)
+		}
 		each := t.rulingWork(a)
 		work += max(t.probingWork(a)-freeProbeSteps*stepTime, 0)
 		earlier := each * time.Duration(len(c.earlierPeriods(a)))

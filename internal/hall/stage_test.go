@@ -38,7 +38,8 @@ award: 'answer.hours > params.threshold ? 100 : 0'
 
 // A conduct is what a validator does when it is called.
 type conduct struct {
-	answer string // JSON, or else a way of not answering: see [stage.sit]
+	answer string   // JSON, or else a way of not answering: see [stage.sit]
+	sites  []string // or else what each site reports, which is "" if it is down
 	mixed  bool
 	read   record.Sources
 	voices record.Voices
@@ -268,7 +269,12 @@ func (s *stage) do(duty kernel.Duty) {
 func (s *stage) sit(duty kernel.Duty, c conduct, salt record.Salt) {
 	t := duty.Case.Template()
 	var vote record.Vote
+	if c.sites != nil {
+		vote = s.weigh(duty, c.sites)
+		c.answer = map[bool]string{true: "no-pages", false: "weighed"}[vote == nil]
+	}
 	switch c.answer {
+	case "weighed":
 	case "silent", "no-model", "swamped":
 		return
 	case "no-pages":
@@ -297,6 +303,26 @@ func (s *stage) sit(duty kernel.Duty, c conduct, salt record.Salt) {
 		commit = commit.Naming(s.articles(duty), salt)
 	}
 	s.say(1, duty.To, record.Records{Commits: []record.Commit{commit}})
+}
+
+// weigh returns the vote that a judge would make of some sites, or nil if it would wait.
+func (s *stage) weigh(duty kernel.Duty, sites []string) record.Vote {
+	var reports []contract.Answer
+	c, without := duty.Case, 0
+	for _, said := range sites {
+		if said != "" {
+			reports = append(reports, must(c.Template().ParseAnswer([]byte(said))))
+		}
+	}
+	answer, backing := c.Weigh(reports, 2, len(sites)-len(reports))
+	if answer.IsZero() && duty.MayDoWithout(s.hall.Now().Clock) {
+		without = len(sites) - len(reports)
+		answer, backing = c.WeighWithout(reports, 2, without)
+	}
+	if vote := c.Vote(answer, reports, backing, without); duty.Takes(vote) {
+		return c.Template().Pack(vote)
+	}
+	return nil
 }
 
 // behave changes a validator's conduct, and has it take up all that it owes.

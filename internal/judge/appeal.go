@@ -47,6 +47,15 @@ func (t *task) equivalent(centre, a contract.Answer) bool {
 	return errOwn == nil && err == nil && own == ruling && t.Case.Alike(centre, a) && t.Case.SameWords(centre, a)
 }
 
+// meaning returns what the count of an appeal against a sure report would make of an answer. Text that matters has yet to be chosen.
+func (t *task) meaning(answer contract.Answer, all *tally, backing []int, without int) contract.Answer {
+	if t.Report.IsZero() || backing == nil || without > 0 || t.Case.Template().TextMatters() {
+		return answer
+	}
+	chosen, _ := t.Case.Choose(t.Case.Vote(answer, all.answers(), backing, 0))
+	return chosen
+}
+
 // reconsider returns the vote of a seat in an appeal against a sure report, given the answer that its sites now come to.
 // It is the zero value while a site that is being read could change it.
 func (t *task) reconsider(answer contract.Answer, all *tally) contract.Answer {

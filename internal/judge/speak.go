@@ -12,8 +12,9 @@ import (
 const maxSpoken = 1 << 16
 
 // voteFor commits to an answer, which those of the reports bear out. Without any, all are cited.
-func (j *Judge) voteFor(t *task, answer contract.Answer, all *tally, backing []int) {
-	g := &Grounds{Hearing: t.Hearing, Answer: answer.JSON(), Mixed: t.look > once || len(backing) < len(all.reports), Read: t.namedPagesRead()}
+// doubted says that the seat looked again because its sites were out of step, and not because one stayed down.
+func (j *Judge) voteFor(t *task, answer contract.Answer, all *tally, backing []int, doubted bool) {
+	g := &Grounds{Hearing: t.Hearing, Answer: answer.JSON(), Mixed: doubted || len(backing) < len(all.reports), Read: t.namedPagesRead()}
 	if backing != nil {
 		g.Voices = t.voices(all)
 	}

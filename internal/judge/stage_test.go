@@ -182,7 +182,11 @@ func (s *stage) tell(said record.Records) {
 	}
 }
 
-func (s *stage) weighUp(c *contract.Case, answer contract.Answer) string {
+func (s *stage) weighUp(c *contract.Case, vote contract.Answer) string {
+	answer, settled := c.Choose(vote)
+	if !settled {
+		return answer.String() + ", which needs another site"
+	}
 	if must(c.Rule(answer)).Award > 0 {
 		return answer.String() + ", which pays"
 	}

@@ -314,15 +314,22 @@ func TestAnAppealsLastTryDoesNotGoByAnEarlier404(t *testing.T) {
 	}
 }
 
-// pays reports whether a seat's vote pays, on three sites whose causes the model finds alike. It fails if there is no vote for a report.
-func pays(t *testing.T, rule, condition, sites string) bool {
+// sitOn returns what a seat does on three sites whose causes the model finds alike.
+func sitOn(t *testing.T, rule, condition, sites string) string {
 	template, _, _ := strings.Cut(string(must(os.ReadFile("testdata/blame.yaml"))), "award:")
 	template = strings.Replace(template, "principle", rule, 1) + "params: {word: {type: text, default: fog}}\naward: '" + condition + " ? 1000 : 0'"
 	s := newStage(template, 16)
-	if s.play(t, "sites "+sites, "sit h1", "advance 10s"); !strings.Contains(s.out.String(), `commits to {"cause"`) {
-		t.Fatalf("%s, by %s, on %s:\n%s", condition, rule, sites, s.out.String())
+	s.play(t, "sites "+sites, "sit h1", "advance 20s")
+	return s.out.String()
+}
+
+// pays reports whether its vote pays. It fails if there is no vote for a report.
+func pays(t *testing.T, rule, condition, sites string) bool {
+	out := sitOn(t, rule, condition, sites)
+	if !strings.Contains(out, `commits to {"cause"`) {
+		t.Fatalf("%s, by %s, on %s:\n%s", condition, rule, sites, out)
 	}
-	return strings.Contains(s.out.String(), "which pays")
+	return strings.Contains(out, "which pays")
 }
 
 // The first site alone has the word that the award looks for, or alone lacks it.
@@ -364,9 +371,60 @@ func TestAnOfferedTextIsRefusedIfItPlantsAWord(t *testing.T) {
 
 // The award measures the text, and only the first site's is long.
 func TestOneSitesLengthOfTextDecidesNothing(t *testing.T) {
-	known.Bug(t, "E41")
 	if pays(t, "principle", "size(answer.cause) > 12", "a=(53 stormy-not-fog) b=(53 storm) c=(53 storms)") {
 		t.Error("it would pay on one site's word")
+	}
+	if !pays(t, "principle", "size(answer.cause) > 12", "a=(53 storm) b=(53 stormy-and-wet) c=(53 stormy-and-foggy)") {
+		t.Error("it would be denied on one site's word")
+	}
+}
+
+// The award cuts the text, or makes up the word that it looks for. The site whose text is taken is the only one that would pay.
+func TestOneSitesTextIsNotPaidOnWhateverTheAwardDoesWithIt(t *testing.T) {
+	for _, condition := range []string{`answer.cause.substring(5) == "y bog"`, `answer.cause.contains(params.word.substring(1))`} {
+		if out := sitOn(t, "principle", condition, "a=(53 stormy-bog) b=(53 storms) c=(53 storms-and-hail)"); !strings.Contains(out, "commits") || strings.Contains(out, "which pays") {
+			t.Errorf("%s:\n%s", condition, out)
+		}
+	}
+}
+
+// Each site has another of the words that the award looks for.
+func TestSitesThatUseSynonymsDoNotConflict(t *testing.T) {
+	const condition = `["storm", "squall", "surge"].exists(w, answer.cause.contains(w))`
+	if !pays(t, "principle", condition, "a=(53 storm) b=(53 squall) c=(53 surge)") {
+		t.Error("every site would have it paid")
+	}
+	if out := sitOn(t, "principle", condition, "a=(53 storm) b=(53 swell)"); !strings.Contains(out, "sources_conflict") {
+		t.Errorf("one site of two would have it paid:\n%s", out)
+	}
+}
+
+// The award pays on a short text. The two sites that can be read differ in theirs, and the third is down.
+func TestAMeasuredTextDoesWithoutASiteThatCouldChangeNothing(t *testing.T) {
+	for sites, want := range map[string]string{"a=(53 fog) b=(53 fug) c=down": ", which pays", "a=(53 fog) b=(53 foggy) c=down": "needs another site"} {
+		s := newStage(string(must(os.ReadFile("testdata/blame.yaml"))), 16)
+		if s.play(t, "advance 1h", "sites "+sites, "sit h1 ago=1h due=59m", "advance 30s"); !strings.Contains(s.out.String(), want) {
+			t.Errorf("%s:\n%s", sites, s.out.String())
+		}
+	}
+}
+
+// Only settle measures the text, and only the first site's is long.
+func TestOneSitesLengthOfTextDecidesNothingThatOnlySettleReads(t *testing.T) {
+	known.Bug(t, "E41")
+	template, _, _ := strings.Cut(string(must(os.ReadFile("testdata/blame.yaml"))), "award:")
+	s := newStage(template+"award: 1000\nsettle: {pay: 'size(answer.cause) > 12 ? award : 0'}", 16)
+	if s.play(t, "sites a=(53 stormy-not-fog) b=(53 storm) c=(53 storms)", "sit h1", "advance 20s"); strings.Contains(s.out.String(), `commits to {"cause":"stormy-not-fog"`) {
+		t.Error("it would pay on one site's word")
+	}
+}
+
+// No ruling shows what settle makes of a text, so sites must have the same words for that.
+func TestSynonymsThatOnlySettleSeeksDoNotConflict(t *testing.T) {
+	known.Bug(t, "E41")
+	s := newStage(string(must(os.ReadFile("testdata/blame.yaml")))+`settle: {pay: '["storm", "squall", "surge"].exists(w, answer.cause.contains(w)) ? award : 0'}`, 16)
+	if s.play(t, "sites a=(53 storm) b=(53 squall) c=(53 surge)", "sit h1", "advance 20s"); strings.Contains(s.out.String(), "sources_conflict") {
+		t.Error("the sources conflict, though all come to the same")
 	}
 }
 
@@ -396,5 +454,26 @@ award: 'answer.hours > 48.0 ? 1000 : 0'`, 16)
 	m.Report = must(m.Case.Template().ParseAnswer(fmt.Appendf(nil, `{"hours":53,"began":%q}`, day(10))))
 	if s.play(t, "advance 2s"); !strings.Contains(s.out.String(), `"hours":53`) {
 		t.Errorf("it takes the later closure for a correction:\n%s", s.out.String())
+	}
+}
+
+// Two sites differ a little, and the third is down. Only a try near the end of the patience does without it, and then says so in its vote.
+func TestASeatDoesWithoutASiteOnlyOnceItHasWaited(t *testing.T) {
+	for sit, votes := range map[string]bool{
+		"sit h1 due=1h": false, "sit h1 ago=1h due=59m": true, "sit h1 appeal ago=1h due=59m": true,
+		"sit h1 repeat ago=1h due=59m": false, "sit h1 appeal repeat ago=1h": true, "sit h1 appeal due=1h": false,
+	} {
+		s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 16)
+		s.play(t, "advance 1h", "sites a=55 b=56 c=down", sit, "advance 30s", "reveal h1", "advance 1s")
+		if strings.Contains(s.out.String(), `commits to {"hours":{"at_least":55,"at_most":56}}, which pays`) != votes || strings.Contains(s.out.String(), "mixed: true") {
+			t.Errorf("%s:\n%s", sit, s.out.String())
+		}
+	}
+	s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 16)
+	if s.play(t, "advance 1h", "sites a=47 b=49 c=down", "sit h1 ago=1h due=59m", "advance 30s"); !strings.Contains(s.out.String(), "which needs another site") {
+		t.Errorf("the third site could decide it:\n%s", s.out.String())
+	}
+	if s.play(t, "sit h2 appeal ago=1h due=59m", "advance 30s"); !strings.Contains(s.out.String(), "h2 is excused: the sources could not be read") {
+		t.Errorf("an appeal does not wait for a site that it needs:\n%s", s.out.String())
 	}
 }

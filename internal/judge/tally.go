@@ -3,6 +3,7 @@ package judge
 import (
 	"slices"
 
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -65,6 +66,14 @@ func (all *tally) admit(s *site) bool {
 		all.reports[i] = v
 	}
 	return i < 0
+}
+
+func (all *tally) answers() []contract.Answer {
+	answers := make([]contract.Answer, len(all.reports))
+	for i, report := range all.reports {
+		answers[i] = report.answer
+	}
+	return answers
 }
 
 func (all *tally) underWay() int { return all.count[fetching] + all.count[reading] }

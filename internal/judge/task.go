@@ -103,7 +103,7 @@ func (j *Judge) begin(t *task) {
 // progress takes a task as far as it can go with what has arrived.
 func (j *Judge) progress(t *task) {
 	if t.Early && !t.done {
-		j.voteFor(t, contract.TooEarly, &tally{}, nil)
+		j.voteFor(t, contract.TooEarly, &tally{}, nil, false)
 		return
 	}
 	if t.sites == nil && !t.done {
@@ -145,14 +145,26 @@ func (j *Judge) step(t *task) bool {
 		return true
 	}
 	answer, backing := t.weigh(&all)
-	if again := t.reconsider(answer, &all); again != answer {
+	without := 0
+	if (answer.IsZero() || t.Case.Template().MeasuresText()) && all.unheard() > 0 && j.outwaited(t, &all) {
+		without = all.unheard()
+		answer, backing = t.Case.WeighWithout(all.answers(), all.quorum, without)
+	}
+	meant := t.meaning(answer, &all, backing, without)
+	if again := t.reconsider(meant, &all); again != meant {
 		answer, backing = again, nil
 	}
 	if backing != nil && t.Offered == nil && t.Case.Template().TextMatters() {
 		var judging bool
-		if answer, backing, judging = j.chooseText(t, answer, &all, backing); judging {
+		if answer, backing, judging = j.chooseText(t, answer, &all, backing, without); judging {
 			return false
 		}
+	}
+	if backing != nil && t.Offered == nil {
+		answer = t.Case.Vote(answer, all.answers(), backing, without)
+	}
+	if without > 0 && !t.Takes(answer) {
+		answer = contract.Answer{}
 	}
 	reported := !answer.IsZero() && answer.Inconclusive() == ""
 	switch {
@@ -162,7 +174,7 @@ func (j *Judge) step(t *task) bool {
 		t.look = thrice // Numbers that are combined need not agree, so nothing else would show up a slip.
 		return true
 	case reported:
-		j.voteFor(t, answer, &all, backing)
+		j.voteFor(t, answer, &all, backing, t.look > once && without == 0)
 	case listing || answer.IsZero() && all.underWay()+all.count[unread] > 0:
 		return j.choose(t, &all, false)
 	case t.look < thrice && len(all.reports) > 0 && (!answer.IsZero() || len(all.reports) >= all.quorum):
@@ -178,7 +190,7 @@ func (j *Judge) step(t *task) bool {
 	case t.Offered != nil:
 		j.commit(t, record.Vote{0}, nil, nil)
 	default:
-		j.voteFor(t, answer, &all, nil)
+		j.voteFor(t, answer, &all, nil, t.look > once)
 	}
 	return false
 }
@@ -189,11 +201,12 @@ func (t *task) weigh(all *tally) (_ contract.Answer, backing []int) {
 	if heard < all.quorum && heard+unheard >= all.quorum {
 		return contract.Answer{}, nil // This is most of the time, and costs the contract nothing.
 	}
-	answers := make([]contract.Answer, heard)
-	for i, report := range all.reports {
-		answers[i] = report.answer
-	}
-	return t.Case.Weigh(answers, all.quorum, unheard)
+	return t.Case.Weigh(all.answers(), all.quorum, unheard)
+}
+
+// outwaited reports whether the unheard sites are all down, and have been waited for long enough. A hearing on wordings has no use for what they would tip.
+func (j *Judge) outwaited(t *task, all *tally) bool {
+	return all.count[unavailable] == all.unheard() && (t.MayDoWithout(j.clock) && t.look >= thrice || t.Offered != nil)
 }
 
 // combined reports whether an answer rests on a report that differs from it.

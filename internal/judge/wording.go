@@ -63,11 +63,11 @@ func (t *task) occasion() occasion { return occasion{t.Draw.Number, t.Repeat} }
 
 // chooseText gives an answer the text of a site that a quorum bear out, and more than say otherwise. It is for text that the contract
 // reads, since a count goes by the rulings on the seats' own texts. Like [task.weigh], it gives no answer while the unheard could matter.
-func (j *Judge) chooseText(t *task, answer contract.Answer, all *tally, backing []int) (_ contract.Answer, bearers []int, judging bool) {
-	sameWords := make([]int, len(all.reports))
+func (j *Judge) chooseText(t *task, answer contract.Answer, all *tally, backing []int, without int) (_ contract.Answer, bearers []int, judging bool) {
+	template, sameWords, anyFinds := t.Case.Template(), make([]int, len(all.reports)), t.look == lastly && t.takesAnyFinds(all)
 	for _, i := range backing {
 		for _, other := range backing {
-			if a, b := all.reports[i].answer, all.reports[other].answer; t.Case.SameWords(a, b) && t.Case.SameFinds(a, b) {
+			if a, b := all.reports[i].answer, all.reports[other].answer; t.Case.SameWords(a, b) && t.Case.SameFinds(a, b) && (!template.MeasuresText() || template.SameText(a, b)) {
 				sameWords[i]++
 			}
 		}
@@ -76,12 +76,19 @@ func (j *Judge) chooseText(t *task, answer contract.Answer, all *tally, backing 
 	if all.unheard() > 0 {
 		otherwise = contract.Answer{}
 	}
-	for _, author := range slices.SortedStableFunc(slices.Values(backing), func(a, b int) int { return cmp.Compare(sameWords[b], sameWords[a]) }) {
-		text, _ := t.Case.Template().WithTextOf(answer, all.reports[author].answer)
+	authors, measured := backing, template.MeasuresText() && slices.Max(sameWords) < needed
+	if measured {
+		if all.unheard() > without { // Only the count can tell whether these texts come to the same, and another could tip it.
+			return contract.Answer{}, nil, false
+		}
+		authors = t.middlingFirst(all, backing)
+	}
+	for _, author := range slices.SortedStableFunc(slices.Values(authors), func(a, b int) int { return cmp.Compare(sameWords[b], sameWords[a]) }) {
+		text, _ := template.WithTextOf(answer, all.reports[author].answer)
 		var count [unavailable + 1]int
 		bearers = nil
 		for _, i := range backing {
-			if sameWords[author] >= needed && !t.Case.SameWords(text, all.reports[i].answer) || !t.Case.SameFinds(text, all.reports[i].answer) {
+			if sameWords[author] >= needed && !t.Case.SameWords(text, all.reports[i].answer) || !anyFinds && !t.Case.SameFinds(text, all.reports[i].answer) {
 				continue
 			}
 			judgments := slices.DeleteFunc(t.Case.Judgments(text, all.reports[i].answer), func(j contract.Judgment) bool { return j.Criteria })
@@ -92,9 +99,12 @@ func (j *Judge) chooseText(t *task, answer contract.Answer, all *tally, backing 
 				bearers = append(bearers, i)
 			}
 		}
+		counted := measured || anyFinds // The count goes by each site that bears it out, so none may be left out.
 		switch lacking := needed - count[reports]; {
-		case lacking <= 0:
+		case lacking <= 0 && (!counted || count[reading]+count[unavailable] == 0):
 			return text, bearers, false
+		case lacking <= 0:
+			return contract.Answer{}, nil, count[reading] > 0
 		case lacking <= count[reading]:
 			return contract.Answer{}, nil, true
 		case lacking <= count[reading]+count[unavailable]:
@@ -104,16 +114,35 @@ func (j *Judge) chooseText(t *task, answer contract.Answer, all *tally, backing 
 	return otherwise, nil, false
 }
 
+// middlingFirst puts first the sites whose texts have the middle length, which is all that most awards measure.
+func (t *task) middlingFirst(all *tally, sites []int) []int {
+	length := func(i int) int { return t.Case.Template().TextLength(all.reports[i].answer) }
+	sites = slices.SortedStableFunc(slices.Values(sites), func(a, b int) int { return cmp.Compare(length(a), length(b)) })
+	middle := (len(sites) - 1) / 2
+	return slices.Concat(sites[middle:], sites[:middle])
+}
+
+// takesAnyFinds reports whether a site can bear out a text that has other words of those sought. It can if all have been heard and none
+// are most sites', as when each uses another synonym. The vote then carries them all, and the count sees whether they come to the same.
+func (t *task) takesAnyFinds(all *tally) bool {
+	shared := func(v voice) bool {
+		same := slices.DeleteFunc(all.answers(), func(a contract.Answer) bool { return !t.Case.SameFinds(v.answer, a) })
+		return len(same) >= max(all.quorum, len(all.reports)/2+1)
+	}
+	return all.unheard() == 0 && t.Case.Template().CountsFinds() && !slices.ContainsFunc(all.reports, shared)
+}
+
 // voteOnWordings accepts each offered text that a quorum of the seat's own
 // sites bears out. Its own answer may have the words of one site, which may be the one that lies.
 func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	var accepted byte
 	var open, short, blocked bool         // a text waits for a judgment, for another site, or for one that is unavailable
 	trouble, backed := all.trouble, false // some site bears a text out
+	anyFinds := t.takesAnyFinds(all)
 	for i, offered := range t.Offered {
 		var count [unavailable + 1]int
 		for _, report := range all.reports {
-			if !t.Case.SameFinds(offered, report.answer) {
+			if !anyFinds && !t.Case.SameFinds(offered, report.answer) {
 				continue
 			}
 			v := j.compare(t, t.Case.Judgments(offered, report.answer), report.page)

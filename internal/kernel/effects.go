@@ -154,6 +154,21 @@ type Matter struct {
 	Repeat bool
 }
 
+// MayDoWithout reports whether seats may vote without a site that is down, and that could only tip a middle. They wait until the patience is
+// nearly over. A first answer that does need the site is then read again, and that reading must wait for it, or it would use up the rounds.
+func (m *Matter) MayDoWithout(now certificate.Clock) bool {
+	return m.LinksDue <= now && (m.Appeal || !m.Repeat && m.Called < m.LinksDue)
+}
+
+// Takes reports whether a vote is of any use. An appeal has one question, so its seats can go on waiting for a site that this needs.
+func (m *Matter) Takes(vote contract.Answer) bool {
+	if !m.Appeal {
+		return true
+	}
+	_, settled := m.Case.Choose(vote)
+	return settled
+}
+
 func (h *Hearing) describe(asked *contract.Case) *Matter {
 	r, o := &h.is.Record, &h.is.Origin
 	m := &Matter{

@@ -83,8 +83,9 @@ func (k *Kernel) take(h *Hearing, test func(*Question) bool) (taken []*Question)
 	return taken
 }
 
-// Decide acts on each of a hearing's counts that has passed, or shows a split.
+// Decide acts on each of a hearing's counts that has passed, or shows a split. One that needs a site which its seats did without is read again.
 func (k *Kernel) Decide(h *Hearing) {
+	k.repeat(h, k.take(h, func(q *Question) bool { return q.Tally().Unheard && q.MayRepeat() }))
 	for _, q := range k.take(h, func(q *Question) bool { return q.Tally().Verdict != certificate.Open }) {
 		k.conclude(q, certificate.Open, record.Well)
 	}
@@ -95,14 +96,17 @@ func (k *Kernel) Decide(h *Hearing) {
 // a change of epoch is made afresh. If it was weighing texts, the whole round starts over.
 func (k *Kernel) Repeat(h *Hearing) {
 	deserted := k.Deserted(h)
-	again := k.take(h, func(q *Question) bool {
+	k.repeat(h, k.take(h, func(q *Question) bool {
 		return (q.MayRepeat() || deserted && q.MayStartOver()) && q.Tally().Verdict != certificate.Passed
-	})
+	}))
+}
+
+func (k *Kernel) repeat(h *Hearing, again []*Question) {
 	if len(again) == 0 {
 		return
 	}
 	r := certificate.Hearing{Subject: h.is.Record.Subject, Draw: h.is.Record.Draw, Repeat: true}
-	if deserted {
+	if k.Deserted(h) {
 		r.Draw, r.Repeat = k.draw(), false
 	}
 	o, shared := h.is.Origin, h.is.Shared

@@ -1,6 +1,10 @@
 package kernel
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+)
 
 // Questions are paid for as they are asked, and then any number may wait on disk: behind one
 // answer, in a window, or for a site. Their asker chooses when all of them can go on. So a block
@@ -46,7 +50,8 @@ func (k *Kernel) Ration(h *Hearing) {
 	}
 	for i, q := range h.waiting {
 		q.aside = false
-		price := price + q.asked.ExtraWork(h.is.Record.Answers(q.asked.Template()))
+		answers := h.is.Record.Answers(q.asked.Template())
+		price := price + q.asked.ExtraWork(answers) + q.asked.ChoosingWork(answers, ballot.Liars(h.Validators()))
 		switch {
 		case price+pairs*dividedWork <= freeCount || k.Held(q):
 		case !k.host.Books.PayCount(&q.is.Record, price):

@@ -209,6 +209,7 @@ func (q *Question) Pays(vote record.Vote) bool {
 	if err != nil {
 		return false
 	}
+	answer, _ = q.asked.Choose(answer)
 	ruling, _ := q.asked.Rule(answer)
 	return slices.ContainsFunc(append(q.asked.Earlier(answer), ruling), func(r contract.Ruling) bool { return r.Award > 0 })
 }

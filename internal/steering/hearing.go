@@ -188,7 +188,7 @@ func (s *Steering) decide(h *kernel.Hearing, p *plan) {
 		}
 		t := q.Tally()
 		again = again || t.Verdict == certificate.Split && s.deservesAnother(h, p, q)
-		decided, p.Passed = decided || t.Verdict != certificate.Open, p.Passed || t.Verdict == certificate.Passed
+		decided, p.Passed = decided || t.Verdict != certificate.Open || t.Unheard, p.Passed || t.Verdict == certificate.Passed
 		if t.Sure && !h.OnWordings() && s.settings.RecallPayouts > 0 {
 			s.is.Paid[h.Subject().Pages] = payout{Vote: h.Vote(t.Leader), At: s.now.Clock}
 		}

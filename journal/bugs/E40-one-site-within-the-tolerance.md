@@ -12,9 +12,9 @@ A value is settled only if the sites that have not been heard could not move it 
 
 **Tests.** `TestOneSiteOfThreeDecidesNothingWithinTheTolerance`, `TestWeighing`, and the judge's story `pace`. The last two pinned the bug with "53 and 54, and one unread".
 
-**Cost.** Where the first sites differ at all, a seat waits for another, and a thrifty one pays for that reading: a watch on the saved pages of `port_closure` takes 2.7 calls a seat, where it took 2. If that site stays down for the whole patience, the claim is undetermined, though it may be far from any threshold.
-Real sites often differ a little on a time, so this will be common while one of three is down. Sites that give the same values cost nothing more.
-It holds in an appeal too, so an accepted payout can be lost, at a moment that the payer chooses: sites say 55, 56 and 55 against a threshold of 48, the last goes down, the payer appeals, and the claim ends undetermined and unpaid. It was paid before this fix.
+**Cost.** Where the first sites differ at all, a seat waits for another, and a thrifty one pays for that reading: a watch on the saved pages of `port_closure` takes 2.7 calls a seat, where it took 2. If that site stayed down for the whole patience, the claim was undetermined, though it might be far from any threshold. That is [mended below](#a-vote-carries-each-sites-report).
+Real sites often differ a little on a time, so that was common while one of three is down. Sites that give the same values cost nothing more.
+It held in an appeal too, so an accepted payout could be lost, at a moment that the payer chose: sites said 55, 56 and 55 against a threshold of 48, the last went down, the payer appealed, and the claim ended undetermined and unpaid.
 
 **An even tie.** If all are heard and divide evenly, as two do, there is no middle. The lower number was taken, so one site could make an award pay that falls as its number rises.
 A number that the award reads is now given as bounds: 44.2 and 46 give `{"at_least": 44.2, "at_most": 46}`. A policy gets what all of that would give it, and `across_threshold` if its threshold lies between.
@@ -39,10 +39,32 @@ So 44.2 and 46, with a second 46 unheard, got nothing where 900 was due, and `Te
 
 For times, a tie was made "the sources conflict". That passed the test below. But two sites that put a beginning an hour apart, days inside the cover and under a tolerance of 12 hours, then voided the claim. That is a commoner wrong answer than the one it mends, so it was undone.
 
-**Left.** On a tie the earlier time is taken: `TestOneSiteOfTwoDecidesNothingWithinTheTolerance`, which is expected to fail. So is the lower of two durations, of two values under a `predicate`, and of two numbers that only `settle` or `too_early_if` reads, or that the award reads beside another.
-A seat cannot mend that alone. Its vote serves policies with any cover, which may begin or end between the two times, so either is one site's word for some policy.
-A vote would have to carry both, and the count and the ledger of incidents would have to rule on each. That was not built.
+## A vote carries each site's report
 
-Where a ruling turns on two fields together, one site of three can still decide. Two sites say 47 hours, from hour 0 and from hour 2, and a third says from hour 0 to hour 49. It is within the tolerance of both, and has the median of each field:
-`TestOneSiteWithinTheToleranceCannotMixTwoOthersValues`, which is expected to fail. And if two honest sites are beyond the tolerance of each other, a third that backs one of them may be nearer to the other, and be taken whole.
-The same three reports can have any one of them for the odd ruling, depending on the policy, so this too needs a vote that carries each site's report.
+Three faults were left. On a tie the earlier time or the lower duration was taken. One site of three could have the median of each of two fields, and so make 49 hours of two reports of 47. And a site that stayed down voided clear claims.
+A seat can mend none of them, since its vote serves policies with any cover and thresholds.
+
+**Fix.** If its sites differ in anything that a ruling reads, a seat's vote has their reports beside its middle (`Case.Vote`). Each count rules on them for its own policy, and makes one plain answer of the vote (`Case.Choose`).
+All the rest of the count sees only that answer, and a result holds only that. A liar gains no answer for which it could not have voted outright.
+
+- The middle stands unless most sites would be awarded otherwise. The answer is then one site's report, whole. A tie gets the lesser award, and the sources conflict if that is nothing and the other is something.
+  Sites on both sides of a bracket do not outvote the middle, or no bracket of a market would pay.
+- A tie on the beginning becomes a [doubt](H6-liars-move-a-beginning.md#no-payment-rests-on-a-doubt), so one site cannot have an incident paid twice. It is recorded or dropped only on a sure bar, so liars can neither plant nor hide one.
+- In the last minute of the patience, a seat does without a site that is down and could only tip a middle. That vote counts for a policy only if most of all the sites have one ruling on it.
+  Any other question on the hearing is read again, by seats that wait for the site, so it keeps its own patience and its true reason. An appeal has one question, so its seats just go on waiting if that needs the site (`Matter.Takes`).
+
+**Tests.** `TestOneSiteOfTwoDecidesNothingWithinTheTolerance` and `TestOneSiteWithinTheToleranceCannotMixTwoOthersValues` are no longer marked. Beside them are `TestOneSiteOfThreeDecidesNoRulingOnTwoFields`, `TestAnEvenTieIsRuledOnForEachPolicy`,
+`TestOneBracketPaysThoughMostSitesAreOutsideIt` and `TestAVoteDoesWithoutASiteOnlyIfThatCouldChangeNothing`. The judge has `TestASeatDoesWithoutASiteOnlyOnceItHasWaited`, and the hall has five in `sites_test.go`.
+On four real nodes, the payer's appeal with 55, 56 and a site that is down is now paid, three times of three.
+
+**Cost.** A vote has a new form, which is longer by about ten bytes a site, and only where sites differ. A claim that can do without a site still waits for most of its patience, since the site would leave no doubt about the beginning.
+A first answer that cannot takes one more round. A claim at the edge of the hours of an incident whose beginning was tied ends undetermined, each time that it is made. Among an odd number of sites, the last is also waited for if two fields differ and no report is most sites'.
+Choosing from one vote is priced at 1 ms at most. The application pays for that, but not for as many of the costliest votes as liars could have sent (`Case.ChoosingWork`).
+
+**Left.**
+
+- No ruling shows what only `settle` reads, since that needs the policy's state when the answer becomes final. A tie there still goes to the lower or the earlier: `TestOneSiteOfTwoDecidesNothingThatOnlySettleReads`, which is expected to fail.
+- Reports are compared by the award under their own terms. A tie that matters only as a later part of an incident under earlier terms goes to the middle. So does a ruling on two fields of which one is a bracket, and a vote that would cost over 1 ms or not fit in 2,000 bytes.
+- A watch's check has no policy, so its finding is the middle. If that pays nothing and most sites would, no claim is opened.
+- If an award rises with a number, as one by the hour does, the site that is down does change it. Such a claim still ends undetermined, and so does one whose `settle` reads what the sites differ on.
+  A first hearing that has already been read again does not do without a site either.

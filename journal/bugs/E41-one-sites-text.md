@@ -21,7 +21,20 @@ So a payer's appeal now overturns an accepted payout if the sites have come to s
 A search is `contains`, `startsWith`, `endsWith`, `==`, `!=`, `in` or a table. Its words are all the texts that its expression states, and those in the params and args that it reads. The hearing on wordings keeps the same rule.
 The words are part of the subject, and no model sees them. The tests are `TestOneSitesChoiceOfWordsDecidesNothing`, `TestWordsThatTheAwardTellsApartAreNotTheSame`, `TestAnOfferedTextIsRefusedIfItPlantsAWord` and `TestPoliciesShareAHearingOnlyIfTheySeekTheSameWords`.
 
-That has two costs, for such templates alone. Policies whose words differ share no hearing. And if no majority of the sites has the same finds, the sources conflict, even over a word that the expression uses for something else.
+That has two costs, for such templates alone. Policies whose words differ share no hearing. And if no majority of the sites had the same finds, the sources conflicted, even if each had a synonym that the award treats alike.
 
-**Left.** An expression that measures or cuts a text, or puts a word together from params, can still go by one site's: `TestOneSitesLengthOfTextDecidesNothing`, which is expected to fail. So can a word that only earlier terms had, since a seat takes those in force at the question.
-To cover any expression, a seat would have to work out the award on each site's text. But the award holds the threshold, which no seat may go by. Or a vote would have to carry every site's text, which was not built.
+## Texts that are measured, and synonyms
+
+An award that measured or cut a text, or put its word together, could still go by one site's.
+
+**Fix.** Under such an award (`Template.MeasuresText`), a seat hears every site unless most use the same words. It tries the text of middle length first, and its vote [carries each site's](E40-one-site-within-the-tolerance.md#a-vote-carries-each-sites-report).
+The count tries the answer with each of them, and the sources conflict unless most leave its ruling as it is. A seat votes in the same way if its sites still have no finds in common after its last look, so "storm", "gale" and "wind" are paid if the award looks for any of them.
+
+**Tests.** `TestOneSitesLengthOfTextDecidesNothing` is no longer marked. The others are `TestOneSitesTextIsNotPaidOnWhateverTheAwardDoesWithIt`, `TestSitesThatUseSynonymsDoNotConflict` and `TestAMeasuredTextDoesWithoutASiteThatCouldChangeNothing`.
+On four real nodes, the claim with three synonyms is now paid, three times of three.
+
+**Cost.** For such awards alone: one more reading, a wait of most of the patience for a site that is down, and votes with several texts. An award that differs for every length of text finds that the sources conflict.
+
+**Left.** No ruling shows what `settle` makes of a text. If it measures one, one site's can decide: `TestOneSitesLengthOfTextDecidesNothingThatOnlySettleReads`. If it looks for synonyms, they conflict: `TestSynonymsThatOnlySettleSeeksDoNotConflict`. Both are expected to fail.
+A word that only earlier terms had can go by one site's, since a seat takes those in force at the question. So can a text that is cut, if the texts do not fit in one vote or cost over 1 ms to rule on.
+And if the text of middle length is the odd one under an award that cuts it, the sources conflict. The count cannot put another in its place, since seats that weigh a text do so for all the policies on a hearing.

@@ -54,6 +54,7 @@ func round(r *certificate.Round, c *contract.Case, sources []string) client.Roun
 	proposals := make([]client.Proposal, len(h.Votes))
 	for i, vote := range h.Votes {
 		if answer, err := c.Template().Unpack(vote); err == nil {
+			answer, _ = c.Choose(answer)
 			ruling, _ := c.Rule(answer) // If that fails, the answer is worth nothing.
 			if r.Ruling.Notes(contract.EarlierTerms) {
 				ruling, _ = c.RuleLike(r.Ruling, answer)

@@ -1,0 +1,157 @@
+package hall_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const sitesPatience = 4 * time.Minute
+
+// A newsroom is a stage on which every seat weighs the same sites.
+type newsroom struct {
+	*stage
+	sites []string
+}
+
+func newNewsroom(t *testing.T, validators int) *newsroom {
+	cfg := hall.DefaultConfig(make([]hall.Member, validators))
+	cfg.Patience, cfg.MaxAge = sitesPatience, time.Minute
+	n := &newsroom{stage: newStage(t, cfg)}
+	n.alone = validators > 7
+	n.mind = func(kernel.Duty) conduct { return conduct{sites: n.sites} }
+	return n
+}
+
+// say has each site report so many hours, or be down if that is 0.
+func (n *newsroom) say(hours ...float64) {
+	n.sites = make([]string, len(hours))
+	for i, h := range hours {
+		if h > 0 {
+			n.sites[i] = fmt.Sprintf(`{"hours": %v}`, h)
+		}
+	}
+}
+
+func (n *newsroom) claimOn(policy string) record.QuestionID {
+	return n.must("payer", record.Ask, policy, `{"incident": "gale"}`)
+}
+
+// accept runs until a question is accepted.
+func (n *newsroom) accept(id record.QuestionID) {
+	for q := n.hall.Question(id); q == nil || q.Status == certificate.Pending; q = n.hall.Question(id) {
+		if q == nil {
+			n.t.Fatalf("it ended with no answer: %s", n.ended[id].Reason)
+		}
+		n.block()
+	}
+}
+
+// end runs until a question has ended, which must not take longer than this.
+func (n *newsroom) end(id record.QuestionID, most time.Duration) *certificate.Question {
+	n.t.Helper()
+	q := n.await(id, most)
+	if q == nil {
+		n.t.Fatalf("among %d, it has not ended: %+v", len(n.down), n.hall.Question(id))
+	}
+	return q
+}
+
+func endedByTheSources(q *certificate.Question) bool {
+	return q.Cause == certificate.Fault && strings.HasPrefix(q.Reason, record.NoPages.String())
+}
+
+// Two claims share a hearing. The sites that can be read lie on either side of one's threshold, and far from the other's.
+func TestASiteThatStaysDownCostsOnlyTheClaimsThatItCouldDecide(t *testing.T) {
+	t.Parallel()
+	for _, validators := range []int{4, 7, 40, 100} {
+		n := newNewsroom(t, validators)
+		n.say(59.5, 61, 0)
+		far, near := n.claimOn("over-48"), n.claimOn("over-60")
+		if q := n.end(far, 2*sitesPatience); q.Paid != 100 {
+			t.Errorf("among %d, the clear claim ended %v: %s", validators, q.Status, q.Reason)
+		}
+		if q := n.end(near, sitesPatience); !endedByTheSources(q) {
+			t.Errorf("among %d, the close one ended %v: %s", validators, q.Status, q.Reason)
+		}
+	}
+}
+
+// Seats do without the site when the earlier claim's patience is over. It is back within the later one's.
+func TestAClaimThatNeedsASiteKeepsItsWholePatience(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t, 7)
+	n.say(59.5, 61, 0)
+	far := n.claimOn("over-48")
+	n.run(50 * time.Second)
+	near := n.claimOn("over-60")
+	n.accept(far)
+	n.say(59.5, 61, 61)
+	if q := n.end(near, sitesPatience); q.Paid != 100 {
+		t.Errorf("it ended %v: %s", q.Status, q.Reason)
+	}
+}
+
+func TestAPayerGainsNothingByAppealingWhileASiteIsDown(t *testing.T) {
+	t.Parallel()
+	for _, validators := range []int{4, 40, 100} {
+		for policy, clear := range map[string]bool{"over-48": true, "over-60": false} {
+			n := newNewsroom(t, validators)
+			n.say(59.5, 61, 61)
+			id := n.claimOn(policy)
+			n.accept(id)
+			n.say(59.5, 61, 0)
+			n.must("payer", record.Appeal, id.String(), "")
+			if q := n.end(id, 3*sitesPatience); clear && q.Paid != 100 || !clear && !endedByTheSources(q) {
+				t.Errorf("among %d, on %s it ended %v: %s", validators, policy, q.Status, q.Reason)
+			}
+		}
+	}
+}
+
+// Closures that begin within 30 s are one incident. Two sites put the first at 10 s and 14 s, so they differ on whether one at 42 s is another.
+func TestOneSiteOfTwoCannotHaveAnIncidentPaidTwice(t *testing.T) {
+	t.Parallel()
+	for _, validators := range []int{7, 100} {
+		n := newNewsroom(t, validators)
+		n.run(100 * time.Second)
+		for i, claim := range []struct {
+			a, b    time.Duration
+			paid    int64
+			inDoubt bool
+		}{{10, 14, 100, false}, {10, 14, 0, false}, {14, 14, 0, false}, {42, 42, 0, true}, {30, 33, 0, false}, {80, 83, 100, false}} {
+			n.sites = []string{began(claim.a*time.Second, "gale").answer, began(claim.b*time.Second, "gale").answer}
+			n.run(time.Minute)
+			q := n.end(n.claimOn("dated"), time.Minute)
+			if q.Paid != claim.paid || (q.Reason == certificate.InDoubt) != claim.inDoubt {
+				t.Errorf("among %d, claim %d was paid %d: %s", validators, i, q.Paid, q.Reason)
+			}
+		}
+	}
+}
+
+// Liars give the honest beginning, and sites that would leave it in doubt. Or they hide that the sites do.
+func TestLiarsNeitherPlantNorHideADoubtBetweenSites(t *testing.T) {
+	t.Parallel()
+	at := func(a, b time.Duration) conduct {
+		return conduct{sites: []string{began(a*time.Second, "gale").answer, began(b*time.Second, "gale").answer}}
+	}
+	for later, minds := range map[int64][2]conduct{0: {at(10, 10), at(10, 14)}, 4: {at(10, 14), at(10, 10)}} {
+		c := newCrowd(t, 100, noBench)
+		c.run(40 * time.Second)
+		c.mind = func(d kernel.Duty) conduct { return minds[map[bool]int{true: 1}[c.lies(d.To)]] }
+		for i := range 100 {
+			c.ask("dated", fmt.Sprint("i", i))
+		}
+		c.finish()
+		if n := c.count(func(q *certificate.Question) bool { return awarded(q) && q.Outcome().Doubt.Later == later }); n != 100 {
+			t.Errorf("%d of 100 were awarded with a doubt of %d s", n, later)
+		}
+	}
+}
