@@ -173,7 +173,7 @@ func TestStylesAreReadAsABrowserWould(t *testing.T) {
 	}
 	// Each page says "News.", and none says "53".
 	for _, c := range [][2]string{
-		{`.story .old{display:none}`, script + `<p class=old>News.<div class=story><p class=old>53</div>`},
+		{`.story .old{display:none}`, `<p class=old>News.<div class=story><p class=old>53</div>`},
 		{`.story>b{display:none}`, `<p class=story><b>53</b><i><b>News.</b></i>`},
 		{`h2+p,h2~.old{display:none}`, `<p class=old>News.<h2></h2><p>53<p class=old>53`},
 		{`table>tbody>tr:not(:last-child){display:none}`, `<table><tr><td>53<tr><td>News.</table>`},
@@ -201,12 +201,48 @@ func TestStylesAreReadAsABrowserWould(t *testing.T) {
 		{`.a:not(.open){display:none}`, script + `<p class=a>News.`},
 		{`.is-collapsed .a,.tab-content>.tab-pane{display:none}`, script + `<div class="is-collapsed tab-content"><p class="a tab-pane">News.</div>`},
 		{`.a p~p,.wait .b,[x-cloak]{display:none}`, `<body class=wait>` + script + `<div class=a><p><p class=b x-cloak>News.</div>`},
-		{`.a ul{font-size:0}`, linked + `<div class=a><ul>53<li>News.</ul></div>`},
+		{`.a ul{font-size:0}`, linked + `<div class=a><ul><li>News.</ul></div>`},
+		{`.a{opacity:0;transition:opacity .3s}details[open] .a{opacity:1}`, `<details><p class=a>News.</details>`},
+		{`details:not([open])>p{display:none}`, `<details><p>News.</details>`},
+		{`article .a{opacity:0}article .visible{opacity:1}`, script + `<article><p class=a>News.</article>`},
+		{`.faq .a{display:none}`, script + `<div class=faq><p class=a>News.</div>`},
+		{`.faq .a{display:none}`, linked + `<div class=faq><p class=a>News.</div>`},
+		{`.faq p{display:none}`, `<div class=faq><input type=checkbox onchange=show()><p>News.</div>`},
+		{`.a{display:none}@media print{.a{display:block}}`, script + `<p class=a>News.`},
+		{`.a{display:none}.a b{font-size:14px}`, script + `<p class=a>News.`},
+		{`.a{display:none}.a.open{display:block;opacity:0;animation:in 1s forwards}`, script + `<p class=a>News.`},
+		{`.a{left:-9999px}.a.open{left:0}`, script + `<p class=a>News.`},
+		{`div .a{display:none}div p:has(b){display:block}p.a:lang(en){display:block}`, `<div lang=en><p class=a>News.</div>`},
+
+		// What is only guessed at neither hides nor shows.
+		{`.a{display:none}p:has(>img){display:flex}`, `<p class=a>53<p>News.`},
+		{`.a{display:none}p:not(:lang(en)){&.b{display:flex}}`, `<p class="a b" lang=en>53<p>News.`},
+		{`.a{display:none}@supports not (display:grid){.b{display:block}}`, `<p class="a b">53<p>News.`},
+		{`.a{text-decoration:line-through}p:lang(ar){text-decoration:none}`, `<p class=a>53<p>News.`},
+		{`.a{font-size:0}p:lang(ar){font-size:18px}`, linked + `<div class=a><p>53</div><p>News.`},
+		{`.a{opacity:0}p{animation:pulse 1s}`, `<p class=a>53<p>News.`},
+		{`.a{display:none}.story p{display:block}.story .a{display:none}`, script + `<div class=story><p class=a>53<p>News.</div>`},
+		{`.a{position:absolute;left:-400px}.b{top:-100px}.c{position:relative;top:-150px}`, `<p class=a>53<p class=b>53<p class=c>News.`},
+		{`.a{left:50%;margin-left:-480px}.b{margin-left:-250px}`, `<p class=a>News.<p class=b>53`},
+		{`.row .a{width:0;overflow:hidden}.b{flex:1;width:0;overflow:hidden}`, `<p class=row><b class="a b">News.</b>`},
+		{`.a{height:0;padding-bottom:56%;overflow:hidden}.b{height:1px;padding:0;overflow:hidden}`, `<p class=a>News.<p class=b>53`},
+		{`tr.cancelled td,table .cancelled,.cancelled .a{text-decoration:line-through}`, `<table><tr class=cancelled><td class=a>News.</table>`},
+		{`.v{text-decoration:line-through}.v.now{text-decoration:none}`, script + `<div class=v>53</div><div class="v now">News.</div>`},
+		{`li li{display:none}`, `<ul><li><b><li>News.</ul>`},
 	} {
 		page := "<style>" + c[0] + "</style>" + c[1] + "<div>End.</div>"
 		if got, err := extract([]byte(page), "text/html"); got != "News.\nEnd." {
 			t.Errorf("%s: got %q, %v", page, got, err)
 		}
+	}
+}
+
+// The linked sheet would say ".row>div{font-size:16px}".
+func TestASizeFromALinkedSheetIsAllowedFor(t *testing.T) {
+	known.Bug(t, "E56")
+	page := `<link rel=stylesheet href=a.css><style>.row{font-size:0}</style><p>Now:<section class=row><div>News.</div></section>`
+	if got, _ := extract([]byte(page), "text/html"); got != "Now:\nNews." {
+		t.Errorf("got %q", got)
 	}
 }
 
@@ -217,6 +253,20 @@ func TestMatchingStylesIsBounded(t *testing.T) {
 	} {
 		if got, err := extract([]byte(page), "text/html"); !errors.Is(err, source.Unreadable) {
 			t.Errorf("%.40s: got %.40q, %v", page, got, err)
+		}
+	}
+}
+
+func TestReadingStylesIsBounded(t *testing.T) {
+	blocks := "{" + strings.Repeat("top:0;@x{}", 50_000) + "}"
+	for name, css := range map[string]string{
+		"a long selector of no element": strings.Repeat(".a", 190_000) + "::b",
+		"a long selector with no name":  strings.Repeat("[a]", 150_000),
+		"many selectors of no element":  strings.Repeat("::b,", 90_000) + "::b",
+		"a long name":                   "." + strings.Repeat("a", 500_000),
+	} {
+		if got, err := extract([]byte("<style>"+css+blocks+"</style><p>News."), "text/html"); !errors.Is(err, source.Unreadable) {
+			t.Errorf("%s: got %q, %v", name, got, err)
 		}
 	}
 }

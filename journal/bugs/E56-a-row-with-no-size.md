@@ -49,7 +49,39 @@ On a page with scripts, a rule that hides must name its subject, and must not re
 Of the 181 pages of `TestNewsCorpus`, 176 give the same text. Four lose such as "Loading ..." and "Image 1 of 5", and one gains two lines of a writer's details. F1 is still 0.953.
 
 **Cost.** A page on which styles hide something is sifted twice, and that corpus takes up to twice as long to read. A page whose rules take over 30 million steps is unreadable: the costliest of the corpus takes 1.3 million, and the worst hostile page that was tried took 0.8 s.
-Text that a rule such as `.story .extra` hides is now dropped even if a script would show it by setting its style, as it always was under `.extra`.
-An offset hides text only from 500 pixels, or 999 for a margin, since less is used to lay pages out.
 
-**What no reader without scripts can know** is in [SOURCES.md](../../docs/SOURCES.md). On a page with scripts, `.old p{display:none}` hides nothing, since "read more" is written just so.
+## Found by an independent tester of whole selectors
+
+**What the fix caused: a page held a worker for 48 s.** It had one selector of 190,000 classes, and 66,000 nested blocks. Each block had the selector scanned again, and only matching was counted. Honest claims ended undetermined.
+
+**Fix.** One `budget` of 30 million steps counts all the work: each byte of a sheet at each depth, each selector that is indexed, inline styles, and matching. That page is unreadable in 0.3 s.
+The worst of 34 hostile pages that were made by hand, and of 1,059 that were made at random from repeated pieces, took 0.7 s. `TestReadingStylesIsBounded` has four.
+
+**What the fix caused: ordinary styles were misread.** A correction in a `<details>` was dropped. So were a report in a flexible box of no width, one that a script reveals, and a cancelled flight's row.
+`p:has(>img)` or `p:lang(ar)` brought back a withdrawn figure, as did a linked sheet if the figure had no size.
+
+**Cause.** The matcher acted on guesses: about what scripts do, about pseudo-classes that it does not know, and about layout.
+
+**Fix.** Where it cannot be sure, it falls back on the earlier rules by name (`outright`). The guesses about which classes a script may change are gone.
+
+- Any other rule hides only by display, visibility, opacity or size, and only on a page with no script, no unread sheet and no missing end tag. Any handler, such as `onchange`, is a script.
+- Such a rule's stroke drops words, but not a row, a list's item or a box.
+- An unknown pseudo-class, `@supports` or an animation for a whole tag cannot show what is hidden outright. A click may set `[open]`.
+- An offset hides from 100 pixels again, unless its rule is seen to centre a column or to overlap a picture. A box with no width or height hides nothing if its rule stretches or pads it.
+
+**Tests.** 25 more pages in `TestStylesAreReadAsABrowserWould`. Two of its pages changed: `.story .old` has no script now, and `.a ul{font-size:0}` no bare text. The tester's cases are all right on four real nodes.
+
+**Measured** against Chromium, on random pages. Those of the second set have unknown pseudo-classes, and two in three have a script or a linked sheet.
+
+| pages | misread by name | by whole selectors | now |
+|---|---|---|---|
+| 3,024 | 1,627 | 0 | 340 |
+| 5,444 | 2,172 | 673 | 1,388 |
+
+On none is a visible word dropped that the rules by name kept. On 56 a hidden word is kept that they dropped. In those that were looked at, they had dropped it for a wrong reason, and a rule that is now doubted is what hides it.
+
+**Cost.** Most real pages have scripts, and there `.story .old{display:none}` again hides nothing, since "read more" is written just so. Four pages of `TestNewsCorpus` gain such as "Image 1 of 5" and "MUST WATCH".
+One guess is kept: on a page with scripts, `.a{opacity:0;transition:opacity 1s}` is taken to fade in.
+
+**Still open.** Text with no class, id or style, in a row whose text has no size, is dropped if only a linked sheet gives it a size. To allow for that let a withdrawn figure be read, and the two pages are the same but for that sheet.
+`TestASizeFromALinkedSheetIsAllowedFor` is marked.

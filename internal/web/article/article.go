@@ -97,7 +97,8 @@ func outlineOf(page []byte, withMuted bool) (*outline, error) {
 // visibleOutline sifts a page again if styles hide any of it, which only the whole page can tell.
 func visibleOutline(page []byte, withMuted bool) (*outline, error) {
 	o, t := sift(page, nil, withMuted)
-	for _, s := range []*sheet{sheetOf(t), {isPartial: true}} { // If its sheet leaves nothing, the page waits for a script to reveal it.
+	steps := new(budget)
+	for _, s := range []*sheet{sheetOf(t, steps), {budget: steps, isPartial: true}} { // If its sheet leaves nothing, the page waits for a script to reveal it.
 		hidden, err := looks(t, s)
 		if err != nil {
 			o.release()

@@ -51,12 +51,12 @@ func (b *block) hides() bool {
 	return slices.ContainsFunc(b[:], func(d declaration) bool { return d.effect == hides })
 }
 
-// An offset of fewer pixels than these may overlap a picture, or centre a column.
-const farOff, farMargin = 500, 999
+// An offset of so many pixels hides text. It takes more where it is seen to overlap a picture, or to centre a column.
+const farOff, farOverlap, farCentring = 100, 500, 999
 
 func blockOf(css string) (b block) {
-	var isCropped, isPainted bool
-	var colour, background string
+	var isCropped, isPainted, isStretched, isPadded, isRelative, isCentred bool
+	var colour, background, top, margin string
 	for css = strings.ToLower(css); css != ""; {
 		end := find(css, ";")
 		property, value, _ := strings.Cut(css[:end], ":")
@@ -103,6 +103,12 @@ func blockOf(css string) (b block) {
 			declare(byHeight, isZero(value) || value == "1px")
 		case "width":
 			declare(byWidth, isZero(value) || value == "1px")
+		case "flex", "flex-grow":
+			isStretched = value == "auto" || strings.IndexAny(value, "123456789") == 0
+		case "padding-top", "padding-bottom":
+			isPadded = isPadded || strings.HasSuffix(value, "%") && !isZero(value)
+		case "position":
+			isRelative = value == "relative"
 		case "overflow":
 			isCropped = value == "hidden"
 		case "clip":
@@ -112,18 +118,27 @@ func blockOf(css string) (b block) {
 		case "transform":
 			declare(byTransform, vanishing[punctuation.Replace(value)])
 		case "left":
+			isCentred = value == "50%"
 			declare(byLeft, isFarOff(value, farOff))
 		case "top":
+			top = value
 			declare(byTop, isFarOff(value, farOff))
 		case "text-indent":
 			declare(byIndent, isFarOff(value, farOff))
 		case "margin-left":
-			declare(byMargin, isFarOff(value, farMargin))
+			margin = value
+			declare(byMargin, isFarOff(value, farOff))
 		}
 	}
-	for _, way := range []int{byHeight, byWidth} {
-		if b[way].effect == hides && !isCropped {
-			b[way].effect = shows
+	isLayout := [ways]bool{
+		byHeight: !isCropped || isPadded,
+		byWidth:  !isCropped || isStretched,
+		byTop:    isRelative && !isFarOff(top, farOverlap),
+		byMargin: isCentred && !isFarOff(margin, farCentring),
+	}
+	for way := range b {
+		if isLayout[way] {
+			b[way].effect = min(b[way].effect, shows)
 		}
 	}
 	switch {

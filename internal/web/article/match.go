@@ -25,32 +25,39 @@ func truthOf(b bool) truth {
 type moment int
 
 const (
-	atRest       moment = iota // as the page was sent
-	inUse                      // a reader may point, click or follow a link within it
-	afterScripts               // and scripts may have changed its classes and attributes
+	atRest moment = iota // as the page was sent
+	inUse                // a reader may point, click or follow a link within it
 )
 
-// maxSteps bounds the work of matching a page's rules. A step is about one test of one element.
+// A step is about one byte of style that is parsed, or one test of one element.
 const maxSteps, bytesPerStep = 30_000_000, 8
+
+// A budget counts all the work on a page's styles, from the first byte of a sheet to the last match.
+type budget struct{ steps int }
+
+func (b *budget) isSpent() bool { return b.steps > maxSteps }
+
+// afford counts some steps before they are taken, and reports whether they may be.
+func (b *budget) afford(steps int) bool {
+	b.steps += steps
+	return !b.isSpent()
+}
 
 // A matcher holds selectors against elements. Once it is out of steps, its answers mean nothing.
 type matcher struct {
 	*tree
-	steps        int
+	*budget
 	when         moment
-	mayGain      bool // it matters that a script may add a class
 	ofAll, ofTag []place
 }
 
-func (m *matcher) isSpent() bool { return m.steps > maxSteps }
-
 func (m *matcher) surely(r *rule, n int, when moment) bool {
-	m.when, m.mayGain = when, false
+	m.when = when
 	return r.holds == yes && m.chain(r.compounds, n, yes) == yes
 }
 
 func (m *matcher) possibly(r *rule, n int, when moment) bool {
-	m.when, m.mayGain = when, true
+	m.when = when
 	return m.chain(r.compounds, n, maybe) != no
 }
 
@@ -92,23 +99,18 @@ func (m *matcher) passes(t *test, n int) truth {
 	case hasID:
 		return truthOf(m.value(n, "id") == t.name[1:])
 	case hasClass:
-		has := hasWord(m.value(n, "class"), t.name[1:])
-		if m.when == afterScripts && (!has && m.mayGain || has && isPassing(t.name[1:], n)) {
-			return maybe
-		}
-		return truthOf(has)
+		classes := m.value(n, "class")
+		return truthOf(m.afford(len(classes)/2) && hasWord(classes, t.name[1:]))
 	case hasAttribute:
-		if m.when == afterScripts {
-			return maybe
+		if m.when == inUse && t.name == "open" && (e.name == "details" || e.name == "dialog") {
+			return maybe // A click sets it.
 		}
 		m.steps += (len(e.attributes) + len(t.value)) / bytesPerStep
 		value, ok := e.attribute(t.name)
-		return truthOf(ok && t.accepts(value))
+		return truthOf(ok && m.afford(len(value)) && t.accepts(value))
 	case isAnyOf:
 		return m.anyOf(t.selectors, n)
 	case isNoneOf:
-		m.mayGain = !m.mayGain
-		defer func() { m.mayGain = !m.mayGain }()
 		return yes - m.anyOf(t.selectors, n)
 	case isAtPlace:
 		return truthOf(m.isAt(t, n))
@@ -180,21 +182,8 @@ func (m *matcher) isAt(t *test, n int) bool {
 	return past == 0 || t.step != 0 && past%t.step == 0 && past/t.step > 0
 }
 
-// passingWords are in the classes of what scripts open, or take off once they have run.
-var passingWords = wordSet(`js loading preload lazy init collapse collapsed collapsible closed folded inactive truncate truncated
-	more expand expandable toggle tab tabs pane panel accordion slide slides slider carousel reveal fade animate preview paywall locked`)
-
-// isPassing reports whether a class that an element has may be a script's to take off, or to act on.
-func isPassing(class string, n int) bool {
-	var buffer [maxWord]byte
-	for word, rest := nextWord([]byte(class), &buffer); len(word) > 0; word, rest = nextWord(rest, &buffer) {
-		if passingWords[string(word)] {
-			return true
-		}
-	}
-	return n <= bodyNode
-}
-
-func (r *rule) sharesNameWith(other *rule) bool {
-	return r != nil && other != nil && slices.ContainsFunc(r.names, func(name string) bool { return slices.Contains(other.names, name) })
+func (m *matcher) shareName(a, b *rule) bool {
+	return a != nil && b != nil && slices.ContainsFunc(a.names, func(name string) bool {
+		return m.afford(len(b.names)*(1+len(name)/bytesPerStep)) && slices.Contains(b.names, name)
+	})
 }

@@ -10,6 +10,7 @@ import (
 type selector struct {
 	compounds   []compound
 	specificity int
+	isGuess     bool // it has a test that is unknown
 }
 
 // What an id, a class and a tag add to a specificity, which is at most maxSpecificity.
@@ -54,6 +55,15 @@ const maxCompounds, maxNames = 32, 16
 
 func (s selector) subject() compound { return s.compounds[len(s.compounds)-1] }
 
+// size is how many steps it takes to go through a compound's tests, and to look up their names.
+func (c compound) size() int {
+	steps := 1
+	for _, t := range c.tests {
+		steps += 1 + len(t.name)/bytesPerStep
+	}
+	return steps
+}
+
 // names returns a compound's first few classes and ids.
 func (c compound) names() (names []string) {
 	for _, t := range c.tests[:min(len(c.tests), maxNames)] {
@@ -96,6 +106,7 @@ type selectorParser struct {
 	parent    []selector // of the rule that this one is nested in
 	tests     *int       // counts all that a sheet has
 	sawParent bool
+	unknowns  int // how many tests it has met that are unknown
 	failed    bool
 }
 
@@ -121,6 +132,7 @@ func (p *selectorParser) list(depth int) (selectors []selector) {
 
 func (p *selectorParser) selector(depth int) (s selector) {
 	p.sawParent = p.sawParent && depth > 0
+	unknowns := p.unknowns
 	for p.skipSpace(); p.rest != "" && !p.isAt(",)") && !p.failed; p.skipSpace() {
 		c := compound{combinator: ' '}
 		if p.isAt(">+~") {
@@ -132,6 +144,9 @@ func (p *selectorParser) selector(depth int) (s selector) {
 			t, specificity := p.test(depth)
 			c.tests, s.specificity = append(c.tests, t), min(s.specificity+specificity, maxSpecificity)
 			p.count(1)
+			if t.kind == isUnknown {
+				p.unknowns++
+			}
 		}
 		s.compounds = append(s.compounds, c)
 		p.count(1)
@@ -140,8 +155,9 @@ func (p *selectorParser) selector(depth int) (s selector) {
 	p.failed = p.failed || len(s.compounds) == 0
 	if depth == 0 && p.parent != nil && !p.sawParent && !p.failed {
 		t, specificity := p.ampersand()
-		s = selector{slices.Insert(s.compounds, 0, compound{' ', []test{t}}), min(s.specificity+specificity, maxSpecificity)}
+		s.compounds, s.specificity = slices.Insert(s.compounds, 0, compound{' ', []test{t}}), min(s.specificity+specificity, maxSpecificity)
 	}
+	s.isGuess = p.unknowns > unknowns
 	p.failed = p.failed || s.compounds[0].combinator != ' '
 	return s
 }
@@ -154,6 +170,9 @@ func (p *selectorParser) count(tests int) {
 func (p *selectorParser) ampersand() (test, int) {
 	p.sawParent = true
 	p.count(len(p.parent))
+	if slices.ContainsFunc(p.parent, func(s selector) bool { return s.isGuess }) {
+		p.unknowns++
+	}
 	return anyOf(p.parent)
 }
 
@@ -245,7 +264,7 @@ func (p *selectorParser) attribute() test {
 }
 
 var (
-	states       = wordSet("hover focus focus-within focus-visible active target visited")
+	states       = wordSet("hover focus focus-within focus-visible active target visited checked")
 	oldNoElement = wordSet("before after first-line first-letter")
 )
 

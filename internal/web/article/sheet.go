@@ -15,38 +15,57 @@ const (
 
 // A sheet is the rules of a page's own <style> elements that bear on what can be seen.
 type sheet struct {
+	*budget
+	outright outright
 	// Each rule is under the names of its subject, or else its tag or "*". The
 	// others are looked at only for an element that something would hide.
 	hiding, others map[string][]*rule
 	layers         map[string]int
 	rules, tests   int
 	isPartial      bool // the page has styles that are not here
+	isInDoubt      bool // a script, a linked sheet or a missing tag may make a browser see the page otherwise
 }
 
 type rule struct {
 	selector
 	*block
-	names  []string // the classes and the id of its subject, as in ".note" and "#end"
-	holds  truth    // its conditions, such as @media
-	layer  int
-	number int
+	names      []string // the classes and the id of its subject, as in ".note" and "#end"
+	holds      truth    // its conditions, such as @media
+	isOutright [ways]bool
+	layer      int
+	number     int
 }
 
 // A scope is what the blocks around some rules say of them.
 type scope struct {
 	holds     truth
+	isGuess   bool // it has a condition that is unknown
 	layer     int
 	selectors []selector
 	depth     int
 }
 
-func sheetOf(t *tree) *sheet {
-	s := &sheet{hiding: map[string][]*rule{}, others: map[string][]*rule{}, layers: map[string]int{}, isPartial: t.linksSheets}
-	left := maxSheet
-	for _, e := range t.sheets {
+func sheetOf(t *tree, b *budget) *sheet {
+	s := &sheet{budget: b, hiding: map[string][]*rule{}, others: map[string][]*rule{}, layers: map[string]int{}, isPartial: t.linksSheets}
+	s.isInDoubt = t.hasScript || t.linksSheets || t.isMisnested
+	var forAllMedia strings.Builder
+	texts, left := make([]string, len(t.sheets)), maxSheet
+	for i, e := range t.sheets {
 		css := e.css[:min(len(e.css), left)]
 		left, s.isPartial = left-len(css), s.isPartial || len(css) < len(e.css)
-		s.read(withoutMarkup.Replace(withoutComments(css)), scope{holds: onScreen(e.media), layer: maxLayers})
+		if !s.afford(len(css) + len(e.media)) {
+			return s
+		}
+		texts[i] = withoutMarkup.Replace(withoutComments(css))
+		if e.media == "" {
+			forAllMedia.WriteString(texts[i][:min(len(texts[i]), maxOutright-forAllMedia.Len())])
+		}
+	}
+	if s.afford(forAllMedia.Len()) {
+		s.outright = outrightOf(forAllMedia.String())
+	}
+	for i, e := range t.sheets {
+		s.read(texts[i], scope{holds: onScreen(e.media), layer: maxLayers})
 	}
 	return s
 }
@@ -55,11 +74,11 @@ var withoutMarkup = strings.NewReplacer("<!--", " ", "-->", " ", "<![CDATA[", " 
 
 // read takes a sheet, or what is inside a block.
 func (s *sheet) read(css string, in scope) {
-	if in.holds == no {
+	if in.holds == no || !s.afford(len(css)) {
 		return
 	}
 	declarations, unread := css, 0 // since the last block
-	for css != "" {
+	for css != "" && !s.isSpent() {
 		if s.tests > maxTests || in.depth > maxNesting {
 			s.isPartial = true
 			return
@@ -114,7 +133,7 @@ func (s *sheet) enter(prelude string, in scope) scope {
 	case "media":
 		in.holds = min(in.holds, onScreen(p.rest))
 	case "supports", "container", "scope":
-		in.holds = min(in.holds, maybe)
+		in.holds, in.isGuess = min(in.holds, maybe), true
 	case "layer":
 		in.layer = s.layer(p.rest)
 	default: // such as @keyframes
@@ -137,24 +156,28 @@ func onScreen(media string) (holds truth) {
 }
 
 func (s *sheet) add(declarations string, in scope) {
-	if len(in.selectors) == 0 || declarations == "" {
+	if len(in.selectors) == 0 || declarations == "" || !s.afford(len(declarations)) {
 		return
 	}
 	b := blockOf(declarations)
 	if b == (block{}) {
 		return
 	}
-	index := s.others
-	if b.hides() {
-		index = s.hiding
-	}
 	s.rules++
 	for _, selector := range in.selectors {
 		subject := selector.subject()
+		if !s.afford(subject.size()) {
+			return
+		}
 		if slices.ContainsFunc(subject.tests, func(t test) bool { return t.kind == isNoElement }) {
 			continue
 		}
-		r := &rule{selector, &b, subject.names(), in.holds, in.layer, s.rules}
+		selector.isGuess = selector.isGuess || in.isGuess
+		r := &rule{selector, &b, subject.names(), in.holds, s.outright.of(selector), in.layer, s.rules}
+		index := s.others
+		if b.hides() && (!s.isInDoubt || r.isOutright != [ways]bool{} || b[byStrike].effect == hides) {
+			index = s.hiding
+		}
 		keys := subject.keys()
 		s.tests += len(keys)
 		for _, key := range keys {

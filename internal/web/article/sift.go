@@ -61,6 +61,8 @@ func sift(page []byte, looks []setting, withMuted bool) (*outline, *tree) {
 	s.cut = s.cut || !errors.Is(tokens.Err(), io.EOF)
 	s.stopsShort = !s.cut && s.unended && slices.ContainsFunc(s.open, needsEndTag)
 	for len(s.open) > 1 {
+		// What is left open in a cell takes in the next cells, as it does not in a browser.
+		s.tree.isMisnested = s.tree.isMisnested || !mayOmitEnd(s.innermost().tag) && mayOmitEnd(s.open[len(s.open)-2].tag)
 		s.pop()
 	}
 	s.endLine()
@@ -185,6 +187,7 @@ func (s *sifter) end(name uint64) {
 		s.unended = s.unended && s.open[i].tag != atom.Body && s.open[i].tag != atom.Html
 		// Browsers go on with the body after its end tag.
 		for len(s.open) > i && s.open[i].tag != atom.Body && s.open[i].tag != atom.Html {
+			s.tree.isMisnested = s.tree.isMisnested || len(s.open) > i+1 && !mayOmitEnd(s.innermost().tag)
 			s.pop()
 		}
 		return

@@ -12,6 +12,7 @@ type tree struct {
 	sheets      []styleElement
 	hasScript   bool
 	linksSheets bool
+	isMisnested bool // an end tag is missing, so a browser may build another tree
 }
 
 // Every tree begins with these, whether or not the page has their tags.
@@ -78,8 +79,12 @@ func (t *tree) note(tag atom.Atom, n node) {
 		t.hasScript = t.hasScript || !strings.HasSuffix(n.value("type"), "json")
 	case atom.Link:
 		t.linksSheets = t.linksSheets || strings.Contains(strings.ToLower(n.value("rel")), "stylesheet") || n.value("as") == "style"
-	default:
-		t.hasScript = t.hasScript || strings.HasPrefix(n.attributes, "on") || strings.Contains(n.attributes, "\x00onclick\x00") || strings.Contains(n.attributes, "\x00onload\x00")
+	}
+	for rest := n.attributes; rest != "" && !t.hasScript; {
+		var key, value string
+		key, rest, _ = strings.Cut(rest, "\x00")
+		value, rest, _ = strings.Cut(rest, "\x00")
+		t.hasScript = strings.HasPrefix(key, "on") || strings.HasPrefix(value, "javascript:")
 	}
 }
 
