@@ -44,12 +44,17 @@ func (c *Case) untilAsked() *Case {
 	return &narrowed
 }
 
-// Denies reports whether one site's report is against an answer: it does not back it, and would be awarded less.
+// Denies reports whether one site's report is against an answer: it is not of a later incident, does not back it, and would be awarded less.
 func (c *Case) Denies(report, answer Answer) bool {
 	report, errReport := c.template.adopt(report)
 	answer, err := c.template.adopt(answer)
 	if errReport != nil || err != nil || report.Inconclusive() != "" || answer.Inconclusive() != "" || c.backs(report, answer) {
 		return false
+	}
+	if began, dated := c.began(report); dated {
+		if first, _ := c.began(answer); began.Sub(first) > c.template.sameWithin {
+			return false
+		}
 	}
 	own, _ := c.Award(report) // What the contract fails on is awarded nothing.
 	awarded, _ := c.Award(answer)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func june(day, hour int) time.Time { return time.Date(2027, time.June, day, hour, 0, 0, 0, time.UTC) }
@@ -120,6 +122,14 @@ func TestAnAnswerThatCannotTellLeavesAMarketOpen(t *testing.T) {
 		if got := [2]string{ruling.Note, string(state)}; got != want || err != nil {
 			t.Errorf("%s: got %v, %v", doc, got, err)
 		}
+	}
+}
+
+func TestBoundsThatLeaveTheAwardInDoubtUseUpNoSolePayment(t *testing.T) {
+	known.Bug(t, "M56")
+	c := editedCase("pays: once", "award: 'answer.n > 48 ? 100 : 10'")
+	if ruling := must(c.Rule(c.answer(`{"n":"47-49"}`))); ruling.Award > 0 {
+		t.Errorf("%d is awarded, and a later 100 would get nothing", ruling.Award)
 	}
 }
 

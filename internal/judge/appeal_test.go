@@ -103,9 +103,22 @@ func TestMadeUpVoicesKeepNoPayoutThatTheSitesOutvote(t *testing.T) {
 }
 
 func TestASiteThatHasGoneOnToALaterIncidentIsSilent(t *testing.T) {
-	for hours, want := range map[float64]string{53: "nothing_reported", 31: "sources_conflict"} {
+	day := func(n int) string { return epoch.AddDate(0, 0, n-epoch.Day()).Format(time.RFC3339) }
+	closure := func(hours float64, began int) []any {
+		return []any{map[string]any{"hours": hours, "began": day(began)}}
+	}
+	for _, c := range []struct {
+		quorum, asked int
+		first         []any
+		want          string
+	}{
+		{2, 14, closure(53, 10), "nothing_reported"},
+		{2, 14, closure(31, 10), "sources_conflict"},
+		{3, 16, nil, "nothing_reported"}, // It began before the question, and one denial would be enough.
+	} {
 		s := newStage(`
 name: dated
+quorum: `+fmt.Sprint(c.quorum)+`
 args: {place: slug}
 sources:
   - data: '["a", "b", "c"].map(s, "http://" + s + ".example/" + args.place)'
@@ -116,18 +129,17 @@ answer: {hours: number, began: time}
 equivalence: {hours: {within: 2}, began: {within: 1h}}
 incident: {began: began, within: 72h}
 award: 'answer.hours > 48.0 ? 1000 : 0'`, 16)
-		day := func(n int) string { return epoch.AddDate(0, 0, n-epoch.Day()).Format(time.RFC3339) }
-		for site, rows := range map[string][]any{"a": {map[string]any{"hours": hours, "began": day(10)}}, "b": {map[string]any{"hours": 3.0, "began": day(15)}}, "c": nil} {
+		for site, rows := range map[string][]any{"a": c.first, "b": closure(3, 15), "c": nil} {
 			feed := pageOf(site, "")
 			feed.Values = rows
 			s.pages[site] = feed
 		}
 		s.play(t, "sit h1 appeal")
 		m := s.matters[1]
-		m.Case = must(contract.Cover{{Terms: s.terms}}.Ask([]byte(`{"place":"kessa"}`), epoch.AddDate(0, 0, 14-epoch.Day())))
+		m.Case = must(contract.Cover{{Terms: s.terms}}.Ask([]byte(`{"place":"kessa"}`), epoch.AddDate(0, 0, c.asked-epoch.Day())))
 		m.Report = must(m.Case.Template().ParseAnswer(fmt.Appendf(nil, `{"hours":53,"began":%q}`, day(10))))
-		if s.play(t, "advance 10s"); !strings.Contains(s.out.String(), want) {
-			t.Errorf("with %v hours:\n%s", hours, s.out.String())
+		if s.play(t, "advance 10s"); !strings.Contains(s.out.String(), c.want) {
+			t.Errorf("%+v:\n%s", c, s.out.String())
 		}
 	}
 }

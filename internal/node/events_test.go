@@ -149,7 +149,7 @@ func TestAQuietApplicationsEventsAreFoundWithoutReadingTheOthers(t *testing.T) {
 	want, scanned := read("owner=*")
 	got, empty := read("")
 	t.Logf("empty pages: %d, and %d in a scan", empty, scanned)
-	if len(want) != 4 || !slices.Equal(got, want) || empty >= scanned {
+	if len(want) != 4 || !slices.Equal(got, want) || empty >= scanned || empty > 2 {
 		t.Errorf("it got %v beside %d empty pages, and a scan finds %v beside %d", got, empty, want, scanned)
 	}
 }

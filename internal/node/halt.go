@@ -70,6 +70,9 @@ func (n *node) trouble() (trouble, nextStep string) {
 	case barred != nil && still >= longSilence:
 		return fmt.Sprintf("the log has halted, and this node may not help to restart it: %v", barred),
 			`Start every node that still has its data. If the log stays halted, run tallyhall recover: see "A third or more are lost" in docs/OPERATING.md.`
+	case n.log.Unconfirmed() && n.log.Outdated() && still >= longSilence:
+		return "the log has halted, and this node's key has run elsewhere, or its disk has gone back",
+			`Start every validator. If some stay away, run tallyhall recover: see "A third or more are lost" in docs/OPERATING.md.`
 	case n.log.Unconfirmed() && still >= longSilence:
 		return "the log has halted, and since its machine started this node cannot tell that its disk was not rolled back",
 			`Start every validator. If some stay away, this disk is not from an image or a copy, and the validator has never run elsewhere since, run tallyhall vouch: see "After an outage" in docs/OPERATING.md.`

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -459,6 +460,35 @@ func TestAfterARebootTheOperatorsVouchForTheirDisks(t *testing.T) {
 	}
 	n.ask(1)
 	n.agree(0, 1, 2)
+}
+
+// A validator moves, and goes back to the directory that it left while another is away for good. It would refuse to be vouched for.
+func TestANodeWhoseKeyHasRunElsewhereNamesTheWayOut(t *testing.T) {
+	n := start(t)
+	n.ask(1)
+	n.agree(0, 1, 2)
+	v := n.Cluster.Nodes[1]
+	v.Kill()
+	mark, err := os.ReadFile(v.Home.MarkFile())
+	n.must(errors.Join(err, v.Backup(), os.Remove(v.Home.MarkFile())))
+	here := v.Env
+	v.Env = append(slices.Clip(here), "TALLYHALL_WITNESS_DIR="+t.TempDir(), "TALLYHALL_TEST_WITNESS_ON_DISK=1")
+	n.must(errors.Join(v.Start(), v.WaitReady(n.ctx)))
+	n.ask(1)
+	n.agree(0, 1, 2)
+	n.Cluster.Nodes[3].Kill()
+	v.Kill()
+	v.Env = here
+	n.must(errors.Join(v.Rollback(), os.WriteFile(v.Home.MarkFile(), mark, 0o600), v.Start()))
+	var status client.NodeStatus
+	for !strings.Contains(status.Trouble, "the log has halted") {
+		n.must(n.ctx.Err())
+		time.Sleep(100 * time.Millisecond)
+		status = v.Status(n.ctx)
+	}
+	if !strings.Contains(status.NextStep, "tallyhall recover") {
+		t.Errorf("it says %q, and advises %q", status.Trouble, status.NextStep)
+	}
 }
 
 // Only the data goes back, to before new shares were given out. The old shares are destroyed by then.

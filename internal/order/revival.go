@@ -130,6 +130,13 @@ func (c *Comet) Unconfirmed() bool {
 	return !c.clearance.granted() && c.progress.get().halted() && !c.signer.isConfirmed() && c.Barred() == nil
 }
 
+// Outdated reports whether a node that is [Comet.Unconfirmed] has seen its key go on without its mark, and so takes no operator's word.
+func (c *Comet) Outdated() bool {
+	c.signer.mu.Lock()
+	defer c.signer.mu.Unlock()
+	return c.signer.isOutdated()
+}
+
 // Vouch takes an operator's word that the mark is just as this key last left it.
 // It is refused by a node that has reason to doubt that it may sign, or has seen that it is not so.
 func (c *Comet) Vouch() error {

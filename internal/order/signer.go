@@ -209,9 +209,16 @@ func (s *signer) note(at slot, vote *cmtproto.Vote) error {
 		write = s.mark.save
 	}
 	s.noted++
-	err := write(s.disk, s.cfg.Mark)
+	var err error
+	confirms := !s.confirmed && at.Height != s.rejoined.height
+	if confirms {
+		err = s.witness.expect(s.mark)
+	}
 	if err == nil {
-		s.confirmed = s.confirmed || at.Height != s.rejoined.height
+		err = write(s.disk, s.cfg.Mark)
+	}
+	if err == nil {
+		s.confirmed = s.confirmed || confirms
 		err = s.testify()
 	}
 	if err != nil {

@@ -107,6 +107,13 @@ func (t testimony) outdates(other testimony) bool {
 	return t.log == other.log && t.recovered >= other.recovered && t.last.compare(other.last) > 0
 }
 
+// expect confirms a mark that is about to be written, and follows none that is confirmed. Nothing else that it says changes until then.
+func (w witness) expect(m mark) error {
+	t := w.hear()
+	t.sum = m.sum()
+	return w.note(t)
+}
+
 // note fails only if it has left a stale witness behind.
 func (w witness) note(t testimony) error {
 	if !w.housed() {

@@ -554,3 +554,21 @@ func TestImagesFromJustBeforeAHaltSignNothingTwice(t *testing.T) {
 	}
 	c.agree(c.all()...)
 }
+
+// A restored node may be killed at any step of writing its first mark.
+func TestAFirstMarkIsNeverOnDiskWithoutItsWitness(t *testing.T) {
+	t.Parallel()
+	restart := restarts(t)
+	if err := os.Remove(restart().cfg.Mark); err != nil {
+		t.Fatal(err)
+	}
+	s := restart()
+	s.clearAbove(10)
+	s.disk = vfs.WithLogging(s.disk, func(step string, _ ...any) {
+		m, _ := readMark(s.cfg)
+		if heard := s.witness.hear(); heard.confirms(m) == m.Lost || heard.outdates(testimonyOf(s.cfg.LogID(), m)) {
+			t.Errorf("at %q the mark is %+v, and its witness says %+v", step, m.Last, heard)
+		}
+	})
+	expect(t, s, voteFor(precommit, 20, "a"), nil)
+}

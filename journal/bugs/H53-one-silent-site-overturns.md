@@ -26,6 +26,10 @@ Two false sites of five that are not on the list now overturn a payout whose tru
 **What failed.** A digest of the reading as it was mended the cases with data, but none that models read, since those differed by half an hour on one page. A digest of the page did no better, since the pages differed a little for each reader.
 A digest of the passage was not built: a model may quote a sentence that a correction leaves alone.
 
+**What the fix caused.** An independent tester showed that one site which had gone on to a later incident, a day before the question, counted as a denial, and overturned a payout that needed every site.
+A report of a later incident now denies nothing, as before the fix: a row of `TestASiteThatHasGoneOnToALaterIncidentIsSilent`.
+In that tester's 336 random cases of sites that only went silent, 104 were overturned before the fix and 18 after it.
+
 **Left.** Both tests are expected to fail.
 
 - A site that is not on the list is new, so it still overturns the answer once another is silent: `TestASiteThatWasNotHeardOverturnsNothingOnceAnotherIsSilent`. A seat votes as soon as two sites of three agree, and so may never read the third.

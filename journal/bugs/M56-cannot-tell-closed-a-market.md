@@ -13,3 +13,6 @@ An end that is not stated, as in "more than two days", is not tried: an expressi
 **Tests.** `TestAnAnswerThatCannotTellLeavesAMarketOpen` and `TestBoundsAreTooEarlyIfEitherEndIs`.
 
 **Cost.** A market whose sites never get beyond such bounds stays open, as one does whose sites conflict. A state that counts outcomes does not count these. An answer with bounds costs one more try of `too_early_if`.
+
+**Left.** An independent tester of the fix showed the like where the lower award is not 0. Under `pays: once`, bounds of 47.5 to 49 are paid the 10 that is certain, and the 100 that a third site then shows is never paid.
+`TestBoundsThatLeaveTheAwardInDoubtUseUpNoSolePayment` is expected to fail. To hold such a payment back was not built: a page that only ever says "more than two days" would then get nothing, where it is now paid what is certain.

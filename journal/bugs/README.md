@@ -240,6 +240,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-56](ST-56-cold-files-of-another-history.md): cold files of a history that was given up hid or lost records at the same heights
 - [ST-57](ST-57-a-shared-cold-directory.md): validators that shared a cold directory could lose records
 - [ST-58](ST-58-backup-beside-a-halted-node.md): `backup` failed beside a halted node
+- [ST-59](ST-59-a-kill-at-the-first-signature.md): a kill at a restored node's first signature counted as a reboot
 
 ## Keys, changes and recoveries
 

@@ -60,6 +60,8 @@ The same four processes now stay halted, and refuse `vouch`. Once the fourth is 
 **Cost.** The mark has three more fields, and half of a nonce's random bytes now name its mark. If a halted log needs an outdated node while a validator stays away, it takes `recover`, where a restart or `vouch` was enough.
 That goes too for an old image whose later votes are in the blocks, and for an original that a second node has displaced, even if that one never voted.
 
+An independent tester of this fix saw such a node blame a reboot, and advise the `vouch` that it refuses. Its status now names `recover`: `TestANodeWhoseKeyHasRunElsewhereNamesTheWayOut`, in `internal/node`.
+
 ## Left
 
 A key can come to vote elsewhere with no nonce of another mark: if its `signed` was copied, which the guide forbids, or if a recovery gave it a new one. Then only a later vote, or a block from after the recovery, warns the old directory.
