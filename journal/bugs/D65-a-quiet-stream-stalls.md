@@ -32,6 +32,6 @@ After a full page, a node jumps to the last sealed result before the reader's ne
 They replace `TestEventsCrossAGapAsSoonAmongManyNodes`, whose nodes were scripted to scan. The case with 950,000 between was not run again.
 
 **Cost.** The store has a new table, which is never pruned: up to a short key for each application in each block with notices, and one for each result that its owner did not ask for.
-Data that an earlier build wrote lacks it, and a reader could be led past its notices there, so do not carry such data over.
+Data that an earlier build wrote lacks it, so the data now has format 3, and such a directory is refused.
 
 A node still reads through the notices between two results that follow each other, and all events up to a gap that a snapshot has left. So does it for a request that names a contract, or another owner, which no SDK's `events` does.
