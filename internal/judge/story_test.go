@@ -319,7 +319,7 @@ func sitOn(t *testing.T, rule, condition, sites string) string {
 	template, _, _ := strings.Cut(string(must(os.ReadFile("testdata/blame.yaml"))), "award:")
 	template = strings.Replace(template, "principle", rule, 1) + "params: {word: {type: text, default: fog}}\naward: '" + condition + " ? 1000 : 0'"
 	s := newStage(template, 16)
-	s.play(t, "sites "+sites, "sit h1", "advance 20s")
+	s.play(t, "sites "+sites, "sit h1", "advance 10s")
 	return s.out.String()
 }
 

@@ -197,10 +197,16 @@ func TestTheWrongedKeepToTheirLimitOnEverySeed(t *testing.T) {
 	}
 }
 
-func TestThriftyClaimsKeepToTheirPagesAmong400(t *testing.T) {
+func TestThePeakKeepsToItsLimitsAmong400(t *testing.T) {
 	known.Long(t)
 	known.BugByTiming(t, "H57")
-	wantKeptAmong400(t, "thrifty", 5531, 20*time.Second, "pages_read_per_question")
+	wantKeptAmong400(t, "peak", 5531, 45*time.Second, "wait_p50_s", "wait_p99_s", "story_wait_p99_s", "seats_per_question")
+}
+
+func TestThriftyClaimsKeepToTheirLimitsAmong400(t *testing.T) {
+	known.Long(t)
+	known.BugByTiming(t, "H57")
+	wantKeptAmong400(t, "thrifty", 5531, 20*time.Second, "pages_read_per_question", "wait_p99_s")
 }
 
 func TestTargetedClaimsKeepToTheirWaitAmong400(t *testing.T) {
@@ -216,12 +222,23 @@ func TestWhatIsTakenInAnOverloadKeepsToItsWaitAmong400(t *testing.T) {
 }
 
 // wantKeptAmong400 plays the start of a scenario at its full size, in a process that a mark has given it.
-func wantKeptAmong400(t *testing.T, name string, seed int64, duration time.Duration, limit string) {
+func wantKeptAmong400(t *testing.T, name string, seed int64, duration time.Duration, limits ...string) {
 	runtime.GOMAXPROCS(min(3, runtime.GOMAXPROCS(0)))
 	debug.SetMemoryLimit(10 << 30)
 	s := must(parse(string(scenarios.Source(name))).With(scenario.Overrides{Validators: 400, Seed: &seed, Duration: duration}))
-	if r := play(t, s, options()); slices.Contains(r.Missed, limit) {
+	if r := play(t, s, options()); slices.ContainsFunc(r.Missed, func(limit string) bool { return slices.Contains(limits, limit) }) {
 		t.Errorf("it missed %q", r.Missed)
+	}
+}
+
+// A mark lets any failure pass, so those scenarios are held to all of their limits here.
+func TestScenariosThatAreTooSlowAmong400KeepTheirLimitsAmong40(t *testing.T) {
+	known.Long(t)
+	for _, name := range []string{"peak", "thrifty", "targeted", "overload"} {
+		s := must(parse(string(scenarios.Source(name))).With(scenario.Overrides{Validators: 40}))
+		if r := play(t, s, options()); len(r.Missed) > 0 {
+			t.Errorf("%s missed %q", name, r.Missed)
+		}
 	}
 }
 
