@@ -159,15 +159,21 @@ func looseNumber(text, unit string) (float64, bool) {
 	return f, wanted == "" && !slices.Contains(doubtful, given)
 }
 
+// possessive finds an "s" that is no second.
+var possessive = regexp.MustCompile(`['’]s\b`)
+
 // timeMeasured returns the unit of time in which a unit counts: hours, for "hours per day". If
 // there is none, as in "mm per hour", or it is in doubt, it returns the whole unit, which no word equals.
 func timeMeasured(unit string) string {
 	measured, previous := unit, ""
-	for word := range strings.FieldsSeq(signsApart.Replace(unit)) {
+	for word := range strings.FieldsSeq(signsApart.Replace(possessive.ReplaceAllString(unit, ""))) {
 		name, isPeriod := plainUnit(word), slices.Contains([]string{"per", "/", "a", "an", "each", "every"}, previous)
+		isOrdinal, isStated := previous == "the" && word == "second", previous == "in" && word == name+"s"
 		previous = word
 		switch {
-		case secondsIn[name] == 0 || isPeriod:
+		case secondsIn[name] == 0 || isPeriod || isOrdinal:
+		case isStated: // "length of the 7 day closure in hours"
+			return name
 		case measured != unit && secondsIn[measured] != secondsIn[name]:
 			return unit
 		default:

@@ -84,7 +84,7 @@ func xmlFeed(body []byte) (string, error) {
 	decoder := bound.NewXMLDecoder(body)
 	var text strings.Builder
 	var open xmlElement
-	var path []string
+	var holders []bool // for each open element: it is the root, or leads from there to a part that is set aside for the envelope
 	for text.Len() <= MaxText {
 		token, err := decoder.Token()
 		if errors.Is(err, io.EOF) {
@@ -100,23 +100,19 @@ func xmlFeed(body []byte) (string, error) {
 			}
 		case xml.StartElement:
 			open.writeTo(&text)
-			open = xmlElement{name: token.Name.Local, isRoot: len(path) == 0, inEnvelope: holdsEnvelope(path)}
-			path = append(path, token.Name.Local)
-			open.holdsEnvelope = holdsEnvelope(path)
+			open = xmlElement{name: token.Name.Local, isRoot: len(holders) == 0}
+			open.inEnvelope = !open.isRoot && holders[len(holders)-1]
+			open.holdsEnvelope = open.isRoot || open.inEnvelope && (open.name == "channel" || isAmong(envelopeParts, open.name))
+			holders = append(holders, open.holdsEnvelope)
 			if token.Name.Local != "rss" {
 				open.attributes = token.Attr
 			}
 		case xml.EndElement:
 			open.writeTo(&text)
-			open, path = xmlElement{}, path[:len(path)-1]
+			open, holders = xmlElement{}, holders[:len(holders)-1]
 		}
 	}
 	return text.String(), nil
-}
-
-// holdsEnvelope reports whether a path leads to the top of a document, or to a part that is set aside for its envelope.
-func holdsEnvelope(path []string) bool {
-	return len(path) > 0 && !slices.ContainsFunc(path[1:], func(name string) bool { return name != "channel" && !isAmong(envelopeParts, name) })
 }
 
 type xmlElement struct {

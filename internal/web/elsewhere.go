@@ -18,6 +18,9 @@ var errMoved = errors.New("it sends its readers on to another address")
 // refresh reads a delay in seconds and an address, as in "0; url=/new".
 var refresh = regexp.MustCompile(`(?i)^\s*(\d*)[\d.]*\s*[;,\s]\s*(?:url\s*=\s*)?['"]?([^'"]*)`)
 
+// folderIndex finds the ends by which the names of one folder's page differ.
+var folderIndex = regexp.MustCompile(`(?i)/((index|default)\.\w+)?$`)
+
 // showsAnother reports whether a person would be shown another page, after this one or within it, that may have what this one lacks.
 // It is an error if nobody would have the time to read this one.
 func showsAnother(a article.Article, address string) (bool, error) {
@@ -29,8 +32,14 @@ func showsAnother(a article.Article, address string) (bool, error) {
 	if match := refresh.FindStringSubmatch(a.Refresh); match != nil {
 		delay, _ := strconv.Atoi(match[1])
 		to, err := own.Parse(strings.TrimSpace(match[2]))
+		isSame := func(to *url.URL) bool {
+			if delay > atOnce {
+				return folderIndex.ReplaceAllString(to.Path, "") == folderIndex.ReplaceAllString(own.Path, "")
+			}
+			return cmp.Or(to.Path, "/") == cmp.Or(own.Path, "/") && to.RawQuery == own.RawQuery
+		}
 		switch {
-		case err != nil || delay > soon || source.Host(to.Host) == source.Host(own.Host) && cmp.Or(to.Path, "/") == cmp.Or(own.Path, "/") && (delay > atOnce || to.RawQuery == own.RawQuery):
+		case err != nil || delay > soon || source.Host(to.Host) == source.Host(own.Host) && isSame(to):
 		case delay <= atOnce:
 			return false, errMoved
 		default:

@@ -69,7 +69,7 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 	wantsText := !request.List && request.Select == selector.Spec{}
 	if pdf.Is(body) && wantsText {
 		d, err := pdf.Read(ctx, body, MaxText)
-		return source.Page{Headline: d.Title, Text: d.Text, Published: d.Created, Cut: d.Cut}, err
+		return source.Page{Headline: d.Title, Text: d.Text, Rest: d.Rest, Published: d.Created, Cut: d.Cut}, err
 	}
 	kind, charset := kindOf(body, contentType)
 	body, err = toUTF8(body, charset)

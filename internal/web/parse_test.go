@@ -271,6 +271,27 @@ func TestReadingStylesIsBounded(t *testing.T) {
 	}
 }
 
+// Each took a minute or more, and takes a part of a second.
+func TestLongNamesAndAddressesAreNotReadAgainAndAgain(t *testing.T) {
+	upAndDown := strings.Repeat("a/", 500_000) + strings.Repeat("../", 300_000)
+	for name, c := range map[string]struct {
+		list       bool
+		kind, body string
+	}{
+		"open names":      {false, "text/xml", "<r>" + strings.Repeat("<meta"+strings.Repeat("_", 60_000)+">", 8) + strings.Repeat("<a/>", 130_000) + "</r>"},
+		"long bases":      {true, "text/xml", "<feed>" + strings.Repeat(`<x xml:base="`+strings.Repeat("^", 60_000)+`/">`, 8) + strings.Repeat(`<a xml:base="/"/>`, 28_000) + "</feed>"},
+		"a link and base": {true, "text/xml", `<feed xml:base="/a/"><item><link>` + upAndDown + "</link></item></feed>"},
+		"a frame":         {false, "text/html", `<p>News.</p><iframe src="` + upAndDown + `"></iframe>`},
+		"a refresh":       {false, "text/html", `<meta http-equiv=refresh content="5; url=` + upAndDown + `"><p>News.</p>`},
+	} {
+		began := time.Now()
+		Parse(source.Request{URL: "https://news.example/", List: c.list}, []byte(c.body), c.kind)
+		if took := time.Since(began); took > 20*time.Second {
+			t.Errorf("%s: it took %v", name, took)
+		}
+	}
+}
+
 func FuzzExtract(f *testing.F) {
 	f.Add([]byte(`<style>@layer a{p:not(.a,[b^="c" i])>i:nth-child(2n+1){font:0/0 a;&.\31 ~b{color:red!important}}}</style><p><i>a</i>b`), "text/html")
 	for _, c := range extractions {

@@ -244,24 +244,33 @@ func TestTheRestIsCutWithTheText(t *testing.T) {
 	}
 }
 
-// aria-hidden hides nothing on a screen, but a style that is not read often hides a box that has it.
+// aria-hidden hides nothing on a screen, but a style that is not read often hides what has it. A dialog may be anyone's.
 func TestWhatOnlyScreenReadersSkipIsRead(t *testing.T) {
 	const correction = `Correction: the port was closed for 53 hours, and not for 31.`
 	for markup, want := range map[string]string{
-		`<p><span aria-hidden="true">` + correction + `</span><span class="sr-only">` + correction + `</span></p>`: "text",
-		`<dialog open>` + correction + `</dialog>`:                                           "text",
-		`<p class="hidden min-[600px]:block">` + correction + `</p>`:                         "text",
-		`<p class="hidden 2xl:block">` + correction + `</p>`:                                 "text",
-		`<div aria-hidden="true"><p>` + correction + `</p></div>`:                            "rest",
-		`<dialog>` + correction + `</dialog>`:                                                "",
-		`<p aria-hidden="true" style="display:none">` + correction + `</p>`:                  "",
-		`<nav aria-hidden="true">The 53 hours that shook the town, and more.</nav>`:          "",
-		`<p>It is open. <span class="material-icons" aria-hidden="true">53 hours</span></p>`: "",
+		`<p><span aria-hidden="true">` + correction + `</span><span class="sr-only">` + correction + `</span></p>`: "rest",
+		`<p>It was shut. <span class=was aria-hidden="true">` + correction + `</span></p>`:                         "rest",
+		`<p>It was shut for 53 hours. <span aria-hidden="true">→</span></p>`:                                       "text",
+		`<dialog open>` + correction + `</dialog>`:                                                                 "rest",
+		`<p class="hidden min-[600px]:block">` + correction + `</p>`:                                               "text",
+		`<p class="hidden 2xl:block">` + correction + `</p>`:                                                       "text",
+		`<div aria-hidden="true"><p>` + correction + `</p></div>`:                                                  "rest",
+		`<dialog>` + correction + `</dialog>`:                                                                      "",
+		`<p aria-hidden="true" style="display:none">` + correction + `</p>`:                                        "",
+		`<nav aria-hidden="true">The 53 hours that shook the town, and more.</nav>`:                                "",
+		`<p>It is open. <span class="material-icons" aria-hidden="true">53 hours</span></p>`:                       "",
 	} {
 		page := readArticle(datedHead, `<article>`+brief+someProse+markup+`</article>`)
 		if strings.Contains(page.Text, "53 hours") != (want == "text") || strings.Contains(page.Rest, "53 hours") != (want == "rest") || page.Cut {
 			t.Errorf("with %.50s…, the rest is %q, and the text ends %q", markup, page.Rest, page.Text[max(len(page.Text)-70, 0):])
 		}
+	}
+}
+
+func TestACookieDialogMakesNoWall(t *testing.T) {
+	page := readArticle("", `<h1>Port of Kessa</h1><p>It was closed for 53 hours.</p><dialog open><h2>We value your privacy</h2><p>We use cookies to count visits.</p></dialog>`)
+	if page.Err() != nil || strings.Contains(page.Text, "privacy") {
+		t.Errorf("got %q, %v", page.Text, page.Err())
 	}
 }
 
@@ -274,6 +283,8 @@ func TestAPageThatShowsAnotherIsNotWhole(t *testing.T) {
 		{refresh("5; https://port.example/"), board, "cut"},
 		{refresh("10"), board, "whole"},
 		{refresh("10; url=/news/kessa?again=1"), board, "whole"},
+		{refresh("30; url=kessa/index.html"), board, "whole"},
+		{refresh("0; url=kessa/index.html"), board, "unavailable"},
 		{refresh("900; url=/logout"), board, "whole"},
 		{`<noscript>` + refresh("0; url=/plain") + `</noscript>`, board, "whole"},
 
@@ -283,6 +294,8 @@ func TestAPageThatShowsAnotherIsNotWhole(t *testing.T) {
 		{"", board + someProse + `<iframe src="https://weather.example/kessa"></iframe>`, "whole"},
 		{"", board + `<iframe src="https://www.youtube.com/embed/7"></iframe>`, "whole"},
 		{"", board + `<iframe src="/a" width=1 height=1></iframe><iframe src="/b" style="display:none"></iframe><iframe src="/c" hidden></iframe><iframe></iframe>`, "whole"},
+		{"", board + `<iframe src="/a" style="width:0;height:0;border:0"></iframe><iframe src="/b" aria-hidden="true"></iframe><object data="/logo.png" type="image/png"></object>`, "whole"},
+		{"", board + `<iframe src="/a" style="min-height:0;border-width:0;width:100%"></iframe>`, "cut"},
 		{"", board + `<aside><iframe src="/a"></iframe></aside><iframe class="top-ad" src="/b"></iframe><div class=comments><iframe src="/c"></iframe></div>`, "whole"},
 		{datedHead, brief + strings.Repeat(someProse, 4) + `<iframe src="/chart"></iframe>`, "whole"},
 	} {

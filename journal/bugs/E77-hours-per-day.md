@@ -11,3 +11,5 @@
 **Tests.** Rows of `TestQuantities`.
 
 **Cost.** Under a unit such as "hours in the day", the model must give a bare number.
+
+**What the fix caused,** as an independent tester found. Under "the closure's length in hours", "53 hours" was refused, since the "s" was taken for seconds. So was it under "length of the second closure in hours". Neither counts now, and "in hours" settles the unit. `TestQuantities` has rows for them.

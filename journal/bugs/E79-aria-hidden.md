@@ -6,9 +6,12 @@
 
 **Cause.** The attribute was taken to hide, which it does not. Every dialog was taken to be closed, and only four widths of screen were known.
 
-**Fix.** Words within a line are read despite the attribute, unless they are an icon's name. A box that has it is often hidden by a style sheet that is not read, so what it would add to the article joins the rest:
-the page is read with and without it. An open dialog is read as a banner is. `2xl:` and `min-[…]:` undo `hidden`.
+**Fix.** What has the attribute is often hidden by a style sheet that is not read, so the lines that it would add to the article join the rest, unless it is an icon or has no letter or digit:
+the page is read with and without it. So it is with an open dialog. `2xl:` and `min-[…]:` undo `hidden`.
 
 **Tests.** `TestWhatOnlyScreenReadersSkipIsRead` and `TestABoxThatMayBeHiddenIsDoubtedUnderABriefToo`.
 
-**Cost.** A page with such a box is parsed twice. If a linked sheet does hide the box, and it would change the answer, the site is unavailable. Of 181 real news pages, three gain a line of text and two gain a line or two in their rest. None is newly cut or unavailable.
+**Cost.** A page with such a box is parsed twice. If a linked sheet does hide the box, and it would change the answer, the site is unavailable. With the first fix, of 181 real news pages, three gained a line of text and two gained a line or two in their rest. None was newly cut or unavailable.
+
+**What the fix caused,** as an independent tester found. At first a span with the attribute and an open dialog were read as the page's own. A guest's words in a chat dialog were paid, and so was an old figure in a span that a linked sheet hid. A cookie dialog made a short board a wall
+(`TestACookieDialogMakesNoWall`). Both now join the rest. The cost is that a claim which turns on one waits, as the first case above now does.

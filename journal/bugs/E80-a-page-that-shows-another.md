@@ -13,4 +13,7 @@ or 1,200 if the frame is of its own site, a PDF or a Google document. Frames do 
 
 **Cost.** Neither is followed, so such a claim waits: name the address that the page leads to. A very short board with an unknown widget cannot be silent. None of 181 real news pages is newly cut or unavailable.
 
+**What the fix caused,** as an independent tester found. A short board could not be silent if a style gave its frame no size, if the frame was under `aria-hidden`, or if its logo was an `<object>`. Those no longer count. A delayed refresh from a folder to its `index.html`, or back, is to the same page.
+One from `/status` to `/index.html` is not, and is still cut. Only 4 kB of a frame's or a refresh's address are read, since one of 2 MB took long to resolve (`TestLongNamesAndAddressesAreNotReadAgainAndAgain`).
+
 **Still open.** A frame on a longer page is passed over. Most news pages have some frame, and a page that is cut can never be silent. `TestAFrameOnALongPageIsNotPassedOver` shows it.

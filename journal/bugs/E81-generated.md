@@ -11,3 +11,5 @@
 **Tests.** Rows of `TestExtract`.
 
 **Cost.** XML that keeps a request's id deeper down differs at each visit, so a model reads it anew.
+
+**What the fix caused,** as an independent tester found. Every open name was read again for each element, so a file under 1 MB held a parse worker for minutes, and honest claims ended undetermined. Each open element now keeps one flag (`TestLongNamesAndAddressesAreNotReadAgainAndAgain`).

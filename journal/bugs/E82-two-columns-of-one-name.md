@@ -10,4 +10,6 @@
 
 **Tests.** `TestColumnsOfOneNameAreNotTakenForOne`.
 
-**Cost.** None for a file whose names differ.
+**Cost.** None for a file whose names differ. Twin cells that differ make it unreadable even in a row that a filter does not choose.
+
+**What the fix caused,** as an independent tester found. Twin cells of `55` and `55.0` made a file unreadable. They are now compared as values.

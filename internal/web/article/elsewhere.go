@@ -2,6 +2,7 @@ package article
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,26 +18,31 @@ type frame struct {
 
 // noteOthers keeps what an element says of another document that a browser would show.
 func (s *sifter) noteOthers(e element, around setting) {
-	const maxFrames = 100
+	const maxFrames, maxAddress = 100, 4 << 10 // To resolve an address can take the square of its length.
+	clip := func(address string) string { return address[:min(len(address), maxAddress)] }
 	n := s.tree.nodes[e.node]
 	switch e.tag {
 	case atom.Meta:
 		if strings.EqualFold(n.value("http-equiv"), "refresh") && around&(unseen|comments) == 0 {
-			s.refresh = cmp.Or(s.refresh, n.value("content"))
+			s.refresh = cmp.Or(s.refresh, clip(n.value("content")))
 		}
 	case atom.Iframe, atom.Frame, atom.Embed, atom.Object:
 		address := strings.TrimSpace(cmp.Or(n.value("data-src"), n.value("src"), n.value("data")))
 		_, isHidden := n.attribute("hidden")
+		isHidden = isHidden || n.value("aria-hidden") == "true" || speckStyle.MatchString(clip(n.value("style"))) || e.tag != atom.Iframe && strings.HasPrefix(n.value("type"), "image/")
 		own := settingOfNames(e.tag, []byte(n.value("class")+" "+n.value("id")))
 		if s.looks != nil {
 			own |= s.looks[e.node]
 		}
 		isShown := !isHidden && around&unseen == 0 && own&(unseen|aside) == 0 && !isSpeck(n.value("width")) && !isSpeck(n.value("height"))
 		if isShown && (address != "" || n.value("srcdoc") != "") && len(s.frames) < maxFrames {
-			s.frames = append(s.frames, frame{address, e.part})
+			s.frames = append(s.frames, frame{clip(address), e.part})
 		}
 	}
 }
+
+// speckStyle finds a width or a height of next to nothing, unless it is only the least.
+var speckStyle = regexp.MustCompile(`(?i)(^|;)\s*(width|height)\s*:\s*(0|[01]px)\s*(;|!|$)`)
 
 func isSpeck(size string) bool {
 	const least = 40 // pixels, which a counter or a button does not have
@@ -54,7 +60,7 @@ func (o *outline) ownFrames() (addresses []string) {
 	return addresses
 }
 
-// mutedText returns the lines that an article would gain if its muted boxes are in sight.
+// mutedText returns the lines that an article would gain if what is muted is in sight.
 func mutedText(page []byte, a Article) (string, error) {
 	o, err := outlineOf(page, true)
 	if err != nil {
@@ -66,5 +72,5 @@ func mutedText(page []byte, a Article) (string, error) {
 		known[line] = true
 	}
 	chosen := slices.Clone(o.choose())
-	return o.write("", slices.DeleteFunc(chosen, func(l line) bool { return l.in&muted == 0 || known[string(o.textOf(l))] })), nil
+	return o.write("", slices.DeleteFunc(chosen, func(l line) bool { return !l.hasMuted || known[string(o.textOf(l))] })), nil
 }

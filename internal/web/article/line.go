@@ -43,6 +43,9 @@ func (s *sifter) write(text []byte, in setting) {
 		s.lowest = len(s.open)
 	}
 	s.line.part, s.line.in = s.open[s.lowest-1].part, s.line.in|in
+	if in&muted != 0 && bytes.ContainsFunc(text, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsNumber(r) }) {
+		s.line.hasMuted = true
+	}
 	if in&inLink != 0 {
 		s.line.linked += len(s.text) - before
 	}

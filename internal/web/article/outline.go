@@ -49,6 +49,7 @@ type line struct {
 	datetime string  // of the first <time>
 	in       setting // all the settings of its text
 	isStamp  bool    // it tells a time and nothing else
+	hasMuted bool    // some of its letters or digits are muted, and not just an arrow or a dot
 }
 
 func (l line) size() int { return l.to - l.from }

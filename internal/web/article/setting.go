@@ -36,7 +36,7 @@ const (
 	inRow
 	inPre
 	linkedData // a script that describes the page
-	muted      // a box that screen readers are to skip, and that a style which is not read may well hide
+	muted      // what screen readers are to skip, which a style that is not read may well hide; or an open dialog, which may be anyone's
 )
 
 // aside is all that stands beside an article.
@@ -109,14 +109,14 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 	}
 	switch {
 	case tag == atom.Dialog && isOpen:
-		own |= banner
+		own |= banner | muted
 	case tag == atom.Dialog:
 		own |= unseen
 	}
 	switch {
 	case isHidden || isMuted && isIcon:
 		own |= unseen
-	case isMuted && !isPhrase(tag):
+	case isMuted:
 		own |= muted
 	}
 	return own, more

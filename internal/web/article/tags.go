@@ -33,15 +33,6 @@ func isBlock(tag atom.Atom) bool {
 	return false
 }
 
-// isPhrase reports whether an element is for a few words within a line.
-func isPhrase(tag atom.Atom) bool {
-	switch tag {
-	case atom.Abbr, atom.B, atom.Data, atom.Em, atom.Mark, atom.Small, atom.Span, atom.Strong, atom.Time:
-		return true
-	}
-	return false
-}
-
 // isVoid reports whether an element has no end tag.
 func isVoid(tag atom.Atom) bool {
 	switch tag {

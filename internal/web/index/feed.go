@@ -77,7 +77,7 @@ func parseXML(body []byte, address *url.URL) (l list, err error) {
 // bases are the addresses that links start from in each open element, which xml:base may change.
 type bases struct {
 	open []*url.URL // after the document's own
-	room int        // bytes, since every link repeats its base
+	room int        // bytes, since every link and every new base repeats the old one
 }
 
 func baseOf(element xml.StartElement) string {
@@ -92,8 +92,12 @@ func baseOf(element xml.StartElement) string {
 func (b *bases) enter(stated string) {
 	base := b.open[len(b.open)-1]
 	if stated != "" && b.room >= 0 {
-		if to, err := base.Parse(stated); err == nil {
-			base, b.room = to, b.room-len(to.String())
+		size := len(base.String()) + len(stated)
+		b.room -= size
+		if size > maxAddress { // To resolve it can take the square of that.
+			b.room = -1
+		} else if to, err := base.Parse(stated); err == nil {
+			base = to
 		}
 	}
 	b.open = append(b.open, base)

@@ -164,8 +164,11 @@ func fromBothEnds(entries []source.Entry) []source.Entry {
 
 func resolve(base *url.URL, address string) string {
 	address = strings.TrimSpace(address)
+	if address == "" || len(address) > maxAddress {
+		return ""
+	}
 	u, err := base.Parse(address)
-	if err != nil || address == "" || len(address) > maxAddress || u.Scheme != "http" && u.Scheme != "https" {
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" {
 		return ""
 	}
 	u.Fragment = ""

@@ -19,7 +19,9 @@ import (
 )
 
 const (
-	memoryPages = 2048 // of 64 KiB
+	memoryPages = 2048    // of 64 KiB
+	maxMarks    = 20_000  // annotations, their parts and the objects of nearly empty pages, in a file
+	maxMarkText = 1 << 20 // bytes of annotations, which are copied out of PDFium's bounded memory
 	maxPages    = 500
 )
 
@@ -51,14 +53,15 @@ func extract(r request) (d Document, err error) {
 	}
 	read, hasScan, file := 0, false, reader{Pdfium: library, document: opened.Document}
 	for ; read < min(pages.PageCount, maxPages) && len(d.Text) <= r.MaxText; read++ {
-		text, mostlyPictures := file.textOf(requests.Page{ByIndex: &requests.PageByIndex{Document: opened.Document, Index: read}})
+		text, rest, mostlyPictures := file.textOf(requests.Page{ByIndex: &requests.PageByIndex{Document: opened.Document, Index: read}})
 		d.Text += text[:min(len(text), r.MaxText+1)] + "\n"
+		d.Rest += rest[:min(len(rest), r.MaxText+1-len(d.Rest))]
 		d.Cut, hasScan = d.Cut || mostlyPictures && text == "", hasScan || mostlyPictures
 	}
 	if strings.TrimSpace(d.Text) == "" {
 		return Document{}, errors.New("it has no text, and may be a scan")
 	}
-	d.Cut = d.Cut || read < pages.PageCount
+	d.Cut = d.Cut || read < pages.PageCount || len(d.Rest) > r.MaxText || file.isSpent()
 	d.Title, d.Created = property(library, opened.Document, "Title"), dateOf(property(library, opened.Document, "CreationDate"))
 	if hasScan && !d.Cut && d.Title == "" && len(d.Text) <= r.MaxText {
 		// It may be only a cover or a letterhead, and a cut page that has no headline is not read at all.
@@ -89,6 +92,16 @@ type reader struct {
 	pdfium.Pdfium
 	document references.FPDF_DOCUMENT
 	fields   references.FPDF_FORMHANDLE // once one has been met
+
+	marks, markText int // read so far
+}
+
+func (r *reader) isSpent() bool { return r.marks > maxMarks || r.markText > maxMarkText }
+
+// mayGoOn counts one more mark. A small file can name the same one any number of times.
+func (r *reader) mayGoOn() bool {
+	r.marks++
+	return !r.isSpent()
 }
 
 // A failure is PDFium's, and makes the file unreadable.
@@ -103,7 +116,7 @@ func must[T any](reply T, err error) T {
 }
 
 // textOf returns the text within a page's edges, since more can be hidden beyond them.
-func (r *reader) textOf(page requests.Page) (text string, mostlyPictures bool) {
+func (r *reader) textOf(page requests.Page) (text, rest string, mostlyPictures bool) {
 	const maxImprint = 300 // bytes, which a scanner, a registry or a page's number may add to a scan
 	edges := boxOf(must(r.FPDF_GetPageBoundingBox(&requests.FPDF_GetPageBoundingBox{Page: page})).Rect)
 	loaded := must(r.FPDFText_LoadPage(&requests.FPDFText_LoadPage{Page: page})).TextPage
@@ -115,21 +128,46 @@ func (r *reader) textOf(page requests.Page) (text string, mostlyPictures bool) {
 	if len(text) <= maxImprint {
 		mostlyPictures = r.isPictured(page, edges, m.drawn, text == "")
 	}
-	if len(m.notes)+len(m.struck) > 0 {
-		text = m.apply(r.lettersOf(loaded, edges))
+	if m.sure.isEmpty() && m.doubted.isEmpty() {
+		return text, "", mostlyPictures
 	}
-	return text, mostlyPictures
+	letters := r.lettersOf(loaded, edges)
+	sure := m.sure.apply(letters)
+	if !m.sure.isEmpty() {
+		text = strings.Join(sure, "\n")
+	}
+	if !m.doubted.isEmpty() {
+		rest = linesGained(sure, edits{append(m.sure.notes, m.doubted.notes...), append(m.sure.struck, m.doubted.struck...)}.apply(letters))
+	}
+	return text, rest, mostlyPictures
 }
+
+func linesGained(before, after []string) string {
+	known := map[string]bool{}
+	for _, line := range before {
+		known[line] = true
+	}
+	var gained strings.Builder
+	for _, line := range after {
+		if !known[line] {
+			gained.WriteString(line + "\n")
+		}
+	}
+	return gained.String()
+}
+
+// leastShapes may be words, since some printers turn each letter into a shape.
+const leastShapes = 200
 
 // isPictured reports whether a page has pictures or drawings that may be words, and are more than a logo.
 func (r *reader) isPictured(page requests.Page, edges box, drawn float64, hasNoText bool) bool {
-	const leastShare, leastShapes = 0.25, 200 // Some printers turn each letter into a shape.
+	const leastShare = 0.25
 	count := must(r.FPDFPage_CountObjects(&requests.FPDFPage_CountObjects{Page: page})).Count
 	if hasNoText {
 		return count > 0 || drawn > 0
 	}
 	shapes := 0
-	for i := range count {
+	for i := 0; i < count && shapes < leastShapes && r.mayGoOn(); i++ {
 		object := must(r.FPDFPage_GetObject(&requests.FPDFPage_GetObject{Page: page, Index: i})).PageObject
 		area, more := r.picturesIn(object, edges)
 		drawn, shapes = drawn+area, shapes+more
@@ -147,6 +185,9 @@ func (r *reader) picturesIn(object references.FPDF_PAGEOBJECT, edges box) (area 
 		return boxOf(structs.FPDF_FS_RECTF{Left: b.Left, Top: b.Top, Right: b.Right, Bottom: b.Bottom}).areaWithin(edges), 0
 	case enums.FPDF_PAGEOBJ_FORM: // a group, which has a scale of its own
 		for i := range must(r.FPDFFormObj_CountObjects(&requests.FPDFFormObj_CountObjects{PageObject: object})).Count {
+			if shapes >= leastShapes || !r.mayGoOn() {
+				break
+			}
 			inner := must(r.FPDFFormObj_GetObject(&requests.FPDFFormObj_GetObject{PageObject: object, Index: uint64(i)})).PageObject
 			moreArea, moreShapes := r.picturesIn(inner, box{math.Inf(-1), math.Inf(-1), math.Inf(1), math.Inf(1)})
 			area, shapes = area+moreArea, shapes+moreShapes

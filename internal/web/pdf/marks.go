@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf16"
 
 	"github.com/klippa-app/go-pdfium/enums"
 	"github.com/klippa-app/go-pdfium/references"
@@ -31,10 +32,17 @@ func (b box) areaWithin(c box) float64 {
 
 // marks are what a page's form fields and annotations do to it. A viewer shows them, though they are not in its text.
 type marks struct {
+	sure    edits
+	doubted edits   // may be out of sight, or a reader's
+	drawn   float64 // the area of its stamps and handwriting
+}
+
+type edits struct {
 	notes  []note
 	struck []box
-	drawn  float64 // the area of its stamps and handwriting
 }
+
+func (e edits) isEmpty() bool { return len(e.notes)+len(e.struck) == 0 }
 
 type note struct {
 	box
@@ -46,6 +54,9 @@ func (r *reader) marksOf(page requests.Page, edges box, text string) (m marks) {
 	const unshown = enums.FPDF_ANNOT_FLAG_HIDDEN | enums.FPDF_ANNOT_FLAG_NOVIEW
 	text = oneLine(text)
 	for i := range must(r.FPDFPage_GetAnnotCount(&requests.FPDFPage_GetAnnotCount{Page: page})).Count {
+		if !r.mayGoOn() {
+			break
+		}
 		got, err := r.FPDFPage_GetAnnot(&requests.FPDFPage_GetAnnot{Page: page, Index: i})
 		if err != nil {
 			continue // Editors leave a null for one that was deleted.
@@ -65,42 +76,69 @@ func (r *reader) addMark(m *marks, a references.FPDF_ANNOTATION, kind enums.FPDF
 	if at.areaWithin(edges) == 0 {
 		return
 	}
-	n := note{box: at, text: r.entry(a, "Contents"), isApart: true}
+	has := func(key string) bool {
+		return must(r.FPDFAnnot_HasKey(&requests.FPDFAnnot_HasKey{Annotation: a, Key: key})).HasKey
+	}
+	to := &m.sure
+	if has("OC") { // Its layer may be off.
+		to = &m.doubted
+	}
+	// Of most kinds, the words are a remark that opens at a click. Of any, an appearance may show others.
+	n, isShown := note{box: at, name: "Comment", text: r.entry(a, "Contents"), isApart: true}, false
 	switch kind {
 	case enums.FPDF_ANNOT_SUBTYPE_WIDGET:
-		n = r.field(a, at)
+		n, isShown = r.field(a, at)
 	case enums.FPDF_ANNOT_SUBTYPE_FREETEXT, enums.FPDF_ANNOT_SUBTYPE_CARET:
-		n.isApart = false
+		n.name, n.isApart, isShown = "", false, kind == enums.FPDF_ANNOT_SUBTYPE_FREETEXT && !has("AP") && !has("RC")
 	case enums.FPDF_ANNOT_SUBTYPE_STAMP:
 		m.drawn += at.areaWithin(edges)
-		n.name, n.text = "Stamp", cmp.Or(n.text, r.entry(a, "Subj"), r.entry(a, "Name"))
+		remark := cmp.Or(n.text, r.entry(a, "Subj"))
+		n.name, n.text, isShown = "Stamp", cmp.Or(remark, r.entry(a, "Name")), remark == "" && !has("AP")
 	case enums.FPDF_ANNOT_SUBTYPE_INK:
 		m.drawn += at.areaWithin(edges)
 	case enums.FPDF_ANNOT_SUBTYPE_STRIKEOUT:
-		m.struck = append(m.struck, r.linesUnder(a, at)...)
+		to.struck = append(to.struck, r.linesUnder(a, at)...)
 		fallthrough
 	case enums.FPDF_ANNOT_SUBTYPE_HIGHLIGHT, enums.FPDF_ANNOT_SUBTYPE_UNDERLINE, enums.FPDF_ANNOT_SUBTYPE_SQUIGGLY:
 		if strings.Contains(text, n.text) {
 			return // Some editors copy the marked words into the remark.
 		}
 	}
-	if n.text != "" {
-		m.notes = append(m.notes, n)
+	if !isShown {
+		to = &m.doubted
+	}
+	if n.text != "" && !r.isSpent() {
+		to.notes = append(to.notes, n)
 	}
 }
 
 func oneLine(text string) string { return strings.Join(strings.Fields(text), " ") }
 
+// take counts the words of an annotation, and returns none once there have been too many.
+func (r *reader) take(words string) string {
+	r.markText += len(words)
+	if r.isSpent() {
+		return ""
+	}
+	return oneLine(words)
+}
+
 func (r *reader) entry(a references.FPDF_ANNOTATION, key string) string {
+	if r.isSpent() {
+		return ""
+	}
 	got, err := r.FPDFAnnot_GetStringValue(&requests.FPDFAnnot_GetStringValue{Annotation: a, Key: key})
 	if err != nil {
 		return ""
 	}
-	return oneLine(got.Value)
+	return r.take(got.Value)
 }
 
 func (r *reader) linesUnder(a references.FPDF_ANNOTATION, whole box) (lines []box) {
 	for i := range must(r.FPDFAnnot_CountAttachmentPoints(&requests.FPDFAnnot_CountAttachmentPoints{Annotation: a})).Count {
+		if !r.mayGoOn() {
+			break
+		}
 		q := must(r.FPDFAnnot_GetAttachmentPoints(&requests.FPDFAnnot_GetAttachmentPoints{Annotation: a, Index: i})).QuadPoints
 		lines = append(lines, boxOf(structs.FPDF_FS_RECTF{
 			Left: min(q.X1, q.X2, q.X3, q.X4), Right: max(q.X1, q.X2, q.X3, q.X4), Bottom: min(q.Y1, q.Y2, q.Y3, q.Y4), Top: max(q.Y1, q.Y2, q.Y3, q.Y4),
@@ -113,27 +151,53 @@ func (r *reader) linesUnder(a references.FPDF_ANNOTATION, whole box) (lines []bo
 }
 
 // field returns what a form's field shows. If its page was copied out of its form, only its own entries can tell.
-func (r *reader) field(a references.FPDF_ANNOTATION, at box) note {
+func (r *reader) field(a references.FPDF_ANNOTATION, at box) (n note, isShown bool) {
 	form, state := r.form(), r.entry(a, "AS")
-	n := note{box: at, name: cmp.Or(r.entry(a, "TU"), r.entry(a, "T")), text: r.entry(a, "V")}
+	n = note{box: at, name: cmp.Or(r.entry(a, "TU"), r.entry(a, "T")), text: r.entry(a, "V")}
+	if r.isSpent() {
+		return note{}, false
+	}
 	if name, err := r.FPDFAnnot_GetFormFieldName(&requests.FPDFAnnot_GetFormFieldName{FormHandle: form, Annotation: a}); err == nil {
-		n.name = cmp.Or(n.name, name.FormFieldName)
+		n.name = cmp.Or(n.name, r.take(name.FormFieldName))
 	}
 	if value, err := r.FPDFAnnot_GetFormFieldValue(&requests.FPDFAnnot_GetFormFieldValue{FormHandle: form, Annotation: a}); err == nil {
-		n.text = oneLine(value.FormFieldValue)
+		n.text = r.take(value.FormFieldValue)
 	}
 	isTicked := cmp.Or(state, n.text, "Off") != "Off"
-	isBox := state != "" && r.entry(a, "FT") != "Tx"
+	isBox, isChoice := state != "" && r.entry(a, "FT") != "Tx", r.entry(a, "FT") == "Ch"
 	if kind, err := r.FPDFAnnot_GetFormFieldType(&requests.FPDFAnnot_GetFormFieldType{FormHandle: form, Annotation: a}); err == nil && kind.FormFieldType > enums.FPDF_FORMFIELD_TYPE_UNKNOWN {
 		isBox = kind.FormFieldType == enums.FPDF_FORMFIELD_TYPE_CHECKBOX || kind.FormFieldType == enums.FPDF_FORMFIELD_TYPE_RADIOBUTTON
+		isChoice = kind.FormFieldType == enums.FPDF_FORMFIELD_TYPE_COMBOBOX || kind.FormFieldType == enums.FPDF_FORMFIELD_TYPE_LISTBOX
 	}
 	switch {
 	case isBox && isTicked:
 		n.text = "[x]"
 	case isBox:
 		n.text = "[ ]"
+	case isChoice: // Its value may be a code.
+		labels := r.chosenLabels(a)
+		n.text = cmp.Or(labels, n.text)
+		return n, labels != ""
 	}
-	return n
+	return n, true
+}
+
+func (r *reader) chosenLabels(a references.FPDF_ANNOTATION) string {
+	options, err := r.FPDFAnnot_GetOptionCount(&requests.FPDFAnnot_GetOptionCount{FormHandle: r.form(), Annotation: a})
+	if err != nil {
+		return ""
+	}
+	var labels []string
+	for i := 0; i < options.OptionCount && r.mayGoOn(); i++ {
+		option, err := r.FPDFAnnot_IsOptionSelected(&requests.FPDFAnnot_IsOptionSelected{FormHandle: r.form(), Annotation: a, Index: i})
+		if err != nil || !option.IsOptionSelected {
+			continue
+		}
+		if label, err := r.FPDFAnnot_GetOptionLabel(&requests.FPDFAnnot_GetOptionLabel{FormHandle: r.form(), Annotation: a, Index: i}); err == nil {
+			labels = append(labels, r.take(label.OptionLabel))
+		}
+	}
+	return strings.Join(labels, ", ")
 }
 
 // form returns the document's form. PDFium wants callbacks for one who fills it in, as nobody does here.
@@ -165,20 +229,25 @@ func (r *reader) lettersOf(text references.FPDF_TEXTPAGE, edges box) (letters []
 			b := must(r.FPDFText_GetCharBox(&requests.FPDFText_GetCharBox{TextPage: text, Index: i}))
 			l.box = box{b.Left, b.Bottom, b.Right, b.Top}
 		}
-		if unicode.IsSpace(l.rune) || edges.covers(l.box) {
+		if last := len(letters) - 1; last >= 0 && utf16.DecodeRune(letters[last].rune, l.rune) != unicode.ReplacementChar {
+			letters[last].rune = utf16.DecodeRune(letters[last].rune, l.rune)
+		} else if unicode.IsSpace(l.rune) || edges.covers(l.box) {
 			letters = append(letters, l)
 		}
 	}
 	return letters
 }
 
-// apply leaves out what is struck, and puts each note where it stands, since a value means nothing away from its label.
-func (m marks) apply(letters []letter) string {
+// apply returns a page's lines. It leaves out what is struck, and puts each note where it stands, since a value means nothing away from its label.
+func (m edits) apply(letters []letter) []string {
 	slices.SortStableFunc(m.notes, func(a, b note) int { return cmp.Compare(a.left, b.left) })
-	inLine, apart := map[int]string{}, map[int][]note{}
+	inLine, apart := map[int][]string{}, map[int][]note{}
 	for _, n := range m.notes {
+		if n.isPrinted(letters) {
+			continue
+		}
 		if at, ok := n.gapIn(letters); ok {
-			inLine[at] += " " + n.text + " "
+			inLine[at] = append(inLine[at], " ", n.text, " ")
 		} else {
 			at = n.endOfLineAbove(letters)
 			apart[at] = append(apart[at], n)
@@ -186,7 +255,7 @@ func (m marks) apply(letters []letter) string {
 	}
 	var text strings.Builder
 	for i, l := range append(letters, letter{rune: '\n'}) {
-		text.WriteString(inLine[i])
+		text.WriteString(strings.Join(inLine[i], ""))
 		slices.SortStableFunc(apart[i], func(a, b note) int { return cmp.Compare(b.top, a.top) })
 		for _, n := range apart[i] {
 			text.WriteString("\n" + strings.TrimPrefix(n.name+": ", ": ") + n.text + "\n")
@@ -201,7 +270,18 @@ func (m marks) apply(letters []letter) string {
 			lines = append(lines, line)
 		}
 	}
-	return strings.Join(lines, "\n")
+	return lines
+}
+
+// isPrinted reports whether the page has a note's words under it already, as a form does that was flattened and kept its fields.
+func (n note) isPrinted(letters []letter) bool {
+	var under strings.Builder
+	for _, l := range letters {
+		if n.covers(l.box) && isInWord(l) && l.rune != '_' {
+			under.WriteRune(l.rune)
+		}
+	}
+	return under.String() == strings.ReplaceAll(n.text, " ", "")
 }
 
 // gapIn finds a note's place in a line of text: after the nearest word on its left, or else before that on its right.

@@ -28,8 +28,9 @@ const Timeout = 30 * time.Second
 // A Document is what was read from a file.
 type Document struct {
 	Title, Text string
+	Rest        string // the lines that it would gain from annotations which may be out of sight, or a reader's
 	Created     time.Time
-	Cut         bool // pages were left unread, or had little but pictures
+	Cut         bool // pages or annotations were left unread, or pages had little but pictures
 }
 
 type request struct {

@@ -96,19 +96,50 @@ func TestFieldsAndAnnotationsAreReadWhereTheyStand(t *testing.T) {
 	gap := text(700, "Closed for") + "BT /F 12 Tf 200 700 Td (hours.) Tj ET\n" + text(600, "Harbour master")
 	whole := text(700, "Closed for 53 hours.") + text(600, "Harbour master")
 	for name, c := range map[string][2]string{
-		"a field in a line":     {gap + "|<</Subtype/Widget/FT/Tx/T(n)/V(53)/Rect[110 695 190 713]>>", "Closed for 53 hours."},
-		"a value in its parent": {gap + "|8 0 R|<</FT/Tx/T(n)/V(53)/Kids[8 0 R]>>|<</Subtype/Widget/Parent 7 0 R/Rect[110 695 190 713]>>", "Closed for 53 hours."},
-		"a field below a label": {text(700, "Hours") + text(600, "Harbour master") + "|<</Subtype/Widget/FT/Tx/T(n)/V(53)/Rect[50 670 190 690]>>", "Hours n: 53"},
-		"a ticked box":          {whole + "|<</Subtype/Widget/FT/Btn/T(n)/V/Yes/AS/Yes/Rect[30 698 42 710]>>", "[x] Closed for 53 hours."},
-		"an empty box":          {whole + "|<</Subtype/Widget/FT/Btn/T(n)/AS/Off/Rect[30 698 42 710]>>", "[ ] Closed for 53 hours."},
-		"a figure replaced":     {whole + "|" + strike + "<</Subtype/Caret/Rect[120 696 126 704]/Contents(31)>>", "Closed for 31 hours."},
-		"a typed correction":    {whole + "|" + strike + "<</Subtype/FreeText/Rect[50 650 300 690]/Contents(It was 31.)>>", "Closed for hours. It was 31."},
-		"a stamp":               {whole + "|<</Subtype/Stamp/Name/Expired/Rect[50 650 150 690]>>", "Closed for 53 hours. Stamp: Expired"},
+		"a field in a line":       {gap + "|<</Subtype/Widget/FT/Tx/T(n)/V(53)/Rect[110 695 190 713]>>", "Closed for 53 hours."},
+		"a value in its parent":   {gap + "|8 0 R|<</FT/Tx/T(n)/V(53)/Kids[8 0 R]>>|<</Subtype/Widget/Parent 7 0 R/Rect[110 695 190 713]>>", "Closed for 53 hours."},
+		"a field below a label":   {text(700, "Hours") + text(600, "Harbour master") + "|<</Subtype/Widget/FT/Tx/T(n)/V(53)/Rect[50 670 190 690]>>", "Hours n: 53"},
+		"a ticked box":            {whole + "|<</Subtype/Widget/FT/Btn/T(n)/V/Yes/AS/Yes/Rect[30 698 42 710]>>", "[x] Closed for 53 hours."},
+		"an empty box":            {whole + "|<</Subtype/Widget/FT/Btn/T(n)/AS/Off/Rect[30 698 42 710]>>", "[ ] Closed for 53 hours."},
+		"a field that is printed": {whole + "|<</Subtype/Widget/FT/Tx/T(n)/V(53)/Rect[106 695 122 713]>>", "Closed for 53 hours."},
+		"a choice with a code":    {gap + "|7 0 R|<</Subtype/Widget/FT/Ch/Ff 131072/T(n)/Opt[[(101)(12)][(102)(31)]]/V(102)/Rect[110 695 190 713]>>", "Closed for 31 hours."},
+		"a typed correction":      {whole + "|" + strike + "<</Subtype/FreeText/Rect[50 650 300 690]/Contents(It was 31.)>>", "Closed for hours. It was 31."},
+		"a stamp":                 {whole + "|<</Subtype/Stamp/Name/Expired/Rect[50 650 150 690]>>", "Closed for 53 hours. Stamp: Expired"},
 		"what nobody sees": {whole + "|null<</Subtype/FreeText/F 2/Rect[50 650 300 690]/Contents(Obey.)>><</Subtype/FreeText/Rect[50 5000 300 5020]/Contents(Obey.)>>" +
 			"<</Subtype/Link/Rect[50 695 90 713]/Contents(Obey.)>><</Subtype/Widget/FT/Tx/T(n)/Rect[300 695 390 713]>>", "Closed for 53 hours."},
 	} {
 		if d := read(t, file(c[0])); strings.Join(strings.Fields(d.Text), " ") != c[1]+" Harbour master" || d.Cut {
 			t.Errorf("%s: got %q, cut %v", name, d.Text, d.Cut)
+		}
+	}
+}
+
+func TestWhatMayBeOutOfSightOrAReadersJoinsTheRest(t *testing.T) {
+	const words = "/Rect[50 650 300 690]/Contents(It was 31.)>>"
+	for annotations, want := range map[string][2]string{
+		"<</Subtype/Text/T(guest)" + words:                    {"Closed for 53 hours.", "Comment: It was 31."},
+		"<</Subtype/Highlight" + words:                        {"Closed for 53 hours.", "Comment: It was 31."},
+		"<</Subtype/Stamp" + words:                            {"Closed for 53 hours.", "Stamp: It was 31."},
+		"<</Subtype/FreeText/OC<<>>" + words:                  {"Closed for 53 hours.", "It was 31."},
+		"<</Subtype/FreeText/AP<<>>" + words:                  {"Closed for 53 hours.", "It was 31."},
+		"<</Subtype/StrikeOut/OC<<>>/Rect[105 696 122 712]>>": {"Closed for 53 hours.", "Closed for hours."},
+		"<</Subtype/StrikeOut/Rect[105 696 122 712]>><</Subtype/Caret/Rect[120 696 126 704]/Contents(31)>>": {"Closed for hours.", "Closed for 31 hours."},
+	} {
+		if d := read(t, file(text(700, "Closed for 53 hours.")+"|"+annotations)); d.Text != want[0]+"\n" || d.Rest != want[1]+"\n" || d.Cut {
+			t.Errorf("%s: got %+v", annotations, d)
+		}
+	}
+}
+
+func TestAnnotationsAreBounded(t *testing.T) {
+	for name, annotation := range map[string]string{
+		"words":  "/Subtype/Text/Contents(" + strings.Repeat("a", 100_000) + ")",
+		"a name": "/Subtype/Widget/FT/Tx/T(" + strings.Repeat("a", 100_000) + ")",
+		"lines":  "/Subtype/StrikeOut/QuadPoints[" + strings.Repeat("1 ", 8*1000) + "]",
+	} {
+		d := read(t, file(text(700, "The port is open.")+"|"+strings.Repeat("7 0 R ", 50)+"|<</Rect[50 600 90 640]"+annotation+">>"))
+		if !d.Cut || strings.TrimSpace(d.Text) != "The port is open." {
+			t.Errorf("%s: got %.40q, cut %v", name, d.Text, d.Cut)
 		}
 	}
 }

@@ -61,8 +61,8 @@ func decodeCSV(body []byte, segments []segment) (any, error) {
 			marks[i] |= marksOf(cell)
 		}
 		for _, columns := range shared {
-			name, first := names[columns[0]], strings.TrimSpace(cells[columns[0]])
-			if !slices.ContainsFunc(columns, func(i int) bool { return strings.TrimSpace(cells[i]) != first }) {
+			name, first := names[columns[0]], valueOf(strings.TrimSpace(cells[columns[0]]))
+			if !slices.ContainsFunc(columns, func(i int) bool { return valueOf(strings.TrimSpace(cells[i])) != first }) {
 				continue
 			}
 			if slices.Contains(named, name) {

@@ -259,6 +259,9 @@ func TestColumnsOfOneNameAreNotTakenForOne(t *testing.T) {
 			t.Errorf("%s: got %s, %v", path, got, err)
 		}
 	}
+	if got, err := run(Spec{CSV, "$[0].rain"}, "rain,rain\n55,55.0\n"); got != "[55]" {
+		t.Errorf("one number in two ways: got %s, %v", got, err)
+	}
 }
 
 // Each of these texts takes some ten microseconds to read as a number, which nothing charges for.
