@@ -2,6 +2,7 @@ package contract
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -752,6 +753,85 @@ func TestADamagedSpreadIsHarmless(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The first second of 1970 is also how a report with no beginning is dated, and the other site's is less than that.
+func TestBeginningsAround1970AreHarmless(t *testing.T) {
+	c, _ := nearSites()
+	at := func(began string) Answer { return c.answer(`{"began":"` + began + `","hours":55}`) }
+	vote := c.logged(1, at("1969-12-31T23:00:00Z"), at("1970-01-01T00:00:00Z"))
+	chosen, _ := c.Choose(vote)
+	if earliest, latest := c.template.Beginnings(vote, chosen); earliest != -3600 || latest != -3600 {
+		t.Errorf("%s began from %d to %d", chosen, earliest, latest)
+	}
+}
+
+// A liar's spread is well formed, but its middle, its reports and its counts have nothing to do with each other.
+func TestAHostileSpreadIsHarmless(t *testing.T) {
+	for _, award := range []string{
+		`answer.closed && answer.h > 48.0 && answer.d < duration("3h") ? 900 : 0`,
+		`answer.h > 47.0 && answer.h < 50.0 && answer.n > 1 ? 900 : 5`,
+		`100 / answer.n + size(answer.cause)`,
+		`answer.cause.contains("fog") && size(answer.l) > 0 ? int(answer.h) : 0`,
+		`answer.l[0] + (answer.k == "a" ? 1 : 0)`,
+	} {
+		for _, more := range []string{"risk: 1e-9", "too_early_if: answer.n > 2", "combine: {h: interval}", `settle: {pay: "award + answer.n + size(answer.l)"}`} {
+			template := must(Parse(edited(
+				"answer: {closed: bool, began: {type: time, only_if: closed}, h: {type: number, only_if: closed}, n: int, d: {type: duration, only_if: closed},"+
+					" k: {type: choice, of: [a, b]}, l: {type: list, of: int, max: 3}, cause: {type: text, only_if: closed}, s: text}",
+				"equivalence: {closed: exact, began: {within: 12h}, h: {within: 2}, n: {within: 1}, d: {within: 1h},"+
+					" k: {predicate: 'true'}, l: exact, cause: {principle: Same.}, s: unchecked}",
+				"incident: {began: began, within: 72h}", "award: '"+award+"'", more)))
+			terms := must(template.Bind([]byte("{" + sites + "}")))
+			c := must(Cover{{june(1, 0), june(10, 12), terms}, {june(10, 12), june(15, 0), terms}}.Ask(nil, june(20, 0)))
+			for _, s := range hostileSpreads(template, 4000) {
+				vote := must(template.Unpack(template.Pack(withSpread(s))))
+				chosen, settled := c.Choose(vote)
+				if chosen.IsZero() || chosen.body.spread != nil {
+					t.Fatalf("%x gives no plain answer", s.packed)
+				}
+				if settled && chosen.Inconclusive() == "" && hasText(chosen) && !template.SameText(chosen, s.middle) {
+					t.Fatalf("%s has other words than %s", chosen, s.middle)
+				}
+				if earliest, latest := template.Beginnings(vote, chosen); earliest > latest {
+					t.Fatalf("%s began from %d to %d", chosen, earliest, latest)
+				}
+				c.Rule(chosen)
+				c.Earlier(chosen)
+				c.ExtraWork([]Answer{vote})
+				c.ChoosingWork([]Answer{vote}, 0)
+				must(template.Unpack(template.Pack(chosen)))
+			}
+		}
+	}
+}
+
+// hostileSpreads returns so many that a node would take for votes.
+func hostileSpreads(t *Template, n int) (spreads []spread) {
+	r := rand.New(rand.NewPCG(1, 1))
+	one := func(of ...string) string { return of[r.IntN(len(of))] }
+	var pool []Answer
+	for range 1000 {
+		a, err := t.ParseAnswer(fmt.Appendf(nil, `{"closed":%s,"began":%q,"h":%s,"n":%s,"d":%q,"k":%q,"l":%s,"cause":%q,"s":"x"}`,
+			one("true", "true", "true", "false"),
+			one("2027-06-10T11:00:00Z", "2027-06-10T13:00:00Z", "2027-06-25T13:00:00Z", "1970-01-01T00:00:00Z", "1969-01-01T00:00:00Z", "2027-06-15T01:00:00Z"),
+			one("47", "49", "48", "51", `{"over":3}`, `{"under":49}`, `{"at_least":47,"at_most":49}`),
+			one("0", "1", "2", "3", "-1", `{"at_most":2}`), one("2h", "4h"), one("a", "b"), one("[]", "[1]", "[-5,2]"), one("fog", "storm", "")))
+		if err == nil {
+			pool = append(pool, must(t.Unpack(t.Pack(a))), must(t.Unpack(t.Pack(t.WithoutText(a)))))
+		}
+	}
+	for len(spreads) < n {
+		s := spread{middle: pool[r.IntN(len(pool))], unheard: r.IntN(3) * r.IntN(2)}
+		for range 1 + r.IntN(6) {
+			s.reports = append(s.reports, pool[r.IntN(len(pool))])
+		}
+		s.backers = 1 + r.IntN(len(s.reports))
+		if vote := withSpread(s); !vote.IsZero() {
+			spreads = append(spreads, *vote.body.spread)
+		}
+	}
+	return spreads
 }
 
 // No ruling shows what settle reads, and the lower number pays more.

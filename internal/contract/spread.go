@@ -341,10 +341,11 @@ func (t *Template) Beginnings(vote, chosen Answer) (earliest, latest int64) {
 	for _, report := range s.reports {
 		all = append(all, t.Beginning(report))
 	}
-	first, last := slices.Min(all[:s.backers]), slices.Max(all[:s.backers])
-	if first == 0 {
+	if slices.Contains(all[:s.backers], 0) {
 		return own, own
 	}
+	// Every backer is left, and they outnumber the unheard, so both middles are among those heard.
+	first, last := slices.Min(all[:s.backers]), slices.Max(all[:s.backers])
 	all = slices.DeleteFunc(all, func(began int64) bool { return began == 0 })
 	slices.Sort(all)
 	sites := len(all) + s.unheard

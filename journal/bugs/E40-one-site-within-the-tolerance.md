@@ -61,6 +61,11 @@ On four real nodes, the payer's appeal with 55, 56 and a site that is down is no
 A first answer that cannot takes one more round. A claim at the edge of the hours of an incident whose beginning was tied ends undetermined, each time that it is made. Among an odd number of sites, the last is also waited for if two fields differ and no report is most sites'.
 Choosing from one vote is priced at 1 ms at most. The application pays for that, but not for as many of the costliest votes as liars could have sent (`Case.ChoosingWork`).
 
+**What that broke.** An independent tester of it found these, on four real nodes.
+
+- One vote stopped every node, and again at each restart. Sites dated a beginning to the first second of 1970 and an hour before, with a third down, and any liar could send the same. `Template.Beginnings` looked for an undated report only at the earliest,
+  and so indexed outside its list. The tests are `TestBeginningsAround1970AreHarmless` and `TestAHostileSpreadIsHarmless`, which rules on 80,000 votes that are well formed and make no sense.
+
 **Left.**
 
 - No ruling shows what only `settle` reads, since that needs the policy's state when the answer becomes final. A tie there still goes to the lower or the earlier: `TestOneSiteOfTwoDecidesNothingThatOnlySettleReads`, which is expected to fail.
