@@ -128,7 +128,8 @@ func (r *reader) entry(a references.FPDF_ANNOTATION, key string) string {
 		return ""
 	}
 	got, err := r.FPDFAnnot_GetStringValue(&requests.FPDFAnnot_GetStringValue{Annotation: a, Key: key})
-	if err != nil {
+	if err != nil { // It is too long for PDFium's memory. One that is absent is only empty.
+		r.markText = maxMarkText + 1
 		return ""
 	}
 	return r.take(got.Value)

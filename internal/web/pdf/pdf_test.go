@@ -133,9 +133,10 @@ func TestWhatMayBeOutOfSightOrAReadersJoinsTheRest(t *testing.T) {
 
 func TestAnnotationsAreBounded(t *testing.T) {
 	for name, annotation := range map[string]string{
-		"words":  "/Subtype/Text/Contents(" + strings.Repeat("a", 100_000) + ")",
-		"a name": "/Subtype/Widget/FT/Tx/T(" + strings.Repeat("a", 100_000) + ")",
-		"lines":  "/Subtype/StrikeOut/QuadPoints[" + strings.Repeat("1 ", 8*1000) + "]",
+		"words":                     "/Subtype/Text/Contents(" + strings.Repeat("a", 100_000) + ")",
+		"more than PDFium can hold": "/Subtype/Text/Contents(" + strings.Repeat("\x80", 14_000_000) + ")",
+		"a name":                    "/Subtype/Widget/FT/Tx/T(" + strings.Repeat("a", 100_000) + ")",
+		"lines":                     "/Subtype/StrikeOut/QuadPoints[" + strings.Repeat("1 ", 8*1000) + "]",
 	} {
 		d := read(t, file(text(700, "The port is open.")+"|"+strings.Repeat("7 0 R ", 50)+"|<</Rect[50 600 90 640]"+annotation+">>"))
 		if !d.Cut || strings.TrimSpace(d.Text) != "The port is open." {
