@@ -61,6 +61,22 @@ func (c *Case) Denies(report, answer Answer) bool {
 	return own < awarded
 }
 
+// Retracts reports whether one site's report denies an answer, would be awarded nothing, and is surely of the same matter.
+// A page that says that all is well, or gives another beginning, may only have moved on.
+func (c *Case) Retracts(report, answer Answer) bool {
+	if own, _ := c.Award(report); own > 0 || !c.Denies(report, answer) {
+		return false
+	}
+	report, _ = c.template.adopt(report) // Denies has adopted both.
+	answer, _ = c.template.adopt(answer)
+	first, dated := c.began(answer)
+	if !dated {
+		return true
+	}
+	began, dated := c.began(report)
+	return dated && !c.afterAsking(began) && began.Sub(first).Abs().Seconds() <= c.template.rules[c.template.began].absolute
+}
+
 // AsQuoted returns a report with each number moved to the nearest figure in its passage, if that is within the tolerance.
 // Models read one page a little differently, and this is what their readings have in common.
 func (t *Template) AsQuoted(report Answer, passage string) Answer {

@@ -48,38 +48,37 @@ func (t *task) equivalent(centre, a contract.Answer) bool {
 }
 
 // meaning returns what the count of an appeal against a sure report would make of an answer. Text that matters has yet to be chosen.
-func (t *task) meaning(answer contract.Answer, all *tally, backing []int, without int) contract.Answer {
-	if t.Report.IsZero() || backing == nil || without > 0 || t.Case.Template().TextMatters() {
+func (t *task) meaning(answer contract.Answer, reports []contract.Answer, backing []int) contract.Answer {
+	if backing == nil || t.Case.Template().TextMatters() {
 		return answer
 	}
-	chosen, _ := t.Case.Choose(t.Case.Vote(answer, all.answers(), backing, 0))
+	chosen, _ := t.Case.Choose(t.Case.Vote(answer, reports, backing, 0))
 	return chosen
 }
 
 // reconsider returns the vote of a seat in an appeal against a sure report, given the answer that its sites now come to.
-// It is the zero value while a site that is being read could change it.
+// It is the zero value while a site that has not been heard could change it.
 func (t *task) reconsider(answer contract.Answer, all *tally) contract.Answer {
 	if t.Report.IsZero() || t.Offered != nil || answer.IsZero() || t.equivalent(t.Report, answer) {
 		return answer
 	}
-	var old, news []contract.Answer
+	var old, quoted, news []contract.Answer
 	for _, v := range all.reports {
 		switch {
 		case t.Case.Misses(v.answer, t.Report): // It has gone on to a later incident, and so is silent on this one.
 		case t.equivalent(t.Report, v.answer), t.isOld(v):
-			old = append(old, v.answer)
+			old, quoted = append(old, v.answer), append(quoted, t.Case.Template().AsQuoted(v.answer, v.passage))
 		default:
 			news = append(news, v.answer)
 		}
 	}
-	coming := all.underWay() + all.count[unread]
 	switch {
 	case t.Case.Misses(answer, t.Report):
-		return t.unlessDenied(answer, news, coming)
+		return t.unlessRetracted(answer, news, all.unheard())
 	case len(news) > 0:
-	case coming > 0:
+	case all.underWay()+all.count[unread] > 0:
 		return contract.Answer{}
-	case all.unheard() == 0 && t.hasOnlyLost(old, all):
+	case all.unheard() == 0 && t.hasOnlyLost(old, all) && t.isBorneOut(quoted):
 		return contract.NothingReported // which counts for the report
 	}
 	return answer
@@ -92,23 +91,45 @@ func (t *task) hasOnlyLost(old []contract.Answer, all *tally) bool {
 	if lost == 0 {
 		return false
 	}
-	whole, _ := t.Case.Weigh(append(old, slices.Repeat([]contract.Answer{t.Report}, lost)...), all.quorum, 0)
-	return t.equivalent(t.Report, whole)
+	reports := slices.Concat(old, slices.Repeat([]contract.Answer{t.Report}, lost))
+	whole, backing := t.Case.Weigh(reports, all.quorum, 0)
+	return t.equivalent(t.Report, t.meaning(whole, reports, backing))
 }
 
-// unlessDenied keeps corrections that are too few for a quorum from passing for silence. Two are enough, or one if every site was needed.
-// One of many may have been false all along, and any number may have been outranked by a primary site.
-func (t *task) unlessDenied(nothing contract.Answer, news []contract.Answer, coming int) contract.Answer {
-	enough := 2
-	if t.brief.Articles == nil && t.brief.Quorum == t.brief.Sites {
-		enough = 1
+// isBorneOut reports whether more of the sites that are left would pay what the report does than deny it.
+// A site that denied it from the first may have been the first to correct, and the silent may have withdrawn it since.
+// One that agrees with a site that pays denies nothing, since the report is only a model's reading of such a site.
+func (t *task) isBorneOut(left []contract.Answer) bool {
+	paying := slices.DeleteFunc(slices.Clone(left), func(a contract.Answer) bool { return t.award(a) < t.award(t.Report) })
+	denials := 0
+	for _, a := range left {
+		agrees := slices.ContainsFunc(paying, func(p contract.Answer) bool { return !t.Case.Denies(a, p) })
+		if !agrees && t.Case.Denies(a, t.Report) {
+			denials++
+		}
 	}
-	denials := len(slices.DeleteFunc(news, func(a contract.Answer) bool { return !t.Case.Denies(a, t.Report) }))
-	switch {
-	case t.brief.Primary != "", denials+coming < enough:
+	return len(paying) > denials
+}
+
+// award is nothing for what the contract fails on.
+func (t *task) award(a contract.Answer) int64 {
+	award, _ := t.Case.Award(a)
+	return award
+}
+
+// unlessRetracted keeps corrections that are too few for a quorum from passing for silence, if one of them must be from a site
+// that the report rested on. Sites beyond its quorum may have been false all along, and any number outranked by a primary site.
+func (t *task) unlessRetracted(nothing contract.Answer, news []contract.Answer, unheard int) contract.Answer {
+	if t.brief.Primary != "" || t.brief.Articles != nil || t.award(t.Report) == 0 {
 		return nothing
-	case denials < enough:
+	}
+	spare := t.brief.Sites - t.brief.Quorum
+	retractions := len(slices.DeleteFunc(news, func(a contract.Answer) bool { return !t.Case.Retracts(a, t.Report) }))
+	switch {
+	case retractions > spare:
+		return contract.SourcesConflict
+	case retractions+unheard > spare:
 		return contract.Answer{}
 	}
-	return contract.SourcesConflict
+	return nothing
 }

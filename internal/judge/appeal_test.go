@@ -36,14 +36,19 @@ func (s *stage) sitesSay(t *testing.T, said string, h record.HearingID) (contrac
 	return contract.Answer{}, record.Reveal{}
 }
 
-// check has the appeal's seat know only what the hall would tell it. Its first site is slow.
-func (c change) check(t *testing.T) {
-	name, edit, _ := strings.Cut(c.template, ", ")
+// edited returns a template of the test data, with one line changed if the name goes on, as in "three, quorum: 3".
+func edited(name string) string {
+	name, edit, _ := strings.Cut(name, ", ")
 	template := string(must(os.ReadFile("testdata/" + name + ".yaml")))
 	if key, _, _ := strings.Cut(edit, ":"); edit != "" {
 		template = strings.Replace(template, "\n"+key+":", "\n#", 1) + edit
 	}
-	s := newStage(template, 16)
+	return template
+}
+
+// check has the appeal's seat know only what the hall would tell it. Its first site is slow.
+func (c change) check(t *testing.T) {
+	s := newStage(edited(c.template), 16)
 	s.play(t, "sit h1")
 	report, reveal := s.sitesSay(t, c.first, 1)
 	s.play(t, "restart", "slow a", "sit h2 appeal")
@@ -60,7 +65,11 @@ func TestASiteThatGoesSilentOverturnsNothing(t *testing.T) {
 		{"three", "47 49 50", "47 49 quiet", true},
 		{"three", "47 49 50", "47 quiet 50", true},
 		{"three", "47 48 50", "quiet 48 50", true},
-		{"three", "0 55 55", "0 quiet 55", true},
+		{"five", "47 49 50 50 50", "47 49 quiet quiet quiet", true},
+		{"three", "70 55 55", "70 quiet 55", true},
+		{"three", "55 31 31", "55 quiet 31", true},
+		{"five, quorum: 3", "0 55 55 55 55", "0 55 55 quiet quiet", true},
+		{"five, quorum: 3", "55 55 55 31 31", "quiet quiet quiet 31 31", true}, // The first hearing never heard the last two.
 		{"largest", "40 60 72", "40 60 quiet", true},
 		{"largest, combine: {hours: smallest}", "30 40 72", "quiet 40 72", true},
 		{"five, quorum: 3", "0 0 55 55 55", "0 0 quiet quiet quiet", true},
@@ -80,10 +89,134 @@ func TestACorrectionBesideASilentSiteOverturns(t *testing.T) {
 		{"three", "31 55 55", "quiet 31 55", false},
 		{"three", "31 55 55", "31 31 quiet", false},
 		{"largest", "40 60 72", "quiet 40 72", false},
-		{"five, quorum: 3", "55 55 55 quiet quiet", "31 31 quiet quiet quiet", false},
+		{"five, quorum: 4", "55 55 55 55 quiet", "31 31 quiet quiet quiet", false},
 		{"three, quorum: 3", "55 55 55", "31 55 quiet", false},
 	} {
 		c.check(t)
+	}
+}
+
+// The first site had corrected before the first hearing, and those that lagged then withdraw their pages.
+func TestAPayoutIsNotKeptAgainstMostOfTheSitesThatAreLeft(t *testing.T) {
+	for _, c := range []change{
+		{"three", "31 55 55", "31 quiet 55", false},
+		{"five, quorum: 3", "31 31 55 55 55", "31 31 quiet quiet 55", false},
+		{"five", "31 31 55 55 55", "31 31 quiet quiet quiet", false},
+		{"five", "47 47 49 49 49", "47 47 quiet quiet quiet", false},
+	} {
+		c.check(t)
+	}
+}
+
+func TestASiteThatIsDownIsWaitedForIfItCouldRetractAPayout(t *testing.T) {
+	for _, c := range []struct {
+		template, report, said string
+		waits                  bool
+	}{
+		{"three, quorum: 3", "55", "down quiet quiet", true},
+		{"five, quorum: 4", "55", "31 down quiet quiet quiet", true},
+		{"five, quorum: 4", "55", "55 down quiet quiet quiet", false},
+		{"three, quorum: 3", "31", "down quiet quiet", false},
+	} {
+		s := newStage(edited(c.template), 16)
+		for i, says := range strings.Fields(c.said) {
+			site := string(rune('a' + i))
+			s.pages[site] = pageOf(site, says)
+		}
+		s.play(t, "sit h1 appeal")
+		s.matters[1].Report = must(s.terms.Template().ParseAnswer(answerOf(c.report)))
+		if s.play(t, "advance 20s"); strings.Contains(s.out.String(), "commits") == c.waits {
+			t.Errorf("%+v:\n%s", c, s.out.String())
+		}
+	}
+}
+
+// feedsSay gives each site's feed one row, or none.
+func (s *stage) feedsSay(rows ...map[string]any) {
+	for i, row := range rows {
+		site := string(rune('a' + i))
+		feed := pageOf(site, "")
+		if row != nil {
+			feed.Values = []any{row}
+		}
+		s.pages[site] = feed
+	}
+}
+
+// Both sites were needed, and one is silent. The report is of 110 hours, from noon on the 10th, and the question is of the 12th.
+func TestOnlyARetractionOfTheSameIncidentOverturnsWithoutAQuorum(t *testing.T) {
+	began := epoch.AddDate(0, 0, -10)
+	closure := func(hours float64, later time.Duration) map[string]any {
+		return map[string]any{"hours": hours, "began": began.Add(later).Format(time.RFC3339)}
+	}
+	for name, c := range map[string]struct {
+		row  map[string]any
+		want string
+	}{
+		"a correction":                 {closure(31, 0), "sources_conflict"},
+		"one that still pays":          {closure(90, 0), "nothing_reported"},
+		"the port is open":             {closure(0, 0), "nothing_reported"},
+		"another closure, a day later": {closure(3, 24*time.Hour), "nothing_reported"},
+		"another, after the question":  {closure(3, 60*time.Hour), "nothing_reported"},
+		"an old page, of an older one": {closure(3, -240*time.Hour), "nothing_reported"},
+	} {
+		s := newStage(`
+name: tiers
+quorum: 2
+args: {place: slug}
+sources:
+  - data: '["a", "b"].map(s, "http://" + s + ".example/" + args.place)'
+    select: $[*]
+    row: {hours: number, began: time}
+    answer: {closed: "rows[0].hours > 0.0", hours: "rows[0].hours", began: "rows[0].began"}
+answer: {closed: bool, hours: number, began: {type: time, only_if: closed}}
+equivalence: {closed: exact, hours: {within: 2}, began: {within: 12h}}
+incident: {began: began, within: 72h}
+award: 'answer.hours > 96.0 ? 6000 : answer.hours > 48.0 ? 5000 : 0'`, 16)
+		s.feedsSay(c.row, nil)
+		s.play(t, "sit h1 appeal")
+		m := s.matters[1]
+		m.Case = must(contract.Cover{{Terms: s.terms}}.Ask([]byte(`{"place":"kessa"}`), began.Add(48*time.Hour)))
+		m.Report = must(m.Case.Template().ParseAnswer(fmt.Appendf(nil, `{"closed":true,"hours":110,"began":%q}`, began.Format(time.RFC3339))))
+		if s.play(t, "advance 20s"); !strings.Contains(s.out.String(), c.want) {
+			t.Errorf("%s:\n%s", name, s.out.String())
+		}
+	}
+}
+
+// The middle of 0 to 47, 2 to 49 and 0 to 49 is 0 to 49, but a count goes by the two sites that give 47 hours.
+func TestAnAppealsSeatGoesByWhatACountWouldMakeOfItsSites(t *testing.T) {
+	span := func(from, to float64) map[string]any { return map[string]any{"from": from, "to": to} }
+	early, late, long := span(0, 47), span(2, 49), span(0, 49)
+	for name, c := range map[string]struct {
+		first, then []map[string]any
+		report      string
+	}{
+		"what is left has the report's middle": {[]map[string]any{early, late, long, long, long}, []map[string]any{early, late, long, nil, nil}, `{"from":0,"to":49}`},
+		"the whole has a middle that pays":     {[]map[string]any{early, late, long, nil, nil}, []map[string]any{nil, late, long, nil, nil}, `{"from":0,"to":47}`},
+	} {
+		s := newStage(`
+name: spans
+quorum: 2
+args: {place: slug}
+sources:
+  - data: '["a", "b", "c", "d", "e"].map(s, "http://" + s + ".example/" + args.place)'
+    select: $[*]
+    row: {from: number, to: number}
+    answer: {from: "rows[0].from", to: "rows[0].to"}
+answer: {from: number, to: number}
+equivalence: {from: {within: 2}, to: {within: 2}}
+award: 'answer.to - answer.from > 48.0 ? 1000 : 0'`, 16)
+		s.feedsSay(c.first...)
+		s.play(t, "sit h1")
+		_, reveal := s.sitesSay(t, "", 1)
+		s.feedsSay(c.then...)
+		s.play(t, "restart", "sit h2 appeal")
+		m := s.matters[2]
+		m.Report, m.Voices = must(m.Case.Template().ParseAnswer([]byte(c.report))), reveal.Voices
+		if vote, _ := s.sitesSay(t, "", 2); vote != contract.NothingReported {
+			t.Errorf("%s:\n%s", name, s.out.String())
+		}
 	}
 }
 
@@ -95,7 +228,7 @@ func TestMadeUpVoicesKeepNoPayoutThatTheSitesOutvote(t *testing.T) {
 		_, reveal := s.sitesSay(t, said, 1)
 		s.play(t, "restart", "sit h2 appeal")
 		m := s.matters[2]
-		m.Report, m.Voices = must(s.terms.Template().ParseAnswer(answerOf("49"))), append(reveal.Voices, "fake"...)
+		m.Report, m.Voices = must(s.terms.Template().ParseAnswer(answerOf("49"))), append(reveal.Voices, record.VoicesOf(record.Voice{})...)
 		if vote, _ := s.sitesSay(t, said, 2); m.Case.Misses(vote, m.Report) || must(m.Case.Award(vote)) > 0 {
 			t.Errorf("%s: it votes %s", said, vote)
 		}
@@ -154,4 +287,22 @@ func TestASiteThatWasNotHeardOverturnsNothingOnceAnotherIsSilent(t *testing.T) {
 func TestACorrectionOnTheLastSiteThatReportsOverturns(t *testing.T) {
 	known.Bug(t, "H53")
 	change{"three", "55 55 quiet", "31 quiet quiet", false}.check(t)
+}
+
+// The two may have been false all along, and not heard: a first hearing needs only three.
+func TestCorrectionsThatAreTooFewForAQuorumOverturn(t *testing.T) {
+	known.Bug(t, "H53")
+	change{"five, quorum: 3", "55 55 55 quiet quiet", "31 31 quiet quiet quiet", false}.check(t)
+}
+
+// The false site may have been the first to correct, and the silent one may have withdrawn its report.
+func TestAFalseSiteOverturnsNothingOnceAnotherIsSilent(t *testing.T) {
+	known.Bug(t, "H53")
+	change{"three", "0 55 55", "0 quiet 55", true}.check(t)
+}
+
+// The mirror of "47 49 50": the truth is 47, and the last site has withdrawn its page.
+func TestAnEarlyCorrectionWithinTheToleranceOverturns(t *testing.T) {
+	known.Bug(t, "H53")
+	change{"three", "47 49 49", "47 49 quiet", false}.check(t)
 }

@@ -150,7 +150,10 @@ func (j *Judge) step(t *task) bool {
 		without = all.unheard()
 		answer, backing = t.Case.WeighWithout(all.answers(), all.quorum, without)
 	}
-	meant := t.meaning(answer, &all, backing, without)
+	meant := answer
+	if without == 0 && !t.Report.IsZero() {
+		meant = t.meaning(answer, all.answers(), backing)
+	}
 	if again := t.reconsider(meant, &all); again != meant {
 		answer, backing = again, nil
 	}

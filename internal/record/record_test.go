@@ -198,3 +198,16 @@ func FuzzParseQuestionID(f *testing.F) {
 		}
 	})
 }
+
+// A site can try reports of its own without end, so no part of a voice that it can match may pass for the whole.
+func TestAVoiceIsTooLongToForge(t *testing.T) {
+	voice := VoiceOf("honest.example", []byte("open"))
+	if len(voice) < len(Commitment{}) {
+		t.Fatalf("a voice has %d bytes", len(voice))
+	}
+	forged := voice
+	forged[len(forged)-1]++
+	if voices := VoicesOf(forged); voices.Has(voice) || !voices.Has(forged) {
+		t.Errorf("%x passes for %x", forged, voice)
+	}
+}

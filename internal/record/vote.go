@@ -146,11 +146,11 @@ const MaxSources = 16
 // Has reports whether the source of an index is among them.
 func (s Sources) Has(source int) bool { return s>>source&1 != 0 }
 
-// Voices are some sites' reports, each as a short digest. They are in order, so that seats which heard the same say the same.
+// Voices are some sites' reports, each as a digest. They are in order, so that seats which heard the same say the same.
 type Voices []byte
 
 const (
-	voiceBytes    = 4
+	voiceBytes    = 16 // so that no site can find a report of its own that has the voice of another's correction
 	maxVoiceBytes = MaxSources * voiceBytes
 )
 
