@@ -97,8 +97,8 @@ func (a *Articles) Find(list *source.Page, address string) (entry source.Entry, 
 // place returns an entry as it is to be taken, and whether that is outside the dates.
 func (a *Articles) place(e source.Entry) (_ source.Entry, isOutside bool) {
 	e.URL = source.WithoutQuery(e.URL) // such as ?utm_source=rss
-	if e.Changed && !a.Early(e.Date) && !a.Dated(e.Date) {
-		e.Date = time.Time{} // It was edited after the dates. Only its page can say when it was published.
+	if isEarly := a.Early(e.Date); !a.Dated(e.Date) && (isEarly && e.MayBeLater || !isEarly && (e.Changed || e.MayBeEarlier)) {
+		e.Date = time.Time{} // It was edited after the dates, or the date is in doubt. Only its page can say when it was published.
 	}
 	return e, !e.Date.IsZero() && !a.Dated(e.Date)
 }

@@ -78,7 +78,8 @@ func (r redactor) redactPage(page source.Page) source.Page {
 	r.redactValue(page.Values)
 	for _, entries := range [][]source.Entry{page.Entries, page.Indexes} {
 		for i, e := range entries {
-			entries[i] = source.Entry{URL: r.redact(e.URL), Title: r.redact(e.Title), Summary: r.redact(e.Summary), Date: e.Date, Changed: e.Changed}
+			e.URL, e.Title, e.Summary = r.redact(e.URL), r.redact(e.Title), r.redact(e.Summary)
+			entries[i] = e
 		}
 	}
 	return page

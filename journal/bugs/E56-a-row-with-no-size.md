@@ -37,6 +37,8 @@ Text that got its size back by its tag's name was thus still dropped, and a stru
 
 ## Matching whole selectors
 
+This and the next section tell of work that was undone. The last section says why.
+
 **Fix.** The rules by name are gone. The reader keeps a page's elements as a tree, matches whole selectors against it, and weighs each property by `!important`, layer, specificity and order.
 It knows combinators, attributes, `:not`, `:is`, `:nth-child` and their kin, nested rules and `@media`. Size, colour and visibility are inherited, and can be set again inside.
 
@@ -73,7 +75,7 @@ The worst of 34 hostile pages that were made by hand, and of 1,059 that were mad
 
 **Measured** against Chromium, on random pages. Those of the second set have unknown pseudo-classes, and two in three have a script or a linked sheet.
 
-| pages | misread by name | by whole selectors | now |
+| pages | misread by name | by whole selectors | with the fallback |
 |---|---|---|---|
 | 3,024 | 1,627 | 0 | 340 |
 | 5,444 | 2,172 | 673 | 1,388 |
@@ -83,5 +85,19 @@ On none is a visible word dropped that the rules by name kept. On 56 a hidden wo
 **Cost.** Most real pages have scripts, and there `.story .old{display:none}` again hides nothing, since "read more" is written just so. Four pages of `TestNewsCorpus` gain such as "Image 1 of 5" and "MUST WATCH".
 One guess is kept: on a page with scripts, `.a{opacity:0;transition:opacity 1s}` is taken to fade in.
 
-**Still open.** Text with no class, id or style, in a row whose text has no size, is dropped if only a linked sheet gives it a size. To allow for that let a withdrawn figure be read, and the two pages are the same but for that sheet.
-`TestASizeFromALinkedSheetIsAllowedFor` is marked.
+## Why whole selectors were undone
+
+**What the fix caused,** as an independent tester found. The fallback was not quite the rules by name. Nine ordinary pages that those had read rightly were now paid or denied wrongly.
+
+- A figure that is set off the screen came back for `[dir=rtl] .old{left:auto}`, a child's offset, or an animation on another class. An invisible one came back for a transition of its colour.
+- Only 128 kB of all sheets were read by name, where it had been up to 256 kB.
+- A correction that a script shows was dropped under `font:0/0 a` or `-webkit-transform`, and so was a cancelled sailing outside a table.
+
+Long pages that used up the budget were unreadable, too.
+
+**Undone.** That was the second time that the matcher bred wrong payments, and each mend was another guess. It was not mended again. Styles are read by the rules by name, with the very code that did so before, and there is no budget to use up.
+The testers' 23 cases of styles are all right on four real nodes, twice each.
+
+**Tests.** `TestCommonStylesAreReadRightly` has the pages that the rules by name get right, with nine from this tester. `TestHeavyStylesLeaveAPageReadable` has the costly pages.
+
+**Still open.** All that the matcher had mended: the rules by name misread 1,627 of the 3,024 random pages above. `TestStylesAreReadAsABrowserWould` is marked again, with 29 pages, and so is `TestASizeFromALinkedSheetIsAllowedFor`.

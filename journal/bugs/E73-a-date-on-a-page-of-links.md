@@ -6,10 +6,19 @@
 
 **Cause.** An entry took the first date in its lines, whatever that was of. [E54](E54-edited-after-the-dates.md) and [E55](E55-a-stray-date.md) had mended only feeds and articles.
 
-**Fix.** An entry keeps its first date, unless that is of an update or stands among other words, and a later line tells only a time or begins as a byline does. An update is marked as one. A date in the title, or beside a word such as "photo", counts only if five of the list's entries, or most of them, are dated that way, as lists of notices are. One in a title with "since" or "until" never does. An entry with no date is fetched.
+**What two fixes caused,** as independent testers found. Both chose a better date among an entry's lines. The first put any `<time>`, and then "Updated", above a byline. The second let any later dateline displace a byline with "5 min read" in it, such as that of the last comment, and threw away the date of a lead story's card.
+Both paid wrongly, and both are gone.
 
-**What the first fix caused,** as an independent tester found. It put any `<time>`, and then "Updated", above a byline. So a summary's "worst since March 2019" hid the article, and an updated report passed for later than its correction. Both paid wrongly. Now only a plain dateline or a byline displaces a date.
+**Fix.** An entry has its first date, as it always had, and nothing displaces it. The reader only notes that the true date may be earlier or later. Such an entry is not ruled out on that side: its article is fetched, and goes by its own date. Within the template's dates nothing changes.
 
-**Test.** `TestHowAPageOfLinksDatesItsEntries`, in `internal/web/index`.
+- A line with "Updated" may be later than the article.
+- Another date in the entry counts for its side, unless it is a later update below a plain dateline.
+- A date after "since" or "until" is in doubt on both sides. So is one in the title, or beside a word such as "photo", unless five of the list's entries, or most, are dated that way, as lists of notices are.
 
-**Cost, and what is left.** A few more articles are fetched. A list whose only old date was in one headline no longer reaches back. A short summary with no full stop, and with none of those words, still dates an entry that has no date above it and no plain dateline below. `TestASummarysDateIsNotItsEntrys` shows it.
+**Tests.** `TestHowAPageOfLinksDatesItsEntries`, in `internal/web/index`, and `TestADoubtfulDateOnAPageOfLinksHidesNoCorrection`, in `internal/judge/desk`.
+The testers' 25 cases of lists are all right on four real nodes, twice each.
+
+**Cost.** More articles are fetched. If one of those has no date of its own, or there are too many to read, its site is unavailable, though the list's date may have been right.
+
+**What is left.** A short summary with no full stop, and with none of those words, still dates an entry that has no other date. `TestASummarysDateIsNotItsEntrys` shows it.
+A date in doubt still orders articles that have none of their own, and an old one still makes its list seem to reach back.

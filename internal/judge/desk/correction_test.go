@@ -614,6 +614,26 @@ func TestACorrectionThatWasEditedAfterTheDatesIsRead(t *testing.T) {
 	s.expect(hearing{}, notPaid)
 }
 
+func TestADoubtfulDateOnAPageOfLinksHidesNoCorrection(t *testing.T) {
+	const entry = `<li><h2><a href="%s">%s</a></h2><p>%s`
+	for name, lines := range map[string]string{
+		"an update":             "Updated 1 March 2020",
+		"a day that it recalls": "The worst storm since 3 March 2019",
+		"two dates":             "It last shut on 3 March 2019<p>" + tuesday[:10],
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, strings.Replace(byFeeds, "from:", `until: 'timestamp("2020-01-20T00:00:00Z")', from:`, 1))
+			s.corrected(article(tuesday, says31))
+			for _, site := range twoPapers {
+				s.serve(site+"/feed", serving("text/html", "<h1>News</h1><ul>"+fmt.Sprintf(entry, correctionItem.link, correctionItem.title, lines)+
+					fmt.Sprintf(entry, reportItem.link, reportItem.title, reportItem.date[:10])+
+					fmt.Sprintf(entry, "/news/budget", "The budget", "2 January 2020")+"</ul>"))
+			}
+			s.expect(hearing{}, notPaid)
+		})
+	}
+}
+
 // changedOn has the papers list their report and its correction by when each was last changed.
 func (s *seat) changedOn(report, correction string) {
 	for _, site := range twoPapers {

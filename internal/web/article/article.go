@@ -67,10 +67,7 @@ func Read(page []byte) (Article, error) {
 
 // Text returns all the visible text in a piece of HTML, such as a feed's summary.
 func Text(markup []byte) string {
-	o, err := visibleOutline(markup, false)
-	if err != nil {
-		return ""
-	}
+	o := sift(markup, nil, false)
 	defer o.release()
 	return o.write("", o.lines)
 }
@@ -79,9 +76,11 @@ func outlineOf(page []byte, withMuted bool) (*outline, error) {
 	if err := bound.HTML(page); err != nil {
 		return nil, err
 	}
-	o, err := visibleOutline(page, withMuted)
-	if err != nil {
-		return nil, err
+	hidden := sheetOf(page)
+	o := sift(page, hidden, withMuted)
+	if len(o.lines) == 0 && len(hidden) > 0 {
+		o.release()
+		o = sift(page, nil, withMuted) // The whole page waits for a script to reveal it.
 	}
 	if o.stopsShort {
 		o.release()
@@ -90,29 +89,6 @@ func outlineOf(page []byte, withMuted bool) (*outline, error) {
 	if o.cut && len(o.lines) == 0 {
 		o.release()
 		return nil, fmt.Errorf("%w: its markup is too deep or too wide", bound.ErrTooLarge)
-	}
-	return o, nil
-}
-
-// visibleOutline sifts a page again if styles hide any of it, which only the whole page can tell.
-func visibleOutline(page []byte, withMuted bool) (*outline, error) {
-	o, t := sift(page, nil, withMuted)
-	steps := new(budget)
-	for _, s := range []*sheet{sheetOf(t, steps), {budget: steps, isPartial: true}} { // If its sheet leaves nothing, the page waits for a script to reveal it.
-		hidden, err := looks(t, s)
-		if err != nil {
-			o.release()
-			return nil, err
-		}
-		if hidden == nil {
-			break
-		}
-		seen, _ := sift(page, hidden, withMuted)
-		if len(seen.lines) > 0 || len(s.hiding) == 0 {
-			o.release()
-			return seen, nil
-		}
-		seen.release()
 	}
 	return o, nil
 }

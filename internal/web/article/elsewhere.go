@@ -17,23 +17,21 @@ type frame struct {
 }
 
 // noteOthers keeps what an element says of another document that a browser would show.
-func (s *sifter) noteOthers(e element, around setting) {
+func (s *sifter) noteOthers(e element, around, styled setting) {
 	const maxFrames, maxAddress = 100, 4 << 10 // To resolve an address can take the square of its length.
 	clip := func(address string) string { return address[:min(len(address), maxAddress)] }
-	n := s.tree.nodes[e.node]
 	switch e.tag {
 	case atom.Meta:
+		n := attributes(s.attributes)
 		if strings.EqualFold(n.value("http-equiv"), "refresh") && around&(unseen|comments) == 0 {
 			s.refresh = cmp.Or(s.refresh, clip(n.value("content")))
 		}
 	case atom.Iframe, atom.Frame, atom.Embed, atom.Object:
+		n := attributes(s.attributes)
 		address := strings.TrimSpace(cmp.Or(n.value("data-src"), n.value("src"), n.value("data")))
 		_, isHidden := n.attribute("hidden")
 		isHidden = isHidden || n.value("aria-hidden") == "true" || speckStyle.MatchString(clip(n.value("style"))) || e.tag != atom.Iframe && strings.HasPrefix(n.value("type"), "image/")
-		own := settingOfNames(e.tag, []byte(n.value("class")+" "+n.value("id")))
-		if s.looks != nil {
-			own |= s.looks[e.node]
-		}
+		own := styled | settingOfNames(e.tag, []byte(n.value("class")+" "+n.value("id")))
 		isShown := !isHidden && around&unseen == 0 && own&(unseen|aside) == 0 && !isSpeck(n.value("width")) && !isSpeck(n.value("height"))
 		if isShown && (address != "" || n.value("srcdoc") != "") && len(s.frames) < maxFrames {
 			s.frames = append(s.frames, frame{clip(address), e.part})
@@ -43,6 +41,26 @@ func (s *sifter) noteOthers(e element, around setting) {
 
 // speckStyle finds a width or a height of next to nothing, unless it is only the least.
 var speckStyle = regexp.MustCompile(`(?i)(^|;)\s*(width|height)\s*:\s*(0|[01]px)\s*(;|!|$)`)
+
+// attributes has each key and each value of a tag, with a zero after it.
+type attributes string
+
+func (a attributes) attribute(key string) (value string, isThere bool) {
+	for rest := string(a); rest != ""; {
+		var name string
+		name, rest, _ = strings.Cut(rest, "\x00")
+		value, rest, _ = strings.Cut(rest, "\x00")
+		if name == key {
+			return value, true
+		}
+	}
+	return "", false
+}
+
+func (a attributes) value(key string) string {
+	value, _ := a.attribute(key)
+	return value
+}
 
 func isSpeck(size string) bool {
 	const least = 40 // pixels, which a counter or a button does not have

@@ -35,7 +35,7 @@ func Links(page []byte, address *url.URL) (source.Page, error) {
 	titles := o.titlesUnder()
 	var (
 		entries  []source.Entry
-		doubted  = map[int]listDate{} // by entry
+		unusual  []int
 		headings int
 	)
 	for _, k := range o.links[:min(len(o.links), maxLinks)] {
@@ -43,17 +43,15 @@ func Links(page []byte, address *url.URL) (source.Page, error) {
 		if err != nil || o.parts[k.part].within&(aside) != 0 {
 			continue
 		}
-		entry, when := o.entryOf(k, to.String(), titles)
-		if when.trust == inDoubt {
-			doubted[len(entries)] = when
-		} else {
-			entry.Date, entry.Changed = when.date, when.isUpdate
+		entry, isUnusual := o.entryOf(k, to.String(), titles)
+		if isUnusual {
+			unusual = append(unusual, len(entries))
 		}
 		entries, headings = append(entries, entry), headings+min(titles[k.part], 1)
 	}
-	if 2*len(doubted) > headings || len(doubted) >= source.FullList { // That is how this list dates its entries.
-		for i, when := range doubted {
-			entries[i].Date, entries[i].Changed = when.date, when.isUpdate
+	if 2*len(unusual) <= headings && len(unusual) < source.FullList { // Or else that is how this list dates its entries.
+		for _, i := range unusual {
+			entries[i].MayBeEarlier, entries[i].MayBeLater = true, true
 		}
 	}
 	// A script that has yet to fill a list leaves only short links, such as "Home".
@@ -97,12 +95,14 @@ func (o *outline) titlesUnder() []int {
 	return titles
 }
 
-func (o *outline) entryOf(k link, address string, titles []int) (entry source.Entry, when listDate) {
+// entryOf gives an entry the first date in its lines, which nothing displaces. It also
+// reports whether that date is unusual: it stands in the title, or beside a word such as "photo".
+func (o *outline) entryOf(k link, address string, titles []int) (entry source.Entry, isUnusual bool) {
 	const maxLines, maxSummary = 8, 1000
 	entry = source.Entry{URL: address, Title: o.textBetween(k.from, min(k.to, k.from+maxHeadline))}
 	item := &o.parts[k.part]
 	if titles[k.part] == 0 {
-		return entry, when
+		return entry, false
 	}
 	for item.parent > 0 {
 		parent := &o.parts[item.parent]
@@ -112,65 +112,51 @@ func (o *outline) entryOf(k link, address string, titles []int) (entry source.En
 		item = parent
 	}
 	var summary []string
+	isPlain := false
 	for _, l := range o.lines[min(item.from, item.to):min(item.to, item.from+maxLines)] {
-		if other := o.listDateOf(l, k); when.trust == noDate || when.trust < ofNames && other.trust == ofStamp {
-			when = other
+		switch when, isUpdate := o.dateline(l); {
+		case when.IsZero():
+		case entry.Date.IsZero():
+			entry.Date, isPlain = when, l.isStamp || !hasProse(o.textOf(l))
+			isUnusual = o.doubtDate(&entry, l, k)
+		case !isUpdate || !isPlain || when.Before(entry.Date): // That it was updated later is no news.
+			allowFor(&entry, when)
 		}
 		if text := o.textBetween(l.from, min(l.to, l.from+maxSummary)); text != entry.Title && !l.isStamp {
 			summary = append(summary, text)
 		}
 	}
 	entry.Summary = strings.Join(summary, " ")
-	return entry, when
+	return entry, isUnusual
 }
 
-// A listDate is what one line says of when an entry was published.
-type listDate struct {
-	date     time.Time
-	isUpdate bool
-	trust    trust
-}
+var sinceOrUntil = regexp.MustCompile(`(?i)\b(since|until)\b.*`)
 
-// An entry's first date stands, unless it may be of something else and a later line is plainly the dateline.
-type trust uint8
-
-const (
-	noDate  trust = iota
-	inDoubt       // it is in the title, or is a guess, so it may be the day of something else
-	ofLine        // it is of an update, or a line has it among other words
-	ofNames       // a line has only names beside it
-	ofStamp       // a line tells nothing else, or begins as a byline does
-)
-
-func (o *outline) listDateOf(l line, title link) listDate {
-	when, _ := o.dateline(l)
-	if when.IsZero() {
-		return listDate{}
-	}
+// doubtDate notes what the line that has dated an entry leaves in doubt, and reports whether the date is unusual.
+func (o *outline) doubtDate(entry *source.Entry, l line, title link) (isUnusual bool) {
 	text := o.textOf(l)
-	if l.from < title.to && title.from < l.to && !l.isStamp {
-		beside := o.textBetween(l.from, title.from) + " " + o.textBetween(title.to, l.to)
-		switch own := cmp.Or(date.Find(l.datetime), date.Find(beside)); {
-		case own.Equal(when) || !own.IsZero() && !hasProse([]byte(beside)):
-			when, text = own, []byte(beside)
-		case anyWord(text, strayWords):
-			return listDate{trust: ofLine} // It dates nothing, nor may a summary in its stead.
-		default:
-			return listDate{when, anyWord(text, updateWords), inDoubt}
-		}
+	entry.MayBeEarlier = anyWord(text, updateWords)
+	if l.isStamp {
+		return false
+	}
+	if other := date.Find(string(sinceOrUntil.Find(text))); other.Equal(entry.Date) {
+		entry.MayBeEarlier, entry.MayBeLater = true, true
 	}
 	first, _, _ := bytes.Cut(bytes.TrimSpace(text), []byte(" "))
-	switch isUpdate, isStamp := anyWord(text, updateWords), l.isStamp || anyWord(first, bylineWords); {
-	case !isStamp && anyWord(text, strayWords):
-		return listDate{when, isUpdate, inDoubt}
-	case isUpdate:
-		return listDate{when, true, ofLine}
-	case isStamp:
-		return listDate{when, false, ofStamp}
-	case hasProse(text):
-		return listDate{when, false, ofLine}
+	if l.from >= title.to || title.from >= l.to || anyWord(first, bylineWords) {
+		return anyWord(text, strayWords)
 	}
-	return listDate{when, false, ofNames}
+	own := cmp.Or(date.Find(l.datetime), date.Find(o.textBetween(l.from, title.from)+" "+o.textBetween(title.to, l.to)))
+	allowFor(entry, own)
+	return !own.Equal(entry.Date)
+}
+
+// allowFor notes that an entry may be of another day than its date says.
+func allowFor(entry *source.Entry, other time.Time) {
+	if !other.IsZero() {
+		entry.MayBeEarlier = entry.MayBeEarlier || other.Before(entry.Date)
+		entry.MayBeLater = entry.MayBeLater || other.After(entry.Date)
+	}
 }
 
 // textBetween may span lines, which the outline keeps with a space between.

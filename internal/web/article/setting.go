@@ -8,13 +8,13 @@ import (
 	"golang.org/x/net/html/atom"
 )
 
-// A setting is what the elements around some text say about it. Only unseen and blank
+// A setting is what the elements around some text say about it. Only unseen and shrunk
 // are believed at once. The rest are hints, which are weighed when the page has been read.
 type setting uint32
 
 const (
 	unseen     setting = 1 << iota // never shown as prose; nothing inside can undo this
-	blank                          // its own text has no size or is invisible, though that of an element inside may be seen
+	shrunk                         // its text has no size, which an element inside may set again
 	comments                       // written by readers
 	furniture                      // menus, footers and cookie notices, which are the site's and not the page's
 	clutter                        // adverts, sidebars and the like, by names that wrappers also have
@@ -46,14 +46,17 @@ const aside = comments | furniture | clutter
 type extras struct {
 	size                               span // of a cell
 	alt, href, name, content, datetime []byte
-	names                              uint64 // a hash of its id and its classes
-	label                              label  // the most that one of those says
+	names                              uint64  // a hash of its id and its classes
+	isStyled                           bool    // it has a style, or a name that one may know it by
+	styled                             setting // what its styles make of it
+	label                              label   // the most that one of those says
 }
 
 // settingOf reads an element's attributes, and returns what the element says of itself.
 func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes bool) (own setting, more extras) {
 	own = settingOfTag(tag)
 	isHidden, isMuted, isIcon, isStreamed, isOpen, holdsFacts := false, false, tag == atom.I, false, false, false
+	var style cascade
 	s.attributes = s.attributes[:0]
 	for hasAttributes {
 		var key, value []byte
@@ -97,7 +100,12 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 			isStreamed = isStreamed || string(key) == "id" && streamedID.Match(value)
 			holdsFacts = holdsFacts || tag == atom.Table && anyWord(value, tableWords)
 			own |= settingOfNames(tag, value)
+			style.add(s.sheet.cascadeOf(tag, string(key) == "id", value))
 			more.names, more.label = more.names+hashNames(value), max(more.label, labelOf(value))
+			more.isStyled = true
+		case "style":
+			style.add(cascadeOf(value, inline))
+			more.isStyled = true
 		}
 	}
 	if tag == atom.Table && holdsFacts {
@@ -119,7 +127,8 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 	case isMuted:
 		own |= muted
 	}
-	return own, more
+	more.styled = style.setting()
+	return own | more.styled, more
 }
 
 // streamedID marks a part that React sends late, hidden, and at once moves into its place.

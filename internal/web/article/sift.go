@@ -23,13 +23,11 @@ type sifter struct {
 	open    []element
 	tables  []table // those that are open, after one for stray cells
 	spanned int     // cells filled in
-	unended bool    // it began as a whole page, whose end has not come
+	sheet   sheet
+	unended bool // it began as a whole page, whose end has not come
 
-	withMuted bool // muted boxes are taken to be in sight
-
-	tree       tree
-	looks      []setting // of the tree's nodes, if an earlier pass has found any that styles hide
-	attributes []byte    // of the last tag, as a node has them
+	withMuted  bool   // what is muted is taken to be in sight
+	attributes []byte // of the last tag: each key and each value, with a zero after it
 
 	ended  int  // lines, empty ones too
 	line   line // the one being written, at the end of the text
@@ -43,7 +41,6 @@ type element struct {
 	name    uint64 // a hash, since custom elements have no atom
 	setting setting
 	part    int
-	node    int
 
 	textFrom int    // where its text starts
 	link     int    // if it is one, counted from 1
@@ -52,8 +49,8 @@ type element struct {
 
 var nameSeed = maphash.MakeSeed()
 
-func sift(page []byte, looks []setting, withMuted bool) (*outline, *tree) {
-	s := &sifter{outline: newOutline(), open: make([]element, 1, 32), tables: []table{{}}, tree: newTree(), looks: looks, withMuted: withMuted}
+func sift(page []byte, hidden sheet, withMuted bool) *outline {
+	s := &sifter{outline: newOutline(), open: make([]element, 1, 32), tables: []table{{}}, sheet: hidden, withMuted: withMuted}
 	tokens := bound.NewTokenizer(page)
 	for token := tokens.Next(); token != html.ErrorToken && len(s.open) <= bound.MaxDepth; token = tokens.Next() {
 		s.take(token, tokens.Tokenizer)
@@ -61,8 +58,6 @@ func sift(page []byte, looks []setting, withMuted bool) (*outline, *tree) {
 	s.cut = s.cut || !errors.Is(tokens.Err(), io.EOF)
 	s.stopsShort = !s.cut && s.unended && slices.ContainsFunc(s.open, needsEndTag)
 	for len(s.open) > 1 {
-		// What is left open in a cell takes in the next cells, as it does not in a browser.
-		s.tree.isMisnested = s.tree.isMisnested || !mayOmitEnd(s.innermost().tag) && mayOmitEnd(s.open[len(s.open)-2].tag)
 		s.pop()
 	}
 	s.endLine()
@@ -70,7 +65,7 @@ func sift(page []byte, looks []setting, withMuted bool) (*outline, *tree) {
 	for i := range s.parts {
 		s.parts[i].to = min(s.parts[i].to, len(s.lines)) // The last line may have come to nothing.
 	}
-	return s.outline, &s.tree
+	return s.outline
 }
 
 func needsEndTag(e element) bool {
@@ -84,14 +79,12 @@ func (s *sifter) take(token html.TokenType, tokens *html.Tokenizer) {
 	case token == html.EndTagToken:
 		s.end(maphash.Bytes(nameSeed, tagName(tokens.Raw())))
 	case token != html.TextToken:
-	case e.setting&(unseen|blank) == 0:
+	case e.setting&(unseen|shrunk) == 0:
 		s.addText(tokens.Text(), e.setting)
 	case e.tag == atom.Title && s.head.title == "" && s.open[len(s.open)-2].setting&unseen == 0:
 		s.head.title = tidy(tokens.Text())
 	case e.tag == atom.P && e.setting&aside == 0 && len(tokens.Raw()) >= minSentence:
 		s.hidden += len(tokens.Raw())
-	case e.tag == atom.Style:
-		s.tree.addSheet(e.node, tokens.Raw())
 	case e.tag == atom.Script:
 		s.head.readScript(tokens.Raw(), e.setting&linkedData != 0)
 	}
@@ -106,12 +99,11 @@ func (s *sifter) start(tokens *html.Tokenizer, selfClosing bool) {
 	for endedBy(s.innermost().tag, e.tag) {
 		s.pop()
 	}
-	around := s.innermost().setting &^ blank
+	around := s.innermost().setting
 	s.breakAt(e.tag, around)
 	own, more := s.settingOf(e.tag, tokens, hasAttributes)
-	e.node = s.tree.add(s.innermost().node, e.tag, name, s.attributes)
-	if s.looks != nil {
-		own |= s.looks[e.node]
+	if more.isStyled {
+		around &^= shrunk // Columns are often set side by side so, and get their size from a sheet that is not read.
 	}
 	if own&muted != 0 && !s.withMuted {
 		s.hasMuted = s.hasMuted || (around|own)&unseen == 0
@@ -121,7 +113,7 @@ func (s *sifter) start(tokens *html.Tokenizer, selfClosing bool) {
 	if e.setting&comments == 0 || e.tag == atom.Meta {
 		s.head.readElement(e.tag, e.part, more)
 	}
-	s.noteOthers(e, around)
+	s.noteOthers(e, around, more.styled)
 	s.unended = s.unended || e.tag == atom.Html || e.tag == atom.Body
 	if around&unseen == 0 {
 		s.enter(e, more, around)
@@ -187,7 +179,6 @@ func (s *sifter) end(name uint64) {
 		s.unended = s.unended && s.open[i].tag != atom.Body && s.open[i].tag != atom.Html
 		// Browsers go on with the body after its end tag.
 		for len(s.open) > i && s.open[i].tag != atom.Body && s.open[i].tag != atom.Html {
-			s.tree.isMisnested = s.tree.isMisnested || len(s.open) > i+1 && !mayOmitEnd(s.innermost().tag)
 			s.pop()
 		}
 		return

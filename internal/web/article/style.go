@@ -1,244 +1,270 @@
 package article
 
 import (
-	"fmt"
-	"slices"
+	"bytes"
+	"maps"
+	"strconv"
 	"strings"
 
 	"golang.org/x/net/html/atom"
-
-	"github.com/tallyhall/tallyhall/internal/web/bound"
 )
 
-// A styler works out which elements a page's own styles take out of sight. As in a browser,
-// whole selectors are matched, and the strongest declaration of each property wins.
-//
-// It runs no script, reads no linked sheet and has no screen. So a rule hides only if it surely
-// applies, and one that possibly applies can show. Where it would have to guess either, it goes by
-// what is hidden [outright]. A site can thus hide more than is found here, and against that there is the quorum.
-type styler struct {
-	matcher
-	hiding, others map[string][]*rule
-	knowsAll       bool // no script, unread sheet or missing tag can make a browser see the page otherwise
-}
+// What is here catches the usual ways to hide text. It is no browser: linked
+// style sheets and scripts can hide more, and against those there is the quorum.
 
-// A cascade has the strongest declaration so far, for each way.
-type cascade [ways]winner
+// The ways to take text out of sight. Each is undone only by its own property.
+const (
+	byDisplay = iota
+	byVisibility
+	byOpacity
+	bySize
+	byStrike
+	byLayout // or by colour
+	ways
+)
 
-type winner struct {
-	effect
-	strength strength
-	rule     *rule // unless it is the element's own style
-}
+// A cascade has, for each way, the strongest declaration so far: twice its strength, and one more if it hides.
+type cascade [ways]int32
 
-// A strength is compared from its start.
-type strength [5]int
+// The strength of a rule is its place in the sheet, and one of these.
+const (
+	ofID   = 1 << 24
+	inline = 1 << 28
+)
 
-func strengthOf(d declaration, r *rule) (s strength) {
-	if r == nil {
-		s[1] = 1
-	} else {
-		s[2], s[3], s[4] = r.layer, r.specificity, r.number
+func (c *cascade) add(other cascade) {
+	for way := range c {
+		c[way] = max(c[way], other[way])
 	}
-	if d.isImportant {
-		s[0], s[2] = 1, -s[2]
-	}
-	return s
 }
 
-func (w winner) losesTo(d declaration, r *rule) bool {
-	s := strengthOf(d, r)
-	return w.effect == undeclared || slices.Compare(s[:], w.strength[:]) > 0
-}
-
-// inherited is the ways of hiding that an element inside can undo.
-type inherited struct {
-	size, colour, visibility bool
-	isOutright               bool // one of those is
-}
-
-func (i inherited) hides() bool { return i.size || i.colour || i.visibility }
-
-// looks returns unseen or blank for each element that is so, or nil if none is.
-func looks(t *tree, s *sheet) ([]setting, error) {
-	if !s.isSpent() && len(s.hiding) == 0 && !slices.ContainsFunc(t.nodes, func(n node) bool { return strings.Contains(n.attributes, "style\x00") }) {
-		return nil, nil
-	}
-	st := styler{matcher{tree: t, budget: s.budget}, s.hiding, s.others, !s.isInDoubt && !s.isPartial}
-	settings, states := make([]setting, len(t.nodes)), make([]inherited, len(t.nodes))
-	for n := htmlNode; n < len(t.nodes) && !st.isSpent(); n++ {
-		parent := t.nodes[n].parent
-		if settings[n] = settings[parent] & unseen; settings[n] == 0 && !streamedID.MatchString(t.nodes[n].value("id")) {
-			settings[n], states[n] = st.look(n, states[parent])
+// only returns the declarations that hide, or the others.
+func (c cascade) only(hiding bool) cascade {
+	for way := range c {
+		if c.hides(way) != hiding {
+			c[way] = 0
 		}
 	}
-	if st.isSpent() {
-		return nil, fmt.Errorf("%w: its styles take too many steps", bound.ErrTooLarge)
-	}
-	// What is invisible, with all that it holds, leaves no empty row or cell behind.
-	holdsVisible := make([]bool, len(t.nodes))
-	for n := len(t.nodes) - 1; n >= htmlNode; n-- {
-		if settings[n]&unseen == 0 && (holdsVisible[n] || !states[n].colour && !states[n].visibility) {
-			holdsVisible[t.nodes[n].parent] = true
-		} else {
-			settings[n] = unseen
-		}
-	}
-	if slices.Max(settings) == 0 {
-		return nil, nil
-	}
-	return settings, nil
+	return c
 }
 
-func (s *styler) look(n int, around inherited) (setting, inherited) {
-	if e := s.nodes[n]; around.size && !s.knowsAll { // Columns are often set side by side so, and may get their size from a sheet that is not read.
-		around.size = e.value("class") == "" && e.value("id") == "" && e.value("style") == ""
-	}
-	c, isOutright := s.cascadeOf(n, around)
-	for way := byVisibility; way < byAnimation; way++ { // It may fade or slide in.
-		eased := c[byTransition]
-		if c[byAnimation].effect == shows || s.hasScript && eased.effect == shows && c[way].effect == hides && s.shareName(eased.rule, c[way].rule) {
-			c[way].effect = min(c[way].effect, shows)
+func (c cascade) hides(way int) bool { return c[way]%2 == 1 }
+
+// setting returns unseen if the element is out of sight, and shrunk if only its text is.
+func (c cascade) setting() setting {
+	for way := range c {
+		if way != bySize && c.hides(way) {
+			return unseen
 		}
 	}
-	inherit := func(way int, isHidden bool) bool { return c[way].effect == hides || isHidden && c[way].effect != shows }
-	own := inherited{inherit(bySize, around.size), inherit(byColour, around.colour), inherit(byVisibility, around.visibility), isOutright}
-	for way, w := range c {
-		if w.effect == hides && way != bySize && way != byColour && way != byVisibility {
-			return unseen, own
-		}
+	if c.hides(bySize) {
+		return shrunk
 	}
-	if own.hides() {
-		return blank, own
-	}
-	return 0, own
+	return 0
 }
 
-// cascadeOf also reports whether anything hides the element outright, as its own style does.
-func (s *styler) cascadeOf(n int, around inherited) (c cascade, isOutright bool) {
-	style := s.value(n, "style")
-	if !s.afford(len(style)) {
-		return c, false
-	}
-	var outright [ways]bool
-	for way, d := range blockOf(withoutComments(style)) {
-		c[way], outright[way] = winner{d.effect, strengthOf(d, nil), nil}, d.effect == hides
-	}
-	if n <= bodyNode { // A whole page is hidden only until it has loaded.
-		return c, false
-	}
-	hiding := s.rulesFor(n, s.hiding)
-	for _, r := range hiding {
-		if r.isOutright != [ways]bool{} && s.surely(r, n, atRest) {
-			outright = either(outright, r.isOutright)
+func cascadeOf(style []byte, strength int32) (c cascade) {
+	declare := func(way int, hides bool) {
+		c[way] = 2 * strength
+		if hides {
+			c[way]++
 		}
 	}
-	rules, isOwn := hiding, outright != [ways]bool{}
-	if isOwn {
-		rules = slices.Concat(hiding, s.rulesFor(n, s.others))
-	}
-	for _, r := range rules {
-		s.offer(&c, r, func(way int) bool {
-			return r.block[way].effect == hides && (outright[way] || s.isBelieved(r, n, way)) && s.surely(r, n, momentOf(way))
-		})
-	}
-	if !around.hides() && !slices.ContainsFunc(c[:], func(w winner) bool { return w.effect == hides }) {
-		return c, false
-	}
-	if !isOwn {
-		rules = slices.Concat(hiding, s.rulesFor(n, s.others))
-	}
-	hidden := c
-	isOutright = isOwn || around.hides() && around.isOutright
-	for _, r := range rules {
-		s.offer(&c, r, func(way int) bool {
-			return r.block[way].effect != hides && !(isOutright && r.onlyGuesses(way)) && s.mayShow(r, n, way, &hidden)
-		})
-	}
-	return c, isOutright
-}
-
-func (s *styler) offer(c *cascade, r *rule, applies func(way int) bool) {
-	for way, d := range r.block {
-		if d.effect == undeclared || s.isSpent() {
-			continue
-		}
-		s.steps++
-		if c[way].losesTo(d, r) && applies(way) {
-			c[way] = winner{d.effect, strengthOf(d, r), r}
-		}
-	}
-}
-
-// rulesFor returns the rules that may be about an element.
-func (s *styler) rulesFor(n int, index map[string][]*rule) (rules []*rule) {
-	const stepsPerRule = 8
-	take := func(key string) {
-		if s.steps += stepsPerRule * len(index[key]); !s.isSpent() {
-			rules = append(rules, index[key]...)
+	var flat, cropped, gone, animated bool
+	var colour, background string
+	for declaration := range strings.SplitSeq(strings.ToLower(string(withoutComments(style))), ";") {
+		property, value, _ := strings.Cut(declaration, ":")
+		value, _, _ = strings.Cut(value, "!")
+		value = strings.TrimSpace(value)
+		switch strings.TrimSpace(property) {
+		case "display":
+			declare(byDisplay, value == "none")
+		case "visibility":
+			declare(byVisibility, value == "hidden" || value == "collapse")
+		case "opacity":
+			declare(byOpacity, isZero(value))
+		case "font-size":
+			declare(bySize, isZero(value) || value == "1px" || value == "1pt")
+		case "text-decoration", "text-decoration-line":
+			declare(byStrike, strings.Contains(value, "line-through"))
+		case "animation", "animation-name":
+			animated = value != "none"
+		case "color":
+			colour = strings.ReplaceAll(value, " ", "")
+			gone = gone || colour == "transparent" || strings.HasPrefix(colour, "rgba(") && strings.HasSuffix(colour, ",0)")
+		case "background", "background-color":
+			background = strings.ReplaceAll(value, " ", "")
+		case "max-height":
+			gone = gone || isZero(value)
+		case "height", "width":
+			flat = flat || isZero(value) || value == "1px"
+		case "overflow":
+			cropped = value == "hidden"
+		case "clip", "clip-path", "transform":
+			gone = gone || vanishing[punctuation.Replace(value)]
+		case "left", "top", "text-indent", "margin-left":
+			gone = gone || isFarOff(value)
 		}
 	}
-	take("*")
-	take(s.nodes[n].name)
-	take("#" + s.value(n, "id"))
-	for class := range strings.FieldsSeq(s.value(n, "class")) {
-		take("." + class)
+	if gone || flat && cropped || colour == background && colour != "" && colour != "inherit" && colour != "initial" && colour != "unset" {
+		declare(byLayout, true)
 	}
-	return rules
+	if animated { // It may fade or slide in, whatever else is declared.
+		c[byVisibility], c[byOpacity], c[byLayout] = 4*inline, 4*inline, 4*inline
+	}
+	return c
 }
 
-// momentOf takes a stroke as it was sent.
-func momentOf(way int) moment {
-	if way == byStrike {
-		return atRest
-	}
-	return inUse
+var (
+	vanishing   = wordSet("rect(0000) rect(1111) inset(100%) inset(50%) scale(0)")
+	punctuation = strings.NewReplacer(" ", "", ",", "", "px", "")
+)
+
+func isZero(length string) bool {
+	n, err := strconv.ParseFloat(strings.TrimRight(length, "ptxrem%"), 64)
+	return err == nil && n == 0
 }
 
-// isBelieved reports whether a rule can hide what nothing hides outright. A script may
-// open ".faq .answer", and a box's size, place or colour says little without its layout.
-func (s *styler) isBelieved(r *rule, n, way int) bool {
-	switch way {
-	case byStrike:
-		return s.strikesWords(r, n)
-	case byDisplay, byVisibility, byOpacity, bySize:
-		return s.knowsAll
+// isFarOff reports whether an offset is more than a layout's nudge.
+func isFarOff(offset string) bool {
+	number := strings.TrimRight(offset, "abcdefghijklmnopqrstuvwxyz%")
+	n, _ := strconv.ParseFloat(number, 64)
+	switch offset[len(number):] {
+	case "em", "rem":
+		return n <= -10
+	case "%":
+		return n <= -1000 // -100% sets columns side by side.
+	}
+	return n <= -100
+}
+
+func withoutComments(css []byte) []byte {
+	if !bytes.Contains(css, []byte("/*")) {
+		return css
+	}
+	var kept []byte
+	for len(css) > 0 {
+		before, after, _ := bytes.Cut(css, []byte("/*"))
+		kept = append(kept, before...)
+		_, css, _ = bytes.Cut(after, []byte("*/"))
+	}
+	return kept
+}
+
+// A sheet is the selectors, such as ".note", "p.note" and "#note", that a page's
+// own <style> elements hide outright, and how. Under a bare name it has what any rule that mentions the name may show.
+type sheet map[string]cascade
+
+const maxSheet = 128 << 10 // bytes of style that are read
+
+// sheetOf errs toward showing: a name that any rule may bring back, as
+// ".tab.open" does ".tab", is not hidden.
+func sheetOf(page []byte) sheet {
+	var css []byte
+	for len(page) > 0 && len(css) < maxSheet {
+		_, page, _ = bytes.Cut(page, []byte("<style"))
+		var attributes, inside []byte
+		attributes, page, _ = bytes.Cut(page, []byte(">"))
+		inside, page, _ = bytes.Cut(page, []byte("</"))
+		if !bytes.Contains(attributes, []byte("media")) {
+			css = append(css, inside[:min(len(inside), maxSheet)]...)
+		}
+	}
+	hidden := sheet{}
+	css = withoutComments(css)
+	eachRule(css, func(selectors, style []byte, strength int32, conditional bool) {
+		if conditional || !bytes.ContainsAny(selectors, ".#") {
+			return
+		}
+		how := cascadeOf(style, strength).only(true)
+		if how.setting() == 0 {
+			return
+		}
+		for selector := range bytes.SplitSeq(selectors, []byte(",")) {
+			if bytes.ContainsAny(selector, ".#") {
+				hidden.add(string(bytes.TrimSpace(selector)), how)
+			}
+		}
+	})
+	if len(hidden) == 0 {
+		return nil
+	}
+	shown, mayReturn := sheet{}, map[string]bool{}
+	eachRule(css, func(selectors, style []byte, strength int32, _ bool) {
+		how := cascadeOf(style, strength)
+		returns := mayShow(string(style)) && how.setting() == 0
+		for name := range strings.FieldsFuncSeq(string(selectors), isSelectorMark) {
+			shown.add(name, how.only(false))
+			mayReturn[name] = mayReturn[name] || returns
+		}
+	})
+	for selector, how := range hidden {
+		name := selector[strings.LastIndexAny(selector, ".#")+1:]
+		for way := range how {
+			if way == byStrike && shown[name][way] > 0 || way != byStrike && mayReturn[name] {
+				how[way] = 0
+			}
+		}
+		hidden[selector] = how
+	}
+	maps.Copy(hidden, shown)
+	return hidden
+}
+
+func (s sheet) add(key string, how cascade) {
+	how.add(s[key])
+	s[key] = how
+}
+
+func mayShow(style string) bool {
+	for _, property := range []string{"display", "visibility", "opacity", "height", "font-size", "transform", "animation", "transition"} {
+		if strings.Contains(style, property) {
+			return true
+		}
 	}
 	return false
 }
 
-// strikesWords tells a figure that is withdrawn from an entry that is crossed off, as by "tr.cancelled td", which is news.
-func (s *styler) strikesWords(r *rule, n int) bool {
-	s.steps += len(s.nodes[n].name) / bytesPerStep
-	switch tag := atom.Lookup([]byte(s.nodes[n].name)); {
-	case tag == atom.Li || tag == atom.Tbody || isBlock(tag) && tag != atom.P && s.nodes[n].lastChild != noNode:
-		return false
-	case len(r.compounds) == 1:
-		return true
-	}
-	for ; n != noNode && s.afford(1); n = s.nodes[n].parent {
-		if name := s.nodes[n].name; name == "tr" || name == "li" {
-			return false
+func isSelectorMark(r rune) bool { return r <= ' ' || strings.ContainsRune(".#,:>+~[]()", r) }
+
+// eachRule visits the innermost blocks. Those inside another, such as @media, are conditional.
+func eachRule(css []byte, visit func(selectors, style []byte, strength int32, conditional bool)) {
+	var selectors []byte
+	for depth, place := 0, int32(1); ; place++ {
+		brace := bytes.IndexAny(css, "{}")
+		switch {
+		case brace < 0:
+			return
+		case css[brace] == '{':
+			selectors, depth = css[bytes.LastIndexByte(css[:brace], ';')+1:brace], depth+1
+		default:
+			if selectors != nil {
+				strength := place
+				if bytes.Contains(selectors, []byte("#")) {
+					strength += ofID
+				}
+				visit(selectors, css[:brace], strength, depth > 1)
+			}
+			selectors, depth = nil, max(0, depth-1)
 		}
+		css = css[brace+1:]
 	}
-	return len(r.names) > 0 && !s.isMisnested
 }
 
-// onlyGuesses reports whether there is too little to say that a rule shows anything, as with "p:has(img)".
-func (r *rule) onlyGuesses(way int) bool {
-	if len(r.names) == 0 {
-		return r.isGuess || way == byAnimation
+// cascadeOf returns what the sheet says of an element by its classes, or by its id.
+func (s sheet) cascadeOf(tag atom.Atom, isID bool, names []byte) (c cascade) {
+	if len(s) == 0 || tag == atom.Html || tag == atom.Body {
+		return c
 	}
-	return r.isGuess && way != bySize
-}
-
-func (s *styler) mayShow(r *rule, n, way int, hidden *cascade) bool {
-	switch {
-	case hidden[way].effect == hides:
-	case way != bySize && way != byColour && way != byVisibility && way < byAnimation:
-		return false // There is nothing to undo.
-	case r.block[way].effect == inherits:
-		return s.surely(r, n, inUse)
+	mark := "."
+	if isID {
+		mark = "#"
 	}
-	return s.possibly(r, n, momentOf(way))
+	for name := range bytes.FieldsSeq(names) {
+		selector := mark + string(name)
+		c.add(s[selector])
+		c.add(s[tag.String()+selector])
+		c.add(cascade{bySize: s[string(name)].only(false)[bySize]}) // A rule that only mentions a name may be for another element.
+	}
+	return c
 }

@@ -43,15 +43,6 @@ func isVoid(tag atom.Atom) bool {
 	return false
 }
 
-// mayOmitEnd reports whether an element ends where it would in a browser, though it has no end tag.
-func mayOmitEnd(tag atom.Atom) bool {
-	switch tag {
-	case atom.P, atom.Li, atom.Dt, atom.Dd, atom.Tr, atom.Td, atom.Th, atom.Option:
-		return true
-	}
-	return false
-}
-
 // endedBy reports whether HTML lets the next start tag stand for an open element's end tag.
 func endedBy(open, next atom.Atom) bool {
 	switch open {

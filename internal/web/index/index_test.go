@@ -105,32 +105,36 @@ func TestHowAPageOfLinksDatesItsEntries(t *testing.T) {
 	const (
 		plain = `<li><a href=/b>Fish prices rise at the market</a><p>2 January 2027`
 		alike = `<li><a href=/b>2 January 2027: fish prices rise</a>`
-		none  = "0001-01-01"
 	)
 	for _, c := range []struct{ entry, other, want string }{
-		{`<h2><a href=/a>Port shut</a></h2><p>Updated 4 January 2027`, plain, "2027-01-04 changed"},
-		{`<h2><a href=/a>Port shut</a></h2><p>Updated 5 January 2027<p>4 January 2027`, plain, "2027-01-04"},
-		{`<h2><a href=/a>Port shut</a></h2><p>Updated 5 January 2027<p>It last shut on 3 March 2019`, plain, "2027-01-05 changed"},
-		{`<h2><a href=/a>Worst storm since 3 March 2019</a></h2><p>4 January 2027`, plain, "2027-01-04"},
-		{`<a href=/a>Worst storm since 3 March 2019</a> (4 January 2027)`, plain, "2027-01-04"},
-		{`<a href=/a>Worst storm since 3 March 2019</a>`, alike, none},
-		{`<a href=/a>Port is to open on 1 March 2027</a>`, plain, none},
-		{`<h2><a href=/a>Port shut</a></h2><p>It last shut on 3 March 2019<p>4 January 2027`, plain, "2027-01-04"},
-		{`<h2><a href=/a>Port shut</a></h2><p>File photo, 3 March 2019`, plain, none},
+		{`<h2><a href=/a>Port shut</a></h2><p>Updated 4 January 2027`, plain, "2027-01-04 or earlier"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Updated 5 January 2027<p>4 January 2027`, plain, "2027-01-05 or earlier"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Updated 5 January 2027<p>It last shut on 3 March 2019`, plain, "2027-01-05 or earlier"},
+		{`<h2><a href=/a>Worst storm since 3 March 2019</a></h2><p>4 January 2027`, plain, "2019-03-03 or earlier or later"},
+		{`<a href=/a>Worst storm since 3 March 2019</a> (4 January 2027)`, plain, "2019-03-03 or earlier or later"},
+		{`<a href=/a>Worst storm since 3 March 2019</a>`, alike, "2019-03-03 or earlier or later"},
+		{`<a href=/a>Port is to open on 1 March 2027</a>`, plain, "2027-03-01 or earlier or later"},
+		{`<h2><a href=/a>Port shut</a></h2><p>It last shut on 3 March 2019<p>4 January 2027`, plain, "2019-03-03 or later"},
+		{`<h2><a href=/a>Port shut</a></h2><p>File photo, 3 March 2019`, plain, "2019-03-03 or earlier or later"},
 		{`<a href=/a>4 January 2027: the port is shut</a>`, alike, "2027-01-04"},
 		{`<a href=/a><h2>The port is shut by a storm</h2><p>4 January 2027</p></a>`, plain, "2027-01-04"},
-		{`<h2><a href=/a>Port shut</a></h2><p>By Jo Smith, 4 January 2027<p>The worst since <time datetime=2019-03-03>March 2019</time>`, plain, "2027-01-04"},
-		{`<h2><a href=/a>Port shut</a></h2><p>The worst since <time datetime=2019-03-03>March 2019</time><p>By Jo Smith, 4 January 2027`, plain, "2027-01-04"},
-		{`<h2><a href=/a>Port shut</a></h2><p>Jo Smith, 4 January 2027, 5 min read<p>It last shut in <time datetime=2019-03-03>March 2019</time>`, plain, "2027-01-04"},
+		{`<h2><a href=/a>Port shut</a></h2><p>By Jo Smith, 4 January 2027<p>The worst since <time datetime=2019-03-03>March 2019</time>`, plain, "2027-01-04 or earlier"},
+		{`<h2><a href=/a>Port shut</a></h2><p>The worst since <time datetime=2019-03-03>March 2019</time><p>By Jo Smith, 4 January 2027`, plain, "2019-03-03 or earlier or later"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Jo Smith, 4 January 2027, 5 min read<p>It last shut in <time datetime=2019-03-03>March 2019</time>`, plain, "2027-01-04 or earlier"},
 		{`<h2><a href=/a>Port shut</a></h2><p>By Jo Smith, 4 January 2027<p>Updated 6 January 2027`, plain, "2027-01-04"},
-		{`<h2><a href=/a>Port shut</a></h2><p>Jo Smith, 4 January 2027, 5 min read<p>Updated 6 January 2027`, plain, "2027-01-04"},
-		{`<h2><a href=/a>Port shut</a></h2><p>Updated 6 January 2027<p>By Jo Smith, 4 January 2027`, plain, "2027-01-04"},
-		{`<h2><a href=/a>Port shut</a></h2><p>Jo Smith, 4 January 2027<p>3 March 2019`, plain, "2027-01-04"},
-		{`<h2><a href=/a>Port shut</a></h2><p>By Jo Smith, 4 January 2027 (photo: AP)<p>It last shut on 3 March 2019`, plain, "2027-01-04"},
-		{`<h2><a href=/a>Port shut since 3 January 2027</a></h2><p>It last shut on 3 March 2019`, plain, none},
-		{`<h2><a href=/a>4 January 2027: the port is shut</a></h2><p>It last shut on 3 March 2019`, alike, "2027-01-04"},
-		{`<h2><a href=/a>4 January 2027: the port is shut</a></h2><p>Updated 6 January 2027`, alike, "2027-01-04"},
-		{`<a href=/a>4 January 2027: the port is shut</a> as it last was shut on 3 March 2019`, alike, "2027-01-04"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Jo Smith, 4 January 2027, 5 min read<p>Updated 6 January 2027`, plain, "2027-01-04 or later"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Updated 6 January 2027<p>By Jo Smith, 4 January 2027`, plain, "2027-01-06 or earlier"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Jo Smith, 4 January 2027<p>3 March 2019`, plain, "2027-01-04 or earlier"},
+		{`<h2><a href=/a>Port shut</a></h2><p>By Jo Smith, 4 January 2027 (photo: AP)<p>It last shut on 3 March 2019`, plain, "2027-01-04 or earlier or later"},
+		{`<h2><a href=/a>Port shut since 3 January 2027</a></h2><p>It last shut on 3 March 2019`, plain, "2027-01-03 or earlier or later"},
+		{`<h2><a href=/a>4 January 2027: the port is shut</a></h2><p>It last shut on 3 March 2019`, alike, "2027-01-04 or earlier"},
+		{`<h2><a href=/a>4 January 2027: the port is shut</a></h2><p>Updated 6 January 2027`, alike, "2027-01-04 or later"},
+		{`<a href=/a>4 January 2027: the port is shut</a> as it last was shut on 3 March 2019`, alike, "2027-01-04 or earlier"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Jo Smith, 4 January 2027, 3 comments<p>Last comment<p><time>7 January 2027</time>`, plain, "2027-01-04 or later"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Jo Smith, 4 January 2027, 5 min read<p>By far the worst since 3 March 2019`, plain, "2027-01-04 or earlier"},
+		{`<a href=/a><h2>The port is shut by a storm</h2><p>By Jo Smith, 4 January 2027</p></a>`, plain, "2027-01-04"},
+		{`<h2><a href=/a>Port shut</a></h2><p>Jo Smith, 4 January 2027 | Photo: AP`, plain, "2027-01-04 or earlier or later"},
+		{`<a href=/a>4 January 2027: port shut until further notice</a>`, alike, "2027-01-04"},
 		{`4 January 2027 <a href=/a>Port shut until further notice</a>`, plain, "2027-01-04"},
 	} {
 		list, err := Parse([]byte("<h1>News</h1><ul><li>"+c.entry+c.other+"</ul>"), source.Request{URL: "https://news.example"})
@@ -138,8 +142,11 @@ func TestHowAPageOfLinksDatesItsEntries(t *testing.T) {
 			t.Fatal(err)
 		}
 		got := list.Entries[0].Date.Format(time.DateOnly)
-		if list.Entries[0].Changed {
-			got += " changed"
+		if list.Entries[0].MayBeEarlier {
+			got += " or earlier"
+		}
+		if list.Entries[0].MayBeLater {
+			got += " or later"
 		}
 		if got != c.want {
 			t.Errorf("%s: got %s, want %s", c.entry, got, c.want)

@@ -303,6 +303,7 @@ func TestOddDataThatIsSoundIsRead(t *testing.T) {
 		{Spec{XML, "sum(/r/day/mm)"}, "<r><title>Wet days</title></r>", "[0]"},
 		{Spec{XML, "sum(/r/day/mm)"}, "<r> </r>", "[0]"},
 		{Spec{XML, "sum(/rss/channel/item/mm)"}, "<rss><channel><title>Rain</title></channel></rss>", "[0]"},
+		{Spec{XML, "sum(/rss/channel/item/@mm)"}, "<rss><channel><title>Rain</title></channel></rss>", "[0]"},
 		{Spec{XML, "sum(/r/day/mm)"}, "<r><day><mm>T</mm></day><day><mm>4</mm></day></r>", "[4]"},
 		{Spec{CSV, "$[?@.day >= '2026-12-01'].mm"}, "day,mm\n2026-12-01,4\n2026,120\n", "[4]"},
 	} {

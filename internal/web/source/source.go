@@ -77,6 +77,9 @@ type Entry struct {
 	URL, Title, Summary string
 	Date                time.Time
 	Changed             bool // the date is of its last change, so it may have been published at any time before
+
+	// On a page of links the date may be that of something else. These say only that it cannot rule the entry out on that side.
+	MayBeEarlier, MayBeLater bool
 }
 
 // Bulk returns about how much memory a page's values and entries take, in bytes.
