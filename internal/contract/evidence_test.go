@@ -682,6 +682,90 @@ func TestOneBracketPaysThoughMostSitesAreOutsideIt(t *testing.T) {
 	}
 }
 
+// One of the sites on either side is beyond the tolerance. Every bracket is told the median, so just one of them pays.
+func TestOneBracketPaysThoughASiteIsFarOutsideIt(t *testing.T) {
+	for median, sites := range map[int][][]int{72: {{71, 72, 75}, {71, 72, 90}, {60, 71, 72, 72, 76}}, 73: {{60, 73, 74}}} {
+		for low := 68; low < 78; low += 2 {
+			c := editedCase("answer: {high: int}", "equivalence: {high: {within: 2}}", fmt.Sprintf("award: 'answer.high >= %d && answer.high <= %d ? 900 : 0'", low, low+1))
+			high := func(n int) Answer { return c.answer(fmt.Sprintf(`{"high":%d}`, n)) }
+			for _, highs := range sites {
+				var reports []Answer
+				for _, n := range highs {
+					reports = append(reports, high(n))
+				}
+				if got := c.counted(reports...); got.String() != high(median).String() {
+					t.Errorf("of %v, the bracket from %d is told %s", highs, low, got)
+				}
+			}
+		}
+	}
+}
+
+// countedAhead returns a middle that so many sites which are down could not move, and what a count makes of its vote. Both are zero if they could.
+func (c *Case) countedAhead(down int, reports ...Answer) (middle, chosen Answer) {
+	middle, backing := c.WeighDespite(reports, 2, down)
+	if backing == nil {
+		return Answer{}, Answer{}
+	}
+	chosen, _ = c.Choose(must(c.template.Unpack(c.template.Pack(c.VoteAhead(middle, reports, backing, down)))))
+	return middle, chosen
+}
+
+// Up to seven sites differ a little on a value and its beginning, and some are far off or down.
+// If the middle is worth what the true median is, whatever those that are down would say, the reports change nothing.
+func TestReportsNeverOutvoteATrueMedian(t *testing.T) {
+	r := rand.New(rand.NewPCG(2, 2))
+	for _, field := range []struct{ kind, within, read, form string }{{"number", "2", "answer.x", "%d"}, {"duration", "2h", "hours(answer.x)", `"%dh"`}} {
+		for _, award := range []string{"X > 71.5 ? 700 : 0", "X < 71.5 ? 700 : 0", "int(X) * 10", "X >= 72.0 && X <= 73.0 ? 100 : 0", "X >= 74.0 ? 50 : X >= 72.0 ? 100 : 0"} {
+			template := must(Parse(edited("answer: {x: "+field.kind+", began: time}", "equivalence: {x: {within: "+field.within+"}, began: {within: 12h}}",
+				"incident: {began: began, within: 72h}", "award: '"+strings.ReplaceAll(award, "X", field.read)+"'")))
+			c := must(Cover{{june(1, 0), june(15, 0), must(template.Bind([]byte("{" + sites + "}")))}}.Ask(nil, june(20, 0)))
+			report := func(x int) Answer {
+				return c.answer(fmt.Sprintf(`{"x":`+field.form+`,"began":%q}`, x, june(10, r.IntN(2)).Format(time.RFC3339)))
+			}
+			for range 2000 {
+				var values []int
+				var reports []Answer
+				for range 2 + r.IntN(5) {
+					x := []int{60, 70, 71, 71, 72, 72, 73, 73, 74, 90}[r.IntN(10)]
+					values, reports = append(values, x), append(reports, report(x))
+				}
+				down := r.IntN(2)
+				middle, chosen := c.countedAhead(down, reports...)
+				if middle.IsZero() {
+					continue
+				}
+				slices.Sort(values)
+				all := len(values) + down
+				medians := values[(all-1)/2-down : all/2+1]
+				if slices.ContainsFunc(medians, func(x int) bool { return c.worth(report(x)) != c.worth(middle) }) {
+					continue
+				}
+				if must(c.Rule(chosen)) != must(c.Rule(middle)) || c.Reports(chosen) != c.Reports(middle) {
+					t.Errorf("under %s, %s and %d down give %s in place of %s", award, reports, down, chosen, middle)
+				}
+			}
+		}
+	}
+}
+
+// Four sites of five settle the middle. Two would pay and two would not, one because its page is stale, so the fifth would decide.
+func TestThoseHeardFirstDoNotOutvoteAMiddleByATie(t *testing.T) {
+	c, report := nearSites()
+	if _, got := c.countedAhead(1, report(0, 45), report(0, 46), report(0, 46), report(-400, 46)); must(c.Award(got)) == 0 {
+		t.Errorf("got %s", got)
+	}
+}
+
+// Two sites say 47 hours and two say 49, of which one may be lying. The fifth would decide, and is down.
+func TestATieOnTwoFieldsIsNotPaidWhileASiteIsDown(t *testing.T) {
+	known.Bug(t, "E40")
+	c, lasted := spanSites()
+	if _, got := c.countedAhead(1, lasted(0, 47), lasted(0, 49), lasted(0, 49), lasted(2, 49)); !got.IsZero() && must(c.Award(got)) > 0 {
+		t.Errorf("%s is paid on the word of two sites of five", got)
+	}
+}
+
 func TestAVoteDoesWithoutASiteOnlyIfThatCouldChangeNothing(t *testing.T) {
 	c, report := nearSites()
 	for _, test := range []struct {

@@ -70,6 +70,16 @@ func (c *Case) Vote(answer Answer, reports []Answer, backing []int, unheard int)
 	return answer
 }
 
+// VoteAhead is [Case.Vote] for a middle that the unknown sites could not move. Each counts as giving that
+// middle, so it is outvoted only by sites that would outvote it whatever those said.
+func (c *Case) VoteAhead(answer Answer, reports []Answer, backing []int, unknown int) Answer {
+	reports, backing = slices.Clone(reports), slices.Clone(backing)
+	for range unknown {
+		reports, backing = append(reports, answer), append(backing, len(reports))
+	}
+	return c.Vote(answer, reports, backing, 0)
+}
+
 // sorted makes one vote of the same reports, in whatever order a seat has heard them.
 func (s spread) sorted() spread {
 	byBytes := func(a, b Answer) int { return cmp.Compare(a.body.packed, b.body.packed) }
@@ -262,21 +272,23 @@ func (c *Case) byMostSites(middle Answer, reports []Answer, backers int, spare t
 	if due == 0 && upper > 0 && (!chosen.body.bounded || c.Reports(chosen)) { // Bounds across a threshold say as much themselves.
 		chosen = SourcesConflict
 	}
-	if chosen == middle || c.inBracket(middle, reports[:backers], own, spare) {
+	if chosen == middle || c.inBracket(middle, reports, own, spare) {
 		return middle
 	}
 	return chosen
 }
 
 // inBracket reports whether sites differ from the middle's worth because they lie on both sides of it in one field. They then outvote
-// nothing: with 71, 72 and 74 degrees, the market on 72 to 73 must pay, or none would. It looks at as many fields as it has the time to spare for.
-func (c *Case) inBracket(middle Answer, backers []Answer, own int64, spare time.Duration) bool {
+// nothing: with 71, 72 and 74 degrees, the market on 72 to 73 must pay, or none would. Sites that back nothing have counted against
+// the middle, so they have their sides too. It looks at as many fields as it has the time to spare for.
+func (c *Case) inBracket(middle Answer, reports []Answer, own int64, spare time.Duration) bool {
 	t := c.template
-	return slices.ContainsFunc(t.differing(backers), func(field int) bool {
+	return slices.ContainsFunc(t.differing(reports), func(field int) bool {
 		spare -= 2 * c.TextWork(middle)
 		if f := t.rules[field].field; spare < 0 || !f.numeric() && !f.temporal() {
 			return false
 		}
+		given := slices.DeleteFunc(slices.Clone(reports), func(a Answer) bool { return a.body.worded.get(field) == nil })
 		order := func(a, b Answer) int {
 			return cmp.Compare(asFloat(a.body.checked.values[field]), asFloat(b.body.checked.values[field]))
 		}
@@ -288,7 +300,7 @@ func (c *Case) inBracket(middle Answer, backers []Answer, own int64, spare time.
 				return v
 			})))
 		}
-		return movedTo(slices.MinFunc(backers, order))*movedTo(slices.MaxFunc(backers, order)) > 0
+		return len(given) > 1 && movedTo(slices.MinFunc(given, order))*movedTo(slices.MaxFunc(given, order)) > 0
 	})
 }
 

@@ -27,13 +27,19 @@ const (
 // An answer needs its quorum of sites, and more of them than say otherwise. Silence is not
 // a vote. The answer is the zero value while the unknown sites could still change it.
 func (c *Case) Weigh(reports []Answer, quorum, unknown int) (answer Answer, backing []int) {
-	return c.weigh(reports, quorum, unknown, unknown)
+	return c.weigh(reports, quorum, unknown, unknown, unknown)
+}
+
+// WeighDespite is [Case.Weigh] for when all the unknown sites are down. They are waited for only if they could move a middle,
+// and not for a ruling on two fields: the seat cannot see whether that is close, and would hold up every clear claim.
+func (c *Case) WeighDespite(reports []Answer, quorum, down int) (answer Answer, backing []int) {
+	return c.weigh(reports, quorum, down, down, 0)
 }
 
 // WeighWithout is [Case.Weigh] for sites that stay down. It has an answer if all that they could do is to move a middle among
 // the values that the others give. Only a count can tell whether that matters, so the answer must go through [Case.Vote].
 func (c *Case) WeighWithout(reports []Answer, quorum, down int) (answer Answer, backing []int) {
-	answer, backing = c.weigh(reports, quorum, down, 0)
+	answer, backing = c.weigh(reports, quorum, down, 0, 0)
 	if backing == nil {
 		return Answer{}, nil
 	}
@@ -47,8 +53,8 @@ func (c *Case) WeighWithout(reports []Answer, quorum, down int) (answer Answer, 
 	return answer, backing
 }
 
-// weigh waits for so many of the unknown sites as are tipping, if they could move a middle.
-func (c *Case) weigh(reports []Answer, quorum, unknown, tipping int) (answer Answer, backing []int) {
+// weigh waits for so many of the unknown sites as are tipping, if they could move a middle, and for so many as are coming, if they could outvote it.
+func (c *Case) weigh(reports []Answer, quorum, unknown, tipping, coming int) (answer Answer, backing []int) {
 	reports = slices.Clone(reports)
 	var voices []int
 	for i := range reports {
@@ -84,7 +90,7 @@ func (c *Case) weigh(reports []Answer, quorum, unknown, tipping int) (answer Ans
 	if unknown > 0 && against > 0 && slices.ContainsFunc(answer.body.checked.values, isInterval) {
 		return Answer{}, nil // One more bound could bring in those that differ, and so narrow this one.
 	}
-	if tipping > 0 && !c.template.mostGive(backers, len(voices)+tipping) {
+	if coming > 0 && !c.template.mostGive(backers, len(voices)+coming) {
 		return Answer{}, nil
 	}
 	return answer, backing

@@ -48,11 +48,11 @@ func (t *task) equivalent(centre, a contract.Answer) bool {
 }
 
 // meaning returns what the count of an appeal against a sure report would make of an answer. Text that matters has yet to be chosen.
-func (t *task) meaning(answer contract.Answer, reports []contract.Answer, backing []int) contract.Answer {
+func (t *task) meaning(answer contract.Answer, reports []contract.Answer, backing []int, unheard int) contract.Answer {
 	if backing == nil || t.Case.Template().TextMatters() {
 		return answer
 	}
-	chosen, _ := t.Case.Choose(t.Case.Vote(answer, reports, backing, 0))
+	chosen, _ := t.Case.Choose(t.Case.VoteAhead(answer, reports, backing, unheard))
 	return chosen
 }
 
@@ -93,7 +93,7 @@ func (t *task) hasOnlyLost(old []contract.Answer, all *tally) bool {
 	}
 	reports := slices.Concat(old, slices.Repeat([]contract.Answer{t.Report}, lost))
 	whole, backing := t.Case.Weigh(reports, all.quorum, 0)
-	return t.equivalent(t.Report, t.meaning(whole, reports, backing))
+	return t.equivalent(t.Report, t.meaning(whole, reports, backing, 0))
 }
 
 // isBorneOut reports whether more of the sites that are left would pay what the report does than deny it.

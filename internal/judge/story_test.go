@@ -477,3 +477,21 @@ func TestASeatDoesWithoutASiteOnlyOnceItHasWaited(t *testing.T) {
 		t.Errorf("an appeal does not wait for a site that it needs:\n%s", s.out.String())
 	}
 }
+
+// Four sites of five differ in two fields, and settle the middle of each. The fifth is down, and is waited for in no kind of hearing.
+func TestASiteThatIsDownAndCouldMoveNoMiddleIsNotWaitedFor(t *testing.T) {
+	template, _, _ := strings.Cut(string(must(os.ReadFile("testdata/three.yaml"))), "award:")
+	template = strings.NewReplacer(`"c"]`, `"c", "d", "e"]`, "cause: unchecked", "cause: {predicate: 'true'}").Replace(template)
+	for _, award := range []string{
+		`award: 'answer.cause != "strike" ? int(answer.hours) * 10 : 0'`,
+		`award: 'answer.cause != "strike" && answer.hours > 48.0 ? 700 : 0'` + "\nsettle: {pay: 'math.least(award, int(answer.hours) * 10)'}",
+	} {
+		for _, sit := range []string{"sit h1 due=1h", "sit h1 repeat due=1h", "sit h1 appeal due=1h"} {
+			s := newStage(template+award, 16)
+			s.play(t, "sites a=(54 storm) b=(55 storm) c=(55 gale) d=(56 storm) e=down", sit, "advance 30s")
+			if !strings.Contains(s.out.String(), `commits to {"cause":"storm","hours":55}, which pays`) {
+				t.Errorf("%s, under %s:\n%s", sit, award, s.out.String())
+			}
+		}
+	}
+}

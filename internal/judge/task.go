@@ -152,7 +152,7 @@ func (j *Judge) step(t *task) bool {
 	}
 	meant := answer
 	if without == 0 && !t.Report.IsZero() {
-		meant = t.meaning(answer, all.answers(), backing)
+		meant = t.meaning(answer, all.answers(), backing, all.unheard())
 	}
 	if again := t.reconsider(meant, &all); again != meant {
 		answer, backing = again, nil
@@ -163,8 +163,12 @@ func (j *Judge) step(t *task) bool {
 			return false
 		}
 	}
-	if backing != nil && t.Offered == nil {
+	switch {
+	case backing == nil || t.Offered != nil:
+	case without > 0:
 		answer = t.Case.Vote(answer, all.answers(), backing, without)
+	default:
+		answer = t.Case.VoteAhead(answer, all.answers(), backing, all.unheard())
 	}
 	if without > 0 && !t.Takes(answer) {
 		answer = contract.Answer{}
@@ -203,6 +207,9 @@ func (t *task) weigh(all *tally) (_ contract.Answer, backing []int) {
 	heard, unheard := len(all.reports), all.unheard()
 	if heard < all.quorum && heard+unheard >= all.quorum {
 		return contract.Answer{}, nil // This is most of the time, and costs the contract nothing.
+	}
+	if all.count[unavailable] == unheard {
+		return t.Case.WeighDespite(all.answers(), all.quorum, unheard)
 	}
 	return t.Case.Weigh(all.answers(), all.quorum, unheard)
 }

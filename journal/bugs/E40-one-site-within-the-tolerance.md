@@ -58,18 +58,26 @@ All the rest of the count sees only that answer, and a result holds only that. A
 On four real nodes, the payer's appeal with 55, 56 and a site that is down is now paid, three times of three.
 
 **Cost.** A vote has a new form, which is longer by about ten bytes a site, and only where sites differ. A claim that can do without a site still waits for most of its patience, since the site would leave no doubt about the beginning.
-A first answer that cannot takes one more round. A claim at the edge of the hours of an incident whose beginning was tied ends undetermined, each time that it is made. Among an odd number of sites, the last is also waited for if two fields differ and no report is most sites'.
+A first answer that cannot takes one more round. A claim at the edge of the hours of an incident whose beginning was tied ends undetermined, each time that it is made. Among an odd number of sites, the last is also waited for if two fields differ and no report is most sites', unless it is down.
 Choosing from one vote is priced at 1 ms at most. The application pays for that, but not for as many of the costliest votes as liars could have sent (`Case.ChoosingWork`).
 
 **What that broke.** An independent tester of it found these, on four real nodes.
 
 - One vote stopped every node, and again at each restart. Sites dated a beginning to the first second of 1970 and an hour before, with a third down, and any liar could send the same. `Template.Beginnings` looked for an undated report only at the earliest,
   and so indexed outside its list. The tests are `TestBeginningsAround1970AreHarmless` and `TestAHostileSpreadIsHarmless`, which rules on 80,000 votes that are well formed and make no sense.
+- With 71, 72 and 75 degrees no bracket paid: "70 to 71" was told 72, and "72 to 73" was told 71. The far site counted against the middle, but was not seen to lie on its other side. `Case.inBracket` now looks at every report: `TestOneBracketPaysThoughASiteIsFarOutsideIt`.
+- Four sites of five said 54, 55, 55 and 56, one with a beginning an hour later, and the fifth was down. A graded claim ended undetermined, in an appeal too, though the fifth could change nothing.
+  A site that is down is again waited for only if it could move a middle (`Case.WeighDespite`): `TestASiteThatIsDownAndCouldMoveNoMiddleIsNotWaitedFor`.
+  Such a site counts as giving the middle (`Case.VoteAhead`). So does one that is not yet read, or the first four could tie and conflict: `TestThoseHeardFirstDoNotOutvoteAMiddleByATie`.
+
+`TestReportsNeverOutvoteATrueMedian` holds the count against the plain middle on random sets of up to seven sites, under flat, graded, tiered and bracket awards. Where the middle is worth what the true median is, they never differ.
 
 **Left.**
 
 - No ruling shows what only `settle` reads, since that needs the policy's state when the answer becomes final. A tie there still goes to the lower or the earlier: `TestOneSiteOfTwoDecidesNothingThatOnlySettleReads`, which is expected to fail.
 - Reports are compared by the award under their own terms. A tie that matters only as a later part of an incident under earlier terms goes to the middle. So does a ruling on two fields of which one is a bracket, and a vote that would cost over 1 ms or not fit in 2,000 bytes.
+- Among five sites or more, those that are up can settle each field's middle and still tie on a ruling that turns on two. If the rest are down, the middle is taken: `TestATieOnTwoFieldsIsNotPaidWhileASiteIsDown`, which is expected to fail.
+  To wait for them is what voided the clear claims above.
 - A watch's check has no policy, so its finding is the middle. If that pays nothing and most sites would, no claim is opened.
 - If an award rises with a number, as one by the hour does, the site that is down does change it. Such a claim still ends undetermined, and so does one whose `settle` reads what the sites differ on.
   A first hearing that has already been read again does not do without a site either.
