@@ -1,4 +1,4 @@
-# H57: at 400 validators, `peak`, `thrifty`, `targeted` and `overload` miss limits on seats, pages or the wait
+# H57: at 400 validators, five more scenarios miss limits on seats, pages or the wait
 
 **Found by** simulations of the shared scenarios among 400.
 
@@ -10,6 +10,7 @@
 | `peak` | 5531 | 21.1 seats a question | 20 | |
 | `thrifty` | 5531 | 40.2 pages a question | 30 | 24.2 |
 | `thrifty` | 5531 | a p99 wait of 37.7 s | 35 | 32.6 |
+| `book` | 5531 | 8.9 pages a question | 8 | |
 | `targeted` | 7243 | a p99 wait of 42.7 s | 40 | 34.6 |
 | `overload` | 7243 | a p99 wait of 64.0 s, among those acknowledged | 60 | 49.3 |
 
@@ -18,5 +19,5 @@ None of those runs paid a cheater, or left a question unfinished. Before the fix
 **Cause.** More seats are called. In the first 20 s of `thrifty` a question takes 15.4 seats where it took 10.7, and a seat reads 2.3 pages as it did. We did not trace which fixes call them, or the other scenarios.
 The likeliest are the sure counts, which have grown since they [share the risk](H11-risk-spent-again.md), and grow most where the network has room. They keep wrong payments out, and no other cure was tried.
 
-**Tests.** The four whose names end in `Among400`, in `internal/lab/sim`, are expected to fail. They play only the start of each scenario, in which `targeted` missed its limit on one seed of five.
-So a pass is no error. `TestScenariosThatAreTooSlowAmong400KeepTheirLimitsAmong40` holds all the limits of the four, at that size.
+**Tests.** The five whose names end in `Among400`, in `internal/lab/sim`, are expected to fail. They play only the start of each scenario, in which `targeted` missed its limit on one seed of five.
+So a pass is no error. `TestScenariosThatAreTooSlowAmong400KeepTheirLimitsAmong40` holds all the limits of the five, at that size.

@@ -42,7 +42,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H53](H53-one-silent-site-overturns.md): one site that went silent overturned a sure answer, with no new report
 - [H54](H54-one-family-alone.md): one model family, or one operator, passed a sure count alone
 - [H55](H55-too-early-ended-undetermined.md): a question that was too early ended undetermined
-- [H57](H57-more-limits-on-speed.md): at 400 validators, `peak`, `thrifty`, `targeted` and `overload` miss limits on seats, pages or the wait
+- [H57](H57-more-limits-on-speed.md): at 400 validators, five more scenarios miss limits on seats, pages or the wait
 - [H56](H56-a-holder-behind-a-nominee.md): a holder's appeal got a final 409 while the payer's nominee's was heard
 
 ## Payments and prices

@@ -209,6 +209,12 @@ func TestThriftyClaimsKeepToTheirLimitsAmong400(t *testing.T) {
 	wantKeptAmong400(t, "thrifty", 5531, 20*time.Second, "pages_read_per_question", "wait_p99_s")
 }
 
+func TestABookKeepsToItsPagesAmong400(t *testing.T) {
+	known.Long(t)
+	known.BugByTiming(t, "H57")
+	wantKeptAmong400(t, "book", 5531, 20*time.Second, "pages_read_per_question")
+}
+
 func TestTargetedClaimsKeepToTheirWaitAmong400(t *testing.T) {
 	known.Long(t)
 	known.BugByTiming(t, "H57")
@@ -234,7 +240,7 @@ func wantKeptAmong400(t *testing.T, name string, seed int64, duration time.Durat
 // A mark lets any failure pass, so those scenarios are held to all of their limits here.
 func TestScenariosThatAreTooSlowAmong400KeepTheirLimitsAmong40(t *testing.T) {
 	known.Long(t)
-	for _, name := range []string{"peak", "thrifty", "targeted", "overload"} {
+	for _, name := range []string{"peak", "thrifty", "book", "targeted", "overload"} {
 		s := must(parse(string(scenarios.Source(name))).With(scenario.Overrides{Validators: 40}))
 		if r := play(t, s, options()); len(r.Missed) > 0 {
 			t.Errorf("%s missed %q", name, r.Missed)
