@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -153,5 +155,27 @@ func TestLiarsNeitherPlantNorHideADoubtBetweenSites(t *testing.T) {
 		if n := c.count(func(q *certificate.Question) bool { return awarded(q) && q.Outcome().Doubt.Later == later }); n != 100 {
 			t.Errorf("%d of 100 were awarded with a doubt of %d s", n, later)
 		}
+	}
+}
+
+// The sites never change. Their middle would pay, but only one of them would, since the third dates the closure before the cover.
+func TestAWatchOpensNoClaimsThatMostSitesWouldDeny(t *testing.T) {
+	known.Bug(t, "E40")
+	n := newLedgerHall(t, 16)
+	n.publishExample("port_closure")
+	n.create("port_closure", "p", insuredPort, insuredWatch)
+	n.skipTo(5 * ledgerDay)
+	n.mind = func(kernel.Duty) conduct {
+		return conduct{sites: []string{insuredClosure(ledgerDay, 47.5), insuredClosure(ledgerDay, 49), insuredClosure(-20*ledgerDay, 49)}}
+	}
+	n.run(10 * time.Minute)
+	claims := 0
+	for _, q := range n.ended {
+		if q.Submission.App == accounts.Watcher && q.Paid == 0 {
+			claims++
+		}
+	}
+	if claims > 1 {
+		t.Errorf("%d claims were paid nothing", claims)
 	}
 }

@@ -71,6 +71,8 @@ Choosing from one vote is priced at 1 ms at most. The application pays for that,
   Such a site counts as giving the middle (`Case.VoteAhead`). So does one that is not yet read, or the first four could tie and conflict: `TestThoseHeardFirstDoNotOutvoteAMiddleByATie`.
 
 `TestReportsNeverOutvoteATrueMedian` holds the count against the plain middle on random sets of up to seven sites, under flat, graded, tiered and bracket awards. Where the middle is worth what the true median is, they never differ.
+On four real nodes, the tester's nine markets now each pay one bracket, all 36 claims on five sites are paid, and the dates around 1970 stop no node.
+Of 600 random claims, 552 were paid as before votes carried reports, 33 more and 15 less. In each of those 15, half of the sites or more would have paid less, and none that was final is now undetermined.
 
 **Left.**
 
@@ -79,5 +81,6 @@ Choosing from one vote is priced at 1 ms at most. The application pays for that,
 - Among five sites or more, those that are up can settle each field's middle and still tie on a ruling that turns on two. If the rest are down, the middle is taken: `TestATieOnTwoFieldsIsNotPaidWhileASiteIsDown`, which is expected to fail.
   To wait for them is what voided the clear claims above.
 - A watch's check has no policy, so its finding is the middle. If that pays nothing and most sites would, no claim is opened.
+  If it pays more than most sites would, each claim falls short of it and another is opened, after a rest that grows about fourfold each time. Nothing is paid wrongly: `TestAWatchOpensNoClaimsThatMostSitesWouldDeny`, which is expected to fail.
 - If an award rises with a number, as one by the hour does, the site that is down does change it. Such a claim still ends undetermined, and so does one whose `settle` reads what the sites differ on.
   A first hearing that has already been read again does not do without a site either.
