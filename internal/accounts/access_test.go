@@ -130,8 +130,12 @@ func TestAValidatorListsOnlyItsOwnWebhooksAndNeverGoesBack(t *testing.T) {
 		body := record.HookList{Validator: v, App: app, Serial: serial, Hooks: map[string]string{"name": hook}}
 		return record.Request{Kind: record.ListHooks, Body: body.Encode()}
 	}
+	s.want(taken, list(0, "insurer", 1, "old"))
 	s.want(taken, list(0, "insurer", 2, "new"))
 	s.want(taken, list(0, "insurer", 2, "new"))
+	s.want(accounts.Conflict, list(0, "insurer", 1, "old"))
+	s.want(accounts.Conflict, list(0, "insurer", 4, "a leap"))
+	s.want(accounts.Conflict, list(0, "insurer", 1<<64-1, "a thief's, which none could follow"))
 	s.want(accounts.Conflict, list(0, "insurer", 2, "late"))
 	s.want(accounts.NotFound, list(0, "nobody", 1, "new"))
 	s.want(accounts.Unsigned, list(1, "insurer", 1, "forged"))

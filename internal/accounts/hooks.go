@@ -43,8 +43,8 @@ func (b *Books) considerHookList(v *visit, mayList func(record.Validator) bool) 
 		return Refuse(NotFound, "app", "no application is named %.128q", list.App)
 	case bytes.Equal(b.host.Shelf.Get(key), v.Body):
 		return nil, nil
-	case list.Serial <= b.HookList(list.Validator, list.App).Serial:
-		return Refuse(Conflict, "serial", "a list that is no older has come first")
+	case list.Serial != b.HookList(list.Validator, list.App).Serial+1: // With a leap, a thief of the key could use up the serials.
+		return Refuse(Conflict, "serial", "it is not one above that of the last list")
 	default:
 		return func() { b.host.Shelf.Put(key, bytes.Clone(v.Body)) }, nil
 	}

@@ -268,6 +268,9 @@ func (q *Question) IsSpent(side Side, app string) bool {
 // IsWaiting reports whether an appellant's own appeal is undecided. As with [Question.IsSpent], an application's is not a holder's.
 func (q *Question) IsWaiting(side Side, app string) bool { return q.waits(side, q.isApart(app)) }
 
+// IsHearing reports whether anyone on a side has an appeal that is undecided.
+func (q *Question) IsHearing(side Side) bool { return q.waits(side, false) || q.waits(side, true) }
+
 func (q *Question) waits(side Side, apart bool) bool {
 	return slices.ContainsFunc(q.Appeals, func(a Appeal) bool {
 		return a.Side == side && q.isApart(a.App) == apart && a.Result == Undecided

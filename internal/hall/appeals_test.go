@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -325,6 +326,25 @@ func TestAHolderAppealsWhileThePayersNomineeIsHeard(t *testing.T) {
 				t.Errorf("the appeals that were heard are those of %q", heard)
 			}
 		})
+	}
+}
+
+// A holder that was told that its window had closed would give up an appeal that it still has.
+func TestAHolderIsToldToWaitForALongAppealOnItsSide(t *testing.T) {
+	t.Parallel()
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey)
+	l := newLedgerHall(t, 16, func(cfg *hall.Config) { cfg.AppealWindow = 10 * time.Second })
+	l.must("payer", record.Create, "plain", fmt.Sprintf(`[{"id":"p","params":{"threshold":48},"holder":"%x","appellants":["claimant"]}]`, key))
+	l.pages["latest"] = `{"hours":31}`
+	id := l.must("payer", record.Ask, "p", "{}")
+	l.pass(5 * time.Second)
+	l.order(record.Quarantine, "p")
+	l.must("claimant", record.Appeal, id.String(), "")
+	l.pass(30 * time.Second)
+	for _, app := range []string{record.HolderName(key), "claimant"} {
+		if err := l.hall.MayFile(l.hall.Record(id), certificate.Claimant, app); !strings.Contains(fmt.Sprint(err), "wait for its verdict") {
+			t.Errorf("%s is told %v", app, err)
+		}
 	}
 }
 

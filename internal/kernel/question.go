@@ -259,6 +259,9 @@ func (k *View) MayAppeal(q *certificate.Question, side certificate.Side) error {
 	case q.Status != certificate.Accepted:
 		return errors.New("no answer stands yet; appeal once one is accepted")
 	case !opened.IsZero() && k.is.Elapsed.Covers(opened, q.Limits.Window):
+		if q.IsHearing(side) { // It was left open for another on that side, and opens again at the verdict.
+			return errBeingHeard
+		}
 		return errors.New("this side's appeal window has closed")
 	case !opened.IsZero():
 		return nil

@@ -84,7 +84,7 @@ const (
 type HookList struct {
 	Validator Validator         `json:"validator"`
 	App       string            `json:"app"`
-	Serial    uint64            `json:"serial"` // above that of the list which it replaces
+	Serial    uint64            `json:"serial"` // one above that of the list which it replaces
 	Hooks     map[string]string `json:"hooks"`  // digests: of each one's settings, by that of its name
 }
 

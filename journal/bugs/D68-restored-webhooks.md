@@ -21,5 +21,27 @@ and `TestASuspendedApplicationCanOnlyRemoveItsWebhooks`.
 a seal, and one application's changes at a node go one at a time. A node that starts posts nothing until it has heard back from the log. Validators can see how many
 webhooks an application has where, and guess their names.
 
-**Left.** A webhook that was first set after the backup is lost with the disk, as before. One that its receiver removed with a 410 comes back, until it gets the next 410.
-A change that got 503 may have been listed: if it is never sent again, the next start drops or holds that webhook.
+## What the fix broke
+
+An independent tester found three new bugs on real nodes. Each is fixed.
+
+- **A webhook whose last change got 200 was dropped or held at a plain restart.** The client had hung up on a removal or a move, and then set the webhook as it was. That call found its list
+  on the log and wrote nothing, and the abandoned list landed after it. Now every change writes a list, and the log takes only the serial that is one above its last. So no list on its way
+  has a higher serial than one that has just got in, and the node need remember nothing across a restart. If the abandoned list comes first, the change writes again.
+  `TestAChangeThatSucceedsIsTheLastWord`.
+- **A thief of a validator's key could list the highest serial,** after which no list could follow, even once the keys were replaced. The same rule mends that. After a recovery that gave lists up,
+  a change passes their serials one at a time. `TestAValidatorListsOnlyItsOwnWebhooksAndNeverGoesBack` and `TestARemovalOutranksTheNotesThatARecoveryGaveUp`.
+- **A node that restarted while the log stood still posted nothing, and showed no trouble.** It still waits, since its file may be old, but says so after 3 s. `TestAHookThatWaitsForTheLedgerSaysSo`.
+
+A webhook that its receiver removed with a 410 also came back with a backup. The node now lists that too, just after it has removed it. `TestAHookThatItsReceiverRemovedStaysRemoved`.
+
+**Cost.** A call that changes nothing now waits for a seal too. The first change after a recovery takes a seal for each list that was given up, and gets 503 if they take over 15 s, though it keeps its progress.
+The log's rule has changed, and no format.
+
+## Left
+
+A change that got 503, or whose caller hung up, may have been listed and not made. Unless a later change of that application's gets 200 at that node, the next start drops the webhook that was
+to be removed, or holds the one that was to be moved. `TestAChangeThatFailsStopsNoHook` is marked as expected to fail. A mend would save the new settings before they are listed, and take them up
+if the log has them. It was not tried.
+
+If a node stops between a 410 and its list, a backup can bring that webhook back until the next 410. A webhook that was first set after the backup is lost with the disk, as before.

@@ -13,4 +13,7 @@ undecided at a time, and `Verify` holds a record to that.
 
 **Cost.** The rules have changed, and no format. On such a policy the claimant's window can show as open to one whose own appeal is being heard.
 
+**What the fix broke.** An independent tester saw that once such an appeal had outlasted the window, both appellants were told that it "has closed", though it opens again at the verdict.
+They are now told to wait for that, as before. `TestAHolderIsToldToWaitForALongAppealOnItsSide`.
+
 **Left.** The applications on the claimant's side are still one appellant, so one's appeal uses the window of the others until its verdict.

@@ -60,6 +60,7 @@ func (b *Board) persist(ctx context.Context, h *hook, event string, try func() e
 		h.trouble = &client.WebhookTrouble{Event: event, Failures: failures, Last: tell(err), Retry: time.Now().Add(pause).UTC()}
 		if errors.Is(err, errGone) && slices.Contains(b.hooks, h) {
 			err = errors.Join(err, b.replace(h, b.without(h)))
+			h.gone = !slices.Contains(b.hooks, h)
 		}
 		b.mu.Unlock()
 		b.logger.Info("a webhook failed", "app", h.App, "name", h.Name, "failures", failures, "error", err)

@@ -6,7 +6,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+)
+
+const (
+	ledgerLate  = 3 * time.Second  // after which a hook that waits for the ledger says so
+	relistLimit = 15 * time.Second // for one try
 )
 
 // A Ledger keeps, on the network, a note of the hooks that each application has at this node. The
@@ -17,7 +24,7 @@ type Ledger interface {
 	// Sync returns once Read has all that was written before the call.
 	Sync(context.Context) error
 	Read(app string) Note
-	// Write fails unless the note's serial is above the last. If it fails, the note may still be written.
+	// Write fails unless the note's serial is one above the last. If it fails, the note may still be written.
 	Write(ctx context.Context, app string, note Note) error
 }
 
@@ -32,6 +39,8 @@ var ErrUnnoted = errors.New("it could not note the change on the log")
 
 // errOutdated holds a hook where it is, so that its owner loses nothing.
 var errOutdated = errors.New("this node has lost the last change to this webhook, as it does when it is restored from a backup; set it again")
+
+var errUnheard = errors.New("this node has not heard back from the log since it started, and posts nothing until it has")
 
 // A standing is what the ledger has shown of a hook.
 type standing int
@@ -81,7 +90,7 @@ func (b *Board) confirm(ctx context.Context, h *hook) error {
 	b.mu.Unlock()
 	var note Note
 	if !checked {
-		if err := b.ledger.Sync(ctx); err != nil {
+		if err := b.awaitLedger(ctx, h); err != nil {
 			return errors.Join(errFeed, err)
 		}
 		note = b.ledger.Read(h.App)
@@ -99,6 +108,37 @@ func (b *Board) confirm(ctx context.Context, h *hook) error {
 	return nil
 }
 
+// awaitLedger syncs, and shows a long wait as a hook's trouble. To fail instead would leave it pausing once the ledger is back.
+func (b *Board) awaitLedger(ctx context.Context, h *hook) error {
+	synced := make(chan error, 1)
+	go func() { synced <- b.ledger.Sync(ctx) }()
+	select {
+	case err := <-synced:
+		return err
+	case <-time.After(ledgerLate):
+	}
+	show := func(trouble *client.WebhookTrouble) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		h.trouble = trouble
+	}
+	show(&client.WebhookTrouble{Failures: 1, Last: errUnheard.Error(), Retry: time.Now().UTC()})
+	defer show(nil)
+	return <-synced
+}
+
+// relist tells the ledger of a hook that its receiver has removed. That one is gone from the file already.
+func (b *Board) relist(ctx context.Context, h *hook) {
+	b.persist(ctx, h, "", func() error {
+		ctx, cancel := context.WithTimeout(ctx, relistLimit)
+		defer cancel()
+		if err := b.ledger.Sync(ctx); err != nil {
+			return err
+		}
+		return b.change(ctx, h.App, "", nil) // It names no hook, since its owner may have set that one again.
+	})
+}
+
 // change puts a hook, or nil, in the place of app's hook of that name: in the ledger, and then here. The caller has synced.
 func (b *Board) change(ctx context.Context, app, name string, h *hook) error {
 	done, err := b.awaitTurn(ctx, app)
@@ -106,15 +146,9 @@ func (b *Board) change(ctx context.Context, app, name string, h *hook) error {
 		return errors.Join(ErrUnnoted, err)
 	}
 	defer done()
-	last := b.ledger.Read(app)
-	note, err := b.nextNote(last, app, name, h)
+	note, err := b.writeNote(ctx, app, name, h)
 	if err != nil {
 		return err
-	}
-	if note.Serial > last.Serial {
-		if err := b.ledger.Write(ctx, app, note); err != nil {
-			return errors.Join(ErrUnnoted, err)
-		}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -134,35 +168,52 @@ func (b *Board) change(ctx context.Context, app, name string, h *hook) error {
 	return b.replace(old, append(b.without(old), h))
 }
 
-// nextNote returns the note that a change calls for. It has the last one's serial if that will do.
-func (b *Board) nextNote(last Note, app, name string, changed *hook) (Note, error) {
+// writeNote makes a change the ledger's last word. It writes even a note that says nothing new, since one
+// whose write failed, before a restart too, may still be on its way. No note was ever sent with a serial more
+// than one above the ledger's, so once this one is in, none of those can follow it.
+func (b *Board) writeNote(ctx context.Context, app, name string, changed *hook) (Note, error) {
+	for {
+		last := b.ledger.Read(app)
+		note, newest, err := b.nextNote(last, app, name, changed)
+		if err != nil {
+			return Note{}, err
+		}
+		err = b.ledger.Write(ctx, app, note)
+		if err == nil && note.Serial > newest {
+			return note, nil
+		}
+		// Go on if an earlier note has come first, or the ledger has yet to pass the serials that a recovery gave up.
+		if ctx.Err() != nil || b.ledger.Read(app).Serial == last.Serial {
+			return Note{}, errors.Join(ErrUnnoted, err)
+		}
+	}
+}
+
+// nextNote returns the note that a change calls for, and the highest serial of app's hooks.
+func (b *Board) nextNote(last Note, app, name string, changed *hook) (_ Note, newest uint64, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.review(app, last); err != nil {
-		return Note{}, err
+		return Note{}, 0, err
 	}
-	note := Note{Serial: last.Serial, Hooks: map[string]string{}}
+	note := Note{Serial: last.Serial + 1, Hooks: map[string]string{}}
 	for _, h := range b.hooks {
 		if h.App != app {
 			continue
 		}
-		note.Serial, note.Hooks[digest(h.Name)] = max(note.Serial, h.Serial), h.digest()
+		newest, note.Hooks[digest(h.Name)] = max(newest, h.Serial), h.digest()
 		if h.standing == outdated {
 			note.Hooks[digest(h.Name)] = last.Hooks[digest(h.Name)]
 		}
 	}
-	had := b.find(app, name) != nil
 	delete(note.Hooks, digest(name))
 	if changed != nil {
 		if err := b.checkRoom(changed); err != nil {
-			return Note{}, err
+			return Note{}, 0, err
 		}
 		note.Hooks[digest(name)] = changed.digest()
 	}
-	if note.Serial > last.Serial || !maps.Equal(note.Hooks, last.Hooks) || last.Serial == 0 && had {
-		note.Serial++
-	}
-	return note, nil
+	return note, newest, nil
 }
 
 // awaitTurn lets an application make one change at a time.

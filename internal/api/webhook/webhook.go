@@ -91,6 +91,7 @@ type hook struct {
 
 	// These are not saved, so a restart tries every receiver again at once.
 	standing standing
+	gone     bool // its receiver has removed it; only its own lanes write this
 	trouble  *client.WebhookTrouble
 	stop     context.CancelFunc // nil until it runs
 }
@@ -196,7 +197,12 @@ func (b *Board) Run(ctx context.Context, feed Feed) {
 			if h.stop == nil {
 				life, stop := context.WithCancel(ctx)
 				h.stop = stop
-				running.Go(func() { b.follow(life, h, feed) })
+				running.Go(func() {
+					b.follow(life, h, feed)
+					if h.gone {
+						b.relist(ctx, h)
+					}
+				})
 			}
 		}
 		b.mu.Unlock()

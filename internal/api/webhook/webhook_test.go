@@ -23,6 +23,7 @@ import (
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web"
 )
 
@@ -52,6 +53,11 @@ type memory struct {
 	sync.Mutex
 	note Note
 	away atomic.Bool
+
+	halt    chan struct{} // if it is not nil, Sync waits for it
+	slow    bool          // a write fails, and stays on its way
+	late    []Note        // on their way
+	overrun bool          // they arrive just ahead of the next write
 }
 
 var ledgers sync.Map
@@ -61,7 +67,14 @@ func ledgerOf(file string) *memory {
 	return m.(*memory)
 }
 
-func (m *memory) Sync(context.Context) error {
+func (m *memory) Sync(ctx context.Context) error {
+	if m.halt != nil {
+		select {
+		case <-m.halt:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	if m.away.Load() {
 		return io.EOF
 	}
@@ -80,8 +93,28 @@ func (m *memory) Write(ctx context.Context, _ string, note Note) error {
 	if err := m.Sync(ctx); err != nil {
 		return err
 	}
+	if m.slow {
+		m.late = append(m.late, note)
+		return context.DeadlineExceeded
+	} else if m.overrun {
+		m.arrive()
+	}
+	return m.take(note)
+}
+
+func (m *memory) take(note Note) error {
+	if note.Serial != m.note.Serial+1 {
+		return errors.New("it does not follow the last")
+	}
 	m.note = note
 	return nil
+}
+
+func (m *memory) arrive() {
+	for _, note := range m.late {
+		_ = m.take(note) // Nobody waits for it.
+	}
+	m.late = nil
 }
 
 func run(t testing.TB, file string, cfg Config, feed Feed) (_ *Board, stop func()) {
@@ -198,6 +231,119 @@ func TestAnOldFileIsHeldAgainstTheLedger(t *testing.T) {
 	ledger.note = early // as after a recovery: here the file is the newer
 	b, _ = run(t, file, cfg, history{results: 4, contracts: 1})
 	until(func() bool { return b.Status("acme", "moved").Through+b.Status("acme", "kept").Through == "44" })
+}
+
+// set sets the hook "books", whose receiver is never reached.
+func set(t *testing.T, b *Board, path string) error {
+	_, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: "books", URL: "http://127.0.0.1:1/" + path, Secret: secret})
+	return err
+}
+
+// reopen returns the board after a restart. It delivers nothing.
+func reopen(t *testing.T, file string) *Board {
+	b, err := Open(file, Config{AllowPrivate: true}, ledgerOf(file), slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+// goesOn reports whether the only hook in a file would post after a restart.
+func goesOn(t *testing.T, file string) bool {
+	b := reopen(t, file)
+	return len(b.hooks) == 1 && b.confirm(t.Context(), b.hooks[0]) == nil
+}
+
+func TestAChangeThatSucceedsIsTheLastWord(t *testing.T) {
+	for i := range 8 {
+		removal, restart, overrun := i&1 > 0, i&2 > 0, i&4 > 0
+		t.Run(fmt.Sprintf("removal=%t,restart=%t,overrun=%t", removal, restart, overrun), func(t *testing.T) {
+			file := filepath.Join(t.TempDir(), "webhooks.json")
+			b, ledger := reopen(t, file), ledgerOf(file)
+			first := set(t, b, "wanted")
+			ledger.slow = true
+			abandon := func() error { return set(t, b, "abandoned") }
+			if removal {
+				abandon = func() error { return b.Remove(t.Context(), "acme", "books") }
+			}
+			if err := abandon(); first != nil || !errors.Is(err, ErrUnnoted) {
+				t.Fatal(first, err)
+			}
+			ledger.slow, ledger.overrun = false, overrun
+			if restart {
+				b = reopen(t, file)
+			}
+			if err := set(t, b, "wanted"); err != nil {
+				t.Fatal(err)
+			}
+			ledger.arrive()
+			if !goesOn(t, file) {
+				t.Error("the abandoned change has stopped the hook")
+			}
+		})
+	}
+}
+
+func TestARemovalOutranksTheNotesThatARecoveryGaveUp(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "webhooks.json")
+	b, ledger := reopen(t, file), ledgerOf(file)
+	err := set(t, b, "first")
+	early := ledger.note
+	err = errors.Join(err, set(t, b, "second"), set(t, b, "third"), set(t, b, "fourth"))
+	backup, _ := os.ReadFile(file)
+	ledger.note = early
+	if err := errors.Join(err, reopen(t, file).Remove(t.Context(), "acme", "books"), os.WriteFile(file, backup, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if goesOn(t, file) {
+		t.Error("the backup has brought the hook back")
+	}
+}
+
+func TestAHookThatItsReceiverRemovedStaysRemoved(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "webhooks.json")
+	receive(t, reopen(t, file), "books", func(string, *http.Request) int { return 410 })
+	backup, _ := os.ReadFile(file)
+	_, stop := run(t, file, Config{AllowPrivate: true}, three)
+	limit := time.Now().Add(20 * time.Second)
+	until(func() bool { return len(ledgerOf(file).Read("acme").Hooks) == 0 || time.Now().After(limit) })
+	stop()
+	if err := os.WriteFile(file, backup, 0o600); err != nil || goesOn(t, file) {
+		t.Errorf("the backup has brought the hook back: %v", err)
+	}
+}
+
+func TestAHookThatWaitsForTheLedgerSaysSo(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "webhooks.json")
+	if err := set(t, reopen(t, file), ""); err != nil {
+		t.Fatal(err)
+	}
+	ledgerOf(file).halt = make(chan struct{})
+	b, _ := run(t, file, Config{AllowPrivate: true}, history{})
+	limit := time.Now().Add(20 * time.Second)
+	until(func() bool { return b.Status("acme", "books").Trouble != nil || time.Now().After(limit) })
+	if trouble := b.Status("acme", "books").Trouble; trouble == nil || !strings.Contains(trouble.Last, "heard back from the log") {
+		t.Fatalf("its trouble is %+v", trouble)
+	}
+	close(ledgerOf(file).halt)
+	until(func() bool { return b.Status("acme", "books").Trouble == nil })
+}
+
+// The move should be made or not, and either way the hook should go on.
+func TestAChangeThatFailsStopsNoHook(t *testing.T) {
+	known.Bug(t, "D68")
+	file := filepath.Join(t.TempDir(), "webhooks.json")
+	b, ledger := reopen(t, file), ledgerOf(file)
+	first := set(t, b, "old")
+	ledger.slow = true
+	if err := set(t, b, "new"); first != nil || !errors.Is(err, ErrUnnoted) {
+		t.Fatal(first, err)
+	}
+	ledger.slow = false
+	ledger.arrive()
+	if !goesOn(t, file) {
+		t.Error("after a restart it posts to neither URL")
+	}
 }
 
 func TestEitherFileOfTheHooksMayBeLost(t *testing.T) {
