@@ -810,10 +810,10 @@ func TestOnlyReportsThatLiarsCouldNotHaveSentAreChargedFor(t *testing.T) {
 		reports = append(reports, report(i%8, 55+float64(i)/10))
 	}
 	votes := slices.Repeat([]Answer{c.logged(0, reports...)}, 400)
-	if work := c.ChoosingWork(append(votes[:133:133], report(0, 55)), 133); work != 0 {
+	if work, _ := c.ChoosingWork(append(votes[:133:133], report(0, 55)), 133); work != 0 {
 		t.Errorf("liars cost the application %v", work)
 	}
-	if work := c.ChoosingWork(votes, 133); work == 0 || work > 400*maxChoosingWork {
+	if work, _ := c.ChoosingWork(votes, 133); work == 0 || work > 400*maxChoosingWork {
 		t.Errorf("its own sites cost it %v", work)
 	}
 }
@@ -925,5 +925,23 @@ func TestOneSiteOfTwoDecidesNothingThatOnlySettleReads(t *testing.T) {
 	got := c.counted(c.answer(`{"salvage":900}`), c.answer(`{"salvage":1100}`))
 	if _, paid, err := c.Settle([]byte("{}"), got, 5000); err == nil && paid > 3900 {
 		t.Errorf("%d is paid on one site's word", paid)
+	}
+}
+
+// A liar puts the longest text on its middle, and none on its reports. That is joined to them only where a ruling reads it, and is then priced.
+func TestALongTextIsJoinedOnlyWhereItIsReadAndPriced(t *testing.T) {
+	choose := func(award, text string) (allocations float64, price time.Duration) {
+		c := editedCase("equivalence: {n: exact, aside: {principle: P}}", "award: "+award)
+		s := spread{middle: c.answer(`{"n":1,"aside":"` + text + `"}`), backers: maxReports}
+		s.reports = slices.Repeat([]Answer{c.template.WithoutText(s.middle)}, maxReports)
+		vote := withSpread(s)
+		_, price = c.ChoosingWork([]Answer{vote}, 1)
+		return testing.AllocsPerRun(10, func() { c.Choose(vote) }), price
+	}
+	long := strings.Repeat("ﷺ", 480)
+	unread, _ := choose("answer.n", long)
+	read, price := choose("answer.n + size(answer.aside)", long)
+	if _, short := choose("answer.n + size(answer.aside)", "fog"); 2*unread > read || price-short < maxReports*1400*CheckedByteWork {
+		t.Errorf("it allocates %v times, and %v if the text is read, for %v against %v", unread, read, price, short)
 	}
 }

@@ -202,7 +202,7 @@ func (c *Case) Choose(vote Answer) (_ Answer, settled bool) {
 	default:
 		return s.middle, s.unheard == 0
 	}
-	for i := 0; t.Judged() && i < len(reports); i++ {
+	for i := 0; t.textMatters && i < len(reports); i++ {
 		reports[i], _ = t.WithTextOf(reports[i], middle)
 	}
 	chosen, sites := middle, len(reports)+s.unheard
@@ -210,6 +210,9 @@ func (c *Case) Choose(vote Answer) (_ Answer, settled bool) {
 		chosen = c.byMostSites(middle, reports, s.backers, maxChoosingWork-c.choosingWork(s))
 	} else if 2*c.ruledAlike(middle, reports[:s.backers]) <= sites {
 		return middle, false
+	}
+	if t.Judged() && !t.textMatters && chosen != middle { // No ruling has needed the text.
+		chosen, _ = t.WithTextOf(chosen, middle)
 	}
 	// Seats must agree to the very words that are taken, so no other site's can be put in their place.
 	for i, text := range texts {
@@ -304,24 +307,49 @@ func (c *Case) inBracket(middle Answer, reports []Answer, own int64, spare time.
 	})
 }
 
-// ChoosingWork is about the most time that [Case.Choose] takes on some votes, but for so many of the costliest. Liars
-// can make theirs as costly as any, and must not use up an application's ration with them.
-func (c *Case) ChoosingWork(votes []Answer, liars int) (work time.Duration) {
-	if len(votes) <= liars {
-		return 0
-	}
+// ChoosingWork is about the most time that [Case.Choose] takes on some votes. That of so many of the costliest is unpaid:
+// liars can make theirs as costly as any, and must not use up an application's ration with them.
+func (c *Case) ChoosingWork(votes []Answer, liars int) (paid, unpaid time.Duration) {
 	var each []time.Duration
 	for _, vote := range votes {
 		if !vote.IsZero() && vote.body.spread != nil {
 			brackets := 2 * time.Duration(len(c.template.rules)) * c.TextWork(vote)
-			each = append(each, min(c.choosingWork(vote.body.spread)+brackets, maxChoosingWork))
+			each = append(each, min(c.choosingWork(vote.body.spread)+brackets, maxChoosingWork)+c.template.rewritingWork(vote.body.spread))
 		}
 	}
 	slices.Sort(each)
-	for _, w := range each[:max(len(each)-liars, 0)] {
-		work += w
+	for i, work := range each {
+		if i < len(each)-liars {
+			paid += work
+		} else {
+			unpaid += work
+		}
 	}
-	return work
+	return paid, unpaid
+}
+
+// CheckedByteWork is the time to check and encode a byte of an answer, if its text is the slowest to normalise.
+const CheckedByteWork = 25 * time.Nanosecond
+
+// rewritingWork is the part of choosing that grows with the length of a spread's answers.
+func (t *Template) rewritingWork(s *spread) time.Duration {
+	middles := 1 // once for the chosen report, and twice for each field that may be a bracket
+	for i := range t.rules {
+		if f := t.rules[i].field; f.numeric() || f.temporal() {
+			middles += 2
+		}
+	}
+	if t.textMatters {
+		middles += len(s.reports)
+	}
+	size, longest, texts := len(s.packed), len(s.middle.body.packed), 0
+	for _, report := range s.reports {
+		longest = max(longest, len(report.body.packed))
+		if hasText(report) {
+			texts++
+		}
+	}
+	return time.Duration(size+middles*len(s.middle.body.packed)+texts*longest) * CheckedByteWork
 }
 
 // choosingWork is that of ruling on a spread's middle and its reports.

@@ -179,3 +179,54 @@ func TestAWatchOpensNoClaimsThatMostSitesWouldDeny(t *testing.T) {
 		t.Errorf("%d claims were paid nothing", claims)
 	}
 }
+
+// crowdedClaims has many claims share a hearing, in which just under a third of the validators
+// vote a report from each of so many sites. It returns how many were decided at each height.
+func crowdedClaims(t *testing.T, claims, sites int) map[uint64]int {
+	n := newNewsroom(t, 40)
+	n.mind = func(d kernel.Duty) conduct {
+		if d.To%3 != 1 {
+			return conduct{answer: `{"hours": 55}`}
+		}
+		var lie conduct
+		for i := range sites {
+			lie.sites = append(lie.sites, fmt.Sprintf(`{"hours": %v}`, 55+float64(d.To)/64+float64(i)/32))
+		}
+		lie.sites[0] = `{"hours": 5}`
+		return lie
+	}
+	n.unverified = true
+	for i := range claims {
+		n.request(record.Request{Kind: record.Ask, App: "payer", Key: fmt.Sprint(i), Subject: "over-48", Body: []byte("{}")})
+	}
+	for i := 0; i < 1000 && len(n.ended) < claims; i++ {
+		n.block()
+	}
+	decided := map[uint64]int{}
+	for _, q := range n.ended {
+		if q.Status != certificate.Final {
+			t.Fatalf("a claim is void: %s", q.Reason)
+		}
+		decided[q.Rounds[0].Decided.Height]++
+	}
+	if len(n.ended) < claims {
+		t.Fatalf("%d claims ended", len(n.ended))
+	}
+	return decided
+}
+
+// Nobody is charged for ruling on liars' reports, so only the block's own limit keeps them from stalling the log.
+func TestAttackFillingVotesWithReports(t *testing.T) {
+	t.Parallel()
+	if decided := crowdedClaims(t, 6000, 16); len(decided) < 2 {
+		t.Errorf("all were counted in one block: %v", decided)
+	}
+}
+
+// Each claim is ruled on apart, though all of these are alike, so that limit makes them wait.
+func TestLiarsReportsDelayNoClaim(t *testing.T) {
+	known.Bug(t, "E40")
+	if lying, plain := crowdedClaims(t, 6000, 16), crowdedClaims(t, 6000, 1); len(lying) > len(plain) {
+		t.Errorf("they were decided at %v, and beside plain lies at %v", lying, plain)
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 )
 
 // Questions are paid for as they are asked, and then any number may wait on disk: behind one
@@ -19,7 +21,7 @@ const (
 )
 
 // spent is what the present block has used.
-type spent struct{ admitting, settling work }
+type spent struct{ admitting, settling, choosing work }
 
 type work time.Duration
 
@@ -41,7 +43,11 @@ const (
 
 // Ration is a move: it charges each question on a hearing that is costly to count, and sets aside those whose
 // applications cannot pay yet. No move takes them until a later Ration. The first is set aside only if its count needs a long search.
-func (k *Kernel) Ration(h *Hearing) {
+//
+// Nobody is charged for choosing from votes that may be liars'. Once the block has done its share of that, Ration sets aside
+// the rest of a hearing, from any question after the first that needs more, and reports that it has.
+// That is not their fault, so the time since the last look uses up none of their patience.
+func (k *Kernel) Ration(h *Hearing, looked certificate.Clock) (paced bool) {
 	votes := h.is.Record.Votes
 	pairs := time.Duration(len(votes) * len(votes))
 	price := pairs * pairWork
@@ -49,9 +55,17 @@ func (k *Kernel) Ration(h *Hearing) {
 		price += time.Duration(len(vote)) * voteByteWork
 	}
 	for i, q := range h.waiting {
-		q.aside = false
-		answers := h.is.Record.Answers(q.asked.Template())
-		price := price + q.asked.ExtraWork(answers) + q.asked.ChoosingWork(answers, ballot.Liars(h.Validators()))
+		var extra, unpaid time.Duration
+		if !paced { // Pricing is work too.
+			extra, unpaid = q.votesWork()
+			paced = i > 0 && unpaid > freeCount && k.spent.choosing.over()
+		}
+		q.aside = paced && !k.Held(q)
+		if paced {
+			q.excuse(k.is.Now.Clock - max(looked, q.is.Record.Began().Clock))
+			continue
+		}
+		price := price + extra
 		switch {
 		case price+pairs*dividedWork <= freeCount || k.Held(q):
 		case !k.host.Books.PayCount(&q.is.Record, price):
@@ -59,7 +73,39 @@ func (k *Kernel) Ration(h *Hearing) {
 		case 2*q.Tally().Agreed.Len() <= q.Tally().Revealed || q.Tally().Sifting > 0:
 			k.host.Books.PayCount(&q.is.Record, pairs*dividedWork+q.Tally().Sifting)
 		}
+		if unpaid > freeCount && !q.aside && !k.Held(q) {
+			k.spent.choosing += work(unpaid)
+		}
 	}
+	return paced
+}
+
+// votesWork prices the rulings on a hearing's votes for one question: what its application pays for, and what nobody does.
+func (q *Question) votesWork() (paid, unpaid time.Duration) {
+	t, h := q.asked.Template(), q.hearing
+	answers := h.is.Record.Answers(t)
+	paid, unpaid = q.asked.ChoosingWork(answers, ballot.Liars(h.Validators()))
+	if q.is.Passed != nil {
+		if q.recount == nil {
+			q.priceRecount(q.is.Passed.Hearing)
+		}
+		unpaid += *q.recount
+	}
+	return paid + q.asked.ExtraWork(answers), unpaid
+}
+
+// priceRecount prices the votes of a hearing that has passed, which are unpacked and counted once more when their texts have been weighed.
+func (q *Question) priceRecount(passed *certificate.Hearing) {
+	_, price := q.asked.ChoosingWork(passed.Answers(q.asked.Template()), len(passed.Votes))
+	for _, vote := range passed.Votes {
+		price += time.Duration(len(vote)) * contract.CheckedByteWork
+	}
+	q.recount = &price
+}
+
+// excuse keeps a wait from using up a question's patience, but not for ever.
+func (q *Question) excuse(wait certificate.Clock) {
+	q.is.KeptWaiting += max(min(wait, mostQueued-q.is.KeptWaiting), 0)
 }
 
 // sifts is [certificate.Counter.Sifts], worked out once for each state of the hearing.

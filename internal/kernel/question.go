@@ -3,6 +3,7 @@ package kernel
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -17,6 +18,7 @@ type Question struct {
 	payer   string
 	hearing *Hearing // that it waits on, unless that is parked
 	counter *certificate.Counter
+	recount *time.Duration     // see [Question.priceRecount]
 	tally   *certificate.Tally // as of the hearing's tallied counts
 	tallied int
 
@@ -182,6 +184,9 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	case q.is.Record.Limits.Check && !template.TextMatters(): // nobody will read its text
 		failure = counter.Find(&round)
 	case round.NextOffer(q.asked) != nil:
+		if len(round.Wordings) == 0 {
+			q.priceRecount(&h.is.Record) // Its answers are at hand.
+		}
 		q.is.Passed = &round
 		k.wait(q, k.weighWordings(q, &round, h.Subject()))
 		return

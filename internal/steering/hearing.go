@@ -49,12 +49,14 @@ func (s *Steering) steer(h *kernel.Hearing) {
 	}
 	p := s.is.Plans[h.ID()]
 	s.timeSeats(h, p.Looked.Height)
+	excused := p.Looked.Clock
 	if p.Queued {
-		s.k.NoteQueue(h, p.Looked.Clock)
+		s.k.NoteQueue(h, excused)
+		excused = s.now.Clock
 	}
 	p.Looked, p.Queued, s.latestTrend = s.now, false, nil
 	s.k.Hush(h, kernel.Hush{})
-	s.k.Ration(h)
+	paced := s.k.Ration(h, excused)
 	if s.seeksPassage(h, &p) {
 		s.is.Plans[h.ID()] = p
 		return
@@ -62,6 +64,9 @@ func (s *Steering) steer(h *kernel.Hearing) {
 	s.decide(h, &p)
 	if h.Awaited() {
 		s.advance(h, &p, h.Waiting())
+	}
+	if paced && h.Awaited() && h.Waiting()[0].Aside() { // Its turn has come.
+		p.Alarm = s.now.Clock + 1
 	}
 	if !h.Awaited() && s.k.Hearing(h.ID()) != nil {
 		s.windDown(h, &p)
