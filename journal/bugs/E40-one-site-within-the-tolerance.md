@@ -74,8 +74,28 @@ Choosing from one vote is priced at 1 ms at most. The application pays for that,
 On four real nodes, the tester's nine markets now each pay one bracket, all 36 claims on five sites are paid, and the dates around 1970 stop no node.
 Of 600 random claims, 552 were paid as before votes carried reports, 33 more and 15 less. In each of those 15, half of the sites or more would have paid less, and none that was final is now undetermined.
 
+**Liars could stall the log with it.** The same tester found that the work on liars' reports, for which nobody is charged, had no bound either. Two liars of seven voted a middle with a long text and 16 reports,
+and 6,000 claims shared the hearing. Unrelated writes then took 7.6 and 9.3 s, against 0.8 s beside a plain lie.
+
+- The middle's text was joined to every report. Now that is done only if an expression reads it, and otherwise only the chosen report gets it. Joins are priced by their length: `TestALongTextIsJoinedOnlyWhereItIsReadAndPriced`.
+- A block does about 2 s of such unpaid work, by its prices, and sets the rest of a hearing's questions aside for the next (`Kernel.Ration`). That includes the second count, after texts have been weighed.
+  The wait is not charged for and uses up no patience, for up to 12 hours. The test is `TestAttackFillingVotesWithReports`.
+
+On seven real nodes the same case now has a slowest write of 1.6 s, against 1.2 s beside a plain lie, in one run of each on a busy machine. The costliest votes that were found take this long to rule on, for one question:
+
+| vote with 16 reports | takes | priced at | 133 of them take | a plain vote takes |
+|---|---|---|---|---|
+| a long text that nothing reads (`outage_cause`) | 7 µs, where it took 430 | 270 µs | 1 ms | 0.2 µs |
+| bounds (`port_closure`) | 90 µs | 1 ms | 12 ms | 3 µs |
+| a long text that the award reads | 790 µs | 1.3 ms | 105 ms | 5 µs |
+
+In one hall of 400 with 133 liars and 1,000 claims on a hearing, the slowest block took 0.2 s, against 0.6 s with plain lies, and all had ended after 31 blocks against 22.
+With long texts that nothing reads it took 0.7 s against 2.9 s, and 94 blocks against 33. No claim was void, though the patience was only 40 blocks.
+
 **Left.**
 
+- Liars' reports still delay claims that share a hearing. With 133 of the costliest votes, a block counts about a dozen. Like policies could share their rulings, but nothing yet says when two are alike: `TestLiarsReportsDelayNoClaim`, which is expected to fail.
+  The first question on each hearing is never set aside for this, so a block with many hearings can do more than its share.
 - No ruling shows what only `settle` reads, since that needs the policy's state when the answer becomes final. A tie there still goes to the lower or the earlier: `TestOneSiteOfTwoDecidesNothingThatOnlySettleReads`, which is expected to fail.
 - Reports are compared by the award under their own terms. A tie that matters only as a later part of an incident under earlier terms goes to the middle. So does a ruling on two fields of which one is a bracket, and a vote that would cost over 1 ms or not fit in 2,000 bytes.
 - Among five sites or more, those that are up can settle each field's middle and still tie on a ruling that turns on two. If the rest are down, the middle is taken: `TestATieOnTwoFieldsIsNotPaidWhileASiteIsDown`, which is expected to fail.
