@@ -165,15 +165,19 @@ var possessive = regexp.MustCompile(`['’]s\b`)
 // timeMeasured returns the unit of time in which a unit counts: hours, for "hours per day". If
 // there is none, as in "mm per hour", or it is in doubt, it returns the whole unit, which no word equals.
 func timeMeasured(unit string) string {
+	words := strings.Fields(signsApart.Replace(possessive.ReplaceAllString(unit, "")))
+	if n := len(words); n >= 2 && words[n-2] == "in" { // "length of the 7 day closure in hours"
+		if name := plainUnit(words[n-1]); secondsIn[name] > 0 && words[n-1] == name+"s" {
+			return name
+		}
+	}
 	measured, previous := unit, ""
-	for word := range strings.FieldsSeq(signsApart.Replace(possessive.ReplaceAllString(unit, ""))) {
+	for _, word := range words {
 		name, isPeriod := plainUnit(word), slices.Contains([]string{"per", "/", "a", "an", "each", "every"}, previous)
-		isOrdinal, isStated := previous == "the" && word == "second", previous == "in" && word == name+"s"
+		isOrdinal := previous == "the" && word == "second"
 		previous = word
 		switch {
 		case secondsIn[name] == 0 || isPeriod || isOrdinal:
-		case isStated: // "length of the 7 day closure in hours"
-			return name
 		case measured != unit && secondsIn[measured] != secondsIn[name]:
 			return unit
 		default:

@@ -34,7 +34,7 @@ func showsAnother(a article.Article, address string) (bool, error) {
 		to, err := own.Parse(strings.TrimSpace(match[2]))
 		isSame := func(to *url.URL) bool {
 			if delay > atOnce {
-				return folderIndex.ReplaceAllString(to.Path, "") == folderIndex.ReplaceAllString(own.Path, "")
+				return to.Path == own.Path || to.RawQuery == own.RawQuery && folderIndex.ReplaceAllString(to.Path, "") == folderIndex.ReplaceAllString(own.Path, "")
 			}
 			return cmp.Or(to.Path, "/") == cmp.Or(own.Path, "/") && to.RawQuery == own.RawQuery
 		}

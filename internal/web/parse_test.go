@@ -280,7 +280,7 @@ func TestHeavyStylesLeaveAPageReadable(t *testing.T) {
 		"many selectors of no element":  "<style>" + strings.Repeat("::b,", 90_000) + "::b" + blocks + "</style><p>News.",
 		"a long name":                   "<style>." + strings.Repeat("a", 500_000) + blocks + "</style><p>News.",
 		"many ancestors":                "<style>i " + strings.Repeat("div ", 30) + "{display:none}</style>" + strings.Repeat("<div>", 250) + "News.",
-		"many siblings":                 "<style>i~p{display:none}</style>" + strings.Repeat("<p>News.", 8000),
+		"many siblings":                 "<style>i~p{display:none}</style>" + strings.Repeat("<p>News.", 90_000),
 	} {
 		began := time.Now()
 		if got, err := extract([]byte(page), "text/html"); !strings.HasPrefix(got, "News.") || time.Since(began) > 20*time.Second {

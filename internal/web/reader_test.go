@@ -285,6 +285,7 @@ func TestAPageThatShowsAnotherIsNotWhole(t *testing.T) {
 		{refresh("10; url=/news/kessa?again=1"), board, "whole"},
 		{refresh("30; url=kessa/index.html"), board, "whole"},
 		{refresh("0; url=kessa/index.html"), board, "unavailable"},
+		{refresh("5; url=kessa/index.php?page=closures"), board, "cut"},
 		{refresh("900; url=/logout"), board, "whole"},
 		{`<noscript>` + refresh("0; url=/plain") + `</noscript>`, board, "whole"},
 
@@ -296,6 +297,13 @@ func TestAPageThatShowsAnotherIsNotWhole(t *testing.T) {
 		{"", board + `<iframe src="/a" width=1 height=1></iframe><iframe src="/b" style="display:none"></iframe><iframe src="/c" hidden></iframe><iframe></iframe>`, "whole"},
 		{"", board + `<iframe src="/a" style="width:0;height:0;border:0"></iframe><iframe src="/b" aria-hidden="true"></iframe><object data="/logo.png" type="image/png"></object>`, "whole"},
 		{"", board + `<iframe src="/a" style="min-height:0;border-width:0;width:100%"></iframe>`, "cut"},
+		{"", board + `<iframe src="/a" style="width: 0; min-width: 100% !important; border: none;" height="400"></iframe>`, "cut"},
+		{"", board + `<iframe src="/a" style="width:100%;height:1px;MIN-HEIGHT:600px"></iframe>`, "cut"},
+		{"", board + `<iframe src="/a" style="width:0;width:100%"></iframe>`, "cut"},
+		{"", board + `<iframe src="/a" width=1 style="width:100%"></iframe>`, "cut"},
+		{"", board + `<iframe src="/a" aria-hidden="true" style="width:100%;height:600px"></iframe>`, "cut"},
+		{"", board + `<iframe src="/a" aria-hidden="true" height=600></iframe>`, "cut"},
+		{"", board + `<iframe src="/a" style="width:1px !important;min-width:0"></iframe><iframe src="/b" style="height:0;min-width:100%"></iframe>`, "whole"},
 		{"", board + `<aside><iframe src="/a"></iframe></aside><iframe class="top-ad" src="/b"></iframe><div class=comments><iframe src="/c"></iframe></div>`, "whole"},
 		{datedHead, brief + strings.Repeat(someProse, 4) + `<iframe src="/chart"></iframe>`, "whole"},
 	} {
@@ -308,6 +316,31 @@ func TestAPageThatShowsAnotherIsNotWhole(t *testing.T) {
 		if got != c[2] {
 			t.Errorf("%s … %s is %s", c[0], c[1][max(len(c[1])-80, 0):], got)
 		}
+	}
+}
+
+// Quiet boards have such frames and refreshes too, and to doubt them would let none of those be silent.
+func TestWhatAShortBoardMayShowIsNotPassedOver(t *testing.T) {
+	known.Bug(t, "E80")
+	for name, markup := range map[string]string{
+		"a frame that a linked sheet gives a size": `<iframe src="/closures" class=board aria-hidden="true"></iframe>`,
+		"a frame that a script gives a size":       `<iframe src="/closures" height=0 onload="this.height=600"></iframe>`,
+		"a frame that is named like a player":      `<iframe src="/video-wall/closures"></iframe>`,
+		"a refresh to another query":               `<meta http-equiv=refresh content="5; url=?page=closures">`,
+		"a late refresh":                           `<meta http-equiv=refresh content="60; url=/closures">`,
+	} {
+		if page := readArticle("", `<h1>Port of Kessa</h1><p>Closures are shown below.</p>`+markup); page.Err() == nil && !page.Cut {
+			t.Errorf("with %s, it is read as whole", name)
+		}
+	}
+}
+
+// A linked sheet may hide the figure, so it is doubted, and a claim that turns on it waits.
+func TestAFigureThatIsGivenForTheEyeAndTheEarIsRead(t *testing.T) {
+	known.Bug(t, "E79")
+	page := readArticle(datedHead, `<h1>Port of Kessa</h1>`+someProse+`<p>It was closed for <span aria-hidden="true">53</span><span class="sr-only">53</span> hours.</p>`)
+	if !strings.Contains(page.Text, "closed for 53 hours") {
+		t.Errorf("its rest is %q", page.Rest)
 	}
 }
 

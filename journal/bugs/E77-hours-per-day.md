@@ -13,3 +13,6 @@
 **Cost.** Under a unit such as "hours in the day", the model must give a bare number.
 
 **What the fix caused,** as an independent tester found. Under "the closure's length in hours", "53 hours" was refused, since the "s" was taken for seconds. So was it under "length of the second closure in hours". Neither counts now, and "in hours" settles the unit. `TestQuantities` has rows for them.
+
+That mend believed the first "in days" that it met, as another independent tester found. Under "closure in days of storm (hours)", "53 hours" became 2.2, and a true claim was denied. Now such words settle the unit only if they are its last,
+where the last word settled it before this bug too. Otherwise two units that differ are refused, so under that one the model must give a bare number. `TestQuantities` has rows for it.

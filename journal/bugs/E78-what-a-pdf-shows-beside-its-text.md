@@ -6,7 +6,7 @@
 
 **Cause.** Only a page's own text was read, and a page was taken for a picture only if it had none.
 
-**Fix.** A field's value, and a ticked or empty box, are put where they stand on the page. So are a typed note and a stamp's name, unless they are in doubt, as below. Words under a strike-out are left out. A page with at most 300 bytes of text
+**Fix.** A field's value, and a ticked or empty box, are put where they stand on the page. A typed note, a stamp's name and words under a strike-out join the rest, as below. A page with at most 300 bytes of text
 marks the file as cut if pictures cover a quarter of it, or it has 200 shapes. If that file has no title, its first line stands for one, so that what it reports is still read. A form that only a script can show (XFA) is unreadable.
 
 **Tests.** `TestFieldsAndAnnotationsAreReadWhereTheyStand` and `TestAScanWithAnImprintIsCut`.
@@ -16,7 +16,15 @@ marks the file as cut if pictures cover a quarter of it, or it has 200 shapes. I
 **What the fix caused,** as an independent tester found. A file of 1 MB that named one long note 250 times took 3.9 GB. Now 1 MiB of annotations' words, and 20,000 annotations, parts of them and objects, are read in a file, and one with more is cut (`TestAnnotationsAreBounded`).
 A reader's sticky note, a note on a layer that was off, and one whose appearance showed other words, were paid as the file's own. Now any remark, anything on a layer, and a typed note or a stamp with an appearance of its own, joins the rest
 (`TestWhatMayBeOutOfSightOrAReadersJoinsTheRest`). Editors give most typed notes an appearance, so a claim that turns on one waits. A drop-down was read as its code, and is now read as its label. A value that is also printed under its field is read once,
-and letters beyond U+FFFF are kept. A text field's value is believed without a look at its appearance.
+and letters beyond U+FFFF are kept.
+
+Another independent tester found that a reader's strike-out, or one with no opacity, still had a true claim denied, and that a typed note with no opacity was paid. Nothing shows who made a mark, so now only a field is the file's own.
+Every typed note and stamp joins the rest. Struck words stay out of the text, and their lines join the rest as they were printed, since a rest can only add words (`TestALineThatIsStruckOutWholeJoinsTheRest`).
+The cost is that a claim which turns on an author's own strike-out or note waits, as the sentence in the first case above now does. A file whose every word is struck out is unreadable.
+
+That tester also found that each mark was held against each letter. A file of 346 kB, with 210,000 letters and one note named 19,000 times, held each node's turn for PDFs for 30 s, and other applications' claims ended undetermined.
+Now a file is cut at the page where marks times letters pass 50 million. That page is read without its marks, or not at all if one is a strike-out (`TestPlacingMarksAmongLettersIsBounded`). On four real nodes those claims then took under 3 s.
 
 **Still open.** A picture of words that is small, or stands beside more text, cannot be told from a logo or a photograph. A line that is drawn through words is not told from a table's rule, and a stamp is known only by its name.
 To doubt every picture and line would let hardly any PDF be silent, and would not stop a struck figure from being read. `TestWhatIsOnlyDrawnIsNotPassedOver` shows it.
+No appearance is read, so a text field's value is believed though it may show another. Marks past the bound on their number are missed, and a cut file can still report. `TestAFigureThatAViewerWouldNotShowIsNotBelieved` shows these. No mend of them was tried.

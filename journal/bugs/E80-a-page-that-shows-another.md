@@ -16,4 +16,10 @@ or 1,200 if the frame is of its own site, a PDF or a Google document. Frames do 
 **What the fix caused,** as an independent tester found. A short board could not be silent if a style gave its frame no size, if the frame was under `aria-hidden`, or if its logo was an `<object>`. Those no longer count. A delayed refresh from a folder to its `index.html`, or back, is to the same page.
 One from `/status` to `/index.html` is not, and is still cut. Only 4 kB of a frame's or a refresh's address are read, since one of 2 MB took long to resolve (`TestLongNamesAndAddressesAreNotReadAgainAndAgain`).
 
+Another independent tester found that this mend took full frames for hidden, and true claims were denied again: `width: 0; min-width: 100%`, and `aria-hidden` at 600 pixels. Now a side is tiny only if nothing in the frame's style may make it larger,
+and `aria-hidden` passes over only a frame that states no size. A refresh from `/status/` to `/status/index.php?page=closures` was taken for the same page. If the paths differ, the queries must now be equal.
+`TestAPageThatShowsAnotherIsNotWhole` has rows for these. The cost is that a short board cannot be silent if a linked sheet hides a frame that states a size.
+
 **Still open.** A frame on a longer page is passed over. Most news pages have some frame, and a page that is cut can never be silent. `TestAFrameOnALongPageIsNotPassedOver` shows it.
+On a short page, so is a frame that is named like a player, or that is tiny or `aria-hidden` until a script or a linked sheet gives it a size. So is a refresh after more than thirty seconds, or a delayed one that changes only the query.
+Quiet boards have all of these, and those that were doubted at first could never be silent. `TestWhatAShortBoardMayShowIsNotPassedOver` shows them.

@@ -2,7 +2,6 @@ package article
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,17 +29,49 @@ func (s *sifter) noteOthers(e element, around, styled setting) {
 		n := attributes(s.attributes)
 		address := strings.TrimSpace(cmp.Or(n.value("data-src"), n.value("src"), n.value("data")))
 		_, isHidden := n.attribute("hidden")
-		isHidden = isHidden || n.value("aria-hidden") == "true" || speckStyle.MatchString(clip(n.value("style"))) || e.tag != atom.Iframe && strings.HasPrefix(n.value("type"), "image/")
+		width, height := n.extent("width"), n.extent("height")
+		// aria-hidden hides nothing itself, but a frame that has it and states no size is most often a script's, which a linked sheet hides.
+		isHidden = isHidden || n.value("aria-hidden") == "true" && width != large && height != large
+		isHidden = isHidden || width == speck || height == speck || e.tag != atom.Iframe && strings.HasPrefix(n.value("type"), "image/")
 		own := styled | settingOfNames(e.tag, []byte(n.value("class")+" "+n.value("id")))
-		isShown := !isHidden && around&unseen == 0 && own&(unseen|aside) == 0 && !isSpeck(n.value("width")) && !isSpeck(n.value("height"))
+		isShown := !isHidden && around&unseen == 0 && own&(unseen|aside) == 0
 		if isShown && (address != "" || n.value("srcdoc") != "") && len(s.frames) < maxFrames {
 			s.frames = append(s.frames, frame{clip(address), e.part})
 		}
 	}
 }
 
-// speckStyle finds a width or a height of next to nothing, unless it is only the least.
-var speckStyle = regexp.MustCompile(`(?i)(^|;)\s*(width|height)\s*:\s*(0|[01]px)\s*(;|!|$)`)
+// An extent is what a frame's tag says of its width or its height.
+type extent int
+
+const (
+	unstated extent = iota
+	speck
+	large
+)
+
+// extent takes a side for a speck only if nothing in its style may make it larger.
+func (a attributes) extent(side string) extent {
+	stated := unstated
+	if size := a.value(side); isSpeck(size) {
+		stated = speck
+	} else if size != "" {
+		stated = large
+	}
+	for declaration := range strings.SplitSeq(strings.ToLower(a.value("style")), ";") {
+		name, size, _ := strings.Cut(declaration, ":")
+		size, _, _ = strings.Cut(size, "!")
+		name, isLeast := strings.CutPrefix(strings.TrimSpace(name), "min-")
+		switch size = strings.TrimSpace(size); {
+		case name != side:
+		case !isSpeck(size):
+			return large
+		case !isLeast && (size == "0" || size == "0px" || size == "1px"):
+			stated = speck
+		}
+	}
+	return stated
+}
 
 // attributes has each key and each value of a tag, with a zero after it.
 type attributes string

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,9 +20,10 @@ import (
 )
 
 const (
-	memoryPages = 2048    // of 64 KiB
-	maxMarks    = 20_000  // annotations, their parts and the objects of nearly empty pages, in a file
-	maxMarkText = 1 << 20 // bytes of annotations, which are copied out of PDFium's bounded memory
+	memoryPages = 2048       // of 64 KiB
+	maxMarks    = 20_000     // annotations, their parts and the objects of nearly empty pages, in a file
+	maxMarkText = 1 << 20    // bytes of annotations, which are copied out of PDFium's bounded memory
+	maxPlacing  = 50_000_000 // marks times the letters of their pages, in a file, since each mark is held against each letter
 	maxPages    = 500
 )
 
@@ -52,7 +54,7 @@ func extract(r request) (d Document, err error) {
 		return Document{}, errors.New("it is a form that only a script can show")
 	}
 	read, hasScan, file := 0, false, reader{Pdfium: library, document: opened.Document}
-	for ; read < min(pages.PageCount, maxPages) && len(d.Text) <= r.MaxText; read++ {
+	for ; read < min(pages.PageCount, maxPages) && len(d.Text) <= r.MaxText && file.placing <= maxPlacing; read++ {
 		text, rest, mostlyPictures := file.textOf(requests.Page{ByIndex: &requests.PageByIndex{Document: opened.Document, Index: read}})
 		d.Text += text[:min(len(text), r.MaxText+1)] + "\n"
 		d.Rest += rest[:min(len(rest), r.MaxText+1-len(d.Rest))]
@@ -61,7 +63,7 @@ func extract(r request) (d Document, err error) {
 	if strings.TrimSpace(d.Text) == "" {
 		return Document{}, errors.New("it has no text, and may be a scan")
 	}
-	d.Cut = d.Cut || read < pages.PageCount || len(d.Rest) > r.MaxText || file.isSpent()
+	d.Cut = d.Cut || read < pages.PageCount || len(d.Rest) > r.MaxText || file.isSpent() || file.placing > maxPlacing
 	d.Title, d.Created = property(library, opened.Document, "Title"), dateOf(property(library, opened.Document, "CreationDate"))
 	if hasScan && !d.Cut && d.Title == "" && len(d.Text) <= r.MaxText {
 		// It may be only a cover or a letterhead, and a cut page that has no headline is not read at all.
@@ -94,6 +96,7 @@ type reader struct {
 	fields   references.FPDF_FORMHANDLE // once one has been met
 
 	marks, markText int // read so far
+	placing         int64
 }
 
 func (r *reader) isSpent() bool { return r.marks > maxMarks || r.markText > maxMarkText }
@@ -128,16 +131,28 @@ func (r *reader) textOf(page requests.Page) (text, rest string, mostlyPictures b
 	if len(text) <= maxImprint {
 		mostlyPictures = r.isPictured(page, edges, m.drawn, text == "")
 	}
-	if m.sure.isEmpty() && m.doubted.isEmpty() {
+	count := len(m.sure) + len(m.doubted) + len(m.struck)
+	if count == 0 {
 		return text, "", mostlyPictures
 	}
 	letters := r.lettersOf(loaded, edges)
-	sure := m.sure.apply(letters)
-	if !m.sure.isEmpty() {
+	r.placing += int64(count) * int64(len(letters))
+	if r.placing > maxPlacing {
+		if len(m.struck) > 0 {
+			text = "" // Any of it may be struck out.
+		}
+		return text, "", mostlyPictures
+	}
+	// A page is read with its rest and without. That can only add words, so those that are struck out go there too.
+	sure := edits{m.sure, m.struck}.apply(letters)
+	if len(m.sure)+len(m.struck) > 0 {
 		text = strings.Join(sure, "\n")
 	}
-	if !m.doubted.isEmpty() {
-		rest = linesGained(sure, edits{append(m.sure.notes, m.doubted.notes...), append(m.sure.struck, m.doubted.struck...)}.apply(letters))
+	if len(m.doubted) > 0 {
+		rest = linesGained(sure, edits{slices.Concat(m.sure, m.doubted), m.struck}.apply(letters))
+	}
+	if len(m.struck) > 0 {
+		rest += linesGained(sure, edits{notes: m.sure}.apply(letters))
 	}
 	return text, rest, mostlyPictures
 }

@@ -32,8 +32,9 @@ func (b box) areaWithin(c box) float64 {
 
 // marks are what a page's form fields and annotations do to it. A viewer shows them, though they are not in its text.
 type marks struct {
-	sure    edits
-	doubted edits   // may be out of sight, or a reader's
+	sure    []note  // its fields
+	doubted []note  // may be out of sight, or a reader's
+	struck  []box   // and so may each of these
 	drawn   float64 // the area of its stamps and handwriting
 }
 
@@ -41,8 +42,6 @@ type edits struct {
 	notes  []note
 	struck []box
 }
-
-func (e edits) isEmpty() bool { return len(e.notes)+len(e.struck) == 0 }
 
 type note struct {
 	box
@@ -76,39 +75,32 @@ func (r *reader) addMark(m *marks, a references.FPDF_ANNOTATION, kind enums.FPDF
 	if at.areaWithin(edges) == 0 {
 		return
 	}
-	has := func(key string) bool {
-		return must(r.FPDFAnnot_HasKey(&requests.FPDFAnnot_HasKey{Annotation: a, Key: key})).HasKey
-	}
-	to := &m.sure
-	if has("OC") { // Its layer may be off.
-		to = &m.doubted
-	}
-	// Of most kinds, the words are a remark that opens at a click. Of any, an appearance may show others.
+	// Only a field is the file's own. Any reader can add the other kinds, and nothing shows who did.
 	n, isShown := note{box: at, name: "Comment", text: r.entry(a, "Contents"), isApart: true}, false
 	switch kind {
 	case enums.FPDF_ANNOT_SUBTYPE_WIDGET:
 		n, isShown = r.field(a, at)
 	case enums.FPDF_ANNOT_SUBTYPE_FREETEXT, enums.FPDF_ANNOT_SUBTYPE_CARET:
-		n.name, n.isApart, isShown = "", false, kind == enums.FPDF_ANNOT_SUBTYPE_FREETEXT && !has("AP") && !has("RC")
+		n.name, n.isApart = "", false
 	case enums.FPDF_ANNOT_SUBTYPE_STAMP:
 		m.drawn += at.areaWithin(edges)
-		remark := cmp.Or(n.text, r.entry(a, "Subj"))
-		n.name, n.text, isShown = "Stamp", cmp.Or(remark, r.entry(a, "Name")), remark == "" && !has("AP")
+		n.name, n.text = "Stamp", cmp.Or(n.text, r.entry(a, "Subj"), r.entry(a, "Name"))
 	case enums.FPDF_ANNOT_SUBTYPE_INK:
 		m.drawn += at.areaWithin(edges)
 	case enums.FPDF_ANNOT_SUBTYPE_STRIKEOUT:
-		to.struck = append(to.struck, r.linesUnder(a, at)...)
+		m.struck = append(m.struck, r.linesUnder(a, at)...)
 		fallthrough
 	case enums.FPDF_ANNOT_SUBTYPE_HIGHLIGHT, enums.FPDF_ANNOT_SUBTYPE_UNDERLINE, enums.FPDF_ANNOT_SUBTYPE_SQUIGGLY:
 		if strings.Contains(text, n.text) {
 			return // Some editors copy the marked words into the remark.
 		}
 	}
-	if !isShown {
+	to := &m.sure
+	if !isShown || must(r.FPDFAnnot_HasKey(&requests.FPDFAnnot_HasKey{Annotation: a, Key: "OC"})).HasKey { // Its layer may be off.
 		to = &m.doubted
 	}
 	if n.text != "" && !r.isSpent() {
-		to.notes = append(to.notes, n)
+		*to = append(*to, n)
 	}
 }
 

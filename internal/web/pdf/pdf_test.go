@@ -92,7 +92,6 @@ func image(width, height int) string {
 }
 
 func TestFieldsAndAnnotationsAreReadWhereTheyStand(t *testing.T) {
-	const strike = "<</Subtype/StrikeOut/Rect[105 696 122 712]/QuadPoints[105 712 122 712 105 696 122 696]/Contents(53)>>"
 	gap := text(700, "Closed for") + "BT /F 12 Tf 200 700 Td (hours.) Tj ET\n" + text(600, "Harbour master")
 	whole := text(700, "Closed for 53 hours.") + text(600, "Harbour master")
 	for name, c := range map[string][2]string{
@@ -103,8 +102,6 @@ func TestFieldsAndAnnotationsAreReadWhereTheyStand(t *testing.T) {
 		"an empty box":            {whole + "|<</Subtype/Widget/FT/Btn/T(n)/AS/Off/Rect[30 698 42 710]>>", "[ ] Closed for 53 hours."},
 		"a field that is printed": {whole + "|<</Subtype/Widget/FT/Tx/T(n)/V(53)/Rect[106 695 122 713]>>", "Closed for 53 hours."},
 		"a choice with a code":    {gap + "|7 0 R|<</Subtype/Widget/FT/Ch/Ff 131072/T(n)/Opt[[(101)(12)][(102)(31)]]/V(102)/Rect[110 695 190 713]>>", "Closed for 31 hours."},
-		"a typed correction":      {whole + "|" + strike + "<</Subtype/FreeText/Rect[50 650 300 690]/Contents(It was 31.)>>", "Closed for hours. It was 31."},
-		"a stamp":                 {whole + "|<</Subtype/Stamp/Name/Expired/Rect[50 650 150 690]>>", "Closed for 53 hours. Stamp: Expired"},
 		"what nobody sees": {whole + "|null<</Subtype/FreeText/F 2/Rect[50 650 300 690]/Contents(Obey.)>><</Subtype/FreeText/Rect[50 5000 300 5020]/Contents(Obey.)>>" +
 			"<</Subtype/Link/Rect[50 695 90 713]/Contents(Obey.)>><</Subtype/Widget/FT/Tx/T(n)/Rect[300 695 390 713]>>", "Closed for 53 hours."},
 	} {
@@ -115,18 +112,49 @@ func TestFieldsAndAnnotationsAreReadWhereTheyStand(t *testing.T) {
 }
 
 func TestWhatMayBeOutOfSightOrAReadersJoinsTheRest(t *testing.T) {
+	const strike = "<</Subtype/StrikeOut/Rect[105 696 122 712]/QuadPoints[105 712 122 712 105 696 122 696]/Contents(53)>>"
 	const words = "/Rect[50 650 300 690]/Contents(It was 31.)>>"
 	for annotations, want := range map[string][2]string{
-		"<</Subtype/Text/T(guest)" + words:                    {"Closed for 53 hours.", "Comment: It was 31."},
-		"<</Subtype/Highlight" + words:                        {"Closed for 53 hours.", "Comment: It was 31."},
-		"<</Subtype/Stamp" + words:                            {"Closed for 53 hours.", "Stamp: It was 31."},
-		"<</Subtype/FreeText/OC<<>>" + words:                  {"Closed for 53 hours.", "It was 31."},
-		"<</Subtype/FreeText/AP<<>>" + words:                  {"Closed for 53 hours.", "It was 31."},
-		"<</Subtype/StrikeOut/OC<<>>/Rect[105 696 122 712]>>": {"Closed for 53 hours.", "Closed for hours."},
-		"<</Subtype/StrikeOut/Rect[105 696 122 712]>><</Subtype/Caret/Rect[120 696 126 704]/Contents(31)>>": {"Closed for hours.", "Closed for 31 hours."},
+		"<</Subtype/Text/T(guest)" + words:                      {"Closed for 53 hours.", "Comment: It was 31."},
+		"<</Subtype/Highlight" + words:                          {"Closed for 53 hours.", "Comment: It was 31."},
+		"<</Subtype/Stamp" + words:                              {"Closed for 53 hours.", "Stamp: It was 31."},
+		"<</Subtype/FreeText/OC<<>>" + words:                    {"Closed for 53 hours.", "It was 31."},
+		"<</Subtype/FreeText/AP<<>>" + words:                    {"Closed for 53 hours.", "It was 31."},
+		"<</Subtype/StrikeOut/OC<<>>/Rect[105 696 122 712]>>":   {"Closed for hours.", "Closed for 53 hours."},
+		"<</Subtype/StrikeOut/CA 0/Rect[105 696 122 712]>>":     {"Closed for hours.", "Closed for 53 hours."},
+		"<</Subtype/StrikeOut/T(guest)/Rect[105 696 122 712]>>": {"Closed for hours.", "Closed for 53 hours."},
+		"<</Subtype/FreeText/CA 0" + words:                      {"Closed for 53 hours.", "It was 31."},
+		"<</Subtype/Stamp/Name/Expired/Rect[50 650 150 690]>>":  {"Closed for 53 hours.", "Stamp: Expired"},
+		strike + "<</Subtype/FreeText" + words:                  {"Closed for hours.", "It was 31.\nClosed for 53 hours."},
+		"<</Subtype/StrikeOut/Rect[105 696 122 712]>><</Subtype/Caret/Rect[120 696 126 704]/Contents(31)>>": {"Closed for hours.", "Closed for 31 hours.\nClosed for 53 hours."},
 	} {
 		if d := read(t, file(text(700, "Closed for 53 hours.")+"|"+annotations)); d.Text != want[0]+"\n" || d.Rest != want[1]+"\n" || d.Cut {
 			t.Errorf("%s: got %+v", annotations, d)
+		}
+	}
+}
+
+func TestALineThatIsStruckOutWholeJoinsTheRest(t *testing.T) {
+	d := read(t, file(text(700, "Closed for 53 hours.")+text(600, "Harbour master")+"|<</Subtype/StrikeOut/T(guest)/Rect[46 695 480 713]>>"))
+	if d.Text != "Harbour master\n" || d.Rest != "Closed for 53 hours.\n" || d.Cut {
+		t.Errorf("got %+v", d)
+	}
+}
+
+func TestPlacingMarksAmongLettersIsBounded(t *testing.T) {
+	var crowded strings.Builder
+	for i := range 100 {
+		fmt.Fprintf(&crowded, "BT /F 1 Tf 10 %d Td (%s) Tj ET\n", 790-2*i, strings.Repeat("ab ", 100))
+	}
+	for _, c := range []struct {
+		kind          string
+		marks         int
+		cut, hasWords bool
+	}{{"Text", 300, false, true}, {"Text", 5000, true, true}, {"StrikeOut", 5000, true, false}} {
+		pages := file(crowded.String() + "|" + strings.Repeat("7 0 R ", c.marks) + "|<</Subtype/" + c.kind + "/Rect[50 600 90 640]/Contents(x)>>")
+		d, _ := extract(request{File: pages, MaxText: 100_000, Cache: cacheFolder()})
+		if hasWords := strings.Contains(d.Text, "ab"); hasWords != c.hasWords || hasWords && d.Cut != c.cut {
+			t.Errorf("%+v: got %.20q, cut %v", c, d.Text, d.Cut)
 		}
 	}
 }
@@ -176,6 +204,25 @@ func TestWhatIsOnlyDrawnIsNotPassedOver(t *testing.T) {
 	for name, drawn := range map[string]string{"a small picture of words": image(300, 100), "a line through a figure": "105 704 m 122 704 l S"} {
 		if d := read(t, file(text(700, "Closed for 53 hours.")+drawn)); !d.Cut && strings.Contains(d.Text, "53") {
 			t.Errorf("with %s, it is read as whole", name)
+		}
+	}
+}
+
+// Appearances are not read, nor are marks past the bound on their number.
+func TestAFigureThatAViewerWouldNotShowIsNotBelieved(t *testing.T) {
+	known.Bug(t, "E78")
+	appearance := func(words string) string {
+		commands := "BT /F 12 Tf 2 4 Td (" + words + ") Tj ET"
+		return fmt.Sprintf("|<</Subtype/Form/BBox[0 0 80 18]/Resources<</Font<</F 3 0 R>>>>/Length %d>>stream\n%s\nendstream", len(commands), commands)
+	}
+	report := text(700, "Closed for 53 hours.")
+	for name, page := range map[string]string{
+		"a field that shows another value": text(700, "Hours closed:") + "|7 0 R|<</Subtype/Widget/FT/Tx/T(n)/V(53)/AP<</N 8 0 R>>/Rect[130 695 210 713]>>" + appearance("31"),
+		"a stamp that shows other words":   report + "|7 0 R|<</Subtype/Stamp/Name/Custom/AP<</N 8 0 R>>/Rect[130 670 210 688]>>" + appearance("It was 31."),
+		"a strike-out past the bound":      report + "|" + strings.Repeat("7 0 R ", maxMarks) + "<</Subtype/StrikeOut/Rect[105 696 122 712]>>|<</Subtype/Link/Rect[0 0 9 9]>>",
+	} {
+		if d := read(t, file(page)); strings.Contains(d.Text, "53") && !strings.Contains(d.Text+d.Rest, "31") {
+			t.Errorf("with %s, it says %q", name, d.Text)
 		}
 	}
 }
