@@ -104,3 +104,6 @@ With long texts that nothing reads it took 0.7 s against 2.9 s, and 94 blocks ag
   If it pays more than most sites would, each claim falls short of it and another is opened, after a rest that grows about fourfold each time. Nothing is paid wrongly: `TestAWatchOpensNoClaimsThatMostSitesWouldDeny`, which is expected to fail.
 - If an award rises with a number, as one by the hour does, the site that is down does change it. Such a claim still ends undetermined, and so does one whose `settle` reads what the sites differ on.
   A first hearing that has already been read again does not do without a site either.
+
+An independent tester of these mends found nothing, in 600 random cases on four real nodes and four runs with two liars of seven. No run was shown to reach the limit on a block's work on reports, which all applications share.
+By reading, undecided questions at the front of a paced hearing might use it up at each look, and keep those behind them aside. That was not run.

@@ -24,6 +24,7 @@ So a site that says anything new is weighed as before, whichever others are sile
 
 **Cost.** A reveal has 16 more bytes for each site, if its sites differ. The kernel's saved state and a seat's grounds have new fields. An appeal's seat may wait for a site that it is reading, where it voted without it.
 If a payout needed every site, and one is silent and another down for the whole patience, an appeal now leaves it undetermined. It was paid before, unheard.
+By the code that goes for any payout whose other sites are silent while more are down than its quorum can spare, such as two of four.
 If such a site turns false, and gives 0 hours for the same incident, that is taken for a correction. A correction that is [missed](E23-appeals-voided.md), because its page is gone by the appeal's last try, no longer leaves a conflict beside an old dissent.
 
 **What failed.** A digest of the reading as it was mended the cases with data, but none that models read, since those differed by half an hour on one page. A digest of the page did no better, since the pages differed a little for each reader.
