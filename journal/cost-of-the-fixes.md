@@ -95,7 +95,7 @@ We ran the four of seed 7243 with a miss or a wrong answer on `de4c28b2` too, wh
 | `overload`, p99 of those acknowledged | 63.6 s | 64.0 s | missed in both |
 | `third`, wrong answers | 0.001% | 0.001% | within the limit in both |
 
-**`large` has no result since the fixes.** Its run had not ended when this was written.
+**`large` did worse,** at `ac80d70a` on seed 5531: it [refused 5% of its questions, and had 21 violations](bugs/V38-large-refuses-and-blames-slowness.md).
 
 ## Earlier measurements
 

@@ -232,3 +232,15 @@ No result changed, came out of order or was paid twice. `P8.uncited` had no case
 | `A27.ended` | 11 of 1,025 | 11 of 1,038 | waived | |
 
 Mends to how pages are read, sites are weighed and appeals stand in line came after that commit, and so did the fix of [ST-51](bugs/ST-51-prevotes-that-came-early.md).
+
+## Seed 830917 at 8ea3a8f, and seed 623104 at e3cf826
+
+Two independent testers each made one default run, on 32 cores that other work shared, with 153,899 and 143,330 claims acknowledged. **Both failed,** by one known bug.
+No result changed, came out of order or was paid twice. `P8.uncited` had no case.
+
+| row | broken, first run | second | bug | what the record shows |
+|---|---|---|---|---|
+| `P8.link` | 86 of 276 | 84 of 262 | E4 | Each is the trial "link article down past patience" |
+| `A27.ended` | 29 of 1,238 | 22 of 1,197 | waived | Not all of those nodes were cut off. Some were paused, and two in the second run had no fault, and were presumably behind |
+
+With checks of their own, three testers of 8ea3a8f again showed some thirty bugs that these rows do not see. The worst was [D71](bugs/D71-a-copy-shared-a-signatures-verdict.md), by which one liar split the honest nodes.

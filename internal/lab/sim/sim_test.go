@@ -227,6 +227,12 @@ func TestWhatIsTakenInAnOverloadKeepsToItsWaitAmong400(t *testing.T) {
 	wantKeptAmong400(t, "overload", 7243, 62*time.Second, "acknowledged_wait_p99_s")
 }
 
+func TestAMillionPoliciesAreNotRefusedAmong400(t *testing.T) {
+	known.Long(t)
+	known.BugByTiming(t, "V38")
+	wantKeptAmong400(t, "large", 5531, 6*time.Second, "refused_share")
+}
+
 // wantKeptAmong400 plays the start of a scenario at its full size, in a process that a mark has given it.
 func wantKeptAmong400(t *testing.T, name string, seed int64, duration time.Duration, limits ...string) {
 	runtime.GOMAXPROCS(min(3, runtime.GOMAXPROCS(0)))
