@@ -244,3 +244,5 @@ No result changed, came out of order or was paid twice. `P8.uncited` had no case
 | `A27.ended` | 29 of 1,238 | 22 of 1,197 | waived | Not all of those nodes were cut off. Some were paused, and two in the second run had no fault, and were presumably behind |
 
 With checks of their own, three testers of 8ea3a8f again showed some thirty bugs that these rows do not see. The worst was [D71](bugs/D71-a-copy-shared-a-signatures-verdict.md), by which one liar split the honest nodes.
+
+A third tester ran seed 72371 at d181754, with 165,535 claims and 175 faults. `P8.link` broke 87 times of 279, all by E4, and the waived row 27 times of 1,395. No other row broke.

@@ -114,6 +114,7 @@ func TestQuantities(t *testing.T) {
 		{"hours per day", "8 hours", "8"}, {"hours a week", "90 minutes", "1.5"}, {"hours of outage per day", "8 hours", "8"}, {"hours in the day", "8 hours", ""},
 		{"the closure's length in hours", "53 hours", "53"}, {"the ship’s hours", "2 days", "48"}, {"length of the second closure, hours", "53 hours", "53"}, {"length of the 7 day closure in hours", "2 days", "48"},
 		{"closure in days with a storm warning, counted in hours", "53 hours", "53"}, {"closure in days of storm (hours)", "53 hours", ""}, {"closure in hours per day", "8 hours", "8"},
+		{"closure in hours, not in days", "53 hours", ""}, {"closure in hours rather than in days", "53 hours", ""}, {"hours instead of in days", "53 hours", ""},
 		{"mm per hour", "2 days", ""}, {"hours per day", "8", "8"}, {"length of a closure in hours", "2 days", "48"},
 		{"", "5m", ""}, {"", "many", ""}, {"", "infinity", ""}, {"", "2025-06-01", ""}, {"", "not more than 5", ""},
 	} {

@@ -166,7 +166,10 @@ var possessive = regexp.MustCompile(`['’]s\b`)
 // there is none, as in "mm per hour", or it is in doubt, it returns the whole unit, which no word equals.
 func timeMeasured(unit string) string {
 	words := strings.Fields(signsApart.Replace(possessive.ReplaceAllString(unit, "")))
-	if n := len(words); n >= 2 && words[n-2] == "in" { // "length of the 7 day closure in hours"
+	excludes := slices.ContainsFunc(words, func(word string) bool {
+		return slices.Contains([]string{"not", "never", "nor", "rather", "instead"}, word)
+	})
+	if n := len(words); n >= 2 && words[n-2] == "in" && !excludes { // "length of the 7 day closure in hours"
 		if name := plainUnit(words[n-1]); secondsIn[name] > 0 && words[n-1] == name+"s" {
 			return name
 		}

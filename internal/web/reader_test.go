@@ -325,6 +325,8 @@ func TestWhatAShortBoardMayShowIsNotPassedOver(t *testing.T) {
 	for name, markup := range map[string]string{
 		"a frame that a linked sheet gives a size": `<iframe src="/closures" class=board aria-hidden="true"></iframe>`,
 		"a frame that a script gives a size":       `<iframe src="/closures" height=0 onload="this.height=600"></iframe>`,
+		"a frame that its page's sheet enlarges":   `<style>iframe{width:100%;height:600px}</style><iframe src="/closures" width=1 height=1></iframe>`,
+		"a frame that grows to fill its row":       `<iframe src="/closures" style="flex:1;width:0"></iframe>`,
 		"a frame that is named like a player":      `<iframe src="/video-wall/closures"></iframe>`,
 		"a refresh to another query":               `<meta http-equiv=refresh content="5; url=?page=closures">`,
 		"a late refresh":                           `<meta http-equiv=refresh content="60; url=/closures">`,

@@ -16,3 +16,5 @@
 
 That mend believed the first "in days" that it met, as another independent tester found. Under "closure in days of storm (hours)", "53 hours" became 2.2, and a true claim was denied. Now such words settle the unit only if they are its last,
 where the last word settled it before this bug too. Otherwise two units that differ are refused, so under that one the model must give a bare number. `TestQuantities` has rows for it.
+
+A third tester showed the same under "closure in hours, not in days". The last words now settle nothing in a unit that has a word such as "not" or "rather", so there too the model must give a bare number.
