@@ -126,6 +126,16 @@ func TestQuantities(t *testing.T) {
 	}
 }
 
+func TestAUnitThatNamesTwoTimesIsNotTakenForTheWrongOne(t *testing.T) {
+	known.Bug(t, "E77")
+	for _, unit := range []string{"hours; not days", "closure in hours, even if reported in days"} {
+		template := editedCase(fmt.Sprintf("answer: {n: {type: number, unit: %q}}", unit), "equivalence: {n: exact}", "award: 1").Template()
+		if got, err := template.ParseAnswer([]byte(`{"n":"53 hours"}`)); err == nil && got.String() != `{"n":53}` {
+			t.Errorf("in %q, 53 hours are %s", unit, got)
+		}
+	}
+}
+
 func newsCase() *Case {
 	return editedCase(`sources: [index: 'params.sites.map(s, s + "/feed")', index: '"http://a.example/sitemap.xml"']`, "quorum: 2",
 		`articles: {pattern: '["/news/*", "https://live.b.example/[0-9]*/*"]', words: '["port kessa", "shut|clos"]', from: '"2027-01-01"', until: '"2027-01-09"', most: 2}`)
