@@ -112,9 +112,8 @@ func TestQuantities(t *testing.T) {
 		{"$/1,000 gallons", "$60", "60"}, {"€/1,000 litres", "1.65 thousand", ""},
 		{"Australian dollars", "US$40", ""}, {"US dollars", "US$40", "40"}, {"US dollars, not Canadian", "US$60", "60"}, {"Canadian dollars per US dollar", "US$2", ""},
 		{"hours per day", "8 hours", "8"}, {"hours a week", "90 minutes", "1.5"}, {"hours of outage per day", "8 hours", "8"}, {"hours in the day", "8 hours", ""},
-		{"the closure's length in hours", "53 hours", "53"}, {"the ship’s hours", "2 days", "48"}, {"length of the second closure, hours", "53 hours", "53"}, {"length of the 7 day closure in hours", "2 days", "48"},
-		{"closure in days with a storm warning, counted in hours", "53 hours", "53"}, {"closure in days of storm (hours)", "53 hours", ""}, {"closure in hours per day", "8 hours", "8"},
-		{"closure in hours, not in days", "53 hours", ""}, {"closure in hours rather than in days", "53 hours", ""}, {"hours instead of in days", "53 hours", ""},
+		{"the closure's length in hours", "53 hours", "53"}, {"the ship’s hours", "53 hours", "53"}, {"length of the second closure, hours", "2 days", "48"}, {"closure in hours per day", "8 hours", "8"},
+		{"working days", "5 days", "5"}, {"working days", "40 hours", ""}, {"working days", "2 weeks", ""}, {"man-hours", "2 days", ""}, {"half hours", "2 hours", ""}, {"units of 6 hours", "12 hours", ""},
 		{"mm per hour", "2 days", ""}, {"hours per day", "8", "8"}, {"length of a closure in hours", "2 days", "48"},
 		{"", "5m", ""}, {"", "many", ""}, {"", "infinity", ""}, {"", "2025-06-01", ""}, {"", "not more than 5", ""},
 	} {
@@ -127,10 +126,13 @@ func TestQuantities(t *testing.T) {
 }
 
 func TestAUnitThatNamesTwoTimesIsNotTakenForTheWrongOne(t *testing.T) {
-	known.Bug(t, "E77")
-	for _, unit := range []string{"hours; not days", "closure in hours, even if reported in days"} {
+	for _, unit := range []string{
+		"hours; not days", "closure in hours, even if reported in days", "hours.days", "closure in days of storm (hours)", "closure in hours, not in days",
+		"closure in hours rather than in days", "hours instead of in days", "months, even if reported in days", "shifts, not in days", "hours or days",
+		"closure in days with a storm warning, counted in hours", "length of the 7 day closure in hours",
+	} {
 		template := editedCase(fmt.Sprintf("answer: {n: {type: number, unit: %q}}", unit), "equivalence: {n: exact}", "award: 1").Template()
-		if got, err := template.ParseAnswer([]byte(`{"n":"53 hours"}`)); err == nil && got.String() != `{"n":53}` {
+		if got, err := template.ParseAnswer([]byte(`{"n":"53 hours"}`)); err == nil {
 			t.Errorf("in %q, 53 hours are %s", unit, got)
 		}
 	}

@@ -146,10 +146,13 @@ func looseNumber(text, unit string) (float64, bool) {
 		return 0, false
 	}
 	given := plainUnit(match[3])
-	if secondsIn[wanted] > 0 {
-		wanted = timeMeasured(unit)
-	}
 	from, to := secondsIn[given], secondsIn[wanted]
+	if to > 0 && given != "" {
+		name, converts := timeMeasured(unit)
+		if wanted, to = name, secondsIn[name]; to == 0 || from != to && from > 0 && !converts {
+			return 0, false
+		}
+	}
 	switch {
 	case given == "" || given == wanted || from == to && to > 0 || given == "m" && to == 60:
 		return f, true
@@ -159,35 +162,38 @@ func looseNumber(text, unit string) (float64, bool) {
 	return f, wanted == "" && !slices.Contains(doubtful, given)
 }
 
-// possessive finds an "s" that is no second.
-var possessive = regexp.MustCompile(`['’]s\b`)
+var (
+	// noSeconds finds what only looks like that unit.
+	noSeconds = regexp.MustCompile(`['’]s\b|\bthe second\b`)
+	// wordOrStop splits a unit into its words and the marks that end a clause.
+	wordOrStop = regexp.MustCompile(`[\pL\d]+|[,;:(/]`)
+	// leavesInDoubt finds a time that may be ruled out, or be a part or multiple of itself.
+	leavesInDoubt = regexp.MustCompile(`\b(not|never|nor|rather|instead|half|quarter|\d+)\b`)
+)
 
-// timeMeasured returns the unit of time in which a unit counts: hours, for "hours per day". If
-// there is none, as in "mm per hour", or it is in doubt, it returns the whole unit, which no word equals.
-func timeMeasured(unit string) string {
-	words := strings.Fields(signsApart.Replace(possessive.ReplaceAllString(unit, "")))
-	excludes := slices.ContainsFunc(words, func(word string) bool {
-		return slices.Contains([]string{"not", "never", "nor", "rather", "instead"}, word)
-	})
-	if n := len(words); n >= 2 && words[n-2] == "in" && !excludes { // "length of the 7 day closure in hours"
-		if name := plainUnit(words[n-1]); secondsIn[name] > 0 && words[n-1] == name+"s" {
-			return name
-		}
+// otherTimes has the units of time to which nothing is converted.
+var otherTimes = []string{"millisecond", "ms", "night", "fortnight", "month", "year"}
+
+// timeMeasured returns the one unit of time in which a unit counts: hours, for "hours per day". There
+// is none in "mm per hour", and none is chosen from two. Other times convert to it unless a word
+// qualifies it: 48 hours are not two "working days".
+func timeMeasured(unit string) (measured string, converts bool) {
+	if leavesInDoubt.MatchString(unit) {
+		return "", false
 	}
-	measured, previous := unit, ""
-	for _, word := range words {
+	previous := ""
+	for _, word := range wordOrStop.FindAllString(noSeconds.ReplaceAllString(unit, ""), -1) {
 		name, isPeriod := plainUnit(word), slices.Contains([]string{"per", "/", "a", "an", "each", "every"}, previous)
-		isOrdinal := previous == "the" && word == "second"
-		previous = word
-		switch {
-		case secondsIn[name] == 0 || isPeriod || isOrdinal:
-		case measured != unit && secondsIn[measured] != secondsIn[name]:
-			return unit
-		default:
-			measured = name
+		if secondsIn[name] > 0 && !isPeriod || slices.Contains(otherTimes, name) {
+			if measured != "" && secondsIn[measured] != secondsIn[name] {
+				return "", false
+			}
+			isBare := slices.Contains([]string{"", "in", ",", ";", ":", "("}, previous)
+			measured, converts = name, isBare && (converts || measured == "")
 		}
+		previous = word
 	}
-	return measured
+	return measured, converts
 }
 
 // isInFull reports whether a number is too large to be of a unit such as billions. A million millions may be meant, as of yen.

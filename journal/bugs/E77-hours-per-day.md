@@ -19,5 +19,9 @@ where the last word settled it before this bug too. Otherwise two units that dif
 
 A third tester showed the same under "closure in hours, not in days". The last words now settle nothing in a unit that has a word such as "not" or "rather", so there too the model must give a bare number.
 
-**Left.** A fourth tester got past that with "hours; not days" and "closure in hours, even if reported in days", and true claims were denied. Words are not split at a semicolon, and the last still settle the unit.
-`TestAUnitThatNamesTwoTimesIsNotTakenForTheWrongOne` is expected to fail. To refuse every unit that names two times should mend it, and was not tried.
+A fourth tester got past that with "hours; not days" and "closure in hours, even if reported in days", and true claims were denied. Each mend had tried to guess which of two times was meant.
+
+**The rule now** guesses nothing. Beside its periods, a unit must name exactly one unit of time, and have no figure and no word such as "not" or "half". Otherwise a text with a unit is refused. If another word qualifies that time, as in "working days",
+only the same unit is taken, since 48 hours are not two working days. `TestAUnitThatNamesTwoTimesIsNotTakenForTheWrongOne` and rows of `TestQuantities` show it.
+
+**Cost.** The model must give a bare number under "length of the 7 day closure in hours", and under "the ship's hours" it may not say "2 days". Both were converted rightly before.
