@@ -10,4 +10,12 @@
 
 **Test.** Three rows of `TestFind`, in `internal/web/date`.
 
-**Cost, and what is left.** None. Other words for the afternoon, such as "de la tarde", are not known. `TestTheAfternoonInWords` shows it.
+## The afternoon in words
+
+"3:15 de la tarde" was still read as the morning, and "下午3:15" as no time at all.
+
+**Fix.** The reader knows words for the parts of the day in most of the languages whose dates it reads, after the time or just before it. No list is complete, so an hour up to 12 that is followed by an unknown word in lower case
+gives only the day. So does one that its words do not settle, such as "12:30 de la noche". A page with no time may be later than any other of its day, so both are read. The test is `TestTheAfternoonInWords`.
+
+**Cost.** A site is unavailable if two of its pages of one day differ, and one has such a dateline and no date in its markup.
+An unknown word with a capital, or in a script that has none, is taken for a name or a zone, as in "10:04 Reuters". To doubt those would take the hour from most bylines.

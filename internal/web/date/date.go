@@ -23,8 +23,6 @@ var forms = []*regexp.Regexp{
 	regexp.MustCompile(`\b(?P<day>\d\d?) (?P<month>\pL{3}) (?P<year>\d\d) `), // RFC 822
 }
 
-var clock = regexp.MustCompile(`^[\s,|@-]*(?:at |um |à )?(\d\d?):(\d\d)(?::(\d\d)(?:\.\d+)?)?[\s\pZ]*(?:([ap])\.?[\s\pZ]?m\b\.?)?\s*(?:(?:gmt|utc)?([-+]\d\d?):?(\d\d)?|([a-z]+))?`)
-
 // Find returns the date in a short text, with its time of day if one follows, or
 // the zero time. Where no zone is known it takes UTC, which is at worst hours out.
 func Find(text string) time.Time {
@@ -35,6 +33,7 @@ func Find(text string) time.Time {
 	if !strings.ContainsAny(text, "0123456789") {
 		return time.Time{}
 	}
+	written := text
 	text = strings.ToLower(text)
 	for _, form := range formsFor(text) {
 		for _, at := range form.FindAllStringSubmatchIndex(text, -1) {
@@ -45,7 +44,7 @@ func Find(text string) time.Time {
 			}
 			midnight := time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
 			if plausible(year) && midnight.Month() == month && midnight.Day() == day {
-				return withClock(midnight, text[at[1]:])
+				return withClock(midnight, text[at[1]:], written)
 			}
 		}
 	}
@@ -68,35 +67,6 @@ func plausible(year int) bool { return 1970 < year && year < 2200 }
 func number(digits string) int {
 	n, _ := strconv.Atoi(digits)
 	return n
-}
-
-func withClock(day time.Time, text string) time.Time {
-	m := clock.FindStringSubmatch(text)
-	if m == nil || number(m[1]) > 23 || number(m[2]) > 59 {
-		return day
-	}
-	hour, minute, second, half, offsetHours, offsetMinutes, zone := number(m[1]), number(m[2]), number(m[3]), m[4], m[5], m[6], m[7]
-	switch half {
-	case "a":
-		hour %= 12
-	case "p":
-		hour = hour%12 + 12
-	}
-	offset := zones[zone]
-	if offsetHours != "" && number(offsetHours[1:]) <= 14 {
-		offset = 60*number(offsetHours[1:]) + number(offsetMinutes)
-		if offsetHours[0] == '-' {
-			offset = -offset
-		}
-	}
-	return time.Date(day.Year(), day.Month(), day.Day(), hour, minute, second, 0, time.FixedZone("", 60*offset))
-}
-
-// zones are minutes east of UTC. The standard library would ask the machine, and validators would differ.
-var zones = map[string]int{
-	"hst": -600, "akst": -540, "akdt": -480, "pst": -480, "pdt": -420, "mst": -420, "mdt": -360, "cst": -360, "cdt": -300, "est": -300, "edt": -240,
-	"bst": 60, "cet": 60, "cest": 120, "eet": 120, "eest": 180, "sast": 120, "msk": 180, "wib": 420, "sgt": 480, "hkt": 480, "awst": 480,
-	"jst": 540, "kst": 540, "acst": 570, "acdt": 630, "aest": 600, "aedt": 660, "nzst": 720, "nzdt": 780,
 }
 
 var months = [12]string{

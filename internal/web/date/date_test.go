@@ -3,8 +3,6 @@ package date
 import (
 	"testing"
 	"time"
-
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func TestFind(t *testing.T) {
@@ -36,8 +34,39 @@ func TestFind(t *testing.T) {
 }
 
 func TestTheAfternoonInWords(t *testing.T) {
-	known.Bug(t, "E75")
-	if got := Find("2 de enero de 2026, 3:15 de la tarde"); got.Hour() == 3 {
-		t.Errorf("got %v", got)
+	const dayAlone = "00:00Z"
+	for text, want := range map[string]string{
+		"2 de enero de 2026, 3:15 de la tarde":       "15:15Z",
+		"2 de enero de 2026, 3:15 h de la tarde CET": "15:15+01:00",
+		"2 de enero de 2026, 10:00 de la mañana":     "10:00Z",
+		"2 de enero de 2026, 9:15 (de la noche)":     "21:15Z",
+		"2 de enero de 2026, 1:15 del mediodía":      "13:15Z",
+		"2 de enero de 2026, 15:15 de la tarde":      "15:15Z",
+		"2 janvier 2026 à 3:15 de l’après-midi":      "15:15Z",
+		"2. Januar 2026 um 3:15 Uhr nachmittags":     "15:15Z",
+		"2 января 2026, 11:15 дня":                   "11:15Z",
+		"2 يناير 2026 3:15 مساءً":                    "15:15Z",
+		"2026年1月2日 下午3:15":                           "15:15Z",
+		"2026年1月2日 3:15 下午":                          "15:15Z",
+		"2026年1月2日 午後0:15":                           "12:15Z",
+		"2026. 1. 2. 오후 3:15":                        "15:15Z",
+
+		"2 de enero de 2026, 12:30 de la noche": dayAlone,
+		"2. 1. 2026 3:15 odpoledne":             dayAlone,
+		"22/01/2026 3:15 μ.μ.":                  dayAlone,
+		"2 January 2026 10:04, PM to speak":     dayAlone,
+		"2 January 2026, closed 3:15":           dayAlone,
+
+		"2. 1. 2026 15:15 odpoledne":            "15:15Z",
+		"02.01.2026, 10:04 Uhr":                 "10:04Z",
+		"2 January 2026 10:04 by Ann Lee":       "10:04Z",
+		"2 January 2026 10:04 Evening Standard": "10:04Z",
+		"2 January 2026 10:04 Amsterdam":        "10:04Z",
+		"Fri, 02 Jan 2026 10:04:00 IST":         "10:04Z",
+		"2026年1月2日 10:04 来源：新华社":                "10:04Z",
+	} {
+		if got := Find(text); got.IsZero() || got.Format("15:04Z07:00") != want {
+			t.Errorf("%s: got %v, want %s", text, got, want)
+		}
 	}
 }
