@@ -217,12 +217,19 @@ func (b *Books) worth(c Contract, template *Template, ask *Ask, w *Watch) (p pro
 	}
 	p.incident, _ = asCase.Incident(answer)
 	earlier := b.eventOf(c.ID, p.incident)
-	if p.incident.Sole && earlier.Award > 0 {
+	paidOnce := p.incident.Sole && earlier.Award > 0
+	if paidOnce && b.host.Shelf.Get(provisionalSection.key(c.ID)) == nil {
 		return p
 	}
 	p.changes = asCase.NextChange(answer)
 	ruling, err := b.Rule(c.ID, asCase, answer)
 	if err != nil {
+		return p
+	}
+	if paidOnce {
+		if ruling.Award > earlier.Award && b.refinedBy(c.ID, asCase, ruling, answer) != nil {
+			p.award, p.due = ruling.Award, true
+		}
 		return p
 	}
 	p.award, p.due = ruling.Award, earlier.owes(p.incident, ruling.Award) > 0 || c.mayOwe()

@@ -72,7 +72,7 @@ func (e *event) edge(in contract.Incident) *int64 {
 	return &e.Edges[1]
 }
 
-// owes returns the part of an award that the event has not had. A policy that pays once in all pays no difference.
+// owes returns the part of an award that the event has not had. A policy that pays once in all pays no difference, except on a [provisional].
 func (e *event) owes(in contract.Incident, award int64) int64 {
 	if in.Sole && e.Award > 0 {
 		return 0
@@ -173,5 +173,9 @@ func (b *Books) noteAward(contract string, e event, in contract.Incident, award,
 	}
 	e.First, e.Last, e.Award = min(e.First, in.Began), max(e.Last, in.Began), e.Award+due
 	e.Paid += paid
+	b.keepEvent(contract, e)
+}
+
+func (b *Books) keepEvent(contract string, e event) {
 	b.put(appendTime(incidentSection.key(contract), e.Anchor), e)
 }

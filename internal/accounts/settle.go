@@ -134,15 +134,22 @@ func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 		earlier = b.eventOf(ask.Contract, incident)
 		earlier.inherit(incident, ask.Doubt)
 	}
+	if incident.Sole && earlier.Award > 0 {
+		if first := b.refinedBy(ask.Contract, ask.Case, ruling, answer); first != nil {
+			return b.refine(ask, first, earlier, ruling, answer)
+		}
+	}
 	due := earlier.owes(incident, ruling.Award)
 	c := b.Contract(ask.Contract)
 	settled, changed := Settlement{Note: NoteAlreadyPaid}, false
 	if !once || due > 0 {
+		state := c.History[c.tabOf(ruling.Terms)].State
 		if settled, changed, err = b.earn(c, ask, ruling, answer, due); err != nil {
 			return settled, err
 		} else if earlier.Award > 0 {
 			settled.note(NoteDifference)
 		}
+		b.keepProvisional(ask, ruling, answer, state, c.History[c.tabOf(ruling.Terms)].State)
 	}
 	before, room := *c.arrears(), ruling.Award
 	if due > 0 { // Otherwise nothing that it pays is its incident's.

@@ -176,13 +176,20 @@ func (b *Books) earn(c *Contract, ask *Ask, ruling contract.Ruling, answer contr
 			changed = c.stand(tab.State, tab.Paid, c.standing(holders[i])) || changed
 		}
 	}
-	for i := range c.History { // Under pays: once, every period learns what has happened in any.
-		if r := &c.History[i]; template.Sole() && changed && r.State != nil && i != holders[0] {
-			r.State = template.Carry(r.State, tabs[0].State, next[0].State)
-		}
+	if template.Sole() && changed {
+		c.carry(template, tabs[0].State, next[0].State)
 	}
 	s.Paid = paid
 	return s, changed, nil
+}
+
+// carry makes one change to the state of every period. Under pays: once, each learns what has happened in any.
+func (c *Contract) carry(template *contract.Template, from, to []byte) {
+	for i := range c.History {
+		if r := &c.History[i]; r.State != nil && !bytes.Equal(r.State, to) {
+			r.State = template.Carry(r.State, from, to)
+		}
+	}
 }
 
 // period returns the first revision of the period that another belongs to.

@@ -40,7 +40,7 @@ func (c *Case) leastAward(s *scope) (least int64, note string, err error) {
 	if note != "" { // Too vague to be sure of anything.
 		return 0, note, nil
 	}
-	awards, steps := make([]int64, len(readings)), 0
+	awards, steps, overflows := make([]int64, len(readings)), 0, false
 	for i, reading := range readings {
 		if steps > max(maxProbeSteps, t.award.limit) {
 			return 0, NotWorkedOut, nil
@@ -52,13 +52,16 @@ func (c *Case) leastAward(s *scope) (least int64, note string, err error) {
 			return 0, "", err
 		}
 		if err != nil { // An award that grows with the number may overflow at the far end.
-			awards[i] = awards[0]
+			awards[i], overflows = awards[0], true
 		}
 	}
 	least = slices.Min(awards)
 	s.answer = readings[slices.Index(awards, least)]
-	if least == 0 && slices.Max(awards) > 0 {
+	switch most := slices.Max(awards); {
+	case least == 0 && most > 0:
 		note = AcrossThreshold
+	case least > 0 && (most > least || overflows) && t.Sole():
+		note = AtLeast
 	}
 	return least, note, nil
 }

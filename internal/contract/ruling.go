@@ -19,7 +19,7 @@ type Ruling struct {
 	Note  string // the notes that apply, joined by commas
 }
 
-// The notes that a ruling may have. All but the last two say why nothing is due.
+// The notes that a ruling may have. All but the last three say why nothing is due.
 const (
 	OutsideCover    = "outside_cover"     // no terms were in force when the incident began
 	BeganAfterAsked = "began_after_asked" // so it is not what the question was about
@@ -27,6 +27,7 @@ const (
 	AcrossThreshold = "across_threshold"  // a number is known only by bounds, and may or may not pay
 	NotWorkedOut    = "not_worked_out"    // the rules could not work the award out
 	NotYet          = "too_early"         // the template says that these facts do not settle it yet
+	AtLeast         = "at_least"          // the policy pays once, and a figure within these bounds may be worth more
 	EarlierTerms    = "earlier_terms"     // it is a later part of an incident, whose terms apply
 	OneAuthority    = "one_authority"     // the template lets one site decide alone
 )
@@ -98,7 +99,7 @@ func (c *Case) ruleUnder(period int, a Answer) (ruling Ruling, reading *object, 
 		s := c.scopeOf(period, reading)
 		ruling.Award, ruling.Note, err = c.leastAward(s)
 		reading = s.answer
-		if ruling.Note != "" { // Settling would take its award of 0 for a denial, which may close a policy.
+		if ruling.Note != "" && ruling.Award == 0 { // Settling would take its award of 0 for a denial, which may close a policy.
 			reading = nil
 		}
 	} else {

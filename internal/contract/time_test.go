@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func june(day, hour int) time.Time { return time.Date(2027, time.June, day, hour, 0, 0, 0, time.UTC) }
@@ -125,11 +123,21 @@ func TestAnAnswerThatCannotTellLeavesAMarketOpen(t *testing.T) {
 	}
 }
 
-func TestBoundsThatLeaveTheAwardInDoubtUseUpNoSolePayment(t *testing.T) {
-	known.Bug(t, "M56")
-	c := editedCase("pays: once", "award: 'answer.n > 48 ? 100 : 10'")
-	if ruling := must(c.Rule(c.answer(`{"n":"47-49"}`))); ruling.Award > 0 {
-		t.Errorf("%d is awarded, and a later 100 would get nothing", ruling.Award)
+// A figure from within the bounds is not equivalent to them, or a lying leader could close the policy with one.
+func TestBoundsThatLeaveASolePaymentInDoubtSaySo(t *testing.T) {
+	const tiers, graded = "award: 'answer.n > 48 ? 100 : 10'", "award: answer.n * 1000000000000"
+	for _, c := range []struct {
+		pays, award, n string
+		want           Ruling
+	}{
+		{"once", tiers, "47-49", Ruling{Award: 10, Note: AtLeast}}, {"once", tiers, "over 40", Ruling{Award: 10, Note: AtLeast}},
+		{"once", tiers, "47", Ruling{Award: 10}}, {"once", tiers, "46-48", Ruling{Award: 10}}, {"once", tiers, "over 48", Ruling{Award: 100}},
+		{"once", graded, "over 1", Ruling{Award: 2e12, Note: AtLeast}}, {"every_time", tiers, "47-49", Ruling{Award: 10}},
+	} {
+		k := editedCase("pays: "+c.pays, c.award)
+		if got := must(k.Rule(k.answer(`{"n":"` + c.n + `"}`))); got != c.want {
+			t.Errorf("%+v: got %+v", c, got)
+		}
 	}
 }
 

@@ -610,6 +610,105 @@ func TestARenewalOfAPolicyThatPaysOnceIsHeldToItsOldCover(t *testing.T) {
 	}
 }
 
+const ledgerGraded = `
+name: graded
+params: {high: int, excess: {type: int, default: 0}}
+args: {entry: {type: slug, default: first}}
+sources: '["https://a.example/" + args.entry, "https://b.example/" + args.entry]'
+prompt: Who won, and by how much?
+answer: {side: {type: choice, of: [home, away]}, margin: number}
+equivalence: {side: exact, margin: {within: 2}}
+deadline: {at: 'timestamp("2027-04-03T00:00:00Z")', answer: {side: home, margin: 999}}
+award: 'answer.margin > 96 ? 2 * params.high : answer.margin > 48 ? params.high : answer.margin > 10 ? 10 : 0'
+pays: once
+state: {winner: {type: text, initial: '""'}, total: {type: int, initial: 0}}
+settle:
+  pay: 'state.winner == "" ? math.greatest(award - params.excess, 0) : 0'
+  state: {winner: 'state.winner == "" ? answer.side : state.winner', total: state.total + paid}`
+
+func ledgerMargin(margin string) string { return `{"side":"home","margin":` + margin + `}` }
+
+// Two sites say 47.5 and 49, and somebody asks before a third has decided between them.
+func TestBoundsThatLeaveTheAwardInDoubtUseUpNoSolePayment(t *testing.T) {
+	t.Parallel()
+	const doubtful, params = `{"at_least":47.5,"at_most":49}`, `{"high":100}`
+	for name, c := range map[string]struct {
+		params  string
+		margins []string
+		paid    []int64
+	}{
+		"a figure brings the difference, once": {params, []string{doubtful, doubtful, "49", "49", "100"}, []int64{10, 0, 90, 0, 0}},
+		"a figure that is worth no more":       {params, []string{doubtful, "47.5", "49"}, []int64{10, 0, 0}},
+		"an award of 0 uses nothing up":        {params, []string{doubtful, "0", "49"}, []int64{10, 0, 90}},
+		"bounds that narrow":                   {params, []string{`{"over":24}`, `{"over":48}`, `{"over":24}`, "100", "200"}, []int64{10, 90, 0, 100, 0}},
+		"bounds that leave no doubt":           {params, []string{`{"at_least":46,"at_most":48}`, "49"}, []int64{10, 0}},
+		"a figure came first":                  {params, []string{"47", `{"over":48}`, "100"}, []int64{10, 0, 0}},
+		"it had closed on no":                  {params, []string{"0", doubtful, "49"}, []int64{0, 0, 0}},
+		"an excess is borne once":              {`{"high":100,"excess":4}`, []string{doubtful, "49"}, []int64{6, 90}},
+		"an excess is borne in full":           {`{"high":100,"excess":30}`, []string{doubtful, "49"}, []int64{0, 70}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 4)
+			l.must("payer", record.Publish, "", ledgerGraded)
+			l.create("graded", "p", c.params)
+			for i, margin := range c.margins {
+				if q := l.claimWith("p", "{}", ledgerMargin(margin)); q.Paid != c.paid[i] {
+					t.Errorf("claim %d, on %s, is %s, want %d paid", i, margin, ledgerTell(q), c.paid[i])
+				}
+			}
+			if want := fmt.Sprintf(`{"total":%d,"winner":"home"}`, l.paidOn("p")); l.stateOf("p") != want {
+				t.Errorf("the state is %s, want %s", l.stateOf("p"), want)
+			}
+		})
+	}
+}
+
+func TestOnlyABetterFigureAddsToASolePayment(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		change      record.Kind
+		body        string
+		args, later string
+		paid        int64
+	}{
+		"after a renewal":   {record.Renew, `{"until":` + insuredAt(200*ledgerDay) + `}`, "{}", ledgerMargin("49"), 100},
+		"a raised payout":   {record.Renew, `{"until":` + insuredAt(200*ledgerDay) + `,"params":{"high":500}}`, "{}", ledgerMargin("49"), 10},
+		"a second winner":   {record.Amend, `{"until":` + insuredAt(200*ledgerDay) + `}`, `{"entry":"second"}`, ledgerMargin("49"), 10},
+		"a changed result":  {record.Amend, `{"until":` + insuredAt(200*ledgerDay) + `}`, "{}", `{"side":"away","margin":49}`, 10},
+		"the pages roll on": {record.Amend, `{"until":` + insuredAt(200*ledgerDay) + `}`, "{}", "nothing", 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 4)
+			l.must("payer", record.Publish, "", ledgerGraded)
+			l.create("graded", "p", `{"high":100}`, `"cover":{"until":`+insuredAt(10*ledgerDay)+`}`)
+			l.claimWith("p", "{}", ledgerMargin(`{"at_least":47.5,"at_most":49}`))
+			l.must("payer", c.change, "p", c.body)
+			l.skipTo(100 * ledgerDay)
+			q := l.claimWith("p", c.args, c.later)
+			if q.Outcome().Ruling.Award < 100 || l.paidOn("p") != c.paid || l.stateOf("p") != fmt.Sprintf(`{"total":%d,"winner":"home"}`, c.paid) {
+				t.Errorf("it is %s, with %d paid in all, and the state %s", ledgerTell(q), l.paidOn("p"), l.stateOf("p"))
+			}
+		})
+	}
+}
+
+func TestAWatchFollowsBoundsToTheirFigure(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 16)
+	l.must("payer", record.Publish, "", ledgerGraded)
+	l.create("graded", "p", `{"high":100}`, insuredWatch)
+	for _, step := range []struct {
+		margin string
+		paid   int64
+		claims uint64
+	}{{`{"at_least":47.5,"at_most":49}`, 10, 1}, {"49", 100, 2}, {"100", 100, 2}} {
+		l.reportFor(3*time.Minute, ledgerMargin(step.margin))
+		if l.paidOn("p") != step.paid || l.hall.Books().WatchOf(l.hall.Books().Contract("p")).Claims.Opened != step.claims {
+			t.Errorf("on %s it has been paid %d, with %s", step.margin, l.paidOn("p"), l.findingOf("p"))
+		}
+	}
+}
+
 // Without an incident, terms go by when the question was asked. The claim's sites are down for a moment, and the payer lowers the pot and asks itself.
 func TestAPayerOvertakesAClaimOnAPolicyThatPaysOnce(t *testing.T) {
 	t.Parallel()

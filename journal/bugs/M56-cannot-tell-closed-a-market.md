@@ -14,5 +14,24 @@ An end that is not stated, as in "more than two days", is not tried: an expressi
 
 **Cost.** A market whose sites never get beyond such bounds stays open, as one does whose sites conflict. A state that counts outcomes does not count these. An answer with bounds costs one more try of `too_early_if`.
 
-**Left.** An independent tester of the fix showed the like where the lower award is not 0. Under `pays: once`, bounds of 47.5 to 49 are paid the 10 that is certain, and the 100 that a third site then shows is never paid.
-`TestBoundsThatLeaveTheAwardInDoubtUseUpNoSolePayment` is expected to fail. To hold such a payment back was not built: a page that only ever says "more than two days" would then get nothing, where it is now paid what is certain.
+## Bounds used up a sole payment
+
+An independent tester of the fix showed the like where the lower award is not 0. Under `pays: once`, bounds of 47.5 to 49 were paid the 10 that is certain, and the 100 that a third site then showed was never paid.
+Whoever asks could pick that moment.
+
+**Fix.** Such a ruling has the note `at_least`. It is paid and settled as before, and the books keep it as `provisional`, with the state before and after. A later answer that refines it and is awarded more
+takes its place. The fields of the state that it had changed are put back, the whole new award is settled, and the difference is paid. So a state that closes on the first outcome does not bar it, and a deductible is borne once.
+In all, the policy pays what one answer earns. A watch claims the difference too.
+
+To refine it, an answer must have the same args and params, and be equivalent in every other field that is read (`Case.Refines`). Otherwise a second winner or a raised payout would be paid again ([M7](M7-examples-that-paid-twice.md)), or a market would change sides.
+The deadline's answer refines nothing, since pages roll off.
+
+**Not taken.** To hold the payment back would give nothing on a page that only ever says "more than two days". To leave the state open until a figure comes would let a market close on "no" after it had paid.
+
+**Tests.** `TestBoundsThatLeaveTheAwardInDoubtUseUpNoSolePayment` was expected to fail, and asked for no award on such bounds. It is now in `internal/hall`, and checks each payment and the state.
+Beside it are `TestOnlyABetterFigureAddsToASolePayment`, `TestAWatchFollowsBoundsToTheirFigure` and `TestBoundsThatLeaveASolePaymentInDoubtSaySo`.
+
+**Cost.** The sole payment can come in several results. The note is part of the ruling, or a lying leader could close the policy with one figure from within the bounds. So a seat that reads 48 and one that reads 48 to 48.2
+no longer agree, where the award changes just over 48. The books keep one more row for such a policy. A field of the state that the first answer changed forgets any outcomes between the two.
+
+As with any template that has no `incident`, terms go by when a question is asked. An owner who cancels, or changes a param, before the figure is asked for owes no difference.

@@ -96,6 +96,8 @@ func reason(r *client.Record, p *client.Proposal, attribution string, factors []
 		return report + ", and this policy may owe more, since an earlier incident was claimed late"
 	case noted(accounts.NoteAlreadyPaid):
 		return report + ", but this policy has settled that incident already"
+	case noted(contract.AtLeast) && (r.Status != client.Final || r.Paid == p.Award):
+		return report + ", which is worth at least " + amount(p.Award) + ", and an exact figure may bring more"
 	case noted(accounts.NoteDifference):
 		return report + ", which is worth " + amount(p.Award) + " less what was settled on that incident before"
 	case r.Status == client.Final && r.Paid < p.Award:
