@@ -33,15 +33,31 @@ An independent tester found three new bugs on real nodes. Each is fixed.
   a change passes their serials one at a time. `TestAValidatorListsOnlyItsOwnWebhooksAndNeverGoesBack` and `TestARemovalOutranksTheNotesThatARecoveryGaveUp`.
 - **A node that restarted while the log stood still posted nothing, and showed no trouble.** It still waits, since its file may be old, but says so after 3 s. `TestAHookThatWaitsForTheLedgerSaysSo`.
 
-A webhook that its receiver removed with a 410 also came back with a backup. The node now lists that too, just after it has removed it. `TestAHookThatItsReceiverRemovedStaysRemoved`.
+A webhook that its receiver removed with a 410 also came back with a backup. The node now lists that too. `TestAHookThatItsReceiverRemovedStaysRemoved`.
 
 **Cost.** A call that changes nothing now waits for a seal too. The first change after a recovery takes a seal for each list that was given up, and gets 503 if they take over 15 s, though it keeps its progress.
 The log's rule has changed, and no format.
 
-## Left
+## A change in doubt
 
-A change that got 503, or whose caller hung up, may have been listed and not made. Unless a later change of that application's gets 200 at that node, the next start drops the webhook that was
-to be removed, or holds the one that was to be moved. `TestAChangeThatFailsStopsNoHook` is marked as expected to fail. A mend would save the new settings before they are listed, and take them up
-if the log has them. It was not tried.
+**How it showed.** A change that got 503, or whose caller hung up, could be listed and not made. The next start, perhaps weeks later, then dropped the webhook that was to be removed, or held the one
+that was to be moved. And if a node stopped between a 410 and its list, it never wrote that list, so any earlier backup could bring the webhook back.
 
-If a node stops between a 410 and its list, a backup can bring that webhook back until the next 410. A webhook that was first set after the backup is lost with the disk, as before.
+**Cause.** What the node still owed the log, or had yet to learn from it, was only in its memory.
+
+**Fix.** Both are now in the file. A change of a webhook is saved as pending before its list is sent, and the log decides it: once that has reached the list's serial, the change is made if it is
+listed, and otherwise never. A 410 marks the webhook as gone. It then posts nothing, and leaves the file only when the log no longer lists it. At its start, and every second, a node that has either
+writes a list of its webhooks as they are, which ends the doubt. A webhook has one pending change at most, so a second first waits for such a list.
+
+To undo every change that failed would be unsafe. A backup from the middle of a change that then succeeded looks the same, and would post to the old URL.
+
+**Tests.** `TestAChangeThatFailsStopsNoHook`, `TestTheLedgerDecidesAChangeThatFailed`, `TestARemovalThatFailedIsMadeAtOnceOrNever`, `TestABackupFromTheMiddleOfAChangePostsToNoOldURL` and
+`TestAStopJustAfterA410ForgetsNothing`. On real nodes, a client hung up on about thirty moves, and the node was killed four times. Every webhook went on, at its old URL or its new one.
+
+**Cost.** `webhooks.json` has two optional members more, and older files are still read. A change of an existing webhook saves it twice. One that follows a change in doubt may wait for two seals.
+A webhook is listed for a second and a seal after its 410, and takes up its room until then.
+
+## What no node can know
+
+If the disk is lost before the log has heard of a 410, no trace of that reply is left, just as if it had been lost on its way. The restored webhook posts again, and its receiver answers 410 again.
+The node had not yet shown it as removed. A webhook that was first set after the backup is lost with the disk, as before.

@@ -58,9 +58,10 @@ func (b *Board) persist(ctx context.Context, h *hook, event string, try func() e
 		pause -= rand.N(pause / 4)
 		b.mu.Lock()
 		h.trouble = &client.WebhookTrouble{Event: event, Failures: failures, Last: tell(err), Retry: time.Now().Add(pause).UTC()}
-		if errors.Is(err, errGone) && slices.Contains(b.hooks, h) {
-			err = errors.Join(err, b.replace(h, b.without(h)))
-			h.gone = !slices.Contains(b.hooks, h)
+		if errors.Is(err, errGone) && !h.Gone && slices.Contains(b.hooks, h) {
+			gone := h.clone()
+			gone.Gone = true
+			err = errors.Join(err, b.replace(h, append(b.without(h), gone)))
 		}
 		b.mu.Unlock()
 		b.logger.Info("a webhook failed", "app", h.App, "name", h.Name, "failures", failures, "error", err)

@@ -6,14 +6,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 )
 
 const (
-	ledgerLate  = 3 * time.Second  // after which a hook that waits for the ledger says so
-	relistLimit = 15 * time.Second // for one try
+	ledgerLate  = 3 * time.Second // after which a hook that waits for the ledger says so
+	settleEvery = time.Second
+	settleLimit = 15 * time.Second // for one try
 )
 
 // A Ledger keeps, on the network, a note of the hooks that each application has at this node. The
@@ -34,7 +37,15 @@ type Note struct {
 	Hooks  map[string]string // digests: of each one's settings, by that of its name
 }
 
-// ErrUnnoted means that a change was not made, since the network may not have heard of it.
+// A pending change is saved before its note is sent, since that may arrive after its caller has left or the node has
+// restarted. The ledger decides: once it has reached the serial, the change is made if it is listed, and otherwise never.
+// To undo a listed one would be unsafe, since this file may be a backup from the middle of a change that then succeeded.
+type pending struct {
+	Serial uint64 `json:"serial"`
+	To     *hook  `json:"to,omitempty"` // nil for a removal
+}
+
+// ErrUnnoted means that a change has not been made, since the network may not have heard of it. It will be if the network has.
 var ErrUnnoted = errors.New("it could not note the change on the log")
 
 // errOutdated holds a hook where it is, so that its owner loses nothing.
@@ -62,29 +73,52 @@ func (h *hook) digest() string {
 	return digest(h.Key, h.URL, h.Secret, append([]string{""}, h.Payers...), fmt.Sprint(h.Types))
 }
 
-// review holds app's unchecked hooks against its note. The caller has synced, and holds the lock.
+// review holds app's unchecked and unsettled hooks against its note. The caller has synced, and holds the lock.
 func (b *Board) review(app string, note Note) error {
 	for _, h := range b.hooks {
-		if h.App != app || h.standing != unchecked {
+		decided := h.Pending != nil && h.Pending.Serial <= note.Serial
+		if h.App != app || h.standing != unchecked && !decided && !h.Gone {
 			continue
 		}
 		switch noted, listed := note.Hooks[digest(h.Name)]; {
 		case noted == h.digest(), note.Serial == 0, h.Serial > note.Serial: // A recovery can give a note up.
 			h.standing = current
+		case h.Pending != nil && h.Pending.To != nil && noted == h.Pending.To.digest():
+			if err := b.put(h.Pending.To.clone(), note.Serial); err != nil {
+				return err
+			}
 		case listed:
 			h.standing = outdated
 		default:
 			if err := b.replace(h, b.without(h)); err != nil {
 				return err
 			}
-			b.logger.Warn("a webhook that had been removed came back with an old file, and is dropped", "app", app, "name", h.Name)
+			if !h.unsettled() {
+				b.logger.Warn("a webhook that had been removed came back with an old file, and is dropped", "app", app, "name", h.Name)
+			}
+		}
+		if decided {
+			h.Pending, b.moved = nil, true
 		}
 	}
 	return nil
 }
 
+// put makes a change that was noted under a serial. The cursor stays, if there is one.
+func (b *Board) put(h *hook, serial uint64) error {
+	old := b.find(h.App, h.Name)
+	if old != nil {
+		h.After, h.Through = old.After, old.Through
+	}
+	h.Serial, h.standing = serial, current
+	return b.replace(old, append(b.without(old), h))
+}
+
 // confirm fails unless a hook is as its owner last left it.
 func (b *Board) confirm(ctx context.Context, h *hook) error {
+	if h.Gone {
+		return errGone
+	}
 	b.mu.Lock()
 	checked := h.standing != unchecked
 	b.mu.Unlock()
@@ -127,16 +161,60 @@ func (b *Board) awaitLedger(ctx context.Context, h *hook) error {
 	return <-synced
 }
 
-// relist tells the ledger of a hook that its receiver has removed. That one is gone from the file already.
-func (b *Board) relist(ctx context.Context, h *hook) {
-	b.persist(ctx, h, "", func() error {
-		ctx, cancel := context.WithTimeout(ctx, relistLimit)
-		defer cancel()
-		if err := b.ledger.Sync(ctx); err != nil {
-			return err
+func (h *hook) unsettled() bool { return h.Pending != nil || h.Gone }
+
+// keepSettled ends each doubt as soon as the ledger answers, so that none is left to show at a later start.
+func (b *Board) keepSettled(ctx context.Context) {
+	for ctx.Err() == nil {
+		var settling sync.WaitGroup
+		for _, app := range b.unsettledApps() {
+			settling.Go(func() {
+				if err := b.settle(ctx, app); err != nil {
+					b.logger.Debug("a change of a webhook is still in doubt", "app", app, "error", err)
+				}
+			})
 		}
-		return b.change(ctx, h.App, "", nil) // It names no hook, since its owner may have set that one again.
-	})
+		settling.Wait()
+		select {
+		case <-ctx.Done():
+		case <-time.After(settleEvery):
+		}
+	}
+}
+
+func (b *Board) unsettledApps() (apps []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, h := range b.hooks {
+		if h.unsettled() && !slices.Contains(apps, h.App) {
+			apps = append(apps, h.App)
+		}
+	}
+	return apps
+}
+
+// settle notes app's hooks as they are. A pending change has then either come first or cannot follow.
+func (b *Board) settle(ctx context.Context, app string) error {
+	ctx, cancel := context.WithTimeout(ctx, settleLimit)
+	defer cancel()
+	if err := b.ledger.Sync(ctx); err != nil {
+		return err
+	}
+	done, err := b.awaitTurn(ctx, app)
+	if err != nil {
+		return err
+	}
+	defer done()
+	if !slices.Contains(b.unsettledApps(), app) { // The change was only under way.
+		return nil
+	}
+	note, err := b.writeNote(ctx, app, "", nil)
+	if err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.review(app, note)
 }
 
 // change puts a hook, or nil, in the place of app's hook of that name: in the ledger, and then here. The caller has synced.
@@ -158,14 +236,11 @@ func (b *Board) change(ctx context.Context, app, name string, h *hook) error {
 		return nil
 	case h == nil:
 		return b.replace(old, b.without(old))
-	case old != nil:
-		h.After, h.Through = old.After, old.Through
 	}
 	if err := b.checkRoom(h); err != nil { // Another application may have taken it.
 		return err
 	}
-	h.Serial = note.Serial
-	return b.replace(old, append(b.without(old), h))
+	return b.put(h, note.Serial)
 }
 
 // writeNote makes a change the ledger's last word. It writes even a note that says nothing new, since one
@@ -182,14 +257,15 @@ func (b *Board) writeNote(ctx context.Context, app, name string, changed *hook) 
 		if err == nil && note.Serial > newest {
 			return note, nil
 		}
-		// Go on if an earlier note has come first, or the ledger has yet to pass the serials that a recovery gave up.
+		// Go on if an earlier note has come first, or the ledger has yet to pass a pending change or the serials that a recovery gave up.
 		if ctx.Err() != nil || b.ledger.Read(app).Serial == last.Serial {
 			return Note{}, errors.Join(ErrUnnoted, err)
 		}
 	}
 }
 
-// nextNote returns the note that a change calls for, and the highest serial of app's hooks.
+// nextNote returns the note that a change calls for, and the highest serial of app's hooks, which it must pass.
+// It saves the change as pending. A hook has room for one, so while an earlier is undecided the note changes nothing.
 func (b *Board) nextNote(last Note, app, name string, changed *hook) (_ Note, newest uint64, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -202,16 +278,29 @@ func (b *Board) nextNote(last Note, app, name string, changed *hook) (_ Note, ne
 			continue
 		}
 		newest, note.Hooks[digest(h.Name)] = max(newest, h.Serial), h.digest()
-		if h.standing == outdated {
+		if h.Gone {
+			delete(note.Hooks, digest(h.Name))
+		} else if h.standing == outdated {
 			note.Hooks[digest(h.Name)] = last.Hooks[digest(h.Name)]
 		}
+	}
+	old := b.find(app, name)
+	if old != nil && old.Pending != nil {
+		return note, max(newest, old.Pending.Serial), nil
 	}
 	delete(note.Hooks, digest(name))
 	if changed != nil {
 		if err := b.checkRoom(changed); err != nil {
 			return Note{}, 0, err
 		}
-		note.Hooks[digest(name)] = changed.digest()
+		note.Hooks[digest(name)], changed = changed.digest(), changed.clone()
+	}
+	if old != nil { // A new hook that is listed and not made stops nothing.
+		old.Pending = &pending{Serial: note.Serial, To: changed}
+		if err := save(b.file, b.hooks); err != nil {
+			old.Pending = nil
+			return Note{}, 0, fmt.Errorf("save the webhooks: %w", err)
+		}
 	}
 	return note, newest, nil
 }

@@ -86,12 +86,13 @@ type hook struct {
 	App string            `json:"app"`
 	Key ed25519.PublicKey `json:"key"` // that set it; the hook lasts no longer
 	client.Webhook
-	Through string `json:"through"`
-	Serial  uint64 `json:"serial,omitempty"` // of the [Note] that it was set with
+	Through string   `json:"through"`
+	Serial  uint64   `json:"serial,omitempty"` // of the [Note] that it was set with
+	Pending *pending `json:"pending,omitempty"`
+	Gone    bool     `json:"gone,omitempty"` // its receiver has removed it, so it posts nothing and stays only until that is noted
 
 	// These are not saved, so a restart tries every receiver again at once.
 	standing standing
-	gone     bool // its receiver has removed it; only its own lanes write this
 	trouble  *client.WebhookTrouble
 	stop     context.CancelFunc // nil until it runs
 }
@@ -152,8 +153,16 @@ func (b *Board) Replay(app, name, after string) (*client.WebhookStatus, error) {
 	if old == nil {
 		return nil, nil
 	}
-	h := &hook{App: app, Key: old.Key, Webhook: old.Webhook, Through: after, Serial: old.Serial, standing: old.standing}
+	h := old.clone()
+	h.Through = after
 	return h.status(), b.replace(old, append(b.without(old), h))
+}
+
+// clone returns a hook that has yet to run.
+func (h *hook) clone() *hook {
+	clone := *h
+	clone.trouble, clone.stop = nil, nil
+	return &clone
 }
 
 // List says how each of app's hooks is doing, by name.
@@ -191,18 +200,14 @@ func (b *Board) Run(ctx context.Context, feed Feed) {
 	defer b.saveCursors()
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(func() { b.keepSettled(ctx) })
 	for ctx.Err() == nil {
 		b.mu.Lock()
 		for _, h := range b.hooks {
 			if h.stop == nil {
 				life, stop := context.WithCancel(ctx)
 				h.stop = stop
-				running.Go(func() {
-					b.follow(life, h, feed)
-					if h.gone {
-						b.relist(ctx, h)
-					}
-				})
+				running.Go(func() { b.follow(life, h, feed) })
 			}
 		}
 		b.mu.Unlock()

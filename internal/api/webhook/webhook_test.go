@@ -23,7 +23,6 @@ import (
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web"
 )
 
@@ -251,6 +250,9 @@ func reopen(t *testing.T, file string) *Board {
 // goesOn reports whether the only hook in a file would post after a restart.
 func goesOn(t *testing.T, file string) bool {
 	b := reopen(t, file)
+	if len(b.hooks) == 1 {
+		_ = b.confirm(t.Context(), b.hooks[0]) // It may put a pending change in the hook's place.
+	}
 	return len(b.hooks) == 1 && b.confirm(t.Context(), b.hooks[0]) == nil
 }
 
@@ -331,7 +333,6 @@ func TestAHookThatWaitsForTheLedgerSaysSo(t *testing.T) {
 
 // The move should be made or not, and either way the hook should go on.
 func TestAChangeThatFailsStopsNoHook(t *testing.T) {
-	known.Bug(t, "D68")
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b, ledger := reopen(t, file), ledgerOf(file)
 	first := set(t, b, "old")
@@ -343,6 +344,106 @@ func TestAChangeThatFailsStopsNoHook(t *testing.T) {
 	ledger.arrive()
 	if !goesOn(t, file) {
 		t.Error("after a restart it posts to neither URL")
+	}
+}
+
+// Two moves fail. Either note may arrive, or neither, and before a restart or after it.
+func TestTheLedgerDecidesAChangeThatFailed(t *testing.T) {
+	for i := range 6 {
+		arrives, restart := i/2, i%2 > 0
+		t.Run(fmt.Sprintf("arrives=%d,restart=%t", arrives, restart), func(t *testing.T) {
+			file := filepath.Join(t.TempDir(), "webhooks.json")
+			b, ledger := reopen(t, file), ledgerOf(file)
+			first := set(t, b, "old")
+			ledger.slow = true
+			if set(t, b, "new") == nil || set(t, b, "newer") == nil || first != nil {
+				t.Fatal("the wrong changes have failed", first)
+			}
+			ledger.slow = false
+			_, err := b.Replay("acme", "books", "7")
+			if restart {
+				b = reopen(t, file)
+				err = errors.Join(err, b.confirm(t.Context(), b.hooks[0]))
+			}
+			if arrives < len(ledger.late) {
+				err = errors.Join(err, ledger.take(ledger.late[arrives]))
+			}
+			if err := errors.Join(err, b.settle(t.Context(), "acme")); err != nil {
+				t.Fatal(err)
+			}
+			ledger.arrive()
+			want := "http://127.0.0.1:1/" + []string{"new", "old", "old"}[arrives]
+			if got := b.Status("acme", "books"); got.URL != want || got.Through != "7" || len(b.unsettledApps()) > 0 {
+				t.Errorf("the hook is %+v, and unsettled are %v", got, b.unsettledApps())
+			}
+			if !goesOn(t, file) || reopen(t, file).Status("acme", "books").URL != want {
+				t.Error("a later start has stopped or moved it")
+			}
+		})
+	}
+}
+
+func TestARemovalThatFailedIsMadeAtOnceOrNever(t *testing.T) {
+	for _, arrives := range []bool{true, false} {
+		file := filepath.Join(t.TempDir(), "webhooks.json")
+		b, ledger := reopen(t, file), ledgerOf(file)
+		first := set(t, b, "")
+		ledger.slow = true
+		if err := b.Remove(t.Context(), "acme", "books"); first != nil || !errors.Is(err, ErrUnnoted) {
+			t.Fatal(first, err)
+		}
+		ledger.slow, ledger.overrun = false, arrives
+		b, stop := run(t, file, Config{AllowPrivate: true}, history{})
+		limit := time.Now().Add(20 * time.Second)
+		until(func() bool {
+			return ledger.Read("acme").Serial > 1 && len(b.unsettledApps()) == 0 || time.Now().After(limit)
+		})
+		stop()
+		ledger.arrive()
+		if now, later := b.Status("acme", "books") != nil, goesOn(t, file); now == arrives || later == arrives {
+			t.Errorf("its note came first: %t; the hook is there: %t, and after a later start: %t", arrives, now, later)
+		}
+	}
+}
+
+// The backup has the change as pending, and cannot tell that it succeeded.
+func TestABackupFromTheMiddleOfAChangePostsToNoOldURL(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "webhooks.json")
+	b, ledger := reopen(t, file), ledgerOf(file)
+	first := set(t, b, "old")
+	ledger.away.Store(true)
+	_ = set(t, b, "new") // It fails, and leaves the file as it is during a change.
+	ledger.away.Store(false)
+	backup, _ := os.ReadFile(file)
+	if err := errors.Join(first, set(t, b, "new"), os.WriteFile(file, backup, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if !goesOn(t, file) || !strings.HasSuffix(reopen(t, file).Status("acme", "books").URL, "/new") {
+		t.Error("the hook does not go on at its new URL")
+	}
+	if err := errors.Join(set(t, b, "newer"), os.WriteFile(file, backup, 0o600)); err != nil || goesOn(t, file) {
+		t.Errorf("the hook goes on at a URL that was dropped: %v", err)
+	}
+}
+
+func TestAStopJustAfterA410ForgetsNothing(t *testing.T) {
+	file, cfg := filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}
+	ledger, limit := ledgerOf(file), time.Now().Add(20*time.Second)
+	var posts atomic.Int64
+	receive(t, reopen(t, file), "books", func(string, *http.Request) int { posts.Add(1); ledger.away.Store(true); return 410 })
+	backup, _ := os.ReadFile(file)
+	b, stop := run(t, file, cfg, three)
+	until(func() bool { s := b.Status("acme", "books"); return s == nil || s.Trouble != nil })
+	stop()
+	if b.Status("acme", "books") == nil {
+		t.Error("the node says that the hook is removed, while a backup could still bring it back")
+	}
+	ledger.away.Store(false)
+	b, stop = run(t, file, cfg, three)
+	until(func() bool { return b.Status("acme", "books") == nil || time.Now().After(limit) })
+	stop()
+	if err := os.WriteFile(file, backup, 0o600); err != nil || goesOn(t, file) || posts.Load() != 1 {
+		t.Errorf("the hook has come back, and posted %d times: %v", posts.Load(), err)
 	}
 }
 
