@@ -328,6 +328,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D69](D69-taken-and-then-refused.md): an appeal or a create that had been taken was refused when it was sent again
 - [D70](D70-an-expiry-while-the-log-stands.md): an expired token went on reading while the log stood still
 - [D71](D71-a-copy-shared-a-signatures-verdict.md): one liar had a false signature taken, and split the honest nodes
+- [D72](D72-typescript-stays-at-a-silent-node.md): one silent node could hold a TypeScript stream for ever
 
 ## Found from outside
 

@@ -159,7 +159,7 @@ export class Nodes {
         redirect: "error",
         signal: attempt.signal,
       });
-      const text = await readBounded(response);
+      const text = await readBounded(response, attempt.signal);
       if (!response.ok) throw new RefusedError(problemIn(text, response));
       return call.believe(JSON.parse(text), node);
     } finally {
@@ -267,15 +267,33 @@ export function sleep(milliseconds: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, milliseconds));
 }
 
-/** The text of a reply, piece by piece. */
-export async function* pieces(response: Response): AsyncGenerator<string> {
-  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-  for (let piece = await reader?.read(); piece && !piece.done; piece = await reader?.read()) yield piece.value;
+/**
+ * The text of a reply, piece by piece, until the signal aborts and hangs up. That cannot be left to `fetch`: Node's,
+ * with `redirect: "error"`, forgets its signal at the first garbage collection after the headers have come.
+ */
+export async function* pieces(response: Response, signal: AbortSignal): AsyncGenerator<string> {
+  const reader = response.body?.getReader();
+  if (!reader) return;
+  const hangUp = () => void reader.cancel().catch(() => {}); // It may have failed already.
+  const decoder = new TextDecoder();
+  signal.addEventListener("abort", hangUp);
+  try {
+    for (let done = false; !done;) {
+      signal.throwIfAborted();
+      const piece = await reader.read();
+      signal.throwIfAborted(); // A reply that was cut short must not pass for a whole one.
+      done = piece.done;
+      yield decoder.decode(piece.value, { stream: !done });
+    }
+  } finally {
+    signal.removeEventListener("abort", hangUp);
+    hangUp();
+  }
 }
 
-export async function readBounded(response: Response): Promise<string> {
+export async function readBounded(response: Response, signal: AbortSignal): Promise<string> {
   let text = "";
-  for await (const piece of pieces(response)) {
+  for await (const piece of pieces(response, signal)) {
     if ((text += piece).length > maxReply) throw new Error("the reply is too long");
   }
   return text;

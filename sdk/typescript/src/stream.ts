@@ -141,10 +141,10 @@ export async function* follow(
       const target = `/v1/events?${new URLSearchParams({ after, types: types.join(), contract, owner })}`;
       const headers = signer?.call("GET", target);
       const response = await nodes.fetch(node + target, { headers, redirect: "error", signal: visit.signal });
-      if (!response.ok) throw new RefusedError(problemIn(await readBounded(response), response));
+      if (!response.ok) throw new RefusedError(problemIn(await readBounded(response, visit.signal), response));
       witnesses.retract(node);
       let notices = 0;
-      for await (const { id = "", data } of messagesIn(response)) {
+      for await (const { id = "", data } of messagesIn(response, visit.signal)) {
         if (!data) {
           if (options.scans && eventId.test(id)) cursor.scanned.set(node, id);
           continue;
@@ -178,11 +178,11 @@ export async function* follow(
 }
 
 /** Yields an id that stands alone too, with no data. The parser passes over those. */
-async function* messagesIn(response: Response): AsyncGenerator<EventSourceMessage> {
+async function* messagesIn(response: Response, signal: AbortSignal): AsyncGenerator<EventSourceMessage> {
   const messages: EventSourceMessage[] = [];
   const parser = createParser({ onEvent: (message) => messages.push(message) });
   let unparsed = "";
-  for await (const piece of pieces(response)) {
+  for await (const piece of pieces(response, signal)) {
     for (const line of piece.split(/(?<=\n)/)) {
       parser.feed(line);
       unparsed += line;

@@ -95,6 +95,37 @@ test("one node cannot throttle a stream", async () => {
   for await (const { seq } of hall.events({ signal: AbortSignal.timeout(20_000) })) if (seq === 9) break;
 });
 
+/** A reply that never ends. The fetch of `client` heeds no signal, like Node's own after a garbage collection. */
+function endless(first: string, status = 200) {
+  let cancel!: () => void;
+  const hungUp = new Promise<void>((resolve) => (cancel = resolve));
+  const body = new ReadableStream({ start: (out) => out.enqueue(new TextEncoder().encode(first)), cancel });
+  return { response: new Response(body, { status }), hungUp };
+}
+
+for (const status of [200, 503]) {
+  test(`a stream leaves a node that falls silent after a ${status}`, { timeout: 20_000 }, async () => {
+    const silent = endless(": wait\n\n", status);
+    let visits = 0;
+    const hall = client(4, () => (visits++ === 0 ? silent.response : events({ question: undetermined })));
+    for await (const { seq } of hall.stream()) if (seq === 7) break;
+    await silent.hungUp;
+  });
+}
+
+test("a stream that is left hangs up", { timeout: 20_000 }, async () => {
+  const open = endless(`data: ${JSON.stringify({ question: undetermined })}\n\n`);
+  for await (const { seq } of client(1, () => open.response, 60_000).stream()) if (seq === 7) break;
+  await open.hungUp;
+});
+
+test("a call hangs up on a reply that never ends", { timeout: 20_000 }, async () => {
+  const silent = endless("{");
+  let visits = 0;
+  await client(4, () => (visits++ === 0 ? silent.response : Response.json(final))).get(final.id);
+  await silent.hungUp;
+});
+
 // Node 0 says that it has looked far past the event, and nodes 1 and 2 have looked into what a recovery gave up.
 test("events cross a gap that takes many turns to scan", async () => {
   const node = ({ pathname, searchParams }: URL) => {
