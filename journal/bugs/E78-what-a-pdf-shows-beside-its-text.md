@@ -25,6 +25,19 @@ The cost is that a claim which turns on an author's own strike-out or note waits
 That tester also found that each mark was held against each letter. A file of 346 kB, with 210,000 letters and one note named 19,000 times, held each node's turn for PDFs for 30 s, and other applications' claims ended undetermined.
 Now a file is cut at the page where marks times letters pass 50 million. That page is read without its marks, or not at all if one is a strike-out (`TestPlacingMarksAmongLettersIsBounded`). On four real nodes those claims then took under 3 s.
 
-**Still open.** A picture of words that is small, or stands beside more text, cannot be told from a logo or a photograph. A line that is drawn through words is not told from a table's rule, and a stamp is known only by its name.
+## Appearances, and marks past a bound
+
+A field whose value was 53 and whose appearance showed 31 was read as 53. A stamp that showed a correction was read as its name. And a file that was cut at a bound on its marks could still report, though an unread mark struck the report out.
+
+**Fix.** The words of an appearance are now read. What a typed note, a stamp or a watermark shows joins the rest, beside what it states. If a text field or a drop-down shows other words than its value, neither is believed, since viewers differ on which they draw.
+Both join the rest, and the file is cut, so that their absence is not silence. A value that is only formatted, such as "$1,250.50", is believed. A file that passes any bound on its marks is now unreadable, where above it was cut.
+
+**Tests.** `TestAFigureThatAViewerWouldNotShowIsNotBelieved`, `TestAValueThatIsOnlyFormattedIsBelieved` and `TestAnnotationsAreBounded`.
+
+**Cost.** A claim waits if it turns on a field that is rounded, is a percentage or a date in another form, or has a stale or garbled appearance. Such a file cannot be silent.
+Of 498 readable files from the tests of pdfcpu, pdfplumber and pypdf, none is newly unreadable, and 13 are newly cut. All of those are forms from pdfcpu whose appearances have garbled letters. 40 more have new lines in their rest, mostly a placeholder such as "dd.mm.yyyy".
+An appearance that nests drawings can keep the reader busy until its deadline, as a page's own drawings can.
+
+**Still open.** A picture of words that is small, or stands beside more text, cannot be told from a logo or a photograph. A line that is drawn through words is not told from a table's rule.
 To doubt every picture and line would let hardly any PDF be silent, and would not stop a struck figure from being read. `TestWhatIsOnlyDrawnIsNotPassedOver` shows it.
-No appearance is read, so a text field's value is believed though it may show another. Marks past the bound on their number are missed, and a cut file can still report. `TestAFigureThatAViewerWouldNotShowIsNotBelieved` shows these. No mend of them was tried.
+Likewise a stamp that draws its words as a picture is known only by what it states. So is a field whose appearance has no words, since programs that fill in forms often leave that blank for the viewer to draw.

@@ -21,7 +21,9 @@ import (
 
 const (
 	memoryPages = 2048       // of 64 KiB
-	maxMarks    = 20_000     // annotations, their parts and the objects of nearly empty pages, in a file
+	maxMarks    = 20_000     // annotations and their parts, in a file
+	maxObjects  = 20_000     // of nearly empty pages, in a file
+	maxDrawing  = 4 << 20    // bytes of the commands that draw annotations, in a file
 	maxMarkText = 1 << 20    // bytes of annotations, which are copied out of PDFium's bounded memory
 	maxPlacing  = 50_000_000 // marks times the letters of their pages, in a file, since each mark is held against each letter
 	maxPages    = 500
@@ -54,7 +56,7 @@ func extract(r request) (d Document, err error) {
 		return Document{}, errors.New("it is a form that only a script can show")
 	}
 	read, hasScan, file := 0, false, reader{Pdfium: library, document: opened.Document}
-	for ; read < min(pages.PageCount, maxPages) && len(d.Text) <= r.MaxText && file.placing <= maxPlacing; read++ {
+	for ; read < min(pages.PageCount, maxPages) && len(d.Text) <= r.MaxText; read++ {
 		text, rest, mostlyPictures := file.textOf(requests.Page{ByIndex: &requests.PageByIndex{Document: opened.Document, Index: read}})
 		d.Text += text[:min(len(text), r.MaxText+1)] + "\n"
 		d.Rest += rest[:min(len(rest), r.MaxText+1-len(d.Rest))]
@@ -63,13 +65,14 @@ func extract(r request) (d Document, err error) {
 	if strings.TrimSpace(d.Text) == "" {
 		return Document{}, errors.New("it has no text, and may be a scan")
 	}
-	d.Cut = d.Cut || read < pages.PageCount || len(d.Rest) > r.MaxText || file.isSpent() || file.placing > maxPlacing
+	d.Cut = d.Cut || read < pages.PageCount || len(d.Rest) > r.MaxText || file.objects > maxObjects
+	isPartial := hasScan || file.hasDoubtfulField
 	d.Title, d.Created = property(library, opened.Document, "Title"), dateOf(property(library, opened.Document, "CreationDate"))
-	if hasScan && !d.Cut && d.Title == "" && len(d.Text) <= r.MaxText {
+	if isPartial && !d.Cut && d.Title == "" && len(d.Text) <= r.MaxText {
 		// It may be only a cover or a letterhead, and a cut page that has no headline is not read at all.
 		d.Title, _, _ = strings.Cut(strings.TrimSpace(d.Text), "\n")
 	}
-	d.Cut = d.Cut || hasScan
+	d.Cut = d.Cut || isPartial
 	return d, nil
 }
 
@@ -94,17 +97,30 @@ type reader struct {
 	pdfium.Pdfium
 	document references.FPDF_DOCUMENT
 	fields   references.FPDF_FORMHANDLE // once one has been met
+	blank    references.FPDF_PAGE       // once an appearance has been read
 
-	marks, markText int // read so far
-	placing         int64
+	marks, markText, drawing, objects int // read so far
+	placing                           int64
+	hasDoubtfulField                  bool // one shows other words than its value, so the text has neither
 }
 
-func (r *reader) isSpent() bool { return r.marks > maxMarks || r.markText > maxMarkText }
+// A mark that is not read may strike out or correct any word, so a file is read with all of them or not at all.
+var errTooMarked = failure{errors.New("it has too many annotations")}
 
-// mayGoOn counts one more mark. A small file can name the same one any number of times.
+func (r *reader) spend(spent *int, more, most int) {
+	*spent += more
+	if *spent > most {
+		panic(errTooMarked)
+	}
+}
+
+// countMark counts one more. A small file can name the same one any number of times.
+func (r *reader) countMark() { r.spend(&r.marks, 1, maxMarks) }
+
+// mayGoOn counts one more of a page's objects.
 func (r *reader) mayGoOn() bool {
-	r.marks++
-	return !r.isSpent()
+	r.objects++
+	return r.objects <= maxObjects
 }
 
 // A failure is PDFium's, and makes the file unreadable.
@@ -138,10 +154,7 @@ func (r *reader) textOf(page requests.Page) (text, rest string, mostlyPictures b
 	letters := r.lettersOf(loaded, edges)
 	r.placing += int64(count) * int64(len(letters))
 	if r.placing > maxPlacing {
-		if len(m.struck) > 0 {
-			text = "" // Any of it may be struck out.
-		}
-		return text, "", mostlyPictures
+		panic(errTooMarked)
 	}
 	// A page is read with its rest and without. That can only add words, so those that are struck out go there too.
 	sure := edits{m.sure, m.struck}.apply(letters)

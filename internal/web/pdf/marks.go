@@ -53,9 +53,7 @@ func (r *reader) marksOf(page requests.Page, edges box, text string) (m marks) {
 	const unshown = enums.FPDF_ANNOT_FLAG_HIDDEN | enums.FPDF_ANNOT_FLAG_NOVIEW
 	text = oneLine(text)
 	for i := range must(r.FPDFPage_GetAnnotCount(&requests.FPDFPage_GetAnnotCount{Page: page})).Count {
-		if !r.mayGoOn() {
-			break
-		}
+		r.countMark()
 		got, err := r.FPDFPage_GetAnnot(&requests.FPDFPage_GetAnnot{Page: page, Index: i})
 		if err != nil {
 			continue // Editors leave a null for one that was deleted.
@@ -95,43 +93,37 @@ func (r *reader) addMark(m *marks, a references.FPDF_ANNOTATION, kind enums.FPDF
 			return // Some editors copy the marked words into the remark.
 		}
 	}
+	if kind == enums.FPDF_ANNOT_SUBTYPE_FREETEXT || kind == enums.FPDF_ANNOT_SUBTYPE_STAMP || kind == enums.FPDF_ANNOT_SUBTYPE_WATERMARK {
+		n.text, _ = both(n.text, r.appearance(a))
+	}
 	to := &m.sure
 	if !isShown || must(r.FPDFAnnot_HasKey(&requests.FPDFAnnot_HasKey{Annotation: a, Key: "OC"})).HasKey { // Its layer may be off.
 		to = &m.doubted
 	}
-	if n.text != "" && !r.isSpent() {
+	if n.text != "" {
 		*to = append(*to, n)
 	}
 }
 
 func oneLine(text string) string { return strings.Join(strings.Fields(text), " ") }
 
-// take counts the words of an annotation, and returns none once there have been too many.
+// take counts the words of an annotation.
 func (r *reader) take(words string) string {
-	r.markText += len(words)
-	if r.isSpent() {
-		return ""
-	}
+	r.spend(&r.markText, len(words), maxMarkText)
 	return oneLine(words)
 }
 
 func (r *reader) entry(a references.FPDF_ANNOTATION, key string) string {
-	if r.isSpent() {
-		return ""
-	}
 	got, err := r.FPDFAnnot_GetStringValue(&requests.FPDFAnnot_GetStringValue{Annotation: a, Key: key})
 	if err != nil { // It is too long for PDFium's memory. One that is absent is only empty.
-		r.markText = maxMarkText + 1
-		return ""
+		panic(errTooMarked)
 	}
 	return r.take(got.Value)
 }
 
 func (r *reader) linesUnder(a references.FPDF_ANNOTATION, whole box) (lines []box) {
 	for i := range must(r.FPDFAnnot_CountAttachmentPoints(&requests.FPDFAnnot_CountAttachmentPoints{Annotation: a})).Count {
-		if !r.mayGoOn() {
-			break
-		}
+		r.countMark()
 		q := must(r.FPDFAnnot_GetAttachmentPoints(&requests.FPDFAnnot_GetAttachmentPoints{Annotation: a, Index: i})).QuadPoints
 		lines = append(lines, boxOf(structs.FPDF_FS_RECTF{
 			Left: min(q.X1, q.X2, q.X3, q.X4), Right: max(q.X1, q.X2, q.X3, q.X4), Bottom: min(q.Y1, q.Y2, q.Y3, q.Y4), Top: max(q.Y1, q.Y2, q.Y3, q.Y4),
@@ -147,9 +139,6 @@ func (r *reader) linesUnder(a references.FPDF_ANNOTATION, whole box) (lines []bo
 func (r *reader) field(a references.FPDF_ANNOTATION, at box) (n note, isShown bool) {
 	form, state := r.form(), r.entry(a, "AS")
 	n = note{box: at, name: cmp.Or(r.entry(a, "TU"), r.entry(a, "T")), text: r.entry(a, "V")}
-	if r.isSpent() {
-		return note{}, false
-	}
 	if name, err := r.FPDFAnnot_GetFormFieldName(&requests.FPDFAnnot_GetFormFieldName{FormHandle: form, Annotation: a}); err == nil {
 		n.name = cmp.Or(n.name, r.take(name.FormFieldName))
 	}
@@ -158,10 +147,13 @@ func (r *reader) field(a references.FPDF_ANNOTATION, at box) (n note, isShown bo
 	}
 	isTicked := cmp.Or(state, n.text, "Off") != "Off"
 	isBox, isChoice := state != "" && r.entry(a, "FT") != "Tx", r.entry(a, "FT") == "Ch"
+	showsValue := r.entry(a, "FT") == "Tx" // A list shows all of its choices, and a button its caption.
 	if kind, err := r.FPDFAnnot_GetFormFieldType(&requests.FPDFAnnot_GetFormFieldType{FormHandle: form, Annotation: a}); err == nil && kind.FormFieldType > enums.FPDF_FORMFIELD_TYPE_UNKNOWN {
 		isBox = kind.FormFieldType == enums.FPDF_FORMFIELD_TYPE_CHECKBOX || kind.FormFieldType == enums.FPDF_FORMFIELD_TYPE_RADIOBUTTON
 		isChoice = kind.FormFieldType == enums.FPDF_FORMFIELD_TYPE_COMBOBOX || kind.FormFieldType == enums.FPDF_FORMFIELD_TYPE_LISTBOX
+		showsValue = kind.FormFieldType == enums.FPDF_FORMFIELD_TYPE_COMBOBOX || kind.FormFieldType == enums.FPDF_FORMFIELD_TYPE_TEXTFIELD
 	}
+	isShown = true
 	switch {
 	case isBox && isTicked:
 		n.text = "[x]"
@@ -169,10 +161,16 @@ func (r *reader) field(a references.FPDF_ANNOTATION, at box) (n note, isShown bo
 		n.text = "[ ]"
 	case isChoice: // Its value may be a code.
 		labels := r.chosenLabels(a)
-		n.text = cmp.Or(labels, n.text)
-		return n, labels != ""
+		n.text, isShown = cmp.Or(labels, n.text), labels != ""
 	}
-	return n, true
+	if !showsValue {
+		return n, isShown
+	}
+	// Some viewers draw the appearance, and some make a new one from the value.
+	words, differ := both(n.text, r.appearance(a))
+	r.hasDoubtfulField = r.hasDoubtfulField || differ && n.text != ""
+	n.text = words
+	return n, isShown && !differ
 }
 
 func (r *reader) chosenLabels(a references.FPDF_ANNOTATION) string {
@@ -181,7 +179,8 @@ func (r *reader) chosenLabels(a references.FPDF_ANNOTATION) string {
 		return ""
 	}
 	var labels []string
-	for i := 0; i < options.OptionCount && r.mayGoOn(); i++ {
+	for i := range options.OptionCount {
+		r.countMark()
 		option, err := r.FPDFAnnot_IsOptionSelected(&requests.FPDFAnnot_IsOptionSelected{FormHandle: r.form(), Annotation: a, Index: i})
 		if err != nil || !option.IsOptionSelected {
 			continue

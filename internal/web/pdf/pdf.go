@@ -30,7 +30,7 @@ type Document struct {
 	Title, Text string
 	Rest        string // the lines that it would gain from annotations which may be out of sight, or a reader's
 	Created     time.Time
-	Cut         bool // pages or annotations were left unread, or pages had little but pictures
+	Cut         bool // pages were left unread or had little but pictures, or a field's value is in doubt
 }
 
 type request struct {

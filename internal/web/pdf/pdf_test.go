@@ -147,14 +147,14 @@ func TestPlacingMarksAmongLettersIsBounded(t *testing.T) {
 		fmt.Fprintf(&crowded, "BT /F 1 Tf 10 %d Td (%s) Tj ET\n", 790-2*i, strings.Repeat("ab ", 100))
 	}
 	for _, c := range []struct {
-		kind          string
-		marks         int
-		cut, hasWords bool
-	}{{"Text", 300, false, true}, {"Text", 5000, true, true}, {"StrikeOut", 5000, true, false}} {
+		kind  string
+		marks int
+		want  error
+	}{{"Text", 300, nil}, {"Text", 5000, errTooMarked.error}, {"StrikeOut", 5000, errTooMarked.error}} {
 		pages := file(crowded.String() + "|" + strings.Repeat("7 0 R ", c.marks) + "|<</Subtype/" + c.kind + "/Rect[50 600 90 640]/Contents(x)>>")
-		d, _ := extract(request{File: pages, MaxText: 100_000, Cache: cacheFolder()})
-		if hasWords := strings.Contains(d.Text, "ab"); hasWords != c.hasWords || hasWords && d.Cut != c.cut {
-			t.Errorf("%+v: got %.20q, cut %v", c, d.Text, d.Cut)
+		d, err := extract(request{File: pages, MaxText: 100_000, Cache: cacheFolder()})
+		if err != c.want || d.Cut || strings.Contains(d.Text, "ab") != (err == nil) {
+			t.Errorf("%+v: got %.20q, cut %v, %v", c, d.Text, d.Cut, err)
 		}
 	}
 }
@@ -166,10 +166,19 @@ func TestAnnotationsAreBounded(t *testing.T) {
 		"a name":                    "/Subtype/Widget/FT/Tx/T(" + strings.Repeat("a", 100_000) + ")",
 		"lines":                     "/Subtype/StrikeOut/QuadPoints[" + strings.Repeat("1 ", 8*1000) + "]",
 	} {
-		d := read(t, file(text(700, "The port is open.")+"|"+strings.Repeat("7 0 R ", 50)+"|<</Rect[50 600 90 640]"+annotation+">>"))
-		if !d.Cut || strings.TrimSpace(d.Text) != "The port is open." {
-			t.Errorf("%s: got %.40q, cut %v", name, d.Text, d.Cut)
-		}
+		refuses(t, name, text(700, "The port is open.")+"|"+strings.Repeat("7 0 R ", 50)+"|<</Rect[50 600 90 640]"+annotation+">>")
+	}
+	stamps := text(700, "The port is open.") + "|" + strings.Repeat("7 0 R ", 50) + "|<</Subtype/Stamp/Rect[50 600 90 640]/AP<</N 8 0 R>>>>"
+	refuses(t, "commands", stamps+drawing(strings.Repeat("q Q ", 100_000)))
+	refuses(t, "drawn words", stamps+shows(strings.Repeat("a", 30_000)))
+	refuses(t, "a strike-out past the bound",
+		text(700, "Closed for 53 hours.")+"|"+strings.Repeat("7 0 R ", maxMarks)+"<</Subtype/StrikeOut/Rect[105 696 122 712]>>|<</Subtype/Link/Rect[0 0 9 9]>>")
+}
+
+func refuses(t *testing.T, name, page string) {
+	t.Helper()
+	if d, err := extract(request{File: file(page), MaxText: 5000, Cache: cacheFolder()}); err != errTooMarked.error {
+		t.Errorf("%s: got %.40q, %v", name, d.Text, err)
 	}
 }
 
@@ -208,21 +217,48 @@ func TestWhatIsOnlyDrawnIsNotPassedOver(t *testing.T) {
 	}
 }
 
-// Appearances are not read, nor are marks past the bound on their number.
+// drawing is a form's object that draws an annotation.
+func drawing(commands string) string {
+	return fmt.Sprintf("|<</Subtype/Form/BBox[0 0 80 18]/Resources<</Font<</F 3 0 R>>/XObject<</X 9 0 R>>>>/Length %d>>stream\n%s\nendstream", len(commands), commands)
+}
+
+func shows(words string) string { return drawing("BT /F 12 Tf 2 4 Td (" + words + ") Tj ET") }
+
+func field(entries string) string {
+	return text(700, "Hours closed:") + "|7 0 R|<</Subtype/Widget/T(n)" + entries + "/AP<</N 8 0 R>>/Rect[130 695 210 713]>>"
+}
+
 func TestAFigureThatAViewerWouldNotShowIsNotBelieved(t *testing.T) {
-	known.Bug(t, "E78")
-	appearance := func(words string) string {
-		commands := "BT /F 12 Tf 2 4 Td (" + words + ") Tj ET"
-		return fmt.Sprintf("|<</Subtype/Form/BBox[0 0 80 18]/Resources<</Font<</F 3 0 R>>>>/Length %d>>stream\n%s\nendstream", len(commands), commands)
+	const label, report = "Hours closed:", "Closed for 53 hours."
+	mark := func(entries string) string {
+		return text(700, report) + "|7 0 R|<<" + entries + "/AP<</N 8 0 R>>/Rect[130 670 210 688]>>"
 	}
-	report := text(700, "Closed for 53 hours.")
-	for name, page := range map[string]string{
-		"a field that shows another value": text(700, "Hours closed:") + "|7 0 R|<</Subtype/Widget/FT/Tx/T(n)/V(53)/AP<</N 8 0 R>>/Rect[130 695 210 713]>>" + appearance("31"),
-		"a stamp that shows other words":   report + "|7 0 R|<</Subtype/Stamp/Name/Custom/AP<</N 8 0 R>>/Rect[130 670 210 688]>>" + appearance("It was 31."),
-		"a strike-out past the bound":      report + "|" + strings.Repeat("7 0 R ", maxMarks) + "<</Subtype/StrikeOut/Rect[105 696 122 712]>>|<</Subtype/Link/Rect[0 0 9 9]>>",
+	for name, c := range map[string]struct {
+		page, text, rest string
+		cut              bool
+	}{
+		"a field":               {field("/FT/Tx/V(53)") + shows("31"), label, label + " 31 / 53", true},
+		"a point":               {field("/FT/Tx/V(53)") + shows("5.3"), label, label + " 5.3 / 53", true},
+		"a comma":               {field("/FT/Tx/V(53)") + shows("5,3"), label, label + " 5,3 / 53", true},
+		"a sign":                {field("/FT/Tx/V(53)") + shows("-53"), label, label + " -53 / 53", true},
+		"a bound":               {field("/FT/Tx/V(53)") + shows("<53"), label, label + " <53 / 53", true},
+		"a group":               {field("/FT/Tx/V(53)") + drawing("/X Do") + shows("31"), label, label + " 31 / 53", true},
+		"a drop-down":           {field("/FT/Ch/Ff 131072/Opt[(31)(53)]/V(53)") + shows("31"), label, label + " 31 / 53", true},
+		"a field with no value": {field("/FT/Tx") + shows("31"), label, label + " 31", false},
+		"a stamp":               {mark("/Subtype/Stamp/Name/Custom") + shows("It was 31."), report, "Stamp: It was 31. / Custom", false},
+		"a typed note":          {mark("/Subtype/FreeText/Contents(Seen.)") + shows("It was 31."), report, "It was 31. / Seen.", false},
+		"a watermark":           {mark("/Subtype/Watermark") + shows("Withdrawn"), report, "Comment: Withdrawn", false},
 	} {
-		if d := read(t, file(page)); strings.Contains(d.Text, "53") && !strings.Contains(d.Text+d.Rest, "31") {
-			t.Errorf("with %s, it says %q", name, d.Text)
+		if d := read(t, file(c.page)); d.Text != c.text+"\n" || d.Rest != c.rest+"\n" || d.Cut != c.cut {
+			t.Errorf("%s: got %+v", name, d)
+		}
+	}
+}
+
+func TestAValueThatIsOnlyFormattedIsBelieved(t *testing.T) {
+	for _, c := range [][2]string{{"53", "53"}, {"53", ""}, {"53", "53.00"}, {"1250.5", "$1,250.50"}, {"1250.5", "1.250,50"}, {"5551234", "555-1234"}, {"Yes", "YES"}} {
+		if d := read(t, file(field("/FT/Tx/V("+c[0]+")")+shows(c[1]))); d.Text != "Hours closed: "+c[0]+"\n" || d.Rest != "" || d.Cut {
+			t.Errorf("%q: got %+v", c, d)
 		}
 	}
 }
