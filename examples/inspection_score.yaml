@@ -8,6 +8,7 @@ about: >-
 params:
   sites: {type: list, of: url, min: 3, about: The registers that publish inspections}
   premises: slug
+  zone: {type: zone, about: "Where the premises are, such as Australia/Sydney"}
   pass_mark: {type: number, min: 0, max: 100}
   bonus: {type: int, min: 1}
 
@@ -36,7 +37,8 @@ award: >-
 
 # An inspection is known by its date, and not by what a claim calls it. A list of names
 # in the state would not do: a name has many spellings, and a renewal empties the state.
-incident: {began: held, within: 7d}
+# It is judged by the terms in force when that day began, in the premises' zone.
+incident: {began: held, zone: zone, within: 7d}
 
 # Each period of the agreement is for twelve bonuses.
 state:

@@ -3,6 +3,7 @@
 params:
   sites: [http://food-register.example, http://town-crier.example, http://open-data.example]
   premises: north-bakery
+  zone: Europe/London
   pass_mark: 70
   bonus: 400
 cases:

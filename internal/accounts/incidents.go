@@ -153,9 +153,12 @@ func (b *Books) begun(v *visit, c *Contract, template *contract.Template) (begin
 		return nil
 	}
 	for _, span := range c.Spans(len(c.History)) {
-		if span.From < span.Until && span.Until <= b.Now.Unix {
+		if span.From >= span.Until || span.Until > b.Now.Unix {
+			continue
+		}
+		for _, ended := range template.BeginningsAt(span.Until/1000 + 1) {
 			v.work += shelfWork
-			beginnings = append(beginnings, b.beginningsOf(c.ID, template.IncidentAt(span.Until/1000+1))...)
+			beginnings = append(beginnings, b.beginningsOf(c.ID, template.IncidentAt(ended))...)
 		}
 	}
 	slices.Sort(beginnings)

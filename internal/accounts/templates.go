@@ -87,6 +87,9 @@ func (b *Books) considerPublish(v *visit) (Action, *Refusal) {
 		if err != nil {
 			return Refuse(Invalid, "source", "%v", err)
 		}
+		if bad := parsed.CheckZone(); bad != nil {
+			return Refuse(Invalid, "source", "%v", bad)
+		}
 		t := newTemplate(v.App, slices.Clone(v.Body), parsed)
 		switch versions := versionsOf(parsed.Name, published); {
 		case len(versions) > 0 && versions[0].Owner != v.App:

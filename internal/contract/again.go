@@ -24,7 +24,7 @@ func (c *Case) MapAgain(i int, values []any, report Answer) (Answer, error) {
 		return found, err
 	}
 	first := t.IncidentAt(t.Beginning(report))
-	if began := t.Beginning(found); began <= first.Began+first.Tolerance || !c.afterAsking(time.Unix(began, 0)) {
+	if began := t.Beginning(found); began <= first.Began+first.Tolerance || !c.afterAsking(c.onClock(began)) {
 		return found, nil
 	}
 	earlier, err := c.untilAsked().Map(i, values)
@@ -74,7 +74,7 @@ func (c *Case) Retracts(report, answer Answer) bool {
 		return true
 	}
 	began, dated := c.began(report)
-	return dated && !c.afterAsking(began) && began.Sub(first).Abs().Seconds() <= c.template.rules[c.template.began].absolute
+	return dated && !c.afterAsking(c.start(report)) && began.Sub(first).Abs().Seconds() <= c.template.rules[c.template.began].absolute
 }
 
 // AsQuoted returns a report with each number moved to the nearest figure in its passage, if that is within the tolerance.

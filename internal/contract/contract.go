@@ -67,6 +67,7 @@ type Template struct {
 	lapsed             Answer   // what silence means after the deadline
 	pays               payment
 	began              int // the field of answer that dates an incident, or -1
+	zone               int // the param that says in which zone that is a date, or -1
 	sameWithin         time.Duration
 	span               []string // the two args that say from when and before when an incident must begin, or nil
 

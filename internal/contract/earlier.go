@@ -29,11 +29,12 @@ func (c *Case) opening(a Answer) time.Time {
 		if !dated || !first.Before(began) || began.Sub(first) > c.template.sameWithin {
 			continue
 		}
-		if _, covered := c.cover.at(first); covered {
-			return first
+		start := c.onClock(seconds)
+		if _, covered := c.cover.at(start); covered {
+			return start
 		}
 	}
-	return began
+	return c.start(a)
 }
 
 // Earlier returns the rulings that an answer would get as a later part of an
@@ -69,10 +70,10 @@ func (c *Case) earlierPeriods(a Answer) (periods []int) {
 	}
 	a, err := t.adopt(a)
 	in := t.IncidentAt(t.Beginning(a))
-	if err != nil || in.Began == 0 || c.afterAsking(time.Unix(in.Began, 0)) {
+	if err != nil || in.Began == 0 || c.afterAsking(c.onClock(in.Began)) {
 		return nil
 	}
-	since, opening := time.Unix(in.Began-in.Reach()-in.Tolerance, 0), c.opening(a)
+	since, opening := c.onClock(in.Began-in.Reach()-in.Tolerance), c.opening(a)
 	for i, p := range c.cover {
 		if p.Until.After(p.From) && p.Until.After(since) && !p.Until.After(opening) {
 			periods = append(periods, i)
@@ -85,7 +86,7 @@ func (c *Case) earlierPeriods(a Answer) (periods []int) {
 // that was covered, in seconds since 1970, gives the terms. They are in order.
 func (c *Case) RuleFrom(beginnings []int64, a Answer) (Ruling, error) {
 	for _, began := range beginnings {
-		if period, covered := c.cover.at(time.Unix(began, 0)); covered {
+		if period, covered := c.cover.at(c.onClock(began)); covered {
 			return c.RuleLike(Ruling{Terms: period}, a)
 		}
 	}

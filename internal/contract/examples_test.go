@@ -80,15 +80,67 @@ func TestTheMarketRecipesCloseOnTheirFirstOutcome(t *testing.T) {
 	}
 }
 
+func inspectionTerms(zone string) *contract.Terms {
+	const params = `{"sites":["https://a.example","https://b.example","https://c.example"],"premises":"p","zone":%q,"pass_mark":70,"bonus":1000}`
+	return must(must(contract.Parse(examples.Source("inspection_score"))).Bind(fmt.Appendf(nil, params, zone)))
+}
+
+// ruleOnInspection takes times in RFC 3339. The cover has no end if until is "".
+func ruleOnInspection(zone, from, until, asked, held string) contract.Ruling {
+	at := func(text string) time.Time {
+		t, _ := time.Parse(time.RFC3339, text)
+		return t
+	}
+	terms := inspectionTerms(zone)
+	c := must(contract.Cover{{From: at(from), Until: at(until), Terms: terms}}.Ask([]byte(`{"inspection":"i"}`), at(asked)))
+	return must(c.Rule(must(terms.Template().ParseAnswer([]byte(`{"score":80,"held":"` + held + `"}`)))))
+}
+
 // The inspection was held at 08:00 in Sydney, which is 21:00 of the day before in UTC, and the agreement began two hours later.
 func TestAnIncidentThatIsKnownByItsDateIsNotCoveredAfterward(t *testing.T) {
-	known.Bug(t, "M58")
-	template := must(contract.Parse(examples.Source("inspection_score")))
-	terms := must(template.Bind([]byte(`{"sites":["https://a.example","https://b.example","https://c.example"],"premises":"p","pass_mark":70,"bonus":1000}`)))
-	from := time.Date(2027, 1, 19, 23, 0, 0, 0, time.UTC)
-	c := must(contract.Cover{{From: from, Terms: terms}}.Ask([]byte(`{"inspection":"i"}`), from.AddDate(0, 0, 5)))
-	if ruling := must(c.Rule(must(template.ParseAnswer([]byte(`{"score":80,"held":"2027-01-20"}`))))); ruling.Award > 0 {
+	if ruling := ruleOnInspection("Australia/Sydney", "2027-01-19T23:00:00Z", "", "2027-01-24T23:00:00Z", "2027-01-20"); ruling.Award > 0 {
 		t.Errorf("it is awarded %d", ruling.Award)
+	}
+}
+
+func TestADayBeginsInThePolicysZone(t *testing.T) {
+	const longAgo, later = "2026-01-01T00:00:00Z", "2028-01-01T00:00:00Z"
+	for _, c := range []struct{ zone, held, begins string }{
+		{"UTC", "2027-01-20", "2027-01-20T00:00:00Z"},
+		{"Australia/Sydney", "2027-01-20", "2027-01-20T00:00:00+11:00"},
+		{"Australia/Sydney", "2027-04-04", "2027-04-04T00:00:00+11:00"},
+		{"Australia/Sydney", "2027-04-05", "2027-04-05T00:00:00+10:00"},
+		{"America/Los_Angeles", "2027-03-14", "2027-03-14T00:00:00-08:00"},
+		{"America/Los_Angeles", "2027-03-15", "2027-03-15T00:00:00-07:00"},
+		{"America/Havana", "2027-03-14", "2027-03-14T01:00:00-04:00"}, // It has no midnight,
+		{"America/Havana", "2027-11-07", "2027-11-07T00:00:00-04:00"}, // and this has two.
+		{"America/Santiago", "2027-04-04", "2027-04-04T00:00:00-04:00"},
+	} {
+		moved := func(by time.Duration) string {
+			return must(time.Parse(time.RFC3339, c.begins)).Add(by).Format(time.RFC3339)
+		}
+		got := [...]string{
+			ruleOnInspection(c.zone, c.begins, moved(time.Second), later, c.held).Note,
+			ruleOnInspection(c.zone, moved(time.Second), "", later, c.held).Note,
+			ruleOnInspection(c.zone, longAgo, c.begins, later, c.held).Note,
+			ruleOnInspection(c.zone, longAgo, "", c.begins, c.held).Note,
+			ruleOnInspection(c.zone, longAgo, "", moved(-time.Second), c.held).Note,
+		}
+		if got != [...]string{"", contract.OutsideCover, contract.OutsideCover, "", contract.BeganAfterAsked} {
+			t.Errorf("%+v: got %q", c, got)
+		}
+	}
+	if inspectionTerms("Australia/Sydney").MayBecome(inspectionTerms("UTC")) == nil {
+		t.Error("the zone can be amended, which would move incidents that have begun")
+	}
+}
+
+// The cover changes at noon, and the inspection is held at 15:00. The answer is the same as for one at 09:00.
+func TestAnIncidentLaterOnTheDayOfAChangeHasTheNewTerms(t *testing.T) {
+	known.Bug(t, "M58")
+	const longAgo, noon, later = "2026-01-01T00:00:00Z", "2027-01-20T12:00:00Z", "2028-01-01T00:00:00Z"
+	if bought, cancelled := ruleOnInspection("UTC", noon, "", later, "2027-01-20"), ruleOnInspection("UTC", longAgo, noon, later, "2027-01-20"); bought.Award == 0 || cancelled.Award > 0 {
+		t.Errorf("it is awarded %d after a purchase, and %d after a cancellation", bought.Award, cancelled.Award)
 	}
 }
 

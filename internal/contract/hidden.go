@@ -22,7 +22,7 @@ func (c *Case) Behind(a Answer, worth int64) (args [][]byte, work time.Duration)
 	if t.span == nil || err != nil || t.Beginning(a) == 0 {
 		return nil, 0
 	}
-	began, _ := c.began(a)
+	began := c.start(a)
 	first, last := c.searched(began)
 	from := func(i int) time.Time { return slices.MaxFunc([]time.Time{c.cover[i].From, first}, time.Time.Compare) }
 	until := func(i int) time.Time {

@@ -48,7 +48,7 @@ func parse(source []byte) (*Template, error) {
 		"equivalence", "combine", "not_before", "too_early_if", "deadline", "incident", "pays", "award", "state", "settle",
 		"risk", "audit", "order", "floor", "appeal_window", "patience", "max_age", "speed")
 	p := &parser{
-		Template: &Template{digest: sha256.Sum256(source), began: -1},
+		Template: &Template{digest: sha256.Sum256(source), began: -1, zone: -1},
 		objects:  objectTypes{byName: map[string]*shape{}, hidden: map[*shape]bool{}, envs: map[string]*cel.Env{}},
 	}
 	p.settings(root)

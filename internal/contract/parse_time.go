@@ -46,7 +46,7 @@ func (p *parser) timing(root node, question vars) {
 }
 
 func (p *parser) incident(n node) {
-	n.only("began", "within", "from", "before")
+	n.only("began", "zone", "within", "from", "before")
 	if n.get("from").present() || n.get("before").present() {
 		p.span = []string{p.timeArg(n.get("from")), p.timeArg(n.get("before"))}
 	}
@@ -59,6 +59,14 @@ func (p *parser) incident(n node) {
 	r := p.rules[p.began]
 	if r.field.kind != timeKind && r.field.kind != dateKind || r.kind != exactRule && r.kind != toleranceRule || r.field.fallback != nil {
 		began.fail("is not a time or a date that validators must find", "give that field no default, and compare it by exact or within")
+	}
+	if zone := n.get("zone"); zone.present() {
+		p.zone = p.params.index(zone.text())
+		if p.zone < 0 || p.params.fields[p.zone].kind != zoneKind {
+			zone.fail("is not a param of type zone", "name the one that says where the incident's date is reckoned")
+		} else if r.field.kind != dateKind {
+			zone.fail("is only for a beginning that is a date", "leave it out")
+		}
 	}
 	if p.pays != oncePerIncident {
 		return

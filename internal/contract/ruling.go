@@ -71,7 +71,7 @@ func (c *Case) rule(a Answer) (_ Ruling, reading *object, _ error) {
 	if err != nil || a.Inconclusive() != "" {
 		return ruling, nil, err
 	}
-	began, _ := c.began(a)
+	began := c.start(a)
 	if c.afterAsking(began) {
 		ruling.Note = BeganAfterAsked
 		return ruling, nil, nil
@@ -135,7 +135,8 @@ func (t *Template) awardIn(s *scope) (int64, error) {
 	return award, err
 }
 
-// began returns when an answer's incident began, or else when the question was asked.
+// began returns when an answer's incident began, or else when the question was asked. It serves to tell incidents
+// apart, so a date is 00:00 UTC in any zone, and all days are as long. To compare with the clock, use [Case.start].
 func (c *Case) began(a Answer) (_ time.Time, dated bool) {
 	t := c.template
 	if t.began < 0 || a.body.worded.get(t.began) == nil {
@@ -221,8 +222,7 @@ func (c *Case) Reports(a Answer) bool {
 		return !slices.ContainsFunc([]string{AcrossThreshold, NotWorkedOut, BeganAfterAsked}, ruling.Notes) ||
 			slices.ContainsFunc(c.Earlier(a), func(r Ruling) bool { return r.Award > 0 })
 	}
-	began, _ := c.began(a)
-	return !c.afterAsking(began)
+	return !c.afterAsking(c.start(a))
 }
 
 // Misses says whether an answer has found nothing on a report's incident: nothing at all, or only
@@ -236,7 +236,7 @@ func (c *Case) Misses(a, report Answer) bool {
 	}
 	began, _ := c.began(later)
 	first, _ := c.began(report)
-	return c.afterAsking(began) && began.Sub(first) > t.sameWithin
+	return c.afterAsking(c.start(later)) && began.Sub(first) > t.sameWithin
 }
 
 // Earliest returns the first moment at which the question may be answered, or the zero time.
@@ -318,8 +318,8 @@ func (c *Case) NextChange(a Answer) (next time.Time) {
 	if err != nil || a.Inconclusive() != "" {
 		return next
 	}
-	began, dated := c.began(a)
-	moments := []time.Time{began, c.Earliest(), c.Deadline()}
+	_, dated := c.began(a)
+	moments := []time.Time{c.start(a), c.Earliest(), c.Deadline()}
 	for _, p := range c.cover {
 		if !dated {
 			moments = append(moments, p.From)

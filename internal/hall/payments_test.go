@@ -123,7 +123,7 @@ func TestARenewalPaysForTheSameInspectionAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := newLedgerHall(t, 16)
 			n.publishExample("inspection_score")
-			n.create("inspection_score", "bakery", `{"sites":`+insuredSites+`,"premises":"north-bakery","pass_mark":70,"bonus":400}`,
+			n.create("inspection_score", "bakery", `{"sites":`+insuredSites+`,"premises":"north-bakery","zone":"UTC","pass_mark":70,"bonus":400}`,
 				`"cover":{"until":`+insuredAt(365*ledgerDay)+`}`)
 			n.skipTo(30 * ledgerDay)
 			const passed = `{"score":86,"held":"2027-02-01"}`
@@ -335,12 +335,43 @@ func TestRaisingALimitTakesAnEarlierIncidentsPayment(t *testing.T) {
 	}
 }
 
+// An inspection in Sydney passes at 08:00, and the owner acts two hours later, when that day has not yet begun in UTC.
+func TestAnOwnerCannotEscapeAnIncidentThatIsKnownByItsDate(t *testing.T) {
+	t.Parallel()
+	for kind, body := range map[record.Kind]string{record.Cancel: `{}`, record.Amend: `{"params":{"pass_mark":90}}`} {
+		l := newLedgerHall(t, 4)
+		l.publishExample("inspection_score")
+		l.create("inspection_score", "p", `{"sites":`+insuredSites+`,"premises":"mill","zone":"Australia/Sydney","pass_mark":70,"bonus":400}`)
+		l.skipTo(time.Date(2027, 1, 31, 23, 0, 0, 0, time.UTC).Sub(founded))
+		l.must("payer", kind, "p", body)
+		if q := l.claimWith("p", `{"inspection":"q1"}`, `{"score":80,"held":"2027-02-01"}`); q.Paid != 400 {
+			t.Errorf("after %s it is %s", body, ledgerTell(q))
+		}
+		l.skipTo(40 * ledgerDay)
+		later := l.claimWith("p", `{"inspection":"q1"}`, `{"score":80,"held":"2027-02-03"}`)
+		if ruling := later.Outcome().Ruling; later.Paid != 0 || ruling.Award != 400 || len(later.Begun) != 1 {
+			t.Errorf("after %s a later part is %s, and was known to follow %v", body, ledgerTell(later), later.Begun)
+		}
+	}
+}
+
+func TestATemplateThatDatesIncidentsByTheDayNeedsAZone(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	for _, zone := range []string{"", "zone: premises, ", "zone: nothing, "} {
+		source := strings.Replace(string(examples.Source("inspection_score")), "zone: zone, ", zone, 1)
+		if refusal := l.offer(l.sign("payer", record.Publish, "", source)); refusal == nil || !strings.Contains(fmt.Sprint(refusal), "incident.zone") {
+			t.Errorf("with %q it gets %v", zone, refusal)
+		}
+	}
+}
+
 // The registers ignore case in addresses, so a claimant has many names for one inspection.
 func TestAnInspectionIsPaidOnceForEachSpelling(t *testing.T) {
 	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", string(examples.Source("inspection_score")))
-	l.create("inspection_score", "p", `{"sites":`+insuredSites+`,"premises":"mill","pass_mark":70,"bonus":400}`)
+	l.create("inspection_score", "p", `{"sites":`+insuredSites+`,"premises":"mill","zone":"UTC","pass_mark":70,"bonus":400}`)
 	l.skipTo(30 * ledgerDay)
 	l.mind = func(kernel.Duty) conduct { return conduct{answer: `{"score":80,"held":"2027-02-01"}`} }
 	for _, name := range []string{"2027-q1", "2027-q1", "2027-Q1"} {
