@@ -39,7 +39,9 @@ type Config struct {
 type Host struct {
 	Headers map[string]string `json:"headers,omitempty" yaml:"headers,omitempty"`
 	Query   map[string]string `json:"query,omitempty" yaml:"query,omitempty"`
-	Rate    float64           `json:"rate,omitempty" yaml:"rate,omitempty"`
+	// NotSecret names the headers, cookies and parameters that hold no key.
+	NotSecret []string `json:"not_secret,omitempty" yaml:"not_secret,omitempty"`
+	Rate      float64  `json:"rate,omitempty" yaml:"rate,omitempty"`
 	// IgnoreRobots reads what robots.txt forbids. It is off out of respect for the site: turn it on for an API
 	// whose owner invites programs. Not measured, and in no journal entry.
 	IgnoreRobots bool `json:"ignore_robots,omitempty" yaml:"ignore_robots,omitempty"`

@@ -104,9 +104,13 @@ func (f *Fetcher) follow(ctx context.Context, t *trip, address string, why purpo
 			return d, getErr
 		}
 		d.release()
-		to, err = resolve(to, f.redactorOf(to).redact(d.location))
+		s := f.secretsOf(to.Host)
+		to, err = resolve(to, s.keys.redact(d.location))
 		if err == nil {
 			f.withoutKeys(d.address.Host, to)
+			if err := s.check(to.String()); err != nil {
+				return download{}, err
+			}
 		}
 	}
 	return download{}, errRedirects

@@ -184,8 +184,8 @@ func (f *Fetcher) failedDownload(address string, err error) source.Page {
 	case errors.Is(err, bound.ErrTooLarge):
 		page.Reason = source.Unreadable
 	}
-	for _, h := range f.hosts {
-		page.Detail = newRedactor(h).redact(page.Detail) // An error may quote a malformed reply.
+	for host := range f.hosts {
+		page.Detail = f.secretsOf(host).hide(page.Detail) // An error may quote a malformed reply.
 	}
 	return page
 }

@@ -358,6 +358,41 @@ func TestEchoedKeySurvivesInSelectedValues(t *testing.T) {
 	}
 }
 
+// A setting that is no key may be just what a claim turns on.
+func TestASettingIsNeverBlankedOutOfTheEvidence(t *testing.T) {
+	const key, row = "0123456789abcdef", `{"port": "Singapore", "feed": "https://api.ports.example/sessionid"}`
+	cookie := map[string]string{"Cookie": "sessionid=" + key + "; region=Singapore"}
+	for name, c := range map[string]struct {
+		host       Host
+		path, body string
+		isRead     bool
+	}{
+		"a cookie that may be a key":    {Host{Headers: cookie}, "/", row, false},
+		"a parameter that may be one":   {Host{Query: map[string]string{"region": "Singapore"}}, "/", row, false},
+		"as an encoder writes it":       {Host{Headers: cookie}, "/", `{"port": "\u0053ingapore"}`, false},
+		"in a redirect":                 {Host{Headers: cookie}, "/moved", `{"port": "Oslo"}`, false},
+		"a page without it":             {Host{Headers: cookie}, "/Singapore", `{"port": "Oslo"}`, true},
+		"one that is said to be no key": {Host{Headers: cookie, NotSecret: []string{"region"}}, "/", row, true},
+		"the host's own name":           {Host{Headers: map[string]string{"X-RapidAPI-Host": "api.ports.example"}}, "/", row, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.host.IgnoreRobots = true
+			f := internet(t, Config{Hosts: map[string]Host{"api.ports.example": c.host}}, func(_ string, w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/moved" {
+					http.Redirect(w, r, "/Singapore", http.StatusFound)
+					return
+				}
+				io.WriteString(w, c.body)
+			})
+			page := f.Read(t.Context(), source.Request{URL: "https://api.ports.example" + c.path, Select: selector.Spec{Format: selector.JSON, Path: "$"}})
+			got := fmt.Sprintf("%+v", page)
+			if (page.Outcome == source.Read) != c.isRead || strings.Contains(got, redacted) || !c.isRead && strings.Contains(got, "Singapore") {
+				t.Errorf("got %s", got)
+			}
+		})
+	}
+}
+
 // The stranger is held where the host's robots.txt has moved to, and not at the host itself.
 func TestOneApplicationsHoldIsNotKeptAsARobotsFileThatHasMoved(t *testing.T) {
 	moved := host(t, func(w http.ResponseWriter, _ *http.Request) {

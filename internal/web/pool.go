@@ -2,6 +2,7 @@ package web
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,11 +131,19 @@ func survive(job func()) (err error) {
 }
 
 func (f *Fetcher) parseRedacted(ctx context.Context, request source.Request, d download, body []byte, contentType string) source.Page {
-	r := f.redactorOf(d.address)
-	if len(r) > 0 && !pdf.Is(body) {
-		body = []byte(r.redact(string(body)))
+	s := f.secretsOf(d.address.Host)
+	if len(s.keys) > 0 && !pdf.Is(body) {
+		body = []byte(s.keys.redact(string(body)))
 	}
-	return r.redactPage(parse(ctx, request, body, contentType)) // Decoding may have uncovered more.
+	page := s.keys.redactPage(parse(ctx, request, body, contentType)) // Decoding may have uncovered more.
+	if len(s.doubtful) == 0 {
+		return page
+	}
+	said := fmt.Sprintln(page.Headline, page.Text, page.Rest, page.Detail, page.Values, page.Entries, page.Indexes)
+	if err := cmp.Or(s.check(string(body)), s.check(said)); err != nil {
+		return failure(request.URL, source.Unreadable, err)
+	}
+	return page
 }
 
 func isPacked(body []byte) bool { return bytes.HasPrefix(body, []byte("\x1f\x8b")) }

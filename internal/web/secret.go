@@ -1,9 +1,11 @@
 package web
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -35,32 +37,92 @@ func (f *Fetcher) withoutKeys(host string, to *url.URL) {
 	to.RawQuery = strings.Join(parameters, "&")
 }
 
-// A redactor removes keys from what a host sends back. Sites echo them in errors,
+// secrets are what must not be passed on from a host's replies. Sites echo keys in errors,
 // links and redirects, and a passage or an address that a seat cites goes on the log.
+//
+// Only a sure key is replaced. Any other setting may be a weak key, or the very word on
+// which a claim turns, so a reply that has it can be neither passed on nor changed.
+type secrets struct {
+	keys     redactor
+	doubtful map[string]redactor // by the setting's name
+}
+
+// A redactor has the forms in which values may be echoed.
 type redactor []string
 
-const redacted = "redacted"
+const (
+	redacted                      = "redacted"
+	shortestKey, shortestNameless = 8, 16
+)
 
 // ordinaryHeaders hold no secret, and their values may well be in a page.
-var ordinaryHeaders = []string{"Accept", "Accept-Language", "User-Agent", "From", "Referer"}
+var ordinaryHeaders = []string{"Accept", "Accept-Language", "Content-Type", "User-Agent", "From", "Referer"}
 
-func newRedactor(h Host) (r redactor) {
-	const shortestKey = 8
-	values := slices.Collect(maps.Values(h.Query))
-	for name, value := range h.Headers {
-		if !slices.Contains(ordinaryHeaders, http.CanonicalHeaderKey(name)) {
-			values = append(values, value)
+// nameOfKey finds "apiKey" and "X-Auth-Token", but not "keyword" or "author".
+var nameOfKey = regexp.MustCompile(`(?i)(key|token|secret|auth|authorization|password|signature|session|sid)($|[^a-z])`)
+
+func (f *Fetcher) secretsOf(host string) secrets {
+	h, s := f.hosts[host], secrets{doubtful: map[string]redactor{}}
+	add := func(name, value string) {
+		if slices.ContainsFunc(h.NotSecret, func(other string) bool { return strings.EqualFold(name, other) }) {
+			return
 		}
-	}
-	for _, value := range values {
-		// The key in "Bearer KEY" or "session=KEY; theme=dark" is echoed alone.
-		for key := range strings.FieldsFuncSeq(value, func(r rune) bool { return r == ' ' || r == ';' || r == '=' }) {
-			if len(key) >= shortestKey {
-				r = append(r, key, url.QueryEscape(key), strings.ReplaceAll(key, "/", `\/`))
+		// The key in "Bearer KEY" or "Token token=KEY" is echoed alone.
+		for word := range strings.FieldsFuncSeq(value, func(r rune) bool { return r == ' ' || r == ';' || r == '=' }) {
+			forms := redactor{word, url.QueryEscape(word), strings.ReplaceAll(word, "/", `\/`)}
+			switch {
+			case len(word) < shortestKey || word == host:
+			case nameOfKey.MatchString(name) || looksRandom(word):
+				s.keys = append(s.keys, forms...)
+			default:
+				s.doubtful[name] = append(s.doubtful[name], forms...)
 			}
 		}
 	}
-	return r
+	for name, value := range h.Query {
+		add(name, value)
+	}
+	for name, value := range h.Headers {
+		switch header := http.CanonicalHeaderKey(name); {
+		case header == "Cookie":
+			for cookie := range strings.SplitSeq(value, ";") {
+				if own, value, isNamed := strings.Cut(strings.TrimSpace(cookie), "="); isNamed && strings.Trim(value, "=") != "" {
+					add(own, value)
+				} else {
+					add(name, cookie)
+				}
+			}
+		case !slices.Contains(ordinaryHeaders, header):
+			add(name, value)
+		}
+	}
+	return s
+}
+
+// looksRandom reports whether a word is long, and goes from a digit to a letter more often than a name or a date does.
+func looksRandom(word string) bool {
+	return len(word) >= shortestNameless && len(digitAndLetter.FindAllString(word, -1)) >= 3
+}
+
+var digitAndLetter = regexp.MustCompile(`\d[a-zA-Z]`)
+
+// check returns an error, which repeats no value, if a text has a setting that is in doubt.
+func (s secrets) check(text string) error {
+	for _, name := range slices.Sorted(maps.Keys(s.doubtful)) {
+		if s.doubtful[name].redact(text) != text {
+			return fmt.Errorf("the reply has the value of the setting %q: if that is no key, list it under the host's not_secret", name)
+		}
+	}
+	return nil
+}
+
+// hide removes all that may be a key from a text that is no evidence.
+func (s secrets) hide(text string) string {
+	text = s.keys.redact(text)
+	for _, r := range s.doubtful {
+		text = r.redact(text)
+	}
+	return text
 }
 
 func (r redactor) redact(text string) string {
@@ -102,8 +164,4 @@ func (r redactor) redactValue(value any) any {
 		}
 	}
 	return value
-}
-
-func (f *Fetcher) redactorOf(address *url.URL) redactor {
-	return newRedactor(f.hosts[address.Host])
 }
