@@ -613,6 +613,16 @@ func TestReadingsOfOneFigureAreAlikeAsQuoted(t *testing.T) {
 	}
 }
 
+// A site that has gone on to a later closure is not against the first, though that was before the question and would pay nothing.
+func TestAReportOfALaterIncidentDeniesNothing(t *testing.T) {
+	c, report := nearSites()
+	for later, denies := range map[int]bool{0: true, 72: true, 73: false, 120: false} {
+		if c.Denies(report(later, 3), report(0, 55)) != denies {
+			t.Errorf("3 hours, from %d hours later: denies is %t", later, !denies)
+		}
+	}
+}
+
 // logged returns a seat's vote as it comes off the log, or the zero value if it has none. So many more sites are down for good.
 func (c *Case) logged(down int, reports ...Answer) Answer {
 	answer, backing := c.WeighWithout(reports, 2, down)
@@ -873,7 +883,8 @@ func TestAHostileSpreadIsHarmless(t *testing.T) {
 		`answer.cause.contains("fog") && size(answer.l) > 0 ? int(answer.h) : 0`,
 		`answer.l[0] + (answer.k == "a" ? 1 : 0)`,
 	} {
-		for _, more := range []string{"risk: 1e-9", "too_early_if: answer.n > 2", "combine: {h: interval}", `settle: {pay: "award + answer.n + size(answer.l)"}`} {
+		for _, more := range []string{"risk: 1e-9", "too_early_if: answer.n > 2", "combine: {h: interval}", `settle: {pay: "award + answer.n + size(answer.l)"}`,
+			`settle: {pay: "award / answer.n - int(answer.h)"}`} {
 			template := must(Parse(edited(
 				"answer: {closed: bool, began: {type: time, only_if: closed}, h: {type: number, only_if: closed}, n: int, d: {type: duration, only_if: closed},"+
 					" k: {type: choice, of: [a, b]}, l: {type: list, of: int, max: 3}, cause: {type: text, only_if: closed}, s: text}",
@@ -932,13 +943,96 @@ func hostileSpreads(t *Template, n int) (spreads []spread) {
 	return spreads
 }
 
+// salvageSites are of a policy that is paid 5000 for over 48 hours, as far as its settle allows.
+func salvageSites(settle string) (*Case, func(hours float64, salvage int) Answer) {
+	c := editedCase("answer: {hours: number, salvage: int}", "equivalence: {hours: {within: 2}, salvage: {within: 200}}",
+		"award: 'answer.hours > 48.0 && answer.hours < 72.0 ? 5000 : 0'", "state: {left: {type: int, initial: 4000}, claims: {type: int, initial: 0}}", "settle: "+settle)
+	return c, func(hours float64, salvage int) Answer {
+		return c.answer(fmt.Sprintf(`{"hours":%v,"salvage":%d}`, hours, salvage))
+	}
+}
+
+// paid returns what a policy in some state gets of a seat's vote, or -1 if the sources conflict.
+func (c *Case) paid(state string, reports ...Answer) int64 {
+	got := c.counted(reports...)
+	if got == SourcesConflict {
+		return -1
+	}
+	_, paid, _ := c.Settle([]byte(state), got, must(c.Award(got)))
+	return paid
+}
+
 // No ruling shows what settle reads, and the lower number pays more.
 func TestOneSiteOfTwoDecidesNothingThatOnlySettleReads(t *testing.T) {
-	known.Bug(t, "E40")
 	c := editedCase("answer: {salvage: int}", "equivalence: {salvage: {within: 200}}", "award: 5000", `settle: {pay: "award - answer.salvage"}`)
 	got := c.counted(c.answer(`{"salvage":900}`), c.answer(`{"salvage":1100}`))
 	if _, paid, err := c.Settle([]byte("{}"), got, 5000); err == nil && paid > 3900 {
 		t.Errorf("%d is paid on one site's word", paid)
+	}
+}
+
+func TestAPolicyIsPaidWhatMostSitesWouldPayIt(t *testing.T) {
+	const net = "award - answer.salvage"
+	for name, test := range map[string]struct {
+		pay   string
+		sites [][2]int
+		want  int64
+	}{
+		"a tie":                        {net, [][2]int{{55, 900}, {55, 1100}}, 3900},
+		"it rises with the number":     {"answer.salvage", [][2]int{{55, 900}, {55, 1100}}, 900},
+		"the hours differ too":         {net, [][2]int{{55, 900}, {56, 1100}}, 3900},
+		"the award reads the number":   {"award - int(answer.hours)", [][2]int{{55, 900}, {56, 900}}, 4944},
+		"a tie of four":                {net, [][2]int{{55, 900}, {55, 950}, {55, 1000}, {55, 1100}}, 4000},
+		"a third site breaks it":       {net, [][2]int{{55, 900}, {55, 900}, {55, 1100}}, 4100},
+		"one that is far off does too": {net, [][2]int{{55, 0}, {55, 900}, {55, 1100}}, 4100},
+		"it reads the state":           {"math.least(" + net + ", state.left)", [][2]int{{55, 900}, {55, 1100}}, 3900},
+		"both reach its limit":         {"math.least(" + net + ", state.left)", [][2]int{{55, 700}, {55, 800}}, 4000},
+		"far from its threshold":       {"answer.salvage > 2000 ? 0 : award", [][2]int{{55, 900}, {55, 1100}}, 5000},
+		"across its threshold":         {"answer.salvage > 1000 ? 0 : award", [][2]int{{55, 900}, {55, 1100}}, -1},
+		"nothing is awarded":           {net, [][2]int{{31, 900}, {31, 1100}}, 0},
+		"a bracket":                    {"answer.salvage == 1000 ? award : 0", [][2]int{{55, 900}, {55, 1000}, {55, 1100}}, 5000},
+		"the award's bracket":          {net, [][2]int{{48, 900}, {49, 1000}, {80, 1100}}, 4000},
+	} {
+		c, report := salvageSites(`{pay: "` + test.pay + `"}`)
+		var reports []Answer
+		for _, site := range test.sites {
+			reports = append(reports, report(float64(site[0]), site[1]))
+		}
+		for range reports {
+			if got := c.paid(`{"claims":0,"left":4000}`, reports...); got != test.want {
+				t.Errorf("%s: %s are paid %d", name, reports, got)
+			}
+			reports = append(reports[1:], reports[0])
+		}
+	}
+}
+
+func TestATieOnATimeThatOnlySettleReadsPaysTheLesser(t *testing.T) {
+	c := editedCase("answer: {warned: time}", "equivalence: {warned: {within: 12h}}", "award: 5000",
+		`settle: {pay: 'answer.warned < timestamp("2027-06-10T12:00:00Z") ? award : award / 2'}`)
+	if got := c.paid("{}", c.answer(`{"warned":"2027-06-10T11:00:00Z"}`), c.answer(`{"warned":"2027-06-10T13:00:00Z"}`)); got != 2500 {
+		t.Errorf("%d is paid", got)
+	}
+}
+
+func TestComparingPaymentsIsPriced(t *testing.T) {
+	price := func(pay string) time.Duration {
+		c, report := salvageSites(`{pay: "` + pay + `"}`)
+		vote := withSpread(spread{middle: report(55, 900), reports: []Answer{report(55, 900), report(55, 1100)}, backers: 2})
+		paid, _ := c.ChoosingWork([]Answer{vote}, 0)
+		return paid
+	}
+	if with, without := price("award - answer.salvage"), price("award"); with < without*3/2 {
+		t.Errorf("it is priced at %v, against %v", with, without)
+	}
+}
+
+// A count compares sites by what a new policy would be paid, and this one bears the salvage only from its second claim.
+func TestOneSiteOfTwoDecidesNothingThatOnlyALaterStateShows(t *testing.T) {
+	known.Bug(t, "E40")
+	c, report := salvageSites(`{pay: "state.claims > 0 ? award - answer.salvage : award"}`)
+	if got := c.paid(`{"claims":1,"left":4000}`, report(55, 900), report(55, 1100)); got > 3900 {
+		t.Errorf("%d is paid on one site's word", got)
 	}
 }
 

@@ -30,7 +30,7 @@ const (
 	maxChoosingWork = time.Millisecond
 )
 
-// Vote returns an answer that [Case.Weigh] or [Case.WeighWithout] has made, with the reports if any ruling could turn on them.
+// Vote returns an answer that [Case.Weigh] or [Case.WeighWithout] has made, with the reports if any ruling or payment could turn on them.
 // unheard counts the sites that it does without. It is the zero value if it cannot do without them after all.
 func (c *Case) Vote(answer Answer, reports []Answer, backing []int, unheard int) Answer {
 	t := c.template
@@ -61,7 +61,7 @@ func (c *Case) Vote(answer Answer, reports []Answer, backing []int, unheard int)
 		s.reports[i] = t.WithoutText(report)
 	}
 	differing := t.differing(s.reports[:s.backers])
-	if unheard == 0 && (differing == nil || len(differing) == 1 && t.rules[differing[0]].spansTies && others == nil) {
+	if unheard == 0 && (differing == nil || len(differing) == 1 && t.rules[differing[0]].spansTies && !t.paysBy(differing[0]) && others == nil) {
 		return answer
 	}
 	if vote := withSpread(s.sorted()); !vote.IsZero() || unheard > 0 {
@@ -117,11 +117,11 @@ func (t *Template) beside(answer, report Answer) Answer {
 	})
 }
 
-// differing returns the fields that a ruling may turn on, and in which some reports differ.
+// differing returns the fields that a ruling or a payment may turn on, and in which some reports differ.
 func (t *Template) differing(reports []Answer) (fields []int) {
 	for i := range t.rules {
 		name := t.rules[i].field.name
-		if !t.rules[i].judged() && (i == t.began || t.award.reads("answer", name) || t.premature.reads("answer", name)) && differIn(i, reports) {
+		if !t.rules[i].judged() && (i == t.began || t.award.reads("answer", name) || t.premature.reads("answer", name) || t.paysBy(i)) && differIn(i, reports) {
 			fields = append(fields, i)
 		}
 	}
@@ -178,7 +178,7 @@ func (t *Template) unpackSpread(b []byte) (Answer, error) {
 	return Answer{}, errUnpackable
 }
 
-// Choose returns the answer that a vote gives to this question: its middle, unless most sites' reports would be awarded otherwise.
+// Choose returns the answer that a vote gives to this question: its middle, unless most sites' reports would be awarded or paid otherwise.
 // It is then one of those reports, whole. If half would be awarded nothing and half something, the sources conflict.
 // So they do if it carries their texts, and most of those would change its ruling.
 //
@@ -207,7 +207,9 @@ func (c *Case) Choose(vote Answer) (_ Answer, settled bool) {
 	}
 	chosen, sites := middle, len(reports)+s.unheard
 	if s.unheard == 0 {
-		chosen = c.byMostSites(middle, reports, s.backers, maxChoosingWork-c.choosingWork(s))
+		spare := maxChoosingWork - c.choosingWork(s)
+		chosen = c.byMostSites(c.worth, middle, reports, s.backers, spare)
+		chosen = c.byPayment(chosen, s, reports, spare)
 	} else if 2*c.ruledAlike(middle, reports[:s.backers]) <= sites {
 		return middle, false
 	}
@@ -248,12 +250,12 @@ func (c *Case) worth(a Answer) int64 {
 }
 
 // byMostSites keeps the middle from being worth more than most reports are, or less than most of them are that back it.
-func (c *Case) byMostSites(middle Answer, reports []Answer, backers int, spare time.Duration) Answer {
+func (c *Case) byMostSites(worthOf func(Answer) int64, middle Answer, reports []Answer, backers int, spare time.Duration) Answer {
 	worths := make([]int64, len(reports))
 	for i, report := range reports {
-		worths[i] = c.worth(report)
+		worths[i] = worthOf(report)
 	}
-	all, most, own := slices.Sorted(slices.Values(worths)), len(reports)/2+1, c.worth(middle)
+	all, most, own := slices.Sorted(slices.Values(worths)), len(reports)/2+1, worthOf(middle)
 	lower, upper := all[len(all)-most], all[most-1]
 	backed := slices.Sorted(slices.Values(worths[:backers]))[backers-most]
 	due := min(own, lower)
@@ -275,7 +277,7 @@ func (c *Case) byMostSites(middle Answer, reports []Answer, backers int, spare t
 	if due == 0 && upper > 0 && (!chosen.body.bounded || c.Reports(chosen)) { // Bounds across a threshold say as much themselves.
 		chosen = SourcesConflict
 	}
-	if chosen == middle || c.inBracket(middle, reports, own, spare) {
+	if chosen == middle || c.inBracket(worthOf, middle, reports, own, spare) {
 		return middle
 	}
 	return chosen
@@ -284,7 +286,7 @@ func (c *Case) byMostSites(middle Answer, reports []Answer, backers int, spare t
 // inBracket reports whether sites differ from the middle's worth because they lie on both sides of it in one field. They then outvote
 // nothing: with 71, 72 and 74 degrees, the market on 72 to 73 must pay, or none would. Sites that back nothing have counted against
 // the middle, so they have their sides too. It looks at as many fields as it has the time to spare for.
-func (c *Case) inBracket(middle Answer, reports []Answer, own int64, spare time.Duration) bool {
+func (c *Case) inBracket(worthOf func(Answer) int64, middle Answer, reports []Answer, own int64, spare time.Duration) bool {
 	t := c.template
 	return slices.ContainsFunc(t.differing(reports), func(field int) bool {
 		spare -= 2 * c.TextWork(middle)
@@ -296,7 +298,7 @@ func (c *Case) inBracket(middle Answer, reports []Answer, own int64, spare time.
 			return cmp.Compare(asFloat(a.body.checked.values[field]), asFloat(b.body.checked.values[field]))
 		}
 		movedTo := func(end Answer) int {
-			return cmp.Compare(own, c.worth(t.rewrite(middle, func(_ *rule, i int, v ref.Val) ref.Val {
+			return cmp.Compare(own, worthOf(t.rewrite(middle, func(_ *rule, i int, v ref.Val) ref.Val {
 				if i == field {
 					return end.body.worded.values[i]
 				}
@@ -314,7 +316,11 @@ func (c *Case) ChoosingWork(votes []Answer, liars int) (paid, unpaid time.Durati
 	for _, vote := range votes {
 		if !vote.IsZero() && vote.body.spread != nil {
 			brackets := 2 * time.Duration(len(c.template.rules)) * c.TextWork(vote)
-			each = append(each, min(c.choosingWork(vote.body.spread)+brackets, maxChoosingWork)+c.template.rewritingWork(vote.body.spread))
+			work, rewriting := c.choosingWork(vote.body.spread)+brackets, c.template.rewritingWork(vote.body.spread)
+			if c.template.paysByAnswer() {
+				work, rewriting = work+c.paymentWork(vote.body.spread, len(c.template.rules)), 2*rewriting
+			}
+			each = append(each, min(work, maxChoosingWork)+rewriting)
 		}
 	}
 	slices.Sort(each)

@@ -96,7 +96,7 @@ With long texts that nothing reads it took 0.7 s against 2.9 s, and 94 blocks ag
 
 - Liars' reports still delay claims that share a hearing. With 133 of the costliest votes, a block counts about a dozen. Like policies could share their rulings, but nothing yet says when two are alike: `TestLiarsReportsDelayNoClaim`, which is expected to fail.
   The first question on each hearing is never set aside for this, so a block with many hearings can do more than its share.
-- No ruling shows what only `settle` reads, since that needs the policy's state when the answer becomes final. A tie there still goes to the lower or the earlier: `TestOneSiteOfTwoDecidesNothingThatOnlySettleReads`, which is expected to fail.
+- A tie that matters only in a later state of the policy still goes to the lower or the earlier: see [below](#what-only-settle-reads).
 - Reports are compared by the award under their own terms. A tie that matters only as a later part of an incident under earlier terms goes to the middle. So does a ruling on two fields of which one is a bracket, and a vote that would cost over 1 ms or not fit in 2,000 bytes.
 - Among five sites or more, those that are up can settle each field's middle and still tie on a ruling that turns on two. If the rest are down, the middle is taken: `TestATieOnTwoFieldsIsNotPaidWhileASiteIsDown`, which is expected to fail.
   To wait for them is what voided the clear claims above.
@@ -107,3 +107,20 @@ With long texts that nothing reads it took 0.7 s against 2.9 s, and 94 blocks ag
 
 An independent tester of these mends found nothing, in 600 random cases on four real nodes and four runs with two liars of seven. No run was shown to reach the limit on a block's work on reports, which all applications share.
 By reading, undecided questions at the front of a paced hearing might use it up at each look, and keep those behind them aside. That was not run.
+
+## What only settle reads
+
+No ruling shows what `settle.pay` makes of an answer. Under `pay: award - answer.salvage`, two sites that said 900 and 1100 gave 900, and 200 too much was paid on one site's word.
+
+**Fix.** A vote also carries the reports if they differ in a field that `settle.pay` reads. Once the award has had its turn, a count holds the answer against them in the same way, by what a new policy would be paid (`Case.byPayment`).
+So a tie gets the lesser payment, on a number or a time. No shipped example has such a field, and nothing changes for a template without one.
+
+**Tests.** `TestOneSiteOfTwoDecidesNothingThatOnlySettleReads` is no longer marked. Beside it are `TestAPolicyIsPaidWhatMostSitesWouldPayIt`, `TestATieOnATimeThatOnlySettleReadsPaysTheLesser` and `TestComparingPaymentsIsPriced`.
+On four real nodes, four ties of 53 and 55 hours were each paid 3940 before the fix, and 3900 after it. Two of them were appealed, one after a site had gone silent. Three sites gave their median both times.
+
+**Cost.** Such a template's votes are longer where sites differ, and choosing from one is priced at about twice as much. It is not done if that would be over 1 ms. If one site of two would have a new policy paid nothing, the sources conflict,
+though this policy may be past that point, as when it has borne its deductible. The last site is waited for in more cases, since one more field counts.
+
+**Left.** A count cannot know the state that the policy will have when the answer is final. So it misses a tie that a new policy would not feel, such as one on a value that only `settle.state` reads:
+`TestOneSiteOfTwoDecidesNothingThatOnlyALaterStateShows`, which is expected to fail. To call every such tie a conflict would void claims on which both sites are far from any threshold, or both over the limit.
+To mend it, a result would have to hold both reports until it is settled. That was not built.

@@ -1,0 +1,73 @@
+package contract
+
+import (
+	"slices"
+	"time"
+
+	"cel.dev/cel-go/common/types"
+)
+
+// No ruling shows what settle.pay makes of an answer, and sites that agree within a tolerance may be paid differently.
+// A count cannot know the state that the policy will have, so it compares them by what a new policy would be paid.
+// That only picks among the sites' reports. What is paid is worked out when the answer is final, as ever.
+
+// paysBy reports whether settle.pay reads a field in which sites that back each other may differ.
+func (t *Template) paysBy(field int) bool {
+	r := &t.rules[field]
+	return (r.kind == toleranceRule || r.kind == predicateRule) && t.pay.reads("answer", r.field.name)
+}
+
+func (t *Template) paysByAnswer() bool {
+	for i := range t.rules {
+		if t.paysBy(i) {
+			return true
+		}
+	}
+	return false
+}
+
+// byPayment is [Case.byMostSites] for the payment, once the award has had its turn. It is done only if there is the time
+// to spare for all of it: cut short, it could take the sites on both sides of a bracket for a majority.
+func (c *Case) byPayment(chosen Answer, s *spread, reports []Answer, spare time.Duration) Answer {
+	t := c.template
+	if !t.paysByAnswer() {
+		return chosen
+	}
+	differing := t.differing(reports)
+	spare -= 2 * time.Duration(len(differing)) * c.TextWork(s.middle) // the award's brackets
+	if !slices.ContainsFunc(differing, t.paysBy) || c.paymentWork(s, len(differing)) > spare || c.worth(chosen) <= 0 {
+		return chosen
+	}
+	return c.byMostSites(c.firstPayment, chosen, reports, s.backers, spare)
+}
+
+// firstPayment is the worth of an answer to a policy that has had no outcome. What the contract fails on is paid nothing.
+func (c *Case) firstPayment(a Answer) int64 {
+	t := c.template
+	ruling, reading, err := c.rule(a)
+	switch {
+	case ruling.Notes(NotYet):
+		return notYet
+	case err != nil || ruling.Award == 0:
+		return 0
+	}
+	s, state := c.scopeOf(ruling.Terms, reading), newObject(t.state)
+	for i, initial := range t.initial {
+		if state.values[i], err = initial.eval(s); err != nil {
+			return 0
+		}
+	}
+	s.state, s.award = state, types.Int(ruling.Award)
+	paid, _ := t.payIn(s, ruling.Award)
+	return paid
+}
+
+// paymentWork is about the most time that [Case.byPayment] takes, if the reports differ in so many fields.
+func (c *Case) paymentWork(s *spread, fields int) time.Duration {
+	paying := workOf(c.template.pay) + workOf(c.template.initial...)
+	work := time.Duration(2+2*fields) * (c.TextWork(s.dearest(c)) + paying)
+	for _, report := range s.reports {
+		work += c.TextWork(report) + paying
+	}
+	return work
+}
