@@ -21,4 +21,5 @@ The testers' 25 cases of lists are all right on four real nodes, twice each.
 **Cost.** More articles are fetched. If one of those has no date of its own, or there are too many to read, its site is unavailable, though the list's date may have been right.
 
 **What is left.** A short summary with no full stop, and with none of those words, still dates an entry that has no other date. `TestASummarysDateIsNotItsEntrys` shows it.
-A date in doubt still orders articles that have none of their own, and an old one still makes its list seem to reach back.
+A date in doubt still orders articles that have none of their own, so a report can pass for later than its correction, and is paid: `TestADoubtfulDateOnAPageOfLinksPutsNoReportAfterItsCorrection`.
+An old one still makes its list seem to reach back, so a site whose report has rolled off passes for silent: `TestADoubtfulDateDoesNotMakeAPageOfLinksReachBack`. All three are expected to fail.

@@ -634,6 +634,51 @@ func TestADoubtfulDateOnAPageOfLinksHidesNoCorrection(t *testing.T) {
 	}
 }
 
+// linking has the papers list articles on a page of links. An item's date is the line under its headline.
+func (s *seat) linking(items ...item) {
+	body := "<h1>News</h1><ul>"
+	for _, i := range items {
+		body += fmt.Sprintf(`<li><h2><a href="%s">%s</a></h2><p>%s`, i.link, i.title, i.date)
+	}
+	for _, site := range twoPapers {
+		s.serve(site+"/feed", serving("text/html", body+"</ul>"))
+	}
+}
+
+// Neither article has a date of its own. The report was touched after its correction, or the correction recalls a day before the report.
+func TestADoubtfulDateOnAPageOfLinksPutsNoReportAfterItsCorrection(t *testing.T) {
+	known.Bug(t, "E73")
+	for name, c := range map[string]struct{ report, correction string }{
+		"an update":             {"Updated 15 January 2020", "14 January 2020"},
+		"a day that it recalls": {"13 January 2020", "Shut since 11 January 2020"},
+		"control":               {"13 January 2020", "14 January 2020"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			s.corrected(article("", says31))
+			for _, site := range twoPapers {
+				s.serve(site+reportItem.link, article("", says53))
+			}
+			s.linking(item{correctionItem.link, correctionItem.title, c.correction}, item{reportItem.link, reportItem.title, c.report},
+				item{"/news/budget", "The budget", "2 January 2020"})
+			s.expect(hearing{}, notPaid, waits)
+		})
+	}
+}
+
+// The reports have rolled off the list, and its only old date is one that a recent entry recalls.
+func TestADoubtfulDateDoesNotMakeAPageOfLinksReachBack(t *testing.T) {
+	known.Bug(t, "E73")
+	for name, line := range map[string]string{"a day that it recalls": "The best season since 3 March 2019", "control": "29 January 2020"} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			s.reported()
+			s.linking(item{"/news/cup", "The cup final goes to a replay", "30 January 2020"}, item{"/news/league", "The league has a new leader", line})
+			s.expect(hearing{}, paid, waits)
+		})
+	}
+}
+
 // changedOn has the papers list their report and its correction by when each was last changed.
 func (s *seat) changedOn(report, correction string) {
 	for _, site := range twoPapers {
