@@ -77,6 +77,11 @@ func (c *Case) Retracts(report, answer Answer) bool {
 	return dated && !c.afterAsking(c.start(report)) && began.Sub(first).Abs().Seconds() <= c.template.rules[c.template.began].absolute
 }
 
+// MayBeRetracted reports whether one report could be awarded nothing where another is awarded something.
+func (t *Template) MayBeRetracted() bool {
+	return t.Dated() || t.award.reads("answer", "") || t.premature.reads("answer", "")
+}
+
 // AsQuoted returns a report with each number moved to the nearest figure in its passage, if that is within the tolerance.
 // Models read one page a little differently, and this is what their readings have in common.
 func (t *Template) AsQuoted(report Answer, passage string) Answer {

@@ -120,7 +120,7 @@ func (t *task) award(a contract.Answer) int64 {
 // unlessRetracted keeps corrections that are too few for a quorum from passing for silence, if one of them must be from a site
 // that the report rested on. Sites beyond its quorum may have been false all along, and any number outranked by a primary site.
 func (t *task) unlessRetracted(nothing contract.Answer, news []contract.Answer, unheard int) contract.Answer {
-	if t.brief.Primary != "" || t.brief.Articles != nil || t.award(t.Report) == 0 {
+	if t.brief.Primary != "" || t.brief.Articles != nil || t.award(t.Report) == 0 || !t.Case.Template().MayBeRetracted() {
 		return nothing
 	}
 	spare := t.brief.Sites - t.brief.Quorum

@@ -131,6 +131,54 @@ func TestASiteThatIsDownIsWaitedForIfItCouldRetractAPayout(t *testing.T) {
 	}
 }
 
+// A market pays its pot on any result, so whatever the sites that are down may say, it will pass for silence.
+func TestASiteThatIsDownIsNotWaitedForIfNothingCouldRetractAPayout(t *testing.T) {
+	for more, waits := range map[string]bool{
+		"award: 1000": false,
+		"award: 'answer.hours > 48.0 ? 1000 : 0'":        true,
+		"award: 1000\ntoo_early_if: answer.hours < 48.0": true,
+	} {
+		template, _, _ := strings.Cut(edited("five, quorum: 4"), "award:")
+		if waitsOn(t, template+"quorum: 4\n"+more, strings.Fields("down down quiet quiet quiet")) != waits {
+			t.Errorf("under %s, it waits: %t", more, !waits)
+		}
+	}
+}
+
+// waitsOn reports whether an appeal's seat has no vote yet against a payout of 55 hours.
+func waitsOn(t *testing.T, template string, said []string) bool {
+	s := newStage(template, 16)
+	for i, says := range said {
+		site := string(rune('a' + i))
+		s.pages[site] = pageOf(site, says)
+	}
+	s.play(t, "sit h1 appeal")
+	s.matters[1].Report = must(s.terms.Template().ParseAnswer(answerOf("55")))
+	s.play(t, "advance 20s")
+	return !strings.Contains(s.out.String(), "commits")
+}
+
+// The wait for a retraction gives a payer no new way to void a payout: the same outage holds up an appeal whose other sites still report.
+// Each case has so many silent that the rest are no quorum, and so only that wait applies.
+func TestTheWaitForARetractionTakesNoSmallerOutageThanAnyOther(t *testing.T) {
+	for template, size := range map[string][2]int{"three": {3, 2}, "three, quorum: 3": {3, 3}, "five, quorum: 3": {5, 3}, "five, quorum: 4": {5, 4}, "five, quorum: 5": {5, 5}} {
+		sites, quorum := size[0], size[1]
+		for down := 1; down < sites; down++ {
+			for corrected := 0; down+corrected < sites; corrected++ {
+				for quiet := sites - quorum + 1; down+corrected+quiet <= sites; quiet++ {
+					said := func(gone string) []string {
+						return strings.Fields(strings.Repeat("down ", down) + strings.Repeat("31 ", corrected) +
+							strings.Repeat(gone+" ", quiet) + strings.Repeat("55 ", sites-down-corrected-quiet))
+					}
+					if waitsOn(t, edited(template), said("quiet")) && !waitsOn(t, edited(template), said("55")) {
+						t.Errorf("%s: %s", template, said("quiet"))
+					}
+				}
+			}
+		}
+	}
+}
+
 // feedsSay gives each site's feed one row, or none.
 func (s *stage) feedsSay(rows ...map[string]any) {
 	for i, row := range rows {
@@ -299,6 +347,13 @@ func TestCorrectionsThatAreTooFewForAQuorumOverturn(t *testing.T) {
 func TestAFalseSiteOverturnsNothingOnceAnotherIsSilent(t *testing.T) {
 	known.Bug(t, "H53")
 	change{"three", "0 55 55", "0 quiet 55", true}.check(t)
+}
+
+// The one site that is left has corrected 110 hours to 90, and the report needed all three. It passes for silence, since it would still pay.
+func TestACorrectionToALowerTierBesideSilenceOverturns(t *testing.T) {
+	known.Bug(t, "H53")
+	const tiers = "three, award: 'answer.hours > 96.0 ? 6000 : answer.hours > 48.0 ? 5000 : 0'\nquorum: 3"
+	change{tiers, "110 110 110", "90 quiet quiet", false}.check(t)
 }
 
 // The mirror of "47 49 50": the truth is 47, and the last site has withdrawn its page.

@@ -31,7 +31,7 @@ If such a site turns false, and gives 0 hours for the same incident, that is tak
 A digest of the passage was not built: a model may quote a sentence that a correction leaves alone.
 
 **What the fix caused.** An independent tester showed that one site which had gone on to a later incident, a day before the question, counted as a denial, and overturned a payout that needed every site.
-A report of a later incident now denies nothing, as before the fix: a row of `TestASiteThatHasGoneOnToALaterIncidentIsSilent`.
+A report of a later incident now denies nothing, as before the fix: a row of `TestASiteThatHasGoneOnToALaterIncidentIsSilent`, and `TestAReportOfALaterIncidentDeniesNothing`.
 In that tester's 336 random cases of sites that only went silent, 104 were overturned before the fix and 18 after its first form.
 
 That tester and another found four more, which are mended.
@@ -55,6 +55,13 @@ The second tester's 27 patterns were each run six times on four real nodes:
 
 All that now pay too much did so before the fix. Of the first tester's 162 random cases of sites that only went silent, 47 were overturned before the fix and 17 are now, all of them among the 47.
 
+**The wait for a retraction voided a market.** If more sites are down than the quorum can spare, and the rest are silent, an appeal waits, and ends undetermined if the outage outlasts the patience. On four real nodes it did, with two of four down.
+
+- Under an award that reads nothing of the answer, as `match_market`'s, that wait was needless. No report would pay nothing, so the seat's vote was the same whatever those sites said. It no longer waits there:
+  `TestASiteThatIsDownIsNotWaitedForIfNothingCouldRetractAPayout`. On four real nodes that case was undetermined before, and is now paid.
+- Under any other it stays. One of the sites that are down gave the report, and may have retracted it, so to do without them would let an outage hide a correction. A payer gains no smaller outage by it:
+  the same one voids an appeal whose other sites still report (`TestTheWaitForARetractionTakesNoSmallerOutageThanAnyOther`, and on four real nodes). But a new claim may then find too few sites for a quorum.
+
 **Left.** These tests are expected to fail.
 
 - A false site voids a payout once no more sites give it than deny it, and they are no quorum: `TestAFalseSiteOverturnsNothingOnceAnotherIsSilent`. With 55, 55 and "open", it did in 12 of 12 tries.
@@ -62,6 +69,6 @@ All that now pay too much did so before the fix. Of the first tester's 162 rando
   There is no list if seats heard different sites or read them differently, if liars among them keep quiet where the count was narrow, or if the answer has text that a model compares. To take such a site for old would pay over corrections.
 - Corrections that the quorum could spare pass for silence, if the other sites are silent: `TestACorrectionOnTheLastSiteThatReportsOverturns` and `TestCorrectionsThatAreTooFewForAQuorumOverturn`. Two of five did in 6 of 6 tries.
   Those sites may have been false all along, and not heard. Any number that are too few for a quorum pass for silence if they are within the tolerance, are of a number that is combined, give another beginning or none,
-  or are under a `primary` site or from articles. So do those that would still pay something: 110 hours were paid where the one site left said 90, in 6 of 6 tries.
+  or are under a `primary` site or from articles. So do those that would still pay something: 110 hours were paid where the one site left said 90, in 6 of 6 tries (`TestACorrectionToALowerTierBesideSilenceOverturns`).
 - An early correction does not overturn a payout when another site withdraws, if it is within the tolerance of one that pays, or more of those are left: `TestAnEarlyCorrectionWithinTheToleranceOverturns`.
   That is the mirror of 47, 49 and 50. It was overturned before the fix, and is paid now.
