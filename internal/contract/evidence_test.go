@@ -1036,6 +1036,16 @@ func TestOneSiteOfTwoDecidesNothingThatOnlyALaterStateShows(t *testing.T) {
 	}
 }
 
+// The award is tried all over a bound, but settle sees only its low end.
+func TestABoundThatOnlySettleReadsPaysNoMoreThanIsSure(t *testing.T) {
+	known.Bug(t, "E86")
+	c, _ := salvageSites(`{pay: "award - answer.salvage"}`)
+	vague := c.answer(`{"hours":55,"salvage":{"at_least":900,"at_most":3000}}`)
+	if got := c.paid(`{"claims":0,"left":4000}`, vague, vague); got > 2000 {
+		t.Errorf("%d is paid", got)
+	}
+}
+
 // A liar puts the longest text on its middle, and none on its reports. That is joined to them only where a ruling reads it, and is then priced.
 func TestALongTextIsJoinedOnlyWhereItIsReadAndPriced(t *testing.T) {
 	choose := func(award, text string) (allocations float64, price time.Duration) {
