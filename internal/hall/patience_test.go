@@ -824,3 +824,45 @@ func TestADividedCountWaitsForTheSeatThatWouldHaveItReadAgain(t *testing.T) {
 		}
 	}
 }
+
+// The pages are down for less than the patience, so the last try is heard after it. Two claims share that. The honest all find the
+// first owed, and are divided on the second, which liars make hopeless while the slower of the honest are still at work.
+func TestAHopelessQuestionEndsNoOtherOnItsHearing(t *testing.T) {
+	t.Parallel()
+	const patience, slower = time.Minute, 15 * time.Second
+	for _, policies := range [][]string{{"over-48"}, {"over-48", "over-60"}, {"over-60", "over-48"}} { // The first is the control.
+		cfg := hall.DefaultConfig(make([]hall.Member, 40))
+		cfg.Patience, cfg.MaxAge = patience, time.Minute
+		s := newStage(t, cfg)
+		s.alone = true
+		back, late := s.now.Add(patience-2*time.Second), map[time.Time][]kernel.Duty{}
+		s.mind = func(d kernel.Duty) conduct {
+			switch {
+			case s.now.Before(back):
+				return conduct{answer: "no-pages"}
+			case d.To < 12:
+				return conduct{answer: `{"hours": 5}`}
+			case d.To < 34:
+				return conduct{answer: fmt.Sprintf(`{"hours": %v}`, 59.5+float64(d.To%2))}
+			case d.Kind == kernel.Sit:
+				late[s.now.Add(slower)] = append(late[s.now.Add(slower)], d)
+			}
+			return conduct{answer: "silent"}
+		}
+		for _, policy := range policies {
+			s.request(record.Request{Kind: record.Ask, App: "payer", Key: policy, Subject: policy, Body: []byte(`{"incident": "gale"}`)})
+		}
+		for range 5 * patience / blockTime {
+			s.block()
+			for _, d := range late[s.now] {
+				s.sit(d, conduct{answer: `{"hours": 60.5}`}, record.Salt{byte(d.To)})
+			}
+		}
+		if q := s.ended[record.QuestionFor("payer", "over-48")]; q == nil || q.Paid == 0 {
+			t.Errorf("of claims on %v, the clear one is %s", policies, ledgerTell(q))
+		}
+		if q := s.ended[record.QuestionFor("payer", "over-60")]; len(policies) > 1 && (q == nil || q.Cause != certificate.Disagreement) {
+			t.Errorf("of claims on %v, the divided one is %s", policies, ledgerTell(q))
+		}
+	}
+}

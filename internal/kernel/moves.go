@@ -153,6 +153,14 @@ func (k *Kernel) GiveUp(h *Hearing, trouble record.Trouble) {
 	}
 }
 
+// EndHopeless ends the counts that the missing could not change. It leaves the others on the hearing, even
+// those that are out of patience, since seats that are still at work may settle them.
+func (k *Kernel) EndHopeless(h *Hearing) {
+	for _, q := range k.take(h, func(q *Question) bool { return q.Tally().Hopeless }) {
+		k.conclude(q, certificate.Short, record.Well)
+	}
+}
+
 // Accuse says which of a hearing's seats have withheld their answers. That goes into a reason, and into no count.
 func (k *Kernel) Accuse(h *Hearing, seats ballot.Set) { h.is.Withheld = slices.Clone(seats) }
 

@@ -247,7 +247,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	case s.dropsText(v, want, waiting[0]):
 		s.k.GiveUp(h, record.Well)
 	case want.hopeless:
-		s.k.GiveUp(h, record.Slow) // only those that are hopeless, or out of patience
+		s.k.EndHopeless(h)
 	case want.seats > h.Seats() && !s.unreadable(v, waiting):
 		s.seat(v, p, want, waiting)
 	case v.expected() == 0 && s.wait(v, p, waiting):
