@@ -230,3 +230,34 @@ func TestLiarsReportsDelayNoClaim(t *testing.T) {
 		t.Errorf("they were decided at %v, and beside plain lies at %v", lying, plain)
 	}
 }
+
+// Only the first five seats can read the pages, whose sites differ. That is too few to pay, and enough to say no. More
+// claims wait for a payout than a block will count, and one behind them needs nothing more. Nobody lies.
+func TestUndecidedClaimsKeepNoneBehindThemAside(t *testing.T) {
+	t.Parallel()
+	const crowd, patience = 3000, 30 * time.Second
+	cfg := hall.DefaultConfig(make([]hall.Member, 40))
+	cfg.Patience = patience
+	s, readers := newStage(t, cfg), map[record.Validator]bool{}
+	s.alone, s.unverified = true, true
+	s.mind = func(d kernel.Duty) (c conduct) {
+		if !readers[d.To] && len(readers) == 5 {
+			return conduct{answer: "no-pages"}
+		}
+		readers[d.To], c.sites = true, []string{`{"hours": 5}`}
+		for i := range 15 {
+			c.sites = append(c.sites, fmt.Sprintf(`{"hours": %v}`, 55+float64(d.To)/64+float64(i)/32))
+		}
+		return c
+	}
+	for i := range crowd {
+		s.request(record.Request{Kind: record.Ask, App: "payer", Key: fmt.Sprint(i), Subject: "over-48", Body: []byte("{}")})
+	}
+	if q := s.await(s.must("payer", record.Ask, "over-60", "{}"), patience/2); q == nil || q.Status != certificate.Final {
+		t.Fatalf("the claim behind them is %s", ledgerTell(q))
+	}
+	s.run(3 * patience / 2)
+	if len(s.ended) <= crowd { // Time on the shelf is a fault's, and is not excused.
+		t.Errorf("only %d claims have ended, long after their patience", len(s.ended))
+	}
+}

@@ -1,6 +1,8 @@
 package kernel
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
@@ -47,6 +49,8 @@ const (
 // Nobody is charged for choosing from votes that may be liars'. Once the block has done its share of that, Ration sets aside
 // the rest of a hearing, from any question after the first that needs more, and reports that it has.
 // That is not their fault, so the time since the last look uses up none of their patience.
+//
+// The questions take turns at being first, or those that stay undecided would use up either ration at every look.
 func (k *Kernel) Ration(h *Hearing, looked certificate.Clock) (paced bool) {
 	votes := h.is.Record.Votes
 	pairs := time.Duration(len(votes) * len(votes))
@@ -54,7 +58,7 @@ func (k *Kernel) Ration(h *Hearing, looked certificate.Clock) (paced bool) {
 	for _, vote := range votes {
 		price += time.Duration(len(vote)) * voteByteWork
 	}
-	for i, q := range h.waiting {
+	for i, q := range h.byTurn() {
 		var extra, unpaid time.Duration
 		if !paced { // Pricing is work too.
 			extra, unpaid = q.votesWork()
@@ -73,11 +77,24 @@ func (k *Kernel) Ration(h *Hearing, looked certificate.Clock) (paced bool) {
 		case 2*q.Tally().Agreed.Len() <= q.Tally().Revealed || q.Tally().Sifting > 0:
 			k.host.Books.PayCount(&q.is.Record, pairs*dividedWork+q.Tally().Sifting)
 		}
-		if unpaid > freeCount && !q.aside && !k.Held(q) {
+		if q.aside {
+			continue
+		}
+		q.is.Turn = k.is.Now.Height
+		if unpaid > freeCount && !k.Held(q) {
 			k.spent.choosing += work(unpaid)
 		}
 	}
 	return paced
+}
+
+// byTurn returns a hearing's questions, and first those that have gone longest without a turn.
+func (h *Hearing) byTurn() []*Question {
+	earlier := func(a, b *Question) int { return cmp.Compare(a.is.Turn, b.is.Turn) }
+	if slices.IsSortedFunc(h.waiting, earlier) {
+		return h.waiting
+	}
+	return slices.SortedStableFunc(slices.Values(h.waiting), earlier)
 }
 
 // votesWork prices the rulings on a hearing's votes for one question: what its application pays for, and what nobody does.

@@ -32,6 +32,7 @@ type questionState struct {
 	Record     certificate.Question
 	Size       int                // in memory, as the books reckon it
 	Waits      record.HearingID   // or 0
+	Turn       uint64             // the height at which it joined that, or last was not set aside
 	Disputed   bool               // it is in the census as such
 	Passed     *certificate.Round // a round whose count has passed, and whose text is being weighed
 	Read       record.Sources     // the named pages that its hearings may have found to exist
@@ -108,7 +109,7 @@ func (q *Question) asker() *certificate.Question {
 }
 
 func (k *Kernel) wait(q *Question, h *Hearing) {
-	q.is.Waits = h.ID()
+	q.is.Waits, q.is.Turn = h.ID(), k.is.Now.Height
 	h.is.Joined++
 	h.attach(q)
 	k.welcome(h, q)

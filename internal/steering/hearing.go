@@ -49,7 +49,7 @@ func (s *Steering) steer(h *kernel.Hearing) {
 	}
 	p := s.is.Plans[h.ID()]
 	s.timeSeats(h, p.Looked.Height)
-	excused := p.Looked.Clock
+	excused := max(p.Looked.Clock, p.Entered) // One that is back from the shelf has had no look.
 	if p.Queued {
 		s.k.NoteQueue(h, excused)
 		excused = s.now.Clock
