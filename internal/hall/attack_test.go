@@ -905,3 +905,32 @@ func TestSiftingIsHeldToItsRation(t *testing.T) {
 		t.Errorf("%d questions ended, %d of them in one block, and %d are open", len(c.ended), most, c.hall.Open())
 	}
 }
+
+// Whoever causes work should have the budget for it. Here a third lie at length, and the application that asked is charged for counting that.
+func TestLiarsLongVotesCostTheApplicationNothing(t *testing.T) {
+	known.Bug(t, "H58")
+	debt := func(lie string) (most time.Duration) {
+		s := newStage(t, hall.DefaultConfig(make([]hall.Member, 100)))
+		s.alone = true
+		s.request(record.Request{Kind: record.Publish, App: "payer", Body: fmt.Appendf(nil, template, "long", ", cause: {type: text, max: 1900}", ", cause: {principle: They name the same cause.}", everyTime)})
+		s.block()
+		s.create("long", "p", `{"threshold": 48}`)
+		s.mind = func(d kernel.Duty) conduct {
+			if d.To%3 != 1 {
+				return conduct{answer: `{"hours": 60, "cause": "gale"}`}
+			}
+			return conduct{answer: fmt.Sprintf(`{"hours": %v, "cause": %q}`, 5+float64(d.To)/64, lie)}
+		}
+		for i := range 20 {
+			s.request(record.Request{Kind: record.Ask, App: "payer", Key: fmt.Sprint(i), Subject: "p", Body: []byte("{}")})
+		}
+		for range time.Minute / blockTime {
+			s.block()
+			most = max(most, s.hall.Books().Accounts["payer"].Counting-s.hall.Now().Clock)
+		}
+		return most
+	}
+	if long, short := debt(strings.Repeat("x", 1900)), debt("x"); long > short {
+		t.Errorf("it owed %v beside long lies, and %v beside short ones", long, short)
+	}
+}

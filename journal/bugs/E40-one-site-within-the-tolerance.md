@@ -106,7 +106,12 @@ With long texts that nothing reads it took 0.7 s against 2.9 s, and 94 blocks ag
   A first hearing that has already been read again does not do without a site either.
 
 An independent tester of these mends found nothing, in 600 random cases on four real nodes and four runs with two liars of seven. No run was shown to reach the limit on a block's work on reports, which all applications share.
-By reading, undecided questions at the front of a paced hearing might use it up at each look, and keep those behind them aside. That was not run.
+
+**Undecided questions kept others aside.** That tester saw this by reading, and it was real, with no liar. Each look began at the front of a hearing, so questions that stayed undecided used up the block's limit every time.
+A claim behind 3,000 of them, whose own count had passed, waited for their whole patience. And each return from the shelf excused those that were aside their whole wait so far, so they outlived their patience.
+
+Now those that have gone longest without a turn come first (`Hearing.byTurn`), under an application's own ration too. Time on the shelf is not excused. The test is `TestUndecidedClaimsKeepNoneBehindThemAside`.
+It costs a height in each open question's saved state. A turn still comes only with a look, so on a parked hearing it may wait for the next try.
 
 ## What only settle reads
 

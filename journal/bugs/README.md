@@ -43,6 +43,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H54](H54-one-family-alone.md): one model family, or one operator, passed a sure count alone
 - [H55](H55-too-early-ended-undetermined.md): a question that was too early ended undetermined
 - [H57](H57-more-limits-on-speed.md): at 400 validators, five more scenarios miss limits on seats, pages or the wait
+- [H58](H58-liars-use-the-ration-for-counts.md): liars' long votes use up the asking application's ration for counts
 - [H56](H56-a-holder-behind-a-nominee.md): a holder's appeal got a final 409 while the payer's nominee's was heard
 
 ## Payments and prices
@@ -141,7 +142,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [V34](V34-an-appeal-meets-a-passing-conflict.md): an appeal that is heard while the sites conflict for a moment overturns a true answer
 - [V36](V36-the-seat-that-earns-a-reading.md): a divided count did not wait for the seat that would have had it read again
 - [V37](V37-an-outage-in-a-quarantine.md): an outage during a quarantine used up the patience of the questions that it held
-- [V38](V38-large-refuses-and-blames-slowness.md): at 400 validators, `large` refuses questions, and ends some as too slow with no fault
+- [V38](V38-large-refuses-and-blames-slowness.md): at 400 validators, `large` refuses questions, and ended some as too slow with no fault
 
 ## Evidence
 

@@ -1,12 +1,32 @@
-# V38: at 400 validators, `large` refuses questions, and ends some as too slow with no fault
+# V38: at 400 validators, `large` refuses questions, and ended some as too slow with no fault
 
 **Found by** a simulation of the scenario `large` among 400, at `ac80d70a`.
 
-**How it shows.** `tallyhall-lab sim --scenario scenarios/large.yaml --seed 5531 --validators 400` takes eleven minutes and 26 GB. Of 1,200,558 questions it refused 5.1%, where the limit is none, and it read 8.2 pages for each against 8.
+**How it showed.** `tallyhall-lab sim --scenario scenarios/large.yaml --seed 5531 --validators 400` takes eleven minutes and 26 GB. Of 1,200,558 questions it refused 5.1%, where the limit is none, and it read 8.2 pages for each against 8.
 
-And 21 questions broke promise 8. They ended undetermined because "the models or the sources were too slow", though no fault was staged. In the examples that the report keeps, opinion was about even, and some 80 validators had not answered.
+And 21 questions broke promise 8. They ended undetermined because "the models or the sources were too slow", though no fault was staged. Opinion was about even, and some 80 validators had not answered.
 No clear claim was undetermined, no answer was wrong, and nothing was paid twice.
 
-**Cause.** It was not traced, and no fix was tried. The refusals are new with the fixes of this series: `fb83952` has none in the scenario's first six seconds. [More seats](H57-more-limits-on-speed.md) for each question would fill the models' queues.
+## The false reason
 
-**Test.** `TestAMillionPoliciesAreNotRefusedAmong400`, in `internal/lab/sim`, plays those six seconds, and is expected to fail. No test shows the 21: neither that run nor one of ten seconds among 100 has any.
+**Cause.** A trace of that run puts all 21 on four shared hearings, in readings that ended after their patience. The missing seats were on time, and most had already committed.
+Another question on each hearing had just become hopeless. Steering ended that one with `Kernel.GiveUp`, which also takes every question that is out of patience. So those lost the last try that they were owed.
+
+It could cost a clear claim too. After an outage that is shorter than the patience, the last try is heard past it. A second claim on that hearing, whose threshold divides the honest seats, then voided the first if liars voted before the slower honest seats.
+
+**Fix.** `Kernel.EndHopeless` ends only the counts that the missing could not change. The rest wait as they would alone.
+
+**Test.** `TestAHopelessQuestionEndsNoOtherOnItsHearing`, in `internal/hall`, plays the clear claim. RERUN
+
+**Cost.** Those questions wait for the seats that are at work.
+
+## The refusals
+
+These are still open. They are new with the fixes of this series: `fb83952` has none in the scenario's first six seconds.
+
+**Cause.** The load begins at its full rate on a network that has been idle. After four seconds the models have a queue of 1.6 s, so the door reckons how long the 16,000 hearings in hand will take (`Steering.expectedWait`).
+It goes by the rate at which they have lately ended, and that still remembers the idle time. It first reckoned five hours, and took six seconds to come under 45 s, half of the patience. About six seconds' questions were refused.
+
+No fix was tried. A refusal loses nothing, and the same rule keeps a real overload out.
+
+**Test.** `TestAMillionPoliciesAreNotRefusedAmong400`, in `internal/lab/sim`, plays the first six seconds, and is expected to fail.
