@@ -111,7 +111,7 @@ An independent tester of these mends found nothing, in 600 random cases on four 
 A claim behind 3,000 of them, whose own count had passed, waited for their whole patience. And each return from the shelf excused those that were aside their whole wait so far, so they outlived their patience.
 
 Now those that have gone longest without a turn come first (`Hearing.byTurn`), under an application's own ration too. Time on the shelf is not excused. The test is `TestUndecidedClaimsKeepNoneBehindThemAside`.
-It costs a height in each open question's saved state. A turn still comes only with a look, so on a parked hearing it may wait for the next try.
+It costs a height in each open question's saved state, so the data now has format 4. A turn still comes only with a look, so on a parked hearing it may wait for the next try.
 
 ## What only settle reads
 

@@ -17,7 +17,7 @@ const (
 	// Version is the newest of the rules that this program knows.
 	Version = epoch.Version
 	// Format numbers the layout of all that is in a validator's data directory.
-	Format = 3
+	Format = 4
 )
 
 // CheckVersion refuses a genesis or a charter whose rules this program does not
