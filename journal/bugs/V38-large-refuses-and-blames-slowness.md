@@ -2,7 +2,7 @@
 
 **Found by** a simulation of the scenario `large` among 400, at `ac80d70a`.
 
-**How it showed.** `tallyhall-lab sim --scenario scenarios/large.yaml --seed 5531 --validators 400` takes eleven minutes and 26 GB. Of 1,200,558 questions it refused 5.1%, where the limit is none, and it read 8.2 pages for each against 8.
+**How it showed.** `tallyhall-lab sim --scenario scenarios/large.yaml --seed 5531 --validators 400` takes eleven minutes and 26 GB. Of 1,200,558 questions it refused 5.1%, where the limit is none, and it read 8.2 pages for each against 8. A refusal counts as the longest wait, so it missed that limit too.
 
 And 21 questions broke promise 8. They ended undetermined because "the models or the sources were too slow", though no fault was staged. Opinion was about even, and some 80 validators had not answered.
 No clear claim was undetermined, no answer was wrong, and nothing was paid twice.
@@ -16,7 +16,7 @@ It could cost a clear claim too. After an outage that is shorter than the patien
 
 **Fix.** `Kernel.EndHopeless` ends only the counts that the missing could not change. The rest wait as they would alone.
 
-**Test.** `TestAHopelessQuestionEndsNoOtherOnItsHearing`, in `internal/hall`, plays the clear claim. RERUN
+**Test.** `TestAHopelessQuestionEndsNoOtherOnItsHearing`, in `internal/hall`, plays the clear claim. With the fix, the full run on the same seed has no violation.
 
 **Cost.** Those questions wait for the seats that are at work.
 
