@@ -1038,11 +1038,23 @@ func TestOneSiteOfTwoDecidesNothingThatOnlyALaterStateShows(t *testing.T) {
 
 // The award is tried all over a bound, but settle sees only its low end.
 func TestABoundThatOnlySettleReadsPaysNoMoreThanIsSure(t *testing.T) {
-	known.Bug(t, "E86")
-	c, _ := salvageSites(`{pay: "award - answer.salvage"}`)
-	vague := c.answer(`{"hours":55,"salvage":{"at_least":900,"at_most":3000}}`)
-	if got := c.paid(`{"claims":0,"left":4000}`, vague, vague); got > 2000 {
-		t.Errorf("%d is paid", got)
+	for _, want := range []struct {
+		pay, salvage, note string
+		paid               int64
+	}{
+		{"award - answer.salvage", `{"at_least":900,"at_most":3000}`, "", 2000},
+		{"math.least(award, answer.salvage)", `{"at_least":900,"at_most":3000}`, "", 900},
+		{"answer.salvage == 1000 ? 10 : award", `{"at_least":900,"at_most":3000}`, "", 10},
+		{"answer.salvage * 1000000 / 1000000", `{"at_least":900}`, "", 900}, // It fails at the far end, as it grows.
+		{"award - answer.salvage", `{"at_least":900}`, AcrossThreshold, 0},
+		{"math.greatest(0, award - answer.salvage)", `{"at_least":900,"at_most":6000}`, AcrossThreshold, 0},
+		{"math.greatest(0, award - answer.salvage)", `{"at_least":5000}`, "", 0},
+	} {
+		c, _ := salvageSites(fmt.Sprintf("{pay: %q}", want.pay))
+		vague := c.answer(`{"hours":55,"salvage":` + want.salvage + `}`)
+		if paid, note := c.paid(`{"claims":0,"left":4000}`, vague, vague), must(c.Rule(vague)).Note; paid != want.paid || note != want.note {
+			t.Errorf("%s, of %s: %d is paid, with the note %q", want.pay, want.salvage, paid, note)
+		}
 	}
 }
 

@@ -51,15 +51,24 @@ func (c *Case) firstPayment(a Answer) int64 {
 	case err != nil || ruling.Award == 0:
 		return 0
 	}
-	s, state := c.scopeOf(ruling.Terms, reading), newObject(t.state)
-	for i, initial := range t.initial {
-		if state.values[i], err = initial.eval(s); err != nil {
-			return 0
-		}
+	s := c.scopeOf(ruling.Terms, reading)
+	if s.award = types.Int(ruling.Award); t.begin(s) != nil {
+		return 0
 	}
-	s.state, s.award = state, types.Int(ruling.Award)
 	paid, _ := t.payIn(s, ruling.Award)
 	return paid
+}
+
+// begin gives a scope the state of a policy that has had no outcome.
+func (t *Template) begin(s *scope) (err error) {
+	state := newObject(t.state)
+	for i, initial := range t.initial {
+		if state.values[i], err = initial.eval(s); err != nil {
+			return err
+		}
+	}
+	s.state = state
+	return nil
 }
 
 // paymentWork is about the most time that [Case.byPayment] takes, if the reports differ in so many fields.

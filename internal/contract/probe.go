@@ -20,15 +20,22 @@ const (
 // threshold, so it is tried around every number that the expression reads or states.
 func (c *Case) leastAward(s *scope) (least int64, note string, err error) {
 	t := c.template
-	thresholds := t.award.numbers(s)
-	readings := []*object{s.answer}
+	readings, paysByBound := []*object{s.answer}, false
 	for i, v := range s.answer.values {
 		n, ok := v.(interval)
 		if !ok {
 			continue
 		}
-		probes := n.probes(t.rules[i].field, thresholds)
-		if !t.award.reads("answer", t.rules[i].field.name) {
+		field, isRead := t.rules[i].field, false
+		var thresholds []float64
+		if t.award.reads("answer", field.name) {
+			thresholds, isRead = t.award.numbers(s), true
+		}
+		if t.pay.reads("answer", field.name) {
+			thresholds, isRead, paysByBound = append(thresholds, t.pay.numbers(s)...), true, true
+		}
+		probes := n.probes(field, thresholds)
+		if !isRead {
 			probes = probes[:1]
 		}
 		if len(readings)*len(probes) > maxProbes {
@@ -63,7 +70,40 @@ func (c *Case) leastAward(s *scope) (least int64, note string, err error) {
 	case least > 0 && (most > least || overflows) && t.Sole():
 		note = AtLeast
 	}
+	if least > 0 && paysByBound {
+		if doubt := t.leastPaid(s, readings, least, max(maxProbeSteps, t.award.limit+t.pay.limit)-steps); doubt != "" {
+			return 0, doubt, nil
+		}
+	}
 	return least, note, nil
+}
+
+// leastPaid leaves in s the reading of which settle.pay would give a new policy the least of an award, within some steps.
+// It returns a note if that is nothing while another would be paid: settling it would use the claim up.
+func (t *Template) leastPaid(s *scope, readings []*object, award int64, steps int) (note string) {
+	trial := &scope{terms: s.terms, question: s.question, answer: s.answer, award: types.Int(award)}
+	if t.begin(trial) != nil {
+		return ""
+	}
+	least, most := award+1, int64(0)
+	for _, reading := range append([]*object{s.answer}, readings...) {
+		if steps < 0 {
+			return NotWorkedOut
+		}
+		trial.answer = reading
+		paid, err := t.pay.evalInt(trial)
+		steps -= t.pay.limit - trial.meter.left
+		if err != nil { // As an award may, it overflows at the far end.
+			continue
+		}
+		if most = max(most, paid); paid < least {
+			least, s.answer = paid, reading
+		}
+	}
+	if least <= 0 && most > 0 {
+		return AcrossThreshold
+	}
+	return ""
 }
 
 // eachWith returns a copy of each object for each value of its field i.

@@ -107,7 +107,11 @@ func (t *Template) probingWork(a Answer) time.Duration {
 	if a.IsZero() || !a.body.bounded {
 		return 0
 	}
-	return time.Duration(min(maxProbes*t.award.limit, maxProbeSteps))*stepTime + workOf(t.premature)
+	steps, besides := t.award.limit, workOf(t.premature)
+	if t.pay.reads("answer", "") {
+		steps, besides = steps+t.pay.limit, besides+workOf(t.pay)+workOf(t.initial...)
+	}
+	return time.Duration(min(maxProbes*steps, maxProbeSteps))*stepTime + besides
 }
 
 // triedWithTexts is about the most answers that one count tries with every seat's text.

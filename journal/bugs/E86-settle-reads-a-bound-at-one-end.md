@@ -6,5 +6,11 @@
 
 **Cause.** `Case.leastAward` tries the award all over a bound, and hands `settle` the first reading with the least award. If the award does not turn on that number, it is the low end.
 
-**Open.** No fix has been tried. One would try `settle.pay` at each such reading, price that, and say what a bound comes to when one end pays nothing. Until then, work such a deduction out in `award`.
-`TestABoundThatOnlySettleReadsPaysNoMoreThanIsSure` is expected to fail.
+**Fix.** A bound that `settle.pay` reads is tried at both ends and around that expression's own thresholds too. `settle` gets the reading of which a new policy would be paid the least.
+If that is nothing and another would be paid, the award is 0 with the note `across_threshold`, so the claim is not used up.
+
+**Test.** `TestABoundThatOnlySettleReadsPaysNoMoreThanIsSure`.
+
+**Cost.** Under such a template a bound costs about twice as much to rule on, within the same limit on steps. An open bound on a deduction, such as "over 900", pays nothing until the pages give a figure.
+
+**Left.** A count cannot know the state that the policy will have. If only a later state turns the payment round, the other end may be the lesser. That is what is left of [E40](E40-one-site-within-the-tolerance.md#what-only-settle-reads), and has its cause.
