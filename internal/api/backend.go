@@ -28,8 +28,8 @@ type Backend interface {
 	// that the hall has forgotten must already be known to Ended.
 	Read(read func(*hall.Hall))
 
-	// Ended returns a question that has ended, or nil.
-	Ended(record.QuestionID) (*Ended, error)
+	// Ended returns a question that has ended, or nil. Its vote record may be on a slow disk, and is read only if asked for.
+	Ended(id record.QuestionID, withRecord bool) (*Ended, error)
 
 	// Watch returns a channel that receives, without ever blocking its sender,
 	// after the question has appeared, changed or ended, and after its result

@@ -131,7 +131,7 @@ func (s *server) look(id record.QuestionID, withRecord bool) (seen sighting, err
 	if seen.stage == open {
 		return seen, nil
 	}
-	ended, err := s.backend.Ended(id)
+	ended, err := s.backend.Ended(id, withRecord)
 	switch {
 	case err != nil:
 		return seen, unsure(err)

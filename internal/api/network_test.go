@@ -384,7 +384,7 @@ func (n *node) find(id record.QuestionID) int {
 	return slices.IndexFunc(n.ended, func(e ending) bool { return e.question.ID == id })
 }
 
-func (n *node) Ended(id record.QuestionID) (*api.Ended, error) {
+func (n *node) Ended(id record.QuestionID, _ bool) (*api.Ended, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if i := n.find(id); i >= 0 {

@@ -55,8 +55,8 @@ func (b backend) Sync(ctx context.Context) error {
 
 func (b backend) Read(read func(*hall.Hall)) { b.replica.Read(read) }
 
-func (b backend) Ended(id record.QuestionID) (*api.Ended, error) {
-	ended, err := b.replica.Ended(id)
+func (b backend) Ended(id record.QuestionID, withRecord bool) (*api.Ended, error) {
+	ended, err := b.replica.Ended(id, withRecord)
 	return (*api.Ended)(ended), err
 }
 

@@ -56,6 +56,7 @@ type node struct {
 	metrics *metrics
 
 	store     *store.Store
+	cold      *store.Cold // nil if old vote records are dropped
 	replica   *replica.Replica
 	log       *order.Comet
 	outbox    *outbox.Outbox
@@ -112,9 +113,10 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 	if damaged > 0 {
 		damagedAt = time.Now().Unix()
 	}
+	cold := coldRecords(h)
 	for {
 		n := newNode(h, hooks, logger)
-		n.damagedAt = damagedAt
+		n.damagedAt, n.cold = damagedAt, cold
 		n.rebuilding.Store(damaged > 0)
 		err := n.live(ctx)
 		switch {
@@ -170,7 +172,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	if n.replica, err = replica.Open(h.Network, h.Genesis, h.Settings.Self, n.store); err != nil {
 		return err
 	}
-	n.replica.Listener, n.replica.Cold, n.metrics = n, n.coldRecords(), newMetrics(n)
+	n.replica.Listener, n.replica.Cold, n.metrics = n, n.cold, newMetrics(n)
 	cfg, err := n.logConfig()
 	if err != nil {
 		return err

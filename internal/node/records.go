@@ -15,37 +15,23 @@ import (
 )
 
 // coldRecords returns where the operator wants old vote records, or nil if they are to be dropped.
-func (n *node) coldRecords() *store.Cold {
-	if n.home.Settings.ColdRecords == "" {
+func coldRecords(h *home.Home) *store.Cold {
+	if h.Settings.ColdRecords == "" {
 		return nil
 	}
-	writer := fmt.Sprintf("%.8s-%d", n.home.Network.String(), n.home.Settings.Self)
-	return &store.Cold{FS: vfs.Default, Dir: n.home.Settings.ColdRecords, Writer: writer}
+	return store.NewCold(vfs.Default, h.Settings.ColdRecords, fmt.Sprintf("%.8s-%d", h.Network.String(), h.Settings.Self))
 }
-
-// coldPatience is how long a snapshot waits for a cold disk.
-const coldPatience = 10 * time.Second
 
 // recordsWanted returns how far back a snapshot should bring vote records. With cold
 // storage that is to where it ends, or as far as peers have them if that cannot be told.
 func (n *node) recordsWanted() time.Duration {
 	_, keep := n.home.Settings.Retention()
-	cold := n.coldRecords()
-	if cold == nil {
+	if n.cold == nil {
 		return keep
 	}
-	read := make(chan []byte, 1)
-	go func() {
-		last, _ := cold.Last()
-		read <- last
-	}()
 	var last certificate.Question
-	select {
-	case encoded := <-read:
-		if record.Decode(encoded, &last) == nil {
-			return max(keep, time.Since(time.UnixMilli(last.Ended.Unix)))
-		}
-	case <-time.After(coldPatience):
+	if encoded, _ := n.cold.Last(); record.Decode(encoded, &last) == nil {
+		return max(keep, time.Since(time.UnixMilli(last.Ended.Unix)))
 	}
 	return time.Since(time.UnixMilli(0))
 }
@@ -53,7 +39,7 @@ func (n *node) recordsWanted() time.Duration {
 // recordsSought returns for how long to ask again for the vote records that a snapshot came without.
 func (n *node) recordsSought() time.Duration {
 	_, keep := n.home.Settings.Retention()
-	if n.coldRecords() == nil {
+	if n.cold == nil {
 		return keep
 	}
 	return max(keep, home.DefaultKeepRecords)
@@ -63,7 +49,7 @@ func (n *node) recordsSought() time.Duration {
 // here. While cold storage fails they stay, so that nothing is lost to a disk that is away.
 func (n *node) retireRecords(ctx context.Context) error {
 	_, keep := n.home.Settings.Retention()
-	for cold := n.coldRecords(); ctx.Err() == nil; sleep(ctx, max(time.Second, min(keep/10, time.Hour))) {
+	for cold := n.cold; ctx.Err() == nil; sleep(ctx, max(time.Second, min(keep/10, time.Hour))) {
 		before := time.UnixMilli(n.replica.Now().Unix).Add(-keep)
 		var err error
 		if cold == nil {
@@ -71,7 +57,7 @@ func (n *node) retireRecords(ctx context.Context) error {
 		}
 		for more := cold != nil; more && err == nil; {
 			n.oldRecords.Lock()
-			more, err = n.store.MoveRecords(ctx, before, *cold)
+			more, err = n.store.MoveRecords(ctx, before, cold)
 			n.oldRecords.Unlock()
 		}
 		if err != nil && ctx.Err() == nil {

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -208,6 +209,29 @@ func TestVoteRecordsAreStillServedFromColdStorage(t *testing.T) {
 	})
 	_, err := n.Client.From(0).EncodedRecord(n.ctx, n.results[n.asked[0]])
 	n.must(err)
+}
+
+// A pipe that nobody writes to hangs whoever opens it, as a mount does whose server is away.
+func TestASilentColdDiskHoldsBackNoResult(t *testing.T) {
+	n := start(t)
+	cold := t.TempDir()
+	n.restartResettled(0, func(s *home.Settings) { s.KeepRecords, s.ColdRecords = config.Duration(time.Second), cold })
+	n.ask(1)
+	n.agree(0)
+	n.must(syscall.Mkfifo(filepath.Join(cold, "records-000000000001-999999999999-00.sst"), 0o600))
+	path := "/v1/questions/" + n.asked[0]
+	n.await("a record that is only on the cold disk", func() bool {
+		files, _ := filepath.Glob(filepath.Join(cold, "*.sst"))
+		for _, file := range files {
+			if !strings.Contains(file, "999999999999") {
+				n.must(os.Remove(file))
+			}
+		}
+		return n.fetchWithAppToken(0, path+"/record", new(any)) == http.StatusServiceUnavailable
+	})
+	if status := n.fetchWithAppToken(0, path, new(any)); status != http.StatusOK {
+		t.Errorf("its result gets %d", status)
+	}
 }
 
 // Validator 0 keeps votes for a second before it moves them, and is away for longer. Its peers keep them for a month.

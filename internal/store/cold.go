@@ -21,12 +21,18 @@ import (
 
 // Cold is a directory for old vote records, on a disk that may be slow, or away at times.
 // Each file holds the whole records of a run of heights, and is written once. Nothing
-// depends on any of them, so a failure here never fails the store.
+// depends on any of them, so a failure here never fails the store, and no wait for it is endless.
 type Cold struct {
-	FS  vfs.FS
-	Dir string
-	// Writer tells this validator's unfinished file from those of others that share the directory.
-	Writer string
+	fs          vfs.FS
+	dir, writer string
+	// There is one write at a time, or one that was given up could land on the next file.
+	reads, writes limiter
+}
+
+// NewCold must be called once in a process. The writer's name tells this
+// validator's unfinished file from those of others that share the directory.
+func NewCold(fs vfs.FS, dir, writer string) *Cold {
+	return &Cold{fs, dir, writer, newLimiter(coldReaders, coldReadPatience), newLimiter(1, coldWritePatience)}
 }
 
 const (
@@ -36,23 +42,30 @@ const (
 	coldHeights = "records-%d-%d"
 	// coldBytes of records, before they are compressed, end a file at the next height.
 	coldBytes = 256 << 20
+
+	coldReaders       = 32
+	coldReadPatience  = 10 * time.Second
+	coldWritePatience = 30 * time.Second // for each step, which a disk that has to spin up can meet
 )
 
 // MoveRecords moves to one new file the oldest vote records of the questions that ended
 // before a time. The store drops them only once that is durable. It reports whether more are left.
 // Nobody may write records as old meanwhile.
-func (s *Store) MoveRecords(ctx context.Context, before time.Time, to Cold) (more bool, _ error) {
+func (s *Store) MoveRecords(ctx context.Context, before time.Time, to *Cold) (more bool, _ error) {
 	oldest, last, err := s.recordedBefore(before)
 	if err != nil || last == 0 {
 		return false, err
 	}
-	draft := to.FS.PathJoin(to.Dir, "records-"+to.Writer+".new")
-	file, err := to.FS.Create(draft, vfs.WriteCategoryUnspecified)
+	if to.writes.full() {
+		return false, ErrColdSilent
+	}
+	draft := to.fs.PathJoin(to.dir, "records-"+to.writer+".new")
+	file, err := within(to.writes, func() (vfs.File, error) { return to.fs.Create(draft, vfs.WriteCategoryUnspecified) })
 	if err != nil {
 		return false, err
 	}
 	// Large blocks let zstd find much of what records have in common.
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(&limitedFile{File: file, writes: to.writes}), sstable.WriterOptions{
 		BlockSize: 256 << 10, Compression: sstable.ZstdCompression, TableFormat: sstable.TableFormatPebblev4,
 	})
 	sum := sha256.New()
@@ -60,7 +73,8 @@ func (s *Store) MoveRecords(ctx context.Context, before time.Time, to Cold) (mor
 	if err := cmp.Or(err, table.Close()); err != nil {
 		return false, err
 	}
-	if err := pebblefs.Rename(to.FS, draft, to.FS.PathJoin(to.Dir, fmt.Sprintf(coldName, oldest, through, sum.Sum(nil)[:8]))); err != nil {
+	name := to.fs.PathJoin(to.dir, fmt.Sprintf(coldName, oldest, through, sum.Sum(nil)[:8]))
+	if err := to.writes.do(func() error { return pebblefs.Rename(to.fs, draft, name) }); err != nil {
 		return false, err
 	}
 	return through < last, s.dropRecords(oldest, through)
@@ -92,8 +106,12 @@ func (s *Store) copyRecords(ctx context.Context, oldest, last uint64, to *sstabl
 
 // Record returns a result's vote record, or nil if no file has one that is sound.
 // A file from a history that was given up may have another's in its place.
-func (c Cold) Record(r Result, sound func(whole []byte) bool) (whole []byte, _ error) {
-	names, err := c.FS.List(c.Dir)
+func (c *Cold) Record(r Result, sound func(whole []byte) bool) (whole []byte, _ error) {
+	return within(c.reads, func() ([]byte, error) { return c.record(r, sound) })
+}
+
+func (c *Cold) record(r Result, sound func(whole []byte) bool) (whole []byte, _ error) {
+	names, err := c.fs.List(c.dir)
 	key := numberKey(votes, r.Location.Height, uint64(r.Leaf))
 	for _, name := range names {
 		if first, last := heightsOf(name); r.Location.Height < first || r.Location.Height > last {
@@ -108,8 +126,10 @@ func (c Cold) Record(r Result, sound func(whole []byte) bool) (whole []byte, _ e
 }
 
 // Last returns the vote record that is highest on the log, or nil if there is none.
-func (c Cold) Last() (whole []byte, _ error) {
-	names, err := c.FS.List(c.Dir)
+func (c *Cold) Last() (whole []byte, _ error) { return within(c.reads, c.last) }
+
+func (c *Cold) last() (whole []byte, _ error) {
+	names, err := c.fs.List(c.dir)
 	var highest uint64
 	var in string
 	for _, name := range names {
@@ -132,11 +152,17 @@ func heightsOf(name string) (first, last uint64) {
 }
 
 // read returns a file's last value if the key is nil.
-func (c Cold) read(name string, key []byte) (value []byte, err error) {
-	file, err := c.FS.Open(c.FS.PathJoin(c.Dir, name))
+func (c *Cold) read(name string, key []byte) (value []byte, err error) {
+	file, err := c.fs.Open(c.fs.PathJoin(c.dir, name))
 	if err != nil {
 		return nil, err
 	}
+	defer func() {
+		if cause := recover(); cause != nil { // Pebble trusts a file's footer, which has no checksum.
+			_ = file.Close() // It may be closed already.
+			value, err = nil, fmt.Errorf("%s is damaged: %v", name, cause)
+		}
+	}()
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

@@ -6,11 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // sharing is a block whose records all hold the same two hearings.
@@ -72,21 +76,21 @@ func TestRecordsAreDroppedOnlyOnceTheyAreInColdStorage(t *testing.T) {
 	for height := range uint64(30) {
 		must(t, s.Write(sharing(height+1)))
 	}
-	if _, err := s.MoveRecords(t.Context(), time.UnixMilli(9), Cold{FS: disk, Dir: "away"}); err == nil || s.Err() != nil || kept(t, 30, s.Record) != 1 {
+	if _, err := s.MoveRecords(t.Context(), time.UnixMilli(9), NewCold(disk, "away", "")); err == nil || s.Err() != nil || kept(t, 30, s.Record) != 1 {
 		t.Fatalf("with no cold disk: %v, and the store has %v", err, s.Err())
 	}
 	for _, before := range []int64{9, 9, 21} {
-		_, err := s.MoveRecords(t.Context(), time.UnixMilli(before), Cold{FS: disk})
+		_, err := s.MoveRecords(t.Context(), time.UnixMilli(before), NewCold(disk, "", ""))
 		must(t, err)
 	}
-	cold := Cold{FS: disk.CrashClone(vfs.CrashCloneCfg{})}
+	cold := NewCold(disk.CrashClone(vfs.CrashCloneCfg{}), "", "")
 	if warm, moved := kept(t, 30, s.Record), kept(t, 20, sealedIn(cold)); warm != 21 || moved != 1 {
 		t.Errorf("the store has records from %d, and cold storage from %d", warm, moved)
 	}
 }
 
 // sealedIn reads cold storage as a node does, which knows each record's digest.
-func sealedIn(cold Cold) func(Result) ([]byte, error) {
+func sealedIn(cold *Cold) func(Result) ([]byte, error) {
 	return func(r Result) ([]byte, error) {
 		return cold.Record(r, func(whole []byte) bool { return bytes.Equal(whole, r.Record) })
 	}
@@ -95,7 +99,7 @@ func sealedIn(cold Cold) func(Result) ([]byte, error) {
 // A recovery uses heights again, so two files may hold different records at the same ones.
 func TestColdFilesOfAHistoryThatWasGivenUpHideNoOthers(t *testing.T) {
 	for _, heights := range []uint64{10, 20} { // of the other history: with 20, both files span the same
-		cold, s, other := Cold{FS: vfs.NewMem()}, open(t, vfs.NewMem()), open(t, vfs.NewMem())
+		cold, s, other := NewCold(vfs.NewMem(), "", ""), open(t, vfs.NewMem()), open(t, vfs.NewMem())
 		var givenUp []Result
 		for height := range uint64(20) {
 			must(t, s.Write(sharing(height+1)))
@@ -143,10 +147,88 @@ func TestValidatorsMayShareAColdDirectory(t *testing.T) {
 	}
 	killed, kill := context.WithCancel(t.Context())
 	kill()
-	begin := func() { _, _ = other.MoveRecords(killed, time.UnixMilli(99), Cold{FS: disk, Writer: "1"}) }
-	_, err := s.MoveRecords(t.Context(), time.UnixMilli(99), Cold{FS: interrupted{disk, begin}, Writer: "0"})
+	begin := func() { _, _ = other.MoveRecords(killed, time.UnixMilli(99), NewCold(disk, "", "1")) }
+	_, err := s.MoveRecords(t.Context(), time.UnixMilli(99), NewCold(interrupted{disk, begin}, "", "0"))
 	must(t, err)
-	if first := kept(t, 20, sealedIn(Cold{FS: disk})); first != 1 {
+	if first := kept(t, 20, sealedIn(NewCold(disk, "", ""))); first != 1 {
 		t.Errorf("the records were dropped, and cold storage has them from %d", first)
+	}
+}
+
+func TestNoFlippedBitOfAColdFileGivesAPanicOrAnotherRecord(t *testing.T) {
+	s, dir := open(t, vfs.NewMem()), t.TempDir()
+	defer s.Close()
+	must(t, errors.Join(s.Write(sharing(1)), s.Write(sharing(2))))
+	cold, want := NewCold(vfs.Default, dir, ""), sharing(1).Results
+	_, err := s.MoveRecords(t.Context(), time.UnixMilli(2), cold)
+	must(t, err)
+	files, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
+	file, err := os.ReadFile(files[0])
+	must(t, err)
+	const footerBytes = 64
+	for bit := 8 * (len(file) - footerBytes); bit < 8*len(file); bit++ {
+		damaged := bytes.Clone(file)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		must(t, os.WriteFile(files[0], damaged, 0o600))
+		_, _ = sealedIn(cold)(want[0])
+		if last, _ := cold.Last(); last != nil && !bytes.Equal(last, want[len(want)-1].Record) {
+			t.Errorf("with bit %d flipped, the last record is %q", bit, last)
+		}
+	}
+}
+
+// hanging returns a disk whose calls of one kind wait, and a function that ends that.
+func hanging(kind errorfs.OpKind, calls *atomic.Int64) (_ vfs.FS, answer func()) {
+	back := make(chan struct{})
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == kind {
+			calls.Add(1)
+			<-back
+		}
+		return nil
+	})), func() { close(back) }
+}
+
+func TestAMoveGivesUpOnASilentDiskAndLosesNothing(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpRename, errorfs.OpOpenDir} {
+		s, calls := open(t, vfs.NewMem()), new(atomic.Int64)
+		for height := range uint64(20) {
+			must(t, s.Write(sharing(height+1)))
+		}
+		disk, answer := hanging(kind, calls)
+		cold := NewCold(disk, "", "")
+		cold.writes.patience = 50 * time.Millisecond
+		move := func() error {
+			_, err := s.MoveRecords(t.Context(), time.UnixMilli(99), cold)
+			return err
+		}
+		for range 3 {
+			if err := move(); !errors.Is(err, ErrColdSilent) || calls.Load() > 1 || kept(t, 20, s.Record) != 1 {
+				t.Fatalf("kind %v: %d calls wait, and the move gives %v", kind, calls.Load(), err)
+			}
+		}
+		answer()
+		cold.writes.patience = time.Hour
+		for errors.Is(move(), ErrColdSilent) { // until the call that was given up has returned
+			time.Sleep(time.Millisecond)
+		}
+		if first := kept(t, 20, sealedIn(cold)); first != 1 {
+			t.Errorf("kind %v: cold storage has records from %d", kind, first)
+		}
+		must(t, s.Close())
+	}
+}
+
+func TestReadsGiveUpOnASilentDiskAndHoldFewThreads(t *testing.T) {
+	calls := new(atomic.Int64)
+	disk, answer := hanging(errorfs.OpList, calls)
+	defer answer()
+	cold := NewCold(disk, "", "")
+	cold.reads.patience = time.Millisecond
+	for range 2 * coldReaders {
+		_, ofRecord := sealedIn(cold)(sharing(1).Results[0])
+		if _, ofLast := cold.Last(); !errors.Is(ofRecord, ErrColdSilent) || !errors.Is(ofLast, ErrColdSilent) || calls.Load() > coldReaders {
+			t.Fatalf("%d calls wait, and reads give %v and %v", calls.Load(), ofRecord, ofLast)
+		}
 	}
 }

@@ -245,6 +245,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-57](ST-57-a-shared-cold-directory.md): validators that shared a cold directory could lose records
 - [ST-58](ST-58-backup-beside-a-halted-node.md): `backup` failed beside a halted node
 - [ST-59](ST-59-a-kill-at-the-first-signature.md): a kill at a restored node's first signature counted as a reboot
+- [ST-60](ST-60-a-flipped-bit-in-a-footer.md): one flipped bit in a cold file, or in the statements' index, crashed validators
+- [ST-61](ST-61-a-silent-cold-disk.md): a cold disk that did not answer hung reads of results, and kept a node from a snapshot
 
 ## Keys, changes and recoveries
 

@@ -44,6 +44,33 @@ func TestADamagedIndexIsMadeAgain(t *testing.T) {
 	}
 }
 
+// A table's last bytes say which format the rest is in.
+func TestAnIndexWithADamagedFooterIsMadeAgain(t *testing.T) {
+	const versionFromEnd = 12
+	kept := &Entry{Question: record.QuestionID{1}}
+	for bit := range 8 {
+		s := &safe{dir: t.TempDir()}
+		if err := s.put(kept); err != nil {
+			t.Fatal(err)
+		}
+		s.close()
+		tables, _ := filepath.Glob(filepath.Join(s.dir, "index", "*.sst"))
+		table, _ := os.ReadFile(tables[0])
+		table[len(table)-versionFromEnd] ^= 1 << bit
+		if err := os.WriteFile(tables[0], table, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		s = &safe{dir: s.dir}
+		if has, err := s.has(kept.label()); !has && err == nil {
+			t.Errorf("bit %d: the entry is gone, with no error", bit)
+		}
+		if has, err := s.has(kept.label()); !has {
+			t.Errorf("bit %d: the entry is still not found: %v", bit, err)
+		}
+		s.close()
+	}
+}
+
 // Pebble tries a failed flush again for ever, as on a full disk.
 func TestASafeClosesThoughItsIndexCannotBeWritten(t *testing.T) {
 	for name, entries := range map[string]int{"one entry": 1, "more than the index holds in memory": 100_000} {

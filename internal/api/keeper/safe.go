@@ -124,6 +124,7 @@ func (s *safe) open() (err error) {
 
 func (s *safe) openIndex() error {
 	options := &pebble.Options{DisableWAL: true, CacheSize: 2 << 20, MemTableSize: 2 << 20, Logger: quiet{}}
+	options.FormatMajorVersion = pebble.FormatNewest // An older table's footer has no checksum, and damage to it can panic.
 	// Pebble tries a failed flush again for ever, so nothing may wait for one: neither a writer, nor close.
 	options.MemTableStopWritesThreshold, options.L0StopWritesThreshold = neverStall, neverStall
 	stuck := make(chan struct{}, 1)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -19,8 +20,8 @@ type Ended struct {
 }
 
 // Ended returns a question that has ended, or nil. Just after a restart it may
-// know of endings that the hall has yet to replay.
-func (r *Replica) Ended(id record.QuestionID) (*Ended, error) {
+// know of endings that the hall has yet to replay. It reads the vote record only if asked to.
+func (r *Replica) Ended(id record.QuestionID, withRecord bool) (*Ended, error) {
 	location, found, err := r.stored().Locate(id)
 	if err != nil || !found {
 		return nil, err
@@ -29,7 +30,7 @@ func (r *Replica) Ended(id record.QuestionID) (*Ended, error) {
 	if err != nil {
 		return nil, err
 	}
-	ended, err := r.withProof(result, true)
+	ended, err := r.withProof(result, withRecord)
 	return &ended, err
 }
 
@@ -194,19 +195,23 @@ func (r *Replica) withProof(result store.Result, withRecord bool) (Ended, error)
 	}
 	encoded, err := r.store.Record(result)
 	if encoded == nil && err == nil && r.Cold != nil {
-		encoded = r.coldRecord(result)
+		encoded, err = r.coldRecord(result)
 	}
 	return Ended{Seq: result.Location.Seq, Encoded: encoded, Proof: proof}, err
 }
 
 // coldRecord returns nil unless cold storage has the very record that was sealed. A result is served without it.
-func (r *Replica) coldRecord(result store.Result) []byte {
+// A disk that is only slow is an error, or its records would pass for gone.
+func (r *Replica) coldRecord(result store.Result) ([]byte, error) {
 	var sealed record.Statement
 	if record.Decode(result.Statement, &sealed) != nil || sealed.Result == nil {
-		return nil
+		return nil, nil
 	}
-	encoded, _ := r.Cold.Record(result, func(whole []byte) bool { return record.Hash("record", whole) == sealed.Result.Record })
-	return encoded
+	encoded, err := r.Cold.Record(result, func(whole []byte) bool { return record.Hash("record", whole) == sealed.Result.Record })
+	if errors.Is(err, store.ErrColdSilent) {
+		return nil, err
+	}
+	return encoded, nil
 }
 
 // prove returns nil if the height is not sealed yet.

@@ -171,7 +171,7 @@ func (h *history) measure() {
 	for range 10_000 {
 		id := oldQuestion(1 + rand.N(h.results))
 		h.time("read µs", time.Microsecond, func() {
-			if ended, err := h.Ended(id); err != nil || ended.Proof == nil || ended.Encoded == nil {
+			if ended, err := h.Ended(id, true); err != nil || ended.Proof == nil || ended.Encoded == nil {
 				h.Fatal(ended, err)
 			}
 		})

@@ -243,14 +243,14 @@ func TestAResultHasNoProofUntilItIsSealed(t *testing.T) {
 	}
 	changed, stop := s.Watch(id)
 	defer stop()
-	ended, _ := s.Ended(id)
+	ended, _ := s.Ended(id, true)
 	if history, _ := s.History(0, 10, true); ended == nil || ended.Proof != nil || len(history) != 0 {
 		t.Fatalf("before the seal: %+v, and %d in the history", ended, len(history))
 	}
 
 	s.block(s.shares()...)
 	<-changed
-	ended, _ = s.Ended(id)
+	ended, _ = s.Ended(id, true)
 	if result := s.verify(*ended.Proof).Result; result.Question != id || result.Record != record.Hash("record", ended.Encoded) {
 		t.Fatalf("proved %+v", result)
 	}

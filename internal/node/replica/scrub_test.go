@@ -132,7 +132,7 @@ func TestAScrubHoldsEveryResultToItsSeal(t *testing.T) {
 		if err := s.Scrub(t.Context(), tireless); !isDamage(err) {
 			t.Errorf("%s is spoilt, and the scrub gives %v", name, err)
 		}
-		if _, err := s.Ended(result.ID); err == nil {
+		if _, err := s.Ended(result.ID, true); err == nil {
 			t.Errorf("%s is spoilt, and the store still answers", name)
 		}
 	}
