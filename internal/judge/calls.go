@@ -13,7 +13,7 @@ const (
 	leastMemory = 4 << 10
 	// maxUndone bounds the calls that are kept with their pages' texts, for other hearings to share.
 	maxUndone = 4 << 10
-	// nonsenseRest is how long a call that got nonsense twice is left alone. It doubles each time.
+	// nonsenseRest is how long a call is left alone that was rejected, or got nonsense twice. It doubles with each nonsense.
 	nonsenseRest, maxDoublings = 10 * time.Second, 6
 )
 
@@ -107,8 +107,9 @@ func (j *Judge) OnAnswered(now time.Time, c *Call, reply Reply, err error) {
 		next, c.Repair = queued, err.Error()
 	case errors.Is(err, ErrMalformed):
 		c.setAside(now, record.Nonsense)
+		c.nonsense++
 	case errors.Is(err, ErrRejected):
-		c.setAside(now, record.NoPages)
+		c.setAside(now, record.NoModel)
 	default:
 		next, c.trouble = c.fail(), record.NoModel
 	}
@@ -118,5 +119,6 @@ func (j *Judge) OnAnswered(now time.Time, c *Call, reply Reply, err error) {
 // setAside gives up on a call that asking again at once would not mend.
 func (c *Call) setAside(now time.Time, trouble record.Trouble) {
 	c.trouble, c.retryAt = trouble, now.Add(nonsenseRest<<min(c.nonsense, maxDoublings))
-	c.nonsense++
 }
+
+func (c *Call) isSetAside() bool { return !c.retryAt.IsZero() }

@@ -91,10 +91,10 @@ func (j *Judge) prove(f *Fetch) {
 	}
 }
 
-// checkModel takes any reply, even nonsense, as a sign of life.
+// checkModel takes any reply, even nonsense, as a sign of life. A rejection is none: a provider may reject everything.
 func (j *Judge) checkModel(c *Call, err error) {
 	j.refused = errors.Is(err, ErrBusy)
-	worked := err == nil || errors.Is(err, ErrMalformed) || errors.Is(err, ErrRejected) && c.phase != probing
+	worked := err == nil || errors.Is(err, ErrMalformed)
 	if j.model.note(j.now, &c.job, worked) {
 		j.resume()
 	}

@@ -32,6 +32,7 @@ type page struct {
 	plain    voice            // what it says, if that takes no model
 	reading  *query           // otherwise
 	whole    *query           // with the rest of the page, if that may be readers' posts
+	parts    []*query         // of a link that the model could not read whole
 	suspect  bool             // it may be a stand-in for the page, so its silence shows nothing
 }
 

@@ -36,6 +36,7 @@ type voice struct {
 	page    *page
 	call    *Call          // that it waits for, if any
 	trouble record.Trouble // why it is unavailable
+	balked  bool           // the model was reached, and rejected the page or made no sense of it
 }
 
 type state uint8
@@ -153,24 +154,38 @@ func (j *Judge) latestOf(t *task, s *site, pages []*page) voice {
 	var (
 		latest   voice    // the first report
 		partials []string // from the pages that may be later
+		skimmed  []skim   // the links among those that the model could read only in parts
 	)
 	for _, p := range pages {
 		if !p.opened || latest.page != nil && !t.mayFollow(s, p, latest.page) {
 			continue
 		}
 		v := j.say(t, s, p)
+		if v.balked && t.Appeal && p.kind == linked && !t.reliesOn(p) {
+			sk := j.skim(t, s, p, v)
+			if !sk.complete || !j.doesWithout(t, p) {
+				return sk.voice
+			}
+			skimmed = append(skimmed, sk)
+			continue
+		}
 		v.page = p
 		if v.partial != "" {
 			partials = append(partials, v.partial)
 		}
 		switch {
-		case v.state == silent, v.state == unavailable && v.trouble != record.NoModel && j.doesWithout(t, p):
+		case v.state == silent, v.state == unavailable && v.trouble == record.NoPages && j.doesWithout(t, p):
 		case v.state != reports:
 			return v
 		case latest.page == nil:
 			latest = v
 		case !t.Case.Alike(latest.answer, v.answer):
 			return unreadable // Either may be the correction.
+		}
+	}
+	for _, sk := range skimmed {
+		if t.mayCorrect(sk, latest) {
+			return sk.voice
 		}
 	}
 	switch {
@@ -231,7 +246,7 @@ func (j *Judge) ask(t *task, s *site, p *page, q *query) voice {
 	case c == nil || !c.over():
 		return voice{state: reading, call: c}
 	case c.phase == failed:
-		return voice{state: unavailable, trouble: c.trouble}
+		return voice{state: unavailable, trouble: c.trouble, balked: c.isSetAside()}
 	case c.reply.Answer.Inconclusive() == "":
 		return voice{state: reports, answer: c.reply.Answer, passage: c.reply.Passage}
 	case p.fetch.got.Cut || p.suspect || c.reply.StandIn: // What it does not mention may be in the rest, or on the real page.

@@ -249,6 +249,8 @@ func (s *stage) think(c *judge.Call) (judge.Reply, error) {
 		return judge.Reply{Yes: c.Template != nil && c.Judgment.Proposed[0] == c.Judgment.Own[0] != slips}, nil
 	case text == "gibberish":
 		return judge.Reply{}, fmt.Errorf("%w: no JSON", judge.ErrMalformed)
+	case text == "rejected":
+		return judge.Reply{}, judge.ErrRejected
 	case text == "crash":
 		return judge.Reply{}, errors.New("HTTP 500")
 	}

@@ -29,7 +29,7 @@ import (
 //	sites ADDRESS=PAGE…   a PAGE is hours, (any text), down, walled, paywalled or crowded; an ADDRESS is a, or a/news/x
 //	page ADDRESS says=PAGE [day=N] [listed=N] [headline=TEXT] [to=ADDRESS] [cut] [unlisted] [rows=(N,…)] [lists=(ADDRESS,…)] [entries=(ADDRESS,…)] [wait=TIME]
 //	web up | down
-//	model up | down | busy
+//	model up | down | busy | rejects
 //	slip ADDRESS=TEXT   the next reading of that page goes so; "slip judgment" turns the next judgment round
 //	slow ADDRESS   its next reading takes five seconds
 //	sit H [place=kessa] [app=NAME] [ago=TIME] [thrifty] [spare] [appeal[=N]] [repeat] [links=(ADDRESS,…)] [due=TIME] [relied=(ADDRESS,…)] [after=H offered=(CAUSE,…)]
@@ -102,7 +102,7 @@ func (s *stage) run(t *testing.T, c command) {
 	case "web":
 		s.webDown = c.subject() == "down"
 	case "model":
-		s.failure = map[string]error{"down": errors.New("HTTP 503"), "busy": judge.ErrBusy}[c.subject()]
+		s.failure = map[string]error{"down": errors.New("HTTP 503"), "busy": judge.ErrBusy, "rejects": judge.ErrRejected}[c.subject()]
 	case "slip":
 		s.slips[c.subject()] = c.text(c.subject(), "")
 	case "slow":

@@ -89,7 +89,7 @@ type Call struct {
 	reply    Reply
 	trouble  record.Trouble // if it has failed
 	retryAt  time.Time      // and when it may be made afresh
-	nonsense int            // how often it has been set aside
+	nonsense int            // how often it has been set aside for that
 }
 
 // Reads reports whether the call is to read a page.

@@ -905,3 +905,59 @@ func TestAnOldArticleAtARefusedAddressHoldsNobodyUp(t *testing.T) {
 	}
 	s.expect(hearing{}, paid)
 }
+
+// The appeal has waited as long as it may, and both papers' links are up.
+func TestALinkThatTheModelCannotReadIsNotTakenForOneThatIsDown(t *testing.T) {
+	const modelsLimit, odd = 8 << 10, "Ghastly."
+	var long string
+	for i := range 120 {
+		long += fmt.Sprintf("</p><p>Paragraph %d of the inquiry describes the berths, the tugs and the pilots, and how the logs of the weather are kept. ", i)
+	}
+	elsewhere := strings.NewReplacer("the port of Kessa", "the town")
+	for name, c := range map[string]struct{ page, want string }{
+		"a long correction":                  {markup(tuesday, says31+long), waits},
+		"a correction at the foot":           {markup(tuesday, says53+long+says31), waits},
+		"a long retraction":                  {markup(tuesday, long+"The port of Kessa was never closed."), waits},
+		"an odd correction":                  {markup(tuesday, says31+" "+odd), waits},
+		"a long correction with an odd part": {markup(tuesday, long+says31+" "+odd), waits},
+		"a long correction without the name": {elsewhere.Replace(markup(tuesday, says31+long)), waits},
+		"control: a short correction":        {markup(tuesday, says31), notPaid},
+		"a long article voids nothing":       {markup(tuesday, "Traders count the cost."+long), paid},
+		"nor does one that agrees":           {markup(tuesday, says53+long), paid},
+		"nor an odd one on other news":       {elsewhere.Replace(markup(tuesday, odd)), paid},
+		"nor an odd one from before":         {markup("2020-01-11T09:00:00Z", odd), paid},
+	} {
+		for what, fail := range modelFaults {
+			if what == "down" {
+				continue // Nothing is passed over then.
+			}
+			t.Run(name+", and a model that "+what, func(t *testing.T) {
+				s := newSeat(t, byFeeds)
+				s.thinkSo(func(page, material string) (string, error) {
+					if len(page) > modelsLimit || strings.Contains(page, odd) {
+						return fail()
+					}
+					return readTruly(page, material)
+				})
+				cited, page := s.reported(), serving("text/html", c.page)
+				links := append([]string{s.serve("times/news/errata", page), s.serve("tribune/news/errata", page)}, cited...)
+				s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, c.want)
+			})
+		}
+	}
+}
+
+// The seat would see the same if a party had linked other news that trips the provider's filter.
+func TestAnOddCorrectionWithoutTheTemplatesWordsIsNotPaidOver(t *testing.T) {
+	known.Bug(t, "E88")
+	s := newSeat(t, byFeeds)
+	s.thinkSo(func(page, material string) (string, error) {
+		if strings.Contains(page, "31 hours") {
+			return "", model.ErrRejected
+		}
+		return readTruly(page, material)
+	})
+	cited, page := s.reported(), serving("text/html", strings.ReplaceAll(markup(tuesday, says31), "the port of Kessa", "the town"))
+	links := append([]string{s.serve("times/news/errata", page), s.serve("tribune/news/errata", page)}, cited...)
+	s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, notPaid, waits)
+}
