@@ -54,6 +54,7 @@ type download struct {
 	release     func()
 
 	unframed bool // only the end of the connection ended it, as a break would have
+	goesOn   bool // its headers name a next page
 
 	etag, lastModified string
 	sent               time.Time
@@ -152,6 +153,7 @@ func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose) (downl
 	d := describe(address, response)
 	if response.StatusCode == http.StatusNotModified && isKept {
 		if stated := response.Header.Get("Last-Modified"); earlier.etag != "" || stated == "" || stated == earlier.lastModified {
+			earlier.goesOn = earlier.goesOn || d.goesOn // A page that is full stays the same when the next is begun.
 			return earlier, nil
 		}
 		f.copies.remove(key)
@@ -192,12 +194,16 @@ func setIf(header http.Header, name, value string) {
 	}
 }
 
+// nextPage finds rel="next" in a Link header (RFC 8288).
+var nextPage = regexp.MustCompile(`(?i);\s*rel\s*=\s*("([^"]*\s)?|'?)next(["'\s;,]|$)`)
+
 func describe(address *url.URL, response *http.Response) download {
 	header := response.Header
 	d := download{
 		address: address, status: response.StatusCode, contentType: header.Get("Content-Type"), release: func() {},
 		challenged: header.Get("Cf-Mitigated") != "" || header.Get("X-Amzn-Waf-Action") != "", etag: header.Get("ETag"), sent: time.Now(),
 		unframed: response.ProtoMajor == 1 && response.ContentLength < 0 && len(response.TransferEncoding) == 0,
+		goesOn:   slices.ContainsFunc(header.Values("Link"), nextPage.MatchString),
 	}
 	if d.status/100 == 3 {
 		d.location = header.Get("Location")

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -154,7 +155,18 @@ func (f *Fetcher) pageOf(ctx context.Context, request source.Request, d download
 	case d.stopsShort():
 		return source.Failed(request.URL, source.Unreachable, "it stops short")
 	}
-	return f.parseInPool(ctx, request, d)
+	page := f.parseInPool(ctx, request, d)
+	switch {
+	case !d.goesOn || page.Outcome != source.Read:
+	case request.List:
+		page.Rolls = true
+	case request.Select.PicksByPlace() && len(page.Values) > 0:
+	case request.Select != selector.Spec{}:
+		return failure(request.URL, source.Unreadable, selector.ErrGoesOn)
+	default:
+		page.Cut = true
+	}
+	return page
 }
 
 // Download returns a page as its site sent it, for a person to keep. Validators use [Fetcher.Read].

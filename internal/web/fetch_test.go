@@ -228,3 +228,74 @@ func TestFaultIsKeptAlive(t *testing.T) {
 		})
 	}
 }
+
+func TestAFirstPageIsNotTakenForTheWhole(t *testing.T) {
+	const (
+		next = `<https://agency.example/closures?page=2>; rel="next"`
+		rows = `"closures": [{"port": "Oslo", "hours": 3}]}`
+		feed = `<rss><channel><item><title>Kessa</title><link>/news/1</link></item></channel></rss>`
+	)
+	read := func(request source.Request, body string, links ...string) source.Page {
+		f := internet(t, Config{}, func(_ string, w http.ResponseWriter, _ *http.Request) {
+			w.Header()["Link"] = links
+			io.WriteString(w, body)
+		})
+		request.URL = "https://agency.example/closures?q=kessa"
+		return f.Read(t.Context(), request)
+	}
+	data := source.Request{Select: selector.Spec{Format: selector.JSON, Path: "$.closures[*]"}}
+	for link, isWhole := range map[string]bool{
+		next: false, `<a>; rel="prev", <b>;REL=next`: false, `<b>; title="more"; rel="last next"`: false,
+		`<a>; rel="prev"; title="the next"`: true, `</next>; rel="next-archive"`: true, `<a.css>; rel=preload`: true,
+	} {
+		if page := read(data, "{"+rows, `<a>; rel="first"`, link); (page.Err() == nil) != isWhole {
+			t.Errorf("Link: %s: got %v", link, page.Err())
+		}
+	}
+	for top, isWhole := range map[string]bool{
+		`"next": "https://agency.example/closures?page=2"`: false, `"links": {"next": "/closures?page=2"}`: false, `"has_more": true`: false, `"nextPageToken": "x7"`: false,
+		`"next": null`: true, `"next": "Monday"`: true, `"has_more": false`: true, `"has_more": {}`: true, `"nextPageToken": ""`: true,
+	} {
+		if page := read(data, "{"+top+","+rows); (page.Err() == nil) != isWhole {
+			t.Errorf("%s: got %v", top, page.Err())
+		}
+	}
+	for path, isWhole := range map[string]bool{
+		"$.closures[0].hours": true, "$.closures[1].hours": false, "$.closures[-1].hours": false, "$.closures": false, "$.closures[?@.port == 'Kessa']": false,
+	} {
+		data.Select.Path = path
+		if byHeader, byBody := read(data, "{"+rows, next), read(data, `{"has_more": true,`+rows); (byHeader.Err() == nil) != isWhole || (byBody.Err() == nil) != isWhole {
+			t.Errorf("%s: got %v, and %v", path, byHeader.Err(), byBody.Err())
+		}
+	}
+	if page := read(source.Request{}, "{"+rows, next); !page.Cut {
+		t.Errorf("text is whole: %v", page.Err())
+	}
+	search := source.Request{List: true, Search: true}
+	if first, only := read(search, feed, next), read(search, feed); !first.Rolls || only.Rolls {
+		t.Errorf("a search goes on: %t with a next page, and %t without", first.Rolls, only.Rolls)
+	}
+}
+
+func TestAPageThatIsUnchangedMayHaveGotANext(t *testing.T) {
+	f := internet(t, Config{}, func(_ string, w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"v1"`)
+		if r.Header.Get("If-None-Match") != "" {
+			w.Header().Set("Link", `<?page=2>; rel="next"`)
+		}
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader("[3]"))
+	})
+	request := source.Request{URL: "https://agency.example/closures", Select: selector.Spec{Format: selector.JSON, Path: "$[*]"}}
+	if before, after := f.Read(t.Context(), request), f.Read(t.Context(), request); before.Err() != nil || after.Err() == nil {
+		t.Errorf("got %v, and then %v", before.Err(), after.Err())
+	}
+}
+
+// The last page, and the only one, may be these very bytes.
+func TestAFirstPageThatDoesNotSaySoIsNotTakenForTheWhole(t *testing.T) {
+	known.Bug(t, "E89")
+	request := source.Request{Select: selector.Spec{Format: selector.JSON, Path: "$.closures[*]"}}
+	if page := Parse(request, []byte(`{"page": 1, "closures": [{"hours": 3}]}`), "application/json"); page.Err() == nil {
+		t.Error("it is read as whole")
+	}
+}

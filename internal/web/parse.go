@@ -72,7 +72,12 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 		return source.Page{Headline: d.Title, Text: d.Text, Rest: d.Rest, Published: d.Created, Cut: d.Cut}, err
 	}
 	kind, charset := kindOf(body, contentType)
-	body, err = toUTF8(body, charset)
+	isJSON := strings.HasSuffix(kind, "json")
+	isData, stray := !request.List && (!wantsText || isJSON), ""
+	if isData {
+		stray = string(unicode.ReplacementChar) // Without it a name would pass for another, in ASCII.
+	}
+	body, isSure, err := toUTF8(body, charset, stray)
 	switch {
 	case err != nil:
 	case request.List:
@@ -85,7 +90,7 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 		isPart, moved := showsAnother(a, request.URL)
 		page = source.Page{Headline: a.Headline, Text: a.Text, Rest: a.Rest, Brief: a.Brief, Published: a.Published, Modified: a.Modified, Dating: a.Dating, Cut: a.Cut || isPart}
 		err = cmp.Or(err, moved)
-	case strings.HasSuffix(kind, "json"), kind == "text/plain" && json.Valid(body):
+	case isJSON, kind == "text/plain" && json.Valid(body):
 		page.Text, err = jsonFeed(body)
 	case strings.HasSuffix(kind, "xml"):
 		page.Text, err = xmlFeed(body)
@@ -93,6 +98,9 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 		page.Text = string(body)
 	default:
 		err = fmt.Errorf("it is %.60q", kind)
+	}
+	if err == nil && isData && !isSure {
+		err = checkEncodingIsMoot(request.Select.Path, page)
 	}
 	return page, err
 }

@@ -346,3 +346,40 @@ func extract(body []byte, contentType string) (string, error) {
 	page := Parse(source.Request{}, body, contentType)
 	return page.Text, page.Err()
 }
+
+func TestDataIsNotReadInAWrongEncoding(t *testing.T) {
+	const (
+		unreadable = ""
+		inUTF8     = `[{"port": "Gdańsk", "hours": 53}, {"port": "Oslo", "hours": 3}]`
+		inLatin2   = "[{\"port\": \"Gda\xf1sk\", \"hours\": 53}, {\"port\": \"Oslo\", \"hours\": 3}]"
+		inBoth     = "[{\"port\": \"Gda\xf1sk\", \"note\": \"Łódź\", \"hours\": 53}]"
+		byName     = `$[?@.port == 'Gdańsk'].hours`
+	)
+	for name, c := range map[string]struct{ contentType, body, path, want string }{
+		"UTF-8 that is labelled Latin-1":    {"application/json; charset=ISO-8859-1", inUTF8, byName, "53"},
+		"or anything else":                  {"application/json; charset=GBK", inUTF8, byName, "53"},
+		"Latin-2 that is labelled UTF-8":    {"application/json; charset=utf-8", inLatin2, byName, unreadable},
+		"or not at all":                     {"application/json", inLatin2, byName, unreadable},
+		"the name has an escape":            {"application/json", inLatin2, `$[?@.port == 'Gda\u0144sk'].hours`, unreadable},
+		"the name is compared later":        {"application/json", inLatin2, "$[*]", unreadable},
+		"a model is to read it":             {"application/json", inLatin2, "", unreadable},
+		"a stray byte is in the name":       {"application/json", inBoth, "$[*].port", unreadable},
+		"control: the label is true":        {"application/json; charset=ISO-8859-2", inLatin2, byName, "53"},
+		"control: only ASCII is wanted":     {"application/json", inLatin2, `$[?@.port == 'Oslo'].hours`, "3"},
+		"CSV in UTF-8, labelled Latin-1":    {"text/csv; charset=ISO-8859-1", "port,hours\nGdańsk,53\n", byName, "53"},
+		"CSV in UTF-8, labelled Latin-2":    {"text/csv; charset=ISO-8859-2", "port,hours\nGdańsk,53\n", byName, unreadable},
+		"CSV in Latin-2, with no label":     {"text/csv", "port,hours\nGda\xf1sk,53\n", byName, unreadable},
+		"control: CSV in UTF-16, so marked": {"text/csv", "\xff\xfep\x00o\x00r\x00t\x00\n\x00D\x01\n\x00", "$[*].port", `"ń"`},
+	} {
+		var request source.Request
+		if c.path != "" {
+			request.Select = selector.Spec{Format: selector.JSON, Path: c.path}
+		}
+		if c.contentType[:4] == "text" {
+			request.Select.Format = selector.CSV
+		}
+		if page := Parse(request, []byte(c.body), c.contentType); page.Text != c.want {
+			t.Errorf("%s: got %q, %v; want %q", name, page.Text, page.Err(), c.want)
+		}
+	}
+}

@@ -199,6 +199,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [E85](E85-a-stale-tag-and-a-broken-text.md): a change within the second of an ETag was missed, and plain text that broke off was whole
 - [E87](E87-a-setting-blanked-out.md): a word in an operator's cookie was blanked out of the evidence, and a true claim was denied
 - [E88](E88-a-link-that-the-model-rejects.md): a link that the model rejected passed for one that was down, so an appeal paid over a correction
+- [E89](E89-a-first-page.md): the first page of some data counted as all of it
+- [E90](E90-data-in-a-wrong-encoding.md): data in a wrong encoding matched nothing, and a true claim was denied
 - [E40](E40-one-site-within-the-tolerance.md): one site of three decided a payout, by being off within the tolerance
 - [E86](E86-settle-reads-a-bound-at-one-end.md): settle reads a bound at the end that may pay the most
 - [E41](E41-one-sites-text.md): one site's text kept a corrected payout through both appeals, or voided a clear claim

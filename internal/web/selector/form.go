@@ -210,6 +210,41 @@ func checkNoError(root any) error {
 	return nil
 }
 
+// ErrGoesOn means that a row which is sought, or which should be counted, may be on another page.
+var ErrGoesOn = errors.New("it is only one page of the data, and has a next")
+
+// JSON that comes in pages says at its top that there is another: with a flag, a token, or its address.
+var (
+	moreFlags  = []string{"has_more", "hasMore", "exceededTransferLimit"}
+	moreTokens = []string{"next_page_token", "nextPageToken", "next_cursor", "nextCursor"}
+	moreLinks  = [][]string{{"next"}, {"next_url"}, {"next_page"}, {"nextPage"}, {"@odata.nextLink"}, {"links", "next"}, {"_links", "next", "href"}}
+	pageLink   = regexp.MustCompile(`^(https?://|/|\?)`)
+)
+
+// byPlace finds a path such as $.results[0].price, which picks one row by its place from the start.
+var byPlace = regexp.MustCompile(`^\$(\.\w+|\['[^']*'\])*\[\d+\](\.\w+|\['[^']*'\]|\[\d+\])*$`)
+
+// PicksByPlace reports whether what a selector has matched stays the same, whatever a next page holds.
+func (s Spec) PicksByPlace() bool { return byPlace.MatchString(s.Path) }
+
+func checkIsLast(root any) error {
+	if goesOn(root) {
+		return ErrGoesOn
+	}
+	return nil
+}
+
+func goesOn(root any) bool {
+	top, _ := root.(map[string]any)
+	return slices.ContainsFunc(moreFlags, func(name string) bool { return top[name] == true }) ||
+		slices.ContainsFunc(moreTokens, func(name string) bool { token, _ := top[name].(string); return token != "" }) ||
+		slices.ContainsFunc(moreLinks, func(path []string) bool {
+			value, _ := member(top, path)
+			address, _ := value.(string)
+			return pageLink.MatchString(address)
+		})
+}
+
 // names reports whether a segment picks members by name, and counts whether it picks items by number.
 func (s segment) names() bool  { return selectsBy[spec.Name](s) }
 func (s segment) counts() bool { return selectsBy[spec.Index](s) || selectsBy[spec.SliceSelector](s) }

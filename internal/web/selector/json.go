@@ -49,12 +49,15 @@ func selectJSON(path string, body []byte, decode func([]byte, []segment) (any, e
 			return nil, err
 		}
 		if len(w.found) == 0 {
-			return w.found, cmp.Or(segment.checkEmpty(values, &w), checkNoError(root))
+			return w.found, cmp.Or(segment.checkEmpty(values, &w), checkNoError(root), checkIsLast(root))
 		}
 		values = w.found
 	}
 	for _, value := range values {
 		m.spend(weight(value)) // "$..*" matches the same bytes at every level, and someone must read them.
+	}
+	if err := checkIsLast(root); err != nil && !byPlace.MatchString(path) {
+		return nil, err
 	}
 	return values, nil
 }

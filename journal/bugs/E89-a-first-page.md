@@ -1,0 +1,16 @@
+# E89: the first page of some data counted as all of it
+
+**Found by** an independent tester of the clients and connectors, on four real nodes.
+
+**How it showed.** A template summed a port's closures from three sources of JSON. Each sent its first page, with `Link: <…?page=2>; rel="next"`, and the closure was on the second. The answer was a final 0 hours, and a true claim was denied.
+
+**Cause.** Only a feed's own link to its next page was heeded.
+
+**Fix.** Data under such a header is unreadable, and so is JSON that names a next page at its top, under one of the usual names. A selector that has found one row by its place is spared, since no other page could change that.
+Text under such a header is cut, and a list may have rolled over. The header counts on a 304 too, since a full page stays the same when the next is begun.
+
+**Tests.** `TestAFirstPageIsNotTakenForTheWhole` and `TestAPageThatIsUnchangedMayHaveGotANext`. On four real nodes the case now has no answer.
+
+**Cost.** A source that comes in pages is unavailable, even if the rows that matter are on the first, or its service names a next page when there are no more rows. Next pages are not fetched, since rows may move between them meanwhile.
+
+**What is left.** A service may say it in another way, or not at all, and then its first page may have the very bytes of an only one. `TestAFirstPageThatDoesNotSaySoIsNotTakenForTheWhole` shows it, and is expected to fail.

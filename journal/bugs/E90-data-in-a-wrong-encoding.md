@@ -1,0 +1,13 @@
+# E90: data in a wrong encoding matched nothing
+
+**Found by** an independent tester of the clients and connectors, on four real nodes.
+
+**How it showed.** A template sought "Gdańsk" in three sources of JSON. They sent UTF-8 that was labelled ISO-8859-1, or Latin-2 that was labelled UTF-8 or not at all. No row matched, and a true claim was denied for good.
+
+**Cause.** The reader believed a header over valid UTF-8, and guessed at bad bytes with no error, in data as in prose.
+
+**Fix.** Valid UTF-8 is read so if it is JSON, or is labelled Latin-1. If the reader has to guess, or the bytes are at odds with their label, data is read only if its selector and all that it matches are in ASCII, so that the guess cannot matter.
+
+**Tests.** `TestDataIsNotReadInAWrongEncoding`. On four real nodes the first case is now paid, and the other two have no answer.
+
+**Cost.** A file in Latin-1 with no label is unavailable if what is selected has an accent, though the guess would have been right. Bytes that fit a wrong label, as Latin-2 fits Latin-1, are the site's own word, and are believed.
