@@ -186,7 +186,7 @@ func (c Context) checkRound(q *Question, r *Round) error {
 	default:
 		_ = counter.Find(&found) // a failure leaves a ruling of nothing, and ends the question
 	}
-	if answer, err := c.Case.Template().ParseResult(found.Answer); err == nil && r.Ruling.Notes(contract.EarlierTerms) {
+	if answer, err := c.Case.Template().ParseResult(found.Answer); err == nil && r.Ruling != found.Ruling && r.Ruling.Notes(contract.EarlierTerms) {
 		found.Ruling, _ = c.Case.RuleLike(r.Ruling, answer) // Like what is paid, which terms apply rests on the policy's other results.
 	}
 	if !same(&found, r) {

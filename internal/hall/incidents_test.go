@@ -223,6 +223,40 @@ func TestALaterPartHasTheTermsOfItsIncidentThoughBothAreInFlight(t *testing.T) {
 	}
 }
 
+// An appeal that upholds an answer keeps no text of its own, and a change of terms just before has the answer ruled on again.
+func TestALostAppealVoidsNoAwardThatReadsAText(t *testing.T) {
+	t.Parallel()
+	const source = `
+name: tiered
+params: {threshold: number, payout: int, cover: int}
+args: {incident: {type: slug, default: latest}}
+sources: '["http://a.example/" + args.incident, "http://b.example/" + args.incident]'
+prompt: When was it closed, and why?
+answer: {began: time, cause: text}
+equivalence: {began: {within: 12h}, cause: {principle: They name the same cause.}}
+incident: {began: began, within: 72h}
+award: >-
+  `
+	for name, award := range map[string]string{
+		"looks it up":   `{"gale": 1, "fog": 0}[answer.cause] * params.payout`,
+		"cuts it":       `answer.cause.substring(0, 4) == "gale" ? params.payout : 0`,
+		"looks into it": `answer.cause.contains("gale") ? params.payout : 0`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := ledgerAmended(t, source+award, record.Amend, `{"params":{"cover":5}}`)
+			l.pages["gale"] = fmt.Sprintf(`{"began":%q,"cause":"gale"}`, ledgerAt(3*ledgerDay))
+			id := l.ask("p", "gale")
+			for l.hall.Record(id).Status == certificate.Pending {
+				l.block()
+			}
+			l.must("payer", record.Appeal, id.String(), "")
+			if q := l.await(id, time.Minute); q == nil || q.Paid != 1000 || q.Appeals[0].Result != certificate.Lost {
+				t.Errorf("it is %s", ledgerTell(q))
+			}
+		})
+	}
+}
+
 func TestAClosureJustAfterTheCoverIsNotPaidByItself(t *testing.T) {
 	t.Parallel()
 	l := ledgerAmended(t, ledgerByIncident, record.Cancel, "{}")

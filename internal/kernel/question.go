@@ -196,7 +196,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	default:
 		failure = counter.Find(&round)
 	}
-	if round.Answer != nil && failure == nil {
+	if round.Answer != nil && failure == nil && !round.Count.Upholds { // One that upholds has no text to rule on, and decides nothing new.
 		_, round.Ruling, failure = k.rule(q, &round)
 	}
 	if round.Count.Verdict == certificate.Passed && !round.Count.Upholds {

@@ -45,6 +45,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H57](H57-more-limits-on-speed.md): at 400 validators, five more scenarios miss limits on seats, pages or the wait
 - [H58](H58-liars-use-the-ration-for-counts.md): liars' long votes use up the asking application's ration for counts
 - [H56](H56-a-holder-behind-a-nominee.md): a holder's appeal got a final 409 while the payer's nominee's was heard
+- [H61](H61-a-lost-appeal-voided-a-payout.md): after a change of terms, a lost appeal voided a payout whose award reads a text
 
 ## Payments and prices
 
