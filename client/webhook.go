@@ -46,6 +46,7 @@ type WebhookTrouble struct {
 
 // A WebhookList is an application's webhooks at one node.
 type WebhookList struct {
+	Serial   uint64          `json:"serial" doc:"It rises with every change to them. Give it with the next."`
 	Webhooks []WebhookStatus `json:"webhooks"`
 }
 
@@ -70,17 +71,17 @@ func NewWebhookSecret() string {
 
 // SetWebhookAt adds a webhook at one node, or changes its URL, secret, types and payers.
 func (c *Client) SetWebhookAt(ctx context.Context, node int, w Webhook) (*WebhookStatus, error) {
-	return aboutWebhooks[WebhookStatus](ctx, c, node, http.MethodPost, "", marshal(w))
+	return changeWebhook[WebhookStatus](ctx, c, node, http.MethodPost, "", marshal(w))
 }
 
 // WebhookAt asks one node how a webhook is doing.
 func (c *Client) WebhookAt(ctx context.Context, node int, name string) (*WebhookStatus, error) {
-	return aboutWebhooks[WebhookStatus](ctx, c, node, http.MethodGet, "/"+url.PathEscape(name), nil)
+	return aboutWebhooks[WebhookStatus](ctx, c, node, http.MethodGet, "/"+url.PathEscape(name), "", nil)
 }
 
 // WebhooksAt lists the application's webhooks at one node.
 func (c *Client) WebhooksAt(ctx context.Context, node int) ([]WebhookStatus, error) {
-	list, err := aboutWebhooks[WebhookList](ctx, c, node, http.MethodGet, "", nil)
+	list, err := aboutWebhooks[WebhookList](ctx, c, node, http.MethodGet, "", "", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -89,18 +90,33 @@ func (c *Client) WebhooksAt(ctx context.Context, node int) ([]WebhookStatus, err
 
 // ReplayWebhookAt has a node send every event again that follows the one with this id.
 func (c *Client) ReplayWebhookAt(ctx context.Context, node int, name, after string) (*WebhookStatus, error) {
-	return aboutWebhooks[WebhookStatus](ctx, c, node, http.MethodPost, "/"+url.PathEscape(name)+"/replay", marshal(Replay{after}))
+	return changeWebhook[WebhookStatus](ctx, c, node, http.MethodPost, "/"+url.PathEscape(name)+"/replay", marshal(Replay{after}))
 }
 
 // RemoveWebhookAt removes a webhook from one node, if it is there.
 func (c *Client) RemoveWebhookAt(ctx context.Context, node int, name string) error {
-	_, err := aboutWebhooks[struct{}](ctx, c, node, http.MethodDelete, "/"+url.PathEscape(name), nil)
+	_, err := changeWebhook[struct{}](ctx, c, node, http.MethodDelete, "/"+url.PathEscape(name), nil)
 	return err
+}
+
+// changeWebhook names the serial that the change follows. So once it has returned, the node takes no copy of it, or of an earlier change.
+func changeWebhook[T any](ctx context.Context, c *Client, node int, method, path string, body []byte) (*T, error) {
+	for overtaken := 0; ; overtaken++ {
+		sleep(ctx, pause(overtaken))
+		list, err := aboutWebhooks[WebhookList](ctx, c, node, http.MethodGet, "", "", nil)
+		if err != nil {
+			return nil, err
+		}
+		reply, err := aboutWebhooks[T](ctx, c, node, method, path, fmt.Sprintf("&serial=%d", list.Serial), body)
+		if StatusCode(err) != http.StatusConflict {
+			return reply, err
+		}
+	}
 }
 
 // aboutWebhooks names the validator in what it signs, so that the call is no good at
 // another. The node is not asked for its number, since it could give another's.
-func aboutWebhooks[T any](ctx context.Context, c *Client, node int, method, path string, body []byte) (*T, error) {
+func aboutWebhooks[T any](ctx context.Context, c *Client, node int, method, path, moreQuery string, body []byte) (*T, error) {
 	if err := c.knows(node); err != nil {
 		return nil, err
 	}
@@ -108,7 +124,7 @@ func aboutWebhooks[T any](ctx context.Context, c *Client, node int, method, path
 	if !named {
 		return nil, fmt.Errorf("client: a call about a webhook needs the number of the validator at %s, in Config.Validators", c.cfg.Nodes[node])
 	}
-	k := get[T]("webhook", fmt.Sprintf("/v1/webhooks%s?validator=%d", path, validator))
+	k := get[T]("webhook", fmt.Sprintf("/v1/webhooks%s?validator=%d%s", path, validator, moreQuery))
 	k.method, k.body = method, body
 	for {
 		reply, err := k.once(ctx, c, node)

@@ -180,7 +180,14 @@ func TestALiarCannotForgeAStatement(t *testing.T) {
 func TestACallAboutAWebhookIsNoGoodAtAnotherNode(t *testing.T) {
 	n := newNetwork(t)
 	honest := n.withWebhooks(1)
-	liar := n.serve(proxy(n.urls[honest])) // It gives the other's number as its own, and passes on what is then signed.
+	// It gives the other's number and serial as its own, and passes on what is then signed.
+	liar := n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && r.URL.Path == "/v1/webhooks" {
+			w.Write([]byte(`{"serial":1}`))
+			return
+		}
+		proxy(n.urls[honest]).ServeHTTP(w, r)
+	}))
 	n.numbers[n.urls[liar]] = 6
 	c := n.client()
 	_, err := c.SetWebhookAt(t.Context(), honest, client.Webhook{Name: "books", URL: "http://127.0.0.1:9/", Secret: client.NewWebhookSecret()})

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -12,7 +13,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -700,6 +703,22 @@ func TestOnlyTheBooksRefuseASignedRowForItsKey(t *testing.T) {
 	}
 }
 
+func TestARowThatFitsNoRequestCostsTheOthersNothing(t *testing.T) {
+	huge := strings.Repeat("x", client.MaxBatchBytes)
+	object := func(name string) []byte { return fmt.Appendf(nil, `{%q:%q}`, name, huge) }
+	rows := []client.Row{
+		{Contract: huge, Key: "contract"}, {Contract: "kessa", Key: huge},
+		{Contract: "kessa", Key: "args", Args: object("a")}, {Contract: "kessa", Key: "metadata", Metadata: object("a")},
+		{Contract: "kessa", Key: "link", Links: []string{"http://" + huge}}, {Contract: "kessa", Key: "links", Links: make([]string, len(huge))},
+		{Contract: "kessa", Key: "statement", Statement: huge}, {Contract: "kessa", Key: "lifted", Args: object("statement")},
+		{Contract: "kessa", Key: "good"},
+	}
+	questions, refused, err := newNetwork(t).client().AskAll(t.Context(), rows)
+	if good := len(rows) - 1; err != nil || len(refused) != good || questions[good] == nil {
+		t.Errorf("%d rows were refused (%v)", len(refused), err)
+	}
+}
+
 // The log has only a text's hash, so it would take one of any length.
 func TestATextThatIsTooLongIsNeverSigned(t *testing.T) {
 	n := newNetwork(t)
@@ -754,4 +773,58 @@ func TestAClaimWhoseStatementWasErasedIsNotToldToUseANewKey(t *testing.T) {
 	n.expect(0, ask, body, 409, "a new key would send it twice", bearer(second))
 	n.expect(0, ask, body, 409, `"code":"text_erased"`, bearer(second)) // A program acts on the code.
 	n.expect(0, ask, strings.Replace(body, "{}", `{"incident":"x"}`, 1), 409, `"code":"idempotency_key_reused"`, bearer(second))
+}
+
+// A relay keeps each change of a webhook. After every call it sends them all again, and it loses the first reply to each.
+func TestALateCopyOfAChangeOfAWebhookUndoesNothing(t *testing.T) {
+	n := newNetwork(t)
+	node := proxy(n.urls[n.withWebhooks(1)])
+	var mu sync.Mutex
+	var copies []func() int
+	at := n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			node.ServeHTTP(w, r)
+			return
+		}
+		body, _ := io.ReadAll(r.Body)
+		kept := r.Clone(t.Context())
+		send := func(w http.ResponseWriter) {
+			kept.Body = io.NopCloser(bytes.NewReader(body))
+			node.ServeHTTP(w, kept)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		again := func() int { reply := httptest.NewRecorder(); send(reply); return reply.Code }
+		if copies = append(copies, again); len(copies)%2 == 1 {
+			again()
+		}
+		send(w)
+	}))
+	n.numbers[n.urls[at]] = 1
+	c, ctx := n.client(), t.Context()
+	set := func(url string) error {
+		_, err := c.SetWebhookAt(ctx, at, client.Webhook{Name: "books", URL: url, Secret: client.NewWebhookSecret()})
+		return err
+	}
+	then := func(err error, want ...string) {
+		t.Helper()
+		check(t, err)
+		mu.Lock()
+		defer mu.Unlock()
+		for i, again := range slices.Backward(copies) {
+			if status := again(); status != http.StatusConflict {
+				t.Errorf("a copy of change %d gets %d", i, status)
+			}
+		}
+		hooks, err := c.WebhooksAt(ctx, at)
+		if err != nil || len(hooks) != len(want) || len(want) > 0 && hooks[0].URL != want[0] {
+			t.Errorf("the node has %v, and not %v (%v)", hooks, want, err)
+		}
+	}
+	const first, second = "http://127.0.0.1:1/first", "http://127.0.0.1:1/second"
+	then(set(first), first)
+	then(c.RemoveWebhookAt(ctx, at, "books"))
+	then(set(second), second)
+	_, err := c.ReplayWebhookAt(ctx, at, "books", "now")
+	then(err, second)
 }

@@ -36,8 +36,23 @@ type AtNode struct {
 	Validator string `query:"validator" pattern:"^[0-9]{1,5}$" doc:"This node's number, as in its status. A signed call must give it."`
 }
 
+// InOrder is the part of a query that keeps a late copy of a change from undoing a later one.
+type InOrder struct {
+	Serial string `query:"serial" pattern:"^[0-9]{1,18}$" doc:"As in the list of your webhooks at this node. The change is made only while that still holds, and otherwise gets 409. A signed call must give it."`
+}
+
+func (o InOrder) seen(who *reader) (webhook.Seen, error) {
+	if serial, err := strconv.ParseUint(o.Serial, 10, 64); err == nil {
+		return &serial, nil
+	} else if who.secret == nil { // Whoever sees a signed call could send it again.
+		return nil, refuse(http.StatusUnprocessableEntity, "query.serial", "list your webhooks, put that reply's serial in the query, and sign again")
+	}
+	return nil, nil
+}
+
 type setWebhookInput struct {
 	AtNode
+	InOrder
 	Body client.Webhook
 }
 
@@ -50,10 +65,14 @@ func (s *server) setWebhook(ctx context.Context, in *setWebhookInput) (*client.W
 	if err != nil {
 		return nil, err
 	}
+	seen, err := in.seen(who)
+	if err != nil {
+		return nil, err
+	}
 	in.Body.After = after.String()
 	ctx, cancel := context.WithTimeout(ctx, submitLimit)
 	defer cancel()
-	status, err := s.cfg.Webhooks.Set(ctx, who.app, who.key.Public, in.Body)
+	status, err := s.cfg.Webhooks.Set(ctx, who.app, who.key.Public, in.Body, seen)
 	return status, unchanged(err)
 }
 
@@ -64,6 +83,8 @@ func unchanged(err error) error {
 		return nil
 	case refused:
 		return refuse(http.StatusUnprocessableEntity, "body."+refusal.Field, "%s", refusal.Detail)
+	case errors.Is(err, webhook.ErrOvertaken):
+		return refuse(http.StatusConflict, "query.serial", "%v; list them for the new one, and send the change again if you still want it", err)
 	case errors.Is(err, webhook.ErrUnnoted):
 		return unsure(webhook.ErrUnnoted)
 	}
@@ -75,7 +96,7 @@ func (s *server) webhooks(ctx context.Context, in *AtNode) (*client.WebhookList,
 	if err != nil {
 		return nil, err
 	}
-	return &client.WebhookList{Webhooks: s.cfg.Webhooks.List(who.app)}, nil
+	return &client.WebhookList{Serial: s.cfg.Webhooks.Serial(who.app), Webhooks: s.cfg.Webhooks.List(who.app)}, nil
 }
 
 // WebhookPath is the part of a request that names a webhook.
@@ -102,6 +123,7 @@ func (s *server) webhook(ctx context.Context, in *WebhookPath) (*client.WebhookS
 
 type replayInput struct {
 	WebhookPath
+	InOrder
 	Body client.Replay
 }
 
@@ -114,10 +136,16 @@ func (s *server) replayWebhook(ctx context.Context, in *replayInput) (*client.We
 	if err != nil {
 		return nil, err
 	}
-	status, err := s.cfg.Webhooks.Replay(who.app, in.Name, after.String())
+	seen, err := in.seen(who)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, submitLimit)
+	defer cancel()
+	status, err := s.cfg.Webhooks.Replay(ctx, who.app, in.Name, after.String(), seen)
 	switch {
 	case err != nil:
-		return nil, unsure(errDisk)
+		return nil, unchanged(err)
 	case status == nil:
 		return nil, in.missing(who.app)
 	}
@@ -129,14 +157,23 @@ type Removed struct {
 	Name string `json:"name"`
 }
 
-func (s *server) removeWebhook(ctx context.Context, in *WebhookPath) (Removed, error) {
+type removeWebhookInput struct {
+	WebhookPath
+	InOrder
+}
+
+func (s *server) removeWebhook(ctx context.Context, in *removeWebhookInput) (Removed, error) {
 	who, err := s.webhookChanger(ctx, in.AtNode)
+	if err != nil {
+		return Removed{}, err
+	}
+	seen, err := in.seen(who)
 	if err != nil {
 		return Removed{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, submitLimit)
 	defer cancel()
-	return Removed{in.Name}, unchanged(s.cfg.Webhooks.Remove(ctx, who.app, in.Name))
+	return Removed{in.Name}, unchanged(s.cfg.Webhooks.Remove(ctx, who.app, in.Name, seen))
 }
 
 // webhookOwner returns who made a call. A webhook sends claims

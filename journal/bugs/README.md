@@ -338,6 +338,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D70](D70-an-expiry-while-the-log-stands.md): an expired token went on reading while the log stood still
 - [D71](D71-a-copy-shared-a-signatures-verdict.md): one liar had a false signature taken, and split the honest nodes
 - [D72](D72-typescript-stays-at-a-silent-node.md): one silent node could hold a TypeScript stream for ever
+- [D73](D73-a-late-copy-of-a-webhook-call.md): a late copy of a change of a webhook undid a later one
 
 ## Found from outside
 

@@ -48,6 +48,13 @@ type pending struct {
 // ErrUnnoted means that a change has not been made, since the network may not have heard of it. It will be if the network has.
 var ErrUnnoted = errors.New("it could not note the change on the log")
 
+// Seen is the serial of the last note when a change was asked for, or nil to make it whatever has come between.
+// Every change that succeeds writes a note, so no copy of it, or of one asked for earlier, is made afterward.
+type Seen *uint64
+
+// ErrOvertaken means that a change has not been made, since a note has followed the one that its caller had [Seen].
+var ErrOvertaken = errors.New("the webhooks have changed since that serial")
+
 // errOutdated holds a hook where it is, so that its owner loses nothing.
 var errOutdated = errors.New("this node has lost the last change to this webhook, as it does when it is restored from a backup; set it again")
 
@@ -218,10 +225,10 @@ func (b *Board) settle(ctx context.Context, app string) error {
 }
 
 // change puts a hook, or nil, in the place of app's hook of that name: in the ledger, and then here. The caller has synced.
-func (b *Board) change(ctx context.Context, app, name string, h *hook) error {
-	done, err := b.awaitTurn(ctx, app)
+func (b *Board) change(ctx context.Context, app, name string, h *hook, seen Seen) error {
+	done, err := b.begin(ctx, app, seen)
 	if err != nil {
-		return errors.Join(ErrUnnoted, err)
+		return err
 	}
 	defer done()
 	note, err := b.writeNote(ctx, app, name, h)
@@ -303,6 +310,20 @@ func (b *Board) nextNote(last Note, app, name string, changed *hook) (_ Note, ne
 		}
 	}
 	return note, newest, nil
+}
+
+// Serial returns that of app's last note.
+func (b *Board) Serial(app string) uint64 { return b.ledger.Read(app).Serial }
+
+// begin takes app's turn for a change. It compares serials only then, since another change may have been under way.
+func (b *Board) begin(ctx context.Context, app string, seen Seen) (done func(), err error) {
+	if done, err = b.awaitTurn(ctx, app); err != nil {
+		return nil, errors.Join(ErrUnnoted, err)
+	} else if seen != nil && *seen != b.Serial(app) {
+		done()
+		return nil, ErrOvertaken
+	}
+	return done, nil
 }
 
 // awaitTurn lets an application make one change at a time.

@@ -118,13 +118,13 @@ func Open(file string, cfg Config, ledger Ledger, logger *slog.Logger) (*Board, 
 // Set adds one of app's hooks, and returns once that is on the disk. If the
 // name is in use, the URL, the secret and the key change and the cursor stays, so
 // setting a hook twice repeats and skips nothing. The caller must have synced, as for [Board.Remove].
-func (b *Board) Set(ctx context.Context, app string, key ed25519.PublicKey, w client.Webhook) (*client.WebhookStatus, error) {
+func (b *Board) Set(ctx context.Context, app string, key ed25519.PublicKey, w client.Webhook, seen Seen) (*client.WebhookStatus, error) {
 	w.After = cmp.Or(w.After, "0")
 	if refusal := b.check(w); refusal != nil {
 		return nil, refusal
 	}
 	h := &hook{App: app, Key: key, Webhook: w, Through: w.After, standing: current}
-	if err := b.change(ctx, app, w.Name, h); err != nil {
+	if err := b.change(ctx, app, w.Name, h, seen); err != nil {
 		return nil, err
 	}
 	b.mu.Lock()
@@ -145,8 +145,22 @@ func (b *Board) checkRoom(h *hook) error {
 	return nil
 }
 
-// Replay moves a hook's cursor to just after an event. It returns nil if app has no such hook.
-func (b *Board) Replay(app, name, after string) (*client.WebhookStatus, error) {
+// Replay moves a hook's cursor to just after an event. It returns nil if app has no such hook. The caller must have synced.
+func (b *Board) Replay(ctx context.Context, app, name, after string, seen Seen) (*client.WebhookStatus, error) {
+	done, err := b.begin(ctx, app, seen)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	if b.Status(app, name) == nil {
+		return nil, nil
+	} else if _, err := b.writeNote(ctx, app, "", nil); err != nil { // It lists nothing new, but uses up the serial.
+		return nil, err
+	}
+	return b.moveCursor(app, name, after)
+}
+
+func (b *Board) moveCursor(app, name, after string) (*client.WebhookStatus, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	old := b.find(app, name)
@@ -180,8 +194,8 @@ func (b *Board) List(app string) []client.WebhookStatus {
 }
 
 // Remove forgets one of app's hooks, if there is one. The caller must have synced, so that the [Ledger] is current.
-func (b *Board) Remove(ctx context.Context, app, name string) error {
-	return b.change(ctx, app, name, nil)
+func (b *Board) Remove(ctx context.Context, app, name string, seen Seen) error {
+	return b.change(ctx, app, name, nil, seen)
 }
 
 // Status says how one of app's hooks is doing, or returns nil.

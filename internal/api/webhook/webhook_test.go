@@ -140,7 +140,7 @@ func receive(t testing.TB, b *Board, name string, answer func(id string, r *http
 		w.WriteHeader(answer(r.Header.Get("webhook-id"), r))
 	}))
 	t.Cleanup(receiver.Close)
-	if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: name, URL: receiver.URL, Secret: secret}); err != nil {
+	if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: name, URL: receiver.URL, Secret: secret}, nil); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -195,11 +195,11 @@ func TestAnOldFileIsHeldAgainstTheLedger(t *testing.T) {
 	old, _ := os.ReadFile(file)
 	receive(t, b, "moved", count)
 	ledger.away.Store(true)
-	if err := b.Remove(t.Context(), "acme", "removed"); !errors.Is(err, ErrUnnoted) || b.Status("acme", "removed") == nil {
+	if err := b.Remove(t.Context(), "acme", "removed", nil); !errors.Is(err, ErrUnnoted) || b.Status("acme", "removed") == nil {
 		t.Fatalf("a removal that the ledger did not hear gets %v", err)
 	}
 	ledger.away.Store(false)
-	err := b.Remove(t.Context(), "acme", "removed")
+	err := b.Remove(t.Context(), "acme", "removed", nil)
 	stop()
 	if err := errors.Join(err, os.WriteFile(file, old, 0o600)); err != nil {
 		t.Fatal(err)
@@ -214,7 +214,7 @@ func TestAnOldFileIsHeldAgainstTheLedger(t *testing.T) {
 			trouble := b.Status("acme", "moved").Trouble
 			return b.Status("acme", "kept").Through == "3" && b.Status("acme", "removed") == nil && trouble != nil && trouble.Last == errOutdated.Error()
 		})
-		b.Replay("acme", "moved", "0")
+		b.Replay(t.Context(), "acme", "moved", "0", nil)
 		until(func() bool { return b.Status("acme", "moved").Trouble != nil })
 		receive(t, b, "other", func(string, *http.Request) int { return 200 })
 		stop()
@@ -234,7 +234,7 @@ func TestAnOldFileIsHeldAgainstTheLedger(t *testing.T) {
 
 // set sets the hook "books", whose receiver is never reached.
 func set(t *testing.T, b *Board, path string) error {
-	_, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: "books", URL: "http://127.0.0.1:1/" + path, Secret: secret})
+	_, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: "books", URL: "http://127.0.0.1:1/" + path, Secret: secret}, nil)
 	return err
 }
 
@@ -266,7 +266,7 @@ func TestAChangeThatSucceedsIsTheLastWord(t *testing.T) {
 			ledger.slow = true
 			abandon := func() error { return set(t, b, "abandoned") }
 			if removal {
-				abandon = func() error { return b.Remove(t.Context(), "acme", "books") }
+				abandon = func() error { return b.Remove(t.Context(), "acme", "books", nil) }
 			}
 			if err := abandon(); first != nil || !errors.Is(err, ErrUnnoted) {
 				t.Fatal(first, err)
@@ -294,7 +294,7 @@ func TestARemovalOutranksTheNotesThatARecoveryGaveUp(t *testing.T) {
 	err = errors.Join(err, set(t, b, "second"), set(t, b, "third"), set(t, b, "fourth"))
 	backup, _ := os.ReadFile(file)
 	ledger.note = early
-	if err := errors.Join(err, reopen(t, file).Remove(t.Context(), "acme", "books"), os.WriteFile(file, backup, 0o600)); err != nil {
+	if err := errors.Join(err, reopen(t, file).Remove(t.Context(), "acme", "books", nil), os.WriteFile(file, backup, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	if goesOn(t, file) {
@@ -347,6 +347,29 @@ func TestAChangeThatFailsStopsNoHook(t *testing.T) {
 	}
 }
 
+// The copy comes while the first is being noted, or after a restart.
+func TestOfTwoChangesThatFollowOneSerialOnlyOneIsMade(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "webhooks.json")
+	b := reopen(t, file)
+	if err := set(t, b, "old"); err != nil {
+		t.Fatal(err)
+	}
+	seen := b.Serial("acme")
+	var both sync.WaitGroup
+	var made atomic.Int32
+	for range 2 {
+		both.Go(func() {
+			if _, err := b.Replay(t.Context(), "acme", "books", "7", &seen); err == nil {
+				made.Add(1)
+			}
+		})
+	}
+	both.Wait()
+	if err := reopen(t, file).Remove(t.Context(), "acme", "books", &seen); made.Load() != 1 || !errors.Is(err, ErrOvertaken) {
+		t.Errorf("%d were made, and after a restart another gets %v", made.Load(), err)
+	}
+}
+
 // Two moves fail. Either note may arrive, or neither, and before a restart or after it.
 func TestTheLedgerDecidesAChangeThatFailed(t *testing.T) {
 	for i := range 6 {
@@ -360,7 +383,7 @@ func TestTheLedgerDecidesAChangeThatFailed(t *testing.T) {
 				t.Fatal("the wrong changes have failed", first)
 			}
 			ledger.slow = false
-			_, err := b.Replay("acme", "books", "7")
+			_, err := b.moveCursor("acme", "books", "7")
 			if restart {
 				b = reopen(t, file)
 				err = errors.Join(err, b.confirm(t.Context(), b.hooks[0]))
@@ -389,7 +412,7 @@ func TestARemovalThatFailedIsMadeAtOnceOrNever(t *testing.T) {
 		b, ledger := reopen(t, file), ledgerOf(file)
 		first := set(t, b, "")
 		ledger.slow = true
-		if err := b.Remove(t.Context(), "acme", "books"); first != nil || !errors.Is(err, ErrUnnoted) {
+		if err := b.Remove(t.Context(), "acme", "books", nil); first != nil || !errors.Is(err, ErrUnnoted) {
 			t.Fatal(first, err)
 		}
 		ledger.slow, ledger.overrun = false, arrives
@@ -495,7 +518,7 @@ func TestNoFlippedBitChangesAHook(t *testing.T) {
 func TestAHookCannotReachTheOperatorsNetwork(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{}, three)
 	for _, url := range []string{"http://127.0.0.1/", "http://169.254.169.254/", "http://[::1]/", "http://db.internal/", "file:///etc/passwd"} {
-		if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: "h", URL: url, Secret: secret}); err == nil {
+		if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: "h", URL: url, Secret: secret}, nil); err == nil {
 			t.Errorf("%s was taken", url)
 		}
 	}
@@ -511,7 +534,7 @@ func TestAnApplicationHasOnlySoManyHooks(t *testing.T) {
 	stop()
 	for i := range maxPerApp + 1 {
 		for range 2 {
-			_, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: fmt.Sprint(i), URL: "http://127.0.0.1:1/", Secret: secret})
+			_, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: fmt.Sprint(i), URL: "http://127.0.0.1:1/", Secret: secret}, nil)
 			if (err == nil) != (i < maxPerApp) {
 				t.Errorf("hook %d: %v", i, err)
 			}
@@ -569,10 +592,10 @@ func TestAReplaySendsEventsAgain(t *testing.T) {
 	taken := make(chan string, 10)
 	receive(t, b, "books", func(id string, _ *http.Request) int { taken <- id; return 200 })
 	until(func() bool { return b.Status("acme", "books").Through == "3" })
-	if status, _ := b.Replay("other", "books", "0"); status != nil {
+	if status, _ := b.Replay(t.Context(), "other", "books", "0", nil); status != nil {
 		t.Error("another application replayed it")
 	}
-	b.Replay("acme", "books", "1")
+	b.Replay(t.Context(), "acme", "books", "1", nil)
 	if got := <-taken + <-taken + <-taken + <-taken + <-taken; got != "12323" {
 		t.Errorf("the receiver took %s", got)
 	}
@@ -580,7 +603,7 @@ func TestAReplaySendsEventsAgain(t *testing.T) {
 
 func TestTroubleDoesNotDescribeTheOperatorsNetwork(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{Proxy: "http://127.0.0.1:1"}, three)
-	b.Set(t.Context(), "acme", nil, client.Webhook{Name: "books", URL: "http://insurer.example/", Secret: secret})
+	b.Set(t.Context(), "acme", nil, client.Webhook{Name: "books", URL: "http://insurer.example/", Secret: secret}, nil)
 	until(func() bool { return b.Status("acme", "books").Trouble != nil })
 	if said := b.Status("acme", "books").Trouble.Last; strings.Contains(said, "127.0.0.1") || strings.Contains(said, "refused") {
 		t.Error(said)
@@ -640,7 +663,7 @@ func TestAHookThatTakesOnlyResultsHasMissedNothing(t *testing.T) {
 		}
 	}))
 	defer receiver.Close()
-	if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: "books", URL: receiver.URL, Secret: secret, Types: []client.EventType{client.EventFinal}}); err != nil {
+	if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: "books", URL: receiver.URL, Secret: secret, Types: []client.EventType{client.EventFinal}}, nil); err != nil {
 		t.Fatal(err)
 	}
 	if e := (<-posted).Data; e.ID != "3" || e.MissedAfter != "" {

@@ -182,6 +182,19 @@ def test_a_node_is_not_asked_whose_webhooks_it_has() -> None:
         client(lambda request: httpx.Response(200, json={"validator": 1})).remove_webhook("http://n0", "books")
 
 
+def test_a_change_of_a_webhook_names_its_serial_and_reads_it_again_if_overtaken() -> None:
+    sent: list[str] = []
+
+    def node(request: httpx.Request) -> httpx.Response:
+        if request.method == "GET":
+            return httpx.Response(200, json={"serial": len(sent), "webhooks": []})
+        sent.append(request.url.params.get("serial"))
+        return httpx.Response(200 if len(sent) > 1 else 409, json={})
+
+    client(node, validators={"http://n0": 0}, patience=60).remove_webhook("http://n0", "books")
+    assert sent == ["0", "1"]
+
+
 # The lies that every SDK must see through.
 
 PARTS = {

@@ -221,7 +221,7 @@ export class Office {
   // A webhook lives at one node, which is named by its URL.
 
   setWebhook(node: string, hook: api.Webhook, options?: CallOptions): Promise<api.WebhookStatus> {
-    return this.#session.callAt(node, { path: "/v1/webhooks", method: "POST", body: JSON.stringify(hook) }, options);
+    return this.#session.changeAt(node, { path: "/v1/webhooks", method: "POST", body: JSON.stringify(hook) }, options);
   }
 
   webhook(node: string, name: string, options?: CallOptions): Promise<api.WebhookStatus> {
@@ -235,7 +235,7 @@ export class Office {
 
   /** Has the node send every event again that follows the one with this id. */
   replayWebhook(node: string, name: string, after: string, options?: CallOptions): Promise<api.WebhookStatus> {
-    return this.#session.callAt(
+    return this.#session.changeAt(
       node,
       { path: `/v1/webhooks/${part(name)}/replay`, method: "POST", body: JSON.stringify({ after }) },
       options,
@@ -243,7 +243,7 @@ export class Office {
   }
 
   async removeWebhook(node: string, name: string, options?: CallOptions): Promise<void> {
-    await this.#session.callAt(node, { path: `/v1/webhooks/${part(name)}`, method: "DELETE" }, options);
+    await this.#session.changeAt(node, { path: `/v1/webhooks/${part(name)}`, method: "DELETE" }, options);
   }
 
   status(options?: CallOptions): Promise<api.NodeStatus> {

@@ -2350,6 +2350,11 @@ export interface components {
             type: string;
         };
         WebhookList: {
+            /**
+             * Format: int64
+             * @description It rises with every change to them. Give it with the next.
+             */
+            serial: number;
             webhooks: components["schemas"]["WebhookStatus"][] | null;
         };
         WebhookStatus: {
@@ -2396,7 +2401,7 @@ export interface components {
                 "application/problem+json": components["schemas"]["Problem"];
             };
         };
-        /** @description `conflict`: the name is taken by something different. `idempotency_key_reused`: the key was used with another body. `text_erased`: this request was taken under the key, but its words have been erased and cannot be compared. `not_appealable`: it is too early or too late, or this side has no appeal left. `answer_changed`: the answer that an appeal names has been overturned. `not_ended`: the question is still open. */
+        /** @description `conflict`: the name is taken by something different, or your webhooks have changed since that `serial`. `idempotency_key_reused`: the key was used with another body. `text_erased`: this request was taken under the key, but its words have been erased and cannot be compared. `not_appealable`: it is too early or too late, or this side has no appeal left. `answer_changed`: the answer that an appeal names has been overturned. `not_ended`: the question is still open. */
         Conflict: {
             headers: {
                 [name: string]: unknown;
@@ -4075,6 +4080,8 @@ export interface operations {
             query?: {
                 /** @description This node's number, as in its status. A signed call must give it. */
                 validator?: string;
+                /** @description As in the list of your webhooks at this node. The change is made only while that still holds, and otherwise gets 409. A signed call must give it. */
+                serial?: string;
             };
             header?: never;
             path?: never;
@@ -4142,6 +4149,8 @@ export interface operations {
             query?: {
                 /** @description This node's number, as in its status. A signed call must give it. */
                 validator?: string;
+                /** @description As in the list of your webhooks at this node. The change is made only while that still holds, and otherwise gets 409. A signed call must give it. */
+                serial?: string;
             };
             header?: never;
             path: {
@@ -4175,6 +4184,8 @@ export interface operations {
             query?: {
                 /** @description This node's number, as in its status. A signed call must give it. */
                 validator?: string;
+                /** @description As in the list of your webhooks at this node. The change is made only while that still holds, and otherwise gets 409. A signed call must give it. */
+                serial?: string;
             };
             header?: never;
             path: {

@@ -1,6 +1,6 @@
 // How requests are signed and sent, whatever they are about.
-import { GaveUpError } from "./errors.js";
-import { inFull, Nodes, nodeUrl, within, Witnesses } from "./nodes.js";
+import { GaveUpError, RefusedError } from "./errors.js";
+import { backoff, inFull, Nodes, nodeUrl, sleep, within, Witnesses } from "./nodes.js";
 import { signatureUse, Signer, type Request } from "./signing.js";
 import type { CallOptions, Receipt } from "./types.js";
 import { Verifier } from "./verifier.js";
@@ -166,14 +166,36 @@ export class Session {
   }
 
   /**
+   * Changes a webhook, naming the serial that the change follows. So once
+   * this has returned, the node takes no copy of it, or of an earlier change.
+   */
+  async changeAt<T>(node: string, to: Envelope, options?: CallOptions): Promise<T> {
+    const signal = this.signal(options);
+    for (let overtaken = 1; ; overtaken++) {
+      const { serial } = await this.callAt<{ serial: number }>(node, { path: "/v1/webhooks" }, { signal });
+      try {
+        return await this.callAt<T>(node, to, { signal }, `&serial=${serial}`);
+      } catch (error) {
+        if (!(error instanceof RefusedError) || error.problem.status !== 409) throw error;
+      }
+      await sleep(backoff(overtaken));
+    }
+  }
+
+  /**
    * Calls one node, by its URL. The call names that node's validator, so it is no good at
    * another. The node is not asked for its number, since it could give another's.
    */
-  async callAt<T>(node: string, { path, body, method = "GET" }: Envelope, options?: CallOptions): Promise<T> {
+  async callAt<T>(
+    node: string,
+    { path, body, method = "GET" }: Envelope,
+    options?: CallOptions,
+    moreQuery = "",
+  ): Promise<T> {
     const [only, signal] = [new Nodes([node], this.nodes.patience, this.nodes.fetch), this.signal(options)];
     const validator = this.#validators.get(nodeUrl(node));
     if (validator === undefined) throw new TypeError(`give the number of the validator at ${node}, in validators`);
-    const [target, author] = [`${path}?validator=${validator}`, this.author];
+    const [target, author] = [`${path}?validator=${validator}${moreQuery}`, this.author];
     const headers = () => author.call(method, target, body);
     return only.anywhere({ path: target, method, body, headers, believe: (reply: T) => reply }, signal);
   }

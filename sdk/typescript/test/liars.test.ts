@@ -145,6 +145,24 @@ test("a node is not asked whose webhooks it has", async () => {
   await assert.rejects(hall.removeWebhook("http://127.0.0.1/0", "books"), /number of the validator/);
 });
 
+test("a change of a webhook names the serial that it follows, and reads it again if it is overtaken", async () => {
+  const sent: (string | null)[] = [];
+  const hall = new Tallyhall({
+    nodes: ["http://127.0.0.1/0"],
+    validators: { "http://127.0.0.1/0": 0 },
+    network: vectors.network,
+    publicKey: vectors.public_key,
+    token: vectors.tokens[0].token,
+    patience: 60_000,
+    fetch: async (url, init) => {
+      if (init?.method === "GET") return Response.json({ serial: sent.length, webhooks: [] });
+      return Response.json({}, { status: sent.push(new URL(String(url)).searchParams.get("serial")) > 1 ? 200 : 409 });
+    },
+  });
+  await hall.removeWebhook("http://127.0.0.1/0", "books");
+  assert.deepEqual(sent, ["0", "1"]);
+});
+
 // The lies that every SDK must see through.
 
 const parts: Record<string, unknown> = {

@@ -83,7 +83,7 @@ class Office:
     # A webhook lives at one node, which is named by its URL.
 
     def set_webhook(self, node: str, hook: api.Webhook) -> api.WebhookStatus:
-        return cast(api.WebhookStatus, self._session.call_at(node, "POST", "/v1/webhooks", compact(hook)))
+        return cast(api.WebhookStatus, self._session.change_at(node, "POST", "/v1/webhooks", compact(hook)))
 
     def webhook(self, node: str, name: str) -> api.WebhookStatus:
         return cast(api.WebhookStatus, self._session.call_at(node, "GET", f"/v1/webhooks/{part(name)}"))
@@ -93,11 +93,11 @@ class Office:
 
     def replay_webhook(self, node: str, name: str, after: str) -> api.WebhookStatus:
         """Has the node send every event again that follows the one with this id."""
-        status = self._session.call_at(node, "POST", f"/v1/webhooks/{part(name)}/replay", compact({"after": after}))
+        status = self._session.change_at(node, "POST", f"/v1/webhooks/{part(name)}/replay", compact({"after": after}))
         return cast(api.WebhookStatus, status)
 
     def remove_webhook(self, node: str, name: str) -> None:
-        self._session.call_at(node, "DELETE", f"/v1/webhooks/{part(name)}")
+        self._session.change_at(node, "DELETE", f"/v1/webhooks/{part(name)}")
 
     def status(self) -> api.NodeStatus:
         return cast(api.NodeStatus, self._session.look("/v1/status"))

@@ -827,6 +827,7 @@ class WebhookEvent(TypedDict):
 
 
 class WebhookList(TypedDict):
+    serial: int
     webhooks: list[WebhookStatus] | None
 
 

@@ -8,9 +8,9 @@ from operator import itemgetter
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
-from .errors import GaveUpError
+from .errors import GaveUpError, RefusedError
 from .models import Receipt
-from .nodes import Call, Nodes, Witnesses, in_full, node_url
+from .nodes import Call, Nodes, Witnesses, backoff, in_full, node_url
 from .signing import SIGNATURE_USE, Kind, Request, Signer, timestamp
 from .verifier import Verifier
 
@@ -122,7 +122,25 @@ class Session:
         """Makes a write whose reply proves only its receipt."""
         return self.write(request, path, body, lambda reply, _: self.receipt(reply, request), method)
 
-    def call_at(self, node: str, method: str, path: str, body: str = "") -> Any:
+    def change_at(self, node: str, method: str, path: str, body: str = "") -> Any:
+        """Changes a webhook, naming the serial that the change follows.
+
+        So once this has returned, the node takes no copy of it, or of an earlier change.
+        """
+        deadline, overtaken = self.deadline(), 0
+        while True:
+            serial = self.call_at(node, "GET", "/v1/webhooks", deadline=deadline)["serial"]
+            try:
+                return self.call_at(node, method, path, body, serial, deadline)
+            except RefusedError as error:
+                if error.status != 409:
+                    raise
+            overtaken += 1
+            time.sleep(backoff(overtaken))
+
+    def call_at(
+        self, node: str, method: str, path: str, body: str = "", serial: int | None = None, deadline: float | None = None
+    ) -> Any:
         """Calls one node, by its URL. The call names that node's validator, so it is no good at another.
 
         The node is not asked for its number, since it could give another's.
@@ -130,10 +148,10 @@ class Session:
         number = self._validators.get(node_url(node))
         if number is None:
             raise ValueError(f"give the number of the validator at {node}, in validators")
-        only, deadline, author = Nodes([node], self.nodes.patience, self.nodes.http), self.deadline(), self.author
-        target = path + query({"validator": number})
+        only, author = Nodes([node], self.nodes.patience, self.nodes.http), self.author
+        target = path + query({"validator": number, "serial": serial})
         call = Call(method, target, lambda reply, _: reply, lambda: author.call(method, target, body), body)
-        return only.anywhere(call, deadline)
+        return only.anywhere(call, deadline or self.deadline())
 
 
 def part(text: str) -> str:
