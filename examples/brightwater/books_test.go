@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -96,5 +97,33 @@ func TestAClaimThatHasItsReceiptIsSentAgainWhileItIsOpen(t *testing.T) {
 	(&office{network: network, books: books}).remind(ctx, time.Millisecond)
 	if _, open, _ := books.standing(); ctx.Err() != context.Canceled || len(open) != 1 {
 		t.Errorf("the wait for it ended with %q, and %v are open", ctx.Err(), open)
+	}
+}
+
+func TestAnEarlierRunsClaimIsNotStruckOutInSilence(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		io.WriteString(w, `{"results":[{"row":1,"problem":{"status":404}}]}`)
+	}))
+	defer node.Close()
+	_, key, _ := ed25519.GenerateKey(nil)
+	network, err := client.New(client.Config{Nodes: []string{node.URL}, App: "office", Key: key, Network: strings.Repeat("00", 32)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	books, err := openBooks(filepath.Join(dir, "books"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer books.Close()
+	books.enter([]claim{{ID: "monday", Reference: "MON-1", Policy: "p", Incident: "latest"}})
+	tuesday := filepath.Join(dir, "tuesday.csv")
+	os.WriteFile(tuesday, []byte("claim,policy,incident,statement\n"), 0o600)
+
+	defer func(was *os.File) { os.Stderr.Close(); os.Stderr = was }(os.Stderr)
+	os.Stderr, _ = os.Create(filepath.Join(dir, "said"))
+	err = (&office{network: network, books: books}).fileClaims(t.Context(), tuesday)
+	if said, _ := os.ReadFile(os.Stderr.Name()); err == nil || !strings.Contains(string(said), `claim "MON-1"`) {
+		t.Errorf("the run ended with %v, and said %q", err, said)
 	}
 }

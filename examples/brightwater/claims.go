@@ -56,10 +56,17 @@ func (o *office) fileClaims(ctx context.Context, file string) error {
 		}
 	}
 	fmt.Printf("%d claims are filed\n", filed)
-	return bad.err(file)
+	for _, c := range claims {
+		delete(refused, c.ID)
+	}
+	if len(refused) > 0 {
+		err = fmt.Errorf("%d claims of an earlier run were refused, as is said above", len(refused))
+	}
+	return errors.Join(err, bad.err(file))
 }
 
 // send files every claim in the books that has no receipt yet, an earlier run's too.
+// It tells of each refusal before the books hear of it, so that no claim is struck out in silence, even by a run that then dies.
 func (o *office) send(ctx context.Context) (refused map[string]error, err error) {
 	unsent, err := o.books.unsent()
 	if err != nil || len(unsent) == 0 {
@@ -76,12 +83,16 @@ func (o *office) send(ctx context.Context) (refused map[string]error, err error)
 		if err != nil {
 			return nil, err
 		}
+		if len(failures) > 0 {
+			fmt.Fprintln(os.Stderr) // to end the line of the progress bar
+		}
 		for _, f := range failures {
 			c := some[f.Row-1]
 			refused[c.ID] = fmt.Errorf("claim %q: %w", c.Reference, f.Err)
 			if why := whyToKeep(f.Err); why != "" {
 				refused[c.ID] = fmt.Errorf("%w; %s, so it stays in the books as it is, and the next run sends it again", refused[c.ID], why)
 			}
+			fmt.Fprintln(os.Stderr, refused[c.ID])
 		}
 		if err := o.books.sent(some, refused); err != nil {
 			return nil, err
@@ -111,8 +122,7 @@ func (o *office) pay(ctx context.Context, forEver bool) error {
 		return err
 	}
 	cursor, open, err := o.books.standing()
-	for id, why := range refused {
-		fmt.Fprintln(os.Stderr, why)
+	for id := range refused {
 		delete(open, id) // This run cannot count on its ever being asked.
 	}
 	if err != nil || len(open) == 0 && !forEver {

@@ -31,7 +31,9 @@ func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	if err := run(ctx, *networkFile, *booksFile, flag.Arg(0), flag.Arg(1)); err != nil && ctx.Err() == nil {
+	err := run(ctx, *networkFile, *booksFile, flag.Arg(0), flag.Arg(1))
+	stopped := flag.Arg(0) == "follow" && ctx.Err() != nil // It has no other end. Any other command has left work undone.
+	if err != nil && !stopped {
 		fmt.Fprintln(os.Stderr, "brightwater:", err)
 		os.Exit(1)
 	}

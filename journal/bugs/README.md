@@ -339,6 +339,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D71](D71-a-copy-shared-a-signatures-verdict.md): one liar had a false signature taken, and split the honest nodes
 - [D72](D72-typescript-stays-at-a-silent-node.md): one silent node could hold a TypeScript stream for ever
 - [D73](D73-a-late-copy-of-a-webhook-call.md): a late copy of a change of a webhook undid a later one
+- [D74](D74-brightwater-struck-a-claim-out-in-silence.md): Brightwater struck an earlier run's claim out in silence
 
 ## Found from outside
 
