@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/cli"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -326,6 +328,33 @@ func TestAWriteThatMayYetBeTakenGivesItsKey(t *testing.T) {
 				t.Errorf("after a %d, `%s` says: %s", status, line, said)
 			}
 		}
+	}
+}
+
+// The first run has its moments written out, by the log's clock.
+func TestACommandWithATimeFromNowCanBeRunAgain(t *testing.T) {
+	n := newNetwork(t)
+	run := func(line string) int {
+		return n.command(append(strings.Fields(line), "--node", n.urls[0])...)
+	}
+	params := strings.Join(strings.Fields(kessa), "")
+	for _, write := range []struct {
+		line string
+		days int
+	}{
+		{"contract create port_closure p " + params + " --cover-until ", 365}, {"contract amend p --key a --until ", 400},
+		{"contract renew p --key r --until ", 730}, {"contract cancel p --key c --from ", 30},
+	} {
+		var now time.Time
+		n.nodes[0].Read(func(h *hall.Hall) { now = time.UnixMilli(h.Now().Unix) })
+		moment := now.UTC().AddDate(0, 0, write.days).Format(time.RFC3339)
+		first, again, other := run(write.line+moment), run(fmt.Sprintf("%s+%dd", write.line, write.days)), run(fmt.Sprintf("%s+%dd", write.line, write.days+1))
+		if first != 0 || again != 0 || other != 4 {
+			t.Errorf("`%s` exits with %d, again with %d, and for another day with %d", write.line, first, again, other)
+		}
+	}
+	if history, err := n.client().PolicyHistory(t.Context(), "p"); len(history) != 4 {
+		t.Errorf("the policy has %d revisions (%v)", len(history), err)
 	}
 }
 

@@ -56,7 +56,7 @@ func contractPublishCommand() *cobra.Command {
 func contractCreateCommand() *cobra.Command {
 	var one client.Policy
 	var from, every string
-	cmd := online(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "create TEMPLATE[@VERSION] {ID PARAMS | --from FILE}",
 		Short: "Make contracts from a published template",
 		Example: `  tallyhall contract create port_closure orvik-port '{"place": "orvik",
@@ -69,7 +69,8 @@ func contractCreateCommand() *cobra.Command {
 			}
 			return nil
 		},
-	}, func(ctx context.Context, s session, args []string) (err error) {
+	}
+	online(cmd, func(ctx context.Context, s session, args []string) (err error) {
 		if every != "" {
 			one.Watch = &client.Schedule{Every: every}
 		}
@@ -77,13 +78,19 @@ func contractCreateCommand() *cobra.Command {
 		if from != "" {
 			policies, err = readPolicies(from)
 		} else {
-			policies[0].ID = args[1]
+			one.ID, policies[0].ID = args[1], args[1]
 			policies[0].Params, err = jsonArgument("PARAMS", args[2])
 		}
 		if err != nil {
 			return err
 		}
-		if err := s.Create(ctx, args[0], policies...); err != nil {
+		create := func() error {
+			if from == "" {
+				policies[0].Cover = one.Cover
+			}
+			return s.Create(ctx, args[0], policies...)
+		}
+		if err := s.sendTimed(ctx, cmd, one.ID, create); err != nil {
 			return err
 		}
 		return s.print(map[string]int{"created": len(policies)}, func() {

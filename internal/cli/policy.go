@@ -6,10 +6,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
@@ -17,36 +20,77 @@ import (
 )
 
 // A timeFlag is a moment, a date (at midnight UTC), or a time from now such as +30d.
-type timeFlag struct{ to *time.Time }
+type timeFlag struct {
+	to    *time.Time
+	ahead *time.Duration // nil unless it is a time from now
+}
 
-func (f timeFlag) Type() string { return "time" }
+func (f *timeFlag) Type() string { return "time" }
 
-func (f timeFlag) String() string {
+func (f *timeFlag) String() string {
 	if f.to.IsZero() {
 		return ""
 	}
 	return f.to.Format(time.RFC3339)
 }
 
-func (f timeFlag) Set(text string) error {
+func (f *timeFlag) Set(text string) error {
 	if after, ok := contract.ParseDuration(strings.TrimPrefix(text, "+")); ok && strings.HasPrefix(text, "+") {
-		*f.to = time.Now().Add(after).UTC().Truncate(time.Second)
+		*f.to, f.ahead = time.Now().Add(after).UTC().Truncate(time.Second), &after
 		return nil
 	}
 	for _, layout := range []string{time.RFC3339, time.DateOnly} {
 		if t, err := time.Parse(layout, text); err == nil {
-			*f.to = t
+			*f.to, f.ahead = t, nil
 			return nil
 		}
 	}
 	return errors.New("write it like 2027-01-31, 2027-01-31T12:00:00Z or +30d")
 }
 
+// timesFromNow returns the flags that were given as +TIME. Each run of the command makes other moments of them.
+func timesFromNow(cmd *cobra.Command) (flags []*pflag.Flag) {
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if f, ok := flag.Value.(*timeFlag); ok && f.ahead != nil {
+			flags = append(flags, flag)
+		}
+	})
+	return flags
+}
+
+// sendLag is how far a command's clock may be from the log's when that takes its request, for [session.sendTimed] to know it again.
+const sendLag = 30 * time.Second
+
+// sendTimed makes a write on a policy, whose command may have been run before. If the write's name or key is taken, it is sent
+// again with the moments of each revision that these +TIMEs would have given. It can then change nothing, and succeeds only if it is the same request.
+func (s session) sendTimed(ctx context.Context, cmd *cobra.Command, id string, send func() error) error {
+	refusal, flags := send(), timesFromNow(cmd)
+	if client.StatusCode(refusal) != http.StatusConflict || len(flags) == 0 {
+		return refusal
+	}
+	revisions, _ := s.PolicyHistory(ctx, id) // Without it, the refusal stands.
+	for _, r := range slices.Backward(revisions) {
+		alike := r.Kind == cmd.Name()
+		for _, flag := range flags {
+			f := flag.Value.(*timeFlag)
+			*f.to = r.From
+			if strings.HasSuffix(flag.Name, "until") {
+				*f.to = r.Until
+			}
+			alike = alike && f.to.Sub(r.At.Add(*f.ahead)).Abs() <= sendLag
+		}
+		if alike && send() == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w\nbut +TIME is another moment at each run; if this command was run before, see `tallyhall contract history %s` before you change anything", refusal, id)
+}
+
 // policyFlags adds to `contract create` what a policy has besides its params.
 func policyFlags(cmd *cobra.Command, p *client.Policy, every *string) {
 	f := cmd.Flags()
-	f.Var(timeFlag{&p.Cover.From}, "cover-from", "when cover begins, which may be in the past (default now)")
-	f.Var(timeFlag{&p.Cover.Until}, "cover-until", "when cover ends (default never)")
+	f.Var(&timeFlag{to: &p.Cover.From}, "cover-from", "when cover begins, which may be in the past (default now)")
+	f.Var(&timeFlag{to: &p.Cover.Until}, "cover-until", "when cover ends (default never)")
 	f.StringVar(&p.Cover.Waiting, "waiting", "", "a waiting period at the start of cover, such as 14d")
 	f.StringVar(every, "watch", "", "have the network check this often, such as 1m, and claim by itself")
 	for _, name := range []string{"cover-from", "cover-until", "waiting", "watch"} {
@@ -72,8 +116,12 @@ func revising(cmd *cobra.Command, send func(ctx context.Context, s session, id, 
 			return err
 		}
 		key = cmp.Or(key, rand.Text())
-		if err := send(ctx, s, args[0], key, params); err != nil {
-			return withKey(err, key)
+		again := key
+		for _, flag := range timesFromNow(cmd) {
+			again += fmt.Sprintf(" --%s %s", flag.Name, flag.Value)
+		}
+		if err := s.sendTimed(ctx, cmd, args[0], func() error { return send(ctx, s, args[0], key, params) }); err != nil {
+			return withKey(err, again)
 		} else if err := s.showHistory(ctx, args[0]); err != nil {
 			return fmt.Errorf("the change is made, but the policy's history cannot be read: %w", err)
 		}
@@ -92,8 +140,8 @@ func amendCommand() *cobra.Command {
   tallyhall contract amend kessa-port --until 2028-01-01`,
 		Args: cobra.RangeArgs(1, 2),
 	}
-	cmd.Flags().Var(timeFlag{&change.From}, "from", "when it takes effect (default now)")
-	cmd.Flags().Var(timeFlag{&change.Until}, "until", "a new end of cover")
+	cmd.Flags().Var(&timeFlag{to: &change.From}, "from", "when it takes effect (default now)")
+	cmd.Flags().Var(&timeFlag{to: &change.Until}, "until", "a new end of cover")
 	// --public lets anyone check the contract's answers with no key, as a market's traders must. It is off since
 	// claims are private. Not measured; the nearest entry is journal/access.md.
 	cmd.Flags().BoolVar(&public, "public", false, "let anyone read the policy and its questions, or with =false stop that")
@@ -114,8 +162,8 @@ func renewCommand() *cobra.Command {
 		Example: "  tallyhall contract renew kessa-port --until 2029-01-01",
 		Args:    cobra.RangeArgs(1, 2),
 	}
-	cmd.Flags().Var(timeFlag{&renewal.From}, "from", "when the new period begins (default when the last one ends)")
-	cmd.Flags().Var(timeFlag{&renewal.Until}, "until", "when it ends")
+	cmd.Flags().Var(&timeFlag{to: &renewal.From}, "from", "when the new period begins (default when the last one ends)")
+	cmd.Flags().Var(&timeFlag{to: &renewal.Until}, "until", "when it ends")
 	cmd.MarkFlagsOneRequired("until")
 	return revising(cmd, func(ctx context.Context, s session, id, key string, params []byte) error {
 		renewal.Params = params
@@ -131,7 +179,7 @@ func cancelCommand() *cobra.Command {
 		Example: "  tallyhall contract cancel kessa-port --from +30d",
 		Args:    cobra.ExactArgs(1),
 	}
-	cmd.Flags().Var(timeFlag{&cancellation.From}, "from", "when cover ends (default now)")
+	cmd.Flags().Var(&timeFlag{to: &cancellation.From}, "from", "when cover ends (default now)")
 	return revising(cmd, func(ctx context.Context, s session, id, key string, _ []byte) error {
 		return s.Cancel(ctx, id, key, cancellation)
 	})

@@ -340,6 +340,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D72](D72-typescript-stays-at-a-silent-node.md): one silent node could hold a TypeScript stream for ever
 - [D73](D73-a-late-copy-of-a-webhook-call.md): a late copy of a change of a webhook undid a later one
 - [D74](D74-brightwater-struck-a-claim-out-in-silence.md): Brightwater struck an earlier run's claim out in silence
+- [D75](D75-a-time-from-now-could-not-be-sent-again.md): a command with +TIME could not be run again
 
 ## Found from outside
 
