@@ -341,6 +341,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D73](D73-a-late-copy-of-a-webhook-call.md): a late copy of a change of a webhook undid a later one
 - [D74](D74-brightwater-struck-a-claim-out-in-silence.md): Brightwater struck an earlier run's claim out in silence
 - [D75](D75-a-time-from-now-could-not-be-sent-again.md): a command with +TIME could not be run again
+- [D76](D76-typescript-sent-nan-as-null.md): TypeScript sent NaN as null, which took a field's default
 
 ## Found from outside
 

@@ -1,7 +1,7 @@
 import { BadProofError, RefusedError, UndeterminedError } from "./errors.js";
 import { Office } from "./office.js";
 import { backoff, enough, inFull, sleep, Witnesses, type Call } from "./nodes.js";
-import { bytes, fitting, part, Session, type Config, type Envelope } from "./session.js";
+import { bytes, fitting, json, part, Session, type Config, type Envelope } from "./session.js";
 import { digest, questionId, textHash, worn, type Request } from "./signing.js";
 import { beside, witnessedPage } from "./status.js";
 import { events, follow, recoveredSeqs, type EventOptions, type StreamOptions } from "./stream.js";
@@ -80,7 +80,7 @@ export class Tallyhall extends Office {
       return {
         ...r,
         signature,
-        text: JSON.stringify({ ...r.members, ...signature }),
+        text: json({ ...r.members, ...signature }),
         witnesses: r.witnesses.forgetRefusals(),
       };
     };
@@ -179,7 +179,7 @@ export class Tallyhall extends Office {
         ...this.#believe(q, id),
         receipt: this.verifier.receipt(q.receipt, request),
       });
-      const body = JSON.stringify({ reason, salt, links: draft.links, overturns });
+      const body = json({ reason, salt, links: draft.links, overturns });
       return this.#submit(request, { path: `/v1/questions/${part(id)}/appeals`, body }, believe, { signal });
     };
     const salt = reason ? this.#session.author.salt(draft) : undefined;
@@ -316,7 +316,7 @@ export class Tallyhall extends Office {
 
   async #ask(row: Row, salt: string | undefined, options?: CallOptions): Promise<Acknowledged> {
     const { request, sent } = this.#asking(row, salt);
-    const to = { path: `/v1/contracts/${part(row.contract)}/questions`, body: JSON.stringify(sent) };
+    const to = { path: `/v1/contracts/${part(row.contract)}/questions`, body: json(sent) };
     return this.#submit(request, to, (q) => this.#asked(q, request), options);
   }
 
@@ -345,8 +345,8 @@ export class Tallyhall extends Office {
       kind: "ask",
       key,
       subject: contract,
-      body: JSON.stringify(args),
-      metadata: JSON.stringify(metadata),
+      body: json(args),
+      metadata: json(metadata),
       links,
     } as const;
     const text = statement ? { words: statement, salt: salt ?? this.#session.author.salt(draft) } : undefined;

@@ -3,7 +3,7 @@
 import { base64, hex } from "@scure/base";
 import { BadProofError } from "./errors.js";
 import { inFull } from "./nodes.js";
-import { fitting, part, type Draft, type Session } from "./session.js";
+import { fitting, json, part, type Draft, type Session } from "./session.js";
 import { generateKey, templateDigest } from "./signing.js";
 import type * as api from "./types.js";
 import type { CallOptions } from "./types.js";
@@ -28,7 +28,7 @@ export class Office {
       }
       return { ...reply, source, receipt };
     };
-    return this.#session.write(request, { path: "/v1/templates", body: JSON.stringify({ source }) }, believe, options);
+    return this.#session.write(request, { path: "/v1/templates", body: json({ source }) }, believe, options);
   }
 
   template(name: string, options?: CallOptions): Promise<api.Template> {
@@ -42,7 +42,7 @@ export class Office {
   /** Makes any number of contracts, in requests that are each taken whole or not at all. */
   async create(template: string, policies: api.Policy[], options?: CallOptions): Promise<void> {
     const [path, signal] = [`/v1/templates/${part(template)}/contracts`, this.#session.signal(options)];
-    for (const left = policies.map((policy) => JSON.stringify(policy)); left.length > 0;) {
+    for (const left = policies.map((policy) => json(policy)); left.length > 0;) {
       const body = `[${left.splice(0, fitting(left, maxPoliciesBytes)).join()}]`;
       await this.#session.acknowledge(
         { kind: "create", subject: template, body },
@@ -95,7 +95,7 @@ export class Office {
 
   /** Asks every policy of the application's that shares this one's template and subject, once for each key. */
   async startSweep(id: string, key: string, args: object = {}, options?: CallOptions): Promise<void> {
-    const body = JSON.stringify(args);
+    const body = json(args);
     await this.#session.acknowledge(
       { kind: "ask_all", key, subject: id, body },
       { path: `/v1/contracts/${part(id)}/sweeps`, body: `{"args":${body}}` },
@@ -115,7 +115,7 @@ export class Office {
     change: object,
     options?: CallOptions,
   ): Promise<void> {
-    const body = JSON.stringify(change);
+    const body = json(change);
     await this.#session.acknowledge(
       { ...draft, body },
       { path: `/v1/contracts/${part(draft.subject)}/${route}`, body },
@@ -127,7 +127,7 @@ export class Office {
   // `admin` lets it enrol others. It is off since a thief of its key could too: give it only to whoever
   // runs enrolment. Not measured; see journal/membership.md.
   async enrol(app: Omit<api.Application, "key"> & { publicKey: Uint8Array }, options?: CallOptions): Promise<void> {
-    const body = JSON.stringify({
+    const body = json({
       name: app.name,
       key: base64.encode(app.publicKey),
       allowance: app.allowance,
@@ -156,7 +156,7 @@ export class Office {
     const expires = key.expires_at == null ? undefined : Date.parse(key.expires_at);
     // On the log, 0 is never.
     if (Number.isNaN(expires) || expires === 0) throw new TypeError("expires_at is a time, like 2027-01-31T00:00:00Z");
-    const signed = JSON.stringify({
+    const signed = json({
       name: key.name || undefined,
       public: base64.encode(hex.decode(key.public_key)),
       scopes: allScopes.filter((scope) => key.scopes.includes(scope)),
@@ -164,7 +164,7 @@ export class Office {
     });
     await this.#session.acknowledge(
       { kind: "add_key", key: crypto.randomUUID(), body: signed },
-      { path: "/v1/keys", body: JSON.stringify(key) },
+      { path: "/v1/keys", body: json(key) },
       options,
     );
   }
@@ -188,7 +188,7 @@ export class Office {
 
   /** Names the validators that keep the statements made on the application's contracts. */
   async setKeepers(keepers: number[], options?: CallOptions): Promise<void> {
-    const body = JSON.stringify({ keepers });
+    const body = json({ keepers });
     await this.#session.acknowledge(
       { kind: "configure", key: crypto.randomUUID(), body },
       { path: "/v1/account/keepers", body },
@@ -221,7 +221,7 @@ export class Office {
   // A webhook lives at one node, which is named by its URL.
 
   setWebhook(node: string, hook: api.Webhook, options?: CallOptions): Promise<api.WebhookStatus> {
-    return this.#session.changeAt(node, { path: "/v1/webhooks", method: "POST", body: JSON.stringify(hook) }, options);
+    return this.#session.changeAt(node, { path: "/v1/webhooks", method: "POST", body: json(hook) }, options);
   }
 
   webhook(node: string, name: string, options?: CallOptions): Promise<api.WebhookStatus> {
@@ -237,7 +237,7 @@ export class Office {
   replayWebhook(node: string, name: string, after: string, options?: CallOptions): Promise<api.WebhookStatus> {
     return this.#session.changeAt(
       node,
-      { path: `/v1/webhooks/${part(name)}/replay`, method: "POST", body: JSON.stringify({ after }) },
+      { path: `/v1/webhooks/${part(name)}/replay`, method: "POST", body: json({ after }) },
       options,
     );
   }
@@ -262,10 +262,7 @@ export class Office {
 
   /** Hands in a change that the validators have signed, and resolves once it has begun. It needs no credentials. */
   handIn(document: Uint8Array, options?: CallOptions): Promise<api.Epoch> {
-    const [headers, body] = [
-      { "Content-Type": "application/json" },
-      JSON.stringify({ document: base64.encode(document) }),
-    ];
+    const [headers, body] = [{ "Content-Type": "application/json" }, json({ document: base64.encode(document) })];
     const word = ({ number, first }: api.Epoch) => inFull([number, first]);
     const call = { path: "/v1/epochs", method: "POST", headers, body, believe: (reply: api.Epoch) => reply, word };
     return this.#session.nodes.anywhere(call, this.#session.signal(options));

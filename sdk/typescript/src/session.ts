@@ -217,6 +217,16 @@ export function part(text: string): string {
   return encodeURIComponent(text).replace(/[!'()*]/g, (c) => `%${c.charCodeAt(0).toString(16).toUpperCase()}`);
 }
 
+/** Writes JSON, but refuses what would become null, since a node takes null for a field that was left out. */
+export function json(value: unknown): string {
+  return JSON.stringify(value, function (this: Record<string, unknown>, name, written) {
+    const given = this[name];
+    if ((typeof given === "number" || given instanceof Date) && !Number.isFinite(Number(given)))
+      throw new TypeError(`${name} is ${given}, which JSON cannot hold`);
+    return written;
+  });
+}
+
 export function bytes(text: string): number {
   return new TextEncoder().encode(text).length;
 }

@@ -163,6 +163,17 @@ test("a change of a webhook names the serial that it follows, and reads it again
   assert.deepEqual(sent, ["0", "1"]);
 });
 
+test("what JSON would turn into null is never sent", async () => {
+  let sent = 0;
+  const hall = client(1, () => Response.json({}, { status: ++sent && 422 }));
+  for (const bad of [NaN, Infinity, new Date("never")]) {
+    await assert.rejects(hall.ask({ contract: "p", key: "k", args: { loss: bad } }), TypeError);
+    await assert.rejects(hall.amend("p", "k", { params: { deductible: bad } }), TypeError);
+    await assert.rejects(hall.create("t", [{ id: "p", params: { deductible: bad } }]), TypeError);
+  }
+  assert.equal(sent, 0);
+});
+
 // The lies that every SDK must see through.
 
 const parts: Record<string, unknown> = {
