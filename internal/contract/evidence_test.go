@@ -114,6 +114,8 @@ func TestQuantities(t *testing.T) {
 		{"hours per day", "8 hours", "8"}, {"hours a week", "90 minutes", "1.5"}, {"hours of outage per day", "8 hours", "8"}, {"hours in the day", "8 hours", ""},
 		{"the closure's length in hours", "53 hours", "53"}, {"the ship’s hours", "53 hours", "53"}, {"length of the second closure, hours", "2 days", "48"}, {"closure in hours per day", "8 hours", "8"},
 		{"working days", "5 days", "5"}, {"working days", "40 hours", ""}, {"working days", "2 weeks", ""}, {"man-hours", "2 days", ""}, {"half hours", "2 hours", ""}, {"units of 6 hours", "12 hours", ""},
+		{"minutes", "4.1 hours", "246"}, {"days worked per week", "40 hours", ""}, {"number of hours", "3 days", "72"}, {"length (hours)", "3 days", "72"},
+		{"hours of outage", "53 hours", "53"}, {"minutes late", "190 minutes", "190"}, {"hours/day", "8 hours", "8"}, {"days per year", "12 days", "12"}, {"dollars", "2 days", ""},
 		{"mm per hour", "2 days", ""}, {"hours per day", "8", "8"}, {"length of a closure in hours", "2 days", "48"},
 		{"", "5m", ""}, {"", "many", ""}, {"", "infinity", ""}, {"", "2025-06-01", ""}, {"", "not more than 5", ""},
 	} {

@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"math/big"
 	"regexp"
 	"slices"
 	"strconv"
@@ -141,13 +142,14 @@ func looseNumber(text, unit string) (float64, bool) {
 	} else if wantedZeros > 0 && match[3] != "" {
 		return 0, false // Of millions of tonnes, "27,200 tonnes" is not 27,200.
 	}
-	f, err := strconv.ParseFloat(digits+"e"+strconv.Itoa(zeros), 64)
+	digits += "e" + strconv.Itoa(zeros)
+	f, err := strconv.ParseFloat(digits, 64)
 	if err != nil || isInFull(f, unit) {
 		return 0, false
 	}
 	given := plainUnit(match[3])
 	from, to := secondsIn[given], secondsIn[wanted]
-	if to > 0 && given != "" {
+	if to > 0 && given != "" || from > 0 && wanted != "" {
 		name, converts := timeMeasured(unit)
 		if wanted, to = name, secondsIn[name]; to == 0 || from != to && from > 0 && !converts {
 			return 0, false
@@ -157,9 +159,19 @@ func looseNumber(text, unit string) (float64, bool) {
 	case given == "" || given == wanted || from == to && to > 0 || given == "m" && to == 60:
 		return f, true
 	case from > 0 && to > 0:
-		return f * from / to, true
+		return converted(digits, from, to)
 	}
 	return f, wanted == "" && !slices.Contains(doubtful, given)
+}
+
+// converted works on the digits, so that 4.1 hours are just 246 minutes.
+func converted(digits string, from, to float64) (float64, bool) {
+	exact, ok := new(big.Rat).SetString(digits)
+	if !ok {
+		return 0, false
+	}
+	f, _ := exact.Mul(exact, big.NewRat(int64(from), int64(to))).Float64()
+	return f, true
 }
 
 var (
@@ -171,27 +183,32 @@ var (
 	leavesInDoubt = regexp.MustCompile(`\b(not|never|nor|rather|instead|half|quarter|\d+)\b`)
 )
 
-// otherTimes has the units of time to which nothing is converted.
-var otherTimes = []string{"millisecond", "ms", "night", "fortnight", "month", "year"}
+var (
+	// otherTimes has the units of time to which nothing is converted.
+	otherTimes   = []string{"millisecond", "ms", "night", "fortnight", "month", "year"}
+	beforePeriod = []string{"per", "/", "a", "an", "each", "every"}
+	stops        = []string{",", ";", ":", "("}
+)
 
 // timeMeasured returns the one unit of time in which a unit counts: hours, for "hours per day". There
 // is none in "mm per hour", and none is chosen from two. Other times convert to it unless a word
-// qualifies it: 48 hours are not two "working days".
+// qualifies it: 48 hours are not two "working days", or "days worked".
 func timeMeasured(unit string) (measured string, converts bool) {
 	if leavesInDoubt.MatchString(unit) {
 		return "", false
 	}
-	previous := ""
-	for _, word := range wordOrStop.FindAllString(noSeconds.ReplaceAllString(unit, ""), -1) {
-		name, isPeriod := plainUnit(word), slices.Contains([]string{"per", "/", "a", "an", "each", "every"}, previous)
-		if secondsIn[name] > 0 && !isPeriod || slices.Contains(otherTimes, name) {
-			if measured != "" && secondsIn[measured] != secondsIn[name] {
-				return "", false
-			}
-			isBare := slices.Contains([]string{"", "in", ",", ";", ":", "("}, previous)
-			measured, converts = name, isBare && (converts || measured == "")
+	unit = strings.TrimPrefix(noSeconds.ReplaceAllString(unit, ""), "number of ")
+	words := slices.Concat([]string{","}, wordOrStop.FindAllString(unit, -1), []string{","})
+	for i, word := range words {
+		name := plainUnit(word)
+		if secondsIn[name] == 0 && !slices.Contains(otherTimes, name) || slices.Contains(beforePeriod, words[i-1]) {
+			continue
 		}
-		previous = word
+		if measured != "" && secondsIn[measured] != secondsIn[name] {
+			return "", false
+		}
+		isBare := (words[i-1] == "in" || slices.Contains(stops, words[i-1])) && (slices.Contains(stops, words[i+1]) || slices.Contains(beforePeriod, words[i+1]))
+		measured, converts = name, isBare && (converts || measured == "")
 	}
 	return measured, converts
 }

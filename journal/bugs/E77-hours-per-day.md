@@ -25,3 +25,7 @@ A fourth tester got past that with "hours; not days" and "closure in hours, even
 only the same unit is taken, since 48 hours are not two working days. `TestAUnitThatNamesTwoTimesIsNotTakenForTheWrongOne` and rows of `TestQuantities` show it.
 
 **Cost.** The model must give a bare number under "length of the 7 day closure in hours", and under "the ship's hours" it may not say "2 days". Both were converted rightly before.
+Under "consecutive hours" it may not say "3 days" either.
+
+An independent tester of that rule found two older misreadings on real nodes, which denied true claims. "4.1 hours" were 245.99999999999997 minutes, and "40 hours" were 1.667 "days worked per week".
+A conversion is now exact, and a word after the time qualifies it too. And "hours of outage" and "hours/day" now take "53 hours", which they refused. `TestQuantities` has rows for each.
