@@ -216,6 +216,43 @@ func TestRewrittenMinutesCannotFoundASecondNetwork(t *testing.T) {
 	expectError(t, err, "the minutes have been changed")
 }
 
+// The first founding has ended, with a founder that the others would rather be without.
+func TestFoundersBeginAgainWithTheirCardsUnlessANodeHasRun(t *testing.T) {
+	w := found(t, 7)
+	first, charter := w.home("v000").Network, w.Charter
+	charter.Cards = charter.Cards[:6]
+	var err error
+	w.Folder, err = Convene(t.TempDir(), charter)
+	w.check(err)
+
+	log := w.home("v004").LogDir()
+	w.check(os.MkdirAll(log, 0o700))
+	w.refuses("v004", "may have served")
+	w.check(os.Remove(log))
+	w.hold(nil, nil, nil, nil)
+	w.check(os.Remove(w.home("v005").MarkFile())) // as if it had come from a backup
+	if w.refuses("v005", "may have served"); w.home("v005").Network != first {
+		t.Error("a validator that may have served has lost its network")
+	}
+	for _, name := range []string{"v000", "v004", "v000"} {
+		if w.step(name); w.home(name).Network != w.Conclusion().Network {
+			t.Errorf("%s is not in the second network", name)
+		}
+	}
+}
+
+func TestTheSameCharterDoesNotReplaceANetwork(t *testing.T) {
+	w := found(t, 4)
+	var err error
+	w.Folder, err = Convene(t.TempDir(), w.Charter)
+	w.check(err)
+	for _, f := range w.founders {
+		clear(f.Signed)
+	}
+	w.meeting.hold(nil, nil, cheats{3: nil}, nil)
+	w.refuses("v000", "already holds")
+}
+
 func TestTheOrderOfCardsChangesNothing(t *testing.T) {
 	m := meet(t, 4)
 	charter := m.Charter

@@ -1,12 +1,15 @@
 package founding
 
 import (
+	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
@@ -37,7 +40,42 @@ func (o *operator) found(settings home.Settings) (*home.Home, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.beginsAgain() {
+		lock, err := o.home.Lock()
+		if err != nil {
+			return nil, err
+		}
+		defer lock.Close()
+		if err := o.checkUnused(); err != nil {
+			return nil, err
+		} else if err := os.Remove(filepath.Join(o.home.Dir, home.KeysFile)); err != nil {
+			return nil, err
+		}
+	}
 	return home.Create(o.home.Dir, o.conclusion.Genesis, settings, o.founder.keys(secret))
+}
+
+// beginsAgain reports whether this is a founding, and the directory holds a network of another charter.
+// Its own charter does not count, or rewritten minutes could replace the network.
+func (o *operator) beginsAgain() bool {
+	held := o.home.Genesis
+	if held == nil || o.folder.Change != nil {
+		return false
+	}
+	_, network, _ := o.folder.Charter.genesis(held.Seal, held.Minutes).Encode() // If that fails, it is another.
+	return network != o.home.Network
+}
+
+// checkUnused gives an error unless the directory is a founder's whose node has never run.
+// Then nothing depends on its network, and that ceremony's folder can give its share again.
+func (o *operator) checkUnused() error {
+	h := o.home
+	data, err := os.ReadDir(h.Data())
+	ran := err != nil && !errors.Is(err, os.ErrNotExist) || slices.ContainsFunc(data, func(e os.DirEntry) bool { return e.Name() != "lost+found" })
+	if ran || h.First.Number > 0 || !order.IsUnused(h.MarkFile(), h.Keys.Signing.Public().(ed25519.PublicKey)) {
+		return fmt.Errorf("%s belongs to the network %s, and may have served it; to found another, run init in a new directory, and use that card", h.Dir, h.Network)
+	}
+	return nil
 }
 
 func (o *operator) join(settings home.Settings) (*home.Home, error) {

@@ -28,6 +28,11 @@ func attend(dir string, folder *Folder) (o *operator, err error) {
 			return nil, err
 		}
 	}
+	if o.beginsAgain() {
+		if err := o.checkUnused(); err != nil {
+			return nil, err
+		}
+	}
 	if o.home.Genesis != nil && folder.Change != nil {
 		var isParty bool
 		if err := folder.agreesWith(o.home); err != nil {

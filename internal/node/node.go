@@ -11,7 +11,7 @@
 // and it starts again from its checkpoint and the log. If the log has been
 // pruned past that, it fetches a snapshot and starts again from there.
 //
-//	starting        node.go log.go hooks.go
+//	starting        node.go log.go address.go hooks.go
 //	each block      follow.go work.go epochs.go upgrade.go checkpoints.go records.go
 //	too far behind  rescue.go
 //	when it breaks  damage.go forks.go halt.go
@@ -68,6 +68,9 @@ type node struct {
 
 	donor   atomic.Pointer[snapshot.Donor] // nil until the log is open
 	fetched *snapshot.Snapshot             // to be installed
+
+	address     address // that the epochs on file gave it
+	beganAdrift bool    // it could not listen there. Its original may be running, so it does no work until it votes.
 
 	post      post        // belongs to the goroutine that applies blocks
 	shareless atomic.Bool // it lacks its share of the seal's key for this epoch
@@ -177,7 +180,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	log, err := order.Open(cfg)
+	log, err := n.openLog(cfg)
 	if err != nil {
 		return fmt.Errorf("open the log: %w", err)
 	}
@@ -226,6 +229,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.rescue(ctx) })
 	parts.Go(func() error { return n.mendRecords(ctx) })
 	parts.Go(func() error { return n.repeatChanges(ctx) })
+	parts.Go(func() error { return n.followAddress(ctx) })
 	parts.Go(func() error { return n.scrub(ctx) })
 	parts.Go(func() error { return n.awaitRebuilt(ctx) })
 	parts.Go(func() error { return n.watchForForks(ctx) })

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -513,6 +514,56 @@ func TestSealsGoOnAfterARecoveryThatGivesUpAChange(t *testing.T) {
 	n.forgetResults()
 	n.ask(1)
 	n.agree(0, 1, 2, 3)
+}
+
+func TestABackupFromBeforeAMoveListensAtTheNewAddress(t *testing.T) {
+	for name, gone := range map[string]bool{"the old one is gone": true, "the old one can be bound": false} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			v := n.Cluster.Nodes[3]
+			places, err := cluster.Loopback(1, 0)
+			n.must(err)
+			folder, _, err := n.Cluster.Change(n.ctx, cluster.Change{Move: map[int]string{3: places[0].Peer}})
+			n.must(err)
+			n.begin(folder.Document(), 0, 1, 2, 3)
+			n.must(errors.Join(v.Wipe(), os.Remove(v.Home.MarkFile()), os.Remove(filepath.Join(v.Home.Dir, "epochs.json"))))
+			if gone {
+				taken, err := net.Listen("tcp", v.Home.Genesis.Validators[3].Addr)
+				n.must(err)
+				defer taken.Close()
+			}
+			n.must(errors.Join(v.Start(), v.WaitReady(n.ctx)))
+			n.await("it to listen at its new address", func() bool {
+				conn, err := net.Dial("tcp", places[0].Peer)
+				return err == nil && conn.Close() == nil
+			})
+			n.await("a vote", func() bool { return order.HasVoted(v.Home.MarkFile()) })
+			n.Cluster.Nodes[0].Kill() // The log now needs its votes.
+			n.ask(1)
+			n.agree(1, 2, 3)
+		})
+	}
+}
+
+// The original still runs, and has the address.
+func TestARestoredCopyThatCannotListenDisplacesNobody(t *testing.T) {
+	n := start(t)
+	original, dir := n.Cluster.Nodes[3], t.TempDir()
+	var backup bytes.Buffer
+	n.must(original.Home.Archive(&backup, ""))
+	_, err := home.Restore(&backup, dir)
+	n.must(err)
+	copied, err := home.Load(dir)
+	n.must(err)
+	copied.Settings.API, copied.Settings.Metrics = "127.0.0.1:0", "127.0.0.1:0"
+	n.must(copied.SaveSettings())
+	said, err := exec.CommandContext(n.ctx, os.Args[0], "node", "--dir", dir).CombinedOutput()
+	if err == nil || n.ctx.Err() != nil || !bytes.Contains(said, []byte("listening for the log's peers")) || bytes.Contains(said, []byte("caught up")) {
+		t.Fatalf("the copy ended with %v:\n%s", err, said)
+	}
+	n.Cluster.Nodes[0].Kill() // The log now needs the original's votes.
+	n.ask(1)
+	n.agree(1, 2, 3)
 }
 
 // forgetResults starts afresh, with a client that does not remember the history that was given up.

@@ -31,7 +31,7 @@ func (n *node) Decided(block *replica.Block, applied replica.Applied) error {
 			n.keeper.OnErasure(reply.Question)
 		}
 	}
-	behind := n.log.Head() > block.Height+maxLag || !n.post.held
+	behind := n.log.Head() > block.Height+maxLag || !n.post.held || n.beganAdrift && !n.log.Voting()
 	// The share and the reveals are to leave in one batch.
 	judged := n.outbox.Hold()
 	if applied.Effects.NeedsSeal {

@@ -34,6 +34,7 @@ type clearance struct {
 
 	mu      sync.Mutex
 	nonce   []byte // the transaction on offer; nil once it is in a block
+	adrift  bool   // the nonce is held back. See [Config.Adrift].
 	history []byte // the latest that this node knows of, in which alone nonces count
 	heldAt  int64  // the height of that block
 	// harmless are the nonces that can clear no other run from now on: this
@@ -69,7 +70,19 @@ func (c *clearance) offerNonce(seen int64) {
 	rand.Read(tx[17:])
 	c.nonce = append(tx, ed25519.Sign(c.key, c.message(tx))...)
 	c.harmless = append(c.harmless, string(c.nonce))
-	c.pool.setNonce(c.nonce)
+	if !c.adrift {
+		c.pool.setNonce(c.nonce)
+	}
+}
+
+// release offers a nonce, if that was held back.
+func (c *clearance) release(seen int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.adrift {
+		c.adrift = false
+		c.offerNonce(seen)
+	}
 }
 
 // onBlock must see every block, before anything is signed above it.

@@ -131,7 +131,7 @@ func (c *Comet) assemble() (err error) {
 	c.pool = newPool(c.cfg.Self, c.cfg.Self+1, at.height)
 	c.conduct = newConduct(c.cfg, c.mesh, func() bool { return c.progress.get().halted() })
 	c.gossip, c.courier = newGossip(c, at), newCourier(c)
-	c.clearance = &clearance{key: c.cfg.Key, line: mark.Line, chain: c.chain, history: c.chain.recoveries().list(), signer: c.signer, pool: c.pool}
+	c.clearance = &clearance{key: c.cfg.Key, line: mark.Line, chain: c.chain, history: c.chain.recoveries().list(), signer: c.signer, pool: c.pool, adrift: c.cfg.Adrift}
 	c.clearance.offerNonce(head)
 	c.chain.grown, c.chain.onRecovery = c.onEpoch, c.onRecovery
 	c.signer.onRecovery(c.chain.recoveries())
@@ -242,6 +242,15 @@ func (c *Comet) Demand(entry []byte) error {
 // that it can sign without contradicting an earlier run.
 func (c *Comet) Voting() bool {
 	return c.Err() == nil && c.clearance.granted() && c.servesIn(c.chain.at(c.progress.get().height))
+}
+
+// Move listens for peers at another address from now on, if that can be bound.
+func (c *Comet) Move(addr string) error {
+	if err := c.mesh.Move(addr); err != nil {
+		return fmt.Errorf("listening for the log's peers: %w", err)
+	}
+	c.clearance.release(int64(c.Head()))
+	return nil
 }
 
 // Done is closed once the log has failed or was closed.

@@ -50,6 +50,9 @@ type Config struct {
 	Key  ed25519.PrivateKey
 	// Listen is the host:port to listen at. A founder's default is its Addr.
 	Listen string
+	// Adrift says that this validator's address is not known yet. Until [Comet.Move] the node only follows
+	// the log: it offers no nonce, so it displaces no other. That needs a mark that is lost, and cannot vote without one.
+	Adrift bool
 
 	// Peers is how many peers a node keeps when all is well. The default is 6.
 	Peers int

@@ -253,6 +253,20 @@ func (m mark) votes() (votes []*cmtproto.Vote) {
 	return votes
 }
 
+// IsLost reports whether there is no mark that can be read, as after a backup was restored.
+func IsLost(markFile string) bool {
+	file, _ := os.ReadFile(markFile)
+	_, ok := lastMark(file)
+	return !ok
+}
+
+// IsUnused reports whether a mark is still the one that [Found] made for a key.
+func IsUnused(markFile string, key ed25519.PublicKey) bool {
+	file, _ := os.ReadFile(markFile)
+	m, _ := lastMark(file)
+	return m.Unused.Equal(key)
+}
+
 // HasVoted reports whether a mark shows a signature. Such a one tells a recovery how far the log had come.
 func HasVoted(markFile string) bool {
 	file, _ := os.ReadFile(markFile)

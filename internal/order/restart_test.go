@@ -127,6 +127,23 @@ func TestAnEmptyDiskCannotReviveAHaltedLog(t *testing.T) {
 	}
 }
 
+// Its key has never voted, its mark has its witness, and three of four are running.
+func TestAFounderThatStartsLateCanReviveTheLog(t *testing.T) {
+	known.Bug(t, "ST-62")
+	c := newCluster(t, 4)
+	c.start(0, 1, 2)
+	c.order(0, 1, 2)
+	c.order(0, 1, 2)
+	c.stop(2)
+	c.append(0)
+	c.await("the halt", func() bool { return c.nodes[0].progress.get().halted() && c.nodes[1].progress.get().halted() })
+	c.start(3)
+	c.await("it to catch up", func() bool { return c.nodes[3].Head() == c.nodes[0].Head() })
+	if !c.goesOn(0) {
+		t.Errorf("the log stands still: %v", c.nodes[3].Barred())
+	}
+}
+
 func TestANodeFarBehindCanReviveTheLog(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()

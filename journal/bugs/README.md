@@ -251,6 +251,9 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-59](ST-59-a-kill-at-the-first-signature.md): a kill at a restored node's first signature counted as a reboot
 - [ST-60](ST-60-a-flipped-bit-in-a-footer.md): one flipped bit in a cold file, or in the statements' index, crashed validators
 - [ST-61](ST-61-a-silent-cold-disk.md): a cold disk that did not answer hung reads of results, and kept a node from a snapshot
+- [ST-62](ST-62-a-founder-that-starts-late.md): a founder that starts late cannot restart the log
+- [ST-63](ST-63-a-backup-from-before-a-move.md): a backup from before a move did not start, or listened where nobody called
+- [ST-64](ST-64-beginning-a-founding-again.md): founders could not begin again with their cards once a founding had ended
 
 ## Keys, changes and recoveries
 

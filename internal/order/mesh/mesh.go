@@ -64,14 +64,15 @@ type Service struct {
 type Mesh struct {
 	cert     tls.Certificate
 	intended tls.Certificate // shown in its place to a member that answers at its own address
-	listener net.Listener
 
-	mu      sync.Mutex
-	members []Member
-	links   map[*Link]bool // the open ones that lead to members
-	inbound map[caller][]*Link
-	callers map[Key]bool
-	banned  map[Key]time.Time // until when
+	mu       sync.Mutex
+	listener net.Listener
+	closed   bool
+	members  []Member
+	links    map[*Link]bool // the open ones that lead to members
+	inbound  map[caller][]*Link
+	callers  map[Key]bool
+	banned   map[Key]time.Time // until when
 }
 
 type caller struct {
@@ -169,7 +170,38 @@ func (m *Mesh) Callers() map[Key]bool {
 }
 
 // Close stops listening. Links end with the contexts given to Serve and Dial.
-func (m *Mesh) Close() error { return m.listener.Close() }
+func (m *Mesh) Close() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.closed = true
+	return m.listener.Close()
+}
+
+// Move listens at addr from now on, if that can be bound. Open links stay.
+func (m *Mesh) Move(addr string) error {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.closed {
+		return errors.Join(net.ErrClosed, listener.Close())
+	}
+	_ = m.listener.Close() // Serve goes on to the next.
+	m.listener = listener
+	return nil
+}
+
+// listening returns nil once the mesh is closed.
+func (m *Mesh) listening() net.Listener {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.closed {
+		return nil
+	}
+	return m.listener
+}
 
 // Serve answers other members until the mesh is closed.
 func (m *Mesh) Serve(ctx context.Context, services ...Service) {
@@ -179,10 +211,10 @@ func (m *Mesh) Serve(ctx context.Context, services ...Service) {
 	}
 	config := m.tlsConfig(names...)
 	handshakes := make(chan struct{}, maxHandshakes)
-	for {
-		conn, err := m.listener.Accept()
+	for listener := m.listening(); listener != nil; listener = m.listening() {
+		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
-			return
+			continue
 		} else if err != nil {
 			time.Sleep(50 * time.Millisecond) // Most likely out of file descriptors.
 			continue

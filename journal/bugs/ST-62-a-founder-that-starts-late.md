@@ -1,0 +1,27 @@
+# ST-62: a founder that starts late cannot restart the log
+
+**Open.** The only fixes would let an old disk vote.
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** Three founders of four ran. One was killed, and the fourth then started for the first time, with an intact disk and no reboot. The log stayed halted with three of four running, and `vouch` was refused.
+The same goes for a validator that first starts after a recovery when another has died. The log goes on when the dead node is back, or after `recover`. Nothing that was acknowledged is lost.
+
+**Cause.** A mark with no vote helps to restart the log only at its first height (`order/signer.go`, `doubt`). At any later one it may be from an image of the founding, whose key has voted since.
+
+**What was tried.** Such a mark was let through if its witness confirmed it, its node had read every block since that first height, and none held a vote or a nonce of its key.
+The late founder then restarted the log, and the tests of empty disks still passed.
+
+But an old image then forked the log. Take four validators: the late founder A, the honest B and C, and a liar L. C is down.
+1. A starts, and decides a block with B and L.
+2. A's machine is put back, with its memory, to before that start. B is cut off, and C returns. L forgets the block too.
+3. A, C and L decide another block at that height.
+
+That was staged, and gave two blocks. So the change was not kept.
+
+**No rule tells the two apart.** In step 3, A's disk, its memory and all that it hears are those of a founder that starts late while B is down. A rule that lets one vote lets the other.
+The same holds for a directory that was left with its witness, if a copy of its `signed` has voted and no block shows that.
+These are the open cases of [ST-7](ST-7-old-image.md#left) and [ST-40](ST-40-backup-from-before-joining.md#left), which a validator that has voted is exposed to already. The change would have added to them every image
+from before a first start, to spare a halt that has a way out. To take `vouch` from such a node would rest on its operator's word alone, and was not built.
+
+**Test.** `TestAFounderThatStartsLateCanReviveTheLog`, in `internal/order`, is expected to fail.
