@@ -71,7 +71,7 @@ type Hearing struct {
 	Called  Moment `json:"called"`
 	Draw    Draw   `json:"draw"`
 	Repeat  bool   `json:"repeat,omitempty" doc:"Its draw had read the sources before."`
-	Offered []int  `json:"offered,omitempty" doc:"On wordings: the validators whose texts it weighed."`
+	Offered []int  `json:"offered,omitempty" doc:"On wordings: the validators whose texts it weighed. -1 stands for the text under appeal."`
 
 	Leader      int    `json:"leader" doc:"The first validator drawn, unless the lead passed on to the next whose answer reached the bar; -1 until the draw is known."`
 	Seats       []Seat `json:"seats" doc:"Those called so far, in the order drawn."`

@@ -81,8 +81,16 @@ func (k *Counter) dated(t Tally, weights []int) Tally {
 
 // SoFar is [Counter.Tally], except that a count is still open while some other beginning could be the one that
 // all the honest share. Liars need no model, so the missing may all be honest seats that are still reading.
+// An appeal's is also open while it could yet correct a figure.
 func (k *Counter) SoFar() Tally {
-	t := k.Tally()
+	t := k.awaitBeginning(k.Tally())
+	if t.Verdict == Passed {
+		return k.awaitCorrection(t)
+	}
+	return t
+}
+
+func (k *Counter) awaitBeginning(t Tally) Tally {
 	if t.Verdict != Passed || t.Upholds || k.voteOf(t.Leader).began == 0 {
 		return t
 	}

@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,6 +49,8 @@ type Tally struct {
 	Unheard bool
 	// Sifting is the work that it took beyond the question's price. It depends on the votes alone.
 	Sifting time.Duration
+
+	rivals []ballot.Set // the seats for another value of each figure, where an appeal has kept the old one
 }
 
 // A Counter counts one hearing for one question, again and again as votes come.
@@ -64,6 +67,8 @@ type Counter struct {
 	alike    [][]bool      // which of them are near each, as far as that has been needed
 	sifting  time.Duration // in the latest count, beyond what is free
 	allowed  time.Duration // for that
+
+	among map[*position]bool // the only votes that can agree, while a correction is being counted
 }
 
 // A position is an answer, and what it would mean for the question.
@@ -77,6 +82,8 @@ type position struct {
 	missed  bool  // it found nothing, and stands for the answer under appeal
 
 	earliest, latest int64 // that its sites leave that beginning, whatever it pays
+
+	figures []contract.Figure // in an appeal
 }
 
 // unheard is the ruling on a vote that a site which is down could change. It agrees with no answer.
@@ -117,6 +124,9 @@ func (k *Counter) position(vote contract.Answer) position {
 		return p
 	}
 	p = positionOf(k.asCase, answer)
+	if k.q.Standing > 0 && !p.early {
+		p.figures = k.asCase.Template().Figures(answer, cmp.Or(k.appealed, &p).pays())
+	}
 	p.earliest, p.latest = k.asCase.Template().Beginnings(vote, answer)
 	// Feeds roll over and pages vanish, so a seat that finds nothing counts for a report
 	// that a sure count has seen. Liars may have made up any other.
@@ -136,6 +146,9 @@ func (k *Counter) near(centre, p *position) bool {
 // equivalent also asks that the centre would keep its ruling with the other's text. So whichever
 // of the agreeing texts passes later, it never needs numbers other than those that were counted.
 func (k *Counter) equivalent(centre, p *position) bool {
+	if k.among != nil && !(k.among[centre] && k.among[p]) {
+		return false
+	}
 	return k.near(centre, p) && (!k.asCase.Template().TextMatters() || centre.fits(k.asCase, p.answer))
 }
 
@@ -267,7 +280,9 @@ func (k *Counter) Tally() Tally {
 	if t.Verdict == Split || t.Verdict == Open && len(k.h.Seats) == k.roster.Size() {
 		t = k.around(&k.votes[k.widest(weights, middle, func(*position) bool { return true })])
 	}
-	if t.Verdict == Passed && !t.Upholds {
+	if t.Verdict == Passed && t.Upholds {
+		t = k.corrected(t)
+	} else if t.Verdict == Passed {
 		t = k.dated(t, weights)
 	}
 	t.Sifting = k.sifting
@@ -357,6 +372,7 @@ func (k *Counter) needsSure(centre *position) bool {
 		centre.failure != nil || // it ends the question, with no appeal
 		k.asCase.Template().TextMatters() || // so does having no text to offer but liars'
 		centre.ruling == unheard || // the next reading will wait for that site
+		k.among != nil || // it would displace an answer that is equivalent
 		k.q.Sure || // a sure count has gone before
 		k.h.Draw.Height < k.q.Began().Height || // its seats may have been known to whoever asked
 		k.q.Limits.Sure || k.asCase.Template().AuditAll
@@ -385,7 +401,7 @@ func (k *Counter) leader(c Count, centre *position) (leader int) {
 		if own == centre {
 			leader = seat
 		}
-		if own.began != began {
+		if own.began != began || k.among != nil && own != centre { // A correction is the middle one, and not whichever a liar gave first.
 			continue
 		}
 		tried++
@@ -456,6 +472,9 @@ func (r *Roster) spans(h *Hearing, agreed ballot.Set, seats int) bool {
 // Find fills in what a round found, once its count has passed and its wordings
 // are over. The error is the contract's, if it cannot rule on that answer.
 func (k *Counter) Find(r *Round) error {
+	if r.Count.Upholds && r.wording() != nil {
+		return k.reword(r)
+	}
 	t := k.asCase.Template()
 	var agreeing []contract.Answer
 	for i, weight := range k.weights(r.Count.Agreed.Has) {

@@ -112,7 +112,7 @@ type Hearing struct {
 	Called  Moment
 	Draw    Draw
 	Repeat  bool  // its draw has read the subject before
-	Offered []int // in a hearing on wordings, the seats whose texts it weighs
+	Offered []int // in a hearing on wordings, the seats whose texts it weighs, or [OldText]
 
 	Seats    Seats         // those called so far, in the order drawn
 	Votes    []record.Vote // each that was revealed, once

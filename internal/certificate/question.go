@@ -11,6 +11,7 @@
 //	beginning.go when they are also enough to say when an incident began
 //	articles.go  which articles an answer rests on, and an appeal reads
 //	wording.go   text that only a model can compare
+//	correction.go when an appeal replaces an answer that is equivalent to its own
 //	verify.go    checking a whole record
 //	names.go     the words for statuses, sides and verdicts
 //	seats.go     how seats are encoded
@@ -158,6 +159,8 @@ type Round struct {
 	Doubt  contract.Doubt // that its seats left about when the incident began
 
 	Articles []Article // that its seats named, the most named first
+
+	Reworded bool // what it found is the answer under appeal, with another text
 }
 
 // A Wording is a hearing, by the same draw, on some of the agreeing seats' texts.
@@ -175,9 +178,9 @@ func (r *Round) Author() int {
 	return r.Count.Leader
 }
 
-// wording returns the one that passed, or nil.
+// wording returns the one that passed a seat's text, or nil.
 func (r *Round) wording() *Wording {
-	if n := len(r.Wordings); n > 0 && r.Wordings[n-1].Count.Verdict == Passed {
+	if n := len(r.Wordings); n > 0 && r.Wordings[n-1].Count.Verdict == Passed && !r.Wordings[n-1].Count.Upholds {
 		return &r.Wordings[n-1]
 	}
 	return nil

@@ -157,7 +157,7 @@ func (c Context) checkRound(q *Question, r *Round) error {
 	found := Round{Appeal: r.Appeal, Hearing: r.Hearing, Count: counter.Last().Count, Decided: r.Decided, Articles: r.Articles}
 	for _, w := range r.Wordings {
 		if found.Count.Verdict != Passed || w.Hearing == nil || !same(w.Hearing.Draw, r.Hearing.Draw) ||
-			len(w.Hearing.Offered) == 0 || !slices.Equal(w.Hearing.Offered, found.NextOffer(c.Case)) {
+			len(w.Hearing.Offered) == 0 || !slices.Equal(w.Hearing.Offered, counter.NextOffer(&found)) {
 			return errors.New("a hearing on wordings was not the one that was due")
 		}
 		if _, err := c.checkHearing(w.Hearing, r.Decided); err != nil {
@@ -181,7 +181,7 @@ func (c Context) checkRound(q *Question, r *Round) error {
 	case found.Count.Verdict == Open:
 		return errors.New("its answers reach no bar")
 	case found.Count.Verdict != Passed:
-	case found.NextOffer(c.Case) != nil || found.Unworded(c.Case.Template()):
+	case counter.NextOffer(&found) != nil || found.Unworded(c.Case.Template()):
 		return errors.New("its text was not agreed to")
 	default:
 		_ = counter.Find(&found) // a failure leaves a ruling of nothing, and ends the question

@@ -24,11 +24,19 @@ func (p *position) fits(c *contract.Case, text contract.Answer) bool {
 }
 
 // NextOffer returns the seats whose texts a round that has passed should put to a hearing, or nil
-// if it has no more to ask. Each fits the leader's answer. Where the ruling could tell, a bar of them do.
+// if it has no more to ask.
+func (k *Counter) NextOffer(r *Round) []int {
+	if r.Count.Upholds {
+		return k.offerAgainstOld(r)
+	}
+	return r.NextOffer(k.asCase)
+}
+
+// NextOffer is [Counter.NextOffer] for a new answer. Each text fits the leader's answer. Where the ruling could tell, a bar of them do.
 func (r *Round) NextOffer(c *contract.Case) []int {
 	t, h := c.Template(), r.Hearing
 	switch {
-	case !t.Judged() || r.Count.Upholds || r.wording() != nil || h.answer(c, r.Count.Leader).Inconclusive() != "":
+	case !t.Judged() || r.wording() != nil || h.answer(c, r.Count.Leader).Inconclusive() != "":
 		return nil
 	case len(r.Wordings) == 0:
 		return []int{r.Count.Leader}
@@ -51,6 +59,10 @@ func (r *Round) NextOffer(c *contract.Case) []int {
 // Taken returns the answer of a round that has passed, before it is resolved. It is the
 // leader's, with the text that passed. A vote on texts looks at nothing else, so it supplies nothing else.
 func (r *Round) Taken(c *contract.Case) contract.Answer {
+	if r.Reworded {
+		taken, _ := c.Template().ParseResult(r.Answer) // it was accepted
+		return taken
+	}
 	taken := r.Hearing.answer(c, r.Count.Leader)
 	if r.Author() != r.Count.Leader {
 		taken, _ = c.Template().WithTextOf(taken, r.Hearing.answer(c, r.Author())) // it fits, since it was offered
@@ -60,11 +72,14 @@ func (r *Round) Taken(c *contract.Case) contract.Answer {
 
 // Unworded reports whether a round is void, because no text passed and the contract cannot do without.
 func (r *Round) Unworded(t *contract.Template) bool {
-	return t.TextMatters() && len(r.Wordings) > 0 && r.wording() == nil
+	return t.TextMatters() && !r.Count.Upholds && len(r.Wordings) > 0 && r.wording() == nil
 }
 
 // TallyWordings counts a hearing on wordings: for the first text that passes, or else for the best liked.
 func TallyWordings(q *Question, h *Hearing, roster *Roster, t *contract.Template) (best Tally) {
+	if h.Offered[0] == OldText {
+		return tallyAgainstOld(h, roster, roster.Ladders(h, t, q, q.Stage()))
+	}
 	for bit, author := range h.Offered {
 		tally := Tally{Ladders: roster.Ladders(h, t, q, q.Stage())}
 		tally.Leader = author

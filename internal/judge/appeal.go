@@ -59,7 +59,12 @@ func (t *task) meaning(answer contract.Answer, reports []contract.Answer, backin
 // reconsider returns the vote of a seat in an appeal against a sure report, given the answer that its sites now come to.
 // It is the zero value while a site that has not been heard could change it.
 func (t *task) reconsider(answer contract.Answer, all *tally) contract.Answer {
-	if t.Report.IsZero() || t.Offered != nil || answer.IsZero() || t.equivalent(t.Report, answer) {
+	switch {
+	case t.Report.IsZero() || t.Offered != nil || answer.IsZero():
+		return answer
+	case t.movedBySilence(answer, all):
+		return contract.NothingReported // which counts for the report
+	case t.equivalent(t.Report, answer):
 		return answer
 	}
 	var old, quoted, news []contract.Answer
@@ -82,6 +87,29 @@ func (t *task) reconsider(answer contract.Answer, all *tally) contract.Answer {
 		return contract.NothingReported // which counts for the report
 	}
 	return answer
+}
+
+// movedBySilence reports whether an answer differs from the report only in figures that it would share, if the silent sites still gave the report.
+// If it is not known how many sites the report had, the silent are taken to be fewer than the rest.
+func (t *task) movedBySilence(answer contract.Answer, all *tally) bool {
+	c, pays, reports := t.Case, t.award(t.Report) > 0, all.answers()
+	figures := c.Template().Figures(t.Report, pays)
+	lost := min(len(all.sites)-len(reports)-all.unheard(), len(reports)-1)
+	if t.Voices.Len() > 0 {
+		lost = min(t.Voices.Len(), len(all.sites)) - len(reports) - all.unheard()
+	}
+	if lost <= 0 || slices.Equal(figures, c.Template().Figures(answer, pays)) {
+		return false
+	}
+	if c.Template().TextMatters() && slices.ContainsFunc(reports, func(a contract.Answer) bool {
+		return !c.SameFinds(t.Report, a) || c.Template().MeasuresText() && !c.SameWords(t.Report, a)
+	}) {
+		return false
+	}
+	reports = append(reports, slices.Repeat([]contract.Answer{t.Report}, lost)...)
+	whole, backing := c.Weigh(reports, all.quorum, 0)
+	worded, _ := c.Template().WithTextOf(answer, t.Report)
+	return t.equivalent(t.Report, worded) && slices.Equal(figures, c.Template().Figures(t.meaning(whole, reports, backing, 0), pays))
 }
 
 // hasOnlyLost reports whether some of the report's sites have gone, and it would stand if they still gave it.

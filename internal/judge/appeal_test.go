@@ -361,3 +361,29 @@ func TestAnEarlyCorrectionWithinTheToleranceOverturns(t *testing.T) {
 	known.Bug(t, "H53")
 	change{"three", "47 49 49", "47 49 quiet", false}.check(t)
 }
+
+// The hours go into the state, so an appeal that finds others replaces the answer, even within their tolerance.
+func TestASiteThatGoesSilentMovesNoFigure(t *testing.T) {
+	const settles = "\nstate: {hours: {type: number, initial: '0.0'}}\nsettle: {state: {hours: answer.hours}}\n"
+	for _, c := range []struct {
+		first, then string
+		moves       bool
+	}{
+		{"54 55 56", "54 quiet 56", false},
+		{"54 55 56", "54 55 quiet", false},
+		{"54 55 56", "quiet 55 56", false},
+		{"55 55 55", "54 54 quiet", true},
+		{"55 55 55", "54 54 54", true},
+	} {
+		s := newStage(edited("three")+settles, 16)
+		s.play(t, "sit h1")
+		report, reveal := s.sitesSay(t, c.first, 1)
+		s.play(t, "restart", "sit h2 appeal")
+		m := s.matters[2]
+		m.Report, m.Voices = report, reveal.Voices
+		vote, _ := s.sitesSay(t, c.then, 2)
+		if moves := !m.Case.Misses(vote, report) && vote.String() != report.String(); moves != c.moves {
+			t.Errorf("%+v: against %s it votes %s", c, report, vote)
+		}
+	}
+}

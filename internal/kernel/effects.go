@@ -181,7 +181,10 @@ func (h *Hearing) describe(asked *contract.Case) *Matter {
 		m.Report, _ = asked.Template().ParseResult(o.Report) // it was accepted
 	}
 	for _, seat := range r.Offered {
-		answer, _ := asked.Template().Unpack(o.Parent.Vote(seat)) // it was admitted
+		answer := m.Report
+		if seat != certificate.OldText {
+			answer, _ = asked.Template().Unpack(o.Parent.Vote(seat)) // it was admitted
+		}
 		m.Offered = append(m.Offered, answer)
 	}
 	return m

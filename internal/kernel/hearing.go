@@ -55,7 +55,7 @@ type origin struct {
 	SurelyRead record.Sources
 	LinksDue   certificate.Clock
 	TooEarly   bool
-	Report     []byte        // the answer under appeal, if finding nothing would uphold it
+	Report     []byte        // the answer under appeal, if finding nothing would uphold it, or its text is offered
 	Voices     record.Voices // that it was made of, if those are known
 	Subject    contract.Subject
 	Stage      int                  // which appeal, or 0

@@ -178,18 +178,22 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	q.is.Read, q.is.SurelyRead = q.is.Read|maybe, q.is.SurelyRead|surely
 
 	var failure error
+	var offer []int
+	if round.Count.Verdict == certificate.Passed {
+		offer = counter.NextOffer(&round)
+	}
 	switch {
 	case round.Count.Verdict == certificate.Open, otherwise == certificate.Repeated:
 		round.Count.Verdict = otherwise
 	case round.Count.Verdict != certificate.Passed:
 	case q.is.Record.Limits.Check && !template.TextMatters(): // nobody will read its text
 		failure = counter.Find(&round)
-	case round.NextOffer(q.asked) != nil:
+	case offer != nil:
 		if len(round.Wordings) == 0 {
 			q.priceRecount(&h.is.Record) // Its answers are at hand.
 		}
 		q.is.Passed = &round
-		k.wait(q, k.weighWordings(q, &round, h.Subject()))
+		k.wait(q, k.weighWordings(q, &round, offer, h.Subject()))
 		return
 	case round.Unworded(template):
 		round.Count.Verdict = certificate.Short
@@ -234,14 +238,16 @@ func (k *Kernel) rule(q *Question, r *certificate.Round) (contract.Answer, contr
 }
 
 // weighWordings returns the hearing on the texts that a round offers next. It is by the same draw.
-func (k *Kernel) weighWordings(q *Question, r *certificate.Round, of contract.Subject) *Hearing {
-	offered := r.NextOffer(q.asked)
+func (k *Kernel) weighWordings(q *Question, r *certificate.Round, offered []int, of contract.Subject) *Hearing {
 	key := record.Hash("wordings", record.Number(r.Hearing.ID), record.Encode(offered))
 	subject := [16]byte(key[:])
 	if h := k.shared[subject]; h != nil {
 		return h
 	}
 	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Relied: q.is.Record.Relied(), Read: q.is.Read, SurelyRead: q.is.SurelyRead, LinksDue: q.LinksDue(), TooEarly: q.wasTooEarly(), Report: q.sureReport(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
+	if offered[0] == certificate.OldText {
+		o.Report = q.is.Record.Outcome().Answer
+	}
 	return k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
 }
 

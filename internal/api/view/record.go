@@ -47,7 +47,10 @@ func round(r *certificate.Round, c *contract.Case, sources []string) client.Roun
 	for _, w := range r.Wordings {
 		wording := hearing(w.Hearing, w.Count)
 		for _, author := range w.Hearing.Offered {
-			wording.Offered = append(wording.Offered, int(h.Seats[author].Validator))
+			if author != certificate.OldText {
+				author = int(h.Seats[author].Validator)
+			}
+			wording.Offered = append(wording.Offered, author)
 		}
 		shown.Wordings = append(shown.Wordings, wording)
 	}

@@ -1400,7 +1400,7 @@ export interface components {
              * @description The first validator drawn, unless the lead passed on to the next whose answer reached the bar; -1 until the draw is known.
              */
             leader: number;
-            /** @description On wordings: the validators whose texts it weighed. */
+            /** @description On wordings: the validators whose texts it weighed. -1 stands for the text under appeal. */
             offered?: number[] | null;
             /** @description Its draw had read the sources before. */
             repeat?: boolean;
@@ -1963,7 +1963,7 @@ export interface components {
              * @description The first validator drawn, unless the lead passed on to the next whose answer reached the bar; -1 until the draw is known.
              */
             leader: number;
-            /** @description On wordings: the validators whose texts it weighed. */
+            /** @description On wordings: the validators whose texts it weighed. -1 stands for the text under appeal. */
             offered?: number[] | null;
             /** @description The leader's answer, once that is revealed. */
             proposal?: components["schemas"]["Proposal"];

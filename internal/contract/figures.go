@@ -1,0 +1,58 @@
+package contract
+
+import (
+	"math"
+	"slices"
+)
+
+// A Figure is a value in which equivalent answers may differ, and on which a settlement may turn all the same.
+// No ruling shows it: it is when an incident began, or something that settle reads.
+type Figure struct {
+	low, high float64
+	other     string // in place of those, if it has no tolerance to be measured by
+}
+
+// Figures returns an answer's, always in one order. If it pays nothing, only what goes into the state counts.
+func (t *Template) Figures(a Answer, pays bool) (figures []Figure) {
+	a, err := t.adopt(a)
+	if err != nil || a.Inconclusive() != "" {
+		return nil
+	}
+	if pays && t.pays == oncePerIncident {
+		began := float64(t.Beginning(a))
+		figures = append(figures, Figure{low: began, high: began})
+	}
+	for i := range t.rules {
+		r, v := &t.rules[i], a.body.checked.values[i]
+		reads := func(p *program) bool { return p.reads("answer", r.field.name) }
+		switch {
+		case !(pays && reads(t.pay)) && !slices.ContainsFunc(t.update, reads):
+		case r.kind == toleranceRule:
+			figures = append(figures, Figure{low: spanOf(v).low, high: spanOf(v).high})
+		case r.kind == predicateRule:
+			figures = append(figures, Figure{other: string(appendJSON(nil, v))})
+		}
+	}
+	return figures
+}
+
+// clearly is how many times nearer one figure must be than another. Readings that only scatter about a value are then too few near any other.
+const clearly = 4
+
+// SidesWith reports whether a figure is clearly nearer to a rival than the old one is.
+func (f Figure) SidesWith(rival, old Figure) bool {
+	if rival.other != "" {
+		return f == rival && f != old
+	}
+	return f != old && clearly*f.from(rival) <= old.from(rival)
+}
+
+func (f Figure) from(o Figure) float64 {
+	apart := func(a, b float64) float64 {
+		if a == b { // They may be infinite.
+			return 0
+		}
+		return math.Abs(a - b)
+	}
+	return max(apart(f.low, o.low), apart(f.high, o.high))
+}

@@ -1,0 +1,140 @@
+package hall_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// settledByDetail has one award for every long closure. What is paid turns on its cause, its hours and its beginning.
+const settledByDetail = `
+name: detail
+params: {threshold: number}
+args: {incident: {type: slug, default: latest}}
+sources: '["http://a.example/" + args.incident, "http://b.example/" + args.incident]'
+prompt: How long was it closed, from when, and why?
+answer: {hours: number, began: time, cause: text}
+equivalence: {hours: {within: 2}, began: {within: 10s}, cause: {principle: They name the same cause.}}
+incident: {began: began, within: 40s}
+award: 'answer.hours > params.threshold ? 1000 : 0'
+settle:
+  pay: 'answer.cause.contains("sabotage") ? 0 : math.least(award, int(answer.hours - params.threshold) * 100)'
+`
+
+// appealTwice has one closure paid, and a claim on a second accepted. The seats of the payer's appeals then have another mind.
+func appealTwice(t *testing.T, validators int, first conduct, then func(*crowd)) *certificate.Question {
+	c := newCrowd(t, validators, noBench)
+	c.run(40 * time.Second)
+	c.insure("detail", settledByDetail, `{"threshold": 48}`)
+	c.run(time.Minute)
+	c.agreeOn(closureOf(51, 50*time.Second, "gale").answer)
+	c.end(c.ask("detail", "earlier"))
+	c.agreeOn(first.answer)
+	id := c.ask("detail", "x")
+	c.answer(id)
+	then(c)
+	for range 2 {
+		c.appeal(id, certificate.Payer)
+		c.answer(id)
+	}
+	return c.end(id)
+}
+
+// Each correction is equivalent to what was accepted, as far as a count can tell. An earlier closure began at 50 s.
+func TestAnAppealTakesACorrectionThatOnlyTheSettlementSees(t *testing.T) {
+	t.Parallel()
+	const apart, together = 94 * time.Second, 86 * time.Second
+	for name, test := range map[string]struct {
+		first, then conduct
+		owed        int64
+	}{
+		"a text, against the claim":      {closureOf(51, apart, "gale"), closureOf(51, apart, "sabotage"), 0},
+		"a text, for the claim":          {closureOf(51, apart, "sabotage"), closureOf(51, apart, "gale"), 300},
+		"a beginning, against the claim": {closureOf(51, apart, "gale"), closureOf(51, together, "gale"), 0},
+		"a beginning, for the claim":     {closureOf(51, together, "gale"), closureOf(51, apart, "gale"), 300},
+		"a number":                       {closureOf(51, apart, "gale"), closureOf(49, apart, "gale"), 100},
+		"all three":                      {closureOf(51, together, "sabotage"), closureOf(49, apart, "gale"), 100},
+	} {
+		for liars, liar := range map[string]conduct{"nobody lies": test.then, "liars keep the old": test.first, "liars find nothing": {answer: "nothing"}, "liars are down": {answer: "silent"}} {
+			for _, validators := range []int{4, 100} {
+				t.Run(fmt.Sprint(name, ", ", liars, ", of ", validators), func(t *testing.T) {
+					t.Parallel()
+					q := appealTwice(t, validators, test.first, func(c *crowd) {
+						c.divide(liar, test.then)
+						c.slowDown(func(v record.Validator) time.Duration { // Liars need no model.
+							if c.lies(v) {
+								return 0
+							}
+							return time.Duration(1+v%4) * time.Second
+						})
+					})
+					if q.Status != certificate.Final || q.Paid != test.owed || q.Appeals[0].Result != certificate.Won || q.Appeals[1].Result != certificate.Lost {
+						t.Errorf("%d was owed, and %d paid after %d overturns. It is %s", test.owed, q.Paid, q.Overturns(), tellOf(q))
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAnAppealTakesACorrectionThatIsReadWithNoise(t *testing.T) {
+	t.Parallel()
+	q := appealTwice(t, 100, closureOf(51, 94*time.Second, "gale"), func(c *crowd) {
+		c.mind = func(d kernel.Duty) conduct { return closureOf(49.1+float64(d.To%5)/10, 94*time.Second, "gale") }
+	})
+	if q.Paid != 100 {
+		t.Errorf("100 was owed, and %d paid. It is %s", q.Paid, tellOf(q))
+	}
+}
+
+// A payer appeals a true answer. It is neither moved nor voided, and nobody is waited for.
+func TestAnAppealMovesNothingThatWasNotCorrected(t *testing.T) {
+	t.Parallel()
+	const began = 94 * time.Second
+	truth := closureOf(51, began, "gale")
+	for honestly, honest := range map[string]func(*crowd, kernel.Duty) conduct{
+		"agree":        func(*crowd, kernel.Duty) conduct { return truth },
+		"find nothing": func(*crowd, kernel.Duty) conduct { return conduct{answer: "nothing"} },
+		"scatter": func(_ *crowd, d kernel.Duty) conduct {
+			return closureOf(50.7+float64(d.To%7)/10, began+time.Duration(int(d.To%5)-2)*time.Second, "gale")
+		},
+		"use other words": func(c *crowd, d kernel.Duty) conduct {
+			if d.Offered == nil {
+				return closureOf(51, began, fmt.Sprint("gale of force ", d.To))
+			}
+			vote := record.Vote{0}
+			for bit, offered := range d.Offered {
+				if bytes.Contains(offered.JSON(), []byte("gale")) {
+					vote[0] |= 1 << bit
+				}
+			}
+			return c.commit(d, vote)
+		},
+	} {
+		for liars, liar := range map[string]conduct{
+			"give a text": closureOf(51, began, "sabotage"), "give figures": closureOf(50.7, began-2*time.Second, "gale"),
+			"give both": closureOf(49, began-8*time.Second, "sabotage"), "are down": {answer: "silent"},
+		} {
+			t.Run(fmt.Sprint("the honest ", honestly, ", and liars ", liars), func(t *testing.T) {
+				t.Parallel()
+				q := appealTwice(t, 100, truth, func(c *crowd) {
+					c.mind = func(d kernel.Duty) conduct {
+						if c.lies(d.To) {
+							return liar
+						}
+						return honest(c, d)
+					}
+				})
+				took := q.Appeals[1].Decided.Clock - q.Appeals[0].Filed.Clock
+				if q.Paid != 300 || q.Overturns() > 0 || took > time.Minute {
+					t.Errorf("it was paid %d after %d overturns, and its appeals took %v. It is %s", q.Paid, q.Overturns(), took, tellOf(q))
+				}
+			})
+		}
+	}
+}
