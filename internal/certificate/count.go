@@ -128,6 +128,9 @@ func (k *Counter) position(vote contract.Answer) position {
 		p.figures = k.asCase.Template().Figures(answer, cmp.Or(k.appealed, &p).pays())
 	}
 	p.earliest, p.latest = k.asCase.Template().Beginnings(vote, answer)
+	if old := k.appealed; old != nil && old.began != 0 && len(old.figures) > 0 && len(p.figures) > 0 && p.earliest <= old.began && old.began <= p.latest {
+		p.figures[0] = old.figures[0] // Its sites leave the old beginning open, so one of two cannot move it.
+	}
 	// Feeds roll over and pages vanish, so a seat that finds nothing counts for a report
 	// that a sure count has seen. Liars may have made up any other.
 	if k.appealed != nil && k.q.Sure && k.asCase.Reports(k.appealed.answer) && k.asCase.Misses(answer, k.appealed.answer) {

@@ -12,7 +12,7 @@ type Figure struct {
 	other     string // in place of those, if it has no tolerance to be measured by
 }
 
-// Figures returns an answer's, always in one order. If it pays nothing, only what goes into the state counts.
+// Figures returns an answer's, always in one order, with any beginning first. If it pays nothing, only what goes into the state counts.
 func (t *Template) Figures(a Answer, pays bool) (figures []Figure) {
 	a, err := t.adopt(a)
 	if err != nil || a.Inconclusive() != "" {
@@ -39,12 +39,13 @@ func (t *Template) Figures(a Answer, pays bool) (figures []Figure) {
 // clearly is how many times nearer one figure must be than another. Readings that only scatter about a value are then too few near any other.
 const clearly = 4
 
-// SidesWith reports whether a figure is clearly nearer to a rival than the old one is.
+// SidesWith reports whether a figure is clearly nearer to a rival than the old one is. Bounds that hold the old one correct nothing.
 func (f Figure) SidesWith(rival, old Figure) bool {
 	if rival.other != "" {
 		return f == rival && f != old
 	}
-	return f != old && clearly*f.from(rival) <= old.from(rival)
+	leavesOpen := f.low <= old.low && old.high <= f.high
+	return !leavesOpen && clearly*f.from(rival) <= old.from(rival)
 }
 
 func (f Figure) from(o Figure) float64 {

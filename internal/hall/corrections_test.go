@@ -138,3 +138,14 @@ func TestAnAppealMovesNothingThatWasNotCorrected(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSiteOfTwoCorrectsNoFigure(t *testing.T) {
+	t.Parallel()
+	truth := closureOf(51, 94*time.Second, "gale")
+	for _, other := range []conduct{closureOf(49, 94*time.Second, "gale"), closureOf(51, 86*time.Second, "gale"), closureOf(51, 99*time.Second, "gale")} {
+		sites := conduct{sites: []string{truth.answer, other.answer}}
+		if q := appealTwice(t, 4, truth, func(c *crowd) { c.divide(sites, sites) }); q.Paid != 300 || q.Overturns() > 0 {
+			t.Errorf("with one site saying %s, it is %s", other.answer, tellOf(q))
+		}
+	}
+}

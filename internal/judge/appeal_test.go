@@ -387,3 +387,20 @@ func TestASiteThatGoesSilentMovesNoFigure(t *testing.T) {
 		}
 	}
 }
+
+// Two sites of five are a quorum. The old text is offered first, and so is the last digit of the vote.
+func TestAnOldTextNeedsHalfOfTheSites(t *testing.T) {
+	template := strings.Replace(edited("causes"), `"c"]`, `"c", "d", "e"]`, 1) + "quorum: 2\n"
+	for sites, vote := range map[string]string{
+		"a=(53 storm) b=(53 storm) c=(53 fog) d=(53 fog) e=(53 fog)":   "10",
+		"a=(53 fog) b=(53 fog) c=(53 storm) d=(53 storm) e=(53 storm)": "01",
+		"a=(53 fog) b=(53 fog) c=(53 storm) d=(53 storm) e=(quiet)":    "01",
+	} {
+		s := newStage(template, 16)
+		s.play(t, "sites "+sites, "sit h1 appeal", "advance 5s", "sit h2 appeal after=h1 offered=(storm, fog)")
+		s.matters[2].Report = s.matters[2].Offered[0]
+		if s.play(t, "advance 20s"); !strings.Contains(s.out.String(), "h2 commits to texts "+vote) {
+			t.Errorf("%s:\n%s", sites, s.out.String())
+		}
+	}
+}

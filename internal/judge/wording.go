@@ -150,7 +150,7 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 			trouble, backed = max(trouble, v.trouble), backed || v.state == reports
 		}
 		others, down := all.underWay()+all.count[unread], count[unavailable]+all.count[unavailable]
-		switch lacking := all.quorum - count[reports]; {
+		switch lacking := t.bearersNeeded(i, all) - count[reports]; {
 		case lacking <= 0:
 			accepted |= 1 << i
 		case lacking > count[reading]+others+down: // Nothing could bear it out.
@@ -175,6 +175,19 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 		j.commit(t, record.Vote{accepted}, nil, nil)
 	}
 	return false
+}
+
+// bearersNeeded returns how many sites must bear out one of the texts offered. The one under
+// appeal needs half of them too, and another beside it most, or a few that lag would keep it against all the rest.
+func (t *task) bearersNeeded(offered int, all *tally) int {
+	sites := len(all.reports) + all.underWay() + all.count[unread]
+	switch {
+	case t.Offered[0] != t.Report:
+		return all.quorum
+	case offered == 0:
+		return max(all.quorum, (sites+1)/2)
+	}
+	return max(all.quorum, sites/2+1)
 }
 
 // compare finds by some judgments whether a page reports a text, or is silent on it. A

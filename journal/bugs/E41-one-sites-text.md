@@ -9,7 +9,7 @@ In a first hearing where the first site alone said a gale, nine of ten valid cla
 and an appeal that upholds has none. In a first hearing it had only that one site's text to offer.
 
 **Fix.** If the contract reads such text, a seat gives its own answer a text that a quorum of its sites bear out, and more than say otherwise (`Judge.chooseText`). If there is none, the sources conflict,
-or it waits for the sites that could settle that. So a correction changes the seats' rulings, and an appeal needs no further hearing to see it.
+or it waits for the sites that could settle that. So a correction changes the seats' rulings, if the award reads it. For any other text, see [H59](H59-an-appeal-kept-an-old-text.md).
 
 **Tests.** The last five of the judge's stories in `wordings`.
 

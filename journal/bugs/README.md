@@ -46,6 +46,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H58](H58-liars-use-the-ration-for-counts.md): liars' long votes use up the asking application's ration for counts
 - [H56](H56-a-holder-behind-a-nominee.md): a holder's appeal got a final 409 while the payer's nominee's was heard
 - [H61](H61-a-lost-appeal-voided-a-payout.md): after a change of terms, a lost appeal voided a payout whose award reads a text
+- [H59](H59-an-appeal-kept-an-old-text.md): an appeal kept a text that every site had corrected
+- [H60](H60-an-appeal-kept-an-old-figure.md): an appeal kept a beginning or a number that had been corrected within its tolerance
 
 ## Payments and prices
 
