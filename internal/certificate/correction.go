@@ -114,11 +114,19 @@ func (r *Roster) blocks(against ballot.Set, ladders *ballot.Ladders) bool {
 // OldText stands among the seats whose texts are offered for the text of the answer under appeal. It is always the first.
 const OldText = -1
 
+// Worded returns the answer that stands, if it has a text that a model compares.
+func (q *Question) Worded() []byte {
+	if outcome := q.Outcome(); outcome != nil && outcome.wording() != nil {
+		return outcome.Answer
+	}
+	return nil
+}
+
 // offerAgainstOld is [Counter.NextOffer] for a round that upholds an answer. Unless its seats have used the old
 // words, the old text is put to them. If that does not pass, their own are offered beside it.
 func (k *Counter) offerAgainstOld(r *Round) []int {
 	c, old, n := k.asCase, k.appealed, len(r.Wordings)
-	if k.q.Outcome().wording() == nil || old.early || n > mostOffers || n > 0 && (r.Wordings[n-1].Count.Upholds || r.wording() != nil) {
+	if k.q.Worded() == nil || old.early || n > mostOffers || n > 0 && (r.Wordings[n-1].Count.Upholds || r.wording() != nil) {
 		return nil
 	}
 	differs := make([]bool, 1+len(k.weights(r.Count.Agreed.Has)))

@@ -398,8 +398,22 @@ func TestAnOldTextNeedsHalfOfTheSites(t *testing.T) {
 	} {
 		s := newStage(template, 16)
 		s.play(t, "sites "+sites, "sit h1 appeal", "advance 5s", "sit h2 appeal after=h1 offered=(storm, fog)")
-		s.matters[2].Report = s.matters[2].Offered[0]
+		s.matters[2].OldText = s.matters[2].Offered[0]
 		if s.play(t, "advance 20s"); !strings.Contains(s.out.String(), "h2 commits to texts "+vote) {
+			t.Errorf("%s:\n%s", sites, s.out.String())
+		}
+	}
+}
+
+func TestASeatKeepsTheOldWordsWhileItsSitesBearThemOut(t *testing.T) {
+	for sites, cause := range map[string]string{
+		"a=(53 storm) b=(53 storm) c=(53 storms)": "stormy",
+		"a=(53 fog) b=(53 fog) c=(53 fog)":        "fog",
+	} {
+		s := newStage(edited("causes"), 16)
+		s.play(t, "sites "+sites, "sit h1 appeal")
+		s.matters[1].OldText = must(s.terms.Template().ParseAnswer(answerOf("53 stormy")))
+		if s.play(t, "advance 20s"); !strings.Contains(s.out.String(), `"cause":"`+cause+`"`) {
 			t.Errorf("%s:\n%s", sites, s.out.String())
 		}
 	}

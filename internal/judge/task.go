@@ -157,11 +157,16 @@ func (j *Judge) step(t *task) bool {
 	if again := t.reconsider(meant, &all); again != meant {
 		answer, backing = again, nil
 	}
-	if backing != nil && t.Offered == nil && t.Case.Template().TextMatters() {
-		var judging bool
-		if answer, backing, judging = j.chooseText(t, answer, &all, backing, without); judging {
-			return false
-		}
+	var judging bool
+	switch {
+	case backing == nil || t.Offered != nil:
+	case t.Case.Template().TextMatters():
+		answer, backing, judging = j.chooseText(t, answer, &all, backing, without)
+	default:
+		answer, judging = j.keepOldText(t, answer, &all)
+	}
+	if judging {
+		return false
 	}
 	switch {
 	case backing == nil || t.Offered != nil:

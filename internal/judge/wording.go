@@ -177,12 +177,30 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	return false
 }
 
+// keepOldText gives an answer the words of the one under appeal, if the sites still bear those out. That saves the appeal a
+// hearing on wordings. It is for text that the contract does not read, since a seat's own must otherwise decide its ruling.
+func (j *Judge) keepOldText(t *task, answer contract.Answer, all *tally) (_ contract.Answer, judging bool) {
+	if t.OldText.IsZero() || t.Case.SameWords(t.OldText, answer) || !t.Case.Alike(t.OldText, answer) {
+		return answer, false
+	}
+	var count [unavailable + 1]int
+	for _, report := range all.reports {
+		judgments := slices.DeleteFunc(t.Case.Judgments(t.OldText, report.answer), func(j contract.Judgment) bool { return j.Criteria })
+		count[j.compare(t, judgments, report.page).state]++
+	}
+	lacking := t.bearersNeeded(0, all) - count[reports]
+	if lacking <= 0 {
+		answer, _ = t.Case.Template().WithTextOf(answer, t.OldText)
+	}
+	return answer, lacking > 0 && lacking <= count[reading]
+}
+
 // bearersNeeded returns how many sites must bear out one of the texts offered. The one under
 // appeal needs half of them too, and another beside it most, or a few that lag would keep it against all the rest.
 func (t *task) bearersNeeded(offered int, all *tally) int {
 	sites := len(all.reports) + all.underWay() + all.count[unread]
 	switch {
-	case t.Offered[0] != t.Report:
+	case t.Offered != nil && t.Offered[0] != t.OldText:
 		return all.quorum
 	case offered == 0:
 		return max(all.quorum, (sites+1)/2)

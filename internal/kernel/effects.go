@@ -147,6 +147,7 @@ type Matter struct {
 	TooEarly   bool            // the answer under appeal is that, so it pays nothing and denies nothing
 	Report     contract.Answer // under appeal, if finding nothing would uphold it. No model sees it.
 	Voices     record.Voices   // that it was made of, if they differed and are known
+	OldText    contract.Answer // under appeal, if it has a text that a model compares. Only such a comparison sees it.
 
 	Asker  *certificate.Question // without its rounds and appeals
 	Draw   certificate.Draw
@@ -180,8 +181,11 @@ func (h *Hearing) describe(asked *contract.Case) *Matter {
 	if len(o.Report) > 0 {
 		m.Report, _ = asked.Template().ParseResult(o.Report) // it was accepted
 	}
+	if len(o.OldText) > 0 {
+		m.OldText, _ = asked.Template().ParseResult(o.OldText)
+	}
 	for _, seat := range r.Offered {
-		answer := m.Report
+		answer := m.OldText
 		if seat != certificate.OldText {
 			answer, _ = asked.Template().Unpack(o.Parent.Vote(seat)) // it was admitted
 		}

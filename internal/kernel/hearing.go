@@ -55,11 +55,12 @@ type origin struct {
 	SurelyRead record.Sources
 	LinksDue   certificate.Clock
 	TooEarly   bool
-	Report     []byte        // the answer under appeal, if finding nothing would uphold it, or its text is offered
+	Report     []byte        // the answer under appeal, if finding nothing would uphold it
 	Voices     record.Voices // that it was made of, if those are known
 	Subject    contract.Subject
 	Stage      int                  // which appeal, or 0
 	Parent     *certificate.Hearing // whose texts it weighs, if it is on wordings
+	OldText    []byte               // the answer under appeal, if it has a text that a model compares
 }
 
 // A step is what a seat is doing, which its record need not keep.

@@ -69,7 +69,7 @@ func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int, hea
 // comes from the latest hearing on the subject, if that is recent enough. The asker has no choice.
 func (k *Kernel) hear(q *Question) {
 	r := &q.is.Record
-	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read, SurelyRead: q.is.SurelyRead, TooEarly: q.wasTooEarly(), Report: q.sureReport(), Voices: q.is.Voices, Stage: r.Stage()}
+	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read, SurelyRead: q.is.SurelyRead, TooEarly: q.wasTooEarly(), Report: q.sureReport(), Voices: q.is.Voices, Stage: r.Stage(), OldText: r.Worded()}
 	subject, err := q.asked.WithLinks(o.Cited).Subject()
 	if err != nil {
 		k.fail(q, err)
@@ -244,10 +244,7 @@ func (k *Kernel) weighWordings(q *Question, r *certificate.Round, offered []int,
 	if h := k.shared[subject]; h != nil {
 		return h
 	}
-	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Relied: q.is.Record.Relied(), Read: q.is.Read, SurelyRead: q.is.SurelyRead, LinksDue: q.LinksDue(), TooEarly: q.wasTooEarly(), Report: q.sureReport(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
-	if offered[0] == certificate.OldText {
-		o.Report = q.is.Record.Outcome().Answer
-	}
+	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Relied: q.is.Record.Relied(), Read: q.is.Read, SurelyRead: q.is.SurelyRead, LinksDue: q.LinksDue(), TooEarly: q.wasTooEarly(), Report: q.sureReport(), Subject: of, Stage: r.Appeal, Parent: r.Hearing, OldText: q.is.Record.Worded()}
 	return k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
 }
 

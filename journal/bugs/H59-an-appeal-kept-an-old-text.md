@@ -11,8 +11,11 @@ The reverse denied a true claim. A market whose winner is compared by a model cl
 One replaces it only if a sure count refuses the old and accepts that one. So another wording of the same thing wins no appeal, and liars cannot void an answer by refusing every text.
 The answer keeps its old numbers, beginning and doubt, so a liar whose text passes brings none. A seat goes by most of its sites, or two of five that lag would keep the old text.
 
-**Tests.** `TestAnAppealTakesACorrectionThatOnlyTheSettlementSees`, `TestAnAppealMovesNothingThatWasNotCorrected`, `TestAnOldTextNeedsHalfOfTheSites`, and two planted faults.
+At first every appeal on such a text had that hearing. The swarm's past failure 1105 then left three questions open, behind appeals that each took 9 s more.
+So where the contract does not read the text, a seat compares the old one with its sites before it votes, and uses the old words if they bear it out (`judge/wording.go`).
 
-**Cost.** An appeal whose seats word the text otherwise takes one more hearing, with a sure count. Liars can make that two. At 100 validators with a third silent, two such appeals took 45 s, against 12 s with the old words.
+**Tests.** `TestAnAppealTakesACorrectionThatOnlyTheSettlementSees`, `TestAnAppealMovesNothingThatWasNotCorrected`, `TestAnOldTextNeedsHalfOfTheSites`, `TestASeatKeepsTheOldWordsWhileItsSitesBearThemOut`, and two planted faults.
+
+**Cost.** Each seat of an appeal makes a comparison for each site that words the text otherwise. If the contract reads the text, that takes one more hearing, with a sure count. Liars can make that two. At 100 validators with a third silent, two such appeals took 45 s, against 12 s with the old words.
 The old text still stands if no other gets a sure count, or if an outage outlasts the patience between the hearings.
 A round's record has a new field, so exports of earlier builds are checked by their seal alone.
