@@ -57,6 +57,19 @@ To undo every change that failed would be unsafe. A backup from the middle of a 
 **Cost.** `webhooks.json` has two optional members more, and older files are still read. A change of an existing webhook saves it twice. One that follows a change in doubt may wait for two seals.
 A webhook is listed for a second and a seal after its 410, and takes up its room until then.
 
+## Set or replayed just after a 410
+
+**How it showed.** The fix above caused this, and an independent tester found it on real nodes. A webhook that was set 0.1 s after its 410, with `after` at 0, got 200 and kept the removed one's cursor.
+One of nine results came. A replay at that moment got 200 and sent nothing.
+
+**Cause.** Both calls took a webhook that was gone, and still in the file, for a live one.
+
+**Fix.** A replay finds no such webhook. A call that sets its name first has the log take the removal, and then makes a new one. A move whose list was sent before the 410, and gets in, still keeps the cursor.
+
+**Tests.** `TestAHookThatIsSetJustAfterIts410IsNew` and `TestAHookCannotBeReplayedJustAfterIts410`. The helper `goesOn` had come to ignore its first check, and so passed a removed webhook that was let go on. It heeds that again.
+
+**Cost.** Such a call waits for two seals.
+
 ## What no node can know
 
 If the disk is lost before the log has heard of a 410, no trace of that reply is left, just as if it had been lost on its way. The restored webhook posts again, and its receiver answers 410 again.

@@ -295,6 +295,9 @@ func (b *Board) nextNote(last Note, app, name string, changed *hook) (_ Note, ne
 	if old != nil && old.Pending != nil {
 		return note, max(newest, old.Pending.Serial), nil
 	}
+	if old != nil && old.Gone && changed != nil { // Its removal comes first, or the new hook would get its cursor.
+		return note, max(newest, note.Serial), nil
+	}
 	delete(note.Hooks, digest(name))
 	if changed != nil {
 		if err := b.checkRoom(changed); err != nil {

@@ -164,7 +164,7 @@ func (b *Board) moveCursor(app, name, after string) (*client.WebhookStatus, erro
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	old := b.find(app, name)
-	if old == nil {
+	if old == nil || old.Gone {
 		return nil, nil
 	}
 	h := old.clone()

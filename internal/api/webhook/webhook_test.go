@@ -250,9 +250,10 @@ func reopen(t *testing.T, file string) *Board {
 // goesOn reports whether the only hook in a file would post after a restart.
 func goesOn(t *testing.T, file string) bool {
 	b := reopen(t, file)
-	if len(b.hooks) == 1 {
-		_ = b.confirm(t.Context(), b.hooks[0]) // It may put a pending change in the hook's place.
+	if len(b.hooks) == 1 && b.confirm(t.Context(), b.hooks[0]) == nil {
+		return true
 	}
+	// That may have put a pending change in the hook's place.
 	return len(b.hooks) == 1 && b.confirm(t.Context(), b.hooks[0]) == nil
 }
 
@@ -467,6 +468,54 @@ func TestAStopJustAfterA410ForgetsNothing(t *testing.T) {
 	stop()
 	if err := os.WriteFile(file, backup, 0o600); err != nil || goesOn(t, file) || posts.Load() != 1 {
 		t.Errorf("the hook has come back, and posted %d times: %v", posts.Load(), err)
+	}
+}
+
+// answer410 leaves the hook "books" as a 410 does, before the ledger has heard of it.
+func answer410(t *testing.T, b *Board) {
+	h := b.find("acme", "books")
+	ctx, stop := context.WithCancel(t.Context())
+	h.stop = stop
+	b.persist(ctx, h, "", func() error { return errGone })
+}
+
+// Its cursor is then the one that its owner names, even if the call fails at first. A move that began before the 410 keeps the old one.
+func TestAHookThatIsSetJustAfterIts410IsNew(t *testing.T) {
+	for _, story := range []struct {
+		path          string
+		failed, moved bool // a try fails after the 410, or before it; its note arrives late
+		want          string
+	}{
+		{"new", false, false, "0"}, {"old", false, false, "0"}, {"new", true, false, "0"}, {"old", true, false, "0"}, {"new", false, true, "7"},
+	} {
+		file := filepath.Join(t.TempDir(), "webhooks.json")
+		b, ledger := reopen(t, file), ledgerOf(file)
+		first := set(t, b, "old")
+		b.hooks[0].Through, ledger.slow = "7", true
+		if story.moved {
+			_ = set(t, b, story.path)
+		}
+		answer410(t, b)
+		if story.failed {
+			_ = set(t, b, story.path)
+		}
+		ledger.slow = false
+		ledger.arrive()
+		if err := errors.Join(first, set(t, b, story.path)); err != nil {
+			t.Fatal(err)
+		}
+		if got := reopen(t, file).Status("acme", "books"); got.Through != story.want || !goesOn(t, file) {
+			t.Errorf("%+v: the hook is %+v", story, got)
+		}
+	}
+}
+
+func TestAHookCannotBeReplayedJustAfterIts410(t *testing.T) {
+	b := reopen(t, filepath.Join(t.TempDir(), "webhooks.json"))
+	first := set(t, b, "")
+	answer410(t, b)
+	if status, err := b.Replay(t.Context(), "acme", "books", "0", nil); status != nil || errors.Join(first, err) != nil {
+		t.Errorf("a replay that will send nothing gets %+v, %v, %v", status, first, err)
 	}
 }
 
