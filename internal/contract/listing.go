@@ -115,28 +115,44 @@ func endsOf(entries []source.Entry) []source.Entry {
 }
 
 func (a *Articles) reach(list *source.Page) Reach {
-	var dates []time.Time
+	var dated []source.Entry
 	for _, e := range list.Entries {
 		if !e.Date.IsZero() {
-			dates = append(dates, e.Date)
+			dated = append(dated, e)
 		}
 	}
 	rolls := list.Rolls || list.Found && slices.ContainsFunc(list.Entries, a.isOtherNews) // It may be on the subject all the same.
-	if rolls && !slices.IsSortedFunc(dates, time.Time.Compare) {
+	if rolls && !slices.IsSortedFunc(dated, func(x, y source.Entry) int { return x.Date.Compare(y.Date) }) {
 		// Old entries above the newest are pinned there, and show nothing of those that were dropped.
-		dates = dates[max(slices.IndexFunc(dates, func(t time.Time) bool { return !a.Early(t) }), 0):]
+		dated = dated[max(slices.IndexFunc(dated, func(e source.Entry) bool { return !a.Early(e.Date) }), 0):]
 	}
+	isEarly := func(e source.Entry) bool { return a.Early(e.Date) }
+	isSurelyEarly := func(e source.Entry) bool { return isEarly(e) && !e.MayBeLater } // A new entry may recall an old day.
 	switch {
 	case list.Cut:
 		return HasGaps
-	case slices.ContainsFunc(dates, a.Early):
+	case slices.ContainsFunc(dated, isSurelyEarly), slices.ContainsFunc(dated, isEarly) && a.isMostlyInDoubt(list):
 		return ReachesBack
-	case rolls || len(list.Entries) >= source.FullList && len(dates) > 0:
+	case rolls || len(list.Entries) >= source.FullList && len(dated) > 0:
 		return RolledOver
-	case len(list.Entries) > 0 && len(dates) == 0:
+	case len(list.Entries) > 0 && len(dated) == 0:
 		return ReachesBack // So a sitemap or a search with no dates is taken to have all.
 	}
 	return NoReach
+}
+
+// isMostlyInDoubt reports whether most of a list's articles may be later than it says, which is then its way of dating them.
+func (a *Articles) isMostlyInDoubt(list *source.Page) bool {
+	articles, doubted := 0, 0
+	for _, e := range list.Entries {
+		if a.isArticle(e) {
+			articles++
+			if e.MayBeLater {
+				doubted++
+			}
+		}
+	}
+	return 2*doubted > articles
 }
 
 func isTitled(e source.Entry) bool { return e.Title != "" || e.Summary != "" }

@@ -86,7 +86,7 @@ func (j *Judge) leadsOf(t *task, list *page) (listed, dropped []*lead) {
 
 // redate gives a lead the date that its list has for it now.
 func (l *lead) redate(e source.Entry) {
-	l.Date, l.Changed = e.Date, e.Changed
+	l.Date, l.Changed, l.MayBeEarlier, l.MayBeLater = e.Date, e.Changed, e.MayBeEarlier, e.MayBeLater
 	if e.Date.After(l.newest) {
 		l.newest = e.Date
 	}

@@ -34,7 +34,8 @@ func (j *Judge) openList(t *task, s *site, p *page) voice {
 	lister := source.Site(t.brief.Sources[p.source]) // Or a redirect would give it another name.
 	note := func(l *lead, plain voice, dropped bool) {
 		j.add(t, source.Request{URL: l.URL}, &page{
-			kind: found, source: p.source, listed: l.Date, changed: l.Changed, lister: lister, lead: l, dropped: dropped, plain: plain, opened: plain.state != fetching,
+			kind: found, source: p.source, listed: l.Date, changed: l.Changed, doubt: doubt{l.MayBeEarlier, l.MayBeLater},
+			lister: lister, lead: l, dropped: dropped, plain: plain, opened: plain.state != fetching,
 		})
 	}
 	listed, dropped := j.leadsOf(t, p)

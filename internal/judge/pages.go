@@ -20,6 +20,7 @@ type page struct {
 	fetch    *Fetch
 	listed   time.Time        // the date that its list gave it,
 	changed  bool             // whether that is only of its last change,
+	doubt    doubt            // on which sides it may be wrong,
 	lister   string           // and the site of the source that led to that list
 	lead     *lead            // of an article that was found,
 	dropped  bool             // and that no list has it any more
@@ -34,6 +35,21 @@ type page struct {
 	whole    *query           // with the rest of the page, if that may be readers' posts
 	parts    []*query         // of a link that the model could not read whole
 	suspect  bool             // it may be a stand-in for the page, so its silence shows nothing
+}
+
+// A doubt says that a date on a page of links may be that of something else, such as an update or a day that the entry recalls.
+type doubt struct{ mayBeEarlier, mayBeLater bool }
+
+// around returns the earliest and the latest that the true date may be.
+func (d doubt) around(date time.Time) (earliest, latest time.Time) {
+	earliest, latest = date, date
+	if d.mayBeEarlier {
+		earliest = time.Time{}
+	}
+	if d.mayBeLater {
+		latest = never
+	}
+	return earliest, latest
 }
 
 type kind uint8
@@ -56,7 +72,7 @@ func (j *Judge) add(t *task, request source.Request, p *page) {
 		switch {
 		case other.fetch.Request != request:
 		case p.kind == found && other.kind == linked && s.trusts(p.lister):
-			*other = page{kind: found, source: p.source, fetch: other.fetch, listed: p.listed, changed: p.changed, lister: p.lister, lead: p.lead, dropped: p.dropped}
+			*other = page{kind: found, source: p.source, fetch: other.fetch, listed: p.listed, changed: p.changed, doubt: p.doubt, lister: p.lister, lead: p.lead, dropped: p.dropped}
 			return // Linking an article does not change where it stands among the others.
 		case p.kind != found || other.kind != linked && (other.kind != found || other.lister == p.lister):
 			other.dropped = other.dropped && p.dropped
@@ -238,6 +254,9 @@ var never = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
 // may have taken another for it. So the page's other dates count too, and its own site's list, unless that bears the date out.
 func (p *page) span() (earliest, latest time.Time) {
 	date, how := p.date(), p.fetch.got.Dating
+	if p.restsOnList() {
+		return p.doubt.around(date)
+	}
 	if how.By == source.ByMarkup || !p.isArticle() && how.By != source.ByGuess {
 		return date, date
 	}

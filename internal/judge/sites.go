@@ -100,7 +100,7 @@ func (t *task) mayFollow(s *site, p, other *page) bool {
 	case own == others: // A page that the template names is kept up to date.
 		return own == live || isNoEarlier(latest) || p.kind == named && other.isArticle() && isNoEarlier(p.fetch.got.Modified)
 	case own == hearsay && others == dated: // The list on whose word it rests may be the site's own.
-		return p.restsOnList() && s.trusts(p.lister) && isNoEarlier(p.date())
+		return p.restsOnList() && s.trusts(p.lister) && isNoEarlier(latest)
 	}
 	return false
 }

@@ -20,6 +20,16 @@ The testers' 25 cases of lists are all right on four real nodes, twice each.
 
 **Cost.** More articles are fetched. If one of those has no date of its own, or there are too many to read, its site is unavailable, though the list's date may have been right.
 
-**What is left.** A short summary with no full stop, and with none of those words, still dates an entry that has no other date. `TestASummarysDateIsNotItsEntrys` shows it.
-A date in doubt still orders articles that have none of their own, so a report can pass for later than its correction, and is paid: `TestADoubtfulDateOnAPageOfLinksPutsNoReportAfterItsCorrection`.
-An old one still makes its list seem to reach back, so a site whose report has rolled off passes for silent: `TestADoubtfulDateDoesNotMakeAPageOfLinksReachBack`. All three are expected to fail.
+## A date in doubt still ordered articles, and made a list reach back
+
+**How it showed.** Neither article had a date of its own, and the report's entry said "Updated" after its correction. It was paid. And a new entry that recalled a day in 2019 made a site whose report had rolled off pass for silent.
+
+**Fix.** The doubt goes with the article to the judge. One with no date of its own may be of any time on the doubted side (`span`), so the others are read too, and must agree.
+A date that may be too early does not show that a list reaches back, unless most of the list's articles have one. Without that exception a list of notices, each "since" some day, could never be silent.
+
+**Tests.** `TestADoubtfulDateOnAPageOfLinksPutsNoReportAfterItsCorrection` and `TestADoubtfulDateDoesNotMakeAPageOfLinksReachBack`. `TestADoubtfulDateOnAPageOfLinksHoldsUpNoPlainCase` shows what stays available.
+
+**Cost.** A story that develops waits if its articles have no dates and the list's are in doubt. A list whose only old entries are in doubt has rolled over.
+
+**What is left.** A short summary with no full stop, and with none of those words, still dates an entry that has no other date. `TestASummarysDateIsNotItsEntrys` shows it, and is expected to fail.
+A list on which most entries recall a day, one of them an old one, still seems to reach back.

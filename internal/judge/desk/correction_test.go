@@ -647,7 +647,6 @@ func (s *seat) linking(items ...item) {
 
 // Neither article has a date of its own. The report was touched after its correction, or the correction recalls a day before the report.
 func TestADoubtfulDateOnAPageOfLinksPutsNoReportAfterItsCorrection(t *testing.T) {
-	known.Bug(t, "E73")
 	for name, c := range map[string]struct{ report, correction string }{
 		"an update":             {"Updated 15 January 2020", "14 January 2020"},
 		"a day that it recalls": {"13 January 2020", "Shut since 11 January 2020"},
@@ -668,13 +667,41 @@ func TestADoubtfulDateOnAPageOfLinksPutsNoReportAfterItsCorrection(t *testing.T)
 
 // The reports have rolled off the list, and its only old date is one that a recent entry recalls.
 func TestADoubtfulDateDoesNotMakeAPageOfLinksReachBack(t *testing.T) {
-	known.Bug(t, "E73")
 	for name, line := range map[string]string{"a day that it recalls": "The best season since 3 March 2019", "control": "29 January 2020"} {
 		t.Run(name, func(t *testing.T) {
 			s := newSeat(t, byFeeds)
 			s.reported()
 			s.linking(item{"/news/cup", "The cup final goes to a replay", "30 January 2020"}, item{"/news/league", "The league has a new leader", line})
 			s.expect(hearing{}, paid, waits)
+		})
+	}
+}
+
+func TestADoubtfulDateOnAPageOfLinksHoldsUpNoPlainCase(t *testing.T) {
+	budget := item{"/news/budget", "The budget", "2 January 2020"}
+	for name, c := range map[string]struct{ reportDate, followUp, followUpDate, want string }{
+		"the articles agree":           {"", says53, "", paid},
+		"they have dates of their own": {monday, says31, tuesday, notPaid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			s.corrected(article(c.followUpDate, c.followUp))
+			for _, site := range twoPapers {
+				s.serve(site+reportItem.link, article(c.reportDate, says53))
+			}
+			s.linking(item{correctionItem.link, correctionItem.title, "Shut since 11 January 2020"}, item{reportItem.link, reportItem.title, "Updated 15 January 2020"}, budget)
+			s.expect(hearing{}, c.want)
+		})
+	}
+	league := item{"/news/league", "The league has a new leader", "The best season since 3 March 2019"}
+	for name, items := range map[string][]item{
+		"another entry is plainly old": {{"/news/cup", "The cup final goes to a replay", "30 January 2020"}, league, budget},
+		"all its entries are dated so": {{"/news/bridge", "The bridge is being mended", "Shut since 30 January 2020"}, league},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			s.linking(items...)
+			s.expect(hearing{}, nothing)
 		})
 	}
 }
