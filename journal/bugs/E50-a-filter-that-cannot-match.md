@@ -60,7 +60,10 @@ Rows of `TestMatchingNothingMustBeShown` and `TestNoRowIsPassedOverForHowItIsWri
 **What that caused,** as an independent tester found. It also made a sum over an empty feed or element 0. So a drought cover paid on `<r><error>Quota exceeded</error><days/></r>`, and on a feed titled "Service temporarily unavailable". That part is undone.
 And sound data waited for an odd value in an item that the filter ruled out anyway. An inner filter is now not held to items that a name rules out, as `@.id == 'K' && ...` and `[name = 'gust' and ...]` do. Rows of the same two tests show both.
 
-**Still open.** A list that an inner filter looks in may be absent, so one that was renamed is taken for none. An inner filter after a wildcard is not checked, nor in XML any but the first,
+**After a wildcard.** `$[?@.days[*].hours[?@.mm >= 1]]` found no rows though `mm` had been renamed, or was quoted. The check now follows wildcards to the lists.
+Rows of the same two tests show it. Such filters now have the costs of the others.
+
+**Still open.** A list that an inner filter looks in may be absent, so one that was renamed is taken for none. An inner filter after a slice or another filter is not checked, nor in XML any but the first,
 nor one after `or` or under `not()`. Nor are the names in a JSON or XML filter that other rows match. `TestEveryFormOfFilterIsChecked` shows the first and the last.
 
 Some sound data is unavailable, since data that would give a wrong answer looks the same. `TestOddDataThatIsSoundIsRead` shows each.

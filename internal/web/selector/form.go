@@ -287,12 +287,12 @@ func (s segment) members(inUse *regexp.Regexp) (paths [][]string) {
 
 // An innerFilter is one such as days[?@.mm >= 1] within another, where @ is something else.
 type innerFilter struct {
-	path []string
+	paths [][]string // with a wildcard between each and the next
 	segment
 }
 
 // filterMark finds a text, a member with a filter on it, any other filter, or a bracket.
-var filterMark = regexp.MustCompile(quotedName + `|` + memberPath + `\[\?|\[\?|\[|\]`)
+var filterMark = regexp.MustCompile(quotedName + `|@(?:\[(?:` + pathStep + `|\*)\])*\[\?|\[\?|\[|\]`)
 
 // splitFilter takes the filters within a segment's filter out of its text, and leaves a wildcard for each.
 func splitFilter(text string) (outer string, inner []innerFilter) {
@@ -314,7 +314,7 @@ func splitFilter(text string) (outer string, inner []innerFilter) {
 			outer, kept, depth = outer+text[kept:from]+"[*]", at[1], 0
 			if member[0] == '@' {
 				filter, deeper := splitFilter(text[from:kept])
-				inner = append(inner, innerFilter{namesIn(member), segment{Segment: spec.Child(spec.Wildcard()), filter: filter, inner: deeper}})
+				inner = append(inner, innerFilter{pathsIn(member), segment{Segment: spec.Child(spec.Wildcard()), filter: filter, inner: deeper}})
 			}
 		}
 	}
@@ -326,14 +326,33 @@ func splitFilter(text string) (outer string, inner []innerFilter) {
 
 // listsIn returns what an inner filter chooses from. An item may well have none.
 func (f innerFilter) listsIn(items []any, w *walk) (lists []any) {
-	w.spend(len(items) * max(len(f.path), 1) * stepsPerVisit / bytesPerFilterStep)
-	for _, item := range items {
-		switch value, _ := member(item, f.path); value.(type) {
-		case []any, map[string]any:
-			lists = append(lists, value)
+	for i, path := range f.paths {
+		if i > 0 {
+			items = f.items(lists, w)
+		}
+		lists = nil
+		w.spend(len(items) * max(len(path), 1) * stepsPerVisit / bytesPerFilterStep)
+		for _, item := range items {
+			switch value, _ := member(item, path); value.(type) {
+			case []any, map[string]any:
+				lists = append(lists, value)
+			}
 		}
 	}
 	return lists
+}
+
+var nameOrWildcard = regexp.MustCompile(pathStep + `|\*`)
+
+// pathsIn splits a path such as @["days"][*]["hours"] at its wildcards.
+func pathsIn(path string) (paths [][]string) {
+	from := 0
+	for _, at := range nameOrWildcard.FindAllStringIndex(path, -1) {
+		if path[at[0]] == '*' {
+			paths, from = append(paths, namesIn(path[from:at[0]])), at[1]
+		}
+	}
+	return append(paths, namesIn(path[from:]))
 }
 
 func namesIn(path string) []string {
