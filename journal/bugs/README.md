@@ -347,6 +347,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D74](D74-brightwater-struck-a-claim-out-in-silence.md): Brightwater struck an earlier run's claim out in silence
 - [D75](D75-a-time-from-now-could-not-be-sent-again.md): a command with +TIME could not be run again
 - [D76](D76-typescript-sent-nan-as-null.md): TypeScript sent NaN as null, which took a field's default
+- [D78](D78-python-stays-at-a-dripping-node.md): one lying node could hold a Python stream for ever, and fill its memory
 
 ## Found from outside
 

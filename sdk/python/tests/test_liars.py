@@ -1,11 +1,15 @@
 """The client against nodes that lie, stall or fork."""
 
+import gzip
 import json
 import re
+import socket
+import ssl
 import threading
 import time
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from itertools import count, islice
 from pathlib import Path
@@ -14,13 +18,17 @@ from typing import Any
 import cbor2
 import httpx
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 from standardwebhooks.webhooks import Webhook
 from test_vectors import VECTORS
 
 from tallyhall import BadProofError, ForkError, GaveUpError, RefusedError, Row, Tallyhall, UndeterminedError
-from tallyhall.nodes import Nodes
+from tallyhall.nodes import Call, Nodes
 from tallyhall.signing import Kind, Request, hash_of
+from tallyhall.stream import _messages
 from tallyhall.verifier import SUITE, Verifier
 
 UNDETERMINED, FINAL = (result["question"] for result in VECTORS["results"])
@@ -156,6 +164,115 @@ def test_one_node_cannot_throttle_a_stream() -> None:
 
     honest = httpx.Response(200, text=f"data: {json.dumps({'question': FINAL})}\n\n")
     assert ids(client(in_turn(httpx.Response(200, content=drip()), honest), patience=0.1).events())[-1] == "9"
+
+
+OK = b"HTTP/1.1 200 OK\r\n"
+DRIPS = {  # how a reply begins, and what then comes again and again, with no piece of a body
+    "interim replies": (b"", b"HTTP/1.1 102 Processing\r\n\r\n"),
+    "a header": (OK + b"X-Wait: ", b"x"),
+    "empty gzip blocks": (OK + b"Content-Encoding: gzip\r\n\r\n" + gzip.compress(b"")[:10], b"\0\0\0\xff\xff"),
+    "a chunk extension": (OK + b"Transfer-Encoding: chunked\r\n\r\n1;", b"x"),
+}
+
+
+@contextmanager
+def dripping(start: bytes, drop: bytes, reused: bool, tls: ssl.SSLContext | None = None) -> Iterator[tuple[str, httpx.Client]]:
+    """A node on a real socket, and a client that must hang up on it. It may first answer well, so that its connection is kept."""
+    left = threading.Event()
+
+    def serve() -> None:
+        plain = listener.accept()[0]
+        with tls.wrap_socket(plain, server_side=True) if tls else plain as connection:
+            listener.close()
+            if reused:
+                connection.recv(1 << 16)
+                connection.sendall(OK + b"Content-Length: 2\r\n\r\n{}")
+            connection.recv(1 << 16)
+            with suppress(OSError):
+                connection.sendall(start)
+                for _ in range(2000):
+                    time.sleep(0.01)
+                    connection.sendall(drop)
+                return
+            left.set()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, httpx.Client(trust_env=False, verify=False) as http:
+        url = f"{'https' if tls else 'http'}://127.0.0.1:{listener.getsockname()[1]}"
+        node = threading.Thread(target=serve, daemon=True)
+        node.start()
+        if reused:
+            Nodes([url], 60, http).anywhere(Call("GET", "/", lambda reply, node: True), time.monotonic() + 60)
+        yield url, http
+        node.join(60)
+        assert left.is_set(), "the client never left"
+
+
+@pytest.mark.parametrize("reused", [False, True])
+@pytest.mark.parametrize("drip", DRIPS)
+def test_a_stream_leaves_a_node_that_drips(drip: str, reused: bool) -> None:
+    token = VECTORS["tokens"][0]["token"]
+    with dripping(*DRIPS[drip], reused) as (url, http), pytest.raises(httpx.HTTPError):
+        hall = Tallyhall([url], network=VECTORS["network"], public_key=PUBLIC_KEY, token=token, patience=0.3, http=http)
+        list(_messages(hall._session, url, "/v1/events"))
+
+
+@pytest.mark.parametrize("drip", DRIPS)
+def test_a_call_hangs_up_on_a_node_that_drips(drip: str) -> None:
+    with dripping(*DRIPS[drip], reused=True) as (url, http), pytest.raises(httpx.HTTPError):
+        Nodes([url], 3, http)._once(url, Call("GET", "/", lambda reply, node: True), 1)
+
+
+@pytest.fixture
+def tls(tmp_path: Path) -> ssl.SSLContext:
+    key, name, now = Ed25519PrivateKey.generate(), x509.Name.from_rfc4514_string("CN=node"), datetime.now(UTC)
+    certificate = x509.CertificateBuilder(name, name, key.public_key(), 1, now, now).sign(key, None)
+    file, context = tmp_path / "node.pem", ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    file.write_bytes(
+        key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()) + certificate.public_bytes(Encoding.PEM)
+    )
+    context.load_cert_chain(file)
+    return context
+
+
+def test_a_call_hangs_up_on_a_node_that_drips_over_tls(tls: ssl.SSLContext) -> None:
+    with dripping(*DRIPS["a header"], reused=True, tls=tls) as (url, http), pytest.raises(httpx.TimeoutException):
+        Nodes([url], 3, http)._once(url, Call("GET", "/", lambda reply, node: True), 1)
+
+
+def test_a_call_hangs_up_on_a_node_that_drips_its_handshake_through_a_proxy(tls: ssl.SSLContext) -> None:
+    trusting = httpx.create_ssl_context(verify=False)
+    with dripping(OK + b"\r\n", b"\x16\x03\x03\x40\x00", reused=False, tls=tls) as (url, _):
+        with httpx.Client(proxy=httpx.Proxy(url, ssl_context=trusting)) as http, pytest.raises(httpx.TimeoutException):
+            Nodes(["https://n0"], 3, http)._once("https://n0", Call("GET", "/", lambda reply, node: True), 3)
+
+
+def test_a_node_cannot_leave_cookies() -> None:
+    """They would fill the memory, and be sent to honest nodes of its domain until those refused every request."""
+    sent = []
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        sent.append(request.headers.get("Cookie"))
+        return httpx.Response(200, json=FINAL, headers={"Set-Cookie": "junk=x; Path=/"})
+
+    hall = client(reply, 1)
+    for _ in range(2):
+        hall.get(FINAL["id"])
+    assert not any(sent) and not hall._session.nodes.http.cookies
+
+
+@pytest.mark.parametrize("status", [200, 404])
+@pytest.mark.parametrize("streams", [False, True])
+def test_a_compressed_reply_is_not_read(status: int, streams: bool) -> None:
+    read = []
+
+    def bomb() -> Iterator[bytes]:
+        read.append(True)
+        yield gzip.compress(gzip.compress(b" " * 1000))
+
+    liar = httpx.Response(status, headers={"Content-Encoding": "gzip, gzip"}, content=bomb())
+    hall = client(in_turn(liar, served({"question": FINAL}) if streams else httpx.Response(200, json=FINAL)))
+    assert (next(hall.events()).question if streams else hall.get(FINAL["id"])).id == FINAL["id"]
+    assert not read
 
 
 def test_events_cross_a_gap_that_takes_many_turns_to_scan() -> None:

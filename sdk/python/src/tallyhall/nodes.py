@@ -12,11 +12,13 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
+from http.cookiejar import DefaultCookiePolicy
 from typing import Any, Generic, NamedTuple, TypeVar, cast
 
 import httpx
 
 from .errors import BadProofError, ForkError, GaveUpError, RefusedError
+from .exchange import exchange
 from .openapi import Problem
 
 T = TypeVar("T")
@@ -127,6 +129,7 @@ class Nodes:
         if not self.urls or not all(url.startswith(("http://", "https://")) for url in self.urls):
             raise ValueError("give a list of at least one node's URL")
         self.patience, self.http = patience, http
+        http.cookies.jar.set_policy(DefaultCookiePolicy(allowed_domains=[]))  # A liar's would pile up, and reach other nodes.
         self._doubted: dict[str, float] = {}  # until when, for a false proof or for refusing what another then did
         self._alarm_lock = threading.Lock()
         self._alarm_raised = False
@@ -223,10 +226,8 @@ class Nodes:
 
     def _once(self, node: str, call: Call[T], limit: float) -> T | None:
         deadline = time.monotonic() + limit
-        headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"} | call.headers()
-        with self.http.stream(
-            call.method, node + call.path, headers=headers, content=call.body, timeout=limit, follow_redirects=False
-        ) as response:
+        headers = {"Content-Type": "application/json"} | call.headers()
+        with exchange(self.http, call.method, node + call.path, headers, limit, call.body) as response:
             check_status(response, deadline)
             return call.believe(json.loads(_read(response, deadline) or "{}"), node)
 

@@ -11,6 +11,7 @@ import httpx
 from httpx_sse import EventSource, ServerSentEvent
 
 from .errors import BadProofError, ForkError, RefusedError
+from .exchange import exchange
 from .models import Event, Open
 from .nodes import Call, Witnesses, backoff, check_status
 from .session import Session, query
@@ -169,8 +170,7 @@ def _messages(session: Session, node: str, target: str) -> Iterator[ServerSentEv
             unparsed += len(piece)
             yield piece
 
-    headers = session.credentials(target) | {"Accept-Encoding": "identity"}
-    with session.nodes.http.stream("GET", node + target, headers=headers, timeout=turn, follow_redirects=False) as response:
+    with exchange(session.nodes.http, "GET", node + target, session.credentials(target), turn) as response:
         check_status(response, deadline)
         yield ServerSentEvent()  # The node serves, even if it has nothing to say.
         events = httpx.Response(200, headers={"Content-Type": "text/event-stream"}, content=bounded(response))
