@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -250,7 +251,8 @@ func (b *Books) onScheduleUntil(c *Contract) int64 {
 	if w := b.WatchOf(c); w != nil && w.Found > end {
 		finding, _ := template.ParseResult(w.Finding) // the watch wrote it
 		in := template.IncidentAt(template.Beginning(finding))
-		if in.Began != 0 && in.Began*1000 < end || len(b.beginningsOf(c.ID, in)) > 0 {
+		ahead := slices.Max(template.BeginningsAt(0)) // A date may begin so long before it does in UTC.
+		if in.Began != 0 && (in.Began-ahead)*1000 < end || len(b.beginningsOf(c.ID, in)) > 0 {
 			latest = w.Found
 		}
 	}

@@ -23,6 +23,7 @@ const (
 type Brief struct {
 	Prompt    string
 	Day       string   // on which the question was asked, in UTC, as in 2027-01-31
+	Zone      string   // in which the incident is dated, or ""; the prompt names it
 	Sources   []string // addresses; [Brief.Request] says how to read each
 	Sites     int      // how many different sites they are on
 	Quorum    int      // how many sites must report an answer
@@ -101,7 +102,10 @@ func (c *Case) brief(s *scope) (Brief, error) {
 	if err != nil {
 		return Brief{}, err
 	}
-	b.Prompt = strings.TrimSpace(prompt)
+	b.Prompt, b.Zone = strings.TrimSpace(prompt), c.zone()
+	if b.Prompt != "" && b.Zone != "" {
+		b.Prompt += fmt.Sprintf("\nGive %q as the date in the time zone %s.", t.rules[t.began].field.name, b.Zone)
+	}
 	return b, nil
 }
 

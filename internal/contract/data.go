@@ -47,7 +47,7 @@ func (c *Case) Map(i int, values []any) (Answer, error) {
 	}
 	m := b.readings[i].group.mapping
 	s.meter.left = maxDataSteps
-	rows, err := m.rows(values, s)
+	rows, err := m.rows(values, s, c.template.zonedFields(m))
 	if err != nil {
 		return Answer{}, err
 	}
@@ -75,7 +75,7 @@ func (c *Case) Map(i int, values []any) (Answer, error) {
 }
 
 // rows returns the rows that are kept, in order.
-func (m *mapping) rows(values []any, s *scope) ([]ref.Val, error) {
+func (m *mapping) rows(values []any, s *scope, zoned fieldSet) ([]ref.Val, error) {
 	if len(values) > maxRows {
 		return nil, &Error{Field: "sources.select", Problem: fmt.Sprintf("matches %d values", len(values)), Fix: fmt.Sprintf("select at most %d", maxRows)}
 	}
@@ -87,9 +87,10 @@ func (m *mapping) rows(values []any, s *scope) ([]ref.Val, error) {
 		return nil, bad
 	}
 	var kept []keyed
+	zone := s.question.zone()
 	for n, value := range values {
 		var bad *Error
-		if s.row, bad = m.read(value, &s.meter); bad != nil {
+		if s.row, bad = m.read(value, &s.meter, zoned, zone); bad != nil {
 			bad.Field = fmt.Sprintf("rows[%d]%s", n, bad.Field)
 			return nil, bad
 		}
@@ -198,8 +199,8 @@ func (s *shape) hasDoubtfulComma(value any) bool {
 	return false
 }
 
-// read takes one row's fields from a selected value.
-func (m *mapping) read(value any, budget *meter) (*object, *Error) {
+// read takes one row's fields from a selected value. The dates in those that are zoned are reckoned in the zone.
+func (m *mapping) read(value any, budget *meter, zoned fieldSet, zone string) (*object, *Error) {
 	const fieldSteps = 8
 	row := newObject(m.row)
 	for i, f := range m.row.fields {
@@ -218,6 +219,8 @@ func (m *mapping) read(value any, budget *meter) (*object, *Error) {
 			bad = &Error{Problem: costsTooMuch, Fix: "select fewer values"}
 		case !blank && f.hasDoubtfulComma(leaf):
 			bad = &Error{Problem: "has a comma that may mark thousands or decimals", Fix: "choose data that has no commas in its numbers"}
+		case !blank && zoned&(1<<i) != 0:
+			row.values[i], bad = forgiving.value(f, f.dateIn(zone, raw))
 		case !blank:
 			row.values[i], bad = forgiving.value(f, raw)
 		case f.fallback == nil:

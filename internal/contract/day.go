@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"encoding/json"
 	"time"
 
 	"cel.dev/cel-go/common/types"
@@ -35,13 +36,72 @@ func (c *Case) start(a Answer) time.Time {
 
 // onClock returns the moment of a beginning, as [Template.Beginning] gives it.
 func (c *Case) onClock(began int64) time.Time {
+	if !c.template.Zoned() {
+		return time.Unix(began, 0).UTC()
+	}
+	return firstShowing(findZone(c.zone()), began)
+}
+
+// zone returns the name of the one in which the policy's incidents are dated, or "".
+func (c *Case) zone() string {
 	t := c.template
 	if !t.Zoned() {
-		return time.Unix(began, 0).UTC()
+		return ""
 	}
 	params := newObject(t.params)
 	c.cover[0].Terms.params.unpack(params, 1<<t.zone) // It cannot be amended.
-	return firstShowing(findZone(string(params.get(t.zone).(types.String))), began)
+	return string(params.get(t.zone).(types.String))
+}
+
+// DateIn makes the beginning in a model's fields a date in a [Brief]'s zone, if the model gave a moment.
+func (t *Template) DateIn(zone string, fields map[string]json.RawMessage) {
+	if !t.Zoned() {
+		return
+	}
+	if f := t.rules[t.began].field; fields[f.name] != nil {
+		fields[f.name] = f.dateIn(zone, fields[f.name])
+	}
+}
+
+// dateIn returns raw JSON with each moment that is given for a date replaced by the date that it then was in a zone.
+// Cut as it is written, 02:00 UTC would be of a day that begins in Los Angeles six hours later. A time with no offset is local.
+func (s *shape) dateIn(zone string, raw []byte) []byte {
+	switch in := findZone(zone); {
+	case in == nil:
+	case s.kind == dateKind:
+		if t, fixed, ok := forgiving.moment(s, raw); ok && fixed {
+			return appendText(nil, t.In(in).Format(time.DateOnly))
+		}
+	case s.kind == listKind && raw[0] == '[':
+		list := []byte{'['}
+		for item, rest := nextValue(raw[1:]); item != nil; item, rest = nextValue(rest) {
+			list = append(comma(list), s.item.dateIn(zone, item)...)
+		}
+		return append(list, ']')
+	case s.kind == objectKind && raw[0] == '{':
+		object := []byte{'{'}
+		for key, value := range members(raw) {
+			if i := s.index(unquote(key)); i >= 0 {
+				value = s.fields[i].dateIn(zone, value)
+			}
+			object = append(append(append(comma(object), key...), ':'), value...)
+		}
+		return append(object, '}')
+	}
+	return raw
+}
+
+// zonedFields returns those of a mapping's row from which it may take an incident's date.
+func (t *Template) zonedFields(m *mapping) (fields fieldSet) {
+	if !t.Zoned() || m.answer[t.began] == nil {
+		return 0
+	}
+	for _, e := range subexpressions(m.answer[t.began].tree) {
+		if i := m.row.index(e.AsSelect().FieldName()); i >= 0 {
+			fields |= 1 << i
+		}
+	}
+	return fields
 }
 
 // firstShowing returns the first moment at which a zone's clocks show a time, or skip it.

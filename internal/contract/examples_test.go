@@ -135,6 +135,52 @@ func TestADayBeginsInThePolicysZone(t *testing.T) {
 	}
 }
 
+// The inspection is at 18:00 on the 20th in Los Angeles, which is the 21st in UTC. A row's other dates stay as they are.
+func TestAFeedsMomentIsDatedInThePolicysZone(t *testing.T) {
+	const source = `
+name: feed
+params: {zone: zone}
+sources:
+  - data: '"https://a.example/feed.json"'
+    format: json
+    select: $[*]
+    row: {held: {type: date, unit: seconds}, days: {type: list, of: {type: date, unit: seconds}}, filed: date}
+    answer: {held: "FROM", filed: "rows[0].filed"}
+quorum: authority
+answer: {held: date, filed: date}
+equivalence: {held: exact, filed: exact}
+award: 400
+incident: {began: held, zone: zone, within: 7d}`
+	moment := float64(time.Date(2027, 1, 21, 2, 0, 0, 0, time.UTC).Unix())
+	row := map[string]any{"held": moment, "days": []any{moment}, "filed": "2027-01-25T00:00:00Z"}
+	for _, from := range []string{"rows[0].held", "rows[0].days[0]"} {
+		template := must(contract.Parse([]byte(strings.Replace(source, "FROM", from, 1))))
+		subjects := map[contract.Subject]bool{}
+		for zone, want := range map[string]string{"America/Los_Angeles": "2027-01-20", "UTC": "2027-01-21"} {
+			c := must(must(template.Bind(fmt.Appendf(nil, `{"zone":%q}`, zone))).Ask(nil))
+			if got := must(c.Map(0, []any{row})).String(); got != `{"filed":"2027-01-25","held":"`+want+`"}` {
+				t.Errorf("in %s, %s gives %s", zone, from, got)
+			}
+			subjects[must(c.Subject())] = true
+		}
+		if len(subjects) != 2 {
+			t.Error("policies in two zones would share an answer")
+		}
+	}
+}
+
+// The page gives only the day of an incident at 08:00 in Sydney, and the cover began at 10:00.
+func TestATimeThatIsGivenAsADayIsNotCoveredAfterward(t *testing.T) {
+	known.Bug(t, "M58")
+	source := strings.NewReplacer("held: {type: date", "held: {type: time", "zone: zone, ", "").Replace(string(examples.Source("inspection_score")))
+	template := must(contract.Parse([]byte(source)))
+	cover := contract.Cover{{From: time.Date(2027, 1, 19, 23, 0, 0, 0, time.UTC), Terms: must(template.Bind(inspectionTerms("Australia/Sydney").JSON()))}}
+	c := must(cover.Ask([]byte(`{"inspection":"i"}`), cover[0].From.AddDate(0, 0, 5)))
+	if award := must(c.Award(must(template.ParseAnswer([]byte(`{"score":80,"held":"2027-01-20"}`))))); award > 0 {
+		t.Errorf("it is awarded %d", award)
+	}
+}
+
 // The cover changes at noon, and the inspection is held at 15:00. The answer is the same as for one at 09:00.
 func TestAnIncidentLaterOnTheDayOfAChangeHasTheNewTerms(t *testing.T) {
 	known.Bug(t, "M58")

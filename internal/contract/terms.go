@@ -76,9 +76,6 @@ func (t *Terms) MayBecome(next *Terms) error {
 	if t.template.Dated() || t.template.PaysOnce() { // Otherwise terms go by when a question is asked, and no watch goes by these times.
 		fixed |= usesOf(t.template.earliest, t.template.deadline).params
 	}
-	if t.template.Zoned() {
-		fixed |= 1 << t.template.zone
-	}
 	for i, f := range t.template.params.fields {
 		field := fixed & (1 << i)
 		if !slices.Equal(t.params.appendSome(nil, field), next.params.appendSome(nil, field)) {

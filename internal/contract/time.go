@@ -44,12 +44,14 @@ var looseLayouts = []string{
 	"2 January 2006 15:04", "2 January 2006", "2 Jan 2006", "January 2, 2006 15:04", "January 2, 2006", "Jan 2, 2006", "Jan 2 2006",
 }
 
-// readTime reads a time or a date. One that states no offset is in UTC.
-func (m manner) readTime(text string, k kind) (time.Time, bool) {
+// readTime reads a time or a date. It is fixed if it states an hour and an offset. One that states no offset is in UTC.
+func (m manner) readTime(text string, k kind) (_ time.Time, fixed, ok bool) {
 	layouts := looseLayouts
 	switch {
 	case m == forgiving:
-		text = strings.TrimSuffix(strings.TrimSuffix(strings.TrimSpace(text), " UTC"), " GMT")
+		whole := strings.TrimSpace(text)
+		text = strings.TrimSuffix(strings.TrimSuffix(whole, " UTC"), " GMT")
+		fixed = text != whole && strings.Contains(text, ":")
 	case k == dateKind:
 		layouts = []string{time.DateOnly}
 	default:
@@ -57,19 +59,38 @@ func (m manner) readTime(text string, k kind) (time.Time, bool) {
 	}
 	for _, layout := range layouts {
 		if t, err := time.ParseInLocation(layout, text, time.UTC); err == nil {
-			return t, inCalendar(t)
+			return t, fixed || strings.Contains(layout, "07"), inCalendar(t)
 		}
 	}
-	return time.Time{}, false
+	return time.Time{}, false, false
+}
+
+// moment is readTime for raw JSON, which may also count since 1970, as feeds do.
+func (m manner) moment(s *shape, raw []byte) (_ time.Time, fixed, ok bool) {
+	text := bare(raw)
+	count, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || s.unit == "" {
+		return m.readTime(text, s.kind)
+	}
+	if s.unit == "milliseconds" {
+		count /= 1000
+	}
+	t := time.Unix(count, 0).UTC()
+	return t, true, inCalendar(t)
+}
+
+// bare returns raw JSON without its quotes, if it has any.
+func bare(raw []byte) string {
+	if raw[0] == '"' {
+		return unquote(raw)
+	}
+	return string(raw)
 }
 
 // temporal reads raw JSON as a time, a date or a duration. It returns nil if it is not one.
 func (m manner) temporal(s *shape, raw []byte) ref.Val {
-	text := string(raw)
-	if raw[0] == '"' {
-		text = unquote(raw)
-	}
 	if s.kind == durationKind {
+		text := bare(raw)
 		d, ok := ParseDuration(text)
 		if !ok && m == forgiving && strings.ContainsFunc(text, func(r rune) bool { return 'a' <= r && r <= 'z' }) {
 			seconds, isNumber := looseNumber(text, "seconds")
@@ -80,14 +101,7 @@ func (m manner) temporal(s *shape, raw []byte) ref.Val {
 		}
 		return types.Duration{Duration: d.Truncate(time.Second)}
 	}
-	t, ok := m.readTime(text, s.kind)
-	if count, err := strconv.ParseInt(text, 10, 64); err == nil && s.unit != "" { // Since 1970, as feeds count.
-		if s.unit == "milliseconds" {
-			count /= 1000
-		}
-		t = time.Unix(count, 0).UTC()
-		ok = inCalendar(t)
-	}
+	t, _, ok := m.moment(s, raw)
 	switch {
 	case !ok:
 		return nil

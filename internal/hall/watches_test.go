@@ -465,6 +465,23 @@ func TestAWatchStaysWithALaterPartThatBeganAfterItsCover(t *testing.T) {
 	}
 }
 
+// The cover ends at 10:00 in Sydney on the day of an inspection, when that day has not yet begun in UTC.
+func TestAWatchKeepsItsPaceForAnIncidentOnTheLastDayOfCover(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 16)
+	l.publishExample("inspection_score")
+	end := time.Date(2027, 1, 31, 23, 0, 0, 0, time.UTC).Sub(founded)
+	l.create("inspection_score", "p", `{"sites":`+insuredSites+`,"premises":"mill","zone":"Australia/Sydney","pass_mark":70,"bonus":400}`,
+		fmt.Sprintf(`"watch":{"every":"10s","args":{"inspection":"q1"}},"cover":{"until":%q}`, ledgerAt(end)))
+	for _, day := range []time.Duration{25, 45} {
+		l.skipTo(end + day*ledgerDay)
+		l.reportFor(time.Minute, `{"score":60,"held":"2027-02-01"}`)
+	}
+	if every := l.hall.Books().WatchOf(l.hall.Books().Contract("p")).Every; every != 10*time.Second {
+		t.Errorf("it checks every %v, with %s", every, l.findingOf("p"))
+	}
+}
+
 // POLICIES.md: "A watched policy needs no claims."
 func TestAWatchMissesAnIncidentThatIsFirstReportedLongAfterTheCover(t *testing.T) {
 	t.Parallel()

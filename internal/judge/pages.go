@@ -290,7 +290,7 @@ func (j *Judge) prepare(t *task, p *page) voice {
 	}
 	reading := func(text string, digest record.Digest) *query {
 		return &query{
-			form: Call{Template: t.Case.Template(), Prompt: t.brief.Prompt, Today: today, Page: Page{got.URL, text, date, got.Cut}},
+			form: Call{Template: t.Case.Template(), Prompt: t.brief.Prompt, Zone: t.brief.Zone, Today: today, Page: Page{got.URL, text, date, got.Cut}},
 			key: record.Hash("reading", t.asking[:], digest[:], record.Number(uint64(today.Unix())),
 				date.AppendFormat(nil, time.DateOnly), strconv.AppendBool(nil, got.Cut)),
 		}

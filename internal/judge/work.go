@@ -79,6 +79,7 @@ type Page struct {
 type Call struct {
 	Template *contract.Template
 	Prompt   string
+	Zone     string    // in which an incident is dated, or ""
 	Today    time.Time // a day, and nothing finer
 	Page     Page
 	Judgment contract.Judgment // if there is no page

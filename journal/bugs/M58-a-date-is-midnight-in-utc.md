@@ -19,3 +19,19 @@ and in `internal/hall`, `TestAnOwnerCannotEscapeAnIncidentThatIsKnownByItsDate` 
 **Left.** If the cover changes in the course of a day, an incident later on that day gets the terms from before. `TestAnIncidentLaterOnTheDayOfAChangeHasTheNewTerms` is expected to fail.
 No rule can mend that: incidents at 09:00 and at 15:00 give the same answer, and a change at noon parts them. Each other rule lets one side act on what it has seen.
 By the day's end, a buyer is paid for this morning's incident. By the least award of the day, an owner escapes it by cancelling.
+
+## A moment in UTC, west of Greenwich
+
+An independent tester showed that the fix had broken this. An inspection at 18:00 on the 17th in Los Angeles was given as `2026-12-18T02:00:00Z`, or by a feed in seconds. That was cut to the 18th, which began there six hours later.
+A cover that began at 21:00 paid, and one that ended then did not.
+
+**Fix.** A seat dates a moment in the policy's zone (`shape.dateIn`), whether a model gives it, or a field of a row that the mapping's beginning reads. A time with no offset keeps its day.
+The prompt ends by naming the zone, and the zone is part of the subject. A watch also compared a date with the cover's end in UTC, and so could slow down too soon east of Greenwich. It now allows for any zone.
+
+**Tests.** `TestAModelsMomentIsDatedInThePolicysZone`, `TestAFeedsMomentIsDatedInThePolicysZone` and `TestAWatchKeepsItsPaceForAnIncidentOnTheLastDayOfCover`.
+
+**Cost.** Policies in different zones share no hearing, watch or sweep. A feed that writes a plain day as midnight in UTC is dated a day early in the west: that cannot be told from a true moment, and the guide says what to do.
+A model that ignores the zone and cuts the moment itself is a model that misreads. No real model was tried.
+
+**Left.** A `time` that is given as a bare day is 00:00 UTC, as it always was, and a model is told to give noon. Either may be after the incident began. Such a template has no zone, and to refuse the day would leave
+true claims unpaid that are far from any change. `TestATimeThatIsGivenAsADayIsNotCoveredAfterward` is expected to fail.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/known"
@@ -267,6 +268,25 @@ func TestNothingBreaksOutOfItsFence(t *testing.T) {
 	key := request.Material[len("<question-"):][:keyLength]
 	if strings.Count(request.Material, key) != 2*4 || strings.Contains(request.Instructions, "News.") {
 		t.Errorf("got %+v", request)
+	}
+}
+
+func TestAModelsMomentIsDatedInThePolicysZone(t *testing.T) {
+	const west, east = "America/Los_Angeles", "Australia/Sydney"
+	template := must(contract.Parse(examples.Source("inspection_score")))
+	for _, c := range []struct{ zone, held, want string }{
+		{west, "2027-01-21T02:00:00Z", "2027-01-20"}, {west, "2027-01-21 02:00 UTC", "2027-01-20"}, {west, "2027-01-20T18:00:00-08:00", "2027-01-20"},
+		{west, "2027-01-21", "2027-01-21"}, {west, "2027-01-21 UTC", "2027-01-21"}, {west, "2027-01-21 02:00", "2027-01-21"},
+		{east, "2027-01-19T21:00:00Z", "2027-01-20"}, {east, "2027-01-19T21:00:00", "2027-01-19"},
+	} {
+		params := `{"sites":["https://a.example","https://b.example","https://c.example"],"premises":"p","pass_mark":70,"bonus":1,"zone":"` + c.zone + `"}`
+		brief := must(must(must(template.Bind([]byte(params))).Ask([]byte(`{"inspection":"i"}`))).Brief())
+		text := "The inspection of " + c.held + " gave the mill 80 points."
+		call := &judge.Call{Template: template, Zone: brief.Zone, Page: judge.Page{URL: "https://a.example/", Text: text}}
+		reply, err := parseReading(`{"answer":{"score":80,"held":"`+c.held+`"},"quote":"`+text+`"}`, call)
+		if reply.Answer.String() != `{"held":"`+c.want+`","score":80}` || !strings.Contains(brief.Prompt, c.zone) {
+			t.Errorf("%+v: got %s, %v, on the prompt %q", c, reply.Answer, err, brief.Prompt)
+		}
 	}
 }
 
