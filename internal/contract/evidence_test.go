@@ -1077,3 +1077,103 @@ func TestALongTextIsJoinedOnlyWhereItIsReadAndPriced(t *testing.T) {
 		t.Errorf("it allocates %v times, and %v if the text is read, for %v against %v", unread, read, price, short)
 	}
 }
+
+const soleTiers = "answer.hours > 48.0 ? 1000 : 100"
+
+// paidOnce returns what a policy that pays once is paid on a tie, and in all once a third site has sided with the second.
+func paidOnce(edits []string, first, second string) (onTie, inAll int64) {
+	c := editedCase(append([]string{"pays: once"}, edits...)...)
+	tie, figure := c.counted(c.answer(first), c.answer(second)), c.counted(c.answer(first), c.answer(second), c.answer(second))
+	paid := func(a Answer) int64 {
+		_, paid, _ := c.Settle([]byte("{}"), a, must(c.Award(a)))
+		return paid
+	}
+	if ruling := must(c.Rule(tie)); !ruling.Notes(AtLeast) || !c.Refines(c.Provisional(ruling, tie), must(c.Rule(figure)), figure) {
+		return paid(tie), paid(tie)
+	}
+	return paid(tie), paid(figure)
+}
+
+func TestATieUsesUpNoSolePayment(t *testing.T) {
+	numbers := []string{"answer: {hours: number, n: int}", "equivalence: {hours: {within: 2}, n: {within: 20}}"}
+	net := append([]string{"award: '" + soleTiers + "'", "settle: {pay: award - answer.n}"}, numbers...)
+	two := append([]string{"award: 'answer.n == 0 ? 0 : " + soleTiers + "'"}, numbers...)
+	costly := append([]string{"award: 'answer.n == 0 ? 0 : [24, 48].filter(h, answer.hours > h).size() == 2 ? 1000 : 100'"}, numbers...)
+	falling := append([]string{"award: 'answer.n == 0 ? 0 : answer.hours < 48.0 ? 1000 : 100'"}, numbers...)
+	for _, c := range []struct {
+		edits         []string
+		first, second string
+		onTie, inAll  int64
+	}{
+		{net, `{"hours":47.5,"n":20}`, `{"hours":49,"n":10}`, 80, 990},
+		{net, `{"hours":47.5,"n":10}`, `{"hours":49,"n":20}`, 90, 980},
+		{net, `{"hours":"over 24","n":10}`, `{"hours":30,"n":20}`, 80, 80},
+		{two, `{"hours":47.5,"n":5}`, `{"hours":49,"n":5}`, 100, 1000},
+		{two, `{"hours":47.5,"n":6}`, `{"hours":49,"n":5}`, 100, 1000},
+		{two, `{"hours":49,"n":5}`, `{"hours":47.5,"n":5}`, 100, 100},
+		{costly, `{"hours":47.5,"n":5}`, `{"hours":49,"n":5}`, 100, 1000},
+		{falling, `{"hours":49,"n":5}`, `{"hours":47.5,"n":5}`, 100, 1000},
+	} {
+		if onTie, inAll := paidOnce(c.edits, c.first, c.second); onTie != c.onTie || inAll != c.inAll {
+			t.Errorf("%+v: %d is paid, and %d in all", c, onTie, inAll)
+		}
+	}
+	c := editedCase(append([]string{"pays: once"}, net...)...)
+	if got := c.counted(c.answer(`{"hours":"over 24","n":10}`), c.answer(`{"hours":30,"n":20}`)); !must(c.Rule(got)).Notes(AtLeast) {
+		t.Errorf("one site's figure is taken: %s", got)
+	}
+	c = editedCase(append([]string{"pays: once"}, two...)...)
+	for _, hours := range [][]any{{46, 47}, {49, 50}, {47, 47, 49}, {47, 49, 49}} {
+		var reports []Answer
+		for _, h := range hours {
+			reports = append(reports, c.answer(fmt.Sprintf(`{"hours":%d,"n":5}`, h)))
+		}
+		if got := c.counted(reports...); got.body.bounded {
+			t.Errorf("%v leave no doubt, and give %s", hours, got)
+		}
+	}
+}
+
+func TestATieThatBoundsCannotHoldUsesUpNoSolePayment(t *testing.T) {
+	known.Bug(t, "M56")
+	for _, c := range []struct{ field, within, award, pay, first, second string }{
+		{"duration", "2h", "answer.x > hours(48) ? 1000 : 100", "award", `"47h"`, `"49h"`},
+		{"time", "2h", `answer.x > timestamp("2027-06-10T12:00:00Z") ? 1000 : 100`, "award", `"2027-06-10T11:00:00Z"`, `"2027-06-10T13:00:00Z"`},
+		{"number", "2", "1000", "answer.x > 48.0 ? award : 100", "47", "49"},
+	} {
+		edits := []string{"answer: {x: " + c.field + "}", "equivalence: {x: {within: " + c.within + "}}", "award: '" + c.award + "'", "settle: {pay: '" + c.pay + "'}"}
+		if _, inAll := paidOnce(edits, `{"x":`+c.first+`}`, `{"x":`+c.second+`}`); inAll != 1000 {
+			t.Errorf("%+v: %d is paid in all", c, inAll)
+		}
+	}
+}
+
+// refinedInOtherWords reports whether a figure may take the place of bounds that came with the text "a gale".
+func refinedInOtherWords(award, kept, text string) bool {
+	c := editedCase("pays: once", "answer: {hours: number, cause: text}", "equivalence: {hours: {within: 2}, cause: {principle: P}}",
+		"award: '"+award+" ? 0 : "+soleTiers+"'", `state: {cause: {type: text, initial: '""'}}`, "settle: {state: {cause: '"+kept+"'}}")
+	bounds, figure := c.answer(`{"hours":"47-49","cause":"a gale"}`), c.answer(`{"hours":49,"cause":"`+text+`"}`)
+	return c.Refines(c.Provisional(must(c.Rule(bounds)), bounds), must(c.Rule(figure)), figure)
+}
+
+func TestAFigureMayComeInOtherWordsThatNoRulingTellsApart(t *testing.T) {
+	const searches, measures = `answer.cause.contains("sabotage")`, "size(answer.cause) > 99"
+	for _, c := range []struct {
+		award, kept, text string
+		want              bool
+	}{
+		{searches, "state.cause", "a severe gale", true}, {searches, "state.cause", "sabotage", false},
+		{measures, "state.cause", "a flood", false}, {searches, "answer.cause", "a flood", false},
+	} {
+		if refinedInOtherWords(c.award, c.kept, c.text) != c.want {
+			t.Errorf("%+v is not so", c)
+		}
+	}
+}
+
+func TestAFigureMayComeInOtherWordsThatTheStateKeeps(t *testing.T) {
+	known.Bug(t, "M56")
+	if !refinedInOtherWords("false", "answer.cause", "a severe gale") {
+		t.Error("it brings no difference")
+	}
+}

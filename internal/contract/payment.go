@@ -35,6 +35,9 @@ func (c *Case) byPayment(chosen Answer, s *spread, reports []Answer, spare time.
 	}
 	differing := t.differing(reports)
 	spare -= 2 * time.Duration(len(differing)) * c.TextWork(s.middle) // the award's brackets
+	if chosen.body.bounded {                                          // It may drop them, and they must then be put back.
+		spare -= c.doubtingWork(s)
+	}
 	if !slices.ContainsFunc(differing, t.paysBy) || c.paymentWork(s, len(differing)) > spare || c.worth(chosen) <= 0 {
 		return chosen
 	}
@@ -43,8 +46,11 @@ func (c *Case) byPayment(chosen Answer, s *spread, reports []Answer, spare time.
 
 // firstPayment is the worth of an answer to a policy that has had no outcome. What the contract fails on is paid nothing.
 func (c *Case) firstPayment(a Answer) int64 {
+	return c.firstPaymentOn(c.rule(a))
+}
+
+func (c *Case) firstPaymentOn(ruling Ruling, reading *object, err error) int64 {
 	t := c.template
-	ruling, reading, err := c.rule(a)
 	switch {
 	case ruling.Notes(NotYet):
 		return notYet

@@ -179,7 +179,7 @@ func (t *Template) unpackSpread(b []byte) (Answer, error) {
 }
 
 // Choose returns the answer that a vote gives to this question: its middle, unless most sites' reports would be awarded or paid otherwise.
-// It is then one of those reports, whole. If half would be awarded nothing and half something, the sources conflict.
+// It is then one of those reports, whole, but for [Case.keepInDoubt]. If half would be awarded nothing and half something, the sources conflict.
 // So they do if it carries their texts, and most of those would change its ruling.
 //
 // A vote that does without some sites is settled only if most of all the sites have the middle's ruling, whatever those would say.
@@ -210,6 +210,7 @@ func (c *Case) Choose(vote Answer) (_ Answer, settled bool) {
 		spare := maxChoosingWork - c.choosingWork(s)
 		chosen = c.byMostSites(c.worth, middle, reports, s.backers, spare)
 		chosen = c.byPayment(chosen, s, reports, spare)
+		chosen = c.keepInDoubt(chosen, middle, s, reports, spare)
 	} else if 2*c.ruledAlike(middle, reports[:s.backers]) <= sites {
 		return middle, false
 	}
@@ -319,6 +320,9 @@ func (c *Case) ChoosingWork(votes []Answer, liars int) (paid, unpaid time.Durati
 			work, rewriting := c.choosingWork(vote.body.spread)+brackets, c.template.rewritingWork(vote.body.spread)
 			if c.template.paysByAnswer() {
 				work, rewriting = work+c.paymentWork(vote.body.spread, len(c.template.rules)), 2*rewriting
+			}
+			if doubting := c.doubtingWork(vote.body.spread); doubting > 0 {
+				work, rewriting = work+doubting, 2*rewriting
 			}
 			each = append(each, min(work, maxChoosingWork)+rewriting)
 		}

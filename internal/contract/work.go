@@ -107,6 +107,10 @@ func (t *Template) probingWork(a Answer) time.Duration {
 	if a.IsZero() || !a.body.bounded {
 		return 0
 	}
+	return t.boundsWork()
+}
+
+func (t *Template) boundsWork() time.Duration {
 	steps, besides := t.award.limit, workOf(t.premature)
 	if t.pay.reads("answer", "") {
 		steps, besides = steps+t.pay.limit, besides+workOf(t.pay)+workOf(t.initial...)
@@ -122,11 +126,16 @@ const triedWithTexts = 16
 func (c *Case) ExtraWork(answers []Answer) (work time.Duration) {
 	t := c.template
 	for _, a := range answers {
+		probing := t.probingWork(a)
 		if !a.IsZero() && a.body.spread != nil {
 			a = a.body.spread.dearest(c)
+			probing = t.probingWork(a)
+			if t.widensTies() {
+				probing = t.boundsWork()
+			}
 		}
-		each := t.rulingWork(a)
-		work += max(t.probingWork(a)-freeProbeSteps*stepTime, 0)
+		each := workOf(t.award, t.premature) + probing
+		work += max(probing-freeProbeSteps*stepTime, 0)
 		earlier := each * time.Duration(len(c.earlierPeriods(a)))
 		work += earlier
 		if t.textMatters {

@@ -643,7 +643,7 @@ func TestARenewalOfAPolicyThatPaysOnceIsHeldToItsOldCover(t *testing.T) {
 
 const ledgerGraded = `
 name: graded
-params: {high: int, excess: {type: int, default: 0}}
+params: {high: int, excess: {type: int, default: 0}, unread: {type: int, default: 0}}
 args: {entry: {type: slug, default: first}}
 sources: '["https://a.example/" + args.entry, "https://b.example/" + args.entry]'
 prompt: Who won, and by how much?
@@ -703,6 +703,7 @@ func TestOnlyABetterFigureAddsToASolePayment(t *testing.T) {
 		paid        int64
 	}{
 		"after a renewal":   {record.Renew, `{"until":` + insuredAt(200*ledgerDay) + `}`, "{}", ledgerMargin("49"), 100},
+		"an unread param":   {record.Amend, `{"until":` + insuredAt(200*ledgerDay) + `,"params":{"unread":1}}`, "{}", ledgerMargin("49"), 100},
 		"a raised payout":   {record.Renew, `{"until":` + insuredAt(200*ledgerDay) + `,"params":{"high":500}}`, "{}", ledgerMargin("49"), 10},
 		"a second winner":   {record.Amend, `{"until":` + insuredAt(200*ledgerDay) + `}`, `{"entry":"second"}`, ledgerMargin("49"), 10},
 		"a changed result":  {record.Amend, `{"until":` + insuredAt(200*ledgerDay) + `}`, "{}", `{"side":"away","margin":49}`, 10},
@@ -720,6 +721,25 @@ func TestOnlyABetterFigureAddsToASolePayment(t *testing.T) {
 				t.Errorf("it is %s, with %d paid in all, and the state %s", ledgerTell(q), l.paidOn("p"), l.stateOf("p"))
 			}
 		})
+	}
+}
+
+// Without an incident, terms go by when a question is asked.
+func TestAPayerEscapesNoDifferenceOnASolePayment(t *testing.T) {
+	known.Bug(t, "M56")
+	for kind, body := range map[record.Kind]string{record.Cancel: `{}`, record.Amend: `{"params":{"excess":1}}`} {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", ledgerGraded)
+		l.create("graded", "p", `{"high":100}`)
+		l.claimWith("p", "{}", ledgerMargin(`{"at_least":47.5,"at_most":49}`))
+		l.must("payer", kind, "p", body)
+		l.skipTo(10 * ledgerDay)
+		if l.offer(l.sign("claimant", record.Ask, "p", "{}")) == nil {
+			l.claimWith("p", "{}", ledgerMargin("49"))
+		}
+		if l.paidOn("p") != 100 {
+			t.Errorf("after %s it is paid %d", body, l.paidOn("p"))
+		}
 	}
 }
 

@@ -126,6 +126,8 @@ On four real nodes, four ties of 53 and 55 hours were each paid 3940 before the 
 **Cost.** Such a template's votes are longer where sites differ, and choosing from one is priced at about twice as much. It is not done if that would be over 1 ms. If one site of two would have a new policy paid nothing, the sources conflict,
 though this policy may be past that point, as when it has borne its deductible. The last site is waited for in more cases, since one more field counts.
 
+It could put one site's figure in the place of bounds, and so use up a sole payment. That is mended: see [M56](M56-cannot-tell-closed-a-market.md#ties-that-were-not-bounds).
+
 **Left.** A count cannot know the state that the policy will have when the answer is final. So it misses a tie that a new policy would not feel, such as one on a value that only `settle.state` reads:
 `TestOneSiteOfTwoDecidesNothingThatOnlyALaterStateShows`, which is expected to fail. To call every such tie a conflict would void claims on which both sites are far from any threshold, or both over the limit.
 To mend it, a result would have to hold both reports until it is settled. That was not built.

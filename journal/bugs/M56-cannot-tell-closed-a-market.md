@@ -34,4 +34,24 @@ Beside it are `TestOnlyABetterFigureAddsToASolePayment`, `TestAWatchFollowsBound
 **Cost.** The sole payment can come in several results. The note is part of the ruling, or a lying leader could close the policy with one figure from within the bounds. So a seat that reads 48 and one that reads 48 to 48.2
 no longer agree, where the award changes just over 48. The books keep one more row for such a policy. A field of the state that the first answer changed forgets any outcomes between the two.
 
-As with any template that has no `incident`, terms go by when a question is asked. An owner who cancels, or changes a param, before the figure is asked for owes no difference.
+## Ties that were not bounds
+
+An independent tester showed on real nodes that a tie became bounds only if the award read one inexact number. With a second, 47.5 and 49 were paid 100 for good, of the 1000 that a third site then showed.
+The [fix for what only `settle` reads](E40-one-site-within-the-tolerance.md#what-only-settle-reads) had also put one site's figure in the place of bounds: 80 was paid of 990.
+And a figure brought no difference if it said "a severe gale" for "a gale", or if the payer had amended a param that nothing reads.
+
+**Fix.** Once a count has chosen an answer for a sole payment, it widens that to the middle's bounds, or to the greater side of an even tie (`Case.keepInDoubt`). It does so only if the bounds have the same award, note `at_least`,
+and are paid no more. So no award changes. `Case.Refines` compares only the params that are read. It lets a text differ if only a ruling reads it, by looking for stated words, and the same are found.
+
+**Tests.** `TestATieUsesUpNoSolePayment`, `TestAFigureMayComeInOtherWordsThatNoRulingTellsApart`, and "an unread param" in `TestOnlyABetterFigureAddsToASolePayment`.
+
+**Cost.** Under `pays: once`, choosing from a vote that carries reports is priced higher, within the same 1 ms. That leaves less time to compare payments. A seat that sees such a tie no longer agrees with one that sees none.
+
+**Left.** Each has a test that is expected to fail.
+
+- A tie on a time or a duration, which cannot be bounds, still closes the policy on the lesser side. So does one whose bounds would have a lesser award than either site's, or would take over 1 ms to try. Where only `settle.pay` grades the payment,
+  the award never grows, so no difference is due, with an `incident` too: `TestATieThatBoundsCannotHoldUsesUpNoSolePayment`. To call such ties a conflict would pay nothing on two sites that both vouch for something.
+  To mend it, a result would have to hold both reports. That was not built.
+- A text that `settle` reads, or that the award measures, must have the same words: `TestAFigureMayComeInOtherWordsThatTheStateKeeps`. The books cannot ask a model whether "Ms Moreau" is "Alice Moreau", and to assume so would pay a second winner.
+- With no `incident`, terms go by when a question is asked. An owner who cancels, or changes a param that is read, before the figure is asked for owes no difference: `TestAPayerEscapesNoDifferenceOnASolePayment`.
+  The figure would have to be ruled under the first answer's terms. That was not built.
