@@ -35,14 +35,14 @@ func (b *Books) refinedBy(policy string, asCase *contract.Case, ruling contract.
 func (b *Books) refine(ask *Ask, first *provisional, had event, ruling contract.Ruling, answer contract.Answer) (Settlement, error) {
 	c, template := b.Contract(ask.Contract), ask.Case.Template()
 	settled := Settlement{Note: NoteAlreadyPaid, Work: 2*shelfWork + template.Work.Settle + c.tabWork(template, 1)}
-	if ruling.Award > had.Award {
+	if ruling.Award >= had.Award { // The same award earns more if settle.pay read the bounds.
 		state := c.History[c.tabOf(ruling.Terms)].State
 		before := template.Carry(state, first.After, first.Before)
 		next, earned, err := ask.Case.SettleTabs(ruling, answer, ruling.Award, []contract.Tab{{Terms: ask.Case.Terms(ruling.Terms), State: before}})
 		if err != nil {
 			return settled, err
 		}
-		if earned >= had.Paid {
+		if earned > had.Paid || earned == had.Paid && ruling.Award > had.Award {
 			settled.Paid, settled.Note = earned-had.Paid, NoteDifference
 			c.carry(template, state, next[0].State)
 			b.store(c)

@@ -1060,6 +1060,23 @@ func TestABoundThatOnlySettleReadsPaysNoMoreThanIsSure(t *testing.T) {
 	}
 }
 
+func TestABoundIsPaidWhatSomeValueWithinItIsOwed(t *testing.T) {
+	for _, want := range []struct {
+		award, pay, n string
+		paid          int64
+	}{
+		{"answer.n * 100", "math.greatest(0, award - answer.n * 30)", `{"at_least":50,"at_most":100}`, 3500},
+		{"answer.n * 100", "math.greatest(0, award - answer.n * 30)", `{"over":49}`, 3500},
+		{"300000007", "math.greatest(0, award - answer.n * 10000)", `{"over":100}`, 0}, // It overflows at the far end, and is 0 long before.
+	} {
+		c := editedCase("answer: {n: int}", "equivalence: {n: exact}", "award: "+want.award, fmt.Sprintf("settle: {pay: %q}", want.pay))
+		vague := c.answer(`{"n":` + want.n + `}`)
+		if paid := c.paid("{}", vague, vague); paid != want.paid {
+			t.Errorf("%s, of %s: %d is paid", want.pay, want.n, paid)
+		}
+	}
+}
+
 // A liar puts the longest text on its middle, and none on its reports. That is joined to them only where a ruling reads it, and is then priced.
 func TestALongTextIsJoinedOnlyWhereItIsReadAndPriced(t *testing.T) {
 	choose := func(award, text string) (allocations float64, price time.Duration) {

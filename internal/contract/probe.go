@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"cmp"
 	"slices"
 
 	"cel.dev/cel-go/common/types"
@@ -14,6 +15,9 @@ const (
 	maxProbeSteps  = 12_000
 	freeProbeSteps = 4000 // the rest is charged for; see [Case.ExtraWork]
 )
+
+// shortOfOverflow is where a payment is tried too. It may fall as a number grows, and fail at the far end of an open bound.
+const shortOfOverflow = 1e9
 
 // leastAward is what is owed wherever an answer's numbers lie within their bounds, and
 // leaves that reading of the answer in s. An award changes where a number meets a
@@ -32,7 +36,7 @@ func (c *Case) leastAward(s *scope) (least int64, note string, err error) {
 			thresholds, isRead = t.award.numbers(s), true
 		}
 		if t.pay.reads("answer", field.name) {
-			thresholds, isRead, paysByBound = append(thresholds, t.pay.numbers(s)...), true, true
+			thresholds, isRead, paysByBound = slices.Concat(thresholds, t.pay.numbers(s), []float64{-shortOfOverflow, shortOfOverflow}), true, true
 		}
 		probes := n.probes(field, thresholds)
 		if !isRead {
@@ -47,63 +51,80 @@ func (c *Case) leastAward(s *scope) (least int64, note string, err error) {
 	if note != "" { // Too vague to be sure of anything.
 		return 0, note, nil
 	}
-	awards, steps, overflows := make([]int64, len(readings)), 0, false
+	var tried []trial
+	steps, overflows := 0, false
 	for i, reading := range readings {
 		if steps > max(maxProbeSteps, t.award.limit) {
 			return 0, NotWorkedOut, nil
 		}
 		s.answer = reading
-		awards[i], err = t.awardIn(s)
+		award, err := t.awardIn(s)
 		steps += t.award.limit - s.meter.left
-		if err != nil && i == 0 {
+		switch {
+		case err == nil:
+			tried = append(tried, trial{reading: reading, award: award})
+		case i == 0:
 			return 0, "", err
-		}
-		if err != nil { // An award that grows with the number may overflow at the far end.
-			awards[i], overflows = awards[0], true
+		default: // An award that grows with the number may overflow at the far end.
+			overflows = true
 		}
 	}
-	least = slices.Min(awards)
-	s.answer = readings[slices.Index(awards, least)]
-	switch most := slices.Max(awards); {
-	case least == 0 && most > 0:
-		note = AcrossThreshold
-	case least > 0 && (most > least || overflows) && t.Sole():
+	slices.SortStableFunc(tried, func(a, b trial) int { return cmp.Compare(a.award, b.award) })
+	worst, mayBeMore := tried[0], tried[len(tried)-1].award > tried[0].award
+	s.answer = worst.reading
+	switch {
+	case worst.award == 0 && mayBeMore:
+		return 0, AcrossThreshold, nil
+	case worst.award == 0:
+		return 0, "", nil
+	case paysByBound:
+		var paidMore bool
+		worst, paidMore, note = t.leastPaid(s, tried, max(maxProbeSteps, t.award.limit+t.pay.limit)-steps)
+		if note != "" {
+			return 0, note, nil
+		}
+		s.answer, mayBeMore = worst.reading, mayBeMore || paidMore
+	}
+	if (mayBeMore || overflows) && t.Sole() {
 		note = AtLeast
 	}
-	if least > 0 && paysByBound {
-		if doubt := t.leastPaid(s, readings, least, max(maxProbeSteps, t.award.limit+t.pay.limit)-steps); doubt != "" {
-			return 0, doubt, nil
-		}
-	}
-	return least, note, nil
+	return worst.award, note, nil
 }
 
-// leastPaid leaves in s the reading of which settle.pay would give a new policy the least of an award, within some steps.
-// It returns a note if that is nothing while another would be paid: settling it would use the claim up.
-func (t *Template) leastPaid(s *scope, readings []*object, award int64, steps int) (note string) {
-	trial := &scope{terms: s.terms, question: s.question, answer: s.answer, award: types.Int(award)}
-	if t.begin(trial) != nil {
-		return ""
+// A trial is one reading of an answer's bounds, and what comes of it.
+type trial struct {
+	reading     *object
+	award, paid int64
+}
+
+// leastPaid returns, within some steps, the first trial for which settle.pay would give a new policy the least, and whether another gets more.
+// It returns a note if that least is nothing while another would be paid: settling it would use the claim up.
+func (t *Template) leastPaid(s *scope, tried []trial, steps int) (worst trial, paidMore bool, note string) {
+	fresh := &scope{terms: s.terms, question: s.question, answer: s.answer}
+	if t.begin(fresh) != nil {
+		return tried[0], false, ""
 	}
-	least, most := award+1, int64(0)
-	for _, reading := range append([]*object{s.answer}, readings...) {
+	var paid []trial
+	for _, one := range tried {
 		if steps < 0 {
-			return NotWorkedOut
+			return worst, false, NotWorkedOut
 		}
-		trial.answer = reading
-		paid, err := t.pay.evalInt(trial)
-		steps -= t.pay.limit - trial.meter.left
-		if err != nil { // As an award may, it overflows at the far end.
-			continue
+		var err error
+		fresh.answer, fresh.award = one.reading, types.Int(one.award)
+		if one.paid, err = t.pay.evalInt(fresh); err == nil { // As an award may, it overflows at the far end.
+			paid = append(paid, one)
 		}
-		if most = max(most, paid); paid < least {
-			least, s.answer = paid, reading
-		}
+		steps -= t.pay.limit - fresh.meter.left
 	}
-	if least <= 0 && most > 0 {
-		return AcrossThreshold
+	if len(paid) == 0 {
+		return tried[0], false, ""
 	}
-	return ""
+	byPayment := func(a, b trial) int { return cmp.Compare(a.paid, b.paid) }
+	worst, best := slices.MinFunc(paid, byPayment), slices.MaxFunc(paid, byPayment)
+	if worst.paid <= 0 && best.paid > 0 {
+		note = AcrossThreshold
+	}
+	return worst, best.paid > worst.paid, note
 }
 
 // eachWith returns a copy of each object for each value of its field i.

@@ -743,6 +743,41 @@ func TestAPayerEscapesNoDifferenceOnASolePayment(t *testing.T) {
 	}
 }
 
+// paidOnSalvage returns what a policy has had after each claim, of which the first has only bounds on a deduction.
+func paidOnSalvage(t *testing.T, pays string) (paid []int64) {
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", `
+name: salvage
+sources: '["https://a.example/wreck", "https://b.example/wreck"]'
+prompt: When was it wrecked, and what was saved?
+answer: {began: time, salvage: int}
+equivalence: {began: {within: 1h}, salvage: exact}
+award: 5000
+settle: {pay: award - answer.salvage}
+`+pays)
+	l.create("salvage", "p", "{}")
+	l.skipTo(2 * ledgerDay)
+	for _, salvage := range []string{`{"at_least":900,"at_most":3000}`, "900", "900", "0"} {
+		l.claimWith("p", "{}", fmt.Sprintf(`{"began":%q,"salvage":%s}`, ledgerAt(ledgerDay), salvage))
+		paid = append(paid, l.paidOn("p"))
+	}
+	return paid
+}
+
+func TestAFigureBringsWhatSettleHeldBackOfBounds(t *testing.T) {
+	t.Parallel()
+	if paid := paidOnSalvage(t, "pays: once"); fmt.Sprint(paid) != "[2000 4100 4100 4100]" {
+		t.Errorf("it has had %d", paid)
+	}
+}
+
+func TestAFigureBringsWhatSettleHeldBackOfAnIncidentsBounds(t *testing.T) {
+	known.Bug(t, "E86")
+	if paid := paidOnSalvage(t, "incident: {began: began, within: 72h}"); paid[1] != 4100 {
+		t.Errorf("it has had %d", paid)
+	}
+}
+
 func TestAWatchFollowsBoundsToTheirFigure(t *testing.T) {
 	t.Parallel()
 	l := newLedgerHall(t, 16)

@@ -158,6 +158,9 @@ func (n *node) live(ctx context.Context) (err error) {
 		return fmt.Errorf("the web settings: %w", err)
 	}
 	defer pages.Close()
+	if settings := pages.InDoubt(); settings != nil {
+		n.logger.Warn("a page that has the value of one of these settings is unavailable; list those that are no keys under not_secret", "settings", settings)
+	}
 	reader, err := model.New(h.Settings.Model)
 	if err != nil {
 		return fmt.Errorf("the model settings: %w", err)

@@ -393,6 +393,28 @@ func TestASettingIsNeverBlankedOutOfTheEvidence(t *testing.T) {
 	}
 }
 
+func TestOnlyWhatAPageSaysIsHeldAgainstASettingInDoubt(t *testing.T) {
+	const named, marked = "SECRETa1b2c3d4e5f6", "SECRET|abc@defgh"
+	keys := Host{IgnoreRobots: true, Query: map[string]string{"appid": marked}, Headers: map[string]string{"Cookie": named + "=1", "X-Region": "Singapore"}}
+	f := internet(t, Config{Hosts: map[string]Host{"ports.example": keys}}, func(_ string, w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/moved" {
+			w.Header().Set("Location", "/"+marked)
+			w.WriteHeader(http.StatusFound)
+			return
+		}
+		io.WriteString(w, `<script>region = "Singapore"</script><p>The port is closed, `+named)
+	})
+	if got := fmt.Sprint(f.InDoubt()); got != "[X-Region of ports.example appid of ports.example]" {
+		t.Errorf("in doubt are %s", got)
+	}
+	for path, isRead := range map[string]bool{"/": true, "/moved": false} {
+		page := f.Read(t.Context(), source.Request{URL: "https://ports.example" + path})
+		if got := fmt.Sprintf("%+v", page); (page.Outcome == source.Read) != isRead || strings.Contains(got, "SECRET") {
+			t.Errorf("%s: got %s", path, got)
+		}
+	}
+}
+
 // The stranger is held where the host's robots.txt has moved to, and not at the host itself.
 func TestOneApplicationsHoldIsNotKeptAsARobotsFileThatHasMoved(t *testing.T) {
 	moved := host(t, func(w http.ResponseWriter, _ *http.Request) {

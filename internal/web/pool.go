@@ -2,7 +2,6 @@ package web
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -140,7 +139,10 @@ func (f *Fetcher) parseRedacted(ctx context.Context, request source.Request, d d
 		return page
 	}
 	said := fmt.Sprintln(page.Headline, page.Text, page.Rest, page.Detail, page.Values, page.Entries, page.Indexes)
-	if err := cmp.Or(s.check(string(body)), s.check(said)); err != nil {
+	if request.Select != (selector.Spec{}) { // A filter could spell out a key that it does not select.
+		said += string(body)
+	}
+	if err := s.check(said); err != nil {
 		return failure(request.URL, source.Unreadable, err)
 	}
 	return page

@@ -56,7 +56,7 @@ const (
 )
 
 // ordinaryHeaders hold no secret, and their values may well be in a page.
-var ordinaryHeaders = []string{"Accept", "Accept-Language", "Content-Type", "User-Agent", "From", "Referer"}
+var ordinaryHeaders = []string{"Accept", "Accept-Language", "Cache-Control", "Content-Type", "From", "Origin", "Pragma", "Referer", "User-Agent", "X-Requested-With"}
 
 // nameOfKey finds "apiKey" and "X-Auth-Token", but not "keyword" or "author".
 var nameOfKey = regexp.MustCompile(`(?i)(key|token|secret|auth|authorization|password|signature|session|sid)($|[^a-z])`)
@@ -69,7 +69,7 @@ func (f *Fetcher) secretsOf(host string) secrets {
 		}
 		// The key in "Bearer KEY" or "Token token=KEY" is echoed alone.
 		for word := range strings.FieldsFuncSeq(value, func(r rune) bool { return r == ' ' || r == ';' || r == '=' }) {
-			forms := redactor{word, url.QueryEscape(word), strings.ReplaceAll(word, "/", `\/`)}
+			forms := redactor{word, url.QueryEscape(word), (&url.URL{Path: word}).EscapedPath(), strings.ReplaceAll(word, "/", `\/`)}
 			switch {
 			case len(word) < shortestKey || word == host:
 			case nameOfKey.MatchString(name) || looksRandom(word):
@@ -88,6 +88,9 @@ func (f *Fetcher) secretsOf(host string) secrets {
 			for cookie := range strings.SplitSeq(value, ";") {
 				if own, value, isNamed := strings.Cut(strings.TrimSpace(cookie), "="); isNamed && strings.Trim(value, "=") != "" {
 					add(own, value)
+					if looksRandom(own) {
+						add(own, own)
+					}
 				} else {
 					add(name, cookie)
 				}
@@ -114,6 +117,16 @@ func (s secrets) check(text string) error {
 		}
 	}
 	return nil
+}
+
+// InDoubt returns the settings, each with its host, whose values make a page unavailable until they are said to be no keys.
+func (f *Fetcher) InDoubt() (settings []string) {
+	for _, host := range slices.Sorted(maps.Keys(f.hosts)) {
+		for _, name := range slices.Sorted(maps.Keys(f.secretsOf(host).doubtful)) {
+			settings = append(settings, name+" of "+host)
+		}
+	}
+	return settings
 }
 
 // hide removes all that may be a key from a text that is no evidence.

@@ -13,4 +13,9 @@ If that is nothing and another would be paid, the award is 0 with the note `acro
 
 **Cost.** Under such a template a bound costs about twice as much to rule on, within the same limit on steps. An open bound on a deduction, such as "over 900", pays nothing until the pages give a figure.
 
-**Left.** A count cannot know the state that the policy will have. If only a later state turns the payment round, the other end may be the lesser. That is what is left of [E40](E40-one-site-within-the-tolerance.md#what-only-settle-reads), and has its cause.
+**What the fix broke,** as an independent tester showed on real nodes. It tried every reading with the least award, so "50 to 100" was paid 2,000 where each value is owed 3,500 or more. Each now has its own.
+A deduction that overflowed at the far end was passed over, so it is also tried at a billion: `TestABoundIsPaidWhatSomeValueWithinItIsOwed`.
+And a later figure brought nothing of what the bounds had left in doubt. Under `pays: once` it now does, as in [M56](M56-cannot-tell-closed-a-market.md): `TestAFigureBringsWhatSettleHeldBackOfBounds`.
+
+**Left.** Under `incident`, only a greater award adds to what has been paid, so there such a figure brings nothing. It would take keeping each incident's state from before its bounds, which was not tried. `TestAFigureBringsWhatSettleHeldBackOfAnIncidentsBounds` is expected to fail.
+A count cannot know the state that the policy will have. If only a later state turns the payment round, the other end may be the lesser. That is what is left of [E40](E40-one-site-within-the-tolerance.md#what-only-settle-reads), and has its cause.
