@@ -13,7 +13,7 @@ const (
 	leastMemory = 4 << 10
 	// maxUndone bounds the calls that are kept with their pages' texts, for other hearings to share.
 	maxUndone = 4 << 10
-	// nonsenseRest is how long a call is left alone that was rejected, or got nonsense twice. It doubles with each nonsense.
+	// nonsenseRest is how long a call is left alone that was rejected, or got nonsense twice. It doubles each time.
 	nonsenseRest, maxDoublings = 10 * time.Second, 6
 )
 
@@ -42,9 +42,9 @@ func (j *Judge) nth(q *query, n int) *Call {
 		c, known = j.undone.Get(key)
 	}
 	if !known || c.phase == failed && !j.now.Before(c.retryAt) {
-		nonsense := cmp.Or(c, &q.form).nonsense // It outlasts the call, so that each rest is longer.
+		last := cmp.Or(c, &q.form) // Its troubles outlast it, so that each rest is longer.
 		c = new(q.form)
-		c.key, c.nonsense = key, nonsense
+		c.key, c.rests, c.nonsense = key, last.rests, last.nonsense
 		j.undone.Add(key, c)
 	}
 	q.calls[n] = c
@@ -107,7 +107,7 @@ func (j *Judge) OnAnswered(now time.Time, c *Call, reply Reply, err error) {
 		next, c.Repair = queued, err.Error()
 	case errors.Is(err, ErrMalformed):
 		c.setAside(now, record.Nonsense)
-		c.nonsense++
+		c.nonsense = true
 	case errors.Is(err, ErrRejected):
 		c.setAside(now, record.NoModel)
 	default:
@@ -118,7 +118,8 @@ func (j *Judge) OnAnswered(now time.Time, c *Call, reply Reply, err error) {
 
 // setAside gives up on a call that asking again at once would not mend.
 func (c *Call) setAside(now time.Time, trouble record.Trouble) {
-	c.trouble, c.retryAt = trouble, now.Add(nonsenseRest<<min(c.nonsense, maxDoublings))
+	c.trouble, c.retryAt = trouble, now.Add(nonsenseRest<<min(c.rests, maxDoublings))
+	c.rests++
 }
 
 func (c *Call) isSetAside() bool { return !c.retryAt.IsZero() }

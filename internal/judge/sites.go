@@ -154,14 +154,14 @@ func (j *Judge) latestOf(t *task, s *site, pages []*page) voice {
 	var (
 		latest   voice    // the first report
 		partials []string // from the pages that may be later
-		skimmed  []skim   // the links among those that the model could read only in parts
+		skimmed  []skim   // the links among those that loaded, but gave no voice
 	)
 	for _, p := range pages {
 		if !p.opened || latest.page != nil && !t.mayFollow(s, p, latest.page) {
 			continue
 		}
 		v := j.say(t, s, p)
-		if v.balked && t.Appeal && p.kind == linked && !t.reliesOn(p) {
+		if (v.balked || p.reading != nil && v.trouble == record.NoPages) && t.Appeal && p.kind == linked && !t.reliesOn(p) {
 			sk := j.skim(t, s, p, v)
 			if !sk.complete || !j.doesWithout(t, p) {
 				return sk.voice
@@ -223,7 +223,7 @@ func (j *Judge) read(t *task, s *site, p *page) voice {
 	switch whole := j.ask(t, s, p, p.whole); {
 	case whole.state != reports && whole.state != silent:
 		return whole
-	case whole.state != own.state, own.state == reports && !t.Case.Alike(own.answer, whole.answer):
+	case whole.state != own.state, own.state == reports && t.differ(own, whole):
 		return unreadable
 	case own.state == silent:
 		own.partial = cmp.Or(whole.partial, own.partial)
@@ -259,14 +259,30 @@ func (t *task) isNearlyWhole(partial string) bool {
 	return t.Case.Template().LacksOnlyConditional([]byte(partial))
 }
 
+// differ reports whether either of two reports may correct the other. An appeal knows its policy, under which 47 hours
+// may not be 49. But two readings of one passage, or of one figure, differ only by the model's slip.
+func (t *task) differ(a, b voice) bool {
+	ruling := func(v voice) contract.Ruling {
+		r, _ := t.Case.Rule(t.Case.Template().AsQuoted(v.answer, v.passage)) // What the contract fails on is awarded nothing.
+		return r
+	}
+	return !t.Case.Alike(a.answer, b.answer) || t.Appeal && a.passage != b.passage && ruling(a) != ruling(b)
+}
+
 // contradicts reports whether the fields that a later page states would make another answer of a report.
 func (t *task) contradicts(partial string, report contract.Answer) bool {
+	corrected, ok := t.amended(report, partial)
+	return !ok || !t.Case.Alike(report, corrected)
+}
+
+// amended returns a report with the fields that half an answer states.
+func (t *task) amended(report contract.Answer, partial string) (_ contract.Answer, ok bool) {
 	var fields, stated map[string]json.RawMessage
 	if json.Unmarshal([]byte(report.JSON()), &fields) != nil || json.Unmarshal([]byte(partial), &stated) != nil {
-		return true
+		return contract.Answer{}, false
 	}
 	maps.Copy(fields, stated)
 	merged, _ := json.Marshal(fields) // They were decoded from JSON.
 	corrected, err := t.Case.Template().ParseAnswer(merged)
-	return err != nil || !t.Case.Alike(report, corrected)
+	return corrected, err == nil
 }

@@ -11,11 +11,12 @@ import (
 // In bytes. Any model can take a part, and a sentence that one part cuts is whole in the next.
 const partSize, partOverlap = 4 << 10, 512
 
-// A skim is what a model makes of a link in parts, when it has balked at the whole.
+// A skim is all that a model makes of a link that loads but gives no voice: its article, with what follows that
+// and without, and in parts if the model has balked at the whole.
 //
 // The link is up, and may be the correction, so an appeal cannot do without it unseen. Nor can the appeal
-// always wait, or a party could void any answer by linking a long article. So the parts decide whether it may
-// be passed over. They decide nothing else: a part is out of its context, and never gives a site its report.
+// always wait, or a party could void any answer by linking a long article. So these readings decide whether it may
+// be passed over. They decide nothing else: each may be out of its context, and never gives a site its report.
 type skim struct {
 	voice    voice   // of the site, if the link cannot be passed over
 	complete bool    // no part is left that has to be read
@@ -24,19 +25,12 @@ type skim struct {
 
 func (j *Judge) skim(t *task, s *site, p *page, whole voice) skim {
 	got := &p.fetch.got
-	queries := []*query{p.reading} // The model may have balked only at what follows the article, which anyone may have written.
-	if j.ask(t, s, p, p.reading).balked && len(p.reading.form.Page.Text) > partSize {
-		if p.parts == nil {
-			p.parts = p.reading.inParts(got.Headline)
-		}
-		queries = p.parts
-	}
 	// If a model that works balks at an article without the template's words, a party has only found an odd page.
 	isOdd := !t.brief.Articles.Mentions(got.Headline+" "+got.Text) && !j.model.inDoubt()
 	sk := skim{voice: whole, complete: true}
-	for _, q := range queries {
-		switch v := j.ask(t, s, p, q); {
-		case v.state == unread || v.state == reading:
+	for _, v := range slices.Concat(j.askInParts(t, s, p, p.reading), j.askInParts(t, s, p, p.whole)) {
+		switch {
+		case v.isPending():
 			sk.voice, sk.complete = v, false
 		case v.state != unavailable || v.trouble == record.NoPages:
 			sk.parts = append(sk.parts, v)
@@ -47,31 +41,71 @@ func (j *Judge) skim(t *task, s *site, p *page, whole voice) skim {
 	return sk
 }
 
+func (v voice) isPending() bool { return v.state == unread || v.state == reading }
+
+// askInParts returns what one reading says, or what its parts do if the model balks at it. The parts that
+// say anything are read together if the model can take them, since a live blog's last figure replaces its first.
+func (j *Judge) askInParts(t *task, s *site, p *page, q *query) (voices []voice) {
+	if q == nil {
+		return nil
+	}
+	if v := j.ask(t, s, p, q); !v.balked || len(q.form.Page.Text) <= partSize {
+		return []voice{v}
+	}
+	var (
+		said   []voice
+		saying []string
+	)
+	for _, text := range inParts(p.fetch.got.Headline, q.form.Page.Text) {
+		if v := j.ask(t, s, p, p.part(text)); v.state == reports || v.partial != "" {
+			said, saying = append(said, v), append(saying, text)
+		} else {
+			voices = append(voices, v)
+		}
+	}
+	if len(said) > 1 && !slices.ContainsFunc(voices, voice.isPending) {
+		if v := j.ask(t, s, p, p.part(strings.Join(saying, "\n"))); v.state == reports || v.isPending() {
+			said = []voice{v}
+		}
+	}
+	return append(voices, said...)
+}
+
 // mayCorrect reports whether any part of a link says something else than its site does without it.
 func (t *task) mayCorrect(sk skim, without voice) bool {
 	return slices.ContainsFunc(sk.parts, func(part voice) bool {
 		switch {
 		case part.state == reports:
-			return without.state != reports || !t.Case.Alike(without.answer, part.answer)
+			return without.state != reports || t.differ(without, part)
 		case part.partial == "":
 			return false
 		case without.state == reports:
-			return t.contradicts(part.partial, without.answer)
+			corrected, ok := t.amended(without.answer, part.partial)
+			return !ok || t.differ(without, voice{answer: corrected})
 		}
 		return t.isNearlyWhole(part.partial)
 	})
 }
 
-// inParts returns a reading for each part of a page, under its headline.
-// The model is not told that they are cut, or it would keep back what they say.
-func (q *query) inParts(headline string) (parts []*query) {
-	text := q.form.Page.Text
+// part returns the reading of some of a page's text. The model is not told that it is cut, or it would keep back what it says.
+func (p *page) part(text string) *query {
+	key := record.Hash("part", p.reading.key[:], []byte(text))
+	if i := slices.IndexFunc(p.parts, func(q *query) bool { return q.key == key }); i >= 0 {
+		return p.parts[i]
+	}
+	q := &query{form: p.reading.form, key: key}
+	q.form.Page.Text = text
+	p.parts = append(p.parts, q)
+	return q
+}
+
+// inParts cuts a text into parts, each under its headline.
+func inParts(headline, text string) (parts []string) {
 	for start := 0; ; {
 		end := wordStart(text, start+partSize)
-		part := &query{form: q.form, key: record.Hash("part", q.key[:], record.Number(uint64(start)))}
-		part.form.Page.Text = text[start:end]
+		part := text[start:end]
 		if start > 0 {
-			part.form.Page.Text = headline + "\n" + text[start:end]
+			part = headline + "\n" + part
 		}
 		parts = append(parts, part)
 		if end == len(text) {

@@ -130,7 +130,7 @@ func (j *Judge) progress(t *task) {
 	}
 }
 
-func (s *site) retriesNonsense() bool { return s.voice.call != nil && s.voice.call.nonsense > 0 }
+func (s *site) retriesNonsense() bool { return s.voice.call != nil && s.voice.call.nonsense }
 
 func (s *site) hasLine() bool {
 	return slices.ContainsFunc(s.pages, func(p *page) bool { return p.fetch.inLine() || slices.ContainsFunc(p.controls, (*Fetch).inLine) })

@@ -90,7 +90,8 @@ type Call struct {
 	reply    Reply
 	trouble  record.Trouble // if it has failed
 	retryAt  time.Time      // and when it may be made afresh
-	nonsense int            // how often it has been set aside for that
+	rests    int            // how often it has been set aside,
+	nonsense bool           // and whether that was ever for nonsense
 }
 
 // Reads reports whether the call is to read a page.

@@ -21,5 +21,17 @@ A long link that says nothing leaves the claim paid.
 So does one whose links, on enough sites, are no older than the report, have the template's words, and have a part that most models fail on or that reports something else. A listed article of that kind has [always done so](E3-unread-correction.md).
 Under a template with no `words`, every article has them.
 
-**What is left.** A correction is still passed over if it lacks one of the template's words and the models fail even on its parts, or if no part of 4 kB shows it. A validator cannot tell either from other news that a party has linked.
+**What an independent tester found in the fix.**
+
+- A part that said 47 hours was passed over beside a report of 49, though the threshold was 48. The rulings are now compared too.
+- A long live blog that went from 20 hours to 53 voided a true 53. The parts that say anything are now read together, as the whole would have been. If the model cannot take even those, each counts alone.
+- A rejected call was tried every ten seconds. Its rest doubles again.
+
+`TestALinkThatLoadsIsNotPassedOverIfItMayCorrect` and `trouble.txt` have these.
+
+**What is left.** Later news that names the place and trips the provider's filter still voids a true answer, if a party finds such on enough sites. The seat has read no word of it, and a correction that trips the filter looks the same.
+Smaller parts would not help, since the sentence that trips it may be the one that corrects. To pass over it is the old bug, a false payment that is final and needs no attacker. This one pays nothing, and says that it is undetermined.
+`TestOddNewsOfTheSamePlaceVoidsNoAnswer` shows it, and is expected to fail.
+
+A correction is still passed over if it lacks one of the template's words and the models fail even on its parts, or if no part of 4 kB shows it. A validator cannot tell either from other news that a party has linked.
 `TestAnOddCorrectionWithoutTheTemplatesWordsIsNotPaidOver` shows the first, and is expected to fail.

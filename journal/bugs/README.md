@@ -205,6 +205,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [E89](E89-a-first-page.md): the first page of some data counted as all of it
 - [E90](E90-data-in-a-wrong-encoding.md): data in a wrong encoding matched nothing, and a true claim was denied
 - [E40](E40-one-site-within-the-tolerance.md): one site of three decided a payout, by being off within the tolerance
+- [E91](E91-a-linked-correction-in-a-box.md): an appeal paid over a linked correction that followed its article
 - [E86](E86-settle-reads-a-bound-at-one-end.md): settle reads a bound at the end that may pay the most
 - [E41](E41-one-sites-text.md): one site's text kept a corrected payout through both appeals, or voided a clear claim
 

@@ -1066,3 +1066,69 @@ func TestAnOddCorrectionWithoutTheTemplatesWordsIsNotPaidOver(t *testing.T) {
 	links := append([]string{s.serve("times/news/errata", page), s.serve("tribune/news/errata", page)}, cited...)
 	s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, notPaid, waits)
 }
+
+// The appeal has waited as long as it may. The papers' links load, and the model takes 12 kB.
+func TestALinkThatLoadsIsNotPassedOverIfItMayCorrect(t *testing.T) {
+	const modelsLimit = 12 << 10
+	says := func(hours int) string { return fmt.Sprintf("The port of Kessa was closed for %d hours.", hours) }
+	corrects := func(hours int) string { return "Correction: " + says(hours) }
+	paragraphs := func(n int) (text string) {
+		for i := range n {
+			text += fmt.Sprintf("</p><p>Paragraph %d of the inquiry describes the berths, the tugs and the pilots, and how the logs of the weather are kept.", i)
+		}
+		return text + "</p><p>"
+	}
+	long, tooLong := paragraphs(130), paragraphs(330)
+	const paid49 = `{"closed":true,"hours":49}`
+	for name, c := range map[string]struct {
+		article, box string
+		hasLimit     bool
+		want         string
+	}{
+		"a correction in a box":                    {says(49), corrects(31), false, waits},
+		"that is within the tolerance":             {says(49), corrects(47), false, waits},
+		"under an article that is too long":        {says(49) + long, corrects(31), true, waits},
+		"or that is silent":                        {"Kessa counts the cost.", corrects(31), false, waits},
+		"a correction above a claimant's post":     {says(31), corrects(49), false, waits},
+		"at the foot of a page that is cut":        {says(49) + tooLong + corrects(31), "", false, waits},
+		"and that is otherwise silent":             {"Kessa counts the cost." + tooLong + corrects(31), "", false, waits},
+		"a long one that only crosses the line":    {corrects(47) + long, "", true, waits},
+		"a long one that recalls the old figure":   {corrects(31) + long + says(49), "", true, waits},
+		"control: one that stays on the same side": {says(50) + long, "", true, paid49},
+		"control: a box that agrees":               {"Kessa counts the cost.", says(49), false, paid49},
+		"control: a page that is cut, and silent":  {"Kessa counts the cost." + tooLong, "", false, paid49},
+		"a live blog that ends on the same figure": {says(20) + long + corrects(49), "", true, paid49},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			s.thinkSo(func(page, material string) (string, error) {
+				if c.hasLimit && len(page) > modelsLimit {
+					return "", model.ErrRejected
+				}
+				return readTruly(page, material)
+			})
+			cited, page := s.reported(), markup(tuesday, c.article)
+			s.strike(instead(article(monday, says(49))), "times/news/closed", "tribune/news/closed")
+			if c.box != "" {
+				page = strings.NewReplacer("<article>", `<article><div class="story-1">`, "</article>", `</div><div class="later"><p>On Tuesday evening the harbour master spoke again. `+c.box+"</p></div></article>").Replace(page)
+			}
+			links := append([]string{s.serve("times/news/errata", serving("text/html", page)), s.serve("tribune/news/errata", serving("text/html", page))}, cited...)
+			s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, c.want)
+		})
+	}
+}
+
+// The seat would see the same if the page were a correction.
+func TestOddNewsOfTheSamePlaceVoidsNoAnswer(t *testing.T) {
+	known.Bug(t, "E88")
+	s := newSeat(t, byFeeds)
+	s.thinkSo(func(page, material string) (string, error) {
+		if strings.Contains(page, "Ghastly") {
+			return "", model.ErrRejected
+		}
+		return readTruly(page, material)
+	})
+	cited, page := s.reported(), article(tuesday, "Ghastly murder in Kessa.")
+	links := append([]string{s.serve("times/news/murder", page), s.serve("tribune/news/murder", page)}, cited...)
+	s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, paid)
+}
