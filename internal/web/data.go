@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/web/article"
 	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/selector"
 )
 
 // Some keys describe one response of a feed, and not its subject. They are
@@ -37,9 +38,9 @@ func isEnvelope(key, value string) bool {
 
 // jsonFeed returns each value on a line, in a canonical form. Like xmlFeed,
 // it stops once it has written more than can be kept.
-func jsonFeed(body []byte) (string, error) {
+func jsonFeed(body []byte) (_ string, goesOn bool, _ error) {
 	if err := bound.JSON(body); err != nil {
-		return "", err
+		return "", false, err
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.UseNumber()
@@ -51,14 +52,15 @@ func jsonFeed(body []byte) (string, error) {
 		if err := decoder.Decode(&value); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return "", fmt.Errorf("decode JSON: %w", err)
+			return "", false, fmt.Errorf("decode JSON: %w", err)
 		}
+		goesOn = goesOn || selector.IsFirstPage(value)
 		dropEnvelope(value)
 		if err := encoder.Encode(value); err != nil {
-			return "", err
+			return "", false, err
 		}
 	}
-	return text.String(), nil
+	return text.String(), goesOn, nil
 }
 
 func dropEnvelope(value any) {

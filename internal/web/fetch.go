@@ -160,7 +160,7 @@ func (f *Fetcher) pageOf(ctx context.Context, request source.Request, d download
 	case !d.goesOn || page.Outcome != source.Read:
 	case request.List:
 		page.Rolls = true
-	case request.Select.PicksByPlace() && len(page.Values) > 0:
+	case request.Select.PicksOneRow(page.Values):
 	case request.Select != selector.Spec{}:
 		return failure(request.URL, source.Unreadable, selector.ErrGoesOn)
 	default:

@@ -271,6 +271,17 @@ func TestAFirstPageIsNotTakenForTheWhole(t *testing.T) {
 	if page := read(source.Request{}, "{"+rows, next); !page.Cut {
 		t.Errorf("text is whole: %v", page.Err())
 	}
+	if first, day := read(source.Request{}, `{"has_more": true,`+rows), read(source.Request{}, `{"hours": 3, "next": "/days/3"}`); !first.Cut || day.Cut {
+		t.Errorf("JSON with no selector is cut: %t with rows, and %t without", first.Cut, day.Cut)
+	}
+	data.Select.Path = "$.results[0]"
+	if byHeader, byBody := read(data, `{"results": [{`+rows+"]}", next), read(data, `{"has_more": true, "results": [{`+rows+"]}"); byHeader.Err() == nil || byBody.Err() == nil {
+		t.Errorf("one result that holds the rows: got %v, and %v", byHeader.Err(), byBody.Err())
+	}
+	data.Select.Path = "$.day"
+	if page := read(data, `{"day": {"hours": 3}, "links": {"next": "/days/3"}}`); page.Err() != nil {
+		t.Errorf("one day's record: got %v", page.Err())
+	}
 	search := source.Request{List: true, Search: true}
 	if first, only := read(search, feed, next), read(search, feed); !first.Rolls || only.Rolls {
 		t.Errorf("a search goes on: %t with a next page, and %t without", first.Rolls, only.Rolls)
@@ -297,5 +308,26 @@ func TestAFirstPageThatDoesNotSaySoIsNotTakenForTheWhole(t *testing.T) {
 	request := source.Request{Select: selector.Spec{Format: selector.JSON, Path: "$.closures[*]"}}
 	if page := Parse(request, []byte(`{"page": 1, "closures": [{"hours": 3}]}`), "application/json"); page.Err() == nil {
 		t.Error("it is read as whole")
+	}
+}
+
+// The total may be that of this page's rows alone.
+func TestATotalBesideAFirstPageIsRead(t *testing.T) {
+	known.Bug(t, "E89")
+	request := source.Request{Select: selector.Spec{Format: selector.JSON, Path: "$.total"}}
+	if page := Parse(request, []byte(`{"total": 53, "closures": [{"hours": 20}], "has_more": true}`), "application/json"); page.Err() != nil {
+		t.Error(page.Err())
+	}
+}
+
+// The next page may be the rest of this one.
+func TestAPageThatNamesTheNextArticleIsWhole(t *testing.T) {
+	known.Bug(t, "E89")
+	f := internet(t, Config{}, func(_ string, w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Link", `</news/2>; rel="next"`)
+		io.WriteString(w, "<!doctype html><title>Kessa</title><h1>Kessa</h1><p>The port of Kessa was never closed, the inquiry found, and the pilots were on station.</p>")
+	})
+	if page := f.Read(t.Context(), source.Request{URL: "https://times.example/news/1"}); page.Cut {
+		t.Error("it is cut")
 	}
 }

@@ -77,11 +77,13 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 	if isData {
 		stray = string(unicode.ReplacementChar) // Without it a name would pass for another, in ASCII.
 	}
+	sent := body
 	body, isSure, err := toUTF8(body, charset, stray)
 	switch {
 	case err != nil:
 	case request.List:
 		page, err = index.Parse(body, request)
+		page.Cut = page.Cut || !isSure && mayMisreadTitles(sent, page.Entries)
 	case !wantsText:
 		page, err = selected(request.Select, body)
 	case strings.Contains(kind, "html"):
@@ -91,7 +93,7 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 		page = source.Page{Headline: a.Headline, Text: a.Text, Rest: a.Rest, Brief: a.Brief, Published: a.Published, Modified: a.Modified, Dating: a.Dating, Cut: a.Cut || isPart}
 		err = cmp.Or(err, moved)
 	case isJSON, kind == "text/plain" && json.Valid(body):
-		page.Text, err = jsonFeed(body)
+		page.Text, page.Cut, err = jsonFeed(body)
 	case strings.HasSuffix(kind, "xml"):
 		page.Text, err = xmlFeed(body)
 	case strings.HasPrefix(kind, "text/"), strings.HasSuffix(kind, "csv"):
@@ -100,7 +102,7 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 		err = fmt.Errorf("it is %.60q", kind)
 	}
 	if err == nil && isData && !isSure {
-		err = checkEncodingIsMoot(request.Select.Path, page)
+		err = keepWhatIsSure(request.Select, &page)
 	}
 	return page, err
 }

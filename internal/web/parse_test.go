@@ -347,6 +347,9 @@ func extract(body []byte, contentType string) (string, error) {
 	return page.Text, page.Err()
 }
 
+// inGBK is valid UTF-8 too. Its port is 台山.
+const inGBK = "[{\"port\": \"\xcc\xa8\xc9\xbd\", \"hours\": 53}]"
+
 func TestDataIsNotReadInAWrongEncoding(t *testing.T) {
 	const (
 		unreadable = ""
@@ -356,20 +359,21 @@ func TestDataIsNotReadInAWrongEncoding(t *testing.T) {
 		byName     = `$[?@.port == 'Gdańsk'].hours`
 	)
 	for name, c := range map[string]struct{ contentType, body, path, want string }{
-		"UTF-8 that is labelled Latin-1":    {"application/json; charset=ISO-8859-1", inUTF8, byName, "53"},
-		"or anything else":                  {"application/json; charset=GBK", inUTF8, byName, "53"},
-		"Latin-2 that is labelled UTF-8":    {"application/json; charset=utf-8", inLatin2, byName, unreadable},
-		"or not at all":                     {"application/json", inLatin2, byName, unreadable},
-		"the name has an escape":            {"application/json", inLatin2, `$[?@.port == 'Gda\u0144sk'].hours`, unreadable},
-		"the name is compared later":        {"application/json", inLatin2, "$[*]", unreadable},
-		"a model is to read it":             {"application/json", inLatin2, "", unreadable},
-		"a stray byte is in the name":       {"application/json", inBoth, "$[*].port", unreadable},
-		"control: the label is true":        {"application/json; charset=ISO-8859-2", inLatin2, byName, "53"},
-		"control: only ASCII is wanted":     {"application/json", inLatin2, `$[?@.port == 'Oslo'].hours`, "3"},
-		"CSV in UTF-8, labelled Latin-1":    {"text/csv; charset=ISO-8859-1", "port,hours\nGdańsk,53\n", byName, "53"},
-		"CSV in UTF-8, labelled Latin-2":    {"text/csv; charset=ISO-8859-2", "port,hours\nGdańsk,53\n", byName, unreadable},
-		"CSV in Latin-2, with no label":     {"text/csv", "port,hours\nGda\xf1sk,53\n", byName, unreadable},
-		"control: CSV in UTF-16, so marked": {"text/csv", "\xff\xfep\x00o\x00r\x00t\x00\n\x00D\x01\n\x00", "$[*].port", `"ń"`},
+		"UTF-8 that is labelled Latin-1":      {"application/json; charset=ISO-8859-1", inUTF8, byName, "53"},
+		"or anything else, which may be true": {"application/json; charset=GBK", inUTF8, byName, unreadable},
+		"GBK that is valid UTF-8 too":         {"application/json; charset=GBK", inGBK, `$[?@.port == '台山'].hours`, unreadable},
+		"Latin-2 that is labelled UTF-8":      {"application/json; charset=utf-8", inLatin2, byName, unreadable},
+		"or not at all":                       {"application/json", inLatin2, byName, unreadable},
+		"the name has an escape":              {"application/json", inLatin2, `$[?@.port == 'Gda\u0144sk'].hours`, unreadable},
+		"the name is compared later":          {"application/json", inLatin2, "$[*]", unreadable},
+		"a model is to read it":               {"application/json", inLatin2, "", unreadable},
+		"a stray byte is in the name":         {"application/json", inBoth, "$[*].port", unreadable},
+		"control: the label is true":          {"application/json; charset=ISO-8859-2", inLatin2, byName, "53"},
+		"control: only ASCII is wanted":       {"application/json", inLatin2, `$[?@.port == 'Oslo'].hours`, "3"},
+		"CSV in UTF-8, labelled Latin-1":      {"text/csv; charset=ISO-8859-1", "port,hours\nGdańsk,53\n", byName, "53"},
+		"CSV in UTF-8, labelled Latin-2":      {"text/csv; charset=ISO-8859-2", "port,hours\nGdańsk,53\n", byName, unreadable},
+		"CSV in Latin-2, with no label":       {"text/csv", "port,hours\nGda\xf1sk,53\n", byName, unreadable},
+		"control: CSV in UTF-16, so marked":   {"text/csv", "\xff\xfep\x00o\x00r\x00t\x00\n\x00D\x01\n\x00", "$[*].port", `"ń"`},
 	} {
 		var request source.Request
 		if c.path != "" {
@@ -380,6 +384,44 @@ func TestDataIsNotReadInAWrongEncoding(t *testing.T) {
 		}
 		if page := Parse(request, []byte(c.body), c.contentType); page.Text != c.want {
 			t.Errorf("%s: got %q, %v; want %q", name, page.Text, page.Err(), c.want)
+		}
+	}
+}
+
+// A server that labels UTF-8 so could have sent the same bytes.
+func TestATrueLabelIsBelievedThoughTheBytesAreValidUTF8(t *testing.T) {
+	known.Bug(t, "E90")
+	request := source.Request{Select: selector.Spec{Format: selector.JSON, Path: `$[?@.port == '台山'].hours`}}
+	if page := Parse(request, []byte(inGBK), "application/json; charset=GBK"); page.Text != "53" {
+		t.Errorf("got %q, %v", page.Text, page.Err())
+	}
+}
+
+// Its rows can be mapped, but not by a cell that is in doubt, and no model is shown them.
+func TestOnlyTheCellsOfATableThatAreInDoubtAreLost(t *testing.T) {
+	request := source.Request{Select: selector.Spec{Format: selector.CSV, Path: "$[?@.date >= '2020-01-01']"}}
+	page := Parse(request, []byte("date,station,precipitation,air \xb0C\n2020-01-13,Z\xfcrich,53,4\n"), "text/csv")
+	if page.Err() != nil || !page.Cut {
+		t.Fatalf("got %v, and cut is %t", page.Err(), page.Cut)
+	}
+	row := page.Values[0].(map[string]any)
+	if _, isText := row["station"].(string); isText || row["station"] == nil || row["precipitation"] != 53.0 {
+		t.Errorf("got %v", row)
+	}
+}
+
+func TestAListWhoseTitlesMayBeMisreadIsCut(t *testing.T) {
+	for _, c := range []struct {
+		title, charset string
+		isCut          bool
+	}{
+		{"Gda\xf1sk", "utf-8", true}, {"Gda\xf1sk", "", true}, {"Gdańsk", "ISO-8859-2", true},
+		{"Gda\xf1sk", "ISO-8859-2", false}, {"Gdańsk", "", false}, {"Gdańsk i Łódź \xc5", "utf-8", false},
+	} {
+		feed := "<rss><channel><item><title>" + c.title + "</title><link>/news/1</link></item></channel></rss>"
+		page := Parse(source.Request{URL: "https://times.example/feed", List: true}, []byte(feed), `application/rss+xml; charset="`+c.charset+`"`)
+		if page.Err() != nil || page.Cut != c.isCut {
+			t.Errorf("%q as %q: got %v, and cut is %t", c.title, c.charset, page.Err(), page.Cut)
 		}
 	}
 }

@@ -221,17 +221,37 @@ var (
 	pageLink   = regexp.MustCompile(`^(https?://|/|\?)`)
 )
 
-// byPlace finds a path such as $.results[0].price, which picks one row by its place from the start.
-var byPlace = regexp.MustCompile(`^\$(\.\w+|\['[^']*'\])*\[\d+\](\.\w+|\['[^']*'\]|\[\d+\])*$`)
+var (
+	// byPlace finds a path such as $.results[0].price, which picks one row by its place from the start.
+	byPlace = regexp.MustCompile(`^\$(\.\w+|\['[^']*'\])*\[\d+\](\.\w+|\['[^']*'\]|\[\d+\])*$`)
+	// byName finds one such as $.day.hours.
+	byName = regexp.MustCompile(`^\$(\.\w+|\['[^']*'\])*$`)
+)
 
-// PicksByPlace reports whether what a selector has matched stays the same, whatever a next page holds.
-func (s Spec) PicksByPlace() bool { return byPlace.MatchString(s.Path) }
+// PicksOneRow reports whether what a selector has matched stays the same, whatever a next page holds. A list within it might go on.
+func (s Spec) PicksOneRow(values []any) bool {
+	return byPlace.MatchString(s.Path) && len(values) == 1 && !holdsList(values[0])
+}
 
-func checkIsLast(root any) error {
-	if goesOn(root) {
-		return ErrGoesOn
+// IsFirstPage reports whether JSON has rows, and says that there are more. The next of a record with no rows is another record.
+func IsFirstPage(root any) bool { return goesOn(root) && holdsList(root) }
+
+func checkIsLast(root any, path string, values []any) error {
+	if !goesOn(root) || (Spec{Path: path}).PicksOneRow(values) || byName.MatchString(path) && !holdsList(root) {
+		return nil
 	}
-	return nil
+	return ErrGoesOn
+}
+
+func holdsList(value any) bool {
+	object, _ := value.(map[string]any)
+	for _, inner := range object {
+		if holdsList(inner) {
+			return true
+		}
+	}
+	_, isList := value.([]any)
+	return isList
 }
 
 func goesOn(root any) bool {

@@ -49,14 +49,14 @@ func selectJSON(path string, body []byte, decode func([]byte, []segment) (any, e
 			return nil, err
 		}
 		if len(w.found) == 0 {
-			return w.found, cmp.Or(segment.checkEmpty(values, &w), checkNoError(root), checkIsLast(root))
+			return w.found, cmp.Or(segment.checkEmpty(values, &w), checkNoError(root), checkIsLast(root, path, nil))
 		}
 		values = w.found
 	}
 	for _, value := range values {
 		m.spend(weight(value)) // "$..*" matches the same bytes at every level, and someone must read them.
 	}
-	if err := checkIsLast(root); err != nil && !byPlace.MatchString(path) {
+	if err := checkIsLast(root, path, values); err != nil {
 		return nil, err
 	}
 	return values, nil
