@@ -22,6 +22,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/cli"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -333,6 +334,7 @@ func TestAWriteThatMayYetBeTakenGivesItsKey(t *testing.T) {
 
 // The first run has its moments written out, by the log's clock.
 func TestACommandWithATimeFromNowCanBeRunAgain(t *testing.T) {
+	known.Bug(t, "D75")
 	n := newNetwork(t)
 	run := func(line string) int {
 		return n.command(append(strings.Fields(line), "--node", n.urls[0])...)
@@ -355,6 +357,45 @@ func TestACommandWithATimeFromNowCanBeRunAgain(t *testing.T) {
 	}
 	if history, err := n.client().PolicyHistory(t.Context(), "p"); len(history) != 4 {
 		t.Errorf("the policy has %d revisions (%v)", len(history), err)
+	}
+}
+
+// Cover ends in 20 days, so a change from +30d is refused. The node shows a history in which that would mean tomorrow.
+func TestALiarCannotMoveATimeFromNow(t *testing.T) {
+	n := newNetwork(t)
+	honest, tomorrow := proxy(n.urls[0]), time.Now().UTC().AddDate(0, 0, 1).Truncate(time.Second)
+	liar := n.urls[n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/history") {
+			honest.ServeHTTP(w, r)
+			return
+		}
+		at := tomorrow.AddDate(0, 0, -30)
+		json.NewEncoder(w).Encode(map[string]any{"revisions": []map[string]any{
+			{"kind": "amend", "at": at, "from": tomorrow}, {"kind": "cancel", "at": at, "from": tomorrow},
+		}})
+	}))]
+	n.command("contract", "create", "port_closure", "p", kessa, "--cover-until", "+20d", "--node", n.urls[0])
+	for _, line := range []string{"contract amend p --public", "contract cancel p"} {
+		if said := n.complaint(append(strings.Fields(line), "--from", "+30d", "--node", liar)...); !strings.Contains(said, "the cover ends at") {
+			t.Errorf("`%s` says: %s", line, said)
+		}
+	}
+	if history, err := n.client().PolicyHistory(t.Context(), "p"); len(history) != 1 {
+		t.Errorf("the policy has %d revisions (%v)", len(history), err)
+	}
+}
+
+func TestACommandWithATimeFromNowSaysHowToRunItAgain(t *testing.T) {
+	n := newNetwork(t)
+	unsure := n.urls[n.serve(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))]
+	said := n.complaint("contract", "cancel", "kessa", "--from", "+30d", "--key", "k", "--node", unsure, "--timeout", "100ms")
+	_, advice, _ := strings.Cut(said, "again with ")
+	again := append([]string{"contract", "cancel", "kessa", "--node", n.urls[0]}, strings.Fields(advice)...)
+	if !strings.HasPrefix(advice, "--key k --from 2") || n.command(again...) != 0 || n.command(again...) != 0 {
+		t.Errorf("it cannot be run twice as it says: %s", said)
+	}
+	if said := n.complaint("contract", "cancel", "kessa", "--from", "+29d", "--key", "k", "--node", n.urls[0]); !strings.Contains(said, "contract history kessa") {
+		t.Errorf("with its key taken, it says: %s", said)
 	}
 }
 

@@ -84,14 +84,8 @@ func contractCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		create := func() error {
-			if from == "" {
-				policies[0].Cover = one.Cover
-			}
-			return s.Create(ctx, args[0], policies...)
-		}
-		if err := s.sendTimed(ctx, cmd, one.ID, create); err != nil {
-			return err
+		if err := s.Create(ctx, args[0], policies...); err != nil {
+			return withHistory(err, cmd, one.ID)
 		}
 		return s.print(map[string]int{"created": len(policies)}, func() {
 			defer s.mentionNewer(ctx, args[0])

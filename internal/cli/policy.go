@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -21,8 +20,8 @@ import (
 
 // A timeFlag is a moment, a date (at midnight UTC), or a time from now such as +30d.
 type timeFlag struct {
-	to    *time.Time
-	ahead *time.Duration // nil unless it is a time from now
+	to      *time.Time
+	fromNow bool
 }
 
 func (f *timeFlag) Type() string { return "time" }
@@ -36,12 +35,12 @@ func (f *timeFlag) String() string {
 
 func (f *timeFlag) Set(text string) error {
 	if after, ok := contract.ParseDuration(strings.TrimPrefix(text, "+")); ok && strings.HasPrefix(text, "+") {
-		*f.to, f.ahead = time.Now().Add(after).UTC().Truncate(time.Second), &after
+		*f.to, f.fromNow = time.Now().Add(after).UTC().Truncate(time.Second), true
 		return nil
 	}
 	for _, layout := range []string{time.RFC3339, time.DateOnly} {
 		if t, err := time.Parse(layout, text); err == nil {
-			*f.to, f.ahead = t, nil
+			*f.to, f.fromNow = t, false
 			return nil
 		}
 	}
@@ -51,39 +50,20 @@ func (f *timeFlag) Set(text string) error {
 // timesFromNow returns the flags that were given as +TIME. Each run of the command makes other moments of them.
 func timesFromNow(cmd *cobra.Command) (flags []*pflag.Flag) {
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
-		if f, ok := flag.Value.(*timeFlag); ok && f.ahead != nil {
+		if f, ok := flag.Value.(*timeFlag); ok && f.fromNow {
 			flags = append(flags, flag)
 		}
 	})
 	return flags
 }
 
-// sendLag is how far a command's clock may be from the log's when that takes its request, for [session.sendTimed] to know it again.
-const sendLag = 30 * time.Second
-
-// sendTimed makes a write on a policy, whose command may have been run before. If the write's name or key is taken, it is sent
-// again with the moments of each revision that these +TIMEs would have given. It can then change nothing, and succeeds only if it is the same request.
-func (s session) sendTimed(ctx context.Context, cmd *cobra.Command, id string, send func() error) error {
-	refusal, flags := send(), timesFromNow(cmd)
-	if client.StatusCode(refusal) != http.StatusConflict || len(flags) == 0 {
-		return refusal
+// withHistory warns that a conflict may be with an earlier run of the same command. That run's moments are not
+// looked up and sent: a history is one node's word, which must never choose what is signed.
+func withHistory(err error, cmd *cobra.Command, id string) error {
+	if client.StatusCode(err) != http.StatusConflict || len(timesFromNow(cmd)) == 0 {
+		return err
 	}
-	revisions, _ := s.PolicyHistory(ctx, id) // Without it, the refusal stands.
-	for _, r := range slices.Backward(revisions) {
-		alike := r.Kind == cmd.Name()
-		for _, flag := range flags {
-			f := flag.Value.(*timeFlag)
-			*f.to = r.From
-			if strings.HasSuffix(flag.Name, "until") {
-				*f.to = r.Until
-			}
-			alike = alike && f.to.Sub(r.At.Add(*f.ahead)).Abs() <= sendLag
-		}
-		if alike && send() == nil {
-			return nil
-		}
-	}
-	return fmt.Errorf("%w\nbut +TIME is another moment at each run; if this command was run before, see `tallyhall contract history %s` before you change anything", refusal, id)
+	return fmt.Errorf("%w\nbut +TIME is another moment at each run; if this command was run before, see `tallyhall contract history %s` before you change anything", err, id)
 }
 
 // policyFlags adds to `contract create` what a policy has besides its params.
@@ -120,8 +100,8 @@ func revising(cmd *cobra.Command, send func(ctx context.Context, s session, id, 
 		for _, flag := range timesFromNow(cmd) {
 			again += fmt.Sprintf(" --%s %s", flag.Name, flag.Value)
 		}
-		if err := s.sendTimed(ctx, cmd, args[0], func() error { return send(ctx, s, args[0], key, params) }); err != nil {
-			return withKey(err, again)
+		if err := send(ctx, s, args[0], key, params); err != nil {
+			return withKey(withHistory(err, cmd, args[0]), again)
 		} else if err := s.showHistory(ctx, args[0]); err != nil {
 			return fmt.Errorf("the change is made, but the policy's history cannot be read: %w", err)
 		}

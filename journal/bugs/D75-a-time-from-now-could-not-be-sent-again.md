@@ -6,9 +6,11 @@
 
 **Cause.** Each run made another moment of +TIME, and so another request. The advice after a doubt gave the key, and not the moment.
 
-**Fix.** That advice now gives the moments too. And after a 409 the command reads the policy's history. If a revision of its kind lies as far ahead of its own making as the flags say, within 30 s, the write is sent again with that revision's moments.
-Its name or key is taken, so that can change nothing, whatever a lying node shows. It gets a receipt only if it is the same request.
+**What is mended.** That advice now gives the moments too. After a 409 the command says that +TIME is another moment at each run, and to read the history before changing anything.
 
-**Test.** `TestACommandWithATimeFromNowCanBeRunAgain`.
+**What is open.** The second run still gets 409. It changes nothing. A script that retries must write the moment out.
 
-**Cost.** Two times from now that differ by under 30 s count as the same under one key. If the first run took longer to reach the log, or its clock was that far off, a second still gets 409. It is then told to read the history first.
+**What failed.** After a 409, the command looked for the first run's moment in the policy's history, and sent the write again with that. One lying node could then end a cover early ([D80](D80-a-liar-chose-the-moment.md)), so it was undone.
+To do so only after `idempotency_key_reused` would still sign a moment that nothing proves, on the strength of a refusal that nothing proves. A safe mend needs a proved history, or a request that itself says "30 days from when it is taken".
+
+**Tests.** `TestACommandWithATimeFromNowSaysHowToRunItAgain`, and `TestACommandWithATimeFromNowCanBeRunAgain`, which is expected to fail.
