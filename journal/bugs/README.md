@@ -257,6 +257,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-62](ST-62-a-founder-that-starts-late.md): a founder that starts late cannot restart the log
 - [ST-63](ST-63-a-backup-from-before-a-move.md): a backup from before a move did not start, or listened where nobody called
 - [ST-64](ST-64-beginning-a-founding-again.md): founders could not begin again with their cards once a founding had ended
+- [ST-66](ST-66-an-empty-key-in-the-index.md): the statements' index had a key that its tables may not hold
 
 ## Keys, changes and recoveries
 

@@ -13,4 +13,4 @@ A read of a result no longer opens a cold file at all: see [ST-61](ST-61-a-silen
 
 **Tests.** `TestNoFlippedBitOfAColdFileGivesAPanicOrAnotherRecord`, in `internal/store`, and `TestAnIndexWithADamagedFooterIsMadeAgain`, in `internal/api/keeper`. Both panic without the fix.
 
-**Cost.** An index that an earlier build wrote keeps its old tables until Pebble rewrites them. The read that finds the damage may fail, once.
+**Cost.** The read that finds the damage may fail, once. The new format caused [ST-66](ST-66-an-empty-key-in-the-index.md).

@@ -26,8 +26,8 @@ const (
 	neverStall = 1 << 20 // unwritten tables of the index, which the file's own syncs keep far fewer
 )
 
-// indexedKey holds how much of the file the index covers. Every other key is longer.
-var indexedKey = []byte{}
+// indexedKey holds how much of the file the index covers. It is the least key that Pebble's tables may hold.
+var indexedKey = []byte{0}
 
 var errClosed = errors.New("the node is stopping")
 
@@ -63,6 +63,11 @@ type slot []byte
 func slotOf(e *Entry, offset int64, size int) slot {
 	key := binary.BigEndian.AppendUint64(slices.Concat(e.Question[:], e.Request[:]), uint64(offset))
 	return binary.BigEndian.AppendUint32(key, uint32(size))
+}
+
+// slotsAfter leaves out [indexedKey], and the slots up to start. It keeps those that only begin with start.
+func slotsAfter(start []byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: slices.Concat(start, []byte{0, 0})}
 }
 
 func (s slot) span() (offset int64, size int) {
@@ -151,6 +156,9 @@ func (s *safe) openIndex() error {
 
 // catchUp indexes the entries that a crash left out.
 func (s *safe) catchUp() (err error) {
+	if _, closer, err := s.index.Get(nil); err == nil {
+		return errors.Join(errors.New("an earlier build has left the empty key"), closer.Close())
+	}
 	s.end, _ = s.indexedSize() // If that cannot be read, all is indexed again.
 	info, err := s.file.Stat()
 	if err != nil || info.Size() < s.end {
@@ -299,7 +307,7 @@ func (s *safe) each(ctx context.Context, prefix []byte, visit func(slot, *Entry)
 		return nil
 	}
 	return s.use(func() error {
-		it, err := s.index.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(prefix, []byte{0})})
+		it, err := s.index.NewIter(slotsAfter(prefix))
 		if err != nil {
 			return err
 		}
@@ -341,7 +349,7 @@ type held struct {
 // page returns the next few entries after a slot, of those that lie at or beyond an offset.
 func (s *safe) page(after slot, from int64, limit int) (page []held, err error) {
 	err = s.use(func() error {
-		it, err := s.index.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(after, []byte{0})})
+		it, err := s.index.NewIter(slotsAfter(after))
 		if err != nil {
 			return err
 		}
