@@ -77,32 +77,20 @@ func (p *page) survey(articles *contract.Articles) *Chore {
 }
 
 // followSublists fetches the lists that a list names, and returns how far back the list goes without those.
-// Any of them may be an index too. Each gets its share beforehand, so what is read does not turn on which comes first.
 func (j *Judge) followSublists(t *task, p *page) contract.Reach {
-	const leastShare = 2 // both ends
-	got, reach, room := &p.fetch.got, p.listing.Reach, p.share
-	if p.kind == list {
-		room = source.MaxSublists
-	}
-	var followed []string
+	got, reach, followed := &p.fetch.got, p.listing.Reach, 0
 	for _, index := range got.Indexes {
 		switch {
 		case source.Site(index.URL) != got.Site():
 			reach = max(reach, contract.RolledOver) // It is not read, so the others must reach back.
 		case !index.Date.IsZero() && t.brief.Articles.Early(index.Date):
 			reach = max(reach, contract.ReachesBack)
-		case len(followed) == room:
+		case p.kind == sublist || followed == source.MaxSublists:
 			reach = contract.HasGaps
 		default:
-			followed = append(followed, index.URL)
+			j.add(t, source.Request{URL: index.URL, List: true}, &page{kind: sublist, source: p.source})
+			followed++
 		}
-	}
-	for _, address := range followed {
-		next := &page{kind: sublist, source: p.source}
-		if p.kind == list {
-			next.share = max(source.MaxSublists/len(followed), leastShare)
-		}
-		j.add(t, source.Request{URL: address, List: true}, next)
 	}
 	return reach
 }

@@ -26,7 +26,6 @@ type page struct {
 	dropped  bool             // and that no list has it any more
 	controls []*Fetch         // of a list that looks like a search: whether its site heeds one,
 	ignored  bool             // and that these did not show it
-	share    int              // of a sublist: how many of the lists that it names are read
 	chore    *Chore           // that works out one of the next two
 	listing  contract.Listing // of a list
 	mapped   contract.Answer  // of data; zero if the mapping failed

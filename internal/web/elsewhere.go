@@ -46,23 +46,20 @@ func showsAnother(a article.Article, address string) (bool, error) {
 			return true, nil
 		}
 	}
-	return slices.ContainsFunc(a.Frames, func(frame string) bool { return mayHoldTheMatter(frame, own, a) }), nil
+	return slices.ContainsFunc(a.Frames, func(frame string) bool { return mayHoldTheMatter(frame, own, len(a.Text)) }), nil
 }
 
 // sideshow finds the frames of players, logos, maps, social buttons, captchas, adverts and counters.
 var sideshow = regexp.MustCompile(`(?i)youtube|youtu\.be|vimeo|dailymotion|brightcove|soundcloud|spotify|player|video|/maps\b|//maps\.|openstreetmap|` +
 	`facebook\.com/[^?]*(like|share)|widgets\.wp\.com|addthis|disqus|captcha|googletagmanager|doubleclick|googlesyndication|adsystem|advert|[/.]ads?[/.]|\.(svg|swf|mp[34])\b`)
 
-// mayHoldTheMatter doubts only a page that says little itself, or one that is no dated article and shows another of its own.
-// Most pages have some frame, and one that is doubted can never be silent.
-func mayHoldTheMatter(frame string, own *url.URL, a article.Article) bool {
+// mayHoldTheMatter doubts only a page that says little itself, since most pages have some frame, and one that is doubted can never be silent.
+func mayHoldTheMatter(frame string, own *url.URL, textBytes int) bool {
 	const besideOwn, besideAny = 1200, 300
 	to, err := own.Parse(frame)
 	if err != nil || sideshow.MatchString(frame) || to.Scheme == "about" || to.Scheme == "javascript" {
 		return false
 	}
 	isOwn := source.Site(to.String()) == source.Site(own.String()) || strings.Contains(strings.ToLower(frame), ".pdf") || to.Host == "docs.google.com"
-	isArticle := !a.Published.IsZero() && (a.Dating.By == source.ByMarkup || a.Dating.By == source.ByDateline)
-	hasAddress := frame != "" && !strings.HasPrefix(frame, "#")
-	return len(a.Text) <= besideAny || isOwn && (len(a.Text) <= besideOwn || !isArticle && hasAddress)
+	return textBytes <= besideAny || isOwn && textBytes <= besideOwn
 }

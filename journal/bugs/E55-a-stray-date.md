@@ -45,13 +45,7 @@ A teaser below a dateline made a claim wait, and now puts it in no doubt (`TestA
 - To make a site unavailable for a linked page with no date failed the story `finding`. One link to any undated page on a trusted site excused the validator, so a party could stop any claim.
 - To doubt a date in markup that the site's list contradicts failed the same story. Feeds that repeat last year's article excused the validator, where the answer is that nothing was reported.
 
-## A date under `hasPart`
-
-**Fix.** A page's one part may be its own article or a related one. Its date is still the page's, but now ranks as a dateline, and not as markup. So a dateline under the headline that differs widens the span, as does the site's list, and the claim waits where the old report was paid.
-The dateline does not displace it, or a stray recent date would make an old story new. `TestThePartOfAPageDoesNotOverruleItsDateline` tests it.
-
-**Cost.** A site that dates its articles only so is unavailable if its feed lists an old one as new, or if a linked old one shows a second, recent date. None of 181 real news pages has another date or span than before, though 13 have `hasPart`.
-
-**Still open.** A report that says only when it was updated is of that day. A date in markup is believed, and a linked page with no date at all is silent. `TestACorrectionWithNoTrueDateIsNotPassedOver` shows each.
-A related article's date under `hasPart` is believed if neither a dateline nor the list says otherwise, since the bytes are those of an old story.
+**Still open.** A report that says only when it was updated is of that day. A date in markup is believed, even that of a related article under `hasPart`, and a linked page with no date at all is silent. `TestACorrectionWithNoTrueDateIsNotPassedOver` shows each.
 A linked old story that shows a second, recent date makes a claim wait, since either may be the true one, and to believe the wrong one once paid a claim. `TestAnOldStoryThatShowsASecondDateHoldsNobodyUp` shows that.
+
+**A further attempt was undone.** It ranked a date under `hasPart` as a dateline, so that a conflict waited. That mended the case, but an independent tester showed on real nodes that a true date there then lost to any stray one in a script or a `meta`. A story from 2020 paid, and a listed correction was paid over.

@@ -14,10 +14,8 @@
 
 **What failed.** To let no report stand beside a gap. Then a site with a long sitemap never has a voice, though it has corrected nothing, and `TestAReportStandsThoughItsSitemapIsLong` failed. It was undone.
 
-**An index within an index** was a gap, so a correction in it was paid over. It is now read. The parts of the outer index have equal shares of twelve further parts, and at least two each.
-The shares are fixed beforehand, so validators read the same parts in whatever order the indexes arrive. What is past a share, or in a third level, is still a gap.
-`TestAnIndexWithinAnIndexIsRead` and `TestIndexesWithinAnIndexShowSilenceOnlyIfAllIsRead` test it. The cost is up to 24 more requests for such a site, which is twelve seconds at the default rate, and a fault in any makes it unavailable.
-`tallyhall read --list` now shows the undated parts of any index from both ends.
-
 **Still open.** A correction that is only in a part which is not read is missed. `TestACorrectionInTheMiddleOfALongSitemapIsNotPaidOver` shows it.
 An independent tester also found that a report which once stood now waits if the fifth part is missing. That stays, since the part may have the correction. `TestAReportStandsThoughAPartOfItsSitemapIsGone` shows it.
+
+**Reading an index within an index was built, and undone.** Each outer part had a fixed share of twelve further ones. That found the correction, but an independent tester showed on real nodes that the answer then turned on which of two indexes arrived first,
+that a site with an unread part on another domain passed for silent, and that one site got 367 requests where it had 15.

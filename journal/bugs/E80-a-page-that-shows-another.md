@@ -20,10 +20,8 @@ Another independent tester found that this mend took full frames for hidden, and
 and `aria-hidden` passes over only a frame that states no size. A refresh from `/status/` to `/status/index.php?page=closures` was taken for the same page. If the paths differ, the queries must now be equal.
 `TestAPageThatShowsAnotherIsNotWhole` has rows for these. The cost is that a short board cannot be silent if a linked sheet hides a frame that states a size.
 
-**On a long board,** a frame of its own site, a PDF or a Google document now cuts the page however much text it has. A board is a page with no date of publication in its markup or a dateline.
-Dated articles are left alone, or a party could stop a claim by linking one that has a chart. `TestAPageThatShowsAnotherIsNotWhole` has rows for it.
-The cost is that a long board with a widget of its own site can neither be silent nor deny. None of 181 real news pages has such a frame, whatever its date. No real boards were at hand to measure.
-
-**Still open.** On a longer page, a frame of another site is passed over, and so is any in a dated article. Most news pages have some frame, and a page that is cut can never be silent. `TestAFrameOnALongPageIsNotPassedOver` shows it.
+**Still open.** A frame on a longer page is passed over. Most news pages have some frame, and a page that is cut can never be silent. `TestAFrameOnALongPageIsNotPassedOver` shows it.
 On a short page, so is a frame that is named like a player, or that is tiny or `aria-hidden` until a script or a linked sheet gives it a size. So is a refresh after more than thirty seconds, or a delayed one that changes only the query.
 Quiet boards have all of these, and those that were doubted at first could never be silent. `TestWhatAShortBoardMayShowIsNotPassedOver` shows them.
+
+**A further attempt was undone.** It cut any long page with no date of publication that framed a PDF or a page of its own site. An independent tester showed on real nodes that many articles have no such date, so one follow-up with a chart voided a true claim, and a retraction with a PDF was not heard.

@@ -743,6 +743,12 @@ func TestACorrectionWithNoTrueDateIsNotPassedOver(t *testing.T) {
 		undated := article("", says31)
 		s.expect(hearing{links: append(s.reported(), s.serve("times/news/errata", undated), s.serve("tribune/news/errata", undated))}, waits)
 	})
+	t.Run("its markup dates only a part, which is another article", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		const part = `<script type="application/ld+json">{"@type": "WebPage", "hasPart": {"@type": "NewsArticle", "datePublished": "2019-03-03"}}</script>`
+		s.corrected(article("", part+"14 January 2020</p><p>"+says31))
+		s.expect(hearing{}, notPaid)
+	})
 	t.Run("a script dates related items, and its list says only when it was changed", func(t *testing.T) {
 		s := newSeat(t, byFeeds)
 		const related = `<script>[{"datePublished": "2019-03-03"}, {"datePublished": "2020-01-14"}]</script>`
@@ -764,27 +770,6 @@ func TestACorrectionWithNoTrueDateIsNotPassedOver(t *testing.T) {
 		s.changedOn("2020-01-15T09:00:00Z", tuesday)
 		s.expect(hearing{}, waits)
 	})
-}
-
-// A page's one part may be its own article, or another.
-func TestThePartOfAPageDoesNotOverruleItsDateline(t *testing.T) {
-	for name, c := range map[string]struct{ part, lines, want string }{
-		"they differ":          {"2019-03-03", "14 January 2020</p><p>", waits},
-		"they agree":           {tuesday, "14 January 2020</p><p>", notPaid},
-		"there is no dateline": {tuesday, "", notPaid},
-		"both are old":         {"2019-03-03", "3 March 2019</p><p>", paid},
-		"it alone is old":      {"2019-03-03", "", paid},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newSeat(t, byFeeds)
-			part := `<script type="application/ld+json">{"@type": "WebPage", "hasPart": {"@type": "NewsArticle", "datePublished": "` + c.part + `"}}</script>`
-			s.corrected(article("", part+c.lines+says31))
-			if c.want == paid {
-				s.changedOn(monday, tuesday) // A feed that called it new would put its date in doubt.
-			}
-			s.expect(hearing{}, c.want)
-		})
-	}
 }
 
 func TestAnOldStoryThatShowsASecondDateHoldsNobodyUp(t *testing.T) {
@@ -873,69 +858,6 @@ func TestACorrectionAtTheEndOfALongSitemapIsRead(t *testing.T) {
 	}
 	s.strike(instead(urlset(append(entries, "/news/kessa-correction")...)), "times/feed", "tribune/feed")
 	s.expect(hearing{}, notPaid)
-}
-
-// inSections has the papers list their report in a sitemap, beside indexes of further parts. The last of those has their correction, if there is one.
-func (s *seat) inSections(sections, parts int, last string) {
-	for _, site := range twoPapers {
-		s.serve(site+"/news/kessa-closed", article(monday, says53))
-		s.serve(site+"/news/kessa-correction", article(tuesday, says31))
-		top := []string{s.serve(site+"/first", urlset("/news/kessa-closed"))}
-		for i := range sections {
-			var addresses []string
-			for k := range parts {
-				entry := "/news/budget"
-				if i == sections-1 && k == parts-1 {
-					entry = last
-				}
-				addresses = append(addresses, s.serve(fmt.Sprint(site, "/part-", i, "-", k), urlset(entry)))
-			}
-			top = append(top, s.serve(fmt.Sprint(site, "/section-", i), sitemapIndex(addresses...)))
-		}
-		s.serve(site+"/feed", sitemapIndex(top...))
-	}
-}
-
-func TestAnIndexWithinAnIndexIsRead(t *testing.T) {
-	for _, c := range []struct {
-		sections, parts int
-		last, want      string
-	}{
-		{1, 3, "/news/kessa-correction", notPaid},
-		{5, 7, "/news/kessa-correction", notPaid},
-		{5, 7, "/news/fish", paid},
-	} {
-		t.Run(fmt.Sprint(c.sections, " of ", c.parts), func(t *testing.T) {
-			s := newSeat(t, byFeeds)
-			s.inSections(c.sections, c.parts, c.last)
-			s.expect(hearing{}, c.want)
-		})
-	}
-}
-
-func TestIndexesWithinAnIndexShowSilenceOnlyIfAllIsRead(t *testing.T) {
-	for name, c := range map[string]struct {
-		inner []string
-		want  string
-	}{
-		"all is read":                {[]string{"/a", "/b"}, nothing},
-		"it names the outer one too": {[]string{"/a", "/feed", "/inner"}, nothing},
-		"it names a third index":     {[]string{"/a", "/third"}, waits},
-		"a part is gone":             {[]string{"/a", "/gone"}, waits},
-		"it has too many parts":      {strings.Fields("/a?1 /a?2 /a?3 /a?4 /a?5 /a?6 /a?7 /a?8 /a?9 /a?10 /a?11 /a?12 /b"), waits},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newSeat(t, byFeeds)
-			for _, site := range twoPapers {
-				s.serve(site+"/feed", sitemapIndex("/inner"))
-				s.serve(site+"/inner", sitemapIndex(c.inner...))
-				s.serve(site+"/third", sitemapIndex("/b"))
-				s.serve(site+"/a", urlset("/news/budget"))
-				s.serve(site+"/b", urlset("/news/fish"))
-			}
-			s.expect(hearing{}, c.want)
-		})
-	}
 }
 
 // Most large sites have more parts than are read, and their reports must count.

@@ -87,14 +87,12 @@ func (h *head) readScript(script []byte, isLinkedData bool) {
 	h.isForSubscribers = h.isForSubscribers || isLinkedData && notFree.Match(script)
 	place := inOtherMarkup
 	published, modified := valuesOf(script, `"datePublished"`), valuesOf(script, `"dateModified"`)
-	isOwn, isPart := true, false
+	isOwn := true
 	if isLinkedData {
 		place = inLinkedData
 		var root any
 		if published != nil && bound.JSON(script) == nil && json.Unmarshal(script, &root) == nil {
-			own := appendOwn(nil, root, true)
-			whole, _ := datesOf(appendOwn(nil, root, false))
-			isPart = len(whole) == 0 // A part may be another article, so a dateline can put its date in doubt.
+			own := appendOwn(nil, root)
 			isOwn, modified = len(own) > 0, nil
 			if isOwn {
 				published, modified = datesOf(own)
@@ -105,7 +103,7 @@ func (h *head) readScript(script []byte, isLinkedData bool) {
 		h.keepFirst(&h.modified[place], []byte(modified[0]))
 	}
 	isSure := isOwn && len(published) == 1
-	if isSure && isLinkedData && !isPart {
+	if isSure && isLinkedData {
 		h.keepFirst(&h.published[place], []byte(published[0]))
 		return
 	}
@@ -123,21 +121,21 @@ func (h *head) readScript(script []byte, isLinkedData bool) {
 const maxScripted = 20
 
 // appendOwn adds the dated nodes of linked data that describe the page. Those inside them are other things, such as related articles.
-func appendOwn(nodes []map[string]any, value any, withParts bool) []map[string]any {
+func appendOwn(nodes []map[string]any, value any) []map[string]any {
 	switch value := value.(type) {
 	case []any:
 		for _, item := range value {
-			nodes = appendOwn(nodes, item, withParts)
+			nodes = appendOwn(nodes, item)
 		}
 	case map[string]any:
 		_, isDated := value["datePublished"].(string)
 		if isDated {
 			nodes = append(nodes, value)
 		}
-		if part, isOne := value["hasPart"].(map[string]any); isOne && !isDated && withParts {
-			nodes = appendOwn(nodes, part, withParts)
+		if part, isOne := value["hasPart"].(map[string]any); isOne && !isDated {
+			nodes = appendOwn(nodes, part)
 		}
-		nodes = appendOwn(appendOwn(nodes, value["@graph"], withParts), value["mainEntity"], withParts)
+		nodes = appendOwn(appendOwn(nodes, value["@graph"]), value["mainEntity"])
 	}
 	return nodes
 }

@@ -85,7 +85,9 @@ func Parse(body []byte, request source.Request) (source.Page, error) {
 	}
 	entries, entriesCut := tidy(l.entries, base)
 	indexes, indexesCut := tidy(l.indexes, base)
-	indexes = fromBothEnds(indexes)
+	if len(indexes) > source.MaxSublists {
+		indexes = fromBothEnds(indexes)
+	}
 	slices.SortStableFunc(indexes, newestFirst)
 	return source.Page{
 		Entries: entries, Indexes: indexes, Cut: l.cut || entriesCut || indexesCut,
