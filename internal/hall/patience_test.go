@@ -644,6 +644,26 @@ func TestAnOldWordThatASeatIsSlowDoesNotHideThatItHasStopped(t *testing.T) {
 	}
 }
 
+// A site is down for good. At each try half of the seats have found that, and half are still going through their retries.
+// One liar who says the same beside one slow seat chooses no reason.
+func TestSeatsThatFoundTheSourcesDownWinATieWithSlowOnes(t *testing.T) {
+	t.Parallel()
+	const down, slow = record.NoPages, record.Slow
+	for want, seats := range map[record.Trouble][4]record.Trouble{down: {down, down, slow, slow}, slow: {down, slow}} {
+		c := newCrowd(t, 4, func(cfg *hall.Config) { cfg.Patience = time.Minute })
+		c.mind = func(d kernel.Duty) conduct {
+			if seats[d.To] == record.Well {
+				return reads(60)
+			}
+			c.say(1, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: seats[d.To]}}})
+			return conduct{answer: "silent"}
+		}
+		if q := c.end(c.ask("over-48", "gale")); q == nil || !strings.HasPrefix(q.Reason, want.String()) {
+			t.Errorf("with the troubles %d it is %s", seats, tellOf(q))
+		}
+	}
+}
+
 // The count needs an honest seat that is away for five minutes, and the sites are corrected meanwhile. What the liars say must not matter.
 func TestLiarsCannotCutReadingsShortBySayingThatSourcesConflict(t *testing.T) {
 	t.Parallel()

@@ -284,7 +284,9 @@ func (s *Steering) missing(v *survey, p *plan) (commonest record.Trouble, worthW
 	}
 	commonest = record.Slow
 	for t := record.Well + 1; t < record.Troubles; t++ {
-		if troubles[t] > troubles[commonest] {
+		// A slow seat has yet to find out what is wrong, so on a tie those who have are believed, if they cannot all be liars.
+		winsTie := commonest == record.Slow && troubles[t] == troubles[commonest] && troubles[t] > ballot.Liars(v.Validators())
+		if troubles[t] > troubles[commonest] || winsTie {
 			commonest = t
 		}
 	}

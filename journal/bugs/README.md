@@ -146,6 +146,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [V36](V36-the-seat-that-earns-a-reading.md): a divided count did not wait for the seat that would have had it read again
 - [V37](V37-an-outage-in-a-quarantine.md): an outage during a quarantine used up the patience of the questions that it held
 - [V38](V38-large-refuses-and-blames-slowness.md): at 400 validators, `large` refuses questions, and ended some as too slow with no fault
+- [V39](V39-a-tie-blamed-slowness.md): a site that was down was reported as "too slow"
 
 ## Evidence
 
