@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -99,6 +100,10 @@ func (c *Client) RemoveWebhookAt(ctx context.Context, node int, name string) err
 	return err
 }
 
+// ErrChangeInDoubt means that a change of a webhook may or may not have been made, and will not be from now on.
+// It is not sent afresh, since it could then undo a change that another client has made after it.
+var ErrChangeInDoubt = errors.New("the change may have been made, and the webhooks have changed since it was first sent; list them, and send it again if you still want it")
+
 // changeWebhook names the serial that the change follows. So once it has returned, the node takes no copy of it, or of an earlier change.
 func changeWebhook[T any](ctx context.Context, c *Client, node int, method, path string, body []byte) (*T, error) {
 	for overtaken := 0; ; overtaken++ {
@@ -126,8 +131,11 @@ func aboutWebhooks[T any](ctx context.Context, c *Client, node int, method, path
 	}
 	k := get[T]("webhook", fmt.Sprintf("/v1/webhooks%s?validator=%d%s", path, validator, moreQuery))
 	k.method, k.body = method, body
-	for {
+	for copies := 1; ; copies++ {
 		reply, err := k.once(ctx, c, node)
+		if StatusCode(err) == http.StatusConflict && copies > 1 { // It may be an earlier copy that raised the serial.
+			return nil, ErrChangeInDoubt
+		}
 		if StatusCode(err) != http.StatusServiceUnavailable || ctx.Err() != nil { // No other node can answer for this one.
 			return reply, err
 		}

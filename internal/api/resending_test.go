@@ -828,3 +828,52 @@ func TestALateCopyOfAChangeOfAWebhookUndoesNothing(t *testing.T) {
 	_, err := c.ReplayWebhookAt(ctx, at, "books", "now")
 	then(err, second)
 }
+
+// The node makes a removal, but its reply is lost. Before the next copy comes, another client sets the webhook again.
+func TestAChangeOfAWebhookThatIsInDoubtIsNotMadeAfresh(t *testing.T) {
+	n := newNetwork(t)
+	direct := n.withWebhooks(1)
+	node, other := proxy(n.urls[direct]), n.client()
+	var lost atomic.Bool
+	at := n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet || lost.Swap(true) {
+			node.ServeHTTP(w, r)
+			return
+		}
+		node.ServeHTTP(httptest.NewRecorder(), r)
+		if _, err := other.SetWebhookAt(t.Context(), direct, client.Webhook{Name: "books", URL: "http://127.0.0.1:1/", Secret: client.NewWebhookSecret()}); err != nil {
+			t.Error(err)
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	n.numbers[n.urls[at]] = 1
+	if err := n.client().RemoveWebhookAt(t.Context(), at, "books"); err == nil || client.RefusedForGood(err) {
+		t.Errorf("the removal is in doubt, and gets %v", err)
+	}
+	if hooks, err := other.WebhooksAt(t.Context(), direct); len(hooks) != 1 {
+		t.Errorf("the later change is undone (%v)", err)
+	}
+}
+
+// Without one, whoever had seen it could have it made again.
+func TestASignedChangeOfAWebhookMustGiveTheSerial(t *testing.T) {
+	n := newNetwork(t)
+	at := n.withWebhooks(1)
+	signed := func(method, target, body string, status int, want string) {
+		t.Helper()
+		call := record.Call{App: "acme", Method: method, Target: target, Unix: uint64(time.Now().Unix()), Body: []byte(body)}
+		call.Sign(n.config.Network, n.key)
+		n.expect(at, method+" "+target, body, status, want,
+			nobody, "Tallyhall-App: acme", fmt.Sprint("Tallyhall-Time: ", call.Unix), fmt.Sprintf("Tallyhall-Signature: %x", call.Signature))
+	}
+	for serial, change := range []struct{ method, path, body string }{
+		{"POST", "", fmt.Sprintf(`{"name":"books","url":"http://127.0.0.1:1/","secret":%q}`, client.NewWebhookSecret())},
+		{"POST", "/books/replay", `{"after":"now"}`},
+		{"DELETE", "/books", ""},
+	} {
+		target := "/v1/webhooks" + change.path + "?validator=1"
+		signed(change.method, target, change.body, 422, "query.serial")
+		signed(change.method, target+"&serial=", change.body, 422, "query.serial")
+		signed(change.method, fmt.Sprint(target, "&serial=", serial), change.body, 200, "books")
+	}
+}

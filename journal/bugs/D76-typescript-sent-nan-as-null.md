@@ -8,6 +8,9 @@
 
 **Fix.** The SDK throws a `TypeError` for them, before anything is signed. In `askAll`, only that row fails.
 
+An independent tester of the fix still got cover with no end from an invalid `Date` of another realm, and from a `toJSON` that gives null. So the check now goes by what would be written:
+it refuses any `toJSON` that gives null, `undefined` or a number that is not finite.
+
 **Test.** "what JSON would turn into null is never sent", in `sdk/typescript/test/liars.test.ts`.
 
 **Cost.** None.

@@ -407,6 +407,44 @@ func TestTheLedgerDecidesAChangeThatFailed(t *testing.T) {
 	}
 }
 
+// A move has failed, and its note arrives before the replay's, or too late. The replay's cursor holds either way.
+func TestAReplayWhileAChangeIsPendingKeepsItsCursor(t *testing.T) {
+	for i := range 4 {
+		arrives, restart := i/2 > 0, i%2 > 0
+		t.Run(fmt.Sprintf("arrives=%t,restart=%t", arrives, restart), func(t *testing.T) {
+			file := filepath.Join(t.TempDir(), "webhooks.json")
+			b, ledger := reopen(t, file), ledgerOf(file)
+			first := set(t, b, "old")
+			ledger.slow = true
+			if set(t, b, "new") == nil || first != nil {
+				t.Fatal("the wrong changes have failed", first)
+			}
+			if _, err := b.Replay(t.Context(), "acme", "books", "5", nil); !errors.Is(err, ErrUnnoted) || b.Status("acme", "books").Through != "0" {
+				t.Fatalf("a replay that the ledger did not take gets %v, and leaves %+v", err, b.Status("acme", "books"))
+			}
+			ledger.slow, ledger.overrun = false, arrives
+			if restart {
+				b = reopen(t, file)
+			}
+			seen := b.Serial("acme")
+			_, err := b.Replay(t.Context(), "acme", "books", "7", &seen)
+			if err := errors.Join(err, b.settle(t.Context(), "acme")); err != nil {
+				t.Fatal(err)
+			}
+			ledger.arrive()
+			want := "http://127.0.0.1:1/" + map[bool]string{true: "new", false: "old"}[arrives]
+			for _, b := range []*Board{b, reopen(t, file)} {
+				if got := b.Status("acme", "books"); got.URL != want || got.Through != "7" {
+					t.Errorf("the hook is %+v", got)
+				}
+			}
+			if len(b.unsettledApps()) > 0 || !goesOn(t, file) {
+				t.Error("it is still in doubt, or a later start has stopped it")
+			}
+		})
+	}
+}
+
 func TestARemovalThatFailedIsMadeAtOnceOrNever(t *testing.T) {
 	for _, arrives := range []bool{true, false} {
 		file := filepath.Join(t.TempDir(), "webhooks.json")

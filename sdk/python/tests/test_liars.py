@@ -312,6 +312,35 @@ def test_a_change_of_a_webhook_names_its_serial_and_reads_it_again_if_overtaken(
     assert sent == ["0", "1"]
 
 
+def test_a_change_of_a_webhook_that_is_in_doubt_is_not_made_afresh() -> None:
+    sent: list[str] = []
+
+    def node(request: httpx.Request) -> httpx.Response:
+        if request.method == "GET":
+            return httpx.Response(200, json={"serial": len(sent), "webhooks": []})
+        sent.append(request.url.params.get("serial"))
+        return httpx.Response({1: 503, 2: 409}.get(len(sent), 200), json={})
+
+    with pytest.raises(GaveUpError, match="may have been made"):
+        client(node, validators={"http://n0": 0}).remove_webhook("http://n0", "books")
+    assert sent == ["0", "0"]
+
+
+def test_a_change_of_a_webhook_waits_for_a_slow_reply() -> None:
+    changes = count()
+
+    def node(request: httpx.Request) -> httpx.Response:
+        if request.method == "GET":
+            return httpx.Response(200, json={"serial": 0, "webhooks": []})
+        if next(changes) > 0:
+            return httpx.Response(409, json={})
+        time.sleep(0.2)
+        return httpx.Response(200, json={})
+
+    client(node, validators={"http://n0": 0}, patience=0.01).remove_webhook("http://n0", "books")
+    assert next(changes) == 1
+
+
 # The lies that every SDK must see through.
 
 PARTS = {

@@ -47,7 +47,10 @@ export class UndeterminedError extends Error {
   }
 }
 
-/** Time ran out. A write may still be taken, and it is safe to send it again. */
+/**
+ * Time ran out. A write may still be taken, and it is safe to send it again.
+ * A change of a webhook throws it too, if it may have been made and the webhooks have changed since. List them first.
+ */
 export class GaveUpError extends Error {
   override name = "GaveUpError";
 

@@ -3,7 +3,7 @@ import { BadProofError, ForkError, GaveUpError, RefusedError } from "./errors.js
 import type { Problem } from "./types.js";
 
 const maxInFlight = 3; // unless witnesses are needed
-const replyLimit = 20_000; // longer than an honest node takes to give up
+export const replyLimit = 20_000; // longer than an honest node takes to give up
 const reportLimit = 3_000;
 const maxReply = 64 << 20;
 const grudge = 60_000; // how long a node that was shown wrong is asked last

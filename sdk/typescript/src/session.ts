@@ -1,6 +1,6 @@
 // How requests are signed and sent, whatever they are about.
 import { GaveUpError, RefusedError } from "./errors.js";
-import { backoff, inFull, Nodes, nodeUrl, sleep, within, Witnesses } from "./nodes.js";
+import { backoff, inFull, Nodes, nodeUrl, replyLimit, sleep, within, Witnesses } from "./nodes.js";
 import { signatureUse, Signer, type Request } from "./signing.js";
 import type { CallOptions, Receipt } from "./types.js";
 import { Verifier } from "./verifier.js";
@@ -192,14 +192,30 @@ export class Session {
     options?: CallOptions,
     moreQuery = "",
   ): Promise<T> {
-    const [only, signal] = [new Nodes([node], this.nodes.patience, this.nodes.fetch), this.signal(options)];
+    // A second copy of a change would only put the first in doubt, so its reply is waited for.
+    const patience = method === "GET" ? this.nodes.patience : replyLimit;
+    const [only, signal] = [new Nodes([node], patience, this.nodes.fetch), this.signal(options)];
     const validator = this.#validators.get(nodeUrl(node));
     if (validator === undefined) throw new TypeError(`give the number of the validator at ${node}, in validators`);
     const [target, author] = [`${path}?validator=${validator}${moreQuery}`, this.author];
-    const headers = () => author.call(method, target, body);
-    return only.anywhere({ path: target, method, body, headers, believe: (reply: T) => reply }, signal);
+    let copies = 0;
+    const headers = () => {
+      copies++;
+      return author.call(method, target, body);
+    };
+    try {
+      return await only.anywhere({ path: target, method, body, headers, believe: (reply: T) => reply }, signal);
+    } catch (error) {
+      // An earlier copy may have raised the serial. Sent afresh, the change could undo one that has followed it.
+      if (error instanceof RefusedError && error.problem.status === 409 && copies > 1)
+        throw new GaveUpError(AbortSignal.abort(changeInDoubt), error);
+      throw error;
+    }
   }
 }
+
+const changeInDoubt =
+  "the change may have been made, and the webhooks have changed since it was first sent; list them, and send it again if you still want it";
 
 type Item = Record<string, unknown>;
 
@@ -217,12 +233,13 @@ export function part(text: string): string {
   return encodeURIComponent(text).replace(/[!'()*]/g, (c) => `%${c.charCodeAt(0).toString(16).toUpperCase()}`);
 }
 
-/** Writes JSON, but refuses what would become null, since a node takes null for a field that was left out. */
+/** Writes JSON, but refuses what would become null or be left out, since a node then takes the field's default. */
 export function json(value: unknown): string {
   return JSON.stringify(value, function (this: Record<string, unknown>, name, written) {
-    const given = this[name];
-    if ((typeof given === "number" || given instanceof Date) && !Number.isFinite(Number(given)))
-      throw new TypeError(`${name} is ${given}, which JSON cannot hold`);
+    // It goes by what would be written, since `instanceof` knows no other realm's Date, and toJSON may give anything.
+    const isNumber = Object.prototype.toString.call(written) === "[object Number]";
+    if (isNumber ? !Number.isFinite(Number(written)) : written == null && this[name] != null)
+      throw new TypeError(`${name} is not a value that JSON can hold, and would be sent as none`);
     return written;
   });
 }

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
+import { runInNewContext } from "node:vm";
 import { Tallyhall } from "../src/client.js";
 import { BadProofError, RefusedError } from "../src/errors.js";
 import type { EventOptions } from "../src/stream.js";
@@ -145,7 +146,8 @@ test("a node is not asked whose webhooks it has", async () => {
   await assert.rejects(hall.removeWebhook("http://127.0.0.1/0", "books"), /number of the validator/);
 });
 
-test("a change of a webhook names the serial that it follows, and reads it again if it is overtaken", async () => {
+/** Removes a webhook at a node whose serial rises with every change that it is sent. It answers them in turn. */
+function removal(statuses: number[], delay = 0) {
   const sent: (string | null)[] = [];
   const hall = new Tallyhall({
     nodes: ["http://127.0.0.1/0"],
@@ -153,25 +155,48 @@ test("a change of a webhook names the serial that it follows, and reads it again
     network: vectors.network,
     publicKey: vectors.public_key,
     token: vectors.tokens[0].token,
-    patience: 60_000,
+    patience: delay ? 10 : 60_000,
     fetch: async (url, init) => {
       if (init?.method === "GET") return Response.json({ serial: sent.length, webhooks: [] });
-      return Response.json({}, { status: sent.push(new URL(String(url)).searchParams.get("serial")) > 1 ? 200 : 409 });
+      const status = statuses[sent.push(new URL(String(url)).searchParams.get("serial")) - 1];
+      if (sent.length === 1) await new Promise((resolve) => setTimeout(resolve, delay));
+      return Response.json({}, { status });
     },
   });
-  await hall.removeWebhook("http://127.0.0.1/0", "books");
+  return { sent, done: hall.removeWebhook("http://127.0.0.1/0", "books") };
+}
+
+test("a change of a webhook names the serial that it follows, and reads it again if it is overtaken", async () => {
+  const { sent, done } = removal([409, 200]);
+  await done;
   assert.deepEqual(sent, ["0", "1"]);
+});
+
+test("a change of a webhook that is in doubt is not made afresh", async () => {
+  const { sent, done } = removal([503, 409, 200]);
+  await assert.rejects(done, { name: "GaveUpError", message: /may have been made/ });
+  assert.deepEqual(sent, ["0", "0"]);
+});
+
+test("a change of a webhook waits for a slow reply", async () => {
+  const { sent, done } = removal([200, 409, 200], 200);
+  await done;
+  assert.deepEqual(sent, ["0"]);
 });
 
 test("what JSON would turn into null is never sent", async () => {
   let sent = 0;
   const hall = client(1, () => Response.json({}, { status: ++sent && 422 }));
-  for (const bad of [NaN, Infinity, new Date("never")]) {
+  const foreign = [runInNewContext("new Date('never')"), runInNewContext("Object(NaN)")];
+  const wrapped = [null, undefined, NaN].map((value) => ({ toJSON: () => value }));
+  for (const bad of [NaN, Infinity, new Date("never"), ...foreign, ...wrapped]) {
     await assert.rejects(hall.ask({ contract: "p", key: "k", args: { loss: bad } }), TypeError);
     await assert.rejects(hall.amend("p", "k", { params: { deductible: bad } }), TypeError);
     await assert.rejects(hall.create("t", [{ id: "p", params: { deductible: bad } }]), TypeError);
   }
   assert.equal(sent, 0);
+  const good = { none: null, absent: undefined, at: runInNewContext("new Date(0)"), sum: { toJSON: () => 0 } };
+  await assert.rejects(hall.amend("p", "k", { params: good }), RefusedError);
 });
 
 // The lies that every SDK must see through.

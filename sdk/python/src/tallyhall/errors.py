@@ -48,4 +48,7 @@ class UndeterminedError(TallyhallError):
 
 
 class GaveUpError(TallyhallError, TimeoutError):
-    """Time ran out. A write may still be taken, and it is safe to send it again."""
+    """Time ran out. A write may still be taken, and it is safe to send it again.
+
+    A change of a webhook raises it too, if it may have been made and the webhooks have changed since. List them first.
+    """

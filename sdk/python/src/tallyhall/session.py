@@ -4,19 +4,24 @@ import re
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from datetime import datetime
+from itertools import count
 from operator import itemgetter
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
 from .errors import GaveUpError, RefusedError
 from .models import Receipt
-from .nodes import Call, Nodes, Witnesses, backoff, in_full, node_url
+from .nodes import REPLY_LIMIT, Call, Nodes, Witnesses, backoff, in_full, node_url
 from .signing import SIGNATURE_USE, Kind, Request, Signer, timestamp
 from .verifier import Verifier
 
 T = TypeVar("T")
 PAGE_SIZE = 1000
 UNKEYED = (Kind.PUBLISH, Kind.CREATE, Kind.ENROL)
+CHANGE_IN_DOUBT = (
+    "the change may have been made, and the webhooks have changed since it was first sent; "
+    "list them, and send it again if you still want it"
+)
 IDENTITIES: dict[str, Callable[[Any], object]] = {
     "applications": itemgetter("name"),
     "contracts": itemgetter("id"),
@@ -148,10 +153,22 @@ class Session:
         number = self._validators.get(node_url(node))
         if number is None:
             raise ValueError(f"give the number of the validator at {node}, in validators")
-        only, author = Nodes([node], self.nodes.patience, self.nodes.http), self.author
+        # A second copy of a change would only put the first in doubt, so its reply is waited for.
+        patience = self.nodes.patience if serial is None else REPLY_LIMIT
+        only, author, copies = Nodes([node], patience, self.nodes.http), self.author, count()
         target = path + query({"validator": number, "serial": serial})
-        call = Call(method, target, lambda reply, _: reply, lambda: author.call(method, target, body), body)
-        return only.anywhere(call, deadline or self.deadline())
+
+        def headers() -> dict[str, str]:
+            next(copies)
+            return author.call(method, target, body)
+
+        try:
+            return only.anywhere(Call(method, target, lambda reply, _: reply, headers, body), deadline or self.deadline())
+        except RefusedError as error:
+            # An earlier copy may have raised the serial. Sent afresh, the change could undo one that has followed it.
+            if error.status == 409 and next(copies) > 1:
+                raise GaveUpError(CHANGE_IN_DOUBT) from error
+            raise
 
 
 def part(text: str) -> str:
