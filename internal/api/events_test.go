@@ -72,19 +72,25 @@ func TestEachStepIsAnEventAndEachSideHasItsWindow(t *testing.T) {
 
 func TestPagesOfEventsAreTheSameAtEveryNodeAndLeaveNoneOut(t *testing.T) {
 	n := newNetwork(t)
-	var rows []client.Row
+	var keys []string
 	for i := range 400 { // Their notices and results fill several pages each, and overlap.
-		rows = append(rows, client.Row{Contract: "kessa", Key: fmt.Sprint(i)})
+		keys = append(keys, fmt.Sprint(i))
 	}
-	for some := range slices.Chunk(rows, 200) {
-		asked, _, err := n.client().AskAll(t.Context(), some)
-		check(t, err)
-		for _, q := range asked {
-			n.runUntil(q.ID, certificate.Accepted)
+	for some := range slices.Chunk(keys, 200) {
+		// Not through a client, which sends copies when the machine is slow. Each would add a block in which nobody votes.
+		for _, key := range some {
+			r := record.Request{Kind: record.Ask, App: "acme", Key: key, Subject: "kessa", Body: []byte("{}")}
+			r.Sign(n.config.Network, n.key)
+			if _, refusal, err := n.nodes[0].Submit(t.Context(), &r); refusal != nil || err != nil {
+				t.Fatalf("claim %s: %+v, %v", key, refusal, err)
+			}
+		}
+		for _, key := range some {
+			n.runUntil(client.QuestionID("acme", key), certificate.Accepted)
 		}
 	}
-	for _, row := range rows {
-		n.runUntil(client.QuestionID("acme", row.Key), certificate.Final)
+	for _, key := range keys {
+		n.runUntil(client.QuestionID("acme", key), certificate.Final)
 	}
 
 	steps := map[string]string{}
@@ -96,9 +102,9 @@ func TestPagesOfEventsAreTheSameAtEveryNodeAndLeaveNoneOut(t *testing.T) {
 			steps[e.Question.Key] += string(e.Type[len("question"):])
 		}
 	}
-	for _, row := range rows {
-		if steps[row.Key] != ".accepted.final" {
-			t.Fatalf("claim %s had the events %q", row.Key, steps[row.Key])
+	for _, key := range keys {
+		if steps[key] != ".accepted.final" {
+			t.Fatalf("claim %s had the events %q", key, steps[key])
 		}
 	}
 }
