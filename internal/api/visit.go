@@ -144,6 +144,15 @@ func (v *visit) withhold(p *problem) error {
 	return p
 }
 
+// SetReadDeadline is how huma limits the time for a body. Once that has ended, net/http reads only to see whether the
+// client leaves. It would take a deadline for that, and cancel this request and every later one on the connection.
+func (v *visit) SetReadDeadline(deadline time.Time) error {
+	if v.body != nil || v.request.ContentLength == 0 {
+		return nil
+	}
+	return http.NewResponseController(v.ResponseWriter).SetReadDeadline(deadline)
+}
+
 // Unwrap lets a stream flush, and set its deadlines.
 func (v *visit) Unwrap() http.ResponseWriter { return v.ResponseWriter }
 

@@ -351,6 +351,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D75](D75-a-time-from-now-could-not-be-sent-again.md): a command with +TIME could not be run again
 - [D76](D76-typescript-sent-nan-as-null.md): TypeScript sent NaN as null, which took a field's default
 - [D78](D78-python-stays-at-a-dripping-node.md): one lying node could hold a Python stream for ever, and fill its memory
+- [D79](D79-a-slow-call-spoiled-its-connection.md): one slow change of a webhook spoiled its connection for good
 - [D80](D80-a-liar-chose-the-moment.md): one lying node could choose when a cover ended
 
 ## Found from outside
