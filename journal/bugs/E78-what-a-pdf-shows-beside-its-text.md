@@ -38,6 +38,9 @@ Both join the rest, and the file is cut, so that their absence is not silence. A
 Of 498 readable files from the tests of pdfcpu, pdfplumber and pypdf, none is newly unreadable, and 13 are newly cut. All of those are forms from pdfcpu whose appearances have garbled letters. 40 more have new lines in their rest, mostly a placeholder such as "dd.mm.yyyy".
 An appearance that nests drawings can keep the reader busy until its deadline, as a page's own drawings can.
 
+An independent tester then found that "1/2" passed for a formatted 12, and "5:30" for 530, while a row of boxes that showed its value "53.5" was doubted. Now a slash, a colon, a bracket and a hyphen after a digit count, and spaces alone do not.
+Only a value of seven digits or more may be grouped by hyphens, as a telephone's number is. The test is `TestTheSameDigitsMayBeAnotherFigure`. The cost is that a time or a date which is kept as bare digits is doubted.
+
 **Still open.** A picture of words that is small, or stands beside more text, cannot be told from a logo or a photograph. A line that is drawn through words is not told from a table's rule.
 To doubt every picture and line would let hardly any PDF be silent, and would not stop a struck figure from being read. `TestWhatIsOnlyDrawnIsNotPassedOver` shows it.
 Likewise a stamp that draws its words as a picture is known only by what it states. So is a field whose appearance has no words, since programs that fill in forms often leave that blank for the viewer to draw.

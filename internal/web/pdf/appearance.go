@@ -70,22 +70,28 @@ func both(stated, shown string) (words string, differ bool) {
 var (
 	thousands = regexp.MustCompile(`,(\d{3})\b`)
 	noCents   = regexp.MustCompile(`(\.\d*[1-9])0+\b|\.0+\b`)
-	pointless = regexp.MustCompile(`\.(\D|$)`)
-	unsigned  = regexp.MustCompile(`([\pL\pN])-`)
+	pointless = regexp.MustCompile(`\.( ?[^\d ]|$)`)
+	hyphen    = regexp.MustCompile(`(\pL)-`)
+	serial    = regexp.MustCompile(`^\d{7,}$`) // such as a telephone's number
+	grouping  = strings.NewReplacer("-", "", "(", "", ")", "")
 	european  = strings.NewReplacer(".", ",", ",", ".")
 )
 
 // isFormatted reports whether what is shown is only a value as a form sets it out, such as "$1,250.50" for 1250.5.
 func isFormatted(value, shown string) bool {
-	return slices.Contains([]string{bare(shown), bare(european.Replace(shown))}, bare(value))
+	if serial.MatchString(value) && strings.LastIndex(shown, "-") > 1 {
+		shown = grouping.Replace(shown)
+	}
+	isSpacedOut := strings.ReplaceAll(shown, " ", "") == strings.ReplaceAll(value, " ", "") // as in a row of boxes
+	return isSpacedOut || slices.Contains([]string{bare(shown), bare(european.Replace(shown))}, bare(value))
 }
 
-// bare keeps a text's letters and digits, and the marks that give a number its size, its sign or a bound.
+// bare keeps a text's letters and digits, and the marks that give a number its size, its sign, its parts or a bound.
 func bare(text string) string {
 	text = noCents.ReplaceAllString(thousands.ReplaceAllString(text, "$1"), "$1")
 	text = pointless.ReplaceAllString(strings.ReplaceAll(text, ",", "."), "$1")
-	return unsigned.ReplaceAllString(strings.Map(func(r rune) rune {
-		if unicode.In(r, unicode.Letter, unicode.Number, unicode.Sm) || r == '.' || r == '-' {
+	return hyphen.ReplaceAllString(strings.Map(func(r rune) rune {
+		if unicode.In(r, unicode.Letter, unicode.Number, unicode.Sm) || strings.ContainsRune(".-/:(", r) {
 			return unicode.ToLower(r)
 		}
 		return -1

@@ -255,8 +255,16 @@ func TestAFigureThatAViewerWouldNotShowIsNotBelieved(t *testing.T) {
 	}
 }
 
+func TestTheSameDigitsMayBeAnotherFigure(t *testing.T) {
+	for _, c := range [][2]string{{"12", "1/2"}, {"1/2", "12"}, {"530", "5:30"}, {"12", "1-2"}, {"53", "(53)"}, {"535", "5 3 . 5"}} {
+		if d := read(t, file(field("/FT/Tx/V("+c[0]+")")+shows(c[1]))); d.Text != "Hours closed:\n" || !d.Cut {
+			t.Errorf("%q: got %+v", c, d)
+		}
+	}
+}
+
 func TestAValueThatIsOnlyFormattedIsBelieved(t *testing.T) {
-	for _, c := range [][2]string{{"53", "53"}, {"53", ""}, {"53", "53.00"}, {"1250.5", "$1,250.50"}, {"1250.5", "1.250,50"}, {"5551234", "555-1234"}, {"Yes", "YES"}} {
+	for _, c := range [][2]string{{"53", "53"}, {"53", ""}, {"53", "53.00"}, {"1250.5", "$1,250.50"}, {"1250.5", "1.250,50"}, {"5551234", "555-1234"}, {"Yes", "YES"}, {"53.5", "5 3 . 5"}, {"1/2", "1 / 2"}, {"5551234567", "(555) 123-4567"}} {
 		if d := read(t, file(field("/FT/Tx/V("+c[0]+")")+shows(c[1]))); d.Text != "Hours closed: "+c[0]+"\n" || d.Rest != "" || d.Cut {
 			t.Errorf("%q: got %+v", c, d)
 		}
