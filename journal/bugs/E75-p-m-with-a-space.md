@@ -19,3 +19,16 @@ gives only the day. So does one that its words do not settle, such as "12:30 de 
 
 **Cost.** A site is unavailable if two of its pages of one day differ, and one has such a dateline and no date in its markup.
 An unknown word with a capital, or in a script that has none, is taken for a name or a zone, as in "10:04 Reuters". To doubt those would take the hour from most bylines.
+
+## Sure but wrong hours
+
+An independent tester found that this fix paid over corrections. "12:30 Uhr am Mittag" was read as 00:30, "10:04 Uhr (pm)", which marks a press release, as 22:04, and "5:30 Uhr nachts" as 17:30.
+"3:15 por la tarde" and "3:15 PMET" were still mornings. And "10:04 ET | Peter Lee" lost its hour, since the reader looked for a word's case anywhere in the line, and found "et" in "Peter".
+
+**Fix.** No word was added. Those five give only the day: "am" before another word in a line that may be German, a part of the day in brackets, a night's hour before seven, "por" before no name, and "AM" or "PM" that runs into a word.
+A word's case is taken from where it stands. The test is `TestAnHourIsGivenOnlyIfItIsSure`.
+
+**Cost.** Two pages of one day that differ make their site unavailable if one has such a dateline, or "9:15 (de la noche)", which was read rightly.
+
+**Still open.** An afternoon in unknown words is read as a morning if they have a capital, are in a script that has none, or stand after a mark such as "|". Only a dictionary could tell them from a byline.
+`TestAnAfternoonThatLooksLikeANameIsNotAMorning` shows it.

@@ -12,7 +12,9 @@ var (
 	clock     = regexp.MustCompile(`^(?:[\s,|@-]*(?:at |um |à )?|[\s.,|@-]*(\pL+) ?)(\d\d?):(\d\d)(?::(\d\d)(?:\.\d+)?)?`)
 	oClock    = regexp.MustCompile(`^ ?(?:uhr|uur|horas|heures|hrs?|hs?|o'clock)\b\.?`)
 	zoneOf    = regexp.MustCompile(`^ ?(?:(?:gmt|utc)?([-+]\d\d?):?(\d\d)?|(\pL+))?`)
-	otherWord = regexp.MustCompile(`^(?:gmt|utc|z|мск|local|hora|heure|by|von|par|por|door|updated)$`) // that follows a time, and says nothing of its hour
+	otherWord = regexp.MustCompile(`^(?:gmt|utc|z|мск|local|hora|heure|by|von|par|door|updated)$`) // that follows a time, and says nothing of its hour
+	joined    = regexp.MustCompile(`^(?:[AP]M|[AP]\b)`)                                            // to the next word, as in "PMET", or cut short
+	german    = regexp.MustCompile(`\d\.|(?i:uhr)`)
 )
 
 // A partOfDay is the hours that some words can mean, from first to last.
@@ -26,7 +28,8 @@ var partsOfDay = []partOfDay{
 	{1, 11, "in the morning|de la mañana|da manhã|du matin|di mattina|del mattino|morgens|vormittags|'s ochtends|'s morgens|pagi|rano|sabah|утра|ранку|صباحا|上午|早上"},
 	{10, 17, "noon|del mediodía|mittags|siang|дня|ظهرا|中午"},
 	{12, 23, "pm|p.m|p. m|p m|in the afternoon|de la tarde|da tarde|de l'après-midi|del pomeriggio|di pomeriggio|nachmittags|'s middags|sore|po południu|ös|пп|م|مساء|下午|午後|오후"},
-	{17, 23, "in the evening|at night|de la noche|da noite|du soir|di sera|della sera|di notte|abends|nachts|'s avonds|malam|wieczorem|akşam|вечера|вечора|ночи|ночі|ليلا|晚上|傍晚"},
+	{17, 23, "in the evening|du soir|di sera|della sera|abends|'s avonds|wieczorem|akşam|вечера|вечора|晚上|傍晚"},
+	{19, 23, "at night|de la noche|da noite|di notte|nachts|malam|ночи|ночі|ليلا"},
 }
 
 var noHour = partOfDay{last: -1}
@@ -38,10 +41,11 @@ func cutPartOfDay(text string) (*partOfDay, string) {
 		for words := range strings.SplitSeq(part.words, "|") {
 			rest, found := strings.CutPrefix(phrase, words)
 			if next, _ := utf8.DecodeRuneInString(rest); found && !unicode.IsLetter(next) {
-				if strings.HasPrefix(text, ",") {
-					return &noHour, rest // It may be no part of the time, as in "10:04, PM to speak".
+				rest = strings.TrimLeft(rest, ".)")
+				if !strings.HasPrefix(strings.TrimSpace(text), words) {
+					return &noHour, rest // It may be no part of the time, as in "10:04, PM to speak" and "10:04 Uhr (pm)".
 				}
-				return &partsOfDay[i], strings.TrimLeft(rest, ".)")
+				return &partsOfDay[i], rest
 			}
 		}
 	}
@@ -79,7 +83,8 @@ func withClock(day time.Time, text, written string) time.Time {
 		return day
 	}
 	before, hour, minute, second := m[1], number(m[2]), number(m[3]), number(m[4])
-	part, after := cutPartOfDay(oClock.ReplaceAllString(plainly(text[len(m[0]):]), ""))
+	rest := oClock.ReplaceAllString(plainly(text[len(m[0]):]), "")
+	part, after := cutPartOfDay(rest)
 	if before != "" {
 		if part, _ = cutPartOfDay(before); part == nil {
 			return day
@@ -91,12 +96,12 @@ func withClock(day time.Time, text, written string) time.Time {
 	isSure := true
 	switch {
 	case hour > 12:
+	case strings.HasPrefix(strings.TrimSpace(rest), "am ") && word != "" && !isZone && german.MatchString(written):
+		isSure = false // It may be "in the", as in "am Abend".
 	case part != nil:
 		hour, isSure = part.hour(hour)
 	case hour > 0 && !isZone && !otherWord.MatchString(word):
-		// A name has a capital. A word without one may be the afternoon in another language.
-		first, _ := utf8.DecodeRuneInString(word)
-		isSure = !unicode.IsLower(first) || !strings.Contains(written, word)
+		isSure = word == "" || isName(asWritten(after, written))
 	}
 	if !isSure {
 		return day
@@ -108,6 +113,19 @@ func withClock(day time.Time, text, written string) time.Time {
 		}
 	}
 	return time.Date(day.Year(), day.Month(), day.Day(), hour, minute, second, 0, time.FixedZone("", 60*offset))
+}
+
+// asWritten gives the end of a text its capitals back. A letter's two cases may differ in length.
+func asWritten(end, written string) string {
+	letters := []rune(plainly(written))
+	return strings.TrimSpace(string(letters[max(0, len(letters)-utf8.RuneCountInString(end)):]))
+}
+
+// isName reports whether a text begins with a name, which has a capital. A word without one may be the afternoon in another language.
+func isName(text string) bool {
+	text = strings.TrimPrefix(strings.TrimPrefix(text, "Por "), "por ") // It begins a byline, but also "por la tarde".
+	first, _ := utf8.DecodeRuneInString(text)
+	return !unicode.IsLower(first) && !joined.MatchString(text)
 }
 
 // zones are minutes east of UTC. The standard library would ask the machine, and validators would differ.

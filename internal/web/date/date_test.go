@@ -3,6 +3,8 @@ package date
 import (
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func TestFind(t *testing.T) {
@@ -39,7 +41,7 @@ func TestTheAfternoonInWords(t *testing.T) {
 		"2 de enero de 2026, 3:15 de la tarde":       "15:15Z",
 		"2 de enero de 2026, 3:15 h de la tarde CET": "15:15+01:00",
 		"2 de enero de 2026, 10:00 de la mañana":     "10:00Z",
-		"2 de enero de 2026, 9:15 (de la noche)":     "21:15Z",
+		"2 de enero de 2026, 9:15 de la noche":       "21:15Z",
 		"2 de enero de 2026, 1:15 del mediodía":      "13:15Z",
 		"2 de enero de 2026, 15:15 de la tarde":      "15:15Z",
 		"2 janvier 2026 à 3:15 de l’après-midi":      "15:15Z",
@@ -67,6 +69,50 @@ func TestTheAfternoonInWords(t *testing.T) {
 	} {
 		if got := Find(text); got.IsZero() || got.Format("15:04Z07:00") != want {
 			t.Errorf("%s: got %v, want %s", text, got, want)
+		}
+	}
+}
+
+func TestAnHourIsGivenOnlyIfItIsSure(t *testing.T) {
+	const dayAlone = "00:00Z"
+	for text, want := range map[string]string{
+		"02.01.2026, 12:30 Uhr am Mittag": dayAlone,
+		"2026-01-02 8:15 Uhr am Abend":    dayAlone,
+		"2. Januar 2026, 8:15 am Abend":   dayAlone,
+		"02.01.2026, 10:04 Uhr (pm)":      dayAlone,
+		"02.01.2026, 9:15 (de la noche)":  dayAlone,
+		"02.01.2026, 5:30 Uhr nachts":     dayAlone,
+		"02.01.2026, 3:15 por la tarde":   dayAlone,
+		"January 2, 2026 3:15 PMET":       dayAlone,
+		"January 2, 2026 12:15 AMBy Ann":  dayAlone,
+		"January 2, 2026 3:15P ET":        dayAlone,
+
+		"02.01.2026, 15:15 Uhr (pm)":           "15:15Z",
+		"02.01.2026, 11:30 Uhr nachts":         "23:30Z",
+		"02.01.2026, 5:30 Uhr abends":          "17:30Z",
+		"02.01.2026, 10:04 am":                 "10:04Z",
+		"02.01.2026, 10:04 am CET":             "10:04+01:00",
+		"02.01.2026, 10:04 por Ana Ruiz":       "10:04Z",
+		"January 2, 2026 10:04 am Ann Lee":     "10:04Z",
+		"January 2, 2026 10:04 by admin":       "10:04Z",
+		"January 2, 2026 10:04 ET | Peter Lee": "10:04Z",
+		"September 2, 2026 10:04 PT":           "10:04Z",
+		"Fri, 02 Oct 2026 10:04:00 CT":         "10:04Z",
+		"İzmir, 2 Ocak 2026 10:04 TSİ | İpek":  "10:04Z",
+		"2026-01-02T10:04Z":                    "10:04Z",
+	} {
+		if got := Find(text); got.IsZero() || got.Format("15:04Z07:00") != want {
+			t.Errorf("%s: got %v, want %s", text, got, want)
+		}
+	}
+}
+
+// Only a dictionary could tell these from "3:15 Reuters" and "3:15 | Ann Lee".
+func TestAnAfternoonThatLooksLikeANameIsNotAMorning(t *testing.T) {
+	known.Bug(t, "E75")
+	for _, text := range []string{"2. 1. 2026 3:15 Odpoledne", "2026-01-02 3:15 दोपहर", "2. 1. 2026 3:15 | odpoledne"} {
+		if got := Find(text); got.Hour() == 3 {
+			t.Errorf("%s: got %v", text, got)
 		}
 	}
 }
