@@ -250,6 +250,25 @@ func (p *page) isMisdated(articles *contract.Articles) bool {
 // never is later than any page.
 var never = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+// isBare reports whether a date has no hour.
+func isBare(date time.Time) bool {
+	hour, minute, second := date.Clock()
+	return hour == 0 && minute == 0 && second == 0
+}
+
+func (p *page) showsOnlyItsDay() bool {
+	return !p.fetch.got.Published.IsZero() && isBare(p.fetch.got.Published)
+}
+
+// inAnyZone returns the first and the last moment that a date may mean. Nothing says where a bare day was that day.
+func inAnyZone(date time.Time) (first, last time.Time) {
+	const farEast, farWest = 14 * time.Hour, 12 * time.Hour
+	if !isBare(date) {
+		return date, date
+	}
+	return date.Add(-farEast), date.Add(day + farWest - time.Second)
+}
+
 // span returns the earliest and the latest that a page may have been published. Unless markup states its date, the reader
 // may have taken another for it. So the page's other dates count too, and its own site's list, unless that bears the date out.
 func (p *page) span() (earliest, latest time.Time) {
@@ -309,7 +328,7 @@ func (j *Judge) prepare(t *task, p *page) voice {
 // advert, or by a sitemap that says so.
 func (p *page) date() time.Time {
 	own := p.fetch.got.Published
-	if own.IsZero() || p.suspect && p.isArticle() || own.Equal(p.listed.Truncate(day)) {
+	if own.IsZero() || p.suspect && p.isArticle() || !p.changed && own.Equal(p.listed.Truncate(day)) {
 		return p.listed
 	}
 	return own

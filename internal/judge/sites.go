@@ -95,7 +95,17 @@ func (t *task) rank(s *site, p *page) rank {
 func (t *task) mayFollow(s *site, p, other *page) bool {
 	_, latest := p.span()
 	earliest, _ := other.span()
-	isNoEarlier := func(date time.Time) bool { return !date.Before(earliest) || date.Equal(earliest.Truncate(day)) }
+	if other.restsOnList() && other.changed {
+		earliest = time.Time{} // A report that is touched after its correction is still the older.
+	}
+	isNoEarlier := func(date time.Time) bool {
+		if isBare(date) && isBare(earliest) || p.showsOnlyItsDay() && other.showsOnlyItsDay() { // A site's days are all of one zone.
+			return !date.Before(earliest) || date.Equal(earliest.Truncate(day))
+		}
+		_, end := inAnyZone(date)
+		start, _ := inAnyZone(earliest)
+		return !end.Before(start)
+	}
 	switch own, others := t.rank(s, p), t.rank(s, other); {
 	case own == others: // A page that the template names is kept up to date.
 		return own == live || isNoEarlier(latest) || p.kind == named && other.isArticle() && isNoEarlier(p.fetch.got.Modified)

@@ -205,6 +205,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [E88](E88-a-link-that-the-model-rejects.md): a link that the model rejected passed for one that was down, so an appeal paid over a correction
 - [E89](E89-a-first-page.md): the first page of some data counted as all of it
 - [E90](E90-data-in-a-wrong-encoding.md): data in a wrong encoding matched nothing, and a true claim was denied
+- [E92](E92-a-bare-day-in-utc.md): a day with no hour was taken for UTC's, and a report was paid over its correction
+- [E93](E93-a-report-that-was-touched.md): a report that was touched later passed its correction
 - [E40](E40-one-site-within-the-tolerance.md): one site of three decided a payout, by being off within the tolerance
 - [E91](E91-a-linked-correction-in-a-box.md): an appeal paid over a linked correction that followed its article
 - [E86](E86-settle-reads-a-bound-at-one-end.md): settle reads a bound at the end that may pay the most

@@ -898,6 +898,84 @@ func TestAFeedOrdersOneDaysReportsInAnyZone(t *testing.T) {
 	}
 }
 
+const reportPath, correctionPath = "/news/kessa-closed", "/news/kessa-corrected" // for sitemaps, which have no titles
+
+// dated has two papers publish a report and its correction, with these datelines, and list them so.
+func (s *seat) dated(report, correction string, list http.HandlerFunc) {
+	page := func(dateline, says string) http.HandlerFunc {
+		if dateline != "" {
+			says = dateline + "</p><p>" + says
+		}
+		return article("", says)
+	}
+	for _, site := range twoPapers {
+		s.serve(site+reportPath, page(report, says53))
+		s.serve(site+correctionPath, page(correction, says31))
+		s.serve(site+"/feed", list)
+	}
+}
+
+func TestADayWithNoHourIsNotTakenForUTCs(t *testing.T) {
+	for name, c := range map[string]struct{ report, correction, want string }{
+		"an evening in the west": {"January 13, 2020 6:00 pm PST", "January 13, 2020", waits},
+		"at midnight in UTC":     {"January 13, 2020 4:00 pm PST", "January 13, 2020", waits},
+		"an hour in doubt":       {"January 13, 2020 6:00 pm PST", "January 13, 2020 9:30 tonight PST", waits},
+		"a morning in the east":  {"January 14, 2020", "January 14, 2020 8:30 am AEDT", waits},
+		"the far east":           {"January 14, 2020", "January 14, 2020 12:30 am NZDT", waits},
+		"control: two hours":     {"January 13, 2020 6:00 pm PST", "January 13, 2020 9:30 pm PST", notPaid},
+		"control: two days":      {"January 13, 2020", "January 14, 2020", notPaid},
+		"control: a day ends":    {"January 13, 2020", "January 14, 2020 1:00 pm GMT", notPaid},
+		"control: a day begins":  {"January 13, 2020 9:00 am GMT", "January 14, 2020", notPaid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			s.dated(c.report, c.correction, urlset(correctionPath, reportPath))
+			s.expect(hearing{}, c.want)
+		})
+	}
+}
+
+// Many sites write a bare day in just this way.
+func TestAReportOfMidnightInUTCIsNotTakenForOneOfTheNextDay(t *testing.T) {
+	known.Bug(t, "E92")
+	s := newSeat(t, byFeeds)
+	s.dated("January 14, 2020 00:00 UTC", "January 13, 2020", urlset(correctionPath, reportPath))
+	s.expect(hearing{}, waits)
+}
+
+// touched is a sitemap that says when the report and its correction were last changed.
+func touched(report, correction string) http.HandlerFunc {
+	const entry = "<url><loc>%s</loc><lastmod>%s</lastmod></url>"
+	return serving("text/xml", fmt.Sprintf("<urlset>"+entry+entry+"</urlset>", reportPath, report, correctionPath, correction))
+}
+
+func TestAReportThatWasTouchedLaterDoesNotPassItsCorrection(t *testing.T) {
+	const day, next = "13 January 2020", "14 January 2020"
+	for name, c := range map[string]struct{ report, correction, touched, corrected, want string }{
+		"no dates":                     {"", "", "2020-01-15T09:00:00Z", "2020-01-14T09:00:00Z", waits},
+		"no date on the report":        {"", next, "2020-01-16", "2020-01-14", waits},
+		"one day":                      {day, day, "2020-01-13T21:00:00Z", "2020-01-13T15:00:00Z", waits},
+		"control: two days":            {day, next, "2020-01-15T09:00:00Z", "2020-01-14T09:00:00Z", notPaid},
+		"control: last touched before": {"", next, "2020-01-13T08:00:00Z", "2020-01-14T09:00:00Z", notPaid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			s.dated(c.report, c.correction, touched(c.touched, c.corrected))
+			s.expect(hearing{}, c.want)
+		})
+	}
+}
+
+func TestAnUndatedReportStandsBesideAnOlderArticleThatSaysNothing(t *testing.T) {
+	s := newSeat(t, byFeeds)
+	for _, site := range twoPapers {
+		s.serve(site+reportPath, article("", says53))
+		s.serve(site+correctionPath, article("", "A storm is nearing the port of Kessa, and ships are warned to keep well away from the coast."))
+		s.serve(site+"/feed", touched("2020-01-14T09:00:00Z", "2020-01-13T09:00:00Z"))
+	}
+	s.expect(hearing{}, paid)
+}
+
 func TestAFeedsHourPutsNoReportAfterItsCorrection(t *testing.T) {
 	for name, c := range map[string]struct{ dateline, report, correction, want string }{
 		"Tokyo, and the report has its hour": {"13 January 2020, 07:00", "2020-01-13T07:00:00+09:00", "2020-01-13T08:30:00+09:00", waits},

@@ -1,0 +1,17 @@
+# E92: a day with no hour was taken for UTC's, and a report was paid over its correction
+
+**Found by** an independent tester of the fixes, on real nodes.
+
+**How it showed.** A report was dated "January 4, 2027 6:00 pm PST", and its correction "January 4, 2027". The report was paid. So was one of "January 4" beside a correction of "January 4, 8:30 am AEDT".
+
+**Cause.** A page with no hour could follow only one of the same day in UTC. An evening in the west is the next day there, and a morning in the east is the day before.
+
+**Fix.** Against a time, a bare day lasts from its start in the far east to its end in the far west (`inAnyZone`). The time's own zone is not used, since markup often gives UTC for a site that is elsewhere.
+Two bare days of one site are still compared as days.
+
+**Test.** `TestADayWithNoHourIsNotTakenForUTCs`, in `internal/judge/desk`.
+
+**Cost.** A site is unavailable if two reports differ, one has no hour, and the other's time is within 14 hours before that day in UTC, or 12 after it.
+
+**Still open.** A time of just 00:00 is taken for a bare day, since many sites write one so. If it is a true time in UTC, and the site is in the west, that report passes a correction which shows only the day before.
+To doubt that would leave no two neighbouring days in order. `TestAReportOfMidnightInUTCIsNotTakenForOneOfTheNextDay` shows it.
