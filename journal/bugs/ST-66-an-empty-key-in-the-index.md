@@ -6,7 +6,8 @@
 The tests of `internal/api/keeper` panicked too.
 
 **Cause.** The fix of [ST-60](ST-60-a-flipped-bit-in-a-footer.md) gave the index Pebble's newest tables. Those may hold no empty key, and the index kept its progress under just that one.
-Pebble checks this only under the race detector. We saw no harm in an ordinary build, but it wrote tables that break Pebble's rule.
+Pebble checks this only under the race detector. An ordinary build could still panic in a compaction after an erasure, as `TestAnErasureThatIsConfirmedErases` did twice in about 80 runs.
+With the fix, about 160 runs had no panic.
 
 **Fix.** The key is one zero byte, and every scan starts after it. An index that has the empty key is made again from the file of texts.
 
