@@ -116,6 +116,7 @@ func TestQuantities(t *testing.T) {
 		{"working days", "5 days", "5"}, {"working days", "40 hours", ""}, {"working days", "2 weeks", ""}, {"man-hours", "2 days", ""}, {"half hours", "2 hours", ""}, {"units of 6 hours", "12 hours", ""},
 		{"minutes", "4.1 hours", "246"}, {"days worked per week", "40 hours", ""}, {"number of hours", "3 days", "72"}, {"length (hours)", "3 days", "72"},
 		{"hours of outage", "53 hours", "53"}, {"minutes late", "190 minutes", "190"}, {"hours/day", "8 hours", "8"}, {"days per year", "12 days", "12"}, {"dollars", "2 days", ""},
+		{"hours", "1." + strings.Repeat("3", 100) + " days", ""},
 		{"mm per hour", "2 days", ""}, {"hours per day", "8", "8"}, {"length of a closure in hours", "2 days", "48"},
 		{"", "5m", ""}, {"", "many", ""}, {"", "infinity", ""}, {"", "2025-06-01", ""}, {"", "not more than 5", ""},
 	} {
@@ -1067,7 +1068,8 @@ func TestABoundIsPaidWhatSomeValueWithinItIsOwed(t *testing.T) {
 	}{
 		{"answer.n * 100", "math.greatest(0, award - answer.n * 30)", `{"at_least":50,"at_most":100}`, 3500},
 		{"answer.n * 100", "math.greatest(0, award - answer.n * 30)", `{"over":49}`, 3500},
-		{"300000007", "math.greatest(0, award - answer.n * 10000)", `{"over":100}`, 0}, // It overflows at the far end, and is 0 long before.
+		{"300000007", "math.greatest(0, award - answer.n * 10000)", `{"over":100}`, 0},                 // It overflows at the far end, and is 0 long before.
+		{"'answer.n > 80 ? 5500 : 5000'", "award - answer.n * 30", `{"at_least":50,"at_most":100}`, 0}, // The least is paid where the award is not the least.
 	} {
 		c := editedCase("answer: {n: int}", "equivalence: {n: exact}", "award: "+want.award, fmt.Sprintf("settle: {pay: %q}", want.pay))
 		vague := c.answer(`{"n":` + want.n + `}`)

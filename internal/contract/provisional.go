@@ -53,6 +53,11 @@ func (c *Case) Refines(first Provisional, ruling Ruling, a Answer) bool {
 	return ruled.SameFinds(before, a)
 }
 
+// MayAdd reports whether a ruling could earn more than bounds did that had some award. A figure can with the same award, if settle.pay read them.
+func (t *Template) MayAdd(ruling Ruling, award int64) bool {
+	return ruling.Award > award || ruling.Award == award && !ruling.Notes(AtLeast) && t.pay.reads("answer", "")
+}
+
 // isOnlySearched reports whether a field is a text that a model compares, in which only a ruling looks, and only for stated words.
 func (t *Template) isOnlySearched(r *rule) bool {
 	return r.judged() && !slices.ContainsFunc(t.readers(), func(p *program) bool {

@@ -166,6 +166,10 @@ func looseNumber(text, unit string) (float64, bool) {
 
 // converted works on the digits, so that 4.1 hours are just 246 minutes.
 func converted(digits string, from, to float64) (float64, bool) {
+	const mostDigits = 40 // Any site can give more, and the work grows with their square.
+	if len(digits) > mostDigits {
+		return 0, false
+	}
 	exact, ok := new(big.Rat).SetString(digits)
 	if !ok {
 		return 0, false

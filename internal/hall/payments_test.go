@@ -743,10 +743,7 @@ func TestAPayerEscapesNoDifferenceOnASolePayment(t *testing.T) {
 	}
 }
 
-// paidOnSalvage returns what a policy has had after each claim, of which the first has only bounds on a deduction.
-func paidOnSalvage(t *testing.T, pays string) (paid []int64) {
-	l := newLedgerHall(t, 4)
-	l.must("payer", record.Publish, "", `
+const ledgerSalvage = `
 name: salvage
 sources: '["https://a.example/wreck", "https://b.example/wreck"]'
 prompt: When was it wrecked, and what was saved?
@@ -754,7 +751,12 @@ answer: {began: time, salvage: int}
 equivalence: {began: {within: 1h}, salvage: exact}
 award: 5000
 settle: {pay: award - answer.salvage}
-`+pays)
+`
+
+// paidOnSalvage returns what a policy has had after each claim, of which the first has only bounds on a deduction.
+func paidOnSalvage(t *testing.T, pays string) (paid []int64) {
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", ledgerSalvage+pays)
 	l.create("salvage", "p", "{}")
 	l.skipTo(2 * ledgerDay)
 	for _, salvage := range []string{`{"at_least":900,"at_most":3000}`, "900", "900", "0"} {
@@ -768,6 +770,19 @@ func TestAFigureBringsWhatSettleHeldBackOfBounds(t *testing.T) {
 	t.Parallel()
 	if paid := paidOnSalvage(t, "pays: once"); fmt.Sprint(paid) != "[2000 4100 4100 4100]" {
 		t.Errorf("it has had %d", paid)
+	}
+}
+
+func TestAWatchClaimsWhatSettleHeldBackOfBounds(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 16)
+	l.must("payer", record.Publish, "", ledgerSalvage+"pays: once")
+	l.create("salvage", "p", "{}", insuredWatch)
+	for _, salvage := range []string{`{"at_least":900,"at_most":3000}`, "900"} {
+		l.reportFor(3*time.Minute, fmt.Sprintf(`{"began":%q,"salvage":%s}`, ledgerAt(0), salvage))
+	}
+	if claims := l.hall.Books().WatchOf(l.hall.Books().Contract("p")).Claims.Opened; l.paidOn("p") != 4100 || claims != 2 {
+		t.Errorf("it has been paid %d, in %d claims", l.paidOn("p"), claims)
 	}
 }
 

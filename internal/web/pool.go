@@ -138,7 +138,7 @@ func (f *Fetcher) parseRedacted(ctx context.Context, request source.Request, d d
 	if len(s.doubtful) == 0 {
 		return page
 	}
-	said := fmt.Sprintln(page.Headline, page.Text, page.Rest, page.Detail, page.Values, page.Entries, page.Indexes)
+	said := fmt.Sprintln(page.Headline, page.Text, page.Rest, page.Brief, page.Detail, page.Values, page.Entries, page.Indexes)
 	if request.Select != (selector.Spec{}) { // A filter could spell out a key that it does not select.
 		said += string(body)
 	}

@@ -150,6 +150,7 @@ func (r redactor) redactPage(page source.Page) source.Page {
 		return page
 	}
 	page.Headline, page.Text, page.Rest, page.Detail = r.redact(page.Headline), r.redact(page.Text), r.redact(page.Rest), r.redact(page.Detail)
+	page.Brief = r.redact(page.Brief)
 	r.redactValue(page.Values)
 	for _, entries := range [][]source.Entry{page.Entries, page.Indexes} {
 		for i, e := range entries {

@@ -29,3 +29,5 @@ Under "consecutive hours" it may not say "3 days" either.
 
 An independent tester of that rule found two older misreadings on real nodes, which denied true claims. "4.1 hours" were 245.99999999999997 minutes, and "40 hours" were 1.667 "days worked per week".
 A conversion is now exact, and a word after the time qualifies it too. And "hours of outage" and "hours/day" now take "53 hours", which they refused. `TestQuantities` has rows for each.
+
+The exact conversion took any number of digits, and another tester stalled an application's claims with one cell of 900,000. A number of over 40 characters is now not converted.

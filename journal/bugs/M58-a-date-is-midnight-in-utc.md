@@ -35,3 +35,5 @@ A model that ignores the zone and cuts the moment itself is a model that misread
 
 **Left.** A `time` that is given as a bare day is 00:00 UTC, as it always was, and a model is told to give noon. Either may be after the incident began. Such a template has no zone, and to refuse the day would leave
 true claims unpaid that are far from any change. `TestATimeThatIsGivenAsADayIsNotCoveredAfterward` is expected to fail.
+
+An independent tester showed the last cost on real nodes, with a model that repeats a page's `2026-12-17T00:00:00Z`. In Los Angeles, `inspection_score` paid after the cover had ended, and denied a claim on its first day. Those bytes cannot be told from a true moment. No test shows it.
