@@ -116,13 +116,27 @@ const OldText = -1
 
 // Worded returns the answer that stands, if it has a text that a model compares.
 func (q *Question) Worded() []byte {
-	if outcome := q.Outcome(); outcome != nil && outcome.wording() != nil {
+	if outcome := q.Outcome(); outcome != nil && (outcome.wording() != nil || outcome.Reworded) {
 		return outcome.Answer
 	}
 	return nil
 }
 
-// offerAgainstOld is [Counter.NextOffer] for a round that upholds an answer. Unless its seats have used the old
+// bearsOutOld reports whether a round that has passed upholds the answer under appeal, or only corrects a figure of one that has a text.
+func (k *Counter) bearsOutOld(r *Round) bool {
+	if r.Count.Upholds || k.q.Worded() == nil || k.appealed.early {
+		return r.Count.Upholds
+	}
+	k.weights(r.Count.Agreed.Has)
+	return k.equivalent(k.voteOf(r.Count.Leader), k.appealed) && k.hold(k.appealed, k.agreeing(k.appealed), r.Count.Sure).Verdict == Passed
+}
+
+// WeighsOldText reports whether a round has put the text of the answer under appeal to its seats.
+func (r *Round) WeighsOldText() bool {
+	return len(r.Wordings) > 0 && r.Wordings[0].Hearing.Offered[0] == OldText
+}
+
+// offerAgainstOld is [Counter.NextOffer] for a round that bears out the old answer. Unless its seats have used the old
 // words, the old text is put to them. If that does not pass, their own are offered beside it.
 func (k *Counter) offerAgainstOld(r *Round) []int {
 	c, old, n := k.asCase, k.appealed, len(r.Wordings)
@@ -138,12 +152,15 @@ func (k *Counter) offerAgainstOld(r *Round) []int {
 	if k.roster.blocks(same, k.ladders) || k.hold(old, same, r.Count.Sure).Verdict == Passed {
 		return nil
 	}
-	offer := []int{OldText}
+	offer, base := []int{OldText}, old
+	if !r.Count.Upholds {
+		base = k.voteOf(r.Count.Leader)
+	}
 	if n == 0 {
 		return offer
 	}
 	for seat := range r.Count.Agreed.All {
-		if len(offer) <= n*mostOffered && !same.Has(seat) && old.fits(c, k.voteOf(seat).answer) {
+		if len(offer) <= n*mostOffered && !same.Has(seat) && base.fits(c, k.voteOf(seat).answer) {
 			offer = append(offer, seat)
 		}
 	}

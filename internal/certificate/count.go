@@ -485,14 +485,19 @@ func (k *Counter) Find(r *Round) error {
 			agreeing = append(agreeing, k.votes[i].answer)
 		}
 	}
-	found := k.position(r.Taken(k.asCase))
+	taken, keepsText := r.Taken(k.asCase), r.wording() == nil && !r.Count.Upholds && k.bearsOutOld(r)
+	if keepsText {
+		taken, _ = t.WithTextOf(taken, k.appealed.answer) // it fits, since they are equivalent
+	}
+	found := k.position(taken)
 	if e := k.h.Explanation(r.Author()); e != nil {
 		found.answer = t.Reworded(found.answer, e.Wording)
 	}
-	if t.Judged() && r.wording() == nil {
+	if t.Judged() && r.wording() == nil && !keepsText {
 		found.answer = t.WithoutText(found.answer)
 	}
 	r.Answer, r.Ranges, r.Ruling = k.asCase.Resolve(found.answer).JSON(), t.Ranges(agreeing), found.ruling
 	r.Doubt = k.doubt(k.voteOf(r.Count.Leader))
+	r.Reworded = keepsText
 	return found.failure
 }

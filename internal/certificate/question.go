@@ -160,7 +160,7 @@ type Round struct {
 
 	Articles []Article // that its seats named, the most named first
 
-	Reworded bool // what it found is the answer under appeal, with another text
+	Reworded bool // what it found is the answer under appeal with another text, or that one's text with other figures
 }
 
 // A Wording is a hearing, by the same draw, on some of the agreeing seats' texts.

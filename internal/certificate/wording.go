@@ -26,7 +26,7 @@ func (p *position) fits(c *contract.Case, text contract.Answer) bool {
 // NextOffer returns the seats whose texts a round that has passed should put to a hearing, or nil
 // if it has no more to ask.
 func (k *Counter) NextOffer(r *Round) []int {
-	if r.Count.Upholds {
+	if k.bearsOutOld(r) {
 		return k.offerAgainstOld(r)
 	}
 	return r.NextOffer(k.asCase)
@@ -72,7 +72,7 @@ func (r *Round) Taken(c *contract.Case) contract.Answer {
 
 // Unworded reports whether a round is void, because no text passed and the contract cannot do without.
 func (r *Round) Unworded(t *contract.Template) bool {
-	return t.TextMatters() && !r.Count.Upholds && len(r.Wordings) > 0 && r.wording() == nil
+	return t.TextMatters() && !r.WeighsOldText() && len(r.Wordings) > 0 && r.wording() == nil
 }
 
 // TallyWordings counts a hearing on wordings: for the first text that passes, or else for the best liked.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -147,5 +148,47 @@ func TestOneSiteOfTwoCorrectsNoFigure(t *testing.T) {
 		if q := appealTwice(t, 4, truth, func(c *crowd) { c.divide(sites, sites) }); q.Paid != 300 || q.Overturns() > 0 {
 			t.Errorf("with one site saying %s, it is %s", other.answer, tellOf(q))
 		}
+	}
+}
+
+// The hours are corrected, and each seat gives a cause of its own and accepts no other.
+func TestACorrectedFigureKeepsTheOldTextIfNoOtherPasses(t *testing.T) {
+	t.Parallel()
+	q := appealTwice(t, 4, closureOf(51, 94*time.Second, "gale"), func(c *crowd) {
+		c.mind = func(d kernel.Duty) conduct { return closureOf(49, 94*time.Second, fmt.Sprint("cause ", d.To)) }
+	})
+	if q.Status != certificate.Final || q.Paid != 100 || !bytes.Contains(q.Outcome().Answer, []byte("gale")) {
+		t.Errorf("100 was owed, and %d paid. It is %s", q.Paid, tellOf(q))
+	}
+}
+
+func TestAnAppealLowersABound(t *testing.T) {
+	t.Parallel()
+	atLeast := func(hours int) conduct {
+		return conduct{answer: fmt.Sprintf(`{"hours": {"at_least": %d}, "began": %q, "cause": "gale"}`, hours, afterFounding(94*time.Second))}
+	}
+	if q := appealTwice(t, 4, atLeast(51), func(c *crowd) { c.divide(atLeast(49), atLeast(49)) }); q.Paid != 100 {
+		t.Errorf("100 was owed, and %d paid. It is %s", q.Paid, tellOf(q))
+	}
+}
+
+// Every seat has read of sabotage, and refuses the old text. But no seat accepts another's words.
+func TestATextThatEverySeatRefusesIsNotPaidOn(t *testing.T) {
+	known.Bug(t, "H59")
+	q := appealTwice(t, 4, closureOf(51, 94*time.Second, "gale"), func(c *crowd) {
+		c.mind = func(d kernel.Duty) conduct { return closureOf(51, 94*time.Second, fmt.Sprint("sabotage ", d.To)) }
+	})
+	if q.Paid > 0 {
+		t.Errorf("%d was paid. It is %s", q.Paid, tellOf(q))
+	}
+}
+
+// Just under half of the honest misread the hours within their tolerance, and the liars join them.
+func TestLiarsAndAMinorityOfTheHonestMoveNoFigure(t *testing.T) {
+	known.Bug(t, "H60")
+	truth := closureOf(51, 94*time.Second, "gale")
+	q := appealTwice(t, 100, truth, func(c *crowd) { c.divideAt(33+32, closureOf(49, 94*time.Second, "gale"), truth) })
+	if q.Paid != 300 {
+		t.Errorf("300 was owed, and %d paid. It is %s", q.Paid, tellOf(q))
 	}
 }

@@ -59,12 +59,7 @@ func (t *task) meaning(answer contract.Answer, reports []contract.Answer, backin
 // reconsider returns the vote of a seat in an appeal against a sure report, given the answer that its sites now come to.
 // It is the zero value while a site that has not been heard could change it.
 func (t *task) reconsider(answer contract.Answer, all *tally) contract.Answer {
-	switch {
-	case t.Report.IsZero() || t.Offered != nil || answer.IsZero():
-		return answer
-	case t.movedBySilence(answer, all):
-		return contract.NothingReported // which counts for the report
-	case t.equivalent(t.Report, answer):
+	if t.Report.IsZero() || t.Offered != nil || answer.IsZero() || t.equivalent(t.Report, answer) {
 		return answer
 	}
 	var old, quoted, news []contract.Answer
@@ -89,27 +84,65 @@ func (t *task) reconsider(answer contract.Answer, all *tally) contract.Answer {
 	return answer
 }
 
-// movedBySilence reports whether an answer differs from the report only in figures that it would share, if the silent sites still gave the report.
-// If it is not known how many sites the report had, the silent are taken to be fewer than the rest.
-func (t *task) movedBySilence(answer contract.Answer, all *tally) bool {
-	c, pays, reports := t.Case, t.award(t.Report) > 0, all.answers()
-	figures := c.Template().Figures(t.Report, pays)
-	lost := min(len(all.sites)-len(reports)-all.unheard(), len(reports)-1)
-	if t.Voices.Len() > 0 {
-		lost = min(t.Voices.Len(), len(all.sites)) - len(reports) - all.unheard()
+// gone returns how many silent sites are taken to give the report under appeal still, as far as its figures and its text go.
+// Any that the template names may have given it. A party can cite dead links, so the others are taken to be fewer than those that report.
+func (t *task) gone(all *tally) int {
+	if t.Report.IsZero() {
+		return 0
 	}
-	if lost <= 0 || slices.Equal(figures, c.Template().Figures(answer, pays)) {
-		return false
+	silentNamed := 0
+	for _, s := range all.sites {
+		if s.named && s.voice.state == silent {
+			silentNamed++
+		}
 	}
-	if c.Template().TextMatters() && slices.ContainsFunc(reports, func(a contract.Answer) bool {
-		return !c.SameFinds(t.Report, a) || c.Template().MeasuresText() && !c.SameWords(t.Report, a)
-	}) {
-		return false
+	return max(silentNamed, min(all.count[silent], max(len(all.reports)-1, t.Voices.Len()-len(all.reports)-all.unheard())))
+}
+
+// uncorrected returns those figures of the report that an answer has left, though most of the sites have not. Only a site's own word moves
+// a figure within its tolerance, so the silent and the unheard count for the report. open says that the unheard could yet move one.
+func (t *task) uncorrected(answer contract.Answer, all *tally, backing []int, without int) (kept []contract.Figure, open bool) {
+	c, template, pays := t.Case, t.Case.Template(), t.award(t.Report) > 0
+	old := template.Figures(t.Report, pays)
+	if len(old) == 0 {
+		return nil, false
 	}
-	reports = append(reports, slices.Repeat([]contract.Answer{t.Report}, lost)...)
-	whole, backing := c.Weigh(reports, all.quorum, 0)
-	worded, _ := c.Template().WithTextOf(answer, t.Report)
-	return t.equivalent(t.Report, worded) && slices.Equal(figures, c.Template().Figures(t.meaning(whole, reports, backing, 0), pays))
+	// The text is weighed apart.
+	reports := all.answers()
+	for i := range reports {
+		reports[i], _ = template.WithTextOf(reports[i], t.Report)
+	}
+	answer, _ = template.WithTextOf(answer, t.Report)
+	vote := t.vote(answer, reports, backing, all.unheard(), without)
+	if vote.IsZero() {
+		return nil, false
+	}
+	meant, settled := c.Choose(vote)
+	own := template.Figures(meant, pays)
+	if !settled || !t.equivalent(t.Report, meant) || len(own) != len(old) || slices.Equal(own, old) {
+		return nil, false
+	}
+	reports = append(reports, slices.Repeat([]contract.Answer{t.Report}, t.gone(all)+all.unheard())...)
+	whole, wholeBacking := c.Weigh(reports, all.quorum, 0)
+	if wholeBacking != nil {
+		whole, _ = c.Choose(c.Vote(whole, reports, wholeBacking, 0))
+	}
+	ofWhole, needed := template.Figures(whole, pays), max(all.quorum, len(reports)/2+1)
+	for f := range old {
+		left := 0
+		for _, i := range backing {
+			if given := template.Figures(reports[i], pays); len(given) == len(old) && given[f].Leaves(old[f], own[f]) {
+				left++
+			}
+		}
+		if own[f] != old[f] && (left < needed || len(ofWhole) != len(old) || ofWhole[f] == old[f]) {
+			kept, open = append(kept, old[f]), open || all.unheard() > 0 && left+all.unheard() >= needed
+		}
+	}
+	if !t.equivalent(t.Report, template.WithFigures(meant, t.Report, kept)) { // An award may weigh one figure against another.
+		return nil, false
+	}
+	return kept, open
 }
 
 // hasOnlyLost reports whether some of the report's sites have gone, and it would stand if they still gave it.

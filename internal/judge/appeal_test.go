@@ -418,3 +418,89 @@ func TestASeatKeepsTheOldWordsWhileItsSitesBearThemOut(t *testing.T) {
 		}
 	}
 }
+
+// appealOn has a seat hear an appeal against a sure report, with no word of what its sites said before, and returns all that it did.
+func appealOn(t *testing.T, template, report, sites string, lines ...string) string {
+	s := newStage(template, 16)
+	s.play(t, "sites "+sites, "sit h1 appeal")
+	s.matters[1].Report = must(s.terms.Template().ParseAnswer(answerOf(report)))
+	if s.terms.Template().Judged() {
+		s.matters[1].OldText = s.matters[1].Report
+	}
+	s.play(t, append(lines, "advance 20s")...)
+	return s.out.String()
+}
+
+// causesOf has so many sites, of which two are a quorum. The hours go into the state.
+func causesOf(sites int) string {
+	names := `"a", "b", "c", "d", "e"`[:5*sites-2]
+	return strings.Replace(edited("causes"), `"a", "b", "c"`, names, 1) + "quorum: 2\nstate: {hours: {type: number, initial: '0.0'}}\nsettle: {state: {hours: answer.hours}}\n"
+}
+
+// The report is of 55 hours and a storm.
+func TestOnlyMostOfTheSitesCorrectAFigureOrAText(t *testing.T) {
+	for sites, want := range map[string]string{
+		"a=(55) b=(53)": `{"cause":"storm","hours":55}`,
+		"a=(53) b=(53)": `{"cause":"storm","hours":53}`,
+		"a=(53) b=(53) c=(quiet) d=(quiet) e=(quiet)":             `{"cause":"storm","hours":55}`,
+		"a=(quiet) b=(quiet) c=(55) d=(53) e=(53)":                `{"cause":"storm","hours":55}`,
+		"a=(quiet) b=(quiet) c=(53) d=(53) e=(53)":                `{"cause":"storm","hours":53}`,
+		"a=(quiet) b=(quiet) c=(55 fog) d=(55 fog) e=(55)":        `{"cause":"storm","hours":55}`,
+		"a=(quiet) b=(quiet) c=(quiet) d=(55 fog) e=(55 fog)":     `{"cause":"storm","hours":55}`,
+		"a=(54 fog) b=(quiet) c=(56 fog)":                         `{"cause":"fog","hours":55}`,
+		"a=(55) b=(55 fog) c=(55 fog)":                            `{"cause":"fog","hours":55}`,
+		"a=(55) b=(55 ice) c=(55 fog) d=(55 fog) e=(55 fog)":      `{"cause":"fog","hours":55}`,
+		"a=(55 fog) b=(55 storms) c=(55 storms) d=(55) e=(quiet)": `{"cause":"storm","hours":55}`,
+	} {
+		for _, slow := range []string{"a", "c"} {
+			template := strings.Replace(causesOf(strings.Count(sites, "=")), "answer.hours > 48.0 ? 1000 : 0", "1000", 1)
+			if did := appealOn(t, template, "55", sites, "slow "+slow); !strings.Contains(did, "commits to "+want) {
+				t.Errorf("%s:\n%s", sites, did)
+			}
+		}
+	}
+}
+
+func TestSitesThatAreGoneBearOutTheOldText(t *testing.T) {
+	s := newStage(causesOf(5), 16)
+	s.play(t, "sites c=(53 storm) d=(53 fog) e=(53 fog)", "sit h2 appeal offered=(storm, fog)")
+	m := s.matters[2]
+	m.Report, m.OldText = m.Offered[0], m.Offered[0]
+	if s.play(t, "advance 20s"); !strings.Contains(s.out.String(), "h2 commits to texts 01") {
+		t.Error(s.out.String())
+	}
+}
+
+// A seat's own words need no comparison. A text that the model only rejects may be a liar's, and holds up no first hearing.
+func TestAComparisonThatFailsRefusesNoText(t *testing.T) {
+	for _, c := range []struct {
+		hearing, model string
+		waits          bool
+	}{{"appeal", "down", true}, {"appeal", "rejects", true}, {"", "down", true}, {"", "rejects", false}} {
+		s := newStage(edited("causes"), 16)
+		s.play(t, "sites a=(53 fog) b=(53 fog) c=(53 fog)", "sit h1 "+c.hearing, "advance 5s", "model "+c.model, "sit h2 "+c.hearing+" after=h1 offered=(storm, foggy, fog)")
+		if m := s.matters[2]; m.Appeal {
+			m.OldText, m.LinksDue = m.Offered[0], time.Hour
+		}
+		if s.play(t, "advance 20s"); strings.Contains(s.out.String(), "h2 commits") == c.waits {
+			t.Errorf("%+v:\n%s", c, s.out.String())
+		}
+	}
+}
+
+// Only these two sites ever reported. That cannot be told from two false ones that are left of five.
+func TestTheOnlySitesThatReportCorrectAnAnswer(t *testing.T) {
+	known.Bug(t, "H62")
+	if did := appealOn(t, causesOf(5), "55", "a=(53 fog) b=(53 fog)"); !strings.Contains(did, `commits to {"cause":"fog","hours":53}`) {
+		t.Error(did)
+	}
+}
+
+// Every seat has the first site's text, which no quorum bears out, so the answer is left with none.
+func TestAFirstHearingTakesTheTextOfMostSites(t *testing.T) {
+	known.Bug(t, "H62")
+	s := newStage(edited("causes"), 16)
+	if s.play(t, "sites a=(53 fog) b=(53 storm) c=(53 storm)", "sit h1", "advance 20s"); !strings.Contains(s.out.String(), `"cause":"storm"`) {
+		t.Error(s.out.String())
+	}
+}

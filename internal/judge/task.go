@@ -157,23 +157,30 @@ func (j *Judge) step(t *task) bool {
 	if again := t.reconsider(meant, &all); again != meant {
 		answer, backing = again, nil
 	}
+	given := all.answers()
+	if backing != nil && t.Offered == nil && !t.Report.IsZero() {
+		kept, open := t.uncorrected(answer, &all, backing, without)
+		answer = t.Case.Template().WithFigures(answer, t.Report, kept)
+		for _, i := range backing {
+			given[i] = t.Case.Template().WithFigures(given[i], t.Report, kept)
+		}
+		if open && !j.outwaited(t, &all) {
+			answer, backing = contract.Answer{}, nil
+		}
+	}
 	var judging bool
 	switch {
 	case backing == nil || t.Offered != nil:
 	case t.Case.Template().TextMatters():
 		answer, backing, judging = j.chooseText(t, answer, &all, backing, without)
 	default:
-		answer, judging = j.keepOldText(t, answer, &all)
+		answer, backing, judging = j.keepOldText(t, answer, &all, backing)
 	}
 	if judging {
 		return false
 	}
-	switch {
-	case backing == nil || t.Offered != nil:
-	case without > 0:
-		answer = t.Case.Vote(answer, all.answers(), backing, without)
-	default:
-		answer = t.Case.VoteAhead(answer, all.answers(), backing, all.unheard())
+	if backing != nil && t.Offered == nil {
+		answer = t.vote(answer, given, backing, all.unheard(), without)
 	}
 	if without > 0 && !t.Takes(answer) {
 		answer = contract.Answer{}
@@ -217,6 +224,14 @@ func (t *task) weigh(all *tally) (_ contract.Answer, backing []int) {
 		return t.Case.WeighDespite(all.answers(), all.quorum, unheard)
 	}
 	return t.Case.Weigh(all.answers(), all.quorum, unheard)
+}
+
+// vote returns an answer as a count needs it. It is either ahead of the unheard sites, or does without them.
+func (t *task) vote(answer contract.Answer, reports []contract.Answer, backing []int, unheard, without int) contract.Answer {
+	if without > 0 {
+		return t.Case.Vote(answer, reports, backing, without)
+	}
+	return t.Case.VoteAhead(answer, reports, backing, unheard)
 }
 
 // outwaited reports whether the unheard sites are all down, and have been waited for long enough. A hearing on wordings has no use for what they would tip.

@@ -138,9 +138,10 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	var accepted byte
 	var open, short, blocked bool         // a text waits for a judgment, for another site, or for one that is unavailable
 	trouble, backed := all.trouble, false // some site bears a text out
-	anyFinds := t.takesAnyFinds(all)
+	anyFinds, uncompared := t.takesAnyFinds(all), false
 	for i, offered := range t.Offered {
 		var count [unavailable + 1]int
+		awaited := 0
 		for _, report := range all.reports {
 			if !anyFinds && !t.Case.SameFinds(offered, report.answer) {
 				continue
@@ -148,6 +149,9 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 			v := j.compare(t, t.Case.Judgments(offered, report.answer), report.page)
 			count[v.state]++
 			trouble, backed = max(trouble, v.trouble), backed || v.state == reports
+			if v.state == unavailable && j.awaitsComparison(t, v.call) {
+				awaited++
+			}
 		}
 		others, down := all.underWay()+all.count[unread], count[unavailable]+all.count[unavailable]
 		switch lacking := t.bearersNeeded(i, all) - count[reports]; {
@@ -159,7 +163,7 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 		case count[reading] > 0:
 			open = true
 		default:
-			blocked = true
+			blocked, uncompared = true, uncompared || awaited > 0
 		}
 	}
 	switch {
@@ -169,7 +173,7 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	case accepted == 0 && t.look < thrice && (backed || blocked): // Sites that all refuse are no sign of a slip.
 		t.look = thrice
 		return true
-	case accepted == 0 && blocked:
+	case accepted == 0 && blocked, uncompared && !(t.weighsOldText() && accepted&1 == 1): // One that accepts the old text has read no correction.
 		j.giveUp(t, trouble)
 	default:
 		j.commit(t, record.Vote{accepted}, nil, nil)
@@ -177,33 +181,58 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	return false
 }
 
-// keepOldText gives an answer the words of the one under appeal, if the sites still bear those out. That saves the appeal a
-// hearing on wordings. It is for text that the contract does not read, since a seat's own must otherwise decide its ruling.
-func (j *Judge) keepOldText(t *task, answer contract.Answer, all *tally) (_ contract.Answer, judging bool) {
-	if t.OldText.IsZero() || t.Case.SameWords(t.OldText, answer) || !t.Case.Alike(t.OldText, answer) {
-		return answer, false
-	}
-	var count [unavailable + 1]int
-	for _, report := range all.reports {
-		judgments := slices.DeleteFunc(t.Case.Judgments(t.OldText, report.answer), func(j contract.Judgment) bool { return j.Criteria })
-		count[j.compare(t, judgments, report.page).state]++
-	}
-	lacking := t.bearersNeeded(0, all) - count[reports]
-	if lacking <= 0 {
-		answer, _ = t.Case.Template().WithTextOf(answer, t.OldText)
-	}
-	return answer, lacking > 0 && lacking <= count[reading]
+// awaitsComparison reports whether a seat that could accept some other text should still wait for a comparison that has failed, which is no refusal.
+// A liar can write a text that the model rejects or makes no sense of. So only an appeal waits for such a one, and no longer than for a link.
+func (j *Judge) awaitsComparison(t *task, c *Call) bool {
+	return !c.isSetAside() || t.weighsOldText() && j.clock < t.LinksDue
 }
 
-// bearersNeeded returns how many sites must bear out one of the texts offered. The one under
-// appeal needs half of them too, and another beside it most, or a few that lag would keep it against all the rest.
+func (t *task) weighsOldText() bool { return t.Offered != nil && t.Offered[0] == t.OldText }
+
+// keepOldText gives an answer the words of the one under appeal if the sites still bear those out, and otherwise the commonest of the others. The first
+// saves the appeal a hearing on wordings. It is for text that the contract does not read, since a seat's own must otherwise decide its ruling.
+func (j *Judge) keepOldText(t *task, answer contract.Answer, all *tally, backing []int) (_ contract.Answer, _ []int, judging bool) {
+	if t.OldText.IsZero() || !t.Case.Alike(t.OldText, answer) {
+		return answer, backing, false
+	}
+	var count [unavailable + 1]int
+	var others []contract.Answer
+	for _, report := range all.reports {
+		judgments := slices.DeleteFunc(t.Case.Judgments(t.OldText, report.answer), func(j contract.Judgment) bool { return j.Criteria })
+		state := j.compare(t, judgments, report.page).state
+		count[state]++
+		if state != reports && t.Case.Alike(answer, report.answer) {
+			others = append(others, report.answer)
+		}
+	}
+	text := answer
+	switch lacking := t.bearersNeeded(0, all) - count[reports]; {
+	case lacking <= 0:
+		text = t.OldText
+	case lacking <= count[reading]:
+		return answer, backing, true
+	case lacking <= count[reading]+all.underWay()+all.count[unread]:
+		return contract.Answer{}, nil, false
+	case len(others) > 0:
+		text = slices.MaxFunc(others, func(a, b contract.Answer) int { return cmp.Compare(t.wordedAs(a, others), t.wordedAs(b, others)) })
+	}
+	answer, _ = t.Case.Template().WithTextOf(answer, text)
+	return answer, backing, false
+}
+
+func (t *task) wordedAs(text contract.Answer, answers []contract.Answer) int {
+	return len(slices.DeleteFunc(slices.Clone(answers), func(a contract.Answer) bool { return !t.Case.SameWords(text, a) }))
+}
+
+// bearersNeeded returns how many sites must bear out one of the texts offered. The one under appeal needs half of them too, and another
+// beside it most, or a few that lag would keep it against all the rest. Those that are gone bear out the old one, or a few would displace it once they had.
 func (t *task) bearersNeeded(offered int, all *tally) int {
-	sites := len(all.reports) + all.underWay() + all.count[unread]
+	sites := len(all.reports) + all.unheard() + t.gone(all)
 	switch {
-	case t.Offered != nil && t.Offered[0] != t.OldText:
+	case t.Offered != nil && !t.weighsOldText():
 		return all.quorum
 	case offered == 0:
-		return max(all.quorum, (sites+1)/2)
+		return max(all.quorum, (sites+1)/2) - t.gone(all)
 	}
 	return max(all.quorum, sites/2+1)
 }
@@ -223,7 +252,7 @@ func (j *Judge) compare(t *task, judgments []contract.Judgment, p *page) voice {
 		case c == nil || !c.over():
 			result.state = reading
 		case c.phase == failed:
-			return voice{state: unavailable, trouble: c.trouble}
+			return voice{state: unavailable, trouble: c.trouble, call: c}
 		case !c.reply.Yes:
 			return voice{state: silent}
 		}

@@ -166,7 +166,7 @@ func (k *Kernel) Accuse(h *Hearing, seats ballot.Set) { h.is.Withheld = slices.C
 
 // CanDoWithout reports whether a question's hearing is on wordings, and its failure would neither void the answer nor keep a text that has been corrected.
 func (q *Question) CanDoWithout() bool {
-	return q.is.Passed != nil && (len(q.is.Passed.Wordings) == 0 || !q.asked.Template().TextMatters() && !q.is.Passed.Count.Upholds)
+	return q.is.Passed != nil && (len(q.is.Passed.Wordings) == 0 || !q.asked.Template().TextMatters() && !q.is.Passed.WeighsOldText())
 }
 
 // mostQueued bounds the time in the models' queues that a stage is excused. It rests on the seats' word, and must not keep a question for ever.

@@ -364,7 +364,19 @@ func (w *world) checkRound(q *certificate.Question, i int) error {
 	if r.Count.Upholds && !w.reaches(h, ladder, least, agreeWith(hoursIn(q.Rounds[standingBefore(q, i)].Answer))) {
 		return errors.New("promise 4: an answer was upheld without its bar")
 	}
+	if r.Appeal > 0 && r.Reworded && !slices.ContainsFunc(r.Wordings, passedAnother) {
+		// It has corrected a figure and kept a text that was agreed to before. That needs all that upholding would.
+		old := q.Rounds[standingBefore(q, i)].Answer
+		if !bytes.Contains(old, []byte("cause")) || math.Abs(found-hoursIn(old)) > 2 || awardOf(q, found) != awardOf(q, hoursIn(old)) || !w.reaches(h, ladder, least, agreeWith(hoursIn(old))) {
+			return errors.New("promise 4: a text was kept from an answer that the seats did not bear out")
+		}
+		return nil
+	}
 	return w.checkText(q, r)
+}
+
+func passedAnother(w certificate.Wording) bool {
+	return w.Count.Verdict == certificate.Passed && !w.Count.Upholds
 }
 
 // reaches reports whether enough seats agree, on a rung of some size, and are of two model families.

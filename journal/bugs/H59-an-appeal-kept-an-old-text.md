@@ -17,5 +17,8 @@ So where the contract does not read the text, a seat compares the old one with i
 **Tests.** `TestAnAppealTakesACorrectionThatOnlyTheSettlementSees`, `TestAnAppealMovesNothingThatWasNotCorrected`, `TestAnOldTextNeedsHalfOfTheSites`, `TestASeatKeepsTheOldWordsWhileItsSitesBearThemOut`, and two planted faults.
 
 **Cost.** Each seat of an appeal makes a comparison for each site that words the text otherwise. If the contract reads the text, that takes one more hearing, with a sure count. Liars can make that two. At 100 validators with a third silent, two such appeals took 45 s, against 12 s with the old words.
-The old text still stands if no other gets a sure count, or if an outage outlasts the patience between the hearings.
 A round's record has a new field, so exports of earlier builds are checked by their seal alone.
+
+**What the fix caused** is in [H62](H62-a-few-sites-corrected-an-answer.md).
+
+**Left.** The old text still stands if no other gets a sure count, or if an outage outlasts the patience between the hearings. `TestATextThatEverySeatRefusesIsNotPaidOn` shows the first, and is expected to fail.

@@ -10,10 +10,12 @@ The reverse denied a true claim. A payment that `settle.pay` grades by the hours
 **Fix.** Such an appeal is counted again among the seats that give one other beginning, or one other value that `settle` reads (`certificate/correction.go`). If they are a sure count, the middle one of their answers is a new answer like any other.
 A seat counts for a value if it is four times nearer to it than the old one is, so a correction may be read with some noise, and noise alone is none. Nor is a tie between sites that leaves the old value open.
 The count stays open while the missing could complete it, or liars would keep the old value by answering first. If it is given up, the old answer stands.
-A site that goes silent can shift the middle of the rest. So a seat counts for the report if its figures would be the report's, had the silent sites still given that (`judge/appeal.go`).
+A site that goes silent can shift the middle of the rest. So a seat keeps the report's figures unless most of its sites have left them ([H62](H62-a-few-sites-corrected-an-answer.md)).
 
 **Tests.** Those of H59, `TestAnAppealTakesACorrectionThatIsReadWithNoise`, `TestOneSiteOfTwoCorrectsNoFigure`, `TestASiteThatGoesSilentMovesNoFigure`, and three planted faults.
 
 **Cost.** An appeal takes more seats if many give one other value. It waits for those who are away, up to its patience, if they could make that a sure count: with four validators, if one is down and two give it.
-If about two fifths of the honest give one other value, a third of liars can join them and win the appeal. That is a close call, which they could tip in a first hearing too. It cannot be told from a correction that they vote against.
 An appeal on a closure that is still growing is now won, if `settle` reads its hours, and so opens the windows again.
+
+**Left.** If about two fifths of the honest give one other value, a third of liars can join them and win the appeal. That is a close call, which they could tip in a first hearing too. It cannot be told from a correction that they vote against.
+`TestLiarsAndAMinorityOfTheHonestMoveNoFigure` is expected to fail.

@@ -48,6 +48,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H61](H61-a-lost-appeal-voided-a-payout.md): after a change of terms, a lost appeal voided a payout whose award reads a text
 - [H59](H59-an-appeal-kept-an-old-text.md): an appeal kept a text that every site had corrected
 - [H60](H60-an-appeal-kept-an-old-figure.md): an appeal kept a beginning or a number that had been corrected within its tolerance
+- [H62](H62-a-few-sites-corrected-an-answer.md): a few sites corrected a true answer, and most could fail to correct a false one
 
 ## Payments and prices
 
