@@ -311,6 +311,41 @@ func TestAFirstPageThatDoesNotSaySoIsNotTakenForTheWhole(t *testing.T) {
 	}
 }
 
+func TestAFirstPageOfRowsThatAreKeyedByIdIsNotTakenForTheWhole(t *testing.T) {
+	request := source.Request{Select: selector.Spec{Format: selector.JSON, Path: "$.closures"}}
+	for body, isWhole := range map[string]bool{
+		`{"closures": {"c0": {"hours": 20}}, "has_more": true}`:           false,
+		`{"closures": {"c0": {"hours": 20}}, "next": "/closures/2"}`:      false,
+		`{"closures": {"c0": 20}, "nextCursor": "c1"}`:                    false,
+		`{"closures": {"c0": 20}, "next": "/closures?page=2"}`:            false,
+		`{"closures": {"c0": {"hours": 20}}, "has_more": false}`:          true,
+		`{"closures": {"hours": 20}, "_links": {"next": {"href": "/3"}}}`: true,
+	} {
+		data, text := Parse(request, []byte(body), "application/json"), Parse(source.Request{}, []byte(body), "application/json")
+		if (data.Err() == nil) != isWhole || text.Cut == isWhole {
+			t.Errorf("%s: got %v, and with no selector cut is %t", body, data.Err(), text.Cut)
+		}
+	}
+}
+
+// One day's record, with a link to the next day's, looks the same.
+func TestKeyedFiguresBesideAPlainAddressAreNotTakenForTheWhole(t *testing.T) {
+	known.Bug(t, "E89")
+	request := source.Request{Select: selector.Spec{Format: selector.JSON, Path: "$.closures"}}
+	if page := Parse(request, []byte(`{"closures": {"c0": 20}, "next": "/closures/2"}`), "application/json"); page.Err() == nil {
+		t.Error("it is read as whole")
+	}
+}
+
+// The list may be the rows, and go on.
+func TestOneRowWithAListOfTagsIsRead(t *testing.T) {
+	known.Bug(t, "E89")
+	request := source.Request{Select: selector.Spec{Format: selector.JSON, Path: "$.results[0]"}}
+	if page := Parse(request, []byte(`{"results": [{"hours": 53, "tags": []}], "next": "/x?page=2"}`), "application/json"); page.Err() != nil {
+		t.Error(page.Err())
+	}
+}
+
 // The total may be that of this page's rows alone.
 func TestATotalBesideAFirstPageIsRead(t *testing.T) {
 	known.Bug(t, "E89")

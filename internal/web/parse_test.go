@@ -397,6 +397,15 @@ func TestATrueLabelIsBelievedThoughTheBytesAreValidUTF8(t *testing.T) {
 	}
 }
 
+// A server whose label is true could have sent the same bytes.
+func TestUTF8IsReadThoughItIsLabelledGBK(t *testing.T) {
+	known.Bug(t, "E90")
+	request := source.Request{Select: selector.Spec{Format: selector.JSON, Path: `$[?@.port == 'Gdańsk'].hours`}}
+	if page := Parse(request, []byte(`[{"port": "Gdańsk", "hours": 53}, {"port": "Oslo", "hours": 3}]`), "application/json; charset=GBK"); page.Text != "53" {
+		t.Errorf("got %q, %v", page.Text, page.Err())
+	}
+}
+
 // Its rows can be mapped, but not by a cell that is in doubt, and no model is shown them.
 func TestOnlyTheCellsOfATableThatAreInDoubtAreLost(t *testing.T) {
 	request := source.Request{Select: selector.Spec{Format: selector.CSV, Path: "$[?@.date >= '2020-01-01']"}}

@@ -16,7 +16,12 @@ Text under such a header is cut, and a list may have rolled over. The header cou
 **What an independent tester found in the fix.** JSON with no selector was whole though it said `has_more`, and so was `$.results[0]` where that one result held the rows. Both denied a true claim. The first is now cut, and a row is spared only if it holds no list.
 One day's record that linked to the next day was unavailable. JSON with no list in it is no page of rows, so a selector that only names members now reads it.
 
-**What is left.** A total beside a list that goes on is unavailable, since it may be the total of that page. A page of HTML whose header names the next article is cut, since that may be its own second half, or a board's older notices.
+That took rows that are keyed by id for one record, even beside `has_more`, and denied a true claim again. Now a flag or a token always means more rows. So does a next address that looks like a page's, or stands beside objects within an inner object.
+`TestAFirstPageOfRowsThatAreKeyedByIdIsNotTakenForTheWhole` has these.
+
+**What is left.** Bare figures that are keyed by id, beside a plain address, look like one day's record. And a row's list of tags looks like rows. `TestKeyedFiguresBesideAPlainAddressAreNotTakenForTheWhole` and `TestOneRowWithAListOfTagsIsRead` are expected to fail.
+
+A total beside a list that goes on is unavailable, since it may be the total of that page. A page of HTML whose header names the next article is cut, since that may be its own second half, or a board's older notices.
 To believe either would bring the wrong denial back. `TestATotalBesideAFirstPageIsRead` and `TestAPageThatNamesTheNextArticleIsWhole` are expected to fail.
 
 A service may say it in another way, or not at all, and then its first page may have the very bytes of an only one. `TestAFirstPageThatDoesNotSaySoIsNotTakenForTheWhole` shows it, and is expected to fail.

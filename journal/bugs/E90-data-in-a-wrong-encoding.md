@@ -20,4 +20,4 @@
 
 Their tests are `TestAListWhoseTitlesMayBeMisreadIsCut` and `TestOnlyTheCellsOfATableThatAreInDoubtAreLost`.
 
-**What is left.** That reply in GBK has no answer, where it was once paid. To believe the label would misread UTF-8 that is wrongly labelled so. `TestATrueLabelIsBelievedThoughTheBytesAreValidUTF8` is expected to fail.
+**What is left.** That reply in GBK has no answer, where it was once paid. To believe the label would misread UTF-8 that is wrongly labelled so. That has no answer either. `TestATrueLabelIsBelievedThoughTheBytesAreValidUTF8` and `TestUTF8IsReadThoughItIsLabelledGBK` are expected to fail.

@@ -219,6 +219,7 @@ var (
 	moreTokens = []string{"next_page_token", "nextPageToken", "next_cursor", "nextCursor"}
 	moreLinks  = [][]string{{"next"}, {"next_url"}, {"next_page"}, {"nextPage"}, {"@odata.nextLink"}, {"links", "next"}, {"_links", "next", "href"}}
 	pageLink   = regexp.MustCompile(`^(https?://|/|\?)`)
+	paging     = regexp.MustCompile(`(?i)page|offset|cursor|skip`)
 )
 
 var (
@@ -228,41 +229,53 @@ var (
 	byName = regexp.MustCompile(`^\$(\.\w+|\['[^']*'\])*$`)
 )
 
-// PicksOneRow reports whether what a selector has matched stays the same, whatever a next page holds. A list within it might go on.
+// PicksOneRow reports whether what a selector has matched stays the same, whatever a next page holds. Rows within it might go on.
 func (s Spec) PicksOneRow(values []any) bool {
-	return byPlace.MatchString(s.Path) && len(values) == 1 && !holdsList(values[0])
+	return byPlace.MatchString(s.Path) && len(values) == 1 && !holdsRows(values[0], 0)
 }
 
-// IsFirstPage reports whether JSON has rows, and says that there are more. The next of a record with no rows is another record.
-func IsFirstPage(root any) bool { return goesOn(root) && holdsList(root) }
+// IsFirstPage reports whether JSON says that it has more rows. The next of a record with no rows is another record,
+// unless its address looks like a page's.
+func IsFirstPage(root any) bool {
+	next := nextAddresses(root)
+	return hasMore(root) || len(next) > 0 && (holdsRows(root, 0) || slices.ContainsFunc(next, paging.MatchString))
+}
 
 func checkIsLast(root any, path string, values []any) error {
-	if !goesOn(root) || (Spec{Path: path}).PicksOneRow(values) || byName.MatchString(path) && !holdsList(root) {
+	goesOn := hasMore(root) || len(nextAddresses(root)) > 0
+	if !goesOn || (Spec{Path: path}).PicksOneRow(values) || byName.MatchString(path) && !IsFirstPage(root) {
 		return nil
 	}
 	return ErrGoesOn
 }
 
-func holdsList(value any) bool {
-	object, _ := value.(map[string]any)
-	for _, inner := range object {
-		if holdsList(inner) {
+// holdsRows reports whether a value has a list in it, or objects within an inner object, as rows that are keyed by id are.
+func holdsRows(value any, depth int) bool {
+	object, isObject := value.(map[string]any)
+	for name, inner := range object {
+		if name != "_links" && holdsRows(inner, depth+1) {
 			return true
 		}
 	}
 	_, isList := value.([]any)
-	return isList
+	return isList || isObject && depth > 1
 }
 
-func goesOn(root any) bool {
+func hasMore(root any) bool {
 	top, _ := root.(map[string]any)
 	return slices.ContainsFunc(moreFlags, func(name string) bool { return top[name] == true }) ||
-		slices.ContainsFunc(moreTokens, func(name string) bool { token, _ := top[name].(string); return token != "" }) ||
-		slices.ContainsFunc(moreLinks, func(path []string) bool {
-			value, _ := member(top, path)
-			address, _ := value.(string)
-			return pageLink.MatchString(address)
-		})
+		slices.ContainsFunc(moreTokens, func(name string) bool { token, _ := top[name].(string); return token != "" })
+}
+
+func nextAddresses(root any) (addresses []string) {
+	top, _ := root.(map[string]any)
+	for _, path := range moreLinks {
+		value, _ := member(top, path)
+		if address, _ := value.(string); pageLink.MatchString(address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 // names reports whether a segment picks members by name, and counts whether it picks items by number.
