@@ -15,6 +15,8 @@ const (
 	maxUndone = 4 << 10
 	// nonsenseRest is how long a call is left alone that was rejected, or got nonsense twice. It doubles each time.
 	nonsenseRest, maxDoublings = 10 * time.Second, 6
+	// A rejection may be a fault that passes, so its rest grows only to this share of the patience, and a try comes near the end of that.
+	leastTries = 60
 )
 
 // A callKey stands for all that a reply depends on, and tells repeats apart.
@@ -106,19 +108,21 @@ func (j *Judge) OnAnswered(now time.Time, c *Call, reply Reply, err error) {
 	case errors.Is(err, ErrMalformed) && c.Repair == "":
 		next, c.Repair = queued, err.Error()
 	case errors.Is(err, ErrMalformed):
-		c.setAside(now, record.Nonsense)
+		c.setAside(now, record.Nonsense, c.rest())
 		c.nonsense = true
 	case errors.Is(err, ErrRejected):
-		c.setAside(now, record.NoModel)
+		c.setAside(now, record.NoModel, min(c.rest(), max(nonsenseRest, c.patience/leastTries)))
 	default:
 		next, c.trouble = c.fail(), record.NoModel
 	}
 	j.progressAll(j.calls.end(now, c, next))
 }
 
+func (c *Call) rest() time.Duration { return nonsenseRest << min(c.rests, maxDoublings) }
+
 // setAside gives up on a call that asking again at once would not mend.
-func (c *Call) setAside(now time.Time, trouble record.Trouble) {
-	c.trouble, c.retryAt = trouble, now.Add(nonsenseRest<<min(c.rests, maxDoublings))
+func (c *Call) setAside(now time.Time, trouble record.Trouble, rest time.Duration) {
+	c.trouble, c.retryAt = trouble, now.Add(rest)
 	c.rests++
 }
 

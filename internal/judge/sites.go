@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"maps"
@@ -153,7 +154,7 @@ func (j *Judge) hear(t *task, s *site) voice {
 		return latest
 	}
 	own := j.latestOf(t, s, slices.DeleteFunc(slices.Clone(s.pages), (*page).isArticle))
-	if own.state == silent || own.state == reports && !t.Case.Alike(own.answer, latest.answer) {
+	if own.state == silent || own.state == reports && t.conflict(own, latest) {
 		return unreadable
 	}
 	return own
@@ -171,7 +172,7 @@ func (j *Judge) latestOf(t *task, s *site, pages []*page) voice {
 			continue
 		}
 		v := j.say(t, s, p)
-		if (v.balked || p.reading != nil && v.trouble == record.NoPages) && t.Appeal && p.kind == linked && !t.reliesOn(p) {
+		if (v.balked || p.reading != nil && v.trouble == record.NoPages) && t.isNewLink(p) {
 			sk := j.skim(t, s, p, v)
 			if !sk.complete || !j.doesWithout(t, p) {
 				return sk.voice
@@ -189,7 +190,7 @@ func (j *Judge) latestOf(t *task, s *site, pages []*page) voice {
 			return v
 		case latest.page == nil:
 			latest = v
-		case !t.Case.Alike(latest.answer, v.answer):
+		case t.conflict(latest, v):
 			return unreadable // Either may be the correction.
 		}
 	}
@@ -205,11 +206,14 @@ func (j *Judge) latestOf(t *task, s *site, pages []*page) voice {
 		return unreadable // It says that the thing happened, and how, so its site is not silent.
 	case latest.page == nil:
 		return voice{state: silent}
-	case slices.ContainsFunc(partials, func(partial string) bool { return t.contradicts(partial, latest.answer) }):
+	case slices.ContainsFunc(partials, func(partial string) bool { return t.contradicts(partial, latest, t.conflict) }):
 		return unreadable
 	}
 	return latest
 }
+
+// isNewLink reports whether an appeal has a page as a link that no honest seat is known to have relied on.
+func (t *task) isNewLink(p *page) bool { return t.Appeal && p.kind == linked && !t.reliesOn(p) }
 
 // say returns what one page says, and sets about finding out if need be.
 func (j *Judge) say(t *task, s *site, p *page) voice {
@@ -230,10 +234,14 @@ func (j *Judge) read(t *task, s *site, p *page) voice {
 	if p.whole == nil || own.state != reports && own.state != silent {
 		return own
 	}
+	differ := t.conflict
+	if t.isNewLink(p) {
+		differ = t.differ
+	}
 	switch whole := j.ask(t, s, p, p.whole); {
 	case whole.state != reports && whole.state != silent:
 		return whole
-	case whole.state != own.state, own.state == reports && t.differ(own, whole):
+	case whole.state != own.state, own.state == reports && differ(own, whole):
 		return unreadable
 	case own.state == silent:
 		own.partial = cmp.Or(whole.partial, own.partial)
@@ -269,20 +277,31 @@ func (t *task) isNearlyWhole(partial string) bool {
 	return t.Case.Template().LacksOnlyConditional([]byte(partial))
 }
 
-// differ reports whether either of two reports may correct the other. An appeal knows its policy, under which 47 hours
-// may not be 49. But two readings of one passage, or of one figure, differ only by the model's slip.
+// conflict reports whether two reports of one site cannot both stand. An appeal knows its policy, under which 47 hours is not 49
+// if only one of them pays. Two that both pay may stand, or under a graded award any second figure would void a claim.
+func (t *task) conflict(a, b voice) bool {
+	return !t.Case.Alike(a.answer, b.answer) || t.canRuleApart(a, b) && (t.ruling(a).Award > 0) != (t.ruling(b).Award > 0)
+}
+
+// differ reports whether either of two reports may correct the other, by however little.
 func (t *task) differ(a, b voice) bool {
-	ruling := func(v voice) contract.Ruling {
-		r, _ := t.Case.Rule(t.Case.Template().AsQuoted(v.answer, v.passage)) // What the contract fails on is awarded nothing.
-		return r
-	}
-	return !t.Case.Alike(a.answer, b.answer) || t.Appeal && a.passage != b.passage && ruling(a) != ruling(b)
+	return !t.Case.Alike(a.answer, b.answer) || t.canRuleApart(a, b) && t.ruling(a) != t.ruling(b)
+}
+
+// canRuleApart reports whether two reports' rulings may be compared. Two readings of one passage differ only by the model's slip.
+func (t *task) canRuleApart(a, b voice) bool {
+	return t.Appeal && a.passage != b.passage && !bytes.Equal(a.answer.JSON(), b.answer.JSON())
+}
+
+func (t *task) ruling(v voice) contract.Ruling {
+	r, _ := t.Case.Rule(t.Case.Template().AsQuoted(v.answer, v.passage)) // What the contract fails on is awarded nothing.
+	return r
 }
 
 // contradicts reports whether the fields that a later page states would make another answer of a report.
-func (t *task) contradicts(partial string, report contract.Answer) bool {
-	corrected, ok := t.amended(report, partial)
-	return !ok || !t.Case.Alike(report, corrected)
+func (t *task) contradicts(partial string, report voice, differ func(a, b voice) bool) bool {
+	corrected, ok := t.amended(report.answer, partial)
+	return !ok || differ(report, voice{answer: corrected})
 }
 
 // amended returns a report with the fields that half an answer states.

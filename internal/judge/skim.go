@@ -26,9 +26,19 @@ type skim struct {
 func (j *Judge) skim(t *task, s *site, p *page, whole voice) skim {
 	got := &p.fetch.got
 	// If a model that works balks at an article without the template's words, a party has only found an odd page.
-	isOdd := !t.brief.Articles.Mentions(got.Headline+" "+got.Text) && !j.model.inDoubt()
+	isOther := !t.brief.Articles.Mentions(got.Headline + " " + got.Text)
+	isOdd := isOther && !j.model.inDoubt()
+	own := j.askInParts(t, s, p, p.reading)
+	var rest []voice
+	// What follows a silent article on another subject is a teaser, and no correction.
+	if !isOther || got.Rest == "" || slices.ContainsFunc(own, voice.saysAnything) {
+		rest = j.askInParts(t, s, p, p.whole)
+	}
+	if got.Rest != "" && !j.model.inDoubt() { // Anyone may have written what it balks at there.
+		rest = slices.DeleteFunc(rest, func(v voice) bool { return v.balked })
+	}
 	sk := skim{voice: whole, complete: true}
-	for _, v := range slices.Concat(j.askInParts(t, s, p, p.reading), j.askInParts(t, s, p, p.whole)) {
+	for _, v := range slices.Concat(own, rest) {
 		switch {
 		case v.isPending():
 			sk.voice, sk.complete = v, false
@@ -42,6 +52,8 @@ func (j *Judge) skim(t *task, s *site, p *page, whole voice) skim {
 }
 
 func (v voice) isPending() bool { return v.state == unread || v.state == reading }
+
+func (v voice) saysAnything() bool { return v.state == reports || v.partial != "" }
 
 // askInParts returns what one reading says, or what its parts do if the model balks at it. The parts that
 // say anything are read together if the model can take them, since a live blog's last figure replaces its first.
@@ -57,7 +69,7 @@ func (j *Judge) askInParts(t *task, s *site, p *page, q *query) (voices []voice)
 		saying []string
 	)
 	for _, text := range inParts(p.fetch.got.Headline, q.form.Page.Text) {
-		if v := j.ask(t, s, p, p.part(text)); v.state == reports || v.partial != "" {
+		if v := j.ask(t, s, p, p.part(text)); v.saysAnything() {
 			said, saying = append(said, v), append(saying, text)
 		} else {
 			voices = append(voices, v)
@@ -80,8 +92,7 @@ func (t *task) mayCorrect(sk skim, without voice) bool {
 		case part.partial == "":
 			return false
 		case without.state == reports:
-			corrected, ok := t.amended(without.answer, part.partial)
-			return !ok || t.differ(without, voice{answer: corrected})
+			return t.contradicts(part.partial, without, t.differ)
 		}
 		return t.isNearlyWhole(part.partial)
 	})

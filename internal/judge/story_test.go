@@ -187,8 +187,9 @@ func (s *stage) matter(c command) *kernel.Matter {
 	}
 	asked := must(s.terms.Ask(fmt.Appendf(nil, `{"place": %q}`, c.text("place", "kessa")))).WithLinks(links)
 	called := s.hallClock() - must(time.ParseDuration(c.text("ago", "0s")))
+	limits := certificate.Limits{Patience: must(time.ParseDuration(c.text("patience", "1h")))}
 	m := &kernel.Matter{
-		Hearing: hearing(c.subject()), Case: asked, Asker: &certificate.Question{Owner: c.text("app", "insurer"), Asked: certificate.Moment{Clock: called}},
+		Hearing: hearing(c.subject()), Case: asked, Asker: &certificate.Question{Owner: c.text("app", "insurer"), Asked: certificate.Moment{Clock: called}, Limits: limits},
 		Called: called,
 		Appeal: c.has("appeal"), Repeat: c.has("repeat"), Thrifty: c.has("thrifty"),
 		Draw: certificate.Draw{Number: hearing(c.text("after", c.subject()))},

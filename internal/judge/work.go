@@ -90,6 +90,7 @@ type Call struct {
 	reply    Reply
 	trouble  record.Trouble // if it has failed
 	retryAt  time.Time      // and when it may be made afresh
+	patience time.Duration  // of the question that it was made for
 	rests    int            // how often it has been set aside,
 	nonsense bool           // and whether that was ever for nonsense
 }

@@ -25,7 +25,7 @@ Under a template with no `words`, every article has them.
 
 - A part that said 47 hours was passed over beside a report of 49, though the threshold was 48. The rulings are now compared too.
 - A long live blog that went from 20 hours to 53 voided a true 53. The parts that say anything are now read together, as the whole would have been. If the model cannot take even those, each counts alone.
-- A rejected call was tried every ten seconds. Its rest doubles again.
+- A rejected call was tried every ten seconds. Its rest doubles again. That left no try in the last half of a short patience, so a fault of 42 s in 60 cost the answer. The rest now stops at a sixtieth of the patience, or at ten seconds if that is more.
 
 `TestALinkThatLoadsIsNotPassedOverIfItMayCorrect` and `trouble.txt` have these.
 

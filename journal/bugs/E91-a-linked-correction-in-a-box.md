@@ -13,3 +13,14 @@ In an appeal, two readings of a page also differ if they quote different passage
 
 **Cost.** The appeal ends undetermined, and not with the corrected figure. A reader's post with another figure, in a box that is not known for readers' posts, voids an answer if a party links such a page on enough sites.
 A post under a listed article [could do so already](E14-reader.md). It cannot be told from the paper's own later word, and a wrong payment is worse.
+
+**What an independent tester found in the fix.** It gave a payer three ways to void a true answer, and is narrowed for each.
+
+- A linked article on flowers had a teaser with the site's earlier figure. What follows a silent article that lacks the template's words is no longer skimmed.
+- A reader's post tripped the provider's filter. What a model that works balks at after the article no longer holds an appeal.
+- Under a graded award, an appeal with no link voided a report of 53 hours whose own box said 52. On a page that is no new link, two figures within the tolerance now differ only if one pays and the other does not.
+
+`TestWhatFollowsAnArticleVoidsNoAnswer` has these.
+
+**What is left.** A correction in a box is passed over, as it was before the fix, if it is under other news or its box trips the filter. And a post or a teaser with another figure still voids an answer if its article has the template's words.
+`TestACorrectionUnderOtherNewsIsNotPaidOver`, `TestACorrectionInABoxThatTripsTheFilterIsNotPaidOver` and `TestAPostWithAnotherFigureVoidsNoAnswer` are expected to fail.

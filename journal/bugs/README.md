@@ -210,6 +210,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [E93](E93-a-report-that-was-touched.md): a report that was touched later passed its correction
 - [E40](E40-one-site-within-the-tolerance.md): one site of three decided a payout, by being off within the tolerance
 - [E91](E91-a-linked-correction-in-a-box.md): an appeal paid over a linked correction that followed its article
+- [E94](E94-a-correction-within-the-tolerance.md): a correction across the threshold, but within the tolerance, was paid over
 - [E86](E86-settle-reads-a-bound-at-one-end.md): settle reads a bound at the end that may pay the most
 - [E41](E41-one-sites-text.md): one site's text kept a corrected payout through both appeals, or voided a clear claim
 

@@ -1132,3 +1132,116 @@ func TestOddNewsOfTheSamePlaceVoidsNoAnswer(t *testing.T) {
 	links := append([]string{s.serve("times/news/murder", page), s.serve("tribune/news/murder", page)}, cited...)
 	s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, paid)
 }
+
+// byTheHour pays for each hour, so that any two figures get different awards.
+var byTheHour = strings.Replace(byFeeds, "? 100", "? int(answer.hours) * 20", 1)
+
+func closedFor(hours int) string {
+	return fmt.Sprintf("The port of Kessa was closed for %d hours.", hours)
+}
+
+// boxed serves an article with a box after it. Its headline does not name the place.
+func boxed(date, text, box string) http.HandlerFunc {
+	page := strings.NewReplacer("Kessa", "Harbour", "kessa", "harbour").Replace(markup(date, "TEXT"))
+	return serving("text/html", strings.NewReplacer("TEXT", text, "<article>", `<article><div class="story-1">`,
+		"</article>", `</div><div class="later"><p>On Tuesday evening the harbour master spoke again. `+box+"</p></div></article>").Replace(page))
+}
+
+// appealWith has a party link a page on both papers, and the appeal wait as long as it may. The provider filters one word.
+func appealWith(t *testing.T, page http.HandlerFunc, want ...string) {
+	s := newSeat(t, byFeeds)
+	s.thinkSo(func(page, material string) (string, error) {
+		if strings.Contains(page, "Ghastly") {
+			return "", model.ErrRejected
+		}
+		return readTruly(page, material)
+	})
+	cited := s.reported()
+	links := append([]string{s.serve("times/news/other", page), s.serve("tribune/news/other", page)}, cited...)
+	s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, want...)
+}
+
+func TestWhatFollowsAnArticleVoidsNoAnswer(t *testing.T) {
+	t.Run("a teaser under other news", func(t *testing.T) { appealWith(t, boxed(tuesday, "The flower show opened.", closedFor(20)), paid) })
+	t.Run("a post that trips the filter", func(t *testing.T) { appealWith(t, boxed(tuesday, "Kessa counts the cost.", "Ghastly people."), paid) })
+	t.Run("control: a correction above that post", func(t *testing.T) { appealWith(t, boxed(tuesday, says31, "Ghastly people."), waits) })
+	t.Run("a figure within the tolerance under the report, if the award is graded", func(t *testing.T) {
+		s := newSeat(t, byTheHour)
+		cited := s.reported()
+		s.strike(instead(boxed(monday, says53, "Correction: "+closedFor(52))), "times/news/closed", "tribune/news/closed")
+		s.expect(hearing{appeal: true, late: true, links: cited, relied: cited}, paid)
+	})
+}
+
+// The paper's own later word would look the same, and so would a teaser.
+func TestAPostWithAnotherFigureVoidsNoAnswer(t *testing.T) {
+	known.Bug(t, "E91")
+	appealWith(t, boxed(tuesday, "Kessa counts the cost.", "I heard it was closed for 20 hours."), paid)
+}
+
+// A teaser would look the same.
+func TestACorrectionUnderOtherNewsIsNotPaidOver(t *testing.T) {
+	known.Bug(t, "E91")
+	appealWith(t, boxed(tuesday, "The flower show opened.", says31), notPaid, waits)
+}
+
+// A reader's post would look the same.
+func TestACorrectionInABoxThatTripsTheFilterIsNotPaidOver(t *testing.T) {
+	known.Bug(t, "E91")
+	appealWith(t, boxed(tuesday, "Kessa counts the cost.", "Ghastly error. "+says31), notPaid, waits)
+}
+
+// correctedWithin has both papers list a report and another page, which the model reads as it is told, if it is.
+func correctedWithin(t *testing.T, template string, hours int, page http.HandlerFunc, reading string) (_ *seat, cited []string) {
+	s := newSeat(t, template)
+	s.thinkSo(func(page, material string) (string, error) {
+		if reading != "" && strings.Contains(page, "Correction") {
+			return reading, nil
+		}
+		return readTruly(page, material)
+	})
+	cited = s.corrected(page)
+	s.strike(instead(article(monday, closedFor(hours))), "times/news/closed", "tribune/news/closed")
+	return s, cited
+}
+
+func TestACorrectionAcrossTheThresholdIsNotPaidOver(t *testing.T) {
+	for name, c := range map[string]struct {
+		template      string
+		page          http.HandlerFunc
+		reading, want string
+	}{
+		"the dates do not say which is later": {byFeeds, article(monday, "Correction: "+closedFor(47)), "", waits},
+		"it gives only the hours": {byFeeds, article(tuesday, "Correction: the figure for Kessa is 47 hours."),
+			`{"answer": {"closed": null, "hours": 47}, "quote": "is 47 hours"}`, waits},
+		"control: both figures pay, by the hour": {byTheHour, article(tuesday, "Correction: the figure for Kessa is 50 hours."),
+			`{"answer": {"closed": null, "hours": 50}, "quote": "is 50 hours"}`, `{"closed":true,"hours":49}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, cited := correctedWithin(t, c.template, 49, c.page, c.reading)
+			s.expect(hearing{appeal: true, late: true, links: cited, relied: cited}, c.want)
+		})
+	}
+}
+
+// A first hearing is shared by policies with other thresholds.
+func TestAClaimantsLinkDoesNotBreakATieAcrossTheThreshold(t *testing.T) {
+	known.Bug(t, "E94")
+	s, stale := correctedWithin(t, byFeeds, 49, article(monday, "Correction: "+closedFor(47)), "")
+	s.expect(hearing{links: stale}, `{"closed":true,"hours":47}`, waits)
+}
+
+func TestACorrectionToALowerTierIsNotPaidOver(t *testing.T) {
+	known.Bug(t, "E94")
+	tiers := strings.Replace(byFeeds, "? 100", "? (answer.hours > 72.0 ? 500 : 100)", 1)
+	s, cited := correctedWithin(t, tiers, 73, article(monday, "Correction: "+closedFor(71)), "")
+	s.expect(hearing{appeal: true, late: true, links: cited, relied: cited}, `{"closed":true,"hours":71}`, waits)
+}
+
+// The reading is moved to the only digits in its passage, as a model's slip would be.
+func TestACorrectionInWordsBesideTheOldDigitsIsNotPaidOver(t *testing.T) {
+	known.Bug(t, "E94")
+	s, cited := correctedWithin(t, byFeeds, 49, article(monday, "Correction: Kessa was shut for forty-seven hours, not 49 as first stated."),
+		`{"answer": {"closed": true, "hours": 47}, "quote": "forty-seven hours, not 49 as first stated"}`)
+	s.expect(hearing{appeal: true, late: true, links: cited, relied: cited}, `{"closed":true,"hours":47}`, waits)
+}
