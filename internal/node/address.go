@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/order"
 )
 
@@ -16,16 +18,29 @@ type address struct {
 	epoch uint64 // that names it
 }
 
-// openLog goes without an address if a restored node cannot bind the one on file, since only the log can tell it the next.
+// openLog asks the log for a later address if the node cannot bind the one on file. It asks its own data first.
+// Only a restored node may go without an address to ask its peers, since one that has a mark could vote beside its twin.
 func (n *node) openLog(cfg order.Config) (*order.Comet, error) {
 	g, err := newGuide(n.home)
 	if err != nil {
 		return nil, err
 	}
+	cannotBind := func(err error) bool {
+		failed, ok := errors.AsType[*net.OpError](err)
+		return ok && failed.Op == "listen" && n.home.Settings.Listen == ""
+	}
 	n.address = address{addr: g.address(), epoch: g.newest().Number}
 	log, err := order.Open(cfg)
-	if failed, ok := errors.AsType[*net.OpError](err); !ok || failed.Op != "listen" || n.home.Settings.Listen != "" || !order.IsLost(cfg.Mark) {
+	if cannotBind(err) && g.readAhead(cfg) {
+		n.address = address{addr: g.address(), epoch: g.newest().Number}
+		cfg.Listen = n.address.addr
+		log, err = order.Open(cfg)
+	}
+	if !cannotBind(err) {
 		return log, err
+	}
+	if !order.IsLost(cfg.Mark) {
+		return nil, fmt.Errorf("%w; if this validator has moved since epoch %d, set listen in its settings", err, n.address.epoch)
 	}
 	n.logger.Warn("cannot listen at its address; it reads the log to see whether that has moved, and does not vote meanwhile", "error", err)
 	n.beganAdrift, cfg.Adrift, cfg.Listen = true, true, "localhost:0"
@@ -62,4 +77,17 @@ func (n *node) followAddress(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// readAhead adds the epochs that the closed log has taken and the file lacks, and reports whether there were any.
+func (g *guide) readAhead(cfg order.Config) bool {
+	documents, err := order.Documents(cfg)
+	if err != nil || len(documents) < len(g.begun) {
+		return false // Damaged data is dealt with when the log is opened.
+	}
+	taken, err := epoch.Chain{g.begun[0]}.Extend(documents...)
+	if err == nil {
+		g.begun = taken
+	}
+	return err == nil
 }

@@ -545,6 +545,31 @@ func TestABackupFromBeforeAMoveListensAtTheNewAddress(t *testing.T) {
 	}
 }
 
+func TestAMovedNodeThatLosesItsEpochsFindsItsAddressInItsData(t *testing.T) {
+	n := start(t)
+	v := n.Cluster.Nodes[3]
+	places, err := cluster.Loopback(1, 0)
+	n.must(err)
+	folder, _, err := n.Cluster.Change(n.ctx, cluster.Change{Move: map[int]string{3: places[0].Peer}})
+	n.must(err)
+	n.begin(folder.Document(), 0, 1, 2, 3)
+	written := func() bool {
+		chain, _, _ := v.Home.Epochs()
+		return len(chain) == 2
+	}
+	n.await("the epoch on file", written)
+	v.Kill()
+	n.must(os.WriteFile(filepath.Join(v.Home.Dir, "epochs.json"), []byte("damaged"), 0o600))
+	taken, err := net.Listen("tcp", v.Home.Genesis.Validators[3].Addr)
+	n.must(err)
+	defer taken.Close()
+	n.must(errors.Join(v.Start(), v.WaitReady(n.ctx)))
+	n.await("the epoch on file again", written)
+	n.Cluster.Nodes[0].Kill() // The log now needs its votes.
+	n.ask(1)
+	n.agree(1, 2, 3)
+}
+
 // The original still runs, and has the address.
 func TestARestoredCopyThatCannotListenDisplacesNobody(t *testing.T) {
 	n := start(t)

@@ -110,6 +110,17 @@ func withClosed(cfg Config, fs vfs.FS, use func(closed) error) (err error) {
 	return use(c)
 }
 
+// Documents returns those of the epochs that a closed log has taken, from epoch 1.
+func Documents(cfg Config) (documents [][]byte, err error) {
+	err = withClosed(cfg, vfs.Default, func(c closed) error {
+		for _, r := range c.chain.all()[1:] {
+			documents = append(documents, r.document)
+		}
+		return nil
+	})
+	return documents, err
+}
+
 // Survey says what a closed log holds. Its reader has applied the blocks up to a height,
 // which shows how far the log had come just as a vote does.
 func Survey(cfg Config, applied int64) (h Holding, err error) {

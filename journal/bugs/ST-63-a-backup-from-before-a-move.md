@@ -17,3 +17,16 @@ At first such a node counted as caught up, and took duties, before it could vote
 
 **Cost.** A restored node that lacks a `listen` which it needs, as behind NAT, warns at once but exits only after it has caught up.
 A node that goes through `recover` before it has seen the move has a mark again, and needs `listen`.
+
+## A moved node that lost `epochs.json` did not start
+
+**Found by** an independent tester of the fix, on real nodes. After a move whose old address was gone, one bit of `epochs.json` was flipped, or the file deleted. The node exited at every start, so it never wrote the file again.
+
+**Cause.** With no epochs on file it took its founding address. Its mark was intact, so it could not go without one.
+
+**Fix.** A node that cannot bind the address on file reads the epochs in its own log's data, and tries the address of the latest. It then starts just as it would have with the file.
+It still does not go without an address if it has a mark. That could let it help to restart a halted log beside its twin.
+
+**Test.** `TestAMovedNodeThatLosesItsEpochsFindsItsAddressInItsData`.
+
+**Cost.** A moved node that has lost both the file and its data, but not its mark, still needs `listen`. Its error now says so.
