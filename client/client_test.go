@@ -599,6 +599,23 @@ func TestALiarCannotHaveMoreThanAPageReadAgain(t *testing.T) {
 	}
 }
 
+func TestAReplyOfTooManyValuesIsNotParsedButALargeRecordIs(t *testing.T) {
+	n, id := newNetwork(t), client.QuestionID("acme", "a")
+	liar := func(w http.ResponseWriter, _ *http.Request) {
+		io.WriteString(w, `{"answer":{"a":[]},"key":"\\","rounds":[`+strings.Repeat("null,", 600_000)+`null]}`)
+	}
+	seat := client.Seat{Answer: []byte(`{"a":[` + strings.Repeat("1,", 63) + "1]}")}
+	round := client.Round{Hearing: client.Hearing{Seats: slices.Repeat([]client.Seat{seat}, 400)}}
+	large := client.Record{ID: id, Reason: strings.Repeat(`\"[{,`, 1<<18), Rounds: slices.Repeat([]client.Round{round}, 42)}
+	honest := func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(large) }
+	got, err := n.clientInTurn(liar, honest).Record(t.Context(), id)
+	if err != nil {
+		t.Fatal(err)
+	} else if len(got.Rounds) != len(large.Rounds) {
+		t.Errorf("the record has %d rounds", len(got.Rounds))
+	}
+}
+
 // A list is one node's word, so its first node can leave questions out, rewind it or end it. It can invent none.
 func TestALiarWhoIsAskedFirstChoosesWhatAListLeavesOut(t *testing.T) {
 	n := newNetwork(t)

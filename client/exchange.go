@@ -19,6 +19,7 @@ import (
 
 const (
 	maxReply    = 64 << 20
+	maxItems    = 512 << 10        // in all the lists of one reply
 	maxEvent    = 256 << 10        // of a stream or a webhook
 	maxInFlight = 3                // nodes that one call is waiting on, unless it needs witnesses
 	replyLimit  = 20 * time.Second // longer than an honest node takes to give up
@@ -133,10 +134,43 @@ func (k *call[T]) send(ctx context.Context, c *Client, node int, reply *T) (stat
 	if err != nil {
 		return 0, err
 	}
+	if itemsIn(body) > maxItems {
+		return status, errors.New("the reply has too many values")
+	}
 	if err := json.Unmarshal(body, reply); err != nil {
 		return status, fmt.Errorf("unreadable reply: %w", err)
 	}
 	return status, nil
+}
+
+// itemsIn counts the items of lists in valid JSON, since two bytes of it can become a whole [Question].
+// Every value follows a bracket, a brace or a comma, and all but the items also follow a colon.
+// Those within answers and args are left out. They are kept as text, and a record or a batch may have more.
+func itemsIn(body []byte) (items int) {
+	inString, inRaw := false, 0 // how deep
+	for at := 0; at < len(body); at++ {
+		switch c := body[at]; {
+		case c == '\\':
+			at++
+		case c == '"':
+			inString = !inString
+		case inString:
+		case inRaw > 0 && (c == '[' || c == '{'), c == '{' && namesRaw(body[:at]):
+			inRaw++
+		case inRaw > 0 && (c == ']' || c == '}'):
+			inRaw--
+		case inRaw > 0:
+		case c == '[', c == '{', c == ',':
+			items++
+		case c == ':':
+			items--
+		}
+	}
+	return items
+}
+
+func namesRaw(before []byte) bool {
+	return bytes.HasSuffix(before, []byte(`"answer":`)) || bytes.HasSuffix(before, []byte(`"args":`))
 }
 
 func problemIn(response *http.Response) *Problem {

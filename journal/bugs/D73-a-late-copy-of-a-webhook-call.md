@@ -31,3 +31,6 @@ Python and TypeScript also wait 20 s for the reply to a change, as Go does, so t
 
 **Limits.** The SDK knows only of the copies that it sent. A proxy that repeats a change by itself, and passes on only the 409, still has it made afresh while the call is open. And the replies have no proof: on plain HTTP, an attacker
 who shows a serial from the future gets a change that is good later, for two minutes at most. Reach the node over TLS, with no proxy that repeats writes.
+
+Both are open. `test_a_change_of_a_webhook_that_a_proxy_repeats_is_not_made_afresh`, in the Python SDK, shows the first and is expected to fail. No fix has been tried.
+To give up at every 409 would mend the first, but would fail one of any two changes that an application makes at once, even of different webhooks. Otherwise the log must note which request made each list, and a node must prove its serial.

@@ -275,6 +275,26 @@ def test_a_compressed_reply_is_not_read(status: int, streams: bool) -> None:
     assert not read
 
 
+@pytest.mark.parametrize("status", [200, 503])
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16-le"])
+def test_a_reply_of_millions_of_values_is_not_parsed(status: int, encoding: str) -> None:
+    body = ('{"a":"\u2200\\\\","title":"parsed","b":[' + "[]," * (1 << 20) + "0]}").encode(encoding)
+    liar = httpx.MockTransport(lambda request: httpx.Response(status, content=body))
+    nodes = Nodes(["http://n0"], 60, httpx.Client(transport=liar))
+    with pytest.raises((httpx.ReadError, UnicodeError, json.JSONDecodeError, RefusedError)) as refused:
+        nodes._once("http://n0", Call("GET", "/", lambda reply, node: True), 600)
+    assert "parsed" not in str(refused.value)
+
+
+def test_a_large_record_is_read_whatever_its_passages_hold() -> None:
+    seat = {f"field{i}": i for i in range(43)}
+    record = {"passage": '\\"[{,' * (1 << 20), "rounds": [{"seats": [seat] * 400}] * 42}
+    body = json.dumps(record).encode()
+    pieces = (body[at : at + 4099] for at in range(0, len(body), 4099))  # Some end within an escape.
+    read: object = client(lambda request: httpx.Response(200, content=pieces), 1, patience=60).record(FINAL["id"])
+    assert read == record
+
+
 def test_events_cross_a_gap_that_takes_many_turns_to_scan() -> None:
     """Node 0 says that it has looked far past the event, and nodes 1 and 2 have looked into what a recovery gave up."""
     visits = count()
@@ -324,6 +344,25 @@ def test_a_change_of_a_webhook_that_is_in_doubt_is_not_made_afresh() -> None:
     with pytest.raises(GaveUpError, match="may have been made"):
         client(node, validators={"http://n0": 0}).remove_webhook("http://n0", "books")
     assert sent == ["0", "0"]
+
+
+@pytest.mark.known_bug("D73")
+def test_a_change_of_a_webhook_that_a_proxy_repeats_is_not_made_afresh() -> None:
+    """The proxy's first copy is made, another client undoes it, and the second copy gets 409."""
+    changes: list[str] = []
+
+    def proxy(request: httpx.Request) -> httpx.Response:
+        if request.method == "GET":
+            return httpx.Response(200, json={"serial": len(changes), "webhooks": []})
+        changes.append("removed")
+        if len(changes) > 1:
+            return httpx.Response(200, json={})
+        changes.append("set by another")
+        return httpx.Response(409, json={})
+
+    with suppress(GaveUpError, RefusedError):
+        client(proxy, validators={"http://n0": 0}).remove_webhook("http://n0", "books")
+    assert changes == ["removed", "set by another"]
 
 
 def test_a_change_of_a_webhook_waits_for_a_slow_reply() -> None:

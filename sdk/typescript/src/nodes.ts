@@ -6,6 +6,7 @@ const maxInFlight = 3; // unless witnesses are needed
 export const replyLimit = 20_000; // longer than an honest node takes to give up
 const reportLimit = 3_000;
 const maxReply = 64 << 20;
+const maxValues = 2 << 20; // in one reply; far more than a page or a batch can hold
 const grudge = 60_000; // how long a node that was shown wrong is asked last
 
 /** A request that any node can answer. */
@@ -296,7 +297,20 @@ export async function readBounded(response: Response, signal: AbortSignal): Prom
   for await (const piece of pieces(response, signal)) {
     if ((text += piece).length > maxReply) throw new Error("the reply is too long");
   }
+  if (valuesIn(text) > maxValues) throw new Error("the reply has too many values");
   return text;
+}
+
+/** Counts the values in JSON before it is parsed, since two bytes of it can take dozens of memory. */
+function valuesIn(json: string): number {
+  let [values, inString] = [0, false];
+  for (let at = 0; at < json.length && values <= maxValues; at++) {
+    const c = json[at];
+    if (c === "\\") at++;
+    else if (c === '"') inString = !inString;
+    else if (!inString && (c === "[" || c === "{" || c === ",")) values++;
+  }
+  return values;
 }
 
 export function problemIn(text: string, { status, statusText }: Response): Problem {

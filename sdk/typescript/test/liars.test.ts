@@ -4,6 +4,7 @@ import { test, type TestContext } from "node:test";
 import { runInNewContext } from "node:vm";
 import { Tallyhall } from "../src/client.js";
 import { BadProofError, RefusedError } from "../src/errors.js";
+import { readBounded } from "../src/nodes.js";
 import type { EventOptions } from "../src/stream.js";
 import type { Open } from "../src/types.js";
 
@@ -470,4 +471,12 @@ test("a liar cannot put now at a result that was given up", async () => {
   await assert.doesNotReject(ids(client(4, reply, 1e8).events({ after: "now" })));
   // A reader who was served that result must hear that it is undone.
   await assert.rejects(ids(client(4, reply, 1e8).events({ after: "12" })), RefusedError);
+});
+
+test("a reply of millions of values is not parsed, but a large record is, whatever its passages hold", async () => {
+  const read = (text: string) => readBounded(new Response(text), new AbortController().signal);
+  await assert.rejects(read('["\\\\",' + "[],".repeat(1 << 20) + "0]"), /too many values/);
+  const seat = Object.fromEntries(Array.from({ length: 43 }, (_, i) => [`field${i}`, i]));
+  const rounds = Array(42).fill({ seats: Array(400).fill(seat) });
+  await assert.doesNotReject(read(JSON.stringify({ passage: '\\"[{,'.repeat(1 << 20), rounds })));
 });

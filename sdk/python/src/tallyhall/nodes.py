@@ -28,6 +28,7 @@ MAX_IN_FLIGHT = 3  # unless witnesses are needed
 REPLY_LIMIT = 20.0  # seconds; longer than an honest node takes to give up
 REPORT_LIMIT = 3.0
 MAX_REPLY = 64 << 20
+MAX_VALUES = 2 << 20  # in one reply; far more than a page or a batch can hold
 GRUDGE = 60.0  # how long a node that was shown wrong is asked last
 
 
@@ -241,13 +242,29 @@ def check_status(response: httpx.Response, deadline: float) -> None:
     raise RefusedError(cast(Problem, problem | {"status": response.status_code}))
 
 
-def _read(response: httpx.Response, deadline: float) -> bytearray:
-    body = bytearray()
+def _read(response: httpx.Response, deadline: float) -> str:
+    body, values = bytearray(), _Values()
     for piece in response.iter_bytes():
         body += piece
-        if len(body) > MAX_REPLY or time.monotonic() > deadline:
+        values.add(piece)
+        if len(body) > MAX_REPLY or values.count > MAX_VALUES or time.monotonic() > deadline:
             raise httpx.ReadError("the reply is too long, or too slow")
-    return body
+    return body.decode()  # Given bytes, json.loads would take UTF-16 too, in which the count is wrong.
+
+
+class _Values:
+    """Counts the values in JSON before it is parsed, since two bytes of it can take a hundred of memory."""
+
+    def __init__(self) -> None:
+        self.count, self._quotes, self._escape = 0, 0, b""
+
+    def add(self, piece: bytes) -> None:
+        plain = (self._escape + piece).replace(b"\\\\", b"").replace(b'\\"', b"")
+        self._escape = b"\\" if plain.endswith(b"\\") else b""
+        parts = plain.split(b'"')
+        outside_strings = b"".join(parts[self._quotes % 2 :: 2])
+        self._quotes += len(parts) - 1
+        self.count += sum(map(outside_strings.count, b"[{,"))
 
 
 def backoff(failures: int) -> float:
