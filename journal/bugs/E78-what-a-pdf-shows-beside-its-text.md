@@ -40,6 +40,7 @@ An appearance that nests drawings can keep the reader busy until its deadline, a
 
 An independent tester then found that "1/2" passed for a formatted 12, and "5:30" for 530, while a row of boxes that showed its value "53.5" was doubted. Now a slash, a colon, a bracket and a hyphen after a digit count, and spaces alone do not.
 Only a value of seven digits or more may be grouped by hyphens, as a telephone's number is. The test is `TestTheSameDigitsMayBeAnotherFigure`. The cost is that a time or a date which is kept as bare digits is doubted.
+That fix took the minus of "£-1,250,000" for such a hyphen, and doubted 555-123-4567 if it was shown as "(555) 123-4567". Now a grouped number must begin and end with its digits, and a value of three or more parts may be shown with other marks between the same parts.
 
 **Still open.** A picture of words that is small, or stands beside more text, cannot be told from a logo or a photograph. A line that is drawn through words is not told from a table's rule.
 To doubt every picture and line would let hardly any PDF be silent, and would not stop a struck figure from being read. `TestWhatIsOnlyDrawnIsNotPassedOver` shows it.

@@ -73,13 +73,19 @@ var (
 	pointless = regexp.MustCompile(`\.( ?[^\d ]|$)`)
 	hyphen    = regexp.MustCompile(`(\pL)-`)
 	serial    = regexp.MustCompile(`^\d{7,}$`) // such as a telephone's number
+	grouped   = regexp.MustCompile(`^\(?\d[\d ()-]*-\d+$`)
+	inParts   = regexp.MustCompile(`^\(?\d+([ ()/-]+\d+){2,}$`) // such as that number or a date
+	digits    = regexp.MustCompile(`\d+`)
 	grouping  = strings.NewReplacer("-", "", "(", "", ")", "")
 	european  = strings.NewReplacer(".", ",", ",", ".")
 )
 
 // isFormatted reports whether what is shown is only a value as a form sets it out, such as "$1,250.50" for 1250.5.
 func isFormatted(value, shown string) bool {
-	if serial.MatchString(value) && strings.LastIndex(shown, "-") > 1 {
+	if inParts.MatchString(value) && inParts.MatchString(shown) && slices.Equal(digits.FindAllString(value, -1), digits.FindAllString(shown, -1)) {
+		return true
+	}
+	if serial.MatchString(value) && grouped.MatchString(shown) {
 		shown = grouping.Replace(shown)
 	}
 	isSpacedOut := strings.ReplaceAll(shown, " ", "") == strings.ReplaceAll(value, " ", "") // as in a row of boxes

@@ -256,7 +256,8 @@ func TestAFigureThatAViewerWouldNotShowIsNotBelieved(t *testing.T) {
 }
 
 func TestTheSameDigitsMayBeAnotherFigure(t *testing.T) {
-	for _, c := range [][2]string{{"12", "1/2"}, {"1/2", "12"}, {"530", "5:30"}, {"12", "1-2"}, {"53", "(53)"}, {"535", "5 3 . 5"}} {
+	for _, c := range [][2]string{{"12", "1/2"}, {"1/2", "12"}, {"530", "5:30"}, {"12", "1-2"}, {"53", "(53)"}, {"535", "5 3 . 5"},
+		{"1250000", `\243-1,250,000`}, {"1250000", "$ -1,250,000"}, {"1250000", "1,250,000-"}, {"1-12-2027", "11/2/2027"}} {
 		if d := read(t, file(field("/FT/Tx/V("+c[0]+")")+shows(c[1]))); d.Text != "Hours closed:\n" || !d.Cut {
 			t.Errorf("%q: got %+v", c, d)
 		}
@@ -264,7 +265,8 @@ func TestTheSameDigitsMayBeAnotherFigure(t *testing.T) {
 }
 
 func TestAValueThatIsOnlyFormattedIsBelieved(t *testing.T) {
-	for _, c := range [][2]string{{"53", "53"}, {"53", ""}, {"53", "53.00"}, {"1250.5", "$1,250.50"}, {"1250.5", "1.250,50"}, {"5551234", "555-1234"}, {"Yes", "YES"}, {"53.5", "5 3 . 5"}, {"1/2", "1 / 2"}, {"5551234567", "(555) 123-4567"}} {
+	for _, c := range [][2]string{{"53", "53"}, {"53", ""}, {"53", "53.00"}, {"1250.5", "$1,250.50"}, {"1250.5", "1.250,50"}, {"5551234", "555-1234"}, {"Yes", "YES"}, {"53.5", "5 3 . 5"}, {"1/2", "1 / 2"}, {"5551234567", "(555) 123-4567"},
+		{"555-123-4567", "(555) 123-4567"}, {"01-04-2027", "01/04/2027"}} {
 		if d := read(t, file(field("/FT/Tx/V("+c[0]+")")+shows(c[1]))); d.Text != "Hours closed: "+c[0]+"\n" || d.Rest != "" || d.Cut {
 			t.Errorf("%q: got %+v", c, d)
 		}
