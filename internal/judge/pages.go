@@ -260,10 +260,19 @@ func (p *page) showsOnlyItsDay() bool {
 	return !p.fetch.got.Published.IsZero() && isBare(p.fetch.got.Published)
 }
 
+// dayOf returns a date's day, as UTC's midnight. A bare day is that day in whatever zone it is given.
+func dayOf(date time.Time) time.Time {
+	if !isBare(date) {
+		return date.Truncate(day)
+	}
+	return time.Date(date.Year(), date.Month(), date.Day(), 0, 0, 0, 0, time.UTC)
+}
+
 // inAnyZone returns the first and the last moment that a date may mean. Nothing says where a bare day was that day.
+// Some sites keep one as UTC's midnight, and print that in their own zone.
 func inAnyZone(date time.Time) (first, last time.Time) {
 	const farEast, farWest = 14 * time.Hour, 12 * time.Hour
-	if !isBare(date) {
+	if !isBare(date) && !isBare(date.UTC()) {
 		return date, date
 	}
 	return date.Add(-farEast), date.Add(day + farWest - time.Second)

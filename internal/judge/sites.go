@@ -101,7 +101,7 @@ func (t *task) mayFollow(s *site, p, other *page) bool {
 	}
 	isNoEarlier := func(date time.Time) bool {
 		if isBare(date) && isBare(earliest) || p.showsOnlyItsDay() && other.showsOnlyItsDay() { // A site's days are all of one zone.
-			return !date.Before(earliest) || date.Equal(earliest.Truncate(day))
+			return !date.Before(earliest) || date.Equal(earliest.Truncate(day)) || isBare(date) && dayOf(date).Equal(dayOf(earliest))
 		}
 		_, end := inAnyZone(date)
 		start, _ := inAnyZone(earliest)

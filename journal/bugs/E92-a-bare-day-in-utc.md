@@ -13,5 +13,10 @@ Two bare days of one site are still compared as days.
 
 **Cost.** A site is unavailable if two reports differ, one has no hour, and the other's time is within 14 hours before that day in UTC, or 12 after it.
 
+**What the fix caused,** as an independent tester found on real nodes. Some sites keep a bare day as UTC's midnight and print it in their own zone, as `T01:00:00+01:00`. The fix took that for a true time, and paid that morning's report over it.
+And two bare days were compared as moments, so a correction of `T00:00:00+11:00` lost to a report with the same day in its dateline.
+Now a midnight of either kind may mean a whole day, and two bare days are compared by the calendar (`dayOf`). Both changes only have more pages read. `TestABareDayIsKnownInWhateverZoneItIsPrinted` shows them.
+The cost is that a true time which falls just on UTC's midnight is doubted as a bare day is.
+
 **Still open.** A time of just 00:00 is taken for a bare day, since many sites write one so. If it is a true time in UTC, and the site is in the west, that report passes a correction which shows only the day before.
 To doubt that would leave no two neighbouring days in order. `TestAReportOfMidnightInUTCIsNotTakenForOneOfTheNextDay` shows it.

@@ -935,6 +935,35 @@ func TestADayWithNoHourIsNotTakenForUTCs(t *testing.T) {
 	}
 }
 
+func TestABareDayIsKnownInWhateverZoneItIsPrinted(t *testing.T) {
+	const morning, day = "2020-01-13T09:00:00Z", "January 13, 2020"
+	page := func(date, says string) http.HandlerFunc {
+		if date == day {
+			return article("", date+"</p><p>"+says)
+		}
+		return article(date, says)
+	}
+	for name, c := range map[string]struct{ report, listed, correction, want string }{
+		"UTC's midnight in Paris":         {morning, "", "2020-01-13T01:00:00+01:00", waits},
+		"UTC's midnight in New York":      {morning, "", "2020-01-12T19:00:00-05:00", waits},
+		"and a report of that evening":    {"2020-01-13T21:00:00-05:00", "", "2020-01-12T19:00:00-05:00", waits},
+		"Sydney's midnight":               {day, "", "2020-01-13T00:00:00+11:00", waits},
+		"and a report with a feed's hour": {day, "2020-01-13T02:00:00Z", "2020-01-13T00:00:00+11:00", waits},
+		"control: two days in Sydney":     {"2020-01-13T00:00:00+11:00", "", "2020-01-14T00:00:00+11:00", notPaid},
+		"control: the next day in Paris":  {morning, "", "2020-01-14T01:00:00+01:00", notPaid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			for _, site := range twoPapers {
+				s.serve(site+reportPath, page(c.report, says53))
+				s.serve(site+correctionPath, page(c.correction, says31))
+				s.feed(site, item{correctionPath, "Kessa", ""}, item{reportPath, "Kessa", c.listed})
+			}
+			s.expect(hearing{}, c.want)
+		})
+	}
+}
+
 // Many sites write a bare day in just this way.
 func TestAReportOfMidnightInUTCIsNotTakenForOneOfTheNextDay(t *testing.T) {
 	known.Bug(t, "E92")
