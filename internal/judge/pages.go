@@ -76,6 +76,9 @@ func (j *Judge) add(t *task, request source.Request, p *page) {
 			return // Linking an article does not change where it stands among the others.
 		case p.kind != found || other.kind != linked && (other.kind != found || other.lister == p.lister):
 			other.dropped = other.dropped && p.dropped
+			if p.kind == found && other.kind == found && compareListings(p, other) < 0 {
+				other.redate(p)
+			}
 			return
 		}
 	}
@@ -85,6 +88,38 @@ func (j *Judge) add(t *task, request source.Request, p *page) {
 		p.fetch = j.fetch(t, request)
 	}
 	s.pages = append(s.pages, p)
+}
+
+// compareListings puts first the one of a site's two entries for an article whose date is to count, whichever arrived first.
+// That is the one which says more, then that of the template's earlier source, then the first publication or the last change.
+func compareListings(a, b *page) int {
+	byDate := a.listed.Compare(b.listed)
+	if a.changed {
+		byDate = -byDate
+	}
+	return cmp.Or(cmp.Compare(a.vagueness(), b.vagueness()), cmp.Compare(a.source, b.source), byDate)
+}
+
+// vagueness ranks how little a list says of when an article was published.
+func (p *page) vagueness() int {
+	const published, changed, inDoubt, undated = 0, 1, 2, 3
+	switch {
+	case p.listed.IsZero():
+		return undated
+	case p.doubt != doubt{}:
+		return inDoubt
+	case p.changed:
+		return changed
+	}
+	return published
+}
+
+// redate gives an article the date of another entry. If it was opened under the old one, it is opened again.
+func (p *page) redate(entry *page) {
+	p.source, p.listed, p.changed, p.doubt = entry.source, entry.listed, entry.changed, entry.doubt
+	if p.opened && p.fetch.got.Outcome == source.Read {
+		p.opened, p.plain, p.reading, p.whole, p.suspect = false, voice{state: fetching}, nil, nil, false
+	}
 }
 
 // openAll looks at the pages that have arrived, awaits the others, and reports whether a list has yet to.

@@ -34,4 +34,4 @@ A date that may be too early does not show that a list reaches back, unless most
 **What is left.** A short summary with no full stop, and with none of those words, still dates an entry that has no other date. `TestASummarysDateIsNotItsEntrys` shows it, and is expected to fail.
 A list on which most entries recall a day, one of them an old one, still seems to reach back.
 
-An independent tester of the last mend saw that if a feed and a page of links both list undated articles, the first to arrive decides whether their dates are in doubt. One claim of three then ended undetermined. No test shows that.
+An independent tester of the last mend saw that if a feed and a page of links both list undated articles, the first to arrive decides whether their dates are in doubt. One claim of three then ended undetermined. Now the date that is not in doubt counts, as [E93](E93-a-report-that-was-touched.md) tells.

@@ -32,3 +32,4 @@ A word's case is taken from where it stands. The test is `TestAnHourIsGivenOnlyI
 
 **Still open.** An afternoon in unknown words is read as a morning if they have a capital, are in a script that has none, or stand after a mark such as "|". Only a dictionary could tell them from a byline.
 `TestAnAfternoonThatLooksLikeANameIsNotAMorning` shows it.
+A sure hour is also lost in "03.01.2027 11:04 am GMT", which looks German, and in "11:04 Pérez". That only makes a claim wait, while each earlier change to these rules paid wrongly, so it was left. `TestASureHourIsNotLost` shows it.

@@ -12,3 +12,20 @@
 
 **Cost.** If a site's latest report has only such a date, all of its other articles on the subject are read. The site is unavailable if one of them differs or cannot be read, even where the list's order was right.
 So it is if two reports differ and show only the same day. A feed that gives the time of publication avoids both.
+
+## The first list to arrive gave the date
+
+**How it showed.** An independent tester named a sitemap and a feed of the same site. A validator that had the sitemap first kept its last changes, and waited. Claims took up to 56 seconds where they had taken nine, and one ended undetermined.
+
+**Fix.** Of a site's entries for one article, the one that says most counts: a time of publication, then a last change, then a date in doubt. Between equals, the template's earlier source does (`compareListings`).
+An article that was opened under another date is opened again. `TestItDoesNotMatterWhichListComesFirst` shows it.
+
+**Cost.** An undated article may be read twice. If two lists give it different times of publication, the later source is not heeded.
+Whether an article is past the number that are read still goes by the first list to arrive.
+
+## Still open: a link to an early story
+
+A report has no date but its last change. The payer appeals with a link to an early story of that site, dated before that change, with a smaller figure. The site is unavailable, and a true payout ends undetermined.
+
+We tried letting such a link count as the older. An appeal then paid over a linked correction, when the report had been touched after it. The two cases have the same dates and lists, so no rule about those can part them, and the wrong payment is the worse.
+`TestALinkThatIsOlderThanAReportsLastChange` has both, and the early story is expected to fail. Name a feed that gives the time of publication.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/known"
@@ -1003,6 +1004,62 @@ func TestAnUndatedReportStandsBesideAnOlderArticleThatSaysNothing(t *testing.T) 
 		s.serve(site+"/feed", touched("2020-01-14T09:00:00Z", "2020-01-13T09:00:00Z"))
 	}
 	s.expect(hearing{}, paid)
+}
+
+func TestItDoesNotMatterWhichListComesFirst(t *testing.T) {
+	feed := func(report, correction string) http.HandlerFunc {
+		return rss("", item{correctionPath, "Kessa", correction}, item{reportPath, "Kessa", report})
+	}
+	const morning, evening, day = "2020-01-13T09:00:00Z", "2020-01-13T21:00:00Z", "13 January 2020"
+	for name, c := range map[string]struct {
+		dateline string
+		lists    [2]http.HandlerFunc
+	}{
+		"a last change":     {"", [2]http.HandlerFunc{touched("2020-01-15", "2020-01-14"), feed(morning, evening)}},
+		"one day":           {day, [2]http.HandlerFunc{touched(morning, evening), feed(morning, evening)}},
+		"no date":           {"", [2]http.HandlerFunc{urlset(correctionPath, reportPath), feed(morning, evening)}},
+		"two feeds at odds": {"", [2]http.HandlerFunc{feed(morning, evening), feed("2020-01-14T09:00:00Z", evening)}},
+	} {
+		for first := range c.lists {
+			t.Run(fmt.Sprint(name, "/", first), func(t *testing.T) {
+				s := newSeat(t, strings.Replace(byFeeds, "articles:", `  - index: '["times", "tribune"].map(s, "http://" + s + ".example/other")'`+"\narticles:", 1))
+				s.dated(c.dateline, c.dateline, down)
+				for _, site := range twoPapers {
+					followed := make(chan struct{})
+					follow, report := sync.OnceFunc(func() { close(followed) }), s.routes[site+".example"+reportPath]
+					defer follow()
+					s.serve(site+reportPath, func(w http.ResponseWriter, r *http.Request) { report(w, r); follow() })
+					for i, path := range []string{"/feed", "/other"} {
+						s.serve(site+path, func(w http.ResponseWriter, r *http.Request) {
+							if i != first {
+								<-followed
+							}
+							c.lists[i](w, r)
+						})
+					}
+				}
+				s.expect(hearing{}, notPaid)
+			})
+		}
+	}
+}
+
+// The dates are the same in both cases, and so is all else but the sense of the words.
+func TestALinkThatIsOlderThanAReportsLastChange(t *testing.T) {
+	appeal := func(t *testing.T, says, want string) {
+		s, h := newSeat(t, byFeeds), hearing{appeal: true}
+		for _, site := range twoPapers {
+			s.serve(site+reportPath, article("", says53))
+			s.serve(site+"/feed", serving("text/xml", "<urlset><url><loc>"+reportPath+"</loc><lastmod>2020-01-16T09:00:00Z</lastmod></url></urlset>"))
+			h.links = append(h.links, s.serve(site+"/news/other", article(monday, says)))
+		}
+		s.expect(h, want)
+	}
+	t.Run("a correction is not paid over", func(t *testing.T) { appeal(t, says31, waits) })
+	t.Run("an early story voids nothing", func(t *testing.T) {
+		known.Bug(t, "E93")
+		appeal(t, "So far the port of Kessa has been closed for 20 hours.", paid)
+	})
 }
 
 func TestAFeedsHourPutsNoReportAfterItsCorrection(t *testing.T) {

@@ -116,3 +116,12 @@ func TestAnAfternoonThatLooksLikeANameIsNotAMorning(t *testing.T) {
 		}
 	}
 }
+
+func TestASureHourIsNotLost(t *testing.T) {
+	known.Bug(t, "E75")
+	for _, text := range []string{"03.01.2027 11:04 am GMT", "03.01.2027 11:04 Pérez"} {
+		if got := Find(text); got.Hour() != 11 {
+			t.Errorf("%s: got %v", text, got)
+		}
+	}
+}
