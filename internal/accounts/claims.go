@@ -227,7 +227,7 @@ func (b *Books) worth(c Contract, template *Template, ask *Ask, w *Watch) (p pro
 		return p
 	}
 	if paidOnce {
-		if asCase.Template().MayAdd(ruling, earlier.Award) && b.refinedBy(c.ID, asCase, ruling, answer) != nil {
+		if asCase.MayAdd(ruling, answer, earlier.Award, earlier.Paid) && b.refinedBy(c.ID, asCase, ruling, answer) != nil {
 			p.award, p.due = ruling.Award, true
 		}
 		return p

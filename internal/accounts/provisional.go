@@ -35,7 +35,7 @@ func (b *Books) refinedBy(policy string, asCase *contract.Case, ruling contract.
 func (b *Books) refine(ask *Ask, first *provisional, had event, ruling contract.Ruling, answer contract.Answer) (Settlement, error) {
 	c, template := b.Contract(ask.Contract), ask.Case.Template()
 	settled := Settlement{Note: NoteAlreadyPaid, Work: 2*shelfWork + template.Work.Settle + c.tabWork(template, 1)}
-	if template.MayAdd(ruling, had.Award) {
+	if ask.Case.MayAdd(ruling, answer, had.Award, had.Paid) {
 		state := c.History[c.tabOf(ruling.Terms)].State
 		before := template.Carry(state, first.After, first.Before)
 		next, earned, err := ask.Case.SettleTabs(ruling, answer, ruling.Award, []contract.Tab{{Terms: ask.Case.Terms(ruling.Terms), State: before}})

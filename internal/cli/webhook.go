@@ -58,6 +58,9 @@ same secret, to outlast the loss of one.`,
 		hook.Name, hook.URL, hook.Types = args[0], args[1], eventTypes(types)
 		hook.Secret = cmp.Or(os.Getenv("TALLYHALL_WEBHOOK_SECRET"), client.NewWebhookSecret())
 		if _, err := s.SetWebhookAt(ctx, node, hook); err != nil {
+			if status := client.StatusCode(err); status/100 != 4 { // Nothing else would ever show a new secret.
+				err = fmt.Errorf("%w; if it was set, it has a secret that was not shown, so run this again", err)
+			}
 			return err
 		}
 		return s.print(hook, func() { explain.Printf(s.out, "set %s, with the secret %s", hook.Name, hook.Secret) })

@@ -1068,8 +1068,9 @@ func TestABoundIsPaidWhatSomeValueWithinItIsOwed(t *testing.T) {
 	}{
 		{"answer.n * 100", "math.greatest(0, award - answer.n * 30)", `{"at_least":50,"at_most":100}`, 3500},
 		{"answer.n * 100", "math.greatest(0, award - answer.n * 30)", `{"over":49}`, 3500},
-		{"300000007", "math.greatest(0, award - answer.n * 10000)", `{"over":100}`, 0},                 // It overflows at the far end, and is 0 long before.
-		{"'answer.n > 80 ? 5500 : 5000'", "award - answer.n * 30", `{"at_least":50,"at_most":100}`, 0}, // The least is paid where the award is not the least.
+		{"300000007", "math.greatest(0, award - answer.n * 10000)", `{"over":100}`, 0},                    // It overflows at the far end, and is 0 long before.
+		{"'answer.n > 80 ? 5500 : 5000'", "award - answer.n * 30", `{"at_least":50,"at_most":100}`, 2000}, // The least is paid where the award is not the least.
+		{"answer.n * 100", "math.least(award, 6000) - answer.n", `{"at_least":70,"at_most":71}`, 5929},
 	} {
 		c := editedCase("answer: {n: int}", "equivalence: {n: exact}", "award: "+want.award, fmt.Sprintf("settle: {pay: %q}", want.pay))
 		vague := c.answer(`{"n":` + want.n + `}`)

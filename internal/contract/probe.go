@@ -98,7 +98,7 @@ type trial struct {
 }
 
 // leastPaid returns, within some steps, the first trial for which settle.pay would give a new policy the least, and whether another gets more.
-// It returns a note if settling that would use the claim up unfairly: it is nothing while another would be paid, or its award is not the least.
+// That trial keeps the least award, since no more is sure. There is a note if settling it would use the claim up for nothing, or pay too much.
 func (t *Template) leastPaid(s *scope, tried []trial, steps int) (worst trial, paidMore bool, note string) {
 	fresh := &scope{terms: s.terms, question: s.question, answer: s.answer}
 	if t.begin(fresh) != nil {
@@ -121,11 +121,14 @@ func (t *Template) leastPaid(s *scope, tried []trial, steps int) (worst trial, p
 	}
 	byPayment := func(a, b trial) int { return cmp.Compare(a.paid, b.paid) }
 	worst, best := slices.MinFunc(paid, byPayment), slices.MaxFunc(paid, byPayment)
-	switch {
-	case worst.paid <= 0 && best.paid > 0:
+	if worst.paid <= 0 && best.paid > 0 {
 		note = AcrossThreshold
-	case worst.award > tried[0].award:
-		note = NotWorkedOut
+	} else if worst.award > tried[0].award {
+		worst.award = tried[0].award
+		fresh.answer, fresh.award = worst.reading, types.Int(worst.award)
+		if sure, _ := t.payIn(fresh, worst.award); sure > worst.paid || sure == 0 && worst.paid > 0 {
+			note = NotWorkedOut
+		}
 	}
 	return worst, best.paid > worst.paid, note
 }

@@ -53,9 +53,9 @@ func (c *Case) Refines(first Provisional, ruling Ruling, a Answer) bool {
 	return ruled.SameFinds(before, a)
 }
 
-// MayAdd reports whether a ruling could earn more than bounds did that had some award. A figure can with the same award, if settle.pay read them.
-func (t *Template) MayAdd(ruling Ruling, award int64) bool {
-	return ruling.Award > award || ruling.Award == award && !ruling.Notes(AtLeast) && t.pay.reads("answer", "")
+// MayAdd reports whether an answer could earn more than bounds did, which had some award and payment. It can with the same award, if settle.pay read them.
+func (c *Case) MayAdd(ruling Ruling, a Answer, award, paid int64) bool {
+	return ruling.Award > award || ruling.Award == award && c.template.pay.reads("answer", "") && c.firstPayment(a) > paid
 }
 
 // isOnlySearched reports whether a field is a text that a model compares, in which only a ruling looks, and only for stated words.

@@ -113,7 +113,7 @@ func (t *Template) probingWork(a Answer) time.Duration {
 func (t *Template) boundsWork() time.Duration {
 	steps, besides := t.award.limit, workOf(t.premature)
 	if t.pay.reads("answer", "") {
-		steps, besides = steps+t.pay.limit, besides+workOf(t.pay)+workOf(t.initial...)
+		steps, besides = steps+t.pay.limit, besides+2*workOf(t.pay)+workOf(t.initial...)
 	}
 	return time.Duration(min(maxProbes*steps, maxProbeSteps))*stepTime + besides
 }

@@ -786,6 +786,25 @@ func TestAWatchClaimsWhatSettleHeldBackOfBounds(t *testing.T) {
 	}
 }
 
+func TestOnlyWhatEarnsMoreEndsAWatchedPolicysDoubt(t *testing.T) {
+	t.Parallel()
+	source := strings.NewReplacer("began: time", "hours: int", "began: {within: 1h}", "hours: exact", "award: 5000", "award: 'answer.hours > 48 ? 5000 : 1000'").Replace(ledgerSalvage)
+	for name, reports := range map[string][]string{
+		"a figure that brings nothing": {`{"hours":{"over":24},"salvage":100}`, `{"hours":30,"salvage":100}`, `{"hours":60,"salvage":100}`},
+		"one bound stays open":         {`{"hours":{"over":48},"salvage":{"at_least":100,"at_most":800}}`, `{"hours":{"over":48},"salvage":{"at_least":50,"at_most":100}}`},
+	} {
+		l := newLedgerHall(t, 16)
+		l.must("payer", record.Publish, "", source+"pays: once")
+		l.create("salvage", "p", "{}", insuredWatch)
+		for _, report := range reports {
+			l.reportFor(3*time.Minute, report)
+		}
+		if l.paidOn("p") != 4900 {
+			t.Errorf("%s: it has been paid %d", name, l.paidOn("p"))
+		}
+	}
+}
+
 func TestAFigureBringsWhatSettleHeldBackOfAnIncidentsBounds(t *testing.T) {
 	known.Bug(t, "E86")
 	if paid := paidOnSalvage(t, "incident: {began: began, within: 72h}"); paid[1] != 4100 {

@@ -34,3 +34,5 @@ who shows a serial from the future gets a change that is good later, for two min
 
 Both are open. `test_a_change_of_a_webhook_that_a_proxy_repeats_is_not_made_afresh`, in the Python SDK, shows the first and is expected to fail. No fix has been tried.
 To give up at every 409 would mend the first, but would fail one of any two changes that an application makes at once, even of different webhooks. Otherwise the log must note which request made each list, and a node must prove its serial.
+
+An independent tester showed that `tallyhall webhook set` could then fail after it had set a new secret, which it never printed. Its error now says so, and to run it again. No test shows that.

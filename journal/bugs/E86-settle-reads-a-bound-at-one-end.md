@@ -17,8 +17,9 @@ If that is nothing and another would be paid, the award is 0 with the note `acro
 A deduction that overflowed at the far end was passed over, so it is also tried at a billion: `TestABoundIsPaidWhatSomeValueWithinItIsOwed`.
 And a later figure brought nothing of what the bounds had left in doubt. Under `pays: once` it now does, as in [M56](M56-cannot-tell-closed-a-market.md): `TestAFigureBringsWhatSettleHeldBackOfBounds`.
 
-A second tester showed that this gave bounds the award of their least-paid reading, which may be the greatest: one incident got 5,500 where 5,000 was owed. Such bounds are now `not_worked_out`, and wait for a figure.
-A watch now claims the difference too (`TestAWatchClaimsWhatSettleHeldBackOfBounds`), and only a figure can bring it. Two open bounds that `settle.pay` reads can take too many tries, and then wait too, where what was certain used to be paid.
+A second tester showed that this gave bounds the award of their least-paid reading, which may be the greatest: one incident got 5,500 where 5,000 was owed. They now keep the least award, with that reading. That can pay less than any one value would, until a figure comes.
+A watch now claims the difference too (`TestAWatchClaimsWhatSettleHeldBackOfBounds`), if a new policy would be paid more (`TestOnlyWhatEarnsMoreEndsAWatchedPolicysDoubt`).
+A third tester showed that our first mends of those two paid nothing for sites that said 70 and 71, and let a watch close a policy on a figure that brought nothing. Two open bounds that `settle.pay` reads can take too many tries, and then wait too, where what was certain used to be paid.
 
 **Left.** Under `incident`, only a greater award adds to what has been paid, so there such a figure brings nothing. It would take keeping each incident's state from before its bounds, which was not tried. `TestAFigureBringsWhatSettleHeldBackOfAnIncidentsBounds` is expected to fail.
 A count cannot know the state that the policy will have. If only a later state turns the payment round, the other end may be the lesser. That is what is left of [E40](E40-one-site-within-the-tolerance.md#what-only-settle-reads), and has its cause.

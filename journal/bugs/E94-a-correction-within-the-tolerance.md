@@ -17,3 +17,6 @@
 - A first hearing is shared by policies with other thresholds, so it compares by the tolerance alone. A claimant's link can pick the figure, and the payer must appeal. `TestAClaimantsLinkDoesNotBreakATieAcrossTheThreshold`.
 - Two figures that both pay are taken for alike, even in two tiers. To compare the awards was tried for E91, and let an appeal void a graded award over one hour. `TestACorrectionToALowerTierIsNotPaidOver`.
 - A reading of "forty-seven hours, not 49" is moved to the only digits in its passage. That move is what keeps a model's slip from voiding a claim. `TestACorrectionInWordsBesideTheOldDigitsIsNotPaidOver`.
+
+An independent tester showed that cost on real nodes, with no link and no change to any page. A report of 49 hours was voided on appeal by a teaser with 47, or a later mention of "the two-day closure". Both were paid before.
+The fix stays, since a payment cannot be taken back and a claim can be made again.
