@@ -246,3 +246,10 @@ No result changed, came out of order or was paid twice. `P8.uncited` had no case
 With checks of their own, three testers of 8ea3a8f again showed some thirty bugs that these rows do not see. The worst was [D71](bugs/D71-a-copy-shared-a-signatures-verdict.md), by which one liar split the honest nodes.
 
 A third tester ran seed 72371 at d181754, with 165,535 claims and 175 faults. `P8.link` broke 87 times of 279, all by E4, and the waived row 27 times of 1,395. No other row broke.
+
+## Seed 341315 at ee4ab0c, and seed 705867 at 23b09e7
+
+The first run was stopped with six of its seven networks judged, after 135,421 claims. Only `P8.link` and the waived row broke.
+
+Another independent tester made the second, with 130,941 claims acknowledged and 153 faults. **It failed,** by E4 alone. `P8.link` broke 79 times of 251, and the waived row 28 times of 1,164. `P8.uncited` and `O9` had no case.
+With checks of their own, three testers of that commit showed over a dozen more bugs that these rows do not see. The worst were appeals that kept a corrected [text](bugs/H59-an-appeal-kept-an-old-text.md) or [figure](bugs/H60-an-appeal-kept-an-old-figure.md).
