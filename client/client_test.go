@@ -616,6 +616,18 @@ func TestAReplyOfTooManyValuesIsNotParsedButALargeRecordIs(t *testing.T) {
 	}
 }
 
+func TestALongHistoryOfLargeParamsIsRead(t *testing.T) {
+	params := `{"params":{"stations":[` + strings.Repeat("1,", 7000) + "1]}}"
+	node := func(w http.ResponseWriter, _ *http.Request) {
+		io.WriteString(w, `{"revisions":[`+strings.Repeat(params+",", 99)+params+"]}")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if history, err := newNetwork(t).clientInTurn(node).PolicyHistory(ctx, "p"); len(history) != 100 {
+		t.Errorf("it has %d versions: %v", len(history), err)
+	}
+}
+
 // A list is one node's word, so its first node can leave questions out, rewind it or end it. It can invent none.
 func TestALiarWhoIsAskedFirstChoosesWhatAListLeavesOut(t *testing.T) {
 	n := newNetwork(t)

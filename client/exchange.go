@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -145,7 +146,7 @@ func (k *call[T]) send(ctx context.Context, c *Client, node int, reply *T) (stat
 
 // itemsIn counts the items of lists in valid JSON, since two bytes of it can become a whole [Question].
 // Every value follows a bracket, a brace or a comma, and all but the items also follow a colon.
-// Those within answers and args are left out. They are kept as text, and a record or a batch may have more.
+// Those within answers, args, params and states are left out. They are kept as text, and a record, a batch or a history may have more.
 func itemsIn(body []byte) (items int) {
 	inString, inRaw := false, 0 // how deep
 	for at := 0; at < len(body); at++ {
@@ -170,7 +171,7 @@ func itemsIn(body []byte) (items int) {
 }
 
 func namesRaw(before []byte) bool {
-	return bytes.HasSuffix(before, []byte(`"answer":`)) || bytes.HasSuffix(before, []byte(`"args":`))
+	return slices.ContainsFunc([]string{`"answer":`, `"args":`, `"params":`, `"state":`}, func(name string) bool { return bytes.HasSuffix(before, []byte(name)) })
 }
 
 func problemIn(response *http.Response) *Problem {

@@ -22,6 +22,7 @@ type page struct {
 	changed  bool             // whether that is only of its last change,
 	doubt    doubt            // on which sides it may be wrong,
 	lister   string           // and the site of the source that led to that list
+	relisted []time.Time      // the times of publication that other entries of that site gave it
 	lead     *lead            // of an article that was found,
 	dropped  bool             // and that no list has it any more
 	controls []*Fetch         // of a list that looks like a search: whether its site heeds one,
@@ -76,8 +77,8 @@ func (j *Judge) add(t *task, request source.Request, p *page) {
 			return // Linking an article does not change where it stands among the others.
 		case p.kind != found || other.kind != linked && (other.kind != found || other.lister == p.lister):
 			other.dropped = other.dropped && p.dropped
-			if p.kind == found && other.kind == found && compareListings(p, other) < 0 {
-				other.redate(p)
+			if p.kind == found && other.kind == found {
+				other.relist(p)
 			}
 			return
 		}
@@ -100,18 +101,44 @@ func compareListings(a, b *page) int {
 	return cmp.Or(cmp.Compare(a.vagueness(), b.vagueness()), cmp.Compare(a.source, b.source), byDate)
 }
 
-// vagueness ranks how little a list says of when an article was published.
+// How little a list says of when an article was published.
+const (
+	listsTime = iota
+	listsDay
+	listsChange
+	listsInDoubt
+	listsNoDate
+)
+
 func (p *page) vagueness() int {
-	const published, changed, inDoubt, undated = 0, 1, 2, 3
 	switch {
 	case p.listed.IsZero():
-		return undated
+		return listsNoDate
 	case p.doubt != doubt{}:
-		return inDoubt
+		return listsInDoubt
 	case p.changed:
-		return changed
+		return listsChange
+	case isBareDay(p.listed):
+		return listsDay
 	}
-	return published
+	return listsTime
+}
+
+func isBareDay(date time.Time) bool { return date.Equal(date.Truncate(day)) }
+
+// relist takes another of its site's entries for an article. The date that does not count is kept too: a story that is corrected in place may be listed anew.
+func (p *page) relist(entry *page) {
+	counts := compareListings(entry, p) < 0
+	passed := entry
+	if counts {
+		passed = p
+	}
+	if passed.vagueness() <= listsDay {
+		p.relisted = append(p.relisted, passed.listed)
+	}
+	if counts {
+		p.redate(entry)
+	}
 }
 
 // redate gives an article the date of another entry. If it was opened under the old one, it is opened again.
@@ -316,6 +343,22 @@ func inAnyZone(date time.Time) (first, last time.Time) {
 // span returns the earliest and the latest that a page may have been published. Unless markup states its date, the reader
 // may have taken another for it. So the page's other dates count too, and its own site's list, unless that bears the date out.
 func (p *page) span() (earliest, latest time.Time) {
+	earliest, latest = p.spanByOneList()
+	for _, date := range p.relisted {
+		if !isBareDay(p.fetch.got.Published) || isBareDay(date) && date.Sub(p.listed).Abs() <= 2*day { // The page has its own hour, or the entry has none.
+			continue
+		}
+		if date.Before(earliest) {
+			earliest = date
+		}
+		if date.After(latest) {
+			latest = date
+		}
+	}
+	return earliest, latest
+}
+
+func (p *page) spanByOneList() (earliest, latest time.Time) {
 	date, how := p.date(), p.fetch.got.Dating
 	if p.restsOnList() {
 		return p.doubt.around(date)

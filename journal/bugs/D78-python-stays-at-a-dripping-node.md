@@ -37,3 +37,5 @@ On real nodes, the Python client then stayed at 45 MB, with no stall.
 
 **Cost.** A reply that is just within the limit still takes about 400 MB and 2 s in Python, 200 MB in TypeScript, and 900 MB in Go, each time that the liar is asked.
 Python and TypeScript cannot read a record that is over the limit. That takes twenty rounds of 400 seats, each with an answer of 250 values.
+
+An independent tester showed that the Go SDK's count then refused a true history of a policy with long lists in its params. Params and states are now left out of it, as answers are: `TestALongHistoryOfLargeParamsIsRead`.

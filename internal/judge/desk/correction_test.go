@@ -1014,11 +1014,12 @@ func TestItDoesNotMatterWhichListComesFirst(t *testing.T) {
 	for name, c := range map[string]struct {
 		dateline string
 		lists    [2]http.HandlerFunc
+		want     string
 	}{
-		"a last change":     {"", [2]http.HandlerFunc{touched("2020-01-15", "2020-01-14"), feed(morning, evening)}},
-		"one day":           {day, [2]http.HandlerFunc{touched(morning, evening), feed(morning, evening)}},
-		"no date":           {"", [2]http.HandlerFunc{urlset(correctionPath, reportPath), feed(morning, evening)}},
-		"two feeds at odds": {"", [2]http.HandlerFunc{feed(morning, evening), feed("2020-01-14T09:00:00Z", evening)}},
+		"a last change":     {"", [2]http.HandlerFunc{touched("2020-01-15", "2020-01-14"), feed(morning, evening)}, notPaid},
+		"one day":           {day, [2]http.HandlerFunc{touched(morning, evening), feed(morning, evening)}, notPaid},
+		"no date":           {"", [2]http.HandlerFunc{urlset(correctionPath, reportPath), feed(morning, evening)}, notPaid},
+		"two feeds at odds": {"", [2]http.HandlerFunc{feed(morning, evening), feed("2020-01-14T09:00:00Z", evening)}, waits}, // Either may be the one that was corrected in place.
 	} {
 		for first := range c.lists {
 			t.Run(fmt.Sprint(name, "/", first), func(t *testing.T) {
@@ -1038,9 +1039,32 @@ func TestItDoesNotMatterWhichListComesFirst(t *testing.T) {
 						})
 					}
 				}
-				s.expect(hearing{}, notPaid)
+				s.expect(hearing{}, c.want)
 			})
 		}
+	}
+}
+
+func TestASecondListIsHeeded(t *testing.T) {
+	feed := func(report, correction string) http.HandlerFunc {
+		return rss("", item{correctionPath, "Kessa", correction}, item{reportPath, "Kessa", report})
+	}
+	const day, morning, noon, evening = "2020-01-13", "2020-01-13T09:00:00Z", "2020-01-13T12:00:00Z", "2020-01-13T18:00:00Z"
+	for name, c := range map[string]struct {
+		first, second http.HandlerFunc
+		want          string
+	}{
+		"it lists a correction anew":  {feed(noon, morning), feed(noon, evening), waits},
+		"it has the hours of the day": {feed(day, day), feed(morning, evening), notPaid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, strings.Replace(byFeeds, "articles:", `  - index: '["times", "tribune"].map(s, "http://" + s + ".example/other")'`+"\narticles:", 1))
+			s.dated("", "", c.first)
+			for _, site := range twoPapers {
+				s.serve(site+"/other", c.second)
+			}
+			s.expect(hearing{}, c.want)
+		})
 	}
 }
 
