@@ -42,9 +42,13 @@ func (t *task) isOld(v voice) bool {
 
 // equivalent reports whether two answers are alike, and mean the same for an appeal's question.
 func (t *task) equivalent(centre, a contract.Answer) bool {
+	return t.sameRuling(centre, a) && t.Case.Alike(centre, a) && t.Case.SameWords(centre, a)
+}
+
+func (t *task) sameRuling(centre, a contract.Answer) bool {
 	own, errOwn := t.Case.Rule(a)
 	ruling, err := t.Case.Rule(centre)
-	return errOwn == nil && err == nil && own == ruling && t.Case.Alike(centre, a) && t.Case.SameWords(centre, a)
+	return errOwn == nil && err == nil && own == ruling
 }
 
 // meaning returns what the count of an appeal against a sure report would make of an answer. Text that matters has yet to be chosen.
@@ -90,6 +94,9 @@ func (t *task) gone(all *tally) int {
 	if t.Report.IsZero() {
 		return 0
 	}
+	if t.brief.Primary != "" && (len(all.sites) != 1 || !t.isPrimary(all.sites[0])) {
+		return len(all.sites) // The primary site may have overruled all the rest, so its silence outweighs them.
+	}
 	silentNamed := 0
 	for _, s := range all.sites {
 		if s.named && s.voice.state == silent {
@@ -112,8 +119,8 @@ func (t *task) uncorrected(answer contract.Answer, all *tally, backing []int, wi
 	for i := range reports {
 		reports[i], _ = template.WithTextOf(reports[i], t.Report)
 	}
-	answer, _ = template.WithTextOf(answer, t.Report)
-	vote := t.vote(answer, reports, backing, all.unheard(), without)
+	asOld, _ := template.WithTextOf(answer, t.Report)
+	vote := t.vote(asOld, reports, backing, all.unheard(), without)
 	if vote.IsZero() {
 		return nil, false
 	}
@@ -121,6 +128,9 @@ func (t *task) uncorrected(answer contract.Answer, all *tally, backing []int, wi
 	own := template.Figures(meant, pays)
 	if !settled || !t.equivalent(t.Report, meant) || len(own) != len(old) || slices.Equal(own, old) {
 		return nil, false
+	}
+	if worded, _ := template.WithTextOf(meant, answer); !t.sameRuling(t.Report, worded) {
+		return nil, false // Its text overturns the report, so it is a new answer.
 	}
 	reports = append(reports, slices.Repeat([]contract.Answer{t.Report}, t.gone(all)+all.unheard())...)
 	whole, wholeBacking := c.Weigh(reports, all.quorum, 0)

@@ -471,20 +471,70 @@ func TestSitesThatAreGoneBearOutTheOldText(t *testing.T) {
 	}
 }
 
-// A seat's own words need no comparison. A text that the model only rejects may be a liar's, and holds up no first hearing.
+// A seat's own words need no comparison. A text on which the model fails may be a liar's, so it holds up no first hearing, and no appeal for good.
 func TestAComparisonThatFailsRefusesNoText(t *testing.T) {
 	for _, c := range []struct {
 		hearing, model string
+		linksDue       time.Duration
 		waits          bool
-	}{{"appeal", "down", true}, {"appeal", "rejects", true}, {"", "down", true}, {"", "rejects", false}} {
-		s := newStage(edited("causes"), 16)
-		s.play(t, "sites a=(53 fog) b=(53 fog) c=(53 fog)", "sit h1 "+c.hearing, "advance 5s", "model "+c.model, "sit h2 "+c.hearing+" after=h1 offered=(storm, foggy, fog)")
-		if m := s.matters[2]; m.Appeal {
-			m.OldText, m.LinksDue = m.Offered[0], time.Hour
+	}{
+		{"appeal", "down", time.Hour, true}, {"appeal", "rejects", time.Hour, true}, {"appeal", "down", 0, false},
+		{"", "down", time.Hour, false}, {"", "rejects", time.Hour, false},
+	} {
+		if did := weighWithout(t, c.hearing, c.model, c.linksDue); strings.Contains(did, "h2 commits") == c.waits {
+			t.Errorf("%+v:\n%s", c, did)
 		}
-		if s.play(t, "advance 20s"); strings.Contains(s.out.String(), "h2 commits") == c.waits {
-			t.Errorf("%+v:\n%s", c, s.out.String())
+	}
+}
+
+// weighWithout has a seat weigh three texts, of which the last is its own, once its model has begun to fail.
+func weighWithout(t *testing.T, hearing, model string, linksDue time.Duration) string {
+	s := newStage(edited("causes"), 16)
+	s.play(t, "sites a=(53 fog) b=(53 fog) c=(53 fog)", "sit h1 "+hearing, "advance 5s", "model "+model, "sit h2 "+hearing+" after=h1 offered=(storm, foggy, fog)")
+	m := s.matters[2]
+	if m.LinksDue = linksDue; m.Appeal {
+		m.OldText = m.Offered[0]
+	}
+	s.play(t, "advance 20s")
+	return s.out.String()
+}
+
+// The seat would accept "foggy" too, if its model were up.
+func TestAnOutageRefusesNoTextInAFirstHearing(t *testing.T) {
+	known.Bug(t, "H62")
+	if did := weighWithout(t, "", "down", time.Hour); strings.Contains(did, "h2 commits") {
+		t.Error(did)
+	}
+}
+
+const withPrimary = `primary: '"http://a.example"'` + "\n"
+
+// The report is of 55 hours and a storm, and the primary site may have overruled the others.
+func TestOnlyThePrimaryCorrectsAFigureOrAText(t *testing.T) {
+	for sites, want := range map[string]string{
+		"a=(quiet) b=(53 fog) c=(53 fog)": `{"cause":"storm","hours":55}`,
+		"a=(53 fog) b=(55) c=(55)":        `{"cause":"fog","hours":53}`,
+	} {
+		if did := appealOn(t, causesOf(3)+withPrimary, "55", sites); !strings.Contains(did, "commits to "+want) {
+			t.Errorf("%s:\n%s", sites, did)
 		}
+	}
+}
+
+// Two sites of four never report. The award changes by the hours, or by the text.
+func TestAnAnswerWithAnotherAwardKeepsNothingOfTheOld(t *testing.T) {
+	for _, award := range []string{"answer.hours > 54.0 ? 1000 : 0", `answer.cause.contains("fog") ? 500 : 1000`} {
+		template := strings.Replace(causesOf(4), "answer.hours > 48.0 ? 1000 : 0", award, 1)
+		if did := appealOn(t, template, "55", "a=(53 fog) b=(53 fog)"); !strings.Contains(did, `commits to {"cause":"fog","hours":53}`) {
+			t.Errorf("%s:\n%s", award, did)
+		}
+	}
+}
+
+// Other words would call a hearing on wordings, which waits for the site.
+func TestASiteThatIsDownKeepsTheOldWords(t *testing.T) {
+	if did := appealOn(t, causesOf(3), "55", "a=(down) b=(55) c=(55 fog)"); !strings.Contains(did, `commits to {"cause":"storm","hours":55}`) {
+		t.Error(did)
 	}
 }
 
@@ -492,6 +542,14 @@ func TestAComparisonThatFailsRefusesNoText(t *testing.T) {
 func TestTheOnlySitesThatReportCorrectAnAnswer(t *testing.T) {
 	known.Bug(t, "H62")
 	if did := appealOn(t, causesOf(5), "55", "a=(53 fog) b=(53 fog)"); !strings.Contains(did, `commits to {"cause":"fog","hours":53}`) {
+		t.Error(did)
+	}
+}
+
+// That cannot be told from a primary site that overruled them, and has dropped its page.
+func TestTheOthersCorrectAnAnswerThatThePrimaryNeverGave(t *testing.T) {
+	known.Bug(t, "H62")
+	if did := appealOn(t, causesOf(3)+withPrimary, "55", "b=(53 fog) c=(53 fog)"); !strings.Contains(did, `commits to {"cause":"fog","hours":53}`) {
 		t.Error(did)
 	}
 }

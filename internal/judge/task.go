@@ -157,9 +157,12 @@ func (j *Judge) step(t *task) bool {
 	if again := t.reconsider(meant, &all); again != meant {
 		answer, backing = again, nil
 	}
-	given := all.answers()
+	given, agreeing, judging := all.answers(), backing, false
+	if backing != nil && t.Offered == nil && t.Case.Template().TextMatters() {
+		answer, backing, judging = j.chooseText(t, answer, &all, backing, without)
+	}
 	if backing != nil && t.Offered == nil && !t.Report.IsZero() {
-		kept, open := t.uncorrected(answer, &all, backing, without)
+		kept, open := t.uncorrected(answer, &all, agreeing, without)
 		answer = t.Case.Template().WithFigures(answer, t.Report, kept)
 		for _, i := range backing {
 			given[i] = t.Case.Template().WithFigures(given[i], t.Report, kept)
@@ -168,13 +171,10 @@ func (j *Judge) step(t *task) bool {
 			answer, backing = contract.Answer{}, nil
 		}
 	}
-	var judging bool
-	switch {
-	case backing == nil || t.Offered != nil:
-	case t.Case.Template().TextMatters():
-		answer, backing, judging = j.chooseText(t, answer, &all, backing, without)
-	default:
-		answer, backing, judging = j.keepOldText(t, answer, &all, backing)
+	if backing != nil && t.Offered == nil && !t.OldText.IsZero() && !t.Case.Template().TextMatters() {
+		if meant, _ := t.Case.Choose(t.vote(answer, given, backing, all.unheard(), without)); t.sameRuling(t.OldText, meant) {
+			answer, backing, judging = j.keepOldText(t, answer, &all, backing)
+		}
 	}
 	if judging {
 		return false

@@ -141,7 +141,6 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	anyFinds, uncompared := t.takesAnyFinds(all), false
 	for i, offered := range t.Offered {
 		var count [unavailable + 1]int
-		awaited := 0
 		for _, report := range all.reports {
 			if !anyFinds && !t.Case.SameFinds(offered, report.answer) {
 				continue
@@ -149,9 +148,6 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 			v := j.compare(t, t.Case.Judgments(offered, report.answer), report.page)
 			count[v.state]++
 			trouble, backed = max(trouble, v.trouble), backed || v.state == reports
-			if v.state == unavailable && j.awaitsComparison(t, v.call) {
-				awaited++
-			}
 		}
 		others, down := all.underWay()+all.count[unread], count[unavailable]+all.count[unavailable]
 		switch lacking := t.bearersNeeded(i, all) - count[reports]; {
@@ -163,7 +159,7 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 		case count[reading] > 0:
 			open = true
 		default:
-			blocked, uncompared = true, uncompared || awaited > 0
+			blocked, uncompared = true, uncompared || count[unavailable] > 0
 		}
 	}
 	switch {
@@ -173,7 +169,7 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	case accepted == 0 && t.look < thrice && (backed || blocked): // Sites that all refuse are no sign of a slip.
 		t.look = thrice
 		return true
-	case accepted == 0 && blocked, uncompared && !(t.weighsOldText() && accepted&1 == 1): // One that accepts the old text has read no correction.
+	case accepted == 0 && blocked, uncompared && j.awaitsComparison(t) && accepted&1 == 0: // One that accepts the old text has read no correction.
 		j.giveUp(t, trouble)
 	default:
 		j.commit(t, record.Vote{accepted}, nil, nil)
@@ -182,17 +178,15 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 }
 
 // awaitsComparison reports whether a seat that could accept some other text should still wait for a comparison that has failed, which is no refusal.
-// A liar can write a text that the model rejects or makes no sense of. So only an appeal waits for such a one, and no longer than for a link.
-func (j *Judge) awaitsComparison(t *task, c *Call) bool {
-	return !c.isSetAside() || t.weighsOldText() && j.clock < t.LinksDue
-}
+// A liar can write a text on which the model fails, in any way. So only a hearing on the old text waits, and no longer than for a link.
+func (j *Judge) awaitsComparison(t *task) bool { return t.weighsOldText() && j.clock < t.LinksDue }
 
 func (t *task) weighsOldText() bool { return t.Offered != nil && t.Offered[0] == t.OldText }
 
 // keepOldText gives an answer the words of the one under appeal if the sites still bear those out, and otherwise the commonest of the others. The first
 // saves the appeal a hearing on wordings. It is for text that the contract does not read, since a seat's own must otherwise decide its ruling.
 func (j *Judge) keepOldText(t *task, answer contract.Answer, all *tally, backing []int) (_ contract.Answer, _ []int, judging bool) {
-	if t.OldText.IsZero() || !t.Case.Alike(t.OldText, answer) {
+	if !t.Case.Alike(t.OldText, answer) {
 		return answer, backing, false
 	}
 	var count [unavailable + 1]int
@@ -206,7 +200,7 @@ func (j *Judge) keepOldText(t *task, answer contract.Answer, all *tally, backing
 		}
 	}
 	text := answer
-	switch lacking := t.bearersNeeded(0, all) - count[reports]; {
+	switch lacking := t.bearersNeeded(0, all) - count[reports] - all.count[unavailable]; { // A site that is down has corrected nothing.
 	case lacking <= 0:
 		text = t.OldText
 	case lacking <= count[reading]:
@@ -252,7 +246,7 @@ func (j *Judge) compare(t *task, judgments []contract.Judgment, p *page) voice {
 		case c == nil || !c.over():
 			result.state = reading
 		case c.phase == failed:
-			return voice{state: unavailable, trouble: c.trouble, call: c}
+			return voice{state: unavailable, trouble: c.trouble}
 		case !c.reply.Yes:
 			return voice{state: silent}
 		}

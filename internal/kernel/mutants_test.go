@@ -100,6 +100,7 @@ var mutants = map[string][5]string{
 	"an appeal keeps a corrected text":       {"certificate/wording.go", "return k.offerAgainstOld(r)", "return nil", "hall", "AnAppealTakesACorrection"},
 	"scatter is a correction":                {"contract/figures.go", "const clearly = 4", "const clearly = 0", "hall", "AnAppealMovesNothing"},
 	"a corrected figure needs a new text":    {"certificate/wording.go", "if k.bearsOutOld(r) {", "if r.Count.Upholds {", "hall", "ACorrectedFigureKeeps"},
+	"a corrected figure brings any text":     {"certificate/count.go", "taken, _ = t.WithTextOf(taken, k.appealed.answer)", "_ = taken"},
 	"any new answer keeps the old text":      {"certificate/correction.go", "return k.equivalent(k.voteOf(r.Count.Leader), k.appealed) && ", "return true || "},
 	"the old text passes as a new one":       {"certificate/correction.go", "t.Upholds, t.Hopeless = true, true", "", "hall", "AnAppealMovesNothing"},
 	"a split is not read again":              {"steering/hearing.go", "t.Verdict == certificate.Split && s.deservesAnother(h, p, q)", "false", "hall", "Stories"},

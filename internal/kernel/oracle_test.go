@@ -370,9 +370,18 @@ func (w *world) checkRound(q *certificate.Question, i int) error {
 		if !bytes.Contains(old, []byte("cause")) || math.Abs(found-hoursIn(old)) > 2 || awardOf(q, found) != awardOf(q, hoursIn(old)) || !w.reaches(h, ladder, least, agreeWith(hoursIn(old))) {
 			return errors.New("promise 4: a text was kept from an answer that the seats did not bear out")
 		}
+		if causeIn(r.Answer) != causeIn(old) {
+			return errors.New("promise 4: a text that no seats agreed to passed for the old one")
+		}
 		return nil
 	}
 	return w.checkText(q, r)
+}
+
+func causeIn(answer []byte) string {
+	var a struct{ Cause string }
+	_ = json.Unmarshal(answer, &a) // One that is no report has none.
+	return a.Cause
 }
 
 func passedAnother(w certificate.Wording) bool {

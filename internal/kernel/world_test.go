@@ -76,7 +76,7 @@ func voteFor(t *contract.Template, hours float64) record.Vote {
 	if hours == silence {
 		return t.Pack(contract.NothingReported)
 	}
-	return t.Pack(must(t.ParseAnswer(fmt.Appendf(nil, `{"hours": %g, "cause": "a gale", "began": "2020-01-01T00:00:%02dZ"}`, hours, int(hours)))))
+	return t.Pack(must(t.ParseAnswer(fmt.Appendf(nil, `{"hours": %g, "cause": "a gale of %[1]g hours", "began": "2020-01-01T00:00:%02dZ"}`, hours, int(hours)))))
 }
 
 const (

@@ -277,18 +277,24 @@ func (s *Steering) missing(v *survey, p *plan) (commonest record.Trouble, worthW
 	for _, n := range troubles {
 		worthWaiting += n
 	}
+	seated := troubles
 	if v.Seats() < v.Validators() && v.excuses == 0 {
 		for _, validator := range s.members {
 			troubles[validator.Trouble()]++
 		}
 	}
-	commonest = record.Slow
+	return commonestOf(troubles, seated, ballot.Liars(v.Validators())), worthWaiting
+}
+
+// commonestOf returns the trouble that is counted most. Only seated has each validator once.
+func commonestOf(troubles, seated [record.Troubles]int, liars int) record.Trouble {
+	commonest := record.Slow
 	for t := record.Well + 1; t < record.Troubles; t++ {
 		// A slow seat has yet to find out what is wrong, so on a tie those who have are believed, if they cannot all be liars.
-		winsTie := commonest == record.Slow && troubles[t] == troubles[commonest] && troubles[t] > ballot.Liars(v.Validators())
+		winsTie := commonest == record.Slow && troubles[t] == troubles[commonest] && seated[t] > liars
 		if troubles[t] > troubles[commonest] || winsTie {
 			commonest = t
 		}
 	}
-	return commonest, worthWaiting
+	return commonest
 }

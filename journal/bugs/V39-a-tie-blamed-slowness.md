@@ -8,7 +8,8 @@
 and are not waited for. The reason is the commonest trouble, and a tie went to slowness.
 
 **Fix.** A slow seat has yet to find out what is wrong. So another trouble wins a tie with slowness, if more seats have it than could be lying. Liars alone gain no say over the reason.
+At first a seated liar could count twice towards that, if a hearing had fewer seats than there are validators. Now only seats count.
 
-**Test.** `TestSeatsThatFoundTheSourcesDownWinATieWithSlowOnes`, in `internal/hall`.
+**Test.** `TestSeatsThatFoundTheSourcesDownWinATieWithSlowOnes`, in `internal/hall`, and `TestLiarsWhoAreCountedTwiceWinNoTie`.
 
 **Cost.** A hearing is parked for the same trouble. So on such a tie an appeal now counts as waiting for pages, as it would with one more seat.
