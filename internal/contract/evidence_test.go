@@ -1061,7 +1061,7 @@ func TestABoundThatOnlySettleReadsPaysNoMoreThanIsSure(t *testing.T) {
 	}
 }
 
-func TestABoundIsPaidWhatSomeValueWithinItIsOwed(t *testing.T) {
+func TestABoundIsPaidNoMoreThanAnyValueWithinItIsOwed(t *testing.T) {
 	for _, want := range []struct {
 		award, pay, n string
 		paid          int64

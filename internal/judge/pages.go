@@ -345,7 +345,7 @@ func inAnyZone(date time.Time) (first, last time.Time) {
 func (p *page) span() (earliest, latest time.Time) {
 	earliest, latest = p.spanByOneList()
 	for _, date := range p.relisted {
-		if !isBareDay(p.fetch.got.Published) || isBareDay(date) && date.Sub(p.listed).Abs() <= 2*day { // The page has its own hour, or the entry has none.
+		if !isBareDay(p.fetch.got.Published) || date.Equal(p.listed.Truncate(day)) { // The page has its own hour, or the entry only lacks it.
 			continue
 		}
 		if date.Before(earliest) {

@@ -14,7 +14,7 @@ If that is nothing and another would be paid, the award is 0 with the note `acro
 **Cost.** Under such a template a bound costs about twice as much to rule on, within the same limit on steps. An open bound on a deduction, such as "over 900", pays nothing until the pages give a figure.
 
 **What the fix broke,** as an independent tester showed on real nodes. It tried every reading with the least award, so "50 to 100" was paid 2,000 where each value is owed 3,500 or more. Each now has its own.
-A deduction that overflowed at the far end was passed over, so it is also tried at a billion: `TestABoundIsPaidWhatSomeValueWithinItIsOwed`.
+A deduction that overflowed at the far end was passed over, so it is also tried at a billion: `TestABoundIsPaidNoMoreThanAnyValueWithinItIsOwed`.
 And a later figure brought nothing of what the bounds had left in doubt. Under `pays: once` it now does, as in [M56](M56-cannot-tell-closed-a-market.md): `TestAFigureBringsWhatSettleHeldBackOfBounds`.
 
 A second tester showed that this gave bounds the award of their least-paid reading, which may be the greatest: one incident got 5,500 where 5,000 was owed. They now keep the least award, with that reading. That can pay less than any one value would, until a figure comes.
@@ -23,3 +23,6 @@ A third tester showed that our first mends of those two paid nothing for sites t
 
 **Left.** Under `incident`, only a greater award adds to what has been paid, so there such a figure brings nothing. It would take keeping each incident's state from before its bounds, which was not tried. `TestAFigureBringsWhatSettleHeldBackOfAnIncidentsBounds` is expected to fail.
 A count cannot know the state that the policy will have. If only a later state turns the payment round, the other end may be the lesser. That is what is left of [E40](E40-one-site-within-the-tolerance.md#what-only-settle-reads), and has its cause.
+
+A fourth tester showed three more on real nodes, which were not mended and have no test of their own. Where sites said 80, owed 5,000, and 81, owed 4,000, an incident was paid 2,500 for good. The old rule paid 5,000 there, and 4,100 where 2,000 was sure, so the fix stays.
+Under `pays: once`, a deduction that drifted by its tolerance at each claim was paid 980 in all, which is what the last answer earns, where one leap pays 900. And a figure lost its difference after an earlier outcome had changed the state that `settle.pay` reads.

@@ -1055,6 +1055,7 @@ func TestASecondListIsHeeded(t *testing.T) {
 		want          string
 	}{
 		"it lists a correction anew":  {feed(noon, morning), feed(noon, evening), waits},
+		"it shows the next day":       {feed(noon, morning), feed(day, "2020-01-14"), waits},
 		"it has the hours of the day": {feed(day, day), feed(morning, evening), notPaid},
 	} {
 		t.Run(name, func(t *testing.T) {
