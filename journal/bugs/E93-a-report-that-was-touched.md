@@ -22,6 +22,7 @@ An article that was opened under another date is opened again. `TestItDoesNotMat
 
 **Cost.** An undated article may be read twice. If two lists give different times of publication to an article with no hour of its own, it may be of either, so a report between them waits.
 At first the later source was not heeded. An independent tester showed a correction that was listed anew being paid over, and a bare day displacing a feed's hour. Another showed the first again where the second list had only the next day: `TestASecondListIsHeeded`.
+A local day cannot be told from such a relisting, so a tester of that mend saw true claims end undetermined outside UTC, where a feed and a page of links agreed. That is kept, since the other rule paid wrongly. No test shows it.
 Whether an article is past the number that are read still goes by the first list to arrive.
 
 ## Still open: a link to an early story
