@@ -253,3 +253,13 @@ The first run was stopped with six of its seven networks judged, after 135,421 c
 
 Another independent tester made the second, with 130,941 claims acknowledged and 153 faults. **It failed,** by E4 alone. `P8.link` broke 79 times of 251, and the waived row 28 times of 1,164. `P8.uncited` and `O9` had no case.
 With checks of their own, three testers of that commit showed over a dozen more bugs that these rows do not see. The worst were appeals that kept a corrected [text](bugs/H59-an-appeal-kept-an-old-text.md) or [figure](bugs/H60-an-appeal-kept-an-old-figure.md).
+
+## Seed 613503 at 207e9bd, and seeds 915085 and 85752 at ad1ccb5
+
+An independent tester made three default runs on the merged fixes, with 468,106 claims acknowledged and 534 faults in all. **All three failed,** by E4. `P8.uncited` had no case, nor `O9` in the second.
+
+| row | broken | bug | what the record shows |
+|---|---|---|---|
+| `P8.link` | 86 of 286, 85 of 297, 89 of 285 | E4 | Each is the trial "link article down past patience" |
+| `A27.ended` | 19, 20 and 34 | waived | Thirteen were at nodes with no fault, which were presumably behind |
+| `A30` | 1 of 91,376, in the third | the checker's | Brightwater had filed all of its claims, and its exit code was recorded as 255. Killing a child that has just ended can make Python invent that code, and its warning of that is in the output. The true code is lost, and the checker is not yet mended |

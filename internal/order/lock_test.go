@@ -252,6 +252,10 @@ func answerRollCalls(t *testing.T, member Config) *mesh.Mesh {
 
 // takeStands has a member answer each roll call as it is told to.
 func takeStands(t *testing.T, member Config, said func(askersRound int32) stand) *mesh.Mesh {
+	return takeStandsByAsker(t, member, func(_ int, round int32) stand { return said(round) })
+}
+
+func takeStandsByAsker(t *testing.T, member Config, said func(asker int, round int32) stand) *mesh.Mesh {
 	m, err := mesh.Listen(member.Members[member.Self].Addr, member.Key)
 	if err != nil {
 		t.Fatal(err)
@@ -265,7 +269,7 @@ func takeStands(t *testing.T, member Config, said func(askersRound int32) stand)
 	go m.Serve(t.Context(), mesh.Service{Name: "offers/" + member.LogID(), Serve: func(link *mesh.Link) {
 		for {
 			f, err := readFrame(link, offerLimits, 0)
-			if err != nil || f.kind() == kindAsk && link.Write(said(f.at().round).frame()) != nil {
+			if err != nil || f.kind() == kindAsk && link.Write(said(link.Member, f.at().round).frame()) != nil {
 				return
 			}
 		}

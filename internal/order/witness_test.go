@@ -479,6 +479,27 @@ func TestALieInARollCallDoesNotOutlastItsLiar(t *testing.T) {
 	c.order(honest[0])
 }
 
+// Two nodes finish their first roll call a round late, and so may not vote in the round in which the other four do. Those are
+// too few without the last member, which answers but never votes. And the two are too few to be followed on their word.
+func TestRebootedNodesFollowTwoThatMustSkipTheirRound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7)
+	proposer := func(round int32) int { return newRoster(c.configs[0]).proposer(position{1, round}.turn()) }
+	mute, late := proposer(2), []int{proposer(0), proposer(1)} // Those whose turns are coming are asked anyway.
+	honest := slices.Delete(c.all(), mute, mute+1)
+	c.reboot(honest...)
+	c.start(honest...)
+	for _, i := range honest {
+		if !slices.Contains(late, i) {
+			c.nodes[i].signer.rejoin(position{1, 2}) // as a roll call in the first round has it
+		}
+	}
+	takeStandsByAsker(t, c.configs[mute], func(asker int, round int32) stand {
+		return stand{position: position{1, round}, firm: round > 0 || !slices.Contains(late, asker)}
+	})
+	c.order(honest[0])
+}
+
 // It may have signed anything in the rounds before.
 func TestARebootedNodeSignsNothingBeforeItsFreshRound(t *testing.T) {
 	t.Parallel()

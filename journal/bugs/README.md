@@ -263,6 +263,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-63](ST-63-a-backup-from-before-a-move.md): a backup from before a move did not start, or listened where nobody called
 - [ST-64](ST-64-beginning-a-founding-again.md): founders could not begin again with their cards once a founding had ended
 - [ST-66](ST-66-an-empty-key-in-the-index.md): the statements' index had a key that its tables may not hold
+- [ST-67](ST-67-a-stand-that-was-left.md): rebooted nodes waited for ever in a round that two of them had left
 
 ## Keys, changes and recoveries
 
