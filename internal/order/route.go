@@ -62,6 +62,17 @@ func (r *route) ask(from position) {
 	r.send(newFrame(kindAsk, from, nil))
 }
 
+// askAfresh also forgets the last answer, so that a roll call asks again if this question is lost.
+func (r *route) askAfresh(from position) {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	r.answered = time.Time{}
+	r.mu.Unlock()
+	r.ask(from)
+}
+
 func (r *route) takeOutbox() (frames [][]byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

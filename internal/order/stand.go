@@ -92,7 +92,7 @@ func (c *courier) followRollCalls(caller *mesh.Link, from position) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.askers[caller.Member] != from && caller.Member < len(c.routes) {
-		c.routes[caller.Member].ask(now.position) // It has left the stand that this node has of it, and will not vote there.
+		c.routes[caller.Member].askAfresh(now.position) // It has left the stand that this node has of it, and will not vote there.
 	}
 	c.askers[caller.Member] = from
 	gone := 0

@@ -500,6 +500,24 @@ func TestRebootedNodesFollowTwoThatMustSkipTheirRound(t *testing.T) {
 	c.order(honest[0])
 }
 
+// The question that follows may be lost, and the roll call asks again only those of whom it has no stand.
+func TestAStandThatWasLeftCountsNoLonger(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.start(0)
+	courier, here := c.nodes[0].courier, position{height: 1}
+	caller := &mesh.Link{Member: 1, Key: mesh.Key(c.configs[0].Members[1].Key)}
+	r := courier.route(caller.Member)
+	r.mu.Lock()
+	r.stand, r.answered, r.answerer = stand{position: here, firm: true}, time.Now(), caller
+	r.mu.Unlock()
+	present := func() int { return len(courier.rollCall(here, time.Time{}, func(stand) bool { return true })) }
+	before := present()
+	if courier.followRollCalls(caller, position{1, 5}); before != 1 || present() != 0 {
+		t.Errorf("%d stood there, and %d still do", before, present())
+	}
+}
+
 // It may have signed anything in the rounds before.
 func TestARebootedNodeSignsNothingBeforeItsFreshRound(t *testing.T) {
 	t.Parallel()

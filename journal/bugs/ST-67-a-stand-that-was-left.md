@@ -10,4 +10,6 @@
 
 **Test.** `TestRebootedNodesFollowTwoThatMustSkipTheirRound` stages it, and hung in six runs of six without the fix. The test that failed is unchanged.
 
+An independent tester showed in a test that the stall came back if a short partition lost that one question. The old stand is now forgotten too, so the roll call asks until it is answered: `TestAStandThatWasLeftCountsNoLonger`.
+
 **Cost.** One more question to a member for each round from which it makes a roll call. No format has changed.
