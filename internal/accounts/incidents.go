@@ -120,13 +120,19 @@ func (b *Books) eventsAround(contract string, in contract.Incident) (events []ev
 	return events
 }
 
-// Rule picks one of an answer's rulings, by what its policy has settled so far. A later
-// part of an incident is judged by the terms in force when the incident began.
+// Rule picks one of an answer's rulings, by what its policy has settled so far. A later part of an
+// incident is judged by the terms in force when the incident began: if that is in doubt, by those that award least.
 func (b *Books) Rule(policy string, asCase *contract.Case, found contract.Ruled) contract.Ruling {
 	if found.Earlier == nil {
 		return found.Ruling
 	}
-	return asCase.RulingFrom(b.beginningsOf(policy, asCase.Template().IncidentOf(found)), found)
+	least := asCase.RulingFrom(b.beginningsOf(policy, asCase.Template().IncidentOf(found)), found)
+	for _, r := range b.possibleRulings(policy, asCase, found) {
+		if r.Award < least.Award {
+			least = r
+		}
+	}
+	return least
 }
 
 func (e *event) isApart(in contract.Incident) bool { return !e.includes(in) && !e.near(in) }

@@ -19,12 +19,11 @@ func (c *Contract) periodOf(revision int) int {
 	return revision
 }
 
-// paysAlike reports whether two revisions are of one period, and have the same limit or leave as much of an award.
+// paysAlike reports whether two revisions are of one period, and their limits leave as much of an award.
 func (c *Contract) paysAlike(revision, other int, award int64) bool {
 	left, _ := c.CoverLeft(revision)
 	otherLeft, _ := c.CoverLeft(other)
-	limitsAlike := c.History[revision].Limit == c.History[other].Limit || min(award, left) == min(award, otherLeft)
-	return c.periodOf(revision) == c.periodOf(other) && limitsAlike
+	return c.periodOf(revision) == c.periodOf(other) && min(award, left) == min(award, otherLeft)
 }
 
 // versionsWith returns the revisions of one's period, oldest first. Any other that was replaced before its time is left out.

@@ -38,8 +38,8 @@ func (b *Books) place(ask *Ask, found contract.Ruled) placement {
 	}
 	parts, last := ask.Case.Throughout(found, time.UnixMilli(b.Now.Unix))
 	p.certainty = b.Peek(ask.Contract).across(parts, p.ruling.Award, template.PaysByIncident())
-	if p.certainty == leastIsKnown && template.PaysByIncident() {
-		p.incident.Began = last // It lends its later parts no terms but those by which it had surely begun.
+	if parts != nil && template.PaysByIncident() {
+		p.incident.Began = last // It had surely begun by these terms. For the others, see [Books.possibleRulings].
 	}
 	if template.PaysOnce() {
 		p.event = b.eventOf(ask.Contract, p.incident, p.ruling.Terms)
@@ -47,7 +47,34 @@ func (b *Books) place(ask *Ask, found contract.Ruled) placement {
 	if template.PaysByIncident() {
 		b.placeAmongEvents(ask, &p)
 	}
+	for _, r := range b.possibleRulings(ask.Contract, ask.Case, found) {
+		due := p.event.owes(p.incident, p.ruling.Award)
+		if due > 0 && !b.Peek(ask.Contract).paysAlike(r.Terms, p.ruling.Terms, due) {
+			p.certainty = inDoubt
+		}
+	}
 	return p
+}
+
+// possibleRulings returns those that an answer may have as a later part of an incident whose beginning is known only by a span.
+// An answer that lies within that span dates the incident better, and has none.
+func (b *Books) possibleRulings(policy string, asCase *contract.Case, found contract.Ruled) (rulings []contract.Ruling) {
+	if found.Earlier == nil {
+		return nil
+	}
+	in := asCase.Template().IncidentOf(found)
+	for _, e := range b.eventsAround(policy, in) {
+		if !e.Doubted || e.Offered || !e.includes(in) || in.Began <= e.Late.First {
+			continue
+		}
+		earliest := max(e.Early.First, in.Began-in.Reach())
+		for _, began := range append(asCase.Edges(), earliest) {
+			if earliest <= began && began <= e.Late.First {
+				rulings = append(rulings, asCase.RulingFrom([]int64{began}, found))
+			}
+		}
+	}
+	return rulings
 }
 
 // across says what the rulings on the parts of a span leave of an award.

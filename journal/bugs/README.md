@@ -415,5 +415,6 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [K6](K6-one-claim-was-paid-under-two-editions.md): one claim was paid under two editions
 - [K7](K7-an-upheld-later-part-did-not-verify.md): the record of an upheld later part did not verify
 - [K8](K8-a-day-was-fifty-hours-in-any-policy.md): a day was 50 hours long, whatever the policy knew of its zone
+- [K9](K9-a-later-part-got-the-better-terms-of-a-span.md): a later part got the better terms of its incident's span
 - [E100](E100-bounds-of-other-types.md): a duration, or a number in a list or an object, cannot be a bound
 - [E101](E101-a-dense-prompt-in-a-tiny-context.md): a tiny context can cut a dense prompt unnoticed
