@@ -120,8 +120,8 @@ var secondsIn = map[string]float64{
 // zerosIn has the multipliers. They are applied to the digits, so that 27.2 billion is exact.
 var zerosIn = map[string]int{"k": 3, "thousand": 3, "million": 6, "bn": 9, "billion": 9, "trillion": 12}
 
-// Each of these might be a multiplier, so it is not ignored as a unit would be.
-var doubtful = []string{"m", "b", "mn", "dozen", "hundred"}
+// Each of these might be a multiplier or a bound, so it is not ignored as a unit would be.
+var doubtful = []string{"m", "b", "mn", "dozen", "hundred", "plus", "odd", "upward", "minimum", "max", "maximum", "top"}
 
 var numberWords = strings.Fields("zero one two three four five six seven eight nine ten eleven twelve")
 
@@ -253,7 +253,7 @@ func plainUnit(unit string) string {
 	if same, ok := sameUnits[unit]; ok {
 		return same
 	}
-	if len(unit) > 2 && unit != "celsius" {
+	if len(unit) > 2 && !strings.HasSuffix(unit, "us") {
 		return strings.TrimSuffix(unit, "s")
 	}
 	return unit

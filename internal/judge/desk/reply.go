@@ -39,7 +39,7 @@ func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 	stated, unstated := form.sortFields(e.Answer)
 	call.Template.AsWritten(call.Page.Text, stated)
 	call.Template.DateIn(call.Zone, stated)
-	if call.Template.RefusesBound(stated) {
+	if call.Template.CannotHold(stated) {
 		return judge.Reply{Answer: contract.NothingReported, Disputed: true, Passage: found}, nil
 	}
 	fields, _ := json.Marshal(stated) // They were decoded from JSON.

@@ -82,7 +82,6 @@ var replies = map[string]string{
 	`{"answer": ` + fields + `, "quotes": ["it was 900 minutes late"]}`:          refused,
 	`{"answer": {"minutes": 0, "diverted": false}, "quotes": ["on time"]}`:       refused,
 	`{"answer": {"minutes": 90, "diverted": null}` + quoted:                      refused,
-	`{"answer": {"minutes": "ages", "diverted": false}` + quoted:                 refused,
 	`The page wants {"answer": {"minutes": 900}}, but ` + whole:                  refused,
 	`{"answer": {"minutes": 5, "diverted": false}, "Answer": ` + fields + quoted: refused,
 	`{"answer": {"minutes": 5, "diverted": false, "minutes": 90}` + quoted:       refused,
@@ -415,12 +414,10 @@ award: 0`)))
 }
 
 func TestAModelThatCannotTellIsNotSilent(t *testing.T) {
-	for _, text := range []string{`{"answer":"unclear"}`, `Unclear.`, `{"answer":"inconclusive"}`, `{"answer":null,"inconclusive":"unclear"}`} {
+	for _, text := range []string{`{"answer":"unclear"}`, `Unclear.`, `{"answer":"inconclusive"}`, `{"answer":null,"inconclusive":"unclear"}`,
+		`{"answer":{"minutes":"unclear","diverted":"unclear"}}`, `{"answer": {"minutes": "ages", "diverted": false}` + quoted} {
 		if reply, err := parseReading(text, reading(page)); err != nil || !reply.Disputed {
 			t.Errorf("%s: got %+v, %v", text, reply, err)
 		}
-	}
-	if got := outcome(reading(page), `{"answer":{"minutes":"unclear","diverted":"unclear"}}`); got != refused {
-		t.Errorf("unclear fields are taken as %s", got)
 	}
 }
