@@ -18,8 +18,8 @@ We took the third. A nameless page costs a fetch, and a model call only if it ha
 
 ## Details that were not obvious
 
-- Three words anywhere in a path are no name: `/news/world/europe/48213` has them. They must be in one segment, and no other entry may share them, as those of `/news/world-us-canada-48213` are shared.
-  A section's name that only one entry has still passes for a name.
+- Three words anywhere in a path are no name: `/news/world/europe/48213` has them. They must end the address, and no other entry may share them.
+  We first took any that no other entry shared, and a lone `/news/world-us-canada-48213` was then passed over.
 - Fetching an address exactly as listed would keep `?utm_source=rss`, and such an article could not be cited in an appeal, since links may have no query. So a query is kept only if two entries differ in nothing else.
 - Once pages of links had no dates, a full page of search results would have passed for all that there is. One with five articles or more now counts as rolled over.
 

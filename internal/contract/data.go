@@ -36,6 +36,32 @@ func (m *mapping) programs() []*program {
 // [NothingReported] if the source is silent. Data that is not as the template describes
 // it is an error, and never a guess: the site of a feed that has changed its form is unclear.
 func (c *Case) Map(i int, values []any) (Answer, error) {
+	t, d := c.template, dating{}
+	if t.Zoned() {
+		d.zone = findZone(c.zone())
+	}
+	asMoments, err := c.mapDated(i, values, &d)
+	if err != nil || !d.inDoubt {
+		return asMoments, err
+	}
+	d.plainDays = true
+	asDays, err := c.mapDated(i, values, &d)
+	if err != nil {
+		return Answer{}, err
+	}
+	x, y := t.Span(asMoments), t.Span(asDays)
+	both := Span{First: min(x.First, y.First), Last: max(x.Last, y.Last)}
+	answer := t.WithSpan(asMoments, both)
+	if answer.String() != t.WithSpan(asDays, both).String() {
+		return Answer{}, &Error{
+			Field: "sources.row", Problem: "has a midnight that may be a plain day, and the answer turns on that",
+			Fix: "read the field as a time, and take its date(…) in the zone that the source means",
+		}
+	}
+	return answer, nil
+}
+
+func (c *Case) mapDated(i int, values []any, d *dating) (Answer, error) {
 	s := c.scope()
 	b, err := c.template.listSources(s)
 	if err != nil {
@@ -46,7 +72,7 @@ func (c *Case) Map(i int, values []any) (Answer, error) {
 	}
 	m := b.readings[i].group.mapping
 	s.meter.left = maxDataSteps
-	rows, err := m.rows(values, s, newRowReader(m, b.Request(i).Select, values, s, c.template.zonedFields(m)))
+	rows, err := m.rows(values, s, newRowReader(m, b.Request(i).Select, values, s, d))
 	if err != nil {
 		return Answer{}, err
 	}

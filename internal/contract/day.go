@@ -2,6 +2,8 @@ package contract
 
 import (
 	"encoding/json"
+	"slices"
+	"strings"
 	"time"
 
 	"cel.dev/cel-go/common/types"
@@ -54,47 +56,107 @@ func (c *Case) zone() string {
 }
 
 // DateIn makes the beginning in a model's fields a date in a [Brief]'s zone, if the model gave a moment.
-// If it gave a day for a time, that becomes the day's bounds in the zone.
-func (t *Template) DateIn(zone string, fields map[string]json.RawMessage) {
-	if t.zone < 0 || fields[t.rules[t.began].field.name] == nil {
+// If it gave a day for a time, that becomes the day's bounds in the zone. A midnight that may be a plain day becomes bounds that hold both meanings.
+func (t *Template) DateIn(zone, page string, fields map[string]json.RawMessage) {
+	if t.began < 0 || fields[t.rules[t.began].field.name] == nil {
 		return
 	}
-	f, in := t.rules[t.began].field, findZone(zone)
-	date, err := time.Parse(time.DateOnly, bare(fields[f.name]))
-	if t.Zoned() || err != nil || in == nil {
-		fields[f.name] = f.dateIn(zone, fields[f.name])
-		return
+	f, d := t.rules[t.began].field, dating{}
+	if t.zone >= 0 {
+		d.zone = findZone(zone)
 	}
-	first, next := firstShowing(in, date.Unix()), firstShowing(in, date.Add(day).Unix())
-	fields[f.name] = interval{low: float64(first.Unix()), high: float64(next.Unix() - 1), of: timeKind}.appendJSON(nil)
+	if n, isSpan := d.bounds(f, page, fields[f.name]); isSpan {
+		fields[f.name] = n.appendJSON(nil)
+	} else {
+		fields[f.name] = d.rewrite(f, fields[f.name])
+	}
 }
 
-// dateIn returns raw JSON with each moment that is given for a date replaced by the date that it then was in a zone.
+// A dating turns moments into the dates of a zone. Sources write a plain day as its midnight, often in UTC,
+// and that has the bytes of a true moment. So what rests on a midnight must hold for both.
+type dating struct {
+	zone      *time.Location // nil leaves all as it is
+	plainDays bool           // a midnight is taken for the day that it is written with
+	inDoubt   bool           // one has been met whose date turns on that
+}
+
+func isMidnight(t time.Time) bool { return t.Hour()+t.Minute()+t.Second()+t.Nanosecond() == 0 }
+
+// dateOf returns the day that a clock shows, as its midnight in UTC.
+func dateOf(t time.Time) time.Time {
+	return time.Date(t.Year(), t.Month(), t.Day(), 0, 0, 0, 0, time.UTC)
+}
+
+// bounds returns all that a model's beginning may mean, if that is more than one date or moment.
+func (d *dating) bounds(f *shape, page string, raw []byte) (_ interval, isSpan bool) {
+	holding := func(seconds ...int64) (interval, bool) {
+		n := interval{low: float64(slices.Min(seconds)), high: float64(slices.Max(seconds)), of: f.kind}
+		return n, n.low < n.high
+	}
+	given, fixed, ok := forgiving.moment(f, raw)
+	date, mayBeDay := dateOf(given), ok && fixed && isMidnight(given)
+	if f.kind == dateKind {
+		if !mayBeDay || d.zone == nil {
+			return interval{}, false
+		}
+		return holding(date.Unix(), dateOf(given.In(d.zone)).Unix())
+	}
+	first, next := date.Add(-furthestEast), date.Add(day-furthestWest)
+	if d.zone != nil {
+		first, next = firstShowing(d.zone, date.Unix()), firstShowing(d.zone, date.Add(day).Unix())
+	}
+	switch {
+	case mayBeDay && stampsMidnight(page, date):
+		return holding(given.Unix(), first.Unix(), next.Unix()-1)
+	case d.zone != nil && isDate(bare(raw)):
+		return holding(first.Unix(), next.Unix()-1)
+	}
+	return interval{}, false
+}
+
+// stampsMidnight reports whether a page writes a date's midnight as a machine does. In prose, midnight is a stated moment.
+func stampsMidnight(page string, date time.Time) bool {
+	return strings.Contains(page, date.Format("2006-01-02T15:04")) || strings.Contains(page, date.Format("2006-01-02 15:04"))
+}
+
+// rewrite returns raw JSON with each moment that is given for a date replaced by the date that it then was in the zone.
 // Cut as it is written, 02:00 UTC would be of a day that begins in Los Angeles six hours later. A time with no offset is local.
-func (s *shape) dateIn(zone string, raw []byte) []byte {
-	switch in := findZone(zone); {
-	case in == nil:
+func (d *dating) rewrite(s *shape, raw []byte) []byte {
+	switch {
+	case d.zone == nil:
 	case s.kind == dateKind:
 		if t, fixed, ok := forgiving.moment(s, raw); ok && fixed {
-			return appendText(nil, t.In(in).Format(time.DateOnly))
+			return appendText(nil, d.date(t).Format(time.DateOnly))
 		}
 	case s.kind == listKind && raw[0] == '[':
 		list := []byte{'['}
 		for item, rest := nextValue(raw[1:]); item != nil; item, rest = nextValue(rest) {
-			list = append(comma(list), s.item.dateIn(zone, item)...)
+			list = append(comma(list), d.rewrite(s.item, item)...)
 		}
 		return append(list, ']')
 	case s.kind == objectKind && raw[0] == '{':
 		object := []byte{'{'}
 		for key, value := range members(raw) {
 			if i := s.index(unquote(key)); i >= 0 {
-				value = s.fields[i].dateIn(zone, value)
+				value = d.rewrite(s.fields[i], value)
 			}
 			object = append(append(append(comma(object), key...), ':'), value...)
 		}
 		return append(object, '}')
 	}
 	return raw
+}
+
+func (d *dating) date(t time.Time) time.Time {
+	written, local := dateOf(t), dateOf(t.In(d.zone))
+	if written.Equal(local) || !isMidnight(t) {
+		return local
+	}
+	d.inDoubt = true
+	if d.plainDays {
+		return written
+	}
+	return local
 }
 
 // zonedFields returns those of a mapping's row from which it may take an incident's date.

@@ -165,6 +165,12 @@ incident: {began: held, zone: zone, within: 7d}`
 		if len(subjects) != 2 {
 			t.Error("policies in two zones would share an answer")
 		}
+		// Midnight in UTC may be a plain day, or 16:00 of the day before.
+		midnight := map[string]any{"held": moment - 7200, "days": []any{moment - 7200}, "filed": "2027-01-25"}
+		c := must(must(template.Bind([]byte(`{"zone":"America/Los_Angeles"}`))).Ask(nil))
+		if got := must(c.Map(0, []any{midnight})).String(); got != `{"filed":"2027-01-25","held":{"at_least":"2027-01-20","at_most":"2027-01-21"}}` {
+			t.Errorf("at midnight, %s gives %s", from, got)
+		}
 	}
 }
 

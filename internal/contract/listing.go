@@ -2,6 +2,7 @@ package contract
 
 import (
 	"cmp"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -140,18 +141,21 @@ func hasTitle(e source.Entry, list *source.Page) bool {
 	return text != "" && !selector.IsDamaged(e.Title)
 }
 
-// nameIn returns the words of the last segment of an address's path that has three or more, or else "". What has a digit is no word.
-func nameIn(address string) (name string) {
+// nameIn returns the words of a path's last segment, if it has three or more and ends in one, or else "". What has a digit is no word.
+// Words that a number follows may name only a section, in which the number names the article.
+func nameIn(address string) string {
 	const fewestWords = 3
-	for segment := range strings.SplitSeq(parseAddress(address).Path, "/") {
-		stem, _, _ := strings.Cut(segment, ".")
-		words := strings.FieldsFunc(stem, func(r rune) bool { return strings.ContainsRune("-_,+ ", r) })
-		words = slices.DeleteFunc(words, func(word string) bool { return strings.ContainsFunc(word, unicode.IsDigit) })
-		if len(words) >= fewestWords {
-			name = strings.Join(words, " ")
-		}
+	hasDigit := func(word string) bool { return strings.ContainsFunc(word, unicode.IsDigit) }
+	stem, rest, _ := strings.Cut(path.Base(strings.TrimSuffix(parseAddress(address).Path, "/index.html")), ".")
+	words := strings.FieldsFunc(stem, func(r rune) bool { return strings.ContainsRune("-_,+ ", r) })
+	if len(words) == 0 || hasDigit(words[len(words)-1]+rest) {
+		return ""
 	}
-	return name
+	words = slices.DeleteFunc(words, hasDigit)
+	if len(words) < fewestWords {
+		return ""
+	}
+	return strings.Join(words, " ")
 }
 
 // couldShowWords reports whether a name is in a script in which each of the words has a form.

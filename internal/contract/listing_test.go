@@ -31,7 +31,8 @@ func TestAnEntryIsRuledOutOnlyByWhatItsListStates(t *testing.T) {
 	}{
 		"a date":                      {entries: []source.Entry{{URL: "1", Date: inJanuary(-5)}, {URL: "2", Date: inJanuary(20)}}},
 		"a title":                     {entries: []source.Entry{{URL: "1", Title: "Football"}}},
-		"a name of its own":           {entries: []source.Entry{{URL: "cup-final-replayed-48213.html"}}},
+		"a name of its own":           {entries: []source.Entry{{URL: "48213-cup-final-replayed.html"}}},
+		"a lone section's name":       {entries: []source.Entry{{URL: "world-us-canada-48213.html"}}, read: "world-us-canada-48213.html"},
 		"a later change":              {entries: []source.Entry{{URL: "1", Date: inJanuary(20), Changed: true}}, read: "1"},
 		"too few words":               {entries: []source.Entry{{URL: "48213"}, {URL: "world-news-c4gz8.html"}}, read: "48213 world-news-c4gz8.html"},
 		"a section's name":            {entries: []source.Entry{{URL: "world-us-canada-1"}, {URL: "world-us-canada-2"}}, read: "world-us-canada-1 world-us-canada-2"},

@@ -29,7 +29,7 @@ type rowReader struct {
 	spec     selector.Spec
 	values   []any
 	budget   *meter
-	zone     string
+	dating   *dating
 	zoned    fieldSet                 // those whose dates are reckoned in the zone
 	names    []string                 // that the fields read
 	decimals map[int]notation.Decimal // of the fields in which a number has been met as text
@@ -37,9 +37,9 @@ type rowReader struct {
 	field int // that is being read
 }
 
-func newRowReader(m *mapping, spec selector.Spec, values []any, s *scope, zoned fieldSet) *rowReader {
+func newRowReader(m *mapping, spec selector.Spec, values []any, s *scope, d *dating) *rowReader {
 	return &rowReader{
-		mapping: m, spec: spec, values: values, budget: &s.meter, zone: s.question.zone(), zoned: zoned,
+		mapping: m, spec: spec, values: values, budget: &s.meter, dating: d, zoned: s.question.template.zonedFields(m),
 		names: append(slices.Concat(m.paths...), spec.Names()...), decimals: map[int]notation.Decimal{},
 	}
 }
@@ -292,7 +292,7 @@ func (r *rowReader) moment(f *shape, text string) (ref.Val, error) {
 	}
 	raw := appendText(nil, text)
 	if r.zoned&(1<<r.field) != 0 {
-		raw = f.dateIn(r.zone, raw)
+		raw = r.dating.rewrite(f, raw)
 	}
 	return forgiving.scalar(f, raw), nil
 }

@@ -18,3 +18,8 @@
 
 **Fixed.** An entry is ruled out only by a stated date, a title, or an address that spells three words of its own. Any other is fetched, and the words are sought on its page. Over 48 are a gap.
 The test for blind lists is gone ([lists](../what-a-list-proves.md)). `TestANamelessReportAmongNamedArticlesIsNotTakenForSilence` and `TestAnEntryIsRuledOutOnlyByWhatItsListStates` pass.
+
+That still denied a true claim whose report was at `/news/world-us-canada-48213`, if no other entry shared the section's name. Words are now a name only where they end the address:
+`TestAReportUnderASectionsNameIsNotTakenForSilence`. The cost is that `/news/cup-final-replayed-48213` is fetched too, so a sitemap with no titles and over 48 such entries within the dates has a gap.
+
+The limit: a report whose title or last words lack the subject's, and other news under that title, give every validator the same list. Both are passed over: `TestAnEntryIsRuledOutOnlyByWhatItsListStates`.

@@ -44,3 +44,7 @@ An independent tester showed the last cost on real nodes, with a model that repe
 
 Cover that goes by days changes only at local midnight: `TestCoverThatGoesByDaysChangesOnlyAtMidnight`. A `time` that a page gives only as a day is a span.
 The limit: an incident at 09:00 and one at 15:00 then give every validator the same page, and need different answers across a change at noon. Nothing is paid: `TestATimeThatIsGivenAsADayIsNotCoveredAfterward`. See [one ruling](../one-ruling.md).
+
+A stamp of midnight is now a span that holds both its meanings, for a model's `date` or `time` and for a feed's `date`. A feed is mapped both ways, and is unclear if more than the beginning differs.
+The limit: an inspection at 16:00 on the 16th in Los Angeles, and one on the 17th that is written as a plain day, give the same page. With only one of the days covered, nothing is paid:
+`TestAPageThatStampsMidnightPaysOnlyIfBothItsMeaningsAreCovered`. Taking every midnight as a plain day would have paid the first under a cover that began on the 17th.

@@ -38,7 +38,7 @@ func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 	form := formOf(call.Template)
 	stated, unstated := form.sortFields(e.Answer)
 	call.Template.AsWritten(call.Page.Text, stated)
-	call.Template.DateIn(call.Zone, stated)
+	call.Template.DateIn(call.Zone, call.Page.Text, stated)
 	if call.Template.RefusesBound(stated) {
 		return judge.Reply{Answer: contract.NothingReported, Disputed: true, Passage: found}, nil
 	}

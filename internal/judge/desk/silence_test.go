@@ -480,3 +480,12 @@ func TestANamelessReportAmongNamedArticlesIsNotTakenForSilence(t *testing.T) {
 	s.otherNews("cup-final")
 	s.expect(hearing{}, paid)
 }
+
+func TestAReportUnderASectionsNameIsNotTakenForSilence(t *testing.T) {
+	s := newSeat(t, byFeeds)
+	for _, site := range twoPapers {
+		s.serve(site+"/news/world-us-canada-48213", article(monday, says53))
+		s.serve(site+"/feed", urlset("/news/world-us-canada-48213 2020-01-13", "/news/cup-final-replayed 2020-01-13", "/news/budget 2020-01-02"))
+	}
+	s.expect(hearing{}, paid)
+}
