@@ -37,8 +37,17 @@ The newer pages were halved by publisher, and only one half was looked at. Each 
 Only the bold figures are of unseen pages, so expect up to 6% of new articles to be mostly rest. All four were flagged as that, with a selector. The one still lost is only in its scripts, and is unavailable.
 The 181 older pages went from 0.953 to 0.956, with a recall of 0.974.
 
-The last row bends the rule that what a style hides is rest. Three pages hid their whole body until a paywall's script ran. It applies only if the page has scripts, nothing strikes the body out,
-and no sentence but a summary or a caption is in sight, so a notice of withdrawal stops it.
+**Half of the last row was undone.** Three pages hid their whole body until a paywall's script ran, and we believed such a body if no other sentence was in sight. We also passed over any rule that hid the headline's boxes.
+Both were guesses that could make an answer: a publisher that withdraws an article by hiding it serves the same bytes. One of our own tests had a hidden article as own text beside "We have withdrawn this."
+
+| | F1 of the 149 | lost, all flagged |
+|---|---|---|
+| both guesses | 0.951 | 1 |
+| without the hidden body | 0.935 | 4 |
+| without the headline's boxes too (kept) | 0.935 | 4 |
+
+None of the three states its body or a paywall in its metadata, so nothing stated could bring them back. One more page is flagged as unclear though its article is kept. The older pages did not change.
+Only a rule that hides all of a page is still passed over, since it sets no word apart from another.
 
 ## What failed, and wrong guesses
 

@@ -24,7 +24,7 @@ func TestNewsCorpus(t *testing.T) {
 		t.Fatal(err)
 	}
 	var precision, recall float64
-	cut, unavailable := 0, 0
+	cut, unavailable, unclear := 0, 0, 0
 	for name, want := range truth {
 		body, _, _ := unpack(readFile(t, folder, name+".html.gz"), "", 1<<30)
 		page := Parse(source.Request{}, body, "text/html")
@@ -35,7 +35,10 @@ func TestNewsCorpus(t *testing.T) {
 		}
 		p, r := overlap(page.Text, want.ArticleBody)
 		precision, recall = precision+p/float64(len(truth)), recall+r/float64(len(truth))
-		if r < 0.1 && page.Err() == nil {
+		if page.MostlyRest {
+			unclear++
+		}
+		if r < 0.1 && page.Err() == nil && !page.MostlyRest {
 			t.Errorf("%s was lost without an error", name)
 		}
 		if !page.Stated.IsStated() && statesDate.Match(body) {
@@ -43,7 +46,7 @@ func TestNewsCorpus(t *testing.T) {
 		}
 	}
 	f1 := 2 * precision * recall / (precision + recall)
-	t.Logf("precision %.3f, recall %.3f, F1 %.3f; of %d pages %d are cut and %d unavailable", precision, recall, f1, len(truth), cut, unavailable)
+	t.Logf("precision %.3f, recall %.3f, F1 %.3f; of %d pages %d are cut, %d unavailable and %d unclear", precision, recall, f1, len(truth), cut, unavailable, unclear)
 	if f1 < 0.95 || recall < 0.97 {
 		t.Error("F1 must be at least 0.95, and recall 0.97")
 	}

@@ -175,10 +175,10 @@ func TestAPDFWithAPictureIsUnclearUnlessPicturesAreIgnored(t *testing.T) {
 	}
 }
 
-func TestAHiddenBodyIsOwnTextOnlyIfThePageShowsNothingElse(t *testing.T) {
+func TestAHiddenBodyIsNotOwnText(t *testing.T) {
 	const script = `<script src=paywall.js></script>`
 	for name, c := range map[string]struct{ style, beside, want string }{
-		"a script is to show it":     {"display:none", script + `<p class=standfirst>Ships wait outside.</p>`, "text"},
+		"a script may show it":       {"display:none", script + `<p class=standfirst>Ships wait outside.</p>`, "rest"},
 		"no script could":            {"display:none", "", "rest"},
 		"it is struck out":           {"text-decoration:line-through", script + `<p class=standfirst>Ships wait outside.</p>`, "rest"},
 		"the page says another word": {"display:none", script + `<p>We were wrong.</p>`, "rest"},
@@ -190,8 +190,8 @@ func TestAHiddenBodyIsOwnTextOnlyIfThePageShowsNothingElse(t *testing.T) {
 	}
 }
 
-func TestAnArticleThatIsStruckOutWithItsHeadlineIsNotOwnText(t *testing.T) {
-	for style, want := range map[string]string{"opacity:0": "text", "text-decoration:line-through": "rest"} {
+func TestAnArticleThatIsHiddenOrStruckOutWithItsHeadlineIsNotOwnText(t *testing.T) {
+	for style, want := range map[string]string{"opacity:0": "rest", "text-decoration:line-through": "rest"} {
 		page := readArticle(datedHead+`<style>article{`+style+`}</style>`, `<main><p>We have withdrawn this.</p><article>`+brief+`</article></main>`)
 		if got := fateOf(page, "31 hours"); got != want {
 			t.Errorf("under %s: got %s, want %s", style, got, want)

@@ -125,7 +125,7 @@ func outlineOf(page []byte, request source.Request, linked []Sheet) (*outline, e
 	}
 	t.placeStreamed()
 	t.markStyled(slices.Concat(linked, t.ownSheets()))
-	t.showHeadline()
+	t.showBody()
 	if err := t.markDeclared(request); err != nil {
 		return nil, err
 	}
