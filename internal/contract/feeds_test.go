@@ -1,7 +1,10 @@
 package contract_test
 
 import (
+	"bytes"
 	"fmt"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -31,6 +34,24 @@ func outcomeOnFeed(source []byte, params, body string) string {
 		return silent
 	}
 	return fmt.Sprint(must(c.Award(answer)))
+}
+
+// droughtWithNoFlags is the recipe as its page says to edit it for a file that has no flags.
+func droughtWithNoFlags(t *testing.T) []byte {
+	return regexp.MustCompile(`.*# flags\n`).ReplaceAll(recipe(t, "drought_cover"), nil)
+}
+
+// droughtOfTheReference is the recipe with the sources that docs/CONTRACTS.md shows under "Data".
+func droughtOfTheReference(t *testing.T) []byte {
+	shown := regexp.MustCompile("(?s)### Data\n.*?```yaml\n(.*?)```").FindSubmatch(must(os.ReadFile("../../docs/CONTRACTS.md")))[1]
+	source := regexp.MustCompile(`sources:\n( .*\n)+`).ReplaceAllLiteral(recipe(t, "drought_cover"), shown)
+	return bytes.Replace(source, []byte("params: {"), []byte("params: {station: {type: slug, default: K}, "), 1)
+}
+
+// withColumns adds columns to a CSV file, with the same cells in each row.
+func withColumns(file, names, cells string) string {
+	header, rows, _ := strings.Cut(file, "\n")
+	return header + "," + names + "\n" + strings.ReplaceAll(rows, "\n", ","+cells+"\n")
 }
 
 func TestTheDroughtRecipePaysOnlyForDaysThatWereMeasured(t *testing.T) {
@@ -67,9 +88,20 @@ func TestTheDroughtRecipePaysOnlyForDaysThatWereMeasured(t *testing.T) {
 		"a later day is missing":          {30, file(30, "9") + day(30) + ",-999\n", "1200"},
 	} {
 		params := `{"file":"http://met.example/a.csv","first":"2027-01-01","last":"` + day(c.days-1) + `","trigger":300,"per_millimetre":40,"limit":8000}`
-		if got := outcomeOnFeed(recipe(t, "drought_cover"), params, c.body); got != c.want {
-			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		check := func(which string, source []byte, body string) {
+			if got := outcomeOnFeed(source, params, body); got != c.want {
+				t.Errorf("%s, in %s: got %s, want %s", name, which, got, c.want)
+			}
 		}
+		if !strings.Contains(c.body, "quality") {
+			check("a file with no flags", droughtWithNoFlags(t), c.body)
+			check("a wide file with no flags", droughtWithNoFlags(t), withColumns(c.body, "humidity", "80"))
+			c.body = withColumns(c.body, "quality", "")
+		}
+		wide := withColumns(c.body, "station,humidity", "K,80")
+		check("the recipe", recipe(t, "drought_cover"), c.body)
+		check("a wide file", recipe(t, "drought_cover"), wide)
+		check("the reference", droughtOfTheReference(t), wide)
 	}
 }
 
@@ -77,7 +109,7 @@ func flagged(flag string) string {
 	return "date,precipitation,quality\n2027-01-01,290,\n2027-01-02,0.0," + flag + "\n"
 }
 
-func TestTheDroughtRecipeRefusesAColumnThatItDoesNotKnow(t *testing.T) {
+func TestTheDroughtRecipeRefusesAFileWhoseFlagsAreRenamed(t *testing.T) {
 	const params = `{"file":"http://met.example/a.csv","first":"2027-01-01","last":"2027-01-02","trigger":300,"per_millimetre":40,"limit":8000}`
 	if outcomeOnFeed(recipe(t, "drought_cover"), params, strings.Replace(flagged("M"), "quality", "qc", 1)) != unclear {
 		t.Error("a column that may be a flag is passed over")

@@ -1,6 +1,6 @@
 # H62: a few sites corrected a true answer, and most could fail to correct a false one
 
-**Fixed.** See [how it ended](#how-it-ended).
+**Fixed,** but for [two limits](#how-the-seats-tests-ended) on correcting a text. See [how it ended](#how-it-ended).
 
 **Found by** an independent tester of the fixes of [H59](H59-an-appeal-kept-an-old-text.md) and [H60](H60-an-appeal-kept-an-old-figure.md), on four and seven real nodes. The first three came of those fixes.
 
