@@ -15,8 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
-
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // All these tests also fail if any key signs twice. See watchVotes.
@@ -127,20 +125,43 @@ func TestAnEmptyDiskCannotReviveAHaltedLog(t *testing.T) {
 	}
 }
 
-// Its key has never voted, its mark has its witness, and three of four are running.
-func TestAFounderThatStartsLateCanReviveTheLog(t *testing.T) {
-	known.Bug(t, "ST-62", "its mark shows no vote since height")
-	c := newCluster(t, 4)
-	c.start(0, 1, 2)
-	c.order(0, 1, 2)
-	c.order(0, 1, 2)
-	c.stop(2)
-	c.append(0)
-	c.await("the halt", func() bool { return c.nodes[0].progress.get().halted() && c.nodes[1].progress.get().halted() })
-	c.start(3)
-	c.await("it to catch up", func() bool { return c.nodes[3].Head() == c.nodes[0].Head() })
-	if !c.goesOn(0) {
-		t.Errorf("the log stands still: %v", c.nodes[3].Barred())
+// Its key has never voted, its mark has its witness, and three of four are running. Yet it
+// may be an old image, as the next test shows. So the log waits, and has two ways out.
+func TestAHaltedLogDoesNotCountAFounderThatStartsLate(t *testing.T) {
+	t.Parallel()
+	const away, late = 2, 3
+	for name, wayOut := range map[string]func(*cluster){
+		"a voter returns":       func(c *cluster) { c.start(away) },
+		"the operators recover": func(c *cluster) { c.recover(0, 1, late) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4)
+			c.start(0, 1, away)
+			c.order(0, 1, away, 0, 1, away)
+			c.stop(away)
+			c.append(0)
+			c.await("the halt", func() bool { return c.nodes[0].progress.get().halted() && c.nodes[1].progress.get().halted() })
+			history := c.agree(0, 1)
+
+			c.start(late)
+			c.await("it to catch up, and say why it waits", func() bool {
+				return c.nodes[late].Head() == c.nodes[0].Head() && c.nodes[late].Barred() != nil
+			})
+			if err := c.nodes[late].Vouch(); err == nil || !strings.Contains(err.Error(), "its mark shows no vote since height") {
+				t.Errorf("to its operator's word it says %v", err)
+			}
+			time.Sleep(time.Second)
+			if head := c.nodes[0].Head(); c.hasSigned(late) || head != uint64(len(history)) {
+				t.Fatalf("it has signed, or the log has gone from %d to %d", len(history), head)
+			}
+
+			wayOut(c)
+			c.awaitVoting(0, 1, late)
+			c.order(0, 1, late)
+			c.keeps(late, history)
+			c.agree(0, 1, late)
+		})
 	}
 }
 

@@ -1,6 +1,6 @@
 # ST-62: a founder that starts late cannot restart the log
 
-**Open.** The only fixes would let an old disk vote.
+**A limit.** It cannot be told from an old disk, which must not vote. See [how it ended](#how-it-ended).
 
 **Found by** an independent tester of the operator's tools.
 
@@ -37,4 +37,20 @@ So the cure was not kept. To bar a mark whose key has a nonce in some block woul
 To refuse a vouched mark too would leave a key that has voted at the first height, with no vote or nonce in any block. That one was not staged.
 In each, A's disk, its witness and all that it hears can be those of a late founder.
 
-**Tests.** `TestAnImageOfTheFoundingDoesNotReviveTheLogOnTheFoundingsWitness` is the first attack, and fails with the cure. `TestAFounderThatStartsLateCanReviveTheLog`, in `internal/order`, is expected to fail.
+## How it ended
+
+As a limit. Take four validators, of which B is off. A, C and L are running, and each says that its newest block is 10. A's mark shows no vote.
+
+| | a late founder | an old image |
+|---|---|---|
+| what happened | A has never run. Nobody has decided block 11. | While C was off, A decided block 11 with B and L, and B served it. Then A's disk went back to the founding. |
+| who lies | nobody | L, which denies block 11 |
+| the right answer | A votes, and the log goes on. | A waits, or there are two blocks 11. |
+
+A and C have the same disks in both, and hear the same messages. Only B's disk differs, and B is off. A's witness is the same too: there is none after a reboot, and otherwise it is the one that `init` wrote, which a run in a container
+or under another user does not touch. The second world has one liar of four and one old disk, which the log promises to survive. So A waits in both.
+
+Two things tell the worlds apart, and each ends the wait: B comes back, or the operators give their word with `recover`.
+
+**Tests,** in `internal/order`. `TestAHaltedLogDoesNotCountAFounderThatStartsLate` is the first world: A signs nothing and says why, and after either way out the log goes on with every block.
+`TestAnImageOfTheFoundingDoesNotReviveTheLogOnTheFoundingsWitness` is the second, and fails with the one-line cure.
