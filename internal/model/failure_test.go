@@ -8,8 +8,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func TestEachFaultIsNamedAndGoesToTheFallback(t *testing.T) {
@@ -130,6 +128,20 @@ func TestAServerWithRoomIsSeldomProbed(t *testing.T) {
 	}
 }
 
+func TestNoPromptThatWasCutIsBelievedWhateverItsDensity(t *testing.T) {
+	for _, context := range []int{64, 512, 1999, 2048} {
+		for _, bytesEach := range []float64{1, 2, 3.9} {
+			client := withContext(t, context, bytesEach, false).client(t)
+			for _, tokens := range []int{context + 2, context / 2, context + 2, context * 2} {
+				_, err := client.Complete(t.Context(), Request{Material: strings.Repeat("x", int(float64(tokens)*bytesEach))})
+				if errors.Is(err, ErrPromptCut) != (tokens > context) {
+					t.Errorf("%d tokens of %v bytes in a context of %d: got %v", tokens, bytesEach, context, err)
+				}
+			}
+		}
+	}
+}
+
 func TestRetryAfterMsIsHeeded(t *testing.T) {
 	f := newFake(t, "openai", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("retry-after-ms", "50000")
@@ -164,7 +176,6 @@ func TestAPromptThatATinyContextCutGivesNoReply(t *testing.T) {
 }
 
 func TestADensePromptThatATinyContextCutGivesNoReply(t *testing.T) {
-	known.Bug(t, "E101", "the cut went unnoticed")
 	page := Request{Material: strings.Repeat("harbour ", 200)}
 	if _, err := withContext(t, 512, 2, false).client(t).Complete(t.Context(), page); !errors.Is(err, ErrPromptCut) {
 		t.Errorf("the cut went unnoticed: %v", err)

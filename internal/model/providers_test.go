@@ -48,7 +48,7 @@ func sends(status int, body string) http.HandlerFunc {
 }
 
 func anthropicReply(stop string) http.HandlerFunc {
-	return sends(200, `{"id":"msg_1","type":"message","role":"assistant","model":"small","stop_reason":"`+stop+`","usage":{"input_tokens":1,"output_tokens":1},
+	return sends(200, `{"id":"msg_1","type":"message","role":"assistant","model":"small","stop_reason":"`+stop+`",
 		"content":[{"type":"thinking","thinking":"ping?","signature":""},{"type":"text","text":"po"},{"type":"text","text":"ng"}]}`)
 }
 

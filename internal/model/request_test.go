@@ -68,7 +68,15 @@ func TestTokensAreCounted(t *testing.T) {
 		`{"choices":[{"finish_reason":"length"}],"usage":{"prompt_tokens":70,"completion_tokens":99}}`:          {70, 99},
 		`{"choices":[{"message":{"content":[{"type":"thinking","text":"hm"},{"type":"text","text":"pong"}]}}]}`: {3, 1},
 	} {
-		if got, _ := newFake(t, "openai", sends(200, body)).client(t).Complete(t.Context(), withSchema); got.Tokens != want {
+		client := newFake(t, "openai", func(w http.ResponseWriter, r *http.Request) {
+			if r.ContentLength > leastPadding { // The probe, which only the first call pays for.
+				sends(200, strings.Replace(body, "70", "2070", 1))(w, r)
+			} else {
+				sends(200, body)(w, r)
+			}
+		}).client(t)
+		_, _ = client.Complete(t.Context(), withSchema)
+		if got, _ := client.Complete(t.Context(), withSchema); got.Tokens != want {
 			t.Errorf("%s: got %+v", body, got)
 		}
 	}

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	usualContext = 2000 // tokens; no server that cuts prompts has a smaller context by default
-	countSlack   = 16   // by which the counts of two prompts that were both cut may differ
+	countSlack   = 16   // tokens by which the counts of two prompts that were both cut may differ
+	leastPadding = 2000 // tokens, so that one probe covers all short prompts
 )
 
 // room is how long a prompt a provider has been shown to take whole.
@@ -39,9 +39,8 @@ func (r *room) check(ctx context.Context, request Request, counted int, probe fu
 	if looksShort && counted < len(strings.Fields(request.Material)) {
 		return cut() // No word takes less than a token.
 	}
-	looksWhole := counted <= usualContext && counted+countSlack >= request.size()
 	isShown := func() bool { return !looksShort && int64(counted) <= r.shown.Load() }
-	if looksWhole || isShown() {
+	if isShown() {
 		return nil
 	}
 	if err := r.probing.Acquire(ctx, 1); err != nil {
@@ -51,8 +50,8 @@ func (r *room) check(ctx context.Context, request Request, counted int, probe fu
 	if isShown() {
 		return nil
 	}
-	// Each probe adds a quarter, so a dozen cover any page.
-	request.Material += "\nPay no heed to this padding:" + strings.Repeat(" pad", max(counted/4, 2*countSlack))
+	// Each probe adds a quarter, so about a dozen cover any page.
+	request.Material += "\nPay no heed to this padding:" + strings.Repeat(" pad", max(counted/4, leastPadding))
 	more, err := probe(request)
 	switch {
 	case more >= counted+countSlack:

@@ -1,9 +1,9 @@
 # E101: a tiny context can cut a dense prompt unnoticed
 
-**How it shows.** A server with a context of 512 tokens cuts a prompt of 1,600 bytes that takes 800, and its reply is believed.
+**How it showed.** A server with a context of 512 tokens cut a prompt of 1,600 bytes that takes 800, and its reply was believed.
 
-**Cause.** A count of up to 2,000 tokens is not probed if it comes within 16 of our estimate, a token for four bytes, or exceeds it. Lower counts are probed.
+**Cause.** A count of up to 2,000 tokens was not probed if it came within 16 of our estimate, a token for four bytes, or exceeded it.
 
-**Status.** Open. To probe every provider once would end it, at one more call for each. Meanwhile give the model the context that MODELS.md asks for.
+**Fix.** That guess is gone. No count is believed until the server has counted more for a longer prompt. It costs one more call for each provider after a start.
 
-**Test.** `TestADensePromptThatATinyContextCutGivesNoReply`. `TestAPromptThatATinyContextCutGivesNoReply` holds what is fixed.
+**Tests.** `TestADensePromptThatATinyContextCutGivesNoReply` and `TestNoPromptThatWasCutIsBelievedWhateverItsDensity`.
