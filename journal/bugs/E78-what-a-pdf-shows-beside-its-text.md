@@ -1,6 +1,6 @@
 # E78: a PDF's form fields, annotations and stamped scans were dropped, and it counted as whole
 
-**Open** for slanted strokes and words drawn as shapes. The rest is fixed. See [how it ended](#how-it-ended).
+**Fixed.** See [how it ended](#how-it-ended).
 
 **Found by** an independent tester of the clients and connectors.
 
@@ -51,5 +51,15 @@ Likewise a stamp that draws its words as a picture is known only by what it stat
 ## How it ended
 
 A level line through the middle of letters strikes them out, and a PDF with a picture, handwriting or a stamp that draws no words is unclear, unless `ignore` has `img`.
-See `TestWhatIsOnlyDrawnIsNotPassedOver` and `TestAPDFWithAPictureIsUnclearUnlessPicturesAreIgnored`. A slanted stroke, and a few words drawn as shapes beside other text, are still not noticed.
-That is no limit, since the bytes show them. `TestAFigureUnderASlantedStrokeIsNotOwnText` is expected to fail.
+See `TestWhatIsOnlyDrawnIsNotPassedOver` and `TestAPDFWithAPictureIsUnclearUnlessPicturesAreIgnored`.
+
+That left the guess that any other drawing means nothing. It is gone:
+
+- A slanted, curved or upright stroke through a letter puts every line that it spans in the rest. So does an opaque box that is painted over letters, and an annotation that is a line, a shape, handwriting or a redaction.
+- A drawing that is not a rule, a box or a bullet counts as a picture, since it may be a word. So does paint that is clipped to such a shape.
+- A word is struck whole. A line through the 5 of 53 used to leave a 3.
+
+The tests are `TestAFigureUnderASlantedStrokeIsNotOwnText`, `TestAStrokeAcrossAParagraphTakesItsShortLinesToo`, `TestNoPartOfAStruckFigureIsLeft` and `TestOnlyRulesAndBoxesAreNoPicture`.
+
+**Cost.** A logo that is drawn now needs `ignore: img`, as one that is a picture does, and so does a diagram or a table with a diagonal. Of 44 files, mostly from the tests of pdfcpu, 13 had no picture, and 4 of those now have one: two for a logo and two for diagrams.
+None is newly unreadable. A figure that is built of separate rules or boxes alone, as on a digital clock, has the bytes of a small table, and is passed over.

@@ -22,7 +22,7 @@ import (
 const (
 	memoryPages = 2048       // of 64 KiB
 	maxMarks    = 20_000     // annotations and their parts, in a file
-	maxObjects  = 500_000    // and segments of paths, in a file
+	maxObjects  = 1_000_000  // and segments of paths, in a file
 	maxDrawing  = 4 << 20    // bytes of the commands that draw annotations, in a file
 	maxMarkText = 1 << 20    // bytes of annotations, which are copied out of PDFium's bounded memory
 	maxPlacing  = 50_000_000 // marks times the letters of their pages, in a file, since each mark is held against each letter
@@ -101,10 +101,9 @@ type reader struct {
 	fields   references.FPDF_FORMHANDLE // once one has been met
 	blank    references.FPDF_PAGE       // once an appearance has been read
 
-	marks, markText, drawing, objects int // read so far
-	placing                           int64
-	hasPicture                        bool
-	hasDoubtfulField                  bool // one shows other words than its value, so the text has neither
+	marks, markText, drawing, objects, placing int // spent so far
+	hasPicture                                 bool
+	hasDoubtfulField                           bool // one shows other words than its value, so the text has neither
 }
 
 // A mark that is not read may strike out or correct any word, so a file is read with all of them or not at all.
@@ -139,7 +138,7 @@ func (r *reader) textOf(page requests.Page) (text, rest string, mostlyPictures b
 	defer r.FPDFText_ClosePage(&requests.FPDFText_ClosePage{TextPage: loaded})
 	text = r.textWithin(loaded, edges)
 	m, drawn := r.marksOf(page, edges, text), r.graphicsOf(page, edges)
-	r.hasPicture = r.hasPicture || drawn.pictured > 0 || m.hasPicture
+	r.hasPicture = r.hasPicture || drawn.pictured > 0 || drawn.hasArtwork || m.hasPicture
 	drawn.pictured += m.drawn
 	switch {
 	case text == "":
@@ -147,30 +146,22 @@ func (r *reader) textOf(page requests.Page) (text, rest string, mostlyPictures b
 	case len(text) <= maxImprint:
 		mostlyPictures = drawn.isMostOf(edges)
 	}
-	count := len(m.sure) + len(m.doubted) + len(m.struck)
-	r.placing += int64(count+len(drawn.rules)) * int64(must(r.FPDFText_CountChars(&requests.FPDFText_CountChars{TextPage: loaded})).Count)
-	if r.placing > maxPlacing {
-		panic(errTooMarked)
-	}
-	rules := slices.DeleteFunc(drawn.rules, func(rule box) bool { return !r.touchesText(rule, loaded) })
-	if count+len(rules) == 0 {
+	notes := len(m.sure) + len(m.doubted)
+	if notes+m.count()+len(drawn.rules)+len(drawn.strokes)+len(drawn.covered) == 0 {
 		return text, "", mostlyPictures
 	}
 	letters := r.lettersOf(loaded, edges)
-	for _, rule := range rules {
-		if words, isStruck := struckBy(rule, letters); isStruck {
-			m.struck = append(m.struck, words)
-		}
-	}
+	r.addDrawn(&m.deletions, drawn, letters)
+	r.spend(&r.placing, (notes+m.count())*len(letters), maxPlacing)
 	// A stroke may be a stranger's, so a line that is struck out joins the rest as it was printed.
-	sure := edits{m.sure, m.struck}.apply(letters)
-	if len(m.sure)+len(m.struck) > 0 {
+	sure := edits{m.sure, m.deletions}.apply(letters)
+	if len(m.sure)+m.count() > 0 {
 		text = strings.Join(sure, "\n")
 	}
 	if len(m.doubted) > 0 {
-		rest = linesGained(sure, edits{slices.Concat(m.sure, m.doubted), m.struck}.apply(letters))
+		rest = linesGained(sure, edits{slices.Concat(m.sure, m.doubted), m.deletions}.apply(letters))
 	}
-	if len(m.struck) > 0 {
+	if m.count() > 0 {
 		rest += linesGained(sure, edits{notes: m.sure}.apply(letters))
 	}
 	return text, rest, mostlyPictures

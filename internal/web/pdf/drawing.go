@@ -1,9 +1,7 @@
 package pdf
 
 import (
-	"math"
-	"strings"
-	"unicode"
+	"slices"
 
 	"github.com/klippa-app/go-pdfium/enums"
 	"github.com/klippa-app/go-pdfium/references"
@@ -13,9 +11,14 @@ import (
 
 // graphics are what a page draws beside its text.
 type graphics struct {
-	pictured float64 // the area of its pictures
-	shapes   int
-	rules    []box // its level lines, any of which may strike words out
+	pictured   float64 // the area of its pictures
+	shapes     int
+	hasArtwork bool // something that is no plain rule or box, and so may be a word
+
+	rules   []box    // its level lines, any of which may strike words out
+	strokes []stroke // its other lines, any of which may cross lines of text out
+	printed []box    // its pieces of text so far
+	covered []box    // the parts of those that were then painted over
 }
 
 // isMostOf reports whether graphics may be a page's words, and are more than a logo.
@@ -24,31 +27,49 @@ func (g graphics) isMostOf(page box) bool {
 	return g.pictured >= leastShare*page.areaWithin(page) || g.shapes >= leastShapes
 }
 
+// A placement says where on the page a point of an object's group lies.
+type placement func(point) point
+
 func (r *reader) graphicsOf(page requests.Page, edges box) (g graphics) {
 	for i := range must(r.FPDFPage_CountObjects(&requests.FPDFPage_CountObjects{Page: page})).Count {
-		r.addObject(&g, must(r.FPDFPage_GetObject(&requests.FPDFPage_GetObject{Page: page, Index: i})).PageObject, func(b box) box { return b }, edges)
+		r.addObject(&g, must(r.FPDFPage_GetObject(&requests.FPDFPage_GetObject{Page: page, Index: i})).PageObject, func(p point) point { return p }, edges)
 	}
 	return g
 }
 
-// addObject takes a function that says where on the page a box of the object's group lies.
-func (r *reader) addObject(g *graphics, object references.FPDF_PAGEOBJECT, place func(box) box, edges box) {
+func (r *reader) addObject(g *graphics, object references.FPDF_PAGEOBJECT, place placement, edges box) {
 	r.spend(&r.objects, 1, maxObjects)
-	bounds := func() box {
-		b := must(r.FPDFPageObj_GetBounds(&requests.FPDFPageObj_GetBounds{PageObject: object}))
-		return place(boxOf(structs.FPDF_FS_RECTF{Left: b.Left, Top: b.Top, Right: b.Right, Bottom: b.Bottom}))
-	}
-	placeInner := func() func(box) box {
+	b := must(r.FPDFPageObj_GetBounds(&requests.FPDFPageObj_GetBounds{PageObject: object}))
+	bounds := boxOf(structs.FPDF_FS_RECTF{Left: b.Left, Top: b.Top, Right: b.Right, Bottom: b.Bottom}).placed(place)
+	placeInner := func() placement {
 		m := must(r.FPDFPageObj_GetMatrix(&requests.FPDFPageObj_GetMatrix{PageObject: object})).Matrix
-		return func(b box) box { return place(b.under(m)) }
+		return func(p point) point { return place(p.under(m)) }
 	}
 	switch must(r.FPDFPageObj_GetType(&requests.FPDFPageObj_GetType{PageObject: object})).Type {
+	case enums.FPDF_PAGEOBJ_TEXT:
+		g.printed = append(g.printed, bounds)
 	case enums.FPDF_PAGEOBJ_IMAGE:
-		g.pictured += bounds().areaWithin(edges)
+		g.pictured += bounds.areaWithin(edges)
+	case enums.FPDF_PAGEOBJ_SHADING:
+		r.addPaint(g, object, []outline{bounds.outline()}, r.clipsOf(object, place))
 	case enums.FPDF_PAGEOBJ_PATH:
+		const boxSegments = 5
 		g.shapes++
-		if !g.addIfRule(bounds()) {
-			r.addSegments(g, object, placeInner())
+		count := must(r.FPDFPath_CountSegments(&requests.FPDFPath_CountSegments{PageObject: object})).Count
+		if count <= boxSegments && bounds.isRule() {
+			g.rules = append(g.rules, bounds)
+			return
+		}
+		outlines := r.outlinesOf(count, placeInner(), func(i int) references.FPDF_PATHSEGMENT {
+			return must(r.FPDFPath_GetPathSegment(&requests.FPDFPath_GetPathSegment{PageObject: object, Index: i})).PathSegment
+		})
+		mode := must(r.FPDFPath_GetDrawMode(&requests.FPDFPath_GetDrawMode{PageObject: object}))
+		clips := r.clipsOf(object, place)
+		if mode.Stroke {
+			g.addStroked(outlines, clipped(bounds, clips))
+		}
+		if mode.FillMode != enums.FPDF_FILLMODE_NONE {
+			r.addPaint(g, object, outlines, clips)
 		}
 	case enums.FPDF_PAGEOBJ_FORM:
 		inner := placeInner()
@@ -58,62 +79,127 @@ func (r *reader) addObject(g *graphics, object references.FPDF_PAGEOBJECT, place
 	}
 }
 
-// addSegments finds the rules of a path that draws several. One of many segments is a letter or a map.
-func (r *reader) addSegments(g *graphics, path references.FPDF_PAGEOBJECT, place func(box) box) {
-	const maxSegments = 64
-	count := must(r.FPDFPath_CountSegments(&requests.FPDFPath_CountSegments{PageObject: path})).Count
-	if count > maxSegments {
+// outlinesOf reads a path. PDFium gives a curve as three segments: its two handles and its end.
+func (r *reader) outlinesOf(count int, place placement, segmentAt func(int) references.FPDF_PATHSEGMENT) (outlines []outline) {
+	r.spend(&r.objects, count, maxObjects)
+	var curve []point
+	for i := range count {
+		segment := segmentAt(i)
+		at := must(r.FPDFPathSegment_GetPoint(&requests.FPDFPathSegment_GetPoint{PathSegment: segment}))
+		kind := must(r.FPDFPathSegment_GetType(&requests.FPDFPathSegment_GetType{PathSegment: segment})).Type
+		to, last := place(point{float64(at.X), float64(at.Y)}), len(outlines)-1
+		switch {
+		case kind == enums.FPDF_SEGMENT_MOVETO || last < 0:
+			outlines = append(outlines, outline{to})
+		case kind != enums.FPDF_SEGMENT_BEZIERTO:
+			outlines[last] = append(outlines[last], to)
+		case len(curve) < 2:
+			curve = append(curve, to)
+		default:
+			outlines[last], curve = outlines[last].curveTo(curve[0], curve[1], to), nil
+		}
+	}
+	return outlines
+}
+
+func (g *graphics) addStroked(outlines []outline, shown box) {
+	for _, o := range outlines {
+		isPlain := o.isSquare() || o.isBox()
+		g.hasArtwork = g.hasArtwork || !isPlain
+		for _, s := range o.strokes() {
+			if isPlain && s.isLevel() {
+				g.rules = append(g.rules, s.bounds())
+			} else {
+				g.addStroke(s, shown)
+			}
+		}
+	}
+}
+
+// addPaint takes the outlines that an object fills. Paint takes the shape of whatever clips it.
+func (r *reader) addPaint(g *graphics, object references.FPDF_PAGEOBJECT, outlines []outline, clips [][]outline) {
+	shown := clipped(slices.Concat(outlines...).bounds(), clips)
+	var patches []box
+	for _, o := range outlines {
+		switch b := o.bounds(); {
+		case !o.isBox():
+			g.addArtwork(o)
+			patches = append(patches, b)
+		case b.isRule():
+			g.rules = append(g.rules, b)
+		case b.width() <= thickestRule:
+			g.addStroke(stroke{point{b.x(), b.bottom}, point{b.x(), b.top}}, shown)
+		default:
+			patches = append(patches, b)
+		}
+	}
+	if len(patches) == 0 {
 		return
 	}
-	r.spend(&r.objects, count, maxObjects)
-	var from structs.FPDF_FS_POINTF
-	for i := range count {
-		segment := must(r.FPDFPath_GetPathSegment(&requests.FPDFPath_GetPathSegment{PageObject: path, Index: i})).PathSegment
-		to := must(r.FPDFPathSegment_GetPoint(&requests.FPDFPathSegment_GetPoint{PathSegment: segment}))
-		if must(r.FPDFPathSegment_GetType(&requests.FPDFPathSegment_GetType{PathSegment: segment})).Type == enums.FPDF_SEGMENT_LINETO {
-			g.addIfRule(place(boxOf(structs.FPDF_FS_RECTF{Left: from.X, Top: from.Y, Right: to.X, Bottom: to.Y})))
-		}
-		from = structs.FPDF_FS_POINTF{X: to.X, Y: to.Y}
-	}
-}
-
-func (g *graphics) addIfRule(b box) bool {
-	const thickest = 4 // points
-	isRule := b.top-b.bottom <= thickest && b.right-b.left > b.top-b.bottom
-	if isRule {
-		g.rules = append(g.rules, b)
-	}
-	return isRule
-}
-
-// under returns the least box that holds this one once a matrix has moved it.
-func (b box) under(m structs.FPDF_FS_MATRIX) box {
-	moved := box{math.Inf(1), math.Inf(1), math.Inf(-1), math.Inf(-1)}
-	for _, corner := range [...][2]float64{{b.left, b.bottom}, {b.left, b.top}, {b.right, b.bottom}, {b.right, b.top}} {
-		x := float64(m.A)*corner[0] + float64(m.C)*corner[1] + float64(m.E)
-		y := float64(m.B)*corner[0] + float64(m.D)*corner[1] + float64(m.F)
-		moved = box{min(moved.left, x), min(moved.bottom, y), max(moved.right, x), max(moved.top, y)}
-	}
-	return moved
-}
-
-// touchesText spares most pages the placing of each letter, since a table's rules touch none.
-func (r *reader) touchesText(rule box, text references.FPDF_TEXTPAGE) bool {
-	const hair = 0.1 // points
-	return strings.ContainsFunc(r.textWithin(text, box{rule.left, rule.y() - hair, rule.right, rule.y() + hair}), isLetterOrDigit)
-}
-
-func isLetterOrDigit(r rune) bool { return unicode.IsLetter(r) || unicode.IsNumber(r) }
-
-// struckBy returns the words through whose middle a rule runs. An underline meets only the tails of letters.
-func struckBy(rule box, letters []letter) (words box, isStruck bool) {
-	const lowest, highest = 0.25, 0.85 // of a letter's height
-	for _, l := range letters {
-		height := l.top - l.bottom
-		middle := box{rule.left, l.bottom + lowest*height, rule.right, l.bottom + highest*height}
-		if isLetterOrDigit(l.rune) && middle.covers(l.box) && middle.isLevelWith(rule) {
-			return box{rule.left, rule.y() - highest*height, rule.right, rule.y() + highest*height}, true
+	for _, o := range slices.Concat(clips...) {
+		if !o.isBox() {
+			g.addArtwork(o)
 		}
 	}
-	return box{}, false
+	if must(r.FPDFPageObj_HasTransparency(&requests.FPDFPageObj_HasTransparency{PageObject: object})).HasTransparency {
+		return // It is a highlight.
+	}
+	r.spend(&r.placing, len(patches)*(len(patches)+len(g.printed)), maxPlacing)
+	for i, patch := range patches {
+		if isFrame(i, patches) {
+			continue
+		}
+		for _, text := range g.printed {
+			if text.areaWithin(patch.within(shown)) > 0 {
+				r.spend(&r.objects, 1, maxObjects)
+				g.covered = append(g.covered, text.within(patch).within(shown))
+			}
+		}
+	}
+}
+
+// isFrame reports whether one of a path's patches is the outer or the inner edge of a border, which hides nothing within it.
+func isFrame(i int, patches []box) bool {
+	const leastShare = 0.5
+	return slices.ContainsFunc(patches, func(other box) bool {
+		return other != patches[i] && other.areaWithin(patches[i]) > leastShare*max(other.area(), patches[i].area())
+	})
+}
+
+func (g *graphics) addArtwork(o outline) {
+	g.hasArtwork = true
+	g.strokes = append(g.strokes, o.strokes()...)
+}
+
+// addStroke cuts an upright stroke to what is shown of it, since browsers let a table's borders run on under a page's margins.
+func (g *graphics) addStroke(s stroke, shown box) {
+	if !shown.touches(s.bounds()) {
+		return
+	}
+	if b := s.bounds().within(shown); !s.isSlanted() {
+		s = stroke{point{b.left, b.bottom}, point{b.right, b.top}}
+	}
+	g.strokes = append(g.strokes, s)
+}
+
+func clipped(b box, clips [][]outline) box {
+	for _, clip := range clips {
+		b = b.within(slices.Concat(clip...).bounds())
+	}
+	return b
+}
+
+func (r *reader) clipsOf(object references.FPDF_PAGEOBJECT, place placement) (clips [][]outline) {
+	clip := must(r.FPDFPageObj_GetClipPath(&requests.FPDFPageObj_GetClipPath{PageObject: object})).ClipPath
+	paths, err := r.FPDFClipPath_CountPaths(&requests.FPDFClipPath_CountPaths{ClipPath: clip})
+	if err != nil {
+		return nil // Nothing clips it.
+	}
+	for path := range paths.Count {
+		count := must(r.FPDFClipPath_CountPathSegments(&requests.FPDFClipPath_CountPathSegments{ClipPath: clip, PathIndex: path})).Count
+		clips = append(clips, r.outlinesOf(count, place, func(i int) references.FPDF_PATHSEGMENT {
+			return must(r.FPDFClipPath_GetPathSegment(&requests.FPDFClipPath_GetPathSegment{ClipPath: clip, PathIndex: path, SegmentIndex: i})).PathSegment
+		}))
+	}
+	return clips
 }

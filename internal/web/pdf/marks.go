@@ -13,36 +13,19 @@ import (
 	"github.com/klippa-app/go-pdfium/structs"
 )
 
-// A box is a part of a page, whose y grows upward.
-type box struct{ left, bottom, right, top float64 }
-
-func boxOf(r structs.FPDF_FS_RECTF) box {
-	return box{float64(min(r.Left, r.Right)), float64(min(r.Bottom, r.Top)), float64(max(r.Left, r.Right)), float64(max(r.Bottom, r.Top))}
-}
-
-func (b box) x() float64 { return (b.left + b.right) / 2 }
-func (b box) y() float64 { return (b.bottom + b.top) / 2 }
-
-func (b box) isLevelWith(c box) bool { return b.bottom <= c.y() && c.y() <= b.top }
-func (b box) covers(c box) bool      { return b.isLevelWith(c) && b.left <= c.x() && c.x() <= b.right }
-
-func (b box) areaWithin(c box) float64 {
-	return max(min(b.right, c.right)-max(b.left, c.left), 0) * max(min(b.top, c.top)-max(b.bottom, c.bottom), 0)
-}
-
 // marks are what a page's form fields and annotations do to it. A viewer shows them, though they are not in its text.
 type marks struct {
-	sure    []note  // its fields
-	doubted []note  // may be out of sight, or a reader's
-	struck  []box   // and so may each of these
-	drawn   float64 // the area of its stamps and handwriting
+	sure      []note  // its fields
+	doubted   []note  // may be out of sight, or a reader's
+	deletions         // and so may each of these
+	drawn     float64 // the area of its stamps and handwriting
 
 	hasPicture bool // one of those shows something other than words that were read
 }
 
 type edits struct {
-	notes  []note
-	struck []box
+	notes []note
+	deletions
 }
 
 type note struct {
@@ -87,6 +70,10 @@ func (r *reader) addMark(m *marks, a references.FPDF_ANNOTATION, kind enums.FPDF
 		n.name, n.text = "Stamp", cmp.Or(n.text, r.entry(a, "Subj"), r.entry(a, "Name"))
 	case enums.FPDF_ANNOT_SUBTYPE_INK:
 		m.drawn, m.hasPicture = m.drawn+at.areaWithin(edges), true
+		fallthrough
+	case enums.FPDF_ANNOT_SUBTYPE_LINE, enums.FPDF_ANNOT_SUBTYPE_POLYLINE, enums.FPDF_ANNOT_SUBTYPE_POLYGON,
+		enums.FPDF_ANNOT_SUBTYPE_SQUARE, enums.FPDF_ANNOT_SUBTYPE_CIRCLE, enums.FPDF_ANNOT_SUBTYPE_REDACT:
+		m.crossed = append(m.crossed, box{at.left - thickestRule, at.bottom - thickestRule, at.right + thickestRule, at.top + thickestRule})
 	case enums.FPDF_ANNOT_SUBTYPE_STRIKEOUT:
 		m.struck = append(m.struck, r.linesUnder(a, at)...)
 		fallthrough
@@ -252,13 +239,14 @@ func (m edits) apply(letters []letter) []string {
 		}
 	}
 	var text strings.Builder
+	gone := m.taken(letters)
 	for i, l := range append(letters, letter{rune: '\n'}) {
 		text.WriteString(strings.Join(inLine[i], ""))
 		slices.SortStableFunc(apart[i], func(a, b note) int { return cmp.Compare(b.top, a.top) })
 		for _, n := range apart[i] {
 			text.WriteString("\n" + strings.TrimPrefix(n.name+": ", ": ") + n.text + "\n")
 		}
-		if unicode.IsSpace(l.rune) || !slices.ContainsFunc(m.struck, func(b box) bool { return b.covers(l.box) }) {
+		if unicode.IsSpace(l.rune) || !gone[i] {
 			text.WriteRune(l.rune)
 		}
 	}

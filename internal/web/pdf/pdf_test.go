@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // file makes a PDF with a page for each list of drawing commands. What follows a "|" is the page's annotations,
@@ -214,7 +212,7 @@ func TestWhatIsOnlyDrawnIsNotPassedOver(t *testing.T) {
 		isStruck, isPicture bool
 	}{
 		"a small picture of words": {image(300, 100), false, true},
-		"handwriting":              {"|<</Subtype/Ink/Rect[100 690 130 720]>>", false, true},
+		"handwriting":              {"|<</Subtype/Ink/Rect[100 650 130 680]>>", false, true},
 		"a line through a figure":  {"105 704 m 122 704 l S", true, false},
 		"a thin box through it":    {"105 703.5 17 0.8 re f", true, false},
 		"one path of two lines":    {"q 2 0 0 2 0 0 cm 52.5 352 m 61 352 l 10 10 m 90 10 l S Q", true, false},
@@ -229,10 +227,62 @@ func TestWhatIsOnlyDrawnIsNotPassedOver(t *testing.T) {
 }
 
 func TestAFigureUnderASlantedStrokeIsNotOwnText(t *testing.T) {
-	known.Bug(t, "E78", "the struck figure stands")
-	d := read(t, file(text(700, "Closed for 53 hours, by the gauge.")+"105 699 m 122 710 l S"))
-	if strings.Contains(d.Text, "53") && !d.HasPicture {
-		t.Errorf("the struck figure stands: %+v", d)
+	const report = "Closed for 53 hours, by the gauge."
+	for name, drawn := range map[string]string{
+		"a slanted stroke":       "105 699 m 122 710 l S",
+		"one through one digit":  "108 698 m 111 711 l S",
+		"an upright one":         "110 698 m 110 711 l S",
+		"a level one, turned":    "q 0.8 0.6 -0.6 0.8 105 699 cm 0 0 20 0.5 re f Q",
+		"a curve":                "100 690 m 105 710 122 710 127 690 c S",
+		"a scribble":             "105 699 m " + strings.Repeat("122 710 l 105 700 l ", 50) + "S",
+		"a filled sliver":        "105 699 m 122 710 l 122 711 l 105 700 l f",
+		"a box painted over it":  "1 g 105 697 17 14 re f",
+		"a line that is a note":  "|<</Subtype/Line/L[105 699 122 710]/Rect[105 699 122 710]>>",
+		"a pen's stroke as well": "|<</Subtype/Ink/Rect[100 690 130 720]>>",
+	} {
+		if d := read(t, file(text(700, report)+text(600, "Harbour master")+drawn)); d.Text != "Harbour master\n" || d.Rest != report+"\n" {
+			t.Errorf("under %s, got %+v", name, d)
+		}
+	}
+}
+
+func TestAStrokeAcrossAParagraphTakesItsShortLinesToo(t *testing.T) {
+	d := read(t, file(text(700, "53 hours.")+text(680, "That is how long the port was closed.")+text(600, "Harbour master")+"50 675 m 250 712 l S"))
+	if d.Text != "Harbour master\n" {
+		t.Errorf("got %+v", d)
+	}
+}
+
+func TestNoPartOfAStruckFigureIsLeft(t *testing.T) {
+	if d := read(t, file(text(700, "Closed for 53 hours.")+"106 704 m 113 704 l S")); d.Text != "Closed for hours.\n" {
+		t.Errorf("got %+v", d)
+	}
+}
+
+func TestOnlyRulesAndBoxesAreNoPicture(t *testing.T) {
+	const seven = "300 309 m 306 309 l 303 300 l 302 300 l 305 308 l 300 308 l "
+	const oval = " 300 300 cm 1 0 m 1 .55 .55 1 0 1 c -.55 1 -1 .55 -1 0 c -1 -.55 -.55 -1 0 -1 c .55 -1 1 -.55 1 0 c "
+	for name, c := range map[string]struct {
+		under, over string
+		isPicture   bool
+	}{
+		"a seven":             {over: seven + "f", isPicture: true},
+		"one drawn by a pen":  {over: "300 309 m 306 309 l 302 300 l S", isPicture: true},
+		"one that clips":      {over: seven + "W n 290 290 30 30 re f", isPicture: true},
+		"a nought":            {over: "3 0 0 4.5" + oval + "f", isPicture: true},
+		"an L":                {over: "300 300 m 306 300 l 306 301 l 301 301 l 301 309 l 300 309 l f", isPicture: true},
+		"a bullet":            {over: "2 0 0 2" + oval + "f"},
+		"a shaded cell":       {under: "q .9 g 45 694 220 20 re f Q ", over: "45 674 220 20 re f 44.5 674 .5 40 re f"},
+		"a grid in one path":  {over: strings.Repeat("45 694 m 265 694 l 45 600 m 45 720 l ", 40) + "S"},
+		"a mitred border":     {over: "45 694 m 46 695 l 46 713 l 45 714 l f"},
+		"a border that fills": {over: "45 694 220 20 re 46 695 218 18 re f*"},
+		"a clipped cell":      {over: "45 600 220 20 re W n 0 0 600 800 re f"},
+		"a rounded cell":      {over: "44 694 m 260 694 l 264 694 264 698 y 264 710 l 264 714 260 714 y 44 714 l 40 714 40 710 y 40 698 l 40 694 44 694 y S"},
+	} {
+		d := read(t, file(c.under+text(700, "Closed for 53 hours.")+c.over))
+		if d.Text != "Closed for 53 hours.\n" || d.Rest != "" || d.Cut || d.HasPicture != c.isPicture {
+			t.Errorf("with %s, got %+v", name, d)
+		}
 	}
 }
 
