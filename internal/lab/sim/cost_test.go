@@ -1,0 +1,151 @@
+//go:build linux
+
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyhall/tallyhall/internal/node/heap"
+	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+var (
+	costFrom   = flag.Duration("from", replayFrom, "when the timed part of the log begins")
+	costUntil  = flag.Duration("to", replayUntil, "and when it ends")
+	costAllocs = flag.String("replayallocs", "", "write profiles of allocations before and after the timed blocks to this file, with .0 and .1 added")
+)
+
+// BenchmarkQuestion reports what one replica pays for each question that is asked. The log, the judge and the API are left out.
+func BenchmarkQuestion(b *testing.B) {
+	log := fullSizeLog(b)
+	heap.Tune(b.Context(), heap.NodeGrowth, heap.NodeLimit)
+	var figures map[string]float64
+	for b.Loop() {
+		figures = log.cost(b, *costFrom, *costUntil)
+	}
+	for name, value := range figures {
+		b.ReportMetric(value, name)
+	}
+}
+
+// cost has a replica follow the log, and measures a part of it. The stages are in the time of their own thread,
+// so a busy machine blurs them less. Helpers and the collector count only in the whole.
+func (l *signedLog) cost(tb testing.TB, from, until time.Duration) map[string]float64 {
+	var start, before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&start)
+	dir, timed := tb.TempDir(), l.Blocks[l.index(from):l.index(until)]
+	r := l.open(tb, dir)
+	stages := &stageTimer{tb: tb, laps: map[string]time.Duration{}}
+	r.Listener = stages
+	r.catchUp(l.Blocks[:l.index(from)])
+	r.settle()
+	runtime.GC()
+	writeAllocs(".0")
+	runtime.ReadMemStats(&before)
+	kept, written := resultBytes(dir), bytesWritten()
+	if *replayProfile != "" {
+		must(0, pprof.StartCPUProfile(must(os.Create(*replayProfile))))
+	}
+
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	cpu, logBytes := cpuTime(), r.LogBytes()
+	*stages = stageTimer{tb: tb, since: threadTime(), laps: map[string]time.Duration{}}
+	for _, raw := range timed {
+		proposed := r.Preview(raw)
+		stages.lap("inspect-µs")
+		r.Rehearse(proposed)
+		stages.lap("rehearse-µs")
+		r.apply(r.Inspect(raw))
+		stages.lap("keep-µs")
+	}
+	r.settle()
+	cpu = cpuTime() - cpu
+	pprof.StopCPUProfile()
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	writeAllocs(".1")
+
+	asked := float64(stages.asked)
+	figures := map[string]float64{
+		"questions": asked, "blocks": float64(len(timed)), "ended": float64(stages.ended), "live-MB": float64(after.HeapAlloc-start.HeapAlloc) / 1e6,
+		"cpu-µs": float64(cpu.Microseconds()) / asked,
+		"allocs": float64(after.Mallocs-before.Mallocs) / asked, "alloc-B": float64(after.TotalAlloc-before.TotalAlloc) / asked,
+		"log-B": float64(r.LogBytes()-logBytes) / asked, "kept-B": float64(resultBytes(dir)-kept) / asked, "written-B": float64(bytesWritten()-written) / asked,
+	}
+	for name, took := range stages.laps {
+		figures[name] = float64(took.Microseconds()) / asked
+	}
+	runtime.KeepAlive(l)
+	return figures
+}
+
+// A stageTimer adds up the processor time of the goroutine that applies blocks.
+type stageTimer struct {
+	tb           testing.TB
+	since        time.Duration
+	laps         map[string]time.Duration
+	asked, ended int
+}
+
+func (s *stageTimer) lap(name string) {
+	now := threadTime()
+	s.laps[name], s.since = s.laps[name]+now-s.since, now
+}
+
+func (s *stageTimer) Rooted(record.Link) {}
+
+func (s *stageTimer) Decided(_ *replica.Block, applied replica.Applied) error {
+	s.lap("serial-µs")
+	if len(applied.Block.BadShares) > 0 {
+		s.tb.Fatalf("the shares in block %d are of other roots than this build's; if that is meant, make the log again", applied.Block.Height)
+	}
+	s.ended += len(applied.Effects.Ended)
+	for _, reply := range applied.Effects.Replies {
+		if reply.Kind == record.Ask {
+			s.asked++
+		}
+	}
+	return nil
+}
+
+func threadTime() time.Duration {
+	var t unix.Timespec
+	must(0, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t))
+	return time.Duration(t.Nano())
+}
+
+func bytesWritten() (n int) {
+	_, rest, _ := strings.Cut(string(must(os.ReadFile("/proc/self/io"))), "wchar:")
+	must(fmt.Sscan(rest, &n))
+	return n
+}
+
+// resultBytes leaves out the checkpoint and the shelf, which do not grow with history.
+func resultBytes(dir string) (total int) {
+	for _, entry := range must(os.ReadDir(dir)) {
+		if name := entry.Name(); !strings.HasPrefix(name, "checkpoint") && name != "shelf" {
+			total += bytesIn(dir + "/" + name)
+		}
+	}
+	return total
+}
+
+func writeAllocs(suffix string) {
+	if *costAllocs != "" {
+		file := must(os.Create(*costAllocs + suffix))
+		defer file.Close()
+		must(0, pprof.Lookup("allocs").WriteTo(file, 0))
+	}
+}
