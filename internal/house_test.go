@@ -20,7 +20,7 @@ const module = "github.com/tallyhall/tallyhall/"
 var mayKnow = map[string]string{
 	"record":          "",
 	"rules/ruling":    "",
-	"contract":        "rules/ruling web/source web/selector web/notation rules/payout",
+	"contract":        "rules/ruling web/dfa web/source web/selector web/notation rules/payout",
 	"ballot":          "",
 	"accounts":        "record contract shelving spending strictjson rules/payout upgrade/stream",
 	"shelving":        "record",
@@ -30,7 +30,7 @@ var mayKnow = map[string]string{
 	"kernel":          "record contract ballot rules certificate shelving spending rules/payout upgrade/stream",
 	"steering":        "record ballot rules/count certificate kernel",
 	"hall":            "record accounts contract ballot certificate kernel steering upgrade/stream",
-	"evidence":        "record contract web/source",
+	"evidence":        "record contract web/dfa web/source",
 	"judge":           "record evidence contract certificate kernel web/source",
 	"judge/desk":      "record contract certificate kernel judge spending web model durable",
 	"web":             "config turns",
@@ -68,7 +68,7 @@ var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios", "pro
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
-var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/robots", "upgrade/stream", "upgrade/format4", "rules/payout", "rules/ruling", "evidence"}
+var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/format4", "rules/payout", "rules/ruling", "evidence"}
 
 func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 	eachFile(t, func(pkg, name string, file *ast.File) {

@@ -2,12 +2,13 @@ package contract
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"cel.dev/cel-go/common/types"
+
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 )
 
 // Cues are the signs that a line may speak of a subject: one of its words, or a figure in one of its answer's units.
@@ -49,7 +50,7 @@ func (o *object) subjectWords() (words []string) {
 }
 
 // figure finds a number with the sign before it and the word after it, and whether it is only an age, as in "3 hours ago".
-var figure = regexp.MustCompile(`([$€£]?)(?:\d[\d.,]*|\b(?:` + strings.Join(numberWords, "|") + `|[a-z]+teen|(?:twen|thir|for|fif|six|seven|eigh|nine)ty)\b(?:-[a-z]+)?)` +
+var figure = dfa.MustCompile(`([$€£]?)(?:\d[\d.,]*|\b(?:` + strings.Join(numberWords, "|") + `|[a-z]+teen|(?:twen|thir|for|fif|six|seven|eigh|nine)ty)\b(?:-[a-z]+)?)` +
 	`(?: (?:thousand|million|billion|trillion|degrees))?[ -]?°?([\pL%]*)( ago)?`)
 
 // In reports whether a line has one. If a subject has no words, any line may speak of it.
@@ -58,7 +59,8 @@ func (c Cues) In(line string) bool {
 	if len(c.words) == 0 || slices.ContainsFunc(c.words, func(word string) bool { return mentions(text, word) }) {
 		return true
 	}
-	return slices.ContainsFunc(figure.FindAllStringSubmatch(strings.ToLower(line), -1), func(match []string) bool {
+	line = strings.ToLower(line)
+	return figure.MatchString(line) && slices.ContainsFunc(figure.FindAllStringSubmatch(line, -1), func(match []string) bool {
 		return match[3] == "" && slices.ContainsFunc(match[1:3], c.isUnit)
 	})
 }

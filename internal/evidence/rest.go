@@ -1,16 +1,16 @@
 package evidence
 
 import (
-	"regexp"
 	"strings"
 	"unicode"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // objection finds the words with which a report is corrected or denied. In other languages, the cues alone find such a line.
-var objection = regexp.MustCompile(`correct(ion|ed)|retract|withdr[ae]w|clarif|erratum|earlier version|editor.?s.? note|` +
+var objection = dfa.MustCompile(`correct(ion|ed)|retract|withdr[ae]w|clarif|erratum|earlier version|editor.?s.? note|` +
 	`korrektur|korrigier|berichtig|rectifi|correcci|correç|rettific|исправлен|` +
 	`\b(not|never|no longer|den(y|ie[sd]|ial)|false|untrue|wrong(ly)?|incorrect(ly)?|mistake\w*|misstated|erro(r|neous\w*)|hoax|in fact|after all)\b|n['’]t\b`)
 

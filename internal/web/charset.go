@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -54,7 +55,7 @@ func statedLabel(body []byte, inHeader string, isProse bool) string {
 }
 
 var (
-	proseKind = regexp.MustCompile(`html|^text/plain$`)
+	proseKind = dfa.MustCompile(`html|^text/plain$`)
 	prolog    = regexp.MustCompile(`^\s*<\?xml[^>]*\sencoding\s*=\s*["']([\w-]+)`)
 	meta      = regexp.MustCompile(`<(?i:meta[^>]*charset)\s*=\s*["']?([\w-]+)`)
 )

@@ -3,10 +3,12 @@ package web
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
@@ -150,6 +152,22 @@ func (f *Fetcher) parseRedacted(ctx context.Context, request source.Request, d d
 
 func isPacked(body []byte) bool { return bytes.HasPrefix(body, []byte("\x1f\x8b")) }
 
+var unpackers = sync.Pool{New: func() any { return new(gzip.Reader) }}
+
+// gunzip returns at most so many bytes. It believes the length that a file ends with as far as pages commonly shrink.
+func gunzip(packed []byte, most int64) ([]byte, error) {
+	const bestRatio = 16
+	unpacker := unpackers.Get().(*gzip.Reader)
+	defer unpackers.Put(unpacker)
+	if err := unpacker.Reset(bytes.NewReader(packed)); err != nil {
+		return nil, err
+	}
+	stated := int64(binary.LittleEndian.Uint32(packed[len(packed)-4:]))
+	body := bytes.NewBuffer(make([]byte, 0, min(stated, bestRatio*int64(len(packed)), most)+bytes.MinRead))
+	_, err := body.ReadFrom(io.LimitReader(unpacker, most))
+	return body.Bytes(), err
+}
+
 // unpack undoes gzip, which may be there twice: for the journey, and in a file such as sitemap.xml.gz.
 // Of what is too large it returns the start, with the error.
 func unpack(body []byte, contentType string, most int64) ([]byte, string, error) {
@@ -157,10 +175,8 @@ func unpack(body []byte, contentType string, most int64) ([]byte, string, error)
 		if !isPacked(body) {
 			break
 		}
-		unpacker, err := gzip.NewReader(bytes.NewReader(body))
-		if err == nil {
-			body, err = io.ReadAll(io.LimitReader(unpacker, most+1))
-		}
+		var err error
+		body, err = gunzip(body, most+1)
 		if err != nil {
 			return nil, "", fmt.Errorf("unpack: %w", err)
 		}

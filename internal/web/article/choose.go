@@ -2,9 +2,10 @@ package article
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 	"unicode/utf8"
+
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 )
 
 // Sizes of text, in bytes.
@@ -50,7 +51,7 @@ func (o *outline) choose() []line {
 	return o.withCorrections(o.withoutClock(chosen), whole)
 }
 
-var correctionLead = regexp.MustCompile(`^\W{0,3}(?i:corrections?|corrected|clarification|retraction|retracted|erratum|update|updated?\b.{0,40}|editor.{0,3}s.{0,3} note|` +
+var correctionLead = dfa.MustCompile(`^\W{0,3}(?i:corrections?|corrected|clarification|retraction|retracted|erratum|update|updated?\b.{0,40}|editor.{0,3}s.{0,3} note|` +
 	`korrektur|berichtigung|rectificatif|corrección|correção|rettifica|исправление)\s*[:.–—]\s*\pL|(?i:an earlier|a previous) version of this|(?i:this (article|story|report) (was|has been) (corrected|amended|retracted|withdrawn))`)
 
 // withCorrections adds what the page calls a correction, wherever that is, and what reads as one within the page's own part.

@@ -65,7 +65,7 @@ func Sheets(page []byte, request source.Request) (addresses []string, base strin
 		case n.DataAtom == atom.Link && linksSheet(n) && t.applies(n):
 			addresses = append(addresses, attribute(n, "href"))
 		case n.DataAtom == atom.Style && strings.Contains(rawText(n), "@import") && t.applies(n):
-			addresses = append(addresses, ParseSheet(rawText(n)).Imports...)
+			addresses = append(addresses, t.sheets.get(rawText(n), ParseSheet).Imports...)
 		}
 	}
 	return addresses, base
@@ -79,6 +79,9 @@ func endOfSheets(page []byte) (end int) {
 			return end
 		}
 		at += next + 1
+		if at < len(page) && lowered(page[at]) != 'l' && lowered(page[at]) != 's' {
+			continue
+		}
 		for _, c := range [...]struct{ tag, word, end string }{{"link", "stylesheet", "<"}, {"style", "@import", "</"}} {
 			if !bytes.EqualFold(page[at:min(at+len(c.tag), len(page))], []byte(c.tag)) {
 				continue
@@ -122,7 +125,7 @@ func (t *tree) ownSheets() (sheets []Sheet) {
 	for _, n := range t.elements {
 		if n.DataAtom == atom.Style && !seen[rawText(n)] && t.applies(n) {
 			seen[rawText(n)] = true
-			sheets = append(sheets, ParseSheet(rawText(n)))
+			sheets = append(sheets, t.sheets.get(rawText(n), ParseSheet))
 		}
 	}
 	return sheets

@@ -28,7 +28,7 @@ func (h *head) read(n *html.Node, around setting) {
 	switch n.DataAtom {
 	case atom.Title:
 		if h.title == "" && around&unseen == 0 {
-			h.title = tidy([]byte(rawText(n)))
+			h.title = tidy(rawText(n))
 		}
 	case atom.Base:
 		h.base = cmp.Or(h.base, attribute(n, "href"))
@@ -46,7 +46,7 @@ func (h *head) read(n *html.Node, around setting) {
 			const most = 4
 			h.descriptions = append(h.descriptions[:min(len(h.descriptions), most-1)], lettersOf(content))
 		case "og:title":
-			h.sharedTitle = cmp.Or(tidy([]byte(content)), h.sharedTitle)
+			h.sharedTitle = cmp.Or(tidy(content), h.sharedTitle)
 		}
 	}
 }

@@ -1,9 +1,9 @@
 package article
 
 import (
-	"regexp"
 	"slices"
 
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -17,7 +17,7 @@ func (o *outline) survey() {
 	o.isDated = o.head.isArticle || o.span(source.DateByMarkup).IsStated()
 }
 
-var commentsHeading = regexp.MustCompile(`(?i)^(\d+ )?((readers?['’]?s? )?comments?|responses|replies|leave a (reply|comment)|have your say|` +
+var commentsHeading = dfa.MustCompile(`(?i)^(\d+ )?((readers?['’]?s? )?comments?|responses|replies|leave a (reply|comment)|have your say|` +
 	`kommentare|coment[aá]rios|commentaires|commenti|reacties|комментарии|评论|コメント)( ?\(\d+\))?:?$`)
 
 // markComments finds those that only a heading announces. They run to the end of the part that holds it.

@@ -3,6 +3,8 @@ package article
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 )
@@ -13,12 +15,12 @@ func (s *sifter) space() {
 	}
 }
 
-func (s *sifter) addText(text []byte, in setting) {
+func (s *sifter) addText(text string, in setting) {
 	if in&inPre == 0 {
 		s.write(text, in)
 		return
 	}
-	for line := range bytes.Lines(text) {
+	for line := range strings.Lines(text) {
 		s.write(line, in)
 		if line[len(line)-1] == '\n' {
 			s.endLine()
@@ -27,7 +29,7 @@ func (s *sifter) addText(text []byte, in setting) {
 }
 
 // write adds text to the line, without the invisible characters in which instructions can hide.
-func (s *sifter) write(text []byte, in setting) {
+func (s *sifter) write(text string, in setting) {
 	if len(text) == 0 {
 		return
 	}
@@ -58,10 +60,10 @@ func (s *sifter) write(text []byte, in setting) {
 }
 
 // writeFull adds text to the line that has the doubted words too.
-func (s *sifter) writeFull(text []byte, in setting) {
+func (s *sifter) writeFull(text string, in setting) {
 	if s.full.in&doubted == 0 {
 		sure := s.text[s.line.from:]
-		if !bytes.ContainsFunc(text, isInWord) || repeats(sure, text) {
+		if !strings.ContainsFunc(text, isInWord) || repeats(sure, []byte(text)) {
 			return
 		}
 		s.full = line{from: len(s.fullText), part: s.innermost().part, linked: s.line.linked, in: s.line.in}
@@ -96,14 +98,12 @@ func appendJoint(out []byte, from int, joint, next byte) []byte {
 }
 
 // appendVisible continues the line that starts at out[from], with single spaces.
-func appendVisible(out []byte, from int, text []byte) []byte {
+func appendVisible(out []byte, from int, text string) []byte {
 	for len(text) > 0 {
-		r, size := utf8.DecodeRune(text)
+		r, size := utf8.DecodeRuneInString(text)
 		switch {
 		case isPlain(text[0]):
-			for size < len(text) && isPlain(text[size]) {
-				size++
-			}
+			size = plainRun(text[:min(len(text), longestRun)])
 			out = append(out, text[:size]...)
 		case unicode.IsSpace(r):
 			if len(out) > from && out[len(out)-1] != ' ' {
@@ -117,7 +117,26 @@ func appendVisible(out []byte, from int, text []byte) []byte {
 	return out
 }
 
-func tidy(text []byte) string { return string(bytes.TrimSpace(appendVisible(nil, 0, text))) }
+// longestRun keeps a text that is full of double spaces from being scanned anew after each.
+const longestRun = 256
+
+// plainRun returns how much of a text is printable ASCII with single spaces.
+func plainRun(text string) int {
+	const width, ones, highBits = 8, 0x0101010101010101, 0x8080808080808080
+	end := 0
+	for ; end+width <= len(text); end += width {
+		word := binary.LittleEndian.Uint64([]byte(text[end : end+width]))
+		if ((word-' '*ones)|(word+ones))&highBits != 0 { // One of its bytes is below a space, or above a tilde.
+			break
+		}
+	}
+	for end < len(text) && ' ' <= text[end] && text[end] <= '~' {
+		end++
+	}
+	return find(text[:end], 0, "  ")
+}
+
+func tidy(text string) string { return string(bytes.TrimSpace(appendVisible(nil, 0, text))) }
 
 func isPlain(c byte) bool   { return ' ' < c && c < unicode.MaxASCII }
 func isDigit(c byte) bool   { return '0' <= c && c <= '9' }

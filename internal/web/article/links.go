@@ -3,10 +3,10 @@ package article
 import (
 	"bytes"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -32,7 +32,7 @@ func Links(page []byte, address *url.URL) (source.Page, error) {
 	titles := o.titlesUnder()
 	var entries []source.Entry
 	for _, k := range o.links[:min(len(o.links), maxLinks)] {
-		to, err := base.Parse(strings.TrimSpace(string(k.address)))
+		to, err := base.Parse(strings.TrimSpace(k.address))
 		if err != nil || o.parts[k.part].within&(aside) != 0 {
 			continue
 		}
@@ -53,7 +53,7 @@ func Links(page []byte, address *url.URL) (source.Page, error) {
 	}, nil
 }
 
-var noResults = regexp.MustCompile(`\b(no|0) (search )?(results|matches|articles|stories)\b|nothing (was )?found|did not match any|` +
+var noResults = dfa.MustCompile(`\b(no|0) (search )?(results|matches|articles|stories)\b|nothing (was )?found|did not match any|` +
 	`keine (ergebnisse|treffer)|aucun résultat|sin resultados|nenhum resultado|nessun risultato|ничего не найдено`)
 
 // repeatsSearch reports whether a page's text has what was looked for.
@@ -66,10 +66,10 @@ func repeatsSearch(text string, address *url.URL) bool {
 // titlesUnder counts, for each part, the links in it that are long enough to be titles.
 func (o *outline) titlesUnder() []int {
 	titles := make([]int, len(o.parts))
-	var last []byte
+	last := ""
 	for _, k := range o.links {
 		isTitle := k.to-k.from >= minTitle || o.parts[k.part].within&inHeading != 0
-		if isTitle && !bytes.Equal(k.address, last) && o.parts[k.part].within&(aside) == 0 {
+		if isTitle && k.address != last && o.parts[k.part].within&(aside) == 0 {
 			titles[k.part], last = 1, k.address
 		}
 	}
@@ -106,5 +106,5 @@ func (o *outline) entryOf(k link, address string, titles []int) source.Entry {
 // textBetween may span lines, which the outline keeps with a space between.
 func (o *outline) textBetween(from, to int) string {
 	to = min(to, len(o.text))
-	return tidy(bytes.ToValidUTF8(o.text[min(from, to):to], nil))
+	return tidy(strings.ToValidUTF8(string(o.text[min(from, to):to]), ""))
 }

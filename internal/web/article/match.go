@@ -7,6 +7,8 @@ import (
 
 	"github.com/andybalholm/cascadia"
 	"golang.org/x/net/html"
+
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 )
 
 // maxSteps bounds the matching of one page's styles. Steps are counted, so that every validator stops at the same place.
@@ -48,33 +50,81 @@ func (key name) mayBeOf(n *html.Node) bool {
 type compound struct {
 	text       string
 	name       name
-	combinator byte         // that leads to the compound on its left
-	test       cascadia.Sel // nil if cascadia does not know it
-	cost       int          // of one test, at most, but for its searches
-	searches   int          // how often it looks through an element, as :has does
+	combinator byte // that leads to the compound on its left
+	cost       int  // of one test, at most, but for its searches
+	compiled
 }
 
-// index sorts a page's elements by their names, once.
-func (t *tree) index() {
-	if t.byName != nil {
-		return
+// compiled is what a compound is on any page.
+type compiled struct {
+	test cascadia.Sel // nil if cascadia does not know it
+
+	// How often its pseudo-classes make cascadia look at an element's ancestors, at its siblings, and through it, as :has does.
+	climbs, passes, searches int
+}
+
+func compileCompound(text string) (c compiled) {
+	if len(text) <= maxCompound {
+		c.test, _ = cascadia.ParseWithPseudoElement(text)
 	}
-	t.byName = map[name][]*html.Node{{}: t.elements}
+	if strings.Contains(text, ":") {
+		count := func(pattern *regexp.Regexp) int { return len(pattern.FindAllStringIndex(text, -1)) }
+		c.climbs, c.passes, c.searches = count(looksUp), count(looksAlong), count(looksWithin)
+	}
+	return c
+}
+
+// keysOf yields an element's tag, its id and its classes.
+func keysOf(n *html.Node, yield func(name)) {
+	yield(name{0, n.Data})
+	if id := attribute(n, "id"); id != "" {
+		yield(name{'#', id})
+	}
+	for class := range strings.FieldsSeq(attribute(n, "class")) {
+		yield(name{'.', class})
+	}
+}
+
+// named returns the elements that have a name. A template asks for few names, which are searched for, and a sheet for many, so that all are sorted.
+func (t *tree) named(wanted name) []*html.Node {
+	const few = 16
+	found, isKnown := t.byName[wanted]
+	switch {
+	case isKnown || t.isIndexed:
+		return found
+	case len(t.byName) > few:
+		t.byName, t.isIndexed = map[name][]*html.Node{{}: t.elements}, true
+		for _, n := range t.elements {
+			keysOf(n, func(key name) { t.byName[key] = append(t.byName[key], n) })
+		}
+		return t.byName[wanted]
+	}
 	for _, n := range t.elements {
-		add := func(key name) { t.byName[key] = append(t.byName[key], n) }
-		add(name{0, n.Data})
-		if id := attribute(n, "id"); id != "" {
-			add(name{'#', id})
+		if !wanted.mayBeOf(n) {
+			continue
 		}
-		for class := range strings.FieldsSeq(attribute(n, "class")) {
-			add(name{'.', class})
-		}
+		keysOf(n, func(key name) {
+			if key == wanted {
+				found = append(found, n)
+			}
+		})
+	}
+	t.byName[wanted] = found
+	return found
+}
+
+func (t *tree) mostChildren() int {
+	if t.widest > 0 {
+		return t.widest
+	}
+	for _, n := range t.elements {
 		children := 0
 		for range n.ChildNodes() {
 			children++
 		}
 		t.widest = max(t.widest, children)
 	}
+	return t.widest
 }
 
 // each visits the elements that a list of selectors may match, some of them more than once.
@@ -91,7 +141,7 @@ func (m *matcher) each(selectors string, visit func(*html.Node)) {
 			}
 			m.taken[subject] = true
 		}
-		for _, n := range m.byName[subject] {
+		for _, n := range m.named(subject) {
 			if m.matches(n, chain) {
 				visit(n)
 			}
@@ -104,9 +154,8 @@ func (m *matcher) compile(selector string) (chain []compound) {
 	combinator := byte(' ')
 	for text, separator := range splitOutsideBrackets(selector, " \t\n>+~") {
 		if text != "" {
-			m.index()
 			c := compound{text: text, name: nameIn(text), combinator: combinator}
-			if len(m.byName[c.name]) == 0 || strings.Contains(text, "::") {
+			if len(m.named(c.name)) == 0 || strings.Contains(text, "::") {
 				return nil
 			}
 			chain, combinator = append(chain, c), ' '
@@ -117,15 +166,20 @@ func (m *matcher) compile(selector string) (chain []compound) {
 	}
 	for i := range chain {
 		c := &chain[i]
-		if len(c.text) <= maxCompound {
-			c.test, _ = cascadia.ParseWithPseudoElement(c.text)
+		if mayHavePattern.MatchString(c.text) { // which can take thousands of times its length, and so is not kept
+			c.compiled = compileCompound(c.text)
+		} else {
+			c.compiled = m.compounds.get(c.text, compileCompound)
 		}
 		isOfNothing := c.test == nil && c.name == name{} // such as :-moz-placeholder
 		isOfPseudoElement := c.test != nil && c.test.PseudoElement() != ""
 		if isOfNothing || isOfPseudoElement {
 			return nil
 		}
-		c.cost, c.searches = m.costOf(c.text)
+		c.cost = times(1+len(c.text)/maxWord, m.deepest, c.climbs)
+		if c.passes > 0 {
+			c.cost = times(c.cost, m.mostChildren(), c.passes)
+		}
 	}
 	return chain
 }
@@ -162,20 +216,12 @@ func unescaped(text string) (plain string, isPlain bool) {
 
 const hexDigits = "0123456789abcdefABCDEF"
 
-// costOf allows for the other elements that a compound's pseudo-classes make cascadia look at.
-func (m *matcher) costOf(compound string) (cost, searches int) {
-	cost = 1 + len(compound)/maxWord
-	if !strings.Contains(compound, ":") {
-		return cost, 0
-	}
-	count := func(pattern *regexp.Regexp) int { return len(pattern.FindAllStringIndex(compound, -1)) }
-	return times(times(cost, m.deepest, count(looksUp)), m.widest, count(looksAlong)), count(looksWithin)
-}
-
 var (
 	looksUp     = regexp.MustCompile(`(?i)[^\s(,>+~]\s+(\b|[*.#:[\\])|:lang|abled`)
 	looksAlong  = regexp.MustCompile(`(?i)~[^=]|:nth-|-of-type`)
 	looksWithin = regexp.MustCompile(`(?i):(has|contains|matches)`)
+
+	mayHavePattern = dfa.MustCompile(`(?i)#=|:matches|\\.*\(`)
 )
 
 // times returns a cost times a power of a factor, or maxSteps if that is less.

@@ -2,10 +2,11 @@ package article
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -32,12 +33,22 @@ var (
 	paywallPhrases = []string{"subscribe to continue reading", "sign in to continue", "log in to continue"}
 )
 
-var wallPhrases = []string{
+var wallPhrases = anyOf(
 	"you are human", "you are a human", "you're human", "you’re human", "not a robot", "are you a robot", "you were a bot", "human verification",
 	"checking your browser", "verifying your browser", "enable javascript and cookies", "unusual traffic from", "complete the captcha",
 	"complete the security check", "you have been blocked", "access to this page has been denied", "permission to access this",
 	"not available in your region", "unavailable in most european",
 	"kein roboter", "pas un robot", "eres un robot", "não é um robô", "вы не робот", "人机验证", "ロボットではありません",
+)
+
+func anyOf(phrases ...string) *dfa.Regexp {
+	return dfa.MustCompile(`\Q` + strings.Join(phrases, `\E|\Q`) + `\E`)
+}
+
+// hasMark looks first for the part of one from its first rare byte, since a search halts wherever the first byte is found.
+func hasMark(page []byte, mark string) bool {
+	rare := strings.TrimLeftFunc(mark, unicode.IsLower)
+	return bytes.Contains(page, []byte(rare)) && bytes.Contains(page, []byte(mark))
 }
 
 // An apology for an outage, or a demand for consent, may come with HTTP 200. An article with a date may speak of either.
@@ -47,7 +58,7 @@ var (
 		"gateway timeout", "504 gateway timeout", "internal server error", "500 internal server error", "server error", "application error", "database error",
 		"error", "something went wrong", "maintenance", "maintenance mode", "site maintenance", "under maintenance", "down for maintenance", "wartungsarbeiten",
 	}
-	outagePhrases = regexp.MustCompile(`\b(site|website|server|page|we)( is|['’]s| are|['’]re) (currently |temporarily |briefly )?` +
+	outagePhrases = dfa.MustCompile(`\b(site|website|server|page|we)( is|['’]s| are|['’]re) (currently |temporarily |briefly )?` +
 		`(down|offline|unavailable|under maintenance|undergoing|experiencing technical|having technical|performing (some |scheduled )?maintenance)|` +
 		`\b(we|site)( will|['’]ll) be (right )?back|unavailable for scheduled maintenance|try again (later|shortly|in a )|error establishing a database|an (unexpected )?error (has )?occurred`)
 	consentPhrases = []string{"we value your privacy", "your privacy choices", "we and our partners", "store and/or access information"}
@@ -55,10 +66,8 @@ var (
 
 var (
 	shellPhrases = []string{"enable javascript", "requires javascript", "javascript is required", "javascript is disabled", "turn on javascript", "javascript enabled"}
-	waiting      = regexp.MustCompile(`(?m)^(loading|please wait|redirecting)[\pL ]{0,30}(\.\.\.|…)$|^loading\.?$|\{\{.*\}\}`)
-	// These two read a whole page. Apart, each starts with fixed text, which is far quicker to search for.
-	emptyMount   = regexp.MustCompile(`id=["']?(root|app|__next|__nuxt|___gatsby)["']?[^<>]*>\s*</`)
-	emptyAppRoot = regexp.MustCompile(`<app-root[^<>]*>\s*</`)
+	waiting      = dfa.MustCompile(`(?m)^(loading|please wait|redirecting)[\pL ]{0,30}(\.\.\.|…)$|^loading\.?$|\{\{.*\}\}`)
+	emptyMount   = dfa.MustCompile(`id=["']?(root|app|__next|__nuxt|___gatsby)["']?[^<>]*>\s*</|<app-root[^<>]*>\s*</`)
 )
 
 // obstacle returns the reason why a page's text is not what its address stands
@@ -74,12 +83,12 @@ func (o *outline) obstacle(page []byte, headline, text string) error {
 	says := func(phrase string) bool { return strings.Contains(body, phrase) }
 	// Anyone can write a vendor's mark under a report. A wall has no date, and takes no comments.
 	mayBeWall := !o.isDated && !o.takesComments()
-	has := func(mark string) bool { return mayBeWall && bytes.Contains(page, []byte(mark)) }
+	has := func(mark string) bool { return mayBeWall && hasMark(page, mark) }
 	ownTitle, pageTitle := bareTitle(headline), bareTitle(o.head.title)
 	isTitle := func(title string) bool { return title == ownTitle || title == pageTitle }
 	isBare := len(text) == len(headline)
 	switch {
-	case slices.ContainsFunc(wallTitles, isTitle) || slices.ContainsFunc(wallPhrases, says) || slices.ContainsFunc(wallMarks, has):
+	case slices.ContainsFunc(wallTitles, isTitle) || wallPhrases.MatchString(body) || slices.ContainsFunc(wallMarks, has):
 		return source.BotWall
 	case slices.ContainsFunc(paywallTitles, isTitle) || slices.ContainsFunc(paywallPhrases, says):
 		return source.Paywall
@@ -89,7 +98,7 @@ func (o *outline) obstacle(page []byte, headline, text string) error {
 		return source.BotWall
 	case strings.TrimSpace(body) == "" || isBare && o.head.scripts:
 		return source.EmptyShell
-	case len(body) <= maxShell && (slices.ContainsFunc(shellPhrases, says) || o.head.scripts && (waiting.MatchString(body) || emptyMount.Match(page) || emptyAppRoot.Match(page))):
+	case len(body) <= maxShell && (slices.ContainsFunc(shellPhrases, says) || o.head.scripts && (waiting.MatchString(body) || emptyMount.Match(page))):
 		return source.EmptyShell
 	}
 	return nil

@@ -75,7 +75,7 @@ func (l line) size() int { return l.to - l.from }
 func (l line) isLink() bool { return 4*l.linked > 3*l.size() && l.in&(inRow|inPre) == 0 }
 
 type link struct {
-	address  []byte
+	address  string
 	part     int
 	from, to int // that text
 }
@@ -97,6 +97,7 @@ func (o *outline) release() {
 	o.tree.release()
 	clear(o.parts)
 	clear(o.lines)
+	clear(o.links)
 	*o = outline{parts: o.parts, lines: o.lines, links: o.links, text: o.text}
 	outlines.Put(o)
 }

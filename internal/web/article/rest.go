@@ -1,12 +1,12 @@
 package article
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	"golang.org/x/net/html"
 
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -147,7 +147,7 @@ func (o *outline) selectorFor(lines []line) string {
 }
 
 // lastingName has no long number, which would be that of one article.
-var lastingName = regexp.MustCompile(`^[A-Za-z_](\d{0,2}[A-Za-z_-]){0,60}\d{0,2}$`)
+var lastingName = dfa.MustCompile(`^[A-Za-z_](\d{0,2}[A-Za-z_-]){0,60}\d{0,2}$`)
 
 func selectorOf(n *html.Node) string {
 	const maxClasses = 3

@@ -2,11 +2,12 @@ package article
 
 import (
 	"bytes"
-	"regexp"
 	"strings"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
+
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 )
 
 // A setting is what the elements around some text say about it. Only unseen, doubted and declared
@@ -72,28 +73,19 @@ type names struct {
 	label   label
 }
 
-func (s *sifter) namesOf(text string) names {
-	known, isKnown := s.names[text]
-	if !isKnown {
-		known = names{settingOfNames([]byte(text)), hashNames([]byte(text)), labelOf([]byte(text))}
-		s.names[text] = known
-	}
-	return known
+func namesOf(text string) names {
+	written := []byte(text)
+	return names{settingOfNames(written), hashNames(written), labelOf(written)}
 }
 
-func (s *sifter) settingOfStyle(text string) setting {
-	own, isKnown := s.styles[text]
-	if isKnown {
-		return own
-	}
+func settingOfStyle(text string) setting {
 	switch style := inlineStyle(text); {
 	case style.absent || style.struck:
-		own = removed
+		return removed
 	case style.mayHide():
-		own = doubted
+		return doubted
 	}
-	s.styles[text] = own
-	return own
+	return 0
 }
 
 // settingOf returns what an element and its marks say of it.
@@ -139,13 +131,13 @@ func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
 			if tag == atom.Table && anyWord([]byte(a.Val), tableWords) {
 				holdsFacts = true
 			}
-			named := s.namesOf(a.Val)
+			named := s.tree.names.get(a.Val, namesOf)
 			if tag != atom.Html && tag != atom.Body {
 				own |= named.setting
 			}
 			more.hash, more.label = more.hash+named.hash, max(more.label, named.label)
 		case "style":
-			own |= s.settingOfStyle(a.Val)
+			own |= s.tree.styles.get(a.Val, settingOfStyle)
 		}
 	}
 	if holdsFacts {
@@ -248,7 +240,7 @@ var (
 	// An "editor-comment" may be the paper's word or a reader's, so it may object but not report.
 	editorWords = wordSet("editor editors editorial")
 	// shownWhenWide finds the classes that undo "hidden" on all but a phone.
-	shownWhenWide = regexp.MustCompile(`\b(sm|md|lg|2?xl|min-\[[^\]\s]*\])[:-](block|flex|grid|inline|table)`)
+	shownWhenWide = dfa.MustCompile(`\b(sm|md|lg|2?xl|min-\[[^\]\s]*\])[:-](block|flex|grid|inline|table)`)
 )
 
 // settingOfNames judges an id, or a list of classes, by the whole words in them, so

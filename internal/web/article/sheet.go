@@ -12,6 +12,7 @@ import (
 	"github.com/tdewolff/parse/v2/css"
 
 	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 )
 
 // A Sheet is what a style sheet may hide or strike out. There is no cascade: a rule that would show
@@ -175,11 +176,7 @@ func inlineStyle(text string) (s style) {
 
 // declare lowers the declaration's case in place.
 func (s *style) declare(declaration []byte) {
-	for i, c := range declaration {
-		if isCapital(c) {
-			declaration[i] += 'a' - 'A'
-		}
-	}
+	lowerInPlace(declaration)
 	property, text, _ := bytes.Cut(declaration, []byte(":"))
 	text, _, isImportant := bytes.Cut(text, []byte("!"))
 	value := func() string { return string(bytes.TrimSpace(text)) }
@@ -241,7 +238,7 @@ func (s style) mayHide() bool {
 var (
 	vanishing   = wordSet("rect(0000) rect(1111) inset(100%) inset(50%) circle(0) scale(0) scale(00) scalex(0) scaley(0) opacity(0)")
 	noColour    = wordSet("inherit initial unset revert")
-	transparent = regexp.MustCompile(`^(transparent|#...0|#......00|(rgb|hsl)a?\((.*,.*,.*,|.*/)[0.]+%?\))$`)
+	transparent = dfa.MustCompile(`^(transparent|#...0|#......00|(rgb|hsl)a?\((.*,.*,.*,|.*/)[0.]+%?\))$`)
 	punctuation = strings.NewReplacer(" ", "", ",", "", "px", "")
 )
 

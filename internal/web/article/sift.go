@@ -17,8 +17,6 @@ const maxIcon = 24
 type sifter struct {
 	*outline
 	marks   map[*html.Node]setting
-	names   map[string]names   // by the id or the classes, which a page repeats
-	styles  map[string]setting // by the inline style, likewise
 	open    []element
 	tables  []table // those that are open, after one for stray cells
 	spanned int     // cells filled in
@@ -45,10 +43,7 @@ type element struct {
 }
 
 func sift(t *tree) *outline {
-	s := &sifter{
-		outline: newOutline(), marks: t.marks, names: map[string]names{}, styles: map[string]setting{},
-		open: make([]element, 1, 32), tables: []table{{}},
-	}
+	s := &sifter{outline: newOutline(), marks: t.marks, open: make([]element, 1, 32), tables: []table{{}}}
 	s.tree, s.cut = t, t.cut
 	s.walk(t.root)
 	s.endLine()
@@ -67,7 +62,7 @@ func sift(t *tree) *outline {
 func (s *sifter) walk(n *html.Node) {
 	switch e := s.innermost(); {
 	case n.Type == html.TextNode && e.setting&unseen == 0:
-		s.addText([]byte(n.Data), e.setting)
+		s.addText(n.Data, e.setting)
 	case n.Type == html.TextNode:
 		s.noteCarried(n.Data)
 		if e.tag == atom.P && e.setting&aside == 0 && len(n.Data) >= minSentence {
@@ -105,7 +100,7 @@ func (s *sifter) push(n *html.Node) {
 		s.parts = append(s.parts, part{node: n, tag: e.tag, parent: e.part, own: own, from: len(s.lines), shape: s.parts[e.part].shape.with(e.tag, more.hash), names: more.hash, label: more.label})
 		e.part, e.textFrom = len(s.parts)-1, len(s.text)
 		if own&inLink != 0 {
-			s.links = append(s.links, link{address: []byte(more.href), part: e.part, from: len(s.text)})
+			s.links = append(s.links, link{address: more.href, part: e.part, from: len(s.text)})
 			e.link = len(s.links)
 		}
 	}
@@ -123,7 +118,7 @@ func (s *sifter) enter(e element, more extras, around setting) {
 	case atom.Img:
 		s.parts[e.part].hasPicture = true
 		if e.setting&(inRow|unseen) == inRow && len(more.alt) <= maxIcon {
-			s.write([]byte(more.alt), e.setting) // a tick or a cross
+			s.write(more.alt, e.setting) // a tick or a cross
 		}
 	case atom.Sup:
 		s.joint = '^' // 53 hours with a footnote are not 531.
@@ -186,7 +181,7 @@ func (s *sifter) settleTime(e element) {
 	if shown := bytes.TrimSpace(s.text[e.textFrom:]); len(shown) == 0 || isRelative(shown) {
 		s.text = s.text[:e.textFrom]
 		s.space()
-		s.write([]byte(e.datetime), e.setting)
+		s.write(e.datetime, e.setting)
 	}
 }
 
@@ -199,9 +194,9 @@ func (s *sifter) breakAt(e element, around setting) {
 		s.endLine()
 	case !isBlock(e.tag) || around&unseen != 0:
 	case around&doubted != 0 && len(s.text) > s.line.from: // What may be hidden breaks no line that is in sight.
-		s.write([]byte(" "), around)
+		s.write(" ", around)
 	case around&inRow != 0 && e.tag != atom.Tr && e.tag != atom.H1 && len(s.text)-s.table().cellAt < longCell:
-		s.write([]byte(" "), around)
+		s.write(" ", around)
 	default:
 		s.endLine()
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 	"github.com/tallyhall/tallyhall/internal/web/date"
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -87,8 +88,8 @@ func (h *head) readLinkedData(script string) {
 
 var (
 	anyTag      = regexp.MustCompile(`<[^<>]*>`)
-	articleType = regexp.MustCompile(`Article|Posting|Report`)
-	otherType   = regexp.MustCompile(`Object|WebSite|Organization|Person|\bReview|Comment`)
+	articleType = dfa.MustCompile(`Article|Posting|Report`)
+	otherType   = dfa.MustCompile(`Object|WebSite|Organization|Person|\bReview|Comment`)
 )
 
 // noteTopNodes reads the nodes that describe the page. Those inside them are other things, such as related articles.

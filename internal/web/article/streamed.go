@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/html/atom"
 
 	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -149,9 +150,9 @@ func isPlaceholder(n *html.Node) bool {
 var (
 	placeholderMarks = wordSet("data-big-pipe-placeholder-id data-island-id wire:init up-defer")
 	includers        = wordSet("turbo-frame include-fragment hx:include esi:include amp-list")
-	onSight          = regexp.MustCompile(`load|revealed|intersect|every`)
+	onSight          = dfa.MustCompile(`load|revealed|intersect|every`)
 	// lateData finds a script of SvelteKit's, with data that came too late for the markup.
-	lateData = regexp.MustCompile(`^\s*__sveltekit\w*\.resolve\(`)
+	lateData = dfa.MustCompile(`^\s*__sveltekit\w*\.resolve\(`)
 )
 
 // unfilled says what in a page's box a script is still to fill, or returns "".
@@ -231,14 +232,33 @@ func isBuried(n *html.Node, own setting) bool {
 const minCarried = 20 // bytes
 
 // carriedSentence finds one among a script's strings, or in markup that it holds.
-var carriedSentence = regexp.MustCompile(`[\p{Lu}\p{Lo}][^"<>{}\\=\n]{20,}[.!。](?:$|[\s"'<\\\x60])`)
+var carriedSentence = dfa.MustCompile(`[\p{Lu}\p{Lo}][^` + regexp.QuoteMeta(endsOfProse) + `]{20,}[.!。](?:$|[\s"'<\\\x60])`)
+
+const endsOfProse = "\"<>{}\\=\n"
+
+var endsProse = setOfBytes(endsOfProse)
+
+// sentencesIn returns at most so many. It cuts the text wherever none can go on, since few of the pieces have one to be searched for.
+func sentencesIn(text string, most int) (sentences []string) {
+	start := 0
+	for i := range len(text) {
+		if !endsProse[text[i]] && i < len(text)-1 {
+			continue
+		}
+		if piece := text[start : i+1]; len(piece) > minCarried && carriedSentence.MatchString(piece) {
+			sentences = append(sentences, carriedSentence.FindAllString(piece, most-len(sentences))...)
+		}
+		start = i + 1
+	}
+	return sentences
+}
 
 // carriedSentences returns those that the page holds and does not show, whatever the framework that would show them.
 func (o *outline) carriedSentences() (lines []source.Line) {
 	const most = 1000
 	left := most
 	for _, text := range o.carried {
-		for _, sentence := range carriedSentence.FindAllString(text, left) {
+		for _, sentence := range sentencesIn(text, left) {
 			left--
 			sentence = strings.TrimRight(sentence, " \t\r\n\"'<\\`")
 			if !bytes.Contains(o.text, []byte(sentence)) {

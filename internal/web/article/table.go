@@ -85,7 +85,7 @@ func (s *sifter) nextColumn(text string, in setting) {
 	t := s.table()
 	t.column++
 	if t.column > 1 {
-		s.write([]byte(" | "), in)
+		s.write(" | ", in)
 	}
-	s.write([]byte(text), in)
+	s.write(text, in)
 }

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/net/html/atom"
 )
 
-// tagName returns the name in a start or end tag. The tokenizer's own method makes a copy, and a page has hundreds of tags.
+// tagName returns the name in a start or end tag.
 func tagName(tag string) string {
 	name := strings.TrimPrefix(tag[len("<"):], "/")
 	end := 0

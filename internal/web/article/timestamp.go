@@ -3,9 +3,9 @@ package article
 import (
 	"bytes"
 	"cmp"
-	"regexp"
 
 	"github.com/tallyhall/tallyhall/internal/web/date"
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 )
 
 const maxStamp = 100 // bytes
@@ -19,9 +19,9 @@ var (
 		jan feb mar apr may jun jul aug sep sept oct nov dec
 		january february march april june july august september october november december`)
 
-	hasTime     = regexp.MustCompile(`\d[:.]\d\d|\b(19|20)\d\d\b| ago$`)
-	toTheSecond = regexp.MustCompile(`\d:\d\d:\d\d`)
-	toAFraction = regexp.MustCompile(`\d:\d\d:\d\d\.\d+( |$)`)
+	hasTime     = dfa.MustCompile(`\d[:.]\d\d|\b(19|20)\d\d\b| ago$`)
+	toTheSecond = dfa.MustCompile(`\d:\d\d:\d\d`)
+	toAFraction = dfa.MustCompile(`\d:\d\d:\d\d\.\d+( |$)`)
 )
 
 // tellsOnlyTime reports whether a line tells a time and nothing else. "Updated: closed

@@ -1,8 +1,6 @@
 package article
 
 import (
-	"errors"
-	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -27,8 +25,11 @@ type tree struct {
 	// marks are what styles, scripts and the template make of an element, beyond what it says of itself.
 	marks map[*html.Node]setting
 
-	byName map[name][]*html.Node // once a selector has needed it
-	widest int                   // the most children of any element, likewise
+	byName    map[name][]*html.Node // of the names that selectors have needed
+	isIndexed bool                  // byName has all of them
+	widest    int                   // the most children of any element, once a selector has needed that
+
+	memos
 
 	// A page has thousands of these, so they come from arrays that the next page uses again.
 	nodes      []html.Node
@@ -41,15 +42,14 @@ func (t *tree) release() {
 	clear(t.nodes)
 	clear(t.attributes)
 	clear(t.elements)
-	*t = tree{nodes: t.nodes[:0], attributes: t.attributes[:0], elements: t.elements[:0]}
+	*t = tree{nodes: t.nodes[:0], attributes: t.attributes[:0], memos: t.memos, elements: t.elements[:0]}
 	trees.Put(t)
 }
 
 type treeBuilder struct {
 	*tree
 	open    []*html.Node
-	unended bool            // it began as a whole page, whose end has not come
-	values  strings.Builder // of many attributes
+	unended bool // it began as a whole page, whose end has not come
 }
 
 func treeOf(page []byte) *tree {
@@ -57,22 +57,22 @@ func treeOf(page []byte) *tree {
 	b.marks = map[*html.Node]setting{}
 	b.open = []*html.Node{{Type: html.DocumentNode}}
 	b.root = b.push(atom.Html, "html")
-	tokens, unread := bound.NewTokenizer(page), string(page)
-	for token := tokens.Next(); token != html.ErrorToken && len(b.open) <= bound.MaxDepth; token = tokens.Next() {
-		raw := unread[:len(tokens.Raw())]
-		unread = unread[len(raw):]
-		switch token {
+	tokens := tokenizer{unread: string(page), attributes: b.attributes}
+	next := tokens.next()
+	for ; next.kind != html.ErrorToken && len(b.open) <= bound.MaxDepth; next = tokens.next() {
+		switch next.kind {
 		case html.StartTagToken, html.SelfClosingTagToken:
-			b.start(raw, tokens.Tokenizer, token == html.SelfClosingTagToken)
+			b.start(next)
 		case html.EndTagToken:
-			b.end(tagName(raw))
+			b.end(tagName(next.raw))
 		case html.TextToken:
-			b.addText(raw, tokens.Tokenizer)
+			b.addText(next)
 		case html.CommentToken:
-			b.add(html.CommentNode, strings.TrimSuffix(strings.TrimPrefix(raw, "<!--"), "-->"))
+			b.add(html.CommentNode, strings.TrimSuffix(strings.TrimPrefix(next.raw, "<!--"), "-->"))
 		}
 	}
-	b.cut = !errors.Is(tokens.Err(), io.EOF)
+	b.attributes, b.cut = tokens.attributes, next.kind != html.ErrorToken || tokens.isTooWide
+	b.byName = map[name][]*html.Node{{}: b.elements}
 	b.stopsShort = !b.cut && b.unended && slices.ContainsFunc(b.open, needsEndTag)
 	return b.tree
 }
@@ -97,12 +97,13 @@ func (b *treeBuilder) push(tag atom.Atom, name string) *html.Node {
 	return n
 }
 
-func (b *treeBuilder) addText(raw string, tokens *html.Tokenizer) {
+func (b *treeBuilder) addText(t token) {
+	raw := t.raw
 	if b.body == nil && strings.TrimSpace(raw) != "" {
 		b.beginBody()
 	}
 	if tag := b.innermost().DataAtom; tag != atom.Script && tag != atom.Style && strings.Contains(raw, "&") {
-		raw = string(tokens.Text())
+		raw = t.text()
 	}
 	b.add(html.TextNode, raw)
 }
@@ -116,12 +117,17 @@ func (b *treeBuilder) beginBody() {
 	}
 }
 
-func (b *treeBuilder) start(raw string, tokens *html.Tokenizer, selfClosing bool) {
-	name := tagName(raw)
+// blankAttribute stands for whatever a template left out of a tag such as <div >.
+var blankAttribute = []html.Attribute{{}}
+
+func (b *treeBuilder) start(t token) {
+	name, attributes := tagName(t.raw), t.attributes
 	tag := atom.Lookup([]byte(name))
-	var attributes []html.Attribute
-	if len(raw) > len(name)+len("<>") && name != "path" { // A drawing's are long, and say nothing.
-		attributes = b.readAttributes(tokens)
+	switch {
+	case len(t.raw) <= len(name)+len("<>"), name == "path": // A drawing's are long, and say nothing.
+		attributes = nil
+	case len(attributes) == 0:
+		attributes = blankAttribute
 	}
 	if !belongsInHead(tag) {
 		b.beginBody()
@@ -140,29 +146,10 @@ func (b *treeBuilder) start(raw string, tokens *html.Tokenizer, selfClosing bool
 		b.push(atom.Tbody, "tbody")
 	}
 	b.push(tag, name).Attr = attributes
-	closes := selfClosing && tag != atom.Script // As in a browser, <script/> still opens a script.
+	closes := t.kind == html.SelfClosingTagToken && tag != atom.Script // As in a browser, <script/> still opens a script.
 	if closes || isVoid(tag) {
 		b.open = b.open[:len(b.open)-1]
 	}
-}
-
-func (b *treeBuilder) readAttributes(tokens *html.Tokenizer) []html.Attribute {
-	const batch = 2 << 10 // bytes
-	first := len(b.attributes)
-	keep := func(text []byte) string {
-		if b.values.Len()+len(text) > b.values.Cap() {
-			b.values.Reset()
-			b.values.Grow(batch)
-		}
-		b.values.Write(text)
-		return b.values.String()[b.values.Len()-len(text):]
-	}
-	for more := true; more; {
-		var key, value []byte
-		key, value, more = tokens.TagAttr()
-		b.attributes = append(b.attributes, html.Attribute{Key: keep(key), Val: keep(value)})
-	}
-	return slices.Clip(b.attributes[first:])
 }
 
 // end closes the innermost element of a name, and all that were left open inside it.
@@ -207,7 +194,7 @@ func shortText(n *html.Node) string {
 	seen := 0
 	for inner := range n.Descendants() {
 		if inner.Type == html.TextNode {
-			text = appendVisible(text, 0, []byte(inner.Data[:min(len(inner.Data), maxHeadline)]))
+			text = appendVisible(text, 0, inner.Data[:min(len(inner.Data), maxHeadline)])
 		}
 		seen++
 		if max(seen, len(text)) > maxHeadline {

@@ -2,8 +2,9 @@ package article
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 )
 
 // trim takes from the ends of a dated article what newspapers put there: bylines,
@@ -47,8 +48,8 @@ func (o *outline) isLabel(l line) bool {
 }
 
 var (
-	byline = regexp.MustCompile(`^(By|BY|by|Von|Por|Par) \p{Lu}|^(?i:posted|published|written)( (?i:by|on|at|in)|:)`)
-	appeal = regexp.MustCompile(`(?i)subscri|sign up|newsletter|click here|follow (us|@|\S+ (\S+ )?on )|read more|more information|contact us|facebook|twitter`)
+	byline = dfa.MustCompile(`^(By|BY|by|Von|Por|Par) \p{Lu}|^(?i:posted|published|written)( (?i:by|on|at|in)|:)`)
+	appeal = dfa.MustCompile(`(?i)subscri|sign up|newsletter|click here|follow (us|@|\S+ (\S+ )?on )|read more|more information|contact us|facebook|twitter`)
 )
 
 func (o *outline) isByline(l line) bool {

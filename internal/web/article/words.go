@@ -45,6 +45,13 @@ func wordSet(words string) map[string]bool {
 	return set
 }
 
+func setOfBytes(members string) (set [256]bool) {
+	for _, c := range []byte(members) {
+		set[c] = true
+	}
+	return set
+}
+
 // byWord turns lists of words, by what they mean, into a dictionary.
 func byWord[M comparable](lists map[M]string) map[string]M {
 	meanings := map[string]M{}

@@ -78,7 +78,7 @@ func XML(body []byte) error {
 		atMost(maxAttributes, count(body, '='), "attributes"))
 }
 
-// HTML checks a page for a [Tokenizer].
+// HTML checks a page before it is made a tree.
 func HTML(body []byte) error {
 	return errors.Join(atMost(MaxHTML, len(body), "bytes"), atMost(maxHTMLTags, count(body, '<'), "tags"))
 }

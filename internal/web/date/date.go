@@ -2,27 +2,27 @@
 package date
 
 import (
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // maxText bounds the work. A date is short, or comes first.
 const maxText = 200
 
-var forms = []*regexp.Regexp{
-	regexp.MustCompile(`(?:^|\D)(?P<year>\d{4})\s?[-/.年년]\s?(?P<month>\d\d?)\s?[-/.月월]\s?(?P<day>\d\d?)(?:[日일]|\b|t)`),
-	regexp.MustCompile(`\b(?P<day>\d\d?)(?:st|nd|rd|th|er|\.|º)?[\s-]+(?:de |of )?(?P<month>\pL{3,})\.?,?[\s-]+(?:de )?(?P<year>\d{4})\b`),
-	regexp.MustCompile(`(?P<month>\pL{3,})\.?\s+(?P<day>\d\d?)(?:st|nd|rd|th)?,?\s+(?:[\d:]{8} \w+ )?(?P<year>\d{4})\b`),
-	regexp.MustCompile(`\b(?P<day>\d\d?)\.\s?(?P<month>\d\d?)\.\s?(?P<year>\d{4})\b`),
+var forms = []*dfa.Regexp{
+	dfa.MustCompile(`(?:^|\D)(?P<year>\d{4})\s?[-/.年년]\s?(?P<month>\d\d?)\s?[-/.月월]\s?(?P<day>\d\d?)(?:[日일]|\b|t)`),
+	dfa.MustCompile(`\b(?P<day>\d\d?)(?:st|nd|rd|th|er|\.|º)?[\s-]+(?:de |of )?(?P<month>\pL{3,})\.?,?[\s-]+(?:de )?(?P<year>\d{4})\b`),
+	dfa.MustCompile(`(?P<month>\pL{3,})\.?\s+(?P<day>\d\d?)(?:st|nd|rd|th)?,?\s+(?:[\d:]{8} \w+ )?(?P<year>\d{4})\b`),
+	dfa.MustCompile(`\b(?P<day>\d\d?)\.\s?(?P<month>\d\d?)\.\s?(?P<year>\d{4})\b`),
 	// 03/04/2026 has two meanings, and is left alone.
-	regexp.MustCompile(`\b(?P<day>1[3-9]|[23]\d)[/-](?P<month>\d\d?)[/-](?P<year>\d{4})\b`),
-	regexp.MustCompile(`\b(?P<month>\d\d?)[/-](?P<day>1[3-9]|[23]\d)[/-](?P<year>\d{4})\b`),
-	regexp.MustCompile(`^(?P<year>\d{4})(?P<month>\d\d)(?P<day>\d\d)(?:$|t)`),
-	regexp.MustCompile(`\b(?P<day>\d\d?) (?P<month>\pL{3}) (?P<year>\d\d) `), // RFC 822
+	dfa.MustCompile(`\b(?P<day>1[3-9]|[23]\d)[/-](?P<month>\d\d?)[/-](?P<year>\d{4})\b`),
+	dfa.MustCompile(`\b(?P<month>\d\d?)[/-](?P<day>1[3-9]|[23]\d)[/-](?P<year>\d{4})\b`),
+	dfa.MustCompile(`^(?P<year>\d{4})(?P<month>\d\d)(?P<day>\d\d)(?:$|t)`),
+	dfa.MustCompile(`\b(?P<day>\d\d?) (?P<month>\pL{3}) (?P<year>\d\d) `), // RFC 822
 }
 
 // Stated reads a time that was written for programs. It has an hour only if all that follows
@@ -60,7 +60,10 @@ func cutDay(text string) (midnight time.Time, after string) {
 		return time.Time{}, ""
 	}
 	text = strings.ToLower(text)
-	for _, form := range formsFor(text) {
+	for _, form := range forms {
+		if !form.MatchString(text) {
+			continue
+		}
 		for _, at := range form.FindAllStringSubmatchIndex(text, -1) {
 			part := func(name string) string { i := 2 * form.SubexpIndex(name); return text[at[i]:at[i+1]] }
 			year, month, day := number(part("year")), monthOf(part("month")), number(part("day"))
@@ -74,16 +77,6 @@ func cutDay(text string) (midnight time.Time, after string) {
 		}
 	}
 	return time.Time{}, ""
-}
-
-// formsFor spares most texts the forms that need a year of four digits, which are all but the last.
-func formsFor(text string) []*regexp.Regexp {
-	for digits := range strings.FieldsFuncSeq(text, func(r rune) bool { return r < '0' || r > '9' }) {
-		if len(digits) >= len("2027") {
-			return forms
-		}
-	}
-	return forms[len(forms)-1:]
 }
 
 // plausible leaves out the years that programs write when they have no date.
