@@ -223,7 +223,8 @@ func (s *Steering) lookAhead(v *survey, seats int) {
 	if seats <= len(v.stances) {
 		return
 	}
-	for _, next := range v.Order(2 * seats)[len(v.stances):] {
+	v.order = v.Order(2 * seats)
+	for _, next := range v.order[len(v.stances):] {
 		stance := awaited
 		switch validator := &s.is.Validators[next]; {
 		case s.behind(v.Hearing, next):

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
@@ -30,7 +29,8 @@ const (
 // A survey is one look at a hearing.
 type survey struct {
 	*kernel.Hearing
-	stances  []stance // of its seats, and then of those who would come next
+	stances  []stance           // of its seats, and then of those who would come next
+	order    []record.Validator // of all those, if it has looked ahead
 	count    [stances]int
 	unclosed int // commitments
 	mixed    int // answers whose sites were out of step
@@ -48,7 +48,7 @@ func (s *Steering) steer(h *kernel.Hearing) {
 	if s.k.Hearing(h.ID()) == nil || !h.Drawn() {
 		return
 	}
-	p := s.is.Plans[h.ID()]
+	p := s.plans.of(h)
 	s.timeSeats(h, p.Looked.Height)
 	excused := max(p.Looked.Clock, p.Entered) // One that is back from the shelf has had no look.
 	if p.Queued {
@@ -58,26 +58,28 @@ func (s *Steering) steer(h *kernel.Hearing) {
 	p.Looked, p.Queued, s.latestTrend = s.now, false, nil
 	s.k.Hush(h, kernel.Hush{})
 	paced := s.k.Ration(h, excused)
-	if s.seeksPassage(h, &p) {
-		s.is.Plans[h.ID()] = p
+	if s.seeksPassage(h, p) {
+		s.plans.keep(h, p)
 		return
 	}
-	s.decide(h, &p)
+	s.decide(h, p)
 	if h.Awaited() {
-		s.advance(h, &p, h.Waiting())
+		s.waiting = append(s.waiting[:0], h.Waiting()...) // Moves change the kernel's own.
+		s.advance(h, p, s.waiting)
+		clear(s.waiting)
 	}
 	if paced && h.Awaited() && h.Waiting()[0].Aside() { // Its turn has come.
 		p.Alarm = s.now.Clock + 1
 	}
 	if !h.Awaited() && s.k.Hearing(h.ID()) != nil {
-		s.windDown(h, &p)
+		s.windDown(h, p)
 	}
 	if s.k.Hearing(h.ID()) == nil {
-		s.dismiss(&p)
-		delete(s.is.Plans, h.ID())
+		s.dismiss(p)
+		s.plans.drop(p)
 		return
 	}
-	s.is.Plans[h.ID()] = p
+	s.plans.keep(h, p)
 }
 
 // reading returns the gauge for a hearing's kind of work.
@@ -276,28 +278,6 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	p.Alarm, p.Awaits, p.Queued = min(v.nextDue, s.limit(p, waiting)), v.awaits, s.inQueue(v)
 }
 
-func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Question) {
-	called, seats, spare := v.Seats(), want.seats, want.needed
-	if v.OnWordings() && called <= wideCall {
-		seats = min(seats, 2*wideCall)
-	}
-	if seats > wideCall && !v.Appeal() || v.WasParked() || seats > s.settings.LeanAbove && !v.Appeal() && !s.hot(waiting[0]) {
-		spare = 0
-	}
-	s.lookAhead(v, seats)
-	s.markOverdue(v, p)
-	order := v.Order(seats)
-	p.Excused = ballot.SetOf(seats, func(i int) bool {
-		return p.Excused.Has(i) || i >= called && (v.stances[i] == away || s.behind(v.Hearing, order[i])) || v.stances[i] == silent
-	})
-	p.Stuck = certificate.Moment{}
-	s.k.Seat(v.Hearing, seats, spare)
-	s.k.Demand() // On a quiet log, nothing else would show that a seat has yet to see its call.
-}
-
-// wideCall is as many seats as it is worth calling before asking whether the pages were moving.
-const wideCall = 64
-
 // dropsText reports whether to stop weighing texts that are not finding favour. The first is dropped
 // quickly, since others follow. The last are dropped once a call is wide enough to outvote a third of liars nine times in ten.
 func (s *Steering) dropsText(v *survey, want want, q *kernel.Question) bool {
@@ -339,7 +319,7 @@ func (s *Steering) windDown(h *kernel.Hearing, p *plan) {
 	}
 	s.dismiss(p)
 	p.Alarm, p.Awaits = h.Called().Clock+keep, 0
-	if !shared || s.now.Clock >= p.Alarm || len(s.is.Plans) > 2*s.mostLive() {
+	if !shared || s.now.Clock >= p.Alarm || s.plans.len() > 2*s.mostLive() {
 		s.k.Retire(h)
 	}
 }

@@ -53,7 +53,7 @@ func (s *Steering) seeksPassage(h *kernel.Hearing, p *plan) bool {
 	s.k.Close(h, mostExplainers)
 	p.Alarm = widens
 	if s.now.Clock >= widens {
-		s.k.Seat(h, min(mostRecalled, h.Validators()), 0)
+		s.callSeats(h, p, min(mostRecalled, h.Validators()), 0)
 		p.Alarm = ends
 	}
 	return true

@@ -5,9 +5,11 @@
 //
 //	steering.go    the order of things in a block
 //	settings.go    every number that can be tuned
+//	plans.go       what is remembered of each hearing, and when it needs a look
 //	hearing.go     the next move in one hearing
 //	repeats.go     when the same draw reads again
 //	forecast.go    how many seats will probably be enough
+//	calls.go       calling them
 //	passages.go    who is asked to explain an answer
 //	turns.go       which hearings may be under way, and when new questions are refused
 //	waiting.go     when too many answers are missing
@@ -18,11 +20,11 @@ package steering
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
 
-	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -33,12 +35,17 @@ type Clock = certificate.Clock
 
 // A Steering belongs to one kernel. It is changed only within a block.
 type Steering struct {
-	k           *kernel.Kernel
-	settings    Settings
-	is          state
-	now         certificate.Moment
+	k        *kernel.Kernel
+	settings Settings
+	is       state
+	plans    plans
+	now      certificate.Moment
+
+	// The rest is room to work in, and holds nothing from one look at a hearing to the next.
 	latest      survey
-	latestTrend *kernel.Trend // for one look at a hearing
+	latestTrend *kernel.Trend
+	waiting     []*kernel.Question
+	looks       []look
 }
 
 type state struct {
@@ -56,28 +63,10 @@ type state struct {
 	Reading map[string]*gauge // from a call to its commitment, without the queue; by template
 	Misses  share             // of seats that do not end up agreeing
 
-	Plans map[record.HearingID]plan // one for each hearing in memory that has its draw
-	Live  int                       // how many of those are under way
+	Plans map[record.HearingID]plan // only in a snapshot
+	Live  int                       // how many hearings are under way
 	Lanes map[string]*lane          // by payer
 	Paid  map[[16]byte]payout       // by the pages that it rested on
-}
-
-// A plan is what steering remembers about a hearing.
-type plan struct {
-	_        struct{}           `cbor:",toarray"`
-	Alarm    Clock              // when to look at it again unasked
-	Payer    string             // in whose name it is under way; none if it is kept only to be shared
-	Entered  Clock              // since when
-	Looked   certificate.Moment // when it was last looked at,
-	Queued   bool               // and whether it then stood in the models' queues
-	Awaits   uint64             // the bits of the validators that it expects, so that few are looked at when one leaves
-	Excused  ballot.Set
-	Withheld ballot.Set // the seats that have had their last chance
-	Assessed int        // seats that have been counted toward their validators' standing
-	Sure     bool       // it was called with enough seats for a sure count
-	Passed   bool       // for some question
-	Stuck    certificate.Moment
-	Bare     certificate.Moment // when a count first passed without a passage
 }
 
 // A payout is an answer that lately paid.
@@ -89,7 +78,7 @@ type payout struct {
 
 // New returns the steering of a kernel on whose log nothing has happened yet.
 func New(k *kernel.Kernel, settings Settings) *Steering {
-	s := &Steering{k: k, is: state{Step: *newGauge(firstStep), Reading: map[string]*gauge{}, Plans: map[record.HearingID]plan{}, Lanes: map[string]*lane{}, Paid: map[[16]byte]payout{}}}
+	s := &Steering{k: k, plans: newPlans(), is: state{Step: *newGauge(firstStep), Reading: map[string]*gauge{}, Lanes: map[string]*lane{}, Paid: map[[16]byte]payout{}}}
 	s.Change(settings, nil)
 	return s
 }
@@ -105,9 +94,8 @@ func (s *Steering) Change(settings Settings, newKeys []record.Validator) {
 	for _, v := range newKeys {
 		s.is.Validators[v] = newcomer
 	}
-	for id, p := range s.is.Plans {
-		p.Alarm = 0
-		s.is.Plans[id] = p
+	for i, a := range s.plans.alarms {
+		a.plan.Alarm, s.plans.alarms[i].at = 0, 0
 	}
 	s.drawLast()
 }
@@ -117,7 +105,11 @@ func (s *Steering) Steer() {
 	s.now = s.k.Now()
 	leavers := s.callRoll()
 	s.resume()
-	for hearings := s.due(leavers); len(hearings) > 0; hearings = s.k.Touched() {
+	for _, due := range s.due(&leavers) {
+		s.steer(due.hearing)
+	}
+	clear(s.looks)
+	for hearings := s.k.Touched(); len(hearings) > 0; hearings = s.k.Touched() {
 		for _, h := range hearings {
 			s.steer(h)
 		}
@@ -135,19 +127,28 @@ func (s *Steering) Steer() {
 	s.drawLast()
 }
 
-// due returns, oldest first, the hearings that have had news, or whose alarms have come.
-func (s *Steering) due(leavers uint64) (hearings []*kernel.Hearing) {
-	hearings = s.k.Touched()
-	for id, p := range s.is.Plans {
-		if p.Alarm <= s.now.Clock || p.Awaits&leavers != 0 && s.seatsLeaver(s.k.Hearing(id)) {
-			hearings = append(hearings, s.k.Hearing(id))
-		}
-	}
-	slices.SortFunc(hearings, func(a, b *kernel.Hearing) int { return cmp.Compare(a.ID(), b.ID()) })
-	return slices.Compact(hearings)
+// A look is a hearing that is due, with its number at hand for sorting.
+type look struct {
+	id      record.HearingID
+	hearing *kernel.Hearing
 }
 
-func bitOf(v record.Validator) uint64 { return 1 << (v % 64) }
+// due returns, oldest first, the hearings that have had news, whose alarms have come, or that wait for a validator who has just left.
+func (s *Steering) due(leavers *filter) []look {
+	looks, leaving := s.looks[:0], leavers.bits()
+	for _, h := range s.k.Touched() {
+		looks = append(looks, look{h.ID(), h})
+	}
+	for _, a := range s.plans.alarms {
+		isDeserted := a.awaits&leaving != 0 && a.plan.seated.meets(leavers) && s.seatsLeaver(s.k.Hearing(a.hearing))
+		if a.at <= s.now.Clock || isDeserted {
+			looks = append(looks, look{a.hearing, s.k.Hearing(a.hearing)})
+		}
+	}
+	slices.SortFunc(looks, func(a, b look) int { return cmp.Compare(a.id, b.id) })
+	s.looks = slices.Compact(looks)
+	return s.looks
+}
 
 func (s *Steering) seatsLeaver(h *kernel.Hearing) bool {
 	for i := range h.Seats() {
@@ -160,9 +161,9 @@ func (s *Steering) seatsLeaver(h *kernel.Hearing) bool {
 
 // Freeze returns all that steering remembers. It is encoded when it is read, which may be beside later blocks.
 func (s *Steering) Freeze() iter.Seq[[]byte] {
-	frozen := s.is
+	frozen, plans := s.is, s.plans.freeze()
 	frozen.Validators, frozen.RollCalls = slices.Clone(frozen.Validators), slices.Clone(frozen.RollCalls)
-	frozen.Plans, frozen.Paid, frozen.Reading = maps.Clone(frozen.Plans), maps.Clone(frozen.Paid), map[string]*gauge{}
+	frozen.Paid, frozen.Reading = maps.Clone(frozen.Paid), map[string]*gauge{}
 	for name, g := range s.is.Reading {
 		frozen.Reading[name] = new(*g)
 	}
@@ -170,12 +171,23 @@ func (s *Steering) Freeze() iter.Seq[[]byte] {
 	for payer, l := range s.is.Lanes {
 		frozen.Lanes[payer] = new(*l)
 	}
-	return func(yield func([]byte) bool) { yield(record.Encode(&frozen)) }
+	return func(yield func([]byte) bool) {
+		frozen.Plans = plans()
+		yield(record.Encode(&frozen))
+	}
 }
 
 // Restore returns the steering that a snapshot starts with, and what follows it.
 func Restore(k *kernel.Kernel, settings Settings, snapshot []byte) (_ *Steering, rest []byte, err error) {
-	s := &Steering{k: k, settings: settings, now: k.Now()}
+	s := &Steering{k: k, settings: settings, plans: newPlans(), now: k.Now()}
 	rest, err = record.DecodeFirst(snapshot, &s.is)
+	for id, p := range s.is.Plans {
+		h := k.Hearing(id)
+		if h == nil {
+			return nil, nil, fmt.Errorf("hearing %d has a plan, and is not in memory", id)
+		}
+		s.plans.keep(h, &p)
+	}
+	s.is.Plans = nil
 	return s, rest, err
 }

@@ -183,9 +183,9 @@ func (s *Steering) serve(line kernel.Line, by kernel.Order, elapsed Clock) {
 func (s *Steering) bringBack(line kernel.Line, by kernel.Order, most int) kernel.Turn {
 	turn := s.k.Resume(line, by, most)
 	for _, h := range turn.Resumed {
-		var p plan
-		s.admit(h, &p, line.Payer)
-		s.is.Plans[h.ID()] = p
+		p := s.plans.of(h)
+		s.admit(h, p, line.Payer)
+		s.plans.keep(h, p)
 	}
 	return turn
 }

@@ -83,10 +83,10 @@ const (
 	healthLapses = 3 * record.HealthEvery
 )
 
-// callRoll finds who is away, and returns the bits of those who have just gone. Everyone signs
+// callRoll finds who is away, and returns those who have just gone. Everyone signs
 // each seal, so a validator that stops is noticed within a couple of steps, well before
 // any deadline. It is measured against the middle of the network: when all are slow, nobody is.
-func (s *Steering) callRoll() (leavers uint64) {
+func (s *Steering) callRoll() (leavers filter) {
 	grace := max(percent(s.is.Step.Usual, s.settings.Grace), leastGrace)
 	s.is.Lag -= s.is.Lag / 8
 	for len(s.is.RollCalls) > 0 && s.now.Clock >= s.is.RollCalls[0].SealedClock+grace && s.now.Height >= s.is.RollCalls[0].SealedHeight+graceBlocks {
@@ -111,7 +111,8 @@ func (s *Steering) callRoll() (leavers uint64) {
 		v.Absent = s.now.Clock > v.Current+s.is.Pressure // Any who took its place would have a queue that long.
 		v.Away = v.Trouble() != record.Well
 		if v.Away && !wasAway {
-			v.Left, leavers = s.now.Height, leavers|bitOf(number)
+			v.Left = s.now.Height
+			leavers.add(number)
 		}
 		if v.Health.Trouble != record.Well || s.now.Clock > v.Current+shortPause {
 			v.Returned = s.now.Clock

@@ -1,0 +1,64 @@
+package steering
+
+import (
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+)
+
+// wideCall is as many seats as it is worth calling before asking whether the pages were moving.
+const wideCall = 64
+
+// seat makes the call that a forecast wants.
+func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Question) {
+	called, seats, spare := v.Seats(), want.seats, want.needed
+	if v.OnWordings() && called <= wideCall {
+		seats = min(seats, 2*wideCall)
+	}
+	if s.readsLean(v, seats, waiting[0]) {
+		spare = 0
+	}
+	s.lookAhead(v, seats)
+	s.markOverdue(v, p)
+	s.excuse(v, p, seats)
+	p.Stuck = certificate.Moment{}
+	s.callSeats(v.Hearing, p, seats, spare)
+	s.k.Demand() // On a quiet log, nothing else would show that a seat has yet to see its call.
+}
+
+// callSeats brings a hearing up to so many seats. No seat is called in any other way.
+func (s *Steering) callSeats(h *kernel.Hearing, _ *plan, seats, spare int) {
+	s.k.Seat(h, seats, spare)
+}
+
+// readsLean reports whether all the seats of a call should read no more sites than they must.
+func (s *Steering) readsLean(v *survey, seats int, q *kernel.Question) bool {
+	switch {
+	case v.WasParked():
+		return true
+	case v.Appeal():
+		return false
+	case seats > wideCall:
+		return true
+	}
+	return seats > s.settings.LeanAbove && !s.hot(q)
+}
+
+// excuse notes the seats that are not to be marked if they never answer: those that have been already, and those that are called while away.
+func (s *Steering) excuse(v *survey, p *plan, seats int) {
+	isExcused := func(i int) bool {
+		if i < v.Seats() {
+			return v.stances[i] == silent
+		}
+		if v.stances[i] == doubted {
+			return s.behind(v.Hearing, v.order[i])
+		}
+		return v.stances[i] == away
+	}
+	for i := range seats {
+		if isExcused(i) {
+			p.Excused = ballot.SetOf(seats, func(i int) bool { return p.Excused.Has(i) || isExcused(i) })
+			return
+		}
+	}
+}

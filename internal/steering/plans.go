@@ -1,0 +1,129 @@
+package steering
+
+import (
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A plan is what steering remembers about a hearing.
+type plan struct {
+	_        struct{}           `cbor:",toarray"`
+	Alarm    Clock              // when to look at it again unasked
+	Payer    string             // in whose name it is under way; none if it is kept only to be shared
+	Entered  Clock              // since when
+	Looked   certificate.Moment // when it was last looked at,
+	Queued   bool               // and whether it then stood in the models' queues
+	Awaits   uint64             // the bits of the validators that it expects, so that few are looked at when one leaves
+	Excused  ballot.Set
+	Withheld ballot.Set // the seats that have had their last chance
+	Assessed int        // seats that have been counted toward their validators' standing
+	Sure     bool       // it was called with enough seats for a sure count
+	Passed   bool       // for some question
+	Stuck    certificate.Moment
+	Bare     certificate.Moment // when a count first passed without a passage
+
+	alarm  int    // its place among the alarms, from 1; 0 until it is kept
+	seated filter // the validators of its first so many seats
+	seats  int
+}
+
+// A filter has a bit for each of some validators. In a large network, others share those bits.
+type filter [8]uint64
+
+func bitOf(v record.Validator) uint64 { return 1 << (v % 64) }
+
+func (f *filter) add(v record.Validator) { f[int(v)/64%len(f)] |= bitOf(v) }
+
+// bits returns the [bitOf] each.
+func (f *filter) bits() (all uint64) {
+	for _, word := range f {
+		all |= word
+	}
+	return all
+}
+
+func (f *filter) meets(other *filter) bool {
+	for i, word := range f {
+		if word&other[i] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// An alarm says when a hearing that has had no news needs a look.
+type alarm struct {
+	at      Clock
+	awaits  uint64
+	hearing record.HearingID
+	plan    *plan
+}
+
+// plans holds one for each hearing in memory that has its draw.
+//
+// Invariant: between looks, each plan has one alarm, which agrees with it. The alarms lie in one array, so a block finds those
+// that are due without touching a plan or a hearing. Most are set many times and never ring, which makes that cheaper than a timer wheel.
+type plans struct {
+	byHearing map[record.HearingID]*plan
+	alarms    []alarm
+	unused    []*plan
+}
+
+func newPlans() plans { return plans{byHearing: map[record.HearingID]*plan{}} }
+
+func (ps *plans) len() int { return len(ps.alarms) }
+
+// of returns a hearing's plan, or else a blank one. Whoever changes it must then keep or drop it.
+func (ps *plans) of(h *kernel.Hearing) *plan {
+	if p := ps.byHearing[h.ID()]; p != nil {
+		return p
+	}
+	last := len(ps.unused) - 1
+	if last < 0 {
+		return new(plan)
+	}
+	p := ps.unused[last]
+	ps.unused = ps.unused[:last]
+	return p
+}
+
+// keep sets a plan's alarm.
+func (ps *plans) keep(h *kernel.Hearing, p *plan) {
+	if p.alarm == 0 {
+		ps.byHearing[h.ID()], ps.alarms = p, append(ps.alarms, alarm{})
+		p.alarm = len(ps.alarms)
+	}
+	ps.alarms[p.alarm-1] = alarm{p.Alarm, p.Awaits, h.ID(), p}
+	for ; p.seats < h.Seats(); p.seats++ {
+		p.seated.add(h.Seat(p.seats).Validator)
+	}
+}
+
+// drop forgets the plan of a hearing that has left memory.
+func (ps *plans) drop(p *plan) {
+	if p.alarm > 0 {
+		delete(ps.byHearing, ps.alarms[p.alarm-1].hearing)
+		last := ps.alarms[len(ps.alarms)-1]
+		ps.alarms[p.alarm-1], last.plan.alarm = last, p.alarm
+		ps.alarms = ps.alarms[:len(ps.alarms)-1]
+	}
+	*p = plan{}
+	ps.unused = append(ps.unused, p)
+}
+
+// freeze copies the plans. The function that it returns may be called beside later blocks.
+func (ps *plans) freeze() func() map[record.HearingID]plan {
+	hearings, copies := make([]record.HearingID, len(ps.alarms)), make([]plan, len(ps.alarms))
+	for i, a := range ps.alarms {
+		hearings[i], copies[i] = a.hearing, *a.plan
+	}
+	return func() map[record.HearingID]plan {
+		frozen := make(map[record.HearingID]plan, len(copies))
+		for i, id := range hearings {
+			frozen[id] = copies[i]
+		}
+		return frozen
+	}
+}
