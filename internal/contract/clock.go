@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // AsWritten cuts each time in a model's fields to its day, unless the page shows that clock time.
@@ -38,10 +39,30 @@ func showsMoment(page string, t time.Time) bool {
 // clockTime finds an hour, its minutes and what follows them, as in 18:30, 18.30, 18h30, 1830 hrs, 6 pm, 18 Uhr or 18時.
 var clockTime = regexp.MustCompile(`(?:\b|\dt)(\d\d?)(?:(?:[:.時时]| ?h ?)?(\d\d))?(?::\d\d)?(?: ?(a\.?m\b|p\.?m\b|o.clock|hours|hrs|uhr|uur|utc|gmt|[hz]\b|[時时点])|\b)`)
 
+var hoursInWords = strings.NewReplacer("afternoon", "", "noon", " 12:00 pm ", "midday", " 12:00 pm ", "midnight", " 0:00 ")
+
+// clockTimesIn searches only around digits, with which each one begins.
+func clockTimesIn(page string) (matches [][]string) {
+	const reach = len(" o’clock") + utf8.UTFMax // more than a match looks at after its last digit
+	for i := 0; i < len(page); i++ {
+		if !isDigit(page[i]) {
+			continue
+		}
+		start := max(i-1, 0)
+		for lastDigit := i; i < len(page) && i <= lastDigit+reach; i++ {
+			if isDigit(page[i]) {
+				lastDigit = i
+			}
+		}
+		matches = append(matches, clockTime.FindAllStringSubmatch(page[start:i], -1)...)
+		i--
+	}
+	return matches
+}
+
 func showsClock(page string, hour, minute int) bool {
 	const noon = 12
-	page = strings.NewReplacer("afternoon", "", "noon", " 12:00 pm ", "midday", " 12:00 pm ", "midnight", " 0:00 ").Replace(strings.ToLower(page))
-	return slices.ContainsFunc(clockTime.FindAllStringSubmatch(page, -1), func(match []string) bool {
+	return slices.ContainsFunc(clockTimesIn(hoursInWords.Replace(strings.ToLower(page))), func(match []string) bool {
 		hours, _ := strconv.Atoi(match[1])
 		minutes, _ := strconv.Atoi(match[2]) // None is 0.
 		switch {

@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"regexp"
 	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
 )
 
 // An envelope is the form that every prompt asks for, with the variations that models make of it.
@@ -59,8 +60,8 @@ func findEnvelope(text string) (envelope, error) {
 			continue
 		}
 		object, rest := mend(text[start:])
-		var e envelope
-		if json.Unmarshal(object, &e) != nil {
+		e, isValid := openEnvelope(object)
+		if !isValid {
 			return envelope{}, errors.New("it is not whole, valid JSON")
 		}
 		if e.Answer == nil {
@@ -77,24 +78,54 @@ func findEnvelope(text string) (envelope, error) {
 	return found, nil
 }
 
+// openEnvelope takes the last of each member, in any case of letters.
+func openEnvelope(object []byte) (e envelope, isValid bool) {
+	if !json.Valid(object) {
+		return envelope{}, false
+	}
+	for name, value := range contract.JSONMembers(object) {
+		var err error
+		switch {
+		case strings.EqualFold(name, "answer"):
+			e.Answer = value
+		case strings.EqualFold(name, "quote"):
+			e.Quote, err = tryDecode(value)
+		case strings.EqualFold(name, "quotes"):
+			e.Quotes, err = tryDecode(value)
+		case strings.EqualFold(name, "inconclusive"):
+			e.Inconclusive, err = tryDecode(value)
+		case strings.EqualFold(name, "error"):
+			e.Error, err = tryDecode(value)
+		}
+		if err != nil {
+			return envelope{}, false
+		}
+	}
+	return e, true
+}
+
+// tryDecode takes a value that was cut from valid JSON. It fails only on a number that is out of range.
+func tryDecode(raw []byte) (any, error) {
+	if bytes.HasPrefix(raw, []byte(`"`)) {
+		return contract.JSONText(raw), nil
+	}
+	var value any
+	err := json.Unmarshal(raw, &value)
+	return value, err
+}
+
 // fieldDepth is how deep a field can lie: in the envelope, its answer, and a schema that a model has echoed.
 const fieldDepth = 3
 
 // contradictsItself reports whether valid JSON gives one member two values, within so many levels of objects.
 // Decoding would keep the last. Several quotes are no contradiction.
 func contradictsItself(value []byte, levels int) bool {
-	decoder := json.NewDecoder(bytes.NewReader(value))
-	if open, _ := decoder.Token(); open != json.Delim('{') || levels == 0 {
+	if levels == 0 {
 		return false
 	}
-	given := map[string]json.RawMessage{}
-	for decoder.More() {
-		var member json.RawMessage
-		key, _ := decoder.Token()
-		if decoder.Decode(&member) != nil {
-			return true
-		}
-		name := strings.ToLower(fmt.Sprint(key))
+	given := map[string][]byte{}
+	for name, member := range contract.JSONMembers(value) {
+		name = strings.ToLower(name)
 		if name == "quote" || name == "quotes" {
 			continue
 		}

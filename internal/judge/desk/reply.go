@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -100,8 +101,7 @@ func malformed(fault error) (judge.Reply, error) {
 // sortFields returns the template's fields that an answer states, or nil if it
 // names none, and how many of those that it must have are said to be unknown.
 func (f *form) sortFields(answer json.RawMessage) (stated map[string]json.RawMessage, unstated int) {
-	var given map[string]json.RawMessage
-	_ = json.Unmarshal(answer, &given) // Anything but an object has no fields.
+	given := maps.Collect(contract.JSONMembers(answer))
 	if echoed := given["properties"]; echoed != nil && f.answer.Properties["properties"] == nil {
 		return f.sortFields(echoed) // It filled in the schema itself.
 	}
@@ -119,7 +119,7 @@ func (f *form) sortFields(answer json.RawMessage) (stated map[string]json.RawMes
 		// Where words are expected, "unknown" may be the very answer.
 		isWords := field.Type == "string" && value[0] == '"' && string(value) != `"`+notReported+`"`
 		switch {
-		case isWords || string(value) != "null" && !meansSilence(decode(value)):
+		case isWords || !saysNothing(value):
 			stated[name] = value
 		case slices.Contains(f.answer.Required, name):
 			unstated++
@@ -128,8 +128,15 @@ func (f *form) sortFields(answer json.RawMessage) (stated map[string]json.RawMes
 	return stated, unstated
 }
 
-func decode(raw json.RawMessage) (value any) {
-	_ = json.Unmarshal(raw, &value) // It was cut from valid JSON.
+func saysNothing(raw []byte) bool {
+	if raw[0] == '"' || raw[0] == '{' {
+		return meansSilence(decode(raw))
+	}
+	return string(raw) == "null"
+}
+
+func decode(raw []byte) any {
+	value, _ := tryDecode(raw) // A number that is out of range is nil.
 	return value
 }
 
@@ -144,8 +151,10 @@ var serversWords = []string{"not_found", "not_available", "unknown"}
 
 var speaksOfItself = regexp.MustCompile(`\bI\b|(?i:\bsorry\b)`)
 
+var underscores = strings.NewReplacer(" ", "_", "-", "_")
+
 func asWord(text string) string {
-	return strings.NewReplacer(" ", "_", "-", "_").Replace(strings.ToLower(strings.Trim(text, "\". \n")))
+	return underscores.Replace(strings.ToLower(strings.Trim(text, "\". \n")))
 }
 
 // meansDoubt reports whether a model says that it cannot tell, which is not to say that the page is silent.
