@@ -181,7 +181,7 @@ func (p *provider) post(ctx context.Context, r Request) (Reply, error) {
 	fields := p.protocol.encode(&p.cfg, r)
 	overlay(fields, p.cfg.Parameters)
 	var body bytes.Buffer
-	body.Grow(len(r.Instructions) + len(r.Material) + len(r.Schema) + 1024)
+	body.Grow(len(r.Instructions) + len(r.Material) + len(r.Schema) + 512)
 	encoder := json.NewEncoder(&body)
 	encoder.SetEscapeHTML(false)
 	if err := encoder.Encode(fields); err != nil {

@@ -34,6 +34,12 @@ func (c *cache[V]) get(key string) (V, bool) {
 	return e.value, ok
 }
 
+func (c *cache[V]) isEmpty() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.entries.Len() == 0
+}
+
 func (c *cache[V]) getOrAdd(key string, create func() V) V {
 	c.mu.Lock()
 	defer c.mu.Unlock()

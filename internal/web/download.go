@@ -85,7 +85,7 @@ func (f *Fetcher) download(ctx context.Context, address string, sending func()) 
 func (f *Fetcher) follow(ctx context.Context, t *trip, address string, why purpose, sending func()) (download, error) {
 	to, err := resolve(new(url.URL), address)
 	for range 1 + maxRedirects {
-		if err != nil || len(to.String()) > maxAddress || CheckURL(to.String(), true) != nil {
+		if err != nil || !isAddress(to.String()) {
 			return download{}, errAddress
 		}
 		if why == forPage {
@@ -117,6 +117,8 @@ func (f *Fetcher) follow(ctx context.Context, t *trip, address string, why purpo
 	}
 	return download{}, errRedirects
 }
+
+func isAddress(text string) bool { return len(text) <= maxAddress && CheckURL(text, true) == nil }
 
 // resolve returns an address in the one form by which all else goes. Its host is the
 // very name that is dialled, and without its dots /a/../b is seen by robots.txt for what it is.
@@ -208,6 +210,9 @@ func describe(address *url.URL, response *http.Response) download {
 	}
 	if d.status/100 == 3 {
 		d.location = header.Get("Location")
+	}
+	if header.Get("Last-Modified") == "" {
+		return d
 	}
 	// A page that changed in the second in which it was sent could change again under the same date,
 	// and under the same tag, which many servers make of that date and the length.

@@ -54,6 +54,11 @@ func (l *line) await(ctx context.Context, began time.Time, longest time.Duration
 	p := l.join(applicationOf(ctx), w)
 	select {
 	case <-w.granted:
+		return true // with no timer, as most are
+	default:
+	}
+	select {
+	case <-w.granted:
 	case <-time.After(longest):
 	case <-ctx.Done():
 	}

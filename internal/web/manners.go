@@ -29,7 +29,7 @@ type site struct {
 }
 
 func (f *Fetcher) siteOf(address *url.URL) *site {
-	name, perSecond := source.Site(address.String()), f.rate
+	name, perSecond := source.SiteOf(address), f.rate
 	if own := f.hosts[address.Host].Rate; own > 0 {
 		name, perSecond = "host "+address.Host, own
 	}
@@ -74,6 +74,9 @@ func holdsOn(address *url.URL, application string) (ofAddress, ofApplication, of
 }
 
 func (f *Fetcher) checkHold(ctx context.Context, address *url.URL) error {
+	if f.holds.isEmpty() {
+		return nil
+	}
 	ofAddress, ofApplication, ofAll := holdsOn(address, applicationOf(ctx))
 	for _, key := range []string{ofAddress, ofApplication, ofAll} {
 		if h, _ := f.holds.get(key); time.Now().Before(h.until) {

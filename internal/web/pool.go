@@ -13,6 +13,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
+	"github.com/tallyhall/tallyhall/internal/errand"
 	"github.com/tallyhall/tallyhall/internal/turns"
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 	"github.com/tallyhall/tallyhall/internal/web/pdf"
@@ -109,6 +110,7 @@ func (f *Fetcher) work(ctx context.Context, d download, in lane, job func(contex
 	done := make(chan error, 1)
 	go func() {
 		defer release()
+		errand.GrowStack()
 		done <- survive(func() { job(ctx) })
 	}()
 	select {

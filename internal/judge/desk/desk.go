@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/errand"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/model"
@@ -41,6 +42,9 @@ const (
 	// pause lets events gather, so that a busy desk begins several errands for one
 	// waking of the process and one write to the provider. A call takes a second.
 	pause = 10 * time.Millisecond
+
+	// saveGap lets one sync of the disk cover the grounds of many commitments, which mostly wait for the next block anyway.
+	saveGap = 80 * time.Millisecond
 )
 
 // A Desk is safe for concurrent use. Only the goroutine in Run touches its judge.
@@ -207,12 +211,18 @@ func (d *Desk) saveAndCommit() {
 			more := <-d.unsaved
 			all.Grounds, all.Records.Commits = append(all.Grounds, more.Grounds...), append(all.Records.Commits, more.Records.Commits...)
 		}
+		rested := time.After(saveGap)
 		d.notebook.saveInTime(all.Grounds)
 		d.send(all.Records)
+		select {
+		case <-rested:
+		case <-d.stopped:
+		}
 	}
 }
 
 func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
+	errand.GrowStack()
 	page := d.web.Read(web.Ranked(web.For(ctx, f.For()), uint64(f.Oldest)), f.Request)
 
 	d.counting.Lock()
@@ -225,6 +235,7 @@ func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
 }
 
 func (d *Desk) call(ctx context.Context, c *judge.Call, hearing record.HearingID, payer string) {
+	errand.GrowStack()
 	reply, spent, err := Ask(ctx, d.model, c)
 	d.countCall(c, spent, err)
 	d.post(func(now time.Time) {
