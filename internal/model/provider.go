@@ -18,6 +18,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tallyhall/tallyhall/internal/errand"
 	"github.com/tallyhall/tallyhall/internal/model/gather"
 )
 
@@ -39,6 +40,7 @@ type provider struct {
 	limits    limits
 	health    health
 	room      room
+	beat      errand.Beat
 
 	// refused holds the schemas that it would not take. They are told apart,
 	// lest one template's odd schema switch structured output off for all.
@@ -78,7 +80,8 @@ func newProvider(cfg Config) (*provider, error) {
 			return nil, fmt.Errorf("the environment variable %s must hold the key", cfg.KeyEnv)
 		}
 	}
-	p := &provider{cfg: cfg, protocol: protocols[cfg.Protocol], transport: newTransport(cfg), room: room{probing: semaphore.NewWeighted(1)}}
+	p := &provider{cfg: cfg, protocol: protocols[cfg.Protocol], room: room{probing: semaphore.NewWeighted(1)}}
+	p.transport = p.newTransport()
 	p.refused, _ = lru.New[string, struct{}](maxRefused) // The size is positive.
 	p.limits.set(cfg)
 	p.header = p.protocol.headers()
@@ -96,11 +99,11 @@ func newProvider(cfg Config) (*provider, error) {
 	return p, nil
 }
 
-func newTransport(cfg Config) *http.Transport {
-	timeout := cfg.Timeout.Or(defaultTimeout)
+func (p *provider) newTransport() *http.Transport {
+	timeout := p.cfg.Timeout.Or(defaultTimeout)
 	transport := &http.Transport{
 		Proxy:                  http.ProxyFromEnvironment,
-		DialContext:            dial,
+		DialContext:            p.dial,
 		ForceAttemptHTTP2:      true,
 		TLSHandshakeTimeout:    timeout,
 		MaxIdleConnsPerHost:    idleConnections,
@@ -109,7 +112,7 @@ func newTransport(cfg Config) *http.Transport {
 		// A shared connection that dies silently would otherwise swallow every call.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: timeout, PingTimeout: timeout},
 	}
-	if cfg.HTTP2 {
+	if p.cfg.HTTP2 {
 		transport.Protocols = new(http.Protocols)
 		transport.Protocols.SetHTTP2(true)
 		transport.Protocols.SetUnencryptedHTTP2(true)
@@ -117,12 +120,12 @@ func newTransport(cfg Config) *http.Transport {
 	return transport
 }
 
-func dial(ctx context.Context, network, address string) (net.Conn, error) {
+func (p *provider) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return gather.Writes(conn), nil
+	return gather.Reads(gather.Writes(conn), p.beat.Wait), nil
 }
 
 // complete returns a reply only if the model had the whole request, and ended by itself.
@@ -192,6 +195,8 @@ func (p *provider) post(ctx context.Context, r Request) (Reply, error) {
 		return Reply{}, err
 	}
 	request.Header = p.header
+	p.beat.Begin()
+	defer p.beat.End()
 	response, err := p.transport.RoundTrip(request)
 	if err != nil {
 		return Reply{}, err

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tallyhall/tallyhall/internal/errand"
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -49,6 +50,7 @@ type Fetcher struct {
 
 	bytes *semaphore.Weighted
 	pool  pool
+	beat  errand.Beat
 
 	mu     sync.Mutex
 	unsent map[readKey]*sharedRead // the reads that are waiting for their sites
@@ -84,6 +86,8 @@ func New(cfg Config) (*Fetcher, error) {
 // An application's reads of one page share a request until it is sent. So each gets a page
 // that is newer than its call, and a site's rate does not limit how many can want the page.
 func (f *Fetcher) Read(ctx context.Context, request source.Request) source.Page {
+	f.beat.Begin()
+	defer f.beat.End()
 	return f.load(ctx, request, asPage).Page
 }
 
@@ -140,6 +144,9 @@ func (f *Fetcher) read(ctx context.Context, request source.Request, as role, sen
 		return document{Page: f.failedDownload(request.URL, err)}
 	}
 	defer d.release()
+	if as == asPage {
+		f.beat.Wait()
+	}
 	if as == asFrame && source.SiteOf(d.address) != source.Site(request.URL) {
 		return document{Page: source.Failed(request.URL, source.Refused, "it leads to another site")}
 	}

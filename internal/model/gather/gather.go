@@ -1,4 +1,4 @@
-// Package gather makes one system call of the writes that come close together.
+// Package gather makes one system call of the writes, or the reads, that come close together.
 //
 // net/http flushes a message's head apart from its body, and each stream apart
 // from the next. Every flush wakes the other end, and at hundreds of messages a
@@ -81,6 +81,24 @@ func (c *conn) Close() error {
 	c.SetWriteDeadline(time.Now().Add(parting)) // This also frees a send that is stuck.
 	c.flush()
 	return c.Conn.Close()
+}
+
+type reader struct {
+	net.Conn
+	pause func()
+}
+
+// Reads returns a connection that pauses when it has had to wait for bytes, so that more can come
+// and be read with them. Bytes that have come already are never held up, and nor is the end.
+func Reads(inner net.Conn, pause func()) net.Conn { return reader{inner, pause} }
+
+func (r reader) Read(p []byte) (int, error) {
+	began := time.Now()
+	n, err := r.Conn.Read(p)
+	if n > 0 && time.Since(began) > linger {
+		r.pause()
+	}
+	return n, err
 }
 
 // A Listener gathers the writes of each connection that it accepts.
