@@ -13,43 +13,13 @@ import (
 
 const never = Clock(math.MaxInt64)
 
-// A stance is where one seat stands.
-type stance uint8
-
-const (
-	awaited  stance = iota // it is expected to commit
-	hidden                 // it has, and is expected to reveal
-	answered               // it has revealed
-	silent                 // it is overdue, though present and able as far as anyone knows
-	away                   // it is off the log, or has reported trouble
-	doubted                // it is benched or behind, and yet to be called
-	stances
-)
-
-// A survey is one look at a hearing.
-type survey struct {
-	*kernel.Hearing
-	stances  []stance           // of its seats, and then of those who would come next
-	order    []record.Validator // of all those, if it has looked ahead
-	count    [stances]int
-	unclosed int // commitments
-	mixed    int // answers whose sites were out of step
-	excuses  int // seats that have trouble with this one subject,
-	stopped  int // and those of them that have stopped trying
-	queued   int // seats that have yet to commit, and say that their models have a queue
-	nextDue  Clock
-	awaits   uint64 // see [plan]
-}
-
-func (v *survey) expected() int { return v.count[awaited] + v.count[hidden] }
-
 // steer makes the moves that a hearing needs now, and sets its alarm.
 func (s *Steering) steer(h *kernel.Hearing) {
 	if s.k.Hearing(h.ID()) == nil || !h.Drawn() {
 		return
 	}
 	p := s.plans.of(h)
-	s.timeSeats(h, p.Looked.Height)
+	s.timeSeats(h, p)
 	excused := max(p.Looked.Clock, p.Entered) // One that is back from the shelf has had no look.
 	if p.Queued {
 		s.k.NoteQueue(h, excused)
@@ -83,22 +53,26 @@ func (s *Steering) steer(h *kernel.Hearing) {
 }
 
 // reading returns the gauge for a hearing's kind of work.
-func (s *Steering) reading(h *kernel.Hearing) *gauge {
-	name := h.Template()
-	if s.is.Reading[name] == nil {
-		s.is.Reading[name] = newGauge(firstReading)
+func (s *Steering) reading(h *kernel.Hearing, p *plan) *gauge {
+	if p.reading == nil {
+		p.reading = s.is.Reading[h.Template()]
 	}
-	return s.is.Reading[name]
+	if p.reading == nil {
+		p.reading = newGauge(firstReading)
+		s.is.Reading[h.Template()] = p.reading
+	}
+	return p.reading
 }
 
-// timeSeats learns from the commitments and reveals since a height.
-func (s *Steering) timeSeats(h *kernel.Hearing, since uint64) {
+// timeSeats learns from the commitments and reveals since the last look.
+func (s *Steering) timeSeats(h *kernel.Hearing, p *plan) {
+	since := p.Looked.Height
 	for i := range min(h.Seats(), s.k.Roster().Committee) {
 		switch seat := h.Seat(i); {
 		case seat.Revealed > since:
 			s.is.Step.observe(seat.Took)
 		case seat.Committed > since && seat.Closed == 0 && !h.OnWordings():
-			g := s.reading(h) // A queue may explain a slow seat, but the oldest work passes it by.
+			g := s.reading(h, p) // A queue may explain a slow seat, but the oldest work passes it by.
 			g.observe(max(seat.Took-s.is.Pressure, min(seat.Took, g.Usual)))
 		}
 	}
@@ -106,78 +80,12 @@ func (s *Steering) timeSeats(h *kernel.Hearing, since uint64) {
 
 const leastDeadline = time.Second
 
-func (s *Steering) timeToCommit(h *kernel.Hearing) Clock {
-	return max(percent(s.reading(h).Usual+s.is.Pressure, s.settings.Deadline), leastDeadline) + s.is.Lag
+func (s *Steering) timeToCommit(h *kernel.Hearing, p *plan) Clock {
+	return max(percent(s.reading(h, p).Usual+s.is.Pressure, s.settings.Deadline), leastDeadline) + s.is.Lag
 }
 
 func (s *Steering) timeToReveal() Clock {
 	return max(percent(s.is.Step.Usual, s.settings.Deadline), leastDeadline) + s.is.Lag
-}
-
-// allSlow is how many deadlines are allowed while most of a hearing's seats have yet to
-// commit. That is more likely a slow subject than slow validators, and others would be as slow.
-const allSlow = 3
-
-// survey returns one that holds until the next is made.
-func (s *Steering) survey(h *kernel.Hearing) *survey {
-	v := &s.latest
-	*v = survey{Hearing: h, stances: append(v.stances[:0], make([]stance, h.Seats())...), nextDue: never}
-	toCommit, toReveal, heard := s.timeToCommit(h), s.timeToReveal(), 0
-	for i := range v.stances {
-		if seat := h.Seat(i); seat.Committed > 0 || seat.Trouble != record.Well {
-			heard++
-		}
-	}
-	for i := range v.stances {
-		seat := h.Seat(i)
-		due := seat.Since + toCommit
-		if s.now.Clock >= due && 3*heard < h.Seats() {
-			due = seat.Since + allSlow*toCommit
-		}
-		if due > seat.Since+record.LongTask { // A past backlog may have stretched the gauge.
-			due = min(due, s.lastChanceEnds(seat))
-		}
-		if s.hasQueue(h, seat) {
-			v.queued++
-			if !s.pressed() { // Most have none, and can stand in for it.
-				due = min(due, seat.Since+s.lastChance())
-			}
-		}
-		switch {
-		case seat.Revealed > 0:
-			v.stances[i] = answered
-			v.mixed += oneIf(h.Mixed(i))
-		case s.trouble(h, seat) != record.Well:
-			v.stances[i] = away
-			v.excuses += oneIf(seat.Trouble != record.Well)
-			v.stopped += oneIf(seat.Trouble != record.Well && seat.Trouble != record.Slow)
-		case seat.Closed > 0:
-			v.stances[i], due = hidden, seat.Since+toReveal
-		case seat.Committed > 0:
-			v.stances[i], due = hidden, never
-		}
-		if v.stances[i] <= hidden && s.now.Clock >= due {
-			v.stances[i] = silent
-		} else if v.stances[i] <= hidden {
-			v.nextDue, v.awaits = min(v.nextDue, due), v.awaits|bitOf(seat.Validator)
-		}
-		v.unclosed += oneIf(seat.Committed > 0 && seat.Closed == 0)
-		v.count[v.stances[i]]++
-	}
-	return v
-}
-
-// trouble returns what keeps a seat from its next step, as far as is known. Revealing takes no model.
-func (s *Steering) trouble(h *kernel.Hearing, seat kernel.Seat) record.Trouble {
-	switch v := &s.is.Validators[seat.Validator]; {
-	case v.Absent || s.k.Void(h, seat.Validator):
-		return record.Offline
-	case seat.Committed > 0:
-		return record.Well
-	case v.Away:
-		return v.Trouble()
-	}
-	return seat.Trouble
 }
 
 func oneIf(b bool) int {
@@ -238,7 +146,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	if h.Seats() == 0 {
 		p.Sure = slices.ContainsFunc(waiting, func(q *kernel.Question) bool { return s.startsSure(h, q) })
 	}
-	v := s.survey(h)
+	v := s.survey(h, p)
 	want := s.forecast(v, p, waiting)
 	want.hopeless = want.hopeless && !(h.Appeal() && s.mayYetPass(v, p, waiting[0]))
 	closes, seats := v.unclosed > 0 && (want.covered || v.count[awaited] == 0), h.Seats()
@@ -256,7 +164,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 			s.k.Accuse(h, p.Withheld.Union(ballot.SetOf(h.Validators(), h.Accused)))
 			s.k.Repeat(h)
 		}
-	case s.dropsText(v, want, waiting[0]):
+	case v.OnWordings() && s.dropsText(v, want, waiting[0]):
 		s.k.GiveUp(h, record.Well)
 	case want.hopeless:
 		s.k.EndHopeless(h)
@@ -267,7 +175,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	}
 	// Questions that share the hearing may be left, and need another look.
 	if closes || h.Seats() > seats {
-		v = s.survey(h)
+		v = s.survey(h, p)
 	}
 	if left := h.Waiting(); len(left) == 1 {
 		s.k.Hush(h, s.hush(v, p.tally(left[0])))
@@ -281,10 +189,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 // dropsText reports whether to stop weighing texts that are not finding favour. The first is dropped
 // quickly, since others follow. The last are dropped once a call is wide enough to outvote a third of liars nine times in ten.
 func (s *Steering) dropsText(v *survey, want want, q *kernel.Question) bool {
-	t := q.Tally()
-	switch {
-	case !v.OnWordings():
-		return false
+	switch t := q.Tally(); {
 	case v.expected() == 0 && v.Seats() == v.Validators() && t.Revealed >= t.Needs.Top().Bar:
 		return true // This is no outage, and a text is not worth a wait for the last few.
 	case q.FirstOffer():
@@ -301,10 +206,10 @@ const repays = 4
 // windDown lets the last seats of a decided hearing answer, so that the slow can be told from
 // the silent. Then it keeps the hearing for as long as it is worth sharing.
 func (s *Steering) windDown(h *kernel.Hearing, p *plan) {
-	v := s.survey(h)
+	v := s.survey(h, p)
 	if v.unclosed > 0 {
 		s.close(h, p)
-		v = s.survey(h)
+		v = s.survey(h, p)
 	}
 	if p.Passed && !h.WasParked() && v.expected() > 0 {
 		p.Alarm, p.Awaits = v.nextDue, v.awaits

@@ -24,9 +24,10 @@ type plan struct {
 	Stuck    certificate.Moment
 	Bare     certificate.Moment // when a count first passed without a passage
 
-	alarm  int    // its place among the alarms, from 1; 0 until it is kept
-	seated filter // the validators of its first so many seats
-	seats  int
+	reading *gauge // see [Steering.reading]
+	alarm   int    // its place among the alarms, from 1; 0 until it is kept
+	seated  filter // the validators of its first so many seats
+	seats   int
 }
 
 // A filter has a bit for each of some validators. In a large network, others share those bits.

@@ -14,12 +14,15 @@ import (
 // readsAgain reports whether the same draw should read the subject again. While a correction passes
 // through the sites, seats differ by when they looked. More of them would differ too, but a moment later all agree.
 func (s *Steering) readsAgain(v *survey, p *plan, want want, q *kernel.Question) bool {
+	wide := want.seats > max(v.Seats(), min(wideCall, v.Validators()-1))
+	if !wide && !want.hopeless && v.Seats() < v.Validators() {
+		return false
+	}
 	t := q.Tally()
 	if t.State == count.Dating || !s.hasRound(v.Hearing, p, q) {
 		return false
 	}
-	wide := want.seats > max(v.Seats(), min(wideCall, v.Validators()-1))
-	outOfStep := (wide || want.hopeless) && 2*v.mixed > v.count[answered] && (q.Repeats() == 0 || v.Seats() <= 2*wideCall)
+	outOfStep := (wide || want.hopeless) && 2*v.mixed() > v.count[answered] && (q.Repeats() == 0 || v.Seats() <= 2*wideCall)
 	heard := v.Seats() == v.Validators() && v.expected() == 0 && !s.inQueue(v) && (v.count[away] == 0 || s.doesWithoutTheAway(v, q))
 	stuck := want.hopeless || heard && t.Revealed > t.Agreed.Len()
 	return outOfStep && q.Repeats() < s.settings.Repeats && !s.conflictsForGood(q) || stuck && s.deservesAnother(v.Hearing, p, q)

@@ -103,12 +103,13 @@ func (s *Steering) missingMark(h *kernel.Hearing, v *Validator) int {
 	return wholeMark
 }
 
-// familiesLean returns, for each model family, by how many its seats that strayed outnumber those that did not.
+// familiesLean returns, for each model family, by how many its seats that strayed outnumber those that did not. It holds until the next call.
 func (s *Steering) familiesLean(h *kernel.Hearing, strays ballot.Set) map[string]int {
 	if strays.Len() == 0 {
 		return nil
 	}
-	lean := map[string]int{}
+	lean := s.lean
+	clear(lean)
 	for i := range h.Seats() {
 		if seat := h.Seat(i); seat.Revealed > 0 {
 			lean[s.family(seat)] += 2*oneIf(strays.Has(i)) - 1

@@ -40,11 +40,13 @@ type Steering struct {
 	is       state
 	plans    plans
 	now      certificate.Moment
+	anyQueue bool // in this block, some validator says that its model has one
 
 	// The rest is room to work in, and holds nothing from one look at a hearing to the next.
 	latest      survey
 	latestTrend *kernel.Trend
 	waiting     []*kernel.Question
+	lean        map[string]int
 	looks       []look
 }
 
@@ -78,7 +80,7 @@ type payout struct {
 
 // New returns the steering of a kernel on whose log nothing has happened yet.
 func New(k *kernel.Kernel, settings Settings) *Steering {
-	s := &Steering{k: k, plans: newPlans(), is: state{Step: *newGauge(firstStep), Reading: map[string]*gauge{}, Lanes: map[string]*lane{}, Paid: map[[16]byte]payout{}}}
+	s := &Steering{k: k, plans: newPlans(), lean: map[string]int{}, is: state{Step: *newGauge(firstStep), Reading: map[string]*gauge{}, Lanes: map[string]*lane{}, Paid: map[[16]byte]payout{}}}
 	s.Change(settings, nil)
 	return s
 }
@@ -179,7 +181,7 @@ func (s *Steering) Freeze() iter.Seq[[]byte] {
 
 // Restore returns the steering that a snapshot starts with, and what follows it.
 func Restore(k *kernel.Kernel, settings Settings, snapshot []byte) (_ *Steering, rest []byte, err error) {
-	s := &Steering{k: k, settings: settings, plans: newPlans(), now: k.Now()}
+	s := &Steering{k: k, settings: settings, plans: newPlans(), lean: map[string]int{}, now: k.Now()}
 	rest, err = record.DecodeFirst(snapshot, &s.is)
 	for id, p := range s.is.Plans {
 		h := k.Hearing(id)

@@ -99,7 +99,7 @@ func (s *Steering) callRoll() (leavers filter) {
 	}
 	var backlogs []Clock
 	var slots []int
-	s.is.Present = 0
+	s.is.Present, s.anyQueue = 0, false
 	for number, v := range s.members {
 		if s.now.Clock > v.Reported+healthLapses {
 			v.Health = record.Health{}
@@ -120,6 +120,7 @@ func (s *Steering) callRoll() (leavers filter) {
 		if v.Away || v.Health.Backlog > 0 {
 			v.Hindered = s.now.Clock
 		}
+		s.anyQueue = s.anyQueue || v.Health.Backlog > record.Labouring
 		if v.Slots > 0 {
 			slots = append(slots, v.Slots)
 		}

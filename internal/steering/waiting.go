@@ -266,7 +266,7 @@ func (s *Steering) parksAfter(v *survey, p *plan, q *kernel.Question) Clock {
 	case v.stopped >= t.Lacks():
 		return 0
 	case v.count[silent] == 0 && p.Withheld.Len() == 0:
-		return 2 * s.timeToCommit(v.Hearing)
+		return 2 * s.timeToCommit(v.Hearing, p)
 	case v.excuses > 0:
 		return s.lastChance() + s.timeToReveal()
 	}
