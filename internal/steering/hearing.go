@@ -189,7 +189,8 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 // dropsText reports whether to stop weighing texts that are not finding favour. The first is dropped
 // quickly, since others follow. The last are dropped once a call is wide enough to outvote a third of liars nine times in ten.
 func (s *Steering) dropsText(v *survey, want want, q *kernel.Question) bool {
-	switch t := q.Tally(); {
+	t := q.Tally()
+	switch {
 	case v.expected() == 0 && v.Seats() == v.Validators() && t.Revealed >= t.Needs.Top().Bar:
 		return true // This is no outage, and a text is not worth a wait for the last few.
 	case q.FirstOffer():

@@ -7,6 +7,7 @@
 //	settings.go    every number that can be tuned
 //	plans.go       what is remembered of each hearing, and when it needs a look
 //	hearing.go     the next move in one hearing
+//	survey.go      where its seats stand
 //	repeats.go     when the same draw reads again
 //	forecast.go    how many seats will probably be enough
 //	calls.go       calling them
