@@ -10,7 +10,7 @@
 // since no client's record would go with it, and it can be run again in mid-run.
 //
 //	setting up  network.go world.go wires.go
-//	the run     bench.go load.go faults.go meter.go liars.go meet.go
+//	the run     bench.go load.go faults.go meter.go gauges.go liars.go meet.go
 //	a change    replace.go replacement.go
 //	lost power  logbook.go resume.go
 //	afterwards  examine.go compare.go part.go recoveries.go
@@ -43,7 +43,7 @@ const (
 )
 
 // Options describe one shard of a run. All shards need the same Scenario,
-// Hosts, Bare, Port and Start.
+// Hosts, Bare, Port, Start and Early.
 type Options struct {
 	Scenario *scenario.Scenario
 
@@ -52,6 +52,7 @@ type Options struct {
 	Bare  []int     // the shards that carry no clients
 	Port  int       // validator v listens at Port+2v and the port after
 	Start time.Time // the scenario's time zero; without Hosts, as soon as all is ready
+	Early bool      // begin before Start, once every shard is ready
 
 	// Recovery is how long a node that is behind at the end is waited for. If it is
 	// less than [RecoveryLimit], one that is still advancing then is only reported.
@@ -88,6 +89,8 @@ func (o *Options) check() error {
 		return fmt.Errorf("--bare names a shard that is not among the %d", len(o.Hosts))
 	case len(o.loaded()) == 0:
 		return errors.New("--bare leaves no shard to carry the clients")
+	case o.Early && len(o.Bare) > 0:
+		return errors.New("a bare shard finds its place again by --start, so the run cannot begin --early")
 	case o.bare() && (o.Dir == "" || o.Out == ""):
 		return errors.New("a bare shard needs --dir and --out, to find its disks and its logbook again")
 	case time.Until(o.Start) <= 0 && (!o.bare() || o.Start.IsZero()):
@@ -208,6 +211,7 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 		Scenario: s.Scenario.YAML(),
 	}
 	part.World, part.Usage = meter.worldStats(ctx), meter.usage(ctx, load)
+	part.Footprints, part.Readings = meter.each, meter.readings
 	part.LiarActs = s.liarActs()
 	if benched != nil {
 		part.HonestBenched = []float64{*benched}

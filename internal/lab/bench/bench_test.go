@@ -78,6 +78,11 @@ func TestSmoke(t *testing.T) {
 	if r.Violations > 0 || r.Unfinished > 0 || r.Final == 0 || len(part.Findings.Ledgers) != r.Validators {
 		t.Errorf("%d violations, %d unfinished and %d final, with %d nodes compared", r.Violations, r.Unfinished, r.Final, len(part.Findings.Ledgers))
 	}
+	for _, name := range []string{"block_interval_seconds", "block_bytes", "block_apply_seconds", "cores", "rss_bytes", "validators"} {
+		if spread := r.Steps[0].Figures[name]; spread.Median <= 0 {
+			t.Errorf("the first step has %+v for %s", spread, name)
+		}
+	}
 }
 
 // progress cancels a run at its first report, by when some validator is paused.

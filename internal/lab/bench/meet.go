@@ -16,6 +16,8 @@ const (
 	// linger is how long a shard's validators outlast the final meeting, so that
 	// the others can still read that it took place.
 	linger = 8 * time.Second
+	// warning is how long after the last shard is ready an early run begins, so that all have heard of it.
+	warning = 6 * time.Second
 	// tardiness is how long a shard is waited for at that meeting, beyond the recovery of its nodes.
 	tardiness = time.Minute
 )
@@ -27,19 +29,22 @@ func (s *shard) everyShard() (all []int) {
 	return all
 }
 
-// meet returns once the given shards have come to the same stage. The machines
-// share nothing but the network under test, so each says that it has arrived by
-// creating a contract there, which is never asked anything.
-func (s *shard) meet(ctx context.Context, stage string, shards []int) error {
+// meet returns once the given shards have come to the same stage, and says when the last did, by the log's clock.
+// The machines share nothing but the network under test, so each says that it has
+// arrived by creating a contract there, which is never asked anything.
+func (s *shard) meet(ctx context.Context, stage string, shards []int) (last time.Time, _ error) {
 	if s.shards == 1 {
-		return nil
+		return time.Now(), nil
 	}
+	arrivals := make([]time.Time, s.shards)
 	flag := func(shard int) string { return fmt.Sprintf("bench-%s-%d", stage, shard) }
 	await := func(witness *client.Client, other int) error {
 		return check.Retry(ctx, pollEvery, func() error {
-			if _, err := witness.Contract(ctx, flag(other)); err != nil {
+			made, err := witness.Contract(ctx, flag(other))
+			if err != nil {
 				return fmt.Errorf("shard %d was not %s in time: %w", other, stage, err)
 			}
+			arrivals[other] = made.MadeAt
 			return nil
 		})
 	}
@@ -49,23 +54,24 @@ func (s *shard) meet(ctx context.Context, stage string, shards []int) error {
 			return s.witness(ctx).Create(ctx, like.Template, client.Policy{ID: flag(s.Shard), Params: like.Params})
 		})
 		if err != nil {
-			return fmt.Errorf("tell the other shards that this one is %s: %w", stage, err)
+			return last, fmt.Errorf("tell the other shards that this one is %s: %w", stage, err)
 		}
 	} else if err := await(s.witness(ctx), shards[0]); err != nil { // an onlooker comes early, and must not add to the load
-		return err
+		return last, err
 	}
 	witness := s.witness(ctx)
 	var waiting errgroup.Group // side by side, since each read waits for the log
 	for _, other := range shards {
 		waiting.Go(func() error { return await(witness, other) })
 	}
-	return waiting.Wait()
+	err := waiting.Wait()
+	return slices.MaxFunc(arrivals, time.Time.Compare), err
 }
 
 func (s *shard) meetOrNote(ctx context.Context, stage string, shards []int, by time.Time) {
 	ctx, cancel := context.WithDeadline(ctx, by)
 	defer cancel()
-	if err := s.meet(ctx, stage, shards); err != nil {
+	if _, err := s.meet(ctx, stage, shards); err != nil {
 		s.note("%v", err)
 	}
 }
@@ -77,7 +83,7 @@ func (s *shard) leave(ctx context.Context) {
 	}
 	waiting, cancel := context.WithTimeout(ctx, s.Recovery+tardiness)
 	defer cancel()
-	if err := s.meet(waiting, "checked", s.everyShard()); err != nil {
+	if _, err := s.meet(waiting, "checked", s.everyShard()); err != nil {
 		s.tell("%v", err)
 	}
 	sleepUntil(ctx, time.Now().Add(linger))

@@ -1,25 +1,20 @@
 package bench
 
 import (
-	"bufio"
 	"context"
 	"errors"
-	"fmt"
-	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
 
+	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 )
 
-const (
-	meterEvery    = 500 * time.Millisecond
-	progressEvery = 5 * time.Second
-	logBytesName  = "tallyhall_log_bytes_total"
-)
+const meterEvery = 500 * time.Millisecond
 
 // Usage is what one shard used, and how well it kept its own schedule. Cores
 // are averaged over the time of the arrivals; all are 0 where there is no /proc.
@@ -32,6 +27,14 @@ type Usage struct {
 	Starved                               int64
 }
 
+// A Footprint is what one validator used.
+type Footprint struct {
+	Cores   float64
+	PeakRSS uint64
+
+	seconds float64 // of CPU, so far
+}
+
 // A meter watches a shard's processes, and prints its progress.
 type meter struct {
 	*shard
@@ -41,10 +44,13 @@ type meter struct {
 	cpu      map[int]float64 // seconds, by process, when last seen
 	counter  string          // the URL of the node that counts the log's bytes, if one can
 	logBytes uint64          // at the start
+
+	each     map[int]*Footprint // by validator
+	readings []report.Reading
 }
 
 func (s *shard) newMeter(ctx context.Context) *meter {
-	m := &meter{shard: s, cpu: map[int]float64{}}
+	m := &meter{shard: s, cpu: map[int]float64{}, each: map[int]*Footprint{}}
 	s.write(func(b *logbook) { m.used, m.seconds, m.before = b.Used, b.Seconds, b.World })
 	if s.bare() {
 		return m
@@ -60,14 +66,21 @@ func (s *shard) newMeter(ctx context.Context) *meter {
 }
 
 func (m *meter) run(ctx context.Context, l *load) {
+	var following sync.WaitGroup
+	defer following.Wait()
+	for _, node := range m.nodes() {
+		following.Go(func() { m.follow(ctx, node) })
+	}
 	first := meterEvery
 	if began := m.now(); len(m.book.Outages) > 0 {
 		first += began.Truncate(meterEvery) // and what its processes have used so far counts
 	} else {
 		sleepUntil(ctx, m.start)
 		m.sample(new(Usage))
+		clear(m.each)
 	}
 	busy0, all0 := machineTime()
+	readMachine := m.machineReader()
 	arriving := m.used.ValidatorCores == 0
 	for tick := first; sleepUntil(ctx, m.start.Add(tick)) || arriving; tick += meterEvery {
 		m.sample(&m.seconds)
@@ -78,13 +91,35 @@ func (m *meter) run(ctx context.Context, l *load) {
 			if busy, all := machineTime(); all > all0 {
 				m.used.MachineBusy = (busy - busy0) / (all - all0)
 			}
+			for _, f := range m.each {
+				f.Cores = f.seconds / elapsed
+			}
+		}
+		if tick%report.Step == 0 {
+			m.add(tick, readMachine())
 		}
 		if m.bare() {
 			m.enter(ctx)
-		} else if tick%progressEvery == 0 && ctx.Err() == nil {
+		} else if tick%report.Step == 0 && ctx.Err() == nil {
 			sent, ended, refused := l.sent.Load(), l.ended.Load(), l.refused.Load()
 			m.say("%6v  sent %-7d acknowledged %-7d ended %-7d refused %-6d open %d", tick, sent, l.acked.Load(), ended, refused, sent-ended-refused)
 		}
+	}
+}
+
+// machineReader returns a function that says what the lab itself has used since it was last called.
+func (m *meter) machineReader() func() map[string]float64 {
+	before, then := m.seconds, time.Now()
+	busy0, all0 := machineTime()
+	return func() map[string]float64 {
+		busy, all := machineTime()
+		elapsed := max(time.Since(then), meterEvery).Seconds()
+		figures := map[string]float64{
+			"world_cores": (m.seconds.WorldCores - before.WorldCores) / elapsed, "load_cores": (m.seconds.LoadCores - before.LoadCores) / elapsed,
+			"machine_busy": (busy - busy0) / max(all-all0, elapsed),
+		}
+		before, then, busy0, all0 = m.seconds, time.Now(), busy, all
+		return figures
 	}
 }
 
@@ -134,7 +169,13 @@ func (m *meter) sample(seconds *Usage) {
 		return uint64(stat.ResidentMemory())
 	}
 	for _, node := range m.nodes() {
-		m.used.MaxRSS = max(m.used.MaxRSS, read(node.PID(), &seconds.ValidatorCores))
+		if m.each[node.Index] == nil {
+			m.each[node.Index] = new(Footprint)
+		}
+		f, before := m.each[node.Index], seconds.ValidatorCores
+		f.PeakRSS = max(f.PeakRSS, read(node.PID(), &seconds.ValidatorCores))
+		f.seconds += seconds.ValidatorCores - before
+		m.used.MaxRSS = max(m.used.MaxRSS, f.PeakRSS)
 	}
 	for _, w := range m.worlds {
 		read(w.cmd.Process.Pid, &seconds.WorldCores)
@@ -158,24 +199,7 @@ func machineTime() (busy, all float64) {
 
 // readLogBytes returns 0 if the node cannot say.
 func (m *meter) readLogBytes(ctx context.Context) uint64 {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.counter, nil)
-	if err != nil {
-		return 0
-	}
-	reply, err := m.clients.HTTP.Do(request)
-	if err != nil {
-		return 0
-	}
-	defer reply.Body.Close()
-	for lines := bufio.NewScanner(reply.Body); lines.Scan(); {
-		var bytes float64
-		if _, err := fmt.Sscanf(lines.Text(), logBytesName+" %g", &bytes); err == nil {
-			return uint64(bytes)
-		}
-	}
-	return 0
+	return uint64(m.scrape(ctx, m.counter)["log_bytes_total"])
 }
 
 // usage returns the totals, once the meter and the load have stopped.

@@ -99,8 +99,12 @@ func (s *shard) prepare(ctx context.Context) error {
 	if err := s.createPolicies(ctx); err != nil {
 		return fmt.Errorf("create the policies: %w", err)
 	}
-	if err := s.meet(ctx, "ready", s.everyShard()); err != nil {
+	allReady, err := s.meet(ctx, "ready", s.everyShard())
+	if err != nil {
 		return err
+	}
+	if soonest := allReady.Add(warning); s.Early && soonest.Before(s.Start) {
+		s.Start = soonest
 	}
 	if err := s.backUp(); err != nil {
 		return err
@@ -111,6 +115,9 @@ func (s *shard) prepare(ctx context.Context) error {
 	s.start = now.Add(max(s.Start.Sub(now), 0))
 	if s.Start.IsZero() {
 		s.start = now.Add(time.Second)
+	}
+	if late := now.Sub(s.Start); s.Early && late > 0 {
+		s.note("IT BEGAN %v AFTER THE OTHERS, since it heard too late that they were ready", late)
 	}
 	s.say("ready after %v, with %v to spare", spent(), s.start.Sub(now).Round(time.Second))
 	return errors.Join(s.announceStart(ctx), s.saveLogbook())

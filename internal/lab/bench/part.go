@@ -31,6 +31,9 @@ const (
 	tolerableBusy     = 0.85
 )
 
+// allowances are what the lab spares a network that real users would not.
+const allowances = "the clients set TakeOneWord, so they gathered no witnesses; and the validators' limit on fetches from one site was lifted"
+
 // A Part is all that one shard leaves.
 type Part struct {
 	Shard, Shards int
@@ -43,6 +46,9 @@ type Part struct {
 	World     server.Stats
 	Usage     Usage
 	Notes     []string
+
+	Footprints map[int]*Footprint
+	Readings   []report.Reading
 
 	LiarActs      map[scenario.Behaviour]int
 	HonestBenched []float64 // one, or none if it had nothing to measure; gob would drop a pointer to 0
@@ -123,6 +129,10 @@ func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) 
 		run.Tokens += p.World.Tokens
 		run.Cost.LogBytes, run.Cost.MaxRSS = max(run.Cost.LogBytes, p.Usage.LogBytes), max(run.Cost.MaxRSS, p.Usage.MaxRSS)
 		run.Cost.CoresPerValidator += p.Usage.ValidatorCores / float64(s.Cluster.Validators)
+		run.Readings = append(run.Readings, p.Readings...)
+		for _, f := range p.Footprints {
+			run.Cost.Cores, run.Cost.PeakMB = append(run.Cost.Cores, f.Cores), append(run.Cost.PeakMB, float64(f.PeakRSS)/(1<<20))
+		}
 		for behaviour, acts := range p.LiarActs {
 			run.LiarActs[behaviour] += acts
 		}
@@ -133,7 +143,7 @@ func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) 
 			run.Notes = append(run.Notes, fmt.Sprintf("shard %d: %s", p.Shard, note))
 		}
 	}
-	run.Notes = slices.Concat(run.Notes, limits(parts), recoveries(parts), replacements(s, parts))
+	run.Notes = slices.Concat(run.Notes, []string{allowances}, limits(parts), recoveries(parts), replacements(s, parts))
 	if run.Cost.LogBytes == 0 {
 		run.Notes = append(run.Notes, "THE LOG'S BYTES WERE NOT COUNTED, so no limit on them was checked: that takes an honest validator which is never restarted")
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 	"strconv"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/cli"
 	"github.com/tallyhall/tallyhall/internal/lab/bench"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
+	"github.com/tallyhall/tallyhall/internal/node/heap"
 )
 
 type benchFlags struct {
@@ -49,6 +51,9 @@ and its own --shard. Then gather their files for bench merge. See docs/BENCHMARK
 	flags.DurationVar(&f.options.Recovery, "recovery", bench.RecoveryLimit, "how long to wait at the end for a validator that is behind")
 	flags.IntVar(&f.options.Port, "port", 7000, "with --hosts, the first port; each validator of the network takes three")
 	flags.StringVar(&f.start, "start", "", "the `TIME` of the first arrivals, in Unix seconds or RFC 3339")
+	// --early spares rented machines the slack in --start. It is off since faults that are caused from outside need to know
+	// time zero beforehand. See journal/measuring-at-400.md.
+	flags.BoolVar(&f.options.Early, "early", false, "begin before --start, as soon as every machine is ready")
 	flags.StringVar(&f.options.Out, "out", "", "write this shard's part to `DIR`, for bench merge")
 	cmd.AddCommand(benchMergeCommand())
 	return cmd
@@ -62,7 +67,8 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 	if o.Start, err = parseStart(f.start); err != nil {
 		return cli.BadInput(err)
 	}
-	if len(o.Hosts) > 1 && (o.Out == "" || f.files != report.Files{}) {
+	onlyPart := o.Out != "" && reflect.ValueOf(f.files).IsZero()
+	if len(o.Hosts) > 1 && !onlyPart {
 		return cli.BadInput(errors.New("a shard writes only its part: give it --out, and give --report and --html to bench merge"))
 	}
 	o.Progress = cmd.ErrOrStderr()
@@ -79,6 +85,7 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 
+	heap.Tune(cmd.Context(), heap.NodeGrowth, heap.NodeLimit)
 	part, err := bench.Run(cmd.Context(), o)
 	if err := errors.Join(err, finishHistory()); err != nil {
 		return err

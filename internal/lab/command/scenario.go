@@ -51,6 +51,7 @@ func registerReportFlags(cmd *cobra.Command, files *report.Files) {
 	cmd.Flags().StringVar(&files.JSON, "report", "", "write the report to `FILE`, as JSON")
 	cmd.Flags().StringVar(&files.HTML, "html", "", "write the report to `FILE`, as one self-contained page")
 	cmd.Flags().BoolVar(&files.PrintJSON, "json", false, "print the report as JSON")
+	cmd.Flags().Var(&files.Stretches, "stretches", "also report on these seconds by themselves, as in 0-20,35-60")
 }
 
 // load reads the scenario and applies the overrides. Bad input exits with 2,

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 )
@@ -21,11 +22,38 @@ var ErrMissed = errors.New("the run missed its limits")
 type Files struct {
 	JSON, HTML string
 	PrintJSON  bool // in place of the table
+
+	Stretches Stretches
 }
+
+// Stretches are parts of a run to report on by themselves. As a flag's value they are in seconds, as in 0-20,35-60.
+type Stretches []scenario.Span
+
+// Set adds those in a flag's value.
+func (s *Stretches) Set(list string) error {
+	for text := range strings.SplitSeq(list, ",") {
+		first, second, _ := strings.Cut(text, "-")
+		from, errFrom := time.ParseDuration(first + "s")
+		until, errUntil := time.ParseDuration(second + "s")
+		if errFrom != nil || errUntil != nil || until <= from {
+			return fmt.Errorf("%q is not a stretch of seconds, such as 35-60", text)
+		}
+		*s = append(*s, scenario.Span{From: from, Until: until})
+	}
+	return nil
+}
+
+func (s *Stretches) String() string { return "" }
+
+// Type names the value in a command's help.
+func (s *Stretches) Type() string { return "LIST" }
 
 // Publish prints the table and writes the files. If a limit was passed, it
 // then returns an error that wraps [ErrMissed].
 func (r *Report) Publish(w io.Writer, files Files) error {
+	for _, s := range files.Stretches {
+		r.Stretches = append(r.Stretches, r.stretch(s.From, s.Until))
+	}
 	var printing error
 	if files.PrintJSON {
 		printing = r.writeJSON(w)
@@ -122,6 +150,12 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintf(table, "  %s\t%.2f s\t%.2f s\n", p.Name, p.Mean, p.Slowest)
 	}
 	table.Flush()
+	if r.Cores.Of > 0 {
+		printStretches(w, r.Steps)
+		fmt.Fprintf(w, "\nFigures of validators and machines are medians, with the most in brackets.\nA validator used %.2f (%.2f) cores, and %.0f (%.0f) MB at its peak.\n",
+			r.Cores.Median, r.Cores.Most, r.PeakRSSMB.Median, r.PeakRSSMB.Most)
+	}
+	printStretches(w, r.Stretches)
 	fmt.Fprintf(w, "\nrecord_digest %s\n", r.RecordDigest)
 	for _, behaviour := range scenario.Behaviours {
 		if acts, lied := r.LiarActs[behaviour]; lied {

@@ -91,12 +91,25 @@ func (r *Report) charts() []chart {
 		spread.values = append(spread.values, point{*r.waits.at(step / 500), step / 5})
 	}
 	const run = "seconds into the run"
-	return []chart{
+	charts := []chart{
 		plot("The wait over time", run, wait),
 		plot("The distribution of the wait", "seconds, with the penalty for refused, unfinished and needlessly undetermined questions", spread),
 		plot("Questions a second", run, sent, ended),
 		plot("Open questions", run, open),
 	}
+	for _, c := range columns {
+		median, most := line{Name: "median"}, line{Name: "most"}
+		for _, step := range r.Steps {
+			if spread := step.Figures[c.name]; spread.Of > 0 {
+				median.values = append(median.values, point{step.Until, spread.Median * c.scale})
+				most.values = append(most.values, point{step.Until, spread.Most * c.scale})
+			}
+		}
+		if len(median.values) > 0 {
+			charts = append(charts, plot(c.head, run, median, most))
+		}
+	}
+	return charts
 }
 
 func (r *Report) writeHTML(w io.Writer) error {

@@ -80,6 +80,9 @@ type Report struct {
 	CPUCoresPerValidator  *float64 `json:"cpu_cores_per_validator"`
 	RSSMaxMB              *float64 `json:"rss_mb_max"`
 
+	Cores     Spread `json:"cores,omitzero"`
+	PeakRSSMB Spread `json:"peak_rss_mb,omitzero"`
+
 	RecordDigest string `json:"record_digest"`
 
 	Expect   map[string]float64 `json:"expect"`
@@ -90,7 +93,11 @@ type Report struct {
 	Phases   []Phase            `json:"phases"`
 	Timeline []Second           `json:"timeline"`
 
+	Steps     []Stretch `json:"steps"`
+	Stretches []Stretch `json:"stretches,omitempty"` // those that were asked for
+
 	waits sample // of every question, sorted
+	fates []fate
 }
 
 // A Class is a kind of contract, the payable claims, or the story claims.
@@ -148,6 +155,7 @@ func New(run Run) *Report {
 	r.countPayments(rows)
 	r.timeWaits(rows)
 	r.countWork(rows, run)
+	r.Steps = r.steps(run.Readings)
 	r.Missed = r.missed()
 	return r
 }
@@ -270,17 +278,18 @@ func (r *Report) countWork(rows []row, run Run) {
 	seated := map[uint64]int{} // by hearing, since a seat that serves many questions counts once
 	for i := range rows {
 		q, n := &rows[i], len(rows[i].Votes.Rounds)
+		r.fates = append(r.fates, fate{sent: q.sent, wait: q.wait, final: q.Ended * time.Duration(count(q.final())), refused: q.Refused})
 		if n == 0 {
 			continue
 		}
 		recorded, rounds, most = recorded+1, rounds+n, max(most, n)
 		story, storyRounds = story+count(q.Story), storyRounds+count(q.Story)*n
 		for _, round := range q.Votes.Rounds {
-			seated[round.Hearing] = max(seated[round.Hearing], round.Seats)
+			more := max(0, round.Seats-seated[round.Hearing])
+			seated[round.Hearing] += more
+			r.fates[i].seats += more
 		}
-	}
-	for _, n := range seated {
-		seats += n
+		seats += r.fates[i].seats
 	}
 	r.RoundsMean, r.RoundsMax, r.StoryRoundsMean = ratio(rounds, recorded), ratio(most, min(1, recorded)), ratio(storyRounds, story)
 	r.SeatsPerQuestion = ratio(seats, recorded)
@@ -295,6 +304,7 @@ func (r *Report) countWork(rows []row, run Run) {
 	}
 	if cost := run.Cost; cost != nil && cost.MaxRSS > 0 {
 		r.CPUCoresPerValidator, r.RSSMaxMB = &cost.CoresPerValidator, ratio(cost.MaxRSS, 1<<20)
+		r.Cores, r.PeakRSSMB = spreadOf(cost.Cores), spreadOf(cost.PeakMB)
 	}
 }
 

@@ -77,8 +77,9 @@ type Run struct {
 	LiarActs      map[scenario.Behaviour]int
 	HonestBenched *float64 // see [BenchWatch]
 
-	Cost  *Cost    // nil in a simulation
-	Notes []string // what a reader must know to trust the numbers
+	Cost     *Cost     // nil in a simulation
+	Readings []Reading // the same
+	Notes    []string  // what a reader must know to trust the numbers
 }
 
 // Cost is what the validators' processes used. Zero means that it could not be measured.
@@ -86,4 +87,6 @@ type Cost struct {
 	LogBytes          uint64
 	CoresPerValidator float64
 	MaxRSS            uint64 // bytes
+
+	Cores, PeakMB []float64 // of each validator
 }
