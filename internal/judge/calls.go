@@ -40,10 +40,12 @@ func (j *Judge) nth(q *query, n int) *Call {
 		return q.calls[n]
 	}
 	key := callKey{q.form.Template, q.key, n}
-	c, known := j.memory.Get(key)
-	if !known {
-		c, known = j.undone.Get(key)
+	if reply, known := j.memory.Get(key); known {
+		q.calls[n] = new(q.form)
+		q.calls[n].phase, q.calls[n].reply = done, reply
+		return q.calls[n]
 	}
+	c, known := j.undone.Get(key)
 	if !known || c.phase == failed && !j.now.Before(c.retryAt) {
 		last := cmp.Or(c, &q.form) // Its troubles outlast it, so that each rest is longer.
 		c = new(q.form)
@@ -103,9 +105,8 @@ func (j *Judge) OnAnswered(now time.Time, c *Call, reply Reply, err error) {
 	switch {
 	case err == nil:
 		next, c.reply = done, reply
-		c.Prompt, c.Page.Text, c.Judgment = "", "", contract.Judgment{} // Only the reply is worth its memory now.
 		j.undone.Remove(c.key)
-		j.memory.Add(c.key, c)
+		j.memory.Add(c.key, reply)
 	case errors.Is(err, ErrBusy):
 		next = resting
 	case errors.Is(err, ErrMalformed) && c.Repair == "":

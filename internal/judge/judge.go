@@ -60,7 +60,7 @@ type Judge struct {
 	turnAt       certificate.Clock         // when the fresh becomes the stale
 	bulk         bulk
 
-	memory  *simplelru.LRU[callKey, *Call] // those that are done, and have let go of their pages
+	memory  *simplelru.LRU[callKey, Reply]
 	undone  *simplelru.LRU[callKey, *Call]
 	heard   *heard
 	fetches queue[*Fetch]
@@ -82,11 +82,14 @@ type Judge struct {
 // New returns a judge with no duties.
 func New(cfg Config) *Judge {
 	slots := max(cfg.Slots, 1)
+	if cfg.Brief == nil {
+		cfg.Brief = BriefOf
+	}
 	return &Judge{
 		cfg: cfg, byHearing: make(map[record.HearingID]*task),
 		salts:   newLRU[record.Commitment, record.Salt](maxSalts),
 		spoken:  newLRU[record.HearingID, *Grounds](maxSpoken),
-		memory:  newLRU[callKey, *Call](max(cfg.Memory, leastMemory)),
+		memory:  newLRU[callKey, Reply](max(cfg.Memory, leastMemory)),
 		undone:  newLRU[callKey, *Call](maxUndone),
 		heard:   newHeard(),
 		proven:  newLRU[string, []*Fetch](provenApps),

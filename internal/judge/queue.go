@@ -46,6 +46,7 @@ type queue[J interface{ state() *job }] struct {
 	opened          int                 // how many lanes there have been
 	drained         []*lane[J]          // those that may be empty. If so, they go when the next is opened
 	resting         []J
+	startable       byNeed[J]     // only room, for [queue.ready]
 	latency         time.Duration // a moving mean, of those that succeed
 }
 
@@ -200,14 +201,14 @@ func (q *queue[J]) mayStart(l *lane[J]) bool { return l.queued() > 0 && l.runnin
 
 // ready returns the lanes that could start a job.
 func (q *queue[J]) ready() *byNeed[J] {
-	var ready byNeed[J]
+	q.startable = q.startable[:0]
 	for _, l := range q.lanes {
 		if q.mayStart(l) {
-			ready = append(ready, l)
+			q.startable = append(q.startable, l)
 		}
 	}
-	heap.Init(&ready)
-	return &ready
+	heap.Init(&q.startable)
+	return &q.startable
 }
 
 // byNeed is a heap of lanes, whose first goes next. A hearing can have thousands of guests, each with a ticket to get past.

@@ -16,7 +16,7 @@ import (
 // the order of events does not matter.
 type task struct {
 	kernel.Duty
-	brief  contract.Brief
+	brief  *contract.Brief
 	asking record.Digest // what its readings depend on, besides the page
 
 	sites     []*site
@@ -52,8 +52,7 @@ const (
 )
 
 func (j *Judge) newTask(duty kernel.Duty) *task {
-	t := &task{Duty: duty, began: j.now}
-	t.brief, _ = t.Case.Brief() // The hall calls no hearing on a subject that has none.
+	t := &task{Duty: duty, began: j.now, brief: j.cfg.Brief(duty.Case)}
 	// A second opinion must not be the first one over again. Other questions' appeals of the same number may share it.
 	var repeat certificate.Clock
 	if t.Repeat {

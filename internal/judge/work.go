@@ -19,6 +19,14 @@ type Config struct {
 
 	// Recall returns the grounds of a commitment from among those of all earlier [Work], or nil if they have been lost.
 	Recall func(record.HearingID, record.Commitment) *Grounds
+	// Brief is [BriefOf] by default. Judges in one process may share what it returns, since none changes that.
+	Brief func(*contract.Case) *contract.Brief
+}
+
+// BriefOf returns that of a hearing's case.
+func BriefOf(c *contract.Case) *contract.Brief {
+	brief, _ := c.Brief() // The hall calls no hearing on a subject that has none.
+	return &brief
 }
 
 // Work is what a judge asks of its caller. Each fetch, call and chore must be

@@ -26,17 +26,17 @@ func newScorer(s *stage, o Options) *scorer {
 
 // jobs returns the work of scoring one turn, in parts that may run side by side.
 func (s *scorer) jobs(events []check.Event, dossiers []dossier) []job {
-	jobs := []job{func(answers) {
+	jobs := []job{func() {
 		for _, event := range events {
 			s.history.Add(event)
 			s.checker.Observe(event)
 		}
 	}}
 	if s.diagnosis != nil {
-		jobs = append(jobs, func(answers) { s.diagnosis.add(dossiers) })
+		jobs = append(jobs, func() { s.diagnosis.add(dossiers) })
 	}
 	for some := range slices.Chunk(dossiers, 64) {
-		jobs = append(jobs, func(answers) {
+		jobs = append(jobs, func() {
 			for _, d := range some {
 				s.score(d)
 			}

@@ -145,7 +145,7 @@ func TestCallsToAModelThatIsDownAreCounted(t *testing.T) {
 	s := parse("{cluster: {validators: 7}, policies: {count: 1}, faults: {events: [{at: 0s, do: model_outage, share: 1}]}}")
 	v := newValidator(newStage(s, options()), 0)
 	v.now = time.Second
-	if v.call(new(judge.Call), nil); v.served.calls != 1 {
+	if v.call(new(judge.Call)); v.served.calls != 1 {
 		t.Errorf("%d calls were counted, where the world's server counts one", v.served.calls)
 	}
 }

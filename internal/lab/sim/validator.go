@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/lab/dice"
@@ -70,13 +71,15 @@ func (v *validator) recall(_ record.HearingID, commitment record.Commitment) *ju
 	return g
 }
 
+func (v *validator) brief(c *contract.Case) *contract.Brief { return v.briefs.get(c, judge.BriefOf) }
+
 func (v *validator) draw() uint64 {
 	v.draws++
 	return v.draws
 }
 
 // live takes the validator from one turn of the log to the next. The bulletin is nil if the log is halted.
-func (v *validator) live(latest *bulletin, from, until time.Duration, parsed answers) {
+func (v *validator) live(latest *bulletin, from, until time.Duration) {
 	v.now = from
 	if v.faults.down[v.self].Begin(v.started, from) || v.faults.down[v.self].Cover(from) {
 		v.process, v.blocks.arrived = process{started: from}, 0
@@ -90,7 +93,7 @@ func (v *validator) live(latest *bulletin, from, until time.Duration, parsed ans
 	if latest != nil && latest.voters[v.self] {
 		v.blocks.receive(from)
 	}
-	for v.step(until, parsed) {
+	for v.step(until) {
 	}
 }
 
@@ -101,7 +104,7 @@ func (v *validator) start() {
 	v.post(&record.Batch{Hello: true, Records: record.Records{Nonces: []record.Nonce{v.hello}}})
 }
 
-func (v *validator) apply(b *bulletin, parsed answers) {
+func (v *validator) apply(b *bulletin) {
 	v.height = b.now.Height
 	duties, signs := b.duties[v.self], []uint64(nil)
 	if b.needsSeal {
@@ -114,7 +117,7 @@ func (v *validator) apply(b *bulletin, parsed answers) {
 		}
 		secret := record.Hash("simulated secret", v.network[:], record.Number(v.self))
 		v.grounds, _ = simplelru.NewLRU[record.Commitment, *judge.Grounds](keptGrounds, nil) // The size is positive.
-		v.judge = judge.New(judge.Config{Self: record.Validator(v.self), Secret: secret, Slots: v.scenario.Models.Slots, Recall: v.recall})
+		v.judge = judge.New(judge.Config{Self: record.Validator(v.self), Secret: secret, Slots: v.scenario.Models.Slots, Recall: v.recall, Brief: v.brief})
 		signs = b.unsealed
 	}
 
@@ -129,11 +132,11 @@ func (v *validator) apply(b *bulletin, parsed answers) {
 		v.send(lies)
 	}
 	v.judge.OnDuties(epoch.Add(v.now), b.now.Clock, duties)
-	v.work(parsed)
+	v.work()
 }
 
 // step applies a block or gives the judge its next event, and reports whether either came before until.
-func (v *validator) step(until time.Duration, parsed answers) bool {
+func (v *validator) step(until time.Duration) bool {
 	next := v.blocks.next()
 	if v.judge != nil {
 		next = min(next, v.results.next(), v.wake)
@@ -148,25 +151,25 @@ func (v *validator) step(until time.Duration, parsed answers) bool {
 	v.now = at
 	switch {
 	case v.blocks.next() <= at:
-		v.apply(v.blocks.take(at), parsed)
+		v.apply(v.blocks.take(at))
 		return true
 	case next == v.wake:
 		v.judge.OnTick(epoch.Add(at))
 	default:
 		v.deliver(v.results.take())
 	}
-	v.work(parsed)
+	v.work()
 	return true
 }
 
 // work starts what the judge asks for.
-func (v *validator) work(parsed answers) {
+func (v *validator) work() {
 	work := v.judge.Ready()
 	for _, fetch := range work.Fetches {
 		v.fetch(fetch)
 	}
 	for _, call := range work.Calls {
-		v.call(call, parsed)
+		v.call(call)
 	}
 	for _, chore := range work.Chores {
 		chore.Do()
