@@ -1,7 +1,6 @@
 package ballot
 
 import (
-	"bytes"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -16,13 +15,36 @@ func SetOf(validators int, in func(v int) bool) Set {
 	s := make(Set, (validators+7)/8)
 	for v := range validators {
 		if in(v) {
-			s[v/8] |= 1 << (v % 8)
+			s.Add(v)
 		}
 	}
-	s = bytes.TrimRight(s, "\x00")
-	if len(s) == 0 {
-		return nil
+	return s.Trimmed()
+}
+
+// Add puts v in a set that is being made, and has room for it.
+func (s Set) Add(v int) { s[v>>3] |= 1 << (v & 7) }
+
+// Trimmed finishes a set, so that equal ones have equal bytes.
+func (s Set) Trimmed() Set {
+	for n := len(s); n > 0; n-- {
+		if s[n-1] != 0 {
+			return s[:n]
+		}
 	}
+	return nil
+}
+
+// An Arena makes many small sets of one allocation. It never uses a byte twice, so they may be kept. The zero value is ready.
+type Arena struct{ free []byte }
+
+// Make returns an empty set that has room for so many.
+func (a *Arena) Make(validators int) (s Set) {
+	const chunk = 256
+	size := (validators + 7) / 8
+	if size > len(a.free) {
+		a.free = make([]byte, max(size, chunk))
+	}
+	s, a.free = a.free[:size:size], a.free[size:]
 	return s
 }
 
@@ -87,18 +109,23 @@ func (s Set) Len() (n int) {
 // Order returns the first count validators of the order that seed gives, in
 // which those of one set come last. A longer order begins with every shorter one.
 func Order[V ~uint16](seed [32]byte, validators int, last Set, count int) []V {
-	var room [512]V // spares the heap, at the usual sizes
-	order := room[:0]
-	for v := range validators {
-		if !last.Has(v) {
-			order = append(order, V(v))
-		}
+	return AppendOrder([]V{}, seed, validators, last, count)
+}
+
+// AppendOrder appends what [Order] returns.
+func AppendOrder[V ~uint16](to []V, seed [32]byte, validators int, last Set, count int) []V {
+	var room [512]uint16 // spares the heap, at the usual sizes
+	order, from := room[:0], 0
+	for v := range last.All {
+		order, from = append(order, numbers[min(from, validators):min(v, validators)]...), v+1
 	}
+	order = append(order, numbers[min(from, validators):validators]...)
 	pool := len(order)
 	for v := range last.All {
-		order = append(order, V(v))
+		order = append(order, uint16(v))
 	}
 	count = min(count, validators)
+	to = slices.Grow(to, count)
 	random := rand.NewChaCha8(seed) // its stream is fixed by a published specification
 	for i := range count {
 		end := pool
@@ -107,6 +134,15 @@ func Order[V ~uint16](seed [32]byte, validators int, last Set, count int) []V {
 		}
 		j := i + int(random.Uint64()%uint64(end-i)) // the bias is under 2⁻⁵⁰
 		order[i], order[j] = order[j], order[i]
+		to = append(to, V(order[i]))
 	}
-	return slices.Clone(order[:count])
+	return to
 }
+
+// numbers are all that a validator can have, in order. To copy a run of them is quicker than to count.
+var numbers = func() (all [1 << 16]uint16) {
+	for v := range all {
+		all[v] = uint16(v)
+	}
+	return all
+}()

@@ -51,7 +51,8 @@ func (l Ladder) From(seats int) Ladder {
 
 // ReachedBy reports whether some seats reach the bar on any rung.
 func (l Ladder) ReachedBy(seats Set) bool {
-	return slices.ContainsFunc(l, func(r Rung) bool { return seats.Below(r.Seats) >= r.Bar })
+	all := seats.Len()
+	return slices.ContainsFunc(l, func(r Rung) bool { return all >= r.Bar && seats.Below(r.Seats) >= r.Bar })
 }
 
 // Ladders are all the bars of one draw.
@@ -100,7 +101,7 @@ func (s Strictness) For(earlier uint64, stage int) Strictness {
 // NinesOf rounds a risk down to a power of ten.
 func NinesOf(risk float64) (nines int) {
 	const rounding = 1 + 1e-9
-	for (Strictness{Nines: nines}).risk() > risk*rounding && nines < maxNines {
+	for tenths := 1.0; tenths > risk*rounding && nines < maxNines; tenths /= 10 {
 		nines++
 	}
 	return nines

@@ -18,33 +18,62 @@ type Counter struct {
 
 	against *contract.Ruled // see [Question.SureReport]
 	old     *ruledVote      // the answer under appeal, if any
-	votes   []*ruledVote    // one for each of the hearing's votes so far
-	rulings []*ruledVote    // the first with each ruling
+	votes   []ruledVote     // each that differs. Many of a hearing's do not, but for which sites their seats heard
+	places  []uint16        // among those, from 1, of each of the hearing's votes so far
+	rulings []payment       // each that differs
 	input   count.Hearing
+	found   contract.Answer
 }
 
 // A ruledVote is what a vote, or the answer under appeal, means for the question.
 type ruledVote struct {
 	contract.Ruled
-	failure  error             // of the contract, in ruling on it
-	resolved contract.Answer   // what its answer comes to, by when the question was asked
-	reported bool              // see [Round.Reported]
-	lacks    contract.Link     // see [Counter.lacks]
-	rulings  []contract.Ruling // under each version of the terms that could apply
-	near     []bool            // to each of the hearing's votes, as far as that has been needed
+	failure  error           // of the contract, in ruling on it
+	resolved contract.Answer // what its answer comes to, by when the question was asked
+	reported bool            // see [Round.Reported]
+	lacks    contract.Link   // see [Counter.lacks]
+	ruling   int             // see [count.Vote.Ruling]
+	near     []bool          // to each of the counter's votes, as far as that has been needed
 }
 
 // NewCounter returns a counter for the question's present stage.
 func NewCounter(q *Question, c *contract.Case, h *Hearing, roster *Roster) *Counter {
-	k := &Counter{q: q, asCase: c, h: h, roster: roster, against: q.SureReport(c.Template())}
-	k.input = count.Hearing{Bars: roster.bars(h, c.Template(), q), OldSure: q.Sure, Edges: c.Edges(), Reread: !h.Repeat && q.RoundsLeft() > 1}
-	k.input.LeastSeats, k.input.Sure, k.input.Near = q.leastSeats(roster), k.needsSure(), k.near
+	k := new(Counter)
+	k.Begin(q, c, h, roster)
+	return k
+}
+
+// Begin is [NewCounter] for one that is zero, or has been cleared.
+func (k *Counter) Begin(q *Question, c *contract.Case, h *Hearing, roster *Roster) {
+	k.q, k.asCase, k.h, k.roster, k.against = q, c, h, roster, q.SureReport(c.Template())
+	in := &k.input
+	if in.Near == nil {
+		in.Near, in.Diverse = k.near, func(seats ballot.Set, first int) bool { return k.roster.diverse(k.h, seats, first) }
+	}
+	in.Bars, in.OldSure, in.Edges, in.Reread = roster.bars(h, c.Template(), q, in.Diverse), q.Sure, c.Edges(), !h.Repeat && q.RoundsLeft() > 1
+	in.LeastSeats, in.Sure = q.leastSeats(roster), k.needsSure()
 	if outcome := q.Outcome(); outcome != nil {
 		ruled := outcome.Ruled(c.Template())
-		k.old = &ruledVote{Ruled: ruled, resolved: ruled.Answer, reported: outcome.Reported, rulings: rulingsOf(ruled)}
-		k.input.Old = new(k.plain(k.old))
+		k.old = &ruledVote{Ruled: ruled, resolved: ruled.Answer, reported: outcome.Reported}
+		in.Old = new(k.plain(k.old))
 	}
-	return k
+}
+
+// Clear has a counter forget its hearing, and keep its memory for another.
+func (k *Counter) Clear() {
+	for i := range k.votes {
+		k.votes[i] = ruledVote{near: k.votes[i].near[:0]}
+	}
+	near, diverse := k.input.Near, k.input.Diverse
+	k.input.Clear()
+	k.input.Near, k.input.Diverse = near, diverse
+	*k = Counter{votes: k.votes[:0], places: k.places[:0], rulings: k.rulings[:0], input: k.input}
+}
+
+// Stop has a counter go by a copy of its hearing from now on, which gets no more votes.
+func (k *Counter) Stop(frozen *Hearing) {
+	k.catchUp()
+	k.h = frozen
 }
 
 // needsSure reports whether every answer needs a sure count, whatever it pays.
@@ -78,25 +107,51 @@ func (k *Counter) Tally() count.Tally {
 
 // catchUp rules on the votes that are new.
 func (k *Counter) catchUp() {
-	for _, vote := range k.h.Unpacked(k.asCase.Template())[len(k.votes):] {
-		v := new(ruledVote)
-		v.Ruled, v.failure = k.rule(vote)
-		if v.Shown != v.Answer && !k.asCase.Alike(v.Answer, v.Shown) { // No other seat would have agreed to it.
-			v.Shown = v.Answer
+	if len(k.places) < len(k.h.Votes) {
+		for _, vote := range k.h.Unpacked(k.asCase.Template())[len(k.places):] {
+			k.places = append(k.places, uint16(1+k.intern(vote)))
 		}
-		v.resolved, v.reported, v.rulings = k.resolve(v.Ruled), k.asCase.IsReport(v.Ruled), rulingsOf(v.Ruled)
-		v.lacks = k.lacks(vote, v.Ruled)
-		if v.lacks != contract.NoLink && k.q.Held() != nil { // The count without the link has been made.
-			v.Waits = true
-		}
-		plain := k.plain(v)
-		plain.Silent = k.against != nil && !vote.Speaks()
-		k.votes, k.input.Votes = append(k.votes, v), append(k.input.Votes, plain)
 	}
 	k.input.Called, k.input.Seats = len(k.h.Seats), k.input.Seats[:0]
 	for i := range k.h.Seats {
-		k.input.Seats = append(k.input.Seats, k.h.Seats[i].Vote)
+		place := k.h.Seats[i].Vote
+		if place > 0 {
+			place = k.places[place-1]
+		}
+		k.input.Seats = append(k.input.Seats, place)
 	}
+}
+
+// intern rules on a vote, and returns its index among the counter's.
+func (k *Counter) intern(vote contract.Vote) int {
+	var v ruledVote
+	v.Ruled, v.failure = k.rule(vote)
+	if v.Shown != v.Answer && !k.asCase.Alike(v.Answer, v.Shown) { // No other seat would have agreed to it.
+		v.Shown = v.Answer
+	}
+	v.lacks = k.lacks(vote, v.Ruled)
+	if v.lacks != contract.NoLink && k.q.Held() != nil { // The count without the link has been made.
+		v.Waits = true
+	}
+	silent := k.against != nil && !vote.Speaks()
+	for i := range k.votes {
+		if k.votes[i].isSame(&v) && k.input.Votes[i].Silent == silent {
+			return i
+		}
+	}
+	v.resolved, v.reported = k.resolve(v.Ruled), k.asCase.IsReport(v.Ruled)
+	plain, i := k.plain(&v), len(k.votes)
+	plain.Silent = silent
+	k.votes, k.input.Votes = slices.Grow(k.votes, 1)[:i+1], append(k.input.Votes, plain)
+	v.near = k.votes[i].near // which is empty, and may have room
+	k.votes[i] = v
+	return i
+}
+
+// isSame reports whether nothing could tell two votes apart. It may miss some that are.
+func (v *ruledVote) isSame(o *ruledVote) bool {
+	return v.Answer == o.Answer && v.Shown == o.Shown && v.Waits == o.Waits && v.Began == o.Began && v.lacks == o.lacks &&
+		v.Ruling == o.Ruling && slices.Equal(v.Earlier, o.Earlier) && v.failure == nil && o.failure == nil
 }
 
 // rule waits for a site that could change the payment. Once a reading has waited for it in vain, what is owed whatever it says is paid.
@@ -125,21 +180,35 @@ func (k *Counter) resolve(v contract.Ruled) contract.Answer {
 
 // plain returns a vote as package count sees it.
 func (k *Counter) plain(v *ruledVote) count.Vote {
-	ruling := slices.IndexFunc(k.rulings, v.sameRuling)
-	if ruling < 0 {
-		ruling, k.rulings = len(k.rulings), append(k.rulings, v)
+	pays := payment{v.Ruling, v.reported, v.failure != nil}
+	v.ruling = slices.IndexFunc(k.rulings, pays.isSame)
+	if v.ruling < 0 {
+		v.ruling, k.rulings = len(k.rulings), append(k.rulings, pays)
 	}
 	// If an ordinary count passed a report after the deadline, an appeal that found its pages gone would give the deadline's answer.
 	lateReport := v.reported && k.asCase.PastDeadline()
 	return count.Vote{
-		Waits: v.Waits, Ruling: ruling, Began: count.Span{First: v.Began.First, Last: v.Began.Last}, Kept: v.Pays() && k.asCase.Template().PaysByIncident(),
+		Waits: v.Waits, Ruling: v.ruling, Began: count.Span{First: v.Began.First, Last: v.Began.Last}, Kept: v.Pays() && k.asCase.Template().PaysByIncident(),
 		NeedsSure: v.Pays() || lateReport || v.failure != nil, // A failure ends the question, with no appeal.
 	}
 }
 
-// sameRuling reports whether two votes would pay the same, for the same reason.
-func (v *ruledVote) sameRuling(o *ruledVote) bool {
-	return v.Ruling.Agrees(o.Ruling) && v.reported == o.reported && (v.failure == nil) == (o.failure == nil)
+// A payment is what a vote would pay, and why.
+type payment struct {
+	contract.Ruling
+	reported, failed bool
+}
+
+func (p payment) isSame(o payment) bool {
+	return p.Agrees(o.Ruling) && p.reported == o.reported && p.failed == o.failed
+}
+
+// paysAlike reports whether two votes would pay the same, for the same reason, under any terms that both could have.
+func (v *ruledVote) paysAlike(o *ruledVote) bool {
+	if v.Earlier == nil && o.Earlier == nil {
+		return v.ruling == o.ruling
+	}
+	return v.ruling == o.ruling && !contract.Clash(rulingsOf(v.Ruled), rulingsOf(o.Ruled))
 }
 
 // rulingsOf returns a vote's rulings under earlier terms, and then under its own if it has any.
@@ -154,10 +223,11 @@ func rulingsOf(v contract.Ruled) []contract.Ruling {
 func (k *Counter) near(vote int) []bool {
 	centre := k.old
 	if vote != count.Old {
-		centre = k.votes[vote]
+		centre = &k.votes[vote]
 	}
-	for _, v := range k.votes[len(centre.near):] {
-		agrees := centre.sameRuling(v) && !contract.Clash(centre.rulings, v.rulings) && k.asCase.Alike(centre.resolved, v.resolved)
+	for i := len(centre.near); i < len(k.votes); i++ {
+		v := &k.votes[i]
+		agrees := centre.paysAlike(v) && k.asCase.Alike(centre.resolved, v.resolved)
 		centre.near = append(centre.near, agrees && k.mayShow(centre, v))
 	}
 	return centre.near
@@ -171,7 +241,7 @@ func (k *Counter) mayShow(leader, v *ruledVote) bool {
 	return k.asCase.Alike(leader.Shown, v.Shown) || k.asCase.Alike(leader.Shown, v.Answer)
 }
 
-func (k *Counter) voteOf(seat int) *ruledVote { return k.votes[k.h.Seats[seat].Vote-1] }
+func (k *Counter) voteOf(seat int) *ruledVote { return &k.votes[k.input.Seats[seat]-1] }
 
 // Find fills in what a round found, once its count has passed and its wordings
 // are over. The error is the contract's, if it cannot rule on that answer.
@@ -186,13 +256,17 @@ func (k *Counter) Find(r *Round) error {
 	if e := k.h.Explanation(r.Author()); e != nil {
 		answer = t.Reworded(answer, e.Wording)
 	}
-	r.Answer, r.Reported = k.asCase.Resolve(k.withText(answer, r)).JSON(), leader.reported
+	k.found = k.asCase.Resolve(k.withText(answer, r))
+	r.Answer, r.Reported = k.found.JSON(), leader.reported
 	r.Ruling, r.Ranges = k.commonestRuling(r.Count.Agreed, leader.Ruling), k.ranges(r.Count.Agreed)
 	if leader.Earlier != nil {
 		r.Rulings = append(slices.Clip(leader.Earlier), r.Ruling)
 	}
 	return leader.failure
 }
+
+// Found returns the new answer that [Counter.Find] has written as JSON, if any.
+func (k *Counter) Found() contract.Answer { return k.found }
 
 // Leaders returns the answer that a tally would pass, with the span that it has so far.
 func (k *Counter) Leaders(t count.Tally) contract.Ruled {
@@ -214,6 +288,9 @@ func (k *Counter) findOld(r *Round) {
 // commonestRuling returns the ruling that most of the agreeing seats have, under the leader's terms.
 // They differ only in notes that move no money, but a liar who leads should not choose those.
 func (k *Counter) commonestRuling(agreed ballot.Set, leaders contract.Ruling) contract.Ruling {
+	if !slices.ContainsFunc(k.votes, func(v ruledVote) bool { return v.Ruling.Terms == leaders.Terms && v.Ruling != leaders }) {
+		return leaders
+	}
 	commonest, given := leaders, map[contract.Ruling]int{}
 	for seat := range agreed.All {
 		ruling := k.voteOf(seat).Ruling
@@ -226,9 +303,11 @@ func (k *Counter) commonestRuling(agreed ballot.Set, leaders contract.Ruling) co
 }
 
 func (k *Counter) ranges(agreed ballot.Set) []byte {
-	var answers []contract.Answer
+	answers, seen := make([]contract.Answer, 0, 2*usualVotes), make([]bool, 1+len(k.votes))
 	for seat := range agreed.All {
-		answers = append(answers, k.voteOf(seat).Shown)
+		if place := k.input.Seats[seat]; !seen[place] {
+			answers, seen[place] = append(answers, k.voteOf(seat).Shown), true
+		}
 	}
 	return k.asCase.Template().Ranges(answers)
 }

@@ -62,10 +62,13 @@ func (r *Roster) MayDrawLast(last ballot.Set) bool {
 }
 
 // Order returns the first so many validators of a draw.
-func (r *Roster) Order(d Draw, seats int) []record.Validator {
-	order := ballot.Order[record.Validator](d.Seed, len(r.Members), d.Last, seats+r.gone.Len())
-	order = slices.DeleteFunc(order, func(v record.Validator) bool { return !r.Has(v) })
-	return order[:min(len(order), seats)]
+func (r *Roster) Order(d Draw, seats int) []record.Validator { return r.AppendOrder(nil, d, seats) }
+
+// AppendOrder appends what [Roster.Order] returns.
+func (r *Roster) AppendOrder(to []record.Validator, d Draw, seats int) []record.Validator {
+	all := ballot.AppendOrder(to, d.Seed, len(r.Members), d.Last, seats+r.gone.Len())
+	order := slices.DeleteFunc(all[len(to):], func(v record.Validator) bool { return r.gone.Has(int(v)) })
+	return all[:len(to)+min(len(order), seats)]
 }
 
 // repeatNines is how many times stricter, in powers of ten, the bars are when a stage reads
@@ -88,12 +91,9 @@ func (r *Roster) Ladders(h *Hearing, t *contract.Template, q *Question, stage in
 	return ballot.LaddersFor(ballot.Population{Validators: r.Size(), Last: h.Draw.Last.Len(), Committee: r.Committee}, strictness)
 }
 
-// bars returns those of a hearing, for a question's present stage.
-func (r *Roster) bars(h *Hearing, t *contract.Template, q *Question) count.Bars {
-	return count.Bars{
-		Ladders: r.Ladders(h, t, q, q.Stage()), Validators: r.Size(), Called: len(h.Seats),
-		Diverse: func(seats ballot.Set, first int) bool { return r.diverse(h, seats, first) },
-	}
+// bars returns those of a hearing, for a question's present stage. diverse must be [Roster.diverse] for that hearing.
+func (r *Roster) bars(h *Hearing, t *contract.Template, q *Question, diverse func(ballot.Set, int) bool) count.Bars {
+	return count.Bars{Ladders: r.Ladders(h, t, q, q.Stage()), Validators: r.Size(), Called: len(h.Seats), Diverse: diverse}
 }
 
 // diverse is [count.Bars.Diverse]. It asks for two operators, and for two families, wherever the roster has two.
@@ -147,6 +147,7 @@ type Hearing struct {
 	Accounts []Account     // by the order in which they came
 
 	unpacked []contract.Vote // the first of Votes
+	packed   []byte          // the latest of Votes, and room for more
 }
 
 // A Seat is one validator's part in a hearing. It commits; the commitments are
@@ -182,7 +183,7 @@ func (h *Hearing) Voter(v record.Validator) record.Voter {
 	return record.Voter{Draw: h.Draw.Seed, Hearing: h.ID, Validator: v}
 }
 
-// Take returns a vote's place among the hearing's Votes, from 1, and adds it if it is
+// Take returns a vote's place among the hearing's Votes, from 1, and adds a copy if it is
 // new. It returns 0 if the vote is malformed.
 func (h *Hearing) Take(t *contract.Template, vote record.Vote) int {
 	if i := slices.IndexFunc(h.Votes, func(known record.Vote) bool { return bytes.Equal(known, vote) }); i >= 0 {
@@ -193,12 +194,27 @@ func (h *Hearing) Take(t *contract.Template, vote record.Vote) int {
 		if err != nil {
 			return 0
 		}
-		h.unpacked = append(h.Unpacked(t), voices)
+		h.unpacked = append(withRoom(h.Unpacked(t)), voices)
 	} else if len(vote) != 1 || vote[0]>>len(h.Offered) != 0 {
 		return 0
 	}
-	h.Votes = append(h.Votes, vote)
+	if len(vote) > cap(h.packed)-len(h.packed) {
+		h.packed = make([]byte, 0, max(len(vote), usualVotes*usualVoteBytes))
+	}
+	start := len(h.packed)
+	h.packed = append(h.packed, vote...)
+	h.Votes = append(withRoom(h.Votes), slices.Clip(h.packed[start:]))
 	return len(h.Votes)
+}
+
+// Most hearings have no more distinct votes than this, and none longer.
+const usualVotes, usualVoteBytes = 6, 16
+
+func withRoom[T any](votes []T) []T {
+	if votes == nil {
+		return make([]T, 0, usualVotes)
+	}
+	return votes
 }
 
 // Unpacked returns the hearing's Votes. It is not for one on wordings.
@@ -242,7 +258,7 @@ func (h *Hearing) Explanation(seat int) *record.Explanation {
 // Clone returns a copy that stays as it is while the hearing goes on.
 func (h *Hearing) Clone() *Hearing {
 	c := *h
-	c.unpacked = nil
+	c.unpacked, c.packed = nil, nil
 	c.Seats, c.Votes, c.Accounts = slices.Clone(h.Seats), slices.Clip(h.Votes), slices.Clip(h.Accounts)
 	return &c
 }

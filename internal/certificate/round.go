@@ -53,6 +53,11 @@ func spanOf(t count.Tally) contract.Span {
 // Ruled returns what a round has found.
 func (r *Round) Ruled(t *contract.Template) contract.Ruled {
 	answer, _ := t.ParseResult(r.Answer) // It was written from an answer.
+	return r.RuledAs(answer)
+}
+
+// RuledAs is [Round.Ruled] for one who has the answer that its JSON was written from.
+func (r *Round) RuledAs(answer contract.Answer) contract.Ruled {
 	ruled := contract.Ruled{Answer: answer, Shown: answer, Ruling: r.Ruling, Began: r.Began}
 	if own := len(r.Rulings) - 1; own > 0 {
 		ruled.Earlier, ruled.Ruling = r.Rulings[:own], r.Rulings[own]

@@ -70,20 +70,15 @@ func (k *Counter) NextOffer(r *Round) []int {
 		return nil
 	}
 	k.catchUp()
-	texts := k.texts(r)
-	switch {
-	case texts == nil:
-		return nil
-	case len(r.Wordings) == 0:
-		return texts[:1]
-	case r.Wordings[0].Count.Verdict == Passed:
+	isFirst := len(r.Wordings) == 0
+	if !isFirst && r.Wordings[0].Count.Verdict == Passed {
 		return nil
 	}
-	return texts
+	return k.texts(r, isFirst)
 }
 
-// texts returns all that a round could offer.
-func (k *Counter) texts(r *Round) (texts []int) {
+// texts returns all that a round could offer, or only the first.
+func (k *Counter) texts(r *Round, onlyFirst bool) (texts []int) {
 	t, answer := k.asCase.Template(), k.voteOf(r.Count.Leader)
 	if r.Count.Upholds {
 		if !t.HasText(k.old.Answer) || k.keepsText(r) {
@@ -94,12 +89,15 @@ func (k *Counter) texts(r *Round) (texts []int) {
 		return nil
 	}
 	most := len(texts) + MostOffered
+	if onlyFirst {
+		most = 1
+	}
 	for seat := range r.Count.Agreed.All {
-		if _, given := k.h.Text(t, seat); given {
-			texts = append(texts, seat)
-		}
 		if len(texts) == most {
 			break
+		}
+		if _, given := k.h.Text(t, seat); given {
+			texts = append(texts, seat)
 		}
 	}
 	return texts
@@ -117,7 +115,8 @@ func (k *Counter) keepsText(r *Round) bool {
 // TallyWordings counts a hearing on wordings. Beside the text under appeal it takes a sure count,
 // and a seat that accepts that text has read no correction, whatever else it accepts.
 func TallyWordings(q *Question, h *Hearing, roster *Roster, t *contract.Template) count.Tally {
-	bars, old := roster.bars(h, t, q), byte(0)
+	diverse := func(seats ballot.Set, first int) bool { return roster.diverse(h, seats, first) }
+	bars, old := roster.bars(h, t, q, diverse), byte(0)
 	if h.WeighsOldText() {
 		bars.Sure, old = true, 1
 	}

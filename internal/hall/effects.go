@@ -20,7 +20,13 @@ type Block struct {
 	// BadShares names validators whose shares in this block proved false.
 	BadShares []record.Validator
 	Change    *Change // if an epoch begins with this block
+
+	Votes *kernel.Votes // those of its batches, once it has been read
 }
+
+// Read does the part of a block's work that needs only the hall's seeds. It may run beside [Hall.Apply], which otherwise does it.
+// The batches' votes must then stay as they are.
+func (b *Block) Read(seeds *kernel.Seeds) { b.Votes = kernel.ReadVotes(b.Batches, seeds) }
 
 // A Seal is, to the hall, a number that nobody could know or choose before
 // honest validators had applied the block at Height.

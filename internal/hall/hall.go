@@ -11,7 +11,6 @@
 //	clock.go     the network's own time
 //	books.go     how the books and the kernel see each other, and what the books are told after a block
 //	flood.go     telling when appeals may have been crowded out of a block
-//	votes.go     handing a block's votes to the kernel
 //	snapshot.go  saving and restoring the state
 //	load.go      filling a hall from an upgrade's stream
 package hall
@@ -44,7 +43,6 @@ type Hall struct {
 	books    *accounts.Books
 	kernel   *kernel.Kernel
 	steering *steering.Steering
-	votes    votes
 	appealed int // the weight of the appeals that this block has filed
 }
 
@@ -70,6 +68,10 @@ func (h *Hall) kernelHost() kernel.Host {
 // Apply takes the next block. Its records all count before any deadline is
 // looked at, and where a vote stands within the block changes no verdict.
 func (h *Hall) Apply(block Block) Effects {
+	if block.Votes == nil {
+		block.Read(h.Seeds())
+		defer block.Votes.Release()
+	}
 	now := h.clock.tick(block)
 	h.kernel.Begin(now)
 	if block.Change != nil {
@@ -90,11 +92,10 @@ func (h *Hall) Apply(block Block) Effects {
 		if h.Roster().Has(batch.From) {
 			out.Replies = append(out.Replies, h.books.Take(batch, intake{h})...)
 			h.steering.Hear(batch.Batch)
-			h.votes.add(batch.Batch)
 		}
 	}
 	h.noteFlood()
-	h.votes.handTo(h.kernel)
+	h.kernel.Take(block.Votes)
 	h.steering.Steer()
 	out.Effects = h.kernel.End(block.Proposer)
 

@@ -196,7 +196,7 @@ func (k *Kernel) settle(q *Question) {
 		r.Rounds = slices.Clone(r.Rounds) // copies of the record share them
 		r.Outcome().Ruling = ruling
 	}
-	settled, err := k.host.Books.Settle(r, q.asked, r.Outcome().Ruled(q.asked.Template()))
+	settled, err := k.host.Books.Settle(r, q.asked, q.ruled(r.Outcome()))
 	r.Paid, r.Note, r.Basis = settled.Paid, settled.Note, settled.Basis
 	k.spent.settling += work(settled.Work)
 	switch {

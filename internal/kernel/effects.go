@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -105,7 +106,7 @@ func inWords(gaps []record.Gap) (words string) {
 func (h *Hearing) apart() time.Duration {
 	var first, last certificate.Clock
 	for i, seat := range h.is.Record.Seats {
-		if since := h.is.Steps[i].Since; seat.Vote > 0 {
+		if since := h.steps[i].since; seat.Vote > 0 {
 			first, last = min(cmp.Or(first, since), since), max(last, since)
 		}
 	}
@@ -192,10 +193,11 @@ func (m *Matter) Rule(vote contract.Vote) contract.Ruled {
 	return ruled
 }
 
-func (h *Hearing) describe(asked *contract.Case) *Matter {
+func (h *Hearing) describe(asked *contract.Case) {
 	r, o := &h.is.Record, &h.is.Origin
 	cited, relied := o.links()
-	m := &Matter{
+	m := &h.matter
+	*m = Matter{
 		Hearing: r.ID, Case: asked.WithLinks(cited), Subject: o.Subject, Called: h.Due(), Appeal: h.Appeal(), Stage: o.Stage,
 		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: relied,
 		Read: o.Read, SurelyRead: o.SurelyRead,
@@ -211,7 +213,6 @@ func (h *Hearing) describe(asked *contract.Case) *Matter {
 		}
 		m.Offered = append(m.Offered, answer)
 	}
-	return m
 }
 
 func (m *Matter) describeAppealed(r *certificate.Round, sure bool) {
@@ -238,15 +239,15 @@ func (o *origin) links() (cited, relied []string) {
 }
 
 func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
-	if v := h.is.Record.Seats[seat].Validator; k.host.Serves(v) && !k.void(v, h.is.Record.Draw.Epoch) {
+	if v := h.order[seat]; k.host.Serves(v) && !k.void(v, h.epoch) {
 		k.out.Duties = append(k.out.Duties, h.duty(seat, kind))
 	}
 }
 
 func (h *Hearing) duty(seat int, kind DutyKind) Duty {
-	step := &h.is.Steps[seat]
-	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Payer: h.is.Bill.Payer, Guests: h.is.Guests, Spare: step.Spare, Explain: step.Explain}
-	duty.Commitment, duty.Hidden = h.is.Record.Seats[seat].Commitment, step.Hidden
+	step := &h.steps[seat]
+	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: &h.matter, Payer: h.is.Bill.Payer, Guests: h.is.Guests, Spare: step.spare, Explain: step.explain}
+	duty.Commitment, duty.Hidden = h.is.Record.Seats[seat].Commitment, bytes.Clone(h.hidden(seat))
 	if kind == Explain {
 		duty.Revealed = h.answer(seat)
 	}
@@ -258,7 +259,7 @@ func (h *Hearing) answer(seat int) contract.Answer { return h.matter.Rule(h.voic
 
 func (h *Hearing) voices(seat int) contract.Vote {
 	r := &h.is.Record
-	return r.Unpacked(h.matter.Case.Template())[r.Seats[seat].Vote-1]
+	return r.Unpacked(h.template)[r.Seats[seat].Vote-1]
 }
 
 // client returns the question for which a hearing now works: the oldest that waits on it.
@@ -278,13 +279,13 @@ func (h *Hearing) owed(seat int) (DutyKind, bool) {
 	case s.Vote == 0:
 		return Reveal, s.Closed > 0
 	}
-	return Explain, h.is.Steps[seat].Explain
+	return Explain, h.steps[seat].explain
 }
 
 // Duties returns all that a validator still owes, for a judge that is starting.
 func (k *View) Duties(v record.Validator) (duties []Duty) {
 	for _, h := range k.Hearings() {
-		if _, seat, seated := k.seatOf(h.ID(), v); seated {
+		if seat, seated := k.seatOf(h, v); seated {
 			if kind, owes := h.owed(seat); owes {
 				duties = append(duties, h.duty(seat, kind))
 			}

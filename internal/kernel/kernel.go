@@ -7,13 +7,16 @@
 //
 //	kernel.go    the state, and the start and end of a block
 //	question.go  asking and appealing, and what follows from a count
-//	hearing.go   draws, commitments and reveals
+//	hearing.go   calling a hearing, and its draw
+//	votes.go     commitments, reveals and excuses
 //	hold.go      trying again for a link that is down
 //	moves.go     what steering may ask for
 //	docket.go    windows, and finality in order
 //
 // The rest decides nothing:
 //
+//	read.go      sorting and hashing a block's votes, beside the kernel
+//	rows.go      how seats lie in memory
 //	effects.go   duties, notices, and why a question got no answer
 //	pace.go      how much one block takes up, of what has waited and of costly counts
 //	view.go      what others may see
@@ -86,7 +89,8 @@ type Host struct {
 type View struct {
 	host      Host
 	is        state
-	hearings  map[record.HearingID]*Hearing   // those in memory
+	hearings  hearingIndex // those in memory
+	seeds     *Seeds
 	questions map[record.QuestionID]*Question // the same
 	placed    map[place]*Question             // those of them that have positions
 }
@@ -104,6 +108,13 @@ type Kernel struct {
 	touched   []*Hearing
 	spent     spent
 	out       Effects
+
+	// And this only saves allocations, or waiting for memory.
+	left     []*Hearing // in this block, for the rest of which they keep their slabs
+	slabs    slabs
+	counters []*counter // that no question has
+	opened   record.Pad
+	fetched  uint64
 }
 
 type state struct {
@@ -131,7 +142,8 @@ func New(host Host, roster *certificate.Roster) *Kernel {
 	const degree = 32
 	k := &Kernel{shared: map[[16]byte]*Hearing{}, undrawnOf: map[string]int{}, timers: btree.NewG(degree, timer.before)}
 	k.host, k.is = host, state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Dockets: map[string]*docket{}, Lines: map[Line]length{}}
-	k.hearings, k.questions, k.placed = map[record.HearingID]*Hearing{}, map[record.QuestionID]*Question{}, map[place]*Question{}
+	k.hearings, k.questions, k.placed = hearingIndex{}, map[record.QuestionID]*Question{}, map[place]*Question{}
+	k.seeds = &Seeds{byHearing: map[record.HearingID]record.Digest{}}
 	return k
 }
 
@@ -141,6 +153,11 @@ func (k *Kernel) Begin(now certificate.Moment) {
 		panic(fmt.Sprintf("kernel: blocks must come in order, and time must pass: got %v after %v", now, k.is.Now))
 	}
 	k.is.Now, k.spent = now, spent{}
+	for _, h := range k.left {
+		k.slabs.release(h)
+	}
+	clear(k.left)
+	k.left = k.left[:0]
 }
 
 // End finishes a block. Its records have all counted before any window closes.

@@ -24,7 +24,7 @@ func (k *Kernel) DrawLast(last ballot.Set) {
 func (k *Kernel) Demand() { k.out.NeedsSeal = true }
 
 // movable reports whether a hearing is in memory, and has its draw.
-func (k *Kernel) movable(h *Hearing) bool { return k.hearings[h.ID()] == h && h.Drawn() }
+func (k *Kernel) movable(h *Hearing) bool { return h.inMemory && h.Drawn() }
 
 // Seat calls the next validators of a hearing's draw, until it has so many seats.
 // Those from spare on are told that the hearing can probably do without them.
@@ -33,16 +33,35 @@ func (k *Kernel) Seat(h *Hearing, seats, spare int) {
 	if !k.movable(h) || seats <= len(r.Seats) || k.is.Now.Clock < h.Due() {
 		return
 	}
-	called := h.roster.Order(r.Draw, seats)[len(r.Seats):]
+	called := h.drawTo(seats)[len(r.Seats):]
+	k.slabs.reserve(h, len(r.Seats)+len(called))
 	h.is.Bill.Call(k.host.Books.Hire(h.client(), called), len(called))
-	r.Seats, h.is.Steps = slices.Grow(r.Seats, len(called)), slices.Grow(h.is.Steps, len(called))
 	for _, v := range called {
-		h.is.Steps = append(h.is.Steps, step{Since: k.is.Now.Clock, Spare: len(r.Seats) >= spare})
+		h.steps = append(h.steps, step{since: k.is.Now.Clock, spare: len(r.Seats) >= spare})
 		r.Seats = append(r.Seats, certificate.Seat{Validator: v})
 		k.assign(h, len(r.Seats)-1, Sit)
 	}
-	h.seated = append(h.seated, called...)
 	h.copy, h.counts = nil, h.counts+1
+}
+
+// drawTo is [Hearing.Order], and remembers enough of the draw for the next call too.
+func (h *Hearing) drawTo(seats int) []record.Validator {
+	if len(h.order) < min(seats, h.Validators()) {
+		ahead := len(h.firstDrawn)
+		if seats > ahead {
+			ahead = 2 * seats
+		}
+		h.order = h.roster.AppendOrder(h.firstDrawn[:0], h.is.Record.Draw, ahead)
+	}
+	return h.Order(seats)
+}
+
+// Draw is [Hearing.Order] for steering, which asks again and again.
+func (k *Kernel) Draw(h *Hearing, seats int) []record.Validator {
+	if !h.Drawn() {
+		return nil
+	}
+	return h.drawTo(seats)
 }
 
 // Close closes the commitments that a hearing has, so that those seats may
@@ -52,8 +71,8 @@ func (k *Kernel) Close(h *Hearing, explainers int) {
 		return
 	}
 	for i := range h.is.Record.Seats {
-		if seat, step := &h.is.Record.Seats[i], &h.is.Steps[i]; seat.Committed > 0 && seat.Closed == 0 {
-			seat.Closed, step.Since, step.Explain = k.is.Now.Height, k.is.Now.Clock, explainers > 0
+		if seat, step := &h.is.Record.Seats[i], &h.steps[i]; seat.Committed > 0 && seat.Closed == 0 {
+			seat.Closed, step.since, step.explain = k.is.Now.Height, k.is.Now.Clock, explainers > 0
 			explainers--
 			h.copy = nil
 			k.assign(h, i, Reveal)
@@ -63,9 +82,9 @@ func (k *Kernel) Close(h *Hearing, explainers int) {
 
 // Recall asks a seat that has revealed, and has given no explanation, for one. It does so only once.
 func (k *Kernel) Recall(h *Hearing, seat int) {
-	r, step := &h.is.Record, &h.is.Steps[seat]
-	if k.movable(h) && !h.OnWordings() && r.Seats[seat].Vote > 0 && !step.Recalled && r.Explanation(seat) == nil {
-		step.Explain, step.Recalled = true, true
+	r, step := &h.is.Record, &h.steps[seat]
+	if k.movable(h) && !h.OnWordings() && r.Seats[seat].Vote > 0 && !step.recalled && r.Explanation(seat) == nil {
+		step.explain, step.recalled = true, true
 		k.assign(h, seat, Explain)
 	}
 }

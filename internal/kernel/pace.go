@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // Questions are paid for as they are asked, and then any number may wait on disk: behind one
@@ -94,8 +95,12 @@ func (h *Hearing) byTurn() []*Question {
 
 // votesWork prices the count of a hearing for one question: what its application pays for, and what nobody does.
 func (q *Question) votesWork() (paid, unpaid time.Duration) {
+	h, liars := &q.hearing.is.Record, ballot.Liars(q.hearing.Validators())
+	if q.is.Passed == nil && len(h.Votes) <= liars {
+		return 0, q.priceNewVotes(h)
+	}
 	if q.is.Passed == nil {
-		return q.priceVotes(&q.hearing.is.Record, ballot.Liars(q.hearing.Validators()))
+		return q.priceVotes(h, liars)
 	}
 	if q.recount == nil {
 		q.priceRecount(q.is.Passed.Hearing)
@@ -103,11 +108,23 @@ func (q *Question) votesWork() (paid, unpaid time.Duration) {
 	return 0, *q.recount
 }
 
+// priceNewVotes returns the price of all of a hearing's votes, and looks only at those that it has not seen.
+func (q *Question) priceNewVotes(h *certificate.Hearing) time.Duration {
+	for ; q.priced < len(h.Votes); q.priced++ {
+		q.price += q.priceVote(h.Votes[q.priced], h.Unpacked(q.asked.Template())[q.priced])
+	}
+	return q.price + time.Duration(q.priced*q.priced)*pairWork
+}
+
+func (q *Question) priceVote(packed record.Vote, vote contract.Vote) time.Duration {
+	return q.asked.VoteWork(vote) + time.Duration(len(packed))*voteByteWork
+}
+
 // priceVotes leaves so many of the costliest votes unpaid. Liars can make theirs as costly as any, and must not use up an application's ration.
 func (q *Question) priceVotes(h *certificate.Hearing, liars int) (paid, unpaid time.Duration) {
 	prices := make([]time.Duration, len(h.Votes))
 	for i, vote := range h.Unpacked(q.asked.Template()) {
-		prices[i] = q.asked.VoteWork(vote) + time.Duration(len(h.Votes[i]))*voteByteWork + time.Duration(len(h.Votes))*pairWork
+		prices[i] = q.priceVote(h.Votes[i], vote) + time.Duration(len(h.Votes))*pairWork
 	}
 	slices.Sort(prices)
 	for i, price := range prices {
@@ -144,10 +161,10 @@ type Hush struct {
 }
 
 // Hush is a move: it keeps a hearing out of [Kernel.Touched] until so many votes have come, or any other news.
-func (k *Kernel) Hush(h *Hearing, hush Hush) { h.is.Hush = hush }
+func (k *Kernel) Hush(h *Hearing, hush Hush) { h.hush = hush }
 
 func (k *Kernel) heard(h *Hearing, step *step, awaited *int) {
-	step.Took = k.is.Now.Clock - step.Since
+	step.took = k.is.Now.Clock - step.since
 	h.copy = nil
 	*awaited--
 	if *awaited <= 0 {

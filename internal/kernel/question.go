@@ -13,17 +13,21 @@ import (
 
 // A Question is one that has not ended.
 type Question struct {
-	is questionState
+	asked    *contract.Case
+	payer    string
+	inMemory bool
+	found    contract.Answer // by its latest round that passed, unless it has been saved since
 
-	asked   *contract.Case
-	payer   string
 	hearing *Hearing // that it waits on, unless that is parked
-	counter *certificate.Counter
-	recount *time.Duration // see [Question.priceRecount]
-	tally   *count.Tally   // as of the hearing's tallied counts
-	tallied int
+	counter *counter
 
-	aside bool // see [Kernel.Ration]
+	// See [Kernel.Ration].
+	aside   bool
+	priced  int            // votes of the hearing,
+	price   time.Duration  // and their price
+	recount *time.Duration // see [Question.priceRecount]
+
+	is questionState
 }
 
 type questionState struct {
@@ -49,8 +53,9 @@ type questionState struct {
 
 // Ask takes a new question. Its id must never have been used, and its case must have a subject.
 func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int, headStart certificate.Clock) {
-	asked.Asked = k.is.Now
-	q := &Question{is: questionState{Record: asked, Size: size, HeadStart: headStart}, asked: c, payer: k.host.Books.Payer(&asked)}
+	q := &Question{is: questionState{Record: asked, Size: size, HeadStart: headStart}, asked: c, inMemory: true}
+	q.is.Record.Asked = k.is.Now
+	q.payer = k.host.Books.Payer(&q.is.Record)
 	k.questions[asked.ID] = q
 	if asked.Limits.Check {
 		k.is.Census.Checks++
@@ -72,21 +77,22 @@ func (k *Kernel) hear(q *Question) {
 		return
 	}
 	r := &q.is.Record
-	o := q.origin()
-	subject, err := q.asked.WithLinks(o.Cited).Subject()
+	cited, stage := r.Cited(), r.Stage()
+	subject, err := q.asked.WithLinks(cited).Subject()
 	if err != nil {
 		k.fail(q, err)
 		return
 	}
-	o.Subject, q.is.KeptWaiting, q.is.Queued = subject, 0, 0
+	q.is.KeptWaiting, q.is.Queued = 0, 0
 	q.is.Extended, q.is.LackedPages, q.is.MissedPages, q.is.TryDue = 0, 0, 0, 0
-	if len(o.Cited) > 0 {
+	if len(cited) > 0 {
 		q.extend()
 	}
-	o.LinksDue = q.LinksDue()
 	h := k.shared[subject.Key]
-	if o.Stage > 0 || h == nil || k.is.Now.Age(h.Called()) > r.Limits.MaxAge {
-		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, o.Stage == 0)
+	if stage > 0 || h == nil || k.is.Now.Age(h.Called()) > r.Limits.MaxAge {
+		o := q.origin()
+		o.Subject, o.LinksDue = subject, q.LinksDue()
+		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, stage == 0)
 	}
 	k.wait(q, h)
 }
@@ -109,7 +115,7 @@ func (q *Question) asker() *certificate.Question {
 func (k *Kernel) wait(q *Question, h *Hearing) {
 	q.is.Waits, q.is.Turn = h.ID(), k.is.Now.Height
 	h.is.Joined++
-	h.attach(q)
+	k.attach(h, q)
 	k.welcome(h, q)
 	k.touch(h)
 }
@@ -129,42 +135,79 @@ func (k *Kernel) welcome(h *Hearing, q *Question) {
 	}
 }
 
-func (h *Hearing) attach(q *Question) {
-	q.hearing, q.counter, q.tally, h.waiting = h, nil, nil, append(h.waiting, q)
+func (k *Kernel) attach(h *Hearing, q *Question) {
+	if q.counter == nil {
+		q.counter = k.newCounter()
+	}
+	q.hearing, q.priced, q.price, q.counter.hasTally, h.waiting = h, 0, 0, false, append(h.waiting, q)
 }
 
-func (q *Question) counting() *certificate.Counter {
-	if q.counter == nil {
+// A counter is what a question needs only while it waits on a hearing. It then serves another.
+type counter struct {
+	begun, hasTally bool
+	tallied         int // the hearing's counts, as of which the tally is
+	tally           count.Tally
+	certificate.Counter
+}
+
+const mostIdleCounters = 1 << 12
+
+func (k *Kernel) newCounter() (c *counter) {
+	last := len(k.counters) - 1
+	if last < 0 {
+		return new(counter)
+	}
+	c, k.counters = k.counters[last], k.counters[:last]
+	return c
+}
+
+// recycleCounter takes back a counter, unless its question has kept it.
+func (k *Kernel) recycleCounter(q *Question, c *counter) {
+	if q.counter != c && len(k.counters) < mostIdleCounters {
+		c.begun = false
+		c.Clear()
+		k.counters = append(k.counters, c)
+	}
+}
+
+func (q *Question) counting() *counter {
+	if c := q.counter; !c.begun {
 		onSubject := &q.hearing.is.Record
 		if q.is.Passed != nil {
 			onSubject = q.is.Passed.Hearing
 		}
-		q.counter = certificate.NewCounter(&q.is.Record, q.asked, onSubject, q.hearing.roster)
+		c.begun = true
+		c.Begin(&q.is.Record, q.asked, onSubject, q.hearing.roster)
 	}
 	return q.counter
 }
 
 // Tally counts the hearing that the question waits on.
 func (q *Question) Tally() count.Tally {
-	h := q.hearing
-	switch {
-	case q.tally != nil && q.tallied == h.counts:
-	case q.is.Passed != nil:
-		q.tally = new(certificate.TallyWordings(&q.is.Record, &h.is.Record, h.roster, q.asked.Template()))
-	default:
-		q.tally = new(q.counting().Tally())
-		if q.tally.State == count.Passed && !q.is.Record.Limits.Check {
-			h.naming(&q.is.Record).Delay(q.tally)
-		}
+	if c := q.counter; !c.hasTally || c.tallied != q.hearing.counts {
+		q.countAgain()
 	}
-	q.tallied = h.counts
-	return *q.tally
+	return q.counter.tally
+}
+
+func (q *Question) countAgain() {
+	h, c := q.hearing, q.counter
+	c.hasTally, c.tallied = true, h.counts
+	if q.is.Passed != nil {
+		c.tally = certificate.TallyWordings(&q.is.Record, &h.is.Record, h.roster, q.asked.Template())
+		return
+	}
+	c.tally = q.counting().Tally()
+	if c.tally.State == count.Passed && !q.is.Record.Limits.Check {
+		h.naming(&q.is.Record).Delay(&c.tally)
+	}
 }
 
 // conclude ends a question's wait on its hearing, and takes it to whatever comes next.
 // Unless its count has a verdict of its own, it gets the one that is given.
 func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble record.Trouble) {
 	h, tally, counter := q.hearing, q.Tally(), q.counting()
+	defer k.recycleCounter(q, q.counter)
 	round := certificate.NewRound(q.is.Record.Stage(), h.frozen(), tally)
 	round.Articles = h.naming(&q.is.Record).Articles
 	if q.is.Passed != nil {
@@ -172,7 +215,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 		round = *q.is.Passed
 		round.Wordings = append(slices.Clip(round.Wordings), wording)
 	}
-	q.hearing, q.counter, q.tally, q.is.Waits, q.is.Passed = nil, nil, nil, 0, nil
+	q.hearing, q.counter, q.is.Waits, q.is.Passed = nil, nil, 0, nil
 	q.is.Record.Tokens = q.is.Record.Tokens.Plus(h.is.Bill.Take())
 	maybe, surely := h.read(round.Count.Sure)
 	q.is.Read, q.is.SurelyRead = q.is.Read|maybe, q.is.SurelyRead|surely
@@ -190,6 +233,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 			return
 		}
 		failure = counter.Find(&round)
+		q.found = counter.Found()
 		round.Ruling = k.rule(q, &round)
 	}
 	round.Decided, round.Without = k.is.Now, counter.Without(&round)
@@ -220,11 +264,19 @@ func (k *Kernel) rule(q *Question, r *certificate.Round) contract.Ruling {
 	if r.Rulings == nil {
 		return r.Ruling
 	}
-	return k.host.Books.Rule(q.is.Record.Contract, q.asked, r.Ruled(q.asked.Template()))
+	return k.host.Books.Rule(q.is.Record.Contract, q.asked, q.ruled(r))
+}
+
+// ruled returns what one of its rounds found.
+func (q *Question) ruled(r *certificate.Round) contract.Ruled {
+	if !q.found.IsZero() && q.found.String() == string(r.Answer) {
+		return r.RuledAs(q.found)
+	}
+	return r.Ruled(q.asked.Template())
 }
 
 // weighsTexts has a question wait on a hearing by the same draw, if a round that has passed has texts to offer. It reports whether it does.
-func (k *Kernel) weighsTexts(q *Question, last *Hearing, r *certificate.Round, counter *certificate.Counter) bool {
+func (k *Kernel) weighsTexts(q *Question, last *Hearing, r *certificate.Round, counter *counter) bool {
 	if q.is.Record.Limits.Check { // Nobody will read its text.
 		return false
 	}
@@ -243,7 +295,8 @@ func (k *Kernel) weighsTexts(q *Question, last *Hearing, r *certificate.Round, c
 		o.Subject, o.LinksDue, o.Seen, o.Parent = last.Subject(), q.LinksDue(), last.is.Origin.Seen, r.Hearing
 		h = k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
 	}
-	q.is.Passed = r
+	counter.Stop(r.Hearing)
+	q.is.Passed, q.counter = r, counter // It has the votes ruled on already.
 	k.wait(q, h)
 	return true
 }

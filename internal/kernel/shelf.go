@@ -82,7 +82,7 @@ func (k *View) read(address []byte) *Question {
 // load brings a question into memory, unless it is there.
 func (k *Kernel) load(q *Question) {
 	r := &q.is.Record
-	if k.questions[r.ID] == q {
+	if q.inMemory {
 		return
 	}
 	k.host.Shelf.Delete(questionKey(q.stub().address()))
@@ -95,12 +95,14 @@ func (k *Kernel) load(q *Question) {
 
 func (k *Kernel) remember(q *Question) {
 	q.asked, q.payer, k.questions[q.is.Record.ID] = k.host.Books.Case(&q.is.Record), k.host.Books.Payer(&q.is.Record), q
+	q.inMemory = true
 	if q.is.Record.Position > 0 {
 		k.placed[q.place()] = q
 	}
 }
 
 func (k *Kernel) forget(q *Question) {
+	q.inMemory = false
 	delete(k.questions, q.is.Record.ID)
 	delete(k.placed, q.place())
 	k.host.Books.Unload(&q.is.Record, q.is.Size)

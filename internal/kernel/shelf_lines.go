@@ -142,9 +142,9 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 // have not committed, since far fewer may do once the trouble is over.
 func (k *Kernel) shelve(h *Hearing) {
 	for n := h.Seats() - 1; n >= 0 && h.is.Record.Seats[n].Committed == 0; n-- {
-		h.is.Record.Seats, h.is.Steps = h.is.Record.Seats[:n], h.is.Steps[:n]
+		h.is.Record.Seats, h.steps = h.is.Record.Seats[:n], h.steps[:n]
 	}
-	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(&h.is))
+	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(&new(h.freeze()).save(new(savedHearing)).State))
 }
 
 // tickets returns those of a hearing's questions, and the [stay.Ticket] of each.
@@ -372,7 +372,7 @@ func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 			turn.Cramped = true
 			break
 		}
-		before, h := spent, k.hearings[t.Hearing]
+		before, h := spent, k.hearings.get(t.Hearing)
 		if h != nil {
 			k.rejoin(h, t, &spent)
 		} else {
@@ -406,7 +406,7 @@ func (k *Kernel) rejoin(h *Hearing, t *ticket, spent *work) {
 			h.is.Origin.LinksDue = max(h.is.Origin.LinksDue, q.LinksDue()) // An appeal's hearing has one question.
 		}
 		spent.takeUp(q)
-		h.attach(q)
+		k.attach(h, q)
 	}
 	k.touch(h)
 }
@@ -418,7 +418,7 @@ func (k *Kernel) resume(h *Hearing) {
 	k.enter(h, k.host.Books.Case(h.is.Origin.Asker))
 	for i := range h.is.Record.Seats {
 		if kind, owes := h.owed(i); owes {
-			h.is.Record.Seats[i].Trouble, h.is.Steps[i].Since = record.Well, k.is.Now.Clock
+			h.is.Record.Seats[i].Trouble, h.steps[i].since = record.Well, k.is.Now.Clock
 			k.assign(h, i, kind)
 		}
 	}

@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"bytes"
-	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -22,7 +21,8 @@ type preamble struct {
 // same height. It only copies what later blocks could change: the encoding, which
 // takes far longer, is done as the pieces are read, and may run beside the kernel.
 func (k *Kernel) Freeze() iter.Seq[[]byte] {
-	first := preamble{State: k.is, Questions: len(k.questions), Hearings: len(k.hearings)}
+	live := k.Hearings()
+	first := preamble{State: k.is, Questions: len(k.questions), Hearings: len(live)}
 	first.State.Keyed, first.State.Turns = slices.Clone(k.is.Keyed), slices.Clone(k.is.Turns)
 	first.State.Lines = maps.Clone(k.is.Lines)
 	first.State.Dockets = make(map[string]*docket, len(k.is.Dockets))
@@ -35,16 +35,21 @@ func (k *Kernel) Freeze() iter.Seq[[]byte] {
 		frozen.Record.Appeals = slices.Clone(frozen.Record.Appeals)
 		questions = append(questions, &frozen)
 	}
-	hearings := make([]*savedHearing, 0, len(k.hearings))
-	for _, h := range k.hearings {
-		frozen := h.saved()
-		frozen.State.Record.Seats, frozen.State.Steps = slices.Clone(h.is.Record.Seats), slices.Clone(h.is.Steps)
-		hearings = append(hearings, &frozen)
+	hearings := make([]frozenHearing, len(live))
+	for i, h := range live {
+		hearings[i] = h.freeze()
 	}
 	return func(yield func([]byte) bool) {
 		slices.SortFunc(questions, func(a, b *questionState) int { return bytes.Compare(a.Record.ID[:], b.Record.ID[:]) })
-		slices.SortFunc(hearings, func(a, b *savedHearing) int { return cmp.Compare(a.State.Record.ID, b.State.Record.ID) })
-		_ = yield(record.Encode(&first)) && record.EncodeEach(questions, yield) && record.EncodeEach(hearings, yield)
+		more := yield(record.Encode(&first)) && record.EncodeEach(questions, yield)
+		var saved [savedTogether]savedHearing
+		for group := range slices.Chunk(hearings, savedTogether) {
+			var each []*savedHearing
+			for i := range group {
+				each = append(each, group[i].save(&saved[i]))
+			}
+			more = more && record.EncodeEach(each, yield)
+		}
 	}
 }
 
@@ -83,7 +88,7 @@ func Restore(host Host, snapshot []byte) (_ *Kernel, rest []byte, err error) {
 		h := &Hearing{is: saved.State}
 		k.enter(h, host.Books.Case(h.is.Origin.Asker))
 		for _, id := range saved.Waiting {
-			h.attach(k.questions[id])
+			k.attach(h, k.questions[id])
 		}
 	}
 	return k, rest, nil
@@ -96,10 +101,67 @@ type savedHearing struct {
 	Waiting []record.QuestionID
 }
 
-func (h *Hearing) saved() savedHearing {
-	saved := savedHearing{State: h.is}
+// A savedStep is a seat's [step] and [extra], on the shelf or in a snapshot.
+type savedStep struct {
+	_                        struct{} `cbor:",toarray"`
+	Since, Took              certificate.Clock
+	Hidden, Naming           []byte
+	Articles                 []string
+	Spare, Explain, Recalled bool
+	Read                     record.Sources
+}
+
+// savedTogether is how many hearings are in their saved form at once, which is the larger.
+const savedTogether = 256
+
+// A frozenHearing is a copy of all that is saved of one.
+type frozenHearing struct {
+	is      hearingState
+	steps   []step
+	extras  []extra
+	waiting []record.QuestionID
+}
+
+func (h *Hearing) freeze() frozenHearing {
+	f := frozenHearing{is: h.is, steps: slices.Clone(h.steps), extras: slices.Clone(h.extras)}
+	f.is.Record.Seats, f.is.Hush = slices.Clone(h.is.Record.Seats), h.hush
+	f.is.Bill.Reports = slices.Clone(h.is.Bill.Reports)
 	for _, q := range h.waiting {
-		saved.Waiting = append(saved.Waiting, q.is.Record.ID)
+		f.waiting = append(f.waiting, q.is.Record.ID)
 	}
-	return saved
+	return f
+}
+
+// save fills in a saved form, whose memory it uses again.
+func (f *frozenHearing) save(into *savedHearing) *savedHearing {
+	steps, h := into.State.Steps[:0], Hearing{steps: f.steps, extras: f.extras}
+	into.State, into.Waiting = f.is, f.waiting
+	for i, s := range f.steps {
+		more := h.extraOf(i)
+		steps = append(steps, savedStep{
+			Since: s.since, Took: s.took, Hidden: h.hidden(i), Naming: more.naming, Articles: more.articles,
+			Spare: s.spare, Explain: s.explain, Recalled: s.recalled, Read: s.read,
+		})
+		into.State.Steps = steps
+	}
+	return into
+}
+
+// unpack lays out the seats of a hearing that has been decoded.
+func (k *Kernel) unpack(h *Hearing) {
+	saved := h.is.Steps
+	h.hush, h.is.Hush, h.is.Steps = h.is.Hush, Hush{}, nil
+	k.slabs.reserve(h, len(saved))
+	h.drawTo(len(saved))
+	for i, s := range saved {
+		h.steps = append(h.steps, step{since: s.Since, took: s.Took, spare: s.Spare, explain: s.Explain, recalled: s.Recalled, read: s.Read})
+		if isShort := h.steps[i].hidden.set(s.Hidden); !isShort {
+			h.extend(i).hidden = s.Hidden
+		}
+		if s.Naming != nil || s.Articles != nil {
+			h.extend(i).naming, h.extend(i).articles = s.Naming, s.Articles
+		}
+	}
+	h.is.Record.Unpack(h.template)
+	h.noteVotes()
 }

@@ -2,9 +2,7 @@ package kernel
 
 import (
 	"bytes"
-	"cmp"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
@@ -59,18 +57,16 @@ func (k *Kernel) Touched() []*Hearing {
 }
 
 // Hearing returns a hearing that is in memory, or nil. It is good only until the next block.
-func (k *View) Hearing(id record.HearingID) *Hearing { return k.hearings[id] }
+func (k *View) Hearing(id record.HearingID) *Hearing { return k.hearings.get(id) }
 
 // Hearings returns those in memory, oldest first.
-func (k *View) Hearings() []*Hearing {
-	return slices.SortedFunc(maps.Values(k.hearings), func(a, b *Hearing) int { return cmp.Compare(a.ID(), b.ID()) })
-}
+func (k *View) Hearings() []*Hearing { return slices.Collect(k.hearings.all) }
 
 // Undrawn counts the hearings that a payer has called, and that await their seals.
 func (k *Kernel) Undrawn(payer string) int { return k.undrawnOf[payer] }
 
 // Void reports whether a validator has lost its say in a hearing.
-func (k *Kernel) Void(h *Hearing, v record.Validator) bool { return k.void(v, h.is.Record.Draw.Epoch) }
+func (k *Kernel) Void(h *Hearing, v record.Validator) bool { return k.void(v, h.epoch) }
 
 // Held reports whether a question's contract is in quarantine.
 func (k *View) Held(q *Question) bool { return k.host.Books.Held(q.is.Record.Contract) }
@@ -95,8 +91,14 @@ func (h *Hearing) Drawn() bool { return h.is.Record.Draw.Seed != record.Digest{}
 // Validators counts those who could be seated.
 func (h *Hearing) Validators() int { return h.roster.Size() }
 
-// Order returns the first so many validators of its draw.
-func (h *Hearing) Order(seats int) []record.Validator { return h.roster.Order(h.is.Record.Draw, seats) }
+// Order returns the first so many validators of its draw. The caller must not change them.
+func (h *Hearing) Order(seats int) []record.Validator {
+	seats = min(seats, h.Validators())
+	if seats > len(h.order) {
+		return h.roster.Order(h.is.Record.Draw, seats)
+	}
+	return h.order[:seats:seats]
+}
 
 // Appeal reports whether it hears one.
 func (h *Hearing) Appeal() bool { return h.is.Origin.Stage > 0 }
@@ -108,7 +110,7 @@ func (h *Hearing) OnWordings() bool { return h.is.Origin.Parent != nil }
 func (h *Hearing) Subject() contract.Subject { return h.is.Origin.Subject }
 
 // Template returns the name of its template.
-func (h *Hearing) Template() string { return h.matter.Case.Template().Name }
+func (h *Hearing) Template() string { return h.template.Name }
 
 // Limits returns those of the question that called it.
 func (h *Hearing) Limits() certificate.Limits { return h.is.Origin.Asker.Limits }
@@ -126,7 +128,7 @@ func (h *Hearing) Waiting() []*Question { return slices.Clone(h.waiting) }
 func (h *Hearing) Awaited() bool { return len(h.waiting) > 0 }
 
 // Seats counts those that have been called.
-func (h *Hearing) Seats() int { return len(h.is.Record.Seats) }
+func (h *Hearing) Seats() int { return len(h.steps) }
 
 // A Seat is a copy of where one seat stands.
 type Seat struct {
@@ -139,19 +141,19 @@ type Seat struct {
 
 // Seat returns one of those that have been called.
 func (h *Hearing) Seat(i int) Seat {
-	s, step := &h.is.Record.Seats[i], &h.is.Steps[i]
-	return Seat{s.Validator, s.Trouble, s.Committed, s.Closed, s.Revealed, step.Since, step.Took}
+	s, step := &h.is.Record.Seats[i], &h.steps[i]
+	return Seat{s.Validator, s.Trouble, s.Committed, s.Closed, s.Revealed, step.since, step.took}
 }
 
 // Vote returns what a seat revealed, or nil.
 func (h *Hearing) Vote(seat int) record.Vote { return bytes.Clone(h.is.Record.Vote(seat)) }
 
 // Mixed reports whether a seat that has revealed found its sites out of step, as they are while a correction passes through them.
-func (h *Hearing) Mixed(seat int) bool { return !h.OnWordings() && h.voices(seat).Mixed() }
+func (h *Hearing) Mixed(seat int) bool { return h.mixed[h.is.Record.Seats[seat].Vote-1] }
 
 // LacksTexts returns how many more of some seats could have their texts offered, if they explained their votes.
 func (h *Hearing) LacksTexts(seats ballot.Set) int {
-	if !h.matter.Case.Template().Judged() {
+	if !h.template.Judged() {
 		return 0
 	}
 	lacks := certificate.MostOffered
@@ -183,7 +185,8 @@ func (h *Hearing) Reported(seat int) bool {
 // whatever their rulings. On wordings, they are those that differ from the most about the first text.
 func (h *Hearing) Strays() ballot.Set {
 	r, c := &h.is.Record, h.matter.Case
-	weights, strays := make([]int, len(r.Votes)), make([]bool, 1+len(r.Votes))
+	const usual = 16 // votes, which need no allocation
+	weights, strays := append(make([]int, 0, usual), make([]int, len(r.Votes))...), append(make([]bool, 1, usual), make([]bool, len(r.Votes))...)
 	for i := range r.Seats {
 		if vote := r.Seats[i].Vote; vote > 0 {
 			weights[vote-1]++
@@ -201,7 +204,7 @@ func (h *Hearing) Strays() ballot.Set {
 		return ballot.SetOf(len(r.Seats), func(i int) bool { return strays[r.Seats[i].Vote] || i == r.Offered[0] && sides[0] > sides[1] })
 	}
 	if len(r.Votes) > 1 {
-		var answers []contract.Answer
+		answers := make([]contract.Answer, 0, usual)
 		for _, vote := range r.Unpacked(c.Template()) {
 			answers = append(answers, h.matter.Rule(vote).Answer)
 		}
@@ -413,7 +416,7 @@ func (k *View) Question(id record.QuestionID) *Open {
 		o.KeptWaiting += k.keptWaiting(q)
 	}
 	var h *hearingState
-	if live := k.hearings[q.is.Waits]; live != nil {
+	if live := k.hearings.get(q.is.Waits); live != nil {
 		h = &live.is
 	} else {
 		h = k.parked(q.is.Waits)

@@ -91,6 +91,21 @@ func hiddenSize(vote Vote) int {
 func (c Commit) Open(voter Voter, salt Salt) (Vote, bool) {
 	padded := bytes.Clone(c.Hidden)
 	voter.encipher("hide", padded, salt)
+	return unpad(padded)
+}
+
+// A Pad is what a salt enciphers the start of a vote with. It can be worked out without the commitment.
+type Pad Digest
+
+// Pad returns that of one of the voter's salts.
+func (v Voter) Pad(salt Salt) Pad { return Pad(v.hash("hide", salt[:], []byte{0})) }
+
+// Open is [Commit.Open] for a hidden vote that is no longer than the pad. It writes the vote over the pad.
+func (p *Pad) Open(hidden []byte) (Vote, bool) {
+	return unpad(p[:subtle.XORBytes(p[:], p[:len(hidden)], hidden)])
+}
+
+func unpad(padded []byte) (Vote, bool) {
 	vote, ends := bytes.CutSuffix(bytes.TrimRight(padded, "\x00"), []byte{endOfVote})
 	return vote, ends && len(vote) <= MaxVote && len(padded) == hiddenSize(vote)
 }

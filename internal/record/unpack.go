@@ -4,11 +4,12 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 )
 
 // An unpacker reads what a packer wrote. Once it has failed, it reads zeros.
-// It copies what it returns, or one open question would keep a block in memory.
+// It copies what may be kept, or one open question would keep a block in memory.
 type unpacker struct {
 	rest   []byte
 	failed bool
@@ -39,6 +40,14 @@ func (u *unpacker) number() uint64 {
 func (u *unpacker) fixed(into []byte) { copy(into, u.take(uint64(len(into)))) }
 func (u *unpacker) bytes() []byte     { return append([]byte(nil), u.take(u.number())...) }
 func (u *unpacker) text() string      { return string(u.take(u.number())) }
+
+// lent is for commitments, which the kernel copies.
+func (u *unpacker) lent() []byte {
+	if b := u.take(u.number()); len(b) > 0 {
+		return slices.Clip(b)
+	}
+	return nil
+}
 
 func (u *unpacker) byte() byte {
 	var b [1]byte
@@ -98,7 +107,7 @@ func unpack(data []byte) *Batch {
 	})
 	b.Commits = unpackList(u, flags&hasCommits != 0, 3+leastHidden, func(r *Commit) {
 		r.Hearing = unpackStep(u, &commit)
-		r.Hidden, r.Articles = u.bytes(), u.bytes()
+		r.Hidden, r.Articles = u.lent(), u.lent()
 	})
 	b.Reveals = unpackList(u, flags&hasReveals != 0, 4+len(Salt{}), func(r *Reveal) {
 		r.Hearing = unpackStep(u, &reveal)

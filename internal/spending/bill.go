@@ -1,10 +1,6 @@
 package spending
 
-import (
-	"slices"
-
-	"github.com/tallyhall/tallyhall/internal/record"
-)
+import "github.com/tallyhall/tallyhall/internal/record"
 
 // mostOfASeat bounds a seat's report, for a hearing in which nearly all are liars.
 var mostOfASeat = record.Tokens{Input: 250_000, Output: 50_000}
@@ -21,10 +17,7 @@ type Bill struct {
 }
 
 // Call notes that so many more seats have been called, for an application.
-func (b *Bill) Call(payer string, seats int) {
-	b.Payer, b.Seats = payer, b.Seats+seats
-	b.Reports = slices.Grow(b.Reports, b.Seats-len(b.Reports))
-}
+func (b *Bill) Call(payer string, seats int) { b.Payer, b.Seats = payer, b.Seats+seats }
 
 // Note takes a seat's report.
 func (b *Bill) Note(spent record.Tokens) { b.Reports = append(b.Reports, spent.AtMost(mostOfASeat)) }

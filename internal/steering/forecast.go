@@ -223,7 +223,7 @@ func (s *Steering) lookAhead(v *survey, seats int) {
 	if seats <= len(v.stances) {
 		return
 	}
-	v.order = v.Order(2 * seats)
+	v.order = s.k.Draw(v.Hearing, 2*seats)
 	for _, next := range v.order[len(v.stances):] {
 		stance := awaited
 		switch validator := &s.is.Validators[next]; {

@@ -128,6 +128,9 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 	default:
 		err = r.restore(saved, host)
 	}
+	if err == nil {
+		r.seeds = r.hall.Seeds()
+	}
 	return r, err
 }
 
@@ -151,7 +154,7 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 	applied.Block.Batches, next = r.lobby.pass(block)
 	jammed := r.jammed()
 	if jammed {
-		applied.Block.Batches = r.onlyAppeals(applied.Block.Batches)
+		applied.Block.Batches, applied.Block.Votes = r.onlyAppeals(applied.Block.Batches), nil
 	}
 	before, draft := r.hall.Now(), r.dueDraft()
 
@@ -160,6 +163,8 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 	r.epoch.Store(block.Epoch)
 	applied.Effects = r.hall.Apply(applied.Block)
 	r.applying = nil
+	block.Votes.Release()
+	block.Votes, applied.Block.Votes = nil, nil
 	r.storing.Lock()
 	r.mu.Unlock()
 	receipts, err := r.keep(block, &applied, &written, draft)

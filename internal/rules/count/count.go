@@ -19,7 +19,7 @@ import "github.com/tallyhall/tallyhall/internal/ballot"
 type Vote struct {
 	// Waits says that a site which the seat did not hear could change what is paid. It is a missing seat.
 	Waits bool
-	// Ruling numbers what the vote would pay. Votes with different rulings never agree.
+	// Ruling numbers what the vote would pay, from 0. Votes with different rulings never agree.
 	Ruling int
 	// NeedsSure says that an ordinary count is not enough for it.
 	NeedsSure bool
@@ -49,6 +49,9 @@ type Hearing struct {
 
 	Edges  []int64 // the beginnings from which other terms apply, or none
 	Reread bool    // it is a first reading, which can be followed by one that waits for unheard sites
+
+	sets   ballot.Arena
+	giving []int // by the place of a vote: how many seats have it
 }
 
 // Count adds up the votes that have been revealed.
@@ -57,6 +60,10 @@ type Hearing struct {
 // of the draw. The first that a bar of seats agree with passes. Every answer has its turn,
 // so nothing that liars vote can take support from the one that the honest share.
 func (h *Hearing) Count() Tally {
+	h.giving = append(h.giving[:0], make([]int, 1+len(h.Votes))...)
+	for _, place := range h.Seats {
+		h.giving[place]++
+	}
 	answered := h.seats(func(v *Vote) bool { return !v.Waits })
 	if h.Old != nil {
 		t := h.pass(h.agreeing(Old), answered, h.Old.NeedsSure)
@@ -75,12 +82,18 @@ func (h *Hearing) Count() Tally {
 	return h.finish(t, vote)
 }
 
+// usualVotes is how many distinct ones are counted with no allocation.
+const usualVotes = 32
+
+var noVote = Vote{Waits: true}
+
 // propose returns the count of the first seat's vote that passes, or else of the one that most seats agree with.
 func (h *Hearing) propose(answered ballot.Set) (Tally, *Vote) {
-	best, bestVote := h.open(nil, h.Old != nil && h.Old.NeedsSure), &Vote{Waits: true}
-	tried, ruled := make([]bool, len(h.Votes)), map[int]int{}
-	for seat := range answered.All {
-		ruled[h.voteOf(seat).Ruling]++
+	best, bestVote := h.open(nil, h.Old != nil && h.Old.NeedsSure), &noVote
+	tried, ruled := append(make([]bool, 0, usualVotes), make([]bool, len(h.Votes))...), make([]int, 0, usualVotes)
+	for i, v := range h.Votes {
+		ruled = append(ruled, make([]int, max(v.Ruling+1-len(ruled), 0))...)
+		ruled[v.Ruling] += h.giving[1+i]
 	}
 	tooFew := 0 // So many seats have failed to pass an answer, and a ruling that has no more need not be tried.
 	for seat := range answered.All {
@@ -110,17 +123,20 @@ func (h *Hearing) propose(answered ballot.Set) (Tally, *Vote) {
 // nothing speaks for the old answer alone, or liars could replace that once its pages had gone.
 func (h *Hearing) agreeing(vote int) ballot.Set {
 	near := h.Near(vote)
-	return ballot.SetOf(len(h.Seats), func(seat int) bool {
-		if h.Seats[seat] == 0 || h.voteOf(seat).Waits || !near[h.Seats[seat]-1] {
+	return h.seatsWith(func(i int) bool {
+		if h.Votes[i].Waits || !near[i] {
 			return false
 		}
-		return vote == Old || !h.voteOf(seat).Silent
+		return vote == Old || !h.Votes[i].Silent
 	})
 }
 
 // undecided gives its state to a count in which no answer has passed.
 func (h *Hearing) undecided(t Tally, answered ballot.Set) Tally {
-	missing := ballot.SetOf(h.Validators, func(seat int) bool { return seat >= len(h.Seats) || h.Seats[seat] == 0 })
+	var missing ballot.Set
+	if h.everyone() || h.OldSure { // Nothing else asks.
+		missing = ballot.SetOf(h.Validators, func(seat int) bool { return seat >= len(h.Seats) || h.Seats[seat] == 0 })
+	}
 	waiting, backers := h.seats(func(v *Vote) bool { return v.Waits }), h.backers()
 	t.Agreed = t.Agreed.Larger(backers)
 	t.Leading = t.Agreed
@@ -160,8 +176,12 @@ func (h *Hearing) backers() ballot.Set {
 
 // finish adds what steering wants to know of any count.
 func (h *Hearing) finish(t Tally, vote *Vote) Tally {
-	t.Revealed = h.seats(func(*Vote) bool { return true }).Len()
-	t.SameRuling = h.seats(func(v *Vote) bool { return v.Waits == vote.Waits && v.Ruling == vote.Ruling }).Len()
+	t.Revealed = len(h.Seats) - h.giving[0]
+	for i, v := range h.Votes {
+		if v.Waits == vote.Waits && v.Ruling == vote.Ruling {
+			t.SameRuling += h.giving[1+i]
+		}
+	}
 	return t
 }
 
@@ -169,5 +189,29 @@ func (h *Hearing) voteOf(seat int) *Vote { return &h.Votes[h.Seats[seat]-1] }
 
 // seats returns those that have revealed a vote of some kind.
 func (h *Hearing) seats(is func(*Vote) bool) ballot.Set {
-	return ballot.SetOf(len(h.Seats), func(seat int) bool { return h.Seats[seat] > 0 && is(h.voteOf(seat)) })
+	return h.seatsWith(func(vote int) bool { return is(&h.Votes[vote]) })
+}
+
+// seatsWith is seats, by the index of a vote. It asks about each only once.
+func (h *Hearing) seatsWith(is func(vote int) bool) ballot.Set {
+	chosen, some := make([]bool, 1, usualVotes), false
+	for i := range h.Votes {
+		chosen = append(chosen, is(i))
+		some = some || chosen[1+i]
+	}
+	if !some {
+		return nil
+	}
+	seats := h.sets.Make(len(h.Seats))
+	for seat, place := range h.Seats {
+		if chosen[place] {
+			seats.Add(seat)
+		}
+	}
+	return seats.Trimmed()
+}
+
+// Clear empties a hearing, and keeps its memory for another.
+func (h *Hearing) Clear() {
+	*h = Hearing{Votes: h.Votes[:0], Seats: h.Seats[:0], sets: h.sets, giving: h.giving}
 }

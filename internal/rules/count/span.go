@@ -42,7 +42,7 @@ func (h *Hearing) date(t Tally, vote *Vote) Tally {
 // span returns when the seats say that a vote's incident began. If more seats could
 // change that, it also returns those that are nearest to settling it.
 func (h *Hearing) span(vote *Vote) (_ Span, unsettled ballot.Set) {
-	dated := h.dated()
+	dated := h.dating(func(Span) bool { return true })
 	if vote.Began == (Span{}) || dated == nil || h.indifferent(h.hullOf(dated), vote) {
 		return vote.Began, nil
 	}
@@ -59,17 +59,12 @@ func (h *Hearing) span(vote *Vote) (_ Span, unsettled ballot.Set) {
 // couldNarrow reports whether the seats that have not voted could move either end of a span inward.
 func (h *Hearing) couldNarrow(span Span) bool {
 	missing := ballot.SetOf(len(h.Seats), func(seat int) bool { return h.Seats[seat] == 0 })
-	later := h.dating(h.dated(), func(s Span) bool { return s.First > span.First })
-	earlier := h.dating(h.dated(), func(s Span) bool { return s.Last < span.Last })
+	later := h.dating(func(s Span) bool { return s.First > span.First })
+	earlier := h.dating(func(s Span) bool { return s.Last < span.Last })
 	if missing == nil || span.First == span.Last {
 		return false
 	}
 	return h.vouch(later.Union(missing)) || h.vouch(earlier.Union(missing))
-}
-
-// dated returns the seats that give a beginning.
-func (h *Hearing) dated() ballot.Set {
-	return h.seats(func(v *Vote) bool { return !v.Waits && v.Began != Span{} })
 }
 
 // indifferent reports whether nothing turns on whether a vote's incident began when it says, or anywhere in a span.
@@ -99,6 +94,10 @@ func (h *Hearing) hullOf(dated ballot.Set) Span {
 
 // commonest returns the span that most of some seats give, and those seats.
 func (h *Hearing) commonest(dated ballot.Set) (commonest Span, _ ballot.Set) {
+	first := h.voteOf(dated.First()).Began
+	if sharing := h.dating(func(s Span) bool { return s == first }); 2*sharing.Len() > dated.Len() {
+		return first, sharing
+	}
 	given := map[Span]int{}
 	for seat := range dated.All {
 		span := h.voteOf(seat).Began
@@ -107,7 +106,7 @@ func (h *Hearing) commonest(dated ballot.Set) (commonest Span, _ ballot.Set) {
 			commonest = span
 		}
 	}
-	return commonest, h.dating(dated, func(s Span) bool { return s == commonest })
+	return commonest, h.dating(func(s Span) bool { return s == commonest })
 }
 
 // vouchedSpan runs from the latest moment that enough seats put the beginning at or after, to the earliest that enough put it
@@ -122,10 +121,10 @@ func (h *Hearing) vouchedSpan(dated ballot.Set) Span {
 	slices.Sort(lasts)
 	inner := len(firsts) - 1 // If nothing narrower is vouched for, the span holds them all.
 	first := firsts[sort.Search(inner, func(i int) bool {
-		return !h.vouch(h.dating(dated, func(s Span) bool { return s.First >= firsts[i+1] }))
+		return !h.vouch(h.dating(func(s Span) bool { return s.First >= firsts[i+1] }))
 	})]
 	last := lasts[sort.Search(inner, func(i int) bool {
-		return h.vouch(h.dating(dated, func(s Span) bool { return s.Last <= lasts[i] }))
+		return h.vouch(h.dating(func(s Span) bool { return s.Last <= lasts[i] }))
 	})]
 	if first > last {
 		first = min(max(firsts[inner/2], last), first)
@@ -134,7 +133,7 @@ func (h *Hearing) vouchedSpan(dated ballot.Set) Span {
 	return Span{First: first, Last: last}
 }
 
-// dating returns those of some seats whose spans are of a kind.
-func (h *Hearing) dating(dated ballot.Set, is func(Span) bool) ballot.Set {
-	return ballot.SetOf(len(h.Seats), func(seat int) bool { return dated.Has(seat) && is(h.voteOf(seat).Began) })
+// dating returns the seats that give a beginning, and whose spans are of a kind.
+func (h *Hearing) dating(is func(Span) bool) ballot.Set {
+	return h.seats(func(v *Vote) bool { return !v.Waits && v.Began != Span{} && is(v.Began) })
 }

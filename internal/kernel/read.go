@@ -1,0 +1,162 @@
+package kernel
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Votes are a block's commitments, reveals and excuses, made ready for [Kernel.Take]. They come by validator, and
+// are sorted by hearing, since most of the cost of one is fetching its hearing from memory.
+//
+// Reading them needs nothing of a kernel but its [Seeds], so it may run beside one, and any number of blocks ahead.
+// That changes how much hashing is left for the kernel, and nothing else.
+type Votes struct {
+	batches []record.Verified
+	seeds   *Seeds
+	rows    []vote
+
+	sorted, spare []source
+}
+
+type voteKind uint8
+
+const (
+	revealing voteKind = iota
+	committing
+	excusing
+)
+
+// A source says where in its block a vote is.
+type source struct {
+	hearing      record.HearingID
+	batch, index uint32 // the index is among the batch's records of its kind
+	kind         voteKind
+}
+
+// A vote has all that the kernel usually needs of a record, and no pointers.
+type vote struct {
+	source
+	from    record.Validator
+	hasMore bool // its record has an explanation or articles, or is too long for hidden
+
+	hidden     shortHidden
+	commitment record.Commitment
+
+	hasPad bool
+	pad    record.Pad
+	salt   record.Salt
+	read   record.Sources
+	tokens record.Tokens
+}
+
+var idleVotes = sync.Pool{New: func() any { return new(Votes) }}
+
+// ReadVotes gathers those of a block's batches, which must not change until the votes are released.
+func ReadVotes(batches []record.Verified, seeds *Seeds) *Votes {
+	vs := idleVotes.Get().(*Votes)
+	vs.batches, vs.seeds, vs.sorted = batches, seeds, vs.sorted[:0]
+	for n, b := range batches {
+		for i := range b.Reveals {
+			vs.sorted = append(vs.sorted, source{b.Reveals[i].Hearing, uint32(n), uint32(i), revealing})
+		}
+		for i := range b.Commits {
+			vs.sorted = append(vs.sorted, source{b.Commits[i].Hearing, uint32(n), uint32(i), committing})
+		}
+		for i := range b.Excuses {
+			vs.sorted = append(vs.sorted, source{b.Excuses[i].Hearing, uint32(n), uint32(i), excusing})
+		}
+	}
+	vs.sort()
+	vs.rows = slices.Grow(vs.rows[:0], len(vs.sorted))[:len(vs.sorted)]
+	for i, s := range vs.sorted {
+		vs.rows[i] = vote{source: s, from: batches[s.batch].From}
+		vs.fill(&vs.rows[i])
+	}
+	return vs
+}
+
+// Release lets the votes' memory serve another block. They must not be used again.
+func (vs *Votes) Release() {
+	if vs != nil {
+		vs.batches, vs.seeds = nil, nil
+		idleVotes.Put(vs)
+	}
+}
+
+// sort is a radix sort, which keeps the votes of one hearing in their order. It skips the bytes in which no two hearings differ.
+func (vs *Votes) sort() {
+	var differing record.HearingID
+	for _, s := range vs.sorted {
+		differing |= s.hearing ^ vs.sorted[0].hearing
+	}
+	vs.spare = slices.Grow(vs.spare[:0], len(vs.sorted))[:len(vs.sorted)]
+	for shift := 0; differing>>shift != 0; shift += 8 {
+		if byte(differing>>shift) == 0 {
+			continue
+		}
+		var next [256]int
+		for _, s := range vs.sorted {
+			next[byte(s.hearing>>shift)]++
+		}
+		before := 0
+		for digit, n := range next {
+			next[digit], before = before, before+n
+		}
+		for _, s := range vs.sorted {
+			digit := byte(s.hearing >> shift)
+			vs.spare[next[digit]] = s
+			next[digit]++
+		}
+		vs.sorted, vs.spare = vs.spare, vs.sorted
+	}
+}
+
+func (vs *Votes) fill(v *vote) {
+	switch b := vs.batches[v.batch]; v.kind {
+	case committing:
+		c := &b.Commits[v.index]
+		isShort := v.hidden.set(c.Hidden)
+		v.commitment, v.hasMore = c.Commitment(), !isShort || len(c.Articles) > 0
+	case revealing:
+		r := &b.Reveals[v.index]
+		v.salt, v.read, v.tokens, v.hasMore = r.Salt, r.Read, r.Tokens, r.Explanation != nil
+		if seed, known := vs.seeds.of(v.hearing); known {
+			v.pad, v.hasPad = record.Voter{Draw: seed, Hearing: v.hearing, Validator: v.from}.Pad(r.Salt), true
+		}
+	}
+}
+
+// Seeds are those of the draws of one kernel's hearings in memory. They are safe for concurrent use, even during a block.
+//
+// Invariant: a hearing's seed may come and go, and is never another.
+type Seeds struct {
+	mu        sync.Mutex
+	byHearing map[record.HearingID]record.Digest
+}
+
+// Seeds returns what [ReadVotes] needs of the kernel.
+func (k *View) Seeds() *Seeds { return k.seeds }
+
+func (s *Seeds) of(id record.HearingID) (seed record.Digest, known bool) {
+	if s == nil {
+		return seed, false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seed, known = s.byHearing[id]
+	return seed, known
+}
+
+func (s *Seeds) add(h *Hearing) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.byHearing[h.ID()] = h.is.Record.Draw.Seed
+}
+
+func (s *Seeds) remove(h *Hearing) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.byHearing, h.ID())
+}

@@ -1,0 +1,203 @@
+package kernel
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A hearing gets its votes in a dozen different blocks, and has left the processor's caches each time. So a vote should touch
+// few lines of memory, and a seat should leave the collector nothing to do. A seat is a row in each of three arrays, which
+// have no pointers and pass from one hearing to the next. Nothing here shows in a snapshot.
+
+// A step is what a seat is doing, which its record need not keep.
+type step struct {
+	since    certificate.Clock // when it was last asked to commit, or to reveal
+	took     certificate.Clock // to do the last of those that it has done
+	read     record.Sources
+	spare    bool
+	explain  bool // it has been asked to, and has not replied
+	recalled bool // it has been asked after its reveal
+	hidden   shortHidden
+}
+
+// mostShort is the length of a hidden vote with two statements of a few numbers.
+const mostShort = 26
+
+// A shortHidden holds a hidden vote, unless that is longer than usual.
+type shortHidden struct {
+	size  uint8
+	bytes [mostShort]byte
+}
+
+// set reports whether the vote fits.
+func (s *shortHidden) set(hidden []byte) bool {
+	if len(hidden) <= mostShort {
+		s.size = uint8(copy(s.bytes[:], hidden))
+	}
+	return len(hidden) <= mostShort
+}
+
+// An extra is what few seats have.
+type extra struct {
+	hidden   []byte // if it is too long for its step
+	naming   []byte // its articles, until they are revealed
+	articles []string
+}
+
+func (h *Hearing) extraOf(seat int) extra {
+	if seat >= len(h.extras) {
+		return extra{}
+	}
+	return h.extras[seat]
+}
+
+// extend returns a seat's extra, to be changed.
+func (h *Hearing) extend(seat int) *extra {
+	if seat >= len(h.extras) {
+		h.extras = append(h.extras, make([]extra, h.Seats()-len(h.extras))...)
+	}
+	return &h.extras[seat]
+}
+
+// hidden returns a seat's commitment as it is on the log. The caller must not keep it.
+func (h *Hearing) hidden(seat int) []byte {
+	if short := &h.steps[seat].hidden; short.size > 0 {
+		return short.bytes[:short.size]
+	}
+	return h.extraOf(seat).hidden
+}
+
+// A slab is room for one hearing's seats: fewestRows of them, or that doubled some times.
+type slab struct {
+	seats   certificate.Seats
+	steps   []step
+	reports []record.Tokens
+}
+
+const (
+	fewestRows   = 8
+	mostIdleRows = 1 << 15 // in slabs of each size
+)
+
+func doublingsFor(seats int) int { return bits.Len(uint(seats-1) / fewestRows) }
+
+// slabs are those that no hearing has, by their doublings.
+//
+// Invariant: only its hearing refers to a slab, and never by an index. One that gives its
+// slab back has no seats from then on, so it cannot show another's to anyone who has kept it.
+type slabs [bits.UintSize][]slab
+
+// reserve moves a hearing to a slab that has room for so many seats, unless its own has.
+func (idle *slabs) reserve(h *Hearing, seats int) {
+	if seats <= cap(h.steps) {
+		return
+	}
+	var s slab
+	size := doublingsFor(seats)
+	if last := len(idle[size]) - 1; last >= 0 {
+		s, idle[size] = idle[size][last], idle[size][:last]
+	} else {
+		rows := fewestRows << size
+		s = slab{make(certificate.Seats, 0, rows), make([]step, 0, rows), make([]record.Tokens, 0, rows)}
+	}
+	s = slab{append(s.seats, h.is.Record.Seats...), append(s.steps, h.steps...), append(s.reports, h.is.Bill.Reports...)}
+	idle.release(h)
+	h.is.Record.Seats, h.steps, h.is.Bill.Reports = s.seats, s.steps, s.reports
+}
+
+func (idle *slabs) release(h *Hearing) {
+	if rows := cap(h.steps); rows > 0 && len(idle[doublingsFor(rows)])*rows < mostIdleRows {
+		size := doublingsFor(rows)
+		idle[size] = append(idle[size], slab{h.is.Record.Seats[:0], h.steps[:0], h.is.Bill.Reports[:0]})
+	}
+	h.is.Record.Seats, h.steps, h.is.Bill.Reports = nil, nil, nil
+}
+
+// A hearingIndex finds those in memory. Their numbers are dense, so it has a page for each run of them.
+type hearingIndex map[record.HearingID]*hearingPage
+
+const pageSize = 64
+
+type hearingPage struct {
+	used     int
+	hearings [pageSize]*Hearing
+}
+
+func (x hearingIndex) get(id record.HearingID) *Hearing {
+	if page := x[id/pageSize]; page != nil {
+		return page.hearings[id%pageSize]
+	}
+	return nil
+}
+
+func (x hearingIndex) add(h *Hearing) {
+	page := x[h.ID()/pageSize]
+	if page == nil {
+		page = new(hearingPage)
+		x[h.ID()/pageSize] = page
+	}
+	page.hearings[h.ID()%pageSize], page.used, h.inMemory = h, page.used+1, true
+}
+
+func (x hearingIndex) remove(h *Hearing) {
+	page := x[h.ID()/pageSize]
+	page.hearings[h.ID()%pageSize], page.used, h.inMemory = nil, page.used-1, false
+	if page.used == 0 {
+		delete(x, h.ID()/pageSize)
+	}
+}
+
+// all yields the oldest first.
+func (x hearingIndex) all(yield func(*Hearing) bool) {
+	for _, number := range slices.Sorted(maps.Keys(x)) {
+		for _, h := range x[number].hearings {
+			if h != nil && !yield(h) {
+				return
+			}
+		}
+	}
+}
+
+// fetchedTogether is how many votes have their seats looked up before any of them is applied.
+const fetchedTogether = 32
+
+// A seatRef has no hearing if its vote counts for nothing.
+type seatRef struct {
+	hearing *Hearing
+	seat    int
+}
+
+// fetch finds the seats of some votes. It also reads a word of each line of memory that they will need, in loops that
+// decide nothing by it. The processor then waits for all of those together, and not for each in turn.
+func (k *Kernel) fetch(votes []vote) (seats [fetchedTogether]seatRef) {
+	var fetched uint64
+	for i := range votes {
+		seats[i].hearing = k.hearings.get(votes[i].hearing)
+	}
+	for _, s := range seats[:len(votes)] {
+		if h := s.hearing; h != nil {
+			fetched += h.epoch + uint64(len(h.extras)+len(h.is.Record.Seats)+len(h.is.Record.Votes)+len(h.is.Bill.Reports)) + uint64(h.firstDrawn[0])
+		}
+	}
+	for i := range votes {
+		if h := seats[i].hearing; h != nil {
+			seat, seated := k.seatOf(h, votes[i].from)
+			seats[i].seat = seat
+			if !seated {
+				seats[i].hearing = nil
+			}
+		}
+	}
+	for _, s := range seats[:len(votes)] {
+		if h := s.hearing; h != nil {
+			seat, step := &h.is.Record.Seats[s.seat], &h.steps[s.seat]
+			fetched += uint64(seat.Vote) + uint64(seat.Salt[7]) + uint64(step.since) + uint64(step.hidden.bytes[mostShort-1])
+		}
+	}
+	k.fetched = fetched
+	return seats
+}

@@ -1,0 +1,161 @@
+package kernel
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Take applies a block's votes. It ignores any from a validator that has no seat in the hearing, or has lost its say there.
+func (k *Kernel) Take(vs *Votes) {
+	if vs.seeds != nil && vs.seeds != k.seeds {
+		panic("kernel: votes must be read with the seeds of the kernel that takes them")
+	}
+	for group := range slices.Chunk(vs.rows, fetchedTogether) {
+		seats := k.fetch(group)
+		for i := range group {
+			v, h, seat := &group[i], seats[i].hearing, seats[i].seat
+			switch {
+			case h == nil:
+			case v.kind == excusing:
+				b := vs.batches[v.batch]
+				k.excuse(h, seat, &b.Excuses[v.index], b.Height)
+			case v.kind == committing && v.hasMore:
+				k.commitMore(h, seat, v, &vs.batches[v.batch].Commits[v.index])
+			case v.kind == committing:
+				k.commit(h, seat, v)
+			case v.hasMore:
+				k.reveal(h, seat, v, vs.batches[v.batch].Reveals[v.index].Explanation)
+			default:
+				k.reveal(h, seat, v, nil)
+			}
+		}
+	}
+}
+
+// seatOf finds a validator's seat in a hearing, if it has one and a say in it.
+func (k *View) seatOf(h *Hearing, v record.Validator) (int, bool) {
+	i := slices.Index(h.order[:len(h.steps)], v)
+	return i, i >= 0 && !k.void(v, h.epoch)
+}
+
+// commit takes a seat's first commitment, and reports whether this is that. Any other is ignored.
+func (k *Kernel) commit(h *Hearing, i int, v *vote) bool {
+	seat, step := &h.is.Record.Seats[i], &h.steps[i]
+	if seat.Committed > 0 {
+		return false
+	}
+	seat.Committed, seat.Commitment, seat.Trouble, step.hidden = k.is.Now.Height, v.commitment, record.Well, v.hidden
+	k.heard(h, step, &h.hush.Commits)
+	return true
+}
+
+// commitMore takes a commitment that is long, or names articles.
+func (k *Kernel) commitMore(h *Hearing, i int, v *vote, c *record.Commit) {
+	if len(c.Hidden) > record.MaxHidden || len(c.Articles) > record.MaxArticles {
+		return
+	}
+	if isFirst := k.commit(h, i, v); !isFirst {
+		return
+	}
+	if len(c.Hidden) > mostShort {
+		h.extend(i).hidden = bytes.Clone(c.Hidden)
+	}
+	if h.takesLinks && !h.OnWordings() {
+		h.extend(i).naming = bytes.Clone(c.Articles)
+	}
+	k.host.Books.PayBytes(h.client(), v.from, c.Excess())
+}
+
+// reveal counts a vote, if it opens a commitment that has been closed, and has the form of an answer.
+// Of a later one it takes only an explanation that has been asked for.
+func (k *Kernel) reveal(h *Hearing, i int, v *vote, e *record.Explanation) {
+	hearing, seat, step := &h.is.Record, &h.is.Record.Seats[i], &h.steps[i]
+	if seat.Vote > 0 && step.explain && e != nil {
+		k.takeExplanation(h, i, e)
+		h.copy = nil
+		k.touch(h)
+	}
+	if seat.Closed == 0 || seat.Closed == k.is.Now.Height || seat.Vote > 0 {
+		return
+	}
+	vote, opens := h.open(i, v, &k.opened)
+	if !opens {
+		return
+	}
+	place := hearing.Take(h.template, vote)
+	if place == 0 {
+		return
+	}
+	seat.Vote, seat.Salt, seat.Revealed = uint16(place), v.salt, k.is.Now.Height
+	h.counts++
+	h.is.Bill.Note(v.tokens)
+	h.noteVotes()
+	step.read = v.read
+	if naming := h.extraOf(i).naming; naming != nil {
+		h.extras[i].naming, h.extras[i].articles = nil, record.Commit{Articles: naming}.Named(hearing.Voter(v.from), v.salt)
+	}
+	k.takeExplanation(h, i, e)
+	k.heard(h, step, &h.hush.Reveals)
+}
+
+// open returns the vote that a seat's commitment hides, if a reveal has its salt. It may lie in room.
+func (h *Hearing) open(seat int, v *vote, room *record.Pad) (record.Vote, bool) {
+	commit := record.Commit{Hidden: h.hidden(seat)}
+	switch {
+	case len(commit.Hidden) > len(room):
+		return commit.Open(h.is.Record.Voter(v.from), v.salt)
+	case v.hasPad:
+		*room = v.pad
+	default:
+		*room = h.is.Record.Voter(v.from).Pad(v.salt)
+	}
+	return room.Open(commit.Hidden)
+}
+
+func (k *Kernel) takeExplanation(h *Hearing, seat int, e *record.Explanation) {
+	r, step := &h.is.Record, &h.steps[seat]
+	if step.explain && e != nil && e.Fits() {
+		r.Accounts = append(r.Accounts, certificate.Account{Seat: seat, Explanation: h.keeps(e)})
+		if excess := e.Excess(); excess > 0 {
+			k.host.Books.PayBytes(h.client(), r.Seats[seat].Validator, excess)
+		}
+	}
+	step.explain = false
+}
+
+// keeps returns what a hearing keeps of an explanation. That is paid for once, and then copied
+// into the record of each question on the hearing. So where there may be many, it must be short.
+func (h *Hearing) keeps(e *record.Explanation) *record.Explanation {
+	if e.Excess() <= 0 {
+		return e
+	}
+	mayBeJoined := h.Limits().MaxAge > 0 || h.Limits().Sure
+	mayGrow := h.is.Shared && mayBeJoined
+	if h.is.Joined > 1 || mayGrow {
+		return e.Shortened()
+	}
+	return e
+}
+
+// excuse notes why a seat has not committed. It is neither agreement nor dissent. asOf is the last block
+// that the seat had applied: an excuse from before it was called again may be a replay, and counts for nothing.
+func (k *Kernel) excuse(h *Hearing, i int, e *record.Excuse, asOf uint64) {
+	if e.Trouble == record.Well || e.Trouble >= record.Offline || asOf < h.is.Resumed {
+		return
+	}
+	seat := &h.is.Record.Seats[i]
+	stale := e.Trouble == record.Slow && seat.Trouble != record.Well // One that has stopped says no more until it is called again.
+	if seat.Committed == 0 && seat.Trouble != e.Trouble && !stale {
+		wasAtWork := seat.Trouble == record.Well || seat.Trouble == record.Slow // So each seat is counted once in a try.
+		if wasAtWork && e.Trouble != record.Slow && e.Fits() {
+			h.is.Record.Lacks = h.is.Record.Lacks.With(e.Gaps)
+			h.extend(i).articles, h.named = e.Articles, nil
+		}
+		seat.Trouble = e.Trouble
+		h.copy = nil
+		k.touch(h)
+	}
+}
