@@ -88,7 +88,7 @@ func (b *Batch) Sign(network Network, key ed25519.PrivateKey) []byte {
 	return entry
 }
 
-// Peek decodes an entry without checking who signed it. The batch's commitments share the entry's memory.
+// Peek decodes an entry without checking who signed it.
 func Peek(entry []byte) (*Batch, error) {
 	if len(entry) <= ed25519.SignatureSize || len(entry) > MaxEntry {
 		return nil, fmt.Errorf("%w: %d bytes", ErrMalformed, len(entry))

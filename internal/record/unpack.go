@@ -4,12 +4,11 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"math"
-	"slices"
 	"time"
 )
 
 // An unpacker reads what a packer wrote. Once it has failed, it reads zeros.
-// It copies what may be kept, or one open question would keep a block in memory.
+// It copies what it returns, or one open question would keep a block in memory.
 type unpacker struct {
 	rest   []byte
 	failed bool
@@ -41,12 +40,22 @@ func (u *unpacker) fixed(into []byte) { copy(into, u.take(uint64(len(into)))) }
 func (u *unpacker) bytes() []byte     { return append([]byte(nil), u.take(u.number())...) }
 func (u *unpacker) text() string      { return string(u.take(u.number())) }
 
-// lent is for commitments, which the kernel copies.
-func (u *unpacker) lent() []byte {
-	if b := u.take(u.number()); len(b) > 0 {
-		return slices.Clip(b)
+// detach copies the bytes of some commitments, which share one allocation from then on.
+func detach(commits []Commit) {
+	size := 0
+	for i := range commits {
+		size += len(commits[i].Hidden) + len(commits[i].Articles)
 	}
-	return nil
+	room := make([]byte, size)
+	own := func(b []byte) (copied []byte) {
+		if n := copy(room, b); n > 0 {
+			copied, room = room[:n:n], room[n:]
+		}
+		return copied
+	}
+	for i := range commits {
+		commits[i].Hidden, commits[i].Articles = own(commits[i].Hidden), own(commits[i].Articles)
+	}
 }
 
 func (u *unpacker) byte() byte {
@@ -107,8 +116,9 @@ func unpack(data []byte) *Batch {
 	})
 	b.Commits = unpackList(u, flags&hasCommits != 0, 3+leastHidden, func(r *Commit) {
 		r.Hearing = unpackStep(u, &commit)
-		r.Hidden, r.Articles = u.lent(), u.lent()
+		r.Hidden, r.Articles = u.take(u.number()), u.take(u.number())
 	})
+	detach(b.Commits)
 	b.Reveals = unpackList(u, flags&hasReveals != 0, 4+len(Salt{}), func(r *Reveal) {
 		r.Hearing = unpackStep(u, &reveal)
 		u.fixed(r.Salt[:])
