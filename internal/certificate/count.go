@@ -265,6 +265,9 @@ func (k *Counter) Find(r *Round) error {
 	return leader.failure
 }
 
+// Answer returns that of one of the hearing's votes, by its index, as of the last tally. It is zero if the vote waits.
+func (k *Counter) Answer(vote int) contract.Answer { return k.votes[k.places[vote]-1].Answer }
+
 // Found returns the new answer that [Counter.Find] has written as JSON, if any.
 func (k *Counter) Found() contract.Answer { return k.found }
 

@@ -249,18 +249,20 @@ func (h *Hearing) duty(seat int, kind DutyKind) Duty {
 	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: &h.matter, Payer: h.is.Bill.Payer, Guests: h.is.Guests, Spare: step.spare, Explain: step.explain}
 	duty.Commitment, duty.Hidden = h.is.Record.Seats[seat].Commitment, bytes.Clone(h.hidden(seat))
 	if kind == Explain {
-		duty.Revealed = h.answer(seat)
+		duty.Revealed = h.answer(h.voteOf(seat))
 	}
 	return duty
 }
 
-// answer returns what a seat's vote comes to. It is not for a hearing on wordings.
-func (h *Hearing) answer(seat int) contract.Answer { return h.matter.Rule(h.voices(seat)).Answer }
-
-func (h *Hearing) voices(seat int) contract.Vote {
-	r := &h.is.Record
-	return r.Unpacked(h.template)[r.Seats[seat].Vote-1]
+// answer returns what one of the hearing's votes comes to, by its index. It is not for a hearing on wordings.
+func (h *Hearing) answer(vote int) contract.Answer {
+	if known := h.gists[vote].answer; !known.IsZero() {
+		return known
+	}
+	return h.matter.Rule(h.is.Record.Unpacked(h.template)[vote]).Answer
 }
+
+func (h *Hearing) voteOf(seat int) int { return int(h.is.Record.Seats[seat].Vote) - 1 }
 
 // client returns the question for which a hearing now works: the oldest that waits on it.
 func (h *Hearing) client() *certificate.Question {

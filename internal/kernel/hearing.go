@@ -24,8 +24,8 @@ type Hearing struct {
 	template                      *contract.Template
 	firstDrawn                    [32]record.Validator // room for order
 
-	mixed      []bool // for each of its record's votes; see [Hearing.Mixed]
-	firstMixed [8]bool
+	gists      []gist // for each of its record's votes
+	firstGists [6]gist
 	waiting    []*Question
 	firstAsked [1]*Question // room for waiting
 	roster     *certificate.Roster
@@ -99,7 +99,7 @@ func (k *Kernel) call(r certificate.Hearing, o origin, asked *contract.Case, sha
 func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 	r := &h.is.Record
 	h.epoch, h.roster, h.template = r.Draw.Epoch, k.is.Rosters[r.Draw.Epoch], asked.Template()
-	h.takesLinks, h.mixed = h.template.TakesLinks(), h.firstMixed[:0]
+	h.takesLinks, h.gists = h.template.TakesLinks(), h.firstGists[:0]
 	h.describe(asked)
 	k.hearings.add(h)
 	k.unpack(h)
@@ -114,11 +114,18 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 	k.undrawnOf[h.caller]++
 }
 
-// noteVotes works out what steering will ask of each vote that is new.
+// A gist is what steering asks of a vote, whatever the question.
+type gist struct {
+	answer        contract.Answer // or zero, if no count has shown it
+	mixed, speaks bool
+}
+
+// noteVotes adds the gist of each vote that is new.
 func (h *Hearing) noteVotes() {
 	r := &h.is.Record
-	for len(h.mixed) < len(r.Votes) {
-		h.mixed = append(h.mixed, r.Offered == nil && r.Unpacked(h.template)[len(h.mixed)].Mixed())
+	for len(h.gists) < len(r.Votes) && r.Offered == nil {
+		vote := r.Unpacked(h.template)[len(h.gists)]
+		h.gists = append(h.gists, gist{mixed: vote.Mixed(), speaks: vote.Speaks()})
 	}
 }
 
@@ -166,7 +173,7 @@ func (h *Hearing) naming(q *certificate.Question) *certificate.Naming {
 	}
 	ladders := h.roster.Ladders(&h.is.Record, template, q, q.Stage())
 	if h.named[ladders] == nil {
-		h.named[ladders] = certificate.NamingOf(&h.is.Record, h.roster, ladders, func(seat int) []string { return h.extraOf(seat).articles })
+		h.named[ladders] = certificate.NamingOf(&h.is.Record, h.roster, ladders, func(seat int) []string { return h.extras[seat].articles })
 	}
 	return h.named[ladders]
 }

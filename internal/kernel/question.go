@@ -198,6 +198,11 @@ func (q *Question) countAgain() {
 		return
 	}
 	c.tally = q.counting().Tally()
+	if q.asked == h.matter.Case && !h.Appeal() { // Its votes have been ruled on just as [Matter.Rule] would.
+		for i := range h.gists {
+			h.gists[i].answer = c.Answer(i)
+		}
+	}
 	if c.tally.State == count.Passed && !q.is.Record.Limits.Check {
 		h.naming(&q.is.Record).Delay(&c.tally)
 	}

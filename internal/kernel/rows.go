@@ -48,19 +48,15 @@ type extra struct {
 	articles []string
 }
 
-func (h *Hearing) extraOf(seat int) extra {
-	if seat >= len(h.extras) {
-		return extra{}
+func (h *Hearing) setExtra(seat int, e extra) {
+	switch {
+	case e.hidden == nil && e.naming == nil && e.articles == nil:
+		delete(h.extras, seat)
+	case h.extras == nil:
+		h.extras = map[int]extra{seat: e}
+	default:
+		h.extras[seat] = e
 	}
-	return h.extras[seat]
-}
-
-// extend returns a seat's extra, to be changed.
-func (h *Hearing) extend(seat int) *extra {
-	if seat >= len(h.extras) {
-		h.extras = append(h.extras, make([]extra, h.Seats()-len(h.extras))...)
-	}
-	return &h.extras[seat]
 }
 
 // hidden returns a seat's commitment as it is on the log. The caller must not keep it.
@@ -68,7 +64,7 @@ func (h *Hearing) hidden(seat int) []byte {
 	if short := &h.steps[seat].hidden; short.size > 0 {
 		return short.bytes[:short.size]
 	}
-	return h.extraOf(seat).hidden
+	return h.extras[seat].hidden
 }
 
 // A slab is room for one hearing's seats: fewestRows of them, or that doubled some times.
@@ -180,7 +176,7 @@ func (k *Kernel) fetch(votes []vote) (seats [fetchedTogether]seatRef) {
 	}
 	for _, s := range seats[:len(votes)] {
 		if h := s.hearing; h != nil {
-			fetched += h.epoch + uint64(len(h.extras)+len(h.is.Record.Seats)+len(h.is.Record.Votes)+len(h.is.Bill.Reports)) + uint64(h.firstDrawn[0])
+			fetched += h.epoch + uint64(h.counts+len(h.gists)+len(h.is.Record.Seats)+len(h.is.Record.Votes)+len(h.is.Bill.Reports)) + uint64(h.firstDrawn[0])
 		}
 	}
 	for i := range votes {

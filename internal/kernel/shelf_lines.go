@@ -143,6 +143,7 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 func (k *Kernel) shelve(h *Hearing) {
 	for n := h.Seats() - 1; n >= 0 && h.is.Record.Seats[n].Committed == 0; n-- {
 		h.is.Record.Seats, h.steps = h.is.Record.Seats[:n], h.steps[:n]
+		delete(h.extras, n)
 	}
 	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(&new(h.freeze()).save(new(savedHearing)).State))
 }

@@ -118,12 +118,12 @@ const savedTogether = 256
 type frozenHearing struct {
 	is      hearingState
 	steps   []step
-	extras  []extra
+	extras  map[int]extra
 	waiting []record.QuestionID
 }
 
 func (h *Hearing) freeze() frozenHearing {
-	f := frozenHearing{is: h.is, steps: slices.Clone(h.steps), extras: slices.Clone(h.extras)}
+	f := frozenHearing{is: h.is, steps: slices.Clone(h.steps), extras: maps.Clone(h.extras)}
 	f.is.Record.Seats, f.is.Hush = slices.Clone(h.is.Record.Seats), h.hush
 	f.is.Bill.Reports = slices.Clone(h.is.Bill.Reports)
 	for _, q := range h.waiting {
@@ -137,7 +137,7 @@ func (f *frozenHearing) save(into *savedHearing) *savedHearing {
 	steps, h := into.State.Steps[:0], Hearing{steps: f.steps, extras: f.extras}
 	into.State, into.Waiting = f.is, f.waiting
 	for i, s := range f.steps {
-		more := h.extraOf(i)
+		more := h.extras[i]
 		steps = append(steps, savedStep{
 			Since: s.since, Took: s.took, Hidden: h.hidden(i), Naming: more.naming, Articles: more.articles,
 			Spare: s.spare, Explain: s.explain, Recalled: s.recalled, Read: s.read,
@@ -155,12 +155,11 @@ func (k *Kernel) unpack(h *Hearing) {
 	h.drawTo(len(saved))
 	for i, s := range saved {
 		h.steps = append(h.steps, step{since: s.Since, took: s.Took, spare: s.Spare, explain: s.Explain, recalled: s.Recalled, read: s.Read})
-		if isShort := h.steps[i].hidden.set(s.Hidden); !isShort {
-			h.extend(i).hidden = s.Hidden
+		isShort := h.steps[i].hidden.set(s.Hidden)
+		if isShort {
+			s.Hidden = nil
 		}
-		if s.Naming != nil || s.Articles != nil {
-			h.extend(i).naming, h.extend(i).articles = s.Naming, s.Articles
-		}
+		h.setExtra(i, extra{s.Hidden, s.Naming, s.Articles})
 	}
 	h.is.Record.Unpack(h.template)
 	h.noteVotes()

@@ -121,8 +121,8 @@ func (h *Hearing) Sharing() (shared bool, joined int) { return h.is.Shared, h.is
 // WasParked reports whether it ever was.
 func (h *Hearing) WasParked() bool { return !h.is.Parked.IsZero() }
 
-// Waiting returns the questions that it has yet to decide.
-func (h *Hearing) Waiting() []*Question { return slices.Clone(h.waiting) }
+// Waiting returns the questions that it has yet to decide. The caller must not change the list, and any move may.
+func (h *Hearing) Waiting() []*Question { return slices.Clip(h.waiting) }
 
 // Awaited reports whether there are any.
 func (h *Hearing) Awaited() bool { return len(h.waiting) > 0 }
@@ -149,7 +149,7 @@ func (h *Hearing) Seat(i int) Seat {
 func (h *Hearing) Vote(seat int) record.Vote { return bytes.Clone(h.is.Record.Vote(seat)) }
 
 // Mixed reports whether a seat that has revealed found its sites out of step, as they are while a correction passes through them.
-func (h *Hearing) Mixed(seat int) bool { return h.mixed[h.is.Record.Seats[seat].Vote-1] }
+func (h *Hearing) Mixed(seat int) bool { return !h.OnWordings() && h.gists[h.voteOf(seat)].mixed }
 
 // LacksTexts returns how many more of some seats could have their texts offered, if they explained their votes.
 func (h *Hearing) LacksTexts(seats ballot.Set) int {
@@ -178,7 +178,7 @@ func (h *Hearing) Explained(seats ballot.Set) bool {
 
 // Reported reports whether a seat's answer rests on what some source said.
 func (h *Hearing) Reported(seat int) bool {
-	return !h.OnWordings() && h.voices(seat).Speaks() && h.answer(seat).Inconclusive() == ""
+	return !h.OnWordings() && h.gists[h.voteOf(seat)].speaks && h.answer(h.voteOf(seat)).Inconclusive() == ""
 }
 
 // Strays returns the seats whose answers are outside the tolerance of the median,
@@ -205,8 +205,8 @@ func (h *Hearing) Strays() ballot.Set {
 	}
 	if len(r.Votes) > 1 {
 		answers := make([]contract.Answer, 0, usual)
-		for _, vote := range r.Unpacked(c.Template()) {
-			answers = append(answers, h.matter.Rule(vote).Answer)
+		for vote := range r.Votes {
+			answers = append(answers, h.answer(vote))
 		}
 		median := c.Median(answers, weights)
 		for i := range answers {

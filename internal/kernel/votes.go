@@ -57,15 +57,18 @@ func (k *Kernel) commitMore(h *Hearing, i int, v *vote, c *record.Commit) {
 	if len(c.Hidden) > record.MaxHidden || len(c.Articles) > record.MaxArticles {
 		return
 	}
-	if isFirst := k.commit(h, i, v); !isFirst {
+	isFirst := k.commit(h, i, v)
+	if !isFirst {
 		return
 	}
+	var more extra
 	if len(c.Hidden) > mostShort {
-		h.extend(i).hidden = bytes.Clone(c.Hidden)
+		more.hidden = bytes.Clone(c.Hidden)
 	}
 	if h.takesLinks && !h.OnWordings() {
-		h.extend(i).naming = bytes.Clone(c.Articles)
+		more.naming = bytes.Clone(c.Articles)
 	}
+	h.setExtra(i, more)
 	k.host.Books.PayBytes(h.client(), v.from, c.Excess())
 }
 
@@ -94,8 +97,8 @@ func (k *Kernel) reveal(h *Hearing, i int, v *vote, e *record.Explanation) {
 	h.is.Bill.Note(v.tokens)
 	h.noteVotes()
 	step.read = v.read
-	if naming := h.extraOf(i).naming; naming != nil {
-		h.extras[i].naming, h.extras[i].articles = nil, record.Commit{Articles: naming}.Named(hearing.Voter(v.from), v.salt)
+	if more := h.extras[i]; more.naming != nil {
+		h.setExtra(i, extra{hidden: more.hidden, articles: record.Commit{Articles: more.naming}.Named(hearing.Voter(v.from), v.salt)})
 	}
 	k.takeExplanation(h, i, e)
 	k.heard(h, step, &h.hush.Reveals)
@@ -152,7 +155,8 @@ func (k *Kernel) excuse(h *Hearing, i int, e *record.Excuse, asOf uint64) {
 		wasAtWork := seat.Trouble == record.Well || seat.Trouble == record.Slow // So each seat is counted once in a try.
 		if wasAtWork && e.Trouble != record.Slow && e.Fits() {
 			h.is.Record.Lacks = h.is.Record.Lacks.With(e.Gaps)
-			h.extend(i).articles, h.named = e.Articles, nil
+			h.setExtra(i, extra{articles: e.Articles})
+			h.named = nil
 		}
 		seat.Trouble = e.Trouble
 		h.copy = nil
