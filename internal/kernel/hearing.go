@@ -17,7 +17,7 @@ type Hearing struct {
 	order                         []record.Validator // its draw, at least as far as its seats
 	steps                         []step             // one for each seat
 	touched, inMemory, takesLinks bool
-	extras                        []extra // for none of its seats, or the first so many
+	extras                        map[int]extra // by seat
 	hush                          Hush
 	counts                        int                  // calls and reveals, so that a tally can be reused until the next
 	copy                          *certificate.Hearing // of its record, until that changes
