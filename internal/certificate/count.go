@@ -18,7 +18,7 @@ type Counter struct {
 
 	against *contract.Ruled // see [Question.SureReport]
 	old     *ruledVote      // the answer under appeal, if any
-	votes   []ruledVote     // each that differs. Many of a hearing's do not, but for which sites their seats heard
+	votes   []ruledVote     // each that is no twin of an earlier one
 	places  []uint16        // among those, from 1, of each of the hearing's votes so far
 	rulings []payment       // each that differs
 	input   count.Hearing
@@ -64,6 +64,9 @@ func (k *Counter) Clear() {
 	for i := range k.votes {
 		k.votes[i] = ruledVote{near: k.votes[i].near[:0]}
 	}
+	if cap(k.votes) > 2*usualVotes { // or in time every counter would be as large as the largest
+		k.votes = nil
+	}
 	near, diverse := k.input.Near, k.input.Diverse
 	k.input.Clear()
 	k.input.Near, k.input.Diverse = near, diverse
@@ -108,8 +111,8 @@ func (k *Counter) Tally() count.Tally {
 // catchUp rules on the votes that are new.
 func (k *Counter) catchUp() {
 	if len(k.places) < len(k.h.Votes) {
-		for _, vote := range k.h.Unpacked(k.asCase.Template())[len(k.places):] {
-			k.places = append(k.places, uint16(1+k.intern(vote)))
+		for _, said := range k.h.Said(k.asCase.Template())[len(k.places):] {
+			k.places = append(k.places, k.placeOf(said))
 		}
 	}
 	k.input.Called, k.input.Seats = len(k.h.Seats), k.input.Seats[:0]
@@ -122,9 +125,12 @@ func (k *Counter) catchUp() {
 	}
 }
 
-// intern rules on a vote, and returns its index among the counter's.
-func (k *Counter) intern(vote contract.Vote) int {
-	var v ruledVote
+// placeOf rules on the hearing's next vote, unless it has on its twin.
+func (k *Counter) placeOf(said Said) uint16 {
+	if said.Twin < len(k.places) {
+		return k.places[said.Twin]
+	}
+	v, vote := ruledVote{}, said.Vote
 	v.Ruled, v.failure = k.rule(vote)
 	if v.Shown != v.Answer && !k.asCase.Alike(v.Answer, v.Shown) { // No other seat would have agreed to it.
 		v.Shown = v.Answer
@@ -133,25 +139,13 @@ func (k *Counter) intern(vote contract.Vote) int {
 	if v.lacks != contract.NoLink && k.q.Held() != nil { // The count without the link has been made.
 		v.Waits = true
 	}
-	silent := k.against != nil && !vote.Speaks()
-	for i := range k.votes {
-		if k.votes[i].isSame(&v) && k.input.Votes[i].Silent == silent {
-			return i
-		}
-	}
 	v.resolved, v.reported = k.resolve(v.Ruled), k.asCase.IsReport(v.Ruled)
 	plain, i := k.plain(&v), len(k.votes)
-	plain.Silent = silent
-	k.votes, k.input.Votes = slices.Grow(k.votes, 1)[:i+1], append(k.input.Votes, plain)
+	plain.Silent = k.against != nil && !vote.Speaks()
+	k.votes, k.input.Votes = slices.Grow(withRoom(k.votes), 1)[:i+1], append(withRoom(k.input.Votes), plain)
 	v.near = k.votes[i].near // which is empty, and may have room
 	k.votes[i] = v
-	return i
-}
-
-// isSame reports whether nothing could tell two votes apart. It may miss some that are.
-func (v *ruledVote) isSame(o *ruledVote) bool {
-	return v.Answer == o.Answer && v.Shown == o.Shown && v.Waits == o.Waits && v.Began == o.Began && v.lacks == o.lacks &&
-		v.Ruling == o.Ruling && slices.Equal(v.Earlier, o.Earlier) && v.failure == nil && o.failure == nil
+	return uint16(len(k.votes))
 }
 
 // rule waits for a site that could change the payment. Once a reading has waited for it in vain, what is owed whatever it says is paid.
@@ -225,6 +219,7 @@ func (k *Counter) near(vote int) []bool {
 	if vote != count.Old {
 		centre = &k.votes[vote]
 	}
+	centre.near = slices.Grow(centre.near, len(k.votes)-len(centre.near))
 	for i := len(centre.near); i < len(k.votes); i++ {
 		v := &k.votes[i]
 		agrees := centre.paysAlike(v) && k.asCase.Alike(centre.resolved, v.resolved)

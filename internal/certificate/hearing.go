@@ -146,8 +146,8 @@ type Hearing struct {
 	Lacks    *Lacks        // nil until a seat is excused
 	Accounts []Account     // by the order in which they came
 
-	unpacked []contract.Vote // the first of Votes
-	packed   []byte          // the latest of Votes, and room for more
+	said   []Said // of the first of Votes
+	packed []byte // the latest of Votes, and room for more
 }
 
 // A Seat is one validator's part in a hearing. It commits; the commitments are
@@ -190,11 +190,12 @@ func (h *Hearing) Take(t *contract.Template, vote record.Vote) int {
 		return i + 1
 	}
 	if h.Offered == nil {
-		voices, err := t.UnpackVote(vote)
+		earlier := withRoom(h.Said(t))
+		said, err := h.unpack(t, vote, earlier)
 		if err != nil {
 			return 0
 		}
-		h.unpacked = append(withRoom(h.Unpacked(t)), voices)
+		h.said = append(earlier, said)
 	} else if len(vote) != 1 || vote[0]>>len(h.Offered) != 0 {
 		return 0
 	}
@@ -217,23 +218,39 @@ func withRoom[T any](votes []T) []T {
 	return votes
 }
 
-// Unpacked returns the hearing's Votes. It is not for one on wordings.
-func (h *Hearing) Unpacked(t *contract.Template) []contract.Vote {
-	if len(h.unpacked) == len(h.Votes) {
-		return h.unpacked
-	}
-	unpacked := slices.Clip(h.unpacked)
-	for _, vote := range h.Votes[len(unpacked):] {
-		voices, _ := t.UnpackVote(vote) // It was taken.
-		unpacked = append(unpacked, voices)
-	}
-	return unpacked
+// Said is what the sites said in one of a hearing's votes, as far as a ruling can tell. It may not show which site said it.
+type Said struct {
+	contract.Vote
+	Twin int // the index of the first vote that says the same, which may be its own: see [contract.Template.Twins]
 }
 
-// Unpack makes [Hearing.Unpacked] quick again, after a hearing has been decoded.
+func (h *Hearing) unpack(t *contract.Template, vote record.Vote, earlier []Said) (Said, error) {
+	for i, said := range earlier {
+		if said.Twin == i && t.Twins(said.Vote, h.Votes[i], vote) {
+			return said, nil
+		}
+	}
+	voices, err := t.UnpackVote(vote)
+	return Said{voices, len(earlier)}, err
+}
+
+// Said returns that of each of the hearing's Votes. It is not for one on wordings.
+func (h *Hearing) Said(t *contract.Template) []Said {
+	if len(h.said) == len(h.Votes) {
+		return h.said
+	}
+	all := append(make([]Said, 0, len(h.Votes)), h.said...)
+	for _, vote := range h.Votes[len(all):] {
+		said, _ := h.unpack(t, vote, all) // It was taken.
+		all = append(all, said)
+	}
+	return all
+}
+
+// Unpack makes [Hearing.Said] quick again, after a hearing has been decoded.
 func (h *Hearing) Unpack(t *contract.Template) {
 	if h.Offered == nil {
-		h.unpacked = h.Unpacked(t)
+		h.said = h.Said(t)
 	}
 }
 
@@ -258,7 +275,7 @@ func (h *Hearing) Explanation(seat int) *record.Explanation {
 // Clone returns a copy that stays as it is while the hearing goes on.
 func (h *Hearing) Clone() *Hearing {
 	c := *h
-	c.unpacked, c.packed = nil, nil
+	c.said, c.packed = nil, nil
 	c.Seats, c.Votes, c.Accounts = slices.Clone(h.Seats), slices.Clip(h.Votes), slices.Clip(h.Accounts)
 	return &c
 }

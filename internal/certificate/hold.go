@@ -181,7 +181,7 @@ func (q *Question) Unread(r *Round, c *contract.Case) (unread []record.Gap) {
 
 // linksBySite returns, for each site, the worst link that over a third of the agreeing seats did without.
 func (r *Round) linksBySite(t *contract.Template) (worst []contract.Link) {
-	votes, lacking := r.Hearing.Unpacked(t), map[int]int{}
+	votes, lacking := r.Hearing.Said(t), map[int]int{} // One that lacks a link has no twin.
 	for seat := range r.Count.Agreed.All {
 		for site, voice := range votes[r.Hearing.Seats[seat].Vote-1].Voices {
 			if site == len(worst) {

@@ -105,7 +105,7 @@ func (k *Counter) texts(r *Round, onlyFirst bool) (texts []int) {
 
 // keepsText reports whether the old text has passed by the votes on the subject, which saves the appeal a hearing.
 func (k *Counter) keepsText(r *Round) bool {
-	votes := k.h.Unpacked(k.asCase.Template())
+	votes := k.h.Said(k.asCase.Template())
 	keeping := k.h.seats(func(vote int) bool { return votes[vote].KeepsText || !votes[vote].Speaks() })
 	bars := k.input.Bars
 	bars.Sure = r.Count.Sure

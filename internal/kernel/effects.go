@@ -259,7 +259,7 @@ func (h *Hearing) answer(vote int) contract.Answer {
 	if known := h.gists[vote].answer; !known.IsZero() {
 		return known
 	}
-	return h.matter.Rule(h.is.Record.Unpacked(h.template)[vote]).Answer
+	return h.matter.Rule(h.is.Record.Said(h.template)[vote].Vote).Answer
 }
 
 func (h *Hearing) voteOf(seat int) int { return int(h.is.Record.Seats[seat].Vote) - 1 }

@@ -124,8 +124,12 @@ type gist struct {
 func (h *Hearing) noteVotes() {
 	r := &h.is.Record
 	for len(h.gists) < len(r.Votes) && r.Offered == nil {
-		vote := r.Unpacked(h.template)[len(h.gists)]
-		h.gists = append(h.gists, gist{mixed: vote.Mixed(), speaks: vote.Speaks()})
+		said := r.Said(h.template)[len(h.gists)]
+		if said.Twin < len(h.gists) {
+			h.gists = append(h.gists, h.gists[said.Twin])
+		} else {
+			h.gists = append(h.gists, gist{mixed: said.Mixed(), speaks: said.Speaks()})
+		}
 	}
 }
 

@@ -17,6 +17,7 @@
 //
 //	read.go      sorting and hashing a block's votes, beside the kernel
 //	rows.go      how seats lie in memory
+//	fetch.go     reading memory ahead of its use
 //	effects.go   duties, notices, and why a question got no answer
 //	pace.go      how much one block takes up, of what has waited and of costly counts
 //	view.go      what others may see
@@ -114,7 +115,7 @@ type Kernel struct {
 	slabs    slabs
 	counters []*counter // that no question has
 	opened   record.Pad
-	fetched  uint64
+	fetched  byte
 }
 
 type state struct {

@@ -111,19 +111,19 @@ func (q *Question) votesWork() (paid, unpaid time.Duration) {
 // priceNewVotes returns the price of all of a hearing's votes, and looks only at those that it has not seen.
 func (q *Question) priceNewVotes(h *certificate.Hearing) time.Duration {
 	for ; q.priced < len(h.Votes); q.priced++ {
-		q.price += q.priceVote(h.Votes[q.priced], h.Unpacked(q.asked.Template())[q.priced])
+		q.price += q.priceVote(h.Votes[q.priced], h.Said(q.asked.Template())[q.priced])
 	}
 	return q.price + time.Duration(q.priced*q.priced)*pairWork
 }
 
-func (q *Question) priceVote(packed record.Vote, vote contract.Vote) time.Duration {
-	return q.asked.VoteWork(vote) + time.Duration(len(packed))*voteByteWork
+func (q *Question) priceVote(packed record.Vote, said certificate.Said) time.Duration {
+	return q.asked.VoteWork(said.Vote) + time.Duration(len(packed))*voteByteWork
 }
 
 // priceVotes leaves so many of the costliest votes unpaid. Liars can make theirs as costly as any, and must not use up an application's ration.
 func (q *Question) priceVotes(h *certificate.Hearing, liars int) (paid, unpaid time.Duration) {
 	prices := make([]time.Duration, len(h.Votes))
-	for i, vote := range h.Unpacked(q.asked.Template()) {
+	for i, vote := range h.Said(q.asked.Template()) {
 		prices[i] = q.priceVote(h.Votes[i], vote) + time.Duration(len(h.Votes))*pairWork
 	}
 	slices.Sort(prices)

@@ -32,6 +32,7 @@ const (
 type source struct {
 	hearing      record.HearingID
 	batch, index uint32 // the index is among the batch's records of its kind
+	place        uint32 // among the block's votes
 	kind         voteKind
 }
 
@@ -59,21 +60,25 @@ func ReadVotes(batches []record.Verified, seeds *Seeds) *Votes {
 	vs.batches, vs.seeds, vs.sorted = batches, seeds, vs.sorted[:0]
 	for n, b := range batches {
 		for i := range b.Reveals {
-			vs.sorted = append(vs.sorted, source{b.Reveals[i].Hearing, uint32(n), uint32(i), revealing})
+			vs.sorted = append(vs.sorted, source{b.Reveals[i].Hearing, uint32(n), uint32(i), uint32(len(vs.sorted)), revealing})
 		}
 		for i := range b.Commits {
-			vs.sorted = append(vs.sorted, source{b.Commits[i].Hearing, uint32(n), uint32(i), committing})
+			vs.sorted = append(vs.sorted, source{b.Commits[i].Hearing, uint32(n), uint32(i), uint32(len(vs.sorted)), committing})
 		}
 		for i := range b.Excuses {
-			vs.sorted = append(vs.sorted, source{b.Excuses[i].Hearing, uint32(n), uint32(i), excusing})
+			vs.sorted = append(vs.sorted, source{b.Excuses[i].Hearing, uint32(n), uint32(i), uint32(len(vs.sorted)), excusing})
 		}
 	}
 	vs.sort()
 	vs.rows = slices.Grow(vs.rows[:0], len(vs.sorted))[:len(vs.sorted)]
-	for i, s := range vs.sorted {
-		vs.rows[i] = vote{source: s, from: batches[s.batch].From}
-		vs.fill(&vs.rows[i])
+	for row, s := range vs.sorted {
+		vs.spare[s.place] = s
+		vs.spare[s.place].place = uint32(row)
 	}
+	for _, s := range vs.spare { // To write all over memory is quicker than to read all over it.
+		vs.fill(&vs.rows[s.place], s)
+	}
+	vs.hash()
 	return vs
 }
 
@@ -113,17 +118,33 @@ func (vs *Votes) sort() {
 	}
 }
 
-func (vs *Votes) fill(v *vote) {
-	switch b := vs.batches[v.batch]; v.kind {
+func (vs *Votes) fill(v *vote, s source) {
+	b := vs.batches[s.batch]
+	*v = vote{source: s, from: b.From}
+	switch s.kind {
 	case committing:
-		c := &b.Commits[v.index]
+		c := &b.Commits[s.index]
 		isShort := v.hidden.set(c.Hidden)
 		v.commitment, v.hasMore = c.Commitment(), !isShort || len(c.Articles) > 0
 	case revealing:
-		r := &b.Reveals[v.index]
+		r := &b.Reveals[s.index]
 		v.salt, v.read, v.tokens, v.hasMore = r.Salt, r.Read, r.Tokens, r.Explanation != nil
-		if seed, known := vs.seeds.of(v.hearing); known {
-			v.pad, v.hasPad = record.Voter{Draw: seed, Hearing: v.hearing, Validator: v.from}.Pad(r.Salt), true
+	}
+}
+
+// hash works out the pad of each reveal whose hearing's seed is known.
+func (vs *Votes) hash() {
+	var voter record.Voter
+	known := false
+	for i := range vs.rows {
+		v := &vs.rows[i]
+		if v.kind == revealing && v.hearing != voter.Hearing {
+			voter.Hearing = v.hearing
+			voter.Draw, known = vs.seeds.of(v.hearing)
+		}
+		if v.kind == revealing && known {
+			voter.Validator = v.from
+			v.pad, v.hasPad = voter.Pad(v.salt), true
 		}
 	}
 }

@@ -321,7 +321,7 @@ type sample struct {
 const sampledSeats = 24
 
 func (q *Question) sample(h *certificate.Hearing, most int) sample {
-	votes := h.Unpacked(q.asked.Template())
+	votes := h.Said(q.asked.Template())
 	s := sample{answers: make([]contract.Answer, len(votes)), giving: map[int]int{}}
 	for i := 0; i < len(h.Seats) && s.seats < most; i++ {
 		vote := int(h.Seats[i].Vote) - 1
@@ -329,7 +329,7 @@ func (q *Question) sample(h *certificate.Hearing, most int) sample {
 			continue
 		}
 		if s.giving[vote] == 0 {
-			s.answers[vote] = q.hearing.matter.Rule(votes[vote]).Answer
+			s.answers[vote] = q.hearing.matter.Rule(votes[vote].Vote).Answer
 		}
 		if !s.answers[vote].IsZero() {
 			s.giving[vote]++

@@ -108,8 +108,15 @@ func (s *Steering) Steer() {
 	s.now = s.k.Now()
 	leavers := s.callRoll()
 	s.resume()
-	for _, due := range s.due(&leavers) {
-		s.steer(due.hearing)
+	for looks := range slices.Chunk(s.due(&leavers), kernel.FetchedTogether) {
+		hearings := make([]*kernel.Hearing, 0, kernel.FetchedTogether)
+		for _, due := range looks {
+			hearings = append(hearings, due.hearing)
+		}
+		s.k.Fetch(hearings)
+		for _, h := range hearings {
+			s.steer(h)
+		}
 	}
 	clear(s.looks)
 	for hearings := s.k.Touched(); len(hearings) > 0; hearings = s.k.Touched() {
