@@ -1,6 +1,10 @@
 package contract
 
-import "encoding/json"
+import (
+	"encoding/json"
+
+	"cel.dev/cel-go/common/types/ref"
+)
 
 // Abridge shortens a canonical answer for the log, where every reader has the
 // template: it is a JSON array of the values, in the order that the template
@@ -33,10 +37,14 @@ func (t *Template) Abridge(canonical []byte) []byte {
 
 // ParseAbridged is [Template.ParseAnswer] for the log, where an answer may be abridged.
 func (t *Template) ParseAbridged(doc []byte) (Answer, error) {
+	return wordings.recallSmall(t, doc, func() (Answer, error) { return t.parseAbridged(doc) })
+}
+
+func (t *Template) parseAbridged(doc []byte) (Answer, error) {
 	if len(doc) == 0 || doc[0] != '[' || len(doc) > maxReply || !json.Valid(doc) {
 		return t.ParseAnswer(doc)
 	}
-	worded := newObject(t.answer)
+	worded := t.blankResult(new([smallFields]ref.Val))
 	value, rest := nextValue(doc[1:])
 	for i, f := range t.answer.fields {
 		if value == nil {

@@ -20,17 +20,21 @@ const inconclusive = "inconclusive"
 type Answer struct{ body *answerBody }
 
 type answerBody struct {
-	json         string
-	packed       string   // see [Template.Pack]
-	class        string   // equal in answers that may be alike
-	weighed      string   // the packed fields that the award reads
-	stated       string   // the packed fields that a vote holds: all but free text
-	facts        string   // those of them that are compared exactly, and have no order
-	bounded      fieldSet // those that are an [interval]
-	inconclusive string
 	template     *Template
-	worded       *object // as the model put it
-	checked      object  // as rules and expressions see it: see rule.view
+	inconclusive string
+	began        Span
+	dated        bool       // it has a beginning
+	bounded      fieldSet   // the fields that are an [interval]
+	checked      object     // as rules and expressions see it: see rule.view
+	room         [8]ref.Val // for the values of both objects, if they fit
+	worded       object     // as the model put it
+
+	json    string
+	packed  string // see [Template.Pack]
+	class   string // equal in answers that may be alike
+	weighed string // the packed fields that the award reads
+	stated  string // the packed fields that a vote holds: all but free text
+	facts   string // those of them that are compared exactly, and have no order
 }
 
 // Validators can agree on these as on any other answer. They are awarded nothing.
@@ -124,10 +128,13 @@ func (t *Template) LacksOnlyConditional(doc []byte) bool {
 
 const isMissing = "is missing"
 
-// check makes an answer of values that fit their fields. It takes worded for its own.
-func (t *Template) check(worded *object) (_ Answer, err error) {
-	body := &answerBody{template: t, worded: worded, checked: object{t.answer, make([]ref.Val, len(t.rules))}}
-	checked := &body.checked
+// check makes an answer of values that fit their fields.
+func (t *Template) check(given *object) (_ Answer, err error) {
+	body, fields := &answerBody{template: t}, len(t.rules)
+	values := slices.Grow(body.room[:0], 2*fields)[:2*fields]
+	body.checked, body.worded = object{t.answer, values[:fields]}, object{t.answer, values[fields:]}
+	copy(body.worded.values, given.values)
+	checked, worded := &body.checked, &body.worded
 	for i := range t.rules {
 		r, v := &t.rules[i], worded.get(i)
 		switch applies := r.applies(checked); {

@@ -108,32 +108,38 @@ type patternPart struct {
 
 // Brief works out the case's prompt and sources. The case does not keep them,
 // because only the few validators who judge a question need them.
-func (c *Case) Brief() (Brief, error) { return c.brief(c.scope()) }
+func (c *Case) Brief() (b Brief, _ error) {
+	if err := c.brief(&b, c.scope()); err != nil {
+		return Brief{}, err
+	}
+	return b, nil
+}
 
 func (c *Case) day() string { return c.asked.Format(time.DateOnly) }
 
-func (c *Case) brief(s *scope) (Brief, error) {
+// brief fills in one that is empty.
+func (c *Case) brief(b *Brief, s *scope) error {
 	t := c.template
-	b, err := t.listSources(s)
+	err := t.listSources(b, s)
 	if err != nil {
-		return Brief{}, err
+		return err
 	}
 	b.Day, b.Authority, b.Links = c.day(), t.authority, slices.Clone(c.links)
 	voters := b.Sites
 	if t.primary != nil {
 		voters--
-		if b.Primary, err = t.primaryOf(b, s); err != nil {
-			return Brief{}, err
+		if b.Primary, err = t.primaryOf(*b, s); err != nil {
+			return err
 		}
 	}
 	if b.Quorum, err = t.quorumOf(voters, s); err != nil {
-		return Brief{}, err
+		return err
 	}
 	if b.Articles, err = t.articles.fill(s, b.Sources); err != nil {
-		return Brief{}, err
+		return err
 	}
-	if b.outlying, err = t.outlyingSites(b, s); err != nil {
-		return Brief{}, err
+	if b.outlying, err = t.outlyingSites(*b, s); err != nil {
+		return err
 	}
 	for _, pattern := range cmp.Or(b.Articles, new(Articles)).patterns {
 		host, _ := splitPattern(pattern)
@@ -143,50 +149,53 @@ func (c *Case) brief(s *scope) (Brief, error) {
 	}
 	prompt, err := t.prompt.fill(s, verbatim)
 	if err != nil {
-		return Brief{}, err
+		return err
 	}
 	b.Prompt, b.Zone = strings.TrimSpace(prompt), c.zone()
 	if b.Prompt != "" && t.Zoned() {
 		b.Prompt += fmt.Sprintf("\nGive %q as the date in the time zone %s.", t.rules[t.began].field.name, b.Zone)
 	}
-	return b, nil
+	c.known.Store(uint32(panelOf(b)))
+	return nil
 }
 
-func (t *Template) listSources(s *scope) (b Brief, _ error) {
+func (t *Template) listSources(b *Brief, s *scope) error {
 	for _, group := range t.sources {
-		addresses, err := group.addresses.evalTexts(s)
+		sources, err := group.addresses.appendTexts(b.Sources, s)
 		if err != nil {
-			return Brief{}, err
+			return err
 		}
 		path, err := group.selector.fill(s, func(text string) (string, error) { return selector.Quote(group.format, text) })
 		if err != nil {
-			return Brief{}, err
+			return err
 		}
 		if len(path) > selector.MaxPath {
-			return Brief{}, tooLarge("sources.select", selector.MaxPath)
+			return tooLarge("sources.select", selector.MaxPath)
 		}
-		b.Sources = append(b.Sources, addresses...)
-		b.readings = append(b.readings, slices.Repeat([]reading{{group: group, request: group.selecting(path)}}, len(addresses))...)
+		b.Sources, b.readings = sources, slices.Grow(b.readings, len(sources)-len(b.readings))
+		for len(b.readings) < len(sources) {
+			b.readings = append(b.readings, reading{group: group, request: group.selecting(path)})
+		}
 	}
 	if n := len(b.Sources); n < 1 || n > maxSources {
-		return Brief{}, t.sources[0].addresses.failure(fmt.Sprintf("lists %d sources", n), fmt.Sprintf("list 1 to %d", maxSources))
+		return t.sources[0].addresses.failure(fmt.Sprintf("lists %d sources", n), fmt.Sprintf("list 1 to %d", maxSources))
 	}
-	sites := make([]string, 0, maxSources)
+	sites := slices.Grow(b.Voices, len(b.Sources))
 	for i, address := range b.Sources {
 		site, ok := siteOf(address)
 		if !ok {
 			bad := notAnAddress(address)
-			return Brief{}, b.readings[i].group.addresses.failure(bad.Problem, bad.Fix)
+			return b.readings[i].group.addresses.failure(bad.Problem, bad.Fix)
 		}
 		if err := b.readings[i].declare(site, s); err != nil {
-			return Brief{}, err
+			return err
 		}
 		if !slices.Contains(sites, site) {
 			sites = append(sites, site)
 		}
 	}
 	b.Sites, b.Voices = len(sites), sites
-	return b, nil
+	return nil
 }
 
 func (t *Template) primaryOf(b Brief, s *scope) (site string, _ error) {
@@ -225,28 +234,38 @@ func verbatim(text string) (string, error) { return text, nil }
 
 // fill writes the pattern out. Whatever is not a number or a bool goes through literal.
 func (p pattern) fill(s *scope, literal func(string) (string, error)) (string, error) {
-	var filled strings.Builder
+	filled := make([]byte, 0, 512)
 	for _, part := range p {
-		filled.WriteString(part.text)
+		filled = append(filled, part.text...)
 		if part.hole == nil {
 			continue
 		}
-		v, err := part.hole.eval(s)
+		text, isText, err := part.hole.evalText(s)
 		if err != nil {
 			return "", err
 		}
-		text, isText := plainText(v)
 		if isText {
 			if text, err = literal(text); err != nil {
 				return "", part.hole.failure("cannot be quoted", "leave out one kind of quotation mark")
 			}
 		}
-		filled.WriteString(text)
-		if filled.Len() > maxPrompt {
+		filled = append(filled, text...)
+		if len(filled) > maxPrompt {
 			return "", tooLarge(part.hole.field, maxPrompt)
 		}
 	}
-	return filled.String(), nil
+	return string(filled), nil
+}
+
+func (p *program) evalText(s *scope) (text string, isText bool, _ error) {
+	if p.gives == types.StringKind {
+		if v, ok := p.quickly(s, nil); ok {
+			return v.text, true, nil
+		}
+	}
+	v, err := p.eval(s)
+	text, isText = plainText(v)
+	return text, isText, err
 }
 
 func plainText(v ref.Val) (_ string, isText bool) {

@@ -115,6 +115,7 @@ func (o objectTypes) plan(env *cel.Env, tree *cel.Ast, vs vars) (*program, *Erro
 	case steps <= maxSteps:
 		p.limit = int(math.Ceil(steps))
 		p.work += time.Duration(p.limit) * stepTime
+		p.closure, p.gives = closureOf(&x), tree.OutputType().Kind()
 	default:
 		return nil, &Error{
 			Problem: fmt.Sprintf("its cost is not bounded by %d steps", maxSteps),

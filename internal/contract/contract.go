@@ -84,6 +84,8 @@ type Template struct {
 	briefReadsToday bool
 	awardReads      fieldSet // of the answer
 	fewestSources   int
+	hasPredicates   bool
+	answersAreSmall bool
 	answerSchema    []byte
 	riskLine        int
 }

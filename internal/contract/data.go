@@ -63,8 +63,8 @@ func (c *Case) Map(i int, values []any) (Answer, error) {
 
 func (c *Case) mapDated(i int, values []any, d *dating) (Answer, error) {
 	s := c.scope()
-	b, err := c.template.listSources(s)
-	if err != nil {
+	var b Brief
+	if err := c.template.listSources(&b, s); err != nil {
 		return Answer{}, err
 	}
 	if i < 0 || i >= len(b.Sources) || !b.Mapped(i) {

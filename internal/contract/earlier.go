@@ -15,9 +15,9 @@ func (c *Case) WithBegun(beginnings []int64) *Case {
 	if len(beginnings) == 0 {
 		return c
 	}
-	begun := *c
+	begun := c.copy()
 	begun.begun = beginnings
-	return &begun
+	return begun
 }
 
 // opening returns the earliest that an answer's incident is known to have begun, which gives its terms.
@@ -66,7 +66,7 @@ func (c *Case) asEarlier(r Ruling, failure error) Ruling {
 // tolerance further, so that answers which are alike share all that can apply to any of them.
 func (c *Case) earlierPeriods(a Answer) (periods []int) {
 	t := c.template
-	if t.pays != oncePerIncident || c.cover[0].Until.IsZero() && len(c.cover) == 1 {
+	if t.pays != oncePerIncident || c.cover.isEndless() {
 		return nil
 	}
 	a, err := t.adopt(a)

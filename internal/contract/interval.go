@@ -28,7 +28,8 @@ func spanOf(v ref.Val) interval {
 	if n, ok := v.(interval); ok {
 		return n
 	}
-	return interval{low: asFloat(v), high: asFloat(v)}
+	f := asFloat(v)
+	return interval{low: f, high: f}
 }
 
 // first and last are the least and the most of the numbers in n that the field can hold.

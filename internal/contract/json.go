@@ -56,10 +56,7 @@ func checkSyntax(name string, doc []byte, limit int) ([]byte, error) {
 func (m manner) object(s *shape, raw []byte) (*object, *Error) {
 	o := newObject(s)
 	for key, value := range members(raw) {
-		name := unquote(key)
-		if m == forgiving && s.index(name) < 0 {
-			name = strings.ToLower(name)
-		}
+		name := m.fieldName(s, key)
 		i := s.index(name)
 		switch {
 		case i < 0 && m == strict:
@@ -81,6 +78,19 @@ func (m manner) object(s *shape, raw []byte) (*object, *Error) {
 		}
 	}
 	return o, nil
+}
+
+func (m manner) fieldName(s *shape, key []byte) string {
+	for _, f := range s.fields {
+		if f.name == string(key[1:len(key)-1]) {
+			return f.name
+		}
+	}
+	name := unquote(key)
+	if m == forgiving && s.index(name) < 0 {
+		return strings.ToLower(name)
+	}
+	return name
 }
 
 func (m manner) list(s *shape, raw []byte) (ref.Val, *Error) {

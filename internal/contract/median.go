@@ -114,33 +114,41 @@ func (t *Template) orderByDistance(class []weighted) {
 // Ranges returns the least and the most of each checked number among some answers,
 // as canonical JSON such as {"hours":{"max":54,"min":53}}. It is nil if there are none.
 func (t *Template) Ranges(answers []Answer) []byte {
-	var conclusive []*object
-	for _, a := range answers {
-		if a, err := t.adopt(a); err == nil && a.Inconclusive() == "" {
-			conclusive = append(conclusive, &a.body.checked)
-		}
-	}
-	out := []byte{'{'}
+	out := append(make([]byte, 0, 128), '{')
 	for _, i := range t.answer.sorted {
 		r := &t.rules[i]
 		if r.kind == uncheckedRule || !r.field.numeric() {
 			continue
 		}
-		var numbers []float64
-		for _, answer := range conclusive {
-			if r.applies(answer) {
-				numbers = append(numbers, spanOf(answer.values[i]).bounds()...)
-			}
+		if least, most := t.rangeOf(i, answers); least <= most {
+			out = append(appendText(comma(out), r.field.name), `:{"max":`...)
+			out = append(appendNumber(out, most), `,"min":`...)
+			out = append(appendNumber(out, least), '}')
 		}
-		if len(numbers) == 0 {
-			continue
-		}
-		out = append(appendText(comma(out), r.field.name), `:{"max":`...)
-		out = append(appendNumber(out, slices.Max(numbers)), `,"min":`...)
-		out = append(appendNumber(out, slices.Min(numbers)), '}')
 	}
 	if len(out) == 1 {
 		return nil
 	}
-	return append(out, '}')
+	return slices.Concat(out, []byte("}"))
+}
+
+// rangeOf returns the least and the most that some answers state for one field. The least is the greater if none does.
+func (t *Template) rangeOf(field int, answers []Answer) (least, most float64) {
+	least, most = math.Inf(1), math.Inf(-1)
+	for i, a := range answers {
+		if i > 0 && a == answers[i-1] {
+			continue
+		}
+		a, err := t.adopt(a)
+		if err != nil || a.Inconclusive() != "" || !t.rules[field].applies(&a.body.checked) {
+			continue
+		}
+		n := spanOf(a.body.checked.values[field])
+		for _, bound := range [...]float64{n.low, n.high} {
+			if !math.IsInf(bound, 0) {
+				least, most = min(least, bound), max(most, bound)
+			}
+		}
+	}
+	return least, most
 }

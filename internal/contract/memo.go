@@ -8,34 +8,30 @@ import (
 // A memo remembers what a pure function of a template and a few bytes has given
 // lately. It has a fixed size, and a new entry takes the place of any other in its
 // slot. So it can change how long a call takes, and nothing else.
-type memo[V any] [1 << 15]memoSlot[V]
+type memo[V any] struct {
+	longest int // input that it keeps
+	slots   [1 << 13]memoSlot[V]
+}
 
 type memoSlot[V any] struct {
 	sync.Mutex
-	key   memoKey
-	value V
-}
-
-type memoKey struct {
+	hash     uint64
 	template *Template
-	length   uint8 // from 1, so that no key is that of an empty slot
-	input    [maxMemoInput]byte
+	input    string // empty only in an empty slot
+	value    V
 }
-
-const maxMemoInput = 63
 
 var memoSeed = maphash.MakeSeed()
 
 // recall returns what work gives for the input, and may not call it. Failures are not kept.
 func (m *memo[V]) recall(t *Template, input []byte, work func() (V, error)) (V, error) {
-	if len(input) > maxMemoInput {
+	if len(input) == 0 || len(input) > m.longest {
 		return work()
 	}
-	key := memoKey{template: t, length: uint8(1 + len(input))}
-	copy(key.input[:], input)
-	slot := &m[maphash.Comparable(memoSeed, key)%uint64(len(m))]
+	hash := maphash.Bytes(memoSeed, input) + maphash.Comparable(memoSeed, t)
+	slot := &m.slots[hash%uint64(len(m.slots))]
 	slot.Lock()
-	value, known := slot.value, slot.key == key
+	value, known := slot.value, slot.hash == hash && slot.template == t && slot.input == string(input)
 	slot.Unlock()
 	if known {
 		return value, nil
@@ -43,16 +39,43 @@ func (m *memo[V]) recall(t *Template, input []byte, work func() (V, error)) (V, 
 	value, err := work()
 	if err == nil {
 		slot.Lock()
-		slot.key, slot.value = key, value
+		slot.hash, slot.template, slot.input, slot.value = hash, t, string(input), value
 		slot.Unlock()
 	}
 	return value, err
 }
 
-// Many policies have the same threshold, and nearly all the same sites. A memo's values
-// must be small whatever the input, which rules out answers: a short vote can unpack into a large one.
+// recallSmall is recall for what holds answers. Under some templates a few bytes unpack into a large one.
+func (m *memo[V]) recallSmall(t *Template, input []byte, work func() (V, error)) (V, error) {
+	if !t.answersAreSmall {
+		return work()
+	}
+	return m.recall(t, input, work)
+}
+
+// smallFields is how many fields a small answer may have.
+const smallFields = 8
+
+// hasSmallAnswers reports whether an answer holds little more than the bytes that it was read from.
+func (t *Template) hasSmallAnswers() bool {
+	const longestWord = 64
+	for _, r := range t.rules {
+		for _, word := range append(append([]string{r.field.name}, r.field.choices...), r.names...) {
+			if len(word) > longestWord || r.field.kind == listKind || r.field.kind == objectKind {
+				return false
+			}
+		}
+	}
+	return len(t.rules) <= smallFields
+}
+
+// Nearly all policies name the same sites, a hearing's seats give the same few statements, and its questions show the same wording.
 var (
-	awards  memo[int64]  // by all that the award reads
-	panels  memo[panel]  // by a digest of all that the subject reads
-	origins memo[string] // the site of an address, by its scheme and host
+	awards     = &memo[int64]{longest: 63}   // by all that the award reads, if it has no closure
+	origins    = &memo[string]{longest: 63}  // the site of an address, by its scheme and host
+	votes      = &memo[Vote]{longest: 32}    // by their packed bytes
+	statements = &memo[Answer]{longest: 63}  // likewise
+	results    = &memo[Answer]{longest: 400} // by their JSON
+	wordings   = &memo[Answer]{longest: 400} // by their abridged JSON
+	rewordings = &memo[Answer]{longest: 500} // by both
 )

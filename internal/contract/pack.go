@@ -36,7 +36,7 @@ func (t *Template) Pack(a Answer) []byte {
 // encode works out an answer's texts from its values. They share one allocation.
 func (b *answerBody) encode() {
 	t := b.template
-	all, class := make([]byte, 1, 256), make([]byte, 1, 32)
+	all, class := make([]byte, 1, 512), make([]byte, 1, 32)
 	stated, facts, weighed := make([]byte, 0, 32), make([]byte, 0, 32), make([]byte, 0, 32)
 	for i := range t.rules {
 		r, start := &t.rules[i], len(all)
@@ -67,10 +67,14 @@ func (b *answerBody) encode() {
 	}
 	packed := len(all)
 	all = append(append(append(append(all, class...), stated...), facts...), weighed...)
-	texts := unpacker{rest: string(appendJSON(all, b.worded))}
+	texts := unpacker{rest: string(appendJSON(all, &b.worded))}
 	b.packed, b.class, b.stated = texts.take(packed), texts.take(len(class)), texts.take(len(stated))
 	b.facts, b.weighed = texts.take(len(facts)), texts.take(len(weighed))
-	b.json = texts.rest
+	b.json, b.dated = texts.rest, t.began >= 0 && b.worded.get(t.began) != nil
+	if b.dated {
+		n := spanOf(b.checked.values[t.began])
+		b.began = Span{First: int64(n.low), Last: int64(n.high)}
+	}
 }
 
 func (s *shape) pack(b []byte, v ref.Val) []byte {
@@ -153,7 +157,7 @@ func (t *Template) Unpack(b []byte) (Answer, error) {
 
 // unpackFields reads a conclusive answer, with its free text or without.
 func (t *Template) unpackFields(u *unpacker, withText bool) Answer {
-	worded := newObject(t.result)
+	worded, start := t.blankResult(new([smallFields]ref.Val)), u.rest
 	for i := range t.rules {
 		switch r := &t.rules[i]; {
 		case r.kind == uncheckedRule, !r.applies(worded):
@@ -168,9 +172,18 @@ func (t *Template) unpackFields(u *unpacker, withText bool) Answer {
 	if u.failed {
 		return Answer{}
 	}
-	a, err := t.check(worded)
+	var stated []byte // With its text, the same bytes would mean another answer.
+	if !withText {
+		stated = []byte(start[:len(start)-len(u.rest)])
+	}
+	a, err := statements.recallSmall(t, stated, func() (Answer, error) { return t.check(worded) })
 	u.failed = err != nil
 	return a
+}
+
+// blankResult returns an answer's object with no values. They lie in room if they fit.
+func (t *Template) blankResult(room *[smallFields]ref.Val) *object {
+	return &object{t.result, append(room[:0], make([]ref.Val, len(t.rules))...)}
 }
 
 // An unpacker reads packed values. Once it has failed, it gives harmless ones.
@@ -191,6 +204,9 @@ func (u *unpacker) take(n int) string {
 }
 
 func (u *unpacker) unsigned() uint64 {
+	if u.rest != "" && u.rest[0] < 0x80 {
+		return uint64(u.take(1)[0])
+	}
 	v, n := binary.Uvarint([]byte(u.rest[:min(len(u.rest), binary.MaxVarintLen64)]))
 	u.failed = u.failed || n <= 0
 	u.rest = u.rest[max(n, 0):]
@@ -301,11 +317,13 @@ func (t *Template) ParseResult(doc []byte) (Answer, error) {
 			return a, nil
 		}
 	}
-	worded, err := decode(t.result, doc, maxReply)
-	if err != nil {
-		return Answer{}, err
-	}
-	return t.check(worded)
+	return results.recallSmall(t, doc, func() (Answer, error) {
+		worded, err := decode(t.result, doc, maxReply)
+		if err != nil {
+			return Answer{}, err
+		}
+		return t.check(worded)
+	})
 }
 
 // WithoutText returns an answer without the fields that only a model can compare.
@@ -320,7 +338,13 @@ func (t *Template) WithoutText(a Answer) Answer {
 
 // HasText reports whether an answer has any text that only a model can compare.
 func (t *Template) HasText(a Answer) bool {
-	return t.Judged() && t.WithoutText(a).String() != a.String()
+	a, err := t.adopt(a)
+	for i := 0; err == nil && i < len(a.body.worded.values); i++ {
+		if t.rules[i].judged() && a.body.worded.values[i] != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // WithTextOf returns a with the text of another answer, where only a model can compare that. It reports false if the two make no answer.
@@ -344,6 +368,12 @@ func (t *Template) Reworded(a Answer, wording []byte) Answer {
 	if len(bytes.TrimSpace(wording)) == 0 || !slices.ContainsFunc(t.rules, func(r rule) bool { return r.kind == uncheckedRule }) {
 		return a
 	}
+	both := append(appendCounted(make([]byte, 0, 512), a.String()), wording...)
+	a, _ = rewordings.recallSmall(t, both, func() (Answer, error) { return t.reword(a, wording), nil })
+	return a
+}
+
+func (t *Template) reword(a Answer, wording []byte) Answer {
 	words, err := t.ParseAbridged(wording)
 	if err != nil || words.Inconclusive() != "" {
 		return a
@@ -362,7 +392,7 @@ func (t *Template) rewrite(a Answer, change func(r *rule, i int, v ref.Val) ref.
 	if err != nil || adopted.Inconclusive() != "" {
 		return a
 	}
-	worded := newObject(t.result)
+	worded := t.blankResult(new([smallFields]ref.Val))
 	for i, v := range adopted.body.worded.values {
 		worded.values[i] = change(&t.rules[i], i, v)
 	}

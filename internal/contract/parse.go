@@ -64,6 +64,7 @@ func parse(source []byte) (*Template, error) {
 	}
 	p.surveySubject()
 	p.surveyAward()
+	p.hasPredicates, p.answersAreSmall = len(p.predicates()) > 0, p.hasSmallAnswers()
 	p.answerSchema, p.Work = p.describeAnswer(), p.divideWork()
 	if p.Work.Question > maxQuestionWork {
 		return nil, p.award.failure("with the predicates, costs too much to work out for every vote", "use fewer loops, or give the lists and texts that they read a smaller max")

@@ -18,6 +18,8 @@ type program struct {
 	line       int
 	tree       *ast.AST
 	run        cel.Program
+	closure    closure // nil if only CEL can run it
+	gives      types.Kind
 	limit      int           // in steps; 0 for one that maps data, and shares its scope's
 	once       int           // the steps that it takes to run each of its parts once
 	work       time.Duration // see [Work]
@@ -83,7 +85,10 @@ func (p *program) note(variable string, i int, field *shape) {
 
 // reads reports whether p reads variable.field, or just variable if field is "".
 func (p *program) reads(variable, field string) bool {
-	return p != nil && slices.Contains(p.names, strings.TrimSuffix(variable+"."+field, "."))
+	if field != "" {
+		variable += "." + field
+	}
+	return p != nil && slices.Contains(p.names, variable)
 }
 
 // A scope holds the variables of some evaluations. The type checker has made sure
@@ -93,10 +98,10 @@ type scope struct {
 	question *Case
 	meter    meter
 
-	params, args               object // as much of them as has been needed
-	answer, state, row         *object
-	award, paid, proposed, own ref.Val
-	rows, site                 ref.Val
+	params, args              object // as much of them as has been needed
+	answer, state, row        *object
+	award, paid               types.Int
+	proposed, own, rows, site ref.Val
 }
 
 func (s *scope) unpack(u uses) {
@@ -148,6 +153,16 @@ func (s *scope) ResolveName(name string) (any, bool) {
 }
 
 func (p *program) eval(s *scope) (ref.Val, error) {
+	if isScalar(p.gives) {
+		if v, ok := p.quickly(s, nil); ok {
+			return v.box(p.gives), nil
+		}
+	}
+	return p.interpret(s)
+}
+
+// interpret has CEL run the program.
+func (p *program) interpret(s *scope) (ref.Val, error) {
 	s.unpack(p.uses)
 	if p.limit > 0 {
 		s.meter.left = p.limit
@@ -156,7 +171,9 @@ func (p *program) eval(s *scope) (ref.Val, error) {
 	if s.meter.left < 0 {
 		return nil, p.failure(costsTooMuch, "")
 	}
-	v, _, err := p.run.Eval(s)
+	lent := *s // CEL would otherwise have every scope made on the heap, whether or not it sees it.
+	v, _, err := p.run.Eval(&lent)
+	s.meter = lent.meter
 	if err != nil {
 		return nil, p.failure(describeFailure(err), "")
 	}
@@ -164,7 +181,10 @@ func (p *program) eval(s *scope) (ref.Val, error) {
 }
 
 func (p *program) evalInt(s *scope) (int64, error) {
-	v, err := p.eval(s)
+	if v, ok := p.quickly(s, nil); ok && p.gives == types.IntKind {
+		return v.n, nil
+	}
+	v, err := p.interpret(s)
 	if err != nil {
 		return 0, err
 	}
@@ -188,7 +208,14 @@ func (p *program) evalTime(s *scope) (time.Time, error) {
 }
 
 // evalTexts evaluates a list of texts, or one.
-func (p *program) evalTexts(s *scope) ([]string, error) {
+func (p *program) evalTexts(s *scope) ([]string, error) { return p.appendTexts([]string{}, s) }
+
+func (p *program) appendTexts(texts []string, s *scope) ([]string, error) {
+	if p.gives == types.ListKind {
+		if _, ok := p.quickly(s, &texts); ok {
+			return texts, nil
+		}
+	}
 	v, err := p.eval(s)
 	if err != nil {
 		return nil, err
@@ -197,10 +224,9 @@ func (p *program) evalTexts(s *scope) ([]string, error) {
 	if list, ok := v.(traits.Lister); ok {
 		values = items(list)
 	}
-	texts := make([]string, len(values))
-	for i, v := range values {
+	for _, v := range values {
 		text, _ := v.(types.String)
-		texts[i] = string(text)
+		texts = append(texts, string(text))
 	}
 	return texts, nil
 }

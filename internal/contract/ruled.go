@@ -1,7 +1,6 @@
 package contract
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/rules/ruling"
@@ -29,12 +28,11 @@ func (c *Case) RuleVote(vote Vote, old *Ruled, patient bool) (Ruled, error) {
 	if old != nil {
 		vote = c.withoutLater(vote, old.Answer)
 	}
-	w, ok := c.weighing(vote)
-	if !ok {
+	p, err := c.panel()
+	if err != nil {
 		return c.inconclusive(SourcesConflict)
 	}
-	own := w.terms(c.worth)
-	r := ruling.Rule(w.voices, w.form, own, w.standing(old, own, anyTerms), patient)
+	ranked, r := c.rank(vote, p, old, anyTerms, patient)
 	switch r.Note {
 	case ruling.Waits:
 		return Ruled{Waits: true}, nil
@@ -43,11 +41,10 @@ func (c *Case) RuleVote(vote Vote, old *Ruled, patient bool) (Ruled, error) {
 	case ruling.Nothing:
 		return c.inconclusive(NothingReported)
 	}
-	found := Ruled{Answer: w.answer(r.Answer), Shown: w.answer(r.Shown(w.voices, w.form, own))}
+	found := Ruled{Answer: ranked.answer, Shown: ranked.shown}
 	found.Began = c.template.Span(found.Answer)
 	for _, period := range c.earlierPeriods(found.Answer) {
-		terms := w.terms(func(a Answer) worth { return c.worthUnder(period, a) })
-		earlier := ruling.Rule(w.voices, w.form, terms, w.standing(old, terms, period), patient)
+		_, earlier := c.rank(vote, p, old, period, patient)
 		if earlier.Note == ruling.Waits {
 			return Ruled{Waits: true}, nil
 		}
@@ -57,7 +54,6 @@ func (c *Case) RuleVote(vote Vote, old *Ruled, patient bool) (Ruled, error) {
 	if period, covered := c.cover.at(c.opening(found.Answer)); covered && r.Low > 0 {
 		shown.period = period
 	}
-	var err error
 	found.Ruling, err = shown.within(r)
 	found.Ruling = c.noted(found.Ruling)
 	return found, err
@@ -81,7 +77,7 @@ func (c *Case) IsReport(r Ruled) bool {
 // withoutLater returns a vote without its statements on an incident that clearly came after the question. They say nothing of a report's.
 func (c *Case) withoutLater(vote Vote, report Answer) Vote {
 	isLater := func(a Answer) bool { return c.Misses(a, report) }
-	vote.Voices = slices.Clone(vote.Voices)
+	vote = vote.editable()
 	for i, voice := range vote.Voices {
 		if !slices.ContainsFunc(voice.Statements, isLater) {
 			continue
@@ -105,8 +101,9 @@ type Event struct {
 
 // Event returns that of a vote.
 func (c *Case) Event(vote Vote, appeal bool) Event {
-	w, ok := c.weighing(vote)
-	if !ok {
+	w := weighings.Get().(*weighing)
+	defer weighings.Put(w)
+	if p, err := c.panel(); err != nil || !w.start(c, vote, p) {
 		return Event{Answer: SourcesConflict, Settled: true}
 	}
 	outlook := w.form.Foresee(w.voices, appeal)
@@ -127,18 +124,46 @@ func (c *Case) Event(vote Vote, appeal bool) Event {
 	return e
 }
 
-// A panel is what a ruling needs of a [Brief].
-type panel struct{ sites, quorum, primary int }
+// A panel is what a ruling needs of a [Brief], a byte for each. None is 0, since there is always a site.
+type panel uint32
 
-func (c *Case) panel() (panel, error) {
-	t := c.template
-	input := c.cover[c.current].Terms.params.appendSome(make([]byte, 0, 512), t.subjectUses.params)
-	if t.briefReadsToday {
-		input = append(input, c.day()...)
+func panelOf(b *Brief) panel {
+	return panel(len(b.Voices) | b.Quorum<<8 | (1+slices.Index(b.Voices, b.Primary))<<16)
+}
+
+func (p panel) sites() int   { return int(byte(p)) }
+func (p panel) quorum() int  { return int(byte(p >> 8)) }
+func (p panel) primary() int { return int(p>>16) - 1 }
+
+func (c *Case) panel() (_ panel, err error) {
+	if c.known.Load() == 0 {
+		_, err = c.Brief()
 	}
-	digest := sha256.Sum256(c.args.appendSome(input, t.subjectUses.args))
-	return panels.recall(t, digest[:], func() (panel, error) {
-		b, err := c.Brief()
-		return panel{sites: len(b.Voices), quorum: b.Quorum, primary: slices.Index(b.Voices, b.Primary)}, err
-	})
+	return panel(c.known.Load()), err
+}
+
+// RulesLike reports whether another question on the same subject rules alike on every vote that both follow: see [Case.Follows].
+func (c *Case) RulesLike(other *Case) bool {
+	t := c.template
+	if t != other.template || c.current != other.current || !slices.Equal(c.begun, other.begun) || t.hasPredicates {
+		return false
+	}
+	if t.rulingReadsClock() && !c.asked.Equal(other.asked) {
+		return false
+	}
+	read := usesOf(t.award, t.premature)
+	samePeriod := func(a, b Period) bool {
+		return a.From.Equal(b.From) && a.Until.Equal(b.Until) && a.Terms.params.equalIn(b.Terms.params, read.params)
+	}
+	if !slices.EqualFunc(c.cover, other.cover, samePeriod) || !c.args.equalIn(other.args, read.args) {
+		return false
+	}
+	_, covered := c.cover.at(c.asked)
+	_, otherCovered := c.cover.at(other.asked)
+	return covered == otherCovered && c.TooSoon() == other.TooSoon() && c.PastDeadline() == other.PastDeadline()
+}
+
+// Follows reports whether the question was asked after every beginning that a vote gives.
+func (c *Case) Follows(vote Vote) bool {
+	return !slices.ContainsFunc(vote.statements(), func(a Answer) bool { return a.body.dated && c.afterAsking(c.onClock(a.body.began.Last)) })
 }

@@ -63,7 +63,7 @@ func (r Ruling) Decides() bool { return r.reason() == "" || r.reason() == Undate
 
 // Rule returns the ruling on an answer that every site gives. An answer and what it resolves to have the same.
 func (c *Case) Rule(a Answer) (Ruling, error) {
-	r := Ruling{Terms: c.current}
+	r := Ruling{Terms: int(c.current)}
 	resolved := c.Resolve(a)
 	if resolved == TooEarly && a.Inconclusive() == "" {
 		r.Note = NotYet
@@ -250,6 +250,13 @@ func (t *Template) IncidentAt(began int64) Incident {
 // Dated reports whether cover goes by when an incident began, so that it can be claimed after the cover has ended.
 func (t *Template) Dated() bool { return t.began >= 0 }
 
+func (t *Template) rulingReadsClock() bool {
+	if t.premature != nil && t.premature.readsClock {
+		return true
+	}
+	return t.award.readsClock
+}
+
 // clockPace is how often the ruling on an answer is worth another look, if the template reads the clock.
 const clockPace = 10 * time.Minute
 
@@ -268,7 +275,7 @@ func (c *Case) NextChange(a Answer) (next time.Time) {
 			moments = append(moments, p.From)
 		}
 	}
-	if t.award.readsClock || t.premature != nil && t.premature.readsClock {
+	if t.rulingReadsClock() {
 		moments = append(moments, c.asked.Add(clockPace))
 	}
 	for _, m := range moments {

@@ -23,17 +23,16 @@ func (s Span) bounds() ruling.Bounds {
 
 // dates reports whether an answer of this template says when its incident began.
 func (t *Template) dates(a Answer) bool {
-	return t.began >= 0 && a.Inconclusive() == "" && a.body.worded.get(t.began) != nil
+	return a.body.dated
 }
 
 // Span returns when an answer says that its incident began.
 func (t *Template) Span(a Answer) Span {
 	a, err := t.adopt(a)
-	if err != nil || !t.dates(a) {
+	if err != nil {
 		return Span{}
 	}
-	n := spanOf(a.body.checked.values[t.began])
-	return Span{First: int64(n.low), Last: int64(n.high)}
+	return a.body.began
 }
 
 // WithSpan returns an answer with another beginning, if it has one.

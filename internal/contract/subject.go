@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -17,11 +18,15 @@ type Subject struct {
 	Pages [16]byte // of the sources alone
 }
 
+var briefs = sync.Pool{New: func() any { return new(Brief) }}
+
 // Subject returns the case's subject. It fails if [Case.Brief] would.
 func (c *Case) Subject() (Subject, error) {
 	t, s := c.template, c.scope()
-	b, err := c.brief(s)
-	if err != nil {
+	b := briefs.Get().(*Brief)
+	defer briefs.Put(b)
+	*b = Brief{Sources: b.Sources[:0], Voices: b.Voices[:0], readings: b.readings[:0]}
+	if err := c.brief(b, s); err != nil {
 		return Subject{}, err
 	}
 	text := make([]byte, 0, 1024)
@@ -35,8 +40,8 @@ func (c *Case) Subject() (Subject, error) {
 	pages := sha256.Sum256(text)
 
 	text = append(append(append(text[:0], pages[:]...), t.digest[:]...), byte(b.Quorum))
-	for _, r := range b.readings {
-		text = append(text, byte(slices.Index(t.sources, r.group)))
+	for i := range b.readings {
+		text = append(text, byte(slices.Index(t.sources, b.readings[i].group)))
 	}
 	if b.Primary != "" {
 		text = appendCounted(text, b.Primary)
@@ -98,7 +103,7 @@ func (c *Case) WithLinks(links []string) *Case {
 	if err != nil {
 		return c
 	}
-	linked := *c
+	linked := c.copy()
 	linked.links = b.Links
 	for _, link := range links {
 		known := slices.Contains(linked.links, link) || slices.Contains(b.Sources, link)
@@ -107,5 +112,5 @@ func (c *Case) WithLinks(links []string) *Case {
 		}
 	}
 	slices.Sort(linked.links)
-	return &linked
+	return linked
 }

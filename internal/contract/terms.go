@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"cel.dev/cel-go/common/types"
@@ -89,8 +90,7 @@ func (t *Template) fixedParams() fieldSet {
 // firstChanged names the first of some params that other terms give another value, if any.
 func (t *Terms) firstChanged(next *Terms, among fieldSet) string {
 	for i, f := range t.template.params.fields {
-		field := among & (1 << i)
-		if !slices.Equal(t.params.appendSome(nil, field), next.params.appendSome(nil, field)) {
+		if !t.params.equalIn(next.params, among&(1<<i)) {
 			return f.name
 		}
 	}
@@ -116,12 +116,16 @@ func (c Cover) at(t time.Time) (period int, covered bool) {
 	return 0, false
 }
 
+// isEndless reports whether there is just one period, which has no end.
+func (c Cover) isEndless() bool { return len(c) == 1 && c[0].Until.IsZero() }
+
 // A Case is one question on one policy. It holds no state, so the cases of a
 // policy can be judged in any order.
 type Case struct {
 	template *Template
 	cover    Cover
-	current  int // the period when it was asked
+	current  int32         // the period when it was asked
+	known    atomic.Uint32 // its [panel], once that has been worked out
 	asked    time.Time
 	args     packedFields
 	links    []string // sorted
@@ -140,7 +144,7 @@ func (c Cover) Ask(args []byte, asked time.Time) (*Case, error) {
 		return nil, err
 	}
 	current, _ := c.at(asked)
-	return &Case{template: t, cover: c, current: current, asked: asked.UTC(), args: packFields(a)}, nil
+	return &Case{template: t, cover: c, current: int32(current), asked: asked.UTC(), args: packFields(a)}, nil
 }
 
 // Ask is [Cover.Ask] for terms that have always been in force, at no time in particular.
@@ -148,6 +152,12 @@ func (t *Terms) Ask(args []byte) (*Case, error) { return Cover{{Terms: t}}.Ask(a
 
 // Template returns the template that governs the case.
 func (c *Case) Template() *Template { return c.template }
+
+func (c *Case) copy() *Case {
+	copied := &Case{template: c.template, cover: c.cover, current: c.current, asked: c.asked, args: c.args, links: c.links, begun: c.begun}
+	copied.known.Store(c.known.Load())
+	return copied
+}
 
 func (c *Case) scope() *scope { return &scope{terms: c.cover[c.current].Terms, question: c} }
 
@@ -184,6 +194,22 @@ func (p packedFields) some(set fieldSet) iter.Seq2[int, string] {
 			}
 		}
 	}
+}
+
+func (p packedFields) field(i int) (field string) {
+	for u := (unpacker{rest: string(p)}); i >= 0; i-- {
+		field = u.take(int(u.unsigned()))
+	}
+	return field
+}
+
+func (p packedFields) equalIn(other packedFields, set fieldSet) bool {
+	for i, field := range p.some(set) {
+		if field != other.field(i) {
+			return false
+		}
+	}
+	return true
 }
 
 func (p packedFields) unpack(into *object, set fieldSet) {

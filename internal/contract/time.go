@@ -41,15 +41,24 @@ func timeOf(v ref.Val) time.Time {
 func (m manner) readTime(text string, k kind) (t time.Time, fixed, ok bool) {
 	var err error
 	switch {
-	case m == forgiving:
+	case m == forgiving && !isCanonicalTime(text):
 		t, fixed, err = notation.Order("").Time(text)
-	case k == dateKind:
+	case m == strict && k == dateKind:
 		t, err = time.Parse(time.DateOnly, text)
 	default:
 		t, err = time.ParseInLocation(time.RFC3339, text, time.UTC)
 		fixed = true
 	}
 	return t, fixed, err == nil && inCalendar(t)
+}
+
+// isCanonicalTime reports whether a time is written as a result has it, as nearly all on the log are.
+func isCanonicalTime(text string) bool {
+	if len(text) != len("2027-01-31T18:00:00Z") || text[0] != '2' {
+		return false
+	}
+	_, err := time.Parse(time.RFC3339, text)
+	return err == nil
 }
 
 // moment is readTime for raw JSON, which may also count since 1970, as feeds do.

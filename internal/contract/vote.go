@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallyhall/tallyhall/internal/rules/ruling"
 )
@@ -12,7 +13,25 @@ import (
 type Vote struct {
 	Voices    []Voice // one for each of [Brief.Voices]
 	KeepsText bool    // in an appeal: its sites bear out the old answer's free text
+
+	unpacked *unpackedVote // if it came from [Template.UnpackVote]. Its voices are then shared, and must not be changed.
 }
+
+// An unpackedVote holds what is worked out once for all who rule on a vote.
+type unpackedVote struct {
+	template   *Template
+	rankings   atomic.Pointer[ranking] // the newest
+	statements []Answer                // see [Vote.statements]
+
+	// Room for the usual vote.
+	different, said [usualSites]Answer
+	voices          [usualSites]Voice
+}
+
+const usualSites = 3
+
+// editable returns a vote whose voices are the caller's own.
+func (v Vote) editable() Vote { return Vote{Voices: slices.Clone(v.Voices), KeepsText: v.KeepsText} }
 
 // A VoiceKind says what a seat has from one site.
 type VoiceKind = ruling.Kind
@@ -63,9 +82,9 @@ func sameStated(a, b Answer) bool   { return a.body.stated == b.body.stated }
 func (c *Case) VoteOf(answers ...Answer) Vote {
 	p, _ := c.panel() // If that fails there is no subject, and so no site.
 	if len(answers) == 1 {
-		answers = slices.Repeat(answers, p.sites)
+		answers = slices.Repeat(answers, p.sites())
 	}
-	voices := make([]Voice, max(p.sites, len(answers)))
+	voices := make([]Voice, max(p.sites(), len(answers)))
 	for i, a := range answers {
 		switch {
 		case a.IsZero():
@@ -88,7 +107,14 @@ func (v Vote) Speaks() bool {
 func (v Vote) Mixed() bool { return len(v.statements()) > 1 }
 
 // statements returns each different one, in the order of their bytes.
-func (v Vote) statements() (all []Answer) {
+func (v Vote) statements() []Answer {
+	if v.unpacked != nil {
+		return v.unpacked.statements
+	}
+	return v.gather(nil)
+}
+
+func (v Vote) gather(all []Answer) []Answer {
 	for _, voice := range v.Voices {
 		all = append(all, voice.Statements...)
 	}
@@ -106,7 +132,7 @@ func (v Vote) Without() (worst Link) {
 
 // LinksUnheard returns the vote with each site that has an unread link taken as unheard, if that link is at least so bad.
 func (v Vote) LinksUnheard(least Link) Vote {
-	v.Voices = slices.Clone(v.Voices)
+	v = v.editable()
 	for i, voice := range v.Voices {
 		if voice.Without >= least {
 			v.Voices[i] = Voice{Kind: Unheard, Without: voice.Without}
@@ -133,37 +159,40 @@ const (
 var errNoVote = &Error{Field: "vote", Problem: "is not a packed vote of this template"}
 
 // PackVote returns a vote as the log holds it, with no free text, in at most [MaxAnswer] bytes. It is nil if the vote does not fit.
-func (t *Template) PackVote(v Vote) []byte {
+func (t *Template) PackVote(v Vote) []byte { return v.pack(make([]byte, 0, 16)) }
+
+func (v Vote) pack(packed []byte) []byte {
 	type group struct {
 		sites, tag uint64
 		body       string
 	}
-	var groups []group
-	add := func(site int, tag uint64, body string) {
+	groups := make([]group, 0, 2*usualSites)
+	add := func(groups []group, site int, tag uint64, body string) []group {
 		i := slices.IndexFunc(groups, func(g group) bool { return g.tag == tag && g.body == body })
 		if i < 0 {
 			i, groups = len(groups), append(groups, group{tag: tag, body: body})
 		}
 		groups[i].sites |= 1 << site
+		return groups
 	}
 	for site, voice := range v.Voices {
 		switch {
 		case voice.Kind == Unclear:
-			add(site, unclearTag, string([]byte{voice.Cause}))
+			groups = add(groups, site, unclearTag, string([]byte{voice.Cause}))
 		case voice.Kind != Unheard:
 			body := ""
 			for _, a := range voice.Statements {
 				body += a.body.stated
 			}
-			add(site, uint64(len(voice.Statements)), body)
+			groups = add(groups, site, uint64(len(voice.Statements)), body)
 		case voice.Cause != skipped:
-			add(site, unheardTag, string([]byte{voice.Cause}))
+			groups = add(groups, site, unheardTag, string([]byte{voice.Cause}))
 		}
 		if voice.Without != NoLink {
-			add(site, linkTags+uint64(voice.Without), "")
+			groups = add(groups, site, linkTags+uint64(voice.Without), "")
 		}
 	}
-	packed := []byte{byte(len(v.Voices))}
+	packed = append(packed, byte(len(v.Voices)))
 	if v.KeepsText {
 		packed[0] |= keepsText
 	}
@@ -178,16 +207,27 @@ func (t *Template) PackVote(v Vote) []byte {
 
 // UnpackVote is the inverse of [Template.PackVote]. It refuses any bytes that PackVote would not write.
 func (t *Template) UnpackVote(b []byte) (Vote, error) {
+	return votes.recallSmall(t, b, func() (Vote, error) { return t.unpackVote(b) })
+}
+
+func (t *Template) unpackVote(b []byte) (Vote, error) {
 	if len(b) == 0 || len(b) > MaxAnswer {
 		return Vote{}, errNoVote
 	}
-	v := Vote{Voices: slices.Repeat([]Voice{{Kind: Unheard, Cause: skipped}}, int(b[0]&^keepsText)), KeepsText: b[0]&keepsText != 0}
+	known := &unpackedVote{template: t}
+	v, room := Vote{Voices: known.voices[:0], KeepsText: b[0]&keepsText != 0, unpacked: known}, known.said[:0]
+	for range b[0] &^ keepsText {
+		v.Voices = append(v.Voices, Voice{Kind: Unheard, Cause: skipped})
+	}
 	u := unpacker{rest: string(b[1:])}
 	for groups := 0; u.rest != "" && groups < maxVoices+int(LinkDown); groups++ {
 		head := u.unsigned()
-		said := t.unpackVoice(&u, head&(1<<tagBits-1))
+		said := t.unpackVoice(&u, head&(1<<tagBits-1), room)
 		if u.failed {
 			return Vote{}, errNoVote
+		}
+		if n := len(said.Statements); n > 0 {
+			said.Statements, room = said.Statements[:n:n], said.Statements[n:]
 		}
 		for site := range v.Voices {
 			switch voice := &v.Voices[site]; {
@@ -199,13 +239,14 @@ func (t *Template) UnpackVote(b []byte) (Vote, error) {
 			}
 		}
 	}
-	if string(t.PackVote(v)) != string(b) {
+	if string(v.pack(make([]byte, 0, 64))) != string(b) {
 		return Vote{}, errNoVote
 	}
+	known.statements = v.gather(known.different[:0])
 	return v, nil
 }
 
-func (t *Template) unpackVoice(u *unpacker, tag uint64) Voice {
+func (t *Template) unpackVoice(u *unpacker, tag uint64, statements []Answer) Voice {
 	switch {
 	case tag == silentTag:
 		return Voice{}
@@ -216,12 +257,11 @@ func (t *Template) unpackVoice(u *unpacker, tag uint64) Voice {
 	case tag > linkTags:
 		return Voice{Without: Link(tag - linkTags)}
 	}
-	statements := make([]Answer, tag)
-	for i := range statements {
-		statements[i] = t.unpackFields(u, false)
+	for range tag {
+		statements = append(statements, t.unpackFields(u, false))
 	}
-	if u.failed {
-		return Voice{}
+	if u.failed || tag == 1 {
+		return Voice{Kind: Speaks, Statements: statements}
 	}
 	return Saying(statements[0], statements[1:]...)
 }

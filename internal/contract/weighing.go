@@ -2,6 +2,7 @@ package contract
 
 import (
 	"slices"
+	"sync"
 
 	"cel.dev/cel-go/common/types/ref"
 
@@ -16,17 +17,37 @@ type weighing struct {
 	numbers []int              // the field of each of a statement's numbers
 	said    []Answer           // by their statements' Origin
 	stated  []ruling.Statement // likewise
+	made    []madeAnswer       // the first few of those that no site gave
+
+	ranking *ranking // that is being made,
+	period  int      // and under which terms
+	terms   ruling.Terms
+
+	// What the statements' numbers, and the voices' statements, are parts of.
+	bounds []ruling.Bounds
+	spoken []ruling.Statement
 }
 
-// weighing reports false if the vote is not one on this case's subject.
-func (c *Case) weighing(vote Vote) (_ *weighing, ok bool) {
+type madeAnswer struct {
+	ruling.Statement
+	answer Answer
+}
+
+var weighings = sync.Pool{New: func() any {
+	w := new(weighing)
+	w.form.Near, w.terms.Awards = w.near, w.awards
+	return w
+}}
+
+// start readies a weighing from the pool. It reports false if the vote is not one on this case's subject.
+func (w *weighing) start(c *Case, vote Vote, p panel) bool {
 	t := c.template
-	p, err := c.panel()
-	if err != nil || len(vote.Voices) != p.sites {
-		return nil, false
+	if len(vote.Voices) != p.sites() {
+		return false
 	}
-	w := &weighing{Case: c, voices: make([]ruling.Voice, p.sites)}
-	w.form = ruling.Form{Quorum: p.quorum, Primary: p.primary, Near: w.near}
+	w.Case, w.voices, w.numbers, w.said, w.stated, w.bounds, w.spoken = c, w.voices[:0], w.numbers[:0], w.said[:0], w.stated[:0], w.bounds[:0], w.spoken[:0]
+	w.form = ruling.Form{Quorum: p.quorum(), Primary: p.primary(), Near: w.form.Near, Numbers: w.form.Numbers[:0]}
+	w.terms.TopsUp, w.made = t.topsUp(), w.made[:0]
 	for i := range t.rules {
 		if r := &t.rules[i]; i == t.began {
 			w.form.BeganWithin = r.absolute
@@ -38,29 +59,47 @@ func (c *Case) weighing(vote Vote) (_ *weighing, ok bool) {
 	for _, a := range statements {
 		a, err := t.adopt(a)
 		if err != nil {
-			return nil, false
+			return false
 		}
 		w.add(a)
 	}
-	for site, voice := range vote.Voices {
-		w.voices[site].Kind = voice.Kind
+	for _, voice := range vote.Voices {
+		first := len(w.spoken)
 		for _, a := range voice.Statements {
 			origin, _ := slices.BinarySearchFunc(statements, a, compareStated)
-			w.voices[site].Statements = append(w.voices[site].Statements, w.stated[origin])
+			w.spoken = append(w.spoken, w.stated[origin])
 		}
+		w.voices = append(w.voices, ruling.Voice{Kind: voice.Kind, Statements: w.spoken[first:]})
 	}
-	return w, true
+	return true
+}
+
+// weigh fills in a ranking that has its panel.
+func (r *ranking) weigh(c *Case, vote Vote, old *Ruled, period int) {
+	w := weighings.Get().(*weighing)
+	defer weighings.Put(w)
+	r.note, r.asked = ruling.Conflict, r.room[:0]
+	if !w.start(c, vote, r.panel) {
+		return
+	}
+	w.ranking, w.period = r, period
+	found := ruling.Rule(w.voices, w.form, w.terms, w.standing(old), r.patient)
+	r.note, r.owed = found.Note, ruling.Sums{Least: found.Low, Most: found.High}
+	if found.Answers() {
+		r.answer, r.shown = w.answer(found.Answer), w.answer(found.Shown(w.voices, w.form, w.terms))
+	}
 }
 
 func (w *weighing) add(a Answer) ruling.Statement {
 	t := w.template
-	s := ruling.Statement{Facts: a.body.facts, Began: ruling.Anything, Numbers: make([]ruling.Bounds, len(w.numbers)), Origin: len(w.said)}
+	s := ruling.Statement{Facts: a.body.facts, Began: ruling.Anything, Origin: len(w.said)}
 	if t.dates(a) {
 		s.Began = t.Span(a).bounds()
 	}
-	for n, i := range w.numbers {
-		s.Numbers[n] = spanOf(a.body.checked.values[i]).closed(t.rules[i].field)
+	for _, i := range w.numbers {
+		w.bounds = append(w.bounds, spanOf(a.body.checked.values[i]).closed(t.rules[i].field))
 	}
+	s.Numbers = w.bounds[len(w.bounds)-len(w.numbers):]
 	w.said, w.stated = append(w.said, a), append(w.stated, s)
 	return s
 }
@@ -92,7 +131,12 @@ func (w *weighing) answer(s ruling.Statement) Answer {
 	if s.Began == origin.Began && slices.Equal(s.Numbers, origin.Numbers) {
 		return w.said[s.Origin]
 	}
-	return w.template.rewrite(w.said[s.Origin], func(_ *rule, i int, v ref.Val) ref.Val {
+	for _, made := range w.made {
+		if s.Origin == made.Origin && s.Began == made.Began && slices.Equal(s.Numbers, made.Numbers) {
+			return made.answer
+		}
+	}
+	a := w.template.rewrite(w.said[s.Origin], func(_ *rule, i int, v ref.Val) ref.Val {
 		if n := slices.Index(w.numbers, i); n >= 0 && s.Numbers[n] != origin.Numbers[n] {
 			return w.value(i, s.Numbers[n])
 		}
@@ -101,6 +145,10 @@ func (w *weighing) answer(s ruling.Statement) Answer {
 		}
 		return v
 	})
+	if len(w.made) < mostValued {
+		w.made = append(w.made, madeAnswer{s, a})
+	}
+	return a
 }
 
 // value returns bounds as field i holds them, with each end worded as a site has it: "over 48", and not the next number.
@@ -126,35 +174,28 @@ func (w *weighing) value(i int, b ruling.Bounds) ref.Val {
 	return field.fromInterval(n)
 }
 
-// terms values each different statement once.
-func (w *weighing) terms(worthOf func(Answer) worth) ruling.Terms {
-	var known []Answer
-	var sums []ruling.Sums
-	return ruling.Terms{TopsUp: w.template.topsUp(), Awards: func(s ruling.Statement) ruling.Sums {
-		a := w.answer(s)
-		i := slices.IndexFunc(known, func(b Answer) bool { return sameStated(a, b) })
-		if i < 0 {
-			i, known, sums = len(known), append(known, a), append(sums, worthOf(a).Sums)
-		}
-		return sums[i]
-	}}
+// awards values each different statement once.
+func (w *weighing) awards(s ruling.Statement) ruling.Sums {
+	a, r := w.answer(s), w.ranking
+	i := slices.IndexFunc(r.asked, func(known valued) bool { return sameStated(a, known.Answer) })
+	if i < 0 {
+		i, r.asked = len(r.asked), append(r.asked, valued{a, w.worthIn(w.period, a).Sums})
+	}
+	return r.asked[i].Sums
 }
 
-// anyTerms stands for those of an answer's own beginning.
-const anyTerms = -1
-
 // standing returns the ruling under appeal, as it was under one period's terms, or nil if there is none.
-func (w *weighing) standing(old *Ruled, terms ruling.Terms, period int) *ruling.Ruling {
+func (w *weighing) standing(old *Ruled) *ruling.Ruling {
 	if old == nil {
 		return nil
 	}
 	answer, _ := w.template.adopt(w.template.WithSpan(old.Answer, old.Began)) // It was accepted.
 	stands, was := &ruling.Ruling{Answer: w.add(answer)}, old.Ruling
-	if period != anyTerms {
-		sums := terms.Awards(stands.Answer)
+	if w.period != anyTerms {
+		sums := w.awards(stands.Answer)
 		was = Ruling{Award: sums.Least, High: sums.Most}
 	}
-	if i := slices.IndexFunc(old.Earlier, func(r Ruling) bool { return r.Terms == period }); i >= 0 {
+	if i := slices.IndexFunc(old.Earlier, func(r Ruling) bool { return r.Terms == w.period }); i >= 0 {
 		was = old.Earlier[i]
 	}
 	stands.Low, stands.High = was.Award, max(was.Award, was.High)

@@ -2,7 +2,6 @@ package contract
 
 import (
 	"bytes"
-	"slices"
 	"time"
 )
 
@@ -109,9 +108,10 @@ func (c *Case) VoteWork(vote Vote) (work time.Duration) {
 	probing := time.Duration(min(maxProbes*t.award.limit, maxProbeSteps))*stepTime + workOf(t.premature)
 	versions := 1
 	for _, a := range statements {
-		span := t.Span(a)
-		periods, _ := c.cover.during(c.openingAt(span.First), c.onClock(span.Last))
-		versions = max(versions, len(periods)+len(c.earlierPeriods(a)))
+		if span := t.Span(a); !c.cover.isEndless() {
+			periods, _ := c.cover.during(c.openingAt(span.First), c.onClock(span.Last), make([]int, 0, 4))
+			versions = max(versions, len(periods)+len(c.earlierPeriods(a)))
+		}
 		work += once
 		if a.body.bounded&t.awardReads != 0 || t.combines() {
 			work += probing
@@ -126,13 +126,20 @@ func (c *Case) VoteWork(vote Vote) (work time.Duration) {
 
 func (t *Template) predicates() (all []*program) {
 	for i := range t.rules {
-		all = append(all, t.rules[i].predicate)
+		if t.rules[i].predicate != nil {
+			all = append(all, t.rules[i].predicate)
+		}
 	}
 	return all
 }
 
 func (t *Template) combines() bool {
-	return slices.ContainsFunc(t.rules, func(r rule) bool { return r.combined() })
+	for i := range t.rules {
+		if t.rules[i].combined() {
+			return true
+		}
+	}
+	return false
 }
 
 func workOf(programs ...*program) (work time.Duration) {

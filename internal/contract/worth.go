@@ -24,7 +24,7 @@ var undecided = ruling.Sums{Most: ruling.Unbounded}
 func (c *Case) worth(a Answer) worth {
 	began := c.start(a)
 	if c.afterAsking(began) {
-		return worth{period: c.current, why: BeganAfterAsked}
+		return worth{period: int(c.current), why: BeganAfterAsked}
 	}
 	from, to := c.opening(a), began
 	if c.template.dates(a) {
@@ -36,9 +36,9 @@ func (c *Case) worth(a Answer) worth {
 	if c.afterAsking(to) { // Terms that had yet to come are looked at when the claim is settled: see [Case.Throughout].
 		to = c.asked
 	}
-	periods, whole := c.cover.during(from, to)
+	periods, whole := c.cover.during(from, to, make([]int, 0, 4))
 	if len(periods) == 0 {
-		return worth{period: c.current, why: OutsideCover}
+		return worth{period: int(c.current), why: OutsideCover}
 	}
 	w := c.worthUnder(periods[0], a)
 	for _, period := range periods[1:] {
@@ -55,16 +55,16 @@ func (c *Case) worth(a Answer) worth {
 
 func (p Period) endsBy(t time.Time) bool { return !p.Until.IsZero() && !p.Until.After(t) }
 
-// during returns the periods that hold any moment from one to another, and whether they hold all.
-func (c Cover) during(from, to time.Time) (periods []int, whole bool) {
+// during appends the periods that hold any moment from one to another, and reports whether they hold all.
+func (c Cover) during(from, to time.Time, periods []int) (_ []int, whole bool) {
 	_, whole = c.at(from)
 	for i, p := range c {
 		if p.From.After(to) || p.endsBy(from) || p.endsBy(p.From) {
 			continue
 		}
 		periods = append(periods, i)
-		if _, goesOn := c.at(p.Until); p.endsBy(to) && !goesOn {
-			whole = false
+		if whole && p.endsBy(to) {
+			_, whole = c.at(p.Until)
 		}
 	}
 	return periods, whole
@@ -130,10 +130,10 @@ func (c *Case) scopeOf(period int, answer *object) *scope {
 func (c *Case) exactAward(period int, a Answer) (int64, error) {
 	t := c.template
 	work := func() (int64, error) { return t.awardIn(c.scopeOf(period, &a.body.checked)) }
-	if t.award.readsClock {
+	if t.award.readsClock || t.award.closure != nil {
 		return work()
 	}
-	input := appendCounted(make([]byte, 0, 2*maxMemoInput), a.body.weighed)
+	input := appendCounted(make([]byte, 0, 128), a.body.weighed)
 	input = c.args.appendSome(c.cover[period].Terms.params.appendSome(input, t.award.uses.params), t.award.uses.args)
 	return awards.recall(t, input, work)
 }

@@ -9,7 +9,7 @@ type Outlook struct {
 
 // Foresee returns a vote's outlook. In an appeal, sites need not be within the tolerance of each other, and silent ones count.
 func (f Form) Foresee(vote []Voice, appeal bool) Outlook {
-	h := f.hear(vote, nil)
+	h := f.hear(vote, nil, make([]Voice, 0, usualSites))
 	sites, quorum := len(h.left), h.quorum
 	if appeal {
 		quorum = max(min(quorum, sites), 1)

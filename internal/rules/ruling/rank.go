@@ -15,11 +15,12 @@ var (
 func (h hearing) rank(voices []Voice, quorum int, terms Terms, unheard Sums) Ruling {
 	k := needed(len(voices), quorum)
 	answer := Statement{Facts: h.event.Facts, Origin: h.event.Origin, Numbers: make([]Bounds, len(h.Numbers))}
+	bounds, sums := make([]float64, 0, 2*usualSites), make([]int64, 0, 2*usualSites)
 	for i, how := range h.Numbers {
-		answer.Numbers[i] = endsOf(h, voices, Anything, Anything, func(s Statement) Bounds { return s.Numbers[i] }).combine(how, quorum)
+		answer.Numbers[i] = endsOf(h, voices, bounds, Anything, Anything, func(s Statement) Bounds { return s.Numbers[i] }).combine(how, quorum)
 	}
-	answer.Began = endsOf(h, voices, Anything, Anything, func(s Statement) Bounds { return s.Began }).middle(k)
-	owed := endsOf(h, voices, anySum, unheard, func(s Statement) Sums {
+	answer.Began = endsOf(h, voices, bounds, Anything, Anything, func(s Statement) Bounds { return s.Began }).middle(k)
+	owed := endsOf(h, voices, sums, anySum, unheard, func(s Statement) Sums {
 		if s.stands && !h.combines() {
 			return Sums{h.old.Low, h.old.High}
 		}
@@ -43,8 +44,8 @@ func (f Form) combined(s Statement, numbers []Bounds) Statement {
 type ends[T cmp.Ordered] struct{ least, most []T }
 
 // endsOf gives each site the range of all its statements.
-func endsOf[T cmp.Ordered](h hearing, voices []Voice, other, unheard Range[T], of func(Statement) Range[T]) ends[T] {
-	both := make([]T, 2*len(voices))
+func endsOf[T cmp.Ordered](h hearing, voices []Voice, room []T, other, unheard Range[T], of func(Statement) Range[T]) ends[T] {
+	both := append(room, make([]T, 2*len(voices))...)
 	e := ends[T]{both[:len(voices)], both[len(voices):]}
 	for i, v := range voices {
 		r := other

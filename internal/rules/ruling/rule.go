@@ -57,9 +57,15 @@ type hearing struct {
 	backed bool // by enough of filled
 }
 
-func (f Form) hear(vote []Voice, old *Ruling) hearing {
-	h := hearing{Form: f, old: old, quorum: f.Quorum}
-	vote = slices.Clone(vote)
+// usualSites is how many there is room for on the stack.
+const usualSites = 8
+
+// hear appends the sites that are not silent to left, which is empty.
+func (f Form) hear(vote []Voice, old *Ruling, left []Voice) hearing {
+	h := hearing{Form: f, old: old, quorum: f.Quorum, left: left}
+	if old != nil {
+		vote = slices.Clone(vote)
+	}
 	for i, v := range vote {
 		if old != nil && v.Kind == Speaks && !f.beganNear(v.Statements[0], old.Answer) {
 			vote[i] = Voice{Kind: Unclear} // It may correct the date, or tell of the next incident.
@@ -107,7 +113,7 @@ func (h hearing) undecided() Note {
 // Rule returns the ruling on a vote. old is the one that stands, in an appeal against a report that a sure count has seen,
 // and otherwise nil. If it is not patient it waits only where it could not even bound the award.
 func Rule(vote []Voice, form Form, terms Terms, old *Ruling, patient bool) Ruling {
-	h := form.hear(vote, old)
+	h := form.hear(vote, old, make([]Voice, 0, usualSites))
 	if len(h.filled) < h.quorum {
 		return without(Nothing)
 	}
