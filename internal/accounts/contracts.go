@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"iter"
 	"slices"
@@ -44,6 +45,7 @@ type Contract struct {
 	Owed     int64 // the arrears that an earlier release left. They are shown, and no result pays them.
 
 	edition record.Edition // see [Contract.Under]
+	footing footing        // once a question has needed it. A copy has none, so that its history can be changed.
 }
 
 // IsParty reports whether an application or a holder is named on the contract.
@@ -98,16 +100,22 @@ func (b *Books) Contract(id string) *Contract {
 
 // Peek is [Books.Contract] for a caller that neither changes it, nor keeps it past the next change to the books.
 func (b *Books) Peek(id string) *Contract {
-	if d := b.recent.get(id); d != nil {
-		return &d.Contract
-	}
-	return b.Contract(id)
+	c, _ := b.borrow(id)
+	return c
 }
 
 // load also returns the size of the contract as it is stored.
 func (b *Books) load(id string) (_ *Contract, bytes int) {
 	if d := b.recent.get(id); d != nil {
 		return new(d.copy()), d.bytes
+	}
+	return b.borrow(id)
+}
+
+// borrow is [Books.load] without the copy. Its caller may change only counters and payments, and must then store it.
+func (b *Books) borrow(id string) (_ *Contract, bytes int) {
+	if d := b.recent.get(id); d != nil {
+		return &d.Contract, d.bytes
 	}
 	encoded := b.stored(id)
 	if encoded == nil {
@@ -186,15 +194,22 @@ func (b *Books) store(c *Contract) {
 	}
 	owner.Kept, c.Reserved = owner.Kept+reserved-c.Reserved, reserved
 	b.scratch = record.AppendEncoded(b.scratch[:0], c)
-	id, encoded := []byte(c.ID), b.scratch
-	b.recent.update(c, len(encoded))
+	encoded := b.scratch
+	d := cmp.Or(b.recent.update(c, len(encoded)), &decoded{})
+	if c.End() > b.Now.Unix && d.snapshots == b.snapshots && len(d.row) == len(encoded) {
+		copy(d.row, encoded)
+		return
+	}
+	id := []byte(c.ID)
+	d.row, d.snapshots = nil, b.snapshots
 	if c.End() <= b.Now.Unix {
 		owner.Kept -= contractBytes(c.ID, b.contracts.Get(id))
 		b.contracts.Delete(id)
 		b.host.Shelf.Put(expiredSection.key(c.ID), bytes.Clone(encoded))
 		return
 	}
-	before := b.contracts.swap(id, encoded)
+	before, row := b.contracts.swap(id, encoded)
+	d.row = row
 	if before == nil && len(c.History) > 1 { // it has been renewed
 		b.host.Shelf.Delete(expiredSection.key(c.ID))
 	}
@@ -232,7 +247,7 @@ func (b *Books) retire(c *Contract) {
 
 // Enter counts a new question on a contract. It returns how many came before, and whether the claimant's side has both a holder and applications.
 func (b *Books) Enter(contract string) (earlier uint64, joint bool) {
-	c := b.Contract(contract)
+	c, _ := b.borrow(contract)
 	c.Questions++
 	b.store(c)
 	return c.Questions - 1, c.Holder != nil && len(c.Askers)+len(c.Appellants) > 0
@@ -240,7 +255,7 @@ func (b *Books) Enter(contract string) (earlier uint64, joint bool) {
 
 // Place returns the next position on a contract, from 1.
 func (b *Books) Place(contract string) uint64 {
-	c := b.Contract(contract)
+	c, _ := b.borrow(contract)
 	c.Positions++
 	b.store(c)
 	return c.Positions

@@ -119,8 +119,11 @@ func (b *Books) trusted(ask *Ask, e event, p placement) event {
 
 // cutEdition returns args without the [EditionArg], and that as JSON if they have one.
 func cutEdition(args []byte) (rest, edition []byte) {
+	if !bytes.Contains(args, []byte(EditionArg)) {
+		return args, nil
+	}
 	var members contract.Members
-	if !bytes.Contains(args, []byte(EditionArg)) || json.Unmarshal(args, &members) != nil || members[EditionArg] == nil {
+	if json.Unmarshal(args, &members) != nil || members[EditionArg] == nil {
 		return args, nil
 	}
 	edition = members[EditionArg]

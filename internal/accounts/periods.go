@@ -26,8 +26,13 @@ func (c *Contract) paysAlike(revision, other int, award int64) bool {
 	return c.periodOf(revision) == c.periodOf(other) && min(award, left) == min(award, otherLeft)
 }
 
+var onlyTheFirst = []int{0}
+
 // versionsWith returns the revisions of one's period, oldest first. Any other that was replaced before its time is left out.
 func (c *Contract) versionsWith(revision int) (revisions []int) {
+	if len(c.History) == 1 {
+		return onlyTheFirst
+	}
 	period := make([]int, len(c.History))
 	for i := range c.History {
 		period[i] = i

@@ -121,7 +121,7 @@ func (b *Books) chargeHolder(v *visit, c *Contract) {
 // Closed takes the news that a question has its result. Its policy was not idle until now.
 func (b *Books) Closed(ask *Ask) {
 	if ask.App != Watcher && b.Accounts[ask.App] == nil {
-		c := b.Contract(ask.Contract)
+		c, _ := b.borrow(ask.Contract)
 		c.HolderOpen, c.HolderOwes = c.HolderOpen-1, max(c.HolderOwes, b.Now.Clock)
 		b.store(c)
 	}
@@ -141,7 +141,7 @@ func (b *Books) noteOwnerAhead(ask *Ask, open bool) {
 		return
 	}
 	if seen := b.Peek(ask.Contract); seen.OwnerAhead || b.holdsUpHolder(seen, ask) { // A move may have changed its template meanwhile.
-		c := b.Contract(ask.Contract)
+		c, _ := b.borrow(ask.Contract)
 		c.OwnerAhead = open
 		b.store(c)
 	}
@@ -190,7 +190,11 @@ func (b *Books) roomOf(payer string) *room {
 }
 
 func (b *Books) findContract(v *visit, id string) (*Contract, *Refusal) {
-	c, bytes := b.load(id)
+	find := b.load
+	if v.Kind == record.Ask && !v.probing {
+		find = b.borrow
+	}
+	c, bytes := find(id)
 	if c == nil {
 		return nil, refusal(NotFound, "contract", "none is named %q; create it first", id)
 	}
@@ -200,7 +204,7 @@ func (b *Books) findContract(v *visit, id string) (*Contract, *Refusal) {
 }
 
 func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
-	id := record.QuestionFor(v.App, v.Key)
+	id := v.question
 	if earlier, _, ok := v.questions.Asked(id, v.height); ok {
 		if earlier != v.digest {
 			return refuseForGood(Conflict, "Idempotency-Key", "it was used for another question; send the same body, or use a new key")
@@ -243,12 +247,13 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 }
 
 // considerOpening returns the action that opens a question, if there is room for it.
-func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refusal) {
-	edition, refusal := c.editionFor(ask.Args)
+func (b *Books) considerOpening(v *visit, policy *Contract, ask *Ask) (Action, *Refusal) {
+	edition, refusal := policy.editionFor(ask.Args)
 	if refusal != nil {
 		return nil, refusal
 	}
-	c, ask.Edition = c.Under(edition), edition
+	c := policy.Under(edition)
+	ask.Edition = edition
 	template := b.Template(c.Template)
 	ask.Unix, ask.Version, ask.Template = b.Now.Unix, len(c.History), template.parsed
 	v.payer = b.payerOf(ask)
@@ -264,7 +269,7 @@ func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refus
 	}
 	return v.costly(func() (Action, *Refusal) {
 		asCase, size, err := c.caseOf(template, ask)
-		weight := contract.Weight(ask.Args) + c.paramWeight()
+		weight := contract.Weight(ask.Args) + c.footing.weight
 		v.work += time.Duration(weight)*byteWork + time.Duration(size)*heldByteWork
 		if err != nil {
 			return Refuse(Invalid, "args", "%v", err)
@@ -273,7 +278,7 @@ func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refus
 		ask.Case, ask.Size = asCase, ask.bytes()+size+weight-len(ask.Args)
 		v.work = max(v.work+template.parsed.Work.Question+linkWork(ask.Links), leastQuestionWork)
 		v.work += laterTermsWork(template.parsed, c.History)
-		v.bound = c.Binding(template, ask.Version-1)
+		v.bound = c.footing.bound
 		return func() {
 			b.Resumed(ask)
 			b.noteOwnerAhead(ask, true)

@@ -107,7 +107,7 @@ type waste struct {
 }
 
 // heeds reports whether a request is worth the check of its signature.
-func (b *Books) heeds(carrier record.Validator, debts *waste, v visit) bool {
+func (b *Books) heeds(carrier record.Validator, debts *waste, v *visit) bool {
 	if !b.wasting().exhausted(debts.Wasted[carrier], b.Now.Clock) {
 		return true
 	}
@@ -118,9 +118,10 @@ func (b *Books) heeds(carrier record.Validator, debts *waste, v visit) bool {
 	if b.probed[carrier] >= max(probeWork/time.Duration(b.validators), leastProbeWork) {
 		return false
 	}
+	v = new(*v)
 	v.probing, v.work = true, lookupWork
-	apply, _ := b.consider(&v)
-	isNew := (apply != nil || v.deferred != nil) && b.refusedBefore(&v) == nil
+	apply, _ := b.consider(v)
+	isNew := (apply != nil || v.deferred != nil) && b.refusedBefore(v) == nil
 	if !isNew {
 		b.probed[carrier] += v.work
 	}
@@ -198,7 +199,10 @@ type batchID [16]byte
 // firstCarriage reports whether a batch's requests are here for the first time.
 // Any proposer can repeat a batch, and its sender must not pay for that.
 func (b *Books) firstCarriage(batch *record.Batch) bool {
-	digest := record.Hash("carried", record.Number(batch.From), record.Number(batch.Height), record.Encode(batch.Nonces), record.Encode(batch.Requests))
+	b.scratch = record.AppendEncoded(b.scratch[:0], &batch.Nonces)
+	nonces := len(b.scratch)
+	b.scratch = record.AppendEncoded(b.scratch, &batch.Requests)
+	digest := record.Hash("carried", record.Number(batch.From), record.Number(batch.Height), b.scratch[:nonces], b.scratch[nonces:])
 	id := batchID(digest[:])
 	if b.carried[id] {
 		return false

@@ -1,6 +1,11 @@
 package accounts
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
 
 // A question looks at its contract when it is asked, accepted, settled and sealed.
 // So the books keep a decoded copy of the small contracts that were lately asked
@@ -12,12 +17,17 @@ const (
 
 type recent struct{ newer, older map[string]*decoded }
 
+// Invariant: between the books' methods, a decoded contract is just what its stored bytes say.
 type decoded struct {
 	Contract
 	bytes int // when it is encoded
+
+	// row is its value in the table, if that was made after so many snapshots. Until the next, none shares it, so it can be overwritten.
+	row       []byte
+	snapshots uint64
 }
 
-// get returns nil unless the contract is there. Callers must not change it.
+// get returns nil unless the contract is there. Whoever changes it must store it.
 func (r *recent) get(id string) *decoded {
 	if d := r.newer[id]; d != nil {
 		return d
@@ -25,34 +35,48 @@ func (r *recent) get(id string) *decoded {
 	return r.older[id]
 }
 
-// add keeps a contract, which must be as it is stored.
+// add keeps a contract, which must be as it is stored. The caller gives it up.
 func (r *recent) add(c *Contract, bytes int) {
 	if bytes > maxRecentBytes || r.newer[c.ID] != nil {
 		return
 	}
+	d := r.older[c.ID]
+	delete(r.older, c.ID)
+	if d == nil {
+		d = &decoded{Contract: *c, bytes: bytes}
+	}
 	if r.newer == nil || len(r.newer) >= recentContracts {
 		r.older, r.newer = r.newer, make(map[string]*decoded, len(r.newer))
 	}
-	delete(r.older, c.ID)
-	r.newer[c.ID] = &decoded{c.copy(), bytes}
+	r.newer[d.ID] = d
 }
 
-// update must hear of every contract that is stored.
-func (r *recent) update(c *Contract, bytes int) {
-	switch d := r.get(c.ID); {
-	case d == nil:
-	case bytes > maxRecentBytes:
+// update must hear of every contract that is stored. It returns what is now kept of it, or nil.
+func (r *recent) update(c *Contract, bytes int) *decoded {
+	d := r.get(c.ID)
+	if d == nil || bytes > maxRecentBytes {
 		delete(r.newer, c.ID)
 		delete(r.older, c.ID)
-	default:
-		*d = decoded{c.copy(), bytes}
+		return nil
 	}
+	if c != &d.Contract {
+		d.Contract = c.copy()
+	}
+	d.bytes = bytes
+	return d
+}
+
+// A footing is what every new question takes from its contract's history. Counters and payments have no part in it.
+type footing struct {
+	cover        contract.Cover
+	size, weight int // of the terms: in memory, and as [contract.Weight] reckons it
+	bound        record.Binding
 }
 
 // copy shares only bytes and names, which are replaced whole and never changed in place.
 func (c *Contract) copy() Contract {
 	copied := *c
-	copied.History = slices.Clone(c.History)
+	copied.History, copied.footing = slices.Clone(c.History), footing{}
 	if c.Watch != nil {
 		copied.Watch = new(*c.Watch)
 	}

@@ -14,7 +14,8 @@ import (
 type visit struct {
 	*record.Request
 	digest    record.Digest
-	height    uint64 // of the block that it is in, or would be
+	question  record.QuestionID // that it asks or names, if any
+	height    uint64            // of the block that it is in, or would be
 	questions Questions
 
 	account *account // nil for a holder
@@ -30,6 +31,16 @@ type visit struct {
 	probing  bool                      // leave the costly part undone,
 	deferred func() (Action, *Refusal) // and here
 	lastly   func() *Refusal           // looks up what only the costly part could name
+}
+
+func newVisit(r *record.Request, height uint64, questions Questions) visit {
+	return visit{Request: r, digest: r.Digest(), question: questionOf(r), height: height, questions: questions}
+}
+
+func (b *Books) newProbe(r *record.Request, questions Questions) *visit {
+	v := newVisit(r, b.Now.Height+1, questions)
+	v.probing = true
+	return &v
 }
 
 // costly does the part of a request that parses or evaluates what the sender
@@ -60,14 +71,15 @@ func (b *Books) Take(batch record.Verified, questions Questions) []Reply {
 		return nil
 	}
 	replies := make([]Reply, len(batch.Requests))
+	v := &b.visit
 	for i := range batch.Requests {
 		r := &batch.Requests[i]
-		v := &visit{Request: r, digest: r.Digest(), height: b.Now.Height, questions: questions}
+		*v = newVisit(r, b.Now.Height, questions)
 		apply, refusal := b.hear(batch.From, v)
 		if apply != nil {
 			apply()
 		}
-		replies[i] = Reply{Request: v.digest, Kind: r.Kind, Question: questionOf(r), Refusal: refusal}
+		replies[i] = Reply{Request: v.digest, Kind: r.Kind, Question: v.question, Refusal: refusal}
 		if refusal == nil {
 			replies[i].Bound = v.bound
 		}
@@ -110,7 +122,7 @@ func (b *Books) hear(carrier record.Validator, v *visit) (Action, *Refusal) {
 	if v.account != nil {
 		debts = &v.account.Waste
 	}
-	if !b.heeds(carrier, debts, *v) {
+	if !b.heeds(carrier, debts, v) {
 		return nil, unheeded
 	}
 	if !b.host.Signed(v.Request, v.key.Public) {
@@ -152,7 +164,7 @@ func (b *Books) Vet(r *record.Request, questions Questions) *Refusal {
 // does all that is costly, and may run beside later blocks: if it must look
 // something up after all, it calls locked, which keeps them out meanwhile.
 func (b *Books) VetApart(r *record.Request, questions Questions) (finish func(locked func(look func())) *Refusal) {
-	v := &visit{Request: r, digest: r.Digest(), height: b.Now.Height + 1, questions: questions, probing: true}
+	v := b.newProbe(r, questions)
 	apply, refusal := b.probe(v)
 	repeats := apply == nil && refusal == nil && v.deferred == nil
 	before, wasting := b.refusedBefore(v), b.wasting()
@@ -182,7 +194,7 @@ func (b *Books) VetApart(r *record.Request, questions Questions) (finish func(lo
 // Waste returns what a validator would owe for carrying a request now: nothing if the request is new.
 // It owes that long, and may owe up to [WasteGrace]. It parses nothing, so [Refusal.Debt] may know better.
 func (b *Books) Waste(r *record.Request, questions Questions) time.Duration {
-	v := &visit{Request: r, digest: r.Digest(), height: b.Now.Height + 1, questions: questions, probing: true}
+	v := b.newProbe(r, questions)
 	if b.identify(v) != nil {
 		return 0
 	}
@@ -296,7 +308,7 @@ func (b *Books) once(v *visit, consider func(*visit) (Action, *Refusal)) (Action
 		return nil, refusal
 	}
 	return func() {
-		b.host.Shelf.Put(key, v.digest[:])
+		b.host.Shelf.Put(key, bytes.Clone(v.digest[:]))
 		apply()
 	}, nil
 }

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -28,26 +29,44 @@ func (c *Contract) Case(parsed *contract.Template, ask *Ask) (*contract.Case, er
 	return asCase, err
 }
 
-// caseOf also returns the bytes of memory that the case holds. The contract must be the caller's own copy.
-func (c *Contract) caseOf(template *Template, ask *Ask) (asCase *contract.Case, size int, err error) {
+// stand gives a contract the footing of its first so many revisions.
+func (c *Contract) stand(template *Template, version int) (err error) {
 	const periodBytes = 56
-	cover := make(contract.Cover, ask.Version)
+	if len(c.footing.cover) == version {
+		return nil
+	}
+	c.footing = footing{weight: c.paramWeight()}
+	cover := make(contract.Cover, version)
 	var terms *contract.Terms
-	for i, span := range c.Spans(ask.Version) {
+	for i, span := range c.Spans(version) {
 		if r := &c.History[i]; r.Params != nil {
 			if r.terms == nil || r.terms.Template() != template.parsed {
 				r.terms, err = template.parsed.Rebind(r.Params)
 			}
 			if err != nil {
-				return nil, size, err
+				return err
 			}
 			terms = r.terms
-			size += terms.Size()
+			c.footing.size += terms.Size()
 		}
-		if ask.Check { // it finds facts for many policies, so no one policy's threshold may divide it
-			span = Span{}
+		cover[i] = span.period(terms)
+		c.footing.size += periodBytes
+	}
+	c.footing.cover, c.footing.bound = cover, c.Binding(template, version-1)
+	return nil
+}
+
+// caseOf also returns the bytes of memory that the case holds. The contract must be the caller's own, or borrowed.
+func (c *Contract) caseOf(template *Template, ask *Ask) (asCase *contract.Case, size int, err error) {
+	if err := c.stand(template, ask.Version); err != nil {
+		return nil, c.footing.size, err
+	}
+	cover, size := c.footing.cover, c.footing.size
+	if ask.Check { // it finds facts for many policies, so no one policy's threshold may divide it
+		cover = slices.Clone(cover)
+		for i := range cover {
+			cover[i] = Span{}.period(cover[i].Terms)
 		}
-		cover[i], size = span.period(terms), size+periodBytes
 	}
 	args, _ := cutEdition(ask.Args)
 	asCase, err = cover.Ask(args, time.UnixMilli(ask.Unix).UTC())
@@ -79,6 +98,9 @@ func (v *visit) bind(template *Template, params []byte) (*contract.Terms, error)
 // Binding names the template and the params of one revision of a question's contract.
 func (b *Books) Binding(ask *Ask, revision int) record.Binding {
 	c := b.Peek(ask.Contract).Under(ask.Edition)
+	if c.footing.bound.Version == revision+1 {
+		return c.footing.bound
+	}
 	return c.Binding(b.Template(c.Template), revision)
 }
 
@@ -110,7 +132,7 @@ func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 	if p.certainty == inDoubt {
 		return Settlement{InDoubt: true}, nil
 	}
-	c := b.Contract(ask.Contract)
+	c, _ := b.borrow(ask.Contract)
 	settled, changed, err := c.settle(ask, p.ruling, found.Shown, p.event.Award)
 	if err != nil {
 		return settled, err

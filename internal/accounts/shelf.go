@@ -79,11 +79,11 @@ func (t *table) Get(key []byte) []byte {
 
 func (t *table) Put(key, value []byte) { t.swap(key, value) }
 
-// swap is Put, and returns the value that was there.
-func (t *table) swap(key, value []byte) []byte {
+// swap is Put, and returns the value that was there, and the table's own copy of the new one.
+func (t *table) swap(key, value []byte) (before, after []byte) {
 	both := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
 	old, _ := t.tree.ReplaceOrInsert(row{Key: both[:len(key):len(key)], Value: both[len(key):]})
-	return old.Value
+	return old.Value, both[len(key):]
 }
 
 func (t *table) Delete(key []byte) { t.tree.Delete(row{Key: key}) }

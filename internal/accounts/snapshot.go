@@ -21,6 +21,7 @@ type preamble struct {
 // same bytes at the same height. It takes no longer for a million contracts than
 // for one: they are encoded as the pieces are read, which may run beside later blocks.
 func (b *Books) Freeze() iter.Seq[[]byte] {
+	b.snapshots++
 	published, contracts, shelved := b.templates.all, &table{b.contracts.tree.Clone()}, newTable()
 	if b.ownShelf != nil {
 		shelved.tree = b.ownShelf.tree.Clone()

@@ -30,10 +30,11 @@ func (c *Case) MapAgain(i int, values []any, report Answer) (Answer, error) {
 
 // untilAsked returns the same question, about the incidents that had begun when it was asked.
 func (c *Case) untilAsked() *Case {
-	t, narrowed := c.template, *c
+	t, narrowed := c.template, c.copy()
+	narrowed.known.Store(0) // Its args may name other sites.
 	given := newObject(t.args)
 	c.args.unpack(given, allFields)
 	given.values[t.args.index(t.span[1])] = types.Timestamp{Time: c.asked.Truncate(time.Second).Add(time.Second)}
 	narrowed.args = packFields(given)
-	return &narrowed
+	return narrowed
 }

@@ -7,10 +7,13 @@
 // must get the same result. So nothing here does I/O, reads a clock or walks a
 // map; every input is bounded and every expression metered; and run-time errors, which
 // end up in results, are worded here and never by a library. All values are
-// immutable and safe for concurrent use. docs/CONTRACTS.md is the reference.
+// immutable, but for what they remember to save time, and safe for concurrent use. docs/CONTRACTS.md is the reference.
 package contract
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Limits on documents, in bytes.
 const (
@@ -84,6 +87,8 @@ type Template struct {
 	briefReadsToday bool
 	awardReads      fieldSet // of the answer
 	fewestSources   int
+	combines        bool
+	loneRankings    [1 << (2 * loneSites)]atomic.Pointer[ranking] // see [Template.rankingsOf]
 	hasPredicates   bool
 	answersAreSmall bool
 	answerSchema    []byte

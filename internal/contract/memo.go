@@ -73,8 +73,7 @@ func (t *Template) hasSmallAnswers() bool {
 var (
 	awards     = &memo[int64]{longest: 63}   // by all that the award reads, if it has no closure
 	origins    = &memo[string]{longest: 63}  // the site of an address, by its scheme and host
-	votes      = &memo[Vote]{longest: 32}    // by their packed bytes
-	statements = &memo[Answer]{longest: 63}  // likewise
+	statements = &memo[Answer]{longest: 63}  // by their packed bytes
 	results    = &memo[Answer]{longest: 400} // by their JSON
 	wordings   = &memo[Answer]{longest: 400} // by their abridged JSON
 	rewordings = &memo[Answer]{longest: 500} // by both

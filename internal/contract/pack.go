@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -33,10 +34,15 @@ func (t *Template) Pack(a Answer) []byte {
 	return []byte(a.body.packed)
 }
 
+// Whatever is handed to a function that calls itself must lie on the heap.
+var scratches = sync.Pool{New: func() any { return new([1 << 10]byte) }}
+
 // encode works out an answer's texts from its values. They share one allocation.
 func (b *answerBody) encode() {
 	t := b.template
-	all, class := make([]byte, 1, 512), make([]byte, 1, 32)
+	scratch := scratches.Get().(*[1 << 10]byte)
+	defer scratches.Put(scratch)
+	all, class := append(scratch[:0], 0), make([]byte, 1, 32)
 	stated, facts, weighed := make([]byte, 0, 32), make([]byte, 0, 32), make([]byte, 0, 32)
 	for i := range t.rules {
 		r, start := &t.rules[i], len(all)

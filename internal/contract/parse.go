@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,6 +65,7 @@ func parse(source []byte) (*Template, error) {
 	}
 	p.surveySubject()
 	p.surveyAward()
+	p.combines = slices.ContainsFunc(p.rules, func(r rule) bool { return r.combined() })
 	p.hasPredicates, p.answersAreSmall = len(p.predicates()) > 0, p.hasSmallAnswers()
 	p.answerSchema, p.Work = p.describeAnswer(), p.divideWork()
 	if p.Work.Question > maxQuestionWork {

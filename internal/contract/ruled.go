@@ -32,8 +32,8 @@ func (c *Case) RuleVote(vote Vote, old *Ruled, patient bool) (Ruled, error) {
 	if err != nil {
 		return c.inconclusive(SourcesConflict)
 	}
-	ranked, r := c.rank(vote, p, old, anyTerms, patient)
-	switch r.Note {
+	r := c.rank(vote, p, old, anyTerms, patient)
+	switch r.note {
 	case ruling.Waits:
 		return Ruled{Waits: true}, nil
 	case ruling.Conflict:
@@ -41,20 +41,19 @@ func (c *Case) RuleVote(vote Vote, old *Ruled, patient bool) (Ruled, error) {
 	case ruling.Nothing:
 		return c.inconclusive(NothingReported)
 	}
-	found := Ruled{Answer: ranked.answer, Shown: ranked.shown}
+	found := Ruled{Answer: r.answer, Shown: r.shown}
 	found.Began = c.template.Span(found.Answer)
 	for _, period := range c.earlierPeriods(found.Answer) {
-		_, earlier := c.rank(vote, p, old, period, patient)
-		if earlier.Note == ruling.Waits {
+		earlier := c.rank(vote, p, old, period, patient)
+		if earlier.note == ruling.Waits {
 			return Ruled{Waits: true}, nil
 		}
-		found.Earlier = append(found.Earlier, c.asEarlier(c.worthUnder(period, found.Shown).within(earlier)))
+		found.Earlier = append(found.Earlier, c.asEarlier(earlier.worded()))
 	}
-	shown := c.worth(found.Shown)
-	if period, covered := c.cover.at(c.opening(found.Answer)); covered && r.Low > 0 {
-		shown.period = period
+	if period, covered := c.cover.at(c.opening(found.Answer)); covered && r.Least > 0 {
+		r.worth.period = period
 	}
-	found.Ruling, err = shown.within(r)
+	found.Ruling, err = r.worded()
 	found.Ruling = c.noted(found.Ruling)
 	return found, err
 }

@@ -53,6 +53,9 @@ const furthestWest, furthestEast = -12 * time.Hour, 14 * time.Hour
 
 // wholeDay reads a day that is given for a time: the whole of it at its offset, or in every zone if it states none.
 func wholeDay(text string) (_ interval, ok bool) {
+	if len(text) > len("2027-01-31+01:00") {
+		return interval{}, false
+	}
 	start, err := time.Parse(time.DateOnly+"Z07:00", text)
 	end := start.Add(day)
 	if err != nil {

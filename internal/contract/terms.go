@@ -172,7 +172,9 @@ type fieldSet uint32
 const allFields fieldSet = 1<<maxFields - 1
 
 func packFields(o *object) packedFields {
-	all, one := make([]byte, 0, 256), make([]byte, 0, 256)
+	scratch := scratches.Get().(*[1 << 10]byte)
+	defer scratches.Put(scratch)
+	all, one := make([]byte, 0, 256), scratch[:]
 	for i, f := range o.shape.fields {
 		one = one[:0]
 		if o.has(i) {

@@ -41,9 +41,9 @@ func timeOf(v ref.Val) time.Time {
 func (m manner) readTime(text string, k kind) (t time.Time, fixed, ok bool) {
 	var err error
 	switch {
-	case m == forgiving && !isCanonicalTime(text):
+	case m == forgiving:
 		t, fixed, err = notation.Order("").Time(text)
-	case m == strict && k == dateKind:
+	case k == dateKind:
 		t, err = time.Parse(time.DateOnly, text)
 	default:
 		t, err = time.ParseInLocation(time.RFC3339, text, time.UTC)
@@ -52,20 +52,20 @@ func (m manner) readTime(text string, k kind) (t time.Time, fixed, ok bool) {
 	return t, fixed, err == nil && inCalendar(t)
 }
 
-// isCanonicalTime reports whether a time is written as a result has it, as nearly all on the log are.
-func isCanonicalTime(text string) bool {
-	if len(text) != len("2027-01-31T18:00:00Z") || text[0] != '2' {
-		return false
-	}
-	_, err := time.Parse(time.RFC3339, text)
-	return err == nil
+// canonicalTime reads raw JSON as a time that is written as a result has it. Nearly all on the log are.
+func canonicalTime(raw []byte) (t time.Time, ok bool) {
+	ok = len(raw) == len(`"2027-01-31T18:00:00Z"`) && raw[1] == '2' && t.UnmarshalJSON(raw) == nil
+	return t, ok
 }
 
 // moment is readTime for raw JSON, which may also count since 1970, as feeds do.
 func (m manner) moment(s *shape, raw []byte) (_ time.Time, fixed, ok bool) {
 	text := bare(raw)
+	if s.unit == "" {
+		return m.readTime(text, s.kind)
+	}
 	count, err := strconv.ParseInt(text, 10, 64)
-	if err != nil || s.unit == "" {
+	if err != nil {
 		return m.readTime(text, s.kind)
 	}
 	if s.unit == "milliseconds" {
@@ -99,6 +99,9 @@ func (m manner) temporal(s *shape, raw []byte) ref.Val {
 	}
 	if raw[0] == '{' {
 		return s.readInterval(raw)
+	}
+	if t, ok := canonicalTime(raw); ok && s.kind == timeKind {
+		return timestamp(t)
 	}
 	t, _, ok := m.moment(s, raw)
 	text := bare(raw)

@@ -1,9 +1,9 @@
 package contract
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/tallyhall/tallyhall/internal/rules/ruling"
@@ -20,6 +20,7 @@ type Vote struct {
 // An unpackedVote holds what is worked out once for all who rule on a vote.
 type unpackedVote struct {
 	template   *Template
+	kinds      uint8                   // of its last few voices, two bits for each
 	rankings   atomic.Pointer[ranking] // the newest
 	statements []Answer                // see [Vote.statements]
 
@@ -74,7 +75,7 @@ func Saying(report Answer, doubts ...Answer) Voice {
 	return Voice{Kind: Speaks, Statements: slices.Insert(doubts, 0, report)}
 }
 
-func compareStated(a, b Answer) int { return cmp.Compare(a.body.stated, b.body.stated) }
+func compareStated(a, b Answer) int { return strings.Compare(a.body.stated, b.body.stated) }
 func sameStated(a, b Answer) bool   { return a.body.stated == b.body.stated }
 
 // VoteOf returns the vote in which each site gives one of some answers and the rest are silent, or all give the only one.
@@ -207,10 +208,6 @@ func (v Vote) pack(packed []byte) []byte {
 
 // UnpackVote is the inverse of [Template.PackVote]. It refuses any bytes that PackVote would not write.
 func (t *Template) UnpackVote(b []byte) (Vote, error) {
-	return votes.recallSmall(t, b, func() (Vote, error) { return t.unpackVote(b) })
-}
-
-func (t *Template) unpackVote(b []byte) (Vote, error) {
 	if len(b) == 0 || len(b) > MaxAnswer {
 		return Vote{}, errNoVote
 	}
@@ -243,6 +240,9 @@ func (t *Template) unpackVote(b []byte) (Vote, error) {
 		return Vote{}, errNoVote
 	}
 	known.statements = v.gather(known.different[:0])
+	for _, voice := range v.Voices {
+		known.kinds = known.kinds<<2 | uint8(voice.Kind)
+	}
 	return v, nil
 }
 

@@ -86,7 +86,7 @@ func (r *ranking) weigh(c *Case, vote Vote, old *Ruled, period int) {
 	found := ruling.Rule(w.voices, w.form, w.terms, w.standing(old), r.patient)
 	r.note, r.owed = found.Note, ruling.Sums{Least: found.Low, Most: found.High}
 	if found.Answers() {
-		r.answer, r.shown = w.answer(found.Answer), w.answer(found.Shown(w.voices, w.form, w.terms))
+		r.answer, r.shown = w.answer(found.Answer), w.valued(found.Shown(w.voices, w.form, w.terms)).Answer
 	}
 }
 
@@ -174,14 +174,16 @@ func (w *weighing) value(i int, b ruling.Bounds) ref.Val {
 	return field.fromInterval(n)
 }
 
-// awards values each different statement once.
-func (w *weighing) awards(s ruling.Statement) ruling.Sums {
+func (w *weighing) awards(s ruling.Statement) ruling.Sums { return w.valued(s).Sums }
+
+// valued values each different answer once.
+func (w *weighing) valued(s ruling.Statement) valued {
 	a, r := w.answer(s), w.ranking
-	i := slices.IndexFunc(r.asked, func(known valued) bool { return sameStated(a, known.Answer) })
+	i := slices.IndexFunc(r.asked, func(known valued) bool { return a == known.Answer || a.String() == known.String() })
 	if i < 0 {
 		i, r.asked = len(r.asked), append(r.asked, valued{a, w.worthIn(w.period, a).Sums})
 	}
-	return r.asked[i].Sums
+	return r.asked[i]
 }
 
 // standing returns the ruling under appeal, as it was under one period's terms, or nil if there is none.

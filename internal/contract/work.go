@@ -113,7 +113,7 @@ func (c *Case) VoteWork(vote Vote) (work time.Duration) {
 			versions = max(versions, len(periods)+len(c.earlierPeriods(a)))
 		}
 		work += once
-		if a.body.bounded&t.awardReads != 0 || t.combines() {
+		if a.body.bounded&t.awardReads != 0 || t.combines {
 			work += probing
 		}
 	}
@@ -131,15 +131,6 @@ func (t *Template) predicates() (all []*program) {
 		}
 	}
 	return all
-}
-
-func (t *Template) combines() bool {
-	for i := range t.rules {
-		if t.rules[i].combined() {
-			return true
-		}
-	}
-	return false
 }
 
 func workOf(programs ...*program) (work time.Duration) {

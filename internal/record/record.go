@@ -79,5 +79,5 @@ func hashJoined(head, tail []byte) (d Digest) {
 
 // Number encodes n for [Hash], as eight big-endian bytes.
 func Number[N ~uint8 | ~uint16 | ~uint64 | ~int](n N) []byte {
-	return binary.BigEndian.AppendUint64(nil, uint64(n))
+	return binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(n))
 }
