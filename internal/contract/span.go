@@ -23,17 +23,16 @@ func (s Span) bounds() ruling.Bounds {
 
 // dates reports whether an answer of this template says when its incident began.
 func (t *Template) dates(a Answer) bool {
-	return t.began >= 0 && a.Inconclusive() == "" && a.body.worded.get(t.began) != nil
+	return a.body.dated
 }
 
 // Span returns when an answer says that its incident began.
 func (t *Template) Span(a Answer) Span {
 	a, err := t.adopt(a)
-	if err != nil || !t.dates(a) {
+	if err != nil {
 		return Span{}
 	}
-	n := spanOf(a.body.checked.values[t.began])
-	return Span{First: int64(n.low), Last: int64(n.high)}
+	return a.body.began
 }
 
 // WithSpan returns an answer with another beginning, if it has one.
@@ -54,6 +53,9 @@ const furthestWest, furthestEast = -12 * time.Hour, 14 * time.Hour
 
 // wholeDay reads a day that is given for a time: the whole of it at its offset, or in every zone if it states none.
 func wholeDay(text string) (_ interval, ok bool) {
+	if len(text) > len("2027-01-31+01:00") {
+		return interval{}, false
+	}
 	start, err := time.Parse(time.DateOnly+"Z07:00", text)
 	end := start.Add(day)
 	if err != nil {
