@@ -1,34 +1,11 @@
 package kernel
 
-import "unsafe"
-
 // A read of memory that no cache has costs as much as some hundred instructions, unless it waits beside others. So the kernel
 // reads what it is about to need in loops that decide nothing by it, and the processor waits for all of that at once.
 // Nothing here changes any outcome. See journal/flat-kernel.md for what it gains.
 
 // FetchedTogether is how many votes, or hearings, are worth fetching at once.
 const FetchedTogether = 32
-
-const lineBytes, mostLines = 64, 16
-
-// fetch reads a byte of each of the first lines of memory that some rows lie in. The sum must be kept, or the compiler drops the reads.
-func fetch[Row any](rows []Row) (sum byte) {
-	if len(rows) == 0 {
-		return 0
-	}
-	memory := unsafe.Slice((*byte)(unsafe.Pointer(&rows[0])), min(len(rows)*int(unsafe.Sizeof(rows[0])), mostLines*lineBytes))
-	for i := 0; i < len(memory); i += lineBytes {
-		sum += memory[i]
-	}
-	return sum + memory[len(memory)-1]
-}
-
-func fetchOne[T any](p *T) byte {
-	if p == nil {
-		return 0
-	}
-	return fetch(unsafe.Slice(p, 1))
-}
 
 // A seatRef has no hearing if its vote counts for nothing.
 type seatRef struct {
@@ -60,34 +37,34 @@ func (k *Kernel) fetchSeats(votes []vote) (seats [FetchedTogether]seatRef) {
 			}
 		}
 	}
-	for i, s := range seats[:len(votes)] {
+	for _, s := range seats[:len(votes)] {
 		if h := s.hearing; h != nil {
-			sum += int(fetchOne(&h.is.Record.Seats[s.seat]) + fetchOne(&h.steps[s.seat]))
-		}
-		if h := s.hearing; h != nil && votes[i].kind == revealing {
-			sum += int(fetch(h.is.Record.Votes))
+			sum += int(h.is.Record.Seats[s.seat].Vote) + int(h.steps[s.seat].since)
 		}
 	}
-	k.fetched = byte(sum)
+	k.fetched = sum
 	return seats
 }
 
 // Fetch says that steering is about to look at some hearings, of which there should be no more than [FetchedTogether].
 func (k *Kernel) Fetch(hearings []*Hearing) {
-	var sum byte
+	questions, sum := make([]*Question, 0, FetchedTogether), 0
 	for _, h := range hearings {
-		sum += fetchOne(h)
+		sum += len(h.steps) + len(h.waiting) + len(h.is.Record.Seats) + h.is.Origin.Stage
 	}
 	for _, h := range hearings {
-		sum += fetch(h.is.Record.Seats) + fetch(h.steps) + fetch(h.is.Record.Votes) + fetchOne(&h.is.Origin.Asker.Limits)
-		if len(h.waiting) > 0 {
-			sum += fetchOne(h.waiting[0])
-		}
+		questions = append(questions, h.waiting[:min(len(h.waiting), 1)]...)
 	}
 	for _, h := range hearings {
-		if len(h.waiting) > 0 {
-			sum += fetchOne(h.waiting[0].counter)
+		if len(h.steps) > 0 {
+			sum += int(h.is.Record.Seats[0].Vote) + int(h.steps[0].since)
 		}
+	}
+	for _, q := range questions {
+		sum += q.priced + len(q.is.Record.Contract) + len(q.is.Record.Appeals) + int(q.is.Turn)
+	}
+	for _, q := range questions {
+		sum += q.counter.tallied + q.counter.tally.Revealed
 	}
 	k.fetched = sum
 }

@@ -115,7 +115,7 @@ type Kernel struct {
 	slabs    slabs
 	counters []*counter // that no question has
 	opened   record.Pad
-	fetched  byte
+	fetched  int // a sum of what was, or the compiler would drop the reads
 }
 
 type state struct {

@@ -114,6 +114,7 @@ func (s *Steering) Steer() {
 			hearings = append(hearings, due.hearing)
 		}
 		s.k.Fetch(hearings)
+		s.plans.fetch(looks)
 		for _, h := range hearings {
 			s.steer(h)
 		}
