@@ -70,7 +70,6 @@ type plans struct {
 	byHearing map[record.HearingID]*plan
 	alarms    []alarm
 	unused    []*plan
-	fetched   uint64
 }
 
 func newPlans() plans { return plans{byHearing: map[record.HearingID]*plan{}} }
@@ -89,19 +88,6 @@ func (ps *plans) of(h *kernel.Hearing) *plan {
 	p := ps.unused[last]
 	ps.unused = ps.unused[:last]
 	return p
-}
-
-// fetch is [kernel.Kernel.Fetch] for the plans.
-func (ps *plans) fetch(looks []look) {
-	found := make([]*plan, 0, kernel.FetchedTogether)
-	for _, l := range looks {
-		found = append(found, ps.byHearing[l.id])
-	}
-	for _, p := range found {
-		if p != nil {
-			ps.fetched += p.Looked.Height + uint64(p.alarm)
-		}
-	}
 }
 
 // keep sets a plan's alarm.

@@ -108,16 +108,8 @@ func (s *Steering) Steer() {
 	s.now = s.k.Now()
 	leavers := s.callRoll()
 	s.resume()
-	for looks := range slices.Chunk(s.due(&leavers), kernel.FetchedTogether) {
-		hearings := make([]*kernel.Hearing, 0, kernel.FetchedTogether)
-		for _, due := range looks {
-			hearings = append(hearings, due.hearing)
-		}
-		s.k.Fetch(hearings)
-		s.plans.fetch(looks)
-		for _, h := range hearings {
-			s.steer(h)
-		}
+	for _, due := range s.due(&leavers) {
+		s.steer(due.hearing)
 	}
 	clear(s.looks)
 	for hearings := s.k.Touched(); len(hearings) > 0; hearings = s.k.Touched() {
