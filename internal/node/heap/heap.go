@@ -22,6 +22,7 @@ func Tune(ctx context.Context, growth int, limit int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
+	preferHugePages(limit)
 	debug.SetGCPercent(growth)
 	go func() {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
