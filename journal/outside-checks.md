@@ -297,4 +297,4 @@ The first run's judge failed on a beginning that is a span, so its records were 
 - **Brightwater's exit code is no longer lost** when it ends just as it is killed.
 - **One new check raised a false alarm,** once in each run. It asks whether a span crosses a change of terms, and counted an amendment that came in the same block as the claim. It now counts only earlier ones.
 
-A review of the checker found `R6` looser than the rule for spans: it takes a widened span at any rung, and the rule allows one only at the last, or from a sure bar. The seeds 221607 and 685034 have not been run again since their fixes.
+A review of the checker found `R6` looser than the rule for spans: it takes a widened span at any rung, and the rule allows one only at the last, or from a sure bar. The seeds 221607 and 685034 have not been run again since their fixes. The records of these three runs were later deleted by mistake, so they cannot be checked again.
