@@ -1,6 +1,8 @@
 package ballot
 
 import (
+	"bytes"
+	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -12,41 +14,49 @@ type Set []byte
 
 // SetOf returns the set of those among validators for which in holds.
 func SetOf(validators int, in func(v int) bool) Set {
-	s := make(Set, (validators+7)/8)
+	s := append(make(Set, 0, usualSetBytes), make(Set, (validators+7)/8)...)
 	for v := range validators {
 		if in(v) {
-			s.Add(v)
+			s[v>>3] |= 1 << (v & 7)
 		}
 	}
-	return s.Trimmed()
+	return s.finished()
 }
 
-// Add puts v in a set that is being made, and has room for it.
-func (s Set) Add(v int) { s[v>>3] |= 1 << (v & 7) }
-
-// Trimmed finishes a set, so that equal ones have equal bytes.
-func (s Set) Trimmed() Set {
-	for n := len(s); n > 0; n-- {
-		if s[n-1] != 0 {
-			return s[:n]
+// SetBy returns the set of those whose kinds are chosen.
+func SetBy(kinds []uint16, chosen []bool) Set {
+	s := append(make(Set, 0, usualSetBytes), make(Set, (len(kinds)+7)/8)...)
+	for v, kind := range kinds {
+		var bit byte
+		if chosen[kind] {
+			bit = 1
 		}
+		s[v>>3] |= bit << (v & 7)
 	}
-	return nil
+	return s.finished()
 }
 
-// An Arena makes many small sets of one allocation. It never uses a byte twice, so they may be kept. The zero value is ready.
-type Arena struct{ free []byte }
+const usualSetBytes = 64
 
-// Make returns an empty set that has room for so many.
-func (a *Arena) Make(validators int) (s Set) {
-	const chunk = 256
-	size := (validators + 7) / 8
-	if size > len(a.free) {
-		a.free = make([]byte, max(size, chunk))
+// finished returns a copy without the zeros at its end. One of up to 16 seats, as most are, takes no allocation.
+func (s Set) finished() Set {
+	var two [2]byte
+	s = bytes.TrimRight(s, "\x00")
+	switch size := copy(two[:], s); {
+	case size == 0:
+		return nil
+	case size == len(s):
+		return smallSets[binary.LittleEndian.Uint16(two[:])][:size:size]
 	}
-	s, a.free = a.free[:size:size], a.free[size:]
-	return s
+	return append(make(Set, 0, len(s)), s...)
 }
+
+var smallSets = func() (all [1 << 16][2]byte) {
+	for i := range all {
+		binary.LittleEndian.PutUint16(all[i][:], uint16(i))
+	}
+	return all
+}()
 
 // Has reports whether v is in the set.
 func (s Set) Has(v int) bool { return v/8 < len(s) && s[v/8]&(1<<(v%8)) != 0 }

@@ -23,7 +23,18 @@ type Counter struct {
 	rulings []payment       // each that differs
 	input   count.Hearing
 	found   contract.Answer
+
+	// room holds the lists of a usual hearing, which then lie in one piece of memory.
+	room struct {
+		places  [2 * usualVotes]uint16
+		seats   [40]uint16
+		plain   [usualRuled]count.Vote
+		rulings [2]payment
+		votes   [usualRuled]ruledVote
+	}
 }
+
+const usualRuled = 5
 
 // A ruledVote is what a vote, or the answer under appeal, means for the question.
 type ruledVote struct {
@@ -34,6 +45,7 @@ type ruledVote struct {
 	lacks    contract.Link   // see [Counter.lacks]
 	ruling   int             // see [count.Vote.Ruling]
 	near     []bool          // to each of the counter's votes, as far as that has been needed
+	fewNear  [16]bool
 }
 
 // NewCounter returns a counter for the question's present stage.
@@ -47,6 +59,7 @@ func NewCounter(q *Question, c *contract.Case, h *Hearing, roster *Roster) *Coun
 func (k *Counter) Begin(q *Question, c *contract.Case, h *Hearing, roster *Roster) {
 	k.q, k.asCase, k.h, k.roster, k.against = q, c, h, roster, q.SureReport(c.Template())
 	in := &k.input
+	k.places, k.rulings, k.votes, in.Seats, in.Votes = k.room.places[:0], k.room.rulings[:0], k.room.votes[:0], k.room.seats[:0], k.room.plain[:0]
 	if in.Near == nil {
 		in.Near, in.Diverse = k.near, func(seats ballot.Set, first int) bool { return k.roster.diverse(k.h, seats, first) }
 	}
@@ -59,18 +72,11 @@ func (k *Counter) Begin(q *Question, c *contract.Case, h *Hearing, roster *Roste
 	}
 }
 
-// Clear has a counter forget its hearing, and keep its memory for another.
+// Clear has a counter forget its hearing, so that it can serve another.
 func (k *Counter) Clear() {
-	for i := range k.votes {
-		k.votes[i] = ruledVote{near: k.votes[i].near[:0]}
-	}
-	if cap(k.votes) > 2*usualVotes { // or in time every counter would be as large as the largest
-		k.votes = nil
-	}
 	near, diverse := k.input.Near, k.input.Diverse
-	k.input.Clear()
+	*k = Counter{}
 	k.input.Near, k.input.Diverse = near, diverse
-	*k = Counter{votes: k.votes[:0], places: k.places[:0], rulings: k.rulings[:0], input: k.input}
 }
 
 // Stop has a counter go by a copy of its hearing from now on, which gets no more votes.
@@ -115,7 +121,7 @@ func (k *Counter) catchUp() {
 			k.places = append(k.places, k.placeOf(said))
 		}
 	}
-	k.input.Called, k.input.Seats = len(k.h.Seats), k.input.Seats[:0]
+	k.input.Called, k.input.Seats = len(k.h.Seats), slices.Grow(k.input.Seats[:0], len(k.h.Seats))
 	for i := range k.h.Seats {
 		place := k.h.Seats[i].Vote
 		if place > 0 {
@@ -140,11 +146,9 @@ func (k *Counter) placeOf(said Said) uint16 {
 		v.Waits = true
 	}
 	v.resolved, v.reported = k.resolve(v.Ruled), k.asCase.IsReport(v.Ruled)
-	plain, i := k.plain(&v), len(k.votes)
+	plain := k.plain(&v)
 	plain.Silent = k.against != nil && !vote.Speaks()
-	k.votes, k.input.Votes = slices.Grow(withRoom(k.votes), 1)[:i+1], append(withRoom(k.input.Votes), plain)
-	v.near = k.votes[i].near // which is empty, and may have room
-	k.votes[i] = v
+	k.votes, k.input.Votes = append(k.votes, v), append(k.input.Votes, plain)
 	return uint16(len(k.votes))
 }
 
@@ -219,7 +223,9 @@ func (k *Counter) near(vote int) []bool {
 	if vote != count.Old {
 		centre = &k.votes[vote]
 	}
-	centre.near = slices.Grow(centre.near, len(k.votes)-len(centre.near))
+	if centre.near == nil {
+		centre.near = centre.fewNear[:0]
+	}
 	for i := len(centre.near); i < len(k.votes); i++ {
 		v := &k.votes[i]
 		agrees := centre.paysAlike(v) && k.asCase.Alike(centre.resolved, v.resolved)

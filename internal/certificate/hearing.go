@@ -190,7 +190,10 @@ func (h *Hearing) Take(t *contract.Template, vote record.Vote) int {
 		return i + 1
 	}
 	if h.Offered == nil {
-		earlier := withRoom(h.Said(t))
+		earlier := h.Said(t)
+		if earlier == nil {
+			earlier = make([]Said, 0, usualVotes)
+		}
 		said, err := h.unpack(t, vote, earlier)
 		if err != nil {
 			return 0
@@ -199,24 +202,24 @@ func (h *Hearing) Take(t *contract.Template, vote record.Vote) int {
 	} else if len(vote) != 1 || vote[0]>>len(h.Offered) != 0 {
 		return 0
 	}
+	if h.Votes == nil {
+		room := new(struct {
+			votes  [usualVotes]record.Vote
+			packed [usualVotes * usualVoteBytes]byte
+		})
+		h.Votes, h.packed = room.votes[:0], room.packed[:0]
+	}
 	if len(vote) > cap(h.packed)-len(h.packed) {
 		h.packed = make([]byte, 0, max(len(vote), usualVotes*usualVoteBytes))
 	}
 	start := len(h.packed)
 	h.packed = append(h.packed, vote...)
-	h.Votes = append(withRoom(h.Votes), slices.Clip(h.packed[start:]))
+	h.Votes = append(h.Votes, slices.Clip(h.packed[start:]))
 	return len(h.Votes)
 }
 
 // Most hearings have no more distinct votes than this, and none longer.
 const usualVotes, usualVoteBytes = 6, 16
-
-func withRoom[T any](votes []T) []T {
-	if votes == nil {
-		return make([]T, 0, usualVotes)
-	}
-	return votes
-}
 
 // Said is what the sites said in one of a hearing's votes, as far as a ruling can tell. It may not show which site said it.
 type Said struct {

@@ -4,8 +4,8 @@ package kernel
 // reads what it is about to need in loops that decide nothing by it, and the processor waits for all of that at once.
 // Nothing here changes any outcome. See journal/flat-kernel.md for what it gains.
 
-// FetchedTogether is how many votes, or hearings, are worth fetching at once.
-const FetchedTogether = 32
+// fetchedTogether is how many votes are worth fetching at once.
+const fetchedTogether = 32
 
 // A seatRef has no hearing if its vote counts for nothing.
 type seatRef struct {
@@ -14,7 +14,7 @@ type seatRef struct {
 }
 
 // fetchSeats finds the seats of some votes, which are in order of their hearings.
-func (k *Kernel) fetchSeats(votes []vote) (seats [FetchedTogether]seatRef) {
+func (k *Kernel) fetchSeats(votes []vote) (seats [fetchedTogether]seatRef) {
 	for i := range votes {
 		if i > 0 && votes[i].hearing == votes[i-1].hearing {
 			seats[i].hearing = seats[i-1].hearing
@@ -44,27 +44,4 @@ func (k *Kernel) fetchSeats(votes []vote) (seats [FetchedTogether]seatRef) {
 	}
 	k.fetched = sum
 	return seats
-}
-
-// Fetch says that steering is about to look at some hearings, of which there should be no more than [FetchedTogether].
-func (k *Kernel) Fetch(hearings []*Hearing) {
-	questions, sum := make([]*Question, 0, FetchedTogether), 0
-	for _, h := range hearings {
-		sum += len(h.steps) + len(h.waiting) + len(h.is.Record.Seats) + h.is.Origin.Stage
-	}
-	for _, h := range hearings {
-		questions = append(questions, h.waiting[:min(len(h.waiting), 1)]...)
-	}
-	for _, h := range hearings {
-		if len(h.steps) > 0 {
-			sum += int(h.is.Record.Seats[0].Vote) + int(h.steps[0].since)
-		}
-	}
-	for _, q := range questions {
-		sum += q.priced + len(q.is.Record.Contract) + len(q.is.Record.Appeals) + int(q.is.Turn)
-	}
-	for _, q := range questions {
-		sum += q.counter.tallied + q.counter.tally.Revealed
-	}
-	k.fetched = sum
 }

@@ -79,6 +79,19 @@ const (
 	mostIdleRows = 1 << 15 // in slabs of each size
 )
 
+// newSlab makes the smallest, which most hearings have, in one piece.
+func newSlab(rows int) slab {
+	if rows > fewestRows {
+		return slab{make(certificate.Seats, 0, rows), make([]step, 0, rows), make([]record.Tokens, 0, rows)}
+	}
+	piece := new(struct {
+		seats   [fewestRows]certificate.Seat
+		steps   [fewestRows]step
+		reports [fewestRows]record.Tokens
+	})
+	return slab{piece.seats[:0], piece.steps[:0], piece.reports[:0]}
+}
+
 func doublingsFor(seats int) int { return bits.Len(uint(seats-1) / fewestRows) }
 
 // slabs are those that no hearing has, by their doublings.
@@ -97,8 +110,7 @@ func (idle *slabs) reserve(h *Hearing, seats int) {
 	if last := len(idle[size]) - 1; last >= 0 {
 		s, idle[size] = idle[size][last], idle[size][:last]
 	} else {
-		rows := fewestRows << size
-		s = slab{make(certificate.Seats, 0, rows), make([]step, 0, rows), make([]record.Tokens, 0, rows)}
+		s = newSlab(fewestRows << size)
 	}
 	s = slab{append(s.seats, h.is.Record.Seats...), append(s.steps, h.steps...), append(s.reports, h.is.Bill.Reports...)}
 	idle.release(h)

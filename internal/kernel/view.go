@@ -208,6 +208,10 @@ func (h *Hearing) Strays() ballot.Set {
 		for vote := range r.Votes {
 			answers = append(answers, h.answer(vote))
 		}
+		isUnanimous := !slices.ContainsFunc(answers, func(a contract.Answer) bool { return a != answers[0] })
+		if isUnanimous && c.Alike(answers[0], answers[0]) {
+			return nil
+		}
 		median := c.Median(answers, weights)
 		for i := range answers {
 			strays[1+i] = i != median && !c.Alike(answers[median], answers[i])

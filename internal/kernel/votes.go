@@ -13,7 +13,7 @@ func (k *Kernel) Take(vs *Votes) {
 	if vs.seeds != nil && vs.seeds != k.seeds {
 		panic("kernel: votes must be read with the seeds of the kernel that takes them")
 	}
-	for group := range slices.Chunk(vs.rows, FetchedTogether) {
+	for group := range slices.Chunk(vs.rows, fetchedTogether) {
 		seats := k.fetchSeats(group)
 		for i := range group {
 			v, h, seat := &group[i], seats[i].hearing, seats[i].seat

@@ -50,8 +50,8 @@ type Hearing struct {
 	Edges  []int64 // the beginnings from which other terms apply, or none
 	Reread bool    // it is a first reading, which can be followed by one that waits for unheard sites
 
-	sets   ballot.Arena
-	giving []int // by the place of a vote: how many seats have it
+	giving    []uint16 // by the place of a vote: how many seats have it
+	fewGiving [usualVotes]uint16
 }
 
 // Count adds up the votes that have been revealed.
@@ -60,7 +60,7 @@ type Hearing struct {
 // of the draw. The first that a bar of seats agree with passes. Every answer has its turn,
 // so nothing that liars vote can take support from the one that the honest share.
 func (h *Hearing) Count() Tally {
-	h.giving = append(h.giving[:0], make([]int, 1+len(h.Votes))...)
+	h.giving = append(h.fewGiving[:0], make([]uint16, 1+len(h.Votes))...)
 	for _, place := range h.Seats {
 		h.giving[place]++
 	}
@@ -93,7 +93,7 @@ func (h *Hearing) propose(answered ballot.Set) (Tally, *Vote) {
 	tried, ruled := append(make([]bool, 0, usualVotes), make([]bool, len(h.Votes))...), make([]int, 0, usualVotes)
 	for i, v := range h.Votes {
 		ruled = append(ruled, make([]int, max(v.Ruling+1-len(ruled), 0))...)
-		ruled[v.Ruling] += h.giving[1+i]
+		ruled[v.Ruling] += int(h.giving[1+i])
 	}
 	tooFew := 0 // So many seats have failed to pass an answer, and a ruling that has no more need not be tried.
 	for seat := range answered.All {
@@ -176,10 +176,10 @@ func (h *Hearing) backers() ballot.Set {
 
 // finish adds what steering wants to know of any count.
 func (h *Hearing) finish(t Tally, vote *Vote) Tally {
-	t.Revealed = len(h.Seats) - h.giving[0]
+	t.Revealed = len(h.Seats) - int(h.giving[0])
 	for i, v := range h.Votes {
 		if v.Waits == vote.Waits && v.Ruling == vote.Ruling {
-			t.SameRuling += h.giving[1+i]
+			t.SameRuling += int(h.giving[1+i])
 		}
 	}
 	return t
@@ -202,16 +202,5 @@ func (h *Hearing) seatsWith(is func(vote int) bool) ballot.Set {
 	if !some {
 		return nil
 	}
-	seats := h.sets.Make(len(h.Seats))
-	for seat, place := range h.Seats {
-		if chosen[place] {
-			seats.Add(seat)
-		}
-	}
-	return seats.Trimmed()
-}
-
-// Clear empties a hearing, and keeps its memory for another.
-func (h *Hearing) Clear() {
-	*h = Hearing{Votes: h.Votes[:0], Seats: h.Seats[:0], sets: h.sets, giving: h.giving}
+	return ballot.SetBy(h.Seats, chosen)
 }
