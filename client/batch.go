@@ -71,40 +71,68 @@ func (c *Client) AskAll(ctx context.Context, rows []Row) (questions []*Question,
 	if err != nil {
 		return nil, nil, err
 	}
-	b := batch{Client: c, header: header, questions: make([]*Question, len(rows))}
-	var left []*batchRow
+	questions = make([]*Question, len(rows))
+	var batches []*batch
 	for i, row := range rows {
-		if prepared, err := c.prepare(i, row); err != nil {
-			b.refused = append(b.refused, &RowError{i + 1, err})
-		} else {
-			left = append(left, prepared)
+		prepared, err := c.prepare(i, row)
+		if err != nil {
+			refused = append(refused, &RowError{i + 1, err})
+			continue
+		}
+		if len(batches) == 0 || !batches[len(batches)-1].add(prepared) {
+			batches = append(batches, &batch{Client: c, header: header, questions: questions, rests: rests{}})
+			batches[len(batches)-1].add(prepared)
 		}
 	}
-	for vain := 0; len(left) > 0 && err == nil; {
-		before := b.words
-		if left, err = b.send(ctx, left); b.words > before {
-			vain = 0
-		}
-		vain++
-		sleep(ctx, pause(2*vain))
+	err = eachLot(batches, func(b *batch) error { return b.settle(ctx) })
+	for _, b := range batches {
+		refused = append(refused, b.refused...)
 	}
-	b.refused = slices.DeleteFunc(b.refused, func(refusal *RowError) bool {
+	refused = slices.DeleteFunc(refused, func(refusal *RowError) bool {
 		salt := firstSalt(refusal.Err)
 		if salt != nil && err == nil {
-			b.questions[refusal.Row-1], err = c.ask(ctx, rows[refusal.Row-1], salt)
+			questions[refusal.Row-1], err = c.ask(ctx, rows[refusal.Row-1], salt)
 		}
 		return salt != nil
 	})
-	slices.SortFunc(b.refused, func(a, b *RowError) int { return cmp.Compare(a.Row, b.Row) })
-	return b.questions, b.refused, err
+	slices.SortFunc(refused, func(a, b *RowError) int { return cmp.Compare(a.Row, b.Row) })
+	return questions, refused, err
 }
 
+// A batch is as many rows as fit in one request.
 type batch struct {
 	*Client
 	header    http.Header
-	questions []*Question
+	rows      []*batchRow // that are unsettled
+	bytes     int
+	rests     rests
+	questions []*Question // of all batches, by row
 	refused   []*RowError
 	words     int // that nodes have given on any row, each for the first time
+}
+
+func (b *batch) add(row *batchRow) (fits bool) {
+	const signing = 200 // bytes, at most
+	size := len(row.members) + signing
+	fits = len(b.rows) < MaxBatch && b.bytes+size+signing <= MaxBatchBytes
+	if fits {
+		b.rows, b.bytes = append(b.rows, row), b.bytes+size
+	}
+	return fits
+}
+
+func (b *batch) settle(ctx context.Context) error {
+	for vain := 0; len(b.rows) > 0; vain++ {
+		sleep(ctx, pause(2*vain))
+		before := b.words
+		if err := b.send(ctx); err != nil {
+			return err
+		}
+		if b.words > before {
+			vain = 0
+		}
+	}
+	return nil
 }
 
 type batchRow struct {
@@ -135,24 +163,22 @@ func (b *batch) encode(ctx context.Context, row *batchRow) ([]byte, error) {
 	return fmt.Appendf(nil, `{%s,"until":%d,"signature":"%x"}`, row.members, row.request.Until, row.request.Signature), nil
 }
 
-// send asks as many of the rows as fit in a request, and returns all that are
-// still unsettled. As with one question, one node's refusal settles nothing.
-func (b *batch) send(ctx context.Context, rows []*batchRow) (left []*batchRow, err error) {
-	body, n := []byte(`{"questions":[`), 0
+// send asks the rows, and keeps those that are still unsettled. As with one question, one node's refusal settles nothing.
+func (b *batch) send(ctx context.Context) error {
 	// Rows that need many witnesses go by themselves, to many nodes at once.
-	widely := rows[0].heardOf() && b.toBelieve() > maxInFlight
-	for ; n < min(len(rows), MaxBatch) && (!widely || rows[n].heardOf()); n++ {
-		encoded, err := b.encode(ctx, rows[n])
+	widely := slices.ContainsFunc(b.rows, (*batchRow).heardOf) && b.toBelieve() > maxInFlight
+	rows := slices.DeleteFunc(slices.Clone(b.rows), func(row *batchRow) bool { return widely && !row.heardOf() })
+	body, n := []byte(`{"questions":[`), len(rows)
+	for _, row := range rows {
+		encoded, err := b.encode(ctx, row)
 		if err != nil {
-			return rows, err
-		} else if len(body)+len(encoded)+len("]}") > MaxBatchBytes {
-			break
+			return err
 		}
 		body = append(append(body, encoded...), ',')
 	}
 	k := &call[BatchReply]{
 		Exchange: Exchange{Op: "batch"}, method: http.MethodPost, path: "/v1/questions",
-		header: b.header, body: append(body[:len(body)-1], "]}"...), patient: true,
+		header: b.header, body: append(body[:len(body)-1], "]}"...), patient: true, rests: b.rests,
 	}
 	k.check = func(reply *BatchReply) (proved bool, err error) {
 		if len(reply.Results) != n {
@@ -176,13 +202,14 @@ func (b *batch) send(ctx context.Context, rows []*batchRow) (left []*batchRow, e
 	}
 	if widely {
 		k.word = func(*BatchReply) string { return kept }
-		if slices.ContainsFunc(rows[:n], func(row *batchRow) bool { return row.takers[kept] == nil }) {
+		if slices.ContainsFunc(rows, func(row *batchRow) bool { return row.takers[kept] == nil }) {
 			k.word = answered
 		}
 	}
 	_, node, err := k.somewhere(ctx, b.Client, witnesses{})
 	b.Client = b.From((node + 1) % len(b.cfg.Nodes))
-	return slices.DeleteFunc(rows, func(row *batchRow) bool { return row.settled }), err
+	b.rows = slices.DeleteFunc(b.rows, func(row *batchRow) bool { return row.settled })
+	return err
 }
 
 func (row *batchRow) heardOf() bool { return len(row.takers)+len(row.refusers) > 0 }
@@ -199,6 +226,8 @@ func (b *batch) weigh(row *batchRow, result RowResult, node int) {
 		needed, _ = b.toAgree(word)
 	case isRefusal(problem) && len(row.takers) == 0 && !worn(&row.request):
 		given, needed = row.refusers.addRefusal(problem, node), b.toRefuse(problem.Status)
+	default:
+		b.rests.note(node, problem)
 	}
 	if given == 0 {
 		return

@@ -516,23 +516,24 @@ type transport []http.HandlerFunc
 func (nodes transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	node, _ := strconv.Atoi(r.URL.Host)
 	body, out := io.Pipe()
-	reply := pipedReply{out, make(chan int, 1)}
+	reply := pipedReply{out, make(chan int, 1), http.Header{}}
 	context.AfterFunc(r.Context(), func() { out.CloseWithError(r.Context().Err()) })
 	go func() {
 		nodes[node](reply, r.Clone(r.Context()))
 		reply.Flush()
 		out.Close()
 	}()
-	return &http.Response{StatusCode: <-reply.status, Body: body}, nil
+	return &http.Response{StatusCode: <-reply.status, Header: reply.header, Body: body}, nil
 }
 
 type pipedReply struct {
 	body   io.Writer
 	status chan int // Only the first is read.
+	header http.Header
 }
 
-func (pipedReply) Header() http.Header { return http.Header{} }
-func (p pipedReply) Flush()            { p.WriteHeader(http.StatusOK) }
+func (p pipedReply) Header() http.Header { return p.header }
+func (p pipedReply) Flush()              { p.WriteHeader(http.StatusOK) }
 
 func (p pipedReply) WriteHeader(status int) {
 	select {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -62,6 +63,7 @@ type call[T any] struct {
 	done    func(*T) bool                     // nil: the first reply that is believed will do
 	word    func(*T) string                   // what witnesses must agree on, or "" if it needs none; nil: one node will do
 	heed    func(node int, reply *T)          // sees each reply that is believed, one at a time; may be nil
+	rests   rests                             // that outlast the call; may be nil
 	patient bool                              // it waits for busy nodes
 }
 
@@ -180,7 +182,7 @@ func problemIn(response *http.Response) *Problem {
 	problem := &Problem{Title: http.StatusText(response.StatusCode)}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxEvent))
 	_ = json.Unmarshal(body, problem) // A proxy may answer in HTML; the status is enough.
-	problem.Status = response.StatusCode
+	problem.Status, problem.RetryAfterS = response.StatusCode, cmp.Or(RetryAfter(response.Header), problem.RetryAfterS)
 	return problem
 }
 
@@ -225,7 +227,7 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 
 	var (
 		outcomes = make(chan outcome, k.width()+len(c.cfg.Nodes))
-		nodes    = tour{doubts: c.doubts, first: c.first}
+		nodes    = tour{doubts: c.doubts, rests: k.rests, first: c.first}
 		refused  = witnesses{}
 		next     = time.NewTimer(0)
 		inFlight int
@@ -235,12 +237,19 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 		last     error
 	)
 	defer next.Stop()
+	if nodes.rests == nil {
+		nodes.rests = rests{}
+	}
 	for {
 		select {
 		case <-ctx.Done():
 			return nil, 0, gaveUp(ctx, last)
 
 		case <-next.C:
+			if wait := nodes.wait(); wait > 0 {
+				next.Reset(wait)
+				continue
+			}
 			for n := max(1, wanted); n > 0 && inFlight < k.width()+heard; n-- {
 				inFlight++
 				node := nodes.next()
@@ -260,6 +269,9 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 			}
 			if o.err != nil && ctx.Err() == nil {
 				last = o.err
+			}
+			if !k.urgent() {
+				nodes.rests.note(o.node, o.err)
 			}
 			if o.err == nil && k.heed != nil {
 				k.heed(o.node, o.reply)
@@ -290,6 +302,9 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 					continue
 				}
 			}
+			if given == 0 && inFlight > 0 && 0 < k.hold && k.hold <= o.took {
+				continue // Its hold has run out, and another's has not.
+			}
 			if hasty++; o.took > c.cfg.Patience/2 {
 				hasty = 0
 			}
@@ -303,7 +318,7 @@ func (k *call[T]) urgent() bool { return k.write != nil && k.write.Kind == recor
 
 // width is how many nodes the call may wait on, before any has replied.
 func (k *call[T]) width() int {
-	if k.urgent() {
+	if k.urgent() || k.hold > 0 { // A liar's hold looks like any other, so a few must not fill all places.
 		return mostCopies
 	}
 	return maxInFlight
@@ -315,7 +330,7 @@ func (k *call[T]) patience(c *Client, inFlight int) time.Duration {
 		return min(c.cfg.Patience, appealPatience)
 	}
 	// When several nodes are slow it is the network, and each copy of a request slows it more.
-	return c.cfg.Patience<<min(inFlight-1, 2) + k.hold/10
+	return c.cfg.Patience << min(inFlight-1, 2)
 }
 
 // weigh returns how many nodes have now given this reply's word, and what [Client.toAgree] does.

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,7 +20,7 @@ import (
 )
 
 const (
-	requestsAtOnce = 4
+	requestsAtOnce = 8
 	refusalsShown  = 20 // in an error's text
 )
 
@@ -145,14 +144,9 @@ func (c *Client) load(ctx context.Context, template string, policies []Policy) e
 	lots, err := pack(policies)
 	err = cmp.Or(err, eachLot(lots, func(l *lot) error {
 		r := record.Request{Kind: record.Create, Subject: template, Body: l.array()}
-		for {
-			err := c.acknowledge(ctx, r, "/v1/templates/"+url.PathEscape(template)+"/contracts", l.body())
-			if StatusCode(err) != http.StatusTooManyRequests || ctx.Err() != nil {
-				l.made, l.inDoubt = err == nil, err != nil && !RefusedForGood(err)
-				return l.place(err)
-			}
-			sleep(ctx, time.Second)
-		}
+		err := c.acknowledge(ctx, r, "/v1/templates/"+url.PathEscape(template)+"/contracts", l.body())
+		l.made, l.inDoubt = err == nil, err != nil && !RefusedForGood(err)
+		return l.place(err)
 	}))
 	if err == nil {
 		return nil
@@ -209,7 +203,7 @@ func (l *lot) place(err error) error {
 }
 
 // eachLot starts no more after a failure. It lets those under way end, so that their fate is known.
-func eachLot(lots []*lot, do func(*lot) error) error {
+func eachLot[Lot any](lots []Lot, do func(Lot) error) error {
 	group, failed := errgroup.WithContext(context.Background())
 	group.SetLimit(requestsAtOnce)
 	for _, l := range lots {

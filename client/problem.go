@@ -16,7 +16,7 @@ type Problem struct {
 	Detail string  `json:"detail,omitempty"`
 	Errors []Fault `json:"errors,omitempty"`
 
-	RetryAfterS int    `json:"retry_after_s,omitempty" doc:"With cap_reached: the seconds until the cap lifts by itself, as in Retry-After."`
+	RetryAfterS int    `json:"retry_after_s,omitempty" doc:"As in Retry-After: the seconds to wait before sending it to this node again. With cap_reached, until the cap lifts by itself."`
 	Salt        string `json:"salt,omitempty" doc:"With idempotency_key_reused, if only the salt of a statement or a reason differs, as it does under another of your keys: the first one. Sign again with it."`
 }
 

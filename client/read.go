@@ -23,10 +23,13 @@ func (c *Client) GetAt(ctx context.Context, node int, id string, until Until, ti
 	return c.read(id, until, timeout).once(ctx, c, node)
 }
 
+// A node is asked to hold a wait for so many times the patience. It holds none for longer than longestHold.
+const holdFactor, longestHold = 10, 2 * time.Minute
+
 // Wait returns a question once it has got as far as until. If it ends without
 // an answer, Wait returns it together with [ErrUndetermined].
 func (c *Client) Wait(ctx context.Context, id string, until Until) (*Question, error) {
-	k := c.read(id, until, c.cfg.Patience)
+	k := c.read(id, until, min(holdFactor*c.cfg.Patience, longestHold))
 	k.done = func(q *Question) bool { return q.Reached(until) }
 	k.patient = true
 	q, err := c.witnessed(ctx, k)

@@ -169,7 +169,7 @@ type follower struct {
 func (f *follower) follow(ctx context.Context, earlier func(refused string) string, yield func(Event, error) bool) {
 	c, after := f.Client, f.after
 	f.notices, f.firsts = witnesses{}, map[int][]string{}
-	nodes, refused := tour{doubts: c.doubts, first: c.first}, witnesses{}
+	nodes, refused := tour{doubts: c.doubts, rests: rests{}, first: c.first}, witnesses{}
 	var last error
 	for hasty := 0; ctx.Err() == nil; hasty++ {
 		x := Exchange{Op: "stream", Node: nodes.next(), Sent: time.Now()}
@@ -205,7 +205,8 @@ func (f *follower) follow(ctx context.Context, earlier func(refused string) stri
 		case ctx.Err() == nil:
 			last = fmt.Errorf("%s: %w", c.cfg.Nodes[x.Node], x.Err)
 		}
-		sleep(ctx, pause(hasty))
+		nodes.rests.note(x.Node, x.Err)
+		sleep(ctx, max(pause(hasty), nodes.wait()))
 	}
 	yield(Event{}, gaveUp(ctx, last))
 }

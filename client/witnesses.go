@@ -125,12 +125,13 @@ func (d doubts) has(node int) bool { return time.Now().Unix() < d[node].Load() }
 // A tour visits every node in a random order, the doubted last, and then starts again.
 type tour struct {
 	doubts
+	rests   rests
 	first   int
 	started bool
 	left    []int
 }
 
-func (t *tour) next() int {
+func (t *tour) step() int {
 	nodes := len(t.doubts)
 	if !t.started {
 		t.started = true

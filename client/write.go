@@ -230,6 +230,7 @@ func (c *Client) acknowledge(ctx context.Context, r record.Request, path string,
 		return err
 	}
 	k.check = func(a *Acknowledgement) (bool, error) { return c.acknowledged(a.Receipt, r) }
+	k.patient = r.Kind == record.Create
 	_, err = k.anywhere(ctx, c)
 	return err
 }

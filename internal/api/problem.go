@@ -105,6 +105,12 @@ func (p *problem) with(name, value string) *problem {
 	return p
 }
 
+// retryAfter says so in the body too, since a row of a batch has no headers.
+func (p *problem) retryAfter(wait time.Duration) *problem {
+	p.RetryAfterS = int(math.Ceil(wait.Seconds()))
+	return p.with("Retry-After", strconv.Itoa(p.RetryAfterS))
+}
+
 // refuse names the field at fault, and says what is wrong and how to mend it.
 func refuse(status int, field, format string, args ...any) *problem {
 	return refuseAll(status, []client.Fault{{Location: field, Message: fmt.Sprintf(format, args...)}})
@@ -124,7 +130,7 @@ func refuseAll(status int, faults []client.Fault) *problem {
 // unsure says that the request may or may not have had an effect.
 func unsure(why error) *problem {
 	detail := fmt.Sprintf("this node cannot be sure (%v); send the same request to another", why)
-	return newProblem(http.StatusServiceUnavailable, detail).with("Retry-After", "1")
+	return newProblem(http.StatusServiceUnavailable, detail).retryAfter(time.Second)
 }
 
 // asProblem takes any other error for a reason to be unsure.
@@ -139,7 +145,7 @@ func asProblem(err error) *problem {
 func busy(backlog time.Duration) *problem {
 	const detail = "the validators have more work than they can do in time; this node did not take the question, so send it again later"
 	p := newProblem(http.StatusTooManyRequests, detail).coded(client.CodeOverloaded)
-	return p.with("Retry-After", strconv.Itoa(int(min(max(math.Ceil(backlog.Seconds()), 1), 60))))
+	return p.retryAfter(min(max(backlog, time.Second), time.Minute))
 }
 
 func unauthorised(field, format string, args ...any) *problem {
@@ -171,14 +177,13 @@ func refused(r *accounts.Refusal) *problem {
 	p := refuse(cmp.Or(refusalStatus[r.Code], http.StatusUnprocessableEntity), r.Field, "%s", strings.TrimPrefix(r.Detail, r.Field+": "))
 	switch {
 	case r.Code == accounts.Full && r.Field == "network":
-		p.with("Retry-After", "5").coded(client.CodeOverloaded)
+		p.retryAfter(5 * time.Second).coded(client.CodeOverloaded)
 	case r.Code == accounts.Full:
-		p.with("Retry-After", "5")
+		p.retryAfter(5 * time.Second)
 	case r.Code == accounts.Capped:
-		p.RetryAfterS = int(math.Ceil(r.RetryAfter.Seconds()))
-		p.with("Retry-After", strconv.Itoa(p.RetryAfterS))
+		p.retryAfter(r.RetryAfter)
 	case r.Code == accounts.NoAllowance:
-		p.with("Retry-After", "60")
+		p.retryAfter(time.Minute)
 	case r.Code == accounts.Forbidden && r.Field == "key":
 		p.coded(client.CodeInsufficientScope)
 	case r.Code == accounts.TooLate:

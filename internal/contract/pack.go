@@ -334,6 +334,9 @@ func (t *Template) ParseResult(doc []byte) (Answer, error) {
 
 // WithoutText returns an answer without the fields that only a model can compare.
 func (t *Template) WithoutText(a Answer) Answer {
+	if !t.HasText(a) {
+		return a
+	}
 	return t.rewrite(a, func(r *rule, _ int, v ref.Val) ref.Val {
 		if r.judged() {
 			return nil

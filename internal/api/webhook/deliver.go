@@ -24,6 +24,7 @@ const (
 	receiverLate = 15 * time.Second
 	firstRetry   = 500 * time.Millisecond
 	longestRetry = 5 * time.Minute
+	longestRest  = 3600    // seconds for which a Retry-After is heeded
 	maxReply     = 4 << 10 // read only so that the connection can be used again
 )
 
@@ -55,7 +56,8 @@ func (b *Board) persist(ctx context.Context, h *hook, event string, try func() e
 			return err == nil
 		}
 		pause := min(firstRetry<<min(failures-1, 16), longestRetry)
-		pause -= rand.N(pause / 4)
+		told, _ := errors.AsType[answered](err)
+		pause = max(pause-rand.N(pause/4), told.retryAfter)
 		b.mu.Lock()
 		h.trouble = &client.WebhookTrouble{Event: event, Failures: failures, Last: tell(err), Retry: time.Now().Add(pause).UTC()}
 		if errors.Is(err, errGone) && !h.Gone && slices.Contains(b.hooks, h) {
@@ -109,13 +111,21 @@ func (b *Board) post(ctx context.Context, h *hook, event *client.Event) error {
 	case response.StatusCode == http.StatusGone:
 		return errGone
 	}
-	return answered(response.StatusCode)
+	return answered{response.StatusCode, time.Duration(min(client.RetryAfter(response.Header), longestRest)) * time.Second}
 }
 
 // answered is a receiver's status, other than success.
-type answered int
+type answered struct {
+	status     int
+	retryAfter time.Duration
+}
 
-func (a answered) Error() string { return fmt.Sprintf("the receiver answered %d", int(a)) }
+// isBusy reports whether it speaks for all events, and not only for the one that was sent.
+func (a answered) isBusy() bool {
+	return a.status == http.StatusTooManyRequests || a.status == http.StatusServiceUnavailable
+}
+
+func (a answered) Error() string { return fmt.Sprintf("the receiver answered %d", a.status) }
 
 // tell says what went wrong, and no more. An error's own text names proxies,
 // resolvers and open ports, which would let an application map the operator's network.

@@ -6,13 +6,16 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 )
 
 const (
-	maxPosting = 64   // requests to one receiver at a time
-	maxAhead   = 1024 // events that are held past the oldest undelivered one
+	maxPosting  = 64   // requests to one receiver at a time, whatever the others do
+	maxBorrowed = 320  // more, from the spare ones
+	spareTurns  = 1024 // that all receivers share, so that slow ones cannot use up the node's sockets
+	maxAhead    = 1024 // events that are held past the oldest undelivered one
 )
 
 // A parcel is an event on its way, or only a stretch of history with none to send.
@@ -29,17 +32,20 @@ type lanes struct {
 	hook    *hook
 	feed    Feed
 	room    chan struct{} // one for each parcel in ahead
-	posting chan struct{}
+	posting chan struct{} // one for each request, or wait for a turn
+	own     chan struct{} // one for each that has not borrowed its turn
 	running sync.WaitGroup
 
 	// These are under the board's lock.
 	ahead []*parcel // in order; the hook's cursor is just before the first
 	queue map[string][]*parcel
+	rest  time.Time // until when the receiver has asked to be left alone
 }
 
 // follow delivers a hook's events until ctx ends.
 func (b *Board) follow(ctx context.Context, h *hook, feed Feed) {
-	l := &lanes{board: b, hook: h, feed: feed, room: make(chan struct{}, maxAhead), posting: make(chan struct{}, maxPosting), queue: map[string][]*parcel{}}
+	l := &lanes{board: b, hook: h, feed: feed, room: make(chan struct{}, maxAhead), queue: map[string][]*parcel{}}
+	l.posting, l.own = make(chan struct{}, maxPosting+maxBorrowed), make(chan struct{}, maxPosting)
 	defer l.running.Wait()
 	if !b.persist(ctx, h, "", func() error { return b.confirm(ctx, h) }) {
 		return
@@ -109,10 +115,47 @@ func (l *lanes) try(ctx context.Context, p *parcel) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	for wait := l.restFor(0); wait > 0; wait = l.restFor(0) {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	turns := l.takeTurn()
+	defer func() { <-turns }()
 	if !l.feed.Live(l.hook.App, l.hook.Key) {
 		return errKeyEnded
 	}
-	return l.board.post(ctx, l.hook, p.event)
+	err := l.board.post(ctx, l.hook, p.event)
+	if a, ok := errors.AsType[answered](err); ok && a.isBusy() {
+		l.restFor(a.retryAfter)
+	}
+	return err
+}
+
+// takeTurn returns where to give it back. Requests end with their context, so it needs none.
+func (l *lanes) takeTurn() <-chan struct{} {
+	select {
+	case l.own <- struct{}{}:
+		return l.own
+	default:
+	}
+	select {
+	case l.own <- struct{}{}:
+		return l.own
+	case l.board.spare <- struct{}{}:
+		return l.board.spare
+	}
+}
+
+// restFor leaves the receiver alone for so long at least, and returns for how long it is.
+func (l *lanes) restFor(least time.Duration) time.Duration {
+	l.board.mu.Lock()
+	defer l.board.mu.Unlock()
+	wait := max(time.Until(l.rest), least)
+	l.rest = time.Now().Add(wait)
+	return wait
 }
 
 // finish returns the next parcel in the same lane, or nil.

@@ -70,6 +70,7 @@ func (r *Refusal) Error() string { return r.Field + ": " + r.Detail }
 
 // A Board holds one node's hooks. It is safe for concurrent use.
 type Board struct {
+	spare   chan struct{} // one for each turn that a hook has borrowed
 	file    string
 	private bool // receivers may have private addresses
 	http    *http.Client
@@ -106,8 +107,8 @@ func Open(file string, cfg Config, ledger Ledger, logger *slog.Logger) (*Board, 
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 8*maxPosting, maxPosting
-	b := &Board{file: file, private: cfg.AllowPrivate, logger: logger, added: make(chan struct{}, 1), http: &http.Client{
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = spareTurns, maxPosting+maxBorrowed
+	b := &Board{spare: make(chan struct{}, spareTurns), file: file, private: cfg.AllowPrivate, logger: logger, added: make(chan struct{}, 1), http: &http.Client{
 		Transport: transport, Timeout: receiverLate,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}

@@ -760,3 +760,25 @@ func TestAHookThatTakesOnlyResultsHasMissedNothing(t *testing.T) {
 		t.Errorf("result %s says that events after %q were missed", e.ID, e.MissedAfter)
 	}
 }
+
+func TestABusyReceiverIsLeftAloneForItsRetryAfter(t *testing.T) {
+	const events = 2 * (maxPosting + maxBorrowed)
+	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, history{events, events})
+	var early atomic.Int32
+	ready := sync.OnceValue(func() time.Time { return time.Now().Add(2 * time.Second) })
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if time.Now().Before(ready()) {
+			early.Add(1)
+			w.Header().Set("Retry-After", "2")
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+	}))
+	defer receiver.Close()
+	if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: "books", URL: receiver.URL, Secret: secret}, nil); err != nil {
+		t.Fatal(err)
+	}
+	until(func() bool { return b.Status("acme", "books").Through == fmt.Sprint(events) })
+	if early.Load() > maxPosting+maxBorrowed {
+		t.Errorf("it had %d requests meanwhile, which is more than were under way", early.Load())
+	}
+}

@@ -737,3 +737,16 @@ def test_a_liar_cannot_hide_that_a_streams_last_result_is_undone(monkeypatch: py
         next(client(in_turn(served(result), refusal), 4, public_key=PUBLIC_KEY).stream(5))
     # For another reader, 5 was a rival's, and stands.
     assert next(client(lambda request: served(result), 4, public_key=PUBLIC_KEY).stream(5)).previous == 3
+
+
+def test_no_node_is_asked_again_before_its_retry_after() -> None:
+    asked = []
+
+    def unsure(request: httpx.Request) -> httpx.Response:
+        asked.append(request.url.host)
+        after = {"Retry-After": "1" if request.url.host == "n0" else "Fri, 01 Jan 2100 00:00:00 GMT"}
+        return httpx.Response(200, json=FINAL) if len(asked) > 2 else httpx.Response(503, headers=after)
+
+    began = time.monotonic()
+    client(unsure, nodes=2).get(FINAL["id"])
+    assert sorted(asked) == ["n0", "n0", "n1"] and time.monotonic() - began >= 1

@@ -1,20 +1,19 @@
 import { BadProofError, RefusedError, UndeterminedError } from "./errors.js";
 import { Office } from "./office.js";
-import { backoff, enough, inFull, kept, sleep, Witnesses, type Call } from "./nodes.js";
-import { bytes, fitting, json, part, Session, type Config, type Envelope } from "./session.js";
-import { digest, questionId, textHash, worn, type Request } from "./signing.js";
+import { askInBatches, type RowResult } from "./batch.js";
+import { enough, inFull, Witnesses, type Call } from "./nodes.js";
+import { json, part, Session, type Config, type Envelope } from "./session.js";
+import { digest, questionId, textHash, type Request } from "./signing.js";
 import { beside, witnessedPage } from "./status.js";
 import { events, follow, recoveredSeqs, type EventOptions, type StreamOptions } from "./stream.js";
 import type * as api from "./types.js";
 import type { Acknowledged, CallOptions, Ended, Final, Open, Question, Reported, Row } from "./types.js";
 import { hasEnded, type Verifier } from "./verifier.js";
 
-const maxBatch = 500;
-const maxBatchBytes = 1 << 20;
+/** A node is asked to hold a wait for so many times the patience. It holds none for longer than `longestHold`. */
+const [holdFactor, longestHold] = [10, 120_000];
 
-/** What became of one row of a batch. Rows count from 1. */
-export type RowResult =
-  { row: number; question: Acknowledged; error?: undefined } | { row: number; question?: undefined; error: Error };
+export type { RowResult };
 
 /** These change too fast for nodes to agree on them. */
 const progress = ["rounds", "tokens", "parked", "waits_behind"];
@@ -73,84 +72,9 @@ export class Tallyhall extends Office {
    * A bad row costs the others nothing. If this throws, send them all again.
    */
   async askAll(rows: Row[], options?: CallOptions): Promise<RowResult[]> {
-    const [signal, headers] = [this.#session.signal(options), this.#session.author.headers()];
-    const results: RowResult[] = [];
-    const sign = (r: { row: number; request: Request; members: object; witnesses: Witnesses }) => {
-      const signature = this.#session.author.request(r.request);
-      return {
-        ...r,
-        signature,
-        text: json({ ...r.members, ...signature }),
-        witnesses: r.witnesses.forgetRefusals(),
-      };
-    };
-    let left = rows.flatMap((row, i) => {
-      try {
-        const { request, sent } = this.#asking(row);
-        const members = { contract: row.contract, key: row.key, ...sent };
-        const signed = sign({
-          row: i + 1,
-          request,
-          members,
-          witnesses: new Witnesses(this.#session.nodes.urls.length),
-        });
-        if (bytes(signed.text) > maxBatchBytes / 2) throw new RangeError("the row is too large");
-        return [signed];
-      } catch (error) {
-        results.push({ row: i + 1, error: error as Error });
-        return [];
-      }
-    });
-
-    for (let vain = 0; left.length > 0; await sleep(backoff(2 * vain))) {
-      left = left.map((r, i) => (i < maxBatch && worn(r.signature) ? sign(r) : r));
-      // Rows that need many witnesses go by themselves, to many nodes at once.
-      const widely = left[0]!.witnesses.needsMany;
-      const next = left.slice(0, maxBatch).filter((r) => !widely || r.witnesses.needsMany);
-      const sent = next.slice(
-        0,
-        fitting(
-          next.map((r) => r.text),
-          maxBatchBytes - `{"questions":}`.length,
-        ),
-      );
-      const body = `{"questions":[${sent.map((r) => r.text).join()}]}`;
-      const believe = (reply: api.BatchReply, node: string) =>
-        sent.map((r, i) => {
-          const { question, problem } = reply.results?.[i] ?? {};
-          if (!question && !problem) throw new BadProofError(`row ${i + 1} has no result`);
-          const taken =
-            question && beside(this.#session, this.#asked(question, r.request), r.request, r.signature.until);
-          return { ...r, node, problem, question: taken?.question, word: taken?.word };
-        });
-      const replies: ReturnType<typeof believe> = [];
-      const wanted = sent.every((r) => r.witnesses.has(kept)) ? kept : "answered";
-      const call: Call<api.BatchReply, number> = {
-        path: "/v1/questions",
-        method: "POST",
-        headers,
-        body,
-        patient: true,
-        believe: (reply, node) => replies.push(...believe(reply, node)),
-        word: () => (widely ? wanted : undefined),
-      };
-      await this.#session.nodes.anywhere(call, signal);
-
-      vain++;
-      const settled = new Set<number>();
-      for (const { row, signature, question, word, problem, witnesses, node } of replies) {
-        if (settled.has(row)) continue;
-        if (!question && (problem!.status === 429 || witnesses.reports > 0 || worn(signature))) continue;
-        const count = question ? witnesses.report(word, node) : witnesses.refusal(problem!, node);
-        if (count.given > 0) vain = 0;
-        if (!enough(count)) continue;
-        settled.add(row);
-        // The detail counts the rows of one request, not the caller's.
-        const detail = String(problem?.detail ?? "").replace(/^row \d+: /, "") || undefined;
-        results.push(question ? { row, question } : { row, error: new RefusedError({ ...problem!, detail }) });
-      }
-      left = left.filter(({ row }) => !settled.has(row));
-    }
+    const [session, signal] = [this.#session, this.#session.signal(options)];
+    const asked = (q: Reported, request: Request) => this.#asked(q, request);
+    const results = await askInBatches(session, rows, (row) => this.#asking(row), asked, signal);
     for (const [i, { row, error }] of results.entries()) {
       if (error instanceof RefusedError && error.problem.salt)
         results[i] = { row, question: await this.#ask(rows[row - 1]!, error.problem.salt, { signal }) };
@@ -208,7 +132,7 @@ export class Tallyhall extends Office {
   wait(id: string, until: "final", options?: CallOptions): Promise<Final>;
   wait(id: string, until: api.Until, options?: CallOptions): Promise<Open | Final>;
   async wait(id: string, until: api.Until, options?: CallOptions): Promise<Open | Final> {
-    const hold = this.#session.nodes.patience;
+    const hold = Math.min(holdFactor * this.#session.nodes.patience, longestHold);
     const call: Call<Reported, Question> = {
       ...this.#session.reading(`/v1/questions/${part(id)}?wait=${until}&timeout=${hold}ms`),
       hold,

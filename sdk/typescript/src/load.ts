@@ -1,6 +1,6 @@
 // How a book of policies is cut into requests, and its refusals are put together again.
 import { RefusedError, type Load } from "./errors.js";
-import { fitting, json } from "./session.js";
+import { bytes, json, runsOf } from "./session.js";
 import type { Policy, Problem } from "./types.js";
 
 const maxPoliciesBytes = 256 << 10;
@@ -15,15 +15,15 @@ interface Lot {
 }
 
 export function* lotsOf(policies: Policy[]): Generator<Lot> {
-  for (const left = policies.map((policy) => json(policy)); left.length > 0;) {
-    const [first, size] = [policies.length - left.length, fitting(left, maxPoliciesBytes)];
-    const array = `[${left.splice(0, size).join()}]`;
-    yield {
-      first,
-      ids: policies.slice(first, first + size).map(({ id }) => id),
-      array,
-      body: `{"contracts":${array}}`,
-    };
+  let first = 0;
+  for (const run of runsOf(
+    policies.map((policy) => json(policy)),
+    bytes,
+    maxPoliciesBytes,
+  )) {
+    const [array, ids] = [`[${run.join()}]`, policies.slice(first, first + run.length).map(({ id }) => id)];
+    yield { first, ids, array, body: `{"contracts":${array}}` };
+    first += run.length;
   }
 }
 

@@ -11,6 +11,8 @@ export const replyLimit = 20_000; // longer than an honest node takes to give up
 const reportLimit = 3_000;
 const maxReply = 64 << 20;
 const maxValues = 2 << 20; // in one reply; far more than a page or a batch can hold
+const longestRest = 3_600_000; // for which a Retry-After is heeded
+const requestsAtOnce = 8;
 const grudge = 60_000; // how long a node that was shown wrong is asked last
 
 /** A request that any node can answer. */
@@ -24,6 +26,8 @@ export interface Call<Reply, T> {
   hold?: number;
   /** It waits for busy nodes. */
   patient?: boolean;
+  /** Those that outlast the call. */
+  rests?: Rests;
   /** It is a write, so once its receipt is proved no refusal counts. */
   write?: boolean;
   /** A window is running, so it must soon find a node that is honest and has room for it. */
@@ -117,6 +121,28 @@ export const inFull = (reply: unknown) => JSON.stringify(reply);
 
 export const nodeUrl = (url: string) => new URL(url).href.replace(/\/+$/, "");
 
+/** Until when each node has asked to be left alone by one call. A node speaks only for itself, so a liar can delay nobody. */
+export class Rests {
+  readonly #until = new Map<string, number>();
+
+  constructor(private readonly urls: string[]) {}
+
+  /** Heeds a node that is busy or unsure. */
+  note(node: string, { status, retry_after_s = 0 }: Problem): void {
+    if (![429, 503].includes(status) || !(retry_after_s > 0)) return;
+    this.#until.set(node, Date.now() + Math.max(this.left(node), Math.min(1000 * retry_after_s, longestRest)));
+  }
+
+  left(node: string): number {
+    return Math.max((this.#until.get(node) ?? 0) - Date.now(), 0);
+  }
+
+  /** How long it is until any node may be asked. */
+  get wait(): number {
+    return this.#until.size < this.urls.length ? 0 : Math.min(...this.urls.map((url) => this.left(url)));
+  }
+}
+
 export class Nodes {
   readonly urls: string[];
   /** When each last sent a false proof, or refused what another then did. */
@@ -148,12 +174,15 @@ export class Nodes {
     return fork;
   }
 
-  /** Visits every node in a random order, the doubted last, again and again. */
-  *tour(): Generator<string, never> {
+  /** Visits every node in a random order, the doubted last, again and again. It passes over those that rest, unless all do. */
+  *tour(rests = new Rests(this.urls)): Generator<string, never> {
     for (;;) {
       const doubted = new Set(this.urls.filter((url) => Date.now() < (this.#doubted.get(url) ?? 0) + grudge));
       for (const left of [this.urls.filter((url) => !doubted.has(url)), [...doubted]]) {
-        while (left.length > 0) yield* left.splice(Math.floor(Math.random() * left.length), 1);
+        while (left.length > 0) {
+          const node = left.splice(Math.floor(Math.random() * left.length), 1)[0]!;
+          if (rests.left(node) === 0 || rests.wait > 0) yield node;
+        }
       }
     }
   }
@@ -189,7 +218,8 @@ export class Nodes {
   ): Promise<T> {
     if (signal.aborted) throw new GaveUpError(signal, undefined);
     const life = within(signal);
-    const tour = this.tour();
+    const { rests = new Rests(this.urls), hold = Infinity } = call;
+    const tour = this.tour(rests);
     let timer: ReturnType<typeof setTimeout> | undefined;
     let inFlight = 0;
     let heard = 0; // the most witnesses that any word has had; so many more may be in flight
@@ -198,7 +228,7 @@ export class Nodes {
     // When several nodes are slow it is the network, and each copy of a request slows it more.
     const { patience, doublings, width } = call.urgent
       ? { patience: Math.min(this.patience, appealPatience), doublings: 0, width: mostCopies }
-      : { patience: this.patience, doublings: 2, width: maxInFlight };
+      : { patience: this.patience, doublings: 2, width: call.hold ? mostCopies : maxInFlight }; // A liar's hold looks like any other.
 
     try {
       return await new Promise<T>((resolve, reject) => {
@@ -207,7 +237,8 @@ export class Nodes {
           if (!life.signal.aborted) timer = setTimeout(() => ask(wanted), delay);
         };
         const ask = (wanted: number) => {
-          nextIn((patience << Math.min(inFlight, doublings)) + (call.hold ?? 0) / 10);
+          if (rests.wait > 0) return nextIn(rests.wait, wanted);
+          nextIn(patience << Math.min(inFlight, doublings));
           for (; wanted > 0 && inFlight < width + heard; wanted--) void attempt(tour.next().value);
         };
         const attempt = async (node: string) => {
@@ -226,6 +257,7 @@ export class Nodes {
           } catch (error) {
             if (error instanceof ForkError) return reject(await this.raiseAlarm(error));
             if (error instanceof BadProofError) this.doubt(node);
+            if (error instanceof RefusedError && !call.urgent) rests.note(node, error.problem);
             if (error instanceof RefusedError && counts(error)) {
               count = witnesses.refusal(error.problem, node);
               if (enough(count)) return reject(error);
@@ -234,6 +266,7 @@ export class Nodes {
           }
           inFlight--;
           if (count?.given) return gather(count);
+          if (inFlight > 0 && Date.now() - began >= hold) return; // Its hold has run out, and another's has not.
           hasty = Date.now() - began > this.patience / 2 ? 0 : hasty + 1;
           nextIn(backoff(hasty));
         };
@@ -277,8 +310,9 @@ export function backoff(failures: number): number {
   return failures < 3 ? 0 : 15 * 2 ** Math.min(failures - 3, 5) * (1 + Math.random());
 }
 
-export function sleep(milliseconds: number): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, milliseconds));
+export async function sleep(milliseconds: number, signal?: AbortSignal): Promise<void> {
+  const nap = within(signal, milliseconds).signal;
+  if (!nap.aborted) await new Promise((resolve) => nap.addEventListener("abort", resolve));
 }
 
 /**
@@ -326,10 +360,24 @@ function valuesIn(json: string): number {
   return values;
 }
 
-export function problemIn(text: string, { status, statusText }: Response): Problem {
+export function problemIn(text: string, { status, statusText, headers }: Response): Problem {
+  const after = headers.get("Retry-After") ?? "";
+  const seconds = /^\d+$/.test(after) ? Number(after) : Math.ceil((Date.parse(after) - Date.now()) / 1000);
+  const told = seconds > 0 ? { status, retry_after_s: seconds } : { status };
   try {
-    return { title: statusText, code: "", ...JSON.parse(text), status };
+    return { title: statusText, code: "", ...JSON.parse(text), ...told };
   } catch {
-    return { title: statusText, code: "", status }; // A proxy may answer in HTML.
+    return { title: statusText, code: "", ...told }; // A proxy may answer in HTML.
   }
+}
+
+/** Sends a few at once. It starts no more after a failure, and lets those under way end, so that their fate is known. */
+export async function eachLot<Lot>(lots: Iterable<Lot>, send: (lot: Lot) => Promise<void>): Promise<void> {
+  const left = lots[Symbol.iterator]();
+  const failures: unknown[] = [];
+  const work = async () => {
+    for (let next = left.next(); !next.done && failures.length === 0; next = left.next()) await send(next.value);
+  };
+  await Promise.all(Array.from({ length: requestsAtOnce }, () => work().catch((error) => failures.push(error))));
+  if (failures.length > 0) throw failures[0];
 }

@@ -3,7 +3,7 @@
 import { base64, hex } from "@scure/base";
 import { BadProofError, RefusedError, type Load } from "./errors.js";
 import { clashes, lotsOf, placed, withLoad } from "./load.js";
-import { inFull } from "./nodes.js";
+import { eachLot, inFull } from "./nodes.js";
 import { json, part, type Draft, type Session } from "./session.js";
 import { generateKey, templateDigest } from "./signing.js";
 import type * as api from "./types.js";
@@ -59,14 +59,14 @@ export class Office {
       if (policies.length > 1) load.refused = await this.checkPolicies(template, policies, { signal });
       const [bad] = load.refused.values();
       if (bad) throw new RefusedError(bad.problem);
-      for (const { first, ids, array, body } of lotsOf(policies)) {
+      await eachLot(lotsOf(policies), async ({ first, ids, array, body }) => {
         const draft = { kind: "create", subject: template, body: array } as const;
         await this.#session.acknowledge(draft, { path, body }, { signal }).catch((error) => {
-          if (!(error instanceof RefusedError && error.forGood)) load.inDoubt = ids;
+          if (!(error instanceof RefusedError && error.forGood)) load.inDoubt.push(...ids);
           throw error instanceof RefusedError ? placed(error.problem, first) : error;
         });
         load.made.push(...ids);
-      }
+      });
     } catch (error) {
       throw policies.length > 1 ? withLoad(error as Error, load) : error;
     }
@@ -76,13 +76,13 @@ export class Office {
   async checkPolicies(template: string, policies: api.Policy[], options?: CallOptions): Promise<Load["refused"]> {
     const [path, signal] = [`/v1/templates/${part(template)}/checks`, this.#session.signal(options)];
     const [author, refused] = [this.#session.author, clashes(policies)];
-    for (const { first, body } of lotsOf(policies)) {
+    await eachLot(lotsOf(policies), async ({ first, body }) => {
       const headers = () => author.call("POST", path, body);
       const believe = (reply: api.PolicyCheck) => [...reply.refused];
       const call = { path, method: "POST", headers, body, believe, word: inFull, patient: true };
       for (const { index, problem } of await this.#session.nodes.anywhere(call, signal))
         refused.set(first + index, placed(problem, first));
-    }
+    });
     return new Map([...refused].sort(([a], [b]) => a - b));
   }
 

@@ -1872,7 +1872,7 @@ export interface components {
             errors?: components["schemas"]["Fault"][] | null;
             /**
              * Format: int64
-             * @description With cap_reached: the seconds until the cap lifts by itself, as in Retry-After.
+             * @description As in Retry-After: the seconds to wait before sending it to this node again. With cap_reached, until the cap lifts by itself.
              */
             retry_after_s?: number;
             /** @description With idempotency_key_reused, if only the salt of a statement or a reason differs, as it does under another of your keys: the first one. Sign again with it. */

@@ -146,6 +146,7 @@ export class Session {
           believe: (reply: Reply) => believe(reply, until),
           word,
           write: true,
+          patient: request.kind === "create",
           urgent: request.kind === "appeal",
         };
         return await this.nodes.anywhere(call, use.signal, witnesses.forgetRefusals());
@@ -240,12 +241,20 @@ export function json(value: unknown): string {
 }
 
 export function bytes(text: string): number {
-  return new TextEncoder().encode(text).length;
+  return /^[ -~]*$/.test(text) ? text.length : new TextEncoder().encode(text).length;
 }
 
-/** How many of the first items fit in a JSON array of at most limit bytes; at least one. */
-export function fitting(items: string[], limit: number): number {
-  let size = "[".length;
-  const over = items.findIndex((item) => (size += bytes(item) + ",".length) > limit);
-  return over < 0 ? items.length : Math.max(over, 1);
+/** Cuts items into runs that each have so many at most, and fit in a JSON array of limit bytes. */
+export function* runsOf<T>(items: T[], size: (item: T) => number, limit: number, most = Infinity): Generator<T[]> {
+  let [start, used] = [0, "[".length];
+  for (const [i, item] of items.entries()) {
+    const needs = size(item) + ",".length;
+    const full = used + needs > limit || i - start === most;
+    if (full && i > start) {
+      yield items.slice(start, i);
+      [start, used] = [i, "[".length];
+    }
+    used += needs;
+  }
+  if (items.length > 0) yield items.slice(start);
 }

@@ -1,6 +1,6 @@
 import { createParser, type EventSourceMessage } from "eventsource-parser";
 import { BadProofError, ForkError, RefusedError } from "./errors.js";
-import { backoff, pieces, problemIn, readBounded, enough, sleep, within, Witnesses } from "./nodes.js";
+import { backoff, pieces, problemIn, readBounded, enough, Rests, sleep, within, Witnesses } from "./nodes.js";
 import type { Session } from "./session.js";
 import type { CallOptions, Event } from "./types.js";
 import { hasEnded } from "./verifier.js";
@@ -132,7 +132,8 @@ export async function* follow(
   const { types = [], contract = "", owner = "" } = options;
   let witnesses = new Witnesses(nodes.urls.length);
   let failures = 0;
-  for (const node of nodes.tour()) {
+  const rests = new Rests(nodes.urls);
+  for (const node of nodes.tour(rests)) {
     options.signal?.throwIfAborted();
     // Nothing makes a turn longer, since a node that withholds results can let them out one by one.
     const visit = within(options.signal, 3 * nodes.patience);
@@ -168,12 +169,13 @@ export async function* follow(
         cursor.after = start = earlier(start);
         witnesses = new Witnesses(nodes.urls.length);
       }
+      if (error instanceof RefusedError) rests.note(node, error.problem);
       if (error instanceof BadProofError) nodes.doubt(node);
       if (!visit.signal.aborted) options.onFailure?.(error, node);
     } finally {
       visit.end();
     }
-    await sleep(backoff(++failures));
+    await sleep(Math.max(backoff(++failures), rests.wait), options.signal);
   }
 }
 

@@ -37,3 +37,15 @@ test("time that runs out between two requests is a GaveUpError too", async () =>
   const nodes = new Nodes(["http://127.0.0.1"], 1000, fetch);
   await assert.rejects(nodes.anywhere({ path: "", believe: () => true }, AbortSignal.abort()), GaveUpError);
 });
+
+test("no node is asked again before its Retry-After, and none can put off another's turn", async () => {
+  const asked: string[] = [];
+  const nodes = new Nodes(["http://127.0.0.1/1", "http://127.0.0.1/600"], 1000, async (url) => {
+    asked.push(String(url).split("/").at(-1)!);
+    return new Response("{}", { status: asked.length > 2 ? 200 : 503, headers: { "Retry-After": asked.at(-1)! } });
+  });
+  const began = Date.now();
+  await nodes.anywhere({ path: "", believe: () => true }, new AbortController().signal);
+  assert.deepEqual(asked.sort(), ["1", "1", "600"]);
+  assert.ok(Date.now() - began >= 1000);
+});

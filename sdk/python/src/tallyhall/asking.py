@@ -10,14 +10,14 @@ from typing import Any
 from . import openapi as api
 from .errors import BadProofError, GaveUpError, RefusedError
 from .models import Acknowledged, Row
-from .nodes import KEPT, Call, Count, Witnesses, backoff, in_full
+from .nodes import KEPT, Call, Count, Rests, Witnesses, backoff, in_full
 from .session import Session, packs, part
 from .signing import Kind, compact, question_id, text_hash
 from .status import Beside, beside, submit
 
 MAX_BATCH = 500
 MAX_BATCH_BYTES = (1 << 20) - len('{"questions":}')
-BATCHES_AT_ONCE = 4
+BATCHES_AT_ONCE = 8
 
 Outcome = Beside | RefusedError
 RowResult = Acknowledged | RefusedError | ValueError | TypeError
@@ -129,14 +129,15 @@ def ask_all(session: Session, rows: Sequence[Row]) -> list[RowResult]:
 
     def send(batch: range) -> None:
         left = [sound[n] for n in batch]
-
+        rests = Rests(session.nodes.urls)
         vain, deadline = 0, session.deadline()
         while left:
             for row in left:
                 if row.signature.worn:
                     row.sign()
             vain += 1
-            for row, outcome, node in _send_batch(session, left, deadline):
+            for row, outcome, node in _send_batch(session, left, rests, deadline):
+                rests.note(node, outcome)
                 count = row.weigh(outcome, node)
                 if count.given:
                     vain, deadline = 0, session.deadline()
@@ -153,7 +154,7 @@ def ask_all(session: Session, rows: Sequence[Row]) -> list[RowResult]:
     return [results[i] for i in range(len(rows))]
 
 
-def _send_batch(session: Session, rows: list[_BatchRow], deadline: float) -> list[tuple[_BatchRow, Outcome, str]]:
+def _send_batch(session: Session, rows: list[_BatchRow], rests: Rests, deadline: float) -> list[tuple[_BatchRow, Outcome, str]]:
     """Returns what nodes said of the rows, checked. Rows that need many witnesses go by themselves, to many nodes at once."""
     widely = [row for row in rows if row.witnesses.needs_many]
     sent = widely or rows
@@ -174,6 +175,6 @@ def _send_batch(session: Session, rows: list[_BatchRow], deadline: float) -> lis
     word = "answered" if widely else None
     if widely and all(KEPT in row.witnesses.reports for row in widely):
         word = KEPT
-    call = Call("POST", "/v1/questions", believe, session.author.headers, body, patient=True, word=lambda _: word)
+    call = Call("POST", "/v1/questions", believe, session.author.headers, body, patient=True, word=lambda _: word, rests=rests)
     session.nodes.anywhere(call, deadline)
     return said.copy()

@@ -24,6 +24,7 @@ from .status import submit, witnessed_page
 from .stream import RECOVERED_SEQS, events, follow
 from .verifier import Verifier
 
+HOLD_FACTOR, LONGEST_HOLD = 10, 120  # A node is asked to hold a wait for so many times the patience, and holds none for longer.
 DEADLINE = "appealable_until"
 PROGRESS = ("rounds", "tokens", "parked", "waits_behind")  # These change too fast for nodes to agree on them.
 
@@ -159,7 +160,7 @@ class Tallyhall(Policies, Office):
     def wait(self, id: str, until: Literal["accepted", "heard"], *, timeout: float | None = None) -> Open | Final: ...
     def wait(self, id: str, until: str = "final", *, timeout: float | None = None) -> Open | Final:
         """Waits until a question has got this far. If it ends with no answer, this raises UndeterminedError."""
-        session, hold = self._session, self._session.nodes.patience
+        session, hold = self._session, min(HOLD_FACTOR * self._session.nodes.patience, LONGEST_HOLD)
         path = f"/v1/questions/{part(id)}?wait={until}&timeout={round(1000 * hold)}ms"
 
         def believe(reply: api.Question, node: str) -> Question | None:

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
+from email.utils import parsedate_to_datetime
 from http.cookiejar import DefaultCookiePolicy
 from typing import Any, Generic, NamedTuple, TypeVar, cast
 
@@ -32,7 +33,32 @@ REPLY_LIMIT = 20.0  # seconds; longer than an honest node takes to give up
 REPORT_LIMIT = 3.0
 MAX_REPLY = 64 << 20
 MAX_VALUES = 2 << 20  # in one reply; far more than a page or a batch can hold
+LONGEST_REST = 3600  # for which a Retry-After is heeded
 GRUDGE = 60.0  # how long a node that was shown wrong is asked last
+
+
+class Rests:
+    """Until when each node has asked to be left alone by one call. A node speaks only for itself, so a liar can delay nobody."""
+
+    def __init__(self, urls: Sequence[str]) -> None:
+        self._urls = urls
+        self._until: dict[str, float] = {}
+
+    def note(self, node: str, error: object) -> None:
+        """Heeds a node that is busy or unsure."""
+        if not isinstance(error, RefusedError) or error.status not in (429, 503):
+            return
+        seconds = error.problem.get("retry_after_s")
+        if isinstance(seconds, int):
+            self._until[node] = time.monotonic() + max(self.left(node), min(seconds, LONGEST_REST))
+
+    def left(self, node: str) -> float:
+        return max(self._until.get(node, -math.inf) - time.monotonic(), 0)
+
+    @property
+    def wait(self) -> float:
+        """How long it is until any node may be asked."""
+        return 0 if len(self._until) < len(self._urls) else min(map(self.left, self._urls))
 
 
 @dataclass(frozen=True)
@@ -56,6 +82,8 @@ class Call(Generic[T]):
     """A window is running, so it must soon find a node that is honest and has room for it."""
     word: Callable[[T], str | None] = lambda result: None
     """What over a third of the nodes must agree on, if there is something in a reply that no proof covers."""
+    rests: Rests | None = None
+    """Those that outlast the call."""
 
     def heeds(self, refusal: RefusedError, answered: bool) -> bool:
         """Two nodes make a 429, and among many witnesses two liars would nearly always be met."""
@@ -163,37 +191,40 @@ class Nodes:
             with ThreadPoolExecutor(64) as pool:
                 pool.map(tell, self.urls)
 
-    def tour(self) -> Iterator[str]:
-        """Visits every node in a random order, the doubted last, again and again."""
+    def tour(self, rests: Rests) -> Iterator[str]:
+        """Visits every node in a random order, the doubted last, again and again. It skips those that rest, unless all do."""
         while True:
             now = time.monotonic()
-            yield from sorted(self.urls, key=lambda url: (self._doubted.get(url, -math.inf) > now, random.random()))
+            order = sorted(self.urls, key=lambda url: (self._doubted.get(url, -math.inf) > now, random.random()))
+            yield from (node for node in order if not rests.left(node) or rests.wait)
 
     def anywhere(self, call: Call[T], deadline: float, witnesses: Witnesses | None = None) -> T:
         """Makes the call at one node after another, until a reply is believed or enough nodes refuse.
 
         A slow node is not abandoned, only joined by the next, so each attempt has a thread.
         """
-        replies: queue.SimpleQueue[tuple[str, T | Exception | None]] = queue.SimpleQueue()
-        witnesses, tour = witnesses or Witnesses(len(self.urls)), self.tour()
+        replies: queue.SimpleQueue[tuple[str, float, T | Exception | None]] = queue.SimpleQueue()
+        rests = call.rests or Rests(self.urls)
+        witnesses, tour = witnesses or Witnesses(len(self.urls)), self.tour(rests)
         in_flight, hasty = 0, 0  # hasty: attempts in a row that came back at once, and in vain
         wanted, heard = 1, 0  # heard: the most witnesses that any word has had; so many more may be in flight
         began = next_at = time.monotonic()
         last: Exception | None = None
         # When several nodes are slow it is the network, and each copy of a request slows it more.
-        patience, doublings, width = self.patience, 2, MAX_IN_FLIGHT
+        patience, doublings, width = self.patience, 2, MOST_COPIES if call.hold else MAX_IN_FLIGHT  # A liar can hold too.
         if call.urgent:
             patience, doublings, width = min(patience, APPEAL_PATIENCE), 0, MOST_COPIES
 
         while (now := time.monotonic()) < deadline:
+            next_at = max(next_at, now + rests.wait)
             if now >= next_at:
-                next_at = now + patience * 2 ** min(in_flight, doublings) + call.hold / 10
+                next_at = now + patience * 2 ** min(in_flight, doublings)
                 for _ in range(min(wanted, width + heard - in_flight)):
                     in_flight, began = in_flight + 1, now
                     threading.Thread(target=self._attempt, args=(next(tour), call, replies), daemon=True).start()
                 wanted = 1
             try:
-                node, outcome = replies.get(timeout=min(next_at, deadline) - now)
+                node, sent, outcome = replies.get(timeout=min(next_at, deadline) - now)
             except queue.Empty:
                 continue
             if isinstance(outcome, ForkError):
@@ -201,6 +232,7 @@ class Nodes:
             count = Count(0, 1)
             if isinstance(outcome, Exception):
                 last = outcome
+                rests.note(node, None if call.urgent else outcome)
                 if isinstance(outcome, RefusedError) and call.heeds(outcome, answered=bool(witnesses.reports)):
                     count = witnesses.refusal(outcome, node)
                 if count.enough:
@@ -213,6 +245,8 @@ class Nodes:
                         self.doubt(other)
                     return outcome
             in_flight -= 1
+            if in_flight and not count.given and 0 < call.hold <= time.monotonic() - sent:
+                continue  # Its hold has run out, and another's has not.
             hasty = 0 if count.given or time.monotonic() - began > self.patience / 2 else hasty + 1
             delay, missing, heard = backoff(hasty), count.needed - count.given, max(heard, count.given)
             # As many more are asked as have spoken, so one liar costs a call one request.
@@ -222,12 +256,13 @@ class Nodes:
             next_at = time.monotonic() + delay
         raise GaveUpError("time ran out" + (f"; the last failure was: {last}" if last else "")) from last
 
-    def _attempt(self, node: str, call: Call[T], replies: "queue.SimpleQueue[tuple[str, T | Exception | None]]") -> None:
+    def _attempt(self, node: str, call: Call[T], replies: "queue.SimpleQueue[tuple[str, float, T | Exception | None]]") -> None:
+        sent = time.monotonic()
         try:
-            replies.put((node, self._once(node, call, call.hold + REPLY_LIMIT)))
+            replies.put((node, sent, self._once(node, call, call.hold + REPLY_LIMIT)))
         except Exception as error:  # A hostile reply can fail in any way, and costs only this attempt.
             self.note(node, error)
-            replies.put((node, error))
+            replies.put((node, sent, error))
 
     def note(self, node: str, error: Exception) -> None:
         """Acts on what a failure shows about a node, or about the network."""
@@ -251,7 +286,13 @@ def check_status(response: httpx.Response, deadline: float) -> None:
     problem = {"title": response.reason_phrase, "code": ""}
     with suppress(ValueError, TypeError):  # A proxy may answer in HTML.
         problem |= json.loads(_read(response, deadline))
-    raise RefusedError(cast(Problem, problem | {"status": response.status_code}))
+    told = {"status": response.status_code}
+    with suppress(ValueError, OverflowError):  # Anything else asks for nothing.
+        after = response.headers.get("Retry-After", "")
+        told["retry_after_s"] = (
+            int(after) if after.isdigit() else math.ceil(parsedate_to_datetime(after).timestamp() - time.time())
+        )
+    raise RefusedError(cast(Problem, problem | told))
 
 
 def _read(response: httpx.Response, deadline: float) -> str:

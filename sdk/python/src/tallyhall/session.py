@@ -114,7 +114,8 @@ class Session:
             def heed(reply: Any, node: str, until: int = signed.until) -> T:
                 return believe(reply, until)
 
-            call = Call(method, path, heed, headers.copy, body, write=True, urgent=request.kind == Kind.APPEAL, word=word)
+            patient, urgent = request.kind == Kind.CREATE, request.kind == Kind.APPEAL
+            call = Call(method, path, heed, headers.copy, body, patient=patient, write=True, urgent=urgent, word=word)
             try:
                 return self.nodes.anywhere(call, min(deadline, self.deadline(SIGNATURE_USE)), witnesses)
             except GaveUpError:

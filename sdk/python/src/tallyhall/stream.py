@@ -13,7 +13,7 @@ from httpx_sse import EventSource, ServerSentEvent
 from .errors import BadProofError, ForkError, RefusedError
 from .exchange import exchange
 from .models import Event, Open
-from .nodes import Call, Witnesses, backoff, check_status
+from .nodes import Call, Rests, Witnesses, backoff, check_status
 from .session import Session, query
 
 MAX_EVENT = 256 << 10
@@ -125,7 +125,8 @@ def follow(
     nodes = session.nodes
     cursor = _Cursor(after, len(nodes.urls))
     failures, witnesses = 0, Witnesses(len(nodes.urls))
-    for node in nodes.tour():
+    rests = Rests(nodes.urls)
+    for node in nodes.tour(rests):
         notices, start = 0, cursor.scanned.get(node, cursor.after)
         try:
             for message in _messages(session, node, "/v1/events" + query({"after": start, **filters})):
@@ -144,6 +145,7 @@ def follow(
                     break
         except Exception as error:  # A hostile reply can fail in any way, and costs only this visit.
             nodes.note(node, error)
+            rests.note(node, error)
             if isinstance(error, ForkError) or nodes.http.is_closed:
                 raise
             if isinstance(error, RefusedError) and error.status == 422 and node in cursor.scanned:
@@ -154,7 +156,7 @@ def follow(
                 cursor.after = after = earlier(after)
                 witnesses.forget_refusals()
         failures += 1
-        time.sleep(backoff(failures))
+        time.sleep(max(backoff(failures), rests.wait))
 
 
 def _messages(session: Session, node: str, target: str) -> Iterator[ServerSentEvent]:

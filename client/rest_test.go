@@ -1,0 +1,89 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+)
+
+// requestsIn returns how many a call makes of four like nodes, before it is given up.
+func requestsIn(t *testing.T, limit time.Duration, node http.HandlerFunc, call func(context.Context, *client.Client)) int {
+	var requests atomic.Int32
+	synctest.Test(t, func(t *testing.T) {
+		counted := func(w http.ResponseWriter, r *http.Request) {
+			requests.Add(1)
+			node(w, r)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		call(ctx, newNetwork(t).clientInMemory(3*time.Second, slices.Repeat([]http.HandlerFunc{counted}, 4)...))
+	})
+	return int(requests.Load())
+}
+
+func wait(ctx context.Context, c *client.Client) {
+	c.Wait(ctx, strings.Repeat("0", 32), client.UntilFinal)
+}
+
+func askMany(n int) func(context.Context, *client.Client) {
+	rows := make([]client.Row, n)
+	for i := range rows {
+		rows[i] = client.Row{Contract: "p", Key: fmt.Sprint(i)}
+	}
+	return func(ctx context.Context, c *client.Client) { c.AskAll(ctx, rows) }
+}
+
+func TestNoNodeIsAskedAgainBeforeItsRetryAfter(t *testing.T) {
+	busy := func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Retry-After", "20")
+		w.WriteHeader(http.StatusTooManyRequests)
+	}
+	for name, call := range map[string]func(context.Context, *client.Client){
+		"a wait": wait, "a batch": askMany(1),
+		"a policy": func(ctx context.Context, c *client.Client) { c.Create(ctx, "t", client.Policy{ID: "p"}) },
+		"a stream": func(ctx context.Context, c *client.Client) {
+			c.Events(ctx, "0")(func(client.Event, error) bool { return false })
+		},
+	} {
+		if got := requestsIn(t, 50*time.Second, busy, call); got != 3*4 {
+			t.Errorf("%s made %d requests", name, got)
+		}
+	}
+	busyRow := func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"results":[{"row":1,"problem":{"status":429,"retry_after_s":20}}]}`)
+	}
+	if got := requestsIn(t, 50*time.Second, busyRow, askMany(1)); got != 3*4 {
+		t.Errorf("a row made %d requests", got)
+	}
+}
+
+func TestAWaitIsHeldAndNotPolled(t *testing.T) {
+	holds := func(w http.ResponseWriter, r *http.Request) {
+		timeout, _ := time.ParseDuration(r.FormValue("timeout"))
+		select {
+		case <-time.After(timeout):
+		case <-r.Context().Done():
+		}
+		fmt.Fprintf(w, `{"id":%q,"status":"pending"}`, strings.Repeat("0", 32))
+	}
+	for limit, want := range map[time.Duration]int{17 * time.Second: 3, 22 * time.Second: 4, 10 * time.Minute: 52} {
+		if got := requestsIn(t, limit, holds, wait); got != want {
+			t.Errorf("%v took %d requests, and not %d", limit, got, want)
+		}
+	}
+}
+
+func TestBatchesGoSideBySide(t *testing.T) {
+	stalls := func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
+	if got := requestsIn(t, time.Second, stalls, askMany(10*client.MaxBatch)); got != 8 {
+		t.Errorf("%d were under way", got)
+	}
+}

@@ -1,0 +1,126 @@
+// How many questions are asked, some hundreds in each request.
+import { BadProofError, RefusedError } from "./errors.js";
+import { backoff, eachLot, enough, kept, Rests, sleep, Witnesses, type Call } from "./nodes.js";
+import { bytes, json, runsOf, type Session } from "./session.js";
+import { worn, type Request, type Signature } from "./signing.js";
+import { beside } from "./status.js";
+import type { Acknowledged, BatchReply, Reported, Row } from "./types.js";
+
+const maxBatch = 500;
+const maxBatchBytes = 1 << 20;
+const signingBytes = 200; // at most, for a row and for a batch
+
+/** What became of one row of a batch. Rows count from 1. */
+export type RowResult =
+  { row: number; question: Acknowledged; error?: undefined } | { row: number; question?: undefined; error: Error };
+
+/** A row as a batch carries it, with what nodes have said of it. */
+interface BatchRow {
+  row: number;
+  request: Request;
+  text: string;
+  witnesses: Witnesses;
+}
+
+/** Throws unless a reply is the question that a request asked. */
+type Check = (reported: Reported, request: Request) => Acknowledged;
+
+/** Returns a result for each row, in no particular order. */
+export async function askInBatches(
+  session: Session,
+  rows: Row[],
+  prepare: (row: Row) => { request: Request; sent: object },
+  check: Check,
+  signal: AbortSignal,
+): Promise<RowResult[]> {
+  void session.author; // To have none is no fault of any row.
+  const results: RowResult[] = [];
+  const sound = rows.flatMap((row, i) => {
+    try {
+      const { request, sent } = prepare(row);
+      const text = json({ contract: row.contract, key: row.key, ...sent });
+      if (bytes(text) > maxBatchBytes / 2) throw new RangeError("the row is too large");
+      return [{ row: i + 1, request, text, witnesses: new Witnesses(session.nodes.urls.length) }];
+    } catch (error) {
+      results.push({ row: i + 1, error: error as Error });
+      return [];
+    }
+  });
+  const batches = runsOf(sound, ({ text }) => bytes(text) + signingBytes, maxBatchBytes - signingBytes, maxBatch);
+  await eachLot(batches, (some) => new Batch(session, some, check, signal).settle(results));
+  return results;
+}
+
+class Batch {
+  readonly #rests: Rests;
+  #signatures = new Map<BatchRow, Signature>();
+  #signature: Signature = { until: 0, signature: "" };
+
+  constructor(
+    private readonly session: Session,
+    /** Those that are unsettled. */
+    private rows: BatchRow[],
+    private readonly check: Check,
+    private readonly signal: AbortSignal,
+  ) {
+    this.#rests = new Rests(session.nodes.urls);
+  }
+
+  async settle(results: RowResult[]): Promise<void> {
+    for (let vain = 1; this.rows.length > 0; await sleep(backoff(2 * vain++))) {
+      if (worn(this.#signature)) this.#sign();
+      const settled = new Set<number>();
+      for (const { row, question, word, problem, witnesses, node } of await this.#send()) {
+        if (settled.has(row)) continue;
+        if (!question) {
+          this.#rests.note(node, problem!);
+          if (problem!.status === 429 || witnesses.reports > 0 || worn(this.#signature)) continue;
+        }
+        const count = question ? witnesses.report(word, node) : witnesses.refusal(problem!, node);
+        if (count.given > 0) vain = 0;
+        if (!enough(count)) continue;
+        settled.add(row);
+        // The detail counts the rows of one request, not the caller's.
+        const detail = String(problem?.detail ?? "").replace(/^row \d+: /, "") || undefined;
+        results.push(question ? { row, question } : { row, error: new RefusedError({ ...problem!, detail }) });
+      }
+      this.rows = this.rows.filter(({ row }) => !settled.has(row));
+    }
+  }
+
+  #sign(): void {
+    this.#signature = this.session.author.request(this.rows[0]!.request);
+    this.#signatures = new Map(
+      this.rows.map((r) => [r, this.session.author.request(r.request, this.#signature.until)]),
+    );
+    for (const { witnesses } of this.rows) witnesses.forgetRefusals();
+  }
+
+  /** Returns what nodes said of the rows, checked. Rows that need many witnesses go by themselves, to many nodes at once. */
+  async #send() {
+    const widely = this.rows.some((r) => r.witnesses.needsMany);
+    const sent = this.rows.filter((r) => !widely || r.witnesses.needsMany);
+    const believe = (reply: BatchReply, node: string) =>
+      sent.map((r, i) => {
+        const { question, problem } = reply.results?.[i] ?? {};
+        if (!question && !problem) throw new BadProofError(`row ${i + 1} has no result`);
+        const taken =
+          question && beside(this.session, this.check(question, r.request), r.request, this.#signature.until);
+        return { ...r, node, problem, question: taken?.question, word: taken?.word };
+      });
+    const replies: ReturnType<typeof believe> = [];
+    const wanted = sent.every((r) => r.witnesses.has(kept)) ? kept : "answered";
+    const call: Call<BatchReply, number> = {
+      path: "/v1/questions",
+      method: "POST",
+      headers: this.session.author.headers(),
+      body: `{"questions":[${sent.map((r) => `${r.text.slice(0, -1)},${json(this.#signatures.get(r)).slice(1)}`).join()}]}`,
+      patient: true,
+      rests: this.#rests,
+      believe: (reply, node) => replies.push(...believe(reply, node)),
+      word: () => (widely ? wanted : undefined),
+    };
+    await this.session.nodes.anywhere(call, this.signal);
+    return replies;
+  }
+}
