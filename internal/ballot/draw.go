@@ -2,6 +2,7 @@ package ballot
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -13,18 +14,49 @@ type Set []byte
 
 // SetOf returns the set of those among validators for which in holds.
 func SetOf(validators int, in func(v int) bool) Set {
-	s := make(Set, (validators+7)/8)
+	s := append(make(Set, 0, usualSetBytes), make(Set, (validators+7)/8)...)
 	for v := range validators {
 		if in(v) {
-			s[v/8] |= 1 << (v % 8)
+			s[v>>3] |= 1 << (v & 7)
 		}
 	}
-	s = bytes.TrimRight(s, "\x00")
-	if len(s) == 0 {
-		return nil
-	}
-	return s
+	return s.finished()
 }
+
+// SetBy returns the set of those whose kinds are chosen.
+func SetBy(kinds []uint16, chosen []bool) Set {
+	s := append(make(Set, 0, usualSetBytes), make(Set, (len(kinds)+7)/8)...)
+	for v, kind := range kinds {
+		var bit byte
+		if chosen[kind] {
+			bit = 1
+		}
+		s[v>>3] |= bit << (v & 7)
+	}
+	return s.finished()
+}
+
+const usualSetBytes = 64
+
+// finished returns a copy without the zeros at its end. One of up to 16 seats, as most are, takes no allocation.
+func (s Set) finished() Set {
+	var two [2]byte
+	s = bytes.TrimRight(s, "\x00")
+	switch size := copy(two[:], s); {
+	case size == 0:
+		return nil
+	case size == len(s):
+		return smallSets[binary.LittleEndian.Uint16(two[:])][:size:size]
+	}
+	return append(make(Set, 0, len(s)), s...)
+}
+
+var smallSets = func() (all [1 << 16][2]byte) {
+	for i := range all {
+		binary.LittleEndian.PutUint16(all[i][:], uint16(i))
+	}
+	return all
+}()
 
 // Has reports whether v is in the set.
 func (s Set) Has(v int) bool { return v/8 < len(s) && s[v/8]&(1<<(v%8)) != 0 }
@@ -87,18 +119,23 @@ func (s Set) Len() (n int) {
 // Order returns the first count validators of the order that seed gives, in
 // which those of one set come last. A longer order begins with every shorter one.
 func Order[V ~uint16](seed [32]byte, validators int, last Set, count int) []V {
-	var room [512]V // spares the heap, at the usual sizes
-	order := room[:0]
-	for v := range validators {
-		if !last.Has(v) {
-			order = append(order, V(v))
-		}
+	return AppendOrder([]V{}, seed, validators, last, count)
+}
+
+// AppendOrder appends what [Order] returns.
+func AppendOrder[V ~uint16](to []V, seed [32]byte, validators int, last Set, count int) []V {
+	var room [512]uint16 // spares the heap, at the usual sizes
+	order, from := room[:0], 0
+	for v := range last.All {
+		order, from = append(order, numbers[min(from, validators):min(v, validators)]...), v+1
 	}
+	order = append(order, numbers[min(from, validators):validators]...)
 	pool := len(order)
 	for v := range last.All {
-		order = append(order, V(v))
+		order = append(order, uint16(v))
 	}
 	count = min(count, validators)
+	to = slices.Grow(to, count)
 	random := rand.NewChaCha8(seed) // its stream is fixed by a published specification
 	for i := range count {
 		end := pool
@@ -107,6 +144,15 @@ func Order[V ~uint16](seed [32]byte, validators int, last Set, count int) []V {
 		}
 		j := i + int(random.Uint64()%uint64(end-i)) // the bias is under 2⁻⁵⁰
 		order[i], order[j] = order[j], order[i]
+		to = append(to, V(order[i]))
 	}
-	return slices.Clone(order[:count])
+	return to
 }
+
+// numbers are all that a validator can have, in order. To copy a run of them is quicker than to count.
+var numbers = func() (all [1 << 16]uint16) {
+	for v := range all {
+		all[v] = uint16(v)
+	}
+	return all
+}()

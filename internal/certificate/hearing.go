@@ -62,10 +62,13 @@ func (r *Roster) MayDrawLast(last ballot.Set) bool {
 }
 
 // Order returns the first so many validators of a draw.
-func (r *Roster) Order(d Draw, seats int) []record.Validator {
-	order := ballot.Order[record.Validator](d.Seed, len(r.Members), d.Last, seats+r.gone.Len())
-	order = slices.DeleteFunc(order, func(v record.Validator) bool { return !r.Has(v) })
-	return order[:min(len(order), seats)]
+func (r *Roster) Order(d Draw, seats int) []record.Validator { return r.AppendOrder(nil, d, seats) }
+
+// AppendOrder appends what [Roster.Order] returns.
+func (r *Roster) AppendOrder(to []record.Validator, d Draw, seats int) []record.Validator {
+	all := ballot.AppendOrder(to, d.Seed, len(r.Members), d.Last, seats+r.gone.Len())
+	order := slices.DeleteFunc(all[len(to):], func(v record.Validator) bool { return r.gone.Has(int(v)) })
+	return all[:len(to)+min(len(order), seats)]
 }
 
 // repeatNines is how many times stricter, in powers of ten, the bars are when a stage reads
@@ -88,12 +91,9 @@ func (r *Roster) Ladders(h *Hearing, t *contract.Template, q *Question, stage in
 	return ballot.LaddersFor(ballot.Population{Validators: r.Size(), Last: h.Draw.Last.Len(), Committee: r.Committee}, strictness)
 }
 
-// bars returns those of a hearing, for a question's present stage.
-func (r *Roster) bars(h *Hearing, t *contract.Template, q *Question) count.Bars {
-	return count.Bars{
-		Ladders: r.Ladders(h, t, q, q.Stage()), Validators: r.Size(), Called: len(h.Seats),
-		Diverse: func(seats ballot.Set, first int) bool { return r.diverse(h, seats, first) },
-	}
+// bars returns those of a hearing, for a question's present stage. diverse must be [Roster.diverse] for that hearing.
+func (r *Roster) bars(h *Hearing, t *contract.Template, q *Question, diverse func(ballot.Set, int) bool) count.Bars {
+	return count.Bars{Ladders: r.Ladders(h, t, q, q.Stage()), Validators: r.Size(), Called: len(h.Seats), Diverse: diverse}
 }
 
 // diverse is [count.Bars.Diverse]. It asks for two operators, and for two families, wherever the roster has two.
@@ -146,7 +146,8 @@ type Hearing struct {
 	Lacks    *Lacks        // nil until a seat is excused
 	Accounts []Account     // by the order in which they came
 
-	unpacked []contract.Vote // the first of Votes
+	said   []Said // of the first of Votes
+	packed []byte // the latest of Votes, and room for more
 }
 
 // A Seat is one validator's part in a hearing. It commits; the commitments are
@@ -182,42 +183,77 @@ func (h *Hearing) Voter(v record.Validator) record.Voter {
 	return record.Voter{Draw: h.Draw.Seed, Hearing: h.ID, Validator: v}
 }
 
-// Take returns a vote's place among the hearing's Votes, from 1, and adds it if it is
+// Take returns a vote's place among the hearing's Votes, from 1, and adds a copy if it is
 // new. It returns 0 if the vote is malformed.
 func (h *Hearing) Take(t *contract.Template, vote record.Vote) int {
 	if i := slices.IndexFunc(h.Votes, func(known record.Vote) bool { return bytes.Equal(known, vote) }); i >= 0 {
 		return i + 1
 	}
 	if h.Offered == nil {
-		voices, err := t.UnpackVote(vote)
+		earlier := h.Said(t)
+		if earlier == nil {
+			earlier = make([]Said, 0, usualVotes)
+		}
+		said, err := h.unpack(t, vote, earlier)
 		if err != nil {
 			return 0
 		}
-		h.unpacked = append(h.Unpacked(t), voices)
+		h.said = append(earlier, said)
 	} else if len(vote) != 1 || vote[0]>>len(h.Offered) != 0 {
 		return 0
 	}
-	h.Votes = append(h.Votes, vote)
+	if h.Votes == nil {
+		room := new(struct {
+			votes  [usualVotes]record.Vote
+			packed [usualVotes * usualVoteBytes]byte
+		})
+		h.Votes, h.packed = room.votes[:0], room.packed[:0]
+	}
+	if len(vote) > cap(h.packed)-len(h.packed) {
+		h.packed = make([]byte, 0, max(len(vote), usualVotes*usualVoteBytes))
+	}
+	start := len(h.packed)
+	h.packed = append(h.packed, vote...)
+	h.Votes = append(h.Votes, slices.Clip(h.packed[start:]))
 	return len(h.Votes)
 }
 
-// Unpacked returns the hearing's Votes. It is not for one on wordings.
-func (h *Hearing) Unpacked(t *contract.Template) []contract.Vote {
-	if len(h.unpacked) == len(h.Votes) {
-		return h.unpacked
-	}
-	unpacked := slices.Clip(h.unpacked)
-	for _, vote := range h.Votes[len(unpacked):] {
-		voices, _ := t.UnpackVote(vote) // It was taken.
-		unpacked = append(unpacked, voices)
-	}
-	return unpacked
+// Most hearings have no more distinct votes than this, and none longer.
+const usualVotes, usualVoteBytes = 6, 16
+
+// Said is what the sites said in one of a hearing's votes, as far as a ruling can tell. It may not show which site said it.
+type Said struct {
+	contract.Vote
+	Twin int // the index of the first vote that says the same, which may be its own: see [contract.Template.Twins]
 }
 
-// Unpack makes [Hearing.Unpacked] quick again, after a hearing has been decoded.
+func (h *Hearing) unpack(t *contract.Template, vote record.Vote, earlier []Said) (Said, error) {
+	for i, said := range earlier {
+		if said.Twin == i && t.Twins(said.Vote, h.Votes[i], vote) {
+			return said, nil
+		}
+	}
+	voices, err := t.UnpackVote(vote)
+	return Said{voices, len(earlier)}, err
+}
+
+// Said returns that of each of the hearing's Votes. It is not for one on wordings.
+func (h *Hearing) Said(t *contract.Template) []Said {
+	if len(h.said) == len(h.Votes) {
+		return h.said
+	}
+	all := append(make([]Said, 0, len(h.Votes)), h.said...)
+	for _, vote := range h.Votes[len(all):] {
+		said, _ := h.unpack(t, vote, all) // It was taken.
+		all = append(all, said)
+	}
+	return all
+}
+
+// Unpack makes [Hearing.Said] quick again, after a hearing has been decoded.
 func (h *Hearing) Unpack(t *contract.Template) {
 	if h.Offered == nil {
-		h.unpacked = h.Unpacked(t)
+		h.said = h.Said(t)
 	}
 }
 
@@ -242,7 +278,7 @@ func (h *Hearing) Explanation(seat int) *record.Explanation {
 // Clone returns a copy that stays as it is while the hearing goes on.
 func (h *Hearing) Clone() *Hearing {
 	c := *h
-	c.unpacked = nil
+	c.said, c.packed = nil, nil
 	c.Seats, c.Votes, c.Accounts = slices.Clone(h.Seats), slices.Clip(h.Votes), slices.Clip(h.Accounts)
 	return &c
 }

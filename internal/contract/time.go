@@ -52,11 +52,20 @@ func (m manner) readTime(text string, k kind) (t time.Time, fixed, ok bool) {
 	return t, fixed, err == nil && inCalendar(t)
 }
 
+// canonicalTime reads raw JSON as a time that is written as a result has it. Nearly all on the log are.
+func canonicalTime(raw []byte) (t time.Time, ok bool) {
+	ok = len(raw) == len(`"2027-01-31T18:00:00Z"`) && raw[1] == '2' && t.UnmarshalJSON(raw) == nil
+	return t, ok
+}
+
 // moment is readTime for raw JSON, which may also count since 1970, as feeds do.
 func (m manner) moment(s *shape, raw []byte) (_ time.Time, fixed, ok bool) {
 	text := bare(raw)
+	if s.unit == "" {
+		return m.readTime(text, s.kind)
+	}
 	count, err := strconv.ParseInt(text, 10, 64)
-	if err != nil || s.unit == "" {
+	if err != nil {
 		return m.readTime(text, s.kind)
 	}
 	if s.unit == "milliseconds" {
@@ -90,6 +99,9 @@ func (m manner) temporal(s *shape, raw []byte) ref.Val {
 	}
 	if raw[0] == '{' {
 		return s.readInterval(raw)
+	}
+	if t, ok := canonicalTime(raw); ok && s.kind == timeKind {
+		return timestamp(t)
 	}
 	t, _, ok := m.moment(s, raw)
 	text := bare(raw)
