@@ -41,8 +41,8 @@ var clockTime = regexp.MustCompile(`(?:\b|\dt)(\d\d?)(?:(?:[:.時时]| ?h ?)?(\d
 
 var hoursInWords = strings.NewReplacer("afternoon", "", "noon", " 12:00 pm ", "midday", " 12:00 pm ", "midnight", " 0:00 ")
 
-// clockTimesIn searches only around digits, with which each one begins.
-func clockTimesIn(page string) (matches [][]string) {
+// stretchesOfDigits returns the parts of a page in which a clock time can lie, since each begins with a digit.
+func stretchesOfDigits(page string) (stretches []string) {
 	const reach = len(" o’clock") + utf8.UTFMax // more than a match looks at after its last digit
 	for i := 0; i < len(page); i++ {
 		if !isDigit(page[i]) {
@@ -54,15 +54,41 @@ func clockTimesIn(page string) (matches [][]string) {
 				lastDigit = i
 			}
 		}
-		matches = append(matches, clockTime.FindAllStringSubmatch(page[start:i], -1)...)
+		stretches = append(stretches, page[start:i])
 		i--
 	}
-	return matches
+	return stretches
 }
 
 func showsClock(page string, hour, minute int) bool {
-	const noon = 12
-	return slices.ContainsFunc(clockTimesIn(hoursInWords.Replace(strings.ToLower(page))), func(match []string) bool {
+	page = strings.ToLower(page)
+	if strings.Contains(page, "noon") || strings.Contains(page, "mid") {
+		page = hoursInWords.Replace(page)
+	}
+	return slices.ContainsFunc(stretchesOfDigits(page), func(text string) bool { return mayHaveHour(text, hour) && hasClock(text, hour, minute) })
+}
+
+const noon = 12
+
+// mayHaveHour reports whether one digit of a text, or two, are an hour on a clock's face.
+func mayHaveHour(text string, hour int) bool {
+	tens := 0
+	for _, c := range []byte(text) {
+		if !isDigit(c) {
+			tens = 0
+			continue
+		}
+		digit := int(c - '0')
+		if digit == hour%noon || (tens+digit)%noon == hour%noon {
+			return true
+		}
+		tens = 10 * digit
+	}
+	return false
+}
+
+func hasClock(text string, hour, minute int) bool {
+	return slices.ContainsFunc(clockTime.FindAllStringSubmatch(text, -1), func(match []string) bool {
 		hours, _ := strconv.Atoi(match[1])
 		minutes, _ := strconv.Atoi(match[2]) // None is 0.
 		switch {

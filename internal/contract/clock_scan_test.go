@@ -15,7 +15,14 @@ func TestSearchingAroundDigitsFindsEveryClockTime(t *testing.T) {
 		for range random.IntN(20) {
 			page.WriteString(pieces[random.IntN(len(pieces))])
 		}
-		if got, want := clockTimesIn(page.String()), clockTime.FindAllStringSubmatch(page.String(), -1); !reflect.DeepEqual(got, want) {
+		var got [][]string
+		for _, text := range stretchesOfDigits(page.String()) {
+			got = append(got, clockTime.FindAllStringSubmatch(text, -1)...)
+		}
+		if hour := random.IntN(24); hasClock(page.String(), hour, 0) && !mayHaveHour(page.String(), hour) {
+			t.Fatalf("%q is not searched for the hour %d", page.String(), hour)
+		}
+		if want := clockTime.FindAllStringSubmatch(page.String(), -1); !reflect.DeepEqual(got, want) {
 			t.Fatalf("in %q, got %q, and not %q", page.String(), got, want)
 		}
 	}

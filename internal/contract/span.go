@@ -56,12 +56,12 @@ func wholeDay(text string) (_ interval, ok bool) {
 	if len(text) > len("2027-01-31+01:00") {
 		return interval{}, false
 	}
-	start, err := time.Parse(time.DateOnly+"Z07:00", text)
-	end := start.Add(day)
-	if err != nil {
-		start, err = time.Parse(time.DateOnly, text)
-		start, end = start.Add(-furthestEast), start.Add(day-furthestWest)
+	layout, earliest, latest := time.DateOnly+"Z07:00", time.Duration(0), day
+	if len(text) <= len(time.DateOnly) {
+		layout, earliest, latest = time.DateOnly, -furthestEast, day-furthestWest
 	}
+	midnight, err := time.Parse(layout, text)
+	start, end := midnight.Add(earliest), midnight.Add(latest)
 	return interval{low: float64(start.Unix()), high: float64(end.Unix() - 1)}, err == nil
 }
 

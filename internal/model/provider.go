@@ -1,10 +1,8 @@
 package model
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -45,6 +43,8 @@ type provider struct {
 	// refused holds the schemas that it would not take. They are told apart,
 	// lest one template's odd schema switch structured output off for all.
 	refused *lru.Cache[string, struct{}]
+
+	frames *lru.Cache[string, frame] // by their instructions
 }
 
 // A protocol is how one vendor words a call and its reply.
@@ -83,6 +83,7 @@ func newProvider(cfg Config) (*provider, error) {
 	p := &provider{cfg: cfg, protocol: protocols[cfg.Protocol], room: room{probing: semaphore.NewWeighted(1)}}
 	p.transport = p.newTransport()
 	p.refused, _ = lru.New[string, struct{}](maxRefused) // The size is positive.
+	p.frames, _ = lru.New[string, frame](maxFrames)
 	p.limits.set(cfg)
 	p.header = p.protocol.headers()
 	p.header.Set("Content-Type", "application/json")
@@ -181,16 +182,11 @@ func (p *provider) call(ctx context.Context, r Request) (Reply, error) {
 
 // post makes one request. It follows no redirect, which would carry the key.
 func (p *provider) post(ctx context.Context, r Request) (Reply, error) {
-	fields := p.protocol.encode(&p.cfg, r)
-	overlay(fields, p.cfg.Parameters)
-	var body bytes.Buffer
-	body.Grow(len(r.Instructions) + len(r.Material) + len(r.Schema) + 512)
-	encoder := json.NewEncoder(&body)
-	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(fields); err != nil {
+	body, err := p.bodyOf(r)
+	if err != nil {
 		return Reply{}, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.protocol.address(p.cfg.BaseURL), &body)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.protocol.address(p.cfg.BaseURL), body)
 	if err != nil {
 		return Reply{}, err
 	}
@@ -227,20 +223,4 @@ func (p *provider) withoutKey(body []byte) string {
 		return string(body)
 	}
 	return strings.ReplaceAll(string(body), p.cfg.Key, "[key]")
-}
-
-// overlay lays an operator's parameters over a request's. Objects are merged, and a null removes a field.
-func overlay(fields, parameters map[string]any) {
-	for name, value := range parameters {
-		ours, isObject := fields[name].(map[string]any)
-		theirs, bothAre := value.(map[string]any)
-		switch {
-		case value == nil:
-			delete(fields, name)
-		case isObject && bothAre:
-			overlay(ours, theirs)
-		default:
-			fields[name] = value
-		}
-	}
 }

@@ -44,7 +44,8 @@ func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 		return judge.Reply{Answer: contract.NothingReported, Disputed: true, Passage: found}, nil
 	}
 	fields, _ := json.Marshal(stated) // They were decoded from JSON.
-	if len(stated) > 0 && call.Template.LacksOnlyConditional(fields) {
+	answer, err := call.Template.ParseAnswer(fields)
+	if err != nil && len(stated) > 0 && call.Template.LacksOnlyConditional(fields) {
 		unstated++ // The schema lets a model leave it out, or give null.
 	}
 	switch {
@@ -61,7 +62,6 @@ func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 		}
 		return silence, nil
 	}
-	answer, err := call.Template.ParseAnswer(fields)
 	if err != nil || stated == nil {
 		return malformed(errors.Join(err, errForm))
 	}

@@ -78,8 +78,8 @@ func namesOf(text string) names {
 	return names{settingOfNames(written), hashNames(written), labelOf(written)}
 }
 
-func settingOfStyle(text string) setting {
-	switch style := inlineStyle(text); {
+func settingOfStyle(style style) setting {
+	switch {
 	case style.absent || style.struck:
 		return removed
 	case style.mayHide():
@@ -137,7 +137,7 @@ func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
 			}
 			more.hash, more.label = more.hash+named.hash, max(more.label, named.label)
 		case "style":
-			own |= s.tree.styles.get(a.Val, settingOfStyle)
+			own |= settingOfStyle(s.tree.styles.get(a.Val, inlineStyle))
 		}
 	}
 	if holdsFacts {

@@ -33,7 +33,7 @@ func (t *tree) placeStreamed() {
 	for _, n := range t.elements {
 		id := attribute(n, "id")
 		switch place := places[id]; {
-		case n.Parent == nil || !isOutOfSight(n):
+		case n.Parent == nil || !t.isOutOfSight(n):
 		case place != nil && mayMove(n, place):
 			fill(place, n)
 			delete(places, id)
@@ -43,9 +43,9 @@ func (t *tree) placeStreamed() {
 	}
 }
 
-func isOutOfSight(n *html.Node) bool {
+func (t *tree) isOutOfSight(n *html.Node) bool {
 	style := attribute(n, "style")
-	isAbsent := strings.Contains(style, "none") && inlineStyle(style).absent
+	isAbsent := strings.Contains(style, "none") && t.styles.get(style, inlineStyle).absent
 	isRows := n.Parent.DataAtom == atom.Table && hasAttribute(n.Parent, "hidden")
 	isCells := n.Parent.DataAtom == atom.Tbody && n.Parent.Parent != nil && hasAttribute(n.Parent.Parent, "hidden")
 	isInert := n.DataAtom == atom.Template && !isShadowRoot(n)

@@ -48,6 +48,11 @@ func (o Order) Time(text string) (_ time.Time, fixed bool, err error) {
 	if len(text) > maxText {
 		return time.Time{}, false, errNoDate
 	}
+	if o != "YDM" && len(text) == len(time.DateOnly) { // as models write nearly every date
+		if t, err := time.Parse(time.DateOnly, text); err == nil {
+			return t, false, nil
+		}
+	}
 	whole := strings.TrimSpace(text)
 	text = strings.TrimSuffix(strings.TrimSuffix(whole, " UTC"), " GMT")
 	fixed = text != whole && strings.Contains(text, ":")
@@ -65,9 +70,12 @@ func (o Order) Time(text string) (_ time.Time, fixed bool, err error) {
 // YearFirst rewrites a date of figures that is in this order. Any other text is left as it is.
 func (o Order) YearFirst(text string) (string, error) {
 	const yearDigits = 4
+	if o != "YDM" && len(text)-len(strings.TrimLeft(text, "0123456789")) == yearDigits {
+		return text, nil
+	}
 	match := figures.FindStringSubmatch(text)
 	switch {
-	case match == nil, len(match[1]) == yearDigits && o != "YDM":
+	case match == nil:
 		return text, nil
 	case o == "":
 		return "", errNoOrder

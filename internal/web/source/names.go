@@ -46,7 +46,7 @@ func Site(address string) string {
 func SiteOf(u *url.URL) string {
 	dialled := url.URL{Host: Host(u.Host)}
 	host := strings.TrimSuffix(dialled.Hostname(), ".")
-	if _, err := netip.ParseAddr(host); err == nil {
+	if isIP(host) {
 		return dialled.Host
 	}
 	site, err := publicsuffix.EffectiveTLDPlusOne(host)
@@ -54,6 +54,14 @@ func SiteOf(u *url.URL) string {
 		return dialled.Host
 	}
 	return site
+}
+
+func isIP(host string) bool {
+	if !strings.Contains(host, ":") && strings.Trim(host, ".0123456789") != "" {
+		return false // without the cost of an error
+	}
+	_, err := netip.ParseAddr(host)
+	return err == nil
 }
 
 // Moved reports whether redirects ended at what may be another page. A change of scheme, of query,

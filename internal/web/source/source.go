@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/andybalholm/cascadia"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 )
@@ -43,12 +44,19 @@ const (
 // Check returns an error that names the key whose selector cannot be used.
 func (r Request) Check() error {
 	for _, key := range [][2]string{{"own", r.Own}, {"ignore", r.Ignore}, {"date", r.Date}} {
-		if _, err := cascadia.ParseGroup(key[1]); err != nil && key[1] != "" {
+		if key[1] == "" || selectors.Contains(key[1]) {
+			continue
+		}
+		if _, err := cascadia.ParseGroup(key[1]); err != nil {
 			return fmt.Errorf("%s: %.80q is not a CSS selector: %w", key[0], key[1], err)
 		}
+		selectors.Add(key[1], struct{}{})
 	}
 	return nil
 }
+
+// selectors holds some that are known to parse, since a template's are checked for each page.
+var selectors, _ = lru.New[string, struct{}](256)
 
 // A Page is the result of one attempt to read. Unless its outcome is [Read], only
 // the fields of its first group are set.
