@@ -49,18 +49,37 @@ func New(n int, limits ...int) *Queue {
 
 // Await waits for a turn, for as long as ctx lasts. Done must be called once.
 func (q *Queue) Await(ctx context.Context, names ...string) (done func(), err error) {
-	r := &request{granted: make(chan struct{})}
+	r, _ := q.join(names)
+	return q.await(ctx, r)
+}
+
+// AwaitFor is [Queue.Await] for so long at most. It sets no timer if a turn is free.
+func (q *Queue) AwaitFor(ctx context.Context, longest time.Duration, names ...string) (done func(), err error) {
+	r, isGranted := q.join(names)
+	if !isGranted {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, longest)
+		defer cancel()
+	}
+	return q.await(ctx, r)
+}
+
+func (q *Queue) join(names []string) (r *request, isGranted bool) {
+	r = &request{names: make([]name, len(names)), granted: make(chan struct{})}
 	for level, text := range names {
-		r.names = append(r.names, name{level, text})
+		r.names[level] = name{level, text}
 	}
 	q.mu.Lock()
+	defer q.mu.Unlock()
 	if q.free > 0 && q.allows(r) { // Any who wait are then at their limits.
 		q.grant(r)
-	} else {
-		q.waiting = append(q.waiting, r)
+		return r, true
 	}
-	q.mu.Unlock()
+	q.waiting = append(q.waiting, r)
+	return r, false
+}
 
+func (q *Queue) await(ctx context.Context, r *request) (done func(), err error) {
 	select {
 	case <-r.granted:
 	case <-ctx.Done():

@@ -99,13 +99,11 @@ func (f *Fetcher) work(ctx context.Context, d download, in lane, job func(contex
 	if in == pdfLane {
 		timeout = pdf.Timeout
 	}
-	waiting, cancel := context.WithTimeout(ctx, timeout*3/2) // It outlasts the longest job ahead.
-	defer cancel()
-	release, err := f.pool[in].Await(waiting, applicationOf(ctx), f.siteOf(d.address).name)
+	release, err := f.pool[in].AwaitFor(ctx, timeout*3/2, applicationOf(ctx), f.siteOf(d.address).name) // It outlasts the longest job ahead.
 	if err != nil {
 		return source.Busy
 	}
-	ctx, cancel = context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	done := make(chan error, 1)
 	go func() {

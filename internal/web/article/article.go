@@ -19,7 +19,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-// An Article is what was read from a page, and the other documents that the page shows.
+// An Article is what was read from a page, and the other documents that the page shows. What it says of those shares the page's bytes.
 type Article struct {
 	source.Page
 	Base    string // that its addresses start from, as it gives it

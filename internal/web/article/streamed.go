@@ -212,7 +212,7 @@ func (s *sifter) noteCarried(text string) {
 		return
 	}
 	if e.tag != atom.Script && IsCorrection(text) {
-		s.folded = append(s.folded, source.Line{Text: strings.Join(strings.Fields(text), " "), Near: true})
+		s.folded = append(s.folded, source.Line{Text: strings.Clone(strings.Join(strings.Fields(text), " ")), Near: true})
 	} else if !e.isBuried {
 		s.carried = append(s.carried, text)
 	}

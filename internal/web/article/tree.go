@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -52,12 +53,13 @@ type treeBuilder struct {
 	unended bool // it began as a whole page, whose end has not come
 }
 
+// treeOf makes no copy of a page, which must not change while the tree or any text of it is in use.
 func treeOf(page []byte) *tree {
 	b := &treeBuilder{tree: trees.Get().(*tree)}
 	b.marks = map[*html.Node]setting{}
 	b.open = []*html.Node{{Type: html.DocumentNode}}
 	b.root = b.push(atom.Html, "html")
-	tokens := tokenizer{unread: string(page), attributes: b.attributes}
+	tokens := tokenizer{unread: unsafe.String(unsafe.SliceData(page), len(page)), attributes: b.attributes}
 	next := tokens.next()
 	for ; next.kind != html.ErrorToken && len(b.open) <= bound.MaxDepth; next = tokens.next() {
 		switch next.kind {
