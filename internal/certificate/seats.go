@@ -17,7 +17,12 @@ var errSeats = errors.New("malformed seats")
 
 // MarshalBinary is what [record.Encode] writes for seats.
 func (seats Seats) MarshalBinary() ([]byte, error) {
-	out := binary.AppendUvarint(make([]byte, 0, 24+40*len(seats)), uint64(len(seats)))
+	return seats.AppendPacked(make([]byte, 0, 24+40*len(seats))), nil
+}
+
+// AppendPacked implements [record.Packer].
+func (seats Seats) AppendPacked(out []byte) []byte {
+	out = binary.AppendUvarint(out, uint64(len(seats)))
 	var last seatNumbers
 	for i := range seats {
 		s := &seats[i]
@@ -31,7 +36,7 @@ func (seats Seats) MarshalBinary() ([]byte, error) {
 			out = append(out, s.Salt[:]...)
 		}
 	}
-	return out, nil
+	return out
 }
 
 // UnmarshalBinary is the inverse of [Seats.MarshalBinary].

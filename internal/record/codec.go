@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"reflect"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -23,20 +25,49 @@ var (
 
 // Encode returns the deterministic CBOR of one of our own types: equal values
 // give equal bytes on every node.
-func Encode(v any) []byte { return must(encoder.Marshal(v)) }
-
-// AppendEncoded appends what [Encode] returns, for a caller that has a buffer to use again.
-func AppendEncoded(to []byte, v any) []byte {
-	buffer := bytes.NewBuffer(to)
-	return must(buffer, encoder.MarshalToBuffer(v, buffer)).Bytes()
+func Encode(v any) []byte {
+	buffer := buffers.Get().(*[]byte)
+	encoded := AppendEncoded((*buffer)[:0], v)
+	if len(encoded) > pieceBytes {
+		return encoded
+	}
+	defer buffers.Put(buffer)
+	*buffer = encoded
+	return bytes.Clone(encoded)
 }
 
-// EncodeEach yields the encoding of each item, and reports whether yield wants more.
+const pieceBytes = 256 << 10
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// AppendEncoded appends what [Encode] returns. Given a pointer to a plain value, and room, it allocates nothing.
+func AppendEncoded(to []byte, v any) []byte {
+	value := reflect.ValueOf(v)
+	switch {
+	case v == nil:
+		return append(to, cborNull)
+	case value.Kind() != reflect.Pointer:
+		copied := reflect.New(value.Type())
+		copied.Elem().Set(value)
+		value = copied
+	case value.IsNil():
+		return append(to, cborNull)
+	}
+	return appenderOf(value.Type().Elem())(to, value.UnsafePointer())
+}
+
+// EncodeEach yields the items' encodings, joined in pieces, and reports whether yield wants more.
 func EncodeEach[T any](items []T, yield func([]byte) bool) bool {
-	for _, item := range items {
-		if !yield(Encode(item)) {
+	var piece []byte
+	for i := range items {
+		piece = AppendEncoded(piece, &items[i])
+		if len(piece) < pieceBytes && i < len(items)-1 {
+			continue
+		}
+		if !yield(bytes.Clone(piece)) {
 			return false
 		}
+		piece = piece[:0]
 	}
 	return true
 }
