@@ -131,6 +131,13 @@ func (j *Judge) OnDuties(now time.Time, clock certificate.Clock, duties []kernel
 	j.progressAll(j.tasks[first:])
 }
 
+// DropTasks gives up all that is unfinished, for a node that has fallen behind. A duty that is given again starts afresh.
+func (j *Judge) DropTasks() {
+	for _, t := range j.byHearing {
+		j.drop(t)
+	}
+}
+
 // OnTick is the call that [Work.WakeAt] asked for.
 func (j *Judge) OnTick(now time.Time) {
 	j.now, j.wakeAt = now, time.Time{}

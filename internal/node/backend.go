@@ -17,15 +17,15 @@ import (
 // halted: even an idle log adds a block a second.
 const longSilence = 10 * time.Second
 
-// submitLag is how many blocks behind a node may be before a client does better to try another at once.
-const submitLag = 12
+// clientLag is how many blocks behind a node may be before a client does better to try another at once.
+const clientLag = 12
 
 // backend is the node as an [api.Backend], where its methods are described.
 type backend struct{ *node }
 
 func (b backend) Submit(ctx context.Context, request *record.Request) (seal.Proof, *accounts.Refusal, error) {
-	if head, applied := b.log.Head(), b.replica.Now().Height; head > applied+submitLag {
-		return seal.Proof{}, nil, fmt.Errorf("it is %d blocks behind the log", head-applied)
+	if err := b.checkLag(); err != nil {
+		return seal.Proof{}, nil, err
 	}
 	// A node that is replaying could take an old refusal for a new one.
 	if b.working.Load() == nil {
@@ -42,6 +42,13 @@ func (b backend) Submit(ctx context.Context, request *record.Request) (seal.Proo
 		})
 	}
 	return b.replica.Receipt(ctx, request.Digest(), func() error { return carry(*request) })
+}
+
+func (n *node) checkLag() error {
+	if head, applied := n.log.Head(), n.replica.Height(); head > applied+clientLag {
+		return fmt.Errorf("it is %d blocks behind the log", head-applied)
+	}
+	return nil
 }
 
 func (b backend) Sync(ctx context.Context) error {
@@ -113,7 +120,7 @@ func (b backend) Health() api.Health {
 // caughtUp is for people and load balancers. No promise rests on it.
 func (n *node) caughtUp() bool {
 	last := n.working.Load()
-	return last != nil && time.Since(*last) < longSilence
+	return last != nil && time.Since(*last) < longSilence && n.checkLag() == nil
 }
 
 func (b backend) Epoch() *epoch.Epoch { return b.replica.Epoch().Epoch }

@@ -73,7 +73,16 @@ func replace[News any](latest chan News, news News) {
 	latest <- news
 }
 
-func (n *node) applyBlocks(ctx context.Context, blocks, previews <-chan *replica.Block) error {
+// A decided block is on its way to the store.
+type decided struct {
+	block    *replica.Block
+	decision *replica.Decision
+	took     time.Duration
+}
+
+// decideBlocks is the one part of a block's work that cannot begin before the last block's has ended.
+func (n *node) decideBlocks(ctx context.Context, blocks, previews <-chan *replica.Block, toKeep chan<- decided) error {
+	defer close(toKeep)
 	for {
 		idle := previews
 		if len(blocks) > 0 {
@@ -83,23 +92,34 @@ func (n *node) applyBlocks(ctx context.Context, blocks, previews <-chan *replica
 		case block := <-idle:
 			n.replica.Rehearse(block)
 		case block := <-blocks:
-			if err := n.apply(block); err != nil {
+			began := time.Now()
+			decision, err := n.replica.Decide(block)
+			if err != nil {
 				return fmt.Errorf("apply block %d: %w", block.Height, err)
 			}
+			n.moved.Store(&began)
+			toKeep <- decided{block, decision, time.Since(began)}
+			n.replica.Rest()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 }
 
-func (n *node) apply(block *replica.Block) error {
-	began := time.Now()
-	applied, err := n.replica.Apply(block)
+// keepBlocks goes on until nothing more is decided, or readers would wait for ever. Its failure is the store's, which stops the node.
+func (n *node) keepBlocks(toKeep <-chan decided) {
+	for d := range toKeep {
+		_ = n.store.Fail(n.keep(d))
+	}
+}
+
+func (n *node) keep(d decided) error {
+	block, began := d.block, time.Now()
+	applied, err := n.replica.Keep(d.decision)
 	if err != nil {
 		return err
 	}
-	n.moved.Store(&began)
-	n.metrics.applied(block, applied, time.Since(began))
+	n.metrics.applied(block, applied, d.took+time.Since(began))
 	for _, v := range applied.Block.BadShares {
 		n.logger.Warn("false seal share", "from", v, "height", block.Height)
 	}
@@ -115,6 +135,5 @@ func (n *node) apply(block *replica.Block) error {
 		default: // the disk is still busy with earlier ones
 		}
 	}
-	n.replica.Rest()
 	return nil
 }

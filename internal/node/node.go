@@ -223,9 +223,10 @@ func (n *node) run(parent context.Context) error {
 	}
 
 	parts, ctx := errgroup.WithContext(parent)
-	blocks, previews := make(chan *replica.Block, blocksAhead), make(chan *replica.Block, 1)
+	blocks, previews, toKeep := make(chan *replica.Block, blocksAhead), make(chan *replica.Block, 1), make(chan decided)
 	parts.Go(func() error { return n.inspectBlocks(ctx, blocks) })
-	parts.Go(func() error { return n.applyBlocks(ctx, blocks, previews) })
+	parts.Go(func() error { return n.decideBlocks(ctx, blocks, previews, toKeep) })
+	parts.Go(func() error { n.keepBlocks(toKeep); return nil })
 	parts.Go(func() error { return n.previewBlocks(ctx, previews) })
 	parts.Go(func() error { return n.saveCheckpoints(ctx) })
 	parts.Go(func() error { return n.retireRecords(ctx) })

@@ -64,7 +64,7 @@ func (n *node) arrivals(block *replica.Block) (own []outbox.Arrival) {
 }
 
 // work does this validator's part after a block. While it is far behind, the
-// ballots that it reads of are long decided, so it only lets go of old duties;
+// ballots that it reads of are long decided, so it drops the tasks that it had and takes no others;
 // once it has caught up, it asks the hall for what is outstanding.
 func (n *node) work(applied replica.Applied, behind bool) {
 	now, duties := applied.Effects.Now, applied.Effects.Duties
@@ -72,6 +72,7 @@ func (n *node) work(applied replica.Applied, behind bool) {
 	if behind {
 		if n.working.Store(nil); wasWorking {
 			n.logger.Warn("fell behind the log", "height", now.Height, "log", n.log.Head())
+			n.desk.DropTasks()
 		}
 		n.assign(now, releases(duties))
 		return

@@ -22,7 +22,20 @@ type Placed struct {
 }
 
 // Digest is what the notice adds to the chain that the next seal covers.
-func (p Placed) Digest() record.Digest { return record.Hash("notice", record.Encode(p)) }
+func (p Placed) Digest() record.Digest { return noticeDigest(record.Encode(p)) }
+
+// Chain returns a chain of digests, with those of these notices added.
+func (n Notices) Chain(chain record.Digest) record.Digest {
+	var placed Placed
+	var encoded []byte
+	for placed = range n.All {
+		encoded = record.AppendEncoded(encoded[:0], &placed)
+		chain = record.ChainNotice(chain, noticeDigest(encoded))
+	}
+	return chain
+}
+
+func noticeDigest(encoded []byte) record.Digest { return record.Hash("notice", encoded) }
 
 // All yields the notices in order.
 func (n Notices) All(yield func(Placed) bool) {

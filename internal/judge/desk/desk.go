@@ -102,6 +102,9 @@ func (d *Desk) Assign(clock certificate.Clock, duties []kernel.Duty) {
 	})
 }
 
+// DropTasks is [judge.Judge.DropTasks].
+func (d *Desk) DropTasks() { d.post(func(time.Time) { d.judge.DropTasks() }) }
+
 // Then calls done once all that the judge can say at once, to what it has been
 // told so far, has been given to send. The desk does not pause before that.
 func (d *Desk) Then(done func()) {

@@ -181,13 +181,6 @@ func (r *Replica) EndedCount() uint64 {
 	return r.ended.Load()
 }
 
-// stored returns the store, once it has every question that the hall has forgotten.
-func (r *Replica) stored() *store.Store {
-	r.storing.RLock()
-	defer r.storing.RUnlock()
-	return r.store
-}
-
 func (r *Replica) withProof(result store.Result, withRecord bool) (Ended, error) {
 	proof, err := r.prove(result.Location.Height, result.Leaf, result.Statement)
 	if err != nil || !withRecord {

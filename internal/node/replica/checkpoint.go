@@ -159,10 +159,10 @@ func (d *draft) encode(first []byte, rest iter.Seq[[]byte]) {
 	d.Shelf, _ = d.cut.Summary() // After an error the store has failed, and no statement is made.
 }
 
-// dueDraft returns the draft whose statement goes under the next block's root,
+// dueDraft returns the draft whose statement goes under the root of the block after a moment,
 // if any. Only a node that is replaying, or starved, has to wait for it.
-func (r *Replica) dueDraft() (d *draft) {
-	if r.taken != nil && r.hall.Now().Clock >= r.taken.due {
+func (r *Replica) dueDraft(after certificate.Moment) (d *draft) {
+	if r.taken != nil && after.Clock >= r.taken.due {
 		d, r.taken = r.taken, nil
 		<-d.encoded
 		r.last.size = d.Size
@@ -217,6 +217,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 		r.link.Height = label.Height
 		r.link.Root, _ = label.Proof.Root() // It has been verified.
 	}
+	r.latest.Store(nothingPending(label.Height))
 	r.ended.Store(s.Ended)
 	r.logBytes.Store(s.LogBytes)
 	r.last.logBytes = s.LogBytes

@@ -194,7 +194,7 @@ func (h *history) makeUp() {
 	random := rand.NewChaCha8([32]byte{})
 	for seq, height := uint64(1), uint64(oldHeights); seq <= h.results; height++ {
 		block := store.Block{Level: store.Level{Height: height}, Seals: map[uint64][]byte{height: make([]byte, len(seal.Signature{}))}}
-		leaves := statements{&block}
+		leaves := statements{block: &block}
 		for ; len(block.Results) < 250; seq++ {
 			r := store.Result{Location: store.Location{Seq: seq, Height: height}, ID: oldQuestion(seq), Record: make([]byte, recordBytes)}
 			r.Contract, r.Rank = fmt.Sprint("policy-", seq%policies), seq

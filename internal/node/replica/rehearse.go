@@ -83,5 +83,8 @@ func (r *Replica) lookUp() map[record.QuestionID]store.Location {
 		}
 	}
 	archived, _ := r.store.LocateAll(asked) // if the disk has failed, the hall will find out
+	for _, q := range r.latest.Load().ended {
+		delete(archived, q.ID) // The store may not have had it yet, so the hall must look again.
+	}
 	return archived
 }

@@ -6,7 +6,8 @@
 // It neither speaks nor knows the time.
 //
 //	before a block  inspect.go rehearse.go responses.go replay.go
-//	applying it     replica.go lobby.go statements.go epoch.go jam.go checkpoint.go
+//	deciding it     replica.go lobby.go statements.go epoch.go jam.go
+//	keeping it      keep.go checkpoint.go
 //	readers         archive.go wait.go
 //	checking it     scrub.go fork.go
 package replica
@@ -35,11 +36,11 @@ import (
 // recentTrees is how many heights can be proved without rebuilding their trees.
 const recentTrees = 128
 
-// A Replica is safe for concurrent use, except that Rehearse, Apply, Rest and
-// Unsealed belong to one goroutine.
+// A Replica is safe for concurrent use, except that Rehearse, Decide, Rest and
+// Unsealed belong to one goroutine, and Keep to the same or to one other.
 type Replica struct {
 	*Inspector
-	// Listener, if set before the first block, hears from within Apply.
+	// Listener, if set before the first block, hears from within Decide.
 	Listener Listener
 	// Cold, if set as early, is where to look for the vote records that the store has let go.
 	Cold *store.Cold
@@ -52,13 +53,10 @@ type Replica struct {
 
 	ended, logBytes atomic.Uint64 // since the genesis
 
-	// storing is held from when the hall forgets a block's questions until the
-	// store has them, so that a reader finds every question in one or the other.
-	// It is taken under mu.
-	storing sync.RWMutex
-	mu      sync.RWMutex
-	hall    *hall.Hall
-	epoch   atomic.Pointer[Epoch]
+	latest atomic.Pointer[pending] // changes under mu, so that a reader finds every question in the hall or the store
+	mu     sync.RWMutex
+	hall   *hall.Hall
+	epoch  atomic.Pointer[Epoch]
 
 	collector *seal.Collector
 	link      record.Link   // the last height that needed a seal
@@ -101,6 +99,7 @@ type Applied struct {
 func Open(network record.Network, genesis *home.Genesis, self record.Validator, s *store.Store) (*Replica, error) {
 	r := &Replica{Inspector: NewInspector(network, genesis), Listener: deaf{}, genesis: genesis, store: s, waiters: newWaiters()}
 	r.epoch.Store(r.ahead.Load())
+	r.latest.Store(nothingPending(0))
 	r.trees, _ = lru.New[uint64, *seal.Tree](recentTrees) // fails only for a size below 1
 	host := hall.Host{
 		Archive: archive{r},
@@ -131,88 +130,87 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 	return r, err
 }
 
-// Apply takes the next block. After an error the replica must not be used.
+// Apply decides the next block and keeps it. After an error the replica must not be used.
 func (r *Replica) Apply(block *Block) (Applied, error) {
-	r.Rest()
-	r.Rehearse(block)
-	applied := Applied{Block: block.Block}
-	written := store.Block{Level: store.Level{Height: block.Height}}
-	var err error
-	if block.Epoch != r.Epoch() {
-		if applied.Block.Change, err = r.begin(block.Epoch); err != nil {
-			return Applied{}, err
-		}
-		r.lobby.dismiss(applied.Block.Change.NewKeys)
-	}
-	if err := r.collect(block, &applied.Block, &written); err != nil {
+	decision, err := r.Decide(block)
+	if err != nil {
 		return Applied{}, err
 	}
+	return r.Keep(decision)
+}
+
+// Decide gives the next block to the hall, and works out its root. The listener hears before that, so that no duty waits.
+// The root cannot be left for Keep, since the next block's seals are signatures of it.
+func (r *Replica) Decide(block *Block) (*Decision, error) {
+	r.Rest()
+	r.Rehearse(block)
+	d := newDecision(block)
+	var err error
+	if block.Epoch != r.Epoch() {
+		if d.Block.Change, err = r.begin(block.Epoch); err != nil {
+			return nil, err
+		}
+		r.lobby.dismiss(d.Block.Change.NewKeys)
+	}
+	if err := r.collect(block, &d.Block, &d.written); err != nil {
+		return nil, err
+	}
 	var next lobby
-	applied.Block.Batches, next = r.lobby.pass(block)
+	d.Block.Batches, next = r.lobby.pass(block)
 	jammed := r.jammed()
 	if jammed {
-		applied.Block.Batches = r.onlyAppeals(applied.Block.Batches)
+		d.Block.Batches = r.onlyAppeals(d.Block.Batches)
 	}
-	before, draft := r.hall.Now(), r.dueDraft()
+	before := r.hall.Now()
 
 	r.mu.Lock() // a panic leaves it held, so that nobody reads half a block
 	r.applying = block
 	r.epoch.Store(block.Epoch)
-	applied.Effects = r.hall.Apply(applied.Block)
+	d.Effects = r.hall.Apply(d.Block)
 	r.applying = nil
-	r.storing.Lock()
+	earlier := r.latest.Swap(&pending{block.Height, d.Effects.Ended, d.kept})
 	r.mu.Unlock()
-	receipts, err := r.keep(block, &applied, &written, draft)
-	r.storing.Unlock()
-	if err != nil {
-		return Applied{}, err
-	}
 
+	heard := r.Listener.Decided(block, d.Applied)
+	d.draft = r.dueDraft(before)
+	<-earlier.kept
+	if err := cmp.Or(r.root(block, d), heard); err != nil {
+		_, _ = r.Keep(d) // Readers then find the block's results, or that the store has failed.
+		return nil, err
+	}
+	if d.Sign != nil {
+		r.Listener.Rooted(*d.Sign)
+	}
 	r.learn(block.Height, r.lobby.prechecks)
 	r.lobby = next
-	r.waiters.notify(applied, receipts)
-	if applied.Checkpoint, err = r.sealedCheckpoint(written.Seals); err != nil {
-		return Applied{}, err
-	}
-	if draft != nil {
-		r.stated = draft
-	}
-	r.due = r.taken == nil && !jammed && r.checkpointDue(before, applied.Effects.Now)
-	return applied, nil
+	r.due = r.taken == nil && !jammed && r.checkpointDue(before, d.Effects.Now)
+	return d, nil
 }
 
-// keep stores what the hall has decided, and returns the leaf of each reply that
-// took its request. The listener hears first, so that no duty waits for the disk.
-func (r *Replica) keep(block *Block, applied *Applied, written *store.Block, d *draft) (receipts []int, _ error) {
-	heard := r.Listener.Decided(block, *applied)
+// root encodes and hashes what the hall has decided.
+func (r *Replica) root(block *Block, d *Decision) error {
+	written := &d.written
+	written.Spotless = !block.blemished.Load() && len(d.Block.BadShares) == 0
 	r.logBytes.Add(uint64(block.Bytes))
-	written.Notices = store.Notices{Ended: r.ended.Load(), Height: block.Height, List: view.Notices(r.hall, applied.Effects)}
-	for notice := range written.Notices.All {
-		r.noticed = record.ChainNotice(r.noticed, notice.Digest())
-	}
-	if d != nil || applied.Effects.NeedsSeal {
-		receipts = r.state(statements{written}, *applied, d, block)
+	written.Notices = store.Notices{Ended: r.ended.Load(), Height: block.Height, List: view.Notices(r.hall, d.Effects)}
+	r.noticed = written.Notices.Chain(r.noticed)
+	if d.draft != nil || d.Effects.NeedsSeal {
+		d.receipts = r.state(&statements{block: written}, d.Applied, d.draft, block)
 		if err := r.store.Err(); err != nil {
-			return nil, err // The statements rest on what it could not read.
+			return err // The statements rest on what it could not read.
 		}
 		tree := seal.NewTree(written.Level.Leaves)
 		r.trees.Add(block.Height, tree)
 		r.link = record.Link{Height: block.Height, Root: tree.Root()}
 		r.collector.Expect(r.link.Height, r.link.Root)
-		if applied.Sign = new(r.link); heard == nil {
-			r.Listener.Rooted(r.link)
-		}
+		d.Sign = new(r.link)
 	} else {
 		r.responses.noneNeeded(block.Height)
 	}
-	if block.stored != nil {
-		if !slices.Equal(written.Level.Leaves, block.stored) {
-			return nil, r.store.Fail(errors.New("replaying a block gave another root than the store has"))
-		}
-		return receipts, heard
+	if d.replayed && !slices.Equal(written.Level.Leaves, block.stored) {
+		return r.store.Fail(errors.New("replaying a block gave another root than the store has"))
 	}
-	written.Spotless = !block.blemished.Load() && len(applied.Block.BadShares) == 0
-	return receipts, cmp.Or(r.store.Write(*written), heard)
+	return nil
 }
 
 // collect turns the block's shares into seals, for the hall and for the store.

@@ -14,17 +14,23 @@ import (
 )
 
 // statements gathers what one height's seal will vouch for.
-type statements struct{ block *store.Block }
+type statements struct {
+	block   *store.Block
+	next    record.Statement // is encoded from here, so that none needs memory of its own
+	encoded arena
+}
 
 // state lists what a block's seal will vouch for, and returns the leaf of each
 // reply that took its request. Snapshots rely on the link and the total coming first.
-func (r *Replica) state(leaves statements, applied Applied, d *draft, block *Block) (receipts []int) {
+func (r *Replica) state(leaves *statements, applied Applied, d *draft, block *Block) (receipts []int) {
 	level, ended, stored := &leaves.block.Level, applied.Effects.Ended, block.stored
 	var skipped uint64
 	if len(ended) > 0 {
 		skipped = block.spentSeqs - min(block.spentSeqs, r.ended.Load())
 	}
 	level.Total = record.Total{Ended: r.ended.Add(skipped + uint64(len(ended))), Unix: applied.Block.Time.UnixMilli()}
+	const others = 3 // the link, the total and a checkpoint
+	level.Leaves = make([]record.Digest, 0, len(applied.Effects.Replies)+len(ended)+others)
 	leaves.add(record.Statement{Link: &r.link})
 	level.Notices, r.noticed = r.noticed, record.Digest{}
 	leaves.add(level.Summary())
@@ -34,7 +40,9 @@ func (r *Replica) state(leaves statements, applied Applied, d *draft, block *Blo
 	}
 	leaves.block.Results = slices.Grow(leaves.block.Results, len(ended))
 	latest := map[string]uint64{} // by owner
-	for i, e := range inGroups(ended, runtime.GOMAXPROCS(0), r.encodeAll) {
+	endings := inGroups(ended, runtime.GOMAXPROCS(0), r.encodeAll)
+	for i := range endings {
+		e := &endings[i]
 		seq, owner := level.Total.Ended-uint64(len(ended)-1-i), e.result.Owner
 		if latest[owner] == 0 {
 			latest[owner] = r.previous(owner, seq)
@@ -59,15 +67,16 @@ func (r *Replica) previous(owner string, seq uint64) (previous uint64) {
 	return previous
 }
 
-func (s statements) add(statement record.Statement) (leaf int, encoded []byte) {
-	encoded = record.Encode(statement)
+func (s *statements) add(statement record.Statement) (leaf int, encoded []byte) {
+	s.next = statement
+	encoded = s.encoded.keep(record.AppendEncoded(s.encoded.room(), &s.next))
 	level := &s.block.Level
 	level.Leaves = append(level.Leaves, seal.Leaf(encoded))
 	return len(level.Leaves) - 1, encoded
 }
 
 // addReceipts returns the leaf of each reply that took its request.
-func (s statements) addReceipts(replies []accounts.Reply) []int {
+func (s *statements) addReceipts(replies []accounts.Reply) []int {
 	leaves := make([]int, len(replies))
 	for i := range replies {
 		if replies[i].Refusal == nil {
@@ -95,8 +104,9 @@ type ending struct {
 
 func (r *Replica) encodeAll(ended []*certificate.Question) []ending {
 	endings, parts := make([]ending, len(ended)), map[*certificate.Hearing]*store.Part{}
+	var records arena
 	for i, q := range ended {
-		encoded := record.Encode(q)
+		encoded := records.keep(record.AppendEncoded(records.room(), q))
 		endings[i] = ending{encoded: encoded, result: view.Result(q, record.Hash("record", encoded)), grounds: dossier.Digest(r.hall, q)}
 		for _, h := range joined(q) {
 			if parts[h] == nil {
@@ -122,7 +132,7 @@ func joined(q *certificate.Question) (hearings []*certificate.Hearing) {
 	return hearings
 }
 
-func (s statements) addResult(e ending, seq, skipped, previous uint64) {
+func (s *statements) addResult(e *ending, seq, skipped, previous uint64) {
 	result := &e.result
 	leaf, statement := s.add(record.Statement{Result: result, Seq: seq, Skipped: skipped, Previous: previous, Grounds: &e.grounds})
 	s.block.Results = append(s.block.Results, store.Result{
@@ -130,4 +140,21 @@ func (s statements) addResult(e ending, seq, skipped, previous uint64) {
 		ID:       result.Question, Leaf: leaf, Statement: statement, Record: e.encoded, Shared: e.shared,
 		Owner: result.Owner, Asker: result.Asked.App, Contract: result.Contract, Rank: result.Rank(seq),
 	})
+}
+
+// An arena is the unused end of a buffer that many small encodings share.
+type arena []byte
+
+// room returns where to append the next.
+func (a *arena) room() []byte {
+	const size, usual = 64 << 10, 2 << 10
+	if cap(*a) < usual {
+		*a = make([]byte, 0, size)
+	}
+	return *a
+}
+
+func (a *arena) keep(appended []byte) []byte {
+	*a = appended[len(appended):]
+	return slices.Clip(appended)
 }
