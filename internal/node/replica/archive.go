@@ -234,7 +234,7 @@ type archive struct{ *Replica }
 func (a archive) Ended(id record.QuestionID) (request record.Digest, height uint64, ok bool) {
 	if a.applying != nil {
 		if location, looked := a.applying.rehearsal.archived[id]; looked {
-			return location.Request, location.Height, location.Seq > 0
+			return location.Request, location.Height, location.Height > 0
 		}
 	}
 	location, found, err := a.stored().Locate(id)

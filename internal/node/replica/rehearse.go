@@ -83,8 +83,11 @@ func (r *Replica) lookUp() map[record.QuestionID]store.Location {
 		}
 	}
 	archived, _ := r.store.LocateAll(asked) // if the disk has failed, the hall will find out
-	for _, q := range r.latest.Load().ended {
-		delete(archived, q.ID) // The store may not have had it yet, so the hall must look again.
+	latest := r.latest.Load()
+	for _, q := range latest.ended { // The store may not have these yet.
+		if _, isAsked := archived[q.ID]; isAsked {
+			archived[q.ID] = store.Location{Height: latest.height, Request: q.Request}
+		}
 	}
 	return archived
 }
