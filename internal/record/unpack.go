@@ -40,6 +40,24 @@ func (u *unpacker) fixed(into []byte) { copy(into, u.take(uint64(len(into)))) }
 func (u *unpacker) bytes() []byte     { return append([]byte(nil), u.take(u.number())...) }
 func (u *unpacker) text() string      { return string(u.take(u.number())) }
 
+// detach copies the bytes of some commitments, which share one allocation from then on.
+func detach(commits []Commit) {
+	size := 0
+	for i := range commits {
+		size += len(commits[i].Hidden) + len(commits[i].Articles)
+	}
+	room := make([]byte, size)
+	own := func(b []byte) (copied []byte) {
+		if n := copy(room, b); n > 0 {
+			copied, room = room[:n:n], room[n:]
+		}
+		return copied
+	}
+	for i := range commits {
+		commits[i].Hidden, commits[i].Articles = own(commits[i].Hidden), own(commits[i].Articles)
+	}
+}
+
 func (u *unpacker) byte() byte {
 	var b [1]byte
 	u.fixed(b[:])
@@ -98,8 +116,9 @@ func unpack(data []byte) *Batch {
 	})
 	b.Commits = unpackList(u, flags&hasCommits != 0, 3+leastHidden, func(r *Commit) {
 		r.Hearing = unpackStep(u, &commit)
-		r.Hidden, r.Articles = u.bytes(), u.bytes()
+		r.Hidden, r.Articles = u.take(u.number()), u.take(u.number())
 	})
+	detach(b.Commits)
 	b.Reveals = unpackList(u, flags&hasReveals != 0, 4+len(Salt{}), func(r *Reveal) {
 		r.Hearing = unpackStep(u, &reveal)
 		u.fixed(r.Salt[:])

@@ -127,6 +127,9 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 	default:
 		err = r.restore(saved, host)
 	}
+	if err == nil {
+		r.seeds = r.hall.Seeds()
+	}
 	return r, err
 }
 
@@ -159,7 +162,7 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 	d.Block.Batches, next = r.lobby.pass(block)
 	jammed := r.jammed()
 	if jammed {
-		d.Block.Batches = r.onlyAppeals(d.Block.Batches)
+		d.Block.Batches, d.Block.Votes = r.onlyAppeals(d.Block.Batches), nil
 	}
 	before := r.hall.Now()
 
@@ -168,6 +171,8 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 	r.epoch.Store(block.Epoch)
 	d.Effects = r.hall.Apply(d.Block)
 	r.applying = nil
+	block.Votes.Release()
+	block.Votes, d.Block.Votes = nil, nil
 	earlier := r.latest.Swap(&pending{block.Height, d.Effects.Ended, d.kept})
 	r.mu.Unlock()
 
