@@ -79,6 +79,19 @@ const (
 	mostIdleRows = 1 << 15 // in slabs of each size
 )
 
+// newSlab makes the smallest, which most hearings have, in one piece.
+func newSlab(rows int) slab {
+	if rows > fewestRows {
+		return slab{make(certificate.Seats, 0, rows), make([]step, 0, rows), make([]record.Tokens, 0, rows)}
+	}
+	piece := new(struct {
+		seats   [fewestRows]certificate.Seat
+		steps   [fewestRows]step
+		reports [fewestRows]record.Tokens
+	})
+	return slab{piece.seats[:0], piece.steps[:0], piece.reports[:0]}
+}
+
 func doublingsFor(seats int) int { return bits.Len(uint(seats-1) / fewestRows) }
 
 // slabs are those that no hearing has, by their doublings.
@@ -97,8 +110,7 @@ func (idle *slabs) reserve(h *Hearing, seats int) {
 	if last := len(idle[size]) - 1; last >= 0 {
 		s, idle[size] = idle[size][last], idle[size][:last]
 	} else {
-		rows := fewestRows << size
-		s = slab{make(certificate.Seats, 0, rows), make([]step, 0, rows), make([]record.Tokens, 0, rows)}
+		s = newSlab(fewestRows << size)
 	}
 	s = slab{append(s.seats, h.is.Record.Seats...), append(s.steps, h.steps...), append(s.reports, h.is.Bill.Reports...)}
 	idle.release(h)
@@ -156,44 +168,4 @@ func (x hearingIndex) all(yield func(*Hearing) bool) {
 			}
 		}
 	}
-}
-
-// fetchedTogether is how many votes have their seats looked up before any of them is applied.
-const fetchedTogether = 32
-
-// A seatRef has no hearing if its vote counts for nothing.
-type seatRef struct {
-	hearing *Hearing
-	seat    int
-}
-
-// fetch finds the seats of some votes. It also reads a word of each line of memory that they will need, in loops that
-// decide nothing by it. The processor then waits for all of those together, and not for each in turn.
-func (k *Kernel) fetch(votes []vote) (seats [fetchedTogether]seatRef) {
-	var fetched uint64
-	for i := range votes {
-		seats[i].hearing = k.hearings.get(votes[i].hearing)
-	}
-	for _, s := range seats[:len(votes)] {
-		if h := s.hearing; h != nil {
-			fetched += h.epoch + uint64(h.counts+len(h.gists)+len(h.is.Record.Seats)+len(h.is.Record.Votes)+len(h.is.Bill.Reports)) + uint64(h.firstDrawn[0])
-		}
-	}
-	for i := range votes {
-		if h := seats[i].hearing; h != nil {
-			seat, seated := k.seatOf(h, votes[i].from)
-			seats[i].seat = seat
-			if !seated {
-				seats[i].hearing = nil
-			}
-		}
-	}
-	for _, s := range seats[:len(votes)] {
-		if h := s.hearing; h != nil {
-			seat, step := &h.is.Record.Seats[s.seat], &h.steps[s.seat]
-			fetched += uint64(seat.Vote) + uint64(seat.Salt[7]) + uint64(step.since) + uint64(step.hidden.bytes[mostShort-1])
-		}
-	}
-	k.fetched = fetched
-	return seats
 }
