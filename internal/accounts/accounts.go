@@ -53,9 +53,10 @@ type Books struct {
 	contracts *table // those whose cover has yet to end; the others are on the shelf
 	ownShelf  *table // nil if the host has one
 	recent    recent
-	visit     visit  // of the request that is being taken
-	snapshots uint64 // that have been made; see [decoded]
-	scratch   []byte // for what is being encoded
+	tail      afterCounters // that is being measured
+	visit     visit         // of the request that is being taken
+	snapshots uint64        // that have been made; see [decoded]
+	scratch   []byte        // for what is being encoded
 
 	validators int // in this epoch
 	carried    map[batchID]bool

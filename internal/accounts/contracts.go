@@ -2,7 +2,6 @@ package accounts
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"iter"
 	"slices"
@@ -195,25 +194,26 @@ func (b *Books) store(c *Contract) {
 	owner.Kept, c.Reserved = owner.Kept+reserved-c.Reserved, reserved
 	b.scratch = record.AppendEncoded(b.scratch[:0], c)
 	encoded := b.scratch
-	d := cmp.Or(b.recent.update(c, len(encoded)), &decoded{})
-	if c.End() > b.Now.Unix && d.snapshots == b.snapshots && len(d.row) == len(encoded) {
+	d := b.recent.update(c, len(encoded))
+	if b.mayOverwrite(d) && len(d.row) == len(encoded) {
 		copy(d.row, encoded)
+		b.noteRow(d, d.row)
 		return
 	}
 	id := []byte(c.ID)
-	d.row, d.snapshots = nil, b.snapshots
 	if c.End() <= b.Now.Unix {
 		owner.Kept -= contractBytes(c.ID, b.contracts.Get(id))
 		b.contracts.Delete(id)
 		b.host.Shelf.Put(expiredSection.key(c.ID), bytes.Clone(encoded))
+		b.noteRow(d, nil)
 		return
 	}
 	before, row := b.contracts.swap(id, encoded)
-	d.row = row
 	if before == nil && len(c.History) > 1 { // it has been renewed
 		b.host.Shelf.Delete(expiredSection.key(c.ID))
 	}
 	owner.Kept += contractBytes(c.ID, encoded) - contractBytes(c.ID, before)
+	b.noteRow(d, row)
 }
 
 // storeRevised is store, for a contract whose terms have changed, and whose cover may now end at another time.
@@ -248,15 +248,13 @@ func (b *Books) retire(c *Contract) {
 // Enter counts a new question on a contract. It returns how many came before, and whether the claimant's side has both a holder and applications.
 func (b *Books) Enter(contract string) (earlier uint64, joint bool) {
 	c, _ := b.borrow(contract)
-	c.Questions++
-	b.store(c)
+	b.count(c, &c.Questions)
 	return c.Questions - 1, c.Holder != nil && len(c.Askers)+len(c.Appellants) > 0
 }
 
 // Place returns the next position on a contract, from 1.
 func (b *Books) Place(contract string) uint64 {
 	c, _ := b.borrow(contract)
-	c.Positions++
-	b.store(c)
+	b.count(c, &c.Positions)
 	return c.Positions
 }

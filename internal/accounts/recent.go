@@ -1,7 +1,9 @@
 package accounts
 
 import (
+	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -25,6 +27,7 @@ type decoded struct {
 	// row is its value in the table, if that was made after so many snapshots. Until the next, none shares it, so it can be overwritten.
 	row       []byte
 	snapshots uint64
+	counted   int // where in row the two counters end
 }
 
 // get returns nil unless the contract is there. Whoever changes it must store it.
@@ -64,6 +67,57 @@ func (r *recent) update(c *Contract, bytes int) *decoded {
 	}
 	d.bytes = bytes
 	return d
+}
+
+func (b *Books) mayOverwrite(d *decoded) bool {
+	return d != nil && d.row != nil && d.snapshots == b.snapshots && d.End() > b.Now.Unix
+}
+
+// afterCounters has the fields that follow a contract's counters.
+type afterCounters struct {
+	_          struct{} `cbor:",toarray"`
+	HolderOwes time.Duration
+	HolderOpen int
+	OwnerAhead bool
+	Reserved   int
+	Origin     [8]byte
+	Moves      []Move
+	Proposal   *Proposal
+	Outdated   bool
+	Owed       int64
+}
+
+func (b *Books) noteRow(d *decoded, row []byte) {
+	if d == nil {
+		return
+	}
+	b.tail = afterCounters{struct{}{}, d.HolderOwes, d.HolderOpen, d.OwnerAhead, d.Reserved, d.Origin, d.Moves, d.Proposal, d.Outdated, d.Owed}
+	b.scratch = record.AppendEncoded(b.scratch[:0], &b.tail)
+	d.row, d.snapshots, d.counted = row, b.snapshots, len(row)-len(b.scratch[1:])
+}
+
+// count adds one to a borrowed contract's Positions or Questions, and stores that. Nearly always it changes one byte of its row.
+func (b *Books) count(c *Contract, counter *uint64) {
+	*counter++
+	d := b.recent.get(c.ID)
+	if !b.mayOverwrite(d) || byte(*counter) == 0 || encodedSize(*counter) != encodedSize(*counter-1) {
+		b.store(c)
+		return
+	}
+	end := d.counted
+	if counter == &c.Positions {
+		end -= encodedSize(c.Questions)
+	}
+	d.row[end-1]++
+}
+
+// encodedSize is that of a number in CBOR.
+func encodedSize(n uint64) int {
+	const inItsHead = 24
+	if n < inItsHead {
+		return 1
+	}
+	return 1 + 1<<bits.Len(uint(bits.Len64(n)-1)/8)
 }
 
 // A footing is what every new question takes from its contract's history. Counters and payments have no part in it.

@@ -3,6 +3,7 @@ package accounts_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -32,5 +33,26 @@ func TestBooksThatRememberContractsAgreeWithThoseThatForget(t *testing.T) {
 	}
 	if !bytes.Equal(story(true), story(false)) {
 		t.Error("the two give different snapshots")
+	}
+}
+
+// Counters are changed where they lie, between snapshots that share the table.
+func TestCountingChangesNoSnapshotThatHasBeenMade(t *testing.T) {
+	s := newStage(t)
+	s.create("p", `"askers":["claimant"]`)
+	s.ask("p")
+	for n := uint64(1); n < 70_000; n++ {
+		s.books.Enter("p")
+		if got := s.books.Place("p"); got != n {
+			t.Fatalf("position %d is handed out as %d", n, got)
+		}
+		if stored := slices.Collect(s.books.Contracts("p"))[0]; !bytes.Equal(record.Encode(stored), record.Encode(s.books.Peek("p"))) {
+			t.Fatalf("after %d positions it is stored as %+v", n, stored)
+		}
+	}
+	before, frozen := s.snapshot(), s.books.Freeze()
+	s.books.Place("p")
+	if !bytes.Equal(before, bytes.Join(slices.Collect(frozen), nil)) {
+		t.Error("a snapshot has a later count")
 	}
 }

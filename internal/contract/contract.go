@@ -81,18 +81,19 @@ type Template struct {
 	update  []*program // one for each field of state; nil leaves it as it is
 
 	// These are worked out from the rest.
-	subjectUses     uses // all that a seat's answer depends on
-	seatUses        uses // the part of that which does not show in the brief
-	seatReadsToday  bool
-	briefReadsToday bool
-	awardReads      fieldSet // of the answer
-	fewestSources   int
-	combines        bool
-	loneRankings    [1 << (2 * loneSites)]atomic.Pointer[ranking] // see [Template.rankingsOf]
-	hasPredicates   bool
-	answersAreSmall bool
-	answerSchema    []byte
-	riskLine        int
+	subjectUses        uses // all that a seat's answer depends on
+	seatUses           uses // the part of that which does not show in the brief
+	seatReadsToday     bool
+	briefReadsToday    bool
+	awardReads         fieldSet // of the answer
+	fewestSources      int
+	combines           bool
+	loneRankings       [1 << (2 * loneSites)]atomic.Pointer[ranking] // see [Template.rankingsOf]
+	updatesReadOutcome bool                                          // more of it than its award and what is paid
+	hasPredicates      bool
+	answersAreSmall    bool
+	answerSchema       []byte
+	riskLine           int
 }
 
 // A requirement is a condition on params that their shape cannot express.

@@ -71,10 +71,11 @@ func (t *Template) hasSmallAnswers() bool {
 
 // Nearly all policies name the same sites, a hearing's seats give the same few statements, and its questions show the same wording.
 var (
-	awards     = &memo[int64]{longest: 63}   // by all that the award reads, if it has no closure
-	origins    = &memo[string]{longest: 63}  // the site of an address, by its scheme and host
-	statements = &memo[Answer]{longest: 63}  // by their packed bytes
-	results    = &memo[Answer]{longest: 400} // by their JSON
-	wordings   = &memo[Answer]{longest: 400} // by their abridged JSON
-	rewordings = &memo[Answer]{longest: 500} // by both
+	awards       = &memo[int64]{longest: 63}   // by all that the award reads, if it has no closure
+	steadyStates = &memo[bool]{longest: 256}   // whether an award of nothing leaves a state as it is, by that and the params that are read
+	origins      = &memo[string]{longest: 63}  // the site of an address, by its scheme and host
+	statements   = &memo[Answer]{longest: 63}  // by their packed bytes
+	results      = &memo[Answer]{longest: 400} // by their JSON
+	wordings     = &memo[Answer]{longest: 400} // by their abridged JSON
+	rewordings   = &memo[Answer]{longest: 500} // by both
 )

@@ -66,6 +66,9 @@ func parse(source []byte) (*Template, error) {
 	p.surveySubject()
 	p.surveyAward()
 	p.combines = slices.ContainsFunc(p.rules, func(r rule) bool { return r.combined() })
+	p.updatesReadOutcome = slices.ContainsFunc(p.update, func(u *program) bool {
+		return slices.ContainsFunc([]string{"answer", "args", "asked", "today"}, func(name string) bool { return u.reads(name, "") })
+	})
 	p.hasPredicates, p.answersAreSmall = len(p.predicates()) > 0, p.hasSmallAnswers()
 	p.answerSchema, p.Work = p.describeAnswer(), p.divideWork()
 	if p.Work.Question > maxQuestionWork {

@@ -1,6 +1,8 @@
 package contract
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"cel.dev/cel-go/common/types"
@@ -44,21 +46,16 @@ func (c *Case) payOn(basis payout.Basis, ruling Ruling, reading *object) (payout
 // SettleOn is [Case.Pay], and also returns the state that follows the basis's. That is worked out under the period's
 // newest terms, unless they fail: then under the incident's own, or an amendment could void what was due.
 func (c *Case) SettleOn(basis payout.Basis, ruling Ruling, a Answer, newest *Terms) (p payout.Payment, state []byte, _ error) {
-	t := c.template
-	before, err := decode(t.state, basis.State, MaxState)
-	if err != nil {
-		return p, nil, err
-	}
 	reading, err := c.readingOf(ruling, a)
-	if err != nil || reading == nil {
-		return p, basis.State, err
+	if err == nil && reading != nil {
+		p, err = c.payOn(basis, ruling, reading)
 	}
-	p, err = c.payOn(basis, ruling, reading)
-	if err != nil || p.Note == payout.AlreadyPaid {
-		return p, basis.State, err
+	if err != nil || reading == nil || p.Note == payout.AlreadyPaid {
+		_, unreadable := decode(c.template.state, basis.State, MaxState)
+		return p, basis.State, cmp.Or(unreadable, err)
 	}
 	under := func(terms *Terms) ([]byte, error) {
-		return advance(before, t.update, &scope{terms: terms, question: c, answer: reading, state: before, award: types.Int(p.Due), paid: types.Int(p.Paid)})
+		return stateAfter(basis.State, &scope{terms: terms, question: c, answer: reading, award: types.Int(p.Due), paid: types.Int(p.Paid)})
 	}
 	state, err = under(newest)
 	own := c.Terms(ruling.Terms)
@@ -68,8 +65,38 @@ func (c *Case) SettleOn(basis payout.Basis, ruling Ruling, a Answer, newest *Ter
 	state, err = under(own)
 	if err != nil { // Outcomes under the later terms may have filled it to the brim.
 		state = basis.State
+		_, err = decode(c.template.state, state, MaxState)
 	}
-	return p, state, nil
+	return p, state, err
+}
+
+// stateAfter runs a template's updates. Most outcomes pay nothing, and leave a state that many policies have just as it was.
+func stateAfter(state []byte, s *scope) (next []byte, err error) {
+	t := s.terms.template
+	var input []byte
+	if !t.updatesReadOutcome && s.award == 0 {
+		input = s.terms.params.appendSome(make([]byte, 0, 256), usesOf(t.update...).params)
+		input = append(input, state...)
+	}
+	stays, err := steadyStates.recall(t, input, func() (_ bool, err error) {
+		next, err = t.advanceJSON(state, s)
+		return bytes.Equal(next, state), err
+	})
+	switch {
+	case stays && err == nil:
+		return state, nil
+	case next == nil && err == nil:
+		return t.advanceJSON(state, s)
+	}
+	return next, err
+}
+
+func (t *Template) advanceJSON(state []byte, s *scope) (_ []byte, err error) {
+	s.state, err = decode(t.state, state, MaxState)
+	if err != nil {
+		return nil, err
+	}
+	return advance(s.state, t.update, s)
 }
 
 // Settle is [Case.SettleOn] for an answer that is due so much, on a policy that has paid nothing yet.
