@@ -209,7 +209,10 @@ func (t *task) sift(p *page) (done bool) {
 		return true
 	}
 	got := *p.content() // The fetch may be shed meanwhile.
-	sifted, cues := new(sifting), t.Case.Cues(t.brief.Articles)
+	if t.cues == nil {
+		t.cues = new(t.Case.Cues(t.brief.Articles))
+	}
+	sifted, cues := new(sifting), *t.cues
 	pick := func(*source.Page) { sifted.text, sifted.cut = evidence.Rest(&got, cues, t.Appeal) }
 	p.sifted = sifted
 	if got.Bulk() > longRest {

@@ -17,7 +17,8 @@ import (
 type task struct {
 	kernel.Duty
 	brief  *contract.Brief
-	asking record.Digest // what its readings depend on, besides the page
+	cues   *contract.Cues // once a page has needed them
+	asking record.Digest  // what its readings depend on, besides the page
 
 	sites     []*site
 	judgments map[record.Digest]*query

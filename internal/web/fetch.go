@@ -35,7 +35,7 @@ const (
 	copiesBytes, copyOverhead   = 32 << 20, 512
 	robotsBytes, robotsOverhead = 16 << 20, 1024
 	sheetsBytes                 = 16 << 20
-	knownSites                  = 10_000
+	knownSites, knownHosts      = 10_000, 1000
 )
 
 // A Fetcher is safe for concurrent use.
@@ -57,11 +57,12 @@ type Fetcher struct {
 
 	renewals singleflight.Group // of robots.txt, by application and origin
 
-	sites  *cache[*site]
-	holds  *cache[hold]       // by the keys of holdsOn, and the longest by origin
-	robots *cache[robotsFile] // by origin; changed only under mu
-	copies *cache[download]   // by address
-	sheets *cache[links]      // by their bytes and address
+	domains *cache[string] // by host
+	sites   *cache[*site]
+	holds   *cache[hold]       // by the keys of holdsOn, and the longest by origin
+	robots  *cache[robotsFile] // by origin; changed only under mu
+	copies  *cache[download]   // by address
+	sheets  *cache[links]      // by their bytes and address
 }
 
 // New returns a fetcher. It ignores the environment's proxy variables.
@@ -75,7 +76,7 @@ func New(cfg Config) (*Fetcher, error) {
 		transport: transport, allowPrivate: cfg.AllowPrivate, userAgent: cfg.userAgent(), hosts: hosts,
 		maxBytes: min(cmp.Or(cfg.MaxBytes, bound.MaxData), bound.MaxData), timeout: cfg.Timeout.Or(defaultTimeout), rate: cmp.Or(cfg.Rate, defaultRate),
 		bytes: semaphore.NewWeighted(allBytes), pool: newPool(), unsent: map[readKey]*sharedRead{},
-		sites: newCache[*site](knownSites, 1), holds: newCache[hold](4*knownSites, 1),
+		domains: newCache[string](knownHosts, 1), sites: newCache[*site](knownSites, 1), holds: newCache[hold](4*knownSites, 1),
 		robots: newCache[robotsFile](robotsBytes, robotsOverhead), copies: newCache[download](copiesBytes, copyOverhead),
 		sheets: newCache[links](sheetsBytes, copyOverhead),
 	}, nil

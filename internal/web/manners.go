@@ -29,7 +29,7 @@ type site struct {
 }
 
 func (f *Fetcher) siteOf(address *url.URL) *site {
-	name, perSecond := source.SiteOf(address), f.rate
+	name, perSecond := f.domains.getOrAdd(address.Host, func() string { return source.SiteOf(address) }), f.rate
 	if own := f.hosts[address.Host].Rate; own > 0 {
 		name, perSecond = "host "+address.Host, own
 	}
