@@ -2,6 +2,7 @@ package web
 
 import (
 	"errors"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -300,12 +301,27 @@ func FuzzExtract(f *testing.F) {
 	})
 }
 
-// BenchmarkExtract reads 11 kB that is dense with markup, as real pages are.
-func BenchmarkExtract(b *testing.B) {
-	page := []byte(`<html><head><title>News</title><script>` + strings.Repeat("track(1);", 200) + `</script></head><body><nav><ul>` +
+// densePage has 11 kB that is dense with markup, as real pages are.
+func densePage() []byte {
+	return []byte(`<html><head><title>News</title><script>` + strings.Repeat("track(1);", 200) + `</script></head><body><nav><ul>` +
 		strings.Repeat(`<li class="item"><a href="/section/world">World</a></li>`, 40) + `</ul></nav><main><h1>Port shut</h1>` +
 		strings.Repeat(`<p class="body-text">The harbour master said that <a href="/port">the port</a> had been closed for 53 hours, and that pilots would board the waiting ships in the order of their arrival.</p>`, 20) +
 		`</main><div id="comments">` + strings.Repeat(`<div class="entry"><b>reader</b><p>Typical, and nobody will be held to account for any of it, as ever.</p></div>`, 28) + `</div>`)
+}
+
+func TestExtractionAllocatesNothingForEachElement(t *testing.T) {
+	const most = 120
+	page, fewest := densePage(), math.Inf(1)
+	for range 20 { // A pool may drop its buffers at any time.
+		fewest = min(fewest, testing.AllocsPerRun(1, func() { extract(page, "text/html; charset=utf-8") }))
+	}
+	if fewest > most {
+		t.Errorf("a page of over 200 elements takes %v allocations", fewest)
+	}
+}
+
+func BenchmarkExtract(b *testing.B) {
+	page := densePage()
 	b.SetBytes(int64(len(page)))
 	b.ReportAllocs()
 	for b.Loop() {

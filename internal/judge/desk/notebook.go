@@ -34,7 +34,7 @@ type Notebook struct {
 }
 
 const (
-	hearingsInFile = 1 << 10
+	hearingsInFile = 1 << 13         // some seconds of a large network, so that most saves sync one file
 	longestSave    = 4 * time.Second // A vote may wait for two, and must still be well within [record.LongTask].
 	longestRead    = 4 * time.Second // The whole judge waits for it.
 )

@@ -9,10 +9,10 @@ import (
 	"time"
 )
 
-// A validator must stay within 2.5 GB. Its program and its databases' buffers take up to 300 MB that the runtime does not count.
+// A validator must stay within 2.5 GB. Its program and its databases' buffers take about 125 MB that the runtime does not count.
 const (
 	NodeGrowth = 400 // per cent
-	NodeLimit  = 2000 << 20
+	NodeLimit  = 2200 << 20
 )
 
 // Tune lets the heap grow by a percentage between collections, but not past a
@@ -28,7 +28,7 @@ func Tune(ctx context.Context, growth int, limit int64) {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		for tick := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-tick {
 			metrics.Read(live)
-			debug.SetMemoryLimit(max(limit, int64(live[0].Value.Uint64())*3/2))
+			debug.SetMemoryLimit(max(limit, int64(live[0].Value.Uint64())*2))
 		}
 	}()
 }
