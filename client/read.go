@@ -128,7 +128,7 @@ func (c *Client) RecordWithBytes(ctx context.Context, id string) (*Record, error
 }
 
 // EncodedRecord returns the exact bytes of an ended question's vote record,
-// checked against its RecordDigest.
+// checked against its RecordDigest. They name its hearings by their digests: see [Record.EncodedHearings].
 func (c *Client) EncodedRecord(ctx context.Context, q *Question) ([]byte, error) {
 	if !q.Status.Ended() {
 		return nil, fmt.Errorf("question %s is still %s", q.ID, q.Status)

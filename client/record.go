@@ -32,6 +32,8 @@ type Record struct {
 
 	Summary *Summary `json:"summary,omitempty" doc:"Absent from an export, and from history."`
 	Encoded []byte   `json:"encoded,omitempty" doc:"On request, for an ended question: the bytes that record_digest covers."`
+
+	EncodedHearings []byte `json:"encoded_hearings,omitempty" doc:"With encoded: the hearings that it names by their digests, joined."`
 }
 
 // Limits are fixed when a question is asked, by its template or else by the network.

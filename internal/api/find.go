@@ -162,7 +162,7 @@ func unarchive(ended *Ended, withRecord bool) (sighting, error) {
 	seen.question.Proof = ended.Proof
 	if withRecord && ended.Encoded != nil {
 		q, _, err := dossier.Decode(ended.Encoded)
-		if err != nil || record.Hash("record", ended.Encoded) != statement.Result.Record {
+		if err != nil || !statement.Result.Covers(ended.Encoded) {
 			return sighting{}, unsure(fmt.Errorf("its copy of the record of %s is damaged", seen.question.ID))
 		}
 		seen.record = q

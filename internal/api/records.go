@@ -16,7 +16,7 @@ import (
 
 type recordInput struct {
 	QuestionPath
-	Encoded bool `query:"encoded" doc:"Add the bytes that an ended question's record_digest covers."`
+	Encoded bool `query:"encoded" doc:"Add the bytes that an ended question's record_digest covers, and those of its hearings."`
 }
 
 func (s *server) record(ctx context.Context, in *recordInput) (*client.Record, error) {
@@ -34,7 +34,7 @@ func (s *server) record(ctx context.Context, in *recordInput) (*client.Record, e
 	shown := view.Record(seen.record, asked)
 	shown.Summary = view.Summary(shown, asked, seen.record.Submission.Links)
 	if in.Encoded {
-		shown.Encoded = seen.encoded
+		shown.Encoded, shown.EncodedHearings = dossier.Cut(seen.encoded)
 	}
 	return shown, nil
 }

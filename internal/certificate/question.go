@@ -14,6 +14,7 @@
 //	wording.go   text that only a model can compare
 //	verify.go    checking a whole record
 //	names.go     the words for statuses, sides and verdicts
+//	encoding.go  the bytes that are sealed
 //	seats.go     how seats are encoded
 package certificate
 

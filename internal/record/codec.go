@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -83,4 +84,22 @@ func must[T any](v T, err error) T {
 		panic(fmt.Sprintf("record: our own types must encode: %v", err))
 	}
 	return v
+}
+
+// An Arena is the unused end of a buffer that many small encodings share. Its zero value is ready for use.
+type Arena struct {
+	room []byte
+	size int // of the buffer; each is twice the last, up to a limit
+}
+
+// Encode is like the package's, and seldom allocates.
+func (a *Arena) Encode(v any) []byte {
+	const usual, largest = 2 << 10, 128 << 10
+	if cap(a.room) < usual {
+		a.size = min(2*max(a.size, usual), largest)
+		a.room = make([]byte, 0, a.size)
+	}
+	encoded := AppendEncoded(a.room, v)
+	a.room = encoded[len(encoded):]
+	return slices.Clip(encoded)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
+	"github.com/tallyhall/tallyhall/internal/store/segment"
 	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
@@ -168,10 +170,35 @@ func (s *Store) Backup(dir string) error {
 	if err := s.backUpState(dir); err != nil {
 		return err
 	}
-	if err := s.Flush(); err != nil {
+	return s.BackUpHistory(dir)
+}
+
+// BackUpHistory is [Store.Backup] without the checkpoint and its shelf. Each part is copied before what it refers to.
+func (s *Store) BackUpHistory(dir string) error {
+	if err := cmp.Or(s.ids.Backup(s.fs.PathJoin(dir, idsDir)), s.Flush()); err != nil {
 		return err
 	}
-	return pebblefs.Checkpoint(s.db, s.fs.PathJoin(dir, "results"))
+	s.expiring.RLock()
+	defer s.expiring.RUnlock()
+	if err := pebblefs.Checkpoint(s.db, s.fs.PathJoin(dir, databaseDir)); err != nil {
+		return err
+	}
+	files, err := s.finishSegments()
+	if err := cmp.Or(err, s.Fail(s.segments.Sync())); err != nil {
+		return err
+	}
+	return pebblefs.Share(s.fs, s.fs.PathJoin(s.dir, segmentsDir), s.fs.PathJoin(dir, segmentsDir), files)
+}
+
+// finishSegments returns all their files, none of which changes again.
+func (s *Store) finishSegments() ([]segment.File, error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	s.segments.Finish()
+	return s.segments.Files()
 }
 
 func (s *Store) backUpState(dir string) error {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"slices"
 	"strings"
 	"time"
 
@@ -53,8 +54,10 @@ const (
 // Nobody may write records as old meanwhile.
 func (s *Store) MoveRecords(ctx context.Context, before time.Time, to *Cold) (more bool, _ error) {
 	oldest, last, err := s.recordedBefore(before)
-	if err != nil || last == 0 {
+	if err != nil {
 		return false, err
+	} else if last == 0 {
+		return false, s.removeExpired()
 	}
 	if to.writes.full() {
 		return false, ErrColdSilent
@@ -91,12 +94,18 @@ func (s *Store) copyRecords(ctx context.Context, oldest, last uint64, to *sstabl
 			} else if height > through && size >= coldBytes {
 				return nil
 			}
-			whole, err := s.join(height, it.Value())
+			file, rows, err := s.rows(it.Value())
 			if err != nil {
 				return err
 			}
-			sum.Write(whole)
-			through, size, coldErr = height, size+len(whole), cmp.Or(to.Set(it.Key(), whole), ctx.Err())
+			for _, r := range slices.DeleteFunc(rows, func(r row) bool { return r.number == partRow }) {
+				whole, err := s.join(file, r.bytes)
+				if err != nil || coldErr != nil {
+					return err
+				}
+				sum.Write(whole)
+				through, size, coldErr = height, size+len(whole), cmp.Or(to.Set(numberKey(votes, height, r.number-1), whole), ctx.Err())
+			}
 		}
 		through = last
 		return nil

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -28,29 +27,29 @@ func (l Level) Summary() record.Statement {
 
 const digestBytes = len(record.Digest{})
 
-func (l Level) encode() []byte {
-	value := slices.Grow(record.Encode(l.Total), (1+len(l.Leaves))*digestBytes)
-	value = append(value, l.Notices[:]...)
+func (l Level) appendTo(value []byte) []byte {
+	value = append(record.AppendEncoded(value, l.Total), l.Notices[:]...)
 	for _, leaf := range l.Leaves {
 		value = append(value, leaf[:]...)
 	}
 	return value
 }
 
-func decodeTotal(value []byte) (total record.Total, digests []byte, err error) {
-	digests, err = record.DecodeFirst(value, &total)
-	return total, digests, err
+// DecodeLevel reads a level as it is stored: its total, the chain of its notices, and its leaves.
+func DecodeLevel(height uint64, value []byte) (level Level, err error) {
+	value, err = record.DecodeFirst(value, &level.Total)
+	value = value[copy(level.Notices[:], value):]
+	level.Height, level.Leaves = height, make([]record.Digest, len(value)/digestBytes)
+	for i := range level.Leaves {
+		level.Leaves[i] = record.Digest(value[i*digestBytes:])
+	}
+	return level, err
 }
 
 // Level returns the level of a height that the store gave out.
 func (s *Store) Level(height uint64) (level Level, err error) {
-	found, err := s.get(numberKey(levels, height), func(value []byte) (err error) {
-		level.Total, value, err = decodeTotal(value)
-		value = value[copy(level.Notices[:], value):]
-		level.Height, level.Leaves = height, make([]record.Digest, len(value)/digestBytes)
-		for i := range level.Leaves {
-			level.Leaves[i] = record.Digest(value[i*digestBytes:])
-		}
+	found, err := s.getFrame(numberKey(levels, height), func(value []byte) (err error) {
+		level, err = DecodeLevel(height, value)
 		return err
 	})
 	if err == nil && !found {
@@ -67,7 +66,7 @@ func (s *Store) Spotless(height uint64) (bool, error) {
 
 // Seal returns the seal of a height, or nil if it has none yet.
 func (s *Store) Seal(height uint64) (signature []byte, err error) {
-	_, err = s.get(numberKey(seals, height), func(value []byte) error {
+	_, err = s.getFrame(numberKey(seals, height), func(value []byte) error {
 		signature = bytes.Clone(value)
 		return nil
 	})

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -59,13 +57,24 @@ func (n Notices) applications() map[string]bool {
 // Notices visits those of one block after another, from the first that is not
 // before the given place, for as long as visit returns true.
 func (s *Store) Notices(ended, height uint64, visit func(Notices) bool) error {
-	return s.span(notices, ended, func(it *pebble.Iterator) error {
-		for more := it.SeekGE(numberKey(notices, ended, height)); more; more = it.Next() {
-			var n Notices
-			if err := record.Decode(it.Value(), &n); err != nil || !visit(n) {
-				return err
-			}
+	for {
+		n, found, err := s.noticesFrom(ended, height)
+		if !found || !visit(n) {
+			return err
 		}
-		return nil
+		ended, height = n.Ended, n.Height+1
+	}
+}
+
+func (s *Store) noticesFrom(ended, height uint64) (n Notices, found bool, err error) {
+	s.expiring.RLock()
+	defer s.expiring.RUnlock()
+	found, err = s.seek(numberKey(notices, ended, height), []byte{notices + 1}, func(_, address []byte) error {
+		_, payload, err := s.frame(address)
+		if err != nil {
+			return err
+		}
+		return record.Decode(payload, &n)
 	})
+	return n, found, err
 }

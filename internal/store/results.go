@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -11,9 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/store/lthash"
 )
 
-// A Location is what the index by id knows of an ended question.
+// A Location is what the hall needs to know of an ended question.
 type Location struct {
 	_       struct{} `cbor:",toarray"`
 	Seq     uint64   // its place in the order of ending, from 1
@@ -28,10 +28,9 @@ type Result struct {
 	ID        record.QuestionID
 	Leaf      int // the index of its statement under its height's root
 	Statement []byte
-	// Record is the vote record, for Write. It is stored apart: see [Store.Record].
-	Record []byte `cbor:"-"`
-	// Shared are the parts of it that other records are likely to have, in order.
-	Shared []*Part `cbor:"-"`
+	// Record and Parts are the vote record's head and hearings, for Write. They are stored apart: see [Store.Record].
+	Record []byte        `cbor:"-"`
+	Parts  []record.Part `cbor:"-"`
 	// These are also only for Write, which indexes by them.
 	Owner    string `cbor:"-"`
 	Asker    string `cbor:"-"`
@@ -39,39 +38,120 @@ type Result struct {
 	Rank     uint64 `cbor:"-"`
 }
 
-func idKey(id record.QuestionID) []byte { return append([]byte{byID}, id[:]...) }
-
-func contractKey(contract string, rank uint64) []byte {
-	return binary.BigEndian.AppendUint64(append([]byte{byContract, byte(len(contract))}, contract...), rank)
+// NewResult returns a result as Write takes it, but for its vote record.
+func NewResult(r *record.Result, seq, height uint64, leaf int, statement []byte) Result {
+	return Result{
+		Location: Location{Seq: seq, Height: height, Request: r.Request}, ID: r.Question, Leaf: leaf, Statement: statement,
+		Owner: r.Owner, Asker: r.Asked.App, Contract: r.Contract, Rank: r.Rank(seq),
+	}
 }
 
-func appKey(app string, ended uint64) []byte {
-	return binary.BigEndian.AppendUint64(append([]byte{byApp, byte(len(app))}, app...), ended)
+// Find returns the result of a question, if it has ended.
+func (s *Store) Find(id record.QuestionID) (_ Result, found bool, _ error) {
+	seqs, err := s.seqsOf(id)
+	if err != nil || seqs[0] == 0 {
+		return Result{}, false, err
+	}
+	result, err := s.resultOf(id, seqs[0])
+	return result, err == nil, err
 }
 
-func ownerKey(owner string, seq uint64) []byte {
-	return binary.BigEndian.AppendUint64(append([]byte{byOwner, byte(len(owner))}, owner...), seq)
+// Locate is [Store.Find], for the location alone.
+func (s *Store) Locate(id record.QuestionID) (_ Location, found bool, _ error) {
+	result, found, err := s.Find(id)
+	return result.Location, found, err
 }
 
-// Locate finds an ended question without reading its record.
-func (s *Store) Locate(id record.QuestionID) (location Location, found bool, err error) {
-	found, err = s.get(idKey(id), func(value []byte) error { return record.Decode(value, &location) })
-	return location, found, err
+// LocateAll is a quicker [Store.Locate] for many questions. The location of one that is not found is zero.
+func (s *Store) LocateAll(ids []record.QuestionID) (map[record.QuestionID]Location, error) {
+	seqs, err := s.seqsOf(ids...)
+	if err != nil {
+		return nil, err
+	}
+	locations := make(map[record.QuestionID]Location, len(ids))
+	var ended []int
+	for i, id := range ids {
+		locations[id] = Location{}
+		if seqs[i] > 0 {
+			ended = append(ended, i)
+		}
+	}
+	slices.SortFunc(ended, func(i, j int) int { return cmp.Compare(seqs[i], seqs[j]) }) // so that no frame is read twice
+	for _, i := range ended {
+		result, err := s.resultOf(ids[i], seqs[i])
+		if err != nil {
+			return nil, err
+		}
+		locations[ids[i]] = result.Location
+	}
+	return locations, nil
+}
+
+func (s *Store) seqsOf(ids ...record.QuestionID) ([]uint64, error) {
+	s.indexing.RLock()
+	defer s.indexing.RUnlock()
+	seqs, err := s.ids.Find(ids...)
+	return seqs, cmp.Or(s.Fail(err), s.Err()) // After any failure a write may be missing, so "not found" would be a guess.
+}
+
+func (s *Store) resultOf(id record.QuestionID, seq uint64) (Result, error) {
+	result, err := s.Result(seq)
+	if err == nil && result.ID != id {
+		err = s.Fail(fmt.Errorf("result %d is indexed under another id", seq))
+	}
+	return result, err
+}
+
+// An IDSum is what a checkpoint says of the index of ids. With it the index can be checked without any segment.
+type IDSum struct {
+	_       struct{} `cbor:",toarray"`
+	Through uint64   // the seq of the last result in it
+	Sum     lthash.Sum
+}
+
+// Add takes one more result, in any order.
+func (s *IDSum) Add(id record.QuestionID, seq uint64) {
+	s.Through = max(s.Through, seq)
+	s.Sum.Add(record.Hash("id", id[:], record.Number(seq)))
+}
+
+// SumIDs reads the whole index, and sums the results up to a seq. It calls rest now and then, and stops at its error.
+func (s *Store) SumIDs(through uint64, rest func() error) (sum IDSum, _ error) {
+	const betweenRests = 256
+	var visited int
+	var stopped error
+	err := s.ids.Each(func(id record.QuestionID, seq uint64) error {
+		if seq <= through {
+			sum.Add(id, seq)
+		}
+		visited++
+		if visited%betweenRests == 0 {
+			stopped = rest()
+		}
+		return stopped
+	})
+	if stopped != nil {
+		return sum, stopped
+	}
+	return sum, s.Fail(err)
 }
 
 // Result returns the result with a sequence number that the store gave out.
-func (s *Store) Result(seq uint64) (result Result, err error) {
-	found, err := s.get(numberKey(results, seq), func(value []byte) error { return record.Decode(value, &result) })
-	if err == nil && !found {
+func (s *Store) Result(seq uint64) (Result, error) {
+	result, err := s.ResultAfter(seq - 1)
+	if err == nil && result.Location.Seq != seq {
 		err = s.Fail(fmt.Errorf("result %d is indexed, but missing", seq))
 	}
 	return result, err
 }
 
-// NextResult returns the sequence number that follows one, which must not be the last.
-func (s *Store) NextResult(seq uint64) (uint64, error) {
-	next, err := s.first(results, seq+1)
-	if err == nil && next == 0 {
+// ResultAfter returns the result that follows a sequence number, which must not be the last.
+func (s *Store) ResultAfter(seq uint64) (next Result, err error) {
+	err = s.After(seq, func(result Result) bool {
+		next = result
+		return false
+	})
+	if err == nil && next.Location.Seq == 0 {
 		err = s.Fail(fmt.Errorf("the result after %d is missing", seq))
 	}
 	return next, err
@@ -82,8 +162,12 @@ func (s *Store) NextResult(seq uint64) (uint64, error) {
 func (s *Store) After(seq uint64, visit func(Result) bool) error {
 	return s.span(results, seq, func(it *pebble.Iterator) error {
 		for more := it.SeekGE(append(numberKey(results, seq), 0)); more; more = it.Next() {
-			var result Result
-			if err := record.Decode(it.Value(), &result); err != nil || !visit(result) {
+			_, rows, err := s.rows(it.Value())
+			if err != nil {
+				return err
+			}
+			rows = slices.DeleteFunc(rows, func(r row) bool { return r.number <= seq })
+			if more, err := visitRows(rows, visit); !more {
 				return err
 			}
 		}
@@ -95,9 +179,14 @@ func (s *Store) After(seq uint64, visit func(Result) bool) error {
 // visit returns true.
 func (s *Store) Before(seq uint64, visit func(Result) bool) error {
 	return s.span(results, 0, func(it *pebble.Iterator) error {
-		for more := it.SeekLT(numberKey(results, seq)); more; more = it.Prev() {
-			var result Result
-			if err := record.Decode(it.Value(), &result); err != nil || !visit(result) {
+		for more := seekHolder(it, numberKey(results, seq)); more; more = it.Prev() {
+			_, rows, err := s.rows(it.Value())
+			if err != nil {
+				return err
+			}
+			rows = slices.DeleteFunc(rows, func(r row) bool { return r.number >= seq })
+			slices.Reverse(rows)
+			if more, err := visitRows(rows, visit); !more {
 				return err
 			}
 		}
@@ -105,12 +194,39 @@ func (s *Store) Before(seq uint64, visit func(Result) bool) error {
 	})
 }
 
+// seekHolder is for keys that each stand for a run of numbers, and end in its last. It goes to the highest that may hold one below key's.
+func seekHolder(it *pebble.Iterator, key []byte) bool {
+	if it.SeekGE(key) {
+		return true
+	}
+	return it.Error() == nil && it.Last() // Seeking again would forget an error.
+}
+
+func visitRows(rows []row, visit func(Result) bool) (more bool, _ error) {
+	for _, r := range rows {
+		var result Result
+		if err := record.Decode(r.bytes, &result); err != nil || !visit(result) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// named lends an iterator over the keys of one name in a table.
+func (s *Store) named(table byte, name string, use func(*pebble.Iterator) error) error {
+	return s.iterate(&pebble.IterOptions{LowerBound: nameKey(table, name, 0), UpperBound: append(nameKey(table, name, math.MaxUint64), 0)}, use)
+}
+
 // OfOwner visits the sequence numbers below seq of the results on one owner's
 // contracts, newest first, for as long as visit returns true.
 func (s *Store) OfOwner(owner string, seq uint64, visit func(seq uint64) bool) error {
-	return s.iterate(&pebble.IterOptions{LowerBound: ownerKey(owner, 0), UpperBound: ownerKey(owner, seq)}, func(it *pebble.Iterator) error {
-		for more := it.Last(); more && visit(binary.BigEndian.Uint64(it.Key()[len(it.Key())-8:])); {
-			more = it.Prev()
+	return s.named(byOwner, owner, func(it *pebble.Iterator) error {
+		for more := seekHolder(it, nameKey(byOwner, owner, seq)); more; more = it.Prev() {
+			for _, owned := range slices.Backward(seqsIn(it.Value())) {
+				if owned < seq && !visit(owned) {
+					return nil
+				}
+			}
 		}
 		return nil
 	})
@@ -118,9 +234,11 @@ func (s *Store) OfOwner(owner string, seq uint64, visit func(seq uint64) bool) e
 
 // NextOfOwner returns the first sequence number above seq of a result on one owner's contracts, or 0.
 func (s *Store) NextOfOwner(owner string, seq uint64) (next uint64, err error) {
-	err = s.iterate(&pebble.IterOptions{LowerBound: append(ownerKey(owner, seq), 0), UpperBound: append(ownerKey(owner, math.MaxUint64), 0, 0)}, func(it *pebble.Iterator) error {
-		if it.First() {
-			next = binary.BigEndian.Uint64(it.Key()[len(it.Key())-8:])
+	err = s.named(byOwner, owner, func(it *pebble.Iterator) error {
+		if it.SeekGE(append(nameKey(byOwner, owner, seq), 0)) {
+			owned := seqsIn(it.Value())
+			i, _ := slices.BinarySearch(owned, seq+1)
+			next = owned[i]
 		}
 		return nil
 	})
@@ -133,10 +251,8 @@ func (s *Store) NextOfApp(app string, seq uint64) (next uint64, err error) {
 	if next, err = s.NextOfOwner(app, seq); err != nil {
 		return 0, err
 	}
-	err = s.iterate(&pebble.IterOptions{LowerBound: appKey(app, seq), UpperBound: appKey(app, cmp.Or(next, math.MaxUint64))}, func(it *pebble.Iterator) error {
-		if it.First() {
-			next = 1 + binary.BigEndian.Uint64(it.Key()[len(it.Key())-8:])
-		}
+	_, err = s.seek(nameKey(byApp, app, seq), nameKey(byApp, app, cmp.Or(next, math.MaxUint64)), func(key, _ []byte) error {
+		next = 1 + lastNumberIn(key)
 		return nil
 	})
 	return next, err
@@ -145,48 +261,26 @@ func (s *Store) NextOfApp(app string, seq uint64) (next uint64, err error) {
 // OnContract visits a contract's results whose [record.Result.Rank] is above
 // the given one, in that order, for as long as visit returns true.
 func (s *Store) OnContract(contract string, rank uint64, visit func(Result) bool) error {
-	from := contractKey(contract, rank)
-	prefix := from[:len(from)-8]
-	return s.span(byContract, 0, func(it *pebble.Iterator) error {
-		for more := it.SeekGE(append(from, 0)); more && bytes.HasPrefix(it.Key(), prefix); more = it.Next() {
-			if result, err := s.Result(binary.BigEndian.Uint64(it.Value())); err != nil || !visit(result) {
-				return err
-			}
-		}
-		return nil
+	return s.named(byContract, contract, func(it *pebble.Iterator) error {
+		it.SeekGE(append(nameKey(byContract, contract, rank), 0))
+		return s.visitListed(it, it.Next, visit)
 	})
 }
 
 // DownContract is [Store.OnContract] the other way: downward, from below the given rank.
 func (s *Store) DownContract(contract string, rank uint64, visit func(Result) bool) error {
-	return s.iterate(&pebble.IterOptions{LowerBound: contractKey(contract, 0), UpperBound: contractKey(contract, rank)}, func(it *pebble.Iterator) error {
-		for more := it.Last(); more; more = it.Prev() {
-			if result, err := s.Result(binary.BigEndian.Uint64(it.Value())); err != nil || !visit(result) {
-				return err
-			}
-		}
-		return nil
+	return s.named(byContract, contract, func(it *pebble.Iterator) error {
+		it.SeekLT(nameKey(byContract, contract, rank))
+		return s.visitListed(it, it.Prev, visit)
 	})
 }
 
-// LocateAll is a quicker [Store.Locate] for many questions, which it sorts. The
-// location of one that is not found is zero.
-func (s *Store) LocateAll(ids []record.QuestionID) (map[record.QuestionID]Location, error) {
-	slices.SortFunc(ids, func(a, b record.QuestionID) int { return bytes.Compare(a[:], b[:]) })
-	locations := make(map[record.QuestionID]Location, len(ids))
-	table := pebble.IterOptions{LowerBound: []byte{byID}, UpperBound: []byte{byID + 1}, UseL6Filters: s.deepFilters()}
-	err := s.iterate(&table, func(it *pebble.Iterator) (err error) {
-		for i := 0; i < len(ids) && err == nil; i++ {
-			var location Location
-			if it.SeekPrefixGE(idKey(ids[i])) {
-				err = record.Decode(it.Value(), &location)
-			}
-			locations[ids[i]], err = location, cmp.Or(err, it.Error())
+func (s *Store) visitListed(it *pebble.Iterator, step func() bool, visit func(Result) bool) error {
+	for more := it.Valid(); more; more = step() {
+		seq, _ := binary.Uvarint(it.Value())
+		if result, err := s.Result(seq); err != nil || !visit(result) {
+			return err
 		}
-		return err
-	})
-	if err != nil {
-		return nil, err
 	}
-	return locations, nil
+	return nil
 }

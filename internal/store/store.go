@@ -1,11 +1,18 @@
 // Package store keeps on disk what a node has forgotten: ended questions, the
 // leaves and seals that prove them, and the newest checkpoint with its shelf.
 //
-// All of it can be had again from the log or from peers, so nothing is synced as
-// it is written and there is no write-ahead log. One rule makes that safe: a
-// checkpoint becomes durable only after all that was written before it. A crash
-// loses some of the newest blocks, whole, and replaying the log from the
-// checkpoint writes the same bytes again.
+// History lies in segments, which are only appended to. All else that concerns it follows from those: a database
+// that says where each frame is and lists results by contract and owner, and the index of ids.
+//
+// All of it can be had again from the log or from peers, so nothing is synced as it is written and there is no
+// write-ahead log. One order makes that safe: frames become durable before the keys that find them, and those
+// before a table of ids or a checkpoint. A crash loses some of the newest blocks, whole, and replaying the log
+// from the checkpoint writes the same again.
+//
+//	writing     write.go rows.go
+//	reading     results.go levels.go notices.go records.go
+//	letting go  expiry.go cold.go limiter.go
+//	the state   checkpoint.go
 package store
 
 import (
@@ -15,33 +22,38 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
-	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
+	"github.com/tallyhall/tallyhall/internal/store/segment"
 	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
-// Every key starts with its table. The large values are under keys that only
-// grow, so that compactions seldom have to move them.
+// Every key starts with its table. A frame's kind is the table of the key that finds it.
 const (
 	byApp      = 'a' // application, results before an event of its own that byOwner lacks → nothing
-	byContract = 'c' // contract, rank → sequence number
-	notices    = 'e' // results before a block, its height → its notices; pruned
+	byContract = 'c' // contract, rank → seq
+	notices    = 'e' // results before a block, its height → the frame of its notices; pruned
 	lacking    = 'g' // height → nothing, while its vote records or notices are yet to be fetched
-	byID       = 'i' // question → Location
 	spotless   = 'k' // height → nothing
-	levels     = 'l' // height → Level
-	byOwner    = 'o' // owner, sequence number → nothing
-	results    = 'r' // sequence number → Result
-	seals      = 's' // height → signature
-	votes      = 'v' // height, leaf → vote record; pruned
-	parts      = 'w' // era, digest → what vote records share; pruned
+	levels     = 'l' // height → the frame of its Level
+	byOwner    = 'o' // owner, its last seq in a block → all of its seqs there
+	results    = 'r' // the last seq in a frame of results → that frame
+	seals      = 's' // height → the frame of its signature
+	votes      = 'v' // height, the last leaf in a frame of vote records → that frame; pruned
+)
+
+// What a store's directory holds of history.
+const (
+	databaseDir = "results"
+	segmentsDir = "segments"
+	idsDir      = "ids"
 )
 
 // A Store is safe for concurrent use.
@@ -52,76 +64,79 @@ type Store struct {
 	// Shelf is as of the checkpoint when the store opens. The replica alone changes it.
 	Shelf *shelf.Shelf
 
-	fs   vfs.FS
-	dir  string
-	db   *pebble.DB
-	fate context.Context
-	fail context.CancelCauseFunc
+	fs       vfs.FS
+	dir      string
+	db       *pebble.DB
+	segments *segment.Dir
+	ids      *ids.Index
+	fate     context.Context
+	fail     context.CancelCauseFunc
 
-	results atomic.Uint64 // about how many it holds
-	saving  sync.Mutex    // held while the checkpoint and the shelf on disk differ
+	saving sync.Mutex // held while the checkpoint and the shelf on disk differ
 
+	// These are taken in this order.
+	expiring sync.RWMutex // so that no segment of records goes while it is read
 	writing  sync.Mutex
-	written  writtenParts
-	scratch  []byte       // for the value that is being written
-	expiring sync.RWMutex // so that no record loses its parts while it is read
-}
-
-// A Block is what one height adds.
-type Block struct {
-	Level   Level // without leaves if the height is not to be sealed
-	Results []Result
-	Seals   map[uint64][]byte // by height
-	Notices Notices
-	// Spotless says that no signature or share in the block proved false.
-	Spotless bool
-	// Lacking says that it comes without vote records or notices that are wanted.
-	Lacking bool
-}
-
-// maxRetainedBatch is the largest batch whose memory serves for the next block too.
-const maxRetainedBatch = 8 << 20
-
-// size is about what the block takes in a batch, which would otherwise be copied each time that it doubled.
-func (b *Block) size() int {
-	const perResult, perNotice = 320, 400
-	size := len(b.Level.Leaves)*len(record.Digest{}) + len(b.Notices.List)*perNotice
-	for i := range b.Results {
-		size += len(b.Results[i].Statement) + len(b.Results[i].Record) + perResult
-	}
-	return size
+	indexing sync.RWMutex // held while the database has results that the index of ids lacks
+	writer   writer
 }
 
 // Open opens the store in dir, or makes one. The real disk is [vfs.Default].
 func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{Halt: func(err error) { panic(err) }, fs: fs, dir: dir}
 	s.fate, s.fail = context.WithCancelCause(context.Background())
-	options := pebblefs.Options(fs, fs.PathJoin(dir, "results"), s.Fail)
-	options.CacheSize = cacheBytes
-	// Every node writes the same bytes, and with one size all would flush at once.
-	options.MemTableSize = 16<<20 + rand.Uint64N(8<<20)
-	options.Levels[0].FilterPolicy = newIDFilter()
-	// Vote records get files of their own, or merging the rest would rewrite them.
-	// The rest do not: files that need no merging stay as small as they began.
-	options.Experimental.SpanPolicyFunc = func(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-		if len(key) == 0 || key[0] < votes {
-			end = []byte{votes}
-		} else if key[0] == votes {
-			end = []byte{parts}
-		}
-		return pebble.SpanPolicy{}, end, nil
-	}
-	var err error
-	if s.db, err = pebble.Open(fs.PathJoin(dir, "results"), options); err != nil {
+	if err := s.openHistory(); err != nil {
 		return nil, s.Fail(err)
 	}
 	if err := s.openShelf(); err != nil {
 		return nil, err
 	}
-	count, err := s.last(results, math.MaxUint64)
-	s.results.Store(count)
-	return s, err
+	return s, nil
 }
+
+func (s *Store) openHistory() (err error) {
+	if s.segments, err = segment.Open(s.fs, s.fs.PathJoin(s.dir, segmentsDir)); err != nil {
+		return err
+	}
+	s.writer.segments = s.segments
+	path := s.fs.PathJoin(s.dir, databaseDir)
+	options := pebblefs.Options(framesFirst{s.fs, s.segments}, path, s.Fail)
+	options.CacheSize = 16 << 20
+	// Every node writes the same bytes, and with one size all would flush at once.
+	options.MemTableSize = 4<<20 + rand.Uint64N(2<<20)
+	if s.db, err = pebble.Open(path, options); err != nil {
+		return err
+	}
+	last, err := s.last(results, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	if s.ids, err = ids.Open(s.fs, s.fs.PathJoin(s.dir, idsDir), s, last); err != nil {
+		return err
+	}
+	return s.After(s.ids.Last(), func(r Result) bool {
+		s.ids.Add(r.ID, r.Location.Seq)
+		return true
+	})
+}
+
+// framesFirst syncs the segments before the database makes a table. A key becomes durable in no other way, and
+// by then its frame has been written. The database flushes when it likes, so no caller could keep that order.
+type framesFirst struct {
+	vfs.FS
+	segments *segment.Dir
+}
+
+func (fs framesFirst) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, ".sst") {
+		if err := fs.segments.Sync(); err != nil {
+			return nil, err
+		}
+	}
+	return fs.FS.Create(name, category)
+}
+
+func (fs framesFirst) Unwrap() vfs.FS { return fs.FS }
 
 // Done is closed once the disk has failed, or the store has proved damaged. The node must then stop.
 func (s *Store) Done() <-chan struct{} { return s.fate.Done() }
@@ -145,7 +160,8 @@ func (s *Store) Close() error {
 	if err := s.Flush(); err != nil {
 		return err
 	}
-	return errors.Join(s.Shelf.Close(), s.db.Close())
+	s.segments.Finish()
+	return errors.Join(s.ids.Close(), s.Shelf.Close(), s.db.Close(), s.segments.Sync())
 }
 
 // Flush makes durable the blocks that have been written.
@@ -164,78 +180,19 @@ func (s *Store) Flush() error {
 	return s.Err()
 }
 
-// Write adds a block, all at once. It can be read as soon as Write returns.
-func (s *Store) Write(b Block) error {
-	if err := s.Err(); err != nil {
-		return err
-	}
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	batch := s.db.NewBatchWithSize(b.size(), pebble.WithMaxRetainedSizeBytes(maxRetainedBatch))
-	defer batch.Close()
-	var err error
-	set := func(key, value []byte) { err = errors.Join(err, batch.Set(key, value, nil)) }
-
-	if len(b.Level.Leaves) > 0 {
-		set(numberKey(levels, b.Level.Height), b.Level.encode())
-		if b.Spotless {
-			set(numberKey(spotless, b.Level.Height), nil)
-		}
-		if b.Lacking {
-			set(numberKey(lacking, b.Level.Height), nil)
-		}
-	}
-	for i := range b.Results {
-		r := &b.Results[i]
-		set(numberKey(results, r.Location.Seq), s.encode(r))
-		s.results.Store(max(s.results.Load(), r.Location.Seq))
-		set(idKey(r.ID), s.encode(&r.Location))
-		set(contractKey(r.Contract, r.Rank), record.Number(r.Location.Seq))
-		set(ownerKey(r.Owner, r.Location.Seq), nil)
-		if r.Asker != r.Owner {
-			set(appKey(r.Asker, r.Location.Seq-1), nil)
-		}
-		if r.Record != nil {
-			s.writeRecord(r, set)
-		}
-	}
-	if n := b.Notices; len(n.List) > 0 {
-		set(numberKey(notices, n.Ended, n.Height), s.encode(n))
-		for app := range n.applications() {
-			set(appKey(app, n.Ended), nil)
-		}
-	}
-	for height, signature := range b.Seals {
-		set(numberKey(seals, height), signature)
-	}
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
-	}
-	return s.Fail(err)
-}
-
-// encode returns bytes that are good until its next call.
-func (s *Store) encode(value any) []byte {
-	s.scratch = record.AppendEncoded(s.scratch[:0], value)
-	return s.scratch
-}
-
 // get lends the value of key to read.
-//
-// Pebble's own Get would pass over the filters of the lowest level, which holds
-// most ids, and would fill the cache with filters for keys that are sure to exist.
 func (s *Store) get(key []byte, read func(value []byte) error) (found bool, err error) {
-	bounds := pebble.IterOptions{LowerBound: key, UpperBound: append(slices.Clip(key), 0), UseL6Filters: s.deepFilters()}
-	err = s.iterate(&bounds, func(it *pebble.Iterator) error {
-		if key[0] == byID {
-			found = it.SeekPrefixGE(key)
-		} else {
-			found = it.First()
-		}
+	return s.seek(key, append(slices.Clip(key), 0), func(_, value []byte) error { return read(value) })
+}
+
+// seek lends to read the first key in a range, and its value.
+func (s *Store) seek(from, below []byte, read func(key, value []byte) error) (found bool, err error) {
+	err = s.iterate(&pebble.IterOptions{LowerBound: from, UpperBound: below}, func(it *pebble.Iterator) error {
+		found = it.First()
 		if !found {
 			return nil
 		}
-		return read(it.Value())
+		return read(it.Key(), it.Value())
 	})
 	return found && err == nil, err
 }
@@ -287,3 +244,13 @@ func numberKey(table byte, numbers ...uint64) []byte {
 }
 
 func numberIn(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
+func nameKey(table byte, name string, number uint64) []byte {
+	return appendNameKey(nil, table, name, number)
+}
+
+func appendNameKey(to []byte, table byte, name string, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(append(to, table, byte(len(name))), name...), number)
+}
+
+func lastNumberIn(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }

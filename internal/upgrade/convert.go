@@ -22,7 +22,7 @@ type conversion struct {
 func (r *Run) convert(ctx context.Context, old *source, work workingCopy, height uint64) (_ *conversion, err error) {
 	r.Say("Converting the checkpoint of block %d.", old.Head.Now.Height)
 	c := &conversion{report: newReport(old)}
-	if c.store, err = work.newStore(); err != nil {
+	if c.store, err = work.newStore(old.store); err != nil {
 		return nil, err
 	}
 	defer func() {

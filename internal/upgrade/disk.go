@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -20,8 +21,8 @@ import (
 const (
 	storeDir   = "store"
 	logDir     = "log"
-	sourceDir  = "source" // the old store
-	resultsDir = "results"
+	sourceDir  = "source"  // the old store
+	resultsDir = "results" // in the old store, and a copy while that is converted
 )
 
 // A workingCopy is where the new data is put together, so that no old database is so much as opened.
@@ -52,20 +53,36 @@ func (w workingCopy) clear() error {
 
 func (w workingCopy) isComplete() bool { return exists(w.path(home.FormatFile)) }
 
-// newStore opens a store that has the old results, and no state yet.
-func (w workingCopy) newStore() (*store.Store, error) {
-	if err := copyTree(filepath.Join(w.home.StoreDir(), resultsDir), w.path(storeDir, resultsDir)); err != nil {
+// withOldHistory opens a store in the working copy, and gives it the old results.
+func (w workingCopy) withOldHistory(ctx context.Context, name string, counted func()) (*store.Store, error) {
+	if err := cmp.Or(os.RemoveAll(w.path(name, resultsDir)), copyTree(filepath.Join(w.home.StoreDir(), resultsDir), w.path(resultsDir))); err != nil {
+		return nil, err
+	}
+	s, err := store.Open(vfs.Default, w.path(name))
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(convertHistory(ctx, w.path(resultsDir), s, counted), os.RemoveAll(w.path(resultsDir))); err != nil {
+		_ = s.Close() // It is only a copy.
+		return nil, err
+	}
+	return s, nil
+}
+
+// newStore opens a store that has the history of another, and no state yet.
+func (w workingCopy) newStore(from *store.Store) (*store.Store, error) {
+	if err := from.BackUpHistory(w.path(storeDir)); err != nil {
 		return nil, err
 	}
 	return store.Open(vfs.Default, w.path(storeDir))
 }
 
 // keepResultsThrough leaves only the old results, unless the node has applied a block that the others did without.
-func (w workingCopy) keepResultsThrough(lastOldSeal uint64) error {
+func (w workingCopy) keepResultsThrough(ctx context.Context, lastOldSeal uint64, counted func()) error {
 	if err := cmp.Or(w.clear(), os.Mkdir(w.path(logDir), 0o700)); err != nil {
 		return err
 	}
-	s, err := w.newStore()
+	s, err := w.withOldHistory(ctx, storeDir, counted)
 	if err != nil {
 		return err
 	}

@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
@@ -18,7 +16,7 @@ import (
 )
 
 // A source is a copy of the old store, whose checkpoint and shelf have been held to their seal.
-// Format 4 keeps results, seals, blocks and a checkpoint's label as today's does, so today's code opens those.
+// Its history has been converted. Format 4 keeps the shelf, blocks and a checkpoint's label as today's does, so today's code opens those.
 type source struct {
 	*format4.Checkpoint
 	store   *store.Store
@@ -33,7 +31,7 @@ func (r *Run) open(ctx context.Context, work workingCopy) (*source, error) {
 	if err := cmp.Or(work.clear(), copyTree(r.Home.StoreDir(), work.path(sourceDir))); err != nil {
 		return nil, err
 	}
-	s, err := store.Open(vfs.Default, work.path(sourceDir))
+	s, err := work.withOldHistory(ctx, sourceDir, r.progress("results converted"))
 	if err != nil {
 		return nil, err
 	}

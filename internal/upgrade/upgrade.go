@@ -20,6 +20,7 @@
 //
 //	upgrade.go   one operator's steps
 //	source.go    opening the old data, and checking that the stop was quiet
+//	history.go   from the old database of results to segments
 //	convert.go   from the old checkpoint to the new
 //	report.go    what the operators are told; faults.go knows the examples that were faulty
 //	agree.go     signatures, the seal and the certificate
@@ -104,7 +105,7 @@ func (r *Run) prepare(ctx context.Context, work workingCopy) (report *Report, er
 	case r.hasConsentedInFolder():
 		certificate, report, err = r.takePart(ctx, work)
 	default:
-		err = r.follow(certificate, work)
+		err = r.follow(ctx, certificate, work)
 	}
 	if err != nil {
 		return nil, err
@@ -160,9 +161,9 @@ func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Re
 }
 
 // follow readies a validator that took no part. It keeps its results, and will get the state from its peers.
-func (r *Run) follow(certificate *Certificate, work workingCopy) error {
+func (r *Run) follow(ctx context.Context, certificate *Certificate, work workingCopy) error {
 	r.Say("The others have upgraded, at block %d. This validator will get the state from them.", certificate.Height())
-	if err := work.keepResultsThrough(certificate.lastOldSeal); err != nil {
+	if err := work.keepResultsThrough(ctx, certificate.lastOldSeal, r.progress("results converted")); err != nil {
 		return err
 	}
 	return r.fence(home.Upgrade{Rules: home.Version, Height: certificate.Height(), Root: certificate.root.String()})

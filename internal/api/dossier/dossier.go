@@ -36,6 +36,8 @@ type Dossier struct {
 	Seals   []client.Proof `json:"seals" doc:"Of each height that seeded one of its draws, lowest first."`
 	Encoded []byte         `json:"encoded" doc:"The bytes that the result's record_digest covers."`
 
+	EncodedHearings []byte `json:"encoded_hearings,omitempty" doc:"The hearings that those bytes name by their digests, joined."`
+
 	older, whollyOlder bool
 }
 
@@ -44,10 +46,20 @@ func (d *Dossier) Older() bool { return d.older }
 
 // New makes the dossier of an ended question, from its record as it was sealed and as that decodes. It checks nothing.
 func New(proof *client.Proof, q *certificate.Question, encoded []byte, c *contract.Case, grounds Grounds, seals []client.Proof) *Dossier {
-	result := client.Sealed(new(view.Result(q, record.Hash("record", encoded))))
+	head, hearings := Cut(encoded)
+	result := client.Sealed(new(view.Result(q, record.RecordDigest(head))))
 	result.Proof = proof
-	return &Dossier{Format: format, Result: result, Record: view.Record(q, c), Grounds: grounds, Seals: append([]client.Proof{}, seals...), Encoded: encoded}
+	return &Dossier{Format: format, Result: result, Record: view.Record(q, c), Grounds: grounds, Seals: append([]client.Proof{}, seals...), Encoded: head, EncodedHearings: hearings}
 }
+
+// Cut returns the head and the hearings of a whole record that is known to be sound.
+func Cut(whole []byte) (head, hearings []byte) {
+	head, _, _ = record.SplitRecord(whole)
+	return head, whole[len(head):]
+}
+
+// Whole is the inverse of [Cut].
+func (d *Dossier) Whole() []byte { return slices.Concat(d.Encoded, d.EncodedHearings) }
 
 // SealsNeeded returns the heights whose seals seeded a question's draws, lowest first.
 func SealsNeeded(q *certificate.Question) (heights []uint64) {
@@ -99,12 +111,12 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 	if err != nil {
 		return nil, err
 	}
-	if record.Hash("record", d.Encoded) != statement.Result.Record {
+	if !statement.Result.Covers(d.Whole()) {
 		return nil, errors.New("the encoded record is not the one that was sealed")
 	} else if err := d.Grounds.check(&statement); err != nil {
 		return nil, err
 	}
-	q, older, err := Decode(d.Encoded)
+	q, older, err := Decode(d.Whole())
 	if err != nil {
 		return nil, errors.New("the record that was sealed is of a version that this program does not know")
 	}
@@ -123,7 +135,7 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the network sealed a record that breaks its own rules: %w", err)
 	}
-	sealed := New(d.Result.Proof, q, d.Encoded, asked, d.Grounds, d.Seals)
+	sealed := New(d.Result.Proof, q, d.Whole(), asked, d.Grounds, d.Seals)
 	sealed.whollyOlder = older
 	sealed.older = older || slices.ContainsFunc(q.Rounds, func(r certificate.Round) bool { return r.Carried })
 	return sealed, nil

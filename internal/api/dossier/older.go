@@ -4,15 +4,13 @@ import (
 	"encoding/json"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/strictjson"
 	"github.com/tallyhall/tallyhall/internal/upgrade/format4"
 )
 
 // Decode reads a sealed vote record, which may be older than these rules.
 func Decode(encoded []byte) (q *certificate.Question, older bool, _ error) {
-	q = new(certificate.Question)
-	if record.Decode(encoded, q) == nil {
+	if q, err := certificate.Decode(encoded); err == nil {
 		return q, false, nil
 	}
 	was, err := format4.Record(encoded)

@@ -33,8 +33,8 @@ func (f *Fetcher) Fetch(ctx context.Context, id string) (*dossier.Dossier, error
 	if err != nil {
 		return nil, err
 	}
-	d := &dossier.Dossier{Record: r, Encoded: r.Encoded}
-	r.Encoded = nil
+	d := &dossier.Dossier{Record: r, Encoded: r.Encoded, EncodedHearings: r.EncodedHearings}
+	r.Encoded, r.EncodedHearings = nil, nil
 	if !r.Status.Ended() || f.Lean && f.addSeals(d) {
 		return d, nil
 	}
@@ -74,11 +74,15 @@ func (c *Checker) Served(d *dossier.Dossier) *certificate.Question {
 	if r == nil {
 		r = new(client.Record)
 	}
+	var err error
 	if r.Status == client.Pending || r.Status == client.Accepted {
 		copy(q.ID[:], unhex(r.ID))
 		q.Contract, q.Position, q.Accepted.Height = r.Contract, r.Position, r.Accepted.Height
 		q.Status = certificate.Status(oneIf(r.Status == client.Accepted))
-	} else if err := record.Decode(d.Encoded, q); err != nil || q.ID.String() != r.ID || q.Status.String() != string(r.Status) {
+	} else {
+		q, err = certificate.Decode(d.Whole())
+	}
+	if err != nil || q.ID.String() != r.ID || q.Status.String() != string(r.Status) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.verdict.add(Verifies, "question "+r.ID, fmt.Sprintf("its record does not come with its own sealed bytes: %v", err))

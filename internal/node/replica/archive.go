@@ -22,12 +22,8 @@ type Ended struct {
 // Ended returns a question that has ended, or nil. Just after a restart it may
 // know of endings that the hall has yet to replay. It reads the vote record only if asked to.
 func (r *Replica) Ended(id record.QuestionID, withRecord bool) (*Ended, error) {
-	location, found, err := r.stored().Locate(id)
-	if err != nil || !found {
-		return nil, err
-	}
-	result, err := r.store.Result(location.Seq)
-	if err != nil {
+	result, found, err := r.stored().Find(id)
+	if !found {
 		return nil, err
 	}
 	ended, err := r.withProof(result, withRecord)
@@ -200,7 +196,7 @@ func (r *Replica) coldRecord(result store.Result) ([]byte, error) {
 	if record.Decode(result.Statement, &sealed) != nil || sealed.Result == nil {
 		return nil, nil
 	}
-	encoded, err := r.Cold.Record(result, func(whole []byte) bool { return record.Hash("record", whole) == sealed.Result.Record })
+	encoded, err := r.Cold.Record(result, sealed.Result.Covers)
 	if errors.Is(err, store.ErrColdSilent) {
 		return nil, err
 	}

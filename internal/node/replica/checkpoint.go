@@ -26,7 +26,7 @@ import (
 // seconds later, and it is saved once that height is sealed.
 type Checkpoint struct {
 	Label
-	Content [][]byte // in pieces: a summary, and then the hall's snapshot
+	Content [][]byte // in pieces: the sum of all ids, a summary, and then the hall's snapshot
 
 	cut *shelf.Layer // nil if it came from a peer
 }
@@ -139,7 +139,7 @@ func (r *Replica) take() *draft {
 	d := &draft{due: now.Clock + allowed, encoded: make(chan struct{})}
 	d.Network, d.Height, d.cut = r.network, now.Height, r.store.Shelf.Cut(now.Height)
 	d.due += min(time.Duration(d.cut.Rows())*summingARow, mostSumming)
-	first := record.Encode(summary{
+	first := record.AppendEncoded(record.Encode(&r.ids), summary{
 		Link: r.link, Noticed: r.noticed, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
 		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries,
 	})
@@ -199,7 +199,10 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 	content := bytes.NewBuffer(saved)
 	_, err = ReadLabel(content)
 	if err == nil {
-		saved, err = record.DecodeFirst(content.Bytes(), &s)
+		saved, err = record.DecodeFirst(content.Bytes(), &r.ids)
+	}
+	if err == nil {
+		saved, err = record.DecodeFirst(saved, &s)
 	}
 	if err != nil {
 		return fmt.Errorf("read the checkpoint: %w", err)

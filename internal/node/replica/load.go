@@ -54,6 +54,9 @@ func NewLoader(network record.Network, genesis *home.Genesis, s *store.Store, he
 	if err != nil {
 		return nil, err
 	}
+	if r.ids, err = s.SumIDs(head.Ended, func() error { return nil }); err != nil {
+		return nil, err
+	}
 	r.link, r.last.logBytes = link, head.LogBytes
 	r.ended.Store(head.Ended)
 	r.logBytes.Store(head.LogBytes)

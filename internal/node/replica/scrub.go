@@ -65,11 +65,34 @@ func (r *Replica) scrubState(ctx context.Context, rest func(context.Context) err
 	return rows.Check(label.Shelf, func() error { return rest(ctx) })
 }
 
-// Scrub checks the checkpoint, its shelf and every sealed height once. It begins at a random
+// scrubIDs holds the index of ids to the sum that the checkpoint begins with.
+func (r *Replica) scrubIDs(ctx context.Context, rest func(context.Context) error) error {
+	saved, rows, err := r.store.OpenState()
+	if saved == nil {
+		return err
+	}
+	var sealed store.IDSum
+	_, labelErr := ReadLabel(saved)
+	start, err := io.ReadAll(io.LimitReader(saved, 2*int64(len(sealed.Sum))))
+	_, decodeErr := record.DecodeFirst(start, &sealed)
+	if err := errors.Join(labelErr, err, decodeErr, saved.Close(), rows.Close()); err != nil {
+		return r.store.Fail(err)
+	}
+	found, err := r.store.SumIDs(sealed.Through, func() error { return rest(ctx) })
+	if err == nil && found != sealed {
+		err = r.store.Fail(errors.New("its index of ids is not the one that was sealed"))
+	}
+	return err
+}
+
+// Scrub checks the checkpoint, its shelf, the index of ids and every sealed height once. It begins at a random
 // one, so that a node that is often restarted still gets to them all. It calls
 // rest between heights, and stops at its error.
 func (r *Replica) Scrub(ctx context.Context, rest func(context.Context) error) error {
 	if err := r.scrubState(ctx, rest); err != nil {
+		return err
+	}
+	if err := r.scrubIDs(ctx, rest); err != nil {
 		return err
 	}
 	last, err := r.store.LastSealed()
@@ -121,14 +144,14 @@ func (r *Replica) checkHeight(height uint64) error {
 		return r.store.Fail(fmt.Errorf("height %d is not what was sealed after height %d", height, before.Height))
 	}
 	for ended < level.Total.Ended {
-		seq, err := r.store.NextResult(ended)
+		next, err := r.store.ResultAfter(ended)
 		if err != nil {
 			return err
 		}
-		if err := r.checkResult(level, ended, seq); err != nil {
+		if err := r.checkResult(level, ended, next); err != nil {
 			return err
 		}
-		ended = seq
+		ended = next.Location.Seq
 	}
 	return nil
 }
@@ -147,11 +170,8 @@ func (r *Replica) sealedBefore(height uint64) (link record.Link, ended uint64, e
 	return link, level.Total.Ended, nil
 }
 
-func (r *Replica) checkResult(level store.Level, before, seq uint64) error {
-	stored, err := r.store.Result(seq)
-	if err != nil {
-		return err
-	}
+func (r *Replica) checkResult(level store.Level, before uint64, stored store.Result) error {
+	seq := stored.Location.Seq
 	var sealed record.Statement
 	if stored.Leaf != slices.Index(level.Leaves, seal.Leaf(stored.Statement)) || record.Decode(stored.Statement, &sealed) != nil || sealed.Seq != seq {
 		return r.store.Fail(fmt.Errorf("result %d is not the one that was sealed", seq))
@@ -174,7 +194,7 @@ func (r *Replica) checkResult(level store.Level, before, seq uint64) error {
 		return r.store.Err()
 	case byID != want || byContract != want || byOwner != seq:
 		return r.store.Fail(fmt.Errorf("result %d is missing from an index", seq))
-	case votes != nil && record.Hash("record", votes) != result.Record:
+	case votes != nil && !result.Covers(votes):
 		return r.store.Fail(fmt.Errorf("the vote record of result %d is not the one that was sealed", seq))
 	}
 	return nil

@@ -17,7 +17,7 @@ import (
 type statements struct {
 	block   *store.Block
 	next    record.Statement // is encoded from here, so that none needs memory of its own
-	encoded arena
+	encoded record.Arena
 }
 
 // state lists what a block's seal will vouch for, and returns the leaf of each
@@ -69,7 +69,7 @@ func (r *Replica) previous(owner string, seq uint64) (previous uint64) {
 
 func (s *statements) add(statement record.Statement) (leaf int, encoded []byte) {
 	s.next = statement
-	encoded = s.encoded.keep(record.AppendEncoded(s.encoded.room(), &s.next))
+	encoded = s.encoded.Encode(&s.next)
 	level := &s.block.Level
 	level.Leaves = append(level.Leaves, seal.Leaf(encoded))
 	return len(level.Leaves) - 1, encoded
@@ -96,65 +96,26 @@ func receiptOf(taken *accounts.Reply) record.Statement {
 
 // An ending is a question's vote record, and the result that sums it up.
 type ending struct {
-	encoded []byte
+	head    []byte
+	parts   []record.Part
 	result  record.Result
-	shared  []*store.Part
 	grounds record.Digest
 }
 
 func (r *Replica) encodeAll(ended []*certificate.Question) []ending {
-	endings, parts := make([]ending, len(ended)), map[*certificate.Hearing]*store.Part{}
-	var records arena
+	endings := make([]ending, len(ended))
+	var records certificate.Encoder
 	for i, q := range ended {
-		encoded := records.keep(record.AppendEncoded(records.room(), q))
-		endings[i] = ending{encoded: encoded, result: view.Result(q, record.Hash("record", encoded)), grounds: dossier.Digest(r.hall, q)}
-		for _, h := range joined(q) {
-			if parts[h] == nil {
-				parts[h] = store.NewPart(record.Encode(h))
-			}
-			endings[i].shared = append(endings[i].shared, parts[h])
-		}
+		e := &endings[i]
+		e.head, e.parts = records.Encode(q)
+		e.result, e.grounds = view.Result(q, record.RecordDigest(e.head)), dossier.Digest(r.hall, q)
 	}
 	return endings
 }
 
-// joined returns, in order, the hearings of each round that was called before a question was asked, for another.
-func joined(q *certificate.Question) (hearings []*certificate.Hearing) {
-	for _, r := range q.Rounds {
-		if r.Hearing.Called.Height >= q.Asked.Height {
-			break
-		}
-		hearings = append(hearings, r.Hearing)
-		for _, w := range r.Wordings {
-			hearings = append(hearings, w.Hearing)
-		}
-	}
-	return hearings
-}
-
 func (s *statements) addResult(e *ending, seq, skipped, previous uint64) {
-	result := &e.result
-	leaf, statement := s.add(record.Statement{Result: result, Seq: seq, Skipped: skipped, Previous: previous, Grounds: &e.grounds})
-	s.block.Results = append(s.block.Results, store.Result{
-		Location: store.Location{Seq: seq, Height: s.block.Level.Height, Request: result.Request},
-		ID:       result.Question, Leaf: leaf, Statement: statement, Record: e.encoded, Shared: e.shared,
-		Owner: result.Owner, Asker: result.Asked.App, Contract: result.Contract, Rank: result.Rank(seq),
-	})
-}
-
-// An arena is the unused end of a buffer that many small encodings share.
-type arena []byte
-
-// room returns where to append the next.
-func (a *arena) room() []byte {
-	const size, usual = 64 << 10, 2 << 10
-	if cap(*a) < usual {
-		*a = make([]byte, 0, size)
-	}
-	return *a
-}
-
-func (a *arena) keep(appended []byte) []byte {
-	*a = appended[len(appended):]
-	return slices.Clip(appended)
+	leaf, statement := s.add(record.Statement{Result: &e.result, Seq: seq, Skipped: skipped, Previous: previous, Grounds: &e.grounds})
+	stored := store.NewResult(&e.result, seq, s.block.Level.Height, leaf, statement)
+	stored.Record, stored.Parts = e.head, e.parts
+	s.block.Results = append(s.block.Results, stored)
 }

@@ -119,10 +119,7 @@ func (g gift) sendHistory(through uint64) error {
 			}
 		}
 		for height = l.Height; ended < l.Total.Ended; {
-			if ended, err = g.store.NextResult(ended); err != nil {
-				return err
-			}
-			if err := g.sendResult(ended, l.Recorded == height); err != nil {
+			if ended, err = g.sendResultAfter(ended, l.Recorded == height); err != nil {
 				return err
 			}
 		}
@@ -174,15 +171,15 @@ func (g gift) addNotices(l *level, ended, last uint64) (notices []store.Placed, 
 	return notices, err
 }
 
-func (g gift) sendResult(seq uint64, withRecord bool) error {
-	r, err := g.store.Result(seq)
+func (g gift) sendResultAfter(seq uint64, withRecord bool) (sent uint64, _ error) {
+	r, err := g.store.ResultAfter(seq)
 	if err == nil && withRecord {
 		r.Record, err = g.store.Record(r)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return g.send(record.Encode(result{Leaf: r.Leaf, Statement: r.Statement, Record: r.Record}))
+	return r.Location.Seq, g.send(record.Encode(result{Leaf: r.Leaf, Statement: r.Statement, Record: r.Record}))
 }
 
 func (g gift) sendCheckpoint(label replica.Label, content io.Reader) error {

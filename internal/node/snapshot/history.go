@@ -52,17 +52,14 @@ func (t *transfer) readLevel(l *level) error {
 			return fmt.Errorf("%w: result %d is not the one that was sealed", errLie, seq)
 		}
 		seq += s.Skipped
-		if !recorded {
-			r.Record = nil
-		} else if record.Hash("record", r.Record) != s.Result.Record {
-			return fmt.Errorf("%w: the vote record of result %d is not the one that was sealed", errLie, seq)
+		stored := store.NewResult(s.Result, seq, l.Height, r.Leaf, r.Statement)
+		if recorded {
+			stored.Record, stored.Parts, err = record.SplitRecord(r.Record)
+			if err != nil || record.RecordDigest(stored.Record) != s.Result.Record {
+				return fmt.Errorf("%w: the vote record of result %d is not the one that was sealed", errLie, seq)
+			}
 		}
-		previous = r.Leaf
-		block.Results = append(block.Results, store.Result{
-			Location: store.Location{Seq: seq, Height: l.Height, Request: s.Result.Request},
-			ID:       s.Result.Question, Leaf: r.Leaf, Statement: r.Statement, Record: r.Record,
-			Owner: s.Result.Owner, Asker: s.Result.Asked.App, Contract: s.Result.Contract, Rank: s.Result.Rank(seq),
-		})
+		previous, block.Results = r.Leaf, append(block.Results, stored)
 	}
 	t.last, t.ended = record.Link{Height: l.Height, Root: root}, l.Total.Ended
 	t.given += 1 + len(block.Results)

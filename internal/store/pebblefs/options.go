@@ -93,3 +93,34 @@ func SyncDir(fs vfs.FS, path string) error {
 	}
 	return errors.Join(dir.Sync(), dir.Close())
 }
+
+// MakeDir durably makes a directory, and any above it that are missing.
+func MakeDir(fs vfs.FS, path string) error {
+	parent := fs.PathDir(path)
+	if _, err := fs.Stat(parent); errors.Is(err, os.ErrNotExist) && parent != path {
+		if err := MakeDir(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDir(fs, parent)
+}
+
+// Share durably gives a new directory some files of another, which must never change again.
+func Share[Name fmt.Stringer](fs vfs.FS, from, to string, names []Name) error {
+	err := MakeDir(fs, to)
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = vfs.LinkOrCopy(fs, fs.PathJoin(from, names[i].String()), fs.PathJoin(to, names[i].String()))
+	}
+	if err != nil {
+		return err
+	}
+	return SyncDir(fs, to)
+}
+
+// Steady has the system write a large file as it grows, so that no sync of it holds up the log's for long.
+func Steady(file vfs.File) vfs.File {
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
+}

@@ -1,0 +1,212 @@
+package ids
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/bits"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	pageBytes   = 2048
+	entryBytes  = 24
+	pageEntries = 85
+	// meanEntries leaves room in most pages, so that four lookups in five read only one. An id takes 27 bytes.
+	meanEntries = 76
+
+	countAt, sumAt = pageEntries * entryBytes, pageBytes - 4
+	streamBytes    = 256 << 10
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A key is an id, enciphered.
+type key struct{ high, low uint64 }
+
+func keyIn(b []byte) key { return key{binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:])} }
+
+func (k key) appendTo(to []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(to, k.high), k.low)
+}
+
+func (k key) compare(other key) int {
+	if k.high != other.high {
+		return cmp.Compare(k.high, other.high)
+	}
+	return cmp.Compare(k.low, other.low)
+}
+
+type entry struct {
+	key key
+	seq uint64
+}
+
+// A page has its entries, their count, and a checksum that also covers its number.
+type page [pageBytes]byte
+
+func (p *page) count() int { return int(p[countAt]) }
+
+func (p *page) entry(i int) entry {
+	b := p[i*entryBytes:]
+	return entry{keyIn(b), binary.BigEndian.Uint64(b[entryBytes-8:])}
+}
+
+func (p *page) add(e entry) {
+	binary.BigEndian.AppendUint64(e.key.appendTo(p[:p.count()*entryBytes]), e.seq)
+	p[countAt]++
+}
+
+func (p *page) sum(number uint64) uint32 { return crc32.Update(uint32(number), castagnoli, p[:sumAt]) }
+
+// A span is the results whose seqs are above after, and not above through. It names their table's file.
+type span struct{ after, through uint64 }
+
+const nameFormat = "%d-%d.ids"
+
+func (s span) String() string { return fmt.Sprintf(nameFormat, s.after, s.through) }
+
+// A table is a file that is written once. Its page 0 has one entry, of the secret and the count. The others have entries by rising key.
+//
+// Invariant: an entry is on the home page of its key, or else every page from there to its own is full. The last page is not full.
+// Keys are spread evenly, so finding one takes about one read and nothing in memory, however large the table.
+type table struct {
+	span
+	secret  key
+	count   uint64
+	file    vfs.File
+	merging bool // under the index's lock
+}
+
+func (t *table) home(k key) uint64 {
+	number, _ := bits.Mul64(k.high, t.count/meanEntries+1)
+	return 1 + number
+}
+
+func openTable(fs vfs.FS, dir string, s span) (*table, error) {
+	file, err := fs.Open(fs.PathJoin(dir, s.String()))
+	if err != nil {
+		return nil, err
+	}
+	t, first := &table{span: s, file: file}, new(page)
+	if err := t.read(first, 0); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	t.secret, t.count = first.entry(0).key, first.entry(0).seq
+	return t, nil
+}
+
+func (t *table) read(p *page, number uint64) error {
+	_, err := t.file.ReadAt(p[:], int64(number*pageBytes))
+	return t.check(p, number, err)
+}
+
+func (t *table) check(p *page, number uint64, readErr error) error {
+	if readErr == nil && p.sum(number) != binary.BigEndian.Uint32(p[sumAt:]) {
+		readErr = errors.New("it is damaged")
+	}
+	if readErr != nil {
+		return fmt.Errorf("page %d of %s: %w", number, t.span, readErr)
+	}
+	return nil
+}
+
+// find returns a key's seq, or 0. It reads into p.
+func (t *table) find(k key, p *page) (seq uint64, _ error) {
+	for number := t.home(k); ; number++ {
+		if err := t.read(p, number); err != nil {
+			return 0, err
+		}
+		i, found := sort.Find(p.count(), func(i int) int { return k.compare(p.entry(i).key) })
+		if found {
+			return p.entry(i).seq, nil
+		} else if i < pageEntries {
+			return 0, nil
+		}
+	}
+}
+
+// A cursor returns entries by rising key, and then the zero entry.
+type cursor func() (entry, error)
+
+func (t *table) entries() cursor {
+	from := bufio.NewReaderSize(io.NewSectionReader(t.file, pageBytes, 1<<62), streamBytes)
+	p, left := new(page), t.count
+	var number uint64
+	var i int
+	return func() (entry, error) {
+		if left == 0 {
+			return entry{}, nil
+		}
+		for i == p.count() {
+			number, i = number+1, 0
+			_, err := io.ReadFull(from, p[:])
+			if err := t.check(p, number, err); err != nil {
+				return entry{}, err
+			}
+		}
+		left, i = left-1, i+1
+		return p.entry(i - 1), nil
+	}
+}
+
+func merged(a, b cursor) cursor {
+	sides := [2]cursor{a, b}
+	var heads [2]entry
+	var errs [2]error
+	for i, next := range sides {
+		heads[i], errs[i] = next()
+	}
+	return func() (entry, error) {
+		i := 0
+		if heads[0].seq == 0 {
+			i = 1
+		} else if heads[1].seq > 0 && heads[1].key.compare(heads[0].key) < 0 {
+			i = 1
+		}
+		least, err := heads[i], cmp.Or(errs[0], errs[1])
+		if err == nil {
+			heads[i], errs[i] = sides[i]()
+		}
+		return least, err
+	}
+}
+
+// write makes the file of a table, whose count must be that of the entries. It calls alive for each page, and stops at its error.
+func (t *table) write(file io.Writer, next cursor, alive func() error) error {
+	to, p := bufio.NewWriterSize(file, streamBytes), new(page)
+	var number uint64
+	var failure error
+	endPage := func() {
+		binary.BigEndian.PutUint32(p[sumAt:], p.sum(number))
+		_, err := to.Write(p[:])
+		*p, number, failure = page{}, number+1, cmp.Or(failure, err, alive())
+	}
+	p.add(entry{t.secret, t.count})
+	for failure == nil {
+		e, err := next()
+		if err != nil {
+			return err
+		} else if e.seq == 0 {
+			break
+		}
+		for number < t.home(e.key) {
+			endPage()
+		}
+		p.add(e)
+		if p.count() == pageEntries {
+			endPage()
+		}
+	}
+	endPage()
+	for failure == nil && number <= t.home(key{high: ^uint64(0)}) {
+		endPage()
+	}
+	return cmp.Or(failure, to.Flush())
+}

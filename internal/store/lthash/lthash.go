@@ -1,0 +1,43 @@
+// Package lthash hashes a set, so that a member can be put in or taken out without reading the others.
+package lthash
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+)
+
+// A Sum is the LtHash of a set (Bellare and Micciancio 1997, with the sizes of Lewi and others 2019):
+// each member is stretched to 1,024 numbers of 16 bits, and these are added. That of the empty set is zero.
+// Finding two sets with one sum is a lattice problem of some 200 bits, whereas for
+// an XOR of hashes it is only a system of linear equations.
+type Sum [2048]byte
+
+var (
+	stretches = sync.Pool{New: func() any { return new(Sum) }}
+	zeros     Sum
+)
+
+// Add puts in the member that has this digest.
+func (s *Sum) Add(member [sha256.Size]byte) { s.add(member, 0) }
+
+// Remove takes it out again.
+func (s *Sum) Remove(member [sha256.Size]byte) { s.add(member, ^uint64(0)) }
+
+// add stretches a digest by AES in counter mode, since processors do that quickly.
+func (s *Sum) add(member [sha256.Size]byte, invert uint64) {
+	stretched := stretches.Get().(*Sum)
+	defer stretches.Put(stretched)
+	block, _ := aes.NewCipher(member[:]) // fails only for a key of another size
+	cipher.NewCTR(block, zeros[:aes.BlockSize]).XORKeyStream(stretched[:], zeros[:])
+
+	// Four numbers are added in each word. Their top bits are left out, so that no carry crosses over.
+	// To subtract, the sum is inverted before and after: a - b = ^(^a + b).
+	const tops = 0x8000_8000_8000_8000
+	for i := 0; i < len(s); i += 8 {
+		a, b := binary.LittleEndian.Uint64(s[i:])^invert, binary.LittleEndian.Uint64(stretched[i:])
+		binary.LittleEndian.PutUint64(s[i:], (a&^tops+b&^tops)^(a^b)&tops^invert)
+	}
+}

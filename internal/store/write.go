@@ -1,0 +1,141 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/store/segment"
+)
+
+// A Block is what one height adds.
+type Block struct {
+	Level   Level             // without leaves if the height is not to be sealed
+	Results []Result          // all of one height, by rising seq and leaf
+	Seals   map[uint64][]byte // by height
+	Notices Notices
+	// Spotless says that no signature or share in the block proved false.
+	Spotless bool
+	// Lacking says that it comes without vote records or notices that are wanted.
+	Lacking bool
+}
+
+// A frame is read whole, and a larger one compresses better. These end one at the next row.
+const resultFrameBytes, recordFrameBytes = 16 << 10, 56 << 10
+
+// Write adds a block, all at once. It can be read as soon as Write returns.
+// A block may be written again, but no result before all that precede it.
+func (s *Store) Write(b Block) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	w := &s.writer
+	w.batch, w.err = s.db.NewBatch(), nil
+	defer w.batch.Close()
+	w.addLevel(&b)
+	w.addResults(b.Results)
+	w.addLists(b.Results)
+	w.addRecords(b.Results)
+	w.addNotices(&b.Notices)
+	for _, height := range slices.Sorted(maps.Keys(b.Seals)) {
+		w.addFrame(segment.Results, height, numberKey(seals, height), b.Seals[height])
+	}
+	if err := cmp.Or(w.err, s.segments.Commit()); err != nil {
+		return s.Fail(err)
+	}
+
+	s.indexing.Lock()
+	defer s.indexing.Unlock()
+	if err := w.batch.Commit(pebble.NoSync); err != nil {
+		return s.Fail(err)
+	}
+	for i := range b.Results {
+		s.ids.Add(b.Results[i].ID, b.Results[i].Location.Seq)
+	}
+	return nil
+}
+
+// A writer turns a block into frames, and the keys that find them. Its buffers serve every block.
+type writer struct {
+	segments *segment.Dir
+	batch    *pebble.Batch
+	err      error
+
+	key, value, payload []byte
+
+	partsFile segment.File
+	parts     map[record.Digest]partPlace // that lie in it
+}
+
+func (w *writer) set(key, value []byte) { w.err = cmp.Or(w.err, w.batch.Set(key, value, nil)) }
+
+// addFrame gives the frame the kind of its key's table.
+func (w *writer) addFrame(series segment.Series, height uint64, key, payload []byte) {
+	w.set(key, record.Encode(w.segments.Append(series, segment.Frame{Kind: key[0], Height: height, Payload: payload})))
+}
+
+// endRows makes a frame of the rows in the payload.
+func (w *writer) endRows(series segment.Series, height uint64, key []byte) {
+	w.addFrame(series, height, key, w.payload)
+	w.payload = w.payload[:0]
+}
+
+func (w *writer) addLevel(b *Block) {
+	height := b.Level.Height
+	if len(b.Level.Leaves) == 0 {
+		return
+	}
+	w.value = b.Level.appendTo(w.value[:0])
+	w.addFrame(segment.Results, height, numberKey(levels, height), w.value)
+	if b.Spotless {
+		w.set(numberKey(spotless, height), nil)
+	}
+	if b.Lacking {
+		w.set(numberKey(lacking, height), nil)
+	}
+}
+
+func (w *writer) addResults(ended []Result) {
+	for i := range ended {
+		r := &ended[i]
+		w.value = record.AppendEncoded(w.value[:0], r)
+		w.payload = appendRow(w.payload, r.Location.Seq, w.value)
+		if len(w.payload) >= resultFrameBytes || i == len(ended)-1 {
+			w.endRows(segment.Results, r.Location.Height, numberKey(results, r.Location.Seq))
+		}
+	}
+}
+
+func (w *writer) addLists(ended []Result) {
+	owned := map[string][]uint64{}
+	for i := range ended {
+		r := &ended[i]
+		w.key, w.value = appendNameKey(w.key[:0], byContract, r.Contract, r.Rank), binary.AppendUvarint(w.value[:0], r.Location.Seq)
+		w.set(w.key, w.value)
+		owned[r.Owner] = append(owned[r.Owner], r.Location.Seq)
+		if r.Asker != r.Owner {
+			w.set(nameKey(byApp, r.Asker, r.Location.Seq-1), nil)
+		}
+	}
+	for owner, seqs := range owned {
+		w.value = appendSeqs(w.value[:0], seqs)
+		w.set(nameKey(byOwner, owner, seqs[len(seqs)-1]), w.value)
+	}
+}
+
+func (w *writer) addNotices(n *Notices) {
+	if len(n.List) == 0 {
+		return
+	}
+	w.value = record.AppendEncoded(w.value[:0], n)
+	w.addFrame(segment.Records, n.Height, numberKey(notices, n.Ended, n.Height), w.value)
+	for app := range n.applications() {
+		w.set(nameKey(byApp, app, n.Ended), nil)
+	}
+}
