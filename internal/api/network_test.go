@@ -322,8 +322,9 @@ func (n *node) seal(effects hall.Effects) {
 		}
 	}
 	for i, q := range effects.Ended {
-		encoded, seq := record.Encode(q), uint64(len(n.ended)+i+1)
-		result := record.Statement{Result: new(view.Result(q, record.Hash("record", encoded))), Seq: seq, Previous: seq - 1, Grounds: new(dossier.Digest(n.hall, q))}
+		encoded, digest := certificate.Encode(q)
+		seq := uint64(len(n.ended) + i + 1)
+		result := record.Statement{Result: new(view.Result(q, digest)), Seq: seq, Previous: seq - 1, Grounds: new(dossier.Digest(n.hall, q))}
 		state(result, func(p seal.Proof) {
 			n.ended = append(n.ended, ending{api.Ended{Seq: seq, Encoded: encoded, Proof: &p}, q})
 		})

@@ -58,6 +58,8 @@ func TestANodeRebuildsWhateverIsDamaged(t *testing.T) {
 		{"store/results/MANIFEST-*", half, true},
 		{"store/results/MANIFEST-*", flipNearEnd, false},
 		{"store/results/*.sst", flipMiddle, true},
+		{"store/segments/results-*", flipMiddle, true},
+		{"store/segments/records-*", half, true},
 		{"store/checkpoint.zst", flipMiddle, true},
 		{"log/blocks/*.sst", half, true},
 		{"log/blocks/*.log", flipMiddle, false},

@@ -6,35 +6,75 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/store/segment"
 )
 
 // sharing is a block whose records all hold the same two hearings.
 func sharing(height uint64) Block {
 	b := block(height)
 	for i := range b.Results {
-		b.Results[i].Record = fmt.Appendf(nil, "%d a hearing %d an appeal.", height, i)
-		b.Results[i].Shared = []*Part{NewPart([]byte("a hearing")), NewPart([]byte("absent")), NewPart([]byte("an appeal"))}
+		b.Results[i].Record, b.Results[i].Parts = fmt.Appendf(nil, "%d and %d", height, i), hearings
 	}
 	return b
 }
 
-func (s *Store) count(table byte) (rows int) {
-	s.span(table, 0, func(it *pebble.Iterator) error {
-		for more := it.First(); more; more = it.Next() {
-			rows++
+var hearings = []record.Part{record.NewPart([]byte("a hearing")), record.NewPart([]byte("an appeal"))}
+
+func (r Result) whole() []byte { return slices.Concat(r.Record, r.Parts[0].Bytes, r.Parts[1].Bytes) }
+
+// frames reads a series' files by themselves, as anyone could who had only those.
+func (s *Store) frames(t *testing.T, series segment.Series) (frames []segment.Frame) {
+	files, err := s.segments.Files()
+	must(t, err)
+	for _, name := range slices.DeleteFunc(files, func(f segment.File) bool { return f.Series != series }) {
+		content, err := s.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(s.fs.PathJoin(s.dir, segmentsDir, name.String()))
+		must(t, err)
+		for at := segment.FirstOffset; at < int64(len(content)); {
+			var frame segment.Frame
+			frame, at, err = segment.ReadFrame(bytes.NewReader(content), int64(len(content)), at)
+			if err != nil || frame.Height/segment.SpanHeights != name.Span {
+				t.Fatalf("%s has a frame of height %d: %v", name, frame.Height, err)
+			}
+			frames = append(frames, frame)
 		}
-		return nil
-	})
-	return rows
+	}
+	return frames
+}
+
+func TestASegmentHasAllThatProvesItsResults(t *testing.T) {
+	const last = segment.SpanHeights - 1 // Its seal comes with a block of the next span.
+	s := open(t, vfs.NewMem())
+	defer s.Close()
+	must(t, errors.Join(s.Write(block(last)), s.Write(block(last+1))))
+	want, got := block(last), Block{}
+	want.Seals, want.Results[0].Record, want.Results[1].Record = block(last+1).Seals, nil, nil
+	for _, frame := range slices.DeleteFunc(s.frames(t, segment.Results), func(f segment.Frame) bool { return f.Height != last }) {
+		switch frame.Kind {
+		case levels:
+			got.Level, _ = DecodeLevel(last, frame.Payload)
+		case seals:
+			got.Seals = map[uint64][]byte{last: frame.Payload}
+		case results:
+			rows, _ := rowsIn(frame.Payload)
+			_, _ = visitRows(rows, func(r Result) bool { got.Results = append(got.Results, r); return true })
+		}
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("it has %+v, and not %+v", got, want)
+	}
 }
 
 // kept returns the first height whose records can be read, and fails unless all later ones are whole.
@@ -47,7 +87,7 @@ func kept(t *testing.T, through uint64, read func(Result) ([]byte, error)) (firs
 			if got != nil {
 				first = min(first, height)
 			}
-			if err != nil || height >= first && !bytes.Equal(got, r.Record) {
+			if err != nil || height >= first && !bytes.Equal(got, r.whole()) {
 				t.Fatalf("height %d has %q, %v", height, got, err)
 			}
 		}
@@ -55,19 +95,44 @@ func kept(t *testing.T, through uint64, read func(Result) ([]byte, error)) (firs
 	return first
 }
 
-func TestASharedPartIsKeptOnceAnEraAndExpiresWithIt(t *testing.T) {
-	const heights = 3*eraHeights - 1
-	s := open(t, vfs.NewMem())
+func TestASharedPartIsKeptOnceASegmentAndExpiresWithIt(t *testing.T) {
+	const span, heights = segment.SpanHeights, 3*segment.SpanHeights - 1
+	disk := vfs.NewCrashableMem()
+	s := open(t, disk)
 	defer s.Close()
 	for height := range uint64(heights) {
 		must(t, s.Write(sharing(height+1)))
 	}
-	for _, c := range []struct{ before, parts int }{{1, 6}, {eraHeights, 6}, {eraHeights + 9, 4}, {heights, 2}} {
+	must(t, s.Flush())
+	for _, c := range []struct{ before, parts int }{{1, 6}, {span - 1, 6}, {span + 9, 4}, {heights, 2}} {
 		must(t, s.ExpireRecords(time.UnixMilli(int64(c.before))))
-		if first := kept(t, heights, s.Record); first != uint64(c.before) || s.count(parts) != c.parts {
-			t.Errorf("after %d, records are kept from %d, with %d parts", c.before, first, s.count(parts))
+		parts := 0
+		for _, frame := range s.frames(t, segment.Records) {
+			parts += bytes.Count(frame.Payload, hearings[0].Bytes) + bytes.Count(frame.Payload, hearings[1].Bytes)
 		}
+		if first := kept(t, heights, s.Record); first != uint64(c.before) || parts != c.parts {
+			t.Errorf("after %d, records are kept from %d, with %d parts", c.before, first, parts)
+		}
+		crashed := open(t, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))}))
+		kept(t, heights, crashed.Record) // No key may outlast its segment.
+		must(t, crashed.Close())
 	}
+}
+
+// The two share files, and each then goes on with a history of its own.
+func TestABackupAndItsOriginalNeverWriteToOneFile(t *testing.T) {
+	disk := vfs.NewMem()
+	s := open(t, disk)
+	must(t, errors.Join(s.Write(sharing(1)), s.Backup("backup")))
+	backup, err := Open(disk, "backup")
+	must(t, err)
+	other := sharing(2)
+	other.Results[0].Record = []byte("another history")
+	must(t, errors.Join(s.Write(sharing(2)), backup.Write(other), s.Write(sharing(3))))
+	if got, err := backup.Record(other.Results[0]); !bytes.Equal(got, other.Results[0].whole()) || kept(t, 1, backup.Record) != 1 || kept(t, 3, s.Record) != 1 {
+		t.Errorf("the backup has %q, %v", got, err)
+	}
+	must(t, errors.Join(s.Close(), backup.Close()))
 }
 
 func TestRecordsAreDroppedOnlyOnceTheyAreInColdStorage(t *testing.T) {
@@ -92,7 +157,7 @@ func TestRecordsAreDroppedOnlyOnceTheyAreInColdStorage(t *testing.T) {
 // sealedIn reads cold storage as a node does, which knows each record's digest.
 func sealedIn(cold *Cold) func(Result) ([]byte, error) {
 	return func(r Result) ([]byte, error) {
-		return cold.Record(r, func(whole []byte) bool { return bytes.Equal(whole, r.Record) })
+		return cold.Record(r, func(whole []byte) bool { return bytes.Equal(whole, r.whole()) })
 	}
 }
 
@@ -171,7 +236,7 @@ func TestNoFlippedBitOfAColdFileGivesAPanicOrAnotherRecord(t *testing.T) {
 		damaged[bit/8] ^= 1 << (bit % 8)
 		must(t, os.WriteFile(files[0], damaged, 0o600))
 		_, _ = sealedIn(cold)(want[0])
-		if last, _ := cold.Last(); last != nil && !bytes.Equal(last, want[len(want)-1].Record) {
+		if last, _ := cold.Last(); last != nil && !bytes.Equal(last, want[len(want)-1].whole()) {
 			t.Errorf("with bit %d flipped, the last record is %q", bit, last)
 		}
 	}

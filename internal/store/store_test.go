@@ -2,10 +2,12 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -202,33 +203,90 @@ func TestADamagedCheckpointIsRefused(t *testing.T) {
 	}
 }
 
-func TestFiltersHoldOnlyIDs(t *testing.T) {
-	filter := newIDFilter()
-	writer := filter.NewWriter(pebble.TableFilter)
-	id, claim := idKey(record.QuestionFor("app", "key")), contractKey("policy", 1)
-	writer.AddKey(id)
-	for rank := range uint64(100_000) {
-		writer.AddKey(contractKey("policy", rank))
+// The blocks fill several frames each, their seqs have gaps, and some are written twice.
+func TestEveryListIsWholeAcrossFrames(t *testing.T) {
+	disk, random := vfs.NewMem(), rand.New(rand.NewPCG(5, 6))
+	s := open(t, disk)
+	var all, owned []uint64
+	var seq uint64
+	for height := uint64(1); height <= 6; height++ {
+		var b Block
+		seq += height % 2 * 7
+		for leaf := range 1 + random.IntN(90) {
+			seq++
+			r := Result{Location: Location{Seq: seq, Height: height}, ID: record.QuestionFor("", fmt.Sprint(seq)), Leaf: leaf, Statement: make([]byte, 900), Rank: seq}
+			r.Record, all = bytes.Repeat(r.ID[:], 200), append(all, seq)
+			if random.IntN(3) == 0 {
+				r.Owner, r.Contract, owned = "a", "a", append(owned, seq)
+			}
+			b.Results = append(b.Results, r)
+		}
+		for range 1 + height%2 {
+			must(t, s.Write(b))
+		}
 	}
-	built := writer.Finish(nil)
-	if len(built) > 100 || !filter.MayContain(pebble.TableFilter, built, id) || !filter.MayContain(pebble.TableFilter, built, claim) {
-		t.Errorf("a filter of %d bytes must be small, and deny no key that its table has", len(built))
+	must(t, s.Close())
+	s = open(t, disk)
+	defer s.Close()
+	var got []uint64
+	addSeq := func(seq uint64) bool { got = append(got, seq); return true }
+	add := func(r Result) bool { return addSeq(r.Location.Seq) }
+	for at := range seq + 3 {
+		expect := func(list string, err error, among []uint64, direction int) {
+			want := slices.DeleteFunc(slices.Clone(among), func(seq uint64) bool { return cmp.Compare(seq, at) != direction })
+			if direction < 0 {
+				slices.Reverse(want)
+			}
+			if err != nil || !slices.Equal(got, want) {
+				t.Fatalf("%s %d gives %v, and not %v: %v", list, at, got, want, err)
+			}
+			got = nil
+		}
+		expect("after", s.After(at, add), all, 1)
+		expect("before", s.Before(at, add), all, -1)
+		expect("the contract after", s.OnContract("a", at, add), owned, 1)
+		expect("the contract before", s.DownContract("a", at, add), owned, -1)
+		expect("the owner before", s.OfOwner("a", at, addSeq), owned, -1)
+		for next, _ := s.NextOfOwner("a", at); next > 0; next, _ = s.NextOfOwner("a", next) {
+			addSeq(next)
+		}
+		expect("the owner after", s.Err(), owned, 1)
+		r, found, err := s.Find(record.QuestionFor("", fmt.Sprint(at)))
+		if whole, _ := s.Record(r); found && bytes.Equal(whole, bytes.Repeat(r.ID[:], 200)) {
+			add(r)
+		}
+		expect("the id of", err, all, 0)
 	}
 }
 
-func TestALongHistoryDoesWithoutItsDeepestFilters(t *testing.T) {
-	fs := vfs.NewMem()
-	s, late := open(t, fs), uint64(mostFiltered)
-	must(t, s.Write(block(1)))
-	if !s.deepFilters() {
-		t.Error("a short one uses them")
-	}
-	must(t, s.Write(block(late)))
-	must(t, s.Close())
-	s = open(t, fs)
+// The database flushes by itself here, and the ids fill a table.
+func TestPowerLossWithoutACheckpointLeavesWholeBlocks(t *testing.T) {
+	const blocks, each = 140, 1000
+	disk := vfs.NewCrashableMem()
+	s := open(t, disk)
 	defer s.Close()
-	if s.deepFilters() || !has(t, s, 1) || !has(t, s, late) || has(t, s, 2) {
-		t.Error("a long one must not, and must find the same")
+	idOf := func(seq uint64) record.QuestionID { return record.QuestionFor("", fmt.Sprint(seq)) }
+	var survived uint64
+	for height := uint64(1); height <= blocks; height++ {
+		b := Block{Level: block(height).Level}
+		for seq := (height-1)*each + 1; seq <= height*each; seq++ {
+			b.Results = append(b.Results, Result{Location: Location{Seq: seq, Height: height}, ID: idOf(seq), Contract: idOf(seq).String()})
+		}
+		must(t, s.Write(b))
+		if height%20 > 0 {
+			continue
+		}
+		crashed := open(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+		survived, _ = crashed.LastApplied()
+		for h := uint64(1); h <= height; h++ {
+			if _, found, err := crashed.Locate(idOf(h * each)); err != nil || found != (h <= survived) {
+				t.Fatalf("%d blocks are left, and block %d's last question gives %v, %v", survived, h, found, err)
+			}
+		}
+		must(t, crashed.Close())
+	}
+	if survived == 0 {
+		t.Error("the database never flushed")
 	}
 }
 

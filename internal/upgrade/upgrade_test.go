@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/examples"
@@ -122,12 +123,29 @@ func TestNothingThatAClientCouldSeeMayFollowTheCheckpoint(t *testing.T) {
 
 func TestALatecomerGivesUpNoSeal(t *testing.T) {
 	h := &home.Home{Dir: t.TempDir()}
-	s, err := store.Open(vfs.Default, h.StoreDir())
+	old, err := pebble.Open(filepath.Join(h.StoreDir(), resultsDir), nil)
 	check(t, err)
-	check(t, s.Write(store.Block{Level: store.Level{Height: 20, Leaves: make([]record.Digest, 3)}, Seals: map[uint64][]byte{20: {1}}}), s.Close())
+	level := append(record.Encode(record.Total{}), make([]byte, 4*len(record.Digest{}))...)
+	check(t, old.Set(oldKey(oldLevels, 20), level, nil), old.Set(oldKey(oldSeals, 20), []byte{1}, nil), old.Flush(), old.Close())
 	work := workingCopy{h, workDir(h)}
-	check(t, work.keepResultsThrough(20))
-	if err := work.keepResultsThrough(14); err == nil || !strings.Contains(err.Error(), "has a seal of block 20") {
+	check(t, work.keepResultsThrough(t.Context(), 20, nil))
+	if err := work.keepResultsThrough(t.Context(), 14, nil); err == nil || !strings.Contains(err.Error(), "has a seal of block 20") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnOldRecordGetsItsSharedHearingsBack(t *testing.T) {
+	const height = 3*oldEraHeights + 1
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	check(t, err)
+	defer db.Close()
+	cuts := []oldCut{{At: 2, Part: [16]byte{1}}, {At: 12, Part: [16]byte{2}}}
+	check(t, db.Set(oldKey(oldVotes, height, 5), append(record.Encode(cuts), "a , ."...), nil), db.Set(append(oldKey(oldParts, 3), cuts[0].Part[:]...), []byte("hearing!"), nil))
+	if whole, err := (oldHistory{db: db}).record(height, 5); err == nil {
+		t.Errorf("a part is missing, and the record is %q", whole)
+	}
+	check(t, db.Set(append(oldKey(oldParts, 3), cuts[1].Part[:]...), []byte("an appeal"), nil))
+	if whole, err := (oldHistory{db: db}).record(height, 5); string(whole) != "a hearing!, an appeal." {
+		t.Errorf("got %q, %v", whole, err)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // Two outcomes on one contract were acknowledged, and the log then halted until
@@ -95,7 +94,9 @@ func (r *run) witness(scripts ...string) Witness {
 }
 
 func served(q *certificate.Question) *dossier.Dossier {
-	d := &dossier.Dossier{Record: &client.Record{ID: q.ID.String(), Status: client.Final, Position: q.Position}, Encoded: record.Encode(q)}
+	d := &dossier.Dossier{Record: &client.Record{ID: q.ID.String(), Status: client.Final, Position: q.Position}}
+	whole, _ := certificate.Encode(q)
+	d.Encoded, d.EncodedHearings = dossier.Cut(whole)
 	for _, height := range dossier.SealsNeeded(q) {
 		signature := signatureAt(height)
 		d.Seals = append(d.Seals, client.Proof{Height: height, Signature: signature[:]})

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	export "github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	rules "github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/liar"
@@ -148,7 +149,8 @@ func (r *recording) behaviour() string {
 		}
 		for _, q := range effects.Ended {
 			ended[q.ID] = endedAt{q.Request, q.Ended.Height}
-			sum.Write(record.Encode([]any{view.Result(q, record.Hash("record", record.Encode(q))), export.Digest(h, q)}))
+			_, digest := certificate.Encode(q)
+			sum.Write(record.Encode([]any{view.Result(q, digest), export.Digest(h, q)}))
 		}
 		sum.Write(record.Encode([]any{effects.NeedsSeal, view.Notices(h, effects)}))
 	}

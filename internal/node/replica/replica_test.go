@@ -251,7 +251,7 @@ func TestAResultHasNoProofUntilItIsSealed(t *testing.T) {
 	s.block(s.shares()...)
 	<-changed
 	ended, _ = s.Ended(id, true)
-	if result := s.verify(*ended.Proof).Result; result.Question != id || result.Record != record.Hash("record", ended.Encoded) {
+	if result := s.verify(*ended.Proof).Result; result.Question != id || !result.Covers(ended.Encoded) {
 		t.Fatalf("proved %+v", result)
 	}
 }

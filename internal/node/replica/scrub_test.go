@@ -51,7 +51,7 @@ func TestDamageToAnyFileIsFoundOrHarmless(t *testing.T) {
 		"it is removed":             func([]byte) []byte { return nil },
 	}
 	files := []string{"store/checkpoint.zst"}
-	for _, dir := range []string{"store/results/", "store/shelf/"} {
+	for _, dir := range []string{"store/results/", "store/segments/", "store/shelf/"} {
 		names, err := s.disk.List(dir)
 		s.must(err)
 		for _, name := range names {
@@ -135,6 +135,19 @@ func TestAScrubHoldsEveryResultToItsSeal(t *testing.T) {
 		if _, err := s.Ended(result.ID, true); err == nil {
 			t.Errorf("%s is spoilt, and the store still answers", name)
 		}
+	}
+}
+
+func TestAScrubHoldsTheIndexOfIDsToTheCheckpoint(t *testing.T) {
+	s := settled(t)
+	s.must(s.scrubIDs(t.Context(), tireless))
+	s.ids.Add(record.QuestionFor("app", "one that the index lacks"), 1)
+	for range 2 { // The first may have been taken already.
+		for s.block(s.shares()...).Checkpoint == nil {
+		}
+	}
+	if err := s.Scrub(t.Context(), tireless); !isDamage(err) {
+		t.Errorf("the scrub gives %v", err)
 	}
 }
 
