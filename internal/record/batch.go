@@ -100,6 +100,9 @@ func Peek(entry []byte) (*Batch, error) {
 	return b, nil
 }
 
+// PackedSize returns how many bytes of its entry are not the signature.
+func (b *Batch) PackedSize() int { return len(b.pack(nil)) }
+
 // Open decodes an entry and checks it against the validators' keys.
 func Open(entry []byte, network Network, keys []ed25519.PublicKey) (Verified, error) {
 	b, err := Peek(entry)

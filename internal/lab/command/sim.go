@@ -38,8 +38,8 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 		Example: "  tallyhall-lab sim --scenario scenarios/peak.yaml --validators 40 --slowest 3",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if options.LogDelay < 0 || options.LogDelay > time.Minute || options.Slowest < 0 || options.VoteCost < 0 {
-				return cli.BadInput(errors.New("--log-delay goes from 0 to 1m, and --slowest and --vote-cost cannot be negative"))
+			if options.LogDelay < 0 || options.LogDelay > time.Minute || options.Slowest < 0 || min(options.VoteCost, options.ByteCost) < 0 {
+				return cli.BadInput(errors.New("--log-delay goes from 0 to 1m, and --slowest, --vote-cost and --byte-cost cannot be negative"))
 			}
 			if cmd.Flags().Changed("slowest") {
 				options.Explain = cmd.OutOrStdout()
@@ -64,6 +64,9 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 	// --vote-cost lets slow machines fall behind: without it, sim missed an overload that refused 24% of real questions
 	// (journal/losing-a-tenth.md). It is 0 since the cost depends on the machine. Give it to study overload.
 	cmd.Flags().DurationVar(&options.VoteCost, "vote-cost", 0, "what one vote takes a median machine to apply, such as 3us; slower machines fall behind")
+	// --byte-cost lets a full log slow down, as a real one does. It is 0 since the cost depends on the links. Give it with
+	// --vote-cost; journal/measuring-at-400.md holds the two against a real run.
+	cmd.Flags().DurationVar(&options.ByteCost, "byte-cost", 0, "what each byte adds to the time that a block takes, such as 330ns")
 	// --slowest and --cpuprofile explain a run that missed a limit, or was slow. They are off since most runs need no
 	// explaining. Not measured; the nearest entry is journal/simulator.md.
 	cmd.Flags().IntVar(&options.Slowest, "slowest", 0, "say where the time went, with the stories of `N` slow, undetermined and wrong questions")
@@ -114,7 +117,7 @@ func adjust(settings *steering.Settings, changes string) error {
 // replay spells out the defaults too, so that the command outlives a change to them.
 func replay(flags *scenarioFlags, s *scenario.Scenario, delay time.Duration) string {
 	command := fmt.Sprintf("tallyhall-lab sim --scenario %q --seed %d --log-delay %s", flags.file, s.Seed, delay)
-	for _, name := range []string{"validators", "rate", "duration", "vote-cost", "steer"} {
+	for _, name := range []string{"validators", "rate", "duration", "vote-cost", "byte-cost", "steer"} {
 		if flag := flags.cmd.Flag(name); flag.Changed {
 			command += fmt.Sprintf(" --%s %s", name, flag.Value)
 		}

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 const crash = `
@@ -47,5 +49,32 @@ func TestMachinesAtTheirLimitRecoverFromACrash(t *testing.T) {
 	s.Seed, s.Duration, o.LogDelay, o.VoteCost = 5004, 200*time.Second, 400*time.Millisecond, 550*time.Microsecond
 	if r := play(t, s, o); *r.RefusedShare > 0 {
 		t.Errorf("%v refused", *r.RefusedShare)
+	}
+}
+
+func TestALargeBlockMissesTurns(t *testing.T) {
+	const gap = 100 * time.Millisecond
+	block := []entry{{Batch: &record.Batch{Records: record.Records{Requests: []record.Request{{Kind: record.Ask, Body: make([]byte, 1000)}}}}}}
+	_, bytes := fit(block)
+	c, blocks := carriage{perByte: gap * 3 / 2 / time.Duration(bytes)}, 0
+	for range 1000 {
+		c.load(block)
+		if _, arrived := c.unload(gap); arrived {
+			blocks++
+		}
+	}
+	if blocks != 400 {
+		t.Errorf("%d blocks came in 1,000 turns, when each takes two and a half", blocks)
+	}
+}
+
+func TestASlowLogCostsTimeAndNoAnswer(t *testing.T) {
+	t.Parallel()
+	s, o := parse(crash), options()
+	s.Duration, o.LogDelay = 20*time.Second, 400*time.Millisecond
+	free := play(t, s, o)
+	o.ByteCost = 15 * time.Microsecond
+	if slow := play(t, s, o); *slow.AcceptedP50 < *free.AcceptedP50+1 || *slow.WrongShare > *free.WrongShare {
+		t.Errorf("half were accepted in %v s against %v, and %v were wrong", *slow.AcceptedP50, *free.AcceptedP50, *slow.WrongShare)
 	}
 }
