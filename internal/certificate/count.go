@@ -18,12 +18,23 @@ type Counter struct {
 
 	against *contract.Ruled // see [Question.SureReport]
 	old     *ruledVote      // the answer under appeal, if any
-	votes   []ruledVote     // each that differs. Many of a hearing's do not, but for which sites their seats heard
+	votes   []ruledVote     // each that is no twin of an earlier one
 	places  []uint16        // among those, from 1, of each of the hearing's votes so far
 	rulings []payment       // each that differs
 	input   count.Hearing
 	found   contract.Answer
+
+	// room holds the lists of a usual hearing, which then lie in one piece of memory.
+	room struct {
+		places  [2 * usualVotes]uint16
+		seats   [40]uint16
+		plain   [usualRuled]count.Vote
+		rulings [2]payment
+		votes   [usualRuled]ruledVote
+	}
 }
+
+const usualRuled = 5
 
 // A ruledVote is what a vote, or the answer under appeal, means for the question.
 type ruledVote struct {
@@ -34,6 +45,7 @@ type ruledVote struct {
 	lacks    contract.Link   // see [Counter.lacks]
 	ruling   int             // see [count.Vote.Ruling]
 	near     []bool          // to each of the counter's votes, as far as that has been needed
+	fewNear  [16]bool
 }
 
 // NewCounter returns a counter for the question's present stage.
@@ -47,6 +59,7 @@ func NewCounter(q *Question, c *contract.Case, h *Hearing, roster *Roster) *Coun
 func (k *Counter) Begin(q *Question, c *contract.Case, h *Hearing, roster *Roster) {
 	k.q, k.asCase, k.h, k.roster, k.against = q, c, h, roster, q.SureReport(c.Template())
 	in := &k.input
+	k.places, k.rulings, k.votes, in.Seats, in.Votes = k.room.places[:0], k.room.rulings[:0], k.room.votes[:0], k.room.seats[:0], k.room.plain[:0]
 	if in.Near == nil {
 		in.Near, in.Diverse = k.near, func(seats ballot.Set, first int) bool { return k.roster.diverse(k.h, seats, first) }
 	}
@@ -59,15 +72,11 @@ func (k *Counter) Begin(q *Question, c *contract.Case, h *Hearing, roster *Roste
 	}
 }
 
-// Clear has a counter forget its hearing, and keep its memory for another.
+// Clear has a counter forget its hearing, so that it can serve another.
 func (k *Counter) Clear() {
-	for i := range k.votes {
-		k.votes[i] = ruledVote{near: k.votes[i].near[:0]}
-	}
 	near, diverse := k.input.Near, k.input.Diverse
-	k.input.Clear()
+	*k = Counter{}
 	k.input.Near, k.input.Diverse = near, diverse
-	*k = Counter{votes: k.votes[:0], places: k.places[:0], rulings: k.rulings[:0], input: k.input}
 }
 
 // Stop has a counter go by a copy of its hearing from now on, which gets no more votes.
@@ -108,11 +117,11 @@ func (k *Counter) Tally() count.Tally {
 // catchUp rules on the votes that are new.
 func (k *Counter) catchUp() {
 	if len(k.places) < len(k.h.Votes) {
-		for _, vote := range k.h.Unpacked(k.asCase.Template())[len(k.places):] {
-			k.places = append(k.places, uint16(1+k.intern(vote)))
+		for _, said := range k.h.Said(k.asCase.Template())[len(k.places):] {
+			k.places = append(k.places, k.placeOf(said))
 		}
 	}
-	k.input.Called, k.input.Seats = len(k.h.Seats), k.input.Seats[:0]
+	k.input.Called, k.input.Seats = len(k.h.Seats), slices.Grow(k.input.Seats[:0], len(k.h.Seats))
 	for i := range k.h.Seats {
 		place := k.h.Seats[i].Vote
 		if place > 0 {
@@ -122,9 +131,12 @@ func (k *Counter) catchUp() {
 	}
 }
 
-// intern rules on a vote, and returns its index among the counter's.
-func (k *Counter) intern(vote contract.Vote) int {
-	var v ruledVote
+// placeOf rules on the hearing's next vote, unless it has on its twin.
+func (k *Counter) placeOf(said Said) uint16 {
+	if said.Twin < len(k.places) {
+		return k.places[said.Twin]
+	}
+	v, vote := ruledVote{}, said.Vote
 	v.Ruled, v.failure = k.rule(vote)
 	if v.Shown != v.Answer && !k.asCase.Alike(v.Answer, v.Shown) { // No other seat would have agreed to it.
 		v.Shown = v.Answer
@@ -133,25 +145,11 @@ func (k *Counter) intern(vote contract.Vote) int {
 	if v.lacks != contract.NoLink && k.q.Held() != nil { // The count without the link has been made.
 		v.Waits = true
 	}
-	silent := k.against != nil && !vote.Speaks()
-	for i := range k.votes {
-		if k.votes[i].isSame(&v) && k.input.Votes[i].Silent == silent {
-			return i
-		}
-	}
 	v.resolved, v.reported = k.resolve(v.Ruled), k.asCase.IsReport(v.Ruled)
-	plain, i := k.plain(&v), len(k.votes)
-	plain.Silent = silent
-	k.votes, k.input.Votes = slices.Grow(k.votes, 1)[:i+1], append(k.input.Votes, plain)
-	v.near = k.votes[i].near // which is empty, and may have room
-	k.votes[i] = v
-	return i
-}
-
-// isSame reports whether nothing could tell two votes apart. It may miss some that are.
-func (v *ruledVote) isSame(o *ruledVote) bool {
-	return v.Answer == o.Answer && v.Shown == o.Shown && v.Waits == o.Waits && v.Began == o.Began && v.lacks == o.lacks &&
-		v.Ruling == o.Ruling && slices.Equal(v.Earlier, o.Earlier) && v.failure == nil && o.failure == nil
+	plain := k.plain(&v)
+	plain.Silent = k.against != nil && !vote.Speaks()
+	k.votes, k.input.Votes = append(k.votes, v), append(k.input.Votes, plain)
+	return uint16(len(k.votes))
 }
 
 // rule waits for a site that could change the payment. Once a reading has waited for it in vain, what is owed whatever it says is paid.
@@ -224,6 +222,9 @@ func (k *Counter) near(vote int) []bool {
 	centre := k.old
 	if vote != count.Old {
 		centre = &k.votes[vote]
+	}
+	if centre.near == nil {
+		centre.near = centre.fewNear[:0]
 	}
 	for i := len(centre.near); i < len(k.votes); i++ {
 		v := &k.votes[i]
