@@ -81,6 +81,9 @@ func (b Brief) ArticleRequest(address string) source.Request {
 	return request
 }
 
+// Site returns whose source i is.
+func (b Brief) Site(i int) string { return b.readings[i].site }
+
 // Mapped reports whether source i is answered by [Case.Map], and not by a model.
 func (b Brief) Mapped(i int) bool { return b.readings[i].group.mapping != nil }
 

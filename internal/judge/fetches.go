@@ -124,7 +124,10 @@ func (f *Fetch) allPutOffTooLong() bool {
 
 // OnFetched takes the outcome of a fetch.
 func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
-	j.now, f.got, f.site = now, page, page.Site()
+	j.now, f.got, f.site = now, page, f.asked
+	if f.site == "" || page.URL != f.URL {
+		f.site = page.Site()
+	}
 	j.checkWeb(f)
 	if f.phase == probing {
 		return

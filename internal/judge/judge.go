@@ -33,6 +33,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/evidence"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -75,6 +76,7 @@ type Judge struct {
 	laboured   time.Time // when it last had a long task under way
 	inLine     time.Time // and one that waited for a site's rate
 
+	known  []evidence.Page // only room, for [Judge.hear]
 	work   Work
 	wakeAt time.Time
 }

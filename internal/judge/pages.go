@@ -70,7 +70,10 @@ func (p *page) content() *source.Page {
 
 // add has a task fetch an address. It comes to the same in whatever order several things lead there.
 func (j *Judge) add(t *task, request source.Request, p *page) {
-	s := t.site(source.Site(request.URL))
+	j.addAt(t, t.site(source.Site(request.URL)), request, p)
+}
+
+func (j *Judge) addAt(t *task, s *site, request source.Request, p *page) {
 	for _, other := range s.pages {
 		if other.fetch.Request != request || other.kind == omitted {
 			continue
@@ -82,6 +85,7 @@ func (j *Judge) add(t *task, request source.Request, p *page) {
 		return
 	}
 	p.fetch = j.fetch(t, request)
+	p.fetch.asked = s.name
 	s.pages = append(s.pages, p)
 }
 

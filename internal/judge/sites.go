@@ -78,7 +78,8 @@ func (j *Judge) hear(t *task, s *site) voice {
 		return voice{state: fetching}
 	}
 	var v voice
-	known := make([]evidence.Page, len(pages))
+	j.known = slices.Grow(j.known[:0], len(pages))
+	known := j.known[:len(pages)]
 	for i, p := range pages {
 		known[i] = evidence.Page{Span: t.span(p), Role: t.role(s, p, stray), Pending: p.own != nil, Fault: p.fault}
 		if p.mapped != nil && p.fault == noFault {

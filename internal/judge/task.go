@@ -8,7 +8,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // A task is one seat on a hearing, up to its commitment, or up to its explanation if it has forgotten that. [Judge.progress] works
@@ -90,8 +89,9 @@ func (j *Judge) begin(t *task) {
 		if request.List {
 			p.kind = list
 		}
-		j.add(t, request, p)
-		t.site(source.Site(request.URL)).named = true
+		s := t.site(t.brief.Site(i))
+		s.named = true
+		j.addAt(t, s, request, p)
 	}
 	for _, link := range t.brief.Links {
 		j.add(t, t.brief.ArticleRequest(link), &page{kind: linked})

@@ -68,6 +68,7 @@ type Fetch struct {
 	began     certificate.Clock
 	startedAt time.Time
 	got       source.Page
+	asked     string        // the site of its address, if a task has worked that out
 	site      string        // after redirects
 	digest    record.Digest // of what a model would be shown
 	bytes     int           // that it counts for, in the judge's bulk
