@@ -1,0 +1,265 @@
+//go:build linux
+
+package order
+
+import (
+	"context"
+	"crypto/ed25519"
+	crand "crypto/rand"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	abciclient "github.com/cometbft/cometbft/abci/client"
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/mempool"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/proxy"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
+)
+
+// wave is the time over which one step's votes arrive.
+const wave = 80 * time.Millisecond
+
+// A crowd plays all the members but one, as that one sees them. It plays only first
+// rounds in which it proposes, so a run must end before the real node's turn.
+type crowd struct {
+	abci.BaseApplication
+	keys    []ed25519.PrivateKey
+	self    int // the real node
+	chain   *chain
+	state   sm.State
+	blocks  *blockStore
+	reached atomic.Int64 // the real node's height
+
+	mu         sync.Mutex
+	neighbours []*neighbour
+	offers     [][]byte
+	taken      map[txID]bool
+	parts      []frame // of the open height's block
+}
+
+func newCrowd(cfg Config, keys []ed25519.PrivateKey) *crowd {
+	sure(0, cfg.complete())
+	disk := sure(openDisk(cfg, vfs.NewMem()))
+	c := &crowd{keys: keys, self: cfg.Self, chain: sure(openChain(cfg, disk, nil)), taken: map[txID]bool{}}
+	c.state, c.blocks, _ = resume(cfg, c.chain, disk) // An empty disk cannot fail it.
+
+	ctx, real := context.Background(), cfg.Members[cfg.Self]
+	calls, callers := c.chain.latest().neighbours(cfg.Self, cfg.Peers)
+	linked := make(chan *neighbour, len(calls)+len(callers))
+	gossip := func(link *mesh.Link) {
+		n := &neighbour{link: link, has: map[string]bool{}}
+		linked <- n
+		go n.speak(c.rest())
+		c.listen(n)
+	}
+	for i, member := range cfg.Members {
+		if i == cfg.Self {
+			continue
+		}
+		m := sure(mesh.Listen(member.Addr, keys[i]))
+		m.SetMembers([]mesh.Member{{Number: cfg.Self, Key: real.Key, Addr: real.Addr}})
+		go m.Serve(ctx, mesh.Service{Name: cfg.Service("gossip"), Serve: gossip}, mesh.Service{Name: cfg.Service("offers"), Serve: c.takeOffers})
+		for slices.Contains(callers, i) && sleep(ctx, 20*time.Millisecond) {
+			if link, err := m.Dial(ctx, cfg.Self, cfg.Service("gossip")); err == nil {
+				go gossip(link)
+				break
+			}
+		}
+	}
+	for range cap(linked) {
+		c.neighbours = append(c.neighbours, <-linked)
+	}
+	return c
+}
+
+func (c *crowd) rest() time.Duration {
+	return time.Millisecond + time.Duration(len(c.keys))*10*time.Microsecond
+}
+
+func (c *crowd) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(r.Txs)), AppHash: c.chain.past(r.Height + 1)}, nil
+}
+
+func (c *crowd) listen(n *neighbour) {
+	for {
+		f, err := readFrame(n.link, gossipLimits(len(c.keys)), 0)
+		if err != nil {
+			return
+		}
+		switch f.kind() {
+		case kindStatus:
+			c.reached.Store(max(c.reached.Load(), f.at().height))
+			n.send(time.Time{}, newFrame(kindStatus, f.at(), []byte{0}))
+		case kindVote:
+			n.onVote(f)
+		case kindPull:
+			c.mu.Lock()
+			n.send(time.Time{}, c.parts...)
+			c.mu.Unlock()
+		default:
+		}
+	}
+}
+
+func (c *crowd) takeOffers(link *mesh.Link) {
+	for {
+		f, err := readFrame(link, offerLimits, 0)
+		if err != nil {
+			return
+		}
+		if f.kind() == kindAsk {
+			_ = link.Write(newFrame(kindStand, position{}, nil)) // The next read tells.
+			continue
+		}
+		c.mu.Lock()
+		if id := idOf(f.body()); !c.taken[id] {
+			c.taken[id], c.offers = true, append(c.offers, f.body())
+		}
+		c.mu.Unlock()
+	}
+}
+
+func (c *crowd) run(entryBytes int) {
+	connection := proxy.NewAppConnConsensus(abciclient.NewLocalClient(nil, c), proxy.NopMetrics())
+	executor := sm.NewBlockExecutor(stateStore{chain: c.chain}, cmtlog.NewNopLogger(), connection, &mempool.NopMempool{}, sm.EmptyEvidencePool{}, c.blocks)
+	r, last := c.chain.latest(), &types.Commit{}
+	for at := (position{height: 1}); r.proposer(at.turn()) != c.self; at.height++ {
+		for c.reached.Load() < at.height {
+			time.Sleep(time.Millisecond)
+		}
+		began := time.Now()
+		c.mu.Lock()
+		txs := append([][]byte{stampTx(began.Add(time.Millisecond))}, c.offers...)
+		c.offers = nil
+		c.mu.Unlock()
+		for range r.size() - 1 {
+			txs = append(txs, entryTx(noise(entryBytes)))
+		}
+		block := sure(c.state.MakeBlock(at.height, types.ToTxs(txs), last, nil, r.keys[r.proposer(at.turn())].Address()))
+		parts := sure(block.MakePartSet(types.BlockPartSizeBytes))
+		id := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
+		prevotes, precommits := c.sign(at, prevote, id, began), c.sign(at, precommit, id, began)
+
+		const pace = 100 * time.Millisecond
+		time.Sleep(time.Until(began.Add(pace + wave/2)))
+		c.propose(at, id, parts)
+		c.flood(time.Now().Add(wave/2+3*c.rest()), prevotes, precommits)
+
+		last = &types.Commit{Height: at.height, BlockID: id, Signatures: slices.Repeat([]types.CommitSig{types.NewCommitSigAbsent()}, r.size())}
+		for _, v := range precommits[:r.supermajority()] {
+			last.Signatures[v.ValidatorIndex] = v.CommitSig()
+		}
+		c.state = sure(executor.ApplyVerifiedBlock(c.state, id, block))
+	}
+}
+
+// sign returns the crowd's votes, in a random order.
+func (c *crowd) sign(at position, step cmtproto.SignedMsgType, block types.BlockID, now time.Time) (votes []*types.Vote) {
+	r := c.chain.latest()
+	var signing sync.WaitGroup
+	for _, i := range rand.Perm(r.size()) {
+		v := &types.Vote{
+			Type: step, Height: at.height, BlockID: block, Timestamp: now.Add(time.Millisecond).Round(0).UTC(),
+			ValidatorAddress: r.set.Validators[i].Address, ValidatorIndex: int32(i),
+		}
+		if member := r.index[string(v.ValidatorAddress)]; member != c.self {
+			votes = append(votes, v)
+			signing.Go(func() { v.Signature = ed25519.Sign(c.keys[member], types.VoteSignBytes(r.chainID, v.ToProto())) })
+		}
+	}
+	signing.Wait()
+	return votes
+}
+
+// propose has the real node get one copy of a block and pass one on, as a node does on average.
+func (c *crowd) propose(at position, block types.BlockID, parts *types.PartSet) {
+	p := types.NewProposal(at.height, 0, -1, block).ToProto()
+	p.Signature = ed25519.Sign(c.keys[c.chain.latest().proposer(at.turn())], types.ProposalSignBytes(c.chain.id, p))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.parts = nil
+	for i := range int(parts.Total()) {
+		c.parts = append(c.parts, newFrame(kindPart, at, encode(sure(parts.GetPart(i).ToProto()))))
+	}
+	from := int(at.height) % len(c.neighbours)
+	c.neighbours[from].send(time.Time{}, newFrame(kindStatus, at, []byte{1}), newFrame(kindProposal, at, encode(p)))
+	c.neighbours[(from+1)%len(c.neighbours)].send(time.Time{}, newFrame(kindPull, at, nil))
+}
+
+// flood has each vote reach all the neighbours at about one time, in a wave for each step.
+func (c *crowd) flood(start time.Time, steps ...[]*types.Vote) {
+	for _, n := range c.neighbours {
+		n.mu.Lock()
+		clear(n.has)
+		n.mu.Unlock()
+	}
+	for _, votes := range steps {
+		for _, v := range votes {
+			f, near := newFrame(kindVote, position{height: v.Height}, encode(v.ToProto())), start.Add(rand.N(wave))
+			for _, n := range c.neighbours {
+				n.send(near.Add(rand.N(2*c.rest())), f)
+			}
+		}
+		start = start.Add(wave)
+	}
+}
+
+// A neighbour is one of the real node's gossip peers. Like a real one, it rests between writes, and sends no vote back.
+type neighbour struct {
+	link *mesh.Link
+	mu   sync.Mutex
+	has  map[string]bool
+	due  []timedFrame
+}
+
+type timedFrame struct {
+	at    time.Time
+	frame frame
+}
+
+func (n *neighbour) onVote(f frame) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.has[string(f)] = true
+}
+
+func (n *neighbour) send(at time.Time, frames ...frame) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, f := range frames {
+		n.due = append(n.due, timedFrame{at, f})
+	}
+}
+
+func (n *neighbour) speak(rest time.Duration) {
+	for n.link.Write(n.takeDue(time.Now())...) == nil {
+		time.Sleep(rest*3/4 + rand.N(rest/2))
+	}
+}
+
+func (n *neighbour) takeDue(now time.Time) (frames [][]byte) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.due = slices.DeleteFunc(n.due, func(d timedFrame) bool {
+		if d.at.Before(now) && !n.has[string(d.frame)] {
+			frames = append(frames, d.frame)
+		}
+		return d.at.Before(now)
+	})
+	return frames
+}
+
+func noise(n int) []byte {
+	b := make([]byte, n)
+	crand.Read(b)
+	return b
+}

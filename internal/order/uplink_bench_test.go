@@ -1,0 +1,127 @@
+//go:build linux
+
+package order
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+)
+
+// BenchmarkUplinks measures how fast real logs spread a block when each can send only so
+// much, which loopback hides. Each answers a block with its part of the next. An iteration is a block:
+//
+//	go test -run '^$' -bench Uplinks -benchtime 40x ./internal/order
+func BenchmarkUplinks(b *testing.B) {
+	for _, network := range []struct {
+		name                           string
+		size, blockBytes, bytesASecond int
+		delay                          time.Duration // each way
+	}{
+		{"40_near", 40, 1e6, 10e6, 0},
+		{"40_far", 40, 1e6, 10e6, 40 * time.Millisecond},
+		{"40_far_light", 40, 100e3, 100e6, 40 * time.Millisecond},
+	} {
+		b.Run(network.name, func(b *testing.B) {
+			c, sent, failed := newCluster(b, network.size), new(atomic.Int64), new(failedRounds)
+			var uplinks []uplink
+			for i := range c.configs {
+				c.configs[i].Pace, c.disks[i] = 0, vfs.Default
+				uplinks = append(uplinks, uplink{rate.NewLimiter(rate.Limit(network.bytesASecond), 4*packetBytes), network.delay, sent})
+			}
+			c.configs[0].Watch = failed
+			c.throttle(uplinks)
+			for _, node := range c.run().nodes {
+				go func() {
+					for height := node.Head(); node.Append(noise(network.blockBytes/network.size)) == nil; height++ {
+						_, _ = node.Block(context.Background(), height+1) // If it fails, so does Append.
+					}
+				}()
+			}
+			const warmUp = 10
+			first := c.block(0, c.nodes[0].Head()+warmUp).Height
+			sent.Store(0)
+			failed.count.Store(0)
+			height, carried, firstCPU := first, 0, cpuTime()
+			for b.Loop() {
+				height++
+				for _, entry := range c.block(0, height).Entries {
+					carried += len(entry)
+				}
+			}
+			b.ReportMetric(float64(carried)/1e6/b.Elapsed().Seconds(), "MB/s")
+			b.ReportMetric(float64(sent.Load())/float64(carried*network.size), "copies/node")
+			b.ReportMetric(float64(failed.count.Load())/float64(b.N), "failed-rounds")
+			b.ReportMetric((cpuTime()-firstCPU).Seconds()*1e3/float64(b.N*network.size), "cpu-ms")
+		})
+	}
+}
+
+type failedRounds struct {
+	unwatched
+	count atomic.Int64
+}
+
+func (f *failedRounds) RoundFailed() { f.count.Add(1) }
+
+const packetBytes = 32 << 10
+
+// An uplink is shared by all of one node's links.
+type uplink struct {
+	limiter *rate.Limiter
+	delay   time.Duration
+	sent    *atomic.Int64
+}
+
+// throttle sends each node's traffic through its uplink. Call it before starting any node.
+func (c *cluster) throttle(uplinks []uplink) {
+	direct := c.configs[0].Members
+	for from := range c.configs {
+		c.configs[from].Members = slices.Clone(direct)
+		for _, to := range slices.Delete(c.all(), from, from+1) {
+			l := sure(net.Listen("tcp", "127.0.0.1:0"))
+			c.t.Cleanup(func() { l.Close() })
+			c.configs[from].Members[to].Addr = l.Addr().String()
+			go uplinks[from].relay(l, direct[to].Addr, uplinks[to])
+		}
+	}
+}
+
+func (u uplink) relay(l net.Listener, addr string, back uplink) {
+	for in, err := l.Accept(); err == nil; in, err = l.Accept() {
+		if out, err := net.Dial("tcp", addr); err != nil {
+			in.Close()
+		} else {
+			go u.carry(in, out)
+			go back.carry(out, in)
+		}
+	}
+}
+
+func (u uplink) carry(src, dst net.Conn) {
+	defer dst.Close()
+	var from io.Reader = throttled{src, u}
+	if u.delay > 0 {
+		from = delayed(from, u.delay)
+	}
+	_, _ = io.CopyBuffer(struct{ io.Writer }{dst}, from, make([]byte, packetBytes)) // Either end may hang up.
+}
+
+type throttled struct {
+	from io.Reader
+	uplink
+}
+
+func (t throttled) Read(p []byte) (int, error) {
+	n, err := t.from.Read(p[:min(len(p), packetBytes)])
+	t.sent.Add(int64(n))
+	time.Sleep(t.limiter.ReserveN(time.Now(), n).Delay())
+	return n, err
+}
