@@ -26,6 +26,7 @@ type app struct {
 	warning   rate.Sometimes
 	decided   glance // when it got the last block, or else started
 	busy      bool   // that block had entries
+	lent      lent
 }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
@@ -165,6 +166,7 @@ func emptyResults(n int) []*abci.ExecTxResult {
 
 func (a *app) onStep(rs cstypes.RoundState) {
 	if rs.Step == cstypes.RoundStepNewHeight {
+		a.lendKeys(&rs)
 		select {
 		case <-a.work: // That was for the last height.
 		default:

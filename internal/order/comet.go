@@ -209,6 +209,7 @@ func (c *Comet) start() error {
 	go inquiries.run()
 	go c.courier.run()
 	go c.gossip.catchUp()
+	go c.gossip.sift()
 	go c.reviveHaltedLog()
 	return nil
 }

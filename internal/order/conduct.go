@@ -82,7 +82,7 @@ func (c *conduct) account(key mesh.Key) *account {
 // charge waits until a peer has paid for a frame that brought nothing new.
 func (c *conduct) charge(link *mesh.Link, f frame) error {
 	handling := 4 << 10 // A signature check, or a pass over the shelf.
-	if f.kind() == kindVote || f.kind() == kindDemand {
+	if f.kind() == kindVote || f.kind() == kindVotes || f.kind() == kindDemand {
 		handling = 128 // A repeated one costs a hash.
 	}
 	return c.account(link.Key).idle.WaitN(link.Context(), len(f)+handling)

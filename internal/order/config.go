@@ -132,6 +132,8 @@ func (cfg *Config) seed() [sha256.Size]byte {
 	return sha256.Sum256(fmt.Appendf(nil, "tallyhall log %q %d", cfg.Network, cfg.Genesis.UnixNano()))
 }
 
+const usualPeers = 6
+
 // complete checks the configuration and fills in the defaults.
 func (cfg *Config) complete() error {
 	if err := checkMembers(cfg.Members, nil); err != nil {
@@ -149,7 +151,7 @@ func (cfg *Config) complete() error {
 	case cfg.Listen == "":
 		return errors.New("a member that is not a founder needs an address to listen at")
 	}
-	cfg.Peers = cmp.Or(cfg.Peers, 6)
+	cfg.Peers = cmp.Or(cfg.Peers, usualPeers)
 	cfg.Pace = cmp.Or(cfg.Pace, 100*time.Millisecond)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.Watch = cmp.Or[Watcher](cfg.Watch, unwatched{})

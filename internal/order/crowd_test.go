@@ -56,7 +56,7 @@ func newCrowd(cfg Config, keys []ed25519.PrivateKey) *crowd {
 	calls, callers := c.chain.latest().neighbours(cfg.Self, cfg.Peers)
 	linked := make(chan *neighbour, len(calls)+len(callers))
 	gossip := func(link *mesh.Link) {
-		n := &neighbour{link: link, has: map[string]bool{}}
+		n := &neighbour{link: link, has: map[packedVote]bool{}}
 		linked <- n
 		go n.speak(c.rest())
 		c.listen(n)
@@ -81,9 +81,7 @@ func newCrowd(cfg Config, keys []ed25519.PrivateKey) *crowd {
 	return c
 }
 
-func (c *crowd) rest() time.Duration {
-	return time.Millisecond + time.Duration(len(c.keys))*10*time.Microsecond
-}
+func (c *crowd) rest() time.Duration { return restAmong(len(c.keys)) }
 
 func (c *crowd) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(r.Txs)), AppHash: c.chain.past(r.Height + 1)}, nil
@@ -98,12 +96,12 @@ func (c *crowd) listen(n *neighbour) {
 		switch f.kind() {
 		case kindStatus:
 			c.reached.Store(max(c.reached.Load(), f.at().height))
-			n.send(time.Time{}, newFrame(kindStatus, f.at(), []byte{0}))
-		case kindVote:
-			n.onVote(f)
+			n.send(newFrame(kindStatus, f.at(), []byte{0}))
+		case kindVote, kindVotes:
+			n.onVotes(sure(votesIn(f)))
 		case kindPull:
 			c.mu.Lock()
-			n.send(time.Time{}, c.parts...)
+			n.send(c.parts...)
 			c.mu.Unlock()
 		default:
 		}
@@ -191,8 +189,8 @@ func (c *crowd) propose(at position, block types.BlockID, parts *types.PartSet) 
 		c.parts = append(c.parts, newFrame(kindPart, at, encode(sure(parts.GetPart(i).ToProto()))))
 	}
 	from := int(at.height) % len(c.neighbours)
-	c.neighbours[from].send(time.Time{}, newFrame(kindStatus, at, []byte{1}), newFrame(kindProposal, at, encode(p)))
-	c.neighbours[(from+1)%len(c.neighbours)].send(time.Time{}, newFrame(kindPull, at, nil))
+	c.neighbours[from].send(newFrame(kindStatus, at, []byte{1}), newFrame(kindProposal, at, encode(p)))
+	c.neighbours[(from+1)%len(c.neighbours)].send(newFrame(kindPull, at, nil))
 }
 
 // flood has each vote reach all the neighbours at about one time, in a wave for each step.
@@ -204,9 +202,9 @@ func (c *crowd) flood(start time.Time, steps ...[]*types.Vote) {
 	}
 	for _, votes := range steps {
 		for _, v := range votes {
-			f, near := newFrame(kindVote, position{height: v.Height}, encode(v.ToProto())), start.Add(rand.N(wave))
+			packed, near := packVote(v), start.Add(rand.N(wave))
 			for _, n := range c.neighbours {
-				n.send(near.Add(rand.N(2*c.rest())), f)
+				n.relay(timedVote{near.Add(rand.N(2 * c.rest())), &packed})
 			}
 		}
 		start = start.Add(wave)
@@ -215,28 +213,37 @@ func (c *crowd) flood(start time.Time, steps ...[]*types.Vote) {
 
 // A neighbour is one of the real node's gossip peers. Like a real one, it rests between writes, and sends no vote back.
 type neighbour struct {
-	link *mesh.Link
-	mu   sync.Mutex
-	has  map[string]bool
-	due  []timedFrame
+	link   *mesh.Link
+	mu     sync.Mutex
+	has    map[packedVote]bool
+	frames [][]byte
+	votes  []timedVote
 }
 
-type timedFrame struct {
-	at    time.Time
-	frame frame
+type timedVote struct {
+	at   time.Time
+	vote *packedVote
 }
 
-func (n *neighbour) onVote(f frame) {
+func (n *neighbour) onVotes(votes []packedVote) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.has[string(f)] = true
+	for _, v := range votes {
+		n.has[v] = true
+	}
 }
 
-func (n *neighbour) send(at time.Time, frames ...frame) {
+func (n *neighbour) relay(v timedVote) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.votes = append(n.votes, v)
+}
+
+func (n *neighbour) send(frames ...frame) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, f := range frames {
-		n.due = append(n.due, timedFrame{at, f})
+		n.frames = append(n.frames, f)
 	}
 }
 
@@ -249,12 +256,14 @@ func (n *neighbour) speak(rest time.Duration) {
 func (n *neighbour) takeDue(now time.Time) (frames [][]byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.due = slices.DeleteFunc(n.due, func(d timedFrame) bool {
-		if d.at.Before(now) && !n.has[string(d.frame)] {
-			frames = append(frames, d.frame)
+	var due []*packedVote
+	n.votes = slices.DeleteFunc(n.votes, func(v timedVote) bool {
+		if v.at.Before(now) && !n.has[*v.vote] {
+			due = append(due, v.vote)
 		}
-		return d.at.Before(now)
+		return v.at.Before(now)
 	})
+	frames, n.frames = append(n.frames, voteFrames(due)...), nil
 	return frames
 }
 

@@ -227,7 +227,7 @@ func (g *gossip) admitDemand(p *peer, f frame) (news bool, err error) {
 		return false, nil
 	}
 	ds.add(id, f, r.demandShare(), p)
-	g.wakePeers()
+	signal(g.sieve.wake) // It leaves with the next group of votes, and ahead of them.
 	return true, nil
 }
 

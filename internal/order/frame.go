@@ -34,6 +34,7 @@ const (
 	kindStand                    // answers a roll call; see stand
 	kindDemand                   // a signed entry that the next height's block must hold, unless this one's does; see demand.go
 	kindUrgent                   // a kindOffer that goes ahead of its sender's others
+	kindVotes                    // several validators' votes for one choice; see votes.go
 )
 
 // A position is a round of a height.
@@ -75,7 +76,7 @@ func gossipLimits(numbers int) limits {
 	return limits{
 		kindStatus: 1, kindPull: 0, kindWant: 0, kindServed: 0, kindPruned: 0,
 		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: majorityBytes, kindCommit: majorityBytes,
-		kindPart: maxPartBytes, kindDecided: maxDecidedBytes, kindDemand: demandHeaderBytes + maxDemanded,
+		kindVotes: choiceBytes + numbers*rowBytes, kindPart: maxPartBytes, kindDecided: maxDecidedBytes, kindDemand: demandHeaderBytes + maxDemanded,
 	}
 }
 

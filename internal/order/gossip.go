@@ -20,7 +20,9 @@ import (
 // front of the shelf, so whatever one honest node holds reaches the others.
 type gossip struct {
 	*Comet
-	seed maphash.Seed
+	seed    maphash.Seed
+	sieve   sieve
+	checked *checked
 	// intake is held while a proposal or a part, already decoded, is handed to
 	// consensus, so that no part can overtake its proposal. It also guards the part sets.
 	intake sync.Mutex
@@ -37,11 +39,12 @@ type gossip struct {
 // A shelf holds the messages of one height.
 type shelf struct {
 	height int64
-	seen   map[uint64]*item    // by the hash of the frame; includes the unchecked
+	seen   map[itemID]*item    // includes the unchecked
 	items  []*item             // the valid ones, in order of arrival
 	blocks map[int32]*proposed // by round
 	fresh  map[mesh.Key]int    // how many unseen messages each peer has sent
 	shown  map[majority]bool
+	voted  map[voterSlot]bool
 
 	demands *demands // which are also of use at the next height
 }
@@ -52,18 +55,35 @@ type proposed struct {
 	parts    *types.PartSet
 }
 
+// A voterSlot is room for one vote.
+type voterSlot struct {
+	slot
+	place int32
+}
+
+// An itemID is the hash of a message.
+type itemID uint64
+
+// An item that is shelved has a frame, or else a vote to be packed with others.
 type item struct {
 	frame   frame
+	vote    *packedVote
 	holders []*peer
 	shelved bool
 }
 
 func newGossip(c *Comet, at position) *gossip {
-	return &gossip{Comet: c, seed: maphash.MakeSeed(), at: at, news: time.Now(), pruned: map[mesh.Key]pruning{}, open: newShelf(at.height), previous: newShelf(0)}
+	return &gossip{
+		Comet: c, seed: maphash.MakeSeed(), sieve: sieve{wake: make(chan struct{}, 1)}, checked: newChecked(),
+		at: at, news: time.Now(), pruned: map[mesh.Key]pruning{}, open: newShelf(at.height), previous: newShelf(0),
+	}
 }
 
 func newShelf(height int64) *shelf {
-	return &shelf{height: height, seen: map[uint64]*item{}, blocks: map[int32]*proposed{}, fresh: map[mesh.Key]int{}, shown: map[majority]bool{}, demands: newDemands()}
+	return &shelf{
+		height: height, seen: map[itemID]*item{}, blocks: map[int32]*proposed{}, fresh: map[mesh.Key]int{},
+		shown: map[majority]bool{}, voted: map[voterSlot]bool{}, demands: newDemands(),
+	}
 }
 
 // onStep follows consensus to a new step.
@@ -85,19 +105,21 @@ func (g *gossip) onStep(rs *cstypes.RoundState) {
 	}
 }
 
-// announce tells the peers where this node is.
+// announce tells the peers where this node is, and sends what is due to them.
 func (g *gossip) announce() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.wakePeers()
 }
 
-// onVote passes on a vote that consensus has checked.
+// onVote takes each vote that consensus has counted. One that the sieve has not shelved, such as this node's own, leaves at once.
 func (g *gossip) onVote(rs *cstypes.RoundState, v *types.Vote) {
-	f := newFrame(kindVote, position{v.Height, v.Round}, encode(v.ToProto()))
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.shelve(f)
+	if it := g.shelveVote(v); it != nil {
+		it.frame = newFrame(kindVote, position{v.Height, v.Round}, encode(v.ToProto()))
+		g.wakePeers()
+	}
 	if v.Height == rs.Height && v.Round < rs.Round {
 		g.showMajorities(rs, v.Round)
 	}
@@ -114,28 +136,64 @@ func (g *gossip) onProposed(m *cmtcons.Message) {
 	}
 }
 
-// find returns the open shelf's item for a frame, and adds it if need be.
-func (g *gossip) find(f frame) (it *item, known bool) {
-	id := maphash.Bytes(g.seed, f)
-	if it, known = g.open.seen[id]; !known {
-		it = &item{}
-		g.open.seen[id] = it
+func (g *gossip) idOf(f frame) itemID { return itemID(maphash.Bytes(g.seed, f)) }
+
+func (g *gossip) idOfVote(v packedVote) itemID { return itemID(maphash.Comparable(g.seed, v)) }
+
+// find returns a message's item, and adds it if need be.
+func (s *shelf) find(id itemID) (it *item, known bool) {
+	if it, known = s.seen[id]; !known {
+		it = &item{holders: make([]*peer, 0, usualPeers)}
+		s.seen[id] = it
 	}
 	return it, known
 }
 
-// forget lets a frame count as new again.
-func (g *gossip) forget(f frame) { delete(g.open.seen, maphash.Bytes(g.seed, f)) }
+// makePlace shelves an item for the caller to fill. It returns nil if the message is shelved already, or of another height.
+func (g *gossip) makePlace(height int64, id itemID) *item {
+	if height != g.open.height {
+		return nil
+	}
+	it, _ := g.open.find(id)
+	if it.shelved {
+		return nil
+	}
+	it.shelved, g.open.items, g.news = true, append(g.open.items, it), time.Now()
+	return it
+}
 
 func (g *gossip) shelve(f frame) {
-	if f.at().height != g.open.height {
-		return
-	}
-	if it, _ := g.find(f); !it.shelved {
-		it.frame, it.shelved = f, true
-		g.open.items, g.news = append(g.open.items, it), time.Now()
+	if it := g.makePlace(f.at().height, g.idOf(f)); it != nil {
+		it.frame = f
 		g.wakePeers()
 	}
+}
+
+// shelveVote is makePlace for a vote.
+func (g *gossip) shelveVote(v *types.Vote) *item {
+	it := g.makePlace(v.Height, g.idOfVote(packVote(v)))
+	if it != nil {
+		g.open.voted[slotOf(v)] = true
+	}
+	return it
+}
+
+// shelveFirsts shelves checked votes, but for a validator's second in one step. Only consensus knows if that is of use.
+func (g *gossip) shelveFirsts(votes []*types.Vote) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, v := range votes {
+		if g.open.voted[slotOf(v)] {
+			continue
+		}
+		if it := g.shelveVote(v); it != nil {
+			it.vote = new(packVote(v))
+		}
+	}
+}
+
+func slotOf(v *types.Vote) voterSlot {
+	return voterSlot{slot{v.Height, v.Round, v.Type}, v.ValidatorIndex}
 }
 
 func (g *gossip) wakePeers() {
@@ -144,15 +202,15 @@ func (g *gossip) wakePeers() {
 	}
 }
 
-// usable reports whether consensus, in the given round, would keep f.
-func usable(f frame, round int32) bool {
-	switch f.kind() {
+// usable reports whether consensus, in a round, would keep a message of some round.
+func usable(k kind, of, round int32) bool {
+	switch k {
 	case kindVote:
-		return f.at().round-1 <= round // The next round's votes pull a laggard along.
+		return of-1 <= round // The next round's votes pull a laggard along.
 	case kindPolka, kindCommit:
-		return f.at().round <= round
+		return of <= round
 	default:
-		return f.at().round == round
+		return of == round
 	}
 }
 

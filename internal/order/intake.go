@@ -3,7 +3,6 @@ package order
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,10 +20,6 @@ const fromPeer p2p.ID = "peer"
 
 const maxParts = maxEncodedBlockBytes / types.BlockPartSizeBytes
 
-// Consensus checks every vote, but does not say who brought a forged one. So one
-// in this many is checked here too, which soon finds a forger and costs little.
-const spotCheckEvery = 16
-
 var (
 	errFlooding = junk(errors.New("more messages than the rounds so far can hold"))
 	errForged   = junk(errors.New("a forged vote, proposal or demand"))
@@ -33,12 +28,23 @@ var (
 // note records that p holds f, and reports whether f is new and timely. Most
 // frames are repeats, which cost a hash and no more.
 func (g *gossip) note(p *peer, f frame) (fresh bool, err error) {
+	id := g.idOf(f)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if f.at().height != g.at.height || !usable(f, g.at.round) {
+	if !g.isTimely(f.kind(), f.at()) {
 		return false, nil
 	}
-	it, known := g.find(f)
+	return g.noteHeld(p, id)
+}
+
+// isTimely reports whether consensus would keep such a message now. The caller holds mu.
+func (g *gossip) isTimely(k kind, at position) bool {
+	return at.height == g.at.height && usable(k, at.round, g.at.round)
+}
+
+// noteHeld is note for a message that is timely. The caller holds mu.
+func (g *gossip) noteHeld(p *peer, id itemID) (fresh bool, err error) {
+	it, known := g.open.find(id)
 	if !slices.Contains(it.holders, p) {
 		it.holders = append(it.holders, p)
 	}
@@ -48,44 +54,10 @@ func (g *gossip) note(p *peer, f frame) (fresh bool, err error) {
 	perRound := 3*g.chain.at(g.at.height).size() + int(maxParts) + 3 // with a proposal and two majorities
 	g.open.fresh[p.link.Key]++
 	if g.open.fresh[p.link.Key] > perRound*int(g.at.round+2) {
-		g.forget(f)
+		delete(g.open.seen, id)
 		return false, errFlooding
 	}
 	return true, nil
-}
-
-func (g *gossip) admitVote(p *peer, f frame) (news bool, err error) {
-	fresh, err := g.note(p, f)
-	if !fresh {
-		return false, err
-	}
-	var message cmtproto.Vote
-	if err := message.Unmarshal(f.body()); err != nil {
-		return false, junk(err)
-	}
-	return true, g.addVote(&message, f.at())
-}
-
-// addVote passes a vote to consensus, which reports back to onVote if it is good.
-func (g *gossip) addVote(message *cmtproto.Vote, at position) error {
-	vote, err := types.VoteFromProto(message)
-	if err == nil {
-		err = vote.ValidateBasic()
-	}
-	if err != nil {
-		return junk(err)
-	}
-	if (position{vote.Height, vote.Round}) != at || len(vote.Extension)+len(vote.ExtensionSignature) > 0 {
-		return errMalformed
-	}
-	if g.chain.recoveries().void(vote.Height, vote.Timestamp) {
-		return nil // Its sender may have taken no part in the recovery.
-	}
-	if rand.N(spotCheckEvery) == 0 && !g.chain.at(at.height).cast(vote) {
-		return errForged
-	}
-	_, err = g.consensus.AddVote(vote, fromPeer)
-	return err
 }
 
 // decodeProposal checks a proposal for a height whose members are certain.
@@ -211,7 +183,7 @@ func (g *gossip) admitPart(p *peer, f frame) (news bool, err error) {
 	g.mu.Lock()
 	block := g.open.blocks[at.round]
 	if block == nil {
-		g.forget(f) // Or a peer could spoil a part by sending it too early.
+		delete(g.open.seen, g.idOf(f)) // Or a peer could spoil a part by sending it too early.
 	}
 	g.mu.Unlock()
 	if block == nil {

@@ -159,12 +159,9 @@ func TestAForgerIsFoundOut(t *testing.T) {
 	l := newLiar(t)
 	forged := l.vote(1, cmtproto.PrevoteType, types.BlockID{})
 	forged.Signature[0]++
-	for range 100 * spotCheckEvery {
-		if errors.Is(l.victim.gossip.addVote(forged.ToProto(), position{height: 1}), errForged) {
-			return
-		}
+	if !errors.Is(l.tell(kindVote, position{height: 1}, encode(forged.ToProto())), errForged) {
+		t.Error("the forgery was not noticed")
 	}
-	t.Error("no forgery was noticed")
 }
 
 func TestADoubleSignatureLeavesEvidence(t *testing.T) {

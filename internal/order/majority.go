@@ -90,15 +90,11 @@ func (g *gossip) addMajority(at position, step cmtproto.SignedMsgType, packed *c
 	votes = slices.DeleteFunc(votes, func(v *types.Vote) bool { return g.chain.recoveries().void(v.Height, v.Timestamp) })
 	if len(votes) < r.supermajority() {
 		return false, nil // Its sender may have taken no part in the recovery.
-	} else if slices.ContainsFunc(votes, func(v *types.Vote) bool { return !r.cast(v) }) {
+	} else if slices.Contains(g.checked.check(g.chain, votes...), false) {
 		return false, errForged
 	}
 	expectMajority(rs.Votes, votes[0])
-	for _, v := range votes {
-		if err := g.addVote(v.ToProto(), at); err != nil {
-			return false, err
-		}
-	}
+	g.pass(votes...)
 	return true, nil
 }
 
@@ -112,11 +108,11 @@ func (r *roster) unpack(at position, step cmtproto.SignedMsgType, packed *cmtpro
 		if s.BlockIdFlag == cmtproto.BlockIDFlagCommit {
 			votes = append(votes, &types.Vote{
 				Type: step, Height: at.height, Round: at.round, BlockID: *block,
-				Timestamp: s.Timestamp, ValidatorAddress: s.ValidatorAddress, ValidatorIndex: int32(i), Signature: s.Signature,
+				Timestamp: s.Timestamp, ValidatorAddress: r.set.Validators[i].Address, ValidatorIndex: int32(i), Signature: s.Signature,
 			})
 		}
 	}
-	if len(votes) < r.supermajority() {
+	if len(votes) < r.supermajority() || slices.ContainsFunc(votes, func(v *types.Vote) bool { return !wellFormed(v) }) {
 		return nil, errMalformed
 	}
 	return votes, nil

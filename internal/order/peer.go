@@ -81,9 +81,6 @@ func (g *gossip) listen(p *peer) error {
 
 func (g *gossip) speak(p *peer) {
 	defer p.link.Close()
-	// Votes come in waves. A short rest after each write lets a packet carry
-	// many, and gives the peer time to show that it has them already.
-	rest := time.Millisecond + time.Duration(g.chain.latest().size())*10*time.Microsecond
 	beat := time.NewTicker(heartbeat)
 	defer beat.Stop()
 	var said frame
@@ -96,7 +93,6 @@ func (g *gossip) speak(p *peer) {
 			if p.link.Write(frames...) != nil {
 				return
 			}
-			time.Sleep(rest)
 		}
 		if wanted > 0 && g.serveBlocks(p.link, wanted) != nil {
 			return
@@ -116,6 +112,7 @@ func (g *gossip) speak(p *peer) {
 func (g *gossip) outgoing(p *peer) (frames [][]byte, wanted int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	var votes []*packedVote
 	for _, s := range []*shelf{g.previous, g.open} {
 		if s.height == p.at.height || s.height+1 == p.at.height {
 			frames = append(frames, s.demands.untold(p)...)
@@ -124,15 +121,31 @@ func (g *gossip) outgoing(p *peer) (frames [][]byte, wanted int64) {
 			continue
 		}
 		for _, it := range s.items[p.cursor:] {
-			if usable(it.frame, p.at.round) && (!bulky(it.frame) || p.pulled == p.at) && !slices.Contains(it.holders, p) {
-				frames, it.holders = append(frames, it.frame), append(it.holders, p)
+			if slices.Contains(it.holders, p) || !p.canUse(it) {
+				continue
+			}
+			it.holders = append(it.holders, p)
+			if it.vote != nil {
+				votes = append(votes, it.vote)
+			} else {
+				frames = append(frames, it.frame)
 			}
 		}
 		p.cursor = len(s.items)
 	}
-	frames, p.requests = append(frames, p.requests...), nil
+	frames, p.requests = slices.Concat(frames, voteFrames(votes), p.requests), nil
 	wanted, p.wanted = p.wanted, 0
 	return frames, wanted
+}
+
+func (p *peer) canUse(it *item) bool {
+	if it.vote != nil {
+		return usable(kindVote, it.vote.at.round, p.at.round)
+	}
+	if bulky(it.frame) && p.pulled != p.at {
+		return false
+	}
+	return usable(it.frame.kind(), it.frame.at().round, p.at.round)
 }
 
 // receive acts on a frame, and reports whether it gave consensus anything new.
@@ -157,8 +170,8 @@ func (g *gossip) receive(p *peer, f frame) (news bool, err error) {
 		signal(p.served)
 	case kindDecided:
 		return g.ingest(f)
-	case kindVote:
-		return g.admitVote(p, f)
+	case kindVote, kindVotes:
+		return g.admitVotes(p, f)
 	case kindProposal:
 		return g.admitProposal(p, f)
 	case kindPart:

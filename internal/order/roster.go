@@ -160,9 +160,3 @@ func (r *roster) neighbours(self, degree int) (calls, callers []int) {
 	}
 	return calls, callers
 }
-
-// cast reports whether a vote is truly that of the member whom it names.
-func (r *roster) cast(v *types.Vote) bool {
-	i := int(v.ValidatorIndex)
-	return i < len(r.set.Validators) && v.Verify(r.chainID, r.set.Validators[i].PubKey) == nil
-}

@@ -79,6 +79,30 @@ func discardStatistics(cs *consensus.State, stop <-chan struct{}) {
 // The picture's methods accept nil. Call it on consensus's goroutine.
 func discardBitmap(prevotes *types.VoteSet) { private(prevotes, "votesBitArray").SetZero() }
 
+// lent is what lendKeys last did.
+type lent struct {
+	height     int64
+	roster     *roster
+	validators *types.ValidatorSet
+}
+
+// lendKeys gives a new height's sets of votes keys that know what the sieve has checked. Consensus still
+// asks a key about every vote. The validators in its state, which it hashes and encodes, stay as they are.
+func (a *app) lendKeys(rs *cstypes.RoundState) {
+	if rs.Height == a.lent.height {
+		return
+	}
+	if r := a.chain.at(rs.Height); r != a.lent.roster {
+		a.lent.roster, a.lent.validators = r, a.gossip.checked.lend(rs.Validators)
+	}
+	a.lent.height = rs.Height
+	a.gossip.checked.forget()
+	set := reflect.ValueOf(a.lent.validators)
+	private(rs.Votes, "valSet").Set(set)
+	private(rs.Votes.Prevotes(0), "valSet").Set(set)
+	private(rs.Votes.Precommits(0), "valSet").Set(set)
+}
+
 // ingestBlock moves consensus past a block that was decided without it, through
 // a call that CometBFT marks as experimental. The block follows state.
 func ingestBlock(cs *consensus.State, executor *sm.BlockExecutor, state sm.State, d decided) (news bool, err error) {
