@@ -201,6 +201,8 @@ func (a *app) onVote(v *types.Vote) {
 	}
 	if v.Type == cmtproto.PrevoteType {
 		discardBitmap(a.prevotes(v.Round))
+	} else if rs := a.roundState(); v.Height == rs.Height {
+		discardBitmap(rs.Votes.Precommits(v.Round)) // It is drawn for each precommit that comes late.
 	}
 	a.gossip.onVote(a.roundState(), v)
 }

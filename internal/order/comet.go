@@ -38,7 +38,6 @@ type Comet struct {
 
 	consensus *consensus.State
 	executor  *sm.BlockExecutor
-	events    *types.EventBus
 	work      chan struct{} // tells consensus that a block is called for
 	closing   atomic.Bool   // tells it to halt
 	progress  *progress
@@ -150,14 +149,13 @@ func (c *Comet) assemble() (err error) {
 	c.consensus = consensus.NewState(c.progress.config, state, c.executor, blocks, app, app)
 	c.consensus.SetLogger(logger)
 	c.consensus.SetPrivValidator(c.signer)
-	c.events = types.NewEventBusWithBufferCapacity(1024) // Consensus insists on one. Nobody listens.
-	c.consensus.SetEventBus(c.events)
 	c.executor.SetEventBus(types.NopEventBus{})
 	setWriteAheadLog(c.consensus, &notebook{
 		disk: c.disk, encoder: consensus.NewWALEncoder(c.disk), unread: notes, resumed: head, proposed: c.gossip.onProposed, signer: c.signer,
 	})
 	app.onStep(*c.consensus.GetRoundState())
 	return errors.Join(
+		discardEvents(c.consensus),
 		listen(c.consensus, types.EventNewRoundStep, app.onStep),
 		listen(c.consensus, types.EventVote, app.onVote))
 }
@@ -169,15 +167,12 @@ func (c *Comet) assemble() (err error) {
 // blocks are yet to be answered. Nor may it come later: nothing else releases
 // those who wait for such an answer.
 func (c *Comet) start() error {
-	if err := c.events.Start(); err != nil {
-		return err
-	}
 	stopped := make(chan struct{})
-	go discardStatistics(c.consensus, stopped)
+	discardStatistics(c.consensus, stopped)
 	running, err := c.startConsensus()
 	if err != nil {
 		close(stopped)
-		return errors.Join(err, c.events.Stop())
+		return err
 	}
 	go func() {
 		defer close(stopped)
@@ -195,7 +190,7 @@ func (c *Comet) start() error {
 		<-stopped
 		c.callers.Lock()
 		defer c.callers.Unlock()
-		return errors.Join(err, c.events.Stop(), c.disk.close())
+		return errors.Join(err, c.disk.close())
 	})
 
 	peers, inquiries := newPeers(c), newInquiries(c)

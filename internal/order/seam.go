@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -59,25 +60,44 @@ func timeOut(cs *consensus.State, at position, wait cstypes.RoundStepType) {
 	queue.TrySend(timeout)
 }
 
-// discardStatistics empties a queue that would otherwise fill and block
-// consensus, until stop is closed.
+// discardStatistics empties a queue that would otherwise fill and block consensus, until
+// stop is closed. It makes the queue longer, so that nobody need wake for each vote.
 func discardStatistics(cs *consensus.State, stop <-chan struct{}) {
-	cases := []reflect.SelectCase{
-		{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(stop)},
-		{Dir: reflect.SelectRecv, Chan: private(cs, "statsMsgQueue")},
-	}
-	for {
-		if chosen, _, _ := reflect.Select(cases); chosen == 0 {
-			return
+	const room, interval = 1 << 13, 100 * time.Millisecond
+	queue := private(cs, "statsMsgQueue")
+	queue.Set(reflect.MakeChan(queue.Type(), room))
+	go func() {
+		for tick := time.Tick(interval); ; {
+			select {
+			case <-stop:
+				return
+			case <-tick:
+			}
+			for queue.Len() > 0 {
+				queue.TryRecv()
+			}
 		}
-	}
+	}()
 }
 
-// discardBitmap takes from a set of prevotes its picture of who has voted, which
+// discardEvents gives consensus the bus that it insists on. One that has stopped drops each event at once.
+func discardEvents(cs *consensus.State) error {
+	bus := types.NewEventBus()
+	cs.SetEventBus(bus)
+	return errors.Join(bus.Start(), bus.Stop())
+}
+
+// isFromPeer reports whether what consensus notes is a message that gossip gave it.
+func isFromPeer(note consensus.WALMessage) bool {
+	sender := reflect.ValueOf(note).FieldByName("PeerID")
+	return sender.IsValid() && sender.String() != ""
+}
+
+// discardBitmap takes from a set of votes its picture of who has voted, which
 // only CometBFT's own gossip reads. Consensus would draw it as text after every
 // vote, for a debug line, at a cost that is cubic in the validators for a round.
 // The picture's methods accept nil. Call it on consensus's goroutine.
-func discardBitmap(prevotes *types.VoteSet) { private(prevotes, "votesBitArray").SetZero() }
+func discardBitmap(votes *types.VoteSet) { private(votes, "votesBitArray").SetZero() }
 
 // lent is what lendKeys last did.
 type lent struct {

@@ -135,11 +135,11 @@ func (n *notebook) Write(message consensus.WALMessage) error {
 	case types.EventDataRoundState, consensus.EndHeightMessage:
 		return nil // A replay ignores steps, and a block is its own marker.
 	}
-	if err := n.encoder.Encode(&consensus.TimedWALMessage{Msg: message}); err != nil {
+	if err := n.encoder.Encode(&consensus.TimedWALMessage{Msg: message}); err != nil || isFromPeer(message) {
 		return err
 	}
 	note, err := consensus.WALToProto(message)
-	if input := note.GetMsgInfo(); input != nil && input.PeerID == "" {
+	if input := note.GetMsgInfo(); input != nil {
 		n.proposed(&input.Msg)
 	}
 	return err

@@ -2,12 +2,14 @@ package mesh
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync"
 	"time"
 )
@@ -28,6 +30,7 @@ type Link struct {
 	service string
 	conn    *tls.Conn
 	in      *bufio.Reader
+	writing sync.Mutex
 	ctx     context.Context
 	cancel  context.CancelFunc
 }
@@ -93,24 +96,62 @@ func (l *Link) fill(p []byte, patience time.Duration) error {
 	return nil
 }
 
-// writers are shared, since most of a member's links are idle at any moment.
-var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(io.Discard, 16<<10) }}
+// writers and corks are shared, since most of a member's links are idle at any moment.
+var (
+	writers = sync.Pool{New: func() any { return bufio.NewWriterSize(io.Discard, 16<<10) }} // the most that TLS puts in a record
+	corks   = sync.Pool{New: func() any { return bufio.NewWriterSize(io.Discard, 68<<10) }} // about the largest packet
+)
 
 // Write sends frames in as few packets as it can.
 func (l *Link) Write(frames ...[]byte) error {
-	out := writers.Get().(*bufio.Writer)
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	out, under := writers.Get().(*bufio.Writer), l.conn.NetConn().(*socket)
 	defer writers.Put(out)
-	out.Reset(patientWriter{l.conn})
+	out.Reset(l.conn)
+	under.cork()
 	for _, frame := range frames {
 		// A bufio.Writer keeps its first error for Flush.
 		out.Write(binary.BigEndian.AppendUint32(out.AvailableBuffer(), uint32(len(frame))))
 		out.Write(frame)
 	}
-	return out.Flush()
+	return cmp.Or(out.Flush(), under.uncork())
+}
+
+// A socket lies under TLS, which would make a system call and a packet of each record.
+type socket struct {
+	net.Conn
+	mu   sync.Mutex    // TLS may also write while it reads.
+	held *bufio.Writer // nil unless corked
+}
+
+func (s *socket) cork() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held = corks.Get().(*bufio.Writer)
+	s.held.Reset(patientWriter{s.Conn})
+}
+
+func (s *socket) uncork() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	held := s.held
+	s.held = nil
+	defer corks.Put(held)
+	return held.Flush()
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.held != nil {
+		return s.held.Write(p)
+	}
+	return patientWriter{s.Conn}.Write(p)
 }
 
 // A patientWriter gives each write a deadline of its own.
-type patientWriter struct{ conn *tls.Conn }
+type patientWriter struct{ conn net.Conn }
 
 func (w patientWriter) Write(p []byte) (int, error) {
 	if err := w.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {

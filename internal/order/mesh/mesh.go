@@ -223,7 +223,7 @@ func (m *Mesh) Serve(ctx context.Context, services ...Service) {
 		}
 		handshakes <- struct{}{}
 		go func() {
-			link, err := m.handshake(ctx, tls.Server(conn, config))
+			link, err := m.handshake(ctx, tls.Server(&socket{Conn: conn}, config))
 			<-handshakes
 			if err != nil {
 				return
@@ -296,7 +296,7 @@ func (m *Mesh) DialAnyone(ctx context.Context, addr, service string) (*Link, err
 		return nil
 	}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return shown, nil }
-	link, err := m.handshake(ctx, tls.Client(conn, config))
+	link, err := m.handshake(ctx, tls.Client(&socket{Conn: conn}, config))
 	m.noteAnswer(addr, err)
 	return link, err
 }
