@@ -60,7 +60,7 @@ func (g *gossip) peerAbove(height int64) *peer {
 func (g *gossip) fetch(p *peer) bool {
 	g.mu.Lock()
 	from := g.at.height
-	p.request(kindWant, position{height: from})
+	p.request(newFrame(kindWant, position{height: from}, nil))
 	g.mu.Unlock()
 	turn := time.After(max(maxServedBlocks*g.cfg.Pace/2, 2*servePatience))
 	for reached := from; ; {

@@ -101,7 +101,11 @@ func (c *crowd) listen(n *neighbour) {
 			n.onVotes(sure(votesIn(f)))
 		case kindPull:
 			c.mu.Lock()
-			n.send(c.parts...)
+			for i, part := range c.parts {
+				if stripeIn(f).has(uint32(i)) {
+					n.send(part)
+				}
+			}
 			c.mu.Unlock()
 		default:
 		}
@@ -188,9 +192,15 @@ func (c *crowd) propose(at position, block types.BlockID, parts *types.PartSet) 
 	for i := range int(parts.Total()) {
 		c.parts = append(c.parts, newFrame(kindPart, at, encode(sure(parts.GetPart(i).ToProto()))))
 	}
-	from := int(at.height) % len(c.neighbours)
-	c.neighbours[from].send(newFrame(kindStatus, at, []byte{1}), newFrame(kindProposal, at, encode(p)))
-	c.neighbours[(from+1)%len(c.neighbours)].send(newFrame(kindPull, at, nil))
+	stripes := make([]stripe, len(c.neighbours))
+	for part := range parts.Total() {
+		i := int(part) % len(stripes)
+		stripes[i] = stripes[i].with(onePart(part))
+	}
+	for i, n := range c.neighbours {
+		n.send(newFrame(kindStatus, at, []byte{1}), newFrame(kindProposal, at, encode(p)),
+			newFrame(kindSupply, at, stripes[i][:]), newFrame(kindPull, at, stripes[(i+1)%len(stripes)][:]))
+	}
 }
 
 // flood has each vote reach all the neighbours at about one time, in a wave for each step.

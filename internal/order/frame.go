@@ -18,7 +18,7 @@ const (
 	kindStatus   kind = iota + 1 // where the sender is; the body is one byte, 1 if its round has begun
 	kindProposal                 // a signed proposal
 	kindPart                     // one part of the proposed block
-	kindPull                     // asks for the parts of this round's block
+	kindPull                     // asks for a stripe of this round's block; see stripes.go
 	kindVote                     // a prevote or precommit
 	kindPolka                    // prevotes of two thirds for one block
 	kindWant                     // asks for decided blocks from this height on
@@ -35,6 +35,8 @@ const (
 	kindDemand                   // a signed entry that the next height's block must hold, unless this one's does; see demand.go
 	kindUrgent                   // a kindOffer that goes ahead of its sender's others
 	kindVotes                    // several validators' votes for one choice; see votes.go
+	kindSupply                   // a stripe that the sender has, or is being sent
+	kindWhole                    // says that the sender has all of this round's block
 )
 
 // A position is a round of a height.
@@ -74,7 +76,7 @@ func gossipLimits(numbers int) limits {
 	const signatureBytes = 128 // with its address and time
 	majorityBytes := maxSignedBytes + numbers*signatureBytes
 	return limits{
-		kindStatus: 1, kindPull: 0, kindWant: 0, kindServed: 0, kindPruned: 0,
+		kindStatus: 1, kindPull: len(stripe{}), kindSupply: len(stripe{}), kindWhole: 0, kindWant: 0, kindServed: 0, kindPruned: 0,
 		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: majorityBytes, kindCommit: majorityBytes,
 		kindVotes: choiceBytes + numbers*rowBytes, kindPart: maxPartBytes, kindDecided: maxDecidedBytes, kindDemand: demandHeaderBytes + maxDemanded,
 	}

@@ -46,6 +46,7 @@ type shelf struct {
 	shown  map[majority]bool
 	voted  map[voterSlot]bool
 
+	spreads [stripedRounds]spread
 	demands *demands // which are also of use at the next height
 }
 
@@ -68,6 +69,7 @@ type itemID uint64
 type item struct {
 	frame   frame
 	vote    *packedVote
+	part    uint32 // which one, if the frame is bulky
 	holders []*peer
 	shelved bool
 }
@@ -130,9 +132,11 @@ func (g *gossip) onProposed(m *cmtcons.Message) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if p := m.GetProposal(); p != nil {
-		g.shelve(newFrame(kindProposal, position{p.Proposal.Height, p.Proposal.Round}, encode(&p.Proposal)))
+		at := position{p.Proposal.Height, p.Proposal.Round}
+		g.deal(at, p.Proposal.BlockID.PartSetHeader.Total)
+		g.shelve(newFrame(kindProposal, at, encode(&p.Proposal)))
 	} else if p := m.GetBlockPart(); p != nil {
-		g.shelve(newFrame(kindPart, position{p.Height, p.Round}, encode(&p.Part)))
+		g.shelvePart(newFrame(kindPart, position{p.Height, p.Round}, encode(&p.Part)), p.Part.Index)
 	}
 }
 
@@ -213,9 +217,3 @@ func usable(k kind, of, round int32) bool {
 		return of == round
 	}
 }
-
-// bulky reports whether f waits to be pulled. Flooding would bring each node a
-// copy of the block from every peer, so a node pulls it from the peer that first
-// showed it the proposal, and from the rest only if that one is slow. After a
-// failed round, nothing waits.
-func bulky(f frame) bool { return f.kind() == kindPart && f.at().round == 0 && len(f) > 8<<10 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -101,11 +100,10 @@ func (g *gossip) admitProposal(p *peer, f frame) (news bool, err error) {
 	if !fresh {
 		return false, err
 	}
-	switch first := g.keepProposal(p, proposal); first {
+	switch first := g.keepProposal(proposal); first {
 	case nil:
 		return false, nil
 	case proposal:
-		time.AfterFunc(g.progress.get().proposeLimit/2, func() { g.pullFromAll(at) })
 		return true, g.consensus.SetProposal(new(*proposal), fromPeer) // a copy, since consensus writes to it
 	default:
 		r, done := g.chain.at(at.height), g.chain.recoveries()
@@ -117,7 +115,7 @@ func (g *gossip) admitProposal(p *peer, f frame) (news bool, err error) {
 }
 
 // keepProposal returns the first proposal of its round, or nil if that is over.
-func (g *gossip) keepProposal(p *peer, proposal *types.Proposal) *types.Proposal {
+func (g *gossip) keepProposal(proposal *types.Proposal) *types.Proposal {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	at := position{proposal.Height, proposal.Round}
@@ -128,22 +126,9 @@ func (g *gossip) keepProposal(p *peer, proposal *types.Proposal) *types.Proposal
 		g.open.blocks[at.round] = &proposed{proposal, types.NewPartSetFromHeader(proposal.BlockID.PartSetHeader)}
 		// Encoded afresh, so that a relay cannot pad what we pass on.
 		g.shelve(newFrame(kindProposal, at, encode(proposal.ToProto())))
-		p.request(kindPull, at)
+		g.expectParts(at, proposal.BlockID.PartSetHeader.Total)
 	}
 	return g.open.blocks[at.round].proposal
-}
-
-// pullFromAll asks every peer for a block that is still incomplete.
-func (g *gossip) pullFromAll(at position) {
-	g.intake.Lock()
-	defer g.intake.Unlock()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.at == at && !g.open.blocks[at.round].parts.IsComplete() {
-		for _, p := range g.peers {
-			p.request(kindPull, at)
-		}
-	}
 }
 
 // decodePart also returns the frame to pass on, without any padding.
@@ -195,7 +180,7 @@ func (g *gossip) admitPart(p *peer, f frame) (news bool, err error) {
 		return false, nil
 	}
 	g.mu.Lock()
-	g.shelve(trimmed)
+	g.shelvePart(trimmed, part.Index)
 	g.mu.Unlock()
 	if !block.parts.IsComplete() || !g.wellEncoded(at.height, appendParts(nil, block.parts)) {
 		return true, nil // If it is not, the round fails as if its proposer were dead.

@@ -21,7 +21,6 @@ type peer struct {
 
 	at       position  // where it last said that it was
 	cursor   int       // items before this were considered at that position
-	pulled   position  // the round whose large parts it asked for
 	requests [][]byte  // ours, not yet sent
 	wanted   int64     // a height from which it wants blocks, until it is served
 	pleas    []waiting // what it has lately demanded in its own name, and for which height
@@ -29,8 +28,8 @@ type peer struct {
 }
 
 // request queues a request to the peer. The caller holds the gossip's mutex.
-func (p *peer) request(k kind, at position) {
-	p.requests = append(p.requests, newFrame(k, at, nil))
+func (p *peer) request(f frame) {
+	p.requests = append(p.requests, f)
 	signal(p.wake)
 }
 
@@ -113,6 +112,8 @@ func (g *gossip) outgoing(p *peer) (frames [][]byte, wanted int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	var votes []*packedVote
+	var parts [][]byte // They go last, so that nothing waits behind them.
+	spread := g.spreadAt(p.at)
 	for _, s := range []*shelf{g.previous, g.open} {
 		if s.height == p.at.height || s.height+1 == p.at.height {
 			frames = append(frames, s.demands.untold(p)...)
@@ -121,28 +122,31 @@ func (g *gossip) outgoing(p *peer) (frames [][]byte, wanted int64) {
 			continue
 		}
 		for _, it := range s.items[p.cursor:] {
-			if slices.Contains(it.holders, p) || !p.canUse(it) {
+			if slices.Contains(it.holders, p) || !p.canUse(it, spread) {
 				continue
 			}
 			it.holders = append(it.holders, p)
-			if it.vote != nil {
+			switch {
+			case it.vote != nil:
 				votes = append(votes, it.vote)
-			} else {
+			case bulky(it.frame):
+				parts = append(parts, it.frame)
+			default:
 				frames = append(frames, it.frame)
 			}
 		}
 		p.cursor = len(s.items)
 	}
-	frames, p.requests = slices.Concat(frames, voteFrames(votes), p.requests), nil
+	frames, p.requests = slices.Concat(frames, voteFrames(votes), p.requests, spread.untold(p), parts), nil
 	wanted, p.wanted = p.wanted, 0
 	return frames, wanted
 }
 
-func (p *peer) canUse(it *item) bool {
+func (p *peer) canUse(it *item, s *spread) bool {
 	if it.vote != nil {
 		return usable(kindVote, it.vote.at.round, p.at.round)
 	}
-	if bulky(it.frame) && p.pulled != p.at {
+	if bulky(it.frame) && !s.with(p).pulled.has(it.part) {
 		return false
 	}
 	return usable(it.frame.kind(), it.frame.at().round, p.at.round)
@@ -159,10 +163,11 @@ func (g *gossip) receive(p *peer, f frame) (news bool, err error) {
 		g.mu.Unlock()
 		signal(p.wake)
 	case kindPull:
-		g.mu.Lock()
-		p.pulled, p.cursor = f.at(), 0
-		g.mu.Unlock()
-		signal(p.wake)
+		g.onPull(p, f)
+	case kindSupply:
+		g.onSupply(p, f)
+	case kindWhole:
+		g.onWhole(p, f)
 	case kindPruned:
 		g.onPruned(p, f.at().height)
 		signal(p.served)

@@ -1,0 +1,236 @@
+package order
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Flooding a block would bring each node a copy from every peer. Pulling it whole from one
+// peer makes a tree, whose top nodes each upload five or six copies while all others wait.
+//
+// So the proposer deals the parts among its peers, and each one's stripe spreads by a tree of its own. A node
+// pulls a part from the first peer that says that it will supply it, and at once says the same to the rest. The trees
+// thus grow ahead of the data, around nodes that are dead or slow, and a part is passed on as soon as it comes.
+//
+// A supplier may fail or lie. A node whose parts have stopped coming pulls the rest from a peer that
+// has the whole block, and in the end from all. None of this decides anything: see [gossip.admitPart] for what is checked.
+
+const (
+	// stripedRounds is how many rounds may fail before blocks are flooded. The first few mostly fail for dead proposers.
+	stripedRounds = 3
+	// A part of up to floodedBytes is not worth a round trip.
+	floodedBytes = 8 << 10
+	// A node pulls from all its peers after so many pauses, which come to half of the time for a proposal.
+	pauses = 4
+)
+
+// bulky reports whether f waits to be pulled.
+func bulky(f frame) bool {
+	return f.kind() == kindPart && f.at().round < stripedRounds && len(f) > floodedBytes
+}
+
+// A stripe is a set of a block's parts.
+type stripe [(maxParts + 7) / 8]byte
+
+func firstParts(count uint32) (s stripe) {
+	for part := range count {
+		s = s.with(onePart(part))
+	}
+	return s
+}
+
+func onePart(part uint32) (s stripe) {
+	s[part/8] = 1 << (part % 8)
+	return s
+}
+
+// stripeIn reads a frame's body. What that leaves off counts as named.
+func stripeIn(f frame) stripe {
+	s := firstParts(maxParts)
+	copy(s[:], f.body())
+	return s
+}
+
+func (s stripe) has(part uint32) bool { return s[part/8]&(1<<(part%8)) != 0 }
+func (s stripe) empty() bool          { return s == stripe{} }
+
+func (s stripe) with(other stripe) stripe {
+	for i := range s {
+		s[i] |= other[i]
+	}
+	return s
+}
+
+func (s stripe) without(other stripe) stripe {
+	for i := range s {
+		s[i] &^= other[i]
+	}
+	return s
+}
+
+// A spread is how one round's block is coming and going. The gossip's mutex guards it.
+type spread struct {
+	all, had stripe    // empty until the proposal has come
+	supplied stripe    // the bulky parts that this node has, and those that it has pulled
+	stirred  time.Time // when a part last came, or the missing ones were asked for
+	trades   map[*peer]*trade
+}
+
+// A trade is a spread's dealings with one peer.
+type trade struct {
+	pulled, told     stripe // what the peer is to be sent, and what it need not be offered
+	whole, toldWhole bool   // whether it has said that it has the whole block, and whether this node has
+	askedForRest     bool
+}
+
+func (s *spread) missing() stripe { return s.all.without(s.had) }
+
+func (s *spread) with(p *peer) *trade {
+	if s.trades == nil {
+		s.trades = map[*peer]*trade{}
+	}
+	if s.trades[p] == nil {
+		s.trades[p] = &trade{}
+	}
+	return s.trades[p]
+}
+
+// untold returns what a peer should now hear of this node's parts.
+func (s *spread) untold(p *peer) (frames [][]byte) {
+	if s.supplied.empty() {
+		return nil
+	}
+	t := s.with(p)
+	if news := s.supplied.without(t.told); !news.empty() {
+		frames, t.told = append(frames, newFrame(kindSupply, p.at, news[:])), t.told.with(news)
+	}
+	if s.missing().empty() && !t.toldWhole {
+		frames, t.toldWhole = append(frames, newFrame(kindWhole, p.at, nil)), true
+	}
+	return frames
+}
+
+// spreadAt returns a round's spread, or one to throw away if none is kept. The caller holds mu.
+func (g *gossip) spreadAt(at position) *spread {
+	for _, s := range []*shelf{g.previous, g.open} {
+		if s.height == at.height && at.round < stripedRounds {
+			return &s.spreads[at.round]
+		}
+	}
+	return &spread{}
+}
+
+// shelvePart takes a part that is proved. The caller holds mu.
+func (g *gossip) shelvePart(f frame, part uint32) {
+	s := g.spreadAt(f.at())
+	s.had, s.stirred = s.had.with(onePart(part)), time.Now()
+	if !bulky(f) {
+		g.shelve(f)
+		return
+	}
+	if it := g.makePlace(f.at().height, g.idOf(f)); it != nil {
+		it.frame, it.part, s.supplied = f, part, s.supplied.with(onePart(part))
+	}
+	for _, p := range g.peers {
+		if t := s.with(p); t.pulled.has(part) || !t.told.has(part) {
+			signal(p.wake)
+		}
+	}
+}
+
+// deal gives each peer at this height a stripe of this node's own block. If there are
+// more of them than parts, some get the same. The caller holds mu.
+func (g *gossip) deal(at position, parts uint32) {
+	s := g.spreadAt(at)
+	s.all = firstParts(parts)
+	ready := slices.DeleteFunc(slices.Clone(g.peers), func(p *peer) bool { return p.at.height != at.height })
+	if len(ready) == 0 {
+		return // Each pulls what it lacks when it gets here.
+	}
+	for i := range max(len(ready), int(parts)) {
+		t := s.with(ready[i%len(ready)])
+		t.pulled = t.pulled.with(onePart(uint32(i) % parts))
+	}
+	for _, p := range g.peers {
+		s.with(p).told = s.all.without(s.with(p).pulled)
+	}
+	if parts > 1 {
+		s.supplied = s.all
+	}
+}
+
+func (g *gossip) onSupply(p *peer, f frame) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s, offered := g.spreadAt(f.at()), stripeIn(f)
+	s.with(p).told = s.with(p).told.with(offered)
+	unasked := s.missing().without(s.supplied)
+	if wanted := unasked.without(s.all.without(offered)); !wanted.empty() && f.at() == g.at {
+		s.supplied = s.supplied.with(wanted)
+		p.request(newFrame(kindPull, f.at(), wanted[:]))
+		g.wakePeers()
+	}
+}
+
+func (g *gossip) onPull(p *peer, f frame) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	t := g.spreadAt(f.at()).with(p)
+	t.pulled, p.cursor = t.pulled.with(stripeIn(f)), 0
+	signal(p.wake)
+}
+
+func (g *gossip) onWhole(p *peer, f frame) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.spreadAt(f.at()).with(p).whole = true
+	g.pullIfStalled()
+}
+
+// pause is how long a node waits for its next part before it looks for another supplier.
+func (g *gossip) pause() time.Duration { return g.progress.get().proposeLimit / (2 * pauses) }
+
+// expectParts begins the wait for a peer's proposal's parts. The caller holds mu.
+func (g *gossip) expectParts(at position, parts uint32) {
+	s := g.spreadAt(at)
+	s.all, s.stirred = firstParts(parts), time.Now()
+	g.watchParts(at, pauses)
+}
+
+func (g *gossip) watchParts(at position, pausesLeft int) {
+	time.AfterFunc(g.pause(), func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		switch {
+		case g.at != at || g.spreadAt(at).missing().empty():
+		case pausesLeft > 1:
+			g.pullIfStalled()
+			g.watchParts(at, pausesLeft-1)
+		default: // A liar may be sending them by the drop.
+			g.pullRest(g.peers...)
+		}
+	})
+}
+
+// pullIfStalled asks one peer that has the whole block. The caller holds mu.
+func (g *gossip) pullIfStalled() {
+	s := g.spreadAt(g.at)
+	if s.missing().empty() || time.Since(s.stirred) < g.pause() {
+		return
+	}
+	able := slices.DeleteFunc(slices.Clone(g.peers), func(p *peer) bool { return !s.with(p).whole || s.with(p).askedForRest })
+	if len(able) > 0 {
+		g.pullRest(able[rand.N(len(able))])
+	}
+}
+
+// pullRest asks for all that is missing of this round's block. The caller holds mu.
+func (g *gossip) pullRest(from ...*peer) {
+	s := g.spreadAt(g.at)
+	missing := s.missing()
+	for _, p := range from {
+		s.with(p).askedForRest, s.stirred = true, time.Now()
+		p.request(newFrame(kindPull, g.at, missing[:]))
+	}
+}
