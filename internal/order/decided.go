@@ -16,8 +16,8 @@ type decided struct {
 	raw    []byte // the proposer's own encoding of the block, which votes name
 }
 
-func encodeDecided(parts *types.PartSet, commit *types.Commit) []byte {
-	return appendParts(pair(encode(commit.ToProto()), nil), parts)
+func appendDecided(data []byte, parts *types.PartSet, commit *types.Commit) []byte {
+	return appendParts(append(data, pair(encode(commit.ToProto()), nil)...), parts)
 }
 
 func appendParts(data []byte, parts *types.PartSet) []byte {
@@ -77,6 +77,51 @@ func cheapToDecode(block []byte) bool {
 		fields += countFields(section)
 		return fields <= maxFields && (number != evidenceField || len(section) == 0)
 	})
+}
+
+// hollowOut returns a copy of a message in which the first field of some number is empty, and what that held,
+// uncopied. It returns the message as it is unless there is such a field, of bytes, in its shortest encoding.
+func hollowOut(message []byte, number protowire.Number) (hollow, contents []byte) {
+	for rest := message; len(rest) > 0; {
+		found, _, n := protowire.ConsumeField(rest)
+		if n < 0 {
+			break
+		}
+		if value, plain := plainBytes(rest[:n], number); plain {
+			empty := protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), nil)
+			return slices.Concat(message[:len(message)-len(rest)], empty, rest[n:]), value
+		} else if found == number {
+			break
+		}
+		rest = rest[n:]
+	}
+	return message, nil
+}
+
+// plainBytes returns what one whole field holds, if that is bytes under some number, in their shortest encoding.
+func plainBytes(field []byte, number protowire.Number) (value []byte, ok bool) {
+	found, wireType, n := protowire.ConsumeTag(field)
+	if found != number || wireType != protowire.BytesType {
+		return nil, false
+	}
+	value, _ = protowire.ConsumeBytes(field[n:])
+	return slices.Clip(value), len(field) == protowire.SizeTag(number)+protowire.SizeBytes(len(value))
+}
+
+// isPlainList reports whether a block's transactions are encoded as CometBFT would encode them.
+func isPlainList(txs []byte) bool {
+	const txField = 1
+	for len(txs) > 0 {
+		_, _, n := protowire.ConsumeField(txs)
+		if n < 0 {
+			return false
+		}
+		if _, plain := plainBytes(txs[:n], txField); !plain {
+			return false
+		}
+		txs = txs[n:]
+	}
+	return true
 }
 
 // eachField reports whether a message has at most so many fields, all of bytes, and all good.

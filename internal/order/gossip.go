@@ -26,6 +26,7 @@ type gossip struct {
 	// intake is held while a proposal or a part, already decoded, is handed to
 	// consensus, so that no part can overtake its proposal. It also guards the part sets.
 	intake sync.Mutex
+	joined []byte // room in which to check a whole block
 
 	// Consensus takes mu while holding its own lock, so never call it under mu.
 	mu             sync.Mutex

@@ -105,6 +105,10 @@ func (l *liar) decide(entry string) (*types.PartSet, *types.Commit) {
 	return parts, l.votes(3, cmtproto.PrecommitType, id).MakeExtendedCommit(types.ABCIParams{}).ToCommit()
 }
 
+func encodeDecided(parts *types.PartSet, commit *types.Commit) []byte {
+	return appendDecided(nil, parts, commit)
+}
+
 func TestALaggardTakesOnlyProvenBlocks(t *testing.T) {
 	t.Parallel()
 	l := newLiar(t)

@@ -133,10 +133,13 @@ func (g *gossip) keepProposal(proposal *types.Proposal) *types.Proposal {
 
 // decodePart also returns the frame to pass on, without any padding.
 func decodePart(f frame) (*types.Part, frame, error) {
+	const bytesField = 2
 	var message cmtproto.Part
-	if err := message.Unmarshal(f.body()); err != nil {
+	hollow, data := hollowOut(f.body(), bytesField)
+	if err := message.Unmarshal(hollow); err != nil {
 		return nil, nil, junk(err)
 	}
+	message.Bytes = data
 	part, err := types.PartFromProto(&message)
 	if err != nil {
 		return nil, nil, junk(err)
@@ -182,8 +185,12 @@ func (g *gossip) admitPart(p *peer, f frame) (news bool, err error) {
 	g.mu.Lock()
 	g.shelvePart(trimmed, part.Index)
 	g.mu.Unlock()
-	if !block.parts.IsComplete() || !g.wellEncoded(at.height, appendParts(nil, block.parts)) {
-		return true, nil // If it is not, the round fails as if its proposer were dead.
+	if !block.parts.IsComplete() {
+		return true, nil
+	}
+	g.joined = appendParts(g.joined[:0], block.parts)
+	if !g.wellEncoded(at.height, g.joined) {
+		return true, nil // The round fails as if its proposer were dead.
 	}
 	for i := range int(block.parts.Total()) {
 		err = errors.Join(err, g.consensus.AddProposalBlockPart(at.height, at.round, block.parts.GetPart(i), fromPeer))
@@ -195,8 +202,13 @@ func (g *gossip) admitPart(p *peer, f frame) (news bool, err error) {
 // hash that could pass. Consensus takes two blocks with one hash to be the same, and panics if
 // they are not. But a hash fixes neither the encoding, nor what the last commit is a commit of.
 func (g *gossip) wellEncoded(height int64, raw []byte) bool {
+	const dataField = 2
 	var block cmtproto.Block
-	if !cheapToDecode(raw) || block.Unmarshal(raw) != nil {
+	if !cheapToDecode(raw) {
+		return false
+	}
+	hollow, txs := hollowOut(raw, dataField) // Consensus alone decodes the transactions.
+	if !isPlainList(txs) || block.Unmarshal(hollow) != nil {
 		return false
 	}
 	// Consensus also panics if the others vote for a block that it finds invalid,
@@ -212,7 +224,7 @@ func (g *gossip) wellEncoded(height int64, raw []byte) bool {
 	if err != nil || last.Height != height-1 || !last.BlockID.Equals(header.LastBlockID) || !g.namesItsRound(last) {
 		return false
 	}
-	return bytes.Equal(raw, encode(&cmtproto.Block{Header: *header.ToProto(), Data: block.Data, LastCommit: last.ToProto()}))
+	return bytes.Equal(hollow, encode(&cmtproto.Block{Header: *header.ToProto(), LastCommit: last.ToProto()}))
 }
 
 // namesItsRound reports whether a commit's signatures can be of no other round than it says.

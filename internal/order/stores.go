@@ -30,6 +30,7 @@ type blockStore struct {
 	inspect func(*types.Block, *types.Commit) error // sees each block before the disk does
 	newest  atomic.Pointer[types.SignedHeader]      // nil before the first
 	stamped time.Time                               // the newest block's time, or the genesis's; for consensus's goroutine alone
+	encoded []byte                                  // room for the next; likewise
 }
 
 func (s *blockStore) Height() int64                      { return s.disk.height() }
@@ -49,7 +50,8 @@ func (s *blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit 
 		err = s.inspect(block, commit)
 	}
 	if err == nil {
-		err = s.disk.appendBlock(encodeDecided(parts, commit))
+		s.encoded = appendDecided(s.encoded[:0], parts, commit)
+		err = s.disk.appendBlock(s.encoded)
 	}
 	if err != nil {
 		s.fail(err)
