@@ -58,9 +58,9 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	}
 	txs = slices.Insert(txs, 0, stampTx(a.newStamp(req.Time)))
 	const framing = 8
-	room := req.MaxTxBytes
+	room := maxEncodedBlockBytes - int(types.MaxHeaderBytes) - commitBytes(len(req.LocalLastCommit.Votes))
 	for i, tx := range txs {
-		if room -= int64(len(tx) + framing); room < 0 {
+		if room -= len(tx) + framing; room < 0 {
 			txs = txs[:i]
 			break
 		}
@@ -98,6 +98,7 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 	// CometBFT lets a block name any validator as its proposer, and readers count distinct proposers to outlast censors.
 	fresh := bytes.Equal(req.ProposerAddress, a.proposer()) && timely && a.gossip.meetsDemands(position{req.Height, a.round()}, req.Txs)
 	if stamped && withinLimits(req.Txs[1:], numbers) && (fresh || a.hadPolka(req.Hash)) && a.allowsChanges(req.Height, req.Txs) {
+		a.courier.promising.Store(&promising{at: position{req.Height, a.round()}, txs: req.Txs})
 		if a.cfg.Proposed != nil {
 			a.cfg.Proposed(a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs))
 		}
@@ -187,6 +188,8 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	a.progress.advance(&rs, a.courier.silent)
 	if rs.Step <= cstypes.RoundStepPropose {
 		a.gossip.announce()
+	}
+	if rs.Step <= cstypes.RoundStepPrevote {
 		signal(a.courier.wake)
 	}
 	// Readers wait for the block after one with entries, which dates them and shows that they will last.

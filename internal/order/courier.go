@@ -2,8 +2,10 @@ package order
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -27,8 +29,8 @@ const (
 	offerBurst = 4 * maxGuestBytes
 )
 
-// A courier takes this node's transactions straight to the proposers of this
-// turn and the next, and again at every turn until they are in a block.
+// A courier takes this node's transactions straight to the next proposer, and to each
+// later one once a block has been proposed without them. Urgent ones go to two at a time.
 //
 // One hop is quicker than a flood, and spares all the other nodes from
 // receiving and checking each entry twice. A proposer that is dead, or censors,
@@ -39,13 +41,38 @@ type courier struct {
 	// changes bounds how many offered changes are checked, since each costs
 	// hundreds of signatures. Liars who use it up delay an honest one until the
 	// turn of the node that was handed it.
-	changes *rate.Limiter
-	reach   reach // for run alone
+	changes   *rate.Limiter
+	reach     reach // for run alone
+	promising atomic.Pointer[promising]
 
 	mu     sync.Mutex
 	routes []*route         // by member; nil for this one
 	offers []*rate.Limiter  // by member
 	askers map[int]position // by member: from where it last made a roll call
+}
+
+// promising are the transactions of the last proposal that this node has accepted.
+type promising struct {
+	at  position
+	txs [][]byte
+
+	hashes map[uint64]bool // of those, once the courier has asked
+}
+
+var promisingSeed = maphash.MakeSeed()
+
+// holds reports whether a round is voting on a block with this transaction. To be wrong costs that a turn.
+func (p *promising) holds(at position, tx []byte) bool {
+	if p == nil || p.at != at {
+		return false
+	}
+	if p.hashes == nil {
+		p.hashes = make(map[uint64]bool, len(p.txs))
+		for _, held := range p.txs {
+			p.hashes[maphash.Bytes(promisingSeed, held)] = true
+		}
+	}
+	return p.hashes[maphash.Bytes(promisingSeed, tx)]
 }
 
 func newCourier(c *Comet) *courier {
@@ -100,11 +127,9 @@ func (c *courier) run() {
 			if at.round > 0 {
 				clear(offered) // Turns step back when a height ends after several rounds.
 			}
+			c.askProposers(at, now.position)
 			at = now.position
 			again.Reset(max(reofferInterval, 2*now.proposeLimit))
-			for ahead := range int64(lookahead + 1) {
-				c.routeAt(at.height+ahead, at.turn()+ahead).ask(position{})
-			}
 		}
 		c.gossip.demand()
 		// The share keeps a backlog on every node from drowning the proposer.
@@ -113,17 +138,35 @@ func (c *courier) run() {
 	}
 }
 
-func (c *courier) offer(now moment, txs []waiting, before map[txID]int64) (after map[txID]int64) {
-	first, last := now.turn(), now.turn()+1
-	if now.step > cstypes.RoundStepPropose {
-		first = last // This turn's block is made.
+// askProposers asks those of the coming turns whether they are there. While all goes well each is
+// asked only once, or it would be answering every member just as it should be making its block.
+func (c *courier) askProposers(was, at position) {
+	well := was.height > 0 && was.round == 0 && at == position{height: was.height + 1}
+	for ahead := range int64(lookahead + 1) {
+		if r := c.routeAt(at.height+ahead, at.turn()+ahead); !well || ahead == lookahead || r.owesAnswer() {
+			r.ask(position{})
+		}
 	}
-	further := c.reach.beyond(now.turn(), txs)
+}
+
+func (c *courier) offer(now moment, txs []waiting, before map[txID]int64) (after map[txID]int64) {
+	first := now.turn()
+	if now.step > cstypes.RoundStepPropose {
+		first++ // This turn's block is made.
+	}
+	further, block := c.reach.beyond(now.turn(), txs), c.promising.Load()
+	unsure := further > 0 || now.round > 0 || c.routeAt(now.height, now.turn()).owesAnswer()
 	after = make(map[txID]int64, len(txs))
 	for _, w := range txs {
-		turn, kind := first, kindOffer
+		turn, last, kind := first, first, kindOffer
 		if w.urgent {
 			kind = kindUrgent
+		}
+		switch {
+		case w.urgent || unsure:
+			last = now.turn() + 1
+		case block.holds(now.position, w.tx):
+			continue
 		}
 		if latest, ok := before[w.id]; ok {
 			turn = max(first, latest+1)

@@ -71,10 +71,15 @@ var (
 	epochLimits   = limits{kindHandover: maxHandoverBytes, kindNewest: maxHandoverBytes}
 )
 
+// commitBytes bounds an encoded commit of so many validators.
+func commitBytes(validators int) int {
+	const signatureBytes = 128 // with its address and time
+	return maxSignedBytes + validators*signatureBytes
+}
+
 // gossipLimits are for a network with so many members' numbers.
 func gossipLimits(numbers int) limits {
-	const signatureBytes = 128 // with its address and time
-	majorityBytes := maxSignedBytes + numbers*signatureBytes
+	majorityBytes := commitBytes(numbers)
 	return limits{
 		kindStatus: 1, kindPull: len(stripe{}), kindSupply: len(stripe{}), kindWhole: 0, kindWant: 0, kindServed: 0, kindPruned: 0,
 		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: majorityBytes, kindCommit: majorityBytes,

@@ -62,6 +62,15 @@ func (r *route) ask(from position) {
 	r.send(newFrame(kindAsk, from, nil))
 }
 
+func (r *route) owesAnswer() bool {
+	if r == nil {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.asked.IsZero()
+}
+
 // askAfresh also forgets the last answer, so that a roll call asks again if this question is lost.
 func (r *route) askAfresh(from position) {
 	if r == nil {

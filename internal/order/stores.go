@@ -77,7 +77,8 @@ func (s stateStore) LoadValidators(height int64) (*types.ValidatorSet, error) {
 // resume returns the state after the newest block on the disk.
 func resume(cfg Config, c *chain, d *disk) (sm.State, *blockStore, error) {
 	params := *types.DefaultConsensusParams()
-	params.Block.MaxBytes = maxEncodedBlockBytes
+	// CometBFT would take 3.3 kB from a limit for each validator's signature. The proposer and gossip keep to ours.
+	params.Block.MaxBytes = types.MaxBlockSizeBytes
 	params.Evidence.MaxBytes = 0 // Nothing here acts on evidence of double votes.
 	height := d.height()
 	state := sm.State{
