@@ -37,7 +37,7 @@ func (n *node) keepPost() error {
 		if !n.post.held && e.Number >= h.First.Number {
 			return ErrRemoved
 		}
-		n.outbox.Begin(e.First, e.Size())
+		n.outbox.Begin(e.First)
 		if e.Number > 0 {
 			n.logger.Info("in a new epoch", "epoch", e.Number, "from", e.First, "validators", e.Size())
 		}

@@ -193,7 +193,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	n.log = log
 	n.donor.Store(snapshot.NewDonor(n.store, log.Anchor))
 	n.outbox = outbox.New(outbox.Config{
-		Network: h.Network, Self: h.Settings.Self, Key: h.Keys.Signing, Validators: len(h.Genesis.Validators),
+		Network: h.Network, Self: h.Settings.Self, Key: h.Keys.Signing,
 		Append: log.Append, Demand: log.Demand, Landed: n.metrics.landed, Rewrite: hooks.Send,
 	})
 	n.notebook = desk.NewNotebook(h.GroundsDir(), n.logger)

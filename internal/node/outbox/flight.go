@@ -108,7 +108,7 @@ func (o *Outbox) launch(batch *record.Batch, maxBytes int, offer func(entry []by
 func (o *Outbox) Applied(height uint64, arrivals []Arrival, behind bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.height, o.behind = height, behind
+	o.height, o.behind, o.launching = height, behind, false
 	for _, a := range arrivals {
 		if f := o.forget(signature(a.Entry)); f != nil && o.Landed != nil {
 			o.Landed(time.Since(f.sent))
@@ -126,7 +126,7 @@ func (o *Outbox) Applied(height uint64, arrivals []Arrival, behind bool) {
 		}
 	}
 	o.recallBelow(max(height+1, Lifetime) - Lifetime)
-	if o.gap > longGap && !o.due.IsZero() {
+	if !o.due.IsZero() {
 		o.sendBy(time.Now())
 	}
 	o.nudge()

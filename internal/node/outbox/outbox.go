@@ -1,8 +1,7 @@
 // Package outbox gets one validator's records onto the log.
 //
-// Every node checks the signature of every batch, so a network can afford only
-// so many a second. Within that budget the outbox sends with the least delay,
-// and it keeps each batch until it has seen it counted.
+// Every node checks the signature of every batch, so the outbox answers each
+// block with one. It keeps each batch until it has seen it counted.
 package outbox
 
 import (
@@ -22,14 +21,8 @@ const (
 	// node skips it, so that a replay cannot make a dead validator seem alive.
 	Lifetime = 100
 
-	networkRate = 1500                  // timed batches a second, from all validators together
-	leastGap    = 10 * time.Millisecond // between timed batches, however small the network
-	linger      = 3 * time.Millisecond  // lets a block's share and reveals travel together
-
-	// In a network so large that the gap is longer than this, a timed batch could
-	// not leave between the response to one block and the making of the next.
-	longGap       = 100 * time.Millisecond
-	blockPatience = time.Second // how long records then wait for a block to respond to
+	linger        = 3 * time.Millisecond // lets a block's share and reveals travel together
+	blockPatience = time.Second          // how long records wait for a block to respond to
 	maxHold       = 50 * time.Millisecond
 
 	// maxAppealBytes is of a batch of several appeals. A validator may demand only a few kilobytes of a block.
@@ -52,11 +45,10 @@ func Counts(b *record.Batch, height uint64) bool {
 
 // Config describes the validator that an outbox speaks for.
 type Config struct {
-	Network    record.Network // until [Outbox.SignFor] says otherwise
-	Self       record.Validator
-	Key        ed25519.PrivateKey
-	Validators int
-	Append     func(entry []byte) error
+	Network record.Network // until [Outbox.SignFor] says otherwise
+	Self    record.Validator
+	Key     ed25519.PrivateKey
+	Append  func(entry []byte) error
 	// Demand is Append for a batch of appeals, which no proposer may keep out until their windows close.
 	Demand func(entry []byte) error
 
@@ -77,7 +69,6 @@ type Outbox struct {
 	wake chan struct{}
 
 	mu           sync.Mutex
-	gap          time.Duration
 	epochFrom    uint64 // the first block of the present epoch
 	height       uint64 // the last block applied
 	behind       bool   // so far that a batch might not count
@@ -85,6 +76,7 @@ type Outbox struct {
 	requestBytes int
 	due          time.Time // of the next batch; zero if nothing is waiting
 	lastSent     time.Time
+	launching    bool // a batch has been taken since the last block, and may not be among the flights yet
 	holds        int
 	heldUntil    time.Time
 
@@ -106,8 +98,7 @@ type Outbox struct {
 // New returns an outbox that sends nothing until it is told of a height.
 func New(cfg Config) *Outbox {
 	o := &Outbox{
-		Config: cfg, gap: gapFor(cfg.Validators),
-		wake: make(chan struct{}, 1), behind: true, greeting: freshNonce(), greeted: make(chan struct{}),
+		Config: cfg, wake: make(chan struct{}, 1), behind: true, greeting: freshNonce(), greeted: make(chan struct{}),
 		flights: map[signature]*flight{}, doubted: map[string]int{},
 	}
 	o.fences = map[record.Nonce]chan struct{}{o.greeting: o.greeted}
@@ -115,17 +106,13 @@ func New(cfg Config) *Outbox {
 	return o
 }
 
-func gapFor(validators int) time.Duration {
-	return max(leastGap, time.Second*time.Duration(validators)/networkRate)
-}
-
-// Begin says that an epoch of so many validators began at a height, and must come
+// Begin says that an epoch began at a height, and must come
 // before Applied tells of that height. It drops the shares signed so far: in a
 // batch of the new epoch, those of the old key would convict their sender.
-func (o *Outbox) Begin(first uint64, validators int) {
+func (o *Outbox) Begin(first uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.epochFrom, o.gap, o.waiting.Shares = first, gapFor(validators), nil
+	o.epochFrom, o.waiting.Shares = first, nil
 }
 
 // SignFor says which history batches must name from now on, and must come before
@@ -234,12 +221,12 @@ func (o *Outbox) add(records record.Records) {
 }
 
 // nextTimed returns when records may leave that respond to no block. While a batch is
-// on its way a block must be coming, and in a large network they wait for that.
+// on its way a block must be coming, and they wait for that.
 func (o *Outbox) nextTimed() time.Time {
-	if o.gap > longGap && len(o.flights) > 0 {
-		return o.lastSent.Add(max(o.gap, blockPatience))
+	if len(o.flights) > 0 || o.launching {
+		return o.lastSent.Add(blockPatience)
 	}
-	return o.lastSent.Add(o.gap)
+	return time.Now()
 }
 
 // Hold keeps the next batch back, briefly, until release is called.
@@ -310,7 +297,7 @@ func (o *Outbox) take(now time.Time) (batch *record.Batch, next time.Time) {
 		if len(o.waiting.Nonces) == 0 {
 			return nil, time.Time{}
 		}
-		o.lastSent, o.due = now, now.Add(o.gap)
+		o.lastSent = now
 		batch.Hello, batch.Nonces, o.waiting.Nonces = true, o.waiting.Nonces, nil
 		return batch, time.Time{}
 	}
@@ -327,6 +314,6 @@ func (o *Outbox) take(now time.Time) (batch *record.Batch, next time.Time) {
 	if batch.Len() == 0 {
 		return nil, time.Time{}
 	}
-	o.lastSent = now
+	o.lastSent, o.launching = now, true
 	return batch, time.Time{}
 }

@@ -28,7 +28,7 @@ type rig struct {
 func run(t *testing.T, story func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &rig{T: t}
-		d.Outbox = New(Config{Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Validators: 300, Append: d.append, Demand: d.demand})
+		d.Outbox = New(Config{Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Append: d.append, Demand: d.demand})
 		go d.Outbox.Run(t.Context())
 		d.block()
 		story(d)
@@ -206,7 +206,7 @@ func TestOnlySharesAndRevealsJumpTheTimer(t *testing.T) {
 		d.Say(commit(1))
 		d.sent(0, 1)
 		d.Say(commit(2))
-		d.sent(d.gap/2, 0)
+		d.sent(blockPatience/2, 0)
 		d.Say(record.Records{Shares: []record.Share{{Height: 1}}})
 		d.Say(record.Records{Reveals: []record.Reveal{{Hearing: 1}}})
 		if b := d.sent(linger, 1)[0].Batch; b.Len() != 3 {
@@ -215,13 +215,13 @@ func TestOnlySharesAndRevealsJumpTheTimer(t *testing.T) {
 	})
 }
 
-func TestInALargeNetworkOneBatchAnswersEachBlock(t *testing.T) {
+func TestOneBatchAnswersEachBlock(t *testing.T) {
 	run(t, func(d *rig) {
 		d.greet()
 		d.Say(commit(1))
 		first := d.sent(0, 1)
 		d.Say(commit(2))
-		d.sent(2*d.gap, 0)
+		d.sent(blockPatience/2, 0)
 
 		release := d.Hold()
 		d.block(first...)
@@ -290,7 +290,7 @@ func TestNoOldShareLeavesInABatchOfANewEpoch(t *testing.T) {
 		d.Applied(d.height, nil, true)
 		d.Say(vote) // This one is still waiting.
 
-		d.Begin(d.height+1, 300)
+		d.Begin(d.height + 1)
 		d.height += Lifetime
 		d.block()
 		if b := d.sent(time.Second, 1)[0].Batch; len(b.Shares) > 0 || len(b.Commits) != 2 {
