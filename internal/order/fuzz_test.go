@@ -111,6 +111,8 @@ func FuzzFrames(f *testing.F) {
 	f.Add(byte(kindProposal), z.proposal(commit.BlockID))
 	f.Add(byte(kindPart), encode(part))
 	f.Add(byte(kindVote), encode(z.vote(1, cmtproto.PrevoteType, commit.BlockID).ToProto()))
+	f.Add(byte(kindVotes), packed(z.vote(1, cmtproto.PrevoteType, commit.BlockID), z.vote(2, cmtproto.PrevoteType, commit.BlockID)).body())
+	f.Add(byte(kindSupply), []byte{1})
 	f.Add(byte(kindPolka), majorityFrame(kindPolka, z.votes(3, cmtproto.PrevoteType, commit.BlockID)).body())
 	f.Add(byte(kindCommit), majorityFrame(kindCommit, z.votes(3, cmtproto.PrecommitType, commit.BlockID)).body())
 	f.Add(byte(kindDecided), encodeDecided(parts, commit))
