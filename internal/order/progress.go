@@ -89,7 +89,8 @@ func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int6
 		}
 	case step == cstypes.RoundStepPropose:
 		p.awaited = time.Now()
-	case !p.voted.IsZero() && (step == cstypes.RoundStepCommit || rs.TriggeredTimeoutPrecommit):
+	case !p.voted.IsZero() && step == cstypes.RoundStepCommit:
+		// A round that fails lasts as long as the timeouts do, so to learn from those would let faulty proposers raise them without end.
 		// The cap keeps one pause or partition from slowing the blocks after it.
 		p.voting += (min(time.Since(p.voted), 4*p.voting+p.floor, 3*time.Second) - p.voting) / 8
 		p.voted = time.Time{}
