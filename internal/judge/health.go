@@ -142,12 +142,20 @@ func (j *Judge) health() []record.Health {
 		now.Trouble = record.NoPages
 	}
 	news := j.saidAt.IsZero() || now.Trouble != j.said.Trouble || now.Backlog > 2*j.said.Backlog || now.Backlog == 0 && j.said.Backlog > 0 && j.now.Sub(j.saidAt) >= 2*tick
-	if !news && (now == record.Health{} || j.now.Sub(j.saidAt) < record.HealthEvery) {
+	pace := j.pace()
+	if !news && pace == j.saidPace && (now == record.Health{} || j.now.Sub(j.saidAt) < record.HealthEvery) {
 		return nil
 	}
-	j.said, j.saidAt = now, j.now
-	now.Slots = uint16(min(j.calls.limit, math.MaxUint16))
+	j.said, j.saidAt, j.saidPace = now, j.now, pace
+	now.Slots, now.Pace = uint16(min(j.calls.limit, math.MaxUint16)), pace
 	return []record.Health{now}
+}
+
+func (j *Judge) pace() uint32 {
+	if j.cfg.Pace == nil {
+		return 0
+	}
+	return j.cfg.Pace()
 }
 
 // Backlog returns how long new work would wait for the model.

@@ -17,6 +17,8 @@ type Config struct {
 	Slots  int      // calls that its model can take at once
 	Memory int      // replies that it keeps, so that an unchanged page costs no call; a few thousand by default
 
+	// Pace, if set, returns how many seats the validator can apply a second, or 0 if that is not known yet.
+	Pace func() uint32
 	// Recall returns the grounds of a commitment from among those of all earlier [Work], or nil if they have been lost.
 	Recall func(record.HearingID, record.Commitment) *Grounds
 }

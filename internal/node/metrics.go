@@ -72,6 +72,15 @@ func newMetrics(n *node) *metrics {
 	pulse("absent_validators", "Validators whose batches have stopped.", func(p steering.Pulse) float64 { return float64(p.Absent) })
 	pulse("troubled_validators", "Validators that report trouble with their models or the web.", func(p steering.Pulse) float64 { return float64(p.Troubled) })
 	pulse("open_hearings", "Hearings that are under way.", func(p steering.Pulse) float64 { return float64(p.Hearings) })
+	gauge("stated_pace", "Seats that this validator says it can apply a second.", func() float64 { return float64(n.pace.Seats()) })
+	pulse("middle_pace", "Seats that the middle validator says it can apply a second, or 0 until enough have said.", func(p steering.Pulse) float64 { return float64(p.Pace) })
+	pulse("seat_budget", "Seats that the network may call a second.", func(p steering.Pulse) float64 { return float64(p.Budget) })
+	pulse("seat_credit", "Seats that it could call at once. At 0 or less, the budget binds.", func(p steering.Pulse) float64 { return float64(p.Credit) })
+	pulse("waiting_hearings", "Hearings that wait for credit.", func(p steering.Pulse) float64 { return float64(p.Waiting) })
+	total("seats_called_total", "Seats that the network has called.", func() (called uint64) {
+		n.replica.Read(func(h *hall.Hall) { called = h.Pulse().Called })
+		return called
+	})
 	pulse("pressure_seconds", "How long new work would queue for the middle validator's model.", func(p steering.Pulse) float64 { return p.Pressure.Seconds() })
 	pulse("step_seconds", "Typical time from a duty to its record on the log.", func(p steering.Pulse) float64 { return p.Step.Seconds() })
 	pulse("missed_share", "Share of first seats that are late, or differ from the others.", func(p steering.Pulse) float64 { return p.Misses })

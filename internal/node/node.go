@@ -41,6 +41,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/outbox"
+	"github.com/tallyhall/tallyhall/internal/node/pace"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/node/snapshot"
 	"github.com/tallyhall/tallyhall/internal/order"
@@ -65,6 +66,7 @@ type node struct {
 	webhooks  *webhook.Board
 	keeper    *keeper.Keeper
 	accessLog *accesslog.File
+	pace pace.Meter
 
 	donor   atomic.Pointer[snapshot.Donor] // nil until the log is open
 	fetched *snapshot.Snapshot             // to be installed
@@ -198,7 +200,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	})
 	n.notebook = desk.NewNotebook(h.GroundsDir(), n.logger)
 	n.desk = desk.New(judge.Config{
-		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Slots: h.Settings.Slots,
+		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Slots: h.Settings.Slots, Pace: n.pace.Seats,
 	}, pages, reader, n.notebook, n.outbox.Say)
 	switch err := n.run(ctx); {
 	case err == nil:
@@ -240,6 +242,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.tellTrouble(ctx) })
 	parts.Go(func() error { n.outbox.Run(ctx); return nil })
 	parts.Go(func() error { n.weedAppeals(ctx); return nil })
+	parts.Go(func() error { n.pace.Run(ctx); return nil })
 	parts.Go(func() error { n.desk.Run(ctx); return nil })
 	parts.Go(func() error { n.webhooks.Run(ctx, api.Feed(backend{n})); return nil })
 	parts.Go(func() error { n.keeper.Run(ctx); return nil })

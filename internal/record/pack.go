@@ -82,6 +82,7 @@ func (b *Batch) pack(data []byte) []byte {
 		p.fixed(byte(r.Trouble))
 		p.number(uint64(min(max(r.Backlog.Milliseconds(), 0), math.MaxInt32)))
 		p.number(uint64(r.Slots))
+		p.number(uint64(r.Pace))
 	})
 	flags |= packList(p, hasCommits, b.Commits, func(r *Commit) {
 		packStep(p, &commit, r.Hearing)

@@ -92,9 +92,10 @@ func unpack(data []byte) *Batch {
 		r.Signature = u.bytes()
 		u.require(len(r.Signature) == ed25519.SignatureSize) // a sender pays in bytes for the work that it causes
 	})
-	b.Health = unpackList(u, flags&hasHealth != 0, 3, func(r *Health) {
+	b.Health = unpackList(u, flags&hasHealth != 0, 4, func(r *Health) {
 		r.Trouble, r.Backlog = Trouble(u.byte()), time.Duration(min(u.number(), math.MaxInt32))*time.Millisecond
 		r.Slots = uint16(min(u.number(), math.MaxUint16))
+		r.Pace = uint32(min(u.number(), math.MaxUint32))
 	})
 	b.Commits = unpackList(u, flags&hasCommits != 0, 3+leastHidden, func(r *Commit) {
 		r.Hearing = unpackStep(u, &commit)

@@ -36,7 +36,13 @@ type Settings struct {
 	MostLive int `json:"most_live"`
 	// MostBacklog is the pressure at which new questions are refused, in percent of the usual time to read.
 	MostBacklog int `json:"most_backlog"`
+	// The budget of seats a second is PaceShare percent of the middle validator's stated pace, and at most MostSeats.
+	// For either, zero means the usual one. journal/a-budget-of-seats.md says how they were chosen.
+	PaceShare int `json:"pace_share,omitzero" cbor:"pace_share,omitempty"`
+	MostSeats int `json:"most_seats,omitzero" cbor:"most_seats,omitempty"`
 }
+
+const usualPaceShare, usualMostSeats = 50, 70_000
 
 // Defaults returns the settings that the scenarios were measured with.
 func Defaults() Settings {
@@ -60,6 +66,8 @@ func (s Settings) Check() error {
 		return errors.New("steering.recall_payouts and first_spell must be from 0 to an hour")
 	case s.MostLive < 1 || s.MostLive > most:
 		return errors.New("steering.most_live must be from 1 to 10000")
+	case min(s.PaceShare, s.MostSeats) < 0 || s.PaceShare > most || s.MostSeats > most*most:
+		return errors.New("steering.pace_share must be from 0 to 10000 percent, and most_seats from 0 to 100000000")
 	}
 	return nil
 }

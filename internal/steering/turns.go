@@ -32,10 +32,11 @@ type lane struct {
 	Senior  bool     // the odd turn went by seniority, the last time
 	Cramped bool     // that first one waits for memory
 	Owes    bool     // as the block began, so that lines which share a ration do not starve each other
+	Calls callQueue
 }
 
 const (
-	resumeOver   = 12 * time.Second // as many as may be live are resumed in about this time
+	resumeOver   = 24 * time.Second // while the models have a queue, as many as may be live are resumed in no less time
 	firstStay    = 10 * time.Second
 	stayMemory   = 64 // hearings
 	rateMemory   = 10 * time.Second
@@ -61,15 +62,6 @@ func (l *lane) settleRate(elapsed Clock, outage bool) {
 
 func (s *Steering) mostLive() int { return s.settings.MostLive * s.k.Roster().Size() }
 
-// capacity is how many hearings may be under way. Each makes work for every node, so a
-// network that is short of processors finishes more by having fewer.
-func (s *Steering) capacity() int {
-	if s.strained() {
-		return s.mostLive() / 3
-	}
-	return s.mostLive()
-}
-
 func (s *Steering) share(capacity int) int { return max(capacity/len(s.is.Lanes), 1) }
 
 // room is how many more hearings a payer may have under way.
@@ -79,10 +71,15 @@ func (s *Steering) room(l *lane, capacity int) int {
 
 // admit lets a hearing be under way, in a payer's name.
 func (s *Steering) admit(h *kernel.Hearing, p *plan, payer string) {
-	l, sequel := s.lane(payer), h.Appeal() || h.OnWordings() || h.Waiting()[0].Repeats() > 0
+	l := s.lane(payer)
 	p.Payer, p.Entered = payer, s.now.Clock
-	l.Live, l.Left = l.Live+1, l.Left-oneIf(sequel)
+	l.Live, l.Left = l.Live+1, l.Left-oneIf(isSequel(h))
 	s.is.Live++
+}
+
+// isSequel reports whether a hearing's questions have had one before.
+func isSequel(h *kernel.Hearing) bool {
+	return h.Appeal() || h.OnWordings() || h.Waiting()[0].Repeats() > 0
 }
 
 // dismiss frees the room of a hearing, if it has any.
@@ -94,7 +91,7 @@ func (s *Steering) dismiss(p *plan) {
 	l.Stay += (s.now.Clock - p.Entered - l.Stay) / stayMemory
 	l.Live, l.Left = l.Live-1, l.Left+1
 	s.is.Live--
-	p.Payer = ""
+	p.Payer, p.InLine = "", false
 }
 
 // takeOn finds room for a hearing that questions wait on, or else parks it and reports false. It is under way
@@ -123,7 +120,7 @@ func (s *Steering) mayStart(h *kernel.Hearing, q *kernel.Question) bool {
 		// What has begun goes ahead of new questions. But holders' appeals have no ration to bound them, so an appeal keeps its question's place.
 		return s.room(l, 2*s.mostLive()) > 0
 	}
-	return s.room(l, s.capacity()) > 0 && first && !s.shortHanded()
+	return s.room(l, s.mostLive()) > 0 && first && !s.shortHanded()
 }
 
 // shortHanded reports whether too few are present to decide anything, and those have a queue.
@@ -136,6 +133,7 @@ func (s *Steering) shortHanded() bool {
 func (s *Steering) resume() {
 	elapsed, by := min(s.now.Clock-s.is.Resumed, time.Second), kernel.ByTurn
 	s.is.Resumed = s.now.Clock
+	s.earnCredit(elapsed)
 	if s.dark() {
 		s.k.NoteOutage()
 		by = kernel.ByDeadline
@@ -143,6 +141,9 @@ func (s *Steering) resume() {
 	// A queue that lasts makes readings seem long, so it need not keep up with them.
 	if s.is.Pressure > s.slowestReading()/2 || s.pressed() && s.now.Clock < s.is.Saturated {
 		s.is.Saturated = s.now.Clock + saturatedFor
+	}
+	if s.now.Clock >= s.is.Saturated {
+		s.is.Idle = s.now.Clock
 	}
 	lines, lined := s.k.Lines(), map[string]bool{}
 	for _, line := range lines {
@@ -169,7 +170,7 @@ func (s *Steering) resume() {
 
 func (s *Steering) serve(line kernel.Line, by kernel.Order, elapsed Clock) {
 	l := s.lane(line.Payer)
-	most := min(s.room(l, s.capacity()), s.pace(l, elapsed)+l.Owed) * oneIf(!l.Owes && !l.Cramped) // or the rear could keep taking the memory that the front waits for
+	most := min(s.room(l, s.mostLive()), s.pace(l, elapsed)+l.Owed) * oneIf(!l.Owes && !l.Cramped) // or the rear could keep taking the memory that the front waits for
 	// Every other turn of a holders' line is for the oldest policy that is due another try. So
 	// newer policies cannot keep it waiting, and older ones cannot take all the turns with their tries.
 	if most > 0 && by == kernel.ByTurn && s.k.HasSeniors(line) {
@@ -190,13 +191,13 @@ func (s *Steering) bringBack(line kernel.Line, by kernel.Order, most int) kernel
 	return turn
 }
 
-// pace is by how many hearings a line may shorten in a block. For the busiest payers it
-// falls as the models' queue grows, since more hearings would only wait there instead.
+// pace is by how many hearings a line may shorten in a block: as many as the budget could soon pay for. For the
+// busiest payers it falls as the models' queue grows, since more hearings would only wait there instead.
 func (s *Steering) pace(l *lane, elapsed Clock) int {
-	pace := int(Clock(s.mostLive()) * elapsed / resumeOver)
+	pace := max(int(burst/s.creditTime(l))-l.Calls.len(), 0)
 	if s.pressed() && s.busiest(l) {
-		reading := s.slowestReading()
-		pace = int(Clock(pace) * max(reading-s.is.Pressure, 0) / (2 * reading))
+		reading, most := s.slowestReading(), Clock(s.mostLive())*elapsed/resumeOver
+		pace = min(pace, int(most*max(reading-s.is.Pressure, 0)/reading))
 	}
 	return pace + 1
 }
@@ -205,10 +206,13 @@ func (s *Steering) pace(l *lane, elapsed Clock) int {
 func (s *Steering) busiest(l *lane) bool { return l.Live*len(s.is.Lanes) >= s.is.Live }
 
 // Crowded reports whether a payer's new question should be refused, since it would wait for
-// over half of its patience, or take memory that an older one waits for.
+// too much of its patience, or take memory that an older one waits for.
 func (s *Steering) Crowded(payer string, patience Clock) bool {
 	l := s.is.Lanes[payer]
-	return l != nil && (l.Cramped || s.expectedWait(payer, l) > longestWait(patience))
+	if l == nil {
+		return false
+	}
+	return l.Cramped || s.expectedWait(payer, l) > longestWait(patience) || s.creditWait(payer, l) > longestCreditWait(patience)
 }
 
 func longestWait(patience Clock) Clock { return min(patience/2, longestQueue) }
@@ -250,12 +254,12 @@ func (l *lane) timeFor(hearings int) Clock {
 }
 
 // expectedWait is how long a payer's line will take. While the models work as fast as they can, hearings that are under
-// way wait too. It is then how long all that the payer has will take.
+// way wait too. It is then how long all that the payer has will take. Until they have done so for a while, its rate shows only what was asked of them.
 func (s *Steering) expectedWait(payer string, l *lane) (wait Clock) {
 	if !s.dark() { // An outage alone is no reason to refuse.
-		wait = l.Stay * Clock(s.k.Queued(payer)) / Clock(max(l.Live, s.share(s.capacity())))
+		wait = l.Stay * Clock(s.k.Queued(payer)) / Clock(max(l.Live, s.share(s.mostLive())))
 	}
-	if all := s.inHand(payer, l); s.now.Clock < s.is.Saturated && s.busiest(l) && all > s.k.Roster().Size() {
+	if all := s.inHand(payer, l); s.now.Clock > s.is.Idle+rateMemory && s.busiest(l) && all > s.k.Roster().Size() {
 		wait = max(wait, l.timeFor(all))
 	}
 	return wait

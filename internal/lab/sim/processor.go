@@ -40,6 +40,9 @@ func newProcessor(s *stage, v int) processor {
 	return processor{perVote: time.Duration(float64(s.voteCost) * math.Exp(speedSpread*min(normal, 2.5)))}
 }
 
+// pace is how many seats it can apply a second. Each has a commitment and a reveal.
+func (p *processor) pace() uint32 { return uint32(time.Second / max(2*p.perVote, 1)) }
+
 // receive hands it every block so far.
 func (p *processor) receive(now time.Duration) {
 	if p.arrived == 0 {

@@ -114,7 +114,7 @@ func (v *validator) apply(b *bulletin, parsed answers) {
 		}
 		secret := record.Hash("simulated secret", v.network[:], record.Number(v.self))
 		v.grounds, _ = simplelru.NewLRU[record.Commitment, *judge.Grounds](keptGrounds, nil) // The size is positive.
-		v.judge = judge.New(judge.Config{Self: record.Validator(v.self), Secret: secret, Slots: v.scenario.Models.Slots, Recall: v.recall})
+		v.judge = judge.New(judge.Config{Self: record.Validator(v.self), Secret: secret, Slots: v.scenario.Models.Slots, Pace: v.blocks.pace, Recall: v.recall})
 		signs = b.unsealed
 	}
 
