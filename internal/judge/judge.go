@@ -72,7 +72,7 @@ type Judge struct {
 	refused    bool                             // the model's last word was that it is busy
 	said       record.Health
 	saidAt     time.Time
-	saidPace uint32
+	saidPace   uint32
 	laboured   time.Time // when it last had a long task under way
 	inLine     time.Time // and one that waited for a site's rate
 

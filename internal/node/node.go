@@ -66,7 +66,7 @@ type node struct {
 	webhooks  *webhook.Board
 	keeper    *keeper.Keeper
 	accessLog *accesslog.File
-	pace pace.Meter
+	pace      pace.Meter
 
 	donor   atomic.Pointer[snapshot.Donor] // nil until the log is open
 	fetched *snapshot.Snapshot             // to be installed

@@ -137,7 +137,7 @@ type Health struct {
 	Trouble Trouble
 	Backlog time.Duration // how long new work would wait for its model; sent in whole milliseconds
 	Slots   uint16        // calls that its model can take at once, or 0 if it does not say
-	Pace uint32 // seats that it can apply a second, likewise
+	Pace    uint32        // seats that it can apply a second, likewise
 }
 
 // An Excuse is trouble with one subject alone. Unless it is [Slow], its sender

@@ -16,10 +16,10 @@ import (
 // Invariant: a call needs some credit, and credit grows by [Steering.seatRate], up to one [burst] of it. So in T seconds at
 // most rate × (T + burst) seats are called, and one call more. No deadline, absence or lag is in that bound.
 type budget struct {
-	Pace   int   // the middle validator's statement, or 0 until enough have made one
-	Credit int64 // in thousandths of a seat
+	Pace   int    // the middle validator's statement, or 0 until enough have made one
+	Credit int64  // in thousandths of a seat
 	Called uint64 // seats, in all
-	Short  int   // how many lanes the last block left waiting
+	Short  int    // how many lanes the last block left waiting
 
 	turn *kernel.Hearing // that is being served from its queue
 }

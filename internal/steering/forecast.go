@@ -95,7 +95,7 @@ func (s *Steering) hot(q *kernel.Question) bool {
 func (s *Steering) spare(v *survey, q *kernel.Question) int {
 	hot := oneIf(s.hot(q))
 	switch {
-	case s.strained() || v.WasParked() && !v.Appeal() || v.Limits().Thrifty && hot == 0:
+	case s.is.Budget.Short > 0, v.WasParked() && !v.Appeal(), v.Limits().Thrifty && hot == 0:
 		return 0
 	case v.Appeal() && s.k.Docket(q) > s.settings.BusyDocket:
 		return s.settings.AppealSpare

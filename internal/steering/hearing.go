@@ -37,6 +37,7 @@ type survey struct {
 	excuses  int // seats that have trouble with this one subject,
 	stopped  int // and those of them that have stopped trying
 	queued   int // seats that have yet to commit, and say that their models have a queue
+	behind   int // seats whose validators are only behind the log
 	nextDue  Clock
 	awaits   uint64 // see [plan]
 }
@@ -105,11 +106,11 @@ func (s *Steering) timeSeats(h *kernel.Hearing, since uint64) {
 const leastDeadline = time.Second
 
 func (s *Steering) timeToCommit(h *kernel.Hearing) Clock {
-	return max(percent(s.reading(h).Usual+s.is.Pressure, s.settings.Deadline), leastDeadline) + s.is.Lag
+	return max(percent(s.reading(h).Usual+s.is.Pressure, s.settings.Deadline), leastDeadline)
 }
 
 func (s *Steering) timeToReveal() Clock {
-	return max(percent(s.is.Step.Usual, s.settings.Deadline), leastDeadline) + s.is.Lag
+	return max(percent(s.is.Step.Usual, s.settings.Deadline), leastDeadline)
 }
 
 // allSlow is how many deadlines are allowed while most of a hearing's seats have yet to
@@ -147,6 +148,7 @@ func (s *Steering) survey(h *kernel.Hearing) *survey {
 			v.mixed += oneIf(h.Mixed(i))
 		case s.trouble(h, seat) != record.Well:
 			v.stances[i] = away
+			v.behind += oneIf(seat.Trouble == record.Well && s.behind(h, seat.Validator))
 			v.excuses += oneIf(seat.Trouble != record.Well)
 			v.stopped += oneIf(seat.Trouble != record.Well && seat.Trouble != record.Slow)
 		case seat.Closed > 0:
@@ -168,9 +170,9 @@ func (s *Steering) survey(h *kernel.Hearing) *survey {
 // trouble returns what keeps a seat from its next step, as far as is known. Revealing takes no model.
 func (s *Steering) trouble(h *kernel.Hearing, seat kernel.Seat) record.Trouble {
 	switch v := &s.is.Validators[seat.Validator]; {
-	case v.Absent || s.k.Void(h, seat.Validator):
+	case s.k.Void(h, seat.Validator):
 		return record.Offline
-	case seat.Committed > 0:
+	case seat.Committed > 0 && !v.Absent:
 		return record.Well
 	case v.Away:
 		return v.Trouble()
@@ -270,16 +272,19 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	if left := h.Waiting(); len(left) == 1 {
 		s.k.Hush(h, s.hush(v, p.tally(left[0])))
 	}
-	if v.nextDue == never {
+	if v.nextDue == never && !p.Queued {
 		v.nextDue = s.now.Clock + 1
 	}
-	p.Alarm, p.Awaits, p.Queued = min(v.nextDue, s.limit(p, waiting)), v.awaits, s.inQueue(v)
+	p.Alarm, p.Awaits, p.Queued = min(v.nextDue, s.limit(p, waiting)), v.awaits, p.Queued || s.inQueue(v)
 }
 
 func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Question) {
 	called, seats, spare := v.Seats(), want.seats, want.needed
 	if v.OnWordings() && called <= wideCall {
 		seats = min(seats, 2*wideCall)
+	}
+	if !s.afford(v.Hearing, p, seats-called) {
+		return
 	}
 	if seats > wideCall && !v.Appeal() || v.WasParked() || seats > s.settings.LeanAbove && !v.Appeal() && !s.hot(waiting[0]) {
 		spare = 0

@@ -140,14 +140,11 @@ func (s *Steering) conflictsForGood(q *kernel.Question) bool {
 }
 
 // rest returns how long a new reading of moving pages should wait, lest the rounds run out before the pages have settled or the
-// validators have caught up. The last few are spread over the patience. An appeal
-// also waits while validators are short of processors.
+// validators have caught up. The last few are spread over the patience.
 func (s *Steering) rest(h *kernel.Hearing, waiting []*kernel.Question) Clock {
 	q, left, rest := waiting[0], deadline(waiting)-s.now.Clock, Clock(0)
 	switch {
 	case h.Seats() > 0 || h.OnWordings() || q.Repeats() < 2:
-	case h.Appeal() && s.starved(h):
-		rest = min(left, latestRetry)
 	case !h.WasParked():
 		rest = left >> (2 * q.Spare())
 	}

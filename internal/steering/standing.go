@@ -97,7 +97,7 @@ func (s *Steering) markOverdue(v *survey, p *plan) {
 }
 
 func (s *Steering) missingMark(h *kernel.Hearing, v *Validator) int {
-	if v.Left >= h.Called().Height || s.strained() || s.pressed() {
+	if v.Left >= h.Called().Height || s.pressed() {
 		return absenceMark
 	}
 	return wholeMark

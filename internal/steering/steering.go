@@ -10,6 +10,7 @@
 //	forecast.go    how many seats will probably be enough
 //	passages.go    who is asked to explain an answer
 //	turns.go       which hearings may be under way, and when new questions are refused
+//	budget.go      how many seats may be called a second, and who waits for them
 //	waiting.go     when too many answers are missing
 //	validators.go  who is present, and the pressure on them
 //	standing.go    who is benched
@@ -45,12 +46,14 @@ type state struct {
 	Validators                  []Validator
 	RollCalls                   []rollCall // seals that have come, and are not yet old enough to judge by
 	RollCall                    uint64     // a height that every running validator has signed by now
-	Lag                         Clock      // how long roll calls have lately waited for stragglers
 	Present                     int
 	Pressure                    Clock // the middle validator's backlog
 	Slots                       int   // the middle validator's, or 0 until enough have said
 	Saturated                   Clock // until when the models are taken to be working as fast as they can
+	Idle                        Clock // when they last were not
 	Reviewed, Resumed, Demanded Clock // when each was last done
+
+	Budget budget
 
 	Step    gauge             // from a duty to its record on the log
 	Reading map[string]*gauge // from a call to its commitment, without the queue; by template
@@ -69,7 +72,8 @@ type plan struct {
 	Payer    string             // in whose name it is under way; none if it is kept only to be shared
 	Entered  Clock              // since when
 	Looked   certificate.Moment // when it was last looked at,
-	Queued   bool               // and whether it then stood in the models' queues
+	Queued   bool               // and whether it then stood in the models' queues, or waited for credit
+	InLine   bool               // it has a place in its lane's [callQueue]
 	Awaits   uint64             // the bits of the validators that it expects, so that few are looked at when one leaves
 	Excused  ballot.Set
 	Withheld ballot.Set // the seats that have had their last chance
@@ -117,11 +121,9 @@ func (s *Steering) Steer() {
 	s.now = s.k.Now()
 	leavers := s.callRoll()
 	s.resume()
-	for hearings := s.due(leavers); len(hearings) > 0; hearings = s.k.Touched() {
-		for _, h := range hearings {
-			s.steer(h)
-		}
-	}
+	s.steerAll(s.due(leavers))
+	s.callWaiting()
+	s.steerAll(s.k.Touched())
 	s.is.Step.settle()
 	for _, g := range s.is.Reading {
 		g.settle()
@@ -133,6 +135,15 @@ func (s *Steering) Steer() {
 		maps.DeleteFunc(s.is.Paid, func(_ [16]byte, p payout) bool { return s.now.Clock > p.At+s.settings.RecallPayouts })
 	}
 	s.drawLast()
+}
+
+// steerAll looks at some hearings, and then at any that those moves have touched.
+func (s *Steering) steerAll(hearings []*kernel.Hearing) {
+	for ; len(hearings) > 0; hearings = s.k.Touched() {
+		for _, h := range hearings {
+			s.steer(h)
+		}
+	}
 }
 
 // due returns, oldest first, the hearings that have had news, or whose alarms have come.

@@ -32,7 +32,7 @@ type lane struct {
 	Senior  bool     // the odd turn went by seniority, the last time
 	Cramped bool     // that first one waits for memory
 	Owes    bool     // as the block began, so that lines which share a ration do not starve each other
-	Calls callQueue
+	Calls   callQueue
 }
 
 const (

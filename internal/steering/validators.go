@@ -17,10 +17,12 @@ type Validator struct {
 	Advanced Clock  // when that last rose
 	Current  Clock  // when it was last not behind the others
 	Absent   bool   // it has stopped signing seals, or is well behind the others
+	Behind   bool   // it is absent, but goes on applying blocks
 	Health   record.Health
 	Reported Clock  // when it last gave its health,
 	AsOf     uint64 // and the last block that it had applied then
 	Slots    int    // that it last said its model has
+	Pace     int    // and the seats that it can apply a second
 	Away     bool   // it is absent, or in trouble
 	Left     uint64 // the height at which it last went away
 	Returned Clock  // when it last started, or came back from trouble or from more than a short pause
@@ -31,7 +33,10 @@ type Validator struct {
 
 // Trouble returns why the validator is away.
 func (v *Validator) Trouble() record.Trouble {
-	if v.Absent {
+	switch {
+	case v.Behind:
+		return cmp.Or(v.Health.Trouble, record.Slow)
+	case v.Absent:
 		return record.Offline
 	}
 	return v.Health.Trouble
@@ -58,6 +63,7 @@ func (s *Steering) Hear(batch *record.Batch) {
 		v.Reported, v.AsOf = now.Clock, batch.Height
 	}
 	v.Health, v.Slots = batch.Health[n-1], cmp.Or(int(batch.Health[n-1].Slots), v.Slots)
+	v.Pace = cmp.Or(int(batch.Health[n-1].Pace), v.Pace)
 }
 
 // A rollCall is a height that every validator had to sign, and when half of them had.
@@ -77,8 +83,6 @@ func (s *Steering) Sealed(height uint64) {
 const (
 	leastGrace   = 750 * time.Millisecond
 	graceBlocks  = 2
-	mostGraces   = 5
-	stillRunning = 2 * time.Second
 	shortPause   = 5 * time.Second // which every last chance allows for, so that frequent ones cannot renew it
 	healthLapses = 3 * record.HealthEvery
 )
@@ -88,17 +92,10 @@ const (
 // any deadline. It is measured against the middle of the network: when all are slow, nobody is.
 func (s *Steering) callRoll() (leavers uint64) {
 	grace := max(percent(s.is.Step.Usual, s.settings.Grace), leastGrace)
-	s.is.Lag -= s.is.Lag / 8
 	for len(s.is.RollCalls) > 0 && s.now.Clock >= s.is.RollCalls[0].SealedClock+grace && s.now.Height >= s.is.RollCalls[0].SealedHeight+graceBlocks {
-		call := s.is.RollCalls[0]
-		if age := s.now.Clock - call.SealedClock; age < mostGraces*grace && s.manyStraggle(call.Height) {
-			s.is.Lag = max(s.is.Lag, age)
-			break
-		}
-		s.is.RollCall, s.is.RollCalls = call.Height, s.is.RollCalls[1:]
+		s.is.RollCall, s.is.RollCalls = s.is.RollCalls[0].Height, s.is.RollCalls[1:]
 	}
 	var backlogs []Clock
-	var slots []int
 	s.is.Present = 0
 	for number, v := range s.members {
 		if s.now.Clock > v.Reported+healthLapses {
@@ -109,6 +106,7 @@ func (s *Steering) callRoll() (leavers uint64) {
 			v.Current = s.now.Clock
 		}
 		v.Absent = s.now.Clock > v.Current+s.is.Pressure // Any who took its place would have a queue that long.
+		v.Behind = v.Absent && v.Advanced > v.Current && s.now.Clock < v.Advanced+s.lastChance()
 		v.Away = v.Trouble() != record.Well
 		if v.Away && !wasAway {
 			v.Left, leavers = s.now.Height, leavers|bitOf(number)
@@ -119,19 +117,12 @@ func (s *Steering) callRoll() (leavers uint64) {
 		if v.Away || v.Health.Backlog > 0 {
 			v.Hindered = s.now.Clock
 		}
-		if v.Slots > 0 {
-			slots = append(slots, v.Slots)
-		}
 		if !v.Away {
 			s.is.Present++
 			backlogs = append(backlogs, v.Health.Backlog)
 		}
 	}
-	s.is.Pressure, s.is.Slots = 0, 0
-	if len(slots) > 2*ballot.Liars(s.k.Roster().Size()) { // The middle one is then within what the honest say.
-		slices.Sort(slots)
-		s.is.Slots = slots[len(slots)/2]
-	}
+	s.is.Pressure, s.is.Slots = 0, s.middleStatement(func(v *Validator) int { return v.Slots })
 	if len(backlogs) > 0 && !s.dark() {
 		slices.Sort(backlogs)
 		middle := min(len(backlogs)/2, len(backlogs)-1-ballot.Liars(s.k.Roster().Size())) // Liars may be most of those present.
@@ -148,25 +139,7 @@ func (s *Steering) latelyRunning(h *kernel.Hearing, number record.Validator) boo
 
 // behind reports whether one is absent only for want of processors: it has gone on applying blocks since it fell behind.
 func (s *Steering) behind(h *kernel.Hearing, number record.Validator) bool {
-	return s.is.Validators[number].Advanced > s.is.Validators[number].Current && s.latelyRunning(h, number)
-}
-
-// starved reports whether the network is strained, or over a twentieth of the validators are behind.
-func (s *Steering) starved(h *kernel.Hearing) bool {
-	behind := 0
-	for number := range s.members {
-		behind += oneIf(s.behind(h, number))
-	}
-	return s.strained() || 20*behind > s.k.Roster().Size()
-}
-
-// manyStraggle reports whether over a twentieth are applying blocks, and have yet to reach a height.
-func (s *Steering) manyStraggle(height uint64) bool {
-	stragglers := 0
-	for _, v := range s.members {
-		stragglers += oneIf(!v.Benched && v.Heard < height && s.now.Clock <= v.Advanced+stillRunning)
-	}
-	return stragglers > max(s.k.Roster().Size()/20, 2)
+	return s.is.Validators[number].Behind && s.latelyRunning(h, number)
 }
 
 func (s *Steering) members(yield func(record.Validator, *Validator) bool) {
@@ -183,10 +156,6 @@ func (s *Steering) dark() bool { return 5*s.is.Present < 2*s.k.Roster().Size() }
 
 // pressed reports whether most models have a queue, so that a spare seat would slow the others.
 func (s *Steering) pressed() bool { return s.is.Pressure > s.is.Step.Usual/4 }
-
-// strained reports whether many validators are running but behind the log, for want of processors. They are then
-// waited for. Every node applies every vote, so to replace them, or raise the bars by drawing them last, would push more behind.
-func (s *Steering) strained() bool { return s.is.Lag > leastGrace/4 }
 
 // Swamped reports whether the validators are so far behind with their work that new questions
 // should be refused. A node does that by its own queue too, but a lying one would not.
@@ -227,11 +196,20 @@ type Pulse struct {
 	Reading                   time.Duration // from a call to its commitment, for the quickest template
 	Pressure                  time.Duration // how long new work would wait for the middle validator's model
 	Misses                    float64       // the share of seats that are late, or disagree
+
+	Pace, Budget int    // seats a second: the middle statement, and what may be called
+	Credit       int    // seats that could be called at once
+	Waiting      int    // hearings, for credit
+	Called       uint64 // seats, in all
 }
 
 // Pulse returns the network's pulse.
 func (s *Steering) Pulse() Pulse {
 	p := Pulse{Hearings: s.is.Live, Step: s.is.Step.Usual, Pressure: s.is.Pressure, Misses: float64(s.is.Misses.chance()) / certain}
+	p.Pace, p.Budget, p.Credit, p.Called = s.is.Budget.Pace, s.seatRate(), int(s.is.Budget.Credit/creditUnit), s.is.Budget.Called
+	for _, l := range s.is.Lanes {
+		p.Waiting += l.Calls.len()
+	}
 	for _, g := range s.is.Reading {
 		p.Reading = min(cmp.Or(p.Reading, g.Usual), g.Usual)
 	}

@@ -64,10 +64,11 @@ func (s *Steering) hasQueue(h *kernel.Hearing, seat kernel.Seat) bool {
 	return seat.Committed == 0 && trying && v.Health.Backlog > record.Labouring && !v.Away && !s.k.Void(h, seat.Validator)
 }
 
-// inQueue reports whether a hearing waits for the models' queues, and so uses up no patience. Liars cannot keep it there: a seat
+// inQueue reports whether a hearing waits for the models' queues or for processors, and so uses up no patience. Liars cannot keep it there: a seat
 // is overdue by the middle validator's queue, and those that are overdue count only if one is honest, and so works on the oldest first.
 func (s *Steering) inQueue(v *survey) bool {
-	return s.pressed() && v.queued > 0 && v.count[awaited] > 0 || v.queued > ballot.Liars(v.Validators())
+	inTime := s.pressed() && v.queued > 0 && v.count[awaited] > 0
+	return inTime || v.queued+v.behind > ballot.Liars(v.Validators())
 }
 
 // letsFinish reports whether a hearing that is stuck should be left alone, since seats are still at work on it. To

@@ -74,7 +74,9 @@ func (d *drill) run() (seats int, took time.Duration) {
 }
 
 // Ended implements [hall.Archive]. No question is asked twice.
-func (*drill) Ended(record.QuestionID) (record.Digest, uint64, bool) { return record.Digest{}, 0, false }
+func (*drill) Ended(record.QuestionID) (record.Digest, uint64, bool) {
+	return record.Digest{}, 0, false
+}
 
 func (d *drill) request(kind record.Kind, key, subject, body string) {
 	d.said[0].Requests = append(d.said[0].Requests, record.Request{Kind: kind, App: app, Key: key, Subject: subject, Body: []byte(body)})
@@ -91,7 +93,7 @@ func (d *drill) block() {
 	d.took += time.Since(began)
 
 	clear(d.said[:])
-	d.next = hall.Block{Height: block.Height + 1, Time: block.Time.Add(blockTime)}
+	d.next = hall.Block{Height: block.Height + 1, Time: block.Time.Add(blockTime), Proposer: record.Validator(block.Height % validators)}
 	if effects.NeedsSeal {
 		d.next.Seals = []hall.Seal{{Height: block.Height, Seed: record.Hash("drill", record.Number(block.Height))}}
 	}
