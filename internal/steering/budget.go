@@ -30,6 +30,17 @@ const (
 	quantum    = 8 // seats that a lane is given in each turn
 )
 
+// allows reports whether a hearing may call seats now. While any are left waiting, all take turns.
+func (b *budget) allows(h *kernel.Hearing) bool {
+	hasTurn := b.Short == 0 || b.turn == h
+	return hasTurn && b.Credit > 0
+}
+
+func (b *budget) spend(seats int) {
+	b.Credit -= int64(seats) * creditUnit
+	b.Called += uint64(seats)
+}
+
 // A callQueue is one lane's hearings that wait for credit. Some may since have stopped waiting.
 // Its lists are never written in place, since a snapshot may hold them.
 type callQueue struct {
@@ -45,11 +56,21 @@ const startsMemory = 128
 
 func (q *callQueue) len() int { return len(q.Begun) + len(q.Fresh) }
 
-func (q *callQueue) push(id record.HearingID, fresh bool) {
-	if fresh {
-		q.Fresh = append(q.Fresh, id)
+func isFresh(h *kernel.Hearing) bool { return h.Seats() == 0 && !isSequel(h) }
+
+// note counts a call that is about to be made.
+func (q *callQueue) note(h *kernel.Hearing, seats int) {
+	q.Seats, q.Starts = q.Seats+seats, q.Starts+oneIf(isFresh(h))
+	if q.Starts > startsMemory*h.Validators() {
+		q.Seats, q.Starts = q.Seats*3/4, q.Starts*3/4
+	}
+}
+
+func (q *callQueue) push(h *kernel.Hearing) {
+	if isFresh(h) {
+		q.Fresh = append(q.Fresh, h.ID())
 	} else {
-		q.Begun = append(q.Begun, id)
+		q.Begun = append(q.Begun, h.ID())
 	}
 }
 
@@ -98,24 +119,12 @@ func (s *Steering) earnCredit(elapsed Clock) {
 	b.Credit = min(b.Credit+rate*elapsed.Milliseconds(), rate*burst.Milliseconds())
 }
 
-// afford pays for so many more seats, or else has the hearing wait in its lane and reports false.
-// The wait uses up no patience, and needs no alarm.
-func (s *Steering) afford(h *kernel.Hearing, p *plan, seats int) bool {
-	b, q := &s.is.Budget, &s.lane(p.Payer).Calls
-	fresh, hasTurn := h.Seats() == 0 && !isSequel(h), b.Short == 0 || b.turn == h
-	if b.Credit <= 0 || !hasTurn {
-		if !p.InLine {
-			q.push(h.ID(), fresh)
-		}
-		p.InLine, p.Queued = true, true
-		return false
+// awaitCredit has a hearing wait in its lane. That uses up no patience, and needs no alarm.
+func (s *Steering) awaitCredit(h *kernel.Hearing, p *plan) {
+	if !p.InLine {
+		s.lane(p.Payer).Calls.push(h)
 	}
-	b.Credit, b.Called = b.Credit-int64(seats)*creditUnit, b.Called+uint64(seats)
-	p.InLine, q.Seats, q.Starts = false, q.Seats+seats, q.Starts+oneIf(fresh)
-	if q.Starts > startsMemory*s.k.Roster().Size() {
-		q.Seats, q.Starts = q.Seats*3/4, q.Starts*3/4
-	}
-	return true
+	p.InLine, p.Queued = true, true
 }
 
 // callWaiting shares the credit that is left equally among the lanes that wait for some.
@@ -147,26 +156,17 @@ func (s *Steering) callWaiting() {
 func (s *Steering) callFor(payer string, level int) {
 	b, q := &s.is.Budget, &s.lane(payer).Calls
 	for b.Credit > 0 && q.Ahead < level && q.len() > 0 {
-		h := s.k.Hearing(q.pop())
-		if h == nil || !s.waitsIn(h, payer) {
+		id := q.pop()
+		p := s.plans.byHearing[id]
+		if p == nil || !p.InLine || p.Payer != payer {
 			continue
 		}
 		before := b.Credit
-		b.turn = h
-		s.steer(h)
+		p.InLine, b.turn = false, s.k.Hearing(id)
+		s.steer(b.turn)
 		b.turn = nil
 		q.Ahead += int((before - b.Credit) / creditUnit)
 	}
-}
-
-func (s *Steering) waitsIn(h *kernel.Hearing, payer string) bool {
-	p := s.is.Plans[h.ID()]
-	if !p.InLine || p.Payer != payer {
-		return false
-	}
-	p.InLine = false
-	s.is.Plans[h.ID()] = p
-	return true
 }
 
 // creditTime is how long the whole budget takes to pay for one of a lane's hearings, with all that follows from it.

@@ -42,7 +42,7 @@ type Settings struct {
 	MostSeats int `json:"most_seats,omitzero" cbor:"most_seats,omitempty"`
 }
 
-const usualPaceShare, usualMostSeats = 50, 70_000
+const usualPaceShare, usualMostSeats = 50, 200_000
 
 // Defaults returns the settings that the scenarios were measured with.
 func Defaults() Settings {

@@ -87,10 +87,10 @@ const (
 	healthLapses = 3 * record.HealthEvery
 )
 
-// callRoll finds who is away, and returns the bits of those who have just gone. Everyone signs
+// callRoll finds who is away, and returns those who have just gone. Everyone signs
 // each seal, so a validator that stops is noticed within a couple of steps, well before
 // any deadline. It is measured against the middle of the network: when all are slow, nobody is.
-func (s *Steering) callRoll() (leavers uint64) {
+func (s *Steering) callRoll() (leavers filter) {
 	grace := max(percent(s.is.Step.Usual, s.settings.Grace), leastGrace)
 	for len(s.is.RollCalls) > 0 && s.now.Clock >= s.is.RollCalls[0].SealedClock+grace && s.now.Height >= s.is.RollCalls[0].SealedHeight+graceBlocks {
 		s.is.RollCall, s.is.RollCalls = s.is.RollCalls[0].Height, s.is.RollCalls[1:]
@@ -109,7 +109,8 @@ func (s *Steering) callRoll() (leavers uint64) {
 		v.Behind = v.Absent && v.Advanced > v.Current && s.now.Clock < v.Advanced+s.lastChance()
 		v.Away = v.Trouble() != record.Well
 		if v.Away && !wasAway {
-			v.Left, leavers = s.now.Height, leavers|bitOf(number)
+			v.Left = s.now.Height
+			leavers.add(number)
 		}
 		if v.Health.Trouble != record.Well || s.now.Clock > v.Current+shortPause {
 			v.Returned = s.now.Clock

@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// A real seat is so many times dearer than a drill's. Its votes differ, its hearing is in no cache, and its result is stored.
+	dearerBy = 3
 	// A busy machine can only lengthen a drill, so the best of the last few counts.
 	remembered = 8
 	// The pauses between drills double, so a statement that was made during a crowded start is soon put right.
@@ -30,7 +32,7 @@ func (m *Meter) Run(ctx context.Context) {
 	var recent [remembered]uint32
 	for i, pause := 0, firstPause; ; i, pause = i+1, min(2*pause, longestPause) {
 		seats, took := newDrill().run()
-		recent[i%remembered] = uint32(min(float64(seats)/took.Seconds(), math.MaxUint32))
+		recent[i%remembered] = uint32(min(float64(seats)/(dearerBy*took.Seconds()), math.MaxUint32))
 		m.seats.Store(slices.Max(recent[:]))
 		select {
 		case <-time.After(pause):
