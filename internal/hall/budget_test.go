@@ -131,7 +131,7 @@ func TestValidatorsThatAreOnlySlowAreNotOffline(t *testing.T) {
 	for v := range slow {
 		s.conduct[v].answer = "silent"
 	}
-	id := s.ask("over-48", "gale")
+	id := s.must("payer", record.Ask, "over-48", "{}")
 	if q := s.await(id, 3*patience); q != nil {
 		t.Fatalf("it ended: %s", q.Reason)
 	}
