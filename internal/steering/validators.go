@@ -96,7 +96,7 @@ func (s *Steering) callRoll() (leavers filter) {
 		s.is.RollCall, s.is.RollCalls = s.is.RollCalls[0].Height, s.is.RollCalls[1:]
 	}
 	var backlogs []Clock
-	s.is.Present = 0
+	s.is.Present, s.anyQueue = 0, false
 	for number, v := range s.members {
 		if s.now.Clock > v.Reported+healthLapses {
 			v.Health = record.Health{}
@@ -118,6 +118,7 @@ func (s *Steering) callRoll() (leavers filter) {
 		if v.Away || v.Health.Backlog > 0 {
 			v.Hindered = s.now.Clock
 		}
+		s.anyQueue = s.anyQueue || v.Health.Backlog > record.Labouring
 		if !v.Away {
 			s.is.Present++
 			backlogs = append(backlogs, v.Health.Backlog)
