@@ -229,7 +229,6 @@ func TestWhatIsTakenInAnOverloadKeepsToItsWaitAmong400(t *testing.T) {
 
 func TestAMillionPoliciesAreNotRefusedAmong400(t *testing.T) {
 	known.Long(t)
-	known.BugByTiming(t, "V38", "it missed")
 	wantKeptAmong400(t, "large", 5531, 6*time.Second, "refused_share")
 }
 

@@ -14,8 +14,8 @@ import (
 // A drill's hearings have about as many seats as those of a large network.
 const (
 	validators, committee = 40, 16
-	questions             = 128
-	blockTime, mostBlocks = 500 * time.Millisecond, 100
+	questions, rounds     = 64, 5
+	blockTime, mostBlocks = 500 * time.Millisecond, 100 * rounds
 	app                   = "drill"
 )
 
@@ -60,12 +60,22 @@ func newDrill() *drill {
 	return d
 }
 
-// run takes some questions from their asking to their end.
-func (d *drill) run() (seats int, took time.Duration) {
-	for i := range questions {
-		d.request(record.Ask, fmt.Sprint(i), fmt.Sprint("p", i), fmt.Sprintf(`{"incident": "i%d"}`, i))
+// run returns the seats a second of its best round. The first warms the hall, and each is too short to be interrupted often.
+func (d *drill) run() (best float64) {
+	for range rounds {
+		seats, took := d.round()
+		best = max(best, float64(seats)/took.Seconds())
 	}
-	d.took = 0
+	return best
+}
+
+// round takes some questions from their asking to their end.
+func (d *drill) round() (seats int, took time.Duration) {
+	for i := range questions {
+		key := fmt.Sprintf("i%d-%d", d.next.Height, i)
+		d.request(record.Ask, key, fmt.Sprint("p", i), fmt.Sprintf(`{"incident": %q}`, key))
+	}
+	d.seats, d.took = 0, 0
 	d.block()
 	for d.hall.Open() > 0 && d.next.Height < mostBlocks {
 		d.block()

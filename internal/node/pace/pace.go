@@ -31,8 +31,7 @@ func (m *Meter) Seats() uint32 { return m.seats.Load() }
 func (m *Meter) Run(ctx context.Context) {
 	var recent [remembered]uint32
 	for i, pause := 0, firstPause; ; i, pause = i+1, min(2*pause, longestPause) {
-		seats, took := newDrill().run()
-		recent[i%remembered] = uint32(min(float64(seats)/(dearerBy*took.Seconds()), math.MaxUint32))
+		recent[i%remembered] = uint32(min(newDrill().run()/dearerBy, math.MaxUint32))
 		m.seats.Store(slices.Max(recent[:]))
 		select {
 		case <-time.After(pause):

@@ -8,8 +8,10 @@ import (
 
 func TestADrillHearsEveryQuestionToItsEnd(t *testing.T) {
 	d := newDrill()
-	if seats, _ := d.run(); seats < questions*committee || seats > 2*questions*committee || d.hall.Open() > 0 {
-		t.Errorf("%d seats revealed, and %d questions are open", seats, d.hall.Open())
+	for range rounds {
+		if seats, _ := d.round(); seats < questions*committee || seats > 2*questions*committee || d.hall.Open() > 0 {
+			t.Errorf("%d seats revealed, and %d questions are open", seats, d.hall.Open())
+		}
 	}
 }
 
@@ -23,10 +25,9 @@ func TestAMeterHasAStatementAtOnce(t *testing.T) {
 }
 
 func BenchmarkDrill(b *testing.B) {
-	best := time.Hour
+	best := 0.0
 	for b.Loop() {
-		seats, took := newDrill().run()
-		best = min(best, took/time.Duration(seats))
+		best = max(best, newDrill().run())
 	}
-	b.ReportMetric(float64(best), "ns/seat")
+	b.ReportMetric(float64(time.Second)/best, "ns/seat")
 }
