@@ -17,8 +17,18 @@ type Config struct {
 	Slots  int      // calls that its model can take at once
 	Memory int      // replies that it keeps, so that an unchanged page costs no call; a few thousand by default
 
+	// Pace, if set, returns how many seats the validator can apply a second, or 0 if that is not known yet.
+	Pace func() uint32
 	// Recall returns the grounds of a commitment from among those of all earlier [Work], or nil if they have been lost.
 	Recall func(record.HearingID, record.Commitment) *Grounds
+	// Brief is [BriefOf] by default. Judges in one process may share what it returns, since none changes that.
+	Brief func(*contract.Case) *contract.Brief
+}
+
+// BriefOf returns that of a hearing's case.
+func BriefOf(c *contract.Case) *contract.Brief {
+	brief, _ := c.Brief() // The hall calls no hearing on a subject that has none.
+	return &brief
 }
 
 // Work is what a judge asks of its caller. Each fetch, call and chore must be

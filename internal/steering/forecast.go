@@ -95,7 +95,7 @@ func (s *Steering) hot(q *kernel.Question) bool {
 func (s *Steering) spare(v *survey, q *kernel.Question) int {
 	hot := oneIf(s.hot(q))
 	switch {
-	case s.strained() || v.WasParked() && !v.Appeal() || v.Limits().Thrifty && hot == 0:
+	case s.is.Budget.Short > 0, v.WasParked() && !v.Appeal(), v.Limits().Thrifty && hot == 0:
 		return 0
 	case v.Appeal() && s.k.Docket(q) > s.settings.BusyDocket:
 		return s.settings.AppealSpare
@@ -223,7 +223,8 @@ func (s *Steering) lookAhead(v *survey, seats int) {
 	if seats <= len(v.stances) {
 		return
 	}
-	for _, next := range v.Order(2 * seats)[len(v.stances):] {
+	v.order = s.k.Draw(v.Hearing, 2*seats)
+	for _, next := range v.order[len(v.stances):] {
 		stance := awaited
 		switch validator := &s.is.Validators[next]; {
 		case s.behind(v.Hearing, next):
