@@ -30,6 +30,7 @@ type blockStore struct {
 	inspect func(*types.Block, *types.Commit) error // sees each block before the disk does
 	newest  atomic.Pointer[types.SignedHeader]      // nil before the first
 	stamped time.Time                               // the newest block's time, or the genesis's; for consensus's goroutine alone
+	encoded []byte                                  // room for the next; likewise
 }
 
 func (s *blockStore) Height() int64                      { return s.disk.height() }
@@ -49,7 +50,8 @@ func (s *blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit 
 		err = s.inspect(block, commit)
 	}
 	if err == nil {
-		err = s.disk.appendBlock(encodeDecided(parts, commit))
+		s.encoded = appendDecided(s.encoded[:0], parts, commit)
+		err = s.disk.appendBlock(s.encoded)
 	}
 	if err != nil {
 		s.fail(err)
@@ -75,7 +77,8 @@ func (s stateStore) LoadValidators(height int64) (*types.ValidatorSet, error) {
 // resume returns the state after the newest block on the disk.
 func resume(cfg Config, c *chain, d *disk) (sm.State, *blockStore, error) {
 	params := *types.DefaultConsensusParams()
-	params.Block.MaxBytes = maxEncodedBlockBytes
+	// CometBFT would take 3.3 kB from a limit for each validator's signature. The proposer and gossip keep to ours.
+	params.Block.MaxBytes = types.MaxBlockSizeBytes
 	params.Evidence.MaxBytes = 0 // Nothing here acts on evidence of double votes.
 	height := d.height()
 	state := sm.State{
@@ -135,11 +138,11 @@ func (n *notebook) Write(message consensus.WALMessage) error {
 	case types.EventDataRoundState, consensus.EndHeightMessage:
 		return nil // A replay ignores steps, and a block is its own marker.
 	}
-	if err := n.encoder.Encode(&consensus.TimedWALMessage{Msg: message}); err != nil {
+	if err := n.encoder.Encode(&consensus.TimedWALMessage{Msg: message}); err != nil || isFromPeer(message) {
 		return err
 	}
 	note, err := consensus.WALToProto(message)
-	if input := note.GetMsgInfo(); input != nil && input.PeerID == "" {
+	if input := note.GetMsgInfo(); input != nil {
 		n.proposed(&input.Msg)
 	}
 	return err

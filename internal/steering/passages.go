@@ -52,8 +52,8 @@ func (s *Steering) seeksPassage(h *kernel.Hearing, p *plan) bool {
 	}
 	s.k.Close(h, mostExplainers)
 	p.Alarm = widens
-	if s.now.Clock >= widens {
-		s.callSeats(h, p, min(mostRecalled, h.Validators()), 0)
+	if s.now.Clock >= widens && s.is.Budget.Credit > 0 { // It has too little time to wait for a turn.
+		s.callSeats(h, min(mostRecalled, h.Validators()), 0)
 		p.Alarm = ends
 	}
 	return true

@@ -14,7 +14,8 @@ type plan struct {
 	Payer    string             // in whose name it is under way; none if it is kept only to be shared
 	Entered  Clock              // since when
 	Looked   certificate.Moment // when it was last looked at,
-	Queued   bool               // and whether it then stood in the models' queues
+	Queued   bool               // and whether it then stood in the models' queues, or waited for credit
+	InLine   bool               // it has a place in its lane's [callQueue]
 	Awaits   uint64             // the bits of the validators that it expects, so that few are looked at when one leaves
 	Excused  ballot.Set
 	Withheld ballot.Set // the seats that have had their last chance
