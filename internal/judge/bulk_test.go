@@ -25,7 +25,7 @@ func TestAJudgeHoldsOnlySoMuchData(t *testing.T) {
 		j.OnDuties(epoch, time.Minute, []kernel.Duty{{Kind: kernel.Sit, Matter: matter}})
 		for _, f := range j.Ready().Fetches {
 			if strings.Contains(f.URL, "a.example") {
-				j.OnFetched(epoch, f, source.Page{URL: f.URL, Outcome: source.Read, Values: []any{strings.Repeat("x", 8<<20)}})
+				j.OnFetched(epoch, f, &source.Page{URL: f.URL, Outcome: source.Read, Values: []any{strings.Repeat("x", 8<<20)}})
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"cmp"
+	"hash/maphash"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -21,13 +22,22 @@ const (
 	maxPutOff = time.Minute
 )
 
+var (
+	shelfSeed  = maphash.MakeSeed()
+	nothingYet = new(source.Page)
+)
+
 // fetch returns a fetch that is new enough for a task, sharing one if it can. It is queued once a task awaits it.
 func (j *Judge) fetch(t *task, request source.Request) *Fetch {
-	f := cmp.Or(j.fresh[request], j.stale[request])
+	key := maphash.Comparable(shelfSeed, request)
+	f := cmp.Or(j.fresh[key], j.stale[key])
+	if f != nil && f.Request != request {
+		f = nil
+	}
 	tooOld := f != nil && (f.phase == running || f.phase == done) && (f.began < t.Called || f.startedAt.Before(t.doubted) || j.hasOutwaited(t, f))
 	if f == nil || f.phase == failed || tooOld || t.wouldPassOver(f) {
-		f = &Fetch{Request: request, earlier: f.lastRead()}
-		j.fresh[request] = f
+		f = &Fetch{Request: request, earlier: f.lastRead(), got: nothingYet}
+		j.fresh[key] = f
 	}
 	return f
 }
@@ -122,8 +132,8 @@ func (f *Fetch) allPutOffTooLong() bool {
 	return true
 }
 
-// OnFetched takes the outcome of a fetch.
-func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
+// OnFetched takes the outcome of a fetch. Nobody may change the page afterward.
+func (j *Judge) OnFetched(now time.Time, f *Fetch, page *source.Page) {
 	j.now, f.got, f.site = now, page, f.asked
 	if f.site == "" || page.URL != f.URL {
 		f.site = page.Site()
@@ -142,7 +152,6 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 	switch {
 	case page.Outcome != source.Unavailable:
 		next, f.earlier = done, nil
-		f.digest = record.Hash("page", []byte(page.URL), []byte(page.Text))
 	case page.Reason == source.Unreachable:
 		next = f.fail()
 	case putOff && f.allPutOffTooLong():

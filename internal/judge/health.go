@@ -114,7 +114,7 @@ func (j *Judge) probes() (fetches []*Fetch, calls []*Call) {
 	}
 	if j.web.probe(j.now) {
 		for _, f := range slices.Concat(j.proven.Values()...) {
-			fetches = append(fetches, &Fetch{Request: f.Request, job: probe})
+			fetches = append(fetches, &Fetch{Request: f.Request, job: probe, got: nothingYet})
 		}
 	}
 	if j.model.probe(j.now) {

@@ -36,7 +36,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/evidence"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // tick is how often a judge with work in hand looks at its timers.
@@ -57,8 +56,8 @@ type Judge struct {
 	salts  *simplelru.LRU[record.Commitment, record.Salt] // that it has yet to reveal
 	spoken *simplelru.LRU[record.HearingID, *Grounds]     // the hearings on which it has committed
 
-	fresh, stale map[source.Request]*Fetch // the shelf: the newest fetch of each page
-	turnAt       certificate.Clock         // when the fresh becomes the stale
+	fresh, stale map[uint64]*Fetch // the shelf: the newest fetch of each page, by the hash of its request
+	turnAt       certificate.Clock // when the fresh becomes the stale
 	bulk         bulk
 
 	memory  *simplelru.LRU[callKey, Reply]
@@ -112,7 +111,7 @@ func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
 func (j *Judge) OnDuties(now time.Time, clock certificate.Clock, duties []kernel.Duty) {
 	j.now, j.clock = now, clock
 	if clock >= j.turnAt {
-		j.fresh, j.stale, j.turnAt = make(map[source.Request]*Fetch, len(j.fresh)), j.fresh, clock+shelfLife
+		j.fresh, j.stale, j.turnAt = make(map[uint64]*Fetch, len(j.fresh)), j.fresh, clock+shelfLife
 	}
 	j.bulk.age(now)
 	first := len(j.tasks)
@@ -152,7 +151,7 @@ func (j *Judge) OnTick(now time.Time) {
 
 // OnDone says that a chore has been done.
 func (j *Judge) OnDone(now time.Time, c *Chore) {
-	j.now, c.page = now, source.Page{}
+	j.now, c.page = now, nil
 	j.progressAll(j.chores.end(now, c, done))
 }
 

@@ -13,7 +13,7 @@ import (
 
 // openList adds the articles that a list has on the subject. The list itself reports nothing.
 func (j *Judge) openList(t *task, s *site, p *page) (_ evidence.Fault, opened bool) {
-	got := &p.fetch.got
+	got := p.fetch.got
 	if p.ignored {
 		got = got.Unsearched()
 	}
@@ -69,7 +69,7 @@ func spanOf(e source.Entry) source.Span {
 
 // omit gives a site a page that stands for some articles of a list.
 func (s *site) omit(list *page) *page {
-	p := &page{kind: omitted, source: list.source, opened: true, fetch: &Fetch{Request: list.fetch.Request, job: job{phase: failed}}}
+	p := &page{kind: omitted, source: list.source, opened: true, fetch: &Fetch{Request: list.fetch.Request, job: job{phase: failed}, got: nothingYet}}
 	s.pages = append(s.pages, p)
 	return p
 }
@@ -95,7 +95,7 @@ func (p *page) survey(articles *contract.Articles) *Chore {
 	for i, f := range p.controls {
 		controls[i] = new(source.Page)
 		if !f.shed {
-			*controls[i] = f.got
+			*controls[i] = *f.got
 		}
 	}
 	return newChore(p.fetch, func(got *source.Page) {
@@ -109,7 +109,7 @@ func (p *page) survey(articles *contract.Articles) *Chore {
 
 // followSublists fetches the lists that a list names, and returns how far back the list goes without those.
 func (j *Judge) followSublists(t *task, p *page) contract.Reach {
-	got, reach, followed := &p.fetch.got, p.listing.Reach, 0
+	got, reach, followed := p.fetch.got, p.listing.Reach, 0
 	for _, index := range got.Indexes {
 		switch {
 		case !index.Date.IsZero() && t.brief.Articles.Early(index.Date):

@@ -63,9 +63,9 @@ func (p *page) isArticle() bool { return p.kind == found || p.kind == linked || 
 // content returns the page as it is to be taken. Only one that the template names can be a status board.
 func (p *page) content() *source.Page {
 	if p.isArticle() {
-		return cmp.Or(p.fetch.got.IfArticle, &p.fetch.got)
+		return cmp.Or(p.fetch.got.IfArticle, p.fetch.got)
 	}
-	return &p.fetch.got
+	return p.fetch.got
 }
 
 // add has a task fetch an address. It comes to the same in whatever order several things lead there.
@@ -138,7 +138,7 @@ func (j *Judge) open(t *task, s *site, p *page) (_ evidence.Fault, opened bool) 
 	if last := p.fetch.lastRead(); last != nil && last.began >= t.Called {
 		p.fetch = last // A page that could not be fetched once more stands as this hearing first found it.
 	}
-	switch got := &p.fetch.got; {
+	switch got := p.fetch.got; {
 	case got.Reason == source.OtherForm:
 		return evidence.Fault{Cause: record.OtherForm, Detail: got.Detail}, true
 	case got.Outcome == source.Unavailable:
@@ -212,9 +212,9 @@ func (t *task) sift(p *page) (done bool) {
 	if p.sifted != nil || len(p.content().RestLines) == 0 {
 		return true
 	}
-	got := *p.content() // The fetch may be shed meanwhile.
+	got := p.content() // The fetch may be shed meanwhile.
 	sifted, cues := new(sifting), t.Case.Cues(t.brief.Articles)
-	pick := func(*source.Page) { sifted.text, sifted.cut = evidence.Rest(&got, cues, t.Appeal) }
+	pick := func(*source.Page) { sifted.text, sifted.cut = evidence.Rest(got, cues, t.Appeal) }
 	p.sifted = sifted
 	if got.Bulk() > longRest {
 		p.chore = newChore(p.fetch, pick)

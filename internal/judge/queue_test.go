@@ -40,7 +40,7 @@ func (s *stage) begin() []*judge.Fetch {
 
 func (s *stage) timeOut(fetches []*judge.Fetch) {
 	for _, f := range fetches {
-		s.judge.OnFetched(s.now(), f, source.Failed(f.URL, source.Unreachable, ""))
+		s.judge.OnFetched(s.now(), f, new(source.Failed(f.URL, source.Unreachable, "")))
 	}
 }
 
@@ -101,7 +101,7 @@ func TestAPayersOlderWorkHoldsUpNoGuestOfItsHearing(t *testing.T) {
 					}
 					page := source.Failed(f.URL, source.AskedToWait, "")
 					page.RetryAt, page.NoTurn = s.now(), true
-					s.judge.OnFetched(s.now(), f, page)
+					s.judge.OnFetched(s.now(), f, new(page))
 				}
 				s.judge.OnTick(s.now())
 				inFlight = nil
@@ -129,7 +129,7 @@ func TestPassingAFetchOnCostsNoMoreThanItsGuests(t *testing.T) {
 				for _, f := range fetches {
 					page := source.Failed(f.URL, source.AskedToWait, "")
 					page.RetryAt = s.now().Add(time.Second)
-					s.judge.OnFetched(s.now(), f, page)
+					s.judge.OnFetched(s.now(), f, new(page))
 				}
 				fetches = s.begin()
 			}
@@ -224,7 +224,7 @@ func TestAnothersLongHoldFailsNoFetchThatNeedOnlyRest(t *testing.T) {
 		for _, f := range fetches {
 			page := source.Failed(f.URL, source.AskedToWait, "")
 			page.RetryAt = s.now().Add(waits[f.For()])
-			s.judge.OnFetched(s.now(), f, page)
+			s.judge.OnFetched(s.now(), f, new(page))
 		}
 	}
 	s.judge.OnTick(s.now().Add(time.Second))
@@ -252,7 +252,7 @@ func TestAnothersWantOfWorkersFailsNoFetchThatItShares(t *testing.T) {
 					default:
 						page, read = source.Page{URL: f.URL, Outcome: source.Read, Text: "53"}, read+1
 					}
-					s.judge.OnFetched(now, f, page)
+					s.judge.OnFetched(now, f, new(page))
 				}
 			}
 		}
@@ -292,7 +292,7 @@ func TestAHeldApplicationTakesNoPlaceInALineFromAnother(t *testing.T) {
 			if f.For() == "stranger" {
 				page.NoTurn, page.RetryAt = false, s.now().Add(24*time.Hour)
 			}
-			s.judge.OnFetched(s.now(), f, page)
+			s.judge.OnFetched(s.now(), f, new(page))
 		}
 		s.tell(work.Records)
 	}
@@ -314,7 +314,7 @@ func TestASiteThatAsksForTimeKeepsNoSeatForEverThoughItHasALine(t *testing.T) {
 			work := s.judge.Ready()
 			for _, f := range work.Fetches {
 				tries[f.URL]++
-				s.judge.OnFetched(s.now(), f, source.Page{URL: f.URL, Reason: source.AskedToWait, NoTurn: tries[f.URL]%7 == 0})
+				s.judge.OnFetched(s.now(), f, &source.Page{URL: f.URL, Reason: source.AskedToWait, NoTurn: tries[f.URL]%7 == 0})
 			}
 			s.tell(work.Records)
 		}

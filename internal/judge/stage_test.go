@@ -218,7 +218,7 @@ func (s *stage) deliver() {
 	fetches := s.fetches
 	s.fetches = nil
 	for _, f := range fetches {
-		s.judge.OnFetched(s.now(), f, s.serve(f.Request))
+		s.judge.OnFetched(s.now(), f, new(s.serve(f.Request)))
 	}
 	for _, c := range s.calls[s.clock] {
 		reply, err := s.think(c)

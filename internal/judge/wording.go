@@ -185,7 +185,7 @@ func (j *Judge) compare(t *task, judgments []contract.Judgment, p *page) (state,
 }
 
 func (t *task) judging(judgment contract.Judgment, p *page) *query {
-	key := record.Hash("judgment", t.asking[:], p.fetch.digest[:], []byte(judgment.Field), []byte(judgment.Proposed), []byte(judgment.Own))
+	key := record.Hash("judgment", t.asking[:], []byte(p.fetch.got.URL), []byte(p.fetch.got.Text), []byte(judgment.Field), []byte(judgment.Proposed), []byte(judgment.Own))
 	if t.judgments == nil {
 		t.judgments = make(map[record.Digest]*query)
 	}

@@ -69,12 +69,11 @@ type Fetch struct {
 	earlier   *Fetch          // the last of this page that succeeded, until this one has
 	began     certificate.Clock
 	startedAt time.Time
-	got       source.Page
-	asked     string        // the site of its address, if a task has worked that out
-	site      string        // after redirects
-	digest    record.Digest // of what a model would be shown
-	bytes     int           // that it counts for, in the judge's bulk
-	shed      bool          // its rest, values and entries have been let go
+	got       *source.Page // is replaced, and never changed
+	asked     string       // the site of its address, if a task has worked that out
+	site      string       // after redirects
+	bytes     int          // that it counts for, in the judge's bulk
+	shed      bool         // its rest, values and entries have been let go
 }
 
 // A Page is what a model is shown of an article, or of data.
@@ -135,12 +134,12 @@ type Chore struct {
 
 	job
 	on   *Fetch
-	page source.Page // a copy while it runs, since the fetch may be shed meanwhile
+	page *source.Page // held while it runs, since the fetch may be shed meanwhile
 }
 
 func newChore(on *Fetch, do func(*source.Page)) *Chore {
 	c := &Chore{on: on}
-	c.Do = func() { do(&c.page) }
+	c.Do = func() { do(c.page) }
 	return c
 }
 

@@ -231,7 +231,7 @@ func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
 		d.counts.FetchErrors++
 	}
 	d.counting.Unlock()
-	d.post(func(now time.Time) { d.judge.OnFetched(now, f, page) })
+	d.post(func(now time.Time) { d.judge.OnFetched(now, f, &page) })
 }
 
 func (d *Desk) call(ctx context.Context, c *judge.Call, hearing record.HearingID, payer string) {

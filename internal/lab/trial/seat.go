@@ -166,7 +166,7 @@ func troubleIn(said record.Records) (trouble record.Trouble) {
 
 func (s *seat) do(ctx context.Context, work judge.Work) {
 	for _, f := range work.Fetches {
-		s.judge.OnFetched(s.now, f, s.web.Read(ctx, f.Request))
+		s.judge.OnFetched(s.now, f, new(s.web.Read(ctx, f.Request)))
 	}
 	for _, c := range work.Chores {
 		c.Do()
