@@ -9,12 +9,17 @@ import (
 // wideCall is as many seats as it is worth calling before asking whether the pages were moving.
 const wideCall = 64
 
-// seat makes the call that a forecast wants.
+// seat makes the call that a forecast wants, if the budget allows.
 func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Question) {
 	called, seats, spare := v.Seats(), want.seats, want.needed
 	if v.OnWordings() && called <= wideCall {
 		seats = min(seats, 2*wideCall)
 	}
+	if !s.is.Budget.allows(v.Hearing) {
+		s.awaitCredit(v.Hearing, p)
+		return
+	}
+	s.lane(p.Payer).Calls.note(v.Hearing, seats-called)
 	if s.readsLean(v, seats, waiting[0]) {
 		spare = 0
 	}
@@ -22,13 +27,15 @@ func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Questio
 	s.markOverdue(v, p)
 	s.excuse(v, p, seats)
 	p.Stuck = certificate.Moment{}
-	s.callSeats(v.Hearing, p, seats, spare)
+	s.callSeats(v.Hearing, seats, spare)
 	s.k.Demand() // On a quiet log, nothing else would show that a seat has yet to see its call.
 }
 
 // callSeats brings a hearing up to so many seats. No seat is called in any other way.
-func (s *Steering) callSeats(h *kernel.Hearing, _ *plan, seats, spare int) {
+func (s *Steering) callSeats(h *kernel.Hearing, seats, spare int) {
+	called := h.Seats()
 	s.k.Seat(h, seats, spare)
+	s.is.Budget.spend(h.Seats() - called)
 }
 
 // readsLean reports whether all the seats of a call should read no more sites than they must.

@@ -81,11 +81,11 @@ func (s *Steering) timeSeats(h *kernel.Hearing, p *plan) {
 const leastDeadline = time.Second
 
 func (s *Steering) timeToCommit(h *kernel.Hearing, p *plan) Clock {
-	return max(percent(s.reading(h, p).Usual+s.is.Pressure, s.settings.Deadline), leastDeadline) + s.is.Lag
+	return max(percent(s.reading(h, p).Usual+s.is.Pressure, s.settings.Deadline), leastDeadline)
 }
 
 func (s *Steering) timeToReveal() Clock {
-	return max(percent(s.is.Step.Usual, s.settings.Deadline), leastDeadline) + s.is.Lag
+	return max(percent(s.is.Step.Usual, s.settings.Deadline), leastDeadline)
 }
 
 func oneIf(b bool) int {
@@ -180,10 +180,10 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	if left := h.Waiting(); len(left) == 1 {
 		s.k.Hush(h, s.hush(v, p.tally(left[0])))
 	}
-	if v.nextDue == never {
+	if v.nextDue == never && !p.Queued {
 		v.nextDue = s.now.Clock + 1
 	}
-	p.Alarm, p.Awaits, p.Queued = min(v.nextDue, s.limit(p, waiting)), v.awaits, s.inQueue(v)
+	p.Alarm, p.Awaits, p.Queued = min(v.nextDue, s.limit(p, waiting)), v.awaits, p.Queued || s.inQueue(v)
 }
 
 // dropsText reports whether to stop weighing texts that are not finding favour. The first is dropped
