@@ -19,4 +19,15 @@ Two different commitments share one once in 4,096 times, and then show how they 
 
 **What stayed.** A record keeps a digest of the hidden vote, which each node works out. Keeping the hidden vote itself would let liars put 2 kB for each seat into every record on a shared hearing.
 
-**Not done.** Tokens are not rounded to two bytes, and each seat still names its articles in 256 bytes.
+**The last bytes.** A commitment of 18 bytes with no articles has no lengths: the few others follow the list as remarks. That saves two bytes a seat. A reveal's two token counts take a byte each,
+rounded to 3%, which saves one to three more. They are only shown: bills and caps go by each validator's exact running total. A usual seat is now 2 + 18 to commit, and 2 + 8 + 2 + 1 to reveal.
+
+**Articles** took 256 bytes a seat.
+
+| way | bytes a seat | why not |
+|---|---|---|
+| digests in the commitment, and one seat gives the addresses | about 32 | a seat that loses its disk loses the address, so an article that only it read would never reach an appeal. Liars could name digests of nothing, and a count would have to wait for those |
+| every seat may name by its place an article that any earlier hearing knew | 16 | in an appeal's first call, the length would show who has found a correction before any vote is revealed |
+| **a seat names by its place an article that its own hearing has revealed** | **16, or 256 if it has another** | chosen. A hearing that climbs from 5 seats to 27 spends 1,632 bytes, where it spent 6,912 |
+
+Seats that are called before any reveal still take 256 bytes each. So a hearing that starts with a sure count's seats saves nothing.

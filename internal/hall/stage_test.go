@@ -287,7 +287,7 @@ func (s *stage) sit(duty kernel.Duty, c conduct, salt record.Salt) {
 	}
 	commit := record.CommitTo(duty.Voter(duty.To), vote, salt)
 	if s.articles != nil {
-		commit = commit.Naming(duty.Voter(duty.To), s.articles(duty), salt)
+		commit = commit.Naming(duty.Voter(duty.To), s.articles(duty), duty.Known, salt)
 	}
 	s.say(1, duty.To, record.Records{Commits: []record.Commit{commit}})
 }

@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"slices"
+
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/evidence"
 	"github.com/tallyhall/tallyhall/internal/kernel"
@@ -71,11 +73,11 @@ func (t *task) articles() (addresses []string) {
 
 func (j *Judge) commit(t *task, vote record.Vote, g *Grounds, articles []string) {
 	voter := t.Voter(j.cfg.Self)
-	salt := record.SaltFor(j.cfg.Secret, voter, vote, articles)
+	salt := record.SaltFor(j.cfg.Secret, voter, vote, slices.Concat(articles, t.Known))
 	commit := record.CommitTo(voter, vote, salt)
 	j.salts.Add(commit.Commitment(), salt)
 	if g != nil && t.Case.Template().TakesLinks() {
-		commit = commit.Naming(voter, articles, salt)
+		commit = commit.Naming(voter, articles, t.Known, salt)
 	}
 	if g != nil {
 		g.Commitment = commit.Commitment()

@@ -120,6 +120,7 @@ type Duty struct {
 	*Matter
 	Payer   string   // for Sit: the application that its tokens are spent for
 	Guests  []string // the applications whose turns the work may take, besides the asker's owner
+	Known   []string // for Sit: the articles that it may name by their places
 	Spare   bool     // for Sit: its seconds are not worth extra model calls
 	Explain bool     // for Reveal and Explain: add the wording and the evidence
 
@@ -246,7 +247,7 @@ func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 
 func (h *Hearing) duty(seat int, kind DutyKind) Duty {
 	step := &h.steps[seat]
-	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: &h.matter, Payer: h.is.Bill.Payer, Guests: h.is.Guests, Spare: step.spare, Explain: step.explain}
+	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: &h.matter, Payer: h.is.Bill.Payer, Guests: h.is.Guests, Known: h.is.Known, Spare: step.spare, Explain: step.explain}
 	duty.Commitment, duty.Hidden = h.is.Record.Seats[seat].Commitment, bytes.Clone(h.hidden(seat))
 	if kind == Explain {
 		duty.Revealed = h.answer(h.voteOf(seat))

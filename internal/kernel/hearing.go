@@ -55,6 +55,7 @@ type hearingState struct {
 
 	Hush     Hush       // likewise
 	Withheld ballot.Set // see [Kernel.Accuse]
+	Known    []string   // the first articles to be revealed, which later seats name by their places. It only grows.
 }
 
 // An origin is enough to tell a seat what to do, after the question that called the hearing has gone.

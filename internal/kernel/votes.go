@@ -98,10 +98,20 @@ func (k *Kernel) reveal(h *Hearing, i int, v *vote, e *record.Explanation) {
 	h.noteVotes()
 	step.read = v.read
 	if more := h.extras[i]; more.naming != nil {
-		h.setExtra(i, extra{hidden: more.hidden, articles: record.Commit{Articles: more.naming}.Named(hearing.Voter(v.from), v.salt)})
+		articles := record.Commit{Articles: more.naming}.Named(hearing.Voter(v.from), h.is.Known, v.salt)
+		h.setExtra(i, extra{hidden: more.hidden, articles: articles})
+		h.learn(articles)
 	}
 	k.takeExplanation(h, i, e)
 	k.heard(h, step, &h.hush.Reveals)
+}
+
+func (h *Hearing) learn(articles []string) {
+	for _, address := range articles {
+		if len(h.is.Known) < record.MaxKnown && !slices.Contains(h.is.Known, address) {
+			h.is.Known = append(slices.Clip(h.is.Known), address)
+		}
+	}
 }
 
 // open returns the vote that a seat's commitment hides, if a reveal has its salt. It may lie in room.

@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"slices"
+	"strings"
 )
 
 // A Commit puts a vote on the log, hidden. It is the vote, an end mark and zeros, enciphered
@@ -27,6 +28,11 @@ const (
 	hiddenStep    = 8
 	usualHidden   = 256
 	leastArticles = 256
+	leastKnown    = 16
+	firstKnown    = 0x80 // and up: a line of this one byte is a known article's place
+
+	// MaxKnown bounds the articles that can be named by their places.
+	MaxKnown = 64
 
 	// MaxHidden bounds a hidden vote.
 	MaxHidden = MaxVote + checkBytes + hiddenStep
@@ -126,14 +132,26 @@ func (c Commit) Excess() int {
 
 // Naming adds as many of the articles that a vote rests on as fit. They go with the
 // commitment and are shown by its salt, so a seat that has lost its memory still names them.
-func (c Commit) Naming(voter Voter, articles []string, salt Salt) Commit {
+//
+// One that is known, since another seat of the hearing has revealed it, is named by its place. The padding is then less,
+// so the length shows whether there is any other. That tells a lazy seat less than the votes which it can already read.
+func (c Commit) Naming(voter Voter, articles, known []string, salt Salt) Commit {
 	var lines []byte
+	inFull := 0
 	for _, address := range articles[:min(len(articles), MaxEvidence)] {
-		if len(lines)+len(address) < MaxArticles {
-			lines = append(append(lines, address...), '\n')
+		if inFull+len(address) >= MaxArticles {
+			continue
 		}
+		inFull += len(address) + 1
+		if place := slices.Index(known, address); place >= 0 {
+			address = string([]byte{firstKnown + byte(place)})
+		}
+		lines = append(append(lines, address...), '\n')
 	}
 	size := leastArticles
+	if len(known) > 0 && len(lines) <= leastKnown {
+		size = leastKnown
+	}
 	for size < len(lines) {
 		size *= 2
 	}
@@ -143,13 +161,17 @@ func (c Commit) Naming(voter Voter, articles []string, salt Salt) Commit {
 	return c
 }
 
-// Named returns the articles that a commitment names, each once.
-func (c Commit) Named(voter Voter, salt Salt) (articles []string) {
-	lines := bytes.Clone(c.Articles)
+// Named returns the articles that a commitment names, each once. They are no more than it could have named in full.
+func (c Commit) Named(voter Voter, known []string, salt Salt) (articles []string) {
+	lines, inFull := bytes.Clone(c.Articles), 0
 	voter.encipher("hide articles", lines, salt)
-	for line := range bytes.SplitSeq(bytes.TrimRight(lines, "\x00"), []byte{'\n'}) {
-		if len(line) > 0 && len(articles) < MaxEvidence && !slices.Contains(articles, string(line)) {
-			articles = append(articles, string(line))
+	for address := range strings.SplitSeq(string(bytes.TrimRight(lines, "\x00")), "\n") {
+		if len(address) == 1 && int(address[0]-firstKnown) < len(known) {
+			address = known[address[0]-firstKnown]
+		}
+		fits := len(articles) < MaxEvidence && inFull+len(address) <= MaxArticles
+		if address != "" && fits && !slices.Contains(articles, address) {
+			articles, inFull = append(articles, address), inFull+len(address)+1
 		}
 	}
 	return articles

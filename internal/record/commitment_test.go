@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -64,11 +65,34 @@ func TestASeatThatCommitsTwiceSeldomUsesOneSalt(t *testing.T) {
 func TestASeatWithAnEmptyDiskFindsItsSalt(t *testing.T) {
 	secret, articles := [32]byte{9}, []string{"https://a.example/1"}
 	salt := SaltFor(secret, someVoter, Vote{1, 53}, articles)
-	c := CommitTo(someVoter, Vote{1, 53}, salt).Naming(someVoter, articles, salt)
-	if got, found := c.FindSalt(secret, someVoter); !found || got != salt || !slices.Equal(c.Named(someVoter, got), articles) {
+	c := CommitTo(someVoter, Vote{1, 53}, salt).Naming(someVoter, articles, nil, salt)
+	if got, found := c.FindSalt(secret, someVoter); !found || got != salt || !slices.Equal(c.Named(someVoter, nil, got), articles) {
 		t.Errorf("it finds %x, %v, where it used %x", got, found, salt)
 	}
 	if _, found := c.FindSalt([32]byte{8}, someVoter); found {
 		t.Error("another secret finds it too")
+	}
+}
+
+func TestArticlesThatAreKnownAreNamedByTheirPlaces(t *testing.T) {
+	known := []string{"https://a.example/1", "https://b.example/2", "https://c.example/3"}
+	for _, test := range []struct {
+		articles []string
+		size     int
+	}{{nil, 16}, {[]string{known[2], known[0]}, 16}, {[]string{known[1], "https://d.example/4"}, 256}} {
+		c := Commit{}.Naming(someVoter, test.articles, known, Salt{1})
+		if got := c.Named(someVoter, append(known, "https://e.example/since"), Salt{1}); len(c.Articles) != test.size || !slices.Equal(got, test.articles) {
+			t.Errorf("%q take %d bytes, and come back as %q", test.articles, len(c.Articles), got)
+		}
+	}
+}
+
+// A few liars could otherwise crowd the honest seats' articles out of a round.
+func TestPlacesNameNoMoreThanWouldFitInFull(t *testing.T) {
+	known := []string{strings.Repeat("a", 600), strings.Repeat("b", 600)}
+	c := Commit{Articles: []byte{firstKnown, '\n', firstKnown + 1}}
+	someVoter.encipher("hide articles", c.Articles, Salt{1})
+	if got := c.Named(someVoter, known, Salt{1}); !slices.Equal(got, known[:1]) {
+		t.Errorf("it names %d articles", len(got))
 	}
 }

@@ -3,7 +3,6 @@ package record
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 )
 
 // Votes are most of the log, and every node decodes all of them, so a batch has
@@ -13,7 +12,7 @@ import (
 //
 // Numbers are varints. Lists and texts start with their length. A hearing, a time
 // or a share's height is given as a step from the one before, so records in order
-// pack best. Reveals are listed bare, and then come those that say more.
+// pack best. Commitments and reveals are listed bare, and then come those that say more.
 // What a validator has spent has no flag: it is there if any bytes are left.
 const (
 	hasRequests = 1 << iota
@@ -86,18 +85,23 @@ func (b *Batch) pack(data []byte) []byte {
 	})
 	flags |= packList(p, hasCommits, b.Commits, func(r *Commit) {
 		packStep(p, &commit, r.Hearing)
-		p.bytes(r.Hidden)
+		var start [leastHidden]byte
+		copy(start[:], r.Hidden)
+		p.fixed(start[:]...)
+	})
+	packRemarks(p, b.Commits, func(r Commit) bool { return len(r.Hidden) != leastHidden || len(r.Articles) > 0 }, func(r *Commit) {
+		p.number(uint64(len(r.Hidden)))
+		p.fixed(r.Hidden[min(len(r.Hidden), leastHidden):]...)
 		p.bytes(r.Articles)
 	})
 	flags |= packList(p, hasReveals, b.Reveals, func(r *Reveal) {
 		packStep(p, &reveal, r.Hearing)
 		p.fixed(r.Salt[:]...)
-		p.tokens(r.Tokens)
+		p.fixed(roughly(r.Tokens.Input), roughly(r.Tokens.Output))
 		p.number(uint64(r.Read))
 	})
-	if len(b.Reveals) > 0 {
-		p.remarks(b.Reveals)
-	}
+	var readAt int64
+	packRemarks(p, b.Reveals, func(r Reveal) bool { return r.Explanation != nil }, func(r *Reveal) { p.explanation(r.Explanation, &readAt) })
 	flags |= packList(p, hasExcuses, b.Excuses, func(r *Excuse) {
 		packStep(p, &excuse, r.Hearing)
 		p.fixed(byte(r.Trouble))
@@ -136,17 +140,18 @@ func (p *packer) flag(set bool) {
 	}
 }
 
-// remarks gives the way to each reveal that has an explanation, and then 0.
-func (p *packer) remarks(reveals []Reveal) {
-	var readAt int64
-	for {
-		i := slices.IndexFunc(reveals, func(r Reveal) bool { return r.Explanation != nil })
-		p.number(uint64(i + 1))
-		if i < 0 {
-			return
+// packRemarks follows a list that is not empty. It gives the way to each record that says more, and what that is, and then 0.
+func packRemarks[T any](p *packer, list []T, saysMore func(T) bool, pack func(*T)) {
+	last := -1
+	for i := range list {
+		if saysMore(list[i]) {
+			p.number(uint64(i - last))
+			pack(&list[i])
+			last = i
 		}
-		p.explanation(reveals[i].Explanation, &readAt)
-		reveals = reveals[i+1:]
+	}
+	if len(list) > 0 {
+		p.number(0)
 	}
 }
 

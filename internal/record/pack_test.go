@@ -48,3 +48,27 @@ func BenchmarkPeek(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(entry)), "bytes")
 }
+
+func TestASeatTakes34BytesOfLog(t *testing.T) {
+	b := &Batch{Records: Records{Commits: usualBatch().Commits, Reveals: usualBatch().Reveals}}
+	for i := range b.Reveals {
+		b.Reveals[i].Explanation, b.Reveals[i].Read, b.Reveals[i].Tokens = nil, 7, Tokens{Input: 20_000, Output: 700}
+	}
+	if size := len(b.pack(nil)) - len(new(Batch).pack(nil)); size > 34*len(b.Commits) {
+		t.Errorf("%d seats take %d bytes", len(b.Commits), size)
+	}
+}
+
+func TestRoundedTokensAreNearAndAddUp(t *testing.T) {
+	var exact, rounded float64
+	for count := range uint64(500_000) {
+		got := float64(roughCount(roughly(count)))
+		exact, rounded = exact+float64(count), rounded+got
+		if math.Abs(got-float64(count)) > float64(count)/32 || math.Abs(rounded-exact) > exact/500 {
+			t.Fatalf("%d becomes %g, and all up to it come to %g for %g", count, got, rounded, exact)
+		}
+	}
+	if most := roughCount(roughly(math.MaxUint64)); most < 500_000 {
+		t.Errorf("the greatest count becomes %d", most)
+	}
+}

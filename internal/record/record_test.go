@@ -32,7 +32,7 @@ func fullBatch() *Batch {
 	return &Batch{From: 1, Height: 7, Hello: true, Records: Records{
 		Requests: []Request{signedRequest()},
 		Commits:  []Commit{CommitTo(Voter{Hearing: 2}, Vote{3}, Salt{4})},
-		Reveals: []Reveal{{Hearing: 3, Salt: Salt{4}, Read: 0x8005, Tokens: Tokens{Input: 4000, Output: 90}, Explanation: &Explanation{
+		Reveals: []Reveal{{Hearing: 3, Salt: Salt{4}, Read: 0x8005, Tokens: Tokens{Input: 3968, Output: 92}, Explanation: &Explanation{
 			Wording: []byte(`[12]`), Evidence: []Evidence{{Source: 2, Address: "http://a.example/1", ReadAt: 5, Passage: "12 hours", Cut: true}},
 		}}},
 		Excuses: []Excuse{{Hearing: 4, Trouble: NoModel}},

@@ -1,6 +1,10 @@
 package record
 
-import "time"
+import (
+	"math"
+	"math/bits"
+	"time"
+)
 
 // Tokens are what model calls took, as their providers counted them.
 type Tokens struct {
@@ -10,6 +14,21 @@ type Tokens struct {
 
 // maxTokens bounds a number on the log, so that no sum of a validator's reports is negative as an int64.
 const maxTokens = 1 << 48
+
+// A reveal gives each count in one byte, like a small floating-point number: exactly up to 32, and then to the nearest
+// of 16 steps in each doubling, up to half a million. That is within about 3%, as often over as under. No cap goes by it.
+const stepBits = 4
+
+func roughly(count uint64) byte {
+	doublings := max(bits.Len64(count)-stepBits-1, 0)
+	halfStep := (uint64(1)<<doublings - 1 + count>>doublings&1) / 2 // A tie goes to the even step.
+	return byte(min(uint64(doublings)<<stepBits+(count+halfStep)>>doublings, math.MaxUint8))
+}
+
+func roughCount(rough byte) uint64 {
+	doublings := max(rough>>stepBits, 1) - 1
+	return uint64(rough-doublings<<stepBits) << doublings
+}
 
 // Plus returns the sum.
 func (t Tokens) Plus(more Tokens) Tokens {

@@ -40,22 +40,20 @@ func (u *unpacker) fixed(into []byte) { copy(into, u.take(uint64(len(into)))) }
 func (u *unpacker) bytes() []byte     { return append([]byte(nil), u.take(u.number())...) }
 func (u *unpacker) text() string      { return string(u.take(u.number())) }
 
-// detach copies the bytes of some commitments, which share one allocation from then on.
-func detach(commits []Commit) {
-	size := 0
+// commits reads a list of them. The starts of their hidden votes share one allocation.
+func (u *unpacker) commits(present bool) []Commit {
+	var hearing HearingID
+	commits := unpackList(u, present, 1+leastHidden, func(r *Commit) { r.Hearing, r.Hidden = unpackStep(u, &hearing), u.take(leastHidden) })
+	starts := make([][leastHidden]byte, len(commits))
 	for i := range commits {
-		size += len(commits[i].Hidden) + len(commits[i].Articles)
+		commits[i].Hidden = append(starts[i][:0], commits[i].Hidden...)
 	}
-	room := make([]byte, size)
-	own := func(b []byte) (copied []byte) {
-		if n := copy(room, b); n > 0 {
-			copied, room = room[:n:n], room[n:]
-		}
-		return copied
-	}
-	for i := range commits {
-		commits[i].Hidden, commits[i].Articles = own(commits[i].Hidden), own(commits[i].Articles)
-	}
+	unpackRemarks(u, commits, func(r *Commit) {
+		size := u.number()
+		r.Hidden = append(r.Hidden[:min(size, leastHidden)], u.take(size-min(size, leastHidden))...)
+		r.Articles = u.bytes()
+	})
+	return commits
 }
 
 func (u *unpacker) byte() byte {
@@ -98,7 +96,7 @@ func unpack(data []byte) *Batch {
 	u.require(from <= math.MaxUint16)
 	b := &Batch{From: Validator(from), Height: height, Hello: flags&isHello != 0}
 
-	var commit, reveal, excuse HearingID
+	var reveal, excuse HearingID
 	b.Requests = unpackList(u, flags&hasRequests != 0, 6+ed25519.SignatureSize, func(r *Request) {
 		*r = Request{Kind: Kind(u.byte()), App: u.text(), Key: u.text(), Subject: u.text(), Body: u.bytes(), Metadata: u.bytes()}
 		r.Links = u.addresses()
@@ -115,19 +113,14 @@ func unpack(data []byte) *Batch {
 		r.Slots = uint16(min(u.number(), math.MaxUint16))
 		r.Pace = uint32(min(u.number(), math.MaxUint32))
 	})
-	b.Commits = unpackList(u, flags&hasCommits != 0, 3+leastHidden, func(r *Commit) {
-		r.Hearing = unpackStep(u, &commit)
-		r.Hidden, r.Articles = u.take(u.number()), u.take(u.number())
-	})
-	detach(b.Commits)
+	b.Commits = u.commits(flags&hasCommits != 0)
 	b.Reveals = unpackList(u, flags&hasReveals != 0, 4+len(Salt{}), func(r *Reveal) {
 		r.Hearing = unpackStep(u, &reveal)
 		u.fixed(r.Salt[:])
-		r.Tokens, r.Read = u.tokens(), Sources(u.number())
+		r.Tokens, r.Read = Tokens{Input: roughCount(u.byte()), Output: roughCount(u.byte())}, Sources(u.number())
 	})
-	if len(b.Reveals) > 0 {
-		u.remarks(b.Reveals)
-	}
+	var readAt int64
+	unpackRemarks(u, b.Reveals, func(r *Reveal) { r.Explanation = u.explanation(&readAt) })
 	b.Excuses = unpackList(u, flags&hasExcuses != 0, 4, func(r *Excuse) {
 		r.Hearing, r.Trouble = unpackStep(u, &excuse), Trouble(u.byte())
 		r.Gaps, r.Articles = u.gaps(), u.addresses()
@@ -156,15 +149,21 @@ func (u *unpacker) addresses() []string {
 
 func (u *unpacker) flag() bool { return u.byte() != 0 }
 
-func (u *unpacker) remarks(reveals []Reveal) {
-	var readAt int64
-	for way := u.number(); way > 0 && u.require(way <= uint64(len(reveals))); way = u.number() {
-		r := &reveals[way-1]
-		r.Explanation = &Explanation{Wording: u.bytes()}
-		r.Explanation.Evidence = unpackList(u, true, 5, func(e *Evidence) {
-			*e = Evidence{Source: u.byte(), Address: u.text(), ReadAt: unpackStep(u, &readAt), Passage: u.text(), Cut: u.flag()}
-		})
-		r.Explanation.Gaps = u.gaps()
-		reveals = reveals[way:]
+func unpackRemarks[T any](u *unpacker, list []T, unpack func(*T)) {
+	if len(list) == 0 {
+		return
 	}
+	for way := u.number(); way > 0 && u.require(way <= uint64(len(list))); way = u.number() {
+		unpack(&list[way-1])
+		list = list[way:]
+	}
+}
+
+func (u *unpacker) explanation(readAt *int64) *Explanation {
+	e := &Explanation{Wording: u.bytes()}
+	e.Evidence = unpackList(u, true, 5, func(e *Evidence) {
+		*e = Evidence{Source: u.byte(), Address: u.text(), ReadAt: unpackStep(u, readAt), Passage: u.text(), Cut: u.flag()}
+	})
+	e.Gaps = u.gaps()
+	return e
 }

@@ -26,7 +26,7 @@ type Reveal struct {
 	Salt        Salt
 	Read        Sources      // the named pages that the seat found to exist, so that an appeal doubts a 404 for them
 	Explanation *Explanation // if it was asked for, and the seat still has it
-	Tokens      Tokens       // that its model spent on this hearing; they decide nothing either
+	Tokens      Tokens       // that its model spent on this hearing, which the log rounds; they decide nothing either
 }
 
 // Sources are some of a subject's, with a bit for each.
