@@ -83,5 +83,11 @@ func (r *Replica) lookUp() map[record.QuestionID]store.Location {
 		}
 	}
 	archived, _ := r.store.LocateAll(asked) // if the disk has failed, the hall will find out
+	latest := r.latest.Load()
+	for _, q := range latest.ended { // The store may not have these yet.
+		if _, isAsked := archived[q.ID]; isAsked {
+			archived[q.ID] = store.Location{Height: latest.height, Request: q.Request}
+		}
+	}
 	return archived
 }
