@@ -22,6 +22,7 @@ type Counter struct {
 	places  []uint16        // among those, from 1, of each of the hearing's votes so far
 	rulings []payment       // each that differs
 	input   count.Hearing
+	earlier *earlierCount // once it has been needed
 	found   contract.Answer
 }
 
@@ -102,6 +103,7 @@ func (k *Counter) Tally() count.Tally {
 	k.catchUp()
 	t := k.input.Count()
 	k.awaitLinks(&t)
+	k.confirmSplit(&t)
 	return t
 }
 
@@ -253,7 +255,7 @@ func (k *Counter) Find(r *Round) error {
 	}
 	t, leader := k.asCase.Template(), k.voteOf(r.Count.Leader)
 	answer := t.WithSpan(leader.Shown, r.Began)
-	if e := k.h.Explanation(r.Author()); e != nil {
+	if e := r.explanation(); e != nil {
 		answer = t.Reworded(answer, e.Wording)
 	}
 	k.found = k.asCase.Resolve(k.withText(answer, r))

@@ -138,8 +138,9 @@ type Hearing struct {
 	Subject [16]byte
 	Called  Moment
 	Draw    Draw
-	Repeat  bool  // its draw has read the subject before
-	Offered []int // in a hearing on wordings, the seats whose texts it weighs, or [OldText]
+	Repeat  bool     // its draw has read the subject before
+	Offered []int    // in a hearing on wordings, the seats whose texts it weighs, or [OldText]
+	Earlier *Reading // the split that it reads again, if any
 
 	Seats    Seats         // those called so far, in the order drawn
 	Votes    []record.Vote // each that was revealed, once

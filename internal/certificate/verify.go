@@ -165,6 +165,9 @@ func (c Context) checkRound(q *Question, r *Round) error {
 	if err := c.checkCall(q, r.Hearing); err != nil {
 		return err
 	}
+	if err := c.checkEarlier(q, r.Hearing, roster); err != nil {
+		return err
+	}
 	counter := NewCounter(q, c.Case, r.Hearing, roster)
 	tally := counter.Tally()
 	found := NewRound(r.Appeal, r.Hearing, tally)

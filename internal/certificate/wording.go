@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
 )
 
@@ -33,6 +34,18 @@ func (r *Round) Author() int {
 		return w.Count.Leader
 	}
 	return r.Count.Leader
+}
+
+// explanation returns its author's, or else that of the first agreeing seat that gave one, or nil.
+func (r *Round) explanation() *record.Explanation {
+	e := r.Hearing.Explanation(r.Author())
+	for seat := range r.Count.Agreed.All {
+		if e != nil {
+			break
+		}
+		e = r.Hearing.Explanation(seat)
+	}
+	return e
 }
 
 // wording returns the one that passed a seat's text, or nil.

@@ -92,7 +92,10 @@ func (j *Judge) reveal(duty kernel.Duty, g *Grounds) {
 	if g != nil {
 		reveal.Read = g.Read
 		if duty.Explain {
-			reveal.Explanation = &record.Explanation{Wording: duty.Case.Template().Abridge(g.Answer), Evidence: g.Evidence, Gaps: g.Gaps}
+			reveal.Explanation = &record.Explanation{Wording: duty.Case.Template().Abridge(g.Answer)}
+		}
+		if duty.Explain && !duty.TextOnly {
+			reveal.Explanation.Evidence, reveal.Explanation.Gaps = g.Evidence, g.Gaps
 		}
 	}
 	j.work.Records.Reveals = append(j.work.Records.Reveals, reveal)

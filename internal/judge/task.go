@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -54,11 +53,7 @@ const (
 func (j *Judge) newTask(duty kernel.Duty) *task {
 	t := &task{Duty: duty, began: j.now, brief: j.cfg.Brief(duty.Case)}
 	// A second opinion must not be the first one over again. Other questions' appeals of the same number may share it.
-	var repeat certificate.Clock
-	if t.Repeat {
-		repeat = t.Called
-	}
-	t.asking = record.Hash("asking", []byte(t.brief.Prompt), record.Number(uint64(t.Stage)), record.Number(uint64(repeat)))
+	t.asking = record.Hash("asking", []byte(t.brief.Prompt), record.Number(uint64(t.Stage)), record.Number(uint64(t.Opinion())))
 	if t.Offered != nil {
 		t.sites = j.heard.get(t.occasion()) // those that this seat heard on the subject itself, if it did
 	}

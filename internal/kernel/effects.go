@@ -118,10 +118,11 @@ type Duty struct {
 	Kind DutyKind
 	To   record.Validator
 	*Matter
-	Payer   string   // for Sit: the application that its tokens are spent for
-	Guests  []string // the applications whose turns the work may take, besides the asker's owner
-	Spare   bool     // for Sit: its seconds are not worth extra model calls
-	Explain bool     // for Reveal and Explain: add the wording and the evidence
+	Payer    string   // for Sit: the application that its tokens are spent for
+	Guests   []string // the applications whose turns the work may take, besides the asker's owner
+	Spare    bool     // for Sit: its seconds are not worth extra model calls
+	Explain  bool     // for Reveal and Explain: add the wording and the evidence,
+	TextOnly bool     // or the wording alone
 
 	Commitment record.Commitment // for Reveal and Explain: the seat's first, which is the one that counts
 	Hidden     []byte            // and the same as it is on the log
@@ -165,6 +166,8 @@ type Matter struct {
 	Draw   certificate.Draw
 	Roster *certificate.Roster
 	Repeat bool
+	// Rereads is set if it follows a split, to that reading's [Matter.Opinion].
+	Rereads *certificate.Clock
 
 	Against *contract.Ruled // Report, with its ruling
 }
@@ -172,6 +175,18 @@ type Matter struct {
 // Voter returns a validator as it commits on this matter.
 func (m *Matter) Voter(v record.Validator) record.Voter {
 	return record.Voter{Draw: m.Draw.Seed, Hearing: m.Hearing, Validator: v}
+}
+
+// Opinion tells apart the readings of one stage, for each of which a seat asks its model afresh.
+// Slips cannot cause a split, so a reading that follows one asks only about the pages that have changed.
+func (m *Matter) Opinion() certificate.Clock {
+	switch {
+	case m.Rereads != nil:
+		return *m.Rereads
+	case m.Repeat:
+		return m.Called
+	}
+	return 0
 }
 
 // MayDoWithout reports whether seats may vote without a site that is down, and that matters only under some terms. In a first reading
@@ -201,6 +216,9 @@ func (h *Hearing) describe(asked *contract.Case) {
 		Hearing: r.ID, Case: asked.WithLinks(cited), Subject: o.Subject, Called: h.Due(), Appeal: h.Appeal(), Stage: o.Stage,
 		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: relied,
 		Read: o.Read, SurelyRead: o.SurelyRead,
+	}
+	if r.Earlier != nil {
+		m.Rereads = new(o.Opinion)
 	}
 	m.Early = asked.TooSoon() && !h.OnWordings()
 	if o.Appealed != nil {
@@ -247,6 +265,7 @@ func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 func (h *Hearing) duty(seat int, kind DutyKind) Duty {
 	step := &h.steps[seat]
 	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: &h.matter, Payer: h.is.Bill.Payer, Guests: h.is.Guests, Spare: step.spare, Explain: step.explain}
+	duty.TextOnly = step.textOnly
 	duty.Commitment, duty.Hidden = h.is.Record.Seats[seat].Commitment, bytes.Clone(h.hidden(seat))
 	if kind == Explain {
 		duty.Revealed = h.answer(h.voteOf(seat))

@@ -68,6 +68,7 @@ type origin struct {
 	SurelyRead record.Sources
 	LinksDue   certificate.Clock
 	Due        certificate.Clock  // see [Hearing.Due]
+	Opinion    certificate.Clock  // see [Matter.Opinion]: that of the reading before
 	Appealed   *certificate.Round // what the answer under appeal found,
 	Sure       bool               // and whether a sure count has seen that
 	Subject    contract.Subject

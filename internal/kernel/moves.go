@@ -65,26 +65,27 @@ func (k *Kernel) Draw(h *Hearing, seats int) []record.Validator {
 }
 
 // Close closes the commitments that a hearing has, so that those seats may
-// reveal. The first few of them are also asked to explain their answers.
-func (k *Kernel) Close(h *Hearing, explainers int) {
+// reveal. The first few of them are also asked to explain their answers, and the first so many to give at least their texts.
+func (k *Kernel) Close(h *Hearing, explainers, texts int) {
 	if !k.movable(h) {
 		return
 	}
 	for i := range h.is.Record.Seats {
 		if seat, step := &h.is.Record.Seats[i], &h.steps[i]; seat.Committed > 0 && seat.Closed == 0 {
-			seat.Closed, step.since, step.explain = k.is.Now.Height, k.is.Now.Clock, explainers > 0
-			explainers--
+			seat.Closed, step.since = k.is.Now.Height, k.is.Now.Clock
+			step.explain, step.textOnly = max(explainers, texts) > 0, explainers <= 0 && texts > 0
+			explainers, texts = explainers-1, texts-1
 			h.copy = nil
 			k.assign(h, i, Reveal)
 		}
 	}
 }
 
-// Recall asks a seat that has revealed, and has given no explanation, for one. It does so only once.
+// Recall asks a seat that has revealed, and has given no passage, for one. It does so only once.
 func (k *Kernel) Recall(h *Hearing, seat int) {
 	r, step := &h.is.Record, &h.steps[seat]
-	if k.movable(h) && !h.OnWordings() && r.Seats[seat].Vote > 0 && !step.recalled && r.Explanation(seat) == nil {
-		step.explain, step.recalled = true, true
+	if k.movable(h) && !h.OnWordings() && r.Seats[seat].Vote > 0 && !step.recalled && !r.Explanation(seat).HasEvidence() {
+		step.explain, step.textOnly, step.recalled = true, false, true
 		k.assign(h, seat, Explain)
 	}
 }
@@ -137,7 +138,10 @@ func (k *Kernel) repeat(h *Hearing, again []*Question, linksDue certificate.Cloc
 		r.Draw, r.Repeat = k.draw(), false
 	}
 	o := h.is.Origin
-	o.LinksDue = linksDue
+	o.LinksDue, o.Opinion = linksDue, h.matter.Opinion()
+	if r.Repeat && slices.ContainsFunc(again, func(q *Question) bool { return q.Tally().State == count.Split }) {
+		r.Earlier = h.is.Record.Reading()
+	}
 	next := k.call(r, o, k.host.Books.Case(o.Asker), h.is.Shared)
 	if r.Repeat {
 		next.is.Withheld = h.is.Withheld

@@ -59,6 +59,7 @@ func (k *Kernel) Ration(h *Hearing, looked certificate.Clock) (paced bool) {
 		var price, unpaid time.Duration
 		if !paced { // Pricing is work too.
 			price, unpaid = q.votesWork()
+			unpaid += h.earlierWork()
 			paced = i > 0 && unpaid > freeCount && k.spent.counting.over()
 		}
 		q.aside = paced && !k.Held(q)
@@ -106,6 +107,16 @@ func (q *Question) votesWork() (paid, unpaid time.Duration) {
 		q.priceRecount(q.is.Passed.Hearing)
 	}
 	return 0, *q.recount
+}
+
+// earlierWork prices the count of the split that a hearing follows, which each of its questions makes too.
+func (h *Hearing) earlierWork() (price time.Duration) {
+	if r := h.is.Record.Earlier; r != nil {
+		for _, vote := range r.Votes {
+			price += time.Duration(len(vote))*(voteByteWork+contract.CheckedByteWork) + time.Duration(len(r.Votes))*dividedWork
+		}
+	}
+	return price
 }
 
 // priceNewVotes returns the price of all of a hearing's votes, and looks only at those that it has not seen.

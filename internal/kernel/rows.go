@@ -20,6 +20,7 @@ type step struct {
 	read     record.Sources
 	spare    bool
 	explain  bool // it has been asked to, and has not replied
+	textOnly bool // and need give no passage
 	recalled bool // it has been asked after its reveal
 	hidden   shortHidden
 }

@@ -108,6 +108,7 @@ type savedStep struct {
 	Hidden, Naming           []byte
 	Articles                 []string
 	Spare, Explain, Recalled bool
+	TextOnly                 bool
 	Read                     record.Sources
 }
 
@@ -140,7 +141,7 @@ func (f *frozenHearing) save(into *savedHearing) *savedHearing {
 		more := h.extras[i]
 		steps = append(steps, savedStep{
 			Since: s.since, Took: s.took, Hidden: h.hidden(i), Naming: more.naming, Articles: more.articles,
-			Spare: s.spare, Explain: s.explain, Recalled: s.recalled, Read: s.read,
+			Spare: s.spare, Explain: s.explain, Recalled: s.recalled, TextOnly: s.textOnly, Read: s.read,
 		})
 		into.State.Steps = steps
 	}
@@ -154,7 +155,7 @@ func (k *Kernel) unpack(h *Hearing) {
 	k.slabs.reserve(h, len(saved))
 	h.drawTo(len(saved))
 	for i, s := range saved {
-		h.steps = append(h.steps, step{since: s.Since, took: s.Took, spare: s.Spare, explain: s.Explain, recalled: s.Recalled, read: s.Read})
+		h.steps = append(h.steps, step{since: s.Since, took: s.Took, spare: s.Spare, explain: s.Explain, recalled: s.Recalled, textOnly: s.TextOnly, read: s.Read})
 		isShort := h.steps[i].hidden.set(s.Hidden)
 		if isShort {
 			s.Hidden = nil

@@ -73,7 +73,7 @@ func TestOneModelFamilyCannotDecideAlone(t *testing.T) {
 				for _, v := range w.k.Hearing(1).Order(5) {
 					act(v)
 				}
-				w.k.Close(w.k.Hearing(1), 0)
+				w.k.Close(w.k.Hearing(1), 0, 0)
 				w.k.Decide(w.k.Hearing(1))
 			}
 		}

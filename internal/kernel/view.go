@@ -173,7 +173,7 @@ func (h *Hearing) Accused(seat int) bool { return h.is.Withheld.Has(seat) }
 
 // Explained reports whether any of some seats has given evidence.
 func (h *Hearing) Explained(seats ballot.Set) bool {
-	return slices.ContainsFunc(h.is.Record.Accounts, func(a certificate.Account) bool { return seats.Has(a.Seat) && len(a.Explanation.Evidence) > 0 })
+	return slices.ContainsFunc(h.is.Record.Accounts, func(a certificate.Account) bool { return seats.Has(a.Seat) && a.Explanation.HasEvidence() })
 }
 
 // Reported reports whether a seat's answer rests on what some source said.

@@ -121,12 +121,22 @@ func (h *Hearing) open(seat int, v *vote, room *record.Pad) (record.Vote, bool) 
 func (k *Kernel) takeExplanation(h *Hearing, seat int, e *record.Explanation) {
 	r, step := &h.is.Record, &h.steps[seat]
 	if step.explain && e != nil && e.Fits() {
-		r.Accounts = append(r.Accounts, certificate.Account{Seat: seat, Explanation: h.keeps(e)})
+		h.account(seat, e)
 		if excess := e.Excess(); excess > 0 {
 			k.host.Books.PayBytes(h.client(), r.Seats[seat].Validator, excess)
 		}
 	}
 	step.explain = false
+}
+
+// account adds a seat's explanation. If it has given one before, its text stays, since that may have been offered already.
+func (h *Hearing) account(seat int, e *record.Explanation) {
+	r := &h.is.Record
+	if first := r.Explanation(seat); first != nil {
+		e = &record.Explanation{Wording: first.Wording, Evidence: e.Evidence, Gaps: e.Gaps}
+		r.Accounts = slices.DeleteFunc(slices.Clone(r.Accounts), func(a certificate.Account) bool { return a.Seat == seat }) // Records share the old ones.
+	}
+	r.Accounts = append(r.Accounts, certificate.Account{Seat: seat, Explanation: h.keeps(e)})
 }
 
 // keeps returns what a hearing keeps of an explanation. That is paid for once, and then copied

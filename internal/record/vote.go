@@ -57,6 +57,9 @@ type Evidence struct {
 	Cut     bool // the model was not shown all of it
 }
 
+// HasEvidence reports whether there is an explanation, and it has any.
+func (e *Explanation) HasEvidence() bool { return e != nil && len(e.Evidence) > 0 }
+
 // Fits reports whether an explanation is within the bounds.
 func (e *Explanation) Fits() bool {
 	for _, evidence := range e.Evidence {

@@ -1,68 +1,104 @@
 package steering
 
 import (
-	"slices"
-
+	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
 )
 
-// mostExplainers bounds the seats that are asked at once, since explanations are most of a small hearing's bytes.
-const mostExplainers = 6
+// A passage takes as much of the log as five votes, and a result shows only one. So one seat is asked for it, with
+// its reveal. If that seat is late, differs or gives none, the next commitments to be closed bring another. Only
+// a count that passes before then takes a further step: see [Steering.seeksPassage].
 
-// close asks some seats to explain. Until one that agrees has, they are more than
-// the count could do without, so that whatever passes usually has a passage to show.
+// close closes a hearing's commitments, and asks for the passage and the texts that it lacks.
 func (s *Steering) close(h *kernel.Hearing, p *plan) {
 	if h.OnWordings() || !h.Awaited() {
-		s.k.Close(h, 0)
+		s.k.Close(h, 0, 0)
 		return
 	}
-	t, explainers := p.tally(h.Waiting()[0]), 1+oneIf(h.Seats() > s.k.Roster().Committee)
-	for _, r := range t.Needs {
-		if r.Seats <= h.Seats() && !h.Explained(t.Agreed) {
-			restarted := oneIf(r.Seats == h.Validators()) // It has forgotten its passages, and nobody can stand in for it.
-			explainers = max(explainers, r.Seats-r.Bar+1+restarted)
-		}
+	agreed := h.Waiting()[0].Tally().Agreed
+	asks := !h.Explained(agreed) && !s.expectsPassage(h, p)
+	if asks {
+		p.Explainer = 1 + firstUnclosed(h)
 	}
-	s.k.Close(h, max(min(explainers, mostExplainers), h.LacksTexts(t.Agreed)))
+	s.k.Close(h, oneIf(asks), h.LacksTexts(agreed))
 }
 
-// mostRecalled is so many seats that a third of liars hold them all less than once in 10^11 draws.
-const mostRecalled = 24
+// firstUnclosed returns the first seat whose commitment has yet to be closed, or -1.
+func firstUnclosed(h *kernel.Hearing) int {
+	for i := range h.Seats() {
+		if seat := h.Seat(i); seat.Committed > 0 && seat.Closed == 0 {
+			return i
+		}
+	}
+	return -1
+}
+
+// expectsPassage reports whether the seat that was last asked for one should still be about to reveal.
+func (s *Steering) expectsPassage(h *kernel.Hearing, p *plan) bool {
+	if p.Explainer == 0 {
+		return false
+	}
+	seat := h.Seat(p.Explainer - 1)
+	return seat.Revealed == 0 && s.now.Clock < seat.Since+s.timeToExplain()
+}
+
+// timeToExplain is far shorter than the time to reveal, since asking another seat too soon costs only bytes.
+func (s *Steering) timeToExplain() Clock { return s.is.Step.Usual * 3 / 2 }
+
+const (
+	fewRecalled = 3
+	// mostRecalled is so many seats that a third of liars hold them all less than once in 10^11 draws.
+	mostRecalled = 24
+)
 
 // seeksPassage holds back a count that has passed while no seat that agrees has given a passage, and reports whether it does.
-// It asks those seats again, and then calls more, since a few may all be liars. It waits no longer than an honest seat may need.
+// It asks one of those seats, then a few, and then all and more, since a few may all be liars. It waits no longer than an honest seat may need.
 func (s *Steering) seeksPassage(h *kernel.Hearing, p *plan) bool {
-	waiting := h.Waiting()
-	i := slices.IndexFunc(waiting, func(q *kernel.Question) bool { return s.lacksPassage(h, q) })
-	if i < 0 {
+	agreed := s.unexplained(h)
+	if agreed == nil {
 		return false
+	}
+	if p.Bare.IsZero() && s.expectsPassage(h, p) {
+		p.Alarm = h.Seat(p.Explainer-1).Since + s.timeToExplain()
+		return true
 	}
 	if p.Bare.IsZero() {
 		p.Bare = s.now
 	}
-	widens := p.Bare.Clock + s.timeToReveal()
-	ends := widens + s.lastChance()
-	if s.now.Clock >= ends {
+	second := p.Bare.Clock + s.timeToExplain()
+	third := second + s.timeToReveal()
+	recalled := 1
+	switch now := s.now.Clock; {
+	case now < second:
+		p.Alarm = second
+	case now < third:
+		p.Alarm, recalled = third, 1+fewRecalled
+	case now < third+s.lastChance():
+		p.Alarm, recalled = third+s.lastChance(), mostRecalled
+		s.k.Close(h, fewRecalled, 0)
+		s.callSeats(h, p, min(mostRecalled, h.Validators()), 0)
+	default:
 		return false
 	}
-	agreed := slices.Collect(waiting[i].Tally().Agreed.All)
-	for _, seat := range agreed[:min(len(agreed), mostRecalled)] {
-		s.k.Recall(h, seat)
-	}
-	s.k.Close(h, mostExplainers)
-	p.Alarm = widens
-	if s.now.Clock >= widens {
-		s.callSeats(h, p, min(mostRecalled, h.Validators()), 0)
-		p.Alarm = ends
+	for seat := range agreed.All {
+		if isLastResort := seat == p.Explainer-1 && s.now.Clock < third; recalled > 0 && !isLastResort {
+			s.k.Recall(h, seat)
+			recalled--
+		}
 	}
 	return true
 }
 
-func (s *Steering) lacksPassage(h *kernel.Hearing, q *kernel.Question) bool {
-	if s.k.Held(q) || q.Aside() || q.IsCheck() {
-		return false
+// unexplained returns the seats that agree in a count which has passed, if it should have a passage and none of them has given one.
+func (s *Steering) unexplained(h *kernel.Hearing) ballot.Set {
+	for _, q := range h.Waiting() {
+		if s.k.Held(q) || q.Aside() || q.IsCheck() {
+			continue
+		}
+		if t := q.Tally(); t.State == count.Passed && !h.Explained(t.Agreed) && h.Reported(t.Leader) {
+			return t.Agreed
+		}
 	}
-	t := q.Tally()
-	return t.State == count.Passed && !h.Explained(t.Agreed) && h.Reported(t.Leader)
+	return nil
 }

@@ -9,20 +9,21 @@ import (
 
 // A plan is what steering remembers about a hearing.
 type plan struct {
-	_        struct{}           `cbor:",toarray"`
-	Alarm    Clock              // when to look at it again unasked
-	Payer    string             // in whose name it is under way; none if it is kept only to be shared
-	Entered  Clock              // since when
-	Looked   certificate.Moment // when it was last looked at,
-	Queued   bool               // and whether it then stood in the models' queues
-	Awaits   uint64             // the bits of the validators that it expects, so that few are looked at when one leaves
-	Excused  ballot.Set
-	Withheld ballot.Set // the seats that have had their last chance
-	Assessed int        // seats that have been counted toward their validators' standing
-	Sure     bool       // it was called with enough seats for a sure count
-	Passed   bool       // for some question
-	Stuck    certificate.Moment
-	Bare     certificate.Moment // when a count first passed without a passage
+	_         struct{}           `cbor:",toarray"`
+	Alarm     Clock              // when to look at it again unasked
+	Payer     string             // in whose name it is under way; none if it is kept only to be shared
+	Entered   Clock              // since when
+	Looked    certificate.Moment // when it was last looked at,
+	Queued    bool               // and whether it then stood in the models' queues
+	Awaits    uint64             // the bits of the validators that it expects, so that few are looked at when one leaves
+	Excused   ballot.Set
+	Withheld  ballot.Set // the seats that have had their last chance
+	Assessed  int        // seats that have been counted toward their validators' standing
+	Sure      bool       // it was called with enough seats for a sure count
+	Passed    bool       // for some question
+	Stuck     certificate.Moment
+	Bare      certificate.Moment // when a count first passed without a passage
+	Explainer int                // the seat that was last asked for one with its reveal, from 1
 
 	reading *gauge // see [Steering.reading]
 	alarm   int    // its place among the alarms, from 1; 0 until it is kept

@@ -94,6 +94,8 @@ const (
 // liars leave none to spare. One that a fault drew out, or whose pages keep moving, may use every round.
 func (s *Steering) deservesAnother(h *kernel.Hearing, p *plan, q *kernel.Question) bool {
 	switch t := q.Tally(); {
+	case t.Confirmed:
+		return false
 	case !s.hasRound(h, p, q) || s.settings.Repeats == 0 || t.Ended().State == count.BorneOut || !s.hasTimeToRepeat(h, p, q) || s.conflictsForGood(q) && s.trend(q).Witnessed:
 		return false
 	case mostVersions*t.Agreed.Len() < t.Revealed:

@@ -6,6 +6,7 @@
 //	bars.go   how many seats are enough
 //	span.go   when the incident began
 //	text.go   which of some offered texts passes
+//	steady.go whether a second reading bears a split out
 //	tally.go  the states of a count
 //
 // Safety rests on one fact from package ballot: liars and mistaken seats reach a

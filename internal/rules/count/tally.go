@@ -39,11 +39,12 @@ type Tally struct {
 	State   State
 	ifEnded State // see [Tally.Ended]
 
-	Rung   ballot.Rung // on which it passed or split
-	Sure   bool        // it passed a bar that liars reach only with the contract's risk
-	Leader int         // the seat whose answer or text passed, or the first that agrees with the old one
-	Agreed ballot.Set  // the seats that agree with the answer that passed, or else with the best supported
-	Began  Span        // of the answer that passed
+	Rung      ballot.Rung // on which it passed or split
+	Sure      bool        // it passed a bar that liars reach only with the contract's risk
+	Confirmed bool        // it is a split that a second reading has borne out
+	Leader    int         // the seat whose answer or text passed, or the first that agrees with the old one
+	Agreed    ballot.Set  // the seats that agree with the answer that passed, or else with the best supported
+	Began     Span        // of the answer that passed
 
 	// The rest is for choosing how many seats to call, and decides nothing.
 	Leading    ballot.Set    // the seats that are nearest to settling what it waits for
