@@ -16,12 +16,14 @@ func (s *Steering) close(h *kernel.Hearing, p *plan) {
 		s.k.Close(h, 0, 0)
 		return
 	}
-	agreed := h.Waiting()[0].Tally().Agreed
-	asks := !h.Explained(agreed) && !s.expectsPassage(h, p)
-	if asks {
-		p.Explainer = 1 + firstUnclosed(h)
+	t, explainers := h.Waiting()[0].Tally(), 0
+	if !h.Explained(t.Agreed) && !s.expectsPassage(h, p) {
+		p.Explainer, explainers = 1+firstUnclosed(h), 1
+		if t.Revealed > t.Agreed.Len() { // One more seat might differ too.
+			explainers = few
+		}
 	}
-	s.k.Close(h, oneIf(asks), h.LacksTexts(agreed))
+	s.k.Close(h, explainers, h.LacksTexts(t.Agreed))
 }
 
 // firstUnclosed returns the first seat whose commitment has yet to be closed, or -1.
@@ -47,7 +49,7 @@ func (s *Steering) expectsPassage(h *kernel.Hearing, p *plan) bool {
 func (s *Steering) timeToExplain() Clock { return s.is.Step.Usual * 3 / 2 }
 
 const (
-	fewRecalled = 3
+	few = 3
 	// mostRecalled is so many seats that a third of liars hold them all less than once in 10^11 draws.
 	mostRecalled = 24
 )
@@ -73,11 +75,14 @@ func (s *Steering) seeksPassage(h *kernel.Hearing, p *plan) bool {
 	case now < second:
 		p.Alarm = second
 	case now < third:
-		p.Alarm, recalled = third, 1+fewRecalled
+		p.Alarm, recalled = third, 1+few
 	case now < third+s.lastChance():
-		p.Alarm, recalled = third+s.lastChance(), mostRecalled
-		s.k.Close(h, fewRecalled, 0)
-		s.callSeats(h, p, min(mostRecalled, h.Validators()), 0)
+		p.Alarm, recalled = third, mostRecalled
+		s.k.Close(h, few, 0)
+		if s.is.Budget.Credit > 0 { // It has too little time to wait for a turn.
+			s.callSeats(h, min(mostRecalled, h.Validators()), 0)
+			p.Alarm += s.lastChance()
+		}
 	default:
 		return false
 	}
