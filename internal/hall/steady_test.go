@@ -9,20 +9,20 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// evenly has half of the validators read 40 hours, and half 53.
-func evenly(d kernel.Duty) conduct { return reads([]float64{40, 53}[d.To%2]) }
+// evenly has half of the validators read 70 hours, and half 53.
+func evenly(d kernel.Duty) conduct { return reads([]float64{70, 53}[d.To%2]) }
 
 // splitOnce asks until a question's first reading has split, and its second has been called.
 func (c *crowd) splitOnce(contract string) record.QuestionID {
 	c.t.Helper()
-	id := c.ask(contract, "gale")
+	id := c.ask(contract, "storm")
 	for range 200 {
 		c.block()
 		if q := c.hall.Record(id); q != nil && len(q.Rounds) == 1 && q.Rounds[0].Count.Verdict == certificate.Repeated {
 			return id
 		}
 	}
-	c.t.Fatal("it was not read again")
+	c.t.Fatalf("it was not read again, and is %s", tellOf(c.end(id)))
 	return id
 }
 
@@ -30,7 +30,7 @@ func TestASplitEndsOnceASureCountOfSeatsRepeatThemselves(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t, 400, noBench)
 	c.mind, c.alone = evenly, false
-	q := c.end(c.splitOnce("over-60")) // Both sides agree that nothing is owed, which would earn it five readings.
+	q := c.end(c.splitOnce("over-48")) // Both sides agree on what is owed, which would earn it five readings.
 	if len(q.Rounds) != 2 || q.Rounds[1].Count.Verdict != certificate.Split || len(q.Rounds[1].Hearing.Seats) > 64 {
 		t.Fatalf("it is %s, after %d rounds, the second of %d seats", tellOf(q), len(q.Rounds), len(q.Rounds[1].Hearing.Seats))
 	}
@@ -54,7 +54,7 @@ func TestAQuestionThatJoinsASecondReadingIsCountedAgainstBoth(t *testing.T) {
 	c.mustTake(record.Request{Kind: record.Create, App: "payer", Subject: "lasting", Body: []byte(`[{"id": "near", "params": {"threshold": 48}}]`)})
 	c.mind = func(d kernel.Duty) conduct { return reads([]float64{47.5, 48.5}[d.To%2]) }
 	c.splitOnce("near")
-	divided, clear := c.ask("near", "gale"), c.ask("lasting", "gale")
+	divided, clear := c.ask("near", "storm"), c.ask("lasting", "storm")
 	q := c.end(divided)
 	if r := q.Rounds[0]; len(q.Rounds) != 1 || r.Count.Verdict != certificate.Split || r.Hearing.Earlier == nil || len(r.Hearing.Seats) > 100 {
 		t.Errorf("the one that divides them is %s, after %d rounds, the first of %d seats", tellOf(q), len(q.Rounds), len(r.Hearing.Seats))

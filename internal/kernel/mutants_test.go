@@ -109,6 +109,8 @@ var mutants = map[string][5]string{
 	"any new answer keeps the old text":      {"certificate/count.go", "k.withText(k.old.Shown, r).JSON(), false", "k.old.Shown.JSON(), false", "hall", "ATextThatEverySeatRefuses"},
 	"the old text passes as a new one":       {"certificate/wording.go", "tally.State = count.Upheld", "_ = tally", "hall", "AnAppealMovesNothing"},
 	"a split is not read again":              {"steering/hearing.go", "t.State == count.Split && s.deservesAnother(h, p, q)", "false", "hall", "Stories"},
+	"steady liars hide a correction":         {"rules/count/steady.go", "changed > max(t.Revealed/seatsToAChange, 1)", "changed < 0", "hall", "HideNoCorrection"},
+	"a forged reading confirms a split":      {"certificate/steady.go", "if !isSound {", "if !isSound && len(r.Votes) == 0 {", "hall", "SeatsRepeatThemselves"},
 	"a short count is not read again":        {"steering/repeats.go", "stuck && s.deservesAnother(v.Hearing, p, q)", "stuck && false", "hall", "CorrectionBetweenTwoCalls"},
 	"an appeal borrows for nothing new":      {"steering/repeats.go", "t.New > 0 && s.drawnOut(h, p)", "s.drawnOut(h, p)", "hall", "FindsNothingNew"},
 	"a pause uses up the readings":           {"steering/repeats.go", "return s.drawnOut(h, p) && ", "return false && s.drawnOut(h, p) && ", "hall", "PauseDrewOut"},
