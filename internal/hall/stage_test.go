@@ -270,6 +270,9 @@ func (s *stage) do(duty kernel.Duty) {
 		reveal := record.Reveal{Hearing: duty.Hearing, Salt: salt, Read: c.read}
 		if duty.Explain && !c.terse {
 			reveal.Explanation = &record.Explanation{Wording: s.wordings[duty.Voter(duty.To)], Evidence: []record.Evidence{{}}}
+			if duty.TextOnly {
+				reveal.Explanation.Evidence = nil
+			}
 		}
 		s.say(0, duty.To, record.Records{Reveals: []record.Reveal{reveal}})
 	}
