@@ -181,13 +181,6 @@ func (r *Replica) EndedCount() uint64 {
 	return r.ended.Load()
 }
 
-// stored returns the store, once it has every question that the hall has forgotten.
-func (r *Replica) stored() *store.Store {
-	r.storing.RLock()
-	defer r.storing.RUnlock()
-	return r.store
-}
-
 func (r *Replica) withProof(result store.Result, withRecord bool) (Ended, error) {
 	proof, err := r.prove(result.Location.Height, result.Leaf, result.Statement)
 	if err != nil || !withRecord {
@@ -241,7 +234,7 @@ type archive struct{ *Replica }
 func (a archive) Ended(id record.QuestionID) (request record.Digest, height uint64, ok bool) {
 	if a.applying != nil {
 		if location, looked := a.applying.rehearsal.archived[id]; looked {
-			return location.Request, location.Height, location.Seq > 0
+			return location.Request, location.Height, location.Height > 0
 		}
 	}
 	location, found, err := a.stored().Locate(id)
