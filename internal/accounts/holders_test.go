@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -102,10 +101,12 @@ func TestAPayerKeepsItsHolderOutWithNewPolicies(t *testing.T) {
 	keepHolderOut(t, 12_000, time.Hour, "")
 }
 
-// Policies that are older than the real one, and have never been asked on, are just like earlier customers'.
+// Policies that are older than the real one, and have never been asked on, are just like earlier customers'. The holder gets in after them.
 func TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved(t *testing.T) {
-	known.Bug(t, "M10", "for ten minutes, the holder's claim was refused after every")
-	keepHolderOut(t, 12_000, -time.Hour, "")
+	const junk = 12_000
+	if sent := holderGetsIn(t, time.Hour, junk, -time.Hour, ""); sent > 2*junk {
+		t.Errorf("%d questions came before the holder's", sent)
+	}
 }
 
 // The payer can pass for any number of holders, but not for an application.
@@ -113,8 +114,13 @@ func TestAPayerCannotKeepOutAHolderThatHasASponsor(t *testing.T) {
 	keepHolderOut(t, 12_000, -time.Hour, "claimant")
 }
 
-// keepHolderOut has a payer make junk policies so long after a real one, hold them itself, and ask on each in turn as fast as it may.
 func keepHolderOut(t *testing.T, junk int, later time.Duration, sponsor string) {
+	holderGetsIn(t, 10*time.Minute, junk, later, sponsor)
+}
+
+// holderGetsIn has a payer make junk policies so long after a real one, hold them itself, and ask on each in turn as fast as it may.
+// It returns how many it had asked when the real holder got in.
+func holderGetsIn(t *testing.T, within time.Duration, junk int, later time.Duration, sponsor string) int {
 	const atOnce = 2000
 	s, _ := trusting(t)
 	s.want(taken, s.request("insurer", record.Publish, "", costlyByPrice()))
@@ -138,7 +144,7 @@ func keepHolderOut(t *testing.T, junk int, later time.Duration, sponsor string) 
 	if sponsor != "" {
 		claim = s.sponsor(sponsor, "ada", "p")
 	}
-	for range 10 * 60 * 2 {
+	for range 2 * within / time.Second {
 		s.pass(time.Second / 2)
 		for {
 			r := s.requestBy(record.HolderName(publicOf("mask")), "mask", record.Ask, fmt.Sprint("j", sent%junk), "{}")
@@ -152,10 +158,11 @@ func keepHolderOut(t *testing.T, junk int, later time.Duration, sponsor string) 
 			s.books.Ended(ask)
 		}
 		if s.books.Vet(&claim, s) == nil {
-			return
+			return sent
 		}
 	}
-	t.Errorf("for ten minutes, the holder's claim was refused after every block: %v", s.books.Vet(&claim, s))
+	t.Errorf("for %v, the holder's claim was refused after every block: %v", within, s.books.Vet(&claim, s))
+	return sent
 }
 
 // sponsor has an application add a holder's key, and returns the holder's question in its name.

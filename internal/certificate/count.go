@@ -118,7 +118,7 @@ func (k *Counter) Tally() count.Tally {
 func (k *Counter) catchUp() {
 	if len(k.places) < len(k.h.Votes) {
 		for _, said := range k.h.Said(k.asCase.Template())[len(k.places):] {
-			k.places = append(k.places, k.placeOf(said))
+			k.places = append(k.places, k.placeOf(said, nil))
 		}
 	}
 	k.input.Called, k.input.Seats = len(k.h.Seats), slices.Grow(k.input.Seats[:0], len(k.h.Seats))
@@ -131,13 +131,33 @@ func (k *Counter) catchUp() {
 	}
 }
 
-// placeOf rules on the hearing's next vote, unless it has on its twin.
-func (k *Counter) placeOf(said Said) uint16 {
+// Borrow takes the rulings on the votes so far from another question's counter, if it would have made the same. It reports whether it has.
+func (k *Counter) Borrow(from *Counter) bool {
+	if k.h != from.h || k.q.Stage()+from.q.Stage() > 0 || k.input.Reread != from.input.Reread || !k.asCase.RulesLike(from.asCase) {
+		return false
+	}
+	votes := k.h.Said(k.asCase.Template())
+	if slices.ContainsFunc(votes, func(s Said) bool { return !k.asCase.Follows(s.Vote) || !from.asCase.Follows(s.Vote) }) {
+		return false
+	}
+	from.catchUp()
+	for i := len(k.places); i < len(votes); i++ {
+		k.places = append(k.places, k.placeOf(votes[i], &from.votes[from.places[i]-1]))
+	}
+	return true
+}
+
+// placeOf rules on the hearing's next vote, unless it has on its twin, or is lent the ruling.
+func (k *Counter) placeOf(said Said, lent *ruledVote) uint16 {
 	if said.Twin < len(k.places) {
 		return k.places[said.Twin]
 	}
 	v, vote := ruledVote{}, said.Vote
-	v.Ruled, v.failure = k.rule(vote)
+	if lent != nil {
+		v.Ruled, v.failure = lent.Ruled, lent.failure
+	} else {
+		v.Ruled, v.failure = k.rule(vote)
+	}
 	if v.Shown != v.Answer && !k.asCase.Alike(v.Answer, v.Shown) { // No other seat would have agreed to it.
 		v.Shown = v.Answer
 	}

@@ -2,6 +2,7 @@ package hall_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -206,9 +206,8 @@ func (s *stage) insureOnSites(sites int) {
 	s.create("wide", "wide-60", `{"threshold": 60}`)
 }
 
-// crowdedClaims has many claims share a hearing, in which just under a third of the validators
-// vote a report from each of so many sites. It returns how many were decided at each height.
-func crowdedClaims(t *testing.T, claims, sites int) map[uint64]int {
+// fullOfReports has just under a third of the validators vote a report from each of so many sites.
+func fullOfReports(t *testing.T, sites int) *newsroom {
 	n := newNewsroom(t, 40)
 	n.insureOnSites(16)
 	n.mind = func(d kernel.Duty) conduct {
@@ -222,9 +221,23 @@ func crowdedClaims(t *testing.T, claims, sites int) map[uint64]int {
 		lie.sites[0] = `{"hours": 5}`
 		return lie
 	}
+	return n
+}
+
+// crowdedClaims has many claims share such a hearing. It returns how many were decided at each height.
+func crowdedClaims(t *testing.T, claims, sites int, ownTerms bool) map[uint64]int {
+	n := fullOfReports(t, sites)
 	n.unverified = true
-	for i := range claims {
-		n.request(record.Request{Kind: record.Ask, App: "payer", Key: fmt.Sprint(i), Subject: "wide-48", Body: []byte("{}")})
+	policies := slices.Repeat([]string{"wide-48"}, claims)
+	if ownTerms {
+		for i := range policies {
+			policies[i] = fmt.Sprint("own-", i)
+			policy := fmt.Sprintf(`[{"id": %q, "params": {"threshold": %v}}]`, policies[i], 48+float64(i)/float64(claims))
+			n.request(n.sign("payer", record.Create, "wide", policy))
+		}
+	}
+	for i, policy := range policies {
+		n.request(record.Request{Kind: record.Ask, App: "payer", Key: fmt.Sprint(i), Subject: policy, Body: []byte("{}")})
 	}
 	for i := 0; i < 1000 && len(n.ended) < claims; i++ {
 		n.block()
@@ -245,15 +258,27 @@ func crowdedClaims(t *testing.T, claims, sites int) map[uint64]int {
 // Nobody is charged for ruling on liars' reports, so only the block's own limit keeps them from stalling the log.
 func TestAttackFillingVotesWithReports(t *testing.T) {
 	t.Parallel()
-	if decided := crowdedClaims(t, 6000, 16); len(decided) < 2 {
+	if decided := crowdedClaims(t, 6000, 16, true); len(decided) < 2 {
 		t.Errorf("all were counted in one block: %v", decided)
 	}
 }
 
-// Each claim is ruled on apart, though all of these are alike, so that limit makes them wait.
+func TestNoClaimBorrowsARulingUnderOtherTerms(t *testing.T) {
+	t.Parallel()
+	n := fullOfReports(t, 16)
+	for i, policy := range slices.Repeat([]string{"wide-48", "wide-60"}, 4) {
+		n.request(record.Request{Kind: record.Ask, App: "payer", Key: fmt.Sprint(i), Subject: policy, Body: []byte("{}")})
+	}
+	n.alone = false
+	if n.run(time.Minute); len(n.final) != 8 || n.paidOn("wide-48") != 400 || n.paidOn("wide-60") != 0 {
+		t.Errorf("%d are final, and the policies were paid %d and %d", len(n.final), n.paidOn("wide-48"), n.paidOn("wide-60"))
+	}
+}
+
+// Claims under like terms share their rulings, so that limit does not make them wait.
 func TestLiarsReportsDelayNoClaim(t *testing.T) {
-	known.Bug(t, "E40", "and beside plain lies at map")
-	if lying, plain := crowdedClaims(t, 6000, 16), crowdedClaims(t, 6000, 1); len(lying) > len(plain) {
+	t.Parallel()
+	if lying, plain := crowdedClaims(t, 6000, 16, false), crowdedClaims(t, 6000, 1, false); len(lying) > len(plain) {
 		t.Errorf("they were decided at %v, and beside plain lies at %v", lying, plain)
 	}
 }

@@ -55,10 +55,14 @@ const (
 func (k *Kernel) Ration(h *Hearing, looked certificate.Clock) (paced bool) {
 	honest := max(len(h.is.Record.Votes)-ballot.Liars(h.Validators()), 0)
 	pairs := time.Duration(honest * len(h.is.Record.Votes))
+	var lenders []*Question
 	for i, q := range h.byTurn() {
 		var price, unpaid time.Duration
 		if !paced { // Pricing is work too.
 			price, unpaid = q.votesWork()
+			if unpaid > freeCount && q.borrow(&lenders) {
+				unpaid = min(unpaid, h.priceUnruled())
+			}
 			paced = i > 0 && unpaid > freeCount && k.spent.counting.over()
 		}
 		q.aside = paced && !k.Held(q)
@@ -82,6 +86,31 @@ func (k *Kernel) Ration(h *Hearing, looked certificate.Clock) (paced bool) {
 		}
 	}
 	return paced
+}
+
+// mostLenders is how many different kinds of terms share their rulings on one hearing.
+const mostLenders = 16
+
+// borrow has a question take its rulings from an earlier one under like terms, and reports whether it has. If not, it may lend its own.
+func (q *Question) borrow(lenders *[]*Question) bool {
+	if q.is.Passed != nil {
+		return false
+	}
+	if slices.ContainsFunc(*lenders, func(from *Question) bool { return q.counting().Borrow(&from.counting().Counter) }) {
+		return true
+	}
+	if len(*lenders) < mostLenders {
+		*lenders = append(*lenders, q)
+	}
+	return false
+}
+
+// priceUnruled returns the price of a hearing's votes for a question that need not rule on them.
+func (h *Hearing) priceUnruled() (price time.Duration) {
+	for _, vote := range h.is.Record.Votes {
+		price += time.Duration(len(vote))*voteByteWork + time.Duration(len(h.is.Record.Votes))*pairWork
+	}
+	return price
 }
 
 // byTurn returns a hearing's questions, and first those that have gone longest without a turn.
