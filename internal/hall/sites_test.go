@@ -230,7 +230,7 @@ func crowdedClaims(t *testing.T, claims, sites int, ownTerms bool) map[uint64]in
 	n.unverified = true
 	policies := slices.Repeat([]string{"wide-48"}, claims)
 	if ownTerms {
-		for i := range policies {
+		for i := 1; i < claims; i++ { // The first decides the draw.
 			policies[i] = fmt.Sprint("own-", i)
 			policy := fmt.Sprintf(`[{"id": %q, "params": {"threshold": %v}}]`, policies[i], 48+float64(i)/float64(claims))
 			n.request(n.sign("payer", record.Create, "wide", policy))
