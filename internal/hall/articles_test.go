@@ -241,6 +241,46 @@ func TestAnAnswerHasAPassageThoughLiarsGiveNone(t *testing.T) {
 	}
 }
 
+func TestOneSeatIsAskedForAPassageWithItsReveal(t *testing.T) {
+	t.Parallel()
+	for _, policy := range []string{"over-48", "over-60", "worded"} {
+		c, asked := newCrowd(t, 100), map[kernel.DutyKind]int{}
+		c.slowDown(func(v record.Validator) time.Duration { return time.Duration(v%5) * blockTime })
+		c.mind = func(d kernel.Duty) conduct {
+			if d.Explain && !d.TextOnly {
+				asked[d.Kind]++
+			}
+			return conduct{answer: `{"hours": 53, "cause": "gale"}`}
+		}
+		for i := range 20 {
+			c.ask(policy, fmt.Sprint("i", i))
+		}
+		c.finish()
+		if asked[kernel.Reveal] != 20 || asked[kernel.Explain] != 0 {
+			t.Errorf("%s: 20 hearings asked for %d passages, and recalled %d seats", policy, asked[kernel.Reveal], asked[kernel.Explain])
+		}
+	}
+}
+
+// The seat that is asked first gives nothing, and the others have given only their texts.
+func TestASeatThatGaveOnlyItsTextIsRecalledForItsPassageAndKeepsThatText(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 4)
+	c.alone = false
+	c.mind = func(d kernel.Duty) conduct {
+		if d.Kind == kernel.Explain {
+			c.wordings[d.Voter(d.To)] = []byte(`[53, "sabotage"]`)
+		}
+		return conduct{answer: `{"hours": 53, "cause": "gale"}`, terse: d.Kind == kernel.Reveal && !d.TextOnly}
+	}
+	r := c.end(c.ask("worded", "i")).Outcome()
+	hasPassage := slices.ContainsFunc(r.Hearing.Accounts, func(a certificate.Account) bool { return a.Explanation.HasEvidence() })
+	changed := slices.ContainsFunc(r.Hearing.Accounts, func(a certificate.Account) bool { return string(a.Explanation.Wording) != `[53,"gale"]` })
+	if !hasPassage || changed {
+		t.Errorf("%s has a passage: %t; a text was changed: %t", r.Answer, hasPassage, changed)
+	}
+}
+
 // A count waits for a passage, but not for long: nothing depends on one.
 func TestACountWaitsForAPassage(t *testing.T) {
 	t.Parallel()
