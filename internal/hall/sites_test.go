@@ -230,7 +230,7 @@ func crowdedClaims(t *testing.T, claims, sites int, ownTerms bool) map[uint64]in
 	n.unverified = true
 	policies := slices.Repeat([]string{"wide-48"}, claims)
 	if ownTerms {
-		for i := 1; i < claims; i++ { // The first decides the draw.
+		for i := range policies {
 			policies[i] = fmt.Sprint("own-", i)
 			policy := fmt.Sprintf(`[{"id": %q, "params": {"threshold": %v}}]`, policies[i], 48+float64(i)/float64(claims))
 			n.request(n.sign("payer", record.Create, "wide", policy))
@@ -258,7 +258,7 @@ func crowdedClaims(t *testing.T, claims, sites int, ownTerms bool) map[uint64]in
 // Nobody is charged for ruling on liars' reports, so only the block's own limit keeps them from stalling the log.
 func TestAttackFillingVotesWithReports(t *testing.T) {
 	t.Parallel()
-	if decided := crowdedClaims(t, 6000, 16, true); len(decided) < 2 {
+	if decided := crowdedClaims(t, 9000, 16, true); len(decided) < 2 {
 		t.Errorf("all were counted in one block: %v", decided)
 	}
 }
