@@ -4,11 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // A task is one seat on a hearing, up to its commitment, or up to its explanation if it has forgotten that. [Judge.progress] works
@@ -54,11 +52,7 @@ const (
 func (j *Judge) newTask(duty kernel.Duty) *task {
 	t := &task{Duty: duty, began: j.now, brief: j.cfg.Brief(duty.Case)}
 	// A second opinion must not be the first one over again. Other questions' appeals of the same number may share it.
-	var repeat certificate.Clock
-	if t.Repeat {
-		repeat = t.Called
-	}
-	t.asking = record.Hash("asking", []byte(t.brief.Prompt), record.Number(uint64(t.Stage)), record.Number(uint64(repeat)))
+	t.asking = record.Hash("asking", []byte(t.brief.Prompt), record.Number(uint64(t.Stage)), record.Number(uint64(t.Opinion())))
 	if t.Offered != nil {
 		t.sites = j.heard.get(t.occasion()) // those that this seat heard on the subject itself, if it did
 	}
@@ -90,8 +84,9 @@ func (j *Judge) begin(t *task) {
 		if request.List {
 			p.kind = list
 		}
-		j.add(t, request, p)
-		t.site(source.Site(request.URL)).named = true
+		s := t.site(t.brief.Site(i))
+		s.named = true
+		j.addAt(t, s, request, p)
 	}
 	for _, link := range t.brief.Links {
 		j.add(t, t.brief.ArticleRequest(link), &page{kind: linked})

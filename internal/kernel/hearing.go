@@ -55,6 +55,7 @@ type hearingState struct {
 
 	Hush     Hush       // likewise
 	Withheld ballot.Set // see [Kernel.Accuse]
+	Known    []string   // the first articles to be revealed, which later seats name by their places. It only grows.
 }
 
 // An origin is enough to tell a seat what to do, after the question that called the hearing has gone.
@@ -68,6 +69,7 @@ type origin struct {
 	SurelyRead record.Sources
 	LinksDue   certificate.Clock
 	Due        certificate.Clock  // see [Hearing.Due]
+	Opinion    certificate.Clock  // see [Matter.Opinion]: that of the reading before
 	Appealed   *certificate.Round // what the answer under appeal found,
 	Sure       bool               // and whether a sure count has seen that
 	Subject    contract.Subject

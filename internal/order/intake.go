@@ -3,9 +3,7 @@ package order
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -21,10 +19,6 @@ const fromPeer p2p.ID = "peer"
 
 const maxParts = maxEncodedBlockBytes / types.BlockPartSizeBytes
 
-// Consensus checks every vote, but does not say who brought a forged one. So one
-// in this many is checked here too, which soon finds a forger and costs little.
-const spotCheckEvery = 16
-
 var (
 	errFlooding = junk(errors.New("more messages than the rounds so far can hold"))
 	errForged   = junk(errors.New("a forged vote, proposal or demand"))
@@ -33,12 +27,23 @@ var (
 // note records that p holds f, and reports whether f is new and timely. Most
 // frames are repeats, which cost a hash and no more.
 func (g *gossip) note(p *peer, f frame) (fresh bool, err error) {
+	id := g.idOf(f)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if f.at().height != g.at.height || !usable(f, g.at.round) {
+	if !g.isTimely(f.kind(), f.at()) {
 		return false, nil
 	}
-	it, known := g.find(f)
+	return g.noteHeld(p, id)
+}
+
+// isTimely reports whether consensus would keep such a message now. The caller holds mu.
+func (g *gossip) isTimely(k kind, at position) bool {
+	return at.height == g.at.height && usable(k, at.round, g.at.round)
+}
+
+// noteHeld is note for a message that is timely. The caller holds mu.
+func (g *gossip) noteHeld(p *peer, id itemID) (fresh bool, err error) {
+	it, known := g.open.find(id)
 	if !slices.Contains(it.holders, p) {
 		it.holders = append(it.holders, p)
 	}
@@ -48,44 +53,10 @@ func (g *gossip) note(p *peer, f frame) (fresh bool, err error) {
 	perRound := 3*g.chain.at(g.at.height).size() + int(maxParts) + 3 // with a proposal and two majorities
 	g.open.fresh[p.link.Key]++
 	if g.open.fresh[p.link.Key] > perRound*int(g.at.round+2) {
-		g.forget(f)
+		delete(g.open.seen, id)
 		return false, errFlooding
 	}
 	return true, nil
-}
-
-func (g *gossip) admitVote(p *peer, f frame) (news bool, err error) {
-	fresh, err := g.note(p, f)
-	if !fresh {
-		return false, err
-	}
-	var message cmtproto.Vote
-	if err := message.Unmarshal(f.body()); err != nil {
-		return false, junk(err)
-	}
-	return true, g.addVote(&message, f.at())
-}
-
-// addVote passes a vote to consensus, which reports back to onVote if it is good.
-func (g *gossip) addVote(message *cmtproto.Vote, at position) error {
-	vote, err := types.VoteFromProto(message)
-	if err == nil {
-		err = vote.ValidateBasic()
-	}
-	if err != nil {
-		return junk(err)
-	}
-	if (position{vote.Height, vote.Round}) != at || len(vote.Extension)+len(vote.ExtensionSignature) > 0 {
-		return errMalformed
-	}
-	if g.chain.recoveries().void(vote.Height, vote.Timestamp) {
-		return nil // Its sender may have taken no part in the recovery.
-	}
-	if rand.N(spotCheckEvery) == 0 && !g.chain.at(at.height).cast(vote) {
-		return errForged
-	}
-	_, err = g.consensus.AddVote(vote, fromPeer)
-	return err
 }
 
 // decodeProposal checks a proposal for a height whose members are certain.
@@ -129,11 +100,10 @@ func (g *gossip) admitProposal(p *peer, f frame) (news bool, err error) {
 	if !fresh {
 		return false, err
 	}
-	switch first := g.keepProposal(p, proposal); first {
+	switch first := g.keepProposal(proposal); first {
 	case nil:
 		return false, nil
 	case proposal:
-		time.AfterFunc(g.progress.get().proposeLimit/2, func() { g.pullFromAll(at) })
 		return true, g.consensus.SetProposal(new(*proposal), fromPeer) // a copy, since consensus writes to it
 	default:
 		r, done := g.chain.at(at.height), g.chain.recoveries()
@@ -145,7 +115,7 @@ func (g *gossip) admitProposal(p *peer, f frame) (news bool, err error) {
 }
 
 // keepProposal returns the first proposal of its round, or nil if that is over.
-func (g *gossip) keepProposal(p *peer, proposal *types.Proposal) *types.Proposal {
+func (g *gossip) keepProposal(proposal *types.Proposal) *types.Proposal {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	at := position{proposal.Height, proposal.Round}
@@ -156,30 +126,20 @@ func (g *gossip) keepProposal(p *peer, proposal *types.Proposal) *types.Proposal
 		g.open.blocks[at.round] = &proposed{proposal, types.NewPartSetFromHeader(proposal.BlockID.PartSetHeader)}
 		// Encoded afresh, so that a relay cannot pad what we pass on.
 		g.shelve(newFrame(kindProposal, at, encode(proposal.ToProto())))
-		p.request(kindPull, at)
+		g.expectParts(at, proposal.BlockID.PartSetHeader.Total)
 	}
 	return g.open.blocks[at.round].proposal
 }
 
-// pullFromAll asks every peer for a block that is still incomplete.
-func (g *gossip) pullFromAll(at position) {
-	g.intake.Lock()
-	defer g.intake.Unlock()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.at == at && !g.open.blocks[at.round].parts.IsComplete() {
-		for _, p := range g.peers {
-			p.request(kindPull, at)
-		}
-	}
-}
-
 // decodePart also returns the frame to pass on, without any padding.
 func decodePart(f frame) (*types.Part, frame, error) {
+	const bytesField = 2
 	var message cmtproto.Part
-	if err := message.Unmarshal(f.body()); err != nil {
+	hollow, data := hollowOut(f.body(), bytesField)
+	if err := message.Unmarshal(hollow); err != nil {
 		return nil, nil, junk(err)
 	}
+	message.Bytes = data
 	part, err := types.PartFromProto(&message)
 	if err != nil {
 		return nil, nil, junk(err)
@@ -211,7 +171,7 @@ func (g *gossip) admitPart(p *peer, f frame) (news bool, err error) {
 	g.mu.Lock()
 	block := g.open.blocks[at.round]
 	if block == nil {
-		g.forget(f) // Or a peer could spoil a part by sending it too early.
+		delete(g.open.seen, g.idOf(f)) // Or a peer could spoil a part by sending it too early.
 	}
 	g.mu.Unlock()
 	if block == nil {
@@ -223,10 +183,14 @@ func (g *gossip) admitPart(p *peer, f frame) (news bool, err error) {
 		return false, nil
 	}
 	g.mu.Lock()
-	g.shelve(trimmed)
+	g.shelvePart(trimmed, part.Index)
 	g.mu.Unlock()
-	if !block.parts.IsComplete() || !g.wellEncoded(at.height, appendParts(nil, block.parts)) {
-		return true, nil // If it is not, the round fails as if its proposer were dead.
+	if !block.parts.IsComplete() {
+		return true, nil
+	}
+	g.joined = appendParts(g.joined[:0], block.parts)
+	if !g.wellEncoded(at.height, g.joined) {
+		return true, nil // The round fails as if its proposer were dead.
 	}
 	for i := range int(block.parts.Total()) {
 		err = errors.Join(err, g.consensus.AddProposalBlockPart(at.height, at.round, block.parts.GetPart(i), fromPeer))
@@ -238,8 +202,13 @@ func (g *gossip) admitPart(p *peer, f frame) (news bool, err error) {
 // hash that could pass. Consensus takes two blocks with one hash to be the same, and panics if
 // they are not. But a hash fixes neither the encoding, nor what the last commit is a commit of.
 func (g *gossip) wellEncoded(height int64, raw []byte) bool {
+	const dataField = 2
 	var block cmtproto.Block
-	if !cheapToDecode(raw) || block.Unmarshal(raw) != nil {
+	if !cheapToDecode(raw) {
+		return false
+	}
+	hollow, txs := hollowOut(raw, dataField) // Consensus alone decodes the transactions.
+	if !isPlainList(txs) || block.Unmarshal(hollow) != nil {
 		return false
 	}
 	// Consensus also panics if the others vote for a block that it finds invalid,
@@ -255,7 +224,7 @@ func (g *gossip) wellEncoded(height int64, raw []byte) bool {
 	if err != nil || last.Height != height-1 || !last.BlockID.Equals(header.LastBlockID) || !g.namesItsRound(last) {
 		return false
 	}
-	return bytes.Equal(raw, encode(&cmtproto.Block{Header: *header.ToProto(), Data: block.Data, LastCommit: last.ToProto()}))
+	return bytes.Equal(hollow, encode(&cmtproto.Block{Header: *header.ToProto(), LastCommit: last.ToProto()}))
 }
 
 // namesItsRound reports whether a commit's signatures can be of no other round than it says.

@@ -21,7 +21,6 @@ type peer struct {
 
 	at       position  // where it last said that it was
 	cursor   int       // items before this were considered at that position
-	pulled   position  // the round whose large parts it asked for
 	requests [][]byte  // ours, not yet sent
 	wanted   int64     // a height from which it wants blocks, until it is served
 	pleas    []waiting // what it has lately demanded in its own name, and for which height
@@ -29,8 +28,8 @@ type peer struct {
 }
 
 // request queues a request to the peer. The caller holds the gossip's mutex.
-func (p *peer) request(k kind, at position) {
-	p.requests = append(p.requests, newFrame(k, at, nil))
+func (p *peer) request(f frame) {
+	p.requests = append(p.requests, f)
 	signal(p.wake)
 }
 
@@ -81,9 +80,6 @@ func (g *gossip) listen(p *peer) error {
 
 func (g *gossip) speak(p *peer) {
 	defer p.link.Close()
-	// Votes come in waves. A short rest after each write lets a packet carry
-	// many, and gives the peer time to show that it has them already.
-	rest := time.Millisecond + time.Duration(g.chain.latest().size())*10*time.Microsecond
 	beat := time.NewTicker(heartbeat)
 	defer beat.Stop()
 	var said frame
@@ -96,7 +92,6 @@ func (g *gossip) speak(p *peer) {
 			if p.link.Write(frames...) != nil {
 				return
 			}
-			time.Sleep(rest)
 		}
 		if wanted > 0 && g.serveBlocks(p.link, wanted) != nil {
 			return
@@ -116,6 +111,9 @@ func (g *gossip) speak(p *peer) {
 func (g *gossip) outgoing(p *peer) (frames [][]byte, wanted int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	var votes []*packedVote
+	var parts [][]byte // They go last, so that nothing waits behind them.
+	spread := g.spreadAt(p.at)
 	for _, s := range []*shelf{g.previous, g.open} {
 		if s.height == p.at.height || s.height+1 == p.at.height {
 			frames = append(frames, s.demands.untold(p)...)
@@ -124,15 +122,34 @@ func (g *gossip) outgoing(p *peer) (frames [][]byte, wanted int64) {
 			continue
 		}
 		for _, it := range s.items[p.cursor:] {
-			if usable(it.frame, p.at.round) && (!bulky(it.frame) || p.pulled == p.at) && !slices.Contains(it.holders, p) {
-				frames, it.holders = append(frames, it.frame), append(it.holders, p)
+			if slices.Contains(it.holders, p) || !p.canUse(it, spread) {
+				continue
+			}
+			it.holders = append(it.holders, p)
+			switch {
+			case it.vote != nil:
+				votes = append(votes, it.vote)
+			case bulky(it.frame):
+				parts = append(parts, it.frame)
+			default:
+				frames = append(frames, it.frame)
 			}
 		}
 		p.cursor = len(s.items)
 	}
-	frames, p.requests = append(frames, p.requests...), nil
+	frames, p.requests = slices.Concat(frames, voteFrames(votes), p.requests, spread.untold(p), parts), nil
 	wanted, p.wanted = p.wanted, 0
 	return frames, wanted
+}
+
+func (p *peer) canUse(it *item, s *spread) bool {
+	if it.vote != nil {
+		return usable(kindVote, it.vote.at.round, p.at.round)
+	}
+	if bulky(it.frame) && !s.with(p).pulled.has(it.part) {
+		return false
+	}
+	return usable(it.frame.kind(), it.frame.at().round, p.at.round)
 }
 
 // receive acts on a frame, and reports whether it gave consensus anything new.
@@ -146,10 +163,11 @@ func (g *gossip) receive(p *peer, f frame) (news bool, err error) {
 		g.mu.Unlock()
 		signal(p.wake)
 	case kindPull:
-		g.mu.Lock()
-		p.pulled, p.cursor = f.at(), 0
-		g.mu.Unlock()
-		signal(p.wake)
+		g.onPull(p, f)
+	case kindSupply:
+		g.onSupply(p, f)
+	case kindWhole:
+		g.onWhole(p, f)
 	case kindPruned:
 		g.onPruned(p, f.at().height)
 		signal(p.served)
@@ -157,8 +175,8 @@ func (g *gossip) receive(p *peer, f frame) (news bool, err error) {
 		signal(p.served)
 	case kindDecided:
 		return g.ingest(f)
-	case kindVote:
-		return g.admitVote(p, f)
+	case kindVote, kindVotes:
+		return g.admitVotes(p, f)
 	case kindProposal:
 		return g.admitProposal(p, f)
 	case kindPart:

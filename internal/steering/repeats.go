@@ -94,6 +94,8 @@ const (
 // liars leave none to spare. One that a fault drew out, or whose pages keep moving, may use every round.
 func (s *Steering) deservesAnother(h *kernel.Hearing, p *plan, q *kernel.Question) bool {
 	switch t := q.Tally(); {
+	case t.Confirmed:
+		return false
 	case !s.hasRound(h, p, q) || s.settings.Repeats == 0 || t.Ended().State == count.BorneOut || !s.hasTimeToRepeat(h, p, q) || s.conflictsForGood(q) && s.trend(q).Witnessed:
 		return false
 	case mostVersions*t.Agreed.Len() < t.Revealed:
@@ -143,14 +145,11 @@ func (s *Steering) conflictsForGood(q *kernel.Question) bool {
 }
 
 // rest returns how long a new reading of moving pages should wait, lest the rounds run out before the pages have settled or the
-// validators have caught up. The last few are spread over the patience. An appeal
-// also waits while validators are short of processors.
+// validators have caught up. The last few are spread over the patience.
 func (s *Steering) rest(h *kernel.Hearing, waiting []*kernel.Question) Clock {
 	q, left, rest := waiting[0], deadline(waiting)-s.now.Clock, Clock(0)
 	switch {
 	case h.Seats() > 0 || h.OnWordings() || q.Repeats() < 2:
-	case h.Appeal() && s.starved(h):
-		rest = min(left, latestRetry)
 	case !h.WasParked():
 		rest = left >> (2 * q.Spare())
 	}

@@ -30,6 +30,7 @@ type survey struct {
 	excuses  int // seats that have trouble with this one subject,
 	stopped  int // and those of them that have stopped trying
 	queued   int // seats that have yet to commit, and say that their models have a queue
+	behind   int // seats whose validators are only behind the log
 	nextDue  Clock
 	awaits   uint64 // see [plan]
 }
@@ -61,6 +62,7 @@ func (s *Steering) survey(h *kernel.Hearing, p *plan) *survey {
 		switch {
 		case s.trouble(h, seat) != record.Well:
 			stance = away
+			v.behind += oneIf(seat.Trouble == record.Well && s.behind(h, seat.Validator))
 			v.excuses += oneIf(seat.Trouble != record.Well)
 			v.stopped += oneIf(seat.Trouble != record.Well && seat.Trouble != record.Slow)
 		case seat.Closed > 0:
@@ -114,9 +116,9 @@ func (s *Steering) commitmentDue(h *kernel.Hearing, seat kernel.Seat, toCommit C
 // trouble returns what keeps a seat from its next step, as far as is known. Revealing takes no model.
 func (s *Steering) trouble(h *kernel.Hearing, seat kernel.Seat) record.Trouble {
 	switch v := &s.is.Validators[seat.Validator]; {
-	case v.Absent || s.k.Void(h, seat.Validator):
+	case s.k.Void(h, seat.Validator):
 		return record.Offline
-	case seat.Committed > 0:
+	case seat.Committed > 0 && !v.Absent:
 		return record.Well
 	case v.Away:
 		return v.Trouble()
