@@ -1274,6 +1274,8 @@ export interface components {
         Dossier: {
             /** @description The bytes that the result's record_digest covers. */
             encoded: string;
+            /** @description The hearings that those bytes name by their digests, joined. */
+            encoded_hearings?: string;
             format: string;
             record: components["schemas"]["Record"];
             result: components["schemas"]["Question"];
@@ -2074,6 +2076,8 @@ export interface components {
             contract: string;
             /** @description On request, for an ended question: the bytes that record_digest covers. */
             encoded?: string;
+            /** @description With encoded: the hearings that it names by their digests, joined. */
+            encoded_hearings?: string;
             ended?: components["schemas"]["Moment"];
             id: string;
             key: string;
@@ -4110,7 +4114,7 @@ export interface operations {
     "get-record": {
         parameters: {
             query?: {
-                /** @description Add the bytes that an ended question's record_digest covers. */
+                /** @description Add the bytes that an ended question's record_digest covers, and those of its hearings. */
                 encoded?: boolean;
             };
             header?: never;

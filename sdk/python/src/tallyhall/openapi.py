@@ -914,6 +914,7 @@ class Record(TypedDict):
     cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move"]]
     contract: str
     encoded: NotRequired[str]
+    encoded_hearings: NotRequired[str]
     ended: NotRequired[Moment]
     id: str
     key: str
@@ -932,6 +933,7 @@ class Record(TypedDict):
 
 class Dossier(TypedDict):
     encoded: str
+    encoded_hearings: NotRequired[str]
     format: str
     record: Record
     result: Question
