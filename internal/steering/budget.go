@@ -20,6 +20,8 @@ type budget struct {
 	Credit int64  // in thousandths of a seat
 	Called uint64 // seats, in all
 	Short  int    // how many lanes the last block left waiting
+	// Delay is about how long the credit for those would take. A late seat is waited for so much longer, since to replace it would lengthen that.
+	Delay Clock
 
 	turn *kernel.Hearing // that is being served from its queue
 }
@@ -144,11 +146,12 @@ func (s *Steering) callWaiting() {
 		waiting = slices.DeleteFunc(waiting, func(payer string) bool { return s.lane(payer).Calls.len() == 0 })
 		level += quantum * oneIf(b.Credit > 0) // A turn that was cut short goes on in the next block.
 	}
-	b.Short = 0
+	b.Short, b.Delay = 0, 0
 	for _, payer := range payers {
 		q := &s.lane(payer).Calls
 		q.Ahead = max(q.Ahead-level, 0) * oneIf(len(waiting) > 0)
 		b.Short += oneIf(q.len() > 0)
+		b.Delay = min(b.Delay+s.creditTime(s.lane(payer))*Clock(q.len()), shortPause)
 	}
 }
 

@@ -81,11 +81,11 @@ func (s *Steering) timeSeats(h *kernel.Hearing, p *plan) {
 const leastDeadline = time.Second
 
 func (s *Steering) timeToCommit(h *kernel.Hearing, p *plan) Clock {
-	return max(percent(s.reading(h, p).Usual+s.is.Pressure, s.settings.Deadline), leastDeadline)
+	return max(percent(s.reading(h, p).Usual+s.is.Pressure, s.settings.Deadline), leastDeadline) + s.is.Budget.Delay
 }
 
 func (s *Steering) timeToReveal() Clock {
-	return max(percent(s.is.Step.Usual, s.settings.Deadline), leastDeadline)
+	return max(percent(s.is.Step.Usual, s.settings.Deadline), leastDeadline) + s.is.Budget.Delay
 }
 
 func oneIf(b bool) int {

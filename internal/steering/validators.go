@@ -105,7 +105,7 @@ func (s *Steering) callRoll() (leavers filter) {
 		if v.Heard >= s.is.RollCall {
 			v.Current = s.now.Clock
 		}
-		v.Absent = s.now.Clock > v.Current+s.is.Pressure // Any who took its place would have a queue that long.
+		v.Absent = s.now.Clock > v.Current+s.is.Pressure+s.is.Budget.Delay // Any who took its place would have a queue that long.
 		v.Behind = v.Absent && v.Advanced > v.Current && s.now.Clock < v.Advanced+s.lastChance()
 		v.Away = v.Trouble() != record.Well
 		if v.Away && !wasAway {
