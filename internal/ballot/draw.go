@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"sync"
 )
 
 // A Set holds validators or seats, by number. Sets are shared, and never change; nil is
@@ -136,7 +137,9 @@ func AppendOrder[V ~uint16](to []V, seed [32]byte, validators int, last Set, cou
 	}
 	count = min(count, validators)
 	to = slices.Grow(to, count)
-	random := rand.NewChaCha8(seed) // its stream is fixed by a published specification
+	random := generators.Get().(*rand.ChaCha8)
+	defer generators.Put(random)
+	random.Seed(seed) // its stream is fixed by a published specification
 	for i := range count {
 		end := pool
 		if i >= pool {
@@ -148,6 +151,8 @@ func AppendOrder[V ~uint16](to []V, seed [32]byte, validators int, last Set, cou
 	}
 	return to
 }
+
+var generators = sync.Pool{New: func() any { return new(rand.ChaCha8) }}
 
 // numbers are all that a validator can have, in order. To copy a run of them is quicker than to count.
 var numbers = func() (all [1 << 16]uint16) {

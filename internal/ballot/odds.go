@@ -1,5 +1,7 @@
 package ballot
 
+import lru "github.com/hashicorp/golang-lru/v2"
+
 // Every node must reach the same bars. Go rounds each of these operations alike
 // on all machines, as long as no product is fused with a sum, and converting
 // each product to float64 forbids that.
@@ -14,6 +16,27 @@ type odds struct {
 }
 
 func newOdds(pool, liars int, rate float64) *odds {
+	return &odds{among: tableFor(tableKey{pool, liars, rate}), unspent: []float64{1}}
+}
+
+type tableKey struct {
+	pool, liars int
+	rate        float64
+}
+
+// tables are the latest. One serves all the contracts' ladders until the number who are drawn last changes, and is most of their cost.
+var tables, _ = lru.New[tableKey, [][]float64](8)
+
+func tableFor(key tableKey) [][]float64 {
+	among, known := tables.Get(key)
+	if !known {
+		among = newTable(key.pool, key.liars, key.rate)
+		tables.Add(key, among)
+	}
+	return among
+}
+
+func newTable(pool, liars int, rate float64) [][]float64 {
 	among := make([][]float64, pool+1)
 	among[pool] = falseAmong(pool, liars, rate)
 	for s := pool - 1; s >= 0; s-- { // take away one seat at random
@@ -22,7 +45,7 @@ func newOdds(pool, liars int, rate float64) *odds {
 			among[s][k] = (float64(among[s+1][k]*float64(s+1-k)) + float64(among[s+1][k+1]*float64(k+1))) / float64(s+1)
 		}
 	}
-	return &odds{among: among, unspent: []float64{1}}
+	return among
 }
 
 // falseAmong returns the chance of each number of false answers in a whole pool.

@@ -112,6 +112,7 @@ type Kernel struct {
 
 	// And this only saves allocations, or waiting for memory.
 	left     []*Hearing // in this block, for the rest of which they keep their slabs
+	told     []*Hearing // by the last [Kernel.Touched]
 	slabs    slabs
 	counters []*counter // that no question has
 	opened   record.Pad

@@ -46,14 +46,14 @@ func (k *Kernel) dispute(q *Question, disputed bool) {
 // Census returns the present one.
 func (k *View) Census() Census { return k.is.Census }
 
-// Touched returns, in order, the hearings to which something has happened since it was last called.
+// Touched returns, in order, the hearings to which something has happened since it was last called. The list is good until the next call.
 func (k *Kernel) Touched() []*Hearing {
-	touched := k.touched
-	k.touched = nil
-	for _, h := range touched {
+	clear(k.told)
+	k.touched, k.told = k.told[:0], k.touched
+	for _, h := range k.told {
 		h.touched = false
 	}
-	return touched
+	return k.told
 }
 
 // Hearing returns a hearing that is in memory, or nil. It is good only until the next block.
@@ -184,40 +184,46 @@ func (h *Hearing) Reported(seat int) bool {
 // Strays returns the seats whose answers are outside the tolerance of the median,
 // whatever their rulings. On wordings, they are those that differ from the most about the first text.
 func (h *Hearing) Strays() ballot.Set {
-	r, c := &h.is.Record, h.matter.Case
-	const usual = 16 // votes, which need no allocation
-	weights, strays := append(make([]int, 0, usual), make([]int, len(r.Votes))...), append(make([]bool, 1, usual), make([]bool, len(r.Votes))...)
-	for i := range r.Seats {
-		if vote := r.Seats[i].Vote; vote > 0 {
-			weights[vote-1]++
-		}
-	}
 	if h.OnWordings() {
-		var sides [2]int
-		for i, vote := range r.Votes {
-			sides[vote[0]&1] += weights[i]
-		}
-		for i, vote := range r.Votes {
-			strays[1+i] = sides[vote[0]&1] < sides[1-vote[0]&1]
-		}
-		// Its author stands by the first text, whatever it has voted.
-		return ballot.SetOf(len(r.Seats), func(i int) bool { return strays[r.Seats[i].Vote] || i == r.Offered[0] && sides[0] > sides[1] })
+		return h.straysOnText()
 	}
-	if len(r.Votes) > 1 {
-		answers := make([]contract.Answer, 0, usual)
-		for vote := range r.Votes {
-			answers = append(answers, h.answer(vote))
-		}
-		isUnanimous := !slices.ContainsFunc(answers, func(a contract.Answer) bool { return a != answers[0] })
-		if isUnanimous && c.Alike(answers[0], answers[0]) {
-			return nil
-		}
-		median := c.Median(answers, weights)
-		for i := range answers {
-			strays[1+i] = i != median && !c.Alike(answers[median], answers[i])
+	const usual = 16 // votes, which need no allocation
+	r, c := &h.is.Record, h.matter.Case
+	kinds, answers, weights := make([]int, 0, usual), make([]contract.Answer, 0, usual), make([]int, 0, usual)
+	for vote, said := range r.Said(h.template) {
+		if said.Twin < vote {
+			kinds = append(kinds, kinds[said.Twin])
+		} else {
+			kinds, answers, weights = append(kinds, len(answers)), append(answers, h.answer(vote)), append(weights, 0)
 		}
 	}
-	return ballot.SetOf(len(r.Seats), func(i int) bool { return strays[r.Seats[i].Vote] })
+	if len(answers) < 2 {
+		return nil
+	}
+	for seat := range r.Seats {
+		if vote := h.voteOf(seat); vote >= 0 {
+			weights[kinds[vote]]++
+		}
+	}
+	median, strays := c.Median(answers, weights), make([]bool, 0, usual)
+	for i := range answers {
+		strays = append(strays, i != median && !c.Alike(answers[median], answers[i]))
+	}
+	return ballot.SetOf(len(r.Seats), func(seat int) bool { return h.voteOf(seat) >= 0 && strays[kinds[h.voteOf(seat)]] })
+}
+
+func (h *Hearing) straysOnText() ballot.Set {
+	r := &h.is.Record
+	revealed, sides := r.Revealed(), [2]int{}
+	sideOf := func(seat int) byte { return r.Vote(seat)[0] & 1 }
+	for seat := range revealed.All {
+		sides[sideOf(seat)]++
+	}
+	return ballot.SetOf(len(r.Seats), func(seat int) bool {
+		isRefused := seat == r.Offered[0] && sides[0] > sides[1] // Its author stands by the first text, whatever it has voted.
+		isOutvoted := revealed.Has(seat) && sides[sideOf(seat)] < sides[1-sideOf(seat)]
+		return isRefused || isOutvoted
+	})
 }
 
 // Asked returns a copy of the question's record, and the question under its terms.
