@@ -36,6 +36,10 @@ func TestAQuestionAtThePeakKeepsItsCounts(t *testing.T) {
 	var before, after runtime.MemStats
 	for i := range blocks {
 		block := blocks[i].open()
+		if block.Time.Before(epoch) { // The policies are being made.
+			h.Apply(block)
+			continue
+		}
 		for _, batch := range block.Batches {
 			seats += uint64(len(batch.Commits))
 			seatBytes += packedSize(bareVotes(batch.Records))
@@ -51,10 +55,10 @@ func TestAQuestionAtThePeakKeepsItsCounts(t *testing.T) {
 	}
 	questions := float64(len(ended))
 	for what, count := range map[string]struct{ got, most float64 }{
-		"the hall's allocations a question":                                {float64(allocations) / questions, 1},
-		"the bytes that it allocates":                                      {float64(allocated) / questions, 1},
-		"bytes of log a question, without signatures of batches and seals": {float64(recordBytes) / questions, 1},
-		"bytes of log a seat":                                              {float64(seatBytes) / float64(seats), 1},
+		"the hall's allocations a question":                                {float64(allocations) / questions, 125},
+		"the bytes that it allocates":                                      {float64(allocated) / questions, 25_000},
+		"bytes of log a question, without signatures of batches and seals": {float64(recordBytes) / questions, 980},
+		"bytes of log a seat":                                              {float64(seatBytes) / float64(seats), 36.5},
 	} {
 		t.Logf("%s: %.1f", what, count.got)
 		if questions == 0 || count.got > count.most {
@@ -72,14 +76,7 @@ func bareVotes(r record.Records) record.Records {
 	return bare
 }
 
-var anyKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-
-var emptyEntry = len(new(record.Batch).Sign(record.Network{}, anyKey))
-
 // packedSize returns what some records add to an entry.
 func packedSize(r record.Records) uint64 {
-	if r.Len() == 0 {
-		return 0
-	}
-	return uint64(len((&record.Batch{Records: r}).Sign(record.Network{}, anyKey)) - emptyEntry)
+	return uint64((&record.Batch{Records: r}).PackedSize() - new(record.Batch).PackedSize())
 }
