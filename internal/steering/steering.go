@@ -13,6 +13,7 @@
 //	calls.go       calling them
 //	passages.go    who is asked to explain an answer
 //	turns.go       which hearings may be under way, and when new questions are refused
+//	budget.go      how many seats may be called a second, and who waits for them
 //	waiting.go     when too many answers are missing
 //	validators.go  who is present, and the pressure on them
 //	standing.go    who is benched
@@ -55,12 +56,14 @@ type state struct {
 	Validators                  []Validator
 	RollCalls                   []rollCall // seals that have come, and are not yet old enough to judge by
 	RollCall                    uint64     // a height that every running validator has signed by now
-	Lag                         Clock      // how long roll calls have lately waited for stragglers
 	Present                     int
 	Pressure                    Clock // the middle validator's backlog
 	Slots                       int   // the middle validator's, or 0 until enough have said
 	Saturated                   Clock // until when the models are taken to be working as fast as they can
+	Idle                        Clock // when they last were not
 	Reviewed, Resumed, Demanded Clock // when each was last done
+
+	Budget budget
 
 	Step    gauge             // from a duty to its record on the log
 	Reading map[string]*gauge // from a call to its commitment, without the queue; by template
@@ -112,11 +115,9 @@ func (s *Steering) Steer() {
 		s.steer(due.hearing)
 	}
 	clear(s.looks)
-	for hearings := s.k.Touched(); len(hearings) > 0; hearings = s.k.Touched() {
-		for _, h := range hearings {
-			s.steer(h)
-		}
-	}
+	s.steerTouched()
+	s.callWaiting()
+	s.steerTouched()
 	s.is.Step.settle()
 	for _, g := range s.is.Reading {
 		g.settle()
@@ -128,6 +129,14 @@ func (s *Steering) Steer() {
 		maps.DeleteFunc(s.is.Paid, func(_ [16]byte, p payout) bool { return s.now.Clock > p.At+s.settings.RecallPayouts })
 	}
 	s.drawLast()
+}
+
+func (s *Steering) steerTouched() {
+	for hearings := s.k.Touched(); len(hearings) > 0; hearings = s.k.Touched() {
+		for _, h := range hearings {
+			s.steer(h)
+		}
+	}
 }
 
 // A look is a hearing that is due, with its number at hand for sorting.
