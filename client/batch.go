@@ -3,10 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -32,8 +34,15 @@ type Row struct {
 type SignedRow struct {
 	Row
 	Salt      string `json:"salt,omitempty" doc:"Of the statement. Not needed with a token."`
-	Until     int64  `json:"until,omitempty" doc:"When its signature expires, in Unix milliseconds. Not needed with a token."`
-	Signature string `json:"signature,omitempty" doc:"As for one question. Not needed with a token."`
+	Until     int64  `json:"until,omitempty" doc:"When its signature expires, in Unix milliseconds. Not needed with a token or a bundle."`
+	Signature string `json:"signature,omitempty" doc:"As for one question. Not needed with a token or a bundle."`
+}
+
+// A Bundle is one signature for many rows.
+type Bundle struct {
+	Requests  []string `json:"requests" nullable:"false" minItems:"1" maxItems:"500" doc:"The digests of the requests that are signed, in hexadecimal. The batch may have any of them, in any order."`
+	Until     int64    `json:"until" doc:"When the signature expires, in Unix milliseconds."`
+	Signature string   `json:"signature" doc:"Of the root of a tree over those digests, in hexadecimal."`
 }
 
 // A BatchReply has a result for each row, in order.
@@ -105,6 +114,7 @@ type batch struct {
 	header    http.Header
 	rows      []*batchRow // that are unsettled
 	bytes     int
+	bundle    Bundle
 	rests     rests
 	questions []*Question // of all batches, by row
 	refused   []*RowError
@@ -112,7 +122,7 @@ type batch struct {
 }
 
 func (b *batch) add(row *batchRow) (fits bool) {
-	const signing = 200 // bytes, at most
+	const signing = 256 // bytes at most, for a row and for a batch
 	size := len(row.members) + signing
 	fits = len(b.rows) < MaxBatch && b.bytes+size+signing <= MaxBatchBytes
 	if fits {
@@ -138,7 +148,7 @@ func (b *batch) settle(ctx context.Context) error {
 type batchRow struct {
 	index    int
 	request  record.Request
-	members  []byte // of its JSON, but for the signature
+	members  []byte // of its JSON
 	takers   witnesses
 	refusers witnesses // of its present signature
 	settled  bool
@@ -152,29 +162,34 @@ func (c *Client) prepare(index int, row Row) (*batchRow, error) {
 	return &batchRow{index: index, request: r, takers: witnesses{}, members: fmt.Appendf(nil, `"contract":%s,"key":%s,%s`, marshal(r.Subject), marshal(r.Key), members)}, err
 }
 
-// encode writes a row as it is sent, with a new signature if it needs one.
-func (b *batch) encode(ctx context.Context, row *batchRow) ([]byte, error) {
-	if worn(&row.request) {
-		if err := b.sign(ctx, &row.request); err != nil {
-			return nil, err
-		}
-		row.refusers = witnesses{}
+func (b *batch) signAll(ctx context.Context) error {
+	network, err := b.networkID(ctx)
+	if err != nil {
+		return err
 	}
-	return fmt.Appendf(nil, `{%s,"until":%d,"signature":"%x"}`, row.members, row.request.Until, row.request.Signature), nil
+	b.bundle = Bundle{Until: time.Now().Add(record.SignatureLife).UnixMilli()}
+	digests := make([]record.Digest, len(b.rows))
+	for i, row := range b.rows {
+		digests[i], row.request.Until, row.refusers = row.request.Digest(), b.bundle.Until, witnesses{}
+		b.bundle.Requests = append(b.bundle.Requests, digests[i].String())
+	}
+	b.bundle.Signature = hex.EncodeToString(record.NewBundle(digests).Sign(network, b.bundle.Until, b.cfg.Key))
+	return nil
 }
 
 // send asks the rows, and keeps those that are still unsettled. As with one question, one node's refusal settles nothing.
 func (b *batch) send(ctx context.Context) error {
+	if worn(&b.rows[0].request) {
+		if err := b.signAll(ctx); err != nil {
+			return err
+		}
+	}
 	// Rows that need many witnesses go by themselves, to many nodes at once.
 	widely := slices.ContainsFunc(b.rows, (*batchRow).heardOf) && b.toBelieve() > maxInFlight
 	rows := slices.DeleteFunc(slices.Clone(b.rows), func(row *batchRow) bool { return widely && !row.heardOf() })
-	body, n := []byte(`{"questions":[`), len(rows)
+	body, n := fmt.Appendf(nil, `{"bundle":%s,"questions":[`, marshal(b.bundle)), len(rows)
 	for _, row := range rows {
-		encoded, err := b.encode(ctx, row)
-		if err != nil {
-			return err
-		}
-		body = append(append(body, encoded...), ',')
+		body = fmt.Appendf(body, "{%s},", row.members)
 	}
 	k := &call[BatchReply]{
 		Exchange: Exchange{Op: "batch"}, method: http.MethodPost, path: "/v1/questions",

@@ -25,13 +25,14 @@ type object = map[string]any
 
 // vectors are what every SDK is tested against. docs/API.md says what each is.
 type vectors struct {
-	About     string   `json:"about"`
-	Network   string   `json:"network"`
-	PublicKey string   `json:"public_key"`
-	Tokens    []object `json:"tokens"`
-	Requests  []object `json:"requests"`
-	Calls     []object `json:"calls"`
-	Terms     object   `json:"terms"`
+	About     string        `json:"about"`
+	Network   string        `json:"network"`
+	PublicKey string        `json:"public_key"`
+	Tokens    []object      `json:"tokens"`
+	Requests  []object      `json:"requests"`
+	Bundle    client.Bundle `json:"bundle"`
+	Calls     []object      `json:"calls"`
+	Terms     object        `json:"terms"`
 
 	Receipts []*client.Receipt `json:"receipts"`
 	Results  []provedResult    `json:"results"`
@@ -137,6 +138,11 @@ func makeVectors(t *testing.T) *vectors {
 	v.sign(n, key, "", record.Request{Kind: record.AddKey, Key: "k", Body: signedKey})
 	v.sign(n, key, "", record.Request{Kind: record.RevokeKey, Key: "k", Subject: hex.EncodeToString(public)})
 	v.sign(n, key, "", record.Request{Kind: record.Erase, Key: "k", Subject: "kessa", Body: []byte(id)})
+	digests := []record.Digest{plain.Digest(), full.Digest(), record.Hash("vectors")}
+	v.Bundle = client.Bundle{Until: plain.Until, Signature: hex.EncodeToString(record.NewBundle(digests).Sign(n.id, plain.Until, key))}
+	for _, digest := range digests {
+		v.Bundle.Requests = append(v.Bundle.Requests, digest.String())
+	}
 	v.prove(n, bound, plain, full, appeal)
 	return v
 }

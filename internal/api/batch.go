@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -45,17 +46,43 @@ type batchInput struct {
 	App           string `header:"Tallyhall-App" doc:"The application that signed the rows."`
 	Signer        string `header:"Tallyhall-Key" doc:"Which of its keys did, if not the first."`
 	Body          struct {
-		Questions []rawRow `json:"questions" nullable:"false" minItems:"1" maxItems:"500" doc:"From 1 to 500 of them, in at most 1 MiB."`
+		Questions []rawRow       `json:"questions" nullable:"false" minItems:"1" maxItems:"500" doc:"From 1 to 500 of them, in at most 1 MiB."`
+		Bundle    *client.Bundle `json:"bundle,omitempty" doc:"One signature for the rows that have none of their own. Not needed with a token."`
 	}
+}
+
+// credentials returns those of the rows that have no signature of their own.
+func (in *batchInput) credentials() (Credentials, error) {
+	from, sent := Credentials{Authorization: in.Authorization, App: in.App, Signer: in.Signer}, in.Body.Bundle
+	if sent == nil || in.Authorization != "" {
+		return from, nil
+	}
+	if n := len(sent.Requests); n == 0 || n > client.MaxBatch {
+		return from, refuse(http.StatusUnprocessableEntity, "body.bundle.requests", "there are %d; list from 1 to %d", n, client.MaxBatch)
+	}
+	digests := make([]record.Digest, len(sent.Requests))
+	for i, text := range sent.Requests {
+		digest, err := hex.DecodeString(text)
+		if err != nil || len(digest) != len(digests[i]) {
+			return from, refuse(http.StatusUnprocessableEntity, fmt.Sprintf("body.bundle.requests[%d]", i), "send a request's digest, as 64 hexadecimal digits")
+		}
+		digests[i] = record.Digest(digest)
+	}
+	from.Signature, from.Until, from.bundle = sent.Signature, strconv.FormatInt(sent.Until, 10), &bundle{Bundle: record.NewBundle(digests)}
+	return from, nil
 }
 
 // askBatch does for each row just what ask does, so a row can be sent again
 // alone, or in any other batch.
 func (s *server) askBatch(ctx context.Context, in *batchInput) (*client.BatchReply, error) {
-	rows, from := in.Body.Questions, Credentials{Authorization: in.Authorization, App: in.App, Signer: in.Signer}
+	rows := in.Body.Questions
+	from, err := in.credentials()
+	if err != nil {
+		return nil, err
+	}
 	if _, err := s.identify(ctx, from, from.Authorization == "" && from.App != "", record.ScopeAsk); err != nil {
 		refusal := asProblem(err)
-		refusal.final = !slices.ContainsFunc(rows, rawRow.signed)
+		refusal.final = !slices.ContainsFunc(rows, rawRow.signed) && !mayBeSignature(from.Signature)
 		return nil, refusal
 	} else if len(rows) == 0 || len(rows) > client.MaxBatch {
 		return nil, refuse(http.StatusUnprocessableEntity, "body.questions", "there are %d; send from 1 to %d", len(rows), client.MaxBatch)
@@ -115,10 +142,12 @@ func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*le
 	if json.Unmarshal(raw.RawMessage, &row) != nil {
 		return nil, unverified(refuse(http.StatusUnprocessableEntity, "row", shape))
 	}
-	from.Signature, from.Until = row.Signature, strconv.FormatInt(row.Until, 10)
+	if row.Signature != "" {
+		from.Signature, from.Until, from.bundle = row.Signature, strconv.FormatInt(row.Until, 10), nil
+	}
 	l, err := asking()
 	if err != nil {
-		return nil, temperFor(row.Signature, "signature", asProblem(err))
+		return nil, temperFor(from.Signature, "signature", asProblem(err))
 	}
 	return l, nil
 }

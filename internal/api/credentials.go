@@ -23,6 +23,28 @@ type Credentials struct {
 	Signer        string `header:"Tallyhall-Key" hidden:"true"`
 	Signature     string `header:"Tallyhall-Signature" hidden:"true"`
 	Until         string `header:"Tallyhall-Until" hidden:"true"`
+
+	bundle *bundle // if the signature is of one
+}
+
+// A bundle is a batch's, with the message for which its signature has been found to hold.
+type bundle struct {
+	*record.Bundle
+	verified record.Digest
+	by       ed25519.PublicKey
+}
+
+// verify checks a request's signature. That of a bundle is checked once for all of its rows.
+func (c Credentials) verify(r *record.Request, network record.Network, key ed25519.PublicKey) bool {
+	b := c.bundle
+	if b == nil {
+		return r.SignedBy(network, key)
+	}
+	r.Bundle = b.Bundle
+	if b.by == nil && r.SignedBy(network, key) {
+		b.verified, b.by = r.Message(network), key
+	}
+	return key.Equal(b.by) && r.Message(network) == b.verified
 }
 
 // keyOr returns the idempotency key that was sent. A node that signs may choose one.
@@ -125,7 +147,7 @@ func (s *server) authenticateLetter(ctx context.Context, from Credentials, l *le
 		l.Until, _ = strconv.ParseInt(from.Until, 10, 64)
 		l.Signer = record.KeyIDOf(who.key.Public)
 		l.Signature, _ = hex.DecodeString(from.Signature)
-		if !l.SignedBy(s.cfg.Network, who.key.Public) {
+		if !from.verify(l.Request, s.cfg.Network, who.key.Public) {
 			const mistake = "it is not %s's signature of request %s on network %s; docs/API.md says what to sign"
 			return unauthorised("header."+client.HeaderSignature, mistake, l.App, l.Digest(), s.cfg.Network)
 		}

@@ -910,3 +910,28 @@ func TestAClientsOwnChangesOfWebhooksTakeTurns(t *testing.T) {
 	}
 	all.Wait()
 }
+
+func TestABundleSignsOnlyForTheRowsThatItLists(t *testing.T) {
+	n := newNetwork(t)
+	sent, digests := client.Bundle{Until: time.Now().Add(time.Minute).UnixMilli()}, []record.Digest(nil)
+	for _, key := range []string{"a", "b", "c"} {
+		digest := (&record.Request{Kind: record.Ask, App: "acme", Key: key, Subject: "kessa", Body: []byte("{}")}).Digest()
+		digests, sent.Requests = append(digests, digest), append(sent.Requests, digest.String())
+	}
+	sent.Signature = fmt.Sprintf("%x", record.NewBundle(digests).Sign(n.config.Network, sent.Until, n.key))
+	ask := func(bundle client.Bundle, keys string, status int, want string) {
+		t.Helper()
+		var rows []string
+		for key := range strings.FieldsSeq(keys) {
+			rows = append(rows, `{"contract":"kessa","key":"`+key+`","args":{}}`)
+		}
+		encoded, _ := json.Marshal(bundle)
+		n.expect(0, "POST /v1/questions", fmt.Sprintf(`{"bundle":%s,"questions":[%s]}`, encoded, strings.Join(rows, ",")), status, want, "Tallyhall-App: acme", "Authorization: ")
+	}
+	ask(sent, "c a", 200, `"row":2,"question"`)
+	ask(sent, "a other", 200, `"row":2,"problem":{"title":"Service Unavailable","status":503,"code":"unverified"`)
+	ask(client.Bundle{Requests: sent.Requests, Until: sent.Until + 1, Signature: sent.Signature}, "b", 200, "unverified")
+	ask(client.Bundle{Requests: sent.Requests[1:], Until: sent.Until, Signature: sent.Signature}, "b", 200, "unverified")
+	ask(client.Bundle{Requests: []string{"b"}, Until: sent.Until, Signature: sent.Signature}, "b", 503, "64 hexadecimal digits")
+	ask(client.Bundle{Until: sent.Until, Signature: sent.Signature}, "b", 503, "list from 1 to 500")
+}

@@ -62,22 +62,7 @@ func (b *Batch) pack(data []byte) []byte {
 
 	var commit, reveal, excuse HearingID
 	share := b.Height
-	flags := packList(p, hasRequests, b.Requests, func(r *Request) {
-		p.fixed(byte(r.Kind))
-		p.text(r.App)
-		p.text(r.Key)
-		p.text(r.Subject)
-		p.bytes(r.Body)
-		p.bytes(r.Metadata)
-		p.texts(r.Links)
-		p.bytes(r.Text)
-		p.number(uint64(r.Until))
-		if r.Kind == Appeal {
-			p.number(r.Overturns)
-		}
-		p.fixed(r.Signer[:]...)
-		p.bytes(r.Signature)
-	})
+	flags := p.requests(b.Requests)
 	flags |= packList(p, hasHealth, b.Health, func(r *Health) {
 		p.fixed(byte(r.Trouble))
 		p.number(uint64(min(max(r.Backlog.Milliseconds(), 0), math.MaxInt32)))

@@ -105,6 +105,7 @@ type Request struct {
 	Overturns uint64 // names the answer that an appeal is against: how many had been replaced before it
 	Signer    KeyID
 	Signature []byte
+	Bundle    *Bundle `cbor:"-"` // of an ask whose signature covers others too
 }
 
 // A KeyID tells one application's keys apart: it is the start of the public key.
@@ -127,6 +128,7 @@ func (r *Request) Digest() Digest {
 
 // Sign signs the request for one network.
 func (r *Request) Sign(network Network, key ed25519.PrivateKey) {
+	r.Bundle = nil
 	message := r.Message(network)
 	r.Signer, r.Signature = KeyIDOf(key.Public().(ed25519.PublicKey)), ed25519.Sign(key, message[:])
 }
@@ -144,11 +146,13 @@ func (r *Request) Signing(network Network, key ed25519.PublicKey) Signing {
 // Message returns what is signed for the request.
 func (r *Request) Message(network Network) Digest {
 	digest := r.Digest()
-	parts := [][]byte{network[:], digest[:], Number(uint64(r.Until))}
-	if r.Overturns > 0 {
-		parts = append(parts, Number(r.Overturns))
+	switch {
+	case r.Kind == Ask && r.Bundle != nil && r.Bundle.has[digest]:
+		return r.Bundle.message(network, r.Until)
+	case r.Overturns > 0:
+		return Hash("request signature", network[:], digest[:], Number(uint64(r.Until)), Number(r.Overturns))
 	}
-	return Hash("request signature", parts...)
+	return Hash("request signature", network[:], digest[:], Number(uint64(r.Until)))
 }
 
 // Check reports whether the request is within the bounds of its kind.

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
 	"math"
 	"time"
@@ -99,17 +98,7 @@ func unpack(data []byte) *Batch {
 	b := &Batch{From: Validator(from), Height: height, Hello: flags&isHello != 0}
 
 	var commit, reveal, excuse HearingID
-	b.Requests = unpackList(u, flags&hasRequests != 0, 6+ed25519.SignatureSize, func(r *Request) {
-		*r = Request{Kind: Kind(u.byte()), App: u.text(), Key: u.text(), Subject: u.text(), Body: u.bytes(), Metadata: u.bytes()}
-		r.Links = u.addresses()
-		r.Text, r.Until = u.bytes(), int64(u.number())
-		if r.Kind == Appeal {
-			r.Overturns = u.number()
-		}
-		u.fixed(r.Signer[:])
-		r.Signature = u.bytes()
-		u.require(len(r.Signature) == ed25519.SignatureSize) // a sender pays in bytes for the work that it causes
-	})
+	b.Requests = u.requests(flags&hasRequests != 0)
 	b.Health = unpackList(u, flags&hasHealth != 0, 4, func(r *Health) {
 		r.Trouble, r.Backlog = Trouble(u.byte()), time.Duration(min(u.number(), math.MaxInt32))*time.Millisecond
 		r.Slots = uint16(min(u.number(), math.MaxUint16))

@@ -36,6 +36,7 @@ type message struct {
 	_        struct{} `cbor:",toarray"`
 	Number   uint64
 	Request  *record.Request
+	Bundle   []byte // the request's, packed
 	Text     record.Text
 	Question record.QuestionID
 	Pass     *record.Pass
@@ -44,6 +45,21 @@ type message struct {
 	Copies   []Entry
 
 	call *record.Call // stays with the sender, who makes each keeper its own Pass
+}
+
+func (m message) encode() []byte {
+	if m.Request != nil {
+		m.Bundle = m.Request.PackBundle()
+	}
+	return record.Encode(m)
+}
+
+func (m *message) decode(frame []byte) error {
+	err := record.Decode(frame, m)
+	if m.Request != nil {
+		m.Request.UnpackBundle(m.Bundle)
+	}
+	return err
 }
 
 type reply struct {
@@ -64,7 +80,7 @@ func (k *Keeper) Serve(ctx context.Context, link Link) {
 	for {
 		frame, err := link.Read(maxMessage, 2*idleLink)
 		var m message
-		if err != nil || record.Decode(frame, &m) != nil {
+		if err != nil || m.decode(frame) != nil {
 			return
 		}
 		turns <- struct{}{}
@@ -135,7 +151,7 @@ func (l *links) ask(ctx context.Context, to record.Validator, m message) (reply,
 	line.mu.Unlock()
 	defer line.take(m.Number)
 
-	out, frame := line.out, record.Encode(m)
+	out, frame := line.out, m.encode()
 	for {
 		select {
 		case out <- frame:

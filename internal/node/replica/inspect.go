@@ -75,11 +75,12 @@ type Block struct {
 	// SignedFor is the network in this block's history: see [record.Network.In].
 	SignedFor record.Network
 
-	spentSeqs uint64 // its results are numbered above this
-	prechecks map[signedRequest]*precheck
-	rehearsal rehearsal
-	stored    []record.Digest // its leaves, if it is being replayed and was spotless
-	blemished atomic.Bool     // a signature in it proved false
+	spentSeqs  uint64 // its results are numbered above this
+	prechecks  map[signedRequest]*precheck
+	lastSigned signedRequest // which the rest of a bundle share
+	rehearsal  rehearsal
+	stored     []record.Digest // its leaves, if it is being replayed and was spotless
+	blemished  atomic.Bool     // a signature in it proved false
 }
 
 // A precheck is of a request's signature, made before the hall asked about it.
@@ -215,13 +216,16 @@ func (in *Inspector) signed(b *Block, l lobby, request *record.Request, key ed25
 	if waits(*request) {
 		prechecks = l.prechecks
 	}
-	if v := prechecks[in.identify(request, key)]; v != nil {
+	id := in.identify(request, key)
+	if v := prechecks[id]; v != nil {
 		v.asked, signed = true, v.signed
 	} else {
 		in.keys.Add(signerOf(request), key)
-		signed = b.stored != nil || request.SignedBy(in.network, key)
+		signed = b.stored != nil || id == b.lastSigned || request.SignedBy(in.network, key)
 	}
-	if !signed {
+	if signed {
+		b.lastSigned = id
+	} else {
 		b.blemished.Store(true)
 	}
 	return signed

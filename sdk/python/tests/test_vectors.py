@@ -40,6 +40,11 @@ def test_requests(v: Any) -> None:
     assert (request.digest.hex(), SIGNER.sign(request, v["until"]).signature) == (v["digest"], v["signature"])
 
 
+def test_a_bundle() -> None:
+    v = VECTORS["bundle"]
+    assert SIGNER.sign_bundle([bytes.fromhex(digest) for digest in v["requests"]], v["until"]).signature == v["signature"]
+
+
 @pytest.mark.parametrize("v", VECTORS["calls"])
 def test_calls(v: Any) -> None:
     assert SIGNER.call(v["method"], v["target"], v["body"], v["time"])["Tallyhall-Signature"] == v["signature"]

@@ -2,13 +2,13 @@
 import { BadProofError, RefusedError } from "./errors.js";
 import { backoff, eachLot, enough, kept, Rests, sleep, Witnesses, type Call } from "./nodes.js";
 import { bytes, json, runsOf, type Session } from "./session.js";
-import { worn, type Request, type Signature } from "./signing.js";
+import { digest, worn, type Bundle, type Request } from "./signing.js";
 import { beside } from "./status.js";
 import type { Acknowledged, BatchReply, Reported, Row } from "./types.js";
 
 const maxBatch = 500;
 const maxBatchBytes = 1 << 20;
-const signingBytes = 200; // at most, for a row and for a batch
+const signingBytes = 256; // at most, for a row and for a batch
 
 /** What became of one row of a batch. Rows count from 1. */
 export type RowResult =
@@ -53,8 +53,7 @@ export async function askInBatches(
 
 class Batch {
   readonly #rests: Rests;
-  #signatures = new Map<BatchRow, Signature>();
-  #signature: Signature = { until: 0, signature: "" };
+  #bundle: Bundle = { requests: [], until: 0, signature: "" };
 
   constructor(
     private readonly session: Session,
@@ -68,13 +67,13 @@ class Batch {
 
   async settle(results: RowResult[]): Promise<void> {
     for (let vain = 1; this.rows.length > 0; await sleep(backoff(2 * vain++))) {
-      if (worn(this.#signature)) this.#sign();
+      if (worn(this.#bundle)) this.#sign();
       const settled = new Set<number>();
       for (const { row, question, word, problem, witnesses, node } of await this.#send()) {
         if (settled.has(row)) continue;
         if (!question) {
           this.#rests.note(node, problem!);
-          if (problem!.status === 429 || witnesses.reports > 0 || worn(this.#signature)) continue;
+          if (problem!.status === 429 || witnesses.reports > 0 || worn(this.#bundle)) continue;
         }
         const count = question ? witnesses.report(word, node) : witnesses.refusal(problem!, node);
         if (count.given > 0) vain = 0;
@@ -89,10 +88,7 @@ class Batch {
   }
 
   #sign(): void {
-    this.#signature = this.session.author.request(this.rows[0]!.request);
-    this.#signatures = new Map(
-      this.rows.map((r) => [r, this.session.author.request(r.request, this.#signature.until)]),
-    );
+    this.#bundle = this.session.author.bundle(this.rows.map(({ request }) => digest(request)));
     for (const { witnesses } of this.rows) witnesses.forgetRefusals();
   }
 
@@ -104,8 +100,7 @@ class Batch {
       sent.map((r, i) => {
         const { question, problem } = reply.results?.[i] ?? {};
         if (!question && !problem) throw new BadProofError(`row ${i + 1} has no result`);
-        const taken =
-          question && beside(this.session, this.check(question, r.request), r.request, this.#signature.until);
+        const taken = question && beside(this.session, this.check(question, r.request), r.request, this.#bundle.until);
         return { ...r, node, problem, question: taken?.question, word: taken?.word };
       });
     const replies: ReturnType<typeof believe> = [];
@@ -114,7 +109,7 @@ class Batch {
       path: "/v1/questions",
       method: "POST",
       headers: this.session.author.headers(),
-      body: `{"questions":[${sent.map((r) => `${r.text.slice(0, -1)},${json(this.#signatures.get(r)).slice(1)}`).join()}]}`,
+      body: `{"bundle":${json(this.#bundle)},"questions":[${sent.map((r) => r.text).join()}]}`,
       patient: true,
       rests: this.#rests,
       believe: (reply, node) => replies.push(...believe(reply, node)),

@@ -1109,6 +1109,8 @@ export interface components {
             statement?: string | null;
         };
         BatchInputBody: {
+            /** @description One signature for the rows that have none of their own. Not needed with a token. */
+            bundle?: components["schemas"]["Bundle"];
             /** @description From 1 to 500 of them, in at most 1 MiB. */
             questions: components["schemas"]["SignedRow"][];
         };
@@ -1121,6 +1123,17 @@ export interface components {
             parked: boolean;
             /** Format: int64 */
             position?: number;
+        };
+        Bundle: {
+            /** @description The digests of the requests that are signed, in hexadecimal. The batch may have any of them, in any order. */
+            requests: string[];
+            /** @description Of the root of a tree over those digests, in hexadecimal. */
+            signature: string;
+            /**
+             * Format: int64
+             * @description When the signature expires, in Unix milliseconds.
+             */
+            until: number;
         };
         Cancellation: {
             /**
@@ -2310,12 +2323,12 @@ export interface components {
             metadata?: unknown;
             /** @description Of the statement. Not needed with a token. */
             salt?: string | null;
-            /** @description As for one question. Not needed with a token. */
+            /** @description As for one question. Not needed with a token or a bundle. */
             signature?: string | null;
             statement?: string | null;
             /**
              * Format: int64
-             * @description When its signature expires, in Unix milliseconds. Not needed with a token.
+             * @description When its signature expires, in Unix milliseconds. Not needed with a token or a bundle.
              */
             until?: number | null;
         };

@@ -46,6 +46,16 @@ export interface Signature {
   signature: string;
 }
 
+export interface Bundle extends Signature {
+  requests: string[];
+}
+
+function bundleRoot(digests: string[]): Uint8Array {
+  const half = digests.length >> 1;
+  if (half === 0) return hex.decode(digests[0]!);
+  return hash("bundle", bundleRoot(digests.slice(0, half)), bundleRoot(digests.slice(half)));
+}
+
 const signatureLife = 300_000;
 
 /**
@@ -161,6 +171,11 @@ export class Signer {
     const numbers = request.overturns ? [until, request.overturns] : [until];
     const signature = this.#sign("request signature", hex.decode(digest(request)), ...numbers.map(eightBytes));
     return { until, signature };
+  }
+
+  /** One signature for many asks, given their digests. */
+  bundle(requests: string[], until = Date.now() + signatureLife): Bundle {
+    return { requests, until, signature: this.#sign("bundle signature", bundleRoot(requests), eightBytes(until)) };
   }
 
   /** The headers that every signed request has. */

@@ -26,6 +26,10 @@ test("requests", () => {
   }
 });
 
+test("a bundle", () => {
+  assert.deepEqual(signer.bundle(vectors.bundle.requests, vectors.bundle.until), vectors.bundle);
+});
+
 test("calls", () => {
   for (const v of vectors.calls)
     assert.equal(signer.call(v.method, v.target, v.body, v.time)["Tallyhall-Signature"], v.signature);

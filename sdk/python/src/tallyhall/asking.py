@@ -12,11 +12,11 @@ from .errors import BadProofError, GaveUpError, RefusedError
 from .models import Acknowledged, Row
 from .nodes import KEPT, Call, Count, Rests, Witnesses, backoff, in_full
 from .session import Session, packs, part
-from .signing import Kind, compact, question_id, text_hash
+from .signing import Kind, Signature, compact, question_id, text_hash
 from .status import Beside, beside, submit
 
 MAX_BATCH = 500
-MAX_BATCH_BYTES = (1 << 20) - len('{"questions":}')
+MAX_BATCH_BYTES = (1 << 20) - (34 << 10)  # The rest is for the bundle.
 BATCHES_AT_ONCE = 8
 
 Outcome = Beside | RefusedError
@@ -81,15 +81,10 @@ class _BatchRow:
     def __init__(self, index: int, submission: Submission) -> None:
         self.index, self.submission = index, submission
         self.witnesses = Witnesses(len(submission.session.nodes.urls))
-        self.sign()
+        self.text = compact({"contract": submission.row.contract, "key": submission.row.key, **submission.sent})
+        self.signature = Signature(0, "")
         if len(self.text.encode()) > MAX_BATCH_BYTES // 2:
             raise ValueError("the row is too large")
-
-    def sign(self) -> None:
-        session, row = self.submission.session, self.submission.row
-        self.signature = session.author.sign(self.submission.request)
-        self.text = compact({"contract": row.contract, "key": row.key, **self.submission.sent, **asdict(self.signature)})
-        self.witnesses.forget_refusals()
 
     def weigh(self, outcome: Outcome, node: str) -> Count:
         """Counts one node's reply, as if the row was sent alone."""
@@ -129,14 +124,13 @@ def ask_all(session: Session, rows: Sequence[Row]) -> list[RowResult]:
 
     def send(batch: range) -> None:
         left = [sound[n] for n in batch]
-        rests = Rests(session.nodes.urls)
+        rests, bundle = Rests(session.nodes.urls), ""
         vain, deadline = 0, session.deadline()
         while left:
-            for row in left:
-                if row.signature.worn:
-                    row.sign()
+            if left[0].signature.worn:
+                bundle = _sign(session, left)
             vain += 1
-            for row, outcome, node in _send_batch(session, left, rests, deadline):
+            for row, outcome, node in _send_batch(session, left, bundle, rests, deadline):
                 rests.note(node, outcome)
                 count = row.weigh(outcome, node)
                 if count.given:
@@ -154,7 +148,19 @@ def ask_all(session: Session, rows: Sequence[Row]) -> list[RowResult]:
     return [results[i] for i in range(len(rows))]
 
 
-def _send_batch(session: Session, rows: list[_BatchRow], rests: Rests, deadline: float) -> list[tuple[_BatchRow, Outcome, str]]:
+def _sign(session: Session, rows: list[_BatchRow]) -> str:
+    """Signs the rows together, and returns the bundle as it is sent."""
+    digests = [row.submission.request.digest for row in rows]
+    signature = session.author.sign_bundle(digests)
+    for row in rows:
+        row.signature = signature
+        row.witnesses.forget_refusals()
+    return compact({"requests": [digest.hex() for digest in digests], **asdict(signature)})
+
+
+def _send_batch(
+    session: Session, rows: list[_BatchRow], bundle: str, rests: Rests, deadline: float
+) -> list[tuple[_BatchRow, Outcome, str]]:
     """Returns what nodes said of the rows, checked. Rows that need many witnesses go by themselves, to many nodes at once."""
     widely = [row for row in rows if row.witnesses.needs_many]
     sent = widely or rows
@@ -171,7 +177,7 @@ def _send_batch(session: Session, rows: list[_BatchRow], rests: Rests, deadline:
         said.extend([(row, read(row, result), node) for row, result in zip(sent, reply["results"], strict=True)])
         return True
 
-    body = f'{{"questions":[{",".join(row.text for row in sent)}]}}'
+    body = f'{{"bundle":{bundle},"questions":[{",".join(row.text for row in sent)}]}}'
     word = "answered" if widely else None
     if widely and all(KEPT in row.witnesses.reports for row in widely):
         word = KEPT

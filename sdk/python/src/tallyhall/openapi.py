@@ -65,6 +65,12 @@ class Behind(TypedDict):
     position: NotRequired[int]
 
 
+class Bundle(TypedDict):
+    requests: list[str]
+    signature: str
+    until: int
+
+
 Cancellation = TypedDict(
     "Cancellation",
     {
@@ -534,6 +540,7 @@ class Acknowledgement(TypedDict):
 
 
 class BatchInputBody(TypedDict):
+    bundle: NotRequired[Bundle]
     questions: list[SignedRow]
 
 

@@ -88,6 +88,15 @@ def hash_of(purpose: str, *parts: str | bytes) -> bytes:
     return total.digest()
 
 
+def _root(digests: Sequence[bytes]) -> bytes:
+    half = len(digests) // 2
+    return hash_of("bundle", _root(digests[:half]), _root(digests[half:])) if half else digests[0]
+
+
+def _expiry(until: int | None) -> int:
+    return int((time.time() + SIGNATURE_LIFE) * 1000) if until is None else until
+
+
 def timestamp(moment: datetime) -> str:
     if moment.utcoffset() is None:
         raise ValueError(f"{moment} needs a time zone")
@@ -165,9 +174,14 @@ class Signer:
         return hash_of("salt", self._seed, bytes([kind]), key, subject)[:16].hex()
 
     def sign(self, request: Request, until: int | None = None) -> Signature:
-        until = int((time.time() + SIGNATURE_LIFE) * 1000) if until is None else until
+        until = _expiry(until)
         numbers = [until, request.overturns] if request.overturns else [until]
         return Signature(until, self._sign("request signature", request.digest, *(n.to_bytes(8) for n in numbers)))
+
+    def sign_bundle(self, digests: Sequence[bytes], until: int | None = None) -> Signature:
+        """One signature for many asks."""
+        until = _expiry(until)
+        return Signature(until, self._sign("bundle signature", _root(digests), until.to_bytes(8)))
 
     def headers(self) -> dict[str, str]:
         """The headers that every signed request has."""
