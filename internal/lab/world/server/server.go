@@ -83,15 +83,12 @@ func (s *Server) SetStart(at time.Time) { s.start.Store(&at) }
 
 func (s *Server) elapsed(now time.Time) time.Duration { return max(0, now.Sub(*s.start.Load())) }
 
-// streams is how many calls share a connection. The server looks through them all for each frame that it writes.
-const streams = 128
-
 // Serve answers on a listener until the context ends.
 //
 // It offers HTTP/2, which [ModelConfig] relies on. Forty busy validators have
 // 15,000 calls in flight, and a socket for each is more than a process may open.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{Handler: s, Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: streams}}
+	server := &http.Server{Handler: s, Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 4096}}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	defer context.AfterFunc(ctx, func() { server.Close() })()
