@@ -15,7 +15,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/sim"
-	"github.com/tallyhall/tallyhall/internal/node/heap"
 	"github.com/tallyhall/tallyhall/scenarios"
 )
 
@@ -85,7 +84,7 @@ func loadGrid(file, only string, overrides scenario.Overrides) (chosen []*scenar
 }
 
 func runGrid(cmd *cobra.Command, all []*scenario.Scenario, asJSON bool) error {
-	heap.Tune(cmd.Context(), simGrowth, simLimit)
+	sim.TuneHeap(cmd.Context())
 	out, missed := cmd.OutOrStdout(), 0
 	if !asJSON {
 		fmt.Fprintln(out, "| variation | p50, s | p99 of those taken, s | story p99, s | story rounds | seats | calls | fetches | undetermined | refused | missed |")

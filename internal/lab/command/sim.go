@@ -15,15 +15,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/sim"
-	"github.com/tallyhall/tallyhall/internal/node/heap"
 	"github.com/tallyhall/tallyhall/internal/steering"
 	"github.com/tallyhall/tallyhall/internal/strictjson"
-)
-
-// The heap of a simulation: see [heap.Tune].
-const (
-	simGrowth = 200 // per cent
-	simLimit  = 7e9 // bytes
 )
 
 func simCommand() *cobra.Command {
@@ -87,7 +80,7 @@ func simulate(cmd *cobra.Command, flags *scenarioFlags, options sim.Options) err
 		return err
 	}
 	options.History = history
-	heap.Tune(cmd.Context(), simGrowth, simLimit)
+	sim.TuneHeap(cmd.Context())
 
 	result, err := sim.Run(cmd.Context(), s, options)
 	if err = errors.Join(err, finish()); err != nil {

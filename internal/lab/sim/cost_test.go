@@ -14,9 +14,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/node/heap"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/scenarios"
 )
 
 var (
@@ -35,6 +37,34 @@ func BenchmarkQuestion(b *testing.B) {
 	}
 	for name, value := range figures {
 		b.ReportMetric(value, name)
+	}
+}
+
+// Counts hardly depend on the machine. These are of a tenth of the full size, and are a little above what was last measured.
+// Lower one after a gain. docs/PERFORMANCE.md has those of the full size.
+func TestAQuestionKeepsToItsBytesAndAllocations(t *testing.T) {
+	for name, c := range map[string]struct {
+		source string
+		most   map[string]float64
+	}{
+		"peak":    {string(scenarios.Source("peak")), map[string]float64{"log-B": 870, "allocs": 170}},
+		"joiners": {joiners, map[string]float64{"log-B": 212, "allocs": 120}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const from, until = 20 * time.Second, 35 * time.Second
+			figures := signLog(t, must(parse(c.source).With(scenario.Overrides{Validators: 40})), until).cost(t, from, until)
+			if figures["ended"] < 0.8*figures["questions"] {
+				t.Errorf("only %v ended while %v were asked", figures["ended"], figures["questions"])
+			}
+			if racing {
+				delete(c.most, "allocs") // The detector empties pools at random.
+			}
+			for count, most := range c.most {
+				if !(figures[count] <= most) {
+					t.Errorf("a question takes %.1f %s, and may take %v", figures[count], count, most)
+				}
+			}
+		})
 	}
 }
 

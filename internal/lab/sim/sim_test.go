@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -176,7 +175,7 @@ func TestTheWrongedWaitNoLongerThanTheirLimit(t *testing.T) {
 	known.Long(t)
 	known.BugByTiming(t, "H41", "the p99 wait is")
 	runtime.GOMAXPROCS(min(4, runtime.GOMAXPROCS(0))) // It has a process to itself, but not the machine.
-	debug.SetMemoryLimit(10 << 30)                    // Left to itself it takes 15 GB, of which half is garbage.
+	TuneHeap(t.Context())
 	s := must(parse(string(scenarios.Source("wronged"))).With(scenario.Overrides{Seed: new(int64(8101))}))
 	r := play(t, s, options())
 	t.Logf("the p99 wait is %.1f s, and the limits that it missed are %q", *r.WaitP99, r.Missed)
@@ -235,7 +234,7 @@ func TestAMillionPoliciesAreNotRefusedAmong400(t *testing.T) {
 // wantKeptAmong400 plays the start of a scenario at its full size, in a process that a mark has given it.
 func wantKeptAmong400(t *testing.T, name string, seed int64, duration time.Duration, limits ...string) {
 	runtime.GOMAXPROCS(min(3, runtime.GOMAXPROCS(0)))
-	debug.SetMemoryLimit(10 << 30)
+	TuneHeap(t.Context())
 	s := must(parse(string(scenarios.Source(name))).With(scenario.Overrides{Validators: 400, Seed: &seed, Duration: duration}))
 	if r := play(t, s, options()); slices.ContainsFunc(r.Missed, func(limit string) bool { return slices.Contains(limits, limit) }) {
 		t.Errorf("it missed %q", r.Missed)
