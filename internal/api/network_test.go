@@ -324,7 +324,7 @@ func (n *node) seal(effects hall.Effects) {
 	for i, q := range effects.Ended {
 		encoded, digest := certificate.Encode(q)
 		seq := uint64(len(n.ended) + i + 1)
-		result := record.Statement{Result: new(view.Result(q, digest)), Seq: seq, Previous: seq - 1, Grounds: new(dossier.Digest(n.hall, q))}
+		result := record.Statement{Result: new(view.Result(q, digest)), Seq: seq, Previous: seq - 1, Grounds: new(new(dossier.Digester).Digest(n.hall, q))}
 		state(result, func(p seal.Proof) {
 			n.ended = append(n.ended, ending{api.Ended{Seq: seq, Encoded: encoded, Proof: &p}, q})
 		})

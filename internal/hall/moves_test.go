@@ -82,7 +82,7 @@ func (r removal) policy(id string) *accounts.Contract { return r.hall.Books().Co
 func TestAMoveKeepsTheStateTheLimitAndThePaidIncidents(t *testing.T) {
 	r := newRemoval(t)
 	first := r.wantPaid(1, 10, 1000)
-	sealed := dossier.Digest(r.hall, first)
+	sealed := new(dossier.Digester).Digest(r.hall, first)
 	r.publish(2, "feed", "wire")
 	r.must("payer", record.Move, "p", `{"template":"strike@2","params":{"wire":"new"}}`)
 	r.wantPaid(2, 11, 0)
@@ -95,7 +95,7 @@ func TestAMoveKeepsTheStateTheLimitAndThePaidIncidents(t *testing.T) {
 	r.wantPaid(1, 1000, 0)
 	r.wantPaid(2, 1000, 500)
 	r.wantExportable(first)
-	if state := string(r.policy("p").State(0)); state != `{"claims":4}` || dossier.Digest(r.hall, first) != sealed {
+	if state := string(r.policy("p").State(0)); state != `{"claims":4}` || new(dossier.Digester).Digest(r.hall, first) != sealed {
 		t.Errorf("the state is %s, or the grounds of an earlier result have changed", state)
 	}
 }

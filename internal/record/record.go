@@ -60,7 +60,7 @@ func Hash(purpose string, parts ...[]byte) Digest {
 	buf = append(append(buf, prefix...), purpose...)
 	for i, part := range parts {
 		buf = binary.BigEndian.AppendUint32(buf, uint32(len(part)))
-		if i == len(parts)-1 && len(part) > len(scratch) {
+		if i == len(parts)-1 && len(buf)+len(part) > len(scratch) {
 			return hashJoined(buf, part)
 		}
 		buf = append(buf, part...)

@@ -48,23 +48,27 @@ type Roster struct {
 // GroundsOf gathers the grounds of a question that the hall has ended.
 func GroundsOf(h *hall.Hall, q *certificate.Question) (g Grounds) {
 	c := h.Books().Contract(q.Contract).Under(q.Edition)
-	g.Source, g.Terms, g.Rosters = string(h.Books().Template(c.Template).Source), termsOf(c, q), []Roster{}
-	for _, epoch := range epochsOf(q) {
+	g.Source, g.Terms, g.Rosters = string(h.Books().Template(c.Template).Source), termsOf(c, q, nil), []Roster{}
+	for _, epoch := range epochsOf(q, nil) {
 		roster := h.RosterOf(epoch)
 		g.Rosters = append(g.Rosters, Roster{epoch, roster.Committee, roster.Members})
 	}
 	return g
 }
 
-func termsOf(c *accounts.Contract, q *certificate.Question) Terms {
+func termsOf(c *accounts.Contract, q *certificate.Question, room []Stretch) Terms {
 	terms := Terms{WaitingMS: c.Waiting.Milliseconds()}
+	if q.Version > 0 { // An empty list and a nil one are encoded differently.
+		terms.History = room[:0]
+	}
 	for _, r := range c.History[:q.Version] {
 		terms.History = append(terms.History, Stretch{Kind: r.Kind.String(), At: r.At, From: r.From, Until: r.Until, Params: string(r.Params)})
 	}
 	return terms
 }
 
-func epochsOf(q *certificate.Question) (epochs []uint64) {
+func epochsOf(q *certificate.Question, room []uint64) []uint64 {
+	epochs := room[:0]
 	for _, r := range q.Counted() {
 		epochs = append(epochs, r.Hearing.Draw.Epoch)
 	}
@@ -75,36 +79,50 @@ func epochsOf(q *certificate.Question) (epochs []uint64) {
 // rosterDigests spares every result the hashing of hundreds of members. A roster never changes.
 var rosterDigests sync.Map
 
+// A Digester digests one question's grounds after another, in the same memory. Its zero value is ready for use.
+type Digester struct {
+	epochs  []uint64
+	rosters []record.Digest
+	terms   Terms
+	encoded []byte
+}
+
 // Digest returns the digest of the grounds of a question that the hall has just ended.
-func Digest(h *hall.Hall, q *certificate.Question) record.Digest {
-	var rosters []record.Digest
-	for _, epoch := range epochsOf(q) {
+func (d *Digester) Digest(h *hall.Hall, q *certificate.Question) record.Digest {
+	d.epochs, d.rosters = epochsOf(q, d.epochs), d.rosters[:0]
+	for _, epoch := range d.epochs {
 		roster := h.RosterOf(epoch)
 		digest, known := rosterDigests.Load(roster)
 		if !known {
 			digest, _ = rosterDigests.LoadOrStore(roster, Roster{epoch, roster.Committee, roster.Members}.digest())
 		}
-		rosters = append(rosters, digest.(record.Digest))
+		d.rosters = append(d.rosters, digest.(record.Digest))
 	}
-	return digestOf(termsOf(h.Books().Peek(q.Contract).Under(q.Edition), q), rosters)
+	d.terms = termsOf(h.Books().Peek(q.Contract).Under(q.Edition), q, d.terms.History)
+	return d.sum()
 }
 
 func (r Roster) digest() record.Digest { return record.Hash("roster", record.Encode(r)) }
 
-func digestOf(terms Terms, rosters []record.Digest) record.Digest {
-	return record.Hash("grounds", record.Encode(rosters), record.Encode(&terms))
+func (d *Digester) sum() record.Digest {
+	if len(d.rosters) == 0 {
+		d.rosters = nil
+	}
+	rosters := record.AppendEncoded(d.encoded[:0], &d.rosters)
+	d.encoded = record.AppendEncoded(rosters, &d.terms)
+	return record.Hash("grounds", rosters, d.encoded[len(rosters):])
 }
 
 // check holds the grounds to what was sealed with a result.
 func (g *Grounds) check(sealed *record.Statement) error {
-	var rosters []record.Digest
+	claimed := Digester{terms: g.Terms}
 	for _, r := range g.Rosters {
-		rosters = append(rosters, r.digest())
+		claimed.rosters = append(claimed.rosters, r.digest())
 	}
 	source := record.TemplateDigest([]byte(g.Source))
 	applied := func(s Stretch) bool { return record.TermsDigest(source, []byte(s.Params)) == sealed.Result.Bound.Terms }
 	switch {
-	case sealed.Grounds == nil || *sealed.Grounds != digestOf(g.Terms, rosters):
+	case sealed.Grounds == nil || *sealed.Grounds != claimed.sum():
 		return errors.New("the terms or the validators are not those that were sealed")
 	case !slices.ContainsFunc(g.Terms.History, applied):
 		return errors.New("the template is not the one that was sealed")

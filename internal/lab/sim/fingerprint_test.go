@@ -150,7 +150,7 @@ func (r *recording) behaviour() string {
 		for _, q := range effects.Ended {
 			ended[q.ID] = endedAt{q.Request, q.Ended.Height}
 			_, digest := certificate.Encode(q)
-			sum.Write(record.Encode([]any{view.Result(q, digest), export.Digest(h, q)}))
+			sum.Write(record.Encode([]any{view.Result(q, digest), new(export.Digester).Digest(h, q)}))
 		}
 		sum.Write(record.Encode([]any{effects.NeedsSeal, view.Notices(h, effects)}))
 	}

@@ -51,7 +51,11 @@ func (l Label) Statement() record.Statement {
 }
 
 // Save makes durable a checkpoint that this replica took. It may run beside Apply.
-func (r *Replica) Save(c *Checkpoint) error { return r.store.SaveCheckpoint(c.cut, c.Pieces()...) }
+func (r *Replica) Save(c *Checkpoint) error {
+	r.saving.Store(true)
+	defer r.saving.Store(false)
+	return r.store.SaveCheckpoint(c.cut, c.Pieces()...)
+}
 
 // Pieces returns the checkpoint as a store keeps it.
 func (c *Checkpoint) Pieces() [][]byte {
@@ -143,17 +147,25 @@ func (r *Replica) take() *draft {
 		Link: r.link, Noticed: r.noticed, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
 		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries,
 	})
-	go d.encode(first, r.hall.Freeze())
+	go d.encode(first, r.hall.Freeze(), !r.saving.Load())
 	return d
 }
 
-func (d *draft) encode(first []byte, rest iter.Seq[[]byte]) {
+// encode keeps the content only if it is wanted. A node that is catching up comes to
+// checkpoints faster than it can save them, and needs only the digests of most.
+func (d *draft) encode(first []byte, rest iter.Seq[[]byte], wanted bool) {
 	defer close(d.encoded)
-	d.Content = slices.AppendSeq([][]byte{first}, rest)
 	sum := sha256.New()
-	for _, piece := range d.Content {
+	add := func(piece []byte) {
 		sum.Write(piece)
 		d.Size += uint64(len(piece))
+		if wanted {
+			d.Content = append(d.Content, piece)
+		}
+	}
+	add(first)
+	for piece := range rest {
+		add(piece)
 	}
 	d.Sum = record.Digest(sum.Sum(nil))
 	d.Shelf, _ = d.cut.Summary() // After an error the store has failed, and no statement is made.
@@ -177,7 +189,7 @@ func (r *Replica) sealedCheckpoint(seals map[uint64][]byte) (*Checkpoint, error)
 		return nil, nil
 	}
 	if r.stated = nil; d.Content == nil {
-		return nil, nil // it is the one that was restored
+		return nil, nil // It is the one that was restored, or was not wanted.
 	}
 	proof, err := r.prove(d.height, d.leaf, record.Encode(d.Statement()))
 	if err != nil {

@@ -50,3 +50,18 @@ func TestAQuestionThatIsNotYetStoredIsNotAskedAgain(t *testing.T) {
 		t.Error("a reader found the question in neither the hall nor the store")
 	}
 }
+
+func TestWhileOneCheckpointIsSavedTheNextAreOnlyDigested(t *testing.T) {
+	s, slow := settled(t), newStory(t)
+	slow.Replica = slow.open(slow.disk)
+	slow.saving.Store(true)
+	for _, raw := range s.log {
+		if slow.block(raw.Entries...).Checkpoint != nil || slow.roots[raw.Height] != s.roots[raw.Height] {
+			t.Fatalf("at height %d it held a checkpoint, or came to another root", raw.Height)
+		}
+	}
+	slow.saving.Store(false)
+	for slow.block(slow.shares()...).Checkpoint == nil {
+	}
+	slow.must(slow.Scrub(t.Context(), tireless))
+}

@@ -52,6 +52,7 @@ type Replica struct {
 	waiters  *waiters
 
 	ended, logBytes atomic.Uint64 // since the genesis
+	saving          atomic.Bool   // a checkpoint
 
 	latest atomic.Pointer[pending] // changes under mu, so that a reader finds every question in the hall or the store
 	mu     sync.RWMutex

@@ -105,10 +105,11 @@ type ending struct {
 func (r *Replica) encodeAll(ended []*certificate.Question) []ending {
 	endings := make([]ending, len(ended))
 	var records certificate.Encoder
+	var grounds dossier.Digester
 	for i, q := range ended {
 		e := &endings[i]
 		e.head, e.parts = records.Encode(q)
-		e.result, e.grounds = view.Result(q, record.RecordDigest(e.head)), dossier.Digest(r.hall, q)
+		e.result, e.grounds = view.Result(q, record.RecordDigest(e.head)), grounds.Digest(r.hall, q)
 	}
 	return endings
 }

@@ -109,11 +109,11 @@ func (w *waiters) notify(a Applied, receipts []int) {
 	for _, id := range height.ended {
 		w.questions.tell(id, struct{}{})
 	}
-	for i, r := range a.Effects.Replies {
-		switch {
+	for i := range a.Effects.Replies {
+		switch r := &a.Effects.Replies[i]; {
 		case r.Refusal == nil:
 			w.questions.tell(r.Question, struct{}{})
-			w.requests.tell(r.Request, reply{taken: &r, height: a.Block.Height, leaf: receipts[i], sealed: height.sealed})
+			w.requests.tell(r.Request, reply{taken: r, height: a.Block.Height, leaf: receipts[i], sealed: height.sealed})
 		case r.Refusal.Code != accounts.Unsigned: // any carrier can spoil a signature
 			w.requests.tell(r.Request, reply{refusal: r.Refusal})
 		}
