@@ -156,6 +156,19 @@ func TestFetchesThatNobodyWantsAreNeverMade(t *testing.T) {
 	}
 }
 
+func TestDroppedTasksFetchNothing(t *testing.T) {
+	s := busyStage()
+	hanging := s.flood("hog", 1000)
+	s.judge.DropTasks()
+	s.timeOut(hanging)
+	if n := count(s.begin(), "hog"); n > 0 {
+		t.Errorf("%d fetches begin for tasks that were dropped", n)
+	}
+	if count(s.flood("hog", 1000), "hog") == 0 {
+		t.Error("no fetch begins for the tasks that follow")
+	}
+}
+
 // ask seats the judge on so many hearings of one application, each about another place. Appeals are of claims long past.
 func (s *stage) ask(t *testing.T, kind string, n int) {
 	for range n {
