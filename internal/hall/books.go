@@ -32,7 +32,7 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 	}
 	limits := h.limits(ask)
 	if !ask.HasPlace && h.crowded(ask, ask.Yield.Of(limits.Patience)) {
-		return accounts.Refuse(accounts.Full, "application", "too many of its questions are waiting to be heard; retry in a few seconds")
+		return refuseCrowded()
 	}
 	return func() {
 		q := certificate.Question{
@@ -44,6 +44,21 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 		}
 		h.kernel.Ask(q, ask.Case, ask.Size, ask.HeadStart)
 	}, nil
+}
+
+// A forecast is an intake as a node sees it, before it carries a request to the log. It refuses a line for credit that is half
+// as long. So what is on its way is still taken, and an overload is refused at once, at no cost to the log.
+type forecast struct{ intake }
+
+func (h forecast) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refusal) {
+	if !ask.HasPlace && h.steering.NearlyCrowded(h.books.Payer(ask), ask.Yield.Of(h.limits(ask).Patience)) {
+		return refuseCrowded()
+	}
+	return h.intake.ConsiderAsk(ask)
+}
+
+func refuseCrowded() (accounts.Action, *accounts.Refusal) {
+	return accounts.Refuse(accounts.Full, "application", "too many of its questions are waiting to be heard; retry in a few seconds")
 }
 
 // crowded holds a watch only to the queue that there is. Nobody is given a receipt for what it asks, or is there to ask again.

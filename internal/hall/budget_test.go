@@ -87,7 +87,7 @@ func TestApplicationsShareTheBudgetEqually(t *testing.T) {
 
 func TestTheDoorRefusesOnlyTheApplicationThatWouldWaitTooLongForCredit(t *testing.T) {
 	t.Parallel()
-	s := newLedgerHall(t, 4, budgetOf(20), func(cfg *hall.Config) { cfg.Patience = 100 * time.Second })
+	s := newLedgerHall(t, 4, budgetOf(20), func(cfg *hall.Config) { cfg.Patience = 50 * time.Second })
 	ledgerOwnPolicy(s, "")
 	ask := func(app, policy string) *accounts.Refusal { return s.offer(s.sign(app, record.Ask, policy, "{}")) }
 	ledgerFlood(s, "over-48", 100)
@@ -99,8 +99,11 @@ func TestTheDoorRefusesOnlyTheApplicationThatWouldWaitTooLongForCredit(t *testin
 		t.Errorf("another gets %v", refusal)
 	}
 	s.pass(10 * time.Second)
+	if s.hall.Vet(new(s.sign("payer", record.Ask, "over-48", "{}"))) == nil {
+		t.Error("behind 7 s of them, a node would carry another to the log")
+	}
 	if refusal := ask("payer", "over-48"); refusal != nil {
-		t.Errorf("behind 7 s of them, it gets %v", refusal)
+		t.Errorf("one that was on its way gets %v", refusal)
 	}
 }
 

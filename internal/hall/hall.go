@@ -129,12 +129,12 @@ func (h *Hall) Books() *accounts.Books { return h.books }
 // Shut reports whether the hall takes no new questions, for want of models or processors.
 func (h *Hall) Shut() bool { return h.steering.Swamped() || h.clock.lagging() }
 
-// Vet returns what the next block would say to a request, its signature aside.
-func (h *Hall) Vet(r *record.Request) *accounts.Refusal { return h.books.Vet(r, intake{h}) }
+// Vet returns what the next block would say to a request, its signature aside. See [forecast] for where it is stricter.
+func (h *Hall) Vet(r *record.Request) *accounts.Refusal { return h.books.Vet(r, forecast{intake{h}}) }
 
 // VetApart is [Hall.Vet] in two steps, of which the second may run beside Apply.
 func (h *Hall) VetApart(r *record.Request) (finish func(locked func(look func())) *accounts.Refusal) {
-	return h.books.VetApart(r, intake{h})
+	return h.books.VetApart(r, forecast{intake{h}})
 }
 
 // Waste returns what a validator would owe for carrying a request that is not new.

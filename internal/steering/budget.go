@@ -188,4 +188,10 @@ func (s *Steering) creditWait(payer string, l *lane) Clock {
 }
 
 // longestCreditWait is short, since a queue for credit means that processors are short, and it drains only by what they have to spare.
-func longestCreditWait(patience Clock) Clock { return min(patience/10, longestQueue) }
+func longestCreditWait(patience Clock) Clock { return min(patience/5, longestQueue) }
+
+// NearlyCrowded reports whether a payer's new question would wait for credit for over half as long as [Steering.Crowded] allows.
+func (s *Steering) NearlyCrowded(payer string, patience Clock) bool {
+	l := s.is.Lanes[payer]
+	return l != nil && s.creditWait(payer, l) > longestCreditWait(patience)/2
+}
