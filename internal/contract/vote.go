@@ -67,7 +67,8 @@ const maxStatements = 3
 
 // Saying returns the voice of a site with a report and some doubts, which must be conclusive. With too many it is unclear.
 func Saying(report Answer, doubts ...Answer) Voice {
-	doubts = slices.SortedFunc(slices.Values(doubts), compareStated)
+	doubts = slices.Clone(doubts)
+	slices.SortFunc(doubts, compareStated)
 	doubts = slices.DeleteFunc(slices.CompactFunc(doubts, sameStated), func(a Answer) bool { return sameStated(a, report) })
 	if 1+len(doubts) > maxStatements {
 		return Voice{Kind: Unclear}

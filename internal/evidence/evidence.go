@@ -106,7 +106,7 @@ func Hear(template *contract.Template, articles *contract.Articles, pages []Page
 // unsuperseded returns the pages that count, latest first, and those of them that must be read next.
 func unsuperseded(pages []Page) (current, needs []int) {
 	var reporting []int
-	for _, i := range latestFirst(pages) {
+	for _, i := range latestFirst(pages, make([]int, 0, MaxStatements)) {
 		p := &pages[i]
 		supersedes := func(report int) bool { return p.Span.Precedes(pages[report].Span) }
 		if !p.matters(reporting != nil) || slices.ContainsFunc(reporting, supersedes) {
@@ -128,10 +128,10 @@ func unsuperseded(pages []Page) (current, needs []int) {
 }
 
 // latestFirst orders pages so that none is superseded by one after it.
-func latestFirst(pages []Page) []int {
-	order := make([]int, len(pages))
-	for i := range order {
-		order[i] = i
+func latestFirst(pages []Page, room []int) []int {
+	order := room
+	for i := range pages {
+		order = append(order, i)
 	}
 	slices.SortStableFunc(order, func(a, b int) int {
 		return cmp.Or(cmp.Compare(pages[a].Role, pages[b].Role), byPublication(&pages[b], &pages[a]))

@@ -33,12 +33,12 @@ type Stretches []scenario.Span
 func (s *Stretches) Set(list string) error {
 	for text := range strings.SplitSeq(list, ",") {
 		first, second, _ := strings.Cut(text, "-")
-		from, errFrom := time.ParseDuration(first + "s")
-		until, errUntil := time.ParseDuration(second + "s")
+		from, errFrom := strconv.Atoi(first)
+		until, errUntil := strconv.Atoi(second)
 		if errFrom != nil || errUntil != nil || until <= from {
 			return fmt.Errorf("%q is not a stretch of seconds, such as 35-60", text)
 		}
-		*s = append(*s, scenario.Span{From: from, Until: until})
+		*s = append(*s, scenario.Span{From: time.Duration(from) * time.Second, Until: time.Duration(until) * time.Second})
 	}
 	return nil
 }
