@@ -1287,6 +1287,8 @@ export interface components {
         Dossier: {
             /** @description The bytes that the result's record_digest covers. */
             encoded: string;
+            /** @description The hearings that those bytes name by their digests, joined. */
+            encoded_hearings?: string;
             format: string;
             record: components["schemas"]["Record"];
             result: components["schemas"]["Question"];
@@ -2087,6 +2089,8 @@ export interface components {
             contract: string;
             /** @description On request, for an ended question: the bytes that record_digest covers. */
             encoded?: string;
+            /** @description With encoded: the hearings that it names by their digests, joined. */
+            encoded_hearings?: string;
             ended?: components["schemas"]["Moment"];
             id: string;
             key: string;
@@ -4123,7 +4127,7 @@ export interface operations {
     "get-record": {
         parameters: {
             query?: {
-                /** @description Add the bytes that an ended question's record_digest covers. */
+                /** @description Add the bytes that an ended question's record_digest covers, and those of its hearings. */
                 encoded?: boolean;
             };
             header?: never;
