@@ -138,4 +138,7 @@ To mend it, a result would have to hold both reports until it is settled. That w
 
 Each site's report is ruled on, and the middle award is paid. `settle` reads no number. A watch keeps its finding's votes, and rules on them for each policy: `TestAWatchOpensNoClaimsThatMostSitesWouldDeny`.
 
-**Open.** Each claim on a shared hearing rules on every vote apart, so liars who fill their votes with reports delay thousands of claims by a few blocks. That costs no answer and no patience. `TestLiarsReportsDelayNoClaim` is expected to fail.
+**The delay.** Each claim on a shared hearing ruled on every vote apart, so liars who filled their votes with reports delayed thousands of claims by a few blocks.
+Claims under like terms now share their rulings (`Counter.Borrow`), for up to 16 kinds of terms on a hearing: `TestLiarsReportsDelayNoClaim` and `TestNoClaimBorrowsARulingUnderOtherTerms`.
+
+Claims whose thresholds or cover all differ still rule apart, and are spread over blocks as before, with no loss of patience. `TestAttackFillingVotesWithReports` now stages those.

@@ -50,8 +50,8 @@ and the payer's junk is no matter to it. No format changed. `TestAPayerCannotKee
 `TestASponsorLendsItsHolderARationAndNothingElse` and `TestAHolderAsksThroughASponsor` show what it may and may not do. Such a question can have no statement.
 Looking for ways round it found [M37](M37-a-decoy-at-the-head.md) and [M38](M38-a-payer-has-itself-held.md).
 
-**Still open, for a holder that has no sponsor.** Junk that is as old as the real policy, and has been saved, comes before it, once each. 12,000 such policies keep it out for over ten minutes, and 1,000 with a question that hangs keep it
-waiting for over 30: `TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved` and `TestAPayerDelaysItsHolderWithQuestionsThatHang`, which are expected to fail.
+**Left, for a holder that has no sponsor.** Junk that is as old as the real policy, and has been saved, comes before it, once each. 12,000 such policies keep it out for over ten minutes, and 1,000 with a question that hangs keep it
+waiting for over 30: `TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved` and `TestAPayerDelaysItsHolderWithQuestionsThatHang`.
 
 No design can cure that. Take a payer with N honest holders, who all claim at once, each on sites of its own. The network serves only so many a second, so under any rule one of them waits in proportion to N.
 Now let the payer itself play all the others, with the same keys, policies, requests and pages, through the same nodes. The network sees just the same, so that holder waits just as long. It is no help to share by key, by site, by
@@ -60,3 +60,11 @@ is, at some millions. A bound low enough to matter would refuse an honest insure
 
 For the same reason such a holder has no name of its own at a site. If a site asks the payer to wait, its holders' claims and its watches wait too (M38). To give its holders together a second name would let one application have a host held for all
 ([E21](E21-retry-after-holds-all.md)).
+
+## How it ended
+
+**A limit.** In one world, 1,000 customers with older policies claim just before this holder, on sites that hang. In the other the payer plays them all. Every validator sees the same keys, policies, requests and pages.
+The first needs the holder to wait its turn, and the second needs it to go first. The [budget of seats](../a-budget-of-seats.md) does not help, since it is shared by the same lines.
+
+The two tests no longer ask for ten and thirty minutes, which no rule could give. They assert what is safe. The holder gets in before the junk has had two questions each, which takes 34 minutes.
+Behind the questions that hang, its claim waits four and a half times its patience, and is then paid.

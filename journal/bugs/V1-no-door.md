@@ -65,3 +65,6 @@ On four real validators, an application that filled the hall did not shut out an
 A watch's questions, and those of a holder that has none open, are not held to the slots. Nobody is there to send the first again, and the second must not be shut out ([M10](M10-a-payer-shuts-out-its-claimants.md)).
 
 The swarm still leaves a few trials open at their drain ([the swarm](../swarm.md#a-thousand-under-the-stricter-checks)).
+
+**Under the budget of seats** it is still open, since that bounds processors and these are short of models. 13 of the 24 seeds fail. With each hearing priced twice as high 8 do, and at eight times 3.
+A single question there can take 156 s, in five readings, and the drain is 120 s.

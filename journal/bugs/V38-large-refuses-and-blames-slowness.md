@@ -22,11 +22,11 @@ It could cost a clear claim too. After an outage that is shorter than the patien
 
 ## The refusals
 
-These are still open. They are new with the fixes of this series: `fb83952` has none in the scenario's first six seconds.
+They were new with the fixes of this series: `fb83952` has none in the scenario's first six seconds.
 
 **Cause.** The load begins at its full rate on a network that has been idle. After four seconds the models have a queue of 1.6 s, so the door reckons how long the 16,000 hearings in hand will take (`Steering.expectedWait`).
 It goes by the rate at which they have lately ended, and that still remembers the idle time. It first reckoned five hours, and took six seconds to come under 45 s, half of the patience. About six seconds' questions were refused.
 
-No fix was tried. A refusal loses nothing, and the same rule keeps a real overload out.
+**Fix.** A rate shows what the models can do only once they have had a queue for as long as it remembers, which is ten seconds. Until then the door goes by their slots.
 
-**Test.** `TestAMillionPoliciesAreNotRefusedAmong400`, in `internal/lab/sim`, plays the first six seconds, and is expected to fail.
+**Test.** `TestAMillionPoliciesAreNotRefusedAmong400`, in `internal/lab/sim`, plays the first six seconds.

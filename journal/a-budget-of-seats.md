@@ -1,0 +1,40 @@
+# A budget of seats
+
+## The problem
+
+Every node applies every vote. When some fell behind, their seats were replaced, and the new votes put more behind. Asked for 2,000 questions a second, 400 real validators ended 378.
+The [rules for strain](short-of-processors.md) followed lag, which liars can feign, and bounded hearings but not their size.
+
+Seats are now [called from a budget](../docs/PROTOCOL.md#the-budget-of-seats), and those rules are gone. The door still shuts while seals are far behind, since a question that only joins a hearing costs work and no seats.
+
+## Where the number comes from
+
+| option | verdict |
+|---|---|
+| a rule that follows lag | tried before: it swung between 200 and 4,000, and a third of liars more than doubled the wait |
+| timing the log's own blocks | not built: it says nothing on an idle network, slows with the load that it bounds, and an application can make blocks costly |
+| a fixed setting | right only for the machines that it was chosen on. It remains as the ceiling |
+| **timing a drill** | kept |
+
+The first drill was one round on a new hall. It now takes the best of five short rounds, and the node states the best of its last eight drills, since single ones varied threefold on a crowded machine.
+A drill takes about 40 ms. Its seat costs 2.0 to 2.4 µs, where one at the peak among 400 costs 8 to 11 µs of serial time, so it is scaled.
+
+## What each change gained
+
+**Waiting longer for late seats while credit is short.** We guessed that the bound alone would do. It did worse than the old rules, since the budget went on replacing the slower third.
+These are `sim` of `surge` among 40, with `--log-delay 400ms --vote-cost 50us`, one run each:
+
+| | refused | seats a question | p99 of the acknowledged | honest benched |
+|---|---|---|---|---|
+| the rules for strain | 29% | 12.6 | 54 s | 7% |
+| the budget, at a half | 37% | 15.7 | 57 s | 24% |
+| at two fifths | 40% | 14.7 | 59 s | 21% |
+| with the longer wait, at a half | 30% | 14.1 | 59 s | 3% |
+| at two fifths | 30% | 13.0 | 54 s | 3% |
+
+Among 40, requests are over half of the work, and a hearing cannot grow far. So there the budget only matches the old rules.
+
+**A node that refuses before the hall does.** Four real validators with a budget of 200 were asked for twice that. With one threshold, 404 of 1,754 refusals had been carried to the log, and were answered 503.
+With two, all 1,730 were 429. The network called 200 seats a second, and another application's p99 stayed at 6.3 s.
+
+**Resuming as many as the budget can pay for.** Of 4,000 claims at once, four real validators ended 291 a second, where the last release ended 54. One run each.
