@@ -2,21 +2,23 @@ package order
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"fmt"
 	"sync"
 
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/types"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
-// checked remembers the votes' signatures that have proved good at the open height, so that consensus need not check them again.
+// checked remembers the votes' signatures that have proved good at the open height and the last, so that consensus need not check them again.
 //
 // Invariant: each is its key's signature of its message. Forgetting one costs only time.
 type checked struct {
-	mu   sync.Mutex
-	good map[[ed25519.SignatureSize]byte]keyAndMessage
+	mu          sync.Mutex
+	good, older signatures
 }
+
+type signatures map[[ed25519.SignatureSize]byte]keyAndMessage
 
 type keyAndMessage struct {
 	key     cmted.PubKey
@@ -26,7 +28,7 @@ type keyAndMessage struct {
 // check reports of each vote whether it is that of the validator in its place. All must be well formed, and of known epochs.
 // A group passes only if each of its signatures would, by the rules of ZIP 215. If it fails, they are checked one by one.
 func (c *checked) check(epochs *chain, votes ...*types.Vote) (genuine []bool) {
-	group, signed := cmted.NewBatchVerifier(), make([]keyAndMessage, len(votes))
+	group, signed := cmted.BatchVerifier{BatchVerifier: ed25519.NewBatchVerifierWithCapacity(len(votes))}, make([]keyAndMessage, len(votes))
 	for i, v := range votes {
 		r := epochs.at(v.Height)
 		signed[i] = keyAndMessage{r.set.Validators[v.ValidatorIndex].PubKey.(cmted.PubKey), types.VoteSignBytes(r.chainID, v.ToProto())}
@@ -53,17 +55,22 @@ func (c *checked) has(key cmted.PubKey, message, signature []byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	signed, ok := c.good[[ed25519.SignatureSize]byte(signature)]
+	if !ok {
+		signed, ok = c.older[[ed25519.SignatureSize]byte(signature)]
+	}
 	return ok && bytes.Equal(signed.key, key) && bytes.Equal(signed.message, message)
 }
 
-func (c *checked) forget() {
+// age begins a new height.
+func (c *checked) age() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.good, c.older = c.older, c.good
 	clear(c.good)
 }
 
 func newChecked() *checked {
-	return &checked{good: map[[ed25519.SignatureSize]byte]keyAndMessage{}}
+	return &checked{good: signatures{}, older: signatures{}}
 }
 
 // lend returns a copy of some validators, with keys that consult c.

@@ -149,13 +149,15 @@ func (c *Comet) assemble() (err error) {
 	c.consensus = consensus.NewState(c.progress.config, state, c.executor, blocks, app, app)
 	c.consensus.SetLogger(logger)
 	c.consensus.SetPrivValidator(c.signer)
+	if err := discardEvents(c.consensus); err != nil {
+		return err
+	}
 	c.executor.SetEventBus(types.NopEventBus{})
 	setWriteAheadLog(c.consensus, &notebook{
 		disk: c.disk, encoder: consensus.NewWALEncoder(c.disk), unread: notes, resumed: head, proposed: c.gossip.onProposed, signer: c.signer,
 	})
 	app.onStep(*c.consensus.GetRoundState())
 	return errors.Join(
-		discardEvents(c.consensus),
 		listen(c.consensus, types.EventNewRoundStep, app.onStep),
 		listen(c.consensus, types.EventVote, app.onVote))
 }

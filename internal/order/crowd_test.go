@@ -133,11 +133,9 @@ func (c *crowd) takeOffers(link *mesh.Link) {
 func (c *crowd) run(entryBytes int) {
 	connection := proxy.NewAppConnConsensus(abciclient.NewLocalClient(nil, c), proxy.NopMetrics())
 	executor := sm.NewBlockExecutor(stateStore{chain: c.chain}, cmtlog.NewNopLogger(), connection, &mempool.NopMempool{}, sm.EmptyEvidencePool{}, c.blocks)
-	r, last := c.chain.latest(), &types.Commit{}
+	r, last, decided := c.chain.latest(), &types.Commit{}, frame(nil)
 	for at := (position{height: 1}); r.proposer(at.turn()) != c.self; at.height++ {
-		for c.reached.Load() < at.height {
-			time.Sleep(time.Millisecond)
-		}
+		c.await(at.height, decided)
 		began := time.Now()
 		c.mu.Lock()
 		txs := append([][]byte{stampTx(began.Add(time.Millisecond))}, c.offers...)
@@ -160,7 +158,18 @@ func (c *crowd) run(entryBytes int) {
 		for _, v := range precommits[:r.supermajority()] {
 			last.Signatures[v.ValidatorIndex] = v.CommitSig()
 		}
+		decided = newFrame(kindDecided, at, encodeDecided(parts, last))
 		c.state = sure(executor.ApplyVerifiedBlock(c.state, id, block))
+	}
+}
+
+// await waits for the real node to reach a height. On a busy machine it may have left the first round, and need the last block.
+func (c *crowd) await(height int64, last frame) {
+	for since := time.Now(); c.reached.Load() < height; time.Sleep(time.Millisecond) {
+		if last != nil && time.Since(since) > peerPatience {
+			c.neighbours[0].send(last)
+			since = time.Now()
+		}
 	}
 }
 

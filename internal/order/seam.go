@@ -116,7 +116,7 @@ func (a *app) lendKeys(rs *cstypes.RoundState) {
 		a.lent.roster, a.lent.validators = r, a.gossip.checked.lend(rs.Validators)
 	}
 	a.lent.height = rs.Height
-	a.gossip.checked.forget()
+	a.gossip.checked.age()
 	set := reflect.ValueOf(a.lent.validators)
 	private(rs.Votes, "valSet").Set(set)
 	private(rs.Votes.Prevotes(0), "valSet").Set(set)
