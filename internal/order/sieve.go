@@ -31,7 +31,7 @@ type brought struct {
 
 // restAmong is the least time between groups, among so many validators.
 func restAmong(validators int) time.Duration {
-	return time.Millisecond + time.Duration(validators)*15*time.Microsecond
+	return time.Millisecond + time.Duration(validators)*25*time.Microsecond
 }
 
 func (s *sieve) add(b brought) {
