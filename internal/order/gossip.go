@@ -77,7 +77,7 @@ type item struct {
 
 func newGossip(c *Comet, at position) *gossip {
 	return &gossip{
-		Comet: c, seed: maphash.MakeSeed(), sieve: sieve{wake: make(chan struct{}, 1)}, checked: newChecked(),
+		Comet: c, seed: maphash.MakeSeed(), sieve: sieve{wake: make(chan struct{}, 1), taken: map[voteHead]int{}}, checked: newChecked(),
 		at: at, news: time.Now(), pruned: map[mesh.Key]pruning{}, open: newShelf(at.height), previous: newShelf(0),
 	}
 }
@@ -189,9 +189,10 @@ func (g *gossip) shelveFirsts(votes []*types.Vote) {
 	defer g.mu.Unlock()
 	for _, v := range votes {
 		if g.open.voted[slotOf(v)] {
-			continue
-		}
-		if it := g.shelveVote(v); it != nil {
+			if held := g.open.seen[g.idOfVote(packVote(v))]; held == nil || !held.shelved {
+				g.sieve.beWary()
+			}
+		} else if it := g.shelveVote(v); it != nil {
 			it.vote = new(packVote(v))
 		}
 	}

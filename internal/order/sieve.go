@@ -1,7 +1,10 @@
 package order
 
 import (
+	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/types"
@@ -9,24 +12,34 @@ import (
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
-// A sieve gathers the new votes that peers pass on, and checks them in groups, at under half the cost.
+// spareAfter is how many votes for one choice are checked beyond a supermajority, before the rest are spare.
+const spareAfter = 8
+
+// A sieve gathers the new votes that peers pass on, and checks them in groups, at about half the cost.
 //
 // Votes come in waves, so it rests between groups. A packet then carries many, and a peer has time to
 // show that it has them already. What one peer can queue at a height is bounded by [gossip.noteHeld].
+//
+// A first round's last third of votes for one choice tell nobody anything, since this node has passed on a majority. They wait,
+// and most often the height ends first. A peer does need them if some validator has voted twice, so after any sign of that none waits.
 type sieve struct {
 	wake chan struct{}
 	// passing is held while checked votes go to the shelf and to consensus, so that
 	// both take the same one from a validator that has cast two.
 	passing sync.Mutex
+	wary    atomic.Bool // this run has seen a forged vote, or two for one step
 
 	mu      sync.Mutex
 	waiting []brought
+	taken   map[voteHead]int
 }
 
 // brought are the new votes of one frame.
 type brought struct {
+	voteHead
 	votes []*types.Vote
 	by    *mesh.Link
+	when  time.Time
 }
 
 // restAmong is the least time between groups, among so many validators.
@@ -40,20 +53,33 @@ func (s *sieve) add(b brought) {
 	s.waiting = append(s.waiting, b)
 }
 
-// take empties the sieve, and returns the votes that are not from before a height, with the link that brought each.
-func (s *sieve) take(height int64) (votes []*types.Vote, links []*mesh.Link) {
+func (s *sieve) beWary() {
+	s.wary.Store(true)
+	signal(s.wake)
+}
+
+// take returns the votes that are due, with the link that brought each, and reports whether any are left.
+func (s *sieve) take(now moment, supermajority int) (votes []*types.Vote, links []*mesh.Link, left bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, b := range s.waiting {
-		for _, v := range b.votes {
-			if v.Height >= height {
-				votes, links = append(votes, v), append(links, b.by)
-			}
+	maps.DeleteFunc(s.taken, func(head voteHead, _ int) bool { return head.at.height < now.height })
+	sparing, longAgo := now.round == 0 && !s.wary.Load(), time.Now().Add(-now.spareWait())
+	s.waiting = slices.DeleteFunc(s.waiting, func(b brought) bool {
+		switch {
+		case b.at.height < now.height:
+		case sparing && s.taken[b.voteHead] >= supermajority+spareAfter && b.when.After(longAgo):
+			return false
+		default:
+			s.taken[b.voteHead] += len(b.votes)
+			votes, links = append(votes, b.votes...), append(links, slices.Repeat([]*mesh.Link{b.by}, len(b.votes))...)
 		}
-	}
-	s.waiting = s.waiting[:0]
-	return votes, links
+		return true
+	})
+	return votes, links, len(s.waiting) > 0
 }
+
+// spareWait is longer than it usually takes to get from a polka to a commit.
+func (m moment) spareWait() time.Duration { return m.proposeLimit / 2 }
 
 // admitVotes reports news only if all of a frame's votes are new, so that repeats are paid for.
 //
@@ -72,7 +98,7 @@ func (g *gossip) admitVotes(p *peer, f frame) (news bool, err error) {
 	if f.kind() == kindVote { // Most likely the peer's own, and in a small network those decide the block.
 		return true, g.addVote(votes[0])
 	}
-	g.sieve.add(brought{votes, p.link})
+	g.sieve.add(brought{packed[0].voteHead, votes, p.link, time.Now()})
 	return len(votes) == len(packed), err
 }
 
@@ -112,14 +138,21 @@ func (g *gossip) addVote(v *types.Vote) error {
 
 // sift runs the sieve. After each group it also sends whatever else has been shelved without haste.
 func (g *gossip) sift() {
-	for {
+	for spare := time.NewTimer(0); ; {
 		select {
 		case <-g.ctx.Done():
 			return
 		case <-g.sieve.wake:
+		case <-spare.C:
 		}
-		next := time.Now().Add(restAmong(g.chain.latest().size()))
-		g.siftGroup(g.sieve.take(g.progress.get().height))
+		now := g.progress.get()
+		r := g.chain.at(now.height)
+		next := time.Now().Add(restAmong(r.size()))
+		votes, links, left := g.sieve.take(now, r.supermajority())
+		if left {
+			spare.Reset(now.spareWait())
+		}
+		g.siftGroup(votes, links)
 		g.announce()
 		time.Sleep(time.Until(next))
 	}
@@ -133,6 +166,7 @@ func (g *gossip) siftGroup(votes []*types.Vote, links []*mesh.Link) {
 		} else {
 			g.conduct.judge(links[i], errForged)
 			links[i].Close()
+			g.sieve.beWary()
 		}
 	}
 	g.pass(good...)

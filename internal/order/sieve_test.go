@@ -149,6 +149,36 @@ func TestOnlyOneOfAValidatorsVotesInAStepIsPassedOn(t *testing.T) {
 	if len(passed) != 2 {
 		t.Errorf("%d votes of two validators were passed on", len(passed))
 	}
+	if !s.victim.gossip.sieve.wary.Load() {
+		t.Error("the sieve would still keep spare votes waiting")
+	}
+}
+
+func TestSpareVotesWaitOnlyWhileAllGoesWell(t *testing.T) {
+	const validators, supermajority = 400, 267
+	first := moment{position: position{height: 1}, proposeLimit: time.Hour}
+	for name, c := range map[string]struct {
+		then func(*sieve, *moment)
+		due  bool
+	}{
+		"nothing happens":    {func(*sieve, *moment) {}, false},
+		"the height ends":    {func(_ *sieve, m *moment) { m.height++ }, false},
+		"the round fails":    {func(_ *sieve, m *moment) { m.round++ }, true},
+		"time passes":        {func(_ *sieve, m *moment) { m.proposeLimit = 0 }, true},
+		"a validator cheats": {func(s *sieve, _ *moment) { s.beWary() }, true},
+	} {
+		s, now := &sieve{taken: map[voteHead]int{}}, first
+		for range validators {
+			s.add(brought{voteHead: voteHead{at: now.position}, votes: make([]*types.Vote, 1), when: time.Now()})
+		}
+		s.add(brought{voteHead: voteHead{now.position, [choiceBytes]byte{1}}, votes: make([]*types.Vote, 1), when: time.Now()})
+		needed, _, _ := s.take(now, supermajority)
+		c.then(s, &now)
+		spare, _, _ := s.take(now, supermajority)
+		if all := len(needed)+len(spare) == validators+1; len(needed) != supermajority+spareAfter+1 || all != c.due {
+			t.Errorf("%s: %d votes were taken, and then %d", name, len(needed), len(spare))
+		}
+	}
 }
 
 // The test plants a false memory, which nothing else can, to see whom consensus asks.
