@@ -18,8 +18,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/tallyhall/tallyhall/internal/lab/ports"
 )
 
 // crowdVariable holds the plan of the process that plays the crowd.
@@ -27,8 +25,9 @@ const crowdVariable = "TALLYHALL_TEST_CROWD"
 
 // A crowdPlan is what the real node and the crowd must agree on.
 type crowdPlan struct {
-	Size, EntryBytes, FirstPort int
-	Genesis                     time.Time
+	Addrs      []string // by member
+	EntryBytes int
+	Genesis    time.Time
 }
 
 // BenchmarkCrowd measures what a block costs one real log, on a real disk, in a network of any size.
@@ -55,7 +54,11 @@ func BenchmarkCrowd(b *testing.B) {
 		{"1000_4MB", 1000, 4000},
 	} {
 		b.Run(load.name, func(b *testing.B) {
-			crowdPlan{load.size, load.entryBytes, sure(ports.Reserve(load.size)), time.Now().Round(time.Second).Add(-time.Second)}.measure(b)
+			plan := crowdPlan{EntryBytes: load.entryBytes, Genesis: time.Now()}
+			for range load.size {
+				plan.Addrs = append(plan.Addrs, freeAddr(b))
+			}
+			plan.measure(b)
 		})
 	}
 }
@@ -63,12 +66,12 @@ func BenchmarkCrowd(b *testing.B) {
 // config describes the real node, which is the last to propose, and returns everybody's keys.
 func (p crowdPlan) config(b *testing.B) (cfg Config, keys []ed25519.PrivateKey) {
 	cfg = Config{Dir: b.TempDir(), Mark: newMark(b), Network: "crowd", Genesis: p.Genesis}
-	for i := range p.Size {
+	for i, addr := range p.Addrs {
 		seed := sha256.Sum256(fmt.Append(nil, i))
 		keys = append(keys, ed25519.NewKeyFromSeed(seed[:]))
-		cfg.Members = append(cfg.Members, Member{keys[i].Public().(ed25519.PublicKey), ports.Addr(p.FirstPort + i)})
+		cfg.Members = append(cfg.Members, Member{keys[i].Public().(ed25519.PublicKey), addr})
 	}
-	cfg.Self = newRoster(cfg).turns[p.Size-1]
+	cfg.Self = newRoster(cfg).turns[len(p.Addrs)-1]
 	cfg.Key = keys[cfg.Self]
 	return cfg, keys
 }
