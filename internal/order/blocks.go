@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"sort"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-
-	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 )
 
 // recentBlocks is how many blocks are served from memory.
@@ -161,12 +158,4 @@ func (c *Comet) Scrub(ctx context.Context, rest func(context.Context) error) err
 
 // Backup makes dir a copy of the log, as a crash just now might have left it.
 // If there is no room for that, the log goes on.
-func (c *Comet) Backup(dir string) error {
-	c.disk.open.RLock()
-	defer c.disk.open.RUnlock()
-	if c.disk.db == nil {
-		return ErrClosed
-	}
-	db := c.disk.db
-	return c.disk.await(func() error { return pebblefs.Checkpoint(db, filepath.Join(dir, "blocks"), pebble.WithFlushedWAL()) })
-}
+func (c *Comet) Backup(dir string) error { return c.disk.backup(dir) }

@@ -16,8 +16,13 @@ type decided struct {
 	raw    []byte // the proposer's own encoding of the block, which votes name
 }
 
-func appendDecided(data []byte, parts *types.PartSet, commit *types.Commit) []byte {
-	return appendParts(append(data, pair(encode(commit.ToProto()), nil)...), parts)
+// decidedPieces together are the encoding of a decided block. None is empty.
+func decidedPieces(parts *types.PartSet, commit *types.Commit) [][]byte {
+	pieces := [][]byte{pair(encode(commit.ToProto()), nil)}
+	for i := range int(parts.Total()) {
+		pieces = append(pieces, parts.GetPart(i).Bytes)
+	}
+	return pieces
 }
 
 func appendParts(data []byte, parts *types.PartSet) []byte {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,12 +32,13 @@ const (
 // A disk holds the decided blocks, and the notes from which consensus resumes
 // an open height.
 //
-// Everything goes through one Pebble log, so a crash leaves some prefix of
+// Everything takes effect through one Pebble log, so a crash leaves some prefix of
 // what was written. It is synced before something is signed, which makes all that led
 // to the signature durable at once, and before a block is read. The locks on
 // a block that was lost would have it decided again, but a recovery voids those.
 type disk struct {
 	*fuse
+	bulk  *bulk
 	watch Watcher
 	open  sync.RWMutex // held for reading while db is in use
 	db    *pebble.DB   // nil once closed
@@ -44,12 +46,17 @@ type disk struct {
 
 	mu     sync.Mutex
 	head   int64
-	notes  bytes.Buffer // not yet written
-	chunks int64        // of notes written at height head+1
+	notes  bytes.Buffer       // not yet written
+	chunks int64              // of notes written at height head+1
+	files  map[int64]bulkFile // by chunk: those that this run has written at that height
+	places map[*byte]place    // by first byte: the parts that are in those notes
 }
 
+// A place is where some bytes lie in the notes.
+type place struct{ chunk, start, size int64 }
+
 func openDisk(cfg Config, fs vfs.FS) (*disk, error) {
-	d := &disk{fuse: newFuse(cfg.Dir, cfg.Logger), watch: cfg.Watch}
+	d := &disk{fuse: newFuse(cfg.Dir, cfg.Logger), watch: cfg.Watch, files: map[int64]bulkFile{}, places: map[*byte]place{}}
 	options := d.guard(diskOptions(fs))
 	err := d.attempt(func() (err error) {
 		d.db, err = pebble.Open(filepath.Join(cfg.Dir, "blocks"), options)
@@ -58,7 +65,11 @@ func openDisk(cfg Config, fs vfs.FS) (*disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	base, head, err := d.numbers([]byte{blockPrefix})
+	var base, head int64
+	d.bulk, err = openBulk(fs, cfg.Dir)
+	if err == nil {
+		base, head, err = d.numbers([]byte{blockPrefix})
+	}
 	if err == nil {
 		_, d.chunks, err = d.numbers(key(notesPrefix, head+1))
 	}
@@ -111,8 +122,8 @@ func (d *disk) numbers(prefix []byte) (first, last int64, err error) {
 	return first, last, it.Close()
 }
 
-// write applies all that fill puts in a batch, or none of it.
-func (d *disk) write(durability *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
+// write durably applies all that fill puts in a batch, or none of it.
+func (d *disk) write(fill func(*pebble.Batch) error) error {
 	d.open.RLock()
 	defer d.open.RUnlock()
 	if d.db == nil {
@@ -122,7 +133,7 @@ func (d *disk) write(durability *pebble.WriteOptions, fill func(*pebble.Batch) e
 	if err := fill(batch); err != nil {
 		return errors.Join(err, batch.Close())
 	}
-	return d.attempt(func() error { return errors.Join(batch.Commit(durability), batch.Close()) })
+	return d.attempt(func() error { return errors.Join(batch.Commit(pebble.Sync), batch.Close()) })
 }
 
 func (d *disk) timed(began time.Time, toSign bool) { d.watch.Wrote(time.Since(began), toSign) }
@@ -159,6 +170,20 @@ func (d *disk) read(k []byte) (value []byte, err error) {
 	return value, closer.Close()
 }
 
+// getExpanded is get for a height's block or notes.
+func (d *disk) getExpanded(height int64, k []byte) ([]byte, error) {
+	value, err := d.get(k)
+	if err != nil {
+		return nil, err
+	}
+	value, err = d.bulk.expand(value)
+	if err != nil && height >= d.base.Load() { // or else it was pruned meanwhile
+		d.blow(err)
+		return nil, context.Cause(d.fate)
+	}
+	return value, err
+}
+
 // find is get for a key that may be missing.
 func (d *disk) find(k []byte) ([]byte, error) {
 	value, err := d.get(k)
@@ -176,7 +201,7 @@ func (d *disk) height() int64 {
 
 // block returns an encoded decided block.
 func (d *disk) block(height int64) ([]byte, error) {
-	data, err := d.get(key(blockPrefix, height))
+	data, err := d.getExpanded(height, key(blockPrefix, height))
 	if height < d.base.Load() {
 		err = ErrPruned
 	}
@@ -186,13 +211,13 @@ func (d *disk) block(height int64) ([]byte, error) {
 	return data, nil
 }
 
-// appendBlock stores the next block, and drops the notes that led to it.
-func (d *disk) appendBlock(decided []byte) error {
+// appendBlock stores the next block, which is these pieces together, and drops the notes that led to it.
+func (d *disk) appendBlock(pieces ...[]byte) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	defer d.timed(time.Now(), false)
-	err := d.write(pebble.Sync, func(batch *pebble.Batch) error {
-		err := batch.Set(key(blockPrefix, d.head+1), decided, nil)
+	err := d.write(func(batch *pebble.Batch) error {
+		err := batch.Set(key(blockPrefix, d.head+1), d.join(pieces), nil)
 		for chunk := range d.chunks {
 			err = errors.Join(err, batch.Delete(key(notesPrefix, d.head+1, chunk+1), nil))
 		}
@@ -203,7 +228,26 @@ func (d *disk) appendBlock(decided []byte) error {
 	}
 	d.head, d.chunks = d.head+1, 0
 	d.notes.Reset()
+	clear(d.files)
+	clear(d.places)
 	return nil
+}
+
+// join returns a value that stands for some pieces. The caller holds mu.
+func (d *disk) join(pieces [][]byte) []byte {
+	if len(d.files) == 0 {
+		return slices.Concat(pieces...)
+	}
+	recipe := []byte(recipeMark)
+	for _, piece := range pieces {
+		at := d.places[&piece[0]]
+		if file, ok := d.files[at.chunk]; ok && at.size == int64(len(piece)) {
+			recipe = appendExtent(recipe, file, at.start, piece)
+		} else {
+			recipe = appendExtent(recipe, bulkFile{}, 0, piece)
+		}
+	}
+	return recipe
 }
 
 // fitting returns the height from which all blocks together fit in so many bytes. It reads none of them.
@@ -213,14 +257,23 @@ func (d *disk) fitting(bytes int64) (from int64, err error) {
 	if d.db == nil {
 		return 0, ErrClosed
 	}
+	files, err := d.bulk.list()
+	if err != nil {
+		return 0, durable.Failure(d.dir, err)
+	}
+	apart := map[int64]int64{}
+	for _, f := range files {
+		apart[f.Height] += f.Size
+	}
 	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: key(blockPrefix), UpperBound: key(blockPrefix + 1)})
 	if err != nil {
 		return 0, err
 	}
 	for ok := it.Last(); ok && from == 0; ok = it.Prev() {
-		value := it.LazyValue()
-		if bytes -= int64(value.Len()); bytes < 0 {
-			from = int64(binary.BigEndian.Uint64(it.Key()[1:])) + 1
+		value, height := it.LazyValue(), int64(binary.BigEndian.Uint64(it.Key()[1:]))
+		bytes -= int64(value.Len()) + apart[height]
+		if bytes < 0 {
+			from = height + 1
 		}
 	}
 	if err := it.Close(); err != nil {
@@ -232,9 +285,17 @@ func (d *disk) fitting(bytes int64) (from int64, err error) {
 // prune drops the blocks below a height, which must not be above the head.
 func (d *disk) prune(height int64) error {
 	base := d.base.Swap(height)
-	return d.write(pebble.NoSync, func(batch *pebble.Batch) error {
+	return d.dropBelow(height, func(batch *pebble.Batch) error {
 		return batch.DeleteRange(key(blockPrefix, base), key(blockPrefix, height), nil)
 	})
+}
+
+// dropBelow makes a write that leaves nothing below a height, and then removes those heights' files.
+func (d *disk) dropBelow(height int64, fill func(*pebble.Batch) error) error {
+	if err := d.write(fill); err != nil {
+		return err
+	}
+	return d.attempt(func() error { return d.bulk.removeBelow(height) })
 }
 
 // reclaim frees the files of pruned blocks, which Pebble would get round to only in its own time.
@@ -251,7 +312,7 @@ func (d *disk) reclaim() error {
 // startAt replaces all blocks and notes by one block above them. The epochs
 // stay. The disk must then be closed.
 func (d *disk) startAt(height int64, decided []byte) error {
-	return d.write(pebble.Sync, func(batch *pebble.Batch) error {
+	return d.dropBelow(height, func(batch *pebble.Batch) error {
 		return errors.Join(
 			batch.DeleteRange(key(blockPrefix), key(blockPrefix+1), nil),
 			batch.DeleteRange(key(notesPrefix), key(notesPrefix+1), nil),
@@ -261,12 +322,12 @@ func (d *disk) startAt(height int64, decided []byte) error {
 
 // saveHandover durably stores what began an epoch.
 func (d *disk) saveHandover(epoch int64, data []byte) error {
-	return d.write(pebble.Sync, func(batch *pebble.Batch) error { return batch.Set(key(epochPrefix, epoch), data, nil) })
+	return d.write(func(batch *pebble.Batch) error { return batch.Set(key(epochPrefix, epoch), data, nil) })
 }
 
 // dropHandovers durably forgets the epochs from this one on.
 func (d *disk) dropHandovers(from int64) error {
-	return d.write(pebble.Sync, func(batch *pebble.Batch) error {
+	return d.write(func(batch *pebble.Batch) error {
 		return batch.DeleteRange(key(epochPrefix, from), key(epochPrefix+1), nil)
 	})
 }
@@ -281,18 +342,33 @@ func (d *disk) Write(note []byte) (int, error) {
 	return d.notes.Write(note)
 }
 
+// notePart runs a write of notes, and remembers where that put a block's part, which must never change.
+func (d *disk) notePart(part []byte, write func() error) error {
+	d.mu.Lock()
+	before := d.notes.Len()
+	d.mu.Unlock()
+	err := write()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if i := bytes.Index(d.notes.Bytes()[before:], part); i >= 0 && len(part) > 0 {
+		d.places[&part[0]] = place{d.chunks + 1, int64(before + i), int64(len(part))}
+	}
+	return err
+}
+
 // dropNotes durably forgets all that consensus heard at the open height.
 func (d *disk) dropNotes() error {
-	return d.write(pebble.Sync, func(batch *pebble.Batch) error { return batch.DeleteRange(key(notesPrefix), key(notesPrefix+1), nil) })
+	return d.write(func(batch *pebble.Batch) error { return batch.DeleteRange(key(notesPrefix), key(notesPrefix+1), nil) })
 }
 
 func (d *disk) sync() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	defer d.timed(time.Now(), true)
-	err := d.write(pebble.Sync, func(batch *pebble.Batch) error {
-		return batch.Set(key(notesPrefix, d.head+1, d.chunks+1), d.notes.Bytes(), nil)
-	})
+	value, err := d.setAside(d.notes.Bytes())
+	if err == nil {
+		err = d.write(func(batch *pebble.Batch) error { return batch.Set(key(notesPrefix, d.head+1, d.chunks+1), value, nil) })
+	}
 	if err != nil {
 		return fmt.Errorf("writing notes on height %d: %w", d.head+1, err)
 	}
@@ -301,19 +377,60 @@ func (d *disk) sync() error {
 	return nil
 }
 
+// setAside returns a value that stands for the next chunk of notes. The caller holds mu.
+func (d *disk) setAside(notes []byte) ([]byte, error) {
+	if len(notes) < bulkBytes {
+		return notes, nil
+	}
+	file := bulkFile{d.head + 1, d.chunks + 1, int64(len(notes))}
+	recipe := appendExtent([]byte(recipeMark), file, 0, notes)
+	if err := d.attempt(func() error { return d.bulk.write(file, notes) }); err != nil {
+		d.notes = bytes.Buffer{} // The write may still be under way.
+		return nil, err
+	}
+	d.files[file.Chunk] = file
+	return recipe, nil
+}
+
 // readNotes returns the durable notes on the open height.
 func (d *disk) readNotes() ([]byte, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var notes []byte
 	for chunk := range d.chunks {
-		data, err := d.get(key(notesPrefix, d.head+1, chunk+1))
+		data, err := d.getExpanded(d.head+1, key(notesPrefix, d.head+1, chunk+1))
 		if err != nil {
 			return nil, durable.Failure(d.dir, fmt.Errorf("reading notes on height %d: %w", d.head+1, err))
 		}
 		notes = append(notes, data...)
 	}
 	return notes, nil
+}
+
+// backup makes dir a copy of the disk. Its failure does not blow the fuse.
+func (d *disk) backup(dir string) error {
+	d.bulk.keeping.Lock()
+	defer d.bulk.keeping.Unlock()
+	if err := d.checkpoint(filepath.Join(dir, "blocks")); err != nil {
+		return err
+	}
+	d.mu.Lock() // so that no file is half written
+	files, err := d.bulk.list()
+	d.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return d.bulk.copyTo(dir, files)
+}
+
+func (d *disk) checkpoint(dir string) error {
+	d.open.RLock()
+	defer d.open.RUnlock()
+	db := d.db
+	if db == nil {
+		return ErrClosed
+	}
+	return d.await(func() error { return pebblefs.Checkpoint(db, dir, pebble.WithFlushedWAL()) })
 }
 
 // close must wait until consensus, the only writer, has stopped.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
-	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
@@ -129,15 +129,17 @@ func (g *gossip) onVote(rs *cstypes.RoundState, v *types.Vote) {
 }
 
 // onProposed passes on this node's own proposal and its parts.
-func (g *gossip) onProposed(m *cmtcons.Message) {
+func (g *gossip) onProposed(own consensus.Message) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if p := m.GetProposal(); p != nil {
-		at := position{p.Proposal.Height, p.Proposal.Round}
-		g.deal(at, p.Proposal.BlockID.PartSetHeader.Total)
-		g.shelve(newFrame(kindProposal, at, encode(&p.Proposal)))
-	} else if p := m.GetBlockPart(); p != nil {
-		g.shelvePart(newFrame(kindPart, position{p.Height, p.Round}, encode(&p.Part)), p.Part.Index)
+	switch m := own.(type) {
+	case *consensus.ProposalMessage:
+		at := position{m.Proposal.Height, m.Proposal.Round}
+		g.deal(at, m.Proposal.BlockID.PartSetHeader.Total)
+		g.shelve(newFrame(kindProposal, at, encode(m.Proposal.ToProto())))
+	case *consensus.BlockPartMessage:
+		part, _ := m.Part.ToProto() // It fails only for nil.
+		g.shelvePart(newFrame(kindPart, position{m.Height, m.Round}, encode(part)), part.Index)
 	}
 }
 

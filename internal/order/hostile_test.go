@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -106,7 +107,7 @@ func (l *liar) decide(entry string) (*types.PartSet, *types.Commit) {
 }
 
 func encodeDecided(parts *types.PartSet, commit *types.Commit) []byte {
-	return appendDecided(nil, parts, commit)
+	return slices.Concat(decidedPieces(parts, commit)...)
 }
 
 func TestALaggardTakesOnlyProvenBlocks(t *testing.T) {

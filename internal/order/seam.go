@@ -87,10 +87,13 @@ func discardEvents(cs *consensus.State) error {
 	return errors.Join(bus.Start(), bus.Stop())
 }
 
-// isFromPeer reports whether what consensus notes is a message that gossip gave it.
-func isFromPeer(note consensus.WALMessage) bool {
-	sender := reflect.ValueOf(note).FieldByName("PeerID")
-	return sender.IsValid() && sender.String() != ""
+// inputOf returns the message that consensus is noting, or nil for a timeout.
+func inputOf(note consensus.WALMessage) (_ consensus.Message, fromPeer bool) {
+	fields := reflect.ValueOf(note)
+	if message := fields.FieldByName("Msg"); message.IsValid() {
+		return message.Interface().(consensus.Message), fields.FieldByName("PeerID").String() != ""
+	}
+	return nil, false
 }
 
 // discardBitmap takes from a set of votes its picture of who has voted, which

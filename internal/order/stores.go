@@ -10,7 +10,6 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/consensus"
-	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
@@ -30,7 +29,6 @@ type blockStore struct {
 	inspect func(*types.Block, *types.Commit) error // sees each block before the disk does
 	newest  atomic.Pointer[types.SignedHeader]      // nil before the first
 	stamped time.Time                               // the newest block's time, or the genesis's; for consensus's goroutine alone
-	encoded []byte                                  // room for the next; likewise
 }
 
 func (s *blockStore) Height() int64                      { return s.disk.height() }
@@ -50,8 +48,7 @@ func (s *blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit 
 		err = s.inspect(block, commit)
 	}
 	if err == nil {
-		s.encoded = appendDecided(s.encoded[:0], parts, commit)
-		err = s.disk.appendBlock(s.encoded)
+		err = s.disk.appendBlock(decidedPieces(parts, commit)...)
 	}
 	if err != nil {
 		s.fail(err)
@@ -126,8 +123,8 @@ type notebook struct {
 	encoder *consensus.WALEncoder // onto the disk
 	unread  []byte                // what the disk held on the open height at the start
 	resumed int64                 // the height of the newest block at the start
-	// proposed receives this node's own proposal, and then its parts.
-	proposed func(*cmtcons.Message)
+	// proposed receives this node's own messages, such as its proposal and then its parts.
+	proposed func(consensus.Message)
 	signer   *signer
 }
 
@@ -138,12 +135,16 @@ func (n *notebook) Write(message consensus.WALMessage) error {
 	case types.EventDataRoundState, consensus.EndHeightMessage:
 		return nil // A replay ignores steps, and a block is its own marker.
 	}
-	if err := n.encoder.Encode(&consensus.TimedWALMessage{Msg: message}); err != nil || isFromPeer(message) {
-		return err
+	input, fromPeer := inputOf(message)
+	write := func() error { return n.encoder.Encode(&consensus.TimedWALMessage{Msg: message}) }
+	var err error
+	if m, ok := input.(*consensus.BlockPartMessage); ok {
+		err = n.disk.notePart(m.Part.Bytes, write)
+	} else {
+		err = write()
 	}
-	note, err := consensus.WALToProto(message)
-	if input := note.GetMsgInfo(); input != nil {
-		n.proposed(&input.Msg)
+	if err == nil && !fromPeer {
+		n.proposed(input)
 	}
 	return err
 }
