@@ -54,30 +54,34 @@ func newCrowd(cfg Config, keys []ed25519.PrivateKey) *crowd {
 
 	ctx, real := context.Background(), cfg.Members[cfg.Self]
 	calls, callers := c.chain.latest().neighbours(cfg.Self, cfg.Peers)
-	linked := make(chan *neighbour, len(calls)+len(callers))
-	gossip := func(link *mesh.Link) {
-		n := &neighbour{link: link, has: map[packedVote]bool{}}
-		linked <- n
-		go n.speak(c.rest())
-		c.listen(n)
-	}
+	var linked sync.WaitGroup
 	for i, member := range cfg.Members {
 		if i == cfg.Self {
 			continue
 		}
+		n, onLink := &neighbour{has: map[packedVote]bool{}}, func() {}
+		if slices.Contains(calls, i) || slices.Contains(callers, i) {
+			linked.Add(1)
+			c.neighbours, onLink = append(c.neighbours, n), sync.OnceFunc(linked.Done)
+		}
+		gossip := func(link *mesh.Link) {
+			defer link.Close()
+			onLink()
+			go n.speak(link, c.rest())
+			c.listen(link, n)
+		}
 		m := sure(mesh.Listen(member.Addr, keys[i]))
 		m.SetMembers([]mesh.Member{{Number: cfg.Self, Key: real.Key, Addr: real.Addr}})
 		go m.Serve(ctx, mesh.Service{Name: cfg.Service("gossip"), Serve: gossip}, mesh.Service{Name: cfg.Service("offers"), Serve: c.takeOffers})
-		for slices.Contains(callers, i) && sleep(ctx, 20*time.Millisecond) {
-			if link, err := m.Dial(ctx, cfg.Self, cfg.Service("gossip")); err == nil {
-				go gossip(link)
-				break
+		go func() {
+			for slices.Contains(callers, i) && sleep(ctx, redialInterval) {
+				if link, err := m.Dial(ctx, cfg.Self, cfg.Service("gossip")); err == nil {
+					gossip(link)
+				}
 			}
-		}
+		}()
 	}
-	for range cap(linked) {
-		c.neighbours = append(c.neighbours, <-linked)
-	}
+	linked.Wait()
 	return c
 }
 
@@ -87,9 +91,9 @@ func (c *crowd) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (
 	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(r.Txs)), AppHash: c.chain.past(r.Height + 1)}, nil
 }
 
-func (c *crowd) listen(n *neighbour) {
+func (c *crowd) listen(link *mesh.Link, n *neighbour) {
 	for {
-		f, err := readFrame(n.link, gossipLimits(len(c.keys)), 0)
+		f, err := readFrame(link, gossipLimits(len(c.keys)), 0)
 		if err != nil {
 			return
 		}
@@ -98,7 +102,7 @@ func (c *crowd) listen(n *neighbour) {
 			c.reached.Store(max(c.reached.Load(), f.at().height))
 			n.send(newFrame(kindStatus, f.at(), []byte{0}))
 		case kindVote, kindVotes:
-			n.onVotes(sure(votesIn(f)))
+			n.onVotes(sure(votesIn(f, nil)))
 		case kindPull:
 			c.mu.Lock()
 			for i, part := range c.parts {
@@ -232,7 +236,6 @@ func (c *crowd) flood(start time.Time, steps ...[]*types.Vote) {
 
 // A neighbour is one of the real node's gossip peers. Like a real one, it rests between writes, and sends no vote back.
 type neighbour struct {
-	link   *mesh.Link
 	mu     sync.Mutex
 	has    map[packedVote]bool
 	frames [][]byte
@@ -266,8 +269,8 @@ func (n *neighbour) send(frames ...frame) {
 	}
 }
 
-func (n *neighbour) speak(rest time.Duration) {
-	for n.link.Write(n.takeDue(time.Now())...) == nil {
+func (n *neighbour) speak(link *mesh.Link, rest time.Duration) {
+	for link.Write(n.takeDue(time.Now())...) == nil {
 		time.Sleep(rest*3/4 + rand.N(rest/2))
 	}
 }

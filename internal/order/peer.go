@@ -16,8 +16,9 @@ const (
 
 // A peer is the far end of a gossip link. The gossip's mutex guards it.
 type peer struct {
-	link *mesh.Link
-	wake chan struct{}
+	link   *mesh.Link
+	wake   chan struct{}
+	packed []packedVote // room for one frame's votes; for the link's reader alone
 
 	at       position  // where it last said that it was
 	cursor   int       // items before this were considered at that position

@@ -86,10 +86,11 @@ func (m moment) spareWait() time.Duration { return m.proposeLimit / 2 }
 // A vote that has been noted is never new again. So those ahead of any junk in a frame go on
 // all the same, or a liar could keep a node from ever counting them.
 func (g *gossip) admitVotes(p *peer, f frame) (news bool, err error) {
-	packed, err := votesIn(f)
+	packed, err := votesIn(f, p.packed)
 	if err != nil {
 		return false, err
 	}
+	p.packed = packed
 	votes, err := g.noteVotes(p, packed)
 	if len(votes) == 0 {
 		return false, err
@@ -117,7 +118,7 @@ func (g *gossip) noteVotes(p *peer, packed []packedVote) (votes []*types.Vote, _
 		} else if !fresh {
 			continue
 		}
-		v, err := r.unpackVote(&packed[i])
+		v, err := r.unpackVote(packed[i])
 		if err != nil {
 			return votes, err
 		}

@@ -36,11 +36,11 @@ func TestAVoteIsUnpackedAsItWasSigned(t *testing.T) {
 		for _, when := range []time.Time{{}, time.Unix(0, 0).UTC(), time.Now().Round(0).UTC(), endOfTime} {
 			v := l.vote(1, precommit, choice)
 			v.Timestamp = when
-			votes, err := votesIn(packed(v))
+			votes, err := votesIn(packed(v), nil)
 			if err != nil {
 				t.Fatal(err)
 			}
-			if got, err := l.victim.chain.latest().unpackVote(&votes[0]); !reflect.DeepEqual(got, v) {
+			if got, err := l.victim.chain.latest().unpackVote(votes[0]); !reflect.DeepEqual(got, v) {
 				t.Errorf("%v became %v: %v", v, got, err)
 			}
 		}
@@ -143,7 +143,7 @@ func TestOnlyOneOfAValidatorsVotesInAStepIsPassedOn(t *testing.T) {
 	frames, _ := s.victim.gossip.outgoing(&peer{at: position{height: 1}})
 	var passed []packedVote
 	for _, f := range frames {
-		votes, _ := votesIn(f)
+		votes, _ := votesIn(f, nil)
 		passed = append(passed, votes...)
 	}
 	if len(passed) != 2 {

@@ -47,8 +47,8 @@ func packVote(v *types.Vote) (p packedVote) {
 	return p
 }
 
-// unpackVote returns a well-formed vote, which shares p's memory.
-func (r *roster) unpackVote(p *packedVote) (*types.Vote, error) {
+// unpackVote returns a well-formed vote.
+func (r *roster) unpackVote(p packedVote) (*types.Vote, error) {
 	place := int(binary.BigEndian.Uint16(p.row[:]))
 	when := timestamppb.Timestamp{Seconds: int64(binary.BigEndian.Uint64(p.row[2:])), Nanos: int32(binary.BigEndian.Uint32(p.row[10:]))}
 	if place >= r.size() || !when.IsValid() {
@@ -69,20 +69,20 @@ func (r *roster) unpackVote(p *packedVote) (*types.Vote, error) {
 	return v, nil
 }
 
-// votesIn returns those of a kindVote or kindVotes frame.
-func votesIn(f frame) ([]packedVote, error) {
+// votesIn returns those of a kindVote or kindVotes frame. It may overwrite room.
+func votesIn(f frame, room []packedVote) ([]packedVote, error) {
 	if f.kind() == kindVote {
 		v, err := decodeVote(f)
 		if err != nil {
 			return nil, err
 		}
-		return []packedVote{packVote(v)}, nil
+		return append(room[:0], packVote(v)), nil
 	}
 	body := f.body()
 	if len(body) <= choiceBytes || (len(body)-choiceBytes)%rowBytes != 0 {
 		return nil, errMalformed
 	}
-	head, votes := voteHead{f.at(), [choiceBytes]byte(body)}, make([]packedVote, 0, len(body)/rowBytes)
+	head, votes := voteHead{f.at(), [choiceBytes]byte(body)}, room[:0]
 	for row := range slices.Chunk(body[choiceBytes:], rowBytes) {
 		votes = append(votes, packedVote{head, [rowBytes]byte(row)})
 	}
