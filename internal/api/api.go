@@ -8,7 +8,7 @@
 //	who is asking  credentials.go signed.go privacy.go visit.go keys.go
 //	questions      questions.go batch.go submit.go find.go records.go statements.go
 //	many at once   lists.go filter.go reports.go history.go feed.go events.go webhooks.go
-//	the frame      routes.go document.go problem.go serve.go limits.go shares.go room.go
+//	the frame      routes.go document.go problem.go serve.go limits.go shares.go room.go turnstile.go
 package api
 
 import (

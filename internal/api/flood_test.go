@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/api"
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 type slowLog struct{ api.Backend }
@@ -24,7 +23,6 @@ func (s slowLog) Sync(ctx context.Context) error {
 // The node has one processor, and its log has become slow. The test plays the log, which needs
 // a few turns for its next block, just as a flood arrives. It counts turns, so the machine's speed is no matter.
 func TestAFloodOfRequestsDoesNotGoAheadOfASlowLog(t *testing.T) {
-	known.BugByTiming(t, "V31", "requests went ahead of the log's")
 	const flood, turns = 2000, 20
 	node := newNetwork(t).nodes[0]
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))

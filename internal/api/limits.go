@@ -32,7 +32,7 @@ var errNoTurn = errors.New("it is busy with other large requests")
 // guard bounds the requests in progress, turns anonymous writes away unread,
 // and gives the mux's own errors the form of every other.
 func guard(mux, signed *http.ServeMux) http.Handler {
-	slots, large := newRoom(maxRequests), newLargeTurns()
+	slots, entrance, large := newRoom(maxRequests), newTurnstile(), newLargeTurns()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store") // A cached read could go backward.
@@ -44,6 +44,10 @@ func guard(mux, signed *http.ServeMux) http.Handler {
 		}
 		defer slot.leave()
 		v.seats = append(v.seats, slot)
+		if err := entrance.pass(r.Context()); err != nil {
+			unsure(err).write(w)
+			return
+		}
 		if _, pattern := mux.Handler(r); pattern == "" {
 			v.temperAstray(noRoute(mux, r)).write(w)
 			return
