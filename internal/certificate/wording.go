@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
 )
 
@@ -33,6 +34,18 @@ func (r *Round) Author() int {
 		return w.Count.Leader
 	}
 	return r.Count.Leader
+}
+
+// explanation returns its author's, or else that of the first agreeing seat that gave one, or nil.
+func (r *Round) explanation() *record.Explanation {
+	e := r.Hearing.Explanation(r.Author())
+	for seat := range r.Count.Agreed.All {
+		if e != nil {
+			break
+		}
+		e = r.Hearing.Explanation(seat)
+	}
+	return e
 }
 
 // wording returns the one that passed a seat's text, or nil.
@@ -105,7 +118,7 @@ func (k *Counter) texts(r *Round, onlyFirst bool) (texts []int) {
 
 // keepsText reports whether the old text has passed by the votes on the subject, which saves the appeal a hearing.
 func (k *Counter) keepsText(r *Round) bool {
-	votes := k.h.Unpacked(k.asCase.Template())
+	votes := k.h.Said(k.asCase.Template())
 	keeping := k.h.seats(func(vote int) bool { return votes[vote].KeepsText || !votes[vote].Speaks() })
 	bars := k.input.Bars
 	bars.Sure = r.Count.Sure

@@ -17,6 +17,7 @@
 //
 //	read.go      sorting and hashing a block's votes, beside the kernel
 //	rows.go      how seats lie in memory
+//	fetch.go     reading memory ahead of its use
 //	effects.go   duties, notices, and why a question got no answer
 //	pace.go      how much one block takes up, of what has waited and of costly counts
 //	view.go      what others may see
@@ -111,10 +112,11 @@ type Kernel struct {
 
 	// And this only saves allocations, or waiting for memory.
 	left     []*Hearing // in this block, for the rest of which they keep their slabs
+	told     []*Hearing // by the last [Kernel.Touched]
 	slabs    slabs
 	counters []*counter // that no question has
 	opened   record.Pad
-	fetched  uint64
+	fetched  int // a sum of what was, or the compiler would drop the reads
 }
 
 type state struct {

@@ -55,10 +55,15 @@ const (
 func (k *Kernel) Ration(h *Hearing, looked certificate.Clock) (paced bool) {
 	honest := max(len(h.is.Record.Votes)-ballot.Liars(h.Validators()), 0)
 	pairs := time.Duration(honest * len(h.is.Record.Votes))
+	var lenders []*Question
 	for i, q := range h.byTurn() {
 		var price, unpaid time.Duration
 		if !paced { // Pricing is work too.
 			price, unpaid = q.votesWork()
+			if unpaid > freeCount && q.borrow(&lenders) {
+				unpaid = min(unpaid, h.priceUnruled())
+			}
+			unpaid += h.earlierWork()
 			paced = i > 0 && unpaid > freeCount && k.spent.counting.over()
 		}
 		q.aside = paced && !k.Held(q)
@@ -82,6 +87,31 @@ func (k *Kernel) Ration(h *Hearing, looked certificate.Clock) (paced bool) {
 		}
 	}
 	return paced
+}
+
+// mostLenders is how many different kinds of terms share their rulings on one hearing.
+const mostLenders = 16
+
+// borrow has a question take its rulings from an earlier one under like terms, and reports whether it has. If not, it may lend its own.
+func (q *Question) borrow(lenders *[]*Question) bool {
+	if q.is.Passed != nil {
+		return false
+	}
+	if slices.ContainsFunc(*lenders, func(from *Question) bool { return q.counting().Borrow(&from.counting().Counter) }) {
+		return true
+	}
+	if len(*lenders) < mostLenders {
+		*lenders = append(*lenders, q)
+	}
+	return false
+}
+
+// priceUnruled returns the price of a hearing's votes for a question that need not rule on them.
+func (h *Hearing) priceUnruled() (price time.Duration) {
+	for _, vote := range h.is.Record.Votes {
+		price += time.Duration(len(vote))*voteByteWork + time.Duration(len(h.is.Record.Votes))*pairWork
+	}
+	return price
 }
 
 // byTurn returns a hearing's questions, and first those that have gone longest without a turn.
@@ -108,22 +138,32 @@ func (q *Question) votesWork() (paid, unpaid time.Duration) {
 	return 0, *q.recount
 }
 
+// earlierWork prices the count of the split that a hearing follows, which each of its questions makes too.
+func (h *Hearing) earlierWork() (price time.Duration) {
+	if r := h.is.Record.Earlier; r != nil {
+		for _, vote := range r.Votes {
+			price += time.Duration(len(vote))*(voteByteWork+contract.CheckedByteWork) + time.Duration(len(r.Votes))*dividedWork
+		}
+	}
+	return price
+}
+
 // priceNewVotes returns the price of all of a hearing's votes, and looks only at those that it has not seen.
 func (q *Question) priceNewVotes(h *certificate.Hearing) time.Duration {
 	for ; q.priced < len(h.Votes); q.priced++ {
-		q.price += q.priceVote(h.Votes[q.priced], h.Unpacked(q.asked.Template())[q.priced])
+		q.price += q.priceVote(h.Votes[q.priced], h.Said(q.asked.Template())[q.priced])
 	}
 	return q.price + time.Duration(q.priced*q.priced)*pairWork
 }
 
-func (q *Question) priceVote(packed record.Vote, vote contract.Vote) time.Duration {
-	return q.asked.VoteWork(vote) + time.Duration(len(packed))*voteByteWork
+func (q *Question) priceVote(packed record.Vote, said certificate.Said) time.Duration {
+	return q.asked.VoteWork(said.Vote) + time.Duration(len(packed))*voteByteWork
 }
 
 // priceVotes leaves so many of the costliest votes unpaid. Liars can make theirs as costly as any, and must not use up an application's ration.
 func (q *Question) priceVotes(h *certificate.Hearing, liars int) (paid, unpaid time.Duration) {
 	prices := make([]time.Duration, len(h.Votes))
-	for i, vote := range h.Unpacked(q.asked.Template()) {
+	for i, vote := range h.Said(q.asked.Template()) {
 		prices[i] = q.priceVote(h.Votes[i], vote) + time.Duration(len(h.Votes))*pairWork
 	}
 	slices.Sort(prices)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/errand"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/model"
@@ -41,6 +42,9 @@ const (
 	// pause lets events gather, so that a busy desk begins several errands for one
 	// waking of the process and one write to the provider. A call takes a second.
 	pause = 10 * time.Millisecond
+
+	// saveGap lets one sync of the disk cover the grounds of many commitments, which mostly wait for the next block anyway.
+	saveGap = 80 * time.Millisecond
 )
 
 // A Desk is safe for concurrent use. Only the goroutine in Run touches its judge.
@@ -101,6 +105,9 @@ func (d *Desk) Assign(clock certificate.Clock, duties []kernel.Duty) {
 		d.judge.OnDuties(now, clock, duties)
 	})
 }
+
+// DropTasks is [judge.Judge.DropTasks].
+func (d *Desk) DropTasks() { d.post(func(time.Time) { d.judge.DropTasks() }) }
 
 // Then calls done once all that the judge can say at once, to what it has been
 // told so far, has been given to send. The desk does not pause before that.
@@ -207,12 +214,18 @@ func (d *Desk) saveAndCommit() {
 			more := <-d.unsaved
 			all.Grounds, all.Records.Commits = append(all.Grounds, more.Grounds...), append(all.Records.Commits, more.Records.Commits...)
 		}
+		rested := time.After(saveGap)
 		d.notebook.saveInTime(all.Grounds)
 		d.send(all.Records)
+		select {
+		case <-rested:
+		case <-d.stopped:
+		}
 	}
 }
 
 func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
+	errand.GrowStack()
 	page := d.web.Read(web.Ranked(web.For(ctx, f.For()), uint64(f.Oldest)), f.Request)
 
 	d.counting.Lock()
@@ -221,10 +234,11 @@ func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
 		d.counts.FetchErrors++
 	}
 	d.counting.Unlock()
-	d.post(func(now time.Time) { d.judge.OnFetched(now, f, page) })
+	d.post(func(now time.Time) { d.judge.OnFetched(now, f, &page) })
 }
 
 func (d *Desk) call(ctx context.Context, c *judge.Call, hearing record.HearingID, payer string) {
+	errand.GrowStack()
 	reply, spent, err := Ask(ctx, d.model, c)
 	d.countCall(c, spent, err)
 	d.post(func(now time.Time) {

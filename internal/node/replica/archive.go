@@ -22,12 +22,8 @@ type Ended struct {
 // Ended returns a question that has ended, or nil. Just after a restart it may
 // know of endings that the hall has yet to replay. It reads the vote record only if asked to.
 func (r *Replica) Ended(id record.QuestionID, withRecord bool) (*Ended, error) {
-	location, found, err := r.stored().Locate(id)
-	if err != nil || !found {
-		return nil, err
-	}
-	result, err := r.store.Result(location.Seq)
-	if err != nil {
+	result, found, err := r.stored().Find(id)
+	if !found {
 		return nil, err
 	}
 	ended, err := r.withProof(result, withRecord)
@@ -181,13 +177,6 @@ func (r *Replica) EndedCount() uint64 {
 	return r.ended.Load()
 }
 
-// stored returns the store, once it has every question that the hall has forgotten.
-func (r *Replica) stored() *store.Store {
-	r.storing.RLock()
-	defer r.storing.RUnlock()
-	return r.store
-}
-
 func (r *Replica) withProof(result store.Result, withRecord bool) (Ended, error) {
 	proof, err := r.prove(result.Location.Height, result.Leaf, result.Statement)
 	if err != nil || !withRecord {
@@ -207,7 +196,7 @@ func (r *Replica) coldRecord(result store.Result) ([]byte, error) {
 	if record.Decode(result.Statement, &sealed) != nil || sealed.Result == nil {
 		return nil, nil
 	}
-	encoded, err := r.Cold.Record(result, func(whole []byte) bool { return record.Hash("record", whole) == sealed.Result.Record })
+	encoded, err := r.Cold.Record(result, sealed.Result.Covers)
 	if errors.Is(err, store.ErrColdSilent) {
 		return nil, err
 	}
@@ -241,7 +230,7 @@ type archive struct{ *Replica }
 func (a archive) Ended(id record.QuestionID) (request record.Digest, height uint64, ok bool) {
 	if a.applying != nil {
 		if location, looked := a.applying.rehearsal.archived[id]; looked {
-			return location.Request, location.Height, location.Seq > 0
+			return location.Request, location.Height, location.Height > 0
 		}
 	}
 	location, found, err := a.stored().Locate(id)

@@ -26,7 +26,7 @@ import (
 // seconds later, and it is saved once that height is sealed.
 type Checkpoint struct {
 	Label
-	Content [][]byte // in pieces: a summary, and then the hall's snapshot
+	Content [][]byte // in pieces: the sum of all ids, a summary, and then the hall's snapshot
 
 	cut *shelf.Layer // nil if it came from a peer
 }
@@ -139,7 +139,7 @@ func (r *Replica) take() *draft {
 	d := &draft{due: now.Clock + allowed, encoded: make(chan struct{})}
 	d.Network, d.Height, d.cut = r.network, now.Height, r.store.Shelf.Cut(now.Height)
 	d.due += min(time.Duration(d.cut.Rows())*summingARow, mostSumming)
-	first := record.Encode(summary{
+	first := record.AppendEncoded(record.Encode(&r.ids), summary{
 		Link: r.link, Noticed: r.noticed, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
 		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries,
 	})
@@ -159,10 +159,10 @@ func (d *draft) encode(first []byte, rest iter.Seq[[]byte]) {
 	d.Shelf, _ = d.cut.Summary() // After an error the store has failed, and no statement is made.
 }
 
-// dueDraft returns the draft whose statement goes under the next block's root,
+// dueDraft returns the draft whose statement goes under the root of the block after a moment,
 // if any. Only a node that is replaying, or starved, has to wait for it.
-func (r *Replica) dueDraft() (d *draft) {
-	if r.taken != nil && r.hall.Now().Clock >= r.taken.due {
+func (r *Replica) dueDraft(after certificate.Moment) (d *draft) {
+	if r.taken != nil && after.Clock >= r.taken.due {
 		d, r.taken = r.taken, nil
 		<-d.encoded
 		r.last.size = d.Size
@@ -199,7 +199,10 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 	content := bytes.NewBuffer(saved)
 	_, err = ReadLabel(content)
 	if err == nil {
-		saved, err = record.DecodeFirst(content.Bytes(), &s)
+		saved, err = record.DecodeFirst(content.Bytes(), &r.ids)
+	}
+	if err == nil {
+		saved, err = record.DecodeFirst(saved, &s)
 	}
 	if err != nil {
 		return fmt.Errorf("read the checkpoint: %w", err)
@@ -217,6 +220,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 		r.link.Height = label.Height
 		r.link.Root, _ = label.Proof.Root() // It has been verified.
 	}
+	r.latest.Store(nothingPending(label.Height))
 	r.ended.Store(s.Ended)
 	r.logBytes.Store(s.LogBytes)
 	r.last.logBytes = s.LogBytes

@@ -54,6 +54,9 @@ func NewLoader(network record.Network, genesis *home.Genesis, s *store.Store, he
 	if err != nil {
 		return nil, err
 	}
+	if r.ids, err = s.SumIDs(head.Ended, func() error { return nil }); err != nil {
+		return nil, err
+	}
 	r.link, r.last.logBytes = link, head.LogBytes
 	r.ended.Store(head.Ended)
 	r.logBytes.Store(head.LogBytes)
@@ -82,7 +85,7 @@ func (l *Loader) Finish(last record.Statement) error {
 	r, now := l.replica, l.hall.Now()
 	l.draft = r.take()
 	<-l.draft.encoded
-	leaves := statements{&store.Block{Level: store.Level{Height: now.Height}}}
+	leaves := &statements{block: &store.Block{Level: store.Level{Height: now.Height}}}
 	r.state(leaves, Applied{Block: hall.Block{Time: time.UnixMilli(now.Unix)}}, l.draft, new(Block))
 	leaves.add(last)
 	l.Level = leaves.block.Level

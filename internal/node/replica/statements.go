@@ -14,17 +14,23 @@ import (
 )
 
 // statements gathers what one height's seal will vouch for.
-type statements struct{ block *store.Block }
+type statements struct {
+	block   *store.Block
+	next    record.Statement // is encoded from here, so that none needs memory of its own
+	encoded record.Arena
+}
 
 // state lists what a block's seal will vouch for, and returns the leaf of each
 // reply that took its request. Snapshots rely on the link and the total coming first.
-func (r *Replica) state(leaves statements, applied Applied, d *draft, block *Block) (receipts []int) {
+func (r *Replica) state(leaves *statements, applied Applied, d *draft, block *Block) (receipts []int) {
 	level, ended, stored := &leaves.block.Level, applied.Effects.Ended, block.stored
 	var skipped uint64
 	if len(ended) > 0 {
 		skipped = block.spentSeqs - min(block.spentSeqs, r.ended.Load())
 	}
 	level.Total = record.Total{Ended: r.ended.Add(skipped + uint64(len(ended))), Unix: applied.Block.Time.UnixMilli()}
+	const others = 3 // the link, the total and a checkpoint
+	level.Leaves = make([]record.Digest, 0, len(applied.Effects.Replies)+len(ended)+others)
 	leaves.add(record.Statement{Link: &r.link})
 	level.Notices, r.noticed = r.noticed, record.Digest{}
 	leaves.add(level.Summary())
@@ -34,7 +40,9 @@ func (r *Replica) state(leaves statements, applied Applied, d *draft, block *Blo
 	}
 	leaves.block.Results = slices.Grow(leaves.block.Results, len(ended))
 	latest := map[string]uint64{} // by owner
-	for i, e := range inGroups(ended, runtime.GOMAXPROCS(0), r.encodeAll) {
+	endings := inGroups(ended, runtime.GOMAXPROCS(0), r.encodeAll)
+	for i := range endings {
+		e := &endings[i]
 		seq, owner := level.Total.Ended-uint64(len(ended)-1-i), e.result.Owner
 		if latest[owner] == 0 {
 			latest[owner] = r.previous(owner, seq)
@@ -59,15 +67,16 @@ func (r *Replica) previous(owner string, seq uint64) (previous uint64) {
 	return previous
 }
 
-func (s statements) add(statement record.Statement) (leaf int, encoded []byte) {
-	encoded = record.Encode(statement)
+func (s *statements) add(statement record.Statement) (leaf int, encoded []byte) {
+	s.next = statement
+	encoded = s.encoded.Encode(&s.next)
 	level := &s.block.Level
 	level.Leaves = append(level.Leaves, seal.Leaf(encoded))
 	return len(level.Leaves) - 1, encoded
 }
 
 // addReceipts returns the leaf of each reply that took its request.
-func (s statements) addReceipts(replies []accounts.Reply) []int {
+func (s *statements) addReceipts(replies []accounts.Reply) []int {
 	leaves := make([]int, len(replies))
 	for i := range replies {
 		if replies[i].Refusal == nil {
@@ -87,47 +96,26 @@ func receiptOf(taken *accounts.Reply) record.Statement {
 
 // An ending is a question's vote record, and the result that sums it up.
 type ending struct {
-	encoded []byte
+	head    []byte
+	parts   []record.Part
 	result  record.Result
-	shared  []*store.Part
 	grounds record.Digest
 }
 
 func (r *Replica) encodeAll(ended []*certificate.Question) []ending {
-	endings, parts := make([]ending, len(ended)), map[*certificate.Hearing]*store.Part{}
+	endings := make([]ending, len(ended))
+	var records certificate.Encoder
 	for i, q := range ended {
-		encoded := record.Encode(q)
-		endings[i] = ending{encoded: encoded, result: view.Result(q, record.Hash("record", encoded)), grounds: dossier.Digest(r.hall, q)}
-		for _, h := range joined(q) {
-			if parts[h] == nil {
-				parts[h] = store.NewPart(record.Encode(h))
-			}
-			endings[i].shared = append(endings[i].shared, parts[h])
-		}
+		e := &endings[i]
+		e.head, e.parts = records.Encode(q)
+		e.result, e.grounds = view.Result(q, record.RecordDigest(e.head)), dossier.Digest(r.hall, q)
 	}
 	return endings
 }
 
-// joined returns, in order, the hearings of each round that was called before a question was asked, for another.
-func joined(q *certificate.Question) (hearings []*certificate.Hearing) {
-	for _, r := range q.Rounds {
-		if r.Hearing.Called.Height >= q.Asked.Height {
-			break
-		}
-		hearings = append(hearings, r.Hearing)
-		for _, w := range r.Wordings {
-			hearings = append(hearings, w.Hearing)
-		}
-	}
-	return hearings
-}
-
-func (s statements) addResult(e ending, seq, skipped, previous uint64) {
-	result := &e.result
-	leaf, statement := s.add(record.Statement{Result: result, Seq: seq, Skipped: skipped, Previous: previous, Grounds: &e.grounds})
-	s.block.Results = append(s.block.Results, store.Result{
-		Location: store.Location{Seq: seq, Height: s.block.Level.Height, Request: result.Request},
-		ID:       result.Question, Leaf: leaf, Statement: statement, Record: e.encoded, Shared: e.shared,
-		Owner: result.Owner, Asker: result.Asked.App, Contract: result.Contract, Rank: result.Rank(seq),
-	})
+func (s *statements) addResult(e *ending, seq, skipped, previous uint64) {
+	leaf, statement := s.add(record.Statement{Result: &e.result, Seq: seq, Skipped: skipped, Previous: previous, Grounds: &e.grounds})
+	stored := store.NewResult(&e.result, seq, s.block.Level.Height, leaf, statement)
+	stored.Record, stored.Parts = e.head, e.parts
+	s.block.Results = append(s.block.Results, stored)
 }
