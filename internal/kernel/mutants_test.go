@@ -127,6 +127,13 @@ var mutants = map[string][5]string{
 	"a try need not read the link":           {"certificate/count.go", "v.lacks != contract.NoLink && k.q.Held() != nil", "false", "hall", "ALinkThatComesBack"},
 	"silence undoes a kept count":            {"certificate/round.go", "held != nil && !held.Kept.Count.Upholds", "held != nil && false", "hall", "CostsTheKeptCount"},
 	"a few seats cause a hold":               {"certificate/hold.go", "doubted != nil {", "doubted != nil && false {", "hall", "NorResizeAHold"},
+	"a twin may have heard fewer sites":      {"contract/twins.go", "bits.OnesCount64(sites) != heard", "heard < 0", "contract", "Twin"},
+	"a primary site has twins":               {"contract/twins.go", " || t.primary != nil", "", "contract", "Twin"},
+	"every vote is the first one's twin":     {"certificate/count.go", "return k.places[said.Twin]", "return k.places[0]", "certificate", "Twins"},
+	"a pad is of another hearing":            {"kernel/read.go", "voter.Hearing = v.hearing", "voter.Hearing = v.hearing + 1", "hall", "Stories"},
+	"a counter keeps its last question":      {"kernel/question.go", "c.begun = false\n\t\tc.Clear()", "", "hall", "Stories"},
+	"a slab has two hearings":                {"kernel/rows.go", "h.is.Bill.Reports = nil, nil, nil", "h.is.Bill.Reports = h.is.Record.Seats, h.steps, nil", "kernel", "Slab"},
+	"a place names no article":               {"kernel/votes.go", "h.is.Known, v.salt)", "nil, v.salt)", "hall", "HidingOrPlanting"},
 	"the reach is of one draw":               {"api/view/reach.go", "Last: last,", "Last: 0 * last,", "api/view", "ReachIsNotTheWorst"},
 }
 
