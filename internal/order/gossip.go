@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
-	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
@@ -77,7 +77,7 @@ type item struct {
 
 func newGossip(c *Comet, at position) *gossip {
 	return &gossip{
-		Comet: c, seed: maphash.MakeSeed(), sieve: sieve{wake: make(chan struct{}, 1)}, checked: newChecked(),
+		Comet: c, seed: maphash.MakeSeed(), sieve: sieve{wake: make(chan struct{}, 1), taken: map[voteHead]int{}}, checked: newChecked(),
 		at: at, news: time.Now(), pruned: map[mesh.Key]pruning{}, open: newShelf(at.height), previous: newShelf(0),
 	}
 }
@@ -129,15 +129,17 @@ func (g *gossip) onVote(rs *cstypes.RoundState, v *types.Vote) {
 }
 
 // onProposed passes on this node's own proposal and its parts.
-func (g *gossip) onProposed(m *cmtcons.Message) {
+func (g *gossip) onProposed(own consensus.Message) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if p := m.GetProposal(); p != nil {
-		at := position{p.Proposal.Height, p.Proposal.Round}
-		g.deal(at, p.Proposal.BlockID.PartSetHeader.Total)
-		g.shelve(newFrame(kindProposal, at, encode(&p.Proposal)))
-	} else if p := m.GetBlockPart(); p != nil {
-		g.shelvePart(newFrame(kindPart, position{p.Height, p.Round}, encode(&p.Part)), p.Part.Index)
+	switch m := own.(type) {
+	case *consensus.ProposalMessage:
+		at := position{m.Proposal.Height, m.Proposal.Round}
+		g.deal(at, m.Proposal.BlockID.PartSetHeader.Total)
+		g.shelve(newFrame(kindProposal, at, encode(m.Proposal.ToProto())))
+	case *consensus.BlockPartMessage:
+		part, _ := m.Part.ToProto() // It fails only for nil.
+		g.shelvePart(newFrame(kindPart, position{m.Height, m.Round}, encode(part)), part.Index)
 	}
 }
 
@@ -189,9 +191,10 @@ func (g *gossip) shelveFirsts(votes []*types.Vote) {
 	defer g.mu.Unlock()
 	for _, v := range votes {
 		if g.open.voted[slotOf(v)] {
-			continue
-		}
-		if it := g.shelveVote(v); it != nil {
+			if held := g.open.seen[g.idOfVote(packVote(v))]; held == nil || !held.shelved {
+				g.sieve.beWary()
+			}
+		} else if it := g.shelveVote(v); it != nil {
 			it.vote = new(packVote(v))
 		}
 	}
