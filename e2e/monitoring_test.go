@@ -148,7 +148,7 @@ func TestDataWasDamagedMissesARebuild(t *testing.T) {
 	l := startFour(t, time.Second, nil)
 	names := metricsReadBy(l, "../deploy/alerts.yaml", `alert: DataWasDamaged\s+expr: (.*)`)
 	n := l.Cluster.Nodes[3]
-	checkpoint := filepath.Join(n.Home.StoreDir(), "checkpoint.zst")
+	checkpoint := filepath.Join(n.Home.StoreDir(), "checkpoint.s2")
 	for _, err := os.Stat(checkpoint); err != nil && l.ctx.Err() == nil; _, err = os.Stat(checkpoint) {
 		time.Sleep(100 * time.Millisecond)
 	}

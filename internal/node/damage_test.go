@@ -33,7 +33,7 @@ func flipNearEnd(b []byte) []byte { b[max(0, len(b)-40)] ^= 16; return b }
 
 func (n *network) checkpointed(v int) {
 	before := n.gauge(v, "height")
-	path := filepath.Join(n.Cluster.Nodes[v].Home.StoreDir(), "checkpoint.zst")
+	path := filepath.Join(n.Cluster.Nodes[v].Home.StoreDir(), "checkpoint.s2")
 	for range 3 { // the last was taken after this call
 		last, _ := os.ReadFile(path)
 		n.await(fmt.Sprint("a checkpoint above height ", before), func() bool {
@@ -60,7 +60,7 @@ func TestANodeRebuildsWhateverIsDamaged(t *testing.T) {
 		{"store/results/*.sst", flipMiddle, true},
 		{"store/segments/results-*", flipMiddle, true},
 		{"store/segments/records-*", half, true},
-		{"store/checkpoint.zst", flipMiddle, true},
+		{"store/checkpoint.s2", flipMiddle, true},
 		{"log/blocks/*.sst", half, true},
 		{"log/blocks/*.log", flipMiddle, false},
 		{"log/blocks/MANIFEST-*", half, false},

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 	"github.com/tallyhall/tallyhall/internal/store/segment"
@@ -17,8 +17,11 @@ import (
 )
 
 // A checkpoint is tens of megabytes and soon replaced, so it has a file of its
-// own. The file is a zstd frame, whose checksum shows any damage.
-const checkpointFile = "checkpoint.zst"
+// own. The file is an S2 stream, which has checksums.
+const checkpointFile = "checkpoint.s2"
+
+// checkpointBlock is small, so that each reader is cheap, since peers can have many open.
+const checkpointBlock = 256 << 10
 
 const shelfDir = "shelf"
 
@@ -76,6 +79,11 @@ func (s *Store) AdoptCheckpoint(height uint64, pieces ...[]byte) error {
 	return s.Shelf.Adopt()
 }
 
+// ImportCheckpoint is for an upgrade, whose store has the shelf of this checkpoint already.
+func (s *Store) ImportCheckpoint(saved []byte) error {
+	return s.Fail(s.writeCompressed(s.fs.PathJoin(s.dir, checkpointFile), [][]byte{saved}))
+}
+
 func (s *Store) stage(height uint64, pieces [][]byte) error {
 	if err := s.Flush(); err != nil {
 		return err
@@ -103,11 +111,8 @@ func (s *Store) writeCompressed(path string, pieces [][]byte) error {
 	if err != nil {
 		return err
 	}
-	// A small window makes each reader cheap, and peers can have many open.
-	encoder, err := zstd.NewWriter(f, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
-	if err != nil {
-		return errors.Join(err, f.Close())
-	}
+	f = pebblefs.Steady(f)
+	encoder := s2.NewWriter(f, s2.WriterConcurrency(1), s2.WriterBlockSize(checkpointBlock))
 	for i := 0; i < len(pieces) && err == nil; i++ {
 		_, err = encoder.Write(pieces[i])
 	}
@@ -124,17 +129,13 @@ func (s *Store) openCheckpoint() (io.ReadCloser, error) {
 	if err != nil {
 		return nil, s.Fail(err)
 	}
-	decoder, err := zstd.NewReader(f, zstd.WithDecoderConcurrency(1))
-	if err != nil {
-		return nil, s.Fail(errors.Join(err, f.Close()))
-	}
-	return checkpointReader{s, f, decoder}, nil
+	return checkpointReader{f, s, s2.NewReader(f, s2.ReaderMaxBlockSize(checkpointBlock))}, nil
 }
 
 type checkpointReader struct {
+	io.Closer
 	store   *Store
-	file    io.Closer
-	decoder *zstd.Decoder
+	decoder *s2.Reader
 }
 
 func (r checkpointReader) Read(p []byte) (int, error) {
@@ -143,11 +144,6 @@ func (r checkpointReader) Read(p []byte) (int, error) {
 		err = r.store.Fail(fmt.Errorf("read %s: %w", checkpointFile, err))
 	}
 	return n, err
-}
-
-func (r checkpointReader) Close() error {
-	r.decoder.Close()
-	return r.file.Close()
 }
 
 // Checkpoint returns the whole of the newest checkpoint that was saved, or nil.

@@ -56,10 +56,25 @@ func (s *Store) Find(id record.QuestionID) (_ Result, found bool, _ error) {
 	return result, err == nil, err
 }
 
-// Locate is [Store.Find], for the location alone.
+// Locate is a quicker [Store.Find], for the location alone.
 func (s *Store) Locate(id record.QuestionID) (_ Location, found bool, _ error) {
-	result, found, err := s.Find(id)
-	return result.Location, found, err
+	seqs, err := s.seqsOf(id)
+	if err != nil || seqs[0] == 0 {
+		return Location{}, false, err
+	}
+	location, err := s.locationOf(id, seqs[0])
+	return location, err == nil, err
+}
+
+func (s *Store) locationOf(id record.QuestionID, seq uint64) (Location, error) {
+	s.indexing.RLock()
+	location, isRecent := s.recent.get(seq)
+	s.indexing.RUnlock()
+	if isRecent {
+		return location, nil
+	}
+	result, err := s.resultOf(id, seq)
+	return result.Location, err
 }
 
 // LocateAll is a quicker [Store.Locate] for many questions. The location of one that is not found is zero.
@@ -78,11 +93,9 @@ func (s *Store) LocateAll(ids []record.QuestionID) (map[record.QuestionID]Locati
 	}
 	slices.SortFunc(ended, func(i, j int) int { return cmp.Compare(seqs[i], seqs[j]) }) // so that no frame is read twice
 	for _, i := range ended {
-		result, err := s.resultOf(ids[i], seqs[i])
-		if err != nil {
+		if locations[ids[i]], err = s.locationOf(ids[i], seqs[i]); err != nil {
 			return nil, err
 		}
-		locations[ids[i]] = result.Location
 	}
 	return locations, nil
 }

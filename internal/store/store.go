@@ -79,6 +79,7 @@ type Store struct {
 	writing  sync.Mutex
 	indexing sync.RWMutex // held while the database has results that the index of ids lacks
 	writer   writer
+	recent   recent // under indexing
 }
 
 // Open opens the store in dir, or makes one. The real disk is [vfs.Default].

@@ -309,3 +309,21 @@ func TestAnApplicationsNextEventIsFoundByTheIndex(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARecentQuestionIsLocatedWithoutItsFrame(t *testing.T) {
+	var opened atomic.Int64
+	s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".seg") {
+			opened.Add(1)
+		}
+		return nil
+	})))
+	defer s.Close()
+	old, late := block(1), block(1+uint64(len(s.recent))*recentPage/2) // One takes the other's place.
+	must(t, cmp.Or(s.Write(old), s.Write(late)))
+	for frames, r := range []Result{late.Results[0], old.Results[0]} {
+		if got, _, err := s.Locate(r.ID); got != r.Location || opened.Load() != int64(frames) {
+			t.Errorf("result %d is at %+v, after %d frames: %v", r.Location.Seq, got, opened.Load(), err)
+		}
+	}
+}

@@ -57,6 +57,7 @@ func (s *Store) Write(b Block) error {
 	}
 	for i := range b.Results {
 		s.ids.Add(b.Results[i].ID, b.Results[i].Location.Seq)
+		s.recent.add(b.Results[i].Location)
 	}
 	return nil
 }

@@ -3,7 +3,12 @@ package upgrade
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/epoch"
@@ -36,14 +41,34 @@ func (r *Run) open(ctx context.Context, work workingCopy) (*source, error) {
 		return nil, err
 	}
 	old := &source{store: s, epoch: r.Home.Genesis.Epoch(r.Home.Network)}
-	if err := r.read(ctx, old); err != nil {
+	if err := r.read(ctx, old, work.path(sourceDir)); err != nil {
 		_ = s.Close() // It is only a copy.
 		return nil, err
 	}
 	return old, nil
 }
 
-func (r *Run) read(ctx context.Context, old *source) error {
+// importCheckpoint gives a store the old checkpoint in its directory, if there is one.
+func importCheckpoint(s *store.Store, dir string) error {
+	compressed, err := os.ReadFile(filepath.Join(dir, "checkpoint.zst"))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	decoder, _ := zstd.NewReader(nil) // It has no options to refuse.
+	defer decoder.Close()
+	saved, err := decoder.DecodeAll(compressed, nil)
+	if err != nil {
+		return s.Fail(fmt.Errorf("read checkpoint.zst: %w", err))
+	}
+	return s.ImportCheckpoint(saved)
+}
+
+func (r *Run) read(ctx context.Context, old *source, dir string) error {
+	if err := importCheckpoint(old.store, dir); err != nil {
+		return err
+	}
 	label, content, err := replica.ReadSealed(ctx, r.Home.Network, r.Home.Genesis, old.store)
 	if err != nil {
 		return err

@@ -41,7 +41,7 @@ func (in *Inspector) Preview(raw order.Block) *Block {
 type rehearsal struct {
 	done     bool
 	seals    []seal.Seal
-	archived map[record.QuestionID]store.Location // the questions that it asks; zero for a new one
+	archived map[record.QuestionID]store.Location // the questions that it asks or appeals; zero for one that has not ended
 }
 
 // Rehearse readies a block for Apply, if it is the next one.
@@ -52,7 +52,7 @@ func (r *Replica) Rehearse(block *Block) {
 	block.rehearsal.done = true
 	var parts sync.WaitGroup
 	parts.Go(func() { block.rehearsal.seals = r.sealsOf(block) })
-	parts.Go(func() { block.rehearsal.archived = r.lookUp() })
+	parts.Go(func() { block.rehearsal.archived = r.lookUp(block) })
 	parts.Wait()
 }
 
@@ -73,12 +73,20 @@ func (r *Replica) sealsOf(block *Block) []seal.Seal {
 	return r.collector.Rehearse(block.shares)
 }
 
-func (r *Replica) lookUp() map[record.QuestionID]store.Location {
+func (r *Replica) lookUp(block *Block) map[record.QuestionID]store.Location {
 	var asked []record.QuestionID
 	for _, batch := range r.lobby.batches {
 		for i := 0; i < len(batch.Requests) && len(asked) < maxAhead; i++ {
 			if request := &batch.Requests[i]; request.Kind == record.Ask {
 				asked = append(asked, record.QuestionFor(request.App, request.Key))
+			}
+		}
+	}
+	for _, batch := range block.Batches {
+		for i := 0; i < len(batch.Requests) && len(asked) < maxAhead; i++ {
+			if request := &batch.Requests[i]; request.Kind == record.Appeal {
+				id, _ := record.ParseQuestionID(request.Subject) // the hall refuses a bad one
+				asked = append(asked, id)
 			}
 		}
 	}

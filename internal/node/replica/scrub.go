@@ -181,7 +181,7 @@ func (r *Replica) checkResult(level store.Level, before uint64, stored store.Res
 	}
 	result := sealed.Result
 	want := store.Location{Seq: seq, Height: level.Height, Request: result.Request}
-	byID, _, idErr := r.store.Locate(result.Question)
+	byID, _, idErr := r.store.Find(result.Question)
 	var byContract store.Location
 	contractErr := r.store.OnContract(result.Contract, result.Rank(seq)-1, func(next store.Result) bool {
 		byContract = next.Location
@@ -192,7 +192,7 @@ func (r *Replica) checkResult(level store.Level, before uint64, stored store.Res
 	switch {
 	case errors.Join(idErr, contractErr, err, r.store.Err()) != nil:
 		return r.store.Err()
-	case byID != want || byContract != want || byOwner != seq:
+	case byID.Location != want || byContract != want || byOwner != seq:
 		return r.store.Fail(fmt.Errorf("result %d is missing from an index", seq))
 	case votes != nil && !result.Covers(votes):
 		return r.store.Fail(fmt.Errorf("the vote record of result %d is not the one that was sealed", seq))

@@ -50,7 +50,7 @@ func TestDamageToAnyFileIsFoundOrHarmless(t *testing.T) {
 		"it is emptied":             func([]byte) []byte { return []byte{} },
 		"it is removed":             func([]byte) []byte { return nil },
 	}
-	files := []string{"store/checkpoint.zst"}
+	files := []string{"store/checkpoint.s2"}
 	for _, dir := range []string{"store/results/", "store/segments/", "store/shelf/"} {
 		names, err := s.disk.List(dir)
 		s.must(err)

@@ -157,7 +157,7 @@ func TestAShelfOfAnotherHeightIsDamage(t *testing.T) {
 	}
 	for name, spoil := range map[string]func(disk vfs.FS){
 		"the shelf is gone":      func(disk vfs.FS) { s.must(disk.RemoveAll("store/shelf")) },
-		"the checkpoint is gone": func(disk vfs.FS) { s.must(disk.Remove("store/checkpoint.zst")) },
+		"the checkpoint is gone": func(disk vfs.FS) { s.must(disk.Remove("store/checkpoint.s2")) },
 		"the shelf is older": func(disk vfs.FS) {
 			s.must(disk.RemoveAll("store/shelf"))
 			_, err := vfs.Clone(older, disk, "store/shelf", "store/shelf")

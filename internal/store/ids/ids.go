@@ -127,11 +127,14 @@ func (x *Index) Add(id record.QuestionID, seq uint64) {
 	}
 }
 
+var pages = sync.Pool{New: func() any { return new(page) }}
+
 // Find returns the seq of each question, or 0 for one that it does not have.
 func (x *Index) Find(ids ...record.QuestionID) (seqs []uint64, err error) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	seqs, p := make([]uint64, len(ids)), new(page)
+	seqs, p := make([]uint64, len(ids)), pages.Get().(*page)
+	defer pages.Put(p)
 	for i := range ids {
 		seqs[i] = cmp.Or(x.recent[ids[i]], x.saving[ids[i]])
 		x.cipher.Encrypt(p[:], ids[i][:])
