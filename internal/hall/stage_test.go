@@ -270,6 +270,9 @@ func (s *stage) do(duty kernel.Duty) {
 		reveal := record.Reveal{Hearing: duty.Hearing, Salt: salt, Read: c.read}
 		if duty.Explain && !c.terse {
 			reveal.Explanation = &record.Explanation{Wording: s.wordings[duty.Voter(duty.To)], Evidence: []record.Evidence{{}}}
+			if duty.TextOnly {
+				reveal.Explanation.Evidence = nil
+			}
 		}
 		s.say(0, duty.To, record.Records{Reveals: []record.Reveal{reveal}})
 	}
@@ -287,7 +290,7 @@ func (s *stage) sit(duty kernel.Duty, c conduct, salt record.Salt) {
 	}
 	commit := record.CommitTo(duty.Voter(duty.To), vote, salt)
 	if s.articles != nil {
-		commit = commit.Naming(duty.Voter(duty.To), s.articles(duty), salt)
+		commit = commit.Naming(duty.Voter(duty.To), s.articles(duty), duty.Known, salt)
 	}
 	s.say(1, duty.To, record.Records{Commits: []record.Commit{commit}})
 }

@@ -40,7 +40,7 @@ func (s *stage) begin() []*judge.Fetch {
 
 func (s *stage) timeOut(fetches []*judge.Fetch) {
 	for _, f := range fetches {
-		s.judge.OnFetched(s.now(), f, source.Failed(f.URL, source.Unreachable, ""))
+		s.judge.OnFetched(s.now(), f, new(source.Failed(f.URL, source.Unreachable, "")))
 	}
 }
 
@@ -101,7 +101,7 @@ func TestAPayersOlderWorkHoldsUpNoGuestOfItsHearing(t *testing.T) {
 					}
 					page := source.Failed(f.URL, source.AskedToWait, "")
 					page.RetryAt, page.NoTurn = s.now(), true
-					s.judge.OnFetched(s.now(), f, page)
+					s.judge.OnFetched(s.now(), f, new(page))
 				}
 				s.judge.OnTick(s.now())
 				inFlight = nil
@@ -129,7 +129,7 @@ func TestPassingAFetchOnCostsNoMoreThanItsGuests(t *testing.T) {
 				for _, f := range fetches {
 					page := source.Failed(f.URL, source.AskedToWait, "")
 					page.RetryAt = s.now().Add(time.Second)
-					s.judge.OnFetched(s.now(), f, page)
+					s.judge.OnFetched(s.now(), f, new(page))
 				}
 				fetches = s.begin()
 			}
@@ -153,6 +153,19 @@ func TestFetchesThatNobodyWantsAreNeverMade(t *testing.T) {
 	s.timeOut(hanging)
 	if n := count(s.begin(), "hog"); n > 0 {
 		t.Errorf("%d fetches begin for hearings that are over", n)
+	}
+}
+
+func TestDroppedTasksFetchNothing(t *testing.T) {
+	s := busyStage()
+	hanging := s.flood("hog", 1000)
+	s.judge.DropTasks()
+	s.timeOut(hanging)
+	if n := count(s.begin(), "hog"); n > 0 {
+		t.Errorf("%d fetches begin for tasks that were dropped", n)
+	}
+	if count(s.flood("hog", 1000), "hog") == 0 {
+		t.Error("no fetch begins for the tasks that follow")
 	}
 }
 
@@ -224,7 +237,7 @@ func TestAnothersLongHoldFailsNoFetchThatNeedOnlyRest(t *testing.T) {
 		for _, f := range fetches {
 			page := source.Failed(f.URL, source.AskedToWait, "")
 			page.RetryAt = s.now().Add(waits[f.For()])
-			s.judge.OnFetched(s.now(), f, page)
+			s.judge.OnFetched(s.now(), f, new(page))
 		}
 	}
 	s.judge.OnTick(s.now().Add(time.Second))
@@ -252,7 +265,7 @@ func TestAnothersWantOfWorkersFailsNoFetchThatItShares(t *testing.T) {
 					default:
 						page, read = source.Page{URL: f.URL, Outcome: source.Read, Text: "53"}, read+1
 					}
-					s.judge.OnFetched(now, f, page)
+					s.judge.OnFetched(now, f, new(page))
 				}
 			}
 		}
@@ -292,7 +305,7 @@ func TestAHeldApplicationTakesNoPlaceInALineFromAnother(t *testing.T) {
 			if f.For() == "stranger" {
 				page.NoTurn, page.RetryAt = false, s.now().Add(24*time.Hour)
 			}
-			s.judge.OnFetched(s.now(), f, page)
+			s.judge.OnFetched(s.now(), f, new(page))
 		}
 		s.tell(work.Records)
 	}
@@ -314,7 +327,7 @@ func TestASiteThatAsksForTimeKeepsNoSeatForEverThoughItHasALine(t *testing.T) {
 			work := s.judge.Ready()
 			for _, f := range work.Fetches {
 				tries[f.URL]++
-				s.judge.OnFetched(s.now(), f, source.Page{URL: f.URL, Reason: source.AskedToWait, NoTurn: tries[f.URL]%7 == 0})
+				s.judge.OnFetched(s.now(), f, &source.Page{URL: f.URL, Reason: source.AskedToWait, NoTurn: tries[f.URL]%7 == 0})
 			}
 			s.tell(work.Records)
 		}

@@ -17,6 +17,8 @@ type Config struct {
 	Slots  int      // calls that its model can take at once
 	Memory int      // replies that it keeps, so that an unchanged page costs no call; a few thousand by default
 
+	// Pace, if set, returns how many seats the validator can apply a second, or 0 if that is not known yet.
+	Pace func() uint32
 	// Recall returns the grounds of a commitment from among those of all earlier [Work], or nil if they have been lost.
 	Recall func(record.HearingID, record.Commitment) *Grounds
 	// Brief is [BriefOf] by default. Judges in one process may share what it returns, since none changes that.
@@ -67,11 +69,11 @@ type Fetch struct {
 	earlier   *Fetch          // the last of this page that succeeded, until this one has
 	began     certificate.Clock
 	startedAt time.Time
-	got       source.Page
-	site      string        // after redirects
-	digest    record.Digest // of what a model would be shown
-	bytes     int           // that it counts for, in the judge's bulk
-	shed      bool          // its rest, values and entries have been let go
+	got       *source.Page // is replaced, and never changed
+	asked     string       // the site of its address, if a task has worked that out
+	site      string       // after redirects
+	bytes     int          // that it counts for, in the judge's bulk
+	shed      bool         // its rest, values and entries have been let go
 }
 
 // A Page is what a model is shown of an article, or of data.
@@ -132,12 +134,12 @@ type Chore struct {
 
 	job
 	on   *Fetch
-	page source.Page // a copy while it runs, since the fetch may be shed meanwhile
+	page *source.Page // held while it runs, since the fetch may be shed meanwhile
 }
 
 func newChore(on *Fetch, do func(*source.Page)) *Chore {
 	c := &Chore{on: on}
-	c.Do = func() { do(&c.page) }
+	c.Do = func() { do(c.page) }
 	return c
 }
 

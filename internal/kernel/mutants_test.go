@@ -109,6 +109,8 @@ var mutants = map[string][5]string{
 	"any new answer keeps the old text":      {"certificate/count.go", "k.withText(k.old.Shown, r).JSON(), false", "k.old.Shown.JSON(), false", "hall", "ATextThatEverySeatRefuses"},
 	"the old text passes as a new one":       {"certificate/wording.go", "tally.State = count.Upheld", "_ = tally", "hall", "AnAppealMovesNothing"},
 	"a split is not read again":              {"steering/hearing.go", "t.State == count.Split && s.deservesAnother(h, p, q)", "false", "hall", "Stories"},
+	"steady liars hide a correction":         {"rules/count/steady.go", "changed > max(t.Revealed/seatsToAChange, 1)", "changed < 0", "hall", "HideNoCorrection"},
+	"a forged reading confirms a split":      {"certificate/steady.go", "if !isSound {", "if !isSound && len(r.Votes) == 0 {", "hall", "SeatsRepeatThemselves"},
 	"a short count is not read again":        {"steering/repeats.go", "stuck && s.deservesAnother(v.Hearing, p, q)", "stuck && false", "hall", "CorrectionBetweenTwoCalls"},
 	"an appeal borrows for nothing new":      {"steering/repeats.go", "t.New > 0 && s.drawnOut(h, p)", "s.drawnOut(h, p)", "hall", "FindsNothingNew"},
 	"a pause uses up the readings":           {"steering/repeats.go", "return s.drawnOut(h, p) && ", "return false && s.drawnOut(h, p) && ", "hall", "PauseDrewOut"},
@@ -125,6 +127,13 @@ var mutants = map[string][5]string{
 	"a try need not read the link":           {"certificate/count.go", "v.lacks != contract.NoLink && k.q.Held() != nil", "false", "hall", "ALinkThatComesBack"},
 	"silence undoes a kept count":            {"certificate/round.go", "held != nil && !held.Kept.Count.Upholds", "held != nil && false", "hall", "CostsTheKeptCount"},
 	"a few seats cause a hold":               {"certificate/hold.go", "doubted != nil {", "doubted != nil && false {", "hall", "NorResizeAHold"},
+	"a twin may have heard fewer sites":      {"contract/twins.go", "bits.OnesCount64(sites) != heard", "heard < 0", "contract", "Twin"},
+	"a primary site has twins":               {"contract/twins.go", " || t.primary != nil", "", "contract", "Twin"},
+	"every vote is the first one's twin":     {"certificate/count.go", "return k.places[said.Twin]", "return k.places[0]", "certificate", "Twins"},
+	"a pad is of another hearing":            {"kernel/read.go", "voter.Hearing = v.hearing", "voter.Hearing = v.hearing + 1", "hall", "Stories"},
+	"a counter keeps its last question":      {"kernel/question.go", "c.begun = false\n\t\tc.Clear()", "", "hall", "Stories"},
+	"a slab has two hearings":                {"kernel/rows.go", "h.is.Bill.Reports = nil, nil, nil", "h.is.Bill.Reports = h.is.Record.Seats, h.steps, nil", "kernel", "Slab"},
+	"a place names no article":               {"kernel/votes.go", "h.is.Known, v.salt)", "nil, v.salt)", "hall", "HidingOrPlanting"},
 	"the reach is of one draw":               {"api/view/reach.go", "Last: last,", "Last: 0 * last,", "api/view", "ReachIsNotTheWorst"},
 }
 

@@ -38,7 +38,6 @@ type Comet struct {
 
 	consensus *consensus.State
 	executor  *sm.BlockExecutor
-	events    *types.EventBus
 	work      chan struct{} // tells consensus that a block is called for
 	closing   atomic.Bool   // tells it to halt
 	progress  *progress
@@ -150,8 +149,9 @@ func (c *Comet) assemble() (err error) {
 	c.consensus = consensus.NewState(c.progress.config, state, c.executor, blocks, app, app)
 	c.consensus.SetLogger(logger)
 	c.consensus.SetPrivValidator(c.signer)
-	c.events = types.NewEventBusWithBufferCapacity(1024) // Consensus insists on one. Nobody listens.
-	c.consensus.SetEventBus(c.events)
+	if err := discardEvents(c.consensus); err != nil {
+		return err
+	}
 	c.executor.SetEventBus(types.NopEventBus{})
 	setWriteAheadLog(c.consensus, &notebook{
 		disk: c.disk, encoder: consensus.NewWALEncoder(c.disk), unread: notes, resumed: head, proposed: c.gossip.onProposed, signer: c.signer,
@@ -169,15 +169,12 @@ func (c *Comet) assemble() (err error) {
 // blocks are yet to be answered. Nor may it come later: nothing else releases
 // those who wait for such an answer.
 func (c *Comet) start() error {
-	if err := c.events.Start(); err != nil {
-		return err
-	}
 	stopped := make(chan struct{})
-	go discardStatistics(c.consensus, stopped)
+	discardStatistics(c.consensus, stopped)
 	running, err := c.startConsensus()
 	if err != nil {
 		close(stopped)
-		return errors.Join(err, c.events.Stop())
+		return err
 	}
 	go func() {
 		defer close(stopped)
@@ -195,7 +192,7 @@ func (c *Comet) start() error {
 		<-stopped
 		c.callers.Lock()
 		defer c.callers.Unlock()
-		return errors.Join(err, c.events.Stop(), c.disk.close())
+		return errors.Join(err, c.disk.close())
 	})
 
 	peers, inquiries := newPeers(c), newInquiries(c)
@@ -209,6 +206,7 @@ func (c *Comet) start() error {
 	go inquiries.run()
 	go c.courier.run()
 	go c.gossip.catchUp()
+	go c.gossip.sift()
 	go c.reviveHaltedLog()
 	return nil
 }

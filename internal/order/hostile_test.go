@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -103,6 +104,10 @@ func (l *liar) votes(voters int64, step cmtproto.SignedMsgType, block types.Bloc
 func (l *liar) decide(entry string) (*types.PartSet, *types.Commit) {
 	parts, id := l.makeBlock(entry)
 	return parts, l.votes(3, cmtproto.PrecommitType, id).MakeExtendedCommit(types.ABCIParams{}).ToCommit()
+}
+
+func encodeDecided(parts *types.PartSet, commit *types.Commit) []byte {
+	return slices.Concat(decidedPieces(parts, commit)...)
 }
 
 func TestALaggardTakesOnlyProvenBlocks(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/consensus"
-	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
@@ -49,7 +48,7 @@ func (s *blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit 
 		err = s.inspect(block, commit)
 	}
 	if err == nil {
-		err = s.disk.appendBlock(encodeDecided(parts, commit))
+		err = s.disk.appendBlock(decidedPieces(parts, commit)...)
 	}
 	if err != nil {
 		s.fail(err)
@@ -75,7 +74,8 @@ func (s stateStore) LoadValidators(height int64) (*types.ValidatorSet, error) {
 // resume returns the state after the newest block on the disk.
 func resume(cfg Config, c *chain, d *disk) (sm.State, *blockStore, error) {
 	params := *types.DefaultConsensusParams()
-	params.Block.MaxBytes = maxEncodedBlockBytes
+	// CometBFT would take 3.3 kB from a limit for each validator's signature. The proposer and gossip keep to ours.
+	params.Block.MaxBytes = types.MaxBlockSizeBytes
 	params.Evidence.MaxBytes = 0 // Nothing here acts on evidence of double votes.
 	height := d.height()
 	state := sm.State{
@@ -123,8 +123,8 @@ type notebook struct {
 	encoder *consensus.WALEncoder // onto the disk
 	unread  []byte                // what the disk held on the open height at the start
 	resumed int64                 // the height of the newest block at the start
-	// proposed receives this node's own proposal, and then its parts.
-	proposed func(*cmtcons.Message)
+	// proposed receives this node's own messages, such as its proposal and then its parts.
+	proposed func(consensus.Message)
 	signer   *signer
 }
 
@@ -135,12 +135,16 @@ func (n *notebook) Write(message consensus.WALMessage) error {
 	case types.EventDataRoundState, consensus.EndHeightMessage:
 		return nil // A replay ignores steps, and a block is its own marker.
 	}
-	if err := n.encoder.Encode(&consensus.TimedWALMessage{Msg: message}); err != nil {
-		return err
+	input, fromPeer := inputOf(message)
+	write := func() error { return n.encoder.Encode(&consensus.TimedWALMessage{Msg: message}) }
+	var err error
+	if m, ok := input.(*consensus.BlockPartMessage); ok {
+		err = n.disk.notePart(m.Part.Bytes, write)
+	} else {
+		err = write()
 	}
-	note, err := consensus.WALToProto(message)
-	if input := note.GetMsgInfo(); input != nil && input.PeerID == "" {
-		n.proposed(&input.Msg)
+	if err == nil && !fromPeer {
+		n.proposed(input)
 	}
 	return err
 }

@@ -3,9 +3,12 @@ package upgrade
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/epoch"
@@ -18,7 +21,7 @@ import (
 )
 
 // A source is a copy of the old store, whose checkpoint and shelf have been held to their seal.
-// Format 4 keeps results, seals, blocks and a checkpoint's label as today's does, so today's code opens those.
+// Its history has been converted. Format 4 keeps the shelf, blocks and a checkpoint's label as today's does, so today's code opens those.
 type source struct {
 	*format4.Checkpoint
 	store   *store.Store
@@ -33,19 +36,39 @@ func (r *Run) open(ctx context.Context, work workingCopy) (*source, error) {
 	if err := cmp.Or(work.clear(), copyTree(r.Home.StoreDir(), work.path(sourceDir))); err != nil {
 		return nil, err
 	}
-	s, err := store.Open(vfs.Default, work.path(sourceDir))
+	s, err := work.withOldHistory(ctx, sourceDir, r.progress("results converted"))
 	if err != nil {
 		return nil, err
 	}
 	old := &source{store: s, epoch: r.Home.Genesis.Epoch(r.Home.Network)}
-	if err := r.read(ctx, old); err != nil {
+	if err := r.read(ctx, old, work.path(sourceDir)); err != nil {
 		_ = s.Close() // It is only a copy.
 		return nil, err
 	}
 	return old, nil
 }
 
-func (r *Run) read(ctx context.Context, old *source) error {
+// importCheckpoint gives a store the old checkpoint in its directory, if there is one.
+func importCheckpoint(s *store.Store, dir string) error {
+	compressed, err := os.ReadFile(filepath.Join(dir, "checkpoint.zst"))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	decoder, _ := zstd.NewReader(nil) // It has no options to refuse.
+	defer decoder.Close()
+	saved, err := decoder.DecodeAll(compressed, nil)
+	if err != nil {
+		return s.Fail(fmt.Errorf("read checkpoint.zst: %w", err))
+	}
+	return s.ImportCheckpoint(saved)
+}
+
+func (r *Run) read(ctx context.Context, old *source, dir string) error {
+	if err := importCheckpoint(old.store, dir); err != nil {
+		return err
+	}
 	label, content, err := replica.ReadSealed(ctx, r.Home.Network, r.Home.Genesis, old.store)
 	if err != nil {
 		return err

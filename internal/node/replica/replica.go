@@ -52,6 +52,7 @@ type Replica struct {
 	waiters  *waiters
 
 	ended, logBytes atomic.Uint64 // since the genesis
+	saving          atomic.Bool   // a checkpoint
 
 	latest atomic.Pointer[pending] // changes under mu, so that a reader finds every question in the hall or the store
 	mu     sync.RWMutex
@@ -61,6 +62,7 @@ type Replica struct {
 	collector *seal.Collector
 	link      record.Link   // the last height that needed a seal
 	noticed   record.Digest // the chain of the notices since then
+	ids       store.IDSum   // of all results
 	lobby     lobby
 	applying  *Block
 	due       bool                            // a checkpoint is to be taken before the next block
@@ -185,6 +187,9 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 	}
 	if d.Sign != nil {
 		r.Listener.Rooted(*d.Sign)
+	}
+	for i, q := range d.Effects.Ended {
+		r.ids.Add(q.ID, r.ended.Load()-uint64(len(d.Effects.Ended)-1-i))
 	}
 	r.learn(block.Height, r.lobby.prechecks)
 	r.lobby = next

@@ -65,6 +65,12 @@ class Behind(TypedDict):
     position: NotRequired[int]
 
 
+class Bundle(TypedDict):
+    requests: list[str]
+    signature: str
+    until: int
+
+
 Cancellation = TypedDict(
     "Cancellation",
     {
@@ -534,6 +540,7 @@ class Acknowledgement(TypedDict):
 
 
 class BatchInputBody(TypedDict):
+    bundle: NotRequired[Bundle]
     questions: list[SignedRow]
 
 
@@ -914,6 +921,7 @@ class Record(TypedDict):
     cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move"]]
     contract: str
     encoded: NotRequired[str]
+    encoded_hearings: NotRequired[str]
     ended: NotRequired[Moment]
     id: str
     key: str
@@ -932,6 +940,7 @@ class Record(TypedDict):
 
 class Dossier(TypedDict):
     encoded: str
+    encoded_hearings: NotRequired[str]
     format: str
     record: Record
     result: Question
