@@ -38,7 +38,7 @@ func tableFor(key tableKey) [][]float64 {
 
 func newTable(pool, liars int, rate float64) [][]float64 {
 	among := make([][]float64, pool+1)
-	among[pool] = falseAmong(pool, liars, rate)
+	among[pool] = newChances(pool, liars, rate)
 	for s := pool - 1; s >= 0; s-- { // take away one seat at random
 		among[s] = make([]float64, s+1)
 		for k := range among[s] {
@@ -50,6 +50,10 @@ func newTable(pool, liars int, rate float64) [][]float64 {
 
 // falseAmong returns the chance of each number of false answers in a whole pool.
 func falseAmong(pool, liars int, rate float64) []float64 {
+	return tableFor(tableKey{pool, liars, rate})[pool]
+}
+
+func newChances(pool, liars int, rate float64) []float64 {
 	chances := make([]float64, pool+1)
 	chances[liars] = 1
 	for honest := 1; honest <= pool-liars; honest++ {

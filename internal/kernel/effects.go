@@ -265,8 +265,8 @@ func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 
 func (h *Hearing) duty(seat int, kind DutyKind) Duty {
 	step := &h.steps[seat]
-	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: &h.matter, Payer: h.is.Bill.Payer, Guests: h.is.Guests, Known: h.is.Known, Spare: step.spare, Explain: step.explain}
-	duty.TextOnly = step.textOnly
+	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: &h.matter, Payer: h.is.Bill.Payer, Guests: h.is.Guests, Known: h.is.Known, Spare: step.asked.has(isSpare), Explain: step.asked.has(toExplain)}
+	duty.TextOnly = step.asked.has(textOnly)
 	duty.Commitment, duty.Hidden = h.is.Record.Seats[seat].Commitment, bytes.Clone(h.hidden(seat))
 	if kind == Explain {
 		duty.Revealed = h.answer(h.voteOf(seat))
@@ -301,7 +301,7 @@ func (h *Hearing) owed(seat int) (DutyKind, bool) {
 	case s.Vote == 0:
 		return Reveal, s.Closed > 0
 	}
-	return Explain, h.steps[seat].explain
+	return Explain, h.steps[seat].asked.has(toExplain)
 }
 
 // Duties returns all that a validator still owes, for a judge that is starting.

@@ -41,7 +41,6 @@ type Hearing struct {
 type hearingState struct {
 	_      struct{} `cbor:",toarray"`
 	Record certificate.Hearing
-	Steps  []savedStep // only once it is saved; see [frozenHearing.save]
 	Origin origin
 	Shared bool // later questions on its subject may join it
 	Joined int  // how many have
@@ -53,7 +52,6 @@ type hearingState struct {
 	Resumed uint64             // the height at which it last came back
 	Tickets int                // in lines, of questions that have yet to come back to it
 
-	Hush     Hush       // likewise
 	Withheld ballot.Set // see [Kernel.Accuse]
 	Known    []string   // the first articles to be revealed, which later seats name by their places. It only grows.
 }
@@ -104,7 +102,9 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 	h.takesLinks, h.gists = h.template.TakesLinks(), h.firstGists[:0]
 	h.describe(asked)
 	k.hearings.add(h)
-	k.unpack(h)
+	r.Unpack(h.template)
+	h.noteVotes()
+	h.drawTo(h.Seats())
 	if h.is.Shared {
 		k.shared[r.Subject] = h
 	}
@@ -138,7 +138,7 @@ func (h *Hearing) noteVotes() {
 // leave takes a hearing out of memory, and lets its seats go. It is kept on the shelf while any of its questions are.
 func (k *Kernel) leave(h *Hearing) {
 	for i := range h.is.Record.Seats {
-		if h.is.Record.Seats[i].Vote == 0 || h.steps[i].explain {
+		if h.is.Record.Seats[i].Vote == 0 || h.steps[i].asked.has(toExplain) {
 			k.assign(h, i, Release)
 		}
 	}
@@ -179,7 +179,7 @@ func (h *Hearing) naming(q *certificate.Question) *certificate.Naming {
 	}
 	ladders := h.roster.Ladders(&h.is.Record, template, q, q.Stage())
 	if h.named[ladders] == nil {
-		h.named[ladders] = certificate.NamingOf(&h.is.Record, h.roster, ladders, func(seat int) []string { return h.extras[seat].articles })
+		h.named[ladders] = certificate.NamingOf(&h.is.Record, h.roster, ladders, func(seat int) []string { return h.extras[seat].Articles })
 	}
 	return h.named[ladders]
 }

@@ -36,7 +36,7 @@ func (k *Kernel) afterTry(q *Question, try *Hearing, r *certificate.Round, state
 func (k *Kernel) wake(q *Question) {
 	if q.hearing == nil {
 		t := shelving.Decode[ticket](k.host.Shelf.Get(ticketKey(*q.is.Stay.Ticket)))
-		h := &Hearing{is: *k.parked(t.Hearing)}
+		h := k.parked(t.Hearing).restore(k.slabs)
 		k.rejoin(h, t, new(work))
 		k.resume(h)
 	}

@@ -22,6 +22,7 @@
 //	pace.go      how much one block takes up, of what has waited and of costly counts
 //	view.go      what others may see
 //	shelf*.go    keeping on disk what will not be needed for a while, and when to take it up again
+//	saved.go     the form in which a hearing is saved
 //	snapshot.go  saving and restoring the state
 //	load.go      taking over the open questions of earlier rules
 package kernel
@@ -115,6 +116,7 @@ type Kernel struct {
 	told     []*Hearing // by the last [Kernel.Touched]
 	slabs    slabs
 	counters []*counter // that no question has
+	packing  []byte
 	opened   record.Pad
 	fetched  int // a sum of what was, or the compiler would drop the reads
 }
@@ -142,7 +144,7 @@ type state struct {
 // New returns the kernel of a network on whose log nothing has happened yet.
 func New(host Host, roster *certificate.Roster) *Kernel {
 	const degree = 32
-	k := &Kernel{shared: map[[16]byte]*Hearing{}, undrawnOf: map[string]int{}, timers: btree.NewG(degree, timer.before)}
+	k := &Kernel{slabs: slabs{}, shared: map[[16]byte]*Hearing{}, undrawnOf: map[string]int{}, timers: btree.NewG(degree, timer.before)}
 	k.host, k.is = host, state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Dockets: map[string]*docket{}, Lines: map[Line]length{}}
 	k.hearings, k.questions, k.placed = hearingIndex{}, map[record.QuestionID]*Question{}, map[place]*Question{}
 	k.seeds = &Seeds{byHearing: map[record.HearingID]record.Digest{}}

@@ -37,7 +37,8 @@ func (k *Kernel) Seat(h *Hearing, seats, spare int) {
 	k.slabs.reserve(h, len(r.Seats)+len(called))
 	h.is.Bill.Call(k.host.Books.Hire(h.client(), called), len(called))
 	for _, v := range called {
-		h.steps = append(h.steps, step{since: k.is.Now.Clock, spare: len(r.Seats) >= spare})
+		h.steps = append(h.steps, step{since: k.is.Now.Clock})
+		h.steps[len(r.Seats)].asked.set(isSpare, len(r.Seats) >= spare)
 		r.Seats = append(r.Seats, certificate.Seat{Validator: v})
 		k.assign(h, len(r.Seats)-1, Sit)
 	}
@@ -73,7 +74,8 @@ func (k *Kernel) Close(h *Hearing, explainers, texts int) {
 	for i := range h.is.Record.Seats {
 		if seat, step := &h.is.Record.Seats[i], &h.steps[i]; seat.Committed > 0 && seat.Closed == 0 {
 			seat.Closed, step.since = k.is.Now.Height, k.is.Now.Clock
-			step.explain, step.textOnly = max(explainers, texts) > 0, explainers <= 0 && texts > 0
+			step.asked.set(toExplain, max(explainers, texts) > 0)
+			step.asked.set(textOnly, explainers <= 0 && texts > 0)
 			explainers, texts = explainers-1, texts-1
 			h.copy = nil
 			k.assign(h, i, Reveal)
@@ -84,8 +86,8 @@ func (k *Kernel) Close(h *Hearing, explainers, texts int) {
 // Recall asks a seat that has revealed, and has given no passage, for one. It does so only once.
 func (k *Kernel) Recall(h *Hearing, seat int) {
 	r, step := &h.is.Record, &h.steps[seat]
-	if k.movable(h) && !h.OnWordings() && r.Seats[seat].Vote > 0 && !step.recalled && !r.Explanation(seat).HasEvidence() {
-		step.explain, step.textOnly, step.recalled = true, false, true
+	if k.movable(h) && !h.OnWordings() && r.Seats[seat].Vote > 0 && !step.asked.has(wasRecalled) && !r.Explanation(seat).HasEvidence() {
+		step.asked = step.asked&^textOnly | toExplain | wasRecalled
 		k.assign(h, seat, Explain)
 	}
 }

@@ -45,7 +45,7 @@ func TestVotesAreReadByHearingAndThenInOrder(t *testing.T) {
 }
 
 func TestAHearingThatHasGivenItsSlabBackShowsNoOthersSeats(t *testing.T) {
-	var idle slabs
+	idle := slabs{}
 	seat := func(h *Hearing, v record.Validator) {
 		idle.reserve(h, h.Seats()+1)
 		h.is.Record.Seats, h.steps = append(h.is.Record.Seats, certificate.Seat{Validator: v}), append(h.steps, step{})

@@ -15,14 +15,30 @@ import (
 
 // A step is what a seat is doing, which its record need not keep.
 type step struct {
-	since    certificate.Clock // when it was last asked to commit, or to reveal
-	took     certificate.Clock // to do the last of those that it has done
-	read     record.Sources
-	spare    bool
-	explain  bool // it has been asked to, and has not replied
-	textOnly bool // and need give no passage
-	recalled bool // it has been asked after its reveal
-	hidden   shortHidden
+	since  certificate.Clock // when it was last asked to commit, or to reveal
+	took   certificate.Clock // to do the last of those that it has done
+	read   record.Sources
+	asked  asked
+	hidden shortHidden // until it is revealed
+}
+
+// asked is what a seat has been told, besides its duties.
+type asked uint8
+
+const (
+	isSpare     asked = 1 << iota
+	toExplain         // and it has not replied
+	textOnly          // it need give no passage
+	wasRecalled       // to explain, after its reveal
+)
+
+func (a asked) has(flag asked) bool { return a&flag != 0 }
+
+func (a *asked) set(flag asked, on bool) {
+	*a &^= flag
+	if on {
+		*a |= flag
+	}
 }
 
 // mostShort is the length of a hidden vote with two statements of a few numbers.
@@ -44,14 +60,15 @@ func (s *shortHidden) set(hidden []byte) bool {
 
 // An extra is what few seats have.
 type extra struct {
-	hidden   []byte // if it is too long for its step
-	naming   []byte // its articles, until they are revealed
-	articles []string
+	_        struct{} `cbor:",toarray"`
+	Hidden   []byte   // if it is too long for its step,
+	Naming   []byte   // and its articles, until they are revealed
+	Articles []string
 }
 
 func (h *Hearing) setExtra(seat int, e extra) {
 	switch {
-	case e.hidden == nil && e.naming == nil && e.articles == nil:
+	case e.Hidden == nil && e.Naming == nil && e.Articles == nil:
 		delete(h.extras, seat)
 	case h.extras == nil:
 		h.extras = map[int]extra{seat: e}
@@ -62,13 +79,17 @@ func (h *Hearing) setExtra(seat int, e extra) {
 
 // hidden returns a seat's commitment as it is on the log. The caller must not keep it.
 func (h *Hearing) hidden(seat int) []byte {
-	if short := &h.steps[seat].hidden; short.size > 0 {
+	r, short := &h.is.Record, &h.steps[seat].hidden
+	switch s := &r.Seats[seat]; {
+	case s.Vote > 0:
+		return record.CommitTo(r.Voter(s.Validator), r.Vote(seat), s.Salt).Hidden
+	case short.size > 0:
 		return short.bytes[:short.size]
 	}
-	return h.extras[seat].hidden
+	return h.extras[seat].Hidden
 }
 
-// A slab is room for one hearing's seats: fewestRows of them, or that doubled some times.
+// A slab is room for one hearing's seats.
 type slab struct {
 	seats   certificate.Seats
 	steps   []step
@@ -77,7 +98,7 @@ type slab struct {
 
 const (
 	fewestRows   = 8
-	mostIdleRows = 1 << 15 // in slabs of each size
+	mostIdleRows = 1 << 13 // in slabs of each size
 )
 
 // newSlab makes the smallest, which most hearings have, in one piece.
@@ -93,35 +114,39 @@ func newSlab(rows int) slab {
 	return slab{piece.seats[:0], piece.steps[:0], piece.reports[:0]}
 }
 
-func doublingsFor(seats int) int { return bits.Len(uint(seats-1) / fewestRows) }
+// rowsFor rounds some seats up to the size of a slab. There are four sizes to each doubling.
+func rowsFor(seats int) int {
+	step := max(1<<bits.Len(uint(seats-1))/8, fewestRows)
+	return (seats + step - 1) / step * step
+}
 
-// slabs are those that no hearing has, by their doublings.
+// slabs are those that no hearing has, by their rows.
 //
 // Invariant: only its hearing refers to a slab, and never by an index. One that gives its
 // slab back has no seats from then on, so it cannot show another's to anyone who has kept it.
-type slabs [bits.UintSize][]slab
+type slabs map[int][]slab
 
 // reserve moves a hearing to a slab that has room for so many seats, unless its own has.
-func (idle *slabs) reserve(h *Hearing, seats int) {
+func (idle slabs) reserve(h *Hearing, seats int) {
 	if seats <= cap(h.steps) {
 		return
 	}
 	var s slab
-	size := doublingsFor(seats)
-	if last := len(idle[size]) - 1; last >= 0 {
-		s, idle[size] = idle[size][last], idle[size][:last]
+	rows := rowsFor(seats)
+	if last := len(idle[rows]) - 1; last >= 0 {
+		s = idle[rows][last]
+		idle[rows] = slices.Delete(idle[rows], last, last+1)
 	} else {
-		s = newSlab(fewestRows << size)
+		s = newSlab(rows)
 	}
 	s = slab{append(s.seats, h.is.Record.Seats...), append(s.steps, h.steps...), append(s.reports, h.is.Bill.Reports...)}
 	idle.release(h)
 	h.is.Record.Seats, h.steps, h.is.Bill.Reports = s.seats, s.steps, s.reports
 }
 
-func (idle *slabs) release(h *Hearing) {
-	if rows := cap(h.steps); rows > 0 && len(idle[doublingsFor(rows)])*rows < mostIdleRows {
-		size := doublingsFor(rows)
-		idle[size] = append(idle[size], slab{h.is.Record.Seats[:0], h.steps[:0], h.is.Bill.Reports[:0]})
+func (idle slabs) release(h *Hearing) {
+	if rows := cap(h.steps); rows > 0 && len(idle[rows])*rows < mostIdleRows {
+		idle[rows] = append(idle[rows], slab{h.is.Record.Seats[:0], h.steps[:0], h.is.Bill.Reports[:0]})
 	}
 	h.is.Record.Seats, h.steps, h.is.Bill.Reports = nil, nil, nil
 }

@@ -145,7 +145,7 @@ func (k *Kernel) shelve(h *Hearing) {
 		h.is.Record.Seats, h.steps = h.is.Record.Seats[:n], h.steps[:n]
 		delete(h.extras, n)
 	}
-	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(&new(h.freeze()).save(new(savedHearing)).State))
+	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(new(k.save(h))))
 }
 
 // tickets returns those of a hearing's questions, and the [stay.Ticket] of each.
@@ -377,7 +377,7 @@ func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 		if h != nil {
 			k.rejoin(h, t, &spent)
 		} else {
-			h = &Hearing{is: *k.parked(t.Hearing)}
+			h = k.parked(t.Hearing).restore(k.slabs)
 			k.rejoin(h, t, &spent)
 			k.resume(h)
 			turn.Resumed = append(turn.Resumed, h)
@@ -388,8 +388,8 @@ func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 	return turn
 }
 
-func (k *View) parked(id record.HearingID) *hearingState {
-	return shelving.Decode[hearingState](k.host.Shelf.Get(hearingKey(id)))
+func (k *View) parked(id record.HearingID) *savedHearing {
+	return shelving.Decode[savedHearing](k.host.Shelf.Get(hearingKey(id)))
 }
 
 // rejoin brings a ticket's questions back to their hearing.

@@ -29,27 +29,22 @@ func (k *Kernel) Freeze() iter.Seq[[]byte] {
 	for contract, d := range k.is.Dockets {
 		first.State.Dockets[contract] = new(*d)
 	}
-	questions := make([]*questionState, 0, len(k.questions))
+	questions, byID := make([]questionState, 0, len(k.questions)), make([]*questionState, len(k.questions))
 	for _, q := range k.questions {
-		frozen := q.is
-		frozen.Record.Appeals = slices.Clone(frozen.Record.Appeals)
-		questions = append(questions, &frozen)
+		questions = append(questions, q.is)
+		frozen := &questions[len(questions)-1]
+		frozen.Record.Appeals, byID[len(questions)-1] = slices.Clone(frozen.Record.Appeals), frozen
 	}
-	hearings := make([]frozenHearing, len(live))
+	hearings := make([]*savedHearing, len(live))
 	for i, h := range live {
-		hearings[i] = h.freeze()
+		hearings[i] = new(k.save(h))
+		for _, q := range h.waiting {
+			hearings[i].Waiting = append(hearings[i].Waiting, q.is.Record.ID)
+		}
 	}
 	return func(yield func([]byte) bool) {
-		slices.SortFunc(questions, func(a, b *questionState) int { return bytes.Compare(a.Record.ID[:], b.Record.ID[:]) })
-		more := yield(record.Encode(&first)) && record.EncodeEach(questions, yield)
-		var saved [savedTogether]savedHearing
-		for group := range slices.Chunk(hearings, savedTogether) {
-			var each []*savedHearing
-			for i := range group {
-				each = append(each, group[i].save(&saved[i]))
-			}
-			more = more && record.EncodeEach(each, yield)
-		}
+		slices.SortFunc(byID, func(a, b *questionState) int { return bytes.Compare(a.Record.ID[:], b.Record.ID[:]) })
+		_ = yield(record.Encode(&first)) && record.EncodeEach(byID, yield) && record.EncodeEach(hearings, yield)
 	}
 }
 
@@ -85,83 +80,11 @@ func Restore(host Host, snapshot []byte) (_ *Kernel, rest []byte, err error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		h := &Hearing{is: saved.State}
+		h := saved.restore(k.slabs)
 		k.enter(h, host.Books.Case(h.is.Origin.Asker))
 		for _, id := range saved.Waiting {
 			k.attach(h, k.questions[id])
 		}
 	}
 	return k, rest, nil
-}
-
-// A savedHearing is one in a snapshot, with those in memory who wait on it.
-type savedHearing struct {
-	_       struct{} `cbor:",toarray"`
-	State   hearingState
-	Waiting []record.QuestionID
-}
-
-// A savedStep is a seat's [step] and [extra], on the shelf or in a snapshot.
-type savedStep struct {
-	_                        struct{} `cbor:",toarray"`
-	Since, Took              certificate.Clock
-	Hidden, Naming           []byte
-	Articles                 []string
-	Spare, Explain, Recalled bool
-	TextOnly                 bool
-	Read                     record.Sources
-}
-
-// savedTogether is how many hearings are in their saved form at once, which is the larger.
-const savedTogether = 256
-
-// A frozenHearing is a copy of all that is saved of one.
-type frozenHearing struct {
-	is      hearingState
-	steps   []step
-	extras  map[int]extra
-	waiting []record.QuestionID
-}
-
-func (h *Hearing) freeze() frozenHearing {
-	f := frozenHearing{is: h.is, steps: slices.Clone(h.steps), extras: maps.Clone(h.extras)}
-	f.is.Record.Seats, f.is.Hush = slices.Clone(h.is.Record.Seats), h.hush
-	f.is.Bill.Reports = slices.Clone(h.is.Bill.Reports)
-	for _, q := range h.waiting {
-		f.waiting = append(f.waiting, q.is.Record.ID)
-	}
-	return f
-}
-
-// save fills in a saved form, whose memory it uses again.
-func (f *frozenHearing) save(into *savedHearing) *savedHearing {
-	steps, h := into.State.Steps[:0], Hearing{steps: f.steps, extras: f.extras}
-	into.State, into.Waiting = f.is, f.waiting
-	for i, s := range f.steps {
-		more := h.extras[i]
-		steps = append(steps, savedStep{
-			Since: s.since, Took: s.took, Hidden: h.hidden(i), Naming: more.naming, Articles: more.articles,
-			Spare: s.spare, Explain: s.explain, Recalled: s.recalled, TextOnly: s.textOnly, Read: s.read,
-		})
-		into.State.Steps = steps
-	}
-	return into
-}
-
-// unpack lays out the seats of a hearing that has been decoded.
-func (k *Kernel) unpack(h *Hearing) {
-	saved := h.is.Steps
-	h.hush, h.is.Hush, h.is.Steps = h.is.Hush, Hush{}, nil
-	k.slabs.reserve(h, len(saved))
-	h.drawTo(len(saved))
-	for i, s := range saved {
-		h.steps = append(h.steps, step{since: s.Since, took: s.Took, spare: s.Spare, explain: s.Explain, recalled: s.Recalled, textOnly: s.TextOnly, read: s.Read})
-		isShort := h.steps[i].hidden.set(s.Hidden)
-		if isShort {
-			s.Hidden = nil
-		}
-		h.setExtra(i, extra{s.Hidden, s.Naming, s.Articles})
-	}
-	h.is.Record.Unpack(h.template)
-	h.noteVotes()
 }

@@ -429,7 +429,7 @@ func (k *View) Question(id record.QuestionID) *Open {
 	if live := k.hearings.get(q.is.Waits); live != nil {
 		h = &live.is
 	} else {
-		h = k.parked(q.is.Waits)
+		h = &k.parked(q.is.Waits).restore(nil).is
 	}
 	o.Parked, o.Trouble, o.Gaps = h.Parked, h.Trouble, h.Record.Lacks.Gaps()
 	round := certificate.Round{Appeal: o.Stage(), Hearing: h.Record.Clone()}

@@ -61,12 +61,12 @@ func (k *Kernel) commitMore(h *Hearing, i int, v *vote, c *record.Commit) {
 	if !isFirst {
 		return
 	}
-	var more extra
+	more := h.extras[i] // The articles of its excuse count until it reveals.
 	if len(c.Hidden) > mostShort {
-		more.hidden = bytes.Clone(c.Hidden)
+		more.Hidden = bytes.Clone(c.Hidden)
 	}
 	if h.takesLinks && !h.OnWordings() {
-		more.naming = bytes.Clone(c.Articles)
+		more.Naming = bytes.Clone(c.Articles)
 	}
 	h.setExtra(i, more)
 	k.host.Books.PayBytes(h.client(), v.from, c.Excess())
@@ -76,7 +76,7 @@ func (k *Kernel) commitMore(h *Hearing, i int, v *vote, c *record.Commit) {
 // Of a later one it takes only an explanation that has been asked for.
 func (k *Kernel) reveal(h *Hearing, i int, v *vote, e *record.Explanation) {
 	hearing, seat, step := &h.is.Record, &h.is.Record.Seats[i], &h.steps[i]
-	if seat.Vote > 0 && step.explain && e != nil {
+	if seat.Vote > 0 && step.asked.has(toExplain) && e != nil {
 		k.takeExplanation(h, i, e)
 		h.copy = nil
 		k.touch(h)
@@ -97,9 +97,9 @@ func (k *Kernel) reveal(h *Hearing, i int, v *vote, e *record.Explanation) {
 	h.is.Bill.Note(v.tokens)
 	h.noteVotes()
 	step.read = v.read
-	if more := h.extras[i]; more.naming != nil {
-		articles := record.Commit{Articles: more.naming}.Named(hearing.Voter(v.from), h.is.Known, v.salt)
-		h.setExtra(i, extra{hidden: more.hidden, articles: articles})
+	if more, has := h.extras[i]; has {
+		articles := record.Commit{Articles: more.Naming}.Named(hearing.Voter(v.from), h.is.Known, v.salt)
+		h.setExtra(i, extra{Articles: articles})
 		h.learn(articles)
 	}
 	k.takeExplanation(h, i, e)
@@ -130,13 +130,13 @@ func (h *Hearing) open(seat int, v *vote, room *record.Pad) (record.Vote, bool) 
 
 func (k *Kernel) takeExplanation(h *Hearing, seat int, e *record.Explanation) {
 	r, step := &h.is.Record, &h.steps[seat]
-	if step.explain && e != nil && e.Fits() {
+	if step.asked.has(toExplain) && e != nil && e.Fits() {
 		h.account(seat, e)
 		if excess := e.Excess(); excess > 0 {
 			k.host.Books.PayBytes(h.client(), r.Seats[seat].Validator, excess)
 		}
 	}
-	step.explain = false
+	step.asked.set(toExplain, false)
 }
 
 // account adds a seat's explanation. If it has given one before, its text stays, since that may have been offered already.
@@ -175,7 +175,7 @@ func (k *Kernel) excuse(h *Hearing, i int, e *record.Excuse, asOf uint64) {
 		wasAtWork := seat.Trouble == record.Well || seat.Trouble == record.Slow // So each seat is counted once in a try.
 		if wasAtWork && e.Trouble != record.Slow && e.Fits() {
 			h.is.Record.Lacks = h.is.Record.Lacks.With(e.Gaps)
-			h.setExtra(i, extra{articles: e.Articles})
+			h.setExtra(i, extra{Articles: e.Articles})
 			h.named = nil
 		}
 		seat.Trouble = e.Trouble

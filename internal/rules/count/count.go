@@ -96,6 +96,7 @@ func (h *Hearing) propose(answered ballot.Set) (Tally, *Vote) {
 		ruled = append(ruled, make([]int, max(v.Ruling+1-len(ruled), 0))...)
 		ruled[v.Ruling] += int(h.giving[1+i])
 	}
+	floor, most, bestIndex := ballot.Strictness{}.Floor(answered.Len()), 0, 0
 	tooFew := 0 // So many seats have failed to pass an answer, and a ruling that has no more need not be tried.
 	for seat := range answered.All {
 		index, vote := int(h.Seats[seat])-1, h.voteOf(seat)
@@ -103,6 +104,13 @@ func (h *Hearing) propose(answered ballot.Set) (Tally, *Vote) {
 			continue
 		}
 		tried[index] = true
+		if support := h.support(index); support < floor { // It cannot pass, so its seats are needed only if it stays the best.
+			tooFew = max(tooFew, support)
+			if support > most {
+				most, bestIndex, bestVote = support, index, vote
+			}
+			continue
+		}
 		t := h.pass(h.agreeing(index), answered, vote.NeedsSure)
 		if t.State == Open {
 			tooFew = max(tooFew, t.Agreed.Len())
@@ -113,9 +121,12 @@ func (h *Hearing) propose(answered ballot.Set) (Tally, *Vote) {
 			t.Leader = seat
 			return t, vote
 		}
-		if t.Agreed.Len() > best.Agreed.Len() {
-			best, bestVote = t, vote
+		if t.Agreed.Len() > most {
+			most, best, bestVote = t.Agreed.Len(), t, vote
 		}
+	}
+	if 0 < most && most < floor {
+		best = h.open(h.agreeing(bestIndex), bestVote.NeedsSure)
 	}
 	return best, bestVote
 }
@@ -124,12 +135,24 @@ func (h *Hearing) propose(answered ballot.Set) (Tally, *Vote) {
 // nothing speaks for the old answer alone, or liars could replace that once its pages had gone.
 func (h *Hearing) agreeing(vote int) ballot.Set {
 	near := h.Near(vote)
-	return h.seatsWith(func(i int) bool {
-		if h.Votes[i].Waits || !near[i] {
-			return false
+	return h.seatsWith(func(i int) bool { return near[i] && h.mayBack(i, vote) })
+}
+
+// support counts the seats that [Hearing.agreeing] would return, and looks at none of them.
+func (h *Hearing) support(vote int) (seats int) {
+	for i, isNear := range h.Near(vote) {
+		if isNear && h.mayBack(i, vote) {
+			seats += int(h.giving[1+i])
 		}
-		return vote == Old || !h.Votes[i].Silent
-	})
+	}
+	return seats
+}
+
+func (h *Hearing) mayBack(i, vote int) bool {
+	if h.Votes[i].Waits {
+		return false
+	}
+	return vote == Old || !h.Votes[i].Silent
 }
 
 // undecided gives its state to a count in which no answer has passed.

@@ -1,0 +1,110 @@
+package kernel
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A savedHearing is one on the shelf, or in a snapshot with those in memory who wait on it. Seats are most of a snapshot, so
+// they are packed by hand, without what follows from the rest: a commitment's digest, and the hidden form of a revealed vote.
+type savedHearing struct {
+	_       struct{}     `cbor:",toarray"`
+	State   hearingState // without its seats, and their reports
+	Hush    Hush
+	Rows    []byte
+	Extras  map[int]extra
+	Waiting []record.QuestionID
+}
+
+// rowNumbers are all of a seat but its salt or hidden vote. A packed row has a bit for each, and then those that differ from the row before.
+type rowNumbers [10]int64
+
+func numbersOf(seat *certificate.Seat, s *step) rowNumbers {
+	return rowNumbers{
+		int64(seat.Validator), int64(seat.Vote), int64(seat.Committed), int64(seat.Revealed), int64(s.took), int64(s.read),
+		int64(s.asked), int64(seat.Closed), int64(s.since), int64(seat.Trouble),
+	}
+}
+
+func (n *rowNumbers) row() (certificate.Seat, step) {
+	seat := certificate.Seat{
+		Validator: record.Validator(n[0]), Vote: uint16(n[1]), Committed: uint64(n[2]), Revealed: uint64(n[3]), Closed: uint64(n[7]), Trouble: record.Trouble(n[9]),
+	}
+	return seat, step{took: certificate.Clock(n[4]), read: record.Sources(n[5]), asked: asked(n[6]), since: certificate.Clock(n[8])}
+}
+
+// save returns a copy that later blocks do not change. It has nobody waiting.
+func (k *Kernel) save(h *Hearing) savedHearing {
+	rows := binary.AppendVarint(k.packing[:0], int64(h.Seats()))
+	var last rowNumbers
+	for i := range h.steps {
+		seat, step := &h.is.Record.Seats[i], &h.steps[i]
+		numbers, differing := numbersOf(seat, step), uint64(0)
+		for j := range numbers {
+			if numbers[j] != last[j] {
+				differing |= 1 << j
+			}
+		}
+		rows = binary.AppendUvarint(rows, differing)
+		for j := range numbers {
+			if numbers[j] != last[j] {
+				rows = binary.AppendVarint(rows, numbers[j]-last[j])
+			}
+		}
+		last = numbers
+		if seat.Vote > 0 {
+			rows = append(rows, seat.Salt[:]...)
+		} else if seat.Committed > 0 {
+			rows = append(append(rows, step.hidden.size), step.hidden.bytes[:step.hidden.size]...)
+		}
+	}
+	for _, report := range h.is.Bill.Reports {
+		rows = binary.AppendVarint(binary.AppendVarint(rows, int64(report.Input)), int64(report.Output))
+	}
+	k.packing = rows
+	saved := savedHearing{State: h.is, Hush: h.hush, Rows: bytes.Clone(rows)}
+	saved.State.Record.Seats, saved.State.Bill.Reports = nil, nil
+	if len(h.extras) > 0 {
+		saved.Extras = maps.Clone(h.extras)
+	}
+	return saved
+}
+
+// restore is the inverse of [Kernel.save]. The hearing has yet to enter memory.
+func (saved *savedHearing) restore(idle slabs) *Hearing {
+	h, rows := &Hearing{is: saved.State, hush: saved.Hush, extras: saved.Extras}, bytes.NewBuffer(saved.Rows)
+	next := func() int64 {
+		n, _ := binary.ReadVarint(rows) // The kernel wrote it.
+		return n
+	}
+	r, seats := &h.is.Record, int(next())
+	idle.reserve(h, seats)
+	var numbers rowNumbers
+	for i := range seats {
+		differing, _ := binary.ReadUvarint(rows)
+		for j := range numbers {
+			if differing>>j&1 != 0 {
+				numbers[j] += next()
+			}
+		}
+		seat, step := numbers.row()
+		h.steps = append(h.steps, step)
+		if seat.Vote > 0 {
+			seat.Salt = record.Salt(rows.Next(len(seat.Salt)))
+		} else if seat.Committed > 0 {
+			h.steps[i].hidden.set(rows.Next(int(rows.Next(1)[0])))
+		}
+		r.Seats = append(r.Seats, seat)
+		if seat.Committed > 0 {
+			r.Seats[i].Commitment = record.Commit{Hidden: h.hidden(i)}.Commitment()
+		}
+	}
+	for rows.Len() > 0 {
+		h.is.Bill.Note(record.Tokens{Input: uint64(next()), Output: uint64(next())})
+	}
+	return h
+}
