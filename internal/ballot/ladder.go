@@ -137,9 +137,13 @@ func LaddersFor(p Population, s Strictness) *Ladders {
 		return l.(*Ladders)
 	}
 	l := new(Ladders)
-	l.Plain, l.PlainRisk = p.ladder(s, OrdinaryRisk)
+	if ordinary := (Strictness{TwoThirds: s.TwoThirds}); s != ordinary {
+		*l = *LaddersFor(p, ordinary) // The risk has no say in its plain rungs, or its splits.
+	} else {
+		l.Plain, l.PlainRisk = p.ladder(s, OrdinaryRisk)
+		l.Split = p.splits(l.Plain)
+	}
 	l.Sure, l.SureRisk = p.ladder(s, min(s.risk(), OrdinaryRisk))
-	l.Split = p.splits(l.Plain)
 	l.Backing = p.backing(l.Sure.Top(), backingShare*min(s.risk(), OrdinaryRisk))
 	against := falseAmong(p.Validators, Liars(p.Validators), clearErrorRate)
 	l.BlockRisk = sum(against[p.Validators-l.Sure.Top().Bar+1:]) + splitRisk*float64(len(l.Split))

@@ -13,6 +13,7 @@ type odds struct {
 	// Given k such seats so far, they are equally likely to have come in any
 	// order. unspent[k] is the share of those orders that reached no lower bar.
 	unspent []float64
+	highest int // beyond which all of those are 0
 }
 
 func newOdds(pool, liars int, rate float64) *odds {
@@ -68,7 +69,8 @@ func newChances(pool, liars int, rate float64) []float64 {
 func (o *odds) addSeat() {
 	seats := len(o.unspent)
 	o.unspent = append(o.unspent, 0)
-	for k := seats; k > 0; k-- {
+	o.highest++
+	for k := o.highest; k > 0; k-- {
 		o.unspent[k] = (float64(o.unspent[k-1]*float64(k)) + float64(o.unspent[k]*float64(seats-k))) / float64(seats)
 	}
 }
@@ -86,6 +88,7 @@ func (o *odds) first(bar int) (chance float64) {
 func (o *odds) spend(bar int) float64 {
 	chance := o.first(bar)
 	clear(o.unspent[bar:])
+	o.highest = min(o.highest, bar-1)
 	return chance
 }
 

@@ -116,20 +116,19 @@ func (k *Counter) Tally() count.Tally {
 	return t
 }
 
-// catchUp rules on the votes that are new.
+// catchUp rules on the votes that are new. It does not look again at a seat that had revealed.
 func (k *Counter) catchUp() {
 	if len(k.places) < len(k.h.Votes) {
 		for _, said := range k.h.Said(k.asCase.Template())[len(k.places):] {
 			k.places = append(k.places, k.placeOf(said, nil))
 		}
 	}
-	k.input.Called, k.input.Seats = len(k.h.Seats), slices.Grow(k.input.Seats[:0], len(k.h.Seats))
-	for i := range k.h.Seats {
-		place := k.h.Seats[i].Vote
-		if place > 0 {
-			place = k.places[place-1]
+	in := &k.input
+	in.Called, in.Seats = len(k.h.Seats), append(in.Seats, make([]uint16, len(k.h.Seats)-len(in.Seats))...)
+	for i, place := range in.Seats {
+		if place == 0 && k.h.Seats[i].Vote > 0 {
+			in.Seats[i] = k.places[k.h.Seats[i].Vote-1]
 		}
-		k.input.Seats = append(k.input.Seats, place)
 	}
 }
 

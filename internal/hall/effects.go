@@ -28,6 +28,13 @@ type Block struct {
 // The batches' votes must then stay as they are.
 func (b *Block) Read(seeds *kernel.Seeds) { b.Votes = kernel.ReadVotes(b.Batches, seeds) }
 
+func (b *Block) requests() (n int) {
+	for _, batch := range b.Batches {
+		n += len(batch.Requests)
+	}
+	return n
+}
+
 // A Seal is, to the hall, a number that nobody could know or choose before
 // honest validators had applied the block at Height.
 type Seal struct {

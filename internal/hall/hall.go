@@ -17,6 +17,7 @@ package hall
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
@@ -85,7 +86,7 @@ func (h *Hall) Apply(block Block) Effects {
 	for _, v := range block.BadShares {
 		h.steering.Convict(v)
 	}
-	out := Effects{Now: now}
+	out := Effects{Now: now, Replies: slices.Grow([]accounts.Reply(nil), block.requests())}
 	h.books.Begin(accounts.Now{Height: now.Height, Clock: now.Clock, Unix: now.Unix}, intake{h})
 	h.kernel.Rehear()
 	for _, batch := range block.Batches {

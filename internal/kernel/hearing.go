@@ -17,6 +17,7 @@ type Hearing struct {
 	order                         []record.Validator // its draw, at least as far as its seats
 	steps                         []step             // one for each seat
 	touched, inMemory, takesLinks bool
+	validators                    int32         // who could be seated
 	extras                        map[int]extra // by seat
 	hush                          Hush
 	counts                        int                  // calls and reveals, so that a tally can be reused until the next
@@ -100,6 +101,7 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 	r := &h.is.Record
 	h.epoch, h.roster, h.template = r.Draw.Epoch, k.is.Rosters[r.Draw.Epoch], asked.Template()
 	h.takesLinks, h.gists = h.template.TakesLinks(), h.firstGists[:0]
+	h.validators = int32(h.roster.Size())
 	h.describe(asked)
 	k.hearings.add(h)
 	r.Unpack(h.template)

@@ -29,6 +29,7 @@ package kernel
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -171,9 +172,12 @@ func (k *Kernel) End(proposer record.Validator) Effects {
 	k.settleDue()
 	k.restDockets()
 	out := k.out
-	k.out = Effects{}
+	k.out = Effects{Notices: roomLike(out.Notices), Ended: roomLike(out.Ended)}
 	return out
 }
+
+// roomLike spares the next block's list most of its growth.
+func roomLike[T any](last []T) []T { return slices.Grow([]T(nil), len(last)+len(last)/4) }
 
 // Change begins an epoch. Hearings that are open keep their draws and bars, and to
 // them a validator that has left, or has new keys, is a seat that never answers.

@@ -301,7 +301,7 @@ func (k *Kernel) weighsTexts(q *Question, last *Hearing, r *certificate.Round, c
 		h = k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
 	}
 	counter.Stop(r.Hearing)
-	q.is.Passed, q.counter = r, counter // It has the votes ruled on already.
+	q.is.Passed, q.counter = new(*r), counter // It has the votes ruled on already.
 	k.wait(q, h)
 	return true
 }

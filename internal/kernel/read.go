@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -56,8 +55,16 @@ var idleVotes = sync.Pool{New: func() any { return new(Votes) }}
 
 // ReadVotes gathers those of a block's batches, which must not change until the votes are released.
 func ReadVotes(batches []record.Verified, seeds *Seeds) *Votes {
+	all := 0
+	for _, b := range batches {
+		all += len(b.Reveals) + len(b.Commits) + len(b.Excuses)
+	}
 	vs := idleVotes.Get().(*Votes)
-	vs.batches, vs.seeds, vs.sorted = batches, seeds, vs.sorted[:0]
+	if all > cap(vs.rows) {
+		room := all + all/2 // Blocks differ in size.
+		vs.rows, vs.sorted, vs.spare = make([]vote, room), make([]source, room), make([]source, room)
+	}
+	vs.batches, vs.seeds, vs.rows, vs.sorted, vs.spare = batches, seeds, vs.rows[:all], vs.sorted[:0], vs.spare[:all]
 	for n, b := range batches {
 		for i := range b.Reveals {
 			vs.sorted = append(vs.sorted, source{b.Reveals[i].Hearing, uint32(n), uint32(i), uint32(len(vs.sorted)), revealing})
@@ -70,7 +77,6 @@ func ReadVotes(batches []record.Verified, seeds *Seeds) *Votes {
 		}
 	}
 	vs.sort()
-	vs.rows = slices.Grow(vs.rows[:0], len(vs.sorted))[:len(vs.sorted)]
 	for row, s := range vs.sorted {
 		vs.spare[s.place] = s
 		vs.spare[s.place].place = uint32(row)
@@ -96,7 +102,6 @@ func (vs *Votes) sort() {
 	for _, s := range vs.sorted {
 		differing |= s.hearing ^ vs.sorted[0].hearing
 	}
-	vs.spare = slices.Grow(vs.spare[:0], len(vs.sorted))[:len(vs.sorted)]
 	for shift := 0; differing>>shift != 0; shift += 8 {
 		if byte(differing>>shift) == 0 {
 			continue

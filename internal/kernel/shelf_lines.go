@@ -218,11 +218,13 @@ func rearOf(contract string) []byte { return append([]byte(rearTable+contract), 
 func rearKey(p place) []byte        { return binary.BigEndian.AppendUint64(rearOf(p.contract), p.position) }
 
 // bringForward moves a contract's parked appeals to the front of their lines, if another side has since taken a position behind them.
-func (k *Kernel) bringForward(contract string, d *docket) (unfinished bool) {
+// It reports whether it ran out of time.
+func (k *Kernel) bringForward(contract string, d *docket) bool {
 	if d.LastOther < d.Head || k.is.Census.Parked == 0 {
 		return false
 	}
 	var keys [][]byte
+	unfinished := false
 	for key := range shelving.Under(k.host.Shelf, rearOf(contract), nil) {
 		position := binary.BigEndian.Uint64(key)
 		if position > d.LastOther {

@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"bytes"
 	"iter"
 	"slices"
 
@@ -89,7 +88,7 @@ func (h *Hearing) Called() certificate.Moment { return h.is.Record.Called }
 func (h *Hearing) Drawn() bool { return h.is.Record.Draw.Seed != record.Digest{} }
 
 // Validators counts those who could be seated.
-func (h *Hearing) Validators() int { return h.roster.Size() }
+func (h *Hearing) Validators() int { return int(h.validators) }
 
 // Order returns the first so many validators of its draw. The caller must not change them.
 func (h *Hearing) Order(seats int) []record.Validator {
@@ -145,8 +144,8 @@ func (h *Hearing) Seat(i int) Seat {
 	return Seat{s.Validator, s.Trouble, s.Committed, s.Closed, s.Revealed, step.since, step.took}
 }
 
-// Vote returns what a seat revealed, or nil.
-func (h *Hearing) Vote(seat int) record.Vote { return bytes.Clone(h.is.Record.Vote(seat)) }
+// Vote returns what a seat revealed, or nil. The caller must not change it.
+func (h *Hearing) Vote(seat int) record.Vote { return h.is.Record.Vote(seat) }
 
 // Mixed reports whether a seat that has revealed found its sites out of step, as they are while a correction passes through them.
 func (h *Hearing) Mixed(seat int) bool { return !h.OnWordings() && h.gists[h.voteOf(seat)].mixed }

@@ -39,6 +39,9 @@ func (l *lobby) admit(entry []byte, batch record.Batch) *record.Batch {
 	later.Nonces = batch.Nonces // The hall tells a batch from a replay by these too.
 	requests := batch.Requests
 	batch.Requests = nil
+	if !slices.ContainsFunc(requests, func(r record.Request) bool { return !waits(r) }) {
+		later.Requests, requests = requests, nil
+	}
 	for _, request := range requests {
 		if waits(request) {
 			later.Requests = append(later.Requests, request)
