@@ -36,7 +36,11 @@ const (
 
 // key ends each name with a zero byte, which only the last name, or one of a fixed length, may hold.
 func (s section) key(names ...string) []byte {
-	key := append(make([]byte, 0, 64), 'a', byte(s))
+	size := 16 // for the section, and a time that may follow
+	for _, name := range names {
+		size += len(name) + 1
+	}
+	key := append(make([]byte, 0, size), 'a', byte(s))
 	for _, name := range names {
 		key = append(append(key, name...), 0)
 	}

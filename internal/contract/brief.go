@@ -115,6 +115,7 @@ func (c *Case) Brief() (b Brief, _ error) {
 	if err := c.brief(&b, c.scope()); err != nil {
 		return Brief{}, err
 	}
+	b.Day = c.day()
 	return b, nil
 }
 
@@ -127,7 +128,7 @@ func (c *Case) brief(b *Brief, s *scope) error {
 	if err != nil {
 		return err
 	}
-	b.Day, b.Authority, b.Links = c.day(), t.authority, slices.Clone(c.links)
+	b.Authority, b.Links = t.authority, slices.Clone(c.links)
 	voters := b.Sites
 	if t.primary != nil {
 		voters--

@@ -94,7 +94,7 @@ func TestTheDroughtRecipePaysOnlyForDaysThatWereMeasured(t *testing.T) {
 			}
 		}
 		if !strings.Contains(c.body, "quality") {
-			check("a file with no flags", droughtWithNoFlags(t), c.body)
+			check("a file with no flags", recipe(t, "drought_cover"), c.body)
 			check("a wide file with no flags", droughtWithNoFlags(t), withColumns(c.body, "humidity", "80"))
 			c.body = withColumns(c.body, "quality", "")
 		}

@@ -23,21 +23,26 @@ type memoSlot[V any] struct {
 
 var memoSeed = maphash.MakeSeed()
 
+// find returns the input's slot, unless it is not one to keep, and what is known of it.
+func (m *memo[V]) find(t *Template, input []byte) (slot *memoSlot[V], hash uint64, value V, known bool) {
+	if len(input) == 0 || len(input) > m.longest {
+		return nil, 0, value, false
+	}
+	hash = maphash.Bytes(memoSeed, input) + maphash.Comparable(memoSeed, t)
+	slot = &m.slots[hash%uint64(len(m.slots))]
+	slot.Lock()
+	defer slot.Unlock()
+	return slot, hash, slot.value, slot.hash == hash && slot.template == t && slot.input == string(input)
+}
+
 // recall returns what work gives for the input, and may not call it. Failures are not kept.
 func (m *memo[V]) recall(t *Template, input []byte, work func() (V, error)) (V, error) {
-	if len(input) == 0 || len(input) > m.longest {
-		return work()
-	}
-	hash := maphash.Bytes(memoSeed, input) + maphash.Comparable(memoSeed, t)
-	slot := &m.slots[hash%uint64(len(m.slots))]
-	slot.Lock()
-	value, known := slot.value, slot.hash == hash && slot.template == t && slot.input == string(input)
-	slot.Unlock()
+	slot, hash, value, known := m.find(t, input)
 	if known {
 		return value, nil
 	}
 	value, err := work()
-	if err == nil {
+	if err == nil && slot != nil {
 		slot.Lock()
 		slot.hash, slot.template, slot.input, slot.value = hash, t, string(input), value
 		slot.Unlock()

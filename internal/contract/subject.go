@@ -53,7 +53,7 @@ func (c *Case) Subject() (Subject, error) {
 	}
 	text = c.args.appendSome(s.terms.params.appendSome(text, t.seatUses.params), t.seatUses.args)
 	if t.seatReadsToday {
-		text = append(text, b.Day...)
+		text = append(text, c.day()...)
 	}
 	// What was heard before the earliest moment or the deadline must not answer a question after it.
 	for _, p := range []*program{t.earliest, t.deadline} {

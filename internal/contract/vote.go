@@ -259,10 +259,19 @@ func (t *Template) unpackVoice(u *unpacker, tag uint64, statements []Answer) Voi
 		return Voice{Without: Link(tag - linkTags)}
 	}
 	for range tag {
-		statements = append(statements, t.unpackFields(u, false))
+		statements = append(statements, t.unpackStatement(u))
 	}
 	if u.failed || tag == 1 {
 		return Voice{Kind: Speaks, Statements: statements}
 	}
 	return Saying(statements[0], statements[1:]...)
+}
+
+// unpackStatement first tries all the bytes that are left, since most votes end with their only statement.
+func (t *Template) unpackStatement(u *unpacker) Answer {
+	if _, _, a, known := statements.find(t, []byte(u.rest)); known {
+		u.rest = ""
+		return a
+	}
+	return t.unpackFields(u, false)
 }

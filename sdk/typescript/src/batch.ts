@@ -7,6 +7,7 @@ import { beside } from "./status.js";
 import type { Acknowledged, BatchReply, Reported, Row } from "./types.js";
 
 const maxBatch = 500;
+const batchesAtOnce = 8;
 const maxBatchBytes = 1 << 20;
 const signingBytes = 256; // at most, for a row and for a batch
 
@@ -47,7 +48,9 @@ export async function askInBatches(
     }
   });
   const batches = runsOf(sound, ({ text }) => bytes(text) + signingBytes, maxBatchBytes - signingBytes, maxBatch);
-  await eachLot(batches, (some) => new Batch(session, some, check, signal).settle(results));
+  await eachLot(batches, batchesAtOnce, signal, (some, signal) =>
+    new Batch(session, some, check, signal).settle(results),
+  );
   return results;
 }
 

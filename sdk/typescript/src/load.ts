@@ -4,6 +4,7 @@ import { bytes, json, runsOf } from "./session.js";
 import type { Policy, Problem } from "./types.js";
 
 const maxPoliciesBytes = 256 << 10;
+export const lotsAtOnce = 16;
 
 /** The policies of one request, which is taken whole or not at all. */
 interface Lot {

@@ -12,7 +12,6 @@ const reportLimit = 3_000;
 const maxReply = 64 << 20;
 const maxValues = 2 << 20; // in one reply; far more than a page or a batch can hold
 const longestRest = 3_600_000; // for which a Retry-After is heeded
-const requestsAtOnce = 8;
 const grudge = 60_000; // how long a node that was shown wrong is asked last
 
 /** A request that any node can answer. */
@@ -372,12 +371,18 @@ export function problemIn(text: string, { status, statusText, headers }: Respons
 }
 
 /** Sends a few at once. It starts no more after a failure, and lets those under way end, so that their fate is known. */
-export async function eachLot<Lot>(lots: Iterable<Lot>, send: (lot: Lot) => Promise<void>): Promise<void> {
+export async function eachLot<Lot>(
+  lots: Iterable<Lot>,
+  atOnce: number,
+  signal: AbortSignal,
+  send: (lot: Lot, signal: AbortSignal) => Promise<void>,
+): Promise<void> {
   const left = lots[Symbol.iterator]();
   const failures: unknown[] = [];
   const work = async () => {
-    for (let next = left.next(); !next.done && failures.length === 0; next = left.next()) await send(next.value);
+    const own = AbortSignal.any([signal]); // Node warns of a signal with over ten listeners.
+    for (let next = left.next(); !next.done && failures.length === 0; next = left.next()) await send(next.value, own);
   };
-  await Promise.all(Array.from({ length: requestsAtOnce }, () => work().catch((error) => failures.push(error))));
+  await Promise.all(Array.from({ length: atOnce }, () => work().catch((error) => failures.push(error))));
   if (failures.length > 0) throw failures[0];
 }

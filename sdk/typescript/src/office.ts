@@ -2,7 +2,7 @@
 // What it reads is one node's word, but for the account and its keys.
 import { base64, hex } from "@scure/base";
 import { BadProofError, RefusedError, type Load } from "./errors.js";
-import { clashes, lotsOf, placed, withLoad } from "./load.js";
+import { clashes, lotsAtOnce, lotsOf, placed, withLoad } from "./load.js";
 import { eachLot, inFull } from "./nodes.js";
 import { json, part, type Draft, type Session } from "./session.js";
 import { generateKey, templateDigest } from "./signing.js";
@@ -59,7 +59,7 @@ export class Office {
       if (policies.length > 1) load.refused = await this.checkPolicies(template, policies, { signal });
       const [bad] = load.refused.values();
       if (bad) throw new RefusedError(bad.problem);
-      await eachLot(lotsOf(policies), async ({ first, ids, array, body }) => {
+      await eachLot(lotsOf(policies), lotsAtOnce, signal, async ({ first, ids, array, body }, signal) => {
         const draft = { kind: "create", subject: template, body: array } as const;
         await this.#session.acknowledge(draft, { path, body }, { signal }).catch((error) => {
           if (!(error instanceof RefusedError && error.forGood)) load.inDoubt.push(...ids);
@@ -76,7 +76,7 @@ export class Office {
   async checkPolicies(template: string, policies: api.Policy[], options?: CallOptions): Promise<Load["refused"]> {
     const [path, signal] = [`/v1/templates/${part(template)}/checks`, this.#session.signal(options)];
     const [author, refused] = [this.#session.author, clashes(policies)];
-    await eachLot(lotsOf(policies), async ({ first, body }) => {
+    await eachLot(lotsOf(policies), lotsAtOnce, signal, async ({ first, body }, signal) => {
       const headers = () => author.call("POST", path, body);
       const believe = (reply: api.PolicyCheck) => [...reply.refused];
       const call = { path, method: "POST", headers, body, believe, word: inFull, patient: true };

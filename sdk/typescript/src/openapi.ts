@@ -986,7 +986,7 @@ export interface webhooks {
         put?: never;
         /**
          * What a webhook's receiver gets
-         * @description Events come at least once, so drop repeats by `webhook-id`. Those on one contract come one at a time and in order, and up to 64 contracts go side by side. A failed delivery is tried again for ever, at least every five minutes.
+         * @description Events come at least once, so drop repeats by `webhook-id`. Those on one contract come one at a time and in order, and up to 384 contracts go side by side. A failed delivery is tried again for ever, at least every five minutes.
          */
         post: operations["deliver-event"];
         delete?: never;
