@@ -101,6 +101,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | page | decision |
 |---|---|
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Keep every fix for correctness. At 40 real validators they add 3.8 s to the peak's p99, a tenth to its pages and seats, and 18% to its CPU. Seven scenarios miss limits at 400 simulated validators. The last fixes are not measured. |
+| [a-budget-of-seats](a-budget-of-seats.md) | Seats are called from a budget that follows the validators' stated speed. It replaced the rules for strain. |
 | [short-of-processors](short-of-processors.md) | At 400 real validators the second design does not hold the peak. Waiting for stragglers, and having fewer hearings under way, only delayed the fall. |
 | [first-design-measured](first-design-measured.md) | Every run of the first design, which had ballots on a leader's proposal. |
 | [bottlenecks](bottlenecks.md) | What stood between us and 400 real validators, in the order found, and what is left. |
@@ -111,6 +112,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [cost-of-a-block](cost-of-a-block.md) | The 15 cores were a fault of the benchmark. Remember awards, sites and lately asked contracts; a block under hearings still takes 1.4 cores on a busy machine. |
 | [catching-up](catching-up.md) | Replay only the hall, from a checkpoint that follows the log's bytes. About 15 s after a 20 s outage, not the 10 that we wanted. |
 | [log-bytes](log-bytes.md) | Leave field names off the log, and commitments and salts at 128 bits. The floor is about 890 bytes, so 800 is out of reach. |
+| [cost-of-a-page](cost-of-a-page.md) | Run patterns as automata, tokenise in place, and read pages and replies in bursts. A page costs 0.6 of what it did. |
 | [desk-cpu](desk-cpu.md) | Stop tuning fetches and model calls: they were a tenth of a core, not the third that we believed. |
 
 ## Testing and attacking it
