@@ -96,7 +96,7 @@ func (cs *clients) receive(e *errand) {
 		cs.answer(e, cs.madeUp(e.node, http.StatusAccepted))
 	case cs.lags[e.node] > maxLag:
 		cs.answer(e, notSure)
-	case isNew && (cs.shut || slices.Contains(cs.hogs[e.node], e.request.App)):
+	case isNew && cs.turnsAway(e):
 		cs.answer(e, check.Event{Code: http.StatusTooManyRequests})
 	default:
 		digest := e.request.Digest()
@@ -105,6 +105,18 @@ func (cs *clients) receive(e *errand) {
 		batch.Requests = []record.Request{e.request}
 		cs.log.offer(entry{batch, cs.now, cs.timetable.landing(cs.now, cs.draw())})
 	}
+}
+
+// turnsAway reports whether a node refuses a new question without carrying it to the log.
+func (cs *clients) turnsAway(e *errand) bool {
+	if cs.shut || slices.Contains(cs.hogs[e.node], e.request.App) {
+		return true
+	}
+	if cs.vet == nil {
+		return false
+	}
+	refusal := cs.vet(&e.request)
+	return refusal != nil && refusal.Code == accounts.Full
 }
 
 var refusalCodes = map[accounts.RefusalCode]int{
