@@ -12,12 +12,37 @@ Seats are now [called from a budget](../docs/PROTOCOL.md#the-budget-of-seats), a
 | option | verdict |
 |---|---|
 | a rule that follows lag | tried before: it swung between 200 and 4,000, and a third of liars more than doubled the wait |
-| timing the log's own blocks | not built: it says nothing on an idle network, slows with the load that it bounds, and an application can make blocks costly |
+| timing the log's own blocks alone | not built: it says nothing on an idle network |
 | a fixed setting | right only for the machines that it was chosen on. It remains as the ceiling |
-| **timing a drill** | kept |
+| timing a drill alone | failed among 400 real validators: see below |
+| **the lesser of a drill and the blocks under load** | kept |
 
 The first drill was one round on a new hall. It now takes the best of five short rounds, and the node states the best of its last eight drills, since single ones varied threefold on a crowded machine.
 A drill takes about 40 ms. Its seat costs 2.0 to 2.4 µs, where one at the peak among 400 costs 8 to 11 µs of serial time, so it is scaled.
+
+**The drill alone was a wrong guess.** We chose it so that load could not move the budget. Among 400 real validators, four to a machine, the middle one stated 130,000, and the budget was 65,000.
+But the machines were 90% busy, and one node took 97 s over 2.9 million seats, so it could apply 30,000. The network collapsed as before, to 1,000 questions a second at 36 seats each.
+A statement now also follows the seats applied in a busy second. That is a cost, and not a lag, so it does not outlast its cause. An application that makes blocks costly can lower it, but then they really are.
+
+## Stated or fixed
+
+`sim` of `peak --rate 100 --duration 70s --log-delay 400ms --seed 8102`, among 400, one run each. Each cell has the share refused, the p99 of the acknowledged, and the seats a question.
+
+| `--vote-cost` | fixed at 1,700 | half of the statement | two fifths |
+|---|---|---|---|
+| 60 µs | 13%, 34 s, 19 | 0, 19 s, 19 | 0, 19 s, 19 |
+| 125 µs | 32%, 43 s, 24 | 30%, 45 s, 27 | 32%, 44 s, 23 |
+| 250 µs | 52%, 92 s, 46 | 64%, 47 s, 27 | 66%, 45 s, 24 |
+
+The fixed one is as good only where it was chosen. With no budget a question took 47 and 49 seats on the slower two.
+
+The share has a cliff. In `surge` among 400, at a tenth of its rate and slots and `--vote-cost 40us`, these ended each second from 35 to 60:
+
+| share | 28% | 34% | 40% | 50% |
+|---|---|---|---|---|
+| questions | 252 | 250 | 242 | 190 |
+| seats for each | 14.2 | 15.9 | 17.6 | 21.0 |
+| refused | 36% | 33% | 28% | 33% |
 
 ## What each change gained
 

@@ -119,6 +119,7 @@ func (n *node) keep(d decided) error {
 	if err != nil {
 		return err
 	}
+	n.pace.Note(votesIn(block), d.took)
 	n.metrics.applied(block, applied, d.took+time.Since(began))
 	for _, v := range applied.Block.BadShares {
 		n.logger.Warn("false seal share", "from", v, "height", block.Height)
@@ -136,4 +137,11 @@ func (n *node) keep(d decided) error {
 		}
 	}
 	return nil
+}
+
+func votesIn(block *replica.Block) (votes int) {
+	for _, batch := range block.Batches {
+		votes += len(batch.Commits) + len(batch.Reveals)
+	}
+	return votes
 }

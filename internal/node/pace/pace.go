@@ -1,7 +1,6 @@
 // Package pace measures how many seats this machine can apply a second, which a validator states on the log.
 //
-// It times a drill, and not the log's own blocks. Those say nothing while the network is idle, they slow
-// down with the very load that the statement is to bound, and any application can make them costly.
+// A drill shows what one free core can do, even on an idle network. Only load can show how much of a core is free, and it can only lower that.
 package pace
 
 import (
@@ -13,30 +12,95 @@ import (
 )
 
 const (
-	// A real seat is so many times dearer than a drill's. Its votes differ, its hearing is in no cache, and its result is stored.
+	// A real seat is so many times dearer than a drill's. Its votes differ, and its hearing is in no cache.
 	dearerBy = 3
 	// A busy machine can only lengthen a drill, so the best of the last few counts.
 	remembered = 8
 	// The pauses between drills double, so a statement that was made during a crowded start is soon put right.
-	firstPause, longestPause = 250 * time.Millisecond, time.Minute
+	tick, longestPause = time.Second, time.Minute
+	// leastChange is the smallest that is worth a record on the log.
+	leastChange = 0.04
 )
 
 // A Meter is safe for concurrent use. The zero value has yet to measure.
-type Meter struct{ seats atomic.Uint32 }
+type Meter struct {
+	seats       atomic.Uint32
+	votes, busy atomic.Int64 // since the last tick
+}
 
 // Seats returns how many the machine can apply a second, or 0 before the first drill.
 func (m *Meter) Seats() uint32 { return m.seats.Load() }
 
+// Note says how long the hall took over a block with so many commitments and reveals.
+func (m *Meter) Note(votes int, took time.Duration) {
+	m.votes.Add(int64(votes))
+	m.busy.Add(int64(took))
+}
+
 // Run measures until ctx ends.
 func (m *Meter) Run(ctx context.Context) {
-	var recent [remembered]uint32
-	for i, pause := 0, firstPause; ; i, pause = i+1, min(2*pause, longestPause) {
-		recent[i%remembered] = uint32(min(newDrill().run()/dearerBy, math.MaxUint32))
-		m.seats.Store(slices.Max(recent[:]))
+	var e estimate
+	last, due, pause := time.Now(), time.Now(), tick
+	for {
+		if !time.Now().Before(due) {
+			e.drilled(newDrill().run() / dearerBy)
+			due, pause = time.Now().Add(pause), min(2*pause, longestPause)
+		}
+		now := time.Now()
+		e.observe(float64(m.votes.Swap(0))/2, time.Duration(m.busy.Swap(0)), now.Sub(last))
+		last = now
+		if pace := e.pace(); math.Abs(pace-float64(m.Seats())) > leastChange*pace {
+			m.seats.Store(uint32(min(pace, math.MaxUint32)))
+		}
 		select {
-		case <-time.After(pause):
+		case <-time.After(tick):
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// An estimate is the lesser of what the drills and the load have shown.
+type estimate struct {
+	drills [remembered]float64
+	next   int
+
+	seats, busy, elapsed float64 // fading sums; the last two in seconds
+	loaded               float64 // the pace under load, or 0 if that shows nothing
+}
+
+const (
+	fading = 0.8 // of those sums, in each tick
+	// Below half busy, most of a block's time is not its seats'. Nor is it if they are very few, as while policies are loaded.
+	leastBusy, fewestSeats = 0.5, 1.0 / 16
+	// generosity keeps the middle validator's hall busy for three quarters of the time, at the usual share of a half.
+	// A drill needs the wider margin for what it leaves out.
+	generosity = 1.5
+	recovery   = 1.15 // in each tick that shows nothing
+)
+
+func (e *estimate) drilled(pace float64) {
+	e.drills[e.next], e.next = pace, (e.next+1)%remembered
+}
+
+// observe takes one tick's load.
+func (e *estimate) observe(seats float64, busy, elapsed time.Duration) {
+	e.seats, e.busy, e.elapsed = fading*e.seats+seats, fading*e.busy+busy.Seconds(), fading*e.elapsed+elapsed.Seconds()
+	best := slices.Max(e.drills[:])
+	switch {
+	case e.busy > leastBusy*e.elapsed && e.seats > fewestSeats*best*e.elapsed:
+		e.loaded = generosity * e.seats / e.busy
+	case e.loaded < best:
+		e.loaded *= recovery
+	default:
+		e.loaded = 0
+	}
+}
+
+func (e *estimate) pace() float64 {
+	best := slices.Max(e.drills[:])
+	if e.loaded == 0 {
+		return best
+	}
+	return min(best, e.loaded)
 }

@@ -2,6 +2,7 @@ package pace
 
 import (
 	"context"
+	"math"
 	"testing"
 	"time"
 )
@@ -21,6 +22,41 @@ func TestAMeterHasAStatementAtOnce(t *testing.T) {
 	var m Meter
 	if m.Run(ctx); m.Seats() == 0 {
 		t.Error("it states nothing")
+	}
+}
+
+// The drill says 130,000. But the machine is shared, so each seat takes longer the more there are, and 30,000 take all of its time.
+// Half of the statement is called each second, and those seats vote four seconds later.
+func TestAStatementSettlesAtWhatACrowdedMachineCanDo(t *testing.T) {
+	const drilled, most, delay = 130_000, 30_000, 4
+	var e estimate
+	e.drilled(drilled)
+	called := make([]float64, delay)
+	for second := range 120 {
+		called = append(called, e.pace()/2)
+		load := min(called[second]/most, 1)
+		busy := 0.1 + 0.4*load + 0.5*load*load*load
+		e.observe(load*most, time.Duration(busy*float64(tick)), tick)
+		if second > 20 && math.Abs(busy-0.75) > 0.05 {
+			t.Fatalf("in second %d it is busy for %.2f of the time", second, busy)
+		}
+	}
+	for range 15 {
+		e.observe(100, tick/10, tick)
+	}
+	if e.pace() != drilled {
+		t.Errorf("15 s after the load it states %.0f", e.pace())
+	}
+}
+
+func TestWorkThatHasFewSeatsLowersNoStatement(t *testing.T) {
+	var e estimate
+	e.drilled(130_000)
+	for range 60 {
+		e.observe(500, tick, tick)
+	}
+	if e.pace() != 130_000 {
+		t.Errorf("it states %.0f", e.pace())
 	}
 }
 
