@@ -70,13 +70,13 @@ type estimate struct {
 }
 
 const (
-	fading = 0.8 // of those sums, in each tick
-	// Below half busy, most of a block's time is not its seats'. Nor is it if they are very few, as while policies are loaded.
-	leastBusy, fewestSeats = 0.5, 1.0 / 16
-	// generosity keeps the middle validator's hall busy for three quarters of the time, at the usual share of a half.
+	fading = 0.7 // of those sums, in each tick
+	// In a hall that is less busy, most of a block's time is not its seats'. Nor is it if they are very few, as while policies are loaded.
+	leastBusy, fewestSeats = 0.4, 1.0 / 16
+	// generosity keeps the middle validator's hall busy for about two thirds of the time, at the usual share of a half.
 	// A drill needs the wider margin for what it leaves out.
-	generosity = 1.5
-	recovery   = 1.15 // in each tick that shows nothing
+	generosity = 1.3
+	recovery   = 1.15 // in each tick of leisure
 )
 
 func (e *estimate) drilled(pace float64) {
@@ -87,9 +87,10 @@ func (e *estimate) drilled(pace float64) {
 func (e *estimate) observe(seats float64, busy, elapsed time.Duration) {
 	e.seats, e.busy, e.elapsed = fading*e.seats+seats, fading*e.busy+busy.Seconds(), fading*e.elapsed+elapsed.Seconds()
 	best := slices.Max(e.drills[:])
-	switch {
-	case e.busy > leastBusy*e.elapsed && e.seats > fewestSeats*best*e.elapsed:
+	switch isBusy := e.busy > leastBusy*e.elapsed; {
+	case isBusy && e.seats > fewestSeats*best*e.elapsed:
 		e.loaded = generosity * e.seats / e.busy
+	case isBusy: // That is no sign of recovery either.
 	case e.loaded < best:
 		e.loaded *= recovery
 	default:

@@ -37,15 +37,21 @@ func TestAStatementSettlesAtWhatACrowdedMachineCanDo(t *testing.T) {
 		load := min(called[second]/most, 1)
 		busy := 0.1 + 0.4*load + 0.5*load*load*load
 		e.observe(load*most, time.Duration(busy*float64(tick)), tick)
-		if second > 20 && math.Abs(busy-0.75) > 0.05 {
+		if second > 20 && math.Abs(busy-0.65) > 0.05 {
 			t.Fatalf("in second %d it is busy for %.2f of the time", second, busy)
 		}
 	}
-	for range 15 {
+	for range 30 {
+		e.observe(100, tick, tick)
+	}
+	if e.pace() > most {
+		t.Errorf("busy with other work, it states %.0f", e.pace())
+	}
+	for range 25 {
 		e.observe(100, tick/10, tick)
 	}
 	if e.pace() != drilled {
-		t.Errorf("15 s after the load it states %.0f", e.pace())
+		t.Errorf("25 s after the load it states %.0f", e.pace())
 	}
 }
 
