@@ -17,7 +17,7 @@ A figure is the profile's time in the judge, the desk, `web`, `model` and their 
 | allocations, sampled coarsely | 757, 734, 856 | 542, 555, 536 |
 | median wait, s | 14.9, 11.9, 14.0 | 15.0, 12.0, 13.4 |
 
-One pair that sampled every 8 kB, a little earlier, gave 653 and 443 allocations. The last column includes [huge pages](measuring-at-400.md), and a pair without them gave 0.62.
+One pair that sampled every 8 kB, a little earlier, gave 653 and 443 allocations. The last column includes huge pages, and a pair without them gave 0.62.
 The floor is 150 µs: tokenising, and two round trips on a processor that is kept busy. We are three to six times above it.
 
 ## Extraction
@@ -56,14 +56,28 @@ A file now holds 8,192 hearings, because at the peak 1,024 pass in under a secon
 ## The heap
 
 A replica of the full peak, before the hall's rewrite, held 680 to 1,020 MB. The collector took 4% of two threads with a growth of 100%, 1 to 2% with 200%, and 1% with 400%. Under limits of 1,600, 2,000 and 2,200 MiB it took 4, 3 and 3%.
-So at the peak the limit decides, and a lower growth would only make small networks smaller. They still take about 500 MB.
+So at the peak the limit decides, and the growth matters only to small networks. We took 200%. In one run of four validators the largest took 356 MB, against about 510.
 
 We lowered the limit to 2,000 MiB, guessing that 300 MB lie outside the heap, and then put it back. A real validator among 400, at its limit, had 125 MB outside and 2.3 GB in all, and spent a fifth of its CPU collecting, with 1.1 GB live.
 Less room would have fed that collapse. The cure is less that is live, of which the desk holds 4%.
+
+In that run the heap also grew by over a gigabyte just as the load came, and clearing and copying memory took about a tenth of the CPU. In a virtual machine the first touch of a page is slow.
+So the goal is now steady: 1,750 MiB among 400, which is about what the limit left, and in proportion among fewer. The kernel supplies that much in the background as the node starts. No limit is set, since near one the runtime gives pages back.
+
+| a loop that allocates 6 GB and keeps 0.6, three runs side by side | grown on demand, by 400% | taken at the start |
+|---|---|---|
+| system time under load, s | 2.65, 2.74, 0.16 | 0.24, 0.24, 0.22 |
+| system time at the start, s | 0.02, 0.01, 0.03 | 0.10, 1.95, 0.08; and up to 6 in other runs |
+| collections | 14, 13, 14 | 7, 7, 7 |
+
+The cheap runs seem to be those that got pages which the machine had used before. The price is that an idle validator among 400 holds 1.8 GB. Past about 1.2 GB live it still exceeds 2.5 GB.
+
+We did not lower the priority of parsing or the like. A thread that waits for a core while it holds one of Go's processors, or a lock, delays the very work that it should yield to.
 
 ## Wrong guesses, and what is left
 
 - We took extraction's time in a loop for its cost. In a validator the same code takes about twice as long, and its profile is flat. Bursts won more there than any one function could.
 - We had concluded [before](desk-cpu.md) that fetches and calls were not worth tuning. Growing goroutines' stacks alone was a twentieth of a page.
+- We suspected that setting the memory limit ten times a second stopped the world. Three traces showed no such stop.
 - A fetch over HTTP/1.1 still takes three goroutines and two system calls, and has hardly changed.
 - A real page costs 25 times the lab's. At 280 a second that is over a core, so **no run with the lab's pages shows what a validator needs on the real web.** Unpacking, style sheets, class names and the tree take about an eighth each.

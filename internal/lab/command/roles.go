@@ -31,7 +31,7 @@ func labNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			heap.Tune(cmd.Context(), heap.NodeGrowth, heap.NodeLimit)
+			heap.TuneNode(cmd.Context(), len(h.Genesis.Validators))
 			return node.Run(cmd.Context(), h, role)
 		},
 	}

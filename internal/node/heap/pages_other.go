@@ -2,4 +2,4 @@
 
 package heap
 
-func preferHugePages(int64) {}
+func prepare(_, _ int64) {}
