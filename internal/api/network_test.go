@@ -289,7 +289,7 @@ func (n *node) catchUp() {
 		if n == n.nodes[0] {
 			n.duties = append(n.duties, effects.Duties...)
 		}
-		n.notices = append(n.notices, notices{uint64(len(n.ended)), effects.Now.Height, view.Notices(n.hall, effects)})
+		n.notices = append(n.notices, notices{uint64(len(n.ended)), effects.Now.Height, view.AppendNotices(nil, n.hall, effects)})
 		if effects.NeedsSeal {
 			n.seal(effects)
 		}

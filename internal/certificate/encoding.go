@@ -32,7 +32,7 @@ func (q *Question) hearings(yield func(**Hearing) bool) {
 	}
 }
 
-// Encode returns the head and the parts of a question's record. They stay good after the next call.
+// Encode returns the head and the parts of a question's record. They are good until [Encoder.Reset].
 func (e *Encoder) Encode(q *Question) (head []byte, parts []record.Part) {
 	if e.known == nil {
 		// An empty list and a nil one are encoded differently, and no record may depend on the one before.
@@ -56,6 +56,12 @@ func (e *Encoder) Encode(q *Question) (head []byte, parts []record.Part) {
 		e.parts, e.head.Parts, *place = append(e.parts, part), append(e.head.Parts, part.Digest), nil
 	}
 	return e.arena.Encode(&e.head), slices.Clip(e.parts[first:])
+}
+
+// Reset forgets all that it has encoded, and keeps the memory.
+func (e *Encoder) Reset() {
+	clear(e.known)
+	e.arena, e.parts = e.arena[:0], e.parts[:0]
 }
 
 // Encode returns a question's whole record, and the digest that its result holds.

@@ -86,20 +86,12 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// An Arena is the unused end of a buffer that many small encodings share. Its zero value is ready for use.
-type Arena struct {
-	room []byte
-	size int // of the buffer; each is twice the last, up to a limit
-}
+// An Arena is a buffer that many small encodings share. They are good until it is cut back, and used again.
+type Arena []byte
 
 // Encode is like the package's, and seldom allocates.
 func (a *Arena) Encode(v any) []byte {
-	const usual, largest = 2 << 10, 128 << 10
-	if cap(a.room) < usual {
-		a.size = min(2*max(a.size, usual), largest)
-		a.room = make([]byte, 0, a.size)
-	}
-	encoded := AppendEncoded(a.room, v)
-	a.room = encoded[len(encoded):]
-	return slices.Clip(encoded)
+	from := len(*a)
+	*a = AppendEncoded(*a, v)
+	return slices.Clip((*a)[from:])
 }

@@ -47,9 +47,9 @@ func Question(h *hall.Hall, o *kernel.Open) client.Question {
 	return shown
 }
 
-// Notices returns those of the block that the hall has just applied, ready to be stored.
+// AppendNotices adds those of the block that the hall has just applied, ready to be stored.
 // Seals cover them, so a change here is a change of the rules.
-func Notices(h *hall.Hall, effects hall.Effects) (notices []record.Notice) {
+func AppendNotices(notices []record.Notice, h *hall.Hall, effects hall.Effects) []record.Notice {
 	now := effects.Now
 	notices = slices.Grow(notices, len(effects.Notices))
 	for _, n := range effects.Notices {

@@ -152,7 +152,7 @@ func (r *recording) behaviour() string {
 			_, digest := certificate.Encode(q)
 			sum.Write(record.Encode([]any{view.Result(q, digest), new(export.Digester).Digest(h, q)}))
 		}
-		sum.Write(record.Encode([]any{effects.NeedsSeal, view.Notices(h, effects)}))
+		sum.Write(record.Encode([]any{effects.NeedsSeal, view.AppendNotices(nil, h, effects)}))
 	}
 	for piece := range h.Freeze() {
 		sum.Write(piece)

@@ -192,7 +192,7 @@ func describe(h *hall.Hall, e hall.Effects) [len(aspects)][]byte {
 	for _, d := range e.Duties {
 		order = fmt.Appendln(order, d.Hearing, uint8(d.Kind), uint16(d.To))
 	}
-	for _, n := range view.Notices(h, e) {
+	for _, n := range view.AppendNotices(nil, h, e) {
 		notices = fmt.Appendf(notices, "%q\n", record.Encode(n))
 	}
 	for _, q := range e.Ended {

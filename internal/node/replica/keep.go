@@ -12,7 +12,7 @@ import (
 type Decision struct {
 	Applied
 
-	written  store.Block
+	leaves   *statements
 	replayed bool   // the store has it already
 	receipts []int  // the leaf of each reply that took its request
 	draft    *draft // whose statement is under its root
@@ -20,8 +20,8 @@ type Decision struct {
 }
 
 func newDecision(block *Block) *Decision {
-	d := &Decision{replayed: block.stored != nil, kept: make(chan struct{})}
-	d.Block, d.written.Level.Height = block.Block, block.Height
+	d := &Decision{leaves: spareStatements.Get().(*statements), replayed: block.stored != nil, kept: make(chan struct{})}
+	d.Block, d.leaves.block.Level.Height = block.Block, block.Height
 	return d
 }
 
@@ -40,9 +40,10 @@ func nothingPending(height uint64) *pending {
 
 // Keep stores a decision, and wakes those who wait for it. It may run beside the next Decide, and never reads the hall.
 func (r *Replica) Keep(d *Decision) (Applied, error) {
+	defer d.leaves.release()
 	err := r.store.Err()
 	if !d.replayed {
-		err = r.store.Write(d.written)
+		err = r.store.Write(*d.leaves.block)
 	}
 	close(d.kept)
 	if err != nil {
@@ -50,7 +51,7 @@ func (r *Replica) Keep(d *Decision) (Applied, error) {
 	}
 	r.waiters.notify(d.Applied, d.receipts)
 	applied := d.Applied
-	applied.Checkpoint, err = r.sealedCheckpoint(d.written.Seals)
+	applied.Checkpoint, err = r.sealedCheckpoint(d.leaves.block.Seals)
 	if d.draft != nil {
 		r.stated = d.draft
 	}

@@ -157,7 +157,7 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 		}
 		r.lobby.dismiss(d.Block.Change.NewKeys)
 	}
-	if err := r.collect(block, &d.Block, &d.written); err != nil {
+	if err := r.collect(block, &d.Block, d.leaves.block); err != nil {
 		return nil, err
 	}
 	var next lobby
@@ -199,13 +199,13 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 
 // root encodes and hashes what the hall has decided.
 func (r *Replica) root(block *Block, d *Decision) error {
-	written := &d.written
+	written := d.leaves.block
 	written.Spotless = !block.blemished.Load() && len(d.Block.BadShares) == 0
 	r.logBytes.Add(uint64(block.Bytes))
-	written.Notices = store.Notices{Ended: r.ended.Load(), Height: block.Height, List: view.Notices(r.hall, d.Effects)}
+	written.Notices = store.Notices{Ended: r.ended.Load(), Height: block.Height, List: view.AppendNotices(written.Notices.List, r.hall, d.Effects)}
 	r.noticed = written.Notices.Chain(r.noticed)
 	if d.draft != nil || d.Effects.NeedsSeal {
-		d.receipts = r.state(&statements{block: written}, d.Applied, d.draft, block)
+		d.receipts = r.state(d.leaves, d.Applied, d.draft, block)
 		if err := r.store.Err(); err != nil {
 			return err // The statements rest on what it could not read.
 		}

@@ -3,11 +3,14 @@ package replica
 import (
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
@@ -15,10 +18,26 @@ import (
 
 // statements gathers what one height's seal will vouch for.
 type statements struct {
-	block   *store.Block
-	next    record.Statement // is encoded from here, so that none needs memory of its own
-	encoded record.Arena
+	block    *store.Block
+	next     record.Statement // is encoded from here, so that none needs memory of its own
+	encoded  record.Arena
+	endings  []ending
+	encoders []*encoder // one for each core
 }
+
+// A block's encodings take megabytes, and nothing refers to them once the store has had them. Its leaves outlast that.
+var spareStatements = sync.Pool{New: func() any { return &statements{block: new(store.Block)} }}
+
+func (s *statements) release() {
+	*s.block = store.Block{Results: emptied(s.block.Results), Notices: store.Notices{List: emptied(s.block.Notices.List)}}
+	s.encoded, s.endings = s.encoded[:0], emptied(s.endings)
+	for _, e := range s.encoders {
+		e.records.Reset()
+	}
+	spareStatements.Put(s)
+}
+
+func emptied[T any](list []T) []T { return slices.Delete(list, 0, len(list)) }
 
 // state lists what a block's seal will vouch for, and returns the leaf of each
 // reply that took its request. Snapshots rely on the link and the total coming first.
@@ -40,7 +59,7 @@ func (r *Replica) state(leaves *statements, applied Applied, d *draft, block *Bl
 	}
 	leaves.block.Results = slices.Grow(leaves.block.Results, len(ended))
 	latest := map[string]uint64{} // by owner
-	endings := inGroups(ended, runtime.GOMAXPROCS(0), r.encodeAll)
+	endings := leaves.encodeAll(r.hall, ended)
 	for i := range endings {
 		e := &endings[i]
 		seq, owner := level.Total.Ended-uint64(len(ended)-1-i), e.result.Owner
@@ -96,22 +115,37 @@ func receiptOf(taken *accounts.Reply) record.Statement {
 
 // An ending is a question's vote record, and the result that sums it up.
 type ending struct {
-	head    []byte
-	parts   []record.Part
-	result  record.Result
-	grounds record.Digest
+	question *certificate.Question
+	head     []byte
+	parts    []record.Part
+	result   record.Result
+	grounds  record.Digest
 }
 
-func (r *Replica) encodeAll(ended []*certificate.Question) []ending {
-	endings := make([]ending, len(ended))
-	var records certificate.Encoder
-	var grounds dossier.Digester
-	for i, q := range ended {
-		e := &endings[i]
-		e.head, e.parts = records.Encode(q)
-		e.result, e.grounds = view.Result(q, record.RecordDigest(e.head)), grounds.Digest(r.hall, q)
+type encoder struct {
+	records certificate.Encoder
+	grounds dossier.Digester
+}
+
+func (s *statements) encodeAll(h *hall.Hall, ended []*certificate.Question) []ending {
+	cores := runtime.GOMAXPROCS(0)
+	for len(s.encoders) < cores {
+		s.encoders = append(s.encoders, new(encoder))
 	}
-	return endings
+	for _, q := range ended {
+		s.endings = append(s.endings, ending{question: q})
+	}
+	var taken atomic.Int64
+	inGroups(s.endings, cores, func(group []ending) []struct{} {
+		own := s.encoders[taken.Add(1)-1]
+		for i := range group {
+			e, q := &group[i], group[i].question
+			e.head, e.parts = own.records.Encode(q)
+			e.result, e.grounds = view.Result(q, record.RecordDigest(e.head)), own.grounds.Digest(h, q)
+		}
+		return nil
+	})
+	return s.endings
 }
 
 func (s *statements) addResult(e *ending, seq, skipped, previous uint64) {
