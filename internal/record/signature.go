@@ -50,6 +50,11 @@ type Signing struct {
 	signature []byte
 }
 
+// NewSigning returns that of a message which has been worked out already.
+func NewSigning(key ed25519.PublicKey, message Digest, signature []byte) Signing {
+	return Signing{key, message, signature}
+}
+
 // Genuine reports whether the holder of the key signed the message.
 func (s Signing) Genuine() bool {
 	key := expand(s.key)

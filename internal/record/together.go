@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -71,6 +72,7 @@ func allHold(equations []equation) bool {
 
 	ofBase, ofKey := scalar.New(), map[*soundKey]*scalar.Scalar{}
 	factors, points := []*scalar.Scalar{ofBase}, []*curve.EdwardsPoint{curve.ED25519_BASEPOINT_POINT}
+	factors, points = slices.Grow(factors, 2*len(equations)), slices.Grow(points, 2*len(equations))
 	weights := make([]scalar.Scalar, len(equations))
 	for i := range equations {
 		e, weight := &equations[i], &weights[i]

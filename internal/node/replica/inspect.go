@@ -85,16 +85,15 @@ type Block struct {
 
 // A precheck is of a request's signature, made before the hall asked about it.
 type precheck struct {
-	request       *record.Request
-	key           ed25519.PublicKey
 	carrier       record.Validator
 	signed, asked bool
 }
 
 // A signedRequest is all that the check of a signature depends on. The request's digest would not do: more is signed.
 type signedRequest struct {
-	message        record.Digest
-	key, signature string
+	message   record.Digest
+	key       [ed25519.PublicKeySize]byte
+	signature signature
 }
 
 // NewInspector returns an inspector for the network of this genesis.
@@ -190,17 +189,21 @@ func (in *Inspector) inspect(b *Block, entries [][]byte, cores int) *Block {
 }
 
 func (in *Inspector) checkRequests(b *Block, cores int) map[signedRequest]*precheck {
-	var jobs []*precheck
-	var signings []record.Signing
-	prechecks := map[signedRequest]*precheck{}
+	most := 0
 	for _, batch := range b.Batches {
-		for i := 0; i < len(batch.Requests) && len(jobs) < maxAhead && b.Height > in.wary[batch.From].Load(); i++ {
-			if key, known := in.keys.Get(signerOf(&batch.Requests[i])); known {
-				v := &precheck{request: &batch.Requests[i], key: key, carrier: batch.From}
-				if id := in.identify(v.request, v.key); prechecks[id] == nil {
-					prechecks[id], jobs = v, append(jobs, v)
-					signings = append(signings, v.request.Signing(in.network, v.key))
-				}
+		most = min(most+len(batch.Requests), maxAhead)
+	}
+	jobs, signings, prechecks := make([]precheck, 0, most), make([]record.Signing, 0, most), make(map[signedRequest]*precheck, most)
+	for _, batch := range b.Batches {
+		for i := 0; i < len(batch.Requests) && len(jobs) < most && b.Height > in.wary[batch.From].Load(); i++ {
+			request := &batch.Requests[i]
+			key, known := in.keys.Get(signerOf(request))
+			if !known {
+				continue
+			}
+			if id := in.identify(request, key); prechecks[id] == nil {
+				jobs, signings = append(jobs, precheck{carrier: batch.From}), append(signings, record.NewSigning(key, id.message, request.Signature))
+				prechecks[id] = &jobs[len(jobs)-1]
 			}
 		}
 	}
@@ -212,6 +215,9 @@ func (in *Inspector) checkRequests(b *Block, cores int) map[signedRequest]*prech
 
 // signed answers the hall, from what was checked ahead if it can.
 func (in *Inspector) signed(b *Block, l lobby, request *record.Request, key ed25519.PublicKey) (signed bool) {
+	if len(key) != ed25519.PublicKeySize || len(request.Signature) != ed25519.SignatureSize {
+		return false
+	}
 	prechecks := b.prechecks
 	if waits(*request) {
 		prechecks = l.prechecks
@@ -245,7 +251,7 @@ func (in *Inspector) learn(height uint64, prechecks map[signedRequest]*precheck)
 }
 
 func (in *Inspector) identify(request *record.Request, key ed25519.PublicKey) signedRequest {
-	return signedRequest{request.Message(in.network), string(key), string(request.Signature)}
+	return signedRequest{request.Message(in.network), [ed25519.PublicKeySize]byte(key), signature(request.Signature)}
 }
 
 // inGroups does jobs on several cores, and returns their results in order. The

@@ -37,14 +37,10 @@ func (l lobby) pass(block *Block) (taken []record.Verified, next lobby) {
 func (l *lobby) admit(entry []byte, batch record.Batch) *record.Batch {
 	later := record.Batch{From: batch.From, Height: batch.Height}
 	later.Nonces = batch.Nonces // The hall tells a batch from a replay by these too.
-	requests := batch.Requests
-	batch.Requests = nil
-	for _, request := range requests {
-		if waits(request) {
-			later.Requests = append(later.Requests, request)
-		} else {
-			batch.Requests = append(batch.Requests, request)
-		}
+	hurries := func(r record.Request) bool { return !waits(r) }
+	later.Requests, batch.Requests = batch.Requests, nil
+	if all := later.Requests; slices.ContainsFunc(all, hurries) {
+		later.Requests, batch.Requests = slices.DeleteFunc(slices.Clone(all), hurries), slices.DeleteFunc(slices.Clone(all), waits)
 	}
 	l.entries, l.batches = append(l.entries, entry), append(l.batches, record.Verified{Batch: &later})
 	return &batch
