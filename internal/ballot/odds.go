@@ -13,6 +13,7 @@ type odds struct {
 	// Given k such seats so far, they are equally likely to have come in any
 	// order. unspent[k] is the share of those orders that reached no lower bar.
 	unspent []float64
+	highest int // beyond which all of those are 0
 }
 
 func newOdds(pool, liars int, rate float64) *odds {
@@ -38,7 +39,7 @@ func tableFor(key tableKey) [][]float64 {
 
 func newTable(pool, liars int, rate float64) [][]float64 {
 	among := make([][]float64, pool+1)
-	among[pool] = falseAmong(pool, liars, rate)
+	among[pool] = newChances(pool, liars, rate)
 	for s := pool - 1; s >= 0; s-- { // take away one seat at random
 		among[s] = make([]float64, s+1)
 		for k := range among[s] {
@@ -50,6 +51,10 @@ func newTable(pool, liars int, rate float64) [][]float64 {
 
 // falseAmong returns the chance of each number of false answers in a whole pool.
 func falseAmong(pool, liars int, rate float64) []float64 {
+	return tableFor(tableKey{pool, liars, rate})[pool]
+}
+
+func newChances(pool, liars int, rate float64) []float64 {
 	chances := make([]float64, pool+1)
 	chances[liars] = 1
 	for honest := 1; honest <= pool-liars; honest++ {
@@ -64,7 +69,8 @@ func falseAmong(pool, liars int, rate float64) []float64 {
 func (o *odds) addSeat() {
 	seats := len(o.unspent)
 	o.unspent = append(o.unspent, 0)
-	for k := seats; k > 0; k-- {
+	o.highest++
+	for k := o.highest; k > 0; k-- {
 		o.unspent[k] = (float64(o.unspent[k-1]*float64(k)) + float64(o.unspent[k]*float64(seats-k))) / float64(seats)
 	}
 }
@@ -82,6 +88,7 @@ func (o *odds) first(bar int) (chance float64) {
 func (o *odds) spend(bar int) float64 {
 	chance := o.first(bar)
 	clear(o.unspent[bar:])
+	o.highest = min(o.highest, bar-1)
 	return chance
 }
 

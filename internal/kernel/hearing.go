@@ -17,6 +17,7 @@ type Hearing struct {
 	order                         []record.Validator // its draw, at least as far as its seats
 	steps                         []step             // one for each seat
 	touched, inMemory, takesLinks bool
+	validators                    int32         // who could be seated
 	extras                        map[int]extra // by seat
 	hush                          Hush
 	counts                        int                  // calls and reveals, so that a tally can be reused until the next
@@ -41,7 +42,6 @@ type Hearing struct {
 type hearingState struct {
 	_      struct{} `cbor:",toarray"`
 	Record certificate.Hearing
-	Steps  []savedStep // only once it is saved; see [frozenHearing.save]
 	Origin origin
 	Shared bool // later questions on its subject may join it
 	Joined int  // how many have
@@ -53,7 +53,6 @@ type hearingState struct {
 	Resumed uint64             // the height at which it last came back
 	Tickets int                // in lines, of questions that have yet to come back to it
 
-	Hush     Hush       // likewise
 	Withheld ballot.Set // see [Kernel.Accuse]
 	Known    []string   // the first articles to be revealed, which later seats name by their places. It only grows.
 }
@@ -102,9 +101,12 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 	r := &h.is.Record
 	h.epoch, h.roster, h.template = r.Draw.Epoch, k.is.Rosters[r.Draw.Epoch], asked.Template()
 	h.takesLinks, h.gists = h.template.TakesLinks(), h.firstGists[:0]
+	h.validators = int32(h.roster.Size())
 	h.describe(asked)
 	k.hearings.add(h)
-	k.unpack(h)
+	r.Unpack(h.template)
+	h.noteVotes()
+	h.drawTo(h.Seats())
 	if h.is.Shared {
 		k.shared[r.Subject] = h
 	}
@@ -138,7 +140,7 @@ func (h *Hearing) noteVotes() {
 // leave takes a hearing out of memory, and lets its seats go. It is kept on the shelf while any of its questions are.
 func (k *Kernel) leave(h *Hearing) {
 	for i := range h.is.Record.Seats {
-		if h.is.Record.Seats[i].Vote == 0 || h.steps[i].explain {
+		if h.is.Record.Seats[i].Vote == 0 || h.steps[i].asked.has(toExplain) {
 			k.assign(h, i, Release)
 		}
 	}
@@ -179,7 +181,7 @@ func (h *Hearing) naming(q *certificate.Question) *certificate.Naming {
 	}
 	ladders := h.roster.Ladders(&h.is.Record, template, q, q.Stage())
 	if h.named[ladders] == nil {
-		h.named[ladders] = certificate.NamingOf(&h.is.Record, h.roster, ladders, func(seat int) []string { return h.extras[seat].articles })
+		h.named[ladders] = certificate.NamingOf(&h.is.Record, h.roster, ladders, func(seat int) []string { return h.extras[seat].Articles })
 	}
 	return h.named[ladders]
 }

@@ -22,12 +22,14 @@
 //	pace.go      how much one block takes up, of what has waited and of costly counts
 //	view.go      what others may see
 //	shelf*.go    keeping on disk what will not be needed for a while, and when to take it up again
+//	saved.go     the form in which a hearing is saved
 //	snapshot.go  saving and restoring the state
 //	load.go      taking over the open questions of earlier rules
 package kernel
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -115,6 +117,7 @@ type Kernel struct {
 	told     []*Hearing // by the last [Kernel.Touched]
 	slabs    slabs
 	counters []*counter // that no question has
+	packing  []byte
 	opened   record.Pad
 	fetched  int // a sum of what was, or the compiler would drop the reads
 }
@@ -142,7 +145,7 @@ type state struct {
 // New returns the kernel of a network on whose log nothing has happened yet.
 func New(host Host, roster *certificate.Roster) *Kernel {
 	const degree = 32
-	k := &Kernel{shared: map[[16]byte]*Hearing{}, undrawnOf: map[string]int{}, timers: btree.NewG(degree, timer.before)}
+	k := &Kernel{slabs: slabs{}, shared: map[[16]byte]*Hearing{}, undrawnOf: map[string]int{}, timers: btree.NewG(degree, timer.before)}
 	k.host, k.is = host, state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Dockets: map[string]*docket{}, Lines: map[Line]length{}}
 	k.hearings, k.questions, k.placed = hearingIndex{}, map[record.QuestionID]*Question{}, map[place]*Question{}
 	k.seeds = &Seeds{byHearing: map[record.HearingID]record.Digest{}}
@@ -169,9 +172,12 @@ func (k *Kernel) End(proposer record.Validator) Effects {
 	k.settleDue()
 	k.restDockets()
 	out := k.out
-	k.out = Effects{}
+	k.out = Effects{Notices: roomLike(out.Notices), Ended: roomLike(out.Ended)}
 	return out
 }
+
+// roomLike spares the next block's list most of its growth.
+func roomLike[T any](last []T) []T { return slices.Grow([]T(nil), len(last)+len(last)/4) }
 
 // Change begins an epoch. Hearings that are open keep their draws and bars, and to
 // them a validator that has left, or has new keys, is a seat that never answers.
