@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -112,11 +113,12 @@ func (s *Store) writeCompressed(path string, pieces [][]byte) error {
 		return err
 	}
 	f = pebblefs.Steady(f)
-	encoder := s2.NewWriter(f, s2.WriterConcurrency(1), s2.WriterBlockSize(checkpointBlock))
+	copies := bufio.NewWriterSize(f, 2*checkpointBlock) // A file may change the bytes that it is given.
+	encoder := s2.NewWriter(copies, s2.WriterConcurrency(1), s2.WriterBlockSize(checkpointBlock))
 	for i := 0; i < len(pieces) && err == nil; i++ {
 		_, err = encoder.Write(pieces[i])
 	}
-	return errors.Join(err, encoder.Close(), f.Sync(), f.Close())
+	return errors.Join(err, encoder.Close(), copies.Flush(), f.Sync(), f.Close())
 }
 
 // openCheckpoint returns a reader of the newest checkpoint that was saved, or
