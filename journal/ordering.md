@@ -1,6 +1,6 @@
 # Ordering: CometBFT's consensus, without the rest of its node
 
-> The choice was made again at 400 validators, against a tuned stock node: see [stock or ours](stock-or-ours.md).
+> The choice was made again at 400 validators, against a tuned stock node: see [stock or ours](stock-or-ours.md). Gossip, offers and the disk have changed since: see [a cheaper log](cheaper-log.md).
 
 **Problem.** A claim takes 6 to 14 steps on the log, so the time from `Append` to `Block` is the product's main cost.
 The design's own trial of a stock CometBFT node took about 1 s a step at 400 validators. Its source shows where time

@@ -8,9 +8,19 @@ After the first minute the log made two blocks in three minutes, so nothing that
 **Cause.** Go gives every goroutine an equal turn, and each step of the log waited behind all the requests that were ready to run. The 429 was no help, since it comes only after a request's key
 has been worked out, and the log must move for the hall to see that it is crowded.
 
-**Still open.** Such nodes stand still until the clients ease off. The network's clock all but stands still with them, and so do windows and patience.
-`TestClientsThatNeverEaseOffAreAnsweredInTime` is the run above. It is expected to fail on about one core under the race detector, and passes on a machine that keeps up.
-`TestAFloodOfRequestsDoesNotGoAheadOfASlowLog`, in `internal/api`, shows the cause, and is expected to fail too.
+**The cause is mended.** Requests now pass a turnstile in order (`api/turnstile.go`). One lets all other work have a turn, and then at most 16 pass, for no longer than that took. It is always on, does not ask why a log is slow, and refuses nobody.
+`TestAFloodOfRequestsDoesNotGoAheadOfASlowLog`, in `internal/api`, passes without its mark, and so does the test that undid the first fix.
+
+Four validators with one thread each ran beside 4,500 clients that never paused, spread over three of them. This is one run of each, side by side:
+
+| blocks in 25 s | before | with the turnstile |
+|---|---|---|
+| as built | 117 | 155 |
+| under the race detector | **0**, and most replies were 503 | 153, and every reply was 200 |
+
+**Still open** where the machine, and not the node, is what runs short. In the first run above each node gets under a fifth of one core, under the race detector, and the clients' retries take the rest.
+A node cannot give its turn to another process's log. With the turnstile the log made a block about every five seconds there after two minutes, links timed out, and a longer run stood still for over a minute at a time.
+`TestClientsThatNeverEaseOffAreAnsweredInTime` is that run. It did not end in nine minutes, so it keeps its mark. It passes on a machine that keeps up.
 
 **A fix that was undone.** Once a node had needed over 2 s to hear back from its log, requests passed one at a time for each processor. Each first let other work run, until a processor was free or for 250 ms.
 Addresses took turns, and a request that had not passed in 8 s got 503.

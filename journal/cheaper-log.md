@@ -1,0 +1,71 @@
+# A cheaper log: votes in groups, blocks in stripes, and one write
+
+**Problem.** Among 400 real validators the log took half a core of each. A block took 0.2 s plus 0.33 s for each megabyte, and the log never carried over 2.3 MB a second.
+The peak needs about 3, in blocks of 0.35 s. The budget was 0.6 of 10c770f6's CPU for a block, and half of its allocation and sleeps. CometBFT's consensus had to stay unmodified.
+
+**Two rigs,** since neither shows all. Both are benchmarks in `internal/order`.
+
+- `BenchmarkCrowd` runs one real log, on a real disk, among 399 emulated peers. It shows CPU, but sets the pace itself.
+- `BenchmarkUplinks` runs 40 real logs that can each send only so much. It shows how a block spreads, which loopback hides.
+
+All figures are from one shared machine of 32 cores, at a load of 50 to 100. The builds ran side by side, so compare within a column.
+
+## What each change gained
+
+A block of 1.4 MB among 400. Each row adds to those above it.
+
+| | CPU ms, runs 1 and 2 | runs 3 and 4 | allocated, MB | written to disk, MB |
+|---|---|---|---|---|
+| before | 206, 180 | 149, 147 | 28.5 | 4.7 |
+| votes checked in groups, and packed | 191, failed | | 31.7 | |
+| no goroutine for events or statistics; a part in one write | 181, 158 | | 29.6 | |
+| stripes | 185, 156 | | 29.3 | |
+| entries decoded once | 172, 156 | | 21.6 | |
+| one offer for an entry | 176, 148 | | 22.2 | |
+| a rest of 11 ms, not 7; spare votes wait; late precommits are remembered | | 109, 98 | 19.5 | 4.7 |
+| a large block written once | | 95, 93 | 14.8 | 1.56 |
+
+The run that failed stalled in the rig, which then played only first rounds and now serves the decided block.
+
+FINAL
+
+**The floor** is about 23 ms on a quiet machine, a seventh of the old cost, so we are about four times above it. By profile, what is left is: votes' signatures 21%, the last commit's 7%,
+CometBFT's handling of votes 9%, of parts 7%, links 19%, the collector and the scheduler 12%, notes and disk 6%. No one piece is large. To go much further needs aggregated votes, which means changing consensus.
+
+## The decisions
+
+**Votes.** A sieve checks all peers' new votes together, and passes each validator's first on at once, without waiting for consensus. Consensus is lent keys that remember those checks, so it still asks about every vote,
+and a miss only costs time. A packed vote takes 78 bytes, where it took about 190. Groups gained less than the halving that a tight loop shows, because a signature was only a quarter of a block's cost.
+
+Votes beyond a majority wait. We first meant to drop them, but a peer that holds a double voter's other vote needs every honest one. So they wait only in a first round, for half a timeout, and never once this run has seen a forgery or a double vote.
+
+**Stripes.** Each node already received about one copy, and passed parts on as they came. The cost was at the top of the tree, where the proposer uploaded six copies. We weighed three ways to split that.
+
+| | why not |
+|---|---|
+| trees worked out from the peer graph | one dead node cuts off its subtree |
+| announce each part once it is here, and pull it | three trips for each hop, which doubles the time between regions |
+| **announce a stripe once it is pulled** | chosen: it adds one hop in all, and goes round nodes that are dead or slow |
+
+Only the last was built. Its price is that a node now depends on several paths, so a relay that promises and withholds delays more nodes. They wait an eighth of a timeout, and then pull only what they lack.
+
+UPLINKS
+
+**One write.** Notes of 128 kB or more go into a plain file, and Pebble keeps only where the block lies in it. That takes two more syncs for a large block, of the file and its directory, and takes the block's bytes off the sync at the commit.
+Keeping it all in Pebble would still have written each byte twice.
+
+**Offers.** An entry goes to one proposer, and to the next as soon as a block is proposed without it. It still goes to two if it is urgent, if a round has failed, if the proposer has not answered, or if the node is far away.
+A proposer is asked once whether it is there, where it answered every member in each of four turns.
+
+**Room.** CometBFT set aside 3.3 kB for each validator, which left 3.37 MB among 400. Its limit is now out of the way, and gossip and the proposer keep to ours.
+
+**One batch a block** now holds at every size. It gains nothing among 400, which already did so. Ten validators under `wreckers` sent 1,621 batches in 104 s, against 18,272.
+
+**Timeouts.** `wreckers` among 10 missed its limits before these changes as well as after, with a p99 of 240 s in one pair of runs and blocks of 0.8 s. The time for votes was learned from failed rounds too, which last as long as the timeouts, so each raised them.
+It is now learned only from rounds that decide. The next run had a p99 of 26 s, against a limit of 45. Ten bare logs with two wreckers did not show the rise, in four runs each way.
+
+## What did not pay
+
+- **Lending our keys to the check of the last commit** should have saved 4%. It measured 0 to 2%, and added a seam where safety is decided, so it was taken out. It is in the history.
+- **A larger buffer under TLS for reads** gained 0 to 4%, within the noise.
+- **Seals** take 7.2 ms to combine among 400, which is 0.02 core, and were left alone. Checking a seal that someone else has combined takes 0.7 ms, but every node must blame the same false shares, so each has to look at them.
