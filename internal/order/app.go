@@ -31,7 +31,7 @@ type app struct {
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	if a.cfg.Gather != nil && a.round() == 0 {
-		ctx, cancel := context.WithTimeout(a.ctx, a.progress.floor-leastTimeout)
+		ctx, cancel := context.WithTimeout(a.ctx, a.progress.gathering)
 		a.cfg.Gather(ctx, uint64(req.Height))
 		cancel()
 	}

@@ -138,10 +138,13 @@ func (c *courier) run() {
 	}
 }
 
-// askProposers asks those of the coming turns whether they are there. While all goes well each is
-// asked only once, or it would be answering every member just as it should be making its block.
+// askProposers asks those of the coming turns whether they are there. While all goes well each is asked
+// only twice, and well ahead, or it would be answering every member just as it should be making its block.
 func (c *courier) askProposers(was, at position) {
 	well := was.height > 0 && was.round == 0 && at == position{height: was.height + 1}
+	if well {
+		c.routeAt(at.height+2*lookahead, at.turn()+2*lookahead).ask(position{}) // Its silence tells only after a round's time.
+	}
 	for ahead := range int64(lookahead + 1) {
 		if r := c.routeAt(at.height+ahead, at.turn()+ahead); !well || ahead == lookahead || r.owesAnswer() {
 			r.ask(position{})

@@ -15,6 +15,9 @@ const idleInterval = time.Second
 // one allows more, and its proposers may spend that much in gathering entries.
 const leastTimeout = 100 * time.Millisecond
 
+// longestGathering is about what the rest of a block takes in a large network. An entry that is later gains nothing from the wait.
+const longestGathering = 300 * time.Millisecond
+
 // A moment is where consensus stands.
 type moment struct {
 	position
@@ -41,12 +44,13 @@ func (m moment) halted() bool {
 // votes twice, and the time that recent votes took shows the size, the
 // distances and the load all at once.
 type progress struct {
-	config  *config.ConsensusConfig // read and written on consensus's goroutine only
-	floor   time.Duration
-	voting  time.Duration // a moving average, from our prevote to a supermajority of precommits
-	voted   time.Time
-	awaited time.Time     // when this round began to wait for its block
-	slack   time.Duration // follows the slowest recent block, from awaited to whole
+	config    *config.ConsensusConfig // read and written on consensus's goroutine only
+	gathering time.Duration           // how long a proposer may wait for entries
+	floor     time.Duration
+	voting    time.Duration // a moving average, from our prevote to a supermajority of precommits
+	voted     time.Time
+	awaited   time.Time     // when this round began to wait for its block
+	slack     time.Duration // follows the slowest recent block, from awaited to whole
 
 	mu  sync.Mutex
 	now moment
@@ -64,7 +68,8 @@ func newProgress(at position, r *roster, pace time.Duration) *progress {
 
 // fit takes up an epoch's size.
 func (p *progress) fit(r *roster) {
-	p.floor = leastTimeout + time.Duration(r.size())*time.Millisecond/4
+	p.gathering = min(time.Duration(r.size())*time.Millisecond*3/4, longestGathering)
+	p.floor = leastTimeout + p.gathering
 }
 
 func (p *progress) get() moment {
@@ -85,7 +90,7 @@ func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int6
 		p.voted = time.Now()
 		if rs.Proposal != nil && p.now.step == cstypes.RoundStepPropose {
 			// The cap bounds what proposers gain by dawdling.
-			p.slack = max(p.slack, min(3*time.Since(p.awaited)/2, 3*(p.floor+2*p.voting)))
+			p.slack = max(p.slack, min(3*time.Since(p.awaited)/2-p.gathering, 3*(leastTimeout+2*p.voting)))
 		}
 	case step == cstypes.RoundStepPropose:
 		p.awaited = time.Now()

@@ -46,8 +46,8 @@ func (r *responses) noneNeeded(height uint64) {
 	r.needless = height
 }
 
-// in reports whether all but a tenth of those expected have responded to a block.
-func (r *responses) in(height uint64, self record.Validator) bool {
+// responded returns the share of those expected that have responded to a block.
+func (r *responses) responded(height uint64, self record.Validator) float64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	missing := 0
@@ -56,13 +56,25 @@ func (r *responses) in(height uint64, self record.Validator) bool {
 			missing++
 		}
 	}
-	return r.needless >= height || 10*missing <= len(r.expected)
+	if r.needless >= height || missing == 0 {
+		return 1
+	}
+	return 1 - float64(missing)/float64(len(r.expected))
 }
 
-// AwaitResponses returns once nearly all responses to the block at height have passed
-// [Inspector.Check], or ctx ends. Its own are not counted, since they never do.
+// worthWaiting takes the shares of the responses that have come, and of the time that has gone. A proposer wants nine
+// in ten at first, and later seven. It gives up early if they come too slowly to make even a seal.
+func worthWaiting(responded, gone float64) bool {
+	const wanted, enough, headStart = 0.9, 0.7, 0.4
+	return responded < max(enough, wanted-gone/2) && responded >= gone-headStart
+}
+
+// AwaitResponses returns once enough responses to the block at height have passed [Inspector.Check],
+// or will not by ctx's deadline. Its own are not counted, since they never do.
 func (in *Inspector) AwaitResponses(ctx context.Context, height uint64, self record.Validator) {
-	for !in.responses.in(height, self) && ctx.Err() == nil {
+	began := time.Now()
+	deadline, _ := ctx.Deadline()
+	for ctx.Err() == nil && worthWaiting(in.responses.responded(height, self), time.Since(began).Seconds()/deadline.Sub(began).Seconds()) {
 		time.Sleep(2 * time.Millisecond)
 	}
 }
