@@ -2,7 +2,7 @@
 
 **The problem.** At the peak a validator reads 280 pages a second. A page cost 1.36 ms at 10c770f6, which is a third of the validator's budget, and about 2 ms with the new reader. The aim was half of 10c770f6's cost, and 500 allocations.
 
-**The result is 0.53 to 0.64, so the aim is missed.** These are three pairs of `bench --scenario scenarios/peak.yaml --validators 4 --rate 72`, each pair side by side with two threads a validator, on a machine with twice as much work as cores.
+**The result is 0.52 to 0.64, so the aim is missed.** These are three pairs of `bench --scenario scenarios/peak.yaml --validators 4 --rate 72`, each pair side by side with two threads a validator, on a machine with twice as much work as cores.
 A figure is the profile's time in the judge, the desk, `web`, `model` and their HTTP over 18 s, divided by about 4,000 fetches. Two runs of one build differed by up to a fifth.
 
 | µs a page | 10c770f6 | now |
@@ -18,6 +18,7 @@ A figure is the profile's time in the judge, the desk, `web`, `model` and their 
 | median wait, s | 14.9, 11.9, 14.0 | 15.0, 12.0, 13.4 |
 
 One pair that sampled every 8 kB, a little earlier, gave 653 and 443 allocations. The last column includes huge pages, and a pair without them gave 0.62.
+With [the steady heap](#the-heap), one more pair gave 1,303 and 682 µs, which is 0.52, with 814 and 494 allocations, and 432 and 372 MB.
 The floor is 150 µs: tokenising, and two round trips on a processor that is kept busy. We are three to six times above it.
 
 ## Extraction
