@@ -63,6 +63,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [damage](damage.md) | Hold the store to the seals, set a damaged database aside, and start afresh in the same process. |
 | [two-histories](two-histories.md) | Nodes exchange their newest seals, and any two that contradict each other halt them all. |
 | [storage](storage.md) | Sync nothing but the checkpoint, and encode that while later blocks are applied. |
+| [segments](segments.md) | Append history to files, name hearings by digest, and find ids without filters. |
 | [shelf](shelf.md) | Keep on disk only the shelf of the saved checkpoint, and seal it by a sum that needs no rereading. |
 | [snapshots](snapshots.md) | Prune the log, and let a node that is far behind verify history forward from any peer. |
 | [changing-the-log](changing-the-log.md) | The log checks a change itself, and a signed header proves which of several signed changes won. Says what past keys can forge. |
