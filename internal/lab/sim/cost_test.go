@@ -28,6 +28,7 @@ var (
 )
 
 // BenchmarkQuestion reports what one replica pays for each question that is asked. The log, the judge and the API are left out.
+// Run it twice with -log: the first time makes the log, and leaves gigabytes in memory that would spoil any measure.
 func BenchmarkQuestion(b *testing.B) {
 	log := fullSizeLog(b)
 	heap.Tune(b.Context(), heap.NodeGrowth, heap.NodeLimit)
