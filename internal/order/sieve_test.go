@@ -36,11 +36,11 @@ func TestAVoteIsUnpackedAsItWasSigned(t *testing.T) {
 		for _, when := range []time.Time{{}, time.Unix(0, 0).UTC(), time.Now().Round(0).UTC(), endOfTime} {
 			v := l.vote(1, precommit, choice)
 			v.Timestamp = when
-			votes, err := votesIn(packed(v))
+			votes, err := votesIn(packed(v), nil)
 			if err != nil {
 				t.Fatal(err)
 			}
-			if got, err := l.victim.chain.latest().unpackVote(&votes[0]); !reflect.DeepEqual(got, v) {
+			if got, err := l.victim.chain.latest().unpackVote(votes[0]); !reflect.DeepEqual(got, v) {
 				t.Errorf("%v became %v: %v", v, got, err)
 			}
 		}
@@ -143,11 +143,41 @@ func TestOnlyOneOfAValidatorsVotesInAStepIsPassedOn(t *testing.T) {
 	frames, _ := s.victim.gossip.outgoing(&peer{at: position{height: 1}})
 	var passed []packedVote
 	for _, f := range frames {
-		votes, _ := votesIn(f)
+		votes, _ := votesIn(f, nil)
 		passed = append(passed, votes...)
 	}
 	if len(passed) != 2 {
 		t.Errorf("%d votes of two validators were passed on", len(passed))
+	}
+	if !s.victim.gossip.sieve.wary.Load() {
+		t.Error("the sieve would still keep spare votes waiting")
+	}
+}
+
+func TestSpareVotesWaitOnlyWhileAllGoesWell(t *testing.T) {
+	const validators, supermajority = 400, 267
+	first := moment{position: position{height: 1}, proposeLimit: time.Hour}
+	for name, c := range map[string]struct {
+		then func(*sieve, *moment)
+		due  bool
+	}{
+		"nothing happens":    {func(*sieve, *moment) {}, false},
+		"the height ends":    {func(_ *sieve, m *moment) { m.height++ }, false},
+		"the round fails":    {func(_ *sieve, m *moment) { m.round++ }, true},
+		"time passes":        {func(_ *sieve, m *moment) { m.proposeLimit = 0 }, true},
+		"a validator cheats": {func(s *sieve, _ *moment) { s.beWary() }, true},
+	} {
+		s, now := &sieve{taken: map[voteHead]int{}}, first
+		for range validators {
+			s.add(brought{voteHead: voteHead{at: now.position}, votes: make([]*types.Vote, 1), when: time.Now()})
+		}
+		s.add(brought{voteHead: voteHead{now.position, [choiceBytes]byte{1}}, votes: make([]*types.Vote, 1), when: time.Now()})
+		needed, _, _ := s.take(now, supermajority)
+		c.then(s, &now)
+		spare, _, _ := s.take(now, supermajority)
+		if all := len(needed)+len(spare) == validators+1; len(needed) != supermajority+spareAfter+1 || all != c.due {
+			t.Errorf("%s: %d votes were taken, and then %d", name, len(needed), len(spare))
+		}
 	}
 }
 
