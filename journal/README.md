@@ -112,6 +112,8 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [cost-of-a-block](cost-of-a-block.md) | The 15 cores were a fault of the benchmark. Remember awards, sites and lately asked contracts; a block under hearings still takes 1.4 cores on a busy machine. |
 | [catching-up](catching-up.md) | Replay only the hall, from a checkpoint that follows the log's bytes. About 15 s after a 20 s outage, not the 10 that we wanted. |
 | [log-bytes](log-bytes.md) | Leave field names off the log, and commitments and salts at 128 bits. The floor is about 890 bytes, so 800 is out of reach. |
+| [measuring-at-400](measuring-at-400.md) | The last release held 500 questions a second among 400. The simulator shows that once it charges for bytes, and runs the whole peak in minutes. |
+| [oracle](oracle.md) | Hold a rewritten hall to the old one's digests, block by block, on recorded logs. |
 | [desk-cpu](desk-cpu.md) | Stop tuning fetches and model calls: they were a tenth of a core, not the third that we believed. |
 
 ## Testing and attacking it

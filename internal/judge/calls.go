@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -29,9 +28,18 @@ type callKey struct {
 
 // A query is one thing to ask the model, up to three times.
 type query struct {
-	form  Call
+	form  Call // what is asked; it also serves as the first call
 	key   record.Digest
 	calls [3]*Call
+}
+
+// newCall must be called only once for each n.
+func (q *query) newCall(n int) *Call {
+	f := &q.form
+	if n == 0 {
+		return f
+	}
+	return &Call{Template: f.Template, Prompt: f.Prompt, Zone: f.Zone, Today: f.Today, Page: f.Page, Judgment: f.Judgment, patience: f.patience}
 }
 
 // nth returns one of a query's calls, which another hearing may have had answered already.
@@ -41,15 +49,18 @@ func (j *Judge) nth(q *query, n int) *Call {
 	}
 	key := callKey{q.form.Template, q.key, n}
 	if reply, known := j.memory.Get(key); known {
-		q.calls[n] = new(q.form)
+		q.calls[n] = q.newCall(n)
 		q.calls[n].phase, q.calls[n].reply = done, reply
 		return q.calls[n]
 	}
 	c, known := j.undone.Get(key)
 	if !known || c.phase == failed && !j.now.Before(c.retryAt) {
-		last := cmp.Or(c, &q.form) // Its troubles outlast it, so that each rest is longer.
-		c = new(q.form)
-		c.key, c.rests, c.nonsense = key, last.rests, last.nonsense
+		last := c
+		c = q.newCall(n)
+		c.key = key
+		if last != nil { // Its troubles outlast it, so that each rest is longer.
+			c.rests, c.nonsense = last.rests, last.nonsense
+		}
 		j.undone.Add(key, c)
 	}
 	q.calls[n] = c

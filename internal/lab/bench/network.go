@@ -257,7 +257,7 @@ func (s *shard) connect(plan cluster.Plan) error {
 	}
 	s.clients = client.Config{
 		App: s.cluster.App.Name, Key: s.cluster.App.Key, Network: s.cluster.Network.String(),
-		HTTP: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512, IdleConnTimeout: 10 * time.Second, DisableCompression: true}},
+		HTTP: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512, IdleConnTimeout: time.Minute, DisableCompression: true}},
 	}
 	s.clients.PublicKey = string(key)
 	s.clients.TakeOneWord = true // The checker judges each node's replies, and the scenario says how many there are.
