@@ -145,7 +145,7 @@ func (k *Kernel) shelve(h *Hearing) {
 		h.is.Record.Seats, h.steps = h.is.Record.Seats[:n], h.steps[:n]
 		delete(h.extras, n)
 	}
-	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(&new(h.freeze()).save(new(savedHearing)).State))
+	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(new(k.save(h))))
 }
 
 // tickets returns those of a hearing's questions, and the [stay.Ticket] of each.
@@ -218,11 +218,13 @@ func rearOf(contract string) []byte { return append([]byte(rearTable+contract), 
 func rearKey(p place) []byte        { return binary.BigEndian.AppendUint64(rearOf(p.contract), p.position) }
 
 // bringForward moves a contract's parked appeals to the front of their lines, if another side has since taken a position behind them.
-func (k *Kernel) bringForward(contract string, d *docket) (unfinished bool) {
+// It reports whether it ran out of time.
+func (k *Kernel) bringForward(contract string, d *docket) bool {
 	if d.LastOther < d.Head || k.is.Census.Parked == 0 {
 		return false
 	}
 	var keys [][]byte
+	unfinished := false
 	for key := range shelving.Under(k.host.Shelf, rearOf(contract), nil) {
 		position := binary.BigEndian.Uint64(key)
 		if position > d.LastOther {
@@ -377,7 +379,7 @@ func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 		if h != nil {
 			k.rejoin(h, t, &spent)
 		} else {
-			h = &Hearing{is: *k.parked(t.Hearing)}
+			h = k.parked(t.Hearing).restore(k.slabs)
 			k.rejoin(h, t, &spent)
 			k.resume(h)
 			turn.Resumed = append(turn.Resumed, h)
@@ -388,8 +390,8 @@ func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 	return turn
 }
 
-func (k *View) parked(id record.HearingID) *hearingState {
-	return shelving.Decode[hearingState](k.host.Shelf.Get(hearingKey(id)))
+func (k *View) parked(id record.HearingID) *savedHearing {
+	return shelving.Decode[savedHearing](k.host.Shelf.Get(hearingKey(id)))
 }
 
 // rejoin brings a ticket's questions back to their hearing.
