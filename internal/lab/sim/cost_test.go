@@ -24,7 +24,7 @@ import (
 var (
 	costFrom   = flag.Duration("from", replayFrom, "when the timed part of the log begins")
 	costUntil  = flag.Duration("to", replayUntil, "and when it ends")
-	costAllocs = flag.String("replayallocs", "", "write profiles of allocations before and after the timed blocks to this file, with .0 and .1 added")
+	costAllocs = flag.String("replayallocs", "", "write profiles of the heap and its allocations before and after the timed blocks to this file, with .0 and .1 added")
 )
 
 // BenchmarkQuestion reports what one replica pays for each question that is asked. The log, the judge and the API are left out.
