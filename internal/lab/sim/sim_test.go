@@ -231,7 +231,7 @@ func TestAMillionPoliciesAreNotRefusedAmong400(t *testing.T) {
 	wantKeptAmong400(t, "large", 5531, 6*time.Second, "refused_share")
 }
 
-// wantKeptAmong400 plays the start of a scenario at its full size, in a process that a mark has given it.
+// wantKeptAmong400 plays the start of a scenario at its full size. No other test may be running in its process.
 func wantKeptAmong400(t *testing.T, name string, seed int64, duration time.Duration, limits ...string) {
 	runtime.GOMAXPROCS(min(3, runtime.GOMAXPROCS(0)))
 	TuneHeap(t.Context())
