@@ -186,7 +186,9 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	// Gossip must be ready for a position before peers are told of it.
 	a.gossip.onStep(&rs)
 	a.progress.advance(&rs, a.courier.silent)
-	if rs.Step <= cstypes.RoundStepPropose {
+	// After a block with entries every peer begins the first round untold.
+	foreseen := a.busy && rs.Round == 0 && rs.Step == cstypes.RoundStepPropose
+	if rs.Step <= cstypes.RoundStepPropose && !foreseen {
 		a.gossip.announce()
 	}
 	if rs.Step <= cstypes.RoundStepPrevote {

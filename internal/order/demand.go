@@ -227,7 +227,10 @@ func (g *gossip) admitDemand(p *peer, f frame) (news bool, err error) {
 		return false, nil
 	}
 	ds.add(id, f, r.demandShare(), p)
-	signal(g.sieve.wake) // It leaves with the next group of votes, and ahead of them.
+	// One for the open height is worth no packet of its own: it leaves with the next, and so ahead of any vote.
+	if height < g.open.height {
+		signal(g.sieve.wake)
+	}
 	return true, nil
 }
 
