@@ -157,7 +157,7 @@ func (k *Counter) placeOf(said Said, lent *ruledVote) uint16 {
 	if lent != nil {
 		v.Ruled, v.failure = lent.Ruled, lent.failure
 	} else {
-		v.Ruled, v.failure = k.rule(vote)
+		v.Ruled, v.failure = k.rule(said)
 	}
 	if v.Shown != v.Answer && !k.asCase.Alike(v.Answer, v.Shown) { // No other seat would have agreed to it.
 		v.Shown = v.Answer
@@ -174,12 +174,12 @@ func (k *Counter) placeOf(said Said, lent *ruledVote) uint16 {
 }
 
 // rule waits for a site that could change the payment. Once a reading has waited for it in vain, what is owed whatever it says is paid.
-func (k *Counter) rule(vote contract.Vote) (contract.Ruled, error) {
-	ruled, err := k.asCase.RuleVote(vote, k.against, true)
+func (k *Counter) rule(said Said) (contract.Ruled, error) {
+	ruled, err := said.Rule(k.asCase, k.against, true)
 	if !ruled.Waits || k.input.Reread {
 		return ruled, err
 	}
-	if without, err := k.asCase.RuleVote(vote, k.against, false); without.Ruling.Award > 0 {
+	if without, err := said.Rule(k.asCase, k.against, false); without.Ruling.Award > 0 {
 		return without, err
 	}
 	return ruled, nil

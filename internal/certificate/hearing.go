@@ -187,6 +187,11 @@ func (h *Hearing) Voter(v record.Validator) record.Voter {
 // Take returns a vote's place among the hearing's Votes, from 1, and adds a copy if it is
 // new. It returns 0 if the vote is malformed.
 func (h *Hearing) Take(t *contract.Template, vote record.Vote) int {
+	return h.TakeForeseen(t, vote, nil)
+}
+
+// TakeForeseen is [Hearing.Take], given that vote's foresight if it has one.
+func (h *Hearing) TakeForeseen(t *contract.Template, vote record.Vote, foreseen *Foresight) int {
 	if i := slices.IndexFunc(h.Votes, func(known record.Vote) bool { return bytes.Equal(known, vote) }); i >= 0 {
 		return i + 1
 	}
@@ -195,7 +200,7 @@ func (h *Hearing) Take(t *contract.Template, vote record.Vote) int {
 		if earlier == nil {
 			earlier = make([]Said, 0, usualVotes)
 		}
-		said, err := h.unpack(t, vote, earlier)
+		said, err := h.unpack(t, vote, earlier, foreseen)
 		if err != nil {
 			return 0
 		}
@@ -226,16 +231,21 @@ const usualVotes, usualVoteBytes = 6, 16
 type Said struct {
 	contract.Vote
 	Twin int // the index of the first vote that says the same, which may be its own: see [contract.Template.Twins]
+
+	foreseen *Foresight
 }
 
-func (h *Hearing) unpack(t *contract.Template, vote record.Vote, earlier []Said) (Said, error) {
+func (h *Hearing) unpack(t *contract.Template, vote record.Vote, earlier []Said, foreseen *Foresight) (Said, error) {
 	for i, said := range earlier {
 		if said.Twin == i && t.Twins(said.Vote, h.Votes[i], vote) {
 			return said, nil
 		}
 	}
+	if foreseen != nil {
+		return Said{foreseen.vote, len(earlier), foreseen}, nil
+	}
 	voices, err := t.UnpackVote(vote)
-	return Said{voices, len(earlier)}, err
+	return Said{Vote: voices, Twin: len(earlier)}, err
 }
 
 // Said returns that of each of the hearing's Votes. It is not for one on wordings.
@@ -245,7 +255,7 @@ func (h *Hearing) Said(t *contract.Template) []Said {
 	}
 	all := append(make([]Said, 0, len(h.Votes)), h.said...)
 	for _, vote := range h.Votes[len(all):] {
-		said, _ := h.unpack(t, vote, all) // It was taken.
+		said, _ := h.unpack(t, vote, all, nil) // It was taken.
 		all = append(all, said)
 	}
 	return all

@@ -27,7 +27,7 @@ func TestTwinsCountAsIfEachWereRuledOn(t *testing.T) {
 		}
 		apart := h.Clone()
 		for i, vote := range h.Votes {
-			apart.said = append(apart.said, Said{must(template.UnpackVote(vote)), i})
+			apart.said = append(apart.said, Said{Vote: must(template.UnpackVote(vote)), Twin: i})
 			twins += min(i-h.said[i].Twin, 1)
 		}
 		for _, q := range []*Question{new(Question), appealOf(c, `{"minutes":62}`)} {

@@ -202,11 +202,17 @@ func (s *stage) block() hall.Effects {
 }
 
 func (s *stage) apply(block hall.Block) hall.Effects {
+	rehearsed := block // A twin rehearses none.
+	if block.Height%4 > 0 {
+		rehearsed.Read(s.hall.Seeds())
+		defer rehearsed.Votes.Release()
+		s.hall.Rehearse(rehearsed.Votes)
+	}
 	if s.alone {
-		return s.hall.Apply(block)
+		return s.hall.Apply(rehearsed)
 	}
 	twin := must(hall.Restore(s.hall.Config(), s.host(), snapshotOf(s.hall)))
-	effects := s.hall.Apply(block)
+	effects := s.hall.Apply(rehearsed)
 	if twin.Apply(block); !bytes.Equal(snapshotOf(twin), snapshotOf(s.hall)) {
 		s.t.Fatalf("at height %d, a hall that was restored went another way", block.Height)
 	}

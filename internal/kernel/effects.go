@@ -279,7 +279,8 @@ func (h *Hearing) answer(vote int) contract.Answer {
 	if known := h.gists[vote].answer; !known.IsZero() {
 		return known
 	}
-	return h.matter.Rule(h.is.Record.Said(h.template)[vote].Vote).Answer
+	ruled, _ := h.is.Record.Said(h.template)[vote].Rule(h.matter.Case, h.matter.Against, false) // as in [Matter.Rule]
+	return ruled.Answer
 }
 
 func (h *Hearing) voteOf(seat int) int { return int(h.is.Record.Seats[seat].Vote) - 1 }

@@ -18,9 +18,12 @@ func (k *Kernel) Excuse(from record.Validator, e record.Excuse, asOf uint64) {
 	k.takeBatch(record.Batch{From: from, Height: asOf, Records: record.Records{Excuses: []record.Excuse{e}}})
 }
 
-// takeBatch reads every other validator's votes as if before their draw was known.
+// takeBatch reads every other validator's votes as if before their draw was known, and rehearses every third one's.
 func (k *Kernel) takeBatch(b record.Batch) {
 	votes := ReadVotes([]record.Verified{{Batch: &b}}, []*Seeds{k.seeds, nil}[b.From%2])
+	if b.From%3 == 0 {
+		k.Rehearse(votes)
+	}
 	k.Take(votes)
 	votes.Release()
 }

@@ -13,12 +13,14 @@ type seatRef struct {
 	seat    int
 }
 
-// fetchSeats finds the seats of some votes, which are in order of their hearings.
-func (k *Kernel) fetchSeats(votes []vote) (seats [fetchedTogether]seatRef) {
+// fetchSeats finds the seats of some votes, which are in order of their hearings. It passes over the kinds after the last.
+func (k *View) fetchSeats(votes []vote, last voteKind, fetched *int) (seats [fetchedTogether]seatRef) {
 	for i := range votes {
-		if i > 0 && votes[i].hearing == votes[i-1].hearing {
+		switch {
+		case votes[i].kind > last:
+		case i > 0 && votes[i].hearing == votes[i-1].hearing && seats[i-1].hearing != nil:
 			seats[i].hearing = seats[i-1].hearing
-		} else {
+		default:
 			seats[i].hearing = k.hearings.get(votes[i].hearing)
 		}
 	}
@@ -42,6 +44,6 @@ func (k *Kernel) fetchSeats(votes []vote) (seats [fetchedTogether]seatRef) {
 			sum += int(h.is.Record.Seats[s.seat].Vote) + int(h.steps[s.seat].since)
 		}
 	}
-	k.fetched = sum
+	*fetched = sum
 	return seats
 }

@@ -16,6 +16,7 @@
 // The rest decides nothing:
 //
 //	read.go      sorting and hashing a block's votes, beside the kernel
+//	rehearse.go  ruling on them before their block is decided
 //	rows.go      how seats lie in memory
 //	fetch.go     reading memory ahead of its use
 //	effects.go   duties, notices, and why a question got no answer
@@ -119,7 +120,6 @@ type Kernel struct {
 	counters []*counter // that no question has
 	packing  []byte
 	opened   record.Pad
-	fetched  int // a sum of what was, or the compiler would drop the reads
 }
 
 type state struct {

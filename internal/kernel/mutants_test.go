@@ -41,7 +41,7 @@ var mutants = map[string][5]string{
 	"seats beyond a rung count on it":     {"rules/count/bars.go", "&& agreed.Below(r.Seats) >= r.Bar", "&& agreed.Len() >= r.Bar"},
 	"another award agrees":                {"certificate/count.go", "centre.paysAlike(v) && ", ""},
 	"any number agrees":                   {"certificate/count.go", " && k.asCase.Alike(centre.resolved, v.resolved)", ""},
-	"silence overturns a report":          {"certificate/count.go", "RuleVote(vote, k.against, true)", "RuleVote(vote, nil, true)"},
+	"silence overturns a report":          {"certificate/count.go", "Rule(k.asCase, k.against, true)", "Rule(k.asCase, nil, true)"},
 	"silence upholds a made-up report":    {"certificate/round.go", "outcome != nil && sure && ", "outcome != nil && (sure || true) && "},
 	"a correction counts as silence":      {"contract/ruled.go", "return c.Misses(a, report)", "return !c.Reports(a)"},
 	"two fifths of everyone bear out":     {"ballot/ladder.go", "sum(chances[seats:]) > risk", "sum(chances[seats:]) > 1+risk"},
@@ -134,6 +134,7 @@ var mutants = map[string][5]string{
 	"a counter keeps its last question":      {"kernel/question.go", "c.begun = false\n\t\tc.Clear()", "", "hall", "Stories"},
 	"a slab has two hearings":                {"kernel/rows.go", "h.is.Bill.Reports = nil, nil, nil", "h.is.Bill.Reports = h.is.Record.Seats, h.steps, nil", "kernel", "Slab"},
 	"a place names no article":               {"kernel/votes.go", "h.is.Known, v.salt)", "nil, v.salt)", "hall", "HidingOrPlanting"},
+	"a rehearsal serves any terms":           {"certificate/foresight.go", "f.asCase == c && ", "", "hall", "Stories"},
 	"the reach is of one draw":               {"api/view/reach.go", "Last: last,", "Last: 0 * last,", "api/view", "ReachIsNotTheWorst"},
 }
 

@@ -3,6 +3,7 @@ package kernel
 import (
 	"sync"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -12,9 +13,11 @@ import (
 // Reading them needs nothing of a kernel but its [Seeds], so it may run beside one, and any number of blocks ahead.
 // That changes how much hashing is left for the kernel, and nothing else.
 type Votes struct {
-	batches []record.Verified
-	seeds   *Seeds
-	rows    []vote
+	batches  []record.Verified
+	seeds    *Seeds
+	rows     []vote
+	foreseen []*certificate.Foresight // by a rehearsal; the first is nil
+	fetched  int                      // a sum of what was, or the compiler would drop the reads
 
 	sorted, spare []source
 }
@@ -44,11 +47,12 @@ type vote struct {
 	hidden     shortHidden
 	commitment record.Commitment
 
-	hasPad bool
-	pad    record.Pad
-	salt   record.Salt
-	read   record.Sources
-	tokens record.Tokens
+	foreseen uint32 // an index
+	hasPad   bool
+	pad      record.Pad
+	salt     record.Salt
+	read     record.Sources
+	tokens   record.Tokens
 }
 
 var idleVotes = sync.Pool{New: func() any { return new(Votes) }}
@@ -65,6 +69,7 @@ func ReadVotes(batches []record.Verified, seeds *Seeds) *Votes {
 		vs.rows, vs.sorted, vs.spare = make([]vote, room), make([]source, room), make([]source, room)
 	}
 	vs.batches, vs.seeds, vs.rows, vs.sorted, vs.spare = batches, seeds, vs.rows[:all], vs.sorted[:0], vs.spare[:all]
+	vs.foreseen = append(vs.foreseen[:0], nil)
 	for n, b := range batches {
 		for i := range b.Reveals {
 			vs.sorted = append(vs.sorted, source{b.Reveals[i].Hearing, uint32(n), uint32(i), uint32(len(vs.sorted)), revealing})
@@ -92,6 +97,7 @@ func ReadVotes(batches []record.Verified, seeds *Seeds) *Votes {
 func (vs *Votes) Release() {
 	if vs != nil {
 		vs.batches, vs.seeds = nil, nil
+		clear(vs.foreseen)
 		idleVotes.Put(vs)
 	}
 }

@@ -14,7 +14,7 @@ func (k *Kernel) Take(vs *Votes) {
 		panic("kernel: votes must be read with the seeds of the kernel that takes them")
 	}
 	for group := range slices.Chunk(vs.rows, fetchedTogether) {
-		seats := k.fetchSeats(group)
+		seats := k.fetchSeats(group, excusing, &vs.fetched)
 		for i := range group {
 			v, h, seat := &group[i], seats[i].hearing, seats[i].seat
 			switch {
@@ -27,9 +27,9 @@ func (k *Kernel) Take(vs *Votes) {
 			case v.kind == committing:
 				k.commit(h, seat, v)
 			case v.hasMore:
-				k.reveal(h, seat, v, vs.batches[v.batch].Reveals[v.index].Explanation)
+				k.reveal(h, seat, v, vs.batches[v.batch].Reveals[v.index].Explanation, vs.foreseen[v.foreseen])
 			default:
-				k.reveal(h, seat, v, nil)
+				k.reveal(h, seat, v, nil, vs.foreseen[v.foreseen])
 			}
 		}
 	}
@@ -74,7 +74,7 @@ func (k *Kernel) commitMore(h *Hearing, i int, v *vote, c *record.Commit) {
 
 // reveal counts a vote, if it opens a commitment that has been closed, and has the form of an answer.
 // Of a later one it takes only an explanation that has been asked for.
-func (k *Kernel) reveal(h *Hearing, i int, v *vote, e *record.Explanation) {
+func (k *Kernel) reveal(h *Hearing, i int, v *vote, e *record.Explanation, foreseen *certificate.Foresight) {
 	hearing, seat, step := &h.is.Record, &h.is.Record.Seats[i], &h.steps[i]
 	if seat.Vote > 0 && step.asked.has(toExplain) && e != nil {
 		k.takeExplanation(h, i, e)
@@ -88,7 +88,7 @@ func (k *Kernel) reveal(h *Hearing, i int, v *vote, e *record.Explanation) {
 	if !opens {
 		return
 	}
-	place := hearing.Take(h.template, vote)
+	place := hearing.TakeForeseen(h.template, vote, foreseen)
 	if place == 0 {
 		return
 	}

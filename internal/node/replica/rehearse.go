@@ -53,6 +53,9 @@ func (r *Replica) Rehearse(block *Block) {
 	var parts sync.WaitGroup
 	parts.Go(func() { block.rehearsal.seals = r.sealsOf(block) })
 	parts.Go(func() { block.rehearsal.archived = r.lookUp(block) })
+	if block.Votes != nil {
+		parts.Go(func() { r.hall.Rehearse(block.Votes) })
+	}
 	parts.Wait()
 }
 
