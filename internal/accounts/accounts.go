@@ -53,6 +53,7 @@ type Books struct {
 	contracts *table // those whose cover has yet to end; the others are on the shelf
 	ownShelf  *table // nil if the host has one
 	recent    recent
+	ahead     ahead
 	tail      afterCounters // that is being measured
 	visit     visit         // of the request that is being taken
 	snapshots uint64        // that have been made; see [decoded]
@@ -121,6 +122,7 @@ func (b *Books) isMember(v record.Validator) bool {
 
 // Begin starts a block, and does a bounded part of the work that time alone brings.
 func (b *Books) Begin(now Now, questions Questions) {
+	b.adoptAhead()
 	b.Now = now
 	clear(b.probed)
 	clear(b.listed)

@@ -194,6 +194,7 @@ func (b *Books) store(c *Contract) {
 	owner.Kept, c.Reserved = owner.Kept+reserved-c.Reserved, reserved
 	b.scratch = record.AppendEncoded(b.scratch[:0], c)
 	encoded := b.scratch
+	delete(b.ahead.contracts, c.ID)
 	d := b.recent.update(c, len(encoded))
 	if b.mayOverwrite(d) && len(d.row) == len(encoded) {
 		copy(d.row, encoded)

@@ -53,6 +53,8 @@ type Ask struct {
 	Yield     Yield         `cbor:"-"`
 	HasPlace  bool          `cbor:"-"` // in its line, however long that is
 	HeadStart time.Duration `cbor:"-"` // it stands there as if it had been asked so much earlier
+
+	draft *contract.Draft // until it has its case
 }
 
 // A Yield is how many hundredths of a shared limit a new question must leave to others.
@@ -228,7 +230,7 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 			return nil, refusal
 		}
 	}
-	ask := &Ask{ID: id, Request: v.digest, Contract: c.ID, Owner: c.Owner, Submission: v.Submission()}
+	ask := &Ask{ID: id, Request: v.digest, Contract: c.ID, Owner: c.Owner, Submission: v.Submission(), draft: v.draft}
 	if v.account == nil {
 		b.takeTurn(c, ask)
 	}

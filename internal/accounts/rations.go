@@ -196,14 +196,17 @@ type carried struct {
 
 type batchID [16]byte
 
-// firstCarriage reports whether a batch's requests are here for the first time.
-// Any proposer can repeat a batch, and its sender must not pay for that.
-func (b *Books) firstCarriage(batch *record.Batch) bool {
+func (b *Books) idOf(batch *record.Batch) batchID {
 	b.scratch = record.AppendEncoded(b.scratch[:0], &batch.Nonces)
 	nonces := len(b.scratch)
 	b.scratch = record.AppendEncoded(b.scratch, &batch.Requests)
 	digest := record.Hash("carried", record.Number(batch.From), record.Number(batch.Height), b.scratch[:nonces], b.scratch[nonces:])
-	id := batchID(digest[:])
+	return batchID(digest[:])
+}
+
+// firstCarriage reports whether a batch's requests are here for the first time.
+// Any proposer can repeat a batch, and its sender must not pay for that.
+func (b *Books) firstCarriage(id batchID) bool {
 	if b.carried[id] {
 		return false
 	}

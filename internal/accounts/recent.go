@@ -48,6 +48,11 @@ func (r *recent) add(c *Contract, bytes int) {
 	if d == nil {
 		d = &decoded{Contract: *c, bytes: bytes}
 	}
+	r.keep(d)
+}
+
+// keep takes one that is not there.
+func (r *recent) keep(d *decoded) {
 	if r.newer == nil || len(r.newer) >= recentContracts {
 		r.older, r.newer = r.newer, make(map[string]*decoded, len(r.newer))
 	}

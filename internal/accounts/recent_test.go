@@ -56,3 +56,37 @@ func TestCountingChangesNoSnapshotThatHasBeenMade(t *testing.T) {
 		t.Error("a snapshot has a later count")
 	}
 }
+
+// Each policy is changed between two questions of one batch, after both have been drafted.
+func TestBooksThatReadAheadAgreeWithThoseThatDoNot(t *testing.T) {
+	story := func(readsAhead bool) []byte {
+		s, told := newStage(t), []byte(nil)
+		s.forgetful = false
+		for i, change := range []record.Request{
+			s.request("insurer", record.Amend, "p0", `{"params":{"payout":7}}`),
+			s.request("insurer", record.Move, "p1", `{"params":{"place":"tarn"}}`),
+			s.request("insurer", record.Cancel, "p2", `{}`),
+		} {
+			id := fmt.Sprint("p", i)
+			s.create(id, `"cover":{"until":`+in(100*day)+`}`)
+			ask := func(args string) record.Request { return s.request("insurer", record.Ask, id, args) }
+			batch := record.Verified{Batch: &record.Batch{Records: record.Records{Requests: []record.Request{ask("{}"), change, ask("{}"), ask(`{"x":1}`)}}}}
+			if readsAhead {
+				s.books.ReadAhead([]record.Verified{batch})
+			}
+			s.pass(day)
+			for n, reply := range s.books.Take(batch, s) {
+				if (reply.Refusal != nil) != (n == 3) {
+					t.Fatalf("request %d on %s: %v", n, id, reply.Refusal)
+				}
+			}
+			for _, asked := range s.drain() {
+				told = fmt.Append(told, must(asked.Case.Subject()), must(asked.Case.Rule(closed(asked, s.now.Clock, 60))), asked.Size)
+			}
+		}
+		return append(told, s.snapshot()...)
+	}
+	if !bytes.Equal(story(true), story(false)) {
+		t.Error("the two differ")
+	}
+}

@@ -13,9 +13,8 @@ import (
 // A visit is one request, while it is being considered.
 type visit struct {
 	*record.Request
-	digest    record.Digest
-	question  record.QuestionID // that it asks or names, if any
-	height    uint64            // of the block that it is in, or would be
+	readRequest
+	height    uint64 // of the block that it is in, or would be
 	questions Questions
 
 	account *account // nil for a holder
@@ -33,14 +32,8 @@ type visit struct {
 	lastly   func() *Refusal           // looks up what only the costly part could name
 }
 
-func newVisit(r *record.Request, height uint64, questions Questions) visit {
-	return visit{Request: r, digest: r.Digest(), question: questionOf(r), height: height, questions: questions}
-}
-
 func (b *Books) newProbe(r *record.Request, questions Questions) *visit {
-	v := newVisit(r, b.Now.Height+1, questions)
-	v.probing = true
-	return &v
+	return &visit{Request: r, readRequest: read(r), height: b.Now.Height + 1, questions: questions, probing: true}
 }
 
 // costly does the part of a request that parses or evaluates what the sender
@@ -67,14 +60,18 @@ func (b *Books) Take(batch record.Verified, questions Questions) []Reply {
 		return nil
 	}
 	b.readMeters(batch.Batch)
-	if len(batch.Requests) == 0 || !b.firstCarriage(batch.Batch) {
+	if len(batch.Requests) == 0 {
+		return nil
+	}
+	known := b.readBatch(batch.Batch)
+	if !b.firstCarriage(known.id) {
 		return nil
 	}
 	replies := make([]Reply, len(batch.Requests))
 	v := &b.visit
 	for i := range batch.Requests {
 		r := &batch.Requests[i]
-		*v = newVisit(r, b.Now.Height, questions)
+		*v = visit{Request: r, readRequest: known.requests[i], height: b.Now.Height, questions: questions}
 		apply, refusal := b.hear(batch.From, v)
 		if apply != nil {
 			apply()
@@ -89,6 +86,7 @@ func (b *Books) Take(batch record.Verified, questions Questions) []Reply {
 			}
 		}
 	}
+	*v = visit{} // It may hold a thousand policies.
 	return replies
 }
 

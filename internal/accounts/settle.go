@@ -69,7 +69,8 @@ func (c *Contract) caseOf(template *Template, ask *Ask) (asCase *contract.Case, 
 		}
 	}
 	args, _ := cutEdition(ask.Args)
-	asCase, err = cover.Ask(args, time.UnixMilli(ask.Unix).UTC())
+	asCase, err = cover.AskDrafted(ask.draft, args, time.UnixMilli(ask.Unix))
+	ask.draft = nil
 	if err != nil {
 		return nil, size, err
 	}

@@ -16,8 +16,15 @@ func (c *Case) WithBegun(beginnings []int64) *Case {
 		return c
 	}
 	begun := c.copy()
-	begun.begun = beginnings
+	begun.begun = new(beginnings)
 	return begun
+}
+
+func (c *Case) beginnings() []int64 {
+	if c.begun == nil {
+		return nil
+	}
+	return *c.begun
 }
 
 // opening returns the earliest that an answer's incident is known to have begun, which gives its terms.
@@ -29,7 +36,7 @@ func (c *Case) opening(a Answer) time.Time {
 }
 
 func (c *Case) openingAt(began int64) time.Time {
-	for _, first := range c.begun {
+	for _, first := range c.beginnings() {
 		if first >= began || began-first > int64(c.template.sameWithin/time.Second) {
 			continue
 		}

@@ -17,7 +17,7 @@ func (c *Case) Edges() (edges []int64) {
 			}
 		}
 	}
-	for _, first := range c.begun {
+	for _, first := range c.beginnings() {
 		edges = append(edges, first+1, first+int64(c.template.sameWithin/time.Second)+1)
 	}
 	slices.Sort(edges)

@@ -144,7 +144,7 @@ func (c *Case) panel() (_ panel, err error) {
 // RulesLike reports whether another question on the same subject rules alike on every vote that both follow: see [Case.Follows].
 func (c *Case) RulesLike(other *Case) bool {
 	t := c.template
-	if t != other.template || c.current != other.current || !slices.Equal(c.begun, other.begun) || t.hasPredicates {
+	if t != other.template || c.current != other.current || !slices.Equal(c.beginnings(), other.beginnings()) || t.hasPredicates {
 		return false
 	}
 	if t.rulingReadsClock() && !c.asked.Equal(other.asked) {

@@ -129,7 +129,8 @@ type Case struct {
 	asked    time.Time
 	args     packedFields
 	links    []string // sorted
-	begun    []int64  // see [Case.WithBegun]
+	subject  *Subject // if it was drafted; a copy has none
+	begun    *[]int64 // see [Case.WithBegun]
 }
 
 // Ask checks a question's args, a JSON object. It evaluates nothing. The case keeps c,

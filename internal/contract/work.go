@@ -193,7 +193,7 @@ func (t *Terms) Size() int { return termsBytes + allocated(len(t.params)) }
 
 // Size returns the memory that the case holds besides its terms, in bytes.
 func (c *Case) Size() int {
-	size := caseBytes + allocated(len(c.args)) + 16*len(c.begun)
+	size := caseBytes + allocated(len(c.args)) + 16*len(c.beginnings())
 	for _, link := range c.links {
 		size += 16 + allocated(len(link))
 	}

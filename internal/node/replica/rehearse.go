@@ -53,6 +53,8 @@ func (r *Replica) Rehearse(block *Block) {
 	var parts sync.WaitGroup
 	parts.Go(func() { block.rehearsal.seals = r.sealsOf(block) })
 	parts.Go(func() { block.rehearsal.archived = r.lookUp(block) })
+	isSuspect := func(batch record.Verified) bool { return block.Height <= r.wary[batch.From].Load() }
+	r.hall.Books().ReadAhead(slices.DeleteFunc(slices.Clone(r.lobby.batches), isSuspect))
 	parts.Wait()
 }
 

@@ -1,0 +1,98 @@
+package accounts
+
+import (
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A request is on the log a block before it is taken, and validators wait for their duties while it is.
+// So a node works out beforehand all that it can. That is no part of the state, and changes only how long taking it takes.
+type ahead struct {
+	batches   map[*record.Batch]readBatch
+	contracts map[string]*decoded // that were not recent, and have not been stored since
+}
+
+type readBatch struct {
+	id       batchID
+	requests []readRequest
+}
+
+type readRequest struct {
+	digest   record.Digest
+	question record.QuestionID // that it asks or names, if any
+	draft    *contract.Draft   // may be nil
+}
+
+func read(r *record.Request) readRequest {
+	return readRequest{digest: r.Digest(), question: questionOf(r)}
+}
+
+// Nobody has been charged for drafts yet, so these bound them: by the prices of a block's, and by the bytes of one's args.
+const maxDraftWork, maxDraftArgs = 150 * time.Millisecond, 256
+
+// ReadAhead readies the books to take some batches in the next block. It may run beside the methods that only read.
+func (b *Books) ReadAhead(batches []record.Verified) {
+	b.ahead = ahead{make(map[*record.Batch]readBatch, len(batches)), map[string]*decoded{}}
+	var work time.Duration
+	for _, batch := range batches {
+		known := b.readBatch(batch.Batch)
+		for i := 0; i < len(batch.Requests) && work < maxDraftWork; i++ {
+			if r := &batch.Requests[i]; r.Kind == record.Ask && len(r.Body) <= maxDraftArgs {
+				known.requests[i].draft = b.draft(r, &work)
+			}
+		}
+		b.ahead.batches[batch.Batch] = known
+	}
+}
+
+func (b *Books) readBatch(batch *record.Batch) readBatch {
+	known, isRead := b.ahead.batches[batch]
+	if isRead {
+		delete(b.ahead.batches, batch) // A draft serves once.
+		return known
+	}
+	known = readBatch{b.idOf(batch), make([]readRequest, len(batch.Requests))}
+	for i := range batch.Requests {
+		known.requests[i] = read(&batch.Requests[i])
+	}
+	return known
+}
+
+func (b *Books) draft(ask *record.Request, work *time.Duration) *contract.Draft {
+	cover := b.coverAhead(ask.Subject)
+	if cover == nil {
+		*work += leastQuestionWork
+		return nil
+	}
+	*work += max(cover[0].Terms.Template().Work.Question, leastQuestionWork)
+	return cover.Draft(ask.Body, time.UnixMilli(b.Now.Unix))
+}
+
+// coverAhead returns that of a small contract, or nil. It changes none that a reader could see.
+func (b *Books) coverAhead(id string) contract.Cover {
+	if d := b.recent.get(id); d != nil {
+		return d.footing.cover
+	} else if d := b.ahead.contracts[id]; d != nil {
+		return d.footing.cover
+	}
+	encoded := b.contracts.Get([]byte(id))
+	if encoded == nil || len(encoded) > maxRecentBytes {
+		return nil
+	}
+	d := &decoded{Contract: *decodeContract(id, encoded), bytes: len(encoded)}
+	_ = d.stand(b.Template(d.Template), len(d.History)) // If it fails, it has no cover.
+	b.ahead.contracts[id] = d
+	return d.footing.cover
+}
+
+// adoptAhead makes recent the contracts that were read ahead.
+func (b *Books) adoptAhead() {
+	for id, d := range b.ahead.contracts {
+		if b.recent.get(id) == nil {
+			b.recent.keep(d)
+		}
+	}
+	b.ahead.contracts = nil
+}

@@ -1,0 +1,32 @@
+package contract
+
+import "time"
+
+// A Draft is a question that has been worked out before it is known just when it is asked, or whether its policy changes first.
+type Draft Case
+
+// Draft returns nil if the args do not fit.
+func (c Cover) Draft(args []byte, about time.Time) *Draft {
+	asCase, err := c.Ask(args, about)
+	if err != nil {
+		return nil
+	}
+	t := asCase.template
+	if t.briefReadsToday || t.seatReadsToday || t.earliest != nil || t.deadline != nil {
+		return (*Draft)(asCase)
+	}
+	if subject, err := asCase.Subject(); err == nil {
+		asCase.subject = &subject
+	}
+	return (*Draft)(asCase)
+}
+
+// AskDrafted is [Cover.Ask], given a draft with the same args or nil. It uses the draft up.
+func (c Cover) AskDrafted(d *Draft, args []byte, asked time.Time) (*Case, error) {
+	current, _ := c.at(asked)
+	if d == nil || d.cover[d.current].Terms != c[current].Terms {
+		return c.Ask(args, asked)
+	}
+	d.cover, d.current, d.asked = c, int32(current), asked.UTC()
+	return (*Case)(d), nil
+}
