@@ -24,6 +24,16 @@ A drill takes about 40 ms. Its seat costs 2.0 to 2.4 µs, where one at the peak 
 But the machines were 90% busy, and one node took 97 s over 2.9 million seats, so it could apply 30,000. The network collapsed as before, to 1,000 questions a second at 36 seats each.
 A statement now also follows the seats applied in a busy second. That is a cost, and not a lag, so it does not outlast its cause. An application that makes blocks costly can lower it, but then they really are.
 
+A trial of `sim` had that estimate, a drill that overstated fourfold, and machines half as uneven again as usual. It ran `peak` among 400 for 70 s, at a tenth of its rate and slots, once each:
+
+| the middle hall is kept | `--vote-cost` | refused | p99 of the acknowledged | seats a question | ended a second, from 35 to 60 |
+|---|---|---|---|---|---|
+| with no budget | 70 µs | 33% | 124 s | 60 | 94 |
+| half busy | 70 µs | 43% | 44 s | 23 | 112 |
+| **65% busy** | 70 µs | 38% | 47 s | 26 | 126 |
+| half busy | 40 µs | 12% | 38 s | 24 | 191 |
+| **65% busy** | 40 µs | 0 | 32 s | 22 | 203 |
+
 ## Stated or fixed
 
 `sim` of `peak --rate 100 --duration 70s --log-delay 400ms --seed 8102`, among 400, one run each. Each cell has the share refused, the p99 of the acknowledged, and the seats a question.
@@ -44,6 +54,9 @@ The share has a cliff. In `surge` among 400, at a tenth of its rate and slots an
 | seats for each | 14.2 | 15.9 | 17.6 | 21.0 |
 | refused | 36% | 33% | 28% | 33% |
 
+The whole of `surge` at that strain (4 µs, a half, and refusals still carried to the log) missed its limits: 42% refused, a p99 of 75 s, and 25 seats. But at two fifths,
+`TestMachinesAtTheirLimitRecoverFromACrash` refuses 1.3% of a load that its machines can carry. So the share stays at a half, and the statement under load takes the requests into account.
+
 ## What each change gained
 
 **Waiting longer for late seats while credit is short.** We guessed that the bound alone would do. It did worse than the old rules, since the budget went on replacing the slower third.
@@ -63,3 +76,13 @@ Among 40, requests are over half of the work, and a hearing cannot grow far. So 
 With two, all 1,730 were 429. The network called 200 seats a second, and another application's p99 stayed at 6.3 s.
 
 **Resuming as many as the budget can pay for.** Of 4,000 claims at once, four real validators ended 291 a second, where the last release ended 54. One run each.
+
+## What gained nothing
+
+On the overloaded `peak` above, each of these ended from 9% fewer to 4% more questions than without it:
+
+- not drawing last the validators that are only behind, or letting them fall twelve blocks behind before they count as absent;
+- serving begun hearings oldest first, serving those with seats before repeats and appeals, or letting those overdraw;
+- waiting 2 s longer for a late seat, in place of 5.
+
+What swells under overload is a story's claims. Their seats read a moving page far apart in time, so a hearing grows to everyone, and is then read again.
