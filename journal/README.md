@@ -63,6 +63,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [damage](damage.md) | Hold the store to the seals, set a damaged database aside, and start afresh in the same process. |
 | [two-histories](two-histories.md) | Nodes exchange their newest seals, and any two that contradict each other halt them all. |
 | [storage](storage.md) | Sync nothing but the checkpoint, and encode that while later blocks are applied. |
+| [segments](segments.md) | Append history to files, name hearings by digest, and find ids without filters. |
 | [shelf](shelf.md) | Keep on disk only the shelf of the saved checkpoint, and seal it by a sum that needs no rereading. |
 | [snapshots](snapshots.md) | Prune the log, and let a node that is far behind verify history forward from any peer. |
 | [changing-the-log](changing-the-log.md) | The log checks a change itself, and a signed header proves which of several signed changes won. Says what past keys can forge. |
@@ -109,10 +110,14 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [distance](distance.md) | On a rig with long round trips, old and new code are equally quick. A longer wait for proposers gained 3%, and was removed. |
 | [busy-contracts](busy-contracts.md) | Finer rungs save seats, which go to the questions that will wait long anyway. Reading ahead of an appeal gained nothing. |
 | [scaling](scaling.md) | A plan for five times the load: applying the log gives way first, and contracts can be split over several logs. |
+| [cost-of-a-contract](cost-of-a-contract.md) | Run expressions as closures that give up to CEL, keep rankings by the order of their sums, and read requests a block ahead. |
+| [bundles](bundles.md) | Sign a tree over a batch's requests, and prune it to the rows that an entry carries. Times the SDKs and webhooks. |
 | [node-cpu](node-cpu.md) | Check signatures in groups, and do all that can be done while a block is voted on. Huge pages gained nothing. |
 | [cost-of-a-block](cost-of-a-block.md) | The 15 cores were a fault of the benchmark. Remember awards, sites and lately asked contracts; a block under hearings still takes 1.4 cores on a busy machine. |
 | [catching-up](catching-up.md) | Replay only the hall, from a checkpoint that follows the log's bytes. About 15 s after a 20 s outage, not the 10 that we wanted. |
 | [log-bytes](log-bytes.md) | Leave field names off the log, and commitments and salts at 128 bits. The floor is about 890 bytes, so 800 is out of reach. |
+| [measuring-at-400](measuring-at-400.md) | The last release held 500 questions a second among 400. The simulator shows that once it charges for bytes, and runs the whole peak in minutes. |
+| [oracle](oracle.md) | Hold a rewritten hall to the old one's digests, block by block, on recorded logs. |
 | [cost-of-a-page](cost-of-a-page.md) | Run patterns as automata, tokenise in place, and read pages and replies in bursts. A page costs 0.6 of what it did. |
 | [desk-cpu](desk-cpu.md) | Stop tuning fetches and model calls: they were a tenth of a core, not the third that we believed. |
 
