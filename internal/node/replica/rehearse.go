@@ -56,6 +56,8 @@ func (r *Replica) Rehearse(block *Block) {
 	if block.Votes != nil {
 		parts.Go(func() { r.hall.Rehearse(block.Votes) })
 	}
+	isSuspect := func(batch record.Verified) bool { return block.Height <= r.wary[batch.From].Load() }
+	r.hall.Books().ReadAhead(slices.DeleteFunc(slices.Clone(r.lobby.batches), isSuspect))
 	parts.Wait()
 }
 
