@@ -53,6 +53,11 @@ func (r *Replica) Rehearse(block *Block) {
 	var parts sync.WaitGroup
 	parts.Go(func() { block.rehearsal.seals = r.sealsOf(block) })
 	parts.Go(func() { block.rehearsal.archived = r.lookUp(block) })
+	if block.Votes != nil {
+		parts.Go(func() { r.hall.Rehearse(block.Votes) })
+	}
+	isSuspect := func(batch record.Verified) bool { return block.Height <= r.wary[batch.From].Load() }
+	r.hall.Books().ReadAhead(slices.DeleteFunc(slices.Clone(r.lobby.batches), isSuspect))
 	parts.Wait()
 }
 
