@@ -32,6 +32,7 @@ type query struct {
 	form  Call
 	key   record.Digest
 	calls [3]*Call
+	first *Call // see [Judge.firstReply]
 }
 
 // nth returns one of a query's calls, which another hearing may have had answered already.

@@ -167,8 +167,7 @@ func (j *Judge) compare(t *task, judgments []contract.Judgment, p *page) (state,
 	result := reports
 	for _, judgment := range judgments {
 		q := t.judging(judgment, p)
-		c := j.nth(q, 0)
-		j.calls.await(t, c)
+		c := j.firstReply(t, q)
 		if c.phase == done && !c.reply.Yes {
 			c = j.bestOfThree(t, q)
 		}
@@ -182,6 +181,27 @@ func (j *Judge) compare(t *task, judgments []contract.Judgment, p *page) (state,
 		}
 	}
 	return result, noFault
+}
+
+// firstReply returns the call for a comparison that was answered first, or else one that is awaited. A comparison is short and holds up
+// its whole hearing, so a seat that is needed asks twice at once. The first reply counts whatever it says, so a wrong yes is no likelier.
+func (j *Judge) firstReply(t *task, q *query) *Call {
+	if q.first != nil {
+		return q.first
+	}
+	c := j.nth(q, 0)
+	j.calls.await(t, c)
+	isShort := len(q.form.Judgment.Proposed) <= record.MaxWording
+	if !c.over() && isShort && !t.Spare && !t.Thrifty && j.roomy() {
+		j.calls.await(t, j.nth(q, 1))
+	}
+	for _, raced := range q.calls {
+		if raced != nil && raced.phase == done {
+			q.first = raced
+			return raced
+		}
+	}
+	return c
 }
 
 func (t *task) judging(judgment contract.Judgment, p *page) *query {
