@@ -22,7 +22,8 @@ func (s *Steering) readsAgain(v *survey, p *plan, want want, q *kernel.Question)
 	if t.State == count.Dating || !s.hasRound(v.Hearing, p, q) {
 		return false
 	}
-	outOfStep := (wide || want.hopeless) && 2*v.mixed() > v.count[answered] && (q.Repeats() == 0 || v.Seats() <= 2*wideCall)
+	divided := wide && 8*(t.Revealed-t.Agreed.Len()) > t.Revealed // A high bar and late seats also make a call wide.
+	outOfStep := (divided || want.hopeless) && 2*v.mixed() > v.count[answered] && (q.Repeats() == 0 || v.Seats() <= 2*wideCall)
 	heard := v.Seats() == v.Validators() && v.expected() == 0 && !s.inQueue(v) && (v.count[away] == 0 || s.doesWithoutTheAway(v, q))
 	stuck := want.hopeless || heard && t.Revealed > t.Agreed.Len()
 	return outOfStep && q.Repeats() < s.settings.Repeats && !s.conflictsForGood(q) || stuck && s.deservesAnother(v.Hearing, p, q)
