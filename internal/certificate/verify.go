@@ -180,7 +180,7 @@ func (c Context) checkRound(q *Question, r *Round) error {
 		if _, err := c.checkHearing(w.Hearing, r.Decided); err != nil {
 			return fmt.Errorf("on wordings: %w", err)
 		}
-		counted := CountOf(TallyWordings(q, w.Hearing, roster, c.Case.Template()))
+		counted := CountOf(TallyWordings(q, &found.Count, w.Hearing, roster, c.Case.Template()))
 		found.Wordings = append(found.Wordings, Wording{Hearing: w.Hearing, Count: counted})
 	}
 	switch {

@@ -125,13 +125,18 @@ func (k *Counter) keepsText(r *Round) bool {
 	return bars.Texts(k.h.Revealed(), []ballot.Set{keeping}).State == count.Passed
 }
 
-// TallyWordings counts a hearing on wordings. Beside the text under appeal it takes a sure count,
-// and a seat that accepts that text has read no correction, whatever else it accepts.
-func TallyWordings(q *Question, h *Hearing, roster *Roster, t *contract.Template) count.Tally {
+// TallyWordings counts a hearing on wordings, which follows a count that has passed.
+//
+// The text under appeal, offered alone, has the bars of [Counter.keepsText]. The draw is the same, so liars who reach them now could have then.
+// Beside other texts it takes a sure count, and a seat that accepts it has read no correction, whatever else it accepts.
+func TallyWordings(q *Question, passed *Count, h *Hearing, roster *Roster, t *contract.Template) count.Tally {
 	diverse := func(seats ballot.Set, first int) bool { return roster.diverse(h, seats, first) }
 	bars, old := roster.bars(h, t, q, diverse), byte(0)
 	if h.WeighsOldText() {
-		bars.Sure, old = true, 1
+		bars.Sure, old = passed.Sure || len(h.Offered) > 1, 1
+	}
+	if h.WeighsOldText() && !bars.Sure {
+		bars.LeastSeats = q.leastSeats(roster)
 	}
 	accepting := make([]ballot.Set, len(h.Offered))
 	for i := range accepting {

@@ -194,7 +194,7 @@ func (q *Question) countAgain() {
 	h, c := q.hearing, q.counter
 	c.hasTally, c.tallied = true, h.counts
 	if q.is.Passed != nil {
-		c.tally = certificate.TallyWordings(&q.is.Record, &h.is.Record, h.roster, q.asked.Template())
+		c.tally = certificate.TallyWordings(&q.is.Record, &q.is.Passed.Count, &h.is.Record, h.roster, q.asked.Template())
 		return
 	}
 	c.tally = q.counting().Tally()

@@ -194,7 +194,9 @@ func (s *Steering) dropsText(v *survey, want want, q *kernel.Question) bool {
 	case v.expected() == 0 && v.Seats() == v.Validators() && t.Revealed >= t.Needs.Top().Bar:
 		return true // This is no outage, and a text is not worth a wait for the last few.
 	case q.FirstOffer():
-		return want.seats > wideCall || 2*t.Agreed.Len() < t.Revealed && v.expected() <= t.Revealed
+		isRefused := 2*t.Agreed.Len() < t.Revealed && v.expected() <= t.Revealed
+		isDear := want.seats > wideCall && !v.WeighsOldText() // That would take as many seats beside the others.
+		return isRefused || isDear
 	case v.WeighsOldText(): // Liars must not have an appeal won by refusing it.
 		return false
 	}
