@@ -317,3 +317,22 @@ func TestLiarsCannotShutTheHallWhileHonestModelsAreDown(t *testing.T) {
 		}
 	}
 }
+
+// The hearings that a pause has missed end one after another, since their seats read at different speeds.
+func TestAFewPausesBenchNobody(t *testing.T) {
+	t.Parallel()
+	const victim = 7
+	c := newCrowd(t, 40)
+	c.unverified = true
+	c.agreeOn(reads(53).answer)
+	c.slowDown(func(record.Validator) time.Duration { return time.Duration(c.random.IntN(12)) * blockTime })
+	for range 10 {
+		c.claim(8, 20)
+		c.down[victim] = true
+		c.claim(10, 20)
+		c.behave(victim, reads(53))
+	}
+	if seen := c.hall.Validators()[victim]; seen.Spells > 0 || seen.Marked == 0 {
+		t.Errorf("it stands at %+v", seen.Standing)
+	}
+}

@@ -81,3 +81,15 @@ func TestLiarsWhoRepeatThemselvesHideNoCorrection(t *testing.T) {
 		t.Errorf("only %d of them split at first", n)
 	}
 }
+
+// One site is out of step for good, and a third of the seats are silent, so the call grows wide.
+func TestSeatsThatAllAgreeDoNotReadAgain(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 400, noBench)
+	c.divide(conduct{answer: "silent"}, conduct{answer: reads(53).answer, mixed: true})
+	c.claim(1, 10)
+	c.expectPaid(10)
+	if n := c.count(func(q *certificate.Question) bool { return len(q.Rounds) > 1 }); n > 0 {
+		t.Errorf("%d of 10 were read again", n)
+	}
+}

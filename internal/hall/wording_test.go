@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -95,5 +96,27 @@ func TestLiarsTextsVoidNoClearClaim(t *testing.T) {
 				t.Errorf("%d of 20 clear claims got no answer. The first is %s", 20-n, tellOf(c.ended[c.asked[0]]))
 			}
 		})
+	}
+}
+
+// No vote says that its sites bear the old text out, so it is put to the draw.
+func TestAnOldTextPassesByTheBarsOfItsAppeal(t *testing.T) {
+	t.Parallel()
+	for hours, sure := range map[int]bool{12: false, 53: true} {
+		c := newCrowd(t, 400, noBench)
+		c.mind = func(d kernel.Duty) conduct {
+			cause := map[bool]string{false: "gale", true: "fog"}[d.Appeal && d.Offered == nil]
+			return conduct{answer: fmt.Sprintf(`{"hours": %d, "cause": %q}`, hours, cause)}
+		}
+		id := c.ask("worded", "i")
+		c.answer(id)
+		c.appeal(id, certificate.Claimant)
+		q := c.end(id)
+		first, appeal := q.Rounds[0], q.Rounds[1]
+		text := appeal.Wordings[0].Count
+		isSmall := !sure && text.Seats <= first.Count.Seats
+		if !text.Upholds || text.Sure != sure || appeal.Count.Sure != sure || isSmall {
+			t.Errorf("after the count %+v, its text had %+v", appeal.Count, text)
+		}
 	}
 }

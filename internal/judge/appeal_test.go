@@ -2,12 +2,15 @@ package judge_test
 
 import (
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -339,5 +342,20 @@ func TestAFirstHearingTakesTheTextOfMostSites(t *testing.T) {
 		if wording := string(s.disk[s.logged[1].Commitment()].Answer); !strings.Contains(wording, `"cause":"storm"`) {
 			t.Errorf("on %s it explains its vote with %s", sites, wording)
 		}
+	}
+}
+
+// A comparison is asked twice at once. To take either yes would double the chance of a wrong one.
+func TestASecondReplyThatSlipsBearsOutNoText(t *testing.T) {
+	s := newStage(edited("causes"), 16)
+	s.play(t, "sites a=(53 fog) b=(53 fog) c=(53 fog)", "sit h1", "advance 2s", "sit h2 after=h1 offered=(storm)", "advance 100ms")
+	raced := slices.Concat(slices.Collect(maps.Values(s.calls))...)
+	clear(s.calls)
+	for i, c := range raced {
+		s.judge.OnAnswered(s.now(), c, judge.Reply{Yes: i%2 == 1}, nil)
+	}
+	s.play(t, "advance 3s")
+	if len(raced) != 6 || !strings.Contains(s.out.String(), "h2 commits to texts 0") {
+		t.Error(s.out.String())
 	}
 }

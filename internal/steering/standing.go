@@ -38,6 +38,7 @@ type Standing struct {
 	BenchedUntil Clock
 
 	NewSeats, NewMarks int            // since its last review; marks are by weight
+	Absence, Scored    uint64         // the heights at which its latest absence with a mark began, and the latest that a review has scored
 	Misreadings        [16]misreading // the latest
 }
 
@@ -75,13 +76,14 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 		if i < s.k.Roster().Committee && !v.Benched && !(v.Away && manyLeft) {
 			s.is.Misses.note(marked)
 		}
-		weight := oneIf(marked) * wholeMark
-		if strays.Has(i) && lean[s.family(seat)] > 0 {
-			weight = familyMark
-		} else if seat.Revealed == 0 {
-			weight = s.missingMark(h, v)
+		switch {
+		case seat.Revealed == 0:
+			s.markMissing(h, v)
+		case marked && lean[s.family(seat)] > 0:
+			v.note(familyMark, h, s.now.Clock)
+		default:
+			v.note(oneIf(marked)*wholeMark, h, s.now.Clock)
 		}
-		v.note(weight, h, s.now.Clock)
 	}
 }
 
@@ -90,17 +92,24 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 func (s *Steering) markOverdue(v *survey, p *plan) {
 	for i := range v.Seats() {
 		if v.stances[i] == silent && !p.Excused.Has(i) && !v.WasParked() {
-			validator := &s.is.Validators[v.Seat(i).Validator]
-			validator.note(s.missingMark(v.Hearing, validator), v.Hearing, s.now.Clock)
+			s.markMissing(v.Hearing, &s.is.Validators[v.Seat(i).Validator])
 		}
 	}
 }
 
-func (s *Steering) missingMark(h *kernel.Hearing, v *Validator) int {
-	if v.Left >= h.Called().Height || s.pressed() {
-		return absenceMark
+// markMissing marks a seat that has not answered. The hearings that one absence has missed end over many
+// seconds, in which the validator is drawn last and has few other seats. So only the first review scores it.
+func (s *Steering) markMissing(h *kernel.Hearing, v *Validator) {
+	switch hasLeft := v.Left >= h.Called().Height; {
+	case hasLeft && v.Left == v.Scored:
+	case hasLeft:
+		v.Absence = v.Left
+		v.note(absenceMark, h, s.now.Clock)
+	case s.pressed():
+		v.note(absenceMark, h, s.now.Clock)
+	default:
+		v.note(wholeMark, h, s.now.Clock)
 	}
-	return wholeMark
 }
 
 // familiesLean returns, for each model family, by how many its seats that strayed outnumber those that did not. It holds until the next call.
@@ -164,7 +173,7 @@ func (s *Steering) review() {
 	for _, v := range s.members {
 		if v.NewSeats >= fewestSeats {
 			v.Score += (min(wholeScore/wholeMark*v.NewMarks/v.NewSeats, mostInAReview) - v.Score) / scoreMemory
-			v.NewSeats, v.NewMarks = 0, 0
+			v.NewSeats, v.NewMarks, v.Scored = 0, 0, v.Absence
 		} else if v.Away {
 			v.Score -= 2 * v.Score / scoreMemory // It is drawn last already, and its latest marks were probably the start of its trouble.
 		}
