@@ -1109,6 +1109,8 @@ export interface components {
             statement?: string | null;
         };
         BatchInputBody: {
+            /** @description One signature for the rows that have none of their own. Not needed with a token. */
+            bundle?: components["schemas"]["Bundle"];
             /** @description From 1 to 500 of them, in at most 1 MiB. */
             questions: components["schemas"]["SignedRow"][];
         };
@@ -1121,6 +1123,17 @@ export interface components {
             parked: boolean;
             /** Format: int64 */
             position?: number;
+        };
+        Bundle: {
+            /** @description The digests of the requests that are signed, in hexadecimal. The batch may have any of them, in any order. */
+            requests: string[];
+            /** @description Of the root of a tree over those digests, in hexadecimal. */
+            signature: string;
+            /**
+             * Format: int64
+             * @description When the signature expires, in Unix milliseconds.
+             */
+            until: number;
         };
         Cancellation: {
             /**
@@ -1274,6 +1287,8 @@ export interface components {
         Dossier: {
             /** @description The bytes that the result's record_digest covers. */
             encoded: string;
+            /** @description The hearings that those bytes name by their digests, joined. */
+            encoded_hearings?: string;
             format: string;
             record: components["schemas"]["Record"];
             result: components["schemas"]["Question"];
@@ -2074,6 +2089,8 @@ export interface components {
             contract: string;
             /** @description On request, for an ended question: the bytes that record_digest covers. */
             encoded?: string;
+            /** @description With encoded: the hearings that it names by their digests, joined. */
+            encoded_hearings?: string;
             ended?: components["schemas"]["Moment"];
             id: string;
             key: string;
@@ -2310,12 +2327,12 @@ export interface components {
             metadata?: unknown;
             /** @description Of the statement. Not needed with a token. */
             salt?: string | null;
-            /** @description As for one question. Not needed with a token. */
+            /** @description As for one question. Not needed with a token or a bundle. */
             signature?: string | null;
             statement?: string | null;
             /**
              * Format: int64
-             * @description When its signature expires, in Unix milliseconds. Not needed with a token.
+             * @description When its signature expires, in Unix milliseconds. Not needed with a token or a bundle.
              */
             until?: number | null;
         };
@@ -4110,7 +4127,7 @@ export interface operations {
     "get-record": {
         parameters: {
             query?: {
-                /** @description Add the bytes that an ended question's record_digest covers. */
+                /** @description Add the bytes that an ended question's record_digest covers, and those of its hearings. */
                 encoded?: boolean;
             };
             header?: never;
