@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// A validator at the peak holds up to 800 MB, and must stay within 2.5 GB.
+// A validator must stay within 2.5 GB. Its program and its databases' buffers take about 125 MB that the runtime does not count.
 const (
 	NodeGrowth = 400 // per cent
 	NodeLimit  = 2200 << 20
