@@ -197,12 +197,11 @@ func (j *Judge) doubt(t *task) {
 
 // choose has enough more sites read, and reports whether that is news.
 //
-// Sites that agree make the rest unnecessary, so the rest are read at once only by a seat that its hearing
-// needs: in an appeal, which holds up its contract's later claims, or if the contract is fast and the model has room.
+// Sites that agree make the rest unnecessary, so the rest are read at once only to save seconds.
 // Otherwise they stand in for one that is slow, silent or unavailable, or join when the first differ.
 func (j *Judge) choose(t *task, all *tally, every bool) (news bool) {
 	wanted := max(all.quorum, (len(all.sites)-all.count[silent])/2+1) - all.count[reports]
-	if every || wanted <= 0 || t.look > once || !t.Spare && (t.Appeal || !t.Thrifty && j.roomy()) {
+	if every || wanted <= 0 || t.look > once || j.buysSeconds(t) {
 		wanted = 2 * len(all.sites)
 	}
 	for _, s := range all.sites {
@@ -217,6 +216,15 @@ func (j *Judge) choose(t *task, all *tally, every bool) (news bool) {
 		}
 	}
 	return news
+}
+
+// buysSeconds reports whether a seat makes calls that may not be needed. Only one that a fast contract's hearing
+// needs does: in an appeal, which holds up the contract's later claims, or if the model has room.
+func (j *Judge) buysSeconds(t *task) bool {
+	if t.Spare || t.Thrifty {
+		return false
+	}
+	return t.Appeal || j.roomy()
 }
 
 // roomy reports whether the model has slots to spare for calls that may not be needed.

@@ -192,7 +192,7 @@ func (j *Judge) firstReply(t *task, q *query) *Call {
 	c := j.nth(q, 0)
 	j.calls.await(t, c)
 	isShort := len(q.form.Judgment.Proposed) <= record.MaxWording
-	if !c.over() && isShort && !t.Spare && !t.Thrifty && j.roomy() {
+	if !c.over() && isShort && j.buysSeconds(t) && j.roomy() {
 		j.calls.await(t, j.nth(q, 1))
 	}
 	for _, raced := range q.calls {
