@@ -15,6 +15,9 @@ func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Questio
 	if v.OnWordings() && called <= wideCall {
 		seats = min(seats, 2*wideCall)
 	}
+	if s.putsOff(v, p, seats, waiting) {
+		return
+	}
 	if !s.is.Budget.allows(v.Hearing) {
 		s.awaitCredit(v.Hearing, p)
 		return
@@ -26,7 +29,7 @@ func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Questio
 	s.lookAhead(v, seats)
 	s.markOverdue(v, p)
 	s.excuse(v, p, seats)
-	p.Stuck = certificate.Moment{}
+	p.Stuck, p.Wanted = certificate.Moment{}, 0
 	s.callSeats(v.Hearing, seats, spare)
 	s.k.Demand() // On a quiet log, nothing else would show that a seat has yet to see its call.
 }

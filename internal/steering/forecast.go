@@ -90,6 +90,11 @@ func (s *Steering) hot(q *kernel.Question) bool {
 	return s.k.Docket(q) > max(s.settings.BusyDocket, s.k.Census().Accepted/hotShare)
 }
 
+// holdsUpMany reports whether a hearing is of an appeal on a busy contract.
+func (s *Steering) holdsUpMany(v *survey, q *kernel.Question) bool {
+	return v.Appeal() && s.k.Docket(q) > s.settings.BusyDocket
+}
+
 // spare returns the percent of seats that a call should be able to do without. They go where they shorten the longest
 // waits: an appeal holds up every answer behind it, and on a hot contract each answer is behind some appeal.
 func (s *Steering) spare(v *survey, q *kernel.Question) int {
@@ -97,7 +102,7 @@ func (s *Steering) spare(v *survey, q *kernel.Question) int {
 	switch {
 	case s.is.Budget.Short > 0, v.WasParked() && !v.Appeal(), v.Limits().Thrifty && hot == 0:
 		return 0
-	case v.Appeal() && s.k.Docket(q) > s.settings.BusyDocket:
+	case s.holdsUpMany(v, q):
 		return s.settings.AppealSpare
 	case v.Limits().Thrifty || s.pressed():
 		return hot * s.settings.Spare

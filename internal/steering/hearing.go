@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -173,13 +174,15 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	case v.expected() == 0 && s.wait(v, p, waiting):
 		return
 	}
+	putOff := cmp.Or(v.putOff, never)
 	// Questions that share the hearing may be left, and need another look.
 	if closes || h.Seats() > seats {
 		v = s.survey(h, p)
 	}
-	if left := h.Waiting(); len(left) == 1 {
+	if left := h.Waiting(); len(left) == 1 && putOff == never {
 		s.k.Hush(h, s.hush(v, p.tally(left[0])))
 	}
+	v.nextDue = min(v.nextDue, putOff)
 	if v.nextDue == never && !p.Queued {
 		v.nextDue = s.now.Clock + 1
 	}

@@ -22,6 +22,7 @@ type plan struct {
 	Assessed  int        // seats that have been counted toward their validators' standing
 	Sure      bool       // it was called with enough seats for a sure count
 	Passed    bool       // for some question
+	Wanted    Clock      // since when its next call has been put off
 	Stuck     certificate.Moment
 	Bare      certificate.Moment // when a count first passed without a passage
 	Explainer int                // the seat that was last asked for one with its reveal, from 1

@@ -32,6 +32,7 @@ type survey struct {
 	queued   int // seats that have yet to commit, and say that their models have a queue
 	behind   int // seats whose validators are only behind the log
 	nextDue  Clock
+	putOff   Clock  // until when this look has put a call off, or 0
 	awaits   uint64 // see [plan]
 }
 

@@ -51,7 +51,6 @@ const (
 func (s *seat) answer(ctx context.Context) {
 	s.judge = judge.New(judge.Config{Slots: slots})
 	matter, template := s.matter(nil), s.asked.Template()
-	matter.Thrifty = template.Thrifty != nil && *template.Thrifty
 	vote, err := s.sit(ctx, matter)
 	s.reading = s.cost
 	if err == nil {
@@ -119,7 +118,8 @@ func (s *seat) vote(ctx context.Context, other contract.Answer) (field string) {
 
 func (s *seat) matter(offered []contract.Answer) *kernel.Matter {
 	s.hearing++
-	return &kernel.Matter{Hearing: s.hearing, Case: s.asked, Offered: offered, Asker: new(certificate.Question)}
+	thrifty := s.asked.Template().Thrifty
+	return &kernel.Matter{Hearing: s.hearing, Case: s.asked, Offered: offered, Asker: new(certificate.Question), Thrifty: thrifty != nil && *thrifty}
 }
 
 // sit runs the judge until it votes, or says why it cannot.

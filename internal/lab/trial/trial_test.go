@@ -95,7 +95,7 @@ func TestAPanelOfProviders(t *testing.T) {
 	defer provider.Close()
 	trial, cases := example("bounty")
 	trial.Panel = must(ParsePanel(fmt.Appendf(nil, "[{base_url: %q, name: small, timeout: 1m, copies: 3, price: {input: 1000000}}]", provider.URL)))
-	if r := trial.Run(t.Context(), cases[0]); !r.Passed || r.Votes != 6 || r.Cost.Money != float64(r.Cost.InputTokens) || r.Cost.Calls != 3*6 {
+	if r := trial.Run(t.Context(), cases[0]); !r.Passed || r.Votes != 6 || r.Cost.Money != float64(r.Cost.InputTokens) || r.Cost.Calls != 3*(3+2*3) { // Each comparison is asked twice.
 		t.Error(told(r))
 	}
 }
