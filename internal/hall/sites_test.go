@@ -90,10 +90,15 @@ func TestAClaimThatNeedsASiteKeepsItsWholePatience(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t, 7)
 	n.say(59.5, 61, 0)
-	far := n.claimOn("over-48")
+	far, earlier := n.claimOn("over-48"), n.claimOn("over-60")
 	n.run(50 * time.Second)
+	if q := n.ended[far]; q == nil || q.Paid != 100 {
+		t.Error("a claim that does not need the site has waited for it")
+	}
 	near := n.claimOn("over-60")
-	n.accept(far)
+	if q := n.end(earlier, sitesPatience); !endedByTheSources(q) {
+		t.Errorf("the earlier one is %s", tellOf(q))
+	}
 	n.say(59.5, 61, 61)
 	if q := n.end(near, sitesPatience); q.Paid != 100 {
 		t.Errorf("it ended %v: %s", q.Status, q.Reason)

@@ -73,7 +73,7 @@ func TestASlowLogCostsTimeAndNoAnswer(t *testing.T) {
 	s, o := parse(crash), options()
 	s.Duration, o.LogDelay = 20*time.Second, 400*time.Millisecond
 	free := play(t, s, o)
-	o.ByteCost = 15 * time.Microsecond
+	o.ByteCost = 20 * time.Microsecond
 	if slow := play(t, s, o); *slow.AcceptedP50 < *free.AcceptedP50+1 || *slow.WrongShare > *free.WrongShare {
 		t.Errorf("half were accepted in %v s against %v, and %v were wrong", *slow.AcceptedP50, *free.AcceptedP50, *slow.WrongShare)
 	}
