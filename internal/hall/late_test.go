@@ -18,6 +18,9 @@ func TestADearCallWaitsForStalledSeatsButNotForLong(t *testing.T) {
 		var stalled []record.Validator
 		sat, isOver := 0, false
 		c.mind = func(d kernel.Duty) conduct {
+			if d.Hearing > 1 {
+				return reads(12)
+			}
 			seat := slices.Index(d.Roster.Order(d.Draw, 24), d.To)
 			if d.Kind == kernel.Reveal && seat > 5 && seat%3 == 0 && !isOver {
 				c.down[d.To], stalled = true, append(stalled, d.To)
@@ -28,7 +31,7 @@ func TestADearCallWaitsForStalledSeatsButNotForLong(t *testing.T) {
 			return reads(53)
 		}
 		id := c.ask("over-48", "gale")
-		c.run(4*time.Second + stall)
+		c.claim(int((4*time.Second+stall)/blockTime), 1) // Their seals show who has stopped.
 		wasDecided := c.ended[id] != nil
 		isOver = true
 		for _, v := range stalled {

@@ -19,7 +19,7 @@ const (
 // putsOff reports whether a call should wait for late seats, and if so has the survey note until when.
 func (s *Steering) putsOff(v *survey, p *plan, seats int, waiting []*kernel.Question) bool {
 	wait := min(Clock(seats-v.Seats()-promptSeats)*waitPerSeat, longestStall)
-	if wait <= 0 || v.count[silent]+v.count[away] == 0 || s.holdsUpMany(v, waiting[0]) {
+	if wait <= 0 || v.count[away] == 0 || s.holdsUpMany(v, waiting[0]) {
 		return false
 	}
 	for _, q := range waiting {
@@ -46,7 +46,7 @@ func (s *Steering) lateWouldDecide(v *survey, p *plan, q *kernel.Question) bool 
 			break
 		}
 		for i := c.seats; i < r.Seats; i++ {
-			late += oneIf(v.stances[i] > answered && s.isOnlyLate(v.Hearing, v.Seat(i)))
+			late += oneIf(v.stances[i] == away && s.isOnlyLate(v.Hearing, v.Seat(i)))
 		}
 		c.extend(v, &t, r.Seats)
 		if late > 0 && o.expects(c.agreed, c.expected+late, o.agree, r.Bar) {
@@ -56,7 +56,8 @@ func (s *Steering) lateWouldDecide(v *survey, p *plan, q *kernel.Question) bool 
 	return false
 }
 
-// isOnlyLate reports whether a missing seat has reported no trouble but slowness, and its validator has lately been running.
+// isOnlyLate reports whether a seat that is away has reported no trouble but slowness, and its validator has lately been running.
+// One that follows the log and says nothing is never waited for, so a liar who feigns lateness is drawn last.
 func (s *Steering) isOnlyLate(h *kernel.Hearing, seat kernel.Seat) bool {
 	v, trying := &s.is.Validators[seat.Validator], seat.Trouble == record.Well || seat.Trouble == record.Slow
 	return trying && v.Health.Trouble == record.Well && s.now.Clock < v.Advanced+longestStall && !s.k.Void(h, seat.Validator)
