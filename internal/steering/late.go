@@ -57,8 +57,8 @@ func (s *Steering) lateWouldDecide(v *survey, p *plan, q *kernel.Question) bool 
 }
 
 // isOnlyLate reports whether a seat that is away has reported no trouble but slowness, and its validator has lately been running.
-// One that follows the log and says nothing is never waited for, so a liar who feigns lateness is drawn last.
+// One that follows the log is never waited for, so a liar who feigns lateness is drawn last.
 func (s *Steering) isOnlyLate(h *kernel.Hearing, seat kernel.Seat) bool {
 	v, trying := &s.is.Validators[seat.Validator], seat.Trouble == record.Well || seat.Trouble == record.Slow
-	return trying && v.Health.Trouble == record.Well && s.now.Clock < v.Advanced+longestStall && !s.k.Void(h, seat.Validator)
+	return trying && s.latelyRunning(h, seat.Validator) && s.now.Clock < v.Advanced+longestStall
 }
