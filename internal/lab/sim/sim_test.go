@@ -233,7 +233,7 @@ func TestAMillionPoliciesAreNotRefusedAmong400(t *testing.T) {
 
 // wantKeptAmong400 plays the start of a scenario at its full size. No other test may be running in its process.
 func wantKeptAmong400(t *testing.T, name string, seed int64, duration time.Duration, limits ...string) {
-	runtime.GOMAXPROCS(min(3, runtime.GOMAXPROCS(0)))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(3, runtime.GOMAXPROCS(0))))
 	TuneHeap(t.Context())
 	s := must(parse(string(scenarios.Source(name))).With(scenario.Overrides{Validators: 400, Seed: &seed, Duration: duration}))
 	if r := play(t, s, options()); slices.ContainsFunc(r.Missed, func(limit string) bool { return slices.Contains(limits, limit) }) {
