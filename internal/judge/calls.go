@@ -31,6 +31,7 @@ type query struct {
 	form  Call // what is asked; it also serves as the first call
 	key   record.Digest
 	calls [3]*Call
+	first *Call // see [Judge.firstReply]
 }
 
 // newCall must be called only once for each n.
