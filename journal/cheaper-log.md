@@ -27,7 +27,20 @@ A block of 1.4 MB among 400. Each row adds to those above it.
 
 The run that failed stalled in the rig, which then played only first rounds and now serves the decided block.
 
-FINAL
+## Against the budget
+
+10c770f6 and this code, side by side, in three pairs. Others were lost to a full disk.
+
+| a block | 10c770f6 | now | worst ratio | budget |
+|---|---|---|---|---|
+| CPU, ms | 160, 160, 170 | 100, 98, 102 | **0.63** | 0.6 |
+| allocated, MB | 26.9, 26.9, 27.4 | 14.4, 14.4, 14.3 | **0.54** | 0.5 |
+| sleeps | 1,524, 1,466, 1,726 | 999, 939, 1,046 | **0.66** | 0.5 |
+| bytes to disk for each of the block's | 3.3 | 1.1 | 0.33 | 0.42 |
+| writes to sockets and files | 449, 446, 457 | 203, 199, 203 | 0.45 | |
+| CPU among 1,000, with 4 MB, in one pair | 312 | 160 | 0.51 | 0.6 |
+
+So the first three budgets are missed. Of what is still allocated, 4.4 MB is CometBFT's own joining and decoding of the block.
 
 **The floor** is about 23 ms on a quiet machine, a seventh of the old cost, so we are about four times above it. By profile, what is left is: votes' signatures 21%, the last commit's 7%,
 CometBFT's handling of votes 9%, of parts 7%, links 19%, the collector and the scheduler 12%, notes and disk 6%. No one piece is large. To go much further needs aggregated votes, which means changing consensus.
@@ -39,7 +52,7 @@ and a miss only costs time. A packed vote takes 78 bytes, where it took about 19
 
 Votes beyond a majority wait. We first meant to drop them, but a peer that holds a double voter's other vote needs every honest one. So they wait only in a first round, for half a timeout, and never once this run has seen a forgery or a double vote.
 
-**Stripes.** Each node already received about one copy, and passed parts on as they came. The cost was at the top of the tree, where the proposer uploaded six copies. We weighed three ways to split that.
+**Stripes.** Each node already pulled one copy, and passed parts on as they came. The cost was at the top of the tree, where the proposer uploaded six copies. We weighed three ways to split that.
 
 | | why not |
 |---|---|
@@ -49,13 +62,19 @@ Votes beyond a majority wait. We first meant to drop them, but a peer that holds
 
 Only the last was built. Its price is that a node now depends on several paths, so a relay that promises and withholds delays more nodes. They wait an eighth of a timeout, and then pull only what they lack.
 
-UPLINKS
+| ms a block among 40, in three runs by turns | 10c770f6 | now |
+|---|---|---|
+| 1 MB, uplinks of 10 MB/s | 948, 895, 851 | 519, 581, 535 |
+| the same, 40 ms apart each way | 1,155, 1,539, 1,143 | 791, 913, 847 |
+| 0.1 MB, uplinks of 100 MB/s, 40 ms apart | 594, 757, 556 | 548, 606, 613 |
+
+In the first row a node sent 1.7 to 2.0 bytes for each of the block's, and now sends 1.1. Slow blocks had been pulled whole from every peer.
 
 **One write.** Notes of 128 kB or more go into a plain file, and Pebble keeps only where the block lies in it. That takes two more syncs for a large block, of the file and its directory, and takes the block's bytes off the sync at the commit.
 Keeping it all in Pebble would still have written each byte twice.
 
 **Offers.** An entry goes to one proposer, and to the next as soon as a block is proposed without it. It still goes to two if it is urgent, if a round has failed, if the proposer has not answered, or if the node is far away.
-A proposer is asked once whether it is there, where it answered every member in each of four turns.
+A proposer is asked twice, well ahead, whether it is there, where it answered every member in each of four turns.
 
 **Room.** CometBFT set aside 3.3 kB for each validator, which left 3.37 MB among 400. Its limit is now out of the way, and gossip and the proposer keep to ours.
 
@@ -64,8 +83,27 @@ A proposer is asked once whether it is there, where it answered every member in 
 **Timeouts.** `wreckers` among 10 missed its limits before these changes as well as after, with a p99 of 240 s in one pair of runs and blocks of 0.8 s. The time for votes was learned from failed rounds too, which last as long as the timeouts, so each raised them.
 It is now learned only from rounds that decide. The next run had a p99 of 26 s, against a limit of 45. Ten bare logs with two wreckers did not show the rise, in four runs each way.
 
+## What 400 real validators showed
+
+The first run had groups and stripes, and a rest of 7 ms. Its blocks still took 0.22 s plus 0.30 s a megabyte. **We had put that slope down to uploads, and were wrong.** Traces of two nodes, over 17 blocks of about 0.9 MB, gave:
+
+| from the last commit | ms |
+|---|---|
+| until the proposal comes | 260 |
+| its parts | 55 |
+| decoding, checking and syncing | 30 |
+| prevotes | 80 |
+| precommits | 65 |
+
+So bytes cost about 0.1 s a megabyte. The rest of the slope is load: large blocks come when the hall is slow, and a proposer waits for the responses to the last block. Those left 125 to 300 ms after the commit, and it waited until 200.
+It thus paid for the wait and then left most of them out, so a step took two blocks.
+
+**A proposer now waits while that pays.** Among 400 it may wait until 400 ms. It goes on once nine in ten have responded, or later seven, or as soon as they are plainly too slow. That makes blocks longer and steps shorter, so the budget of 0.35 s for a block now rests on the hall.
+
+**Gossip made three fifths of a validator's writes to sockets,** 610 a second, and the machines pay for each packet. Demands came at some hundreds a second, between the waves of votes too. They now travel with whatever is sent next.
+
 ## What did not pay
 
 - **Lending our keys to the check of the last commit** should have saved 4%. It measured 0 to 2%, and added a seam where safety is decided, so it was taken out. It is in the history.
-- **A larger buffer under TLS for reads** gained 0 to 4%, within the noise.
+- **A larger buffer under TLS for reads** gained 0 to 4%, and 1% on a quieter machine.
 - **Seals** take 7.2 ms to combine among 400, which is 0.02 core, and were left alone. Checking a seal that someone else has combined takes 0.7 ms, but every node must blame the same false shares, so each has to look at them.
