@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -173,13 +174,15 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	case v.expected() == 0 && s.wait(v, p, waiting):
 		return
 	}
+	putOff := cmp.Or(v.putOff, never)
 	// Questions that share the hearing may be left, and need another look.
 	if closes || h.Seats() > seats {
 		v = s.survey(h, p)
 	}
-	if left := h.Waiting(); len(left) == 1 {
+	if left := h.Waiting(); len(left) == 1 && putOff == never {
 		s.k.Hush(h, s.hush(v, p.tally(left[0])))
 	}
+	v.nextDue = min(v.nextDue, putOff)
 	if v.nextDue == never && !p.Queued {
 		v.nextDue = s.now.Clock + 1
 	}
@@ -194,7 +197,9 @@ func (s *Steering) dropsText(v *survey, want want, q *kernel.Question) bool {
 	case v.expected() == 0 && v.Seats() == v.Validators() && t.Revealed >= t.Needs.Top().Bar:
 		return true // This is no outage, and a text is not worth a wait for the last few.
 	case q.FirstOffer():
-		return want.seats > wideCall || 2*t.Agreed.Len() < t.Revealed && v.expected() <= t.Revealed
+		isRefused := 2*t.Agreed.Len() < t.Revealed && v.expected() <= t.Revealed
+		isDear := want.seats > wideCall && !v.WeighsOldText() // That would take as many seats beside the others.
+		return isRefused || isDear
 	case v.WeighsOldText(): // Liars must not have an appeal won by refusing it.
 		return false
 	}
