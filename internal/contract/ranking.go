@@ -44,7 +44,7 @@ type ranked struct {
 	worth         worth // of shown
 }
 
-// rank rules on a vote under the terms of one period, or under [anyTerms].
+// rank rules on a vote that fits the panel, under the terms of one period, or under [anyTerms].
 func (c *Case) rank(vote Vote, p panel, old *Ruled, period int, patient bool) (found ranked) {
 	shelf, lone := c.template.rankingsOf(vote)
 	var newest *ranking

@@ -47,6 +47,19 @@ func TestARememberedRankingIsTheOneThatWouldBeWorkedOut(t *testing.T) {
 	}
 }
 
+// A liar's vote may have any number of sites. Each order gets a template that remembers nothing, as on a node that has just started.
+func TestAVoteWithOtherSitesSharesNoRankingWithATrueOne(t *testing.T) {
+	for _, order := range [][]int{{2, 3, 4}, {3, 4, 2}, {4, 2, 3}} {
+		template := must(Parse(edited(`sources: '["http://a.example", "http://b.example", "http://c.example"]'`, "params: {over: int}",
+			"answer: {n: int}", "equivalence: {n: exact}", "award: 'answer.n > params.over ? 100 : 0'")))
+		c := must(must(template.Bind([]byte(`{"over":1}`))).Ask(nil))
+		said := Saying(c.answer(`{"n":5}`))
+		for _, sites := range order {
+			ruleAll(t, []*Case{c}, Vote{Voices: append(make([]Voice, sites-2), said, said)})
+		}
+	}
+}
+
 func ruleAll(t *testing.T, cases []*Case, fresh Vote) {
 	template := cases[0].template
 	unpacked := must(template.UnpackVote(template.PackVote(fresh)))

@@ -28,8 +28,8 @@ func (c *Case) RuleVote(vote Vote, old *Ruled, patient bool) (Ruled, error) {
 	if old != nil {
 		vote = c.withoutLater(vote, old.Answer)
 	}
-	p, err := c.panel()
-	if err != nil {
+	p, fits := c.panelFor(vote)
+	if !fits {
 		return c.inconclusive(SourcesConflict)
 	}
 	r := c.rank(vote, p, old, anyTerms, patient)
@@ -53,6 +53,7 @@ func (c *Case) RuleVote(vote Vote, old *Ruled, patient bool) (Ruled, error) {
 	if period, covered := c.cover.at(c.opening(found.Answer)); covered && r.Least > 0 {
 		r.worth.period = period
 	}
+	var err error
 	found.Ruling, err = r.worded()
 	found.Ruling = c.noted(found.Ruling)
 	return found, err
@@ -102,7 +103,7 @@ type Event struct {
 func (c *Case) Event(vote Vote, appeal bool) Event {
 	w := weighings.Get().(*weighing)
 	defer weighings.Put(w)
-	if p, err := c.panel(); err != nil || !w.start(c, vote, p) {
+	if p, fits := c.panelFor(vote); !fits || !w.start(c, vote, p) {
 		return Event{Answer: SourcesConflict, Settled: true}
 	}
 	outlook := w.form.Foresee(w.voices, appeal)
@@ -139,6 +140,12 @@ func (c *Case) panel() (_ panel, err error) {
 		_, err = c.Brief()
 	}
 	return panel(c.known.Load()), err
+}
+
+// panelFor also reports whether a vote has a voice for each site. A liar's need not, and must then never meet a [ranking].
+func (c *Case) panelFor(vote Vote) (_ panel, fits bool) {
+	p, err := c.panel()
+	return p, err == nil && len(vote.Voices) == p.sites()
 }
 
 // RulesLike reports whether another question on the same subject rules alike on every vote that both follow: see [Case.Follows].

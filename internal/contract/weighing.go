@@ -39,12 +39,9 @@ var weighings = sync.Pool{New: func() any {
 	return w
 }}
 
-// start readies a weighing from the pool. It reports false if the vote is not one on this case's subject.
+// start readies a weighing from the pool, for a vote that fits the panel. It reports false if a statement does not fit the template.
 func (w *weighing) start(c *Case, vote Vote, p panel) bool {
 	t := c.template
-	if len(vote.Voices) != p.sites() {
-		return false
-	}
 	w.Case, w.voices, w.numbers, w.said, w.stated, w.bounds, w.spoken = c, w.voices[:0], w.numbers[:0], w.said[:0], w.stated[:0], w.bounds[:0], w.spoken[:0]
 	w.form = ruling.Form{Quorum: p.quorum(), Primary: p.primary(), Near: w.form.Near, Numbers: w.form.Numbers[:0]}
 	w.terms.TopsUp, w.made = t.topsUp(), w.made[:0]

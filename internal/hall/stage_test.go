@@ -62,6 +62,7 @@ type stage struct {
 	down       []bool
 	unverified bool                       // there are too many records to check
 	alone      bool                       // there is no twin
+	cold       bool                       // the twin parses its own templates, so that they remember nothing either
 	mind       func(kernel.Duty) conduct  // if it is set, it chooses the conduct for each duty
 	articles   func(kernel.Duty) []string // that a seat names, if it is set
 	tamper     func(*hall.Block)          // what a block's proposer does to it
@@ -135,6 +136,9 @@ func must[T any](v T, err error) T {
 // host takes every request to be signed. Real signatures are package record's to test.
 func (s *stage) host() hall.Host {
 	trusting := accounts.Host{Signed: func(*record.Request, ed25519.PublicKey) bool { return true }, Parse: contracttest.Parse}
+	if s.cold {
+		trusting.Parse = contract.Parse
+	}
 	return hall.Host{Host: trusting, Archive: s, Serves: func(record.Validator) bool { return true }}
 }
 

@@ -418,3 +418,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [K9](K9-a-later-part-got-the-better-terms-of-a-span.md): a later part got the better terms of its incident's span
 - [E100](E100-bounds-of-other-types.md): a duration, or a number in a list or an object, cannot be a bound
 - [E101](E101-a-dense-prompt-in-a-tiny-context.md): a tiny context can cut a dense prompt unnoticed
+
+## Found in the work for speed
+
+- [P1](P1-a-liars-vote-was-remembered-for-honest-ones.md): a liar's vote was remembered for honest ones
