@@ -416,3 +416,10 @@ test("a load that fails part way says what was made", async (t) => {
   assert.ok(load!.made.length > 0);
   assert.deepEqual(await inForce("part-"), [...load!.made, "part-4000"].sort());
 });
+
+test("the keepers take statements whose rows were signed together", async () => {
+  const contract = await insure("bundled");
+  const rows = ["one", "two", "three"].map((statement) => ({ contract, key: `bundled-${statement}`, statement }));
+  for (const { row, question } of await hall.askAll(rows))
+    assert.equal((await hall.statements(question!.id))[0]?.text, rows[row - 1]!.statement);
+});
