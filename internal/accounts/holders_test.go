@@ -104,7 +104,7 @@ func TestAPayerKeepsItsHolderOutWithNewPolicies(t *testing.T) {
 // Policies that are older than the real one, and have never been asked on, are just like earlier customers'. The holder gets in after them.
 func TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved(t *testing.T) {
 	const junk = 12_000
-	if sent := holderGetsIn(t, time.Hour, junk, -time.Hour, ""); sent > 2*junk {
+	if sent := holderGetsIn(t, 40*time.Minute, junk, -time.Hour, ""); sent > 2*junk {
 		t.Errorf("%d questions came before the holder's", sent)
 	}
 }

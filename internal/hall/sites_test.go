@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -283,7 +284,17 @@ func TestNoClaimBorrowsARulingUnderOtherTerms(t *testing.T) {
 // Claims under like terms share their rulings, so that limit does not make them wait.
 func TestLiarsReportsDelayNoClaim(t *testing.T) {
 	t.Parallel()
-	if lying, plain := crowdedClaims(t, 6000, 16, false), crowdedClaims(t, 6000, 1, false); len(lying) > len(plain) {
+	wantNoDelayByReports(t, 6000, false)
+}
+
+// Policies whose thresholds or days of cover differ are each ruled on apart.
+func TestLiarsReportsDelayNoClaimWithTermsOfItsOwn(t *testing.T) {
+	known.Bug(t, "E40", "and beside plain lies at map")
+	wantNoDelayByReports(t, 9000, true)
+}
+
+func wantNoDelayByReports(t *testing.T, claims int, ownTerms bool) {
+	if lying, plain := crowdedClaims(t, claims, 16, ownTerms), crowdedClaims(t, claims, 1, ownTerms); len(lying) > len(plain) {
 		t.Errorf("they were decided at %v, and beside plain lies at %v", lying, plain)
 	}
 }

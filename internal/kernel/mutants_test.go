@@ -135,6 +135,7 @@ var mutants = map[string][5]string{
 	"a slab has two hearings":                {"kernel/rows.go", "h.is.Bill.Reports = nil, nil, nil", "h.is.Bill.Reports = h.is.Record.Seats, h.steps, nil", "kernel", "Slab"},
 	"a place names no article":               {"kernel/votes.go", "h.is.Known, v.salt)", "nil, v.salt)", "hall", "HidingOrPlanting"},
 	"a rehearsal serves any terms":           {"certificate/foresight.go", "f.asCase == c && ", "", "hall", "Stories"},
+	"like terms share no ruling":             {"kernel/pace.go", "const mostLenders = 16", "const mostLenders = 0", "hall", "ReportsDelayNoClaim$"},
 	"the reach is of one draw":               {"api/view/reach.go", "Last: last,", "Last: 0 * last,", "api/view", "ReachIsNotTheWorst"},
 }
 

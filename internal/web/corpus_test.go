@@ -38,7 +38,7 @@ func TestNewsCorpus(t *testing.T) {
 		if page.MostlyRest {
 			unclear++
 		}
-		if r < 0.1 && page.Err() == nil && !page.MostlyRest {
+		if r < 0.1 && page.Err() == nil {
 			t.Errorf("%s was lost without an error", name)
 		}
 		if !page.Stated.IsStated() && statesDate.Match(body) {

@@ -1,6 +1,6 @@
 # E40: one site of three decided a payout, by being off within the tolerance
 
-**The wrong payments are fixed.** The delay by liars' reports is open. See [how it ended](#how-it-ended).
+**The wrong payments are fixed.** The delay by liars' reports is open, for claims under unlike terms. See [how it ended](#how-it-ended).
 
 **Found by** an independent tester of the core.
 
@@ -141,4 +141,5 @@ Each site's report is ruled on, and the middle award is paid. `settle` reads no 
 **The delay.** Each claim on a shared hearing ruled on every vote apart, so liars who filled their votes with reports delayed thousands of claims by a few blocks.
 Claims under like terms now share their rulings (`Counter.Borrow`), for up to 16 kinds of terms on a hearing: `TestLiarsReportsDelayNoClaim` and `TestNoClaimBorrowsARulingUnderOtherTerms`.
 
-Claims whose thresholds or cover all differ still rule apart, and are spread over blocks as before, with no loss of patience. `TestAttackFillingVotesWithReports` now stages those.
+**Still open.** Claims whose thresholds or days of cover differ still rule apart, and are spread over blocks as before, with no loss of patience. `TestAttackFillingVotesWithReports` shows that the log goes on,
+and `TestLiarsReportsDelayNoClaimWithTermsOfItsOwn` is expected to fail. It is no limit, since cheaper rulings would end it.

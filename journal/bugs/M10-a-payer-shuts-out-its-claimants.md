@@ -50,7 +50,7 @@ and the payer's junk is no matter to it. No format changed. `TestAPayerCannotKee
 `TestASponsorLendsItsHolderARationAndNothingElse` and `TestAHolderAsksThroughASponsor` show what it may and may not do. Such a question can have no statement.
 Looking for ways round it found [M37](M37-a-decoy-at-the-head.md) and [M38](M38-a-payer-has-itself-held.md).
 
-**Left, for a holder that has no sponsor.** Junk that is as old as the real policy, and has been saved, comes before it, once each. 12,000 such policies keep it out for over ten minutes, and 1,000 with a question that hangs keep it
+**Left, for a holder that has no sponsor.** Junk that is as old as the real policy, and has been saved, comes before it, at most twice each. 12,000 such policies keep it out for over ten minutes, and 1,000 with a question that hangs keep it
 waiting for over 30: `TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved` and `TestAPayerDelaysItsHolderWithQuestionsThatHang`.
 
 No design can cure that. Take a payer with N honest holders, who all claim at once, each on sites of its own. The network serves only so many a second, so under any rule one of them waits in proportion to N.
