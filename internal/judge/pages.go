@@ -254,7 +254,7 @@ func (j *Judge) prepare(t *task, p *page) evidence.Fault {
 	return noFault
 }
 
-// reading returns the query that reads a text, or nil for a rest that is empty. Its key has all that the model is told.
+// reading returns the query that reads a text, or nil for a rest that is empty. Its key has all that the model is told, and all that its reply is read by.
 func (j *Judge) reading(t *task, shown Page) *query {
 	if shown.Rest && shown.Text == "" && !shown.Cut {
 		return nil
@@ -262,7 +262,7 @@ func (j *Judge) reading(t *task, shown Page) *query {
 	today := j.now.UTC().Truncate(day)
 	return &query{
 		form: Call{Template: t.Case.Template(), Prompt: t.brief.Prompt, Zone: t.brief.Zone, Today: today, Page: shown, patience: t.Asker.Limits.Patience},
-		key: record.Hash("reading", t.asking[:], []byte(shown.URL), []byte(shown.Text), []byte(shown.Headline), record.Number(uint64(today.Unix())),
+		key: record.Hash("reading", t.asking[:], []byte(t.brief.Zone), []byte(shown.URL), []byte(shown.Text), []byte(shown.Headline), record.Number(uint64(today.Unix())),
 			shown.Date.AppendFormat(nil, time.DateOnly), strconv.AppendBool(strconv.AppendBool(nil, shown.Cut), shown.Rest)),
 	}
 }

@@ -422,3 +422,4 @@ and which test shows it. Those that are still open are in the [known issues](../
 ## Found in the work for speed
 
 - [P1](P1-a-liars-vote-was-remembered-for-honest-ones.md): a liar's vote was remembered for honest ones
+- [P2](P2-a-day-was-taken-from-another-zone.md): a day was taken from a policy in another zone

@@ -151,3 +151,25 @@ func TestAHeldApplicationFailsNoFetchThatItShares(t *testing.T) {
 	s.expect(hearing{beside: "stranger"}, paid)
 	s.expect(hearing{app: "stranger", guests: []string{"claimant"}}, paid) // Nor does it keep a claim on its own policy from being heard.
 }
+
+// Only a date's zone is in the prompt. A time's is applied to the model's reply, which is remembered.
+func TestADayIsNotTakenFromAPolicyInAnotherZone(t *testing.T) {
+	s := newSeat(t, `
+name: zoned
+params: {zone: zone}
+sources: '["times", "tribune", "post"].map(s, "http://" + s + ".example/kessa")'
+prompt: When was the port of Kessa closed, and for how long?
+answer: {began: time, hours: {type: number, min: 0}}
+equivalence: {began: {within: 1h}, hours: {within: 2}}
+award: 'answer.hours > 48.0 ? 100 : 0'
+incident: {began: began, zone: zone, within: 72h}`)
+	s.thinkSo(func(_, _ string) (string, error) {
+		return `{"answer": {"began": "2020-01-13", "hours": 53}, "quote": "closed today"}`, nil
+	})
+	for _, site := range []string{"times", "tribune", "post"} {
+		s.serve(site+"/kessa", article(monday, "The port of Kessa closed today, for 53 hours."))
+	}
+	const began = `{"began":{"at_least":%q,"at_most":%q},"hours":53}`
+	s.expect(hearing{app: "stranger", params: `{"zone": "Asia/Tokyo"}`}, fmt.Sprintf(began, "2020-01-12T15:00:00Z", "2020-01-13T14:59:59Z"))
+	s.expect(hearing{params: `{"zone": "America/New_York"}`}, fmt.Sprintf(began, "2020-01-13T05:00:00Z", "2020-01-14T04:59:59Z"))
+}
