@@ -81,7 +81,7 @@ A proposer is asked twice, well ahead, whether it is there, where it answered ev
 **One batch a block** now holds at every size. It gains nothing among 400, which already did so. Ten validators under `wreckers` sent 1,621 batches in 104 s, against 18,272.
 
 **Timeouts.** `wreckers` among 10 missed its limits before these changes as well as after, with a p99 of 240 s in one pair of runs and blocks of 0.8 s. The time for votes was learned from failed rounds too, which last as long as the timeouts, so each raised them.
-It is now learned only from rounds that decide. The next run had a p99 of 26 s, against a limit of 45. Ten bare logs with two wreckers did not show the rise, in four runs each way.
+It is now learned only from rounds that decide. The next run had a p99 of 26 s, against a limit of 45. A later one had 89 s, while the machine's load rose to 270 and the hall too took a hundred times as long. Ten bare logs with two wreckers did not show the rise, in four runs each way.
 
 ## What 400 real validators showed
 
@@ -101,6 +101,10 @@ It thus paid for the wait and then left most of them out, so a step took two blo
 **A proposer now waits while that pays.** Among 400 it may wait until 400 ms. It goes on once nine in ten have responded, or later seven, or as soon as they are plainly too slow. That makes blocks longer and steps shorter, so the budget of 0.35 s for a block now rests on the hall.
 
 **Gossip made three fifths of a validator's writes to sockets,** 610 a second, and the machines pay for each packet. Demands came at some hundreds a second, between the waves of votes too. They now travel with whatever is sent next.
+
+**The second run** had those changes, one write, and a rest of 11 ms. In one node's trace of five blocks, responses left after 200 to 330 ms, and four of the five caught the next block. Blocks took 630 to 760 ms, and gossip made 370 writes a second.
+The two waves of votes took about 175 ms, against 145. We kept the longer rest, since processors were what ran short. With cores to spare, go back to 7 ms.
+Checking demands took more than checking votes, 2.7% of the node. Several links could check the same one at once, so they now take turns. That change was not measured.
 
 ## What did not pay
 

@@ -217,13 +217,20 @@ func (g *gossip) admitDemand(p *peer, f frame) (news bool, err error) {
 		return false, nil
 	case !r.has(id.member) || weight(tx) > r.demandShare():
 		return false, errMalformed
-	case !r.keys[id.member].VerifySignature(id.signed(r, height), signature):
+	}
+
+	g.checkingDemand.Lock()
+	defer g.checkingDemand.Unlock()
+	g.mu.Lock()
+	wanted = ds.wants(id, r.demandShare(), p)
+	g.mu.Unlock()
+	if wanted && !r.keys[id.member].VerifySignature(id.signed(r, height), signature) {
 		return false, errForged
 	}
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !ds.wants(id, r.demandShare(), p) {
+	if !wanted || !ds.wants(id, r.demandShare(), p) {
 		return false, nil
 	}
 	ds.add(id, f, r.demandShare(), p)

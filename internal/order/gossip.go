@@ -27,6 +27,8 @@ type gossip struct {
 	// consensus, so that no part can overtake its proposal. It also guards the part sets.
 	intake sync.Mutex
 	joined []byte // room in which to check a whole block
+	// checkingDemand keeps links that bring the same demands at once from each checking them.
+	checkingDemand sync.Mutex
 
 	// Consensus takes mu while holding its own lock, so never call it under mu.
 	mu             sync.Mutex
