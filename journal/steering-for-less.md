@@ -84,6 +84,7 @@ On 400 real validators that were short of processors, seats a question went from
 | no wait, and at most 16 of the stalled drawn last | 37.9 | 14.8 | 32.1 |
 
 With two fifths as many stalls it saves 8%, for 0.3 s at the median. Waiting for silent seats too let liars add 2 to 4 s to `stealth`, so a seat must be behind the log.
+Reading a story again sooner, in place of a wide call, moved the seats by under 3% in four variants. Its calls are wide because those drawn last raise the sure bars.
 
 ## `stealth` and `outage` among 100
 

@@ -170,13 +170,18 @@ func (h *Hearing) WeighsOldText() bool { return h.is.Record.WeighsOldText() }
 // Accused reports whether a seat has been said to withhold, in this hearing or in an earlier reading by its draw.
 func (h *Hearing) Accused(seat int) bool { return h.is.Withheld.Has(seat) }
 
-// Explained reports whether any of some seats has given evidence.
+// Explained reports whether any of some seats has explained its answer, with evidence if that rests on any.
 func (h *Hearing) Explained(seats ballot.Set) bool {
-	return slices.ContainsFunc(h.is.Record.Accounts, func(a certificate.Account) bool { return seats.Has(a.Seat) && a.Explanation.HasEvidence() })
+	return slices.ContainsFunc(h.is.Record.Accounts, func(a certificate.Account) bool {
+		if !seats.Has(a.Seat) {
+			return false
+		}
+		return a.Explanation.HasEvidence() || !h.reported(a.Seat)
+	})
 }
 
-// Reported reports whether a seat's answer rests on what some source said.
-func (h *Hearing) Reported(seat int) bool {
+// reported reports whether a seat's answer rests on what some source said.
+func (h *Hearing) reported(seat int) bool {
 	return !h.OnWordings() && h.gists[h.voteOf(seat)].speaks && h.answer(h.voteOf(seat)).Inconclusive() == ""
 }
 

@@ -95,13 +95,13 @@ func (s *Steering) seeksPassage(h *kernel.Hearing, p *plan) bool {
 	return true
 }
 
-// unexplained returns the seats that agree in a count which has passed, if it should have a passage and none of them has given one.
+// unexplained returns the seats that agree in a count which has passed, if none of them has explained it.
 func (s *Steering) unexplained(h *kernel.Hearing) ballot.Set {
 	for _, q := range h.Waiting() {
-		if s.k.Held(q) || q.Aside() || q.IsCheck() {
+		if h.OnWordings() || s.k.Held(q) || q.Aside() || q.IsCheck() {
 			continue
 		}
-		if t := q.Tally(); t.State == count.Passed && !h.Explained(t.Agreed) && h.Reported(t.Leader) {
+		if t := q.Tally(); t.State == count.Passed && !h.Explained(t.Agreed) {
 			return t.Agreed
 		}
 	}
