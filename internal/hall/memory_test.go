@@ -1,6 +1,7 @@
 package hall_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -29,5 +30,34 @@ func TestALiarsVoteWithOneSiteTooManyChangesNoOther(t *testing.T) {
 		if q := n.end(n.claimOn("over-48"), time.Minute); q.Paid != 100 {
 			t.Errorf("with validator %d lying, the claim was paid %d: %s", liar, q.Paid, q.Reason)
 		}
+	}
+}
+
+// The threshold is raised during an incident, whose later part has the earlier terms only because the question knows of its beginning.
+// In the appeal two sites are gone for one seat, and what its vote comes to turns on those terms.
+func TestARestoredHallHearsALaterPartUnderTheSameTerms(t *testing.T) {
+	l := newLedgerHall(t, 7)
+	closure := func(hours int, began time.Duration) string {
+		return fmt.Sprintf(`{"hours": %d, "began": %q}`, hours, afterFounding(began))
+	}
+	l.create("dated", "p", `{"threshold": 48}`)
+	l.skipTo(20 * time.Second)
+	l.must("payer", record.Amend, "p", `{"params": {"threshold": 90}}`)
+	l.skipTo(time.Minute)
+	l.claim("p", closure(55, 10*time.Second))
+
+	l.alone = false
+	l.mind = func(d kernel.Duty) conduct {
+		if d.Appeal && d.To == 0 {
+			return conduct{sites: []string{closure(50, 30*time.Second), "nothing", "nothing"}}
+		}
+		return conduct{answer: closure(55, 30*time.Second)}
+	}
+	id := l.ask("p", "later")
+	(&newsroom{stage: l}).accept(id)
+	l.must("payer", record.Appeal, id.String(), "")
+	l.run(time.Minute)
+	if q := l.ended[id]; q == nil || len(q.Begun) == 0 || q.Outcome().Ruling.Award != 100 {
+		t.Errorf("the later part is %s", ledgerTell(q))
 	}
 }

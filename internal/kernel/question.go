@@ -107,9 +107,13 @@ func (q *Question) origin() origin {
 	return o
 }
 
+// asker must hold all that the question's case is made from, since a hearing that is restored makes it again.
 func (q *Question) asker() *certificate.Question {
 	r := &q.is.Record
-	return &certificate.Question{ID: r.ID, Contract: r.Contract, Owner: r.Owner, Version: r.Version, Edition: r.Edition, Submission: r.Submission, Limits: r.Limits, Asked: r.Asked}
+	return &certificate.Question{
+		ID: r.ID, Contract: r.Contract, Owner: r.Owner, Version: r.Version, Edition: r.Edition,
+		Submission: r.Submission, Limits: r.Limits, Asked: r.Asked, Begun: r.Begun,
+	}
 }
 
 func (k *Kernel) wait(q *Question, h *Hearing) {
