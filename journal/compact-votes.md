@@ -20,7 +20,7 @@ Two different commitments share one once in 4,096 times, and then show how they 
 **What stayed.** A record keeps a digest of the hidden vote, which each node works out. Keeping the hidden vote itself would let liars put 2 kB for each seat into every record on a shared hearing.
 
 **The last bytes.** A commitment of 18 bytes with no articles has no lengths: the few others follow the list as remarks. That saves two bytes a seat. A reveal's two token counts take a byte each,
-rounded to 3%, which saves one to three more. They are only shown: bills and caps go by each validator's exact running total. A usual seat is now 2 + 18 to commit, and 2 + 8 + 2 + 1 to reveal.
+rounded to 3%, which saves one to three more. They are only shown: bills and caps go by each validator's exact running total. A usual seat is now 2 + 18 to commit, and 2 + 8 + 2 + 1 to reveal. With the tenth of votes that are longer, a simulated peak averaged 34.5.
 
 **Articles** took 256 bytes a seat.
 
