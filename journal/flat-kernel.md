@@ -35,7 +35,15 @@ The first run on 400 real validators showed what the recorded log had not. These
 
 ## Where it stands
 
-FIGURES
+With the changes to the contracts, the books, steering and the store, three runs beside the last release (`10c770f6`) gave these. Every budget is missed.
+
+| a question | now | over the last release | budget |
+|---|---|---|---|
+| serial time, at the peak | 136 to 146 µs | 0.46, 0.48, 0.48 | 0.15 |
+| all CPU | 293 to 315 µs | 0.56, 0.59, 0.60 | 0.25 |
+| allocations | 131 | 0.25 | 25 in all |
+| bytes of log | 1,131 | 0.47 | 1,100 in all |
+| all CPU, if it only joins a hearing | 131 µs | 0.36, 0.40, 0.41 | 0.18 |
 
 No part is now over a tenth. Of 150 µs of serial time, the kernel's own code took about 50, the books 40, steering 40, and the contract's comparisons and results 20.
 The prototype's 20 µs is the floor that we know of. To come near it, questions, contracts and answers would all have to be rows too.

@@ -83,6 +83,9 @@ func (b *Books) forgetRefusal(name string) {
 	}
 }
 
+// IsFinal reports whether no later block could take the request under its present signature.
+func (r *Refusal) IsFinal() bool { return r.lasting || r.Covers != 0 }
+
 // refuseForGood is [Refuse] for what no later block could take.
 func refuseForGood(code RefusalCode, field, format string, args ...any) (Action, *Refusal) {
 	r := refusal(code, field, format, args...)

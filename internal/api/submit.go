@@ -115,9 +115,7 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 	switch {
 	case refusal == nil || unsettled(ctx, refusal):
 		return s.vetRepeat(r, refusal)
-	case r.Kind == record.Appeal && (refusal.Code == accounts.NotFound || refusal.Code == accounts.TooLate) && s.affords(r, refusal):
-		// If this node is behind, the window is running. Finding out would
-		// take as long as letting the log decide.
+	case s.leavesToLog(r, refusal) && s.affords(r, refusal):
 		return nil
 	case refusal.Code == accounts.Invalid || refusal.Code == accounts.Full || refusal.Code == accounts.Overtaken:
 		return refused(refusal)
@@ -135,6 +133,19 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 		}
 	}
 	return refused(refusal)
+}
+
+// leavesToLog reports whether an appeal is carried though this node's hall would refuse it. If the node is behind, the window is
+// running, and finding out would take as long as letting the log decide. No lag explains a refusal that is final,
+// and a client asks a third of the network to bear that out: if each of them carried a copy, late appeals would fill the blocks.
+func (s *server) leavesToLog(r *record.Request, refusal *accounts.Refusal) bool {
+	mayBeLag := refusal.Code == accounts.NotFound || refusal.Code == accounts.TooLate
+	if r.Kind != record.Appeal || !mayBeLag {
+		return false
+	}
+	wasTaken := false // Its sender is then owed a receipt.
+	s.backend.Read(func(h *hall.Hall) { _, wasTaken = h.Books().AppealTaken(r) })
+	return wasTaken || !refusal.IsFinal()
 }
 
 func (s *server) vetRepeat(r *record.Request, refusal *accounts.Refusal) error {

@@ -1,0 +1,45 @@
+package api_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// A countingNode counts the requests that it carries to the log.
+type countingNode struct {
+	*node
+	carried *atomic.Int64
+}
+
+func (c countingNode) Submit(ctx context.Context, r *record.Request) (seal.Proof, *accounts.Refusal, error) {
+	c.carried.Add(1)
+	return c.node.Submit(ctx, r)
+}
+
+// Among 400, a client believes a refusal from 134 nodes. Their copies of late appeals were once half of every block.
+func TestTheWitnessesOfARefusedAppealCarryNoCopies(t *testing.T) {
+	n, carried := newNetwork(t), new(atomic.Int64)
+	id := n.ask("k")
+	n.urls = nil
+	for _, node := range n.nodes {
+		n.serve(api.New(node.config, countingNode{node, carried}))
+	}
+	for _, step := range []struct {
+		status certificate.Status
+		copies int64 // The log must note a refusal that a later block could undo.
+	}{{certificate.Pending, 1}, {certificate.Final, 0}} {
+		n.runUntil(id, step.status)
+		_, err := n.client().Appeal(t.Context(), id, step.status.String(), "")
+		if copies := carried.Swap(0); client.ErrorCode(err) != client.CodeNotAppealable || copies != step.copies {
+			t.Errorf("an appeal of a question that is %s was carried %d times, and got %v", step.status, copies, err)
+		}
+	}
+}
