@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -18,6 +19,7 @@ import (
 const (
 	maxConnections = 16_384
 	maxRequests    = 8192 // in progress; past it, 503
+	maxEvicted     = 2048 // more, that have made way for others and not yet ended
 	smallBody      = 16 << 10
 	maxLarge       = 16 // requests in progress whose bodies may be larger than that
 	smallReply     = 16 << 10
@@ -27,12 +29,28 @@ const (
 	turnLimit      = 8 * time.Second // to wait for a turn; past it, 503
 )
 
+// ownFiles are kept from clients, for the store, the log, peers, sources, the model and webhooks.
+const ownFiles = 8192
+
+// ConnectionLimit is how many connections this process can spare for clients. Under a low limit on open files, that is a quarter of them.
+func ConnectionLimit() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return maxConnections
+	}
+	files := int(min(limit.Cur, maxConnections+ownFiles))
+	return max(files-ownFiles, files/4)
+}
+
+// requestLimit leaves some connections that no waiting request can hold, for probes and refusals.
+func requestLimit() int { return min(maxRequests, ConnectionLimit()*3/4) }
+
 var errNoTurn = errors.New("it is busy with other large requests")
 
 // guard bounds the requests in progress, turns anonymous writes away unread,
 // and gives the mux's own errors the form of every other.
 func guard(mux, signed *http.ServeMux) http.Handler {
-	slots, entrance, large := newRoom(maxRequests), newTurnstile(), newLargeTurns()
+	slots, entrance, large := newRoom(requestLimit()), newTurnstile(), newLargeTurns()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store") // A cached read could go backward.

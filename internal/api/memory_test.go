@@ -51,7 +51,7 @@ func (n *network) listen(secure bool) string {
 	check(n.t, err)
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		_ = api.Serve(n.t.Context(), listener, api.New(n.nodes[0].config, n.nodes[0]), certFile, keyFile)
+		_ = api.Serve(n.t.Context(), listener, api.ConnectionLimit(), api.New(n.nodes[0].config, n.nodes[0]), certFile, keyFile)
 	})
 	n.t.Cleanup(serving.Wait)
 	return listener.Addr().String()

@@ -65,3 +65,31 @@ func TestADoorHangsUpOnAStrangerToLetANewcomerIn(t *testing.T) {
 func WithConnection(r *http.Request, hangUp func()) *http.Request {
 	return r.WithContext(context.WithValue(r.Context(), connectionKey{}, &connection{hangUp: hangUp}))
 }
+
+func TestIdleConnectionsShutNobodyOut(t *testing.T) {
+	r, evicted := newRoom(100), 0
+	var seats []*seat
+	for i := 0; r.shares.free > 0; i++ {
+		if s := r.enter(fmt.Sprint("application ", i/10), func() { evicted++ }); s != nil {
+			s.keep()
+			seats = append(seats, s)
+		}
+	}
+	seats[0].setIdle(true)
+	seats[0].setIdle(false)
+	if r.enter("probe", func() {}) != nil {
+		t.Error("a connection that is in use made way")
+	}
+	for i, client := range []string{"application 0", "probe"} {
+		seats[i].setIdle(true)
+		s := r.enter(client, func() {})
+		if s == nil || evicted != i+1 || r.shares.free != 0 {
+			t.Fatalf("%s got the seat %v, with %d evicted and %d free", client, s, evicted, r.shares.free)
+		}
+		s.keep()
+		seats[i].leave()
+	}
+	if r.leaving != 0 || len(r.idle) != 0 {
+		t.Errorf("in the end %d are leaving, and %d clients are idle", r.leaving, len(r.idle))
+	}
+}

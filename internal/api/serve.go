@@ -21,13 +21,14 @@ const (
 
 var errLongHead = errors.New("the request has too many headers")
 
-// Serve answers on listener until ctx ends, with TLS if it is given a
+// Serve answers so many connections at a time until ctx ends, with TLS if it is given a
 // certificate and its key.
 //
 // It speaks only HTTP/1, in which a connection holds one request at a time.
 // With HTTP/2 it would hold hundreds, before and after any limit here had counted them.
-func Serve(ctx context.Context, listener net.Listener, handler http.Handler, certFile, keyFile string) error {
-	door := door{Listener: listener, connections: newRoom(maxConnections)}
+func Serve(ctx context.Context, listener net.Listener, connections int, handler http.Handler, certFile, keyFile string) error {
+	door := door{Listener: listener, connections: newRoom(connections)}
+	door.connections.mostLeaving = maxConnections // more than can be waiting for the hall, so that a probe gets in meanwhile
 	if certFile != "" || keyFile != "" {
 		certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
 		if err != nil {
@@ -45,6 +46,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, cer
 			return context.WithValue(ctx, connectionKey{}, c)
 		},
 		ConnState: func(c net.Conn, state http.ConnState) {
+			c.(*connection).seat.setIdle(state == http.StateIdle)
 			if state == http.StateIdle {
 				c.(*connection).headLines.Store(0)
 			}

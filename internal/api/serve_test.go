@@ -31,7 +31,7 @@ func TestServeSpeaksTLSAndStops(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	served := make(chan error)
-	go func() { served <- api.Serve(ctx, listener, http.NotFoundHandler(), file, file) }()
+	go func() { served <- api.Serve(ctx, listener, api.ConnectionLimit(), http.NotFoundHandler(), file, file) }()
 	response, err := lender.Client().Get("https://" + listener.Addr().String())
 	check(t, err)
 	response.Body.Close()

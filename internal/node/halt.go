@@ -61,7 +61,7 @@ func (n *node) halted(ctx context.Context, reason error) error {
 	}()
 	go n.serveMetrics(ctx, http.HandlerFunc(haltedMetrics)) // If it fails, the status still says why.
 	go n.serveHaltedCommands(ctx, reason)
-	return serve(ctx, h.Settings.API, api.Halted(status), h.Settings.TLSCert, h.Settings.TLSKey)
+	return serve(ctx, h.Settings.API, api.ConnectionLimit(), api.Halted(status), h.Settings.TLSCert, h.Settings.TLSKey)
 }
 
 // trouble says why a node that has not halted is not working, and what to do.

@@ -252,7 +252,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.serveCommands(ctx) })
 	parts.Go(func() error { return n.serveMetrics(ctx, n.metrics.handler) })
 	if settings.Pprof != "" {
-		parts.Go(func() error { return serve(ctx, settings.Pprof, profiler(), "", "") })
+		parts.Go(func() error { return serve(ctx, settings.Pprof, operatorConnections, profiler(), "", "") })
 	}
 
 	err := parts.Wait()

@@ -16,6 +16,9 @@ import (
 // accessLogBytes is the size at which the access log starts a new file. It keeps four.
 const accessLogBytes = 64 << 20
 
+// operatorConnections are allowed to the metrics, and as many to the profiler.
+const operatorConnections = 64
+
 func (n *node) serveAPI(ctx context.Context) error {
 	h := n.home
 	handler := api.New(api.Config{
@@ -25,15 +28,15 @@ func (n *node) serveAPI(ctx context.Context) error {
 	if n.hooks.HTTP != nil {
 		handler = n.hooks.HTTP(handler)
 	}
-	return serve(ctx, h.Settings.API, handler, h.Settings.TLSCert, h.Settings.TLSKey)
+	return serve(ctx, h.Settings.API, api.ConnectionLimit(), handler, h.Settings.TLSCert, h.Settings.TLSKey)
 }
 
-func serve(ctx context.Context, addr string, handler http.Handler, certFile, keyFile string) error {
+func serve(ctx context.Context, addr string, connections int, handler http.Handler, certFile, keyFile string) error {
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
 		return err
 	}
-	return api.Serve(ctx, listener, handler, certFile, keyFile)
+	return api.Serve(ctx, listener, connections, handler, certFile, keyFile)
 }
 
 // serveMetrics keeps what tells of a node's load off the address that the public can reach.
@@ -43,7 +46,7 @@ func (n *node) serveMetrics(ctx context.Context, metrics http.Handler) error {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", metrics)
-	return serve(ctx, n.home.Settings.Metrics, mux, "", "")
+	return serve(ctx, n.home.Settings.Metrics, operatorConnections, mux, "", "")
 }
 
 func haltedMetrics(w http.ResponseWriter, _ *http.Request) {

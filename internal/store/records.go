@@ -77,7 +77,7 @@ func (s *Store) join(file segment.File, stored []byte) ([]byte, error) {
 	for ; ok && count > 0; count-- {
 		var place partPlace
 		stored, ok = cutNumbers(stored, &place.frame, &place.row)
-		payload, err := s.segments.Read(segment.Address{File: file, Offset: int64(place.frame)})
+		payload, err := s.segments.Read(s.reader, segment.Address{File: file, Offset: int64(place.frame)})
 		if err != nil {
 			return nil, err
 		}

@@ -10,7 +10,7 @@
 // from the checkpoint writes the same again.
 //
 //	writing     write.go rows.go
-//	reading     results.go levels.go notices.go records.go
+//	reading     results.go levels.go notices.go records.go files.go
 //	letting go  expiry.go cold.go limiter.go
 //	the state   checkpoint.go
 package store
@@ -58,6 +58,12 @@ const (
 
 // A Store is safe for concurrent use.
 type Store struct {
+	*shared
+	reader vfs.FS // opens segments to be read
+}
+
+// shared is what a store has in common with its view for clients.
+type shared struct {
 	// Halt is for a reader that meets a failure, and can neither report it nor go
 	// on. It must not return. Ending the process is as safe here as any crash.
 	Halt func(error)
@@ -84,7 +90,8 @@ type Store struct {
 
 // Open opens the store in dir, or makes one. The real disk is [vfs.Default].
 func Open(fs vfs.FS, dir string) (*Store, error) {
-	s := &Store{Halt: func(err error) { panic(err) }, fs: fs, dir: dir}
+	fs = patient{fs}
+	s := &Store{shared: &shared{Halt: func(err error) { panic(err) }, fs: fs, dir: dir}, reader: fs}
 	s.fate, s.fail = context.WithCancelCause(context.Background())
 	if err := s.openHistory(); err != nil {
 		return nil, s.Fail(err)
@@ -146,10 +153,10 @@ func (s *Store) Done() <-chan struct{} { return s.fate.Done() }
 func (s *Store) Err() error { return context.Cause(s.fate) }
 
 // Fail ends the store with err, if there is one, and returns [Store.Err]. Unless
-// the system refused a call, that is a [*durable.Damage].
+// the system refused a call, that is a [*durable.Damage]. [ErrNoFile] ends nothing.
 func (s *Store) Fail(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, ErrNoFile) {
+		return err
 	}
 	s.fail(durable.Failure(s.dir, err))
 	return s.Err()

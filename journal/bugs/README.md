@@ -148,6 +148,8 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [V37](V37-an-outage-in-a-quarantine.md): an outage during a quarantine used up the patience of the questions that it held
 - [V38](V38-large-refuses-and-blames-slowness.md): at 400 validators, `large` refuses questions, and ended some as too slow with no fault
 - [V39](V39-a-tie-blamed-slowness.md): a site that was down was reported as "too slow"
+- [V50](V50-clients-used-up-a-nodes-files.md): clients used up a node's files, and it stopped
+- [V51](V51-a-stalled-node-held-every-request.md): a stalled node held every request that it was sent
 
 ## Evidence
 

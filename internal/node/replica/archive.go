@@ -22,7 +22,7 @@ type Ended struct {
 // Ended returns a question that has ended, or nil. Just after a restart it may
 // know of endings that the hall has yet to replay. It reads the vote record only if asked to.
 func (r *Replica) Ended(id record.QuestionID, withRecord bool) (*Ended, error) {
-	result, found, err := r.stored().Find(id)
+	result, found, err := r.stored().ForClients().Find(id)
 	if !found {
 		return nil, err
 	}
@@ -37,7 +37,7 @@ const maxHistoryBytes = 16 << 20
 // It reads their vote records only if asked to.
 func (r *Replica) History(after uint64, limit int, records bool) (history []Ended, err error) {
 	size := 0
-	scanErr := r.stored().After(after, func(result store.Result) bool {
+	scanErr := r.stored().ForClients().After(after, func(result store.Result) bool {
 		var ended Ended
 		ended, err = r.withProof(result, records)
 		if err != nil || ended.Proof == nil || len(history) >= limit {
@@ -57,12 +57,14 @@ func (r *Replica) History(after uint64, limit int, records bool) (history []Ende
 func (r *Replica) Before(owner string, seq uint64, visit func(seq uint64, result *record.Result) bool) (err error) {
 	decode := decoding(&err, visit)
 	if owner == "" {
-		scanErr := r.stored().Before(seq, decode)
+		scanErr := r.stored().ForClients().Before(seq, decode)
 		return cmp.Or(scanErr, err)
 	}
-	scanErr := r.stored().OfOwner(owner, seq, func(seq uint64) bool {
-		stored, readErr := r.store.Result(seq)
-		return readErr == nil && decode(stored)
+	results := r.stored().ForClients()
+	scanErr := results.OfOwner(owner, seq, func(seq uint64) bool {
+		var stored store.Result
+		stored, err = results.Result(seq)
+		return err == nil && decode(stored)
 	})
 	return cmp.Or(scanErr, err, r.store.Err())
 }
@@ -126,9 +128,9 @@ func (r *Replica) Lacking(ended, height uint64) (uint64, error) {
 // OnContract visits a contract's results by rank, sealed or not: from above the
 // given one, or downward from below it.
 func (r *Replica) OnContract(contract string, rank uint64, downward bool, visit func(rank uint64, result *record.Result) bool) (err error) {
-	scan := r.stored().OnContract
+	scan := r.stored().ForClients().OnContract
 	if downward {
-		scan = r.store.DownContract
+		scan = r.store.ForClients().DownContract
 	}
 	scanErr := scan(contract, rank, decoding(&err, func(seq uint64, result *record.Result) bool {
 		return visit(result.Rank(seq), result)
@@ -182,7 +184,7 @@ func (r *Replica) withProof(result store.Result, withRecord bool) (Ended, error)
 	if err != nil || !withRecord {
 		return Ended{Seq: result.Location.Seq, Proof: proof}, err
 	}
-	encoded, err := r.store.Record(result)
+	encoded, err := r.store.ForClients().Record(result)
 	if encoded == nil && err == nil && r.Cold != nil {
 		encoded, err = r.coldRecord(result)
 	}

@@ -20,6 +20,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
 )
 
@@ -125,12 +126,12 @@ func ReadFrame(file io.ReaderAt, size, offset int64) (_ Frame, next int64, err e
 	return Frame{Kind: summed[0], Height: binary.BigEndian.Uint64(summed[1:]), Payload: payload}, next, err
 }
 
-// Read returns the payload of a frame that has been committed. The caller must not change it.
-func (d *Dir) Read(at Address) ([]byte, error) {
+// Read returns the payload of a frame that has been committed, and opens its file through fs. The caller must not change it.
+func (d *Dir) Read(fs vfs.FS, at Address) ([]byte, error) {
 	if payload, ok := d.cache.Get(at); ok {
 		return payload, nil
 	}
-	file, err := d.fs.Open(d.path(at.File))
+	file, err := fs.Open(d.path(at.File))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%s is missing", at.File)
 	} else if err != nil {
