@@ -161,7 +161,7 @@ func (r *Replica) ReceiptAt(height uint64, request record.Digest) (*seal.Proof, 
 	if leaf < 0 {
 		return nil, fmt.Errorf("height %d has no receipt for request %s", height, request)
 	}
-	return r.prove(height, leaf, statement)
+	return r.prove(r.store, height, leaf, statement)
 }
 
 // SealAt proves a height's total, which every sealed height has as its second leaf.
@@ -170,7 +170,7 @@ func (r *Replica) SealAt(height uint64) (*seal.Proof, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.prove(height, 1, record.Encode(level.Summary()))
+	return r.prove(r.store, height, 1, record.Encode(level.Summary()))
 }
 
 // EndedCount returns the Seq of the last result. Until a recovery, that is how many questions have ended.
@@ -180,7 +180,7 @@ func (r *Replica) EndedCount() uint64 {
 }
 
 func (r *Replica) withProof(result store.Result, withRecord bool) (Ended, error) {
-	proof, err := r.prove(result.Location.Height, result.Leaf, result.Statement)
+	proof, err := r.prove(r.store.ForClients(), result.Location.Height, result.Leaf, result.Statement)
 	if err != nil || !withRecord {
 		return Ended{Seq: result.Location.Seq, Proof: proof}, err
 	}
@@ -206,14 +206,14 @@ func (r *Replica) coldRecord(result store.Result) ([]byte, error) {
 }
 
 // prove returns nil if the height is not sealed yet.
-func (r *Replica) prove(height uint64, leaf int, statement []byte) (*seal.Proof, error) {
-	signature, err := r.store.Seal(height)
+func (r *Replica) prove(from *store.Store, height uint64, leaf int, statement []byte) (*seal.Proof, error) {
+	signature, err := from.Seal(height)
 	if err != nil || signature == nil {
 		return nil, err
 	}
 	tree, ok := r.trees.Get(height)
 	if !ok {
-		level, err := r.store.Level(height)
+		level, err := from.Level(height)
 		if err != nil {
 			return nil, err
 		}

@@ -191,7 +191,7 @@ func (r *Replica) sealedCheckpoint(seals map[uint64][]byte) (*Checkpoint, error)
 	if r.stated = nil; d.Content == nil {
 		return nil, nil // It is the one that was restored, or was not wanted.
 	}
-	proof, err := r.prove(d.height, d.leaf, record.Encode(d.Statement()))
+	proof, err := r.prove(r.store, d.height, d.leaf, record.Encode(d.Statement()))
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"strings"
 	"sync/atomic"
@@ -15,24 +16,27 @@ import (
 )
 
 func TestALackOfFilesCostsAClientsReadAndNotTheStore(t *testing.T) {
-	s := settled(t)
-	var last record.Result
-	s.must(s.Before("", math.MaxUint64, func(_ uint64, r *record.Result) bool { last = *r; return false }))
+	s := newStory(t)
 	var refusals atomic.Int64
-	r := s.open(errorfs.Wrap(s.backUp(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	r := s.open(errorfs.Wrap(s.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".seg") && refusals.Add(-1) >= 0 {
 			return syscall.EMFILE
 		}
 		return nil
 	})))
+	s.Replica = r
+	s.found()
+	for i := 0; s.EndedCount() < 8; i++ {
+		s.block(append(s.shares(), s.carry(s.ask(fmt.Sprint(i))))...)
+	}
 
 	all := func(uint64, *record.Result) bool { return true }
 	reads := map[string]func() error{
-		"a question":        func() error { _, err := r.Ended(last.Question, true); return err },
+		"a question":        func() error { _, err := r.Ended(record.QuestionFor("app", "0"), true); return err },
 		"the history":       func() error { _, err := r.History(0, 10, true); return err },
 		"a list":            func() error { return r.Before("", math.MaxUint64, all) },
-		"an owner's list":   func() error { return r.Before(last.Owner, math.MaxUint64, all) },
-		"a contract's list": func() error { return r.OnContract(last.Contract, 0, false, all) },
+		"an owner's list":   func() error { return r.Before("app", math.MaxUint64, all) },
+		"a contract's list": func() error { return r.OnContract("p", 0, false, all) },
 	}
 	for name, read := range reads {
 		refusals.Store(1)

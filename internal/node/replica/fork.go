@@ -47,5 +47,5 @@ func (r *Replica) proveLink(height uint64) (*seal.Proof, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.prove(height, 0, record.Encode(record.Statement{Link: &link}))
+	return r.prove(r.store, height, 0, record.Encode(record.Statement{Link: &link}))
 }

@@ -43,7 +43,7 @@ func (r *Replica) Receipt(ctx context.Context, request record.Digest, send func(
 	case <-ctx.Done():
 		return seal.Proof{}, nil, context.Cause(ctx)
 	}
-	proof, err := r.prove(reply.height, reply.leaf, record.Encode(receiptOf(reply.taken)))
+	proof, err := r.prove(r.store, reply.height, reply.leaf, record.Encode(receiptOf(reply.taken)))
 	if err != nil {
 		return seal.Proof{}, nil, err
 	}
