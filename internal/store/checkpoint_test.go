@@ -40,6 +40,19 @@ func heightOf(t *testing.T, s *Store) (height byte) {
 	return height
 }
 
+// lockedApart takes no file's lock while a crash is copied. Pebble's disk in memory
+// read-locks itself twice for that, and hangs if a copy begins in between.
+type lockedApart struct {
+	vfs.FS
+	copying *sync.Mutex
+}
+
+func (fs lockedApart) Lock(name string) (io.Closer, error) {
+	fs.copying.Lock()
+	defer fs.copying.Unlock()
+	return fs.FS.Lock(name)
+}
+
 // The power fails just before each write to the disk in turn: while checkpoints are
 // saved, while a peer's is adopted, and while the store opens after that.
 func TestPowerLossNeverPartsACheckpointFromItsShelf(t *testing.T) {
@@ -53,7 +66,7 @@ func TestPowerLossNeverPartsACheckpointFromItsShelf(t *testing.T) {
 	var saved byte
 	crashes := map[*vfs.MemFS]byte{}
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
-	failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	failing := errorfs.Wrap(lockedApart{disk, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && saved > 0 {
