@@ -32,3 +32,8 @@ It refused 61% of the questions, and 1,819 that it had acknowledged had not been
 - **A heap that grows is dear on a virtual machine.** Code that first touches fresh memory took about a seventh of the CPU. Then the collector took a fifth, at its limit.
 - **Late seats were still replaced,** and a fifth of the honest validators were benched for being slow.
 - **A late appeal read its question's whole record from disk,** on the serial path. That was a sixth of deciding, once appeals came late.
+
+## The second run
+
+**Its question.** Proposers now wait for the batches, the heap is steady, votes and requests are read while their block is voted on, late seats are waited for, and the stated pace follows real load.
+Each gains on one machine or in sim. Do they hold the peak together, on machines that are short of cores? And do fewer threads for each validator help there?
