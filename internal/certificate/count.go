@@ -116,20 +116,19 @@ func (k *Counter) Tally() count.Tally {
 	return t
 }
 
-// catchUp rules on the votes that are new.
+// catchUp rules on the votes that are new. It does not look again at a seat that had revealed.
 func (k *Counter) catchUp() {
 	if len(k.places) < len(k.h.Votes) {
 		for _, said := range k.h.Said(k.asCase.Template())[len(k.places):] {
 			k.places = append(k.places, k.placeOf(said, nil))
 		}
 	}
-	k.input.Called, k.input.Seats = len(k.h.Seats), slices.Grow(k.input.Seats[:0], len(k.h.Seats))
-	for i := range k.h.Seats {
-		place := k.h.Seats[i].Vote
-		if place > 0 {
-			place = k.places[place-1]
+	in := &k.input
+	in.Called, in.Seats = len(k.h.Seats), append(in.Seats, make([]uint16, len(k.h.Seats)-len(in.Seats))...)
+	for i, place := range in.Seats {
+		if place == 0 && k.h.Seats[i].Vote > 0 {
+			in.Seats[i] = k.places[k.h.Seats[i].Vote-1]
 		}
-		k.input.Seats = append(k.input.Seats, place)
 	}
 }
 
@@ -158,7 +157,7 @@ func (k *Counter) placeOf(said Said, lent *ruledVote) uint16 {
 	if lent != nil {
 		v.Ruled, v.failure = lent.Ruled, lent.failure
 	} else {
-		v.Ruled, v.failure = k.rule(vote)
+		v.Ruled, v.failure = k.rule(said)
 	}
 	if v.Shown != v.Answer && !k.asCase.Alike(v.Answer, v.Shown) { // No other seat would have agreed to it.
 		v.Shown = v.Answer
@@ -175,12 +174,12 @@ func (k *Counter) placeOf(said Said, lent *ruledVote) uint16 {
 }
 
 // rule waits for a site that could change the payment. Once a reading has waited for it in vain, what is owed whatever it says is paid.
-func (k *Counter) rule(vote contract.Vote) (contract.Ruled, error) {
-	ruled, err := k.asCase.RuleVote(vote, k.against, true)
+func (k *Counter) rule(said Said) (contract.Ruled, error) {
+	ruled, err := said.Rule(k.asCase, k.against, true)
 	if !ruled.Waits || k.input.Reread {
 		return ruled, err
 	}
-	if without, err := k.asCase.RuleVote(vote, k.against, false); without.Ruling.Award > 0 {
+	if without, err := said.Rule(k.asCase, k.against, false); without.Ruling.Award > 0 {
 		return without, err
 	}
 	return ruled, nil

@@ -22,6 +22,9 @@ var briefs = sync.Pool{New: func() any { return new(Brief) }}
 
 // Subject returns the case's subject. It fails if [Case.Brief] would.
 func (c *Case) Subject() (Subject, error) {
+	if c.subject != nil {
+		return *c.subject, nil
+	}
 	t, s := c.template, c.scope()
 	b := briefs.Get().(*Brief)
 	defer briefs.Put(b)
@@ -53,7 +56,7 @@ func (c *Case) Subject() (Subject, error) {
 	}
 	text = c.args.appendSome(s.terms.params.appendSome(text, t.seatUses.params), t.seatUses.args)
 	if t.seatReadsToday {
-		text = append(text, b.Day...)
+		text = append(text, c.day()...)
 	}
 	// What was heard before the earliest moment or the deadline must not answer a question after it.
 	for _, p := range []*program{t.earliest, t.deadline} {

@@ -62,6 +62,7 @@ type stage struct {
 	down       []bool
 	unverified bool                       // there are too many records to check
 	alone      bool                       // there is no twin
+	cold       bool                       // the twin parses its own templates, so that they remember nothing either
 	mind       func(kernel.Duty) conduct  // if it is set, it chooses the conduct for each duty
 	articles   func(kernel.Duty) []string // that a seat names, if it is set
 	tamper     func(*hall.Block)          // what a block's proposer does to it
@@ -135,6 +136,9 @@ func must[T any](v T, err error) T {
 // host takes every request to be signed. Real signatures are package record's to test.
 func (s *stage) host() hall.Host {
 	trusting := accounts.Host{Signed: func(*record.Request, ed25519.PublicKey) bool { return true }, Parse: contracttest.Parse}
+	if s.cold {
+		trusting.Parse = contract.Parse
+	}
 	return hall.Host{Host: trusting, Archive: s, Serves: func(record.Validator) bool { return true }}
 }
 
@@ -202,11 +206,17 @@ func (s *stage) block() hall.Effects {
 }
 
 func (s *stage) apply(block hall.Block) hall.Effects {
+	rehearsed := block // A twin rehearses none.
+	if block.Height%4 > 0 {
+		rehearsed.Read(s.hall.Seeds())
+		defer rehearsed.Votes.Release()
+		s.hall.Rehearse(rehearsed.Votes)
+	}
 	if s.alone {
-		return s.hall.Apply(block)
+		return s.hall.Apply(rehearsed)
 	}
 	twin := must(hall.Restore(s.hall.Config(), s.host(), snapshotOf(s.hall)))
-	effects := s.hall.Apply(block)
+	effects := s.hall.Apply(rehearsed)
 	if twin.Apply(block); !bytes.Equal(snapshotOf(twin), snapshotOf(s.hall)) {
 		s.t.Fatalf("at height %d, a hall that was restored went another way", block.Height)
 	}

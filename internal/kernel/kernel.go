@@ -16,6 +16,7 @@
 // The rest decides nothing:
 //
 //	read.go      sorting and hashing a block's votes, beside the kernel
+//	rehearse.go  ruling on them before their block is decided
 //	rows.go      how seats lie in memory
 //	fetch.go     reading memory ahead of its use
 //	effects.go   duties, notices, and why a question got no answer
@@ -29,6 +30,7 @@ package kernel
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -118,7 +120,6 @@ type Kernel struct {
 	counters []*counter // that no question has
 	packing  []byte
 	opened   record.Pad
-	fetched  int // a sum of what was, or the compiler would drop the reads
 }
 
 type state struct {
@@ -171,9 +172,12 @@ func (k *Kernel) End(proposer record.Validator) Effects {
 	k.settleDue()
 	k.restDockets()
 	out := k.out
-	k.out = Effects{}
+	k.out = Effects{Notices: roomLike(out.Notices), Ended: roomLike(out.Ended)}
 	return out
 }
+
+// roomLike spares the next block's list most of its growth.
+func roomLike[T any](last []T) []T { return slices.Grow([]T(nil), len(last)+len(last)/4) }
 
 // Change begins an epoch. Hearings that are open keep their draws and bars, and to
 // them a validator that has left, or has new keys, is a seat that never answers.

@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"bytes"
 	"iter"
 	"slices"
 
@@ -89,7 +88,7 @@ func (h *Hearing) Called() certificate.Moment { return h.is.Record.Called }
 func (h *Hearing) Drawn() bool { return h.is.Record.Draw.Seed != record.Digest{} }
 
 // Validators counts those who could be seated.
-func (h *Hearing) Validators() int { return h.roster.Size() }
+func (h *Hearing) Validators() int { return int(h.validators) }
 
 // Order returns the first so many validators of its draw. The caller must not change them.
 func (h *Hearing) Order(seats int) []record.Validator {
@@ -145,8 +144,8 @@ func (h *Hearing) Seat(i int) Seat {
 	return Seat{s.Validator, s.Trouble, s.Committed, s.Closed, s.Revealed, step.since, step.took}
 }
 
-// Vote returns what a seat revealed, or nil.
-func (h *Hearing) Vote(seat int) record.Vote { return bytes.Clone(h.is.Record.Vote(seat)) }
+// Vote returns what a seat revealed, or nil. The caller must not change it.
+func (h *Hearing) Vote(seat int) record.Vote { return h.is.Record.Vote(seat) }
 
 // Mixed reports whether a seat that has revealed found its sites out of step, as they are while a correction passes through them.
 func (h *Hearing) Mixed(seat int) bool { return !h.OnWordings() && h.gists[h.voteOf(seat)].mixed }
@@ -171,13 +170,18 @@ func (h *Hearing) WeighsOldText() bool { return h.is.Record.WeighsOldText() }
 // Accused reports whether a seat has been said to withhold, in this hearing or in an earlier reading by its draw.
 func (h *Hearing) Accused(seat int) bool { return h.is.Withheld.Has(seat) }
 
-// Explained reports whether any of some seats has given evidence.
+// Explained reports whether any of some seats has explained its answer, with evidence if that rests on any.
 func (h *Hearing) Explained(seats ballot.Set) bool {
-	return slices.ContainsFunc(h.is.Record.Accounts, func(a certificate.Account) bool { return seats.Has(a.Seat) && a.Explanation.HasEvidence() })
+	return slices.ContainsFunc(h.is.Record.Accounts, func(a certificate.Account) bool {
+		if !seats.Has(a.Seat) {
+			return false
+		}
+		return a.Explanation.HasEvidence() || !h.reported(a.Seat)
+	})
 }
 
-// Reported reports whether a seat's answer rests on what some source said.
-func (h *Hearing) Reported(seat int) bool {
+// reported reports whether a seat's answer rests on what some source said.
+func (h *Hearing) reported(seat int) bool {
 	return !h.OnWordings() && h.gists[h.voteOf(seat)].speaks && h.answer(h.voteOf(seat)).Inconclusive() == ""
 }
 
