@@ -242,7 +242,7 @@ func listenAt(address string) string {
 // threadsFor keeps each of many processes from sizing itself for the whole machine.
 func threadsFor(processes int) []string {
 	cores := runtime.GOMAXPROCS(0)
-	return []string{fmt.Sprint("GOMAXPROCS=", min(cores, max(2, 3*cores/processes)))}
+	return []string{fmt.Sprint("GOMAXPROCS=", min(cores, max(2, 3*cores/(2*processes))))}
 }
 
 // connect says how each local validator is run, and how all are reached.
