@@ -74,7 +74,7 @@ In the first row a node sent 1.7 to 2.0 bytes for each of the block's, and now s
 Keeping it all in Pebble would still have written each byte twice.
 
 **Offers.** An entry goes to one proposer, and to the next as soon as a block is proposed without it. It still goes to two if it is urgent, if a round has failed, if the proposer has not answered, or if the node is far away.
-A proposer is asked twice, well ahead, whether it is there, where it answered every member in each of four turns.
+A proposer is asked twice, before its turn, whether it is there, where it answered every member in each of four turns.
 
 **Room.** CometBFT set aside 3.3 kB for each validator, which left 3.37 MB among 400. Its limit is now out of the way, and gossip and the proposer keep to ours.
 
@@ -105,6 +105,10 @@ It thus paid for the wait and then left most of them out, so a step took two blo
 **The second run** had those changes, one write, and a rest of 11 ms. In one node's trace of five blocks, responses left after 200 to 330 ms, and four of the five caught the next block. Blocks took 630 to 760 ms, and gossip made 370 writes a second.
 The two waves of votes took about 175 ms, against 145. We kept the longer rest, since processors were what ran short. With cores to spare, go back to 7 ms.
 Checking demands took more than checking votes, 2.7% of the node. Several links could check the same one at once, so they now take turns. That change was not measured.
+
+**Real blocks of a later run** held no entry twice. But one of 4.2 MB held 12,526 requests, of which 10,984 were appeals and 10,568 were repeats: every witness of a late appeal's refusal carried it again.
+In ordinary blocks, two thirds to five sixths of the senders had answered the very last one. One round in 45 failed, and the one in the trace cost 1.4 s, because its proposer's silence was waited out.
+A proposer is now also asked one turn ahead, and its silence tells after the time for votes, without that for gathering and spreading a block. That was not measured among 400.
 
 ## What did not pay
 

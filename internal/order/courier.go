@@ -139,14 +139,11 @@ func (c *courier) run() {
 }
 
 // askProposers asks those of the coming turns whether they are there. While all goes well each is asked
-// only twice, and well ahead, or it would be answering every member just as it should be making its block.
+// only twice, and not in its own turn, or it would be answering every member just as it should be making its block.
 func (c *courier) askProposers(was, at position) {
 	well := was.height > 0 && was.round == 0 && at == position{height: was.height + 1}
-	if well {
-		c.routeAt(at.height+2*lookahead, at.turn()+2*lookahead).ask(position{}) // Its silence tells only after a round's time.
-	}
 	for ahead := range int64(lookahead + 1) {
-		if r := c.routeAt(at.height+ahead, at.turn()+ahead); !well || ahead == lookahead || r.owesAnswer() {
+		if r := c.routeAt(at.height+ahead, at.turn()+ahead); !well || ahead == lookahead || ahead == 1 || r.owesAnswer() {
 			r.ask(position{})
 		}
 	}
@@ -221,14 +218,14 @@ func (c *courier) routeAt(height, turn int64) *route {
 }
 
 // silent reports whether a turn's proposer has left a question unanswered for
-// longer than a round may take. That grows with each round, so a network that is
+// longer than a round's votes may take. That grows with each round, so a network that is
 // merely slow soon stops passing over live proposers.
 func (c *courier) silent(height, turn int64) bool {
 	r := c.routeAt(height, turn)
 	if r == nil {
 		return false
 	}
-	limit := c.progress.get().roundLimit
+	limit := c.progress.get().answerLimit
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return !r.asked.IsZero() && time.Since(r.asked) > limit

@@ -25,6 +25,7 @@ type moment struct {
 	lock                     lock
 	heightSince, roundSince  time.Time
 	roundLimit, proposeLimit time.Duration // how long this round, and a proposal, may take
+	answerLimit              time.Duration // that of the round, without the time for making and spreading a block
 }
 
 // begun reports whether the round has stopped waiting for entries.
@@ -122,4 +123,5 @@ func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int6
 	}
 	p.now.position, p.now.step, p.now.lock = at, step, lockOf(rs)
 	p.now.proposeLimit, p.now.roundLimit = unit, unit+time.Duration(at.round)*unit/2
+	p.now.answerLimit = p.now.roundLimit - p.gathering - p.slack
 }
