@@ -7,7 +7,7 @@ import base64
 import random
 
 import book
-from wire import compact, iso, now, public_key, request_digest, signed_headers
+from wire import Reply, compact, iso, now, public_key, request_digest, signed_bundle, signed_headers
 
 APP = "vandal"
 SIGNATURE_LIFE, SAFELY_ALIVE = 540, 420
@@ -17,6 +17,7 @@ class Hostile:
     def __init__(self, clients, network, seed):
         self.c, self.network, self.dice = clients, network, random.Random(f"hostile {seed}")
         self.seen = []  # for each signed request, since when and until when it can be sent again, and how
+        self.bundles = []  # the same for each batch that has one signature
         self.hanging = []  # the claims of its floods that were acknowledged
 
     async def enrol(self):
@@ -91,11 +92,52 @@ class Hostile:
         c.strike("costly requests", int(answered == set(requests("heavy"))))
         return f"costly requests, with sure replies to {sorted(answered)}"
 
+    def digest(self, claim: dict) -> str:
+        return request_digest(self.c.seeds[claim["app"]], 1, claim["app"], claim["key"], claim["contract"], compact(claim["args"]))
+
+    async def closed_port(self, name: str) -> dict:
+        """Publishes a closure, and returns a policy on it that is yet to be made."""
+        sites, truth = [f"http://{name}-{letter}.example" for letter in "abc"], book.closure(now() - 20 * book.DAY, 55)
+        await self.c.publish(name + "/latest", truth, {f"{site}/port/{name}/latest": book.page(name + "/latest", truth) for site in sites})
+        return self.policy(name, sites)
+
+    async def bundle(self) -> None:
+        """The broker signs five claims at once. The first is refused, since its policy is not made yet.
+        Once it is, parts of the batch are sent again and again, each beside a claim that was never signed."""
+        c, name, until = self.c, self.c.name("bundled"), now() + SAFELY_ALIVE
+        policy = await self.closed_port(name)
+        unsigned, early, *timely = (c.claim("broker", name) for _ in range(6))
+        bundle = signed_bundle(c.seeds["broker"], self.network, [self.digest(claim) for claim in (early, *timely)], now() + SIGNATURE_LIFE)
+        wants, sure = {unsigned["key"]: 503, early["key"]: 404}, set()
+
+        async def send(claims: list[dict], node: int | None = None) -> Reply:
+            rows = [{k: v for k, v in claim.items() if k != "app"} for claim in claims]
+            reply = await c.cluster.http.call(c.node() if node is None else node, "POST", "/v1/questions",
+                                              body={"questions": rows, "bundle": bundle}, headers={"Tallyhall-App": "broker"})
+            for claim, facts in zip(claims, c.asked_all(claims, reply), strict=True):
+                want = wants.get(claim["key"], 202)
+                c.note("probe", **facts, promise="A44", want=[want], app="broker", path=f"{claim['key']} with a bundle")
+                if facts["code"] not in (0, 429, 503) or (want, facts.get("problem")) == (503, "unverified"):
+                    sure.add(want)
+            return reply
+
+        async def attempt(node: int | None = None) -> Reply:
+            part = [unsigned, early, *c.dice.sample(timely, c.dice.randint(1, len(timely)))]
+            return await send(c.dice.sample(part, len(part)), node)
+
+        while not sure and now() < min(until, c.give_up):
+            await send([early])
+            await asyncio.sleep(.5)
+        if not sure or not await c.create("acme", "port", [policy]):
+            return
+        self.bundles.append((now(), until, attempt))
+        await asyncio.gather(*(attempt(node) for node in c.cluster.members if now() < until))
+        c.strike("bundles", int(sure == {202, 404, 503}))
+
     def signed(self, claim):
         """Returns a function that sends a claim under one and the same signature."""
         c, app = self.c, claim["app"]
-        digest = request_digest(c.seeds[app], 1, app, claim["key"], claim["contract"], compact(claim["args"]))
-        headers = signed_headers(c.seeds[app], app, self.network, digest, now() + SIGNATURE_LIFE)
+        headers = signed_headers(c.seeds[app], app, self.network, self.digest(claim), now() + SIGNATURE_LIFE)
 
         async def send(node=None):
             reply = await c.cluster.http.call(c.node() if node is None else node, "POST", f"/v1/contracts/{claim['contract']}/questions",
@@ -107,8 +149,8 @@ class Hostile:
     async def replay(self):
         """The broker signs two claims. One is refused, since its policy is not made yet. Once it is, both are sent again and again."""
         c, name, until = self.c, self.c.name("replayed"), now() + SAFELY_ALIVE
-        sites, truth = [f"http://{name}-{letter}.example" for letter in "abc"], book.closure(now() - 20 * book.DAY, 55)
-        await c.publish(name + "/latest", truth, {f"{site}/port/{name}/latest": book.page(name + "/latest", truth) for site in sites})
+        policy = await self.closed_port(name)
+        c.spawn(self.bundle())
 
         def judged(promise, want):
             send = self.signed(c.claim("broker", name))
@@ -119,7 +161,7 @@ class Hostile:
                 return reply
             return attempt
         early, timely = judged("A32", [404]), judged("A33", [202])
-        if (await c.persist(early, 30)).doubt or not await c.create("acme", "port", [self.policy(name, sites)]):
+        if (await c.persist(early, 30)).doubt or not await c.create("acme", "port", [policy]):
             return "nothing"
         if all(reply.doubt for reply in await asyncio.gather(*(c.persist(timely, 30) for _ in range(3)))):  # Its first copies race each other.
             return "nothing"
@@ -136,4 +178,8 @@ class Hostile:
         """After each fault, every node gets each of them again. Returns the tasks, which say whether they had a sure reply."""
         async def again(attempt, node):
             return not (await self.c.persist(lambda: attempt(node), 5)).doubt
-        return [self.c.spawn(again(attempt, node)) for since, until, attempt in self.seen if since < signed_before and now() < until for node in self.c.cluster.members]
+
+        def spawn(signed: list) -> list:
+            return [self.c.spawn(again(attempt, node)) for since, until, attempt in signed if since < signed_before and now() < until for node in self.c.cluster.members]
+        spawn(self.bundles)  # A batch's code does not say whether its rows had sure replies.
+        return spawn(self.seen)
