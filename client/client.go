@@ -63,7 +63,7 @@ type Config struct {
 	// (journal/bugs/D17-status-backward.md). It is off since one liar is then believed.
 	TakeOneWord bool
 
-	Patience time.Duration // with one node, before another is asked too; 3 s by default, and at most 1 s for an appeal
+	Patience time.Duration // with one node, before another is asked too; 3 s by default, longer while all receipts are slow, and at most 1 s for an appeal
 	HTTP     *http.Client  // by default, one that keeps many connections open
 
 	// Observe sees every request with its reply, and the caller's context. It
@@ -77,6 +77,7 @@ type Client struct {
 	network  *atomic.Pointer[record.Network] // nil until it is known
 	verifier *Verifier                       // nil if nodes are taken at their word
 	doubts   doubts
+	pace     *pace
 	alarm    *sync.Once
 	changing []*semaphore.Weighted // by node; held during a change of its webhooks
 	first    int                   // the node to try first, or -1 for any
@@ -118,7 +119,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Key != nil && (len(cfg.Key) != ed25519.PrivateKeySize || cfg.App == "") {
 		return nil, errors.New("client: signing needs App and a 64-byte Ed25519 Key")
 	}
-	c := &Client{cfg: cfg, network: new(atomic.Pointer[record.Network]), doubts: make(doubts, len(nodes)), alarm: new(sync.Once), first: -1}
+	c := &Client{cfg: cfg, network: new(atomic.Pointer[record.Network]), doubts: make(doubts, len(nodes)), pace: new(pace), alarm: new(sync.Once), first: -1}
 	for range nodes {
 		c.changing = append(c.changing, semaphore.NewWeighted(1))
 	}

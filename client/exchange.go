@@ -91,6 +91,9 @@ func (k *call[T]) once(ctx context.Context, c *Client, node int) (*T, error) {
 			x.Proved, x.Err = k.check(reply)
 		}
 	}
+	if k.asks() && x.Proved {
+		c.pace.note(x.Received.Sub(x.Sent))
+	}
 	c.note(ctx, x)
 	if fork := c.raiseAlarm(ctx, x.Err); fork != nil {
 		return nil, fork
@@ -316,6 +319,9 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 // urgent reports whether a window is running. An appeal must then soon find a node that is honest and has room for it.
 func (k *call[T]) urgent() bool { return k.write != nil && k.write.Kind == record.Appeal }
 
+// asks reports whether the call submits one question, and returns with its receipt.
+func (k *call[T]) asks() bool { return k.write != nil && k.write.Kind == record.Ask && k.hold == 0 }
+
 // width is how many nodes the call may wait on, before any has replied.
 func (k *call[T]) width() int {
 	if k.urgent() || k.hold > 0 { // A liar's hold looks like any other, so a few must not fill all places.
@@ -329,8 +335,12 @@ func (k *call[T]) patience(c *Client, inFlight int) time.Duration {
 	if k.urgent() {
 		return min(c.cfg.Patience, appealPatience)
 	}
+	first := c.cfg.Patience
+	if k.asks() {
+		first = max(first, c.pace.overdue())
+	}
 	// When several nodes are slow it is the network, and each copy of a request slows it more.
-	return c.cfg.Patience << min(inFlight-1, 2)
+	return first << min(inFlight-1, 2)
 }
 
 // weigh returns how many nodes have now given this reply's word, and what [Client.toAgree] does.

@@ -87,3 +87,27 @@ func TestBatchesGoSideBySide(t *testing.T) {
 		t.Errorf("%d were under way", got)
 	}
 }
+
+func TestASlowLogIsNotSentEveryQuestionTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, requests := newNetwork(t), new(atomic.Int32)
+		acknowledge := says(n.acknowledged("k"))
+		slow := func(w http.ResponseWriter, r *http.Request) {
+			requests.Add(1)
+			select {
+			case <-time.After(4 * time.Second):
+			case <-r.Context().Done():
+			}
+			acknowledge(w, r)
+		}
+		c := n.clientInMemory(3*time.Second, slow, slow, slow, slow)
+		for range 100 {
+			if _, err := c.Ask(t.Context(), "kessa", "k", nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got := requests.Load(); got > 2*100+16 { // Two nodes must agree on an open status.
+			t.Errorf("100 questions took %d requests", got)
+		}
+	})
+}

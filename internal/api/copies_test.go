@@ -43,3 +43,21 @@ func TestTheWitnessesOfARefusedAppealCarryNoCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAppealThatWasTakenIsNotCarriedAgain(t *testing.T) {
+	n, carried := newNetwork(t), new(atomic.Int64)
+	id := n.ask("k")
+	n.urls = nil
+	for _, node := range n.nodes {
+		n.serve(api.New(node.config, countingNode{node, carried}))
+	}
+	n.runUntil(id, certificate.Accepted)
+	for node := range n.nodes {
+		if _, err := n.client().From(node).Appeal(t.Context(), id, "again", ""); err != nil {
+			t.Fatal(err)
+		}
+		if copies := carried.Swap(0); node > 0 && copies > 0 {
+			t.Errorf("sent again to node %d, the appeal was carried %d more times", node, copies)
+		}
+	}
+}

@@ -23,6 +23,33 @@ func (s *server) submit(ctx context.Context, r *record.Request) (*client.Receipt
 	})
 }
 
+// firstReceipt returns the receipt of an appeal that the hall has already taken, or nil if this copy must be carried.
+// A client sends an appeal to one more node each second until it has one, so the slower the log, the more copies there are.
+func (s *server) firstReceipt(ctx context.Context, r *record.Request) *client.Receipt {
+	if r.Kind != record.Appeal || !s.wasTaken(r) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, submitLimit/3)
+	defer cancel()
+	for range 2 { // Its seal is a step or two behind it.
+		if s.backend.Sync(ctx) != nil {
+			return nil
+		}
+		if refusal := s.foretell(r); refusal != nil && refusal.Code != accounts.TooLate {
+			return nil // Its key may since have been revoked.
+		}
+		if receipt, _ := s.takenEarlier(r); receipt != nil {
+			return receipt
+		}
+	}
+	return nil
+}
+
+func (s *server) wasTaken(appeal *record.Request) (taken bool) {
+	s.backend.Read(func(h *hall.Hall) { _, taken = h.Books().AppealTaken(appeal) })
+	return taken
+}
+
 // twiceForBearers tries again if the log has refused a signature that this node made. The node may have been
 // behind then, so that the signature had expired, or the note misses an earlier try. By now it has caught up.
 func twiceForBearers[T any](ctx context.Context, r *record.Request, try func(*record.Request) (T, error)) (T, error) {
@@ -45,6 +72,9 @@ func (s *server) screen(ctx context.Context, r *record.Request) error {
 }
 
 func (s *server) carry(ctx context.Context, r *record.Request) (*client.Receipt, error) {
+	if receipt := s.firstReceipt(ctx, r); receipt != nil {
+		return receipt, nil
+	}
 	// A node that is behind may meet an old copy of the request, and take its
 	// fate for news. The nonce rules that out. An appeal travels apart from it, and may land
 	// later, so a refusal is told only if the hall would refuse every copy from now on.
@@ -143,9 +173,7 @@ func (s *server) leavesToLog(r *record.Request, refusal *accounts.Refusal) bool 
 	if r.Kind != record.Appeal || !mayBeLag {
 		return false
 	}
-	wasTaken := false // Its sender is then owed a receipt.
-	s.backend.Read(func(h *hall.Hall) { _, wasTaken = h.Books().AppealTaken(r) })
-	return wasTaken || !refusal.IsFinal()
+	return s.wasTaken(r) || !refusal.IsFinal() // One that was taken is owed a receipt.
 }
 
 func (s *server) vetRepeat(r *record.Request, refusal *accounts.Refusal) error {
