@@ -40,7 +40,7 @@ func (s *Store) frames(t *testing.T, series segment.Series) (frames []segment.Fr
 	files, err := s.segments.Files()
 	must(t, err)
 	for _, name := range slices.DeleteFunc(files, func(f segment.File) bool { return f.Series != series }) {
-		content, err := s.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(s.fs.PathJoin(s.dir, segmentsDir, name.String()))
+		content, err := s.fs.Unwrap().(*vfs.MemFS).UnsafeGetFileDataBuffer(s.fs.PathJoin(s.dir, segmentsDir, name.String()))
 		must(t, err)
 		for at := segment.FirstOffset; at < int64(len(content)); {
 			var frame segment.Frame
