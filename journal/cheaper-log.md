@@ -81,7 +81,8 @@ A proposer is asked twice, before its turn, whether it is there, where it answer
 **One batch a block** now holds at every size. It gains nothing among 400, which already did so. Ten validators under `wreckers` sent 1,621 batches in 104 s, against 18,272.
 
 **Timeouts.** `wreckers` among 10 missed its limits before these changes as well as after, with a p99 of 240 s in one pair of runs and blocks of 0.8 s. The time for votes was learned from failed rounds too, which last as long as the timeouts, so each raised them.
-It is now learned only from rounds that decide. The next run had a p99 of 26 s, against a limit of 45. A later one had 89 s, while the machine's load rose to 270 and the hall too took a hundred times as long. Ten bare logs with two wreckers did not show the rise, in four runs each way.
+It is now learned only from rounds that decide. The next run had a p99 of 26 s, against a limit of 45. A later one had 89 s, while the machine's load rose to 270 and the hall too took a hundred times as long. `TestADistantNodesAppealGetsPastCensors` timed out in those minutes too, under the race detector, and has not since. Two more runs had 24 and 28 s.
+In three of the runs with wreckers, one of them on the old code, the first blocks took over 20 s. That was not looked into. Ten bare logs with two wreckers did not show the rise, in four runs each way.
 
 ## What 400 real validators showed
 
