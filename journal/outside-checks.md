@@ -298,3 +298,35 @@ The first run's judge failed on a beginning that is a span, so its records were 
 - **One new check raised a false alarm,** once in each run. It asks whether a span crosses a change of terms, and counted an amendment that came in the same block as the claim. It now counts only earlier ones.
 
 A review of the checker found `R6` looser than the rule for spans: it takes a widened span at any rung, and the rule allows one only at the last, or from a sure bar. The seeds 221607 and 685034 have not been run again since their fixes. The records of these three runs were later deleted by mistake, so they cannot be checked again.
+
+## After the work for speed
+
+A tester who wrote none of the code made two default runs, each once, after the kernel, the store and the log's gossip were rewritten. Other work raised the load to five times the 32 cores in the first.
+Every plan struck. No result was lost, changed, came out of order or was paid wrongly. `P8.uncited` had no case.
+
+| commit | seed | acknowledged | appeals | faults | outcome | the waived row |
+|---|---|---|---|---|---|---|
+| c0da97fa | 866681 | 106,412 | 4,789 | 135 | **passed** | 22 of 924 |
+| fa8e471e | 440688 | 157,988 | 11,273 | 176 | **failed,** by the new row `R23` alone | 12 of 1,360 |
+
+**The fault was the new trial's.** Half of the models read 31 hours and half 55, about a threshold of 45, and `R23` wants such a claim to end in disagreement. Four of 696 ended final, with 0, and each broke the row twice.
+Their records show ordinary counts that were drawn on one side: 4 of 5 three times on a network of 7, and 5 of 5 once among 19. PROTOCOL allows that for a first answer that pays nothing.
+The trial now has 55 and 110 hours, so either side needs a sure count. The row is unchanged, and someone else checked the change.
+It then held for 100 claims, in a short run of the same program and those two networks' seeds, with 13 kills, pauses and partitions. **No default run has had the mended trial.**
+
+### How the checker changed
+
+- **The developers changed one line,** so that damage reaches segments. That made tables rarer targets, and left out the index of ids. Two files of each kind are now damaged. A node sets all aside at the first that it finds, which can hide the others.
+- **`R6` is as strict as the rule for spans.** A span needs a sure bar, or else everyone called, and the whole patience spent on seats that could narrow it. Three planted lies show that. The first run's records pass it too.
+- **`A44` is new.** Parts of a batch with one signature go to every node after each fault, beside a row that was refused and one that was never signed.
+- **`R23` is new,** since no run had had a true split. Up to 20 such claims a network are also exported and verified.
+
+These came between the two runs, and a reviewer found them stricter. Three short runs tried them first. Seed 12510 did not finish, since the checker awaited a 401 where the API says `unverified`.
+Seed 17340 stopped on a missing import of the checker's, and then passed. None broke a row but the waived one.
+
+No row checks the size or the shares of the budget of seats. Nor does the checker send liars' votes of the wrong shape, or policies in several zones: bugs of both kinds were in c0da97fa, and others found them.
+
+### `underpaid` at 400 validators
+
+Two runs of `peak` with seed 81102 reported 1,972 and 2,014 incidents underpaid. They had lost the parts of 4 shards and of 1, out of 100. One unseen payment makes a policy whose cover has run out seem to owe every later incident.
+A perfect payer on the same traffic, with a like share refused and as many shards hidden, scores 2,387 and 1,957, and 0 with none hidden. So those figures show no wrong payment, and cannot show that there was none.
