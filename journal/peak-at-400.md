@@ -37,3 +37,7 @@ It refused 61% of the questions, and 1,819 that it had acknowledged had not been
 
 **Its question.** Proposers now wait for the batches, the heap is steady, votes and requests are read while their block is voted on, late seats are waited for, and the stated pace follows real load.
 Each gains on one machine or in sim. Do they hold the peak together, on machines that are short of cores? And do fewer threads for each validator help there?
+
+## The third run
+
+**Its question.** Copies of requests no longer fill the blocks, and a paused proposer is passed over sooner. Does the peak hold now? If not, does it without spare seats, which in sim saves a tenth of the seats but slows the story?
