@@ -22,7 +22,7 @@ type Ended struct {
 // Ended returns a question that has ended, or nil. Just after a restart it may
 // know of endings that the hall has yet to replay. It reads the vote record only if asked to.
 func (r *Replica) Ended(id record.QuestionID, withRecord bool) (*Ended, error) {
-	result, found, err := r.stored().Find(id)
+	result, found, err := r.stored().ForClients().Find(id)
 	if !found {
 		return nil, err
 	}
@@ -37,7 +37,7 @@ const maxHistoryBytes = 16 << 20
 // It reads their vote records only if asked to.
 func (r *Replica) History(after uint64, limit int, records bool) (history []Ended, err error) {
 	size := 0
-	scanErr := r.stored().After(after, func(result store.Result) bool {
+	scanErr := r.stored().ForClients().After(after, func(result store.Result) bool {
 		var ended Ended
 		ended, err = r.withProof(result, records)
 		if err != nil || ended.Proof == nil || len(history) >= limit {
@@ -57,12 +57,14 @@ func (r *Replica) History(after uint64, limit int, records bool) (history []Ende
 func (r *Replica) Before(owner string, seq uint64, visit func(seq uint64, result *record.Result) bool) (err error) {
 	decode := decoding(&err, visit)
 	if owner == "" {
-		scanErr := r.stored().Before(seq, decode)
+		scanErr := r.stored().ForClients().Before(seq, decode)
 		return cmp.Or(scanErr, err)
 	}
-	scanErr := r.stored().OfOwner(owner, seq, func(seq uint64) bool {
-		stored, readErr := r.store.Result(seq)
-		return readErr == nil && decode(stored)
+	results := r.stored().ForClients()
+	scanErr := results.OfOwner(owner, seq, func(seq uint64) bool {
+		var stored store.Result
+		stored, err = results.Result(seq)
+		return err == nil && decode(stored)
 	})
 	return cmp.Or(scanErr, err, r.store.Err())
 }
@@ -126,9 +128,9 @@ func (r *Replica) Lacking(ended, height uint64) (uint64, error) {
 // OnContract visits a contract's results by rank, sealed or not: from above the
 // given one, or downward from below it.
 func (r *Replica) OnContract(contract string, rank uint64, downward bool, visit func(rank uint64, result *record.Result) bool) (err error) {
-	scan := r.stored().OnContract
+	scan := r.stored().ForClients().OnContract
 	if downward {
-		scan = r.store.DownContract
+		scan = r.store.ForClients().DownContract
 	}
 	scanErr := scan(contract, rank, decoding(&err, func(seq uint64, result *record.Result) bool {
 		return visit(result.Rank(seq), result)
@@ -159,7 +161,7 @@ func (r *Replica) ReceiptAt(height uint64, request record.Digest) (*seal.Proof, 
 	if leaf < 0 {
 		return nil, fmt.Errorf("height %d has no receipt for request %s", height, request)
 	}
-	return r.prove(height, leaf, statement)
+	return r.prove(r.store, height, leaf, statement)
 }
 
 // SealAt proves a height's total, which every sealed height has as its second leaf.
@@ -168,7 +170,7 @@ func (r *Replica) SealAt(height uint64) (*seal.Proof, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.prove(height, 1, record.Encode(level.Summary()))
+	return r.prove(r.store, height, 1, record.Encode(level.Summary()))
 }
 
 // EndedCount returns the Seq of the last result. Until a recovery, that is how many questions have ended.
@@ -178,11 +180,11 @@ func (r *Replica) EndedCount() uint64 {
 }
 
 func (r *Replica) withProof(result store.Result, withRecord bool) (Ended, error) {
-	proof, err := r.prove(result.Location.Height, result.Leaf, result.Statement)
+	proof, err := r.prove(r.store.ForClients(), result.Location.Height, result.Leaf, result.Statement)
 	if err != nil || !withRecord {
 		return Ended{Seq: result.Location.Seq, Proof: proof}, err
 	}
-	encoded, err := r.store.Record(result)
+	encoded, err := r.store.ForClients().Record(result)
 	if encoded == nil && err == nil && r.Cold != nil {
 		encoded, err = r.coldRecord(result)
 	}
@@ -204,14 +206,14 @@ func (r *Replica) coldRecord(result store.Result) ([]byte, error) {
 }
 
 // prove returns nil if the height is not sealed yet.
-func (r *Replica) prove(height uint64, leaf int, statement []byte) (*seal.Proof, error) {
-	signature, err := r.store.Seal(height)
+func (r *Replica) prove(from *store.Store, height uint64, leaf int, statement []byte) (*seal.Proof, error) {
+	signature, err := from.Seal(height)
 	if err != nil || signature == nil {
 		return nil, err
 	}
 	tree, ok := r.trees.Get(height)
 	if !ok {
-		level, err := r.store.Level(height)
+		level, err := from.Level(height)
 		if err != nil {
 			return nil, err
 		}
