@@ -19,6 +19,7 @@ type budget struct {
 	Pace   int    // the middle validator's statement, or 0 until enough have made one
 	Credit int64  // in thousandths of a seat
 	Called uint64 // seats, in all
+	Excess int64  // how far calls have run ahead of [spareShare] of the rate, in the units of Credit; at most two bursts
 	Short  int    // how many lanes the last block left waiting
 	// Delay is about how long the credit for those would take. A late seat is waited for so much longer, since to replace it would lengthen that.
 	Delay Clock
@@ -30,6 +31,8 @@ const (
 	burst      = time.Second
 	creditUnit = int64(time.Second / time.Millisecond)
 	quantum    = 8 // seats that a lane is given in each turn
+	// spareShare is the percent of the budget within which spare seats are called. Past it they lengthen blocks by more than they save.
+	spareShare = 60
 )
 
 // allows reports whether a hearing may call seats now. While any are left waiting, all take turns.
@@ -40,6 +43,7 @@ func (b *budget) allows(h *kernel.Hearing) bool {
 
 func (b *budget) spend(seats int) {
 	b.Credit -= int64(seats) * creditUnit
+	b.Excess += int64(seats) * creditUnit
 	b.Called += uint64(seats)
 }
 
@@ -119,6 +123,12 @@ func (s *Steering) earnCredit(elapsed Clock) {
 	b.Pace = s.middleStatement(func(v *Validator) int { return v.Pace })
 	rate := int64(s.seatRate())
 	b.Credit = min(b.Credit+rate*elapsed.Milliseconds(), rate*burst.Milliseconds())
+	b.Excess = min(max(b.Excess-rate*elapsed.Milliseconds()*spareShare/100, 0), 2*rate*burst.Milliseconds())
+}
+
+// busy reports whether seats have lately been called at over [spareShare] of the budget.
+func (s *Steering) busy() bool {
+	return s.is.Budget.Excess > int64(s.seatRate())*burst.Milliseconds()
 }
 
 // awaitCredit has a hearing wait in its lane. That uses up no patience, and needs no alarm.

@@ -104,7 +104,7 @@ func (s *Steering) spare(v *survey, q *kernel.Question) int {
 		return 0
 	case s.holdsUpMany(v, q):
 		return s.settings.AppealSpare
-	case v.Limits().Thrifty || s.pressed():
+	case v.Limits().Thrifty || s.pressed() || s.busy():
 		return hot * s.settings.Spare
 	}
 	return max(s.settings.Spare, hot*s.settings.HotSpare)
