@@ -38,6 +38,47 @@ It refused 61% of the questions, and 1,819 that it had acknowledged had not been
 **Its question.** Proposers now wait for the batches, the heap is steady, votes and requests are read while their block is voted on, late seats are waited for, and the stated pace follows real load.
 Each gains on one machine or in sim. Do they hold the peak together, on machines that are short of cores? And do fewer threads for each validator help there?
 
+Seed 81102, three times on one set of machines. It no longer collapsed, but it did not hold. The middle columns are of one machine, which had a hundredth of the load.
+
+| threads for each validator | ended by second 50 | applying, in the first 30 s | refused |
+|---|---|---|---|
+| six | 579 of 1,100 | 15.4 s | 32%, from second 50 |
+| three | 621 | 8.5 s | stopped at second 50 |
+| three, and deciding on its own thread at a higher priority | 623 | 8.3 s | 26%, from second 65 |
+
+We kept three threads in `bench`. That is one run each, and the host took up to a quarter of that machine's cores during the first, so the gain is not certain. The priority gained nothing in questions ended, and needs a privilege. It was dropped.
+
+**Copies of appeals were half of the largest blocks.** We found that by decoding real blocks, and no simulation had shown it. One block had 10,984 appeals, of which nearly all were on the log already.
+A client believes a refusal from 134 nodes, and each of them carried its own copy of a late appeal. A slow log makes appeals late, so this fed itself. Clients also sent every question twice once a receipt took over 3 s.
+Now a node carries no appeal whose refusal is final, and answers a repeated one with its first receipt. The Go client waits longer while all receipts are slow. The other two SDKs do not yet.
+
+**One node ran out of files and stopped, and others grew to 6.6 GB.** Those are V50 and V51, in [the list of bugs](bugs/README.md).
+
+**Our mistake.** We collected these runs before four machines, and then one, had written their parts. With questions missing, the checker sees gaps in positions, and policies that seem underpaid.
+A perfect payer with as many parts hidden scores about the same. But these two runs cannot show that order and payments were right.
+
 ## The third run
 
 **Its question.** Copies of requests no longer fill the blocks, and a paused proposer is passed over sooner. Does the peak hold now? If not, does it without spare seats, which in sim saves a tenth of the seats but slows the story?
+
+Commit `492c34dd`, on another set of machines. **The peak does not hold, either way.** Both tries, on seed 81103, began to refuse at about second 65, and were stopped soon after 75.
+By then one machine had seen 964 of its 1,732 questions end, and 962 with no spare seats past three fifths of the budget and more grace in the roll call (`a818d8b4`). So spare seats stay.
+In sim, on two seeds, that change had saved 1.7 to 2.0 seats a question, and added 0.3 to 4.9 s to the story's p99.
+
+Two more runs asked what it does hold, and whether it stays up. Every part was collected. Neither had a violation, a wrong answer, a cheater paid, or a payment too many or too small.
+
+| | refused | p99 of the acknowledged | seats | pages | cores | most memory |
+|---|---|---|---|---|---|---|
+| [`peak` at three quarters](reports/peak-400-rate-1500-seed-81104.json): 1,500 a second, and 1,875 in the story | 0 | 32.9 s | 20.5 | 49.7 | 1.04 | 2.3 GB |
+| [`surge`](reports/surge-400-seed-81105.json) | 41% | 76 s | 22.4 | 52.7 | 1.12 | 2.7 GB |
+
+Asked for 6,000 a second, it ended 1,651. It had recovered by second 120: questions sent after that had a p99 of 21 s.
+
+## What gives way now
+
+- **A block waits for the hall.** It takes about 0.3 s, plus the time that the slower validators need to apply the one before. So the interval grows with load long before any core is full: 0.32 s at 1,500 a second, and 0.6 s in the story.
+- **Past about 0.4 s of applying, a step takes two blocks.** The proposer stops waiting, blocks alternate between 2.3 and 0.8 MB, and a step goes from 0.6 to 1.4 s. Both full-rate tries turned there.
+- **Slow machines still count as absent.** About 8 validators are paused at a time, but 50 to 70 were drawn last in the story. That raises the bars, and a question went from 16 seats to 23. They were still drawn last half a minute after it.
+- **The hall's serial time is still three times its budget,** and [its profile is flat](flat-kernel.md). Questions, contracts and answers are not yet rows.
+
+We would next take the hall off a block's path, or halve its time, and let a validator that is a block or two late stay in the draw.
