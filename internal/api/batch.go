@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -57,6 +58,7 @@ func (in *batchInput) credentials() (Credentials, error) {
 	if sent == nil || in.Authorization != "" {
 		return from, nil
 	}
+	from.Signature, from.Until = sent.Signature, strconv.FormatInt(sent.Until, 10)
 	if n := len(sent.Requests); n == 0 || n > client.MaxBatch {
 		return from, refuse(http.StatusUnprocessableEntity, "body.bundle.requests", "there are %d; list from 1 to %d", n, client.MaxBatch)
 	}
@@ -68,7 +70,7 @@ func (in *batchInput) credentials() (Credentials, error) {
 		}
 		digests[i] = record.Digest(digest)
 	}
-	from.Signature, from.Until, from.bundle = sent.Signature, strconv.FormatInt(sent.Until, 10), &bundle{Bundle: record.NewBundle(digests)}
+	from.bundle = &bundle{Bundle: record.NewBundle(digests)}
 	return from, nil
 }
 
@@ -76,11 +78,9 @@ func (in *batchInput) credentials() (Credentials, error) {
 // alone, or in any other batch.
 func (s *server) askBatch(ctx context.Context, in *batchInput) (*client.BatchReply, error) {
 	rows := in.Body.Questions
-	from, err := in.credentials()
-	if err != nil {
-		return nil, err
-	}
-	if _, err := s.identify(ctx, from, from.Authorization == "" && from.App != "", record.ScopeAsk); err != nil {
+	from, malformed := in.credentials()
+	_, unknown := s.identify(ctx, from, from.Authorization == "" && from.App != "", record.ScopeAsk)
+	if err := cmp.Or(unknown, malformed); err != nil {
 		refusal := asProblem(err)
 		refusal.final = !slices.ContainsFunc(rows, rawRow.signed) && !mayBeSignature(from.Signature)
 		return nil, refusal

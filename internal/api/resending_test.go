@@ -934,4 +934,5 @@ func TestABundleSignsOnlyForTheRowsThatItLists(t *testing.T) {
 	ask(client.Bundle{Requests: sent.Requests[1:], Until: sent.Until, Signature: sent.Signature}, "b", 200, "unverified")
 	ask(client.Bundle{Requests: []string{"b"}, Until: sent.Until, Signature: sent.Signature}, "b", 503, "64 hexadecimal digits")
 	ask(client.Bundle{Until: sent.Until, Signature: sent.Signature}, "b", 503, "list from 1 to 500")
+	n.expect(0, "POST /v1/questions", `{"bundle":{"requests":[""],"signature":"","until":0},"questions":[{"contract":"c","key":"k"}]}`, 401, "", "Authorization: ")
 }
