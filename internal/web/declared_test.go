@@ -198,3 +198,13 @@ func TestAnArticleThatIsHiddenOrStruckOutWithItsHeadlineIsNotOwnText(t *testing.
 		}
 	}
 }
+
+func TestAPageThatIsHiddenWholeStillKeepsItsWordsApart(t *testing.T) {
+	page := readArticle(datedHead+`<style>body,.old{display:none}</style>`,
+		`<script src=reveal.js></script><article>`+brief+`<p class=old>It was closed for 90 hours.</p></article><aside><p>The harbour master disputes that figure.</p></aside>`)
+	for words, want := range map[string]string{"31 hours": "text", "90 hours": "rest", "disputes": "rest"} {
+		if got := fateOf(page, words); got != want {
+			t.Errorf("%s: got %s, want %s", words, got, want)
+		}
+	}
+}

@@ -420,6 +420,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [K9](K9-a-later-part-got-the-better-terms-of-a-span.md): a later part got the better terms of its incident's span
 - [E100](E100-bounds-of-other-types.md): a duration, or a number in a list or an object, cannot be a bound
 - [E101](E101-a-dense-prompt-in-a-tiny-context.md): a tiny context can cut a dense prompt unnoticed
+- [E102](E102-a-page-that-is-hidden-whole.md): a page that a style hides whole is read
 
 ## Found in the work for speed
 
