@@ -197,6 +197,7 @@ func TestACitedArticleThatIsMissingIsWaitedForAWholePatience(t *testing.T) {
 
 // tellStories tells them side by side to four honest validators, with models that never err.
 func tellStories(t *testing.T, stories map[string]newsStory) {
+	sideBySide(t)
 	const validators = 4
 	w := new(sureWorld)
 	outside := httptest.NewServer(w)

@@ -344,3 +344,24 @@ func TestAPolicyThatTheRulesNoLongerTakeNeedsAMove(t *testing.T) {
 		})
 	}
 }
+
+func TestArrearsFromBeforeAnUpgradeAreShownAndNeverPaid(t *testing.T) {
+	made := stream.Revision{
+		Kind: record.Create, At: founded.UnixMilli(), From: founded.UnixMilli(), Until: 1 << 62,
+		Params: []byte(`{"feed":"old","payout":1000,"cover":3500}`), State: []byte(`{"claims":0}`),
+	}
+	r := removal{newLedgerHall(t, 16)}
+	for _, entry := range []stream.Entry{
+		&stream.Template{Name: "strike", Owner: "payer", Source: []byte(strike)},
+		&stream.Policy{ID: "p", Template: "strike", Owner: "payer", Askers: []string{"claimant"}, History: []stream.Revision{made}, Arrears: 70},
+	} {
+		if err := r.hall.Books().Load(entry); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.skipTo(30 * ledgerDay)
+	r.wantPaid(1, 10, 1000)
+	if owed := r.policy("p").Owed; owed != 70 {
+		t.Errorf("the policy shows %d as owed, and not 70", owed)
+	}
+}
