@@ -55,8 +55,11 @@ func (n *node) previewBlocks(ctx context.Context, previews chan *replica.Block) 
 	for {
 		select {
 		case raw := <-n.proposals:
-			if n.working.Load() != nil { // or else there are decided blocks to spend the time on
+			// Or else there are decided blocks to spend the time on, and a later preview would replace this one unused.
+			if n.working.Load() != nil && raw.Height > n.log.Head() && raw.Height <= n.replica.Height()+1+blocksAhead {
+				began := time.Now()
 				replace(previews, n.replica.Preview(raw))
+				n.metrics.previewSeconds.Observe(time.Since(began).Seconds())
 			}
 		case <-ctx.Done():
 			return ctx.Err()
@@ -98,6 +101,7 @@ func (n *node) decideBlocks(ctx context.Context, blocks, previews <-chan *replic
 				return fmt.Errorf("apply block %d: %w", block.Height, err)
 			}
 			n.moved.Store(&began)
+			n.metrics.laps.onApplied(block.Height, n.log.Head(), n.metrics.responseSeconds)
 			toKeep <- decided{block, decision, time.Since(began)}
 			n.replica.Rest()
 		case <-ctx.Done():

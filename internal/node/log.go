@@ -3,14 +3,12 @@ package node
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/epoch"
@@ -40,7 +38,7 @@ func (n *node) logConfig() (order.Config, error) {
 	cfg.Logger, cfg.Watch, cfg.SignedTwice = n.logger, n.metrics, n.keepEvidence
 	cfg.Check, cfg.Serve, cfg.Gather = n.replica.Check, n.answerCall, n.gather
 	cfg.ServeLeaver = n.answerLeaver
-	cfg.Proposed = func(b order.Block) { replace(n.proposals, b) }
+	cfg.Made, cfg.Proposed, cfg.LastCall = n.onBlockMade, n.onProposed, n.onLastCall
 	if n.hooks.Log != nil {
 		n.hooks.Log(&cfg)
 	}
@@ -116,15 +114,6 @@ func (g guide) contacts() []string {
 		}
 	}
 	return addrs
-}
-
-// gather lets the responses to one block catch the next.
-func (n *node) gather(ctx context.Context, height uint64) {
-	began := time.Now()
-	if n.working.Load() != nil { // or else it does not know whom to expect
-		n.replica.AwaitResponses(ctx, height-1, n.home.Settings.Self)
-	}
-	n.metrics.gatherSeconds.Observe(time.Since(began).Seconds())
 }
 
 // keepEvidence saves a double signature where the operator can hand it on.

@@ -33,6 +33,10 @@ type metrics struct {
 	syncSeconds, storeSeconds, intervalSeconds, blockBytes prometheus.Histogram
 	gatherSeconds                                          prometheus.Histogram
 	failedRounds, bans, doubleSignatures, scrubs           prometheus.Counter
+
+	laps                                                            laps
+	proposalSeconds, partsSeconds, prevoteSeconds, precommitSeconds prometheus.Histogram
+	previewSeconds, responseSeconds                                 prometheus.Histogram
 }
 
 func newMetrics(n *node) *metrics {
@@ -138,6 +142,12 @@ func newMetrics(n *node) *metrics {
 		storeSeconds:     seconds("log_store_seconds", "Time to make a block durable on the log's disk, before it is read.", 0.0005),
 		intervalSeconds:  seconds("block_interval_seconds", "Time between blocks, as they reached this node.", 0.01),
 		gatherSeconds:    seconds("proposal_wait_seconds", "Time that this node, as proposer, waited for the answers to the block before.", 0.001),
+		proposalSeconds:  seconds("block_proposal_seconds", "Time from one block's decision to the proposal of the next.", 0.001),
+		partsSeconds:     seconds("block_parts_seconds", "Time from a proposal to having its whole block, checked.", 0.001),
+		prevoteSeconds:   seconds("block_prevote_seconds", "Time from having a block to having the prevotes of two thirds.", 0.001),
+		precommitSeconds: seconds("block_precommit_seconds", "Time from those prevotes to the block's decision.", 0.001),
+		previewSeconds:   seconds("block_preview_seconds", "Time to check the signatures and read the votes in a proposed block.", 0.001),
+		responseSeconds:  seconds("block_response_seconds", "Time from a block's decision to having its duties and its root.", 0.001),
 		failedRounds:     counter("failed_rounds_total", "Rounds of consensus that this node left without a block."),
 		bans:             counter("peer_bans_total", "Times that this node has banned a peer for sending junk."),
 		doubleSignatures: counter("double_signatures_total", "Validators that this node has seen sign twice at one step of the log."),
@@ -191,6 +201,8 @@ func (m *metrics) Banned(int) { m.bans.Inc() }
 
 // Decided implements [order.Watcher].
 func (m *metrics) Decided(b order.Block, after time.Duration) {
+	m.laps.end(m.precommitSeconds)
+	m.laps.onDecided(b.Height)
 	size := 0
 	for _, entry := range b.Entries {
 		size += len(entry)

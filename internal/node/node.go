@@ -12,7 +12,7 @@
 // pruned past that, it fetches a snapshot and starts again from there.
 //
 //	starting        node.go log.go address.go hooks.go
-//	each block      follow.go work.go epochs.go checkpoints.go records.go
+//	each block      follow.go timetable.go work.go epochs.go checkpoints.go records.go
 //	too far behind  rescue.go
 //	when it breaks  damage.go forks.go halt.go
 //	what it serves  serve.go backend.go metrics.go commands.go orders.go calls.go
@@ -182,6 +182,12 @@ func (n *node) live(ctx context.Context) (err error) {
 		return err
 	}
 	n.replica.Listener, n.replica.Cold, n.metrics = n, n.cold, newMetrics(n)
+	n.outbox = outbox.New(outbox.Config{
+		Network: h.Network, Self: h.Settings.Self, Key: h.Keys.Signing,
+		Append: func(entry []byte) error { return n.log.Append(entry) },
+		Demand: func(entry []byte) error { return n.log.Demand(entry) },
+		Landed: n.metrics.landed, Rewrite: hooks.Send,
+	})
 	cfg, err := n.logConfig()
 	if err != nil {
 		return err
@@ -194,10 +200,6 @@ func (n *node) live(ctx context.Context) (err error) {
 
 	n.log = log
 	n.donor.Store(snapshot.NewDonor(n.store, log.Anchor))
-	n.outbox = outbox.New(outbox.Config{
-		Network: h.Network, Self: h.Settings.Self, Key: h.Keys.Signing,
-		Append: log.Append, Demand: log.Demand, Landed: n.metrics.landed, Rewrite: hooks.Send,
-	})
 	n.notebook = desk.NewNotebook(h.GroundsDir(), n.logger)
 	n.desk = desk.New(judge.Config{
 		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Slots: h.Settings.Slots, Pace: n.pace.Seats,

@@ -132,9 +132,9 @@ func (a *app) hadPolka(hash []byte) bool {
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	block := a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs)
 	a.decided, a.busy = a.glance(), len(block.Entries) > 0
+	a.cfg.Watch.Decided(block, time.Since(a.progress.get().heightSince))
 	a.recent.add(block)
 	a.doubtClock(req.Hash, block.Time)
-	a.cfg.Watch.Decided(block, time.Since(a.progress.get().heightSince))
 	a.pool.onBlock(req.Height, req.Txs)
 	if err := a.clearance.onBlock(req.Height, req.Txs); err != nil {
 		a.fail(err)

@@ -74,6 +74,10 @@ type Config struct {
 	// and may wait for more to be offered. It must return when ctx ends.
 	Gather func(ctx context.Context, height uint64)
 
+	// Made, if set, hears that a round's block has been made. Nothing that is appended from then on lands any sooner than if it
+	// waited for LastCall, which comes when the round's last votes begin. Gossip waits for both, and neither may call the log.
+	Made, LastCall func()
+
 	// Proposed, if set, sees a block that is about to be voted on, and so will
 	// probably be next. Consensus waits for it.
 	Proposed func(Block)
@@ -155,6 +159,12 @@ func (cfg *Config) complete() error {
 	cfg.Pace = cmp.Or(cfg.Pace, 100*time.Millisecond)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.Watch = cmp.Or[Watcher](cfg.Watch, unwatched{})
+	if cfg.Made == nil {
+		cfg.Made = func() {}
+	}
+	if cfg.LastCall == nil {
+		cfg.LastCall = func() {}
+	}
 	if cfg.Clock == nil {
 		cfg.Clock = time.Now
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
@@ -33,6 +34,7 @@ type gossip struct {
 	// Consensus takes mu while holding its own lock, so never call it under mu.
 	mu             sync.Mutex
 	at             position
+	called         position // the last round that has had its last call
 	open, previous *shelf
 	peers          []*peer
 	pruned         map[mesh.Key]pruning // outlasts links, since a scout's may be brief
@@ -41,13 +43,14 @@ type gossip struct {
 
 // A shelf holds the messages of one height.
 type shelf struct {
-	height int64
-	seen   map[itemID]*item    // includes the unchecked
-	items  []*item             // the valid ones, in order of arrival
-	blocks map[int32]*proposed // by round
-	fresh  map[mesh.Key]int    // how many unseen messages each peer has sent
-	shown  map[majority]bool
-	voted  map[voterSlot]bool
+	height  int64
+	seen    map[itemID]*item    // includes the unchecked
+	items   []*item             // the valid ones, in order of arrival
+	blocks  map[int32]*proposed // by round
+	fresh   map[mesh.Key]int    // how many unseen messages each peer has sent
+	shown   map[majority]bool
+	voted   map[voterSlot]bool
+	turnout map[slot]int // how many have
 
 	spreads [stripedRounds]spread
 	demands *demands // which are also of use at the next height
@@ -87,7 +90,7 @@ func newGossip(c *Comet, at position) *gossip {
 func newShelf(height int64) *shelf {
 	return &shelf{
 		height: height, seen: map[itemID]*item{}, blocks: map[int32]*proposed{}, fresh: map[mesh.Key]int{},
-		shown: map[majority]bool{}, voted: map[voterSlot]bool{}, demands: newDemands(),
+		shown: map[majority]bool{}, voted: map[voterSlot]bool{}, turnout: map[slot]int{}, demands: newDemands(),
 	}
 }
 
@@ -95,6 +98,9 @@ func newShelf(height int64) *shelf {
 func (g *gossip) onStep(rs *cstypes.RoundState) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if rs.Step >= cstypes.RoundStepPrecommit || g.at != (position{rs.Height, rs.Round}) {
+		g.callLast()
+	}
 	if rs.Height != g.at.height {
 		g.previous, g.open = g.open, newShelf(rs.Height)
 	}
@@ -107,6 +113,21 @@ func (g *gossip) onStep(rs *cstypes.RoundState) {
 	}
 	for round := range rs.Round + 1 {
 		g.showMajorities(rs, round)
+	}
+}
+
+// tellMade tells the reader of this round's proposal, unless its votes came first. The caller holds mu.
+func (g *gossip) tellMade() {
+	if g.called != g.at {
+		g.cfg.Made()
+	}
+}
+
+// callLast tells the reader, once in a round, that the next proposer is about to choose. The caller holds mu.
+func (g *gossip) callLast() {
+	if g.called != g.at {
+		g.called = g.at
+		g.cfg.LastCall()
 	}
 }
 
@@ -137,6 +158,7 @@ func (g *gossip) onProposed(own consensus.Message) {
 	switch m := own.(type) {
 	case *consensus.ProposalMessage:
 		at := position{m.Proposal.Height, m.Proposal.Round}
+		g.tellMade()
 		g.deal(at, m.Proposal.BlockID.PartSetHeader.Total)
 		g.shelve(newFrame(kindProposal, at, encode(m.Proposal.ToProto())))
 	case *consensus.BlockPartMessage:
@@ -181,8 +203,12 @@ func (g *gossip) shelve(f frame) {
 // shelveVote is makePlace for a vote.
 func (g *gossip) shelveVote(v *types.Vote) *item {
 	it := g.makePlace(v.Height, g.idOfVote(packVote(v)))
-	if it != nil {
-		g.open.voted[slotOf(v)] = true
+	if place := slotOf(v); it != nil && !g.open.voted[place] {
+		g.open.voted[place] = true
+		g.open.turnout[place.slot]++
+	}
+	if g.open.turnout[slot{g.at.height, g.at.round, cmtproto.PrevoteType}] >= g.chain.at(g.at.height).supermajority() {
+		g.callLast()
 	}
 	return it
 }

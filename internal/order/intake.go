@@ -126,6 +126,7 @@ func (g *gossip) keepProposal(proposal *types.Proposal) *types.Proposal {
 		g.open.blocks[at.round] = &proposed{proposal, types.NewPartSetFromHeader(proposal.BlockID.PartSetHeader)}
 		// Encoded afresh, so that a relay cannot pad what we pass on.
 		g.shelve(newFrame(kindProposal, at, encode(proposal.ToProto())))
+		g.tellMade()
 		g.expectParts(at, proposal.BlockID.PartSetHeader.Total)
 	}
 	return g.open.blocks[at.round].proposal

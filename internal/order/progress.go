@@ -15,8 +15,8 @@ const idleInterval = time.Second
 // one allows more, and its proposers may spend that much in gathering entries.
 const leastTimeout = 100 * time.Millisecond
 
-// longestGathering is about what the rest of a block takes in a large network. An entry that is later gains nothing from the wait.
-const longestGathering = 300 * time.Millisecond
+// longestGathering is about what a block's votes take in a large network. Entries that are later do better to catch the next block.
+const longestGathering = 130 * time.Millisecond
 
 // A moment is where consensus stands.
 type moment struct {
@@ -46,7 +46,8 @@ func (m moment) halted() bool {
 // distances and the load all at once.
 type progress struct {
 	config    *config.ConsensusConfig // read and written on consensus's goroutine only
-	gathering time.Duration           // how long a proposer may wait for entries
+	pace      time.Duration
+	gathering time.Duration // how long a proposer may wait for entries
 	floor     time.Duration
 	voting    time.Duration // a moving average, from our prevote to a supermajority of precommits
 	voted     time.Time
@@ -60,6 +61,7 @@ type progress struct {
 func newProgress(at position, r *roster, pace time.Duration) *progress {
 	p := &progress{
 		config: &config.ConsensusConfig{TimeoutCommit: pace, CreateEmptyBlocksInterval: idleInterval},
+		pace:   pace,
 		now:    moment{position: at, heightSince: time.Now(), roundSince: time.Now()},
 	}
 	p.fit(r)
@@ -99,12 +101,16 @@ func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int6
 		// A round that fails lasts as long as the timeouts do, so to learn from those would let faulty proposers raise them without end.
 		// The cap keeps one pause or partition from slowing the blocks after it.
 		p.voting += (min(time.Since(p.voted), 4*p.voting+p.floor, 3*time.Second) - p.voting) / 8
+		p.config.TimeoutCommit = max(0, p.pace-time.Since(p.voted))
 		p.voted = time.Time{}
 	}
 	unit, c := p.floor+2*p.voting+p.slack, p.config
 	c.TimeoutPropose, c.TimeoutProposeDelta = unit, unit/4
 	c.TimeoutPrevote, c.TimeoutPrevoteDelta = unit/2, unit/8
 	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = unit/8, unit/16
+	if block, polka := rs.Votes.Prevotes(at.round).TwoThirdsMajority(); polka && block.IsZero() {
+		c.TimeoutPrecommit, c.TimeoutPrecommitDelta = 0, 0 // No precommit that is yet to come can be for a block.
+	}
 	next := at.turn()
 	if step >= cstypes.RoundStepPropose {
 		next++

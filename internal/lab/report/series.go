@@ -103,6 +103,8 @@ var columns = []struct {
 	withMost   bool
 }{
 	{"block s", "block_interval_seconds", 1, false}, {"block MB", "block_bytes", 1e-6, false}, {"apply s", "block_apply_seconds", 1, true},
+	{"propose s", "block_proposal_seconds", 1, false}, {"parts s", "block_parts_seconds", 1, false}, {"prevote s", "block_prevote_seconds", 1, false},
+	{"precommit s", "block_precommit_seconds", 1, false}, {"respond s", "block_response_seconds", 1, false},
 	{"gather s", "proposal_wait_seconds", 1, false}, {"append s", "append_seconds", 1, false},
 	{"behind", "blocks_behind", 1, true}, {"drawn last", "drawn_last", 1, false}, {"cores", "cores", 1, true}, {"GB", "rss_bytes", 1e-9, true},
 	{"world", "world_cores", 1, false}, {"load", "load_cores", 1, false}, {"busy", "machine_busy", 1, true},

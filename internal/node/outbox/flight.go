@@ -109,6 +109,7 @@ func (o *Outbox) Applied(height uint64, arrivals []Arrival, behind bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.height, o.behind, o.launching = height, behind, false
+	o.prompt = slices.ContainsFunc(arrivals, func(a Arrival) bool { return a.Batch.Height+1 == height && len(a.Batch.Shares) > 0 })
 	for _, a := range arrivals {
 		if f := o.forget(signature(a.Entry)); f != nil && o.Landed != nil {
 			o.Landed(time.Since(f.sent))

@@ -79,6 +79,8 @@ type Outbox struct {
 	launching    bool // a batch has been taken since the last block, and may not be among the flights yet
 	holds        int
 	heldUntil    time.Time
+	lastCallBy   time.Time // while no batch can gain by leaving sooner: when to stop waiting for that
+	prompt       bool      // the last block applied held a response to the one before
 
 	doubted   map[string]int // by signature: how many waiting copies of an appeal are not to be demanded
 	lastDoubt time.Time      // when one was let through
@@ -244,6 +246,25 @@ func (o *Outbox) Hold() (release func()) {
 	})
 }
 
+// TooLate says that the next block has been made. Records then gather until [Outbox.LastCall].
+func (o *Outbox) TooLate() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.lastCallBy = time.Now().Add(blockPatience)
+}
+
+// LastCall says that a block may be made as soon as a batch can reach its proposer. Whatever
+// is ready leaves now, unless proposers are waiting for this node's responses, with which it can go.
+func (o *Outbox) LastCall() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.lastCallBy = time.Time{}
+	if !o.due.IsZero() && !o.prompt {
+		o.due, o.heldUntil = time.Now(), time.Time{}
+	}
+	o.nudge()
+}
+
 func (o *Outbox) sendBy(t time.Time) {
 	if o.due.IsZero() || t.Before(o.due) {
 		o.due = t
@@ -288,6 +309,9 @@ func (o *Outbox) take(now time.Time) (batch *record.Batch, next time.Time) {
 	}
 	if now.Before(o.due) {
 		return nil, o.due
+	}
+	if now.Before(o.lastCallBy) {
+		return nil, o.lastCallBy
 	}
 	if o.holds > 0 && now.Before(o.heldUntil) {
 		return nil, o.heldUntil

@@ -310,3 +310,54 @@ func TestWhatWasSignedBeforeARecoveryIsSentAgain(t *testing.T) {
 		}
 	})
 }
+
+func share(height uint64) record.Records {
+	return record.Records{Shares: []record.Share{{Height: height, Signature: make([]byte, 48)}}}
+}
+
+func TestAResponseThatIsTooLateLeavesWithAllElseAtTheLastCall(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		d.TooLate()
+		d.Say(share(d.height))
+		d.sent(blockPatience/4, 0)
+		d.Say(commit(1))
+		d.LastCall()
+		if batch := d.sent(0, 1)[0].Batch; len(batch.Shares) != 1 || len(batch.Commits) != 1 {
+			t.Errorf("the batch has %+v", batch.Records)
+		}
+
+		d.TooLate()
+		d.Say(share(d.height))
+		d.sent(blockPatience, 1) // though no last call came
+	})
+}
+
+func TestWhatIsReadyDoesNotWaitForABlockThatIsSlowToApply(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		d.Say(commit(1))
+		d.sent(0, 1)
+		d.Say(commit(2))
+		d.Hold()
+		d.sent(linger, 0)
+		d.LastCall()
+		d.sent(0, 1)
+	})
+}
+
+func TestANodeWhoseResponsesAreAwaitedSendsOneBatchABlock(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		d.Say(share(d.height))
+		d.block(d.sent(linger, 1)...)
+		d.Say(share(d.height))
+		response := d.sent(linger, 1)
+		d.TooLate()
+		d.Say(commit(1))
+		d.LastCall()
+		d.sent(linger, 0)
+		d.block(response...)
+		d.sent(0, 1)
+	})
+}

@@ -87,20 +87,3 @@ func TestAProposerWaitsOnlyForThoseWhoWereKeepingUp(t *testing.T) {
 		t.Error("it waited for validator 3, or for itself")
 	}
 }
-
-func TestAProposerWaitsOnlyWhileThatPays(t *testing.T) {
-	for name, c := range map[string]struct {
-		responded, gone float64
-		waits           bool
-	}{
-		"nobody has applied the block yet": {0, 0.3, true},
-		"nobody will in time":              {0, 0.5, false},
-		"they are coming":                  {0.5, 0.7, true},
-		"most came at once":                {0.8, 0.1, true},
-		"the rest are slow":                {0.8, 0.3, false},
-	} {
-		if worthWaiting(c.responded, c.gone) != c.waits {
-			t.Errorf("%s: it should have said %v", name, c.waits)
-		}
-	}
-}

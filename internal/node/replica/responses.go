@@ -62,19 +62,11 @@ func (r *responses) responded(height uint64, self record.Validator) float64 {
 	return 1 - float64(missing)/float64(len(r.expected))
 }
 
-// worthWaiting takes the shares of the responses that have come, and of the time that has gone. A proposer wants nine
-// in ten at first, and later seven. It gives up early if they come too slowly to make even a seal.
-func worthWaiting(responded, gone float64) bool {
-	const wanted, enough, headStart = 0.9, 0.7, 0.4
-	return responded < max(enough, wanted-gone/2) && responded >= gone-headStart
-}
-
-// AwaitResponses returns once enough responses to the block at height have passed [Inspector.Check],
-// or will not by ctx's deadline. Its own are not counted, since they never do.
+// AwaitResponses returns once most responses to the block at height have passed [Inspector.Check],
+// or ctx ends. Its own are not counted, since they never do.
 func (in *Inspector) AwaitResponses(ctx context.Context, height uint64, self record.Validator) {
-	began := time.Now()
-	deadline, _ := ctx.Deadline()
-	for ctx.Err() == nil && worthWaiting(in.responses.responded(height, self), time.Since(began).Seconds()/deadline.Sub(began).Seconds()) {
+	const most = 0.9
+	for ctx.Err() == nil && in.responses.responded(height, self) < most {
 		time.Sleep(2 * time.Millisecond)
 	}
 }
