@@ -64,6 +64,7 @@ type call[T any] struct {
 	word    func(*T) string                   // what witnesses must agree on, or "" if it needs none; nil: one node will do
 	heed    func(node int, reply *T)          // sees each reply that is believed, one at a time; may be nil
 	rests   rests                             // that outlast the call; may be nil
+	taken   bool                              // some node has proved its receipt
 	patient bool                              // it waits for busy nodes
 }
 
@@ -273,6 +274,7 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 			if o.err != nil && ctx.Err() == nil {
 				last = o.err
 			}
+			k.taken = k.taken || o.err == nil
 			if !k.urgent() {
 				nodes.rests.note(o.node, o.err)
 			}
@@ -299,6 +301,9 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 			if given > 0 {
 				// As many more are asked as have spoken, so one liar costs a call one request.
 				hasty, heard, wanted = 0, max(heard, given), min(given, needed-given-inFlight)
+				if spare == 0 { // Its receipt is proved, so the rest are asked whatever a liar does.
+					heard, wanted = needed, needed-given-inFlight
+				}
 				if inFlight >= needed-given+spare { // Enough have been asked, unless some are silent.
 					wanted = needed - given
 					next.Reset(k.patience(c, 1))
@@ -317,10 +322,15 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 }
 
 // urgent reports whether a window is running. An appeal must then soon find a node that is honest and has room for it.
-func (k *call[T]) urgent() bool { return k.write != nil && k.write.Kind == record.Appeal }
+func (k *call[T]) urgent() bool { return k.appeals() && !k.taken }
+
+func (k *call[T]) appeals() bool { return k.write != nil && k.write.Kind == record.Appeal }
 
 // asks reports whether the call submits one question, and returns with its receipt.
 func (k *call[T]) asks() bool { return k.write != nil && k.write.Kind == record.Ask && k.hold == 0 }
+
+// reads reports whether the call reads one question without waiting for it. Its proof takes about as long as a receipt.
+func (k *call[T]) reads() bool { return k.Op == "get" && k.hold == 0 }
 
 // width is how many nodes the call may wait on, before any has replied.
 func (k *call[T]) width() int {
@@ -336,7 +346,7 @@ func (k *call[T]) patience(c *Client, inFlight int) time.Duration {
 		return min(c.cfg.Patience, appealPatience)
 	}
 	first := c.cfg.Patience
-	if k.asks() {
+	if k.asks() || k.reads() || k.appeals() {
 		first = max(first, c.pace.overdue())
 	}
 	// When several nodes are slow it is the network, and each copy of a request slows it more.

@@ -25,7 +25,7 @@ func (s Status) Ended() bool { return s == Final || s == Undetermined }
 // A Question is where one submission stands.
 //
 // Once it has ended, its Proof vouches for every field that is set. Until then
-// it is one node's report, which nobody should pay out on.
+// it may still change, and nobody should pay out on it.
 type Question struct {
 	ID       string `json:"id" doc:"It follows from the application and the key."`
 	Contract string `json:"contract"`
@@ -60,16 +60,17 @@ type Question struct {
 	Parked          *Parked   `json:"parked,omitempty" doc:"Why it cannot go on for now."`
 	WaitsBehind     *Behind   `json:"waits_behind,omitempty" doc:"The outcome on the same contract that must end first."`
 
-	Cause         string    `json:"cause,omitempty" enum:"disagreement,contract_failed,fault,needs_move" doc:"Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, or the policy needs a move."`
-	Reason        string    `json:"reason,omitempty" doc:"The same, as a sentence. With the note link_unread, it names the link."`
-	EndedAt       time.Time `json:"ended_at,omitzero" required:"false"`
-	Terms         string    `json:"terms,omitempty" doc:"The digest of the template's source and of the parameters that applied."`
-	PolicyVersion int       `json:"policy_version,omitempty" doc:"The revision of the policy that those parameters are from."`
-	PolicyMadeAt  time.Time `json:"policy_made_at,omitzero" required:"false"`
-	CoverFrom     time.Time `json:"cover_from,omitzero" required:"false" doc:"When the policy's cover began. The payer may have signed a start before it was made."`
-	RecordDigest  string    `json:"record_digest,omitempty" doc:"Of its vote record, once it has ended."`
-	Proof         *Proof    `json:"proof,omitempty" doc:"Of the result, once it has ended."`
-	Receipt       *Receipt  `json:"receipt,omitempty" doc:"In the reply to a submission or an appeal."`
+	Cause         string     `json:"cause,omitempty" enum:"disagreement,contract_failed,fault,needs_move" doc:"Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, or the policy needs a move."`
+	Reason        string     `json:"reason,omitempty" doc:"The same, as a sentence. With the note link_unread, it names the link."`
+	EndedAt       time.Time  `json:"ended_at,omitzero" required:"false"`
+	Terms         string     `json:"terms,omitempty" doc:"The digest of the template's source and of the parameters that applied."`
+	PolicyVersion int        `json:"policy_version,omitempty" doc:"The revision of the policy that those parameters are from."`
+	PolicyMadeAt  time.Time  `json:"policy_made_at,omitzero" required:"false"`
+	CoverFrom     time.Time  `json:"cover_from,omitzero" required:"false" doc:"When the policy's cover began. The payer may have signed a start before it was made."`
+	RecordDigest  string     `json:"record_digest,omitempty" doc:"Of its vote record, once it has ended."`
+	Proof         *Proof     `json:"proof,omitempty" doc:"Of the result, once it has ended."`
+	OpenProof     *OpenProof `json:"open_proof,omitempty" doc:"While it is open, in the reply to a read that has a challenge. It covers all but rounds, tokens, parked and waits_behind."`
+	Receipt       *Receipt   `json:"receipt,omitempty" doc:"In the reply to a submission or an appeal."`
 }
 
 // Windows are the two sides' chances to appeal. Neither can use up the other's.

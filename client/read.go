@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// Get returns a question as it stands, whatever its status. Over a third of the nodes
-// agree on an open question, so no liar can turn it back or put off its deadlines for appeals.
+// Get returns a question as it stands, whatever its status. An open one is proved to have
+// stood so during the call, so no liar can turn it back or put off its deadlines for appeals.
 func (c *Client) Get(ctx context.Context, id string) (*Question, error) {
 	return c.witnessed(ctx, c.read(id, Now, 0))
 }
@@ -55,9 +55,12 @@ func (c *Client) read(id string, until Until, timeout time.Duration) *call[Quest
 	return k
 }
 
-// witnessed makes a read that takes witnesses while the question is open. Its deadlines drift from block to
-// block, so they need agree only to the minute. The earliest is given, since it is safe to appeal by that.
+// witnessed makes a read that takes witnesses for an open question, until one has a proof. None has while seals have stopped. Its deadlines
+// drift from block to block, so witnesses need agree only to the minute. The earliest is given, since it is safe to appeal by that.
 func (c *Client) witnessed(ctx context.Context, k *call[Question]) (*Question, error) {
+	if c.verifier != nil && k.Until != UntilFinal {
+		c.challenge(k)
+	}
 	earliest := map[string]*Question{} // by word
 	k.word = unproved
 	k.heed = func(_ int, q *Question) {
@@ -80,7 +83,7 @@ func (c *Client) witnessed(ctx context.Context, k *call[Question]) (*Question, e
 
 // unproved is all of an open question but how its hearing is getting on, which changes too fast to be agreed.
 func unproved(q *Question) string {
-	if q.Status.Ended() {
+	if q.Status.Ended() || q.OpenProof != nil {
 		return ""
 	}
 	steady, deadlines := q.withDeadlines()

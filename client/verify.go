@@ -123,6 +123,8 @@ func sameFields[T any](said, sealed *T) error {
 			same = field.Equal(b.Field(i).Interface().(time.Time))
 		case *[]string:
 			same = slices.Equal(*field, b.Field(i).Interface().([]string))
+		case **Windows:
+			same = (*field).equal(b.Field(i).Interface().(*Windows))
 		case *Proof:
 			same = true // It is what the other was made from.
 		default:

@@ -402,7 +402,7 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 		return nil, refusal
 	}
 	file := func() {
-		b.host.Shelf.Put(name, slices.Concat(v.digest[:], record.Number(b.Now.Height)))
+		b.host.Shelf.Put(name, slices.Concat(v.digest[:], record.Number(b.Now.Height), record.Number(uint64(v.Until))))
 		b.noteReason(c.ID, appeal)
 		hear()
 	}
@@ -423,15 +423,17 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 	}, nil
 }
 
-// AppealTaken returns the height at which an appeal was taken, if it was.
-func (b *Books) AppealTaken(appeal *record.Request) (height uint64, taken bool) {
+// AppealTaken returns the height at which an appeal was taken, if it was, and the expiry that its receipt has, if any.
+func (b *Books) AppealTaken(appeal *record.Request) (height uint64, until int64, taken bool) {
 	id, err := record.ParseQuestionID(appeal.Subject)
 	digest := appeal.Digest()
 	filed, taken := bytes.CutPrefix(b.host.Shelf.Get(appealSection.key(appeal.App, string(id[:]), appeal.Key)), digest[:])
 	if err != nil || !taken || len(filed) == 0 {
-		return 0, false
+		return 0, 0, false
 	}
-	return binary.BigEndian.Uint64(filed), true
+	var numbers [16]byte
+	copy(numbers[:], filed)
+	return binary.BigEndian.Uint64(numbers[:8]), int64(binary.BigEndian.Uint64(numbers[8:])), true
 }
 
 func (a *account) appealCost() time.Duration { return time.Hour / time.Duration(max(a.Allowance, 1)) }

@@ -14,9 +14,18 @@ type Reply struct {
 	Kind     record.Kind
 	Question record.QuestionID // for Ask, Appeal and Erase
 	Bound    record.Binding    // what a Publish, a Create or a new Ask that was taken is bound to
-	Until    int64             // of an Ask that was taken, if its question is open
+	Until    int64             // of an Ask or an Appeal that was taken, if its question is open
 	Accepted bool              // and whether that has an answer
 	Refusal  *Refusal          // nil if it was taken
+}
+
+// Receipt returns what is sealed for a request that was taken.
+func (r *Reply) Receipt() record.Statement {
+	receipt := record.Statement{Receipt: &r.Request, Until: r.Until, Accepted: r.Accepted}
+	if r.Bound.Template != "" {
+		receipt.Bound = &r.Bound
+	}
+	return receipt
 }
 
 // An Action is what taking a request does; nil if it has all been done before.

@@ -80,7 +80,7 @@ func (b *Books) Take(batch record.Verified, questions Questions) []Reply {
 		if refusal == nil {
 			replies[i].Bound = v.bound
 		}
-		if refusal == nil && r.Kind == record.Ask && r.Until != 0 {
+		if refusal == nil && showsQuestion(r.Kind) && r.Until != 0 {
 			if open, accepted := questions.Stands(replies[i].Question); open {
 				replies[i].Until, replies[i].Accepted = r.Until, accepted
 			}
@@ -89,6 +89,8 @@ func (b *Books) Take(batch record.Verified, questions Questions) []Reply {
 	*v = visit{} // It may hold a thousand policies.
 	return replies
 }
+
+func showsQuestion(kind record.Kind) bool { return kind == record.Ask || kind == record.Appeal }
 
 func questionOf(r *record.Request) (id record.QuestionID) {
 	switch r.Kind {

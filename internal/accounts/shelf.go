@@ -15,7 +15,7 @@ import (
 type section byte
 
 const (
-	appealSection   section = 'a' // application, question, idempotency key: the digest of an appeal that was taken, and at what height
+	appealSection   section = 'a' // application, question, idempotency key: the digest of an appeal that was taken, at what height, and when its signature expires
 	askBackSection  section = 'b' // owner, question: a [lookBack]
 	expiredSection  section = 'c' // contract: one whose cover has ended
 	erasureSection  section = 'e' // contract, question, author: when its texts were erased

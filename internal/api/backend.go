@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -23,6 +24,10 @@ type Backend interface {
 	// Sync returns once this node has applied every block that was ordered
 	// before the call: a nonce made after the call has come back on the log.
 	Sync(context.Context) error
+
+	// Challenge is Sync with a reader's challenge for the nonce. It returns what can
+	// prove an open question to that reader, or nil while no seals are being made.
+	Challenge(context.Context, record.Challenge, record.QuestionID) (Prover, error)
 
 	// Read lends the hall, and keeps it still until read returns. A question
 	// that the hall has forgotten must already be known to Ended.
@@ -75,9 +80,9 @@ type Backend interface {
 	// of their [record.Result.Rank], from above the given one, or downward from below it.
 	OnContract(contract string, rank uint64, downward bool, visit func(rank uint64, r *record.Result) bool) error
 
-	// ReceiptAt proves again that the block at height took a request. It returns
-	// nil if that height is not sealed yet.
-	ReceiptAt(height uint64, request record.Digest) (*seal.Proof, error)
+	// ProveAt proves again a statement of the block at height. It returns nil
+	// if that height is not sealed yet, and an error if it has no such statement.
+	ProveAt(height uint64, statement record.Statement) (*seal.Proof, error)
 
 	// SealAt proves something under the seal of a height, which seeded its draws. It
 	// returns nil if that height is not sealed.
@@ -96,6 +101,9 @@ type Backend interface {
 	// Health is cheap, and may be called for every request.
 	Health() Health
 }
+
+// A Prover waits for the proof of how a question stands now. It returns nil if that is not open.
+type Prover func(context.Context) (*client.OpenProof, error)
 
 // An Ended is a question as the archive keeps it.
 type Ended struct {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -41,6 +42,8 @@ type wish struct {
 	record  bool
 	reader  *reader // who must be allowed to see it; nil for the reply to a write
 	fresh   bool    // the node has synced since the request arrived
+
+	challenge *record.Challenge // if an open question is to be proved
 }
 
 // find returns a question once it has got far enough, or the timeout ends.
@@ -70,9 +73,13 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	synced := make(chan error, 1)
-	if want.fresh {
+	prover := s.proverFor(ctx, want)
+	switch {
+	case want.fresh:
 		synced <- nil
-	} else {
+	case want.challenge != nil && seen.stage == open:
+		go func() { _, err := prover(); synced <- err }()
+	default:
 		go func() { synced <- s.sync(ctx) }()
 	}
 	timeout := time.NewTimer(want.timeout)
@@ -107,13 +114,66 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 		case seen.stage == open:
 			latest = seen
 		}
-		if latest.stage == open && (late || latest.question.Reached(want.until)) {
-			if latest.question.Status != client.Pending { // which a receipt shows
-				showsUnsealed(ctx)
-			}
-			return latest, nil
+		if latest.stage != open {
+			continue
+		}
+		reached := latest.question.Reached(want.until)
+		if !reached && !late {
+			continue
+		} else if !reached {
+			return unproved(ctx, latest), nil
+		}
+		if shown, err := withProof(ctx, latest, prover); err != nil || shown.stage == open {
+			return shown, err
 		}
 	}
+}
+
+// proverFor puts a reader's challenge on the log, when what it returns is first called. That gives nil if there is to be no proof.
+func (s *server) proverFor(ctx context.Context, want wish) func() (Prover, error) {
+	return sync.OnceValues(func() (Prover, error) {
+		if want.challenge == nil {
+			return nil, nil
+		} else if err := s.whole(); err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, syncLimit)
+		defer cancel()
+		prove, err := s.backend.Challenge(ctx, *want.challenge, want.id)
+		if err != nil {
+			return nil, unsure(err)
+		} else if prove == nil {
+			showsUnsealed(ctx)
+		}
+		return prove, nil
+	})
+}
+
+// withProof returns an open question as it is proved to stand now, if that is wanted and can be. It may have ended since it was seen.
+func withProof(ctx context.Context, seen sighting, prover func() (Prover, error)) (sighting, error) {
+	prove, err := prover()
+	if err != nil {
+		return sighting{}, err
+	} else if prove == nil {
+		return unproved(ctx, seen), nil
+	}
+	proof, err := prove(ctx)
+	if err == nil && proof == nil {
+		return sighting{stage: unsealed}, nil
+	} else if err == nil {
+		seen.question, err = seen.question.Proving(proof)
+	}
+	if err != nil {
+		return sighting{}, unsure(err)
+	}
+	return seen, nil
+}
+
+func unproved(ctx context.Context, seen sighting) sighting {
+	if seen.question.Status != client.Pending { // which a receipt shows
+		showsUnsealed(ctx)
+	}
+	return seen
 }
 
 // look reads a question without waiting. It tries the hall before the archive,

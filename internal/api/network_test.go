@@ -32,13 +32,15 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/register"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
 const (
-	validators = 7
-	kessa      = `{"sites":["http://a.example","http://b.example"],"place":"kessa","threshold_hours":48,"payout":100,"cover":150}`
-	answer     = `{"began":"2001-09-01T00:00:00Z","closed":true,"hours":53,"summary":"Cranes <idle> & gates shut"}`
+	validators    = 7
+	registerDepth = 3
+	kessa         = `{"sites":["http://a.example","http://b.example"],"place":"kessa","threshold_hours":48,"payout":100,"cover":150}`
+	answer        = `{"began":"2001-09-01T00:00:00Z","closed":true,"hours":53,"summary":"Cranes <idle> & gates shut"}`
 )
 
 var (
@@ -82,7 +84,7 @@ func newNetwork(t testing.TB) *network {
 	}}
 	n.epoch = &epoch.Epoch{Hall: agreed, Validators: slices.Repeat([]epoch.Validator{{Key: public}}, validators)}
 	for v := range record.Validator(2) {
-		node := &node{network: n, receipts: map[record.Digest]seal.Proof{}, totals: map[uint64]seal.Proof{}, watchers: map[chan struct{}]bool{}}
+		node := &node{network: n, register: register.New(registerDepth), leaves: map[leafAt]seal.Proof{}, receipts: map[record.Digest]seal.Proof{}, totals: map[uint64]seal.Proof{}, watchers: map[chan struct{}]bool{}}
 		books := accounts.Host{Signed: func(r *record.Request, key ed25519.PublicKey) bool { return r.SignedBy(n.config.Network, key) }}
 		node.hall, err = hall.New(agreed, hall.Host{Host: books, Archive: archive{node}, Serves: func(record.Validator) bool { return true }})
 		check(t, err)
@@ -230,9 +232,16 @@ type node struct {
 	replies  []accounts.Reply // of the last block
 	receipts map[record.Digest]seal.Proof
 	totals   map[uint64]seal.Proof
+	leaves   map[leafAt]seal.Proof
+	register *register.Register
 	ended    []ending
 	notices  []notices
 	watchers map[chan struct{}]bool
+}
+
+type leafAt struct {
+	height uint64
+	leaf   record.Digest
 }
 
 type ending struct {
@@ -290,8 +299,8 @@ func (n *node) catchUp() {
 			n.duties = append(n.duties, effects.Duties...)
 		}
 		n.notices = append(n.notices, notices{uint64(len(n.ended)), effects.Now.Height, view.AppendNotices(nil, n.hall, effects)})
-		if effects.NeedsSeal {
-			n.seal(effects)
+		if effects.NeedsSeal || register.NeedsSeal(n.log[n.applied].Batches, &effects) {
+			n.seal(effects, n.log[n.applied].Batches...)
 		}
 	}
 	for watcher := range n.watchers {
@@ -303,7 +312,7 @@ func (n *node) catchUp() {
 }
 
 // seal proves all that a block states, under one root.
-func (n *node) seal(effects hall.Effects) {
+func (n *node) seal(effects hall.Effects, batches ...record.Verified) {
 	var statements [][]byte
 	var leaves []record.Digest
 	var proved []func(seal.Proof)
@@ -315,7 +324,7 @@ func (n *node) seal(effects hall.Effects) {
 	state(record.Statement{Total: &record.Total{Unix: effects.Now.Unix}}, func(p seal.Proof) { n.totals[height] = p })
 	for _, reply := range effects.Replies {
 		if reply.Refusal == nil {
-			state(record.Statement{Receipt: &reply.Request, Bound: &reply.Bound, Until: reply.Until, Accepted: reply.Accepted}, func(p seal.Proof) { n.receipts[reply.Request] = p })
+			state(reply.Receipt(), func(p seal.Proof) { n.receipts[reply.Request] = p })
 		}
 		if reply.Kind == record.Erase {
 			n.config.Keeper.OnErasure(reply.Question)
@@ -330,6 +339,7 @@ func (n *node) seal(effects hall.Effects) {
 		})
 	}
 
+	leaves = append(leaves, n.register.Turn(n.hall, batches, &effects).Root)
 	tree := seal.NewTree(leaves)
 	if _, sealed := n.seals[height]; !sealed {
 		collector, _ := seal.NewCollector(n.config.Network, n.group)
@@ -339,6 +349,9 @@ func (n *node) seal(effects hall.Effects) {
 		}
 		seals, _, _ := collector.Combine(height + 1)
 		n.seals[height] = seals[0].Signature
+	}
+	for index, leaf := range leaves {
+		n.leaves[leafAt{height, leaf}] = tree.Prove(height, n.seals[height], index, nil)
 	}
 	for leaf, use := range proved {
 		use(tree.Prove(height, n.seals[height], leaf, statements[leaf]))
@@ -467,10 +480,44 @@ func (n *node) results(newestFirst bool) (all []record.Result) {
 	return all
 }
 
-func (n *node) ReceiptAt(_ uint64, request record.Digest) (*seal.Proof, error) {
+func (n *node) ProveAt(height uint64, statement record.Statement) (*seal.Proof, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return new(n.receipts[request]), nil
+	encoded := record.Encode(statement)
+	proof, stated := n.leaves[leafAt{height, seal.Leaf(encoded)}]
+	if !stated {
+		return nil, errors.New("no such statement")
+	}
+	proof.Statement = encoded
+	return &proof, nil
+}
+
+func (n *node) Challenge(_ context.Context, challenge record.Challenge, id record.QuestionID) (api.Prover, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.cutOff {
+		return nil, context.DeadlineExceeded
+	}
+	sealed := func(page *register.Page, below seal.Proof) seal.Proof {
+		return below.Under(n.leaves[leafAt{page.Height, page.Root}])
+	}
+	digest := record.ChallengesDigest(challenge[:])
+	n.append(&record.Batch{Records: record.Records{Challenges: []record.Digest{digest}, Looks: []record.QuestionID{id}}})
+	n.catchUp()
+	since := sealed(n.register.ProveChallenges(digest))
+	return func(context.Context) (*client.OpenProof, error) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		q := n.hall.Record(id)
+		if q == nil {
+			return nil, nil
+		}
+		page, entry := n.register.Prove(new(view.Entry(n.hall, q)))
+		if page == nil {
+			return nil, errors.New("the register does not have the question as it stands")
+		}
+		return &client.OpenProof{Challenges: challenge[:], Since: since, Entry: sealed(page, entry), Time: sealed(page, page.ProveReading())}, nil
+	}, nil
 }
 
 func (n *node) Health() api.Health {

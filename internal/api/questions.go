@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -139,12 +140,18 @@ func (s *server) deliver(ctx context.Context, l letter) (*client.Question, error
 }
 
 func (s *server) deliverOnce(ctx context.Context, l letter) (*client.Question, error) {
-	if err := s.screen(ctx, l.Request); err != nil {
+	receipt, err := s.firstReceipt(ctx, l.Request)
+	if err == nil && receipt == nil {
+		err = s.screen(ctx, l.Request)
+	}
+	if err != nil {
 		return nil, err
 	}
 	before := s.backend.Epoch().Number
 	kept := s.keep(ctx, &l)
-	receipt, err := s.carry(ctx, l.Request)
+	if receipt == nil {
+		receipt, err = s.carry(ctx, l.Request)
+	}
 	if err == nil {
 		err = <-kept
 	}
@@ -181,6 +188,8 @@ type questionInput struct {
 	QuestionPath
 	Wait    string `query:"wait" enum:"accepted,heard,final" doc:"Reply once the question has got this far, or has ended. heard: accepted and not disputed."`
 	Timeout string `query:"timeout" pattern:"^(0|([0-9]{1,6}(\\.[0-9]+)?(ns|us|µs|ms|s|m|h)){1,3})$" patternDescription:"a duration, like 30s" doc:"How long to wait: 30s by default, and 2m at most." example:"30s"`
+
+	Challenge string `header:"Tallyhall-Challenge" pattern:"^[0-9a-f]{32}$" doc:"16 random bytes, in hexadecimal. An open question that has got as far as wait then has an open_proof, which is newer than they are."`
 }
 
 func (s *server) question(ctx context.Context, in *questionInput) (*client.Question, error) {
@@ -191,7 +200,11 @@ func (s *server) question(ctx context.Context, in *questionInput) (*client.Quest
 	if in.Wait == "" {
 		timeout = 0
 	}
-	seen, err := s.read(ctx, in.QuestionPath, wish{until: client.Until(in.Wait), timeout: min(timeout, maxWait)})
+	want := wish{until: client.Until(in.Wait), timeout: min(timeout, maxWait)}
+	if challenge, _ := hex.DecodeString(in.Challenge); len(challenge) == len(record.Challenge{}) && want.until != client.UntilFinal {
+		want.challenge = (*record.Challenge)(challenge)
+	}
+	seen, err := s.read(ctx, in.QuestionPath, want)
 	return &seen.question, err
 }
 

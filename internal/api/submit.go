@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -21,33 +20,6 @@ func (s *server) submit(ctx context.Context, r *record.Request) (*client.Receipt
 		}
 		return s.carry(ctx, r)
 	})
-}
-
-// firstReceipt returns the receipt of an appeal that the hall has already taken, or nil if this copy must be carried.
-// A client sends an appeal to one more node each second until it has one, so the slower the log, the more copies there are.
-func (s *server) firstReceipt(ctx context.Context, r *record.Request) *client.Receipt {
-	if r.Kind != record.Appeal || !s.wasTaken(r) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, submitLimit/3)
-	defer cancel()
-	for range 2 { // Its seal is a step or two behind it.
-		if s.backend.Sync(ctx) != nil {
-			return nil
-		}
-		if refusal := s.foretell(r); refusal != nil && refusal.Code != accounts.TooLate {
-			return nil // Its key may since have been revoked.
-		}
-		if receipt, _ := s.takenEarlier(r); receipt != nil {
-			return receipt
-		}
-	}
-	return nil
-}
-
-func (s *server) wasTaken(appeal *record.Request) (taken bool) {
-	s.backend.Read(func(h *hall.Hall) { _, taken = h.Books().AppealTaken(appeal) })
-	return taken
 }
 
 // twiceForBearers tries again if the log has refused a signature that this node made. The node may have been
@@ -72,9 +44,6 @@ func (s *server) screen(ctx context.Context, r *record.Request) error {
 }
 
 func (s *server) carry(ctx context.Context, r *record.Request) (*client.Receipt, error) {
-	if receipt := s.firstReceipt(ctx, r); receipt != nil {
-		return receipt, nil
-	}
 	// A node that is behind may meet an old copy of the request, and take its
 	// fate for news. The nonce rules that out. An appeal travels apart from it, and may land
 	// later, so a refusal is told only if the hall would refuse every copy from now on.
@@ -118,20 +87,6 @@ func unsettled(ctx context.Context, refusal *accounts.Refusal) bool {
 	return refusal.Unsettled && (visitOf(ctx).caller.secret == nil || refusal.Code != accounts.NotFound)
 }
 
-// takenEarlier returns the first receipt of an appeal whose question has since ended, or nil.
-func (s *server) takenEarlier(appeal *record.Request) (*client.Receipt, error) {
-	var height uint64
-	var taken bool
-	if s.backend.Read(func(h *hall.Hall) { height, taken = h.Books().AppealTaken(appeal) }); !taken {
-		return nil, nil
-	}
-	proof, err := s.backend.ReceiptAt(height, appeal.Digest())
-	if proof == nil {
-		return nil, unsure(cmp.Or(err, errors.New("the appeal's receipt is not sealed yet")))
-	}
-	return client.ReceiptFor(appeal, *proof), nil
-}
-
 // vet keeps off the log what the hall would refuse, unless the hall must remember that.
 func (s *server) vet(ctx context.Context, r *record.Request) error {
 	if r.Kind == record.Publish || r.Kind == record.Create {
@@ -173,7 +128,7 @@ func (s *server) leavesToLog(r *record.Request, refusal *accounts.Refusal) bool 
 	if r.Kind != record.Appeal || !mayBeLag {
 		return false
 	}
-	return s.wasTaken(r) || !refusal.IsFinal() // One that was taken is owed a receipt.
+	return s.takingOf(r) != nil || !refusal.IsFinal() // One that was taken is owed a receipt.
 }
 
 func (s *server) vetRepeat(r *record.Request, refusal *accounts.Refusal) error {

@@ -275,8 +275,13 @@ func (k *Kernel) HoldWindows() {
 }
 
 func (k *View) hasPassed(opened certificate.Moment, window certificate.Clock) bool {
+	return k.Elapsed().Covers(opened, window)
+}
+
+// Elapsed returns how far windows have run.
+func (k *View) Elapsed() certificate.Elapsed {
 	if k.is.Flood != nil {
-		return k.is.Flood.Until.Covers(opened, window)
+		return k.is.Flood.Until
 	}
-	return k.is.Elapsed.Covers(opened, window)
+	return k.is.Elapsed
 }

@@ -51,9 +51,11 @@ func (n *node) checkLag() error {
 	return nil
 }
 
-func (b backend) Sync(ctx context.Context) error {
+func (b backend) Sync(ctx context.Context) error { return hearBack(ctx, b.outbox.Fence()) }
+
+func hearBack(ctx context.Context, back <-chan struct{}) error {
 	select {
-	case <-b.outbox.Fence():
+	case <-back:
 		return nil
 	case <-ctx.Done():
 		return fmt.Errorf("it has not heard back from the log: %w", context.Cause(ctx))
@@ -106,8 +108,8 @@ func (b backend) OnContract(contract string, rank uint64, downward bool, visit f
 	return b.replica.OnContract(contract, rank, downward, visit)
 }
 
-func (b backend) ReceiptAt(height uint64, request record.Digest) (*seal.Proof, error) {
-	return b.replica.ReceiptAt(height, request)
+func (b backend) ProveAt(height uint64, statement record.Statement) (*seal.Proof, error) {
+	return b.replica.ProveAt(height, statement)
 }
 
 func (b backend) SealAt(height uint64) (*seal.Proof, error) { return b.replica.SealAt(height) }

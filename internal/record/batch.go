@@ -26,6 +26,10 @@ type Records struct {
 	Shares   []Share
 	Nonces   []Nonce
 	Spent    []Spent
+
+	// These are for its readers, and the hall ignores them.
+	Challenges []Digest     // each a [ChallengesDigest], to be sealed
+	Looks      []QuestionID // to be entered in the register of open questions
 }
 
 // A Share is a validator's part of the seal of one height.
@@ -40,7 +44,8 @@ type Nonce [12]byte
 
 // Len counts the records.
 func (r *Records) Len() int {
-	return len(r.Requests) + len(r.Commits) + len(r.Reveals) + len(r.Excuses) + len(r.Health) + len(r.Shares) + len(r.Nonces) + len(r.Spent)
+	return len(r.Requests) + len(r.Commits) + len(r.Reveals) + len(r.Excuses) + len(r.Health) + len(r.Shares) + len(r.Nonces) + len(r.Spent) +
+		len(r.Challenges) + len(r.Looks)
 }
 
 // Add appends more to r.
@@ -53,6 +58,8 @@ func (r *Records) Add(more Records) {
 	r.Shares = append(r.Shares, more.Shares...)
 	r.Nonces = append(r.Nonces, more.Nonces...)
 	r.Spent = append(r.Spent, more.Spent...)
+	r.Challenges = append(r.Challenges, more.Challenges...)
+	r.Looks = append(r.Looks, more.Looks...)
 }
 
 // A Batch is one entry of the log.

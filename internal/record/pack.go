@@ -97,7 +97,7 @@ func (b *Batch) pack(data []byte) []byte {
 		packStep(p, &share, r.Height)
 		p.bytes(r.Signature)
 	})
-	flags |= packList(p, hasNonces, b.Nonces, func(r *Nonce) { p.fixed(r[:]...) })
+	flags |= p.nonces(&b.Records)
 	packList(p, 0, b.Spent, func(r *Spent) {
 		p.text(r.App)
 		p.number(uint64(r.Since))
@@ -108,6 +108,24 @@ func (b *Batch) pack(data []byte) []byte {
 	}
 	p.data[at] = flags
 	return p.data
+}
+
+// nonces returns their flag, which challenges and looks share: it stands for all three lists.
+func (p *packer) nonces(r *Records) byte {
+	if len(r.Nonces)+len(r.Challenges)+len(r.Looks) == 0 {
+		return 0
+	}
+	packEvenEmpty(p, r.Nonces, func(r *Nonce) { p.fixed(r[:]...) })
+	packEvenEmpty(p, r.Challenges, func(r *Digest) { p.fixed(r[:]...) })
+	packEvenEmpty(p, r.Looks, func(r *QuestionID) { p.fixed(r[:]...) })
+	return hasNonces
+}
+
+func packEvenEmpty[T any](p *packer, list []T, pack func(*T)) {
+	if len(list) == 0 {
+		p.number(0)
+	}
+	packList(p, 0, list, pack)
 }
 
 func (p *packer) texts(texts []string) {

@@ -11,6 +11,11 @@ type Statement struct {
 	State   *Digest `cbor:"4,keyasint,omitempty"` // of a checkpoint taken a little earlier
 	Total   *Total  `cbor:"5,keyasint,omitempty"`
 
+	// These are in the register of open questions.
+	Entry      *Entry   `cbor:"14,keyasint,omitempty"` // how one stood at this height
+	Reading    *Reading `cbor:"15,keyasint,omitempty"`
+	Challenges *Digest  `cbor:"16,keyasint,omitempty"` // this block had a [ChallengesDigest]
+
 	// Seq comes with a Result, and numbers all results in order, from 1.
 	Seq uint64 `cbor:"6,keyasint,omitempty"`
 	// Skipped comes with the first Result after a recovery, and is how many numbers were passed over just
@@ -23,7 +28,7 @@ type Statement struct {
 	Grounds *Digest `cbor:"9,keyasint,omitempty"`
 	// Bound comes with the Receipt for a template, for contracts, or for a question.
 	Bound *Binding `cbor:"7,keyasint,omitempty"`
-	// Until comes with the Receipt for a question that is open, and is when the signature of the copy that was taken
+	// Until comes with the Receipt for an ask or an appeal whose question is open, and is when the signature of the copy that was taken
 	// expires. Accepted says how the question then stood. Its signer can thus tell that this is news of its own call.
 	Until    int64 `cbor:"11,keyasint,omitempty"`
 	Accepted bool  `cbor:"12,keyasint,omitempty"`
@@ -111,4 +116,10 @@ const seqsPerMilli = 100
 // again, a reader who came back with one would skip other results. It may have given up other recoveries too, so only its time will do.
 func SpentSeqs(recovered time.Time) uint64 {
 	return uint64(max(0, recovered.UnixMilli())) * seqsPerMilli
+}
+
+// Instant keeps a liar's timestamp within the years that JSON can show.
+func Instant(unixMilli int64) time.Time {
+	const endOf9999 = 253_402_300_799_999
+	return time.UnixMilli(min(max(unixMilli, 0), endOf9999)).UTC()
 }

@@ -118,6 +118,8 @@ func unpack(data []byte) *Batch {
 		r.Height, r.Signature = unpackStep(u, &height), u.bytes()
 	})
 	b.Nonces = unpackList(u, flags&hasNonces != 0, len(Nonce{}), func(r *Nonce) { u.fixed(r[:]) })
+	b.Challenges = unpackList(u, flags&hasNonces != 0, len(Digest{}), func(r *Digest) { u.fixed(r[:]) })
+	b.Looks = unpackList(u, flags&hasNonces != 0, len(QuestionID{}), func(r *QuestionID) { u.fixed(r[:]) })
 	hasSpent := len(u.rest) > 0
 	b.Spent = unpackList(u, hasSpent, 4, func(r *Spent) {
 		*r = Spent{App: u.text(), Since: time.Duration(min(u.number(), math.MaxInt64)), Tokens: u.tokens()}

@@ -3,6 +3,7 @@ package seal
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -15,7 +16,7 @@ import (
 var ErrBadProof = errors.New("the proof is not valid on this network")
 
 const (
-	maxDepth    = 30
+	maxDepth    = 52   // so that an index is exact in any JSON
 	recentSeals = 4096 // how many checked seals a verifier remembers
 )
 
@@ -38,6 +39,13 @@ func (t *Tree) Prove(height uint64, signature Signature, index int, statement []
 	return Proof{Height: height, Index: index, Path: path, Signature: signature[:], Statement: statement}
 }
 
+// Under returns the proof of p's statement, given that p leads to the leaf from which top starts.
+func (p Proof) Under(top Proof) Proof {
+	depth := len(p.Path) / len(record.Digest{})
+	top.Index, top.Path, top.Statement = top.Index<<depth|p.Index, slices.Concat(p.Path, top.Path), p.Statement
+	return top
+}
+
 // Root returns the root that the path leads to. Only a [Verifier] can tell
 // whether the network signed it.
 func (p Proof) Root() (record.Digest, error) {
@@ -49,9 +57,9 @@ func (p Proof) Root() (record.Digest, error) {
 	node := Leaf(p.Statement)
 	for i := range depth {
 		if step := record.Digest(p.Path[i*size:]); p.Index>>i&1 == 0 {
-			node = parent(node, step)
+			node = Branch(node, step)
 		} else {
-			node = parent(step, node)
+			node = Branch(step, node)
 		}
 	}
 	return node, nil

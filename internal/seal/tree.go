@@ -1,6 +1,10 @@
 package seal
 
-import "github.com/tallyhall/tallyhall/internal/record"
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
 
 // A Tree is a Merkle tree over the statements of one height. A node that lacks
 // a sibling is paired with the zero digest, which nothing hashes to, so all
@@ -12,7 +16,8 @@ type Tree struct {
 // Leaf hashes an encoded statement. A leaf can never pass for an inner node.
 func Leaf(statement []byte) record.Digest { return record.Hash("leaf", statement) }
 
-func parent(left, right record.Digest) record.Digest {
+// Branch hashes two nodes to the one above them.
+func Branch(left, right record.Digest) record.Digest {
 	return record.Hash("branch", left[:], right[:])
 }
 
@@ -22,7 +27,7 @@ func NewTree(leaves []record.Digest) *Tree {
 	for level := leaves; len(level) > 1; {
 		above := make([]record.Digest, (len(level)+1)/2)
 		for i := range above {
-			above[i] = parent(level[2*i], sibling(level, 2*i))
+			above[i] = Branch(level[2*i], sibling(level, 2*i))
 		}
 		t.levels = append(t.levels, above)
 		level = above
@@ -32,6 +37,12 @@ func NewTree(leaves []record.Digest) *Tree {
 
 // Root is what validators sign.
 func (t *Tree) Root() record.Digest { return t.levels[len(t.levels)-1][0] }
+
+// Len counts the leaves.
+func (t *Tree) Len() int { return len(t.levels[0]) }
+
+// Index returns where a leaf first is, or -1.
+func (t *Tree) Index(leaf record.Digest) int { return slices.Index(t.levels[0], leaf) }
 
 // Path returns the siblings on the way from a leaf to the root.
 func (t *Tree) Path(index int) []record.Digest {

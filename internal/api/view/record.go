@@ -114,7 +114,7 @@ func evidence(r *certificate.Round, leader int, sources []string) []client.Evide
 				e.Address = sources[e.Source]
 			}
 			shown = append(shown, client.Evidence{
-				Validator: int(r.Hearing.Seats[seat].Validator), Source: int(e.Source), URL: e.Address, ReadAt: instant(e.ReadAt), Passage: e.Passage, Cut: e.Cut,
+				Validator: int(r.Hearing.Seats[seat].Validator), Source: int(e.Source), URL: e.Address, ReadAt: record.Instant(e.ReadAt), Passage: e.Passage, Cut: e.Cut,
 			})
 		}
 		return shown
@@ -176,5 +176,5 @@ func moment(m certificate.Moment) client.Moment {
 	if m.IsZero() {
 		return client.Moment{}
 	}
-	return client.Moment{Height: m.Height, Clock: m.Clock, Time: instant(m.Unix)}
+	return client.Moment{Height: m.Height, Clock: m.Clock, Time: record.Instant(m.Unix)}
 }

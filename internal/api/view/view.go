@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -78,7 +77,7 @@ func AppendNotices(notices []record.Notice, h *hall.Hall, effects hall.Effects) 
 
 // Event shows a notice.
 func Event(id string, n *record.Notice) client.Event {
-	return client.Event{ID: id, Type: client.EventType("question." + n.Kind), At: instant(n.Unix), Side: n.Side, Question: open(&n.Standing)}
+	return client.Event{ID: id, Type: client.EventType("question." + n.Kind), At: record.Instant(n.Unix), Side: n.Side, Question: open(&n.Standing)}
 }
 
 // linkUnread is the note of a result whose last appeal did without a link that could have changed the payment.
@@ -103,7 +102,7 @@ func Result(q *certificate.Question, encoded record.Digest) record.Result {
 
 func standing(h *hall.Hall, o *kernel.Open, until appealable) record.Standing {
 	s := record.Standing{State: Result(o.Question, record.Digest{}), Disputed: o.Disputed()}
-	s.State.Bound.Template = h.Books().Peek(o.Contract).Template
+	s.State.Bound.Template = h.Books().Peek(o.Contract).Under(o.Edition).Template
 	if o.Status == certificate.Accepted {
 		outcome := o.Outcome()
 		s.State.Answer, s.State.Ranges, s.State.Award, s.State.Note = outcome.Answer, outcome.Ranges, outcome.Ruling.Award, o.Notes()
@@ -140,33 +139,11 @@ var awaited = [record.Troubles + 1]string{
 }
 
 func open(s *record.Standing) client.Question {
-	shown := client.Sealed(&s.State)
-	shown.Status, shown.EndedAt, shown.Terms, shown.RecordDigest = client.Pending, time.Time{}, "", ""
-	shown.Disputed, shown.AppealsHeard, shown.Overturns = s.Disputed, s.Heard, s.Overturns
+	shown := client.Entered(&record.Entry{State: s.State, Disputed: s.Disputed, Heard: s.Heard, Overturns: s.Overturns}, s.Windows)
 	if s.Since != 0 {
-		shown.Parked = &client.Parked{For: awaited[min(s.Trouble, record.Troubles)], Detail: s.Trouble.String(), Since: instant(s.Since), Until: instant(s.Until)}
+		shown.Parked = &client.Parked{For: awaited[min(s.Trouble, record.Troubles)], Detail: s.Trouble.String(), Since: record.Instant(s.Since), Until: record.Instant(s.Until)}
 	}
-	if len(s.State.Answer) == 0 {
-		return shown
-	}
-	payer, claimant := s.Windows[certificate.Payer], s.Windows[certificate.Claimant]
-	shown.Status, shown.Windows = client.Accepted, &client.Windows{Payer: window(payer), Claimant: window(claimant)}
-	shown.AppealableUntil = window(record.Window{Until: max(payer.Until, claimant.Until)}).Until
-	shown.Appealable = !shown.AppealableUntil.IsZero()
 	return shown
-}
-
-func window(w record.Window) client.Window {
-	if w.Until == 0 {
-		return client.Window{AppealsLeft: w.Left}
-	}
-	return client.Window{Until: instant(w.Until), AppealsLeft: w.Left}
-}
-
-// instant keeps a liar's timestamp within the years that JSON can show.
-func instant(unixMilli int64) time.Time {
-	const endOf9999 = 253_402_300_799_999
-	return time.UnixMilli(min(max(unixMilli, 0), endOf9999)).UTC()
 }
 
 // ifJSON drops what is not JSON, which would spoil a whole reply.

@@ -167,7 +167,7 @@ func (a *asker) wait(until client.Until) *client.Question {
 func (a *asker) look(afterEnd bool) {
 	for _, read := range a.Reads {
 		if read.AfterEnd == afterEnd {
-			a.later(a.now()+read.After, func() { a.client.GetAt(a.on(errand{aside: true}), a.nodeFor(read.Node), a.id, client.Now, 0) })
+			a.later(a.now()+read.After, func() { a.client.From(a.nodeFor(read.Node)).Get(a.on(errand{aside: true}), a.id) })
 		}
 	}
 }

@@ -260,7 +260,6 @@ func (s *shard) connect(plan cluster.Plan) error {
 		HTTP: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512, IdleConnTimeout: time.Minute, DisableCompression: true}},
 	}
 	s.clients.PublicKey = string(key)
-	s.clients.TakeOneWord = true // The checker judges each node's replies, and the scenario says how many there are.
 	trusting := s.clients
 	for v, place := range s.places {
 		s.clients.Nodes = append(s.clients.Nodes, "http://"+place.API)

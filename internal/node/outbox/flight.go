@@ -169,6 +169,8 @@ func halve(all record.Records) (first, rest record.Records) {
 	first.Health, rest.Health = cut(all.Health, &room)
 	first.Commits, rest.Commits = cut(all.Commits, &room)
 	first.Excuses, rest.Excuses = cut(all.Excuses, &room)
+	first.Challenges, rest.Challenges = cut(all.Challenges, &room)
+	first.Looks, rest.Looks = cut(all.Looks, &room)
 	first.Nonces, rest.Nonces = cut(all.Nonces, &room)
 	first.Spent, rest.Spent = cut(all.Spent, &room)
 	first.Requests, rest.Requests = cut(all.Requests, &room)

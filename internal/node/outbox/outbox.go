@@ -91,6 +91,8 @@ type Outbox struct {
 	nextFence chan struct{} // for the nonce of the next batch, if anyone wants one
 	fences    map[record.Nonce]chan struct{}
 
+	challenges []*Challenges // that go with that nonce
+
 	flights       map[signature]*flight
 	inFlightBytes int
 }
@@ -196,6 +198,10 @@ func (o *Outbox) noteAppeal(r record.Request) (again bool) {
 func (o *Outbox) Fence() <-chan struct{} {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	return o.fence()
+}
+
+func (o *Outbox) fence() <-chan struct{} {
 	if o.nextFence == nil {
 		o.nextFence = make(chan struct{})
 		o.sendBy(o.nextTimed())
@@ -309,6 +315,7 @@ func (o *Outbox) take(now time.Time) (batch *record.Batch, next time.Time) {
 		nonce := freshNonce()
 		batch.Nonces = append(batch.Nonces, nonce)
 		o.fences[nonce], o.nextFence = o.nextFence, nil
+		o.takeChallenges(batch)
 	}
 	o.due = time.Time{}
 	if batch.Len() == 0 {

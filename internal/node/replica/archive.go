@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -149,19 +148,22 @@ func decoding(failure *error, visit func(seq uint64, result *record.Result) bool
 	}
 }
 
-// ReceiptAt proves again that the block at height took a request. It returns
-// nil if that height is not sealed yet.
-func (r *Replica) ReceiptAt(height uint64, request record.Digest) (*seal.Proof, error) {
-	level, err := r.stored().Level(height)
+// ProveAt proves again a statement of the block at height. It returns nil if that height is not sealed yet, and an error if it has no such statement.
+func (r *Replica) ProveAt(height uint64, statement record.Statement) (*seal.Proof, error) {
+	encoded := record.Encode(statement)
+	return r.proveLeaf(height, seal.Leaf(encoded), encoded)
+}
+
+func (r *Replica) proveLeaf(height uint64, leaf record.Digest, statement []byte) (*seal.Proof, error) {
+	tree, err := r.tree(r.stored(), height)
 	if err != nil {
 		return nil, err
 	}
-	statement := record.Encode(record.Statement{Receipt: &request})
-	leaf := slices.Index(level.Leaves, seal.Leaf(statement))
-	if leaf < 0 {
-		return nil, fmt.Errorf("height %d has no receipt for request %s", height, request)
+	index := tree.Index(leaf)
+	if index < 0 {
+		return nil, fmt.Errorf("height %d has no leaf %s", height, leaf)
 	}
-	return r.prove(r.store, height, leaf, statement)
+	return r.prove(r.store, height, index, statement)
 }
 
 // SealAt proves a height's total, which every sealed height has as its second leaf.
@@ -211,19 +213,28 @@ func (r *Replica) prove(from *store.Store, height uint64, leaf int, statement []
 	if err != nil || signature == nil {
 		return nil, err
 	}
-	tree, ok := r.trees.Get(height)
-	if !ok {
-		level, err := from.Level(height)
-		if err != nil {
-			return nil, err
-		}
-		if leaf >= len(level.Leaves) {
-			return nil, fmt.Errorf("the store has lost leaf %d of height %d", leaf, height)
-		}
-		tree = seal.NewTree(level.Leaves)
-		r.trees.Add(height, tree)
+	tree, err := r.tree(from, height)
+	if err != nil {
+		return nil, err
+	} else if leaf >= tree.Len() {
+		return nil, fmt.Errorf("the store has lost leaf %d of height %d", leaf, height)
 	}
 	return new(tree.Prove(height, seal.Signature(signature), leaf, statement)), nil
+}
+
+func (r *Replica) tree(from *store.Store, height uint64) (*seal.Tree, error) {
+	if tree, ok := r.trees.Get(height); ok {
+		return tree, nil
+	}
+	level, err := from.Level(height)
+	if err != nil {
+		return nil, err
+	} else if len(level.Leaves) == 0 {
+		return nil, fmt.Errorf("the store has no leaves of height %d", height)
+	}
+	tree := seal.NewTree(level.Leaves)
+	r.trees.Add(height, tree)
+	return tree, nil
 }
 
 // archive lets the hall tell a repeated question from a new one.

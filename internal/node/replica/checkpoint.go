@@ -92,6 +92,7 @@ type summary struct {
 	First    uint64
 	Due      certificate.Clock // when the checkpoint's statement is
 	Lobby    [][]byte
+	Register []byte
 }
 
 // A draft is a checkpoint that is not sealed yet.
@@ -145,7 +146,7 @@ func (r *Replica) take() *draft {
 	d.due += min(time.Duration(d.cut.Rows())*summingARow, mostSumming)
 	first := record.AppendEncoded(record.Encode(&r.ids), summary{
 		Link: r.link, Noticed: r.noticed, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
-		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries,
+		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries, Register: r.register.Snapshot(),
 	})
 	go d.encode(first, r.hall.Freeze(), !r.saving.Load())
 	return d
@@ -238,5 +239,5 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 	r.last.logBytes = s.LogBytes
 	r.taken = &draft{Checkpoint: Checkpoint{Label: label}, due: s.Due, encoded: make(chan struct{})}
 	close(r.taken.encoded)
-	return errors.Join(r.collector.Restore(s.Shares), r.lobby.restore(s.Lobby))
+	return errors.Join(r.collector.Restore(s.Shares), r.lobby.restore(s.Lobby), r.register.Restore(s.Register))
 }

@@ -18,12 +18,24 @@ const maxUnsealed = 256
 
 func (r *Replica) jammed() bool { return r.collector.Waiting() >= maxUnsealed }
 
-// onlyAppeals drops all requests but new appeals, whose windows do not wait.
+// longestSealing is more blocks than a seal takes even in an overload.
+const longestSealing = 32
+
+func (r *Replica) noteStall(height uint64) {
+	unsealed := r.collector.Unsealed()
+	r.stalled.Store(len(unsealed) > 0 && unsealed[0].Height+longestSealing < height)
+}
+
+// SealsStalled reports whether seals have stopped while the log goes on, so that it is no use to wait for one.
+func (r *Replica) SealsStalled() bool { return r.stalled.Load() }
+
+// onlyAppeals drops all that calls for a seal but new appeals, whose windows do not wait.
 // A client that gets no receipt sends its request again.
 func (r *Replica) onlyAppeals(batches []record.Verified) []record.Verified {
 	kept := make([]record.Verified, len(batches))
 	for i, batch := range batches {
 		kept[i].Batch = new(*batch.Batch)
+		kept[i].Challenges, kept[i].Looks = nil, nil
 		kept[i].Requests = slices.DeleteFunc(slices.Clone(batch.Requests), func(request record.Request) bool {
 			return request.Kind != record.Appeal || r.filed(&request)
 		})

@@ -29,6 +29,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/register"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
 )
@@ -50,9 +51,11 @@ type Replica struct {
 	verifier *seal.Verifier
 	trees    *lru.Cache[uint64, *seal.Tree]
 	waiters  *waiters
+	register *register.Register
 
 	ended, logBytes atomic.Uint64 // since the genesis
 	saving          atomic.Bool   // a checkpoint
+	stalled         atomic.Bool   // see [Replica.SealsStalled]
 
 	latest atomic.Pointer[pending] // changes under mu, so that a reader finds every question in the hall or the store
 	mu     sync.RWMutex
@@ -99,7 +102,7 @@ type Applied struct {
 // Open returns the replica as of the store's checkpoint. It reports the duties of self.
 // The store must just have been opened, since the replica takes over its shelf.
 func Open(network record.Network, genesis *home.Genesis, self record.Validator, s *store.Store) (*Replica, error) {
-	r := &Replica{Inspector: NewInspector(network, genesis), Listener: deaf{}, genesis: genesis, store: s, waiters: newWaiters()}
+	r := &Replica{Inspector: NewInspector(network, genesis), Listener: deaf{}, genesis: genesis, store: s, waiters: newWaiters(), register: register.New(register.Depth)}
 	r.epoch.Store(r.ahead.Load())
 	r.latest.Store(nothingPending(0))
 	r.trees, _ = lru.New[uint64, *seal.Tree](recentTrees) // fails only for a size below 1
@@ -162,6 +165,7 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 	}
 	var next lobby
 	d.Block.Batches, next = r.lobby.pass(block)
+	r.noteStall(block.Height)
 	jammed := r.jammed()
 	if jammed {
 		d.Block.Batches, d.Block.Votes = r.onlyAppeals(d.Block.Batches), nil
@@ -199,13 +203,19 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 
 // root encodes and hashes what the hall has decided.
 func (r *Replica) root(block *Block, d *Decision) error {
+	needsSeal := d.draft != nil || d.Effects.NeedsSeal || register.NeedsSeal(d.Block.Batches, &d.Effects)
+	page := make(chan *register.Page, 1)
+	if needsSeal {
+		go func() { page <- r.register.Turn(r.hall, d.Block.Batches, &d.Effects) }()
+	}
 	written := d.leaves.block
 	written.Spotless = !block.blemished.Load() && len(d.Block.BadShares) == 0
 	r.logBytes.Add(uint64(block.Bytes))
 	written.Notices = store.Notices{Ended: r.ended.Load(), Height: block.Height, List: view.AppendNotices(written.Notices.List, r.hall, d.Effects)}
 	r.noticed = written.Notices.Chain(r.noticed)
-	if d.draft != nil || d.Effects.NeedsSeal {
+	if needsSeal {
 		d.receipts = r.state(d.leaves, d.Applied, d.draft, block)
+		written.Level.Leaves = append(written.Level.Leaves, (<-page).Root)
 		if err := r.store.Err(); err != nil {
 			return err // The statements rest on what it could not read.
 		}

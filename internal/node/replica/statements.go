@@ -48,7 +48,7 @@ func (r *Replica) state(leaves *statements, applied Applied, d *draft, block *Bl
 		skipped = block.spentSeqs - min(block.spentSeqs, r.ended.Load())
 	}
 	level.Total = record.Total{Ended: r.ended.Add(skipped + uint64(len(ended))), Unix: applied.Block.Time.UnixMilli()}
-	const others = 3 // the link, the total and a checkpoint
+	const others = 4 // the link, the total, a checkpoint and the register
 	level.Leaves = make([]record.Digest, 0, len(applied.Effects.Replies)+len(ended)+others)
 	leaves.add(record.Statement{Link: &r.link})
 	level.Notices, r.noticed = r.noticed, record.Digest{}
@@ -99,18 +99,10 @@ func (s *statements) addReceipts(replies []accounts.Reply) []int {
 	leaves := make([]int, len(replies))
 	for i := range replies {
 		if replies[i].Refusal == nil {
-			leaves[i], _ = s.add(receiptOf(&replies[i]))
+			leaves[i], _ = s.add(replies[i].Receipt())
 		}
 	}
 	return leaves
-}
-
-func receiptOf(taken *accounts.Reply) record.Statement {
-	receipt := record.Statement{Receipt: &taken.Request, Until: taken.Until, Accepted: taken.Accepted}
-	if taken.Bound.Template != "" {
-		receipt.Bound = &taken.Bound
-	}
-	return receipt
 }
 
 // An ending is a question's vote record, and the result that sums it up.

@@ -43,7 +43,7 @@ func (r *Replica) Receipt(ctx context.Context, request record.Digest, send func(
 	case <-ctx.Done():
 		return seal.Proof{}, nil, context.Cause(ctx)
 	}
-	proof, err := r.prove(r.store, reply.height, reply.leaf, record.Encode(receiptOf(reply.taken)))
+	proof, err := r.prove(r.store, reply.height, reply.leaf, record.Encode(reply.taken.Receipt()))
 	if err != nil {
 		return seal.Proof{}, nil, err
 	}
@@ -54,6 +54,7 @@ func (r *Replica) Receipt(ctx context.Context, request record.Digest, send func(
 type waiters struct {
 	questions switchboard[record.QuestionID, struct{}]
 	requests  switchboard[record.Digest, reply]
+	heights   switchboard[uint64, struct{}] // as they are sealed
 	history   switchboard[struct{}, struct{}]
 	unsealed  map[uint64]unsealed // since this process started; only for notify
 	quiet     bool                // the last block had no notices; likewise
@@ -77,6 +78,7 @@ func newWaiters() *waiters { return &waiters{unsealed: map[uint64]unsealed{}} }
 // notify is given the leaf of each reply that took its request.
 func (w *waiters) notify(a Applied, receipts []int) {
 	for _, s := range a.Block.Seals {
+		w.heights.tell(s.Height, struct{}{})
 		height, known := w.unsealed[s.Height]
 		if !known || len(height.ended) > 0 {
 			w.history.broadcast(struct{}{})

@@ -1507,6 +1507,8 @@ export interface components {
             metadata?: unknown;
             /** @description Codes for why the sum differs from what the answer alone suggests, such as already_paid, joined by commas. */
             note?: string;
+            /** @description While it is open, in the reply to a read that has a challenge. It covers all but rounds, tokens, parked and waits_behind. */
+            open_proof?: components["schemas"]["OpenProof"];
             /**
              * Format: int64
              * @description Accepted answers that have since been replaced. Once the question has ended, see its record.
@@ -1778,6 +1780,16 @@ export interface components {
             /** Format: int64 */
             validators: number;
         };
+        OpenProof: {
+            /** @description Some readers' challenges, of 16 bytes each. */
+            challenges: string;
+            /** @description Of the question. */
+            entry: components["schemas"]["Proof"];
+            /** @description Of the digest of challenges, at that height or before. */
+            since: components["schemas"]["Proof"];
+            /** @description Of the time at the same height, from which its deadlines follow. */
+            time: components["schemas"]["Proof"];
+        };
         Overview: {
             /** Format: int64 */
             absent: number;
@@ -1976,6 +1988,8 @@ export interface components {
             metadata?: unknown;
             /** @description Codes for why the sum differs from what the answer alone suggests, such as already_paid, joined by commas. */
             note?: string;
+            /** @description While it is open, in the reply to a read that has a challenge. It covers all but rounds, tokens, parked and waits_behind. */
+            open_proof?: components["schemas"]["OpenProof"];
             /**
              * Format: int64
              * @description Accepted answers that have since been replaced. Once the question has ended, see its record.
@@ -3994,7 +4008,10 @@ export interface operations {
                 /** @description How long to wait: 30s by default, and 2m at most. */
                 timeout?: string;
             };
-            header?: never;
+            header?: {
+                /** @description 16 random bytes, in hexadecimal. An open question that has got as far as wait then has an open_proof, which is newer than they are. */
+                "Tallyhall-Challenge"?: string;
+            };
             path: {
                 /** @description The question. */
                 id: string;

@@ -600,49 +600,6 @@ class Fork(TypedDict):
     other: Proof
 
 
-class Glance(TypedDict):
-    answer: NotRequired[Any]
-    app: str
-    appealable: NotRequired[bool]
-    appealable_until: NotRequired[str]
-    appeals_heard: NotRequired[int]
-    args: Any
-    asked_at: str
-    award: int
-    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move"]]
-    contract: str
-    cover_from: NotRequired[str]
-    disputed: bool
-    ended_at: NotRequired[str]
-    id: str
-    key: str
-    links: NotRequired[list[str] | None]
-    metadata: NotRequired[Any]
-    note: NotRequired[str]
-    overturns: NotRequired[int]
-    owner: str
-    paid: int
-    parked: NotRequired[Parked]
-    policy_made_at: NotRequired[str]
-    policy_version: NotRequired[int]
-    position: NotRequired[int]
-    proof: NotRequired[Proof]
-    ranges: NotRequired[Any]
-    reason: NotRequired[str]
-    receipt: NotRequired[Receipt]
-    record_digest: NotRequired[str]
-    request: str
-    rounds: int
-    statement_hash: NotRequired[str]
-    status: Literal["pending", "accepted", "final", "undetermined"]
-    template: str
-    terms: NotRequired[str]
-    tokens: Tokens
-    wait_s: float
-    waits_behind: NotRequired[Behind]
-    windows: NotRequired[Windows]
-
-
 class Hearing(TypedDict):
     agreed: int
     bar: NotRequired[int]
@@ -684,19 +641,11 @@ class NodeStatus(TypedDict):
     validators: int
 
 
-class Overview(TypedDict):
-    absent: int
-    accepted: int
-    backlog_s: float
-    benched: int
-    disputed: int
-    disputes: list[Glance] | None
-    hearings: int
-    latest: list[Glance] | None
-    node: NodeStatus
-    oldest: list[Glance] | None
-    parked: int
-    pending: int
+class OpenProof(TypedDict):
+    challenges: str
+    entry: Proof
+    since: Proof
+    time: Proof
 
 
 class Policy(TypedDict):
@@ -742,6 +691,7 @@ class Question(TypedDict):
     links: NotRequired[list[str] | None]
     metadata: NotRequired[Any]
     note: NotRequired[str]
+    open_proof: NotRequired[OpenProof]
     overturns: NotRequired[int]
     owner: str
     paid: int
@@ -873,6 +823,50 @@ class EventList(TypedDict):
     next: str
 
 
+class Glance(TypedDict):
+    answer: NotRequired[Any]
+    app: str
+    appealable: NotRequired[bool]
+    appealable_until: NotRequired[str]
+    appeals_heard: NotRequired[int]
+    args: Any
+    asked_at: str
+    award: int
+    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move"]]
+    contract: str
+    cover_from: NotRequired[str]
+    disputed: bool
+    ended_at: NotRequired[str]
+    id: str
+    key: str
+    links: NotRequired[list[str] | None]
+    metadata: NotRequired[Any]
+    note: NotRequired[str]
+    open_proof: NotRequired[OpenProof]
+    overturns: NotRequired[int]
+    owner: str
+    paid: int
+    parked: NotRequired[Parked]
+    policy_made_at: NotRequired[str]
+    policy_version: NotRequired[int]
+    position: NotRequired[int]
+    proof: NotRequired[Proof]
+    ranges: NotRequired[Any]
+    reason: NotRequired[str]
+    receipt: NotRequired[Receipt]
+    record_digest: NotRequired[str]
+    request: str
+    rounds: int
+    statement_hash: NotRequired[str]
+    status: Literal["pending", "accepted", "final", "undetermined"]
+    template: str
+    terms: NotRequired[str]
+    tokens: Tokens
+    wait_s: float
+    waits_behind: NotRequired[Behind]
+    windows: NotRequired[Windows]
+
+
 class Hold(TypedDict):
     for_s: float
     kept: NotRequired[Round]
@@ -883,6 +877,21 @@ class Matches(TypedDict):
     contracts: list[str] | None
     more: bool
     questions: list[Question] | None
+
+
+class Overview(TypedDict):
+    absent: int
+    accepted: int
+    backlog_s: float
+    benched: int
+    disputed: int
+    disputes: list[Glance] | None
+    hearings: int
+    latest: list[Glance] | None
+    node: NodeStatus
+    oldest: list[Glance] | None
+    parked: int
+    pending: int
 
 
 class PolicyHistory(TypedDict):

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/register"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// ErrNotEntered means that a question is open, but the register does not have it as the hall had a moment ago.
+var ErrNotEntered = errors.New("the question is not in the register")
+
+// Register returns the register of open questions, once it has had every block that the hall has.
+func (r *Replica) Register() *register.Register {
+	r.stored()
+	return r.register
+}
+
+// Entry returns the register's latest page, and the way to its root from a question. The page is nil if that is not open.
+func (r *Replica) Entry(id record.QuestionID) (*register.Page, seal.Proof, error) {
+	var entry *record.Entry
+	r.Read(func(h *hall.Hall) {
+		if q := h.Record(id); q != nil {
+			entry = new(view.Entry(h, q))
+		}
+	})
+	if entry == nil {
+		return nil, seal.Proof{}, nil
+	}
+	page, proof := r.Register().Prove(entry)
+	if page == nil {
+		return nil, seal.Proof{}, ErrNotEntered
+	}
+	return page, proof, nil
+}
+
+// Sealed waits for a page's seal, and returns the way to that from its root.
+func (r *Replica) Sealed(ctx context.Context, page *register.Page) (seal.Proof, error) {
+	sealed, stop := r.waiters.heights.listen(page.Height)
+	defer stop()
+	for {
+		if proof, err := r.proveLeaf(page.Height, page.Root, nil); err != nil {
+			return seal.Proof{}, err
+		} else if proof != nil {
+			return *proof, nil
+		}
+		select {
+		case <-sealed:
+		case <-ctx.Done():
+			return seal.Proof{}, context.Cause(ctx)
+		}
+	}
+}

@@ -1,0 +1,179 @@
+// Package register lets one node prove how an open question stands, and that this is news.
+//
+// Every seal covers a Merkle tree of the open questions' entries, the time, and the digests of the challenges that readers gave
+// to validators. So a reader can tell that a question stood so at a height which is no older than its own challenge.
+// The tree changes only when a question does, and a read costs other validators nothing but their part of one digest.
+//
+// The tree is bounded. A question that it has no room for is entered again when a validator's batch has a look for it.
+// All of this follows from the log, and is the same at every node.
+package register
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+const (
+	// Depth gives room for the last 131,072 questions, in 10 MB.
+	Depth = 17
+	// A look may read the disk. Validators share so many in a block, and each has at least a few.
+	blockLooks, leastLooks = 1024, 4
+	// recentPages is for how many sealed heights a challenge can still be found.
+	recentPages = 32
+)
+
+// A Register is safe for concurrent use.
+//
+// Invariant: what it has for a question is that question's [view.Entry] as of the latest page, and it has nothing for one that has ended.
+type Register struct {
+	mu    sync.RWMutex
+	ring  *ring
+	pages []*Page // oldest first
+
+	entry     record.Entry // is encoded from here, so that none needs memory of its own
+	statement record.Statement
+	encoded   []byte
+}
+
+// A Page is the register's part of one height's seal. The proofs that it gives lead to its Root, which is a leaf of that height.
+type Page struct {
+	Height uint64
+	Root   record.Digest
+
+	tree    *seal.Tree // over the ring's root, the reading, and the block's challenges
+	reading []byte
+}
+
+const ringLeaf, readingLeaf = 0, 1
+
+// New returns an empty register, with room for two to the power of depth.
+func New(depth int) *Register { return &Register{ring: newRing(depth)} }
+
+// NeedsSeal reports whether a block must have a page, even if the hall asks for no seal.
+func NeedsSeal(batches []record.Verified, effects *hall.Effects) bool {
+	asks := func(b record.Verified) bool { return len(b.Challenges)+len(b.Looks) > 0 }
+	return len(effects.Ended) > 0 || slices.ContainsFunc(effects.Notices, changesEntry) || slices.ContainsFunc(batches, asks)
+}
+
+func changesEntry(n kernel.Notice) bool { return n.Kind != kernel.Parked }
+
+// Turn takes the block that the hall has just applied. It must be given each one that is to be sealed.
+func (r *Register) Turn(h *hall.Hall, batches []record.Verified, effects *hall.Effects) *Page {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, notice := range effects.Notices {
+		if changesEntry(notice) {
+			r.put(h, notice.Question)
+		}
+	}
+	for _, q := range effects.Ended {
+		r.ring.remove(q.ID)
+	}
+	for i := range effects.Replies {
+		if reply := &effects.Replies[i]; reply.Kind == record.Ask && reply.Refusal == nil {
+			r.enter(h, reply.Question)
+		}
+	}
+	r.look(h, batches)
+
+	page := &Page{Height: effects.Now.Height, reading: record.Encode(record.Statement{Reading: new(view.Reading(h))})}
+	leaves := []record.Digest{ringLeaf: r.ring.root(), readingLeaf: seal.Leaf(page.reading)}
+	for _, batch := range batches {
+		for i := range batch.Challenges {
+			leaves = append(leaves, r.leaf(record.Statement{Challenges: &batch.Challenges[i]}))
+		}
+	}
+	page.tree = seal.NewTree(leaves)
+	page.Root = page.tree.Root()
+	r.pages = append(r.pages[max(len(r.pages)+1-recentPages, 0):], page)
+	return page
+}
+
+func (r *Register) look(h *hall.Hall, batches []record.Verified) {
+	share, used := max(blockLooks/h.Roster().Size(), leastLooks), map[record.Validator]int{}
+	for _, batch := range batches {
+		for _, id := range batch.Looks[:min(len(batch.Looks), share-used[batch.From])] {
+			used[batch.From]++
+			r.enter(h, id)
+		}
+	}
+}
+
+// enter adds a question, if it is open and missing.
+func (r *Register) enter(h *hall.Hall, id record.QuestionID) {
+	if r.ring.has(id) {
+		return
+	}
+	if q := h.Record(id); q != nil && !q.Limits.Check {
+		r.put(h, q)
+	}
+}
+
+func (r *Register) put(h *hall.Hall, q *certificate.Question) {
+	r.entry = view.Entry(h, q)
+	r.ring.put(q.ID, r.leaf(record.Statement{Entry: &r.entry}))
+}
+
+func (r *Register) leaf(statement record.Statement) record.Digest {
+	r.statement = statement
+	r.encoded = record.AppendEncoded(r.encoded[:0], &r.statement)
+	return seal.Leaf(r.encoded)
+}
+
+// Has reports whether a question is entered.
+func (r *Register) Has(id record.QuestionID) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.ring.has(id)
+}
+
+// Prove returns the latest page, and the way to its root from an entry. The page is nil unless it has that very entry.
+func (r *Register) Prove(entry *record.Entry) (*Page, seal.Proof) {
+	statement := record.Encode(record.Statement{Entry: entry})
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	inRing, has := r.ring.prove(entry.State.Question, statement)
+	if !has || len(r.pages) == 0 {
+		return nil, seal.Proof{}
+	}
+	page := r.pages[len(r.pages)-1]
+	return page, inRing.Under(page.prove(ringLeaf, nil))
+}
+
+// ProveChallenges returns a recent page that has a digest of challenges, or nil, and the way to its root.
+func (r *Register) ProveChallenges(digest record.Digest) (*Page, seal.Proof) {
+	statement := record.Encode(record.Statement{Challenges: &digest})
+	leaf := seal.Leaf(statement)
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, page := range slices.Backward(r.pages) {
+		if index := page.tree.Index(leaf); index >= 0 {
+			return page, page.prove(index, statement)
+		}
+	}
+	return nil, seal.Proof{}
+}
+
+// ProveReading returns the way to the page's root from its time.
+func (p *Page) ProveReading() seal.Proof { return p.prove(readingLeaf, p.reading) }
+
+func (p *Page) prove(index int, statement []byte) seal.Proof {
+	return p.tree.Prove(p.Height, seal.Signature{}, index, statement)
+}
+
+// Snapshot encodes the entries, alike on every node.
+func (r *Register) Snapshot() []byte {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.ring.save()
+}
+
+// Restore fills an empty register from a snapshot.
+func (r *Register) Restore(snapshot []byte) error { return r.ring.restore(snapshot) }
