@@ -69,12 +69,13 @@ type Books struct {
 type state struct {
 	Now       Now
 	Accounts  map[string]*account
-	Voters    waste     // of votes for emergency orders
-	Holders   waste     // of requests signed by holders, who have no accounts
-	Open      int       // questions in memory
-	Carried   []carried // oldest first
-	NextDue   int64     // nothing on the agenda is due sooner
-	Checks    int       // a day, by all watches that run
+	Voters    waste            // of votes for emergency orders
+	Holders   waste            // of requests signed by holders, who have no accounts
+	Open      int              // questions in memory
+	Carried   []carried        // oldest first
+	Queues    map[string]queue // those of the agenda that have entries
+	NextDue   int64            // nothing on the agenda is due sooner
+	Checks    int              // a day, by all watches that run
 	Emergency emergency
 	Retired   map[string]bool `cbor:",omitempty"` // templates
 
@@ -86,7 +87,7 @@ type state struct {
 func New(settings Settings, host Host) *Books {
 	b := &Books{host: host, contracts: newTable(), carried: map[batchID]bool{}, probed: map[record.Validator]time.Duration{}}
 	b.listed = map[record.Validator]int{}
-	b.state = state{Accounts: map[string]*account{}, NextDue: never, Emergency: newEmergency(), Reported: map[record.Validator]record.Tokens{}}
+	b.state = state{Accounts: map[string]*account{}, Queues: map[string]queue{}, NextDue: never, Emergency: newEmergency(), Reported: map[record.Validator]record.Tokens{}}
 	if host.Shelf == nil {
 		b.ownShelf = newTable()
 		b.host.Shelf = b.ownShelf
@@ -123,11 +124,12 @@ func (b *Books) isMember(v record.Validator) bool {
 // Begin starts a block, and does a bounded part of the work that time alone brings.
 func (b *Books) Begin(now Now, questions Questions) {
 	b.adoptAhead()
+	elapsed := now.Clock - b.Now.Clock
 	b.Now = now
 	clear(b.probed)
 	clear(b.listed)
 	b.forgetBatches()
 	b.forgetVotes()
 	b.settleAccounts()
-	b.workThroughAgenda(questions)
+	b.workThroughAgenda(questions, elapsed)
 }

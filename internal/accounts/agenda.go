@@ -2,6 +2,8 @@ package accounts
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -12,12 +14,13 @@ import (
 // The agenda lists, on the shelf and by time, all that the books must do unasked.
 // It is part of the state, so each entry is done exactly once, crash or no crash.
 //
-// A block works through it for agendaWork at most, by the prices that rations use.
-// What is left waits for the next, as when a whole book of policies ends at midnight.
-// The applications that have chores due share that time equally.
+// Each application has a queue for each kind of chore, and the queues that have entries due take equal turns. Together they get
+// agendaShare percent of the hall's own time, by the prices that rations use. What is left waits, as when a whole book of
+// policies ends at midnight. That time stands still while seals are late, so validators that fall behind are given less to do.
 const (
-	agendaWork = 100 * time.Millisecond
-	leastShare = agendaWork / 10 // enough to get somewhere with any chore
+	agendaShare = 70
+	agendaWork  = 300 * time.Millisecond // the most in one block
+	leastShare  = 5 * time.Millisecond   // enough to get somewhere with any chore
 )
 
 // A chore is what an entry on the agenda is for.
@@ -25,7 +28,7 @@ type chore byte
 
 const (
 	expireChore  chore = 'e' // a contract's id: its cover may have ended, or its watch be due to slow
-	checkChore   chore = 'c' // a watch's key: it is due to check its subject
+	checkChore   chore = 'c' // its only sharer, if it has no others, and a subject's key: it is due a check
 	claimChore   chore = 'o' // a watch's key: it has claims to open
 	reviewChore  chore = 'r' // an owner and a contract's id: its watch's finding may be worth more to it
 	forgetChore  chore = 'f' // a refusal's key: the signature that it covers has expired
@@ -38,10 +41,19 @@ const (
 type shift struct {
 	questions Questions
 	work      time.Duration
-	until     time.Duration // the work at which the present application's turn ends
+	until     time.Duration // the work at which the present queue's turn ends
+	blocked   bool          // that queue's application has no room
+	fetched   int           // the size of the last contract to be fetched
 }
 
-func (s *shift) over() bool { return s.work >= s.until }
+func (s *shift) over() bool { return s.work >= s.until || s.blocked }
+
+// A queue is named by its chore, and then its application.
+type queue struct {
+	_      struct{} `cbor:",toarray"`
+	Due    int64    // no entry is due sooner
+	Served uint64   // the height of its last turn
+}
 
 // An entry is one chore on the agenda.
 type entry struct {
@@ -50,87 +62,99 @@ type entry struct {
 	name string
 }
 
-// owner returns the application whose turn the chore takes. Expiries have a turn of their own.
-func (e entry) owner() (app string) {
-	if e.what != expireChore {
-		app, _, _ = strings.Cut(e.name, "\x00")
+// queueOf gives one queue to all expiries, and one for each kind to the chores that are no application's.
+func (b *Books) queueOf(what chore, name string) string {
+	app, _, _ := strings.Cut(name, "\x00")
+	if what == expireChore || b.Accounts[app] == nil {
+		app = ""
 	}
-	return app
+	return string(what) + app
 }
 
-func (e entry) long() bool { return e.what == claimChore || e.what == askAllChore }
-
-func agendaKey(at int64, what chore, name string) []byte {
-	return append(append(appendTime(agendaSection.key(), at), byte(what)), name...)
+func (e entry) key(queue string) []byte {
+	return append(appendTime(agendaSection.key(queue), e.at), e.name...)
 }
 
 // schedule adds an entry, which is done in a later block at the earliest. Each chore
 // looks at how things stand by then, so an entry that is out of date does no harm.
 func (b *Books) schedule(at int64, what chore, name string) {
-	at = max(at, b.Now.Unix+1)
-	b.host.Shelf.Put(agendaKey(at, what, name), []byte{1})
-	b.NextDue = min(b.NextDue, at)
+	e, queue := entry{max(at, b.Now.Unix+1), what, name}, b.queueOf(what, name)
+	b.host.Shelf.Put(e.key(queue), []byte{1})
+	b.noteDue(queue, e.at)
 }
 
-func (b *Books) workThroughAgenda(questions Questions) {
-	s := &shift{questions: questions}
-	for b.NextDue <= b.Now.Unix && s.work < agendaWork {
-		turns := byOwner(b.dueEntries(s))
-		for i, entries := range turns {
-			share := max((agendaWork-s.work)/time.Duration(len(turns)-i), leastShare)
-			s.until = min(s.work+share, agendaWork)
-			for _, e := range entries {
-				if s.over() {
-					b.NextDue = min(b.NextDue, e.at)
-					break
-				}
-				b.do(s, e)
-			}
+func (b *Books) noteDue(name string, at int64) {
+	q := cmp.Or(b.Queues[name], queue{Due: never})
+	q.Due, b.NextDue = min(q.Due, at), min(b.NextDue, at)
+	b.Queues[name] = q
+}
+
+// putOff is for a chore whose application has no room. The rest of its queue would fare no better in this block.
+func (b *Books) putOff(s *shift, what chore, name string) {
+	b.schedule(b.Now.Unix+retryAfter.Milliseconds(), what, name)
+	s.blocked = true
+}
+
+func (b *Books) workThroughAgenda(questions Questions, elapsed time.Duration) {
+	if b.NextDue > b.Now.Unix {
+		return
+	}
+	s, most := &shift{questions: questions}, min(max(elapsed/100*agendaShare, leastShare), agendaWork)
+	s.until = most / 2 // Shared checks serve many applications, so they do not wait for the turn of one.
+	for shared := b.queueOf(checkChore, ""); b.isDue(shared) && !s.over(); {
+		b.serve(s, shared)
+	}
+	for due := b.dueQueues(); len(due) > 0 && s.work < most; due = due[1:] {
+		s.until, s.blocked = s.work+max((most-s.work)/time.Duration(len(due)), leastShare), false
+		b.serve(s, due[0])
+		if b.isDue(due[0]) && !s.blocked {
+			due = append(due, due[0])
 		}
 	}
-}
-
-// dueEntries returns some of the entries that are due, and moves NextDue past them.
-func (b *Books) dueEntries(s *shift) (due []entry) {
-	const atOnce = 4096
-	start := appendTime(nil, b.NextDue)
+	maps.DeleteFunc(b.Queues, func(_ string, q queue) bool { return q.Due == never })
 	b.NextDue = never
-	for key := range shelving.Under(b.host.Shelf, agendaSection.key(), start) {
-		at, rest := cutTime(key)
-		if at > b.Now.Unix || len(due) == atOnce {
-			b.NextDue = at
-			break
-		}
-		due = append(due, entry{at, chore(rest[0]), string(rest[1:])})
+	for _, q := range b.Queues {
+		b.NextDue = min(b.NextDue, q.Due)
 	}
-	s.work += time.Duration(len(due)) * lookupWork
+}
+
+func (b *Books) isDue(queue string) bool {
+	q, exists := b.Queues[queue]
+	return exists && q.Due <= b.Now.Unix
+}
+
+// dueQueues returns first those that have gone longest without a turn.
+func (b *Books) dueQueues() (due []string) {
+	for name, q := range b.Queues {
+		if q.Due <= b.Now.Unix {
+			due = append(due, name)
+		}
+	}
+	slices.SortFunc(due, func(x, y string) int {
+		return cmp.Or(cmp.Compare(b.Queues[x].Served, b.Queues[y].Served), cmp.Compare(x, y))
+	})
 	return due
 }
 
-// byOwner groups entries, and keeps their order. Applications with only short
-// chores come first, so that the others get the time that those leave.
-func byOwner(entries []entry) [][]entry {
-	var owners []string
-	own := map[string][]entry{}
-	for _, e := range entries {
-		if own[e.owner()] == nil {
-			owners = append(owners, e.owner())
+// serve does some of the entries that are due in a queue.
+func (b *Books) serve(s *shift, name string) {
+	const atOnce = 32
+	rows := b.page(agendaSection.key(name), string(appendTime(nil, b.Queues[name].Due)), atOnce+1)
+	s.work += shelfWork
+	b.Queues[name] = queue{Due: never, Served: b.Now.Height}
+	for i, r := range rows {
+		at, rest := cutTime(r.Key)
+		if at > b.Now.Unix || i == atOnce || s.over() {
+			b.noteDue(name, at)
+			return
 		}
-		own[e.owner()] = append(own[e.owner()], e)
+		e := entry{at, chore(name[0]), string(rest)}
+		b.host.Shelf.Delete(e.key(name))
+		b.do(s, e)
 	}
-	var short, long [][]entry
-	for _, owner := range owners {
-		if slices.ContainsFunc(own[owner], entry.long) {
-			long = append(long, own[owner])
-		} else {
-			short = append(short, own[owner])
-		}
-	}
-	return append(short, long...)
 }
 
 func (b *Books) do(s *shift, e entry) {
-	b.host.Shelf.Delete(agendaKey(e.at, e.what, e.name))
 	s.work += shelfWork
 	switch e.what {
 	case expireChore:
@@ -155,11 +179,11 @@ func (b *Books) do(s *shift, e entry) {
 // fetch returns a contract, and counts its size toward the shift.
 func (b *Books) fetch(s *shift, id string) *Contract {
 	c, bytes := b.load(id)
-	s.work += time.Duration(bytes) * heldByteWork
+	s.work, s.fetched = s.work+time.Duration(bytes)*shelvedByteWork, bytes
 	return c
 }
 
-// open opens a question that no request on the log asks for.
+// open opens a question that no request on the log asks for, on the last contract to be fetched.
 func (b *Books) open(s *shift, c *Contract, ask *Ask) *Refusal {
 	ask.ID, ask.Request = ask.id(), ask.Submission.Request(c.ID).Digest()
 	ask.Contract, ask.Owner = c.ID, c.Owner
@@ -171,6 +195,7 @@ func (b *Books) open(s *shift, c *Contract, ask *Ask) *Refusal {
 	s.work += v.work
 	if apply != nil {
 		v.payer.Asking = asking.charge(v.payer.Asking, b.Now.Clock, v.work)
+		b.recent.add(c, s.fetched)
 		apply()
 	}
 	return refusal

@@ -12,6 +12,8 @@ import (
 const (
 	// maxSweeps bounds one application's sweeps that are under way.
 	maxSweeps = 100
+	// policiesAtOnce is the most that one sweep asks in a block.
+	policiesAtOnce = 1000
 	// sweepsReachBack is how long after its cover has ended a policy is still
 	// included, since an incident may be reported well after it began.
 	sweepsReachBack = 30 * 24 * time.Hour
@@ -86,7 +88,7 @@ func (b *Books) askMore(s *shift, name string) {
 			return
 		}
 		if b.askOne(s, sweep, b.fetch(s, string(policy.Key))) != nil {
-			b.schedule(b.Now.Unix+retryAfter.Milliseconds(), askAllChore, name)
+			b.putOff(s, askAllChore, name)
 			return
 		}
 		sweep.Cursor = string(policy.Key)

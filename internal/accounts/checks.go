@@ -1,14 +1,17 @@
 package accounts
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 // Watcher is the application in whose name watches ask. Nobody can enrol it, so
@@ -24,79 +27,178 @@ const (
 	// A subject on which validators keep splitting is checked half as often each time, within
 	// these bounds. Such a hearing is the costliest, and each is a chance to pay by luck.
 	maxDoublings, longestRest = 6, time.Hour
-
-	// An answer within the tolerance of the finding is noise, or a small correction. It is heard surely once nearStreak
-	// checks running have given it, or farStreak have not given the finding. Each such hearing
-	// that finds something else doubles both, or noise would have a close call heard all the time.
-	nearStreak, farStreak = 3, 30
 )
 
-// A doubt follows the answers that differ from a watch's finding, until a sure count has spoken.
-type doubt struct {
-	Answer  []byte // packed
-	Streak  int    // checks running that gave it
-	Unlike  int    // checks running that did not give the finding
-	Tries   int    // sure hearings that did not bear a small correction out
-	Splits  int    // checks running on which the validators disagreed
-	Confirm bool   // the next check needs a sure count
+// A subject is checked once for all the applications that watch it, which take turns at asking and paying.
+// It lives on the shelf. Times are in Unix milliseconds.
+//
+// Invariant: an application is spared a check only by an answer that is as recent as its own schedule would have
+// brought, or by a check under way, for [maxCheckPatience] at most. So none can blind another by spoiling its own turn.
+type subject struct {
+	_       struct{} `cbor:",toarray"`
+	Key     [16]byte
+	Sharers []sharer // in the order of joining
+
+	Due     int64
+	Rests   int64 // until when, after a split
+	Served  int64 // when the latest check to give an answer began,
+	Checked int64 // and when it ended
+
+	Finding finding
+	Doubt   doubt
 }
 
-// scheduleCheck spreads the watches over their period by subject. So those of
-// different applications on one subject fall in one block, and share its hearing.
-func (b *Books) scheduleCheck(w *Watch, rest time.Duration) {
-	every := w.Every.Milliseconds()
-	phase := int64(binary.BigEndian.Uint32(w.Subject[:]))
-	after := b.Now.Unix + rest.Milliseconds()
-	w.Due = after + every - ((after+phase)%every+every)%every
-	b.schedule(w.Due, checkChore, w.name())
+// A sharer is one application's part in the checks of a subject.
+type sharer struct {
+	_      struct{} `cbor:",toarray"`
+	Owner  string
+	Every  time.Duration
+	Checks int // a day, that it answers for
+
+	Asked     int64  // when it last had a turn
+	CheckedOn string // the policy on which that check is under way, whose quarantine would hold it; or ""
+	Failed    int64  // when its last check to be heard gave no answer; 0 if it did
+	Overtaken bool   // another has had to ask while its check was under way
+	Trouble   string // why it has no answer from the latest check; "" if it has
+	Recheck   int64  // when the finding is to be heard surely again, for a claim that fell short of it; or 0
+
+	Tokens record.Tokens // that its checks have cost
+}
+
+func (b *Books) subject(key [16]byte) *subject {
+	return shelving.Decode[subject](b.host.Shelf.Get(subjectSection.key(string(key[:]))))
+}
+
+func (b *Books) keepSubject(u *subject) {
+	if key := subjectSection.key(string(u.Key[:])); len(u.Sharers) == 0 {
+		b.host.Shelf.Delete(key)
+	} else {
+		b.put(key, u)
+	}
+}
+
+// work is the price of reading and writing it.
+func (u *subject) work() time.Duration { return time.Duration(len(u.Sharers)) * lookupWork }
+
+// sharer returns an application's, or nil. A nil subject has none.
+func (u *subject) sharer(owner string) *sharer {
+	for i := 0; u != nil && i < len(u.Sharers); i++ {
+		if u.Sharers[i].Owner == owner {
+			return &u.Sharers[i]
+		}
+	}
+	return nil
+}
+
+// share has a watch's subject checked at the watch's pace, or not on its account if it has no policies left.
+func (b *Books) share(w *watch) {
+	u := cmp.Or(b.subject(w.Subject), &subject{Key: w.Subject})
+	if u.sharer(w.Owner) == nil {
+		u.Sharers = append(u.Sharers, sharer{Owner: w.Owner, Asked: b.Now.Unix})
+	}
+	u.sharer(w.Owner).Every = w.Every
+	b.divideChecks(u)
+	u.Sharers = slices.DeleteFunc(u.Sharers, func(own sharer) bool { return own.Every == 0 })
+	w.HasFinding = u.Finding.Answer != nil
+	if len(u.Sharers) > 0 {
+		b.scheduleCheck(u, min(u.nextSlot(b.Now.Unix), cmp.Or(u.Due, never)))
+	}
+	b.keepSubject(u)
+}
+
+// slot returns the latest moment, up to some time, at which a schedule has a check. Subjects are spread over the period by their keys.
+func (u *subject) slot(every time.Duration, at int64) int64 {
+	period, phase := every.Milliseconds(), int64(binary.BigEndian.Uint32(u.Key[:]))
+	return at - ((at+phase)%period+period)%period
+}
+
+func (u *subject) nextSlot(now int64) int64 {
+	next := int64(never)
+	for _, s := range u.Sharers {
+		next = min(next, u.slot(s.Every, max(now, u.Rests))+s.Every.Milliseconds())
+	}
+	return next
+}
+
+// scheduleCheck keeps a subject that is shared out of any one application's queue, which that could fill.
+func (b *Books) scheduleCheck(u *subject, at int64) {
+	var owner string
+	if len(u.Sharers) == 1 {
+		owner = u.Sharers[0].Owner
+	}
+	u.Due = at
+	b.schedule(at, checkChore, watchName(owner, u.Key))
 }
 
 func (b *Books) check(s *shift, name string, at int64) {
-	w := b.watch(name)
-	if w == nil || w.Due != at {
+	_, key, _ := strings.Cut(name, "\x00")
+	u := b.subject([16]byte([]byte(key)))
+	if u == nil || u.Due != at {
 		return
 	}
-	b.scheduleCheck(w, 0)
-	if w.Checking == 0 || b.Held(w.CheckedOn) || b.Now.Unix > w.Checking+abandonAfter.Milliseconds() {
-		b.openCheck(s, w)
+	s.work += u.work()
+	next, unserved := u.nextSlot(b.Now.Unix), b.unserved(u)
+	asker := slices.IndexFunc(unserved, func(own *sharer) bool { return b.openCheck(s, u, own) })
+	if asker >= 0 && asker < len(unserved)-1 {
+		next = min(next, b.Now.Unix+maxCheckPatience.Milliseconds())
 	}
-	b.keepWatch(w)
+	b.scheduleCheck(u, next)
+	b.keepSubject(u)
 }
 
-// openCheck asks the watch's question, on the first of its policies that is not quarantined.
-func (b *Books) openCheck(s *shift, w *Watch) {
-	if owner := b.Accounts[w.Owner]; owner.Cap.PauseWatches && b.cappedUntil(owner, 0) != 0 {
-		w.Trouble = "the check was refused: " + b.atCap(owner).Error()
-		return
-	}
-	var on string
-	var refused *Refusal
-	for _, id := range b.Members(w, len(b.Emergency.Contracts)+1) {
-		c := b.fetch(s, id)
-		refused = b.open(s, c, &Ask{
-			Submission: record.Submission{App: Watcher, Key: fmt.Sprintf("%s/%x/%d", w.Owner, w.Subject, b.Now.Height), Args: c.Watch.Args},
-			Check:      true, Sure: w.Doubt.Confirm,
-			Patience: min(max(w.Every, minCheckPatience), maxCheckPatience), Yield: w.yield(b.Now.Unix),
-		})
-		if !b.Held(id) {
-			on = id
-			break
+// unserved returns the sharers that are due a check and have none under way, in the order of their turns.
+func (b *Books) unserved(u *subject) (due []*sharer) {
+	for i := range u.Sharers {
+		own := &u.Sharers[i]
+		switch {
+		case max(u.Served, own.Asked) >= max(u.slot(own.Every, b.Now.Unix), u.Doubt.Confirm):
+		case own.CheckedOn == "" || b.Held(own.CheckedOn) || b.Now.Unix > own.Asked+abandonAfter.Milliseconds():
+			due = append(due, own)
+		default:
+			own.Overtaken = true
 		}
 	}
-	if refused != nil {
-		w.Trouble = "the check was refused: " + refused.Error()
-		return
+	slices.SortStableFunc(due, func(x, y *sharer) int { return cmp.Compare(x.turn(), y.turn()) })
+	return due
+}
+
+// turn puts first whoever has gone longest without one, but for an hour passes over any whose last was of no use.
+func (own *sharer) turn() int64 {
+	if own.Failed != 0 || own.Overtaken {
+		return own.Asked + longestRest.Milliseconds()
 	}
-	w.Checking, w.CheckedOn = b.Now.Unix, on
+	return own.Asked
+}
+
+// openCheck asks a subject's question on the first of an application's policies that is not quarantined, and reports whether it could.
+func (b *Books) openCheck(s *shift, u *subject, own *sharer) bool {
+	owner := b.Accounts[own.Owner]
+	if owner.Cap.PauseWatches && b.cappedUntil(owner, 0) != 0 {
+		own.Trouble = "the check was refused: " + b.atCap(owner).Error()
+		return false
+	}
+	members := b.members(own.Owner, u.Key, len(b.Emergency.Contracts)+1)
+	c := b.fetch(s, members[max(slices.IndexFunc(members, func(id string) bool { return !b.Held(id) }), 0)])
+	refused := b.open(s, c, &Ask{
+		Submission: record.Submission{App: Watcher, Key: fmt.Sprintf("%x/%d", u.Key, b.Now.Height), Args: c.Watch.Args},
+		Check:      true, Sure: u.Doubt.Confirm != 0,
+		Patience: min(max(own.Every, minCheckPatience), maxCheckPatience), Yield: own.yield(b.Now.Unix),
+	})
+	if refused != nil {
+		own.Trouble = "the check was refused: " + refused.Error()
+		return false
+	}
+	own.Asked, own.CheckedOn, own.Overtaken = b.Now.Unix, c.ID, false
+	return true
 }
 
 // yield keeps watches on sites that hang from crowding out the others. One whose last check failed joins only a line that is
 // half as long at most, and shorter the more lately it had its turn. So the failing take turns, and one that has recovered is found.
-func (w *Watch) yield(now int64) Yield {
-	if w.Failed == 0 {
+func (own *sharer) yield(now int64) Yield {
+	if own.Failed == 0 {
 		return 0
 	}
-	return Yield(max(100-50*(now-w.Failed)/longestRest.Milliseconds(), 50))
+	return Yield(max(100-50*(now-own.Failed)/longestRest.Milliseconds(), 50))
 }
 
 // A Finding is what came of a check.
@@ -105,80 +207,49 @@ type Finding struct {
 	Votes   []record.Vote   // of the seats that agreed with it
 	Lapsed  bool            // they found only silence
 	Sure    bool
-	Split   bool   // there was none because the validators disagreed
+	Split   bool   // there was none because the validators disagreed,
+	Fault   bool   // or because of a fault. Any other cause lies in the policy on which it was asked.
 	Trouble string // why there was none, in words for the watch's owner
 	Tokens  record.Tokens
 }
 
-// Checked takes the end of a check. One that finds nothing new writes nothing for any policy.
+// Checked takes the end of a check. One that finds nothing new writes nothing for any policy or application.
 func (b *Books) Checked(ask *Ask, found Finding) {
-	owner, rest, _ := strings.Cut(ask.Key, "/")
-	subject, _, _ := strings.Cut(rest, "/")
-	w := b.watch(owner + "\x00" + subject)
-	if w == nil || w.Checking != ask.Unix {
+	name, _, _ := strings.Cut(ask.Key, "/")
+	key, _ := hex.DecodeString(name) // [Books.openCheck] wrote it.
+	u := b.subject([16]byte(key))
+	own := u.sharer(ask.Owner)
+	if own == nil || own.Asked != ask.Unix {
 		return // it was abandoned, or its policies have all gone
 	}
-	w.Checking, w.Trouble, w.Tokens = 0, found.Trouble, w.Tokens.Plus(found.Tokens)
-	w.Failed = b.Now.Unix
+	own.CheckedOn, own.Failed, own.Tokens = "", 0, own.Tokens.Plus(found.Tokens)
 	switch {
-	case found.Split:
-		rest := min(w.Every<<min(w.Doubt.Splits, maxDoublings), longestRest) - w.Every
-		w.Doubt.Splits++
-		b.scheduleCheck(w, max(rest, 0))
-	case !found.Answer.IsZero():
-		w.Checked, w.Failed, w.Doubt.Splits = b.Now.Unix, 0, 0
-		b.weigh(w, ask.Case, found)
+	case u.Served > ask.Unix:
+	case found.Answer.IsZero():
+		own.Failed, own.Trouble = b.Now.Unix, found.Trouble
+		b.noteFailure(u, found)
+	default:
+		u.Served, u.Checked, u.Rests, u.Doubt.Splits = ask.Unix, b.Now.Unix, 0, 0
+		u.tellAll("")
+		b.weigh(u, ask.Case, found)
 	}
-	b.keepWatch(w)
+	b.keepSubject(u)
 }
 
-// weigh lets only a sure count change a finding, since nobody is there to appeal its "no".
-func (b *Books) weigh(w *Watch, asCase *contract.Case, found Finding) {
-	answer, lapsed := found.Answer, found.Lapsed
-	if answer.Inconclusive() != "" {
-		w.Doubt.Confirm = false
-		return
+func (b *Books) noteFailure(u *subject, found Finding) {
+	if found.Split || found.Fault {
+		u.tellAll(found.Trouble)
 	}
-	template := asCase.Template()
-	settled, err := template.ParseResult(w.Finding)
-	if lapsed && err == nil { // Pages vanish, so not even at the deadline does silence undo a report.
-		answer = settled
-	}
-	packed := template.Pack(answer)
-	far := err != nil || lapsed != w.Lapsed || !asCase.Alike(settled, answer)
-	differs := far || !bytes.Equal(packed, template.Pack(settled))
-	recheck := w.Recheck != 0 && w.Recheck < b.Now.Unix
-	switch d := &w.Doubt; {
-	case found.Sure && (far || recheck || d.Confirm):
-		tries := min(d.Tries+1, maxDoublings)
-		if far {
-			tries = 0
-		} else if recheck || bytes.Equal(packed, d.Answer) {
-			tries = d.Tries
-		}
-		*d = doubt{Tries: tries}
-		if differs || recheck {
-			w.Finding, w.Found, w.Lapsed, w.Recheck = answer.JSON(), b.Now.Unix, lapsed, 0
-			if !lapsed {
-				w.Votes = sampleOf(found.Votes)
-			}
-			b.startPass(w)
-		}
-	case far || recheck || d.persists(packed, differs):
-		d.Confirm, w.Due = true, b.Now.Unix+1
-		b.schedule(w.Due, checkChore, w.name())
+	if found.Split {
+		every := slices.MinFunc(u.Sharers, func(x, y sharer) int { return cmp.Compare(x.Every, y.Every) }).Every
+		u.Rests = b.Now.Unix + (min(every<<min(u.Doubt.Splits, maxDoublings), longestRest) - every).Milliseconds()
+		u.Doubt.Splits++
+		b.scheduleCheck(u, u.nextSlot(b.Now.Unix))
 	}
 }
 
-// persists takes an answer that is within the tolerance of the finding, and reports whether it is time to hear that surely.
-func (d *doubt) persists(packed []byte, differs bool) bool {
-	if !differs {
-		*d = doubt{Tries: d.Tries}
-		return false
+func (u *subject) tellAll(trouble string) {
+	for i := range u.Sharers {
+		u.Sharers[i].Trouble = trouble
 	}
-	if !bytes.Equal(packed, d.Answer) {
-		d.Answer, d.Streak = packed, 0
-	}
-	d.Streak, d.Unlike = d.Streak+1, d.Unlike+1
-	return d.Streak >= nearStreak<<d.Tries || d.Unlike >= farStreak<<d.Tries
 }

@@ -219,9 +219,7 @@ func (b *Books) store(c *Contract) {
 
 // storeRevised is store, for a contract whose terms have changed, and whose cover may now end at another time.
 func (b *Books) storeRevised(c *Contract) {
-	b.store(c)
-	b.reconsider(c, b.Now.Unix)
-	b.join(c)
+	b.storeWatched(c)
 	b.retire(c)
 }
 

@@ -198,8 +198,9 @@ func (b *Books) noteAward(ask *Ask, p placement, payment payout.Payment) {
 	if e.distance(in) > in.Within-in.Tolerance {
 		*e.edge(in) += payment.Due - payment.Withheld
 	}
-	if in.Began <= e.First { // A watch's finding may be a later part of it, and now have other terms.
-		b.reconsider(b.Peek(ask.Contract), b.Now.Unix)
+	isFulfilled := b.fulfil(ask, &e, p.ruling.Award)
+	if in.Began <= e.First && !isFulfilled { // A watch's finding may be a later part of it, and now have other terms.
+		b.reconsider(b.Peek(ask.Contract))
 	}
 	e.First, e.Last, e.Award = min(e.First, in.Began), max(e.Last, in.Began), e.Award+payment.Due
 	b.keepEvent(ask.Contract, b.trusted(ask, e, p))

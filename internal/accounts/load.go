@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 
@@ -88,7 +89,6 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 	b.noteOutdated(c)
 	b.index(c, topicOf(c.Owner, template, terms))
 	b.store(c)
-	b.reconsider(c, b.Now.Unix)
 	b.retire(c)
 	return nil
 }
@@ -115,16 +115,27 @@ func (b *Books) loadWatch(c *Contract, terms *contract.Terms, was *stream.Watch)
 	if refusal != nil || was.Pace == 0 {
 		return refusal
 	}
-	w := b.watch(watchName(c.Owner, c.Watch.Subject))
-	if w == nil {
-		w = &Watch{
-			Owner: c.Owner, Subject: c.Watch.Subject, Checked: was.Checked, Tokens: was.Tokens,
-			Finding: was.Finding, Found: was.Found, Lapsed: was.Lapsed, Claims: progress{Opened: was.Opened},
-		}
-	}
+	c.Watch.Class = c.class()
+	w := cmp.Or(b.watchOf(c), &watch{Owner: c.Owner, Subject: c.Watch.Subject, Claims: progress{Opened: was.Opened}})
 	b.put(c.memberKey(), member{Every: was.Pace, Question: was.Claim, Began: was.Began, Award: was.Award, Misses: was.Misses, Rested: was.Rested})
 	b.recount(w, was.Pace, +1)
+	if w.Policies == 1 {
+		b.loadFinding(w, was)
+	}
 	return nil
+}
+
+// loadFinding gives a subject the latest that any of its watches had, and has all their policies held against that.
+func (b *Books) loadFinding(w *watch, was *stream.Watch) {
+	u := b.subject(w.Subject)
+	u.Checked, u.sharer(w.Owner).Tokens = max(u.Checked, was.Checked), was.Tokens
+	if was.Finding != nil && was.Found >= u.Finding.At {
+		u.Finding = finding{Answer: was.Finding, At: was.Found, Lapsed: was.Lapsed}
+	}
+	if u.Finding.Answer != nil {
+		b.startPasses(u, true)
+	}
+	b.keepSubject(u)
 }
 
 func (b *Books) loadSweep(was *stream.Sweep) error {

@@ -290,9 +290,9 @@ func (c *Contract) topic(template *Template) string {
 func (b *Books) storeMoved(before, c *Contract, left, joined string) {
 	b.host.Shelf.Delete(append(topicSection.key(left), c.ID...))
 	b.host.Shelf.Put(append(topicSection.key(joined), c.ID...), []byte{1})
-	if m := b.member(before); m != nil && before.Watch.Subject != c.Watch.Subject {
-		b.leave(before)
-		b.enter(c, m.Every)
+	if left := b.reschedule(before, c); left != nil {
+		c.Watch.Class = c.class()
+		b.enter(c, &member{Every: left.Every})
 	}
 	b.storeRevised(c)
 }

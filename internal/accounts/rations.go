@@ -28,6 +28,8 @@ const (
 	lookupWork    = 2 * time.Microsecond
 	shelfWork     = 20 * time.Microsecond
 
+	shelvedByteWork = 4 * heldByteWork // to bring a byte from the disk
+
 	// leastQuestionWork is what any question takes to be checked, sealed and stored, even one that fails at once.
 	leastQuestionWork = 50 * time.Microsecond
 	linkByteWork      = 200 * time.Nanosecond // to hold a byte of a link against a template's patterns

@@ -19,6 +19,8 @@ type sampledVote struct {
 	_     struct{} `cbor:",toarray"`
 	Vote  record.Vote
 	Seats int
+
+	unpacked contract.Vote
 }
 
 // sampledSeats bounds the rulings that a finding costs each policy.
@@ -33,6 +35,7 @@ func sampleOf(votes []record.Vote) (s sample) {
 		}
 		s[i].Seats++
 	}
+	slices.SortStableFunc(s, func(a, b sampledVote) int { return b.Seats - a.Seats }) // so that few rulings find a majority
 	return s
 }
 
@@ -43,12 +46,37 @@ func unanimous(c *contract.Case, answer contract.Answer) sample {
 
 // rule returns the ruling of the middle seat by award, and the work that it took. A vote on which the contract fails is awarded nothing.
 func (s sample) rule(c *contract.Case) (_ contract.Ruled, work time.Duration) {
-	var seats []contract.Ruled
-	for _, sampled := range s {
-		vote, _ := c.Template().UnpackVote(sampled.Vote) // A hearing took it.
-		ruled, _ := c.RuleVote(vote, nil, false)
-		seats, work = append(seats, slices.Repeat([]contract.Ruled{ruled}, sampled.Seats)...), work+c.VoteWork(vote)
+	type ruledVote struct {
+		contract.Ruled
+		seats int // of all the votes that have its award
 	}
-	slices.SortStableFunc(seats, func(a, b contract.Ruled) int { return cmp.Compare(a.Ruling.Award, b.Ruling.Award) })
-	return seats[len(seats)/2], work
+	all, byAward := 0, make([]ruledVote, 0, 2)
+	for _, sampled := range s {
+		all += sampled.Seats
+	}
+	for i := range s {
+		vote := s[i].unpack(c.Template())
+		ruled, _ := c.RuleVote(vote, nil, false)
+		work += c.VoteWork(vote)
+		at, isKnown := slices.BinarySearchFunc(byAward, ruled.Ruling.Award, func(v ruledVote, award int64) int { return cmp.Compare(v.Ruling.Award, award) })
+		if !isKnown {
+			byAward = slices.Insert(byAward, at, ruledVote{Ruled: ruled})
+		}
+		byAward[at].seats += s[i].Seats
+		if byAward[at].seats > all/2 {
+			return byAward[at].Ruled, work
+		}
+	}
+	middle := 0
+	for below := byAward[0].seats; below <= all/2; below += byAward[middle].seats {
+		middle++
+	}
+	return byAward[middle].Ruled, work
+}
+
+func (v *sampledVote) unpack(t *contract.Template) contract.Vote {
+	if v.unpacked.Voices == nil {
+		v.unpacked, _ = t.UnpackVote(v.Vote) // A hearing took it.
+	}
+	return v.unpacked
 }

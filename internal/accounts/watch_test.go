@@ -2,6 +2,7 @@ package accounts_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,6 +49,7 @@ func (s *stage) watchFor(minutes int, r report) (checks int, claims []*accounts.
 func (s *stage) wantClaims(want string, minutes int, r report) []*accounts.Ask {
 	s.t.Helper()
 	_, claims := s.watchFor(minutes, r)
+	slices.SortStableFunc(claims, func(a, b *accounts.Ask) int { return strings.Compare(a.Contract, b.Contract) })
 	var ids []string
 	for _, claim := range claims {
 		ids = append(ids, claim.Contract)
@@ -224,11 +226,11 @@ func TestAQuarantineThatHoldsACheckDoesNotBlindTheOtherPolicies(t *testing.T) {
 	s := watchedStage(t)
 	s.watchFor(1, steady(0))
 	s.pass(time.Minute)
-	if check := s.drain()[0]; check.Contract != "high" {
+	if check := s.drain()[0]; check.Contract != "low" {
 		t.Fatalf("the check is on %q", check.Contract)
 	}
-	s.order(record.Quarantine, "high", 0, 1, 2, 3, 4)
-	s.wantClaims("low", 3, steady(80))
+	s.order(record.Quarantine, "low", 0, 1, 2, 3, 4)
+	s.wantClaims("high", 3, steady(80))
 }
 
 func TestAWatchSlowsAfterItsCoverAndReturnsWithARenewal(t *testing.T) {

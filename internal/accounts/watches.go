@@ -15,15 +15,19 @@ import (
 	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
-// The bounds of a schedule, and of all of them together.
+// The bounds of a schedule.
 const (
 	MinEvery = 5 * time.Second
 	MaxEvery = 7 * 24 * time.Hour
-
-	maxChecks        = 100 * secondsADay // a day, by one application
-	maxNetworkChecks = 4 * maxChecks
-	secondsADay      = 24 * 60 * 60
 )
+
+const secondsADay = 24 * 60 * 60
+
+// maxChecks is how many checks a day one application may answer for. The whole network may have four times as many.
+func (b *Books) maxChecks() int {
+	const least, perValidator, most = 100, 10, 500 // a second
+	return min(max(perValidator*b.validators, least), most) * secondsADay
+}
 
 // An incident may be reported any time after it began, so a watch never lets a policy go by itself. It keeps to the schedule for linger
 // after the cover, and for as long again after each finding on an incident that began in time, up to longestLinger. Then it halves its
@@ -43,36 +47,35 @@ type Schedule struct {
 	Every   time.Duration
 	Args    []byte
 	Subject [16]byte
+	Class   class // zero until the policy is stored
 }
 
-// A Watch hears one subject on a schedule, for all of an application's policies
-// that share it. It lives on the shelf. Times are in Unix milliseconds.
+// A watch is all of an application's policies that share a subject. It lives on the shelf.
 //
 //	check ──news──▶ sure check ──▶ finding ──▶ a claim on each policy that it would pay
 //
-// checks.go has the first steps, and claims.go the last.
-type Watch struct {
+// checks.go and findings.go have the first steps, which applications share, and claims.go the last.
+type watch struct {
+	_        struct{} `cbor:",toarray"`
 	Owner    string
 	Subject  [16]byte
 	Policies int
-	Every    time.Duration // the quickest pace of any of them
+	Every    time.Duration // the quickest pace of any of them,
+	Quickest int           // and how many have that. Each other pace has a row of its own, since every policy may ask for another.
 
-	Due       int64
-	Checking  int64  // when the check under way began; 0 if there is none
-	CheckedOn string // the policy on which it was asked, whose quarantine would hold it
-	Checked   int64  // when a check last gave an answer
-	Failed    int64  // when the last that was heard gave none; 0 if it did
-	Trouble   string // why the latest one gave none; "" if it did
+	HasFinding bool
+	Claims     progress
+}
 
-	Tokens record.Tokens // that its checks have cost
-
-	Finding []byte // the answer that a sure count last settled, as JSON
-	Votes   sample // that gave it, unless it is a deadline's
-	Found   int64  // when
-	Lapsed  bool   // it found only silence, past the deadline. That leaves a report that was found before as the finding.
-	Recheck int64  // when it is to be heard surely again, for a claim that fell short of it; or 0
-	Doubt   doubt
-	Claims  progress
+// A Watch is one as its owner sees it. Times are in Unix milliseconds.
+type Watch struct {
+	watch
+	Due     int64
+	Checked int64         // when a check last gave an answer
+	Trouble string        // why the latest one gave none; "" if it did
+	Tokens  record.Tokens // that its owner's turns at checking have cost
+	Finding []byte        // the answer that a sure count last settled, as JSON
+	Found   int64         // when
 }
 
 // checksADay leaves out a watch that has slowed beyond MaxEvery. It was counted for a linger at least, so there cannot be many.
@@ -83,42 +86,37 @@ func checksADay(every time.Duration) int {
 	return int((secondsADay*time.Second + every - 1) / every)
 }
 
-func watchName(owner string, subject [16]byte) string {
-	return owner + "\x00" + hex.EncodeToString(subject[:])
+func watchName(owner string, subject [16]byte) string { return owner + "\x00" + string(subject[:]) }
+
+func (w *watch) name() string { return watchName(w.Owner, w.Subject) }
+
+func (b *Books) watch(name string) *watch {
+	return shelving.Decode[watch](b.host.Shelf.Get(watchSection.key(name)))
 }
 
-func (w *Watch) name() string { return watchName(w.Owner, w.Subject) }
+func (b *Books) watchOf(c *Contract) *watch { return b.watch(watchName(c.Owner, c.Watch.Subject)) }
 
-func (b *Books) watch(name string) *Watch {
-	return shelving.Decode[Watch](b.host.Shelf.Get(watchSection.key(name)))
+func (b *Books) keepWatch(w *watch) { b.put(watchSection.key(w.name()), w) }
+
+func (b *Books) show(w *watch) *Watch {
+	u := b.subject(w.Subject)
+	own := u.sharer(w.Owner)
+	return &Watch{watch: *w, Due: u.Due, Checked: u.Checked, Trouble: own.Trouble, Tokens: own.Tokens, Finding: u.Finding.Answer, Found: u.Finding.At}
 }
 
-func (b *Books) keepWatch(w *Watch) { b.put(watchSection.key(w.name()), w) }
-
-// WatchOf returns a copy of the watch that a contract shares, or nil if it has none or has left it.
+// WatchOf returns the watch that a contract shares, or nil if it has none or has left it.
 func (b *Books) WatchOf(c *Contract) *Watch {
-	if c.Watch == nil || b.host.Shelf.Get(c.memberKey()) == nil {
+	if b.member(c) == nil {
 		return nil
 	}
-	return b.watch(watchName(c.Owner, c.Watch.Subject))
+	return b.show(b.watchOf(c))
 }
 
-// Watches yields copies of an application's watches, by subject, from one in hexadecimal on.
+// Watches yields an application's watches, by subject, from one in hexadecimal on.
 func (b *Books) Watches(owner, from string) iter.Seq[*Watch] {
-	read := func(_, value []byte) *Watch { return shelving.Decode[Watch](value) }
-	return shelving.List(b.host.Shelf, watchSection.key(owner), []byte(from), read)
-}
-
-// Members returns the ids of the first few policies that share a watch.
-func (b *Books) Members(w *Watch, most int) (ids []string) {
-	for _, member := range b.page(memberSection.key(w.name()), "", most) {
-		ids = append(ids, string(member.Key))
-	}
-	return ids
-}
-
-func (c *Contract) memberKey() []byte {
-	return append(memberSection.key(watchName(c.Owner, c.Watch.Subject)), c.ID...)
+	start, _ := hex.DecodeString(from) // As much of it as is sound will do.
+	read := func(_, value []byte) *Watch { return b.show(shelving.Decode[watch](value)) }
+	return shelving.List(b.host.Shelf, watchSection.key(owner), start, read)
 }
 
 // scheduleOf checks what an application asks for. It is costly.
@@ -159,19 +157,16 @@ func (v *visit) scheduleOf(wanted *record.Schedule, template *Template, terms *c
 func (b *Books) roomToWatch(owner *account, contracts ...*Contract) *Refusal {
 	added, shortest := 0, map[[16]byte]time.Duration{}
 	for _, c := range contracts {
-		if c.Watch == nil {
-			continue
+		if c.Watch != nil {
+			shortest[c.Watch.Subject] = min(cmp.Or(shortest[c.Watch.Subject], MaxEvery), c.Watch.Every)
 		}
-		every, seen := shortest[c.Watch.Subject]
-		if w := b.watch(watchName(c.Owner, c.Watch.Subject)); !seen && w != nil {
-			every = w.Every
-		}
-		if every == 0 || c.Watch.Every < every {
-			added, every = added+checksADay(c.Watch.Every)-checksADay(every), c.Watch.Every
-		}
-		shortest[c.Watch.Subject] = every
 	}
-	if room := min(maxChecks-owner.Checks, maxNetworkChecks-b.Checks); added > max(room, 0) {
+	for key, every := range shortest {
+		if w := b.watch(watchName(owner.Name, key)); w == nil || every < w.Every {
+			added += b.subject(key).moreChecks(owner.Name, every)
+		}
+	}
+	if room := min(b.maxChecks()-owner.Checks, 4*b.maxChecks()-b.Checks); added > max(room, 0) {
 		r := refusal(Invalid, "watch.every", "this would add %d checks a day, and the application has room for %d; check less often", added, max(room, 0))
 		r.passing = true
 		return r
@@ -214,37 +209,12 @@ func (b *Books) considerWatch(v *visit) (Action, *Refusal) {
 
 // changeWatch keeps what a watch knows of a policy, if only its schedule changes.
 func (b *Books) changeWatch(before, c *Contract) {
-	b.store(c)
-	if before.Watch == nil || c.Watch == nil || c.Watch.Subject != before.Watch.Subject {
-		b.leave(before)
-	}
-	b.reconsider(c, b.Now.Unix) // Its award may read args that its subject does not.
-	b.join(c)
+	b.reschedule(before, c)
+	b.storeWatched(c)
 }
 
-// join has a policy checked on its schedule, if it asks for one.
-func (b *Books) join(c *Contract) {
-	if c.Watch == nil || b.onScheduleUntil(c) <= b.Now.Unix {
-		return
-	}
-	if b.member(c) != nil {
-		b.setPace(c, c.Watch.Every)
-		return
-	}
-	b.enter(c, c.Watch.Every)
-}
-
-// enter makes a policy a member of its watch.
-func (b *Books) enter(c *Contract, pace time.Duration) {
-	w := b.watch(watchName(c.Owner, c.Watch.Subject))
-	if w == nil {
-		w = &Watch{Owner: c.Owner, Subject: c.Watch.Subject}
-	}
-	b.put(c.memberKey(), member{Every: pace})
-	b.recount(w, pace, +1)
-	if w.Finding != nil { // its cover may reach back to what has been found
-		b.reconsider(c, b.Now.Unix)
-	}
+func (b *Books) isOnSchedule(c *Contract) bool {
+	return c.End() > b.Now.Unix || b.onScheduleUntil(c) > b.Now.Unix
 }
 
 // onScheduleUntil returns when the checks of a watched policy are to slow or stop, as things stand.
@@ -254,12 +224,12 @@ func (b *Books) onScheduleUntil(c *Contract) int64 {
 		return end
 	}
 	latest := end
-	if w := b.WatchOf(c); w != nil && w.Found > end {
-		finding, _ := template.ParseResult(w.Finding) // the watch wrote it
+	if u := b.subject(c.Watch.Subject); u != nil && u.Finding.At > end {
+		finding, _ := template.ParseResult(u.Finding.Answer) // the watch wrote it
 		in := template.IncidentAt(template.Beginning(finding))
 		ahead := slices.Max(template.BeginningsAt(0)) // A date may begin so long before it does in UTC.
 		if in.Began != 0 && (in.Began-ahead)*1000 < end || len(b.beginningsOf(c.ID, in)) > 0 {
-			latest = w.Found
+			latest = u.Finding.At
 		}
 	}
 	return max(min(latest+linger.Milliseconds(), end+longestLinger.Milliseconds()), c.History[0].At+linger.Milliseconds())
@@ -278,62 +248,86 @@ func (b *Books) slow(c *Contract) {
 		every = min(2*every, slowestPace)
 		until += max(every, linger).Milliseconds()
 	}
-	b.setPace(c, max(every, m.Every))
+	b.setPace(c, m, max(every, m.Every))
+	b.put(c.memberKey(), m)
 	b.schedule(until, expireChore, c.ID)
 }
 
-func (b *Books) setPace(c *Contract, every time.Duration) {
-	if w, m := b.WatchOf(c), b.member(c); m.Every != every {
-		b.recount(w, every, +1)
-		b.recount(w, m.Every, -1)
-		m.Every = every
-		b.put(c.memberKey(), m)
-	}
-}
-
-func (b *Books) leave(c *Contract) {
-	if w, m := b.WatchOf(c), b.member(c); m != nil {
-		b.host.Shelf.Delete(c.memberKey())
-		b.recount(w, m.Every, -1)
-	}
-}
-
 // recount adds a policy to a watch's count or takes one away, and keeps the watch while it has any.
-func (b *Books) recount(w *Watch, every time.Duration, n int) {
+func (b *Books) recount(w *watch, every time.Duration, n int) {
 	before := w.Every
-	w.Policies, w.Every = w.Policies+n, b.countSchedule(w, every, n)
-	added := checksADay(w.Every) - checksADay(before)
-	b.Accounts[w.Owner].Checks += added
-	if b.runs(b.Accounts[w.Owner]) {
-		b.Checks += added
+	w.Policies += n
+	b.countPace(w, every, n)
+	if w.Every != before {
+		b.share(w)
 	}
 	if w.Policies == 0 {
 		b.host.Shelf.Delete(watchSection.key(w.name()))
 		return
 	}
-	if w.Every != before {
-		b.scheduleCheck(w, 0)
-	}
 	b.keepWatch(w)
 }
 
-// countSchedule returns the shortest that is then left, or 0. Each has a row of its own, since every policy may ask for another.
-func (b *Books) countSchedule(w *Watch, every time.Duration, n int) (shortest time.Duration) {
-	prefix := everySection.key(w.name())
-	key := appendTime(bytes.Clone(prefix), int64(every))
-	if count := shelving.Decode[int](b.host.Shelf.Get(key)); count != nil {
-		n += *count
+func (b *Books) countPace(w *watch, every time.Duration, n int) {
+	key := func(every time.Duration) []byte { return appendTime(everySection.key(w.name()), int64(every)) }
+	switch {
+	case every == w.Every || w.Every == 0:
+		w.Every, w.Quickest = every, w.Quickest+n
+	case every < w.Every:
+		b.put(key(w.Every), w.Quickest)
+		w.Every, w.Quickest = every, n
+	default:
+		n += *cmp.Or(shelving.Decode[int](b.host.Shelf.Get(key(every))), new(0))
+		if n > 0 {
+			b.put(key(every), n)
+		} else {
+			b.host.Shelf.Delete(key(every))
+		}
 	}
-	if n > 0 {
-		b.put(key, n)
-		return min(cmp.Or(w.Every, every), every)
+	if w.Quickest > 0 {
+		return
 	}
-	b.host.Shelf.Delete(key)
-	for rest := range shelving.Under(b.host.Shelf, prefix, appendTime(nil, int64(w.Every))) {
-		first, _ := cutTime(rest)
-		return time.Duration(first)
+	w.Every = 0
+	for _, next := range b.page(everySection.key(w.name()), string(appendTime(nil, int64(every))), 1) {
+		pace, _ := cutTime(next.Key)
+		w.Every, w.Quickest = time.Duration(pace), *shelving.Decode[int](next.Value)
+		b.host.Shelf.Delete(key(w.Every))
 	}
-	return 0
+}
+
+// checksOf is how many checks a day a sharer at some pace answers for. Those at one pace take turns.
+func (u *subject) checksOf(every time.Duration, joining int) int {
+	alike := joining
+	for i := 0; u != nil && i < len(u.Sharers); i++ {
+		if u.Sharers[i].Every == every {
+			alike++
+		}
+	}
+	return (checksADay(every) + alike - 1) / alike
+}
+
+// moreChecks is how many more an application would answer for at a quicker pace. The subject may be nil.
+func (u *subject) moreChecks(owner string, every time.Duration) int {
+	if own := u.sharer(owner); own != nil {
+		return u.checksOf(every, 1) - own.Checks
+	}
+	return u.checksOf(every, 1)
+}
+
+// divideChecks has each of a subject's sharers answer for its part of the checks. One that has no pace is leaving.
+func (b *Books) divideChecks(u *subject) {
+	byPace := map[time.Duration]int{}
+	for i := range u.Sharers {
+		own := &u.Sharers[i]
+		if _, isKnown := byPace[own.Every]; !isKnown {
+			byPace[own.Every] = u.checksOf(own.Every, 0)
+		}
+		owner, added := b.Accounts[own.Owner], byPace[own.Every]-own.Checks
+		own.Checks, owner.Checks = own.Checks+added, owner.Checks+added
+		if b.runs(owner) {
+			b.Checks += added
+		}
+	}
 }
 
 // runs reports whether an application's checks are made. Those of any other take none of the network's room.

@@ -72,7 +72,7 @@ func (h *Hall) crowded(ask *accounts.Ask, patience certificate.Clock) bool {
 func (h *Hall) limits(ask *accounts.Ask) certificate.Limits {
 	limits := h.cfg.Limits(ask.Template)
 	limits.Sure, limits.Check = ask.Sure, ask.Check
-	if ask.App == accounts.Watcher {
+	if ask.App == accounts.Watcher && !ask.MayShare {
 		limits.MaxAge = 0
 	}
 	if ask.Check {
@@ -198,7 +198,7 @@ func (h *Hall) tellAppeals(notices []kernel.Notice, ended []*certificate.Questio
 // tellBooks reports how the watches' checks came out, which questions have ended, and which of those got no answer.
 func (h *Hall) tellBooks(checked, ended []*certificate.Question) {
 	for _, q := range checked {
-		asCase, found := h.Case(q), accounts.Finding{Trouble: q.Reason, Split: q.Cause == certificate.Disagreement, Tokens: q.Tokens}
+		asCase, found := h.Case(q), accounts.Finding{Trouble: q.Reason, Split: q.Cause == certificate.Disagreement, Fault: q.Cause == certificate.Fault, Tokens: q.Tokens}
 		if outcome := q.Outcome(); outcome != nil && q.Reason == "" {
 			found.Answer, found.Sure = outcome.Ruled(asCase.Template()).Answer, q.Sure
 			for seat := range outcome.Count.Agreed.All {

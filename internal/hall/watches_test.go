@@ -182,7 +182,8 @@ func TestAWatchNeverReachesTheEndOfALargeBook(t *testing.T) {
 			for first := 0; first < 40_000; first += 1000 {
 				var policies []string
 				for i := range 1000 {
-					policies = append(policies, fmt.Sprintf(`{"id":"p%05d","params":%s,%s}`, first+i, high, everyFive))
+					own := strings.Replace(high, ":96,", fmt.Sprintf(":%d,", 96+first+i), 1) // or one ruling would do for all
+					policies = append(policies, fmt.Sprintf(`{"id":"p%05d","params":%s,%s}`, first+i, own, everyFive))
 				}
 				n.must("payer", record.Create, "port_closure", "["+strings.Join(policies, ",")+"]")
 			}

@@ -1,0 +1,98 @@
+package accounts
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+)
+
+// An answer within the tolerance of the finding is noise, or a small correction. It is heard surely once nearStreak
+// checks running have given it, or farStreak have not given the finding. Each such hearing
+// that finds something else doubles both, or noise would have a close call heard all the time.
+const nearStreak, farStreak = 3, 30
+
+// A finding is what a sure count last settled about a subject.
+type finding struct {
+	_      struct{} `cbor:",toarray"`
+	Answer []byte   // as JSON; nil if there is none yet
+	Votes  sample   // that gave it, unless it is a deadline's
+	At     int64
+	Lapsed bool // it found only silence, past the deadline. That leaves a report that was found before as the answer.
+}
+
+// A doubt follows the answers that differ from a finding, until a sure count has spoken.
+type doubt struct {
+	_       struct{} `cbor:",toarray"`
+	Answer  []byte   // packed
+	Streak  int      // checks running that gave it
+	Unlike  int      // checks running that did not give the finding
+	Tries   int      // sure hearings that did not bear a small correction out
+	Splits  int      // checks running on which the validators disagreed
+	Confirm int64    // from when a check with a sure count is due, or 0
+}
+
+// weigh lets only a sure count change a finding, since nobody is there to appeal its "no".
+func (b *Books) weigh(u *subject, asCase *contract.Case, found Finding) {
+	answer, lapsed := found.Answer, found.Lapsed
+	if answer.Inconclusive() != "" {
+		u.Doubt.Confirm = 0
+		return
+	}
+	template := asCase.Template()
+	settled, err := template.ParseResult(u.Finding.Answer)
+	if lapsed && err == nil { // Pages vanish, so not even at the deadline does silence undo a report.
+		answer = settled
+	}
+	packed := template.Pack(answer)
+	far := err != nil || lapsed != u.Finding.Lapsed || !asCase.Alike(settled, answer)
+	differs := far || !bytes.Equal(packed, template.Pack(settled))
+	recheck := slices.ContainsFunc(u.Sharers, b.wantsRecheck)
+	switch d := &u.Doubt; {
+	case found.Sure && (far || recheck || d.Confirm != 0):
+		tries := min(d.Tries+1, maxDoublings)
+		if far {
+			tries = 0
+		} else if recheck || bytes.Equal(packed, d.Answer) {
+			tries = d.Tries
+		}
+		*d = doubt{Tries: tries}
+		if differs || recheck {
+			u.Finding.Answer, u.Finding.At, u.Finding.Lapsed = answer.JSON(), b.Now.Unix, lapsed
+			if !lapsed {
+				u.Finding.Votes = sampleOf(found.Votes)
+			}
+			b.startPasses(u, differs)
+		}
+	case far || recheck || d.persists(packed, differs):
+		d.Confirm = b.Now.Unix + 1
+		b.scheduleCheck(u, d.Confirm)
+	}
+}
+
+func (b *Books) wantsRecheck(own sharer) bool { return own.Recheck != 0 && own.Recheck < b.Now.Unix }
+
+// startPasses holds policies against a finding: everyone's if it is news, and otherwise those of whoever had it heard again.
+func (b *Books) startPasses(u *subject, isNews bool) {
+	for i, own := range u.Sharers {
+		if isNews || b.wantsRecheck(own) {
+			w := b.watch(watchName(own.Owner, u.Key))
+			u.Sharers[i].Recheck, w.HasFinding = 0, true
+			b.startPass(w)
+			b.keepWatch(w)
+		}
+	}
+}
+
+// persists takes an answer that is within the tolerance of the finding, and reports whether it is time to hear that surely.
+func (d *doubt) persists(packed []byte, differs bool) bool {
+	if !differs {
+		*d = doubt{Tries: d.Tries}
+		return false
+	}
+	if !bytes.Equal(packed, d.Answer) {
+		d.Answer, d.Streak = packed, 0
+	}
+	d.Streak, d.Unlike = d.Streak+1, d.Unlike+1
+	return d.Streak >= nearStreak<<d.Tries || d.Unlike >= farStreak<<d.Tries
+}

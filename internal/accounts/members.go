@@ -1,0 +1,217 @@
+package accounts
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/shelving"
+)
+
+// mostMisses keeps the rest between claims from overflowing. It is years by then.
+const mostMisses = 12
+
+// A member is what a watch knows of one policy: above all, the last claim that it opened there. An
+// award reaches the policy's events only when it is final, and a window may be days long.
+type member struct {
+	_            struct{}          `cbor:",toarray"`
+	Every        time.Duration     // its pace, which is that of its schedule until well after its cover
+	Question     record.QuestionID // zero once it has ended
+	Began, Award int64             // by the finding that it was opened for
+	Misses       int               // claims for as much that have been heard, if it is still due
+	Unasked      int               // periods behind the finding that are to have a claim before the next rest
+	Rested       int64             // another needs a finding from after this; 0 until one has ended
+	Review       int64             // when the policy is next looked at by itself, or 0
+
+	// Plain means that the claim is open or has brought Award, and that no finding since could bring more. See [prospect].
+	Plain bool
+}
+
+// A class names all of a policy that a ruling reads. A watch keeps its members by class, so that one ruling
+// serves them all. It can be short: whoever made two collide would only fool itself.
+type class [8]byte
+
+func (c *Contract) class() class {
+	digest := record.Hash("class of one", []byte(c.ID))
+	if first := &c.History[0]; len(c.History) == 1 && len(c.Moves) == 0 {
+		times := appendTime(appendTime(appendTime(nil, first.From), first.Until), int64(c.Waiting))
+		digest = record.Hash("class", times, first.Params, c.Watch.Args)
+	}
+	return class(digest[:])
+}
+
+func (c *Contract) memberKey() []byte {
+	return slices.Concat(memberSection.key(watchName(c.Owner, c.Watch.Subject)), c.Watch.Class[:], []byte(c.ID))
+}
+
+// cutMember takes the end of a member's key apart.
+func cutMember(key []byte) (_ class, id string) { return class(key), string(key[len(class{}):]) }
+
+func (b *Books) member(c *Contract) *member {
+	if c.Watch == nil || c.Watch.Class == (class{}) {
+		return nil
+	}
+	return shelving.Decode[member](b.host.Shelf.Get(c.memberKey()))
+}
+
+// Members returns the ids of a few of the policies that share a watch.
+func (b *Books) Members(w *Watch, most int) []string {
+	return slices.Sorted(slices.Values(b.members(w.Owner, w.Subject, most)))
+}
+
+func (b *Books) members(owner string, subject [16]byte, most int) (ids []string) {
+	for _, member := range b.page(memberSection.key(watchName(owner, subject)), "", most) {
+		_, id := cutMember(member.Key)
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// storeWatched stores a contract that is new or has changed, and has it checked on its schedule, if it asks for one.
+// Its schedule must have the class under which it is a member, if it is one.
+func (b *Books) storeWatched(c *Contract) {
+	m := b.member(c)
+	if m != nil {
+		b.host.Shelf.Delete(c.memberKey())
+	}
+	if c.Watch != nil {
+		c.Watch.Class = c.class()
+	}
+	b.store(c)
+	isOnSchedule := c.Watch != nil && b.isOnSchedule(c)
+	switch {
+	case m != nil:
+		if isOnSchedule {
+			b.setPace(c, m, c.Watch.Every)
+		}
+		m.Plain = false
+		b.planReview(c, m, b.Now.Unix)
+		b.put(c.memberKey(), m)
+	case isOnSchedule:
+		b.enter(c, &member{Every: c.Watch.Every})
+	}
+}
+
+// enter makes a policy a member of its watch.
+func (b *Books) enter(c *Contract, m *member) {
+	w := b.watchOf(c)
+	if w == nil {
+		w = &watch{Owner: c.Owner, Subject: c.Watch.Subject}
+	}
+	b.recount(w, m.Every, +1)
+	if w.HasFinding { // its cover may reach back to that
+		b.planReview(c, m, b.Now.Unix)
+	}
+	b.put(c.memberKey(), m)
+}
+
+// leave returns what its watch knew of a policy, or nil if it was no member.
+func (b *Books) leave(c *Contract) *member {
+	m := b.member(c)
+	if m != nil {
+		b.host.Shelf.Delete(c.memberKey())
+		b.recount(b.watchOf(c), m.Every, -1)
+	}
+	return m
+}
+
+// reschedule follows a policy to a new schedule. If that has another subject, it leaves its watch, and returns what that knew of it.
+func (b *Books) reschedule(before, c *Contract) (left *member) {
+	if before.Watch == nil || c.Watch == nil || c.Watch.Subject != before.Watch.Subject {
+		return b.leave(before)
+	}
+	c.Watch.Class = before.Watch.Class
+	return nil
+}
+
+// setPace leaves it to its caller to store the member.
+func (b *Books) setPace(c *Contract, m *member, every time.Duration) {
+	if m.Every != every {
+		w := b.watchOf(c)
+		b.recount(w, every, +1)
+		b.recount(w, m.Every, -1)
+		m.Every = every
+	}
+}
+
+// reconsider has a policy held against its watch's finding in one of the next blocks.
+func (b *Books) reconsider(c *Contract) {
+	if m := b.member(c); m != nil {
+		b.planReview(c, m, b.Now.Unix)
+		b.put(c.memberKey(), m)
+	}
+}
+
+// planReview has a policy held against the finding at some time, unless it will be before then. Its caller stores the member.
+func (b *Books) planReview(c *Contract, m *member, at int64) {
+	at = max(at, b.Now.Unix+1)
+	if m.Review == 0 || at < m.Review {
+		m.Review = at
+		b.schedule(at, reviewChore, c.Owner+"\x00"+c.ID)
+	}
+}
+
+// An ending is how a question ended.
+type ending int
+
+const (
+	answered ending = iota
+	undecided
+	faulted
+)
+
+// Undetermined takes the news that a question has ended with no answer.
+func (b *Books) Undetermined(ask *Ask, byFault bool) {
+	if byFault {
+		b.claimEnded(ask, faulted)
+	} else {
+		b.claimEnded(ask, undecided)
+	}
+}
+
+// claimant returns the member whose latest claim a question is, or nil.
+func (b *Books) claimant(ask *Ask) (*Contract, *member) {
+	if ask.App != Watcher {
+		return nil, nil
+	}
+	c := b.Peek(ask.Contract)
+	if m := b.member(c); m != nil && m.Question == ask.ID {
+		return c, m
+	}
+	return nil, nil
+}
+
+// claimEnded leaves it to the policy's events to say what it has had.
+func (b *Books) claimEnded(ask *Ask, how ending) {
+	if c, m := b.claimant(ask); m != nil {
+		m.Plain = false
+		m.rest(how, b.Now.Unix, c.Watch.Every)
+		b.planReview(c, m, b.Now.Unix)
+		b.put(c.memberKey(), m)
+	}
+}
+
+// fulfil ends a plain claim that has been awarded all that it was opened for, which leaves nothing to review. It reports whether this was one.
+func (b *Books) fulfil(ask *Ask, e *event, award int64) bool {
+	c, m := b.claimant(ask)
+	if m == nil || !m.Plain || award < m.Award || !e.includes(ask.Case.Template().IncidentAt(m.Began)) {
+		return false
+	}
+	m.rest(answered, b.Now.Unix, c.Watch.Every)
+	b.put(c.memberKey(), m)
+	return true
+}
+
+// rest follows the end of a claim, whose hearing may have found less than the watch did. Then another is opened, but only once a sure
+// count has found the same again. So that a close call is not heard until luck pays it, the watch rests first, four times
+// as long after each miss. A fault is no miss, and a first answer that differs may be a passing mistake, so those need no rest.
+func (m *member) rest(how ending, now int64, every time.Duration) {
+	m.Question, m.Rested = record.QuestionID{}, now
+	if how == undecided {
+		m.Misses = max(m.Misses, 1)
+	}
+	if how != faulted && m.Unasked == 0 {
+		m.Rested += every.Milliseconds() * (1<<(2*m.Misses) - 1)
+		m.Misses = min(m.Misses+1, mostMisses)
+	}
+}
