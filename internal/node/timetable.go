@@ -14,7 +14,7 @@ import (
 //
 // While blocks are quick to apply, a proposer waits for the responses to the last, and a step is one block. But that wait
 // grows with the load, and a longer block holds more. So under load it proposes at once: each block is applied while the
-// next is voted on, and all that a validator has to say leaves at the last call for the one after.
+// next is voted on, and all that a validator has to say leaves in time for the one after.
 //
 // Each proposer goes by its own machine, so the network changes from one way to the other by degrees.
 
@@ -23,8 +23,14 @@ func (n *node) gather(ctx context.Context, height uint64) {
 	const slower = 3 // than this node, the last responses may be
 	began := time.Now()
 	deadline, _ := ctx.Deadline()
-	if n.working.Load() != nil && slower*n.metrics.laps.applying() < deadline.Sub(began) {
+	switch allowed := deadline.Sub(began); {
+	case n.working.Load() == nil: // It does not know whom to expect.
+	case slower*n.metrics.laps.applying() < allowed:
 		n.replica.AwaitResponses(ctx, height-1, n.home.Settings.Self)
+	default: // Those to the block before were sent in time, and may only be waiting to be read.
+		briefly, cancel := context.WithTimeout(ctx, allowed/6)
+		defer cancel()
+		n.replica.AwaitResponses(briefly, max(height, 2)-2, n.home.Settings.Self)
 	}
 	n.metrics.gatherSeconds.Observe(time.Since(began).Seconds())
 }
@@ -37,6 +43,7 @@ func (n *node) onBlockMade() {
 func (n *node) onProposed(b order.Block) {
 	n.metrics.laps.end(n.metrics.partsSeconds)
 	replace(n.proposals, b)
+	n.outbox.FirstCall(b.Height)
 }
 
 func (n *node) onLastCall() {

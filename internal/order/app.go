@@ -201,7 +201,8 @@ func (a *app) onStep(rs cstypes.RoundState) {
 }
 
 func (a *app) onVote(v *types.Vote) {
-	if bytes.Equal(v.ValidatorAddress, a.address) && a.signer.hasNotSigned(v) {
+	own := bytes.Equal(v.ValidatorAddress, a.address)
+	if own && a.signer.hasNotSigned(v) {
 		a.signer.onStrayVote(v)
 	}
 	if v.Type == cmtproto.PrevoteType {
@@ -209,7 +210,7 @@ func (a *app) onVote(v *types.Vote) {
 	} else if rs := a.roundState(); v.Height == rs.Height {
 		discardBitmap(rs.Votes.Precommits(v.Round)) // It is drawn for each precommit that comes late.
 	}
-	a.gossip.onVote(a.roundState(), v)
+	a.gossip.onVote(a.roundState(), v, own)
 }
 
 // onVoting returns the time for a vote. The next header's time is the median of those in the

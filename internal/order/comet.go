@@ -206,7 +206,8 @@ func (c *Comet) start() error {
 	go inquiries.run()
 	go c.courier.run()
 	go c.gossip.catchUp()
-	go c.gossip.sift()
+	go c.gossip.sift(c.gossip.sieve)
+	go c.gossip.sift(c.gossip.told)
 	go c.reviveHaltedLog()
 	return nil
 }

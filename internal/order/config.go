@@ -74,8 +74,8 @@ type Config struct {
 	// and may wait for more to be offered. It must return when ctx ends.
 	Gather func(ctx context.Context, height uint64)
 
-	// Made, if set, hears that a round's block has been made. Nothing that is appended from then on lands any sooner than if it
-	// waited for LastCall, which comes when the round's last votes begin. Gossip waits for both, and neither may call the log.
+	// Made, if set, hears that a round's block has been made. LastCall hears that the round's last
+	// votes have begun, and so that the next block soon will be. Gossip waits for both, and neither may call the log.
 	Made, LastCall func()
 
 	// Proposed, if set, sees a block that is about to be voted on, and so will
@@ -110,6 +110,8 @@ type Watcher interface {
 	Wrote(took time.Duration, toSign bool)
 	// RoundFailed reports that this node left a round with no block.
 	RoundFailed()
+	// TellerLate reports that this node flooded votes, since their step did not end in time.
+	TellerLate()
 	// Decided reports a block, and how long it came after the last.
 	Decided(b Block, after time.Duration)
 	// Banned reports a member that sent junk. It may be called concurrently.
@@ -120,6 +122,7 @@ type unwatched struct{}
 
 func (unwatched) Wrote(time.Duration, bool)    {}
 func (unwatched) RoundFailed()                 {}
+func (unwatched) TellerLate()                  {}
 func (unwatched) Decided(Block, time.Duration) {}
 func (unwatched) Banned(int)                   {}
 

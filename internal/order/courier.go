@@ -17,7 +17,7 @@ import (
 const (
 	// lookahead is how many turns before its own a proposer is asked whether it
 	// is there. The question also opens the link in good time.
-	lookahead = 3
+	lookahead = 4
 	// A node that gets nothing into missedTurns blocks in a row may be far from the others, and acts so for farTurns.
 	missedTurns, farTurns = 3, 200
 	// While a round stands still, offers are repeated this often.
@@ -139,11 +139,11 @@ func (c *courier) run() {
 }
 
 // askProposers asks those of the coming turns whether they are there. While all goes well each is asked
-// only twice, and not in its own turn, or it would be answering every member just as it should be making its block.
+// only once, well before its turn, or it would be answering every member just as it should be making its block.
 func (c *courier) askProposers(was, at position) {
 	well := was.height > 0 && was.round == 0 && at == position{height: was.height + 1}
 	for ahead := range int64(lookahead + 1) {
-		if r := c.routeAt(at.height+ahead, at.turn()+ahead); !well || ahead == lookahead || ahead == 1 || r.owesAnswer() {
+		if r := c.routeAt(at.height+ahead, at.turn()+ahead); !well || ahead == lookahead || r.owesAnswer() {
 			r.ask(position{})
 		}
 	}
@@ -287,6 +287,10 @@ func (c *courier) receive(link *mesh.Link, f frame) error {
 	case f.kind() == kindAsk:
 		c.followRollCalls(link, f.at())
 		return cmp.Or(c.conduct.charge(link, f), link.Write(c.standFor(link).frame()))
+	case f.kind() == kindVote:
+		if news, err := c.gossip.admitTold(link, f); news || err != nil {
+			return err
+		}
 	case isChange(tx):
 		if c.openMotion() == nil && c.changes.Allow() {
 			_ = c.move(c.chain.latest(), tx, false) // It may merely be late.

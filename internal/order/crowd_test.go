@@ -25,7 +25,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
-// wave is the time over which one step's votes arrive.
+// wave is the time that one step's votes take.
 const wave = 80 * time.Millisecond
 
 // A crowd plays all the members but one, as that one sees them. It plays only first
@@ -59,7 +59,7 @@ func newCrowd(cfg Config, keys []ed25519.PrivateKey) *crowd {
 		if i == cfg.Self {
 			continue
 		}
-		n, onLink := &neighbour{has: map[packedVote]bool{}}, func() {}
+		n, onLink := &neighbour{}, func() {}
 		if slices.Contains(calls, i) || slices.Contains(callers, i) {
 			linked.Add(1)
 			c.neighbours, onLink = append(c.neighbours, n), sync.OnceFunc(linked.Done)
@@ -67,7 +67,7 @@ func newCrowd(cfg Config, keys []ed25519.PrivateKey) *crowd {
 		gossip := func(link *mesh.Link) {
 			defer link.Close()
 			onLink()
-			go n.speak(link, c.rest())
+			go n.speak(link)
 			c.listen(link, n)
 		}
 		m := sure(mesh.Listen(member.Addr, keys[i]))
@@ -85,8 +85,6 @@ func newCrowd(cfg Config, keys []ed25519.PrivateKey) *crowd {
 	return c
 }
 
-func (c *crowd) rest() time.Duration { return restAmong(len(c.keys)) }
-
 func (c *crowd) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(r.Txs)), AppHash: c.chain.past(r.Height + 1)}, nil
 }
@@ -101,8 +99,6 @@ func (c *crowd) listen(link *mesh.Link, n *neighbour) {
 		case kindStatus:
 			c.reached.Store(max(c.reached.Load(), f.at().height))
 			n.send(newFrame(kindStatus, f.at(), []byte{0}))
-		case kindVote, kindVotes:
-			n.onVotes(sure(votesIn(f, nil)))
 		case kindPull:
 			c.mu.Lock()
 			for i, part := range c.parts {
@@ -127,7 +123,7 @@ func (c *crowd) takeOffers(link *mesh.Link) {
 			continue
 		}
 		c.mu.Lock()
-		if id := idOf(f.body()); !c.taken[id] {
+		if id := idOf(f.body()); f.kind() != kindVote && !c.taken[id] {
 			c.taken[id], c.offers = true, append(c.offers, f.body())
 		}
 		c.mu.Unlock()
@@ -156,7 +152,9 @@ func (c *crowd) run(entryBytes int) {
 		const pace = 100 * time.Millisecond
 		time.Sleep(time.Until(began.Add(pace + wave/2)))
 		c.propose(at, id, parts)
-		c.flood(time.Now().Add(wave/2+3*c.rest()), prevotes, precommits)
+		time.Sleep(wave)
+		c.tally(at, prevotes)
+		c.tally(at, precommits)
 
 		last = &types.Commit{Height: at.height, BlockID: id, Signatures: slices.Repeat([]types.CommitSig{types.NewCommitSigAbsent()}, r.size())}
 		for _, v := range precommits[:r.supermajority()] {
@@ -216,49 +214,20 @@ func (c *crowd) propose(at position, block types.BlockID, parts *types.PartSet) 
 	}
 }
 
-// flood has each vote reach all the neighbours at about one time, in a wave for each step.
-func (c *crowd) flood(start time.Time, steps ...[]*types.Vote) {
-	for _, n := range c.neighbours {
-		n.mu.Lock()
-		clear(n.has)
-		n.mu.Unlock()
-	}
-	for _, votes := range steps {
-		for _, v := range votes {
-			packed, near := packVote(v), start.Add(rand.N(wave))
-			for _, n := range c.neighbours {
-				n.relay(timedVote{near.Add(rand.N(2 * c.rest())), &packed})
-			}
-		}
-		start = start.Add(wave)
+// tally has a majority come from two neighbours, and leaves the rest to the real node, as a flood does on average.
+func (c *crowd) tally(at position, votes []*types.Vote) {
+	time.Sleep(wave)
+	r := c.chain.latest()
+	f := tallyFrame(r, at, c.keys[r.proposer(at.turn())], packed(votes[:r.supermajority()]...).body())
+	for _, n := range c.neighbours[:2] {
+		n.send(f)
 	}
 }
 
-// A neighbour is one of the real node's gossip peers. Like a real one, it rests between writes, and sends no vote back.
+// A neighbour is one of the real node's gossip peers.
 type neighbour struct {
 	mu     sync.Mutex
-	has    map[packedVote]bool
 	frames [][]byte
-	votes  []timedVote
-}
-
-type timedVote struct {
-	at   time.Time
-	vote *packedVote
-}
-
-func (n *neighbour) onVotes(votes []packedVote) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, v := range votes {
-		n.has[v] = true
-	}
-}
-
-func (n *neighbour) relay(v timedVote) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.votes = append(n.votes, v)
 }
 
 func (n *neighbour) send(frames ...frame) {
@@ -269,23 +238,17 @@ func (n *neighbour) send(frames ...frame) {
 	}
 }
 
-func (n *neighbour) speak(link *mesh.Link, rest time.Duration) {
-	for link.Write(n.takeDue(time.Now())...) == nil {
+func (n *neighbour) speak(link *mesh.Link) {
+	const rest = 10 * time.Millisecond
+	for link.Write(n.takeDue()...) == nil {
 		time.Sleep(rest*3/4 + rand.N(rest/2))
 	}
 }
 
-func (n *neighbour) takeDue(now time.Time) (frames [][]byte) {
+func (n *neighbour) takeDue() (frames [][]byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	var due []*packedVote
-	n.votes = slices.DeleteFunc(n.votes, func(v timedVote) bool {
-		if v.at.Before(now) && !n.has[*v.vote] {
-			due = append(due, v.vote)
-		}
-		return v.at.Before(now)
-	})
-	frames, n.frames = append(n.frames, voteFrames(due)...), nil
+	frames, n.frames = n.frames, nil
 	return frames
 }
 

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ const (
 	kindVotes                    // several validators' votes for one choice; see votes.go
 	kindSupply                   // a stripe that the sender has, or is being sent
 	kindWhole                    // says that the sender has all of this round's block
+	kindTally                    // a kindVotes under the signature of its round's proposer; see teller.go
 )
 
 // A position is a round of a height.
@@ -65,7 +67,7 @@ const (
 )
 
 var (
-	offerLimits   = limits{kindAsk: 0, kindOffer: 1 + MaxEntryBytes, kindUrgent: 1 + MaxEntryBytes}
+	offerLimits   = limits{kindAsk: 0, kindVote: maxSignedBytes, kindOffer: 1 + MaxEntryBytes, kindUrgent: 1 + MaxEntryBytes}
 	standLimits   = limits{kindStand: lockBytes}
 	inquiryLimits = limits{kindInquiry: 1000 * listedBytes}
 	epochLimits   = limits{kindHandover: maxHandoverBytes, kindNewest: maxHandoverBytes}
@@ -83,7 +85,8 @@ func gossipLimits(numbers int) limits {
 	return limits{
 		kindStatus: 1, kindPull: len(stripe{}), kindSupply: len(stripe{}), kindWhole: 0, kindWant: 0, kindServed: 0, kindPruned: 0,
 		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: majorityBytes, kindCommit: majorityBytes,
-		kindVotes: choiceBytes + numbers*rowBytes, kindPart: maxPartBytes, kindDecided: maxDecidedBytes, kindDemand: demandHeaderBytes + maxDemanded,
+		kindVotes: choiceBytes + numbers*rowBytes, kindTally: ed25519.SignatureSize + choiceBytes + numbers*rowBytes,
+		kindPart: maxPartBytes, kindDecided: maxDecidedBytes, kindDemand: demandHeaderBytes + maxDemanded,
 	}
 }
 

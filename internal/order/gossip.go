@@ -21,13 +21,16 @@ import (
 // front of the shelf, so whatever one honest node holds reaches the others.
 type gossip struct {
 	*Comet
-	seed    maphash.Seed
-	sieve   sieve
-	checked *checked
+	seed        maphash.Seed
+	sieve, told *sieve // for the votes that peers pass on, and those that come to this node as their teller
+	checked     *checked
 	// intake is held while a proposal or a part, already decoded, is handed to
 	// consensus, so that no part can overtake its proposal. It also guards the part sets.
 	intake sync.Mutex
 	joined []byte // room in which to check a whole block
+	// passing is held while checked votes go to the shelf and to consensus, so that
+	// both take the same one from a validator that has cast two.
+	passing sync.Mutex
 	// checkingDemand keeps links that bring the same demands at once from each checking them.
 	checkingDemand sync.Mutex
 
@@ -52,6 +55,7 @@ type shelf struct {
 	voted   map[voterSlot]bool
 	turnout map[slot]int // how many have
 
+	telling
 	spreads [stripedRounds]spread
 	demands *demands // which are also of use at the next height
 }
@@ -82,7 +86,7 @@ type item struct {
 
 func newGossip(c *Comet, at position) *gossip {
 	return &gossip{
-		Comet: c, seed: maphash.MakeSeed(), sieve: sieve{wake: make(chan struct{}, 1), taken: map[voteHead]int{}}, checked: newChecked(),
+		Comet: c, seed: maphash.MakeSeed(), sieve: newSieve(atOnce), told: newSieve(keptBack), checked: newChecked(),
 		at: at, news: time.Now(), pruned: map[mesh.Key]pruning{}, open: newShelf(at.height), previous: newShelf(0),
 	}
 }
@@ -91,6 +95,7 @@ func newShelf(height int64) *shelf {
 	return &shelf{
 		height: height, seen: map[itemID]*item{}, blocks: map[int32]*proposed{}, fresh: map[mesh.Key]int{},
 		shown: map[majority]bool{}, voted: map[voterSlot]bool{}, turnout: map[slot]int{}, demands: newDemands(),
+		telling: telling{tallied: map[slot]bool{}, rows: map[voteHead][]byte{}},
 	}
 }
 
@@ -138,13 +143,18 @@ func (g *gossip) announce() {
 	g.wakePeers()
 }
 
-// onVote takes each vote that consensus has counted. One that the sieve has not shelved, such as this node's own, leaves at once.
-func (g *gossip) onVote(rs *cstypes.RoundState, v *types.Vote) {
+// onVote takes each vote that consensus has counted. One that the sieve has not shelved leaves at once, for its teller if it is this node's own.
+func (g *gossip) onVote(rs *cstypes.RoundState, v *types.Vote, own bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if it := g.shelveVote(v); it != nil {
 		it.frame = newFrame(kindVote, position{v.Height, v.Round}, encode(v.ToProto()))
-		g.wakePeers()
+		when := atOnce
+		if own {
+			when = g.tell(v, it.frame)
+		}
+		g.passOn(it, slotOf(v).slot, when)
+		g.wakePeers() // Demands leave with a vote, wherever that goes.
 	}
 	if v.Height == rs.Height && v.Round < rs.Round {
 		g.showMajorities(rs, v.Round)
@@ -174,7 +184,7 @@ func (g *gossip) idOfVote(v packedVote) itemID { return itemID(maphash.Comparabl
 // find returns a message's item, and adds it if need be.
 func (s *shelf) find(id itemID) (it *item, known bool) {
 	if it, known = s.seen[id]; !known {
-		it = &item{holders: make([]*peer, 0, usualPeers)}
+		it = &item{}
 		s.seen[id] = it
 	}
 	return it, known
@@ -182,6 +192,15 @@ func (s *shelf) find(id itemID) (it *item, known bool) {
 
 // makePlace shelves an item for the caller to fill. It returns nil if the message is shelved already, or of another height.
 func (g *gossip) makePlace(height int64, id itemID) *item {
+	it := g.reserve(height, id)
+	if it != nil {
+		g.open.items = append(g.open.items, it)
+	}
+	return it
+}
+
+// reserve is makePlace, but the caller adds the item to those that peers are sent.
+func (g *gossip) reserve(height int64, id itemID) *item {
 	if height != g.open.height {
 		return nil
 	}
@@ -189,7 +208,7 @@ func (g *gossip) makePlace(height int64, id itemID) *item {
 	if it.shelved {
 		return nil
 	}
-	it.shelved, g.open.items, g.news = true, append(g.open.items, it), time.Now()
+	it.shelved, g.news = true, time.Now()
 	return it
 }
 
@@ -200,12 +219,13 @@ func (g *gossip) shelve(f frame) {
 	}
 }
 
-// shelveVote is makePlace for a vote.
+// shelveVote is reserve for a vote.
 func (g *gossip) shelveVote(v *types.Vote) *item {
-	it := g.makePlace(v.Height, g.idOfVote(packVote(v)))
+	it := g.reserve(v.Height, g.idOfVote(packVote(v)))
 	if place := slotOf(v); it != nil && !g.open.voted[place] {
 		g.open.voted[place] = true
 		g.open.turnout[place.slot]++
+		g.count(v)
 	}
 	if g.open.turnout[slot{g.at.height, g.at.round, cmtproto.PrevoteType}] >= g.chain.at(g.at.height).supermajority() {
 		g.callLast()
@@ -214,7 +234,7 @@ func (g *gossip) shelveVote(v *types.Vote) *item {
 }
 
 // shelveFirsts shelves checked votes, but for a validator's second in one step. Only consensus knows if that is of use.
-func (g *gossip) shelveFirsts(votes []*types.Vote) {
+func (g *gossip) shelveFirsts(when haste, votes []*types.Vote) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, v := range votes {
@@ -224,6 +244,7 @@ func (g *gossip) shelveFirsts(votes []*types.Vote) {
 			}
 		} else if it := g.shelveVote(v); it != nil {
 			it.vote = new(packVote(v))
+			g.passOn(it, slotOf(v).slot, when)
 		}
 	}
 }

@@ -94,7 +94,7 @@ func (g *gossip) addMajority(at position, step cmtproto.SignedMsgType, packed *c
 		return false, errForged
 	}
 	expectMajority(rs.Votes, votes[0])
-	g.pass(votes...)
+	g.pass(atOnce, votes...)
 	return true, nil
 }
 

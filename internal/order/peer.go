@@ -178,6 +178,8 @@ func (g *gossip) receive(p *peer, f frame) (news bool, err error) {
 		return g.ingest(f)
 	case kindVote, kindVotes:
 		return g.admitVotes(p, f)
+	case kindTally:
+		return g.admitTally(p, f)
 	case kindProposal:
 		return g.admitProposal(p, f)
 	case kindPart:

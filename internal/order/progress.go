@@ -26,6 +26,7 @@ type moment struct {
 	heightSince, roundSince  time.Time
 	roundLimit, proposeLimit time.Duration // how long this round, and a proposal, may take
 	answerLimit              time.Duration // that of the round, without the time for making and spreading a block
+	tellerLimit              time.Duration // that of one step's votes, before they are flooded
 }
 
 // begun reports whether the round has stopped waiting for entries.
@@ -129,5 +130,6 @@ func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int6
 	}
 	p.now.position, p.now.step, p.now.lock = at, step, lockOf(rs)
 	p.now.proposeLimit, p.now.roundLimit = unit, unit+time.Duration(at.round)*unit/2
+	p.now.tellerLimit = leastTimeout + p.voting/2 // Tellers that dawdle raise that average, so it must count for less than they add.
 	p.now.answerLimit = p.now.roundLimit - p.gathering - p.slack
 }

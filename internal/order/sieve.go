@@ -23,15 +23,17 @@ const spareAfter = 8
 // A first round's last third of votes for one choice tell nobody anything, since this node has passed on a majority. They wait,
 // and most often the height ends first. A peer does need them if some validator has voted twice, so after any sign of that none waits.
 type sieve struct {
-	wake chan struct{}
-	// passing is held while checked votes go to the shelf and to consensus, so that
-	// both take the same one from a validator that has cast two.
-	passing sync.Mutex
-	wary    atomic.Bool // this run has seen a forged vote, or two for one step
+	wake  chan struct{}
+	haste haste
+	wary  atomic.Bool // this run has seen a forged vote, or two for one step
 
 	mu      sync.Mutex
 	waiting []brought
 	taken   map[voteHead]int
+}
+
+func newSieve(h haste) *sieve {
+	return &sieve{wake: make(chan struct{}, 1), haste: h, taken: map[voteHead]int{}}
 }
 
 // brought are the new votes of one frame.
@@ -43,7 +45,10 @@ type brought struct {
 }
 
 // restAmong is the least time between groups, among so many validators.
-func restAmong(validators int) time.Duration {
+func (s *sieve) restAmong(validators int) time.Duration {
+	if s.haste == keptBack { // It sends no packets, and everybody waits for it.
+		return time.Millisecond
+	}
 	return time.Millisecond + time.Duration(validators)*25*time.Microsecond
 }
 
@@ -133,33 +138,35 @@ func (g *gossip) addVote(v *types.Vote) error {
 	if !g.checked.check(g.chain, v)[0] {
 		return errForged
 	}
-	g.pass(v)
+	g.pass(atOnce, v)
 	return nil
 }
 
-// sift runs the sieve. After each group it also sends whatever else has been shelved without haste.
-func (g *gossip) sift() {
+// sift runs a sieve. After each group it also sends whatever else has been shelved without haste.
+func (g *gossip) sift(s *sieve) {
 	for spare := time.NewTimer(0); ; {
 		select {
 		case <-g.ctx.Done():
 			return
-		case <-g.sieve.wake:
+		case <-s.wake:
 		case <-spare.C:
 		}
 		now := g.progress.get()
 		r := g.chain.at(now.height)
-		next := time.Now().Add(restAmong(r.size()))
-		votes, links, left := g.sieve.take(now, r.supermajority())
+		next := time.Now().Add(s.restAmong(r.size()))
+		votes, links, left := s.take(now, r.supermajority())
 		if left {
 			spare.Reset(now.spareWait())
 		}
-		g.siftGroup(votes, links)
-		g.announce()
+		g.siftGroup(s.haste, votes, links)
+		if s.haste == atOnce {
+			g.announce()
+		}
 		time.Sleep(time.Until(next))
 	}
 }
 
-func (g *gossip) siftGroup(votes []*types.Vote, links []*mesh.Link) {
+func (g *gossip) siftGroup(when haste, votes []*types.Vote, links []*mesh.Link) {
 	good := make([]*types.Vote, 0, len(votes))
 	for i, genuine := range g.checked.check(g.chain, votes...) {
 		if genuine {
@@ -170,15 +177,15 @@ func (g *gossip) siftGroup(votes []*types.Vote, links []*mesh.Link) {
 			g.sieve.beWary()
 		}
 	}
-	g.pass(good...)
+	g.pass(when, good...)
 }
 
 // pass gives checked votes to consensus. Each validator's first in a step is shelved
 // at once, so that peers do not wait while consensus syncs its disk or checks a block.
-func (g *gossip) pass(votes ...*types.Vote) {
-	g.sieve.passing.Lock()
-	defer g.sieve.passing.Unlock()
-	g.shelveFirsts(votes)
+func (g *gossip) pass(when haste, votes ...*types.Vote) {
+	g.passing.Lock()
+	defer g.passing.Unlock()
+	g.shelveFirsts(when, votes)
 	for _, v := range votes {
 		_, _ = g.consensus.AddVote(v, fromPeer) // It only queues the vote.
 	}

@@ -78,11 +78,15 @@ func votesIn(f frame, room []packedVote) ([]packedVote, error) {
 		}
 		return append(room[:0], packVote(v)), nil
 	}
-	body := f.body()
+	return rowsIn(f.at(), f.body(), room)
+}
+
+// rowsIn is votesIn for the body of a kindVotes.
+func rowsIn(at position, body []byte, room []packedVote) ([]packedVote, error) {
 	if len(body) <= choiceBytes || (len(body)-choiceBytes)%rowBytes != 0 {
 		return nil, errMalformed
 	}
-	head, votes := voteHead{f.at(), [choiceBytes]byte(body)}, room[:0]
+	head, votes := voteHead{at, [choiceBytes]byte(body)}, room[:0]
 	for row := range slices.Chunk(body[choiceBytes:], rowBytes) {
 		votes = append(votes, packedVote{head, [rowBytes]byte(row)})
 	}

@@ -79,7 +79,8 @@ type Outbox struct {
 	launching    bool // a batch has been taken since the last block, and may not be among the flights yet
 	holds        int
 	heldUntil    time.Time
-	lastCallBy   time.Time // while no batch can gain by leaving sooner: when to stop waiting for that
+	callBy       time.Time // while no batch can gain by leaving sooner: when to stop waiting for a call
+	answered     bool      // a batch has been taken since the last block was made
 	prompt       bool      // the last block applied held a response to the one before
 
 	doubted   map[string]int // by signature: how many waiting copies of an appeal are not to be demanded
@@ -252,25 +253,6 @@ func (o *Outbox) Hold() (release func()) {
 	})
 }
 
-// TooLate says that the next block has been made. Records then gather until [Outbox.LastCall].
-func (o *Outbox) TooLate() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.lastCallBy = time.Now().Add(blockPatience)
-}
-
-// LastCall says that a block may be made as soon as a batch can reach its proposer. Whatever
-// is ready leaves now, unless proposers are waiting for this node's responses, with which it can go.
-func (o *Outbox) LastCall() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.lastCallBy = time.Time{}
-	if !o.due.IsZero() && !o.prompt {
-		o.due, o.heldUntil = time.Now(), time.Time{}
-	}
-	o.nudge()
-}
-
 func (o *Outbox) sendBy(t time.Time) {
 	if o.due.IsZero() || t.Before(o.due) {
 		o.due = t
@@ -316,8 +298,8 @@ func (o *Outbox) take(now time.Time) (batch *record.Batch, next time.Time) {
 	if now.Before(o.due) {
 		return nil, o.due
 	}
-	if now.Before(o.lastCallBy) {
-		return nil, o.lastCallBy
+	if now.Before(o.callBy) {
+		return nil, o.callBy
 	}
 	if o.holds > 0 && now.Before(o.heldUntil) {
 		return nil, o.heldUntil
@@ -345,6 +327,6 @@ func (o *Outbox) take(now time.Time) (batch *record.Batch, next time.Time) {
 	if batch.Len() == 0 {
 		return nil, time.Time{}
 	}
-	o.lastSent, o.launching = now, true
+	o.lastSent, o.launching, o.answered = now, true, true
 	return batch, time.Time{}
 }

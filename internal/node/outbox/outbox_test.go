@@ -315,21 +315,24 @@ func share(height uint64) record.Records {
 	return record.Records{Shares: []record.Share{{Height: height, Signature: make([]byte, 48)}}}
 }
 
-func TestAResponseThatIsTooLateLeavesWithAllElseAtTheLastCall(t *testing.T) {
+func TestAResponseThatIsTooLateLeavesWithAllElseWhenItIsCalled(t *testing.T) {
 	run(t, func(d *rig) {
 		d.greet()
 		d.TooLate()
 		d.Say(share(d.height))
 		d.sent(blockPatience/4, 0)
 		d.Say(commit(1))
-		d.LastCall()
+		d.FirstCall(d.height + 1)
 		if batch := d.sent(0, 1)[0].Batch; len(batch.Shares) != 1 || len(batch.Commits) != 1 {
 			t.Errorf("the batch has %+v", batch.Records)
 		}
+		d.Say(commit(2))
+		d.LastCall()
+		d.sent(linger, 0)
 
 		d.TooLate()
 		d.Say(share(d.height))
-		d.sent(blockPatience, 1) // though no last call came
+		d.sent(blockPatience, 1) // though no call came
 	})
 }
 
@@ -338,8 +341,9 @@ func TestWhatIsReadyDoesNotWaitForABlockThatIsSlowToApply(t *testing.T) {
 		d.greet()
 		d.Say(commit(1))
 		d.sent(0, 1)
+		d.TooLate()
 		d.Say(commit(2))
-		d.Hold()
+		d.FirstCall(d.height + 2)
 		d.sent(linger, 0)
 		d.LastCall()
 		d.sent(0, 1)

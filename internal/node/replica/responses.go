@@ -29,15 +29,14 @@ func (r *responses) onOffer(batch *record.Batch) {
 }
 
 func (r *responses) onBlock(b *Block) {
-	expected := map[record.Validator]bool{}
-	for _, batch := range b.Batches {
-		if len(batch.Shares) > 0 && batch.Height+2 >= b.Height {
-			expected[batch.From] = true
-		}
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.expected = expected
+	r.expected = map[record.Validator]bool{}
+	for _, batch := range b.Batches {
+		if len(batch.Shares) > 0 && batch.Height+2 >= b.Height {
+			r.expected[batch.From], r.offered[batch.From] = true, max(r.offered[batch.From], batch.Height)
+		}
+	}
 }
 
 func (r *responses) noneNeeded(height uint64) {

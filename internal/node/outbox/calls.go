@@ -1,0 +1,37 @@
+package outbox
+
+import "time"
+
+// A proposer that does not wait for responses takes whatever has reached it when the block before is
+// decided. So the best time to send is as late as will still do, while that block is being voted on.
+
+// TooLate says that a block has been made. Records then gather until they are called for the next.
+func (o *Outbox) TooLate() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.callBy, o.answered = time.Now().Add(blockPatience), false
+}
+
+// FirstCall says that the block at height is being voted on. What is ready leaves now, unless a response to the one before is yet to join it.
+func (o *Outbox) FirstCall(height uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.call(o.height+1 >= height)
+}
+
+// LastCall says that those votes are ending. If nothing has left since the block was made, what is ready waits no longer.
+func (o *Outbox) LastCall() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.heldUntil = time.Time{}
+	o.call(true)
+}
+
+// call hurries nothing while proposers wait for this node's responses, with which all else can go.
+func (o *Outbox) call(hurry bool) {
+	o.callBy = time.Time{}
+	if hurry && !o.answered && !o.prompt && !o.due.IsZero() {
+		o.due = time.Now()
+	}
+	o.nudge()
+}
