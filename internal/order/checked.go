@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
@@ -48,17 +49,28 @@ func (c *checked) check(epochs *chain, votes ...*types.Vote) (genuine []bool) {
 	return genuine
 }
 
-func (c *checked) has(key cmted.PubKey, message, signature []byte) bool {
+// checkAhead checks together those of a commit's signatures that this node has not seen. Consensus judges the commit.
+func (c *checked) checkAhead(epochs *chain, commit *types.Commit) {
+	var unseen []*types.Vote
+	for i, s := range commit.Signatures[:min(len(commit.Signatures), epochs.at(commit.Height).size())] {
+		if _, seen := c.find(s.Signature); !seen {
+			unseen = append(unseen, commit.GetVote(int32(i)))
+		}
+	}
+	c.check(epochs, slices.DeleteFunc(unseen, func(v *types.Vote) bool { return !wellFormed(v) })...)
+}
+
+func (c *checked) find(signature []byte) (signed keyAndMessage, ok bool) {
 	if len(signature) != ed25519.SignatureSize {
-		return false
+		return signed, false
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	signed, ok := c.good[[ed25519.SignatureSize]byte(signature)]
+	signed, ok = c.good[[ed25519.SignatureSize]byte(signature)]
 	if !ok {
 		signed, ok = c.older[[ed25519.SignatureSize]byte(signature)]
 	}
-	return ok && bytes.Equal(signed.key, key) && bytes.Equal(signed.message, message)
+	return signed, ok
 }
 
 // age begins a new height.
@@ -79,6 +91,7 @@ func (c *checked) lend(validators *types.ValidatorSet) *types.ValidatorSet {
 	for _, v := range set.Validators {
 		v.PubKey = checkedKey{v.PubKey.(cmted.PubKey), c}
 	}
+	set.Proposer = set.Validators[0] // CometBFT asks it for the type of all keys. Nothing else asks this set for one.
 	return set
 }
 
@@ -88,6 +101,12 @@ type checkedKey struct {
 	checked *checked
 }
 
+// Type is none that CometBFT knows, or it would check a commit's signatures by itself, and not ask.
+func (checkedKey) Type() string { return "checked ed25519" }
+
 func (k checkedKey) VerifySignature(message, signature []byte) bool {
-	return k.checked.has(k.PubKey, message, signature) || k.PubKey.VerifySignature(message, signature)
+	if signed, ok := k.checked.find(signature); ok && bytes.Equal(signed.key, k.PubKey) && bytes.Equal(signed.message, message) {
+		return true
+	}
+	return k.PubKey.VerifySignature(message, signature)
 }

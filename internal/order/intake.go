@@ -225,6 +225,7 @@ func (g *gossip) wellEncoded(height int64, raw []byte) bool {
 	if err != nil || last.Height != height-1 || !last.BlockID.Equals(header.LastBlockID) || !g.namesItsRound(last) {
 		return false
 	}
+	g.checked.checkAhead(g.chain, last)
 	return bytes.Equal(hollow, encode(&cmtproto.Block{Header: *header.ToProto(), LastCommit: last.ToProto()}))
 }
 

@@ -109,11 +109,14 @@ type lent struct {
 	validators *types.ValidatorSet
 }
 
-// lendKeys gives a new height's sets of votes keys that know what the sieve has checked. Consensus still
-// asks a key about every vote. The validators in its state, which it hashes and encodes, stay as they are.
+// lendKeys gives keys that know what the sieve has checked to a new height's sets of votes, and to the check of its last commit.
+// Consensus still asks a key about every signature. The present and the next validators, which it hashes, stay as they are.
 func (a *app) lendKeys(rs *cstypes.RoundState) {
 	if rs.Height == a.lent.height {
 		return
+	}
+	if rs.Height == a.lent.height+1 && a.lent.validators != nil {
+		*rs.LastValidators = *a.lent.validators
 	}
 	if r := a.chain.at(rs.Height); r != a.lent.roster {
 		a.lent.roster, a.lent.validators = r, a.gossip.checked.lend(rs.Validators)

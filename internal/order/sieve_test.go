@@ -204,3 +204,34 @@ func TestSeamConsensusAsksOurKeysAboutEveryVote(t *testing.T) {
 		}
 	}
 }
+
+func TestSeamALastCommitIsStillCheckedWhole(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	parts, commit := s.decide("entry")
+	s.must(s.tell(kindDecided, position{height: 1}, encodeDecided(parts, commit)))
+	s.victim.gossip.checked.checkAhead(s.victim.chain, commit)
+	state := s.victim.consensus.GetState()
+	if _, lent := state.LastValidators.Validators[0].PubKey.(checkedKey); !lent {
+		t.Fatal("the last validators have their own keys")
+	}
+	a, b := s.vote(turnL, precommit, nothing).ValidatorIndex, s.vote(turnB, precommit, nothing).ValidatorIndex
+	for name, forge := range map[string]func(all []types.CommitSig){
+		"":                    func([]types.CommitSig) {},
+		"another's signature": func(all []types.CommitSig) { all[a].Signature, all[a].Timestamp = all[b].Signature, all[b].Timestamp },
+		"one voter twice":     func(all []types.CommitSig) { all[a] = all[b] },
+		"another's address":   func(all []types.CommitSig) { all[a].ValidatorAddress = all[b].ValidatorAddress },
+		"another time":        func(all []types.CommitSig) { all[a].Timestamp = all[a].Timestamp.Add(1) },
+		"no true signature":   func(all []types.CommitSig) { all[a].Signature = make([]byte, 64) },
+		"too few":             func(all []types.CommitSig) { all[a] = types.NewCommitSigAbsent() },
+	} {
+		last := &types.Commit{Height: 1, BlockID: commit.BlockID, Signatures: slices.Clone(commit.Signatures)}
+		forge(last.Signatures)
+		block, err := state.MakeBlock(2, nil, last, nil, state.Validators.GetProposer().Address)
+		s.must(err)
+		s.victim.gossip.checked.checkAhead(s.victim.chain, last)
+		if err := s.victim.executor.ValidateBlock(state, block); (err == nil) != (name == "") {
+			t.Errorf("a commit with the fault %q gets %v", name, err)
+		}
+	}
+}

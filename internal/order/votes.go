@@ -109,7 +109,7 @@ func decodeVote(f frame) (*types.Vote, error) {
 }
 
 func wellFormed(v *types.Vote) bool {
-	return v.ValidateBasic() == nil && len(v.Signature) == ed25519.SignatureSize && len(v.Extension)+len(v.ExtensionSignature) == 0
+	return len(v.Signature) == ed25519.SignatureSize && v.ValidateBasic() == nil && len(v.Extension)+len(v.ExtensionSignature) == 0
 }
 
 // voteFrames packs votes into one frame for each choice.
