@@ -32,7 +32,11 @@ type liar struct {
 
 // newLiar plays the first proposer, and picks the last as its victim.
 func newLiar(t testing.TB, adjust ...func(victim *Config)) *liar {
-	c := newCluster(t, 4)
+	return newLiarAmong(t, 4, adjust...)
+}
+
+func newLiarAmong(t testing.TB, size int, adjust ...func(victim *Config)) *liar {
+	c := newCluster(t, size)
 	r := newRoster(c.configs[0])
 	victim, banned := r.proposer(3), bans{told: make(chan int, 16)}
 	c.configs[victim].Watch = banned

@@ -63,7 +63,7 @@ func (g *gossip) tell(v *types.Vote, f frame) haste {
 // admitTold takes a vote that was sent to this node as its teller.
 func (g *gossip) admitTold(link *mesh.Link, f frame) (news bool, err error) {
 	v, err := decodeVote(f)
-	if err != nil {
+	if err != nil || v.Height != g.progress.get().height {
 		return false, err
 	}
 	if teller, ok := g.chain.at(v.Height).tellerOf(v); !ok || teller != g.cfg.Self {

@@ -49,6 +49,7 @@ func BenchmarkUplinks(b *testing.B) {
 			first := c.block(0, c.nodes[0].Head()+warmUp).Height
 			sent.Store(0)
 			failed.count.Store(0)
+			failed.late.Store(0)
 			height, carried, firstCPU := first, 0, cpuTime()
 			for b.Loop() {
 				height++
@@ -59,6 +60,7 @@ func BenchmarkUplinks(b *testing.B) {
 			b.ReportMetric(float64(carried)/1e6/b.Elapsed().Seconds(), "MB/s")
 			b.ReportMetric(float64(sent.Load())/float64(carried*network.size), "copies/node")
 			b.ReportMetric(float64(failed.count.Load())/float64(b.N), "failed-rounds")
+			b.ReportMetric(float64(failed.late.Load())/float64(b.N), "late-tellers")
 			b.ReportMetric((cpuTime()-firstCPU).Seconds()*1e3/float64(b.N*network.size), "cpu-ms")
 		})
 	}
@@ -66,10 +68,12 @@ func BenchmarkUplinks(b *testing.B) {
 
 type failedRounds struct {
 	unwatched
-	count atomic.Int64
+	count, late atomic.Int64
 }
 
 func (f *failedRounds) RoundFailed() { f.count.Add(1) }
+
+func (f *failedRounds) TellerLate() { f.late.Add(1) }
 
 const packetBytes = 32 << 10
 

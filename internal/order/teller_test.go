@@ -1,0 +1,130 @@
+package order
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
+)
+
+// tellerScript has a victim among ten, of whom seven are a majority. No timeout moves it on, and it keeps votes back for so long.
+func tellerScript(t *testing.T, limit time.Duration) (script, types.BlockID) {
+	s := script{newLiarAmong(t, 10, func(cfg *Config) { cfg.Pace = time.Hour })}
+	s.victim.progress.mu.Lock()
+	defer s.victim.progress.mu.Unlock()
+	s.victim.progress.now.tellerLimit = limit
+	_, block := s.makeBlock("entry")
+	return s, block
+}
+
+// majorityFor returns the prevotes of the last seven proposers.
+func (s script) majorityFor(round int32, block types.BlockID) (votes []*types.Vote) {
+	for turn := range int64(7) {
+		votes = append(votes, s.signed((turn+4)%10, round, prevote, block))
+	}
+	return votes
+}
+
+func (s script) tally(signer int64, votes ...*types.Vote) error {
+	f := tallyFrame(s.victim.chain.latest(), position{height: 1}, s.member(signer).Key, packed(votes...).body())
+	return s.tell(f.kind(), f.at(), f.body())
+}
+
+// passedOn counts what a new peer would be sent.
+func (s script) passedOn(round int32) (tallies, votes int) {
+	frames, _ := s.victim.gossip.outgoing(&peer{at: position{1, round}})
+	for _, f := range frames {
+		if k := frame(f).kind(); k == kindTally {
+			tallies++
+		} else if k == kindVote || k == kindVotes {
+			rows, _ := votesIn(f, nil)
+			votes += len(rows)
+		}
+	}
+	return tallies, votes
+}
+
+func TestATallyIsCountedAndPassedOnInPlaceOfItsVotes(t *testing.T) {
+	t.Parallel()
+	s, block := tellerScript(t, time.Hour)
+	majority := s.majorityFor(0, block)
+	if err := s.tally(turnB, majority...); !errors.Is(err, errJunk) {
+		t.Errorf("a tally that is not the proposer's got %v", err)
+	}
+	s.must(s.tally(turnL, majority...))
+	s.must(s.tally(turnL, majority[1:]...))
+	s.await("the votes", func() bool { return s.counted(majority[6]) })
+	if tallies, votes := s.passedOn(0); tallies != 1 || votes > 0 {
+		t.Errorf("it passes on %d tallies and %d votes", tallies, votes)
+	}
+}
+
+func TestAForgeryInATallyIsNotCountedAndBlamesNoPeer(t *testing.T) {
+	t.Parallel()
+	s, block := tellerScript(t, time.Hour)
+	majority := s.majorityFor(0, block)
+	forged := majority[0].Copy()
+	forged.Signature = majority[1].Signature
+	s.must(s.tally(turnL, append([]*types.Vote{forged}, majority[1:]...)...))
+	s.must(s.tell(kindVotes, position{height: 1}, packed(majority...).body()))
+	s.await("the true votes", func() bool { return s.counted(majority[0]) && s.counted(majority[6]) })
+}
+
+// The teller may have shown this node votes that it has kept from the rest.
+func TestVotesAreFloodedIfTheirStepDoesNotEnd(t *testing.T) {
+	t.Parallel()
+	s, block := tellerScript(t, time.Millisecond)
+	s.must(s.tally(turnL, s.majorityFor(0, block)[:3]...))
+	s.victim.cast([]*cmtproto.Vote{s.vote(3, prevote, block).ToProto()})
+	s.await("the tally's votes, and its own", func() bool {
+		_, votes := s.passedOn(0)
+		return votes == 4
+	})
+}
+
+func TestATellerFloodsOneTallyOnceItHasAMajority(t *testing.T) {
+	t.Parallel()
+	s := script{newLiarAmong(t, 10, func(cfg *Config) { cfg.Pace = time.Hour })}
+	_, block := s.makeBlock("entry")
+	g, at := s.victim.gossip, position{1, 3} // which is its turn
+	g.mu.Lock()
+	g.at, g.open.keptFor = at, slot{1, 3, prevote} // so that no timer is set
+	g.mu.Unlock()
+	tell := func(votes ...*types.Vote) {
+		for _, v := range votes {
+			_, err := g.admitTold(&mesh.Link{}, newFrame(kindVote, at, encode(v.ToProto())))
+			s.must(err)
+		}
+	}
+	majority := s.majorityFor(at.round, block)
+	tell(slices.Concat(majority[:6], s.majorityFor(at.round, block)[:6])...) // The same voters, at other times.
+	s.await("a sign of the double votes", g.sieve.wary.Load)
+	if tallies, votes := s.passedOn(at.round); tallies+votes > 0 {
+		t.Errorf("with six voters, it passes on %d tallies and %d votes", tallies, votes)
+	}
+	tell(majority[6])
+	s.await("the tally", func() bool {
+		tallies, votes := s.passedOn(at.round)
+		return tallies == 1 && votes == 0
+	})
+}
+
+// Each node can reach only its neighbours, so no teller hears from a majority.
+func TestBlocksAreDecidedWhenNoTellerCanBeReached(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 13)
+	c.wire()
+	c.run()
+	r := newRoster(c.configs[0])
+	c.partition(func(a, b int) bool {
+		calls, callers := r.neighbours(a, usualPeers)
+		return !slices.Contains(append(calls, callers...), b)
+	})
+	c.order(0, 5, 12)
+	c.agree(c.all()...)
+}
