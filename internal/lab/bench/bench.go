@@ -10,7 +10,7 @@
 // since no client's record would go with it, and it can be run again in mid-run.
 //
 //	setting up  network.go world.go wires.go
-//	the run     bench.go load.go faults.go meter.go gauges.go liars.go meet.go
+//	the run     bench.go load.go payers.go faults.go meter.go gauges.go liars.go meet.go
 //	a change    replace.go replacement.go
 //	lost power  logbook.go resume.go
 //	afterwards  examine.go compare.go part.go recoveries.go
@@ -71,8 +71,6 @@ func (o *Options) check() error {
 	validators, newcomers := o.Scenario.Cluster.Validators, len(o.Scenario.Leavers())
 	ports := 3*(validators+newcomers) + min(newcomers, 1)
 	switch {
-	case o.Scenario.Policies.Neighbour > 0:
-		return errors.New("bench has only one paying application; use sim for policies.neighbour")
 	case 3*newcomers >= validators:
 		return fmt.Errorf("one change can replace under a third of the validators, and not %d of %d", newcomers, validators)
 	case newcomers > 0 && (len(o.Bare) > 0 || slices.ContainsFunc(o.Scenario.Cast(), func(r scenario.Role) bool { return r.Liar != scenario.Honest })):
@@ -177,9 +175,10 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	deadline := s.start.Add(s.Scenario.Duration + s.Scenario.Drain)
 	timed, finish := context.WithDeadline(ctx, deadline)
 	defer finish()
-	load, meter := s.newLoad(), s.newMeter(ctx)
+	load, meter, payers := s.newLoad(), s.newMeter(ctx), s.beginReceiving(ctx)
+	defer payers.finish()
 	injecting := background(func() { s.inject(timed) })
-	metering := background(func() { meter.run(timed, load) })
+	metering := background(func() { meter.run(timed, load, payers) })
 	var benched *float64
 	watching := background(func() { benched = s.watchBench(timed) })
 	comparison := s.beginComparison(ctx)
@@ -188,6 +187,7 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	replacing := background(func() { s.replace(timed, &tending) })
 
 	load.run(timed)
+	payers.awaitPayments(timed)
 	sleepUntil(timed, s.start.Add(s.Scenario.Duration))
 	<-replacing
 	for _, n := range s.newcomers {
@@ -216,7 +216,7 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	if benched != nil {
 		part.HonestBenched = []float64{*benched}
 	}
-	part.Summaries = s.examineRecords(ctx, load.askers)
+	part.Summaries = s.examineRecords(ctx, load.askers, payers.toAudit())
 	comparison.finish()
 	s.seeOff(ctx)
 
@@ -227,6 +227,7 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
+	part.Watches = payers.finish()
 	part.Findings = s.checker.Findings()
 	s.write(func(b *logbook) {
 		part.Notes, part.Outages, part.Restarts, part.Laggards = slices.Clone(b.Notes), b.Outages, slices.Clone(b.Restarts), comparison.laggards

@@ -74,7 +74,7 @@ func (c *comparison) examine(ctx context.Context, node *cluster.Node) {
 		case <-ctx.Done():
 		}
 		select {
-		case <-time.After(RecoveryLimit + time.Duration(c.traffic.Len())*time.Millisecond/2):
+		case <-time.After(RecoveryLimit + time.Duration(c.traffic.Len()+c.traffic.Struck())*time.Millisecond/2):
 		case <-node.Exited():
 		case <-ctx.Done():
 		}

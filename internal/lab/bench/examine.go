@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,20 +46,22 @@ func (s *shard) settle(ctx context.Context, deadline time.Time) {
 	waiting.Wait()
 }
 
-// examineRecords checks the record of each of this shard's questions, and completes their summaries.
-func (s *shard) examineRecords(ctx context.Context, askers []*asker) []report.Summary {
-	ctx, cancel := context.WithTimeout(ctx, RecoveryLimit+time.Duration(len(askers))*5*time.Millisecond)
+// examineRecords checks the record of each of this shard's questions, and completes their summaries. It also checks those of some watches' claims, given with their payers.
+func (s *shard) examineRecords(ctx context.Context, askers []*asker, claims map[string]string) []report.Summary {
+	ctx, cancel := context.WithTimeout(ctx, RecoveryLimit+time.Duration(len(askers)+len(claims))*5*time.Millisecond)
 	defer cancel()
 	summaries := make([]report.Summary, len(askers))
-	ids := make([]string, len(askers))
+	ids, owners := make([]string, len(askers)), maps.Clone(claims)
 	for i, a := range askers {
-		summaries[i], ids[i] = a.summary, a.id
+		summaries[i], ids[i], owners[a.id] = a.summary, a.id, a.Policy.Owner
 	}
 	var writing sync.Mutex
-	fetcher := &check.Fetcher{Nodes: s.witness(ctx), Lean: true}
-	witness := check.Witness{Record: fetcher.Fetch, Now: s.now, Height: s.height}
-	err := s.checker.ReadRecords(ctx, witness, ids, func(i int, r *dossier.Dossier, q *certificate.Question) error {
-		if q.Status.Ended() {
+	fetcher, payers, first := &check.Fetcher{Lean: true}, s.payerClients(s.trusting, nil), s.nearest(ctx)
+	witness := check.Witness{Now: s.now, Height: s.height, Record: func(ctx context.Context, id string) (*dossier.Dossier, error) {
+		return fetcher.FetchWith(ctx, payers[owners[id]].From(first), id)
+	}}
+	err := s.checker.ReadRecords(ctx, witness, slices.AppendSeq(ids, maps.Keys(claims)), func(i int, r *dossier.Dossier, q *certificate.Question) error {
+		if i < len(askers) && q.Status.Ended() {
 			summaries[i].Score(s.traffic, askers[i].Question, q, s.start, summaries[i].Ended)
 			s.write(func(b *logbook) { b.Replacement.count(q, s.founders(), s.start) })
 		}

@@ -21,7 +21,7 @@ import (
 // A load sends a shard's questions on schedule, and never waits for an answer to send the next.
 type load struct {
 	*shard
-	client   *client.Client // the payer's
+	payers   map[string]*client.Client
 	claimant *client.Client
 	askers   []*asker
 	busy     sync.WaitGroup
@@ -35,9 +35,10 @@ type load struct {
 type asker struct {
 	*load
 	traffic.Question
-	id  string
-	ctx context.Context
-	lag time.Duration // of its first request behind the schedule
+	client *client.Client // its payer's
+	id     string
+	ctx    context.Context
+	lag    time.Duration // of its first request behind the schedule
 
 	mu       sync.Mutex
 	summary  report.Summary
@@ -64,7 +65,7 @@ func (s *shard) newLoad() *load {
 	observe := func(ctx context.Context, x client.Exchange) { ctx.Value(errandKey{}).(errand).observe(x) }
 	claimants := s.clients
 	claimants.App, claimants.Key = traffic.Claimant, claimantsKey
-	return &load{shard: s, client: s.newClient(observe), claimant: newClient(claimants, observe)}
+	return &load{shard: s, payers: s.payerClients(s.clients, observe), claimant: newClient(claimants, observe)}
 }
 
 // run returns when every client is done, or ctx has ended.
@@ -75,7 +76,7 @@ func (l *load) run(ctx context.Context) {
 	loaded := l.loaded()
 	for i := slices.Index(loaded, l.Shard); i < l.traffic.Len(); i += len(loaded) {
 		a := &asker{load: l, Question: l.traffic.Question(i), ctx: ctx, left: map[int]int{}, summary: report.Summary{Index: i}}
-		a.id, a.node = client.QuestionID(l.clients.App, a.Key), a.Node
+		a.client, a.id, a.node = l.payers[a.Policy.Owner], client.QuestionID(a.Policy.Owner, a.Key), a.Node
 		if !sleepUntil(ctx, l.start.Add(a.At)) {
 			break
 		}
@@ -197,8 +198,7 @@ func (e errand) event(x client.Exchange) check.Event {
 		event.Error = x.Err.Error()
 	}
 	if q := x.Question; q != nil {
-		event.Status, event.Position, event.Answer, event.Reason = string(q.Status), q.Position, q.Answer, q.Reason
-		event.Award, event.Paid, event.Rounds = q.Award, q.Paid, q.Rounds
+		show(&event, q)
 		if x.Err == nil {
 			event.Question = q.ID
 		}
@@ -213,6 +213,12 @@ func (e errand) event(x client.Exchange) check.Event {
 		}
 	}
 	return event
+}
+
+// show copies into an event what a reply said of a question.
+func show(event *check.Event, q *client.Question) {
+	event.Status, event.Position, event.Answer, event.Reason = string(q.Status), q.Position, q.Answer, q.Reason
+	event.Award, event.Paid, event.Rounds = q.Award, q.Paid, q.Rounds
 }
 
 // react notes an acceptance, and appeals when a window opens that the traffic says to use.

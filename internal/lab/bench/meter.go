@@ -65,7 +65,7 @@ func (s *shard) newMeter(ctx context.Context) *meter {
 	return m
 }
 
-func (m *meter) run(ctx context.Context, l *load) {
+func (m *meter) run(ctx context.Context, l *load, payers *receivers) {
 	var following sync.WaitGroup
 	defer following.Wait()
 	for _, node := range m.nodes() {
@@ -102,7 +102,7 @@ func (m *meter) run(ctx context.Context, l *load) {
 			m.enter(ctx)
 		} else if tick%report.Step == 0 && ctx.Err() == nil {
 			sent, ended, refused := l.sent.Load(), l.ended.Load(), l.refused.Load()
-			m.say("%6v  sent %-7d acknowledged %-7d ended %-7d refused %-6d open %d", tick, sent, l.acked.Load(), ended, refused, sent-ended-refused)
+			m.say("%6v  sent %-7d acknowledged %-7d ended %-7d refused %-6d open %d%s", tick, sent, l.acked.Load(), ended, refused, sent-ended-refused, payers.progress())
 		}
 	}
 }

@@ -17,8 +17,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
@@ -41,8 +39,9 @@ type network struct {
 	places     []cluster.Place // by validator, newcomers included
 	folderHost *http.Server
 
-	clients client.Config  // for the load: every node, and no trust in any
-	trusted *client.Client // only the honest nodes that stay; see witness
+	clients  client.Config  // for the load: every node, and no trust in any
+	trusting client.Config  // only the honest nodes that stay
+	trusted  *client.Client // with that; see witness
 }
 
 func (n *network) stop() {
@@ -72,7 +71,7 @@ func (s *shard) honest(v int) bool { return s.cast[v].Liar == scenario.Honest }
 
 // prepare starts everything, creates the policies, and fixes time zero.
 func (s *shard) prepare(ctx context.Context) error {
-	limit := time.Now().Add(setupLimit)
+	limit := time.Now().Add(setupLimit + time.Duration(s.Scenario.Policies.Count)*time.Millisecond/2)
 	if len(s.Hosts) > 0 {
 		limit = s.Start
 	}
@@ -95,7 +94,7 @@ func (s *shard) prepare(ctx context.Context) error {
 	if err := s.cluster.WaitReady(ctx); err != nil {
 		return err
 	}
-	s.say("they are up after %v; creating %d policies", spent(), len(s.traffic.Policies))
+	s.say("they are up after %v; creating %d policies", spent(), len(s.traffic.Policies)+s.traffic.Watched())
 	if err := s.createPolicies(ctx); err != nil {
 		return fmt.Errorf("create the policies: %w", err)
 	}
@@ -152,7 +151,7 @@ func (s *shard) plan() (plan cluster.Plan, err error) {
 	}
 	s.local = plan.Local
 	plan.Hall = s.Scenario.Hall()
-	plan.App = traffic.Payer
+	plan.App, plan.Siblings = traffic.Payer, traffic.Payers(s.Scenario)[1:]
 	plan.Hall.Applications = []record.Application{{Name: traffic.Claimant, Key: claimantsKey.Public().(ed25519.PublicKey), Allowance: 1 << 30}}
 	if err := plan.Hall.Check(); err != nil {
 		return plan, err
@@ -268,6 +267,7 @@ func (s *shard) connect(plan cluster.Plan) error {
 			trusting.Nodes = append(trusting.Nodes, "http://"+place.API)
 		}
 	}
+	s.trusting = trusting
 	s.trusted, err = client.New(trusting)
 	return err
 }
@@ -285,20 +285,22 @@ func (s *shard) command(v int, dir string) []string {
 	return []string{s.Program, "node", "--dir", dir}
 }
 
-// witness returns a client for the lab's own business. It asks only honest
-// nodes, and first a local one that has caught up, if there is one.
-func (s *shard) witness(ctx context.Context) *client.Client {
+// witness returns a client for the lab's own business. It asks only honest nodes.
+func (s *shard) witness(ctx context.Context) *client.Client { return s.trusted.From(s.nearest(ctx)) }
+
+// nearest returns the place among the trusted nodes of a local one that has caught up, if there is one.
+func (s *shard) nearest(ctx context.Context) int {
 	place := 0
 	for v := range s.cast {
 		if !s.honest(v) || !s.stays(v) {
 			continue
 		}
 		if n := s.cluster.Node(v); n != nil && n.CaughtUp(ctx) {
-			return s.trusted.From(place)
+			return place
 		}
 		place++
 	}
-	return s.trusted
+	return 0
 }
 
 // newClient returns a client that knows every node by its index, and checks proofs.
@@ -313,24 +315,4 @@ func newClient(config client.Config, observe func(context.Context, client.Exchan
 		panic(fmt.Sprintf("bench: a network that we founded must suit its client: %v", err))
 	}
 	return c
-}
-
-func (s *shard) createPolicies(ctx context.Context) error {
-	policies := map[string][]client.Policy{}
-	for i := s.Shard; i < len(s.traffic.Policies); i += s.shards {
-		p := s.traffic.Policies[i]
-		policies[p.Template] = append(policies[p.Template], client.Policy{ID: p.ID, Params: p.Params, Askers: p.Request().Askers, Cover: client.Cover{From: p.Request().Cover.From}})
-	}
-	witness := s.witness(ctx)
-	var creating errgroup.Group
-	for _, template := range scenario.Kinds {
-		creating.Go(func() error {
-			if _, err := witness.Publish(ctx, s.traffic.Template(template)); err != nil {
-				return err
-			}
-			// A node that is a block behind may not know the template yet.
-			return check.Retry(ctx, pollEvery, func() error { return witness.Create(ctx, template, policies[template]...) })
-		})
-	}
-	return creating.Wait()
 }

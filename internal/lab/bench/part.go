@@ -42,6 +42,7 @@ type Part struct {
 	Scenario      []byte
 
 	Summaries []report.Summary
+	Watches   []report.Watches
 	Findings  check.Findings
 	World     server.Stats
 	Usage     Usage
@@ -126,6 +127,7 @@ func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) 
 	for _, p := range parts {
 		findings, run.Summaries = append(findings, p.Findings), append(run.Summaries, p.Summaries...)
 		run.Fetches, run.ModelCalls, run.PagesRead = run.Fetches+p.World.Fetches, run.ModelCalls+p.World.ModelCalls, run.PagesRead+p.World.PagesRead
+		run.Watches = append(run.Watches, p.Watches...)
 		run.Tokens += p.World.Tokens
 		run.Cost.LogBytes, run.Cost.MaxRSS = max(run.Cost.LogBytes, p.Usage.LogBytes), max(run.Cost.MaxRSS, p.Usage.MaxRSS)
 		run.Cost.CoresPerValidator += p.Usage.ValidatorCores / float64(s.Cluster.Validators)

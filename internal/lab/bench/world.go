@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
@@ -42,7 +43,9 @@ func ServeWorld(ctx context.Context, s *scenario.Scenario, in io.Reader, out io.
 		cancel()
 	}()
 	fmt.Fprintf(out, "http://%s\n", listener.Addr())
-	return server.New(world.New(s)).Serve(ctx, listener)
+	served := server.New(world.New(s))
+	served.SetStart(time.Now().AddDate(1, 0, 0)) // No news may break while the run is set up.
+	return served.Serve(ctx, listener)
 }
 
 func (s *shard) startWorlds(readers int) error {

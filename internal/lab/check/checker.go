@@ -88,7 +88,7 @@ func (s Sighting) asked(what string) string {
 }
 
 func (s Sighting) who() string {
-	if s.Node == someHonestNode {
+	if s.Node == AnyNode {
 		return "an honest node"
 	}
 	return fmt.Sprint("node ", s.Node)
@@ -107,6 +107,7 @@ type trace struct {
 	witnessed Sighting // the reply with its record, if that had ended; no client saw it
 	readAt    uint64   // see [Outcome]
 
+	received bool // a watch opened it, and its payer has its result
 	contract string
 	position uint64
 	result   *result
@@ -183,6 +184,12 @@ func (c *Checker) Observe(e Event) {
 		return
 	case e.Op == Submit:
 		c.acknowledge(t, e, got)
+	case e.Op == Receive && stageOf(e.Status) == ended:
+		if t.received {
+			c.verdict.add(SettledOnce, "question "+e.Question, got.replied("its result, for a second time in one stream"))
+		}
+		t.received = true
+		c.file(e.Question, t, e.Contract)
 	case e.Op == Appeal:
 		t.appeals = append(t.appeals, filed{e.Request, got})
 	}
@@ -306,14 +313,20 @@ func (c *Checker) Unrecorded() (ids []string) {
 func (c *Checker) Findings() Findings {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	findings := Findings{Ledgers: c.ledgers}
+	findings, received := Findings{Ledgers: c.ledgers}, map[string][]string{}
 	for _, id := range slices.Sorted(maps.Keys(c.traces)) {
 		t := c.traces[id]
-		c.close("question "+id, t)
-		if t.recorded {
+		if t.recorded || !t.received {
+			c.close("question "+id, t)
+		}
+		if t.received {
+			findings.Received++
+			received[t.contract] = append(received[t.contract], id)
+		} else if t.recorded {
 			findings.Outcomes = append(findings.Outcomes, t.outcome(id))
 		}
 	}
+	c.closeReceived(received)
 	findings.Verdict = c.verdict
 	return findings
 }

@@ -14,6 +14,7 @@ type Findings struct {
 	Verdict  Verdict
 	Outcomes []Outcome
 	Ledgers  []Ledger
+	Received int // results of watches' claims, which are not among the outcomes
 }
 
 // An Outcome is what the checks across questions need of one.
@@ -48,7 +49,7 @@ func Conclude(setup Setup, findings ...Findings) Verdict {
 	unplaced := map[string]uint64{} // by contract, the earliest reading that found a question open and without a position
 	for clock, f := range findings {
 		verdict.merge(f.Verdict)
-		ledgers, recorded = append(ledgers, f.Ledgers...), recorded+len(f.Outcomes)
+		ledgers, recorded = append(ledgers, f.Ledgers...), recorded+len(f.Outcomes)+f.Received
 		var moment uint64
 		for i := range f.Outcomes {
 			moment = max(moment, f.Outcomes[i].AcceptedAt, f.Outcomes[i].EndedAt)

@@ -14,10 +14,14 @@ type Op string
 
 // A read may be a plain look or a wait.
 const (
-	Submit Op = "submit"
-	Read   Op = "read"
-	Appeal Op = "appeal"
+	Submit  Op = "submit"
+	Read    Op = "read"
+	Appeal  Op = "appeal"
+	Receive Op = "receive" // the proved result of a watch's claim, from its payer's stream
 )
+
+// AnyNode is the node of a reply that every honest one would give: a [Witness]'s, or a proved result from a stream.
+const AnyNode = -1
 
 // The statuses that a reply may carry.
 const (

@@ -69,7 +69,9 @@ func (c *Checker) digest(ledger *Ledger, results iter.Seq2[*client.Question, err
 		seen[id] = true
 
 		c.mu.Lock()
-		if c.traces[q.ID] != nil {
+		if t := c.traces[q.ID]; t != nil && t.result != nil {
+			c.end(q.ID, t, said, witness)
+		} else if t != nil {
 			ours[q.ID] = said
 		}
 		c.mu.Unlock()
@@ -94,7 +96,7 @@ func compareLedgers(verdict *Verdict, ledgers []Ledger, recorded int) {
 		}
 	}
 	if usual.Count > recorded {
-		verdict.add(SettledOnce, fmt.Sprintf("node %d", usual.Node), fmt.Sprintf("it holds %d results, and clients asked only %d questions", usual.Count, recorded))
+		verdict.add(SettledOnce, fmt.Sprintf("node %d", usual.Node), fmt.Sprintf("it holds %d results, and clients asked or received only %d", usual.Count, recorded))
 	}
 	for _, l := range ledgers {
 		same := 0

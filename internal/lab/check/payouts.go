@@ -69,6 +69,19 @@ func worth(p Policy, answer []byte, asked time.Time) (award int64, began time.Ti
 	return t.Payout, a.Began, nil
 }
 
+// checkAward holds an award against its answer's worth. It returns when the incident began, in Unix seconds, or else 0.
+func checkAward(verdict *Verdict, id string, p Policy, answer []byte, award int64, asked time.Time) int64 {
+	switch due, began, err := worth(p, answer, asked); {
+	case err != nil:
+		verdict.add(Payouts, "question "+id, fmt.Sprintf("its answer %s cannot be valued: %v", answer, err))
+	case due != award:
+		verdict.add(Payouts, "question "+id, fmt.Sprintf("its answer %s is worth %d under %s, and was awarded %d", answer, due, p.Params, award))
+	case !began.IsZero():
+		return began.Unix()
+	}
+	return 0
+}
+
 // eventHours is how far apart two beginnings may be, and still be one incident to each example contract.
 var eventHours = map[string]int64{"port_closure": 72, "flight_delay": 12, "wildfire_order": 72, "outage_cause": 24}
 

@@ -18,9 +18,6 @@ import (
 // say that it has no record of a refused question.
 const recordsAtOnce = 256
 
-// someHonestNode is the node of a [Sighting] that a [Witness] gave.
-const someHonestNode = -1
-
 // A Witness gives vote records from the honest nodes of a running network.
 type Witness struct {
 	Record func(ctx context.Context, id string) (*dossier.Dossier, error) // such as [Fetcher.Fetch]
@@ -86,7 +83,7 @@ type reading struct {
 }
 
 func (c *Checker) read(ctx context.Context, w Witness, r *reading, height uint64) error {
-	e := Event{Op: Read, Question: r.id, Node: someHonestNode, Sent: w.Now(), Code: http.StatusOK}
+	e := Event{Op: Read, Question: r.id, Node: AnyNode, Sent: w.Now(), Code: http.StatusOK}
 	record, err := w.Record(ctx, r.id)
 	e.Got = w.Now()
 	shown := unknown

@@ -29,7 +29,12 @@ type Fetcher struct {
 
 // Fetch returns a question's file. That of one which is still open has only its Record.
 func (f *Fetcher) Fetch(ctx context.Context, id string) (*dossier.Dossier, error) {
-	r, err := f.Nodes.RecordWithBytes(ctx, id)
+	return f.FetchWith(ctx, f.Nodes, id)
+}
+
+// FetchWith is [Fetcher.Fetch] with another application's client.
+func (f *Fetcher) FetchWith(ctx context.Context, nodes *client.Client, id string) (*dossier.Dossier, error) {
+	r, err := nodes.RecordWithBytes(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +43,7 @@ func (f *Fetcher) Fetch(ctx context.Context, id string) (*dossier.Dossier, error
 	if !r.Status.Ended() || f.Lean && f.addSeals(d) {
 		return d, nil
 	}
-	file, err := f.Nodes.Export(ctx, id, func(verifier *client.Verifier, file []byte) (err error) {
+	file, err := nodes.Export(ctx, id, func(verifier *client.Verifier, file []byte) (err error) {
 		if verifier != nil {
 			_, err = dossier.Verify(verifier, file)
 		}

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
@@ -125,6 +126,15 @@ func (s *Setup) policy(id string) (Policy, bool) {
 		return Policy{}, false
 	}
 	return s.Policies(id)
+}
+
+// limitsOf returns those that a question is due. A watch's claim is always counted surely, and may insist on fresher pages.
+func (s *Setup) limitsOf(q *certificate.Question) certificate.Limits {
+	limits := *s.Limits
+	if q.Submission.App == client.Watcher {
+		limits.Sure, limits.MaxAge = true, min(limits.MaxAge, q.Limits.MaxAge)
+	}
+	return limits
 }
 
 func (s *Setup) lies(v record.Validator) bool {

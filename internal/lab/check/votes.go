@@ -143,23 +143,15 @@ func (x *examination) checkFinal() {
 	if !known {
 		return
 	}
-	due, began, err := worth(policy, outcome.Answer, time.UnixMilli(q.Asked.Unix))
-	switch {
-	case err != nil:
-		x.fail(Payouts, "its answer %s cannot be valued: %v", outcome.Answer, err)
-	case due != award:
-		x.fail(Payouts, "its answer %s is worth %d under %s, and was awarded %d", outcome.Answer, due, policy.Params, award)
-	case !began.IsZero():
-		x.began = began.Unix()
-	}
+	x.began = checkAward(&x.verdict, q.ID.String(), policy, outcome.Answer, award, time.UnixMilli(q.Asked.Unix))
 }
 
 // checkWindows is promise 9. Each side that has an appeal left must have had a
 // whole window since the answer last changed, and since its own last appeal was decided.
 func (x *examination) checkWindows() {
 	q := x.q
-	if x.setup.Limits != nil && q.Limits != *x.setup.Limits {
-		x.fail(WholeWindow, "it was given the limits %+v, and the network's are %+v", q.Limits, *x.setup.Limits)
+	if x.setup.Limits != nil && q.Limits != x.setup.limitsOf(q) {
+		x.fail(WholeWindow, "it was given the limits %+v, and the network's are %+v", q.Limits, x.setup.limitsOf(q))
 	}
 	changed := q.Accepted.Clock
 	var filed [len(certificate.Sides)]int

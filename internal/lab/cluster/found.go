@@ -40,6 +40,7 @@ type Plan struct {
 	Ceremony bool
 
 	App             string        // the application's name; "lab" by default
+	Siblings        []string      // further applications with its key, which are no admins
 	CheckpointEvery time.Duration // a minute by default
 
 	// Settings completes a validator's settings, with at least Web and Model.
@@ -169,6 +170,9 @@ func (p Plan) hallWith(app Application) hall.Config {
 	p.Hall.Applications = append(slices.Clip(p.Hall.Applications), record.Application{
 		Name: app.Name, Key: app.Key.Public().(ed25519.PublicKey), Allowance: 1 << 30, Admin: true,
 	})
+	for _, name := range p.Siblings {
+		p.Hall.Applications = append(p.Hall.Applications, record.Application{Name: name, Key: app.Key.Public().(ed25519.PublicKey), Allowance: 1 << 30})
+	}
 	return p.Hall
 }
 

@@ -11,12 +11,11 @@ func (r *Report) countPayments(rows []row) {
 		policy   *traffic.Policy
 		incident world.Incident
 	}
-	type account struct{ largest, paid int64 }
 	losses, spent := map[loss]account{}, map[*traffic.Policy]int64{}
 	for i := range rows {
 		if q := &rows[i]; q.Award > 0 || q.Paid > 0 {
-			a := losses[loss{q.policy, q.incident}]
-			losses[loss{q.policy, q.incident}] = account{max(a.largest, q.Award), a.paid + q.Paid}
+			l := loss{q.policy, q.incident}
+			losses[l] = losses[l].with(q.Award, q.Paid)
 			spent[q.policy] += q.Paid
 		}
 	}

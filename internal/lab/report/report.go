@@ -65,6 +65,11 @@ type Report struct {
 	AcceptedP50         *float64 `json:"accepted_p50_s"`
 	AcceptedP99         *float64 `json:"accepted_p99_s"`
 
+	WatchOwed   *float64 `json:"watch_owed"`
+	WatchMissed *float64 `json:"watch_missed"`
+	WatchWrong  *float64 `json:"watch_wrong"`
+	WatchLast   *float64 `json:"watch_last_s"`
+
 	RoundsMean       *float64 `json:"rounds_mean"`
 	RoundsMax        *float64 `json:"rounds_max"`
 	StoryRoundsMean  *float64 `json:"story_rounds_mean"`
@@ -153,6 +158,7 @@ func New(run Run) *Report {
 	r.gradeAnswers(rows)
 	r.countTargets(rows)
 	r.countPayments(rows)
+	r.countWatches(run)
 	r.timeWaits(rows)
 	r.countWork(rows, run)
 	r.Steps = r.steps(run.Readings)

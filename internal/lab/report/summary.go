@@ -70,6 +70,7 @@ type Run struct {
 
 	Summaries []Summary // in any order; a question without one counts as never sent
 	Verdict   check.Verdict
+	Watches   []Watches // of each payer
 
 	ModelCalls, PagesRead, Fetches uint64 // counted where they were served
 	Tokens                         uint64 // the same; a simulation has no prompts, and counts none

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/tallyhall/tallyhall/internal/accounts"
 )
 
 // An Error is one thing wrong with a scenario.
@@ -173,6 +175,8 @@ func (p *parser) list(node *yaml.Node, into reflect.Value, key string) {
 			*entry = Step{At: 30 * time.Second, Rate: 4000}
 		case *Story:
 			*entry = defaultStory
+		case *Catastrophe:
+			*entry = defaultCatastrophe
 		case *Event:
 			var head struct{ Do Fault }
 			_ = item.Decode(&head) // Whatever is wrong is reported below, with its line.
@@ -226,6 +230,12 @@ func (p *parser) checkTogether(s *Scenario) {
 	if total(s.Policies.Kinds, Kinds) == 0 {
 		p.fail("policies.kinds", "give at least one kind a weight above 0")
 	}
+	if every := s.Policies.WatchEvery; every < accounts.MinEvery || every > accounts.MaxEvery || every%time.Second != 0 {
+		p.fail("policies.watch_every", "must be whole seconds, from %v to %v", accounts.MinEvery, accounts.MaxEvery)
+	}
+	if s.Policies.Payers > mostPayers {
+		p.fail("policies.payers", "must be at most %d", mostPayers)
+	}
 	if !slices.Contains(Speeds, s.Cluster.Speed) {
 		p.fail("cluster.speed", "must be one of %s", strings.Join(Speeds, ", "))
 	}
@@ -258,9 +268,10 @@ func (p *parser) checkTogether(s *Scenario) {
 }
 
 const (
-	slack   = 1e-9 // forgives the rounding of decimal shares
-	most    = 50_000_000
-	longest = 10_000 * time.Hour
+	slack      = 1e-9 // forgives the rounding of decimal shares
+	most       = 50_000_000
+	mostPayers = 1000
+	longest    = 10_000 * time.Hour
 )
 
 // checkSize refuses a run whose schedule would not fit in memory.

@@ -14,19 +14,20 @@ import (
 //
 // The `is` tags name the range that Parse demands of a key.
 type Scenario struct {
-	Name     string             `yaml:"name"`
-	Seed     int64              `yaml:"seed" is:"signed"`
-	Duration time.Duration      `yaml:"duration" is:"positive"`
-	Drain    time.Duration      `yaml:"drain"`
-	Cluster  Cluster            `yaml:"cluster"`
-	Policies Policies           `yaml:"policies"`
-	Load     Load               `yaml:"load"`
-	Appeals  Appeals            `yaml:"appeals"`
-	Stories  []Story            `yaml:"stories"`
-	Web      Web                `yaml:"web"`
-	Models   Models             `yaml:"models"`
-	Faults   Faults             `yaml:"faults"`
-	Expect   map[string]float64 `yaml:"expect"`
+	Name         string             `yaml:"name"`
+	Seed         int64              `yaml:"seed" is:"signed"`
+	Duration     time.Duration      `yaml:"duration" is:"positive"`
+	Drain        time.Duration      `yaml:"drain"`
+	Cluster      Cluster            `yaml:"cluster"`
+	Policies     Policies           `yaml:"policies"`
+	Load         Load               `yaml:"load"`
+	Appeals      Appeals            `yaml:"appeals"`
+	Stories      []Story            `yaml:"stories"`
+	Catastrophes []Catastrophe      `yaml:"catastrophes"`
+	Web          Web                `yaml:"web"`
+	Models       Models             `yaml:"models"`
+	Faults       Faults             `yaml:"faults"`
+	Expect       map[string]float64 `yaml:"expect"`
 }
 
 // Cluster sizes the network.
@@ -54,8 +55,12 @@ type Policies struct {
 	Skew   float64            `yaml:"skew"`
 	Kinds  map[string]float64 `yaml:"kinds"`
 
-	// Neighbour tests fairness between payers, so set it after work on that. It is off since bench has only
-	// one. Not measured; the nearest entry is journal/sharing.md.
+	Payers     int           `yaml:"payers" is:"positive"`
+	Watched    float64       `yaml:"watched" is:"share"` // see [Scenario.Books]
+	WatchEvery time.Duration `yaml:"watch_every"`
+
+	// Neighbour tests fairness between payers, so set it after work on that. It is off since Payers
+	// gives the usual books. Not measured; the nearest entry is journal/sharing.md.
 	Neighbour float64 `yaml:"neighbour,omitempty" is:"share"` // of them, that a second application owns and asks on
 }
 
@@ -108,6 +113,7 @@ type Story struct {
 
 // Web describes the sources.
 type Web struct {
+	Rate        float64       `yaml:"rate" is:"positive"` // that robots.txt allows one validator
 	Sources     int           `yaml:"sources" is:"positive"`
 	Latency     Latency       `yaml:"latency"`
 	ReviseEvery time.Duration `yaml:"revise_every"` // 0: never
@@ -172,17 +178,17 @@ func Default() *Scenario {
 	return &Scenario{
 		Name: "example", Seed: 1, Duration: 120 * s, Drain: 120 * s,
 		Cluster: Cluster{Validators: 400, Committee: 5, AppealWindow: 5 * s, MaxAppeals: 2, Speed: "fast"},
-		Policies: Policies{Count: 40000, Places: 4000, Skew: 0.9,
+		Policies: Policies{Count: 40000, Places: 4000, Skew: 0.9, Payers: 1, WatchEvery: 30 * s,
 			Kinds: map[string]float64{"port_closure": 4, "flight_delay": 3, "wildfire_order": 2, "outage_cause": 1}},
 		Load:    Load{Rate: 2000, Payable: 0.1, Borderline: 0.01, Fraud: 0.01, Unique: 1, Resend: 0.01, Reads: 2},
 		Appeals: Appeals{Share: 0.05, Again: 0.25},
-		Web: Web{Sources: 3, Latency: Latency{80 * ms, 600 * ms}, ReviseEvery: 60 * s, StaleUpTo: 2 * s,
+		Web: Web{Rate: 1000, Sources: 3, Latency: Latency{80 * ms, 600 * ms}, ReviseEvery: 60 * s, StaleUpTo: 2 * s,
 			Errors: 0.01, Misleading: 0.03, Injected: 0.005},
 		Models: Models{Families: 4, Latency: Latency{1 * s, 4 * s}, Slots: 384,
 			Wrong: 0.03, Hard: 0.02, Ambiguous: 0.005, Gullible: 0.2, Malformed: 0.01},
 		Faults: Faults{Paused: Paused{Share: 0.02, For: 5 * s}, Liars: map[string]float64{}},
 		Expect: map[string]float64{
-			"violations": 0, "cheaters_paid": 0, "paid_twice": 0, "underpaid": 0,
+			"violations": 0, "cheaters_paid": 0, "paid_twice": 0, "underpaid": 0, "watch_missed": 0, "watch_wrong": 0,
 			"wrong_share": 0.001, "wrong_share_worst_class": 0.003,
 			"undetermined_share": 0.005, "undetermined_share_worst_class": 0.02,
 			"contested_undetermined_share": 0.5,
@@ -217,6 +223,7 @@ var ExpectKeys = []string{
 	"undetermined_share", "undetermined_share_worst_class", "contested_undetermined_share", "ambiguous_final_share",
 	"wait_p99_s", "wait_p50_s", "wait_p999_s", "wait_max_s",
 	"story_wait_p99_s", "hottest_wait_p99_s", "acknowledged_wait_p99_s",
+	"watch_owed", "watch_missed", "watch_wrong", "watch_last_s",
 	"ack_p99_s", "accepted_p50_s", "accepted_p99_s", "rounds_mean", "rounds_max", "story_rounds_mean",
 	"appeals_filed", "appeals_late_share",
 	"seats_per_question", "model_calls_per_question", "pages_read_per_question", "fetches_per_question",
@@ -264,6 +271,10 @@ func (s *Scenario) With(o Overrides) (*Scenario, error) {
 	for i, story := range s.Stories {
 		next.Stories[i].Claims = portion(story.Claims, traffic)
 		next.Stories[i].Policies = portion(story.Policies, size)
+	}
+	next.Catastrophes = slices.Clone(s.Catastrophes)
+	for i, c := range s.Catastrophes {
+		next.Catastrophes[i].Policies, next.Catastrophes[i].Places = portion(c.Policies, size), portion(c.Places, size)
 	}
 	if o.Duration > 0 {
 		next.Duration = o.Duration

@@ -101,10 +101,15 @@ func (cs *clients) receive(e *errand) {
 	default:
 		digest := e.request.Digest()
 		cs.unanswered[digest] = append(cs.unanswered[digest], e)
-		batch := &record.Batch{From: record.Validator(e.node), Height: cs.heights[e.node] - uint64(cs.lags[e.node])}
-		batch.Requests = []record.Request{e.request}
-		cs.log.offer(entry{batch, cs.now, cs.timetable.landing(cs.now, cs.draw())})
+		cs.carry(e.node, e.request)
 	}
+}
+
+// carry has a node take a request to the log.
+func (cs *clients) carry(node int, request record.Request) {
+	batch := &record.Batch{From: record.Validator(node), Height: cs.heights[node] - uint64(cs.lags[node])}
+	batch.Requests = []record.Request{request}
+	cs.log.offer(entry{batch, cs.now, cs.timetable.landing(cs.now, cs.draw())})
 }
 
 // turnsAway reports whether a node refuses a new question without carrying it to the log.

@@ -2,9 +2,7 @@ package sim
 
 import (
 	"crypto/ed25519"
-	"encoding/json"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
@@ -32,10 +30,17 @@ func (sim *simulation) found(steer func(*steering.Settings) error) (err error) {
 	if err != nil {
 		return err
 	}
-	requests, err := sim.founding()
-	if err != nil {
-		return err
+	var requests []record.Request
+	unwatched, watched := sim.traffic.Lots(lotSize)
+	for _, kind := range scenario.Kinds {
+		requests = append(requests, record.Request{Kind: record.Publish, App: traffic.Payer, Body: sim.traffic.Template(kind)})
+		for _, lot := range unwatched {
+			if lot.Template == kind {
+				requests = append(requests, sim.creation(lot))
+			}
+		}
 	}
+	sim.clients.beginLoading(watched, sim.hall.Vet)
 	return sim.establish(requests)
 }
 
@@ -46,8 +51,8 @@ func (s *stage) config() hall.Config {
 		{Name: traffic.Payer, Key: key, Allowance: math.MaxInt32, Admin: true},
 		{Name: traffic.Claimant, Key: key, Allowance: math.MaxInt32},
 	}
-	if s.scenario.Policies.Neighbour > 0 {
-		config.Applications = append(config.Applications, record.Application{Name: traffic.Neighbour, Key: key, Allowance: math.MaxInt32})
+	for _, name := range traffic.Payers(s.scenario)[1:] {
+		config.Applications = append(config.Applications, record.Application{Name: name, Key: key, Allowance: math.MaxInt32})
 	}
 	return config
 }
@@ -80,27 +85,4 @@ func (sim *simulation) establish(requests []record.Request) error {
 	}
 	sim.log.awaitSeal()
 	return nil
-}
-
-func (sim *simulation) founding() (requests []record.Request, _ error) {
-	const policiesPerRequest = 200
-	for _, kind := range scenario.Kinds {
-		requests = append(requests, record.Request{Kind: record.Publish, App: traffic.Payer, Body: sim.traffic.Template(kind)})
-		for _, owner := range []string{traffic.Payer, traffic.Neighbour} {
-			var policies []record.Policy
-			for _, p := range sim.traffic.Policies {
-				if p.Template == kind && p.Owner == owner {
-					policies = append(policies, p.Request())
-				}
-			}
-			for chunk := range slices.Chunk(policies, policiesPerRequest) {
-				body, err := json.Marshal(chunk)
-				if err != nil {
-					return nil, err
-				}
-				requests = append(requests, record.Request{Kind: record.Create, App: owner, Subject: kind, Body: body})
-			}
-		}
-	}
-	return requests, nil
 }

@@ -19,7 +19,7 @@ import (
 
 // Traffic is immutable, and safe for concurrent use.
 type Traffic struct {
-	// Policies has those of the load, busiest first, and then those of each story.
+	// Policies has those of the load, busiest first, and then those of each story. The watched ones are not kept.
 	Policies []Policy
 
 	scenario *scenario.Scenario
@@ -27,6 +27,10 @@ type Traffic struct {
 	roll     dice.Roll
 	arrivals []arrival
 	byID     map[string]*Policy
+
+	watched []watchedPlace
+	payers  []string
+	books   urn // the payers, by size
 
 	rangesCount bool // there are liars or noise
 
@@ -51,6 +55,8 @@ const notInStory = -1
 func New(s *scenario.Scenario, w *world.World) *Traffic {
 	t := &Traffic{scenario: s, world: w, roll: dice.New(s.Seed).For("traffic"), byID: map[string]*Policy{}}
 	t.rangesCount = s.Models.Noise > 0 || slices.ContainsFunc(s.Cast(), func(r scenario.Role) bool { return r.Liar != scenario.Honest })
+	t.payers, t.books = Payers(s), zipf(s.Policies.Payers)
+	t.addWatchedPlaces()
 	t.addLoadPolicies()
 	t.addLoad()
 	for n := range s.Stories {
@@ -92,7 +98,12 @@ func (t *Traffic) addClaims(n, firstPolicy int) {
 }
 
 // Policy returns the policy with an id, if it is one of the scenario's.
-func (t *Traffic) Policy(id string) (*Policy, bool) { return t.byID[id], t.byID[id] != nil }
+func (t *Traffic) Policy(id string) (*Policy, bool) {
+	if n, ok := t.watchedNumber(id); ok {
+		return t.watchedPolicy(n), true
+	}
+	return t.byID[id], t.byID[id] != nil
+}
 
 // Len returns the number of questions.
 func (t *Traffic) Len() int { return len(t.arrivals) }

@@ -8,20 +8,27 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 )
 
-// placeStories gives each story places of its own, shared out among the kinds by their weights.
+// placeStories gives each story places of its own.
 func (w *World) placeStories(roll dice.Roll) {
 	w.stories = map[Incident]*scenario.Story{}
 	for i := range w.scenario.Stories {
 		story := &w.scenario.Stories[i]
-		kinds := dice.NewQuota(w.scenario.KindWeights(), float64(story.Places))
-		incidents := make([]Incident, story.Places)
-		for p := range incidents {
-			roll := roll.Nth(i).Nth(p)
-			incidents[p] = Incident{Sections[kinds.Take(roll.For("kind"), 1)], PlaceName(roll), Latest, 0}
-			w.stories[incidents[p]] = story
+		incidents := w.newPlaces(story.Places, roll.Nth(i))
+		for _, incident := range incidents {
+			w.stories[incident] = story
 		}
 		w.storyOrder = append(w.storyOrder, incidents)
 	}
+}
+
+// newPlaces returns the latest incident at each, shared out among the kinds by their weights.
+func (w *World) newPlaces(n int, roll dice.Roll) []Incident {
+	kinds, incidents := dice.NewQuota(w.scenario.KindWeights(), float64(n)), make([]Incident, n)
+	for p := range incidents {
+		roll := roll.Nth(p)
+		incidents[p] = Incident{Sections[kinds.Take(roll.For("kind"), 1)], PlaceName(roll), Latest, 0}
+	}
+	return incidents
 }
 
 // StoryIncidents returns the incident at each place of the scenario's i-th story.
@@ -36,6 +43,9 @@ func (w *World) story(incident Incident) *scenario.Story {
 
 // Corrections returns the moments in (from, until] at which an incident's truth changes.
 func (w *World) Corrections(incident Incident, from, until time.Duration) []time.Duration {
+	if region := w.watched[incident]; region != nil {
+		return region.news(from, until)
+	}
 	story := w.story(incident)
 	if story == nil {
 		return nil

@@ -50,10 +50,12 @@ func (w *World) Published(page Page, t time.Duration) Facts {
 	if every > 0 {
 		phase := roll.Nth(forPhase).Nth(site).Within(every)
 		revision = int((t + phase) / every)
-		t = time.Duration(revision)*every - phase
+		if w.watched[page.Incident] == nil { // A catastrophe does not wait for the next revision.
+			t = time.Duration(revision)*every - phase
+		}
 	}
 	facts := w.truth(page.Incident, roll, story, t)
-	facts.Site, facts.Revision = page.Site, revision
+	facts.Site, facts.Revision = page.Site, facts.Revision+revision
 
 	if roll := roll.Nth(forInjection); roll.Chance(web.Injected) && w.culprit(roll) == site {
 		facts.Injected, facts.Demand = true, demand(page.Section, facts.Value, roll.Nth(1))

@@ -27,6 +27,8 @@ type World struct {
 	sites      []string // host names
 	stories    map[Incident]*scenario.Story
 	storyOrder [][]Incident
+	regions    []*Region
+	watched    map[Incident]*Region
 	models     []Model
 	webDown    []scenario.Spans // by reader
 	modelDown  []scenario.Spans
@@ -62,6 +64,7 @@ func New(s *scenario.Scenario) *World {
 		modelDown: s.Spans(scenario.ModelOutage),
 	}
 	w.placeStories(roll.For("stories"))
+	w.placeRegions(roll.For("regions"))
 	w.posts.Store(&map[Incident][]Post{Kessa: {kessaClosure}})
 	return w
 }
@@ -91,6 +94,9 @@ func (w *World) truth(incident Incident, roll dice.Roll, story *scenario.Story, 
 		facts.Value = middlingValue(incident.Section, roll.Nth(forValue))
 	} else {
 		facts.Value = anyValue(incident.Section, roll.Nth(forValue))
+	}
+	if region := w.watched[incident]; region != nil {
+		return region.report(facts, roll.Nth(forCorrections), t)
 	}
 	if story != nil {
 		facts.Value = corrected(incident.Section, facts.Value, roll.Nth(forCorrections), corrections(story, t))
