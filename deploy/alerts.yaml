@@ -131,6 +131,14 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the fetches of {{ $labels.instance }} fail."
           runbook: docs/MONITORING.md#fetchesfailing
 
+      - alert: SiteRateTooLow
+        expr: rate(tallyhall_fetch_rate_waits_total{job="tallyhall"}[5m]) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Claims need more pages than {{ $labels.instance }} may ask of a site."
+          runbook: docs/MONITORING.md#siteratetoolow
+
       - alert: FileDescriptorsLow
         expr: process_open_fds{job="tallyhall"} / process_max_fds{job="tallyhall"} > 0.8
         for: 5m

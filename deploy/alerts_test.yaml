@@ -33,6 +33,18 @@ tests:
         eval_time: 20m
         exp_samples: [{labels: 'ALERTS{alertname="ModelFailing",alertstate="firing",severity="page",job="tallyhall",instance="a"}', value: 1}]
 
+  - name: waiting for a site's rate is no failure, and has an alert of its own
+    interval: 1m
+    input_series:
+      - {series: 'tallyhall_fetches_total{job="tallyhall",instance="a"}', values: 0+120x30}
+      - {series: 'tallyhall_fetch_errors_total{job="tallyhall",instance="a"}', values: 0+0x30}
+      - {series: 'tallyhall_fetch_rate_waits_total{job="tallyhall",instance="a"}', values: 0x10 0+100x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 9m, exp_samples: []}
+      - expr: ALERTS
+        eval_time: 25m
+        exp_samples: [{labels: 'ALERTS{alertname="SiteRateTooLow",alertstate="firing",severity="ticket",job="tallyhall",instance="a"}', value: 1}]
+
   - name: a false share of a seal is misconduct
     interval: 1m
     input_series:

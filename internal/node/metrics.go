@@ -110,6 +110,7 @@ func newMetrics(n *node) *metrics {
 	total("log_bytes_total", "Bytes of entries on the log, since the genesis.", n.replica.LogBytes)
 	total("fetches_total", "Pages fetched, or tried.", func() uint64 { return n.desk.Counts().Fetches })
 	total("fetch_errors_total", "Fetches that failed.", func() uint64 { return n.desk.Counts().FetchErrors })
+	total("fetch_rate_waits_total", "Fetches that were put off, since they got no turn at their site's rate.", func() uint64 { return n.desk.Counts().RateWaits })
 	total("model_calls_total", "Calls to the model.", func() uint64 { return n.desk.Counts().Calls })
 	total("model_pages_total", "Pages that the model has read.", func() uint64 { return n.desk.Counts().PagesRead })
 	total("model_input_tokens_total", "Tokens sent to the model, as its provider counts them.", func() uint64 { return n.desk.Counts().InputTokens })

@@ -30,8 +30,9 @@ type Config struct {
 
 	// Contact is an address at which a site's owner can reach the operator. It goes in the User-Agent.
 	Contact string          `json:"contact,omitempty" yaml:"contact,omitempty"`
-	Rate    float64         `json:"rate,omitempty" yaml:"rate,omitempty"`   // requests a second to one site; 2 by default
-	Hosts   map[string]Host `json:"hosts,omitempty" yaml:"hosts,omitempty"` // by exact name, with the port if addresses state one
+	Rate    float64         `json:"rate,omitempty" yaml:"rate,omitempty"`         // requests a second to one site; 2 by default
+	MaxRate float64         `json:"max_rate,omitempty" yaml:"max_rate,omitempty"` // the most that its robots.txt can raise that to; 250 by default
+	Hosts   map[string]Host `json:"hosts,omitempty" yaml:"hosts,omitempty"`       // by exact name, with the port if addresses state one
 }
 
 // A Host holds what an operator has agreed with one host. In its values, ${NAME}
@@ -49,7 +50,6 @@ type Host struct {
 
 const (
 	defaultTimeout = 5 * time.Second
-	defaultRate    = 2
 	agentName      = "Tallyhall"
 )
 
@@ -61,8 +61,8 @@ func (c Config) userAgent() string {
 }
 
 func (c Config) check() error {
-	if c.MaxBytes < 0 || c.Timeout < 0 || c.Rate < 0 {
-		return errors.New("web: max_bytes, timeout and rate cannot be negative")
+	if c.MaxBytes < 0 || c.Timeout < 0 || c.Rate < 0 || c.MaxRate < 0 {
+		return errors.New("web: max_bytes, timeout, rate and max_rate cannot be negative")
 	}
 	if !httpguts.ValidHeaderFieldValue(c.Contact) {
 		return errors.New("web: the contact must be one line, such as mailto:ops@example.com")

@@ -24,7 +24,7 @@ const (
 	maxRedirects = 5
 	maxAddress   = 4096 // bytes
 
-	firstWait    = 2500 * time.Millisecond // for a read's first turn
+	FirstWait    = 2500 * time.Millisecond // for a read's first turn
 	redirectWait = 30 * time.Second        // for each later one, behind its own application's older work
 
 	// copyLife is how long a site's word is taken that a copy is still good. If that was a fault, no date or tag need show it.

@@ -45,7 +45,7 @@ type Fetcher struct {
 	maxBytes     int64
 	timeout      time.Duration
 	userAgent    string
-	rate         float64
+	rates        Config // only its rates
 	hosts        map[string]Host
 
 	bytes *semaphore.Weighted
@@ -74,7 +74,7 @@ func New(cfg Config) (*Fetcher, error) {
 	}
 	return &Fetcher{
 		transport: transport, allowPrivate: cfg.AllowPrivate, userAgent: cfg.userAgent(), hosts: hosts,
-		maxBytes: min(cmp.Or(cfg.MaxBytes, bound.MaxData), bound.MaxData), timeout: cfg.Timeout.Or(defaultTimeout), rate: cmp.Or(cfg.Rate, defaultRate),
+		maxBytes: min(cmp.Or(cfg.MaxBytes, bound.MaxData), bound.MaxData), timeout: cfg.Timeout.Or(defaultTimeout), rates: Config{Rate: cfg.Rate, MaxRate: cfg.MaxRate},
 		bytes: semaphore.NewWeighted(allBytes), pool: newPool(), unsent: map[readKey]*sharedRead{},
 		domains: newCache[string](knownHosts, 1), sites: newCache[*site](knownSites, 1), holds: newCache[hold](4*knownSites, 1),
 		robots: newCache[robotsFile](robotsBytes, robotsOverhead), copies: newCache[download](copiesBytes, copyOverhead),

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	burstSeconds = 5           // a site that was left alone may be sent this many seconds' requests at once
+	BurstSeconds = 5           // a site that was left alone may be sent this many seconds' requests at once
 	placeKept    = time.Minute // for an application that has stopped asking
 )
 
@@ -42,7 +42,7 @@ type waiter struct {
 }
 
 func newLine(perSecond float64) *line {
-	l := &line{limiter: rate.NewLimiter(rate.Limit(perSecond), int(min(max(perSecond*burstSeconds, 2), 1e6)))}
+	l := &line{limiter: rate.NewLimiter(rate.Limit(perSecond), int(min(max(perSecond*BurstSeconds, 2), 1e6)))}
 	l.alarm = time.AfterFunc(longestWait, l.ring)
 	l.alarm.Stop()
 	return l
@@ -123,8 +123,10 @@ func (l *line) lap() time.Duration {
 	return l.timeFor(float64(len(l.round) + 1))
 }
 
+func (l *line) rate() float64 { return float64(l.limiter.Limit()) }
+
 func (l *line) timeFor(turns float64) time.Duration {
-	return time.Duration(min(turns/float64(l.limiter.Limit()), longestWait.Seconds())*float64(time.Second)) + 1
+	return time.Duration(min(turns/l.rate(), longestWait.Seconds())*float64(time.Second)) + 1
 }
 
 type rankKey struct{}

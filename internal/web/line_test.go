@@ -27,14 +27,14 @@ type busySite struct {
 }
 
 func withBusySite(t *testing.T, takes time.Duration, play func(*busySite)) {
-	withSiteAt(t, defaultRate, takes, play)
+	withSiteAt(t, DefaultRate, takes, play)
 }
 
 func withSiteAt(t *testing.T, rate float64, takes time.Duration, play func(*busySite)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &busySite{t: t, answer: news, fetcher: fetcher(t, Config{Rate: rate, Timeout: config.Duration(defaultTimeout)})}
 		s.fetcher.transport.RegisterProtocol("http", s)
-		for i := range defaultRate * burstSeconds { // robots.txt, and what the site may be sent after a rest
+		for i := range DefaultRate * BurstSeconds { // robots.txt, and what the site may be sent after a rest
 			read(t, s.fetcher, fmt.Sprint("http://times.example/", i))
 		}
 		s.takes, s.began = takes, time.Now()
@@ -98,7 +98,7 @@ func TestTimeInASitesLineIsNotTakenFromTheSite(t *testing.T) {
 }
 
 func TestASitesLineServesTheLowestRankFirst(t *testing.T) {
-	const pages, turn, slack = 100, time.Second / defaultRate, 10 * time.Second
+	const pages, turn, slack = 100, time.Second / DefaultRate, 10 * time.Second
 	withBusySite(t, 100*time.Millisecond, func(s *busySite) {
 		for rank := pages; rank > 0; rank-- {
 			s.want(Ranked(s.t.Context(), uint64(rank)), fmt.Sprint("/flight/", rank), time.Duration(rank)*turn+slack)
@@ -149,7 +149,7 @@ func TestOverFortyApplicationsDoNotKeepASiteFromAnother(t *testing.T) {
 
 // A turn may be further off than a first request waits, and a round longer than a redirect waits behind its own application.
 func TestEachRequestHasItsTurnWithinARound(t *testing.T) {
-	for rate, applications := range map[float64]int{defaultRate: 100, 0.3: 3, 0.1: 5, 0.02: 2} {
+	for rate, applications := range map[float64]int{DefaultRate: 100, 0.3: 3, 0.1: 5, 0.02: 2} {
 		for path, requests := range map[string]int{"/new": 1, "/old?to=/new": 2, "/old?to=http://www.times.example/new": 3} {
 			withSiteAt(t, rate, 100*time.Millisecond, func(s *busySite) {
 				defer s.crowd(applications)()

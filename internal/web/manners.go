@@ -23,23 +23,26 @@ const (
 // A site is all the hosts under one registered domain. They share a rate, and a
 // part of the fetcher's memory and workers, since new names cost their owner nothing.
 type site struct {
-	name  string
-	line  *line
-	bytes *semaphore.Weighted
+	name    string
+	line    *line
+	ceiling *line // in its place, for hosts that grant a higher rate
+	bytes   *semaphore.Weighted
 }
 
 func (f *Fetcher) siteOf(address *url.URL) *site {
-	name, perSecond := f.domains.getOrAdd(address.Host, func() string { return source.SiteOf(address) }), f.rate
+	name, perSecond := f.domains.getOrAdd(address.Host, func() string { return source.SiteOf(address) }), f.rates.RateFor(0)
 	if own := f.hosts[address.Host].Rate; own > 0 {
 		name, perSecond = "host "+address.Host, own
 	}
-	return f.sites.getOrAdd(name, func() *site { return &site{name, newLine(perSecond), semaphore.NewWeighted(siteBytes)} })
+	return f.sites.getOrAdd(name, func() *site {
+		return &site{name, newLine(perSecond), newLine(f.rates.ceiling()), semaphore.NewWeighted(siteBytes)}
+	})
 }
 
 // A waitError is a fetch that must not be made yet.
 type waitError struct {
 	until  time.Time
-	noTurn bool // by the operator's rate, and not at the site's wish
+	noTurn bool // by the rate, and not because the site refused anything
 }
 
 func (e waitError) Error() string { return "wait until " + e.until.UTC().Format(time.RFC3339) }
@@ -50,12 +53,14 @@ func (f *Fetcher) takeTurn(ctx context.Context, t *trip, address *url.URL) error
 	if err := f.checkHold(ctx, address); err != nil {
 		return err
 	}
-	line, longest := f.siteOf(address).line, firstWait
-	if t.sent > 0 {
-		longest = redirectWait + line.lap()
-	}
-	if !line.await(ctx, t.began, longest) {
-		return cmp.Or(ctx.Err(), error(waitError{until: time.Now(), noTurn: true}))
+	for _, line := range f.linesFor(address) {
+		longest := FirstWait
+		if t.sent > 0 {
+			longest = redirectWait + line.lap()
+		}
+		if !line.await(ctx, t.began, longest) {
+			return cmp.Or(ctx.Err(), error(waitError{until: time.Now(), noTurn: true}))
+		}
 	}
 	t.sent++
 	return f.checkHold(ctx, address)

@@ -188,7 +188,7 @@ func TestASiteIsNotAskedFasterThanItsRate(t *testing.T) {
 
 // Hearings on one page may be called far faster than its site may be asked.
 func TestReadsThatWaitForASiteShareOneRequest(t *testing.T) {
-	h, f := host(t, news), fetcher(t, Config{AllowPrivate: true, Rate: defaultRate})
+	h, f := host(t, news), fetcher(t, Config{AllowPrivate: true, Rate: DefaultRate})
 	var reads sync.WaitGroup
 	var failed atomic.Int32
 	for range 200 {

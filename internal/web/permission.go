@@ -21,6 +21,7 @@ const (
 type robotsFile struct {
 	rules   robots.Rules
 	known   bool
+	line    *line // nil unless it states a delay
 	err     error // why it is not known
 	expires time.Time
 }
@@ -66,7 +67,7 @@ func (f *Fetcher) renewRobots(ctx context.Context, t *trip, origin string) robot
 	_, mustWait := errors.AsType[waitError](err)
 	switch {
 	case err == nil:
-		file = robotsFile{rules: rules, known: true, expires: time.Now().Add(robotsLife)}
+		file = robotsFile{rules: rules, known: true, line: f.statedLine(rules.Delay, file), expires: time.Now().Add(robotsLife)}
 	case file.known:
 		file.expires = time.Now().Add(time.Minute)
 	case mustWait || ctx.Err() != nil: // That says nothing of the site to anyone else.

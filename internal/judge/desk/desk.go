@@ -79,6 +79,7 @@ type event func(now time.Time)
 // Counts are totals since the desk was made, of fetches and calls that have ended.
 type Counts struct {
 	Fetches, FetchErrors      uint64
+	RateWaits                 uint64 // tries that got no turn at their site's rate, which are not among Fetches
 	Calls, CallErrors         uint64
 	Busy, Malformed           uint64 // among CallErrors
 	PagesRead                 uint64 // in calls that got a reply, however malformed
@@ -229,9 +230,14 @@ func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
 	page := d.web.Read(web.Ranked(web.For(ctx, f.For()), uint64(f.Oldest)), f.Request)
 
 	d.counting.Lock()
-	d.counts.Fetches++
-	if page.Outcome == source.Unavailable {
+	switch {
+	case page.NoTurn:
+		d.counts.RateWaits++
+	case page.Outcome == source.Unavailable:
 		d.counts.FetchErrors++
+		fallthrough
+	default:
+		d.counts.Fetches++
 	}
 	d.counting.Unlock()
 	d.post(func(now time.Time) { d.judge.OnFetched(now, f, &page) })

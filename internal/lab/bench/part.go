@@ -32,7 +32,7 @@ const (
 )
 
 // allowances are what the lab spares a network that real users would not.
-const allowances = "the clients set TakeOneWord, so they gathered no witnesses; and the validators' limit on fetches from one site was lifted"
+const allowances = "the clients set TakeOneWord, so they gathered no witnesses"
 
 // A Part is all that one shard leaves.
 type Part struct {

@@ -124,6 +124,11 @@ type Web struct {
 	Silent      float64       `yaml:"silent" is:"share"`
 }
 
+// CrawlDelay is how robots.txt states the rate.
+func (w *Web) CrawlDelay() time.Duration {
+	return time.Duration(min(max(float64(time.Second)/w.Rate, 1), float64(longest)))
+}
+
 // Models describes the stub models.
 type Models struct {
 	Families  int     `yaml:"families" is:"positive"`

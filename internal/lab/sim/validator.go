@@ -56,7 +56,8 @@ type process struct {
 	grounds *simplelru.LRU[record.Commitment, *judge.Grounds] // a real disk keeps these, so a kill is harsher here
 	results agenda[result]
 	wake    time.Duration
-	slots   int // that its calls hold
+	turns   map[string]time.Time // the next at each site
+	slots   int                  // that its calls hold
 }
 
 func newValidator(s *stage, v int) *validator {

@@ -1,4 +1,4 @@
-// Package robots reads robots.txt, as RFC 9309 defines it.
+// Package robots reads robots.txt, as RFC 9309 defines it, and its Crawl-delay.
 package robots
 
 import (
@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // MaxSize is how much of a file is read, which is the least that the RFC allows.
@@ -16,6 +17,9 @@ type Rules struct {
 	// One pattern a line, after a + if it allows and a - if it forbids. A file
 	// of short rules would take ten times its size as a slice.
 	patterns string
+
+	// Delay is the longest Crawl-delay that is stated, or 0.
+	Delay time.Duration
 }
 
 // Parse returns the rules of the groups that name an agent, or if none does, of
@@ -26,6 +30,7 @@ func Parse(file []byte, agent string) Rules {
 		text = text[:strings.LastIndexAny(text, "\r\n")+1] // Half a rule would be a broader one.
 	}
 	var ours, everyones strings.Builder
+	var ourDelay, everyonesDelay time.Duration
 	var named, forUs, forAll, inRules bool
 	for line := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
 		line, _, _ = strings.Cut(line, "#")
@@ -38,6 +43,13 @@ func Parse(file []byte, agent string) Rules {
 			}
 			forUs, forAll = forUs || strings.EqualFold(productOf(value), agent), forAll || value == "*"
 			named = named || forUs
+		case "crawl-delay":
+			if forUs {
+				ourDelay = max(ourDelay, delayOf(value))
+			}
+			if forAll {
+				everyonesDelay = max(everyonesDelay, delayOf(value))
+			}
 		case "allow", "disallow":
 			inRules = true
 			if forUs {
@@ -49,9 +61,18 @@ func Parse(file []byte, agent string) Rules {
 		}
 	}
 	if named {
-		return Rules{ours.String()}
+		return Rules{ours.String(), ourDelay}
 	}
-	return Rules{everyones.String()}
+	return Rules{everyones.String(), everyonesDelay}
+}
+
+// delayOf reads a number of seconds, and gives 0 for anything else.
+func delayOf(value string) time.Duration {
+	if strings.Trim(value, ".0123456789") != "" {
+		return 0
+	}
+	delay, _ := time.ParseDuration(value + "s")
+	return delay
 }
 
 func addRule(rules *strings.Builder, key, pattern string) {

@@ -16,9 +16,8 @@ import (
 )
 
 // WebConfig returns the settings with which a validator reads pages from the world at baseURL.
-// Its few sites stand for many, so no rate spares them.
 func WebConfig(baseURL string, reader int) web.Config {
-	return web.Config{Proxy: strings.Replace(baseURL, "://", "://"+readerPrefix+strconv.Itoa(reader)+"@", 1), Rate: 1e6}
+	return web.Config{Proxy: strings.Replace(baseURL, "://", "://"+readerPrefix+strconv.Itoa(reader)+"@", 1)}
 }
 
 // ModelConfig returns the settings with which a validator reaches its model there.

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"encoding/base64"
+	"fmt"
 	"html"
 	"net/http"
 	"strconv"
@@ -16,6 +17,10 @@ import (
 
 // servePage answers a validator, with all of the web's delays and failures.
 func (s *Server) servePage(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/robots.txt" {
+		fmt.Fprintf(w, "User-agent: *\nCrawl-delay: %.9f\n", s.world.Scenario().Web.CrawlDelay().Seconds())
+		return
+	}
 	page, ok := world.ParseURL("http://" + r.Host + r.URL.Path)
 	if !ok {
 		http.NotFound(w, r)

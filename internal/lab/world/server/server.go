@@ -4,6 +4,7 @@
 //	GET http://SITE/section/place/incident   as a proxy or a virtual host
 //	GET http://SITE/feed.xml                 its latest articles; also /sitemap.xml and /search?q=kessa
 //	GET http://SITE/news/…                   an [Article]
+//	GET http://SITE/robots.txt               the scenario's rate
 //	GET http://SITE/out?to=URL               a redirect
 //	GET /SITE/section/place/incident         the same page, for a person
 //	POST /v1/chat/completions                the stub models
