@@ -31,6 +31,7 @@ func TestASiteSetsItsRateUpToTheOperatorsCeiling(t *testing.T) {
 		"an agreed rate comes first":          {"0.001", "www", Config{Hosts: map[string]Host{"www.times.example": {Rate: 7}}}, 7},
 	} {
 		t.Run(name, func(t *testing.T) {
+			c.config.Rate = DefaultRate
 			synctest.Test(t, func(t *testing.T) {
 				s := &busySite{t: t, fetcher: fetcher(t, c.config), answer: func(w http.ResponseWriter, r *http.Request) {
 					if r.URL.Path != "/robots.txt" {
