@@ -20,15 +20,15 @@ const module = "github.com/tallyhall/tallyhall/"
 var mayKnow = map[string]string{
 	"record":          "",
 	"rules/ruling":    "",
-	"contract":        "rules/ruling web/dfa web/source web/selector web/notation rules/payout",
+	"contract":        "rules/ruling web/dfa web/source web/selector web/notation rules/payout prefetch",
 	"ballot":          "",
-	"accounts":        "record contract shelving spending strictjson rules/payout upgrade/stream",
+	"accounts":        "record contract shelving spending strictjson rules/payout upgrade/stream prefetch",
 	"shelving":        "record",
 	"spending":        "record",
 	"rules/count":     "ballot",
-	"certificate":     "record contract ballot rules rules/payout upgrade/stream",
-	"kernel":          "record contract ballot rules certificate shelving spending rules/payout upgrade/stream",
-	"steering":        "record ballot rules/count certificate kernel",
+	"certificate":     "record contract ballot rules rules/payout upgrade/stream prefetch",
+	"kernel":          "record contract ballot rules certificate shelving spending rules/payout upgrade/stream prefetch",
+	"steering":        "record ballot rules/count certificate kernel prefetch",
 	"hall":            "record accounts contract ballot certificate kernel steering upgrade/stream",
 	"evidence":        "record contract web/dfa web/source",
 	"judge":           "record evidence contract certificate kernel web/source",
@@ -39,6 +39,7 @@ var mayKnow = map[string]string{
 	"durable":         "",
 	"turns":           "",
 	"errand":          "",
+	"prefetch":        "",
 	"known":           "",
 	"node/doctor":     "record contract judge web model epoch client node/home",
 	"model":           "config errand",
@@ -69,7 +70,7 @@ var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios", "pro
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
-var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/format4", "rules/payout", "rules/ruling", "evidence"}
+var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/format4", "rules/payout", "rules/ruling", "evidence", "prefetch"}
 
 func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 	eachFile(t, func(pkg, name string, file *ast.File) {

@@ -16,14 +16,15 @@ type Counter struct {
 	h      *Hearing
 	roster *Roster
 
-	against *contract.Ruled // see [Question.SureReport]
-	old     *ruledVote      // the answer under appeal, if any
-	votes   []ruledVote     // each that is no twin of an earlier one
-	places  []uint16        // among those, from 1, of each of the hearing's votes so far
-	rulings []payment       // each that differs
-	input   count.Hearing
-	earlier *earlierCount // once it has been needed
-	found   contract.Answer
+	against  *contract.Ruled // see [Question.SureReport]
+	old      *ruledVote      // the answer under appeal, if any
+	votes    []ruledVote     // each that is no twin of an earlier one
+	places   []uint16        // among those, from 1, of each of the hearing's votes so far
+	rulings  []payment       // each that differs
+	input    count.Hearing
+	revealed int           // the seats in input that have a vote
+	earlier  *earlierCount // once it has been needed
+	found    contract.Answer
 
 	// room holds the lists of a usual hearing, which then lie in one piece of memory.
 	room struct {
@@ -108,28 +109,50 @@ func (q *Question) leastSeats(roster *Roster) (seats int) {
 }
 
 // Tally counts the votes that have been revealed.
-func (k *Counter) Tally() count.Tally {
-	k.catchUp()
+func (k *Counter) Tally() count.Tally { return k.TallyOf(len(k.h.Seats)) }
+
+// TallyOf is [Counter.Tally], given that no more than so many seats have revealed. If it has that many votes, it need not look for others.
+func (k *Counter) TallyOf(revealed int) count.Tally {
+	k.catchUpTo(revealed)
 	t := k.input.Count()
 	k.awaitLinks(&t)
 	k.confirmSplit(&t)
 	return t
 }
 
-// catchUp rules on the votes that are new. It does not look again at a seat that had revealed.
-func (k *Counter) catchUp() {
-	if len(k.places) < len(k.h.Votes) {
-		for _, said := range k.h.Said(k.asCase.Template())[len(k.places):] {
-			k.places = append(k.places, k.placeOf(said, nil))
-		}
-	}
+func (k *Counter) catchUp() { k.catchUpTo(len(k.h.Seats)) }
+
+func (k *Counter) catchUpTo(revealed int) {
 	in := &k.input
 	in.Called, in.Seats = len(k.h.Seats), append(in.Seats, make([]uint16, len(k.h.Seats)-len(in.Seats))...)
-	for i, place := range in.Seats {
-		if place == 0 && k.h.Seats[i].Vote > 0 {
-			in.Seats[i] = k.places[k.h.Seats[i].Vote-1]
+	if len(k.places) < len(k.h.Votes) {
+		k.ruleOn(k.h.Said(k.asCase.Template()))
+	}
+	for seat := 0; seat < len(in.Seats) && k.revealed < revealed; seat++ {
+		if in.Seats[seat] == 0 && k.h.Seats[seat].Vote > 0 {
+			k.Reveal(seat, int(k.h.Seats[seat].Vote))
 		}
 	}
+}
+
+// ruleOn rules on those of the hearing's votes that are new.
+func (k *Counter) ruleOn(votes []Said) {
+	for _, said := range votes[len(k.places):] {
+		k.places = append(k.places, k.placeOf(said, nil))
+	}
+}
+
+// Expect lets a counter run ahead of its hearing, in which so many seats have revealed. It rules on the votes of a [VoteList].
+// Unless the hearing then adopts those, and has each [Counter.Reveal] that follows, the counter must be cleared.
+func (k *Counter) Expect(revealed int, votes []Said) {
+	k.catchUpTo(revealed)
+	k.ruleOn(votes)
+}
+
+// Reveal counts the vote of a seat that had none, by its place among the hearing's.
+func (k *Counter) Reveal(seat, place int) {
+	k.input.Seats[seat] = k.places[place-1]
+	k.revealed++
 }
 
 // Borrow takes the rulings on the votes so far from another question's counter, if it would have made the same. It reports whether it has.
@@ -175,11 +198,11 @@ func (k *Counter) placeOf(said Said, lent *ruledVote) uint16 {
 
 // rule waits for a site that could change the payment. Once a reading has waited for it in vain, what is owed whatever it says is paid.
 func (k *Counter) rule(said Said) (contract.Ruled, error) {
-	ruled, err := said.Rule(k.asCase, k.against, true)
+	ruled, err := k.asCase.RuleVote(said.Vote, k.against, true)
 	if !ruled.Waits || k.input.Reread {
 		return ruled, err
 	}
-	if without, err := said.Rule(k.asCase, k.against, false); without.Ruling.Award > 0 {
+	if without, err := k.asCase.RuleVote(said.Vote, k.against, false); without.Ruling.Award > 0 {
 		return without, err
 	}
 	return ruled, nil

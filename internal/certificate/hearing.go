@@ -1,7 +1,6 @@
 package certificate
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -182,90 +181,6 @@ func (h *Hearing) Vote(seat int) record.Vote {
 // Voter returns a validator as it commits in this hearing.
 func (h *Hearing) Voter(v record.Validator) record.Voter {
 	return record.Voter{Draw: h.Draw.Seed, Hearing: h.ID, Validator: v}
-}
-
-// Take returns a vote's place among the hearing's Votes, from 1, and adds a copy if it is
-// new. It returns 0 if the vote is malformed.
-func (h *Hearing) Take(t *contract.Template, vote record.Vote) int {
-	return h.TakeForeseen(t, vote, nil)
-}
-
-// TakeForeseen is [Hearing.Take], given that vote's foresight if it has one.
-func (h *Hearing) TakeForeseen(t *contract.Template, vote record.Vote, foreseen *Foresight) int {
-	if i := slices.IndexFunc(h.Votes, func(known record.Vote) bool { return bytes.Equal(known, vote) }); i >= 0 {
-		return i + 1
-	}
-	if h.Offered == nil {
-		earlier := h.Said(t)
-		if earlier == nil {
-			earlier = make([]Said, 0, usualVotes)
-		}
-		said, err := h.unpack(t, vote, earlier, foreseen)
-		if err != nil {
-			return 0
-		}
-		h.said = append(earlier, said)
-	} else if len(vote) != 1 || vote[0]>>len(h.Offered) != 0 {
-		return 0
-	}
-	if h.Votes == nil {
-		room := new(struct {
-			votes  [usualVotes]record.Vote
-			packed [usualVotes * usualVoteBytes]byte
-		})
-		h.Votes, h.packed = room.votes[:0], room.packed[:0]
-	}
-	if len(vote) > cap(h.packed)-len(h.packed) {
-		h.packed = make([]byte, 0, max(len(vote), usualVotes*usualVoteBytes))
-	}
-	start := len(h.packed)
-	h.packed = append(h.packed, vote...)
-	h.Votes = append(h.Votes, slices.Clip(h.packed[start:]))
-	return len(h.Votes)
-}
-
-// Most hearings have no more distinct votes than this, and none longer.
-const usualVotes, usualVoteBytes = 6, 16
-
-// Said is what the sites said in one of a hearing's votes, as far as a ruling can tell. It may not show which site said it.
-type Said struct {
-	contract.Vote
-	Twin int // the index of the first vote that says the same, which may be its own: see [contract.Template.Twins]
-
-	foreseen *Foresight
-}
-
-func (h *Hearing) unpack(t *contract.Template, vote record.Vote, earlier []Said, foreseen *Foresight) (Said, error) {
-	for i, said := range earlier {
-		if said.Twin == i && t.Twins(said.Vote, h.Votes[i], vote) {
-			return said, nil
-		}
-	}
-	if foreseen != nil {
-		return Said{foreseen.vote, len(earlier), foreseen}, nil
-	}
-	voices, err := t.UnpackVote(vote)
-	return Said{Vote: voices, Twin: len(earlier)}, err
-}
-
-// Said returns that of each of the hearing's Votes. It is not for one on wordings.
-func (h *Hearing) Said(t *contract.Template) []Said {
-	if len(h.said) == len(h.Votes) {
-		return h.said
-	}
-	all := append(make([]Said, 0, len(h.Votes)), h.said...)
-	for _, vote := range h.Votes[len(all):] {
-		said, _ := h.unpack(t, vote, all, nil) // It was taken.
-		all = append(all, said)
-	}
-	return all
-}
-
-// Unpack makes [Hearing.Said] quick again, after a hearing has been decoded.
-func (h *Hearing) Unpack(t *contract.Template) {
-	if h.Offered == nil {
-		h.said = h.Said(t)
-	}
 }
 
 // Revealed returns the seats that have.

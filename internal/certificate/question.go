@@ -7,10 +7,10 @@
 //
 //	question.go  a question, its appeals and windows
 //	round.go     one hearing as it counted for a question, and what it found
-//	hearing.go   a draw, its seats, and their votes
+//	hearing.go   a draw and its seats
+//	votes.go     their distinct votes
 //	count.go     ruling on those votes, for package count
 //	steady.go    comparing them with those of the split that they follow
-//	foresight.go doing that before their block is decided
 //	articles.go  which articles an answer rests on, and an appeal reads
 //	hold.go      an appeal's wait for a link that is down
 //	wording.go   text that only a model can compare

@@ -24,9 +24,9 @@ type Block struct {
 	Votes *kernel.Votes // those of its batches, once it has been read
 }
 
-// Read does the part of a block's work that needs only the hall's seeds. It may run beside [Hall.Apply], which otherwise does it.
+// Read does the part of a block's work that needs no state. It may run beside [Hall.Apply], which otherwise does it.
 // The batches' votes must then stay as they are.
-func (b *Block) Read(seeds *kernel.Seeds) { b.Votes = kernel.ReadVotes(b.Batches, seeds) }
+func (b *Block) Read() { b.Votes = kernel.ReadVotes(b.Batches) }
 
 func (b *Block) requests() (n int) {
 	for _, batch := range b.Batches {

@@ -66,11 +66,16 @@ func (h *Hall) kernelHost() kernel.Host {
 	return kernel.Host{Books: ledger{h.books}, Shelf: h.books.Shelf(), Serves: h.host.Serves}
 }
 
+// Rehearse counts the votes of a block that has been read, and will probably be the next. Only one may run at a time.
+func (h *Hall) Rehearse(votes *kernel.Votes, workers kernel.Workers) {
+	h.kernel.Rehearse(votes, workers)
+}
+
 // Apply takes the next block. Its records all count before any deadline is
 // looked at, and where a vote stands within the block changes no verdict.
 func (h *Hall) Apply(block Block) Effects {
 	if block.Votes == nil {
-		block.Read(h.Seeds())
+		block.Read()
 		defer block.Votes.Release()
 	}
 	now := h.clock.tick(block)

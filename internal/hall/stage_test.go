@@ -205,12 +205,24 @@ func (s *stage) block() hall.Effects {
 	return effects
 }
 
+// rehearseInVain rehearses a proposal that loses. It has the block's votes in another order.
+func (s *stage) rehearseInVain(block hall.Block) {
+	block.Batches = slices.Clone(block.Batches)
+	slices.Reverse(block.Batches)
+	block.Read()
+	defer block.Votes.Release()
+	s.hall.Rehearse(block.Votes, kernel.InTurn)
+}
+
 func (s *stage) apply(block hall.Block) hall.Effects {
 	rehearsed := block // A twin rehearses none.
+	if block.Height%3 == 0 {
+		s.rehearseInVain(block)
+	}
 	if block.Height%4 > 0 {
-		rehearsed.Read(s.hall.Seeds())
+		rehearsed.Read()
 		defer rehearsed.Votes.Release()
-		s.hall.Rehearse(rehearsed.Votes)
+		s.hall.Rehearse(rehearsed.Votes, kernel.InTurn)
 	}
 	if s.alone {
 		return s.hall.Apply(rehearsed)

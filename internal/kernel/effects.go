@@ -279,11 +279,10 @@ func (h *Hearing) answer(vote int) contract.Answer {
 	if known := h.gists[vote].answer; !known.IsZero() {
 		return known
 	}
-	ruled, _ := h.is.Record.Said(h.template)[vote].Rule(h.matter.Case, h.matter.Against, false) // as in [Matter.Rule]
-	return ruled.Answer
+	return h.matter.Rule(h.is.Record.Said(h.template)[vote].Vote).Answer
 }
 
-func (h *Hearing) voteOf(seat int) int { return int(h.is.Record.Seats[seat].Vote) - 1 }
+func (h *Hearing) voteOf(seat int) int { return int(h.steps[seat].vote) - 1 }
 
 // client returns the question for which a hearing now works: the oldest that waits on it.
 func (h *Hearing) client() *certificate.Question {

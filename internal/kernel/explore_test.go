@@ -205,7 +205,7 @@ func (s size) steps(w *world) (steps []step) {
 				commits := func(w *world) { w.commit(id, v, voteFor(policies[s.contracts[0]].template, hours)) }
 				if s.stepwise {
 					add(name(fmt.Sprintf("seat %d commits to %g", i, hours)), commits, func(w *world) { w.noteCommitment(id, i, hours) })
-				} else if h.Seat(i).Revealed == 0 {
+				} else if !h.Seat(i).Revealed() {
 					add(name(fmt.Sprintf("seat %d answers %g", i, hours)), commits, closes, reveals)
 				}
 			}
@@ -272,7 +272,7 @@ func (w *world) abstract() string {
 			run(h.Called(), 2)
 			seats := make(certificate.Seats, h.Seats())
 			for i := range seats {
-				seats[i] = certificate.Seat{Committed: h.Seat(i).Committed, Closed: h.Seat(i).Closed}
+				seats[i] = certificate.Seat{Committed: h.Recorded(i).Committed, Closed: h.Recorded(i).Closed}
 			}
 			w.describeSeats(&b, h.ID(), seats, h.Vote)
 		}

@@ -1,6 +1,12 @@
 package kernel
 
-import "github.com/tallyhall/tallyhall/internal/record"
+import (
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Recorded returns a seat's record.
+func (h *Hearing) Recorded(seat int) certificate.Seat { return h.is.Record.Seats[seat] }
 
 // Voter lets a test commit for a validator that has been given no duty.
 func (h *Hearing) Voter(v record.Validator) record.Voter { return h.is.Record.Voter(v) }
@@ -18,11 +24,14 @@ func (k *Kernel) Excuse(from record.Validator, e record.Excuse, asOf uint64) {
 	k.takeBatch(record.Batch{From: from, Height: asOf, Records: record.Records{Excuses: []record.Excuse{e}}})
 }
 
-// takeBatch reads every other validator's votes as if before their draw was known, and rehearses every third one's.
+// takeBatch rehearses every third validator's votes, and every other's in vain before that.
 func (k *Kernel) takeBatch(b record.Batch) {
-	votes := ReadVotes([]record.Verified{{Batch: &b}}, []*Seeds{k.seeds, nil}[b.From%2])
+	votes := ReadVotes([]record.Verified{{Batch: &b}})
+	if b.From%2 == 0 {
+		k.Rehearse(votes, InTurn) // for another height
+	}
 	if b.From%3 == 0 {
-		k.Rehearse(votes)
+		k.rehearse(votes, k.is.Now.Height, InTurn)
 	}
 	k.Take(votes)
 	votes.Release()

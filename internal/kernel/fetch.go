@@ -1,49 +1,129 @@
 package kernel
 
-// A read of memory that no cache has costs as much as some hundred instructions, unless it waits beside others. So the kernel
-// reads what it is about to need in loops that decide nothing by it, and the processor waits for all of that at once.
-// Nothing here changes any outcome. See journal/flat-kernel.md for what it gains.
+import "github.com/tallyhall/tallyhall/internal/prefetch"
 
-// fetchedTogether is how many votes are worth fetching at once.
-const fetchedTogether = 32
+// A hearing gets its votes in a dozen blocks, and has left the processor's caches each time. So the kernel fetches what a
+// group of hearings will need, one depth of pointers at a time. Nothing here changes any outcome. See journal/counting-ahead.md for what it gains.
 
-// A seatRef has no hearing if its vote counts for nothing.
-type seatRef struct {
-	hearing *Hearing
-	seat    int
+// fetchDraws fetches what it takes to find the seats of some votes.
+func fetchDraws(visits []*visit) {
+	for _, v := range visits {
+		prefetch.Value(&v.hearing.seating)
+	}
+	for _, v := range visits {
+		prefetch.List(v.hearing.order[:v.hearing.Seats()])
+	}
 }
 
-// fetchSeats finds the seats of some votes, which are in order of their hearings. It passes over the kinds after the last.
-func (k *View) fetchSeats(votes []vote, last voteKind, fetched *int) (seats [fetchedTogether]seatRef) {
-	for i := range votes {
-		switch {
-		case votes[i].kind > last:
-		case i > 0 && votes[i].hearing == votes[i-1].hearing && seats[i-1].hearing != nil:
-			seats[i].hearing = seats[i-1].hearing
-		default:
-			seats[i].hearing = k.hearings.get(votes[i].hearing)
+// fetchCounts fetches what it takes to open and count them.
+func fetchCounts(visits []*visit) {
+	for _, v := range visits {
+		h := v.hearing
+		prefetch.Value(&h.is.Record)
+		prefetch.Value(&h.is.Origin.Parent)
+		prefetch.Value(&h.matter.Case)
+		if q := h.first(); q != nil {
+			prefetch.Value(&q.attendance)
 		}
 	}
-	var sum int
-	for _, s := range seats[:len(votes)] {
-		if h := s.hearing; h != nil {
-			sum += len(h.steps) + h.counts + int(h.firstDrawn[0]) + len(h.gists) + len(h.is.Record.Seats) + len(h.is.Record.Votes) + len(h.is.Bill.Reports)
+	for _, v := range visits {
+		h, q := v.hearing, v.hearing.first()
+		if q != nil {
+			prefetch.Value(&q.counter.tallied)
+		}
+		if v.reveals == 0 {
+			continue
+		}
+		h.is.Record.PrefetchVotes()
+		prefetch.List(h.gists)
+		prefetch.List(h.is.Record.Seats[:1])
+		prefetch.Value(h.matter.Case)
+		if q != nil {
+			prefetch.Value(q.counter)
 		}
 	}
-	for i := range votes {
-		if h := seats[i].hearing; h != nil {
-			seat, seated := k.seatOf(h, votes[i].from)
-			seats[i].seat = seat
-			if !seated {
-				seats[i].hearing = nil
+	for _, v := range visits {
+		for _, vote := range v.hearing.is.Record.Votes[:len(v.hearing.is.Record.Votes)*min(v.reveals, 1)] {
+			prefetch.List(vote[:1])
+		}
+	}
+}
+
+// fetchSeats fetches what some visits will write.
+func fetchSeats(visits []visit) {
+	for i := range visits {
+		if v, h := &visits[i], visits[i].hearing; h != nil {
+			prefetch.Value(&h.seating)
+			prefetch.Value(&h.is.Record.Seats)
+			if v.reveals > 0 {
+				prefetch.Value(&h.is.Record)
+				prefetch.Value(&h.is.Bill.Reports)
+			}
+		}
+		if q := visits[i].question; q != nil {
+			prefetch.Value(&q.attendance)
+		}
+	}
+	for i := range visits {
+		v, h := &visits[i], visits[i].hearing
+		if h == nil || !h.inMemory {
+			continue
+		}
+		for j := range v.votes {
+			h.fetchSeat(&v.votes[j])
+		}
+		if v.reveals > 0 {
+			reports := h.is.Bill.Reports
+			prefetch.List(reports[len(reports):min(len(reports)+v.reveals, cap(reports))])
+		}
+		if v.question != nil && v.question.counter != nil {
+			prefetch.Value(&v.question.counter.tallied)
+		}
+	}
+}
+
+func (h *Hearing) fetchSeat(v *vote) {
+	if !v.isSeated {
+		return
+	}
+	prefetch.Value(&h.steps[v.seat])
+	prefetch.Value(&h.is.Record.Seats[v.seat])
+	if v.kind == committing {
+		prefetch.Value(&h.hiddens[v.seat])
+	}
+}
+
+// Prefetch fetches what a look at each of a group of hearings will read.
+func Prefetch(hearings []*Hearing) {
+	for _, h := range hearings {
+		prefetch.Value(&h.seating)
+		prefetch.Value(&h.is)
+	}
+	for _, h := range hearings {
+		prefetch.List(h.steps)
+		prefetch.List(h.order)
+		prefetch.List(h.gists)
+		prefetch.List(h.is.Record.Accounts)
+		prefetch.Value(&h.is.Origin.Asker.Limits)
+		prefetch.Value(h.first())
+	}
+	for _, h := range hearings {
+		if q := h.first(); q != nil {
+			prefetch.Value(&q.counter.tallied)
+			prefetch.Value(&q.counter.tally)
+			for _, a := range h.is.Record.Accounts {
+				prefetch.Value(a.Explanation)
 			}
 		}
 	}
-	for _, s := range seats[:len(votes)] {
-		if h := s.hearing; h != nil {
-			sum += int(h.is.Record.Seats[s.seat].Vote) + int(h.steps[s.seat].since)
+	for _, h := range hearings {
+		switch q := h.first(); {
+		case q == nil:
+		case !q.counter.isOf(h), q.counter.tally.State.Decided():
+			prefetch.Value(q.counter)
+			prefetch.Value(q.asked)
+			prefetch.List(h.is.Record.Seats)
+			prefetch.List(h.is.Bill.Reports)
 		}
 	}
-	*fetched = sum
-	return seats
 }

@@ -12,24 +12,9 @@ import (
 
 // A Hearing gathers a draw's answers on one subject, for the questions that wait on it.
 type Hearing struct {
-	// What every vote needs comes first, so that it shares a few lines of memory.
-	epoch                         uint64             // of its draw
-	order                         []record.Validator // its draw, at least as far as its seats
-	steps                         []step             // one for each seat
-	touched, inMemory, takesLinks bool
-	validators                    int32         // who could be seated
-	extras                        map[int]extra // by seat
-	hush                          Hush
-	counts                        int                  // calls and reveals, so that a tally can be reused until the next
-	copy                          *certificate.Hearing // of its record, until that changes
-	template                      *contract.Template
-	firstDrawn                    [32]record.Validator // room for order
-
-	gists      []gist // for each of its record's votes
+	seating
+	firstDrawn [32]record.Validator // room for order
 	firstGists [6]gist
-	waiting    []*Question
-	firstAsked [1]*Question // room for waiting
-	roster     *certificate.Roster
 
 	is     hearingState
 	matter Matter
@@ -37,6 +22,28 @@ type Hearing struct {
 
 	named   map[*ballot.Ladders]*certificate.Naming // as of so many counts
 	namedAt int
+}
+
+// seating is what every vote needs of its hearing, in a few lines of memory.
+type seating struct {
+	epoch    uint64             // of its draw
+	order    []record.Validator // its draw, at least as far as its seats
+	steps    []step             // one for each seat
+	hiddens  []shortHidden      // the same, and room for more
+	extras   map[int]extra      // by seat
+	gists    []gist             // for each of its record's votes
+	revealed int                // seats
+	counts   int                // calls and reveals, so that a tally can be reused until the next
+	hush     Hush
+
+	touched, inMemory, takesLinks bool
+	validators                    int32 // who could be seated
+	slot                          int
+	copy                          *certificate.Hearing // of its record, until that changes
+	template                      *contract.Template
+	roster                        *certificate.Roster
+	waiting                       []*Question
+	firstAsked                    [1]*Question // room for waiting
 }
 
 type hearingState struct {
@@ -104,14 +111,16 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 	h.validators = int32(h.roster.Size())
 	h.describe(asked)
 	k.hearings.add(h)
+	h.slot = k.slots.take()
 	r.Unpack(h.template)
-	h.noteVotes()
+	if !h.OnWordings() {
+		h.gists = appendGists(h.gists, r.Said(h.template), func(int) (unknown contract.Answer) { return unknown })
+	}
 	h.drawTo(h.Seats())
 	if h.is.Shared {
 		k.shared[r.Subject] = h
 	}
 	if h.Drawn() {
-		k.seeds.add(h)
 		return
 	}
 	k.undrawn, h.caller = append(k.undrawn, h), k.host.Books.Payer(h.is.Origin.Asker)
@@ -120,33 +129,39 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 
 // A gist is what steering asks of a vote, whatever the question.
 type gist struct {
-	answer        contract.Answer // or zero, if no count has shown it
+	answer        contract.Answer // or zero, if it has not been worked out
 	mixed, speaks bool
 }
 
-// noteVotes adds the gist of each vote that is new.
-func (h *Hearing) noteVotes() {
-	r := &h.is.Record
-	for len(h.gists) < len(r.Votes) && r.Offered == nil {
-		said := r.Said(h.template)[len(h.gists)]
-		if said.Twin < len(h.gists) {
-			h.gists = append(h.gists, h.gists[said.Twin])
+// appendGists adds that of each of a hearing's votes that has none yet.
+func appendGists(gists []gist, votes []certificate.Said, answer func(vote int) contract.Answer) []gist {
+	for i := len(gists); i < len(votes); i++ {
+		if said := &votes[i]; said.Twin < i {
+			gists = append(gists, gists[said.Twin])
 		} else {
-			h.gists = append(h.gists, gist{mixed: said.Mixed(), speaks: said.Speaks()})
+			gists = append(gists, gist{answer(i), said.Mixed(), said.Speaks()})
 		}
 	}
+	return gists
+}
+
+// first returns the oldest question that waits on a hearing, or nil.
+func (h *Hearing) first() *Question {
+	if len(h.waiting) == 0 {
+		return nil
+	}
+	return h.waiting[0]
 }
 
 // leave takes a hearing out of memory, and lets its seats go. It is kept on the shelf while any of its questions are.
 func (k *Kernel) leave(h *Hearing) {
-	for i := range h.is.Record.Seats {
-		if h.is.Record.Seats[i].Vote == 0 || h.steps[i].asked.has(toExplain) {
+	for i := range h.steps {
+		if h.steps[i].stage != Revealed || h.steps[i].asked.has(toExplain) {
 			k.assign(h, i, Release)
 		}
 	}
 	k.unshare(h)
 	k.hearings.remove(h)
-	k.seeds.remove(h)
 	k.left = append(k.left, h)
 	if h.is.Tickets > 0 {
 		k.shelve(h)
@@ -190,9 +205,8 @@ func (h *Hearing) naming(q *certificate.Question) *certificate.Naming {
 // if more say so than could be liars, or over three quarters. A doubt only makes an appeal wait longer, but one seat must not cause that.
 // Liars may be nearly all of a count that is not sure, so there three quarters do not make a no.
 func (h *Hearing) read(isSure bool) (maybe, surely record.Sources) {
-	revealed, readers := 0, [record.MaxSources]int{}
+	revealed, readers := h.revealed, [record.MaxSources]int{}
 	for seat := range h.steps {
-		revealed += min(int(h.is.Record.Seats[seat].Vote), 1)
 		for read := uint16(h.steps[seat].read); read != 0; read &= read - 1 {
 			readers[bits.TrailingZeros16(read)]++
 		}
@@ -222,7 +236,6 @@ func (k *Kernel) Seal(height uint64, seed record.Digest) {
 		draw := &h.is.Record.Draw
 		draw.Seed, k.undrawn = draw.SeedFrom(seed), k.undrawn[1:]
 		k.undrawnOf[h.caller]--
-		k.seeds.add(h)
 		h.matter.Draw = *draw
 		h.copy = nil
 		k.touch(h)

@@ -16,7 +16,7 @@
 // The rest decides nothing:
 //
 //	read.go      sorting and hashing a block's votes, beside the kernel
-//	rehearse.go  ruling on them before their block is decided
+//	rehearse.go  ruling on them and counting them before their block is decided
 //	rows.go      how seats lie in memory
 //	fetch.go     reading memory ahead of its use
 //	effects.go   duties, notices, and why a question got no answer
@@ -93,8 +93,7 @@ type Host struct {
 type View struct {
 	host      Host
 	is        state
-	hearings  hearingIndex // those in memory
-	seeds     *Seeds
+	hearings  hearingIndex                    // those in memory
 	questions map[record.QuestionID]*Question // the same
 	placed    map[place]*Question             // those of them that have positions
 }
@@ -114,12 +113,13 @@ type Kernel struct {
 	out       Effects
 
 	// And this only saves allocations, or waiting for memory.
-	left     []*Hearing // in this block, for the rest of which they keep their slabs
-	told     []*Hearing // by the last [Kernel.Touched]
-	slabs    slabs
-	counters []*counter // that no question has
-	packing  []byte
-	opened   record.Pad
+	left      []*Hearing // in this block, for the rest of which they keep their slabs
+	told      []*Hearing // by the last [Kernel.Touched]
+	slabs     slabs
+	counters  []*counter // that no question has
+	packing   []byte
+	rehearsal rehearsal
+	slots     slots
 }
 
 type state struct {
@@ -148,7 +148,6 @@ func New(host Host, roster *certificate.Roster) *Kernel {
 	k := &Kernel{slabs: slabs{}, shared: map[[16]byte]*Hearing{}, undrawnOf: map[string]int{}, timers: btree.NewG(degree, timer.before)}
 	k.host, k.is = host, state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Dockets: map[string]*docket{}, Lines: map[Line]length{}}
 	k.hearings, k.questions, k.placed = hearingIndex{}, map[record.QuestionID]*Question{}, map[place]*Question{}
-	k.seeds = &Seeds{byHearing: map[record.HearingID]record.Digest{}}
 	return k
 }
 
@@ -160,6 +159,7 @@ func (k *Kernel) Begin(now certificate.Moment) {
 	k.is.Now, k.spent = now, spent{}
 	for _, h := range k.left {
 		k.slabs.release(h)
+		k.slots.release(h.slot)
 	}
 	clear(k.left)
 	k.left = k.left[:0]

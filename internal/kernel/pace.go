@@ -157,7 +157,7 @@ func (q *Question) priceNewVotes(h *certificate.Hearing) time.Duration {
 }
 
 func (q *Question) priceVote(packed record.Vote, said certificate.Said) time.Duration {
-	return said.Work(q.asked) + time.Duration(len(packed))*voteByteWork
+	return q.asked.VoteWork(said.Vote) + time.Duration(len(packed))*voteByteWork
 }
 
 // priceVotes leaves so many of the costliest votes unpaid. Liars can make theirs as costly as any, and must not use up an application's ration.

@@ -13,21 +13,25 @@ import (
 
 // A Question is one that has not ended.
 type Question struct {
-	asked    *contract.Case
+	attendance
 	payer    string
 	inMemory bool
 	found    contract.Answer // by its latest round that passed, unless it has been saved since
+	recount  *time.Duration  // see [Question.priceRecount]
 
+	is questionState
+}
+
+// attendance is what every vote needs of a question that waits for it.
+type attendance struct {
+	asked   *contract.Case
 	hearing *Hearing // that it waits on, unless that is parked
 	counter *counter
 
 	// See [Kernel.Ration].
-	aside   bool
-	priced  int            // votes of the hearing,
-	price   time.Duration  // and their price
-	recount *time.Duration // see [Question.priceRecount]
-
-	is questionState
+	aside  bool
+	priced int           // votes of the hearing,
+	price  time.Duration // and their price
 }
 
 type questionState struct {
@@ -53,7 +57,7 @@ type questionState struct {
 
 // Ask takes a new question. Its id must never have been used, and its case must have a subject.
 func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int, headStart certificate.Clock) {
-	q := &Question{is: questionState{Record: asked, Size: size, HeadStart: headStart}, asked: c, inMemory: true}
+	q := &Question{is: questionState{Record: asked, Size: size, HeadStart: headStart}, attendance: attendance{asked: c}, inMemory: true}
 	q.is.Record.Asked = k.is.Now
 	q.payer = k.host.Books.Payer(&q.is.Record)
 	k.questions[asked.ID] = q
@@ -149,7 +153,8 @@ func (k *Kernel) attach(h *Hearing, q *Question) {
 // A counter is what a question needs only while it waits on a hearing. It then serves another.
 type counter struct {
 	begun, hasTally bool
-	tallied         int // the hearing's counts, as of which the tally is
+	isAhead         bool // of its hearing: see [rehearsal]
+	tallied         int  // the hearing's counts, as of which the tally is
 	tally           count.Tally
 	certificate.Counter
 }
@@ -168,13 +173,24 @@ func (k *Kernel) newCounter() (c *counter) {
 // recycleCounter takes back a counter, unless its question has kept it.
 func (k *Kernel) recycleCounter(q *Question, c *counter) {
 	if q.counter != c && len(k.counters) < mostIdleCounters {
-		c.begun = false
-		c.Clear()
+		c.reset()
 		k.counters = append(k.counters, c)
 	}
 }
 
+func (c *counter) reset() {
+	c.begun, c.isAhead = false, false
+	c.Clear()
+}
+
+// isOf reports whether its tally is of a hearing as that now stands.
+func (c *counter) isOf(h *Hearing) bool { return c.hasTally && c.tallied == h.counts }
+
+// counting returns the question's counter, which has no vote that its hearing has not.
 func (q *Question) counting() *counter {
+	if q.counter.isAhead {
+		q.counter.reset()
+	}
 	if c := q.counter; !c.begun {
 		onSubject := &q.hearing.is.Record
 		if q.is.Passed != nil {
@@ -188,7 +204,7 @@ func (q *Question) counting() *counter {
 
 // Tally counts the hearing that the question waits on.
 func (q *Question) Tally() count.Tally {
-	if c := q.counter; !c.hasTally || c.tallied != q.hearing.counts {
+	if !q.counter.isOf(q.hearing) {
 		q.countAgain()
 	}
 	return q.counter.tally
@@ -201,12 +217,7 @@ func (q *Question) countAgain() {
 		c.tally = certificate.TallyWordings(&q.is.Record, &q.is.Passed.Count, &h.is.Record, h.roster, q.asked.Template())
 		return
 	}
-	c.tally = q.counting().Tally()
-	if q.asked == h.matter.Case && !h.Appeal() { // Its votes have been ruled on just as [Matter.Rule] would.
-		for i := range h.gists {
-			h.gists[i].answer = c.Answer(i)
-		}
-	}
+	c.tally = q.counting().TallyOf(h.revealed)
 	if c.tally.State == count.Passed && !q.is.Record.Limits.Check {
 		h.naming(&q.is.Record).Delay(&c.tally)
 	}

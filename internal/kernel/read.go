@@ -3,21 +3,17 @@ package kernel
 import (
 	"sync"
 
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // Votes are a block's commitments, reveals and excuses, made ready for [Kernel.Take]. They come by validator, and
 // are sorted by hearing, since most of the cost of one is fetching its hearing from memory.
 //
-// Reading them needs nothing of a kernel but its [Seeds], so it may run beside one, and any number of blocks ahead.
-// That changes how much hashing is left for the kernel, and nothing else.
+// Reading them needs nothing of a kernel, so it may run beside one, and any number of blocks ahead.
 type Votes struct {
-	batches  []record.Verified
-	seeds    *Seeds
-	rows     []vote
-	foreseen []*certificate.Foresight // by a rehearsal; the first is nil
-	fetched  int                      // a sum of what was, or the compiler would drop the reads
+	batches     []record.Verified
+	rows        []vote
+	rehearsedBy *Kernel
 
 	sorted, spare []source
 }
@@ -34,7 +30,7 @@ const (
 type source struct {
 	hearing      record.HearingID
 	batch, index uint32 // the index is among the batch's records of its kind
-	place        uint32 // among the block's votes
+	row          uint32 // among the block's votes
 	kind         voteKind
 }
 
@@ -47,18 +43,20 @@ type vote struct {
 	hidden     shortHidden
 	commitment record.Commitment
 
-	foreseen uint32 // an index
-	hasPad   bool
-	pad      record.Pad
-	salt     record.Salt
-	read     record.Sources
-	tokens   record.Tokens
+	salt   record.Salt
+	read   record.Sources
+	tokens record.Tokens
+
+	// A rehearsal finds these.
+	isSeated bool
+	seat     uint16
+	place    uint16 // among its hearing's votes, from 1, if it is a reveal that counts
 }
 
 var idleVotes = sync.Pool{New: func() any { return new(Votes) }}
 
 // ReadVotes gathers those of a block's batches, which must not change until the votes are released.
-func ReadVotes(batches []record.Verified, seeds *Seeds) *Votes {
+func ReadVotes(batches []record.Verified) *Votes {
 	all := 0
 	for _, b := range batches {
 		all += len(b.Reveals) + len(b.Commits) + len(b.Excuses)
@@ -68,8 +66,7 @@ func ReadVotes(batches []record.Verified, seeds *Seeds) *Votes {
 		room := all + all/2 // Blocks differ in size.
 		vs.rows, vs.sorted, vs.spare = make([]vote, room), make([]source, room), make([]source, room)
 	}
-	vs.batches, vs.seeds, vs.rows, vs.sorted, vs.spare = batches, seeds, vs.rows[:all], vs.sorted[:0], vs.spare[:all]
-	vs.foreseen = append(vs.foreseen[:0], nil)
+	vs.batches, vs.rows, vs.sorted, vs.spare = batches, vs.rows[:all], vs.sorted[:0], vs.spare[:all]
 	for n, b := range batches {
 		for i := range b.Reveals {
 			vs.sorted = append(vs.sorted, source{b.Reveals[i].Hearing, uint32(n), uint32(i), uint32(len(vs.sorted)), revealing})
@@ -83,21 +80,19 @@ func ReadVotes(batches []record.Verified, seeds *Seeds) *Votes {
 	}
 	vs.sort()
 	for row, s := range vs.sorted {
-		vs.spare[s.place] = s
-		vs.spare[s.place].place = uint32(row)
+		vs.spare[s.row] = s
+		vs.spare[s.row].row = uint32(row)
 	}
 	for _, s := range vs.spare { // To write all over memory is quicker than to read all over it.
-		vs.fill(&vs.rows[s.place], s)
+		vs.fill(&vs.rows[s.row], s)
 	}
-	vs.hash()
 	return vs
 }
 
 // Release lets the votes' memory serve another block. They must not be used again.
 func (vs *Votes) Release() {
 	if vs != nil {
-		vs.batches, vs.seeds = nil, nil
-		clear(vs.foreseen)
+		vs.batches, vs.rehearsedBy = nil, nil
 		idleVotes.Put(vs)
 	}
 }
@@ -141,54 +136,4 @@ func (vs *Votes) fill(v *vote, s source) {
 		r := &b.Reveals[s.index]
 		v.salt, v.read, v.tokens, v.hasMore = r.Salt, r.Read, r.Tokens, r.Explanation != nil
 	}
-}
-
-// hash works out the pad of each reveal whose hearing's seed is known.
-func (vs *Votes) hash() {
-	var voter record.Voter
-	known := false
-	for i := range vs.rows {
-		v := &vs.rows[i]
-		if v.kind == revealing && v.hearing != voter.Hearing {
-			voter.Hearing = v.hearing
-			voter.Draw, known = vs.seeds.of(v.hearing)
-		}
-		if v.kind == revealing && known {
-			voter.Validator = v.from
-			v.pad, v.hasPad = voter.Pad(v.salt), true
-		}
-	}
-}
-
-// Seeds are those of the draws of one kernel's hearings in memory. They are safe for concurrent use, even during a block.
-//
-// Invariant: a hearing's seed may come and go, and is never another.
-type Seeds struct {
-	mu        sync.Mutex
-	byHearing map[record.HearingID]record.Digest
-}
-
-// Seeds returns what [ReadVotes] needs of the kernel.
-func (k *View) Seeds() *Seeds { return k.seeds }
-
-func (s *Seeds) of(id record.HearingID) (seed record.Digest, known bool) {
-	if s == nil {
-		return seed, false
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	seed, known = s.byHearing[id]
-	return seed, known
-}
-
-func (s *Seeds) add(h *Hearing) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.byHearing[h.ID()] = h.is.Record.Draw.Seed
-}
-
-func (s *Seeds) remove(h *Hearing) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.byHearing, h.ID())
 }

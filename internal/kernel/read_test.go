@@ -32,10 +32,10 @@ func TestVotesAreReadByHearingAndThenInOrder(t *testing.T) {
 			batches = append(batches, record.Verified{Batch: b})
 		}
 		slices.SortStableFunc(want, func(a, b source) int { return cmp.Compare(a.hearing, b.hearing) })
-		votes := ReadVotes(batches, nil)
+		votes := ReadVotes(batches)
 		isSame := func(v vote, s source) bool {
-			s.place = v.place
-			return v.source == s && v.from == record.Validator(s.batch) && !v.hasPad
+			s.row = v.row
+			return v.source == s && v.from == record.Validator(s.batch)
 		}
 		if !slices.EqualFunc(votes.rows, want, isSame) {
 			t.Errorf("with hearings of the bits %x, the votes are out of order", mask)
@@ -61,7 +61,7 @@ func TestAHearingThatHasGivenItsSlabBackShowsNoOthersSeats(t *testing.T) {
 	}
 	for first, h := range map[int]*Hearing{0: growing, 1000: next} {
 		for i := range h.Seats() {
-			if got := h.Seat(i).Validator; int(got) != first+i {
+			if got := h.is.Record.Seats[i].Validator; int(got) != first+i {
 				t.Fatalf("the seat of validator %d has %d", first+i, got)
 			}
 		}

@@ -2,45 +2,201 @@ package kernel
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 )
 
-// Rehearse opens the reveals of the next block, and unpacks and rules on the votes that are new. That is the costliest
-// part of taking them, and can be done while the block is still being voted on. [Kernel.Take] checks each reveal all the same.
-func (k *View) Rehearse(vs *Votes) {
-	var foreseer certificate.Foreseer
-	var begun *Hearing
-	var room record.Pad
-	for group := range slices.Chunk(vs.rows, fetchedTogether) {
-		seats := k.fetchSeats(group, revealing, &vs.fetched)
-		for i, s := range seats[:len(group)] {
-			h := s.hearing
-			if h == nil || h.is.Record.Offered != nil || h.is.Record.Seats[s.seat].Closed == 0 || h.voteOf(s.seat) >= 0 {
-				continue
-			}
-			vote, opens := h.open(s.seat, &group[i], &room)
-			if !opens {
-				continue
-			}
-			if h != begun {
-				begun = h
-				h.beginForeseeing(&foreseer)
-			}
-			if seen := foreseer.Take(vote); seen != nil {
-				vs.foreseen = append(vs.foreseen, seen)
-				group[i].foreseen = uint32(len(vs.foreseen) - 1)
-			}
+// A rehearsal is the costly part of taking a block's votes: finding their seats, opening them, ruling on them and counting them.
+// Hearings need nothing of each other for that, and nothing of the block's requests. So it can be shared among workers, and done
+// while the block is still being voted on. [Kernel.Take] does whatever of it was not, by the same code.
+//
+// Invariant: it writes nothing that a [View] reads, or a snapshot holds. It runs a question's counter ahead of its hearing,
+// and marks it so. Only Take clears that mark, and a counter that is used with it starts afresh: see [Question.counting].
+type rehearsal struct {
+	votes         *Votes
+	height, epoch uint64
+	visits        []visit
+}
+
+// A visit is what one block's votes will do to one hearing.
+type visit struct {
+	votes   []vote
+	hearing *Hearing // or nil, if it is not in memory
+	counts  int      // the hearing's, beforehand
+
+	commits, reveals int // that will be taken
+
+	// The rest is set only if it needs a count.
+	list     certificate.VoteList
+	gists    []gist
+	question *Question // whose counter has run ahead, if any
+	price    time.Duration
+	hasTally bool
+}
+
+// Workers does so many jobs, in any order and perhaps several at once. It returns when all are done.
+type Workers func(jobs int, do func(job int))
+
+// InTurn is the [Workers] of a caller that has only its own goroutine.
+func InTurn(jobs int, do func(job int)) {
+	for job := range jobs {
+		do(job)
+	}
+}
+
+// Rehearse readies the next block's votes for [Kernel.Take]. It may run beside those who only look. If other votes are taken, only time is lost.
+func (k *Kernel) Rehearse(vs *Votes, workers Workers) { k.rehearse(vs, k.is.Now.Height+1, workers) }
+
+func (k *Kernel) rehearse(vs *Votes, height uint64, workers Workers) {
+	const visitsInAJob = 8 * prefetch.Group
+	k.endRehearsal()
+	visits := k.rehearsal.visits
+	for first, next := 0, 1; next <= len(vs.rows); next++ {
+		if next == len(vs.rows) || vs.rows[next].hearing != vs.rows[first].hearing {
+			visits, first = append(visits, visit{votes: vs.rows[first:next]}), next
+		}
+	}
+	k.rehearsal, vs.rehearsedBy = rehearsal{vs, height, k.epoch(), visits}, k
+	workers((len(visits)+visitsInAJob-1)/visitsInAJob, func(job int) {
+		for group := range slices.Chunk(visits[job*visitsInAJob:min((job+1)*visitsInAJob, len(visits))], prefetch.Group) {
+			k.rehearseVisits(group, height)
+		}
+	})
+}
+
+func (k *Kernel) hasRehearsed(vs *Votes) bool {
+	r := &k.rehearsal
+	return r.votes == vs && vs.rehearsedBy == k && r.height == k.is.Now.Height && r.epoch == k.epoch()
+}
+
+func (k *Kernel) endRehearsal() {
+	clear(k.rehearsal.visits)
+	k.rehearsal = rehearsal{visits: k.rehearsal.visits[:0]}
+}
+
+// rehearseVisits fills in some that have only their votes.
+func (k *View) rehearseVisits(group []visit, height uint64) {
+	found := make([]*visit, 0, prefetch.Group)
+	for i := range group {
+		group[i].hearing = k.hearings.get(group[i].votes[0].hearing)
+	}
+	for i := range group {
+		if group[i].hearing != nil {
+			found = append(found, &group[i])
+		}
+	}
+	fetchDraws(found)
+	for _, v := range found {
+		k.findSeats(v)
+	}
+	for _, v := range found {
+		v.expect(height)
+	}
+	counted := slices.DeleteFunc(found, func(v *visit) bool { return v.reveals == 0 && !v.endsHush() })
+	fetchCounts(counted)
+	for _, v := range counted {
+		v.open(height)
+		v.count()
+	}
+}
+
+func (k *View) findSeats(v *visit) {
+	h := v.hearing
+	v.counts = h.counts
+	for i := range v.votes {
+		vote := &v.votes[i]
+		seat, seated := k.seatOf(h, vote.from)
+		vote.seat, vote.isSeated, vote.place = uint16(seat), seated, 0
+		if seated {
+			prefetch.Value(&h.steps[seat])
 		}
 	}
 }
 
-// beginForeseeing chooses the first question's case. No ration keeps that one from being counted.
-func (h *Hearing) beginForeseeing(f *certificate.Foreseer) {
-	asked := h.matter.Case
-	if len(h.waiting) > 0 {
-		asked = h.waiting[0].asked
+// expect adds up the votes that will probably be taken.
+func (v *visit) expect(height uint64) {
+	for i := range v.votes {
+		switch vote := &v.votes[i]; {
+		case !vote.isSeated:
+		case vote.kind == committing && v.hearing.steps[vote.seat].stage == Called:
+			v.commits++
+		case vote.kind == revealing && v.hearing.steps[vote.seat].mayReveal(height):
+			v.reveals++
+			prefetch.Value(&v.hearing.hiddens[vote.seat])
+		}
 	}
-	f.Begin(&h.is.Record, asked, h.matter.Against == nil)
+}
+
+// endsHush reports whether steering will probably look at the hearing.
+func (v *visit) endsHush() bool {
+	return v.commits >= max(v.hearing.hush.Commits, 1) || v.reveals >= max(v.hearing.hush.Reveals, 1)
+}
+
+// count rules on the votes that are new, for the hearing's first question. No ration keeps that one from being counted.
+func (v *visit) count() {
+	h := v.hearing
+	if h.OnWordings() {
+		return
+	}
+	var ruled *counter // if it rules just as [Matter.Rule] would
+	if len(h.waiting) > 0 {
+		q := h.waiting[0]
+		v.countFor(q)
+		if q.asked == h.matter.Case && !h.Appeal() {
+			ruled = q.counter
+		}
+	}
+	v.gists = appendGists(h.gists, v.list.Said, func(vote int) contract.Answer {
+		if ruled != nil && !ruled.Answer(vote).IsZero() {
+			return ruled.Answer(vote)
+		}
+		return h.matter.Rule(v.list.Said[vote].Vote).Answer
+	})
+}
+
+func (v *visit) countFor(q *Question) {
+	h := v.hearing
+	if v.reveals == 0 && q.counter.isOf(h) {
+		return
+	}
+	c := q.counting()
+	c.Expect(h.revealed, v.list.Said)
+	for i := range v.votes {
+		if vote := &v.votes[i]; vote.place > 0 {
+			c.Reveal(int(vote.seat), int(vote.place))
+		}
+	}
+	c.isAhead, c.hasTally = true, false
+	v.question, v.price = q, q.price
+	for i := q.priced; i < len(v.list.Votes); i++ {
+		v.price += q.priceVote(v.list.Votes[i], v.list.Said[i])
+	}
+	v.hasTally = v.endsHush() && !h.takesLinks // The articles that seats name have yet to be added up.
+	if v.hasTally {
+		c.tally = c.TallyOf(h.revealed + v.reveals)
+	}
+}
+
+// holds reports whether the visit's hearing is as it was in the rehearsal.
+func (k *Kernel) holds(v *visit) bool {
+	if v.hearing == nil {
+		return k.hearings.get(v.votes[0].hearing) == nil // An appeal may have brought it back.
+	}
+	return v.hearing.inMemory && v.hearing.counts == v.counts
+}
+
+// adopt gives a hearing and its question what was worked out for them. The visit's votes must be taken next.
+func (v *visit) adopt() {
+	h, q := v.hearing, v.question
+	if v.reveals > 0 {
+		h.is.Record.Adopt(&v.list)
+		h.gists = v.gists
+	}
+	if q != nil && q.hearing == h && q.counter.isAhead {
+		q.counter.isAhead, q.counter.hasTally, q.counter.tallied = false, v.hasTally, h.counts+v.reveals
+		q.priced, q.price = len(v.list.Votes), v.price
+	}
 }

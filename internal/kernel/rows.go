@@ -10,16 +10,44 @@ import (
 )
 
 // A hearing gets its votes in a dozen different blocks, and has left the processor's caches each time. So a vote should touch
-// few lines of memory, and a seat should leave the collector nothing to do. A seat is a row in each of three arrays, which
+// few lines of memory, and a seat should leave the collector nothing to do. A seat is a row in each of four arrays, which
 // have no pointers and pass from one hearing to the next. Nothing here shows in a snapshot.
 
-// A step is what a seat is doing, which its record need not keep.
+// A step is what a seat is doing: all that steering reads of it, and what its record need not keep.
+//
+// Invariant: its stage, height, vote and trouble agree with the seat's record, as [step.follow] has them.
 type step struct {
-	since  certificate.Clock // when it was last asked to commit, or to reveal
-	took   certificate.Clock // to do the last of those that it has done
-	read   record.Sources
-	asked  asked
-	hidden shortHidden // until it is revealed
+	since   certificate.Clock // when it was last asked to commit, or to reveal
+	took    certificate.Clock // to do the last of those that it has done
+	height  uint64            // at which it came to its stage
+	vote    uint16
+	read    record.Sources
+	stage   Stage
+	trouble record.Trouble
+	asked   asked
+}
+
+// A Stage is how far a seat has come.
+type Stage uint8
+
+const (
+	Called Stage = iota
+	Committed
+	Closed
+	Revealed
+)
+
+// follow must be called whenever a seat's record has changed.
+func (s *step) follow(seat *certificate.Seat) {
+	s.vote, s.trouble = seat.Vote, seat.Trouble
+	switch {
+	case seat.Vote > 0:
+		s.stage, s.height = Revealed, seat.Revealed
+	case seat.Closed > 0:
+		s.stage, s.height = Closed, seat.Closed
+	case seat.Committed > 0:
+		s.stage, s.height = Committed, seat.Committed
+	}
 }
 
 // asked is what a seat has been told, besides its duties.
@@ -61,7 +89,7 @@ func (s *shortHidden) set(hidden []byte) bool {
 // An extra is what few seats have.
 type extra struct {
 	_        struct{} `cbor:",toarray"`
-	Hidden   []byte   // if it is too long for its step,
+	Hidden   []byte   // if it is too long for its row,
 	Naming   []byte   // and its articles, until they are revealed
 	Articles []string
 }
@@ -79,11 +107,11 @@ func (h *Hearing) setExtra(seat int, e extra) {
 
 // hidden returns a seat's commitment as it is on the log. The caller must not keep it.
 func (h *Hearing) hidden(seat int) []byte {
-	r, short := &h.is.Record, &h.steps[seat].hidden
-	switch s := &r.Seats[seat]; {
-	case s.Vote > 0:
-		return record.CommitTo(r.Voter(s.Validator), r.Vote(seat), s.Salt).Hidden
-	case short.size > 0:
+	r, short := &h.is.Record, &h.hiddens[seat]
+	switch stage := h.steps[seat].stage; {
+	case stage == Revealed:
+		return record.CommitTo(r.Voter(r.Seats[seat].Validator), r.Vote(seat), r.Seats[seat].Salt).Hidden
+	case stage != Called && short.size > 0:
 		return short.bytes[:short.size]
 	}
 	return h.extras[seat].Hidden
@@ -94,6 +122,7 @@ type slab struct {
 	seats   certificate.Seats
 	steps   []step
 	reports []record.Tokens
+	hiddens []shortHidden // Only those of seats that have committed mean anything.
 }
 
 const (
@@ -104,14 +133,15 @@ const (
 // newSlab makes the smallest, which most hearings have, in one piece.
 func newSlab(rows int) slab {
 	if rows > fewestRows {
-		return slab{make(certificate.Seats, 0, rows), make([]step, 0, rows), make([]record.Tokens, 0, rows)}
+		return slab{make(certificate.Seats, 0, rows), make([]step, 0, rows), make([]record.Tokens, 0, rows), make([]shortHidden, rows)}
 	}
 	piece := new(struct {
 		seats   [fewestRows]certificate.Seat
 		steps   [fewestRows]step
 		reports [fewestRows]record.Tokens
+		hiddens [fewestRows]shortHidden
 	})
-	return slab{piece.seats[:0], piece.steps[:0], piece.reports[:0]}
+	return slab{piece.seats[:0], piece.steps[:0], piece.reports[:0], piece.hiddens[:]}
 }
 
 // rowsFor rounds some seats up to the size of a slab. There are four sizes to each doubling.
@@ -139,17 +169,37 @@ func (idle slabs) reserve(h *Hearing, seats int) {
 	} else {
 		s = newSlab(rows)
 	}
-	s = slab{append(s.seats, h.is.Record.Seats...), append(s.steps, h.steps...), append(s.reports, h.is.Bill.Reports...)}
+	s = slab{append(s.seats, h.is.Record.Seats...), append(s.steps, h.steps...), append(s.reports, h.is.Bill.Reports...), s.hiddens}
+	copy(s.hiddens, h.hiddens)
 	idle.release(h)
-	h.is.Record.Seats, h.steps, h.is.Bill.Reports = s.seats, s.steps, s.reports
+	h.is.Record.Seats, h.steps, h.is.Bill.Reports, h.hiddens = s.seats, s.steps, s.reports, s.hiddens
 }
 
 func (idle slabs) release(h *Hearing) {
 	if rows := cap(h.steps); rows > 0 && len(idle[rows])*rows < mostIdleRows {
-		idle[rows] = append(idle[rows], slab{h.is.Record.Seats[:0], h.steps[:0], h.is.Bill.Reports[:0]})
+		idle[rows] = append(idle[rows], slab{h.is.Record.Seats[:0], h.steps[:0], h.is.Bill.Reports[:0], h.hiddens})
 	}
 	h.is.Record.Seats, h.steps, h.is.Bill.Reports = nil, nil, nil
+	h.hiddens = nil
 }
+
+// slots number the hearings in memory: see [Hearing.Slot].
+type slots struct {
+	given int
+	idle  []int
+}
+
+func (s *slots) take() (slot int) {
+	last := len(s.idle) - 1
+	if last < 0 {
+		s.given++
+		return s.given - 1
+	}
+	slot, s.idle = s.idle[last], s.idle[:last]
+	return slot
+}
+
+func (s *slots) release(slot int) { s.idle = append(s.idle, slot) }
 
 // A hearingIndex finds those in memory. Their numbers are dense, so it has a page for each run of them.
 type hearingIndex map[record.HearingID]*hearingPage

@@ -59,7 +59,7 @@ func (k *Kernel) save(h *Hearing) savedHearing {
 		if seat.Vote > 0 {
 			rows = append(rows, seat.Salt[:]...)
 		} else if seat.Committed > 0 {
-			rows = append(append(rows, step.hidden.size), step.hidden.bytes[:step.hidden.size]...)
+			rows = append(append(rows, h.hiddens[i].size), h.hiddens[i].bytes[:h.hiddens[i].size]...)
 		}
 	}
 	for _, report := range h.is.Bill.Reports {
@@ -76,7 +76,7 @@ func (k *Kernel) save(h *Hearing) savedHearing {
 
 // restore is the inverse of [Kernel.save]. The hearing has yet to enter memory.
 func (saved *savedHearing) restore(idle slabs) *Hearing {
-	h, rows := &Hearing{is: saved.State, hush: saved.Hush, extras: saved.Extras}, bytes.NewBuffer(saved.Rows)
+	h, rows := &Hearing{is: saved.State, seating: seating{hush: saved.Hush, extras: saved.Extras}}, bytes.NewBuffer(saved.Rows)
 	next := func() int64 {
 		n, _ := binary.ReadVarint(rows) // The kernel wrote it.
 		return n
@@ -92,11 +92,13 @@ func (saved *savedHearing) restore(idle slabs) *Hearing {
 			}
 		}
 		seat, step := numbers.row()
+		step.follow(&seat)
 		h.steps = append(h.steps, step)
 		if seat.Vote > 0 {
+			h.revealed++
 			seat.Salt = record.Salt(rows.Next(len(seat.Salt)))
 		} else if seat.Committed > 0 {
-			h.steps[i].hidden.set(rows.Next(int(rows.Next(1)[0])))
+			h.hiddens[i].set(rows.Next(int(rows.Next(1)[0])))
 		}
 		r.Seats = append(r.Seats, seat)
 		if seat.Committed > 0 {

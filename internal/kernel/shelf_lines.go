@@ -422,6 +422,7 @@ func (k *Kernel) resume(h *Hearing) {
 	for i := range h.is.Record.Seats {
 		if kind, owes := h.owed(i); owes {
 			h.is.Record.Seats[i].Trouble, h.steps[i].since = record.Well, k.is.Now.Clock
+			h.steps[i].follow(&h.is.Record.Seats[i])
 			k.assign(h, i, kind)
 		}
 	}

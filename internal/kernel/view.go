@@ -81,6 +81,12 @@ func (k *Kernel) Docket(q *Question) int {
 // ID returns the hearing's number.
 func (h *Hearing) ID() record.HearingID { return h.is.Record.ID }
 
+// InMemory reports whether the hearing has yet to leave it.
+func (h *Hearing) InMemory() bool { return h.inMemory }
+
+// Slot returns a small number that no other hearing in memory has, or has had in this block. It differs from node to node.
+func (h *Hearing) Slot() int { return h.slot }
+
 // Called returns when it was.
 func (h *Hearing) Called() certificate.Moment { return h.is.Record.Called }
 
@@ -129,19 +135,32 @@ func (h *Hearing) Awaited() bool { return len(h.waiting) > 0 }
 // Seats counts those that have been called.
 func (h *Hearing) Seats() int { return len(h.steps) }
 
-// A Seat is a copy of where one seat stands.
+// A Seat is a copy of where one seat stands. With over four fields, the compiler would not keep it in registers.
 type Seat struct {
-	Validator                   record.Validator
-	Trouble                     record.Trouble
-	Committed, Closed, Revealed uint64            // heights, or 0
-	Since                       certificate.Clock // when it was asked for its present step
-	Took                        certificate.Clock // to do its last
+	Validator record.Validator
+	Trouble   record.Trouble
+	Stage     Stage
+	Since     certificate.Clock // when it was asked for its present step
 }
+
+// Committed reports whether it has.
+func (s Seat) Committed() bool { return s.Stage >= Committed }
+
+// Closed reports whether its commitment has been.
+func (s Seat) Closed() bool { return s.Stage >= Closed }
+
+// Revealed reports whether it has.
+func (s Seat) Revealed() bool { return s.Stage == Revealed }
 
 // Seat returns one of those that have been called.
 func (h *Hearing) Seat(i int) Seat {
-	s, step := &h.is.Record.Seats[i], &h.steps[i]
-	return Seat{s.Validator, s.Trouble, s.Committed, s.Closed, s.Revealed, step.since, step.took}
+	step := &h.steps[i]
+	return Seat{h.order[i], step.trouble, step.stage, step.since}
+}
+
+// Timing returns the height at which a seat came to its stage, and how long it took to commit or, if it has, to reveal.
+func (h *Hearing) Timing(seat int) (height uint64, took certificate.Clock) {
+	return h.steps[seat].height, h.steps[seat].took
 }
 
 // Vote returns what a seat revealed, or nil. The caller must not change it.

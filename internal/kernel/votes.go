@@ -5,32 +5,46 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // Take applies a block's votes. It ignores any from a validator that has no seat in the hearing, or has lost its say there.
 func (k *Kernel) Take(vs *Votes) {
-	if vs.seeds != nil && vs.seeds != k.seeds {
-		panic("kernel: votes must be read with the seeds of the kernel that takes them")
+	if !k.hasRehearsed(vs) {
+		k.rehearse(vs, k.is.Now.Height, InTurn)
 	}
-	for group := range slices.Chunk(vs.rows, fetchedTogether) {
-		seats := k.fetchSeats(group, excusing, &vs.fetched)
+	for group := range slices.Chunk(k.rehearsal.visits, prefetch.Group) {
+		fetchSeats(group)
 		for i := range group {
-			v, h, seat := &group[i], seats[i].hearing, seats[i].seat
-			switch {
-			case h == nil:
-			case v.kind == excusing:
-				b := vs.batches[v.batch]
-				k.excuse(h, seat, &b.Excuses[v.index], b.Height)
-			case v.kind == committing && v.hasMore:
-				k.commitMore(h, seat, v, &vs.batches[v.batch].Commits[v.index])
-			case v.kind == committing:
-				k.commit(h, seat, v)
-			case v.hasMore:
-				k.reveal(h, seat, v, vs.batches[v.batch].Reveals[v.index].Explanation, vs.foreseen[v.foreseen])
-			default:
-				k.reveal(h, seat, v, nil, vs.foreseen[v.foreseen])
+			if !k.holds(&group[i]) {
+				group[i] = visit{votes: group[i].votes}
+				k.rehearseVisits(group[i:i+1], k.is.Now.Height)
 			}
+			if group[i].hearing != nil {
+				k.takeVisit(&group[i], vs.batches)
+			}
+		}
+	}
+	k.endRehearsal()
+}
+
+func (k *Kernel) takeVisit(visit *visit, batches []record.Verified) {
+	visit.adopt()
+	for i := range visit.votes {
+		h, v := visit.hearing, &visit.votes[i]
+		switch seat := int(v.seat); {
+		case !v.isSeated:
+		case v.kind == excusing:
+			k.excuse(h, seat, &batches[v.batch].Excuses[v.index], batches[v.batch].Height)
+		case v.kind == committing && v.hasMore:
+			k.commitMore(h, seat, v, &batches[v.batch].Commits[v.index])
+		case v.kind == committing:
+			k.commit(h, seat, v)
+		case v.hasMore:
+			k.reveal(h, seat, v, batches[v.batch].Reveals[v.index].Explanation)
+		default:
+			k.reveal(h, seat, v, nil)
 		}
 	}
 }
@@ -47,7 +61,8 @@ func (k *Kernel) commit(h *Hearing, i int, v *vote) bool {
 	if seat.Committed > 0 {
 		return false
 	}
-	seat.Committed, seat.Commitment, seat.Trouble, step.hidden = k.is.Now.Height, v.commitment, record.Well, v.hidden
+	seat.Committed, seat.Commitment, seat.Trouble, h.hiddens[i] = k.is.Now.Height, v.commitment, record.Well, v.hidden
+	step.follow(seat)
 	k.heard(h, step, &h.hush.Commits)
 	return true
 }
@@ -72,30 +87,48 @@ func (k *Kernel) commitMore(h *Hearing, i int, v *vote, c *record.Commit) {
 	k.host.Books.PayBytes(h.client(), v.from, c.Excess())
 }
 
-// reveal counts a vote, if it opens a commitment that has been closed, and has the form of an answer.
-// Of a later one it takes only an explanation that has been asked for.
-func (k *Kernel) reveal(h *Hearing, i int, v *vote, e *record.Explanation, foreseen *certificate.Foresight) {
+// mayReveal reports whether a seat's commitment was closed before some height, and has yet to be opened.
+func (s *step) mayReveal(height uint64) bool { return s.stage == Closed && s.height < height }
+
+// open gives its place to each seat's first reveal that opens a commitment which has been closed, and has the form of an answer.
+func (v *visit) open(height uint64) {
+	const usualSeats = 512
+	h := v.hearing
+	v.list, v.reveals = h.is.Record.VoteList(h.template), 0
+	opened := append(make([]bool, 0, usualSeats), make([]bool, h.Seats())...)
+	var pad record.Pad
+	for i := range v.votes {
+		reveal := &v.votes[i]
+		if reveal.kind != revealing || !reveal.isSeated || opened[reveal.seat] || !h.steps[reveal.seat].mayReveal(height) {
+			continue
+		}
+		vote, opens := h.open(reveal, &pad)
+		if !opens {
+			continue
+		}
+		reveal.place = uint16(v.list.Take(h.template, vote))
+		if reveal.place > 0 {
+			opened[reveal.seat] = true
+			v.reveals++
+		}
+	}
+}
+
+// reveal counts a vote that has been given its place. Of a later one it takes only an explanation that has been asked for.
+func (k *Kernel) reveal(h *Hearing, i int, v *vote, e *record.Explanation) {
 	hearing, seat, step := &h.is.Record, &h.is.Record.Seats[i], &h.steps[i]
 	if seat.Vote > 0 && step.asked.has(toExplain) && e != nil {
 		k.takeExplanation(h, i, e)
 		h.copy = nil
 		k.touch(h)
 	}
-	if seat.Closed == 0 || seat.Closed == k.is.Now.Height || seat.Vote > 0 {
+	if v.place == 0 {
 		return
 	}
-	vote, opens := h.open(i, v, &k.opened)
-	if !opens {
-		return
-	}
-	place := hearing.TakeForeseen(h.template, vote, foreseen)
-	if place == 0 {
-		return
-	}
-	seat.Vote, seat.Salt, seat.Revealed = uint16(place), v.salt, k.is.Now.Height
-	h.counts++
+	seat.Vote, seat.Salt, seat.Revealed = v.place, v.salt, k.is.Now.Height
+	step.follow(seat)
+	h.counts, h.revealed = h.counts+1, h.revealed+1
 	h.is.Bill.Note(v.tokens)
-	h.noteVotes()
 	step.read = v.read
 	if more, has := h.extras[i]; has {
 		articles := record.Commit{Articles: more.Naming}.Named(hearing.Voter(v.from), h.is.Known, v.salt)
@@ -115,16 +148,12 @@ func (h *Hearing) learn(articles []string) {
 }
 
 // open returns the vote that a seat's commitment hides, if a reveal has its salt. It may lie in room.
-func (h *Hearing) open(seat int, v *vote, room *record.Pad) (record.Vote, bool) {
-	commit := record.Commit{Hidden: h.hidden(seat)}
-	switch {
-	case len(commit.Hidden) > len(room):
+func (h *Hearing) open(v *vote, room *record.Pad) (record.Vote, bool) {
+	commit := record.Commit{Hidden: h.hidden(int(v.seat))}
+	if len(commit.Hidden) > len(room) {
 		return commit.Open(h.is.Record.Voter(v.from), v.salt)
-	case v.hasPad:
-		*room = v.pad
-	default:
-		*room = h.is.Record.Voter(v.from).Pad(v.salt)
 	}
+	*room = h.is.Record.Voter(v.from).Pad(v.salt)
 	return room.Open(commit.Hidden)
 }
 
@@ -179,6 +208,7 @@ func (k *Kernel) excuse(h *Hearing, i int, e *record.Excuse, asOf uint64) {
 			h.named = nil
 		}
 		seat.Trouble = e.Trouble
+		h.steps[i].follow(seat)
 		h.copy = nil
 		k.touch(h)
 	}

@@ -159,13 +159,16 @@ func (s *Steering) callWaiting() {
 func (s *Steering) callFor(payer string, level int) {
 	b, q := &s.is.Budget, &s.lane(payer).Calls
 	for b.Credit > 0 && q.Ahead < level && q.len() > 0 {
-		id := q.pop()
-		p := s.plans.byHearing[id]
-		if p == nil || !p.InLine || p.Payer != payer {
+		h := s.k.Hearing(q.pop())
+		if h == nil {
+			continue
+		}
+		p := s.plans.of(h)
+		if !p.InLine || p.Payer != payer {
 			continue
 		}
 		before := b.Credit
-		p.InLine, b.turn = false, s.k.Hearing(id)
+		p.InLine, b.turn = false, h
 		s.steer(b.turn)
 		b.turn = nil
 		q.Ahead += int((before - b.Credit) / creditUnit)

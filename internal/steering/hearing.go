@@ -16,7 +16,7 @@ const never = Clock(math.MaxInt64)
 
 // steer makes the moves that a hearing needs now, and sets its alarm.
 func (s *Steering) steer(h *kernel.Hearing) {
-	if s.k.Hearing(h.ID()) == nil || !h.Drawn() {
+	if !h.InMemory() || !h.Drawn() {
 		return
 	}
 	p := s.plans.of(h)
@@ -42,10 +42,10 @@ func (s *Steering) steer(h *kernel.Hearing) {
 	if paced && h.Awaited() && h.Waiting()[0].Aside() { // Its turn has come.
 		p.Alarm = s.now.Clock + 1
 	}
-	if !h.Awaited() && s.k.Hearing(h.ID()) != nil {
+	if !h.Awaited() && h.InMemory() {
 		s.windDown(h, p)
 	}
-	if s.k.Hearing(h.ID()) == nil {
+	if !h.InMemory() {
 		s.dismiss(p)
 		s.plans.drop(p)
 		return
@@ -69,12 +69,14 @@ func (s *Steering) reading(h *kernel.Hearing, p *plan) *gauge {
 func (s *Steering) timeSeats(h *kernel.Hearing, p *plan) {
 	since := p.Looked.Height
 	for i := range min(h.Seats(), s.k.Roster().Committee) {
-		switch seat := h.Seat(i); {
-		case seat.Revealed > since:
-			s.is.Step.observe(seat.Took)
-		case seat.Committed > since && seat.Closed == 0 && !h.OnWordings():
+		height, took := h.Timing(i)
+		switch stage := h.Seat(i).Stage; {
+		case height <= since:
+		case stage == kernel.Revealed:
+			s.is.Step.observe(took)
+		case stage == kernel.Committed && !h.OnWordings():
 			g := s.reading(h, p) // A queue may explain a slow seat, but the oldest work passes it by.
-			g.observe(max(seat.Took-s.is.Pressure, min(seat.Took, g.Usual)))
+			g.observe(max(took-s.is.Pressure, min(took, g.Usual)))
 		}
 	}
 }

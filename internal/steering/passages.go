@@ -29,7 +29,7 @@ func (s *Steering) close(h *kernel.Hearing, p *plan) {
 // firstUnclosed returns the first seat whose commitment has yet to be closed, or -1.
 func firstUnclosed(h *kernel.Hearing) int {
 	for i := range h.Seats() {
-		if seat := h.Seat(i); seat.Committed > 0 && seat.Closed == 0 {
+		if seat := h.Seat(i); seat.Committed() && !seat.Closed() {
 			return i
 		}
 	}
@@ -42,7 +42,7 @@ func (s *Steering) expectsPassage(h *kernel.Hearing, p *plan) bool {
 		return false
 	}
 	seat := h.Seat(p.Explainer - 1)
-	return seat.Revealed == 0 && s.now.Clock < seat.Since+s.timeToExplain()
+	return !seat.Revealed() && s.now.Clock < seat.Since+s.timeToExplain()
 }
 
 // timeToExplain is far shorter than the time to reveal, since asking another seat too soon costs only bytes.

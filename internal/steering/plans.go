@@ -4,6 +4,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -61,7 +62,7 @@ func (f *filter) meets(other *filter) bool {
 type alarm struct {
 	at      Clock
 	awaits  uint64
-	hearing record.HearingID
+	hearing *kernel.Hearing
 	plan    *plan
 }
 
@@ -70,36 +71,42 @@ type alarm struct {
 // Invariant: between looks, each plan has one alarm, which agrees with it. The alarms lie in one array, so a block finds those
 // that are due without touching a plan or a hearing. Most are set many times and never ring, which makes that cheaper than a timer wheel.
 type plans struct {
-	byHearing map[record.HearingID]*plan
-	alarms    []alarm
-	unused    []*plan
+	pages  []*[plansInAPage]plan // by the hearing's slot
+	alarms []alarm
 }
 
-func newPlans() plans { return plans{byHearing: map[record.HearingID]*plan{}} }
+const plansInAPage = 64
 
 func (ps *plans) len() int { return len(ps.alarms) }
 
 // of returns a hearing's plan, or else a blank one. Whoever changes it must then keep or drop it.
 func (ps *plans) of(h *kernel.Hearing) *plan {
-	if p := ps.byHearing[h.ID()]; p != nil {
-		return p
+	for h.Slot() >= len(ps.pages)*plansInAPage {
+		ps.pages = append(ps.pages, new([plansInAPage]plan))
 	}
-	last := len(ps.unused) - 1
-	if last < 0 {
-		return new(plan)
+	return &ps.pages[h.Slot()/plansInAPage][h.Slot()%plansInAPage]
+}
+
+// prefetch fetches the plans of a group of hearings, and their alarms.
+func (ps *plans) prefetch(hearings []*kernel.Hearing) {
+	for _, h := range hearings {
+		prefetch.Value(ps.of(h))
 	}
-	p := ps.unused[last]
-	ps.unused = ps.unused[:last]
-	return p
+	for _, h := range hearings {
+		if p := ps.of(h); p.alarm > 0 {
+			prefetch.Value(&ps.alarms[p.alarm-1])
+		}
+	}
 }
 
 // keep sets a plan's alarm.
 func (ps *plans) keep(h *kernel.Hearing, p *plan) {
 	if p.alarm == 0 {
-		ps.byHearing[h.ID()], ps.alarms = p, append(ps.alarms, alarm{})
+		ps.alarms = append(ps.alarms, alarm{hearing: h, plan: p})
 		p.alarm = len(ps.alarms)
 	}
-	ps.alarms[p.alarm-1] = alarm{p.Alarm, p.Awaits, h.ID(), p}
+	a := &ps.alarms[p.alarm-1]
+	a.at, a.awaits = p.Alarm, p.Awaits
 	for ; p.seats < h.Seats(); p.seats++ {
 		p.seated.add(h.Seat(p.seats).Validator)
 	}
@@ -108,20 +115,18 @@ func (ps *plans) keep(h *kernel.Hearing, p *plan) {
 // drop forgets the plan of a hearing that has left memory.
 func (ps *plans) drop(p *plan) {
 	if p.alarm > 0 {
-		delete(ps.byHearing, ps.alarms[p.alarm-1].hearing)
 		last := ps.alarms[len(ps.alarms)-1]
 		ps.alarms[p.alarm-1], last.plan.alarm = last, p.alarm
 		ps.alarms = ps.alarms[:len(ps.alarms)-1]
 	}
 	*p = plan{}
-	ps.unused = append(ps.unused, p)
 }
 
 // freeze copies the plans. The function that it returns may be called beside later blocks.
 func (ps *plans) freeze() func() map[record.HearingID]plan {
 	hearings, copies := make([]record.HearingID, len(ps.alarms)), make([]plan, len(ps.alarms))
 	for i, a := range ps.alarms {
-		hearings[i], copies[i] = a.hearing, *a.plan
+		hearings[i], copies[i] = a.hearing.ID(), *a.plan
 	}
 	return func() map[record.HearingID]plan {
 		frozen := make(map[record.HearingID]plan, len(copies))

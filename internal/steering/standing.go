@@ -69,15 +69,15 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	manyLeft := 10*s.is.Present < 9*s.k.Roster().Size() // Forecasts allow for them by name, and must not expect as many again.
 	for i := from; i < h.Seats(); i++ {
 		seat := h.Seat(i)
-		v, marked := &s.is.Validators[seat.Validator], seat.Revealed == 0 || strays.Has(i)
-		if seat.Revealed == 0 && p.Excused.Has(i) || s.k.Void(h, seat.Validator) {
+		v, marked := &s.is.Validators[seat.Validator], !seat.Revealed() || strays.Has(i)
+		if !seat.Revealed() && p.Excused.Has(i) || s.k.Void(h, seat.Validator) {
 			continue
 		}
 		if i < s.k.Roster().Committee && !v.Benched && !(v.Away && manyLeft) {
 			s.is.Misses.note(marked)
 		}
 		switch {
-		case seat.Revealed == 0:
+		case !seat.Revealed():
 			s.markMissing(h, v)
 		case marked && lean[s.family(seat)] > 0:
 			v.note(familyMark, h, s.now.Clock)
@@ -120,7 +120,7 @@ func (s *Steering) familiesLean(h *kernel.Hearing, strays ballot.Set) map[string
 	lean := s.lean
 	clear(lean)
 	for i := range h.Seats() {
-		if seat := h.Seat(i); seat.Revealed > 0 {
+		if seat := h.Seat(i); seat.Revealed() {
 			lean[s.family(seat)] += 2*oneIf(strays.Has(i)) - 1
 		}
 	}

@@ -30,6 +30,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -85,7 +86,7 @@ type payout struct {
 
 // New returns the steering of a kernel on whose log nothing has happened yet.
 func New(k *kernel.Kernel, settings Settings) *Steering {
-	s := &Steering{k: k, plans: newPlans(), lean: map[string]int{}, is: state{Step: *newGauge(firstStep), Reading: map[string]*gauge{}, Lanes: map[string]*lane{}, Paid: map[[16]byte]payout{}}}
+	s := &Steering{k: k, lean: map[string]int{}, is: state{Step: *newGauge(firstStep), Reading: map[string]*gauge{}, Lanes: map[string]*lane{}, Paid: map[[16]byte]payout{}}}
 	s.Change(settings, nil)
 	return s
 }
@@ -112,8 +113,12 @@ func (s *Steering) Steer() {
 	s.now = s.k.Now()
 	leavers := s.callRoll()
 	s.resume()
-	for _, due := range s.due(&leavers) {
-		s.steer(due.hearing)
+	for group := range slices.Chunk(s.due(&leavers), prefetch.Group) {
+		hearings := make([]*kernel.Hearing, 0, prefetch.Group)
+		for _, due := range group {
+			hearings = append(hearings, due.hearing)
+		}
+		s.steerGroup(hearings)
 	}
 	clear(s.looks)
 	s.steerTouched()
@@ -134,9 +139,17 @@ func (s *Steering) Steer() {
 
 func (s *Steering) steerTouched() {
 	for hearings := s.k.Touched(); len(hearings) > 0; hearings = s.k.Touched() {
-		for _, h := range hearings {
-			s.steer(h)
+		for group := range slices.Chunk(hearings, prefetch.Group) {
+			s.steerGroup(group)
 		}
+	}
+}
+
+func (s *Steering) steerGroup(hearings []*kernel.Hearing) {
+	kernel.Prefetch(hearings)
+	s.plans.prefetch(hearings)
+	for _, h := range hearings {
+		s.steer(h)
 	}
 }
 
@@ -150,12 +163,14 @@ type look struct {
 func (s *Steering) due(leavers *filter) []look {
 	looks, leaving := s.looks[:0], leavers.bits()
 	for _, h := range s.k.Touched() {
-		looks = append(looks, look{h.ID(), h})
+		if h.Drawn() {
+			looks = append(looks, look{h.ID(), h})
+		}
 	}
 	for _, a := range s.plans.alarms {
-		isDeserted := a.awaits&leaving != 0 && a.plan.seated.meets(leavers) && s.seatsLeaver(s.k.Hearing(a.hearing))
+		isDeserted := a.awaits&leaving != 0 && a.plan.seated.meets(leavers) && s.seatsLeaver(a.hearing)
 		if a.at <= s.now.Clock || isDeserted {
-			looks = append(looks, look{a.hearing, s.k.Hearing(a.hearing)})
+			looks = append(looks, look{a.hearing.ID(), a.hearing})
 		}
 	}
 	slices.SortFunc(looks, func(a, b look) int { return cmp.Compare(a.id, b.id) })
@@ -165,7 +180,7 @@ func (s *Steering) due(leavers *filter) []look {
 
 func (s *Steering) seatsLeaver(h *kernel.Hearing) bool {
 	for i := range h.Seats() {
-		if seat := h.Seat(i); seat.Revealed == 0 && s.is.Validators[seat.Validator].Left == s.now.Height {
+		if seat := h.Seat(i); !seat.Revealed() && s.is.Validators[seat.Validator].Left == s.now.Height {
 			return true
 		}
 	}
@@ -192,14 +207,15 @@ func (s *Steering) Freeze() iter.Seq[[]byte] {
 
 // Restore returns the steering that a snapshot starts with, and what follows it.
 func Restore(k *kernel.Kernel, settings Settings, snapshot []byte) (_ *Steering, rest []byte, err error) {
-	s := &Steering{k: k, settings: settings, plans: newPlans(), lean: map[string]int{}, now: k.Now()}
+	s := &Steering{k: k, settings: settings, lean: map[string]int{}, now: k.Now()}
 	rest, err = record.DecodeFirst(snapshot, &s.is)
 	for id, p := range s.is.Plans {
 		h := k.Hearing(id)
 		if h == nil {
 			return nil, nil, fmt.Errorf("hearing %d has a plan, and is not in memory", id)
 		}
-		s.plans.keep(h, &p)
+		*s.plans.of(h) = p
+		s.plans.keep(h, s.plans.of(h))
 	}
 	s.is.Plans = nil
 	return s, rest, err

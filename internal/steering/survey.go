@@ -54,7 +54,7 @@ func (s *Steering) survey(h *kernel.Hearing, p *plan) *survey {
 	heard := -1 // until it is needed
 	for i := range v.stances {
 		seat := h.Seat(i)
-		if seat.Revealed > 0 {
+		if seat.Revealed() {
 			v.stances[i] = answered
 			v.count[answered]++
 			continue
@@ -66,9 +66,9 @@ func (s *Steering) survey(h *kernel.Hearing, p *plan) *survey {
 			v.behind += oneIf(seat.Trouble == record.Well && s.behind(h, seat.Validator))
 			v.excuses += oneIf(seat.Trouble != record.Well)
 			v.stopped += oneIf(seat.Trouble != record.Well && seat.Trouble != record.Slow)
-		case seat.Closed > 0:
+		case seat.Closed():
 			due = seat.Since + toReveal
-		case seat.Committed == 0:
+		case !seat.Committed():
 			if heard < 0 && s.now.Clock >= seat.Since+toCommit {
 				heard = heardFrom(h)
 			}
@@ -80,7 +80,7 @@ func (s *Steering) survey(h *kernel.Hearing, p *plan) *survey {
 			v.nextDue, v.awaits = min(v.nextDue, due), v.awaits|bitOf(seat.Validator)
 		}
 		v.queued += oneIf(s.anyQueue && s.hasQueue(h, seat))
-		v.unclosed += oneIf(seat.Committed > 0 && seat.Closed == 0)
+		v.unclosed += oneIf(seat.Committed() && !seat.Closed())
 		v.stances[i] = stance
 		v.count[stance]++
 	}
@@ -91,7 +91,7 @@ func (s *Steering) survey(h *kernel.Hearing, p *plan) *survey {
 func heardFrom(h *kernel.Hearing) (n int) {
 	for i := range h.Seats() {
 		seat := h.Seat(i)
-		n += oneIf(seat.Committed > 0 || seat.Trouble != record.Well)
+		n += oneIf(seat.Committed() || seat.Trouble != record.Well)
 	}
 	return n
 }
@@ -119,7 +119,7 @@ func (s *Steering) trouble(h *kernel.Hearing, seat kernel.Seat) record.Trouble {
 	switch v := &s.is.Validators[seat.Validator]; {
 	case s.k.Void(h, seat.Validator):
 		return record.Offline
-	case seat.Committed > 0 && !v.Absent:
+	case seat.Committed() && !v.Absent:
 		return record.Well
 	case v.Away:
 		return v.Trouble()

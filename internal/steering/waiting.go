@@ -61,7 +61,7 @@ func (s *Steering) timeToFinish() Clock {
 // hasQueue reports whether a seat has yet to commit, and says that a queue is all that keeps it.
 func (s *Steering) hasQueue(h *kernel.Hearing, seat kernel.Seat) bool {
 	v, trying := &s.is.Validators[seat.Validator], seat.Trouble == record.Well || seat.Trouble == record.Slow
-	return seat.Committed == 0 && trying && v.Health.Backlog > record.Labouring && !v.Away && !s.k.Void(h, seat.Validator)
+	return !seat.Committed() && trying && v.Health.Backlog > record.Labouring && !v.Away && !s.k.Void(h, seat.Validator)
 }
 
 // inQueue reports whether a hearing waits for the models' queues or for processors, and so uses up no patience. Liars cannot keep it there: a seat
@@ -112,7 +112,7 @@ const muteAfter = 3
 func (s *Steering) quietlyWorking(v *survey, p *plan, q *kernel.Question, overdue bool) (seats int) {
 	for i, stance := range v.stances[:v.Seats()] {
 		seat := v.Seat(i)
-		mute := overdue && seat.Committed == 0 && s.is.Validators[seat.Validator].Health.Backlog == 0 && q.Unheard(i, s.backInTime(seat, q)) >= muteAfter
+		mute := overdue && !seat.Committed() && s.is.Validators[seat.Validator].Health.Backlog == 0 && q.Unheard(i, s.backInTime(seat, q)) >= muteAfter
 		seats += oneIf(stance == silent && !p.Withheld.Has(i) && !mute)
 	}
 	return seats
@@ -230,7 +230,7 @@ func (s *Steering) lastChance() Clock { return record.LongTask + shortPause + s.
 func (s *Steering) lastChanceEnds(seat kernel.Seat) Clock {
 	v := &s.is.Validators[seat.Validator]
 	end := max(seat.Since, v.Returned) + s.lastChance()
-	if seat.Closed > 0 { // Revealing takes no model.
+	if seat.Closed() { // Revealing takes no model.
 		end -= record.LongTask * 3 / 4
 	}
 	return max(end, v.Hindered+record.HealthEvery+s.timeToReveal()) // One that is just back may yet report that it is slow.

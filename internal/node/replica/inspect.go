@@ -11,7 +11,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
-	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/outbox"
 	"github.com/tallyhall/tallyhall/internal/order"
@@ -31,14 +30,13 @@ const (
 )
 
 // An Inspector checks signatures and reads votes, which is much of the work of a block. It
-// needs only the hall's seeds, so it can use every core and run blocks ahead.
+// needs nothing of the hall, so it can use every core and run blocks ahead.
 // What it remembers saves time, and never changes an answer.
 type Inspector struct {
 	network   record.Network
 	ahead     atomic.Pointer[Epoch]          // that of the last block inspected
 	signedFor atomic.Pointer[record.Network] // likewise
 	preview   atomic.Pointer[preview]
-	seeds     *kernel.Seeds // of the hall that it reads for, if any
 	responses responses
 	passed    *lru.Cache[signature, pass]
 	keys      *lru.Cache[signer, ed25519.PublicKey] // those that the hall lately asked about
@@ -181,7 +179,7 @@ func (in *Inspector) inspect(b *Block, entries [][]byte, cores int) *Block {
 		}
 		b.Batches, b.Entries = append(b.Batches, batch), append(b.Entries, entries[i])
 	}
-	b.Read(in.seeds)
+	b.Read()
 	if b.stored == nil {
 		b.prechecks = in.checkRequests(b, cores)
 	}

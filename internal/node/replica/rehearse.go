@@ -2,8 +2,10 @@ package replica
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -54,11 +56,27 @@ func (r *Replica) Rehearse(block *Block) {
 	parts.Go(func() { block.rehearsal.seals = r.sealsOf(block) })
 	parts.Go(func() { block.rehearsal.archived = r.lookUp(block) })
 	if block.Votes != nil {
-		parts.Go(func() { r.hall.Rehearse(block.Votes) })
+		parts.Go(func() { r.hall.Rehearse(block.Votes, onEveryCore) })
 	}
 	isSuspect := func(batch record.Verified) bool { return block.Height <= r.wary[batch.From].Load() }
 	r.hall.Books().ReadAhead(slices.DeleteFunc(slices.Clone(r.lobby.batches), isSuspect))
 	parts.Wait()
+}
+
+// onEveryCore does some jobs. Each core takes the next when it is free, since some may have other work.
+func onEveryCore(jobs int, do func(job int)) {
+	var taken atomic.Int64
+	work := func() {
+		for job := int(taken.Add(1)); job <= jobs; job = int(taken.Add(1)) {
+			do(job - 1)
+		}
+	}
+	var others sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), jobs) - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
 }
 
 func (b *Block) shares(yield func(record.Validator, record.Share) bool) {

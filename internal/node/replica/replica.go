@@ -129,9 +129,6 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 	default:
 		err = r.restore(saved, host)
 	}
-	if err == nil {
-		r.seeds = r.hall.Seeds()
-	}
 	return r, err
 }
 
