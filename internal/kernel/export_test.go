@@ -24,14 +24,17 @@ func (k *Kernel) Excuse(from record.Validator, e record.Excuse, asOf uint64) {
 	k.takeBatch(record.Batch{From: from, Height: asOf, Records: record.Records{Excuses: []record.Excuse{e}}})
 }
 
-// takeBatch rehearses every third validator's votes, and every other's in vain before that.
+// TakeRehearsed takes votes as if they had been rehearsed before their block began.
+func (k *Kernel) TakeRehearsed(votes *Votes) {
+	k.rehearse(votes, k.is.Now.Height, InTurn)
+	k.Take(votes)
+}
+
+// takeBatch first rehearses every other validator's votes in vain.
 func (k *Kernel) takeBatch(b record.Batch) {
 	votes := ReadVotes([]record.Verified{{Batch: &b}})
 	if b.From%2 == 0 {
-		k.Rehearse(votes, InTurn) // for another height
-	}
-	if b.From%3 == 0 {
-		k.rehearse(votes, k.is.Now.Height, InTurn)
+		k.Rehearse(votes, InTurn) // for the next height
 	}
 	k.Take(votes)
 	votes.Release()

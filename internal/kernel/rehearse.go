@@ -196,7 +196,8 @@ func (v *visit) adopt() {
 		h.gists = v.gists
 	}
 	if q != nil && q.hearing == h && q.counter.isAhead {
-		q.counter.isAhead, q.counter.hasTally, q.counter.tallied = false, v.hasTally, h.counts+v.reveals
+		q.counter.isAhead = false
+		q.counter.hasTally, q.counter.tallied = v.hasTally, h.counts+v.reveals
 		q.priced, q.price = len(v.list.Votes), v.price
 	}
 }
