@@ -50,14 +50,11 @@ type Books struct {
 	host     Host
 	state
 	templates templates
-	contracts *table // those whose cover has yet to end; the others are on the shelf
 	ownShelf  *table // nil if the host has one
 	recent    recent
 	ahead     ahead
-	tail      afterCounters // that is being measured
-	visit     visit         // of the request that is being taken
-	snapshots uint64        // that have been made; see [decoded]
-	scratch   []byte        // for what is being encoded
+	visit     visit  // of the request that is being taken
+	scratch   []byte // for what is being encoded
 
 	validators int // in this epoch
 	carried    map[batchID]bool
@@ -84,7 +81,7 @@ type state struct {
 
 // New returns the books of a network on whose log nothing has happened yet.
 func New(settings Settings, host Host) *Books {
-	b := &Books{host: host, contracts: newTable(), carried: map[batchID]bool{}, probed: map[record.Validator]time.Duration{}}
+	b := &Books{host: host, recent: recent{byID: map[string]*decoded{}}, carried: map[batchID]bool{}, probed: map[record.Validator]time.Duration{}}
 	b.listed = map[record.Validator]int{}
 	b.state = state{Accounts: map[string]*account{}, NextDue: never, Emergency: newEmergency(), Reported: map[record.Validator]record.Tokens{}}
 	if host.Shelf == nil {
@@ -122,7 +119,8 @@ func (b *Books) isMember(v record.Validator) bool {
 
 // Begin starts a block, and does a bounded part of the work that time alone brings.
 func (b *Books) Begin(now Now, questions Questions) {
-	b.adoptAhead()
+	b.recent.fetched, b.ahead.contracts = b.ahead.contracts, nil
+	b.forgetIdle(recentContracts)
 	b.Now = now
 	clear(b.probed)
 	clear(b.listed)

@@ -11,7 +11,7 @@ import (
 // So a node works out beforehand all that it can. That is no part of the state, and changes only how long taking it takes.
 type ahead struct {
 	batches   map[*record.Batch]readBatch
-	contracts map[string]*decoded // that were not recent, and have not been stored since
+	contracts map[string]*decoded // that are not recent
 }
 
 type readBatch struct {
@@ -72,27 +72,17 @@ func (b *Books) draft(ask *record.Request, work *time.Duration) *contract.Draft 
 
 // coverAhead returns that of a small contract, or nil. It changes none that a reader could see.
 func (b *Books) coverAhead(id string) contract.Cover {
-	if d := b.recent.get(id); d != nil {
+	if d := b.recent.byID[id]; d != nil {
 		return d.footing.cover
 	} else if d := b.ahead.contracts[id]; d != nil {
 		return d.footing.cover
 	}
-	encoded := b.contracts.Get([]byte(id))
+	encoded := b.stored(id)
 	if encoded == nil || len(encoded) > maxRecentBytes {
 		return nil
 	}
-	d := &decoded{Contract: *decodeContract(id, encoded), bytes: len(encoded)}
+	d := newDecoded(b.decodeContract(id, encoded), len(encoded))
 	_ = d.stand(b.Template(d.Template), len(d.History)) // If it fails, it has no cover.
 	b.ahead.contracts[id] = d
 	return d.footing.cover
-}
-
-// adoptAhead makes recent the contracts that were read ahead.
-func (b *Books) adoptAhead() {
-	for id, d := range b.ahead.contracts {
-		if b.recent.get(id) == nil {
-			b.recent.keep(d)
-		}
-	}
-	b.ahead.contracts = nil
 }

@@ -8,49 +8,46 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/store"
 )
 
-// noShelf stands for a disk, so that only memory is measured. These policies never read it back.
-type noShelf struct{}
-
-func (noShelf) Get([]byte) []byte                     { return nil }
-func (noShelf) Put(_, _ []byte)                       {}
-func (noShelf) Delete([]byte)                         {}
-func (noShelf) From([]byte) iter.Seq2[[]byte, []byte] { return func(func([]byte, []byte) bool) {} }
-
-// BenchmarkAMillionPolicies reports their memory, how long a checkpoint holds up
-// the hall, and how long it then takes to encode. Each run asks one question, and gives it a position.
+// BenchmarkAMillionPolicies reports what it takes to make them on a real shelf, what the ration then asks, and their memory. Each run asks one question, and gives it a position.
 func BenchmarkAMillionPolicies(b *testing.B) {
-	const policies, atOnce = 1_000_000, 500
+	const policies, atOnce, betweenSaves = 1_000_000, 500, 200_000
 	const params = `{"sites":["https://harbour-times.example","https://coast-herald.example","https://daily-wire-service.example"],` +
 		`"place":"port-%d","threshold_hours":48,"payout":%d,"cover":250000}`
 	s := bareStage(b)
-	s.host = accounts.Host{Shelf: noShelf{}, Signed: func(*record.Request, ed25519.PublicKey) bool { return true }}
+	disk := must(store.Open(vfs.Default, b.TempDir()))
+	defer disk.Close()
+	s.host = accounts.Host{Shelf: disk.Shelf, Signed: func(*record.Request, ed25519.PublicKey) bool { return true }}
 	s.books = accounts.New(s.settings, s.host)
 	s.want(taken, s.request("insurer", record.Publish, "", string(examples.Source("port_closure"))))
 	heap := heapInUse()
+	var making, saving, owed time.Duration
 	for first := 0; first < policies; first += atOnce {
 		list := make([]string, atOnce)
 		for i := range list {
 			list[i] = fmt.Sprintf(`{"id":"policy-%07d","params":`+params+`}`, (first+i)*7919%policies, i, 1000+i)
 		}
 		s.pass(time.Second)
-		if refusal := s.carry(0, s.request("insurer", record.Create, "port_closure", "["+strings.Join(list, ",")+"]"))[0].Refusal; refusal != nil {
+		request := s.request("insurer", record.Create, "port_closure", "["+strings.Join(list, ",")+"]")
+		began := time.Now()
+		if refusal := s.carry(0, request)[0].Refusal; refusal != nil {
 			b.Fatal(refusal)
+		}
+		making, owed = making+time.Since(began), owed+s.books.Accounts["insurer"].Building-s.now.Clock
+		if (first+atOnce)%betweenSaves == 0 {
+			began = time.Now()
+			must(0, disk.Shelf.Save(disk.Shelf.Cut(s.now.Height)))
+			saving += time.Since(began)
 		}
 	}
 	heap = heapInUse() - heap
-
-	began := time.Now()
-	pieces := s.books.Freeze()
-	frozen, size := time.Since(began), 0
-	for piece := range pieces {
-		size += len(piece)
-	}
-	encoded := time.Since(began)
 
 	for i := 0; b.Loop(); i++ {
 		s.pass(time.Millisecond)
@@ -63,9 +60,9 @@ func BenchmarkAMillionPolicies(b *testing.B) {
 	}
 	b.ReportMetric(float64(heap)/1e6, "MB-held")
 	b.ReportMetric(float64(s.books.Accounts["insurer"].Kept)/1e6, "MB-charged")
-	b.ReportMetric(float64(size)/1e6, "MB-snapshot")
-	b.ReportMetric(float64(frozen.Microseconds()), "µs-frozen")
-	b.ReportMetric(encoded.Seconds(), "s-encoding")
+	b.ReportMetric(making.Seconds(), "s-making")
+	b.ReportMetric(saving.Seconds(), "s-saving")
+	b.ReportMetric(owed.Seconds(), "s-rationed")
 }
 
 func BenchmarkAHoldersPoliciesAmongAMillion(b *testing.B) {

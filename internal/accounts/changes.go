@@ -22,7 +22,6 @@ var tooManyChanges = refusal(Invalid, "contracts", "this takes too much work for
 type edit struct {
 	*Contract        // a copy, which the edit changes
 	was       []byte // as it is stored
-	charged   int    // the bytes that its owner is charged for that
 	now       int64
 	label     string // that names it, in a request for many
 
@@ -35,7 +34,7 @@ type edit struct {
 
 func (b *Books) newEdit(c *Contract) *edit {
 	return &edit{
-		Contract: c, was: record.Encode(c), charged: contractBytes(c.ID, b.contracts.Get([]byte(c.ID))) + c.Reserved, now: b.Now.Unix,
+		Contract: c, was: record.Encode(c), now: b.Now.Unix,
 		work: func() *Refusal { return nil }, store: func() { b.store(c) },
 	}
 }
@@ -77,7 +76,7 @@ func (b *Books) considerEdits(v *visit, owner *account, edits ...*edit) (Action,
 			case size == 0:
 				continue
 			}
-			growth := size + e.toReserve(templates[i]) - e.charged
+			growth := size + e.toReserve(templates[i]) - e.Charged
 			changed, room = append(changed, e), room-growth
 			if room < 0 && growth > 0 && !e.ends {
 				return nil, hoarding

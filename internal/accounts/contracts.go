@@ -1,10 +1,10 @@
 package accounts
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -13,9 +13,7 @@ import (
 
 // A Contract is one policy: a template, the parties, and the history of its terms.
 //
-// The books keep each as encoded bytes, and decode a copy for whoever asks. So a
-// contract takes just the memory that it is charged for, however much its
-// params grow when they are parsed, and a snapshot has nothing to walk.
+// The books keep each on the shelf, and decode a copy for whoever asks. See recent.go for those that are in use.
 type Contract struct {
 	_               struct{} `cbor:",toarray"`
 	ID              string   `cbor:"-"`
@@ -35,13 +33,14 @@ type Contract struct {
 	HolderOwes time.Duration // a debt against the holder's ration, from when it was made
 	HolderOpen int           // the holder's questions that have yet to end. The first has a place in the line, whatever other holders ask
 	OwnerAhead bool          // its owner has a question open that the holder's would wait for
-	Reserved   int           // bytes that its owner is charged for, and its state has yet to grow by
+	Charged    int           // bytes that its owner is charged for while its cover lasts: its own, and what its state may yet grow by
 	Origin     [8]byte       // a digest of the policy that asked for it, to tell a repeat from a clash
 
 	Moves    []Move // oldest first; see editions.go
 	Proposal *Proposal
-	Outdated bool  // an earlier release let it be amended in a way that cannot be settled now
-	Owed     int64 // the arrears that an earlier release left. They are shown, and no result pays them.
+	Anchors  *[2]int64 // of its first event and its last, or beyond them; nil while it has none
+	Outdated bool      // an earlier release let it be amended in a way that cannot be settled now
+	Owed     int64     // the arrears that an earlier release left. They are shown, and no result pays them.
 
 	edition record.Edition // see [Contract.Under]
 	footing footing        // once a question has needed it. A copy has none, so that its history can be changed.
@@ -77,19 +76,15 @@ func (c *Contract) HeldBy(app string) bool {
 	return c.Holder != nil && app == record.HolderName(c.Holder)
 }
 
-func decodeContract(id string, encoded []byte) *Contract {
+// decodeContract shares the names that many contracts have, so that no question waits for memory to read them.
+func (b *Books) decodeContract(id string, encoded []byte) *Contract {
 	c := shelving.Decode[Contract](encoded)
-	c.ID = id
+	c.ID, c.Template, c.Owner = strings.Clone(id), b.Template(c.Template).Name, b.Accounts[c.Owner].Name
 	return c
 }
 
-// contractBytes is the memory of a contract, with what the allocator rounds it up by.
-func contractBytes(id string, encoded []byte) int {
-	if encoded == nil {
-		return 0
-	}
-	return rowBytes + (len(id)+len(encoded))*9/8
-}
+// contractBytes is what a contract takes in memory until the shelf is saved, which is more than on disk.
+func contractBytes(id string, encoded []byte) int { return rowBytes + (len(id)+len(encoded))*9/8 }
 
 // Contract returns a copy of a contract, or nil.
 func (b *Books) Contract(id string) *Contract {
@@ -120,40 +115,30 @@ func (b *Books) borrow(id string) (_ *Contract, bytes int) {
 	if encoded == nil {
 		return nil, 0
 	}
-	return decodeContract(id, encoded), len(encoded)
+	return b.decodeContract(id, encoded), len(encoded)
 }
 
-func (b *Books) stored(id string) []byte {
-	if encoded := b.contracts.Get([]byte(id)); encoded != nil {
-		return encoded
-	}
-	return b.host.Shelf.Get(expiredSection.key(id))
-}
+func (b *Books) stored(id string) []byte { return b.host.Shelf.Get(contractSection.key(id)) }
 
-// InMemory counts the contracts whose cover has yet to end.
-func (b *Books) InMemory() int { return b.contracts.tree.Len() }
+// InMemory counts the contracts that were lately asked about. The others are only on the shelf.
+func (b *Books) InMemory() int { return len(b.recent.byID) }
 
 // Contracts yields the contracts whose ids are from or later, in order, expired ones included.
 func (b *Books) Contracts(from string) iter.Seq[*Contract] {
-	return func(yield func(*Contract) bool) {
-		for id, encoded := range b.allStored(from) {
-			if !yield(decodeContract(string(id), encoded)) {
-				return
-			}
+	return shelving.List(b.host.Shelf, contractSection.key(), []byte(from), func(key, encoded []byte) *Contract {
+		if d := b.recent.get(idIn(key, nil)); d != nil {
+			return new(d.copy())
 		}
-	}
+		return b.decodeContract(idIn(key, nil), encoded)
+	})
 }
 
 // ContractIDs is [Books.Contracts] for one who needs only the ids, and far quicker.
 func (b *Books) ContractIDs(from string) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for id := range b.allStored(from) {
-			if !yield(string(id)) {
-				return
-			}
-		}
-	}
+	return shelving.List(b.host.Shelf, contractSection.key(), []byte(from), idIn)
 }
+
+func idIn(key, _ []byte) string { return string(key[:len(key)-1]) }
 
 // HeldBy is [Books.ContractIDs] for the contracts of one holder.
 func (b *Books) HeldBy(holder ed25519.PublicKey, from string) iter.Seq[string] {
@@ -161,60 +146,19 @@ func (b *Books) HeldBy(holder ed25519.PublicKey, from string) iter.Seq[string] {
 	return shelving.List(b.host.Shelf, holderSection.key(string(holder)), []byte(from), read)
 }
 
-// allStored merges the contracts in memory with those on the shelf.
-func (b *Books) allStored(from string) iter.Seq2[[]byte, []byte] {
-	return func(yield func(id, encoded []byte) bool) {
-		nextExpired, stop := iter.Pull2(shelving.Under(b.host.Shelf, expiredSection.key(), []byte(from)))
-		defer stop()
-		key, expired, more := nextExpired()
-		yieldExpired := func(before []byte) bool {
-			for ; more && (before == nil || bytes.Compare(key, before) < 0); key, expired, more = nextExpired() {
-				if !yield(key[:len(key)-1], expired) {
-					return false
-				}
-			}
-			return true
-		}
-		for id, encoded := range b.contracts.From([]byte(from)) {
-			if !yieldExpired(id) || !yield(id, encoded) {
-				return
-			}
-		}
-		yieldExpired(nil)
-	}
-}
-
-// store keeps a contract in memory while its cover lasts, and on the shelf after
-// that. It is whole in either place, so a late claim is heard like any other.
+// store puts a contract on the shelf, and charges its owner for it while its cover lasts. It stays whole after that, so a late claim is heard like any other.
 func (b *Books) store(c *Contract) {
-	owner, reserved := b.Accounts[c.Owner], 0
-	if c.hasClaimants() && c.End() > b.Now.Unix {
-		reserved = c.toReserve(b.Template(c.Template))
+	owner := b.Accounts[c.Owner]
+	owner.Kept, c.Charged = owner.Kept-c.Charged, 0
+	if c.End() > b.Now.Unix {
+		b.scratch = record.AppendEncoded(b.scratch[:0], c)
+		c.Charged = contractBytes(c.ID, b.scratch) + c.toReserve(b.Template(c.Template))
 	}
-	owner.Kept, c.Reserved = owner.Kept+reserved-c.Reserved, reserved
-	b.scratch = record.AppendEncoded(b.scratch[:0], c)
-	encoded := b.scratch
+	owner.Kept += c.Charged
+	encoded := record.Encode(c)
+	b.host.Shelf.Put(contractSection.key(c.ID), encoded)
 	delete(b.ahead.contracts, c.ID)
-	d := b.recent.update(c, len(encoded))
-	if b.mayOverwrite(d) && len(d.row) == len(encoded) {
-		copy(d.row, encoded)
-		b.noteRow(d, d.row)
-		return
-	}
-	id := []byte(c.ID)
-	if c.End() <= b.Now.Unix {
-		owner.Kept -= contractBytes(c.ID, b.contracts.Get(id))
-		b.contracts.Delete(id)
-		b.host.Shelf.Put(expiredSection.key(c.ID), bytes.Clone(encoded))
-		b.noteRow(d, nil)
-		return
-	}
-	before, row := b.contracts.swap(id, encoded)
-	if before == nil && len(c.History) > 1 { // it has been renewed
-		b.host.Shelf.Delete(expiredSection.key(c.ID))
-	}
-	owner.Kept += contractBytes(c.ID, encoded) - contractBytes(c.ID, before)
-	b.noteRow(d, row)
+	b.recent.update(c, len(encoded))
 }
 
 // storeRevised is store, for a contract whose terms have changed, and whose cover may now end at another time.
@@ -225,7 +169,7 @@ func (b *Books) storeRevised(c *Contract) {
 	b.retire(c)
 }
 
-// expire moves a contract out of memory, unless it has been renewed.
+// expire stops the charge for a contract, unless it has been renewed.
 func (b *Books) expire(s *shift, id string) {
 	c := b.fetch(s, id)
 	if c.End() <= b.Now.Unix {
@@ -248,14 +192,9 @@ func (b *Books) retire(c *Contract) {
 
 // Enter counts a new question on a contract. It returns how many came before, and whether the claimant's side has both a holder and applications.
 func (b *Books) Enter(contract string) (earlier uint64, joint bool) {
-	c, _ := b.borrow(contract)
-	b.count(c, &c.Questions)
+	c := b.count(contract, 0, 1)
 	return c.Questions - 1, c.Holder != nil && len(c.Askers)+len(c.Appellants) > 0
 }
 
 // Place returns the next position on a contract, from 1.
-func (b *Books) Place(contract string) uint64 {
-	c, _ := b.borrow(contract)
-	b.count(c, &c.Positions)
-	return c.Positions
-}
+func (b *Books) Place(contract string) uint64 { return b.count(contract, 1, 0).Positions }

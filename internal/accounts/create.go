@@ -108,7 +108,7 @@ func (b *Books) newPolicies(v *visit, template *Template) (drafts, made []draft,
 		earlier, taken := origins[p.ID]
 		if encoded := b.stored(p.ID); encoded != nil {
 			v.work += time.Duration(len(encoded)) * heldByteWork
-			c := decodeContract(p.ID, encoded)
+			c := b.decodeContract(p.ID, encoded)
 			d.madeAt = c.History[0].At
 			earlier, taken, made = c.Origin, true, append(made, d)
 		}

@@ -109,15 +109,32 @@ func (e *event) owes(in contract.Incident, award int64) int64 {
 
 // eventsAround returns the few events that an incident may be part of or near to, oldest first.
 func (b *Books) eventsAround(contract string, in contract.Incident) (events []event) {
-	reach := in.Reach() + in.Tolerance
-	for _, value := range shelving.Under(b.host.Shelf, incidentSection.key(contract), appendTime(nil, in.Began-reach)) {
-		e := shelving.Decode[event](value)
-		if e.Anchor > in.Began+reach {
+	from, to := in.Began-in.Reach()-in.Tolerance, in.Began+in.Reach()+in.Tolerance
+	if d := b.recent.get(contract); d != nil && !d.mayHaveEvents(from, to) {
+		return nil
+	}
+	for key, value := range shelving.Under(b.host.Shelf, incidentSection.key(contract), appendTime(nil, from)) {
+		if anchor, _ := cutTime(key); anchor > to {
 			break
 		}
-		events = append(events, *e)
+		events = append(events, *shelving.Decode[event](value))
 	}
 	return events
+}
+
+// mayHaveEvents spares most claims a look at the shelf, since they are on a new incident.
+func (c *Contract) mayHaveEvents(from, to int64) bool {
+	return c.Anchors != nil && c.Anchors[0] <= to && from <= c.Anchors[1]
+}
+
+// reach has a contract's anchors take in another, and reports whether that has changed them.
+func (c *Contract) reach(anchor int64) (changed bool) {
+	if c.mayHaveEvents(anchor, anchor) {
+		return false
+	}
+	were := cmp.Or(c.Anchors, &[2]int64{anchor, anchor})
+	c.Anchors = &[2]int64{min(were[0], anchor), max(were[1], anchor)}
+	return true
 }
 
 // Rule picks one of an answer's rulings, by what its policy has settled so far. A later part of an
@@ -190,8 +207,8 @@ func (b *Books) begun(v *visit, c *Contract, template *contract.Template) (begin
 	return slices.Clone(slices.Compact(beginnings))
 }
 
-// noteAward adds an incident to its event, and keeps that.
-func (b *Books) noteAward(ask *Ask, p placement, payment payout.Payment) {
+// noteAward adds an incident to its event, and returns what to keep of that.
+func (b *Books) noteAward(ask *Ask, p placement, payment payout.Payment) event {
 	e, in := p.event, p.incident
 	e.inherit(p.span)
 	e.withhold(p.ruling.Terms, payment.Withheld)
@@ -202,11 +219,13 @@ func (b *Books) noteAward(ask *Ask, p placement, payment payout.Payment) {
 		b.reconsider(b.Peek(ask.Contract), b.Now.Unix)
 	}
 	e.First, e.Last, e.Award = min(e.First, in.Began), max(e.Last, in.Began), e.Award+payment.Due
-	b.keepEvent(ask.Contract, b.trusted(ask, e, p))
+	return b.trusted(ask, e, p)
 }
 
-func (b *Books) keepEvent(contract string, e event) {
-	b.put(eventKey(contract, e.Anchor), e)
+// keepEvent reports whether it has changed the contract, which the caller must then store.
+func (b *Books) keepEvent(c *Contract, e event) (changed bool) {
+	b.put(eventKey(c.ID, e.Anchor), &e)
+	return c.reach(e.Anchor)
 }
 
 func eventKey(contract string, anchor int64) []byte {

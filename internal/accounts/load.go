@@ -69,7 +69,7 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 		c.History = append(c.History, Revision{Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, State: r.State, Paid: r.Paid})
 	}
 	for _, in := range p.Incidents {
-		b.keepEvent(c.ID, event{
+		b.keepEvent(c, event{
 			Anchor: in.Anchor, First: in.First, Last: in.Last, Award: in.Award,
 			Edges: in.Edges, Early: boundsOf(in.Early), Late: boundsOf(in.Late), Doubted: in.Doubted,
 		})

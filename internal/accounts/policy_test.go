@@ -57,8 +57,8 @@ func TestARenewalHasCoverOfItsOwn(t *testing.T) {
 	s.create("p", `"params":{"place":"kessa","cover":100},"cover":{"until":`+in(20*day)+`,"waiting":"1d"}`)
 	s.want(taken, s.request("insurer", record.Renew, "p", `{"until":`+in(40*day)+`}`))
 	s.pass(50 * day)
-	if s.books.InMemory() != 0 {
-		t.Error("an expired policy is still in memory")
+	if s.charged() != 0 {
+		t.Error("an expired policy is still charged for")
 	}
 	s.want(taken, s.request("insurer", record.Renew, "p", `{"until":`+in(90*day)+`}`))
 	s.pass(10 * day)
@@ -68,7 +68,7 @@ func TestARenewalHasCoverOfItsOwn(t *testing.T) {
 	s.pays(0, "p", 45*day, 60)
 	s.pays(0, "p", 50*day+time.Hour, 60) // waiting again
 	s.pays(100, "p", 55*day, 60)
-	if ids := slices.Collect(s.books.ContractIDs("")); s.books.InMemory() != 1 || len(ids) != 1 {
+	if ids := slices.Collect(s.books.ContractIDs("")); s.charged() != 1 || len(ids) != 1 {
 		t.Errorf("after its renewal the books list %v", ids)
 	}
 }
@@ -209,8 +209,8 @@ func TestContractsAreListedInOrderWhereverTheyAreKept(t *testing.T) {
 		s.create(id, `"cover":{"until":`+in(time.Duration(1+i%2*10)*day)+`}`)
 	}
 	s.pass(2 * day)
-	if got := fmt.Sprint(slices.Collect(s.books.ContractIDs("a-"))); got != "[a-1 a. ab b c]" || s.books.InMemory() != 3 {
-		t.Errorf("got %s, with %d in memory", got, s.books.InMemory())
+	if got := fmt.Sprint(slices.Collect(s.books.ContractIDs("a-"))); got != "[a-1 a. ab b c]" || s.charged() != 3 {
+		t.Errorf("got %s, with %d charged for", got, s.charged())
 	}
 }
 

@@ -1,128 +1,148 @@
 package accounts
 
 import (
-	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// A question looks at its contract when it is asked, accepted, settled and sealed.
-// So the books keep a decoded copy of the small contracts that were lately asked
-// about. It is no part of their state, and changes only how long a look takes.
+// Every contract lies on the shelf, so an idle one takes no memory and no time at a checkpoint. But a question looks at its
+// contract when it is asked, accepted, settled and sealed, and counts on it twice. So the small ones that were lately asked
+// about are also kept decoded, and their counters reach the shelf only when they leave.
 const (
-	recentContracts = 1 << 15 // at least, and at most twice as many
-	maxRecentBytes  = 512     // of one contract, encoded
+	recentContracts = 1 << 17 // when a block begins
+	maxRecentBytes  = 640     // of one contract, encoded
 )
 
-type recent struct{ newer, older map[string]*decoded }
+// recent is part of the state: which contracts it has, in what order, and their counters.
+type recent struct {
+	byID  map[string]*decoded
+	queue []*decoded // the next to leave comes first; it may hold some that have left
 
-// Invariant: between the books' methods, a decoded contract is just what its stored bytes say.
+	fetched map[string]*decoded // others, which were read ahead for this block. These are no part of the state.
+}
+
+// Invariant: between the books' methods, a decoded contract is what the shelf has, but for the Positions and Questions of a recent one.
 type decoded struct {
+	bytes    int    // on the shelf
+	isRecent bool   // and not just fetched
+	asked    uint64 // questions, since it joined the queue
 	Contract
-	bytes int // when it is encoded
+	first [1]Revision // room for the usual history
+}
 
-	// row is its value in the table, if that was made after so many snapshots. Until the next, none shares it, so it can be overwritten.
-	row       []byte
-	snapshots uint64
-	counted   int // where in row the two counters end
+// A tally is what a snapshot has of a recent contract.
+type tally struct {
+	_                    struct{} `cbor:",toarray"`
+	ID                   string
+	Positions, Questions uint64
+	Asked                uint64
+}
+
+func newDecoded(c *Contract, bytes int) *decoded {
+	d := &decoded{Contract: *c, bytes: bytes}
+	d.History = append(d.first[:0], c.History...)
+	return d
 }
 
 // get returns nil unless the contract is there. Whoever changes it must store it.
 func (r *recent) get(id string) *decoded {
-	if d := r.newer[id]; d != nil {
+	if d := r.byID[id]; d != nil {
 		return d
 	}
-	return r.older[id]
+	return r.fetched[id]
 }
 
-// add keeps a contract, which must be as it is stored. The caller gives it up.
-func (r *recent) add(c *Contract, bytes int) {
-	if bytes > maxRecentBytes || r.newer[c.ID] != nil {
-		return
-	}
-	d := r.older[c.ID]
-	delete(r.older, c.ID)
-	if d == nil {
-		d = &decoded{Contract: *c, bytes: bytes}
-	}
-	r.keep(d)
-}
-
-// keep takes one that is not there.
-func (r *recent) keep(d *decoded) {
-	if r.newer == nil || len(r.newer) >= recentContracts {
-		r.older, r.newer = r.newer, make(map[string]*decoded, len(r.newer))
-	}
-	r.newer[d.ID] = d
-}
-
-// update must hear of every contract that is stored. It returns what is now kept of it, or nil.
-func (r *recent) update(c *Contract, bytes int) *decoded {
+// add makes a contract recent, unless it is too large, and returns what is kept of it or nil. It must be as it is stored, and the caller gives it up.
+func (r *recent) add(c *Contract, bytes int) *decoded {
 	d := r.get(c.ID)
-	if d == nil || bytes > maxRecentBytes {
-		delete(r.newer, c.ID)
-		delete(r.older, c.ID)
+	switch {
+	case bytes > maxRecentBytes:
 		return nil
+	case d == nil:
+		d = newDecoded(c, bytes)
+	case d.isRecent:
+		return d
 	}
-	if c != &d.Contract {
-		d.Contract = c.copy()
-	}
-	d.bytes = bytes
+	delete(r.fetched, c.ID)
+	d.isRecent, r.byID[d.ID], r.queue = true, d, append(r.queue, d)
 	return d
 }
 
-func (b *Books) mayOverwrite(d *decoded) bool {
-	return d != nil && d.row != nil && d.snapshots == b.snapshots && d.End() > b.Now.Unix
+// update must hear of every contract that is stored.
+func (r *recent) update(c *Contract, bytes int) {
+	d := r.get(c.ID)
+	switch {
+	case d == nil:
+		return
+	case bytes > maxRecentBytes:
+		r.remove(d)
+	case c != &d.Contract:
+		d.Contract = c.copy()
+	}
+	d.bytes = bytes
 }
 
-// afterCounters has the fields that follow a contract's counters.
-type afterCounters struct {
-	_          struct{} `cbor:",toarray"`
-	HolderOwes time.Duration
-	HolderOpen int
-	OwnerAhead bool
-	Reserved   int
-	Origin     [8]byte
-	Moves      []Move
-	Proposal   *Proposal
-	Outdated   bool
-	Owed       int64
+func (r *recent) remove(d *decoded) {
+	d.isRecent = false
+	delete(r.byID, d.ID)
+	delete(r.fetched, d.ID)
 }
 
-func (b *Books) noteRow(d *decoded, row []byte) {
+// forgetIdle makes room among the recent contracts. One that was asked about again gets another turn.
+func (b *Books) forgetIdle(most int) {
+	for r := &b.recent; len(r.queue) > 0; r.queue[0], r.queue = nil, r.queue[1:] {
+		switch d := r.queue[0]; {
+		case !d.isRecent:
+		case len(r.byID) <= most:
+			return
+		case d.asked > 1:
+			d.asked, r.queue = 1, append(r.queue, d)
+		default:
+			r.remove(d)
+			b.put(contractSection.key(d.ID), &d.Contract)
+		}
+	}
+}
+
+// count adds to a contract's counters, and returns it as borrowed.
+func (b *Books) count(id string, positions, questions uint64) *Contract {
+	d := b.recent.byID[id]
 	if d == nil {
-		return
+		c, bytes := b.borrow(id)
+		d = b.recent.add(c, bytes)
+		if d == nil {
+			d = newDecoded(c, bytes)
+			defer b.store(&d.Contract)
+		}
 	}
-	b.tail = afterCounters{struct{}{}, d.HolderOwes, d.HolderOpen, d.OwnerAhead, d.Reserved, d.Origin, d.Moves, d.Proposal, d.Outdated, d.Owed}
-	b.scratch = record.AppendEncoded(b.scratch[:0], &b.tail)
-	d.row, d.snapshots, d.counted = row, b.snapshots, len(row)-len(b.scratch[1:])
+	d.Positions, d.Questions, d.asked = d.Positions+positions, d.Questions+questions, d.asked+questions
+	return &d.Contract
 }
 
-// count adds one to a borrowed contract's Positions or Questions, and stores that. Nearly always it changes one byte of its row.
-func (b *Books) count(c *Contract, counter *uint64) {
-	*counter++
-	d := b.recent.get(c.ID)
-	if !b.mayOverwrite(d) || byte(*counter) == 0 || encodedSize(*counter) != encodedSize(*counter-1) {
-		b.store(c)
-		return
+func (r *recent) tallies() []tally {
+	tallies := make([]tally, 0, len(r.byID))
+	for _, d := range r.queue {
+		if d.isRecent {
+			tallies = append(tallies, tally{ID: d.ID, Positions: d.Positions, Questions: d.Questions, Asked: d.asked})
+		}
 	}
-	end := d.counted
-	if counter == &c.Positions {
-		end -= encodedSize(c.Questions)
-	}
-	d.row[end-1]++
+	return tallies
 }
 
-// encodedSize is that of a number in CBOR.
-func encodedSize(n uint64) int {
-	const inItsHead = 24
-	if n < inItsHead {
-		return 1
+// restoreRecent needs the shelf as it was at the snapshot.
+func (b *Books) restoreRecent(snapshot []byte, contracts int) (rest []byte, err error) {
+	for range contracts {
+		var t tally
+		snapshot, err = record.DecodeFirst(snapshot, &t)
+		if err != nil {
+			return nil, err
+		}
+		d := b.recent.add(b.borrow(t.ID))
+		d.Positions, d.Questions, d.asked = t.Positions, t.Questions, t.Asked
 	}
-	return 1 + 1<<bits.Len(uint(bits.Len64(n)-1)/8)
+	return snapshot, nil
 }
 
 // A footing is what every new question takes from its contract's history. Counters and payments have no part in it.

@@ -3,13 +3,14 @@ package accounts_test
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// Books that are restored before every block remember no contract from the block before.
+// Books that are restored before every block take every contract from the shelf again.
 func TestBooksThatRememberContractsAgreeWithThoseThatForget(t *testing.T) {
 	story := func(forgetful bool) []byte {
 		s := newStage(t)
@@ -36,7 +37,6 @@ func TestBooksThatRememberContractsAgreeWithThoseThatForget(t *testing.T) {
 	}
 }
 
-// Counters are changed where they lie, between snapshots that share the table.
 func TestCountingChangesNoSnapshotThatHasBeenMade(t *testing.T) {
 	s := newStage(t)
 	s.create("p", `"askers":["claimant"]`)
@@ -88,5 +88,34 @@ func TestBooksThatReadAheadAgreeWithThoseThatDoNot(t *testing.T) {
 	}
 	if !bytes.Equal(story(true), story(false)) {
 		t.Error("the two differ")
+	}
+}
+
+func TestAnIdleContractLeavesMemoryAndKeepsItsCounters(t *testing.T) {
+	story := func(forgetful bool) []byte {
+		s, random, asked := newStage(t), rand.New(rand.NewPCG(1, 2)), map[string]uint64{}
+		s.forgetful = forgetful
+		s.want(taken, s.request("insurer", record.Create, "closure", book(12, 3, "")))
+		if s.books.InMemory() != 0 {
+			t.Error("a contract that nobody has asked about is in memory")
+		}
+		for range 300 {
+			id := fmt.Sprint("p", random.IntN(1+random.IntN(12)))
+			if !forgetful {
+				asks := []record.Request{{Kind: record.Ask, Subject: id}, {Kind: record.Ask, Subject: "p11"}}
+				s.books.ReadAhead([]record.Verified{{Batch: &record.Batch{Records: record.Records{Requests: asks}}}})
+			}
+			s.ask(id)
+			earlier, _ := s.books.Enter(id)
+			s.books.ForgetIdle(random.IntN(8))
+			asked[id]++
+			if position := s.books.Place(id); earlier+1 != asked[id] || position != asked[id] || s.books.InMemory() > 8 {
+				t.Fatalf("question %d on %s follows %d and has position %d, with %d in memory", asked[id], id, earlier, position, s.books.InMemory())
+			}
+		}
+		return s.snapshot()
+	}
+	if !bytes.Equal(story(true), story(false)) {
+		t.Error("books that are restored differ from those that read ahead")
 	}
 }

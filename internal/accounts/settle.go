@@ -129,6 +129,7 @@ type Settlement struct {
 // not when it is asked or accepted, so claims in flight together cannot each be the first.
 func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 	defer b.claimEnded(ask, answered)
+	b.recent.add(b.borrow(ask.Contract)) // After a long window it has left.
 	p := b.place(ask, found)
 	if p.certainty == inDoubt {
 		return Settlement{InDoubt: true}, nil
@@ -138,11 +139,11 @@ func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 	if err != nil {
 		return settled, err
 	}
+	if ask.Case.Template().PaysOnce() && p.ruling.Award > 0 {
+		changed = b.keepEvent(c, b.noteAward(ask, p, settled.Payment)) || changed
+	}
 	if changed {
 		b.store(c)
-	}
-	if ask.Case.Template().PaysOnce() && p.ruling.Award > 0 {
-		b.noteAward(ask, p, settled.Payment)
 	}
 	return settled, nil
 }

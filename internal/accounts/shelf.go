@@ -17,7 +17,7 @@ type section byte
 const (
 	appealSection   section = 'a' // application, question, idempotency key: the digest of an appeal that was taken, and at what height
 	askBackSection  section = 'b' // owner, question: a [lookBack]
-	expiredSection  section = 'c' // contract: one whose cover has ended
+	contractSection section = 'c' // its id: a [Contract]
 	erasureSection  section = 'e' // contract, question, author: when its texts were erased
 	everySection    section = 'f' // owner, subject, schedule: how many of a watch's policies ask for it
 	holderSection   section = 'h' // holder's key, contract: a policy that it holds
@@ -81,13 +81,9 @@ func (t *table) Get(key []byte) []byte {
 	return found.Value
 }
 
-func (t *table) Put(key, value []byte) { t.swap(key, value) }
-
-// swap is Put, and returns the value that was there, and the table's own copy of the new one.
-func (t *table) swap(key, value []byte) (before, after []byte) {
+func (t *table) Put(key, value []byte) {
 	both := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-	old, _ := t.tree.ReplaceOrInsert(row{Key: both[:len(key):len(key)], Value: both[len(key):]})
-	return old.Value, both[len(key):]
+	t.tree.ReplaceOrInsert(row{Key: both[:len(key):len(key)], Value: both[len(key):]})
 }
 
 func (t *table) Delete(key []byte) { t.tree.Delete(row{Key: key}) }

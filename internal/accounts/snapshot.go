@@ -11,24 +11,23 @@ import (
 // pieceBytes is about how large a piece of a snapshot is.
 const pieceBytes = 1 << 20
 
-// A preamble starts a snapshot. The templates and the rows of both tables follow it.
+// A preamble starts a snapshot. The templates, the rows of its own shelf and the recent contracts follow it.
 type preamble struct {
-	State                         state
-	Templates, Contracts, Shelved int
+	State                      state
+	Templates, Shelved, Recent int
 }
 
 // Freeze returns the snapshot of this moment, in pieces. Every node gets the
-// same bytes at the same height. It takes no longer for a million contracts than
-// for one: they are encoded as the pieces are read, which may run beside later blocks.
+// same bytes at the same height. It only copies what could change: all
+// is encoded as the pieces are read, which may run beside later blocks.
 func (b *Books) Freeze() iter.Seq[[]byte] {
-	b.snapshots++
-	published, contracts, shelved := b.templates.all, &table{b.contracts.tree.Clone()}, newTable()
+	published, tallies, shelved := b.templates.all, b.recent.tallies(), newTable()
 	if b.ownShelf != nil {
 		shelved.tree = b.ownShelf.tree.Clone()
 	}
-	first := record.Encode(preamble{b.state, len(published), contracts.tree.Len(), shelved.tree.Len()})
+	first := record.Encode(preamble{b.state, len(published), shelved.tree.Len(), len(tallies)})
 	return func(yield func([]byte) bool) {
-		_ = yield(first) && record.EncodeEach(published, yield) && contracts.encode(yield) && shelved.encode(yield)
+		_ = yield(first) && record.EncodeEach(published, yield) && shelved.encode(yield) && record.EncodeEach(tallies, yield)
 	}
 }
 
@@ -81,9 +80,9 @@ func Restore(settings Settings, host Host, snapshot []byte) (b *Books, rest []by
 			return nil, nil, fmt.Errorf("restoring a template: %w", err)
 		}
 	}
-	rest, err = b.contracts.decode(rest, p.Contracts)
+	rest, err = b.ownShelf.decode(rest, p.Shelved)
 	if err == nil {
-		rest, err = b.ownShelf.decode(rest, p.Shelved)
+		rest, err = b.restoreRecent(rest, p.Recent)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("restoring the contracts: %w", err)

@@ -236,3 +236,11 @@ func (s *stage) pays(want int64, contract string, began time.Duration, hours flo
 		s.t.Errorf("%s: a closure of %v hours that began at %v was paid %+v, want %d", contract, hours, began, got, want)
 	}
 }
+
+// charged counts the contracts that their owners are charged for.
+func (s *stage) charged() (n int) {
+	for c := range s.books.Contracts("") {
+		n += min(c.Charged, 1)
+	}
+	return n
+}

@@ -331,7 +331,7 @@ func book(n, places int, more string) string {
 func TestAScheduleThatWouldFloodTheNetworkIsRefused(t *testing.T) {
 	s := newStage(t)
 	s.want(accounts.Invalid, s.request("insurer", record.Create, "closure", book(600, 600, `,"watch":{"every":"5s"}`)))
-	if s.books.InMemory() != 0 {
+	if s.charged() != 0 {
 		t.Error("some were made")
 	}
 	s.want(taken, s.request("insurer", record.Create, "closure", book(600, 6, `,"watch":{"every":"5s"}`)))

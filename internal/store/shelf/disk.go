@@ -35,6 +35,7 @@ type disk struct {
 	dir  string
 	db   *pebble.DB
 	mark atomic.Pointer[mark]
+	keys atomic.Pointer[diskFilter]
 }
 
 func openDisk(fs vfs.FS, dir string, keeper Keeper) (*disk, error) {

@@ -39,6 +39,7 @@ func (e entry) before(other entry) bool {
 // A Layer is what changed between two checkpoints.
 type Layer struct {
 	rows  *btree.BTreeG[entry]
+	keys  filter
 	bytes uint64
 
 	summed chan struct{} // closed once the rest is known
@@ -51,11 +52,12 @@ const rowBytes = 120
 
 func newLayer() *Layer {
 	const degree = 32
-	return &Layer{rows: btree.NewG(degree, entry.before), summed: make(chan struct{})}
+	return &Layer{rows: btree.NewG(degree, entry.before), keys: newFilter(layerKeys), summed: make(chan struct{})}
 }
 
 func (l *Layer) set(key, value []byte) {
 	l.bytes += uint64(rowBytes + len(key) + len(value))
+	l.keys.add(hashOf(key))
 	old, replaced := l.rows.ReplaceOrInsert(entryOf(row{bytes.Clone(key), value}))
 	if replaced {
 		l.bytes -= uint64(rowBytes + len(key) + len(old.value))
@@ -72,7 +74,11 @@ func (l *Layer) firstBefore(from []byte, best row) row {
 }
 
 func find(layers []*Layer, key []byte) (value []byte, changed bool) {
+	hash := hashOf(key)
 	for _, l := range layers {
+		if !l.keys.mayHave(hash) {
+			continue
+		}
 		if r, found := l.rows.Get(entryOf(row{key: key})); found {
 			return r.value, true
 		}
@@ -108,7 +114,7 @@ func (s *Shelf) sumUp(l *Layer, below []*Layer) error {
 	}
 	l.rows.Ascend(func(r entry) bool {
 		old, changed := find(below, r.key)
-		if !changed {
+		if !changed && s.mayHave(r.key) {
 			old, err = seek(it, r.key)
 		}
 		if !bytes.Equal(old, r.value) {
@@ -153,6 +159,7 @@ func (s *Shelf) Save(l *Layer) error {
 	for i, saved := range layers {
 		saved.rows.Ascend(func(r entry) bool {
 			if _, replaced := find(layers[:i], r.key); !replaced {
+				s.expect(r.row)
 				write(batch, r.row)
 			}
 			return true
@@ -162,10 +169,10 @@ func (s *Shelf) Save(l *Layer) error {
 		return err
 	}
 	s.relaying.Lock()
-	defer s.relaying.Unlock()
 	layers = *s.layers.Load()
 	s.layers.Store(new(slices.Clone(layers[:slices.Index(layers, l)])))
-	return nil
+	s.relaying.Unlock()
+	return s.Fail(s.refilter())
 }
 
 func write(batch *pebble.Batch, r row) {

@@ -9,6 +9,7 @@
 //	shelf.go     reading and writing, between checkpoints
 //	layer.go     the changes up to one checkpoint, and saving them
 //	sum.go       the hash by which a checkpoint covers every row
+//	filter.go    telling quickly that a key is not there
 //	disk.go      the database
 //	transfer.go  reading all of it, to check it or give it to a peer; taking a peer's
 package shelf
@@ -70,6 +71,10 @@ func (s *Shelf) Close() error {
 func (s *Shelf) Get(key []byte) []byte {
 	if value, changed := find(*s.layers.Load(), key); changed {
 		return value
+	}
+	if !s.mayHave(key) {
+		s.must(s.Err())
+		return nil
 	}
 	value, err := s.read(key)
 	s.must(err)
