@@ -80,6 +80,9 @@ func (c *Contract) HeldBy(app string) bool {
 func (b *Books) decodeContract(id string, encoded []byte) *Contract {
 	c := shelving.Decode[Contract](encoded)
 	c.ID, c.Template, c.Owner = strings.Clone(id), b.Template(c.Template).Name, b.Accounts[c.Owner].Name
+	if d := b.recent.byID[id]; d != nil {
+		c.Positions, c.Questions = d.Positions, d.Questions
+	}
 	return c
 }
 
@@ -126,9 +129,6 @@ func (b *Books) InMemory() int { return len(b.recent.byID) }
 // Contracts yields the contracts whose ids are from or later, in order, expired ones included.
 func (b *Books) Contracts(from string) iter.Seq[*Contract] {
 	return shelving.List(b.host.Shelf, contractSection.key(), []byte(from), func(key, encoded []byte) *Contract {
-		if d := b.recent.get(idIn(key, nil)); d != nil {
-			return new(d.copy())
-		}
 		return b.decodeContract(idIn(key, nil), encoded)
 	})
 }

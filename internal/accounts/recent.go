@@ -25,7 +25,7 @@ type recent struct {
 
 // Invariant: between the books' methods, a decoded contract is what the shelf has, but for the Positions and Questions of a recent one.
 type decoded struct {
-	bytes    int    // on the shelf
+	bytes    int    // on the shelf; 0 if it has only its id and counters, as after a restore
 	isRecent bool   // and not just fetched
 	asked    uint64 // questions, since it joined the queue
 	Contract
@@ -41,14 +41,19 @@ type tally struct {
 }
 
 func newDecoded(c *Contract, bytes int) *decoded {
-	d := &decoded{Contract: *c, bytes: bytes}
-	d.History = append(d.first[:0], c.History...)
+	d := new(decoded)
+	d.fill(c, bytes)
 	return d
+}
+
+func (d *decoded) fill(c *Contract, bytes int) {
+	d.Contract, d.bytes = *c, bytes
+	d.History = append(d.first[:0], c.History...)
 }
 
 // get returns nil unless the contract is there. Whoever changes it must store it.
 func (r *recent) get(id string) *decoded {
-	if d := r.byID[id]; d != nil {
+	if d := r.byID[id]; d != nil && d.bytes > 0 {
 		return d
 	}
 	return r.fetched[id]
@@ -56,32 +61,41 @@ func (r *recent) get(id string) *decoded {
 
 // add makes a contract recent, unless it is too large, and returns what is kept of it or nil. It must be as it is stored, and the caller gives it up.
 func (r *recent) add(c *Contract, bytes int) *decoded {
-	d := r.get(c.ID)
+	d := r.byID[c.ID]
 	switch {
+	case d != nil && d.bytes > 0:
+		return d
 	case bytes > maxRecentBytes:
 		return nil
 	case d == nil:
-		d = newDecoded(c, bytes)
-	case d.isRecent:
-		return d
+		d = r.fetched[c.ID]
+		if d == nil {
+			d = newDecoded(c, bytes)
+		}
+		r.enqueue(d)
+	default:
+		d.fill(c, bytes)
 	}
 	delete(r.fetched, c.ID)
-	d.isRecent, r.byID[d.ID], r.queue = true, d, append(r.queue, d)
 	return d
+}
+
+func (r *recent) enqueue(d *decoded) {
+	d.isRecent, r.byID[d.ID], r.queue = true, d, append(r.queue, d)
 }
 
 // update must hear of every contract that is stored.
 func (r *recent) update(c *Contract, bytes int) {
-	d := r.get(c.ID)
-	switch {
+	delete(r.fetched, c.ID)
+	switch d := r.byID[c.ID]; {
 	case d == nil:
-		return
 	case bytes > maxRecentBytes:
 		r.remove(d)
-	case c != &d.Contract:
-		d.Contract = c.copy()
+	case c == &d.Contract:
+		d.bytes = bytes
+	default:
+		d.Contract, d.bytes = c.copy(), bytes
 	}
-	d.bytes = bytes
 }
 
 func (r *recent) remove(d *decoded) {
@@ -100,8 +114,8 @@ func (b *Books) forgetIdle(most int) {
 		case d.asked > 1:
 			d.asked, r.queue = 1, append(r.queue, d)
 		default:
+			b.put(contractSection.key(d.ID), b.Peek(d.ID))
 			r.remove(d)
-			b.put(contractSection.key(d.ID), &d.Contract)
 		}
 	}
 }
@@ -131,16 +145,14 @@ func (r *recent) tallies() []tally {
 	return tallies
 }
 
-// restoreRecent needs the shelf as it was at the snapshot.
-func (b *Books) restoreRecent(snapshot []byte, contracts int) (rest []byte, err error) {
+func (r *recent) restore(snapshot []byte, contracts int) (rest []byte, err error) {
 	for range contracts {
 		var t tally
 		snapshot, err = record.DecodeFirst(snapshot, &t)
 		if err != nil {
 			return nil, err
 		}
-		d := b.recent.add(b.borrow(t.ID))
-		d.Positions, d.Questions, d.asked = t.Positions, t.Questions, t.Asked
+		r.enqueue(&decoded{asked: t.Asked, Contract: Contract{ID: t.ID, Positions: t.Positions, Questions: t.Questions}})
 	}
 	return snapshot, nil
 }

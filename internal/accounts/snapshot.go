@@ -82,7 +82,7 @@ func Restore(settings Settings, host Host, snapshot []byte) (b *Books, rest []by
 	}
 	rest, err = b.ownShelf.decode(rest, p.Shelved)
 	if err == nil {
-		rest, err = b.restoreRecent(rest, p.Recent)
+		rest, err = b.recent.restore(rest, p.Recent)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("restoring the contracts: %w", err)

@@ -149,6 +149,8 @@ type Hearing struct {
 
 	said   []Said // of the first of Votes
 	packed []byte // the latest of Votes, and room for more
+
+	encoded *encoding // if it is [Hearing.Frozen]
 }
 
 // A Seat is one validator's part in a hearing. It commits; the commitments are
@@ -289,7 +291,7 @@ func (h *Hearing) Explanation(seat int) *record.Explanation {
 // Clone returns a copy that stays as it is while the hearing goes on.
 func (h *Hearing) Clone() *Hearing {
 	c := *h
-	c.said, c.packed = nil, nil
+	c.said, c.packed, c.encoded = nil, nil, nil
 	c.Seats, c.Votes, c.Accounts = slices.Clone(h.Seats), slices.Clip(h.Votes), slices.Clip(h.Accounts)
 	return &c
 }

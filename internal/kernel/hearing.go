@@ -163,7 +163,7 @@ func (k *Kernel) unshare(h *Hearing) {
 // frozen returns the hearing as it now stands, for a question's record.
 func (h *Hearing) frozen() *certificate.Hearing {
 	if h.copy == nil {
-		h.copy = h.is.Record.Clone()
+		h.copy = h.is.Record.Frozen()
 	}
 	return h.copy
 }

@@ -44,7 +44,14 @@ func (k *Kernel) Freeze() iter.Seq[[]byte] {
 	}
 	return func(yield func([]byte) bool) {
 		slices.SortFunc(byID, func(a, b *questionState) int { return bytes.Compare(a.Record.ID[:], b.Record.ID[:]) })
-		_ = yield(record.Encode(&first)) && record.EncodeEach(byID, yield) && record.EncodeEach(hearings, yield)
+		var records certificate.Series
+		var rest questionState
+		appendQuestion := func(to []byte, q **questionState) []byte {
+			rest = **q
+			rest.Record = certificate.Question{}
+			return records.Append(record.AppendEncoded(to, &rest), &(*q).Record)
+		}
+		_ = yield(record.Encode(&first)) && record.AppendEach(byID, appendQuestion, yield) && record.EncodeEach(hearings, yield)
 	}
 }
 
@@ -66,12 +73,18 @@ func Restore(host Host, snapshot []byte) (_ *Kernel, rest []byte, err error) {
 			k.timers.ReplaceOrInsert(timer{d.Due, contract})
 		}
 	}
+	var records certificate.Series
 	for range first.Questions {
 		q := new(Question)
 		rest, err = record.DecodeFirst(rest, &q.is)
 		if err != nil {
 			return nil, nil, err
 		}
+		whole, after, err := records.Cut(rest)
+		if err != nil {
+			return nil, nil, err
+		}
+		q.is.Record, rest = *whole, after
 		k.remember(q)
 	}
 	for range first.Hearings {

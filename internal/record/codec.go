@@ -59,9 +59,14 @@ func AppendEncoded(to []byte, v any) []byte {
 
 // EncodeEach yields the items' encodings, joined in pieces, and reports whether yield wants more.
 func EncodeEach[T any](items []T, yield func([]byte) bool) bool {
+	return AppendEach(items, func(to []byte, item *T) []byte { return AppendEncoded(to, item) }, yield)
+}
+
+// AppendEach is [EncodeEach] for items that have an encoding of their own.
+func AppendEach[T any](items []T, encode func(to []byte, item *T) []byte, yield func([]byte) bool) bool {
 	var piece []byte
 	for i := range items {
-		piece = AppendEncoded(piece, &items[i])
+		piece = encode(piece, &items[i])
 		if len(piece) < pieceBytes && i < len(items)-1 {
 			continue
 		}
