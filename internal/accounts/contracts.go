@@ -35,12 +35,12 @@ type Contract struct {
 	OwnerAhead bool          // its owner has a question open that the holder's would wait for
 	Charged    int           // bytes that its owner is charged for while its cover lasts: its own, and what its state may yet grow by
 	Origin     [8]byte       // a digest of the policy that asked for it, to tell a repeat from a clash
+	EventsEnd  [4]byte       // a [dayOf] that is after the anchors of all its events
 
 	Moves    []Move // oldest first; see editions.go
 	Proposal *Proposal
-	Anchors  *[2]int64 // of its first event and its last, or beyond them; nil while it has none
-	Outdated bool      // an earlier release let it be amended in a way that cannot be settled now
-	Owed     int64     // the arrears that an earlier release left. They are shown, and no result pays them.
+	Outdated bool  // an earlier release let it be amended in a way that cannot be settled now
+	Owed     int64 // the arrears that an earlier release left. They are shown, and no result pays them.
 
 	edition record.Edition // see [Contract.Under]
 	footing footing        // once a question has needed it. A copy has none, so that its history can be changed.

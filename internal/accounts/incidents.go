@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -110,7 +111,7 @@ func (e *event) owes(in contract.Incident, award int64) int64 {
 // eventsAround returns the few events that an incident may be part of or near to, oldest first.
 func (b *Books) eventsAround(contract string, in contract.Incident) (events []event) {
 	from, to := in.Began-in.Reach()-in.Tolerance, in.Began+in.Reach()+in.Tolerance
-	if d := b.recent.get(contract); d != nil && !d.mayHaveEvents(from, to) {
+	if d := b.recent.get(contract); d != nil && !d.mayHaveEventsFrom(from) {
 		return nil
 	}
 	for key, value := range shelving.Under(b.host.Shelf, incidentSection.key(contract), appendTime(nil, from)) {
@@ -122,19 +123,15 @@ func (b *Books) eventsAround(contract string, in contract.Incident) (events []ev
 	return events
 }
 
-// mayHaveEvents spares most claims a look at the shelf, since they are on a new incident.
-func (c *Contract) mayHaveEvents(from, to int64) bool {
-	return c.Anchors != nil && c.Anchors[0] <= to && from <= c.Anchors[1]
+// mayHaveEventsFrom spares most claims a look at the shelf, since they are on a new incident.
+func (c *Contract) mayHaveEventsFrom(anchor int64) bool {
+	return dayOf(anchor) < binary.BigEndian.Uint32(c.EventsEnd[:])
 }
 
-// reach has a contract's anchors take in another, and reports whether that has changed them.
-func (c *Contract) reach(anchor int64) (changed bool) {
-	if c.mayHaveEvents(anchor, anchor) {
-		return false
-	}
-	were := cmp.Or(c.Anchors, &[2]int64{anchor, anchor})
-	c.Anchors = &[2]int64{min(were[0], anchor), max(were[1], anchor)}
-	return true
+// dayOf counts days from before the year 1, given Unix seconds.
+func dayOf(unix int64) uint32 {
+	const day, before1970 = 24 * 60 * 60, 1 << 20
+	return uint32(max(unix/day+before1970, 0))
 }
 
 // Rule picks one of an answer's rulings, by what its policy has settled so far. A later part of an
@@ -225,7 +222,11 @@ func (b *Books) noteAward(ask *Ask, p placement, payment payout.Payment) event {
 // keepEvent reports whether it has changed the contract, which the caller must then store.
 func (b *Books) keepEvent(c *Contract, e event) (changed bool) {
 	b.put(eventKey(c.ID, e.Anchor), &e)
-	return c.reach(e.Anchor)
+	if c.mayHaveEventsFrom(e.Anchor) {
+		return false
+	}
+	binary.BigEndian.PutUint32(c.EventsEnd[:], dayOf(e.Anchor)+1)
+	return true
 }
 
 func eventKey(contract string, anchor int64) []byte {

@@ -123,7 +123,7 @@ func (b *Books) forgetIdle(most int) {
 // count adds to a contract's counters, and returns it as borrowed.
 func (b *Books) count(id string, positions, questions uint64) *Contract {
 	d := b.recent.byID[id]
-	if d == nil {
+	if d == nil || d.bytes == 0 {
 		c, bytes := b.borrow(id)
 		d = b.recent.add(c, bytes)
 		if d == nil {

@@ -9,8 +9,10 @@ import (
 )
 
 // An Encoder makes the records of ended questions, as [record.SplitRecord] reads them. Its zero value is ready for use.
+// It remembers each hearing that it has encoded, so none may change while it is in use.
 type Encoder struct {
 	arena  record.Arena
+	known  map[*Hearing]record.Part
 	parts  []record.Part
 	head   record.Head[Question]
 	rounds []Round
@@ -33,9 +35,9 @@ func (q *Question) hearings(yield func(**Hearing) bool) {
 
 // Encode returns the head and the parts of a question's record. They are good until [Encoder.Reset].
 func (e *Encoder) Encode(q *Question) (head []byte, parts []record.Part) {
-	if e.rounds == nil {
+	if e.known == nil {
 		// An empty list and a nil one are encoded differently, and no record may depend on the one before.
-		e.rounds, e.head.Parts = []Round{}, []record.Digest{}
+		e.known, e.rounds, e.head.Parts = map[*Hearing]record.Part{}, []Round{}, []record.Digest{}
 	}
 	e.head.Question, e.head.Parts = *q, e.head.Parts[:0]
 	e.rounds = append(e.rounds[:0], q.Rounds...)
@@ -47,13 +49,17 @@ func (e *Encoder) Encode(q *Question) (head []byte, parts []record.Part) {
 	}
 	first := len(e.parts)
 	for place := range e.head.Question.hearings {
-		part := e.partOf(*place)
+		part, known := e.known[*place]
+		if !known {
+			part = e.partOf(*place)
+			e.known[*place] = part
+		}
 		e.parts, e.head.Parts, *place = append(e.parts, part), append(e.head.Parts, part.Digest), nil
 	}
 	return e.arena.Encode(&e.head), slices.Clip(e.parts[first:])
 }
 
-// An encoding is what a hearing that never changes keeps of its record. Most serve one question, so only a second has it kept.
+// An encoding is what a hearing that never changes keeps of its record. Most are needed in one block, so only a second has it kept.
 type encoding struct {
 	isUsed atomic.Bool
 	part   atomic.Pointer[record.Part]
@@ -81,6 +87,7 @@ func (h *Hearing) Frozen() *Hearing {
 
 // Reset forgets all that it has encoded, and keeps the memory.
 func (e *Encoder) Reset() {
+	clear(e.known)
 	e.arena, e.parts = e.arena[:0], e.parts[:0]
 }
 
