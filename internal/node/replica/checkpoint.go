@@ -224,7 +224,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 			return fmt.Errorf("restore the checkpoint of height %d: %w", label.Height, err)
 		}
 	}
-	if r.hall, err = hall.Restore(r.Epoch().Hall, host, saved); err != nil {
+	if err := r.restoreHall(saved, host); err != nil {
 		return fmt.Errorf("restore the checkpoint of height %d: %w", label.Height, err)
 	}
 	r.link, r.noticed = s.Link, s.Noticed
@@ -239,4 +239,17 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 	r.taken = &draft{Checkpoint: Checkpoint{Label: label}, due: s.Due, encoded: make(chan struct{})}
 	close(r.taken.encoded)
 	return errors.Join(r.collector.Restore(s.Shares), r.lobby.restore(s.Lobby))
+}
+
+// restoreHall reads the contracts of open questions from the shelf. If that has failed, no block is under way, so it can say so.
+func (r *Replica) restoreHall(saved []byte, host hall.Host) (err error) {
+	defer func(halt func(error)) {
+		r.store.Halt = halt
+		if r.store.Err() != nil {
+			_, err = recover(), r.store.Err()
+		}
+	}(r.store.Halt)
+	r.store.Halt = func(err error) { panic(err) }
+	r.hall, err = hall.Restore(r.Epoch().Hall, host, saved)
+	return err
 }
