@@ -66,12 +66,13 @@ type Books struct {
 type state struct {
 	Now       Now
 	Accounts  map[string]*account
-	Voters    waste     // of votes for emergency orders
-	Holders   waste     // of requests signed by holders, who have no accounts
-	Open      int       // questions in memory
-	Carried   []carried // oldest first
-	NextDue   int64     // nothing on the agenda is due sooner
-	Checks    int       // a day, by all watches that run
+	Voters    waste            // of votes for emergency orders
+	Holders   waste            // of requests signed by holders, who have no accounts
+	Open      int              // questions in memory
+	Carried   []carried        // oldest first
+	Queues    map[string]queue // those of the agenda that have entries
+	NextDue   int64            // nothing on the agenda is due sooner
+	Checks    int              // a day, by all watches that run
 	Emergency emergency
 	Retired   map[string]bool `cbor:",omitempty"` // templates
 
@@ -83,7 +84,7 @@ type state struct {
 func New(settings Settings, host Host) *Books {
 	b := &Books{host: host, recent: recent{byID: map[string]*decoded{}}, carried: map[batchID]bool{}, probed: map[record.Validator]time.Duration{}}
 	b.listed = map[record.Validator]int{}
-	b.state = state{Accounts: map[string]*account{}, NextDue: never, Emergency: newEmergency(), Reported: map[record.Validator]record.Tokens{}}
+	b.state = state{Accounts: map[string]*account{}, Queues: map[string]queue{}, NextDue: never, Emergency: newEmergency(), Reported: map[record.Validator]record.Tokens{}}
 	if host.Shelf == nil {
 		b.ownShelf = newTable()
 		b.host.Shelf = b.ownShelf
@@ -121,11 +122,12 @@ func (b *Books) isMember(v record.Validator) bool {
 func (b *Books) Begin(now Now, questions Questions) {
 	b.recent.fetched, b.ahead.contracts = b.ahead.contracts, nil
 	b.forgetIdle(recentContracts)
+	elapsed := now.Clock - b.Now.Clock
 	b.Now = now
 	clear(b.probed)
 	clear(b.listed)
 	b.forgetBatches()
 	b.forgetVotes()
 	b.settleAccounts()
-	b.workThroughAgenda(questions)
+	b.workThroughAgenda(questions, elapsed)
 }
