@@ -15,23 +15,24 @@ import (
 type section byte
 
 const (
-	appealSection   section = 'a' // application, question, idempotency key: the digest of an appeal that was taken, and at what height
+	appealSection   section = 'a' // application, question, idempotency key: the digest of an appeal that was taken, at what height, and when its signature expires
 	askBackSection  section = 'b' // owner, question: a [lookBack]
-	expiredSection  section = 'c' // contract: one whose cover has ended
+	contractSection section = 'c' // its id: a [Contract]
 	erasureSection  section = 'e' // contract, question, author: when its texts were erased
 	everySection    section = 'f' // owner, subject, schedule: how many of a watch's policies ask for it
 	holderSection   section = 'h' // holder's key, contract: a policy that it holds
 	incidentSection section = 'i' // contract, beginning: an [event]
 	hookSection     section = 'k' // application, validator: a [record.HookList]
-	memberSection   section = 'm' // owner, subject, contract: a [member] of a watch
+	memberSection   section = 'm' // owner, subject, class, contract: a [member] of a watch
 	refusedSection  section = 'n' // application, public key and a request's digest: a [refused]
 	reasonSection   section = 'q' // contract, question, author, an appeal's digest: when it was filed, and its reason's hash
 	requestSection  section = 'r' // application, idempotency key: the digest of a request that was taken
 	revokedSection  section = 'v' // application, public key: one that was revoked
 	sweepSection    section = 's' // application, idempotency key: a [Sweep]
 	topicSection    section = 't' // topic, contract: a policy that a sweep would include
-	watchSection    section = 'w' // owner, subject: a [Watch]
-	agendaSection   section = 'x' // time, chore, name: see agenda.go
+	subjectSection  section = 'u' // its key: a [subject]
+	watchSection    section = 'w' // owner, subject: a [watch]
+	agendaSection   section = 'x' // queue, time, name: see agenda.go
 )
 
 // key ends each name with a zero byte, which only the last name, or one of a fixed length, may hold.
@@ -81,13 +82,9 @@ func (t *table) Get(key []byte) []byte {
 	return found.Value
 }
 
-func (t *table) Put(key, value []byte) { t.swap(key, value) }
-
-// swap is Put, and returns the value that was there, and the table's own copy of the new one.
-func (t *table) swap(key, value []byte) (before, after []byte) {
+func (t *table) Put(key, value []byte) {
 	both := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-	old, _ := t.tree.ReplaceOrInsert(row{Key: both[:len(key):len(key)], Value: both[len(key):]})
-	return old.Value, both[len(key):]
+	t.tree.ReplaceOrInsert(row{Key: both[:len(key):len(key)], Value: both[len(key):]})
 }
 
 func (t *table) Delete(key []byte) { t.tree.Delete(row{Key: key}) }

@@ -31,8 +31,8 @@ const (
 	tolerableBusy     = 0.85
 )
 
-// allowances are what the lab spares a network that real users would not.
-const allowances = "the clients set TakeOneWord, so they gathered no witnesses"
+// departures names all that differs from an operator's defaults, besides addresses and slots.
+const departures = "the clients had the SDK's default settings, and the validators an operator's, but for model.http2 and a GOMAXPROCS that shares out their machine"
 
 // A Part is all that one shard leaves.
 type Part struct {
@@ -145,7 +145,7 @@ func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) 
 			run.Notes = append(run.Notes, fmt.Sprintf("shard %d: %s", p.Shard, note))
 		}
 	}
-	run.Notes = slices.Concat(run.Notes, []string{allowances}, limits(parts), recoveries(parts), replacements(s, parts))
+	run.Notes = slices.Concat(run.Notes, []string{departures}, limits(parts), recoveries(parts), replacements(s, parts))
 	if run.Cost.LogBytes == 0 {
 		run.Notes = append(run.Notes, "THE LOG'S BYTES WERE NOT COUNTED, so no limit on them was checked: that takes an honest validator which is never restarted")
 	}
