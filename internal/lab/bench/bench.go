@@ -43,7 +43,7 @@ const (
 )
 
 // Options describe one shard of a run. All shards need the same Scenario,
-// Hosts, Bare, Port, Start and Early.
+// Hosts, Bare, Port, Start, Early and Outside.
 type Options struct {
 	Scenario *scenario.Scenario
 
@@ -53,6 +53,9 @@ type Options struct {
 	Port  int       // validator v listens at Port+2v and the port after
 	Start time.Time // the scenario's time zero; without Hosts, as soon as all is ready
 	Early bool      // begin before Start, once every shard is ready
+
+	// Outside is for how long, in all, faults that the scenario does not know will cut anyone off.
+	Outside time.Duration
 
 	// Recovery is how long a node that is behind at the end is waited for. If it is
 	// less than [RecoveryLimit], one that is still advancing then is only reported.
@@ -87,8 +90,6 @@ func (o *Options) check() error {
 		return fmt.Errorf("--bare names a shard that is not among the %d", len(o.Hosts))
 	case len(o.loaded()) == 0:
 		return errors.New("--bare leaves no shard to carry the clients")
-	case o.Early && len(o.Bare) > 0:
-		return errors.New("a bare shard finds its place again by --start, so the run cannot begin --early")
 	case o.bare() && (o.Dir == "" || o.Out == ""):
 		return errors.New("a bare shard needs --dir and --out, to find its disks and its logbook again")
 	case time.Until(o.Start) <= 0 && (!o.bare() || o.Start.IsZero()):
@@ -161,7 +162,7 @@ func Run(ctx context.Context, options Options) (part *Part, err error) {
 	s.network = new(network)
 	defer s.network.stop()
 	begin := s.prepare
-	if s.bare() && time.Until(s.Start) <= 0 {
+	if s.bare() && s.hasBegun() {
 		begin = s.resume
 	}
 	if err := begin(ctx); err != nil {
@@ -217,6 +218,7 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 		part.HonestBenched = []float64{*benched}
 	}
 	part.Summaries = s.examineRecords(ctx, load.askers, payers.toAudit())
+	s.tell("the records are checked")
 	comparison.finish()
 	s.seeOff(ctx)
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 )
 
 const (
@@ -40,6 +41,9 @@ type Laggard struct {
 
 func (s *shard) beginComparison(ctx context.Context) *comparison {
 	c := &comparison{shard: s, nodes: s.newClient(nil), over: make(chan struct{})}
+	if len(traffic.Payers(s.Scenario)) > 1 { // Then only the claimant may read every result.
+		c.nodes = newClient(s.claimants(), nil)
+	}
 	c.ctx, c.stop = context.WithCancel(ctx)
 	for _, node := range s.cluster.Nodes {
 		if s.honest(node.Index) && !s.leaves(node.Index) {

@@ -63,9 +63,13 @@ type errandKey struct{}
 
 func (s *shard) newLoad() *load {
 	observe := func(ctx context.Context, x client.Exchange) { ctx.Value(errandKey{}).(errand).observe(x) }
-	claimants := s.clients
-	claimants.App, claimants.Key = traffic.Claimant, claimantsKey
-	return &load{shard: s, payers: s.payerClients(s.clients, observe), claimant: newClient(claimants, observe)}
+	return &load{shard: s, payers: s.payerClients(s.clients, observe), claimant: newClient(s.claimants(), observe)}
+}
+
+func (s *shard) claimants() client.Config {
+	config := s.clients
+	config.App, config.Key = traffic.Claimant, claimantsKey
+	return config
 }
 
 // run returns when every client is done, or ctx has ended.

@@ -16,6 +16,7 @@ import (
 // it to disk at each reading of its meters, so a loss of power costs one reading.
 type logbook struct {
 	Run   string        // see runName
+	Start time.Time     // time zero, which may be before --start
 	Saved time.Duration // in the scenario's time
 
 	Seconds Usage // of CPU, in place of cores
@@ -69,7 +70,7 @@ func (s *shard) saveLogbook() (err error) {
 	}
 	var file []byte
 	s.write(func(b *logbook) {
-		b.Saved = s.now()
+		b.Start, b.Saved = s.start, s.now()
 		file, err = json.Marshal(b)
 	})
 	if err != nil {

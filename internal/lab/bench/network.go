@@ -105,6 +105,9 @@ func (s *shard) prepare(ctx context.Context) error {
 	if soonest := allReady.Add(warning); s.Early && soonest.Before(s.Start) {
 		s.Start = soonest
 	}
+	if s.Outside > 0 && s.Shard == s.loaded()[0] {
+		s.note("the checker allowed for %v of faults from outside", s.Outside)
+	}
 	if err := s.backUp(); err != nil {
 		return err
 	}
@@ -118,14 +121,16 @@ func (s *shard) prepare(ctx context.Context) error {
 	if late := now.Sub(s.Start); s.Early && late > 0 {
 		s.note("IT BEGAN %v AFTER THE OTHERS, since it heard too late that they were ready", late)
 	}
-	s.say("ready after %v, with %v to spare", spent(), s.start.Sub(now).Round(time.Second))
+	s.say("ready after %v, with %v to spare; time zero is %d", spent(), s.start.Sub(now).Round(time.Second), s.start.Unix())
 	return errors.Join(s.announceStart(ctx), s.saveLogbook())
 }
 
 // readScenario takes a while at full size, so it is done while the validators start.
 func (s *shard) readScenario() {
 	s.traffic = traffic.New(s.Scenario, world.New(s.Scenario))
-	s.checker = check.New(check.SetupFor(s.Scenario, s.traffic))
+	setup := check.SetupFor(s.Scenario, s.traffic)
+	*setup.Faults += s.Outside
+	s.checker = check.New(setup)
 }
 
 func (s *shard) announceStart(ctx context.Context) error {
@@ -256,7 +261,10 @@ func (s *shard) connect(plan cluster.Plan) error {
 	}
 	s.clients = client.Config{
 		App: s.cluster.App.Name, Key: s.cluster.App.Key, Network: s.cluster.Network.String(),
-		HTTP: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512, IdleConnTimeout: time.Minute, DisableCompression: true}},
+		HTTP: &http.Client{Transport: &http.Transport{
+			DialContext:         (&net.Dialer{KeepAlive: -1}).DialContext, // Probes on thousands of idle connections are packets too.
+			MaxIdleConnsPerHost: 512, IdleConnTimeout: time.Minute, DisableCompression: true,
+		}},
 	}
 	s.clients.PublicKey = string(key)
 	trusting := s.clients

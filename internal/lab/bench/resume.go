@@ -11,6 +11,12 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 )
 
+// hasBegun reports whether time zero has passed, or been fixed.
+func (s *shard) hasBegun() bool {
+	_, err := os.Stat(s.logbookFile())
+	return err == nil || time.Until(s.Start) <= 0
+}
+
 // resume takes up a bare shard in mid-run. The validators start on their disks as
 // they were left; only their settings change, since the world has a new address.
 func (s *shard) resume(ctx context.Context) error {
@@ -47,7 +53,7 @@ func (s *shard) resume(ctx context.Context) error {
 			return err
 		}
 	}
-	s.start = time.Now().Add(time.Until(s.Start))
+	s.start = time.Now().Add(time.Until(s.book.Start))
 	if err := errors.Join(s.connect(plan), s.announceStart(ctx)); err != nil {
 		return err
 	}

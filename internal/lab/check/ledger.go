@@ -2,6 +2,7 @@ package check
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"maps"
@@ -39,6 +40,7 @@ func (c *Checker) digest(ledger *Ledger, results iter.Seq2[*client.Question, err
 	witness := func() string { return subject + " at the end" }
 	var found Verdict
 	var running [sha256.Size]byte
+	var text []byte
 	seen := map[[16]byte]bool{}
 	ours := map[string]ending{} // compared last, since a client may yet be told while we read
 	defer func() {
@@ -58,7 +60,14 @@ func (c *Checker) digest(ledger *Ledger, results iter.Seq2[*client.Question, err
 			return
 		}
 		said := ending{string(q.Status), sameSpelling(q.Answer), q.Reason, q.Position, q.Award, q.Paid, q.Rounds}
-		running = sha256.Sum256(fmt.Append(running[:], q.ID, "|", q.Contract, "|", q.RecordDigest, "|", said))
+		text = append(text[:0], running[:]...)
+		for _, word := range [...]string{q.ID, q.Contract, q.RecordDigest, said.Status, said.Answer, said.Reason} {
+			text = append(binary.AppendUvarint(text, uint64(len(word))), word...)
+		}
+		for _, number := range [...]int64{int64(said.Position), said.Award, said.Paid, int64(said.Rounds)} {
+			text = binary.AppendVarint(text, number)
+		}
+		running = sha256.Sum256(text)
 		if ledger.Count++; ledger.Count%markEvery == 0 {
 			ledger.Marks = append(ledger.Marks, [8]byte(running[:]))
 		}

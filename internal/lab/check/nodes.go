@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -15,8 +16,9 @@ import (
 )
 
 const (
-	pageSize   = 1000
-	retryAfter = 200 * time.Millisecond
+	pageSize    = 1000
+	pagesAtOnce = 3 // so that the node makes one while another is decoded
+	retryAfter  = 200 * time.Millisecond
 )
 
 // ReadNode gives the checker a running node's [Ledger], and returns the questions in it.
@@ -47,17 +49,17 @@ func (c *Checker) ReadNodeInSteps(ctx context.Context, nodes *client.Client, nod
 		for _, step := range steps {
 			status, err := step()
 			for err == nil && after < status.Ended {
-				var page *client.Page
-				if page, err = pageAfter(ctx, nodes, node, after, detail); err != nil {
-					break
-				}
-				for i := range page.Ended {
-					ids = append(ids, page.Ended[i].Question.ID)
-					if !yield(&page.Ended[i].Question, nil) {
-						return
+				var pages []*client.Page
+				pages, err = pagesAfter(ctx, nodes, node, after, status.Ended, detail)
+				for _, page := range pages {
+					for i := range page.Ended {
+						ids = append(ids, page.Ended[i].Question.ID)
+						if !yield(&page.Ended[i].Question, nil) {
+							return
+						}
 					}
+					after = page.Next
 				}
-				after = page.Next
 			}
 			if err != nil {
 				yield(nil, err)
@@ -67,6 +69,27 @@ func (c *Checker) ReadNodeInSteps(ctx context.Context, nodes *client.Client, nod
 		}
 	})
 	return ids
+}
+
+// pagesAfter returns a few pages that follow on each other. It guesses where each begins, and drops those after a wrong guess.
+func pagesAfter(ctx context.Context, nodes *client.Client, node int, after, last uint64, detail client.Detail) ([]*client.Page, error) {
+	pages := make([]*client.Page, min(pagesAtOnce, (last-after+pageSize-1)/pageSize))
+	var guessing sync.WaitGroup
+	for i := 1; i < len(pages); i++ {
+		guessing.Go(func() { pages[i], _ = nodes.HistoryAt(ctx, node, after+uint64(i)*pageSize, pageSize, detail) }) // It is read again in its turn.
+	}
+	first, err := pageAfter(ctx, nodes, node, after, detail)
+	guessing.Wait()
+	if err != nil {
+		return nil, err
+	}
+	pages[0] = first
+	for i := 1; i < len(pages); i++ {
+		if pages[i] == nil || pages[i-1].Next != after+uint64(i)*pageSize {
+			return pages[:i], nil
+		}
+	}
+	return pages, nil
 }
 
 func pageAfter(ctx context.Context, nodes *client.Client, node int, after uint64, detail client.Detail) (page *client.Page, err error) {

@@ -51,9 +51,13 @@ and its own --shard. Then gather their files for bench merge. See docs/BENCHMARK
 	flags.DurationVar(&f.options.Recovery, "recovery", bench.RecoveryLimit, "how long to wait at the end for a validator that is behind")
 	flags.IntVar(&f.options.Port, "port", 7000, "with --hosts, the first port; each validator of the network takes three")
 	flags.StringVar(&f.start, "start", "", "the `TIME` of the first arrivals, in Unix seconds or RFC 3339")
-	// --early spares rented machines the slack in --start. It is off since faults that are caused from outside need to know
-	// time zero beforehand. See journal/measuring-at-400.md.
+	// --early spares rented machines the slack in --start: 100 were ready in 12 to 18 s, where a safe --start allows a minute or
+	// more. It is off since faults that are planned from outside beforehand need to know time zero. Turn it on for any other run,
+	// or plan them once the shards have printed that. See journal/measuring-at-400.md.
 	flags.BoolVar(&f.options.Early, "early", false, "begin before --start, as soon as every machine is ready")
+	// --outside-faults keeps the checker from calling it a violation when a question gives up on a fault that was real. It is 0 since
+	// the scenario names all the others. Give it when you cut links or power yourself. See journal/cost-of-the-lab.md.
+	flags.DurationVar(&f.options.Outside, "outside-faults", 0, "for how long, in all, you will cut links or power yourself")
 	flags.StringVar(&f.options.Out, "out", "", "write this shard's part to `DIR`, for bench merge")
 	cmd.AddCommand(benchMergeCommand())
 	return cmd

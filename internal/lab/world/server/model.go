@@ -1,8 +1,8 @@
 package server
 
 import (
-	"bytes"
 	"encoding/json"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -41,24 +41,41 @@ type (
 	}
 )
 
+// A call is a request to a model, and the reply that it is to get.
+type call struct {
+	due    time.Time
+	status int
+	body   []byte
+	// end must be called once, and before any reply, since that may set off the next call.
+	end func(awaited bool)
+}
+
 func (s *Server) serveCompletion(w http.ResponseWriter, r *http.Request) {
+	body := newBuffer()
+	body.ReadFrom(io.LimitReader(r.Body, maxRequest+1)) // What is cut short is no JSON.
+	c := s.beginCall(r.Header.Get("Authorization"), body.Bytes())
+	buffers.Put(body)
+	c.end(waitUntil(r.Context(), c.due))
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(c.status)
+	w.Write(c.body)
+}
+
+func (s *Server) beginCall(authorization string, body []byte) call {
 	now := time.Now()
-	p, ok := readRequest(w, r)
+	p, ok := s.envelopes.read(body)
 	if !ok || p.foreign && s.saved == nil {
-		refuse(w, http.StatusBadRequest, "the stub models understand only a validator's prompts")
-		return
+		return refusal(http.StatusBadRequest, "the stub models understand only a validator's prompts")
 	}
-	reader := s.reader(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+	reader := s.reader(strings.TrimPrefix(authorization, "Bearer "))
 	if s.world.ModelDown(reader.index, s.elapsed(now)) {
 		s.meter.count(func(stats *Stats) { stats.ModelCalls++ })
-		refuse(w, http.StatusServiceUnavailable, "the provider is down")
-		return
+		return refusal(http.StatusServiceUnavailable, "the provider is down")
 	}
 	slots := int64(max(1, len(p.pages)))
 	if !reader.hold(slots, int64(s.world.Scenario().Models.Slots)) {
 		s.meter.count(func(stats *Stats) { stats.Busy++ })
-		refuse(w, http.StatusTooManyRequests, "all slots are in use")
-		return
+		return refusal(http.StatusTooManyRequests, "all slots are in use")
 	}
 	s.meter.count(func(stats *Stats) {
 		stats.ModelCalls++
@@ -66,27 +83,35 @@ func (s *Server) serveCompletion(w http.ResponseWriter, r *http.Request) {
 	})
 	nonce := reader.calls.Add(1)
 	text, flaw, latency := s.answer(reader.index, nonce, p)
-	awaited := s.waitUntil(r.Context(), now.Add(latency))
-	reader.slotsHeld.Add(-slots) // before replying, since the reply may set off the next call
-	if !awaited {
-		return
+	c, tokens := p.reply(text, flaw, nonce, now)
+	due, pages := dueAt(now, latency), p.pages
+	c.due, c.end = due, func(awaited bool) {
+		reader.slotsHeld.Add(-slots)
+		if !awaited {
+			return
+		}
+		s.meter.late(time.Since(due))
+		s.meter.count(func(stats *Stats) { stats.Tokens += uint64(tokens) })
+		if len(pages) > 0 {
+			s.recent.add(reader.index, pages, text, flaw)
+		}
 	}
-	if len(p.pages) > 0 {
-		s.recent.add(reader.index, p.pages, text, flaw)
-	}
+	return c
+}
+
+func (p *prompt) reply(text string, flaw world.Flaw, nonce uint64, now time.Time) (_ call, tokens int) {
 	if flaw == world.ServerError {
-		refuse(w, http.StatusInternalServerError, "the model crashed")
-		return
+		return refusal(http.StatusInternalServerError, "the model crashed"), 0
 	}
 	text = flaw.Spoil(text)
 	spent := usage{Input: (len(p.instructions) + len(p.material)) / bytesPerToken, Output: 1 + len(text)/bytesPerToken}
 	spent.Total = spent.Input + spent.Output
-	s.meter.count(func(stats *Stats) { stats.Tokens += uint64(spent.Total) })
 	// A reply that is cut off still says "stop": the validator has to notice for itself.
-	writeJSON(w, completion{
+	body, _ := json.Marshal(completion{ // Strings and numbers always encode.
 		ID: "stub-" + strconv.FormatUint(nonce, 10), Object: "chat.completion", Created: now.Unix(), Model: "stub",
 		Choices: []choice{{Message: message{"assistant", text}, FinishReason: "stop"}}, Usage: spent,
 	})
+	return call{status: http.StatusOK, body: body}, spent.Total
 }
 
 func (r *reader) hold(slots, of int64) bool {
@@ -101,10 +126,9 @@ func (r *reader) hold(slots, of int64) bool {
 	}
 }
 
-func refuse(w http.ResponseWriter, status int, reason string) {
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(status)
-	writeJSON(w, map[string]any{"error": map[string]string{"message": reason}})
+func refusal(status int, reason string) call {
+	body, _ := json.Marshal(map[string]any{"error": map[string]string{"message": reason}}) // Strings always encode.
+	return call{status: status, body: body, end: func(bool) {}}
 }
 
 // answer is a function of the prompt and the reader's model. It never looks at the world's pages or truth.
@@ -144,23 +168,6 @@ type prompt struct {
 	compares      bool
 	first, second string
 	text          string
-}
-
-func readRequest(w http.ResponseWriter, r *http.Request) (prompt, bool) {
-	body := buffers.Get().(*bytes.Buffer)
-	defer buffers.Put(body)
-	body.Reset()
-	var request struct{ Messages []message }
-	if _, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, maxRequest)); err != nil {
-		return prompt{}, false
-	}
-	if json.Unmarshal(body.Bytes(), &request) != nil || len(request.Messages) == 0 {
-		return prompt{}, false
-	}
-	material := request.Messages[len(request.Messages)-1].Content
-	p, ok := readPrompt(material)
-	p.instructions, p.material = request.Messages[0].Content, material
-	return p, ok
 }
 
 // readPrompt takes apart material of the form <name-KEY>…</name-KEY>, a tag to a line.

@@ -43,9 +43,11 @@ func (s *Server) fetch(w http.ResponseWriter, r *http.Request, page world.Page) 
 			stats.FetchesFailed++
 		}
 	})
-	if !s.waitUntil(r.Context(), now.Add(fetch.Latency)) {
+	due := dueAt(now, fetch.Latency)
+	if !waitUntil(r.Context(), due) {
 		return world.Facts{}, 0, false
 	}
+	s.meter.late(time.Since(due))
 	if fetch.Failed {
 		http.Error(w, "the site is unavailable", http.StatusServiceUnavailable)
 	}
@@ -71,14 +73,19 @@ func proxyUser(r *http.Request) string {
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
+func newBuffer() *bytes.Buffer {
+	buffer := buffers.Get().(*bytes.Buffer)
+	buffer.Reset()
+	return buffer
+}
+
 func sendPage(w http.ResponseWriter, site string, facts world.Facts, visit dice.Roll) {
 	if facts.Status == world.Missing {
 		http.Error(w, "there is no such page", http.StatusNotFound)
 		return
 	}
-	page := buffers.Get().(*bytes.Buffer)
+	page := newBuffer()
 	defer buffers.Put(page)
-	page.Reset()
 	writePage(page, site, facts, visit, time.Now())
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Length", strconv.Itoa(page.Len()))

@@ -26,7 +26,7 @@ import (
 func calm() *scenario.Scenario {
 	s := scenario.Default()
 	s.Cluster.Validators = 8
-	s.Web = scenario.Web{Sources: 3}
+	s.Web = scenario.Web{Rate: 1000, Sources: 3}
 	s.Models = scenario.Models{Families: 1, Slots: 384}
 	return s
 }

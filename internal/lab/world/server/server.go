@@ -35,15 +35,16 @@ import (
 
 // A Server is one copy of the world. It is safe for concurrent use.
 type Server struct {
-	world   *world.World
-	mux     *http.ServeMux
-	start   atomic.Pointer[time.Time]
-	readers []reader // the validators, and last of all any stranger
-	saved   saved.Pages
-	news    newsroom
-	quirks  quirks
-	recent  recentReplies
-	meter   meter
+	world     *world.World
+	mux       *http.ServeMux
+	start     atomic.Pointer[time.Time]
+	readers   []reader // the validators, and last of all any stranger
+	saved     saved.Pages
+	news      newsroom
+	quirks    quirks
+	envelopes envelopes
+	recent    recentReplies
+	meter     meter
 }
 
 type reader struct {
@@ -89,9 +90,7 @@ func (s *Server) elapsed(now time.Time) time.Duration { return max(0, now.Sub(*s
 // It offers HTTP/2, which [ModelConfig] relies on. Forty busy validators have
 // 15,000 calls in flight, and a socket for each is more than a process may open.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{Handler: s, Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 4096}}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
+	server := &http.Server{Handler: s, BaseContext: func(net.Listener) context.Context { return ctx }}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(gather.Listener{Listener: listener}); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -100,6 +99,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method == "PRI" {
+		s.serveCalls(w, r)
+		return
+	}
 	if (r.Method == http.MethodGet || r.Method == http.MethodHead) && (r.URL.IsAbs() || strings.HasSuffix(r.Host, ".example")) {
 		if !s.serveSaved(w, r) && !s.serveNews(w, r) {
 			s.servePage(w, r)
@@ -119,8 +122,19 @@ func (s *Server) reader(name string) *reader {
 	return &s.readers[index]
 }
 
+// tick is how often replies fall due. Those of one tick cost one waking of the world, and of each validator.
+const tick = 20 * time.Millisecond
+
+// dueAt returns the middle of the tick in which a latency ends, so the mean stays as it is.
+func dueAt(now time.Time, latency time.Duration) time.Time {
+	if latency < tick {
+		return now.Add(latency)
+	}
+	return now.Add(latency).Truncate(tick).Add(tick / 2)
+}
+
 // waitUntil reports whether the client was still there when its reply fell due.
-func (s *Server) waitUntil(ctx context.Context, due time.Time) bool {
+func waitUntil(ctx context.Context, due time.Time) bool {
 	if wait := time.Until(due); wait > 0 {
 		timer := time.NewTimer(wait)
 		defer timer.Stop()
@@ -130,6 +144,5 @@ func (s *Server) waitUntil(ctx context.Context, due time.Time) bool {
 			return false
 		}
 	}
-	s.meter.late(time.Since(due))
 	return true
 }
