@@ -41,12 +41,12 @@ type Backend interface {
 	// vote records only if asked to.
 	History(after uint64, limit int, records bool) ([]Ended, error)
 
-	// QuietUntil returns the last of the sealed results that follow seq before any on
-	// an owner's contracts, or else seq. It takes no longer if there are many.
-	QuietUntil(owner string, seq uint64) (uint64, error)
+	// HistoryOf is History for a reader of the results on an application's contracts, and of what it asked. It takes no longer however
+	// many others there are, but may return a few: always the first that follows after and, short of the limit, the last that is sealed.
+	HistoryOf(app string, after uint64, limit int) ([]Ended, error)
 
-	// UneventfulUntil is QuietUntil for all of an application's events: the results
-	// and the notices, on its contracts and of the questions that it asked.
+	// UneventfulUntil returns the last of the sealed results that follow seq before any event of an application, or
+	// else seq. Those are the results and the notices, on its contracts and of the questions that it asked.
 	UneventfulUntil(app string, seq uint64) (uint64, error)
 
 	// Notices visits the notices of one block after another, for as long as visit

@@ -181,18 +181,18 @@ func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilte
 		}
 		defer done()
 	}
-	next, err := eventsAfter(s.backend, last, filter.wantsNotices())
+	wanted := selection{notices: filter.wantsNotices()}
+	if filter.Owner == who.app || who.narrow {
+		wanted.app = who.app
+	}
+	next, err := eventsAfter(s.backend, last, wanted)
 	if err != nil {
 		return next, unreadable("query.after", err)
 	}
 	next.events = slices.DeleteFunc(next.events, func(e client.Event) bool { return !filter.passes(&e) || !who.sees(&e.Question) })
 	// An SDK resumes only from a proved result, so the next must come within one turn, however
 	// many of others' lie between. Nobody else may jump so, since that would show where the reader's are.
-	switch own := who.app != "" && filter.Owner == who.app; {
-	case !next.more:
-	case own && !filter.wantsNotices():
-		next.through.seq, err = s.backend.QuietUntil(who.app, next.through.seq)
-	case own || who.narrow:
+	if next.more && wanted.notices && wanted.app != "" {
 		next.through, err = s.pastOthers(who.app, next)
 	}
 	if err != nil {

@@ -20,8 +20,40 @@ import (
 	"github.com/tallyhall/tallyhall/internal/turns"
 )
 
-// eventPage is about how many events are read at a time.
-const eventPage = 128
+// About so many events are read at a time: of everyone's, and of one application's.
+const eventPage, ownEventPage = 128, 384
+
+// othersNotices is how many notices that are passed over cost as much as one that is shown.
+const othersNotices = 16
+
+// A selection is the events that a reader could want.
+type selection struct {
+	notices bool
+	app     string // if it is set, only those on its contracts and of what it asked, and the few others that move the cursor
+}
+
+func (s selection) page() int {
+	if s.app == "" {
+		return eventPage
+	}
+	return ownEventPage
+}
+
+func (s selection) results(backend Backend, after uint64) ([]Ended, error) {
+	if s.app == "" {
+		return resultsAfter(backend, after, s.page(), false)
+	}
+	archived, err := backend.HistoryOf(s.app, after, s.page())
+	if err != nil {
+		return nil, err
+	}
+	return following(backend, after, archived)
+}
+
+func (s selection) has(n *record.Notice) bool {
+	state := &n.Standing.State
+	return s.app == "" || s.app == state.Owner || s.app == state.Asked.App
+}
 
 // An eventPlace orders events, the same at every node, and as text is an event's
 // id. A result has only its seq. A notice has that of the last result before its
@@ -61,11 +93,18 @@ func (u undone) Error() string {
 // resultsAfter is [Backend.History], but gives [undone] once the results have passed over this seq.
 func resultsAfter(backend Backend, seq uint64, limit int, records bool) ([]Ended, error) {
 	archived, err := backend.History(seq, limit, records)
-	if err != nil || len(archived) == 0 || archived[0].Seq == seq+1 {
-		return archived, err
+	if err != nil {
+		return nil, err
+	}
+	return following(backend, seq, archived)
+}
+
+func following(backend Backend, seq uint64, archived []Ended) ([]Ended, error) {
+	if len(archived) == 0 || archived[0].Seq == seq+1 {
+		return archived, nil
 	}
 	var kept, spent uint64
-	err = backend.Before("", seq+1, func(found uint64, r *record.Result) bool {
+	err := backend.Before("", seq+1, func(found uint64, r *record.Result) bool {
 		kept, spent = found, record.SpentSeqs(time.UnixMilli(r.EndedAt))
 		return false
 	})
@@ -161,19 +200,19 @@ var errGap = errors.New("it has been restored, and has yet to get the next event
 // notice that comes before the last of them is in the store by then.
 //
 // A reader who has had no event since it missed some goes back for them, once they have come.
-func eventsAfter(backend Backend, last stretch, withNotices bool) (stretch, error) {
+func eventsAfter(backend Backend, last stretch, wanted selection) (stretch, error) {
 	after, missed := last.through, last.missed
 	if gap, ok := parseEventPlace(missed); ok {
 		if lacking, err := backend.Lacking(gap.seq, gap.height); err == nil && lacking == 0 {
 			after, missed = gap, ""
 		}
 	}
-	archived, err := resultsAfter(backend, after.seq, eventPage, false)
+	archived, err := wanted.results(backend, after.seq)
 	if err != nil {
 		return stretch{}, err
 	}
 	var all []placed
-	lastSeq, notices := after.seq, 0 // Notices that follow a result wait for its seal.
+	lastSeq, room := after.seq, wanted.page()*othersNotices // Notices that follow a result wait for its seal.
 	for _, ended := range archived {
 		lastSeq = ended.Seq
 		seen, err := unarchive(&ended, false)
@@ -183,24 +222,30 @@ func eventsAfter(backend Backend, last stretch, withNotices bool) (stretch, erro
 		all = append(all, placed{eventPlace{seq: ended.Seq}, client.ResultEvent(ended.Seq, seen.question), ended.Proof.Height})
 	}
 	var lacking uint64
-	if withNotices {
+	if wanted.notices {
 		if lacking, err = backend.Lacking(after.seq, after.height); err != nil { // First, since they may come meanwhile.
 			return stretch{}, err
 		}
 		err = backend.Notices(after.seq, after.height, func(ended, height uint64, list []record.Notice) bool {
-			for i := 0; i < len(list) && ended <= lastSeq && notices < eventPage; i++ {
-				if place := (eventPlace{ended, height, uint64(i), historyAt(backend, height)}); place.compare(after) > 0 {
-					all, notices = append(all, placed{place, view.Event(place.String(), &list[i]), height}), notices+1
+			history := historyAt(backend, height)
+			for i := 0; i < len(list) && ended <= lastSeq && room > 0; i++ {
+				place := eventPlace{ended, height, uint64(i), history}
+				switch {
+				case place.compare(after) <= 0:
+				case wanted.has(&list[i]) || i == len(list)-1 || room == 1:
+					all, room = append(all, placed{place, view.Event(place.String(), &list[i]), height}), room-othersNotices
+				default:
+					room--
 				}
 			}
-			return ended <= lastSeq && notices < eventPage
+			return ended <= lastSeq && room > 0
 		})
 	}
-	if notices == eventPage {
+	if room <= 0 {
 		lastSeq = all[len(all)-1].seq // Later results may have notices before them that were not read.
 	}
 	slices.SortFunc(all, func(a, b placed) int { return a.compare(b.eventPlace) })
-	found := stretch{through: after, more: len(all) >= eventPage, missed: missed}
+	found := stretch{through: after, more: len(all) >= eventPage || room <= 0, missed: missed}
 	size, known := 0, applied(backend)
 	for _, e := range all {
 		if e.seq > lastSeq || e.block > known || size > maxPageBytes {
@@ -271,7 +316,11 @@ func (f feed) read(ctx context.Context, app string, payers []string, withNotices
 		return stretch{}, err
 	}
 	defer done()
-	next, err := eventsAfter(f.backend, last, withNotices)
+	wanted := selection{notices: withNotices}
+	if len(payers) == 0 {
+		wanted.app = app
+	}
+	next, err := eventsAfter(f.backend, last, wanted)
 	next.events = slices.DeleteFunc(next.events, func(event client.Event) bool {
 		q := &event.Question
 		concerned := q.Owner == app || q.App == app

@@ -418,16 +418,16 @@ func (n *node) History(after uint64, limit int, _ bool) (page []api.Ended, _ err
 	return page, nil
 }
 
-func (n *node) QuietUntil(owner string, seq uint64) (uint64, error) {
+func (n *node) HistoryOf(app string, after uint64, limit int) (page []api.Ended, _ error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, e := range n.ended {
-		if e.Seq > seq && e.question.Owner == owner {
-			break
+	for i, e := range n.ended {
+		wanted := e.question.Owner == app || e.question.Submission.App == app || page == nil || i == len(n.ended)-1
+		if e.Seq > after && len(page) < limit && wanted {
+			page = append(page, e.Ended)
 		}
-		seq = max(seq, e.Seq)
 	}
-	return seq, nil
+	return page, nil
 }
 
 // UneventfulUntil has no index, and so passes nothing.

@@ -43,7 +43,7 @@ type Config struct {
 // DefaultConfig returns the usual settings for a network of these members.
 func DefaultConfig(members []Member) Config {
 	return Config{
-		Members: members, Committee: 5, MaxAppeals: 2, MaxOpen: 20_000 + 750*len(members),
+		Members: members, Committee: 5, MaxAppeals: 2, MaxOpen: 60_000 + 650*len(members),
 		AppealWindow: 5 * time.Second, Patience: time.Hour, Steering: steering.Defaults(),
 	}
 }

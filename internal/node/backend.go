@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -70,7 +71,14 @@ func (b backend) Ended(id record.QuestionID, withRecord bool) (*api.Ended, error
 func (b backend) Watch(id record.QuestionID) (<-chan struct{}, func()) { return b.replica.Watch(id) }
 
 func (b backend) History(after uint64, limit int, records bool) ([]api.Ended, error) {
-	history, err := b.replica.History(after, limit, records)
+	return pageOf(b.replica.History(after, limit, records))
+}
+
+func (b backend) HistoryOf(app string, after uint64, limit int) ([]api.Ended, error) {
+	return pageOf(b.replica.HistoryOf(app, after, limit))
+}
+
+func pageOf(history []replica.Ended, err error) ([]api.Ended, error) {
 	page := make([]api.Ended, len(history))
 	for i, ended := range history {
 		page[i] = api.Ended(ended)
@@ -86,10 +94,6 @@ func (b backend) Before(owner string, seq uint64, visit func(uint64, *record.Res
 
 func (b backend) UneventfulUntil(app string, seq uint64) (uint64, error) {
 	return b.replica.UneventfulUntil(app, seq)
-}
-
-func (b backend) QuietUntil(owner string, seq uint64) (uint64, error) {
-	return b.replica.QuietUntil(owner, seq)
 }
 
 func (b backend) Notices(ended, height uint64, visit func(ended, height uint64, notices []record.Notice) bool) error {

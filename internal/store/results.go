@@ -188,6 +188,25 @@ func (s *Store) After(seq uint64, visit func(Result) bool) error {
 	})
 }
 
+// Among visits the results with some rising sequence numbers, and reads no frame twice. It passes over a number that none has.
+func (s *Store) Among(seqs []uint64, visit func(Result) bool) error {
+	return s.span(results, 0, func(it *pebble.Iterator) error {
+		for len(seqs) > 0 && it.SeekGE(numberKey(results, seqs[0])) {
+			_, rows, err := s.rows(it.Value())
+			if err != nil {
+				return err
+			}
+			inFrame, _ := slices.BinarySearch(seqs, lastNumberIn(it.Key())+1)
+			rows = slices.DeleteFunc(rows, func(r row) bool { return !slices.Contains(seqs[:inFrame], r.number) })
+			if more, err := visitRows(rows, visit); !more {
+				return err
+			}
+			seqs = seqs[inFrame:]
+		}
+		return nil
+	})
+}
+
 // Before visits the results that come before seq, newest first, for as long as
 // visit returns true.
 func (s *Store) Before(seq uint64, visit func(Result) bool) error {
@@ -256,6 +275,25 @@ func (s *Store) NextOfOwner(owner string, seq uint64) (next uint64, err error) {
 		return nil
 	})
 	return next, err
+}
+
+// SeqsOfApp returns the first so many sequence numbers above seq of the results on an application's contracts, and of what it asked. A few others may be among them.
+func (s *Store) SeqsOfApp(app string, seq uint64, most int) ([]uint64, error) {
+	var owned, asked []uint64
+	errOwned := s.named(byOwner, app, func(it *pebble.Iterator) error {
+		for more := it.SeekGE(append(nameKey(byOwner, app, seq), 0)); more && len(owned) < most; more = it.Next() {
+			owned = append(owned, slices.DeleteFunc(seqsIn(it.Value()), func(own uint64) bool { return own <= seq })...)
+		}
+		return nil
+	})
+	errAsked := s.named(byApp, app, func(it *pebble.Iterator) error {
+		for more := it.SeekGE(nameKey(byApp, app, seq)); more && len(asked) < most; more = it.Next() {
+			asked = append(asked, 1+lastNumberIn(it.Key()))
+		}
+		return nil
+	})
+	seqs := slices.Compact(slices.Sorted(slices.Values(append(owned, asked...))))
+	return seqs[:min(len(seqs), most)], cmp.Or(errOwned, errAsked)
 }
 
 // NextOfApp returns a sequence number such that no event of an application lies between result seq and the last

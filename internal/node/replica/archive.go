@@ -69,34 +69,60 @@ func (r *Replica) Before(owner string, seq uint64, visit func(seq uint64, result
 	return cmp.Or(scanErr, err, r.store.Err())
 }
 
-// QuietUntil returns the last of the sealed results that follow seq before any on an owner's contracts, or else seq.
-func (r *Replica) QuietUntil(owner string, seq uint64) (uint64, error) {
-	return r.lastSealedBelow((*store.Store).NextOfOwner, owner, seq)
+// HistoryOf is [Replica.History] for a reader of one application's events, and passes over nearly all of the others' results.
+// It has the first that follows after, whoever's that is. Unless it reaches the limit, it also has the last that is sealed.
+func (r *Replica) HistoryOf(app string, after uint64, limit int) (history []Ended, err error) {
+	results := r.stored().ForClients()
+	sealed, errSealed := results.LastSealed()
+	last, err := r.lastSealedBetween(after, math.MaxUint64, sealed)
+	if err = cmp.Or(errSealed, err); err != nil || last == after {
+		return nil, err
+	}
+	first, errFirst := results.ResultAfter(after)
+	seqs, err := results.SeqsOfApp(app, after, limit)
+	if err = cmp.Or(errFirst, err); err != nil {
+		return nil, err
+	}
+	if len(seqs) == limit {
+		last = min(last, seqs[limit-1])
+	}
+	seqs = slices.DeleteFunc(seqs, func(seq uint64) bool { return seq <= first.Location.Seq || seq >= last })
+	prover := prover{Replica: r, from: results}
+	scanErr := results.Among(slices.Concat([]uint64{first.Location.Seq}, seqs, []uint64{max(last, first.Location.Seq)}), func(result store.Result) bool {
+		var proof *seal.Proof
+		proof, err = prover.prove(result.Location.Height, result.Leaf, result.Statement)
+		if proof != nil {
+			history = append(history, Ended{Seq: result.Location.Seq, Proof: proof})
+		}
+		return proof != nil
+	})
+	return history, cmp.Or(scanErr, err)
 }
 
-// UneventfulUntil is QuietUntil for all of an application's events: its notices too, and the results of what it asked.
+// UneventfulUntil returns the last of the sealed results that follow seq before any event of an application, or else seq.
+// Those are the results and the notices on its contracts, and of what it asked.
 func (r *Replica) UneventfulUntil(app string, seq uint64) (uint64, error) {
-	return r.lastSealedBelow((*store.Store).NextOfApp, app, seq)
-}
-
-// lastSealedBelow returns the last of the sealed results that follow seq and are below what an index gives, or else seq.
-func (r *Replica) lastSealedBelow(nextOf func(*store.Store, string, uint64) (uint64, error), app string, seq uint64) (uint64, error) {
 	sealed, err := r.stored().LastSealed() // First, so that the index knows of every result that is passed.
 	if err != nil {
 		return 0, err
 	}
-	next, err := nextOf(r.stored(), app, seq)
+	next, err := r.stored().NextOfApp(app, seq)
 	if err != nil {
 		return 0, err
 	}
-	until := seq
-	err = r.store.Before(cmp.Or(next, math.MaxUint64), func(result store.Result) bool {
+	return r.lastSealedBetween(seq, cmp.Or(next, math.MaxUint64), sealed)
+}
+
+// lastSealedBetween returns the last result between two sequence numbers that is no higher than a sealed height, or else the first number.
+func (r *Replica) lastSealedBetween(after, before, sealed uint64) (last uint64, err error) {
+	last = after
+	err = r.store.Before(before, func(result store.Result) bool {
 		if result.Location.Height <= sealed {
-			until = max(seq, result.Location.Seq)
+			last = max(after, result.Location.Seq)
 		}
 		return result.Location.Height > sealed
 	})
-	return until, err
+	return last, err
 }
 
 // Notices visits the notices of each block from a place on, in order. It leaves out a
@@ -207,13 +233,29 @@ func (r *Replica) coldRecord(result store.Result) ([]byte, error) {
 
 // prove returns nil if the height is not sealed yet.
 func (r *Replica) prove(from *store.Store, height uint64, leaf int, statement []byte) (*seal.Proof, error) {
-	signature, err := from.Seal(height)
+	return (&prover{Replica: r, from: from}).prove(height, leaf, statement)
+}
+
+// A prover reads a height's seal and tree once, for all the proofs that it makes in a row.
+type prover struct {
+	*Replica
+	from      *store.Store
+	height    uint64
+	signature seal.Signature
+	tree      *seal.Tree
+}
+
+func (p *prover) prove(height uint64, leaf int, statement []byte) (*seal.Proof, error) {
+	if p.tree != nil && height == p.height {
+		return new(p.tree.Prove(height, p.signature, leaf, statement)), nil
+	}
+	signature, err := p.from.Seal(height)
 	if err != nil || signature == nil {
 		return nil, err
 	}
-	tree, ok := r.trees.Get(height)
+	tree, ok := p.trees.Get(height)
 	if !ok {
-		level, err := from.Level(height)
+		level, err := p.from.Level(height)
 		if err != nil {
 			return nil, err
 		}
@@ -221,9 +263,10 @@ func (r *Replica) prove(from *store.Store, height uint64, leaf int, statement []
 			return nil, fmt.Errorf("the store has lost leaf %d of height %d", leaf, height)
 		}
 		tree = seal.NewTree(level.Leaves)
-		r.trees.Add(height, tree)
+		p.trees.Add(height, tree)
 	}
-	return new(tree.Prove(height, seal.Signature(signature), leaf, statement)), nil
+	p.height, p.signature, p.tree = height, seal.Signature(signature), tree
+	return p.prove(height, leaf, statement)
 }
 
 // archive lets the hall tell a repeated question from a new one.
