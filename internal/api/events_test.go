@@ -299,6 +299,10 @@ func (r renumbered) History(after uint64, limit int, records bool) ([]api.Ended,
 	return page, err
 }
 
+func (r renumbered) HistoryOf(_ string, after uint64, limit int) ([]api.Ended, error) {
+	return r.History(after, limit, false)
+}
+
 func (r renumbered) Before(owner string, seq uint64, visit func(uint64, *record.Result) bool) error {
 	below, _ := slices.BinarySearch(r.seqs, seq)
 	return r.node.Before(owner, uint64(below+1), func(nth uint64, result *record.Result) bool { return visit(r.seqs[nth-1], result) })
