@@ -22,7 +22,7 @@ var errNoAddress = errors.New("not an address")
 // siteOf returns whose an address is, if [parseAddress] takes it.
 func siteOf(address string) (site string, ok bool) {
 	origin := withoutPlainPath(address)
-	site, err := origins.recall(nil, []byte(origin), func() (string, error) {
+	site, err := origins.recall(nil, append(make([]byte, 0, 64), origin...), func() (string, error) {
 		u := parseAddress(origin)
 		if u == nil {
 			return "", errNoAddress

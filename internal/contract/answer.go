@@ -3,6 +3,7 @@ package contract
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 
@@ -19,15 +20,20 @@ const inconclusive = "inconclusive"
 // copy. The zero value is no answer.
 type Answer struct{ body *answerBody }
 
+// An answerBody begins with all that a comparison reads, so that one waits for memory only once.
 type answerBody struct {
 	template     *Template
 	inconclusive string
-	began        Span
-	dated        bool       // it has a beginning
-	bounded      fieldSet   // the fields that are an [interval]
-	checked      object     // as rules and expressions see it: see rule.view
-	room         [8]ref.Val // for the values of both objects, if they fit
-	worded       object     // as the model put it
+	shortClass   [8]byte     // the length of its class, and then its start
+	figures      []plainSpan // one for each of the template's ranked fields
+	fewFigures   [2]plainSpan
+
+	began   Span
+	dated   bool       // it has a beginning
+	bounded fieldSet   // the fields that are an [interval]
+	checked object     // as rules and expressions see it: see rule.view
+	room    [8]ref.Val // for the values of both objects, if they fit
+	worded  object     // as the model put it
 
 	json    string
 	packed  string // see [Template.Pack]
@@ -35,6 +41,31 @@ type answerBody struct {
 	weighed string // the packed fields that the award reads
 	stated  string // the packed fields that a vote holds: all but free text
 	facts   string // those of them that are compared exactly, and have no order
+}
+
+// A plainSpan is the bounds of a number, a time or a duration, as [spanOf] has them.
+type plainSpan struct{ low, high float64 }
+
+func (f plainSpan) interval() interval { return interval{low: f.low, high: f.high} }
+
+// place is [asFloat].
+func (f plainSpan) place() float64 {
+	if math.IsInf(f.low, 0) {
+		return f.high
+	}
+	return f.low
+}
+
+func (b *answerBody) setClass(class string) {
+	b.class, b.shortClass[0] = class, byte(min(len(class), len(b.shortClass)))
+	copy(b.shortClass[1:], class)
+}
+
+func (b *answerBody) hasClassOf(other *answerBody) bool {
+	if b.shortClass != other.shortClass {
+		return false
+	}
+	return int(b.shortClass[0]) < len(b.shortClass) || b.class == other.class
 }
 
 // Validators can agree on these as on any other answer. They are awarded nothing.
@@ -45,7 +76,9 @@ var (
 )
 
 func inconclusiveAnswer(why string) Answer {
-	return Answer{&answerBody{json: `{"` + inconclusive + `":"` + why + `"}`, inconclusive: why, class: why}}
+	body := &answerBody{json: `{"` + inconclusive + `":"` + why + `"}`, inconclusive: why}
+	body.setClass(why)
+	return Answer{body}
 }
 
 // IsZero reports whether a is no answer at all.

@@ -68,7 +68,12 @@ func appendNumber(b []byte, f float64) []byte {
 
 func appendText(b []byte, text string) []byte {
 	b = append(b, '"')
-	for _, c := range []byte(text) {
+	plain := 0
+	for plain < len(text) && text[plain] >= ' ' && text[plain] != '"' && text[plain] != '\\' {
+		plain++
+	}
+	b = append(b, text[:plain]...)
+	for _, c := range []byte(text[plain:]) {
 		switch {
 		case c == '"' || c == '\\':
 			b = append(b, '\\', c)

@@ -86,6 +86,7 @@ type Template struct {
 	seatReadsToday     bool
 	briefReadsToday    bool
 	awardReads         fieldSet // of the answer
+	ranked             []int    // the answer's fields that are [rule.ranked]
 	fewestSources      int
 	combines           bool
 	loneRankings       [1 << (2 * loneSites)]atomic.Pointer[ranking] // see [Template.rankingsOf]

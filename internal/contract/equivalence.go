@@ -72,15 +72,20 @@ func (c *Case) Alike(centre, a Answer) bool {
 	t := c.template
 	centre, errCentre := t.adopt(centre)
 	a, err := t.adopt(a)
-	if errCentre != nil || err != nil || centre.body.class != a.body.class {
+	if errCentre != nil || err != nil || !centre.body.hasClassOf(a.body) {
 		return false
 	}
 	if a.Inconclusive() != "" {
 		return true
 	}
-	for i := range t.rules {
+	for n, i := range t.ranked {
+		if !t.rules[i].tolerates(centre.body.figures[n], a.body.figures[n]) {
+			return false
+		}
+	}
+	for i := 0; t.hasPredicates && i < len(t.rules); i++ {
 		r := &t.rules[i]
-		if r.kind != toleranceRule && r.kind != predicateRule && !r.spans() {
+		if r.kind != predicateRule {
 			continue
 		}
 		if agree, _ := r.agrees(c, centre.body.checked.values[i], a.body.checked.values[i]); !agree {
@@ -203,6 +208,17 @@ func (r *rule) agrees(c *Case, proposed, own ref.Val) (bool, error) {
 		return v == types.True, err
 	}
 	return proposed.Equal(own) == types.True, nil
+}
+
+// tolerates is [rule.agrees] for a ranked field, but leaves an exact number to the class, and a predicate to its caller.
+func (r *rule) tolerates(a, b plainSpan) bool {
+	switch {
+	case a == b:
+		return true
+	case r.spans():
+		return r.overlap(a.interval(), b.interval())
+	}
+	return r.kind != toleranceRule || r.near(a.interval(), b.interval())
 }
 
 // near reports whether two numbers are within the tolerance. Of intervals, both ends must be.

@@ -22,7 +22,7 @@ func (c *Case) Median(answers []Answer, weights []int) int {
 		return len(answers) - 1
 	}
 	t := c.template
-	class, total := t.heaviestClass(answers, weights)
+	class, total := t.heaviestClass(answers, weights, make([]weighted, 0, 8))
 	if len(class) == 0 {
 		return 0
 	}
@@ -55,9 +55,8 @@ type weighted struct {
 	distance      float64 // from the medians, in tolerances
 }
 
-// heaviestClass also returns the weight of all the answers. A tie goes to the earliest.
-func (t *Template) heaviestClass(answers []Answer, weights []int) (class []weighted, total int) {
-	all := make([]weighted, 0, len(answers))
+// heaviestClass also returns the weight of all the answers. A tie goes to the earliest. all is room.
+func (t *Template) heaviestClass(answers []Answer, weights []int, all []weighted) (class []weighted, total int) {
 	for i, a := range answers {
 		weight := 1
 		if weights != nil {
@@ -68,7 +67,7 @@ func (t *Template) heaviestClass(answers []Answer, weights []int) (class []weigh
 			all = append(all, weighted{Answer: a, index: i, weight: weight})
 		}
 	}
-	if !slices.ContainsFunc(all, func(w weighted) bool { return w.body.class != all[0].body.class }) {
+	if !slices.ContainsFunc(all, func(w weighted) bool { return !w.body.hasClassOf(all[0].body) }) {
 		return all, total
 	}
 	classWeight := make(map[string]int)
@@ -87,13 +86,10 @@ func (t *Template) orderByDistance(class []weighted) {
 	for _, w := range class {
 		total += w.weight
 	}
-	for i := range t.rules {
+	for n, i := range t.ranked {
 		r := &t.rules[i]
-		if !r.ranked() {
-			continue
-		}
 		for j := range class {
-			class[j].value = asFloat(class[j].body.checked.values[i])
+			class[j].value = class[j].body.figures[n].place()
 		}
 		slices.SortFunc(class, func(a, b weighted) int { return cmp.Compare(a.value, b.value) })
 		middle := 0
@@ -143,7 +139,7 @@ func (t *Template) rangeOf(field int, answers []Answer) (least, most float64) {
 		if err != nil || a.Inconclusive() != "" || !t.rules[field].applies(&a.body.checked) {
 			continue
 		}
-		n := spanOf(a.body.checked.values[field])
+		n := a.body.figures[slices.Index(t.ranked, field)]
 		for _, bound := range [...]float64{n.low, n.high} {
 			if !math.IsInf(bound, 0) {
 				least, most = min(least, bound), max(most, bound)

@@ -74,9 +74,15 @@ func (b *answerBody) encode() {
 	packed := len(all)
 	all = append(append(append(append(all, class...), stated...), facts...), weighed...)
 	texts := unpacker{rest: string(appendJSON(all, &b.worded))}
-	b.packed, b.class, b.stated = texts.take(packed), texts.take(len(class)), texts.take(len(stated))
-	b.facts, b.weighed = texts.take(len(facts)), texts.take(len(weighed))
+	b.packed = texts.take(packed)
+	b.setClass(texts.take(len(class)))
+	b.stated, b.facts, b.weighed = texts.take(len(stated)), texts.take(len(facts)), texts.take(len(weighed))
 	b.json, b.dated = texts.rest, t.began >= 0 && b.worded.get(t.began) != nil
+	b.figures = b.fewFigures[:0]
+	for _, i := range t.ranked {
+		n := spanOf(b.checked.values[i])
+		b.figures = append(b.figures, plainSpan{n.low, n.high})
+	}
 	if b.dated {
 		n := spanOf(b.checked.values[t.began])
 		b.began = Span{First: int64(n.low), Last: int64(n.high)}

@@ -63,6 +63,11 @@ func parse(source []byte) (*Template, error) {
 	if root.failed() {
 		return nil, errors.Join(*root.errors...)
 	}
+	for i := range p.rules {
+		if p.rules[i].ranked() {
+			p.ranked = append(p.ranked, i)
+		}
+	}
 	p.surveySubject()
 	p.surveyAward()
 	p.combines = slices.ContainsFunc(p.rules, func(r rule) bool { return r.combined() })
