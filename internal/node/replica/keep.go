@@ -45,6 +45,9 @@ func (r *Replica) Keep(d *Decision) (Applied, error) {
 	if !d.replayed {
 		err = r.store.Write(*d.leaves.block)
 	}
+	for i, q := range d.Effects.Ended {
+		r.ids.Add(q.ID, d.leaves.block.Level.Total.Ended-uint64(len(d.Effects.Ended)-1-i))
+	}
 	close(d.kept)
 	if err != nil {
 		return Applied{}, err

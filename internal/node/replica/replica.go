@@ -65,7 +65,7 @@ type Replica struct {
 	collector *seal.Collector
 	link      record.Link   // the last height that needed a seal
 	noticed   record.Digest // the chain of the notices since then
-	ids       store.IDSum   // of all results
+	ids       store.IDSum   // of all results that have been kept
 	lobby     lobby
 	applying  *Block
 	due       bool                            // a checkpoint is to be taken before the next block
@@ -188,9 +188,6 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 	}
 	if d.Sign != nil {
 		r.Listener.Rooted(*d.Sign)
-	}
-	for i, q := range d.Effects.Ended {
-		r.ids.Add(q.ID, r.ended.Load()-uint64(len(d.Effects.Ended)-1-i))
 	}
 	r.learn(block.Height, r.lobby.prechecks)
 	r.lobby = next
