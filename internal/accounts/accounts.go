@@ -82,7 +82,7 @@ type state struct {
 
 // New returns the books of a network on whose log nothing has happened yet.
 func New(settings Settings, host Host) *Books {
-	b := &Books{host: host, recent: recent{byID: map[string]*decoded{}}, carried: map[batchID]bool{}, probed: map[record.Validator]time.Duration{}}
+	b := &Books{host: host, recent: recent{byID: map[string]*decoded{}, shortcut: shortcut{nil}}, carried: map[batchID]bool{}, probed: map[record.Validator]time.Duration{}}
 	b.listed = map[record.Validator]int{}
 	b.state = state{Accounts: map[string]*account{}, Queues: map[string]queue{}, NextDue: never, Emergency: newEmergency(), Reported: map[record.Validator]record.Tokens{}}
 	if host.Shelf == nil {

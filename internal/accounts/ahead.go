@@ -72,7 +72,7 @@ func (b *Books) draft(ask *record.Request, work *time.Duration) *contract.Draft 
 
 // coverAhead returns that of a small contract, or nil. It changes none that a reader could see.
 func (b *Books) coverAhead(id string) contract.Cover {
-	if d := b.recent.byID[id]; d != nil && d.bytes > 0 {
+	if d := b.recent.find(id); d != nil && d.bytes > 0 {
 		return d.footing.cover
 	} else if d := b.ahead.contracts[id]; d != nil {
 		return d.footing.cover

@@ -20,7 +20,8 @@ type recent struct {
 	byID  map[string]*decoded
 	queue []*decoded // the next to leave comes first; it may hold some that have left
 
-	fetched map[string]*decoded // others, which were read ahead for this block. These are no part of the state.
+	fetched  map[string]*decoded // others, which were read ahead for this block. These are no part of the state,
+	shortcut shortcut            // and nor is this.
 }
 
 // Invariant: between the books' methods, a decoded contract is what the shelf has, but for the Positions and Questions of a recent one.
@@ -53,7 +54,7 @@ func (d *decoded) fill(c *Contract, bytes int) {
 
 // get returns nil unless the contract is there. Whoever changes it must store it.
 func (r *recent) get(id string) *decoded {
-	if d := r.byID[id]; d != nil && d.bytes > 0 {
+	if d := r.find(id); d != nil && d.bytes > 0 {
 		return d
 	}
 	return r.fetched[id]
@@ -61,10 +62,9 @@ func (r *recent) get(id string) *decoded {
 
 // add makes a contract recent, unless it is too large, and returns what is kept of it or nil. It must be as it is stored, and the caller gives it up.
 func (r *recent) add(c *Contract, bytes int) *decoded {
-	d := r.byID[c.ID]
+	d := r.find(c.ID)
 	switch {
 	case d != nil && d.bytes > 0:
-		return d
 	case bytes > maxRecentBytes:
 		return nil
 	case d == nil:
@@ -77,6 +77,7 @@ func (r *recent) add(c *Contract, bytes int) *decoded {
 		d.fill(c, bytes)
 	}
 	delete(r.fetched, c.ID)
+	r.prefer(d)
 	return d
 }
 
@@ -87,7 +88,7 @@ func (r *recent) enqueue(d *decoded) {
 // update must hear of every contract that is stored.
 func (r *recent) update(c *Contract, bytes int) {
 	delete(r.fetched, c.ID)
-	switch d := r.byID[c.ID]; {
+	switch d := r.find(c.ID); {
 	case d == nil:
 	case bytes > maxRecentBytes:
 		r.remove(d)
@@ -99,7 +100,7 @@ func (r *recent) update(c *Contract, bytes int) {
 }
 
 func (r *recent) remove(d *decoded) {
-	d.isRecent = false
+	d.isRecent, *r.shortcut.slot(d.ID) = false, nil
 	delete(r.byID, d.ID)
 	delete(r.fetched, d.ID)
 }
@@ -122,7 +123,7 @@ func (b *Books) forgetIdle(most int) {
 
 // count adds to a contract's counters, and returns it as borrowed.
 func (b *Books) count(id string, positions, questions uint64) *Contract {
-	d := b.recent.byID[id]
+	d := b.recent.find(id)
 	if d == nil || d.bytes == 0 {
 		c, bytes := b.borrow(id)
 		d = b.recent.add(c, bytes)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/rules/payout"
 )
@@ -27,6 +28,8 @@ type docket struct {
 
 	LastHolder  uint64            // the last position that a holder with no sponsor has,
 	HolderSince certificate.Clock // and its [Question.Since]
+
+	rested uint64 // the last height at which [Kernel.restDockets] saw it
 }
 
 type place struct {
@@ -128,7 +131,10 @@ const heldFor = time.Second // between looks at a contract in quarantine
 
 // settleDue makes answers final, in position order, as far as their windows have passed.
 func (k *Kernel) settleDue() {
-	for !k.spent.settling.over() && k.timerIsDue() {
+	for moved := 0; !k.spent.settling.over() && k.timerIsDue(); moved++ {
+		if moved%prefetch.Group == 0 {
+			k.fetchDue()
+		}
 		timer, _ := k.timers.DeleteMin()
 		if d := k.is.Dockets[timer.contract]; d != nil && d.Due == timer.due {
 			d.Due, k.stirred = 0, append(k.stirred, timer.contract) // Its next head may be on the shelf.

@@ -18,7 +18,7 @@
 //	read.go      sorting and hashing a block's votes, beside the kernel
 //	rehearse.go  ruling on them and counting them before their block is decided
 //	rows.go      how seats lie in memory
-//	fetch.go     reading memory ahead of its use
+//	fetch*.go    reading memory ahead of its use
 //	effects.go   duties, notices, and why a question got no answer
 //	pace.go      how much one block takes up, of what has waited and of costly counts
 //	view.go      what others may see
@@ -38,6 +38,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/shelving"
 )
@@ -60,6 +61,8 @@ type Books interface {
 	Rule(contract string, c *contract.Case, found contract.Ruled) contract.Ruling
 	// InDoubt reports whether an answer, if it were settled now, would be owed otherwise in different parts of its span.
 	InDoubt(contract string, c *contract.Case, found contract.Ruled) bool
+	// Fetch says that some contracts are about to be settled. It changes nothing.
+	Fetch(contracts []string)
 	// Settle applies a final answer. After an error, nothing has changed.
 	Settle(*certificate.Question, *contract.Case, contract.Ruled) (Settlement, error)
 	// Binding names the template and the terms that applied.
@@ -113,13 +116,14 @@ type Kernel struct {
 	out       Effects
 
 	// And this only saves allocations, or waiting for memory.
-	left      []*Hearing // in this block, for the rest of which they keep their slabs
-	told      []*Hearing // by the last [Kernel.Touched]
-	slabs     slabs
-	counters  []*counter // that no question has
-	packing   []byte
-	rehearsal rehearsal
-	slots     slots
+	left         []*Hearing // in this block, for the rest of which they keep their slabs
+	told         []*Hearing // by the last [Kernel.Touched]
+	slabs        slabs
+	counters     []*counter // that no question has
+	dueContracts [prefetch.Group]string
+	packing      []byte
+	rehearsal    rehearsal
+	slots        slots
 }
 
 type state struct {

@@ -3,7 +3,6 @@ package kernel
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -46,11 +45,27 @@ func (k *Kernel) loadDocket(contract string) *docket {
 // A timer is a docket's Due. It is stale if the docket now has another.
 type timer struct {
 	due      certificate.Clock
+	start    [2]uint64 // of the contract's id. A block's timers are due together, and their ids are in no cache.
 	contract string
+	head     *Question // probably; see [Kernel.fetchDue]
+}
+
+func newTimer(due certificate.Clock, contract string, head *Question) timer {
+	var start [16]byte
+	copy(start[:], contract)
+	return timer{due, [2]uint64{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:])}, contract, head}
 }
 
 func (t timer) before(u timer) bool {
-	return t.due < u.due || t.due == u.due && t.contract < u.contract
+	switch {
+	case t.due != u.due:
+		return t.due < u.due
+	case t.start[0] != u.start[0]:
+		return t.start[0] < u.start[0]
+	case t.start[1] != u.start[1]:
+		return t.start[1] < u.start[1]
+	}
+	return t.contract < u.contract
 }
 
 func (k *Kernel) timerIsDue() bool {
@@ -70,7 +85,7 @@ func (k *Kernel) setTimer(contract string, due certificate.Clock) {
 func (k *Kernel) arm(contract string, d *docket) {
 	k.stirred = append(k.stirred, contract)
 	if 0 < d.Due && d.Due <= k.is.Now.Clock {
-		k.timers.ReplaceOrInsert(timer{d.Due, contract})
+		k.timers.ReplaceOrInsert(newTimer(d.Due, contract, nil))
 	}
 }
 
@@ -94,27 +109,28 @@ func (k *Kernel) loadDue() {
 
 // restDockets ends a block. Of the dockets that it has stirred, those whose heads are not in memory go on the shelf.
 func (k *Kernel) restDockets() {
-	stirred := slices.Compact(slices.Sorted(slices.Values(k.stirred)))
-	for _, contract := range stirred {
+	for _, contract := range k.stirred {
 		d := k.is.Dockets[contract]
-		if d == nil {
+		if d == nil || d.rested == k.is.Now.Height {
 			continue
 		}
-		k.noteStall(contract, d)
+		head := k.placed[place{contract, d.Head}]
+		d.rested = k.is.Now.Height
+		k.noteStall(contract, d, head == nil)
 		switch {
-		case k.placed[place{contract, d.Head}] == nil:
+		case head == nil || !head.inMemory:
 			k.shelveDocket(contract, d)
 		case d.Due > 0:
-			k.timers.ReplaceOrInsert(timer{d.Due, contract})
+			k.timers.ReplaceOrInsert(newTimer(d.Due, contract, head))
 		}
 	}
-	k.stirred = nil
+	k.stirred = k.stirred[:0]
 }
 
 // noteStall finds whether a docket is in quarantine, or behind a head that is parked or in a long window.
 // When it comes to be, all of its questions that are not being heard go on the shelf.
-func (k *Kernel) noteStall(contract string, d *docket) {
-	was, headless := d.Stalled, k.placed[place{contract, d.Head}] == nil
+func (k *Kernel) noteStall(contract string, d *docket, headless bool) {
+	was := d.Stalled
 	d.Stalled = headless && (d.Due == 0 || d.Due > k.is.Now.Clock+nearTime) || k.host.Books.Held(contract)
 	if was || !d.Stalled {
 		return

@@ -70,7 +70,7 @@ func Restore(host Host, snapshot []byte) (_ *Kernel, rest []byte, err error) {
 	k.is = first.State
 	for contract, d := range k.is.Dockets {
 		if d.Due > 0 {
-			k.timers.ReplaceOrInsert(timer{d.Due, contract})
+			k.timers.ReplaceOrInsert(newTimer(d.Due, contract, nil))
 		}
 	}
 	var records certificate.Series

@@ -26,6 +26,9 @@ func List[T any](list []T) {
 	read(unsafe.Pointer(unsafe.SliceData(list)), uintptr(len(list))*unsafe.Sizeof(list[0]))
 }
 
+// Text fetches the start of one.
+func Text(text string) { read(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text))) }
+
 // read is not inlined, or the compiler would drop it. Nobody uses what it reads, so that may be changing.
 //
 //go:noinline
