@@ -27,7 +27,7 @@ type Questions interface {
 	ConsiderAppeal(*Appeal) (Action, *Refusal)
 }
 
-// An Ask is a question as the books took it. The hall keeps it, and hands it back.
+// An Ask is a question as the books took it. The hall copies what it needs, and hands that back.
 type Ask struct {
 	_               struct{} `cbor:",toarray"`
 	ID              record.QuestionID
@@ -231,9 +231,12 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 			return nil, refusal
 		}
 	}
-	ask := &Ask{ID: id, Request: v.digest, Contract: c.ID, Owner: c.Owner, Submission: v.Submission(), draft: v.draft}
+	ask := &v.ask
+	*ask = Ask{ID: id, Request: v.digest, Contract: c.ID, Owner: c.Owner, Submission: v.Submission(), draft: v.draft}
 	if v.account == nil {
 		b.takeTurn(c, ask)
+	} else {
+		ask.App = v.account.Name // It is the same, and always in a cache.
 	}
 	open, refusal := b.considerOpening(v, c, ask)
 	if open == nil {

@@ -27,6 +27,8 @@ type visit struct {
 
 	contractBytes int // of the one that it names, as that is stored
 
+	ask Ask // that it makes
+
 	probing  bool                      // leave the costly part undone,
 	deferred func() (Action, *Refusal) // and here
 	lastly   func() *Refusal           // looks up what only the costly part could name

@@ -111,7 +111,10 @@ func (s *stage) Asked(id record.QuestionID, _ uint64) (record.Digest, string, bo
 }
 
 func (s *stage) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refusal) {
-	return func() { s.asked[ask.ID], s.opened = ask, append(s.opened, ask) }, nil
+	return func() {
+		ask = new(*ask)
+		s.asked[ask.ID], s.opened = ask, append(s.opened, ask)
+	}, nil
 }
 
 func (s *stage) ConsiderAppeal(a *accounts.Appeal) (accounts.Action, *accounts.Refusal) {

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -57,7 +58,7 @@ type kindRules struct {
 	scope   Scopes // that its signer needs
 }
 
-var kinds = map[Kind]kindRules{
+var kinds = [math.MaxUint8 + 1]kindRules{
 	Ask:       {"ask", MaxArgs, true, ScopeAsk},
 	Appeal:    {"appeal", 0, true, ScopeAppeal},
 	Publish:   {"publish", MaxTemplate, false, ScopeManage},
@@ -157,9 +158,9 @@ func (r *Request) Message(network Network) Digest {
 
 // Check reports whether the request is within the bounds of its kind.
 func (r *Request) Check() error {
-	rules, known := kinds[r.Kind]
+	rules := &kinds[r.Kind]
 	switch {
-	case !known:
+	case rules.name == "":
 		return fmt.Errorf("unknown kind of request %d", r.Kind)
 	case len(r.Body) > rules.maxBody:
 		return fmt.Errorf("the body has %d bytes; send at most %d", len(r.Body), rules.maxBody)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -56,13 +57,14 @@ func GroundsOf(h *hall.Hall, q *certificate.Question) (g Grounds) {
 	return g
 }
 
+// termsOf shares the params, which are never changed in place.
 func termsOf(c *accounts.Contract, q *certificate.Question, room []Stretch) Terms {
 	terms := Terms{WaitingMS: c.Waiting.Milliseconds()}
 	if q.Version > 0 { // An empty list and a nil one are encoded differently.
 		terms.History = room[:0]
 	}
 	for _, r := range c.History[:q.Version] {
-		terms.History = append(terms.History, Stretch{Kind: r.Kind.String(), At: r.At, From: r.From, Until: r.Until, Params: string(r.Params)})
+		terms.History = append(terms.History, Stretch{Kind: r.Kind.String(), At: r.At, From: r.From, Until: r.Until, Params: unsafe.String(unsafe.SliceData(r.Params), len(r.Params))})
 	}
 	return terms
 }
