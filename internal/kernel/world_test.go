@@ -282,3 +282,5 @@ func (s shelf) From(from []byte) iter.Seq2[[]byte, []byte] {
 		}
 	}
 }
+
+func (*world) Fetch([]string) {}
