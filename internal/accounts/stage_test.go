@@ -111,7 +111,10 @@ func (s *stage) Asked(id record.QuestionID, _ uint64) (record.Digest, string, bo
 }
 
 func (s *stage) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refusal) {
-	return func() { s.asked[ask.ID], s.opened = ask, append(s.opened, ask) }, nil
+	return func() {
+		ask = new(*ask)
+		s.asked[ask.ID], s.opened = ask, append(s.opened, ask)
+	}, nil
 }
 
 func (s *stage) ConsiderAppeal(a *accounts.Appeal) (accounts.Action, *accounts.Refusal) {
@@ -235,4 +238,12 @@ func (s *stage) pays(want int64, contract string, began time.Duration, hours flo
 	if got := s.settle(s.ask(contract), began, hours); got.Paid != want {
 		s.t.Errorf("%s: a closure of %v hours that began at %v was paid %+v, want %d", contract, hours, began, got, want)
 	}
+}
+
+// charged counts the contracts that their owners are charged for.
+func (s *stage) charged() (n int) {
+	for c := range s.books.Contracts("") {
+		n += min(c.Charged, 1)
+	}
+	return n
 }

@@ -10,7 +10,7 @@
 // since no client's record would go with it, and it can be run again in mid-run.
 //
 //	setting up  network.go world.go wires.go
-//	the run     bench.go load.go faults.go meter.go gauges.go liars.go meet.go
+//	the run     bench.go load.go payers.go faults.go meter.go gauges.go liars.go meet.go
 //	a change    replace.go replacement.go
 //	lost power  logbook.go resume.go
 //	afterwards  examine.go compare.go part.go recoveries.go
@@ -43,7 +43,7 @@ const (
 )
 
 // Options describe one shard of a run. All shards need the same Scenario,
-// Hosts, Bare, Port, Start and Early.
+// Hosts, Bare, Port, Start, Early and Outside.
 type Options struct {
 	Scenario *scenario.Scenario
 
@@ -53,6 +53,9 @@ type Options struct {
 	Port  int       // validator v listens at Port+2v and the port after
 	Start time.Time // the scenario's time zero; without Hosts, as soon as all is ready
 	Early bool      // begin before Start, once every shard is ready
+
+	// Outside is for how long, in all, faults that the scenario does not know will cut anyone off.
+	Outside time.Duration
 
 	// Recovery is how long a node that is behind at the end is waited for. If it is
 	// less than [RecoveryLimit], one that is still advancing then is only reported.
@@ -71,8 +74,6 @@ func (o *Options) check() error {
 	validators, newcomers := o.Scenario.Cluster.Validators, len(o.Scenario.Leavers())
 	ports := 3*(validators+newcomers) + min(newcomers, 1)
 	switch {
-	case o.Scenario.Policies.Neighbour > 0:
-		return errors.New("bench has only one paying application; use sim for policies.neighbour")
 	case 3*newcomers >= validators:
 		return fmt.Errorf("one change can replace under a third of the validators, and not %d of %d", newcomers, validators)
 	case newcomers > 0 && (len(o.Bare) > 0 || slices.ContainsFunc(o.Scenario.Cast(), func(r scenario.Role) bool { return r.Liar != scenario.Honest })):
@@ -89,8 +90,6 @@ func (o *Options) check() error {
 		return fmt.Errorf("--bare names a shard that is not among the %d", len(o.Hosts))
 	case len(o.loaded()) == 0:
 		return errors.New("--bare leaves no shard to carry the clients")
-	case o.Early && len(o.Bare) > 0:
-		return errors.New("a bare shard finds its place again by --start, so the run cannot begin --early")
 	case o.bare() && (o.Dir == "" || o.Out == ""):
 		return errors.New("a bare shard needs --dir and --out, to find its disks and its logbook again")
 	case time.Until(o.Start) <= 0 && (!o.bare() || o.Start.IsZero()):
@@ -163,7 +162,7 @@ func Run(ctx context.Context, options Options) (part *Part, err error) {
 	s.network = new(network)
 	defer s.network.stop()
 	begin := s.prepare
-	if s.bare() && time.Until(s.Start) <= 0 {
+	if s.bare() && s.hasBegun() {
 		begin = s.resume
 	}
 	if err := begin(ctx); err != nil {
@@ -177,9 +176,10 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	deadline := s.start.Add(s.Scenario.Duration + s.Scenario.Drain)
 	timed, finish := context.WithDeadline(ctx, deadline)
 	defer finish()
-	load, meter := s.newLoad(), s.newMeter(ctx)
+	load, meter, payers := s.newLoad(), s.newMeter(ctx), s.beginReceiving(ctx)
+	defer payers.finish()
 	injecting := background(func() { s.inject(timed) })
-	metering := background(func() { meter.run(timed, load) })
+	metering := background(func() { meter.run(timed, load, payers) })
 	var benched *float64
 	watching := background(func() { benched = s.watchBench(timed) })
 	comparison := s.beginComparison(ctx)
@@ -188,6 +188,7 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	replacing := background(func() { s.replace(timed, &tending) })
 
 	load.run(timed)
+	payers.awaitPayments(timed)
 	sleepUntil(timed, s.start.Add(s.Scenario.Duration))
 	<-replacing
 	for _, n := range s.newcomers {
@@ -216,7 +217,8 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	if benched != nil {
 		part.HonestBenched = []float64{*benched}
 	}
-	part.Summaries = s.examineRecords(ctx, load.askers)
+	part.Summaries = s.examineRecords(ctx, load.askers, payers.toAudit())
+	s.tell("the records are checked")
 	comparison.finish()
 	s.seeOff(ctx)
 
@@ -227,6 +229,7 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
+	part.Watches = payers.finish()
 	part.Findings = s.checker.Findings()
 	s.write(func(b *logbook) {
 		part.Notes, part.Outages, part.Restarts, part.Laggards = slices.Clone(b.Notes), b.Outages, slices.Clone(b.Restarts), comparison.laggards
