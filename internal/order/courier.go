@@ -75,6 +75,12 @@ func (p *promising) holds(at position, tx []byte) bool {
 	return p.hashes[maphash.Bytes(promisingSeed, tx)]
 }
 
+// hasBlock reports whether this node has accepted a round's proposal.
+func (c *courier) hasBlock(at position) bool {
+	block := c.promising.Load()
+	return block != nil && block.at == at
+}
+
 func newCourier(c *Comet) *courier {
 	return &courier{Comet: c, wake: make(chan struct{}, 1), changes: rate.NewLimiter(1, 2), askers: map[int]position{}}
 }
@@ -151,7 +157,7 @@ func (c *courier) askProposers(was, at position) {
 
 func (c *courier) offer(now moment, txs []waiting, before map[txID]int64) (after map[txID]int64) {
 	first := now.turn()
-	if now.step > cstypes.RoundStepPropose {
+	if now.step > cstypes.RoundStepPropose || c.hasBlock(now.position) {
 		first++ // This turn's block is made.
 	}
 	further, block := c.reach.beyond(now.turn(), txs), c.promising.Load()

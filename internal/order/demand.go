@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 )
 
 // A proposer may leave out what it likes, and that costs most entries only a turn. But one that is
@@ -16,7 +18,7 @@ import (
 //
 // An honest proposer must always be able to satisfy every honest voter, or liars could halt the log.
 //
-//   - It has what they have. They passed each demand on ahead of their votes, and still do at the next height.
+//   - It has what they have. They passed each demand on as they voted, and still do at the next height. One that is slower than the votes costs a round.
 //   - It has room. Each member may demand only a share of a block. One that signs more is owed nothing
 //     at that height, and the demand that shows it is passed on like the others.
 //   - Nobody asks what the entries say, since nodes that are at different blocks could differ on that.
@@ -115,7 +117,7 @@ func (g *gossip) demand() {
 	defer g.mu.Unlock()
 	height, ds := g.open.height, g.open.demands
 	r := g.chain.at(height)
-	if !g.servesIn(r) {
+	if !g.servesIn(r) || g.isAboutToMoveOn() {
 		return
 	}
 	for _, w := range g.pool.urgent() {
@@ -131,6 +133,13 @@ func (g *gossip) demand() {
 			g.wakePeers()
 		}
 	}
+}
+
+// isAboutToMoveOn reports whether this node is voting on a block, in step with its peers. An entry that
+// comes now has been passed over by nobody, and its demand can travel with the next block.
+// The caller holds mu.
+func (g *gossip) isAboutToMoveOn() bool {
+	return g.courier.hasBlock(g.at) && !slices.ContainsFunc(g.peers, func(p *peer) bool { return p.at.height > g.at.height })
 }
 
 // Weed takes the urgency from entries that are stale, if there are more than this member may demand. They stay on offer.
@@ -234,8 +243,8 @@ func (g *gossip) admitDemand(p *peer, f frame) (news bool, err error) {
 		return false, nil
 	}
 	ds.add(id, f, r.demandShare(), p)
-	// One for the open height is worth no packet of its own: it leaves with the next, and so ahead of any vote.
-	if height < g.open.height {
+	// One that comes before this node votes is worth no packet of its own: it leaves with the next, and with that vote at the latest.
+	if height < g.open.height || g.progress.get().step >= cstypes.RoundStepPrevote {
 		signal(g.sieve.wake)
 	}
 	return true, nil

@@ -95,7 +95,7 @@ func newShelf(height int64) *shelf {
 	return &shelf{
 		height: height, seen: map[itemID]*item{}, blocks: map[int32]*proposed{}, fresh: map[mesh.Key]int{},
 		shown: map[majority]bool{}, voted: map[voterSlot]bool{}, turnout: map[slot]int{}, demands: newDemands(),
-		telling: telling{tallied: map[slot]bool{}, rows: map[voteHead][]byte{}},
+		telling: telling{tallied: map[poll]bool{}, rows: map[voteHead][]byte{}},
 	}
 }
 
@@ -221,11 +221,12 @@ func (g *gossip) shelve(f frame) {
 
 // shelveVote is reserve for a vote.
 func (g *gossip) shelveVote(v *types.Vote) *item {
-	it := g.reserve(v.Height, g.idOfVote(packVote(v)))
+	packed := packVote(v)
+	it := g.reserve(v.Height, g.idOfVote(packed))
 	if place := slotOf(v); it != nil && !g.open.voted[place] {
 		g.open.voted[place] = true
 		g.open.turnout[place.slot]++
-		g.count(v)
+		g.count(packed)
 	}
 	if g.open.turnout[slot{g.at.height, g.at.round, cmtproto.PrevoteType}] >= g.chain.at(g.at.height).supermajority() {
 		g.callLast()

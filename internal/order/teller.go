@@ -26,14 +26,24 @@ import (
 // hasTellers reports whether some members are not each other's peers. Otherwise gossip is the shorter way.
 func (r *roster) hasTellers() bool { return r.size() > usualPeers+1 }
 
-// tellerOf returns the member that collects a vote, if any does.
-func (r *roster) tellerOf(v *types.Vote) (member int, ok bool) {
-	return r.proposer(position{v.Height, v.Round}.turn()), r.hasTellers() && !v.BlockID.IsZero()
+// A poll is the votes of one step that go to one teller.
+type poll struct {
+	slot
+	teller int
+}
+
+// pollOf gives votes for no block to the next proposer, since this round's is most likely dead.
+func (r *roster) pollOf(h voteHead) poll {
+	turn := h.at.turn()
+	if h.isForNothing() {
+		turn++
+	}
+	return poll{slot{h.at.height, h.at.round, cmtproto.SignedMsgType(h.choice[0])}, r.proposer(turn)}
 }
 
 // telling is a shelf's part in that. The gossip's mutex guards it.
 type telling struct {
-	tallied map[slot]bool
+	tallied map[poll]bool
 	rows    map[voteHead][]byte // of the votes for which this node is the teller
 	kept    []*item             // shelved, but not yet among the items
 	keptFor slot                // the latest step of those
@@ -50,12 +60,14 @@ func tallyFrame(r *roster, at position, key ed25519.PrivateKey, votes []byte) fr
 
 // tell sends this node's own vote to its teller, if it has one, and returns when peers are to get it. The caller holds mu.
 func (g *gossip) tell(v *types.Vote, f frame) haste {
-	teller, ok := g.chain.at(v.Height).tellerOf(v)
-	if !ok {
+	r := g.chain.at(v.Height)
+	poll := r.pollOf(packVote(v).voteHead)
+	way := g.courier.route(poll.teller)
+	if !r.hasTellers() || way.owesAnswer() {
 		return atOnce
 	}
-	if !g.open.tallied[slotOf(v).slot] {
-		g.courier.route(teller).send(f)
+	if !g.open.tallied[poll] {
+		way.send(f)
 	}
 	return keptBack
 }
@@ -66,10 +78,10 @@ func (g *gossip) admitTold(link *mesh.Link, f frame) (news bool, err error) {
 	if err != nil || v.Height != g.progress.get().height {
 		return false, err
 	}
-	if teller, ok := g.chain.at(v.Height).tellerOf(v); !ok || teller != g.cfg.Self {
+	packed := packVote(v)
+	if !g.isTeller(packed.voteHead) {
 		return false, nil
 	}
-	packed := packVote(v)
 	votes, err := g.noteVotes(&peer{link: link}, []packedVote{packed})
 	if len(votes) > 0 {
 		g.told.add(brought{packed.voteHead, votes, link, time.Now()})
@@ -78,16 +90,20 @@ func (g *gossip) admitTold(link *mesh.Link, f frame) (news bool, err error) {
 	return len(votes) > 0, err
 }
 
+func (g *gossip) isTeller(h voteHead) bool {
+	r := g.chain.at(h.at.height)
+	return r.hasTellers() && r.pollOf(h).teller == g.cfg.Self && g.servesIn(r)
+}
+
 // count adds a validator's first vote in a step to this node's tally, if it is the teller. The caller holds mu.
-func (g *gossip) count(v *types.Vote) {
-	r, s, step := g.chain.at(v.Height), g.open, slotOf(v).slot
-	if teller, ok := r.tellerOf(v); !ok || teller != g.cfg.Self || !g.servesIn(r) || s.tallied[step] {
+func (g *gossip) count(p packedVote) {
+	if !g.isTeller(p.voteHead) {
 		return
 	}
-	p := packVote(v)
+	r, s := g.chain.at(p.at.height), g.open
 	s.rows[p.voteHead] = append(s.rows[p.voteHead], p.row[:]...)
 	if rows := s.rows[p.voteHead]; len(rows) == r.supermajority()*rowBytes {
-		s.tallied[step] = true
+		s.tallied[r.pollOf(p.voteHead)] = true
 		g.shelve(tallyFrame(r, p.at, g.cfg.Key, slices.Concat(p.choice[:], rows)))
 	}
 }
@@ -102,14 +118,14 @@ func (g *gossip) admitTally(p *peer, f frame) (news bool, err error) {
 	if !fresh {
 		return false, err
 	}
-	r, step := g.chain.at(at.height), slot{at.height, at.round, cmtproto.SignedMsgType(body[0])}
+	r := g.chain.at(at.height)
 	packed, err := rowsIn(at, body, p.packed)
 	switch {
-	case err != nil || !types.IsVoteTypeValid(step.Step):
+	case err != nil || !types.IsVoteTypeValid(cmtproto.SignedMsgType(body[0])):
 		return false, errMalformed
-	case !r.keys[r.proposer(at.turn())].VerifySignature(signedTally(r, at, body), signature):
+	case !r.keys[r.pollOf(packed[0].voteHead).teller].VerifySignature(signedTally(r, at, body), signature):
 		return false, errForged
-	case !g.shelveTally(step, f):
+	case !g.shelveTally(r.pollOf(packed[0].voteHead), f):
 		return false, nil
 	}
 	runtime.Gosched() // so that it leaves ahead of the check
@@ -127,14 +143,14 @@ func (g *gossip) admitTally(p *peer, f frame) (news bool, err error) {
 	return true, nil
 }
 
-// shelveTally reports whether a tally is the first of its step, at the open height.
-func (g *gossip) shelveTally(step slot, f frame) bool {
+// shelveTally reports whether a tally is the first of its poll, at the open height.
+func (g *gossip) shelveTally(p poll, f frame) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.open.height != step.Height || g.open.tallied[step] {
+	if g.open.height != p.Height || g.open.tallied[p] {
 		return false
 	}
-	g.open.tallied[step] = true
+	g.open.tallied[p] = true
 	g.shelve(f)
 	return true
 }

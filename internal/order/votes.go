@@ -34,6 +34,8 @@ type voteHead struct {
 	choice [choiceBytes]byte
 }
 
+func (h voteHead) isForNothing() bool { return h.choice == [choiceBytes]byte{h.choice[0]} }
+
 // packVote takes a vote that is well formed.
 func packVote(v *types.Vote) (p packedVote) {
 	p.at = position{v.Height, v.Round}
@@ -58,7 +60,7 @@ func (r *roster) unpackVote(p packedVote) (*types.Vote, error) {
 		Type: cmtproto.SignedMsgType(p.choice[0]), Height: p.at.height, Round: p.at.round, Timestamp: time.Unix(when.Seconds, int64(when.Nanos)).UTC(),
 		ValidatorAddress: r.set.Validators[place].Address, ValidatorIndex: int32(place), Signature: p.row[rowBytes-ed25519.SignatureSize:],
 	}
-	if p.choice != [choiceBytes]byte{p.choice[0]} {
+	if !p.isForNothing() {
 		hashes := p.choice[choiceBytes-2*sha256.Size:]
 		v.BlockID.Hash = slices.Clip(hashes[:sha256.Size])
 		v.BlockID.PartSetHeader = types.PartSetHeader{Total: binary.BigEndian.Uint32(p.choice[1:]), Hash: hashes[sha256.Size:]}
