@@ -265,7 +265,7 @@ func usable(k kind, of, round int32) bool {
 	switch k {
 	case kindVote:
 		return of-1 <= round // The next round's votes pull a laggard along.
-	case kindPolka, kindCommit:
+	case kindPolka, kindCommit, kindTally:
 		return of <= round
 	default:
 		return of == round
