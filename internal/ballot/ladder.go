@@ -49,10 +49,19 @@ func (l Ladder) From(seats int) Ladder {
 	return l
 }
 
+// UpTo returns the rungs of at most so many seats.
+func (l Ladder) UpTo(seats int) Ladder {
+	rungs := 0
+	for rungs < len(l) && l[rungs].Seats <= seats {
+		rungs++
+	}
+	return l[:rungs]
+}
+
 // ReachedBy reports whether some seats reach the bar on any rung.
 func (l Ladder) ReachedBy(seats Set) bool {
 	all := seats.Len()
-	return slices.ContainsFunc(l, func(r Rung) bool { return all >= r.Bar && seats.Below(r.Seats) >= r.Bar })
+	return all > 0 && slices.ContainsFunc(l, func(r Rung) bool { return all >= r.Bar && seats.Below(r.Seats) >= r.Bar })
 }
 
 // Ladders are all the bars of one draw.

@@ -64,6 +64,9 @@ func (k *View) Hearings() []*Hearing { return slices.Collect(k.hearings.all) }
 // Undrawn counts the hearings that a payer has called, and that await their seals.
 func (k *Kernel) Undrawn(payer string) int { return k.undrawnOf[payer] }
 
+// IsOfEarlierEpoch reports whether a hearing's draw is. Only then can any of its seats be void.
+func (k *Kernel) IsOfEarlierEpoch(h *Hearing) bool { return h.epoch != k.epoch() }
+
 // Void reports whether a validator has lost its say in a hearing.
 func (k *Kernel) Void(h *Hearing, v record.Validator) bool { return k.void(v, h.epoch) }
 

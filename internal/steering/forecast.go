@@ -136,16 +136,12 @@ type sum struct{ seats, agreed, dissented, hidden, expected, doubted int }
 
 func (c *sum) extend(v *survey, t *count.Tally, seats int) {
 	for ; c.seats < seats; c.seats++ {
-		switch stance := v.stances[c.seats]; {
-		case t.Leading.Has(c.seats):
-			c.agreed++
-		case stance == answered:
-			c.dissented++
-		case stance == doubted:
-			c.doubted++
-		case stance <= hidden:
-			c.expected, c.hidden = c.expected+1, c.hidden+oneIf(stance == hidden)
-		}
+		stance, leads := v.stances[c.seats], oneIf(t.Leading.Has(c.seats))
+		c.agreed += leads
+		c.dissented += oneIf(stance == answered) &^ leads
+		c.doubted += oneIf(stance == doubted) &^ leads
+		c.expected += oneIf(stance <= hidden) &^ leads
+		c.hidden += oneIf(stance == hidden) &^ leads
 	}
 }
 

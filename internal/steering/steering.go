@@ -44,7 +44,8 @@ type Steering struct {
 	is       state
 	plans    plans
 	now      certificate.Moment
-	anyQueue bool // in this block, some validator says that its model has one
+	anyQueue bool   // in this block, some validator says that its model has one
+	hindered []bool // in this block, by validator
 
 	// The rest is room to work in, and holds nothing from one look at a hearing to the next.
 	latest      survey
@@ -112,6 +113,7 @@ func (s *Steering) Change(settings Settings, newKeys []record.Validator) {
 func (s *Steering) Steer() {
 	s.now = s.k.Now()
 	leavers := s.callRoll()
+	s.noteHindered()
 	s.resume()
 	for group := range slices.Chunk(s.due(&leavers), prefetch.Group) {
 		hearings := make([]*kernel.Hearing, 0, prefetch.Group)

@@ -31,6 +31,7 @@ type survey struct {
 	stopped  int // and those of them that have stopped trying
 	queued   int // seats that have yet to commit, and say that their models have a queue
 	behind   int // seats whose validators are only behind the log
+	heard    int // see [heardFrom]; -1 until it is needed
 	nextDue  Clock
 	putOff   Clock  // until when this look has put a call off, or 0
 	awaits   uint64 // see [plan]
@@ -46,45 +47,69 @@ func (v *survey) mixed() (n int) {
 	return n
 }
 
-// survey returns one that holds until the next is made.
+// usualStances are those of seats that have no trouble and are in time, by their stages.
+var usualStances = [...]stance{kernel.Called: awaited, kernel.Committed: hidden, kernel.Closed: hidden, kernel.Revealed: answered}
+
+// unlimited is a time allowed that can be added to any moment.
+const unlimited = never / 2
+
+// survey returns one that holds until the next is made. Stages follow no pattern that a processor could predict, so it takes the usual seat by tables.
 func (s *Steering) survey(h *kernel.Hearing, p *plan) *survey {
 	v, seats := &s.latest, h.Seats()
-	*v = survey{Hearing: h, stances: slices.Grow(v.stances[:0], seats)[:seats], nextDue: never}
-	toCommit, toReveal := s.timeToCommit(h, p), s.timeToReveal()
-	heard := -1 // until it is needed
+	*v = survey{Hearing: h, stances: slices.Grow(v.stances[:0], seats)[:seats], heard: -1}
+	allowed := [...]Clock{kernel.Called: s.timeToCommit(h, p), kernel.Committed: unlimited, kernel.Closed: s.timeToReveal(), kernel.Revealed: unlimited}
+	isUnusual := allowed[kernel.Called] > record.LongTask || s.k.IsOfEarlierEpoch(h)
+	nextDue, awaits, unclosed := never, uint64(0), 0
 	for i := range v.stances {
 		seat := h.Seat(i)
-		if seat.Revealed() {
-			v.stances[i] = answered
-			v.count[answered]++
-			continue
+		stance, due := usualStances[seat.Stage], seat.Since+allowed[seat.Stage]
+		if isUnusual || s.hindered[seat.Validator] || seat.Trouble != record.Well || s.now.Clock >= due {
+			stance, due = s.reconsider(v, seat, due)
 		}
-		stance, due := hidden, never
-		switch {
-		case s.trouble(h, seat) != record.Well:
-			stance = away
-			v.behind += oneIf(seat.Trouble == record.Well && s.behind(h, seat.Validator))
-			v.excuses += oneIf(seat.Trouble != record.Well)
-			v.stopped += oneIf(seat.Trouble != record.Well && seat.Trouble != record.Slow)
-		case seat.Closed():
-			due = seat.Since + toReveal
-		case !seat.Committed():
-			if heard < 0 && s.now.Clock >= seat.Since+toCommit {
-				heard = heardFrom(h)
-			}
-			stance, due = awaited, s.commitmentDue(h, seat, toCommit, heard)
-		}
-		if stance != away && s.now.Clock >= due {
-			stance = silent
-		} else if stance != away {
-			v.nextDue, v.awaits = min(v.nextDue, due), v.awaits|bitOf(seat.Validator)
-		}
-		v.queued += oneIf(s.anyQueue && s.hasQueue(h, seat))
-		v.unclosed += oneIf(seat.Committed() && !seat.Closed())
+		nextDue, awaits = min(nextDue, due), awaits|bitOf(seat.Validator)*uint64(oneIf(stance <= hidden))
+		unclosed += oneIf(seat.Stage == kernel.Committed)
 		v.stances[i] = stance
 		v.count[stance]++
 	}
+	if nextDue >= unlimited {
+		nextDue = never
+	}
+	v.nextDue, v.awaits, v.unclosed = nextDue, awaits, unclosed
 	return v
+}
+
+// reconsider returns the stance of a seat that may not be a usual one, and when that will change unless it answers.
+func (s *Steering) reconsider(v *survey, seat kernel.Seat, due Clock) (stance, Clock) {
+	h := v.Hearing
+	if seat.Revealed() {
+		return answered, never
+	}
+	v.queued += oneIf(s.anyQueue && s.hasQueue(h, seat))
+	if s.trouble(h, seat) != record.Well {
+		v.behind += oneIf(seat.Trouble == record.Well && s.behind(h, seat.Validator))
+		v.excuses += oneIf(seat.Trouble != record.Well)
+		v.stopped += oneIf(seat.Trouble != record.Well && seat.Trouble != record.Slow)
+		return away, never
+	}
+	if !seat.Committed() {
+		if v.heard < 0 && s.now.Clock >= due {
+			v.heard = heardFrom(h)
+		}
+		due = s.commitmentDue(h, seat, due-seat.Since, v.heard)
+	}
+	if s.now.Clock >= due {
+		return silent, never
+	}
+	return usualStances[seat.Stage], due
+}
+
+// noteHindered finds the validators whose seats a survey must reconsider in this block.
+func (s *Steering) noteHindered() {
+	s.hindered = s.hindered[:0]
+	for i := range s.is.Validators {
+		v := &s.is.Validators[i]
+		s.hindered = append(s.hindered, v.Away || v.Health.Backlog > record.Labouring)
+	}
 }
 
 // heardFrom counts the seats that have committed, or have said why not.

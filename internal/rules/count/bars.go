@@ -39,10 +39,10 @@ func (b *Bars) pass(agreed, answered ballot.Set, needsSure bool) Tally {
 		return t
 	}
 	passes := func(r ballot.Rung) bool {
-		return r.Seats <= b.Called && agreed.Below(r.Seats) >= r.Bar && b.Diverse(agreed, r.Seats)
+		return agreed.Below(r.Seats) >= r.Bar && b.Diverse(agreed, r.Seats)
 	}
-	t.Sure = t.decideAt(b.Ladders.Sure.From(b.LeastSeats), passes)
-	if t.Sure || t.decideAt(t.Needs, passes) {
+	t.Sure = b.decideAt(&t, b.Ladders.Sure.From(b.LeastSeats), passes)
+	if t.Sure || b.decideAt(&t, t.Needs, passes) {
 		t.State, t.Leader = Passed, agreed.First()
 	}
 	return t
@@ -50,15 +50,15 @@ func (b *Bars) pass(agreed, answered ballot.Set, needsSure bool) Tally {
 
 // split reports whether both sides have more seats, on some rung, than liars and slips could give one side of a clear question.
 func (b *Bars) split(t *Tally, answered ballot.Set) bool {
-	return t.decideAt(b.Ladders.Split, func(r ballot.Rung) bool {
+	return b.decideAt(t, b.Ladders.Split, func(r ballot.Rung) bool {
 		agreed := t.Agreed.Below(r.Seats)
-		return r.Seats <= b.Called && min(agreed, answered.Below(r.Seats)-agreed) >= r.Bar
+		return min(agreed, answered.Below(r.Seats)-agreed) >= r.Bar
 	})
 }
 
-// decideAt notes the first rung of a ladder that is reached, and reports whether there is one.
-func (t *Tally) decideAt(l ballot.Ladder, reached func(ballot.Rung) bool) bool {
-	i := slices.IndexFunc(l, reached)
+// decideAt notes the first rung of a ladder that has been called and is reached, and reports whether there is one.
+func (b *Bars) decideAt(t *Tally, l ballot.Ladder, reached func(ballot.Rung) bool) bool {
+	i := slices.IndexFunc(l.UpTo(b.Called), reached)
 	if i >= 0 {
 		t.Rung = l[i]
 	}

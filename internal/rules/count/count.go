@@ -92,9 +92,14 @@ var noVote = Vote{Waits: true}
 func (h *Hearing) propose(answered ballot.Set) (Tally, *Vote) {
 	best, bestVote := h.open(nil, h.Old != nil && h.Old.NeedsSure), &noVote
 	tried, ruled := append(make([]bool, 0, usualVotes), make([]bool, len(h.Votes))...), make([]int, 0, usualVotes)
-	for i, v := range h.Votes {
-		ruled = append(ruled, make([]int, max(v.Ruling+1-len(ruled), 0))...)
-		ruled[v.Ruling] += int(h.giving[1+i])
+	backing := append(make([]int, 0, usualVotes), make([]int, len(h.Votes))...)
+	for i := range h.Votes {
+		ruling := h.Votes[i].Ruling
+		ruled = append(ruled, make([]int, max(ruling+1-len(ruled), 0))...)
+		ruled[ruling] += int(h.giving[1+i])
+		if h.mayBack(i, i) {
+			backing[i] = int(h.giving[1+i])
+		}
 	}
 	floor, most, bestIndex := ballot.Strictness{}.Floor(answered.Len()), 0, 0
 	tooFew := 0 // So many seats have failed to pass an answer, and a ruling that has no more need not be tried.
@@ -104,7 +109,7 @@ func (h *Hearing) propose(answered ballot.Set) (Tally, *Vote) {
 			continue
 		}
 		tried[index] = true
-		if support := h.support(index); support < floor { // It cannot pass, so its seats are needed only if it stays the best.
+		if support := h.support(index, backing); support < floor { // It cannot pass, so its seats are needed only if it stays the best.
 			tooFew = max(tooFew, support)
 			if support > most {
 				most, bestIndex, bestVote = support, index, vote
@@ -138,11 +143,11 @@ func (h *Hearing) agreeing(vote int) ballot.Set {
 	return h.seatsWith(func(i int) bool { return near[i] && h.mayBack(i, vote) })
 }
 
-// support counts the seats that [Hearing.agreeing] would return, and looks at none of them.
-func (h *Hearing) support(vote int) (seats int) {
+// support counts the seats that [Hearing.agreeing] would return, given how many may back a new answer with each vote.
+func (h *Hearing) support(vote int, backing []int) (seats int) {
 	for i, isNear := range h.Near(vote) {
-		if isNear && h.mayBack(i, vote) {
-			seats += int(h.giving[1+i])
+		if more := seats + backing[i]; isNear { // In this form it takes no branch.
+			seats = more
 		}
 	}
 	return seats

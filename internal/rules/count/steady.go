@@ -40,7 +40,7 @@ func (h *Hearing) ConfirmSplit(t *Tally, compare func(seat int) Change) {
 	sure := h.Ladders.Sure.From(h.LeastSeats)
 	switch {
 	case changed > max(t.Revealed/seatsToAChange, 1):
-	case t.decideAt(sure, func(r ballot.Rung) bool { return r.Seats <= h.Called && steady.Below(r.Seats) >= r.Bar }):
+	case h.decideAt(t, sure, func(r ballot.Rung) bool { return steady.Below(r.Seats) >= r.Bar }):
 		t.State, t.Confirmed = Split, true
 	case t.State == Open && !h.everyone() && steady.Len() > t.Leading.Len():
 		t.Leading, t.NeedsSure, t.Needs = steady, true, sure
