@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
 )
 
@@ -72,6 +73,13 @@ func (k *Counter) Begin(q *Question, c *contract.Case, h *Hearing, roster *Roste
 		k.old = &ruledVote{Ruled: ruled, resolved: ruled.Answer, reported: outcome.Reported}
 		in.Old = new(k.plain(k.old))
 	}
+}
+
+// PrefetchBars fetches what it takes to count a hearing that has no votes.
+func (k *Counter) PrefetchBars() {
+	prefetch.Value(&k.h)
+	prefetch.Value(&k.places)
+	prefetch.Value(&k.input)
 }
 
 // Clear has a counter forget its hearing, so that it can serve another.

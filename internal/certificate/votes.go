@@ -124,3 +124,10 @@ func (h *Hearing) PrefetchVotes() {
 	prefetch.List(h.said)
 	prefetch.List(h.packed)
 }
+
+// PrefetchAdoption fetches what [Hearing.Adopt] writes.
+func (h *Hearing) PrefetchAdoption() {
+	prefetch.Value(&h.Votes)
+	prefetch.Value(&h.said)
+	prefetch.Value(&h.packed)
+}

@@ -9,6 +9,7 @@ import "github.com/tallyhall/tallyhall/internal/prefetch"
 func fetchDraws(visits []*visit) {
 	for _, v := range visits {
 		prefetch.Value(&v.hearing.seating)
+		prefetch.Value(&v.hearing.firstDrawn)
 	}
 	for _, v := range visits {
 		prefetch.List(v.hearing.order[:v.hearing.Seats()])
@@ -19,9 +20,10 @@ func fetchDraws(visits []*visit) {
 func fetchCounts(visits []*visit) {
 	for _, v := range visits {
 		h := v.hearing
-		prefetch.Value(&h.is.Record)
-		prefetch.Value(&h.is.Origin.Parent)
-		prefetch.Value(&h.matter.Case)
+		if v.reveals > 0 {
+			prefetch.Value(&h.is.Record)
+			prefetch.Value(&h.matter.Case)
+		}
 		if q := h.first(); q != nil {
 			prefetch.Value(&q.attendance)
 		}
@@ -56,7 +58,7 @@ func fetchSeats(visits []visit) {
 			prefetch.Value(&h.seating)
 			prefetch.Value(&h.is.Record.Seats)
 			if v.reveals > 0 {
-				prefetch.Value(&h.is.Record)
+				h.is.Record.PrefetchAdoption()
 				prefetch.Value(&h.is.Bill.Reports)
 			}
 		}
@@ -97,33 +99,64 @@ func (h *Hearing) fetchSeat(v *vote) {
 func Prefetch(hearings []*Hearing) {
 	for _, h := range hearings {
 		prefetch.Value(&h.seating)
-		prefetch.Value(&h.is)
+		prefetch.Value(&h.is.Record)
+		prefetch.Value(&h.is.Parked)
 	}
 	for _, h := range hearings {
 		prefetch.List(h.steps)
-		prefetch.List(h.order)
-		prefetch.List(h.gists)
+		prefetch.List(h.order[:h.Seats()])
 		prefetch.List(h.is.Record.Accounts)
-		prefetch.Value(&h.is.Origin.Asker.Limits)
-		prefetch.Value(h.first())
+		if q := h.first(); q != nil {
+			q.fetchPatience()
+		}
+		if h.Seats() == 0 || !h.Awaited() {
+			prefetch.Value(&h.is.Origin)
+		}
 	}
 	for _, h := range hearings {
 		if q := h.first(); q != nil {
 			prefetch.Value(&q.counter.tallied)
 			prefetch.Value(&q.counter.tally)
-			for _, a := range h.is.Record.Accounts {
-				prefetch.Value(a.Explanation)
-			}
+		} else {
+			prefetch.List(h.gists)
+		}
+		if h.Seats() == 0 || !h.Awaited() {
+			prefetch.Value(&h.is.Origin.Asker.Limits)
 		}
 	}
 	for _, h := range hearings {
 		switch q := h.first(); {
 		case q == nil:
+		case h.Seats() == 0:
+			q.counter.PrefetchBars()
 		case !q.counter.isOf(h), q.counter.tally.State.Decided():
-			prefetch.Value(q.counter)
-			prefetch.Value(q.asked)
-			prefetch.List(h.is.Record.Seats)
-			prefetch.List(h.is.Bill.Reports)
+			h.fetchVerdict(q)
 		}
+	}
+}
+
+// fetchPatience fetches what every look reads of a question. That is under half of it.
+func (q *Question) fetchPatience() {
+	r := &q.is.Record
+	prefetch.Value(&q.attendance)
+	prefetch.Value(&r.Contract)
+	prefetch.Value(&r.Limits)
+	prefetch.Value(&r.Appeals)
+	prefetch.Value(&r.Asked)
+	prefetch.Value(&r.Reheard)
+	prefetch.Value(&q.is.Turn)
+	prefetch.Value(&q.is.KeptWaiting)
+}
+
+func (h *Hearing) fetchVerdict(q *Question) {
+	prefetch.Value(q)
+	prefetch.Value(q.counter)
+	prefetch.Value(q.asked)
+	prefetch.Value(&h.is.Bill)
+	prefetch.List(h.gists)
+	prefetch.List(h.is.Record.Seats)
+	prefetch.List(h.is.Bill.Reports)
+	for _, a := range h.is.Record.Accounts {
+		prefetch.Value(a.Explanation)
 	}
 }

@@ -37,6 +37,8 @@ type seating struct {
 	hush     Hush
 
 	touched, inMemory, takesLinks bool
+	isAppeal, onWordings          bool
+	due                           certificate.Clock
 	validators                    int32 // who could be seated
 	slot                          int
 	copy                          *certificate.Hearing // of its record, until that changes
@@ -99,8 +101,15 @@ func (k *Kernel) call(r certificate.Hearing, o origin, asked *contract.Case, sha
 		k.unshare(earlier)
 	}
 	h.waiting = h.firstAsked[:0]
+	h.noteOrigin()
 	k.enter(h, asked)
 	return h
+}
+
+// noteOrigin copies what every look asks of a hearing's origin. That never changes.
+func (h *Hearing) noteOrigin() {
+	o := &h.is.Origin
+	h.isAppeal, h.onWordings, h.due = o.Stage > 0, o.Parent != nil, max(o.Due, h.Called().Clock)
 }
 
 // enter puts a hearing in memory.

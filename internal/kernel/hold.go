@@ -74,7 +74,7 @@ func (k *Kernel) callTry(q *Question, last *Hearing, r *certificate.Round) {
 }
 
 // Due returns when a hearing's seats may first be called. Only a try in a hold has to wait for that.
-func (h *Hearing) Due() certificate.Clock { return max(h.is.Origin.Due, h.Called().Clock) }
+func (h *Hearing) Due() certificate.Clock { return h.due }
 
 // unreadLinks names those that a question's last appeal did without, if they could have changed the payment.
 func (q *Question) unreadLinks() string {

@@ -51,7 +51,7 @@ func InTurn(jobs int, do func(job int)) {
 func (k *Kernel) Rehearse(vs *Votes, workers Workers) { k.rehearse(vs, k.is.Now.Height+1, workers) }
 
 func (k *Kernel) rehearse(vs *Votes, height uint64, workers Workers) {
-	const visitsInAJob = 8 * prefetch.Group
+	const visitsInAJob = 4 * prefetch.Group
 	k.endRehearsal()
 	visits := k.rehearsal.visits
 	for first, next := 0, 1; next <= len(vs.rows); next++ {
@@ -98,8 +98,10 @@ func (k *View) rehearseVisits(group []visit, height uint64) {
 	counted := slices.DeleteFunc(found, func(v *visit) bool { return v.reveals == 0 && !v.endsHush() })
 	fetchCounts(counted)
 	for _, v := range counted {
-		v.open(height)
-		v.count()
+		if v.reveals > 0 || v.hearing.needsCount() {
+			v.open(height)
+			v.count()
+		}
 	}
 }
 
@@ -135,6 +137,8 @@ func (v *visit) endsHush() bool {
 	return v.commits >= max(v.hearing.hush.Commits, 1) || v.reveals >= max(v.hearing.hush.Reveals, 1)
 }
 
+func (h *Hearing) needsCount() bool { return h.Awaited() && !h.first().counter.isOf(h) }
+
 // count rules on the votes that are new, for the hearing's first question. No ration keeps that one from being counted.
 func (v *visit) count() {
 	h := v.hearing
@@ -159,9 +163,6 @@ func (v *visit) count() {
 
 func (v *visit) countFor(q *Question) {
 	h := v.hearing
-	if v.reveals == 0 && q.counter.isOf(h) {
-		return
-	}
 	c := q.counting()
 	c.Expect(h.revealed, v.list.Said)
 	for i := range v.votes {

@@ -82,6 +82,7 @@ func (saved *savedHearing) restore(idle slabs) *Hearing {
 		return n
 	}
 	r, seats := &h.is.Record, int(next())
+	h.noteOrigin()
 	idle.reserve(h, seats)
 	var numbers rowNumbers
 	for i := range seats {

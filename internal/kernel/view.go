@@ -109,10 +109,10 @@ func (h *Hearing) Order(seats int) []record.Validator {
 }
 
 // Appeal reports whether it hears one.
-func (h *Hearing) Appeal() bool { return h.is.Origin.Stage > 0 }
+func (h *Hearing) Appeal() bool { return h.isAppeal }
 
 // OnWordings reports whether it weighs texts, and not the subject itself.
-func (h *Hearing) OnWordings() bool { return h.is.Origin.Parent != nil }
+func (h *Hearing) OnWordings() bool { return h.onWordings }
 
 // Subject returns what it is about.
 func (h *Hearing) Subject() contract.Subject { return h.is.Origin.Subject }

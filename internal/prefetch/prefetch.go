@@ -7,7 +7,7 @@ package prefetch
 import "unsafe"
 
 // Group is how many things are worth fetching at once.
-const Group = 16
+const Group = 32
 
 const (
 	lineBytes = 64
