@@ -26,6 +26,7 @@ type Counter struct {
 	revealed int           // the seats in input that have a vote
 	earlier  *earlierCount // once it has been needed
 	found    contract.Answer
+	draft    draft
 
 	// room holds the lists of a usual hearing, which then lie in one piece of memory.
 	room struct {
@@ -304,14 +305,10 @@ func (k *Counter) Find(r *Round) error {
 		k.findOld(r)
 		return nil
 	}
-	t, leader := k.asCase.Template(), k.voteOf(r.Count.Leader)
-	answer := t.WithSpan(leader.Shown, r.Began)
-	if e := r.explanation(); e != nil {
-		answer = t.Reworded(answer, e.Wording)
-	}
-	k.found = k.asCase.Resolve(k.withText(answer, r))
+	leader, draft := k.voteOf(r.Count.Leader), k.draftOf(r)
+	k.found = k.asCase.Resolve(k.withText(draft.answer, r))
 	r.Answer, r.Reported = k.found.JSON(), leader.reported
-	r.Ruling, r.Ranges = k.commonestRuling(r.Count.Agreed, leader.Ruling), k.ranges(r.Count.Agreed)
+	r.Ruling, r.Ranges = k.commonestRuling(r.Count.Agreed, leader.Ruling), draft.ranges
 	if leader.Earlier != nil {
 		r.Rulings = append(slices.Clip(leader.Earlier), r.Ruling)
 	}

@@ -10,6 +10,7 @@
 //	hearing.go   a draw and its seats
 //	votes.go     their distinct votes
 //	count.go     ruling on those votes, for package count
+//	draft.go     wording what a count finds, before its block is decided
 //	steady.go    comparing them with those of the split that they follow
 //	articles.go  which articles an answer rests on, and an appeal reads
 //	hold.go      an appeal's wait for a link that is down

@@ -5,6 +5,23 @@ import "github.com/tallyhall/tallyhall/internal/prefetch"
 // A hearing gets its votes in a dozen blocks, and has left the processor's caches each time. So the kernel fetches what a
 // group of hearings will need, one depth of pointers at a time. Nothing here changes any outcome. See journal/counting-ahead.md for what it gains.
 
+// fetchBeginnings fetches what it takes to begin the counts of some hearings.
+func fetchBeginnings(hearings []*Hearing) {
+	for _, h := range hearings {
+		prefetch.Value(&h.seating)
+		prefetch.Value(&h.is.Record)
+	}
+	for _, h := range hearings {
+		prefetch.Value(h.first())
+	}
+	for _, h := range hearings {
+		if q := h.first(); q != nil {
+			prefetch.Value(q.asked)
+			q.counter.PrefetchBars()
+		}
+	}
+}
+
 // fetchDraws fetches what it takes to find the seats of some votes.
 func fetchDraws(visits []*visit) {
 	for _, v := range visits {

@@ -2,11 +2,14 @@ package kernel
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/prefetch"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/rules/count"
 )
 
 // A rehearsal is the costly part of taking a block's votes: finding their seats, opening them, ruling on them and counting them.
@@ -48,10 +51,23 @@ func InTurn(jobs int, do func(job int)) {
 }
 
 // Rehearse readies the next block's votes for [Kernel.Take]. It may run beside those who only look. If other votes are taken, only time is lost.
-func (k *Kernel) Rehearse(vs *Votes, workers Workers) { k.rehearse(vs, k.is.Now.Height+1, workers) }
+func (k *Kernel) Rehearse(vs *Votes, workers Workers) {
+	k.rehearse(vs, k.is.Now.Height+1, workers)
+	latest := sort.Search(len(k.undrawn), func(i int) bool { return k.undrawn[i].is.Record.Draw.Height == k.is.Now.Height })
+	share(workers, k.undrawn[latest:], beginCounts)
+}
+
+// share has workers go through a list, a few groups at a time.
+func share[T any](workers Workers, all []T, do func(group []T)) {
+	const inAJob = 4 * prefetch.Group
+	workers((len(all)+inAJob-1)/inAJob, func(job int) {
+		for group := range slices.Chunk(all[job*inAJob:min((job+1)*inAJob, len(all))], prefetch.Group) {
+			do(group)
+		}
+	})
+}
 
 func (k *Kernel) rehearse(vs *Votes, height uint64, workers Workers) {
-	const visitsInAJob = 4 * prefetch.Group
 	k.endRehearsal()
 	visits := k.rehearsal.visits
 	for first, next := 0, 1; next <= len(vs.rows); next++ {
@@ -60,11 +76,7 @@ func (k *Kernel) rehearse(vs *Votes, height uint64, workers Workers) {
 		}
 	}
 	k.rehearsal, vs.rehearsedBy = rehearsal{vs, height, k.epoch(), visits}, k
-	workers((len(visits)+visitsInAJob-1)/visitsInAJob, func(job int) {
-		for group := range slices.Chunk(visits[job*visitsInAJob:min((job+1)*visitsInAJob, len(visits))], prefetch.Group) {
-			k.rehearseVisits(group, height)
-		}
-	})
+	share(workers, visits, func(group []visit) { k.rehearseVisits(group, height) })
 }
 
 func (k *Kernel) hasRehearsed(vs *Votes) bool {
@@ -78,7 +90,7 @@ func (k *Kernel) endRehearsal() {
 }
 
 // rehearseVisits fills in some that have only their votes.
-func (k *View) rehearseVisits(group []visit, height uint64) {
+func (k *Kernel) rehearseVisits(group []visit, height uint64) {
 	found := make([]*visit, 0, prefetch.Group)
 	for i := range group {
 		group[i].hearing = k.hearings.get(group[i].votes[0].hearing)
@@ -101,6 +113,7 @@ func (k *View) rehearseVisits(group []visit, height uint64) {
 		if v.reveals > 0 || v.hearing.needsCount() {
 			v.open(height)
 			v.count()
+			v.draft(k.rehearsal.votes.batches)
 		}
 	}
 }
@@ -178,6 +191,34 @@ func (v *visit) countFor(q *Question) {
 	v.hasTally = v.endsHush() && !h.takesLinks // The articles that seats name have yet to be added up.
 	if v.hasTally {
 		c.tally = c.TallyOf(h.revealed + v.reveals)
+	}
+}
+
+// draft words the answer of a count that has passed.
+func (v *visit) draft(batches []record.Verified) {
+	if !v.hasTally || v.question.counter.tally.State != count.Passed {
+		return
+	}
+	accounts := append(make([]certificate.Account, 0, certificate.MostOffered), v.hearing.is.Record.Accounts...)
+	for i := range v.votes {
+		vote := &v.votes[i]
+		if vote.place == 0 || !vote.hasMore {
+			continue
+		}
+		if e := batches[vote.batch].Reveals[vote.index].Explanation; e.Fits() {
+			accounts = append(accounts, certificate.Account{Seat: int(vote.seat), Explanation: e})
+		}
+	}
+	v.question.counter.Draft(v.question.counter.tally, accounts)
+}
+
+// beginCounts readies the counters of some hearings that await their draws.
+func beginCounts(hearings []*Hearing) {
+	fetchBeginnings(hearings)
+	for _, h := range hearings {
+		if h.Awaited() {
+			h.first().Tally()
+		}
 	}
 }
 

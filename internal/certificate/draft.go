@@ -1,0 +1,46 @@
+package certificate
+
+import (
+	"bytes"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/rules/count"
+)
+
+// A draft is the costly part of what a round finds.
+//
+// Invariant: each part is kept beside all that it was made from, and serves only those. So a draft changes when the work is done, and nothing else.
+type draft struct {
+	from   wordedFrom
+	answer contract.Answer
+
+	agreed ballot.Set
+	ranges []byte
+}
+
+type wordedFrom struct {
+	shown       contract.Answer
+	began       contract.Span
+	explanation *record.Explanation
+}
+
+// Draft does part of [Counter.Find] early, for a tally that has passed, and the accounts that its hearing will probably have.
+func (k *Counter) Draft(t count.Tally, accounts []Account) {
+	k.draftOf(&Round{Hearing: &Hearing{Accounts: accounts}, Count: CountOf(t), Began: spanOf(t)})
+}
+
+func (k *Counter) draftOf(r *Round) *draft {
+	d, t := &k.draft, k.asCase.Template()
+	if from := (wordedFrom{k.voteOf(r.Count.Leader).Shown, r.Began, r.explanation()}); from != d.from {
+		d.from, d.answer = from, t.WithSpan(from.shown, from.began)
+		if from.explanation != nil {
+			d.answer = t.Reworded(d.answer, from.explanation.Wording)
+		}
+	}
+	if !bytes.Equal(d.agreed, r.Count.Agreed) {
+		d.agreed, d.ranges = r.Count.Agreed, k.ranges(r.Count.Agreed)
+	}
+	return d
+}
