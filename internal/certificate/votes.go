@@ -60,9 +60,6 @@ func (l *VoteList) Take(t *contract.Template, vote record.Vote) int {
 		if err != nil {
 			return 0
 		}
-		if l.Said == nil {
-			l.Said = make([]Said, 0, usualVotes)
-		}
 		l.Said = append(l.Said, said)
 	} else if len(vote) != 1 || vote[0]>>l.offered != 0 {
 		return 0
@@ -111,10 +108,10 @@ func (h *Hearing) Said(t *contract.Template) []Said {
 	return all
 }
 
-// Unpack makes [Hearing.Said] quick again, after a hearing has been decoded.
-func (h *Hearing) Unpack(t *contract.Template) {
+// Unpack makes [Hearing.Said] quick again, after a hearing has been decoded. The hearing keeps the room, and its clones do not.
+func (h *Hearing) Unpack(t *contract.Template, room []Said) {
 	if h.Offered == nil {
-		h.said = h.Said(t)
+		h.said = append(room, h.Said(t)...)
 	}
 }
 

@@ -259,13 +259,16 @@ func (o *origin) links() (cited, relied []string) {
 
 func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 	if v := h.order[seat]; k.host.Serves(v) && !k.void(v, h.epoch) {
-		k.out.Duties = append(k.out.Duties, h.duty(seat, kind))
+		if h.served == nil {
+			h.served = new(h.matter)
+		}
+		k.out.Duties = append(k.out.Duties, h.duty(seat, kind, h.served))
 	}
 }
 
-func (h *Hearing) duty(seat int, kind DutyKind) Duty {
+func (h *Hearing) duty(seat int, kind DutyKind, m *Matter) Duty {
 	step := &h.steps[seat]
-	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: &h.matter, Payer: h.is.Bill.Payer, Guests: h.is.Guests, Known: h.is.Known, Spare: step.asked.has(isSpare), Explain: step.asked.has(toExplain)}
+	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: m, Payer: h.is.Bill.Payer, Guests: h.is.Guests, Known: h.is.Known, Spare: step.asked.has(isSpare), Explain: step.asked.has(toExplain)}
 	duty.TextOnly = step.asked.has(textOnly)
 	duty.Commitment, duty.Hidden = h.is.Record.Seats[seat].Commitment, bytes.Clone(h.hidden(seat))
 	if kind == Explain {
@@ -309,7 +312,7 @@ func (k *View) Duties(v record.Validator) (duties []Duty) {
 	for _, h := range k.Hearings() {
 		if seat, seated := k.seatOf(h, v); seated {
 			if kind, owes := h.owed(seat); owes {
-				duties = append(duties, h.duty(seat, kind))
+				duties = append(duties, h.duty(seat, kind, new(h.matter)))
 			}
 		}
 	}

@@ -15,10 +15,12 @@ type Hearing struct {
 	seating
 	firstDrawn [32]record.Validator // room for order
 	firstGists [6]gist
+	firstSaid  [6]certificate.Said
 
 	is     hearingState
 	matter Matter
-	caller string // the payer that called it, until it is drawn
+	served *Matter // a copy for its duties, which outlive it
+	caller string  // the payer that called it, until it is drawn
 
 	named   map[*ballot.Ladders]*certificate.Naming // as of so many counts
 	namedAt int
@@ -96,7 +98,9 @@ func (k *Kernel) draw() certificate.Draw {
 func (k *Kernel) call(r certificate.Hearing, o origin, asked *contract.Case, shared bool) *Hearing {
 	k.is.LastHearing++
 	r.ID, r.Called = k.is.LastHearing, k.is.Now
-	h := &Hearing{is: hearingState{Record: r, Origin: o, Shared: shared}}
+	h := k.spareHearings.take()
+	*h = Hearing{}
+	h.is.Record, h.is.Origin, h.is.Shared = r, o, shared
 	if earlier := k.shared[r.Subject]; shared && earlier != nil {
 		k.unshare(earlier)
 	}
@@ -121,7 +125,7 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 	h.describe(asked)
 	k.hearings.add(h)
 	h.slot = k.slots.take()
-	r.Unpack(h.template)
+	r.Unpack(h.template, h.firstSaid[:0])
 	if !h.OnWordings() {
 		h.gists = appendGists(h.gists, r.Said(h.template), func(int) (unknown contract.Answer) { return unknown })
 	}
@@ -246,7 +250,7 @@ func (k *Kernel) Seal(height uint64, seed record.Digest) {
 		draw.Seed, k.undrawn = draw.SeedFrom(seed), k.undrawn[1:]
 		k.undrawnOf[h.caller]--
 		h.matter.Draw = *draw
-		h.copy = nil
+		h.copy, h.served = nil, nil
 		k.touch(h)
 	}
 }

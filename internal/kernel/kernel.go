@@ -18,6 +18,7 @@
 //	read.go      sorting and hashing a block's votes, beside the kernel
 //	rehearse.go  ruling on them and counting them before their block is decided
 //	rows.go      how seats lie in memory
+//	recycle.go   using memory again
 //	fetch.go     reading memory ahead of its use
 //	effects.go   duties, notices, and why a question got no answer
 //	pace.go      how much one block takes up, of what has waited and of costly counts
@@ -113,13 +114,15 @@ type Kernel struct {
 	out       Effects
 
 	// And this only saves allocations, or waiting for memory.
-	left      []*Hearing // in this block, for the rest of which they keep their slabs
-	told      []*Hearing // by the last [Kernel.Touched]
-	slabs     slabs
-	counters  []*counter // that no question has
-	packing   []byte
-	rehearsal rehearsal
-	slots     slots
+	left          []*Hearing // in this block, for the rest of which they keep their slabs
+	told          []*Hearing // by the last [Kernel.Touched]
+	slabs         slabs
+	spareCounters spare[counter]
+	spareHearings spare[Hearing]
+	taken         []*Question // by the last [Kernel.take]
+	packing       []byte
+	rehearsal     rehearsal
+	slots         slots
 }
 
 type state struct {
@@ -157,12 +160,7 @@ func (k *Kernel) Begin(now certificate.Moment) {
 		panic(fmt.Sprintf("kernel: blocks must come in order, and time must pass: got %v after %v", now, k.is.Now))
 	}
 	k.is.Now, k.spent = now, spent{}
-	for _, h := range k.left {
-		k.slabs.release(h)
-		k.slots.release(h.slot)
-	}
-	clear(k.left)
-	k.left = k.left[:0]
+	k.recycleHearings()
 }
 
 // End finishes a block. Its records have all counted before any window closes.

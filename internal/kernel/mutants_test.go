@@ -131,7 +131,7 @@ var mutants = map[string][5]string{
 	"a primary site has twins":               {"contract/twins.go", " || t.primary != nil", "", "contract", "Twin"},
 	"every vote is the first one's twin":     {"certificate/count.go", "return k.places[said.Twin]", "return k.places[0]", "certificate", "Twins"},
 	"a pad is of another hearing":            {"kernel/votes.go", "h.is.Record.Voter(v.from).Pad", "record.Voter{Draw: h.is.Record.Draw.Seed, Hearing: h.ID() + 1, Validator: v.from}.Pad", "hall", "Stories"},
-	"a counter keeps its last question":      {"kernel/question.go", "c.reset()", "", "hall", "Stories"},
+	"a counter keeps its last question":      {"kernel/recycle.go", "c.reset()", "", "hall", "Stories"},
 	"a slab has two hearings":                {"kernel/rows.go", "h.is.Bill.Reports = nil, nil, nil", "h.is.Bill.Reports = h.is.Record.Seats, h.steps, nil", "kernel", "Slab"},
 	"a place names no article":               {"kernel/votes.go", "h.is.Known, v.salt)", "nil, v.salt)", "hall", "HidingOrPlanting"},
 	"a rehearsal serves any terms":           {"certificate/foresight.go", "f.asCase == c && ", "", "hall", "Stories"},

@@ -145,7 +145,7 @@ func (k *Kernel) welcome(h *Hearing, q *Question) {
 
 func (k *Kernel) attach(h *Hearing, q *Question) {
 	if q.counter == nil {
-		q.counter = k.newCounter()
+		q.counter = k.spareCounters.take()
 	}
 	q.hearing, q.priced, q.price, q.counter.hasTally, h.waiting = h, 0, 0, false, append(h.waiting, q)
 }
@@ -157,25 +157,6 @@ type counter struct {
 	tallied         int  // the hearing's counts, as of which the tally is
 	tally           count.Tally
 	certificate.Counter
-}
-
-const mostIdleCounters = 1 << 12
-
-func (k *Kernel) newCounter() (c *counter) {
-	last := len(k.counters) - 1
-	if last < 0 {
-		return new(counter)
-	}
-	c, k.counters = k.counters[last], k.counters[:last]
-	return c
-}
-
-// recycleCounter takes back a counter, unless its question has kept it.
-func (k *Kernel) recycleCounter(q *Question, c *counter) {
-	if q.counter != c && len(k.counters) < mostIdleCounters {
-		c.reset()
-		k.counters = append(k.counters, c)
-	}
 }
 
 func (c *counter) reset() {
