@@ -78,8 +78,8 @@ func (k *Counter) Begin(q *Question, c *contract.Case, h *Hearing, roster *Roste
 
 // PrefetchBars fetches what it takes to count a hearing that has no votes.
 func (k *Counter) PrefetchBars() {
-	prefetch.Value(&k.h)
-	prefetch.Value(&k.places)
+	prefetch.Line(&k.h)
+	prefetch.Line(&k.places)
 	prefetch.Value(&k.input)
 }
 

@@ -124,7 +124,7 @@ func (h *Hearing) PrefetchVotes() {
 
 // PrefetchAdoption fetches what [Hearing.Adopt] writes.
 func (h *Hearing) PrefetchAdoption() {
-	prefetch.Value(&h.Votes)
-	prefetch.Value(&h.said)
-	prefetch.Value(&h.packed)
+	prefetch.Line(&h.Votes)
+	prefetch.Line(&h.said)
+	prefetch.Line(&h.packed)
 }

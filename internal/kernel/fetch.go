@@ -39,7 +39,7 @@ func fetchCounts(visits []*visit) {
 		h := v.hearing
 		if v.reveals > 0 {
 			prefetch.Value(&h.is.Record)
-			prefetch.Value(&h.matter.Case)
+			prefetch.Line(&h.matter.Case)
 		}
 		if q := h.first(); q != nil {
 			prefetch.Value(&q.attendance)
@@ -48,7 +48,7 @@ func fetchCounts(visits []*visit) {
 	for _, v := range visits {
 		h, q := v.hearing, v.hearing.first()
 		if q != nil {
-			prefetch.Value(&q.counter.tallied)
+			prefetch.Line(&q.counter.tallied)
 		}
 		if v.reveals == 0 {
 			continue
@@ -73,10 +73,10 @@ func fetchSeats(visits []visit) {
 	for i := range visits {
 		if v, h := &visits[i], visits[i].hearing; h != nil {
 			prefetch.Value(&h.seating)
-			prefetch.Value(&h.is.Record.Seats)
+			prefetch.Line(&h.is.Record.Seats)
 			if v.reveals > 0 {
 				h.is.Record.PrefetchAdoption()
-				prefetch.Value(&h.is.Bill.Reports)
+				prefetch.Line(&h.is.Bill.Reports)
 			}
 		}
 		if q := visits[i].question; q != nil {
@@ -96,7 +96,7 @@ func fetchSeats(visits []visit) {
 			prefetch.List(reports[len(reports):min(len(reports)+v.reveals, cap(reports))])
 		}
 		if v.question != nil && v.question.counter != nil {
-			prefetch.Value(&v.question.counter.tallied)
+			prefetch.Line(&v.question.counter.tallied)
 		}
 	}
 }
@@ -105,11 +105,10 @@ func (h *Hearing) fetchSeat(v *vote) {
 	if !v.isSeated {
 		return
 	}
-	prefetch.Value(&h.steps[v.seat])
-	prefetch.Value(&h.is.Record.Seats[v.seat])
-	if v.kind == committing {
-		prefetch.Value(&h.hiddens[v.seat])
-	}
+	prefetch.Line(&h.steps[v.seat])
+	prefetch.Line(&h.is.Record.Seats[v.seat])
+	prefetch.Line(&h.is.Record.Seats[v.seat].Salt)
+	prefetch.Line(&h.hiddens[v.seat])
 }
 
 // Prefetch fetches what a look at each of a group of hearings will read.
@@ -117,7 +116,7 @@ func Prefetch(hearings []*Hearing) {
 	for _, h := range hearings {
 		prefetch.Value(&h.seating)
 		prefetch.Value(&h.is.Record)
-		prefetch.Value(&h.is.Parked)
+		prefetch.Line(&h.is.Parked)
 	}
 	for _, h := range hearings {
 		prefetch.List(h.steps)
@@ -132,7 +131,7 @@ func Prefetch(hearings []*Hearing) {
 	}
 	for _, h := range hearings {
 		if q := h.first(); q != nil {
-			prefetch.Value(&q.counter.tallied)
+			prefetch.Line(&q.counter.tallied)
 			prefetch.Value(&q.counter.tally)
 		} else {
 			prefetch.List(h.gists)
@@ -156,13 +155,13 @@ func Prefetch(hearings []*Hearing) {
 func (q *Question) fetchPatience() {
 	r := &q.is.Record
 	prefetch.Value(&q.attendance)
-	prefetch.Value(&r.Contract)
+	prefetch.Line(&r.Contract)
 	prefetch.Value(&r.Limits)
-	prefetch.Value(&r.Appeals)
-	prefetch.Value(&r.Asked)
-	prefetch.Value(&r.Reheard)
-	prefetch.Value(&q.is.Turn)
-	prefetch.Value(&q.is.KeptWaiting)
+	prefetch.Line(&r.Appeals)
+	prefetch.Line(&r.Asked)
+	prefetch.Line(&r.Reheard)
+	prefetch.Line(&q.is.Turn)
+	prefetch.Line(&q.is.KeptWaiting)
 }
 
 func (h *Hearing) fetchVerdict(q *Question) {

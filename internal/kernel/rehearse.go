@@ -126,7 +126,7 @@ func (k *View) findSeats(v *visit) {
 		seat, seated := k.seatOf(h, vote.from)
 		vote.seat, vote.isSeated, vote.place = uint16(seat), seated, 0
 		if seated {
-			prefetch.Value(&h.steps[seat])
+			prefetch.Line(&h.steps[seat])
 		}
 	}
 }
@@ -140,7 +140,7 @@ func (v *visit) expect(height uint64) {
 			v.commits++
 		case vote.kind == revealing && v.hearing.steps[vote.seat].mayReveal(height):
 			v.reveals++
-			prefetch.Value(&v.hearing.hiddens[vote.seat])
+			prefetch.Line(&v.hearing.hiddens[vote.seat])
 		}
 	}
 }

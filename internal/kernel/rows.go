@@ -76,6 +76,7 @@ const mostShort = 26
 type shortHidden struct {
 	size  uint8
 	bytes [mostShort]byte
+	_     [5]byte // so that none lies across two lines of memory
 }
 
 // set reports whether the vote fits.

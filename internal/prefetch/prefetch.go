@@ -4,7 +4,10 @@
 // So call these in a loop over a group of things, and follow the pointers of those in a later loop. Nothing here changes any outcome.
 package prefetch
 
-import "unsafe"
+import (
+	"runtime"
+	"unsafe"
+)
 
 // Group is how many things are worth fetching at once.
 const Group = 32
@@ -20,6 +23,9 @@ func Value[T any](p *T) {
 		read(unsafe.Pointer(p), unsafe.Sizeof(*p))
 	}
 }
+
+// Line fetches the first byte of something, and so its line. It takes no call, so more of these can wait at once.
+func Line[T any](p *T) { runtime.KeepAlive(*(*byte)(unsafe.Pointer(p))) }
 
 // List fetches the first items of one.
 func List[T any](list []T) {
