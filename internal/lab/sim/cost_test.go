@@ -30,8 +30,8 @@ var (
 // BenchmarkQuestion reports what one replica pays for each question that is asked. The log, the judge and the API are left out.
 // Run it twice with -log: the first time makes the log, and leaves gigabytes in memory that would spoil any measure.
 func BenchmarkQuestion(b *testing.B) {
+	heap.Tune(b.Context(), heap.NodeGrowth, heap.NodeLimit) // first, or the hall would lie in small pages that the log has left
 	log := fullSizeLog(b)
-	heap.Tune(b.Context(), heap.NodeGrowth, heap.NodeLimit)
 	var figures map[string]float64
 	for b.Loop() {
 		figures = log.cost(b, *costFrom, *costUntil)
