@@ -15,10 +15,12 @@ type Hearing struct {
 	seating
 	firstDrawn [32]record.Validator // room for order
 	firstGists [6]gist
+	firstSaid  [6]certificate.Said
 
 	is     hearingState
 	matter Matter
-	caller string // the payer that called it, until it is drawn
+	served *Matter // a copy for its duties, which outlive it
+	caller string  // the payer that called it, until it is drawn
 
 	named   map[*ballot.Ladders]*certificate.Naming // as of so many counts
 	namedAt int
@@ -37,6 +39,8 @@ type seating struct {
 	hush     Hush
 
 	touched, inMemory, takesLinks bool
+	isAppeal, onWordings          bool
+	due                           certificate.Clock
 	validators                    int32 // who could be seated
 	slot                          int
 	copy                          *certificate.Hearing // of its record, until that changes
@@ -94,13 +98,22 @@ func (k *Kernel) draw() certificate.Draw {
 func (k *Kernel) call(r certificate.Hearing, o origin, asked *contract.Case, shared bool) *Hearing {
 	k.is.LastHearing++
 	r.ID, r.Called = k.is.LastHearing, k.is.Now
-	h := &Hearing{is: hearingState{Record: r, Origin: o, Shared: shared}}
+	h := k.spareHearings.take()
+	*h = Hearing{}
+	h.is.Record, h.is.Origin, h.is.Shared = r, o, shared
 	if earlier := k.shared[r.Subject]; shared && earlier != nil {
 		k.unshare(earlier)
 	}
 	h.waiting = h.firstAsked[:0]
+	h.noteOrigin()
 	k.enter(h, asked)
 	return h
+}
+
+// noteOrigin copies what every look asks of a hearing's origin. That never changes.
+func (h *Hearing) noteOrigin() {
+	o := &h.is.Origin
+	h.isAppeal, h.onWordings, h.due = o.Stage > 0, o.Parent != nil, max(o.Due, h.Called().Clock)
 }
 
 // enter puts a hearing in memory.
@@ -112,7 +125,7 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 	h.describe(asked)
 	k.hearings.add(h)
 	h.slot = k.slots.take()
-	r.Unpack(h.template)
+	r.Unpack(h.template, h.firstSaid[:0])
 	if !h.OnWordings() {
 		h.gists = appendGists(h.gists, r.Said(h.template), func(int) (unknown contract.Answer) { return unknown })
 	}
@@ -237,7 +250,7 @@ func (k *Kernel) Seal(height uint64, seed record.Digest) {
 		draw.Seed, k.undrawn = draw.SeedFrom(seed), k.undrawn[1:]
 		k.undrawnOf[h.caller]--
 		h.matter.Draw = *draw
-		h.copy = nil
+		h.copy, h.served = nil, nil
 		k.touch(h)
 	}
 }
