@@ -3,8 +3,8 @@
 // A [Client] knows several nodes and relies on none of them. It asks another
 // when one fails or is slow, always with the same idempotency key. Given the
 // network's id and public key, it believes an acknowledgement or a result only
-// if the network's seal proves it, and a refusal or an open status only if over
-// a third of its nodes give it.
+// if the network's seal proves it, and a refusal or an open status only if the seal
+// does, or over a third of its nodes give it.
 //
 //	q, err := c.Decide(ctx, "kessa-port", "claim-1041", nil)
 //	if err != nil {
@@ -57,10 +57,9 @@ type Config struct {
 	// webhook. Get it from that node's operator or the founders, and not from the node.
 	Validators map[string]int
 
-	// TakeOneWord spares the requests that have over a third of the nodes confirm an open
-	// status, a list or the keeping of a text. It is for tools that audit each node's replies.
-	// Such a read then takes one request, in place of two among 4 nodes or 134 among 400
-	// (journal/bugs/D17-status-backward.md). It is off since one liar is then believed.
+	// TakeOneWord spares the requests that have over a third of the nodes confirm what has no proof, such as a list or the
+	// keeping of a text. It is for tools that audit each node's replies. A page of a list then takes one request,
+	// in place of 134 among 400 (journal/proving-what-is-open.md). It is off since one liar is then believed.
 	TakeOneWord bool
 
 	Patience time.Duration // with one node, before another is asked too; 3 s by default, longer while all receipts are slow, and at most 1 s for an appeal

@@ -41,10 +41,18 @@ func post[T any](c *Client, r *record.Request, path string, body []byte) (*call[
 	if r.Key != "" {
 		header.Set(HeaderKey, r.Key)
 	}
-	return &call[T]{
-		Exchange: Exchange{Op: r.Kind.String(), Key: r.Key},
-		method:   http.MethodPost, path: path, header: header, body: body, write: r,
-	}, nil
+	k := &call[T]{Exchange: Exchange{Op: r.Kind.String(), Key: r.Key}, method: http.MethodPost, path: path, header: header, body: body, write: r}
+	if c.verifier != nil {
+		header.Set(HeaderProve, ProveRefusal)
+		k.refusal = func(p *Problem) (proved bool, err error) {
+			if p.Proof == nil {
+				return false, nil
+			}
+			p.Salt = "" // It would be one node's word.
+			return true, c.verifier.refusal(p, r)
+		}
+	}
+	return k, nil
 }
 
 // adopt checks r and makes it the application's.

@@ -59,13 +59,14 @@ type call[T any] struct {
 	private      bool            // it is signed as a call, if the client has a key
 	hold         time.Duration   // how long an honest node may wait on purpose
 
-	check   func(*T) (proved bool, err error) // nil: believe anything
-	done    func(*T) bool                     // nil: the first reply that is believed will do
-	word    func(*T) string                   // what witnesses must agree on, or "" if it needs none; nil: one node will do
-	heed    func(node int, reply *T)          // sees each reply that is believed, one at a time; may be nil
-	rests   rests                             // that outlast the call; may be nil
-	taken   bool                              // some node has proved its receipt
-	patient bool                              // it waits for busy nodes
+	check   func(*T) (proved bool, err error)       // nil: believe anything
+	refusal func(*Problem) (proved bool, err error) // set if any one node may prove its reply
+	done    func(*T) bool                           // nil: the first reply that is believed will do
+	word    func(*T) string                         // what witnesses must agree on, or "" if it needs none; nil: one node will do
+	heed    func(node int, reply *T)                // sees each reply that is believed, one at a time; may be nil
+	rests   rests                                   // that outlast the call; may be nil
+	taken   bool                                    // some node has proved its receipt
+	patient bool                                    // it waits for busy nodes
 }
 
 // get reads with the client's credentials.
@@ -91,6 +92,11 @@ func (k *call[T]) once(ctx context.Context, c *Client, node int) (*T, error) {
 		if k.check != nil {
 			x.Proved, x.Err = k.check(reply)
 		}
+	}
+	if p, refused := x.Err.(*Problem); refused && k.refusal != nil {
+		var err error
+		p.proved, err = k.refusal(p)
+		x.Err = cmp.Or(err, x.Err)
 	}
 	if k.asks() && x.Proved {
 		c.pace.note(x.Received.Sub(x.Sent))
@@ -293,6 +299,8 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 				// Its receipt is proved, and no refusal can undo that.
 			case StatusCode(o.err) == http.StatusTooManyRequests && (k.patient || len(agreed) > 0):
 				// Two nodes make a 429, and among many witnesses two liars would nearly always be met.
+			case problem != nil && problem.proved:
+				return nil, o.node, problem
 			case problem != nil && (isRefusal(problem) || problem.Status == http.StatusTooManyRequests):
 				if given, needed = refused.addRefusal(problem, o.node), c.toRefuse(problem.Status); given >= needed {
 					return nil, o.node, problem
@@ -301,7 +309,7 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 			if given > 0 {
 				// As many more are asked as have spoken, so one liar costs a call one request.
 				hasty, heard, wanted = 0, max(heard, given), min(given, needed-given-inFlight)
-				if spare == 0 { // Its receipt is proved, so the rest are asked whatever a liar does.
+				if unprovable := o.err == nil && k.refusal == nil; unprovable || spare == 0 { // The rest must be asked whatever a liar does.
 					heard, wanted = needed, needed-given-inFlight
 				}
 				if inFlight >= needed-given+spare { // Enough have been asked, unless some are silent.
@@ -322,15 +330,10 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 }
 
 // urgent reports whether a window is running. An appeal must then soon find a node that is honest and has room for it.
-func (k *call[T]) urgent() bool { return k.appeals() && !k.taken }
-
-func (k *call[T]) appeals() bool { return k.write != nil && k.write.Kind == record.Appeal }
+func (k *call[T]) urgent() bool { return k.write != nil && k.write.Kind == record.Appeal && !k.taken }
 
 // asks reports whether the call submits one question, and returns with its receipt.
 func (k *call[T]) asks() bool { return k.write != nil && k.write.Kind == record.Ask && k.hold == 0 }
-
-// reads reports whether the call reads one question without waiting for it. Its proof takes about as long as a receipt.
-func (k *call[T]) reads() bool { return k.Op == "get" && k.hold == 0 }
 
 // width is how many nodes the call may wait on, before any has replied.
 func (k *call[T]) width() int {
@@ -346,7 +349,7 @@ func (k *call[T]) patience(c *Client, inFlight int) time.Duration {
 		return min(c.cfg.Patience, appealPatience)
 	}
 	first := c.cfg.Patience
-	if k.asks() || k.reads() || k.appeals() {
+	if k.refusal != nil && k.hold == 0 { // Any proof takes about as long as a receipt.
 		first = max(first, c.pace.overdue())
 	}
 	// When several nodes are slow it is the network, and each copy of a request slows it more.

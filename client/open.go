@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
@@ -16,20 +17,20 @@ const HeaderChallenge = "Tallyhall-Challenge"
 
 // An OpenProof shows how a question stood at a sealed height, and that this was after its reader chose a challenge.
 type OpenProof struct {
-	Entry      Proof  `json:"entry" doc:"Of the question."`
+	Entry      Proof  `json:"entry" doc:"Of the question, or that there is none."`
 	Time       Proof  `json:"time" doc:"Of the time at the same height, from which its deadlines follow."`
 	Since      Proof  `json:"since" doc:"Of the digest of challenges, at that height or before."`
 	Challenges []byte `json:"challenges" doc:"Some readers' challenges, of 16 bytes each."`
 }
 
-// answers reports whether the proof has a challenge.
-func (p *OpenProof) answers(challenge record.Challenge) bool {
+// answers checks that the proof has a challenge.
+func (p *OpenProof) answers(challenge record.Challenge) error {
 	for given := range slices.Chunk(p.Challenges, len(challenge)) {
 		if slices.Equal(given, challenge[:]) {
-			return true
+			return nil
 		}
 	}
-	return false
+	return fmt.Errorf("%w: the proof is for another read", ErrBadProof)
 }
 
 // Entered shows an open question, given the payer's window and the claimant's as dates.
@@ -64,7 +65,7 @@ func (q *Question) Proving(p *OpenProof) (Question, error) {
 }
 
 func (q *Question) proving(p *OpenProof, e *record.Entry, at *record.Reading) (Question, error) {
-	if e == nil || at == nil || p.Time.Height != p.Entry.Height {
+	if e == nil || at == nil {
 		return Question{}, fmt.Errorf("%w: the proof is not of an open question", ErrBadProof)
 	}
 	proved := Entered(e, [2]record.Window{at.Window(e.Windows[0]), at.Window(e.Windows[1])})
@@ -79,21 +80,31 @@ func (v *Verifier) Open(q *Question) error {
 	if p == nil {
 		return fmt.Errorf("%w: the question has no proof", ErrBadProof)
 	}
-	var entered, read, since record.Statement
-	for proof, statement := range map[*Proof]*record.Statement{&p.Entry: &entered, &p.Time: &read, &p.Since: &since} {
-		var err error
-		if *statement, err = v.Statement(*proof); err != nil {
-			return err
-		}
-	}
-	if since.Challenges == nil || *since.Challenges != record.ChallengesDigest(p.Challenges) || p.Since.Height > p.Entry.Height {
-		return fmt.Errorf("%w: the question is older than its challenges", ErrBadProof)
+	entered, read, err := v.opened(p)
+	if err != nil {
+		return err
 	}
 	proved, err := q.proving(p, entered.Entry, read.Reading)
 	if err != nil {
 		return err
 	}
 	return sameFields(q, &proved)
+}
+
+// opened returns the statements of a proof's entry and time, if those are no older than its challenges.
+func (v *Verifier) opened(p *OpenProof) (entered, read record.Statement, err error) {
+	since, err := v.Statement(p.Since)
+	if err != nil {
+		return entered, read, err
+	}
+	if since.Challenges == nil || *since.Challenges != record.ChallengesDigest(p.Challenges) || p.Since.Height > p.Entry.Height || p.Time.Height != p.Entry.Height {
+		return entered, read, fmt.Errorf("%w: the proof is older than its challenges", ErrBadProof)
+	}
+	if entered, err = v.Statement(p.Entry); err != nil {
+		return entered, read, err
+	}
+	read, err = v.Statement(p.Time)
+	return entered, read, err
 }
 
 func (w *Windows) equal(other *Windows) bool {
@@ -113,10 +124,14 @@ func (c *Client) challenge(k *call[Question]) {
 		proved, err = check(q)
 		if err != nil || q.OpenProof == nil {
 			return proved, err
-		} else if !q.OpenProof.answers(challenge) {
-			return false, fmt.Errorf("%w: the proof is for another read", ErrBadProof)
 		}
-		err = c.verifier.Open(q)
+		err = cmp.Or(q.OpenProof.answers(challenge), c.verifier.Open(q))
 		return err == nil, err
+	}
+	k.refusal = func(p *Problem) (proved bool, err error) {
+		if p.OpenProof == nil {
+			return false, nil
+		}
+		return true, c.verifier.unknown(p, k.ID, challenge)
 	}
 }

@@ -18,6 +18,11 @@ type Problem struct {
 
 	RetryAfterS int    `json:"retry_after_s,omitempty" doc:"As in Retry-After: the seconds to wait before sending it to this node again. With cap_reached, until the cap lifts by itself."`
 	Salt        string `json:"salt,omitempty" doc:"With idempotency_key_reused, if only the salt of a statement or a reason differs, as it does under another of your keys: the first one. Sign again with it."`
+
+	Proof     *Proof     `json:"proof,omitempty" doc:"Of the status and the code, if a signed write asked for that with Tallyhall-Prove, and the log has refused it for good."`
+	OpenProof *OpenProof `json:"open_proof,omitempty" doc:"That a question has never been asked, if an application's read of it had a challenge."`
+
+	proved bool // one of those has been checked
 }
 
 // A Code says what kind of refusal it is. Codes never change their meaning.

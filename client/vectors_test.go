@@ -37,6 +37,11 @@ type vectors struct {
 	Receipts []*client.Receipt `json:"receipts"`
 	Results  []provedResult    `json:"results"`
 
+	Challenge string            `json:"challenge"`
+	Open      []client.Question `json:"open"`
+	Unknown   provedProblem     `json:"unknown"`
+	Refused   provedProblem     `json:"refused"`
+
 	FalseProofs     []falseProof `json:"false_proofs"`
 	FalsePublicKeys []string     `json:"false_public_keys"`
 }
@@ -45,6 +50,11 @@ type provedResult struct {
 	Seq      uint64          `json:"seq"`
 	Previous uint64          `json:"previous"`
 	Question client.Question `json:"question"`
+}
+
+type provedProblem struct {
+	Of      string         `json:"of"` // a question's id, or a signature of the first request
+	Problem client.Problem `json:"problem"`
 }
 
 type falseProof struct {
@@ -77,6 +87,11 @@ func TestThePublishedVectorsAreWhatThisSDKDoes(t *testing.T) {
 	}
 	for _, r := range v.Results {
 		if err := verifier.Entry(&client.Entry{Seq: r.Seq, Question: r.Question}); err != nil {
+			t.Error(err)
+		}
+	}
+	for _, q := range v.Open {
+		if err := verifier.Open(&q); err != nil {
 			t.Error(err)
 		}
 	}
@@ -144,6 +159,7 @@ func makeVectors(t *testing.T) *vectors {
 		v.Bundle.Requests = append(v.Bundle.Requests, digest.String())
 	}
 	v.prove(n, bound, plain, full, appeal)
+	v.proveOpen(n, plain, full)
 	return v
 }
 
@@ -181,22 +197,7 @@ func (v *vectors) prove(n *network, bound record.Binding, plain, full, appeal *r
 		{Receipt: new(plain.Digest()), Bound: &bound, Until: plain.Until}, {Receipt: new(full.Digest()), Bound: &bound}, {Receipt: new(appeal.Digest())},
 		{Result: undetermined, Seq: 7}, {Result: final, Seq: 9, Previous: 7, Grounds: new(record.Hash("grounds"))},
 	}
-	var leaves []record.Digest
-	for _, statement := range statements {
-		leaves = append(leaves, seal.Leaf(record.Encode(statement)))
-	}
-	const height = 41
-	tree := seal.NewTree(leaves)
-	collector, _ := seal.NewCollector(n.id, n.group)
-	collector.Expect(height, tree.Root())
-	for number, secret := range n.secrets {
-		collector.Add(record.Validator(number), secret.Sign(n.id, height, tree.Root()))
-	}
-	seals, _, _ := collector.Combine(height + 1)
-	proof := func(leaf int) client.Proof {
-		return tree.Prove(height, seals[0].Signature, leaf, record.Encode(statements[leaf]))
-	}
-
+	proof := n.sealAt(41, statements)
 	for leaf, r := range []*record.Request{plain, full, appeal} {
 		v.Receipts = append(v.Receipts, client.ReceiptFor(r, proof(leaf)))
 	}
@@ -220,4 +221,52 @@ func (v *vectors) prove(n *network, bound record.Binding, plain, full, appeal *r
 	spoil("its signature is the point at infinity", func(p *client.Proof) { p.Signature = append([]byte{0xc0}, make([]byte, 47)...) })
 	spoil("its signature is negated", func(p *client.Proof) { p.Signature[0] ^= 0x20 })
 	spoil("it is of a receipt, and not of a result", func(p *client.Proof) { *p = proof(0) })
+}
+
+func (n *network) sealAt(height uint64, statements []record.Statement) (proof func(leaf int) client.Proof) {
+	var leaves []record.Digest
+	for _, statement := range statements {
+		leaves = append(leaves, seal.Leaf(record.Encode(statement)))
+	}
+	tree := seal.NewTree(leaves)
+	collector, _ := seal.NewCollector(n.id, n.group)
+	collector.Expect(height, tree.Root())
+	for number, secret := range n.secrets {
+		collector.Add(record.Validator(number), secret.Sign(n.id, height, tree.Root()))
+	}
+	seals, _, _ := collector.Combine(height + 1)
+	return func(leaf int) client.Proof {
+		return tree.Prove(height, seals[0].Signature, leaf, record.Encode(statements[leaf]))
+	}
+}
+
+// proveOpen seals a challenge, and at the next height two open questions, one that was never asked, and a refusal.
+func (v *vectors) proveOpen(n *network, plain, full *record.Request) {
+	entry := func(r *record.Request) *record.Entry {
+		return &record.Entry{State: record.Result{
+			Question: record.QuestionFor(r.App, r.Key), Request: r.Digest(), Contract: r.Subject, Owner: r.App, Asked: r.Submission(),
+			Bound: record.Binding{Template: "port_closure"}, AskedAt: 1_800_000_000_120,
+		}}
+	}
+	pending, accepted, never := entry(plain), entry(full), record.QuestionFor(plain.App, "never")
+	accepted.State.Position, accepted.State.Award, accepted.State.Answer = 3, 100, []byte(`{"closed":true,"hours":53}`)
+	accepted.Heard, accepted.Overturns = 1, 1
+	accepted.Windows = [2]record.Opening{{Height: 20, Ends: 6000, Left: 2}, {Height: 30, Ends: 9000, Left: 1}}
+	challenges := []byte("another reader's" + "and then our own")
+	since := n.sealAt(38, []record.Statement{{Challenges: new(record.ChallengesDigest(challenges))}})(0)
+	proof := n.sealAt(39, []record.Statement{
+		{Entry: pending}, {Entry: accepted}, {Unknown: &never},
+		{Refusal: &record.Refusal{Request: plain.Digest(), Signature: plain.Signature, Status: 402, Code: string(client.CodeCapReached)}},
+		{Reading: &record.Reading{Unix: 1_800_000_007_000, Clock: 7000, PassedHeight: 35, PassedClock: 7000}},
+	})
+	opened := func(leaf int) *client.OpenProof {
+		return &client.OpenProof{Entry: proof(leaf), Time: proof(4), Since: since, Challenges: challenges}
+	}
+	for leaf := range 2 {
+		q, _ := (&client.Question{Rounds: 1}).Proving(opened(leaf))
+		v.Open = append(v.Open, q)
+	}
+	v.Challenge = hex.EncodeToString(challenges[len(record.Challenge{}):])
+	v.Unknown = provedProblem{never.String(), client.Problem{Status: 404, Code: client.CodeNotFound, OpenProof: opened(2)}}
+	v.Refused = provedProblem{hex.EncodeToString(plain.Signature), client.Problem{Status: 402, Code: client.CodeCapReached, Proof: new(proof(3))}}
 }

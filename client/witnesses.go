@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// Some things have no proof: a refusal, an open status, a list of keys, that a text is
-// kept. A client believes such a word only from more nodes than could be lying.
+// Some things have no proof: a list, some refusals, that a text is kept, and anything while
+// seals have stopped. A client believes such a word only from more nodes than could be lying.
 
 // grudge is how long a node that was shown wrong is asked last.
 const grudge = time.Minute

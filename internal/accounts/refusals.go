@@ -86,6 +86,32 @@ func (b *Books) forgetRefusal(name string) {
 // IsFinal reports whether no later block could take the request under its present signature.
 func (r *Refusal) IsFinal() bool { return r.lasting || r.Covers != 0 }
 
+// Provable reports whether a refusal is final, and is all that the sender needs to hear. If a text
+// conflicts, it may be the same words under another salt, which only their keepers can tell.
+func (r *Refusal) Provable(request *record.Request) bool {
+	conflictsAsText := r.Code == Conflict && request.Text != nil
+	return r.IsFinal() && r.saysNo() && !conflictsAsText
+}
+
+// saysNo reports whether it is about the request, and says more than "not now".
+func (r *Refusal) saysNo() bool { return r.Code != Unsigned && r.Code != Full && r.Code != NoAllowance }
+
+// provable is [Refusal.Provable] for one that has just been given. An appeal that was taken is too late once its question has ended.
+func (b *Books) provable(v *visit, r *Refusal) bool {
+	if !r.saysNo() {
+		return false
+	}
+	noted := *r
+	if before := b.refusedBefore(v); before != nil {
+		noted.Covers = before.Covers
+	}
+	if !noted.Provable(v.Request) {
+		return false
+	}
+	_, _, taken := b.AppealTaken(v.Request)
+	return !taken
+}
+
 // refuseForGood is [Refuse] for what no later block could take.
 func refuseForGood(code RefusalCode, field, format string, args ...any) (Action, *Refusal) {
 	r := refusal(code, field, format, args...)

@@ -17,6 +17,7 @@ type Reply struct {
 	Until    int64             // of an Ask or an Appeal that was taken, if its question is open
 	Accepted bool              // and whether that has an answer
 	Refusal  *Refusal          // nil if it was taken
+	Spent    []byte            // its signature, if a seal is to prove the refusal
 }
 
 // Receipt returns what is sealed for a request that was taken.

@@ -79,6 +79,8 @@ func (b *Books) Take(batch record.Verified, questions Questions) []Reply {
 		replies[i] = Reply{Request: v.digest, Kind: r.Kind, Question: v.question, Refusal: refusal}
 		if refusal == nil {
 			replies[i].Bound = v.bound
+		} else if b.provable(v, refusal) {
+			replies[i].Spent = r.Signature
 		}
 		if refusal == nil && showsQuestion(r.Kind) && r.Until != 0 {
 			if open, accepted := questions.Stands(replies[i].Question); open {

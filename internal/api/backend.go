@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -25,9 +26,12 @@ type Backend interface {
 	// before the call: a nonce made after the call has come back on the log.
 	Sync(context.Context) error
 
-	// Challenge is Sync with a reader's challenge for the nonce. It returns what can
-	// prove an open question to that reader, or nil while no seals are being made.
+	// Challenge is Sync with a reader's challenge for the nonce. It returns what can prove a question to that reader.
+	// While no seals are being made, it returns [ErrNoProof] at once.
 	Challenge(context.Context, record.Challenge, record.QuestionID) (Prover, error)
+
+	// ProveRecent waits for the proof of a refusal. It returns nil if no recent block has that.
+	ProveRecent(context.Context, record.Statement) (*seal.Proof, error)
 
 	// Read lends the hall, and keeps it still until read returns. A question
 	// that the hall has forgotten must already be known to Ended.
@@ -102,8 +106,16 @@ type Backend interface {
 	Health() Health
 }
 
-// A Prover waits for the proof of how a question stands now. It returns nil if that is not open.
-type Prover func(context.Context) (*client.OpenProof, error)
+// A Prover waits for the proofs about one question that are newer than its reader's challenge.
+type Prover interface {
+	// Open proves how the question stands now. It returns nil if that is not open.
+	Open(context.Context) (*client.OpenProof, error)
+	// Unknown proves that it has never been asked.
+	Unknown(context.Context) (*client.OpenProof, error)
+}
+
+// ErrNoProof means that a node can for now give only its own word.
+var ErrNoProof = errors.New("no proof can be made for now")
 
 // An Ended is a question as the archive keeps it.
 type Ended struct {

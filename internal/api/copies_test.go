@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"testing"
 
@@ -24,13 +25,17 @@ func (c countingNode) Submit(ctx context.Context, r *record.Request) (seal.Proof
 	return c.node.Submit(ctx, r)
 }
 
-// Among 400, a client believes a refusal from 134 nodes. Their copies of late appeals were once half of every block.
+// Among 400, a client that asks for no proof believes a refusal from 134 nodes. Their copies of late appeals were once half of every block.
 func TestTheWitnessesOfARefusedAppealCarryNoCopies(t *testing.T) {
 	n, carried := newNetwork(t), new(atomic.Int64)
 	id := n.ask("k")
 	n.urls = nil
 	for _, node := range n.nodes {
-		n.serve(api.New(node.config, countingNode{node, carried}))
+		served := api.New(node.config, countingNode{node, carried})
+		n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.Header.Del(client.HeaderProve)
+			served.ServeHTTP(w, r)
+		}))
 	}
 	for _, step := range []struct {
 		status certificate.Status

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
-	"sync"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -74,10 +72,11 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 	defer cancel()
 	synced := make(chan error, 1)
 	prover := s.proverFor(ctx, want)
+	provesNow := seen.stage == open || want.provesUnknown(ctx)
 	switch {
 	case want.fresh:
 		synced <- nil
-	case want.challenge != nil && seen.stage == open:
+	case want.challenge != nil && provesNow:
 		go func() { _, err := prover(); synced <- err }()
 	default:
 		go func() { synced <- s.sync(ctx) }()
@@ -110,7 +109,7 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 		case !fresh:
 			continue
 		case seen.stage == unknown:
-			return seen, refuse(http.StatusNotFound, "path.id", "no question %s was ever acknowledged; check the id, or ask it again", want.id)
+			return seen, neverAsked(ctx, want, prover)
 		case seen.stage == open:
 			latest = seen
 		}
@@ -127,53 +126,6 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 			return shown, err
 		}
 	}
-}
-
-// proverFor puts a reader's challenge on the log, when what it returns is first called. That gives nil if there is to be no proof.
-func (s *server) proverFor(ctx context.Context, want wish) func() (Prover, error) {
-	return sync.OnceValues(func() (Prover, error) {
-		if want.challenge == nil {
-			return nil, nil
-		} else if err := s.whole(); err != nil {
-			return nil, err
-		}
-		ctx, cancel := context.WithTimeout(ctx, syncLimit)
-		defer cancel()
-		prove, err := s.backend.Challenge(ctx, *want.challenge, want.id)
-		if err != nil {
-			return nil, unsure(err)
-		} else if prove == nil {
-			showsUnsealed(ctx)
-		}
-		return prove, nil
-	})
-}
-
-// withProof returns an open question as it is proved to stand now, if that is wanted and can be. It may have ended since it was seen.
-func withProof(ctx context.Context, seen sighting, prover func() (Prover, error)) (sighting, error) {
-	prove, err := prover()
-	if err != nil {
-		return sighting{}, err
-	} else if prove == nil {
-		return unproved(ctx, seen), nil
-	}
-	proof, err := prove(ctx)
-	if err == nil && proof == nil {
-		return sighting{stage: unsealed}, nil
-	} else if err == nil {
-		seen.question, err = seen.question.Proving(proof)
-	}
-	if err != nil {
-		return sighting{}, unsure(err)
-	}
-	return seen, nil
-}
-
-func unproved(ctx context.Context, seen sighting) sighting {
-	if seen.question.Status != client.Pending { // which a receipt shows
-		showsUnsealed(ctx)
-	}
-	return seen
 }
 
 // look reads a question without waiting. It tries the hall before the archive,

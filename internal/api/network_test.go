@@ -84,7 +84,8 @@ func newNetwork(t testing.TB) *network {
 	}}
 	n.epoch = &epoch.Epoch{Hall: agreed, Validators: slices.Repeat([]epoch.Validator{{Key: public}}, validators)}
 	for v := range record.Validator(2) {
-		node := &node{network: n, register: register.New(registerDepth), leaves: map[leafAt]seal.Proof{}, receipts: map[record.Digest]seal.Proof{}, totals: map[uint64]seal.Proof{}, watchers: map[chan struct{}]bool{}}
+		node := &node{network: n, leaves: map[leafAt]seal.Proof{}, receipts: map[record.Digest]seal.Proof{}, totals: map[uint64]seal.Proof{}, watchers: map[chan struct{}]bool{}}
+		node.register = register.New(registerDepth, func(id record.QuestionID, _ uint64) bool { return node.find(id) >= 0 })
 		books := accounts.Host{Signed: func(r *record.Request, key ed25519.PublicKey) bool { return r.SignedBy(n.config.Network, key) }}
 		node.hall, err = hall.New(agreed, hall.Host{Host: books, Archive: archive{node}, Serves: func(record.Validator) bool { return true }})
 		check(t, err)
@@ -498,26 +499,52 @@ func (n *node) Challenge(_ context.Context, challenge record.Challenge, id recor
 	if n.cutOff {
 		return nil, context.DeadlineExceeded
 	}
-	sealed := func(page *register.Page, below seal.Proof) seal.Proof {
-		return below.Under(n.leaves[leafAt{page.Height, page.Root}])
-	}
 	digest := record.ChallengesDigest(challenge[:])
 	n.append(&record.Batch{Records: record.Records{Challenges: []record.Digest{digest}, Looks: []record.QuestionID{id}}})
 	n.catchUp()
-	since := sealed(n.register.ProveChallenges(digest))
-	return func(context.Context) (*client.OpenProof, error) {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		q := n.hall.Record(id)
-		if q == nil {
-			return nil, nil
-		}
-		page, entry := n.register.Prove(new(view.Entry(n.hall, q)))
-		if page == nil {
-			return nil, errors.New("the register does not have the question as it stands")
-		}
-		return &client.OpenProof{Challenges: challenge[:], Since: since, Entry: sealed(page, entry), Time: sealed(page, page.ProveReading())}, nil
-	}, nil
+	return prover{n, id, challenge, n.sealed(n.register.ProveRecent(record.Statement{Challenges: &digest}))}, nil
+}
+
+func (n *node) sealed(page *register.Page, below seal.Proof) seal.Proof {
+	return below.Under(n.leaves[leafAt{page.Height, page.Root}])
+}
+
+func (n *node) ProveRecent(_ context.Context, statement record.Statement) (*seal.Proof, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if page, below := n.register.ProveRecent(statement); page != nil {
+		return new(n.sealed(page, below)), nil
+	}
+	return nil, nil
+}
+
+type prover struct {
+	*node
+	id        record.QuestionID
+	challenge record.Challenge
+	since     seal.Proof
+}
+
+func (p prover) Open(context.Context) (*client.OpenProof, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if q := p.hall.Record(p.id); q != nil {
+		return p.proof(p.register.Prove(new(view.Entry(p.hall, q))))
+	}
+	return nil, nil
+}
+
+func (p prover) Unknown(context.Context) (*client.OpenProof, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.proof(p.register.ProveRecent(record.Statement{Unknown: &p.id}))
+}
+
+func (p prover) proof(page *register.Page, entry seal.Proof) (*client.OpenProof, error) {
+	if page == nil {
+		return nil, errors.New("the register does not have the question as it stands")
+	}
+	return &client.OpenProof{Challenges: p.challenge[:], Since: p.since, Entry: p.sealed(page, entry), Time: p.sealed(page, page.ProveReading())}, nil
 }
 
 func (n *node) Health() api.Health {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/contract"
 )
 
@@ -26,8 +27,9 @@ const maxFaults = 20
 type problem struct {
 	client.Problem
 	header http.Header
-	final  bool // nobody holds a signature that could undo it: see [unverified]
-	dated  bool // the log has refused one signature, and not the request: see [twiceForBearers]
+	cause  *accounts.Refusal // if it is the hall's
+	final  bool              // nobody holds a signature that could undo it: see [unverified]
+	dated  bool              // the log has refused one signature, and not the request: see [twiceForBearers]
 }
 
 // huma makes its own refusals through this hook. Ours never echo the input.
@@ -157,41 +159,21 @@ func anonymous() *problem {
 	return unauthorised("header.Authorization", need, client.HeaderApp, client.HeaderSignature).coded(client.CodeUnauthenticated)
 }
 
-var refusalStatus = map[accounts.RefusalCode]int{
-	accounts.Forbidden:   http.StatusForbidden,
-	accounts.NotFound:    http.StatusNotFound,
-	accounts.Invalid:     http.StatusUnprocessableEntity,
-	accounts.Conflict:    http.StatusConflict,
-	accounts.TooLate:     http.StatusConflict,
-	accounts.Overtaken:   http.StatusConflict,
-	accounts.NoAllowance: http.StatusTooManyRequests,
-	accounts.Capped:      http.StatusPaymentRequired,
-	accounts.Full:        http.StatusTooManyRequests,
-}
-
 // refused passes on the hall's refusal.
 func refused(r *accounts.Refusal) *problem {
 	if r.Code == accounts.Unsigned { // This node has verified it, so a key has just ended, or a clock is wrong.
 		return unsure(r)
 	}
-	p := refuse(cmp.Or(refusalStatus[r.Code], http.StatusUnprocessableEntity), r.Field, "%s", strings.TrimPrefix(r.Detail, r.Field+": "))
-	switch {
-	case r.Code == accounts.Full && r.Field == "network":
-		p.retryAfter(5 * time.Second).coded(client.CodeOverloaded)
-	case r.Code == accounts.Full:
+	status, code := view.Coded(r)
+	p := refuse(status, r.Field, "%s", strings.TrimPrefix(r.Detail, r.Field+": ")).coded(code)
+	p.cause = r
+	switch r.Code {
+	case accounts.Full:
 		p.retryAfter(5 * time.Second)
-	case r.Code == accounts.Capped:
+	case accounts.Capped:
 		p.retryAfter(r.RetryAfter)
-	case r.Code == accounts.NoAllowance:
+	case accounts.NoAllowance:
 		p.retryAfter(time.Minute)
-	case r.Code == accounts.Forbidden && r.Field == "key":
-		p.coded(client.CodeInsufficientScope)
-	case r.Code == accounts.TooLate:
-		p.coded(client.CodeNotAppealable)
-	case r.Code == accounts.Overtaken:
-		p.coded(client.CodeAnswerChanged)
-	case r.Code == accounts.Conflict && r.Field == client.HeaderKey:
-		p.coded(client.CodeKeyReused)
 	}
 	return p
 }

@@ -29,7 +29,7 @@ func twiceForBearers[T any](ctx context.Context, r *record.Request, try func(*re
 	if p, ok := errors.AsType[*problem](err); ok && p.dated && visitOf(ctx).caller.secret != nil {
 		return try(new(*r))
 	}
-	return reply, err
+	return reply, visitOf(ctx).server.withRefusalProof(ctx, r, err)
 }
 
 // screen turns away what this node should not carry to the log.

@@ -27,8 +27,8 @@ works out every draw, bar and count again. It talks to no node.
 FILE may be - for standard input.
 
 It exits 0 if the file is proved, 3 if what is proved is that the question is
-undetermined, and 5 if the file is not proved. It exits 7 for a true receipt beside
-an answer that is only accepted, since nothing proves that answer. A file that
+undetermined, and 5 if the file is not proved. It exits 7 for the proof of a question
+that was still open, and for a true receipt beside an answer that is only accepted. A file that
 repeats a member, or has one that its kind of reply lacks, is not proved.`,
 		Example: "  tallyhall ask kessa-port --wait final --json > result.json\n  tallyhall verify result.json",
 		Args:    cobra.ExactArgs(1),
@@ -67,6 +67,7 @@ repeats a member, or has one that its kind of reply lacks, is not proved.`,
 type proved struct {
 	Receipt *client.Receipt  `json:"receipt,omitempty"`
 	Result  *client.Question `json:"result,omitempty"`
+	Open    *client.Question `json:"open,omitempty"`
 	Record  *client.Record   `json:"record,omitempty"`
 	older   bool
 
@@ -116,6 +117,9 @@ func verifyQuestion(verifier *client.Verifier, file []byte) (proved, error) {
 	case q.Status.Ended():
 		q.Receipt, p.Result = nil, q
 		return p, verifier.Result(q)
+	case q.OpenProof != nil:
+		q.Receipt, q.Rounds, q.Tokens, q.Parked, q.WaitsBehind, p.Open = nil, 0, client.Tokens{}, nil, nil, q
+		return p, verifier.Open(q)
 	case q.Receipt == nil:
 		return p, errNothingProved
 	}
@@ -136,6 +140,8 @@ func (p proved) outcome() error {
 	switch {
 	case p.Result != nil:
 		return withExitCode(undetermined(p.Result))
+	case p.Open != nil:
+		return exitError{exitHearsay, errors.New("the question in the file had not ended")}
 	case p.hearsay:
 		return exitError{exitHearsay, errors.New("the answer in the file is one node's word")}
 	}
@@ -156,6 +162,8 @@ func (p proved) tell(out io.Writer, story bool) {
 	}
 	if q := p.Result; q != nil {
 		explain.Printf(out, "proved at height %d: %s on %s is %s", q.Proof.Height, q.ID, q.Contract, explain.Status(q))
+	} else if q := p.Open; q != nil {
+		explain.Printf(out, "no result is proved: at height %d, %s on %s was %s", q.OpenProof.Entry.Height, q.ID, q.Contract, explain.Status(q))
 	} else {
 		explain.Printf(out, "no result is proved: a receipt says nothing of a status or an answer")
 	}

@@ -209,22 +209,27 @@ func structOf(t reflect.Type, within []reflect.Type) appender {
 	return asMap(fields)
 }
 
-// mapKey knows a field with no tag, with omitempty, or with that and keyasint. For any other, empty is nil.
+// mapKey knows a field with no tag, or with omitempty, keyasint or both. For any other, empty is nil.
 func mapKey(f reflect.StructField, tag string) (key []byte, empty func(at unsafe.Pointer) bool) {
 	name := append(cborHead(nil, cborText, uint64(len(f.Name))), f.Name...)
 	switch tag {
 	case "":
-		return name, func(unsafe.Pointer) bool { return false }
+		return name, neverEmpty
 	case ",omitempty":
 		return name, emptiness(f.Type)
 	}
-	digits, numbered := strings.CutSuffix(tag, ",keyasint,omitempty")
+	tag, omitted := strings.CutSuffix(tag, ",omitempty")
+	digits, numbered := strings.CutSuffix(tag, ",keyasint")
 	number, err := strconv.ParseUint(digits, 10, 32)
 	if !numbered || err != nil {
 		return nil, nil
+	} else if !omitted {
+		return cborHead(nil, cborUint, number), neverEmpty
 	}
 	return cborHead(nil, cborUint, number), emptiness(f.Type)
 }
+
+func neverEmpty(unsafe.Pointer) bool { return false }
 
 func asArray(fields []compiledField) appender {
 	return func(to []byte, at unsafe.Pointer) []byte {

@@ -10,14 +10,14 @@ import (
 // hearings. Thousands of questions may share one, and it is then encoded, hashed and stored once for them all.
 // A result holds the digest of the head. A record of earlier rules is all head.
 
-// A Head is a question of some type, without its parts.
+// A Head is a question of some type, without its parts. It is a map where a record of
+// earlier rules is an array, so that a program of those rules says that it does not know this version.
 type Head[Question any] struct {
-	_        struct{} `cbor:",toarray"`
-	Parts    []Digest
-	Question Question
+	Parts    []Digest `cbor:"1,keyasint"`
+	Question Question `cbor:"2,keyasint"`
 }
 
-const headsFirstByte = cborArray | 2
+const headsFirstByte = cborMap | 2
 
 // A Part is one encoded value, with its digest.
 type Part struct {

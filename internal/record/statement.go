@@ -12,9 +12,11 @@ type Statement struct {
 	Total   *Total  `cbor:"5,keyasint,omitempty"`
 
 	// These are in the register of open questions.
-	Entry      *Entry   `cbor:"14,keyasint,omitempty"` // how one stood at this height
-	Reading    *Reading `cbor:"15,keyasint,omitempty"`
-	Challenges *Digest  `cbor:"16,keyasint,omitempty"` // this block had a [ChallengesDigest]
+	Entry      *Entry      `cbor:"14,keyasint,omitempty"` // how one stood at this height
+	Reading    *Reading    `cbor:"15,keyasint,omitempty"`
+	Challenges *Digest     `cbor:"16,keyasint,omitempty"` // this block had a [ChallengesDigest]
+	Unknown    *QuestionID `cbor:"17,keyasint,omitempty"` // none with this id had been asked by this height
+	Refusal    *Refusal    `cbor:"18,keyasint,omitempty"`
 
 	// Seq comes with a Result, and numbers all results in order, from 1.
 	Seq uint64 `cbor:"6,keyasint,omitempty"`
@@ -34,6 +36,15 @@ type Statement struct {
 	Accepted bool  `cbor:"12,keyasint,omitempty"`
 	// Notices comes with a Total, if there have been any since the last sealed height: see [ChainNotice].
 	Notices *Digest `cbor:"10,keyasint,omitempty"`
+}
+
+// A Refusal says that a request is never taken under one signature.
+type Refusal struct {
+	_         struct{} `cbor:",toarray"`
+	Request   Digest
+	Signature []byte
+	Status    int // and Code, as the API tells it
+	Code      string
 }
 
 // A Result is how a question ended.

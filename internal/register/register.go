@@ -5,6 +5,7 @@
 // The tree changes only when a question does, and a read costs other validators nothing but their part of one digest.
 //
 // The tree is bounded. A question that it has no room for is entered again when a validator's batch has a look for it.
+// A page also says which of the questions that its block looked for do not exist, and what that block refused for good.
 // All of this follows from the log, and is the same at every node.
 package register
 
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -25,17 +27,18 @@ const (
 	Depth = 17
 	// A look may read the disk. Validators share so many in a block, and each has at least a few.
 	blockLooks, leastLooks = 1024, 4
-	// recentPages is for how many sealed heights a challenge can still be found.
-	recentPages = 32
+	// recentPages is for how many sealed heights a page is kept.
+	recentPages = 128
 )
 
 // A Register is safe for concurrent use.
 //
 // Invariant: what it has for a question is that question's [view.Entry] as of the latest page, and it has nothing for one that has ended.
 type Register struct {
-	mu    sync.RWMutex
-	ring  *ring
-	pages []*Page // oldest first
+	mu       sync.RWMutex
+	ring     *ring
+	pages    []*Page // oldest first
+	archived Archived
 
 	entry     record.Entry // is encoded from here, so that none needs memory of its own
 	statement record.Statement
@@ -47,19 +50,26 @@ type Page struct {
 	Height uint64
 	Root   record.Digest
 
-	tree    *seal.Tree // over the ring's root, the reading, and the block's challenges
+	tree    *seal.Tree // over the ring's root, the reading, and what is true of this block alone
 	reading []byte
 }
 
 const ringLeaf, readingLeaf = 0, 1
 
+// Archived reports whether a question ended below a height.
+type Archived func(id record.QuestionID, height uint64) bool
+
 // New returns an empty register, with room for two to the power of depth.
-func New(depth int) *Register { return &Register{ring: newRing(depth)} }
+func New(depth int, archived Archived) *Register {
+	return &Register{ring: newRing(depth), archived: archived}
+}
 
 // NeedsSeal reports whether a block must have a page, even if the hall asks for no seal.
 func NeedsSeal(batches []record.Verified, effects *hall.Effects) bool {
 	asks := func(b record.Verified) bool { return len(b.Challenges)+len(b.Looks) > 0 }
-	return len(effects.Ended) > 0 || slices.ContainsFunc(effects.Notices, changesEntry) || slices.ContainsFunc(batches, asks)
+	refuses := func(r accounts.Reply) bool { return r.Spent != nil }
+	changes := len(effects.Ended) > 0 || slices.ContainsFunc(effects.Notices, changesEntry)
+	return changes || slices.ContainsFunc(batches, asks) || slices.ContainsFunc(effects.Replies, refuses)
 }
 
 func changesEntry(n kernel.Notice) bool { return n.Kind != kernel.Parked }
@@ -76,15 +86,20 @@ func (r *Register) Turn(h *hall.Hall, batches []record.Verified, effects *hall.E
 	for _, q := range effects.Ended {
 		r.ring.remove(q.ID)
 	}
+	page := &Page{Height: effects.Now.Height, reading: record.Encode(record.Statement{Reading: new(view.Reading(h))})}
+	leaves := []record.Digest{readingLeaf: seal.Leaf(page.reading)}
 	for i := range effects.Replies {
-		if reply := &effects.Replies[i]; reply.Kind == record.Ask && reply.Refusal == nil {
+		switch reply := &effects.Replies[i]; {
+		case reply.Spent != nil:
+			leaves = append(leaves, r.leaf(record.Statement{Refusal: new(view.Refusal(reply.Request, reply.Spent, reply.Refusal))}))
+		case reply.Kind == record.Ask && reply.Refusal == nil:
 			r.enter(h, reply.Question)
 		}
 	}
-	r.look(h, batches)
-
-	page := &Page{Height: effects.Now.Height, reading: record.Encode(record.Statement{Reading: new(view.Reading(h))})}
-	leaves := []record.Digest{ringLeaf: r.ring.root(), readingLeaf: seal.Leaf(page.reading)}
+	for _, id := range r.look(h, batches, effects) {
+		leaves = append(leaves, r.leaf(record.Statement{Unknown: &id}))
+	}
+	leaves[ringLeaf] = r.ring.root()
 	for _, batch := range batches {
 		for i := range batch.Challenges {
 			leaves = append(leaves, r.leaf(record.Statement{Challenges: &batch.Challenges[i]}))
@@ -96,24 +111,38 @@ func (r *Register) Turn(h *hall.Hall, batches []record.Verified, effects *hall.E
 	return page
 }
 
-func (r *Register) look(h *hall.Hall, batches []record.Verified) {
+// look enters the questions that validators look for, and returns those that were never asked.
+func (r *Register) look(h *hall.Hall, batches []record.Verified, effects *hall.Effects) (unknown []record.QuestionID) {
 	share, used := max(blockLooks/h.Roster().Size(), leastLooks), map[record.Validator]int{}
 	for _, batch := range batches {
 		for _, id := range batch.Looks[:min(len(batch.Looks), share-used[batch.From])] {
 			used[batch.From]++
-			r.enter(h, id)
+			if !r.enter(h, id) && !r.archived(id, effects.Now.Height) {
+				unknown = append(unknown, id)
+			}
 		}
 	}
+	if len(unknown) == 0 {
+		return nil
+	}
+	ended := make(map[record.QuestionID]bool, len(effects.Ended))
+	for _, q := range effects.Ended {
+		ended[q.ID] = true
+	}
+	return slices.DeleteFunc(unknown, func(id record.QuestionID) bool { return ended[id] })
 }
 
-// enter adds a question, if it is open and missing.
-func (r *Register) enter(h *hall.Hall, id record.QuestionID) {
+// enter adds a question that is missing, and reports whether it is open.
+func (r *Register) enter(h *hall.Hall, id record.QuestionID) (open bool) {
 	if r.ring.has(id) {
-		return
+		return true
 	}
-	if q := h.Record(id); q != nil && !q.Limits.Check {
-		r.put(h, q)
+	q := h.Record(id)
+	if q == nil || q.Limits.Check {
+		return false
 	}
+	r.put(h, q)
+	return true
 }
 
 func (r *Register) put(h *hall.Hall, q *certificate.Question) {
@@ -147,9 +176,9 @@ func (r *Register) Prove(entry *record.Entry) (*Page, seal.Proof) {
 	return page, inRing.Under(page.prove(ringLeaf, nil))
 }
 
-// ProveChallenges returns a recent page that has a digest of challenges, or nil, and the way to its root.
-func (r *Register) ProveChallenges(digest record.Digest) (*Page, seal.Proof) {
-	statement := record.Encode(record.Statement{Challenges: &digest})
+// ProveRecent returns the latest page that has a statement about its own block, or nil, and the way to its root.
+func (r *Register) ProveRecent(stated record.Statement) (*Page, seal.Proof) {
+	statement := record.Encode(stated)
 	leaf := seal.Leaf(statement)
 	r.mu.RLock()
 	defer r.mu.RUnlock()

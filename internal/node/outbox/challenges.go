@@ -11,13 +11,16 @@ type Challenges struct {
 	Joined []byte          // may be read once they are back
 }
 
-// Challenge adds a reader's challenge to the next batch.
-func (o *Outbox) Challenge(challenge record.Challenge) (*Challenges, error) {
+// Challenge adds a reader's challenge to the next batch, and any records that are to land with it.
+func (o *Outbox) Challenge(challenge record.Challenge, beside record.Records) (*Challenges, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	n := len(o.challenges)
 	if n*challengesInADigest >= maxWaiting {
 		return nil, ErrFull
+	}
+	if o.waiting.Len() < maxWaiting/2 {
+		o.add(beside)
 	}
 	if n == 0 || len(o.challenges[n-1].Joined) == challengesInADigest*len(challenge) {
 		o.challenges = append(o.challenges, &Challenges{Back: o.fence()})

@@ -19,7 +19,7 @@ const maxUnsealed = 256
 func (r *Replica) jammed() bool { return r.collector.Waiting() >= maxUnsealed }
 
 // longestSealing is more blocks than a seal takes even in an overload.
-const longestSealing = 32
+const longestSealing = 100
 
 func (r *Replica) noteStall(height uint64) {
 	unsealed := r.collector.Unsealed()

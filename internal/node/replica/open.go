@@ -55,3 +55,12 @@ func (r *Replica) Sealed(ctx context.Context, page *register.Page) (seal.Proof, 
 		}
 	}
 }
+
+// archived is for the register, while a root is worked out. If the disk fails, so does that.
+func (r *Replica) archived(id record.QuestionID, height uint64) bool {
+	location, found, err := r.store.Locate(id)
+	if err != nil {
+		_ = r.store.Fail(err)
+	}
+	return found && location.Height < height
+}

@@ -102,7 +102,8 @@ type Applied struct {
 // Open returns the replica as of the store's checkpoint. It reports the duties of self.
 // The store must just have been opened, since the replica takes over its shelf.
 func Open(network record.Network, genesis *home.Genesis, self record.Validator, s *store.Store) (*Replica, error) {
-	r := &Replica{Inspector: NewInspector(network, genesis), Listener: deaf{}, genesis: genesis, store: s, waiters: newWaiters(), register: register.New(register.Depth)}
+	r := &Replica{Inspector: NewInspector(network, genesis), Listener: deaf{}, genesis: genesis, store: s, waiters: newWaiters()}
+	r.register = register.New(register.Depth, r.archived)
 	r.epoch.Store(r.ahead.Load())
 	r.latest.Store(nothingPending(0))
 	r.trees, _ = lru.New[uint64, *seal.Tree](recentTrees) // fails only for a size below 1

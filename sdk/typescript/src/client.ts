@@ -1,7 +1,8 @@
 import { BadProofError, RefusedError, UndeterminedError } from "./errors.js";
 import { Office } from "./office.js";
 import { askInBatches, type RowResult } from "./batch.js";
-import { enough, inFull, Witnesses, type Call } from "./nodes.js";
+import { enough, Witnesses } from "./nodes.js";
+import { believed, read } from "./reading.js";
 import { json, part, Session, type Config, type Envelope } from "./session.js";
 import { digest, questionId, textHash, type Request } from "./signing.js";
 import { beside, witnessedPage } from "./status.js";
@@ -10,40 +11,7 @@ import type * as api from "./types.js";
 import type { Acknowledged, CallOptions, Ended, Final, Open, Question, Reported, Row } from "./types.js";
 import { hasEnded, type Verifier } from "./verifier.js";
 
-/** A node is asked to hold a wait for so many times the patience. It holds none for longer than `longestHold`. */
-const [holdFactor, longestHold] = [10, 120_000];
-
 export type { RowResult };
-
-/** These change too fast for nodes to agree on them. */
-const progress = ["rounds", "tokens", "parked", "waits_behind"];
-
-/** Whatever in an open question can have a deadline for appeals. */
-const windowsOf = (q: Open) => [q, q.windows?.payer, q.windows?.claimant];
-
-/**
- * Returns the word for one read: all of an open question but how its hearing is getting on. Its deadlines drift from
- * block to block, so they need agree only to the minute. Each reply is given the earliest so far, which is safe to appeal by.
- */
-function unproved(): (q: Question) => string | undefined {
-  const earliest = new Map<string, Open>();
-  return (q) => {
-    if (hasEnded(q)) return undefined;
-    const steady = structuredClone(q);
-    for (const w of windowsOf(steady)) if (w?.appealable_until) w.appealable_until = minuteOf(w.appealable_until);
-    const word = inFull(Object.entries(steady).filter(([name]) => !progress.includes(name)));
-    const others = windowsOf(earliest.get(word) ?? q);
-    for (const [i, w] of windowsOf(q).entries()) {
-      const other = others[i]?.appealable_until;
-      if (other && w?.appealable_until && Date.parse(other) < Date.parse(w.appealable_until))
-        w.appealable_until = other;
-    }
-    earliest.set(word, q);
-    return word;
-  };
-}
-
-const minuteOf = (time: string) => String(Math.floor(Date.parse(time) / 60_000));
 
 /** Knows several nodes, and relies on none of them. Every write is safe to repeat. */
 export class Tallyhall extends Office {
@@ -101,7 +69,7 @@ export class Tallyhall extends Office {
       const text_hash = salt && textHash({ words: reason, salt });
       const request = this.#session.adopt({ ...draft, overturns, text_hash });
       const believe = (q: Reported) => ({
-        ...this.#believe(q, id),
+        ...believed(this.#session, q, id),
         receipt: this.verifier.receipt(q.receipt, request),
       });
       const body = json({ reason, salt, links: draft.links, overturns });
@@ -118,35 +86,16 @@ export class Tallyhall extends Office {
     }
   }
 
-  /** Returns a question as it stands. Over a third of the nodes agree on an open one, and none can put off its deadlines. */
-  get(id: string, options?: CallOptions): Promise<Question> {
-    const call = {
-      ...this.#session.reading(`/v1/questions/${part(id)}`),
-      believe: (q: Reported) => this.#believe(q, id),
-      word: unproved(),
-    };
-    return this.#session.nodes.anywhere(call, this.#session.signal(options));
+  /** Returns a question as it stands. An open one is proved to have stood so during the call. */
+  async get(id: string, options?: CallOptions): Promise<Question> {
+    return (await read(this.#session, id, {}, options)).question;
   }
 
   /** Waits until a question has got this far. If it ends with no answer, this throws an UndeterminedError. */
   wait(id: string, until: "final", options?: CallOptions): Promise<Final>;
   wait(id: string, until: api.Until, options?: CallOptions): Promise<Open | Final>;
   async wait(id: string, until: api.Until, options?: CallOptions): Promise<Open | Final> {
-    const hold = Math.min(holdFactor * this.#session.nodes.patience, longestHold);
-    const call: Call<Reported, Question> = {
-      ...this.#session.reading(`/v1/questions/${part(id)}?wait=${until}&timeout=${hold}ms`),
-      hold,
-      patient: true,
-      word: unproved(),
-      believe: (reported) => {
-        const q = this.#believe(reported, id);
-        const early =
-          q.status === "pending" ||
-          (q.status === "accepted" && (until === "final" || (until === "heard" && q.disputed)));
-        return early ? undefined : q;
-      },
-    };
-    const question = await this.#session.nodes.anywhere(call, this.#session.signal(options));
+    const { question } = await read(this.#session, id, { until }, options);
     if (question.status === "undetermined") throw new UndeterminedError(question);
     return question;
   }
@@ -252,14 +201,9 @@ export class Tallyhall extends Office {
   }
 
   async *#list(list: string, filter: object, options?: CallOptions): AsyncGenerator<Reported> {
-    const reread = async (id: string) => {
-      const believe = (q: Reported) => ({ ...q, status: this.#believe(q, id).status });
-      const word = ({ status }: Reported) => (status === "pending" || status === "accepted" ? status : undefined);
-      const call = { ...this.#session.reading(`/v1/questions/${part(id)}`), believe, word };
-      return this.#session.nodes.anywhere(call, this.#session.signal(options));
-    };
-    const read = (path: string) => witnessedPage(this.#session, path, reread, options);
-    yield* this.#session.list<Reported>(list, "questions", filter, options, read);
+    const reread = async (id: string) => (await read(this.#session, id, { onlyStatus: true }, options)).reported;
+    const readPage = (path: string) => witnessedPage(this.#session, path, reread, options);
+    yield* this.#session.list<Reported>(list, "questions", filter, options, readPage);
   }
 
   /** Returns a row's request, and the body that carries it. A statement among the arguments is taken out. */
@@ -283,18 +227,11 @@ export class Tallyhall extends Office {
 
   /** Checks that reported is the question that request asked, with its receipt. */
   #asked(reported: Reported, request: Request): Acknowledged {
-    const question = this.#believe(reported, questionId(request.app, request.key ?? ""));
+    const question = believed(this.#session, reported, questionId(request.app, request.key ?? ""));
     if (question.request !== digest(request) || question.contract !== request.subject) {
       throw new BadProofError("the reply is about another request");
     }
     return { ...question, receipt: this.verifier.receipt(reported.receipt, request) };
-  }
-
-  /** Checks that reported is the question that was meant, and is proved if it claims to have ended. */
-  #believe(reported: Reported, id: string): Question {
-    const question = this.verifier.question(reported);
-    if (question.id !== id) throw new BadProofError(`the reply is about question ${question.id}`);
-    return question;
   }
 }
 

@@ -29,13 +29,17 @@ export interface Load {
   refused: Map<number, RefusedError>;
 }
 
-/** A node's refusal. The client throws one only once enough nodes have given it. */
+/** A node's refusal. The client throws one only once it is proved, or enough nodes have given it. */
 export class RefusedError extends Error {
   override name = "RefusedError";
   /** Set by `create`, when it was given several policies. */
   declare load?: Load;
 
-  constructor(readonly problem: Problem) {
+  constructor(
+    readonly problem: Problem,
+    /** Whether the network's seal proves the status and the code, in place of over a third of the nodes. */
+    readonly proved = false,
+  ) {
     super(`${problem.status} ${problem.title}: ${problem.detail ?? ""}`);
   }
 

@@ -31,6 +31,10 @@ export interface Call<Reply, T> {
   write?: boolean;
   /** A window is running, so it must soon find a node that is honest and has room for it. */
   urgent?: boolean;
+  /** It submits one question, and so shows the network's pace. */
+  asks?: boolean;
+  /** Whether a refusal is proved; it throws if the proof is false. Set if any one node may prove its reply. */
+  proves?(problem: Problem): boolean;
   /** What over a third of the nodes must agree on, if there is something in a reply that no proof covers. */
   word?(result: NoInfer<T>): string | undefined;
   /** Throws if the reply is not to be believed, and returns undefined to ask again. */
@@ -142,7 +146,26 @@ export class Rests {
   }
 }
 
+/** How long a client's latest questions waited for their receipts. */
+class Pace {
+  #latest = new Array<number>(16).fill(0);
+
+  note(milliseconds: number): void {
+    this.#latest = [...this.#latest.slice(1), milliseconds];
+  }
+
+  /**
+   * When a receipt is late even for the network as it is now. A copy sent sooner would only slow the log more.
+   * It follows the quickest quarter, which a third of the nodes cannot hold back.
+   */
+  get overdue(): number {
+    const sorted = [...this.#latest].sort((a, b) => a - b);
+    return Math.min(2 * sorted[sorted.length / 4]!, replyLimit / 2);
+  }
+}
+
 export class Nodes {
+  readonly #pace = new Pace();
   readonly urls: string[];
   /** When each last sent a false proof, or refused what another then did. */
   readonly #doubted = new Map<string, number>();
@@ -199,8 +222,9 @@ export class Nodes {
         signal: attempt.signal,
       });
       const text = await readBounded(response, attempt.signal);
-      if (!response.ok) throw new RefusedError(problemIn(text, response));
-      return call.believe(JSON.parse(text), node);
+      if (response.ok) return call.believe(JSON.parse(text), node);
+      const problem = problemIn(text, response);
+      throw new RefusedError(problem, call.proves?.(problem));
     } finally {
       attempt.end();
     }
@@ -224,10 +248,7 @@ export class Nodes {
     let heard = 0; // the most witnesses that any word has had; so many more may be in flight
     let hasty = 0; // attempts in a row that came back at once, and in vain
     let last: unknown;
-    // When several nodes are slow it is the network, and each copy of a request slows it more.
-    const { patience, doublings, width } = call.urgent
-      ? { patience: Math.min(this.patience, appealPatience), doublings: 0, width: mostCopies }
-      : { patience: this.patience, doublings: 2, width: call.hold ? mostCopies : maxInFlight }; // A liar's hold looks like any other.
+    const urgent = () => call.urgent === true && witnesses.reports === 0;
 
     try {
       return await new Promise<T>((resolve, reject) => {
@@ -237,16 +258,20 @@ export class Nodes {
         };
         const ask = (wanted: number) => {
           if (rests.wait > 0) return nextIn(rests.wait, wanted);
+          const { patience, doublings, width } = this.#hedging(call, urgent());
           nextIn(patience << Math.min(inFlight, doublings));
           for (; wanted > 0 && inFlight < width + heard; wanted--) void attempt(tour.next().value);
         };
         const attempt = async (node: string) => {
           const began = Date.now();
           let count: Count | undefined;
+          let unprovable = false;
           inFlight++;
           try {
             const result = await this.once(node, call, life.signal);
+            if (call.asks) this.#pace.note(Date.now() - began);
             if (result !== undefined) {
+              unprovable = !call.proves;
               count = witnesses.report(call.word?.(result), node);
               if (enough(count)) {
                 for (const other of witnesses.refusers()) if (other !== node) this.doubt(other);
@@ -256,15 +281,15 @@ export class Nodes {
           } catch (error) {
             if (error instanceof ForkError) return reject(await this.raiseAlarm(error));
             if (error instanceof BadProofError) this.doubt(node);
-            if (error instanceof RefusedError && !call.urgent) rests.note(node, error.problem);
+            if (error instanceof RefusedError && !urgent()) rests.note(node, error.problem);
             if (error instanceof RefusedError && counts(error)) {
               count = witnesses.refusal(error.problem, node);
-              if (enough(count)) return reject(error);
+              if (error.proved || enough(count)) return reject(error);
             }
             last = error;
           }
           inFlight--;
-          if (count?.given) return gather(count);
+          if (count?.given) return gather(count, unprovable);
           if (inFlight > 0 && Date.now() - began >= hold) return; // Its hold has run out, and another's has not.
           hasty = Date.now() - began > this.patience / 2 ? 0 : hasty + 1;
           nextIn(backoff(hasty));
@@ -273,12 +298,14 @@ export class Nodes {
         const counts = ({ problem }: RefusedError) =>
           problem.status === 429 ? !call.patient && witnesses.reports === 0 : !call.write || witnesses.reports === 0;
         // As many more are asked as have spoken, so one liar costs a call one request.
-        const gather = ({ given, needed, spare = maxInFlight - 1 }: Count) => {
-          [hasty, heard] = [0, Math.max(heard, given)];
+        const gather = ({ given, needed, spare = maxInFlight - 1 }: Count, unprovable: boolean) => {
+          // Some must be asked whatever a liar does.
+          const more = unprovable || spare === 0 ? needed : given;
+          [hasty, heard] = [0, Math.max(heard, more)];
           const missing = needed - given;
           if (inFlight >= missing + spare)
-            nextIn(patience, missing); // Some may be silent.
-          else nextIn(0, Math.max(1, Math.min(given, missing - inFlight)));
+            nextIn(this.#hedging(call, urgent()).patience, missing); // Some may be silent.
+          else nextIn(0, Math.max(1, Math.min(more, missing - inFlight)));
         };
         life.signal.addEventListener("abort", () => reject(new GaveUpError(signal, last)));
         ask(1);
@@ -287,6 +314,15 @@ export class Nodes {
       life.end();
       clearTimeout(timer);
     }
+  }
+
+  /** How long to wait before another node is asked too, how often that doubles, and how many may be waited on. */
+  #hedging<Reply, T>(call: Call<Reply, T>, urgent: boolean): { patience: number; doublings: number; width: number } {
+    if (urgent) return { patience: Math.min(this.patience, appealPatience), doublings: 0, width: mostCopies };
+    // A liar's hold looks like any other.
+    if (call.hold) return { patience: this.patience, doublings: 2, width: mostCopies };
+    // When several nodes are slow it is the network, and each copy of a request slows it more.
+    return { patience: Math.max(this.patience, call.proves ? this.#pace.overdue : 0), doublings: 2, width: maxInFlight };
   }
 }
 

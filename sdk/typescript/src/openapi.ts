@@ -1783,7 +1783,7 @@ export interface components {
         OpenProof: {
             /** @description Some readers' challenges, of 16 bytes each. */
             challenges: string;
-            /** @description Of the question. */
+            /** @description Of the question, or that there is none. */
             entry: components["schemas"]["Proof"];
             /** @description Of the digest of challenges, at that height or before. */
             since: components["schemas"]["Proof"];
@@ -1897,6 +1897,10 @@ export interface components {
             code: string;
             detail?: string;
             errors?: components["schemas"]["Fault"][] | null;
+            /** @description That a question has never been asked, if an application's read of it had a challenge. */
+            open_proof?: components["schemas"]["OpenProof"];
+            /** @description Of the status and the code, if a signed write asked for that with Tallyhall-Prove, and the log has refused it for good. */
+            proof?: components["schemas"]["Proof"];
             /**
              * Format: int64
              * @description As in Retry-After: the seconds to wait before sending it to this node again. With cap_reached, until the cap lifts by itself.

@@ -2,7 +2,7 @@
 import { GaveUpError, RefusedError } from "./errors.js";
 import { inFull, Nodes, nodeUrl, replyLimit, within, Witnesses } from "./nodes.js";
 import { signatureUse, Signer, type Request } from "./signing.js";
-import type { CallOptions, Receipt } from "./types.js";
+import type { CallOptions, Problem, Receipt } from "./types.js";
 import { Verifier } from "./verifier.js";
 
 export interface Config {
@@ -135,6 +135,7 @@ export class Session {
         ...this.author.headers(),
         "Tallyhall-Until": String(until),
         "Tallyhall-Signature": signature,
+        "Tallyhall-Prove": "refusal",
       };
       if (request.key) headers["Idempotency-Key"] = request.key;
       const use = within(signal, signatureUse);
@@ -148,6 +149,8 @@ export class Session {
           write: true,
           patient: request.kind === "create",
           urgent: request.kind === "appeal",
+          asks: request.kind === "ask",
+          proves: (problem: Problem) => this.verifier.refusal(problem, request, signature),
         };
         return await this.nodes.anywhere(call, use.signal, witnesses.forgetRefusals());
       } catch (error) {

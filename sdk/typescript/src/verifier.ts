@@ -3,44 +3,21 @@ import { base64, hex } from "@scure/base";
 import { decode } from "cborg";
 import { Webhook } from "standardwebhooks";
 import { BadProofError, ForkError } from "./errors.js";
+import { entered, type Binding, type Bytes, type Entry, type Reading, type Refusal, type SealedResult } from "./sealed.js";
 import { digest, eightBytes, hash, type Request } from "./signing.js";
-import type { Ended, Event, Open, Proof, Question, Receipt, Reported, ReportedEvent, Undetermined } from "./types.js";
+import type { Ended, Event, Open, Problem, Proof, Question, Receipt, Reported, ReportedEvent, Undetermined } from "./types.js";
 
 const suite = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
-const maxDepth = 30;
+const maxDepth = 52;
 const recentSeals = 4096;
+const otherRefusal = "the proof is not of this refusal";
 
 /** A statement is a CBOR map, with these keys among others. */
 const field = { receipt: 1, result: 2, seq: 6, bound: 7, previous: 8, until: 11, accepted: 12 };
+const register = { entry: 14, reading: 15, challenges: 16, unknown: 17, refusal: 18 };
 
 /** Members that an application may take for a sign of a proof. */
 const onlyIfProved = ["paid", "proof", "receipt", "seq", "previous"];
-
-type Binding = [template: string, terms: Uint8Array, version: number, madeAt: number, coverFrom: number];
-type Bytes = Uint8Array | null;
-
-type SealedResult = [
-  id: Uint8Array,
-  request: Uint8Array,
-  contract: string,
-  final: boolean,
-  reason: string,
-  position: number,
-  answer: Bytes,
-  award: number | bigint,
-  paid: number | bigint,
-  rounds: number,
-  record: Uint8Array,
-  asked: [app: string, key: string, args: Bytes, metadata: Bytes, links: string[] | null, text: Bytes],
-  bound: Binding,
-  owner: string,
-  askedAt: number,
-  endedAt: number,
-  ranges: Bytes,
-  note: string,
-  cause: Undetermined["cause"],
-  tokens: [input: number, output: number],
-];
 
 /** Reads sealed JSON. An integer that a number cannot hold becomes a bigint. */
 function json(bytes: Bytes) {
@@ -135,6 +112,31 @@ export class Verifier {
     return Object.fromEntries(open) as Open;
   }
 
+  /** Returns an open question as it was sealed, at some time since a challenge was chosen. That is hexadecimal. */
+  open(reported: Reported, challenge: string): Reported {
+    const { entry, time } = this.#since(reported.open_proof, challenge);
+    if (!entry.has(register.entry) || !time.has(register.reading)) throw new BadProofError("the proof is not of an open question");
+    return entered(entry.get(register.entry) as Entry, time.get(register.reading) as Reading, reported);
+  }
+
+  /** Says whether a refusal has a proof that there is no such question, and throws if that is false. */
+  unknown({ open_proof, status, code }: Problem, id: string, challenge: string): boolean {
+    if (!open_proof) return false;
+    const sealed = this.#since(open_proof, challenge).entry.get(register.unknown) as Uint8Array | undefined;
+    if (!sealed || hex.encode(sealed) !== id || status !== 404 || code !== "not_found") throw new BadProofError(otherRefusal);
+    return true;
+  }
+
+  /** Says whether the refusal of a write has a proof, and throws if that is false. */
+  refusal(problem: Problem, request: Request, signature: string): boolean {
+    if (!problem.proof) return false;
+    const sealed = this.#open(problem.proof).get(register.refusal) as Refusal | undefined;
+    const same = sealed && hex.encode(sealed[0]) === digest(request) && hex.encode(sealed[1]) === signature;
+    if (!same || sealed[2] !== problem.status || sealed[3] !== problem.code) throw new BadProofError(otherRefusal);
+    delete problem.salt; // It would be one node's word.
+    return true;
+  }
+
   /** Lets nothing pass for a result that is not proved. Any other event is one node's word. */
   event(reported: ReportedEvent): Event {
     const question = this.question(reported.question);
@@ -188,6 +190,19 @@ export class Verifier {
     if (event.question.owner !== owner)
       throw new BadProofError(`the contract is ${event.question.owner}'s, not ${owner}'s`);
     return event;
+  }
+
+  /** Returns the statements of a proof's entry and time, if those are no older than a challenge. */
+  #since(proof: Reported["open_proof"], challenge: string) {
+    if (!proof) throw new BadProofError("the question has no proof");
+    const [since, entry, time] = [this.#open(proof.since), this.#open(proof.entry), this.#open(proof.time)];
+    const [joined, sealed] = [base64.decode(proof.challenges), since.get(register.challenges) as Uint8Array | undefined];
+    const given: string[] = hex.encode(joined).match(/.{32}/g) ?? [];
+    if (!sealed || hex.encode(sealed) !== hex.encode(hash("challenges", joined)) || !given.includes(challenge))
+      throw new BadProofError("the proof is for another read");
+    if (proof.since.height > proof.entry.height || proof.time.height !== proof.entry.height)
+      throw new BadProofError("the proof is older than its challenges");
+    return { entry, time };
   }
 
   #open(proof: Proof | undefined): Map<number, unknown> {
@@ -252,7 +267,7 @@ function rootOf(statement: Uint8Array, proof: Proof): Uint8Array {
   let node = hash("leaf", statement);
   for (let i = 0; i < depth; i++) {
     const sibling = path.subarray(32 * i, 32 * (i + 1));
-    node = (proof.index >> i) & 1 ? hash("branch", sibling, node) : hash("branch", node, sibling);
+    node = Math.floor(proof.index / 2 ** i) % 2 ? hash("branch", sibling, node) : hash("branch", node, sibling);
   }
   return node;
 }

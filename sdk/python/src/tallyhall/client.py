@@ -1,10 +1,8 @@
 """The client."""
 
-import json
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from datetime import datetime
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, Literal, Self, Unpack, cast, overload
 from uuid import uuid4
@@ -15,18 +13,15 @@ from . import asking
 from . import openapi as api
 from .errors import BadProofError, GaveUpError, RefusedError, UndeterminedError
 from .models import Acknowledged, Ended, Event, Filter, Final, Open, Question, Receipt, Row, Undetermined
-from .nodes import Call, Nodes, Witnesses, in_full
+from .nodes import Nodes, Witnesses
 from .office import Office
 from .policies import Policies
+from .reading import believed, read
 from .session import Session, part
 from .signing import Kind, Signer, compact, text_hash
 from .status import submit, witnessed_page
 from .stream import RECOVERED_SEQS, events, follow
 from .verifier import Verifier
-
-HOLD_FACTOR, LONGEST_HOLD = 10, 120  # A node is asked to hold a wait for so many times the patience, and holds none for longer.
-DEADLINE = "appealable_until"
-PROGRESS = ("rounds", "tokens", "parked", "waits_behind")  # These change too fast for nodes to agree on them.
 
 
 class Tallyhall(Policies, Office):
@@ -141,7 +136,7 @@ class Tallyhall(Policies, Office):
             sent = {"reason": reason, "links": list(links), "overturns": overturns} | ({"salt": salt} if reason else {})
 
             def believe(reply: api.Question) -> Acknowledged:
-                return Acknowledged(self._believe(reply, id), self._session.receipt(reply, request))
+                return Acknowledged(believed(self._session, reply, id), self._session.receipt(reply, request))
 
             return submit(self._session, request, f"/v1/questions/{part(id)}/appeals", compact(sent), believe)
 
@@ -151,8 +146,8 @@ class Tallyhall(Policies, Office):
             return send(asking.first_salt(refusal))
 
     def get(self, id: str) -> Question:
-        """Returns a question as it stands. Over a third of the nodes agree on an open one, and none can put off its deadlines."""
-        return self._session.read(f"/v1/questions/{part(id)}", lambda reply: self._believe(reply, id), _unproved())
+        """Returns a question as it stands. An open one is proved to have stood so during the call."""
+        return read(self._session, id).question
 
     @overload
     def wait(self, id: str, until: Literal["final"] = "final", *, timeout: float | None = None) -> Final: ...
@@ -160,16 +155,7 @@ class Tallyhall(Policies, Office):
     def wait(self, id: str, until: Literal["accepted", "heard"], *, timeout: float | None = None) -> Open | Final: ...
     def wait(self, id: str, until: str = "final", *, timeout: float | None = None) -> Open | Final:
         """Waits until a question has got this far. If it ends with no answer, this raises UndeterminedError."""
-        session, hold = self._session, min(HOLD_FACTOR * self._session.nodes.patience, LONGEST_HOLD)
-        path = f"/v1/questions/{part(id)}?wait={until}&timeout={round(1000 * hold)}ms"
-
-        def believe(reply: api.Question, node: str) -> Question | None:
-            q = self._believe(reply, id)
-            early = isinstance(q, Open) and (q.status == "pending" or until == "final" or (until == "heard" and q.disputed))
-            return None if early else q
-
-        call = Call("GET", path, believe, lambda: session.credentials(path), hold=hold, patient=True, word=_unproved())
-        question = session.nodes.anywhere(call, session.deadline(timeout))
+        question = read(self._session, id, until, timeout).question
         if isinstance(question, Undetermined):
             raise UndeterminedError(question)
         return question
@@ -236,47 +222,3 @@ class Tallyhall(Policies, Office):
             total.update({name: n for name, n in page.items() if isinstance(n, int)})
             tokens.update(page["tokens"])
         return cast(api.Totals, {**total, "tokens": dict(tokens)})
-
-    def _believe(self, reported: api.Question, id: str) -> Question:
-        """Checks that reported is the question that was meant, and is proved if it claims to have ended."""
-        question = self.verifier.question(reported)
-        if question.id != id:
-            raise BadProofError(f"the reply is about question {question.id}")
-        return question
-
-
-def _unproved() -> Callable[[Question], str | None]:
-    """Returns the word for one read: all of an open question but how its hearing is getting on.
-
-    Its deadlines drift from block to block, so they need agree only to the minute. Each reply
-    is given the earliest so far, which is safe to appeal by.
-    """
-    earliest: dict[str, api.Question] = {}
-
-    def word(q: Question) -> str | None:
-        if not isinstance(q, Open):
-            return None
-        said = _steady(q.reported)
-        for window, other in zip(_windows(q.reported), _windows(earliest.get(said, q.reported)), strict=True):
-            window[DEADLINE] = min(window[DEADLINE], other[DEADLINE], key=_seconds)
-        earliest[said] = q.reported
-        return said
-
-    return word
-
-
-def _steady(reported: api.Question) -> str:
-    steady = json.loads(in_full({name: value for name, value in reported.items() if name not in PROGRESS}))  # a deep copy
-    for window in _windows(steady):
-        window[DEADLINE] = _seconds(window[DEADLINE]) // 60
-    return in_full(steady)
-
-
-def _windows(reported: Any) -> list[Any]:
-    """Whatever in an open question has a deadline for appeals."""
-    sides = reported.get("windows", {})
-    return [window for window in (reported, sides.get("payer", {}), sides.get("claimant", {})) if DEADLINE in window]
-
-
-def _seconds(time: str) -> float:
-    return datetime.fromisoformat(time).timestamp()

@@ -52,7 +52,7 @@ class ForkError(TallyhallError):
 
 
 class RefusedError(TallyhallError):
-    """A node's refusal. The client raises one only once enough nodes have given it."""
+    """A node's refusal. The client raises one only once it is proved, or enough nodes have given it."""
 
     def __init__(self, problem: Problem) -> None:
         super().__init__(f"{problem['status']} {problem.get('title', '')}: {problem.get('detail', '')}")
@@ -62,6 +62,8 @@ class RefusedError(TallyhallError):
         """Stable, unlike the message: act on this."""
         self.for_good = self.status in (402, 403, 404, 409, 422)
         """Whether a write will never be taken. If not, as after `unverified` or a proxy's 400, keep its key."""
+        self.proved = False
+        """Whether the network's seal proves the status and the code, in place of over a third of the nodes."""
 
 
 class UndeterminedError(TallyhallError):

@@ -29,7 +29,7 @@ class Row:
 
 @dataclass(frozen=True, kw_only=True)
 class Open:
-    """A question that has not ended. It is one node's word, so it has no `paid`."""
+    """A question that has not ended. It may still change, so it has no `paid`."""
 
     id: str
     status: Literal["pending", "accepted"]
@@ -39,7 +39,7 @@ class Open:
     request: str
     disputed: bool
     reported: api.Question = field(repr=False)
-    """All that the node said, such as the answer so far and the deadline for appeals."""
+    """All of it, such as the answer so far and the deadline for appeals."""
 
 
 @dataclass(frozen=True, kw_only=True)

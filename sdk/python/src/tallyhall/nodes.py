@@ -7,7 +7,7 @@ import queue
 import random
 import threading
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -61,6 +61,25 @@ class Rests:
         return 0 if len(self._until) < len(self._urls) else min(map(self.left, self._urls))
 
 
+class Pace:
+    """How long a client's latest questions waited for their receipts."""
+
+    def __init__(self) -> None:
+        self._latest = deque([0.0] * 16, maxlen=16)
+
+    def note(self, seconds: float) -> None:
+        self._latest.append(seconds)
+
+    @property
+    def overdue(self) -> float:
+        """When a receipt is late even for the network as it is now. A copy sent sooner would only slow the log more.
+
+        It follows the quickest quarter, which a third of the nodes cannot hold back.
+        """
+        latest = sorted(self._latest.copy())
+        return min(2 * latest[len(latest) // 4], REPLY_LIMIT / 2)
+
+
 @dataclass(frozen=True)
 class Call(Generic[T]):
     """A request that any node can answer."""
@@ -84,6 +103,10 @@ class Call(Generic[T]):
     """What over a third of the nodes must agree on, if there is something in a reply that no proof covers."""
     rests: Rests | None = None
     """Those that outlast the call."""
+    proves: Callable[[Problem], bool] | None = None
+    """Whether a refusal is proved; it raises if the proof is false. Set if any one node may prove its reply."""
+    asks: bool = False
+    """It submits one question, and so shows the network's pace."""
 
     def heeds(self, refusal: RefusedError, answered: bool) -> bool:
         """Two nodes make a 429, and among many witnesses two liars would nearly always be met."""
@@ -166,7 +189,7 @@ class Nodes:
         self.urls = list(dict.fromkeys(node_url(url) for url in urls))
         if not self.urls or not all(url.startswith(("http://", "https://")) for url in self.urls):
             raise ValueError("give a list of at least one node's URL")
-        self.patience, self.http = patience, http
+        self.patience, self.http, self._pace = patience, http, Pace()
         http.cookies.jar.set_policy(DefaultCookiePolicy(allowed_domains=[]))  # A liar's would pile up, and reach other nodes.
         self._doubted: dict[str, float] = {}  # until when, for a false proof or for refusing what another then did
         self._alarm_lock = threading.Lock()
@@ -210,12 +233,9 @@ class Nodes:
         wanted, heard = 1, 0  # heard: the most witnesses that any word has had; so many more may be in flight
         began = next_at = time.monotonic()
         last: Exception | None = None
-        # When several nodes are slow it is the network, and each copy of a request slows it more.
-        patience, doublings, width = self.patience, 2, MOST_COPIES if call.hold else MAX_IN_FLIGHT  # A liar can hold too.
-        if call.urgent:
-            patience, doublings, width = min(patience, APPEAL_PATIENCE), 0, MOST_COPIES
-
         while (now := time.monotonic()) < deadline:
+            urgent = call.urgent and not witnesses.reports
+            patience, doublings, width = self._hedging(call, urgent)
             next_at = max(next_at, now + rests.wait)
             if now >= next_at:
                 next_at = now + patience * 2 ** min(in_flight, doublings)
@@ -232,9 +252,9 @@ class Nodes:
             count = Count(0, 1)
             if isinstance(outcome, Exception):
                 last = outcome
-                rests.note(node, None if call.urgent else outcome)
+                rests.note(node, None if urgent else outcome)
                 if isinstance(outcome, RefusedError) and call.heeds(outcome, answered=bool(witnesses.reports)):
-                    count = witnesses.refusal(outcome, node)
+                    count = Count(1, 1) if outcome.proved else witnesses.refusal(outcome, node)
                 if count.enough:
                     raise outcome
             elif outcome is not None:
@@ -251,15 +271,30 @@ class Nodes:
             delay, missing, heard = backoff(hasty), count.needed - count.given, max(heard, count.given)
             # As many more are asked as have spoken, so one liar costs a call one request.
             wanted = max(1, min(count.given, missing - in_flight))
+            unprovable = not call.proves and not isinstance(outcome, Exception)
+            if count.given and (unprovable or not count.spare):  # The rest must be asked whatever a liar does.
+                heard, wanted = count.needed, max(1, missing - in_flight)
             if count.given and in_flight >= missing + count.spare:  # Enough have been asked, unless some are silent.
                 delay, wanted = patience, missing
             next_at = time.monotonic() + delay
         raise GaveUpError("time ran out" + (f"; the last failure was: {last}" if last else "")) from last
 
+    def _hedging(self, call: Call[T], urgent: bool) -> tuple[float, int, int]:
+        """Returns how long to wait before another node is asked too, how often that doubles, and how many may be waited on."""
+        if urgent:
+            return min(self.patience, APPEAL_PATIENCE), 0, MOST_COPIES
+        if call.hold:  # A liar can hold too.
+            return self.patience, 2, MOST_COPIES
+        # When several nodes are slow it is the network, and each copy of a request slows it more.
+        return max(self.patience, self._pace.overdue if call.proves else 0), 2, MAX_IN_FLIGHT
+
     def _attempt(self, node: str, call: Call[T], replies: "queue.SimpleQueue[tuple[str, float, T | Exception | None]]") -> None:
         sent = time.monotonic()
         try:
-            replies.put((node, sent, self._once(node, call, call.hold + REPLY_LIMIT)))
+            reply = self._once(node, call, call.hold + REPLY_LIMIT)
+            if call.asks:
+                self._pace.note(time.monotonic() - sent)
+            replies.put((node, sent, reply))
         except Exception as error:  # A hostile reply can fail in any way, and costs only this attempt.
             self.note(node, error)
             replies.put((node, sent, error))
@@ -276,7 +311,11 @@ class Nodes:
         deadline = time.monotonic() + limit
         headers = {"Content-Type": "application/json"} | call.headers()
         with exchange(self.http, call.method, node + call.path, headers, limit, call.body) as response:
-            check_status(response, deadline)
+            try:
+                check_status(response, deadline)
+            except RefusedError as refusal:
+                refusal.proved = bool(call.proves and call.proves(refusal.problem))
+                raise
             return call.believe(json.loads(_read(response, deadline) or "{}"), node)
 
 

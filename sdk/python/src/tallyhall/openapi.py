@@ -228,17 +228,6 @@ class PolicyFilter(TypedDict):
     template: NotRequired[str | None]
 
 
-class Problem(TypedDict):
-    code: str
-    detail: NotRequired[str]
-    errors: NotRequired[list[Fault] | None]
-    retry_after_s: NotRequired[int]
-    salt: NotRequired[str]
-    status: int
-    title: str
-    type: NotRequired[str]
-
-
 class Proof(TypedDict):
     height: int
     index: int
@@ -282,16 +271,6 @@ class Receipt(TypedDict):
     template: NotRequired[str]
     terms: NotRequired[str]
     text_hash: NotRequired[str]
-
-
-class RefusedChange(TypedDict):
-    id: str
-    problem: Problem
-
-
-class RefusedPolicy(TypedDict):
-    index: int
-    problem: Problem
 
 
 class Removed(TypedDict):
@@ -544,14 +523,6 @@ class BatchInputBody(TypedDict):
     questions: list[SignedRow]
 
 
-class ChangeCheck(TypedDict):
-    changed: list[str]
-    next: NotRequired[str]
-    proposed: list[str]
-    refused: list[RefusedChange]
-    unchanged: int
-
-
 class Contract(TypedDict):
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
@@ -668,8 +639,17 @@ class PolicyChange(TypedDict):
     renew: NotRequired[Renewal]
 
 
-class PolicyCheck(TypedDict):
-    refused: list[RefusedPolicy]
+class Problem(TypedDict):
+    code: str
+    detail: NotRequired[str]
+    errors: NotRequired[list[Fault] | None]
+    open_proof: NotRequired[OpenProof]
+    proof: NotRequired[Proof]
+    retry_after_s: NotRequired[int]
+    salt: NotRequired[str]
+    status: int
+    title: str
+    type: NotRequired[str]
 
 
 class Question(TypedDict):
@@ -718,6 +698,16 @@ class Question(TypedDict):
 class QuestionList(TypedDict):
     next: NotRequired[str]
     questions: list[Question] | None
+
+
+class RefusedChange(TypedDict):
+    id: str
+    problem: Problem
+
+
+class RefusedPolicy(TypedDict):
+    index: int
+    problem: Problem
 
 
 Revision = TypedDict(
@@ -792,6 +782,14 @@ class WebhookStatus(TypedDict):
 
 class BatchReply(TypedDict):
     results: list[RowResult] | None
+
+
+class ChangeCheck(TypedDict):
+    changed: list[str]
+    next: NotRequired[str]
+    proposed: list[str]
+    refused: list[RefusedChange]
+    unchanged: int
 
 
 class CreateManyInputBody(TypedDict):
@@ -892,6 +890,10 @@ class Overview(TypedDict):
     oldest: list[Glance] | None
     parked: int
     pending: int
+
+
+class PolicyCheck(TypedDict):
+    refused: list[RefusedPolicy]
 
 
 class PolicyHistory(TypedDict):

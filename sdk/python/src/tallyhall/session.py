@@ -4,7 +4,9 @@ import re
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from datetime import datetime
+from functools import partial
 from operator import itemgetter
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
@@ -108,6 +110,7 @@ class Session:
             witnesses.forget_refusals()
             signed = self.author.sign(request)
             headers = self.author.headers() | {"Tallyhall-Until": str(signed.until), "Tallyhall-Signature": signed.signature}
+            headers["Tallyhall-Prove"] = "refusal"
             if request.key:
                 headers["Idempotency-Key"] = request.key
 
@@ -116,6 +119,7 @@ class Session:
 
             patient, urgent = request.kind == Kind.CREATE, request.kind == Kind.APPEAL
             call = Call(method, path, heed, headers.copy, body, patient=patient, write=True, urgent=urgent, word=word)
+            call = replace(call, asks=request.kind == Kind.ASK, proves=partial(self.verifier.refusal, request, signed.signature))
             try:
                 return self.nodes.anywhere(call, min(deadline, self.deadline(SIGNATURE_USE)), witnesses)
             except GaveUpError:

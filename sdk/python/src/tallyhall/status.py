@@ -12,7 +12,8 @@ from . import openapi as api
 from .errors import BadProofError, RefusedError
 from .models import Acknowledged, Open
 from .nodes import KEPT, Call, Witnesses
-from .session import Session, part
+from .reading import read
+from .session import Session
 from .signing import Request
 
 REREADS = 8  # of a page's questions, at once
@@ -79,14 +80,8 @@ def witnessed_page(session: Session, path: str) -> dict[str, Any]:
 
 
 def _reread(session: Session, id: str) -> api.Question | None:
-    def believe(reported: api.Question) -> api.Question:
-        question = session.verifier.question(reported)
-        if question.id != id:
-            raise BadProofError(f"the reply is about question {question.id}")
-        return cast(api.Question, {**reported, "status": question.status})
-
     try:
-        return session.read(f"/v1/questions/{part(id)}", believe, lambda q: None if "proof" in q else q["status"])
+        return read(session, id, only_status=True).reported
     except RefusedError as refusal:
         if refusal.code not in ("not_found", "forbidden", "unauthenticated"):
             raise

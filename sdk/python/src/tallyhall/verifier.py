@@ -14,16 +14,18 @@ from py_arkworks_bls12381 import GT, G1Point, G2Point
 from standardwebhooks.webhooks import Webhook, WebhookVerificationError
 
 from . import openapi as api
+from .entry import entered
 from .errors import BadProofError, ForkError
 from .models import Ended, Event, Final, Open, Question, Receipt, Undetermined
 from .signing import Request, hash_of
 
 SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"
-MAX_DEPTH = 30
+MAX_DEPTH = 52
 RECENT_SEALS = 4096
 
 # A statement is a CBOR map, with these keys among others.
 RECEIPT, RESULT, SEQ, BOUND, PREVIOUS, UNTIL, ACCEPTED = 1, 2, 6, 7, 8, 11, 12
+ENTRY, READING, CHALLENGES, UNKNOWN, REFUSAL = 14, 15, 16, 17, 18
 
 
 class Verifier:
@@ -102,6 +104,32 @@ class Verifier:
             raise BadProofError("the result has no proof")
         return self.result(reported["proof"])
 
+    def open(self, reported: api.Question, challenge: bytes) -> api.Question:
+        """Returns an open question as it was sealed, at some time since a challenge was chosen."""
+        entry, time = self._since(reported["open_proof"], challenge)
+        if ENTRY not in entry or READING not in time:
+            raise BadProofError("the proof is not of an open question")
+        return entered(entry[ENTRY], time[READING], reported)
+
+    def unknown(self, id: str, challenge: bytes, problem: api.Problem) -> bool:
+        """Says whether a refusal has a proof that there is no such question, and raises if that is false."""
+        if "open_proof" not in problem:
+            return False
+        entry, _ = self._since(problem["open_proof"], challenge)
+        if UNKNOWN not in entry or (entry[UNKNOWN].hex(), 404, "not_found") != (id, problem["status"], problem["code"]):
+            raise BadProofError("the proof is not of this refusal")
+        return True
+
+    def refusal(self, request: Request, signature: str, problem: api.Problem) -> bool:
+        """Says whether the refusal of a write has a proof, and raises if that is false."""
+        if "proof" not in problem:
+            return False
+        told = [request.digest, bytes.fromhex(signature), problem["status"], problem["code"]]
+        if self._open(problem["proof"]).get(REFUSAL) != told:
+            raise BadProofError("the proof is not of this refusal")
+        problem.pop("salt", None)  # It would be one node's word.
+        return True
+
     def event(self, reported: api.Event) -> Event:
         """Lets nothing pass for a result that is not proved. Any other event is one node's word."""
         question = self.question(reported["question"])
@@ -143,6 +171,17 @@ class Verifier:
         if event.question.owner != owner:
             raise BadProofError(f"the contract is {event.question.owner}'s, not {owner}'s")
         return event
+
+    def _since(self, proof: api.OpenProof, challenge: bytes) -> tuple[dict[int, Any], dict[int, Any]]:
+        """Returns the statements of a proof's entry and time, if those are no older than a challenge."""
+        since, entry, time = self._open(proof["since"]), self._open(proof["entry"]), self._open(proof["time"])
+        joined = b64decode(proof["challenges"] or "")
+        given = [joined[at : at + len(challenge)] for at in range(0, len(joined), len(challenge))]
+        if challenge not in given or since.get(CHALLENGES) != hash_of("challenges", joined):
+            raise BadProofError("the proof is for another read")
+        if not proof["since"]["height"] <= proof["entry"]["height"] == proof["time"]["height"]:
+            raise BadProofError("the proof is older than its challenges")
+        return entry, time
 
     def _open(self, proof: api.Proof) -> dict[int, Any]:
         try:

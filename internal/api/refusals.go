@@ -1,0 +1,36 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// withRefusalProof adds its proof to a final refusal of a signed write, if the sender asks for one. The log must
+// refuse a copy for that, which is far less than asking a third of the nodes. Without a proof it is still this node's word.
+func (s *server) withRefusalProof(ctx context.Context, r *record.Request, err error) error {
+	v := visitOf(ctx)
+	p, refused := errors.AsType[*problem](err)
+	wanted := v.caller.secret == nil && r.Bundle == nil && v.request.Header.Get(client.HeaderProve) == client.ProveRefusal
+	if !refused || !wanted || p.cause == nil || !p.cause.Provable(r) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncLimit)
+	defer cancel()
+	statement := record.Statement{Refusal: new(view.Refusal(r.Digest(), r.Signature, p.cause))}
+	proof, failure := s.backend.ProveRecent(ctx, statement)
+	carried := p.cause.Covers != 0 // Another copy would get no proof, if the books would now take it but for their note.
+	if proof == nil && failure == nil && !carried && s.affords(r, nil) {
+		if _, _, failure := s.backend.Submit(ctx, r); failure == nil {
+			proof, _ = s.backend.ProveRecent(ctx, statement)
+		}
+	}
+	if proof != nil {
+		p.Proof = proof
+		v.unsealed.Store(false)
+	}
+	return p
+}

@@ -1,0 +1,48 @@
+"""An open question, as the sealed register has it."""
+
+import json
+from datetime import UTC, datetime
+from typing import Any, cast
+
+from . import openapi as api
+
+PROGRESS = ("rounds", "tokens", "parked", "waits_behind")  # These change too fast to be sealed, or for nodes to agree on them.
+DEADLINE = "appealable_until"
+
+
+def entered(entry: list[Any], reading: list[int], reported: api.Question) -> api.Question:
+    """Writes an entry as a node would. Only how its hearing is getting on is taken from the node's report."""
+    state, disputed, heard, overturns, openings = entry
+    id, request, contract, _, _, position, answer, award, _, _, _, asked, bound, owner, asked_at, _, ranges, note, _, _ = state
+    app, key, args, metadata, links, text = asked
+    question: dict[str, Any] = {name: value for name, value in reported.items() if name in (*PROGRESS, "open_proof")}
+    question |= {"id": id.hex(), "contract": contract, "owner": owner, "template": bound[0], "status": "pending"}
+    question |= {"app": app, "key": key, "args": json.loads((args or b"").strip() or "{}"), "request": request.hex()}
+    question |= {"asked_at": _written(asked_at), "award": award, "paid": 0, "disputed": disputed}
+    optional = {"links": links, "statement_hash": (text or b"").hex(), "position": position, "note": note}
+    optional |= {"appeals_heard": heard, "overturns": overturns}
+    if metadata:
+        question["metadata"] = json.loads(metadata)
+    if answer:
+        deadlines = [_deadline(opening, reading) for opening in openings]
+        payer, claimant = (_dated(until) | {"appeals_left": left} for until, (_, _, left) in zip(deadlines, openings, strict=True))
+        question |= {"status": "accepted", "answer": json.loads(answer), "ranges": json.loads(ranges or "{}")}
+        question |= {"windows": {"payer": payer, "claimant": claimant}} | _dated(max(deadlines))
+        optional["appealable"] = max(deadlines) > 0
+    return cast(api.Question, question | {name: value for name, value in optional.items() if value})
+
+
+def _deadline(opening: list[int], reading: list[int]) -> int:
+    """Returns when a window is expected to close, in Unix milliseconds, or 0 if it is not open."""
+    (height, ends, _), (unix, clock, passed_height, passed_clock) = opening, reading
+    passed = height <= passed_height and ends <= passed_clock
+    return 0 if passed or not height else unix + max(ends - clock, 0)
+
+
+def _dated(deadline: int) -> dict[str, Any]:
+    return {DEADLINE: _written(deadline)} if deadline else {}
+
+
+def _written(milliseconds: int) -> str:
+    seconds, rest = divmod(milliseconds, 1000)
+    return datetime.fromtimestamp(seconds, UTC).strftime("%Y-%m-%dT%H:%M:%S") + f".{rest:03}".rstrip("0").rstrip(".") + "Z"

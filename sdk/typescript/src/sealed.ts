@@ -1,0 +1,70 @@
+// What sealed statements hold, and how an open question follows from them.
+import { hex } from "@scure/base";
+import type { Reported, Undetermined } from "./types.js";
+
+export type Binding = [template: string, terms: Uint8Array, version: number, madeAt: number, coverFrom: number];
+export type Bytes = Uint8Array | null;
+
+export type SealedResult = [
+  id: Uint8Array,
+  request: Uint8Array,
+  contract: string,
+  final: boolean,
+  reason: string,
+  position: number,
+  answer: Bytes,
+  award: number | bigint,
+  paid: number | bigint,
+  rounds: number,
+  record: Uint8Array,
+  asked: [app: string, key: string, args: Bytes, metadata: Bytes, links: string[] | null, text: Bytes],
+  bound: Binding,
+  owner: string,
+  askedAt: number,
+  endedAt: number,
+  ranges: Bytes,
+  note: string,
+  cause: Undetermined["cause"],
+  tokens: [input: number, output: number],
+];
+
+type Opening = [height: number, ends: number, left: number];
+export type Entry = [state: SealedResult, disputed: boolean, heard: number, overturns: number, [Opening, Opening]];
+export type Reading = [unix: number, clock: number, passedHeight: number, passedClock: number];
+export type Refusal = [request: Uint8Array, signature: Uint8Array, status: number, code: string];
+
+/** These change too fast to be sealed, or for nodes to agree on them. */
+export const progress = ["rounds", "tokens", "parked", "waits_behind"];
+
+/** Writes an entry as a node would. Only how its hearing is getting on is taken from the node's report. */
+export function entered([state, disputed, heard, overturns, [payer, claimant]]: Entry, reading: Reading, reported: Reported): Reported {
+  const [id, request, contract, , , position, answer, award, , , , asked, [template], owner, askedAt, , ranges, note] = state;
+  const [app, key, args, metadata, links, text] = asked;
+  const window = (opening: Opening) => ({ ...dated(deadline(opening, reading)), appeals_left: opening[2] });
+  const latest = Math.max(deadline(payer, reading), deadline(claimant, reading));
+  const optional = { links, metadata: parsed(metadata), statement_hash: text && hex.encode(text), position, note, appeals_heard: heard, overturns, appealable: latest > 0 };
+  const pending = {
+    ...Object.fromEntries(Object.entries(reported).filter(([name]) => [...progress, "open_proof"].includes(name))),
+    ...Object.fromEntries(Object.entries(optional).filter(([, value]) => value)),
+    ...{ id: hex.encode(id), contract, owner, template, status: "pending", app, key, args: parsed(args) ?? {} },
+    ...{ request: hex.encode(request), asked_at: written(askedAt), award: Number(award), paid: 0, disputed },
+  } as Reported;
+  if (!answer?.length) return pending;
+  const windows = { payer: window(payer), claimant: window(claimant) };
+  return { ...pending, status: "accepted", answer: parsed(answer), ranges: parsed(ranges) ?? {}, windows, ...dated(latest) };
+}
+
+/** When a window is expected to close, in Unix milliseconds, or 0 if it is not open. */
+function deadline([height, ends]: Opening, [unix, clock, passedHeight, passedClock]: Reading): number {
+  const passed = height <= passedHeight && ends <= passedClock;
+  return passed || height === 0 ? 0 : unix + Math.max(ends - clock, 0);
+}
+
+const dated = (until: number) => (until ? { appealable_until: written(until) } : {});
+
+const written = (milliseconds: number) => new Date(milliseconds).toISOString().replace(/\.?0*Z$/, "Z");
+
+function parsed(bytes: Bytes): Record<string, unknown> | undefined {
+  const text = bytes ? new TextDecoder().decode(bytes).trim() : "";
+  return text ? JSON.parse(text) : undefined;
+}
