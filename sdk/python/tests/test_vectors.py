@@ -103,3 +103,30 @@ def test_a_client_refuses_another_applications_token() -> None:
 
 def test_words_that_are_too_long_have_no_hash_that_the_log_would_take() -> None:
     assert [len(text_hash("🌊" * n, "00" * 16)) for n in (2048, 2049)] == [64, 2]
+
+
+@pytest.mark.parametrize("q", VECTORS["open"])
+def test_an_open_question_is_read_from_its_proof(q: Any) -> None:
+    challenge, proof = bytes.fromhex(VECTORS["challenge"]), q["open_proof"]
+    assert verifier().open(q | {"status": "accepted", "award": 999, "windows": {}, "note": "x"}, challenge) == q
+    with pytest.raises(BadProofError):
+        verifier().open(q, bytes(16))
+    for lie in ({"since": proof["time"]}, {"time": proof["since"]}, {"entry": proof["time"]}):
+        with pytest.raises(BadProofError):
+            verifier().open(q | {"open_proof": proof | lie}, challenge)
+
+
+def test_a_refusal_is_proved_only_for_its_own_signature_and_code() -> None:
+    request, signature, problem = request_in(VECTORS["requests"][0]), VECTORS["refused"]["of"], VECTORS["refused"]["problem"]
+    assert verifier().refusal(request, signature, problem)
+    for other, told in (("00" * 64, problem), (signature, problem | {"code": "forbidden"})):
+        with pytest.raises(BadProofError):
+            verifier().refusal(request, other, told)
+
+
+def test_a_question_is_proved_unknown_only_to_its_own_reader() -> None:
+    id, challenge, problem = VECTORS["unknown"]["of"], bytes.fromhex(VECTORS["challenge"]), VECTORS["unknown"]["problem"]
+    assert verifier().unknown(id, challenge, problem)
+    for other, chosen in (("00" * 16, challenge), (id, bytes(16))):
+        with pytest.raises(BadProofError):
+            verifier().unknown(other, chosen, problem)

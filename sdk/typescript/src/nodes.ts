@@ -322,7 +322,11 @@ export class Nodes {
     // A liar's hold looks like any other.
     if (call.hold) return { patience: this.patience, doublings: 2, width: mostCopies };
     // When several nodes are slow it is the network, and each copy of a request slows it more.
-    return { patience: Math.max(this.patience, call.proves ? this.#pace.overdue : 0), doublings: 2, width: maxInFlight };
+    return {
+      patience: Math.max(this.patience, call.proves ? this.#pace.overdue : 0),
+      doublings: 2,
+      width: maxInFlight,
+    };
   }
 }
 

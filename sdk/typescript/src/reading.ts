@@ -23,9 +23,16 @@ export function believed({ verifier }: Session, reported: Reported, id: string):
 }
 
 /** Returns a question once it has got so far. Any witnesses agree on all of it, or only on its status. */
-export function read(session: Session, id: string, { until, onlyStatus }: { until?: Until; onlyStatus?: boolean }, options?: CallOptions): Promise<Read> {
+export function read(
+  session: Session,
+  id: string,
+  { until, onlyStatus }: { until?: Until; onlyStatus?: boolean },
+  options?: CallOptions,
+): Promise<Read> {
   const hold = until && Math.min(holdFactor * session.nodes.patience, longestHold);
-  const { path, headers } = session.reading(`/v1/questions/${part(id)}` + (until ? `?wait=${until}&timeout=${hold}ms` : ""));
+  const { path, headers } = session.reading(
+    `/v1/questions/${part(id)}` + (until ? `?wait=${until}&timeout=${hold}ms` : ""),
+  );
   const [challenge, steady] = [hex.encode(crypto.getRandomValues(new Uint8Array(16))), unproved()];
   const call: Call<Reported, Read> = {
     path,
@@ -77,4 +84,3 @@ function unproved(): (q: Open) => string {
 }
 
 const minuteOf = (time: string) => String(Math.floor(Date.parse(time) / 60_000));
-

@@ -37,12 +37,26 @@ export type Refusal = [request: Uint8Array, signature: Uint8Array, status: numbe
 export const progress = ["rounds", "tokens", "parked", "waits_behind"];
 
 /** Writes an entry as a node would. Only how its hearing is getting on is taken from the node's report. */
-export function entered([state, disputed, heard, overturns, [payer, claimant]]: Entry, reading: Reading, reported: Reported): Reported {
-  const [id, request, contract, , , position, answer, award, , , , asked, [template], owner, askedAt, , ranges, note] = state;
+export function entered(
+  [state, disputed, heard, overturns, [payer, claimant]]: Entry,
+  reading: Reading,
+  reported: Reported,
+): Reported {
+  const [id, request, contract, , , position, answer, award, , , , asked, [template], owner, askedAt, , ranges, note] =
+    state;
   const [app, key, args, metadata, links, text] = asked;
   const window = (opening: Opening) => ({ ...dated(deadline(opening, reading)), appeals_left: opening[2] });
   const latest = Math.max(deadline(payer, reading), deadline(claimant, reading));
-  const optional = { links, metadata: parsed(metadata), statement_hash: text && hex.encode(text), position, note, appeals_heard: heard, overturns, appealable: latest > 0 };
+  const optional = {
+    links,
+    metadata: parsed(metadata),
+    statement_hash: text && hex.encode(text),
+    position,
+    note,
+    appeals_heard: heard,
+    overturns,
+    appealable: latest > 0,
+  };
   const pending = {
     ...Object.fromEntries(Object.entries(reported).filter(([name]) => [...progress, "open_proof"].includes(name))),
     ...Object.fromEntries(Object.entries(optional).filter(([, value]) => value)),
@@ -51,7 +65,14 @@ export function entered([state, disputed, heard, overturns, [payer, claimant]]: 
   } as Reported;
   if (!answer?.length) return pending;
   const windows = { payer: window(payer), claimant: window(claimant) };
-  return { ...pending, status: "accepted", answer: parsed(answer), ranges: parsed(ranges) ?? {}, windows, ...dated(latest) };
+  return {
+    ...pending,
+    status: "accepted",
+    answer: parsed(answer),
+    ranges: parsed(ranges) ?? {},
+    windows,
+    ...dated(latest),
+  };
 }
 
 /** When a window is expected to close, in Unix milliseconds, or 0 if it is not open. */

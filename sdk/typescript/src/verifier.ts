@@ -3,9 +3,28 @@ import { base64, hex } from "@scure/base";
 import { decode } from "cborg";
 import { Webhook } from "standardwebhooks";
 import { BadProofError, ForkError } from "./errors.js";
-import { entered, type Binding, type Bytes, type Entry, type Reading, type Refusal, type SealedResult } from "./sealed.js";
+import {
+  entered,
+  type Binding,
+  type Bytes,
+  type Entry,
+  type Reading,
+  type Refusal,
+  type SealedResult,
+} from "./sealed.js";
 import { digest, eightBytes, hash, type Request } from "./signing.js";
-import type { Ended, Event, Open, Problem, Proof, Question, Receipt, Reported, ReportedEvent, Undetermined } from "./types.js";
+import type {
+  Ended,
+  Event,
+  Open,
+  Problem,
+  Proof,
+  Question,
+  Receipt,
+  Reported,
+  ReportedEvent,
+  Undetermined,
+} from "./types.js";
 
 const suite = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 const maxDepth = 52;
@@ -115,7 +134,8 @@ export class Verifier {
   /** Returns an open question as it was sealed, at some time since a challenge was chosen. That is hexadecimal. */
   open(reported: Reported, challenge: string): Reported {
     const { entry, time } = this.#since(reported.open_proof, challenge);
-    if (!entry.has(register.entry) || !time.has(register.reading)) throw new BadProofError("the proof is not of an open question");
+    if (!entry.has(register.entry) || !time.has(register.reading))
+      throw new BadProofError("the proof is not of an open question");
     return entered(entry.get(register.entry) as Entry, time.get(register.reading) as Reading, reported);
   }
 
@@ -123,7 +143,8 @@ export class Verifier {
   unknown({ open_proof, status, code }: Problem, id: string, challenge: string): boolean {
     if (!open_proof) return false;
     const sealed = this.#since(open_proof, challenge).entry.get(register.unknown) as Uint8Array | undefined;
-    if (!sealed || hex.encode(sealed) !== id || status !== 404 || code !== "not_found") throw new BadProofError(otherRefusal);
+    if (!sealed || hex.encode(sealed) !== id || status !== 404 || code !== "not_found")
+      throw new BadProofError(otherRefusal);
     return true;
   }
 
@@ -196,7 +217,10 @@ export class Verifier {
   #since(proof: Reported["open_proof"], challenge: string) {
     if (!proof) throw new BadProofError("the question has no proof");
     const [since, entry, time] = [this.#open(proof.since), this.#open(proof.entry), this.#open(proof.time)];
-    const [joined, sealed] = [base64.decode(proof.challenges), since.get(register.challenges) as Uint8Array | undefined];
+    const [joined, sealed] = [
+      base64.decode(proof.challenges),
+      since.get(register.challenges) as Uint8Array | undefined,
+    ];
     const given: string[] = hex.encode(joined).match(/.{32}/g) ?? [];
     if (!sealed || hex.encode(sealed) !== hex.encode(hash("challenges", joined)) || !given.includes(challenge))
       throw new BadProofError("the proof is for another read");

@@ -25,7 +25,9 @@ def entered(entry: list[Any], reading: list[int], reported: api.Question) -> api
         question["metadata"] = json.loads(metadata)
     if answer:
         deadlines = [_deadline(opening, reading) for opening in openings]
-        payer, claimant = (_dated(until) | {"appeals_left": left} for until, (_, _, left) in zip(deadlines, openings, strict=True))
+        payer, claimant = (
+            _dated(until) | {"appeals_left": left} for until, (_, _, left) in zip(deadlines, openings, strict=True)
+        )
         question |= {"status": "accepted", "answer": json.loads(answer), "ranges": json.loads(ranges or "{}")}
         question |= {"windows": {"payer": payer, "claimant": claimant}} | _dated(max(deadlines))
         optional["appealable"] = max(deadlines) > 0
