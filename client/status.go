@@ -16,7 +16,7 @@ import (
 // each would cost too much, so these are the ways in which most can do without.
 
 const (
-	rereads = 8    // of a page's questions, at once
+	rereads = 128  // of a page's questions, at once
 	maxPage = 1000 // questions; no honest node lists more
 )
 

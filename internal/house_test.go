@@ -57,7 +57,7 @@ var mayKnow = map[string]string{
 	"api/keeper":      "record durable",
 	"api/webhook":     "client web durable",
 	"api":             "record accounts contract ballot certificate kernel hall seal epoch client strictjson turns upgrade/format4",
-	"register":        "record certificate kernel hall seal api/view",
+	"register":        "record accounts certificate kernel hall seal api/view",
 	"founding":        "record ballot hall seal epoch order node/home strictjson",
 	"node":            "record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api register strictjson upgrade/stream",
 	"rules/payout":    "",

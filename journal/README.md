@@ -20,6 +20,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [kernel](kernel.md) | A small kernel decides, and steering only asks. It is explored exhaustively among four validators, fuzzed among more, and checked by planted faults. |
 | [one-count](one-count.md) | One pure function counts ruled votes: the first answer with a bar passes, a beginning is a span, and an appeal is a first hearing. |
 | [compact-votes](compact-votes.md) | A commitment is the padded vote, enciphered, and a reveal is eight bytes. |
+| [proving-what-is-open](proving-what-is-open.md) | A sealed register and a reader's challenge let one node prove an open question, in place of 136. |
 | [late-appeals](late-appeals.md) | Copies of late appeals were half of the real blocks. A node no longer carries an appeal whose refusal is final. |
 | [flat-kernel](flat-kernel.md) | Seats are recycled rows, and votes are read and ruled on beside the hall. Questions and answers stay ordinary Go, and the budget is missed. |
 | [two-families](two-families.md) | Every answer needs two operators and two model families, and a misreading counts once for only a minute. |

@@ -21,3 +21,4 @@ does each client once a minute, until it has caught the liars again. The lab's `
 refusals, so this is tested only against scripted nodes, in both SDKs. Rows of a batch wait out any 429, and cast no doubt.
 
 **Since then,** the limit of eight has gone: see [D9](bugs/D9-liars-fake-a-refusal.md).
+Most refusals are now sealed after all, each for one signature: see [proving what is open](proving-what-is-open.md).

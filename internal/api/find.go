@@ -68,6 +68,7 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 	if want.until != client.Now {
 		limit = want.timeout + time.Second // A reader's own timeout holds on a halted log too.
 	}
+	call := ctx // A proof may take longer than the wait.
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	synced := make(chan error, 1)
@@ -109,7 +110,7 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 		case !fresh:
 			continue
 		case seen.stage == unknown:
-			return seen, neverAsked(ctx, want, prover)
+			return seen, neverAsked(call, want, prover)
 		case seen.stage == open:
 			latest = seen
 		}
@@ -122,7 +123,7 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 		} else if !reached {
 			return unproved(ctx, latest), nil
 		}
-		if shown, err := withProof(ctx, latest, prover); err != nil || shown.stage == open {
+		if shown, err := withProof(call, latest, prover); err != nil || shown.stage == open {
 			return shown, err
 		}
 	}

@@ -39,6 +39,8 @@ func withProof(ctx context.Context, seen sighting, lazily lazyProver) (sighting,
 	} else if prover == nil {
 		return unproved(ctx, seen), nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, syncLimit)
+	defer cancel()
 	proof, err := prover.Open(ctx)
 	switch {
 	case errors.Is(err, ErrNoProof):
@@ -72,6 +74,8 @@ func neverAsked(ctx context.Context, want wish, lazily lazyProver) *problem {
 	if !want.provesUnknown(ctx) {
 		return p
 	}
+	ctx, cancel := context.WithTimeout(ctx, syncLimit)
+	defer cancel()
 	if prover, _ := lazily(); prover != nil {
 		p.OpenProof, _ = prover.Unknown(ctx) // Without that, it is this node's word.
 	}

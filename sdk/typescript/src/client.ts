@@ -1,7 +1,7 @@
 import { BadProofError, RefusedError, UndeterminedError } from "./errors.js";
 import { Office } from "./office.js";
 import { askInBatches, type RowResult } from "./batch.js";
-import { enough, Witnesses } from "./nodes.js";
+import { enough, inFull, Witnesses } from "./nodes.js";
 import { believed, read } from "./reading.js";
 import { json, part, Session, type Config, type Envelope } from "./session.js";
 import { digest, questionId, textHash, type Request } from "./signing.js";

@@ -7,7 +7,7 @@ import type { Request } from "./signing.js";
 import type { Acknowledged, CallOptions, Reported } from "./types.js";
 import { hasEnded } from "./verifier.js";
 
-const rereads = 8; // of a page's questions, at once
+const rereads = 128; // of a page's questions, at once
 const maxPage = 1000; // questions; no honest node lists more
 const unreadable = ["not_found", "forbidden", "unauthenticated"];
 

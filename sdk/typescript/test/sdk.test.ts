@@ -423,3 +423,12 @@ test("the keepers take statements whose rows were signed together", async () => 
   for (const { row, question } of await hall.askAll(rows))
     assert.equal((await hall.statements(question!.id))[0]?.text, rows[row - 1]!.statement);
 });
+
+test("one node proves an open question, and a refusal", async () => {
+  await hall.publish(template.replace("name: generous", "name: unhurried\nappeal_window: 2h"));
+  const { id } = await hall.ask({ contract: await insure("unhurried", {}, "unhurried"), key: "proved" });
+  for (const q of [await hall.wait(id, "accepted"), await hall.get(id)])
+    assert.ok(q.status === "accepted" && q.appealable && q.open_proof);
+  await assert.rejects(hall.get("00".repeat(16)), { proved: true });
+  await assert.rejects(hall.ask({ contract: "no-such", key: "refused" }), { proved: true });
+});

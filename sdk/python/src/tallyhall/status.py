@@ -16,7 +16,7 @@ from .reading import read
 from .session import Session
 from .signing import Request
 
-REREADS = 8  # of a page's questions, at once
+REREADS = 128  # of a page's questions, at once
 MAX_PAGE = 1000  # questions; no honest node lists more
 ONLY_IF_ACCEPTED = {"position", "answer", "ranges", "note", "waits_behind"}
 ONLY_IF_ACCEPTED |= {"appealable", "appealable_until", "windows", "appeals_heard", "overturns"}
