@@ -107,7 +107,11 @@ func (r *recent) remove(d *decoded) {
 
 // forgetIdle makes room among the recent contracts. One that was asked about again gets another turn.
 func (b *Books) forgetIdle(most int) {
-	for r := &b.recent; len(r.queue) > 0; r.queue[0], r.queue = nil, r.queue[1:] {
+	r := &b.recent
+	if len(r.queue) > 2*len(r.byID) {
+		r.queue = slices.DeleteFunc(r.queue, func(d *decoded) bool { return !d.isRecent })
+	}
+	for ; len(r.queue) > 0; r.queue[0], r.queue = nil, r.queue[1:] {
 		switch d := r.queue[0]; {
 		case !d.isRecent:
 		case len(r.byID) <= most:
@@ -115,10 +119,21 @@ func (b *Books) forgetIdle(most int) {
 		case d.asked > 1:
 			d.asked, r.queue = 1, append(r.queue, d)
 		default:
-			b.put(contractSection.key(d.ID), b.Peek(d.ID))
-			r.remove(d)
+			b.forget(d)
 		}
 	}
+}
+
+// Rest lets a contract follow its questions to the shelf, unless it is busy. Nobody may have borrowed it.
+func (b *Books) Rest(contract string) {
+	if d := b.recent.find(contract); d != nil && d.asked <= 1 {
+		b.forget(d)
+	}
+}
+
+func (b *Books) forget(d *decoded) {
+	b.put(contractSection.key(d.ID), b.Peek(d.ID))
+	b.recent.remove(d)
 }
 
 // count adds to a contract's counters, and returns it as borrowed.

@@ -63,6 +63,8 @@ type Books interface {
 	InDoubt(contract string, c *contract.Case, found contract.Ruled) bool
 	// Fetch says that some contracts are about to be settled. It changes nothing.
 	Fetch(contracts []string)
+	// Rest says that a contract's docket has gone on the shelf.
+	Rest(contract string)
 	// Settle applies a final answer. After an error, nothing has changed.
 	Settle(*certificate.Question, *contract.Case, contract.Ruled) (Settlement, error)
 	// Binding names the template and the terms that applied.

@@ -151,4 +151,5 @@ func (k *Kernel) shelveDocket(contract string, d *docket) {
 	}
 	delete(k.is.Dockets, contract)
 	k.is.ShelvedDockets++
+	k.host.Books.Rest(contract)
 }

@@ -284,3 +284,4 @@ func (s shelf) From(from []byte) iter.Seq2[[]byte, []byte] {
 }
 
 func (*world) Fetch([]string) {}
+func (*world) Rest(string)    {}
