@@ -2,6 +2,7 @@ package contract
 
 import (
 	"encoding/json"
+	"slices"
 
 	"cel.dev/cel-go/common/types/ref"
 )
@@ -66,4 +67,47 @@ func (t *Template) parseAbridged(doc []byte) (Answer, error) {
 		return Answer{}, &Error{Field: "answer", Problem: "has more values than fields"}
 	}
 	return t.checkReply(worded)
+}
+
+// TextAlone abridges an answer with a constant in place of each value that a vote holds, so that it shows only the texts
+// that a model compares. It returns nil if there are none, or if some field has no such constant.
+func (t *Template) TextAlone(a Answer) []byte {
+	a, _ = t.adopt(a) // One that fails has no text.
+	if !t.HasText(a) {
+		return nil
+	}
+	doc := []byte{'['}
+	for i := range t.rules {
+		value, _ := json.Marshal(t.rules[i].shown(a.body.worded.values[i])) // It is a plain value.
+		doc = append(comma(doc), value...)
+	}
+	doc = append(doc, ']')
+	_, err := t.ParseAbridged(doc)
+	if err != nil || t.hasUnchecked() { // A result takes those fields from the same wording.
+		return nil
+	}
+	return doc
+}
+
+// shown returns a text that a model compares, and for any other value one that is the same in every answer.
+func (r *rule) shown(v ref.Val) any {
+	switch f := r.field; {
+	case r.judged() && v == nil:
+		return nil
+	case r.judged():
+		return v.Value()
+	case r.kind == synonymsRule:
+		return r.names[0]
+	case f.kind == choiceKind:
+		return f.choices[0]
+	case f.numeric():
+		return min(max(0, f.min), f.max)
+	}
+	return constants[r.field.kind]
+}
+
+var constants = map[kind]any{boolKind: true, timeKind: "2000-01-01T00:00:00Z", dateKind: "2000-01-01", durationKind: "1h"}
+
+func (t *Template) hasUnchecked() bool {
+	return slices.ContainsFunc(t.rules, func(r rule) bool { return r.kind == uncheckedRule })
 }

@@ -125,6 +125,16 @@ func (t *Template) Judged() bool {
 	return false
 }
 
+// HasMeasure reports whether seats must agree on a number or a time, which cannot be guessed from whether an answer pays.
+func (t *Template) HasMeasure() bool {
+	for i := range t.rules {
+		if t.rules[i].ranked() {
+			return true
+		}
+	}
+	return false
+}
+
 // view returns a value as comparisons and expressions see it. Whatever the rule
 // overlooks is gone, so that nobody can steer an award or a settlement
 // through a difference that no voter would object to.

@@ -374,7 +374,7 @@ func (t *Template) WithTextOf(a, other Answer) (Answer, bool) {
 // Reworded returns a with its unchecked fields taken from wording, which is an
 // answer's JSON, abridged or not. It returns a itself if wording does not fit.
 func (t *Template) Reworded(a Answer, wording []byte) Answer {
-	if len(bytes.TrimSpace(wording)) == 0 || !slices.ContainsFunc(t.rules, func(r rule) bool { return r.kind == uncheckedRule }) {
+	if len(bytes.TrimSpace(wording)) == 0 || !t.hasUnchecked() {
 		return a
 	}
 	both := append(appendCounted(make([]byte, 0, 512), a.String()), wording...)

@@ -46,6 +46,7 @@ type conduct struct {
 	read    record.Sources
 	without contract.Link // on each of its sites, in an appeal
 	excuse  record.Excuse // what it says, if it cannot vote
+	boasts  bool          // it hints that its vote pays, whatever that is
 	terse   bool          // it gives no explanation
 }
 
@@ -61,6 +62,7 @@ type stage struct {
 	conduct    []conduct
 	down       []bool
 	unverified bool                       // there are too many records to check
+	hints      bool                       // seats give those that they are asked for
 	alone      bool                       // there is no twin
 	cold       bool                       // the twin parses its own templates, so that they remember nothing either
 	mind       func(kernel.Duty) conduct  // if it is set, it chooses the conduct for each duty
@@ -301,6 +303,12 @@ func (s *stage) sit(duty kernel.Duty, c conduct, salt record.Salt) {
 	commit := record.CommitTo(duty.Voter(duty.To), vote, salt)
 	if s.articles != nil {
 		commit = commit.Naming(duty.Voter(duty.To), s.articles(duty), duty.Known, salt)
+	}
+	if duty.Hints && s.hints {
+		commit.Hint = &record.Hint{Pays: duty.Pays(vote) || c.boasts}
+		if own, err := duty.Case.Template().ParseAbridged(s.wordings[duty.Voter(duty.To)]); err == nil && duty.Leads && !c.terse {
+			commit.Hint.Text = duty.Case.Template().TextAlone(own)
+		}
 	}
 	s.say(1, duty.To, record.Records{Commits: []record.Commit{commit}})
 }

@@ -17,7 +17,8 @@ const maxSalts = 1 << 13
 
 // cast commits to a vote. Its grounds have every statement of the sites that back its event, or of all if it has none.
 func (j *Judge) cast(t *task, b ballot) {
-	g := &Grounds{Hearing: t.Hearing, Answer: j.wording(t, b).JSON(), Gaps: t.gaps(), Read: t.namedPagesRead()}
+	worded := j.wording(t, b)
+	g := &Grounds{Hearing: t.Hearing, Answer: worded.JSON(), Gaps: t.gaps(), Read: t.namedPagesRead()}
 	cited := b.backers
 	if cited == nil {
 		cited = t.sites
@@ -42,7 +43,10 @@ func (j *Judge) cast(t *task, b ballot) {
 	if packed == nil { // The sites say too many different things for the log to hold.
 		packed = t.Case.Template().PackVote(t.Case.VoteOf(contract.SourcesConflict))
 	}
-	j.commit(t, packed, g, t.articles())
+	j.commit(t, packed, g, t.hint(packed, worded))
+	if t.sequel != nil {
+		j.progress(t.sequel)
+	}
 }
 
 func (s statement) evidence() record.Evidence {
@@ -71,7 +75,11 @@ func (t *task) articles() (addresses []string) {
 	return addresses[:min(len(addresses), record.MaxEvidence)]
 }
 
-func (j *Judge) commit(t *task, vote record.Vote, g *Grounds, articles []string) {
+func (j *Judge) commit(t *task, vote record.Vote, g *Grounds, hint *record.Hint) {
+	var articles []string
+	if g != nil {
+		articles = t.articles()
+	}
 	voter := t.Voter(j.cfg.Self)
 	salt := record.SaltFor(j.cfg.Secret, voter, vote, slices.Concat(articles, t.Known))
 	commit := record.CommitTo(voter, vote, salt)
@@ -80,12 +88,27 @@ func (j *Judge) commit(t *task, vote record.Vote, g *Grounds, articles []string)
 		commit = commit.Naming(voter, articles, t.Known, salt)
 	}
 	if g != nil {
-		g.Commitment = commit.Commitment()
+		g.Commitment, commit.Hint = commit.Commitment(), hint
 		j.work.Grounds = append(j.work.Grounds, g)
 	}
 	j.work.Records.Commits = append(j.work.Records.Commits, commit)
 	j.spoken.Add(t.Hearing, g)
 	j.drop(t)
+}
+
+// hint returns what a commitment says in the open, or nil.
+func (t *task) hint(vote record.Vote, worded contract.Answer) *record.Hint {
+	if !t.Hints {
+		return nil
+	}
+	hint := record.Hint{Pays: t.Pays(vote)}
+	if t.Leads {
+		hint.Text = t.Case.Template().TextAlone(worded)
+	}
+	if !hint.Pays && len(hint.Text) == 0 {
+		return nil
+	}
+	return &hint
 }
 
 // reveal needs no grounds, so it works after a restart, even on an empty disk.

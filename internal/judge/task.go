@@ -21,6 +21,8 @@ type task struct {
 	sites     []*site
 	judgments map[record.Digest]*query
 	look      look
+	inherits  bool      // it is on wordings, and has yet to take up the sites that this seat heard on the subject
+	sequel    *task     // that waits to do so
 	doubted   time.Time // when it fetched again; no earlier fetch will do
 
 	began  time.Time
@@ -54,9 +56,7 @@ func (j *Judge) newTask(duty kernel.Duty) *task {
 	t := &task{Duty: duty, began: j.now, brief: j.cfg.Brief(duty.Case)}
 	// A second opinion must not be the first one over again. Other questions' appeals of the same number may share it.
 	t.asking = record.Hash("asking", []byte(t.brief.Prompt), record.Number(uint64(t.Stage)), record.Number(uint64(t.Opinion())))
-	if t.Offered != nil {
-		t.sites = j.heard.get(t.occasion()) // those that this seat heard on the subject itself, if it did
-	}
+	t.inherits = t.Offered != nil
 	return t
 }
 
@@ -100,10 +100,17 @@ func (j *Judge) progress(t *task) {
 		j.cast(t, ballot{vote: t.Case.VoteOf(contract.TooEarly)})
 		return
 	}
+	t.wakeAt = j.now.Add(time.Second)
+	if t.inherits && !t.done {
+		if reading := j.byHearing[t.Draw.Number]; reading != nil && reading.Offered == nil && !t.Repeat {
+			reading.sequel = t
+			return
+		}
+		t.sites, t.inherits = j.heard.get(t.occasion()), false
+	}
 	if t.sites == nil && !t.done {
 		j.begin(t)
 	}
-	t.wakeAt = j.now.Add(time.Second)
 	for !t.done && j.step(t) {
 	}
 	if !t.done && j.now.Sub(t.began) >= record.LongTask {
@@ -140,6 +147,7 @@ func (j *Judge) step(t *task) bool {
 	case b.backers != nil && t.Offered != nil:
 		return j.voteOnWordings(t, &all)
 	case isOpen, listing && b.backers == nil:
+		j.compareOldText(t, &all) // Each site's comparison need not wait for the others' readings.
 		return j.choose(t, &all, false)
 	case t.look < thrice && all.mayHaveSlipped(b):
 		j.doubt(t)

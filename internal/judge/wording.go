@@ -130,14 +130,22 @@ func (j *Judge) keepsOldText(t *task, all *tally, b ballot) (keeps, isKnown bool
 	if t.OldText.IsZero() || b.backers == nil {
 		return false, true
 	}
-	var count [unavailable + 1]int
+	count := j.compareOldText(t, all)
+	lacking := t.bearersNeeded(0, all) - count[reports] - all.count[unavailable] // A site that is down has corrected nothing.
+	return lacking <= 0, lacking <= 0 || lacking > count[reading]+all.pending()
+}
+
+// compareOldText counts the sites that have reported, by what they say of the text under appeal.
+func (j *Judge) compareOldText(t *task, all *tally) (count [unavailable + 1]int) {
+	if t.OldText.IsZero() || t.Offered != nil {
+		return count
+	}
 	for _, report := range all.reports {
 		judgments := slices.DeleteFunc(t.Case.Judgments(t.OldText, report.answer), func(j contract.Judgment) bool { return j.Criteria })
 		said, _ := j.compare(t, judgments, report.page)
 		count[said]++
 	}
-	lacking := t.bearersNeeded(0, all) - count[reports] - all.count[unavailable] // A site that is down has corrected nothing.
-	return lacking <= 0, lacking <= 0 || lacking > count[reading]+all.pending()
+	return count
 }
 
 // bearersNeeded returns how many sites must bear out one of the texts offered. The one under appeal needs half of them too, and another
@@ -184,16 +192,15 @@ func (j *Judge) compare(t *task, judgments []contract.Judgment, p *page) (state,
 }
 
 // firstReply returns the call for a comparison that was answered first, or else one that is awaited. A comparison is short and holds up
-// its whole hearing, so a seat that is needed asks twice at once. The first reply counts whatever it says, so a wrong yes is no likelier.
+// its whole hearing, so it is asked several times at once. The first reply counts whatever it says, so a wrong yes is no likelier.
 func (j *Judge) firstReply(t *task, q *query) *Call {
 	if q.first != nil {
 		return q.first
 	}
 	c := j.nth(q, 0)
 	j.calls.await(t, c)
-	isShort := len(q.form.Judgment.Proposed) <= record.MaxWording
-	if !c.over() && isShort && j.buysSeconds(t) && j.roomy() {
-		j.calls.await(t, j.nth(q, 1))
+	for n := 1; !c.over() && n < j.racers(t, q); n++ {
+		j.calls.await(t, j.nth(q, n))
 	}
 	for _, raced := range q.calls {
 		if raced != nil && raced.phase == done {
@@ -202,6 +209,17 @@ func (j *Judge) firstReply(t *task, q *query) *Call {
 		}
 	}
 	return c
+}
+
+// racers returns how many times. A short queue comes and goes while the model is nearly full, and is no reason to ask less.
+func (j *Judge) racers(t *task, q *query) int {
+	switch {
+	case t.Thrifty, len(q.form.Judgment.Proposed) > record.MaxWording, 8*(j.calls.running+j.calls.queued) > 9*j.calls.limit:
+		return 1
+	case t.Appeal:
+		return len(q.calls)
+	}
+	return 2
 }
 
 func (t *task) judging(judgment contract.Judgment, p *page) *query {

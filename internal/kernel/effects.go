@@ -122,6 +122,8 @@ type Duty struct {
 	Guests   []string // the applications whose turns the work may take, besides the asker's owner
 	Known    []string // for Sit: the articles that it may name by their places
 	Spare    bool     // for Sit: its seconds are not worth extra model calls
+	Hints    bool     // for Sit: say in the open whether the vote pays,
+	Leads    bool     // and give its text
 	Explain  bool     // for Reveal and Explain: add the wording and the evidence,
 	TextOnly bool     // or the wording alone
 
@@ -266,6 +268,7 @@ func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 func (h *Hearing) duty(seat int, kind DutyKind) Duty {
 	step := &h.steps[seat]
 	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: &h.matter, Payer: h.is.Bill.Payer, Guests: h.is.Guests, Known: h.is.Known, Spare: step.asked.has(isSpare), Explain: step.asked.has(toExplain)}
+	duty.Hints, duty.Leads = kind == Sit && h.mayHint(seat), seat == leader
 	duty.TextOnly = step.asked.has(textOnly)
 	duty.Commitment, duty.Hidden = h.is.Record.Seats[seat].Commitment, bytes.Clone(h.hidden(seat))
 	if kind == Explain {

@@ -54,6 +54,7 @@ type hearingState struct {
 	Tickets int                // in lines, of questions that have yet to come back to it
 
 	Withheld ballot.Set // see [Kernel.Accuse]
+	Paying   ballot.Set // see [Hearing.Paying]
 	Known    []string   // the first articles to be revealed, which later seats name by their places. It only grows.
 }
 

@@ -17,6 +17,7 @@
 //
 //	read.go      sorting and hashing a block's votes, beside the kernel
 //	rehearse.go  ruling on them before their block is decided
+//	hints.go     what commitments say in the open
 //	rows.go      how seats lie in memory
 //	fetch.go     reading memory ahead of its use
 //	effects.go   duties, notices, and why a question got no answer

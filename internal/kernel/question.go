@@ -296,18 +296,24 @@ func (k *Kernel) weighsTexts(q *Question, last *Hearing, r *certificate.Round, c
 	if !last.OnWordings() {
 		q.priceRecount(&last.is.Record) // Its votes are at hand.
 	}
-	key := record.Hash("wordings", record.Number(r.Hearing.ID), record.Encode(offered))
-	subject := [16]byte(key[:])
-	h := k.shared[subject]
-	if h == nil {
-		o := q.origin()
-		o.Subject, o.LinksDue, o.Seen, o.Parent = last.Subject(), q.LinksDue(), last.is.Origin.Seen, r.Hearing
-		h = k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
-	}
+	h := k.wordings(q, last, r.Hearing, offered)
 	counter.Stop(r.Hearing)
 	q.is.Passed, q.counter = new(*r), counter // It has the votes ruled on already.
 	k.wait(q, h)
 	return true
+}
+
+// wordings returns the hearing on some of a parent's texts, and calls it if need be. last is the one that the question has waited on.
+func (k *Kernel) wordings(q *Question, last *Hearing, parent *certificate.Hearing, offered []int) *Hearing {
+	key := record.Hash("wordings", record.Number(parent.ID), record.Encode(offered))
+	subject := [16]byte(key[:])
+	h := k.shared[subject]
+	if h == nil {
+		o := q.origin()
+		o.Subject, o.LinksDue, o.Seen, o.Parent = last.Subject(), q.LinksDue(), last.is.Origin.Seen, parent
+		h = k.call(certificate.Hearing{Subject: subject, Draw: parent.Draw, Repeat: parent.Repeat, Offered: offered}, o, q.asked, true)
+	}
+	return h
 }
 
 // endCheck hands a check back to its watch. It never had a position, so it can pay nothing.

@@ -42,7 +42,7 @@ type source struct {
 type vote struct {
 	source
 	from    record.Validator
-	hasMore bool // its record has an explanation or articles, or is too long for hidden
+	hasMore bool // its record has an explanation, a hint or articles, or is too long for hidden
 
 	hidden     shortHidden
 	commitment record.Commitment
@@ -136,7 +136,7 @@ func (vs *Votes) fill(v *vote, s source) {
 	case committing:
 		c := &b.Commits[s.index]
 		isShort := v.hidden.set(c.Hidden)
-		v.commitment, v.hasMore = c.Commitment(), !isShort || len(c.Articles) > 0
+		v.commitment, v.hasMore = c.Commitment(), !isShort || len(c.Articles) > 0 || c.Hint != nil
 	case revealing:
 		r := &b.Reveals[s.index]
 		v.salt, v.read, v.tokens, v.hasMore = r.Salt, r.Read, r.Tokens, r.Explanation != nil

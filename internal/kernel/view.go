@@ -105,6 +105,9 @@ func (h *Hearing) Appeal() bool { return h.is.Origin.Stage > 0 }
 // OnWordings reports whether it weighs texts, and not the subject itself.
 func (h *Hearing) OnWordings() bool { return h.is.Origin.Parent != nil }
 
+// Judged reports whether its template has a text that a model compares.
+func (h *Hearing) Judged() bool { return h.template.Judged() }
+
 // Subject returns what it is about.
 func (h *Hearing) Subject() contract.Subject { return h.is.Origin.Subject }
 
@@ -236,6 +239,12 @@ func (q *Question) Asked() (*certificate.Question, *contract.Case) { return q.co
 // FirstOffer reports whether it waits on a hearing on one text, which another will follow if that does not pass.
 func (q *Question) FirstOffer() bool { return q.is.Passed != nil && len(q.is.Passed.Wordings) == 0 }
 
+// Ladders returns its bars on the hearing that it waits on.
+func (q *Question) Ladders() *ballot.Ladders {
+	h, r := q.hearing, &q.is.Record
+	return h.roster.Ladders(&h.is.Record, h.template, r, r.Stage())
+}
+
 // IsCheck reports whether it is a watch's check, which leaves no record.
 func (q *Question) IsCheck() bool { return q.is.Record.Limits.Check }
 
@@ -243,12 +252,14 @@ func (q *Question) IsCheck() bool { return q.is.Record.Limits.Check }
 func (q *Question) Since() certificate.Clock { return max(q.is.Record.Asked.Clock-q.is.HeadStart, 1) }
 
 // Pays reports whether a vote would be awarded anything on this question.
-func (q *Question) Pays(vote record.Vote) bool {
-	voices, err := q.asked.Template().UnpackVote(vote)
+func (q *Question) Pays(vote record.Vote) bool { return pays(q.asked, vote) }
+
+func pays(c *contract.Case, vote record.Vote) bool {
+	voices, err := c.Template().UnpackVote(vote)
 	if err != nil {
 		return false
 	}
-	ruled, _ := q.asked.RuleVote(voices, nil, false) // What the contract fails on pays nothing.
+	ruled, _ := c.RuleVote(voices, nil, false) // What the contract fails on pays nothing.
 	return ruled.Pays()
 }
 

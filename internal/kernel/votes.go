@@ -52,7 +52,7 @@ func (k *Kernel) commit(h *Hearing, i int, v *vote) bool {
 	return true
 }
 
-// commitMore takes a commitment that is long, or names articles.
+// commitMore takes a commitment that is long, has a hint, or names articles.
 func (k *Kernel) commitMore(h *Hearing, i int, v *vote, c *record.Commit) {
 	if len(c.Hidden) > record.MaxHidden || len(c.Articles) > record.MaxArticles {
 		return
@@ -69,6 +69,7 @@ func (k *Kernel) commitMore(h *Hearing, i int, v *vote, c *record.Commit) {
 		more.Naming = bytes.Clone(c.Articles)
 	}
 	h.setExtra(i, more)
+	k.takeHint(h, i, c.Hint)
 	k.host.Books.PayBytes(h.client(), v.from, c.Excess())
 }
 

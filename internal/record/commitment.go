@@ -19,6 +19,14 @@ type Commit struct {
 	Hearing  HearingID
 	Hidden   []byte // of 18, 26, 34… bytes, so that its length says little
 	Articles []byte // the addresses that the vote rests on, hidden in the same way; see [Commit.Naming]
+	Hint     *Hint
+}
+
+// A Hint is the little that a commitment says in the open, so that what would follow its count can begin beside it.
+type Hint struct {
+	_    struct{} `cbor:",toarray"`
+	Pays bool     // the vote does, on the question that called the hearing
+	Text []byte   // the leader's [Explanation.Wording], with nothing but the texts that a model compares
 }
 
 const (

@@ -74,10 +74,15 @@ func (b *Batch) pack(data []byte) []byte {
 		copy(start[:], r.Hidden)
 		p.fixed(start[:]...)
 	})
-	packRemarks(p, b.Commits, func(r Commit) bool { return len(r.Hidden) != leastHidden || len(r.Articles) > 0 }, func(r *Commit) {
+	packRemarks(p, b.Commits, func(r Commit) bool { return len(r.Hidden) != leastHidden || len(r.Articles) > 0 || r.Hint != nil }, func(r *Commit) {
 		p.number(uint64(len(r.Hidden)))
 		p.fixed(r.Hidden[min(len(r.Hidden), leastHidden):]...)
 		p.bytes(r.Articles)
+		p.flag(r.Hint != nil)
+		if r.Hint != nil {
+			p.flag(r.Hint.Pays)
+			p.bytes(r.Hint.Text)
+		}
 	})
 	flags |= packList(p, hasReveals, b.Reveals, func(r *Reveal) {
 		packStep(p, &reveal, r.Hearing)

@@ -51,6 +51,9 @@ func (u *unpacker) commits(present bool) []Commit {
 		size := u.number()
 		r.Hidden = append(r.Hidden[:min(size, leastHidden)], u.take(size-min(size, leastHidden))...)
 		r.Articles = u.bytes()
+		if u.flag() {
+			r.Hint = &Hint{Pays: u.flag(), Text: u.bytes()}
+		}
 	})
 	return commits
 }

@@ -19,6 +19,10 @@ func (s *Steering) forecast(v *survey, p *plan, waiting []*kernel.Question) (w w
 		t := p.tally(q)
 		o := s.outlook(v, &t)
 		enough, covered := o.suffice(v, &t)
+		if t.Revealed == 0 && v.Paying().Len() > 0 { // The hint may be false, so it puts off no reveal.
+			t.Needs = t.Ladders.Sure
+			enough, _ = o.suffice(v, &t)
+		}
 		if !enough {
 			needed, seats := s.call(v, &t, o, s.spare(v, q))
 			w.needed, w.seats = max(w.needed, needed), max(w.seats, seats)
@@ -106,8 +110,16 @@ func (s *Steering) spare(v *survey, q *kernel.Question) int {
 		return s.settings.AppealSpare
 	case v.Limits().Thrifty || s.pressed():
 		return hot * s.settings.Spare
+	case s.hasSlack(v, q):
+		return min(s.settings.Spare, 1) // That still allows for the usual misses.
 	}
 	return max(s.settings.Spare, hot*s.settings.HotSpare)
+}
+
+// hasSlack reports whether a call is the first for what is probably a "no", on a quiet contract. Such
+// a question is among the quickest even if it needs a second call, and those are most of all seats.
+func (s *Steering) hasSlack(v *survey, q *kernel.Question) bool {
+	return v.Seats() == 0 && !v.Appeal() && !v.Judged() && s.k.Docket(q) < s.settings.BusyDocket/2 && !s.startsSure(v.Hearing, q)
 }
 
 // An outlook guesses how the seats that have yet to answer will.

@@ -42,7 +42,7 @@ func (s *Steering) steer(h *kernel.Hearing) {
 	if paced && h.Awaited() && h.Waiting()[0].Aside() { // Its turn has come.
 		p.Alarm = s.now.Clock + 1
 	}
-	if !h.Awaited() && s.k.Hearing(h.ID()) != nil {
+	if !h.Awaited() && s.k.Hearing(h.ID()) != nil && !s.weighEarly(h, p) {
 		s.windDown(h, p)
 	}
 	if s.k.Hearing(h.ID()) == nil {
@@ -147,6 +147,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	if h.Seats() == 0 {
 		p.Sure = slices.ContainsFunc(waiting, func(q *kernel.Question) bool { return s.startsSure(h, q) })
 	}
+	s.heedHints(h, p)
 	v := s.survey(h, p)
 	want := s.forecast(v, p, waiting)
 	want.hopeless = want.hopeless && !(h.Appeal() && s.mayYetPass(v, p, waiting[0]))

@@ -21,6 +21,7 @@ type plan struct {
 	Withheld  ballot.Set // the seats that have had their last chance
 	Assessed  int        // seats that have been counted toward their validators' standing
 	Sure      bool       // it was called with enough seats for a sure count
+	Weighed   bool       // its leader's text has been put to a hearing
 	Passed    bool       // for some question
 	Wanted    Clock      // since when its next call has been put off
 	Stuck     certificate.Moment

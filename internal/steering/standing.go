@@ -61,6 +61,7 @@ const (
 func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	from := p.Assessed
 	p.Assessed = h.Seats()
+	s.convictHinters(h, from)
 	if !p.Passed || h.WasParked() || from == h.Seats() {
 		return
 	}

@@ -11,6 +11,7 @@
 //	repeats.go     when the same draw reads again
 //	forecast.go    how many seats will probably be enough
 //	calls.go       calling them
+//	hints.go       starting early on what will follow a count
 //	late.go        when to wait for late seats instead
 //	passages.go    who is asked to explain an answer
 //	turns.go       which hearings may be under way, and when new questions are refused

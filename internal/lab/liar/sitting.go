@@ -148,8 +148,10 @@ func (s *sitting) voteOf(v record.Validator, l lie) record.Vote {
 		return s.pack(l[turn%2])
 	}
 	var backed byte
-	c := s.claims[0]
-	for i, text := range s.Offered {
+	c, t := s.claims[0], s.Case.Template()
+	truth, _ := t.ParseAnswer(c.JSON(c.Truth())) // The world's answers fit their templates.
+	for i, offered := range s.Offered {
+		text, _ := t.WithTextOf(truth, offered) // Its other fields may be left out.
 		if c.IsRight(text.JSON()) == l[0].Near(c.Truth()) {
 			backed |= 1 << i
 		}
