@@ -28,6 +28,7 @@ func (s *Steering) weighEarly(h *kernel.Hearing, p *plan) bool {
 	o := s.outlook(v, &t)
 	if h.Seats() == 0 && s.is.Budget.allows(h) {
 		needed, seats := s.call(v, &t, o, s.spare(v, q))
+		s.lane(s.k.WaitsAs(q)).Calls.note(h, seats)
 		s.lookAhead(v, seats)
 		s.excuse(v, p, seats)
 		s.callSeats(h, seats, needed)

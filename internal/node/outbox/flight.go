@@ -109,6 +109,7 @@ func (o *Outbox) Applied(height uint64, arrivals []Arrival, behind bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.height, o.behind, o.launching = height, behind, false
+	o.prompt = slices.ContainsFunc(arrivals, func(a Arrival) bool { return a.Batch.Height+1 == height && len(a.Batch.Shares) > 0 })
 	for _, a := range arrivals {
 		if f := o.forget(signature(a.Entry)); f != nil && o.Landed != nil {
 			o.Landed(time.Since(f.sent))
@@ -169,6 +170,8 @@ func halve(all record.Records) (first, rest record.Records) {
 	first.Health, rest.Health = cut(all.Health, &room)
 	first.Commits, rest.Commits = cut(all.Commits, &room)
 	first.Excuses, rest.Excuses = cut(all.Excuses, &room)
+	first.Challenges, rest.Challenges = cut(all.Challenges, &room)
+	first.Looks, rest.Looks = cut(all.Looks, &room)
 	first.Nonces, rest.Nonces = cut(all.Nonces, &room)
 	first.Spent, rest.Spent = cut(all.Spent, &room)
 	first.Requests, rest.Requests = cut(all.Requests, &room)
