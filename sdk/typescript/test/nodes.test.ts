@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { GaveUpError, RefusedError } from "../src/errors.js";
-import { Nodes } from "../src/nodes.js";
+import { Nodes, sleep } from "../src/nodes.js";
 
 /** Nodes that each always reply with one status. */
 function scripted(statuses: number[]) {
@@ -48,4 +48,24 @@ test("no node is asked again before its Retry-After, and none can put off anothe
   await nodes.anywhere({ path: "", believe: () => true }, new AbortController().signal);
   assert.deepEqual(asked.sort(), ["1", "1", "600"]);
   assert.ok(Date.now() - began >= 1000);
+});
+
+test("no copies are sent while all receipts are as slow", async () => {
+  let sent = 0;
+  const urls = Array.from({ length: 7 }, (_, i) => `http://127.0.0.1/${i}`);
+  const nodes = new Nodes(urls, 10, async (_url, init) => {
+    sent++;
+    await sleep(Number(init?.body));
+    return new Response("{}");
+  });
+  const ask = (body: string) =>
+    nodes.anywhere(
+      { path: "", body, asks: true, proves: () => false, believe: () => true },
+      new AbortController().signal,
+    );
+  await Promise.all(Array.from({ length: 16 }, () => ask("1000")));
+  const before = sent;
+  await ask("200");
+  assert.ok(before > 16);
+  assert.equal(sent, before + 1);
 });
