@@ -39,6 +39,8 @@ const (
 	kindSupply                   // a stripe that the sender has, or is being sent
 	kindWhole                    // says that the sender has all of this round's block
 	kindTally                    // a kindVotes under the signature of its round's proposer; see teller.go
+	kindPing                     // asks for a kindPong; see distance.go
+	kindPong
 )
 
 // A position is a round of a height.
@@ -83,7 +85,7 @@ func commitBytes(validators int) int {
 func gossipLimits(numbers int) limits {
 	majorityBytes := commitBytes(numbers)
 	return limits{
-		kindStatus: 1, kindPull: len(stripe{}), kindSupply: len(stripe{}), kindWhole: 0, kindWant: 0, kindServed: 0, kindPruned: 0,
+		kindStatus: 1, kindPull: len(stripe{}), kindSupply: len(stripe{}), kindWhole: 0, kindWant: 0, kindServed: 0, kindPruned: 0, kindPing: 0, kindPong: 0,
 		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: majorityBytes, kindCommit: majorityBytes,
 		kindVotes: choiceBytes + numbers*rowBytes, kindTally: ed25519.SignatureSize + choiceBytes + numbers*rowBytes,
 		kindPart: maxPartBytes, kindDecided: maxDecidedBytes, kindDemand: demandHeaderBytes + maxDemanded,

@@ -14,7 +14,7 @@
 //	after a halt       revival.go stand.go recovery.go closed.go history.go briefing.go
 //	time               stamp.go
 //	entries            pool.go courier.go demand.go
-//	peers              roster.go scout.go route.go frame.go, and package mesh
+//	peers              roster.go scout.go distance.go route.go frame.go, and package mesh
 //	faulty peers       conduct.go evidence.go
 //	votes and blocks   gossip.go peer.go intake.go majority.go catchup.go decided.go
 //	votes in groups    votes.go teller.go sieve.go checked.go

@@ -26,6 +26,7 @@ type peer struct {
 	wanted   int64     // a height from which it wants blocks, until it is served
 	pleas    []waiting // what it has lately demanded in its own name, and for which height
 	served   chan struct{}
+	distance
 }
 
 // request queues a request to the peer. The caller holds the gossip's mutex.
@@ -90,9 +91,10 @@ func (g *gossip) speak(p *peer) {
 			frames, said = append(frames, status), status
 		}
 		if len(frames) > 0 {
-			if p.link.Write(frames...) != nil {
+			if p.link.Write(append(g.ping(p), frames...)...) != nil {
 				return
 			}
+			beat.Reset(heartbeat)
 		}
 		if wanted > 0 && g.serveBlocks(p.link, wanted) != nil {
 			return
@@ -163,6 +165,10 @@ func (g *gossip) receive(p *peer, f frame) (news bool, err error) {
 		p.wanted = f.at().height
 		g.mu.Unlock()
 		signal(p.wake)
+	case kindPing:
+		g.onPing(p)
+	case kindPong:
+		g.onPong(p)
 	case kindPull:
 		g.onPull(p, f)
 	case kindSupply:

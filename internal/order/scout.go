@@ -42,6 +42,7 @@ func (p *peers) service() string { return p.cfg.Service("gossip") }
 
 func (p *peers) run() {
 	go p.scout()
+	go p.seekNear()
 	calling := map[int]context.CancelFunc{}
 	for {
 		calls := p.findNeighbours()
@@ -127,6 +128,7 @@ func (p *peers) scout() {
 func (p *peers) serve(link *mesh.Link) {
 	p.mu.Lock()
 	if !slices.Contains(p.callers, link.Member) {
+		p.visitors = slices.DeleteFunc(p.visitors, func(l *mesh.Link) bool { return l.Context().Err() != nil })
 		if p.visitors = append(p.visitors, link); len(p.visitors) > maxVisitors {
 			p.visitors[0].Close()
 			p.visitors = p.visitors[1:]

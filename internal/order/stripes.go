@@ -139,18 +139,23 @@ func (g *gossip) shelvePart(f frame, part uint32) {
 	}
 }
 
-// deal gives each peer at this height a stripe of this node's own block. If there are
+// deal divides this node's own block among the peers at this height in each region. If there are
 // more of them than parts, some get the same. The caller holds mu.
 func (g *gossip) deal(at position, parts uint32) {
 	s := g.spreadAt(at)
 	s.all = firstParts(parts)
-	ready := slices.DeleteFunc(slices.Clone(g.peers), func(p *peer) bool { return p.at.height != at.height })
+	ready := slices.DeleteFunc(slices.Clone(g.peers), func(p *peer) bool {
+		soon := p.isFar() && p.at.height == at.height-1 // Its word is most likely on the way.
+		return p.at.height != at.height && !soon
+	})
 	if len(ready) == 0 {
 		return // Each pulls what it lacks when it gets here.
 	}
-	for i := range max(len(ready), int(parts)) {
-		t := s.with(ready[i%len(ready)])
-		t.pulled = t.pulled.with(onePart(uint32(i) % parts))
+	for _, region := range regionsOf(ready) {
+		for i := range max(len(region), int(parts)) {
+			t := s.with(region[i%len(region)])
+			t.pulled = t.pulled.with(onePart(uint32(i) % parts))
+		}
 	}
 	for _, p := range g.peers {
 		s.with(p).told = s.all.without(s.with(p).pulled)
@@ -165,10 +170,24 @@ func (g *gossip) onSupply(p *peer, f frame) {
 	defer g.mu.Unlock()
 	s, offered := g.spreadAt(f.at()), stripeIn(f)
 	s.with(p).told = s.with(p).told.with(offered)
+	if near, _ := g.distances(); near == 0 || p.isNear() || !g.isWide() {
+		g.pull(p, f.at(), offered)
+		return
+	}
+	time.AfterFunc(min(max(p.shortest/2, farTrip), g.pause()), func() { // A near peer may offer the same meanwhile.
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.pull(p, f.at(), offered)
+	})
+}
+
+// pull asks a peer for what it has offered, and nobody has been asked for. The caller holds mu.
+func (g *gossip) pull(p *peer, at position, offered stripe) {
+	s := g.spreadAt(at)
 	unasked := s.missing().without(s.supplied)
-	if wanted := unasked.without(s.all.without(offered)); !wanted.empty() && f.at() == g.at {
+	if wanted := unasked.without(s.all.without(offered)); !wanted.empty() && at == g.at {
 		s.supplied = s.supplied.with(wanted)
-		p.request(newFrame(kindPull, f.at(), wanted[:]))
+		p.request(newFrame(kindPull, at, wanted[:]))
 		g.wakePeers()
 	}
 }

@@ -63,7 +63,7 @@ func (g *gossip) tell(v *types.Vote, f frame) haste {
 	r := g.chain.at(v.Height)
 	poll := r.pollOf(packVote(v).voteHead)
 	way := g.courier.route(poll.teller)
-	if !r.hasTellers() || way.owesAnswer() {
+	if !r.hasTellers() || g.isWide() || way.owesAnswer() {
 		return atOnce
 	}
 	if !g.open.tallied[poll] {

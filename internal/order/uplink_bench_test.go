@@ -23,21 +23,22 @@ func BenchmarkUplinks(b *testing.B) {
 	for _, network := range []struct {
 		name                           string
 		size, blockBytes, bytesASecond int
-		delay                          time.Duration // each way
+		delay                          func(a, b int) time.Duration // each way
 	}{
-		{"40_near", 40, 1e6, 10e6, 0},
-		{"40_far", 40, 1e6, 10e6, 40 * time.Millisecond},
-		{"40_far_light", 40, 100e3, 100e6, 40 * time.Millisecond},
+		{"40_near", 40, 1e6, 10e6, apart(0)},
+		{"40_far", 40, 1e6, 10e6, apart(40 * time.Millisecond)},
+		{"40_far_light", 40, 100e3, 100e6, apart(40 * time.Millisecond)},
+		{"60_regions", 60, 1e6, 100e6, inThreeRegions},
 	} {
 		b.Run(network.name, func(b *testing.B) {
 			c, sent, failed := newCluster(b, network.size), new(atomic.Int64), new(failedRounds)
 			var uplinks []uplink
 			for i := range c.configs {
 				c.configs[i].Pace, c.disks[i] = 0, vfs.Default
-				uplinks = append(uplinks, uplink{rate.NewLimiter(rate.Limit(network.bytesASecond), 4*packetBytes), network.delay, sent})
+				uplinks = append(uplinks, uplink{rate.NewLimiter(rate.Limit(network.bytesASecond), 4*packetBytes), 0, sent})
 			}
 			c.configs[0].Watch = failed
-			c.throttle(uplinks)
+			c.throttle(uplinks, network.delay)
 			for _, node := range c.run().nodes {
 				go func() {
 					for height := node.Head(); node.Append(noise(network.blockBytes/network.size)) == nil; height++ {
@@ -45,7 +46,7 @@ func BenchmarkUplinks(b *testing.B) {
 					}
 				}()
 			}
-			const warmUp = 10
+			const warmUp = 20
 			first := c.block(0, c.nodes[0].Head()+warmUp).Height
 			sent.Store(0)
 			failed.count.Store(0)
@@ -64,6 +65,18 @@ func BenchmarkUplinks(b *testing.B) {
 			b.ReportMetric((cpuTime()-firstCPU).Seconds()*1e3/float64(b.N*network.size), "cpu-ms")
 		})
 	}
+}
+
+func apart(delay time.Duration) func(a, b int) time.Duration {
+	return func(int, int) time.Duration { return delay }
+}
+
+// inThreeRegions gives round trips of 80, 120 and 160 ms between them.
+func inThreeRegions(a, b int) time.Duration {
+	if a%3 == b%3 {
+		return 0
+	}
+	return time.Duration(1+a%3+b%3) * 20 * time.Millisecond
 }
 
 type failedRounds struct {
@@ -85,7 +98,7 @@ type uplink struct {
 }
 
 // throttle sends each node's traffic through its uplink. Call it before starting any node.
-func (c *cluster) throttle(uplinks []uplink) {
+func (c *cluster) throttle(uplinks []uplink, delay func(a, b int) time.Duration) {
 	direct := c.configs[0].Members
 	for from := range c.configs {
 		c.configs[from].Members = slices.Clone(direct)
@@ -93,7 +106,9 @@ func (c *cluster) throttle(uplinks []uplink) {
 			l := sure(net.Listen("tcp", "127.0.0.1:0"))
 			c.t.Cleanup(func() { l.Close() })
 			c.configs[from].Members[to].Addr = l.Addr().String()
-			go uplinks[from].relay(l, direct[to].Addr, uplinks[to])
+			there, back := uplinks[from], uplinks[to]
+			there.delay, back.delay = delay(from, to), delay(to, from)
+			go there.relay(l, direct[to].Addr, back)
 		}
 	}
 }
