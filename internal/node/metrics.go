@@ -62,6 +62,8 @@ func newMetrics(n *node) *metrics {
 	gauge("height", "The last block applied.", func() float64 { return float64(n.replica.Now().Height) })
 	gauge("log_height", "The last block received.", func() float64 { return float64(n.log.Head()) })
 	gauge("log_base", "The oldest block kept.", func() float64 { return float64(n.log.Base()) })
+	gauge("near_peers", "Peers within a round trip of 30 ms.", func() float64 { near, _ := n.log.Peers(); return float64(near) })
+	gauge("far_peers", "Peers that are further away.", func() float64 { _, far := n.log.Peers(); return float64(far) })
 	inHall := func(name, help string, of func(*hall.Hall) float64) {
 		gauge(name, help, func() (value float64) {
 			n.replica.Read(func(h *hall.Hall) { value = of(h) })

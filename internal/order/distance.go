@@ -80,6 +80,13 @@ func (g *gossip) distances() (near, far int) {
 	return near, far
 }
 
+// Peers counts this node's links within its region, and those to others.
+func (c *Comet) Peers() (near, far int) {
+	c.gossip.mu.Lock()
+	defer c.gossip.mu.Unlock()
+	return c.gossip.distances()
+}
+
 // isWide reports whether the network seems to span regions. One far peer may only be slow. The caller holds mu.
 func (g *gossip) isWide() bool {
 	_, far := g.distances()

@@ -91,7 +91,7 @@ func (g *gossip) speak(p *peer) {
 			frames, said = append(frames, status), status
 		}
 		if len(frames) > 0 {
-			if p.link.Write(append(g.ping(p), frames...)...) != nil {
+			if p.link.Write(append(frames, g.ping(p)...)...) != nil {
 				return
 			}
 			beat.Reset(heartbeat)
