@@ -24,13 +24,13 @@ type bulk struct {
 
 var bulky = refusal(Full, "application", "the answers to its questions are so long that it has used its share of the log; retry later")
 
-func (b *Books) carrying() ration { return ration{oneIn: b.validators, grace: bulkGrace} }
+func (b *Books) carrying() ration { return ration{parts: 1, in: b.validators, grace: bulkGrace} }
 
 // longVotesWork is a price that holds questions to the ration for bytes, if each has eight hearings of the longest votes and their explanations.
 func (b *Books) longVotesWork() time.Duration {
 	const hearings, explanations = 8, 128 << 10
 	bytes := hearings * (b.validators*(record.MaxVote+record.MaxArticles) + explanations)
-	return time.Duration(bytes) * bulkByteWork / time.Duration(asking.oneIn)
+	return time.Duration(bytes) * bulkByteWork * time.Duration(asking.parts) / time.Duration(asking.in)
 }
 
 // PayBytes charges a share for the bytes by which a validator's vote is longer than usual.

@@ -48,28 +48,28 @@ const (
 // A ration is a share of the hall's time. A debt against it is the moment at
 // which all work so far will have been paid off.
 type ration struct {
-	oneIn int           // work takes this many times as long to pay off
-	grace time.Duration // how far ahead a debt may run
+	parts, in int           // of the time
+	grace     time.Duration // how far ahead a debt may run
 }
 
 var (
-	asking   = ration{oneIn: 2, grace: 4 * time.Second}
-	counting = ration{oneIn: 2, grace: 4 * time.Second}
-	building = ration{oneIn: 4, grace: 20 * time.Second}
+	asking   = ration{parts: 3, in: 4, grace: 8 * time.Second / 3}
+	counting = ration{parts: 1, in: 2, grace: 4 * time.Second}
+	building = ration{parts: 1, in: 2, grace: 10 * time.Second}
 )
 
 // WasteGrace is how far ahead a carrier's debt may run before it goes unheeded.
 const WasteGrace = 40 * time.Second
 
 // wasting lets all validators together waste a quarter of the hall's time.
-func (b *Books) wasting() ration { return ration{oneIn: 4 * b.validators, grace: WasteGrace} }
+func (b *Books) wasting() ration { return ration{parts: 1, in: 4 * b.validators, grace: WasteGrace} }
 
 func (r ration) exhausted(debt, now time.Duration) bool { return debt > now+r.grace }
 
-func (r ration) less(y Yield) ration { return ration{r.oneIn, y.Of(r.grace)} }
+func (r ration) less(y Yield) ration { return ration{r.parts, r.in, y.Of(r.grace)} }
 
 func (r ration) charge(debt, now, work time.Duration) time.Duration {
-	return max(debt, now) + work*time.Duration(r.oneIn)
+	return max(debt, now) + work*time.Duration(r.in)/time.Duration(r.parts)
 }
 
 // A room is the questions that one payer has in memory.
