@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -30,20 +31,28 @@ func read(r *record.Request) readRequest {
 }
 
 // Nobody has been charged for drafts yet, so these bound them: by the prices of a block's, and by the bytes of one's args.
-const maxDraftWork, maxDraftArgs = 150 * time.Millisecond, 256
+const maxDraftWork, maxDraftArgs = 400 * time.Millisecond, 256
 
 // ReadAhead readies the books to take some batches in the next block. It may run beside the methods that only read.
 func (b *Books) ReadAhead(batches []record.Verified) {
 	b.ahead = ahead{make(map[*record.Batch]readBatch, len(batches)), map[string]*decoded{}}
-	var work time.Duration
+	var asks []*record.Request
+	var drafts []**contract.Draft
 	for _, batch := range batches {
 		known := b.readBatch(batch.Batch)
-		for i := 0; i < len(batch.Requests) && work < maxDraftWork; i++ {
+		for i := range batch.Requests {
 			if r := &batch.Requests[i]; r.Kind == record.Ask && len(r.Body) <= maxDraftArgs {
-				known.requests[i].draft = b.draft(r, &work)
+				asks, drafts = append(asks, r), append(drafts, &known.requests[i].draft)
 			}
 		}
 		b.ahead.batches[batch.Batch] = known
+	}
+	var work time.Duration
+	for i := 0; i < len(asks) && work < maxDraftWork; i++ {
+		if i%prefetch.Group == 0 {
+			b.fetchAsked(asks[i:min(i+prefetch.Group, len(asks))])
+		}
+		*drafts[i] = b.draft(asks[i], &work)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 
 	"github.com/tallyhall/tallyhall/internal/prefetch"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // Nothing in this file changes any outcome. It spares the books waits for memory.
@@ -34,7 +35,15 @@ func (r *recent) prefer(d *decoded) {
 	*r.shortcut.slot(d.ID) = d
 }
 
-// Fetch readies up to [prefetch.Group] contracts to be settled.
+func (b *Books) fetchAsked(asks []*record.Request) {
+	ids := make([]string, 0, prefetch.Group)
+	for _, ask := range asks {
+		ids = append(ids, ask.Subject)
+	}
+	b.Fetch(ids)
+}
+
+// Fetch readies up to [prefetch.Group] contracts for use.
 func (b *Books) Fetch(ids []string) {
 	slots, found := make([]**decoded, 0, prefetch.Group), make([]*decoded, 0, prefetch.Group)
 	for _, id := range ids {
@@ -49,6 +58,7 @@ func (b *Books) Fetch(ids []string) {
 		prefetch.Value(d)
 	}
 	for _, d := range found {
+		prefetch.Text(d.ID)
 		prefetch.List(d.first[0].State)
 		prefetch.List(d.first[0].Params)
 		prefetch.List(d.footing.cover)
