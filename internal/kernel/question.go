@@ -145,7 +145,7 @@ func (k *Kernel) welcome(h *Hearing, q *Question) {
 
 func (k *Kernel) attach(h *Hearing, q *Question) {
 	if q.counter == nil {
-		q.counter = k.newCounter()
+		q.counter = k.spareCounters.take()
 	}
 	q.hearing, q.priced, q.price, q.counter.hasTally, h.waiting = h, 0, 0, false, append(h.waiting, q)
 }
@@ -157,25 +157,6 @@ type counter struct {
 	tallied         int  // the hearing's counts, as of which the tally is
 	tally           count.Tally
 	certificate.Counter
-}
-
-const mostIdleCounters = 1 << 12
-
-func (k *Kernel) newCounter() (c *counter) {
-	last := len(k.counters) - 1
-	if last < 0 {
-		return new(counter)
-	}
-	c, k.counters = k.counters[last], k.counters[:last]
-	return c
-}
-
-// recycleCounter takes back a counter, unless its question has kept it.
-func (k *Kernel) recycleCounter(q *Question, c *counter) {
-	if q.counter != c && len(k.counters) < mostIdleCounters {
-		c.reset()
-		k.counters = append(k.counters, c)
-	}
 }
 
 func (c *counter) reset() {
@@ -307,18 +288,24 @@ func (k *Kernel) weighsTexts(q *Question, last *Hearing, r *certificate.Round, c
 	if !last.OnWordings() {
 		q.priceRecount(&last.is.Record) // Its votes are at hand.
 	}
-	key := record.Hash("wordings", record.Number(r.Hearing.ID), record.Encode(offered))
-	subject := [16]byte(key[:])
-	h := k.shared[subject]
-	if h == nil {
-		o := q.origin()
-		o.Subject, o.LinksDue, o.Seen, o.Parent = last.Subject(), q.LinksDue(), last.is.Origin.Seen, r.Hearing
-		h = k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
-	}
+	h := k.wordings(q, last, r.Hearing, offered)
 	counter.Stop(r.Hearing)
 	q.is.Passed, q.counter = new(*r), counter // It has the votes ruled on already.
 	k.wait(q, h)
 	return true
+}
+
+// wordings returns the hearing on some of a parent's texts, and calls it if need be. last is the one that the question has waited on.
+func (k *Kernel) wordings(q *Question, last *Hearing, parent *certificate.Hearing, offered []int) *Hearing {
+	key := record.Hash("wordings", record.Number(parent.ID), record.Encode(offered))
+	subject := [16]byte(key[:])
+	h := k.shared[subject]
+	if h == nil {
+		o := q.origin()
+		o.Subject, o.LinksDue, o.Seen, o.Parent = last.Subject(), q.LinksDue(), last.is.Origin.Seen, parent
+		h = k.call(certificate.Hearing{Subject: subject, Draw: parent.Draw, Repeat: parent.Repeat, Offered: offered}, o, q.asked, true)
+	}
+	return h
 }
 
 // endCheck hands a check back to its watch. It never had a position, so it can pay nothing.

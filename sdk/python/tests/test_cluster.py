@@ -184,3 +184,17 @@ def test_a_webhook_is_verified(dev: Any, hall: Tallyhall) -> None:
     for forged, owner in ((body + b" ", dev["app"]), (body, "another")):
         with pytest.raises(BadProofError):
             hall.verifier.webhook(forged, headers, secret, owner)
+
+
+def test_one_node_proves_an_open_question_and_a_refusal(dev: Any, hall: Tallyhall) -> None:
+    patient = hall.publish(SOURCE.replace("name: port_closure", "name: patient\nappeal_window: 2h"))["name"]
+    hall.create(patient, [policy(dev, "patient")])
+    id = hall.ask("patient", "proved").id
+    for q in (hall.wait(id, "accepted"), hall.get(id)):
+        assert isinstance(q, tallyhall.Open)
+        assert q.reported["appealable"]
+        assert "open_proof" in q.reported
+    with pytest.raises(RefusedError, check=lambda refusal: refusal.proved):
+        hall.get("00" * 16)
+    with pytest.raises(RefusedError, check=lambda refusal: refusal.proved):
+        hall.ask("no-such", "refused")
