@@ -23,6 +23,9 @@ type Now struct {
 	Height uint64
 	Clock  time.Duration // the hall's own time, which stands still while the log does; rations follow it
 	Unix   int64         // the log's agreed time, in milliseconds; policies and keys follow it
+
+	Tick     time.Duration // between blocks, lately
+	Unsealed uint64        // the oldest height that awaits its seal, or 0
 }
 
 // Settings are what the validators agreed on, for one epoch.
@@ -42,6 +45,8 @@ type Host struct {
 	Shelf shelving.Shelf
 	// Parse is [contract.Parse] for the templates of a snapshot, and defaults to it. A host that restores often may remember them.
 	Parse func(source []byte) (*contract.Template, error)
+	// Spread does some jobs, side by side if it can, and returns when all are done. It may be nil.
+	Spread func(jobs int, do func(job int))
 }
 
 // Books are all that applications have set up, and all that they have used.
@@ -71,8 +76,9 @@ type state struct {
 	Open      int              // questions in memory
 	Carried   []carried        // oldest first
 	Queues    map[string]queue // those of the agenda that have entries
-	NextDue   int64            // nothing on the agenda is due sooner
-	Checks    int              // a day, by all watches that run
+	Throttle  throttle
+	NextDue   int64 // nothing on the agenda is due sooner
+	Checks    int   // a day, by all watches that run
 	Emergency emergency
 	Retired   map[string]bool `cbor:",omitempty"` // templates
 
@@ -89,8 +95,17 @@ func New(settings Settings, host Host) *Books {
 		b.ownShelf = newTable()
 		b.host.Shelf = b.ownShelf
 	}
+	if host.Spread == nil {
+		b.host.Spread = inTurn
+	}
 	b.Adopt(settings)
 	return b
+}
+
+func inTurn(jobs int, do func(job int)) {
+	for job := range jobs {
+		do(job)
+	}
 }
 
 // Shelf returns the shelf that the books use, for the hall to share.

@@ -16,12 +16,44 @@ import (
 //
 // Each application has a queue for each kind of chore, and the queues that have entries due take equal turns. Together they get
 // agendaShare percent of the hall's own time, by the prices that rations use. What is left waits, as when a whole book of
-// policies ends at midnight. That time stands still while seals are late, so validators that fall behind are given less to do.
+// policies ends at midnight.
 const (
 	agendaShare = 70
 	agendaWork  = 300 * time.Millisecond // the most in one block
-	leastShare  = 5 * time.Millisecond   // enough to get somewhere with any chore
+	leastShare  = 15 * time.Millisecond  // enough to get somewhere with any chore
 )
+
+// A throttle paces the agenda. Validators may be far slower than the prices suppose, and everyone's questions would then wait
+// behind its backlog. A seal shows that most have applied a block, so only a few blocks' work may be ahead of the seals.
+type throttle struct {
+	_        struct{}      `cbor:",toarray"`
+	Credit   time.Duration // from its share of the time
+	Unsealed []shiftDone   // oldest first
+}
+
+type shiftDone struct {
+	_      struct{} `cbor:",toarray"`
+	Height uint64
+	Work   time.Duration
+}
+
+// begin returns how much work a block may do.
+func (t *throttle) begin(now Now, elapsed time.Duration) time.Duration {
+	const blocksAhead, leastAhead, mostAhead = 3, 400 * time.Millisecond, 900 * time.Millisecond
+	t.Credit = min(t.Credit+elapsed/100*agendaShare, agendaWork)
+	room, done := min(max(blocksAhead*now.Tick, leastAhead), mostAhead), t.Unsealed
+	t.Unsealed = nil
+	for _, shift := range done {
+		if now.Unsealed > 0 && shift.Height >= now.Unsealed {
+			room, t.Unsealed = room-shift.Work, append(t.Unsealed, shift)
+		}
+	}
+	return min(t.Credit, room)
+}
+
+func (t *throttle) spend(height uint64, work time.Duration) {
+	t.Credit, t.Unsealed = t.Credit-work, append(t.Unsealed, shiftDone{Height: height, Work: work})
+}
 
 // A chore is what an entry on the agenda is for.
 type chore byte
@@ -96,10 +128,11 @@ func (b *Books) putOff(s *shift, what chore, name string) {
 }
 
 func (b *Books) workThroughAgenda(questions Questions, elapsed time.Duration) {
-	if b.NextDue > b.Now.Unix {
+	most := b.Throttle.begin(b.Now, elapsed)
+	if b.NextDue > b.Now.Unix || most <= 0 {
 		return
 	}
-	s, most := &shift{questions: questions}, min(max(elapsed/100*agendaShare, leastShare), agendaWork)
+	s := &shift{questions: questions}
 	s.until = most / 2 // Shared checks serve many applications, so they do not wait for the turn of one.
 	for shared := b.queueOf(checkChore, ""); b.isDue(shared) && !s.over(); {
 		b.serve(s, shared)
@@ -111,6 +144,7 @@ func (b *Books) workThroughAgenda(questions Questions, elapsed time.Duration) {
 			due = append(due, due[0])
 		}
 	}
+	b.Throttle.spend(b.Now.Height, s.work)
 	maps.DeleteFunc(b.Queues, func(_ string, q queue) bool { return q.Due == never })
 	b.NextDue = never
 	for _, q := range b.Queues {
@@ -179,8 +213,12 @@ func (b *Books) do(s *shift, e entry) {
 // fetch returns a contract, and counts its size toward the shift.
 func (b *Books) fetch(s *shift, id string) *Contract {
 	c, bytes := b.load(id)
-	s.work, s.fetched = s.work+time.Duration(bytes)*shelvedByteWork, bytes
+	s.noteFetch(bytes)
 	return c
+}
+
+func (s *shift) noteFetch(bytes int) {
+	s.work, s.fetched = s.work+time.Duration(bytes)*shelvedByteWork, bytes
 }
 
 // open opens a question that no request on the log asks for, on the last contract to be fetched.

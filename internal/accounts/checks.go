@@ -56,7 +56,8 @@ type sharer struct {
 	Checks int // a day, that it answers for
 
 	Asked     int64  // when it last had a turn
-	CheckedOn string // the policy on which that check is under way, whose quarantine would hold it; or ""
+	CheckedOn string // the policy on which it asked then, whose quarantine would hold the check
+	Checking  bool   // that is under way
 	Failed    int64  // when its last check to be heard gave no answer; 0 if it did
 	Overtaken bool   // another has had to ask while its check was under way
 	Trouble   string // why it has no answer from the latest check; "" if it has
@@ -152,33 +153,37 @@ func (b *Books) unserved(u *subject) (due []*sharer) {
 		own := &u.Sharers[i]
 		switch {
 		case max(u.Served, own.Asked) >= max(u.slot(own.Every, b.Now.Unix), u.Doubt.Confirm):
-		case own.CheckedOn == "" || b.Held(own.CheckedOn) || b.Now.Unix > own.Asked+abandonAfter.Milliseconds():
+		case !own.Checking || b.Held(own.CheckedOn) || b.Now.Unix > own.Asked+abandonAfter.Milliseconds():
 			due = append(due, own)
 		default:
 			own.Overtaken = true
 		}
 	}
-	slices.SortStableFunc(due, func(x, y *sharer) int { return cmp.Compare(x.turn(), y.turn()) })
+	slices.SortStableFunc(due, func(x, y *sharer) int { return cmp.Compare(u.turn(x, b.Now.Unix), u.turn(y, b.Now.Unix)) })
 	return due
 }
 
-// turn puts first whoever has gone longest without one, but for an hour passes over any whose last was of no use.
-func (own *sharer) turn() int64 {
-	if own.Failed != 0 || own.Overtaken {
+// turn orders the sharers. One asks for some checks running, and then whoever has gone longest without.
+// Any whose last check was of no use is passed over for an hour.
+func (u *subject) turn(own *sharer, now int64) int64 {
+	const checksRunning = 16
+	switch {
+	case own.Failed != 0 || own.Overtaken:
 		return own.Asked + longestRest.Milliseconds()
+	case own.CheckedOn != "" && own.Asked >= u.slot(checksRunning*own.Every, now):
+		return 0
 	}
 	return own.Asked
 }
 
-// openCheck asks a subject's question on the first of an application's policies that is not quarantined, and reports whether it could.
+// openCheck asks a subject's question on one of an application's policies, and reports whether it could.
 func (b *Books) openCheck(s *shift, u *subject, own *sharer) bool {
 	owner := b.Accounts[own.Owner]
 	if owner.Cap.PauseWatches && b.cappedUntil(owner, 0) != 0 {
 		own.Trouble = "the check was refused: " + b.atCap(owner).Error()
 		return false
 	}
-	members := b.members(own.Owner, u.Key, len(b.Emergency.Contracts)+1)
-	c := b.fetch(s, members[max(slices.IndexFunc(members, func(id string) bool { return !b.Held(id) }), 0)])
+	c := b.policyToAsk(s, u, own)
 	refused := b.open(s, c, &Ask{
 		Submission: record.Submission{App: Watcher, Key: fmt.Sprintf("%x/%d", u.Key, b.Now.Height), Args: c.Watch.Args},
 		Check:      true, Sure: u.Doubt.Confirm != 0,
@@ -188,8 +193,19 @@ func (b *Books) openCheck(s *shift, u *subject, own *sharer) bool {
 		own.Trouble = "the check was refused: " + refused.Error()
 		return false
 	}
-	own.Asked, own.CheckedOn, own.Overtaken = b.Now.Unix, c.ID, false
+	own.Asked, own.CheckedOn, own.Checking, own.Overtaken = b.Now.Unix, c.ID, true, false
 	return true
+}
+
+// policyToAsk returns the same as last time if it can, which is likely to be in memory, and otherwise the first that is not quarantined.
+func (b *Books) policyToAsk(s *shift, u *subject, own *sharer) *Contract {
+	if own.CheckedOn != "" && !b.Held(own.CheckedOn) {
+		if c := b.fetch(s, own.CheckedOn); c.Watch != nil && c.Watch.Subject == u.Key {
+			return c
+		}
+	}
+	members := b.members(own.Owner, u.Key, len(b.Emergency.Contracts)+1)
+	return b.fetch(s, members[max(slices.IndexFunc(members, func(id string) bool { return !b.Held(id) }), 0)])
 }
 
 // yield keeps watches on sites that hang from crowding out the others. One whose last check failed joins only a line that is
@@ -222,7 +238,7 @@ func (b *Books) Checked(ask *Ask, found Finding) {
 	if own == nil || own.Asked != ask.Unix {
 		return // it was abandoned, or its policies have all gone
 	}
-	own.CheckedOn, own.Failed, own.Tokens = "", 0, own.Tokens.Plus(found.Tokens)
+	own.Checking, own.Failed, own.Tokens = false, 0, own.Tokens.Plus(found.Tokens)
 	switch {
 	case u.Served > ask.Unix:
 	case found.Answer.IsZero():

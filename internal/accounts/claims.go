@@ -2,13 +2,13 @@ package accounts
 
 import (
 	"cmp"
+	"math"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 // A watch has one rule for claims: if its finding would bring a policy anything, and no claim for as much is
@@ -17,112 +17,11 @@ import (
 // has something settled, and when time alone may tell. What the finding may hide counts too: see [contract.Case.Behind].
 
 const (
-	// membersAtOnce is how many are read from the shelf at a time.
-	membersAtOnce = 128
 	// retryAfter is how long work waits when its application has no room.
 	retryAfter = time.Second
 	// passYield keeps an application's claims from shutting out its checks, and the questions that it asks itself.
 	passYield Yield = 50
-	// afterEveryID sorts after any policy's.
-	afterEveryID = "\xff"
 )
-
-// progress is how far a watch has got in holding its policies against its finding.
-type progress struct {
-	_      struct{} `cbor:",toarray"`
-	Since  int64    // when this pass began; 0 if none is under way
-	Cursor []byte   // the last member that it has dealt with
-	Again  bool     // another pass is to follow this one
-	Opened uint64   // claims, in all
-}
-
-// A pass is one turn at holding a watch's policies against its finding.
-type pass struct {
-	*shift
-	watch   *watch
-	subject *subject
-	recheck int64 // when the finding is first wanted again, or never
-
-	// The last prospect that was plain, and the class for all of which it holds.
-	class class
-	plain prospect
-}
-
-func (b *Books) beginPass(s *shift, w *watch) *pass {
-	p := &pass{shift: s, watch: w, subject: b.subject(w.Subject), recheck: never}
-	s.work += p.subject.work()
-	return p
-}
-
-func (b *Books) endPass(p *pass) {
-	b.keepWatch(p.watch)
-	if own := p.subject.sharer(p.watch.Owner); p.recheck < cmp.Or(own.Recheck, never) {
-		own.Recheck = p.recheck
-		b.keepSubject(p.subject)
-	}
-}
-
-// startPass lets a pass that is under way finish first, or the end of a large book might never be reached.
-func (b *Books) startPass(w *watch) {
-	if w.Claims.Since != 0 {
-		w.Claims.Again = w.Claims.Cursor != nil
-		return
-	}
-	w.Claims = progress{Since: b.Now.Unix, Opened: w.Claims.Opened}
-	b.schedule(b.Now.Unix, claimChore, w.name())
-}
-
-// openClaims goes on with a pass. Each claim is then a question like any other.
-func (b *Books) openClaims(s *shift, name string) {
-	w := b.watch(name)
-	if w == nil || w.Claims.Since == 0 {
-		return
-	}
-	p := b.beginPass(s, w)
-	defer b.endPass(p)
-	for more := true; more; {
-		members := b.page(memberSection.key(name), string(w.Claims.Cursor), membersAtOnce)
-		more = len(members) == membersAtOnce
-		for i, member := range members {
-			if b.passOver(p, member) != nil {
-				b.putOff(s, claimChore, name)
-				return
-			}
-			if isLast := !more && i == len(members)-1; s.over() && !isLast {
-				b.schedule(b.Now.Unix, claimChore, name)
-				return
-			}
-		}
-	}
-	w.Claims.Since, w.Claims.Cursor = 0, nil
-	if w.Claims.Again {
-		b.startPass(w)
-	}
-}
-
-// passOver deals with one member, and moves the cursor on. It reads its policy only if what is known of its class does not settle the matter.
-func (b *Books) passOver(p *pass, r row) *Refusal {
-	p.work += lookupWork
-	class, id := cutMember(r.Key)
-	if class == p.class && p.plain.award == 0 {
-		return nil
-	}
-	if m := shelving.Decode[member](r.Value); class != p.class || !m.hasClaimed(p.plain) {
-		c, before := b.fetch(p.shift, id), *m
-		refusal := b.claimOn(p, c, m)
-		if *m != before {
-			b.put(c.memberKey(), m)
-		}
-		if refusal != nil {
-			return refusal
-		}
-	}
-	p.watch.Claims.Cursor = r.Key
-	if class == p.class && p.plain.award == 0 {
-		p.watch.Claims.Cursor = append(class[:], afterEveryID...)
-	}
-	return nil
-}
 
 func (m *member) hasClaimed(found prospect) bool {
 	return m.Plain && found.plain && m.Began == found.incident.Began && m.Award >= found.award
@@ -138,7 +37,7 @@ func (b *Books) review(s *shift, name string, at int64) {
 	}
 	m.Review = 0
 	p := b.beginPass(s, b.watchOf(c))
-	if b.claimOn(p, c, m) != nil {
+	if b.claimOn(p, &appraisal{policy: c}, m) != nil {
 		b.startPass(p.watch)
 	}
 	b.put(c.memberKey(), m)
@@ -147,7 +46,8 @@ func (b *Books) review(s *shift, name string, at int64) {
 
 // claimOn holds a policy against the finding, and opens a claim if one is due. A refusal means that there is no room yet.
 // Its caller stores the member.
-func (b *Books) claimOn(p *pass, c *Contract, m *member) *Refusal {
+func (b *Books) claimOn(p *pass, a *appraisal, m *member) *Refusal {
+	c := a.policy
 	if p.subject.Finding.Answer == nil {
 		return nil
 	}
@@ -155,16 +55,12 @@ func (b *Books) claimOn(p *pass, c *Contract, m *member) *Refusal {
 		b.planReview(c, m, p.subject.slot(m.Every, b.Now.Unix)+m.Every.Milliseconds())
 		return nil
 	}
-	template, owner := b.Template(c.Template), b.Accounts[c.Owner]
+	owner := b.Accounts[c.Owner]
 	if asking.less(passYield).exhausted(owner.Asking, b.Now.Clock) {
 		return rationed
 	}
-	ask := &Ask{
-		Submission: record.Submission{App: Watcher, Key: c.ID + "/" + strconv.FormatUint(b.Now.Height, 10), Args: c.Watch.Args},
-		Unix:       b.Now.Unix, Version: len(c.History), Edition: c.Newest(), Sure: true,
-	}
-	found := b.worth(c.Under(ask.Edition), template, ask, &p.subject.Finding)
-	work := policyWork + template.parsed.Work.Question + found.work
+	found := b.prospectOf(p, a)
+	work := policyWork + found.work
 	p.work, owner.Asking = p.work+work, asking.charge(owner.Asking, b.Now.Clock, work)
 	if found.plain {
 		p.class, p.plain = c.Watch.Class, found
@@ -177,8 +73,11 @@ func (b *Books) claimOn(p *pass, c *Contract, m *member) *Refusal {
 	if !isWanted {
 		return nil
 	}
-	ask.MayShare = found.due
-	if !found.due {
+	key := c.ID + "/" + strconv.FormatUint(b.Now.Height, 10)
+	ask := &Ask{Submission: record.Submission{App: Watcher, Key: key, Args: c.Watch.Args}, Sure: true}
+	if found.due {
+		ask.MayShare, ask.draft = true, a.draft
+	} else {
 		ask.Args = merge(ask.Args, found.behind[len(found.behind)-1-next.Unasked])
 	}
 	switch refusal := b.open(p.shift, c, ask); {
@@ -233,15 +132,31 @@ type prospect struct {
 	due      bool          // it would bring more than the policy has had, or close a market
 	behind   [][]byte      // if not, the args of claims for what the finding may hide
 	changes  time.Time     // when that may be otherwise; zero if never
-	work     time.Duration // that it took to rule on the votes, and to look behind
+	work     time.Duration // that it took to find
 
 	// In a plain prospect, the award for the incident is all that can be due, whatever the policy's state and events, and for good.
 	plain bool
 }
 
+// prospectOf rules on a policy only if it must. One that has had no award is due just what its class is worth.
+func (b *Books) prospectOf(p *pass, a *appraisal) prospect {
+	switch c := a.policy; {
+	case c.Watch.Class == p.class && !c.hasEvents():
+		return prospect{incident: p.plain.incident, award: p.plain.award, due: p.plain.award > 0, plain: true}
+	case a.found != nil:
+		return *a.found
+	default:
+		return b.worth(c, &p.subject.Finding)
+	}
+}
+
+func (c *Contract) hasEvents() bool { return c.mayHaveEventsFrom(math.MinInt64) }
+
 // worth tries a claim on a policy, and changes nothing that is stored of it. Nothing is due if its contract fails.
-func (b *Books) worth(c *Contract, template *Template, ask *Ask, f *finding) (p prospect) {
-	asCase, _, err := c.caseOf(template, ask)
+func (b *Books) worth(c *Contract, f *finding) (p prospect) {
+	template := b.Template(c.Template)
+	c, p.work = c.Under(c.Newest()), template.parsed.Work.Question
+	asCase, _, err := c.caseOf(template, &Ask{Submission: record.Submission{Args: c.Watch.Args}, Unix: b.Now.Unix, Version: len(c.History)})
 	if err != nil {
 		return p
 	}
@@ -262,14 +177,17 @@ func (b *Books) worth(c *Contract, template *Template, ask *Ask, f *finding) (p 
 	}
 	found, work := votes.rule(asCase)
 	ruling := b.Rule(c.ID, asCase, found)
-	p.incident, p.award, p.work, p.changes = template.parsed.IncidentOf(found), ruling.Award, work, asCase.NextChange(answer)
+	p.incident, p.award, p.work, p.changes = template.parsed.IncidentOf(found), ruling.Award, p.work+work, asCase.NextChange(answer)
 	p.plain = found.Earlier == nil && len(c.History) == 1 && p.changes.IsZero() && !p.incident.Sole && !template.parsed.Spans()
 	if p.plain && p.award == 0 {
 		return p
 	}
-	earlier := b.eventOf(c.ID, p.incident, ruling.Terms)
+	var earlier event
+	if c.hasEvents() {
+		earlier = b.eventOf(c.ID, p.incident, ruling.Terms)
+	}
 	if p.incident.Sole && earlier.Award > 0 {
-		return prospect{work: work}
+		return prospect{work: p.work}
 	}
 	p.due = earlier.owes(p.incident, ruling.Award) > 0
 	if p.incident.Sole && !p.due {

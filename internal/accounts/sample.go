@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -13,14 +14,14 @@ import (
 // A sample is the votes behind a watch's finding. The finding is the middle of its sites, and a policy
 // is owed what most of them would award, so each policy has the votes ruled on under its own terms.
 // That only chooses whether to open a claim, which then has a sure count of its own.
-type sample []sampledVote
+type sample []*sampledVote
 
 type sampledVote struct {
 	_     struct{} `cbor:",toarray"`
 	Vote  record.Vote
 	Seats int
 
-	unpacked contract.Vote
+	unpacked atomic.Pointer[contract.Vote]
 }
 
 // sampledSeats bounds the rulings that a finding costs each policy.
@@ -29,13 +30,13 @@ const sampledSeats = 31
 // sampleOf takes the first of some seats' votes, which are in the order of a draw.
 func sampleOf(votes []record.Vote) (s sample) {
 	for _, vote := range votes[:min(len(votes), sampledSeats)] {
-		i := slices.IndexFunc(s, func(known sampledVote) bool { return bytes.Equal(known.Vote, vote) })
+		i := slices.IndexFunc(s, func(known *sampledVote) bool { return bytes.Equal(known.Vote, vote) })
 		if i < 0 {
-			i, s = len(s), append(s, sampledVote{Vote: vote})
+			i, s = len(s), append(s, &sampledVote{Vote: vote})
 		}
 		s[i].Seats++
 	}
-	slices.SortStableFunc(s, func(a, b sampledVote) int { return b.Seats - a.Seats }) // so that few rulings find a majority
+	slices.SortStableFunc(s, func(a, b *sampledVote) int { return b.Seats - a.Seats }) // so that few rulings find a majority
 	return s
 }
 
@@ -74,9 +75,11 @@ func (s sample) rule(c *contract.Case) (_ contract.Ruled, work time.Duration) {
 	return byAward[middle].Ruled, work
 }
 
+// unpack is safe for concurrent use.
 func (v *sampledVote) unpack(t *contract.Template) contract.Vote {
-	if v.unpacked.Voices == nil {
-		v.unpacked, _ = t.UnpackVote(v.Vote) // A hearing took it.
+	if v.unpacked.Load() == nil {
+		vote, _ := t.UnpackVote(v.Vote) // A hearing took it.
+		v.unpacked.Store(&vote)
 	}
-	return v.unpacked
+	return *v.unpacked.Load()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 )
 
@@ -61,6 +62,14 @@ func (c *clock) within(voted, dated time.Duration) time.Duration {
 	elapsed := max(0, min(c.Owed+voted, dated))
 	c.Owed = min(c.Owed+voted-elapsed, leastHalt)
 	return elapsed
+}
+
+func (c *clock) forBooks() accounts.Now {
+	now := accounts.Now{Height: c.Now.Height, Clock: c.Now.Clock, Unix: c.Now.Unix, Tick: c.Tick}
+	if len(c.Unsealed) > 0 {
+		now.Unsealed = c.Unsealed[0].Height
+	}
+	return now
 }
 
 func (c *clock) sealed(height uint64) {

@@ -92,7 +92,7 @@ func (h *Hall) Apply(block Block) Effects {
 		h.steering.Convict(v)
 	}
 	out := Effects{Now: now, Replies: slices.Grow([]accounts.Reply(nil), block.requests())}
-	h.books.Begin(accounts.Now{Height: now.Height, Clock: now.Clock, Unix: now.Unix}, intake{h})
+	h.books.Begin(h.clock.forBooks(), intake{h})
 	h.kernel.Rehear()
 	for _, batch := range block.Batches {
 		if h.Roster().Has(batch.From) {

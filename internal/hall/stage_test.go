@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -136,6 +137,15 @@ func must[T any](v T, err error) T {
 // host takes every request to be signed. Real signatures are package record's to test.
 func (s *stage) host() hall.Host {
 	trusting := accounts.Host{Signed: func(*record.Request, ed25519.PublicKey) bool { return true }, Parse: contracttest.Parse}
+	if s.hall == nil { // A twin works in turn.
+		trusting.Spread = func(jobs int, do func(int)) {
+			var all sync.WaitGroup
+			for job := range jobs {
+				all.Go(func() { do(job) })
+			}
+			all.Wait()
+		}
+	}
 	if s.cold {
 		trusting.Parse = contract.Parse
 	}

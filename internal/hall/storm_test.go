@@ -75,19 +75,18 @@ func (s *storm) untilPaid(claims int) (took time.Duration) {
 func TestInsurersTakeTurnsAtOneCheck(t *testing.T) {
 	t.Parallel()
 	s := newStorm(t, 7, 3)
-	s.alone = false
 	for i := range 3 {
 		s.sell(insurer(i), "10s", 2, onOnePort)
 	}
-	s.pass(time.Minute)
+	s.pass(8 * time.Minute)
 	turns := map[string]int{}
 	for _, owner := range s.checks {
 		turns[owner]++
 	}
-	if len(s.checks) != 6 || turns[insurer(0)] != 2 || turns[insurer(1)] != 2 || s.hall.Books().Checks != 8640 {
-		t.Errorf("in six periods the turns were %v, and %d checks a day are counted", turns, s.hall.Books().Checks)
+	if len(s.checks) != 48 || turns[insurer(0)] != 16 || turns[insurer(1)] != 16 || s.hall.Books().Checks != 8640 {
+		t.Errorf("in 48 periods the turns were %v, and %d checks a day are counted", turns, s.hall.Books().Checks)
 	}
-	s.hours = 60
+	s.hours, s.alone = 60, false
 	s.untilPaid(6)
 	for i := range 6 {
 		s.must(insurer(i/2), record.Watch, fmt.Sprint("p", i), "null")
@@ -145,7 +144,7 @@ func TestOneInsurersStormDoesNotHoldUpAnother(t *testing.T) {
 	t.Parallel()
 	s := newStorm(t, 4, 2)
 	s.unverified = true
-	s.sell(insurer(0), "5s", 70_000, func(i int) (int, float64) { return i % 50, 48 })
+	s.sell(insurer(0), "5s", 70_000, func(i int) (int, float64) { return i % 50, float64(i) / 2000 })
 	s.sell(insurer(1), "5s", 1, func(int) (int, float64) { return 50, 48 })
 	s.must(insurer(1), record.Watch, "p70000", "null")
 	s.hours = 60
@@ -159,6 +158,27 @@ func TestOneInsurersStormDoesNotHoldUpAnother(t *testing.T) {
 	if s.paidOn("p70000") != 100 || len(s.final) > 70_000 {
 		t.Errorf("the small insurer has been paid %d, after %d other claims", s.paidOn("p70000"), len(s.final))
 	}
+}
+
+// Validators that are slower than the prices suppose show it by late seals.
+func TestAStormWaitsForValidatorsThatFallBehind(t *testing.T) {
+	t.Parallel()
+	s := newStorm(t, 4, 2)
+	s.unverified = true
+	for i := range 2 {
+		s.sell(insurer(i), "5s", 15_000, onOnePort)
+	}
+	s.hours = 60
+	for s.hall.Open() == 0 {
+		s.block()
+	}
+	var late []hall.Seal
+	s.tamper = func(b *hall.Block) { late, b.Seals = append(late, b.Seals...), nil }
+	if s.pass(5 * time.Second); s.hall.Open() > 12_000 {
+		t.Errorf("%d claims were opened ahead of the seals", s.hall.Open())
+	}
+	s.tamper = func(b *hall.Block) { late, b.Seals = nil, append(late, b.Seals...) }
+	s.untilPaid(30_000)
 }
 
 func TestAFindingThatPaysNobodyCostsARulingForEachKindOfTerms(t *testing.T) {

@@ -110,7 +110,7 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 		Archive: archive{r},
 		Serves:  func(v record.Validator) bool { return v == self },
 		Host: accounts.Host{
-			Shelf: s.Shelf,
+			Shelf: s.Shelf, Spread: onEveryCore,
 			Signed: func(request *record.Request, key ed25519.PublicKey) bool {
 				return r.signed(r.applying, r.lobby, request, key)
 			},
