@@ -17,6 +17,7 @@
 //
 //	read.go      sorting and hashing a block's votes, beside the kernel
 //	rehearse.go  ruling on them and counting them before their block is decided
+//	hints.go     what commitments say in the open
 //	rows.go      how seats lie in memory
 //	fetch*.go    reading memory ahead of its use
 //	effects.go   duties, notices, and why a question got no answer
@@ -63,6 +64,8 @@ type Books interface {
 	InDoubt(contract string, c *contract.Case, found contract.Ruled) bool
 	// Fetch says that some contracts are about to be settled. It changes nothing.
 	Fetch(contracts []string)
+	// Rest says that a contract's docket has gone on the shelf.
+	Rest(contract string)
 	// Settle applies a final answer. After an error, nothing has changed.
 	Settle(*certificate.Question, *contract.Case, contract.Ruled) (Settlement, error)
 	// Binding names the template and the terms that applied.
