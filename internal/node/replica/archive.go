@@ -73,14 +73,14 @@ func (r *Replica) Before(owner string, seq uint64, visit func(seq uint64, result
 // It has the first that follows after, whoever's that is. Unless it reaches the limit, it also has the last that is sealed.
 func (r *Replica) HistoryOf(app string, after uint64, limit int) (history []Ended, err error) {
 	results := r.stored().ForClients()
-	sealed, errSealed := results.LastSealed()
-	last, err := r.lastSealedBetween(after, math.MaxUint64, sealed)
-	if err = cmp.Or(errSealed, err); err != nil || last == after {
+	last, err := r.lastSealedResult()
+	if err != nil || last <= after {
 		return nil, err
 	}
 	first, errFirst := results.ResultAfter(after)
 	seqs, err := results.SeqsOfApp(app, after, limit)
-	if err = cmp.Or(errFirst, err); err != nil {
+	err = cmp.Or(errFirst, err)
+	if err != nil {
 		return nil, err
 	}
 	if len(seqs) == limit {
@@ -102,27 +102,40 @@ func (r *Replica) HistoryOf(app string, after uint64, limit int) (history []Ende
 // UneventfulUntil returns the last of the sealed results that follow seq before any event of an application, or else seq.
 // Those are the results and the notices on its contracts, and of what it asked.
 func (r *Replica) UneventfulUntil(app string, seq uint64) (uint64, error) {
-	sealed, err := r.stored().LastSealed() // First, so that the index knows of every result that is passed.
-	if err != nil {
-		return 0, err
-	}
+	last, errLast := r.lastSealedResult() // First, so that the index knows of every result that is passed.
 	next, err := r.stored().NextOfApp(app, seq)
-	if err != nil {
-		return 0, err
+	err = cmp.Or(errLast, err)
+	if err != nil || next == 0 || next > last {
+		return max(seq, last), err
 	}
-	return r.lastSealedBetween(seq, cmp.Or(next, math.MaxUint64), sealed)
+	err = r.store.Before(next, func(result store.Result) bool {
+		seq = max(seq, result.Location.Seq)
+		return false
+	})
+	return seq, err
 }
 
-// lastSealedBetween returns the last result between two sequence numbers that is no higher than a sealed height, or else the first number.
-func (r *Replica) lastSealedBetween(after, before, sealed uint64) (last uint64, err error) {
-	last = after
-	err = r.store.Before(before, func(result store.Result) bool {
+// A sealedResult is the last at or below a sealed height.
+type sealedResult struct{ height, seq uint64 }
+
+// lastSealedResult returns its seq, or 0. Thousands may await their seals, so it looks past them only once for each seal.
+func (r *Replica) lastSealedResult() (uint64, error) {
+	sealed, err := r.stored().LastSealed()
+	if known := r.lastSealed.Load(); known != nil && known.height == sealed {
+		return known.seq, err
+	}
+	last := &sealedResult{height: sealed}
+	scanErr := r.store.Before(math.MaxUint64, func(result store.Result) bool {
 		if result.Location.Height <= sealed {
-			last = max(after, result.Location.Seq)
+			last.seq = result.Location.Seq
 		}
-		return result.Location.Height > sealed
+		return last.seq == 0
 	})
-	return last, err
+	err = cmp.Or(err, scanErr)
+	if err == nil {
+		r.lastSealed.Store(last)
+	}
+	return last.seq, err
 }
 
 // Notices visits the notices of each block from a place on, in order. It leaves out a

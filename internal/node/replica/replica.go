@@ -46,12 +46,13 @@ type Replica struct {
 	// Cold, if set as early, is where to look for the vote records that the store has let go.
 	Cold *store.Cold
 
-	genesis  *home.Genesis
-	store    *store.Store
-	verifier *seal.Verifier
-	trees    *lru.Cache[uint64, *seal.Tree]
-	waiters  *waiters
-	register *register.Register
+	genesis    *home.Genesis
+	store      *store.Store
+	verifier   *seal.Verifier
+	lastSealed atomic.Pointer[sealedResult]
+	trees      *lru.Cache[uint64, *seal.Tree]
+	waiters    *waiters
+	register   *register.Register
 
 	ended, logBytes atomic.Uint64 // since the genesis
 	saving          atomic.Bool   // a checkpoint
