@@ -34,6 +34,8 @@ type voteHead struct {
 	choice [choiceBytes]byte
 }
 
+func (h voteHead) isForNothing() bool { return h.choice == [choiceBytes]byte{h.choice[0]} }
+
 // packVote takes a vote that is well formed.
 func packVote(v *types.Vote) (p packedVote) {
 	p.at = position{v.Height, v.Round}
@@ -58,7 +60,7 @@ func (r *roster) unpackVote(p packedVote) (*types.Vote, error) {
 		Type: cmtproto.SignedMsgType(p.choice[0]), Height: p.at.height, Round: p.at.round, Timestamp: time.Unix(when.Seconds, int64(when.Nanos)).UTC(),
 		ValidatorAddress: r.set.Validators[place].Address, ValidatorIndex: int32(place), Signature: p.row[rowBytes-ed25519.SignatureSize:],
 	}
-	if p.choice != [choiceBytes]byte{p.choice[0]} {
+	if !p.isForNothing() {
 		hashes := p.choice[choiceBytes-2*sha256.Size:]
 		v.BlockID.Hash = slices.Clip(hashes[:sha256.Size])
 		v.BlockID.PartSetHeader = types.PartSetHeader{Total: binary.BigEndian.Uint32(p.choice[1:]), Hash: hashes[sha256.Size:]}
@@ -78,11 +80,15 @@ func votesIn(f frame, room []packedVote) ([]packedVote, error) {
 		}
 		return append(room[:0], packVote(v)), nil
 	}
-	body := f.body()
+	return rowsIn(f.at(), f.body(), room)
+}
+
+// rowsIn is votesIn for the body of a kindVotes.
+func rowsIn(at position, body []byte, room []packedVote) ([]packedVote, error) {
 	if len(body) <= choiceBytes || (len(body)-choiceBytes)%rowBytes != 0 {
 		return nil, errMalformed
 	}
-	head, votes := voteHead{f.at(), [choiceBytes]byte(body)}, room[:0]
+	head, votes := voteHead{at, [choiceBytes]byte(body)}, room[:0]
 	for row := range slices.Chunk(body[choiceBytes:], rowBytes) {
 		votes = append(votes, packedVote{head, [rowBytes]byte(row)})
 	}
@@ -105,7 +111,7 @@ func decodeVote(f frame) (*types.Vote, error) {
 }
 
 func wellFormed(v *types.Vote) bool {
-	return v.ValidateBasic() == nil && len(v.Signature) == ed25519.SignatureSize && len(v.Extension)+len(v.ExtensionSignature) == 0
+	return len(v.Signature) == ed25519.SignatureSize && v.ValidateBasic() == nil && len(v.Extension)+len(v.ExtensionSignature) == 0
 }
 
 // voteFrames packs votes into one frame for each choice.
