@@ -14,6 +14,7 @@ type Template struct {
 	Source     string   `json:"source" doc:"YAML."`
 	Risk       float64  `json:"risk" doc:"The risk of a false payout that it asks for."`
 	Reach      Reach    `json:"reach" doc:"What a network of this size really reaches for it."`
+	Capacity   string   `json:"capacity,omitempty" doc:"What a site can carry on this network, in words."`
 	About      string   `json:"about,omitempty" doc:"Its promise, in its author's words."`
 	Args       []Arg    `json:"args,omitempty" doc:"What a question on it may bring."`
 	TakesLinks bool     `json:"takes_links,omitempty" doc:"The parties may add articles for validators to read."`

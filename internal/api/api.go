@@ -12,8 +12,10 @@
 package api
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -48,6 +50,8 @@ type Config struct {
 
 	// Forked reports whether proofs show a fork, and if so halts the node. It may be nil.
 	Forked func(...seal.Proof) bool
+	// SiteRate is the Rate of the validator's fetcher.
+	SiteRate func(context.Context, *url.URL) (perSecond float64, setBy string)
 	// Trouble says why the node is not caught up, and what to do. It may be nil.
 	Trouble func() (trouble, nextStep string)
 }

@@ -85,7 +85,7 @@ func (s *server) showTemplate(name string) (*client.Template, error) {
 	for _, arg := range t.Parsed().Args() {
 		shown.Args = append(shown.Args, client.Arg(arg))
 	}
-	shown.Reach = s.reach(shown.Risk, t.Parsed().TwoThirds)
+	shown.Reach, shown.Capacity = s.reach(shown.Risk, t.Parsed().TwoThirds), s.capacity()
 	if reach := shown.Reach; reach.FalsePayout > shown.Risk || reach.Undetermined > promisedUndetermined {
 		const tooSmall = "a network of %d validators is too small for all that is promised: if a third lie, a false payout passes with a " +
 			"chance of %.2g, where this template asks for %g, and a clear claim ends undetermined with a chance of %.2g"

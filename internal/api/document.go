@@ -67,7 +67,7 @@ var statuses = map[int]string{
 var openToAll = []string{"/v1/status", "/v1/validators", "/v1/epochs", "/v1/forks", "/v1/orders", "/v1/templates"}
 
 // These reads have nothing to show a stranger.
-var neverOpen = []string{"get-account", "get-spending", "list-keys", "list-applications", "list-statements", "list-watches", "get-sweep"}
+var neverOpen = []string{"get-account", "get-spending", "list-keys", "list-applications", "list-statements", "list-watches", "get-sweep", "get-sites"}
 
 // describe completes the document that the routes have begun.
 func describe(doc *huma.OpenAPI) {

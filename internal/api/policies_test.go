@@ -77,6 +77,9 @@ func TestAWatchIsShownToItsOwnerAndOnItsPolicy(t *testing.T) {
 	n.expect(0, "POST /v1/contracts/watched/watch", `{"every":"10ms"}`, 422, "from 5s to 7d")
 	check(t, c.Watch(ctx, "watched", client.Schedule{Every: "7d"}))
 	n.expect(1, "GET /v1/contracts/watched", "", 200, `"every":"168h0m0s"`)
+	n.expect(1, "GET /v1/contracts/watched/sites", "", 200, `"rate":50,"set_by":"robots.txt","subjects_per_second":50}`)
+	n.expect(1, "GET /v1/contracts/none/sites", "", 404, "no contract")
+	n.expect(1, "GET /v1/templates/port_closure", "", 200, "about 2 subjects a second")
 	n.expect(1, "GET /v1/watches", "", 200, `"policies":1,"some":["watched"]`)
 	n.expect(1, "GET /v1/watches?failing=true", "", 200, `"watches":[]`)
 	if _, text := n.curl(1, "GET /v1/watches", "", bearer(n.enrol("rival"))); strings.Contains(text, "watched") {

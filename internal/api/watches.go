@@ -24,6 +24,7 @@ func (s *server) routeWatches(api huma.API) {
 		OperationID: "unwatch", Method: http.MethodDelete, Path: "/v1/contracts/{id}/watch", Summary: "Stop checking a policy",
 		DefaultStatus: http.StatusAccepted, Security: writers,
 	}, replying(s.unwatch))
+	get(api, "get-sites", "/v1/contracts/{id}/sites", "Read how much a policy's sites can carry", s.sites)
 	get(api, "list-watches", "/v1/watches", "List your watches, and how each is doing", s.watches)
 	post(api, "start-sweep", "/v1/contracts/{id}/sweeps", "Ask every policy that shares this one's subject", 2*record.MaxArgs+slack, s.startSweep)
 	get(api, "get-sweep", "/v1/sweeps/{key}", "Read how far a sweep has got", s.sweep)

@@ -45,6 +45,7 @@ func contractPublishCommand() *cobra.Command {
 				for _, warning := range template.Warnings {
 					explain.Printf(s.out, "  warning: %s", warning)
 				}
+				explain.Printf(s.out, "  %s", template.Capacity)
 			})
 			if err != nil {
 				return err

@@ -29,7 +29,20 @@ func contractWatchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.print(schedule, func() { explain.Printf(s.out, "%s is checked every %s", args[0], schedule.Every) })
+		sites, unread := s.Sites(ctx, args[0]) // The watch stands, whatever comes of this.
+		shown := struct {
+			client.Schedule
+			Sites []client.SiteRate `json:"sites,omitempty"`
+		}{schedule, sites}
+		return s.print(shown, func() {
+			explain.Printf(s.out, "%s is checked every %s", args[0], schedule.Every)
+			for _, site := range sites {
+				explain.Printf(s.out, "  %s can carry about %.4g subjects a second (rate %.4g, set by %s)", site.Host, site.Subjects, site.Rate, site.SetBy)
+			}
+			if unread != nil {
+				explain.Printf(s.out, "  what its sites can carry could not be read: %v", unread)
+			}
+		})
 	})
 	cmd.Flags().StringVar(&schedule.Every, "every", "1m", "how often, from 5s to 7d")
 	return cmd

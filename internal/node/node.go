@@ -62,6 +62,7 @@ type node struct {
 	log       *order.Comet
 	outbox    *outbox.Outbox
 	desk      *desk.Desk
+	pages     *web.Fetcher
 	notebook  *desk.Notebook
 	webhooks  *webhook.Board
 	keeper    *keeper.Keeper
@@ -161,6 +162,7 @@ func (n *node) live(ctx context.Context) (err error) {
 		return fmt.Errorf("the web settings: %w", err)
 	}
 	defer pages.Close()
+	n.pages = pages
 	if settings := pages.InDoubt(); settings != nil {
 		n.logger.Warn("a page that has the value of one of these settings is unavailable; list those that are no keys under not_secret", "settings", settings)
 	}

@@ -22,7 +22,7 @@ const operatorConnections = 64
 func (n *node) serveAPI(ctx context.Context) error {
 	h := n.home
 	handler := api.New(api.Config{
-		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Self: h.Settings.Self,
+		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Self: h.Settings.Self, SiteRate: n.pages.Rate,
 		Keeper: n.keeper, AccessLog: slog.New(slog.NewJSONHandler(n.accessLog, nil)), Webhooks: n.webhooks, Forked: n.compare, Trouble: n.trouble,
 	}, backend{n})
 	if n.hooks.HTTP != nil {

@@ -2,8 +2,11 @@ package web
 
 import (
 	"cmp"
+	"context"
 	"net/url"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // Rates are in requests a second, from one validator to one site.
@@ -49,4 +52,30 @@ func (f *Fetcher) statedLine(delay time.Duration, earlier robotsFile) *line {
 		return earlier.line
 	}
 	return newLine(f.rates.RateFor(delay))
+}
+
+// Rate returns the rate for an address's host, and who set it: "operator", "robots.txt" or "unknown". It reads that file if need be.
+func (f *Fetcher) Rate(ctx context.Context, address *url.URL) (perSecond float64, setBy string) {
+	address = &url.URL{Scheme: address.Scheme, Host: source.Host(address.Host)}
+	usual := f.siteOf(address).line.rate()
+	if host := f.hosts[address.Host]; host.Rate > 0 || host.IgnoreRobots {
+		return usual, "operator"
+	}
+	// Reads may come to share this try, so it must not end with the caller's patience.
+	files := make(chan robotsFile, 1)
+	go func() {
+		files <- f.robotsFor(context.WithoutCancel(ctx), &trip{began: time.Now(), left: f.timeout}, address)
+	}()
+	var file robotsFile
+	select {
+	case file = <-files:
+	case <-ctx.Done():
+	}
+	switch {
+	case !file.known:
+		return usual, "unknown"
+	case file.line == nil:
+		return usual, "operator"
+	}
+	return file.line.rate(), "robots.txt"
 }

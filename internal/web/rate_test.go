@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -51,6 +52,9 @@ func TestASiteSetsItsRateUpToTheOperatorsCeiling(t *testing.T) {
 						}
 					}
 					return pages
+				}
+				if said, by := s.fetcher.Rate(t.Context(), &url.URL{Scheme: "http", Host: "www.times.example"}); c.hosts == "www" && said != c.want {
+					t.Errorf("it says that the rate is %v, set by %s", said, by)
 				}
 				readFor(time.Second) // what a site may be sent after a rest
 				if got := readFor(10*time.Second) / 10; math.Abs(got/c.want-1) > 0.11 {

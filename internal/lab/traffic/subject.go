@@ -65,8 +65,11 @@ func (t *Traffic) incidentOf(i int) world.Incident {
 // classOf needs only what is on the log besides the truth, so the Oracle can use it too.
 func (t *Traffic) classOf(policy *Policy, incident world.Incident, at time.Duration) class {
 	truth := t.world.Truth(incident, at)
-	if truth.Status == world.Ambiguous {
+	switch truth.Status {
+	case world.Ambiguous:
 		return ambiguous
+	case world.Unreported:
+		return denied
 	}
 	dishonest := policy.dishonest
 	if incident.Name != world.Latest {

@@ -176,6 +176,11 @@ export class Office {
     await this.#session.acknowledge(stop, { path: `/v1/contracts/${part(id)}/watch`, method: "DELETE" }, options);
   }
 
+  /** What the sites of a policy can carry, as one node reports it. */
+  async sites(id: string, options?: CallOptions): Promise<api.SiteRate[]> {
+    return (await this.#session.read<api.SiteList>(`/v1/contracts/${part(id)}/sites`, options)).sites;
+  }
+
   watches(filter: { failing?: boolean } = {}, options?: CallOptions): AsyncGenerator<api.Watch> {
     return this.#session.list("/v1/watches", "watches", filter, options);
   }

@@ -309,6 +309,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/contracts/{id}/sites": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Read how much a policy's sites can carry */
+        get: operations["get-sites"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/contracts/{id}/sweeps": {
         parameters: {
             query?: never;
@@ -2350,6 +2367,27 @@ export interface components {
              */
             until?: number | null;
         };
+        SiteList: {
+            sites: components["schemas"]["SiteRate"][];
+        };
+        SiteRate: {
+            host: string;
+            /**
+             * Format: double
+             * @description Requests a second that one validator may send it.
+             */
+            rate: number;
+            /**
+             * @description unknown: its robots.txt could not be read just now, so this is the operator's usual rate.
+             * @enum {string}
+             */
+            set_by: "operator" | "robots.txt" | "unknown";
+            /**
+             * Format: double
+             * @description About how many subjects like this one the network can hear on it, for all applications together.
+             */
+            subjects_per_second: number;
+        };
         Span: {
             /** Format: date-time */
             from: string;
@@ -2456,6 +2494,8 @@ export interface components {
             about?: string;
             /** @description What a question on it may bring. */
             args?: components["schemas"]["Arg"][] | null;
+            /** @description What a site can carry on this network, in words. */
+            capacity?: string;
             /** @description NAME for the first version, and NAME@VERSION for the others. */
             name: string;
             owner: string;
@@ -3421,6 +3461,34 @@ export interface operations {
             413: components["responses"]["RequestEntityTooLarge"];
             422: components["responses"]["UnprocessableEntity"];
             429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "get-sites": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                /** @description The contract. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["SiteList"];
+                };
+            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            422: components["responses"]["UnprocessableEntity"];
             503: components["responses"]["ServiceUnavailable"];
         };
     };

@@ -352,6 +352,13 @@ class SignedRow(TypedDict):
     until: NotRequired[int | None]
 
 
+class SiteRate(TypedDict):
+    host: str
+    rate: float
+    set_by: Literal["operator", "robots.txt", "unknown"]
+    subjects_per_second: float
+
+
 Span = TypedDict(
     "Span",
     {
@@ -409,6 +416,7 @@ class SweepBody(TypedDict):
 class Template(TypedDict):
     about: NotRequired[str]
     args: NotRequired[list[Arg] | None]
+    capacity: NotRequired[str]
     name: str
     owner: str
     reach: Reach
@@ -765,6 +773,10 @@ class RowResult(TypedDict):
     problem: NotRequired[Problem]
     question: NotRequired[Question]
     row: int
+
+
+class SiteList(TypedDict):
+    sites: list[SiteRate]
 
 
 class Spending(TypedDict):

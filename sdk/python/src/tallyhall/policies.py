@@ -202,6 +202,10 @@ class Policies:
         request = self._session.request(Kind.WATCH, uuid4().hex, id, "null")
         return self._session.acknowledge(request, f"/v1/contracts/{part(id)}/watch", method="DELETE")
 
+    def sites(self, id: str) -> list[api.SiteRate]:
+        """Returns what the sites of a policy can carry, as one node reports it."""
+        return cast(api.SiteList, self._session.look(f"/v1/contracts/{part(id)}/sites"))["sites"]
+
     def watches(self, *, failing: bool = False) -> Iterator[api.Watch]:
         return self._session.items("/v1/watches", "watches", {"failing": failing})
 
