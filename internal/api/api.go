@@ -51,7 +51,9 @@ type Config struct {
 	// Forked reports whether proofs show a fork, and if so halts the node. It may be nil.
 	Forked func(...seal.Proof) bool
 	// SiteRate is the Rate of the validator's fetcher.
-	SiteRate func(context.Context, *url.URL) (perSecond float64, setBy string)
+	SiteRate func(ctx context.Context, app string, address *url.URL) (perSecond float64, setBy string)
+	// DefaultRate and DefaultMaxRate are those of an operator who sets none.
+	DefaultRate, DefaultMaxRate float64
 	// Trouble says why the node is not caught up, and what to do. It may be nil.
 	Trouble func() (trouble, nextStep string)
 }

@@ -81,7 +81,7 @@ func newNetwork(t testing.TB) *network {
 	agreed.Applications = []record.Application{{Name: "acme", Key: public, Allowance: 100, Admin: true}}
 	n := &network{t: t, key: key, group: group, secrets: secrets, seals: map[uint64]seal.Signature{}, numbers: map[string]int{}, says: answer, config: api.Config{
 		Network: record.Network{1}, PublicKey: group.Key,
-		SiteRate: func(context.Context, *url.URL) (float64, string) { return 50, "robots.txt" },
+		DefaultRate: 2, SiteRate: func(context.Context, string, *url.URL) (float64, string) { return 50, "robots.txt" },
 	}}
 	n.epoch = &epoch.Epoch{Hall: agreed, Validators: slices.Repeat([]epoch.Validator{{Key: public}}, validators)}
 	for v := range record.Validator(2) {

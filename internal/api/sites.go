@@ -13,7 +13,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
-	"github.com/tallyhall/tallyhall/internal/web"
 )
 
 const (
@@ -29,7 +28,7 @@ func (s *server) subjectsAt(rate float64) float64 {
 // capacity is what can be said of a template's sites, before any policy names them.
 func (s *server) capacity() string {
 	return fmt.Sprintf("by default a site can carry about %.3g subjects a second here; a Crawl-delay in its robots.txt can raise that to %.0f",
-		s.subjectsAt(web.DefaultRate), s.subjectsAt(web.DefaultMaxRate))
+		s.subjectsAt(s.cfg.DefaultRate), s.subjectsAt(s.cfg.DefaultMaxRate))
 }
 
 // sites is only for applications, since it may fetch each host's robots.txt in the reader's name.
@@ -55,13 +54,13 @@ func (s *server) sites(ctx context.Context, in *contractInput) (*client.SiteList
 		}
 	}
 
-	ctx, cancel := context.WithTimeout(web.For(ctx, who.app), robotsLimit)
+	ctx, cancel := context.WithTimeout(ctx, robotsLimit)
 	defer cancel()
 	list := &client.SiteList{Sites: make([]client.SiteRate, len(hosts))}
 	var asking sync.WaitGroup
 	for i, address := range hosts {
 		asking.Go(func() {
-			rate, setBy := s.cfg.SiteRate(ctx, address)
+			rate, setBy := s.cfg.SiteRate(ctx, who.app, address)
 			list.Sites[i] = client.SiteRate{Host: address.Host, Rate: rate, SetBy: setBy, Subjects: s.subjectsAt(rate) / float64(pages[address.Host])}
 		})
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web"
 )
 
 // accessLogBytes is the size at which the access log starts a new file. It keeps four.
@@ -22,7 +23,8 @@ const operatorConnections = 64
 func (n *node) serveAPI(ctx context.Context) error {
 	h := n.home
 	handler := api.New(api.Config{
-		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Self: h.Settings.Self, SiteRate: n.pages.Rate,
+		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Self: h.Settings.Self,
+		SiteRate: n.pages.Rate, DefaultRate: web.DefaultRate, DefaultMaxRate: web.DefaultMaxRate,
 		Keeper: n.keeper, AccessLog: slog.New(slog.NewJSONHandler(n.accessLog, nil)), Webhooks: n.webhooks, Forked: n.compare, Trouble: n.trouble,
 	}, backend{n})
 	if n.hooks.HTTP != nil {

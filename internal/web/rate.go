@@ -55,7 +55,7 @@ func (f *Fetcher) statedLine(delay time.Duration, earlier robotsFile) *line {
 }
 
 // Rate returns the rate for an address's host, and who set it: "operator", "robots.txt" or "unknown". It reads that file if need be.
-func (f *Fetcher) Rate(ctx context.Context, address *url.URL) (perSecond float64, setBy string) {
+func (f *Fetcher) Rate(ctx context.Context, application string, address *url.URL) (perSecond float64, setBy string) {
 	address = &url.URL{Scheme: address.Scheme, Host: source.Host(address.Host)}
 	usual := f.siteOf(address).line.rate()
 	if host := f.hosts[address.Host]; host.Rate > 0 || host.IgnoreRobots {
@@ -64,7 +64,7 @@ func (f *Fetcher) Rate(ctx context.Context, address *url.URL) (perSecond float64
 	// Reads may come to share this try, so it must not end with the caller's patience.
 	files := make(chan robotsFile, 1)
 	go func() {
-		files <- f.robotsFor(context.WithoutCancel(ctx), &trip{began: time.Now(), left: f.timeout}, address)
+		files <- f.robotsFor(For(context.WithoutCancel(ctx), application), &trip{began: time.Now(), left: f.timeout}, address)
 	}()
 	var file robotsFile
 	select {

@@ -53,7 +53,7 @@ func TestASiteSetsItsRateUpToTheOperatorsCeiling(t *testing.T) {
 					}
 					return pages
 				}
-				if said, by := s.fetcher.Rate(t.Context(), &url.URL{Scheme: "http", Host: "www.times.example"}); c.hosts == "www" && said != c.want {
+				if said, by := s.fetcher.Rate(t.Context(), "", &url.URL{Scheme: "http", Host: "www.times.example"}); c.hosts == "www" && said != c.want {
 					t.Errorf("it says that the rate is %v, set by %s", said, by)
 				}
 				readFor(time.Second) // what a site may be sent after a rest
