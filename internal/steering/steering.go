@@ -11,6 +11,7 @@
 //	repeats.go     when the same draw reads again
 //	forecast.go    how many seats will probably be enough
 //	calls.go       calling them
+//	hints.go       starting early on what will follow a count
 //	late.go        when to wait for late seats instead
 //	passages.go    who is asked to explain an answer
 //	turns.go       which hearings may be under way, and when new questions are refused
@@ -44,7 +45,8 @@ type Steering struct {
 	is       state
 	plans    plans
 	now      certificate.Moment
-	anyQueue bool // in this block, some validator says that its model has one
+	anyQueue bool   // in this block, some validator says that its model has one
+	hindered []bool // in this block, by validator
 
 	// The rest is room to work in, and holds nothing from one look at a hearing to the next.
 	latest      survey
@@ -112,6 +114,7 @@ func (s *Steering) Change(settings Settings, newKeys []record.Validator) {
 func (s *Steering) Steer() {
 	s.now = s.k.Now()
 	leavers := s.callRoll()
+	s.noteHindered()
 	s.resume()
 	for group := range slices.Chunk(s.due(&leavers), prefetch.Group) {
 		hearings := make([]*kernel.Hearing, 0, prefetch.Group)

@@ -99,3 +99,33 @@ test("words that are too long have no hash that the log would take", () => {
   const digits = (n: number) => textHash({ words: "🌊".repeat(n), salt: "00".repeat(16) }).length;
   assert.deepEqual([digits(2048), digits(2049)], [64, 2]);
 });
+
+test("an open question is read from its proof", () => {
+  for (const q of vectors.open) {
+    const proof = q.open_proof;
+    assert.deepEqual(
+      verifier().open({ ...q, status: "accepted", award: 999, windows: {}, note: "x" }, vectors.challenge),
+      q,
+    );
+    assert.throws(() => verifier().open(q, "00".repeat(16)), BadProofError);
+    for (const lie of [{ since: proof.time }, { time: proof.since }, { entry: proof.time }])
+      assert.throws(
+        () => verifier().open({ ...q, open_proof: { ...proof, ...lie } }, vectors.challenge),
+        BadProofError,
+      );
+  }
+});
+
+test("a refusal is proved only for its own signature and code", () => {
+  const [{ of, problem }, request] = [vectors.refused, vectors.requests[0]];
+  assert.ok(verifier().refusal(problem, request, of));
+  assert.throws(() => verifier().refusal(problem, request, "00".repeat(64)), BadProofError);
+  assert.throws(() => verifier().refusal({ ...problem, code: "forbidden" }, request, of), BadProofError);
+});
+
+test("a question is proved unknown only to its own reader", () => {
+  const { of, problem } = vectors.unknown;
+  assert.ok(verifier().unknown(problem, of, vectors.challenge));
+  assert.throws(() => verifier().unknown(problem, "00".repeat(16), vectors.challenge), BadProofError);
+  assert.throws(() => verifier().unknown(problem, of, "00".repeat(16)), BadProofError);
+});
