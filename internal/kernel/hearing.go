@@ -35,7 +35,7 @@ type seating struct {
 	extras   map[int]extra      // by seat
 	gists    []gist             // for each of its record's votes
 	revealed int                // seats
-	counts   int                // calls and reveals, so that a tally can be reused until the next
+	counts   int                // calls, reveals and articles, so that a tally can be reused until the next
 	hush     Hush
 
 	touched, inMemory, takesLinks bool

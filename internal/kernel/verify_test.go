@@ -92,3 +92,31 @@ func TestOneModelFamilyCannotDecideAlone(t *testing.T) {
 		}
 	}
 }
+
+// The article that an excuse names is in doubt, and holds the count open. A kernel that had counted already once missed that.
+func TestARestoredKernelCountsAnExcusesArticlesAlike(t *testing.T) {
+	w := newWorld(members(100, false), 5, nil, certificate.Limits{Window: window, Patience: patience})
+	must(w.block(time.Second, func() { w.ask("feeds", "gale") }))
+	must(w.block(time.Second, w.seal))
+	h := w.k.Hearing(1)
+	must(w.block(time.Second, func() {
+		w.k.Seat(h, 9, 0)
+		for _, v := range h.Order(8) {
+			w.commit(1, v, voteFor(policies["feeds"].template, 31))
+		}
+		w.k.Close(h, 0, 0)
+	}))
+	must(w.block(time.Second, func() {
+		for _, v := range h.Order(8) {
+			w.reveal(1, v)
+		}
+	}))
+	before := h.Waiting()[0].Tally().State
+	must(w.block(time.Second, func() {
+		w.k.Excuse(h.Seat(8).Validator, record.Excuse{Hearing: 1, Trouble: record.NoPages, Articles: []string{"http://a.example/news/closed"}}, 4)
+	}))
+	running, restored := h.Waiting()[0].Tally().State, w.fork(w.snapshot()).k.Hearing(1).Waiting()[0].Tally().State
+	if !before.Passes() || restored.Passes() || running != restored {
+		t.Errorf("the count was %v; it is now %v, and %v after a restart", before, running, restored)
+	}
+}

@@ -206,7 +206,7 @@ func (k *Kernel) excuse(h *Hearing, i int, e *record.Excuse, asOf uint64) {
 		if wasAtWork && e.Trouble != record.Slow && e.Fits() {
 			h.is.Record.Lacks = h.is.Record.Lacks.With(e.Gaps)
 			h.setExtra(i, extra{Articles: e.Articles})
-			h.named = nil
+			h.counts++ // Its articles can hold a count open.
 		}
 		seat.Trouble = e.Trouble
 		h.steps[i].follow(seat)

@@ -21,7 +21,7 @@ name: %s
 about: For tests.
 params: {threshold: number}
 args: {incident: {type: slug, default: latest}}
-sources: '["http://a.example/" + args.incident, "http://b.example/" + args.incident]'
+sources: %s
 prompt: How long was it closed?
 answer: {hours: number%s}
 equivalence: {hours: {within: 2}%s}
@@ -31,21 +31,25 @@ award: 'answer.hours > params.threshold ? 100 : 0'
 
 // A policy is a contract of the tests. The oracle knows its rules from here, and not from its template.
 type policy struct {
-	threshold                  float64
-	twoThirds, inOrder, judged bool
-	template                   *contract.Template
-	terms                      *contract.Terms
+	threshold                             float64
+	twoThirds, inOrder, judged, fromFeeds bool
+	template                              *contract.Template
+	terms                                 *contract.Terms
 }
 
 var policies = map[string]*policy{
 	"low": {threshold: 48}, "high": {threshold: 52},
 	"strict": {threshold: 48, twoThirds: true}, "ordered": {threshold: 48, inOrder: true}, "worded": {threshold: 48, judged: true},
+	"feeds": {threshold: 48, fromFeeds: true},
 }
 
 func init() {
 	for _, p := range policies {
 		name, field, rule, more := "plain", "", "", "pays: every_time"
+		sources := `'["http://a.example/" + args.incident, "http://b.example/" + args.incident]'`
 		switch {
+		case p.fromFeeds:
+			name, sources, more = "feeds", "[{index: "+sources+"}]", more+"\n"+`articles: {pattern: '"/news/*"', from: 'timestamp("2020-01-01T00:00:00Z")'}`
 		case p.twoThirds:
 			name, more = "strict", more+"\nfloor: two_thirds"
 		case p.inOrder:
@@ -57,7 +61,7 @@ func init() {
 			field, rule = field+", began: time", rule+", began: {within: 1m}"
 			more = strings.Replace(more, "pays: every_time", "incident: {began: began, within: 1h}", 1)
 		}
-		p.template = must(contract.Parse(fmt.Appendf(nil, source, name, field, rule, more)))
+		p.template = must(contract.Parse(fmt.Appendf(nil, source, name, sources, field, rule, more)))
 		p.terms = must(p.template.Bind(fmt.Appendf(nil, `{"threshold": %g}`, p.threshold)))
 	}
 }

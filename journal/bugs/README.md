@@ -427,3 +427,4 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [P1](P1-a-liars-vote-was-remembered-for-honest-ones.md): a liar's vote was remembered for honest ones
 - [P2](P2-a-day-was-taken-from-another-zone.md): a day was taken from a policy in another zone
 - [P3](P3-a-restored-hearing-had-other-terms.md): a restored hearing had other terms
+- [P4](P4-a-count-outlived-an-excuse.md): a count outlived an excuse that named an article
