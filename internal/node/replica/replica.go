@@ -46,12 +46,13 @@ type Replica struct {
 	// Cold, if set as early, is where to look for the vote records that the store has let go.
 	Cold *store.Cold
 
-	genesis  *home.Genesis
-	store    *store.Store
-	verifier *seal.Verifier
-	trees    *lru.Cache[uint64, *seal.Tree]
-	waiters  *waiters
-	register *register.Register
+	genesis    *home.Genesis
+	store      *store.Store
+	verifier   *seal.Verifier
+	lastSealed atomic.Pointer[sealedResult]
+	trees      *lru.Cache[uint64, *seal.Tree]
+	waiters    *waiters
+	register   *register.Register
 
 	ended, logBytes atomic.Uint64 // since the genesis
 	saving          atomic.Bool   // a checkpoint
@@ -111,7 +112,7 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 		Archive: archive{r},
 		Serves:  func(v record.Validator) bool { return v == self },
 		Host: accounts.Host{
-			Shelf: s.Shelf,
+			Shelf: s.Shelf, Spread: onEveryCore,
 			Signed: func(request *record.Request, key ed25519.PublicKey) bool {
 				return r.signed(r.applying, r.lobby, request, key)
 			},
