@@ -74,7 +74,7 @@ Two more runs asked what it does hold, and whether it stays up. Every part was c
 
 Asked for 6,000 a second, it ended 1,651. It had recovered by second 120: questions sent after that had a p99 of 21 s.
 
-## What gives way now
+## What gave way then
 
 - **A block waits for the hall.** It takes about 0.3 s, plus the time that the slower validators need to apply the one before. So the interval grows with load long before any core is full: 0.32 s at 1,500 a second, and 0.6 s in the story.
 - **Past about 0.4 s of applying, a step takes two blocks.** The proposer stops waiting, blocks alternate between 2.3 and 0.8 MB, and a step goes from 0.6 to 1.4 s. Both full-rate tries turned there.
@@ -82,3 +82,8 @@ Asked for 6,000 a second, it ended 1,651. It had recovered by second 120: questi
 - **The hall's serial time is still three times its budget,** and [its profile is flat](flat-kernel.md). Questions, contracts and answers are not yet rows.
 
 We would next take the hall off a block's path, or halve its time, and let a validator that is a block or two late stay in the draw.
+
+## The fourth run
+
+**Its question.** A block is now applied while the next is voted on, votes reach everyone as one tally, deciding takes about half as long, and clients have the SDK's defaults.
+How long are a block and a step among 400 now, and does the peak hold? If not, what gives way next?
