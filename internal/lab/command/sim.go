@@ -60,6 +60,9 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 	// --byte-cost lets a full log slow down, as a real one does. It is 0 since the cost depends on the links. Give it with
 	// --vote-cost; journal/measuring-at-400.md holds the two against a real run.
 	cmd.Flags().DurationVar(&options.ByteCost, "byte-cost", 0, "what each byte adds to the time that a block takes, such as 330ns")
+	// --crowded shows what 400 real validators did on 100 shared machines (journal/slow-machines.md). It is off since
+	// it describes those machines. Give it with --log-delay 100ms, --vote-cost and --byte-cost, to study their slow ones.
+	cmd.Flags().BoolVar(&options.Crowded, "crowded", false, "machines are short of cores: a busy one slows down further, and voting on a block takes 180ms")
 	// --slowest and --cpuprofile explain a run that missed a limit, or was slow. They are off since most runs need no
 	// explaining. Not measured; the nearest entry is journal/simulator.md.
 	cmd.Flags().IntVar(&options.Slowest, "slowest", 0, "say where the time went, with the stories of `N` slow, undetermined and wrong questions")
@@ -110,9 +113,9 @@ func adjust(settings *steering.Settings, changes string) error {
 // replay spells out the defaults too, so that the command outlives a change to them.
 func replay(flags *scenarioFlags, s *scenario.Scenario, delay time.Duration) string {
 	command := fmt.Sprintf("tallyhall-lab sim --scenario %q --seed %d --log-delay %s", flags.file, s.Seed, delay)
-	for _, name := range []string{"validators", "rate", "duration", "vote-cost", "byte-cost", "steer"} {
+	for _, name := range []string{"validators", "rate", "duration", "vote-cost", "byte-cost", "crowded", "steer"} {
 		if flag := flags.cmd.Flag(name); flag.Changed {
-			command += fmt.Sprintf(" --%s %s", name, flag.Value)
+			command += fmt.Sprintf(" --%s=%s", name, flag.Value)
 		}
 	}
 	return command

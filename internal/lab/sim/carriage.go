@@ -12,10 +12,14 @@ import (
 // of the timetable, so more gathers for the next. That is how a real log slows down under load.
 type carriage struct {
 	perByte time.Duration
+	voting  time.Duration // that every block takes, among crowded machines; otherwise 0
 	loaded  bool
 	entries []entry
 	owed    time.Duration // before it arrives. It takes the nearest turn, and the next block makes up the difference.
 }
+
+// crowdedVoting is what 400 real validators take over an empty block.
+const crowdedVoting = 180 * time.Millisecond
 
 // load takes what fits in a block, unless one is still on its way, and returns the rest.
 func (c *carriage) load(ready []entry) (left []entry) {
@@ -26,7 +30,7 @@ func (c *carriage) load(ready []entry) (left []entry) {
 	if c.perByte > 0 {
 		taken, bytes = fit(ready)
 	}
-	c.loaded, c.entries, c.owed = true, ready[:taken], c.owed+time.Duration(bytes)*c.perByte
+	c.loaded, c.entries, c.owed = true, ready[:taken], c.owed+c.voting+time.Duration(bytes)*c.perByte
 	return ready[taken:]
 }
 

@@ -22,7 +22,8 @@ type bulletin struct {
 	voters    []bool          // who gets it at once; the others catch up later
 	duties    [][]kernel.Duty // by validator
 	needsSeal bool
-	votes     int // the work of applying it
+	votes     int
+	work      int // of applying it
 	news      *liar.News
 
 	// A node that has just started waits for its own nonce, and then takes up all that is outstanding.

@@ -39,17 +39,17 @@ func (m *Meter) Note(votes int, took time.Duration) {
 
 // Run measures until ctx ends.
 func (m *Meter) Run(ctx context.Context) {
-	var e estimate
+	var e Estimate
 	last, due, pause := time.Now(), time.Now(), tick
 	for {
 		if !time.Now().Before(due) {
-			e.drilled(newDrill().run() / dearerBy)
+			e.Drilled(newDrill().run() / dearerBy)
 			due, pause = time.Now().Add(pause), min(2*pause, longestPause)
 		}
 		now := time.Now()
-		e.observe(float64(m.votes.Swap(0))/2, time.Duration(m.busy.Swap(0)), now.Sub(last))
+		e.Observe(float64(m.votes.Swap(0))/2, time.Duration(m.busy.Swap(0)), now.Sub(last))
 		last = now
-		if pace := e.pace(); math.Abs(pace-float64(m.Seats())) > leastChange*pace {
+		if pace := e.Pace(); math.Abs(pace-float64(m.Seats())) > leastChange*pace {
 			m.seats.Store(uint32(min(pace, math.MaxUint32)))
 		}
 		select {
@@ -60,8 +60,8 @@ func (m *Meter) Run(ctx context.Context) {
 	}
 }
 
-// An estimate is the lesser of what the drills and the load have shown.
-type estimate struct {
+// An Estimate is the lesser of what the drills and the load have shown.
+type Estimate struct {
 	drills [remembered]float64
 	next   int
 
@@ -79,12 +79,13 @@ const (
 	recovery   = 1.15 // in each tick of leisure
 )
 
-func (e *estimate) drilled(pace float64) {
+// Drilled takes the pace that a drill showed.
+func (e *Estimate) Drilled(pace float64) {
 	e.drills[e.next], e.next = pace, (e.next+1)%remembered
 }
 
-// observe takes one tick's load.
-func (e *estimate) observe(seats float64, busy, elapsed time.Duration) {
+// Observe takes one tick's load.
+func (e *Estimate) Observe(seats float64, busy, elapsed time.Duration) {
 	e.seats, e.busy, e.elapsed = fading*e.seats+seats, fading*e.busy+busy.Seconds(), fading*e.elapsed+elapsed.Seconds()
 	best := slices.Max(e.drills[:])
 	switch isBusy := e.busy > leastBusy*e.elapsed; {
@@ -98,7 +99,8 @@ func (e *estimate) observe(seats float64, busy, elapsed time.Duration) {
 	}
 }
 
-func (e *estimate) pace() float64 {
+// Pace returns the seats a second to state.
+func (e *Estimate) Pace() float64 {
 	best := slices.Max(e.drills[:])
 	if e.loaded == 0 {
 		return best

@@ -29,40 +29,40 @@ func TestAMeterHasAStatementAtOnce(t *testing.T) {
 // Half of the statement is called each second, and those seats vote four seconds later.
 func TestAStatementSettlesAtWhatACrowdedMachineCanDo(t *testing.T) {
 	const drilled, most, delay = 130_000, 30_000, 4
-	var e estimate
-	e.drilled(drilled)
+	var e Estimate
+	e.Drilled(drilled)
 	called := make([]float64, delay)
 	for second := range 120 {
-		called = append(called, e.pace()/2)
+		called = append(called, e.Pace()/2)
 		load := min(called[second]/most, 1)
 		busy := 0.1 + 0.4*load + 0.5*load*load*load
-		e.observe(load*most, time.Duration(busy*float64(tick)), tick)
+		e.Observe(load*most, time.Duration(busy*float64(tick)), tick)
 		if second > 20 && math.Abs(busy-0.65) > 0.05 {
 			t.Fatalf("in second %d it is busy for %.2f of the time", second, busy)
 		}
 	}
 	for range 30 {
-		e.observe(100, tick, tick)
+		e.Observe(100, tick, tick)
 	}
-	if e.pace() > most {
-		t.Errorf("busy with other work, it states %.0f", e.pace())
+	if e.Pace() > most {
+		t.Errorf("busy with other work, it states %.0f", e.Pace())
 	}
 	for range 25 {
-		e.observe(100, tick/10, tick)
+		e.Observe(100, tick/10, tick)
 	}
-	if e.pace() != drilled {
-		t.Errorf("25 s after the load it states %.0f", e.pace())
+	if e.Pace() != drilled {
+		t.Errorf("25 s after the load it states %.0f", e.Pace())
 	}
 }
 
 func TestWorkThatHasFewSeatsLowersNoStatement(t *testing.T) {
-	var e estimate
-	e.drilled(130_000)
+	var e Estimate
+	e.Drilled(130_000)
 	for range 60 {
-		e.observe(500, tick, tick)
+		e.Observe(500, tick, tick)
 	}
-	if e.pace() != 130_000 {
-		t.Errorf("it states %.0f", e.pace())
+	if e.Pace() != 130_000 {
+		t.Errorf("it states %.0f", e.Pace())
 	}
 }
 

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/lab/report"
+)
+
+// readings are what a real run's metrics would show, under the same names.
+type readings struct {
+	all            []report.Reading
+	at             time.Duration // of the last, and the counts then
+	height, called uint64
+}
+
+// read takes a reading, if one is due.
+func (sim *simulation) read(now time.Duration) {
+	r := &sim.readings
+	if now < r.at+report.Step {
+		return
+	}
+	p, blocks := sim.hall.Pulse(), max(sim.log.height-r.height, 1)
+	r.at += report.Step
+	r.all = append(r.all, report.Reading{At: r.at, Figures: map[string]float64{
+		"block_interval_seconds": report.Step.Seconds() / float64(blocks), "step_seconds": p.Step.Seconds(), "pressure_seconds": p.Pressure.Seconds(),
+		"absent_validators": float64(p.Absent), "benched_validators": float64(p.Benched), "missed_share": p.Misses,
+		"drawn_last":  float64(min(p.Absent+p.Benched+p.Troubled, ballot.Liars(len(sim.cast)))),
+		"middle_pace": float64(p.Pace), "seat_budget": float64(p.Budget), "waiting_hearings": float64(p.Waiting),
+		"seats_called_per_s": float64(p.Called-r.called) / report.Step.Seconds(),
+	}})
+	r.height, r.called = sim.log.height, p.Called
+	if sim.voteCost == 0 {
+		return
+	}
+	for _, v := range sim.validators {
+		r.all = append(r.all, report.Reading{At: r.at, Figures: map[string]float64{
+			"block_apply_seconds": v.blocks.took.Seconds(), "blocks_behind": float64(max(v.blocks.arrived-1, 0)),
+		}})
+	}
+}
