@@ -92,6 +92,7 @@ type summary struct {
 	First    uint64
 	Due      certificate.Clock // when the checkpoint's statement is
 	Lobby    [][]byte
+	Register []byte
 }
 
 // A draft is a checkpoint that is not sealed yet.
@@ -145,7 +146,7 @@ func (r *Replica) take() *draft {
 	d.due += min(time.Duration(d.cut.Rows())*summingARow, mostSumming)
 	first := record.AppendEncoded(record.Encode(&r.ids), summary{
 		Link: r.link, Noticed: r.noticed, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
-		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries,
+		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries, Register: r.register.Snapshot(),
 	})
 	go d.encode(first, r.hall.Freeze(), !r.saving.Load())
 	return d
@@ -224,7 +225,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 			return fmt.Errorf("restore the checkpoint of height %d: %w", label.Height, err)
 		}
 	}
-	if r.hall, err = hall.Restore(r.Epoch().Hall, host, saved); err != nil {
+	if err := r.restoreHall(saved, host); err != nil {
 		return fmt.Errorf("restore the checkpoint of height %d: %w", label.Height, err)
 	}
 	r.link, r.noticed = s.Link, s.Noticed
@@ -238,5 +239,18 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 	r.last.logBytes = s.LogBytes
 	r.taken = &draft{Checkpoint: Checkpoint{Label: label}, due: s.Due, encoded: make(chan struct{})}
 	close(r.taken.encoded)
-	return errors.Join(r.collector.Restore(s.Shares), r.lobby.restore(s.Lobby))
+	return errors.Join(r.collector.Restore(s.Shares), r.lobby.restore(s.Lobby), r.register.Restore(s.Register))
+}
+
+// restoreHall reads the contracts of open questions from the shelf. If that has failed, no block is under way, so it can say so.
+func (r *Replica) restoreHall(saved []byte, host hall.Host) (err error) {
+	defer func(halt func(error)) {
+		r.store.Halt = halt
+		if r.store.Err() != nil {
+			_, err = recover(), r.store.Err()
+		}
+	}(r.store.Halt)
+	r.store.Halt = func(err error) { panic(err) }
+	r.hall, err = hall.Restore(r.Epoch().Hall, host, saved)
+	return err
 }
