@@ -73,6 +73,7 @@ func newMetrics(n *node) *metrics {
 		inHall(name, help, func(h *hall.Hall) float64 { return of(h.Pulse()) })
 	}
 	pulse("benched_validators", "Validators that are benched, for poor standing.", func(p steering.Pulse) float64 { return float64(p.Benched) })
+	pulse("late_validators", "Validators that are a little behind the log, and get no new seats meanwhile.", func(p steering.Pulse) float64 { return float64(p.Late) })
 	pulse("absent_validators", "Validators whose batches have stopped.", func(p steering.Pulse) float64 { return float64(p.Absent) })
 	pulse("troubled_validators", "Validators that report trouble with their models or the web.", func(p steering.Pulse) float64 { return float64(p.Troubled) })
 	pulse("open_hearings", "Hearings that are under way.", func(p steering.Pulse) float64 { return float64(p.Hearings) })

@@ -18,6 +18,15 @@ const (
 	leastLag = 3  // until it is within this
 )
 
+// isStale reports whether the duties of a block have long gone to others. Where blocks are short, that takes up to twice as many.
+func (n *node) isStale(block *replica.Block) bool {
+	const staleAfter = 10 * time.Second
+	if time.Since(block.Time) < staleAfter {
+		return n.log.Head() > block.Height+2*maxLag
+	}
+	return n.log.Head() > block.Height+maxLag
+}
+
 // Decided implements [replica.Listener].
 func (n *node) Decided(block *replica.Block, applied replica.Applied) error {
 	if n.hooks.Applied != nil {
@@ -31,7 +40,7 @@ func (n *node) Decided(block *replica.Block, applied replica.Applied) error {
 			n.keeper.OnErasure(reply.Question)
 		}
 	}
-	behind := n.log.Head() > block.Height+maxLag || !n.post.held || n.beganAdrift && !n.log.Voting()
+	behind := n.isStale(block) || !n.post.held || n.beganAdrift && !n.log.Voting()
 	// The share and the reveals are to leave in one batch.
 	judged := n.outbox.Hold()
 	if applied.Effects.NeedsSeal {

@@ -62,3 +62,14 @@ func (s *Steering) isOnlyLate(h *kernel.Hearing, seat kernel.Seat) bool {
 	v, trying := &s.is.Validators[seat.Validator], seat.Trouble == record.Well || seat.Trouble == record.Slow
 	return trying && s.latelyRunning(h, seat.Validator) && s.now.Clock < v.Advanced+longestStall
 }
+
+// revealDue puts off a seat's deadline, a block at a time, while its validator has yet to see that commitments have closed.
+func (s *Steering) revealDue(h *kernel.Hearing, seat int, due Clock) Clock {
+	if s.now.Clock < due {
+		return due
+	}
+	if closed, _ := h.Timing(seat); s.is.Validators[h.Seat(seat).Validator].Heard >= closed {
+		return due
+	}
+	return min(s.now.Clock+1, due+shortLag)
+}

@@ -105,7 +105,7 @@ func (s *Steering) markMissing(h *kernel.Hearing, v *Validator) {
 	case hasLeft:
 		v.Absence = v.Left
 		v.note(absenceMark, h, s.now.Clock)
-	case s.pressed():
+	case s.pressed(), v.Late:
 		v.note(absenceMark, h, s.now.Clock)
 	default:
 		v.note(wholeMark, h, s.now.Clock)

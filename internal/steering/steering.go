@@ -17,6 +17,7 @@
 //	budget.go      how many seats may be called a second, and who waits for them
 //	waiting.go     when too many answers are missing
 //	validators.go  who is present, and the pressure on them
+//	roll.go        how far behind each is
 //	standing.go    who is benched
 //	gauge.go       how long things usually take
 package steering
@@ -56,8 +57,7 @@ type Steering struct {
 
 type state struct {
 	Validators                  []Validator
-	RollCalls                   []rollCall // seals that have come, and are not yet old enough to judge by
-	RollCall                    uint64     // a height that every running validator has signed by now
+	Roll                        roll
 	Present                     int
 	Pressure                    Clock // the middle validator's backlog
 	Slots                       int   // the middle validator's, or 0 until enough have said
@@ -95,7 +95,7 @@ func New(k *kernel.Kernel, settings Settings) *Steering {
 // the old ones may have been in a thief's hands.
 func (s *Steering) Change(settings Settings, newKeys []record.Validator) {
 	s.settings = settings
-	newcomer := Validator{Absent: s.is.RollCall > 0}
+	newcomer := Validator{Absent: s.is.Roll.Called > 0}
 	for len(s.is.Validators) < len(s.k.Roster().Members) {
 		s.is.Validators = append(s.is.Validators, newcomer)
 	}
@@ -190,7 +190,7 @@ func (s *Steering) seatsLeaver(h *kernel.Hearing) bool {
 // Freeze returns all that steering remembers. It is encoded when it is read, which may be beside later blocks.
 func (s *Steering) Freeze() iter.Seq[[]byte] {
 	frozen, plans := s.is, s.plans.freeze()
-	frozen.Validators, frozen.RollCalls = slices.Clone(frozen.Validators), slices.Clone(frozen.RollCalls)
+	frozen.Validators, frozen.Roll.Seals = slices.Clone(frozen.Validators), slices.Clone(frozen.Roll.Seals)
 	frozen.Paid, frozen.Reading = maps.Clone(frozen.Paid), map[string]*gauge{}
 	for name, g := range s.is.Reading {
 		frozen.Reading[name] = new(*g)

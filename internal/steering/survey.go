@@ -67,7 +67,7 @@ func (s *Steering) survey(h *kernel.Hearing, p *plan) *survey {
 			v.excuses += oneIf(seat.Trouble != record.Well)
 			v.stopped += oneIf(seat.Trouble != record.Well && seat.Trouble != record.Slow)
 		case seat.Closed():
-			due = seat.Since + toReveal
+			due = s.revealDue(h, i, seat.Since+toReveal)
 		case !seat.Committed():
 			if heard < 0 && s.now.Clock >= seat.Since+toCommit {
 				heard = heardFrom(h)

@@ -10,12 +10,13 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// A Validator is what steering has seen of one. It is present, away or benched.
+// A Validator is what steering has seen of one. It is present, late, away or benched.
 // That buys speed and never safety: the bars suppose that all who are drawn last are honest.
 type Validator struct {
 	Heard    uint64 // the highest block that it is known to have applied
 	Advanced Clock  // when that last rose
-	Current  Clock  // when it was last not behind the others
+	Current  Clock  // when that block was last recent enough
+	Late     bool   // it is behind the others
 	Absent   bool   // it has stopped signing seals, or is well behind the others
 	Behind   bool   // it is absent, but goes on applying blocks
 	Health   record.Health
@@ -66,35 +67,29 @@ func (s *Steering) Hear(batch *record.Batch) {
 	v.Pace = cmp.Or(int(batch.Health[n-1].Pace), v.Pace)
 }
 
-// A rollCall is a height that every validator had to sign, and when half of them had.
-type rollCall struct {
-	_            struct{} `cbor:",toarray"`
-	Height       uint64
-	SealedHeight uint64
-	SealedClock  Clock
-}
-
-// Sealed notes that a height has its seal.
-func (s *Steering) Sealed(height uint64) {
-	now := s.k.Now()
-	s.is.RollCalls = append(s.is.RollCalls, rollCall{Height: height, SealedHeight: now.Height, SealedClock: now.Clock})
-}
-
 const (
-	leastGrace   = 750 * time.Millisecond
-	graceBlocks  = 2
 	shortPause   = 5 * time.Second // which every last chance allows for, so that frequent ones cannot renew it
+	shortLag     = 3 * time.Second // about as long as it takes to replace a seat
 	healthLapses = 3 * record.HealthEvery
 )
 
-// callRoll finds who is away, and returns those who have just gone. Everyone signs
-// each seal, so a validator that stops is noticed within a couple of steps, well before
-// any deadline. It is measured against the middle of the network: when all are slow, nobody is.
-func (s *Steering) callRoll() (leavers filter) {
-	grace := max(percent(s.is.Step.Usual, s.settings.Grace), leastGrace)
-	for len(s.is.RollCalls) > 0 && s.now.Clock >= s.is.RollCalls[0].SealedClock+grace && s.now.Height >= s.is.RollCalls[0].SealedHeight+graceBlocks {
-		s.is.RollCall, s.is.RollCalls = s.is.RollCalls[0].Height, s.is.RollCalls[1:]
+// place finds how far behind a validator is. One that stops is noticed within a couple of steps, well before any deadline.
+//
+// One that is only late gets no new seats, which lets it catch up. But it has hundreds already, and to replace
+// those is more work for every node, which makes others late. So they are waited for, while that is the quicker way.
+func (s *Steering) place(v *Validator) {
+	v.Current = max(v.Current, s.is.Roll.current(v.Heard, s.now.Clock))
+	lag, allowed := s.now.Clock-v.Current-s.is.Pressure, s.is.Budget.Delay // Any who took its place would have queues that long.
+	if v.Advanced > s.is.Roll.latest().SealedClock {
+		allowed = max(allowed, shortLag)
 	}
+	v.Late, v.Absent = lag > 0, lag > allowed
+	v.Behind = v.Absent && v.Advanced > v.Current && s.now.Clock < v.Advanced+s.lastChance()
+}
+
+// callRoll finds who is away, and returns those who have just gone.
+func (s *Steering) callRoll() (leavers filter) {
+	s.is.Roll.advance(s.now, max(percent(s.is.Step.Usual, s.settings.Grace), leastGrace))
 	var backlogs []Clock
 	s.is.Present, s.anyQueue = 0, false
 	for number, v := range s.members {
@@ -102,11 +97,7 @@ func (s *Steering) callRoll() (leavers filter) {
 			v.Health = record.Health{}
 		}
 		wasAway := v.Away
-		if v.Heard >= s.is.RollCall {
-			v.Current = s.now.Clock
-		}
-		v.Absent = s.now.Clock > v.Current+s.is.Pressure+s.is.Budget.Delay // Any who took its place would have a queue that long.
-		v.Behind = v.Absent && v.Advanced > v.Current && s.now.Clock < v.Advanced+s.lastChance()
+		s.place(v)
 		v.Away = v.Trouble() != record.Well
 		if v.Away && !wasAway {
 			v.Left = s.now.Height
@@ -173,7 +164,7 @@ func (s *Steering) slowestReading() Clock {
 	return usual
 }
 
-// drawLast puts those who are away, and then the benched, at the end of every draw, as far as a third goes.
+// drawLast puts those who are away, then the benched, and then the late, at the end of every draw, as far as a third goes.
 func (s *Steering) drawLast() {
 	roster := s.k.Roster()
 	last, room := make([]bool, len(s.is.Validators)), ballot.Liars(roster.Size())
@@ -187,12 +178,14 @@ func (s *Steering) drawLast() {
 	// While nearly all are away, it would only raise the bars for when they are back.
 	put(func(v *Validator) bool { return v.Away && !s.dark() })
 	put(func(v *Validator) bool { return v.Benched })
+	put(func(v *Validator) bool { return v.Late && !s.dark() })
 	s.k.DrawLast(ballot.SetOf(len(last), func(v int) bool { return last[v] }))
 }
 
 // A Pulse is how the network is doing, for operators.
 type Pulse struct {
 	Benched, Absent, Troubled int
+	Late                      int           // but not away, or benched
 	Hearings                  int           // that are under way
 	Step                      time.Duration // from a duty to its record on the log
 	Reading                   time.Duration // from a call to its commitment, for the quickest template
@@ -218,6 +211,7 @@ func (s *Steering) Pulse() Pulse {
 	for _, v := range s.members {
 		p.Absent += oneIf(v.Absent)
 		p.Troubled += oneIf(v.Away && !v.Absent)
+		p.Late += oneIf(v.Late && !v.Away && !v.Benched)
 		p.Benched += oneIf(v.Benched)
 	}
 	return p

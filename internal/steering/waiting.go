@@ -252,7 +252,7 @@ func (s *Steering) findWithholders(v *survey, p *plan) {
 	p.Withheld = ballot.SetOf(v.Seats(), func(i int) bool {
 		seat := v.Seat(i)
 		validator := &s.is.Validators[seat.Validator]
-		hadIt := v.Accused(i) || validator.Heard >= cmp.Or(p.Stuck.Height, s.is.RollCall) && validator.Advanced >= s.lastChanceEnds(seat)
+		hadIt := v.Accused(i) || validator.Heard >= cmp.Or(p.Stuck.Height, s.is.Roll.latest().Height) && validator.Advanced >= s.lastChanceEnds(seat)
 		return p.Withheld.Has(i) || v.stances[i] == silent && hadIt
 	})
 }

@@ -57,7 +57,7 @@ func (now scrape) since(before scrape, elapsed time.Duration) map[string]float64
 	}
 	figures["cores"], figures["rss_bytes"] = figures["process_cpu_seconds_per_s"], now["process_resident_memory_bytes"]
 	figures["blocks_behind"] = max(0, now["log_height"]-now["height"])
-	figures["drawn_last"] = min(now["benched_validators"]+now["absent_validators"]+now["troubled_validators"], float64(int(now["validators"])/3))
+	figures["drawn_last"] = min(now["late_validators"]+now["benched_validators"]+now["absent_validators"]+now["troubled_validators"], float64(int(now["validators"])/3))
 	return figures
 }
 

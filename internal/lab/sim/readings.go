@@ -24,8 +24,8 @@ func (sim *simulation) read(now time.Duration) {
 	r.at += report.Step
 	r.all = append(r.all, report.Reading{At: r.at, Figures: map[string]float64{
 		"block_interval_seconds": report.Step.Seconds() / float64(blocks), "step_seconds": p.Step.Seconds(), "pressure_seconds": p.Pressure.Seconds(),
-		"absent_validators": float64(p.Absent), "benched_validators": float64(p.Benched), "missed_share": p.Misses,
-		"drawn_last":  float64(min(p.Absent+p.Benched+p.Troubled, ballot.Liars(len(sim.cast)))),
+		"late_validators": float64(p.Late), "absent_validators": float64(p.Absent), "benched_validators": float64(p.Benched), "missed_share": p.Misses,
+		"drawn_last":  float64(min(p.Late+p.Absent+p.Benched+p.Troubled, ballot.Liars(len(sim.cast)))),
 		"middle_pace": float64(p.Pace), "seat_budget": float64(p.Budget), "waiting_hearings": float64(p.Waiting),
 		"seats_called_per_s": float64(p.Called-r.called) / report.Step.Seconds(),
 	}})
