@@ -20,7 +20,8 @@ type recent struct {
 	byID  map[string]*decoded
 	queue []*decoded // the next to leave comes first; it may hold some that have left
 
-	fetched map[string]*decoded // others, which were read ahead for this block. These are no part of the state.
+	fetched  map[string]*decoded // others, which were read ahead for this block. These are no part of the state,
+	shortcut shortcut            // and nor is this.
 }
 
 // Invariant: between the books' methods, a decoded contract is what the shelf has, but for the Positions and Questions of a recent one.
@@ -53,7 +54,7 @@ func (d *decoded) fill(c *Contract, bytes int) {
 
 // get returns nil unless the contract is there. Whoever changes it must store it.
 func (r *recent) get(id string) *decoded {
-	if d := r.byID[id]; d != nil && d.bytes > 0 {
+	if d := r.find(id); d != nil && d.bytes > 0 {
 		return d
 	}
 	return r.fetched[id]
@@ -61,10 +62,9 @@ func (r *recent) get(id string) *decoded {
 
 // add makes a contract recent, unless it is too large, and returns what is kept of it or nil. It must be as it is stored, and the caller gives it up.
 func (r *recent) add(c *Contract, bytes int) *decoded {
-	d := r.byID[c.ID]
+	d := r.find(c.ID)
 	switch {
 	case d != nil && d.bytes > 0:
-		return d
 	case bytes > maxRecentBytes:
 		return nil
 	case d == nil:
@@ -77,6 +77,7 @@ func (r *recent) add(c *Contract, bytes int) *decoded {
 		d.fill(c, bytes)
 	}
 	delete(r.fetched, c.ID)
+	r.prefer(d)
 	return d
 }
 
@@ -87,7 +88,7 @@ func (r *recent) enqueue(d *decoded) {
 // update must hear of every contract that is stored.
 func (r *recent) update(c *Contract, bytes int) {
 	delete(r.fetched, c.ID)
-	switch d := r.byID[c.ID]; {
+	switch d := r.find(c.ID); {
 	case d == nil:
 	case bytes > maxRecentBytes:
 		r.remove(d)
@@ -99,14 +100,18 @@ func (r *recent) update(c *Contract, bytes int) {
 }
 
 func (r *recent) remove(d *decoded) {
-	d.isRecent = false
+	d.isRecent, *r.shortcut.slot(d.ID) = false, nil
 	delete(r.byID, d.ID)
 	delete(r.fetched, d.ID)
 }
 
 // forgetIdle makes room among the recent contracts. One that was asked about again gets another turn.
 func (b *Books) forgetIdle(most int) {
-	for r := &b.recent; len(r.queue) > 0; r.queue[0], r.queue = nil, r.queue[1:] {
+	r := &b.recent
+	if len(r.queue) > 2*len(r.byID) {
+		r.queue = slices.DeleteFunc(r.queue, func(d *decoded) bool { return !d.isRecent })
+	}
+	for ; len(r.queue) > 0; r.queue[0], r.queue = nil, r.queue[1:] {
 		switch d := r.queue[0]; {
 		case !d.isRecent:
 		case len(r.byID) <= most:
@@ -114,15 +119,26 @@ func (b *Books) forgetIdle(most int) {
 		case d.asked > 1:
 			d.asked, r.queue = 1, append(r.queue, d)
 		default:
-			b.put(contractSection.key(d.ID), b.Peek(d.ID))
-			r.remove(d)
+			b.forget(d)
 		}
 	}
 }
 
+// Rest lets a contract follow its questions to the shelf, unless it is busy. Nobody may have borrowed it.
+func (b *Books) Rest(contract string) {
+	if d := b.recent.find(contract); d != nil && d.asked <= 1 {
+		b.forget(d)
+	}
+}
+
+func (b *Books) forget(d *decoded) {
+	b.put(contractSection.key(d.ID), b.Peek(d.ID))
+	b.recent.remove(d)
+}
+
 // count adds to a contract's counters, and returns it as borrowed.
 func (b *Books) count(id string, positions, questions uint64) *Contract {
-	d := b.recent.byID[id]
+	d := b.recent.find(id)
 	if d == nil || d.bytes == 0 {
 		c, bytes := b.borrow(id)
 		d = b.recent.add(c, bytes)
