@@ -68,7 +68,8 @@ func (s *Steering) revealDue(h *kernel.Hearing, seat int, due Clock) Clock {
 	if s.now.Clock < due {
 		return due
 	}
-	if closed, _ := h.Timing(seat); s.is.Validators[h.Seat(seat).Validator].Heard >= closed {
+	closed, _ := h.Timing(seat)
+	if s.is.Validators[h.Seat(seat).Validator].Heard >= min(closed, s.is.Roll.sealed()) { // Only a seal makes it say how far it has got.
 		return due
 	}
 	return min(s.now.Clock+1, due+shortLag)

@@ -58,6 +58,14 @@ func (r *roll) latest() (call rollCall) {
 	return call
 }
 
+// sealed returns the highest height that has its seal.
+func (r *roll) sealed() uint64 {
+	if len(r.Seals) == 0 {
+		return 0
+	}
+	return r.Seals[len(r.Seals)-1].Height
+}
+
 // current returns when it was last enough to have applied a height, or 0 if that was too long ago to know.
 func (r *roll) current(height uint64, now Clock) Clock {
 	if height >= r.latest().Height {

@@ -78,13 +78,15 @@ func (s *Steering) letsFinish(v *survey, p *plan, waiting []*kernel.Question) bo
 	left := deadline(waiting) - s.now.Clock
 	last := left <= 0 || left <= s.timeToFinish() && v.stopped == 0
 	working, chances := v.excuses-v.stopped+s.seatsBehind(v, waiting[0], last), Clock(mostChances)
-	if left <= 0 || v.stopped > 0 { // Those that have stopped can be called again only by parking.
-		chances = 1
-	}
 	if last {
 		working += s.quietlyWorking(v, p, waiting[0], left <= 0)
 	}
 	t := waiting[0].Tally()
+	needsTheSlow := v.behind > 0 && working >= t.Lacks() // They are no fault, so the patience does not end the wait for them.
+	isOver := left <= 0 && !needsTheSlow
+	if isOver || v.stopped > 0 { // Those that have stopped can be called again only by parking.
+		chances = 1
+	}
 	matter := working > v.stopped || working > 0 && t.Revealed+working >= t.Needs.Top().Bar
 	since := p.Stuck.Clock
 	for i := range v.Seats() {
