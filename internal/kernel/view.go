@@ -64,6 +64,9 @@ func (k *View) Hearings() []*Hearing { return slices.Collect(k.hearings.all) }
 // Undrawn counts the hearings that a payer has called, and that await their seals.
 func (k *Kernel) Undrawn(payer string) int { return k.undrawnOf[payer] }
 
+// IsOfEarlierEpoch reports whether a hearing's draw is. Only then can any of its seats be void.
+func (k *Kernel) IsOfEarlierEpoch(h *Hearing) bool { return h.epoch != k.epoch() }
+
 // Void reports whether a validator has lost its say in a hearing.
 func (k *Kernel) Void(h *Hearing, v record.Validator) bool { return k.void(v, h.epoch) }
 
@@ -106,10 +109,10 @@ func (h *Hearing) Order(seats int) []record.Validator {
 }
 
 // Appeal reports whether it hears one.
-func (h *Hearing) Appeal() bool { return h.is.Origin.Stage > 0 }
+func (h *Hearing) Appeal() bool { return h.isAppeal }
 
 // OnWordings reports whether it weighs texts, and not the subject itself.
-func (h *Hearing) OnWordings() bool { return h.is.Origin.Parent != nil }
+func (h *Hearing) OnWordings() bool { return h.onWordings }
 
 // Judged reports whether its template has a text that a model compares.
 func (h *Hearing) Judged() bool { return h.template.Judged() }

@@ -750,3 +750,25 @@ def test_no_node_is_asked_again_before_its_retry_after() -> None:
     began = time.monotonic()
     client(unsure, nodes=2).get(FINAL["id"])
     assert sorted(asked) == ["n0", "n0", "n1"] and time.monotonic() - began >= 1
+
+
+def test_no_copies_are_sent_while_all_receipts_are_as_slow() -> None:
+    sent = count()
+
+    def slow(request: httpx.Request) -> httpx.Response:
+        next(sent)
+        time.sleep(float(request.content))
+        return httpx.Response(200, json={})
+
+    nodes = Nodes([f"http://n{i}" for i in range(7)], 0.01, httpx.Client(transport=httpx.MockTransport(slow)))
+
+    def ask(seconds: str) -> bool:
+        call = Call("POST", "/", lambda reply, node: True, body=seconds, asks=True, proves=lambda problem: False)
+        return nodes.anywhere(call, time.monotonic() + 60)
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(ask, ["1"] * 16))
+    before = next(sent)
+    ask("0.2")
+    assert before > 16
+    assert next(sent) == before + 2
