@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -70,7 +71,7 @@ type Filter struct {
 	EndedAfter, EndedBefore time.Time
 	AppealableBefore        time.Time // only those whose last window ends before then
 
-	PageSize int // 100 by default
+	PageSize int // 1,000 by default, since each page waits for the log
 }
 
 func (f Filter) query() url.Values {
@@ -190,12 +191,12 @@ func (c *Client) Claims(ctx context.Context, contract string, f Filter) iter.Seq
 // Contracts lists contracts by id.
 func (c *Client) Contracts(ctx context.Context, f ContractFilter) iter.Seq2[Contract, error] {
 	query := url.Values{"template": {f.Template}, "owner": {f.Owner}, "prefix": {f.Prefix}}
-	all := walk(ctx, c, "/v1/contracts", query, f.PageSize, func(p *ContractList) ([]Contract, string) { return p.Contracts, p.Next })
+	all := walk(ctx, c, "/v1/contracts", query, cmp.Or(f.PageSize, maxPage), func(p *ContractList) ([]Contract, string) { return p.Contracts, p.Next })
 	return eachOnce(all, func(contract Contract) string { return contract.ID })
 }
 
 func (f Filter) walk(ctx context.Context, c *Client, path string) iter.Seq2[Question, error] {
-	all := walkBy(ctx, c.witnessedPage, path, f.query(), f.PageSize, func(p *QuestionList) ([]Question, string) { return p.Questions, p.Next })
+	all := walkBy(ctx, c.witnessedPage, path, f.query(), cmp.Or(f.PageSize, maxPage), func(p *QuestionList) ([]Question, string) { return p.Questions, p.Next })
 	return eachOnce(all, func(q Question) string { return q.ID + strconv.FormatBool(q.Status.Ended()) })
 }
 

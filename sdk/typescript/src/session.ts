@@ -102,7 +102,7 @@ export class Session {
     read?: (path: string) => Promise<{ next?: string }>,
   ): AsyncGenerator<T> {
     const seen = new Set<unknown>();
-    for await (const page of this.pages(path, filter, options, read)) {
+    for await (const page of this.pages(path, { limit: pageSize, ...filter }, options, read)) {
       for (const item of (page as Record<string, Item[] | null>)[name] ?? []) {
         const identity = identities[name](item);
         if (!seen.has(identity)) yield item as T;
@@ -212,6 +212,8 @@ export class Session {
     return only.anywhere({ path: target, method, body, headers, believe: (reply: T) => reply }, signal);
   }
 }
+
+const pageSize = 1000; // the most, since each page waits for the log
 
 const changeInDoubt =
   "the change may have been made, and the webhooks have changed since it was first sent; list them, and send it again if you still want it";

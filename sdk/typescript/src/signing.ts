@@ -74,13 +74,24 @@ export interface Text {
   salt: string;
 }
 
+/** Most hashes are of a few short parts, and allocating for each would cost more than the hashing. */
+const scratch = new Uint8Array(16 << 10);
+
 export function hash(purpose: string, ...parts: (string | Uint8Array)[]): Uint8Array {
-  const sum = sha256.create();
-  for (const part of [`tallyhall/${purpose}`, ...parts]) {
-    const bytes = typeof part === "string" ? utf8.encode(part) : part;
-    sum.update(eightBytes(bytes.length).subarray(4)).update(bytes);
+  const all = [`tallyhall/${purpose}`, ...parts];
+  const most = all.reduce((bytes, part) => bytes + 4 + 3 * part.length, 0);
+  const joined = most <= scratch.length ? scratch : new Uint8Array(most);
+  let end = 0;
+  for (const part of all) {
+    let length = part.length;
+    if (typeof part === "string") length = utf8.encodeInto(part, joined.subarray(end + 4)).written;
+    else joined.set(part, end + 4);
+    for (let i = 0; i < 4; i++) joined[end + i] = length >>> (24 - 8 * i);
+    end += 4 + length;
   }
-  return sum.digest();
+  const sum = sha256(joined.subarray(0, end));
+  joined.fill(0, 0, end); // A salt is a hash of the signer's secret.
+  return sum;
 }
 
 export function eightBytes(n: number): Uint8Array {
