@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
 )
 
@@ -25,6 +26,7 @@ type Counter struct {
 	revealed int           // the seats in input that have a vote
 	earlier  *earlierCount // once it has been needed
 	found    contract.Answer
+	draft    draft
 
 	// room holds the lists of a usual hearing, which then lie in one piece of memory.
 	room struct {
@@ -72,6 +74,13 @@ func (k *Counter) Begin(q *Question, c *contract.Case, h *Hearing, roster *Roste
 		k.old = &ruledVote{Ruled: ruled, resolved: ruled.Answer, reported: outcome.Reported}
 		in.Old = new(k.plain(k.old))
 	}
+}
+
+// PrefetchBars fetches what it takes to count a hearing that has no votes.
+func (k *Counter) PrefetchBars() {
+	prefetch.Line(&k.h)
+	prefetch.Line(&k.places)
+	prefetch.Value(&k.input)
 }
 
 // Clear has a counter forget its hearing, so that it can serve another.
@@ -296,14 +305,10 @@ func (k *Counter) Find(r *Round) error {
 		k.findOld(r)
 		return nil
 	}
-	t, leader := k.asCase.Template(), k.voteOf(r.Count.Leader)
-	answer := t.WithSpan(leader.Shown, r.Began)
-	if e := r.explanation(); e != nil {
-		answer = t.Reworded(answer, e.Wording)
-	}
-	k.found = k.asCase.Resolve(k.withText(answer, r))
+	leader, draft := k.voteOf(r.Count.Leader), k.draftOf(r)
+	k.found = k.asCase.Resolve(k.withText(draft.answer, r))
 	r.Answer, r.Reported = k.found.JSON(), leader.reported
-	r.Ruling, r.Ranges = k.commonestRuling(r.Count.Agreed, leader.Ruling), k.ranges(r.Count.Agreed)
+	r.Ruling, r.Ranges = k.commonestRuling(r.Count.Agreed, leader.Ruling), draft.ranges
 	if leader.Earlier != nil {
 		r.Rulings = append(slices.Clip(leader.Earlier), r.Ruling)
 	}

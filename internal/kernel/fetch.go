@@ -5,10 +5,28 @@ import "github.com/tallyhall/tallyhall/internal/prefetch"
 // A hearing gets its votes in a dozen blocks, and has left the processor's caches each time. So the kernel fetches what a
 // group of hearings will need, one depth of pointers at a time. Nothing here changes any outcome. See journal/counting-ahead.md for what it gains.
 
+// fetchBeginnings fetches what it takes to begin the counts of some hearings.
+func fetchBeginnings(hearings []*Hearing) {
+	for _, h := range hearings {
+		prefetch.Value(&h.seating)
+		prefetch.Value(&h.is.Record)
+	}
+	for _, h := range hearings {
+		prefetch.Value(h.first())
+	}
+	for _, h := range hearings {
+		if q := h.first(); q != nil {
+			prefetch.Value(q.asked)
+			q.counter.PrefetchBars()
+		}
+	}
+}
+
 // fetchDraws fetches what it takes to find the seats of some votes.
 func fetchDraws(visits []*visit) {
 	for _, v := range visits {
 		prefetch.Value(&v.hearing.seating)
+		prefetch.Value(&v.hearing.firstDrawn)
 	}
 	for _, v := range visits {
 		prefetch.List(v.hearing.order[:v.hearing.Seats()])
@@ -19,9 +37,10 @@ func fetchDraws(visits []*visit) {
 func fetchCounts(visits []*visit) {
 	for _, v := range visits {
 		h := v.hearing
-		prefetch.Value(&h.is.Record)
-		prefetch.Value(&h.is.Origin.Parent)
-		prefetch.Value(&h.matter.Case)
+		if v.reveals > 0 {
+			prefetch.Value(&h.is.Record)
+			prefetch.Line(&h.matter.Case)
+		}
 		if q := h.first(); q != nil {
 			prefetch.Value(&q.attendance)
 		}
@@ -29,7 +48,7 @@ func fetchCounts(visits []*visit) {
 	for _, v := range visits {
 		h, q := v.hearing, v.hearing.first()
 		if q != nil {
-			prefetch.Value(&q.counter.tallied)
+			prefetch.Line(&q.counter.tallied)
 		}
 		if v.reveals == 0 {
 			continue
@@ -54,10 +73,10 @@ func fetchSeats(visits []visit) {
 	for i := range visits {
 		if v, h := &visits[i], visits[i].hearing; h != nil {
 			prefetch.Value(&h.seating)
-			prefetch.Value(&h.is.Record.Seats)
+			prefetch.Line(&h.is.Record.Seats)
 			if v.reveals > 0 {
-				prefetch.Value(&h.is.Record)
-				prefetch.Value(&h.is.Bill.Reports)
+				h.is.Record.PrefetchAdoption()
+				prefetch.Line(&h.is.Bill.Reports)
 			}
 		}
 		if q := visits[i].question; q != nil {
@@ -77,7 +96,7 @@ func fetchSeats(visits []visit) {
 			prefetch.List(reports[len(reports):min(len(reports)+v.reveals, cap(reports))])
 		}
 		if v.question != nil && v.question.counter != nil {
-			prefetch.Value(&v.question.counter.tallied)
+			prefetch.Line(&v.question.counter.tallied)
 		}
 	}
 }
@@ -86,44 +105,74 @@ func (h *Hearing) fetchSeat(v *vote) {
 	if !v.isSeated {
 		return
 	}
-	prefetch.Value(&h.steps[v.seat])
-	prefetch.Value(&h.is.Record.Seats[v.seat])
-	if v.kind == committing {
-		prefetch.Value(&h.hiddens[v.seat])
-	}
+	prefetch.Line(&h.steps[v.seat])
+	prefetch.Line(&h.is.Record.Seats[v.seat])
+	prefetch.Line(&h.is.Record.Seats[v.seat].Salt)
+	prefetch.Line(&h.hiddens[v.seat])
 }
 
 // Prefetch fetches what a look at each of a group of hearings will read.
 func Prefetch(hearings []*Hearing) {
 	for _, h := range hearings {
 		prefetch.Value(&h.seating)
-		prefetch.Value(&h.is)
+		prefetch.Value(&h.is.Record)
+		prefetch.Line(&h.is.Parked)
 	}
 	for _, h := range hearings {
 		prefetch.List(h.steps)
-		prefetch.List(h.order)
-		prefetch.List(h.gists)
+		prefetch.List(h.order[:h.Seats()])
 		prefetch.List(h.is.Record.Accounts)
-		prefetch.Value(&h.is.Origin.Asker.Limits)
-		prefetch.Value(h.first())
+		if q := h.first(); q != nil {
+			q.fetchPatience()
+		}
+		if h.Seats() == 0 || !h.Awaited() {
+			prefetch.Value(&h.is.Origin)
+		}
 	}
 	for _, h := range hearings {
 		if q := h.first(); q != nil {
-			prefetch.Value(&q.counter.tallied)
+			prefetch.Line(&q.counter.tallied)
 			prefetch.Value(&q.counter.tally)
-			for _, a := range h.is.Record.Accounts {
-				prefetch.Value(a.Explanation)
-			}
+		} else {
+			prefetch.List(h.gists)
+		}
+		if h.Seats() == 0 || !h.Awaited() {
+			prefetch.Value(&h.is.Origin.Asker.Limits)
 		}
 	}
 	for _, h := range hearings {
 		switch q := h.first(); {
 		case q == nil:
+		case h.Seats() == 0:
+			q.counter.PrefetchBars()
 		case !q.counter.isOf(h), q.counter.tally.State.Decided():
-			prefetch.Value(q.counter)
-			prefetch.Value(q.asked)
-			prefetch.List(h.is.Record.Seats)
-			prefetch.List(h.is.Bill.Reports)
+			h.fetchVerdict(q)
 		}
+	}
+}
+
+// fetchPatience fetches what every look reads of a question. That is under half of it.
+func (q *Question) fetchPatience() {
+	r := &q.is.Record
+	prefetch.Value(&q.attendance)
+	prefetch.Line(&r.Contract)
+	prefetch.Value(&r.Limits)
+	prefetch.Line(&r.Appeals)
+	prefetch.Line(&r.Asked)
+	prefetch.Line(&r.Reheard)
+	prefetch.Line(&q.is.Turn)
+	prefetch.Line(&q.is.KeptWaiting)
+}
+
+func (h *Hearing) fetchVerdict(q *Question) {
+	prefetch.Value(q)
+	prefetch.Value(q.counter)
+	prefetch.Value(q.asked)
+	prefetch.Value(&h.is.Bill)
+	prefetch.List(h.gists)
+	prefetch.List(h.is.Record.Seats)
+	prefetch.List(h.is.Bill.Reports)
+	for _, a := range h.is.Record.Accounts {
+		prefetch.Value(a.Explanation)
 	}
 }
