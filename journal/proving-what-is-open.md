@@ -45,7 +45,7 @@ The Go SDK listed 400 names for the seven real validators of a dev cluster, with
 We aimed at five blocks for a statement. A node that gets a copy still waits for a nonce, or one that lags would show a status going backward.
 
 **Price.** The benchmark's appeals now go to 13 nodes, and each of those calls the owner's three keepers. At the peak that is about 2,000 calls a second at each keeper, by arithmetic.
-A read of an open question has its block sealed, even on an idle network.
+A read of an open question has its block sealed, even on an idle network. If a recovery gives up sealed heights, a liar can show their entries until the log has passed them again, as it can their results.
 
 ## Copies
 
