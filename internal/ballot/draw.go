@@ -125,34 +125,50 @@ func Order[V ~uint16](seed [32]byte, validators int, last Set, count int) []V {
 
 // AppendOrder appends what [Order] returns.
 func AppendOrder[V ~uint16](to []V, seed [32]byte, validators int, last Set, count int) []V {
-	var room [512]uint16 // spares the heap, at the usual sizes
-	order, from := room[:0], 0
-	for v := range last.All {
-		order, from = append(order, numbers[min(from, validators):min(v, validators)]...), v+1
-	}
-	order = append(order, numbers[min(from, validators):validators]...)
-	pool := len(order)
-	for v := range last.All {
-		order = append(order, uint16(v))
-	}
+	s := shufflers.Get().(*shuffler)
+	defer shufflers.Put(s)
+	s.arrange(validators, last)
+	s.random.Seed(seed) // its stream is fixed by a published specification
 	count = min(count, validators)
 	to = slices.Grow(to, count)
-	random := generators.Get().(*rand.ChaCha8)
-	defer generators.Put(random)
-	random.Seed(seed) // its stream is fixed by a published specification
 	for i := range count {
-		end := pool
-		if i >= pool {
+		end := s.pool
+		if i >= s.pool {
 			end = validators
 		}
-		j := i + int(random.Uint64()%uint64(end-i)) // the bias is under 2⁻⁵⁰
-		order[i], order[j] = order[j], order[i]
-		to = append(to, V(order[i]))
+		j := i + int(s.random.Uint64()%uint64(end-i)) // the bias is under 2⁻⁵⁰
+		to, s.order[j] = append(to, V(s.order[j])), s.order[i]
 	}
 	return to
 }
 
-var generators = sync.Pool{New: func() any { return new(rand.ChaCha8) }}
+// A shuffler keeps the order that its latest draw began with, since a whole block's draws begin alike.
+type shuffler struct {
+	validators   int
+	random       rand.ChaCha8
+	last         Set
+	pool         int // how many are not drawn last
+	start, order []uint16
+}
+
+var shufflers = sync.Pool{New: func() any { return new(shuffler) }}
+
+// arrange puts the validators in order of their numbers, and those of one set last.
+func (s *shuffler) arrange(validators int, last Set) {
+	if s.validators != validators || !bytes.Equal(s.last, last) {
+		start, from := s.start[:0], 0
+		for v := range last.All {
+			start, from = append(start, numbers[min(from, validators):min(v, validators)]...), v+1
+		}
+		start = append(start, numbers[min(from, validators):validators]...)
+		s.pool = len(start)
+		for v := range last.All {
+			start = append(start, uint16(v))
+		}
+		s.validators, s.last, s.start = validators, append(s.last[:0], last...), start
+	}
+	s.order = append(s.order[:0], s.start...)
+}
 
 // numbers are all that a validator can have, in order. To copy a run of them is quicker than to count.
 var numbers = func() (all [1 << 16]uint16) {

@@ -305,7 +305,7 @@ func (k *Counter) Find(r *Round) error {
 		k.findOld(r)
 		return nil
 	}
-	leader, draft := k.voteOf(r.Count.Leader), k.draftOf(r)
+	leader, draft := k.voteOf(r.Count.Leader), k.draftOf(r.Count.Leader, r.Count.Agreed, r.Began, firstExplanation(r.Hearing.Accounts, r.Author(), r.Count.Agreed))
 	k.found = k.asCase.Resolve(k.withText(draft.answer, r))
 	r.Answer, r.Reported = k.found.JSON(), leader.reported
 	r.Ruling, r.Ranges = k.commonestRuling(r.Count.Agreed, leader.Ruling), draft.ranges
@@ -315,8 +315,8 @@ func (k *Counter) Find(r *Round) error {
 	return leader.failure
 }
 
-// Answer returns that of one of the hearing's votes, by its index, as of the last tally. It is zero if the vote waits.
-func (k *Counter) Answer(vote int) contract.Answer { return k.votes[k.places[vote]-1].Answer }
+// Ruled returns what one of the hearing's votes comes to, by its index. The caller must neither change nor keep it.
+func (k *Counter) Ruled(vote int) *contract.Ruled { return &k.votes[k.places[vote]-1].Ruled }
 
 // Found returns the new answer that [Counter.Find] has written as JSON, if any.
 func (k *Counter) Found() contract.Answer { return k.found }

@@ -28,19 +28,19 @@ type wordedFrom struct {
 
 // Draft does part of [Counter.Find] early, for a tally that has passed, and the accounts that its hearing will probably have.
 func (k *Counter) Draft(t count.Tally, accounts []Account) {
-	k.draftOf(&Round{Hearing: &Hearing{Accounts: accounts}, Count: CountOf(t), Began: spanOf(t)})
+	k.draftOf(t.Leader, t.Agreed, spanOf(t), firstExplanation(accounts, t.Leader, t.Agreed))
 }
 
-func (k *Counter) draftOf(r *Round) *draft {
+func (k *Counter) draftOf(leader int, agreed ballot.Set, began contract.Span, e *record.Explanation) *draft {
 	d, t := &k.draft, k.asCase.Template()
-	if from := (wordedFrom{k.voteOf(r.Count.Leader).Shown, r.Began, r.explanation()}); from != d.from {
+	if from := (wordedFrom{k.voteOf(leader).Shown, began, e}); from != d.from {
 		d.from, d.answer = from, t.WithSpan(from.shown, from.began)
 		if from.explanation != nil {
 			d.answer = t.Reworded(d.answer, from.explanation.Wording)
 		}
 	}
-	if !bytes.Equal(d.agreed, r.Count.Agreed) {
-		d.agreed, d.ranges = r.Count.Agreed, k.ranges(r.Count.Agreed)
+	if !bytes.Equal(d.agreed, agreed) {
+		d.agreed, d.ranges = agreed, k.ranges(agreed)
 	}
 	return d
 }

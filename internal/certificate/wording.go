@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
@@ -36,14 +37,16 @@ func (r *Round) Author() int {
 	return r.Count.Leader
 }
 
-// explanation returns its author's, or else that of the first agreeing seat that gave one, or nil.
-func (r *Round) explanation() *record.Explanation {
-	e := r.Hearing.Explanation(r.Author())
-	for seat := range r.Count.Agreed.All {
-		if e != nil {
-			break
+// firstExplanation returns an author's, or else that of the first agreeing seat that gave one, or nil.
+func firstExplanation(accounts []Account, author int, agreed ballot.Set) (e *record.Explanation) {
+	first := math.MaxInt
+	for _, a := range accounts {
+		if a.Seat == author {
+			return a.Explanation
 		}
-		e = r.Hearing.Explanation(seat)
+		if a.Seat < first && agreed.Has(a.Seat) {
+			first, e = a.Seat, a.Explanation
+		}
 	}
 	return e
 }

@@ -281,11 +281,16 @@ func (h *Hearing) duty(seat int, kind DutyKind, m *Matter) Duty {
 }
 
 // answer returns what one of the hearing's votes comes to, by its index. It is not for a hearing on wordings.
-func (h *Hearing) answer(vote int) contract.Answer {
-	if known := h.gists[vote].answer; !known.IsZero() {
-		return known
+func (h *Hearing) answer(vote int) contract.Answer { return h.gistOf(vote).answer }
+
+// gistOf returns the whole of one, even if its vote came before the hearing was last restored.
+func (h *Hearing) gistOf(vote int) gist {
+	g := h.gists[vote]
+	if g.answer.IsZero() {
+		ruled := h.matter.Rule(h.is.Record.Said(h.template)[vote].Vote)
+		g.answer, g.pays = ruled.Answer, ruled.Pays()
 	}
-	return h.matter.Rule(h.is.Record.Said(h.template)[vote].Vote).Answer
+	return g
 }
 
 func (h *Hearing) voteOf(seat int) int { return int(h.steps[seat].vote) - 1 }

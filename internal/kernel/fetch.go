@@ -33,6 +33,18 @@ func fetchDraws(visits []*visit) {
 	}
 }
 
+// fetchSteps fetches the seats of some votes, and their commitments.
+func fetchSteps(visits []*visit) {
+	for _, v := range visits {
+		for i := range v.votes {
+			if vote := &v.votes[i]; vote.isSeated {
+				prefetch.Line(&v.hearing.steps[vote.seat])
+				prefetch.Line(&v.hearing.hiddens[vote.seat])
+			}
+		}
+	}
+}
+
 // fetchCounts fetches what it takes to open and count them.
 func fetchCounts(visits []*visit) {
 	for _, v := range visits {
@@ -154,9 +166,13 @@ func Prefetch(hearings []*Hearing) {
 // fetchPatience fetches what every look reads of a question. That is under half of it.
 func (q *Question) fetchPatience() {
 	r := &q.is.Record
-	prefetch.Value(&q.attendance)
+	prefetch.Line(&q.attendance)
+	prefetch.Line(&q.inMemory)
+	prefetch.Line(&q.is.Passed)
 	prefetch.Line(&r.Contract)
-	prefetch.Value(&r.Limits)
+	prefetch.Line(&r.Limits.Patience)
+	prefetch.Line(&r.Limits.Check)
+	prefetch.Line(&r.Rounds)
 	prefetch.Line(&r.Appeals)
 	prefetch.Line(&r.Asked)
 	prefetch.Line(&r.Reheard)

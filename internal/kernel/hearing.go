@@ -128,7 +128,7 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 	h.slot = k.slots.take()
 	r.Unpack(h.template, h.firstSaid[:0])
 	if !h.OnWordings() {
-		h.gists = appendGists(h.gists, r.Said(h.template), func(int) (unknown contract.Answer) { return unknown })
+		h.gists = appendGists(h.gists, r.Said(h.template), func(int) (unknown contract.Answer, _ bool) { return unknown, false })
 	}
 	h.drawTo(h.Seats())
 	if h.is.Shared {
@@ -144,16 +144,18 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 // A gist is what steering asks of a vote, whatever the question.
 type gist struct {
 	answer        contract.Answer // or zero, if it has not been worked out
+	pays          bool            // for the question that called the hearing, if it has its answer
 	mixed, speaks bool
 }
 
 // appendGists adds that of each of a hearing's votes that has none yet.
-func appendGists(gists []gist, votes []certificate.Said, answer func(vote int) contract.Answer) []gist {
+func appendGists(gists []gist, votes []certificate.Said, rule func(vote int) (_ contract.Answer, pays bool)) []gist {
 	for i := len(gists); i < len(votes); i++ {
 		if said := &votes[i]; said.Twin < i {
 			gists = append(gists, gists[said.Twin])
 		} else {
-			gists = append(gists, gist{answer(i), said.Mixed(), said.Speaks()})
+			answer, pays := rule(i)
+			gists = append(gists, gist{answer, pays, said.Mixed(), said.Speaks()})
 		}
 	}
 	return gists

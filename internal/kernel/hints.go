@@ -33,7 +33,7 @@ func (h *Hearing) Paying() ballot.Set { return h.is.Paying }
 
 // Belies reports whether a seat has revealed a vote that pays nothing, after such a hint. No honest one does.
 func (h *Hearing) Belies(seat int) bool {
-	return h.is.Paying.Has(seat) && h.Vote(seat) != nil && !h.matter.Pays(h.Vote(seat))
+	return h.is.Paying.Has(seat) && h.voteOf(seat) >= 0 && !h.gistOf(h.voteOf(seat)).pays
 }
 
 // Pays reports whether a vote would be awarded anything on the question that called the hearing.
@@ -41,7 +41,7 @@ func (m *Matter) Pays(vote record.Vote) bool { return pays(m.Case, vote) }
 
 // HasEarlyText reports whether the leader has given its text, and has yet to reveal.
 func (h *Hearing) HasEarlyText() bool {
-	return h.is.Record.Explanation(leader) != nil && h.Vote(leader) == nil
+	return h.is.Record.Explanation(leader) != nil && h.voteOf(leader) < 0
 }
 
 // WeighEarly is a move: it calls the hearing on the leader's text, before any question waits on that. A question

@@ -104,6 +104,7 @@ func (k *Kernel) rehearseVisits(group []visit, height uint64) {
 	for _, v := range found {
 		k.findSeats(v)
 	}
+	fetchSteps(found)
 	for _, v := range found {
 		v.expect(height)
 	}
@@ -125,9 +126,6 @@ func (k *View) findSeats(v *visit) {
 		vote := &v.votes[i]
 		seat, seated := k.seatOf(h, vote.from)
 		vote.seat, vote.isSeated, vote.place = uint16(seat), seated, 0
-		if seated {
-			prefetch.Line(&h.steps[seat])
-		}
 	}
 }
 
@@ -140,7 +138,6 @@ func (v *visit) expect(height uint64) {
 			v.commits++
 		case vote.kind == revealing && v.hearing.steps[vote.seat].mayReveal(height):
 			v.reveals++
-			prefetch.Line(&v.hearing.hiddens[vote.seat])
 		}
 	}
 }
@@ -158,19 +155,20 @@ func (v *visit) count() {
 	if h.OnWordings() {
 		return
 	}
-	var ruled *counter // if it rules just as [Matter.Rule] would
+	var counted *counter // if it rules just as [Matter.Rule] would
 	if len(h.waiting) > 0 {
 		q := h.waiting[0]
 		v.countFor(q)
 		if q.asked == h.matter.Case && !h.Appeal() {
-			ruled = q.counter
+			counted = q.counter
 		}
 	}
-	v.gists = appendGists(h.gists, v.list.Said, func(vote int) contract.Answer {
-		if ruled != nil && !ruled.Answer(vote).IsZero() {
-			return ruled.Answer(vote)
+	v.gists = appendGists(h.gists, v.list.Said, func(vote int) (contract.Answer, bool) {
+		if counted != nil && !counted.Ruled(vote).Waits {
+			return counted.Ruled(vote).Answer, counted.Ruled(vote).Pays()
 		}
-		return h.matter.Rule(v.list.Said[vote].Vote).Answer
+		ruled := h.matter.Rule(v.list.Said[vote].Vote)
+		return ruled.Answer, ruled.Pays()
 	})
 }
 
