@@ -92,7 +92,7 @@ var mutants = map[string][5]string{
 	"a few withholders end a question":    {"kernel/moves.go", "return everyone || h.OnWordings()", "return everyone || true"},
 	"a parked question is lost":           {"kernel/shelf.go", "k.is.Census.Shelved++", "_ = r"},
 	"the bars suppose no honest mistakes": {"ballot/ladder.go", "newOdds(p.pool(), Liars(p.Validators), errorRate)", "newOdds(p.pool(), Liars(p.Validators), 0)"},
-	"those drawn last are not":            {"ballot/draw.go", "end := pool", "end := validators"},
+	"those drawn last are not":            {"ballot/draw.go", "end := s.pool", "end := validators"},
 
 	"only the leader's beginning is offered": {"certificate/wording.go", "k.h.Text(t, seat); given {", "k.h.Text(t, seat); given && k.voteOf(seat).Began == answer.Began {", "certificate", "Offers"},
 	"a holder has no appeals of its own":     {"certificate/question.go", "return q.Joint && record.HolderKey(app) != nil", "return false", "hall", "PayersAccomplice"},
