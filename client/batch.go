@@ -93,7 +93,7 @@ func (c *Client) AskAll(ctx context.Context, rows []Row) (questions []*Question,
 			batches[len(batches)-1].add(prepared)
 		}
 	}
-	err = eachLot(batches, func(b *batch) error { return b.settle(ctx) })
+	err = eachLot(batches, requestsAtOnce, func(b *batch) error { return b.settle(ctx) })
 	for _, b := range batches {
 		refused = append(refused, b.refused...)
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,6 +20,7 @@ import (
 
 const (
 	requestsAtOnce = 8
+	lotsAtOnce     = 32 // of policies, each of which waits some blocks for its receipt
 	refusalsShown  = 20 // in an error's text
 )
 
@@ -70,14 +70,18 @@ func (c *Client) Create(ctx context.Context, template string, policies ...Policy
 	if len(policies) <= 1 {
 		return errors.Unwrap(c.load(ctx, template, policies))
 	}
-	refused, err := c.CheckPolicies(ctx, template, policies)
+	var refused []*RowError
+	lots, err := pack(policies)
+	if err == nil {
+		refused, err = c.checkLots(ctx, template, policies, lots)
+	}
 	if len(refused) > 0 {
 		err = refused[0]
 	}
 	if err != nil {
 		return &LoadError{Refused: refused, Err: err, of: len(policies)}
 	}
-	return c.load(ctx, template, policies)
+	return c.loadLots(ctx, template, policies, lots)
 }
 
 // CheckPolicies returns why each policy would be refused that would be, as over a third of the nodes report it. It makes none.
@@ -86,8 +90,12 @@ func (c *Client) CheckPolicies(ctx context.Context, template string, policies []
 	if err != nil {
 		return nil, err
 	}
+	return c.checkLots(ctx, template, policies, lots)
+}
+
+func (c *Client) checkLots(ctx context.Context, template string, policies []Policy, lots []*lot) (refused []*RowError, _ error) {
 	problems := clashes(policies, lots)
-	err = eachLot(lots, func(l *lot) error {
+	err := eachLot(lots, lotsAtOnce, func(l *lot) error {
 		k := dryRun[PolicyCheck]("/v1/templates/"+url.PathEscape(template)+"/checks", l.body())
 		k.word = inFull
 		k.check = func(found *PolicyCheck) (bool, error) {
@@ -142,12 +150,19 @@ func clashes(policies []Policy, lots []*lot) []error {
 // load sends policies unchecked. Any error is a [*LoadError].
 func (c *Client) load(ctx context.Context, template string, policies []Policy) error {
 	lots, err := pack(policies)
-	err = cmp.Or(err, eachLot(lots, func(l *lot) error {
+	if err != nil {
+		return &LoadError{Err: err, of: len(policies)}
+	}
+	return c.loadLots(ctx, template, policies, lots)
+}
+
+func (c *Client) loadLots(ctx context.Context, template string, policies []Policy, lots []*lot) error {
+	err := eachLot(lots, lotsAtOnce, func(l *lot) error {
 		r := record.Request{Kind: record.Create, Subject: template, Body: l.array()}
 		err := c.acknowledge(ctx, r, "/v1/templates/"+url.PathEscape(template)+"/contracts", l.body())
 		l.made, l.inDoubt = err == nil, err != nil && !RefusedForGood(err)
 		return l.place(err)
-	}))
+	})
 	if err == nil {
 		return nil
 	}
@@ -203,9 +218,9 @@ func (l *lot) place(err error) error {
 }
 
 // eachLot starts no more after a failure. It lets those under way end, so that their fate is known.
-func eachLot[Lot any](lots []Lot, do func(Lot) error) error {
+func eachLot[Lot any](lots []Lot, atOnce int, do func(Lot) error) error {
 	group, failed := errgroup.WithContext(context.Background())
-	group.SetLimit(requestsAtOnce)
+	group.SetLimit(atOnce)
 	for _, l := range lots {
 		group.Go(func() error {
 			if failed.Err() != nil {

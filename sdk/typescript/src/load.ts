@@ -4,10 +4,10 @@ import { bytes, json, runsOf } from "./session.js";
 import type { Policy, Problem } from "./types.js";
 
 const maxPoliciesBytes = 256 << 10;
-export const lotsAtOnce = 16;
+export const lotsAtOnce = 32;
 
 /** The policies of one request, which is taken whole or not at all. */
-interface Lot {
+export interface Lot {
   /** The index of its first, among all. */
   first: number;
   ids: string[];

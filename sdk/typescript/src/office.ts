@@ -2,7 +2,7 @@
 // What it reads is one node's word, but for the account and its keys.
 import { base64, hex } from "@scure/base";
 import { BadProofError, RefusedError, type Load } from "./errors.js";
-import { clashes, lotsAtOnce, lotsOf, placed, withLoad } from "./load.js";
+import { clashes, lotsAtOnce, lotsOf, placed, withLoad, type Lot } from "./load.js";
 import { eachLot, inFull } from "./nodes.js";
 import { json, part, type Draft, type Session } from "./session.js";
 import { generateKey, templateDigest } from "./signing.js";
@@ -53,13 +53,14 @@ export class Office {
    * An error's `load` says what was made, and it is safe to send them all again.
    */
   async create(template: string, policies: api.Policy[], options?: CallOptions): Promise<void> {
-    const [path, signal] = [`/v1/templates/${part(template)}/contracts`, this.#session.signal(options)];
+    const path = `/v1/templates/${part(template)}/contracts`;
     const load: Load = { made: [], inDoubt: [], refused: new Map() };
     try {
-      if (policies.length > 1) load.refused = await this.checkPolicies(template, policies, { signal });
+      const lots = [...lotsOf(policies)];
+      if (policies.length > 1) load.refused = await this.#check(template, policies, lots, options);
       const [bad] = load.refused.values();
       if (bad) throw new RefusedError(bad.problem);
-      await eachLot(lotsOf(policies), lotsAtOnce, signal, async ({ first, ids, array, body }, signal) => {
+      await this.#eachLot(lots, options, async ({ first, ids, array, body }, signal) => {
         const draft = { kind: "create", subject: template, body: array } as const;
         await this.#session.acknowledge(draft, { path, body }, { signal }).catch((error) => {
           if (!(error instanceof RefusedError && error.forGood)) load.inDoubt.push(...ids);
@@ -74,9 +75,19 @@ export class Office {
 
   /** Returns why each policy would be refused that would be, by its index, as over a third of the nodes report it. */
   async checkPolicies(template: string, policies: api.Policy[], options?: CallOptions): Promise<Load["refused"]> {
-    const [path, signal] = [`/v1/templates/${part(template)}/checks`, this.#session.signal(options)];
+    return this.#check(template, policies, [...lotsOf(policies)], options);
+  }
+
+  /** A book may be of any size, so the timeout is for each of its requests. */
+  #eachLot(lots: Lot[], options: CallOptions | undefined, send: (lot: Lot, signal: AbortSignal) => Promise<void>) {
+    const whole = options?.signal ?? new AbortController().signal;
+    return eachLot(lots, lotsAtOnce, whole, (lot, own) => send(lot, options?.signal ? own : this.#session.signal()));
+  }
+
+  async #check(template: string, policies: api.Policy[], lots: Lot[], options?: CallOptions): Promise<Load["refused"]> {
+    const path = `/v1/templates/${part(template)}/checks`;
     const [author, refused] = [this.#session.author, clashes(policies)];
-    await eachLot(lotsOf(policies), lotsAtOnce, signal, async ({ first, body }, signal) => {
+    await this.#eachLot(lots, options, async ({ first, body }, signal) => {
       const headers = () => author.call("POST", path, body);
       const believe = (reply: api.PolicyCheck) => [...reply.refused];
       const call = { path, method: "POST", headers, body, believe, word: inFull, patient: true };

@@ -507,3 +507,16 @@ test("a reply of millions of values is not parsed, but a large record is, whatev
   const rounds = Array(42).fill({ seats: Array(400).fill(seat) });
   await assert.doesNotReject(read(JSON.stringify({ passage: '\\"[{,'.repeat(1 << 20), rounds })));
 });
+
+test("a book may take longer than the timeout, which is for each of its requests", async (t) => {
+  const timers: AbortController[] = [];
+  t.mock.method(AbortSignal, "timeout", () => timers[timers.push(new AbortController()) - 1]!.signal);
+  const hall = client(1, (url) => {
+    if (url.pathname.endsWith("/checks")) return Response.json({ refused: [] });
+    timers[0]!.abort();
+    return Response.json({}, { status: 422 });
+  });
+  const book = ["a", "b"].map((id) => ({ id, params: {} }));
+  await assert.rejects(hall.create("t", book), RefusedError);
+  assert.equal(timers.length, 2);
+});

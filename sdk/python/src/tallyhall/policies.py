@@ -16,6 +16,7 @@ from .signing import Kind, compact, template_digest
 
 MAX_POLICIES_BYTES = 256 << 10
 REQUESTS_AT_ONCE = 4
+LOTS_AT_ONCE = 32  # of policies, each of which waits some blocks for its receipt
 
 
 class Policies:
@@ -63,9 +64,9 @@ class Policies:
                 failures.append(_placed(error.problem, rows) if isinstance(error, RefusedError) else error)
 
         try:
-            load.refused = self.check_policies(template, book) if len(book) > 1 else {}
+            load.refused = self._check(template, book, texts) if len(book) > 1 else {}
             failures += load.refused.values()
-            with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
+            with ThreadPoolExecutor(LOTS_AT_ONCE) as pool:
                 list(pool.map(create, _requests(texts)))
             if failures:
                 raise failures[0]
@@ -75,8 +76,11 @@ class Policies:
 
     def check_policies(self, template: str, policies: Iterable[api.Policy]) -> dict[int, RefusedError]:
         """Returns why each policy would be refused that would be, by its index, as over a third of the nodes report it."""
-        book, session = list(policies), self._session
-        texts, path = [compact(policy) for policy in book], f"/v1/templates/{part(template)}/checks"
+        book = list(policies)
+        return self._check(template, book, [compact(policy) for policy in book])
+
+    def _check(self, template: str, book: list[api.Policy], texts: list[str]) -> dict[int, RefusedError]:
+        session, path = self._session, f"/v1/templates/{part(template)}/checks"
         author, refused = session.author, _clashes(book, texts)
 
         def check(rows: range) -> None:
@@ -93,7 +97,7 @@ class Policies:
             for found in session.nodes.anywhere(call, session.deadline()):
                 refused[rows[found["index"]]] = _placed(found["problem"], rows)
 
-        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
+        with ThreadPoolExecutor(LOTS_AT_ONCE) as pool:
             list(pool.map(check, _requests(texts)))
         return dict(sorted(refused.items()))
 
@@ -120,7 +124,7 @@ class Policies:
                     i = min(int(blame[1]), len(rows) - 1) if blame else len(rows) // 2
                     left += filter(None, (rows[i + 1 :], rows[i : i + 1], rows[:i]))
 
-        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
+        with ThreadPoolExecutor(LOTS_AT_ONCE) as pool:
             list(pool.map(create, _requests(texts)))
         return dict(sorted(refused.items()))
 
