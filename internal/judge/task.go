@@ -232,15 +232,26 @@ func (j *Judge) buysSeconds(t *task) bool {
 	if t.Spare || t.Thrifty {
 		return false
 	}
+	if t.Urgent && !j.crowded() {
+		return true
+	}
 	return t.Appeal || j.roomy()
 }
 
 // roomy reports whether the model has slots to spare for calls that may not be needed.
-func (j *Judge) roomy() bool { return 20*(j.calls.running+j.calls.queued) < 19*j.calls.limit }
+func (j *Judge) roomy() bool {
+	return 10*(j.calls.running+j.calls.queued) < 9*j.calls.limit
+}
+
+// crowded reports whether it has more of a queue than comes and goes while it is nearly full.
+func (j *Judge) crowded() bool { return 8*(j.calls.running+j.calls.queued) > 9*j.calls.limit }
 
 // slow reports whether another call should be made beside one. While any are queued, that would only delay them.
 func (j *Judge) slow(t *task, c *Call) bool {
 	patience := j.calls.latency * 3 / 2
+	if t.Thrifty {
+		patience = 2 * j.calls.latency
+	}
 	if c == nil || c.phase != running {
 		j.due(t, j.now.Add(patience))
 		return false

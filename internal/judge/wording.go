@@ -211,10 +211,10 @@ func (j *Judge) firstReply(t *task, q *query) *Call {
 	return c
 }
 
-// racers returns how many times. A short queue comes and goes while the model is nearly full, and is no reason to ask less.
+// racers returns how many times.
 func (j *Judge) racers(t *task, q *query) int {
 	switch {
-	case t.Thrifty, len(q.form.Judgment.Proposed) > record.MaxWording, 8*(j.calls.running+j.calls.queued) > 9*j.calls.limit:
+	case t.Thrifty, len(q.form.Judgment.Proposed) > record.MaxWording, j.crowded():
 		return 1
 	case t.Appeal:
 		return len(q.calls)

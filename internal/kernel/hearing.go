@@ -55,6 +55,7 @@ type hearingState struct {
 	Record certificate.Hearing
 	Origin origin
 	Shared bool // later questions on its subject may join it
+	Urgent bool // see [Kernel.Hurry]
 	Joined int  // how many have
 	Bill   spending.Bill
 	Guests []string // the applications that have waited on it, besides the owner of its origin's contract

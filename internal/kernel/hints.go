@@ -22,10 +22,13 @@ func (k *Kernel) takeHint(h *Hearing, seat int, hint *record.Hint) {
 	if hint.Pays {
 		h.is.Paying = ballot.SetOf(h.roster.Committee, func(i int) bool { return i == seat || h.is.Paying.Has(i) })
 	}
+	if hint.Pays && h.is.Paying.Len() == 1 {
+		k.touch(h)
+	}
 	if e := (record.Explanation{Wording: hint.Text}); seat == leader && len(hint.Text) > 0 && h.template.Judged() && e.Fits() {
 		h.account(seat, new(e))
+		k.touch(h)
 	}
-	k.touch(h)
 }
 
 // Paying returns the seats that have hinted that their votes pay.

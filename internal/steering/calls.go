@@ -23,9 +23,14 @@ func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Questio
 		return
 	}
 	s.lane(p.Payer).Calls.note(v.Hearing, seats-called)
-	if s.readsLean(v, seats, waiting[0]) {
+	urgent := s.isUrgent(v, p, seats, waiting[0])
+	switch {
+	case urgent:
+		spare = seats
+	case s.readsLean(v, seats, waiting[0]):
 		spare = 0
 	}
+	s.k.Hurry(v.Hearing, urgent)
 	s.lookAhead(v, seats)
 	s.markOverdue(v, p)
 	s.excuse(v, p, seats)
@@ -41,10 +46,25 @@ func (s *Steering) callSeats(h *kernel.Hearing, seats, spare int) {
 	s.is.Budget.spend(h.Seats() - called)
 }
 
+// isUrgent reports whether all the seats of a call should read every site at once. The longest waits are those
+// of a question that is slow to be accepted, and then has an appeal of its own or ahead of it.
+func (s *Steering) isUrgent(v *survey, p *plan, seats int, q *kernel.Question) bool {
+	switch {
+	case v.Limits().Thrifty, s.isUnhurried(v, q), v.WasParked(), s.pressed():
+		return false
+	case v.Appeal():
+		return seats <= wideCall
+	case seats > wideCall && !s.hot(q):
+		return false
+	}
+	hasText := v.Judged() && !p.Sure // One that starts sure has saved a call.
+	return v.Seats() > 0 || hasText || s.k.Docket(q) > 4*s.settings.BusyDocket
+}
+
 // readsLean reports whether all the seats of a call should read no more sites than they must.
 func (s *Steering) readsLean(v *survey, seats int, q *kernel.Question) bool {
 	switch {
-	case v.WasParked():
+	case v.WasParked(), s.isUnhurried(v, q):
 		return true
 	case v.Appeal():
 		return false

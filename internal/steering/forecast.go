@@ -1,6 +1,8 @@
 package steering
 
 import (
+	"time"
+
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
@@ -68,7 +70,11 @@ func (s *Steering) hush(v *survey, t count.Tally) kernel.Hush {
 		}
 		c.extend(v, &t, r.Seats)
 		if c.agreed+c.expected >= r.Bar {
-			hush.Commits, hush.Reveals = min(hush.Commits, r.Bar-c.agreed-c.hidden), min(hush.Reveals, r.Bar-c.agreed)
+			next := r.Bar
+			if c.agreed+c.hidden < closesAt(r) {
+				next = closesAt(r)
+			}
+			hush.Commits, hush.Reveals = min(hush.Commits, next-c.agreed-c.hidden), min(hush.Reveals, r.Bar-c.agreed)
 		}
 	}
 	if t.Revealed > t.Leading.Len() {
@@ -88,7 +94,7 @@ func (s *Steering) startsSure(h *kernel.Hearing, q *kernel.Question) bool {
 }
 
 // hotShare says that a contract is hot if it has over one in so many of the network's open answers.
-const hotShare = 32
+const hotShare = 128
 
 func (s *Steering) hot(q *kernel.Question) bool {
 	return s.k.Docket(q) > max(s.settings.BusyDocket, s.k.Census().Accepted/hotShare)
@@ -110,16 +116,26 @@ func (s *Steering) spare(v *survey, q *kernel.Question) int {
 		return s.settings.AppealSpare
 	case v.Limits().Thrifty || s.pressed():
 		return hot * s.settings.Spare
+	case s.isUnhurried(v, q):
+		return 0
 	case s.hasSlack(v, q):
 		return min(s.settings.Spare, 1) // That still allows for the usual misses.
 	}
 	return max(s.settings.Spare, hot*s.settings.HotSpare)
 }
 
+// isUnhurried reports whether a hearing is under a template that takes old pages, and is no appeal that holds up many.
+// Most of that template's questions find their hearings over, so a quicker one would shorten few waits.
+func (s *Steering) isUnhurried(v *survey, q *kernel.Question) bool {
+	return v.Limits().MaxAge >= oldPages && !s.holdsUpMany(v, q)
+}
+
+const oldPages = 30 * time.Second
+
 // hasSlack reports whether a call is the first for what is probably a "no", on a quiet contract. Such
 // a question is among the quickest even if it needs a second call, and those are most of all seats.
 func (s *Steering) hasSlack(v *survey, q *kernel.Question) bool {
-	return v.Seats() == 0 && !v.Appeal() && !v.Judged() && s.k.Docket(q) < s.settings.BusyDocket/2 && !s.startsSure(v.Hearing, q)
+	return v.Seats() == 0 && !v.Appeal() && !v.Judged() && s.k.Docket(q) <= s.settings.BusyDocket && !s.startsSure(v.Hearing, q)
 }
 
 // An outlook guesses how the seats that have yet to answer will.
@@ -178,6 +194,10 @@ func (o outlook) splits(c sum, r ballot.Rung) bool {
 	return o.expects(c.agreed, c.expected, o.agree, r.Bar) && o.expects(c.dissented, c.expected, o.dissent, r.Bar)
 }
 
+// closesAt returns how many of a rung's seats must have committed for the first to reveal. A large count does not
+// wait for its last few, or it would then wait again for the slowest of all to reveal.
+func closesAt(r ballot.Rung) int { return r.Bar - r.Bar/12 }
+
 // suffice reports whether the seats already called are more likely than not to decide, and
 // whether those that have committed could. A wide call is always let speak before a wider one.
 func (o outlook) suffice(v *survey, t *count.Tally) (enough, covered bool) {
@@ -188,7 +208,7 @@ func (o outlook) suffice(v *survey, t *count.Tally) (enough, covered bool) {
 		}
 		c.extend(v, t, r.Seats)
 		enough = enough || c.expected > 0 && o.passes(c, r)
-		covered = covered || c.hidden > 0 && c.agreed+c.hidden >= r.Bar
+		covered = covered || c.hidden > 0 && c.agreed+c.hidden >= closesAt(r)
 	}
 	for _, r := range t.Ladders.Split {
 		if r.Seats == v.Seats() {

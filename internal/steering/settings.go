@@ -47,7 +47,7 @@ const usualPaceShare, usualMostSeats = 50, 200_000
 // Defaults returns the settings that the scenarios were measured with.
 func Defaults() Settings {
 	return Settings{
-		Deadline: 250, Grace: 100, Caution: 5, Spare: 4, HotSpare: 12, LeanAbove: 40, AppealSpare: 25, BusyDocket: 8, RecallPayouts: 20 * time.Second,
+		Deadline: 250, Grace: 100, Caution: 5, Spare: 4, HotSpare: 8, LeanAbove: 40, AppealSpare: 25, BusyDocket: 8, RecallPayouts: 20 * time.Second,
 		Repeats: 4, BenchShare: 5, FirstSpell: time.Minute, MostLive: 150, MostBacklog: 500,
 	}
 }
