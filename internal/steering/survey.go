@@ -64,7 +64,7 @@ func (s *Steering) survey(h *kernel.Hearing, p *plan) *survey {
 		seat := h.Seat(i)
 		stance, due := usualStances[seat.Stage], seat.Since+allowed[seat.Stage]
 		if isUnusual || s.hindered[seat.Validator] || seat.Trouble != record.Well || s.now.Clock >= due {
-			stance, due = s.reconsider(v, seat, due)
+			stance, due = s.reconsider(v, i, due)
 		}
 		nextDue, awaits = min(nextDue, due), awaits|bitOf(seat.Validator)*uint64(oneIf(stance <= hidden))
 		unclosed += oneIf(seat.Stage == kernel.Committed)
@@ -79,8 +79,8 @@ func (s *Steering) survey(h *kernel.Hearing, p *plan) *survey {
 }
 
 // reconsider returns the stance of a seat that may not be a usual one, and when that will change unless it answers.
-func (s *Steering) reconsider(v *survey, seat kernel.Seat, due Clock) (stance, Clock) {
-	h := v.Hearing
+func (s *Steering) reconsider(v *survey, i int, due Clock) (stance, Clock) {
+	h, seat := v.Hearing, v.Seat(i)
 	if seat.Revealed() {
 		return answered, never
 	}
@@ -96,6 +96,8 @@ func (s *Steering) reconsider(v *survey, seat kernel.Seat, due Clock) (stance, C
 			v.heard = heardFrom(h)
 		}
 		due = s.commitmentDue(h, seat, due-seat.Since, v.heard)
+	} else if seat.Closed() {
+		due = s.revealDue(h, i, due)
 	}
 	if s.now.Clock >= due {
 		return silent, never
