@@ -146,17 +146,17 @@ func (b *Books) prospectOf(p *pass, a *appraisal) prospect {
 	case a.found != nil:
 		return *a.found
 	default:
-		return b.worth(c, &p.subject.Finding)
+		return b.worth(c, &p.subject.Finding, nil)
 	}
 }
 
 func (c *Contract) hasEvents() bool { return c.mayHaveEventsFrom(math.MinInt64) }
 
 // worth tries a claim on a policy, and changes nothing that is stored of it. Nothing is due if its contract fails.
-func (b *Books) worth(c *Contract, f *finding) (p prospect) {
+func (b *Books) worth(c *Contract, f *finding, draft *contract.Draft) (p prospect) {
 	template := b.Template(c.Template)
 	c, p.work = c.Under(c.Newest()), template.parsed.Work.Question
-	asCase, _, err := c.caseOf(template, &Ask{Submission: record.Submission{Args: c.Watch.Args}, Unix: b.Now.Unix, Version: len(c.History)})
+	asCase, _, err := c.caseOf(template, &Ask{Submission: record.Submission{Args: c.Watch.Args}, Unix: b.Now.Unix, Version: len(c.History), draft: draft})
 	if err != nil {
 		return p
 	}

@@ -28,17 +28,20 @@ type member struct {
 }
 
 // A class names all of a policy that a ruling reads. A watch keeps its members by class, so that one ruling
-// serves them all. It can be short: whoever made two collide would only fool itself.
+// serves them all. A policy that has been changed has its own. It can be short: whoever made two collide would only fool itself.
 type class [8]byte
 
 func (c *Contract) class() class {
-	digest := record.Hash("class of one", []byte(c.ID))
-	if first := &c.History[0]; len(c.History) == 1 && len(c.Moves) == 0 {
-		times := appendTime(appendTime(appendTime(nil, first.From), first.Until), int64(c.Waiting))
-		digest = record.Hash("class", times, first.Params, c.Watch.Args)
+	first := &c.History[0]
+	times, own := appendTime(appendTime(appendTime(nil, first.From), first.Until), int64(c.Waiting)), c.ID
+	if c.isAsMade() {
+		own = ""
 	}
+	digest := record.Hash("class", times, first.Params, c.Watch.Args, []byte(own))
 	return class(digest[:])
 }
+
+func (c *Contract) isAsMade() bool { return len(c.History) == 1 && len(c.Moves) == 0 }
 
 func (c *Contract) memberKey() []byte {
 	return slices.Concat(memberSection.key(watchName(c.Owner, c.Watch.Subject)), c.Watch.Class[:], []byte(c.ID))

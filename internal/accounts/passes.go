@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -35,6 +36,8 @@ type pass struct {
 	// The last prospect that was plain, and the class for all of which it holds.
 	class class
 	plain prospect
+
+	pattern atomic.Pointer[contract.Draft] // that has the subject worked out
 }
 
 func (b *Books) beginPass(s *shift, w *watch) *pass {
@@ -171,15 +174,26 @@ func (b *Books) sideBySide(members []int, do func(i int)) {
 func (b *Books) appraise(p *pass, member row, isFirstOfClass bool) (a appraisal) {
 	_, id := cutMember(member.Key)
 	a.policy, a.bytes = b.load(id)
-	if a.bytes > maxRecentBytes || len(a.policy.Moves) > 0 {
+	if a.bytes > maxRecentBytes {
 		return a
 	}
-	c := a.policy
 	if isFirstOfClass {
-		a.found = new(b.worth(c, &p.subject.Finding))
+		a.found = new(b.worth(a.policy, &p.subject.Finding, b.draftFor(p, a.policy)))
 	}
-	if isDue := a.found == nil || a.found.due; isDue && c.stand(b.Template(c.Template), len(c.History)) == nil {
-		a.draft = c.footing.cover.Draft(c.Watch.Args, time.UnixMilli(b.Now.Unix))
+	if a.found == nil || a.found.due {
+		a.draft = b.draftFor(p, a.policy)
 	}
 	return a
+}
+
+// draftFor returns nil for a policy that has been changed. The others joined their watch by their present terms, and so all have one subject.
+func (b *Books) draftFor(p *pass, c *Contract) *contract.Draft {
+	if !c.isAsMade() || c.stand(b.Template(c.Template), 1) != nil {
+		return nil
+	}
+	now := time.UnixMilli(b.Now.Unix)
+	if p.pattern.Load() == nil {
+		p.pattern.Store(c.footing.cover.Draft(c.Watch.Args, now))
+	}
+	return c.footing.cover.DraftLike(p.pattern.Load(), c.Watch.Args, now)
 }

@@ -21,6 +21,20 @@ func (c Cover) Draft(args []byte, about time.Time) *Draft {
 	return (*Draft)(asCase)
 }
 
+// DraftLike is a quicker [Cover.Draft], given nil or a draft that is known to have the same subject.
+func (c Cover) DraftLike(like *Draft, args []byte, about time.Time) *Draft {
+	if like == nil || like.subject == nil {
+		return c.Draft(args, about)
+	}
+	asCase, err := c.Ask(args, about)
+	if err != nil {
+		return nil
+	}
+	asCase.subject = like.subject
+	asCase.known.Store(like.known.Load())
+	return (*Draft)(asCase)
+}
+
 // AskDrafted is [Cover.Ask], given a draft with the same args or nil. It uses the draft up.
 func (c Cover) AskDrafted(d *Draft, args []byte, asked time.Time) (*Case, error) {
 	current, _ := c.at(asked)

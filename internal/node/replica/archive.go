@@ -108,34 +108,40 @@ func (r *Replica) UneventfulUntil(app string, seq uint64) (uint64, error) {
 	if err != nil || next == 0 || next > last {
 		return max(seq, last), err
 	}
-	err = r.store.Before(next, func(result store.Result) bool {
-		seq = max(seq, result.Location.Seq)
-		return false
-	})
-	return seq, err
+	last, err = r.resultBefore(next)
+	return max(seq, last), err
 }
 
 // A sealedResult is the last at or below a sealed height.
 type sealedResult struct{ height, seq uint64 }
 
-// lastSealedResult returns its seq, or 0. Thousands may await their seals, so it looks past them only once for each seal.
+// lastSealedResult returns its seq, or 0. Every stream asks after every block, so it is looked up only once for each seal.
 func (r *Replica) lastSealedResult() (uint64, error) {
 	sealed, err := r.stored().LastSealed()
+	if err != nil || sealed == 0 {
+		return 0, err
+	}
 	if known := r.lastSealed.Load(); known != nil && known.height == sealed {
-		return known.seq, err
+		return known.seq, nil
 	}
-	last := &sealedResult{height: sealed}
-	scanErr := r.store.Before(math.MaxUint64, func(result store.Result) bool {
-		if result.Location.Height <= sealed {
-			last.seq = result.Location.Seq
-		}
-		return last.seq == 0
-	})
-	err = cmp.Or(err, scanErr)
+	level, err := r.store.Level(sealed)
+	if err != nil {
+		return 0, err
+	}
+	seq, err := r.resultBefore(level.Total.Ended + 1)
 	if err == nil {
-		r.lastSealed.Store(last)
+		r.lastSealed.Store(&sealedResult{sealed, seq})
 	}
-	return last.seq, err
+	return seq, err
+}
+
+// resultBefore returns the last seq below another, or 0. A recovery leaves numbers unused.
+func (r *Replica) resultBefore(next uint64) (seq uint64, err error) {
+	err = r.store.Before(next, func(result store.Result) bool {
+		seq = result.Location.Seq
+		return false
+	})
+	return seq, err
 }
 
 // Notices visits the notices of each block from a place on, in order. It leaves out a
