@@ -27,7 +27,7 @@ var (
 	costAllocs = flag.String("replayallocs", "", "write profiles of the heap and its allocations before and after the timed blocks to this file, with .0 and .1 added")
 )
 
-// BenchmarkQuestion reports what one replica pays for each question that is asked. The log, the judge and the API are left out.
+// BenchmarkQuestion reports what one replica pays for each question that is taken. The log, the judge and the API are left out.
 // Run it twice with -log: the first time makes the log, and leaves gigabytes in memory that would spoil any measure.
 func BenchmarkQuestion(b *testing.B) {
 	heap.Tune(b.Context(), heap.NodeGrowth, heap.NodeLimit) // first, or the hall would lie in small pages that the log has left
@@ -110,7 +110,8 @@ func (l *signedLog) cost(tb testing.TB, from, until time.Duration) map[string]fl
 
 	asked := float64(stages.asked)
 	figures := map[string]float64{
-		"questions": asked, "blocks": float64(len(timed)), "ended": float64(stages.ended), "live-MB": float64(after.HeapAlloc-start.HeapAlloc) / 1e6,
+		"questions": asked, "refused": float64(stages.refused),
+		"blocks": float64(len(timed)), "ended": float64(stages.ended), "live-MB": float64(after.HeapAlloc-start.HeapAlloc) / 1e6,
 		"cpu-µs": float64(cpu.Microseconds()) / asked,
 		"allocs": float64(after.Mallocs-before.Mallocs) / asked, "alloc-B": float64(after.TotalAlloc-before.TotalAlloc) / asked,
 		"log-B": float64(r.LogBytes()-logBytes) / asked, "kept-B": float64(resultBytes(dir)-kept) / asked, "written-B": float64(bytesWritten()-written) / asked,
@@ -124,10 +125,10 @@ func (l *signedLog) cost(tb testing.TB, from, until time.Duration) map[string]fl
 
 // A stageTimer adds up the processor time of the goroutine that applies blocks.
 type stageTimer struct {
-	tb           testing.TB
-	since        time.Duration
-	laps         map[string]time.Duration
-	asked, ended int
+	tb                    testing.TB
+	since                 time.Duration
+	laps                  map[string]time.Duration
+	asked, ended, refused int
 }
 
 func (s *stageTimer) lap(name string) {
@@ -144,8 +145,12 @@ func (s *stageTimer) Decided(_ *replica.Block, applied replica.Applied) error {
 	}
 	s.ended += len(applied.Effects.Ended)
 	for _, reply := range applied.Effects.Replies {
-		if reply.Kind == record.Ask {
+		switch {
+		case reply.Kind != record.Ask:
+		case reply.Refusal == nil:
 			s.asked++
+		default:
+			s.refused++
 		}
 	}
 	return nil

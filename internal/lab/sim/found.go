@@ -61,8 +61,9 @@ func (s *stage) config() hall.Config {
 // contracts, so a great many take several blocks, dated before the scenario.
 func (sim *simulation) establish(requests []record.Request) error {
 	const mostBlocks = 20_000
-	for n, atOnce := 0, 100; len(requests) > 0; n, atOnce = n+1, 1 {
-		if refusal := sim.hall.Vet(&requests[0]); refusal != nil && refusal.Code == accounts.Full && n < mostBlocks {
+	for n := 0; len(requests) > 0; n++ {
+		atOnce := 100
+		if books := sim.hall.Books(); books.Accounts[requests[0].App].Building > books.Now.Clock && n < mostBlocks {
 			atOnce = 0
 		}
 		batch := &record.Batch{Height: sim.log.height}
