@@ -8,8 +8,6 @@ import (
 	"strings"
 
 	"cel.dev/cel-go/common/types/ref"
-
-	"github.com/tallyhall/tallyhall/internal/prefetch"
 )
 
 // maxReply bounds what ParseAnswer reads, which may include fields that it drops.
@@ -85,9 +83,6 @@ func inconclusiveAnswer(why string) Answer {
 
 // IsZero reports whether a is no answer at all.
 func (a Answer) IsZero() bool { return a.body == nil }
-
-// Fetch brings an answer into the processor's caches.
-func (a Answer) Fetch() { prefetch.Value(a.body) }
 
 // JSON returns the answer in canonical form, with texts in the model's own words.
 func (a Answer) JSON() []byte {

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"cel.dev/cel-go/common/types"
-
-	"github.com/tallyhall/tallyhall/internal/prefetch"
 )
 
 // Terms are a template with its parameters fixed: one version of one policy.
@@ -49,13 +47,6 @@ func (t *Template) Rebind(params []byte) (*Terms, error) {
 
 // Template returns the template that the terms were made from.
 func (t *Terms) Template() *Template { return t.template }
-
-// Fetch brings the params into the processor's caches, unless t is nil.
-func (t *Terms) Fetch() {
-	if t != nil {
-		prefetch.Text(string(t.params))
-	}
-}
 
 // JSON returns the params in canonical form, without those that have their default.
 func (t *Terms) JSON() []byte {
