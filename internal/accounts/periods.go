@@ -21,6 +21,9 @@ func (c *Contract) periodOf(revision int) int {
 
 // paysAlike reports whether two revisions are of one period, and their limits leave as much of an award.
 func (c *Contract) paysAlike(revision, other int, award int64) bool {
+	if revision == other {
+		return true
+	}
 	left, _ := c.CoverLeft(revision)
 	otherLeft, _ := c.CoverLeft(other)
 	return c.periodOf(revision) == c.periodOf(other) && min(award, left) == min(award, otherLeft)

@@ -40,7 +40,9 @@ func (b *Books) Spent(app string, signer record.KeyID, request record.Digest, un
 
 // refusedBefore returns the refusal that covers a request's signature, or nil.
 func (b *Books) refusedBefore(v *visit) *Refusal {
-	if row := b.refused(signedName(v.App, v.key, v.digest)); row != nil && v.Until <= row.Until {
+	key := append(append(append(v.room[:0], 'a', byte(refusedSection)), v.App...), 0) // Every request needs it, so it takes no memory.
+	key = append(append(append(key, v.key.Public...), v.digest[:]...), 0)
+	if row := shelving.Decode[refused](b.host.Shelf.Get(key)); row != nil && v.Until <= row.Until {
 		r := refusal(row.Code, row.Field, "it was refused when it was first sent; sign it again, to have it heard afresh")
 		r.Covers = row.Until
 		return r

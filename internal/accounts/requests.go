@@ -27,7 +27,8 @@ type visit struct {
 
 	contractBytes int // of the one that it names, as that is stored
 
-	ask Ask // that it makes
+	ask  Ask      // that it makes
+	room [96]byte // for a key
 
 	probing  bool                      // leave the costly part undone,
 	deferred func() (Action, *Refusal) // and here

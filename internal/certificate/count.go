@@ -146,6 +146,13 @@ func (k *Counter) catchUpTo(revealed int) {
 
 // ruleOn rules on those of the hearing's votes that are new.
 func (k *Counter) ruleOn(votes []Said) {
+	more := 0
+	for i := len(k.places); i < len(votes); i++ {
+		if votes[i].Twin == i {
+			more++
+		}
+	}
+	k.votes, k.input.Votes = slices.Grow(k.votes, more), slices.Grow(k.input.Votes, more)
 	for _, said := range votes[len(k.places):] {
 		k.places = append(k.places, k.placeOf(said, nil))
 	}

@@ -205,7 +205,19 @@ type object struct {
 	values []ref.Val // nil where a field was left out
 }
 
-func newObject(s *shape) *object { return &object{shape: s, values: make([]ref.Val, len(s.fields))} }
+// newObject makes a small one in one piece of memory.
+func newObject(s *shape) *object {
+	const few = 4
+	if len(s.fields) > few {
+		return &object{s, make([]ref.Val, len(s.fields))}
+	}
+	o := new(struct {
+		object
+		room [few]ref.Val
+	})
+	o.object = object{s, o.room[:len(s.fields):len(s.fields)]}
+	return &o.object
+}
 
 func (o *object) get(i int) ref.Val {
 	if v := o.values[i]; v != nil {
