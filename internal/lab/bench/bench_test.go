@@ -150,6 +150,61 @@ func TestABareShardResumes(t *testing.T) {
 	}
 }
 
+// A fuse cuts a shard's power a while after it has fixed time zero.
+type fuse struct{ cut func() }
+
+func (f fuse) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "time zero") {
+		time.AfterFunc(warning+10*time.Second, f.cut)
+	}
+	return len(line), nil
+}
+
+func TestShardsShareACatastropheThoughOneLosesPowerInAnEarlyRun(t *testing.T) {
+	options := smoke(t)
+	squall, err := scenario.ReadFile("../../../scenarios/extra/squall.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	options.Scenario, options.Hosts, options.Bare, options.Early = squall, slices.Repeat([]string{"127.0.0.1"}, 3), []int{2}, true
+	options.Port, options.Start, options.Out = freePorts(t, 21), time.Now().Add(5*time.Minute), t.TempDir()
+	var running sync.WaitGroup
+	for i := range options.Hosts {
+		options := options
+		options.Shard, options.Dir, options.Progress = i, t.TempDir(), t.Output()
+		running.Go(func() {
+			if first := options; first.bare() {
+				ctx, cut := context.WithCancel(t.Context())
+				defer cut()
+				first.Progress = fuse{cut}
+				if _, err := Run(ctx, first); !errors.Is(err, context.Canceled) {
+					t.Errorf("got %v", err)
+				}
+			}
+			if _, err := Run(t.Context(), options); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	running.Wait()
+
+	parts, err := Load(options.Out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := Merge(parts, DefaultClockAllowance)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Violations > 0 || *r.WatchOwed < 1600 || *r.WatchMissed+*r.WatchWrong > 0 || len(parts[2].Outages) != 1 {
+		r.Print(t.Output())
+		t.Fail()
+	}
+	if compared := parts[2].Findings.Ledgers[0].Count; compared < int(*r.WatchOwed)+r.Final {
+		t.Errorf("only %d results were compared among the nodes", compared)
+	}
+}
+
 // How soon the epoch begins depends on the machine, so this asks only that it does, with a clean history.
 func TestShardsReplaceValidatorsTogether(t *testing.T) {
 	options := smoke(t)

@@ -84,7 +84,7 @@ func (s *Server) beginCall(authorization string, body []byte) call {
 	nonce := reader.calls.Add(1)
 	text, flaw, latency := s.answer(reader.index, nonce, p)
 	c, tokens := p.reply(text, flaw, nonce, now)
-	due, pages := dueAt(now, latency), p.pages
+	due, pages := now.Add(latency), p.pages
 	c.due, c.end = due, func(awaited bool) {
 		reader.slotsHeld.Add(-slots)
 		if !awaited {

@@ -43,7 +43,7 @@ func (s *Server) fetch(w http.ResponseWriter, r *http.Request, page world.Page) 
 			stats.FetchesFailed++
 		}
 	})
-	due := dueAt(now, fetch.Latency)
+	due := now.Add(fetch.Latency)
 	if !waitUntil(r.Context(), due) {
 		return world.Facts{}, 0, false
 	}

@@ -122,17 +122,6 @@ func (s *Server) reader(name string) *reader {
 	return &s.readers[index]
 }
 
-// tick is how often replies fall due. Those of one tick cost one waking of the world, and of each validator.
-const tick = 20 * time.Millisecond
-
-// dueAt returns the middle of the tick in which a latency ends, so the mean stays as it is.
-func dueAt(now time.Time, latency time.Duration) time.Time {
-	if latency < tick {
-		return now.Add(latency)
-	}
-	return now.Add(latency).Truncate(tick).Add(tick / 2)
-}
-
 // waitUntil reports whether the client was still there when its reply fell due.
 func waitUntil(ctx context.Context, due time.Time) bool {
 	if wait := time.Until(due); wait > 0 {

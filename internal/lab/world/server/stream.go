@@ -23,7 +23,7 @@ const (
 // A callConn serves one validator's model calls over HTTP/2, and nothing else.
 //
 // A busy validator has hundreds of calls in flight. net/http gives each a goroutine, and searches them all
-// for every frame that it writes, which was half of the world's cost. Here a call that waits is only a timer.
+// for every frame that it writes, which was a third of the world's cost. Here a call that waits is only a timer.
 // Replies are far smaller than the windows that a validator opens, so those are not counted.
 type callConn struct {
 	*Server
