@@ -121,6 +121,8 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [log-bytes](log-bytes.md) | Leave field names off the log, and commitments and salts at 128 bits. The floor is about 890 bytes, so 800 is out of reach. |
 | [measuring-at-400](measuring-at-400.md) | The last release held 500 questions a second among 400. The simulator shows that once it charges for bytes, and runs the whole peak in minutes. |
 | [oracle](oracle.md) | Hold a rewritten hall to the old one's digests, block by block, on recorded logs. |
+| [cost-of-the-lab](cost-of-the-lab.md) | Draw watched policies from their numbers, and check each payer's claims where they arrive. The world costs 0.58 of what it did. |
+| [site-rates](site-rates.md) | A site grants a higher rate in its robots.txt, under the operator's ceiling. |
 | [cost-of-a-page](cost-of-a-page.md) | Run patterns as automata, tokenise in place, and read pages and replies in bursts. A page costs 0.6 of what it did. |
 | [desk-cpu](desk-cpu.md) | Stop tuning fetches and model calls: they were a tenth of a core, not the third that we believed. |
 

@@ -29,7 +29,7 @@ Among 400 it took half a core of each machine. These are microseconds of its CPU
 | replies fall due together, every 20 ms | 165, 166, 170 | no |
 
 So it costs 0.58 of what it did. The last row gained little but in the first, noisy run, and it changes the latencies that a scenario asks for.
-Another scheduler of frames would have spared us the server, but the library has deprecated those. What is left is mostly system calls and `net/http` for the pages. Those calls alone, the floor, are about 50 µs.
+Another scheduler of frames would have spared us the server, but the library has deprecated those. What is left is mostly system calls and `net/http` for the pages. Those calls alone, the floor, are over a quarter of it.
 
 ## What we left
 

@@ -109,22 +109,15 @@ func TestInterruptLeavesNothingBehind(t *testing.T) {
 	}
 }
 
-func TestABareShardResumes(t *testing.T) {
-	options := smoke(t)
-	options.Scenario.Duration, options.Scenario.Faults.Events = 10*time.Second, nil
-	options.Hosts, options.Bare = slices.Repeat([]string{"127.0.0.1"}, 4), []int{3}
-	options.Port, options.Start, options.Out = freePorts(t, 21), time.Now().Add(20*time.Second), t.TempDir()
+// runWithACut runs every shard to its end, but a bare one only after a first run that is cut short.
+func runWithACut(t *testing.T, options Options, cutShort func(Options)) []*Part {
 	var running sync.WaitGroup
 	for i := range options.Hosts {
 		options := options
 		options.Shard, options.Dir, options.Progress = i, t.TempDir(), t.Output()
 		running.Go(func() {
 			if options.bare() {
-				cut, cancel := context.WithDeadline(t.Context(), options.Start.Add(3*time.Second))
-				defer cancel()
-				if _, err := Run(cut, options); !errors.Is(err, context.DeadlineExceeded) {
-					t.Errorf("got %v", err)
-				}
+				cutShort(options)
 			}
 			if _, err := Run(t.Context(), options); err != nil {
 				t.Error(err)
@@ -132,11 +125,25 @@ func TestABareShardResumes(t *testing.T) {
 		})
 	}
 	running.Wait()
-
 	parts, err := Load(options.Out)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return parts
+}
+
+func TestABareShardResumes(t *testing.T) {
+	options := smoke(t)
+	options.Scenario.Duration, options.Scenario.Faults.Events = 10*time.Second, nil
+	options.Hosts, options.Bare = slices.Repeat([]string{"127.0.0.1"}, 4), []int{3}
+	options.Port, options.Start, options.Out = freePorts(t, 21), time.Now().Add(20*time.Second), t.TempDir()
+	parts := runWithACut(t, options, func(first Options) {
+		cut, cancel := context.WithDeadline(t.Context(), options.Start.Add(3*time.Second))
+		defer cancel()
+		if _, err := Run(cut, first); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("got %v", err)
+		}
+	})
 	r, err := Merge(parts, DefaultClockAllowance)
 	if err != nil {
 		t.Fatal(err)
@@ -168,30 +175,14 @@ func TestShardsShareACatastropheThoughOneLosesPowerInAnEarlyRun(t *testing.T) {
 	}
 	options.Scenario, options.Hosts, options.Bare, options.Early = squall, slices.Repeat([]string{"127.0.0.1"}, 3), []int{2}, true
 	options.Port, options.Start, options.Out = freePorts(t, 21), time.Now().Add(5*time.Minute), t.TempDir()
-	var running sync.WaitGroup
-	for i := range options.Hosts {
-		options := options
-		options.Shard, options.Dir, options.Progress = i, t.TempDir(), t.Output()
-		running.Go(func() {
-			if first := options; first.bare() {
-				ctx, cut := context.WithCancel(t.Context())
-				defer cut()
-				first.Progress = fuse{cut}
-				if _, err := Run(ctx, first); !errors.Is(err, context.Canceled) {
-					t.Errorf("got %v", err)
-				}
-			}
-			if _, err := Run(t.Context(), options); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	running.Wait()
-
-	parts, err := Load(options.Out)
-	if err != nil {
-		t.Fatal(err)
-	}
+	parts := runWithACut(t, options, func(first Options) {
+		ctx, cut := context.WithCancel(t.Context())
+		defer cut()
+		first.Progress = fuse{cut}
+		if _, err := Run(ctx, first); !errors.Is(err, context.Canceled) {
+			t.Errorf("got %v", err)
+		}
+	})
 	r, err := Merge(parts, DefaultClockAllowance)
 	if err != nil {
 		t.Fatal(err)

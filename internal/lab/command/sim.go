@@ -57,8 +57,9 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 	// --vote-cost lets slow machines fall behind: without it, sim missed an overload that refused 24% of real questions
 	// (journal/losing-a-tenth.md). It is 0 since the cost depends on the machine. Give it to study overload.
 	cmd.Flags().DurationVar(&options.VoteCost, "vote-cost", 0, "what one vote takes a median machine to apply, such as 3us; slower machines fall behind")
-	// --byte-cost lets a full log slow down, as a real one does. It is 0 since the cost depends on the links. Give it with
-	// --vote-cost; journal/measuring-at-400.md holds the two against a real run.
+	// --byte-cost lets a full log slow down. With it and --vote-cost, sim fell behind at the same load as 400 real validators, and
+	// ended 645 a second where they ended 752 (journal/measuring-at-400.md). It is 0 since the cost depends on the links.
+	// Give it to study overload, or a change to the log's bytes.
 	cmd.Flags().DurationVar(&options.ByteCost, "byte-cost", 0, "what each byte adds to the time that a block takes, such as 330ns")
 	// --crowded shows what 400 real validators did on 100 shared machines (journal/slow-machines.md). It is off since
 	// it describes those machines. Give it with --log-delay 100ms, --vote-cost and --byte-cost, to study their slow ones.
