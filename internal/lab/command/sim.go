@@ -57,9 +57,13 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 	// --vote-cost lets slow machines fall behind: without it, sim missed an overload that refused 24% of real questions
 	// (journal/losing-a-tenth.md). It is 0 since the cost depends on the machine. Give it to study overload.
 	cmd.Flags().DurationVar(&options.VoteCost, "vote-cost", 0, "what one vote takes a median machine to apply, such as 3us; slower machines fall behind")
-	// --byte-cost lets a full log slow down, as a real one does. It is 0 since the cost depends on the links. Give it with
-	// --vote-cost; journal/measuring-at-400.md holds the two against a real run.
+	// --byte-cost lets a full log slow down. With it and --vote-cost, sim fell behind at the same load as 400 real validators, and
+	// ended 645 a second where they ended 752 (journal/measuring-at-400.md). It is 0 since the cost depends on the links.
+	// Give it to study overload, or a change to the log's bytes.
 	cmd.Flags().DurationVar(&options.ByteCost, "byte-cost", 0, "what each byte adds to the time that a block takes, such as 330ns")
+	// --crowded shows what 400 real validators did on 100 shared machines (journal/slow-machines.md). It is off since
+	// it describes those machines. Give it with --log-delay 100ms, --vote-cost and --byte-cost, to study their slow ones.
+	cmd.Flags().BoolVar(&options.Crowded, "crowded", false, "machines are short of cores: a busy one slows down further, and voting on a block takes 180ms")
 	// --slowest and --cpuprofile explain a run that missed a limit, or was slow. They are off since most runs need no
 	// explaining. Not measured; the nearest entry is journal/simulator.md.
 	cmd.Flags().IntVar(&options.Slowest, "slowest", 0, "say where the time went, with the stories of `N` slow, undetermined and wrong questions")
@@ -110,9 +114,9 @@ func adjust(settings *steering.Settings, changes string) error {
 // replay spells out the defaults too, so that the command outlives a change to them.
 func replay(flags *scenarioFlags, s *scenario.Scenario, delay time.Duration) string {
 	command := fmt.Sprintf("tallyhall-lab sim --scenario %q --seed %d --log-delay %s", flags.file, s.Seed, delay)
-	for _, name := range []string{"validators", "rate", "duration", "vote-cost", "byte-cost", "steer"} {
+	for _, name := range []string{"validators", "rate", "duration", "vote-cost", "byte-cost", "crowded", "steer"} {
 		if flag := flags.cmd.Flag(name); flag.Changed {
-			command += fmt.Sprintf(" --%s %s", name, flag.Value)
+			command += fmt.Sprintf(" --%s=%s", name, flag.Value)
 		}
 	}
 	return command

@@ -331,6 +331,13 @@ class SignedRow(TypedDict):
     until: NotRequired[int | None]
 
 
+class SiteRate(TypedDict):
+    host: str
+    rate: float
+    set_by: Literal["operator", "robots.txt", "unknown"]
+    subjects_per_second: float
+
+
 Span = TypedDict(
     "Span",
     {
@@ -388,6 +395,7 @@ class SweepBody(TypedDict):
 class Template(TypedDict):
     about: NotRequired[str]
     args: NotRequired[list[Arg] | None]
+    capacity: NotRequired[str]
     name: str
     owner: str
     reach: Reach
@@ -755,6 +763,10 @@ class RowResult(TypedDict):
     problem: NotRequired[Problem]
     question: NotRequired[Question]
     row: int
+
+
+class SiteList(TypedDict):
+    sites: list[SiteRate]
 
 
 class Spending(TypedDict):
