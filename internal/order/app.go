@@ -99,6 +99,9 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 	fresh := bytes.Equal(req.ProposerAddress, a.proposer()) && timely && a.gossip.meetsDemands(position{req.Height, a.round()}, req.Txs)
 	if stamped && withinLimits(req.Txs[1:], numbers) && (fresh || a.hadPolka(req.Hash)) && a.allowsChanges(req.Height, req.Txs) {
 		a.courier.promising.Store(&promising{at: position{req.Height, a.round()}, txs: req.Txs})
+		if a.round() == 0 {
+			a.notebook.prevoting = req.Height
+		}
 		if a.cfg.Proposed != nil {
 			a.cfg.Proposed(a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs))
 		}
@@ -178,6 +181,9 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	}
 	if rs.Step == cstypes.RoundStepPropose {
 		a.releaseStaleLock()
+	}
+	if rs.Step == cstypes.RoundStepPrevote {
+		a.disk.writeAhead()
 	}
 	if lock := a.signer.forgottenLock(); lock != nil && lock.Height == rs.Height {
 		// The notes do not say which majorities consensus was told of, and it may need this one to lock again.

@@ -33,6 +33,9 @@ func noteLargeBlock(d *disk, height int64) (pieces [][]byte, err error) {
 	pieces = largeBlock(height)
 	for _, part := range pieces[1:3] {
 		err = errors.Join(err, d.notePart(part, func() error { _, err := fmt.Fprintf(d, "part %s", part); return err }))
+		if height%2 == 0 {
+			d.writeAhead()
+		}
 	}
 	return pieces, errors.Join(err, d.sync())
 }

@@ -35,7 +35,7 @@ func (g *gossip) catchUp() {
 		source := g.peerAbove(height + 1)
 		if near := g.peerAbove(height); near != nil && behindAt != height {
 			behindAt, behindSince = height, time.Now()
-		} else if near != nil && time.Since(behindSince) > catchUpGrace {
+		} else if near != nil && time.Since(behindSince) > max(catchUpGrace, g.progress.get().answerLimit) {
 			source = near
 		}
 		for source != nil && g.fetch(source) {

@@ -50,10 +50,11 @@ type Comet struct {
 	regrouping sync.Mutex
 	regrouped  chan struct{} // tells peers that the company has changed
 
-	disk   *disk
-	blocks *blockStore
-	recent recent
-	pool   *pool
+	disk     *disk
+	notebook *notebook
+	blocks   *blockStore
+	recent   recent
+	pool     *pool
 
 	sawFork atomic.Bool
 
@@ -153,9 +154,10 @@ func (c *Comet) assemble() (err error) {
 		return err
 	}
 	c.executor.SetEventBus(types.NopEventBus{})
-	setWriteAheadLog(c.consensus, &notebook{
+	c.notebook = &notebook{
 		disk: c.disk, encoder: consensus.NewWALEncoder(c.disk), unread: notes, resumed: head, proposed: c.gossip.onProposed, signer: c.signer,
-	})
+	}
+	setWriteAheadLog(c.consensus, c.notebook)
 	app.onStep(*c.consensus.GetRoundState())
 	return errors.Join(
 		listen(c.consensus, types.EventNewRoundStep, app.onStep),

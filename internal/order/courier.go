@@ -56,7 +56,8 @@ type promising struct {
 	at  position
 	txs [][]byte
 
-	hashes map[uint64]bool // of those, once the courier has asked
+	hashing sync.Once
+	hashes  map[uint64]bool // of those, once anybody has asked
 }
 
 var promisingSeed = maphash.MakeSeed()
@@ -66,12 +67,12 @@ func (p *promising) holds(at position, tx []byte) bool {
 	if p == nil || p.at != at {
 		return false
 	}
-	if p.hashes == nil {
+	p.hashing.Do(func() {
 		p.hashes = make(map[uint64]bool, len(p.txs))
 		for _, held := range p.txs {
 			p.hashes[maphash.Bytes(promisingSeed, held)] = true
 		}
-	}
+	})
 	return p.hashes[maphash.Bytes(promisingSeed, tx)]
 }
 

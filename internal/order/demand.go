@@ -135,11 +135,12 @@ func (g *gossip) demand() {
 	}
 }
 
-// isAboutToMoveOn reports whether this node is voting on a block, in step with its peers. An entry that
-// comes now has been passed over by nobody, and its demand can travel with the next block.
-// The caller holds mu.
+// isAboutToMoveOn reports whether this node is voting on a block, in step with peers that are near. An entry that
+// comes now has been passed over by nobody, and its demand can travel with the next block. A distant node cannot tell how far
+// the others have gone, and may be several blocks in moving on. The caller holds mu.
 func (g *gossip) isAboutToMoveOn() bool {
-	return g.courier.hasBlock(g.at) && !slices.ContainsFunc(g.peers, func(p *peer) bool { return p.at.height > g.at.height })
+	outOfStep := func(p *peer) bool { return !p.isNear() || p.at.height > g.at.height }
+	return g.courier.hasBlock(g.at) && !slices.ContainsFunc(g.peers, outOfStep)
 }
 
 // Weed takes the urgency from entries that are stale, if there are more than this member may demand. They stay on offer.
@@ -219,7 +220,7 @@ func (g *gossip) admitDemand(p *peer, f frame) (news bool, err error) {
 	}
 	ds, kept := g.demandsAt(height)
 	r := g.chain.at(height) // which is certain, if they are kept
-	wanted := kept && ds.wants(id, r.demandShare(), p)
+	wanted := kept && ds.wants(id, r.demandShare(), p) && !g.pool.landed(id.tx, height)
 	g.mu.Unlock()
 	switch {
 	case !wanted:
@@ -243,11 +244,16 @@ func (g *gossip) admitDemand(p *peer, f frame) (news bool, err error) {
 		return false, nil
 	}
 	ds.add(id, f, r.demandShare(), p)
-	// One that comes before this node votes is worth no packet of its own: it leaves with the next, and with that vote at the latest.
-	if height < g.open.height || g.progress.get().step >= cstypes.RoundStepPrevote {
+	if height < g.open.height || g.isPassedOver(tx) {
 		signal(g.sieve.wake)
 	}
 	return true, nil
+}
+
+// isPassedOver reports whether this node has voted in a round without a transaction. Only then is its demand worth a
+// packet of its own. Any other leaves with the next packet, and with that vote at the latest. The caller holds mu.
+func (g *gossip) isPassedOver(tx []byte) bool {
+	return g.progress.get().step >= cstypes.RoundStepPrevote && !g.courier.promising.Load().holds(g.at, tx)
 }
 
 // demanded returns all that any honest voter may require of the block at a height.

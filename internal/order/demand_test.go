@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -351,6 +353,29 @@ func TestStaleEntriesLoseTheirUrgencyOnlyInAFlood(t *testing.T) {
 		node.Weed(isStale)
 		if urgent, want := len(node.pool.urgent()), []int{1, 2, 1}[i]; urgent != want {
 			t.Errorf("after entry %d, %d are urgent, want %d", i, urgent, want)
+		}
+	}
+}
+
+func TestOnlyANodeThatIsInStepKeepsADemandForTheNextHeight(t *testing.T) {
+	t.Parallel()
+	ahead := peerAt(time.Millisecond)
+	ahead.at.height++
+	for _, c := range []struct {
+		peer  *peer
+		waits bool
+	}{{peerAt(time.Millisecond), true}, {peerAt(time.Second), false}, {ahead, false}} {
+		s := newScript(t)
+		g := s.victim.gossip
+		s.propose(0, "entry")
+		s.reach(0, cstypes.RoundStepPrevote)
+		g.mu.Lock()
+		g.peers = append(g.peers, c.peer)
+		waits := g.isAboutToMoveOn()
+		g.peers = nil
+		g.mu.Unlock()
+		if waits != c.waits {
+			t.Errorf("with a peer at height %d, %v away, it waits: %v", c.peer.at.height, c.peer.shortest, waits)
 		}
 	}
 }

@@ -33,7 +33,7 @@ const (
 // an open height.
 //
 // Everything takes effect through one Pebble log, so a crash leaves some prefix of
-// what was written. It is synced before something is signed, which makes all that led
+// what was written. It is synced before anything but a first prevote is signed, which makes all that led
 // to the signature durable at once, and before a block is read. The locks on
 // a block that was lost would have it decided again, but a recovery voids those.
 type disk struct {
@@ -50,6 +50,10 @@ type disk struct {
 	chunks int64              // of notes written at height head+1
 	files  map[int64]bulkFile // by chunk: those that this run has written at that height
 	places map[*byte]place    // by first byte: the parts that are in those notes
+
+	unsynced [][]byte       // the values of the last chunks, which Pebble does not have yet
+	filing   sync.WaitGroup // the one file that is being written, if any
+	spare    []byte         // room for notes, once that is done
 }
 
 // A place is where some bytes lie in the notes.
@@ -216,7 +220,7 @@ func (d *disk) appendBlock(pieces ...[]byte) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	defer d.timed(time.Now(), false)
-	err := d.write(func(batch *pebble.Batch) error {
+	err := d.writeAfterFiles(func(batch *pebble.Batch) error {
 		err := batch.Set(key(blockPrefix, d.head+1), d.join(pieces), nil)
 		for chunk := range d.chunks {
 			err = errors.Join(err, batch.Delete(key(notesPrefix, d.head+1, chunk+1), nil))
@@ -226,7 +230,7 @@ func (d *disk) appendBlock(pieces ...[]byte) error {
 	if err != nil {
 		return fmt.Errorf("writing block %d: %w", d.head+1, err)
 	}
-	d.head, d.chunks = d.head+1, 0
+	d.head, d.chunks, d.unsynced = d.head+1, 0, nil
 	d.notes.Reset()
 	clear(d.files)
 	clear(d.places)
@@ -365,31 +369,53 @@ func (d *disk) sync() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	defer d.timed(time.Now(), true)
-	value, err := d.setAside(d.notes.Bytes())
-	if err == nil {
-		err = d.write(func(batch *pebble.Batch) error { return batch.Set(key(notesPrefix, d.head+1, d.chunks+1), value, nil) })
+	if !d.setAside() {
+		d.unsynced, d.chunks = append(d.unsynced, d.notes.Bytes()), d.chunks+1
 	}
+	err := d.writeAfterFiles(func(batch *pebble.Batch) (err error) {
+		for i, value := range d.unsynced {
+			err = errors.Join(err, batch.Set(key(notesPrefix, d.head+1, d.chunks-int64(len(d.unsynced)-1-i)), value, nil))
+		}
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("writing notes on height %d: %w", d.head+1, err)
 	}
-	d.chunks++
+	d.unsynced = nil
 	d.notes.Reset()
 	return nil
 }
 
-// setAside returns a value that stands for the next chunk of notes. The caller holds mu.
-func (d *disk) setAside(notes []byte) ([]byte, error) {
-	if len(notes) < bulkBytes {
-		return notes, nil
+// writeAhead begins the slow part of the next sync, if it has one.
+func (d *disk) writeAhead() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.setAside()
+}
+
+// setAside reports whether the notes are many, and if so begins to write them to a file. The caller holds mu.
+func (d *disk) setAside() bool {
+	if d.notes.Len() < bulkBytes {
+		return false
 	}
-	file := bulkFile{d.head + 1, d.chunks + 1, int64(len(notes))}
-	recipe := appendExtent([]byte(recipeMark), file, 0, notes)
-	if err := d.attempt(func() error { return d.bulk.write(file, notes) }); err != nil {
-		d.notes = bytes.Buffer{} // The write may still be under way.
-		return nil, err
-	}
-	d.files[file.Chunk] = file
-	return recipe, nil
+	d.filing.Wait()
+	notes := d.notes.Bytes()
+	d.chunks++
+	file := bulkFile{d.head + 1, d.chunks, int64(len(notes))}
+	d.unsynced, d.files[file.Chunk] = append(d.unsynced, appendExtent([]byte(recipeMark), file, 0, notes)), file
+	d.notes, d.spare = *bytes.NewBuffer(d.spare[:0]), nil
+	d.filing.Go(func() {
+		if d.attempt(func() error { return d.bulk.write(file, notes) }) == nil { // Or else the write may still be under way.
+			d.spare = notes
+		}
+	})
+	return true
+}
+
+// writeAfterFiles is write for a batch that may name files. If one has failed, so has the disk. The caller holds mu.
+func (d *disk) writeAfterFiles(fill func(*pebble.Batch) error) error {
+	d.filing.Wait()
+	return d.write(fill)
 }
 
 // readNotes returns the durable notes on the open height.
@@ -414,7 +440,8 @@ func (d *disk) backup(dir string) error {
 	if err := d.checkpoint(filepath.Join(dir, "blocks")); err != nil {
 		return err
 	}
-	d.mu.Lock() // so that no file is half written
+	d.mu.Lock()
+	d.filing.Wait() // so that no file is half written
 	files, err := d.bulk.list()
 	d.mu.Unlock()
 	if err != nil {
@@ -435,6 +462,7 @@ func (d *disk) checkpoint(dir string) error {
 
 // close must wait until consensus, the only writer, has stopped.
 func (d *disk) close() error {
+	d.filing.Wait()
 	d.open.Lock()
 	defer d.open.Unlock()
 	db := d.db

@@ -130,6 +130,6 @@ func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int6
 	}
 	p.now.position, p.now.step, p.now.lock = at, step, lockOf(rs)
 	p.now.proposeLimit, p.now.roundLimit = unit, unit+time.Duration(at.round)*unit/2
-	p.now.tellerLimit = leastTimeout + p.voting/2 // Tellers that dawdle raise that average, so it must count for less than they add.
+	p.now.tellerLimit = leastTimeout + p.voting*3/4 // Tellers that dawdle raise that average, so it must count for less than they add.
 	p.now.answerLimit = p.now.roundLimit - p.gathering - p.slack
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
@@ -28,8 +29,26 @@ func TestSeamConsensusWritesToOurNotebookBeforeItSigns(t *testing.T) {
 		t.Fatal(err)
 	}
 	l.ownVote()
+	s := script{l}
+	s.hear(0, prevote, id, turnL, turnB)
+	s.await("its precommit", func() bool { return s.precommitted(0, id) != nil })
 	if notes, err := l.victim.disk.readNotes(); !bytes.Contains(notes, []byte("an entry for the notes")) {
-		t.Errorf("the block that it voted for is not in its durable notes: %v", err)
+		t.Errorf("the block that it is locked on is not in its durable notes: %v", err)
+	}
+}
+
+// A node that came back in an earlier round would belie its stand.
+func TestSeamAPrevoteAfterTheFirstRoundWaitsForItsNotes(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.victim.signer.clearAbove(0)
+	s.propose(0, "the first block")
+	s.reach(0, cstypes.RoundStepPrevote)
+	s.hear(1, prevote, nothing, turnL, turnB, turnC)
+	s.propose(1, "the second block")
+	s.reach(1, cstypes.RoundStepPrevote)
+	if notes, err := s.victim.disk.readNotes(); !bytes.Contains(notes, []byte("the first block")) {
+		t.Errorf("what led to its vote is not in its durable notes: %v", err)
 	}
 }
 

@@ -69,7 +69,7 @@ func (c *Comet) standFor(caller *mesh.Link) stand {
 	if c.doubt(now.height) != nil || c.gossip.hearsTwinOf(caller) {
 		return stand{}
 	}
-	saved := now.step >= cstypes.RoundStepPrevote // Consensus syncs its notes before it asks for a vote.
+	saved := now.step >= cstypes.RoundStepPrevote // Consensus syncs its notes before it asks for a vote, but for a first round, which needs none.
 	return stand{now.position, saved && !c.signer.hasSignedAfter(now.position), now.lock}
 }
 

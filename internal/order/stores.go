@@ -126,6 +126,8 @@ type notebook struct {
 	// proposed receives this node's own messages, such as its proposal and then its parts.
 	proposed func(consensus.Message)
 	signer   *signer
+	// prevoting is the height, if any, at which the very next signature is a first round's prevote.
+	prevoting int64
 }
 
 func (n *notebook) WriteSync(message consensus.WALMessage) error { return n.Write(message) }
@@ -160,7 +162,14 @@ func (n *notebook) SearchForEndHeight(height int64, _ *consensus.WALSearchOption
 
 // FlushAndSync is called before signing. Consensus signs a proposal even if it fails,
 // and the mark would then be ahead of the disk, as if that were an old one.
+//
+// A first prevote needs no notes. It follows from no lock and sets none, and the mark has it.
 func (n *notebook) FlushAndSync() error {
+	prevoting := n.prevoting > n.disk.height()
+	n.prevoting = 0
+	if prevoting {
+		return nil
+	}
 	err := n.disk.sync()
 	if err != nil {
 		n.signer.revoke()

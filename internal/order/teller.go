@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
 
@@ -128,7 +127,6 @@ func (g *gossip) admitTally(p *peer, f frame) (news bool, err error) {
 	case !g.shelveTally(r.pollOf(packed[0].voteHead), f):
 		return false, nil
 	}
-	runtime.Gosched() // so that it leaves ahead of the check
 
 	p.packed = packed
 	votes := make([]*types.Vote, 0, len(packed))
