@@ -72,6 +72,8 @@ Seconds on that dev cluster, one run each, with a load average near 90 on 32 cor
 Lists were the worst. Go and TypeScript asked for pages of 100, and each page waits for the log. They now ask for 1,000, and read up to 128 changed questions again at once.
 TypeScript allocated a buffer for each part of each hash: without that, 10,000 asks take 3.5 s of CPU, in place of 6.4.
 
+Left: other nodes join a wait after 3 s, so the benchmark cancels about 1.4 requests a question, and each closes its connection.
+
 ## The last release's command
 
 It panicked on today's records, while padding an array of the wrong shape. It cannot count today's votes, so it cannot be made to work. A record's head is now a map, which costs two bytes.

@@ -22,6 +22,10 @@ Four validators with one thread each ran beside 4,500 clients that never paused,
 A node cannot give its turn to another process's log. With the turnstile the log made a block about every five seconds there after two minutes, links timed out, and a longer run stood still for over a minute at a time.
 `TestClientsThatNeverEaseOffAreAnsweredInTime` is that run. It did not end in nine minutes, so it keeps its mark. It passes on a machine that keeps up.
 
+**Where the time goes there.** A later run had again not ended after nine minutes, with gaps of 12 to 20 s between blocks. In another, we dumped every node's goroutines after 50 s. The turnstile was doing its job:
+996 requests waited at it, and few were ready to run. But 257 fetches and 81 model calls were under way for questions that had been taken, and the log took equal turns with those.
+So the next thing to try is a turnstile for the desk, and a door that knows how little of a core the desks have. To delay 503s for a client that ignores `Retry-After` would still leave about 470 requests a second, by arithmetic, and was not built.
+
 **A fix that was undone.** Once a node had needed over 2 s to hear back from its log, requests passed one at a time for each processor. Each first let other work run, until a processor was free or for 250 ms.
 Addresses took turns, and a request that had not passed in 8 s got 503.
 
