@@ -13,18 +13,7 @@ import {
   type SealedResult,
 } from "./sealed.js";
 import { digest, eightBytes, hash, type Request } from "./signing.js";
-import type {
-  Ended,
-  Event,
-  Open,
-  Problem,
-  Proof,
-  Question,
-  Receipt,
-  Reported,
-  ReportedEvent,
-  Undetermined,
-} from "./types.js";
+import type { Ended, Event, Open, Problem, Proof, Question, Receipt, Reported, ReportedEvent } from "./types.js";
 
 const suite = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 const maxDepth = 52;
