@@ -28,15 +28,15 @@ Among 400 it took half a core of each machine. These are microseconds of its CPU
 | a request's fixed part is decoded once | 288, 183, 173 | yes |
 | replies fall due together, every 20 ms | 165, 166, 170 | no |
 
-So it costs 0.58 of what it did. The last row gained little but in the first, noisy run, and it changes the latencies that a scenario asks for.
+So it costs 0.58 of what it did. Among 400, with all four rows, it took 0.25 of a core as the story began, against 0.42 at three quarters of that load. The last row gained little but in the first, noisy run, and it changes the latencies that a scenario asks for.
 Another scheduler of frames would have spared us the server, but the library has deprecated those. What is left is mostly system calls and `net/http` for the pages. Those calls alone, the floor, are over a quarter of it.
 
 ## What we left
 
 - **The load** is the SDK at its defaults, with a flat profile. We only turned off TCP's probes on its idle connections, and did not measure that. On a slow machine it cancelled 1.7 requests a question, and dialling again was 12% of its CPU.
-- **A validator's page** stays at [0.52 to 0.64](cost-of-a-page.md) of the last release's cost. Among 400 it is about a tenth of a core. The largest single item that we could have removed was the download's buffer, at 3%, and the reader's strings point into that.
-- **After a peak's drain, checking took 44 s.** We take most of that to be the reading of every result from every node. Three pages are now read at once, and digested without formatting. A busy machine could not time that.
-  Reading a sample would save nearly all of it, but is a weaker check.
+- **A validator's page** stays at [0.52 to 0.64](cost-of-a-page.md) of the last release's cost. Among 400 it is about 0.17 of a core, with a flat profile. The largest single item that we could have removed was the download's buffer, at 3%, and the reader's strings point into that.
+- **After a peak's drain among 400, checking took 44 s, and now 16,** in one run each. Three pages of a node's results are now read at once, and digested without formatting. Nodes changed meanwhile too, so that gain is not known by itself.
+  Reading only a sample would be a weaker check. The set-up takes 18 s, and the rest is the scenario's own drain.
 
 ## Faults from outside
 

@@ -149,6 +149,7 @@ def test_the_life_of_a_policy(dev: Any, hall: Tallyhall) -> None:
     hall.renew("life", "life-2", {"until": (NOW + timedelta(60)).isoformat()})
     hall.watch("life", {"every": "1h"})
     assert any("life" in (watch.get("some") or ()) for watch in hall.watches())
+    assert {(site["rate"], site["set_by"]) for site in hall.sites("life")} == {(250, "robots.txt")}
     hall.unwatch("life")
     hall.cancel("life", "life-3")
     assert [revision["kind"] for revision in hall.policy_history("life")] == ["create", "amend", "renew", "cancel"]

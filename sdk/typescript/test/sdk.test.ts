@@ -246,6 +246,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     const contract = await insure("lived", {}, "port_closure");
     await hall.watch(contract, { every: "1h" });
     assert.equal((await all(hall.watches())).length, 1);
+    assert.equal((await hall.sites(contract))[0]?.rate, 250);
     await hall.unwatch(contract);
     await hall.amend(contract, "raise", { params: { payout: 120 } });
     await hall.cancel(contract, "cancel");
