@@ -28,7 +28,7 @@ Among 400 it took half a core of each machine. These are microseconds of its CPU
 | a request's fixed part is decoded once | 288, 183, 173 | yes |
 | replies fall due together, every 20 ms | 165, 166, 170 | no |
 
-So it costs 0.58 of what it did. Among 400, with all four rows, it took 0.25 of a core as the story began, against 0.42 at three quarters of that load. The last row gained little but in the first, noisy run, and it changes the latencies that a scenario asks for.
+So it costs 0.58 of what it did. Among 400, with all four rows, it took 0.23 of a core during the story, against 0.49 at three quarters of that load. The last row gained little but in the first, noisy run, and it changes the latencies that a scenario asks for.
 Another scheduler of frames would have spared us the server, but the library has deprecated those. What is left is mostly system calls and `net/http` for the pages. Those calls alone, the floor, are over a quarter of it.
 
 ## What we left
