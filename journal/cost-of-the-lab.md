@@ -31,6 +31,12 @@ Among 400 it took half a core of each machine. These are microseconds of its CPU
 So it costs 0.58 of what it did. Among 400, with all four rows, it took 0.23 of a core during the story, against 0.49 at three quarters of that load. The last row gained little but in the first, noisy run, and it changes the latencies that a scenario asks for.
 Another scheduler of frames would have spared us the server, but the library has deprecated those. What is left is mostly system calls and `net/http` for the pages. Those calls alone, the floor, are over a quarter of it.
 
+## Saving passages
+
+A trace among 400 showed 53 syncs a second from the desk, where its CPU profile showed almost nothing. Each save touched seven files of 8,192 hearings, and slowed the log's own syncs.
+A file now spans hearings in proportion to the founders, 204,800 among 400. One fixed, larger span would have had a small network read tens of megabytes for each passage after a restart.
+By arithmetic a save now syncs about 1.3 files. We have not measured that among 400.
+
 ## What we left
 
 - **The load** is the SDK at its defaults, with a flat profile. We only turned off TCP's probes on its idle connections, and did not measure that. On a slow machine it cancelled 1.7 requests a question, and dialling again was 12% of its CPU.

@@ -202,7 +202,7 @@ func (n *node) live(ctx context.Context) (err error) {
 
 	n.log = log
 	n.donor.Store(snapshot.NewDonor(n.store, log.Anchor))
-	n.notebook = desk.NewNotebook(h.GroundsDir(), n.logger)
+	n.notebook = desk.NewNotebook(h.GroundsDir(), len(h.Genesis.Validators), n.logger)
 	n.desk = desk.New(judge.Config{
 		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Slots: h.Settings.Slots, Pace: n.pace.Seats,
 	}, pages, reader, n.notebook, n.outbox.Say)

@@ -27,6 +27,7 @@ import (
 // No answer depends on grounds, so a disk that fails or hangs costs a warning and no vote.
 type Notebook struct {
 	dir    string
+	span   record.HearingID // how many hearings share a file
 	logger *slog.Logger
 	seldom rate.Sometimes
 
@@ -34,21 +35,25 @@ type Notebook struct {
 }
 
 const (
-	hearingsInFile = 1 << 13         // some seconds of a large network, so that most saves sync one file
+	hearingsInFile = 1 << 13         // if the validator sits in all of them
+	usualSeats     = 16              // in a hearing
 	longestSave    = 4 * time.Second // A vote may wait for two, and must still be well within [record.LongTask].
 	longestRead    = 4 * time.Second // The whole judge waits for it.
 )
 
 // NewNotebook returns the notebook in a directory, which is made when it is first needed.
-func NewNotebook(dir string, logger *slog.Logger) *Notebook {
+//
+// In a larger network hearings pass faster, and a validator sits in fewer of them. So a file spans more, which keeps its size,
+// and lets most saves sync only one. The number of founders must be the same at every start.
+func NewNotebook(dir string, founders int, logger *slog.Logger) *Notebook {
 	return &Notebook{
-		dir: dir, logger: logger, seldom: rate.Sometimes{Interval: time.Minute},
+		dir: dir, span: hearingsInFile * record.HearingID(max(1, founders/usualSeats)), logger: logger, seldom: rate.Sometimes{Interval: time.Minute},
 		saving: make(chan struct{}, 1), reading: make(chan struct{}, 1),
 	}
 }
 
 func (n *Notebook) fileOf(hearing record.HearingID) string {
-	return filepath.Join(n.dir, strconv.FormatUint(uint64(hearing-hearing%hearingsInFile), 10))
+	return filepath.Join(n.dir, strconv.FormatUint(uint64(hearing-hearing%n.span), 10))
 }
 
 // saveInTime is save, but it stops waiting for a disk that hangs. Only one write is ever left hanging.
@@ -134,7 +139,7 @@ func (n *Notebook) Prune(over func(first, last record.HearingID) bool) {
 	n.check(err)
 	for _, file := range files {
 		first, err := strconv.ParseUint(file.Name(), 10, 63)
-		if err == nil && over(record.HearingID(first), record.HearingID(first+hearingsInFile-1)) {
+		if err == nil && over(record.HearingID(first), record.HearingID(first)+n.span-1) {
 			n.check(os.Remove(filepath.Join(n.dir, file.Name())))
 		}
 	}

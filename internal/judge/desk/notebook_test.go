@@ -16,7 +16,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-func notebookIn(dir string) *Notebook { return NewNotebook(dir, slog.New(slog.DiscardHandler)) }
+func notebookIn(dir string) *Notebook { return NewNotebook(dir, 4, slog.New(slog.DiscardHandler)) }
 
 // firstWord starts a desk on a directory with one duty, and returns what it first sends. The desk runs on.
 func firstWord(t *testing.T, dir, text string, duty kernel.Duty) record.Records {
@@ -77,6 +77,16 @@ func TestATornOrDamagedEntrySpoilsNoOther(t *testing.T) {
 				t.Errorf("spoilt at byte %d, it takes the next entry with it", at)
 			}
 		}
+	}
+}
+
+func TestAmongManyValidatorsASaveSyncsOneFile(t *testing.T) {
+	dir := t.TempDir()
+	n, first, last := NewNotebook(dir, 400, slog.New(slog.DiscardHandler)), groundsOf(1), groundsOf(100_000)
+	n.save([]*judge.Grounds{first, last})
+	n.Prune(func(_, until record.HearingID) bool { return until < last.Hearing })
+	if files := must(os.ReadDir(dir)); len(files) != 1 || n.find(1, first.Commitment) == nil || n.find(last.Hearing, last.Commitment) == nil {
+		t.Errorf("both must be found in one file, and there are %v", files)
 	}
 }
 
