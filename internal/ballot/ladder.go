@@ -134,20 +134,33 @@ func (s Strictness) Floor(seats int) int {
 	return (3*seats + 4) / 5
 }
 
-var known sync.Map // of ladders, which take about a millisecond to work out
+var (
+	known   sync.Map   // of ladders, which take about a millisecond to work out
+	working sync.Mutex // is held meanwhile
+)
+
+type laddersKey struct {
+	Population
+	Strictness
+}
 
 // LaddersFor returns the bars for a population. It is safe for concurrent use.
 func LaddersFor(p Population, s Strictness) *Ladders {
-	type key struct {
-		Population
-		Strictness
+	if l, ok := known.Load(laddersKey{p, s}); ok {
+		return l.(*Ladders)
 	}
-	if l, ok := known.Load(key{p, s}); ok {
+	working.Lock()
+	defer working.Unlock()
+	return p.ladders(s)
+}
+
+func (p Population) ladders(s Strictness) *Ladders {
+	if l, ok := known.Load(laddersKey{p, s}); ok {
 		return l.(*Ladders)
 	}
 	l := new(Ladders)
 	if ordinary := (Strictness{TwoThirds: s.TwoThirds}); s != ordinary {
-		*l = *LaddersFor(p, ordinary) // The risk has no say in its plain rungs, or its splits.
+		*l = *p.ladders(ordinary) // The risk has no say in its plain rungs, or its splits.
 	} else {
 		l.Plain, l.PlainRisk = p.ladder(s, OrdinaryRisk)
 		l.Split = p.splits(l.Plain)
@@ -156,7 +169,7 @@ func LaddersFor(p Population, s Strictness) *Ladders {
 	l.Backing = p.backing(l.Sure.Top(), backingShare*min(s.risk(), OrdinaryRisk))
 	against := falseAmong(p.Validators, Liars(p.Validators), clearErrorRate)
 	l.BlockRisk = sum(against[p.Validators-l.Sure.Top().Bar+1:]) + splitRisk*float64(len(l.Split))
-	known.Store(key{p, s}, l)
+	known.Store(laddersKey{p, s}, l)
 	return l
 }
 

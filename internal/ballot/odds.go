@@ -1,6 +1,6 @@
 package ballot
 
-import lru "github.com/hashicorp/golang-lru/v2"
+import "slices"
 
 // Every node must reach the same bars. Go rounds each of these operations alike
 // on all machines, as long as no product is fused with a sum, and converting
@@ -25,28 +25,39 @@ type tableKey struct {
 	rate        float64
 }
 
-// tables are the latest. One serves all the contracts' ladders until the number who are drawn last changes, and is most of their cost.
-var tables, _ = lru.New[tableKey, [][]float64](8)
-
-func tableFor(key tableKey) [][]float64 {
-	among, known := tables.Get(key)
-	if !known {
-		among = newTable(key.pool, key.liars, key.rate)
-		tables.Add(key, among)
-	}
-	return among
+// A table has the chances of one pool. It serves all the contracts' ladders for a number who are drawn last, and is most of their cost.
+type table struct {
+	tableKey
+	among [][]float64
+	room  []float64
 }
 
-func newTable(pool, liars int, rate float64) [][]float64 {
-	among := make([][]float64, pool+1)
-	among[pool] = newChances(pool, liars, rate)
+// tables are the latest, and the oldest gives its memory to the next. Only one who holds [working] may use them.
+var tables [8]table
+
+func tableFor(key tableKey) [][]float64 {
+	i := slices.IndexFunc(tables[:], func(t table) bool { return t.tableKey == key && t.among != nil })
+	if i < 0 {
+		i = len(tables) - 1
+		tables[i].fill(key)
+	}
+	found := tables[i]
+	copy(tables[1:], tables[:i])
+	tables[0] = found
+	return found.among
+}
+
+func (t *table) fill(key tableKey) {
+	pool := key.pool
+	t.tableKey, t.among, t.room = key, make([][]float64, pool+1), slices.Grow(t.room, pool*(pool+1)/2)
+	among := t.among
+	among[pool] = newChances(pool, key.liars, key.rate)
 	for s := pool - 1; s >= 0; s-- { // take away one seat at random
-		among[s] = make([]float64, s+1)
+		among[s] = t.room[s*(s+1)/2 : (s+1)*(s+2)/2]
 		for k := range among[s] {
 			among[s][k] = (float64(among[s+1][k]*float64(s+1-k)) + float64(among[s+1][k+1]*float64(k+1))) / float64(s+1)
 		}
 	}
-	return among
 }
 
 // falseAmong returns the chance of each number of false answers in a whole pool.

@@ -263,10 +263,17 @@ func (o *origin) links() (cited, relied []string) {
 func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 	if v := h.order[seat]; k.host.Serves(v) && !k.void(v, h.epoch) {
 		if h.served == nil {
-			h.served = new(h.matter)
+			h.served = h.copyMatter()
 		}
 		k.out.Duties = append(k.out.Duties, h.duty(seat, kind, h.served))
 	}
+}
+
+// copyMatter returns one that shares nothing that the kernel will change.
+func (h *Hearing) copyMatter() *Matter {
+	m := h.matter
+	m.Asker = new(asAsked(m.Asker))
+	return &m
 }
 
 func (h *Hearing) duty(seat int, kind DutyKind, m *Matter) Duty {
@@ -299,7 +306,7 @@ func (h *Hearing) voteOf(seat int) int { return int(h.steps[seat].vote) - 1 }
 // client returns the question for which a hearing now works: the oldest that waits on it.
 func (h *Hearing) client() *certificate.Question {
 	if len(h.waiting) == 0 {
-		return h.is.Origin.Asker
+		return new(asAsked(h.is.Origin.Asker))
 	}
 	return &h.waiting[0].is.Record
 }
@@ -321,7 +328,7 @@ func (k *View) Duties(v record.Validator) (duties []Duty) {
 	for _, h := range k.Hearings() {
 		if seat, seated := k.seatOf(h, v); seated {
 			if kind, owes := h.owed(seat); owes {
-				duties = append(duties, h.duty(seat, kind, new(h.matter)))
+				duties = append(duties, h.duty(seat, kind, h.copyMatter()))
 			}
 		}
 	}

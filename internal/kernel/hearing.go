@@ -73,7 +73,7 @@ type hearingState struct {
 // An origin is enough to tell a seat what to do, after the question that called the hearing has gone.
 type origin struct {
 	_          struct{}              `cbor:",toarray"`
-	Asker      *certificate.Question // without its rounds and appeals
+	Asker      *certificate.Question // It may be the question's own record, of which only [asAsked] may be read or saved.
 	Cited      []string
 	Relied     []string
 	Seen       []certificate.Article // by seats that then had to wait; the articles may leave their lists meanwhile

@@ -111,10 +111,18 @@ func (q *Question) origin() origin {
 	return o
 }
 
-// asker must hold all that the question's case is made from, since a hearing that is restored makes it again.
+// asker returns the [origin.Asker] of a hearing that the question calls. One that may be shared for long must not keep its rounds in memory.
 func (q *Question) asker() *certificate.Question {
-	r := &q.is.Record
-	return &certificate.Question{
+	if q.is.Record.Limits.MaxAge > nearTime {
+		return new(asAsked(&q.is.Record))
+	}
+	return &q.is.Record
+}
+
+// asAsked returns the part of a record that never changes, and reads no other. It must hold
+// all that the question's case is made from, since a hearing that is restored makes it again.
+func asAsked(r *certificate.Question) certificate.Question {
+	return certificate.Question{
 		ID: r.ID, Contract: r.Contract, Owner: r.Owner, Version: r.Version, Edition: r.Edition,
 		Submission: r.Submission, Limits: r.Limits, Asked: r.Asked, Begun: r.Begun,
 	}

@@ -14,8 +14,6 @@ type Votes struct {
 	batches     []record.Verified
 	rows        []vote
 	rehearsedBy *Kernel
-
-	sorted, spare []source
 }
 
 type voteKind uint8
@@ -53,40 +51,57 @@ type vote struct {
 	place    uint16 // among its hearing's votes, from 1, if it is a reveal that counts
 }
 
-var idleVotes = sync.Pool{New: func() any { return new(Votes) }}
+// A sorter is room to sort one block's votes. Many blocks may be waiting for the kernel, and need none.
+type sorter struct{ sorted, spare []source }
+
+var (
+	idleVotes   = sync.Pool{New: func() any { return new(Votes) }}
+	idleSorters = sync.Pool{New: func() any { return new(sorter) }}
+)
+
+// resized returns a list of some length, in the same memory unless that is too small or far too large. Blocks differ in size.
+func resized[T any](list []T, length int) []T {
+	const alwaysKept = 1 << 14
+	if length > cap(list) || cap(list) > max(4*length, alwaysKept) {
+		return make([]T, length, length+length/4)
+	}
+	return list[:length]
+}
 
 // ReadVotes gathers those of a block's batches, which must not change until the votes are released.
 func ReadVotes(batches []record.Verified) *Votes {
+	vs, s := idleVotes.Get().(*Votes), idleSorters.Get().(*sorter)
+	defer idleSorters.Put(s)
+	s.list(batches)
+	s.sort()
+	for row, source := range s.sorted {
+		s.spare[source.row] = source
+		s.spare[source.row].row = uint32(row)
+	}
+	vs.batches, vs.rows = batches, resized(vs.rows, len(s.sorted))
+	for _, source := range s.spare { // To write all over memory is quicker than to read all over it.
+		vs.fill(&vs.rows[source.row], source)
+	}
+	return vs
+}
+
+func (r *sorter) list(batches []record.Verified) {
 	all := 0
 	for _, b := range batches {
 		all += len(b.Reveals) + len(b.Commits) + len(b.Excuses)
 	}
-	vs := idleVotes.Get().(*Votes)
-	if all > cap(vs.rows) {
-		room := all + all/2 // Blocks differ in size.
-		vs.rows, vs.sorted, vs.spare = make([]vote, room), make([]source, room), make([]source, room)
-	}
-	vs.batches, vs.rows, vs.sorted, vs.spare = batches, vs.rows[:all], vs.sorted[:0], vs.spare[:all]
+	r.sorted, r.spare = resized(r.sorted, all)[:0], resized(r.spare, all)
 	for n, b := range batches {
 		for i := range b.Reveals {
-			vs.sorted = append(vs.sorted, source{b.Reveals[i].Hearing, uint32(n), uint32(i), uint32(len(vs.sorted)), revealing})
+			r.sorted = append(r.sorted, source{b.Reveals[i].Hearing, uint32(n), uint32(i), uint32(len(r.sorted)), revealing})
 		}
 		for i := range b.Commits {
-			vs.sorted = append(vs.sorted, source{b.Commits[i].Hearing, uint32(n), uint32(i), uint32(len(vs.sorted)), committing})
+			r.sorted = append(r.sorted, source{b.Commits[i].Hearing, uint32(n), uint32(i), uint32(len(r.sorted)), committing})
 		}
 		for i := range b.Excuses {
-			vs.sorted = append(vs.sorted, source{b.Excuses[i].Hearing, uint32(n), uint32(i), uint32(len(vs.sorted)), excusing})
+			r.sorted = append(r.sorted, source{b.Excuses[i].Hearing, uint32(n), uint32(i), uint32(len(r.sorted)), excusing})
 		}
 	}
-	vs.sort()
-	for row, s := range vs.sorted {
-		vs.spare[s.row] = s
-		vs.spare[s.row].row = uint32(row)
-	}
-	for _, s := range vs.spare { // To write all over memory is quicker than to read all over it.
-		vs.fill(&vs.rows[s.row], s)
-	}
-	return vs
 }
 
 // Release lets the votes' memory serve another block. They must not be used again.
@@ -98,29 +113,29 @@ func (vs *Votes) Release() {
 }
 
 // sort is a radix sort, which keeps the votes of one hearing in their order. It skips the bytes in which no two hearings differ.
-func (vs *Votes) sort() {
+func (r *sorter) sort() {
 	var differing record.HearingID
-	for _, s := range vs.sorted {
-		differing |= s.hearing ^ vs.sorted[0].hearing
+	for _, s := range r.sorted {
+		differing |= s.hearing ^ r.sorted[0].hearing
 	}
 	for shift := 0; differing>>shift != 0; shift += 8 {
 		if byte(differing>>shift) == 0 {
 			continue
 		}
 		var next [256]int
-		for _, s := range vs.sorted {
+		for _, s := range r.sorted {
 			next[byte(s.hearing>>shift)]++
 		}
 		before := 0
 		for digit, n := range next {
 			next[digit], before = before, before+n
 		}
-		for _, s := range vs.sorted {
+		for _, s := range r.sorted {
 			digit := byte(s.hearing >> shift)
-			vs.spare[next[digit]] = s
+			r.spare[next[digit]] = s
 			next[digit]++
 		}
-		vs.sorted, vs.spare = vs.spare, vs.sorted
+		r.sorted, r.spare = r.spare, r.sorted
 	}
 }
 

@@ -74,6 +74,15 @@ func (k *Kernel) save(h *Hearing) savedHearing {
 	return saved
 }
 
+// appendTo appends its encoding, and may run beside the kernel. room saves an allocation.
+func (saved *savedHearing) appendTo(to []byte, room *certificate.Question) []byte {
+	asker := saved.State.Origin.Asker
+	*room, saved.State.Origin.Asker = asAsked(asker), room
+	to = record.AppendEncoded(to, saved)
+	saved.State.Origin.Asker = asker
+	return to
+}
+
 // restore is the inverse of [Kernel.save]. The hearing has yet to enter memory.
 func (saved *savedHearing) restore(idle slabs) *Hearing {
 	h, rows := &Hearing{is: saved.State, seating: seating{hush: saved.Hush, extras: saved.Extras}}, bytes.NewBuffer(saved.Rows)

@@ -145,7 +145,7 @@ func (k *Kernel) shelve(h *Hearing) {
 		h.is.Record.Seats, h.steps = h.is.Record.Seats[:n], h.steps[:n]
 		delete(h.extras, n)
 	}
-	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(new(k.save(h))))
+	k.host.Shelf.Put(hearingKey(h.ID()), new(k.save(h)).appendTo(nil, new(certificate.Question)))
 }
 
 // tickets returns those of a hearing's questions, and the [stay.Ticket] of each.

@@ -51,7 +51,8 @@ func (k *Kernel) Freeze() iter.Seq[[]byte] {
 			rest.Record = certificate.Question{}
 			return records.Append(record.AppendEncoded(to, &rest), &(*q).Record)
 		}
-		_ = yield(record.Encode(&first)) && record.AppendEach(byID, appendQuestion, yield) && record.EncodeEach(hearings, yield)
+		appendHearing := func(to []byte, h **savedHearing) []byte { return (*h).appendTo(to, &rest.Record) }
+		_ = yield(record.Encode(&first)) && record.AppendEach(byID, appendQuestion, yield) && record.AppendEach(hearings, appendHearing, yield)
 	}
 }
 

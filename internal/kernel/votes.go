@@ -85,7 +85,9 @@ func (k *Kernel) commitMore(h *Hearing, i int, v *vote, c *record.Commit) {
 	}
 	h.setExtra(i, more)
 	k.takeHint(h, i, c.Hint)
-	k.host.Books.PayBytes(h.client(), v.from, c.Excess())
+	if excess := c.Excess(); excess > 0 {
+		k.host.Books.PayBytes(h.client(), v.from, excess)
+	}
 }
 
 // mayReveal reports whether a seat's commitment was closed before some height, and has yet to be opened.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -76,11 +77,16 @@ func (q *callQueue) push(h *kernel.Hearing) {
 	}
 }
 
-func (q *callQueue) pop() (id record.HearingID) {
-	list := &q.Begun
-	if len(*list) == 0 {
-		list = &q.Fresh
+// first returns the list that is served next.
+func (q *callQueue) first() *[]record.HearingID {
+	if len(q.Begun) > 0 {
+		return &q.Begun
 	}
+	return &q.Fresh
+}
+
+func (q *callQueue) pop() (id record.HearingID) {
+	list := q.first()
 	id, *list = (*list)[0], (*list)[1:]
 	if len(*list) == 0 {
 		*list = nil
@@ -159,6 +165,9 @@ func (s *Steering) callWaiting() {
 func (s *Steering) callFor(payer string, level int) {
 	b, q := &s.is.Budget, &s.lane(payer).Calls
 	for b.Credit > 0 && q.Ahead < level && q.len() > 0 {
+		if next := *q.first(); len(next)%prefetch.Group == 0 {
+			s.prefetch(s.find(next[:prefetch.Group]))
+		}
 		h := s.k.Hearing(q.pop())
 		if h == nil {
 			continue

@@ -63,8 +63,8 @@ func (f *filter) meets(other *filter) bool {
 type alarm struct {
 	at      Clock
 	awaits  uint64
-	hearing *kernel.Hearing
-	plan    *plan
+	hearing record.HearingID
+	slot    int
 }
 
 // plans holds one for each hearing in memory that has its draw.
@@ -85,8 +85,10 @@ func (ps *plans) of(h *kernel.Hearing) *plan {
 	for h.Slot() >= len(ps.pages)*plansInAPage {
 		ps.pages = append(ps.pages, new([plansInAPage]plan))
 	}
-	return &ps.pages[h.Slot()/plansInAPage][h.Slot()%plansInAPage]
+	return ps.at(h.Slot())
 }
+
+func (ps *plans) at(slot int) *plan { return &ps.pages[slot/plansInAPage][slot%plansInAPage] }
 
 // prefetch fetches the plans of a group of hearings, and their alarms.
 func (ps *plans) prefetch(hearings []*kernel.Hearing) {
@@ -103,7 +105,7 @@ func (ps *plans) prefetch(hearings []*kernel.Hearing) {
 // keep sets a plan's alarm.
 func (ps *plans) keep(h *kernel.Hearing, p *plan) {
 	if p.alarm == 0 {
-		ps.alarms = append(ps.alarms, alarm{hearing: h, plan: p})
+		ps.alarms = append(ps.alarms, alarm{hearing: h.ID(), slot: h.Slot()})
 		p.alarm = len(ps.alarms)
 	}
 	a := &ps.alarms[p.alarm-1]
@@ -117,7 +119,7 @@ func (ps *plans) keep(h *kernel.Hearing, p *plan) {
 func (ps *plans) drop(p *plan) {
 	if p.alarm > 0 {
 		last := ps.alarms[len(ps.alarms)-1]
-		ps.alarms[p.alarm-1], last.plan.alarm = last, p.alarm
+		ps.alarms[p.alarm-1], ps.at(last.slot).alarm = last, p.alarm
 		ps.alarms = ps.alarms[:len(ps.alarms)-1]
 	}
 	*p = plan{}
@@ -127,7 +129,7 @@ func (ps *plans) drop(p *plan) {
 func (ps *plans) freeze() func() map[record.HearingID]plan {
 	hearings, copies := make([]record.HearingID, len(ps.alarms)), make([]plan, len(ps.alarms))
 	for i, a := range ps.alarms {
-		hearings[i], copies[i] = a.hearing.ID(), *a.plan
+		hearings[i], copies[i] = a.hearing, *ps.at(a.slot)
 	}
 	return func() map[record.HearingID]plan {
 		frozen := make(map[record.HearingID]plan, len(copies))

@@ -24,7 +24,6 @@
 package steering
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"maps"
@@ -54,7 +53,8 @@ type Steering struct {
 	latestTrend *kernel.Trend
 	waiting     []*kernel.Question
 	lean        map[string]int
-	looks       []look
+	looks       []*kernel.Hearing
+	numbers     []record.HearingID
 }
 
 type state struct {
@@ -105,7 +105,7 @@ func (s *Steering) Change(settings Settings, newKeys []record.Validator) {
 		s.is.Validators[v] = newcomer
 	}
 	for i, a := range s.plans.alarms {
-		a.plan.Alarm, s.plans.alarms[i].at = 0, 0
+		s.plans.at(a.slot).Alarm, s.plans.alarms[i].at = 0, 0
 	}
 	s.drawLast()
 }
@@ -116,14 +116,7 @@ func (s *Steering) Steer() {
 	leavers := s.callRoll()
 	s.noteHindered()
 	s.resume()
-	for group := range slices.Chunk(s.due(&leavers), prefetch.Group) {
-		hearings := make([]*kernel.Hearing, 0, prefetch.Group)
-		for _, due := range group {
-			hearings = append(hearings, due.hearing)
-		}
-		s.steerGroup(hearings)
-	}
-	clear(s.looks)
+	s.steerAll(s.due(&leavers))
 	s.steerTouched()
 	s.callWaiting()
 	s.steerTouched()
@@ -142,43 +135,52 @@ func (s *Steering) Steer() {
 
 func (s *Steering) steerTouched() {
 	for hearings := s.k.Touched(); len(hearings) > 0; hearings = s.k.Touched() {
-		for group := range slices.Chunk(hearings, prefetch.Group) {
-			s.steerGroup(group)
+		s.steerAll(hearings)
+	}
+}
+
+func (s *Steering) steerAll(hearings []*kernel.Hearing) {
+	for group := range slices.Chunk(hearings, prefetch.Group) {
+		s.prefetch(group)
+		for _, h := range group {
+			s.steer(h)
 		}
 	}
 }
 
-func (s *Steering) steerGroup(hearings []*kernel.Hearing) {
-	kernel.Prefetch(hearings)
-	s.plans.prefetch(hearings)
-	for _, h := range hearings {
-		s.steer(h)
-	}
+func (s *Steering) prefetch(group []*kernel.Hearing) {
+	kernel.Prefetch(group)
+	s.plans.prefetch(group)
 }
 
-// A look is a hearing that is due, with its number at hand for sorting.
-type look struct {
-	id      record.HearingID
-	hearing *kernel.Hearing
+// find returns those of some hearings that are in memory. The list is good until the next call.
+func (s *Steering) find(numbers []record.HearingID) []*kernel.Hearing {
+	s.looks = s.looks[:0]
+	for _, id := range numbers {
+		if h := s.k.Hearing(id); h != nil {
+			s.looks = append(s.looks, h)
+		}
+	}
+	return s.looks
 }
 
 // due returns, oldest first, the hearings that have had news, whose alarms have come, or that wait for a validator who has just left.
-func (s *Steering) due(leavers *filter) []look {
-	looks, leaving := s.looks[:0], leavers.bits()
+func (s *Steering) due(leavers *filter) []*kernel.Hearing {
+	due, leaving := s.numbers[:0], leavers.bits()
 	for _, h := range s.k.Touched() {
 		if h.Drawn() {
-			looks = append(looks, look{h.ID(), h})
+			due = append(due, h.ID())
 		}
 	}
 	for _, a := range s.plans.alarms {
-		isDeserted := a.awaits&leaving != 0 && a.plan.seated.meets(leavers) && s.seatsLeaver(a.hearing)
+		isDeserted := a.awaits&leaving != 0 && s.plans.at(a.slot).seated.meets(leavers) && s.seatsLeaver(s.k.Hearing(a.hearing))
 		if a.at <= s.now.Clock || isDeserted {
-			looks = append(looks, look{a.hearing.ID(), a.hearing})
+			due = append(due, a.hearing)
 		}
 	}
-	slices.SortFunc(looks, func(a, b look) int { return cmp.Compare(a.id, b.id) })
-	s.looks = slices.Compact(looks)
-	return s.looks
+	slices.Sort(due)
+	s.numbers = slices.Compact(due)
+	return s.find(s.numbers)
 }
 
 func (s *Steering) seatsLeaver(h *kernel.Hearing) bool {
