@@ -14,6 +14,7 @@ To seal an accepted answer is not enough. A liar could show that seal after the 
 | **a sealed tree of the last 131,072, and a look on the log for the others** | 3 to 6 µs a question, off the hall's goroutine | Chosen |
 
 Only the last was built. Its cost is from three profiles of the joiners' log at 400: 6.1, 3.0 and 4.0 µs, of about 125. The floor is two encodings and hashes of an entry, about 1.5 µs. The rest is branches, about nine a question.
+On 400 real validators at the peak it was dearer: 0.023 and 0.030 core on two nodes, or 2% of each, which is 9 to 12 µs a question. Serving HTTP took 0.03 to 0.04 core there, with the SDK's defaults.
 
 **News is shown by a challenge.** A reader gives 16 random bytes, and its node puts one digest for up to 32 readers beside the nonce that it sent anyway. The seal of that block covers the digest.
 A wait sends its challenge at the start, so the proof follows the acceptance by one seal. That is no later than the second nonce which it replaces.
