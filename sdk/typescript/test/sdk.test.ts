@@ -409,8 +409,12 @@ test("a load with bad rows makes none, and names them all", async () => {
   assert.deepEqual(await inForce("load-"), []);
 });
 
-test("a load that fails part way says what was made", async (t) => {
-  t.mock.method(hall, "checkPolicies", async () => new Map()); // The id is taken after the check.
+test("a load that fails part way says what was made", async () => {
+  // The id is taken after the check.
+  const hall = new Tallyhall({
+    ...config,
+    fetch: async (url, init) => (String(url).endsWith("/checks") ? Response.json({ refused: [] }) : fetch(url, init)),
+  });
   await insure("part-4000");
   const { message, load }: RefusedError = await hall.create("generous", book("part-")).catch((error) => error);
   assert.match(message, /contracts\[4000\].id/);
