@@ -246,6 +246,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     const contract = await insure("lived", {}, "port_closure");
     await hall.watch(contract, { every: "1h" });
     assert.equal((await all(hall.watches())).length, 1);
+    assert.equal((await hall.sites(contract))[0]?.rate, 250);
     await hall.unwatch(contract);
     await hall.amend(contract, "raise", { params: { payout: 120 } });
     await hall.cancel(contract, "cancel");
@@ -408,8 +409,12 @@ test("a load with bad rows makes none, and names them all", async () => {
   assert.deepEqual(await inForce("load-"), []);
 });
 
-test("a load that fails part way says what was made", async (t) => {
-  t.mock.method(hall, "checkPolicies", async () => new Map()); // The id is taken after the check.
+test("a load that fails part way says what was made", async () => {
+  // The id is taken after the check.
+  const hall = new Tallyhall({
+    ...config,
+    fetch: async (url, init) => (String(url).endsWith("/checks") ? Response.json({ refused: [] }) : fetch(url, init)),
+  });
   await insure("part-4000");
   const { message, load }: RefusedError = await hall.create("generous", book("part-")).catch((error) => error);
   assert.match(message, /contracts\[4000\].id/);
