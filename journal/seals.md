@@ -36,7 +36,7 @@ validators fail at one height, that cannot be their doing, and the node stops.
 **Heights are sealed in order.** Honest validators sign in order anyway, and it means that a sealed result never
 precedes an unsealed one on its contract.
 
-**Since then,** the key is [generated jointly](founding.md) and [reshared](resharing.md).
+**Since then,** the key is [generated jointly](founding.md) and [reshared](resharing.md), and a proposer [brings the seal](short-blocks.md) when it can.
 
 **Weak.** A seal needs over half of all validators, so if a third withhold their shares, seals stop
 when a further sixth is down, though the log could go on.

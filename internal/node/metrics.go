@@ -23,12 +23,12 @@ import (
 type metrics struct {
 	handler http.Handler
 
-	applySeconds, appendSeconds          prometheus.Histogram
-	batches, skipped, seals, falseShares prometheus.Counter
-	final, undetermined                  prometheus.Counter
-	answerSeconds, waitSeconds           prometheus.Histogram
-	questionTokens                       prometheus.Histogram
-	checkpointBytes                      prometheus.Gauge
+	applySeconds, appendSeconds                        prometheus.Histogram
+	batches, skipped, seals, broughtSeals, falseShares prometheus.Counter
+	final, undetermined                                prometheus.Counter
+	answerSeconds, waitSeconds                         prometheus.Histogram
+	questionTokens                                     prometheus.Histogram
+	checkpointBytes                                    prometheus.Gauge
 
 	syncSeconds, storeSeconds, intervalSeconds, blockBytes    prometheus.Histogram
 	gatherSeconds                                             prometheus.Histogram
@@ -138,6 +138,7 @@ func newMetrics(n *node) *metrics {
 		skipped:      counter("skipped_entries_total", "Entries that were malformed, forged or stale."),
 		scrubs:       counter("scrubs_total", "Times that all the data on disk has been read and found sound."),
 		seals:        counter("seals_total", "Heights sealed."),
+		broughtSeals: counter("brought_seals_total", "Seals that proposers had combined for the others."),
 		falseShares:  counter("false_shares_total", "Times that a validator was blamed for a seal share."),
 		final:        counter("final_total", "Questions that ended final."),
 		undetermined: counter("undetermined_total", "Questions that ended undetermined."),
@@ -169,6 +170,9 @@ func (m *metrics) applied(block *replica.Block, applied replica.Applied, took ti
 	m.batches.Add(float64(len(block.Batches)))
 	m.skipped.Add(float64(block.Skipped))
 	m.seals.Add(float64(len(applied.Block.Seals)))
+	for _, batch := range block.Batches {
+		m.broughtSeals.Add(float64(len(batch.Seals)))
+	}
 	m.falseShares.Add(float64(len(applied.Block.BadShares)))
 	for _, notice := range applied.Effects.Notices {
 		if q := notice.Question; notice.Kind == kernel.Accepted {

@@ -25,6 +25,7 @@ func (n *node) gather(ctx context.Context, height uint64) {
 	deadline, _ := ctx.Deadline()
 	switch allowed := deadline.Sub(began); {
 	case n.working.Load() == nil: // It does not know whom to expect.
+		return
 	case slower*n.metrics.laps.applying() < allowed:
 		n.replica.AwaitResponses(ctx, height-1, n.home.Settings.Self)
 	default: // Those to the block before were sent in time, and may only be waiting to be read.
@@ -33,6 +34,7 @@ func (n *node) gather(ctx context.Context, height uint64) {
 		n.replica.AwaitResponses(briefly, max(height, 2)-2, n.home.Settings.Self)
 	}
 	n.metrics.gatherSeconds.Observe(time.Since(began).Seconds())
+	n.outbox.Bring(n.replica.Forerunner.Take())
 }
 
 func (n *node) onBlockMade() {

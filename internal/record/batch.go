@@ -26,6 +26,7 @@ type Records struct {
 	Shares   []Share
 	Nonces   []Nonce
 	Spent    []Spent
+	Seals    []Share // whole, as a proposer has combined them from the shares in its block
 
 	// These are for its readers, and the hall ignores them.
 	Challenges []Digest     // each a [ChallengesDigest], to be sealed
@@ -45,7 +46,7 @@ type Nonce [12]byte
 // Len counts the records.
 func (r *Records) Len() int {
 	return len(r.Requests) + len(r.Commits) + len(r.Reveals) + len(r.Excuses) + len(r.Health) + len(r.Shares) + len(r.Nonces) + len(r.Spent) +
-		len(r.Challenges) + len(r.Looks)
+		len(r.Challenges) + len(r.Looks) + len(r.Seals)
 }
 
 // Add appends more to r.
@@ -58,6 +59,7 @@ func (r *Records) Add(more Records) {
 	r.Shares = append(r.Shares, more.Shares...)
 	r.Nonces = append(r.Nonces, more.Nonces...)
 	r.Spent = append(r.Spent, more.Spent...)
+	r.Seals = append(r.Seals, more.Seals...)
 	r.Challenges = append(r.Challenges, more.Challenges...)
 	r.Looks = append(r.Looks, more.Looks...)
 }

@@ -13,7 +13,7 @@ import (
 // Numbers are varints. Lists and texts start with their length. A hearing, a time
 // or a share's height is given as a step from the one before, so records in order
 // pack best. Commitments and reveals are listed bare, and then come those that say more.
-// What a validator has spent has no flag: it is there if any bytes are left.
+// What a validator has spent has no flag: it is there if any bytes are left. So, after that, are seals.
 const (
 	hasRequests = 1 << iota
 	hasHealth
@@ -98,16 +98,21 @@ func (b *Batch) pack(data []byte) []byte {
 		p.gaps(r.Gaps)
 		p.texts(r.Articles)
 	})
-	flags |= packList(p, hasShares, b.Shares, func(r *Share) {
+	packShare := func(r *Share) {
 		packStep(p, &share, r.Height)
 		p.bytes(r.Signature)
-	})
+	}
+	flags |= packList(p, hasShares, b.Shares, packShare)
 	flags |= p.nonces(&b.Records)
 	packList(p, 0, b.Spent, func(r *Spent) {
 		p.text(r.App)
 		p.number(uint64(r.Since))
 		p.tokens(r.Tokens)
 	})
+	if len(b.Spent) == 0 && len(b.Seals) > 0 {
+		p.number(0)
+	}
+	packList(p, 0, b.Seals, packShare)
 	if b.Hello {
 		flags |= isHello
 	}

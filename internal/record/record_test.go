@@ -40,12 +40,13 @@ func fullBatch() *Batch {
 		Shares:  []Share{{Height: 6, Signature: []byte("share")}},
 		Nonces:  []Nonce{{5}},
 		Spent:   []Spent{{App: "insurer", Since: time.Hour, Tokens: Tokens{Input: 1 << 40, Output: 7}}},
+		Seals:   []Share{{Height: 3, Signature: []byte("whole")}},
 	}}
 }
 
 func TestOnlyTheSendersOwnBytesOpen(t *testing.T) {
 	entry := fullBatch().Sign(network, signers[1])
-	if got, err := Open(entry, network, keys); err != nil || !bytes.Equal(Encode(got.Batch), Encode(fullBatch())) || got.Len() != 8 {
+	if got, err := Open(entry, network, keys); err != nil || !bytes.Equal(Encode(got.Batch), Encode(fullBatch())) || got.Len() != 9 {
 		t.Fatalf("got %+v, %v", got.Batch, err)
 	}
 	for name, err := range map[string]error{

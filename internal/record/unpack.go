@@ -117,9 +117,8 @@ func unpack(data []byte) *Batch {
 		r.Hearing, r.Trouble = unpackStep(u, &excuse), Trouble(u.byte())
 		r.Gaps, r.Articles = u.gaps(), u.addresses()
 	})
-	b.Shares = unpackList(u, flags&hasShares != 0, 2, func(r *Share) {
-		r.Height, r.Signature = unpackStep(u, &height), u.bytes()
-	})
+	unpackShare := func(r *Share) { r.Height, r.Signature = unpackStep(u, &height), u.bytes() }
+	b.Shares = unpackList(u, flags&hasShares != 0, 2, unpackShare)
 	b.Nonces = unpackList(u, flags&hasNonces != 0, len(Nonce{}), func(r *Nonce) { u.fixed(r[:]) })
 	b.Challenges = unpackList(u, flags&hasNonces != 0, len(Digest{}), func(r *Digest) { u.fixed(r[:]) })
 	b.Looks = unpackList(u, flags&hasNonces != 0, len(QuestionID{}), func(r *QuestionID) { u.fixed(r[:]) })
@@ -127,7 +126,11 @@ func unpack(data []byte) *Batch {
 	b.Spent = unpackList(u, hasSpent, 4, func(r *Spent) {
 		*r = Spent{App: u.text(), Since: time.Duration(min(u.number(), math.MaxInt64)), Tokens: u.tokens()}
 	})
-	if u.failed || len(u.rest) > 0 || hasSpent && b.Spent == nil {
+	hasSeals := len(u.rest) > 0
+	b.Seals = unpackList(u, hasSeals, 2, unpackShare)
+	u.require(hasSeals == (b.Seals != nil))
+	u.require(hasSeals || hasSpent == (b.Spent != nil))
+	if u.failed || len(u.rest) > 0 {
 		return nil
 	}
 	return b

@@ -41,6 +41,7 @@ type Collector struct {
 	key     bls.G2Affine
 	group   *holders
 	state   collected
+	brought []record.Share // by this block
 }
 
 // collected is all that a collector remembers.
@@ -93,21 +94,35 @@ func (c *Collector) Add(from record.Validator, share record.Share) {
 		return cmp.Compare(w.Height, height)
 	})
 	_, blamed := c.state.Blamed[from]
-	if !awaited || blamed || !c.group.Holds(from) || slices.Contains(c.state.Waiting[i].Signers, from) {
+	if awaited && !blamed && c.group.Holds(from) {
+		c.state.Waiting[i].add(from, share)
+	}
+}
+
+// Bring takes what a block's proposer says that the shares come to. A true seal spares combining
+// and examining them, but counts no sooner than they make a majority. A false one is ignored.
+func (c *Collector) Bring(seals []record.Share) { c.brought = seals }
+
+func (w *waiting) add(from record.Validator, share record.Share) {
+	if slices.Contains(w.Signers, from) {
 		return
 	}
-	var signature Signature // one of the wrong length stays zero, which is no point
+	w.Signers, w.Shares = append(w.Signers, from), append(w.Shares, signatureIn(share))
+}
+
+// signatureIn returns zero, which is no point, for one of the wrong length.
+func signatureIn(share record.Share) (signature Signature) {
 	if len(share.Signature) == len(signature) {
 		signature = Signature(share.Signature)
 	}
-	w := c.state.Waiting[i]
-	w.Signers, w.Shares = append(w.Signers, from), append(w.Shares, signature)
+	return signature
 }
 
 // Combine ends a block. It returns the seals that are now complete, lowest
 // first, and the validators whose shares proved false. Known seals are
-// taken on trust, and must be those that the first majorities of shares make.
+// taken on trust, and must be those that it would find with nobody to blame.
 func (c *Collector) Combine(block uint64, known ...Seal) (seals []Seal, blamed []record.Validator, err error) {
+	defer c.Bring(nil)
 	maps.DeleteFunc(c.state.Blamed, func(_ record.Validator, until uint64) bool { return until <= block })
 	for len(c.state.Waiting) > 0 {
 		w, group := c.state.Waiting[0], c.group
@@ -141,16 +156,27 @@ func (c *Collector) Combine(block uint64, known ...Seal) (seals []Seal, blamed [
 	return seals, blamed, nil
 }
 
-// trySeal combines the first majority of shares.
+// trySeal takes the seal that was brought, or else combines the first majority of shares.
 func (c *Collector) trySeal(w *waiting, group *holders) (_ Signature, ok bool) {
-	shares := make([]bls.G1Affine, Threshold(group.size))
-	for i := range shares {
-		if shares[i], ok = decompress(w.Shares[i]); !ok {
-			return Signature{}, false
+	signed := message(c.network, w.Height, w.Root)
+	if i := slices.IndexFunc(c.brought, func(s record.Share) bool { return s.Height == w.Height }); i >= 0 {
+		if signature, ok := decompress(signatureIn(c.brought[i])); ok && signs(&signature, &signed, &c.key) {
+			return signature.Bytes(), true
 		}
 	}
-	signature, signed := interpolate(w.Signers[:len(shares)], shares), message(c.network, w.Height, w.Root)
-	return signature.Bytes(), signs(&signature, &signed, &c.key)
+	signature, ok := w.combine(Threshold(group.size))
+	return signature.Bytes(), ok && signs(&signature, &signed, &c.key)
+}
+
+// combine interpolates the first so many shares, if they are points.
+func (w *waiting) combine(count int) (_ bls.G1Affine, ok bool) {
+	shares := make([]bls.G1Affine, count)
+	for i := range shares {
+		if shares[i], ok = decompress(w.Shares[i]); !ok {
+			return bls.G1Affine{}, false
+		}
+	}
+	return interpolate(w.Signers[:count], shares), true
 }
 
 // examine returns all who sent a false share of this height.

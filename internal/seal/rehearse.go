@@ -10,9 +10,9 @@ import (
 // Rehearse returns the seals that the next block would complete with these
 // shares, and changes nothing. It stops at the first that fails: the block may
 // never come, and the search for a false share is too dear to risk.
-func (c *Collector) Rehearse(shares iter.Seq2[record.Validator, record.Share]) (seals []Seal) {
+func (c *Collector) Rehearse(shares iter.Seq2[record.Validator, record.Share], brought ...record.Share) (seals []Seal) {
 	double := *c
-	double.state.Waiting = nil
+	double.state.Waiting, double.brought = nil, brought
 	for _, w := range c.state.Waiting {
 		double.state.Waiting = append(double.state.Waiting,
 			&waiting{Height: w.Height, Root: w.Root, Signers: slices.Clone(w.Signers), Shares: slices.Clone(w.Shares)})
@@ -24,7 +24,7 @@ func (c *Collector) Rehearse(shares iter.Seq2[record.Validator, record.Share]) (
 		if len(w.Signers) < Threshold(c.group.size) {
 			break
 		}
-		signature, ok := c.trySeal(w, c.group)
+		signature, ok := double.trySeal(w, c.group)
 		if !ok {
 			break
 		}

@@ -16,7 +16,7 @@ So an appeal is taken if, by that clock, over a third of the validators are hone
 
 Such a rule could let a liar halt the log, with demands that no proposer can meet. Three things prevent that.
 
-- A validator passes each demand on ahead of its own vote, so a liar cannot show one to some voters and hide it from the proposer.
+- A validator passes each demand on as it votes, so a liar cannot show one to some voters and hide it from the proposer. Since votes go [by a teller](../short-blocks.md) they can outrun a late one, which costs a round.
 - A member may demand only its share of 3 MiB, and at most 16 KiB, at a height, and each entry counts a KiB more than its length. So all fit in a block. One that signs more is owed nothing at that height, and the demand that shows it is flooded too.
 - Nobody judges what a demanded entry says, since nodes that have applied different blocks could differ on that.
 

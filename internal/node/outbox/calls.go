@@ -1,6 +1,10 @@
 package outbox
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
 
 // A proposer that does not wait for responses takes whatever has reached it when the block before is
 // decided. So the best time to send is as late as will still do, while that block is being voted on.
@@ -34,4 +38,12 @@ func (o *Outbox) call(hurry bool) {
 		o.due = time.Now()
 	}
 	o.nudge()
+}
+
+// Bring appends seals before it returns, for the block that this node is about to make.
+func (o *Outbox) Bring(seals []record.Share) {
+	o.mu.Lock()
+	batch := &record.Batch{From: o.Self, Height: o.height, Records: record.Records{Seals: seals}}
+	o.mu.Unlock()
+	o.send(batch)
 }

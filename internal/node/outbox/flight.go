@@ -173,6 +173,7 @@ func halve(all record.Records) (first, rest record.Records) {
 	first.Challenges, rest.Challenges = cut(all.Challenges, &room)
 	first.Looks, rest.Looks = cut(all.Looks, &room)
 	first.Nonces, rest.Nonces = cut(all.Nonces, &room)
+	first.Seals, rest.Seals = cut(all.Seals, &room)
 	first.Spent, rest.Spent = cut(all.Spent, &room)
 	first.Requests, rest.Requests = cut(all.Requests, &room)
 	return first, rest

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/outbox"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
 // recentEntries is how many entries are remembered between passing
@@ -33,6 +34,9 @@ const (
 // needs nothing of the hall, so it can use every core and run blocks ahead.
 // What it remembers saves time, and never changes an answer.
 type Inspector struct {
+	// Forerunner is given the shares that pass [Inspector.Check].
+	Forerunner seal.Forerunner
+
 	network   record.Network
 	ahead     atomic.Pointer[Epoch]          // that of the last block inspected
 	signedFor atomic.Pointer[record.Network] // likewise
@@ -114,6 +118,9 @@ func (in *Inspector) Check(entry []byte) error {
 	batch, err := record.Open(entry, signedFor, e.keys)
 	if err == nil {
 		in.responses.onOffer(batch.Batch)
+		for _, share := range e.sharesIn(batch) {
+			in.Forerunner.Offered(batch.From, share)
+		}
 		in.passed.Add(signature(entry), pass{sha256.Sum256(entry), e, signedFor})
 	}
 	return err
@@ -161,6 +168,7 @@ func (in *Inspector) Inspect(raw order.Block) (b *Block) {
 	}
 	in.signedFor.Store(new(b.SignedFor))
 	in.responses.onBlock(b)
+	in.Forerunner.Follow(b.Height, e.Size(), b.shares)
 	return b
 }
 

@@ -89,11 +89,21 @@ func (b *Block) shares(yield func(record.Validator, record.Share) bool) {
 	}
 }
 
+// brought returns the seals that the block's proposer has combined. Only it may make nodes check one.
+func (b *Block) brought() (seals []record.Share) {
+	for _, batch := range b.Batches {
+		if batch.From == b.Proposer {
+			seals = append(seals, batch.Seals...)
+		}
+	}
+	return seals
+}
+
 func (r *Replica) sealsOf(block *Block) []seal.Seal {
 	if block.stored != nil {
 		return r.storedSeals()
 	}
-	return r.collector.Rehearse(block.shares)
+	return r.collector.Rehearse(block.shares, block.brought()...)
 }
 
 func (r *Replica) lookUp(block *Block) map[record.QuestionID]store.Location {

@@ -87,3 +87,19 @@ func TestAProposerWaitsOnlyForThoseWhoWereKeepingUp(t *testing.T) {
 		t.Error("it waited for validator 3, or for itself")
 	}
 }
+
+func TestOnlyItsProposerBringsABlocksSeals(t *testing.T) {
+	for bringer := range 2 {
+		s := begin(t)
+		s.enter(s.carry(s.ask("k")))
+		shares := s.shares()[1:]
+		for _, entry := range shares {
+			s.must(s.Check(entry))
+		}
+		seals := s.entry(bringer, record.Records{Seals: s.Forerunner.Take()})
+		block := s.block(append([][]byte{s.falseShares(), seals}, shares...)...).Block
+		if examined := len(block.BadShares) > 0; len(block.Seals) == 0 || examined == (bringer == int(block.Proposer)) {
+			t.Errorf("validator %d brought seals: %d counted, and %v were blamed", bringer, len(block.Seals), block.BadShares)
+		}
+	}
+}

@@ -234,6 +234,7 @@ func (r *Replica) collect(block *Block, heard *hall.Block, written *store.Block)
 	for from, share := range block.shares {
 		r.collector.Add(from, share)
 	}
+	r.collector.Bring(block.brought())
 	seals, blamed, err := r.collector.Combine(block.Height, block.rehearsal.seals...)
 	heard.BadShares, written.Seals = blamed, map[uint64][]byte{}
 	for _, s := range seals {

@@ -1,0 +1,80 @@
+package seal
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// forerun is how far from the newest block a [Forerunner] follows heights.
+const forerun = 4
+
+// A Forerunner combines shares on their way to a proposer, so that its block can bring their seal, which
+// every node then need only check. It checks nothing: if a share is false, so is that seal, and nodes do without it.
+//
+// The zero Forerunner is ready, and safe for concurrent use.
+type Forerunner struct {
+	mu      sync.Mutex
+	needed  int
+	heights map[uint64]*waiting
+	seals   []record.Share
+}
+
+// Offered takes a share that this node may soon propose. The one that makes a majority returns once that is combined.
+func (f *Forerunner) Offered(from record.Validator, share record.Share) {
+	f.mu.Lock()
+	w := f.add(from, share)
+	f.mu.Unlock()
+	if w == nil {
+		return
+	}
+	if point, ok := w.combine(len(w.Signers)); ok {
+		signature := point.Bytes()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.seals = append(f.seals, record.Share{Height: w.Height, Signature: signature[:]})
+	}
+}
+
+// add returns a height's shares if they have just become a majority. It then takes no more of them. The caller holds mu.
+func (f *Forerunner) add(from record.Validator, share record.Share) *waiting {
+	w := f.heights[share.Height]
+	if w == nil || len(w.Signers) >= f.needed {
+		return nil
+	}
+	w.add(from, share)
+	if len(w.Signers) < f.needed {
+		return nil
+	}
+	return w
+}
+
+// Follow takes the newest block, among so many validators.
+func (f *Forerunner) Follow(block uint64, validators int, shares iter.Seq2[record.Validator, record.Share]) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.heights == nil {
+		f.heights = map[uint64]*waiting{}
+	}
+	for height := block; height < block+forerun; height++ {
+		f.heights[height] = cmp.Or(f.heights[height], &waiting{Height: height})
+	}
+	maps.DeleteFunc(f.heights, func(height uint64, _ *waiting) bool { return height+forerun < block })
+	f.seals = slices.DeleteFunc(f.seals, func(s record.Share) bool { return f.heights[s.Height] == nil })
+	f.needed = Threshold(validators)
+	for from, share := range shares {
+		f.add(from, share)
+	}
+}
+
+// Take returns the seals that are ready, once.
+func (f *Forerunner) Take() (seals []record.Share) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	seals, f.seals = f.seals, nil
+	return seals
+}
