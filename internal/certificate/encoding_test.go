@@ -38,3 +38,28 @@ func TestAHearingIsEncodedOnceAndEveryByteOfItIsSealed(t *testing.T) {
 		}
 	}
 }
+
+// A restored node shares hearings otherwise than one that has run on, and must write the same checkpoint.
+func TestASeriesHasEachHearingOnceHoweverItIsShared(t *testing.T) {
+	hearing := &Hearing{ID: 7, Seats: Seats{{Validator: 3}}}
+	write := func(hearings ...*Hearing) (encoded []byte) {
+		var series Series
+		for i, h := range hearings {
+			encoded = series.Append(encoded, &Question{Position: uint64(i), Rounds: []Round{{Hearing: h}}})
+		}
+		return encoded
+	}
+	frozen := hearing.Frozen()
+	rest := write(frozen, frozen, frozen)
+	if !bytes.Equal(rest, write(hearing, hearing.Clone(), hearing.Frozen())) || bytes.Count(rest, record.Encode(hearing)) != 1 {
+		t.Fatalf("it is written as %x", rest)
+	}
+	var series Series
+	for i := range uint64(3) {
+		q, after, err := series.Cut(rest)
+		if err != nil || q.Position != i || !reflect.DeepEqual(q.Rounds[0].Hearing, hearing) {
+			t.Fatalf("question %d came back as %+v, %v", i, q, err)
+		}
+		rest = after
+	}
+}

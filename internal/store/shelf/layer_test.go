@@ -2,8 +2,11 @@ package shelf
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestEntriesAreInTheOrderOfTheirKeys(t *testing.T) {
@@ -31,5 +34,28 @@ func BenchmarkLayer(b *testing.B) {
 	}
 	for i := 0; b.Loop(); i++ {
 		find([]*Layer{l}, keys[i%len(keys)])
+	}
+}
+
+func TestTheFilterMissesNoKeyAsTheShelfOutgrowsIt(t *testing.T) {
+	const saves = 4
+	s := open(t, vfs.NewMem())
+	key := func(i int) []byte { return binary.BigEndian.AppendUint32([]byte("aa"), uint32(i)) }
+	for save := range saves {
+		for i := range layerKeys / 2 {
+			s.Put(key(2*(i*saves+save)), []byte{1})
+		}
+		must(t, s.Save(s.Cut(uint64(1+save))))
+	}
+	passed := 0
+	for i := range saves * layerKeys / 2 {
+		if !s.mayHave(key(2 * i)) {
+			t.Fatalf("key %d is taken to be absent", 2*i)
+		} else if s.mayHave(key(2*i + 1)) {
+			passed++
+		}
+	}
+	if passed > saves*layerKeys/2/400 {
+		t.Errorf("%d absent keys reach the disk", passed)
 	}
 }
