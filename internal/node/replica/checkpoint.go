@@ -144,13 +144,18 @@ func (r *Replica) take() *draft {
 	d := &draft{due: now.Clock + allowed, encoded: make(chan struct{})}
 	d.Network, d.Height, d.cut = r.network, now.Height, r.store.Shelf.Cut(now.Height)
 	d.due += min(time.Duration(d.cut.Rows())*summingARow, mostSumming)
-	frozen := r.hall.Freeze()
-	r.stored() // for the sum of ids
-	first := record.AppendEncoded(record.Encode(&r.ids), summary{
+	first := record.Encode(summary{
 		Link: r.link, Noticed: r.noticed, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
 		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries, Register: r.register.Snapshot(),
 	})
-	go d.encode(first, frozen, !r.saving.Load())
+	latest, frozen, wanted := *r.latest.Load(), r.hall.Freeze(), !r.saving.Load()
+	if latest.ids == nil {
+		latest.ids = new(r.ids)
+	}
+	go func() {
+		<-latest.kept
+		d.encode(append(record.Encode(latest.ids), first...), frozen, wanted)
+	}()
 	return d
 }
 

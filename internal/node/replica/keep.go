@@ -17,10 +17,11 @@ type Decision struct {
 	receipts []int  // the leaf of each reply that took its request
 	draft    *draft // whose statement is under its root
 	kept     chan struct{}
+	ids      *store.IDSum // see [pending]
 }
 
 func newDecision(block *Block) *Decision {
-	d := &Decision{leaves: spareStatements.Get().(*statements), replayed: block.stored != nil, kept: make(chan struct{})}
+	d := &Decision{leaves: spareStatements.Get().(*statements), replayed: block.stored != nil, kept: make(chan struct{}), ids: new(store.IDSum)}
 	d.Block, d.leaves.block.Level.Height = block.Block, block.Height
 	return d
 }
@@ -30,6 +31,7 @@ type pending struct {
 	height uint64
 	ended  []*certificate.Question
 	kept   chan struct{}
+	ids    *store.IDSum // of all results up to these, by then; nil before the first block after a start
 }
 
 func nothingPending(height uint64) *pending {
@@ -48,6 +50,7 @@ func (r *Replica) Keep(d *Decision) (Applied, error) {
 	for i, q := range d.Effects.Ended {
 		r.ids.Add(q.ID, d.leaves.block.Level.Total.Ended-uint64(len(d.Effects.Ended)-1-i))
 	}
+	*d.ids = r.ids
 	close(d.kept)
 	if err != nil {
 		return Applied{}, err

@@ -178,7 +178,7 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 	r.applying = nil
 	block.Votes.Release()
 	block.Votes, d.Block.Votes = nil, nil
-	earlier := r.latest.Swap(&pending{block.Height, d.Effects.Ended, d.kept})
+	earlier := r.latest.Swap(&pending{block.Height, d.Effects.Ended, d.kept, d.ids})
 	r.mu.Unlock()
 
 	heard := r.Listener.Decided(block, d.Applied)
