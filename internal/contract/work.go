@@ -162,7 +162,7 @@ const (
 	nodeBytes        = 300 // of an expression
 	sourceByteBytes  = 40  // for its shapes, defaults, synonyms and words
 	termsBytes       = 24
-	caseBytes        = 128
+	caseBytes        = 192
 )
 
 // Size returns the most memory that the template holds, in bytes.

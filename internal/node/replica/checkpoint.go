@@ -124,7 +124,9 @@ const (
 // once the shelf's changes take more memory than it would.
 func (r *Replica) checkpointDue(before, now certificate.Moment) bool {
 	every := r.genesis.CheckpointEvery
-	return now.Clock/every > before.Clock/every || r.logBytes.Load()-r.last.logBytes > max(2*r.last.size, leastReplay) ||
+	followsALargeOne := 2*r.last.size > leastReplay && now.Clock < r.lastTaken+every/2
+	isTime := now.Clock/every > before.Clock/every && !followsALargeOne
+	return isTime || r.logBytes.Load()-r.last.logBytes > max(2*r.last.size, leastReplay) ||
 		r.store.Shelf.Unsaved() > max(r.last.size, leastUnsaved)
 }
 
@@ -133,7 +135,7 @@ func (r *Replica) checkpointDue(before, now certificate.Moment) bool {
 func (r *Replica) Rest() {
 	if r.due {
 		r.due, r.taken = false, r.take()
-		r.last.logBytes = r.logBytes.Load()
+		r.last.logBytes, r.lastTaken = r.logBytes.Load(), r.hall.Now().Clock
 	}
 }
 
@@ -243,7 +245,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 	r.latest.Store(nothingPending(label.Height))
 	r.ended.Store(s.Ended)
 	r.logBytes.Store(s.LogBytes)
-	r.last.logBytes = s.LogBytes
+	r.last.logBytes, r.lastTaken = s.LogBytes, r.hall.Now().Clock
 	r.taken = &draft{Checkpoint: Checkpoint{Label: label}, due: s.Due, encoded: make(chan struct{})}
 	close(r.taken.encoded)
 	return errors.Join(r.collector.Restore(s.Shares), r.lobby.restore(s.Lobby), r.register.Restore(s.Register))

@@ -70,7 +70,8 @@ type Replica struct {
 	lobby     lobby
 	applying  *Block
 	due       bool                            // a checkpoint is to be taken before the next block
-	last      struct{ logBytes, size uint64 } // of the latest checkpoint taken
+	last      struct{ logBytes, size uint64 } // of the latest checkpoint taken,
+	lastTaken certificate.Clock               // and when that was
 	taken     *draft                          // until its statement is a leaf
 	stated    *draft                          // from then until it is sealed
 }

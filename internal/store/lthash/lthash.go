@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/rand/v2"
 	"sync"
 )
 
@@ -33,11 +34,24 @@ func (s *Sum) add(member [sha256.Size]byte, invert uint64) {
 	block, _ := aes.NewCipher(member[:]) // fails only for a key of another size
 	cipher.NewCTR(block, zeros[:aes.BlockSize]).XORKeyStream(stretched[:], zeros[:])
 
-	// Four numbers are added in each word. Their top bits are left out, so that no carry crosses over.
-	// To subtract, the sum is inverted before and after: a - b = ^(^a + b).
-	const tops = 0x8000_8000_8000_8000
 	for i := 0; i < len(s); i += 8 {
-		a, b := binary.LittleEndian.Uint64(s[i:])^invert, binary.LittleEndian.Uint64(stretched[i:])
-		binary.LittleEndian.PutUint64(s[i:], (a&^tops+b&^tops)^(a^b)&tops^invert)
+		s.addWord(i, binary.LittleEndian.Uint64(stretched[i:]), invert)
 	}
+}
+
+// AddLightly is [Sum.Add] for a set whose members are all added so. It stretches by ChaCha8Rand, which takes no memory.
+func (s *Sum) AddLightly(member [sha256.Size]byte) {
+	var stretched rand.ChaCha8
+	stretched.Seed(member)
+	for i := 0; i < len(s); i += 8 {
+		s.addWord(i, stretched.Uint64(), 0)
+	}
+}
+
+// addWord adds four numbers at once. Their top bits are left out, so that no carry crosses over.
+// To subtract, the sum is inverted before and after: a - b = ^(^a + b).
+func (s *Sum) addWord(at int, b, invert uint64) {
+	const tops = 0x8000_8000_8000_8000
+	a := binary.LittleEndian.Uint64(s[at:]) ^ invert
+	binary.LittleEndian.PutUint64(s[at:], (a&^tops+b&^tops)^(a^b)&tops^invert)
 }
