@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"cel.dev/cel-go/common/types/ref"
 )
@@ -35,12 +36,13 @@ type answerBody struct {
 	room    [8]ref.Val // for the values of both objects, if they fit
 	worded  object     // as the model put it
 
-	json    string
-	packed  string // see [Template.Pack]
-	class   string // equal in answers that may be alike
-	weighed string // the packed fields that the award reads
-	stated  string // the packed fields that a vote holds: all but free text
-	facts   string // those of them that are compared exactly, and have no order
+	json     string                 // or "" in a short statement, since few of those are ever shown:
+	lateJSON atomic.Pointer[string] // it has this once it has been
+	packed   string                 // see [Template.Pack]
+	class    string                 // equal in answers that may be alike
+	weighed  string                 // the packed fields that the award reads
+	stated   string                 // the packed fields that a vote holds: all but free text
+	facts    string                 // those of them that are compared exactly, and have no order
 }
 
 // A plainSpan is the bounds of a number, a time or a duration, as [spanOf] has them.
@@ -89,7 +91,7 @@ func (a Answer) JSON() []byte {
 	if a.IsZero() {
 		return nil
 	}
-	return []byte(a.body.json)
+	return []byte(a.String())
 }
 
 // String returns JSON as a string, without copying it.
@@ -97,7 +99,20 @@ func (a Answer) String() string {
 	if a.IsZero() {
 		return ""
 	}
-	return a.body.json
+	if a.body.json != "" {
+		return a.body.json
+	}
+	if a.body.lateJSON.Load() == nil {
+		a.body.lateJSON.Store(new(string(appendJSON(make([]byte, 0, 128), &a.body.worded))))
+	}
+	return *a.body.lateJSON.Load()
+}
+
+func (a Answer) isSame(other Answer) bool {
+	if a == other {
+		return true
+	}
+	return a.body.packed == other.body.packed && a.String() == other.String()
 }
 
 // Inconclusive returns "too_early", "sources_conflict" or "nothing_reported", or "" for any other answer.
@@ -162,7 +177,9 @@ func (t *Template) LacksOnlyConditional(doc []byte) bool {
 const isMissing = "is missing"
 
 // check makes an answer of values that fit their fields.
-func (t *Template) check(given *object) (_ Answer, err error) {
+func (t *Template) check(given *object) (Answer, error) { return t.checkWith(given, true) }
+
+func (t *Template) checkWith(given *object, withJSON bool) (_ Answer, err error) {
 	body, fields := &answerBody{template: t}, len(t.rules)
 	values := slices.Grow(body.room[:0], 2*fields)[:2*fields]
 	body.checked, body.worded = object{t.answer, values[:fields]}, object{t.answer, values[fields:]}
@@ -184,7 +201,7 @@ func (t *Template) check(given *object) (_ Answer, err error) {
 			body.bounded |= 1 << i
 		}
 	}
-	body.encode()
+	body.encode(withJSON)
 	if len(body.packed) > MaxAnswer || len(body.json) > maxReply {
 		return Answer{}, tooLarge("answer", MaxAnswer)
 	}

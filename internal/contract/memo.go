@@ -9,8 +9,12 @@ import (
 // lately. It has a fixed size, and a new entry takes the place of any other in its
 // slot. So it can change how long a call takes, and nothing else.
 type memo[V any] struct {
-	longest int // input that it keeps
-	slots   [1 << 13]memoSlot[V]
+	longest int           // input that it keeps
+	slots   []memoSlot[V] // a power of two
+}
+
+func newMemo[V any](slots, longest int) *memo[V] {
+	return &memo[V]{longest, make([]memoSlot[V], slots)}
 }
 
 type memoSlot[V any] struct {
@@ -29,7 +33,7 @@ func (m *memo[V]) find(t *Template, input []byte) (slot *memoSlot[V], hash uint6
 		return nil, 0, value, false
 	}
 	hash = maphash.Bytes(memoSeed, input) + maphash.Comparable(memoSeed, t)
-	slot = &m.slots[hash%uint64(len(m.slots))]
+	slot = &m.slots[hash&uint64(len(m.slots)-1)]
 	slot.Lock()
 	defer slot.Unlock()
 	return slot, hash, slot.value, slot.hash == hash && slot.template == t && slot.input == string(input)
@@ -76,11 +80,11 @@ func (t *Template) hasSmallAnswers() bool {
 
 // Nearly all policies name the same sites, a hearing's seats give the same few statements, and its questions show the same wording.
 var (
-	awards       = &memo[int64]{longest: 63}   // by all that the award reads, if it has no closure
-	steadyStates = &memo[bool]{longest: 256}   // whether an award of nothing leaves a state as it is, by that and the params that are read
-	origins      = &memo[string]{longest: 63}  // the site of an address, by its scheme and host
-	statements   = &memo[Answer]{longest: 63}  // by their packed bytes
-	results      = &memo[Answer]{longest: 400} // by their JSON
-	wordings     = &memo[Answer]{longest: 400} // by their abridged JSON
-	rewordings   = &memo[Answer]{longest: 500} // by both
+	awards       = newMemo[int64](1<<13, 63)   // by all that the award reads, if it has no closure
+	steadyStates = newMemo[bool](1<<13, 256)   // whether an award of nothing leaves a state as it is, by that and the params that are read
+	origins      = newMemo[string](1<<13, 63)  // the site of an address, by its scheme and host
+	statements   = newMemo[Answer](1<<15, 63)  // by their packed bytes
+	results      = newMemo[Answer](1<<11, 400) // by their JSON
+	wordings     = newMemo[Answer](1<<11, 400) // by their abridged JSON
+	rewordings   = newMemo[Answer](1<<13, 500) // by both
 )

@@ -38,7 +38,7 @@ func (t *Template) Pack(a Answer) []byte {
 var scratches = sync.Pool{New: func() any { return new([1 << 10]byte) }}
 
 // encode works out an answer's texts from its values. They share one allocation.
-func (b *answerBody) encode() {
+func (b *answerBody) encode(withJSON bool) {
 	t := b.template
 	scratch := scratches.Get().(*[1 << 10]byte)
 	defer scratches.Put(scratch)
@@ -73,7 +73,10 @@ func (b *answerBody) encode() {
 	}
 	packed := len(all)
 	all = append(append(append(append(all, class...), stated...), facts...), weighed...)
-	texts := unpacker{rest: string(appendJSON(all, &b.worded))}
+	if withJSON {
+		all = appendJSON(all, &b.worded)
+	}
+	texts := unpacker{rest: string(all)}
 	b.packed = texts.take(packed)
 	b.setClass(texts.take(len(class)))
 	b.stated, b.facts, b.weighed = texts.take(len(stated)), texts.take(len(facts)), texts.take(len(weighed))
@@ -188,7 +191,8 @@ func (t *Template) unpackFields(u *unpacker, withText bool) Answer {
 	if !withText {
 		stated = []byte(start[:len(start)-len(u.rest)])
 	}
-	a, err := statements.recallSmall(t, stated, func() (Answer, error) { return t.check(worded) })
+	isShort := !withText && t.answersAreSmall && len(stated) <= statements.longest // So its JSON cannot be too long.
+	a, err := statements.recallSmall(t, stated, func() (Answer, error) { return t.checkWith(worded, !isShort) })
 	u.failed = err != nil
 	return a
 }

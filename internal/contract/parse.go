@@ -90,7 +90,7 @@ func (p *parser) surveyAward() {
 		}
 	}
 	if !p.lapsed.IsZero() && p.lapsed.Inconclusive() == "" {
-		p.lapsed.body.encode() // It was made before the award.
+		p.lapsed.body.encode(true) // It was made before the award.
 	}
 }
 

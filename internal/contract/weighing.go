@@ -176,7 +176,7 @@ func (w *weighing) awards(s ruling.Statement) ruling.Sums { return w.valued(s).S
 // valued values each different answer once.
 func (w *weighing) valued(s ruling.Statement) valued {
 	a, r := w.answer(s), w.ranking
-	i := slices.IndexFunc(r.asked, func(known valued) bool { return a == known.Answer || a.String() == known.String() })
+	i := slices.IndexFunc(r.asked, func(known valued) bool { return a.isSame(known.Answer) })
 	if i < 0 {
 		i, r.asked = len(r.asked), append(r.asked, valued{a, w.worthIn(w.period, a).Sums})
 	}

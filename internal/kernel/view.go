@@ -438,6 +438,14 @@ func (k *View) Record(id record.QuestionID) *certificate.Question {
 	return nil
 }
 
+// Look is [View.Record] for a caller that neither changes it, nor keeps it past the next block.
+func (k *View) Look(id record.QuestionID) *certificate.Question {
+	if q := k.peek(id); q != nil {
+		return &q.is.Record
+	}
+	return nil
+}
+
 // Stands says whether a question is open, and whether it has an answer.
 func (k *View) Stands(id record.QuestionID) (open, accepted bool) {
 	q := k.peek(id)

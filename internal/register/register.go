@@ -137,7 +137,7 @@ func (r *Register) enter(h *hall.Hall, id record.QuestionID) (open bool) {
 	if r.ring.has(id) {
 		return true
 	}
-	q := h.Record(id)
+	q := h.Look(id)
 	if q == nil || q.Limits.Check {
 		return false
 	}
