@@ -29,12 +29,13 @@ type answerBody struct {
 	figures      []plainSpan // one for each of the template's ranked fields
 	fewFigures   [2]plainSpan
 
-	began   Span
-	dated   bool       // it has a beginning
-	bounded fieldSet   // the fields that are an [interval]
-	checked object     // as rules and expressions see it: see rule.view
-	room    [8]ref.Val // for the values of both objects, if they fit
-	worded  object     // as the model put it
+	began        Span
+	dated        bool       // it has a beginning
+	bounded      fieldSet   // the fields that are an [interval]
+	shortWeighed uint64     // see [shortKey]
+	checked      object     // as rules and expressions see it: see rule.view
+	room         [8]ref.Val // for the values of both objects, if they fit
+	worded       object     // as the model put it
 
 	json     string                 // or "" in a short statement, since few of those are ever shown:
 	lateJSON atomic.Pointer[string] // it has this once it has been

@@ -81,7 +81,7 @@ func (b *answerBody) encode(withJSON bool) {
 	b.setClass(texts.take(len(class)))
 	b.stated, b.facts, b.weighed = texts.take(len(stated)), texts.take(len(facts)), texts.take(len(weighed))
 	b.json, b.dated = texts.rest, t.began >= 0 && b.worded.get(t.began) != nil
-	b.figures = b.fewFigures[:0]
+	b.figures, b.shortWeighed = b.fewFigures[:0], shortKey(b.weighed)
 	for _, i := range t.ranked {
 		n := spanOf(b.checked.values[i])
 		b.figures = append(b.figures, plainSpan{n.low, n.high})

@@ -131,6 +131,7 @@ type Case struct {
 	links    []string // sorted
 	subject  *Subject // if it was drafted; a copy has none
 	begun    *[]int64 // see [Case.WithBegun]
+	awarded  awarded  // under its first terms
 }
 
 // Ask checks a question's args, a JSON object. It evaluates nothing. The case keeps c,

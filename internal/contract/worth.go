@@ -2,7 +2,9 @@ package contract
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/rules/ruling"
@@ -127,7 +129,64 @@ func (c *Case) scopeOf(period int, answer *object) *scope {
 	return &scope{terms: c.cover[period].Terms, question: c, answer: answer}
 }
 
-func (c *Case) exactAward(period int, a Answer) (int64, error) {
+func (c *Case) exactAward(period int, a Answer) (award int64, err error) {
+	key := a.body.shortWeighed
+	if period > 0 || key == 0 {
+		return c.workOutAward(period, a)
+	}
+	award, known := c.awarded.find(key)
+	if !known {
+		award, err = c.workOutAward(period, a)
+	}
+	if !known && err == nil {
+		c.awarded.add(key, award)
+	}
+	return award, err
+}
+
+// awarded remembers a case's last few awards. Most of a hearing's statements differ only in what the award does not read.
+type awarded struct {
+	keys [5]atomic.Uint64 // a [shortKey], whose last byte is its award's place among sums, from 1; or 0 if that is nothing
+	sums [2]atomic.Int64  // each is set only once
+}
+
+// shortKey returns the fields that an award reads, above one spare byte; or 0 if they do not fit. Each has its length.
+func shortKey(weighed string) uint64 {
+	var key [8]byte
+	if len(weighed) < len(key) {
+		copy(key[:], weighed)
+	}
+	return binary.BigEndian.Uint64(key[:])
+}
+
+func (m *awarded) find(key uint64) (award int64, known bool) {
+	for i := range m.keys {
+		switch place := m.keys[i].Load() ^ key; {
+		case place == 0:
+			return 0, true
+		case place <= uint64(len(m.sums)):
+			return m.sums[place-1].Load(), true
+		}
+	}
+	return 0, false
+}
+
+func (m *awarded) add(key uint64, award int64) {
+	for place := 0; award != 0; place++ {
+		if place == len(m.sums) {
+			return
+		}
+		m.sums[place].CompareAndSwap(0, award)
+		if m.sums[place].Load() == award {
+			key, award = key+uint64(1+place), 0
+		}
+	}
+	for i := 0; i < len(m.keys) && key != 0; i++ {
+		key = m.keys[i].Swap(key)
+	}
+}
+
+func (c *Case) workOutAward(period int, a Answer) (int64, error) {
 	t := c.template
 	work := func() (int64, error) { return t.awardIn(c.scopeOf(period, &a.body.checked)) }
 	if t.award.readsClock || t.award.closure != nil {
