@@ -72,11 +72,11 @@ func BenchmarkAHoldersPoliciesAmongAMillion(b *testing.B) {
 	}
 	s.create("hers", fmt.Sprintf(`"holder":"%x"`, publicOf("ada")))
 	name := record.HolderName(publicOf("ada"))
-	for way, ids := range map[string]iter.Seq[string]{"all": s.books.ContractIDs(""), "index": s.books.HeldBy(publicOf("ada"), "")} {
+	for way, ids := range map[string]iter.Seq2[string, func() *accounts.Contract]{"all": s.books.Contracts(""), "index": s.books.HeldBy(publicOf("ada"), "")} {
 		b.Run(way, func(b *testing.B) {
 			for b.Loop() {
-				for id := range ids {
-					s.books.Contract(id).HeldBy(name)
+				for _, read := range ids {
+					read().HeldBy(name)
 				}
 			}
 		})

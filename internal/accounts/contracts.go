@@ -126,24 +126,27 @@ func (b *Books) stored(id string) []byte { return b.host.Shelf.Get(contractSecti
 // InMemory counts the contracts that were lately asked about. The others are only on the shelf.
 func (b *Books) InMemory() int { return len(b.recent.byID) }
 
-// Contracts yields the contracts whose ids are from or later, in order, expired ones included.
-func (b *Books) Contracts(from string) iter.Seq[*Contract] {
-	return shelving.List(b.host.Shelf, contractSection.key(), []byte(from), func(key, encoded []byte) *Contract {
-		return b.decodeContract(idIn(key, nil), encoded)
-	})
+// Contracts yields the ids that are from or later, in order, expired ones included. With each comes what [Books.Contract] would return, only quicker.
+func (b *Books) Contracts(from string) iter.Seq2[string, func() *Contract] {
+	return func(yield func(string, func() *Contract) bool) {
+		for key, encoded := range shelving.Under(b.host.Shelf, contractSection.key(), []byte(from)) {
+			id := string(key[:len(key)-1])
+			if !yield(id, func() *Contract { return b.decodeContract(id, encoded) }) {
+				return
+			}
+		}
+	}
 }
 
-// ContractIDs is [Books.Contracts] for one who needs only the ids, and far quicker.
-func (b *Books) ContractIDs(from string) iter.Seq[string] {
-	return shelving.List(b.host.Shelf, contractSection.key(), []byte(from), idIn)
-}
-
-func idIn(key, _ []byte) string { return string(key[:len(key)-1]) }
-
-// HeldBy is [Books.ContractIDs] for the contracts of one holder.
-func (b *Books) HeldBy(holder ed25519.PublicKey, from string) iter.Seq[string] {
-	read := func(id, _ []byte) string { return string(id) }
-	return shelving.List(b.host.Shelf, holderSection.key(string(holder)), []byte(from), read)
+// HeldBy is [Books.Contracts] for those of one holder.
+func (b *Books) HeldBy(holder ed25519.PublicKey, from string) iter.Seq2[string, func() *Contract] {
+	return func(yield func(string, func() *Contract) bool) {
+		for id := range shelving.Under(b.host.Shelf, holderSection.key(string(holder)), []byte(from)) {
+			if !yield(string(id), func() *Contract { return b.Contract(string(id)) }) {
+				return
+			}
+		}
+	}
 }
 
 // store puts a contract on the shelf, and charges its owner for it while its cover lasts. It stays whole after that, so a late claim is heard like any other.

@@ -68,7 +68,7 @@ func TestARenewalHasCoverOfItsOwn(t *testing.T) {
 	s.pays(0, "p", 45*day, 60)
 	s.pays(0, "p", 50*day+time.Hour, 60) // waiting again
 	s.pays(100, "p", 55*day, 60)
-	if ids := slices.Collect(s.books.ContractIDs("")); s.charged() != 1 || len(ids) != 1 {
+	if ids := idsOf(s.books.Contracts("")); s.charged() != 1 || len(ids) != 1 {
 		t.Errorf("after its renewal the books list %v", ids)
 	}
 }
@@ -209,7 +209,7 @@ func TestContractsAreListedInOrderWhereverTheyAreKept(t *testing.T) {
 		s.create(id, `"cover":{"until":`+in(time.Duration(1+i%2*10)*day)+`}`)
 	}
 	s.pass(2 * day)
-	if got := fmt.Sprint(slices.Collect(s.books.ContractIDs("a-"))); got != "[a-1 a. ab b c]" || s.charged() != 3 {
+	if got := fmt.Sprint(idsOf(s.books.Contracts("a-"))); got != "[a-1 a. ab b c]" || s.charged() != 3 {
 		t.Errorf("got %s, with %d charged for", got, s.charged())
 	}
 }
@@ -222,7 +222,7 @@ func TestAHoldersPoliciesAreFoundWithoutReadingOthers(t *testing.T) {
 	s.create("a", held("ada")+`,"cover":{"until":`+in(day)+`}`)
 	s.pass(2 * day)
 	for from, want := range map[string]string{"": "[a c]", "b": "[c]"} {
-		if got := fmt.Sprint(slices.Collect(s.books.HeldBy(publicOf("ada"), from))); got != want {
+		if got := fmt.Sprint(idsOf(s.books.HeldBy(publicOf("ada"), from))); got != want {
 			t.Errorf("from %q she holds %s", from, got)
 		}
 	}

@@ -3,6 +3,7 @@ package accounts_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -46,7 +47,7 @@ func TestCountingChangesNoSnapshotThatHasBeenMade(t *testing.T) {
 		if got := s.books.Place("p"); got != n {
 			t.Fatalf("position %d is handed out as %d", n, got)
 		}
-		if stored := slices.Collect(s.books.Contracts("p"))[0]; !bytes.Equal(record.Encode(stored), record.Encode(s.books.Peek("p"))) {
+		if stored := maps.Collect(s.books.Contracts("p"))["p"](); !bytes.Equal(record.Encode(stored), record.Encode(s.books.Peek("p"))) {
 			t.Fatalf("after %d positions it is stored as %+v", n, stored)
 		}
 	}

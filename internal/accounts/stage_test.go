@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"slices"
 	"testing"
 	"time"
@@ -242,8 +243,15 @@ func (s *stage) pays(want int64, contract string, began time.Duration, hours flo
 
 // charged counts the contracts that their owners are charged for.
 func (s *stage) charged() (n int) {
-	for c := range s.books.Contracts("") {
-		n += min(c.Charged, 1)
+	for _, read := range s.books.Contracts("") {
+		n += min(read().Charged, 1)
 	}
 	return n
+}
+
+func idsOf(contracts iter.Seq2[string, func() *accounts.Contract]) (ids []string) {
+	for id := range contracts {
+		ids = append(ids, id)
+	}
+	return ids
 }

@@ -196,11 +196,11 @@ func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.Con
 	}
 	page := &client.ContractList{Contracts: []client.Contract{}}
 	size, owner := 0, who.focus(in.Owner, "")
-	err = s.eachContract(ctx, who, max(in.Cursor, in.Prefix), func(h *hall.Hall, id string) bool {
+	err = s.eachContract(ctx, who, max(in.Cursor, in.Prefix), func(h *hall.Hall, id string, read func() *accounts.Contract) bool {
 		if !strings.HasPrefix(id, in.Prefix) {
 			return false
 		}
-		c := h.Books().Contract(id)
+		c := read()
 		if id == in.Cursor || !matches(in.Template, c.Template) || !matches(owner, c.Owner) || !who.lists(c) {
 			return true
 		}

@@ -62,7 +62,7 @@ func (s *server) checkChange(ctx context.Context, in *checkChangeInput) (*client
 	}
 	page := &client.ChangeCheck{Changed: []string{}, Proposed: []string{}, Refused: []client.RefusedChange{}}
 	prefix := cmp.Or(run.Filter().ID, run.Filter().Prefix)
-	err = s.eachContract(ctx, new(reader), max(in.Cursor, prefix), func(h *hall.Hall, id string) bool {
+	err = s.eachContract(ctx, new(reader), max(in.Cursor, prefix), func(h *hall.Hall, id string, _ func() *accounts.Contract) bool {
 		if !strings.HasPrefix(id, prefix) {
 			return false
 		} else if !run.Plan(h.Books(), id) {

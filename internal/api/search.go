@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -120,9 +121,11 @@ func (s *server) contractsLike(ctx context.Context, who *reader, text string) ([
 		}
 		return len(found) <= matchesShown
 	}
-	err := s.eachContract(ctx, who, text, func(h *hall.Hall, id string) bool { return strings.HasPrefix(id, text) && take(h, id) })
+	err := s.eachContract(ctx, who, text, func(h *hall.Hall, id string, _ func() *accounts.Contract) bool {
+		return strings.HasPrefix(id, text) && take(h, id)
+	})
 	if err == nil && len(found) <= matchesShown {
-		err = s.eachContract(ctx, who, "", func(h *hall.Hall, id string) bool {
+		err = s.eachContract(ctx, who, "", func(h *hall.Hall, id string, _ func() *accounts.Contract) bool {
 			return !strings.Contains(strings.ToLower(id), lower) || strings.HasPrefix(id, text) || take(h, id)
 		})
 	}
@@ -133,7 +136,7 @@ func (s *server) contractsLike(ctx context.Context, who *reader, text string) ([
 // eachContract visits the contracts' ids in order, from one on, until visit returns false. Blocks
 // wait while the hall is lent, and there may be a million, so it gives the hall back after each stride.
 // A holder that wants only its own is spared all others.
-func (s *server) eachContract(ctx context.Context, who *reader, from string, visit func(h *hall.Hall, id string) bool) error {
+func (s *server) eachContract(ctx context.Context, who *reader, from string, visit func(h *hall.Hall, id string, read func() *accounts.Contract) bool) error {
 	done, err := s.costly(ctx)
 	if err != nil {
 		return err
@@ -145,13 +148,13 @@ func (s *server) eachContract(ctx context.Context, who *reader, from string, vis
 		}
 		more = false
 		s.backend.Read(func(h *hall.Hall) {
-			visited, ids := 0, h.Books().ContractIDs(from)
+			visited, ids := 0, h.Books().Contracts(from)
 			if holder := record.HolderKey(who.app); holder != nil && who.narrow {
 				ids = h.Books().HeldBy(holder, from)
 			}
-			for id := range ids {
+			for id, read := range ids {
 				from, more = id, visited == contractsStride
-				if more || !visit(h, id) {
+				if more || !visit(h, id, read) {
 					return
 				}
 				visited++

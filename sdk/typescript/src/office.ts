@@ -56,11 +56,10 @@ export class Office {
     const path = `/v1/templates/${part(template)}/contracts`;
     const load: Load = { made: [], inDoubt: [], refused: new Map() };
     try {
-      const lots = [...lotsOf(policies)];
-      if (policies.length > 1) load.refused = await this.#check(template, policies, lots, options);
+      if (policies.length > 1) load.refused = await this.checkPolicies(template, policies, options);
       const [bad] = load.refused.values();
       if (bad) throw new RefusedError(bad.problem);
-      await this.#eachLot(lots, options, async ({ first, ids, array, body }, signal) => {
+      await this.#eachLot(policies, options, async ({ first, ids, array, body }, signal) => {
         const draft = { kind: "create", subject: template, body: array } as const;
         await this.#session.acknowledge(draft, { path, body }, { signal }).catch((error) => {
           if (!(error instanceof RefusedError && error.forGood)) load.inDoubt.push(...ids);
@@ -75,19 +74,9 @@ export class Office {
 
   /** Returns why each policy would be refused that would be, by its index, as over a third of the nodes report it. */
   async checkPolicies(template: string, policies: api.Policy[], options?: CallOptions): Promise<Load["refused"]> {
-    return this.#check(template, policies, [...lotsOf(policies)], options);
-  }
-
-  /** A book may be of any size, so the timeout is for each of its requests. */
-  #eachLot(lots: Lot[], options: CallOptions | undefined, send: (lot: Lot, signal: AbortSignal) => Promise<void>) {
-    const whole = options?.signal ?? new AbortController().signal;
-    return eachLot(lots, lotsAtOnce, whole, (lot, own) => send(lot, options?.signal ? own : this.#session.signal()));
-  }
-
-  async #check(template: string, policies: api.Policy[], lots: Lot[], options?: CallOptions): Promise<Load["refused"]> {
     const path = `/v1/templates/${part(template)}/checks`;
     const [author, refused] = [this.#session.author, clashes(policies)];
-    await this.#eachLot(lots, options, async ({ first, body }, signal) => {
+    await this.#eachLot(policies, options, async ({ first, body }, signal) => {
       const headers = () => author.call("POST", path, body);
       const believe = (reply: api.PolicyCheck) => [...reply.refused];
       const call = { path, method: "POST", headers, body, believe, word: inFull, patient: true };
@@ -95,6 +84,18 @@ export class Office {
         refused.set(first + index, placed(problem, first));
     });
     return new Map([...refused].sort(([a], [b]) => a - b));
+  }
+
+  /** A book may be of any size, so the timeout is for each of its requests. */
+  #eachLot(
+    book: api.Policy[],
+    options: CallOptions | undefined,
+    send: (lot: Lot, signal: AbortSignal) => Promise<void>,
+  ) {
+    const whole = options?.signal ?? new AbortController().signal;
+    return eachLot(lotsOf(book), lotsAtOnce, whole, (lot, own) =>
+      send(lot, options?.signal ? own : this.#session.signal()),
+    );
   }
 
   contract(id: string, options?: CallOptions): Promise<api.Contract> {

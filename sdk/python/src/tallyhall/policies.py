@@ -64,7 +64,7 @@ class Policies:
                 failures.append(_placed(error.problem, rows) if isinstance(error, RefusedError) else error)
 
         try:
-            load.refused = self._check(template, book, texts) if len(book) > 1 else {}
+            load.refused = self.check_policies(template, book) if len(book) > 1 else {}
             failures += load.refused.values()
             with ThreadPoolExecutor(LOTS_AT_ONCE) as pool:
                 list(pool.map(create, _requests(texts)))
@@ -76,11 +76,8 @@ class Policies:
 
     def check_policies(self, template: str, policies: Iterable[api.Policy]) -> dict[int, RefusedError]:
         """Returns why each policy would be refused that would be, by its index, as over a third of the nodes report it."""
-        book = list(policies)
-        return self._check(template, book, [compact(policy) for policy in book])
-
-    def _check(self, template: str, book: list[api.Policy], texts: list[str]) -> dict[int, RefusedError]:
-        session, path = self._session, f"/v1/templates/{part(template)}/checks"
+        book, session = list(policies), self._session
+        texts, path = [compact(policy) for policy in book], f"/v1/templates/{part(template)}/checks"
         author, refused = session.author, _clashes(book, texts)
 
         def check(rows: range) -> None:
