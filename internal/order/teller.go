@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
 
@@ -63,7 +62,7 @@ func (g *gossip) tell(v *types.Vote, f frame) haste {
 	r := g.chain.at(v.Height)
 	poll := r.pollOf(packVote(v).voteHead)
 	way := g.courier.route(poll.teller)
-	if !r.hasTellers() || way.owesAnswer() {
+	if !r.hasTellers() || g.isWide() || way.owesAnswer() {
 		return atOnce
 	}
 	if !g.open.tallied[poll] {
@@ -128,7 +127,6 @@ func (g *gossip) admitTally(p *peer, f frame) (news bool, err error) {
 	case !g.shelveTally(r.pollOf(packed[0].voteHead), f):
 		return false, nil
 	}
-	runtime.Gosched() // so that it leaves ahead of the check
 
 	p.packed = packed
 	votes := make([]*types.Vote, 0, len(packed))
