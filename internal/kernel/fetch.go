@@ -74,8 +74,11 @@ func fetchCounts(visits []*visit) {
 		}
 	}
 	for _, v := range visits {
-		for _, vote := range v.hearing.is.Record.Votes[:len(v.hearing.is.Record.Votes)*min(v.reveals, 1)] {
-			prefetch.List(vote[:1])
+		if v.reveals == 0 {
+			continue
+		}
+		for _, vote := range v.hearing.is.Record.Votes {
+			prefetch.Line(&vote[0])
 		}
 	}
 }

@@ -23,6 +23,8 @@ func (s *spare[T]) give(thing *T) {
 
 // recycleHearings takes back all that the hearings had which left in the last block. Nobody may keep one for longer.
 func (k *Kernel) recycleHearings() {
+	clear(k.spareHearings) // Those that were not needed still refer to their questions and votes.
+	k.spareHearings = k.spareHearings[:0]
 	for _, h := range k.left {
 		k.slabs.release(h)
 		k.slots.release(h.slot)

@@ -156,8 +156,7 @@ func (v *visit) count() {
 		return
 	}
 	var counted *counter // if it rules just as [Matter.Rule] would
-	if len(h.waiting) > 0 {
-		q := h.waiting[0]
+	if q := h.first(); q != nil {
 		v.countFor(q)
 		if q.asked == h.matter.Case && !h.Appeal() {
 			counted = q.counter
