@@ -66,7 +66,7 @@ It counts only once a majority of shares is on the log, so no seal comes sooner 
 
 `BenchmarkUplinks`, 60 logs in three regions 80 to 160 ms apart, blocks of 1 MB.
 
-REGIONS
+At a load of 47, a block took 430 ms, against 591 with tellers and random peers. At a load of 120 both took 810, and a third pair did not end in time.
 
 Near peers, a copy for each region and flooded votes were measured only together. Nothing was run between real regions.
 A connection's handshake seemed a free way to time the links, but 400 of them reach a proposer at once. So links are pinged, and the shortest trip counts.
