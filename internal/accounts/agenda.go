@@ -62,6 +62,7 @@ const (
 	expireChore  chore = 'e' // a contract's id: its cover may have ended, or its watch be due to slow
 	checkChore   chore = 'c' // its only sharer, if it has no others, and a subject's key: it is due a check
 	claimChore   chore = 'o' // a watch's key: it has claims to open
+	repeatChore  chore = 'p' // the same, but it has only just opened some, so there will be few
 	reviewChore  chore = 'r' // an owner and a contract's id: its watch's finding may be worth more to it
 	forgetChore  chore = 'f' // a refusal's key: the signature that it covers has expired
 	tellChore    chore = 't' // an owner and a contract's id: its parties are to hear that it needs a move
@@ -164,10 +165,19 @@ func (b *Books) dueQueues() (due []string) {
 			due = append(due, name)
 		}
 	}
+	if slices.ContainsFunc(due, func(name string) bool { return chore(name[0]) == claimChore }) {
+		due = slices.DeleteFunc(due, b.givesWay)
+	}
 	slices.SortFunc(due, func(x, y string) int {
 		return cmp.Or(cmp.Compare(b.Queues[x].Served, b.Queues[y].Served), cmp.Compare(x, y))
 	})
 	return due
+}
+
+// givesWay has a correction get only a turn now and then, while any policies wait for the first news.
+func (b *Books) givesWay(queue string) bool {
+	const blocks = 32
+	return chore(queue[0]) == repeatChore && b.Now.Height < b.Queues[queue].Served+blocks
 }
 
 // serve does some of the entries that are due in a queue.
@@ -195,8 +205,8 @@ func (b *Books) do(s *shift, e entry) {
 		b.expire(s, e.name)
 	case checkChore:
 		b.check(s, e.name, e.at)
-	case claimChore:
-		b.openClaims(s, e.name)
+	case claimChore, repeatChore:
+		b.openClaims(s, e)
 	case reviewChore:
 		b.review(s, e.name, e.at)
 	case forgetChore:

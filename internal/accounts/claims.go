@@ -88,7 +88,7 @@ func (b *Books) claimOn(p *pass, a *appraisal, m *member) *Refusal {
 		return refusal
 	}
 	*m, m.Question = next, ask.ID
-	p.watch.Claims.Opened++
+	p.watch.Claims.Opened, p.watch.Claims.Latest = p.watch.Claims.Opened+1, b.Now.Unix
 	return nil
 }
 

@@ -12,6 +12,8 @@ import (
 const (
 	// So many members are read from the shelf at a time, and so many are appraised in one job.
 	membersAtOnce, membersInAJob = 192, 32
+	// justOpened is for how long after a claim another pass is taken to be for a correction.
+	justOpened = 2 * time.Minute
 	// afterEveryID sorts after any policy's.
 	afterEveryID = "\xff"
 )
@@ -22,7 +24,8 @@ type progress struct {
 	Since  int64    // when this pass began; 0 if none is under way
 	Cursor []byte   // the last member that it has dealt with
 	Again  bool     // another pass is to follow this one
-	Opened uint64   // claims, in all
+	Opened uint64   // claims, in all,
+	Latest int64    // and when the last was
 }
 
 // A pass is one turn at holding a watch's policies against its finding.
@@ -60,20 +63,24 @@ func (b *Books) startPass(w *watch) {
 		w.Claims.Again = w.Claims.Cursor != nil
 		return
 	}
-	w.Claims = progress{Since: b.Now.Unix, Opened: w.Claims.Opened}
-	b.schedule(b.Now.Unix, claimChore, w.name())
+	w.Claims.Since, w.Claims.Again = b.Now.Unix, false
+	what := claimChore
+	if b.Now.Unix < w.Claims.Latest+justOpened.Milliseconds() {
+		what = repeatChore
+	}
+	b.schedule(b.Now.Unix, what, w.name())
 }
 
 // openClaims goes on with a pass. Each claim is then a question like any other.
-func (b *Books) openClaims(s *shift, name string) {
-	w := b.watch(name)
+func (b *Books) openClaims(s *shift, e entry) {
+	w := b.watch(e.name)
 	if w == nil || w.Claims.Since == 0 {
 		return
 	}
 	p := b.beginPass(s, w)
 	defer b.endPass(p)
 	for more := true; more; {
-		members := b.page(memberSection.key(name), string(w.Claims.Cursor), membersAtOnce)
+		members := b.page(memberSection.key(e.name), string(w.Claims.Cursor), membersAtOnce)
 		more = len(members) == membersAtOnce
 		var ready []appraisal
 		for i, member := range members {
@@ -81,12 +88,12 @@ func (b *Books) openClaims(s *shift, name string) {
 				ready = b.appraiseAhead(p, members[i:])
 			}
 			if b.passOver(p, member, &ready[0]) != nil {
-				b.putOff(s, claimChore, name)
+				b.putOff(s, e.what, e.name)
 				return
 			}
 			ready = ready[1:]
 			if isLast := !more && i == len(members)-1; s.over() && !isLast {
-				b.schedule(b.Now.Unix, claimChore, name)
+				b.schedule(b.Now.Unix, e.what, e.name)
 				return
 			}
 		}

@@ -85,6 +85,28 @@ func TestSmoke(t *testing.T) {
 	}
 }
 
+// The news is corrected, and a validator is killed, while the claims are being paid.
+func TestACatastropheIsPaidThroughACorrectionAndACrash(t *testing.T) {
+	options := smoke(t)
+	var err error
+	options.Scenario, err = scenario.ReadFile("../../../scenarios/extra/squall-crash.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	part, err := Run(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := Merge([]*Part{part}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Print(t.Output())
+	if len(r.Missed) > 0 || *r.WatchOwed < 16_000 || len(part.Findings.Ledgers) != r.Validators {
+		t.Errorf("with %v owed and %d nodes compared, it missed %v", *r.WatchOwed, len(part.Findings.Ledgers), r.Missed)
+	}
+}
+
 // progress cancels a run at its first report, by when some validator is paused.
 type progress struct {
 	once   sync.Once
