@@ -72,7 +72,7 @@ func (s *server) eventPage(ctx context.Context, in *EventFilter) (*EventList, er
 	if err != nil {
 		return nil, err
 	}
-	next, err := s.nextEvents(ctx, who, in, stretch{through: after, more: true})
+	next, err := s.nextEvents(ctx, who, in, stretch{through: after, more: true}, false)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +122,7 @@ func (s *server) stream(ctx context.Context, w http.ResponseWriter, who *reader,
 	control := http.NewResponseController(w)
 
 	for last, begun := (stretch{through: after, more: true}), false; ctx.Err() == nil; begun = true {
-		next, err := s.nextEvents(ctx, who, filter, last)
+		next, err := s.nextEvents(ctx, who, filter, last, true)
 		if p, ok := errors.AsType[*problem](err); ok && !begun {
 			p.write(w)
 		}
@@ -173,7 +173,7 @@ func (s stretch) serverSent() ([]byte, error) {
 
 // nextEvents makes a reader that is catching up take turns with other heavy
 // work, since any stranger can ask for the whole of history.
-func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilter, last stretch) (stretch, error) {
+func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilter, last stretch, isPushed bool) (stretch, error) {
 	if last.more {
 		done, err := s.costly(ctx)
 		if err != nil {
@@ -181,7 +181,7 @@ func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilte
 		}
 		defer done()
 	}
-	wanted := selection{notices: filter.wantsNotices()}
+	wanted := selection{notices: filter.wantsNotices(), isPushed: isPushed}
 	if filter.Owner == who.app || who.narrow {
 		wanted.app = who.app
 	}

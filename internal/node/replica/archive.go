@@ -78,13 +78,14 @@ func (r *Replica) HistoryOf(app string, after uint64, limit int) (history []Ende
 		return nil, err
 	}
 	first, errFirst := results.ResultAfter(after)
-	seqs, err := results.SeqsOfApp(app, after, limit)
+	const unused = 16 // Each recovery can leave a number in the index that no result has.
+	seqs, err := results.SeqsOfApp(app, after, limit+unused)
 	err = cmp.Or(errFirst, err)
 	if err != nil {
 		return nil, err
 	}
-	if len(seqs) == limit {
-		last = min(last, seqs[limit-1])
+	if len(seqs) == limit+unused {
+		last = min(last, slices.Max(seqs))
 	}
 	seqs = slices.DeleteFunc(seqs, func(seq uint64) bool { return seq <= first.Location.Seq || seq >= last })
 	prover := prover{replica: r, from: results}
@@ -94,7 +95,7 @@ func (r *Replica) HistoryOf(app string, after uint64, limit int) (history []Ende
 		if proof != nil {
 			history = append(history, Ended{Seq: result.Location.Seq, Proof: proof})
 		}
-		return proof != nil
+		return proof != nil && len(history) < limit
 	})
 	return history, cmp.Or(scanErr, err)
 }
