@@ -131,22 +131,15 @@ func TestInterruptLeavesNothingBehind(t *testing.T) {
 	}
 }
 
-func TestABareShardResumes(t *testing.T) {
-	options := smoke(t)
-	options.Scenario.Duration, options.Scenario.Faults.Events = 10*time.Second, nil
-	options.Hosts, options.Bare = slices.Repeat([]string{"127.0.0.1"}, 4), []int{3}
-	options.Port, options.Start, options.Out = freePorts(t, 21), time.Now().Add(20*time.Second), t.TempDir()
+// runWithACut runs every shard to its end, but a bare one only after a first run that is cut short.
+func runWithACut(t *testing.T, options Options, cutShort func(Options)) []*Part {
 	var running sync.WaitGroup
 	for i := range options.Hosts {
 		options := options
 		options.Shard, options.Dir, options.Progress = i, t.TempDir(), t.Output()
 		running.Go(func() {
 			if options.bare() {
-				cut, cancel := context.WithDeadline(t.Context(), options.Start.Add(3*time.Second))
-				defer cancel()
-				if _, err := Run(cut, options); !errors.Is(err, context.DeadlineExceeded) {
-					t.Errorf("got %v", err)
-				}
+				cutShort(options)
 			}
 			if _, err := Run(t.Context(), options); err != nil {
 				t.Error(err)
@@ -154,11 +147,25 @@ func TestABareShardResumes(t *testing.T) {
 		})
 	}
 	running.Wait()
-
 	parts, err := Load(options.Out)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return parts
+}
+
+func TestABareShardResumes(t *testing.T) {
+	options := smoke(t)
+	options.Scenario.Duration, options.Scenario.Faults.Events = 10*time.Second, nil
+	options.Hosts, options.Bare = slices.Repeat([]string{"127.0.0.1"}, 4), []int{3}
+	options.Port, options.Start, options.Out = freePorts(t, 21), time.Now().Add(20*time.Second), t.TempDir()
+	parts := runWithACut(t, options, func(first Options) {
+		cut, cancel := context.WithDeadline(t.Context(), options.Start.Add(3*time.Second))
+		defer cancel()
+		if _, err := Run(cut, first); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("got %v", err)
+		}
+	})
 	r, err := Merge(parts, DefaultClockAllowance)
 	if err != nil {
 		t.Fatal(err)
@@ -169,6 +176,45 @@ func TestABareShardResumes(t *testing.T) {
 	}
 	if r, err = Merge(parts[:3], DefaultClockAllowance); err != nil || r.Violations != 1 {
 		t.Errorf("without its part, its one validator must count as a violation: %v", err)
+	}
+}
+
+// A fuse cuts a shard's power a while after it has fixed time zero.
+type fuse struct{ cut func() }
+
+func (f fuse) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "time zero") {
+		time.AfterFunc(warning+10*time.Second, f.cut)
+	}
+	return len(line), nil
+}
+
+func TestShardsShareACatastropheThoughOneLosesPowerInAnEarlyRun(t *testing.T) {
+	options := smoke(t)
+	squall, err := scenario.ReadFile("../../../scenarios/extra/squall.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	options.Scenario, options.Hosts, options.Bare, options.Early = squall, slices.Repeat([]string{"127.0.0.1"}, 3), []int{2}, true
+	options.Port, options.Start, options.Out = freePorts(t, 21), time.Now().Add(5*time.Minute), t.TempDir()
+	parts := runWithACut(t, options, func(first Options) {
+		ctx, cut := context.WithCancel(t.Context())
+		defer cut()
+		first.Progress = fuse{cut}
+		if _, err := Run(ctx, first); !errors.Is(err, context.Canceled) {
+			t.Errorf("got %v", err)
+		}
+	})
+	r, err := Merge(parts, DefaultClockAllowance)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Violations > 0 || *r.WatchOwed < 1600 || *r.WatchMissed+*r.WatchWrong > 0 || len(parts[2].Outages) != 1 {
+		r.Print(t.Output())
+		t.Fail()
+	}
+	if compared := parts[2].Findings.Ledgers[0].Count; compared < int(*r.WatchOwed)+r.Final {
+		t.Errorf("only %d results were compared among the nodes", compared)
 	}
 }
 
