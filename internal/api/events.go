@@ -173,7 +173,7 @@ func (s stretch) serverSent() ([]byte, error) {
 
 // nextEvents makes a reader that is catching up take turns with other heavy
 // work, since any stranger can ask for the whole of history.
-func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilter, last stretch, isPushed bool) (stretch, error) {
+func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilter, last stretch, isStream bool) (stretch, error) {
 	if last.more {
 		done, err := s.costly(ctx)
 		if err != nil {
@@ -181,8 +181,10 @@ func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilte
 		}
 		defer done()
 	}
-	wanted := selection{notices: filter.wantsNotices(), isPushed: isPushed}
-	if filter.Owner == who.app || who.narrow {
+	wanted := selection{notices: filter.wantsNotices()}
+	isOwn := filter.Owner == who.app || who.narrow
+	isScanned := wanted.notices && !isStream // A page of notices is a stretch of everyone's.
+	if isOwn && !isScanned {
 		wanted.app = who.app
 	}
 	next, err := eventsAfter(s.backend, last, wanted)
@@ -192,7 +194,7 @@ func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilte
 	next.events = slices.DeleteFunc(next.events, func(e client.Event) bool { return !filter.passes(&e) || !who.sees(&e.Question) })
 	// An SDK resumes only from a proved result, so the next must come within one turn, however
 	// many of others' lie between. Nobody else may jump so, since that would show where the reader's are.
-	if next.more && wanted.notices && wanted.app != "" {
+	if next.more && wanted.notices && isOwn && who.app != "" {
 		next.through, err = s.pastOthers(who.app, next)
 	}
 	if err != nil {

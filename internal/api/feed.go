@@ -20,7 +20,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/turns"
 )
 
-// About so many events are read at a time, and so many for a stream or a webhook of one application's.
+// About so many events are read at a time: of everyone's, and of one application's.
 const eventPage, ownEventPage = 128, 384
 
 // othersNotices is how many notices that are passed over cost as much as one that is shown.
@@ -28,13 +28,12 @@ const othersNotices = 16
 
 // A selection is the events that a reader could want.
 type selection struct {
-	notices  bool
-	isPushed bool
-	app      string // if it is set, only those on its contracts and of what it asked, and the few others that move the cursor
+	notices bool
+	app     string // if it is set, only those on its contracts and of what it asked, and the few others that move the cursor
 }
 
 func (s selection) page() int {
-	if s.app == "" || !s.isPushed {
+	if s.app == "" {
 		return eventPage
 	}
 	return ownEventPage
@@ -317,7 +316,7 @@ func (f feed) read(ctx context.Context, app string, payers []string, withNotices
 		return stretch{}, err
 	}
 	defer done()
-	wanted := selection{notices: withNotices, isPushed: true}
+	wanted := selection{notices: withNotices}
 	if len(payers) == 0 {
 		wanted.app = app
 	}
