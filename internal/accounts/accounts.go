@@ -54,12 +54,13 @@ type Books struct {
 	settings Settings
 	host     Host
 	state
-	templates templates
-	ownShelf  *table // nil if the host has one
-	recent    recent
-	ahead     ahead
-	visit     visit  // of the request that is being taken
-	scratch   []byte // for what is being encoded
+	templates   templates
+	ownShelf    *table // nil if the host has one
+	recent      recent
+	ahead       ahead
+	visit       visit    // of the request that is being taken
+	scratch     []byte   // for what is being encoded
+	lastParties []string // see [Books.compact]
 
 	validators int // in this epoch
 	carried    map[batchID]bool

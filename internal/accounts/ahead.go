@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -71,7 +72,7 @@ func (b *Books) readBatch(batch *record.Batch) readBatch {
 
 func (b *Books) draft(ask *record.Request, work *time.Duration) *contract.Draft {
 	cover := b.coverAhead(ask.Subject)
-	if cover == nil {
+	if len(cover) == 0 {
 		*work += leastQuestionWork
 		return nil
 	}
@@ -79,7 +80,7 @@ func (b *Books) draft(ask *record.Request, work *time.Duration) *contract.Draft 
 	return cover.Draft(ask.Body, time.UnixMilli(b.Now.Unix))
 }
 
-// coverAhead returns that of a small contract, or nil. It changes none that a reader could see.
+// coverAhead returns that of a small contract, or none. It changes none that a reader could see.
 func (b *Books) coverAhead(id string) contract.Cover {
 	if d := b.recent.find(id); d != nil && d.bytes > 0 {
 		return d.footing.cover
@@ -92,6 +93,24 @@ func (b *Books) coverAhead(id string) contract.Cover {
 	}
 	d := newDecoded(b.decodeContract(id, encoded), len(encoded))
 	_ = d.stand(b.Template(d.Template), len(d.History)) // If it fails, it has no cover.
-	b.ahead.contracts[id] = d
+	b.compact(d)
+	b.ahead.contracts[d.ID] = d
 	return d.footing.cover
+}
+
+// compact leaves the collector half as many things to trace in a contract that has just been decoded.
+func (b *Books) compact(d *decoded) {
+	first := &d.History[0]
+	both := slices.Concat(first.Params, first.State)
+	first.Params, first.State = slices.Clip(both[:len(first.Params)]), slices.Clip(both[len(first.Params):])
+	d.footing.cover = append(d.firstPeriod[:0], d.footing.cover...)
+	for _, names := range []*[]string{&d.Askers, &d.Appellants} {
+		if len(*names) == 0 {
+			continue
+		}
+		if !slices.Equal(*names, b.lastParties) {
+			b.lastParties = slices.Clip(*names)
+		}
+		*names = b.lastParties
+	}
 }

@@ -13,20 +13,3 @@ func (t *Terms) Fetch() {
 		prefetch.Text(string(t.params))
 	}
 }
-
-// FetchVotes fetches what it takes to rule on some votes that others have ruled on before.
-func FetchVotes(votes int, vote func(int) Vote) {
-	known := make([]*unpackedVote, 0, 2*prefetch.Group)
-	for i := 0; i < votes && len(known) < cap(known); i++ {
-		if v := vote(i).unpacked; v != nil {
-			known = append(known, v)
-			prefetch.Value(v)
-		}
-	}
-	for _, v := range known {
-		prefetch.Value(v.rankings.Load())
-		for _, a := range v.statements {
-			a.Fetch()
-		}
-	}
-}

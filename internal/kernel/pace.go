@@ -150,10 +150,6 @@ func (h *Hearing) earlierWork() (price time.Duration) {
 
 // priceNewVotes returns the price of all of a hearing's votes, and looks only at those that it has not seen.
 func (q *Question) priceNewVotes(h *certificate.Hearing) time.Duration {
-	if q.priced == 0 && h.Called.Height < q.is.Record.Asked.Height { // It has joined, and finds them in no cache.
-		said := h.Said(q.asked.Template())
-		contract.FetchVotes(len(said), func(i int) contract.Vote { return said[i].Vote })
-	}
 	for ; q.priced < len(h.Votes); q.priced++ {
 		q.price += q.priceVote(h.Votes[q.priced], h.Said(q.asked.Template())[q.priced])
 	}

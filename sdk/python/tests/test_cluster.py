@@ -82,7 +82,7 @@ def test_a_load_with_bad_rows_makes_none_and_names_them_all(dev: Any, hall: Tall
 
 
 def test_a_load_that_fails_part_way_says_what_was_made(dev: Any, hall: Tallyhall, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(hall, "_check", lambda *_: {})  # The id is taken after the check.
+    monkeypatch.setattr(hall, "check_policies", lambda *_: {})  # The id is taken after the check.
     hall.create("port_closure", [policy(dev, "part-4000") | {"public": True}])
     with pytest.raises(RefusedError, match=r"contracts\[4000\].id") as refusal:
         hall.create("port_closure", [policy(dev, f"part-{n:04}") for n in range(5000)])
