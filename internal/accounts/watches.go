@@ -134,22 +134,42 @@ func (v *visit) scheduleOf(wanted *record.Schedule, template *Template, terms *c
 		s.Args = compact.Bytes()
 	}
 	v.work += template.parsed.Work.Question + 2*shelfWork + time.Duration(contract.Weight(s.Args))*byteWork
-	var subject contract.Subject
-	asCase, err := contract.Cover{{Terms: terms}}.Ask(s.Args, anyDay)
-	if err == nil {
-		subject, err = asCase.Subject()
-	}
+	var err error
+	s.Subject, err = subjectOf(terms, s.Args)
 	if err != nil {
 		return nil, refusal(Invalid, "watch.args", "%v", err)
 	}
 	if over := len(merge(s.Args, template.parsed.SpanArgs(anyDay, anyDay))) - contract.MaxArgs; over > 0 {
 		return nil, refusal(Invalid, "watch.args", "they leave no room to look behind a finding, with the args that incident names; make them %d bytes shorter", over)
 	}
-	// Policies share a watch only if silence means the same to them at the same time, and their subjects never part.
+	return s, nil
+}
+
+// subjectOf lets policies share a watch only if silence means the same to them at the same time, and their subjects never part.
+func subjectOf(terms *contract.Terms, args []byte) (key [16]byte, _ error) {
+	asCase, err := contract.Cover{{Terms: terms}}.Ask(args, anyDay)
+	if err != nil {
+		return key, err
+	}
+	subject, err := asCase.Subject()
+	if err != nil {
+		return key, err
+	}
 	times := appendTime(appendTime(nil, asCase.Earliest().Unix()), asCase.Deadline().Unix())
 	digest := record.Hash("watch", subject.Key[:], append(times, asCase.Course()...))
-	s.Subject = [16]byte(digest[:])
-	return s, nil
+	return [16]byte(digest[:]), nil
+}
+
+// hasStrayed reports whether a policy's newest terms have another subject than its watch. Only a move can give it revisions
+// that differ in that, and a cancellation can then bring an earlier one back.
+func (b *Books) hasStrayed(s *shift, c *Contract) bool {
+	if len(c.Moves) == 0 || b.NeedsMove(c) != "" {
+		return false
+	}
+	template := b.Template(c.Template).parsed
+	s.work += template.Work.Policy + template.Work.Question
+	key, err := subjectOf(c.termsOf(template, len(c.History)-1), c.Watch.Args)
+	return err != nil || key != c.Watch.Subject
 }
 
 // roomToWatch refuses schedules that would flood the network. It needs the
