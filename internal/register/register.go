@@ -27,6 +27,8 @@ const (
 	Depth = 17
 	// A look may read the disk. Validators share so many in a block, and each has at least a few.
 	blockLooks, leastLooks = 1024, 4
+	// Every node keeps a digest of challenges for as long as its page. Validators share those in the same way.
+	blockChallenges, leastChallenges = 1 << 14, 32
 	// recentPages is for how many sealed heights a page is kept.
 	recentPages = 128
 )
@@ -100,8 +102,9 @@ func (r *Register) Turn(h *hall.Hall, batches []record.Verified, effects *hall.E
 		leaves = append(leaves, r.leaf(record.Statement{Unknown: &id}))
 	}
 	leaves[ringLeaf] = r.ring.root()
+	challenges := newShares(h, blockChallenges, leastChallenges)
 	for _, batch := range batches {
-		for i := range batch.Challenges {
+		for i := range challenges.take(batch.From, len(batch.Challenges)) {
 			leaves = append(leaves, r.leaf(record.Statement{Challenges: &batch.Challenges[i]}))
 		}
 	}
@@ -111,12 +114,28 @@ func (r *Register) Turn(h *hall.Hall, batches []record.Verified, effects *hall.E
 	return page
 }
 
+// shares divide one block's room among the validators.
+type shares struct {
+	each int
+	used map[record.Validator]int
+}
+
+func newShares(h *hall.Hall, room, least int) shares {
+	return shares{max(room/h.Roster().Size(), least), map[record.Validator]int{}}
+}
+
+// take returns how many of those that a validator wants it gets.
+func (s shares) take(v record.Validator, wanted int) int {
+	taken := min(wanted, s.each-s.used[v])
+	s.used[v] += taken
+	return taken
+}
+
 // look enters the questions that validators look for, and returns those that were never asked.
 func (r *Register) look(h *hall.Hall, batches []record.Verified, effects *hall.Effects) (unknown []record.QuestionID) {
-	share, used := max(blockLooks/h.Roster().Size(), leastLooks), map[record.Validator]int{}
+	looks := newShares(h, blockLooks, leastLooks)
 	for _, batch := range batches {
-		for _, id := range batch.Looks[:min(len(batch.Looks), share-used[batch.From])] {
-			used[batch.From]++
+		for _, id := range batch.Looks[:looks.take(batch.From, len(batch.Looks))] {
 			if !r.enter(h, id) && !r.archived(id, effects.Now.Height) {
 				unknown = append(unknown, id)
 			}
