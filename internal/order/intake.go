@@ -44,7 +44,7 @@ func (g *gossip) isTimely(k kind, at position) bool {
 // noteHeld is note for a message that is timely. The caller holds mu.
 func (g *gossip) noteHeld(p *peer, id itemID) (fresh bool, err error) {
 	it, known := g.open.find(id)
-	if !slices.Contains(it.holders, p) {
+	if !slices.ContainsFunc(it.holders, func(holder *peer) bool { return holder.link == p.link }) {
 		it.holders = append(it.holders, p)
 	}
 	if known {

@@ -128,3 +128,23 @@ func TestBlocksAreDecidedWhenNoTellerCanBeReached(t *testing.T) {
 	c.order(0, 5, 12)
 	c.agree(c.all()...)
 }
+
+// Each holder is kept until the height ends, and searched under the gossip's mutex.
+func TestRepeatsToATellerLeaveNothingBehind(t *testing.T) {
+	t.Parallel()
+	s, block := tellerScript(t, time.Hour)
+	g, at, link := s.victim.gossip, position{1, 3}, &mesh.Link{} // which is its turn
+	g.mu.Lock()
+	g.at = at
+	g.mu.Unlock()
+	v := s.signed(turnL, at.round, prevote, block)
+	for range 100 {
+		_, err := g.admitTold(link, newFrame(kindVote, at, encode(v.ToProto())))
+		s.must(err)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if holders := len(g.open.seen[g.idOfVote(packVote(v))].holders); holders != 1 {
+		t.Errorf("a vote from one link has %d holders", holders)
+	}
+}

@@ -428,3 +428,6 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [P2](P2-a-day-was-taken-from-another-zone.md): a day was taken from a policy in another zone
 - [P3](P3-a-restored-hearing-had-other-terms.md): a restored hearing had other terms
 - [P4](P4-a-count-outlived-an-excuse.md): a count outlived an excuse that named an article
+- [T1](T1-a-check-on-a-payers-own-pages.md): a payer answered another's check from its own pages
+- [T2](T2-liars-filled-pages-with-challenges.md): liars filled every node's memory with challenges
+- [T3](T3-a-teller-kept-every-repeat.md): a teller kept something for every repeat of a vote
