@@ -21,6 +21,8 @@ const (
 	agendaShare = 70
 	agendaWork  = 300 * time.Millisecond // the most in one block
 	leastShare  = 15 * time.Millisecond  // enough to get somewhere with any chore
+
+	longestPassedOver = 64 // blocks
 )
 
 // A throttle paces the agenda. Validators may be far slower than the prices suppose, and everyone's questions would then wait
@@ -138,13 +140,15 @@ func (b *Books) workThroughAgenda(questions Questions, elapsed time.Duration) {
 	for shared := b.queueOf(checkChore, ""); b.isDue(shared) && !s.over(); {
 		b.serve(s, shared)
 	}
-	for due := b.dueQueues(); len(due) > 0 && s.work < most; due = due[1:] {
-		s.until, s.blocked = s.work+max((most-s.work)/time.Duration(len(due)), leastShare), false
-		b.serve(s, due[0])
-		if b.isDue(due[0]) && !s.blocked {
-			due = append(due, due[0])
+	first, last := b.dueQueues()
+	for _, name := range last {
+		if s.work < most && b.Queues[name].Served+longestPassedOver < b.Now.Height {
+			s.until, s.blocked = s.work+leastShare, false
+			b.serve(s, name)
 		}
 	}
+	b.takeTurns(s, first, most)
+	b.takeTurns(s, slices.DeleteFunc(last, b.hasFirstNews), most)
 	b.Throttle.spend(b.Now.Height, s.work)
 	maps.DeleteFunc(b.Queues, func(_ string, q queue) bool { return q.Due == never })
 	b.NextDue = never
@@ -158,26 +162,41 @@ func (b *Books) isDue(queue string) bool {
 	return exists && q.Due <= b.Now.Unix
 }
 
-// dueQueues returns first those that have gone longest without a turn.
-func (b *Books) dueQueues() (due []string) {
-	for name, q := range b.Queues {
-		if q.Due <= b.Now.Unix {
-			due = append(due, name)
+// takeTurns shares the rest of a shift equally among some queues.
+func (b *Books) takeTurns(s *shift, due []string, most time.Duration) {
+	for ; len(due) > 0 && s.work < most; due = due[1:] {
+		s.until, s.blocked = s.work+max((most-s.work)/time.Duration(len(due)), leastShare), false
+		b.serve(s, due[0])
+		if b.isDue(due[0]) && !s.blocked {
+			due = append(due, due[0])
 		}
 	}
-	if slices.ContainsFunc(due, func(name string) bool { return chore(name[0]) == claimChore }) {
-		due = slices.DeleteFunc(due, b.givesWay)
-	}
-	slices.SortFunc(due, func(x, y string) int {
-		return cmp.Or(cmp.Compare(b.Queues[x].Served, b.Queues[y].Served), cmp.Compare(x, y))
-	})
-	return due
 }
 
-// givesWay has a correction get only a turn now and then, while any policies wait for the first news.
-func (b *Books) givesWay(queue string) bool {
-	const blocks = 32
-	return chore(queue[0]) == repeatChore && b.Now.Height < b.Queues[queue].Served+blocks
+// dueQueues returns them by how long they have gone without a turn. Those of corrections come last: they get
+// the time that the others leave, and one turn in [longestPassedOver] blocks.
+func (b *Books) dueQueues() (first, last []string) {
+	for name, q := range b.Queues {
+		switch {
+		case q.Due > b.Now.Unix:
+		case chore(name[0]) == repeatChore:
+			last = append(last, name)
+		default:
+			first = append(first, name)
+		}
+	}
+	byTurn := func(x, y string) int {
+		return cmp.Or(cmp.Compare(b.Queues[x].Served, b.Queues[y].Served), cmp.Compare(x, y))
+	}
+	slices.SortFunc(first, byTurn)
+	slices.SortFunc(last, byTurn)
+	return first, last
+}
+
+// hasFirstNews reports whether a queue's application has a first pass under way, which needs its ration more.
+func (b *Books) hasFirstNews(queue string) bool {
+	_, exists := b.Queues[string(claimChore)+queue[1:]]
+	return exists
 }
 
 // serve does some of the entries that are due in a queue.

@@ -28,6 +28,7 @@ type recent struct {
 type decoded struct {
 	bytes    int    // on the shelf; 0 if it has only its id and counters, as after a restore
 	isRecent bool   // and not just fetched
+	counted  bool   // since it was last stored
 	asked    uint64 // questions, since it joined the queue
 	Contract
 	first       [1]Revision        // room for the usual history,
@@ -40,6 +41,7 @@ type tally struct {
 	ID                   string
 	Positions, Questions uint64
 	Asked                uint64
+	Counted              bool
 }
 
 func newDecoded(c *Contract, bytes int) *decoded {
@@ -94,9 +96,9 @@ func (r *recent) update(c *Contract, bytes int) {
 	case bytes > maxRecentBytes:
 		r.remove(d)
 	case c == &d.Contract:
-		d.bytes = bytes
+		d.bytes, d.counted = bytes, false
 	default:
-		d.Contract, d.bytes = c.copy(), bytes
+		d.Contract, d.bytes, d.counted = c.copy(), bytes, false
 	}
 }
 
@@ -133,7 +135,9 @@ func (b *Books) Rest(contract string) {
 }
 
 func (b *Books) forget(d *decoded) {
-	b.put(contractSection.key(d.ID), b.Peek(d.ID))
+	if d.counted {
+		b.put(contractSection.key(d.ID), b.Peek(d.ID))
+	}
 	b.recent.remove(d)
 }
 
@@ -149,6 +153,7 @@ func (b *Books) count(id string, positions, questions uint64) *Contract {
 		}
 	}
 	d.Positions, d.Questions, d.asked = d.Positions+positions, d.Questions+questions, d.asked+questions
+	d.counted = true
 	return &d.Contract
 }
 
@@ -156,7 +161,7 @@ func (r *recent) tallies() []tally {
 	tallies := make([]tally, 0, len(r.byID))
 	for _, d := range r.queue {
 		if d.isRecent {
-			tallies = append(tallies, tally{ID: d.ID, Positions: d.Positions, Questions: d.Questions, Asked: d.asked})
+			tallies = append(tallies, tally{ID: d.ID, Positions: d.Positions, Questions: d.Questions, Asked: d.asked, Counted: d.counted})
 		}
 	}
 	return tallies
@@ -169,7 +174,7 @@ func (r *recent) restore(snapshot []byte, contracts int) (rest []byte, err error
 		if err != nil {
 			return nil, err
 		}
-		r.enqueue(&decoded{asked: t.Asked, Contract: Contract{ID: t.ID, Positions: t.Positions, Questions: t.Questions}})
+		r.enqueue(&decoded{asked: t.Asked, counted: t.Counted, Contract: Contract{ID: t.ID, Positions: t.Positions, Questions: t.Questions}})
 	}
 	return snapshot, nil
 }
