@@ -21,6 +21,8 @@ const (
 	agendaShare = 70
 	agendaWork  = 300 * time.Millisecond // the most in one block
 	leastShare  = 15 * time.Millisecond  // enough to get somewhere with any chore
+
+	longestPassedOver = 64 // blocks
 )
 
 // A throttle paces the agenda. Validators may be far slower than the prices suppose, and everyone's questions would then wait
@@ -62,6 +64,7 @@ const (
 	expireChore  chore = 'e' // a contract's id: its cover may have ended, or its watch be due to slow
 	checkChore   chore = 'c' // its only sharer, if it has no others, and a subject's key: it is due a check
 	claimChore   chore = 'o' // a watch's key: it has claims to open
+	repeatChore  chore = 'p' // the same, but it has only just opened some, so there will be few
 	reviewChore  chore = 'r' // an owner and a contract's id: its watch's finding may be worth more to it
 	forgetChore  chore = 'f' // a refusal's key: the signature that it covers has expired
 	tellChore    chore = 't' // an owner and a contract's id: its parties are to hear that it needs a move
@@ -137,13 +140,15 @@ func (b *Books) workThroughAgenda(questions Questions, elapsed time.Duration) {
 	for shared := b.queueOf(checkChore, ""); b.isDue(shared) && !s.over(); {
 		b.serve(s, shared)
 	}
-	for due := b.dueQueues(); len(due) > 0 && s.work < most; due = due[1:] {
-		s.until, s.blocked = s.work+max((most-s.work)/time.Duration(len(due)), leastShare), false
-		b.serve(s, due[0])
-		if b.isDue(due[0]) && !s.blocked {
-			due = append(due, due[0])
+	first, last := b.dueQueues()
+	for _, name := range last {
+		if s.work < most && b.Queues[name].Served+longestPassedOver < b.Now.Height {
+			s.until, s.blocked = s.work+leastShare, false
+			b.serve(s, name)
 		}
 	}
+	b.takeTurns(s, first, most)
+	b.takeTurns(s, slices.DeleteFunc(last, b.hasFirstNews), most)
 	b.Throttle.spend(b.Now.Height, s.work)
 	maps.DeleteFunc(b.Queues, func(_ string, q queue) bool { return q.Due == never })
 	b.NextDue = never
@@ -157,17 +162,41 @@ func (b *Books) isDue(queue string) bool {
 	return exists && q.Due <= b.Now.Unix
 }
 
-// dueQueues returns first those that have gone longest without a turn.
-func (b *Books) dueQueues() (due []string) {
-	for name, q := range b.Queues {
-		if q.Due <= b.Now.Unix {
-			due = append(due, name)
+// takeTurns shares the rest of a shift equally among some queues.
+func (b *Books) takeTurns(s *shift, due []string, most time.Duration) {
+	for ; len(due) > 0 && s.work < most; due = due[1:] {
+		s.until, s.blocked = s.work+max((most-s.work)/time.Duration(len(due)), leastShare), false
+		b.serve(s, due[0])
+		if b.isDue(due[0]) && !s.blocked {
+			due = append(due, due[0])
 		}
 	}
-	slices.SortFunc(due, func(x, y string) int {
+}
+
+// dueQueues returns them by how long they have gone without a turn. Those of corrections come last: they get
+// the time that the others leave, and one turn in [longestPassedOver] blocks.
+func (b *Books) dueQueues() (first, last []string) {
+	for name, q := range b.Queues {
+		switch {
+		case q.Due > b.Now.Unix:
+		case chore(name[0]) == repeatChore:
+			last = append(last, name)
+		default:
+			first = append(first, name)
+		}
+	}
+	byTurn := func(x, y string) int {
 		return cmp.Or(cmp.Compare(b.Queues[x].Served, b.Queues[y].Served), cmp.Compare(x, y))
-	})
-	return due
+	}
+	slices.SortFunc(first, byTurn)
+	slices.SortFunc(last, byTurn)
+	return first, last
+}
+
+// hasFirstNews reports whether a queue's application has a first pass under way, which needs its ration more.
+func (b *Books) hasFirstNews(queue string) bool {
+	_, exists := b.Queues[string(claimChore)+queue[1:]]
+	return exists
 }
 
 // serve does some of the entries that are due in a queue.
@@ -195,8 +224,8 @@ func (b *Books) do(s *shift, e entry) {
 		b.expire(s, e.name)
 	case checkChore:
 		b.check(s, e.name, e.at)
-	case claimChore:
-		b.openClaims(s, e.name)
+	case claimChore, repeatChore:
+		b.openClaims(s, e)
 	case reviewChore:
 		b.review(s, e.name, e.at)
 	case forgetChore:
