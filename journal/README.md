@@ -115,6 +115,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [busy-contracts](busy-contracts.md) | Finer rungs save seats, which go to the questions that will wait long anyway. Reading ahead of an appeal gained nothing. |
 | [scaling](scaling.md) | A plan for five times the load: applying the log gives way first, and contracts can be split over several logs. |
 | [cost-of-a-contract](cost-of-a-contract.md) | Run expressions as closures that give up to CEL, keep rankings by the order of their sums, and read requests a block ahead. |
+| [idle-policies](idle-policies.md) | Keep every policy on the shelf, behind a filter, and only the counters of recent ones in a checkpoint. |
 | [bundles](bundles.md) | Sign a tree over a batch's requests, and prune it to the rows that an entry carries. Times the SDKs and webhooks. |
 | [node-cpu](node-cpu.md) | Check signatures in groups, and do all that can be done while a block is voted on. Huge pages gained nothing. |
 | [cost-of-a-block](cost-of-a-block.md) | The 15 cores were a fault of the benchmark. Remember awards, sites and lately asked contracts; a block under hearings still takes 1.4 cores on a busy machine. |
