@@ -48,8 +48,8 @@ func TestAQuestionKeepsToItsBytesAndAllocations(t *testing.T) {
 		source string
 		most   map[string]float64
 	}{
-		"peak":    {string(scenarios.Source("peak")), map[string]float64{"log-B": 870, "allocs": 170}},
-		"joiners": {joiners, map[string]float64{"log-B": 212, "allocs": 120}},
+		"peak":    {string(scenarios.Source("peak")), map[string]float64{"log-B": 850, "allocs": 116, "alloc-B": 28_500}},
+		"joiners": {joiners, map[string]float64{"log-B": 212, "allocs": 66, "alloc-B": 18_500}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const from, until = 20 * time.Second, 35 * time.Second
@@ -57,8 +57,10 @@ func TestAQuestionKeepsToItsBytesAndAllocations(t *testing.T) {
 			if figures["ended"] < 0.8*figures["questions"] {
 				t.Errorf("only %v ended while %v were asked", figures["ended"], figures["questions"])
 			}
+			t.Log(figures)
 			if racing {
 				delete(c.most, "allocs") // The detector empties pools at random.
+				delete(c.most, "alloc-B")
 			}
 			for count, most := range c.most {
 				if !(figures[count] <= most) {
