@@ -186,6 +186,10 @@ func (c *Comet) start() error {
 		_ = c.consensus.Stop() // It fails only if called twice.
 	}()
 	c.signer.endReplay()
+	if signed, _ := c.signer.signed(); running && signed == c.progress.get().height {
+		skipPace(c.consensus, signed) // The round is under way, though a first prevote leaves no notes to say so.
+		signal(c.work)
+	}
 	c.close = sync.OnceValue(func() error {
 		c.fail(ErrClosed)
 		c.closing.Store(true)

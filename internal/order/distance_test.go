@@ -52,10 +52,12 @@ func TestANodeInAWideNetworkFindsTheMembersThatAreNear(t *testing.T) {
 	calls, callers := newRoster(c.configs[0]).neighbours(0, usualPeers)
 	stranger := slices.IndexFunc(c.all(), func(i int) bool { return i > 0 && !slices.Contains(append(calls, callers...), i) })
 	c.wire()
+	c.wires.mu.Lock()
 	c.wires.far = map[int]time.Duration{}
 	for _, i := range slices.Concat(calls, callers) {
 		c.wires.far[i] = farTrip
 	}
+	c.wires.mu.Unlock()
 	c.run()
 	c.await("a link with a member that is near", func() bool { return c.nodes[0].gossip.isNear(stranger) })
 	c.order(0)

@@ -18,6 +18,9 @@ const leastTimeout = 100 * time.Millisecond
 // longestGathering is about what a block's votes take in a large network. Entries that are later do better to catch the next block.
 const longestGathering = 130 * time.Millisecond
 
+// longestTelling bounds the wait for a teller. Those that fail raise the time for votes by two such waits, which would feed itself.
+const longestTelling = 400 * time.Millisecond
+
 // A moment is where consensus stands.
 type moment struct {
 	position
@@ -130,6 +133,6 @@ func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int6
 	}
 	p.now.position, p.now.step, p.now.lock = at, step, lockOf(rs)
 	p.now.proposeLimit, p.now.roundLimit = unit, unit+time.Duration(at.round)*unit/2
-	p.now.tellerLimit = leastTimeout + p.voting*3/4 // Tellers that dawdle raise that average, so it must count for less than they add.
+	p.now.tellerLimit = min(leastTimeout+p.voting*3/4, longestTelling)
 	p.now.answerLimit = p.now.roundLimit - p.gathering - p.slack
 }

@@ -41,6 +41,11 @@ func listen[T any](cs *consensus.State, event string, f func(T)) error {
 // It casts its own precommit first.
 func leaveRound(cs *consensus.State, at position) { timeOut(cs, at, cstypes.RoundStepPrecommitWait) }
 
+// skipPace has consensus begin a height's first round, unless it has.
+func skipPace(cs *consensus.State, height int64) {
+	timeOut(cs, position{height: height}, cstypes.RoundStepNewHeight)
+}
+
 // countEarlyPrevotes has consensus go on to its precommit if it holds prevotes of two thirds. It counts
 // them only as one arrives, and relies on its own to come after the step has begun. One from an earlier run may not.
 func countEarlyPrevotes(cs *consensus.State) {
