@@ -26,6 +26,15 @@ func (h *Hearing) Reading() *Reading {
 	return r
 }
 
+// Split returns as much of the hearing that this one reads again as a count needs. It must have an earlier reading.
+func (h *Hearing) Split(roster *Roster) *Hearing {
+	split := &Hearing{ID: h.ID, Draw: h.Draw, Repeat: true, Votes: h.Earlier.Votes}
+	for i, v := range roster.Order(h.Draw, len(h.Earlier.Seats)) {
+		split.Seats = append(split.Seats, Seat{Validator: v, Vote: h.Earlier.Seats[i]})
+	}
+	return split
+}
+
 // earlierCount is a hearing's earlier reading, as it counts for the same question.
 type earlierCount struct {
 	*Counter
@@ -38,11 +47,7 @@ func (k *Counter) confirmSplit(t *count.Tally) {
 		return
 	}
 	if k.earlier == nil {
-		h := &Hearing{ID: k.h.ID, Draw: k.h.Draw, Repeat: true, Votes: k.h.Earlier.Votes}
-		for i, v := range k.roster.Order(h.Draw, len(k.h.Earlier.Seats)) {
-			h.Seats = append(h.Seats, Seat{Validator: v, Vote: k.h.Earlier.Seats[i]})
-		}
-		counter := NewCounter(k.q, k.asCase, h, k.roster)
+		counter := NewCounter(k.q, k.asCase, k.h.Split(k.roster), k.roster)
 		k.earlier = &earlierCount{counter, counter.Tally().State == count.Split}
 	}
 	if k.earlier.isSplit {

@@ -141,11 +141,27 @@ func (x *examination) couldSettle(r *certificate.Round, more int) bool {
 func (x *examination) checkDisagreement(last *certificate.Round) {
 	honest := x.honestIn(last.Hearing)
 	switch {
-	case honest.clear():
+	case honest.clear() && !x.repeatsTrueSplit(last.Hearing, honest):
 		x.fail(NotStopped, "%d of the %d honest seats that answered were alike, and it says: %s", honest.alike, honest.answered, x.q.Reason)
 	case last.Count.Verdict == certificate.Short && x.couldSettle(last, honest.missing):
 		x.fail(TrueCause, "%d honest seats had yet to answer, who could have settled it, and it says: %s", honest.missing, x.q.Reason)
 	}
+}
+
+// repeatsTrueSplit reports whether a hearing's honest seats are alike only because they are few. The honest
+// differed in the whole reading before it, and in that one these same seats were as much alike, but for one.
+func (x *examination) repeatsTrueSplit(h *certificate.Hearing, now honestSeats) bool {
+	if h.Earlier == nil {
+		return false
+	}
+	split := h.Split(x.Roster(h.Draw.Epoch))
+	all := x.honestIn(split)
+	split.Seats = split.Seats[:min(len(h.Seats), len(split.Seats))]
+	for i := range split.Seats {
+		split.Seats[i].Vote *= min(h.Seats[i].Vote, 1)
+	}
+	same := x.honestIn(split)
+	return !all.clear() && same.answered-same.alike <= now.answered-now.alike+1
 }
 
 // checkLastAppeals is promise 7 for a final answer: the claimant's last appeal leaves an answer
