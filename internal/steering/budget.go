@@ -20,6 +20,7 @@ type budget struct {
 	Pace   int    // the middle validator's statement, or 0 until enough have made one
 	Credit int64  // in thousandths of a seat
 	Called uint64 // seats, in all
+	Lately int64  // and in about the last [spendingMemory], in thousandths
 	Short  int    // how many lanes the last block left waiting
 	// Delay is about how long the credit for those would take. A late seat is waited for so much longer, since to replace it would lengthen that.
 	Delay Clock
@@ -42,6 +43,7 @@ func (b *budget) allows(h *kernel.Hearing) bool {
 func (b *budget) spend(seats int) {
 	b.Credit -= int64(seats) * creditUnit
 	b.Called += uint64(seats)
+	b.Lately += int64(seats) * creditUnit
 }
 
 // A callQueue is one lane's hearings that wait for credit. Some may since have stopped waiting.
@@ -103,6 +105,23 @@ func (s *Steering) seatRate() int {
 	return min(max(s.is.Budget.Pace*cmp.Or(s.settings.PaceShare, usualPaceShare)/100, 1), ceiling)
 }
 
+const (
+	spendingMemory = 4 * time.Second
+	frugalShare    = 60 // percent
+	frugalLeeway   = 2 * time.Second
+)
+
+// frugal reports whether so much of the budget is being spent that processors are short. More seats then slow every
+// step of every question, and make others late.
+func (s *Steering) frugal() bool {
+	return 100*s.is.Budget.Lately > int64(frugalShare*s.seatRate())*spendingMemory.Milliseconds()
+}
+
+// leeway is how much longer than usual a late seat is waited for.
+func (s *Steering) leeway() Clock {
+	return max(s.is.Budget.Delay, Clock(oneIf(s.frugal()))*frugalLeeway)
+}
+
 // middleStatement returns the median of what validators have said of themselves, or 0 if liars could be half of those who have.
 // So it lies within what the honest say.
 func (s *Steering) middleStatement(of func(*Validator) int) int {
@@ -124,6 +143,7 @@ func (s *Steering) earnCredit(elapsed Clock) {
 	b := &s.is.Budget
 	b.Pace = s.middleStatement(func(v *Validator) int { return v.Pace })
 	rate := int64(s.seatRate())
+	b.Lately -= b.Lately * elapsed.Milliseconds() / spendingMemory.Milliseconds()
 	b.Credit = min(b.Credit+rate*elapsed.Milliseconds(), rate*burst.Milliseconds())
 }
 

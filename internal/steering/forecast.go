@@ -70,11 +70,7 @@ func (s *Steering) hush(v *survey, t count.Tally) kernel.Hush {
 		}
 		c.extend(v, &t, r.Seats)
 		if c.agreed+c.expected >= r.Bar {
-			next := r.Bar
-			if c.agreed+c.hidden < closesAt(r) {
-				next = closesAt(r)
-			}
-			hush.Commits, hush.Reveals = min(hush.Commits, next-c.agreed-c.hidden), min(hush.Reveals, r.Bar-c.agreed)
+			hush.Commits, hush.Reveals = min(hush.Commits, r.Bar-c.agreed-c.hidden), min(hush.Reveals, r.Bar-c.agreed)
 		}
 	}
 	if t.Revealed > t.Leading.Len() {
@@ -112,9 +108,11 @@ func (s *Steering) spare(v *survey, q *kernel.Question) int {
 	switch {
 	case s.is.Budget.Short > 0, v.WasParked() && !v.Appeal(), v.Limits().Thrifty && hot == 0:
 		return 0
+	case s.holdsUpMany(v, q) && s.frugal():
+		return s.settings.HotSpare
 	case s.holdsUpMany(v, q):
 		return s.settings.AppealSpare
-	case v.Limits().Thrifty || s.pressed():
+	case v.Limits().Thrifty || s.pressed() || s.frugal():
 		return hot * s.settings.Spare
 	case s.isUnhurried(v, q):
 		return 0
@@ -194,10 +192,6 @@ func (o outlook) splits(c sum, r ballot.Rung) bool {
 	return o.expects(c.agreed, c.expected, o.agree, r.Bar) && o.expects(c.dissented, c.expected, o.dissent, r.Bar)
 }
 
-// closesAt returns how many of a rung's seats must have committed for the first to reveal. A large count does not
-// wait for its last few, or it would then wait again for the slowest of all to reveal.
-func closesAt(r ballot.Rung) int { return r.Bar - r.Bar/12 }
-
 // suffice reports whether the seats already called are more likely than not to decide, and
 // whether those that have committed could. A wide call is always let speak before a wider one.
 func (o outlook) suffice(v *survey, t *count.Tally) (enough, covered bool) {
@@ -208,7 +202,7 @@ func (o outlook) suffice(v *survey, t *count.Tally) (enough, covered bool) {
 		}
 		c.extend(v, t, r.Seats)
 		enough = enough || c.expected > 0 && o.passes(c, r)
-		covered = covered || c.hidden > 0 && c.agreed+c.hidden >= closesAt(r)
+		covered = covered || c.hidden > 0 && c.agreed+c.hidden >= r.Bar
 	}
 	for _, r := range t.Ladders.Split {
 		if r.Seats == v.Seats() {

@@ -84,11 +84,11 @@ func (s *Steering) timeSeats(h *kernel.Hearing, p *plan) {
 const leastDeadline = time.Second
 
 func (s *Steering) timeToCommit(h *kernel.Hearing, p *plan) Clock {
-	return max(percent(s.reading(h, p).Usual+s.is.Pressure, s.settings.Deadline), leastDeadline) + s.is.Budget.Delay
+	return max(percent(s.reading(h, p).Usual+s.is.Pressure, s.settings.Deadline), leastDeadline) + s.leeway()
 }
 
 func (s *Steering) timeToReveal() Clock {
-	return max(percent(s.is.Step.Usual, s.settings.Deadline), leastDeadline) + s.is.Budget.Delay
+	return max(percent(s.is.Step.Usual, s.settings.Deadline), leastDeadline) + s.leeway()
 }
 
 func oneIf(b bool) int {
