@@ -21,3 +21,6 @@ The likeliest are the sure counts, which have grown since they [share the risk](
 
 **Tests.** The five whose names end in `Among400`, in `internal/lab/sim`, are expected to fail. They play only the start of each scenario, in which `targeted` missed its limit on one seed of five.
 So a pass is no error. `TestScenariosThatAreTooSlowAmong400KeepTheirLimitsAmong40` holds all the limits of the five, at that size.
+
+**Since then.** With [hints and fewer spare seats](../the-slowest-percent.md#the-shared-scenarios-among-400), whole runs of `peak`, `thrifty`, `book` and `targeted` kept these limits, on one new seed each.
+`thrifty` had only 0.2 pages to spare. `overload` and the five tests have not been run again, so this stays open.
