@@ -91,7 +91,8 @@ func TestAPayoutOutlastsItsReceiverAndItsNode(t *testing.T) {
 	}
 	await := func(how string, paid *till, n int) {
 		for paid.count() < n {
-			if time.Sleep(time.Millisecond); ctx.Err() != nil {
+			time.Sleep(time.Millisecond)
+			if ctx.Err() != nil {
 				t.Fatalf("%d of %d payments came by %s", paid.count(), n, how)
 			}
 		}

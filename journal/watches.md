@@ -54,4 +54,4 @@ rewords its pages all the time costs a full reading on every check, and we have 
 ## Not built
 
 - There is no event or webhook for a failing watch. It shows on the policy and in the list of watches.
-- A watch of one application does not use another's finding. Their checks share a hearing when their schedules are the same.
+- A watch of one application did not use another's finding, [until later](storm.md).

@@ -65,7 +65,8 @@ func onOnePort(int) (int, float64) { return 0, 48 }
 func (s *storm) untilPaid(claims int) (took time.Duration) {
 	s.t.Helper()
 	for ; len(s.final) < claims; took += blockTime {
-		if s.block(); took > 15*time.Minute {
+		s.block()
+		if took > 15*time.Minute {
 			s.t.Fatalf("%d of %d claims are final", len(s.final), claims)
 		}
 	}
@@ -174,7 +175,8 @@ func TestAStormWaitsForValidatorsThatFallBehind(t *testing.T) {
 	}
 	var late []hall.Seal
 	s.tamper = func(b *hall.Block) { late, b.Seals = append(late, b.Seals...), nil }
-	if s.pass(5 * time.Second); s.hall.Open() > 12_000 {
+	s.pass(5 * time.Second)
+	if s.hall.Open() > 12_000 {
 		t.Errorf("%d claims were opened ahead of the seals", s.hall.Open())
 	}
 	s.tamper = func(b *hall.Block) { late, b.Seals = nil, append(late, b.Seals...) }

@@ -152,6 +152,18 @@ func TestAQuietApplicationsEventsAreFoundWithoutReadingTheOthers(t *testing.T) {
 	if len(want) != 4 || !slices.Equal(got, want) || empty >= scanned || empty > 2 {
 		t.Errorf("it got %v beside %d empty pages, and a scan finds %v beside %d", got, empty, want, scanned)
 	}
+	var streamed []string
+	for event, err := range quiet.Events(n.ctx, "0") {
+		n.must(err)
+		streamed = append(streamed, event.ID)
+		if event.ID == want[len(want)-1] {
+			break
+		}
+	}
+	results, empty := read("types=question.final,question.undetermined")
+	if !slices.Equal(streamed, want) || len(results) != 2 || empty > 0 {
+		t.Errorf("a stream has %v, and the results alone are %v beside %d empty pages", streamed, results, empty)
+	}
 }
 
 // A node that was off for longer than keep_log comes back by a snapshot. Its disk is whole, and nobody lies to the client.
