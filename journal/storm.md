@@ -21,9 +21,12 @@ The schedule takes up to 30 s of that, and three hearings and a window about 15.
 | A stream reads by the owner's index | A payer's node proves only that payer's results. |
 
 The first five were built together, and not timed apart. `go test ./internal/hall -run - -bench AStorm/16 -benchtime 1x` pays 100,000 claims whose terms all differ, with the shelf in memory.
-By turns, on a busy machine:
+Three runs of each, by turns. The machine was overloaded by up to ten times, so only the first row is steady.
 
-ABTABLE
+| | before | after |
+|---|---|---|
+| from the news to the last result, in the hall's time | 135 s | 33.5 s |
+| µs of clock time a claim | 530, 812, 761 | 186, 893, 282 |
 
 The later figures also have the same day's work on counts and contracts.
 
@@ -51,7 +54,11 @@ Giving those passes a full turn in every 32 blocks gained nothing (76 s), since 
 
 Sixteen real validators, two threads each, on one machine of 32 cores that had other work. Each run is listed.
 
-RUNS
+| `consortium` | seed | load average | last payment | missed, wrong | ordinary p99 | refused | memory |
+|---|---|---|---|---|---|---|---|
+| as it is | 104 | 140 | stopped at 145 s, with 36% paid | | | 22% | |
+| as it is | 105 | 50 | 78.5 s | 0, 0 | 18.1 s | 0 | 2,164 MB |
+| corrected after 25 s, and a validator killed 5 s later | 106 | 100 | stopped after 90 s, when 32% were paid | | | 0.6% | |
 
 `catastrophe` in `sim`, at 400 validators with a log delay of 0.6 s, took 74 s. Thirty small runs with corrections at 8, 15 and 25 s missed no policy, and took 43 to 51 s. That is the floor which the schedule sets.
 
