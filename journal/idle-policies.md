@@ -42,11 +42,26 @@ Two tests caught flaws in the first version. A restore now reads the shelf, so i
 One application could have half of the hall's time for questions, and the example templates are priced at about 55 µs. That is 9,000 a second. With three quarters, `large` keeps every limit in `sim` (seed 4101: none refused, p99 21.0 s, 6.2 pages).
 The burst is 2 s of work, as before. Loading had a quarter, at which a million policies took 94 s of ration alone, and now has half. The SDKs had 4 to 16 requests under way, and now have 32.
 
-LOADS
+Each SDK loaded a million policies into `tallyhall dev`, with its seven validators, and twenty were read back. **Two minutes is shown only for Python, once.** No run had the machine to itself.
+
+| SDK | seconds, with about two runnable threads a core | with three or more | the client's own CPU |
+|---|---|---|---|
+| Python | 78 | once stopped at 300 | 41 s |
+| Go | | 140, 120, 122 | |
+| TypeScript | | 168, 189; once stopped at about 270 | 50 to 66 s |
+
+A validator spent 80 to 118 s of CPU on a load, and reached 2.1 GB. That is mostly JSON, which the checks, the API and the hall each read.
 
 ## How far from the aims
 
-AIMS
+With the other changes of the same day, all are missed.
+
+| | now | aim |
+|---|---|---|
+| a joiner's CPU, over that of 10c770f6 beside it | 0.30, 0.39, 0.34 | 0.18 |
+| its serial time, likewise | 0.23, 0.29, 0.24 | 0.15 |
+| allocations: a joiner; the peak | 52; 104 | 15; 25 |
+| a replica that follows `large` (once, before cases kept their awards) | 1.8 cores, with 1.2 GB live | 0.7 |
 
 What is left is flat. For `large` it is the collector 22 µs, reading ahead 17, ruling on each of a hearing's votes and counting 15, signatures 13, settling 13, taking 11, concluding 10, keeping 10, the root 9 and compactions 7.
 The floor that we know of is the prototype's 29. To come near it, a joiner would have to share its count, record and notice with all whose terms rank the votes alike.
@@ -55,4 +70,4 @@ The floor that we know of is the prototype's 29. To come near it, a joiner would
 
 - **Fetching a hearing's votes together for a joiner.** Ruling and pricing took 16.0 µs without it, and 15.9 with it.
 - **Our first log of `large` showed 0.58 core, and was false.** Nobody signed the founding's seals, so two thirds of the policies were never made, and their questions were cheaply refused. The benchmark now counts only those that are taken.
-- **Listing policies by id, and then reading each,** took 16 s or more for a million. It now decodes the rows as it passes them.
+- **Listing policies by id, and then reading each,** took 16 s or more for a million. It now decodes the rows as it passes them, in 7 s under load.
