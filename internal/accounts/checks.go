@@ -34,6 +34,7 @@ const (
 //
 // Invariant: an application is spared a check only by an answer that is as recent as its own schedule would have
 // brought, or by a check under way, for [maxCheckPatience] at most. So none can blind another by spoiling its own turn.
+// And once its own period has had an answer that left no doubt, it pays for no sure check but one that it asks for.
 type subject struct {
 	_       struct{} `cbor:",toarray"`
 	Key     [16]byte
@@ -43,6 +44,7 @@ type subject struct {
 	Rests   int64 // until when, after a split
 	Served  int64 // when the latest check to give an answer began,
 	Checked int64 // and when it ended
+	Settled int64 // when the latest began that called for no sure check
 
 	Finding finding
 	Doubt   doubt
@@ -151,26 +153,29 @@ func (b *Books) check(s *shift, name string, at int64) {
 func (b *Books) unserved(u *subject) (due []*sharer) {
 	for i := range u.Sharers {
 		own := &u.Sharers[i]
-		switch {
-		case max(u.Served, own.Asked) >= max(u.slot(own.Every, b.Now.Unix), u.Doubt.Confirm):
+		switch slot := u.slot(own.Every, b.Now.Unix); {
+		case max(u.Served, own.Asked) >= max(slot, u.Doubt.Confirm):
+		case u.Settled >= slot && !b.wantsRecheck(*own):
 		case !own.Checking || b.Held(own.CheckedOn) || b.Now.Unix > own.Asked+abandonAfter.Milliseconds():
 			due = append(due, own)
 		default:
 			own.Overtaken = true
 		}
 	}
-	slices.SortStableFunc(due, func(x, y *sharer) int { return cmp.Compare(u.turn(x, b.Now.Unix), u.turn(y, b.Now.Unix)) })
+	slices.SortStableFunc(due, func(x, y *sharer) int { return cmp.Compare(b.turn(u, x), b.turn(u, y)) })
 	return due
 }
 
 // turn orders the sharers. One asks for some checks running, and then whoever has gone longest without.
-// Any whose last check was of no use is passed over for an hour.
-func (u *subject) turn(own *sharer, now int64) int64 {
+// Any whose last check was of no use is passed over for an hour. One that wants the finding heard again goes first.
+func (b *Books) turn(u *subject, own *sharer) int64 {
 	const checksRunning = 16
 	switch {
 	case own.Failed != 0 || own.Overtaken:
 		return own.Asked + longestRest.Milliseconds()
-	case own.CheckedOn != "" && own.Asked >= u.slot(checksRunning*own.Every, now):
+	case b.wantsRecheck(*own):
+		return -1
+	case own.CheckedOn != "" && own.Asked >= u.slot(checksRunning*own.Every, b.Now.Unix):
 		return 0
 	}
 	return own.Asked
@@ -252,6 +257,9 @@ func (b *Books) Checked(ask *Ask, found Finding) {
 		u.Served, u.Checked, u.Rests, u.Doubt.Splits = ask.Unix, b.Now.Unix, 0, 0
 		u.tellAll("")
 		b.weigh(u, ask.Case, found)
+		if u.Doubt.Confirm == 0 {
+			u.Settled = ask.Unix
+		}
 	}
 	b.keepSubject(u)
 }

@@ -42,6 +42,46 @@ func TestAnInsurerCannotCheckAnothersSubjectOnItsOwnPages(t *testing.T) {
 	}
 }
 
+// The report changes all the time, so many of the quick insurer's checks are followed by a sure one.
+func TestAnInsurerDoesNotPayForAnothersPace(t *testing.T) {
+	t.Parallel()
+	s := newStorm(t, 40, 2)
+	for i, every := range []string{"24h", "10s"} {
+		s.sell(insurer(i), every, 1, func(int) (int, float64) { return 0, 999 })
+	}
+	s.skipTo(7 * ledgerDay) // so that the slow one has a turn
+	for range 30 {
+		s.hours += 5
+		s.pass(10 * time.Second)
+	}
+	turns := map[string]int{}
+	for _, owner := range s.checks {
+		turns[owner]++
+	}
+	if turns[insurer(0)] > 2 || len(s.checks) < 40 {
+		t.Errorf("in five minutes, the turns were %v", turns)
+	}
+}
+
+// The first insurer's check finds the news, and its sure check is never answered.
+func TestAnInsurerCannotBlindAnotherWithItsSureCheck(t *testing.T) {
+	t.Parallel()
+	s := newStorm(t, 40, 2)
+	s.sell(insurer(0), "24h", 1, func(int) (int, float64) { return 0, 999 })
+	s.sell(insurer(1), "24h", 1, onOnePort)
+	s.mind = func(d kernel.Duty) conduct {
+		if d.Asker.Owner == insurer(0) && d.Asker.Limits.Sure {
+			return conduct{answer: "no-pages"}
+		}
+		return s.read(d)
+	}
+	s.hours = 60
+	s.skipTo(7 * ledgerDay)
+	if took := s.untilPaid(1); took > 6*time.Minute {
+		t.Errorf("the other was paid after %v", took)
+	}
+}
+
 // A winter is a storm in which three insurers change their books at random, and closures of two ports come and are corrected.
 type winter struct {
 	*storm

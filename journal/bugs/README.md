@@ -431,3 +431,4 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [T1](T1-a-check-on-a-payers-own-pages.md): a payer answered another's check from its own pages
 - [T2](T2-liars-filled-pages-with-challenges.md): liars filled every node's memory with challenges
 - [T3](T3-a-teller-kept-every-repeat.md): a teller kept something for every repeat of a vote
+- [T4](T4-a-slow-payer-paid-for-a-quick-one.md): a payer that checked daily paid for a quicker one's sure checks
