@@ -53,6 +53,8 @@ On the recorded log, which has no queue of either kind, the live heap fell from 
 
 - **Prefetch instructions, in assembly,** gained 2% of the serial time over plain reads. We kept plain Go.
 - **Fetching the questions that share a hearing** gained nothing, even for joiners (1.00, 1.00, 1.03). Nor did fetching terms, answers and contracts.
+- **Releasing the last seats at the verdict,** in three hearings of four. We expected a fifth fewer votes. But those seats have mostly read and committed by then: among 100 crowded validators,
+  allocations did not change, and the live heap fell by 3%. That is not worth judging validators on less.
 - **Sharing rulings among all questions with like terms** could save at most 4% of a watch's claim, by its profile. Two of [our bugs](bugs/README.md#found-in-the-work-for-speed) came from such sharing, so it stays for costly counts only.
 
 ## Wrong guesses

@@ -48,8 +48,8 @@ func TestAQuestionKeepsToItsBytesAndAllocations(t *testing.T) {
 		source string
 		most   map[string]float64
 	}{
-		"peak":    {string(scenarios.Source("peak")), map[string]float64{"log-B": 870, "allocs": 170}},
-		"joiners": {joiners, map[string]float64{"log-B": 212, "allocs": 120}},
+		"peak":    {string(scenarios.Source("peak")), map[string]float64{"log-B": 870, "allocs": 112}},
+		"joiners": {joiners, map[string]float64{"log-B": 212, "allocs": 63}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const from, until = 20 * time.Second, 35 * time.Second
