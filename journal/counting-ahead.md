@@ -25,7 +25,7 @@ So the order of reading matters more than the size of what is read.
 ## What each change gained
 
 `BenchmarkQuestion` on seconds 14 to 24 of the peak. Builds on separate cores of a busy machine differed by a sixth for no reason, so all of them took turns on one core, on each of three cores. That is good to about 3%.
-Each row is over the one before. Each left every duty and result as it was, on [the oracle's](oracle.md) eleven logs, and the fingerprint too.
+Each row is over the one before. They left every duty and result as it was, on [the oracle's](oracle.md) eleven logs. The fingerprint stayed too, and so did the digests of `third` and `appeals` on one seed.
 
 | change | serial time | all CPU |
 |---|---|---|
