@@ -239,7 +239,7 @@ func (s *Steering) Overbooked(payer, template string, patience Clock) bool {
 		within = min(within, untimedQueue)
 	}
 	others := min(s.is.Live-l.Live, all*len(s.is.Lanes)) // The models serve the applications in turn.
-	each := reading * Clock(min(dearSeats, validators)*usualSites) / Clock(validators*s.is.Slots)
+	each := reading * Clock(max(min(dearSeats, validators), l.Calls.Seats/(l.Calls.Starts+1))*usualSites) / Clock(validators*s.is.Slots)
 	return each*Clock(all+others) > within
 }
 
