@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -101,8 +102,13 @@ func TestAPayerKeepsItsHolderOutWithNewPolicies(t *testing.T) {
 	keepHolderOut(t, 12_000, time.Hour, "")
 }
 
-// Policies that are older than the real one, and have never been asked on, are just like earlier customers'. The holder gets in after them.
+// The payer's policies are older than the real one, and have never been asked on.
 func TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved(t *testing.T) {
+	known.Bug(t, "M10", "the holder's claim was refused after every")
+	keepHolderOut(t, 12_000, -time.Hour, "")
+}
+
+func TestAHolderGetsInAfterPoliciesThatItsPayerHasSaved(t *testing.T) {
 	const junk = 12_000
 	if sent := holderGetsIn(t, 40*time.Minute, junk, -time.Hour, ""); sent > 2*junk {
 		t.Errorf("%d questions came before the holder's", sent)

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -302,18 +303,29 @@ func heldJunk(t *testing.T, junk int, later time.Duration) (l *stage, flood func
 	}
 }
 
-// Junk that is as old as the real policy, and has been saved, is just like other customers' policies.
-// The claim waits for a turn of each, which is several times its patience, and is then paid.
+// The junk is as old as the real policy, and has been saved.
 func TestAPayerDelaysItsHolderWithQuestionsThatHang(t *testing.T) {
+	known.Bug(t, "M10", "minutes, though its own sites work")
+	if claimBehindJunk(t, 30*time.Minute) == nil {
+		t.Error("the claim has no answer after 30 minutes, though its own sites work")
+	}
+}
+
+// The claim waits for a turn of each, which is several times its patience.
+func TestAClaimBehindQuestionsThatHangIsPaidInTheEnd(t *testing.T) {
 	t.Parallel()
+	if q := claimBehindJunk(t, 5*time.Hour); q == nil || q.Paid != 100 {
+		t.Errorf("after five hours the claim is %s", ledgerTell(q))
+	}
+}
+
+func claimBehindJunk(t *testing.T, within time.Duration) *certificate.Question {
 	l, flood := heldJunk(t, 1000, 0)
 	for range time.Minute / blockTime {
 		flood()
 		l.block()
 	}
-	if q := l.await(l.must(record.HolderName(fuzzHolder), record.Ask, "real", "{}"), 5*time.Hour); q == nil || q.Paid != 100 {
-		t.Errorf("after five hours the claim is %s", ledgerTell(q))
-	}
+	return l.await(l.must(record.HolderName(fuzzHolder), record.Ask, "real", "{}"), within)
 }
 
 // The same junk is no matter to a holder that asks in the name of an application.
