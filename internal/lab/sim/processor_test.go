@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -73,8 +74,17 @@ func TestASlowLogCostsTimeAndNoAnswer(t *testing.T) {
 	s, o := parse(crash), options()
 	s.Duration, o.LogDelay = 20*time.Second, 400*time.Millisecond
 	free := play(t, s, o)
-	o.ByteCost = 20 * time.Microsecond
-	if slow := play(t, s, o); *slow.AcceptedP50 < *free.AcceptedP50+1 || *slow.WrongShare > *free.WrongShare {
-		t.Errorf("half were accepted in %v s against %v, and %v were wrong", *slow.AcceptedP50, *free.AcceptedP50, *slow.WrongShare)
+	for _, o.ByteCost = range []time.Duration{15 * time.Microsecond, 20 * time.Microsecond} {
+		const steps = 4 // to the log, the draw's seal, commitments and reveals
+		slow := play(t, s, o)
+		longer := blockInterval(slow) - blockInterval(free)
+		if longer < blockInterval(free)/2 || *slow.AcceptedP50 < *free.AcceptedP50+steps*longer || *slow.WrongShare > *free.WrongShare {
+			t.Errorf("blocks took %.2f s longer, half were accepted in %v s against %v, and %v were wrong", longer, *slow.AcceptedP50, *free.AcceptedP50, *slow.WrongShare)
+		}
 	}
+}
+
+// blockInterval is that of seconds 10 to 15.
+func blockInterval(r *report.Report) float64 {
+	return r.Steps[2].Figures["block_interval_seconds"].Median
 }

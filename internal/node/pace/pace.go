@@ -76,7 +76,7 @@ const (
 	// generosity keeps the middle validator's hall busy for about two thirds of the time, at the usual share of a half.
 	// A drill needs the wider margin for what it leaves out.
 	generosity = 1.3
-	recovery   = 1.15 // in each tick of leisure
+	recovery   = 1.25 // in each tick of leisure
 )
 
 // Drilled takes the pace that a drill showed.

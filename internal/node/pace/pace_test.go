@@ -47,11 +47,11 @@ func TestAStatementSettlesAtWhatACrowdedMachineCanDo(t *testing.T) {
 	if e.Pace() > most {
 		t.Errorf("busy with other work, it states %.0f", e.Pace())
 	}
-	for range 25 {
+	for range 15 {
 		e.Observe(100, tick/10, tick)
 	}
 	if e.Pace() != drilled {
-		t.Errorf("25 s after the load it states %.0f", e.Pace())
+		t.Errorf("15 s after the load it states %.0f", e.Pace())
 	}
 }
 
