@@ -101,12 +101,12 @@ func (s *Steering) markOverdue(v *survey, p *plan) {
 // markMissing marks a seat that has not answered. The hearings that one absence has missed end over many
 // seconds, in which the validator is drawn last and has few other seats. So only the first review scores it.
 func (s *Steering) markMissing(h *kernel.Hearing, v *Validator) {
-	switch hasLeft := v.Left >= h.Called().Height; {
-	case hasLeft && v.Left == v.Scored:
+	switch hasLeft := v.Late || v.Slipped >= h.Called().Height; {
+	case hasLeft && v.Slipped == v.Scored:
 	case hasLeft:
-		v.Absence = v.Left
+		v.Absence = v.Slipped
 		v.note(absenceMark, h, s.now.Clock)
-	case s.pressed(), v.Late:
+	case s.pressed():
 		v.note(absenceMark, h, s.now.Clock)
 	default:
 		v.note(wholeMark, h, s.now.Clock)
@@ -175,7 +175,7 @@ func (s *Steering) review() {
 		if v.NewSeats >= fewestSeats {
 			v.Score += (min(wholeScore/wholeMark*v.NewMarks/v.NewSeats, mostInAReview) - v.Score) / scoreMemory
 			v.NewSeats, v.NewMarks, v.Scored = 0, 0, v.Absence
-		} else if v.Away {
+		} else if v.isOut() {
 			v.Score -= 2 * v.Score / scoreMemory // It is drawn last already, and its latest marks were probably the start of its trouble.
 		}
 		switch {
@@ -191,7 +191,7 @@ func (s *Steering) review() {
 	slices.Sort(scores)
 	bar := max(farMoreOften*scores[len(scores)/2], least)
 	for _, v := range s.members {
-		if s.settings.BenchShare > 0 && room > 0 && !v.Benched && !v.Away && v.Score > bar {
+		if s.settings.BenchShare > 0 && room > 0 && !v.Benched && !v.isOut() && v.Score > bar {
 			v.Benched, v.BenchedUntil = true, s.now.Clock+min(s.settings.FirstSpell<<min(v.Spells, 12), longestSpell)
 			v.Spells, room = v.Spells+1, room-1
 		}

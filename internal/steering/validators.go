@@ -26,6 +26,7 @@ type Validator struct {
 	Pace     int    // and the seats that it can apply a second
 	Away     bool   // it is absent, or in trouble
 	Left     uint64 // the height at which it last went away
+	Slipped  uint64 // and at which that spell, or one of being late, began
 	Returned Clock  // when it last started, or came back from trouble or from more than a short pause
 	Hindered Clock  // when it was last away, or had a queue
 
@@ -42,6 +43,9 @@ func (v *Validator) Trouble() record.Trouble {
 	}
 	return v.Health.Trouble
 }
+
+// isOut reports whether it is drawn last for now, whatever its standing.
+func (v *Validator) isOut() bool { return v.Away || v.Late }
 
 // Validators returns a copy of what is known of each, by number.
 func (s *Steering) Validators() []Validator { return slices.Clone(s.is.Validators) }
@@ -96,9 +100,12 @@ func (s *Steering) callRoll() (leavers filter) {
 		if s.now.Clock > v.Reported+healthLapses {
 			v.Health = record.Health{}
 		}
-		wasAway := v.Away
+		wasAway, wasOut := v.Away, v.isOut()
 		s.place(v)
 		v.Away = v.Trouble() != record.Well
+		if v.isOut() && !wasOut {
+			v.Slipped = s.now.Height
+		}
 		if v.Away && !wasAway {
 			v.Left = s.now.Height
 			leavers.add(number)
