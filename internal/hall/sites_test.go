@@ -11,7 +11,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -231,8 +230,8 @@ func fullOfReports(t *testing.T, sites int) *newsroom {
 }
 
 // crowdedClaims has many claims share such a hearing. It returns how many were decided at each height.
-func crowdedClaims(t *testing.T, claims, sites int, ownTerms bool) map[uint64]int {
-	n := fullOfReports(t, sites)
+func crowdedClaims(n *newsroom, claims int, ownTerms bool) map[uint64]int {
+	t := n.t
 	n.unverified = true
 	policies := slices.Repeat([]string{"wide-48"}, claims)
 	if ownTerms {
@@ -261,10 +260,19 @@ func crowdedClaims(t *testing.T, claims, sites int, ownTerms bool) map[uint64]in
 	return decided
 }
 
+// With four honest validators silent, the count needs the liars' votes.
 // Nobody is charged for ruling on liars' reports, so only the block's own limit keeps them from stalling the log.
 func TestAttackFillingVotesWithReports(t *testing.T) {
 	t.Parallel()
-	if decided := crowdedClaims(t, 9000, 16, true); len(decided) < 2 {
+	n := fullOfReports(t, 16)
+	usual := n.mind
+	n.mind = func(d kernel.Duty) conduct {
+		if d.To%3 == 0 && d.To < 12 {
+			return conduct{answer: "silent"}
+		}
+		return usual(d)
+	}
+	if decided := crowdedClaims(n, 6000, true); len(decided) < 2 {
 		t.Errorf("all were counted in one block: %v", decided)
 	}
 }
@@ -287,14 +295,28 @@ func TestLiarsReportsDelayNoClaim(t *testing.T) {
 	wantNoDelayByReports(t, 6000, false)
 }
 
-// Policies whose thresholds or days of cover differ are each ruled on apart.
+// Policies whose thresholds or days of cover differ are each ruled on apart, so those votes are left unopened.
 func TestLiarsReportsDelayNoClaimWithTermsOfItsOwn(t *testing.T) {
-	known.Bug(t, "E40", "and beside plain lies at map")
+	t.Parallel()
 	wantNoDelayByReports(t, 9000, true)
 }
 
+func TestLongVotesAreLeftUnopenedOnlyWhereManyWouldRuleOnThem(t *testing.T) {
+	t.Parallel()
+	for claims, opened := range map[int]bool{1: true, 100: false} {
+		n := fullOfReports(t, 16)
+		crowdedClaims(n, claims, true)
+		for _, q := range n.ended {
+			isOpened := func(seat certificate.Seat) bool { return seat.Validator%3 == 1 && seat.Vote > 0 }
+			if slices.ContainsFunc(q.Rounds[0].Hearing.Seats, isOpened) != opened || q.Paid != 100 {
+				t.Fatalf("one of %d was paid %d, by %+v", claims, q.Paid, q.Rounds[0].Hearing.Seats)
+			}
+		}
+	}
+}
+
 func wantNoDelayByReports(t *testing.T, claims int, ownTerms bool) {
-	if lying, plain := crowdedClaims(t, claims, 16, ownTerms), crowdedClaims(t, claims, 1, ownTerms); len(lying) > len(plain) {
+	if lying, plain := crowdedClaims(fullOfReports(t, 16), claims, ownTerms), crowdedClaims(fullOfReports(t, 1), claims, ownTerms); len(lying) > len(plain) {
 		t.Errorf("they were decided at %v, and beside plain lies at %v", lying, plain)
 	}
 }

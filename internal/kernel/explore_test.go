@@ -180,7 +180,7 @@ func (s size) steps(w *world) (steps []step) {
 			}
 		}
 		name := func(what string) string { return fmt.Sprintf("hearing %d: %s", id, what) }
-		closes := on(func(k *kernel.Kernel, h *kernel.Hearing) { k.Close(h, 0, 0) })
+		closes := on(func(k *kernel.Kernel, h *kernel.Hearing) { k.Close(h, nil, 0, 0) })
 		add(name("one more seat"), on(func(k *kernel.Kernel, h *kernel.Hearing) { k.Seat(h, h.Seats()+1, 0) }))
 		add(name("decide"), on((*kernel.Kernel).Decide), seal)
 		add(name("retire"), on((*kernel.Kernel).Retire))

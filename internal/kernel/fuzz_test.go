@@ -210,7 +210,7 @@ func (p *player) move(h *kernel.Hearing) {
 		p.k.TakeSpans(h)
 	}
 	if !p.oneIn(4) {
-		p.k.Close(h, 3, 0)
+		p.k.Close(h, nil, 3, 0)
 	}
 	if h.Seats() > 0 {
 		p.k.Recall(h, 0)

@@ -20,7 +20,7 @@ func closedHearing(validators int) *world {
 		for v := range record.Validator(validators) {
 			w.commit(1, v, voteFor(policies["low"].template, 31))
 		}
-		w.k.Close(w.k.Hearing(1), 0, 0)
+		w.k.Close(w.k.Hearing(1), nil, 0, 0)
 	}))
 	return w
 }

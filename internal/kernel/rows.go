@@ -118,6 +118,9 @@ func (h *Hearing) hidden(seat int) []byte {
 	return h.extras[seat].Hidden
 }
 
+// CommitmentSize returns the bytes of a seat's commitment, which are a few more than its vote's.
+func (h *Hearing) CommitmentSize(seat int) int { return len(h.hidden(seat)) }
+
 // A slab is room for one hearing's seats.
 type slab struct {
 	seats   certificate.Seats

@@ -73,7 +73,7 @@ func TestOneModelFamilyCannotDecideAlone(t *testing.T) {
 				for _, v := range w.k.Hearing(1).Order(5) {
 					act(v)
 				}
-				w.k.Close(w.k.Hearing(1), 0, 0)
+				w.k.Close(w.k.Hearing(1), nil, 0, 0)
 				w.k.Decide(w.k.Hearing(1))
 			}
 		}
@@ -104,7 +104,7 @@ func TestARestoredKernelCountsAnExcusesArticlesAlike(t *testing.T) {
 		for _, v := range h.Order(8) {
 			w.commit(1, v, voteFor(policies["feeds"].template, 31))
 		}
-		w.k.Close(h, 0, 0)
+		w.k.Close(h, nil, 0, 0)
 	}))
 	must(w.block(time.Second, func() {
 		for _, v := range h.Order(8) {

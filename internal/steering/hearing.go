@@ -127,11 +127,11 @@ func (s *Steering) decide(h *kernel.Hearing, p *plan) {
 func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Question) {
 	waiting = slices.DeleteFunc(waiting, s.k.Held)
 	if len(waiting) == 0 {
-		s.k.Park(h, s.now.Clock, record.Well)
+		s.park(h, p, s.now.Clock, record.Well)
 		return
 	}
 	if s.now.Clock < h.Due() {
-		s.k.Park(h, h.Due(), record.NoPages)
+		s.park(h, p, h.Due(), record.NoPages)
 		return
 	}
 	if !s.takeOn(h, p, waiting) {
@@ -143,15 +143,20 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		return
 	}
 	if rest := s.rest(h, waiting); rest > 0 {
-		s.k.Park(h, s.now.Clock+rest, record.Slow)
+		s.park(h, p, s.now.Clock+rest, record.Slow)
 		return
 	}
 	if h.Seats() == 0 {
 		p.Sure = slices.ContainsFunc(waiting, func(q *kernel.Question) bool { return s.startsSure(h, q) })
 	}
 	s.heedHints(h, p)
-	v := s.survey(h, p)
+	v := s.surveyShared(h, p)
 	want := s.forecast(v, p, waiting)
+	if needsUnopened(v, p, want) {
+		p.OpensAll = true
+		v = s.surveyShared(h, p)
+		want = s.forecast(v, p, waiting)
+	}
 	want.hopeless = want.hopeless && !(h.Appeal() && s.mayYetPass(v, p, waiting[0]))
 	closes, seats := v.unclosed > 0 && (want.covered || v.count[awaited] == 0), h.Seats()
 	if closes {
@@ -180,7 +185,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	putOff := cmp.Or(v.putOff, never)
 	// Questions that share the hearing may be left, and need another look.
 	if closes || h.Seats() > seats {
-		v = s.survey(h, p)
+		v = s.surveyShared(h, p)
 	}
 	if left := h.Waiting(); len(left) == 1 && putOff == never {
 		s.k.Hush(h, s.hush(v, p.tally(left[0])))
@@ -215,10 +220,10 @@ const repays = 4
 // windDown lets the last seats of a decided hearing answer, so that the slow can be told from
 // the silent. Then it keeps the hearing for as long as it is worth sharing.
 func (s *Steering) windDown(h *kernel.Hearing, p *plan) {
-	v := s.survey(h, p)
+	v := s.surveyShared(h, p)
 	if v.unclosed > 0 {
 		s.close(h, p)
-		v = s.survey(h, p)
+		v = s.surveyShared(h, p)
 	}
 	if p.Passed && !h.WasParked() && v.expected() > 0 {
 		p.Alarm, p.Awaits = v.nextDue, v.awaits

@@ -13,23 +13,23 @@ import (
 // close closes a hearing's commitments, and asks for the passage and the texts that it lacks.
 func (s *Steering) close(h *kernel.Hearing, p *plan) {
 	if h.OnWordings() || !h.Awaited() {
-		s.k.Close(h, 0, 0)
+		s.k.Close(h, p.Unopened, 0, 0)
 		return
 	}
 	t, explainers := h.Waiting()[0].Tally(), 0
 	if !h.Explained(t.Agreed) && !s.expectsPassage(h, p) {
-		p.Explainer, explainers = 1+firstUnclosed(h), 1
+		p.Explainer, explainers = 1+firstUnclosed(h, p), 1
 		if t.Revealed > t.Agreed.Len() { // One more seat might differ too.
 			explainers = few
 		}
 	}
-	s.k.Close(h, explainers, h.LacksTexts(t.Agreed))
+	s.k.Close(h, p.Unopened, explainers, h.LacksTexts(t.Agreed))
 }
 
-// firstUnclosed returns the first seat whose commitment has yet to be closed, or -1.
-func firstUnclosed(h *kernel.Hearing) int {
+// firstUnclosed returns the first seat whose commitment is about to be closed, or -1.
+func firstUnclosed(h *kernel.Hearing, p *plan) int {
 	for i := range h.Seats() {
-		if seat := h.Seat(i); seat.Committed() && !seat.Closed() {
+		if seat := h.Seat(i); seat.Committed() && !seat.Closed() && !p.Unopened.Has(i) {
 			return i
 		}
 	}
@@ -78,7 +78,7 @@ func (s *Steering) seeksPassage(h *kernel.Hearing, p *plan) bool {
 		p.Alarm, recalled = third, 1+few
 	case now < third+s.lastChance():
 		p.Alarm, recalled = third, mostRecalled
-		s.k.Close(h, few, 0)
+		s.k.Close(h, nil, few, 0)
 		if s.is.Budget.Credit > 0 { // It has too little time to wait for a turn.
 			s.callSeats(h, min(mostRecalled, h.Validators()), 0)
 			p.Alarm += s.lastChance()

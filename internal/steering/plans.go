@@ -24,6 +24,9 @@ type plan struct {
 	Sure      bool       // it was called with enough seats for a sure count
 	Weighed   bool       // its leader's text has been put to a hearing
 	Passed    bool       // for some question
+	Crowd     bool       // many questions have waited on it at once,
+	Unopened  ballot.Set // so it does without these commitments,
+	OpensAll  bool       // unless it has found that it needs them
 	Wanted    Clock      // since when its next call has been put off
 	Stuck     certificate.Moment
 	Bare      certificate.Moment // when a count first passed without a passage

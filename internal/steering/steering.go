@@ -13,6 +13,7 @@
 //	calls.go       calling them
 //	hints.go       starting early on what will follow a count
 //	late.go        when to wait for late seats instead
+//	outsized.go    which votes are too long to be worth opening
 //	passages.go    who is asked to explain an answer
 //	turns.go       which hearings may be under way, and when new questions are refused
 //	budget.go      how many seats may be called a second, and who waits for them

@@ -73,7 +73,7 @@ func (s *Steering) room(l *lane, capacity int) int {
 func (s *Steering) admit(h *kernel.Hearing, p *plan, payer string) {
 	l := s.lane(payer)
 	p.Payer, p.Entered = payer, s.now.Clock
-	l.Live, l.Left = l.Live+1, l.Left-oneIf(isSequel(h))
+	l.Live, l.Left = l.Live+1, l.Left-oneIf(isSequel(h) && !h.WasParked())
 	s.is.Live++
 }
 
@@ -92,6 +92,14 @@ func (s *Steering) dismiss(p *plan) {
 	l.Live, l.Left = l.Live-1, l.Left+1
 	s.is.Live--
 	p.Payer, p.InLine = "", false
+}
+
+// park puts a hearing aside. It has not ended, so it adds nothing to its lane's rate, by which the door would take more.
+func (s *Steering) park(h *kernel.Hearing, p *plan, due Clock, why record.Trouble) {
+	if p.Payer != "" {
+		s.lane(p.Payer).Left--
+	}
+	s.k.Park(h, due, why)
 }
 
 // takeOn finds room for a hearing that questions wait on, or else parks it and reports false. It is under way
@@ -217,10 +225,12 @@ func (s *Steering) Crowded(payer string, patience Clock) bool {
 
 func longestWait(patience Clock) Clock { return min(patience/2, longestQueue) }
 
-// What a hearing costs shows only afterward, so the door prices each as a dear one: it needs a sure count, and each
-// seat holds a slot for each of its sites, for as long as a whole reading takes.
+// What a hearing costs shows only afterward, so the door prices each as a dear one: it needs a sure count, or as many seats
+// as its lane's have lately taken. Each seat holds a slot for each of its sites, for as long as a whole reading takes.
 const (
 	dearSeats, usualSites = 24, 3
+	// A few hearings that end together say nothing of a rate. This is 16 in its memory.
+	leastTellingRate = 16 * int(time.Hour/rateMemory)
 	// A little is taken however short the patience, and no more than untimedQueue while the time of a reading is a guess.
 	shortestQueue, untimedQueue = 30 * time.Second, 2 * time.Minute
 )
@@ -230,7 +240,8 @@ const (
 func (s *Steering) Overbooked(payer, template string, patience Clock) bool {
 	l, within := cmp.Or(s.is.Lanes[payer], new(lane)), max(longestWait(patience), shortestQueue)
 	all, reading, validators := s.inHand(payer, l), firstReading, s.k.Roster().Size()
-	if s.is.Slots == 0 || l.timeFor(all) <= within {
+	keepsUp := l.Rate > leastTellingRate && l.timeFor(all) <= within
+	if s.is.Slots == 0 || keepsUp {
 		return false
 	}
 	if g := s.is.Reading[template]; g != nil && !g.isGuess() {
@@ -239,7 +250,8 @@ func (s *Steering) Overbooked(payer, template string, patience Clock) bool {
 		within = min(within, untimedQueue)
 	}
 	others := min(s.is.Live-l.Live, all*len(s.is.Lanes)) // The models serve the applications in turn.
-	each := reading * Clock(max(min(dearSeats, validators), l.Calls.Seats/(l.Calls.Starts+1))*usualSites) / Clock(validators*s.is.Slots)
+	seats := max(min(dearSeats, validators), l.Calls.Seats/(l.Calls.Starts+1))
+	each := reading * Clock(seats*usualSites) / Clock(validators*s.is.Slots)
 	return each*Clock(all+others) > within
 }
 

@@ -178,11 +178,11 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 	case s.now.Clock >= until:
 		return s.outOfPatience(v, p, waiting)
 	case s.dark():
-		s.k.Park(h, s.now.Clock, trouble)
+		s.park(h, p, s.now.Clock, trouble)
 	case s.unreadable(v, waiting):
-		s.k.Park(h, s.nextTry(v, p, waiting, max(age/2, soonestRetry)), trouble)
+		s.park(h, p, s.nextTry(v, p, waiting, max(age/2, soonestRetry)), trouble)
 	case s.now.Clock >= p.Stuck.Clock+s.parksAfter(v, p, waiting[0]):
-		s.k.Park(h, s.nextTry(v, p, waiting, min(max(age/8, soonestRetry), latestRetry)), trouble)
+		s.park(h, p, s.nextTry(v, p, waiting, min(max(age/8, soonestRetry), latestRetry)), trouble)
 	default:
 		s.k.Demand()
 		p.Alarm = s.now.Clock + checkEvery
@@ -218,7 +218,7 @@ func (s *Steering) outOfPatience(v *survey, p *plan, waiting []*kernel.Question)
 	trouble, _ := s.missing(v, p)
 	stoppedEarly := v.stopped > 0 && p.Entered < deadline(waiting)
 	if stoppedEarly || s.k.AwaitSeats(v.Hearing) {
-		s.k.Park(v.Hearing, s.now.Clock, trouble)
+		s.park(v.Hearing, p, s.now.Clock, trouble)
 		return true
 	}
 	s.k.GiveUp(v.Hearing, trouble)

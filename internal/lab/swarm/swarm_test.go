@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -105,7 +106,7 @@ func TestTheRiskAllowsCheatersOnlyInSmallNetworks(t *testing.T) {
 }
 
 // These models can do very little, and nothing shows that before the first questions are in. Some are answered
-// after the drain has ended. About half of all seeds pass, so the trial's own is followed by others.
+// after the drain has ended. Most seeds pass, so the trial's own is followed by others.
 func TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime(t *testing.T) {
 	known.Bug(t, "V1", "an acknowledged submission ends")
 	for i := range int64(24) {
@@ -114,5 +115,26 @@ func TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime(t *testing.T) {
 		if err := trial.Play(t.Context()).Failure; err != nil {
 			t.Fatalf("on seed %d: %v", trial.Scenario.Seed, err)
 		}
+	}
+}
+
+// The first questions fill the models for longer than the arrivals last. Neither the few that end together, nor
+// those that an outage parks, may open the door again. With the time for an answer and its appeal, all end.
+func TestTheDoorStaysShutBehindABurstThatFillsTheModels(t *testing.T) {
+	for i := range int64(24) {
+		trial := Draw(720348)
+		s := trial.Scenario
+		s.Seed, s.Cluster.Patience, s.Drain = s.Seed+i, s.Patience(), 2*s.Patience()
+		t.Run(fmt.Sprint(s.Seed), func(t *testing.T) {
+			t.Parallel()
+			result := trial.Play(t.Context())
+			if result.Failure != nil {
+				t.Fatal(result.Failure)
+			}
+			first := result.Report.Steps[0]
+			if burst := (first.Sent - first.Refused) * first.Until; float64(result.Report.Acknowledged) > 1.5*burst {
+				t.Errorf("it took %.0f questions at first, and %d in all", burst, result.Report.Acknowledged)
+			}
+		})
 	}
 }
