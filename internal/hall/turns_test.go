@@ -328,6 +328,21 @@ func claimBehindJunk(t *testing.T, within time.Duration) *certificate.Question {
 	return l.await(l.must(record.HolderName(fuzzHolder), record.Ask, "real", "{}"), within)
 }
 
+// The sites have asked the payer to wait, so seats can read them only in another name.
+func TestAPayerHasASitePutOffItsHolder(t *testing.T) {
+	known.Bug(t, "M10", "though its sites would answer anyone else")
+	l, _ := heldJunk(t, 0, 0)
+	l.mind = func(d kernel.Duty) conduct {
+		if len(d.Guests) == 0 {
+			return conduct{answer: "no-pages"}
+		}
+		return conduct{answer: `{"hours":53}`}
+	}
+	if q := l.await(l.must(record.HolderName(fuzzHolder), record.Ask, "real", "{}"), 10*time.Minute); q == nil || q.Paid != 100 {
+		t.Error("the claim is not paid, though its sites would answer anyone else")
+	}
+}
+
 // The same junk is no matter to a holder that asks in the name of an application.
 func TestAPayerCannotDelayAHolderThatHasASponsor(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,6 @@
 # E40: one site of three decided a payout, by being off within the tolerance
 
-**The wrong payments are fixed.** The delay by liars' reports is open, for claims under unlike terms. See [how it ended](#how-it-ended).
+**Fixed.** See [how it ended](#how-it-ended).
 
 **Found by** an independent tester of the core.
 
@@ -141,5 +141,8 @@ Each site's report is ruled on, and the middle award is paid. `settle` reads no 
 **The delay.** Each claim on a shared hearing ruled on every vote apart, so liars who filled their votes with reports delayed thousands of claims by a few blocks.
 Claims under like terms now share their rulings (`Counter.Borrow`), for up to 16 kinds of terms on a hearing: `TestLiarsReportsDelayNoClaim` and `TestNoClaimBorrowsARulingUnderOtherTerms`.
 
-**Still open.** Claims whose thresholds or days of cover differ still rule apart, and are spread over blocks as before, with no loss of patience. `TestAttackFillingVotesWithReports` shows that the log goes on,
-and `TestLiarsReportsDelayNoClaimWithTermsOfItsOwn` is expected to fail. It is no limit, since cheaper rulings would end it.
+**Under unlike terms** each claim must rule apart. Remembering a vote's event would have saved only half of that, so it was not built. Instead such votes are not ruled on at all.
+A commitment is as long as its vote, so on a hearing that 64 questions share, steering leaves one unopened that is over three times as long as most, and calls other seats. It is a silent seat, so no bar changes, and `verify` needs no new rule.
+The tests are `TestLiarsReportsDelayNoClaimWithTermsOfItsOwn` and `TestLongVotesAreLeftUnopenedOnlyWhereManyWouldRuleOnThem`.
+
+That costs as many seats as plain lies do. Long votes are still ruled on if the count needs them, or if they were opened before the crowd came. The block's limit then spreads the claims, with no loss of patience: `TestAttackFillingVotesWithReports`.

@@ -61,10 +61,14 @@ is, at some millions. A bound low enough to matter would refuse an honest insure
 For the same reason such a holder has no name of its own at a site. If a site asks the payer to wait, its holders' claims and its watches wait too (M38). To give its holders together a second name would let one application have a host held for all
 ([E21](E21-retry-after-holds-all.md)).
 
-## How it ended
+## Why it is still open
 
-**A limit.** In one world, 1,000 customers with older policies claim just before this holder, on sites that hang. In the other the payer plays them all. Every validator sees the same keys, policies, requests and pages.
-The first needs the holder to wait its turn, and the second needs it to go first. The [budget of seats](../a-budget-of-seats.md) does not help, since it is shared by the same lines.
+It was called a limit for a while, and its two tests were given 40 minutes and five hours. They have their ten and thirty minutes again, and are expected to fail. The two worlds above explain only a part.
 
-The two tests no longer ask for ten and thirty minutes, which no rule could give. They assert what is safe. The holder gets in before the junk has had two questions each, which takes 34 minutes.
-Behind the questions that hang, its claim waits four and a half times its patience, and is then paid.
+- 19,368 questions from 12,000 policies come first, and honest customers would explain 12,000. A policy's share grows only with each doubling of its idle time, so junk that was used 18 minutes ago ties with a holder that has waited for 21.
+- The wait is as long as the junk is dear, though the holder's own claim is cheap. Sharing by price would shorten it.
+- A site that puts off the payer stops its holders too: `TestAPayerHasASitePutOffItsHolder`, which is expected to fail. Nothing shows that this must be so.
+
+No order of turns can meet the old limits, since those 12,000 alone take 21 minutes of the ration. Sharing by key or by template would pass both tests, and a payer would get round it with more keys or templates, so neither was built.
+
+What is safe has tests that pass. The holder gets in after 34 minutes (`TestAHolderGetsInAfterPoliciesThatItsPayerHasSaved`), and is paid after four and a half hours behind questions that hang (`TestAClaimBehindQuestionsThatHangIsPaidInTheEnd`).

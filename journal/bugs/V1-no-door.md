@@ -68,3 +68,8 @@ The swarm still leaves a few trials open at their drain ([the swarm](../swarm.md
 
 **Under the budget of seats** it is still open, since that bounds processors and these are short of models. 13 of the 24 seeds fail. With each hearing priced twice as high 8 do, and at eight times 3.
 A single question there can take 156 s, in five readings, and the drain is 120 s.
+
+**The door opened again behind the burst.** A trace showed up to 19 more questions taken while the models were full. Hearings that an outage parked counted as ended, and that rate was then kept throughout the outage. Three or four that ended together passed for a rate too.
+And a hearing was priced at 24 seats where they had been taking 45. All three are mended: `TestTheDoorStaysShutBehindABurstThatFillsTheModels`. Of the 24 seeds, 5 then failed, for 12.
+
+Those are the first 15 to 20 questions, which are in within seconds. In the two runs that were traced, an answer and its appeal each took about a patience, and the drain is shorter than two. Taking half as many before any reading is timed left 8 of 72 failing, and was dropped.
