@@ -70,7 +70,8 @@ type Replica struct {
 	lobby     lobby
 	applying  *Block
 	due       bool                            // a checkpoint is to be taken before the next block
-	last      struct{ logBytes, size uint64 } // of the latest checkpoint taken
+	last      struct{ logBytes, size uint64 } // of the latest checkpoint taken,
+	lastTaken certificate.Clock               // and when that was
 	taken     *draft                          // until its statement is a leaf
 	stated    *draft                          // from then until it is sealed
 }
@@ -178,7 +179,7 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 	r.applying = nil
 	block.Votes.Release()
 	block.Votes, d.Block.Votes = nil, nil
-	earlier := r.latest.Swap(&pending{block.Height, d.Effects.Ended, d.kept})
+	earlier := r.latest.Swap(&pending{block.Height, d.Effects.Ended, d.kept, d.ids})
 	r.mu.Unlock()
 
 	heard := r.Listener.Decided(block, d.Applied)
