@@ -78,6 +78,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | page | decision |
 |---|---|
 | [counting-tokens](counting-tokens.md) | Bill an application by all validators' running totals, each held to what a third of them bear out. A median of each hearing let liars raise a bill twelvefold. |
+| [storm](storm.md) | Share checks among applications, rule once for each class of terms, and pace claims by the seals: 252,000 paid within 90 s. |
 | [watches](watches.md) | A check goes through the kernel like a question, and leaves nothing behind. 40,000 policies checked each minute are paid within 71 s of a story. |
 | [accounts](accounts.md) | Keep each policy as bytes, so that it holds what it is charged for. A token is a key, the parties never change, and an incident is anchored where it was first paid. |
 | [reading-pages](reading-pages.md) | Keep our own reader, which now weighs class names only after the whole page: two libraries lose more pages, at 8 to 80 times the CPU on the lab's. Count a document's parts before decoding it. |
@@ -108,6 +109,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | page | decision |
 |---|---|
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Keep every fix for correctness. At 40 real validators they add 3.8 s to the peak's p99, a tenth to its pages and seats, and 18% to its CPU. Seven scenarios miss limits at 400 simulated validators. The last fixes are not measured. |
+| [slow-machines](slow-machines.md) | A late validator is drawn last at once, but keeps its seats. The budget was right: the machines were full. |
 | [a-budget-of-seats](a-budget-of-seats.md) | Seats are called from a budget that follows the validators' stated speed. It replaced the rules for strain. |
 | [short-of-processors](short-of-processors.md) | At 400 real validators the second design does not hold the peak. Waiting for stragglers, and having fewer hearings under way, only delayed the fall. |
 | [first-design-measured](first-design-measured.md) | Every run of the first design, which had ballots on a leader's proposal. |
