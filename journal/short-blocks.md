@@ -55,12 +55,16 @@ The rig's peers now send tallies, and it never makes the real node the teller, w
 | a grid of twenty by twenty | as many packets as flooding |
 
 A tally is passed on before its votes are checked, which would otherwise add 7 ms at each hop. Votes for no block go to the next proposer, and a round that has a majority of those ends without a timeout.
-A lying teller can add two waits of 0.1 s and three quarters of the usual time for votes. The last commit's check had [not paid](cheaper-log.md#what-did-not-pay) when each node held other precommits.
+A lying teller can add two waits of 0.1 to 0.4 s. Without that bound, tellers that all failed raised their own limit at every block. The last commit's check had [not paid](cheaper-log.md#what-did-not-pay) when each node held other precommits.
 
 **Seals.** A proposer has the shares some 100 ms before it makes its block, so it combines them and the block brings the seal. That takes each node 1.3 ms, against 12 (`BenchmarkBrought`, three runs).
 It counts only once a majority of shares is on the log, so no seal comes sooner or differs. One false share spoils it, and nodes then combine as before. A false share that the proposer did not use is no longer blamed.
 
 **Syncs.** A first prevote follows from no lock and sets none, so only its mark is synced. The block's file is written during the votes.
+Three tests of restarts then failed: with no notes, a node waited out the pace again. One whose mark has a vote at the open height now begins the round at once.
+
+**Passing over the silent.** With every node cut off from all but its neighbours, half took each proposer for dead. On one starved core a height took up to eight rounds, and once twelve were not enough.
+A node that gets a proposal from a silent proposer now passes over no other at that height. Heights then took at most three rounds.
 
 ## Regions
 

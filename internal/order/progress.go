@@ -57,6 +57,7 @@ type progress struct {
 	voted     time.Time
 	awaited   time.Time     // when this round began to wait for its block
 	slack     time.Duration // follows the slowest recent block, from awaited to whole
+	misjudged int64         // the last height at which a silent proposer proposed
 
 	mu  sync.Mutex
 	now moment
@@ -86,7 +87,7 @@ func (p *progress) get() moment {
 }
 
 // advance records a step, and sets the timeouts that follow it. The proposer
-// of a turn that silent reports is hardly waited for.
+// of a turn that silent reports is hardly waited for, unless one has just proved alive: the fault may then be in this node's links.
 func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int64) bool) {
 	at, step := position{rs.Height, rs.Round}, rs.Step
 	switch {
@@ -119,7 +120,10 @@ func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int6
 	if step >= cstypes.RoundStepPropose {
 		next++
 	}
-	if silent(at.height, next) {
+	if rs.Proposal != nil && silent(at.height, at.turn()) {
+		p.misjudged = at.height
+	}
+	if p.misjudged != at.height && silent(at.height, next) {
 		c.TimeoutPropose, c.TimeoutProposeDelta = time.Millisecond, unit/16
 	}
 
