@@ -17,3 +17,5 @@ So `TestTheWrongedKeepToTheirLimitOnEverySeed` is marked too. It tries up to 30 
 A mark lets any failure pass, so `TestNoWrongedClaimIsStoppedOrRefused` holds the scenario's other limits, among 100, on the scenario's own seed.
 Of seeds 20 to 34 at that size, 21 lost a claim to [censors](H44-censors-at-a-windows-end.md), and 26 missed the wait, with 41.4 s. Nothing smaller had shown it: the whole scenario gives 34 s among 100 and 200,
 and a run of 20 s among 280 misses the limit on the old rules too.
+
+**Since then.** With [hints](../the-slowest-percent.md), the whole scenario among 400 gave 35.4 s on seed 9103. Among 100, seeds 26 to 41 now keep the limit, and 42 misses it with 42.2 s. That was not traced, so this stays open.
