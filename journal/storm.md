@@ -59,6 +59,11 @@ Sixteen real validators, two threads each, on one machine of 32 cores that had o
 | as it is | 104 | 140 | stopped at 145 s, with 36% paid | | | 22% | |
 | as it is | 105 | 50 | 78.5 s | 0, 0 | 18.1 s | 0 | 2,164 MB |
 | corrected after 25 s, and a validator killed 5 s later | 106 | 100 | stopped after 90 s, when 32% were paid | | | 0.6% | |
+| the same | 107 | 35 | 79.6 s | 0, 0 | 16.3 s | 0 | 2,115 MB |
+| the same | 108 | 26 | 74.1 s | 0, 0 | 15.8 s | 0 | 2,140 MB |
+
+So it needs about 22 of the cores to itself. The three runs that ended had no violation. A validator that is restarted took 56 and 58 s to catch up, which was after the last payment:
+the others are then working as fast as it can replay. In seed 105, seven of one validator's 464 blocks took over a third of a second to apply, and two of those over 1.1 s.
 
 `catastrophe` in `sim`, at 400 validators with a log delay of 0.6 s, took 74 s. Thirty small runs with corrections at 8, 15 and 25 s missed no policy, and took 43 to 51 s. That is the floor which the schedule sets.
 
