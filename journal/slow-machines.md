@@ -61,3 +61,13 @@ Counting requests as work done, so that a flood of them would not lower the pace
 
 Where four machines of 40 stayed a minute behind, a divided claim that needed them ended as a fault, though overload is none. One seed had hidden that.
 A count that slow validators could complete now keeps its seats until its last limit, about two and a half minutes past its patience. Liars can feign that, on claims that the honest cannot settle.
+
+## Where it stands
+
+These are in sim, on seed 9101, once each, with the day's other changes to the rules. All kept their limits.
+
+| | refused | p99 of the acknowledged | seats |
+|---|---|---|---|
+| `loss`, whole, among 400, with `--log-delay 500ms` and free processors | 0 | 22.5 s | 17.6 |
+| `surge`, scaled as above, at 900 ns; 2,617 final a second | 24% | 43 s | 15.4 |
+| `overload` among 100 | 31% | 51 s | 11.8 |
