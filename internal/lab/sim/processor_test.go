@@ -74,11 +74,12 @@ func TestASlowLogCostsTimeAndNoAnswer(t *testing.T) {
 	s, o := parse(crash), options()
 	s.Duration, o.LogDelay = 20*time.Second, 400*time.Millisecond
 	free := play(t, s, o)
-	for _, o.ByteCost = range []time.Duration{15 * time.Microsecond, 20 * time.Microsecond} {
+	for cost, leastSeconds := range map[time.Duration]float64{15 * time.Microsecond: 0, 20 * time.Microsecond: 1} {
 		const steps = 4 // to the log, the draw's seal, commitments and reveals
+		o.ByteCost = cost
 		slow := play(t, s, o)
 		longer := blockInterval(slow) - blockInterval(free)
-		if longer < blockInterval(free)/2 || *slow.AcceptedP50 < *free.AcceptedP50+steps*longer || *slow.WrongShare > *free.WrongShare {
+		if longer < blockInterval(free)/2 || *slow.AcceptedP50 < *free.AcceptedP50+max(steps*longer, leastSeconds) || *slow.WrongShare > *free.WrongShare {
 			t.Errorf("blocks took %.2f s longer, half were accepted in %v s against %v, and %v were wrong", longer, *slow.AcceptedP50, *free.AcceptedP50, *slow.WrongShare)
 		}
 	}
