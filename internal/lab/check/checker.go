@@ -316,7 +316,8 @@ func (c *Checker) Findings() Findings {
 	findings, received := Findings{Ledgers: c.ledgers}, map[string][]string{}
 	for _, id := range slices.Sorted(maps.Keys(c.traces)) {
 		t := c.traces[id]
-		if t.recorded || !t.received {
+		wasSought := t.recorded || t.stillAt[unknown].Seen
+		if wasSought || !t.received {
 			c.close("question "+id, t)
 		}
 		if t.received {

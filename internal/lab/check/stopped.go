@@ -141,17 +141,18 @@ func (x *examination) couldSettle(r *certificate.Round, more int) bool {
 func (x *examination) checkDisagreement(last *certificate.Round) {
 	honest := x.honestIn(last.Hearing)
 	switch {
-	case honest.clear() && !x.repeatsTrueSplit(last.Hearing, honest):
+	case honest.clear() && !x.repeatsTrueSplit(last, honest):
 		x.fail(NotStopped, "%d of the %d honest seats that answered were alike, and it says: %s", honest.alike, honest.answered, x.q.Reason)
 	case last.Count.Verdict == certificate.Short && x.couldSettle(last, honest.missing):
 		x.fail(TrueCause, "%d honest seats had yet to answer, who could have settled it, and it says: %s", honest.missing, x.q.Reason)
 	}
 }
 
-// repeatsTrueSplit reports whether a hearing's honest seats are alike only because they are few. The honest
-// differed in the whole reading before it, and in that one these same seats were as much alike, but for one.
-func (x *examination) repeatsTrueSplit(h *certificate.Hearing, now honestSeats) bool {
-	if h.Earlier == nil {
+// repeatsTrueSplit reports whether the honest seats that confirmed a split are alike only because they are few. They were
+// as much alike in the reading before, but for one, and the claim is not clear by the latest vote of every honest seat.
+func (x *examination) repeatsTrueSplit(r *certificate.Round, now honestSeats) bool {
+	h := r.Hearing
+	if h.Earlier == nil || r.Count.Verdict != certificate.Split {
 		return false
 	}
 	split := h.Split(x.Roster(h.Draw.Epoch))
@@ -161,7 +162,8 @@ func (x *examination) repeatsTrueSplit(h *certificate.Hearing, now honestSeats) 
 		split.Seats[i].Vote *= min(h.Seats[i].Vote, 1)
 	}
 	same := x.honestIn(split)
-	return !all.clear() && same.answered-same.alike <= now.answered-now.alike+1
+	latest := honestSeats{answered: all.answered - same.answered + now.answered, alike: all.alike - same.alike + now.alike}
+	return !all.clear() && !latest.clear() && same.answered-same.alike <= now.answered-now.alike+1
 }
 
 // checkLastAppeals is promise 7 for a final answer: the claimant's last appeal leaves an answer

@@ -36,3 +36,12 @@ func TestAWatchsClaimsAreReplayedFromTheirResults(t *testing.T) {
 		}
 	}
 }
+
+func TestAWatchsClaimWhoseRecordIsSoughtMustHaveOne(t *testing.T) {
+	checker := New(Setup{})
+	checker.Observe(Event{Op: Receive, Question: "a", Contract: "kessa", Node: AnyNode, Code: http.StatusOK, Status: Final, Position: 1})
+	checker.Observe(Event{Op: Read, Question: "a", Node: AnyNode, Code: http.StatusNotFound})
+	if verdict := checker.Findings().Verdict; verdict.Counts[NeverLost] == 0 {
+		t.Errorf("got %v", verdict)
+	}
+}
