@@ -37,6 +37,24 @@ func TestSeamConsensusWritesToOurNotebookBeforeItSigns(t *testing.T) {
 	}
 }
 
+// A first prevote waits for no notes, so the mark alone must bar a second one, and bring back the first.
+func TestSeamAFirstPrevoteOutlastsItsNotes(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.victim.signer.clearAbove(0)
+	x := s.propose(0, "x")
+	s.ownVote()
+	s.cutPower(s.victim.cfg.Self)
+	s.restart()
+	s.propose(0, "y")
+	s.reach(0, cstypes.RoundStepPrevote)
+	if vote := s.ownVote(); !vote.BlockID.Equals(x) {
+		t.Fatalf("it prevoted %v, and then %v", x, vote.BlockID)
+	}
+	s.hear(0, prevote, nothing, turnL, turnC)
+	s.await("its precommit, which takes its own prevote", func() bool { return s.precommitted(0, nothing) != nil })
+}
+
 // A node that came back in an earlier round would belie its stand.
 func TestSeamAPrevoteAfterTheFirstRoundWaitsForItsNotes(t *testing.T) {
 	t.Parallel()
