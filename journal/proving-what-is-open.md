@@ -77,5 +77,5 @@ Left: other nodes join a wait after 3 s, so the benchmark cancels about 1.4 requ
 
 ## The last release's command
 
-It panicked on today's records, while padding an array of the wrong shape. It cannot count today's votes, so it cannot be made to work. A record's head is now a map, which costs two bytes.
+It panicked on the new records, while padding an array of the wrong shape. It cannot count the new votes, so it cannot be made to work. A record's head is now a map, which costs two bytes.
 The old program's own check then says that it does not know the version. `verify` says so at once, and `explain` and `export` when their timeout ends.

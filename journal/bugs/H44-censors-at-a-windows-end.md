@@ -91,7 +91,7 @@ No order of appeals mends that, since a payer can make up holders. Four rules no
 - A flooded node varies the order of its appeals, and puts last those that can no longer be filed. So copies of one flood at every node soon clear.
 - An SDK that has no receipt sends the appeal to one more node each second.
 
-**The margin.** Such an appeal is lost if only censors propose before the deadline. With 133 of 400, that has a chance of 0.0013 if it is 6 blocks early, and 3e-10 if it is 19 early.
+**The margin.** Such an appeal is lost if only censors propose before the deadline. With 133 of 400, that has a chance of 0.0013 if it is 6 blocks early, and 3e-10 if it is 19 early. That counts from when it leaves its node, which may take two blocks if that is busy.
 Five censors in a row can end a hold, with a chance of 0.004 at each block. A flood that is sent to every node adds blocks: 2 to 9 honest ones in a model of the queues at 400, which is a measurement and no bound.
 No flood of half a block was run on real nodes.
 
