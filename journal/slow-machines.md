@@ -31,7 +31,7 @@ In these a proposer still waited for the last block's responses. Seed 2.
 
 To keep it in the draw is as good while few are slow, and worse when many are, since it gets more work. Holding it out until it had quite caught up gained nothing. Nor did waiting longer for its reveals alone.
 
-With today's log, which waits for nobody under load, on seed 3:
+With [short blocks](short-blocks.md), which wait for nobody under load, on seed 3:
 
 | | before | after |
 |---|---|---|
@@ -53,7 +53,7 @@ And waiting for a reveal at first gave withholders 3 s more on a quiet log, wher
 | **65% busy** | 16% | 13%, 2,441 |
 | 80% busy | 10% | |
 
-The higher share refuses fewer only by queueing them: it ended 1,715 a second for 1,749. With today's log, at 1,100 ns, 85% made `surge` end 2,293 a second for 2,650.
+The higher share refuses fewer only by queueing them: it ended 1,715 a second for 1,749. With short blocks, at 1,100 ns, 85% made `surge` end 2,293 a second for 2,650.
 
 Counting requests as work done, so that a flood of them would not lower the pace, made `surge` worse: 2,163 final a second for 2,574, and a p99 of 62 s for 44. That fall is what shuts the door in time.
 
@@ -61,3 +61,13 @@ Counting requests as work done, so that a flood of them would not lower the pace
 
 Where four machines of 40 stayed a minute behind, a divided claim that needed them ended as a fault, though overload is none. One seed had hidden that.
 A count that slow validators could complete now keeps its seats until its last limit, about two and a half minutes past its patience. Liars can feign that, on claims that the honest cannot settle.
+
+## Where it stands
+
+These are in sim, on seed 9101, once each, with the day's other changes to the rules. All kept their limits.
+
+| | refused | p99 of the acknowledged | seats |
+|---|---|---|---|
+| `loss`, whole, among 400, with `--log-delay 500ms` and free processors | 0 | 22.5 s | 17.6 |
+| `surge`, scaled as above, at 900 ns; 2,617 final a second | 24% | 43 s | 15.4 |
+| `overload` among 100 | 31% | 51 s | 11.8 |
