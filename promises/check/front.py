@@ -18,6 +18,7 @@ class Front:
         self.c, self.dice, self.victim, self.port = clients, clients.dice, victim, port
         self.digests = digests  # by idempotency key: a question's id and its request's digest, which any node can work out
         self.first = first  # by idempotency key, or else by path: the first true reply
+        self.refused = None  # the last true refusal that it saw with a proof
         self.receipted = self.ended = None  # the last true question that it saw with a receipt, and with a result
 
     async def start(self):
@@ -64,6 +65,9 @@ class Front:
         if key in self.first and self.dice.random() < .4:  # It was true once.
             self.lied("repeat")
             return self.first[key][0], json.loads(self.first[key][1])
+        if not how and self.refused and self.refused[0] != key and self.dice.random() < .5:
+            self.lied("borrow a proved refusal")
+            return self.refused[1:]
         if how == "refuse":
             self.lied(how)
             return self.refusal()
@@ -75,6 +79,8 @@ class Front:
         body = json.loads(raw := await rest.read())
         if "asked_at" in body:
             self.first.setdefault(key, (code, raw))
+        elif code >= 400 and body.keys() & {"proof", "open_proof"}:
+            self.refused = key, code, json.loads(raw)
         self.remember(body)
         if how == "hang":
             await asyncio.sleep(10)

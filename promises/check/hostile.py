@@ -7,10 +7,10 @@ import base64
 import random
 
 import book
-from wire import Reply, compact, iso, now, public_key, request_digest, signed_bundle, signed_headers
+from clients import SAFELY_ALIVE, SIGNATURE_LIFE
+from wire import Reply, compact, iso, now, public_key, request_digest, signed_bundle
 
 APP = "vandal"
-SIGNATURE_LIFE, SAFELY_ALIVE = 540, 420
 
 
 class Hostile:
@@ -134,18 +134,6 @@ class Hostile:
         await asyncio.gather(*(attempt(node) for node in c.cluster.members if now() < until))
         c.strike("bundles", int(sure == {202, 404, 503}))
 
-    def signed(self, claim):
-        """Returns a function that sends a claim under one and the same signature."""
-        c, app = self.c, claim["app"]
-        headers = signed_headers(c.seeds[app], app, self.network, self.digest(claim), now() + SIGNATURE_LIFE)
-
-        async def send(node=None):
-            reply = await c.cluster.http.call(c.node() if node is None else node, "POST", f"/v1/contracts/{claim['contract']}/questions",
-                                              body={"args": claim["args"]}, key=claim["key"], timeout=6, headers=headers)
-            c.asked(claim, reply.facts(), reply.body if reply.ok else None)
-            return reply
-        return send
-
     async def replay(self):
         """The broker signs two claims. One is refused, since its policy is not made yet. Once it is, both are sent again and again."""
         c, name, until = self.c, self.c.name("replayed"), now() + SAFELY_ALIVE
@@ -153,7 +141,7 @@ class Hostile:
         c.spawn(self.bundle())
 
         def judged(promise, want):
-            send = self.signed(c.claim("broker", name))
+            send = c.signed(c.claim("broker", name))
 
             async def attempt(node=None):
                 reply = await send(node)
