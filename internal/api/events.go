@@ -72,7 +72,7 @@ func (s *server) eventPage(ctx context.Context, in *EventFilter) (*EventList, er
 	if err != nil {
 		return nil, err
 	}
-	next, err := s.nextEvents(ctx, who, in, stretch{through: after, more: true})
+	next, err := s.nextEvents(ctx, who, in, stretch{through: after, more: true}, false)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +122,7 @@ func (s *server) stream(ctx context.Context, w http.ResponseWriter, who *reader,
 	control := http.NewResponseController(w)
 
 	for last, begun := (stretch{through: after, more: true}), false; ctx.Err() == nil; begun = true {
-		next, err := s.nextEvents(ctx, who, filter, last)
+		next, err := s.nextEvents(ctx, who, filter, last, true)
 		if p, ok := errors.AsType[*problem](err); ok && !begun {
 			p.write(w)
 		}
@@ -173,7 +173,7 @@ func (s stretch) serverSent() ([]byte, error) {
 
 // nextEvents makes a reader that is catching up take turns with other heavy
 // work, since any stranger can ask for the whole of history.
-func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilter, last stretch) (stretch, error) {
+func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilter, last stretch, isStream bool) (stretch, error) {
 	if last.more {
 		done, err := s.costly(ctx)
 		if err != nil {
@@ -182,7 +182,9 @@ func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilte
 		defer done()
 	}
 	wanted := selection{notices: filter.wantsNotices()}
-	if filter.Owner == who.app || who.narrow {
+	isOwn := filter.Owner == who.app || who.narrow
+	isScanned := wanted.notices && !isStream // A page of notices is a stretch of everyone's.
+	if isOwn && !isScanned {
 		wanted.app = who.app
 	}
 	next, err := eventsAfter(s.backend, last, wanted)
@@ -192,7 +194,7 @@ func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilte
 	next.events = slices.DeleteFunc(next.events, func(e client.Event) bool { return !filter.passes(&e) || !who.sees(&e.Question) })
 	// An SDK resumes only from a proved result, so the next must come within one turn, however
 	// many of others' lie between. Nobody else may jump so, since that would show where the reader's are.
-	if next.more && wanted.notices && wanted.app != "" {
+	if next.more && wanted.notices && isOwn && who.app != "" {
 		next.through, err = s.pastOthers(who.app, next)
 	}
 	if err != nil {
