@@ -125,6 +125,35 @@ func (k *Counter) without(agreed ballot.Set) (_ contract.Link, doubted ballot.Se
 	return contract.NoLink, nil
 }
 
+// DividedByLink reports whether some of an appeal's seats lack a link that could change the payment, while the others
+// agree, but for those who could be lying. Such a count has failed for a fault, and may pass once the link loads for all.
+func (k *Counter) DividedByLink() bool {
+	k.catchUp()
+	giving, lacking, others := make([]int, len(k.votes)), 0, 0
+	for seat, place := range k.input.Seats {
+		switch {
+		case place == 0 || k.voteOf(seat).Waits:
+		case k.voteOf(seat).lacks != contract.NoLink:
+			lacking++
+		default:
+			giving[place-1]++
+			others++
+		}
+	}
+	for i := 0; lacking > 0 && i < len(giving); i++ {
+		differing := others
+		for j, seats := range giving {
+			if k.votes[i].Ruling.Agrees(k.votes[j].Ruling) && k.asCase.Alike(k.votes[i].resolved, k.votes[j].resolved) {
+				differing -= seats
+			}
+		}
+		if giving[i] > 0 && differing <= ballot.Liars(k.roster.Size()) {
+			return true
+		}
+	}
+	return false
+}
+
 // awaitLinks holds an appeal's count open while more seats could show whether a link is down. A few could otherwise cause a hold.
 func (k *Counter) awaitLinks(t *count.Tally) {
 	if k.old == nil || !t.State.Passes() || t.Revealed > 2*ballot.Liars(k.roster.Size()) {

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -339,5 +340,50 @@ func TestALastTryThatIsDividedIsMadeAgain(t *testing.T) {
 		}
 		return reads(31)
 	}
+	c.expect(0, certificate.Won)
+}
+
+// appealWithPatchyLink has a correction's link load for only some seats, so that neither answer has a bar.
+func (c linkCase) appealWithPatchyLink() {
+	c.mind = func(d kernel.Duty) conduct {
+		if d.To%2 == 0 {
+			return reads(31)
+		}
+		return without(contract.LinkDown, 53)
+	}
+	c.appealWith(certificate.Payer, errata)
+}
+
+func TestALinkThatLoadsForOnlySomeSeatsIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	for _, validators := range []int{4, 7, 40} {
+		for _, outage := range []time.Duration{10 * time.Second, holdPatience / 2, holdPatience - 5*time.Second} {
+			c := newLinkCase(t, validators)
+			c.appealWithPatchyLink()
+			c.run(outage)
+			c.all(reads(31))
+			c.expect(0, certificate.Won)
+		}
+	}
+}
+
+func TestALinkThatNeverLoadsForSomeSeatsIsNoDisagreement(t *testing.T) {
+	t.Parallel()
+	for _, validators := range []int{4, 7, 40} {
+		c := newLinkCase(t, validators)
+		c.appealWithPatchyLink()
+		q := c.end(c.id)
+		if waited := q.Ended.Clock - q.Appeals[0].Filed.Clock; q.Cause != certificate.Fault || waited < holdPatience {
+			t.Errorf("among %d, it is %s after %v", validators, tellOf(q), waited)
+		}
+	}
+}
+
+func TestALinkThatLoadsForOnlySomeSeatsOutlastsThePatience(t *testing.T) {
+	known.Bug(t, "X18", "some validators could not read")
+	c := newLinkCase(t, 7)
+	c.appealWithPatchyLink()
+	c.run(3 * holdPatience)
+	c.all(reads(31))
 	c.expect(0, certificate.Won)
 }

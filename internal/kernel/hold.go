@@ -1,9 +1,11 @@
 package kernel
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
 	"github.com/tallyhall/tallyhall/internal/shelving"
@@ -75,6 +77,17 @@ func (k *Kernel) callTry(q *Question, last *Hearing, r *certificate.Round) {
 
 // Due returns when a hearing's seats may first be called. Only a try in a hold has to wait for that.
 func (h *Hearing) Due() certificate.Clock { return h.due }
+
+// DividedByLink is [certificate.Counter.DividedByLink] for a reading that no hold covers.
+func (q *Question) DividedByLink() bool {
+	return q.is.Record.Stage() > 0 && q.is.Passed == nil && q.is.Record.Held() == nil && q.counting().DividedByLink()
+}
+
+// LackedLink reports whether any seat did without a link in the reading that the present one repeats.
+func (q *Question) LackedLink() bool {
+	rounds, lacks := q.is.Record.Rounds, func(said certificate.Said) bool { return said.Vote.Without() != contract.NoLink }
+	return q.Repeats() > 0 && slices.ContainsFunc(rounds[len(rounds)-1].Hearing.Said(q.asked.Template()), lacks)
+}
 
 // unreadLinks names those that a question's last appeal did without, if they could have changed the payment.
 func (q *Question) unreadLinks() string {

@@ -217,6 +217,7 @@ func (q *Question) countAgain() {
 func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble record.Trouble) {
 	h, tally, counter := q.hearing, q.Tally(), q.counting()
 	defer k.recycleCounter(q, q.counter)
+	outwaitedLink := k.is.Now.Clock >= q.Deadline() && q.DividedByLink()
 	round := certificate.NewRound(q.is.Record.Stage(), h.frozen(), tally)
 	round.Articles = h.naming(&q.is.Record).Articles
 	if q.is.Passed != nil {
@@ -254,6 +255,9 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	switch hopeless := q.is.Record.Conclude(round); {
 	case failure != nil:
 		k.fail(q, failure)
+	case hopeless && outwaitedLink:
+		q.is.Record.Cause, q.is.Record.Reason = certificate.Fault, "some validators could not read the pages at a link, for longer than the contract's patience"
+		k.end(q, certificate.Undetermined)
 	case hopeless:
 		q.is.Record.Cause, q.is.Record.Reason = whyNoAnswer(h, tally, trouble)
 		k.end(q, certificate.Undetermined)

@@ -377,6 +377,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [X15](X15-a-pause-uses-up-the-second-reading.md): a reading that a pause spoiled used up the second
 - [X16](X16-one-seat-sees-a-correction.md): one seat that saw a correction ended a clear claim
 - [X17](X17-links-come-back-late.md): a link that came back after the patience made a disagreement
+- [X18](X18-a-link-that-only-some-can-read.md): a link that only some seats could read made a disagreement
 
 ## Commands, alerts and the explorer
 
