@@ -109,6 +109,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | page | decision |
 |---|---|
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Keep every fix for correctness. At 40 real validators they add 3.8 s to the peak's p99, a tenth to its pages and seats, and 18% to its CPU. Seven scenarios miss limits at 400 simulated validators. The last fixes are not measured. |
+| [slow-machines](slow-machines.md) | A late validator is drawn last at once, but keeps its seats. The budget was right: the machines were full. |
 | [a-budget-of-seats](a-budget-of-seats.md) | Seats are called from a budget that follows the validators' stated speed. It replaced the rules for strain. |
 | [short-of-processors](short-of-processors.md) | At 400 real validators the second design does not hold the peak. Waiting for stragglers, and having fewer hearings under way, only delayed the fall. |
 | [first-design-measured](first-design-measured.md) | Every run of the first design, which had ballots on a leader's proposal. |
@@ -156,6 +157,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [a-false-quorum](a-false-quorum.md) | No check of passages stops whoever writes on two sites of three. The swarm now excuses those claims alone, and not their worlds. |
 | [benching-the-honest](benching-the-honest.md) | A dissent that a model family shares weighs a twelfth, and marks fade while a validator is away. |
 | [steering-for-less](steering-for-less.md) | One passage a hearing, a split that is read only twice, raced comparisons, and calls that wait for stalled seats. |
+| [the-slowest-percent](the-slowest-percent.md) | Hints start a payout's count and a text's hearing early. Spare seats and third sites go where the waits are longest. |
 | [two-false-alarms](two-false-alarms.md) | The wrong answers and the results out of order, under overload, were mistakes of the grader and of the sharded checker. |
 | [second-review](second-review.md) | A second reading of the protocol against its promises: the holes that it found, their fixes, and what is left. |
 | [third-review](third-review.md) | An independent review of the faster protocol and of the tests that changed with it. Liars could wear a claim out; no wrong answer was found. |
