@@ -87,3 +87,20 @@ We would next take the hall off a block's path, or halve its time, and let a val
 
 **Its question.** A block is now applied while the next is voted on, votes reach everyone as one tally, deciding takes about half as long, and clients have the SDK's defaults.
 How long are a block and a step among 400 now, and does the peak hold? If not, what gives way next?
+
+Commit `1f4b7d96`, seed 91101. **It did not hold.** It refused 3.7% from second 75, and the p99 of the rest was 63 s. There was no violation or wrong payment.
+
+| seconds | p99 | seats | block, s | step, s | applying, s | drawn last | cores | the middle machine is busy |
+|---|---|---|---|---|---|---|---|---|
+| 20 to 25 | 31 | 16 | 0.32 | 0.59 | 0.12 | 21 | 1.08 | 73% |
+| 60 to 65 | 71 | 18 | 0.56 | 1.09 | 0.39 | 72 | 1.31 | 87% |
+
+- **We had blamed a block's path, and now it was plain processor time.** Moving the hall's work to other threads gains nothing on a full machine. Deciding and rehearsing took half of a node, at 250 µs a question.
+- **Short blocks are dear.** An empty one cost a validator 0.13 s of a core, with its share of the tunnels.
+- **Slowness fed itself.** With 46,000 questions open, the collector and allocation took a fifth of a node.
+- The desk synced 53 files a second, and 34 honest validators were benched for being late.
+
+## The fifth run
+
+**Its question.** Which rule for waiting between blocks costs the least, and gives the shortest step, on machines that are short of cores? How much do threads, a profile-guided build and the kind of disk matter?
+Each is tried for 44 s on the same machines. Does the peak hold with the best?
