@@ -104,3 +104,5 @@ Commit `1f4b7d96`, seed 91101. **It did not hold.** It refused 3.7% from second 
 
 **Its question.** Which rule for waiting between blocks costs the least, and gives the shortest step, on machines that are short of cores? How much do threads, a profile-guided build and the kind of disk matter?
 Each is tried for 44 s on the same machines. Does the peak hold with the best?
+
+Then, on the same machines: does `catastrophe` keep its limits where a validator has only two cores, and 400 must seal each result?
