@@ -27,9 +27,10 @@ The figures are seconds spent on the log by a question with one appeal and four 
 | never wait, but keep the pause of 100 ms after a block | 6.3 | 9.4 | 10.1 | 10.6 |
 | neither | 8.2 | 8.2 | 8.2 | 9.0 |
 | and send as late as will still do | 7.0 | 7.3 | 7.5 | 8.3 |
-| **and wait only if the proposer's own blocks are quick** | 5.9 | 7.2 | 7.4 | 8.2 |
+| and wait only if the proposer's own blocks are quick | 5.9 | 7.2 | 7.4 | 8.2 |
 
 We expected waiting for a seal's shares to win. It gains a block at four steps, and lengthens all twenty-eight. A proposer that goes by its own machine never pays for a wait that it then gives up, so there is no cliff.
+We built that last rule, and [400 real validators](#the-rule-that-we-kept) then overruled the model.
 
 ## A cheaper block
 
@@ -87,6 +88,17 @@ In the story the machines were 87% busy, blocks took 0.55 s, and a step 1.1.
 - Demands woke over half of gossip's writes, once votes no longer carried them. They now get packets of their own only if the block lacks their entry.
 - A node yielded after passing a tally on, so that it would leave first. On a busy node that cost 20 to 60 ms.
 - A node kept a new demand for the next height if it was already voting. A distant one can be three blocks in moving on, so 9 of its 300 appeals landed late, and a test failed once. Only a node whose peers are all near does so now: none of 240.
+
+## The rule that we kept
+
+The second run tried several rules on the same machines, once each, until 34 s into the story. All carried it.
+
+| | block, s | from a batch's sending to its being applied, s | machines busy | late validators |
+|---|---|---|---|---|
+| two short blocks | 0.31 | 0.62 | 0.80 | 26 |
+| **always wait for three in five, up to 0.7 s** | 0.40 | 0.57 | 0.72 | 12 |
+
+Processors are what is short, so fewer blocks make every stage quicker. The other rule was deleted. Since that run, a proposer also waits for at least a seal's shares. The price is that a proposer which dies unnoticed costs about 0.6 s more.
 
 ## Not built
 

@@ -12,27 +12,17 @@ import (
 
 // A step, from a duty to its record on the log, takes one block or two.
 //
-// While blocks are quick to apply, a proposer waits for the responses to the last, and a step is one block. But that wait
-// grows with the load, and a longer block holds more. So under load it proposes at once: each block is applied while the
-// next is voted on, and all that a validator has to say leaves in time for the one after.
-//
-// Each proposer goes by its own machine, so the network changes from one way to the other by degrees.
+// A proposer waits for the quicker validators' responses to the last block, which make its seal. So blocks slow down
+// with the middle machine, and the busier that is, the fewer there are to pay for. The slower validators
+// apply each block while the next is voted on, and all that they have to say leaves in time for the one after.
 
-// gather lets the responses to one block catch the next, if they come soon enough to be worth it.
+// gather lets most responses to one block catch the next.
 func (n *node) gather(ctx context.Context, height uint64) {
-	const slower = 3 // than this node, the last responses may be
-	began := time.Now()
-	deadline, _ := ctx.Deadline()
-	switch allowed := deadline.Sub(began); {
-	case n.working.Load() == nil: // It does not know whom to expect.
-		return
-	case slower*n.metrics.laps.applying() < allowed:
-		n.replica.AwaitResponses(ctx, height-1, n.home.Settings.Self)
-	default: // Those to the block before were sent in time, and may only be waiting to be read.
-		briefly, cancel := context.WithTimeout(ctx, allowed/6)
-		defer cancel()
-		n.replica.AwaitResponses(briefly, max(height, 2)-2, n.home.Settings.Self)
+	if n.working.Load() == nil {
+		return // It does not know whom to expect.
 	}
+	began := time.Now()
+	n.replica.AwaitResponses(ctx, height-1, n.home.Settings.Self)
 	n.metrics.gatherSeconds.Observe(time.Since(began).Seconds())
 	n.outbox.Bring(n.replica.Forerunner.Take())
 }
@@ -58,7 +48,6 @@ type laps struct {
 	mu      sync.Mutex
 	last    time.Time
 	decided [maxLag]time.Time // by height
-	applied time.Duration     // a moving average, from the log's decision to the hall's
 }
 
 // end counts the time since the last stage ended.
@@ -83,12 +72,5 @@ func (l *laps) onApplied(height, head uint64, stage prometheus.Observer) {
 	defer l.mu.Unlock()
 	if decided := l.decided[height%maxLag]; !decided.IsZero() && head-height < maxLag {
 		stage.Observe(time.Since(decided).Seconds())
-		l.applied += (time.Since(decided) - l.applied) / 3
 	}
-}
-
-func (l *laps) applying() time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.applied
 }

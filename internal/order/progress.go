@@ -15,8 +15,8 @@ const idleInterval = time.Second
 // one allows more, and its proposers may spend that much in gathering entries.
 const leastTimeout = 100 * time.Millisecond
 
-// longestGathering is about what a block's votes take in a large network. Entries that are later do better to catch the next block.
-const longestGathering = 130 * time.Millisecond
+// longestGathering is well over what most of a large network takes to respond to a block at its peak.
+const longestGathering = 700 * time.Millisecond
 
 // longestTelling bounds the wait for a teller. Those that fail raise the time for votes by two such waits, which would feed itself.
 const longestTelling = 400 * time.Millisecond
@@ -76,7 +76,7 @@ func newProgress(at position, r *roster, pace time.Duration) *progress {
 
 // fit takes up an epoch's size.
 func (p *progress) fit(r *roster) {
-	p.gathering = min(time.Duration(r.size())*time.Millisecond*3/4, longestGathering)
+	p.gathering = min(time.Duration(r.size())*2*time.Millisecond, longestGathering)
 	p.floor = leastTimeout + p.gathering
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
 // Every validator responds to a block that needs a seal, with its share and its
@@ -45,8 +46,9 @@ func (r *responses) noneNeeded(height uint64) {
 	r.needless = height
 }
 
-// responded returns the share of those expected that have responded to a block.
-func (r *responses) responded(height uint64, self record.Validator) float64 {
+// enough reports whether most of those expected have responded to a block, and at least so many. Waiting
+// for the slower machines too would make blocks grow far faster with the load.
+func (r *responses) enough(height uint64, self record.Validator, least int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	missing := 0
@@ -56,16 +58,16 @@ func (r *responses) responded(height uint64, self record.Validator) float64 {
 		}
 	}
 	if r.needless >= height || missing == 0 {
-		return 1
+		return true
 	}
-	return 1 - float64(missing)/float64(len(r.expected))
+	return len(r.expected)-missing >= max(least, len(r.expected)*3/5)
 }
 
 // AwaitResponses returns once most responses to the block at height have passed [Inspector.Check],
 // or ctx ends. Its own are not counted, since they never do.
 func (in *Inspector) AwaitResponses(ctx context.Context, height uint64, self record.Validator) {
-	const most = 0.9
-	for ctx.Err() == nil && in.responses.responded(height, self) < most {
+	sealing := seal.Threshold(in.ahead.Load().Size())
+	for ctx.Err() == nil && !in.responses.enough(height, self, sealing) {
 		time.Sleep(2 * time.Millisecond)
 	}
 }
