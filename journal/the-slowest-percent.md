@@ -81,4 +81,4 @@ All their other limits were kept. `withhold`, `third`, `brownout` and `messy` ke
 No honest validator was benched in any of these, with liars or without.
 
 In `targeted`, the checker called two claims clear that had ended as splits. In their first readings 27 and 31 honest seats had differed. It had looked only at the second, whose 26 and 49 honest seats were alike by chance, but for one.
-It now goes by the whole first reading, unless those same seats have changed their votes. That run was not repeated with the mended checker.
+For a confirmed split it now goes by each honest seat's latest vote in the two readings, unless more than one dissenter has come to agree. That run was not repeated with the mended checker.

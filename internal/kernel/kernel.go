@@ -15,7 +15,7 @@
 //
 // The rest decides nothing:
 //
-//	read.go      sorting and hashing a block's votes, beside the kernel
+//	read.go      sorting a block's votes, beside the kernel
 //	rehearse.go  ruling on them and counting them before their block is decided
 //	hints.go     what commitments say in the open
 //	rows.go      how seats lie in memory

@@ -15,7 +15,7 @@
 //	each block      follow.go timetable.go work.go epochs.go checkpoints.go records.go
 //	too far behind  rescue.go
 //	when it breaks  damage.go forks.go halt.go
-//	what it serves  serve.go backend.go metrics.go commands.go orders.go calls.go
+//	what it serves  serve.go backend.go proofs.go metrics.go commands.go orders.go calls.go
 package node
 
 import (
