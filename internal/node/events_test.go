@@ -74,7 +74,7 @@ func TestAQuietOwnersResultsAreFoundWithoutReadingTheOthers(t *testing.T) {
 	n.must(quiet.Create(n.ctx, "port_closure", client.Policy{ID: "mine", Params: busy.Params, Cover: client.Cover{From: world.Dawn}}))
 	var want []string
 	for _, key := range []string{"first", "second"} {
-		n.ask(130) // over a page
+		n.ask(390) // over a page
 		n.agree(0)
 		q, err := quiet.Ask(n.ctx, "mine", key, json.RawMessage("{}"))
 		n.must(err)
@@ -95,14 +95,14 @@ func TestAQuietOwnersResultsAreFoundWithoutReadingTheOthers(t *testing.T) {
 		}
 		return ids, places
 	}
-	if got, places := read("quiet"); !slices.Equal(got, want) || !slices.Equal(places, []string{"130", "261", "262"}) {
+	if got, places := read("quiet"); !slices.Equal(got, want) || !slices.Equal(places, []string{"782"}) {
 		t.Errorf("its results are %v, and the pages that ended at %v had %v", want, places, got)
 	}
 	n.Info.Token = busyToken
 	if got, _ := read(n.Info.App); len(got) != len(n.asked) {
 		t.Errorf("the busy owner got %d of its %d results", len(got), len(n.asked))
 	}
-	if _, places := read("quiet"); slices.Contains(places, "130") {
+	if _, places := read("quiet"); slices.Contains(places, "390") || slices.Contains(places, "391") {
 		t.Errorf("the pages show another application where a private result is: %v", places)
 	}
 }
