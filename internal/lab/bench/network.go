@@ -112,9 +112,9 @@ func (s *shard) prepare(ctx context.Context) error {
 		return err
 	}
 
-	// Counting from now puts the start on the monotonic clock.
+	// Counting from now puts the start on the monotonic clock. It is the same at a shard that is late, since the checker compares their times.
 	now := time.Now()
-	s.start = now.Add(max(s.Start.Sub(now), 0))
+	s.start = now.Add(s.Start.Sub(now))
 	if s.Start.IsZero() {
 		s.start = now.Add(time.Second)
 	}
