@@ -31,7 +31,7 @@ In these a proposer still waited for the last block's responses. Seed 2.
 
 To keep it in the draw is as good while few are slow, and worse when many are, since it gets more work. Holding it out until it had quite caught up gained nothing. Nor did waiting longer for its reveals alone.
 
-With [short blocks](short-blocks.md), which wait for nobody under load, on seed 3:
+With a log that waited for nobody under load, which was [later dropped](short-blocks.md), on seed 3:
 
 | | before | after |
 |---|---|---|
@@ -53,7 +53,7 @@ And waiting for a reveal at first gave withholders 3 s more on a quiet log, wher
 | **65% busy** | 16% | 13%, 2,441 |
 | 80% busy | 10% | |
 
-The higher share refuses fewer only by queueing them: it ended 1,715 a second for 1,749. With short blocks, at 1,100 ns, 85% made `surge` end 2,293 a second for 2,650.
+The higher share refuses fewer only by queueing them: it ended 1,715 a second for 1,749. With the log that waited for nobody, at 1,100 ns, 85% made `surge` end 2,293 a second for 2,650.
 
 Counting requests as work done, so that a flood of them would not lower the pace, made `surge` worse: 2,163 final a second for 2,574, and a p99 of 62 s for 44. That fall is what shuts the door in time.
 
