@@ -106,3 +106,7 @@ Commit `1f4b7d96`, seed 91101. **It did not hold.** It refused 3.7% from second 
 Each is tried for 44 s on the same machines. Does the peak hold with the best?
 
 Then, on the same machines: does `catastrophe` keep its limits where a validator has only two cores, and 400 must seal each result?
+
+## The sixth run
+
+**Its questions.** Does the rule as it was landed hold the peak too, on other machines and another seed? Do `surge` and `loss` keep their limits, as they do in sim?
