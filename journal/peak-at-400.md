@@ -107,6 +107,38 @@ Each is tried for 44 s on the same machines. Does the peak hold with the best?
 
 Then, on the same machines: does `catastrophe` keep its limits where a validator has only two cores, and 400 must seal each result?
 
+The trials had the story from second 10, and are read from second 20 to 44. Each is one run, on seed 91102, in this order. Figures are of the middle machine.
+
+| | block, s | step, s | applying, s | late validators | cores | busy |
+|---|---|---|---|---|---|---|
+| wait up to 0.4 s for three quarters, unless applying is slow | 0.41 | 0.59 | 0.17 | 17 | 1.17 | 75% |
+| never wait, so that a step is two blocks | 0.31 | 0.62 | 0.17 | 26 | 1.28 | 80% |
+| **always wait, up to 0.7 s, for three fifths** | 0.40 | 0.57 | 0.14 | 12 | 1.14 | 72% |
+| the first, with six threads and not three | 0.43 | 0.62 | 0.18 | 23 | 1.18 | 75% |
+| the first, built with the fourth run's profile | 0.45 | 0.62 | 0.18 | 14 | 1.22 | 76% |
+
+So taking the hall off a block's path, which the third run had seemed to call for, was a wrong guess. The profile-guided build gained nothing, and allocated two thirds more.
+From here on the validators' data lay on each machine's plain disk. Before, it was on a loop device, where a sync takes about three times as many operations. We did not try the two side by side, so some of the gain over the fourth run may be that.
+
+With the third rule, [the whole peak](reports/peak-400-seed-91103.json) was **held for the first time**: none refused, and a p99 of 31.7 s.
+
+[The catastrophe](reports/catastrophe-400-seed-91104.json) paid all 251,873 policies and no other, but the last after **94.7 s**. Eighteen payers had everything by 80 s, and the blocks were quiet again by 85.
+The largest payer then had a quarter still to receive, and its one stream gave it about 2,300 a second.
+
+**That run reports 143 violations of promise 3, which the lab caused.** Three machines heard of the start 0.4 to 3.2 s late, and counted their times from then. With their times moved by just those delays, the same record has none.
+A late machine now keeps the agreed zero.
+
 ## The sixth run
 
 **Its questions.** Does the rule as it was landed hold the peak too, on other machines and another seed? Do `surge` and `loss` keep their limits, as they do in sim?
+
+Commit `b69aac52`. [The peak](reports/peak-400-seed-91105.json) held again, with a p99 of 30.6 s, and 19.9 s for its first half minute. It misses three limits, each by under 5%.
+
+**We stopped `surge` while its machines were still checking their records,** so it has no report, and its answers are unchecked. By their counters, on seed 91106, it refused 26% and ended all that it had acknowledged.
+It ended only 1,308 a second from second 35 to 60, fewer than before, and then 2,318 and 2,783 in the next two half minutes. So it now lets in far too many at first: 120,000 were acknowledged and open at second 60. `loss` was not run.
+
+## What gives way now
+
+- **The story takes the machines to four fifths busy, and a step then grows from 0.35 s to 0.9.** The open questions double meanwhile, each costs more for it, and the step is slow to come back.
+- **A step is 1.35 blocks,** since the slower two fifths of the responses miss the next one. An acknowledgement takes 2.8 s.
+- **The profile is flat.** In sim a step of 0.5 s gives a p99 of 18.7 s. To keep it that short, a question must cost much less in all, on whatever thread. Hearings, questions and answers are still ordinary Go values, with a hundred allocations a question.
