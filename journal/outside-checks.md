@@ -330,3 +330,32 @@ No row checks the size or the shares of the budget of seats. Nor does the checke
 
 Two runs of `peak` with seed 81102 reported 1,972 and 2,014 incidents underpaid. They had lost the parts of 4 shards and of 1, out of 100. One unseen payment makes a policy whose cover has run out seem to owe every later incident.
 A perfect payer on the same traffic, with a like share refused and as many shards hidden, scores 2,387 and 1,957, and 0 with none hidden. So those figures show no wrong payment, and cannot show that there was none.
+
+## After proofs from one node, and shared watches
+
+A tester who wrote none of the code made these default runs, each once, as the log, the hall, the shelf and the API changed. Other work raised the load to over ten times the 32 cores, and the last two runs overlapped.
+
+| commit | seed | acknowledged | appeals | faults | outcome | the waived row |
+|---|---|---|---|---|---|---|
+| 25abe6d6 | 295110 | 88,142 | 3,011 | 135 | **failed** | 20 of 694 |
+| 4ea6bb87 | 492295 | 164,127 | 12,509 | 199 | **failed,** by the checker's `R23` alone | 18 of 1,398 |
+| 4fec8570 | 875812 | 100,104 | 4,899 | 148 | **passed** | 11 of 887 |
+
+Every plan struck. No result was lost, changed, came out of order or was paid wrongly. `P8.uncited` had no case. The first run broke the first two of these rows, and the second the last:
+
+| row | broken | cause |
+|---|---|---|
+| `P7.undetermined` | 1 of 98,549 | [X18](bugs/X18-a-link-that-only-some-can-read.md). An appeal's links timed out for three seats of seven, and it ended as a disagreement. It now waits for its patience, and what comes after that is still open |
+| `A11` | 20 of 7,802 | The checker's. A new trial sends one signed appeal too early, and again within the window. Each of the 20 was refused as a copy of a refused signature, which A42 demands. The row now dates such copies by the first |
+| `R23` | 3 of 1,976 | The checker's. Each split was read twice, but a validator had left between, so the second draw was fresh and not marked `repeat`. The row now also takes two divided readings in two epochs, and that record passes it |
+
+### How the checker changed
+
+- **Seven rows are new,** with thirteen planted lies and a new specimen. `A49`, `A49.stood`, `A50` and `A51` judge what one node proves, `L20` and `L20.idle` a catastrophe, and `J14` a site's rate.
+- **Their load runs beside the old,** and the plan `payout` has an eighth network, so no older case is rarer. A block can open all of its 1,350 claims, so its kills seldom cut a fan-out in two.
+- **Validators keep the default rates.** Those had been lifted to a million requests a second.
+- **A claim of a watch or a sweep** must give what the sites said since it was opened. It could give anything that they had ever said.
+- **The node that lies** also shows another request's proved refusal.
+- **A link is down for half of the validators** in a trial that was added for X18.
+
+Someone else checked those changes, and that to `A11`. That to `R23` came later. Three short runs tried them, on seeds 750505, 601197 and 143203, and broke no row. The second is the specimen.
