@@ -27,9 +27,10 @@ The figures are seconds spent on the log by a question with one appeal and four 
 | never wait, but keep the pause of 100 ms after a block | 6.3 | 9.4 | 10.1 | 10.6 |
 | neither | 8.2 | 8.2 | 8.2 | 9.0 |
 | and send as late as will still do | 7.0 | 7.3 | 7.5 | 8.3 |
-| **and wait only if the proposer's own blocks are quick** | 5.9 | 7.2 | 7.4 | 8.2 |
+| and wait only if the proposer's own blocks are quick | 5.9 | 7.2 | 7.4 | 8.2 |
 
 We expected waiting for a seal's shares to win. It gains a block at four steps, and lengthens all twenty-eight. A proposer that goes by its own machine never pays for a wait that it then gives up, so there is no cliff.
+We built that last rule, and [400 real validators](#the-rule-that-we-kept) then overruled the model.
 
 ## A cheaper block
 
@@ -55,12 +56,16 @@ The rig's peers now send tallies, and it never makes the real node the teller, w
 | a grid of twenty by twenty | as many packets as flooding |
 
 A tally is passed on before its votes are checked, which would otherwise add 7 ms at each hop. Votes for no block go to the next proposer, and a round that has a majority of those ends without a timeout.
-A lying teller can add two waits of 0.1 s and three quarters of the usual time for votes. The last commit's check had [not paid](cheaper-log.md#what-did-not-pay) when each node held other precommits.
+A lying teller can add two waits of 0.1 to 0.4 s. Without that bound, tellers that all failed raised their own limit at every block. The last commit's check had [not paid](cheaper-log.md#what-did-not-pay) when each node held other precommits.
 
 **Seals.** A proposer has the shares some 100 ms before it makes its block, so it combines them and the block brings the seal. That takes each node 1.3 ms, against 12 (`BenchmarkBrought`, three runs).
 It counts only once a majority of shares is on the log, so no seal comes sooner or differs. One false share spoils it, and nodes then combine as before. A false share that the proposer did not use is no longer blamed.
 
 **Syncs.** A first prevote follows from no lock and sets none, so only its mark is synced. The block's file is written during the votes.
+Three tests of restarts then failed: with no notes, a node waited out the pace again. One whose mark has a vote at the open height now begins the round at once.
+
+**Passing over the silent.** With every node cut off from all but its neighbours, half took each proposer for dead. On one starved core a height took up to eight rounds, and once twelve were not enough.
+A node that gets a proposal from a silent proposer now passes over no other at that height. Heights then took at most three rounds.
 
 ## Regions
 
@@ -83,6 +88,17 @@ In the story the machines were 87% busy, blocks took 0.55 s, and a step 1.1.
 - Demands woke over half of gossip's writes, once votes no longer carried them. They now get packets of their own only if the block lacks their entry.
 - A node yielded after passing a tally on, so that it would leave first. On a busy node that cost 20 to 60 ms.
 - A node kept a new demand for the next height if it was already voting. A distant one can be three blocks in moving on, so 9 of its 300 appeals landed late, and a test failed once. Only a node whose peers are all near does so now: none of 240.
+
+## The rule that we kept
+
+The second run tried several rules on the same machines, once each, until 34 s into the story. All carried it.
+
+| | block, s | from a batch's sending to its being applied, s | machines busy | late validators |
+|---|---|---|---|---|
+| two short blocks | 0.31 | 0.62 | 0.80 | 26 |
+| **always wait for three in five, up to 0.7 s** | 0.40 | 0.57 | 0.72 | 12 |
+
+Processors are what is short, so fewer blocks make every stage quicker. The other rule was deleted. Since that run, a proposer also waits for at least a seal's shares. The price is that a proposer which dies unnoticed costs about 0.6 s more.
 
 ## Not built
 

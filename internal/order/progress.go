@@ -15,8 +15,8 @@ const idleInterval = time.Second
 // one allows more, and its proposers may spend that much in gathering entries.
 const leastTimeout = 100 * time.Millisecond
 
-// longestGathering is about what a block's votes take in a large network. Entries that are later do better to catch the next block.
-const longestGathering = 130 * time.Millisecond
+// longestGathering is well over what most of a large network takes to respond to a block at its peak.
+const longestGathering = 700 * time.Millisecond
 
 // longestTelling bounds the wait for a teller. Those that fail raise the time for votes by two such waits, which would feed itself.
 const longestTelling = 400 * time.Millisecond
@@ -57,6 +57,7 @@ type progress struct {
 	voted     time.Time
 	awaited   time.Time     // when this round began to wait for its block
 	slack     time.Duration // follows the slowest recent block, from awaited to whole
+	misjudged int64         // the last height at which a silent proposer proposed
 
 	mu  sync.Mutex
 	now moment
@@ -75,7 +76,7 @@ func newProgress(at position, r *roster, pace time.Duration) *progress {
 
 // fit takes up an epoch's size.
 func (p *progress) fit(r *roster) {
-	p.gathering = min(time.Duration(r.size())*time.Millisecond*3/4, longestGathering)
+	p.gathering = min(time.Duration(r.size())*2*time.Millisecond, longestGathering)
 	p.floor = leastTimeout + p.gathering
 }
 
@@ -86,7 +87,7 @@ func (p *progress) get() moment {
 }
 
 // advance records a step, and sets the timeouts that follow it. The proposer
-// of a turn that silent reports is hardly waited for.
+// of a turn that silent reports is hardly waited for, unless one has just proved alive: the fault may then be in this node's links.
 func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int64) bool) {
 	at, step := position{rs.Height, rs.Round}, rs.Step
 	switch {
@@ -119,7 +120,10 @@ func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int6
 	if step >= cstypes.RoundStepPropose {
 		next++
 	}
-	if silent(at.height, next) {
+	if rs.Proposal != nil && silent(at.height, at.turn()) {
+		p.misjudged = at.height
+	}
+	if p.misjudged != at.height && silent(at.height, next) {
 		c.TimeoutPropose, c.TimeoutProposeDelta = time.Millisecond, unit/16
 	}
 
