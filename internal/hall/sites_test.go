@@ -260,11 +260,9 @@ func crowdedClaims(n *newsroom, claims int, ownTerms bool) map[uint64]int {
 	return decided
 }
 
-// With four honest validators silent, the count needs the liars' votes.
-// Nobody is charged for ruling on liars' reports, so only the block's own limit keeps them from stalling the log.
-func TestAttackFillingVotesWithReports(t *testing.T) {
-	t.Parallel()
-	n := fullOfReports(t, 16)
+// needingReports has four honest validators silent, so that the count needs the liars' votes.
+func needingReports(t *testing.T, sites int) *newsroom {
+	n := fullOfReports(t, sites)
 	usual := n.mind
 	n.mind = func(d kernel.Duty) conduct {
 		if d.To%3 == 0 && d.To < 12 {
@@ -272,8 +270,21 @@ func TestAttackFillingVotesWithReports(t *testing.T) {
 		}
 		return usual(d)
 	}
-	if decided := crowdedClaims(n, 6000, true); len(decided) < 2 {
+	return n
+}
+
+// Nobody is charged for ruling on liars' reports, so only the block's own limit keeps them from stalling the log.
+func TestAttackFillingVotesWithReports(t *testing.T) {
+	t.Parallel()
+	if decided := crowdedClaims(needingReports(t, 16), 6000, true); len(decided) < 2 {
 		t.Errorf("all were counted in one block: %v", decided)
+	}
+}
+
+func TestUnderLikeTermsEvenNeededReportsDelayNoClaim(t *testing.T) {
+	t.Parallel()
+	if decided := crowdedClaims(needingReports(t, 16), 6000, false); len(decided) > 1 {
+		t.Errorf("they took more than one block: %v", decided)
 	}
 }
 
