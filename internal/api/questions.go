@@ -189,7 +189,7 @@ type questionInput struct {
 	Wait    string `query:"wait" enum:"accepted,heard,final" doc:"Reply once the question has got this far, or has ended. heard: accepted and not disputed."`
 	Timeout string `query:"timeout" pattern:"^(0|([0-9]{1,6}(\\.[0-9]+)?(ns|us|µs|ms|s|m|h)){1,3})$" patternDescription:"a duration, like 30s" doc:"How long to wait: 30s by default, and 2m at most." example:"30s"`
 
-	Challenge string `header:"Tallyhall-Challenge" pattern:"^[0-9a-f]{32}$" doc:"16 random bytes, in hexadecimal. An open question that has got as far as wait then has an open_proof, which is newer than they are."`
+	Challenge string `header:"Tallyhall-Challenge" pattern:"^([0-9a-f]{32})?$" doc:"16 random bytes, in hexadecimal. An open question that has got as far as wait then has an open_proof, which is newer than they are."`
 }
 
 func (s *server) question(ctx context.Context, in *questionInput) (*client.Question, error) {
