@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -16,7 +17,7 @@ import (
 
 func TestClaims(t *testing.T) {
 	sideBySide(t)
-	together(t, start(t), map[string]func(lab){
+	stories := map[string]func(lab){
 		"paid":            aClaimIsPaid,
 		"denied":          aClaimIsDenied,
 		"worded apart":    differentWordsAgree,
@@ -26,7 +27,9 @@ func TestClaims(t *testing.T) {
 		"failed contract": aFailingContractHoldsUpNoOtherQuestion,
 		"bad input":       badInputChangesNothing,
 		"monitored":       alertsAndDashboardsNameRealMetrics,
-	})
+	}
+	maps.Copy(stories, oneOffStories)
+	together(t, start(t), stories)
 }
 
 func aClaimIsPaid(l lab) {

@@ -190,8 +190,8 @@ func (l lab) expectState(contract, want string) {
 	}
 }
 
-// startFour starts four validators, whose world also serves the given pages.
-func startFour(t *testing.T, window time.Duration, pages map[string]string) lab {
+// savePages returns a directory that has them.
+func savePages(t *testing.T, pages map[string]string) string {
 	t.Helper()
 	saved := t.TempDir()
 	for name, text := range pages {
@@ -200,7 +200,13 @@ func startFour(t *testing.T, window time.Duration, pages map[string]string) lab 
 			t.Fatal(err)
 		}
 	}
-	d := startWith(t, dev.Options{Validators: 4, AppealWindow: window, CheckpointEvery: 2 * time.Second, Pages: saved})
+	return saved
+}
+
+// startFour starts four validators, whose world also serves the given pages.
+func startFour(t *testing.T, window time.Duration, pages map[string]string) lab {
+	t.Helper()
+	d := startWith(t, dev.Options{Validators: 4, AppealWindow: window, CheckpointEvery: 2 * time.Second, Pages: savePages(t, pages)})
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	return lab{t, d, ctx}

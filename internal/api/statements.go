@@ -35,7 +35,9 @@ func (s *server) keep(ctx context.Context, l *letter) <-chan error {
 		// Its request may reach the log even if its sender hangs up.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), submitLimit)
 		defer cancel()
-		if err := s.cfg.Keeper.Keep(ctx, s.roster(l.contract), l.Request, l.text); err != nil {
+		if roster, err := s.roster(l.contract); err != nil {
+			kept <- err
+		} else if err := s.cfg.Keeper.Keep(ctx, roster, l.Request, l.text); err != nil {
 			kept <- unsure(err)
 		} else {
 			kept <- nil
@@ -46,18 +48,24 @@ func (s *server) keep(ctx context.Context, l *letter) <-chan error {
 
 // roster lists the keepers that a contract's owner names, and then the validators
 // that follow the last of those by number, so that every node falls to the same ones.
-func (s *server) roster(contract string) keeper.Roster {
-	return keeper.NewRoster(s.Keepers(s.Owner(contract)), s.backend.Epoch().Members())
+func (s *server) roster(contract string) (keeper.Roster, error) {
+	owner, err := s.Owner(contract)
+	return keeper.NewRoster(s.Keepers(owner), s.backend.Epoch().Members()), err
 }
 
 // Owner implements [keeper.Rules].
-func (s *server) Owner(contract string) (owner string) {
+func (s *server) Owner(contract string) (owner string, _ error) {
 	s.backend.Read(func(h *hall.Hall) {
 		if c := h.Books().Contract(contract); c != nil {
 			owner = c.Owner
 		}
 	})
-	return owner
+	if owner == "" && record.IsOneOff(contract) {
+		id, _ := record.ParseQuestionID(contract[1:]) // If that fails, there is no owner.
+		seen, err := s.look(id, false)
+		return seen.question.Owner, err
+	}
+	return owner, nil
 }
 
 // Keepers implements [keeper.Rules].
@@ -68,11 +76,16 @@ func (s *server) Keepers(owner string) (named []record.Validator) {
 
 // contractOf returns the contract of a question, open or ended.
 func (s *server) contractOf(ctx context.Context, id record.QuestionID) (string, error) {
+	seen, err := s.sighted(ctx, id)
+	return seen.question.Contract, err
+}
+
+func (s *server) sighted(ctx context.Context, id record.QuestionID) (sighting, error) {
 	seen, err := s.look(id, false)
 	if err == nil && seen.question.ID == "" {
 		seen, err = s.find(ctx, wish{id: id})
 	}
-	return seen.question.Contract, err
+	return seen, err
 }
 
 func (s *server) statements(ctx context.Context, in *QuestionPath) (*client.StatementList, error) {
@@ -117,7 +130,11 @@ func (s *server) texts(ctx context.Context, who *reader, id record.QuestionID) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchLimit)
 	defer cancel()
-	found := s.cfg.Keeper.Find(ctx, s.roster(seen.question.Contract), id, &who.call, wanted)
+	roster, err := s.roster(seen.question.Contract)
+	if err != nil {
+		return nil, err
+	}
+	found := s.cfg.Keeper.Find(ctx, roster, id, &who.call, wanted)
 	for i := range list {
 		hash, _ := hex.DecodeString(list[i].Hash)
 		if text, ok := found[string(hash)]; ok && list[i].ErasedAt.IsZero() {
@@ -150,7 +167,11 @@ func (s *server) firstSalt(ctx context.Context, l *letter) ([]byte, error) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, searchLimit)
 		defer cancel()
-		salt, err := s.cfg.Keeper.Recall(ctx, s.roster(l.contract), l.Request, l.text, first.Text)
+		roster, err := s.roster(l.contract)
+		if err != nil {
+			return nil, err
+		}
+		salt, err := s.cfg.Keeper.Recall(ctx, roster, l.Request, l.text, first.Text)
 		if err != nil {
 			return nil, unsure(err)
 		} else if salt == nil {
@@ -287,8 +308,8 @@ func (r rules) Orphaned(e *keeper.Entry) bool {
 }
 
 func (r rules) Filed(e *keeper.Entry) (bool, error) {
-	seen, err := r.look(e.Question, false)
-	hash, filed := r.filing(e, &seen.question)
+	seen, err := r.look(e.Question, e.IsUnnoted())
+	hash, filed := r.filing(e, &seen)
 	switch {
 	case !filed.IsZero():
 		return hash == hex.EncodeToString(e.Text.Hash()) && e.Text.Check() == nil, nil
@@ -299,10 +320,18 @@ func (r rules) Filed(e *keeper.Entry) (bool, error) {
 }
 
 // filing returns the hash that the log has for an entry's request, and since when, or a zero time.
-// It reads no vote record, which this node may lack while others still show the text.
-func (r rules) filing(e *keeper.Entry, q *client.Question) (hash string, filed time.Time) {
+// It needs no vote record, which this node may lack while others still show the text, unless nothing else has the hash.
+func (r rules) filing(e *keeper.Entry, seen *sighting) (hash string, filed time.Time) {
+	q := &seen.question
 	if q.StatementHash != "" && q.Request == e.Request.String() && q.App == e.Author && q.Contract == e.Contract {
 		return q.StatementHash, q.AskedAt
+	}
+	if e.IsUnnoted() && q.Contract == e.Contract {
+		for _, text := range written(*seen) {
+			if text.Request == e.Request.String() && text.App == e.Author {
+				return text.Hash, text.FiledAt
+			}
+		}
 	}
 	r.backend.Read(func(h *hall.Hall) {
 		if reason, unix := h.Books().Reason(e.Contract, e.Question, e.Author, e.Request); reason != nil {
@@ -323,13 +352,15 @@ func (r rules) fateOf(e *keeper.Entry) fate {
 	r.backend.Read(func(h *hall.Hall) {
 		void = e.Until <= h.Now().Unix || h.Books().Spent(e.Author, e.Signer, e.Request, e.Until)
 	})
-	seen, err := r.look(e.Question, false)
-	_, filed := r.filing(e, &seen.question)
+	seen, err := r.look(e.Question, e.IsUnnoted())
+	_, filed := r.filing(e, &seen)
 	switch {
 	case !filed.IsZero():
 		return fate{filed: filed}
 	case err != nil || seen.stage == unsealed:
 		return fate{mayCome: true}
+	case seen.stage == sealed && e.IsUnnoted() && seen.record == nil:
+		return fate{filed: time.UnixMilli(e.Unix)}
 	case seen.stage == sealed:
 		return fate{}
 	}

@@ -10,10 +10,19 @@ import (
 
 // readInput reads a file, or standard input for "-".
 func readInput(name string) ([]byte, error) {
-	if name == "-" {
-		return io.ReadAll(os.Stdin)
+	input, err := openInput(name)
+	if err != nil {
+		return nil, err
 	}
-	return os.ReadFile(name)
+	defer input.Close()
+	return io.ReadAll(input)
+}
+
+func openInput(name string) (io.ReadCloser, error) {
+	if name == "-" {
+		return io.NopCloser(os.Stdin), nil
+	}
+	return os.Open(name)
 }
 
 // jsonArgument reads JSON that is given in place, or as @FILE.

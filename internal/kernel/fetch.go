@@ -1,6 +1,9 @@
 package kernel
 
-import "github.com/tallyhall/tallyhall/internal/prefetch"
+import (
+	"github.com/tallyhall/tallyhall/internal/prefetch"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
 
 // A hearing gets its votes in a dozen blocks, and has left the processor's caches each time. So the kernel fetches what a
 // group of hearings will need, one depth of pointers at a time. Nothing here changes any outcome. See journal/counting-ahead.md for what it gains.
@@ -9,6 +12,7 @@ import "github.com/tallyhall/tallyhall/internal/prefetch"
 func fetchBeginnings(hearings []*Hearing) {
 	for _, h := range hearings {
 		prefetch.Value(&h.seating)
+		prefetch.Value(&h.sitting)
 		prefetch.Value(&h.is.Record)
 	}
 	for _, h := range hearings {
@@ -19,6 +23,15 @@ func fetchBeginnings(hearings []*Hearing) {
 			prefetch.Value(q.asked)
 			q.counter.PrefetchBars()
 		}
+	}
+}
+
+// fetchUndrawn fetches what it takes to make their draws.
+func fetchUndrawn(hearings []*Hearing) {
+	for _, h := range hearings {
+		prefetch.Value(&h.is.Record.Draw)
+		prefetch.Value(&h.foreseen)
+		prefetch.Line(&h.validators)
 	}
 }
 
@@ -37,9 +50,8 @@ func fetchDraws(visits []*visit) {
 func fetchSteps(visits []*visit) {
 	for _, v := range visits {
 		for i := range v.votes {
-			if vote := &v.votes[i]; vote.isSeated {
+			if vote := &v.votes[i]; vote.isSeated() {
 				prefetch.Line(&v.hearing.steps[vote.seat])
-				prefetch.Line(&v.hearing.hiddens[vote.seat])
 			}
 		}
 	}
@@ -48,13 +60,19 @@ func fetchSteps(visits []*visit) {
 // fetchCounts fetches what it takes to open and count them.
 func fetchCounts(visits []*visit) {
 	for _, v := range visits {
-		h := v.hearing
+		prefetch.Value(&v.hearing.sitting)
 		if v.reveals > 0 {
-			prefetch.Value(&h.is.Record)
-			prefetch.Line(&h.matter.Case)
+			prefetch.Value(&v.hearing.is.Record)
 		}
-		if q := h.first(); q != nil {
+	}
+	for _, v := range visits {
+		if q := v.hearing.first(); q != nil {
 			prefetch.Value(&q.attendance)
+		}
+		for i := range v.votes {
+			if v.votes[i].kind == revealing {
+				v.hearing.fetchSeat(&v.votes[i])
+			}
 		}
 	}
 	for _, v := range visits {
@@ -68,7 +86,7 @@ func fetchCounts(visits []*visit) {
 		h.is.Record.PrefetchVotes()
 		prefetch.List(h.gists)
 		prefetch.List(h.is.Record.Seats[:1])
-		prefetch.Value(h.matter.Case)
+		prefetch.Value(h.asked)
 		if q != nil {
 			prefetch.Value(q.counter)
 		}
@@ -84,17 +102,18 @@ func fetchCounts(visits []*visit) {
 }
 
 // fetchSeats fetches what some visits will write.
-func fetchSeats(visits []visit) {
+func fetchSeats(visits []visit, batches []record.Verified) {
 	for i := range visits {
 		if v, h := &visits[i], visits[i].hearing; h != nil {
 			prefetch.Value(&h.seating)
 			prefetch.Line(&h.is.Record.Seats)
 			if v.reveals > 0 {
+				prefetch.Value(&h.sitting)
 				h.is.Record.PrefetchAdoption()
 				prefetch.Line(&h.is.Bill.Reports)
 			}
 		}
-		if q := visits[i].question; q != nil {
+		for _, q := range visits[i].questions {
 			prefetch.Value(&q.attendance)
 		}
 	}
@@ -104,38 +123,43 @@ func fetchSeats(visits []visit) {
 			continue
 		}
 		for j := range v.votes {
-			h.fetchSeat(&v.votes[j])
+			vote := &v.votes[j]
+			h.fetchSeat(vote)
+			if vote.kind == committing && vote.isUnusual {
+				prefetch.Value(&batches[vote.batch].Commits[vote.index])
+				prefetch.Value(&h.sitting)
+			}
 		}
 		if v.reveals > 0 {
 			reports := h.is.Bill.Reports
 			prefetch.List(reports[len(reports):min(len(reports)+v.reveals, cap(reports))])
 		}
-		if v.question != nil && v.question.counter != nil {
-			prefetch.Line(&v.question.counter.tallied)
+		for _, q := range v.questions {
+			prefetch.Line(&q.counter.tallied)
 		}
 	}
 }
 
 func (h *Hearing) fetchSeat(v *vote) {
-	if !v.isSeated {
+	if !v.isSeated() {
 		return
 	}
 	prefetch.Line(&h.steps[v.seat])
 	prefetch.Line(&h.is.Record.Seats[v.seat])
 	prefetch.Line(&h.is.Record.Seats[v.seat].Salt)
-	prefetch.Line(&h.hiddens[v.seat])
 }
 
 // Prefetch fetches what a look at each of a group of hearings will read.
 func Prefetch(hearings []*Hearing) {
 	for _, h := range hearings {
 		prefetch.Value(&h.seating)
+		prefetch.Value(&h.sitting)
 		prefetch.Value(&h.is.Record)
-		prefetch.Line(&h.is.Parked)
+		prefetch.Between(&h.is.Parked, &h.is.Known)
 	}
 	for _, h := range hearings {
 		prefetch.List(h.steps)
-		prefetch.List(h.order[:h.Seats()])
+		prefetch.List(h.order[:min(h.Seats()+1, len(h.order))])
 		prefetch.List(h.is.Record.Accounts)
 		if q := h.first(); q != nil {
 			q.fetchPatience()
@@ -159,6 +183,7 @@ func Prefetch(hearings []*Hearing) {
 		switch q := h.first(); {
 		case q == nil:
 		case h.Seats() == 0:
+			prefetch.Line(&q.folder.docket)
 			q.counter.PrefetchBars()
 		case !q.counter.isOf(h), q.counter.tally.State.Decided():
 			h.fetchVerdict(q)
@@ -177,14 +202,15 @@ func (q *Question) fetchPatience() {
 	prefetch.Line(&r.Limits.Check)
 	prefetch.Line(&r.Rounds)
 	prefetch.Line(&r.Appeals)
-	prefetch.Line(&r.Asked)
-	prefetch.Line(&r.Reheard)
+	prefetch.Value(&r.Asked)
+	prefetch.Value(&r.Reheard)
 	prefetch.Line(&q.is.Turn)
 	prefetch.Line(&q.is.KeptWaiting)
 }
 
 func (h *Hearing) fetchVerdict(q *Question) {
 	prefetch.Value(q)
+	prefetch.Value(q.folder)
 	prefetch.Value(q.counter)
 	prefetch.Value(q.asked)
 	prefetch.Value(&h.is.Bill)

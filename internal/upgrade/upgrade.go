@@ -24,7 +24,7 @@
 //	convert.go   from the old checkpoint to the new
 //	report.go    what the operators are told; faults.go knows the examples that were faulty
 //	agree.go     signatures, the seal and the certificate
-//	disk.go      the working copy, and putting it in place
+//	disk.go      the working copy, and putting it in place; files.go converts those beside the data
 package upgrade
 
 import (
@@ -33,11 +33,10 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/tallyhall/tallyhall/internal/node"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/recovery"
 	"github.com/tallyhall/tallyhall/internal/order"
-	"github.com/tallyhall/tallyhall/internal/upgrade/format4"
+	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
 
 var (
@@ -59,15 +58,22 @@ type Run struct {
 
 // Needed returns nil if a directory's data is of a format that can be upgraded. Otherwise the error may be [ErrCurrent].
 func Needed(h *home.Home) error {
-	switch format, err := home.FormatOf(h.Data()); {
+	_, err := oldFormat(h)
+	return err
+}
+
+func oldFormat(h *home.Home) (legacy.Format, error) {
+	number, err := home.FormatOf(h.Data())
+	format := legacy.Format(number)
+	switch {
 	case err != nil:
-		return err
+		return 0, err
 	case format == home.Format:
-		return ErrCurrent
-	case format != format4.Number:
-		return fmt.Errorf("%s is in format %d, and this program upgrades only format %d; use the release that wrote it", h.Data(), format, format4.Number)
+		return 0, ErrCurrent
+	case format != legacy.Format1 && format != legacy.Format4:
+		return 0, fmt.Errorf("%s is in format %d, and this program upgrades only formats %d and %d; use the release that wrote it", h.Data(), format, legacy.Format1, legacy.Format4)
 	}
-	return nil
+	return format, nil
 }
 
 // Do returns once this validator may be started. It can be killed at any point, and run again.
@@ -78,11 +84,12 @@ func (r *Run) Do(ctx context.Context) (*Certificate, *Report, error) {
 		return nil, nil, fmt.Errorf("stop the node first: %w", err)
 	}
 	defer lock.Close()
-	if err := Needed(r.Home); err != nil {
+	format, err := oldFormat(r.Home)
+	if err != nil {
 		return nil, nil, err
 	}
 	var report *Report
-	work := workingCopy{r.Home, workDir(r.Home)}
+	work := workingCopy{r.Home, workDir(r.Home), format}
 	if !work.isComplete() {
 		if report, err = r.prepare(ctx, work); err != nil {
 			return nil, nil, errors.Join(err, os.RemoveAll(work.dir))
@@ -114,11 +121,10 @@ func (r *Run) prepare(ctx context.Context, work workingCopy) (report *Report, er
 }
 
 func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Report, error) {
-	log, err := node.LogConfig(r.Home)
+	log, err := work.logConfig()
 	if err != nil {
 		return nil, nil, err
 	}
-	log.Dir = work.path(logDir)
 	old, err := r.open(ctx, work)
 	if err != nil {
 		return nil, nil, err
@@ -146,6 +152,10 @@ func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Re
 	if err := a.reach(ctx); err != nil {
 		return nil, nil, err
 	}
+	if err := convertFiles(r.Home); err != nil {
+		return nil, nil, err
+	}
+	stop.Log.SignState = r.Home.SignStateFile()
 	if err := stop.Finish(ctx, plan); err != nil {
 		return nil, nil, err
 	}
@@ -166,15 +176,19 @@ func (r *Run) follow(ctx context.Context, certificate *Certificate, work working
 	if err := work.keepResultsThrough(ctx, certificate.lastOldSeal, r.progress("results converted")); err != nil {
 		return err
 	}
-	return r.fence(home.Upgrade{Rules: home.Version, Height: certificate.Height(), Root: certificate.root.String()})
+	if err := r.fence(home.Upgrade{Rules: home.Version, Height: certificate.Height(), Root: certificate.root.String()}); err != nil {
+		return err
+	}
+	return convertFiles(r.Home)
 }
 
 // Try converts a copy of the data, and changes nothing. The node may be running. If it is not, the report says whether it stopped quietly.
 func (r *Run) Try(ctx context.Context) (*Report, error) {
-	if err := Needed(r.Home); err != nil {
+	format, err := oldFormat(r.Home)
+	if err != nil {
 		return nil, err
 	}
-	work := workingCopy{r.Home, trialDir(r.Home)}
+	work := workingCopy{r.Home, trialDir(r.Home), format}
 	defer os.RemoveAll(work.dir)
 	running := r.Home.Holder() != 0
 	old, err := r.open(ctx, work)
@@ -193,11 +207,10 @@ func (r *Run) Try(ctx context.Context) (*Report, error) {
 	if running {
 		return converted.report, nil
 	}
-	log, err := node.LogConfig(r.Home)
+	log, err := work.logConfig()
 	if err != nil {
 		return nil, err
 	}
-	log.Dir = work.path(logDir)
 	err = old.checkQuiet(work, log)
 	if errors.Is(err, ErrNotQuiet) {
 		converted.report.NotQuiet, err = err.Error(), nil

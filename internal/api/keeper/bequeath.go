@@ -32,7 +32,10 @@ func Bequeath(ctx context.Context, dir string, rules Rules, heirs func(owner str
 		byOwner := map[string][]Entry{}
 		for _, h := range page {
 			if h.Entry != nil && !k.erasedAfterFiling(h.Entry) { // It cannot sync any more.
-				owner := rules.Owner(h.Contract)
+				owner, err := rules.Owner(h.Contract)
+				if err != nil {
+					return err
+				}
 				byOwner[owner] = append(byOwner[owner], *h.Entry)
 			}
 		}

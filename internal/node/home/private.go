@@ -1,6 +1,7 @@
 package home
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -24,6 +25,7 @@ func ReadPrivate(path string, v any) error {
 	if err != nil {
 		return err
 	}
+	file = bytes.TrimPrefix(file, []byte("\ufeff")) // Some editors begin a file so.
 	if err := strictjson.Unmarshal(file, v); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

@@ -16,13 +16,13 @@ import (
 
 const (
 	pageBytes   = 2048
-	entryBytes  = 24
-	pageEntries = 85
-	// meanEntries leaves room in most pages, so that four lookups in five read only one. An id takes 27 bytes.
-	meanEntries = 76
+	entryBytes  = 16 + len(Value{})
+	pageEntries = 73
+	// meanEntries leaves room in most pages, so that most lookups read only one. An id takes 29.3 bytes.
+	meanEntries = 70
 
-	countAt, sumAt = pageEntries * entryBytes, pageBytes - 4
-	streamBytes    = 256 << 10
+	sumAt       = pageBytes - 4
+	streamBytes = 256 << 10
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -45,22 +45,21 @@ func (k key) compare(other key) int {
 
 type entry struct {
 	key key
-	seq uint64
+	Value
 }
 
-// A page has its entries, their count, and a checksum that also covers its number.
+// A page has its entries, zero ones in the room that is left, and a checksum that also covers its number.
 type page [pageBytes]byte
 
-func (p *page) count() int { return int(p[countAt]) }
+func (p *page) has(i int) bool { return i < pageEntries && p.entry(i).Seq() > 0 }
 
 func (p *page) entry(i int) entry {
 	b := p[i*entryBytes:]
-	return entry{keyIn(b), binary.BigEndian.Uint64(b[entryBytes-8:])}
+	return entry{keyIn(b), Value(b[entryBytes-len(Value{}):])}
 }
 
-func (p *page) add(e entry) {
-	binary.BigEndian.AppendUint64(e.key.appendTo(p[:p.count()*entryBytes]), e.seq)
-	p[countAt]++
+func (p *page) set(i int, e entry) {
+	copy(p[len(e.key.appendTo(p[:i*entryBytes])):], e.Value[:])
 }
 
 func (p *page) sum(number uint64) uint32 { return crc32.Update(uint32(number), castagnoli, p[:sumAt]) }
@@ -98,7 +97,7 @@ func openTable(fs vfs.FS, dir string, s span) (*table, error) {
 	if err := t.read(first, 0); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	t.secret, t.count = first.entry(0).key, first.entry(0).seq
+	t.secret, t.count = first.entry(0).key, first.entry(0).Seq()
 	return t, nil
 }
 
@@ -117,17 +116,22 @@ func (t *table) check(p *page, number uint64, readErr error) error {
 	return nil
 }
 
-// find returns a key's seq, or 0. It reads into p.
-func (t *table) find(k key, p *page) (seq uint64, _ error) {
+// find returns a key's value, or zero. It reads into p.
+func (t *table) find(k key, p *page) (_ Value, _ error) {
 	for number := t.home(k); ; number++ {
 		if err := t.read(p, number); err != nil {
-			return 0, err
+			return Value{}, err
 		}
-		i, found := sort.Find(p.count(), func(i int) int { return k.compare(p.entry(i).key) })
+		i, found := sort.Find(pageEntries, func(i int) int {
+			if e := p.entry(i); e.Seq() > 0 {
+				return k.compare(e.key)
+			}
+			return -1
+		})
 		if found {
-			return p.entry(i).seq, nil
+			return p.entry(i).Value, nil
 		} else if i < pageEntries {
-			return 0, nil
+			return Value{}, nil
 		}
 	}
 }
@@ -144,7 +148,7 @@ func (t *table) entries() cursor {
 		if left == 0 {
 			return entry{}, nil
 		}
-		for i == p.count() {
+		for !p.has(i) {
 			number, i = number+1, 0
 			_, err := io.ReadFull(from, p[:])
 			if err := t.check(p, number, err); err != nil {
@@ -165,9 +169,9 @@ func merged(a, b cursor) cursor {
 	}
 	return func() (entry, error) {
 		i := 0
-		if heads[0].seq == 0 {
+		if heads[0].Seq() == 0 {
 			i = 1
-		} else if heads[1].seq > 0 && heads[1].key.compare(heads[0].key) < 0 {
+		} else if heads[1].Seq() > 0 && heads[1].key.compare(heads[0].key) < 0 {
 			i = 1
 		}
 		least, err := heads[i], cmp.Or(errs[0], errs[1])
@@ -182,25 +186,27 @@ func merged(a, b cursor) cursor {
 func (t *table) write(file io.Writer, next cursor, alive func() error) error {
 	to, p := bufio.NewWriterSize(file, streamBytes), new(page)
 	var number uint64
+	var count int // on this page
 	var failure error
 	endPage := func() {
 		binary.BigEndian.PutUint32(p[sumAt:], p.sum(number))
 		_, err := to.Write(p[:])
-		*p, number, failure = page{}, number+1, cmp.Or(failure, err, alive())
+		*p, count, number, failure = page{}, 0, number+1, cmp.Or(failure, err, alive())
 	}
-	p.add(entry{t.secret, t.count})
+	p.set(0, entry{t.secret, newValue(t.count, 0)})
 	for failure == nil {
 		e, err := next()
 		if err != nil {
 			return err
-		} else if e.seq == 0 {
+		} else if e.Seq() == 0 {
 			break
 		}
 		for number < t.home(e.key) {
 			endPage()
 		}
-		p.add(e)
-		if p.count() == pageEntries {
+		p.set(count, e)
+		count++
+		if count == pageEntries {
 			endPage()
 		}
 	}

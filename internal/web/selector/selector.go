@@ -40,6 +40,8 @@ type Spec struct {
 	Dates     notation.Order
 	Skip      int  // lines above the header of CSV
 	Separator byte // of its cells
+
+	Memo *Memo // no template sets it
 }
 
 // MaxPath is the length of the longest selector, in bytes.
@@ -88,7 +90,7 @@ func Compile(spec Spec) (_ *Selector, err error) {
 // encoding/json uses, with a [json.Number] for a number. Arrays, rows and elements keep their order, and an
 // object's members come in the order of their names. A document that stops short is an error.
 func (s *Selector) Select(body []byte) ([]any, error) {
-	root, err := s.decode(body)
+	root, err := s.spec.Memo.decode(s, body)
 	if err != nil {
 		return nil, err
 	}
