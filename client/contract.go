@@ -17,7 +17,6 @@ type Template struct {
 	Capacity   string   `json:"capacity,omitempty" doc:"What a site can carry on this network, in words."`
 	About      string   `json:"about,omitempty" doc:"Its promise, in its author's words."`
 	Args       []Arg    `json:"args,omitempty" doc:"What a question on it may bring."`
-	Answer     []Arg    `json:"answer,omitempty" doc:"The fields of an answer, which an adjuster must give."`
 	TakesLinks bool     `json:"takes_links,omitempty" doc:"The parties may add articles for validators to read."`
 	Retired    bool     `json:"retired,omitempty" doc:"No policy can be made from it, or moved to it."`
 	Warnings   []string `json:"warnings,omitempty"`
@@ -32,15 +31,11 @@ type Policy struct {
 	Askers     []string        `json:"askers,omitempty" doc:"Other applications that may ask and appeal."`
 	Appellants []string        `json:"appellants,omitempty" doc:"Other applications that may only appeal."`
 	Holder     string          `json:"holder,omitempty" pattern:"^[0-9a-f]{64}$" doc:"A public key, which may read, ask and appeal without being enrolled."`
-	Adjuster   string          `json:"adjuster,omitempty" maxLength:"128" doc:"An application that may read the policy, and answer a question that validators could not."`
 	// Public lets anyone check the contract's answers with no key, as a market's traders must. It is off since claims
 	// are private. Not measured; the nearest entry is journal/access.md.
 	Public bool      `json:"public,omitempty" doc:"Anyone may read it and its questions."`
 	Cover  Cover     `json:"cover,omitzero" required:"false"`
 	Watch  *Schedule `json:"watch,omitempty"`
-
-	Currency string          `json:"currency,omitempty" pattern:"^[A-Z][A-Z0-9]{2,7}$" doc:"Of its amounts, such as EUR. Totals keep currencies apart. It never changes."`
-	Metadata json.RawMessage `json:"metadata,omitempty" doc:"A JSON object of up to 1 KiB, which comes back with each of its questions. It never changes, and goes on the log, so it should hold nothing personal."`
 }
 
 // A Contract is a template with its parameters filled in, and what it
@@ -51,8 +46,6 @@ type Contract struct {
 	Owner      string          `json:"owner"`
 	Params     json.RawMessage `json:"params"`
 	State      json.RawMessage `json:"state"`
-	Currency   string          `json:"currency,omitempty"`
-	Metadata   json.RawMessage `json:"metadata,omitempty"`
 	CoverLeft  *int64          `json:"cover_left,omitempty" doc:"The most that an incident could still be paid under the present terms. Absent if they have no limit."`
 	Askers     []string        `json:"askers,omitempty"`
 	Appellants []string        `json:"appellants,omitempty"`
@@ -65,7 +58,6 @@ type Contract struct {
 	CoversFrom  time.Time     `json:"covers_from,omitzero" required:"false" doc:"With a waiting period: when the first one ends, and incidents begin to be covered."`
 	Cover       Cover         `json:"cover" doc:"From its first start to its latest end. Its history shows any gaps."`
 	Holder      string        `json:"holder,omitempty"`
-	Adjuster    string        `json:"adjuster,omitempty" doc:"The application that may answer a question that validators could not."`
 	Public      bool          `json:"public"`
 	Editions    []Edition     `json:"editions,omitempty" doc:"Oldest first. Absent if it has never moved."`
 	Proposed    *ProposedMove `json:"proposed,omitempty"`

@@ -73,7 +73,7 @@ func (c *Client) Create(ctx context.Context, template string, policies ...Policy
 	var refused []*RowError
 	lots, err := pack(policies)
 	if err == nil {
-		refused, err = c.checkLots(ctx, template, policies, lots, quietly)
+		refused, err = c.checkLots(ctx, template, policies, lots)
 	}
 	if len(refused) > 0 {
 		err = refused[0]
@@ -81,7 +81,7 @@ func (c *Client) Create(ctx context.Context, template string, policies ...Policy
 	if err != nil {
 		return &LoadError{Refused: refused, Err: err, of: len(policies)}
 	}
-	return c.loadLots(ctx, template, policies, lots, quietly)
+	return c.loadLots(ctx, template, policies, lots)
 }
 
 // CheckPolicies returns why each policy would be refused that would be, as over a third of the nodes report it. It makes none.
@@ -90,10 +90,10 @@ func (c *Client) CheckPolicies(ctx context.Context, template string, policies []
 	if err != nil {
 		return nil, err
 	}
-	return c.checkLots(ctx, template, policies, lots, quietly)
+	return c.checkLots(ctx, template, policies, lots)
 }
 
-func (c *Client) checkLots(ctx context.Context, template string, policies []Policy, lots []*lot, progress func(int)) (refused []*RowError, _ error) {
+func (c *Client) checkLots(ctx context.Context, template string, policies []Policy, lots []*lot) (refused []*RowError, _ error) {
 	problems := clashes(policies, lots)
 	err := eachLot(lots, lotsAtOnce, func(l *lot) error {
 		k := dryRun[PolicyCheck]("/v1/templates/"+url.PathEscape(template)+"/checks", l.body())
@@ -111,7 +111,6 @@ func (c *Client) checkLots(ctx context.Context, template string, policies []Poli
 		for _, r := range found.Refused {
 			problems[l.first+r.Index] = l.place(&r.Problem)
 		}
-		progress(len(l.items))
 		return nil
 	})
 	if err != nil {
@@ -154,17 +153,14 @@ func (c *Client) load(ctx context.Context, template string, policies []Policy) e
 	if err != nil {
 		return &LoadError{Err: err, of: len(policies)}
 	}
-	return c.loadLots(ctx, template, policies, lots, quietly)
+	return c.loadLots(ctx, template, policies, lots)
 }
 
-func (c *Client) loadLots(ctx context.Context, template string, policies []Policy, lots []*lot, progress func(int)) error {
+func (c *Client) loadLots(ctx context.Context, template string, policies []Policy, lots []*lot) error {
 	err := eachLot(lots, lotsAtOnce, func(l *lot) error {
 		r := record.Request{Kind: record.Create, Subject: template, Body: l.array()}
 		err := c.acknowledge(ctx, r, "/v1/templates/"+url.PathEscape(template)+"/contracts", l.body())
 		l.made, l.inDoubt = err == nil, err != nil && !RefusedForGood(err)
-		if l.made {
-			progress(len(l.items))
-		}
 		return l.place(err)
 	})
 	if err == nil {

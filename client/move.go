@@ -20,7 +20,6 @@ type Move struct {
 	Template string          `json:"template,omitempty" maxLength:"128" example:"port_closure@2" doc:"Leave it out to keep the one that it has."`
 	Params   json.RawMessage `json:"params,omitempty" doc:"Those that change. One that an amendment could change applies from now on, unless earlier is replace."`
 	Earlier  string          `json:"earlier,omitempty" enum:"offer,keep,replace" doc:"Which edition judges the incidents that began before the move. offer, the default: either, as whoever asks chooses. keep: the old one. replace: the new one."`
-	Adjuster string          `json:"adjuster,omitempty" maxLength:"128" doc:"In place of those three: the application to name as the policy's adjuster. Every claimant must consent."`
 	Propose  bool            `json:"propose,omitempty" doc:"If the move needs the claimant's consent, wait for that. Otherwise such a move is refused."`
 }
 

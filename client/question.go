@@ -33,9 +33,6 @@ type Question struct {
 	Template string `json:"template"`
 	Status   Status `json:"status" enum:"pending,accepted,final,undetermined"`
 
-	Currency       string          `json:"currency,omitempty" doc:"The policy's, in which award and paid are."`
-	PolicyMetadata json.RawMessage `json:"policy_metadata,omitempty" doc:"As the policy was made with it."`
-
 	App           string          `json:"app" doc:"The application or the holder that asked."`
 	Key           string          `json:"key" doc:"The idempotency key that it was asked under, such as a claim number."`
 	Args          json.RawMessage `json:"args"`
@@ -44,13 +41,11 @@ type Question struct {
 	StatementHash string          `json:"statement_hash,omitempty" doc:"The salted hash of the asker's statement, which the parties can read at /statements."`
 	Request       string          `json:"request" doc:"The digest of the request that asked it."`
 	AskedAt       time.Time       `json:"asked_at" doc:"By the log's time."`
-	RetryOf       string          `json:"retry_of,omitempty" doc:"The question that this asks again."`
-	RulingOf      string          `json:"ruling_of,omitempty" doc:"The question on which this is the adjuster's ruling. It has the note adjusted, unless an appeal has overturned that."`
 
 	Rounds   int             `json:"rounds" doc:"How many hearings have been called for it, or read again."`
 	Position uint64          `json:"position,omitempty" doc:"Its place on its contract, from 1. Outcomes become final in this order."`
 	Answer   json.RawMessage `json:"answer,omitempty" doc:"Present while accepted, and when final."`
-	Ranges   json.RawMessage `json:"ranges,omitempty" doc:"With the answer: for each of its numbers, the min and the max among the validators who agreed. If more than the award may be owed, $award has the least as min, and the most as max if there is one."`
+	Ranges   json.RawMessage `json:"ranges,omitempty" doc:"With the answer: for each of its numbers, the min and the max among the validators who agreed."`
 	Note     string          `json:"note,omitempty" doc:"Codes for why the sum differs from what the answer alone suggests, such as already_paid, joined by commas."`
 	Award    int64           `json:"award" doc:"What the answer is worth."`
 	Paid     int64           `json:"paid" doc:"What settling paid of the award; 0 until final."`
@@ -65,7 +60,7 @@ type Question struct {
 	Parked          *Parked   `json:"parked,omitempty" doc:"Why it cannot go on for now."`
 	WaitsBehind     *Behind   `json:"waits_behind,omitempty" doc:"The outcome on the same contract that must end first."`
 
-	Cause         string     `json:"cause,omitempty" enum:"disagreement,contract_failed,fault,needs_move,inconclusive" doc:"Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or the sources of a one-off give no answer."`
+	Cause         string     `json:"cause,omitempty" enum:"disagreement,contract_failed,fault,needs_move" doc:"Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, or the policy needs a move."`
 	Reason        string     `json:"reason,omitempty" doc:"The same, as a sentence. With the note link_unread, it names the link."`
 	EndedAt       time.Time  `json:"ended_at,omitzero" required:"false"`
 	Terms         string     `json:"terms,omitempty" doc:"The digest of the template's source and of the parameters that applied."`
@@ -96,7 +91,7 @@ type Parked struct {
 	Detail string    `json:"detail" doc:"The same, as a sentence."`
 	Since  time.Time `json:"since,omitzero" required:"false"`
 	Until  time.Time `json:"until,omitzero" required:"false" doc:"When the contract's patience is over."`
-	Gaps   []Gap     `json:"gaps,omitempty" doc:"The sites that it waits for."`
+	Gaps   []Gap     `json:"gaps,omitempty" doc:"The sites that it waits for. An event does not have them."`
 }
 
 // Behind names the question that another waits for.
@@ -116,15 +111,12 @@ func Sealed(r *record.Result) Question {
 		Rounds: r.Rounds, Position: r.Position, Answer: r.Answer, Ranges: r.Ranges, Note: r.Note, Award: r.Award, Paid: r.Paid, Tokens: TokensOf(r.Tokens),
 		Cause: r.Cause, Reason: r.Reason, EndedAt: time.UnixMilli(r.EndedAt).UTC(), Terms: r.Bound.Terms.String(), RecordDigest: r.Record.String(),
 	}
-	q.Currency, q.PolicyMetadata = r.Bound.Label.Parts()
 	if b := r.Bound; b.Version > 0 {
 		q.PolicyVersion, q.PolicyMadeAt, q.CoverFrom = b.Version, time.UnixMilli(b.MadeAt).UTC(), time.UnixMilli(b.CoverFrom).UTC()
 	}
 	if len(bytes.TrimSpace(q.Args)) == 0 { // The hall reads these as {}, and as they are they would spoil a whole reply.
 		q.Args = json.RawMessage("{}")
 	}
-	tie := record.TieIn(q.Args)
-	q.RetryOf, q.RulingOf = tie.RetryOf, tie.RulingOf
 	if r.Final {
 		q.Status = Final
 	}

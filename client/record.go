@@ -15,17 +15,13 @@ type Record struct {
 	Args     json.RawMessage `json:"args"`
 	Limits   Limits          `json:"limits"`
 
-	RetryOf  string    `json:"retry_of,omitempty"`
-	RulingOf string    `json:"ruling_of,omitempty"`
-	AsOf     time.Time `json:"as_of,omitzero" required:"false" doc:"With either: when the claim was first asked, which it is judged by."`
-
 	Status   Status `json:"status" enum:"pending,accepted,final,undetermined"`
 	Standing int    `json:"standing,omitempty" doc:"The round whose answer stands, from 1."`
 	Sure     bool   `json:"sure" doc:"A sure count gave or upheld that answer."`
 	Position uint64 `json:"position,omitempty"`
 	Paid     int64  `json:"paid"`
 	Note     string `json:"note,omitempty" doc:"Why less was paid than awarded."`
-	Cause    string `json:"cause,omitempty" enum:"disagreement,contract_failed,fault,needs_move,inconclusive"`
+	Cause    string `json:"cause,omitempty" enum:"disagreement,contract_failed,fault,needs_move"`
 	Reason   string `json:"reason,omitempty"`
 
 	Asked    Moment   `json:"asked"`
@@ -86,7 +82,7 @@ type Hearing struct {
 	Reveals     int    `json:"reveals" doc:"How many have revealed it."`
 	Agreed      int    `json:"agreed" doc:"How many of those agree with the middle answer; 0 until there is a verdict."`
 
-	Verdict string `json:"verdict" enum:"open,passed,split,short,repeated,adjusted" doc:"adjusted: the policy's adjuster gave the answer, and no seat was called. split: honest validators were on both sides. short: no bar was reached. repeated: no bar was reached, so the same draw read again."`
+	Verdict string `json:"verdict" enum:"open,passed,split,short,repeated" doc:"split: honest validators were on both sides. short: no bar was reached. repeated: no bar was reached, so the same draw read again."`
 	Rung    int    `json:"rung,omitempty" doc:"It was decided among the first so many seats,"`
 	Bar     int    `json:"bar,omitempty" doc:"of which so many had to agree."`
 	Sure    bool   `json:"sure,omitempty" doc:"It passed a bar that a third of liars reach only with the contract's risk."`

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -24,7 +27,6 @@ const (
 
 var (
 	errTurnOver = errors.New("it is another node's turn")
-	errBrokeOff = errors.New("the stream broke off")
 	eventID     = regexp.MustCompile(`^([0-9]{1,18})(?:-([0-9]{1,18})-([0-9]{1,9}))?$`)
 )
 
@@ -222,31 +224,35 @@ func (f *follower) visit(ctx context.Context, node int, take func(e Event, isNew
 	if status = response.StatusCode; status != http.StatusOK {
 		return status, problemIn(response)
 	}
-	notices, bare := 0, ""
-	for l := range readLines(ctx, response.Body, f.verifier) {
-		if l.err != nil {
-			return status, l.err
-		}
-		if l.blank && f.scanned != nil && eventID.MatchString(bare) {
+	lines := bufio.NewScanner(response.Body)
+	lines.Buffer(nil, maxEvent)
+	for notices, bare := 0, ""; lines.Scan(); {
+		if len(lines.Bytes()) == 0 && f.scanned != nil && eventID.MatchString(bare) {
 			f.scanned[node] = bare
 		}
-		if bare = l.id; l.event == nil { // An id is bare unless an event's data follows.
+		bare = ""
+		if id, ok := bytes.CutPrefix(lines.Bytes(), []byte("id: ")); ok {
+			bare = string(id) // unless an event's data follows
+		}
+		data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data:")) // An event is always one line.
+		if !ok {
 			continue
 		}
-		if err := f.check(l.event, l.previous, node); err != nil {
+		event, err := f.believe(data, node)
+		if err != nil {
 			return status, err
 		}
-		if !take(*l.event, f.advance(l.event, node)) {
+		if !take(event, f.advance(&event, node)) {
 			return status, nil
 		}
-		if l.event.Seq == 0 {
+		if event.Seq == 0 {
 			notices++
 		}
 		if notices == noticesInTurn {
 			return status, errTurnOver
 		}
 	}
-	return status, errors.Join(errBrokeOff, context.Cause(ctx))
+	return status, errors.Join(errors.New("the stream broke off"), context.Cause(ctx), lines.Err())
 }
 
 // advance moves the cursor if an event is proved, or has enough witnesses. A false
@@ -286,4 +292,15 @@ func (f *follower) open(ctx context.Context, node int) (*http.Response, error) {
 		return nil, err
 	}
 	return f.cfg.HTTP.Do(request)
+}
+
+func (f *follower) believe(data []byte, node int) (event Event, err error) {
+	if err := json.Unmarshal(data, &event); err != nil {
+		return event, fmt.Errorf("unreadable event: %w", err)
+	}
+	previous, err := checkEvent(f.verifier, &event)
+	if err == nil {
+		err = f.check(&event, previous, node)
+	}
+	return event, err
 }

@@ -23,7 +23,7 @@ var update = flag.Bool("update", false, "write docs/vectors.json")
 
 type object = map[string]any
 
-// vectors are what every SDK is tested against. sdk/README.md says what each is.
+// vectors are what every SDK is tested against. docs/API.md says what each is.
 type vectors struct {
 	About     string        `json:"about"`
 	Network   string        `json:"network"`
@@ -116,7 +116,7 @@ func makeVectors(t *testing.T) *vectors {
 	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{7}, ed25519.SeedSize))
 	public := key.Public().(ed25519.PublicKey)
 	v := &vectors{
-		About:   "Every SDK must reproduce these, and refuse the false ones. The first token signs. See sdk/README.md.",
+		About:   "Every SDK must reproduce these, and refuse the false ones. The first token signs. See docs/API.md.",
 		Network: n.id.String(), PublicKey: group.Key.String(),
 		FalsePublicKeys: []string{"c0" + strings.Repeat("00", 95), group.Key.String()[2:], strings.Repeat("ff", 96)},
 	}

@@ -174,7 +174,8 @@ func (v *Verifier) Acknowledgement(q *Question) error {
 		return fmt.Errorf("%w: the question has no receipt", ErrBadProof)
 	}
 	asks := r.Kind == record.Ask.String() && q.ID == QuestionID(r.App, r.Key) && q.Contract == r.Subject && q.Request == r.Request &&
-		q.App == r.App && q.Key == r.Key && q.hasSigned(r) && q.StatementHash == r.TextHash
+		q.App == r.App && q.Key == r.Key && sameJSON(q.Args, []byte(r.Body)) && sameJSON(q.Metadata, []byte(r.Metadata)) &&
+		slices.Equal(q.Links, r.Links) && q.StatementHash == r.TextHash
 	appeals := r.Kind == record.Appeal.String() && q.ID == r.Subject
 	if !asks && !appeals {
 		return fmt.Errorf("%w: the receipt is for another question", ErrBadProof)

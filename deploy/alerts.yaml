@@ -69,18 +69,11 @@ groups:
           runbook: docs/MONITORING.md#validatorhalted
 
       - alert: DataWasDamaged
-        expr: time() - max_over_time(tallyhall_damaged_timestamp_seconds{job="tallyhall"}[1h]) < 3600 or tallyhall_rebuilding{job="tallyhall"} == 1
+        expr: time() - max_over_time(tallyhall_damaged_at_seconds{job="tallyhall"}[1h]) < 3600 or tallyhall_rebuilding{job="tallyhall"} == 1
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found its data damaged, and has had to get it again from its peers."
           runbook: docs/MONITORING.md#datawasdamaged
-
-      - alert: ArchiveFailing
-        expr: max_over_time(tallyhall_archive_failing{job="tallyhall"}[15m]) == 1 or increase(tallyhall_archive_read_errors_total{job="tallyhall"}[15m]) > 0
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.instance }} cannot write to its archive, or read old claims from it."
-          runbook: docs/MONITORING.md#archivefailing
 
       - alert: ValidatorBehind
         expr: tallyhall_caught_up{job="tallyhall"} == 0

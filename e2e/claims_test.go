@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -17,7 +16,7 @@ import (
 
 func TestClaims(t *testing.T) {
 	sideBySide(t)
-	stories := map[string]func(lab){
+	together(t, start(t), map[string]func(lab){
 		"paid":            aClaimIsPaid,
 		"denied":          aClaimIsDenied,
 		"worded apart":    differentWordsAgree,
@@ -27,9 +26,7 @@ func TestClaims(t *testing.T) {
 		"failed contract": aFailingContractHoldsUpNoOtherQuestion,
 		"bad input":       badInputChangesNothing,
 		"monitored":       alertsAndDashboardsNameRealMetrics,
-	}
-	maps.Copy(stories, oneOffStories)
-	together(t, start(t), stories)
+	})
 }
 
 func aClaimIsPaid(l lab) {

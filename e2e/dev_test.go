@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
@@ -124,12 +126,20 @@ func TestTheDemosLinkLeadsNowhere(t *testing.T) {
 	if !up {
 		t.Fatal(out)
 	}
-	link := regexp.MustCompile(`in a browser: (\S+)`).FindStringSubmatch(out)
+	link := regexp.MustCompile(`in a browser: (http://[^/]+)/(#\S*?([0-9a-f]{32}))`).FindStringSubmatch(out)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	b := lab{t, nil, ctx}.browse(link[1])
-	b.see("Proof checked", "Sign out")
-	if address := b.eval("location.href"); strings.Contains(address, "token") {
-		t.Errorf("the token stays in the address: %s", address)
+	b := lab{t, nil, ctx}.signIn(link[1], devInfo(t, dir).Token)
+	b.visit("claims/" + link[3])
+	b.see("Proof checked") // the control
+	b.visit("network")
+	b.await("document.title", "Network")
+
+	b.eval(fmt.Sprintf("location.hash = %q", link[2]))
+	for strings.HasPrefix(b.eval("document.title"), "Network") {
+		time.Sleep(50 * time.Millisecond)
+	}
+	if page := b.eval(`document.querySelector("main").innerText`); !strings.Contains(page, "Proof checked") {
+		t.Errorf("%s/%s shows: %q", link[1], link[2], page)
 	}
 }

@@ -41,7 +41,7 @@ trap exit TERM
 func TestTheDocumentsCommands(t *testing.T) {
 	sideBySide(t)
 	// The README shows one run of the demo, and each is different.
-	for document, showsEveryRun := range map[string]bool{"README.md": false, "docs/TUTORIAL.md": true, "docs/BOOKS.md": true} {
+	for document, showsEveryRun := range map[string]bool{"README.md": false, "docs/TUTORIAL.md": true} {
 		t.Run(filepath.Base(document), func(t *testing.T) {
 			t.Parallel()
 			steps := stepsIn(t, document)
@@ -109,9 +109,6 @@ func follow(t *testing.T, steps []step) (seen string) {
 	seen = t.TempDir()
 	shell := exec.CommandContext(ctx, "sh", "-c", script)
 	shell.Dir, shell.Env = t.TempDir(), append(os.Environ(), "PROGRAM="+program, "SEEN="+seen, "TALLYHALL_DIR=")
-	if err := os.CopyFS(filepath.Join(shell.Dir, "examples/books"), os.DirFS("../examples/books")); err != nil {
-		t.Fatal(err)
-	}
 	shell.SysProcAttr, shell.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Minute
 	shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGTERM) }
 	if output, err := shell.CombinedOutput(); err != nil {

@@ -46,9 +46,7 @@ func TestExplorer(t *testing.T) {
 		"a manager looks around":                   aManagerLooksAround,
 		"strangers' words are only text":           strangersWordsAreOnlyText,
 		"a result that is not sealed is shown up":  aResultThatIsNotSealedIsShownUp,
-		"a clerk closes the month":                 aClerkClosesTheMonth,
 	})
-	together(t, d, map[string]func(lab){"the desk names those who are down": theDeskNamesThoseWhoAreDown})
 }
 
 func aClerkAppealsByKeyboard(l lab) {
@@ -65,7 +63,6 @@ func aClerkAppealsByKeyboard(l lab) {
 	b.await(`document.querySelector("#appeal").open`, "false")
 	second := l.ask("orvik-freight", "pilots-strike")
 	b.see("demo appealed, as the payer", "open again on Tuesday", "The payer lost the appeal")
-	b.await(`document.querySelector("main").contains(document.activeElement)`, "true")
 
 	b.visit("claims/" + second)
 	b.see("It waits behind an earlier claim")

@@ -190,8 +190,8 @@ func (l lab) expectState(contract, want string) {
 	}
 }
 
-// savePages returns a directory that has them.
-func savePages(t *testing.T, pages map[string]string) string {
+// startFour starts four validators, whose world also serves the given pages.
+func startFour(t *testing.T, window time.Duration, pages map[string]string) lab {
 	t.Helper()
 	saved := t.TempDir()
 	for name, text := range pages {
@@ -200,13 +200,7 @@ func savePages(t *testing.T, pages map[string]string) string {
 			t.Fatal(err)
 		}
 	}
-	return saved
-}
-
-// startFour starts four validators, whose world also serves the given pages.
-func startFour(t *testing.T, window time.Duration, pages map[string]string) lab {
-	t.Helper()
-	d := startWith(t, dev.Options{Validators: 4, AppealWindow: window, CheckpointEvery: 2 * time.Second, Pages: savePages(t, pages)})
+	d := startWith(t, dev.Options{Validators: 4, AppealWindow: window, CheckpointEvery: 2 * time.Second, Pages: saved})
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	return lab{t, d, ctx}

@@ -22,12 +22,10 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// An oldNetwork is one that an earlier release ran under load, and then stopped.
+// An oldNetwork is four validators that an earlier release ran under load, and then stopped.
 // scripts/upgrade/specimen.py made it, and noted what its clients were told.
 type oldNetwork struct {
 	founders `json:"-"`
-
-	rules int // that it ran
 
 	Network     string
 	PublicKey   string            `json:"public_key"`
@@ -48,19 +46,10 @@ type oldQuestion struct {
 	Stood                client.Question // if it was open
 }
 
-// eachSpecimen runs a test on the network of each earlier version of the rules.
-func eachSpecimen(t *testing.T, test func(*oldNetwork)) {
-	sideBySide(t)
-	for rules, validators := range map[int]int{1: 4, 2: 7} {
-		t.Run(fmt.Sprint("rules-", rules), func(t *testing.T) {
-			sideBySide(t)
-			test(unpackSpecimen(t, rules, validators))
-		})
-	}
-}
-
-func (n *oldNetwork) unpack(name string) {
-	plain, err := gzip.NewReader(bytes.NewReader(n.read(filepath.Join("testdata", "formats", fmt.Sprint("rules-", n.rules), name))))
+// unpackSpecimen gives every validator the first one's databases, and this test's ports and world.
+func unpackSpecimen(t *testing.T) *oldNetwork {
+	n := &oldNetwork{founders: prepare(t, 4)}
+	plain, err := gzip.NewReader(bytes.NewReader(n.read(filepath.Join("testdata", "formats", "rules-2", "network.tar.gz"))))
 	n.check(err)
 	archive := tar.NewReader(plain)
 	for header, err := archive.Next(); err != io.EOF; header, err = archive.Next() {
@@ -73,12 +62,6 @@ func (n *oldNetwork) unpack(name string) {
 			n.check(os.WriteFile(n.path(header.Name), content, 0o600))
 		}
 	}
-}
-
-// unpackSpecimen gives every validator the first one's databases, and this test's ports and world.
-func unpackSpecimen(t *testing.T, rules, validators int) *oldNetwork {
-	n := &oldNetwork{founders: prepare(t, validators), rules: rules}
-	n.unpack("network.tar.gz")
 	n.check(json.Unmarshal(n.read(n.path("book.json")), n))
 	for v, place := range n.places {
 		h := n.adopt(fmt.Sprint("node", v), v).Home
@@ -103,27 +86,18 @@ func unpackSpecimen(t *testing.T, rules, validators int) *oldNetwork {
 // call sends a request with one of the old tokens, as curl would. With a body it is a POST.
 func (n *oldNetwork) call(v int, token, path, key, body string, reply any) (status int) {
 	n.Helper()
-	status, err := n.send(v, token, path, key, body, reply)
-	n.check(err)
-	return status
-}
-
-func (n *oldNetwork) send(v int, token, path, key, body string, reply any) (status int, _ error) {
 	request, err := http.NewRequestWithContext(n.ctx, http.MethodGet, n.Cluster.Node(v).URL+path, bytes.NewBufferString(body))
-	if err != nil {
-		return 0, err
-	}
+	n.check(err)
 	request.Header.Set("Authorization", "Bearer "+n.Tokens[token])
 	if body != "" {
 		request.Method = http.MethodPost
 		request.Header.Set("Idempotency-Key", key)
 	}
 	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0, err
-	}
+	n.check(err)
 	defer response.Body.Close()
-	return response.StatusCode, json.NewDecoder(response.Body).Decode(reply)
+	n.check(json.NewDecoder(response.Body).Decode(reply))
+	return response.StatusCode
 }
 
 // contents returns the files of the databases in a directory.

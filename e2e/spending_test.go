@@ -52,7 +52,13 @@ func TestAnApplicationSeesAndCapsItsSpending(t *testing.T) {
 
 	// One validator restarts from its disk, and another from its peers.
 	for i, wipe := range []bool{false, true} {
-		l.restart(i, wipe)
+		node := l.Cluster.Node(i)
+		node.Kill()
+		if wipe {
+			l.check(node.Wipe())
+		}
+		l.check(node.Start())
+		l.check(node.WaitReady(ctx))
 		alone, err := client.New(client.Config{Nodes: l.Cluster.URLs()[i : i+1], Token: l.Info.Token})
 		l.check(err)
 		if again, err := alone.Spending(ctx); err != nil || again.Total.Input < after.Total.Input || again.Cap != after.Cap {

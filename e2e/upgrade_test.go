@@ -1,195 +1,86 @@
 package e2e
 
 import (
-	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"os"
-	"path/filepath"
-	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/examples"
-	"github.com/tallyhall/tallyhall/internal/config"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
-	"github.com/tallyhall/tallyhall/internal/node"
-	"github.com/tallyhall/tallyhall/internal/node/home"
-	"github.com/tallyhall/tallyhall/internal/node/replica"
-	"github.com/tallyhall/tallyhall/internal/order"
-	"github.com/tallyhall/tallyhall/internal/store"
-	"github.com/tallyhall/tallyhall/internal/store/archive"
 	"github.com/tallyhall/tallyhall/internal/upgrade"
 )
 
-// latecomer is down during the upgrade.
-const latecomer = 3
-
-func TestAnUpgradeKeepsTheBook(t *testing.T) { eachSpecimen(t, (*oldNetwork).keepsTheBook) }
-
-func (n *oldNetwork) keepsTheBook() {
+func TestAnUpgradeKeepsTheBook(t *testing.T) {
+	sideBySide(t)
+	n := unpackSpecimen(t)
 	nodes, before := n.Cluster.Nodes, n.contents(n.path("node0", "data"))
-	present := slices.Delete(slices.Clone(nodes), latecomer, latecomer+1)
 	n.run("node --dir node0", "error: convert it with tallyhall upgrade")
 	n.dryRunNamesTheConcerns()
-	endLoad := n.load()
 	n.upgradeWithOneDownAndOneKilled()
-	for _, node := range present {
+	for _, node := range nodes[:3] {
 		if !maps.Equal(n.contents(upgrade.OldData(node.Home)), before) {
-			n.Errorf("the old data of validator %d is not as it was", node.Index)
-		}
-		if _, err := os.Stat(filepath.Join(node.Home.StatementsDir(), "index")); err == nil {
-			n.Errorf("validator %d has its old index of statements, which may hold the empty key", node.Index)
+			t.Errorf("the old data of validator %d is not as it was", node.Index)
 		}
 		n.check(os.RemoveAll(upgrade.OldData(node.Home)))
 		n.check(node.Start())
 	}
-	for _, node := range present {
+	for _, node := range nodes[:3] {
 		n.check(node.WaitReady(n.ctx))
 	}
 	n.saysWhatItSaid(0)
 
 	n.run("upgrade shared --dir node3", "will get the state from them")
-	n.check(nodes[latecomer].Start())
-	n.check(nodes[latecomer].WaitReady(n.ctx))
-	for v := 1; v < len(nodes); v += 3 { // The log now needs the latecomer, and these have only the genesis of the old rules.
-		n.check(nodes[v].Wipe())
-	}
-	n.check(n.Cluster.Start())
-	n.check(n.Cluster.WaitReady(n.ctx))
-	n.saysWhatItSaid(latecomer)
+	n.check(nodes[3].Start())
+	n.check(nodes[3].WaitReady(n.ctx))
+	n.check(nodes[1].Wipe()) // The log now needs the latecomer, and this one has only the genesis of the old rules.
+	n.check(nodes[1].Start())
+	n.check(nodes[1].WaitReady(n.ctx))
+	n.saysWhatItSaid(3)
 
 	n.resume()
 	n.openQuestionsEnd()
 	n.keysAndTokensHold()
 	n.noIncidentIsPaidAgain()
 	n.aRefusedPolicyIsMoved()
-	if n.rules == 1 {
-		n.aDayIsGivenItsZone()
-	}
 	n.recordsVerify()
 	n.run("change propose next --dir node0 --reshare", "")
-	n.all("change join next", "Epoch 2 has begun", n.dirsBut()...)
-	endLoad()
-	n.oneBundleSpansItAll()
+	n.all("change join next", "Epoch 2 has begun", "node0", "node1", "node2", "node3")
 	n.sealsFormOneChain()
-	n.historyMovesToAnArchive()
-	n.recordsVerify()
 }
 
-// historyMovesToAnArchive does that at the validator whose records are read.
-func (n *oldNetwork) historyMovesToAnArchive() {
-	node := n.Cluster.Nodes[3]
-	node.Stop()
-	old, _ := filepath.Glob(filepath.Join(node.Home.StoreDir(), "segments", "*"))
-	node.Home.Settings.Archive = &archive.Config{Dir: n.path("archive"), Keep: config.Duration(time.Second)}
-	n.check(errors.Join(os.Mkdir(n.path("archive"), 0o700), node.Home.SaveSettings(), node.Start(), node.WaitReady(n.ctx)))
-	for _, segment := range old {
-		for _, err := os.Stat(segment); err == nil; _, err = os.Stat(segment) {
-			n.check(n.ctx.Err())
-			time.Sleep(20 * time.Millisecond)
-		}
-	}
-}
-
-func (n *oldNetwork) dirsBut(absent ...int) (dirs []string) {
-	for v := range n.Cluster.Nodes {
-		if !slices.Contains(absent, v) {
-			dirs = append(dirs, fmt.Sprint("node", v))
-		}
-	}
-	return dirs
-}
-
-// load claims again for incidents that have been settled, at every node, up or not. Its end checks all that was acknowledged.
-func (n *oldNetwork) load() (end func()) {
-	const every, policies = 2 * time.Second, 12
-	var asking sync.WaitGroup
-	var awards sync.Map // by question
-	ask := func(i int) {
-		var q client.Question
-		path := fmt.Sprintf("/v1/contracts/p%d/questions", i%policies)
-		if status, err := n.send(i%len(n.places), "demo", path, fmt.Sprint("load-", i), `{"args": {}}`, &q); err == nil && status == http.StatusAccepted {
-			awards.Store(q.ID, [...]int64{100, 100, 100, 0}[i%4])
-		}
-	}
-	ctx, stop := context.WithCancel(n.ctx)
-	asking.Go(func() {
-		for i := 0; ctx.Err() == nil; i += policies {
-			for p := range policies {
-				asking.Go(func() { ask(i + p) })
-			}
-			time.Sleep(every)
-		}
-	})
-	return func() {
-		stop()
-		asking.Wait()
-		acknowledged := 0
-		for id, award := range awards.Range {
-			acknowledged++
-			if q := n.await(id.(string), "final"); q.Status != client.Final || q.Award != award || q.Paid != 0 {
-				n.Errorf("want an award of %d that is not paid again, and got %+v", award, q)
-			}
-		}
-		if acknowledged < policies {
-			n.Errorf("only %d questions of the load were acknowledged", acknowledged)
-		}
-	}
-}
-
-// sealsFormOneChain holds each of every node's seals to the one before it, and restarts them all.
+// sealsFormOneChain restarts every node, which then holds each seal to the one before it.
 func (n *oldNetwork) sealsFormOneChain() {
 	n.Cluster.Stop()
-	var scrubbing errgroup.Group
 	for _, node := range n.Cluster.Nodes {
 		n.check(os.Truncate(node.LogFile(), 0))
-		scrubbing.Go(func() error { return scrub(n.ctx, node.Home) })
 	}
-	n.check(scrubbing.Wait())
 	n.check(n.Cluster.Start())
 	for _, node := range n.Cluster.Nodes {
-		n.check(node.WaitReady(n.ctx))
-		if said := string(n.read(node.LogFile())); strings.Contains(said, "damaged") {
+		said := ""
+		for ; !strings.Contains(said, "found sound"); said = string(n.read(node.LogFile())) {
+			n.check(n.ctx.Err())
+			time.Sleep(50 * time.Millisecond)
+		}
+		if strings.Contains(said, "damaged") {
 			n.Fatalf("validator %d says:\n%s", node.Index, said)
 		}
+		n.check(node.WaitReady(n.ctx))
 		if status := node.Status(n.ctx); status.Network != n.Network || status.Ended > 1000 {
 			n.Errorf("validator %d has not gone on with the same history: %+v", node.Index, status)
 		}
 	}
 }
 
-// scrub checks a stopped node's data as the node would, but without the rests, which would take minutes.
-func scrub(ctx context.Context, h *home.Home) error {
-	s, err := store.Open(vfs.Default, h.StoreDir())
-	if err != nil {
-		return err
-	}
-	defer s.Close()
-	r, err := replica.Open(h.Network, h.Genesis, h.Settings.Self, s)
-	log, logErr := node.LogConfig(h)
-	if err := errors.Join(err, logErr); err != nil {
-		return err
-	}
-	_, err = order.ReadClosed(log, 0, func(order.Block) {})
-	return errors.Join(err, r.Scrub(ctx, context.Context.Err))
-}
-
 // The store is as a node that was killed leaves it, and knows nothing of the revocation. Only the log does.
 func TestAnUpgradeRefusesWhatHappenedAfterTheCheckpoint(t *testing.T) {
-	eachSpecimen(t, (*oldNetwork).refusesALaterLog)
-}
-
-func (n *oldNetwork) refusesALaterLog() {
+	sideBySide(t)
+	n := unpackSpecimen(t)
 	h := n.Cluster.Node(0).Home
 	n.check(os.RemoveAll(h.LogDir()))
 	n.check(os.Rename(n.path("later-log"), h.LogDir()))
@@ -197,34 +88,9 @@ func (n *oldNetwork) refusesALaterLog() {
 	n.run("upgrade --dry-run --dir node0", "An upgrade would be refused")
 	n.run("upgrade shared --dir node0", "error: did not stop quietly")
 	if !maps.Equal(n.contents(h.Data()), before) || string(n.read(n.path("node0", "settings.json"))) != string(settings) {
-		n.Error("an upgrade that was refused changed the directory")
+		t.Error("an upgrade that was refused changed the directory")
 	}
-	without := map[int]string{4: "0,2,3", 7: "0,2,3,4,5,6"}[len(n.places)]
-	n.run("upgrade few --dir node1 --without "+without, fmt.Sprintf("error: %d of the %d must take part", 2*len(n.places)/3+1, len(n.places)))
-}
-
-// Each of these nodes was killed after it had voted for a block, which its log lacks. One had just acknowledged a revocation, by a seal in that block.
-func TestAnUpgradeReadsTheBlockThatFormat1Lost(t *testing.T) {
-	sideBySide(t)
-	n := &oldNetwork{founders: prepare(t, 1), rules: 1}
-	n.unpack("killed.tar.gz")
-	n.run("upgrade --dry-run --dir idle", "The node stopped quietly")
-	n.run("upgrade --dry-run --dir revoked", "block 86 called for a seal")
-}
-
-// Format 1 could act on a block, be killed, and lose it. And its program can read no later sign state.
-func TestAnUpgradeHeedsAndKeepsASignStateOfFormat1(t *testing.T) {
-	sideBySide(t)
-	n := unpackSpecimen(t, 1, 4)
-	file := n.Cluster.Node(1).Home.SignStateFile()
-	for locked, refusal := range map[bool]string{true: "voted for block 999999", false: "must take part"} {
-		signed := fmt.Sprintf(`{"last":{"height":999999,"round":0,"step":2},"time":"2025-01-01T00:00:00Z","locked":%t}`+"\n", locked)
-		n.check(os.WriteFile(file, []byte(signed), 0o600))
-		n.run(fmt.Sprint("upgrade --dir node1 --without 0,2,3 few-", locked), "error: "+refusal)
-		if now := n.read(file); string(now) != signed {
-			t.Errorf("an upgrade that was refused left the sign state %s", now)
-		}
-	}
+	n.run("upgrade few --dir node1 --without 0,2,3", "error: 3 of the 4 must take part")
 }
 
 func (n *oldNetwork) dryRunNamesTheConcerns() {
@@ -232,7 +98,7 @@ func (n *oldNetwork) dryRunNamesTheConcerns() {
 	n.check(err)
 	var report upgrade.Report
 	n.check(json.Unmarshal(out, &report))
-	if report.NotQuiet != "" || report.Pending != 3 || report.Accepted != 5 {
+	if report.NotQuiet != "" || report.Pending != 2 || report.Accepted != 5 {
 		n.Errorf("the dry run says %s", out)
 	}
 	var needMoves []string
@@ -241,18 +107,14 @@ func (n *oldNetwork) dryRunNamesTheConcerns() {
 			needMoves = append(needMoves, c.Policy)
 		}
 	}
-	want := map[int]string{1: "[by-day deductible reads-text]", 2: "[deductible reads-text]"}[n.rules]
-	if fmt.Sprint(needMoves) != want || len(report.Concerns) != report.Policies { // Each is on a copy of a faulty example.
+	if fmt.Sprint(needMoves) != "[deductible reads-text]" || len(report.Concerns) != report.Policies { // Each is on a copy of a faulty example.
 		n.Errorf("the dry run lists %+v", report.Concerns)
 	}
 }
 
 func (n *oldNetwork) upgradeWithOneDownAndOneKilled() {
 	const command = "upgrade shared --without 3 --dir "
-	var others []*terminal
-	for _, dir := range n.dirsBut(2, latecomer) {
-		others = append(others, n.begin(command+dir, ""))
-	}
+	others := []*terminal{n.begin(command+"node0", ""), n.begin(command+"node1", "")}
 	for _, file := range []string{"holding-2.json", "converted-2.json", "consent-2.json"} {
 		killed := n.command(command + "node2")
 		n.check(killed.Start())
@@ -283,26 +145,16 @@ var mayDiffer = map[string][]string{
 
 // saysWhatItSaid reads everything again. Webhooks are one node's own. Some questions may have ended by now, and watches have gone on.
 func (n *oldNetwork) saysWhatItSaid(v int) {
-	var reading errgroup.Group
-	reading.SetLimit(16)
 	for _, read := range n.Reads {
 		if strings.HasPrefix(read.Path, "/v1/contracts/slow") || (v > 0 && read.Path == "/v1/webhooks") {
 			continue
 		}
-		passed := mayDiffer[read.Path]
-		if n.rules == 1 && strings.HasPrefix(read.Path, "/v1/templates/") {
-			passed = []string{"warnings"} // Later rules warn of more.
+		var reply any
+		n.call(v, read.App, read.Path, "", "", &reply)
+		if lack := lacking(read.Reply, reply, mayDiffer[read.Path]...); lack != "" {
+			n.Errorf("validator %d, GET %s: %s", v, read.Path, lack)
 		}
-		reading.Go(func() error {
-			var reply any
-			_, err := n.send(v, read.App, read.Path, "", "", &reply)
-			if lack := lacking(read.Reply, reply, passed...); lack != "" {
-				n.Errorf("validator %d, GET %s: %s", v, read.Path, lack)
-			}
-			return err
-		})
 	}
-	n.check(reading.Wait())
 }
 
 func (n *oldNetwork) resume() {
@@ -317,7 +169,7 @@ func (n *oldNetwork) resume() {
 		orders = append(orders, "release "+policy)
 	}
 	for _, order := range orders {
-		n.all("emergency "+order, "in force", n.dirsBut(1)...)
+		n.all("emergency "+order, "in force", "node0", "node2", "node3")
 	}
 }
 
@@ -345,10 +197,6 @@ func (n *oldNetwork) openQuestionsEnd() {
 		if was.Stood.Status == client.Accepted && !was.Stood.Disputed && fmt.Sprint(q.Position, q.Answer) != fmt.Sprint(was.Stood.Position, compact(was.Stood.Answer)) {
 			n.Errorf("%s stood at %d with %s, and ended at %d with %s", key, was.Stood.Position, was.Stood.Answer, q.Position, q.Answer)
 		}
-	}
-
-	if q := n.await(n.Open["held-pending"].ID, "final"); q.Status != client.Final || q.Award != 250_000 || q.Paid != 0 {
-		n.Errorf("a holder's second claim ended as %+v", q)
 	}
 
 	// An answer that the old rules accepted can be appealed under the new.
@@ -394,7 +242,7 @@ func (n *oldNetwork) noIncidentIsPaidAgain() {
 	for i, c := range []struct {
 		policy, incident string
 		paid             int64
-	}{{"p0", "latest", 0}, {"watched", "latest", 0}, {"sole", "latest", 0}, {"outage", "latest", 0}, {"renewed", "storm1", 0}, {"limited", "storm2", 0}, {"limited", "storm3", 50}} {
+	}{{"p0", "latest", 0}, {"watched", "latest", 0}, {"outage", "latest", 0}, {"renewed", "storm1", 0}, {"limited", "storm2", 0}, {"limited", "storm3", 50}} {
 		claims[n.claim(c.policy, fmt.Sprint("again-", i), fmt.Sprintf(`{"args": {"incident": %q}}`, c.incident))] = c.paid
 	}
 	for id, paid := range claims {
@@ -427,38 +275,16 @@ func (n *oldNetwork) aRefusedPolicyIsMoved() {
 	if q := n.await(n.claim("deductible", "before-the-move", third), "final"); q.Cause != "needs_move" {
 		n.Errorf("a claim under an amended deductible is %+v", q)
 	}
-	n.mend("deductible", string(examples.Source("port_closure")), `{"template": "port_closure@2"}`)
-	for id, paid := range map[string]int64{n.claim("deductible", "paid-before", second): 0, n.claim("deductible", "after-the-move", third): 70} {
-		if q := n.await(id, "final"); q.Status != client.Final || q.Paid != paid { // Of its limit of 250, it had had 180.
-			n.Errorf("want %d paid after the move, and got %+v", paid, q)
-		}
-	}
-}
-
-// mend publishes a template's second version, and moves a policy.
-func (n *oldNetwork) mend(policy, source, move string) {
-	template, _ := json.Marshal(map[string]string{"source": source + "\nversion: 2\n"})
-	for _, step := range [][2]string{{"/v1/templates", string(template)}, {"/v1/contracts/" + policy + "/moves", move}} {
+	source, _ := json.Marshal(map[string]string{"source": string(examples.Source("port_closure")) + "\nversion: 2\n"})
+	for _, step := range [][2]string{{"/v1/templates", string(source)}, {"/v1/contracts/deductible/moves", `{"template": "port_closure@2"}`}} {
 		var reply any
-		if n.call(0, "demo", step[0], "mend-"+policy, step[1], &reply)/100 != 2 {
+		if n.call(0, "demo", step[0], "mend", step[1], &reply)/100 != 2 {
 			n.Fatalf("POST %s got %v", step[0], reply)
 		}
 	}
-}
-
-// Version 1 of the rules took a date to begin at midnight UTC.
-func (n *oldNetwork) aDayIsGivenItsZone() {
-	const paidBefore, unpaid = `{"args": {"incident": "storm2"}}`, `{"args": {"incident": "storm3"}}`
-	if q := n.await(n.claim("by-day", "no-zone", unpaid), "final"); q.Cause != "needs_move" || !strings.Contains(q.Reason, "add a param of type zone") {
-		n.Errorf("a claim on a date with no zone is %+v", q)
-	}
-	var was struct{ Source string }
-	n.call(0, "demo", "/v1/templates/by_day", "", "", &was)
-	mended := strings.NewReplacer("\nparams:\n", "\nparams:\n  zone: zone\n", "within: 72h", "within: 72h, zone: zone").Replace(was.Source)
-	n.mend("by-day", mended, `{"template": "by_day@2", "params": {"zone": "UTC"}}`)
-	for id, paid := range map[string]int64{n.claim("by-day", "day-paid", paidBefore): 0, n.claim("by-day", "day-unpaid", unpaid): 50} {
-		if q := n.await(id, "final"); q.Status != client.Final || q.Award != 100 || q.Paid != paid {
-			n.Errorf("want %d paid once the policy has a zone, and got %+v", paid, q)
+	for id, paid := range map[string]int64{n.claim("deductible", "paid-before", second): 0, n.claim("deductible", "after-the-move", third): 70} {
+		if q := n.await(id, "final"); q.Status != client.Final || q.Paid != paid { // Of its limit of 250, it had had 180.
+			n.Errorf("want %d paid after the move, and got %+v", paid, q)
 		}
 	}
 }

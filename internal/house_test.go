@@ -18,57 +18,52 @@ const module = "github.com/tallyhall/tallyhall/"
 // mayKnow is the table of packages in docs/ARCHITECTURE.md: what each may import
 // from this module, besides its own subpackages. The longest matching name applies.
 var mayKnow = map[string]string{
-	"record":         "",
-	"rules/ruling":   "",
-	"contract":       "rules/globe rules/ruling web/dfa web/source web/selector web/notation rules/payout prefetch",
-	"ballot":         "",
-	"accounts":       "record contract shelving spending strictjson rules/payout upgrade/stream prefetch",
-	"shelving":       "record",
-	"spending":       "record",
-	"rules/count":    "ballot",
-	"certificate":    "record contract ballot rules rules/payout upgrade/stream prefetch",
-	"kernel":         "record contract ballot rules certificate shelving spending rules/payout upgrade/stream prefetch",
-	"steering":       "record ballot rules/count certificate kernel spending prefetch",
-	"hall":           "record accounts contract ballot certificate kernel steering upgrade/stream prefetch",
-	"evidence":       "record contract web/dfa web/source",
-	"judge":          "record evidence contract certificate kernel web/source",
-	"judge/desk":     "record contract certificate kernel judge spending web model durable errand",
-	"web":            "config errand turns",
-	"config":         "",
-	"strictjson":     "",
-	"durable":        "",
-	"turns":          "",
-	"errand":         "",
-	"prefetch":       "",
-	"known":          "",
-	"node/doctor":    "record contract judge web model epoch client node/home",
-	"model":          "config errand",
-	"model/gather":   "",
-	"seal":           "record",
-	"epoch":          "record hall seal strictjson",
-	"store/pebblefs": "",
-	"order":          "durable store/pebblefs",
-	"store":          "record seal config durable",
-	"book":           "record contract client web/notation web/selector",
-	"saved":          "web",
-	"solo":           "record contract certificate kernel judge model client api/view",
-	"backtest":       "record accounts contract certificate judge/desk model client book saved solo web/selector web/source",
-	"client":         "record seal",
-	"cli/explain":    "client",
-	"api/explorer":   "",
-	"api/reference":  "",
-	"api/accesslog":  "",
-	"api/keeper":     "record durable upgrade/legacy",
-	"api/webhook":    "client web durable",
-	"api":            "record accounts contract ballot certificate kernel spending hall seal epoch client book backtest strictjson turns upgrade/legacy",
-	"register":       "record accounts certificate kernel hall seal api/view prefetch",
-	"founding":       "record ballot hall seal epoch order node/home strictjson",
-	"node":           "record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api register strictjson upgrade/stream prefetch",
-	"rules/payout":   "",
-	"rules/globe":    "",
-	"upgrade/stream": "record spending",
-	"upgrade/legacy": "record shelving upgrade/stream",
-	"upgrade":        "record accounts ballot hall seal epoch durable order store node api/webhook",
+	"record":          "",
+	"rules/ruling":    "",
+	"contract":        "rules/ruling web/dfa web/source web/selector web/notation rules/payout prefetch",
+	"ballot":          "",
+	"accounts":        "record contract shelving spending strictjson rules/payout upgrade/stream prefetch",
+	"shelving":        "record",
+	"spending":        "record",
+	"rules/count":     "ballot",
+	"certificate":     "record contract ballot rules rules/payout upgrade/stream prefetch",
+	"kernel":          "record contract ballot rules certificate shelving spending rules/payout upgrade/stream prefetch",
+	"steering":        "record ballot rules/count certificate kernel prefetch",
+	"hall":            "record accounts contract ballot certificate kernel steering upgrade/stream",
+	"evidence":        "record contract web/dfa web/source",
+	"judge":           "record evidence contract certificate kernel web/source",
+	"judge/desk":      "record contract certificate kernel judge spending web model durable errand",
+	"web":             "config errand turns",
+	"config":          "",
+	"strictjson":      "",
+	"durable":         "",
+	"turns":           "",
+	"errand":          "",
+	"prefetch":        "",
+	"known":           "",
+	"node/doctor":     "record contract judge web model epoch client node/home",
+	"model":           "config errand",
+	"model/gather":    "",
+	"seal":            "record",
+	"epoch":           "record hall seal strictjson",
+	"store/pebblefs":  "",
+	"order":           "durable store/pebblefs",
+	"store":           "record durable",
+	"client":          "record seal",
+	"cli/explain":     "client",
+	"api/explorer":    "",
+	"api/reference":   "",
+	"api/accesslog":   "",
+	"api/keeper":      "record durable",
+	"api/webhook":     "client web durable",
+	"api":             "record accounts contract ballot certificate kernel hall seal epoch client strictjson turns upgrade/format4",
+	"register":        "record accounts certificate kernel hall seal api/view",
+	"founding":        "record ballot hall seal epoch order node/home strictjson",
+	"node":            "record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api register strictjson upgrade/stream",
+	"rules/payout":    "",
+	"upgrade/stream":  "record spending",
+	"upgrade/format4": "record shelving upgrade/stream",
+	"upgrade":         "record accounts ballot hall seal epoch durable order store node",
 }
 
 // These stand outside a node, and may know anything.
@@ -76,7 +71,7 @@ var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios", "pro
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
-var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/legacy", "rules/payout", "rules/ruling", "rules/globe", "evidence", "prefetch"}
+var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/format4", "rules/payout", "rules/ruling", "evidence", "prefetch"}
 
 func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 	eachFile(t, func(pkg, name string, file *ast.File) {
@@ -85,7 +80,7 @@ func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 			room = path.Dir(room)
 		}
 		if room == "." && !under(pkg, outside...) {
-			t.Errorf("%s has no place in the house: add it here and to CONTRIBUTING.md", pkg)
+			t.Errorf("%s has no place in the house: add it here and to docs/ARCHITECTURE.md", pkg)
 		}
 		for _, imported := range imports(file) {
 			if under(imported, "github.com/cometbft") && !under(pkg, "order") {

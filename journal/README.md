@@ -24,7 +24,6 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [late-appeals](late-appeals.md) | Copies of late appeals were half of the real blocks. A node no longer carries an appeal whose refusal is final. |
 | [flat-kernel](flat-kernel.md) | Seats are recycled rows, and votes are read and ruled on beside the hall. Questions and answers stay ordinary Go, and the budget is missed. |
 | [counting-ahead](counting-ahead.md) | Votes are counted while their block is voted on, and hearings are fetched from memory in groups. That takes a third off the serial time, and under a tenth off all CPU. |
-| [less-twice](less-twice.md) | A short vote is its own commitment, a proposer waits for its seal, and a dozen things are done once. That takes about a twentieth off a question's CPU, where the aim was half. |
 | [two-families](two-families.md) | Every answer needs two operators and two model families, and a misreading counts once for only a minute. |
 | [steering](steering.md) | Every steering rule, and what switching it off costs. |
 | [final-runs](final-runs.md) | Every scenario on the second design, in simulated time and on real machines. |
@@ -70,7 +69,6 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [two-histories](two-histories.md) | Nodes exchange their newest seals, and any two that contradict each other halt them all. |
 | [storage](storage.md) | Sync nothing but the checkpoint, and encode that while later blocks are applied. |
 | [segments](segments.md) | Append history to files, name hearings by digest, and find ids without filters. |
-| [archive](archive.md) | Move history to packs that validators share and need not trust, and keep 32 bytes a question. |
 | [shelf](shelf.md) | Keep on disk only the shelf of the saved checkpoint, and seal it by a sum that needs no rereading. |
 | [snapshots](snapshots.md) | Prune the log, and let a node that is far behind verify history forward from any peer. |
 | [changing-the-log](changing-the-log.md) | The log checks a change itself, and a signed header proves which of several signed changes won. Says what past keys can forge. |
@@ -80,7 +78,6 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | page | decision |
 |---|---|
 | [counting-tokens](counting-tokens.md) | Bill an application by all validators' running totals, each held to what a third of them bear out. A median of each hearing let liars raise a bill twelvefold. |
-| [audits](audits.md) | The network seals an owner's last result on request, which closes the chain of a period. Validators are paid by their votes, at the others' middle rate. |
 | [storm](storm.md) | Share checks among applications, rule once for each class of terms, and pace claims by the seals: 252,000 paid within 90 s. |
 | [watches](watches.md) | A check goes through the kernel like a question, and leaves nothing behind. 40,000 policies checked each minute are paid within 71 s of a story. |
 | [accounts](accounts.md) | Keep each policy as bytes, so that it holds what it is charged for. A token is a key, the parties never change, and an incident is anchored where it was first paid. |
@@ -111,10 +108,8 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 
 | page | decision |
 |---|---|
-| [final-timings](final-timings.md) | The peak at 40 validators, the cost of a question and a million policies, timed on an idle machine. The budgets for CPU and allocations are missed. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Keep every fix for correctness. At 40 real validators they add 3.8 s to the peak's p99, a tenth to its pages and seats, and 18% to its CPU. Seven scenarios miss limits at 400 simulated validators. The last fixes are not measured. |
 | [slow-machines](slow-machines.md) | A late validator is drawn last at once, but keeps its seats. The budget was right: the machines were full. |
-| [a-full-log](a-full-log.md) | The log fills before the halls do, so seats are bounded by the block, and the door refuses a surplus early. |
 | [a-budget-of-seats](a-budget-of-seats.md) | Seats are called from a budget that follows the validators' stated speed. It replaced the rules for strain. |
 | [short-of-processors](short-of-processors.md) | At 400 real validators the second design does not hold the peak. Waiting for stragglers, and having fewer hearings under way, only delayed the fall. |
 | [first-design-measured](first-design-measured.md) | Every run of the first design, which had ballots on a leader's proposal. |
@@ -162,7 +157,6 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [a-false-quorum](a-false-quorum.md) | No check of passages stops whoever writes on two sites of three. The swarm now excuses those claims alone, and not their worlds. |
 | [benching-the-honest](benching-the-honest.md) | A dissent that a model family shares weighs a twelfth, and marks fade while a validator is away. |
 | [steering-for-less](steering-for-less.md) | One passage a hearing, a split that is read only twice, raced comparisons, and calls that wait for stalled seats. |
-| [books](books.md) | A label rides in a result only if its policy has one. One reader of CSV guesses nothing, and a back-test gives each policy books of its own. |
 | [the-slowest-percent](the-slowest-percent.md) | Hints start a payout's count and a text's hearing early. Spare seats and third sites go where the waits are longest. |
 | [two-false-alarms](two-false-alarms.md) | The wrong answers and the results out of order, under overload, were mistakes of the grader and of the sharded checker. |
 | [second-review](second-review.md) | A second reading of the protocol against its promises: the holes that it found, their fixes, and what is left. |
@@ -171,6 +165,3 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [attacking-hearings](attacking-hearings.md) | An independent review of hearings. Scattered answers, a dragged median and replayed health reports broke promises 7 and 8, and a leader could have an incident paid twice. |
 | [an-operator-from-the-guide](an-operator-from-the-guide.md) | An independent review founded, backed up, restored, upgraded and recovered a network from the guide. A recovery from backups alone lost results without a word. |
 | [testing-the-evidence](testing-the-evidence.md) | An independent test of pages, feeds and model servers. Boards that scripts fill were silent, and a market settled on missing candles. |
-| [one-offs-pins-and-tracks](one-offs-pins-and-tracks.md) | A one-off is an ask that brings its own contract. A pinned file is read by its bytes alone. Distances have the same bits everywhere. |
-| [undetermined-claims](undetermined-claims.md) | A retry or an adjuster's ruling is an ask whose args name the old question. The abuses that shaped its rules, and a claim that was paid twice. |
-| [a-newcomers-month](a-newcomers-month.md) | An independent run of an insurer's month from the documents, and a walk through the code. The sums were right, but adjusting needed a script and empty lists misled. |

@@ -5,7 +5,7 @@
 Every node applies every vote. When some fell behind, their seats were replaced, and the new votes put more behind. Asked for 2,000 questions a second, 400 real validators ended 378.
 The [rules for strain](short-of-processors.md) followed lag, which liars can feign, and bounded hearings but not their size.
 
-Seats are now [called from a budget](../internal/steering/README.md#the-budget-of-seats), and those rules are gone. The door still shuts while seals are far behind, since a question that only joins a hearing costs work and no seats.
+Seats are now [called from a budget](../docs/PROTOCOL.md#the-budget-of-seats), and those rules are gone. The door still shuts while seals are far behind, since a question that only joins a hearing costs work and no seats.
 
 ## Where the number comes from
 

@@ -5,11 +5,6 @@ ten, and an insurer who tried keys could buy a final "no" for all of them ([the 
 that possible. A seat voted yes or no on one leader's proposal, so a lying leader cost a round. And a committee was drawn from the
 newest seal, which was already known, so whoever asked or ended a round could choose it.
 
-## The design in brief
-
-**A vote is the seat's own answer.** With a yes or no on a leader's proposal, a lying leader cost a round, and whoever ended a round
-chose the next draw. A third could stop nine chosen claims in ten. Answers need no leader, and one hearing serves every threshold.
-
 ## The two designs, side by side
 
 Both run in the same simulator, on the same scenarios. The loser is commit 7d4b82c, and it was removed by "hall, steering: the hall

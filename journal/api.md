@@ -26,8 +26,3 @@ aside (`go test -bench Read ./internal/api`, one run on a busy machine). At 50 a
 **What the demo found.** It prints the client's time beside the hall's, and a 5 s window took 8.9 s. An idle log makes a
 block a second, while the hall's clock stepped by at most 0.5 s. Letting only empty blocks step further changed nothing,
 since a block's time is that of the votes on the one before. With a cap of at least 1.25 s for every block it took 5.6 s.
-
-## The design in brief
-
-**Any other read waits for a nonce.** Sealed results are served at once. The rest wait until a nonce made after the read
-arrived comes back on the log, or get 503. They then wait for another, so that no recovery gives up what they show. Leases would be faster, but trust clocks.

@@ -4,7 +4,7 @@
 and looked for what their rules newly allow to a third of the validators, with the application's help and their own turns at proposing.
 
 Figures are from single runs of `sim` with 60 s of traffic, at 100 validators unless stated, on the scenario's own seed. Each attack is
-a `faults.tactic` ([BENCHMARKS.md](../internal/lab/README.md)), or a story in `internal/hall/testdata` that went wrong before its cure.
+a `faults.tactic` ([BENCHMARKS.md](../docs/BENCHMARKS.md)), or a story in `internal/hall/testdata` that went wrong before its cure.
 
 ## What broke a promise
 

@@ -10,11 +10,6 @@ The peak needs about 3, in blocks of 0.35 s. The budget was 0.6 of 10c770f6's CP
 
 All figures are from one shared machine of 32 cores, at a load of 50 to 100. The builds ran side by side, so compare within a column.
 
-## The design in brief
-
-**A block spreads in stripes.** A proposer gives each of its six peers a different sixth of the block, which each
-passes on by a tree of its own, so a node uploads about one copy. A large block is written to disk once.
-
 ## What each change gained
 
 A block of 1.4 MB among 400. Each row adds to those above it.

@@ -32,9 +32,3 @@ since both may fall short.
 
 **Not protected.** Nodes must run the same build: normalising uses Go's Unicode tables, and sites the public suffix list.
 `settle` may read a field that has only a tolerance, which `lint` warns of but does not refuse.
-
-## The design in brief
-
-**Contracts are YAML and CEL.** CEL is typed, always ends, and has a cost that can be bounded before it runs, so a bad
-template is refused with its line. A general virtual machine would allow more, and tell its author less.
-The usual expressions also run as closures, which hand over to CEL wherever it might fail ([their cost](cost-of-a-contract.md)).

@@ -47,7 +47,7 @@ Among 100, 85% of the slowest 2% waited for targeted claims, most of which were 
 
 ## New liars
 
-The stealthy have seven more [tactics](../internal/lab/README.md), for the attacks that the reviews found. Each ran once as `stealth` among 40, on seed 8201, and none has run at 400.
+The stealthy have seven more [tactics](../docs/BENCHMARKS.md), for the attacks that the reviews found. Each ran once as `stealth` among 40, on seed 8201, and none has run at 400.
 No clear claim ended undetermined, and no limit was missed. Only `drag` had any answer wrong, 0.04%. The report does not grade beginnings; `TestEachLiarDoesWhatItSays` checks that none is moved.
 
 | tactic | the attacks of | p99, s | seats |

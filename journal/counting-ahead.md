@@ -1,13 +1,5 @@
 # Counting before the block is decided, and fetching in groups
 
-## The design in brief
-
-**Seats are rows, and votes are counted ahead.** A block's votes are sorted by hearing, and then opened, ruled on and counted in its rehearsal, on every core. No reader sees that, and a count is made afresh if its block loses.
-Seats lie in recycled arrays with no pointers, and a checkpoint packs them in a form of its own. Questions stay ordinary values, which the books, the store and `Verify` share ([flat kernel](flat-kernel.md)).
-
-**A block is read, decided and kept on three goroutines.** Each is at most a few blocks ahead of the next, and the rest wait on the log's disk.
-The root is part of deciding, since the next block's seals sign it. A node that is 12 blocks behind answers 503, and at 30 it drops its tasks, or at up to 60 while those span under 10 s.
-
 ## The problem
 
 On 400 real validators, a response waited for the whole of `Hall.Apply`. Votes and steering were two thirds of that. [The profile was flat](flat-kernel.md), but its costliest lines were each the first read of some object.

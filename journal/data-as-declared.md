@@ -48,8 +48,3 @@ Each was held against what its feed is documented or reported to send. The tests
 | `earthquake_cover` | had 15 explosions and 13 quarry blasts among one week's 1,707 events | took them for earthquakes |
 
 The prompts of the other examples now say what does not count: a cancelled flight, a drill, a forecast, a record for the day. No real model has been tried on those words.
-
-## Why malformed data is unheard, and not unclear
-
-An unclear source is not waited for. Its question would get the final answer `sources_conflict` at once, and an appeal that met one bad cell, or an error page with HTTP 200, would void an accepted payout.
-So it is waited for, and the wait and the record name the row and the cause.

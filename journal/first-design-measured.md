@@ -29,7 +29,7 @@ After a full-size run of `bdf49bf` a node held about 1,470 bytes a question of r
 All were on 100 virtual machines of 8 cores and 32 GB, four validators to each, beside that machine's share of the world and the
 load. Traffic went through tunnels, and the hosts were shared. On the busy ones, other tenants took about 3% of a typical machine's
 time and a quarter of the worst one's, and each report notes that a machine was itself a limit. The last two rows are one commit
-on two sets of machines, with two seeds. Each machine runs the first command, and one the second ([more](../internal/lab/README.md)):
+on two sets of machines, with two seeds. Each machine runs the first command, and one the second ([more](../docs/BENCHMARKS.md)):
 
 ```sh
 tallyhall-lab bench --scenario scenarios/peak.yaml --seed 9002 --hosts m0,m1,…,m99 --shard I --start TIME --out results
@@ -52,7 +52,7 @@ Before the work in steps 10 to 12 of [bottlenecks.md](bottlenecks.md), `bdf49bf`
 
 ### Power loss, and distance
 
-Ten machines [lost power](../internal/lab/README.md#cutting-a-machines-power) at 54 s, in the middle of the story, and were started again at 75 s. Their
+Ten machines [lost power](../docs/BENCHMARKS.md#cutting-a-machines-power) at 54 s, in the middle of the story, and were started again at 75 s. Their
 validators all caught up, in 11 to 51 s. Seed 1102 ran with `--recovery 45s`, a weaker check, which it did not need. The target for these runs is 45 s, and not the scenario's own limits.
 
 | run | commit | wait p50 | **wait p99** | story p99 | seats | cores | memory | log bytes | checked history | limits missed |

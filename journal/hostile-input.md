@@ -18,11 +18,6 @@ test, which was run against the code before its fix. Times are single runs on on
 A template of 60 expressions, each within its limit, took 70 ms a policy. Templates now have a limit as a whole.
 Fetches queued without limit behind sites that hang; they now give up after 10 s.
 
-## The design in brief
-
-**Work is rationed by price, not by a clock.** Every node does every request's work, and a timeout would end it at a
-different point on each. So each request is priced by rule, and charged to whoever chose to cause it.
-
 ## Who pays
 
 - *A budget for each block* is simplest, but whoever comes first spends it, and the proposer chooses who comes first.

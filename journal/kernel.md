@@ -7,11 +7,6 @@ could write any field. Every attack on valid claims came in through a tuning rul
 `kernel` has the state, all of it unexported, and a handful of moves. `steering` sees copies and asks for moves. A move that is not
 allowed does nothing. The auditor's list in [PROTOCOL.md](../docs/PROTOCOL.md#checking-it) is about 2,300 lines with comments.
 
-## The design in brief
-
-**A kernel decides, and steering only asks.** The first design mixed eighty tuning rules with its safety, and the attacks came in
-through them. Now tuning cannot write the state, so the kernel can be tested with steering replaced by free choice.
-
 ## Where the lines were drawn
 
 - **The kernel calls hearings itself.** At first steering was to ask for each. Then it could have delayed a call, or chosen between

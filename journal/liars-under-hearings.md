@@ -7,7 +7,7 @@ Liars written against one set of rules say nothing about the next, so they were 
 
 A liar that lies blindly is benched in seconds, and then measures nothing. Ours see a hearing's whole draw, know what each honest model
 will say, and try each lie on the real count before they tell it. `bribed` and `stealth` mix their attacks. `faults.tactic` holds them
-to one, so that it can be measured alone; [BENCHMARKS.md](../internal/lab/README.md) describes each.
+to one, so that it can be measured alone; [BENCHMARKS.md](../docs/BENCHMARKS.md) describes each.
 
 **A wrong guess:** that a liar who foresees the count also foresees its marks. The first stealthy liars were benched. Steering calls more
 seats than they expected, so about a quarter of their near misses were marked, and marks arrive late. They now spend from a budget. Even so one or two

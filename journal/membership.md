@@ -4,12 +4,6 @@ Operators sign an epoch's document ([resharing](resharing.md)), and the log mark
 about what the hall and the node do then, with questions open and batches in flight.
 [The rules](../docs/PROTOCOL.md#changes-of-validators) are short, and `internal/hall/testdata/stories/epoch_*` shows them.
 
-## The design in brief
-
-**A change is one signed document, made off the log.** Operators sign it through a folder, resharing the seal's key if the validators change, and the log only
-decides which document came first. A failed ceremony thus leaves nothing to undo. The log checks the document itself, since the hall
-runs behind it. The hall, the seals and the keys that sign batches then all switch at the same block.
-
 ## Measured
 
 `e2e/membership_test.go` founds seven validators with one cheating, and keeps about six claims a second coming, with a 1 s

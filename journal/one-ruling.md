@@ -32,7 +32,3 @@ The cases of the old weighing were kept, and run against the new rule. These cam
 - 71, 72 and 74 paid the bracket "72 to 73". It is now left open, and `combine: median` pays it.
 - Four sites that say 60, 71, 72 and 74 deny every bracket of two degrees, since three are outside each.
 - An answer's fields are ranked one by one, so it may join one site's beginning to another's end. The award does not rest on it, and a result shows a site's own statement where the joined one would not earn the award.
-
-## Saying the most
-
-A result said only `at_least`. A new item in the sealed result would have kept earlier SDKs from decoding it, and a sentence in `reason` is no use to a program. So both sums are among the `ranges`, which every SDK verifies already.

@@ -359,64 +359,3 @@ Every plan struck. No result was lost, changed, came out of order or was paid wr
 - **A link is down for half of the validators** in a trial that was added for X18.
 
 Someone else checked those changes, and that to `A11`. That to `R23` came later. Three short runs tried them, on seeds 750505, 601197 and 143203, and broke no row. The second is the specimen.
-
-## One outside checker
-
-The lab has a second one, in Go, of 2,495 lines. It stays, since it holds the only test of V31. What only it did is now here too: changes that reach the log amid a fault (the plan `epochs`), and the rows `A8`, `A37`, `O6.seats`, `O6.shares` and `P4.odds`.
-It ran thirteen fixed pairs of change and fault; the plan draws its pairs, and one run has about eight. It could also add or remove a third at once, and run across machines, which the plan cannot.
-Seed 398717 passed with eight such changes. Seed 80760 broke the new `O6.shares`, which was the row's fault: until the first resharing, two files lead to the same share.
-
-A reviewer found that port no weaker than the checker before it, but not whole. These were then ported too, most of them to `hearings.py`:
-
-- The last answer to pass is the one that stands, only a sure count displaces a sure one, and each appeal has a hearing of its own.
-- A record has its result's status and rounds, and a vote is revealed strictly after its commitments closed.
-- A contract's `positions` is never stale, every status is that of some epoch, and a rival change gets just 409.
-- A node that is cut off, even one way, serves every result before one that it has served.
-- Errors have their type, a party's read gets only the documented codes, and unknown args get 422.
-
-Still only the lab's checker verifies the signature of every receipt, and that `seq` has no gap across owners.
-
-## With retries, one-offs, audits and the archive
-
-A tester who wrote none of the code added 17 rows for these, and 40 planted lies. They run on the same nine networks, so the run is a little heavier than it was. Small runs tried them first:
-
-| seed | validators | plans | outcome |
-|---|---|---|---|
-| 76748 | 4 | kill, partition, archive | **failed,** by the checker: `A2`, `A7`, `C2`, `U2` |
-| 598567 | 7 | epochs, archive | **failed** in the same way. Its logs showed that one damaged pack in a shared archive keeps an empty disk from rejoining (ST-73) |
-| 6347 | 4 | kill, recover, hostile, sdks, archive | broke no row, and two aims never struck, as they were then counted |
-| 304046 | 7 | none | **failed,** by the product: `L7` and `U5` showed [a claim paid twice](bugs/U2-a-ruling-and-a-look-back-both-paid.md). Another tester had just found it, and the first trials had missed it |
-| 361764 | 4 | partition, archive | **failed,** by the checker: `C2` |
-| 194627 | 7 | none | **failed,** by the checker: `U3` |
-| 525114 | 7 | none | passed, and is the specimen |
-
-The checker had to learn five rules. An adjuster's "no" changes no state, and stays under its question's edition. A payer's retry is also asked under the old edition. An adjuster may get 409 before 403. And what a limit withholds stays due to a follow-up that gives another date.
-
-**The default run, seed 400879 at 1502089a, failed.** It had 80,363 claims, 2,172 appeals and 126 faults, and took 12 minutes at up to nine times the load of the 32 cores. No result was lost, changed, came out of order or was paid wrongly.
-The plans `change` and `orders` never had a turn.
-
-| row | broken | cause |
-|---|---|---|
-| `Q2` | 2 of 1,176 | The product's: [a short fault let a swapped file void an answer](bugs/U7-a-short-fault-let-a-swap-void-an-answer.md). It is mended |
-| `U3` | 5 of 2,788 | The checker's. It looked for `@edition` in a plain claim's args, and so awaited the old sites for an adjuster's "no" |
-| `A27.ended` | 11 of 653 | waived |
-
-`Q2` at first let no fault void such an answer, which cannot hold together with R11. It now allows that after a second whole patience, in which some fault was under way. Both records still break it.
-
-After the fix, those two networks ran again by themselves, on their seeds 400883 and 400886. So did seven validators for 130 s on seed 400880, with `kill`, `change`, `orders`, `outage` and `archive`.
-All three passed, with 54 swapped files appealed. A seed does not fix the timing, so it is the hall's test that shows the fix.
-
-## The default run, seed 143311 at e28f558e
-
-**It failed,** on three rows beside the waived one. It was the first default run with that fix. Someone who wrote neither the product nor the checker read the cases, and found that each row forbade what the documents allow.
-
-| row | broken | what happened | the row now allows only |
-|---|---|---|---|
-| `P8.reason` | 8 of 7,819 | One story's beginning was drawn at just 00:00:00 UTC, and its other name's a day later. No model erred. A stamp of midnight may be a plain day, so each became 50 hours, and the two could be 74 hours apart, with a `within` of 72. The first had been paid, and all eight claims on the second were left in doubt, as [LIMITS.md](../docs/LIMITS.md#no-answer-or-a-late-one) says. None was owed anything | a doubt about a paid incident ahead of the claim, where both spans are just what the sites' stamps stand for |
-| `Q2` | 2 of 1,183 | Every validator's model was down for 12 and 17 s of an appeal whose patience was 12 s, and nobody voted. Such an outage ends any appeal, with or without a swap | a whole patience in which every model was down, with no vote, and a reason that names the models |
-| `R23` | 1 of 2,136 | A validator left, so a divided hearing's second reading was drawn afresh. A question joined that, and ended with it. Six seats had given the same answers twice, but only another question's record shows the first reading | a hearing that some record shows to be a second reading, by the same test as before |
-
-Five more lies are planted for these. The three records were judged again, and the run was not repeated.
-
-Two things remain. ASKING.md, as it was then, named only a fault that lasts a *second* patience, but one of the models gets no second: 14 s voided an answer whose vote needed no model.
-And whether a hopeless count is read again is decided for the first question on its hearing. So one that joins a second reading can end with it, and its own record then shows only one.

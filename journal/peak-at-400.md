@@ -137,46 +137,8 @@ Commit `b69aac52`. [The peak](reports/peak-400-seed-91105.json) held again, with
 **We stopped `surge` while its machines were still checking their records,** so it has no report, and its answers are unchecked. By their counters, on seed 91106, it refused 26% and ended all that it had acknowledged.
 It ended only 1,308 a second from second 35 to 60, fewer than before, and then 2,318 and 2,783 in the next two half minutes. So it now lets in far too many at first: 120,000 were acknowledged and open at second 60. `loss` was not run.
 
-## What gave way after that
+## What gives way now
 
 - **The story takes the machines to four fifths busy, and a step then grows from 0.35 s to 0.9.** The open questions double meanwhile, each costs more for it, and the step is slow to come back.
 - **A step is 1.35 blocks,** since the slower two fifths of the responses miss the next one. An acknowledgement takes 2.8 s.
 - **The profile is flat.** In sim a step of 0.5 s gives a p99 of 18.7 s. To keep it that short, a question must cost much less in all, on whatever thread. Hearings, questions and answers are still ordinary Go values, with a hundred allocations a question.
-
-## The seventh and eighth runs
-
-**Their questions.** What does a cheaper hall gain on the peak's p99? Does the new door keep `surge` from slowing itself down, and does a stream that is read ahead bring `catastrophe` under 90 s?
-And three that were never asked among 400: what do `loss` and three regions cost, and do the promises hold at the peak while machines lose power and others are cut off?
-The commands for that last run are first tried on four small machines, since one machine cannot lose the power of some of its processes.
-
-**The seventh** had commit `ebbb6a6b`, and one run of each on the same machines. Every part was collected. None had a violation, a wrong answer or a wrong payment.
-
-| | refused | p50 | p99 of the acknowledged | pages | most memory |
-|---|---|---|---|---|---|
-| [`peak`](reports/peak-400-seed-101101.json) | 0 | 13.8 s | 25.2 s | 43.1 | 2,313 MB |
-| [`surge`](reports/surge-400-seed-101102.json) | 20% | 29.5 s | 52.1 s | 37.5 | 2,541 MB |
-| [`peak` with faults](reports/peak-400-faults-seed-101103.json) | 0 | 19.2 s | 43.7 s | 44.0 | 2,451 MB |
-
-- **The peak kept every limit for the first time.** Late in the story a block took about 0.42 s, against 0.62, and applying it 0.16 s, against 0.27. These were other machines than the sixth run's, and their idle blocks were also a sixth shorter, so not all of the gain is the hall's.
-- **`surge` ended 2,365 a second** from second 35 to 60. Questions sent after second 120 had a p99 of 16.3 s. It missed only the limit on memory, so the heap's ceiling went from 1,750 to 1,650 MiB, and its least growth from 70% to 50%.
-- **The faults.** Forty validators lost power at second 40, with their unsynced writes, and were started again 6 s later. They caught up in 18 to 88 s. Forty others were cut off from second 81 to 96, with their machines' clients.
-
-We also looked for time outside the hall, in the sixth run's profile and an earlier trace. No part had over a twentieth of the CPU. Gossip waited about 3 ms a hop for a thread, so leaving it one could save some 20 ms a block. That was not built.
-
-**The eighth** had commit `f818e59b`, on other machines. Its hall is nearly the seventh's, so the peak's 2 s between them is mostly the machines and the seed.
-
-| | refused | p99 | the story's | pages | most memory | |
-|---|---|---|---|---|---|---|
-| [`peak`](reports/peak-400-seed-101104.json) | 0 | 23.1 s | 28.9 s | 43.6 | 2,185 MB | every limit kept |
-| [`catastrophe`](reports/catastrophe-400-seed-101105.json) | 0 | 22.6 s | | 40.3 | 2,215 MB | every limit kept; the last of 252,053 payments at 85.1 s |
-| [`loss`](reports/loss-400-seed-101106.json) | 0 | 31.6 s | 37.0 s | 42.2 | 2,220 MB | every limit kept; the 40 that were killed were compared only as far as they had caught up |
-
-**`surge`, on seed 101107, has no report.** One slow machine finished its checks after the others had stopped waiting, and could not tell them so. We interrupted it, and it wrote no part.
-The other 99 parts show 19% refused, 2,506 final a second and at most 2,462 MB, with no wrong answer. With a hundredth of the questions missing, they cannot show order, payments or the p99.
-The slow machine's memory is unknown. A shard should write its part before it waits for anyone; the lab does not yet. Three regions were not run.
-
-## What stands between 23 s and 18
-
-- **The first half minute already has a p99 of 19 s,** with blocks of 0.2 s. At half the rate it is 16.3. So a faster hall alone cannot reach 18.
-- **The slowest 1% spend** 2.3 s reaching the log, 10.5 in their hearing, 1.8 in repeats, 5.5 in windows, 3.0 in appeals and 3.4 behind others.
-- **In the story the machines are still three quarters busy,** and a block takes 0.3 to 0.4 s. The hall costs twice its budget, and [its last pass](less-twice.md) won only 5%. Questions and answers would have to become rows, as seats have.

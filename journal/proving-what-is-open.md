@@ -27,11 +27,6 @@ A validator's digest of challenges is a statement, and never a subtree: it could
 **A refusal is sealed for one signature,** so it cannot be replayed against the next call. Only a final one is. An appeal that was taken is refused too once its question has ended, and that must never be sealed.
 Bad arguments are still refused by witnesses, since a carrier of those is charged as a forger. They wait for no block.
 
-## The design in brief
-
-**One node proves an open question.** Every seal covers a Merkle tree of the open questions, and the random challenges that readers gave to their nodes. So a proof shows both that an answer stood, and that this is news.
-Other validators do nothing for a read. Asking a third of the nodes took 136 requests among 400.
-
 ## Measured
 
 The Go SDK listed 400 names for the seven real validators of a dev cluster, with blocks of 0.12 s. These are medians of three calls, against 10c770f6 on the same busy machine.

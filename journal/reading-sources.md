@@ -34,12 +34,6 @@ two. `peak`, reading the spare while the slots in use are below:
 We guessed that saving slots would shorten queues and so waits. It does not: five seats wait for their slowest, and that
 matters more. A call that runs past 1.5 times the usual also starts the spare; at 2.5 times the median was 0.1 s worse.
 
-## The design in brief
-
-**No source decides alone.** A validator reads each source in a model call of its own, and needs a quorum of them to
-agree. With one call for all pages, a single page can talk the model round. That way also turned
-out to read more pages, since more ballots needed extra seats.
-
 ## Reading again
 
 **Problem.** With two sources the quorum is both, so one slip of the model was a dissent, or a leader's "the sources conflict".

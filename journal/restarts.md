@@ -56,13 +56,6 @@ unclear message; now Pebble never sees a failed write (`fuse.go`), and the log s
 
 Pruning, and joining a pruned log, are in [snapshots](snapshots.md).
 
-## The design in brief
-
-**A starting node signs only above a fresh nonce of its own.** An old disk looks intact, and a third of liars plus one
-node that signs twice can fork the log. When the log has halted, a sign state beside the keys says
-whether a node may help to restart it, and a rollback guard in the machine's memory says that this state is no old image. A later vote of its key, or a nonce that was made with another sign state, overrules the guard. A node with no guard votes only in rounds that it cannot have reached before, in step with every member, and by their locks. If a third may not, the operators decide that together ([recovery](recovery.md)).
-Every later header lists that recovery, and batches and nonces are signed for it, so nothing from the blocks that it gave up counts again.
-
 ## A judge's memory of what it has said
 
 A node that falls behind is handed its duties again, so a judge remembers the ballots that it has spoken on

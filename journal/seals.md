@@ -40,8 +40,3 @@ precedes an unsealed one on its contract.
 
 **Weak.** A seal needs over half of all validators, so if a third withhold their shares, seals stop
 when a further sixth is down, though the log could go on.
-
-## The design in brief
-
-**Shares ride in batches, and any node can combine them.** That takes about 12 ms at 400 validators, so a proposer brings the seal with the shares, and the others
-check it. If it is missing or false, they combine in the same block. So no seal waits for a validator that can be dead or lying.

@@ -3,7 +3,7 @@
 **The problem.** The first judge voted yes or no on a leader's proposal. Much of its 1,986 lines went on seeing the pages as
 the leader had: watching, looking back, recalling, and alerts. It counted silence as a vote, took three redirects to one page for
 a quorum, and could read only addresses that a template predicted. With answers as votes none of that machinery is needed, so
-we wrote it again. [docs/JUDGING.md](../docs/SOURCES.md) says what it does now.
+we wrote it again. [docs/JUDGING.md](../docs/JUDGING.md) says what it does now.
 
 It has about 1,500 lines, where we had aimed at 1,100. Finding reports and hearing each site take 260 of them, and telling a
 validator's trouble from a subject's 190. The first judge did neither.

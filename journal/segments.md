@@ -3,12 +3,6 @@
 **The problem.** After the hall, a question cost about 130 µs at 10c770f6: encoding by reflection, hashing, Pebble's compactions, and checkpoints. A joiner encoded and hashed its whole hearing.
 All of it but the compactions ran on the goroutine that decides. Looking up a new id got five times slower past 17 million results, where Pebble's filters left the cache. The aim was 25 µs and 1,750 bytes.
 
-## The design in brief
-
-**History is only appended.** Results, hearings and events lie in segments of 4,096 heights, with the leaves and seals that prove them. A record names its hearings by their digests,
-so a shared one is stored once. A small database finds the frames, and lists results by contract and owner. Ids are in hash tables on disk, at 29 bytes each, and every checkpoint seals their sum.
-With all in one database, compactions rewrote the records, and its filters outgrew memory.
-
 ## What each change gained
 
 `BenchmarkQuestion`, seconds 14 to 30 among 400 validators, three runs by turns on a machine with twice as much work as cores. The figures are µs of CPU a question, from profiles, for

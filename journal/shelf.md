@@ -4,14 +4,6 @@ With an appeal window of days, millions of questions are open at once. The kerne
 paid incidents and expired policies, on an ordered key-value *shelf*. But the shelf was a B-tree in memory, and all of it went into every
 checkpoint. It had to move to disk and remain replicated state: the same to the byte after any crash, sealed, and safe to take from a peer.
 
-## The design in brief
-
-**Waiting costs disk, and not memory.** Questions in long windows, parked hearings, their dockets, paid incidents and all policies lie on the
-*shelf*, an ordered key-value store that is part of the replicated state. The disk always holds the shelf of the saved checkpoint, and later
-changes wait in memory for the next one, so a crash leaves nothing to undo. Each checkpoint seals a sum of all the rows, which is kept up to date
-without reading them again. The 131,072 policies that were last asked about are also kept decoded, and a checkpoint has only their counters.
-A filter in memory answers most lookups of keys that are not there ([idle policies](idle-policies.md)).
-
 ## What the disk holds after a crash
 
 A replay begins at the checkpoint, so it needs the shelf of exactly that height. Only the last of these was built.

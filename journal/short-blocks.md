@@ -14,19 +14,6 @@ One node's trace of six blocks of about 1.3 MB showed where the time went.
 
 The first three grow with the length of the block before, so waiting feeds itself. Previews and rehearsals already filled the time of the votes, so deciding before the commit had nothing to gain, and the hall cannot be rolled back.
 
-## The design in brief
-
-**Votes go to the proposer, which floods one tally.** A node passes that on for one signature, and then checks its votes as one group. Consensus asks keys that remember those checks.
-If the next step is late, nodes flood their votes after all, so a proposer can cost them only time. Flooding them always took half as much CPU again.
-
-**Between regions, each thing crosses once.** A node whose peers prove far adds some that are near, deals a copy of its block to each region, and floods its votes.
-
-**A block is rehearsed while it is voted on.** Checking signatures, combining seals and parsing change nothing, so a node does them early.
-Once the block is decided, only the hall has to run before validators get their duties.
-
-**A proposer waits for three in five to respond to the last block.** That is enough for its seal, so most steps take one block. Slower validators apply a block while the next is voted on, and their steps take two.
-Waiting for nine in ten made blocks grow with the load, and not waiting cost more CPU.
-
 ## When to wait
 
 A model had 200 machines whose speeds vary by a quarter, and each block's by as much again. A block takes 0.18 s and a fifth of the last interval, and more blocks slow every machine.

@@ -8,7 +8,7 @@ A review found three more wrong payments with no test: an older article correcte
 
 ## The choice
 
-A guess may stop an answer, and never make one. `evidence.Hear` is a pure function from a site's pages to its voice, and [JUDGING.md](../docs/SOURCES.md#2-it-hears-each-site) has its rules.
+A guess may stop an answer, and never make one. `evidence.Hear` is a pure function from a site's pages to its voice, and [JUDGING.md](../docs/JUDGING.md#2-it-hears-each-site) has its rules.
 The judge only fetches, asks, and says what each page is. Ranks, reading in parts, kept leads and the seat's own reasoning about appeals are gone.
 
 These depart from the design, or settle what it left open.

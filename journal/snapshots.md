@@ -49,12 +49,6 @@ Only the questions already open can then add heights.
 costs 22 minutes on one core, and at 32 MB/s ten million vote records of 2.4 kB take 14; neither donors nor cores are used
 side by side. If every node loses its store, the results below the log's base are gone.
 
-## The design in brief
-
-**The log is pruned, and results are not.** A node that is too far behind takes a snapshot from its peers: every sealed
-result and recent event, and a checkpoint and its shelf, whose digests the network has sealed. Keeping all blocks would be simpler, but a new disk would
-then replay the network's whole life.
-
 ## A million results
 
 `go test ./e2e -run Rejoin -rejoin 1000000 -timeout 1h -v` has four real validators settle a million claims, at 2,000 a second, and

@@ -45,11 +45,6 @@ The rules for a network that is short of processors were [measured on real machi
 subject's sources are down, dropping the first text early, and stopping the clock while seals are late. Each has a story in
 `internal/hall/testdata` or a test in `internal/lab/sim`, but we have not measured what it is worth.
 
-## The design in brief
-
-**Pages that move are read at one moment, and again if need be.** The first design had every validator watch changing pages,
-and look back. Now a hearing on a story is called at full strength at once, and read again if a correction was passing through.
-
 ## How the numbers were chosen
 
 All at 400 validators, `peak`, seed 1003, with 1 s to the log. The scenario's limit on the median is 15 s.

@@ -9,13 +9,6 @@ independent review found four of its worst faults there. The choice had rested o
 **The rule, set beforehand.** Take the stock node if `peak` at 400 validators has a p99 of at most 22 s in one site and at most 40 s
 across three continents, on at most 1.5 cores a validator.
 
-## The design in brief
-
-**The log is CometBFT's consensus state machine, with our own gossip and store.** Safety rests on code that has had years of review,
-and we leave that unmodified. A whole stock node would have been less of our own to maintain, and we built that too. At 400 validators it took
-the peak's p99 from 16.0 s to 20.7 s, and in service it proved slower still. All that leans on CometBFT's insides is in `order/seam.go`,
-with a test for each.
-
 ## The trial
 
 The commit "order: a trial of a whole stock CometBFT node, through its public API alone" has both in one program. They share the
@@ -114,7 +107,7 @@ The usual run has `TestALogGoesOnAfterEveryMachineLosesPowerAmidItsVotes` instea
 
 **Backups and changes.** On the same code, `TestBackupsUnderLoadAreWhole` passed at 200 questions a second with 42 backups, and at 2,000 with 19. `TestRandomChangesUnderLoad` passed with its usual 4 rounds, and with 12 from seed 3.
 
-**After an outage, by hand.** We followed [the guide](../docs/RECOVERY.md#after-an-outage) with four processes. A reboot was staged by emptying the directory of witnesses. Every claim stayed final throughout.
+**After an outage, by hand.** We followed [the guide](../docs/OPERATING.md#after-an-outage) with four processes. A reboot was staged by emptying the directory of witnesses. Every claim stayed final throughout.
 
 | what we did | what happened |
 |---|---|

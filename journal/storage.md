@@ -15,12 +15,6 @@ hall's state.
 - Checkpoints follow the hall's clock, so all nodes take them at the same heights and their digest is sealed. A node
   whose hall has silently gone wrong therefore stops soon after, and never saves that state.
 
-## The design in brief
-
-**The store syncs only at checkpoints.** The log is durable, and all else follows from it, so a restart restores a
-checkpoint and replays. Syncing after each block would put a disk's latency before every duty.
-Checkpoints come more often as the log grows faster, and a replay does not check again what the store has ([catching up](catching-up.md)).
-
 ## Checkpoints without a stall
 
 All nodes used to encode the checkpoint between the same two blocks, so every open question waited for it. Encoding on

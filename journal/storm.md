@@ -8,12 +8,6 @@ The schedule takes up to 30 s of that, and three hearings and a window about 15.
 - The agenda was one queue, with 100 ms a block, however long a block took.
 - Each payer's stream proved and decoded everyone's results, and kept its own.
 
-## The design in brief
-
-**A storm is paid as ordinary questions, at the pace of the seals.** All who watch a subject share one check. Its finding is ruled on once for each class of terms, and each policy that is owed gets a claim,
-which joins a recent hearing. One record for a whole payout would be cheaper, but a claim would lose its own window, position and proof. The books open claims only a few blocks ahead of the seals,
-so slow validators pay later, and still answer others.
-
 ## What we built
 
 | change | why, and what it gave |
@@ -96,7 +90,3 @@ All three SDKs already checked one signature for each height, and webhooks alrea
 `TestAPayoutOutlastsItsReceiverAndItsNode` has the receiver drop requests, and then kills its node, in the middle of 12,000 payments.
 
 Our first stream looked for the last sealed result by walking back over those that awaited their seals. In a storm those are thousands, and it took 15% of a node's CPU. The seal's own total names it.
-
-**One stream was the last 10 s of `catastrophe` among 400.** A node keeps little in a socket's queue, so it waited while the client checked a page, and the client then waited for the next page. Their times added up.
-The Go client now reads a megabyte ahead, and checks runs of lines side by side. On 30,000 stored results, by turns on a busy machine, a result took 47, 46 and 63 µs, against 112, 100 and 106. The client's CPU rose by a fifth.
-What is left is the node's 58 µs of CPU. The other two SDKs still check in line.

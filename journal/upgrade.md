@@ -3,11 +3,6 @@
 Twice a new build told operators to found a new network. An outside test of 10c770f6 also showed that a node with newer records reported ready with an empty state,
 that a second one halted the network, that `restore` said "Restored" of a backup it could not run, and that one error advised removing the data.
 
-## The design in brief
-
-**No old rules are kept.** A network stops at a checkpoint, and its operators convert that and seal the result together, off the log. Switching at an epoch needed no stop,
-but every release would have carried all the rules before it.
-
 ## How the rules change
 
 | option | what it costs | verdict |
@@ -53,37 +48,10 @@ Four validators on one shared machine of 32 cores, with stub models.
 | 95,001 policies, 50,000 results, 30,000 accepted and 15,001 pending questions | a dry run took 9.6 s and 725 MB; every pending question ended afterward |
 | `dev --upgrade-from` | 69 s, nearly all of it the wait for the old program's checkpoint |
 
-## Format 1
-
-The release before, fb83952, was refused. We listed both releases' stored types, and compared them. Nearly all of format 1 is format 4 without some fields.
-
-| option | what it costs | verdict |
-|---|---|---|
-| a second reader | about 700 lines, most of them copies | not built |
-| convert format 1 to format 4 first | a writer of a dead format, and a checkpoint that no seal covers | not built |
-| one reader, with the added fields tagged | about 250 lines; each row of format 1 is decoded three times | built |
-
-Four things could not be left zero.
-
-- **Counters of open appeals and of a holder's open questions** would have gone negative. The loader now works them out, for both formats.
-- **An appeal's reason** had no note in the books, so a keeper would have dropped it as an orphan. Vote records have its hash, but nodes keep those for different times, so the state cannot be made from them. Such a text is held against the record, or else kept.
-- **The file `signed`** cannot be read by the old program once ours has written it, which the first step of a recovery does. So an upgrade uses a stand-in until its operator has consented.
-- **A block was not synced before it was applied.** So the check for quiet also reads the block that a node last voted for, from the notes of consensus.
-  One drill met this: all six nodes were killed just after a revocation, and all lost its seal. To refuse every such vote failed too: after a clean stop, four nodes of six had one.
-
-The specimen found two faults of ours. Padding missed a struct inside a map. And an appeal that was open during the upgrade gave a record that `verify` refused, since format 1 did not note how far its window had run.
-
-Today's parser takes all 1,538 templates that fb83952 parsed in the tests of its contracts, accounts, judge and examples. Three of them need a move.
-The drill failed twice before any upgrade, among four validators: with one down, the old program kept a claim pending, waiting for it. For that release it runs among seven.
-One more run stopped just after a block had called for a seal, and was rightly refused. The drill now stops again in that case, as the manual says.
-It then passed at its first stop: converted in 4.4 s, all seven ready 16 s after the stop, 1,306 results alike, and no policy paid twice.
-
 ## What is left
 
 - Old votes cannot be unpacked without the old templates' code, so an old record shows its seats and not their votes, and `verify` says that it has not checked those.
 - A request that was refused after the checkpoint is not remembered as refused. Its signature lasts ten minutes at most.
 - A paid incident keeps the beginning that the old rules found, though that may be a guess at an hour. If its page gives only a day, a later claim on it can end undetermined.
 - A suspended application can still appeal or revoke a key, and so spoil a stop.
-- The old formats keep the shelf and blocks as format 5 does, so today's `store` and `order` open them. Whoever changes those must move the old way into `legacy`.
-- Rules 1 let a beginning join an incident from twice the tolerance away, past the end of its hours, and kept no note of it. Today's rules allow one tolerance, and take one beyond that for another incident.
-- Format 1 listed no recovery in its headers, so an upgrade forgets those. No specimen has had one.
+- Format 4 keeps results, seals and blocks as format 5 does, so today's `store` and `order` open them. Whoever changes those must move the old way into `format4`.

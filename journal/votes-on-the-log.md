@@ -44,9 +44,3 @@ appeal window, and an audit's steps already hide inside the window.
 
 It is worth another look for a network whose step is 1 s or more and which has CPU to spare. Long round trips would slow
 direct messages too, and that was not measured.
-
-## The design in brief
-
-**An entry is one validator's signed batch,** and it sends one for each block. One signature covers all the votes in it. A signature for each vote would
-cost more to check than the rest of the hall costs to run. That is also why votes go through the log, though voting inside
-the committee would be a second or so faster.

@@ -50,7 +50,7 @@ allocating; planning `peak` and drawing all of its questions 0.87 s.
   Each moves the truth beyond the tolerance. In the default story about 23% of the claims are contested.
 - Before `at`, its pages already carry the first version. Shares hold over the whole story, as closely as its number of policies allows.
 
-**Catastrophes** are interpreted in [the guide](../internal/lab/README.md#catastrophes), for the reasons in [the lab at a million policies](cost-of-the-lab.md).
+**Catastrophes** are interpreted in [the guide](../docs/BENCHMARKS.md#catastrophes), for the reasons in [the lab at a million policies](cost-of-the-lab.md).
 
 **Web and models**
 - A reader's lag behind a site is constant. Half of the failed fetches hang for a minute, in an outage too.

@@ -28,7 +28,7 @@ func takenLater(s *stage, r record.Request) bool {
 	return s.carry(0, r)[0].Refusal == nil
 }
 
-// docs/RECOVERY.md: "For an administrator's key, use --admin APP=KEY or --drop-admin APP. A thief may have enrolled
+// docs/OPERATING.md: "For an administrator's key, use --admin APP=KEY or --drop-admin APP. A thief may have enrolled
 // more administrators, so either deposes all that were enrolled and not appointed by the validators."
 func TestANewKeyForAnAdministratorDeposesTheThiefs(t *testing.T) {
 	for _, robbed := range []string{"insurer", "deputy"} { // The first, whom the validators appointed, is the control.

@@ -69,7 +69,6 @@ const (
 	forgetChore  chore = 'f' // a refusal's key: the signature that it covers has expired
 	tellChore    chore = 't' // an owner and a contract's id: its parties are to hear that it needs a move
 	askBackChore chore = 'b' // an owner and a question's id: it is to be asked under earlier editions
-	lapseChore   chore = 'u' // a question's id: it can no longer be followed
 	askAllChore  chore = 'a' // a sweep's key: it has questions to ask
 )
 
@@ -235,8 +234,6 @@ func (b *Books) do(s *shift, e entry) {
 		b.tellNeedsMove(s, e.name)
 	case askBackChore:
 		b.askBack(s, e.name)
-	case lapseChore:
-		b.lapse(e.name)
 	case askAllChore:
 		b.askMore(s, e.name)
 	}
@@ -257,7 +254,7 @@ func (s *shift) noteFetch(bytes int) {
 func (b *Books) open(s *shift, c *Contract, ask *Ask) *Refusal {
 	ask.ID, ask.Request = ask.id(), ask.Submission.Request(c.ID).Digest()
 	ask.Contract, ask.Owner = c.ID, c.Owner
-	if _, _, asked := s.questions.Asked(ask.ID, ask.Request, b.Now.Height); asked {
+	if _, _, asked := s.questions.Asked(ask.ID, b.Now.Height); asked {
 		return nil
 	}
 	v := &visit{questions: s.questions, work: shelfWork}

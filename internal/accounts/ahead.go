@@ -42,7 +42,7 @@ func (b *Books) ReadAhead(batches []record.Verified) {
 	for _, batch := range batches {
 		known := b.readBatch(batch.Batch)
 		for i := range batch.Requests {
-			if r := &batch.Requests[i]; r.Kind == record.Ask && len(r.Body) <= maxDraftArgs && !record.IsOneOff(r.Subject) {
+			if r := &batch.Requests[i]; r.Kind == record.Ask && len(r.Body) <= maxDraftArgs {
 				asks, drafts = append(asks, r), append(drafts, &known.requests[i].draft)
 			}
 		}
@@ -100,7 +100,6 @@ func (b *Books) coverAhead(id string) contract.Cover {
 
 // compact leaves the collector half as many things to trace in a contract that has just been decoded.
 func (b *Books) compact(d *decoded) {
-	d.Owner, d.Template = b.Accounts[d.Owner].Name, b.Template(d.Template).Name
 	first := &d.History[0]
 	both := slices.Concat(first.Params, first.State)
 	first.Params, first.State = slices.Clip(both[:len(first.Params)]), slices.Clip(both[len(first.Params):])

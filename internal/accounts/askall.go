@@ -130,9 +130,6 @@ func (b *Books) askOne(s *shift, sweep *Sweep, c *Contract) *Refusal {
 
 // keyIsTaken reports whether a question's key was used for another.
 func (b *Books) keyIsTaken(s *shift, c *Contract, ask *Ask) bool {
-	if _, _, asked := s.questions.Asked(ask.id(), record.Digest{}, b.Now.Height); !asked {
-		return false // Most are new, and need no digest.
-	}
-	same, _, _ := s.questions.Asked(ask.id(), ask.Submission.Request(c.ID).Digest(), b.Now.Height)
-	return !same
+	earlier, _, asked := s.questions.Asked(ask.id(), b.Now.Height)
+	return asked && earlier != ask.Submission.Request(c.ID).Digest()
 }

@@ -227,9 +227,9 @@ type counting struct {
 	lookups int
 }
 
-func (c *counting) Asked(id record.QuestionID, request record.Digest, height uint64) (bool, string, bool) {
+func (c *counting) Asked(id record.QuestionID, height uint64) (record.Digest, string, bool) {
 	c.lookups++
-	return c.stage.Asked(id, request, height)
+	return c.stage.Asked(id, height)
 }
 
 // A carrier in debt has its appeals looked at before their signatures, and junk never gets as far as those.

@@ -117,7 +117,6 @@ type change struct {
 	kind     record.Kind
 	body     []byte
 	revision record.Amendment // the same, unless it is a move
-	move     record.MoveBody  // and if it is
 }
 
 func readChange(body []byte) (*change, *Refusal) {
@@ -138,7 +137,6 @@ func readChange(body []byte) (*change, *Refusal) {
 	case f.ID == "" && f.Template == "" && f.Prefix == "" && len(f.Params) == 0:
 		return nil, refusal(Invalid, "filter", "give a template, a prefix, params or an id")
 	case ch.kind == record.Move:
-		_ = strictjson.Unmarshal(ch.body, &ch.move) // Each policy refuses a bad one.
 		return ch, nil
 	}
 	if err := strictjson.Unmarshal(ch.body, &ch.revision); err != nil {
@@ -150,16 +148,15 @@ func readChange(body []byte) (*change, *Refusal) {
 }
 
 // mayPick is the cheap part of a filter.
-func (ch *change) mayPick(app string, c *Contract) bool {
-	f, hasSay := ch.Filter, c.Owner == app || ch.consentsOn(app, c)
-	return hasSay && cmp.Or(f.ID, c.ID) == c.ID && strings.HasPrefix(c.ID, f.Prefix) && cmp.Or(contract.CanonicalRef(f.Template), c.Template) == c.Template
+func (ch *change) mayPick(owner string, c *Contract) bool {
+	f := ch.Filter
+	return c.Owner == owner && cmp.Or(f.ID, c.ID) == c.ID && strings.HasPrefix(c.ID, f.Prefix) && cmp.Or(contract.CanonicalRef(f.Template), c.Template) == c.Template
 }
 
 var notPicked = refusal(Conflict, "filter", "it is not one of this application's that meet the filter; list them again")
 
 func (b *Books) planChange(v *visit, ch *change, c *Contract) (e *edit) {
 	var refused *Refusal
-	consented := ch.hasConsented(v.App, c)
 	if ch.kind == record.Move {
 		e, refused = b.planMove(v, c, ch.body)
 	} else {
@@ -176,7 +173,7 @@ func (b *Books) planChange(v *visit, ch *change, c *Contract) (e *edit) {
 		}
 		if !c.newestHas(template, ch.Filter.Params) {
 			return notPicked
-		} else if ch.isMade(c, template, e.now) || consented {
+		} else if ch.isMade(c, template, e.now) {
 			return nil
 		}
 		return work()

@@ -24,7 +24,6 @@ type Contract struct {
 	Askers, Appellants []string
 	Holder             ed25519.PublicKey
 
-	Label      record.Label
 	Public     bool
 	Waiting    time.Duration // from the start of cover until it pays
 	History    []Revision    // oldest first; only a move changes its past
@@ -40,9 +39,8 @@ type Contract struct {
 
 	Moves    []Move // oldest first; see editions.go
 	Proposal *Proposal
-	Adjuster string // see adjuster.go
-	Outdated bool   // an earlier release let it be amended in a way that cannot be settled now
-	Owed     int64  // the arrears that an earlier release left. They are shown, and no result pays them.
+	Outdated bool  // an earlier release let it be amended in a way that cannot be settled now
+	Owed     int64 // the arrears that an earlier release left. They are shown, and no result pays them.
 
 	edition record.Edition // see [Contract.Under]
 	footing footing        // once a question has needed it. A copy has none, so that its history can be changed.
@@ -50,11 +48,6 @@ type Contract struct {
 
 // IsParty reports whether an application or a holder is named on the contract.
 func (c *Contract) IsParty(app string) bool {
-	adjusts := c.Adjuster != "" && app == c.Adjuster
-	return adjusts || c.mayAppeal(app)
-}
-
-func (c *Contract) mayAppeal(app string) bool {
 	return c.mayAsk(app) || slices.Contains(c.Appellants, app)
 }
 
@@ -138,7 +131,7 @@ func (b *Books) Contracts(from string) iter.Seq2[string, func() *Contract] {
 	return func(yield func(string, func() *Contract) bool) {
 		for key, encoded := range shelving.Under(b.host.Shelf, contractSection.key(), []byte(from)) {
 			id := string(key[:len(key)-1])
-			if !record.IsOneOff(id) && !yield(id, func() *Contract { return b.decodeContract(id, encoded) }) {
+			if !yield(id, func() *Contract { return b.decodeContract(id, encoded) }) {
 				return
 			}
 		}
@@ -180,9 +173,7 @@ func (b *Books) storeRevised(c *Contract) {
 // expire stops the charge for a contract, unless it has been renewed.
 func (b *Books) expire(s *shift, id string) {
 	c := b.fetch(s, id)
-	if record.IsOneOff(id) {
-		b.dropOneOff(c)
-	} else if c.End() <= b.Now.Unix {
+	if c.End() <= b.Now.Unix {
 		s.work += shelfWork
 		b.store(c)
 		b.retire(c)

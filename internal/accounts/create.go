@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"slices"
 	"time"
 
@@ -19,11 +18,6 @@ const (
 	lastYear   = 9999
 	maxWaiting = 10 * 365 * 24 * time.Hour
 )
-
-const idRule = "use up to 128 letters, digits, dots, dashes, underscores and slashes, and begin with a letter or a digit; " +
-	"a number of any other form can go in the metadata"
-
-var validID = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._/-]{0,127}$`)
 
 // A draft is a policy as it was sent.
 type draft struct {
@@ -39,7 +33,7 @@ func (d *draft) refusal(code RefusalCode, field, format string, args ...any) *Re
 }
 
 func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
-	template := b.Published(v.Subject)
+	template := b.Template(v.Subject)
 	if template == nil {
 		return Refuse(NotFound, "template", "none is named %q; publish it first", v.Subject)
 	}
@@ -108,8 +102,8 @@ func (b *Books) newPolicies(v *visit, template *Template) (drafts, made []draft,
 	origins := make(map[string][8]byte, len(policies))
 	for i, p := range policies {
 		d := draft{Policy: p, index: i, origin: originOf(v.App, template.Name, p)}
-		if !validID.MatchString(p.ID) {
-			return nil, nil, d.refusal(Invalid, "id", idRule)
+		if !validName.MatchString(p.ID) {
+			return nil, nil, d.refusal(Invalid, "id", nameRule)
 		}
 		earlier, taken := origins[p.ID]
 		if encoded := b.stored(p.ID); encoded != nil {
@@ -163,17 +157,6 @@ func (d *draft) contract(v *visit, template *Template, now int64) (*Contract, *R
 		}
 		c.Holder = key
 	}
-	if d.Adjuster != "" {
-		if refused := c.mayName(d.Adjuster); refused != nil {
-			return nil, d.refusal(refused.Code, refused.Field, "%s", refused.Detail)
-		}
-		c.Adjuster = d.Adjuster
-	}
-	label, field, err := record.NewLabel(d.Currency, d.Metadata)
-	if err != nil {
-		return nil, d.refusal(Invalid, field, "%v", err)
-	}
-	c.Label = label
 	if d.Cover.Waiting != "" {
 		waiting, ok := contract.ParseDuration(d.Cover.Waiting)
 		if !ok || waiting < 0 || waiting > maxWaiting {

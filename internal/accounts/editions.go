@@ -95,26 +95,20 @@ func (c *Contract) onlyOffers(ask *Ask, in contract.Incident) bool {
 //
 // An offered edition may read its payer's own site. What it awards counts as paid. But a beginning that it gives
 // could be invented, to give a true loss cheaper terms, or to lie between two true losses and make them one.
-// So could an adjuster's, which the payer may have chosen.
 func (b *Books) trusted(ask *Ask, e event, p placement) event {
 	c, in := b.Peek(ask.Contract), p.incident
-	if len(c.Moves) == 0 && c.Adjuster == "" {
+	if len(c.Moves) == 0 {
 		return e
 	}
 	key := eventKey(c.ID, e.Anchor)
 	was, offered := shelving.Decode[event](b.host.Shelf.Get(key)), c.onlyOffers(ask, in)
-	moves := ask.Edition.Moves
-	if ask.Adjusted && !in.Sole && len(c.claimants()) > 0 {
-		offered, moves = true, byAdjuster
-	}
-	givesWay := was != nil && was.Offered && ask.Edition.Moves < max(len(c.Moves), was.Moves)
 	switch {
 	case was == nil:
-		e.Offered, e.Moves = offered, moves
+		e.Offered, e.Moves = offered, ask.Edition.Moves
 	case offered && !was.Offered:
 		was.Award, was.Withheld, was.Edges = e.Award, e.Withheld, e.Edges
 		return *was
-	case !offered && givesWay:
+	case !offered && was.Offered && ask.Edition.Moves < len(c.Moves):
 		b.host.Shelf.Delete(key)
 		own := event{Anchor: in.Began, First: in.Began, Last: in.Began, Award: e.Award, Withheld: e.Withheld, Moves: ask.Edition.Moves}
 		own.inherit(p.span)

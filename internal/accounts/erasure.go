@@ -34,9 +34,9 @@ func (b *Books) Reason(contract string, id record.QuestionID, author string, app
 	return slices.Clone(hash), unix
 }
 
-func (b *Books) noteReason(contract string, a *Appeal, filed int64) {
+func (b *Books) noteReason(contract string, a *Appeal) {
 	if len(a.Text) > 0 {
-		b.host.Shelf.Put(reasonKey(contract, a.Question, a.App, a.Request), append(appendTime(nil, filed), a.Text...))
+		b.host.Shelf.Put(reasonKey(contract, a.Question, a.App, a.Request), append(appendTime(nil, b.Now.Unix), a.Text...))
 	}
 }
 
@@ -51,9 +51,6 @@ func (b *Books) considerErase(v *visit) (Action, *Refusal) {
 		return Refuse(NotFound, "id", "%v", err)
 	}
 	c, refusal := b.findContract(v, v.Subject)
-	if v.Subject == record.OneOffContract(id) && v.account != nil { // Its parties may be forgotten, so each erases only its own.
-		c, refusal = &Contract{ID: v.Subject, Appellants: []string{v.App}}, nil
-	}
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -61,7 +58,7 @@ func (b *Books) considerErase(v *visit) (Action, *Refusal) {
 		return Refuse(Forbidden, "application", "%q is no party to the question's contract", v.App)
 	}
 	v.work += shelfWork
-	if _, _, asked := v.questions.Asked(id, v.digest, v.height); !asked {
+	if _, _, asked := v.questions.Asked(id, v.height); !asked {
 		return Refuse(NotFound, "id", "no question has it")
 	}
 	if v.account != nil {

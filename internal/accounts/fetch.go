@@ -29,11 +29,8 @@ func (r *recent) find(id string) *decoded {
 
 // prefer gives a recent contract its slot.
 func (r *recent) prefer(d *decoded) {
-	if len(r.shortcut) < 4*len(r.byID) {
+	if len(r.shortcut) < 2*len(r.byID) {
 		r.shortcut = make(shortcut, 4*len(r.shortcut))
-		for id, other := range r.byID {
-			*r.shortcut.slot(id) = other
-		}
 	}
 	*r.shortcut.slot(d.ID) = d
 }
@@ -41,17 +38,14 @@ func (r *recent) prefer(d *decoded) {
 func (b *Books) fetchAsked(asks []*record.Request) {
 	ids := make([]string, 0, prefetch.Group)
 	for _, ask := range asks {
-		prefetch.Text(ask.Subject)
 		ids = append(ids, ask.Subject)
 	}
 	b.Fetch(ids)
 }
 
-// Glance readies up to [prefetch.Group] contracts for [Books.Peek].
-func (b *Books) Glance(ids []string) { b.glance(ids, make([]*decoded, 0, prefetch.Group)) }
-
-func (b *Books) glance(ids []string, found []*decoded) []*decoded {
-	slots := make([]**decoded, 0, prefetch.Group)
+// Fetch readies up to [prefetch.Group] contracts for use.
+func (b *Books) Fetch(ids []string) {
+	slots, found := make([]**decoded, 0, prefetch.Group), make([]*decoded, 0, prefetch.Group)
 	for _, id := range ids {
 		slots = append(slots, b.recent.shortcut.slot(id))
 	}
@@ -63,12 +57,6 @@ func (b *Books) glance(ids []string, found []*decoded) []*decoded {
 	for _, d := range found {
 		prefetch.Value(d)
 	}
-	return found
-}
-
-// Fetch readies as many for any use.
-func (b *Books) Fetch(ids []string) {
-	found := b.glance(ids, make([]*decoded, 0, prefetch.Group))
 	for _, d := range found {
 		prefetch.Text(d.ID)
 		prefetch.List(d.first[0].State)

@@ -110,7 +110,7 @@ func (e *event) owes(in contract.Incident, award int64) int64 {
 
 // eventsAround returns the few events that an incident may be part of or near to, oldest first.
 func (b *Books) eventsAround(contract string, in contract.Incident) (events []event) {
-	from, to := anchorsAround(in)
+	from, to := in.Began-in.Reach()-in.Tolerance, in.Began+in.Reach()+in.Tolerance
 	if d := b.recent.get(contract); d != nil && !d.mayHaveEventsFrom(from) {
 		return nil
 	}
@@ -121,10 +121,6 @@ func (b *Books) eventsAround(contract string, in contract.Incident) (events []ev
 		events = append(events, *shelving.Decode[event](value))
 	}
 	return events
-}
-
-func anchorsAround(in contract.Incident) (from, to int64) {
-	return in.Began - in.Reach() - in.Tolerance, in.Began + in.Reach() + in.Tolerance
 }
 
 // mayHaveEventsFrom spares most claims a look at the shelf, since they are on a new incident.
@@ -162,20 +158,12 @@ func (e *event) lendsTerms(in contract.Incident) bool { return e.First >= in.Beg
 // Otherwise it returns a new one. If corrections have carried a beginning out of
 // an event, it brings along what it was due there.
 func (b *Books) eventOf(contract string, in contract.Incident, revision int) event {
-	return eventAmong(b.eventsAround(contract, in), in, revision)
-}
-
-// eventAmong is [Books.eventOf], given at least the events around the incident.
-func eventAmong(events []event, in contract.Incident, revision int) event {
 	var including []event
-	from, to := anchorsAround(in)
 	fresh := event{Anchor: in.Began, First: in.Began, Last: in.Began}
-	for _, e := range events {
-		switch {
-		case e.Anchor < from || e.Anchor > to:
-		case e.includes(in):
+	for _, e := range b.eventsAround(contract, in) {
+		if e.includes(in) {
 			including = append(including, e.under(revision))
-		case e.near(in):
+		} else if e.near(in) {
 			fresh.Award = max(fresh.Award, *e.edge(in))
 		}
 	}

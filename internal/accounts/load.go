@@ -26,7 +26,7 @@ func (b *Books) Load(entry stream.Entry) error {
 	switch e := entry.(type) {
 	case *stream.Application:
 		a := &account{Application: e.Application, Keys: e.Keys, Keepers: e.Keepers, Dropped: e.Dropped, budget: budget{Meter: e.Meter, Cap: e.Cap}}
-		a.Owed, b.Accounts[e.Name] = e.Owed, a
+		a.Owed, a.Appealing, b.Accounts[e.Name] = e.Owed, e.Appealing, a
 		b.unsettle(a)
 	case *stream.Template:
 		return b.loadTemplate(e)
@@ -64,7 +64,7 @@ func (b *Books) loadTemplate(was *stream.Template) error {
 func (b *Books) loadPolicy(p *stream.Policy) error {
 	c := &Contract{
 		ID: p.ID, Template: p.Template, Owner: p.Owner, Askers: p.Askers, Appellants: p.Appellants, Holder: p.Holder, Public: p.Public,
-		Owed: p.Arrears, Waiting: p.Waiting, Origin: p.Origin, Positions: p.Positions, Questions: p.Questions, HolderOwes: p.HolderOwes,
+		Owed: p.Arrears, Waiting: p.Waiting, Origin: p.Origin, Positions: p.Positions, Questions: p.Questions, HolderOwes: p.HolderOwes, HolderOpen: p.HolderOpen,
 	}
 	for _, r := range p.History {
 		c.History = append(c.History, Revision{Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, State: r.State, Paid: r.Paid})
@@ -156,21 +156,9 @@ func (b *Books) loadSweep(was *stream.Sweep) error {
 	return nil
 }
 
-// LoadAppeal takes one of an open question, after [Books.LoadQuestion].
-func (b *Books) LoadAppeal(policy string, appeal *Appeal, filed int64, undecided bool) {
-	b.noteReason(policy, appeal, filed)
-	if a := b.Accounts[appeal.App]; a != nil && undecided {
-		a.noteAppealing(appeal.Asker)
-	}
-}
-
-// LoadQuestion counts an open one, and returns its [Ask.Size].
-func (b *Books) LoadQuestion(ask *Ask) (int, error) {
+// SizeOf returns the [Ask.Size] of a question that an upgrade carries over.
+func (b *Books) SizeOf(ask *Ask) (int, error) {
 	c := b.Contract(ask.Contract)
-	if b.isHolders(ask) {
-		c.HolderOpen++
-		b.store(c)
-	}
 	_, size, err := c.caseOf(b.Template(c.Template), ask)
 	return ask.bytes() + size + contract.Weight(ask.Args) + c.paramWeight() - len(ask.Args), err
 }

@@ -69,19 +69,13 @@ func (b *Books) planMove(v *visit, c *Contract, body []byte) (*edit, *Refusal) {
 	}
 	e := b.newEdit(c)
 	consents := v.App != c.Owner
-	if consents && m.Adjuster != "" && m.Adjuster == c.Adjuster {
-		return e, nil
-	} else if consents {
+	if consents {
 		if refused := c.takeConsent(v.App, m); refused != nil {
 			return nil, refused
 		}
 		if len(c.Proposal.Waiting) > 0 {
 			return e, nil
 		}
-	}
-	if m.Adjuster != "" {
-		e.work = func() *Refusal { return e.name(m, consents) }
-		return e, nil
 	}
 	e.work = func() *Refusal {
 		before := c.copy()
@@ -91,7 +85,7 @@ func (b *Books) planMove(v *visit, c *Contract, body []byte) (*edit, *Refusal) {
 		why := m.whyConsent(&before, c)
 		switch {
 		case consents || why == "":
-			c.Proposal, e.watched = c.Proposal.ofAdjuster(), true
+			c.Proposal, e.watched = nil, true
 			left, joined := before.topic(m.from), c.topic(m.to)
 			e.store = func() { b.storeMoved(&before, c, left, joined) }
 		case m.Propose:
@@ -110,10 +104,7 @@ func (b *Books) readMove(c *Contract, body []byte) (*moving, *Refusal) {
 	if err := strictjson.Unmarshal(body, &m.MoveBody); err != nil {
 		return nil, refusal(Invalid, "body", "send a JSON object with a template, params or both: %v", err)
 	}
-	if m.Adjuster != "" {
-		return m, b.checkNaming(c, m)
-	}
-	m.to, m.Earlier = b.Published(cmp.Or(m.Template, c.Template)), cmp.Or(m.Earlier, record.Offer)
+	m.to, m.Earlier = b.Template(cmp.Or(m.Template, c.Template)), cmp.Or(m.Earlier, record.Offer)
 	switch {
 	case m.Template == "" && m.Params == nil:
 		return nil, refusal(Invalid, "body", "say what changes: template, params or both")
@@ -131,11 +122,7 @@ func (b *Books) readMove(c *Contract, body []byte) (*moving, *Refusal) {
 
 // proposal spells a move in one way, however its JSON was ordered.
 func (m *moving) proposal() []byte {
-	body := record.MoveBody{Adjuster: m.Adjuster}
-	if m.Adjuster == "" {
-		body = record.MoveBody{Template: m.to.Name, Params: sortedJSON(m.Params), Earlier: m.Earlier}
-	}
-	spelled, _ := json.Marshal(body) // it has just been decoded
+	spelled, _ := json.Marshal(record.MoveBody{Template: m.to.Name, Params: sortedJSON(m.Params), Earlier: m.Earlier}) // it has just been decoded
 	return spelled
 }
 

@@ -14,9 +14,6 @@ import (
 // tellAgainAfter is how long the news of that waits while it cannot be told, as when its owner is suspended.
 const tellAgainAfter = 10 * time.Second
 
-// needsMoveKey ends the key of the question that tells it.
-const needsMoveKey = "/needs_move"
-
 // NeedsMove says why a policy's questions get no answer, or is "".
 func (b *Books) NeedsMove(c *Contract) string {
 	const advice = "the policy needs a move to a new version of its template, since "
@@ -43,7 +40,7 @@ func (b *Books) tellNeedsMove(s *shift, name string) {
 	if b.NeedsMove(c) == "" {
 		return
 	}
-	news := record.Submission{App: Watcher, Key: id + needsMoveKey, Args: b.Template(c.Template).parsed.AnyArgs()}
+	news := record.Submission{App: Watcher, Key: id + "/needs_move", Args: b.Template(c.Template).parsed.AnyArgs()}
 	if refusal := b.open(s, c, &Ask{Submission: news}); refusal != nil && refusal.Code != Invalid {
 		b.schedule(b.Now.Unix+tellAgainAfter.Milliseconds(), tellChore, name)
 	}

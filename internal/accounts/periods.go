@@ -124,9 +124,6 @@ func (c *Contract) settle(ask *Ask, ruling contract.Ruling, answer contract.Answ
 	if err != nil {
 		return s, false, err
 	}
-	if ask.Adjusted && payment.Due == 0 && !template.Sole() { // An adjuster's "no" must bar no later claim.
-		state = basis.State
-	}
 	changed = payment.Paid > 0 || !bytes.Equal(state, basis.State)
 	c.History[c.periodOf(ruling.Terms)].State = state
 	c.History[ruling.Terms].Paid = plus(c.History[ruling.Terms].Paid, payment.Paid)

@@ -15,9 +15,9 @@ import (
 // Questions is the hall, as the books see it. Its methods must be cheap and
 // change nothing, since they may run before a signature has been checked.
 type Questions interface {
-	// Asked reports whether a question has been asked, and whether by this very request, as the block
+	// Asked returns the request that asked a question, open or ended, as the block
 	// at height must see it. The contract may be "" if the question has ended.
-	Asked(id record.QuestionID, request record.Digest, height uint64) (same bool, contract string, ok bool)
+	Asked(id record.QuestionID, height uint64) (request record.Digest, contract string, ok bool)
 	// Stands says how far a question has got.
 	Stands(record.QuestionID) (open, accepted bool)
 	// ConsiderAsk returns the action that opens a question. The ask gets its
@@ -40,8 +40,7 @@ type Ask struct {
 	Begun   []int64 // the beginnings of its incidents that were under way when terms of it ended, as far as was known then
 	Size    int     // the bytes that it is charged for while it is in memory, and for each time that it is read from the shelf
 
-	Adjusted bool `cbor:"-"` // its answer is an adjuster's
-	Sure     bool // even a "no" needs a sure count, since nobody is there to appeal it
+	Sure bool // even a "no" needs a sure count, since nobody is there to appeal it
 	// A Check is a watch's. It has no position, window or result, shares no earlier
 	// hearing, waits for its own Patience, and ends with [Books.Checked].
 	Check    bool
@@ -122,19 +121,14 @@ func (b *Books) chargeHolder(v *visit, c *Contract) {
 	}
 }
 
-func (b *Books) isHolders(ask *Ask) bool { return ask.App != Watcher && b.Accounts[ask.App] == nil }
-
 // Closed takes the news that a question has its result. Its policy was not idle until now.
 func (b *Books) Closed(ask *Ask) {
-	if b.isHolders(ask) {
+	if ask.App != Watcher && b.Accounts[ask.App] == nil {
 		c, _ := b.borrow(ask.Contract)
 		c.HolderOpen, c.HolderOwes = c.HolderOpen-1, max(c.HolderOwes, b.Now.Clock)
 		b.store(c)
 	}
 	b.noteOwnerAhead(ask, false)
-	if record.IsOneOff(ask.Contract) {
-		b.schedule(b.Now.Unix, expireChore, ask.Contract)
-	}
 }
 
 var ownerAhead = refusal(Full, "contract", "its questions are answered in order, and its owner may have only one open; retry when that has ended")
@@ -199,9 +193,6 @@ func (b *Books) roomOf(payer string) *room {
 }
 
 func (b *Books) findContract(v *visit, id string) (*Contract, *Refusal) {
-	if record.IsOneOff(id) && v.Kind != record.Appeal {
-		return nil, refusal(Invalid, "contract", "%q is that of a one-off question, and no policy", id)
-	}
 	find := b.load
 	if v.Kind == record.Ask && !v.probing {
 		find = b.borrow
@@ -217,29 +208,17 @@ func (b *Books) findContract(v *visit, id string) (*Contract, *Refusal) {
 
 func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 	id := v.question
-	if same, _, ok := v.questions.Asked(id, v.digest, v.height); ok {
-		if !same {
+	if earlier, _, ok := v.questions.Asked(id, v.height); ok {
+		if earlier != v.digest {
 			return refuseForGood(Conflict, "Idempotency-Key", "it was used for another question; send the same body, or use a new key")
 		}
 		return nil, nil
-	}
-	if record.IsOneOff(v.Subject) {
-		return b.considerOneOff(v)
 	}
 	c, refusal := b.findContract(v, v.Subject)
 	if refusal != nil {
 		return nil, refusal
 	}
-	ask := &v.ask
-	*ask = Ask{ID: id, Request: v.digest, Contract: c.ID, Owner: c.Owner, Submission: v.Submission(), draft: v.draft}
-	if rest, tie := record.CutTie(v.Body); tie != nil {
-		ask.Sure, ask.draft = true, nil // Whoever first asked may not be there to appeal.
-		ask.Submission, ask.Adjusted, refusal = b.follow(v, c, rest, tie)
-	}
 	switch sponsored := v.sponsored(c); {
-	case refusal != nil:
-		return nil, refusal
-	case ask.Adjusted:
 	case !sponsored && !c.mayAsk(v.App):
 		return Refuse(Forbidden, "application", "the contract does not name %q among those who may ask", v.App)
 	case sponsored && len(v.Text) > 0: // Only a party's can be kept and erased.
@@ -252,6 +231,8 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 			return nil, refusal
 		}
 	}
+	ask := &v.ask
+	*ask = Ask{ID: id, Request: v.digest, Contract: c.ID, Owner: c.Owner, Submission: v.Submission(), draft: v.draft}
 	if v.account == nil {
 		b.takeTurn(c, ask)
 	} else {
@@ -267,7 +248,6 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 	return func() {
 		b.recent.add(c, v.contractBytes)
 		b.chargeHolder(v, c)
-		b.tieBack(&v.ask)
 		open()
 	}, nil
 }
@@ -300,9 +280,7 @@ func (b *Books) considerOpening(v *visit, policy *Contract, ask *Ask) (Action, *
 		if err != nil {
 			return Refuse(Invalid, "args", "%v", err)
 		}
-		if refusal := v.checkRuling(asCase, ask); refusal != nil {
-			return nil, refusal
-		}
+		ask.detach()
 		ask.Case, ask.Size = asCase, ask.bytes()+size+weight-len(ask.Args)
 		v.work = max(v.work+template.parsed.Work.Question+linkWork(ask.Links), leastQuestionWork)
 		v.work += laterTermsWork(template.parsed, c.History)
@@ -367,6 +345,11 @@ func (b *Books) Fits(name string, questions, size int) bool {
 	return strings.HasSuffix(name, ofAppeals) || payer.Open == 0 || b.hasRoom(payer, questions, size)
 }
 
+// detach copies what an ask shares with its batch, all of which it would otherwise keep in memory.
+func (a *Ask) detach() {
+	a.Args, a.Metadata, a.Text = slices.Clone(a.Args), slices.Clone(a.Metadata), slices.Clone(a.Text)
+}
+
 func (a *Ask) bytes() int {
 	const fixed = 256
 	n := fixed + len(a.Key) + len(a.Args) + len(a.Metadata) + len(a.Text)
@@ -401,7 +384,7 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 	if earlier := b.host.Shelf.Get(name); earlier != nil && !bytes.HasPrefix(earlier, v.digest[:]) {
 		return refuseForGood(Conflict, "Idempotency-Key", "it was used for another appeal of this question; send the same body, or use a new key")
 	}
-	_, contract, asked := v.questions.Asked(id, v.digest, v.height)
+	_, contract, asked := v.questions.Asked(id, v.height)
 	if !asked {
 		return Refuse(NotFound, "id", "no question has it")
 	} else if contract == "" {
@@ -411,7 +394,7 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	if !c.mayAppeal(v.App) {
+	if !c.IsParty(v.App) {
 		return Refuse(Forbidden, "application", "the contract does not name %q among those who may appeal", v.App)
 	}
 	appeal := &Appeal{Question: id, Request: v.digest, App: v.App, Payer: v.App == c.Owner, Links: v.Links, Text: slices.Clone(v.Text)}
@@ -424,7 +407,7 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 	}
 	file := func() {
 		b.host.Shelf.Put(name, slices.Concat(v.digest[:], record.Number(b.Now.Height), record.Number(uint64(v.Until))))
-		b.noteReason(c.ID, appeal, b.Now.Unix)
+		b.noteReason(c.ID, appeal)
 		hear()
 	}
 	a := v.account
@@ -436,16 +419,12 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 		return Refuse(NoAllowance, "application", "it may lose %d appeals an hour, and has used them; retry later", a.Allowance)
 	}
 	return func() {
-		a.noteAppealing(appeal.Asker)
+		if a.Appealing == nil {
+			a.Appealing = map[string]int{}
+		}
+		a.Appealing[appeal.Asker]++
 		file()
 	}, nil
-}
-
-func (a *account) noteAppealing(asker string) {
-	if a.Appealing == nil {
-		a.Appealing = map[string]int{}
-	}
-	a.Appealing[asker]++
 }
 
 // AppealTaken returns the height at which an appeal was taken, if it was, and the expiry that its receipt has, if any.

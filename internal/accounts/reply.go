@@ -14,7 +14,6 @@ type Reply struct {
 	Kind     record.Kind
 	Question record.QuestionID // for Ask, Appeal and Erase
 	Bound    record.Binding    // what a Publish, a Create or a new Ask that was taken is bound to
-	Period   *record.Period    // that was to be sealed
 	Until    int64             // of an Ask or an Appeal that was taken, if its question is open
 	Accepted bool              // and whether that has an answer
 	Refusal  *Refusal          // nil if it was taken
@@ -23,7 +22,7 @@ type Reply struct {
 
 // Receipt returns what is sealed for a request that was taken.
 func (r *Reply) Receipt() record.Statement {
-	receipt := record.Statement{Receipt: &r.Request, Until: r.Until, Accepted: r.Accepted, Period: r.Period}
+	receipt := record.Statement{Receipt: &r.Request, Until: r.Until, Accepted: r.Accepted}
 	if r.Bound.Template != "" {
 		receipt.Bound = &r.Bound
 	}

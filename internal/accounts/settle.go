@@ -17,7 +17,7 @@ const (
 
 // Case rebuilds a question's case exactly as it was when it was asked.
 func (b *Books) Case(ask *Ask) (*contract.Case, error) {
-	c := b.ContractOf(ask)
+	c := b.Contract(ask.Contract).Under(ask.Edition)
 	asCase, _, err := c.caseOf(b.Template(c.Template), ask)
 	return asCase, err
 }
@@ -68,24 +68,14 @@ func (c *Contract) caseOf(template *Template, ask *Ask) (asCase *contract.Case, 
 			cover[i] = Span{}.period(cover[i].Terms)
 		}
 	}
-	args := ownArgs(ask.Args)
-	if record.IsOneOff(ask.Contract) { // Its args have become its terms.
-		args = nil
-	}
-	asCase, err = cover.AskDrafted(ask.draft, args, time.UnixMilli(asOf(ask.Args, ask.Unix)))
+	args, _ := cutEdition(ask.Args)
+	asCase, err = cover.AskDrafted(ask.draft, args, time.UnixMilli(ask.Unix))
 	ask.draft = nil
 	if err != nil {
 		return nil, size, err
 	}
 	asCase = asCase.WithLinks(ask.Links).WithBegun(ask.Begun)
 	return asCase, size + asCase.Size(), nil
-}
-
-// ownArgs returns those that are the template's.
-func ownArgs(args []byte) []byte {
-	args, _ = record.CutTie(args)
-	args, _ = cutEdition(args)
-	return args
 }
 
 func (s Span) period(terms *contract.Terms) contract.Period {
@@ -118,8 +108,8 @@ func (b *Books) Binding(ask *Ask, revision int) record.Binding {
 // Binding is [Books.Binding], given the contract's template.
 func (c *Contract) Binding(template *Template, revision int) record.Binding {
 	return record.Binding{
-		Template: ShownTemplate(template.Name), Terms: record.TermsDigest(template.digest, c.Params(revision)),
-		Version: revision + 1, MadeAt: c.History[0].At, CoverFrom: c.History[0].From, Label: c.Label,
+		Template: template.Name, Terms: record.TermsDigest(template.digest, c.Params(revision)),
+		Version: revision + 1, MadeAt: c.History[0].At, CoverFrom: c.History[0].From,
 	}
 }
 
@@ -145,17 +135,12 @@ func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 		return Settlement{InDoubt: true}, nil
 	}
 	c, _ := b.borrow(ask.Contract)
-	claim := b.claimOf(ask.Submission)
-	had := b.awardedTo(claim)
-	settled, changed, err := c.settle(ask, p.ruling, found.Shown, max(p.event.Award, had))
+	settled, changed, err := c.settle(ask, p.ruling, found.Shown, p.event.Award)
 	if err != nil {
 		return settled, err
 	}
 	if ask.Case.Template().PaysOnce() && p.ruling.Award > 0 {
 		changed = b.keepEvent(c, b.noteAward(ask, p, settled.Payment)) || changed
-	}
-	if claim != "" && settled.Due > 0 {
-		b.put(awardSection.key(claim), had+settled.Due-settled.Withheld)
 	}
 	if changed {
 		b.store(c)

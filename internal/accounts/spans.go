@@ -41,10 +41,11 @@ func (b *Books) place(ask *Ask, found contract.Ruled) placement {
 	if parts != nil && template.PaysByIncident() {
 		p.incident.Began = last // It had surely begun by these terms. For the others, see [Books.possibleRulings].
 	}
+	if template.PaysOnce() {
+		p.event = b.eventOf(ask.Contract, p.incident, p.ruling.Terms)
+	}
 	if template.PaysByIncident() {
 		b.placeAmongEvents(ask, &p)
-	} else if template.PaysOnce() {
-		p.event = b.eventOf(ask.Contract, p.incident, p.ruling.Terms)
 	}
 	for _, r := range b.possibleRulings(ask.Contract, ask.Case, found) {
 		due := p.event.owes(p.incident, p.ruling.Award)
@@ -94,7 +95,7 @@ func (c *Contract) across(parts []contract.Ruling, award int64, topsUp bool) (wo
 	return worst
 }
 
-// placeAmongEvents finds a claim's event, and allows for those to which it would stand otherwise, if its beginning or theirs were elsewhere in their spans.
+// placeAmongEvents allows for the events to which a claim would stand otherwise, if its beginning or theirs were elsewhere in their spans.
 //
 // It can count as part of one whose span holds its own, as a day holds an hour. So it can of one from a later edition,
 // whose span a payer's own site may have given. It then gets what it adds to the most that any of them has had.
@@ -104,14 +105,12 @@ func (b *Books) placeAmongEvents(ask *Ask, p *placement) {
 	const anyZonesDay = 50 * 60 * 60
 	widest := 3*anyZonesDay + 2*earliest.Tolerance
 	if p.span.Last-p.span.First > widest {
-		p.certainty, p.event = inDoubt, b.eventOf(ask.Contract, p.incident, p.ruling.Terms)
+		p.certainty = inDoubt
 		return
 	}
 	wide := earliest
 	wide.Within += 2 * widest
-	around := b.eventsAround(ask.Contract, wide)
-	p.event = eventAmong(around, p.incident, p.ruling.Terms)
-	for _, e := range around {
+	for _, e := range b.eventsAround(ask.Contract, wide) {
 		same := e.Early.Anchor == p.span.First && e.Late.Anchor == p.span.Last
 		if !same && !e.isStraddled(earliest, latest) {
 			continue

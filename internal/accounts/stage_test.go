@@ -104,11 +104,11 @@ func bareStage(t testing.TB) *stage {
 
 func (*stage) Stands(record.QuestionID) (open, accepted bool) { return false, false }
 
-func (s *stage) Asked(id record.QuestionID, request record.Digest, _ uint64) (bool, string, bool) {
+func (s *stage) Asked(id record.QuestionID, _ uint64) (record.Digest, string, bool) {
 	if ask := s.asked[id]; ask != nil {
-		return ask.Request == request, ask.Contract, true
+		return ask.Request, ask.Contract, true
 	}
-	return false, "", false
+	return record.Digest{}, "", false
 }
 
 func (s *stage) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refusal) {

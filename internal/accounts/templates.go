@@ -46,17 +46,8 @@ func (ts *templates) add(t *Template) {
 	ts.byName[t.Name], ts.byDigest[t.digest] = t, t
 }
 
-// Template returns the template of a contract.
+// Template returns a template, or nil.
 func (b *Books) Template(name string) *Template {
-	if record.IsOneOff(name) {
-		t, _ := formTemplate(name) // It was sound when its question was taken.
-		return t
-	}
-	return b.Published(name)
-}
-
-// Published returns a template by a name that anyone may have written, or nil.
-func (b *Books) Published(name string) *Template {
 	return b.templates.byName[contract.CanonicalRef(name)]
 }
 
@@ -119,7 +110,7 @@ func (b *Books) publish(t *Template) {
 
 // considerRetire stops policies being made from a template, or moved to it. It is for good, so a repeat can do no harm.
 func (b *Books) considerRetire(v *visit) (Action, *Refusal) {
-	t := b.Published(v.Subject)
+	t := b.Template(v.Subject)
 	switch {
 	case t == nil:
 		return Refuse(NotFound, "template", "none is named %q", v.Subject)

@@ -5,9 +5,9 @@
 // "not found", a "too late") is said only after the node has made sure that it
 // is not behind; when it cannot, it says 503.
 //
-//	who is asking  credentials.go signed.go privacy.go limited.go visit.go keys.go
+//	who is asking  credentials.go signed.go privacy.go visit.go keys.go
 //	questions      questions.go batch.go submit.go repeats.go refusals.go find.go proofs.go records.go statements.go
-//	many at once   lists.go filter.go reports.go history.go feed.go events.go webhooks.go audit.go timesheets.go
+//	many at once   lists.go filter.go reports.go history.go feed.go events.go webhooks.go
 //	the frame      routes.go document.go problem.go serve.go limits.go shares.go room.go turnstile.go
 package api
 
@@ -56,8 +56,6 @@ type Config struct {
 	DefaultRate, DefaultMaxRate float64
 	// Trouble says why the node is not caught up, and what to do. It may be nil.
 	Trouble func() (trouble, nextStep string)
-	// Unreachable says which validators do not answer, by number, while the log stands still. Otherwise it returns nil. It may be nil.
-	Unreachable func() []bool
 }
 
 type server struct {
@@ -68,21 +66,19 @@ type server struct {
 	waste     waste
 
 	// What any stranger can ask for must not crowd out the log.
-	costlyTurns  *turns.Queue // see costly
-	scanTurn     *turns.Queue // see scan
-	auditTurns   *turns.Queue
-	backtestTurn *turns.Queue // one at a time, since each keeps a costly turn for long
-	epochTurn    sync.Mutex   // one core, for the signatures on documents that are handed in
-	streams      pools
-	replyBytes   pools // see [visit.hold]
-	searches     *rate.Limiter
+	costlyTurns *turns.Queue // see costly
+	scanTurn    *turns.Queue // see scan
+	epochTurn   sync.Mutex   // one core, for the signatures on documents that are handed in
+	streams     pools
+	replyBytes  pools // see [visit.hold]
+	searches    *rate.Limiter
 }
 
 // New returns the handler of the whole API, with the explorer at its root.
 func New(cfg Config, backend Backend) http.Handler {
 	s := &server{
 		cfg: cfg, backend: backend,
-		costlyTurns: newTurns(maxCostly), scanTurn: newTurns(1), auditTurns: newTurns(auditTurns), backtestTurn: newTurns(1),
+		costlyTurns: newTurns(maxCostly), scanTurn: newTurns(1),
 		streams: newPools(maxStreams), replyBytes: newPools(maxReplyBytes),
 		searches: rate.NewLimiter(searchesPerSecond, searchesPerSecond),
 	}
@@ -93,5 +89,5 @@ func New(cfg Config, backend Backend) http.Handler {
 	describe(routes.OpenAPI())
 	reference.Mount(mux, routes.OpenAPI())
 	explorer.Mount(mux)
-	return s.withProbes(withReconnects(s.withVisits(guard(mux, s.signedRoutes()))))
+	return s.withProbes(s.withVisits(guard(mux, s.signedRoutes())))
 }

@@ -27,7 +27,7 @@ func (s *server) routeChecks(api huma.API) {
 
 // isCheck tells these requests from writes. One is signed as a call, or the node could put it on the log.
 func isCheck(r *http.Request) bool {
-	return strings.HasSuffix(r.URL.Path, "/checks") || isImport(r) || r.URL.Path == backtestsPath
+	return strings.HasSuffix(r.URL.Path, "/checks")
 }
 
 type checkInput struct {
@@ -53,10 +53,6 @@ func (s *server) checkPolicies(ctx context.Context, in *checkInput) (*client.Pol
 	if err != nil {
 		return nil, err
 	}
-	return s.checkLot(ctx, who, in.Template, in.Body.Contracts)
-}
-
-func (s *server) checkLot(ctx context.Context, who *reader, template string, lot []json.RawMessage) (*client.PolicyCheck, error) {
 	try := func(policies ...json.RawMessage) (*accounts.Refusal, error) {
 		done, err := s.costly(ctx)
 		if err != nil {
@@ -64,20 +60,20 @@ func (s *server) checkLot(ctx context.Context, who *reader, template string, lot
 		}
 		defer done()
 		return s.foretell(&record.Request{
-			Kind: record.Create, App: who.app, Subject: template, Body: arrayOf(policies),
+			Kind: record.Create, App: who.app, Subject: in.Template, Body: arrayOf(policies),
 			Signer: record.KeyIDOf(who.key.Public), Until: time.Now().Add(2 * record.SignatureLife).UnixMilli(), // past any that was refused
 		}), nil
 	}
 
 	found := &client.PolicyCheck{Refused: []client.RefusedPolicy{}}
-	together, err := try(lot...)
+	together, err := try(in.Body.Contracts...)
 	switch {
 	case together == nil:
 		return found, err
 	case !blamesPolicy(together):
 		return nil, refused(together)
 	}
-	for i, policy := range lot {
+	for i, policy := range in.Body.Contracts {
 		alone, err := try(policy)
 		if err != nil {
 			return nil, err

@@ -40,16 +40,12 @@ func (n *network) commandWith(token string, args ...string) int {
 func (n *network) complaint(args ...string) string { return n.written(&os.Stderr, args...) }
 
 func (n *network) written(to **os.File, args ...string) string {
-	return n.writtenAs(token, to, args...)
-}
-
-func (n *network) writtenAs(token string, to **os.File, args ...string) string {
 	file, err := os.Create(filepath.Join(n.t.TempDir(), "written"))
 	check(n.t, err)
 	defer file.Close()
 	defer func(was *os.File) { *to = was }(*to)
 	*to = file
-	n.commandWith(token, args...)
+	n.command(args...)
 	said, err := os.ReadFile(file.Name())
 	check(n.t, err)
 	return string(said)

@@ -73,7 +73,7 @@ func (s *server) showTemplate(name string) (*client.Template, error) {
 	var versions []*accounts.Template
 	var retired bool
 	s.backend.Read(func(h *hall.Hall) {
-		if t = h.Books().Published(name); t != nil {
+		if t = h.Books().Template(name); t != nil {
 			versions, retired = h.Books().Versions(t.Parsed().Name), h.Books().Retired[t.Name]
 		}
 	})
@@ -84,9 +84,6 @@ func (s *server) showTemplate(name string) (*client.Template, error) {
 	shown.About, shown.TakesLinks = t.Parsed().About, t.Parsed().TakesLinks()
 	for _, arg := range t.Parsed().Args() {
 		shown.Args = append(shown.Args, client.Arg(arg))
-	}
-	for _, field := range t.Parsed().AnswerFields() {
-		shown.Answer = append(shown.Answer, client.Arg(field))
 	}
 	shown.Reach, shown.Capacity = s.reach(shown.Risk, t.Parsed().TwoThirds), s.capacity()
 	if reach := shown.Reach; reach.FalsePayout > shown.Risk || reach.Undetermined > promisedUndetermined {
@@ -173,7 +170,6 @@ func showContract(h *hall.Hall, c *accounts.Contract) *client.Contract {
 	if left, limited := h.Books().ShownCoverLeft(c, current); limited {
 		shown.CoverLeft = &left
 	}
-	shown.Currency, shown.Metadata = c.Label.Parts()
 	showLife(shown, h.Books(), c)
 	for q := range h.OnDocket(c.ID) {
 		if len(shown.Docket) == maxDocketShown {
@@ -214,7 +210,7 @@ func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.Con
 		}
 		shown := showContract(h, c)
 		page.Contracts = append(page.Contracts, *shown)
-		size += len(c.Label) + len(shown.Params) + len(shown.State) + record.MaxName*(len(c.Askers)+len(c.Appellants)) + openBytes*len(shown.Docket)
+		size += len(shown.Params) + len(shown.State) + record.MaxName*(len(c.Askers)+len(c.Appellants)) + openBytes*len(shown.Docket)
 		return true
 	})
 	return page, err

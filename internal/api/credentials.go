@@ -95,8 +95,6 @@ func (s *server) identify(ctx context.Context, from Credentials, signed bool, ne
 		return who, err
 	case !live:
 		return who, noSuchKey(field, who.app)
-	case who.key.Limit != nil && !admitsLimited(ctx):
-		return who, beyondLimit(field, who)
 	case !who.key.Scopes.Has(needs):
 		return who, refuse(http.StatusForbidden, field, "this takes the scopes %s, and it has %s", needs, who.key.Scopes).coded(client.CodeInsufficientScope)
 	}
@@ -150,7 +148,7 @@ func (s *server) authenticateLetter(ctx context.Context, from Credentials, l *le
 		l.Signer = record.KeyIDOf(who.key.Public)
 		l.Signature, _ = hex.DecodeString(from.Signature)
 		if !from.verify(l.Request, s.cfg.Network, who.key.Public) {
-			const mistake = "it is not %s's signature of request %s on network %s; sdk/README.md says what to sign"
+			const mistake = "it is not %s's signature of request %s on network %s; docs/API.md says what to sign"
 			return unauthorised("header."+client.HeaderSignature, mistake, l.App, l.Digest(), s.cfg.Network)
 		}
 		if left := time.Until(time.UnixMilli(l.Until)); left <= 0 || left > 2*record.SignatureLife {

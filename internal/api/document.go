@@ -43,7 +43,7 @@ func document() huma.Config {
 		"token": {Type: "http", Scheme: "bearer", Description: "From `tallyhall token create`. The node that you send it to can use it too, so the SDKs sign with it instead."},
 		"app":   {Type: "apiKey", In: "header", Name: client.HeaderApp, Description: "The application that signed."},
 		"signature": {Type: "apiKey", In: "header", Name: client.HeaderSignature, Description: "Its Ed25519 signature, in hexadecimal. " +
-			"`Tallyhall-Key` gives the public key. A write also has `Tallyhall-Until`, and a read or a call about a webhook has `Tallyhall-Time`. sdk/README.md says what to sign."},
+			"`Tallyhall-Key` gives the public key. A write also has `Tallyhall-Until`, and a read or a call about a webhook has `Tallyhall-Time`. docs/API.md says what to sign."},
 	}
 	return config
 }
@@ -67,7 +67,7 @@ var statuses = map[int]string{
 var openToAll = []string{"/v1/status", "/v1/validators", "/v1/epochs", "/v1/forks", "/v1/orders", "/v1/templates"}
 
 // These reads have nothing to show a stranger.
-var neverOpen = []string{"start-audit", "get-account", "get-spending", "list-keys", "list-applications", "list-statements", "list-watches", "get-sweep", "get-sites"}
+var neverOpen = []string{"get-account", "get-spending", "list-keys", "list-applications", "list-statements", "list-watches", "get-sweep", "get-sites"}
 
 // describe completes the document that the routes have begun.
 func describe(doc *huma.OpenAPI) {

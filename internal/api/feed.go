@@ -280,7 +280,7 @@ type feed struct {
 
 func (f feed) Live(app string, key ed25519.PublicKey) (live bool) {
 	f.backend.Read(func(h *hall.Hall) { _, live = liveKey(h, app, key) })
-	return live
+	return live && len(key) > 0
 }
 
 func (f feed) Next(ctx context.Context, app string, payers []string, withNotices bool, after webhook.Place) ([]client.Event, webhook.Place, error) {
@@ -326,7 +326,7 @@ func (f feed) read(ctx context.Context, app string, payers []string, withNotices
 		concerned := q.Owner == app || q.App == app
 		if !concerned && slices.Contains(payers, q.Owner) {
 			f.backend.Read(func(h *hall.Hall) {
-				c := cmp.Or(h.Books().Contract(q.Contract), oneOffOf(q))
+				c := h.Books().Contract(q.Contract)
 				concerned = c != nil && c.IsParty(app)
 			})
 		}

@@ -15,15 +15,11 @@ type Filter struct {
 	Key      string `query:"key" maxLength:"300" doc:"Only those asked under this idempotency key, by anyone."`
 	Status   string `query:"status" enum:"open,pending,accepted,ended,final,undetermined" doc:"open is pending or accepted; ended is final or undetermined."`
 	Outcome  string `query:"outcome" enum:"awarded,denied,inconclusive" doc:"Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict."`
-	Cause    string `query:"cause" enum:"disagreement,contract_failed,fault,needs_move,inconclusive" doc:"Only those that are undetermined for this cause."`
-
-	Unresolved bool `query:"unresolved" doc:"Only those that are undetermined, and have had no retry or ruling."`
 
 	Named    bool `query:"named" doc:"Without an owner or a contract: also those on any contract that names you, as its holder, an asker or an appellant. Anyone can make one that does."`
 	Disputed bool `query:"disputed" doc:"Only those in dispute now."`
 	Parked   bool `query:"parked" doc:"Only those that wait for pages, models or votes."`
 	Paid     bool `query:"paid" doc:"Only those that have paid something."`
-	Unpaid   bool `query:"unpaid" doc:"Only those that are final, and have paid nothing."`
 
 	AskedAfter       time.Time `query:"asked_after" doc:"Only those asked at or after this time, in RFC 3339."`
 	AskedBefore      time.Time `query:"asked_before" doc:"Only those asked before this time."`
@@ -33,7 +29,7 @@ type Filter struct {
 }
 
 func (f *Filter) wantsOpen() bool {
-	return !f.Paid && !f.Unpaid && !f.Unresolved && f.Cause == "" && f.EndedAfter.IsZero() && f.EndedBefore.IsZero() && f.Status != "ended" && !client.Status(f.Status).Ended()
+	return !f.Paid && f.EndedAfter.IsZero() && f.EndedBefore.IsZero() && f.Status != "ended" && !client.Status(f.Status).Ended()
 }
 
 func (f *Filter) wantsEnded() bool {
@@ -44,12 +40,9 @@ func (f *Filter) passes(q *client.Question) bool {
 	status := matches(f.Status, string(q.Status)) || f.Status == "ended" && q.Status.Ended() || f.Status == "open" && !q.Status.Ended()
 	names := matches(f.Template, q.Template) && matches(f.Owner, q.Owner) && matches(f.App, q.App) && matches(f.Key, q.Key) && matches(f.Outcome, string(q.Outcome()))
 	flags := (!f.Disputed || q.Disputed) && (!f.Parked || q.Parked != nil) && (!f.Paid || q.Paid > 0)
-	if f.Unpaid {
-		flags = flags && q.Status == client.Final && q.Paid == 0
-	}
 	times := within(q.AskedAt, f.AskedAfter, f.AskedBefore) && within(q.EndedAt, f.EndedAfter, f.EndedBefore) &&
 		within(q.AppealableUntil, time.Time{}, f.AppealableBefore)
-	return status && matches(f.Cause, q.Cause) && names && flags && times
+	return status && names && flags && times
 }
 
 // mayPass rules out most open questions that do not pass, before the work of showing them.

@@ -68,7 +68,7 @@ func (s *server) account(ctx context.Context, _ *struct{}) (*client.Account, err
 }
 
 func showKey(key record.Key) client.Key {
-	shown := client.Key{Name: key.Name, PublicKey: hex.EncodeToString(key.Public), Scopes: key.Scopes.Names(), Limit: key.Limit}
+	shown := client.Key{Name: key.Name, PublicKey: hex.EncodeToString(key.Public), Scopes: key.Scopes.Names()}
 	if key.Expires != 0 {
 		shown.ExpiresAt = time.UnixMilli(min(key.Expires, lastInstant)).UTC()
 	}

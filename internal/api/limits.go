@@ -66,17 +66,12 @@ func guard(mux, signed *http.ServeMux) http.Handler {
 			unsure(err).write(w)
 			return
 		}
-		_, v.route = mux.Handler(r)
-		if v.route == "" {
+		if _, pattern := mux.Handler(r); pattern == "" {
 			v.temperAstray(noRoute(mux, r)).write(w)
 			return
 		}
 		if r.Method == http.MethodPost && r.URL.Path != epochsPath && r.URL.Path != forksPath && namesNobody(r) && !signedBatch(r) {
 			v.temper(anonymous()).write(w)
-			return
-		}
-		if refusal := oversizeBacktest(r); refusal != nil {
-			v.temper(refusal).write(w)
 			return
 		}
 		// A signature covers the body, so a stranger can have any body decoded.
@@ -107,7 +102,7 @@ func guard(mux, signed *http.ServeMux) http.Handler {
 // sizeOf is about what a question takes in a reply.
 func sizeOf(q *client.Question) int {
 	const fixed = 768
-	size := fixed + len(q.Args) + len(q.Metadata) + len(q.PolicyMetadata) + len(q.Answer) + len(q.Reason) + len(strings.Join(q.Links, ""))
+	size := fixed + len(q.Args) + len(q.Metadata) + len(q.Answer) + len(q.Reason) + len(strings.Join(q.Links, ""))
 	if q.Proof != nil {
 		size += fixed + len(q.Proof.Statement)*4/3
 	}
@@ -143,10 +138,6 @@ func callBodyBytes(r *http.Request) int64 {
 	case r.Method != http.MethodPost:
 	case strings.HasPrefix(r.URL.Path, webhooksPath):
 		return slack
-	case isImport(r):
-		return maxImportBody
-	case r.URL.Path == backtestsPath:
-		return client.MaxBacktestBytes
 	case isCheck(r):
 		return maxCheckBytes
 	}

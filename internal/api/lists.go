@@ -241,7 +241,7 @@ func (l *listing) addEnded(found []*listed, after place, n int) (_ []*listed, ho
 	scanned := 0
 	err := l.ended(after.rank, func(rank uint64, r *record.Result) bool {
 		q := client.Sealed(r)
-		if !wasOpen[q.ID] && l.passes(&q) && l.who.sees(&q) && l.passesUnresolved(&q) {
+		if !wasOpen[q.ID] && l.passes(&q) && l.who.sees(&q) {
 			found, n = append(found, &listed{place{rank, q.ID}, q}), n-1
 		}
 		scanned++

@@ -104,9 +104,9 @@ func noteTrial(page *client.ChangeCheck, trial accounts.Trial) {
 	}
 }
 
-// showMoves adds to a contract all that a move can change: its editions and its adjuster.
+// showMoves adds to a contract all that has to do with its editions.
 func showMoves(shown *client.Contract, books *accounts.Books, c *accounts.Contract) {
-	shown.NeedsMove, shown.Adjuster = books.NeedsMove(c), c.Adjuster
+	shown.NeedsMove = books.NeedsMove(c)
 	if p := c.Proposal; p != nil {
 		shown.Proposed = &client.ProposedMove{Waiting: p.Waiting}
 		_ = json.Unmarshal(p.Move, &shown.Proposed.Move) // The books wrote it.

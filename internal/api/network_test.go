@@ -71,8 +71,6 @@ type network struct {
 	duties []kernel.Duty
 	seals  map[uint64]seal.Signature
 	says   string // the answer that every validator gives; "" if their models are down
-
-	skipped time.Duration // by the log's clock
 }
 
 func newNetwork(t testing.TB) *network {
@@ -156,7 +154,7 @@ func (n *network) clientFor(app string, key ed25519.PrivateKey) *client.Client {
 // append adds a block a tenth of a second after the last. The lock is held.
 func (n *network) append(batches ...*record.Batch) {
 	height := uint64(len(n.log) + 1)
-	block := hall.Block{Height: height, Time: time.Unix(1e9, 0).Add(n.skipped + time.Duration(height)*100*time.Millisecond), Proposer: record.Validator(height % validators)}
+	block := hall.Block{Height: height, Time: time.Unix(1e9, 0).Add(time.Duration(height) * 100 * time.Millisecond), Proposer: record.Validator(height % validators)}
 	if signature, sealed := n.seals[height-1]; sealed {
 		block.Seals = []hall.Seal{{Height: height - 1, Seed: signature.Seed()}}
 	}
@@ -327,9 +325,6 @@ func (n *node) seal(effects hall.Effects, batches ...record.Verified) {
 	height := effects.Now.Height
 	state(record.Statement{Total: &record.Total{Unix: effects.Now.Unix}}, func(p seal.Proof) { n.totals[height] = p })
 	for _, reply := range effects.Replies {
-		if reply.Period != nil && reply.Period.Owner == "acme" {
-			reply.Period.Last = uint64(len(n.ended))
-		}
 		if reply.Refusal == nil {
 			state(reply.Receipt(), func(p seal.Proof) { n.receipts[reply.Request] = p })
 		}
@@ -561,11 +556,11 @@ func (n *node) Health() api.Health {
 
 type archive struct{ *node }
 
-func (a archive) Ended(id record.QuestionID, request record.Digest) (bool, uint64, bool) {
+func (a archive) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
 	if i := a.find(id); i >= 0 {
-		return a.ended[i].question.Request == request, a.ended[i].question.Ended.Height, true
+		return a.ended[i].question.Request, a.ended[i].question.Ended.Height, true
 	}
-	return false, 0, false
+	return record.Digest{}, 0, false
 }
 
 func check(t testing.TB, err error) {

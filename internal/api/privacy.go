@@ -73,7 +73,7 @@ func (s *server) checkCall(call *record.Call) error {
 	case !timely(call):
 		return unauthorised("header."+client.HeaderTime, "it is over %s from this node's time; check your clock, and sign again", maxSkew)
 	case !call.Genuine(s.cfg.Network):
-		return unauthorised("header."+client.HeaderSignature, "it is not %s's signature of this call; sdk/README.md says what to sign", call.App)
+		return unauthorised("header."+client.HeaderSignature, "it is not %s's signature of this call; docs/API.md says what to sign", call.App)
 	}
 	return nil
 }
@@ -97,8 +97,6 @@ func (r *reader) focus(owner, contract string) string {
 // Not even its holder is shown them unasked, since anyone can name a holder.
 func (r *reader) reads(c *accounts.Contract) bool {
 	switch {
-	case r.key.Limit != nil:
-		return r.app == c.Owner && r.key.Limit.Admits(c.ID, c.Template)
 	case !r.narrow:
 		return c.ReadableBy(r.app)
 	case r.named:
@@ -132,18 +130,14 @@ func (r *reader) seesIn(h *hall.Hall, contract string) (allowed bool) {
 }
 
 // owns reports whether the reader pays on a question, or asked it. That spares the usual reader a look at the hall.
-func (r *reader) owns(q *client.Question) bool { return r.is(q.Owner) || r.is(q.App) }
-
-// is reports whether the reader may see all that an application may.
-func (r *reader) is(app string) bool { return r.app != "" && r.app == app && r.key.Limit == nil }
+func (r *reader) owns(q *client.Question) bool {
+	return r.app != "" && (r.app == q.Owner || r.app == q.App)
+}
 
 // sees reports whether a question belongs in the reader's lists.
 func (r *reader) sees(q *client.Question) (allowed bool) {
 	if r.owns(q) {
 		return true
-	}
-	if c := oneOffOf(q); c != nil {
-		return r.reads(c)
 	}
 	r.server.backend.Read(func(h *hall.Hall) { allowed = r.seesIn(h, q.Contract) })
 	return allowed
@@ -154,16 +148,9 @@ func (r *reader) refusal(h *hall.Hall, contract string) error {
 	switch {
 	case r.seesIn(h, contract):
 		return nil
-	case r.key.Limit != nil:
-		return beyondLimit("path.id", r.identity)
 	case h.Books().Contract(contract) == nil:
 		return refuse(http.StatusNotFound, "path.id", "no contract has the id %q; create it first", contract)
-	}
-	return r.shutOut()
-}
-
-func (r *reader) shutOut() error {
-	if r.app == "" {
+	case r.app == "":
 		return anonymous()
 	}
 	return notAParty(r.app)
@@ -182,13 +169,7 @@ func (r *reader) permitQuestion(ctx context.Context, q *client.Question) error {
 	if r.owns(q) {
 		return nil
 	}
-	switch c := oneOffOf(q); {
-	case c == nil:
-		return r.permit(ctx, q.Contract)
-	case r.reads(c):
-		return nil
-	}
-	return r.shutOut()
+	return r.permit(ctx, q.Contract)
 }
 
 // readContract lends the hall as it is now, with a contract that the request's maker may see in it.
@@ -215,11 +196,6 @@ func (s *server) requireParty(ctx context.Context, app, contract string) error {
 		party = c != nil && c.IsParty(app)
 		return c != nil
 	})
-	if err == nil && !party && record.IsOneOff(contract) {
-		var c *accounts.Contract
-		c, err = s.oneOff(ctx, contract)
-		party = c != nil && c.IsParty(app)
-	}
 	if err == nil && !party {
 		return notAParty(app)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/contract"
 )
 
 const (
@@ -26,7 +25,10 @@ const (
 func (s *server) routeLists(api huma.API) {
 	page := api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[client.QuestionList](), true, "")
 	list := func(id, path, summary string) huma.Operation {
-		return huma.Operation{OperationID: id, Method: http.MethodGet, Path: path, Summary: summary, Responses: jsonOrCSV("A page, or with format=csv the whole list.", page)}
+		return huma.Operation{OperationID: id, Method: http.MethodGet, Path: path, Summary: summary, Responses: map[string]*huma.Response{"200": {
+			Description: "A page, or with format=csv the whole list.",
+			Content:     map[string]*huma.MediaType{"application/json": {Schema: page}, "text/csv": {Schema: &huma.Schema{Type: huma.TypeString}}},
+		}}}
 	}
 	huma.Register(api, list("list-questions", "/v1/questions", "List open questions and then ended ones, newest first"), s.questions)
 	huma.Register(api, list("list-claims", "/v1/contracts/{id}/questions", "List a contract's questions by position"), s.claims)
@@ -44,7 +46,6 @@ type ListQuery struct {
 	Paging
 	Filter
 	Format string `query:"format" enum:"json,csv" default:"json" doc:"csv gives every page as one file."`
-	Zone   string `query:"zone" maxLength:"64" default:"UTC" example:"Europe/Paris" doc:"In which a CSV file gives its times, each with its offset."`
 }
 
 type questionsInput struct {
@@ -75,29 +76,15 @@ func (s *server) claims(ctx context.Context, in *claimsInput) (*huma.StreamRespo
 
 func (s *server) list(ctx context.Context, l *listing, in ListQuery) (*huma.StreamResponse, error) {
 	if in.Format == "csv" {
-		zone, err := contract.LoadZone(in.Zone)
-		if err != nil {
-			return nil, refuse(http.StatusUnprocessableEntity, "query.zone", "%v", err)
-		}
-		return s.sheet(ctx, &walk{listing: l, cursor: in.Cursor}, zone), nil
+		return s.sheet(ctx, &walk{listing: l, cursor: in.Cursor}), nil
 	}
 	page, err := s.page(ctx, l, in.Cursor, in.Limit, maxPageBytes)
-	return asJSON(page), err
-}
-
-// jsonOrCSV documents the reply of a route that has a format.
-func jsonOrCSV(description string, schema *huma.Schema) map[string]*huma.Response {
-	content := map[string]*huma.MediaType{"application/json": {Schema: schema}, "text/csv": {Schema: &huma.Schema{Type: huma.TypeString}}}
-	return map[string]*huma.Response{"200": {Description: description, Content: content}}
-}
-
-func asJSON(body any) *huma.StreamResponse {
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		ctx.SetHeader("Content-Type", "application/json")
 		encoder := json.NewEncoder(ctx.BodyWriter())
 		encoder.SetEscapeHTML(false)
-		_ = encoder.Encode(body) // The client has gone, if anything.
-	}}
+		_ = encoder.Encode(page) // The client has gone, if anything.
+	}}, err
 }
 
 // A walk goes through a list page by page, and meets each question once.
@@ -173,7 +160,8 @@ func (s *server) totals(ctx context.Context, in *totalsInput) (*client.Totals, e
 
 func count(t *client.Totals, q *client.Question) {
 	t.Count, t.Tokens = t.Count+1, t.Tokens.Plus(q.Tokens)
-	t.AddSums(q.Currency, big.NewInt(q.Award), big.NewInt(q.Paid))
+	t.Awarded.Add(t.Awarded, big.NewInt(q.Award))
+	t.Paid.Add(t.Paid, big.NewInt(q.Paid))
 	switch q.Status {
 	case client.Pending:
 		t.Pending++
@@ -194,7 +182,7 @@ func count(t *client.Totals, q *client.Question) {
 
 // sheet sends a whole list as CSV. If it cannot finish, it breaks the connection,
 // so that part of a day's payouts never looks like all of them.
-func (s *server) sheet(ctx context.Context, w *walk, zone *time.Location) *huma.StreamResponse {
+func (s *server) sheet(ctx context.Context, w *walk) *huma.StreamResponse {
 	return &huma.StreamResponse{Body: func(huma.Context) {
 		defer w.end()
 		out := visitOf(ctx)
@@ -209,7 +197,6 @@ func (s *server) sheet(ctx context.Context, w *walk, zone *time.Location) *huma.
 			text := bytes.NewBufferString(header)
 			rows := csv.NewWriter(text)
 			for i := range questions {
-				questions[i].AskedAt, questions[i].EndedAt = questions[i].AskedAt.In(zone), questions[i].EndedAt.In(zone)
 				_ = rows.Write(questions[i].CSV()) // A buffer takes everything.
 				if questions[i].Status == client.Accepted {
 					showsUnsealed(ctx)

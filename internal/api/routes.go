@@ -19,10 +19,8 @@ var writers = []map[string][]string{{"token": {}}, {"app": {}, "signature": {}}}
 func (s *server) route(api huma.API) {
 	post(api, "ask", "/v1/contracts/{id}/questions", "Ask a question", 2*(record.MaxArgs+record.MaxText)+slack, s.ask)
 	s.routeBatch(api)
-	s.routeOneOffs(api)
 	get(api, "get-question", "/v1/questions/{id}", "Read a question, or wait for it", s.question)
 	post(api, "appeal", "/v1/questions/{id}/appeals", "Appeal an accepted outcome", 2*record.MaxText+2*slack, s.appeal)
-	get(api, "get-follow-ups", "/v1/questions/{id}/follow-ups", "Find a question's retry, and its adjuster's ruling", s.followUps)
 	get(api, "get-record", "/v1/questions/{id}/record", "Read a question's rounds and votes", s.record)
 	get(api, "export", "/v1/questions/{id}/export", "Export an ended question's whole record, to verify offline", s.export)
 	get(api, "list-statements", "/v1/questions/{id}/statements", "Read what the parties wrote about a question", s.statements)
@@ -38,8 +36,6 @@ func (s *server) route(api huma.API) {
 	post(api, "create-contract", "/v1/contracts", "Create a contract", record.MaxPolicies, s.createOne)
 	post(api, "create-contracts", "/v1/templates/{name}/contracts", "Create many contracts, all or none", 2*record.MaxPolicies, s.createMany)
 	s.routeChecks(api)
-	s.routeImports(api)
-	s.routeBacktests(api)
 	get(api, "list-contracts", "/v1/contracts", "List contracts by id", s.contracts)
 	get(api, "get-contract", "/v1/contracts/{id}", "Read a contract and its state", s.contract)
 
@@ -49,7 +45,6 @@ func (s *server) route(api huma.API) {
 	s.routeSpending(api)
 	s.routePolicies(api)
 	get(api, "list-validators", "/v1/validators", "List the validators and their standing, as this node last saw it", s.validators)
-	s.routeAudits(api)
 	s.routeEpochs(api)
 	s.routeForks(api)
 	get(api, "get-status", "/v1/status", "Read how this node and its network are doing", s.status)

@@ -35,9 +35,7 @@ func (s *server) keep(ctx context.Context, l *letter) <-chan error {
 		// Its request may reach the log even if its sender hangs up.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), submitLimit)
 		defer cancel()
-		if roster, err := s.roster(l.contract); err != nil {
-			kept <- err
-		} else if err := s.cfg.Keeper.Keep(ctx, roster, l.Request, l.text); err != nil {
+		if err := s.cfg.Keeper.Keep(ctx, s.roster(l.contract), l.Request, l.text); err != nil {
 			kept <- unsure(err)
 		} else {
 			kept <- nil
@@ -48,24 +46,18 @@ func (s *server) keep(ctx context.Context, l *letter) <-chan error {
 
 // roster lists the keepers that a contract's owner names, and then the validators
 // that follow the last of those by number, so that every node falls to the same ones.
-func (s *server) roster(contract string) (keeper.Roster, error) {
-	owner, err := s.Owner(contract)
-	return keeper.NewRoster(s.Keepers(owner), s.backend.Epoch().Members()), err
+func (s *server) roster(contract string) keeper.Roster {
+	return keeper.NewRoster(s.Keepers(s.Owner(contract)), s.backend.Epoch().Members())
 }
 
 // Owner implements [keeper.Rules].
-func (s *server) Owner(contract string) (owner string, _ error) {
+func (s *server) Owner(contract string) (owner string) {
 	s.backend.Read(func(h *hall.Hall) {
 		if c := h.Books().Contract(contract); c != nil {
 			owner = c.Owner
 		}
 	})
-	if owner == "" && record.IsOneOff(contract) {
-		id, _ := record.ParseQuestionID(contract[1:]) // If that fails, there is no owner.
-		seen, err := s.look(id, false)
-		return seen.question.Owner, err
-	}
-	return owner, nil
+	return owner
 }
 
 // Keepers implements [keeper.Rules].
@@ -76,16 +68,11 @@ func (s *server) Keepers(owner string) (named []record.Validator) {
 
 // contractOf returns the contract of a question, open or ended.
 func (s *server) contractOf(ctx context.Context, id record.QuestionID) (string, error) {
-	seen, err := s.sighted(ctx, id)
-	return seen.question.Contract, err
-}
-
-func (s *server) sighted(ctx context.Context, id record.QuestionID) (sighting, error) {
 	seen, err := s.look(id, false)
 	if err == nil && seen.question.ID == "" {
 		seen, err = s.find(ctx, wish{id: id})
 	}
-	return seen, err
+	return seen.question.Contract, err
 }
 
 func (s *server) statements(ctx context.Context, in *QuestionPath) (*client.StatementList, error) {
@@ -130,11 +117,7 @@ func (s *server) texts(ctx context.Context, who *reader, id record.QuestionID) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchLimit)
 	defer cancel()
-	roster, err := s.roster(seen.question.Contract)
-	if err != nil {
-		return nil, err
-	}
-	found := s.cfg.Keeper.Find(ctx, roster, id, &who.call, wanted)
+	found := s.cfg.Keeper.Find(ctx, s.roster(seen.question.Contract), id, &who.call, wanted)
 	for i := range list {
 		hash, _ := hex.DecodeString(list[i].Hash)
 		if text, ok := found[string(hash)]; ok && list[i].ErasedAt.IsZero() {
@@ -167,11 +150,7 @@ func (s *server) firstSalt(ctx context.Context, l *letter) ([]byte, error) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, searchLimit)
 		defer cancel()
-		roster, err := s.roster(l.contract)
-		if err != nil {
-			return nil, err
-		}
-		salt, err := s.cfg.Keeper.Recall(ctx, roster, l.Request, l.text, first.Text)
+		salt, err := s.cfg.Keeper.Recall(ctx, s.roster(l.contract), l.Request, l.text, first.Text)
 		if err != nil {
 			return nil, unsure(err)
 		} else if salt == nil {
@@ -308,8 +287,8 @@ func (r rules) Orphaned(e *keeper.Entry) bool {
 }
 
 func (r rules) Filed(e *keeper.Entry) (bool, error) {
-	seen, err := r.look(e.Question, e.IsUnnoted())
-	hash, filed := r.filing(e, &seen)
+	seen, err := r.look(e.Question, false)
+	hash, filed := r.filing(e, &seen.question)
 	switch {
 	case !filed.IsZero():
 		return hash == hex.EncodeToString(e.Text.Hash()) && e.Text.Check() == nil, nil
@@ -320,18 +299,10 @@ func (r rules) Filed(e *keeper.Entry) (bool, error) {
 }
 
 // filing returns the hash that the log has for an entry's request, and since when, or a zero time.
-// It needs no vote record, which this node may lack while others still show the text, unless nothing else has the hash.
-func (r rules) filing(e *keeper.Entry, seen *sighting) (hash string, filed time.Time) {
-	q := &seen.question
+// It reads no vote record, which this node may lack while others still show the text.
+func (r rules) filing(e *keeper.Entry, q *client.Question) (hash string, filed time.Time) {
 	if q.StatementHash != "" && q.Request == e.Request.String() && q.App == e.Author && q.Contract == e.Contract {
 		return q.StatementHash, q.AskedAt
-	}
-	if e.IsUnnoted() && q.Contract == e.Contract {
-		for _, text := range written(*seen) {
-			if text.Request == e.Request.String() && text.App == e.Author {
-				return text.Hash, text.FiledAt
-			}
-		}
 	}
 	r.backend.Read(func(h *hall.Hall) {
 		if reason, unix := h.Books().Reason(e.Contract, e.Question, e.Author, e.Request); reason != nil {
@@ -352,15 +323,13 @@ func (r rules) fateOf(e *keeper.Entry) fate {
 	r.backend.Read(func(h *hall.Hall) {
 		void = e.Until <= h.Now().Unix || h.Books().Spent(e.Author, e.Signer, e.Request, e.Until)
 	})
-	seen, err := r.look(e.Question, e.IsUnnoted())
-	_, filed := r.filing(e, &seen)
+	seen, err := r.look(e.Question, false)
+	_, filed := r.filing(e, &seen.question)
 	switch {
 	case !filed.IsZero():
 		return fate{filed: filed}
 	case err != nil || seen.stage == unsealed:
 		return fate{mayCome: true}
-	case seen.stage == sealed && e.IsUnnoted() && seen.record == nil:
-		return fate{filed: time.UnixMilli(e.Unix)}
 	case seen.stage == sealed:
 		return fate{}
 	}

@@ -19,7 +19,6 @@ type visit struct {
 	http.ResponseWriter
 	server   *server
 	request  *http.Request
-	route    string             // the pattern that it matched
 	cancel   context.CancelFunc // tells the handler that nobody is listening
 	seats    []*seat            // that it holds, besides its connection's
 	body     []byte             // only of a call, whose signature covers it

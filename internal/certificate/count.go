@@ -101,9 +101,6 @@ func (k *Counter) needsSure() bool {
 	if stage := k.q.Stage(); stage > 0 && k.q.IsSpent(k.q.Appeals[stage-1].Side, k.q.Appeals[stage-1].App) {
 		return true // It is its appellant's last.
 	}
-	if stage := k.q.Stage(); stage > 1 && k.q.Appeals[stage-2].Result == Lapsed {
-		return true // It decides for that one too.
-	}
 	return k.q.Sure || // a sure count has gone before
 		k.q.Held() != nil || // it would replace a kept count
 		k.h.Draw.Height < k.q.Began().Height || // its seats may have been known to whoever asked
@@ -209,9 +206,6 @@ func (k *Counter) placeOf(said Said, lent *ruledVote) uint16 {
 		v.Waits = true
 	}
 	v.resolved, v.reported = k.resolve(v.Ruled), k.asCase.IsReport(v.Ruled)
-	if k.old != nil && k.q.IsAdjusted() { // Past a deadline, a stated "no" must be counted apart from silence.
-		v.reported = v.Concludes()
-	}
 	plain := k.plain(&v)
 	plain.Silent = k.against != nil && !vote.Speaks()
 	k.votes, k.input.Votes = append(k.votes, v), append(k.input.Votes, plain)
@@ -220,10 +214,14 @@ func (k *Counter) placeOf(said Said, lent *ruledVote) uint16 {
 
 // rule waits for a site that could change the payment. Once a reading has waited for it in vain, what is owed whatever it says is paid.
 func (k *Counter) rule(said Said) (contract.Ruled, error) {
-	if k.input.Reread {
-		return k.asCase.RuleVote(said.Vote, k.against, true)
+	ruled, err := k.asCase.RuleVote(said.Vote, k.against, true)
+	if !ruled.Waits || k.input.Reread {
+		return ruled, err
 	}
-	return k.asCase.RuleAtLast(said.Vote, k.against)
+	if without, err := k.asCase.RuleVote(said.Vote, k.against, false); without.Ruling.Award > 0 {
+		return without, err
+	}
+	return ruled, nil
 }
 
 // resolve returns the answer by which a vote is compared. Reports that are too early, and pay nothing, agree however far apart.
@@ -315,18 +313,11 @@ func (k *Counter) Find(r *Round) error {
 		return nil
 	}
 	leader, draft := k.voteOf(r.Count.Leader), k.draftOf(r.Count.Leader, r.Count.Agreed, r.Began, firstExplanation(r.Hearing.Accounts, r.Author(), r.Count.Agreed))
-	k.found, r.Answer, r.Reported = draft.found, draft.json, leader.reported
-	if k.found.IsZero() {
-		k.found = k.asCase.Resolve(k.withText(draft.answer, r))
-		r.Answer = k.found.JSON()
-	}
+	k.found = k.asCase.Resolve(k.withText(draft.answer, r))
+	r.Answer, r.Reported = k.found.JSON(), leader.reported
 	r.Ruling, r.Ranges = k.commonestRuling(r.Count.Agreed, leader.Ruling), draft.ranges
 	if leader.Earlier != nil {
 		r.Rulings = append(slices.Clip(leader.Earlier), r.Ruling)
-	}
-	if k.old != nil && k.q.IsAdjusted() {
-		r.yieldToRuling(k.old.Ruling.Award, leader.failure)
-		return nil
 	}
 	return leader.failure
 }

@@ -11,12 +11,11 @@ import (
 // An Encoder makes the records of ended questions, as [record.SplitRecord] reads them. Its zero value is ready for use.
 // It remembers each hearing that it has encoded, so none may change while it is in use.
 type Encoder struct {
-	arena   record.Arena
-	known   map[*Hearing]record.Part
-	parts   []record.Part
-	head    record.Head[Question]
-	rounds  []Round
-	isEarly bool // its questions are open, so their hearings will be needed again
+	arena  record.Arena
+	known  map[*Hearing]record.Part
+	parts  []record.Part
+	head   record.Head[Question]
+	rounds []Round
 }
 
 // hearings yields the place of each hearing in a question's rounds, in order.
@@ -67,7 +66,7 @@ type encoding struct {
 }
 
 func (e *Encoder) partOf(h *Hearing) record.Part {
-	if h == nil || h.encoded == nil || !e.keeps(h.encoded) {
+	if h == nil || h.encoded == nil || !h.encoded.isUsed.Swap(true) {
 		return record.NewPart(e.arena.Encode(h))
 	}
 	if h.encoded.part.Load() == nil {
@@ -75,8 +74,6 @@ func (e *Encoder) partOf(h *Hearing) record.Part {
 	}
 	return *h.encoded.part.Load()
 }
-
-func (e *Encoder) keeps(of *encoding) bool { return of.isUsed.Swap(true) || e.isEarly }
 
 // Frozen is [Hearing.Clone] for a copy that nobody will change.
 func (h *Hearing) Frozen() *Hearing {
@@ -146,7 +143,6 @@ type Series struct {
 // Append adds a question's record.
 func (s *Series) Append(to []byte, q *Question) []byte {
 	s.encoder.Reset()
-	s.encoder.isEarly = true
 	head, parts := s.encoder.Encode(q)
 	to = append(to, head...)
 	for _, part := range parts {

@@ -23,14 +23,10 @@ type Roster struct {
 	Committee int // the fewest seats that can decide anything
 
 	gone                ballot.Set
-	operators, families bool     // whether there are two of each
-	groups              []groups // by member
+	operators, families bool // whether there are two of each
 	// Toy, if set, takes the place of the real bars, so that a test can try every case.
 	Toy *ballot.Ladders `cbor:"-"`
 }
-
-// groups numbers a member's operator and its family.
-type groups struct{ operator, family uint16 }
 
 // NewRoster returns the roster of these members.
 func NewRoster(members []Member, committee int) *Roster {
@@ -38,14 +34,6 @@ func NewRoster(members []Member, committee int) *Roster {
 	r.gone = ballot.SetOf(len(members), func(v int) bool { return members[v].Gone })
 	r.operators = r.varied(func(m Member) string { return m.Operator })
 	r.families = r.varied(func(m Member) string { return m.Family })
-	numbers := map[string]uint16{}
-	number := func(name string) uint16 {
-		numbers[name] = cmp.Or(numbers[name], uint16(len(numbers)+1))
-		return numbers[name]
-	}
-	for _, m := range members {
-		r.groups = append(r.groups, groups{number(m.Operator), number(m.Family)})
-	}
 	return r
 }
 
@@ -109,15 +97,15 @@ func (r *Roster) bars(h *Hearing, t *contract.Template, q *Question, diverse fun
 
 // diverse is [count.Bars.Diverse]. It asks for two operators, and for two families, wherever the roster has two.
 func (r *Roster) diverse(h *Hearing, seats ballot.Set, first int) bool {
-	var one groups
+	var one *Member
 	operators, families := !r.operators, !r.families
 	for seat := range seats.All {
 		if seat >= first {
 			break
 		}
-		m := r.groups[h.Seats[seat].Validator]
+		m := &r.Members[h.Seats[seat].Validator]
 		one = cmp.Or(one, m)
-		operators, families = operators || m.operator != one.operator, families || m.family != one.family
+		operators, families = operators || m.Operator != one.Operator, families || m.Family != one.Family
 		if operators && families {
 			return true
 		}

@@ -7,11 +7,11 @@ func (s Status) String() string {
 func (s Side) String() string { return [...]string{"payer", "claimant"}[s] }
 
 func (c Cause) String() string {
-	return [...]string{"", "disagreement", "contract_failed", "fault", "needs_move", "inconclusive"}[c]
+	return [...]string{"", "disagreement", "contract_failed", "fault", "needs_move"}[c]
 }
 
 func (r AppealResult) String() string { return [...]string{"open", "lost", "won", "lapsed"}[r] }
 
 func (v Verdict) String() string {
-	return [...]string{"open", "passed", "split", "short", "repeated", "adjusted"}[v]
+	return [...]string{"open", "passed", "split", "short", "repeated"}[v]
 }

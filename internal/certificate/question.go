@@ -15,12 +15,10 @@
 //	articles.go  which articles an answer rests on, and an appeal reads
 //	hold.go      an appeal's wait for a link that is down
 //	wording.go   text that only a model can compare
-//	adjusted.go  an adjuster's answer, and what overturns it
 //	verify.go    checking a whole record
 //	names.go     the words for statuses, sides and verdicts
 //	encoding.go  the bytes that are sealed
 //	seats.go     how seats are encoded
-//	fetch.go     reading memory ahead of its use
 package certificate
 
 import (
@@ -149,7 +147,6 @@ const (
 	ContractFailed                  // one of its expressions did
 	Fault                           // too many answers were missing, for too long
 	NeedsMove                       // the rules no longer take its policy, so it was not heard
-	Inconclusive                    // it is a one-off, and its sources give no answer
 )
 
 // InDoubt is the reason of a question whose answer stood, and could not be settled.
@@ -310,7 +307,7 @@ func (q *Question) Conclude(r Round) (hopeless bool) {
 	if r.Count.Verdict == Repeated {
 		return false
 	}
-	passed := r.Count.Verdict == Passed || r.Count.Verdict == Adjusted
+	passed := r.Count.Verdict == Passed
 	if passed && !r.Count.Upholds {
 		q.Standing, q.Sure = len(q.Rounds), r.Count.Sure
 	}
@@ -322,8 +319,6 @@ func (q *Question) Conclude(r Round) (hopeless bool) {
 	switch {
 	case !passed:
 		appeal.Result = Lapsed
-	case r.Count.Upholds && q.IsAdjusted():
-		appeal.Result = Lost
 	case r.Count.Upholds:
 		appeal.Result, q.Sure = Lost, q.Sure || r.Count.Sure
 	default:
@@ -331,8 +326,7 @@ func (q *Question) Conclude(r Round) (hopeless bool) {
 		q.stand(r.Decided)
 	}
 	q.openWindow(appeal.Side, r.Decided)
-	isHandedOn := r.DividedByLink() && q.Stage() > 0 // The next appeal reads the same link.
-	return !r.LeavesAnswer() && !isHandedOn && !q.IsAdjusted()
+	return !passed && !r.Count.Upholds
 }
 
 // Elapsed is how far windows had run when a block ended.
@@ -358,10 +352,10 @@ func (q *Question) LatestWindow() Moment {
 // CheckFinal says why a question may not be final at a moment, as far as that
 // can be told without counting its hearings again.
 func (q *Question) CheckFinal(at Moment) error {
-	switch outcome, isCounted := q.Outcome(), !q.IsAdjusted(); {
-	case outcome == nil, isCounted && outcome.Count.Verdict != Passed, q.Accepted.IsZero():
+	switch outcome := q.Outcome(); {
+	case outcome == nil || outcome.Count.Verdict != Passed || q.Accepted.IsZero():
 		return errors.New("no answer was accepted")
-	case isCounted && outcome.Ruling.Award > 0 && !outcome.Count.Sure:
+	case outcome.Ruling.Award > 0 && !outcome.Count.Sure:
 		return fmt.Errorf("it awards %d without a sure count", outcome.Ruling.Award)
 	case q.Stage() > 0:
 		return fmt.Errorf("appeal %d is undecided", q.Stage())

@@ -76,7 +76,7 @@ func (r *Round) Lapsed(c *contract.Case) bool {
 // In a hold, a kept count that overturns that answer takes its place, or silence would undo a correction that has been read.
 func (q *Question) SureReport(t *contract.Template) *contract.Ruled {
 	outcome, sure := q.Outcome(), q.Sure
-	if held := q.Held(); held != nil && held.Kept.Count.Verdict == Passed && !held.Kept.Count.Upholds {
+	if held := q.Held(); held != nil && !held.Kept.Count.Upholds {
 		outcome, sure = held.Kept, held.Kept.Count.Sure
 	}
 	if outcome != nil && sure && outcome.Reported {
@@ -92,9 +92,6 @@ func (q *Question) Notes() string {
 		if r.Answer != nil {
 			gone = r.Gone
 		}
-	}
-	if q.IsAdjusted() {
-		return strings.TrimSuffix(NoteAdjusted+","+ruling.Note, ",")
 	}
 	if gone && !ruling.Notes(contract.SourcesGone) {
 		return strings.TrimPrefix(ruling.Note+","+contract.SourcesGone, ",")
@@ -120,7 +117,6 @@ const (
 	Split            // honest validators are on both sides
 	Short            // no bar was reached, and it was given up
 	Repeated         // no bar was reached, and it was read again
-	Adjusted         // no seat was called, since an adjuster gave the answer
 )
 
 // A Count is what a record keeps of a tally.

@@ -31,7 +31,7 @@ func Verify(q *Question, c Context) error {
 		if hopeless {
 			return fmt.Errorf("round %d comes after the question was left without an answer", i+1)
 		}
-		if err := c.catchUp(replay, q, r.followsAppealsUntil()); err != nil {
+		if err := c.catchUp(replay, q, r.Decided.Height); err != nil {
 			return err
 		}
 		if !r.Carried && r.Decided.Height >= q.Reheard.Height {
@@ -57,7 +57,7 @@ func Verify(q *Question, c Context) error {
 	// Like what is paid, whether a doubt matters rests on the policy's other results.
 	unsettled := q.Cause == Disagreement && q.Reason == InDoubt && q.CheckFinal(q.Ended) == nil && c.turnsOnBeginning(q.Outcome())
 	switch {
-	case q.Status == Undetermined && (q.Paid != 0 || q.Cause == 0 || q.Cause != ContractFailed && q.Cause != NeedsMove && !hopeless && !unsettled && !c.isUnanswered(q)):
+	case q.Status == Undetermined && (q.Paid != 0 || q.Cause == 0 || q.Cause != ContractFailed && q.Cause != NeedsMove && !hopeless && !unsettled):
 		return errors.New("it is undetermined without cause")
 	case q.Cause == Fault && !outlasted:
 		return errors.New("a fault ended it before its patience did")
@@ -72,7 +72,7 @@ func Verify(q *Question, c Context) error {
 	if err := c.checkPayment(q); err != nil {
 		return err
 	}
-	if q.Paid > 0 && !q.Sure && !q.IsAdjusted() {
+	if q.Paid > 0 && !q.Sure {
 		return fmt.Errorf("it paid %d without a sure count", q.Paid)
 	}
 	return nil
@@ -89,7 +89,6 @@ func (c Context) checkPayment(q *Question) error {
 	if err != nil {
 		return err
 	}
-	due.Note = c.Case.NotePins(due.Note)
 	if q.Paid != due.Paid || q.Note != due.Note {
 		return fmt.Errorf("it paid %d of an award of %d, with the note %q; its terms give %d, and %q", q.Paid, outcome.Ruling.Award, q.Note, due.Paid, due.Note)
 	}
@@ -131,11 +130,7 @@ func (q *Question) couldFile(a Appeal) bool {
 		return false
 	}
 	opened := q.Windows[a.Side]
-	closedUntil := opened.Height
-	if outcome := q.Outcome(); outcome != nil && outcome.Decided == opened {
-		closedUntil = outcome.followsAppealsUntil()
-	}
-	if opened.IsZero() || a.Filed.Height <= closedUntil || a.Elapsed.Covers(opened, q.Limits.Window) {
+	if opened.IsZero() || a.Filed.Height <= opened.Height || a.Elapsed.Covers(opened, q.Limits.Window) {
 		return false
 	}
 	// What had elapsed is as of the block before, so the clock cannot be far beyond it.
@@ -162,9 +157,6 @@ func (c Context) checkRound(q *Question, r *Round) error {
 	}
 	if r.Carried && !slices.ContainsFunc(q.Rounds, func(earlier Round) bool { return !earlier.Carried }) {
 		return nil // Only the seal vouches for it.
-	}
-	if r.Count.Verdict == Adjusted {
-		return c.checkAdjusted(q, r)
 	}
 	roster, err := c.checkHearing(r.Hearing, r.Decided)
 	if err != nil {

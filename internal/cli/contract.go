@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,8 +18,8 @@ func init() { register(groupUse, contractCommand) }
 
 func contractCommand() *cobra.Command {
 	cmd := parent("contract", "Write, try and publish templates; make, change and watch policies",
-		contractNewCommand(), contractLintCommand(), contractTryCommand(), contractBacktestCommand(), contractSchemaCommand(),
-		contractPublishCommand(), contractCreateCommand(), contractImportCommand(), contractShowCommand(), contractListCommand(), contractTemplatesCommand())
+		contractNewCommand(), contractLintCommand(), contractTryCommand(), contractSchemaCommand(),
+		contractPublishCommand(), contractCreateCommand(), contractShowCommand(), contractListCommand(), contractTemplatesCommand())
 	cmd.AddCommand(policyCommands()...)
 	return cmd
 }
@@ -58,7 +57,7 @@ func contractPublishCommand() *cobra.Command {
 
 func contractCreateCommand() *cobra.Command {
 	var one client.Policy
-	var from, every, metadata string
+	var from, every string
 	cmd := &cobra.Command{
 		Use:   "create TEMPLATE[@VERSION] {ID PARAMS | --from FILE}",
 		Short: "Make contracts from a published template",
@@ -76,12 +75,6 @@ func contractCreateCommand() *cobra.Command {
 	online(cmd, func(ctx context.Context, s session, args []string) (err error) {
 		if every != "" {
 			one.Watch = &client.Schedule{Every: every}
-		}
-		if metadata != "" {
-			one.Metadata, err = jsonArgument("--metadata", metadata)
-			if err != nil {
-				return err
-			}
 		}
 		policies := []client.Policy{one}
 		if from != "" {
@@ -112,14 +105,11 @@ func contractCreateCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&one.Askers, "asker", nil, "another application that may ask and appeal")
 	cmd.Flags().StringSliceVar(&one.Appellants, "appellant", nil, "another application that may only appeal")
 	cmd.Flags().StringVar(&one.Holder, "holder", "", "the public key of a holder, who may read, ask and appeal; see token holder")
-	cmd.Flags().StringVar(&one.Adjuster, "adjuster", "", "an application that may answer what validators could not; see adjust")
 	// --public lets anyone check the contract's answers with no key, as a market's traders must. It is off since
 	// claims are private. Not measured; the nearest entry is journal/access.md.
 	cmd.Flags().BoolVar(&one.Public, "public", false, "let anyone read it and its questions")
-	cmd.Flags().StringVar(&one.Currency, "currency", "", "of its amounts, such as EUR")
-	cmd.Flags().StringVar(&metadata, "metadata", "", "a JSON object of your own, which comes back with each of its questions")
 	policyFlags(cmd, &one, &every)
-	for _, name := range []string{"asker", "appellant", "holder", "adjuster", "public", "currency", "metadata"} {
+	for _, name := range []string{"asker", "appellant", "holder", "public"} {
 		cmd.MarkFlagsMutuallyExclusive("from", name)
 	}
 	return cmd
@@ -154,15 +144,11 @@ func readPolicies(file string) (policies []client.Policy, err error) {
 	}
 	var rows []json.RawMessage
 	if err := json.Unmarshal(data, &rows); err != nil {
-		return nil, fmt.Errorf("%s is not a JSON array of policies: %w; for CSV, use `tallyhall contract import`", file, err)
+		return nil, fmt.Errorf("%s is not a JSON array of policies: %w", file, err)
 	}
 	policies = make([]client.Policy, len(rows))
 	for i, row := range rows {
-		err := strictjson.Unmarshal(row, &policies[i])
-		if bad, isTime := errors.AsType[*time.ParseError](err); isTime {
-			err = fmt.Errorf("%q is not a moment like 2027-01-31T00:00:00Z; give a date as cover.starts or cover.ends", bad.Value)
-		}
-		if err != nil {
+		if err := strictjson.Unmarshal(row, &policies[i]); err != nil {
 			return nil, fmt.Errorf("%s: contracts[%d] is not a policy, so none was made: %w", file, i, err)
 		}
 	}
@@ -186,12 +172,6 @@ func (s session) showContract(ctx context.Context, id string) error {
 		explain.Printf(s.out, "%s, made by %s from %s", c.ID, c.Owner, c.Template)
 		explain.Printf(s.out, "params    %s", c.Params)
 		explain.Printf(s.out, "state     %s", c.State)
-		if c.Currency != "" {
-			explain.Printf(s.out, "currency  %s", c.Currency)
-		}
-		if c.Metadata != nil {
-			explain.Printf(s.out, "metadata  %s", c.Metadata)
-		}
 		s.showLife(c)
 		s.showParties(c)
 		explain.Printf(s.out, "accepted  %d", c.Positions)
@@ -210,9 +190,6 @@ func (s session) showParties(c *client.Contract) {
 	}
 	if len(c.Appellants) > 0 {
 		explain.Printf(s.out, "appellant %s", strings.Join(c.Appellants, " "))
-	}
-	if c.Adjuster != "" {
-		explain.Printf(s.out, "adjuster  %s", c.Adjuster)
 	}
 	if c.Public {
 		explain.Printf(s.out, "public    anyone may read it")

@@ -82,7 +82,7 @@ func tellStory(ctx context.Context, out io.Writer, d *dev.Dev) error {
 	url := d.Info.Nodes[0].URL
 	fmt.Fprintf(out, `
 Each result, and that record, was checked against the network's public key.
-See the record in a browser: %[1]s/#/claims/%[2]s?token=%[4]s
+See the record in a browser: %[1]s/#/claims/%[2]s
 
 The network is still up, until Ctrl-C. In another terminal, make a claim of your own on the port of Kessa:
 

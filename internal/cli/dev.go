@@ -47,8 +47,6 @@ network carries on where it stopped.`,
 	}
 	devFlags(cmd, &options)
 	cmd.Flags().StringVar(&options.UpgradeFrom, "upgrade-from", "", "first upgrade the stopped network in DIR, from the release whose `PROGRAM` this is")
-	cmd.Flags().StringVar(&options.Archive, "archive", "", "a `FOLDER` that the validators share as their archive of old claims")
-	cmd.Flags().DurationVar(&options.Keep, "keep", 0, "with --archive, how long a claim stays on their own disks once it has ended (default 168h)")
 	cmd.Flags().Bool("json", false, "once it is ready, print what dev.json holds")
 	return cmd
 }

@@ -10,19 +10,10 @@ import (
 
 // readInput reads a file, or standard input for "-".
 func readInput(name string) ([]byte, error) {
-	input, err := openInput(name)
-	if err != nil {
-		return nil, err
-	}
-	defer input.Close()
-	return io.ReadAll(input)
-}
-
-func openInput(name string) (io.ReadCloser, error) {
 	if name == "-" {
-		return io.NopCloser(os.Stdin), nil
+		return io.ReadAll(os.Stdin)
 	}
-	return os.Open(name)
+	return os.ReadFile(name)
 }
 
 // jsonArgument reads JSON that is given in place, or as @FILE.

@@ -5,8 +5,6 @@ import (
 	"encoding/csv"
 	"errors"
 	"iter"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -45,17 +43,10 @@ contract that names you or is public, give --contract, or --owner, which may be 
 		if asCSV {
 			return s.csv(questions)
 		}
-		isEmpty := true
-		err := table(s.printer, questions, []string{"KEY", "CONTRACT", "STATUS", "AWARD", "PAID", "ASKED", "ID"}, func(q client.Question) []any {
-			isEmpty = false
-			return []any{q.Key, q.Contract, q.Status, explain.Money(q.Award, q.Currency), explain.Money(q.Paid, q.Currency), q.AskedAt, q.ID}
+		return table(s.printer, questions, []string{"KEY", "CONTRACT", "STATUS", "AWARD", "PAID", "ASKED", "ID"}, func(q client.Question) []any {
+			return []any{q.Key, q.Contract, q.Status, q.Award, q.Paid, q.AskedAt, q.ID}
 		})
-		if err == nil && isEmpty && filter.Unresolved {
-			s.whyNoneUnresolved(ctx, filter)
-		}
-		return err
 	})
-	cmd.AddCommand(retryCommand())
 	filterFlags(cmd, &filter)
 	cmd.Flags().IntVar(&limit, "limit", 0, "the most to print (default all)")
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "print CSV")
@@ -74,8 +65,6 @@ func filterFlags(cmd *cobra.Command, filter *client.Filter) {
 	f.StringVar(&filter.Key, "key", "", "only those asked under this key, by anyone")
 	f.StringVar((*string)(&filter.Status), "status", "", "pending, accepted, final, undetermined, open or ended")
 	f.StringVar((*string)(&filter.Outcome), "outcome", "", "awarded, denied or inconclusive")
-	f.StringVar(&filter.Cause, "cause", "", "of being undetermined: fault, disagreement, contract_failed, needs_move or inconclusive")
-	f.BoolVar(&filter.Unresolved, "unresolved", false, "only those that are undetermined, and have had no retry or ruling")
 	f.BoolVar(&filter.Named, "named", false, "also those on any contract that names you, which anyone can make")
 	f.BoolVar(&filter.Disputed, "disputed", false, "only those under appeal")
 	f.BoolVar(&filter.Parked, "parked", false, "only those that wait for pages, models or votes")
@@ -97,14 +86,8 @@ func (s session) totals(ctx context.Context, filter client.Filter) error {
 		explain.Printf(s.out, "questions  %d (%d pending, %d accepted, %d final, %d undetermined)", t.Count, t.Pending, t.Accepted, t.Final, t.Undetermined)
 		explain.Printf(s.out, "disputed   %d", t.Disputed)
 		explain.Printf(s.out, "parked     %d", t.Parked)
-		if len(t.Currencies) == 0 || t.Awarded.Sign() > 0 {
-			explain.Printf(s.out, "awarded    %d", t.Awarded)
-			explain.Printf(s.out, "paid       %d", t.Paid)
-		}
-		for _, currency := range slices.Sorted(maps.Keys(t.Currencies)) {
-			explain.Printf(s.out, "awarded    %d %s", t.Currencies[currency].Awarded, currency)
-			explain.Printf(s.out, "paid       %d %s", t.Currencies[currency].Paid, currency)
-		}
+		explain.Printf(s.out, "awarded    %d", t.Awarded)
+		explain.Printf(s.out, "paid       %d", t.Paid)
 		explain.Printf(s.out, "tokens     %d in, %d out", t.Tokens.Input, t.Tokens.Output)
 	})
 }

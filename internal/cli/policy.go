@@ -62,7 +62,7 @@ func policyFlags(cmd *cobra.Command, p *client.Policy, every *string) {
 }
 
 func policyCommands() []*cobra.Command {
-	return []*cobra.Command{amendCommand(), renewCommand(), cancelCommand(), moveCommand(), adjusterCommand(), retireCommand(), policyHistoryCommand(),
+	return []*cobra.Command{amendCommand(), renewCommand(), cancelCommand(), moveCommand(), retireCommand(), policyHistoryCommand(),
 		contractWatchCommand(), unwatchCommand(), watchesCommand(), sweepCommand()}
 }
 
@@ -228,11 +228,7 @@ func (s session) showLife(c *client.Contract) {
 		explain.Printf(s.out, "stopped   %s", c.NeedsMove)
 	}
 	if p := c.Proposed; p != nil {
-		what := fmt.Sprintf("a move --to %s --earlier %s %s", p.Move.Template, p.Move.Earlier, p.Move.Params)
-		if p.Move.Adjuster != "" {
-			what = "an adjuster --name " + p.Move.Adjuster
-		}
-		explain.Printf(s.out, "proposed  %s", what)
+		explain.Printf(s.out, "proposed  a move --to %s --earlier %s %s", p.Move.Template, p.Move.Earlier, p.Move.Params)
 		explain.Printf(s.out, "          which waits for the consent of %s", strings.Join(p.Waiting, ", "))
 	}
 	if c.Owed > 0 {

@@ -20,23 +20,18 @@ func askCommand() *cobra.Command {
 	var key, statement, metadata string
 	var links []string
 	var wait waitFlag
-	var oneOff oneOffFlags
 	cmd := online(&cobra.Command{
 		Use:   "ask CONTRACT [ARGS]",
-		Short: "Ask a question on a contract, or a one-off with --question and --source",
-		Example: `  tallyhall ask --question "Was the port of Kessa closed for over 48 hours?" --source http://harbour-times.example/port/kessa/latest --answer bool
-  tallyhall ask kessa-port --wait final
+		Short: "Ask a question on a contract",
+		Example: `  tallyhall ask kessa-port --wait final
   tallyhall ask kessa-port --key claim-1041 --statement "We lay at anchor for two days."`,
-		Args: oneOff.checkArgs,
+		Args: cobra.RangeArgs(1, 2),
 	}, func(ctx context.Context, s session, args []string) error {
-		key = cmp.Or(key, rand.Text())
-		if oneOff.used {
-			return oneOff.ask(ctx, s, key, metadata, args, wait)
-		}
 		body, err := jsonArgument("ARGS", append(args, "{}")[1])
 		if err != nil {
 			return err
 		}
+		key = cmp.Or(key, rand.Text())
 		q, err := s.Ask(ctx, args[0], key, body, client.WithStatement(statement), client.WithMetadata([]byte(metadata)), client.WithLinks(links...))
 		if err != nil {
 			return withKey(err, key)
@@ -47,7 +42,6 @@ func askCommand() *cobra.Command {
 	cmd.Flags().StringVar(&statement, "statement", "", "the claimant's own words, which stay off the log and reach no model")
 	cmd.Flags().StringVar(&metadata, "metadata", "", "a JSON object that comes back with the result")
 	cmd.Flags().StringArrayVar(&links, "link", nil, "an article for the validators to read too")
-	oneOff.register(cmd)
 	wait.register(cmd)
 	return cmd
 }
@@ -199,7 +193,6 @@ func explainCommand() *cobra.Command {
 			if !story.Status.Ended() {
 				explain.Outlook(s.out, q)
 			}
-			s.tellFollowUps(ctx, q)
 		})
 	})
 }

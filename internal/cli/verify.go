@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,11 +20,10 @@ func verifyCommand() *cobra.Command {
 	var story bool
 	cmd := &cobra.Command{
 		Use:   "verify FILE",
-		Short: "Check a saved result, acknowledgement, exported record or audit bundle, offline",
+		Short: "Check a saved result, acknowledgement or exported record, offline",
 		Long: `Verify checks a reply of the API, what a command printed with --json, or a record
 from export with all its votes, against the network's public key. Of a record, it also
-works out every draw, bar and count again. Of a bundle from audit, it shows that no
-result of the period is missing, and gives the total. It talks to no node.
+works out every draw, bar and count again. It talks to no node.
 FILE may be - for standard input.
 
 It exits 0 if the file is proved, 3 if what is proved is that the question is
@@ -37,23 +35,14 @@ repeats a member, or has one that its kind of reply lacks, is not proved.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if r.config.PublicKey == "" {
 				if err := r.readDev(); err != nil {
-					return fmt.Errorf("%w\nto verify with no node, give --network and --public-key, as the network's founders published them", err)
+					return err
 				}
 			}
 			verifier, err := client.NewVerifier(r.config.Network, r.config.PublicKey)
 			if err != nil {
 				return exitError{exitUsage, err}
 			}
-			input, err := openInput(args[0])
-			if err != nil {
-				return err
-			}
-			defer input.Close()
-			file := bufio.NewReader(input)
-			if isBundle(file) {
-				return withExitCode(verifyBundle(verifier, file, printerOf(cmd)))
-			}
-			data, err := io.ReadAll(file)
+			data, err := readInput(args[0])
 			if err != nil {
 				return err
 			}
@@ -98,15 +87,6 @@ func verify(verifier *client.Verifier, file []byte) (proved, error) {
 			return proved{}, err
 		}
 		return proved{Result: &d.Result, Record: d.Record, older: d.Older()}, nil
-	case members["question"] != nil:
-		event, err := readPlainly[client.Event](file)
-		if err == nil {
-			err = verifier.Event(event)
-		}
-		if err != nil {
-			return proved{}, err
-		}
-		return verifyQuestion(verifier, members["question"])
 	case members["id"] != nil:
 		return verifyQuestion(verifier, file)
 	case members["source"] != nil:

@@ -13,8 +13,6 @@ func parseAddress(address string) *url.URL {
 	u, err := url.Parse(address)
 	if err != nil || len(address) > maxURL || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || u.User != nil {
 		return nil
-	} else if hasBadPin(address) {
-		return nil
 	}
 	return u
 }

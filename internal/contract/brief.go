@@ -56,7 +56,7 @@ func (b Brief) Request(i int) source.Request {
 		request.Search = b.Articles.searchedBy(b.Sources[i])
 		return request
 	}
-	r.request.URL, r.request.Copies = b.Sources[i], b.copiesOf(b.Sources[i])
+	r.request.URL = b.Sources[i]
 	return r.request
 }
 

@@ -89,7 +89,6 @@ type Template struct {
 	ranked             []int    // the answer's fields that are [rule.ranked]
 	fewestSources      int
 	combines           bool
-	mentionsPins       bool
 	loneRankings       [1 << (2 * loneSites)]atomic.Pointer[ranking] // see [Template.rankingsOf]
 	updatesReadOutcome bool                                          // more of it than its award and what is paid
 	hasPredicates      bool

@@ -126,30 +126,15 @@ type Arg struct {
 }
 
 // Args lists the template's arguments as it declares them.
-func (t *Template) Args() []Arg { return t.args.declared() }
-
-// AnswerFields lists those of an answer in the same way. One that has an only_if is not always required.
-func (t *Template) AnswerFields() []Arg {
-	fields := t.answer.declared()
-	for i := range fields {
-		fields[i].Required = fields[i].Required && t.rules[i].onlyIf < 0
-	}
-	return fields
-}
-
-func (s *shape) declared() (args []Arg) {
-	for _, f := range s.fields {
-		args = append(args, f.describe())
+func (t *Template) Args() (args []Arg) {
+	for _, f := range t.args.fields {
+		arg := Arg{Name: f.name, Type: string(f.kind), About: f.about, Choices: slices.Clone(f.choices), Required: f.fallback == nil && !f.optional}
+		if f.fallback != nil {
+			arg.Default = appendJSON(nil, f.fallback)
+		}
+		args = append(args, arg)
 	}
 	return args
-}
-
-func (s *shape) describe() Arg {
-	arg := Arg{Name: s.name, Type: string(s.kind), About: s.about, Choices: slices.Clone(s.choices), Required: s.fallback == nil && !s.optional}
-	if s.fallback != nil {
-		arg.Default = appendJSON(nil, s.fallback)
-	}
-	return arg
 }
 
 // Combines reports whether a number in the answer may be made of sites' numbers that differ.

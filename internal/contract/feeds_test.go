@@ -95,8 +95,7 @@ func TestTheDroughtRecipePaysOnlyForDaysThatWereMeasured(t *testing.T) {
 		}
 		if !strings.Contains(c.body, "quality") {
 			check("a file with no flags", recipe(t, "drought_cover"), c.body)
-			check("a wide file with no flags", droughtWithNoFlags(t), withColumns(c.body, "humidity,pollen", "80,3"))
-			check("a file with the usual columns", recipe(t, "drought_cover"), withColumns(c.body, "STATION,temp_max,humidity", "K,12.5,80"))
+			check("a wide file with no flags", droughtWithNoFlags(t), withColumns(c.body, "humidity", "80"))
 			c.body = withColumns(c.body, "quality", "")
 		}
 		wide := withColumns(c.body, "station,humidity", "K,80")

@@ -3,7 +3,6 @@ package contract
 import (
 	"hash/maphash"
 	"sync"
-	"sync/atomic"
 )
 
 // A memo remembers what a pure function of a template and a few bytes has given
@@ -84,36 +83,8 @@ var (
 	awards       = newMemo[int64](1<<13, 63)   // by all that the award reads, if it has no closure
 	steadyStates = newMemo[bool](1<<13, 256)   // whether an award of nothing leaves a state as it is, by that and the params that are read
 	origins      = newMemo[string](1<<13, 63)  // the site of an address, by its scheme and host
-	longVotes    = newMemo[Vote](1<<12, 63)    // by their bytes
+	statements   = newMemo[Answer](1<<15, 63)  // by their packed bytes
 	results      = newMemo[Answer](1<<11, 400) // by their JSON
 	wordings     = newMemo[Answer](1<<11, 400) // by their abridged JSON
 	rewordings   = newMemo[Answer](1<<13, 500) // by both
 )
-
-// A statementTable is a [memo] for statements, by their packed bytes. A statement holds those itself, so a slot
-// needs no lock and no memory of its own, and the table mostly stays in a cache.
-type statementTable [1 << 14]struct {
-	hash atomic.Uint64 // probably of body
-	body atomic.Pointer[answerBody]
-}
-
-const longestStatement = 63 // that is kept
-
-var statements statementTable
-
-func (s *statementTable) find(t *Template, stated string) (_ Answer, known bool) {
-	hash := maphash.String(memoSeed, stated) + maphash.Comparable(memoSeed, t)
-	slot := &s[hash%uint64(len(s))]
-	if slot.hash.Load() != hash {
-		return Answer{}, false
-	}
-	body := slot.body.Load()
-	return Answer{body}, body != nil && body.template == t && body.stated == stated
-}
-
-func (s *statementTable) keep(a Answer) {
-	hash := maphash.String(memoSeed, a.body.stated) + maphash.Comparable(memoSeed, a.body.template)
-	slot := &s[hash%uint64(len(s))]
-	slot.body.Store(a.body)
-	slot.hash.Store(hash)
-}

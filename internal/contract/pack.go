@@ -187,16 +187,12 @@ func (t *Template) unpackFields(u *unpacker, withText bool) Answer {
 	if u.failed {
 		return Answer{}
 	}
-	stated := start[:len(start)-len(u.rest)]
-	// With its text, the same bytes would mean another answer. A short one's JSON cannot be too long.
-	isShort := !withText && t.answersAreSmall && len(stated) <= longestStatement
-	if a, known := statements.find(t, stated); known && isShort {
-		return a
+	var stated []byte // With its text, the same bytes would mean another answer.
+	if !withText {
+		stated = []byte(start[:len(start)-len(u.rest)])
 	}
-	a, err := t.checkWith(worded, !isShort)
-	if err == nil && isShort {
-		statements.keep(a)
-	}
+	isShort := !withText && t.answersAreSmall && len(stated) <= statements.longest // So its JSON cannot be too long.
+	a, err := statements.recallSmall(t, stated, func() (Answer, error) { return t.checkWith(worded, !isShort) })
 	u.failed = err != nil
 	return a
 }

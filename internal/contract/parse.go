@@ -70,9 +70,10 @@ func parse(source []byte) (*Template, error) {
 	}
 	p.surveySubject()
 	p.surveyAward()
-	p.mentionsPins = strings.Contains(strings.ToLower(string(source)), "#sha")
 	p.combines = slices.ContainsFunc(p.rules, func(r rule) bool { return r.combined() })
-	p.updatesReadOutcome = slices.ContainsFunc(p.update, readsOutcome)
+	p.updatesReadOutcome = slices.ContainsFunc(p.update, func(u *program) bool {
+		return slices.ContainsFunc([]string{"answer", "args", "asked", "today"}, func(name string) bool { return u.reads(name, "") })
+	})
 	p.hasPredicates, p.answersAreSmall = len(p.predicates()) > 0, p.hasSmallAnswers()
 	p.answerSchema, p.Work = p.describeAnswer(), p.divideWork()
 	if p.Work.Question > maxQuestionWork {
@@ -140,9 +141,6 @@ func (p *parser) limitArgs(n node) {
 		case textKind, urlKind:
 			n.fail("is a "+string(s.kind)+", in which whoever asks could write anything", "use a slug, a choice, a number or a date; a party's own words and links travel beside the args")
 		case slugKind:
-			if s.isDigest { // Nobody can plead in one.
-				break
-			}
 			s.max = min(s.max, maxArgSlug)
 			letters += copies * s.max
 		case listKind:

@@ -1,7 +1,6 @@
 package contract
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"regexp"
 	"slices"
@@ -46,7 +45,7 @@ func (p *parser) shape(n node, extra ...string) *shape {
 		typeName = n.get("type")
 	}
 	s := &shape{}
-	s.kind = kind(typeName.required("give a type, such as text").oneOf("text", "bool", "int", "number", "slug", "url", "time", "date", "duration", "zone", "choice", "list", "object", "sha256"))
+	s.kind = kind(typeName.required("give a type, such as text").oneOf("text", "bool", "int", "number", "slug", "url", "time", "date", "duration", "zone", "choice", "list", "object"))
 	keys := []string{"min", "max"}
 	switch s.kind {
 	case boolKind:
@@ -64,8 +63,6 @@ func (p *parser) shape(n node, extra ...string) *shape {
 	case slugKind:
 		s.celType = types.StringType
 		s.readBounds(n, 0, 100, maxText)
-	case "sha256":
-		s.kind, s.isDigest, s.celType, s.max, keys = slugKind, true, types.StringType, 2*sha256.Size, nil
 	case timeKind, dateKind:
 		s.celType, s.max, keys = types.TimestampType, shortText, []string{"unit"}
 		if s.kind == dateKind {

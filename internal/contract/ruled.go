@@ -59,18 +59,6 @@ func (c *Case) RuleVote(vote Vote, old *Ruled, patient bool) (Ruled, error) {
 	return found, err
 }
 
-// RuleAtLast is [Case.RuleVote] once no unheard site will be read again. It pays what is owed whatever those would say, and otherwise still waits.
-func (c *Case) RuleAtLast(vote Vote, old *Ruled) (Ruled, error) {
-	ruled, err := c.RuleVote(vote, old, true)
-	if !ruled.Waits {
-		return ruled, err
-	}
-	if without, err := c.RuleVote(vote, old, false); without.Ruling.Award > 0 {
-		return without, err
-	}
-	return ruled, nil
-}
-
 func (c *Case) inconclusive(a Answer) (Ruled, error) {
 	r, err := c.Rule(a)
 	return Ruled{Answer: a, Shown: a, Ruling: r}, err
@@ -78,11 +66,8 @@ func (c *Case) inconclusive(a Answer) (Ruled, error) {
 
 // IsReport says whether what was ruled rests on reports of this question's incident, and they tell whether it pays.
 // Only such an answer outlives the silence of its sites.
-func (c *Case) IsReport(r Ruled) bool { return r.Concludes() && !c.isLapsed(r.Answer) }
-
-// Concludes is [Case.IsReport], but also for a report that says just what the deadline would have.
-func (r *Ruled) Concludes() bool {
-	if r.Answer.IsZero() || r.Answer.Inconclusive() != "" {
+func (c *Case) IsReport(r Ruled) bool {
+	if r.Answer.IsZero() || r.Answer.Inconclusive() != "" || c.isLapsed(r.Answer) {
 		return false
 	}
 	undecided := slices.ContainsFunc([]string{AcrossThreshold, NotWorkedOut, BeganAfterAsked, NotYet}, r.Ruling.Notes)

@@ -13,8 +13,6 @@ import (
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/common/types/traits"
-
-	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // A kind is a type as authors write it.
@@ -50,7 +48,6 @@ type shape struct {
 	unit        string
 	fallback    ref.Val // stands in for a missing value; nil if one is required
 	optional    bool    // may be missing even so
-	isDigest    bool    // a slug that is a SHA-256
 	takesBounds bool    // a number, a time or a date of the answer, which may be an [interval]
 
 	choices []string // of a choice
@@ -133,9 +130,6 @@ func (s *shape) admitText(text string) *Error {
 		}
 		return nil
 	case slugKind:
-		if s.isDigest && !source.IsDigest(text) {
-			return notADigest(text)
-		}
 		if !isSlug(text) {
 			return &Error{Problem: quote(text) + " is not a slug", Fix: "use only letters, digits, - and _"}
 		}
@@ -171,9 +165,6 @@ func notOneOf(text string, choices []string) *Error {
 }
 
 func notAnAddress(text string) *Error {
-	if digest, _ := source.Pin(text); hasBadPin(text) {
-		return notADigest(digest)
-	}
 	return &Error{Problem: quote(text) + " is not a web address", Fix: "use an http or https URL"}
 }
 

@@ -129,7 +129,7 @@ type Case struct {
 	asked    time.Time
 	args     packedFields
 	links    []string // sorted
-	subject  Subject  // if it was drafted; a copy has none
+	subject  *Subject // if it was drafted; a copy has none
 	begun    *[]int64 // see [Case.WithBegun]
 	awarded  awarded  // under its first terms
 }
@@ -147,12 +147,6 @@ func (c Cover) Ask(args []byte, asked time.Time) (*Case, error) {
 	}
 	current, _ := c.at(asked)
 	return &Case{template: t, cover: c, current: int32(current), asked: asked.UTC(), args: packFields(a)}, nil
-}
-
-// TakesArgs reports whether [Cover.Ask] would.
-func (t *Template) TakesArgs(args []byte) bool {
-	_, err := decode(t.args, args, MaxArgs)
-	return err == nil
 }
 
 // Ask is [Cover.Ask] for terms that have always been in force, at no time in particular.

@@ -146,7 +146,7 @@ func (c *Case) exactAward(period int, a Answer) (award int64, err error) {
 
 // awarded remembers a case's last few awards. Most of a hearing's statements differ only in what the award does not read.
 type awarded struct {
-	keys [4]atomic.Uint64 // a [shortKey], whose last byte is its award's place among sums, from 1; or 0 if that is nothing
+	keys [5]atomic.Uint64 // a [shortKey], whose last byte is its award's place among sums, from 1; or 0 if that is nothing
 	sums [2]atomic.Int64  // each is set only once
 }
 

@@ -3,10 +3,7 @@ package contract
 import (
 	"archive/zip"
 	_ "embed"
-	"fmt"
 	"io/fs"
-	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -47,14 +44,3 @@ func findZone(name string) *time.Location {
 	}
 	return nil
 }
-
-// LoadZone is [time.LoadLocation] on the embedded zones, so that it needs none on the machine.
-func LoadZone(name string) (*time.Location, error) {
-	if zone := findZone(name); zone != nil {
-		return zone, nil
-	}
-	return nil, fmt.Errorf("no time zone is named %.64q; give one like Europe/Paris", name)
-}
-
-// ZoneNames returns the name of every zone, in order.
-var ZoneNames = sync.OnceValue(func() []string { return slices.Sorted(maps.Keys(zones())) })

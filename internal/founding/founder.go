@@ -116,7 +116,7 @@ func Init(dir string, f *Founder, settings home.Settings) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if err := order.Found((&home.Home{Dir: dir}).SignStateFile(), f.Card.Key); err != nil {
+	if err := order.Found((&home.Home{Dir: dir}).MarkFile(), f.Card.Key); err != nil {
 		return "", err
 	}
 	if err := errors.Join(home.WritePrivate(filepath.Join(dir, home.SettingsFile), settings), f.save(dir)); err != nil {

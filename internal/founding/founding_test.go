@@ -230,7 +230,7 @@ func TestFoundersBeginAgainWithTheirCardsUnlessANodeHasRun(t *testing.T) {
 	w.refuses("v004", "may have served")
 	w.check(os.Remove(log))
 	w.hold(nil, nil, nil, nil)
-	w.check(os.Remove(w.home("v005").SignStateFile())) // as if it had come from a backup
+	w.check(os.Remove(w.home("v005").MarkFile())) // as if it had come from a backup
 	if w.refuses("v005", "may have served"); w.home("v005").Network != first {
 		t.Error("a validator that may have served has lost its network")
 	}

@@ -72,7 +72,7 @@ func (o *operator) checkUnused() error {
 	h := o.home
 	data, err := os.ReadDir(h.Data())
 	ran := err != nil && !errors.Is(err, os.ErrNotExist) || slices.ContainsFunc(data, func(e os.DirEntry) bool { return e.Name() != "lost+found" })
-	if ran || h.First.Number > 0 || !order.IsUnused(h.SignStateFile(), h.Keys.Signing.Public().(ed25519.PublicKey)) {
+	if ran || h.First.Number > 0 || !order.IsUnused(h.MarkFile(), h.Keys.Signing.Public().(ed25519.PublicKey)) {
 		return fmt.Errorf("%s belongs to the network %s, and may have served it; to found another, run init in a new directory, and use that card", h.Dir, h.Network)
 	}
 	return nil

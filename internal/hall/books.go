@@ -2,7 +2,6 @@ package hall
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -18,12 +16,12 @@ import (
 type intake struct{ *Hall }
 
 // Asked must allow for a node that replays the log, whose archive also holds endings that have yet to happen.
-func (h intake) Asked(id record.QuestionID, request record.Digest, height uint64) (same bool, contract string, ok bool) {
-	if earlier, contract, ok := h.kernel.Request(id); ok {
-		return earlier == request, contract, true
+func (h intake) Asked(id record.QuestionID, height uint64) (request record.Digest, contract string, ok bool) {
+	if request, contract, ok := h.kernel.Request(id); ok {
+		return request, contract, true
 	}
-	same, ended, ok := h.host.Archive.Ended(id, request)
-	return same, "", ok && ended < height
+	request, ended, ok := h.host.Archive.Ended(id)
+	return request, "", ok && ended < height
 }
 
 func (h intake) Stands(id record.QuestionID) (open, accepted bool) { return h.kernel.Stands(id) }
@@ -44,15 +42,12 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 		if !ask.Check { // which can pay nothing, and so takes none of the risk
 			q.Earlier, q.Joint = h.books.Enter(ask.Contract)
 		}
-		if ask.Adjusted {
-			q.Conclude(h.adjustedRound(ask))
-		}
 		h.kernel.Ask(q, ask.Case, ask.Size, ask.HeadStart)
 	}, nil
 }
 
-// A forecast is an intake as a node sees it, before it carries a request to the log. It refuses a shorter line
-// for credit. So what is on its way is still taken, and an overload is refused at once, at no cost to the log.
+// A forecast is an intake as a node sees it, before it carries a request to the log. It refuses a line for credit that is half
+// as long. So what is on its way is still taken, and an overload is refused at once, at no cost to the log.
 type forecast struct{ intake }
 
 func (h forecast) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refusal) {
@@ -126,11 +121,6 @@ func askOf(q *certificate.Question, c *contract.Case, size int) *accounts.Ask {
 // Case returns a question, open or ended, under the terms that it was asked on.
 func (h *Hall) Case(q *certificate.Question) *contract.Case { return ledger{h.books}.Case(q) }
 
-// ContractOf returns the contract of a question, open or ended, under the edition that it was asked on.
-func (h *Hall) ContractOf(q *certificate.Question) *accounts.Contract {
-	return h.books.ContractOf(askOf(q, nil, 0))
-}
-
 func (l ledger) Case(q *certificate.Question) *contract.Case {
 	c, err := l.Books.Case(askOf(q, nil, 0))
 	if err != nil {
@@ -140,13 +130,8 @@ func (l ledger) Case(q *certificate.Question) *contract.Case {
 }
 
 func (l ledger) Settle(q *certificate.Question, c *contract.Case, found contract.Ruled) (kernel.Settlement, error) {
-	ask := askOf(q, c, 0)
-	ask.Adjusted = q.IsAdjusted()
-	settled, err := l.Books.Settle(ask, found)
-	return kernel.Settlement{
-		Paid: settled.Paid, Note: c.NotePins(settled.Note), Basis: settled.Basis, Work: settled.Work,
-		InDoubt: settled.InDoubt, Unanswered: q.Unanswered(found.Answer),
-	}, err
+	settled, err := l.Books.Settle(askOf(q, c, 0), found)
+	return kernel.Settlement{Paid: settled.Paid, Note: settled.Note, Basis: settled.Basis, Work: settled.Work, InDoubt: settled.InDoubt}, err
 }
 
 func (l ledger) NeedsMove(q *certificate.Question) string {
@@ -228,9 +213,6 @@ func (h *Hall) tellBooks(checked, ended []*certificate.Question) {
 		if q.Edition.Moves > 0 {
 			h.books.LookBack(askOf(q, nil, 0), h.beginningOf(q))
 		}
-		if lack := lackOf(q); lack != 0 {
-			h.books.Unanswered(askOf(q, nil, 0), lack)
-		}
 		if q.Status == certificate.Undetermined {
 			h.books.Undetermined(askOf(q, nil, 0), q.Cause == certificate.Fault)
 		}
@@ -245,32 +227,4 @@ func (h *Hall) beginningOf(q *certificate.Question) int64 {
 	template := h.Case(q).Template()
 	answer, _ := template.ParseResult(q.Outcome().Answer) // The kernel wrote it.
 	return template.Beginning(answer)
-}
-
-// Fetch readies up to [prefetch.Group] questions, and their contracts, for saying how they stand. It changes nothing.
-func (h *Hall) Fetch(group []*certificate.Question) {
-	certificate.FetchSummaries(group)
-	contracts := make([]string, 0, prefetch.Group)
-	for _, q := range group {
-		contracts = append(contracts, q.Contract)
-	}
-	h.books.Glance(contracts)
-}
-
-// Fetching yields some notices, each once it has had [Hall.Fetch].
-func (h *Hall) Fetching(notices []kernel.Notice) iter.Seq[kernel.Notice] {
-	return func(yield func(kernel.Notice) bool) {
-		for group := range slices.Chunk(notices, prefetch.Group) {
-			questions := make([]*certificate.Question, 0, prefetch.Group)
-			for _, n := range group {
-				questions = append(questions, n.Question)
-			}
-			h.Fetch(questions)
-			for _, n := range group {
-				if !yield(n) {
-					return
-				}
-			}
-		}
-	}
 }

@@ -59,9 +59,9 @@ type Effects struct {
 
 // An Archive remembers the questions that the hall has forgotten.
 type Archive interface {
-	// Ended reports whether this very request asked a question, and the height at which that ended. If no block
-	// that low can come again, any such height will do. It must not guess: if it cannot tell, it panics.
-	Ended(id record.QuestionID, request record.Digest) (same bool, height uint64, ok bool)
+	// Ended returns the digest of the request that asked a question, and the
+	// height at which it ended. It must not guess: if it cannot tell, it panics.
+	Ended(record.QuestionID) (request record.Digest, height uint64, ok bool)
 }
 
 // A Member is what a validator declared about itself.

@@ -10,7 +10,6 @@
 //	config.go    what the validators agreed on
 //	clock.go     the network's own time
 //	books.go     how the books and the kernel see each other, and what the books are told after a block
-//	rulings.go   which questions can be followed, and an adjuster's answer to one
 //	flood.go     telling when appeals may have been crowded out of a block
 //	snapshot.go  saving and restoring the state
 //	load.go      filling a hall from an upgrade's stream
@@ -60,7 +59,6 @@ func New(cfg Config, host Host) (*Hall, error) {
 	h.books = accounts.New(cfg.accounts(), host.Host)
 	h.kernel = kernel.New(h.kernelHost(), cfg.Roster())
 	h.view, h.steering = &h.kernel.View, steering.New(h.kernel, cfg.Steering)
-	h.steering.Timesheet = &h.books.Timesheet
 	return h, nil
 }
 
@@ -72,9 +70,6 @@ func (h *Hall) kernelHost() kernel.Host {
 func (h *Hall) Rehearse(votes *kernel.Votes, workers kernel.Workers) {
 	h.kernel.Rehearse(votes, workers)
 }
-
-// RehearseSeal makes the draws of a seal that the next block will probably bring. It may run beside [Hall.Rehearse].
-func (h *Hall) RehearseSeal(s Seal) { h.kernel.RehearseSeal(s.Height, s.Seed) }
 
 // Apply takes the next block. Its records all count before any deadline is
 // looked at, and where a vote stands within the block changes no verdict.

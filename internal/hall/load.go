@@ -3,7 +3,6 @@ package hall
 import (
 	"fmt"
 
-	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
@@ -31,13 +30,9 @@ func (l *Loader) Load(entry stream.Entry) error {
 		return l.books.Load(entry)
 	}
 	q := certificate.Carry(open)
-	size, err := l.books.LoadQuestion(askOf(q, nil, 0))
+	size, err := l.books.SizeOf(askOf(q, nil, 0))
 	if err != nil {
 		return fmt.Errorf("question %s: %w", q.ID, err)
-	}
-	for _, a := range q.Appeals {
-		appeal := &accounts.Appeal{Question: q.ID, Request: a.Request, App: a.App, Text: a.Text, Asker: ledger{l.books}.Payer(q)}
-		l.books.LoadAppeal(q.Contract, appeal, a.Filed.Unix, a.Decided.IsZero())
 	}
 	l.kernel.LoadQuestion(q, size, open)
 	return nil

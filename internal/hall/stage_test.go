@@ -154,11 +154,11 @@ func (s *stage) host() hall.Host {
 	return hall.Host{Host: trusting, Archive: s, Serves: func(record.Validator) bool { return true }}
 }
 
-func (s *stage) Ended(id record.QuestionID, request record.Digest) (bool, uint64, bool) {
+func (s *stage) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
 	if q := s.ended[id]; q != nil {
-		return q.Request == request, q.Ended.Height, true
+		return q.Request, q.Ended.Height, true
 	}
-	return false, 0, false
+	return record.Digest{}, 0, false
 }
 
 func (s *stage) say(later int, v record.Validator, records record.Records) {
@@ -217,16 +217,13 @@ func (s *stage) block() hall.Effects {
 	return effects
 }
 
-// rehearseInVain rehearses a proposal that loses. It has the block's votes in another order, and other seals.
+// rehearseInVain rehearses a proposal that loses. It has the block's votes in another order.
 func (s *stage) rehearseInVain(block hall.Block) {
 	block.Batches = slices.Clone(block.Batches)
 	slices.Reverse(block.Batches)
 	block.Read()
 	defer block.Votes.Release()
 	s.hall.Rehearse(block.Votes, kernel.InTurn)
-	for _, seal := range block.Seals {
-		s.hall.RehearseSeal(hall.Seal{Height: seal.Height, Seed: record.Hash("another", seal.Seed[:])})
-	}
 }
 
 func (s *stage) apply(block hall.Block) hall.Effects {
@@ -238,9 +235,6 @@ func (s *stage) apply(block hall.Block) hall.Effects {
 		rehearsed.Read()
 		defer rehearsed.Votes.Release()
 		s.hall.Rehearse(rehearsed.Votes, kernel.InTurn)
-		for _, seal := range block.Seals {
-			s.hall.RehearseSeal(seal)
-		}
 	}
 	if s.alone {
 		return s.hall.Apply(rehearsed)

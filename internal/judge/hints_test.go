@@ -11,7 +11,7 @@ func TestAHintShowsNoMoreOfAVoteThanWhetherItPaysAndTheLeadersText(t *testing.T)
 		s.play(t, strings.ReplaceAll("sites a=(N fog) b=(N fog) c=(N fog)", "N", hours), "sit h1")
 		s.duties[0].Hints, s.duties[0].Leads = true, true
 		s.play(t, "advance 2s")
-		if hint := s.logged[1].Hint; hint.Pays != pays || string(hint.Text) != `"fog"` {
+		if hint := s.logged[1].Hint; hint.Pays != pays || string(hint.Text) != `[0,"fog"]` {
 			t.Errorf("for %s hours it hints %t and %s", hours, hint.Pays, hint.Text)
 		}
 	}

@@ -17,7 +17,6 @@
 //	readings.go what a model makes of a page
 //	sites.go    a site's pages, as package evidence needs them
 //	tally.go    one voice for each site
-//	ballot.go   the vote that those voices make
 //	wording.go  voting on texts that only a model can compare
 //	speak.go    committing, revealing, explaining and excusing itself
 //	fetches.go  fetches, shared among tasks

@@ -40,12 +40,6 @@ func (j *Judge) openMissing(t *task, p *page) (_ evidence.Fault, opened bool) {
 	return noFault, true
 }
 
-// doesWithoutPinned reports whether an appeal has waited its whole patience for a pinned document, and takes it for silent, which upholds a
-// sure report. Those bytes can have no correction. If the question ended undetermined instead, their host could void any answer that it disliked.
-func (j *Judge) doesWithoutPinned(t *task, p *page) bool {
-	return !t.Report.IsZero() && p.kind == named && p.fetch.IsPinned() && j.hasTriedUntil(t.LinksDue, p)
-}
-
 func (j *Judge) hasTriedUntil(due certificate.Clock, p *page) bool {
 	isRecent := p.fetch.began >= due-2*shelfLife // The seat may have stood in the model's queue since.
 	return j.clock >= due && isRecent

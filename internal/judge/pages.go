@@ -139,8 +139,6 @@ func (j *Judge) open(t *task, s *site, p *page) (_ evidence.Fault, opened bool) 
 		p.fetch = last // A page that could not be fetched once more stands as this hearing first found it.
 	}
 	switch got := p.fetch.got; {
-	case got.Outcome != source.Read && j.doesWithoutPinned(t, p):
-		return noFault, true
 	case got.Reason == source.OtherForm:
 		return evidence.Fault{Cause: record.OtherForm, Detail: got.Detail}, true
 	case got.Outcome == source.Unavailable:

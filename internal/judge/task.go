@@ -250,7 +250,7 @@ func (j *Judge) crowded() bool { return 8*(j.calls.running+j.calls.queued) > 9*j
 func (j *Judge) slow(t *task, c *Call) bool {
 	patience := j.calls.latency * 3 / 2
 	if t.Thrifty {
-		patience = j.calls.latency * 7 / 2
+		patience = 2 * j.calls.latency
 	}
 	if c == nil || c.phase != running {
 		j.due(t, j.now.Add(patience))

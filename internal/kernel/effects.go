@@ -30,7 +30,6 @@ type Notice struct {
 	Question *certificate.Question // as it was just afterward
 	Appeal   int                   // the one that it is about, from 1
 	Trouble  record.Trouble        // why it is parked
-	Lacks    *certificate.Lacks    // and for which sites
 }
 
 // A NoticeKind says what happened.
@@ -54,7 +53,7 @@ func (k *Kernel) notify(kind NoticeKind, q *Question, appeal int) {
 	}
 	notice := Notice{Kind: kind, Question: q.copy(), Appeal: appeal}
 	if kind == Parked {
-		notice.Trouble, notice.Lacks = q.hearing.is.Trouble, q.hearing.is.Record.Lacks
+		notice.Trouble = q.hearing.is.Trouble
 	}
 	k.out.Notices = append(k.out.Notices, notice)
 }
@@ -98,7 +97,7 @@ func whyNoAnswer(h *Hearing, t count.Tally, trouble record.Trouble) (certificate
 // inWords has none of a page's words, since a reason is shown as the network's own.
 func inWords(gaps []record.Gap) (words string) {
 	for _, gap := range gaps {
-		words += fmt.Sprintf("; at %+q %s", gap.Address, gap.InOwnWords())
+		words += fmt.Sprintf("; at %+q %s", gap.Address, gap.Cause)
 	}
 	return words
 }
@@ -213,51 +212,37 @@ func (m *Matter) Rule(vote contract.Vote) contract.Ruled {
 	return ruled
 }
 
-// rule is [Matter.Rule].
-func (h *Hearing) rule(vote contract.Vote) contract.Ruled {
-	return (&Matter{Case: h.asked, Against: h.against}).Rule(vote)
-}
-
-// describe returns a matter that shares nothing that the kernel will change. A node needs one only where it has a seat.
-func (h *Hearing) describe() *Matter {
+func (h *Hearing) describe(asked *contract.Case) {
 	r, o := &h.is.Record, &h.is.Origin
-	_, relied := o.links()
-	m := &Matter{
-		Hearing: r.ID, Case: h.asked, Subject: o.Subject, Called: h.Due(), Appeal: h.Appeal(), Stage: o.Stage,
-		Thrifty: o.Asker.Limits.Thrifty, Asker: new(asAsked(o.Asker)), Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: relied,
-		Read: o.Read, SurelyRead: o.SurelyRead, Against: h.against,
+	cited, relied := o.links()
+	m := &h.matter
+	*m = Matter{
+		Hearing: r.ID, Case: asked.WithLinks(cited), Subject: o.Subject, Called: h.Due(), Appeal: h.Appeal(), Stage: o.Stage,
+		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: relied,
+		Read: o.Read, SurelyRead: o.SurelyRead,
 	}
 	if r.Earlier != nil {
 		m.Rereads = new(o.Opinion)
 	}
-	m.Early = h.asked.TooSoon() && !h.OnWordings()
+	m.Early = asked.TooSoon() && !h.OnWordings()
 	if o.Appealed != nil {
-		m.describeAppealed(o.Appealed)
+		m.describeAppealed(o.Appealed, o.Sure)
 	}
 	for _, seat := range r.Offered {
 		answer := m.OldText
 		if seat != certificate.OldText {
-			answer, _ = o.Parent.Text(h.template, seat) // It was offered.
+			answer, _ = o.Parent.Text(asked.Template(), seat) // It was offered.
 		}
 		m.Offered = append(m.Offered, answer)
 	}
-	return m
 }
 
-// against returns its hearing's [Matter.Against].
-func (o *origin) against(t *contract.Template) *contract.Ruled {
-	if o.Appealed == nil || !o.Sure || !o.Appealed.Reported {
-		return nil
-	}
-	return new(o.Appealed.Ruled(t))
-}
-
-func (m *Matter) describeAppealed(r *certificate.Round) {
+func (m *Matter) describeAppealed(r *certificate.Round, sure bool) {
 	t := m.Case.Template()
 	old := r.Ruled(t)
 	m.TooEarly = old.Answer == contract.TooEarly
-	if m.Against != nil {
-		m.Report = old.Answer
+	if sure && r.Reported {
+		m.Report, m.Against = old.Answer, &old
 	}
 	if t.HasText(old.Answer) {
 		m.OldText = old.Answer
@@ -278,10 +263,17 @@ func (o *origin) links() (cited, relied []string) {
 func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 	if v := h.order[seat]; k.host.Serves(v) && !k.void(v, h.epoch) {
 		if h.served == nil {
-			h.served = h.describe()
+			h.served = h.copyMatter()
 		}
 		k.out.Duties = append(k.out.Duties, h.duty(seat, kind, h.served))
 	}
+}
+
+// copyMatter returns one that shares nothing that the kernel will change.
+func (h *Hearing) copyMatter() *Matter {
+	m := h.matter
+	m.Asker = new(asAsked(m.Asker))
+	return &m
 }
 
 func (h *Hearing) duty(seat int, kind DutyKind, m *Matter) Duty {
@@ -303,7 +295,7 @@ func (h *Hearing) answer(vote int) contract.Answer { return h.gistOf(vote).answe
 func (h *Hearing) gistOf(vote int) gist {
 	g := h.gists[vote]
 	if g.answer.IsZero() {
-		ruled := h.rule(h.is.Record.Said(h.template)[vote].Vote)
+		ruled := h.matter.Rule(h.is.Record.Said(h.template)[vote].Vote)
 		g.answer, g.pays = ruled.Answer, ruled.Pays()
 	}
 	return g
@@ -336,7 +328,7 @@ func (k *View) Duties(v record.Validator) (duties []Duty) {
 	for _, h := range k.Hearings() {
 		if seat, seated := k.seatOf(h, v); seated {
 			if kind, owes := h.owed(seat); owes {
-				duties = append(duties, h.duty(seat, kind, h.describe()))
+				duties = append(duties, h.duty(seat, kind, h.copyMatter()))
 			}
 		}
 	}

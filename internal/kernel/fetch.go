@@ -1,9 +1,6 @@
 package kernel
 
-import (
-	"github.com/tallyhall/tallyhall/internal/prefetch"
-	"github.com/tallyhall/tallyhall/internal/record"
-)
+import "github.com/tallyhall/tallyhall/internal/prefetch"
 
 // A hearing gets its votes in a dozen blocks, and has left the processor's caches each time. So the kernel fetches what a
 // group of hearings will need, one depth of pointers at a time. Nothing here changes any outcome. See journal/counting-ahead.md for what it gains.
@@ -12,7 +9,6 @@ import (
 func fetchBeginnings(hearings []*Hearing) {
 	for _, h := range hearings {
 		prefetch.Value(&h.seating)
-		prefetch.Value(&h.sitting)
 		prefetch.Value(&h.is.Record)
 	}
 	for _, h := range hearings {
@@ -23,15 +19,6 @@ func fetchBeginnings(hearings []*Hearing) {
 			prefetch.Value(q.asked)
 			q.counter.PrefetchBars()
 		}
-	}
-}
-
-// fetchUndrawn fetches what it takes to make their draws.
-func fetchUndrawn(hearings []*Hearing) {
-	for _, h := range hearings {
-		prefetch.Value(&h.is.Record.Draw)
-		prefetch.Value(&h.foreseen)
-		prefetch.Line(&h.validators)
 	}
 }
 
@@ -50,8 +37,9 @@ func fetchDraws(visits []*visit) {
 func fetchSteps(visits []*visit) {
 	for _, v := range visits {
 		for i := range v.votes {
-			if vote := &v.votes[i]; vote.isSeated() {
+			if vote := &v.votes[i]; vote.isSeated {
 				prefetch.Line(&v.hearing.steps[vote.seat])
+				prefetch.Line(&v.hearing.hiddens[vote.seat])
 			}
 		}
 	}
@@ -60,19 +48,13 @@ func fetchSteps(visits []*visit) {
 // fetchCounts fetches what it takes to open and count them.
 func fetchCounts(visits []*visit) {
 	for _, v := range visits {
-		prefetch.Value(&v.hearing.sitting)
+		h := v.hearing
 		if v.reveals > 0 {
-			prefetch.Value(&v.hearing.is.Record)
+			prefetch.Value(&h.is.Record)
+			prefetch.Line(&h.matter.Case)
 		}
-	}
-	for _, v := range visits {
-		if q := v.hearing.first(); q != nil {
+		if q := h.first(); q != nil {
 			prefetch.Value(&q.attendance)
-		}
-		for i := range v.votes {
-			if v.votes[i].kind == revealing {
-				v.hearing.fetchSeat(&v.votes[i])
-			}
 		}
 	}
 	for _, v := range visits {
@@ -86,7 +68,7 @@ func fetchCounts(visits []*visit) {
 		h.is.Record.PrefetchVotes()
 		prefetch.List(h.gists)
 		prefetch.List(h.is.Record.Seats[:1])
-		prefetch.Value(h.asked)
+		prefetch.Value(h.matter.Case)
 		if q != nil {
 			prefetch.Value(q.counter)
 		}
@@ -102,18 +84,17 @@ func fetchCounts(visits []*visit) {
 }
 
 // fetchSeats fetches what some visits will write.
-func fetchSeats(visits []visit, batches []record.Verified) {
+func fetchSeats(visits []visit) {
 	for i := range visits {
 		if v, h := &visits[i], visits[i].hearing; h != nil {
 			prefetch.Value(&h.seating)
 			prefetch.Line(&h.is.Record.Seats)
 			if v.reveals > 0 {
-				prefetch.Value(&h.sitting)
 				h.is.Record.PrefetchAdoption()
 				prefetch.Line(&h.is.Bill.Reports)
 			}
 		}
-		for _, q := range visits[i].questions {
+		if q := visits[i].question; q != nil {
 			prefetch.Value(&q.attendance)
 		}
 	}
@@ -123,43 +104,38 @@ func fetchSeats(visits []visit, batches []record.Verified) {
 			continue
 		}
 		for j := range v.votes {
-			vote := &v.votes[j]
-			h.fetchSeat(vote)
-			if vote.kind == committing && vote.isUnusual {
-				prefetch.Value(&batches[vote.batch].Commits[vote.index])
-				prefetch.Value(&h.sitting)
-			}
+			h.fetchSeat(&v.votes[j])
 		}
 		if v.reveals > 0 {
 			reports := h.is.Bill.Reports
 			prefetch.List(reports[len(reports):min(len(reports)+v.reveals, cap(reports))])
 		}
-		for _, q := range v.questions {
-			prefetch.Line(&q.counter.tallied)
+		if v.question != nil && v.question.counter != nil {
+			prefetch.Line(&v.question.counter.tallied)
 		}
 	}
 }
 
 func (h *Hearing) fetchSeat(v *vote) {
-	if !v.isSeated() {
+	if !v.isSeated {
 		return
 	}
 	prefetch.Line(&h.steps[v.seat])
 	prefetch.Line(&h.is.Record.Seats[v.seat])
 	prefetch.Line(&h.is.Record.Seats[v.seat].Salt)
+	prefetch.Line(&h.hiddens[v.seat])
 }
 
 // Prefetch fetches what a look at each of a group of hearings will read.
 func Prefetch(hearings []*Hearing) {
 	for _, h := range hearings {
 		prefetch.Value(&h.seating)
-		prefetch.Value(&h.sitting)
 		prefetch.Value(&h.is.Record)
-		prefetch.Between(&h.is.Parked, &h.is.Known)
+		prefetch.Line(&h.is.Parked)
 	}
 	for _, h := range hearings {
 		prefetch.List(h.steps)
-		prefetch.List(h.order[:min(h.Seats()+1, len(h.order))])
+		prefetch.List(h.order[:h.Seats()])
 		prefetch.List(h.is.Record.Accounts)
 		if q := h.first(); q != nil {
 			q.fetchPatience()
@@ -183,7 +159,6 @@ func Prefetch(hearings []*Hearing) {
 		switch q := h.first(); {
 		case q == nil:
 		case h.Seats() == 0:
-			prefetch.Line(&q.folder.docket)
 			q.counter.PrefetchBars()
 		case !q.counter.isOf(h), q.counter.tally.State.Decided():
 			h.fetchVerdict(q)
@@ -202,15 +177,14 @@ func (q *Question) fetchPatience() {
 	prefetch.Line(&r.Limits.Check)
 	prefetch.Line(&r.Rounds)
 	prefetch.Line(&r.Appeals)
-	prefetch.Value(&r.Asked)
-	prefetch.Value(&r.Reheard)
+	prefetch.Line(&r.Asked)
+	prefetch.Line(&r.Reheard)
 	prefetch.Line(&q.is.Turn)
 	prefetch.Line(&q.is.KeptWaiting)
 }
 
 func (h *Hearing) fetchVerdict(q *Question) {
 	prefetch.Value(q)
-	prefetch.Value(q.folder)
 	prefetch.Value(q.counter)
 	prefetch.Value(q.asked)
 	prefetch.Value(&h.is.Bill)

@@ -6,7 +6,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
-	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/spending"
 )
@@ -15,48 +14,40 @@ import (
 type Hearing struct {
 	seating
 	firstDrawn [32]record.Validator // room for order
-	sitting
-	foreseen   record.Digest // see [Hearing.foresee]
 	firstGists [6]gist
 	firstSaid  [6]certificate.Said
 
-	is      hearingState
-	served  *Matter         // for its duties, which outlive it
-	against *contract.Ruled // see [Matter.Against]
-	caller  string          // the payer that called it, until it is drawn
+	is     hearingState
+	matter Matter
+	served *Matter // a copy for its duties, which outlive it
+	caller string  // the payer that called it, until it is drawn
 
 	named   map[*ballot.Ladders]*certificate.Naming // as of so many counts
 	namedAt int
 }
 
-// seating is what every vote needs of its hearing, in two lines of memory.
+// seating is what every vote needs of its hearing, in a few lines of memory.
 type seating struct {
-	order  []record.Validator // its draw, at least as far as its seats
-	steps  []step             // one for each seat
-	epoch  uint64             // of its draw
-	counts int                // calls, reveals and articles, so that a tally can be reused until the next
-	hush   Hush
-	copy   *certificate.Hearing // of its record, until that changes
-	id     record.HearingID
+	epoch    uint64             // of its draw
+	order    []record.Validator // its draw, at least as far as its seats
+	steps    []step             // one for each seat
+	hiddens  []shortHidden      // the same, and room for more
+	extras   map[int]extra      // by seat
+	gists    []gist             // for each of its record's votes
+	revealed int                // seats
+	counts   int                // calls, reveals and articles, so that a tally can be reused until the next
+	hush     Hush
 
-	touched, inMemory, isDrawn       bool
-	takesLinks, isAppeal, onWordings bool
-}
-
-// sitting is what every reveal, and every look, needs besides.
-type sitting struct {
-	waiting    []*Question
-	firstAsked [1]*Question // room for waiting
-	slot       int
-	revealed   int           // seats
-	validators int           // who could be seated
-	gists      []gist        // for each of its record's votes
-	extras     map[int]extra // by seat
-	long       [][]byte      // the same: see [Hearing.keepLong]
-	due        certificate.Clock
-	asked      *contract.Case // see [Matter.Case]
-	template   *contract.Template
-	roster     *certificate.Roster
+	touched, inMemory, takesLinks bool
+	isAppeal, onWordings          bool
+	due                           certificate.Clock
+	validators                    int32 // who could be seated
+	slot                          int
+	copy                          *certificate.Hearing // of its record, until that changes
+	template                      *contract.Template
+	roster                        *certificate.Roster
+	waiting                       []*Question
+	firstAsked                    [1]*Question // room for waiting
 }
 
 type hearingState struct {
@@ -121,10 +112,9 @@ func (k *Kernel) call(r certificate.Hearing, o origin, asked *contract.Case, sha
 	return h
 }
 
-// noteOrigin copies what every look asks of a hearing's record and origin.
+// noteOrigin copies what every look asks of a hearing's origin. That never changes.
 func (h *Hearing) noteOrigin() {
 	o := &h.is.Origin
-	h.id, h.isDrawn = h.is.Record.ID, h.is.Record.Draw.Seed != record.Digest{}
 	h.isAppeal, h.onWordings, h.due = o.Stage > 0, o.Parent != nil, max(o.Due, h.Called().Clock)
 }
 
@@ -133,9 +123,8 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 	r := &h.is.Record
 	h.epoch, h.roster, h.template = r.Draw.Epoch, k.is.Rosters[r.Draw.Epoch], asked.Template()
 	h.takesLinks, h.gists = h.template.TakesLinks(), h.firstGists[:0]
-	h.validators = h.roster.Size()
-	cited, _ := h.is.Origin.links()
-	h.asked, h.against = asked.WithLinks(cited), h.is.Origin.against(h.template)
+	h.validators = int32(h.roster.Size())
+	h.describe(asked)
 	k.hearings.add(h)
 	h.slot = k.slots.take()
 	r.Unpack(h.template, h.firstSaid[:0])
@@ -259,15 +248,13 @@ func (h *Hearing) read(isSure bool) (maybe, surely record.Sources) {
 // Seal makes the draws that were called for at a height. Seals come in order.
 func (k *Kernel) Seal(height uint64, seed record.Digest) {
 	k.is.Sealed = height
-	for made := 0; len(k.undrawn) > 0 && k.undrawn[0].is.Record.Draw.Height == height; made++ {
-		if made%prefetch.Group == 0 {
-			fetchUndrawn(k.undrawn[:min(len(k.undrawn), prefetch.Group)])
-		}
+	for len(k.undrawn) > 0 && k.undrawn[0].is.Record.Draw.Height == height {
 		h := k.undrawn[0]
 		draw := &h.is.Record.Draw
-		draw.Seed, h.order, k.undrawn = h.foresee(seed), h.firstDrawn[:min(h.validators, len(h.firstDrawn))], k.undrawn[1:]
+		draw.Seed, k.undrawn = draw.SeedFrom(seed), k.undrawn[1:]
 		k.undrawnOf[h.caller]--
-		h.isDrawn, h.copy, h.served = true, nil, nil
+		h.matter.Draw = *draw
+		h.copy, h.served = nil, nil
 		k.touch(h)
 	}
 }

@@ -18,7 +18,6 @@
 //	read.go      sorting a block's votes, beside the kernel
 //	rehearse.go  ruling on them and counting them before their block is decided
 //	hints.go     what commitments say in the open
-//	folder.go    finding what is in memory of one contract
 //	rows.go      how seats lie in memory
 //	recycle.go   using memory again
 //	fetch*.go    reading memory ahead of its use
@@ -103,7 +102,7 @@ type View struct {
 	is        state
 	hearings  hearingIndex                    // those in memory
 	questions map[record.QuestionID]*Question // the same
-	folders   map[string]*folder              // by contract
+	placed    map[place]*Question             // those of them that have positions
 }
 
 // A Kernel is changed only between Begin and End. At other times it is safe for concurrent use.
@@ -115,8 +114,7 @@ type Kernel struct {
 	undrawn   []*Hearing            // awaiting their seals, oldest first
 	undrawnOf map[string]int        // how many of those each payer called
 	timers    *btree.BTreeG[timer]
-	stirred   []*folder // whose dockets may have to go on the shelf, or get a timer
-	thinned   []*folder // that something has left in this block
+	stirred   []string // contracts whose dockets may have to go on the shelf, or get a timer
 	touched   []*Hearing
 	spent     spent
 	out       Effects
@@ -141,9 +139,9 @@ type state struct {
 	Last        ballot.Set            // who is drawn last from now on
 	LastHearing record.HearingID
 
-	Dockets        map[string]*docket // only in a snapshot: those in memory
-	ShelvedDockets int
-	Turns          []turn // the latest proposers, newest first
+	Dockets        map[string]*docket // of the contracts that have a position open
+	ShelvedDockets int                // the others
+	Turns          []turn             // the latest proposers, newest first
 	Elapsed        certificate.Elapsed
 	Sealed         uint64 // the latest height whose seal has come
 	Census         Census
@@ -156,10 +154,10 @@ type state struct {
 
 // New returns the kernel of a network on whose log nothing has happened yet.
 func New(host Host, roster *certificate.Roster) *Kernel {
-	const degree = 8
+	const degree = 32
 	k := &Kernel{slabs: slabs{}, shared: map[[16]byte]*Hearing{}, undrawnOf: map[string]int{}, timers: btree.NewG(degree, timer.before)}
-	k.host, k.is = host, state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Lines: map[Line]length{}}
-	k.hearings, k.questions, k.folders = hearingIndex{}, map[record.QuestionID]*Question{}, map[string]*folder{}
+	k.host, k.is = host, state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Dockets: map[string]*docket{}, Lines: map[Line]length{}}
+	k.hearings, k.questions, k.placed = hearingIndex{}, map[record.QuestionID]*Question{}, map[place]*Question{}
 	return k
 }
 
@@ -178,7 +176,6 @@ func (k *Kernel) End(proposer record.Validator) Effects {
 	k.loadDue()
 	k.settleDue()
 	k.restDockets()
-	k.closeFolders()
 	out := k.out
 	k.out = Effects{Notices: roomLike(out.Notices), Ended: roomLike(out.Ended)}
 	return out

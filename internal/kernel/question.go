@@ -1,8 +1,6 @@
 package kernel
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -17,10 +15,8 @@ import (
 type Question struct {
 	attendance
 	payer    string
-	folder   *folder // unless it has only been read from the shelf
 	inMemory bool
 	found    contract.Answer // by its latest round that passed, unless it has been saved since
-	foundAs  []byte          // that round's JSON
 	recount  *time.Duration  // see [Question.priceRecount]
 
 	is questionState
@@ -56,25 +52,21 @@ type questionState struct {
 	LackedPages certificate.Clock // until when it has waited for those
 	MissedPages certificate.Clock // and until when for ones that were only gone, with no site down
 	TryDue      certificate.Clock // in a hold, when its present try is
-	TryDivided  bool              // and whether the last one was, for another reason than the link
 	Stay        stay              // while it is parked
 }
 
 // Ask takes a new question. Its id must never have been used, and its case must have a subject.
 func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int, headStart certificate.Clock) {
-	q := &Question{is: questionState{Record: asked, Size: size, HeadStart: headStart}, attendance: attendance{asked: c}}
+	q := &Question{is: questionState{Record: asked, Size: size, HeadStart: headStart}, attendance: attendance{asked: c}, inMemory: true}
 	q.is.Record.Asked = k.is.Now
-	k.file(q)
+	q.payer = k.host.Books.Payer(&q.is.Record)
+	k.questions[asked.ID] = q
 	if asked.Limits.Check {
 		k.is.Census.Checks++
 		k.hear(q)
 		return
 	}
 	k.is.Census.Pending++
-	if asked.IsAdjusted() {
-		k.admit(q)
-		return
-	}
 	// Where the first outcome closes a policy, its owner must not pass a claim with a question under new terms.
 	if c.Template().InOrder || c.Template().Sole() && asked.Submission.App != asked.Owner {
 		k.place(q)
@@ -169,9 +161,8 @@ func (k *Kernel) attach(h *Hearing, q *Question) {
 // A counter is what a question needs only while it waits on a hearing. It then serves another.
 type counter struct {
 	begun, hasTally bool
-	isAhead         bool          // of its hearing: see [rehearsal]
-	priceAhead      time.Duration // of the votes that it then has
-	tallied         int           // the hearing's counts, as of which the tally is
+	isAhead         bool // of its hearing: see [rehearsal]
+	tallied         int  // the hearing's counts, as of which the tally is
 	tally           count.Tally
 	certificate.Counter
 }
@@ -226,6 +217,7 @@ func (q *Question) countAgain() {
 func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble record.Trouble) {
 	h, tally, counter := q.hearing, q.Tally(), q.counting()
 	defer k.recycleCounter(q, q.counter)
+	outwaitedLink := k.is.Now.Clock >= q.Deadline() && q.DividedByLink()
 	round := certificate.NewRound(q.is.Record.Stage(), h.frozen(), tally)
 	round.Articles = h.naming(&q.is.Record).Articles
 	if q.is.Passed != nil {
@@ -242,11 +234,8 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 		round.Count.Verdict = otherwise
 	}
 	if q.is.Record.Held() != nil && round.Count.Verdict != certificate.Passed {
-		if !q.noteTry(tally, counter) {
-			k.afterTry(q, h, &round, tally.State)
-			return
-		}
-		round.Count.Verdict = cmp.Or(certificate.CountOf(tally).Verdict, certificate.Short)
+		k.afterTry(q, h, &round, tally.State)
+		return
 	}
 	var failure error
 	if round.Count.Verdict == certificate.Passed {
@@ -254,7 +243,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 			return
 		}
 		failure = counter.Find(&round)
-		q.found, q.foundAs = counter.Found(), round.Answer
+		q.found = counter.Found()
 		round.Ruling = k.rule(q, &round)
 	}
 	round.Decided, round.Without = k.is.Now, counter.Without(&round)
@@ -266,8 +255,9 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	switch hopeless := q.is.Record.Conclude(round); {
 	case failure != nil:
 		k.fail(q, failure)
-	case hopeless && round.DividedByLink():
-		k.endDivided(q)
+	case hopeless && outwaitedLink:
+		q.is.Record.Cause, q.is.Record.Reason = certificate.Fault, "some validators could not read the pages at a link, for longer than the contract's patience"
+		k.end(q, certificate.Undetermined)
 	case hopeless:
 		q.is.Record.Cause, q.is.Record.Reason = whyNoAnswer(h, tally, trouble)
 		k.end(q, certificate.Undetermined)
@@ -292,7 +282,7 @@ func (k *Kernel) rule(q *Question, r *certificate.Round) contract.Ruling {
 
 // ruled returns what one of its rounds found.
 func (q *Question) ruled(r *certificate.Round) contract.Ruled {
-	if !q.found.IsZero() && bytes.Equal(q.foundAs, r.Answer) { // They are usually the same memory, which is then not read.
+	if !q.found.IsZero() && q.found.String() == string(r.Answer) {
 		return r.RuledAs(q.found)
 	}
 	return r.Ruled(q.asked.Template())

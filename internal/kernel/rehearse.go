@@ -5,7 +5,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/prefetch"
@@ -34,10 +33,11 @@ type visit struct {
 	commits, reveals int // that will be taken
 
 	// The rest is set only if it needs a count.
-	list      certificate.VoteList
-	gists     []gist
-	questions []*Question // whose counters have run ahead
-	hasTally  bool
+	list     certificate.VoteList
+	gists    []gist
+	question *Question // whose counter has run ahead, if any
+	price    time.Duration
+	hasTally bool
 }
 
 // Workers does so many jobs, in any order and perhaps several at once. It returns when all are done.
@@ -55,30 +55,6 @@ func (k *Kernel) Rehearse(vs *Votes, workers Workers) {
 	k.rehearse(vs, k.is.Now.Height+1, workers)
 	latest := sort.Search(len(k.undrawn), func(i int) bool { return k.undrawn[i].is.Record.Draw.Height == k.is.Now.Height })
 	share(workers, k.undrawn[latest:], beginCounts)
-}
-
-// RehearseSeal makes the draws that a seal will fix, for [Kernel.Seal]. It may run beside [Kernel.Rehearse].
-func (k *Kernel) RehearseSeal(height uint64, seed record.Digest) {
-	from := func(height uint64) int {
-		return sort.Search(len(k.undrawn), func(i int) bool { return k.undrawn[i].is.Record.Draw.Height >= height })
-	}
-	for group := range slices.Chunk(k.undrawn[from(height):from(height+1)], prefetch.Group) {
-		fetchUndrawn(group)
-		for _, h := range group {
-			h.foresee(seed)
-		}
-	}
-}
-
-// foresee returns the seed that a seal gives a hearing which awaits its draw, and has the start of that draw lie in its room for one.
-func (h *Hearing) foresee(seal record.Digest) record.Digest {
-	draw := h.is.Record.Draw
-	draw.Seed = draw.SeedFrom(seal)
-	if h.foreseen != draw.Seed {
-		copy(h.firstDrawn[:], h.roster.AppendOrder(h.firstDrawn[:0], draw, len(h.firstDrawn)))
-		h.foreseen = draw.Seed
-	}
-	return draw.Seed
 }
 
 // share has workers go through a list, a few groups at a time.
@@ -138,7 +114,7 @@ func (k *Kernel) rehearseVisits(group []visit, height uint64) {
 		if v.reveals > 0 || v.hearing.needsCount() {
 			v.open(height)
 			v.count()
-			v.draft()
+			v.draft(k.rehearsal.votes.batches)
 		}
 	}
 }
@@ -149,10 +125,7 @@ func (k *View) findSeats(v *visit) {
 	for i := range v.votes {
 		vote := &v.votes[i]
 		seat, seated := k.seatOf(h, vote.from)
-		vote.seat, vote.place = -1, 0
-		if seated {
-			vote.seat = int16(seat)
-		}
+		vote.seat, vote.isSeated, vote.place = uint16(seat), seated, 0
 	}
 }
 
@@ -160,7 +133,7 @@ func (k *View) findSeats(v *visit) {
 func (v *visit) expect(height uint64) {
 	for i := range v.votes {
 		switch vote := &v.votes[i]; {
-		case !vote.isSeated():
+		case !vote.isSeated:
 		case vote.kind == committing && v.hearing.steps[vote.seat].stage == Called:
 			v.commits++
 		case vote.kind == revealing && v.hearing.steps[vote.seat].mayReveal(height):
@@ -176,8 +149,7 @@ func (v *visit) endsHush() bool {
 
 func (h *Hearing) needsCount() bool { return h.Awaited() && !h.first().counter.isOf(h) }
 
-// count rules on the votes that are new, for the hearing's first question, and for the others as long as that is cheap.
-// No ration keeps those from being counted.
+// count rules on the votes that are new, for the hearing's first question. No ration keeps that one from being counted.
 func (v *visit) count() {
 	h := v.hearing
 	if h.OnWordings() {
@@ -185,8 +157,8 @@ func (v *visit) count() {
 	}
 	var counted *counter // if it rules just as [Matter.Rule] would
 	if q := h.first(); q != nil {
-		v.countAll()
-		if isTry := h.Appeal() && q.is.Record.Held() != nil; q.asked == h.asked && !isTry {
+		v.countFor(q)
+		if q.asked == h.matter.Case && !h.Appeal() {
 			counted = q.counter
 		}
 	}
@@ -194,29 +166,9 @@ func (v *visit) count() {
 		if counted != nil && !counted.Ruled(vote).Waits {
 			return counted.Ruled(vote).Answer, counted.Ruled(vote).Pays()
 		}
-		ruled := h.rule(v.list.Said[vote].Vote)
+		ruled := h.matter.Rule(v.list.Said[vote].Vote)
 		return ruled.Answer, ruled.Pays()
 	})
-}
-
-func (v *visit) countAll() {
-	h := v.hearing
-	v.hasTally = v.endsHush() && !h.takesLinks // The articles that seats name have yet to be added up.
-	isCheap := len(v.list.Votes) <= ballot.Liars(h.validators) && h.is.Record.Earlier == nil
-	for i, q := range h.waiting {
-		if i > 0 && !isCheap {
-			return
-		}
-		price := q.price
-		for j := q.priced; j < len(v.list.Votes); j++ {
-			price += q.priceVote(v.list.Votes[j], v.list.Said[j])
-		}
-		isCheap = isCheap && price+time.Duration(len(v.list.Votes)*len(v.list.Votes))*pairWork <= freeCount
-		if i == 0 || isCheap {
-			v.countFor(q)
-			v.questions, q.counter.priceAhead = h.waiting[:i+1], price
-		}
-	}
 }
 
 func (v *visit) countFor(q *Question) {
@@ -229,28 +181,32 @@ func (v *visit) countFor(q *Question) {
 		}
 	}
 	c.isAhead, c.hasTally = true, false
+	v.question, v.price = q, q.price
+	for i := q.priced; i < len(v.list.Votes); i++ {
+		v.price += q.priceVote(v.list.Votes[i], v.list.Said[i])
+	}
+	v.hasTally = v.endsHush() && !h.takesLinks // The articles that seats name have yet to be added up.
 	if v.hasTally {
 		c.tally = c.TallyOf(h.revealed + v.reveals)
 	}
 }
 
 // draft words the answer of a count that has passed.
-func (v *visit) draft() {
-	if !v.hasTally || v.questions[0].counter.tally.State != count.Passed {
+func (v *visit) draft(batches []record.Verified) {
+	if !v.hasTally || v.question.counter.tally.State != count.Passed {
 		return
 	}
 	accounts := append(make([]certificate.Account, 0, certificate.MostOffered), v.hearing.is.Record.Accounts...)
 	for i := range v.votes {
 		vote := &v.votes[i]
-		if vote.place > 0 && vote.explanation != nil && !vote.isUnusual {
-			accounts = append(accounts, certificate.Account{Seat: int(vote.seat), Explanation: vote.explanation})
+		if vote.place == 0 || !vote.hasMore {
+			continue
+		}
+		if e := batches[vote.batch].Reveals[vote.index].Explanation; e.Fits() {
+			accounts = append(accounts, certificate.Account{Seat: int(vote.seat), Explanation: e})
 		}
 	}
-	for _, q := range v.questions {
-		if q.counter.tally.State == count.Passed {
-			q.counter.Draft(q.counter.tally, accounts)
-		}
-	}
+	v.question.counter.Draft(v.question.counter.tally, accounts)
 }
 
 // beginCounts readies the counters of some hearings that await their draws.
@@ -273,16 +229,14 @@ func (k *Kernel) holds(v *visit) bool {
 
 // adopt gives a hearing and its question what was worked out for them. The visit's votes must be taken next.
 func (v *visit) adopt() {
-	h := v.hearing
+	h, q := v.hearing, v.question
 	if v.reveals > 0 {
 		h.is.Record.Adopt(&v.list)
 		h.gists = v.gists
 	}
-	for _, q := range v.questions {
-		if q.hearing == h && q.counter.isAhead {
-			q.counter.isAhead = false
-			q.counter.hasTally, q.counter.tallied = v.hasTally, h.counts+v.reveals
-			q.priced, q.price = len(v.list.Votes), q.counter.priceAhead
-		}
+	if q != nil && q.hearing == h && q.counter.isAhead {
+		q.counter.isAhead = false
+		q.counter.hasTally, q.counter.tallied = v.hasTally, h.counts+v.reveals
+		q.priced, q.price = len(v.list.Votes), v.price
 	}
 }

@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"bytes"
 	"maps"
 	"math/bits"
 	"slices"
@@ -11,7 +10,7 @@ import (
 )
 
 // A hearing gets its votes in a dozen different blocks, and has left the processor's caches each time. So a vote should touch
-// few lines of memory, and a seat should leave the collector nothing to do. A seat is a row in each of three arrays, which
+// few lines of memory, and a seat should leave the collector nothing to do. A seat is a row in each of four arrays, which
 // have no pointers and pass from one hearing to the next. Nothing here shows in a snapshot.
 
 // A step is what a seat is doing: all that steering reads of it, and what its record need not keep.
@@ -26,7 +25,6 @@ type step struct {
 	stage   Stage
 	trouble record.Trouble
 	asked   asked
-	isLong  bool // see [Hearing.keepLong]
 }
 
 // A Stage is how far a seat has come.
@@ -71,16 +69,35 @@ func (a *asked) set(flag asked, on bool) {
 	}
 }
 
+// mostShort is the length of a hidden vote with two statements of a few numbers.
+const mostShort = 26
+
+// A shortHidden holds a hidden vote, unless that is longer than usual.
+type shortHidden struct {
+	size  uint8
+	bytes [mostShort]byte
+	_     [5]byte // so that none lies across two lines of memory
+}
+
+// set reports whether the vote fits.
+func (s *shortHidden) set(hidden []byte) bool {
+	if len(hidden) <= mostShort {
+		s.size = uint8(copy(s.bytes[:], hidden))
+	}
+	return len(hidden) <= mostShort
+}
+
 // An extra is what few seats have.
 type extra struct {
 	_        struct{} `cbor:",toarray"`
-	Naming   []byte   // its articles, until they are revealed
+	Hidden   []byte   // if it is too long for its row,
+	Naming   []byte   // and its articles, until they are revealed
 	Articles []string
 }
 
 func (h *Hearing) setExtra(seat int, e extra) {
 	switch {
-	case e.Naming == nil && e.Articles == nil:
+	case e.Hidden == nil && e.Naming == nil && e.Articles == nil:
 		delete(h.extras, seat)
 	case h.extras == nil:
 		h.extras = map[int]extra{seat: e}
@@ -91,24 +108,14 @@ func (h *Hearing) setExtra(seat int, e extra) {
 
 // hidden returns a seat's commitment as it is on the log. The caller must not keep it.
 func (h *Hearing) hidden(seat int) []byte {
-	r := &h.is.Record
+	r, short := &h.is.Record, &h.hiddens[seat]
 	switch stage := h.steps[seat].stage; {
-	case stage == Called:
-		return nil
 	case stage == Revealed:
 		return record.CommitTo(r.Voter(r.Seats[seat].Validator), r.Vote(seat), r.Seats[seat].Salt).Hidden
-	case h.steps[seat].isLong:
-		return h.long[seat]
+	case stage != Called && short.size > 0:
+		return short.bytes[:short.size]
 	}
-	return r.Seats[seat].Commitment[:]
-}
-
-// keepLong keeps a seat's hidden vote, unless that is its own commitment.
-func (h *Hearing) keepLong(seat int, c *record.Commit) {
-	if !c.IsShort() {
-		h.long = append(h.long, make([][]byte, max(h.Seats()-len(h.long), 0))...)
-		h.long[seat], h.steps[seat].isLong = bytes.Clone(c.Hidden), true
-	}
+	return h.extras[seat].Hidden
 }
 
 // CommitmentSize returns the bytes of a seat's commitment, which are a few more than its vote's.
@@ -119,6 +126,7 @@ type slab struct {
 	seats   certificate.Seats
 	steps   []step
 	reports []record.Tokens
+	hiddens []shortHidden // Only those of seats that have committed mean anything.
 }
 
 const (
@@ -129,14 +137,15 @@ const (
 // newSlab makes the smallest, which most hearings have, in one piece.
 func newSlab(rows int) slab {
 	if rows > fewestRows {
-		return slab{make(certificate.Seats, 0, rows), make([]step, 0, rows), make([]record.Tokens, 0, rows)}
+		return slab{make(certificate.Seats, 0, rows), make([]step, 0, rows), make([]record.Tokens, 0, rows), make([]shortHidden, rows)}
 	}
 	piece := new(struct {
 		seats   [fewestRows]certificate.Seat
 		steps   [fewestRows]step
 		reports [fewestRows]record.Tokens
+		hiddens [fewestRows]shortHidden
 	})
-	return slab{piece.seats[:0], piece.steps[:0], piece.reports[:0]}
+	return slab{piece.seats[:0], piece.steps[:0], piece.reports[:0], piece.hiddens[:]}
 }
 
 // rowsFor rounds some seats up to the size of a slab. There are four sizes to each doubling.
@@ -164,16 +173,18 @@ func (idle slabs) reserve(h *Hearing, seats int) {
 	} else {
 		s = newSlab(rows)
 	}
-	s = slab{append(s.seats, h.is.Record.Seats...), append(s.steps, h.steps...), append(s.reports, h.is.Bill.Reports...)}
+	s = slab{append(s.seats, h.is.Record.Seats...), append(s.steps, h.steps...), append(s.reports, h.is.Bill.Reports...), s.hiddens}
+	copy(s.hiddens, h.hiddens)
 	idle.release(h)
-	h.is.Record.Seats, h.steps, h.is.Bill.Reports = s.seats, s.steps, s.reports
+	h.is.Record.Seats, h.steps, h.is.Bill.Reports, h.hiddens = s.seats, s.steps, s.reports, s.hiddens
 }
 
 func (idle slabs) release(h *Hearing) {
 	if rows := cap(h.steps); rows > 0 && len(idle[rows])*rows < mostIdleRows {
-		idle[rows] = append(idle[rows], slab{h.is.Record.Seats[:0], h.steps[:0], h.is.Bill.Reports[:0]})
+		idle[rows] = append(idle[rows], slab{h.is.Record.Seats[:0], h.steps[:0], h.is.Bill.Reports[:0], h.hiddens})
 	}
 	h.is.Record.Seats, h.steps, h.is.Bill.Reports = nil, nil, nil
+	h.hiddens = nil
 }
 
 // slots number the hearings in memory: see [Hearing.Slot].

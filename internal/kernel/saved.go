@@ -59,7 +59,7 @@ func (k *Kernel) save(h *Hearing) savedHearing {
 		if seat.Vote > 0 {
 			rows = append(rows, seat.Salt[:]...)
 		} else if seat.Committed > 0 {
-			rows = append(binary.AppendVarint(rows, int64(len(h.hidden(i)))), h.hidden(i)...)
+			rows = append(append(rows, h.hiddens[i].size), h.hiddens[i].bytes[:h.hiddens[i].size]...)
 		}
 	}
 	for _, report := range h.is.Bill.Reports {
@@ -85,7 +85,7 @@ func (saved *savedHearing) appendTo(to []byte, room *certificate.Question) []byt
 
 // restore is the inverse of [Kernel.save]. The hearing has yet to enter memory.
 func (saved *savedHearing) restore(idle slabs) *Hearing {
-	h, rows := &Hearing{is: saved.State, seating: seating{hush: saved.Hush}, sitting: sitting{extras: saved.Extras}}, bytes.NewBuffer(saved.Rows)
+	h, rows := &Hearing{is: saved.State, seating: seating{hush: saved.Hush, extras: saved.Extras}}, bytes.NewBuffer(saved.Rows)
 	next := func() int64 {
 		n, _ := binary.ReadVarint(rows) // The kernel wrote it.
 		return n
@@ -103,15 +103,16 @@ func (saved *savedHearing) restore(idle slabs) *Hearing {
 		}
 		seat, step := numbers.row()
 		step.follow(&seat)
-		h.steps, r.Seats = append(h.steps, step), append(r.Seats, seat)
+		h.steps = append(h.steps, step)
 		if seat.Vote > 0 {
 			h.revealed++
-			r.Seats[i].Salt = record.Salt(rows.Next(len(seat.Salt)))
-			r.Seats[i].Commitment = record.Commit{Hidden: h.hidden(i)}.Commitment()
+			seat.Salt = record.Salt(rows.Next(len(seat.Salt)))
 		} else if seat.Committed > 0 {
-			commit := record.Commit{Hidden: rows.Next(int(next()))}
-			r.Seats[i].Commitment = commit.Commitment()
-			h.keepLong(i, &commit)
+			h.hiddens[i].set(rows.Next(int(rows.Next(1)[0])))
+		}
+		r.Seats = append(r.Seats, seat)
+		if seat.Committed > 0 {
+			r.Seats[i].Commitment = record.Commit{Hidden: h.hidden(i)}.Commitment()
 		}
 	}
 	for rows.Len() > 0 {

@@ -19,40 +19,41 @@ func timerKey(due certificate.Clock, contract string) []byte {
 }
 
 // peekDocket returns a contract's docket, or nil. It must be loaded before it is changed.
-func (k *View) peekDocket(f *folder) *docket {
-	if d := f.docket; d != nil || k.is.ShelvedDockets == 0 {
+func (k *View) peekDocket(contract string) *docket {
+	if d := k.is.Dockets[contract]; d != nil || k.is.ShelvedDockets == 0 {
 		return d
 	}
-	return shelving.Decode[docket](k.host.Shelf.Get(docketKey(f.contract)))
+	return shelving.Decode[docket](k.host.Shelf.Get(docketKey(contract)))
 }
 
 // loadDocket returns a contract's docket in memory, or nil if it has none.
-func (k *Kernel) loadDocket(f *folder) *docket {
-	d := k.peekDocket(f)
-	if d == f.docket {
+func (k *Kernel) loadDocket(contract string) *docket {
+	d := k.peekDocket(contract)
+	if d == nil || k.is.Dockets[contract] == d {
 		return d
 	}
-	k.host.Shelf.Delete(docketKey(f.contract))
-	f.setDocket(*d)
+	k.host.Shelf.Delete(docketKey(contract))
+	k.is.Dockets[contract] = d
 	k.is.ShelvedDockets--
 	if d.Due > 0 {
-		k.host.Shelf.Delete(timerKey(d.Due, f.contract))
+		k.host.Shelf.Delete(timerKey(d.Due, contract))
 	}
-	k.arm(f)
-	return f.docket
+	k.arm(contract, d)
+	return d
 }
 
 // A timer is a docket's Due. It is stale if the docket now has another.
 type timer struct {
-	due    certificate.Clock
-	start  [2]uint64 // of the contract's id. A block's timers are due together, and their ids are in no cache.
-	folder *folder
+	due      certificate.Clock
+	start    [2]uint64 // of the contract's id. A block's timers are due together, and their ids are in no cache.
+	contract string
+	head     *Question // probably; see [Kernel.fetchDue]
 }
 
-func (f *folder) timer() timer {
+func newTimer(due certificate.Clock, contract string, head *Question) timer {
 	var start [16]byte
-	copy(start[:], f.contract)
-	return timer{f.docket.Due, [2]uint64{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:])}, f}
+	copy(start[:], contract)
+	return timer{due, [2]uint64{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:])}, contract, head}
 }
 
 func (t timer) before(u timer) bool {
@@ -64,7 +65,7 @@ func (t timer) before(u timer) bool {
 	case t.start[1] != u.start[1]:
 		return t.start[1] < u.start[1]
 	}
-	return t.folder.contract < u.folder.contract
+	return t.contract < u.contract
 }
 
 func (k *Kernel) timerIsDue() bool {
@@ -72,19 +73,19 @@ func (k *Kernel) timerIsDue() bool {
 	return ok && first.due <= k.is.Now.Clock
 }
 
-func (k *Kernel) setTimer(f *folder, due certificate.Clock) {
-	d := k.loadDocket(f)
+func (k *Kernel) setTimer(contract string, due certificate.Clock) {
+	d := k.loadDocket(contract)
 	if d.Due != due {
 		d.Due = due
-		k.arm(f)
+		k.arm(contract, d)
 	}
 }
 
 // arm starts a docket's timer if that is due in this block. Otherwise restDockets will, here or on the shelf.
-func (k *Kernel) arm(f *folder) {
-	k.stirred = append(k.stirred, f)
-	if due := f.docket.Due; 0 < due && due <= k.is.Now.Clock {
-		k.timers.ReplaceOrInsert(f.timer())
+func (k *Kernel) arm(contract string, d *docket) {
+	k.stirred = append(k.stirred, contract)
+	if 0 < d.Due && d.Due <= k.is.Now.Clock {
+		k.timers.ReplaceOrInsert(newTimer(d.Due, contract, nil))
 	}
 }
 
@@ -102,40 +103,40 @@ func (k *Kernel) loadDue() {
 		contracts = append(contracts, string(key[len(end):]))
 	}
 	for _, contract := range contracts {
-		k.loadDocket(k.openFolder(contract))
+		k.loadDocket(contract)
 	}
 }
 
 // restDockets ends a block. Of the dockets that it has stirred, those whose heads are not in memory go on the shelf.
 func (k *Kernel) restDockets() {
-	for _, f := range k.stirred {
-		d := f.docket
+	for _, contract := range k.stirred {
+		d := k.is.Dockets[contract]
 		if d == nil || d.rested == k.is.Now.Height {
 			continue
 		}
-		head := f.at(d.Head)
+		head := k.placed[place{contract, d.Head}]
 		d.rested = k.is.Now.Height
-		k.noteStall(f, d, head == nil)
+		k.noteStall(contract, d, head == nil)
 		switch {
 		case head == nil || !head.inMemory:
-			k.shelveDocket(f)
+			k.shelveDocket(contract, d)
 		case d.Due > 0:
-			k.timers.ReplaceOrInsert(f.timer())
+			k.timers.ReplaceOrInsert(newTimer(d.Due, contract, head))
 		}
 	}
-	k.stirred = emptied(k.stirred)
+	k.stirred = k.stirred[:0]
 }
 
 // noteStall finds whether a docket is in quarantine, or behind a head that is parked or in a long window.
 // When it comes to be, all of its questions that are not being heard go on the shelf.
-func (k *Kernel) noteStall(f *folder, d *docket, headless bool) {
+func (k *Kernel) noteStall(contract string, d *docket, headless bool) {
 	was := d.Stalled
-	d.Stalled = headless && (d.Due == 0 || d.Due > k.is.Now.Clock+nearTime) || k.host.Books.Held(f.contract)
+	d.Stalled = headless && (d.Due == 0 || d.Due > k.is.Now.Clock+nearTime) || k.host.Books.Held(contract)
 	if was || !d.Stalled {
 		return
 	}
 	for position := d.Head; position <= min(d.Last, d.Head+nearPlaces); position++ {
-		if q := f.at(position); q != nil {
+		if q := k.placed[place{contract, position}]; q != nil {
 			k.rest(q)
 		}
 	}
@@ -143,12 +144,12 @@ func (k *Kernel) noteStall(f *folder, d *docket, headless bool) {
 
 func (d *docket) nears(position uint64) bool { return !d.Stalled && position-d.Head <= nearPlaces }
 
-func (k *Kernel) shelveDocket(f *folder) {
-	k.host.Shelf.Put(docketKey(f.contract), record.Encode(f.docket))
-	if due := f.docket.Due; due > 0 {
-		k.host.Shelf.Put(timerKey(due, f.contract), []byte{1})
+func (k *Kernel) shelveDocket(contract string, d *docket) {
+	k.host.Shelf.Put(docketKey(contract), record.Encode(d))
+	if d.Due > 0 {
+		k.host.Shelf.Put(timerKey(d.Due, contract), []byte{1})
 	}
-	k.dropDocket(f)
+	delete(k.is.Dockets, contract)
 	k.is.ShelvedDockets++
-	k.host.Books.Rest(f.contract)
+	k.host.Books.Rest(contract)
 }

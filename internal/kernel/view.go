@@ -75,14 +75,14 @@ func (k *View) Held(q *Question) bool { return k.host.Books.Held(q.is.Record.Con
 
 // Docket returns how many positions are open on a question's contract, gaps included.
 func (k *Kernel) Docket(q *Question) int {
-	if d := k.peekDocket(q.folder); d != nil {
+	if d := k.peekDocket(q.is.Record.Contract); d != nil {
 		return int(d.Last - d.Head + 1)
 	}
 	return 0
 }
 
 // ID returns the hearing's number.
-func (h *Hearing) ID() record.HearingID { return h.id }
+func (h *Hearing) ID() record.HearingID { return h.is.Record.ID }
 
 // InMemory reports whether the hearing has yet to leave it.
 func (h *Hearing) InMemory() bool { return h.inMemory }
@@ -94,10 +94,10 @@ func (h *Hearing) Slot() int { return h.slot }
 func (h *Hearing) Called() certificate.Moment { return h.is.Record.Called }
 
 // Drawn reports whether its seal has come.
-func (h *Hearing) Drawn() bool { return h.isDrawn }
+func (h *Hearing) Drawn() bool { return h.is.Record.Draw.Seed != record.Digest{} }
 
 // Validators counts those who could be seated.
-func (h *Hearing) Validators() int { return h.validators }
+func (h *Hearing) Validators() int { return int(h.validators) }
 
 // Order returns the first so many validators of its draw. The caller must not change them.
 func (h *Hearing) Order(seats int) []record.Validator {
@@ -125,9 +125,6 @@ func (h *Hearing) Template() string { return h.template.Name }
 
 // Limits returns those of the question that called it.
 func (h *Hearing) Limits() certificate.Limits { return h.is.Origin.Asker.Limits }
-
-// Opener returns the question that it was called for.
-func (h *Hearing) Opener() record.QuestionID { return h.is.Origin.Asker.ID }
 
 // Sharing reports whether later questions may join it, and how many questions have.
 func (h *Hearing) Sharing() (shared bool, joined int) { return h.is.Shared, h.is.Joined }
@@ -220,7 +217,7 @@ func (h *Hearing) Strays() ballot.Set {
 		return h.straysOnText()
 	}
 	const usual = 16 // votes, which need no allocation
-	r, c := &h.is.Record, h.asked
+	r, c := &h.is.Record, h.matter.Case
 	kinds, answers, weights := make([]int, 0, usual), make([]contract.Answer, 0, usual), make([]int, 0, usual)
 	for vote, said := range r.Said(h.template) {
 		if said.Twin < vote {
@@ -379,7 +376,7 @@ func (q *Question) sample(h *certificate.Hearing, most int) sample {
 			continue
 		}
 		if s.giving[vote] == 0 {
-			s.answers[vote] = q.hearing.rule(votes[vote].Vote).Answer
+			s.answers[vote] = q.hearing.matter.Rule(votes[vote].Vote).Answer
 		}
 		if !s.answers[vote].IsZero() {
 			s.giving[vote]++
@@ -449,14 +446,6 @@ func (k *View) Look(id record.QuestionID) *certificate.Question {
 	return nil
 }
 
-// Near is [View.Look] for a question that is in memory. It never reads the shelf.
-func (k *View) Near(id record.QuestionID) *certificate.Question {
-	if q := k.questions[id]; q != nil {
-		return &q.is.Record
-	}
-	return nil
-}
-
 // Stands says whether a question is open, and whether it has an answer.
 func (k *View) Stands(id record.QuestionID) (open, accepted bool) {
 	q := k.peek(id)
@@ -470,9 +459,8 @@ func (k *View) Question(id record.QuestionID) *Open {
 		return nil
 	}
 	o := &Open{Question: q.copy(), KeptWaiting: q.is.KeptWaiting}
-	f := k.folderOf(q)
-	if d := k.peekDocket(f); o.Position > 0 && o.Position > d.Head {
-		if head := k.peekAt(f, d.Head); head != nil {
+	if d := k.peekDocket(o.Contract); o.Position > 0 && o.Position > d.Head {
+		if head := k.peekAt(place{o.Contract, d.Head}); head != nil {
 			o.Behind = head.is.Record.ID
 		}
 	}
@@ -503,13 +491,12 @@ func (k *View) Question(id record.QuestionID) *Open {
 // neither change nor keep them. It looks no further than nearPlaces, since there may be millions of gaps.
 func (k *View) OnDocket(contract string) iter.Seq[*certificate.Question] {
 	return func(yield func(*certificate.Question) bool) {
-		f := k.peekFolder(contract)
-		d := k.peekDocket(f)
+		d := k.peekDocket(contract)
 		if d == nil {
 			return
 		}
 		for position := d.Head; position <= min(d.Last, d.Head+nearPlaces); position++ {
-			if q := k.peekAt(f, position); q != nil && !yield(&q.is.Record) {
+			if q := k.peekAt(place{contract, position}); q != nil && !yield(&q.is.Record) {
 				return
 			}
 		}

@@ -19,7 +19,7 @@ type address struct {
 }
 
 // openLog asks the log for a later address if the node cannot bind the one on file. It asks its own data first.
-// Only a restored node may go without an address to ask its peers, since one that has a sign state could vote beside its twin.
+// Only a restored node may go without an address to ask its peers, since one that has a mark could vote beside its twin.
 func (n *node) openLog(cfg order.Config) (*order.Comet, error) {
 	g, err := newGuide(n.home)
 	if err != nil {
@@ -39,7 +39,7 @@ func (n *node) openLog(cfg order.Config) (*order.Comet, error) {
 	if !cannotBind(err) {
 		return log, err
 	}
-	if !order.IsLost(cfg.SignState) {
+	if !order.IsLost(cfg.Mark) {
 		return nil, fmt.Errorf("%w; if this validator has moved since epoch %d, set listen in its settings", err, n.address.epoch)
 	}
 	n.logger.Warn("cannot listen at its address; it reads the log to see whether that has moved, and does not vote meanwhile", "error", err)

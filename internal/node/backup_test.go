@@ -107,7 +107,7 @@ func TestBackupsUnderLoadAreWhole(t *testing.T) {
 	backUp()
 	n.Cluster.Stop()
 	for _, each := range v {
-		n.must(errors.Join(each.Wipe(), os.Remove(each.Home.SignStateFile())))
+		n.must(errors.Join(each.Wipe(), os.Remove(each.Home.MarkFile())))
 		each.Home.Settings.ExcuseForksThrough = 1 << 40
 		n.must(each.Home.SaveSettings())
 	}

@@ -221,7 +221,7 @@ func TestEventsThatNoDiskHasHoldNoResultBack(t *testing.T) {
 	n := start(t)
 	n.forgetEventsAt(3)
 	for _, lost := range n.Cluster.Nodes[:3] {
-		n.must(errors.Join(lost.Wipe(), os.Remove(lost.Home.SignStateFile())))
+		n.must(errors.Join(lost.Wipe(), os.Remove(lost.Home.MarkFile())))
 	}
 	n.recoverWhole()
 	n.startAll()

@@ -16,7 +16,7 @@ const blocksAhead = 2
 
 // inspectBlocks reads the log from the checkpoint on.
 func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) error {
-	if n.isBeforeItsRules() || n.isSkipping() {
+	if n.isBeforeItsRules() {
 		return nil // It is for rescue to get the node going.
 	}
 	for height := n.replica.Now().Height + 1; ; height++ {
@@ -32,9 +32,7 @@ func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) 
 			}
 		}
 		block, err := n.inspect(raw)
-		if n.isSkipping() {
-			return nil
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		select {
@@ -98,11 +96,9 @@ func (n *node) decideBlocks(ctx context.Context, blocks, previews <-chan *replic
 			n.replica.Rehearse(block)
 		case block := <-blocks:
 			began := time.Now()
-			decision, err := n.decide(block)
+			decision, err := n.replica.Decide(block)
 			if err != nil {
 				return fmt.Errorf("apply block %d: %w", block.Height, err)
-			} else if decision == nil {
-				return nil // It is for rescue to get the node going.
 			}
 			n.moved.Store(&began)
 			n.metrics.laps.onApplied(block.Height, n.log.Head(), n.metrics.responseSeconds)
@@ -112,16 +108,6 @@ func (n *node) decideBlocks(ctx context.Context, blocks, previews <-chan *replic
 			return ctx.Err()
 		}
 	}
-}
-
-// decide returns nil for a block that is to be skipped.
-func (n *node) decide(block *replica.Block) (*replica.Decision, error) {
-	n.deciding.Lock()
-	defer n.deciding.Unlock()
-	if block.Height <= n.skipTo.Load() {
-		return nil, nil
-	}
-	return n.replica.Decide(block)
 }
 
 // keepBlocks goes on until nothing more is decided, or readers would wait for ever. Its failure is the store's, which stops the node.

@@ -28,13 +28,13 @@ func nextStep(err error) string {
 	_, forked := errors.AsType[*seal.Fork](err)
 	switch {
 	case forked, errors.Is(err, order.ErrForked):
-		return `Tell every operator and application at once, and keep this directory as it is. See "Two histories" in docs/RECOVERY.md.`
+		return `Tell every operator and application at once, and keep this directory as it is. See "Two histories" in docs/OPERATING.md.`
 	case errors.Is(err, epoch.ErrUnknownRules):
 		return "Install the release that the others run, and convert the data with tallyhall upgrade. See docs/UPGRADING.md."
 	case errors.Is(err, order.ErrUnfollowable):
 		return "Compare epochs.json with other operators'. If theirs differs from yours, find out who signed each before you replace it."
 	case errors.Is(err, order.ErrGivenUp):
-		return `Keep a copy of data/, which may have the only results of that history. See "A recovery that you missed" in docs/RECOVERY.md.`
+		return `Keep a copy of data/, which may have the only results of that history. See "A recovery that you missed" in docs/OPERATING.md.`
 	case errors.Is(err, order.ErrDisplaced):
 		return "If the other node is yours, run only one of them. If not, the key is stolen: have it replaced."
 	case errors.Is(err, seal.ErrDiverged):
@@ -73,13 +73,13 @@ func (n *node) trouble() (trouble, nextStep string) {
 			"Compare tallyhall --version with the other operators, and run the release that they do. See docs/UPGRADING.md."
 	case barred != nil && still >= longSilence:
 		return fmt.Sprintf("the log has halted, and this node may not help to restart it: %v", barred),
-			`Start every node that still has its data. If the log stays halted, run tallyhall recover: see "A third or more are lost" in docs/RECOVERY.md.`
+			`Start every node that still has its data. If the log stays halted, run tallyhall recover: see "A third or more are lost" in docs/OPERATING.md.`
 	case n.log.Unconfirmed() && n.log.Outdated() && still >= longSilence:
 		return "the log has halted, and this node's key has run elsewhere, or its disk has gone back",
-			`Start every validator. If some stay away, run tallyhall recover: see "A third or more are lost" in docs/RECOVERY.md.`
+			`Start every validator. If some stay away, run tallyhall recover: see "A third or more are lost" in docs/OPERATING.md.`
 	case n.log.Unconfirmed() && still >= longSilence:
 		return "the log has halted, and since its machine started this node cannot tell that its disk was not rolled back",
-			`Start every validator. If some stay away, this disk is not from an image or a copy, and the validator has never run elsewhere since, run tallyhall vouch: see "After an outage" in docs/RECOVERY.md.`
+			`Start every validator. If some stay away, this disk is not from an image or a copy, and the validator has never run elsewhere since, run tallyhall vouch: see "After an outage" in docs/OPERATING.md.`
 	case n.caughtUp():
 		return "", ""
 	case n.rebuilding.Load():
@@ -90,7 +90,7 @@ func (n *node) trouble() (trouble, nextStep string) {
 		return "it is catching up", "Wait."
 	}
 	return fmt.Sprintf("no block has come for %s: it is cut off, or a third of the validators are down or may not vote", still.Round(time.Second)),
-		`Run tallyhall doctor, which says who can be reached. If disks were lost or restored, see "A third or more are lost" in docs/RECOVERY.md.`
+		`Run tallyhall doctor, which says who can be reached. If disks were lost or restored, see "A third or more are lost" in docs/OPERATING.md.`
 }
 
 // tellTrouble keeps a node that is stuck from being silent.

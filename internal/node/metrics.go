@@ -90,7 +90,7 @@ func newMetrics(n *node) *metrics {
 	})
 	pulse("pressure_seconds", "How long new work would queue for the middle validator's model.", func(p steering.Pulse) float64 { return p.Pressure.Seconds() })
 	pulse("step_seconds", "Typical time from a duty to its record on the log.", func(p steering.Pulse) float64 { return p.Step.Seconds() })
-	pulse("missed_ratio", "Share of first seats that are late, or differ from the others.", func(p steering.Pulse) float64 { return p.Misses })
+	pulse("missed_share", "Share of first seats that are late, or differ from the others.", func(p steering.Pulse) float64 { return p.Misses })
 	gauge("validators", "Validators in the network.", func() float64 { return float64(n.replica.Epoch().Size()) })
 	gauge("epoch", "The number of the present epoch; the genesis is 0.", func() float64 { return float64(n.replica.Epoch().Number) })
 	gauge("share_missing", "1 while this validator lacks its share of the seal's key for the present epoch.", func() float64 { return oneIf(n.shareless.Load()) })
@@ -110,16 +110,7 @@ func newMetrics(n *node) *metrics {
 	gauge("caught_up", "1 while this validator is taking duties.", func() float64 { return oneIf(n.caughtUp()) })
 	gauge("halted", "1 once this validator has stopped on purpose; it then has no other metric.", func() float64 { return 0 })
 	gauge("rebuilding", "1 while this validator is replacing damaged data from its peers.", func() float64 { return oneIf(n.rebuilding.Load()) })
-	gauge("damaged_timestamp_seconds", "When this process began to replace damaged data, in Unix time; 0 if it has not.", func() float64 { return float64(n.damagedAt) })
-	gauge("archive_failing", "1 if the last try to move history to the archive, or to check it there, failed.", func() float64 { return oneIf(n.archiveFailing.Load()) })
-	gauge("archive_copied_height", "The last block whose history is in the archive.", func() float64 { copied, _ := n.store.Copied(); return float64(copied) })
-	gauge("archive_dropped_height", "The last block whose history has left this disk.", func() float64 { return float64(n.store.Floor()) })
-	total("archive_read_errors_total", "Reads of archived history that failed.", func() uint64 {
-		if n.archive == nil {
-			return 0
-		}
-		return n.archive.FailedReads()
-	})
+	gauge("damaged_at_seconds", "When this process began to replace damaged data, in Unix time; 0 if it has not.", func() float64 { return float64(n.damagedAt) })
 	gauge("unrepaired_keepers", "Validators that may lack statements which this one has, and which they should keep.", func() float64 { return float64(n.keeper.Unrepaired(context.Background())) })
 	gauge("overloaded", "1 while this validator refuses new questions.", func() float64 { return oneIf(backend{n}.Health().Overloaded) })
 	gauge("model_backlog_seconds", "How long new work would queue for the model.", func() float64 { return n.desk.Backlog().Seconds() })

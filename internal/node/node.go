@@ -12,7 +12,7 @@
 // pruned past that, it fetches a snapshot and starts again from there.
 //
 //	starting        node.go log.go address.go hooks.go
-//	each block      follow.go timetable.go work.go epochs.go checkpoints.go records.go archive.go
+//	each block      follow.go timetable.go work.go epochs.go checkpoints.go records.go
 //	too far behind  rescue.go
 //	when it breaks  damage.go forks.go halt.go
 //	what it serves  serve.go backend.go proofs.go metrics.go commands.go orders.go calls.go
@@ -47,7 +47,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
-	"github.com/tallyhall/tallyhall/internal/store/archive"
 	"github.com/tallyhall/tallyhall/internal/web"
 )
 
@@ -58,8 +57,7 @@ type node struct {
 	metrics *metrics
 
 	store     *store.Store
-	cold      *store.Cold      // nil if old vote records are dropped
-	archive   *archive.Archive // nil if there is none
+	cold      *store.Cold // nil if old vote records are dropped
 	replica   *replica.Replica
 	log       *order.Comet
 	outbox    *outbox.Outbox
@@ -70,15 +68,10 @@ type node struct {
 	keeper    *keeper.Keeper
 	accessLog *accesslog.File
 	pace      pace.Meter
-	roll      rollCall
 
 	donor   atomic.Pointer[snapshot.Donor] // nil until the log is open
 	fetched *snapshot.Snapshot             // to be installed
 	forgone atomic.Uint64                  // see [api.Health]
-
-	archiveFailing atomic.Bool
-	deciding       sync.Mutex    // held while the hall takes a block
-	skipTo         atomic.Uint64 // the hall may apply no block up to here; it changes under deciding
 
 	address     address // that the epochs on file gave it
 	beganAdrift bool    // it could not listen there. Its original may be running, so it does no work until it votes.
@@ -93,7 +86,7 @@ type node struct {
 	forked      chan struct{}             // closed by then
 	comparisons peerLimiter
 	backingUp   sync.Mutex
-	oldRecords  sync.Mutex // or one that came during a move to cold storage or the archive could be dropped uncopied
+	oldRecords  sync.Mutex // or one that came during a move to cold storage could be dropped uncopied
 
 	signed      func()                    // lets the outbox go on, once the block being applied has its share
 	proposals   chan order.Block          // the latest
@@ -128,13 +121,9 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 		damagedAt = time.Now().Unix()
 	}
 	cold := coldRecords(h)
-	archived, err := h.OpenArchive("node")
-	if err != nil {
-		return fail(logger, err)
-	}
 	for {
 		n := newNode(h, hooks, logger)
-		n.damagedAt, n.cold, n.archive = damagedAt, cold, archived
+		n.damagedAt, n.cold = damagedAt, cold
 		n.rebuilding.Store(damaged > 0)
 		err := n.live(ctx)
 		switch {
@@ -191,9 +180,6 @@ func (n *node) live(ctx context.Context) (err error) {
 	}
 	n.store.Halt = n.abort
 	defer func() { err = cmp.Or(err, n.store.Close()) }()
-	if err := n.useArchive(); err != nil {
-		return err
-	}
 	if n.replica, err = replica.Open(h.Network, h.Genesis, h.Settings.Self, n.store); err != nil {
 		return err
 	}
@@ -215,7 +201,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	defer func() { err = cmp.Or(err, log.Close()) }()
 
 	n.log = log
-	n.donor.Store(snapshot.NewDonor(n.store.ForClients(), log.Anchor))
+	n.donor.Store(snapshot.NewDonor(n.store, log.Anchor))
 	n.notebook = desk.NewNotebook(h.GroundsDir(), len(h.Genesis.Validators), n.logger)
 	n.desk = desk.New(judge.Config{
 		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Slots: h.Settings.Slots, Pace: n.pace.Seats,
@@ -249,11 +235,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { n.keepBlocks(toKeep); return nil })
 	parts.Go(func() error { return n.previewBlocks(ctx, previews) })
 	parts.Go(func() error { return n.saveCheckpoints(ctx) })
-	if n.archive != nil {
-		parts.Go(func() error { return n.tendArchive(ctx) })
-	} else {
-		parts.Go(func() error { return n.retireRecords(ctx) })
-	}
+	parts.Go(func() error { return n.retireRecords(ctx) })
 	parts.Go(func() error { return n.retireGrounds(ctx) })
 	parts.Go(func() error { return n.rescue(ctx) })
 	parts.Go(func() error { return n.mendRecords(ctx) })

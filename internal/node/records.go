@@ -23,12 +23,10 @@ func coldRecords(h *home.Home) *store.Cold {
 }
 
 // recordsWanted returns how far back a snapshot should bring vote records. With cold
-// storage that is to where it ends, or as far as peers have them if that cannot be told. An archive wants them all.
+// storage that is to where it ends, or as far as peers have them if that cannot be told.
 func (n *node) recordsWanted() time.Duration {
 	_, keep := n.home.Settings.Retention()
-	if n.archive != nil {
-		return time.Since(time.UnixMilli(0))
-	} else if n.cold == nil {
+	if n.cold == nil {
 		return keep
 	}
 	encoded, _ := n.cold.Last()
@@ -41,7 +39,7 @@ func (n *node) recordsWanted() time.Duration {
 // recordsSought returns for how long to ask again for the vote records that a snapshot came without.
 func (n *node) recordsSought() time.Duration {
 	_, keep := n.home.Settings.Retention()
-	if n.cold == nil && n.archive == nil {
+	if n.cold == nil {
 		return keep
 	}
 	return max(keep, home.DefaultKeepRecords)

@@ -94,7 +94,7 @@ func (n *network) runAs(mode string) {
 }
 
 // loseHistory backs every disk up, lets lost happen, and then follows
-// docs/RECOVERY.md for "A third or more are lost", with --accept-loss.
+// docs/OPERATING.md for "A third or more are lost", with --accept-loss.
 func (n *network) loseHistory(mode string, lost func()) (reached uint64) {
 	nodes := n.Cluster.Nodes
 	for _, v := range nodes {
@@ -229,7 +229,7 @@ func TestBatchesThatARecoveryGaveUpDoNotHaltTheNetwork(t *testing.T) {
 			}
 			for _, each := range v {
 				each.Home.Settings.ExcuseForksThrough = reached + 10 // as the guide says
-				n.must(errors.Join(each.Rollback(), os.Remove(each.Home.SignStateFile()), each.Home.SaveSettings()))
+				n.must(errors.Join(each.Rollback(), os.Remove(each.Home.MarkFile()), each.Home.SaveSettings()))
 			}
 			n.must(n.recover("--accept-loss"))
 			if replays {

@@ -23,13 +23,6 @@ var errRescued = errors.New("the node has a snapshot to start from")
 // leastSnapshot returns the height from which a snapshot would get this node
 // moving again, or 0 if it needs none.
 func (n *node) leastSnapshot() uint64 {
-	if n.isSkipping() {
-		return max(n.leastForLog(), n.skipTo.Load()+1)
-	}
-	return n.leastForLog()
-}
-
-func (n *node) leastForLog() uint64 {
 	if n.log.Stranded() {
 		return n.log.Head() + 1
 	}
@@ -66,7 +59,7 @@ func (n *node) rescue(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		asker.Began, asker.Shortcut = began, n.shortcut(epochs[len(epochs)-1].Members)
+		asker.Began = began
 		fetched, err := asker.Fetch(ctx, func() uint64 {
 			if len(n.log.Epochs()) > len(epochs) {
 				return 0 // Start over with the new members. The history so far is kept.
@@ -141,9 +134,6 @@ func (n *node) newAsker(members []order.Member, keepRecords time.Duration) (*sna
 // nothing, and a crash between them leaves a log that is stranded as before.
 func (n *node) install(s *snapshot.Snapshot, log order.Config) error {
 	n.logger.Info("installing a snapshot", "height", s.Checkpoint.Height)
-	if err := n.replica.CheckIDs(s.Checkpoint); err != nil {
-		return err
-	}
 	if err := n.store.AdoptCheckpoint(s.Checkpoint.Height, s.Checkpoint.Pieces()...); err != nil {
 		return err
 	}

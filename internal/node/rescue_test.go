@@ -99,16 +99,14 @@ func (n *network) await(what string, done func() bool) {
 	}
 }
 
-func (n *network) gauge(v int, name string) float64 { return n.metric(v, "tallyhall_"+name) }
-
-func (n *network) metric(v int, name string) (value float64) {
+func (n *network) gauge(v int, name string) (value float64) {
 	reply, err := http.Get(n.Cluster.Nodes[v].MetricsURL())
 	if err != nil {
 		return 0 // It is starting over.
 	}
 	defer reply.Body.Close()
 	metrics, _ := io.ReadAll(reply.Body)
-	_, line, _ := strings.Cut(string(metrics), "\n"+name+" ")
+	_, line, _ := strings.Cut(string(metrics), "\ntallyhall_"+name+" ")
 	fmt.Sscan(line, &value)
 	return value
 }

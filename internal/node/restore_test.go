@@ -79,7 +79,7 @@ func TestTheNetworkIsRecoveredFromOneDisk(t *testing.T) {
 	n.prunePast(3) // so that the others need a snapshot, which only one node can give
 	n.ask(5)
 	for _, v := range n.Cluster.Nodes[:3] {
-		n.must(errors.Join(v.Wipe(), os.Remove(v.Home.SignStateFile())))
+		n.must(errors.Join(v.Wipe(), os.Remove(v.Home.MarkFile())))
 	}
 	n.startAll()
 	n.await("a node to say what is needed", func() bool { return strings.Contains(n.status(0).NextStep, "tallyhall recover") })
@@ -154,7 +154,7 @@ func TestARecoveryFromBackupsAloneIsNotTakenForWhole(t *testing.T) {
 		v.Kill()
 	}
 	for _, v := range n.Cluster.Nodes {
-		n.must(errors.Join(v.Rollback(), os.Remove(v.Home.SignStateFile()))) // No backup has the mark.
+		n.must(errors.Join(v.Rollback(), os.Remove(v.Home.MarkFile()))) // No backup has the mark.
 	}
 	if err := n.recover(); err == nil || !strings.Contains(err.Error(), "--accept-loss") {
 		t.Fatalf("with nothing to show how far the log had come: %v", err)
@@ -174,7 +174,7 @@ func TestARecoveryDoesNotTakeTheWordOfAStaleMark(t *testing.T) {
 	n.agree(0)
 	reached := fmt.Sprint(int64(n.gauge(0, "log_height")))
 	for _, lost := range v[:3] {
-		n.must(errors.Join(lost.Wipe(), os.Remove(lost.Home.SignStateFile())))
+		n.must(errors.Join(lost.Wipe(), os.Remove(lost.Home.MarkFile())))
 	}
 	if err := n.recover(); err == nil || !strings.Contains(err.Error(), "1 remember their last vote") {
 		t.Fatalf("with nobody's word for where the log ended: %v", err)
@@ -207,7 +207,7 @@ func TestTheSeqOfAResultThatWasGivenUpIsToldAndNotUsedAgain(t *testing.T) {
 		return bytes.Contains(saved, []byte(`"through":"4"`))
 	})
 	for _, lost := range v[:3] {
-		n.must(errors.Join(lost.Wipe(), os.Remove(lost.Home.SignStateFile())))
+		n.must(errors.Join(lost.Wipe(), os.Remove(lost.Home.MarkFile())))
 	}
 	n.recoverWhole()
 	n.startAll()
@@ -313,16 +313,16 @@ func TestALiarCannotHideTheOneCurrentDiskInARecovery(t *testing.T) {
 	n := start(t)
 	v, folder := n.Cluster.Nodes, t.TempDir()
 	v[3].Kill()
-	mark, err := os.ReadFile(v[3].Home.SignStateFile())
+	mark, err := os.ReadFile(v[3].Home.MarkFile())
 	n.must(errors.Join(err, v[3].Backup(), v[3].Start()))
 	n.ask(1)
 	n.agree(2)
 	n.Cluster.Stop()
 	halted := time.Now()
 	for _, lost := range v[:2] {
-		n.must(errors.Join(lost.Wipe(), os.Remove(lost.Home.SignStateFile())))
+		n.must(errors.Join(lost.Wipe(), os.Remove(lost.Home.MarkFile())))
 	}
-	n.must(errors.Join(v[3].Rollback(), os.WriteFile(v[3].Home.SignStateFile(), mark, 0o600)))
+	n.must(errors.Join(v[3].Rollback(), os.WriteFile(v[3].Home.MarkFile(), mark, 0o600)))
 
 	command := func(i int, limit time.Duration, flags ...string) string {
 		ctx, cancel := context.WithTimeout(n.ctx, limit)
@@ -377,7 +377,7 @@ func TestOneDiskIsEnoughWhateverItsKeepRecords(t *testing.T) {
 			n.agree(3)
 			n.prunePast(3)
 			for _, v := range n.Cluster.Nodes[:3] {
-				n.must(errors.Join(v.Wipe(), os.Remove(v.Home.SignStateFile())))
+				n.must(errors.Join(v.Wipe(), os.Remove(v.Home.MarkFile())))
 			}
 			n.recoverWhole()
 			n.startAll()
@@ -404,7 +404,7 @@ func TestAnOldWholeDiskDoesNotUndoAFinalResult(t *testing.T) {
 	}
 	marks := map[int][]byte{}
 	for i := range 2 {
-		mark, err := os.ReadFile(v[i].Home.SignStateFile())
+		mark, err := os.ReadFile(v[i].Home.MarkFile())
 		n.must(errors.Join(err, v[i].Backup()))
 		marks[i] = mark
 	}
@@ -420,7 +420,7 @@ func TestAnOldWholeDiskDoesNotUndoAFinalResult(t *testing.T) {
 
 	v[2].Pause()
 	for i, mark := range marks {
-		n.must(errors.Join(v[i].Rollback(), os.WriteFile(v[i].Home.SignStateFile(), mark, 0o600)))
+		n.must(errors.Join(v[i].Rollback(), os.WriteFile(v[i].Home.MarkFile(), mark, 0o600)))
 	}
 	n.must(errors.Join(v[0].Start(), v[1].Start(), v[3].Start()))
 	if !n.caughtUpInside(3, 45*time.Second) {
@@ -470,8 +470,8 @@ func TestANodeWhoseKeyHasRunElsewhereNamesTheWayOut(t *testing.T) {
 	n.agree(0, 1, 2)
 	v := n.Cluster.Nodes[1]
 	v.Kill()
-	mark, err := os.ReadFile(v.Home.SignStateFile())
-	n.must(errors.Join(err, v.Backup(), os.Remove(v.Home.SignStateFile())))
+	mark, err := os.ReadFile(v.Home.MarkFile())
+	n.must(errors.Join(err, v.Backup(), os.Remove(v.Home.MarkFile())))
 	here := v.Env
 	v.Env = append(slices.Clip(here), "TALLYHALL_WITNESS_DIR="+t.TempDir(), "TALLYHALL_TEST_WITNESS_ON_DISK=1")
 	n.must(errors.Join(v.Start(), v.WaitReady(n.ctx)))
@@ -480,7 +480,7 @@ func TestANodeWhoseKeyHasRunElsewhereNamesTheWayOut(t *testing.T) {
 	n.Cluster.Nodes[3].Kill()
 	v.Kill()
 	v.Env = here
-	n.must(errors.Join(v.Rollback(), os.WriteFile(v.Home.SignStateFile(), mark, 0o600), v.Start()))
+	n.must(errors.Join(v.Rollback(), os.WriteFile(v.Home.MarkFile(), mark, 0o600), v.Start()))
 	var status client.NodeStatus
 	for !strings.Contains(status.Trouble, "the log has halted") {
 		n.must(n.ctx.Err())
@@ -526,7 +526,7 @@ func TestABackupFromBeforeAMoveListensAtTheNewAddress(t *testing.T) {
 			folder, _, err := n.Cluster.Change(n.ctx, cluster.Change{Move: map[int]string{3: places[0].Peer}})
 			n.must(err)
 			n.begin(folder.Document(), 0, 1, 2, 3)
-			n.must(errors.Join(v.Wipe(), os.Remove(v.Home.SignStateFile()), os.Remove(filepath.Join(v.Home.Dir, "epochs.json"))))
+			n.must(errors.Join(v.Wipe(), os.Remove(v.Home.MarkFile()), os.Remove(filepath.Join(v.Home.Dir, "epochs.json"))))
 			if gone {
 				taken, err := net.Listen("tcp", v.Home.Genesis.Validators[3].Addr)
 				n.must(err)
@@ -537,7 +537,7 @@ func TestABackupFromBeforeAMoveListensAtTheNewAddress(t *testing.T) {
 				conn, err := net.Dial("tcp", places[0].Peer)
 				return err == nil && conn.Close() == nil
 			})
-			n.await("a vote", func() bool { return order.HasVoted(v.Home.SignStateFile()) })
+			n.await("a vote", func() bool { return order.HasVoted(v.Home.MarkFile()) })
 			n.Cluster.Nodes[0].Kill() // The log now needs its votes.
 			n.ask(1)
 			n.agree(1, 2, 3)

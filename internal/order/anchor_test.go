@@ -173,7 +173,7 @@ func TestAFloodIsPrunedBeforeItsTime(t *testing.T) {
 }
 
 // The log waits at a boundary for the new key of member 0, since another member is down. Its neighbours
-// still talk to the old key, so it has only its own probes, and those to the one that is down push the others out.
+// still talk to the old key, so it has only its own scouts, and those to the one that is down push the others out.
 func TestANodeWhoseLinksAreAllBriefSeesThatItIsStranded(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()

@@ -139,9 +139,9 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 	a.recent.add(block)
 	a.doubtClock(req.Hash, block.Time)
 	a.pool.onBlock(req.Height, req.Txs)
-	if err := a.signGate.onBlock(req.Height, req.Txs); err != nil {
+	if err := a.clearance.onBlock(req.Height, req.Txs); err != nil {
 		a.fail(err)
-	} else if a.signGate.granted() {
+	} else if a.clearance.granted() {
 		a.signer.onDecided(req.Height)
 	}
 	if r := a.chain.at(req.Height + 1); r.epoch > 0 && r.first >= req.Height {

@@ -16,7 +16,7 @@ const leastRecovery = time.Minute
 // A briefing keeps a starting node from taking any block or epoch until it knows of every recovery.
 //
 // What a recovery gave up is truly signed, so whoever showed it first would be believed.
-// A node's sign state lists the recoveries, but it may be lost, or a newcomer's, or the node may have
+// A node's mark lists the recoveries, but it may be lost, or a newcomer's, or the node may have
 // been off for one. Such a node first asks everyone for their epochs and their newest header.
 // It follows each answer in a chain apart, and keeps only the recoveries.
 //
@@ -26,7 +26,7 @@ const leastRecovery = time.Minute
 type briefing struct {
 	*Comet
 	done chan struct{}
-	lost bool // the sign state, so this node may have taken part and forgotten
+	lost bool // the mark, so this node may have taken part and forgotten
 
 	mu      sync.Mutex
 	rosters map[string]*roster // by digest: this node's latest, and those that answers have proved
@@ -41,7 +41,7 @@ type answer struct {
 // briefed is the position on the answer of a node whose own briefing is over.
 var briefed = position{height: 1}
 
-func newBriefing(c *Comet, m signState) *briefing {
+func newBriefing(c *Comet, m mark) *briefing {
 	latest := c.chain.latest()
 	b := &briefing{Comet: c, done: make(chan struct{}), lost: m.Lost, rosters: map[string]*roster{string(latest.digest): latest}, answers: map[mesh.Key]answer{}}
 	if !m.Lost {

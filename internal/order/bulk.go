@@ -100,7 +100,7 @@ func (b *bulk) copyTo(parent string, files []bulkFile) error {
 }
 
 // A recipe is recipeMark, and then extents. Each is part of a file, or else is followed by its bytes.
-// Neither notes nor a block can begin with the sign state, since each has a length within so many bytes.
+// Neither notes nor a block can begin with the mark, since each has a length within so many bytes.
 const recipeMark = "\xff\xff\xff\xff\xff\xff\xff\xff"
 
 type extent struct {

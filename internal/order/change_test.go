@@ -86,7 +86,7 @@ func TestAMemberMoves(t *testing.T) {
 	c.flow(1, 4)
 }
 
-// Without the founding sign state, the newcomer would wait for its nonce, and the nonce for its vote.
+// Without the founding mark, the newcomer would wait for its nonce, and the nonce for its vote.
 func TestANewcomerThatIsNeededAtOnceRevivesTheLog(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()

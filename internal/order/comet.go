@@ -27,7 +27,7 @@ import (
 //	Append ─▶ pool ─▶ courier ─▶ the next proposers' pools
 //	                                       │
 //	peers ◀─▶ gossip ◀─▶ consensus ◀───────┘
-//	                      │      └──▶ signer, once the sign gate allows
+//	                      │      └──▶ signer, once the clearance allows
 //	                      ▼
 //	                     disk ─▶ Block
 type Comet struct {
@@ -42,7 +42,7 @@ type Comet struct {
 	closing   atomic.Bool   // tells it to halt
 	progress  *progress
 	signer    *signer
-	signGate  *signGate
+	clearance *clearance
 	briefing  *briefing
 
 	chain      *chain
@@ -69,7 +69,7 @@ type Comet struct {
 func Open(cfg Config) (*Comet, error) { return open(cfg, vfs.Default) }
 
 // open gives up notes that cannot be replayed, or whatever put them there would end
-// every start. The sign state then keeps the node from voting against what they held.
+// every start. The mark then keeps the node from voting against what they held.
 func open(cfg Config, fs vfs.FS) (*Comet, error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
@@ -106,11 +106,11 @@ func openAsItIs(cfg Config, fs vfs.FS) (_ *Comet, err error) {
 
 // assemble builds the parts, at the height where the disk left off.
 func (c *Comet) assemble() (err error) {
-	signState, err := readSignState(c.cfg)
+	mark, err := readMark(c.cfg)
 	if err != nil {
 		return err
 	}
-	if c.chain, err = openChain(c.cfg, c.disk, signState.Recoveries); err != nil {
+	if c.chain, err = openChain(c.cfg, c.disk, mark.Recoveries); err != nil {
 		return err
 	}
 	state, blocks, err := resume(c.cfg, c.chain, c.disk)
@@ -123,7 +123,7 @@ func (c *Comet) assemble() (err error) {
 		return err
 	}
 	app := &app{Comet: c, address: cmted.PubKey(c.public()).Address(), warning: rate.Sometimes{Interval: time.Minute}, decided: c.glance()}
-	c.signer = newSigner(c.cfg, signState, app, c.fail)
+	c.signer = newSigner(c.cfg, mark, app, c.fail)
 	head := state.LastBlockHeight
 	at := position{height: head + 1}
 	c.recent.head, c.recent.grown = uint64(head), make(chan struct{})
@@ -131,15 +131,15 @@ func (c *Comet) assemble() (err error) {
 	c.pool = newPool(c.cfg.Self, c.cfg.Self+1, at.height)
 	c.conduct = newConduct(c.cfg, c.mesh, func() bool { return c.progress.get().halted() })
 	c.gossip, c.courier = newGossip(c, at), newCourier(c)
-	c.signGate = &signGate{key: c.cfg.Key, line: signState.Line, chain: c.chain, history: c.chain.recoveries().list(), signer: c.signer, pool: c.pool, adrift: c.cfg.Adrift}
-	c.signGate.offerNonce(head)
+	c.clearance = &clearance{key: c.cfg.Key, line: mark.Line, chain: c.chain, history: c.chain.recoveries().list(), signer: c.signer, pool: c.pool, adrift: c.cfg.Adrift}
+	c.clearance.offerNonce(head)
 	c.chain.grown, c.chain.onRecovery = c.onEpoch, c.onRecovery
 	c.signer.onRecovery(c.chain.recoveries())
 	blocks.inspect = c.signer.inspect
 	if err := c.inspectNewest(); err != nil {
 		return err
 	}
-	c.briefing = newBriefing(c, signState)
+	c.briefing = newBriefing(c, mark)
 	c.regroup()
 	c.leaveIfPast(head)
 
@@ -214,7 +214,7 @@ func (c *Comet) start() error {
 	go c.gossip.catchUp()
 	go c.gossip.sift(c.gossip.sieve)
 	go c.gossip.sift(c.gossip.told)
-	go c.resumeHaltedLog()
+	go c.reviveHaltedLog()
 	return nil
 }
 
@@ -243,7 +243,7 @@ func (c *Comet) enqueue(entry []byte, urgent bool) error {
 // Voting reports whether this node is a member, and has proved, since it started,
 // that it can sign without contradicting an earlier run.
 func (c *Comet) Voting() bool {
-	return c.Err() == nil && c.signGate.granted() && c.servesIn(c.chain.at(c.progress.get().height))
+	return c.Err() == nil && c.clearance.granted() && c.servesIn(c.chain.at(c.progress.get().height))
 }
 
 // OnOtherRules returns the members whose addresses last answered that they run other rules, or another log. Nothing proves it.
@@ -254,7 +254,7 @@ func (c *Comet) Move(addr string) error {
 	if err := c.mesh.Move(addr); err != nil {
 		return fmt.Errorf("listening for the log's peers: %w", err)
 	}
-	c.signGate.release(int64(c.Head()))
+	c.clearance.release(int64(c.Head()))
 	return nil
 }
 

@@ -27,9 +27,9 @@ type Member struct {
 type Config struct {
 	// Dir holds the log's data. It may be lost or rolled back.
 	Dir string
-	// SignState is the file that says how far Key has signed. Keep it with that key, and
+	// Mark is the file that says how far Key has signed. Keep it with that key, and
 	// never restore it from a copy. Call Found on it once, when the key is new.
-	SignState string
+	Mark string
 
 	Network string
 	Genesis time.Time
@@ -55,7 +55,7 @@ type Config struct {
 	// Listen is the host:port to listen at. A founder's default is its Addr.
 	Listen string
 	// Adrift says that this validator's address is not known yet. Until [Comet.Move] the node only follows
-	// the log: it offers no nonce, so it displaces no other. That needs a sign state that is lost, and cannot vote without one.
+	// the log: it offers no nonce, so it displaces no other. That needs a mark that is lost, and cannot vote without one.
 	Adrift bool
 
 	// Peers is how many peers a node keeps when all is well. The default is 6.
@@ -147,8 +147,8 @@ func (cfg *Config) complete() error {
 		return err
 	}
 	switch {
-	case cfg.Dir == "" || cfg.SignState == "" || cfg.Network == "" || cfg.Genesis.IsZero():
-		return errors.New("the log needs a directory, a sign state, a network and a genesis time")
+	case cfg.Dir == "" || cfg.Mark == "" || cfg.Network == "" || cfg.Genesis.IsZero():
+		return errors.New("the log needs a directory, a mark, a network and a genesis time")
 	case cfg.Self < 0 || len(cfg.Key) != ed25519.PrivateKeySize:
 		return errors.New("the log needs a member's number and private key")
 	case cfg.Self < len(cfg.Members) && cfg.Members[cfg.Self].Key.Equal(cfg.Key.Public()):

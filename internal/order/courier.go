@@ -238,12 +238,12 @@ func (c *courier) silent(height, turn int64) bool {
 	return !r.asked.IsZero() && time.Since(r.asked) > limit
 }
 
-// rollCall returns the reports at this node's height that members have taken since the given
+// rollCall returns the stands at this node's height that members have taken since the given
 // time, and that will do. It asks some of the others.
 //
 // It opens few links at a time. When a whole network starts at once, handshakes
 // among all pairs would otherwise slow each other until every one timed out.
-func (c *courier) rollCall(from position, since time.Time, willDo func(roundReport) bool) (present []roundReport) {
+func (c *courier) rollCall(from position, since time.Time, willDo func(stand) bool) (present []stand) {
 	const maxDialing = 16
 	dialing, unlinked := 0, []*route{}
 	roster := c.chain.at(from.height)
@@ -253,7 +253,7 @@ func (c *courier) rollCall(from position, since time.Time, willDo func(roundRepo
 			continue
 		}
 		r.mu.Lock()
-		said, answered, state, asked, link := r.roundReport, r.answered, r.state, r.asked, r.answerer
+		said, answered, state, asked, link := r.stand, r.answered, r.state, r.asked, r.answerer
 		r.mu.Unlock()
 		here := said.height == from.height && answered.After(since) && willDo(said)
 		switch {
@@ -293,7 +293,7 @@ func (c *courier) receive(link *mesh.Link, f frame) error {
 	switch tx := f.body(); {
 	case f.kind() == kindAsk:
 		c.followRollCalls(link, f.at())
-		return cmp.Or(c.conduct.charge(link, f), link.Write(c.reportFor(link).frame()))
+		return cmp.Or(c.conduct.charge(link, f), link.Write(c.standFor(link).frame()))
 	case f.kind() == kindVote:
 		if news, err := c.gossip.admitTold(link, f); news || err != nil {
 			return err

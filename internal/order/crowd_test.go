@@ -119,7 +119,7 @@ func (c *crowd) takeOffers(link *mesh.Link) {
 			return
 		}
 		if f.kind() == kindAsk {
-			_ = link.Write(newFrame(kindReport, position{}, nil)) // The next read tells.
+			_ = link.Write(newFrame(kindStand, position{}, nil)) // The next read tells.
 			continue
 		}
 		c.mu.Lock()

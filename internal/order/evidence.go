@@ -54,14 +54,14 @@ func (d DoubleSignature) Verify() (step string, err error) {
 }
 
 // Excused reports whether a recovery lies between the two messages of verified evidence, as far as
-// the sign state in cfg knows. Its operators then allowed every key to sign at that step again.
+// the mark in cfg knows. Its operators then allowed every key to sign at that step again.
 func (d DoubleSignature) Excused(cfg Config) (bool, error) {
 	if err := cfg.complete(); err != nil {
 		return false, err
 	}
-	m, err := readSignState(cfg)
+	m, err := readMark(cfg)
 	if err == nil && m.Lost {
-		err = errors.New("the sign state that lists the recoveries is lost")
+		err = errors.New("the mark that lists the recoveries is lost")
 	}
 	first, _ := readChoice(d.Messages[0].Bytes)
 	second, _ := readChoice(d.Messages[1].Bytes)

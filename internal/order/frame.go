@@ -26,13 +26,13 @@ const (
 	kindDecided                  // a block and its commit
 	kindServed                   // ends the answer to a kindWant
 	kindOffer                    // a transaction for the receiver to propose
-	kindAsk                      // asks for a kindReport; in a roll call, it says where the sender stands
+	kindAsk                      // asks for a kindStand; in a roll call, it says where the sender stands
 	kindPruned                   // answers a kindWant for a height that the sender no longer has, with the first that it has
 	kindInquiry                  // asks for the handovers from an epoch on, whose number stands for the height; it lists the recoveries known
 	kindHandover                 // one of them
 	kindNewest                   // ends the answer to a kindInquiry with the sender's newest header and its commit; see briefing for the height
 	kindCommit                   // precommits of two thirds for one block, from a node that lacks it
-	kindReport                   // answers a roll call; see roundReport
+	kindStand                    // answers a roll call; see stand
 	kindDemand                   // a signed entry that the next height's block must hold, unless this one's does; see demand.go
 	kindUrgent                   // a kindOffer that goes ahead of its sender's others
 	kindVotes                    // several validators' votes for one choice; see votes.go
@@ -70,7 +70,7 @@ const (
 
 var (
 	offerLimits   = limits{kindAsk: 0, kindVote: maxSignedBytes, kindOffer: 1 + MaxEntryBytes, kindUrgent: 1 + MaxEntryBytes}
-	reportLimits  = limits{kindReport: lockBytes}
+	standLimits   = limits{kindStand: lockBytes}
 	inquiryLimits = limits{kindInquiry: 1000 * listedBytes}
 	epochLimits   = limits{kindHandover: maxHandoverBytes, kindNewest: maxHandoverBytes}
 )

@@ -40,7 +40,7 @@ type gossip struct {
 	called         position // the last round that has had its last call
 	open, previous *shelf
 	peers          []*peer
-	pruned         map[mesh.Key]pruning // outlasts links, since a probe's may be brief
+	pruned         map[mesh.Key]pruning // outlasts links, since a scout's may be brief
 	news           time.Time            // when a message was last shelved
 }
 

@@ -260,4 +260,4 @@ func TestARestartLetsNoUncheckedBlockThrough(t *testing.T) {
 }
 
 // statusLimits are for a test that reads the first frame of a link, in which a node says where it is.
-var statusLimits = limits{kindStatus: 1, kindReport: lockBytes}
+var statusLimits = limits{kindStatus: 1, kindStand: lockBytes}

@@ -114,7 +114,7 @@ func (s script) call(turns ...int64) {
 //
 //	round 0  L proposes X. A, B and L precommit it, so B decides X, and is then cut off. C got the block too late.
 //	round 1  A, C and L get nowhere.
-//	         A loses data/, and keeps its sign state. It hears rounds 0 and 1 again from C, and is rightly barred.
+//	         A loses data/, and keeps its mark. It hears rounds 0 and 1 again from C, and is rightly barred.
 //	         Its operator restarts it.
 //	round 2  C, which is not locked, proposes Y.
 //
@@ -245,17 +245,17 @@ func TestNotesThatCannotBeReplayedAreDropped(t *testing.T) {
 	s.find(s.victim.cfg.Self, "x")
 }
 
-// sendReports has a member say, whenever it is asked, that it is at height 1, in the asker's round.
+// answerRollCalls has a member say, whenever it is asked, that it is at height 1, in the asker's round.
 func answerRollCalls(t *testing.T, member Config) *mesh.Mesh {
-	return sendReports(t, member, func(round int32) roundReport { return roundReport{position: position{1, round}, firm: true} })
+	return takeStands(t, member, func(round int32) stand { return stand{position: position{1, round}, firm: true} })
 }
 
-// sendReports has a member answer each roll call as it is told to.
-func sendReports(t *testing.T, member Config, said func(askersRound int32) roundReport) *mesh.Mesh {
-	return sendReportsByAsker(t, member, func(_ int, round int32) roundReport { return said(round) })
+// takeStands has a member answer each roll call as it is told to.
+func takeStands(t *testing.T, member Config, said func(askersRound int32) stand) *mesh.Mesh {
+	return takeStandsByAsker(t, member, func(_ int, round int32) stand { return said(round) })
 }
 
-func sendReportsByAsker(t *testing.T, member Config, said func(asker int, round int32) roundReport) *mesh.Mesh {
+func takeStandsByAsker(t *testing.T, member Config, said func(asker int, round int32) stand) *mesh.Mesh {
 	m, err := mesh.Listen(member.Members[member.Self].Addr, member.Key)
 	if err != nil {
 		t.Fatal(err)

@@ -125,7 +125,7 @@ func expectMajority(votes *cstypes.HeightVoteSet, like *types.Vote) {
 
 // finishHandover gives consensus the commit in a handover of the open height.
 // Whoever made that may have kept its own precommit from the gossip, and a height
-// that is known to be decided is never resumed.
+// that is known to be decided is never revived.
 func (g *gossip) finishHandover() {
 	height := g.progress.get().height
 	r := g.chain.after(height)

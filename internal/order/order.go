@@ -10,11 +10,11 @@
 //
 //	what callers see   order.go config.go
 //	running consensus  comet.go app.go stores.go progress.go seam.go
-//	signing once       signer.go signstate.go guard.go signgate.go outdated.go
-//	after a halt       resume.go report.go recovery.go closed.go history.go briefing.go
+//	signing once       signer.go mark.go witness.go clearance.go outdated.go
+//	after a halt       revival.go stand.go recovery.go closed.go history.go briefing.go
 //	time               stamp.go
 //	entries            pool.go courier.go demand.go
-//	peers              roster.go peers.go distance.go route.go frame.go, and package mesh
+//	peers              roster.go scout.go distance.go route.go frame.go, and package mesh
 //	faulty peers       conduct.go evidence.go
 //	votes and blocks   gossip.go peer.go intake.go majority.go catchup.go decided.go
 //	votes in groups    votes.go teller.go sieve.go checked.go

@@ -10,22 +10,22 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// A rollback guard knows only its own machine, so it still confirms the sign state that a validator has moved
-// away from. But a key with a new sign state signs only above a block that holds its nonce. So before the old
-// sign state can come to a height at which the new one has signed, it is shown that nonce. A copy of a sign state
+// A witness knows only its own machine, so it still confirms the mark that a validator has moved
+// away from. But a key with a new mark signs only above a block that holds its nonce. So before the old
+// mark can come to a height at which the new one has signed, it is shown that nonce. A copy of a mark
 // makes the same nonces, and shows only by its votes.
 //
-// Either sign outdates the sign state. Its node then counts as rebooted, and takes no operator's word.
-// Both are signatures of the key itself, which a liar can only repeat, and none counts that the sign state accounts for.
+// Either sign outdates the mark. Its node then counts as rebooted, and takes no operator's word.
+// Both are signatures of the key itself, which a liar can only repeat, and none counts that the mark accounts for.
 
-var errOutdated = errors.New("this node's key has run elsewhere, or its disk has gone back, since its sign state was written: " +
+var errOutdated = errors.New("this node's key has run elsewhere, or its disk has gone back, since its mark was written: " +
 	"it helps to restart the log only once every validator is running, or after a recovery")
 
-// inspect outdates the sign state if a decided block shows that the key has gone on without it.
+// inspect outdates the mark if a decided block shows that the key has gone on without it.
 func (s *signer) inspect(block *types.Block, commit *types.Commit) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.signState.Lost || s.isOutdated() {
+	if s.mark.Lost || s.isOutdated() {
 		return nil
 	}
 	strange := func(tx types.Tx) bool { return s.isAnothersNonce(block.Height, tx) }
@@ -52,15 +52,15 @@ func (c *Comet) inspectNewest() error {
 	return c.signer.inspect(newest.block, newest.commit)
 }
 
-// isAnothersNonce reports whether a transaction may have cleared a run with another sign state since one
-// with this sign state was cleared. An older nonce clears nobody, as [signGate] says.
+// isAnothersNonce reports whether a transaction may have cleared a run with another mark since one
+// with this mark was cleared. An older nonce clears nobody, as [clearance] says.
 func (s *signer) isAnothersNonce(height int64, tx []byte) bool {
 	if !isNonce(tx) || s.isBeforeRecovery(height) {
 		return false
 	}
 	seen, line := nonceSays(tx)
-	return line != s.signState.Line && seen >= s.cleared &&
-		ed25519.Verify(s.cfg.Key.Public().(ed25519.PublicKey), nonceMessage(s.cfg.LogID(), tx, s.signState.Recoveries.list()), tx[nonceSignedBytes:])
+	return line != s.mark.Line && seen >= s.cleared &&
+		ed25519.Verify(s.cfg.Key.Public().(ed25519.PublicKey), nonceMessage(s.cfg.LogID(), tx, s.mark.Recoveries.list()), tx[nonceSignedBytes:])
 }
 
 // lacksVoteIn checks the signature itself, since a commit can prove its block without that one.
@@ -75,25 +75,25 @@ func (s *signer) lacksVoteIn(commit *types.Commit) bool {
 	return s.lacks(vote) && vote.Verify(s.cfg.LogID(), key) == nil
 }
 
-// lacks reports whether the sign state would show a vote of its key, if it were the newest, and does not.
+// lacks reports whether the mark would show a vote of its key, if it were the newest, and does not.
 func (s *signer) lacks(v *types.Vote) bool {
-	return slot{v.Height, v.Round, v.Type}.compare(s.signState.Last) > 0 && !s.isBeforeRecovery(v.Height) && !s.signState.Recoveries.void(v.Height, v.Timestamp)
+	return slot{v.Height, v.Round, v.Type}.compare(s.mark.Last) > 0 && !s.isBeforeRecovery(v.Height) && !s.mark.Recoveries.void(v.Height, v.Timestamp)
 }
 
-// isBeforeRecovery reports whether a recovery may have wiped from the sign state what was signed at a height.
+// isBeforeRecovery reports whether a recovery may have wiped from the mark what was signed at a height.
 func (s *signer) isBeforeRecovery(height int64) bool {
-	return height <= s.signState.Recoveries.last().Height
+	return height <= s.mark.Recoveries.last().Height
 }
 
-func (s *signer) isOutdated() bool { return s.signState.Outdated && !s.confirmed }
+func (s *signer) isOutdated() bool { return s.mark.Outdated && !s.confirmed }
 
 // outdate is durable, since the block that showed it is not inspected again.
 func (s *signer) outdate() error {
-	if s.signState.Lost || s.isOutdated() {
+	if s.mark.Lost || s.isOutdated() {
 		return nil
 	}
-	s.signState, s.confirmed = s.signState.unconfirmed(), false
-	s.signState.Outdated = true
+	s.mark, s.confirmed = s.mark.unconfirmed(), false
+	s.mark.Outdated = true
 	s.cfg.Logger.Warn("this key has run elsewhere, or its disk has gone back: the node counts as rebooted until it has voted again")
-	return s.signState.save(s.disk, s.cfg.SignState)
+	return s.mark.save(s.disk, s.cfg.Mark)
 }

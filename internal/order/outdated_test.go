@@ -26,12 +26,12 @@ func commitOf(v *types.Vote) *types.Commit {
 }
 
 func nonceOf(s *signer, line uint64, seen int64, history recoveries) []byte {
-	c := &signGate{key: s.cfg.Key, line: line, chain: &chain{id: s.cfg.LogID()}, history: history.list(), pool: newPool(0, 1, 1)}
+	c := &clearance{key: s.cfg.Key, line: line, chain: &chain{id: s.cfg.LogID()}, history: history.list(), pool: newPool(0, 1, 1)}
 	c.offerNonce(seen)
 	return c.nonce
 }
 
-// The key's first sign state, of line 0, was lost. With this one it was cleared by block 10, and has voted at height 20.
+// The key's first mark, of line 0, was lost. With this one it was cleared by block 10, and has voted at height 20.
 func TestOnlyWhatAMarkCannotAccountForOutdatesIt(t *testing.T) {
 	t.Parallel()
 	none, now := &types.Commit{}, time.Now().UTC()
@@ -69,10 +69,10 @@ func TestOnlyWhatAMarkCannotAccountForOutdatesIt(t *testing.T) {
 		"the first mark's nonce, made since":  {shown: nonce(10, nil), outdates: true},
 		"the first mark's nonce, made before": {shown: nonce(9, nil)},
 		"the nonce of a run that was killed": {shown: func(s *signer) error {
-			return s.inspect(block(30, none, nonceOf(s, s.signState.Line, 25, nil)), none)
+			return s.inspect(block(30, none, nonceOf(s, s.mark.Line, 25, nil)), none)
 		}},
 		"a forged nonce": {shown: func(s *signer) error {
-			tx := nonceOf(s, s.signState.Line, 25, nil)
+			tx := nonceOf(s, s.mark.Line, 25, nil)
 			tx[9]++
 			return s.inspect(block(30, none, tx), none)
 		}},
@@ -84,7 +84,7 @@ func TestOnlyWhatAMarkCannotAccountForOutdatesIt(t *testing.T) {
 		"the first mark's nonce since a recovery": {recovered: true, shown: nonce(1, recovery), outdates: true},
 	} {
 		restart := restarts(t)
-		if err := os.Remove(restart().cfg.SignState); err != nil {
+		if err := os.Remove(restart().cfg.Mark); err != nil {
 			t.Fatal(err)
 		}
 		s := restart()

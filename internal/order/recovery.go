@@ -91,10 +91,10 @@ func (r Recovery) message() []byte {
 
 // A closed log is its files, while no node runs on them.
 type closed struct {
-	cfg       Config
-	disk      *disk
-	chain     *chain
-	signState signState
+	cfg   Config
+	disk  *disk
+	chain *chain
+	mark  mark
 }
 
 func withClosed(cfg Config, fs vfs.FS, use func(closed) error) (err error) {
@@ -102,14 +102,14 @@ func withClosed(cfg Config, fs vfs.FS, use func(closed) error) (err error) {
 		return err
 	}
 	c := closed{cfg: cfg}
-	if c.signState, err = readSignState(cfg); err != nil {
+	if c.mark, err = readMark(cfg); err != nil {
 		return err
 	}
 	if c.disk, err = openDisk(cfg, fs); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.disk.close()) }()
-	if c.chain, err = openChain(cfg, c.disk, c.signState.Recoveries); err != nil {
+	if c.chain, err = openChain(cfg, c.disk, c.mark.Recoveries); err != nil {
 		return err
 	}
 	return use(c)
@@ -139,25 +139,25 @@ func Survey(cfg Config, applied int64) (h Holding, err error) {
 }
 
 // survey notes when the operator came to the recovery. An earlier such note stands only
-// if the rollback guard has it too, since the disk may be an image from during an old recovery.
+// if the witness has it too, since the disk may be an image from during an old recovery.
 func (c closed) survey() (Holding, error) {
-	w, now := guardOf(c.cfg.SignState), c.cfg.Clock().Round(0).UTC()
+	w, now := witnessOf(c.cfg.Mark), c.cfg.Clock().Round(0).UTC()
 	heard := w.hear()
-	if came := c.signState.Surveyed; came.Equal(time.Unix(0, heard.surveyed)) && !came.After(now) {
+	if came := c.mark.Surveyed; came.Equal(time.Unix(0, heard.surveyed)) && !came.After(now) {
 		return c.holding()
 	}
-	if heard.confirms(c.signState) {
-		c.signState.Follows = heard.sum // The operators may yet find that they need no recovery.
+	if heard.confirms(c.mark) {
+		c.mark.Follows = heard.sum // The operators may yet find that they need no recovery.
 	}
-	c.signState.Surveyed, heard.surveyed = now, now.UnixNano()
-	if err := errors.Join(c.signState.save(vfs.Default, c.cfg.SignState), w.note(heard)); err != nil {
+	c.mark.Surveyed, heard.surveyed = now, now.UnixNano()
+	if err := errors.Join(c.mark.save(vfs.Default, c.cfg.Mark), w.note(heard)); err != nil {
 		return Holding{}, err
 	}
 	return c.holding()
 }
 
 func (c closed) holding() (h Holding, err error) {
-	h = Holding{Member: c.cfg.Self, Height: c.disk.height(), Signed: c.signState.Last.Height, SignedAt: c.signState.Time, Surveyed: c.signState.Surveyed}
+	h = Holding{Member: c.cfg.Self, Height: c.disk.height(), Signed: c.mark.Last.Height, SignedAt: c.mark.Time, Surveyed: c.mark.Surveyed}
 	for epoch := range c.chain.latest().epoch {
 		handover, failed := c.disk.handover(epoch + 1)
 		h.Handovers, err = append(h.Handovers, handover), errors.Join(err, failed)
@@ -290,9 +290,9 @@ func (c closed) check(r Recovery, holdings []Holding) error {
 		return fmt.Errorf("the recovery starts from block %d, but block %d is held", r.Height, max(best.Height, c.disk.height()))
 	case r.Height > best.Height || !bytes.Equal(r.Block, best.Block):
 		return fmt.Errorf("the recovery starts from a block %d that nobody has shown", r.Height)
-	case !c.signState.Time.Before(r.Time):
+	case !c.mark.Time.Before(r.Time):
 		return errors.New("this validator has voted since the recovery was planned")
-	case !c.signState.Surveyed.Before(r.Time) && !c.signState.Recoveries.has(r):
+	case !c.mark.Surveyed.Before(r.Time) && !c.mark.Recoveries.has(r):
 		return errors.New("the recovery was planned before this validator came to it, and may be one that was done already")
 	case !c.chain.recoveries().orLater(recoveries{r}).last().is(r):
 		return errors.New("there has been another recovery since this one was planned")
@@ -314,7 +314,7 @@ func Recover(cfg Config, r Recovery, holdings []Holding, endorsements []Endorsem
 }
 
 func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorsement, without []int) (missing []int, err error) {
-	if c.signState.Recoveries.has(r) {
+	if c.mark.Recoveries.has(r) {
 		return nil, nil
 	}
 	if err := c.check(r, holdings); err != nil {
@@ -342,5 +342,5 @@ func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorseme
 	if err := c.disk.dropNotes(); err != nil {
 		return nil, err
 	}
-	return nil, signState{Time: c.signState.Time, Line: c.signState.Line, Recoveries: c.chain.recoveries().then(r)}.begin(c.cfg.SignState)
+	return nil, mark{Time: c.mark.Time, Line: c.mark.Line, Recoveries: c.chain.recoveries().then(r)}.begin(c.cfg.Mark)
 }

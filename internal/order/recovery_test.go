@@ -76,7 +76,7 @@ func (c *cluster) recover(nodes ...int) Recovery {
 	return r
 }
 
-// barred counts the running nodes that say that they may not resume the log.
+// barred counts the running nodes that say that they may not revive the log.
 func (c *cluster) barred() (count int) {
 	for _, node := range c.nodes {
 		if node != nil && node.Barred() != nil {
@@ -147,7 +147,7 @@ func TestOldDisksDoNotReviveTheLogByThemselves(t *testing.T) {
 	c.agree(c.all()...)
 }
 
-// Under a third have their sign states rolled back too, and so cannot tell.
+// Under a third have their marks rolled back too, and so cannot tell.
 func TestAFewOldMarksDoNotReviveAnOldLog(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7).run()
@@ -155,14 +155,14 @@ func TestAFewOldMarksDoNotReviveAnOldLog(t *testing.T) {
 	for _, i := range c.all() {
 		backups = append(backups, c.image(i))
 	}
-	signStates := []string{c.copySignState(0), c.copySignState(1)}
+	marks := []string{c.copyMark(0), c.copyMark(1)}
 	c.order(c.all()...)
 	history := c.agree(6, 5, 4, 3, 2)
 	c.stop(c.all()...)
 	for _, i := range c.all()[:6] {
 		c.restore(i, backups[i])
 	}
-	c.configs[0].SignState, c.configs[1].SignState = signStates[0], signStates[1]
+	c.configs[0].Mark, c.configs[1].Mark = marks[0], marks[1]
 	c.votes.Clear() // Those two may well sign twice.
 	c.start(c.all()[:6]...)
 	c.await("the refusal of the rest", func() bool { return c.barred() >= 4 })
@@ -283,7 +283,7 @@ func TestARecoveryNeedsOverTwoThirdsAndTheHighestBlock(t *testing.T) {
 	c.order(0, 1, 2)
 	c.stop(0)
 	err := errors.Join(c.install(0, r, all, three), c.closed(0, func(l closed) error {
-		if l.signState.Last.Height <= r.Height {
+		if l.mark.Last.Height <= r.Height {
 			return errors.New("its mark was reset")
 		}
 		return nil
@@ -362,7 +362,7 @@ func (c *cluster) restoreSome() {
 }
 
 // The operators give up some blocks in a recovery. Later one of them loses its machine, and comes back as the
-// guide says: with its keys, and no sign state. A liar has kept the blocks that were given up.
+// guide says: with its keys, and no mark. A liar has kept the blocks that were given up.
 func TestANodeRestoredAfterARecoveryIsNotFedWhatThatGaveUp(t *testing.T) {
 	c := newCluster(t, 4).run()
 	var backups []vfs.FS
@@ -508,7 +508,7 @@ func TestANodeRestoredAfterARecoveryIsNotFedAChangeThatItGaveUp(t *testing.T) {
 	c.cross(liar, c.decree(1, 1, 2, 3, 4))
 	c.awaitRemoval(victim)
 	c.stop(c.all()...)
-	kept, keptSignState := c.disks[liar], c.copySignState(liar)
+	kept, keptMark := c.disks[liar], c.copyMark(liar)
 	for _, i := range c.all() {
 		c.restore(i, backups[i])
 	}
@@ -517,7 +517,7 @@ func TestANodeRestoredAfterARecoveryIsNotFedAChangeThatItGaveUp(t *testing.T) {
 
 	c.stop(c.all()...)
 	c.wipe(victim)
-	c.disks[liar], c.configs[liar].SignState = kept, keptSignState
+	c.disks[liar], c.configs[liar].Mark = kept, keptMark
 	c.votes.Clear()
 	c.start(liar, victim)
 	time.Sleep(4 * inquiryInterval)
@@ -530,7 +530,7 @@ func TestANodeRestoredAfterARecoveryIsNotFedAChangeThatItGaveUp(t *testing.T) {
 	c.agreeOnEpochs(0, 2, victim)
 }
 
-// The victim is off throughout, with its disk and its sign state. A liar has kept the blocks that were given up.
+// The victim is off throughout, with its disk and its mark. A liar has kept the blocks that were given up.
 func TestANodeThatWasOffForARecoveryIsNotFedWhatThatGaveUp(t *testing.T) {
 	t.Parallel()
 	const victim, liar = 3, 1
@@ -545,7 +545,7 @@ func TestANodeThatWasOffForARecoveryIsNotFedWhatThatGaveUp(t *testing.T) {
 	c.order(present...)
 	c.order(present...)
 	c.stop(present...)
-	kept, keptSignState := c.disks[liar], c.copySignState(liar)
+	kept, keptMark := c.disks[liar], c.copyMark(liar)
 	for _, i := range present {
 		c.restore(i, backups[i])
 	}
@@ -554,7 +554,7 @@ func TestANodeThatWasOffForARecoveryIsNotFedWhatThatGaveUp(t *testing.T) {
 
 	c.stop(present...)
 	c.age(victim)
-	c.disks[liar], c.configs[liar].SignState = kept, keptSignState
+	c.disks[liar], c.configs[liar].Mark = kept, keptMark
 	c.votes.Clear()
 	c.start(liar, victim)
 	time.Sleep(4 * inquiryInterval)
@@ -570,9 +570,9 @@ func TestANodeThatWasOffForARecoveryIsNotFedWhatThatGaveUp(t *testing.T) {
 // age makes stopped nodes seem to have been off for an hour.
 func (c *cluster) age(nodes ...int) {
 	for _, i := range nodes {
-		old, err := readSignState(c.configs[i])
+		old, err := readMark(c.configs[i])
 		old.Time = old.Time.Add(-time.Hour)
-		if err = errors.Join(err, old.begin(c.configs[i].SignState)); err != nil {
+		if err = errors.Join(err, old.begin(c.configs[i].Mark)); err != nil {
 			c.t.Fatal(err)
 		}
 	}
@@ -633,7 +633,7 @@ func TestTwoNodesThatMissedARecoveryDoNotBriefEachOther(t *testing.T) {
 			}
 			c.order(present...)
 			c.stop(present...)
-			kept, keptSignStates := slices.Clone(c.disks), []string{c.copySignState(0), c.copySignState(1)}
+			kept, keptMarks := slices.Clone(c.disks), []string{c.copyMark(0), c.copyMark(1)}
 			for _, i := range present {
 				c.restore(i, backups[i])
 			}
@@ -645,7 +645,7 @@ func TestTwoNodesThatMissedARecoveryDoNotBriefEachOther(t *testing.T) {
 				c.wipe(victim)
 			}
 			for _, i := range liars {
-				c.disks[i], c.configs[i].SignState = kept[i], keptSignStates[i]
+				c.disks[i], c.configs[i].Mark = kept[i], keptMarks[i]
 			}
 			c.votes.Clear()
 			c.start(0, 1, absent, victim)
@@ -749,12 +749,12 @@ func TestAnOldRecoveryCannotBeDoneAgain(t *testing.T) {
 	}
 }
 
-// The same, but the backups are images of whole disks, so no sign state is lost.
+// The same, but the backups are images of whole disks, so no mark is lost.
 func TestAnOldRecoveryCannotBeDoneAgainFromImages(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()
 	c.stop(c.all()...)
-	image, signState := c.image(0), c.copySignState(0)
+	image, mark := c.image(0), c.copyMark(0)
 	holdings, r := c.survey(c.all()...)
 	endorsements, err := c.endorse(r, holdings, c.all()...)
 	for _, i := range c.all() {
@@ -767,7 +767,7 @@ func TestAnOldRecoveryCannotBeDoneAgainFromImages(t *testing.T) {
 	c.votes.Clear()
 	c.run().order(c.all()...)
 	c.restore(0, image)
-	c.configs[0].SignState = signState
+	c.configs[0].Mark = mark
 
 	c.survey(0)
 	if _, err := c.endorse(r, holdings, 0); err == nil {
@@ -778,7 +778,7 @@ func TestAnOldRecoveryCannotBeDoneAgainFromImages(t *testing.T) {
 	}
 }
 
-// The same, but the image is from after the command's first run, so its sign state has come to that very recovery.
+// The same, but the image is from after the command's first run, so its mark has come to that very recovery.
 func TestAnOldRecoveryCannotBeDoneAgainFromAnImageThatWasMadeDuringIt(t *testing.T) {
 	t.Parallel()
 	for name, rebooted := range map[string]bool{"on a rebooted machine": true, "on the same machine": false} {
@@ -786,7 +786,7 @@ func TestAnOldRecoveryCannotBeDoneAgainFromAnImageThatWasMadeDuringIt(t *testing
 			t.Parallel()
 			c := newCluster(t, 4).run()
 			holdings, r := c.survey(c.all()...)
-			image, signState := c.image(0), c.copySignState(0)
+			image, mark := c.image(0), c.copyMark(0)
 			c.survey(c.all()...) // The command's second run still takes the plan.
 			endorsements, err := c.endorse(r, holdings, c.all()...)
 			for _, i := range c.all() {
@@ -798,7 +798,7 @@ func TestAnOldRecoveryCannotBeDoneAgainFromAnImageThatWasMadeDuringIt(t *testing
 			c.votes.Clear()
 			c.run().order(c.all()...)
 			c.restore(0, image)
-			if err := os.Rename(signState, c.configs[0].SignState); err != nil {
+			if err := os.Rename(mark, c.configs[0].Mark); err != nil {
 				t.Fatal(err)
 			}
 			if rebooted {
@@ -816,7 +816,7 @@ func TestAnOldRecoveryCannotBeDoneAgainFromAnImageThatWasMadeDuringIt(t *testing
 	}
 }
 
-// The operators find that they need no recovery. One validator stays away, so the others need their rollback guards.
+// The operators find that they need no recovery. One validator stays away, so the others need their witnesses.
 func TestARecoveryThatIsDroppedLeavesTheMarksConfirmed(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()

@@ -35,7 +35,7 @@ func (c *cluster) restartForgetful(node int, lose func()) {
 	lose()
 	c.start(node)
 	c.awaitVoting(node)
-	if from := c.nodes[node].signGate.heldAt + 1; from <= int64(signed) {
+	if from := c.nodes[node].clearance.heldAt + 1; from <= int64(signed) {
 		c.t.Errorf("signs from height %d, having reached %d before", from, signed)
 	}
 }
@@ -80,13 +80,13 @@ func TestAnyNodesMayLosePower(t *testing.T) {
 func TestAnOldOrEmptyDiskSignsOnlyAboveItsNonce(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
-	founding, foundingSignState := c.image(0), c.copySignState(0)
+	founding, foundingMark := c.image(0), c.copyMark(0)
 	c.run().order(0)
-	old, oldSignState := c.image(0), c.copySignState(0)
+	old, oldMark := c.image(0), c.copyMark(0)
 	for _, lose := range []func(){
 		func() { c.restore(0, c.image(0)) },
-		func() { c.restore(0, old); c.configs[0].SignState = oldSignState },
-		func() { c.restore(0, founding); c.configs[0].SignState = foundingSignState },
+		func() { c.restore(0, old); c.configs[0].Mark = oldMark },
+		func() { c.restore(0, founding); c.configs[0].Mark = foundingMark },
 		func() { c.wipe(0) },
 	} {
 		c.order(c.all()...)
@@ -101,7 +101,7 @@ func TestAnEmptyDiskCannotReviveAHaltedLog(t *testing.T) {
 	t.Parallel()
 	for name, empty := range map[string]func(*cluster){
 		"wiped":       func(c *cluster) { c.wipe(0) },
-		"as it began": func(c *cluster) { c.wipe(0); _ = Found(c.configs[0].SignState, c.configs[0].Members[0].Key) },
+		"as it began": func(c *cluster) { c.wipe(0); _ = Found(c.configs[0].Mark, c.configs[0].Members[0].Key) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -125,7 +125,7 @@ func TestAnEmptyDiskCannotReviveAHaltedLog(t *testing.T) {
 	}
 }
 
-// Its key has never voted, its sign state has its rollback guard, and three of four are running. Yet it
+// Its key has never voted, its mark has its witness, and three of four are running. Yet it
 // may be an old image, as the next test shows. So the log waits, and has two ways out.
 func TestAHaltedLogDoesNotCountAFounderThatStartsLate(t *testing.T) {
 	t.Parallel()
@@ -148,7 +148,7 @@ func TestAHaltedLogDoesNotCountAFounderThatStartsLate(t *testing.T) {
 			c.await("it to catch up, and say why it waits", func() bool {
 				return c.nodes[late].Head() == c.nodes[0].Head() && c.nodes[late].Barred() != nil
 			})
-			if err := c.nodes[late].Vouch(); err == nil || !strings.Contains(err.Error(), "its sign state shows no vote since height") {
+			if err := c.nodes[late].Vouch(); err == nil || !strings.Contains(err.Error(), "its mark shows no vote since height") {
 				t.Errorf("to its operator's word it says %v", err)
 			}
 			time.Sleep(time.Second)
@@ -165,7 +165,7 @@ func TestAHaltedLogDoesNotCountAFounderThatStartsLate(t *testing.T) {
 	}
 }
 
-// Why a late founder may not. Its rollback guard is of the founding, and a node that keeps its own elsewhere, as under another user, never changes that.
+// Why a late founder may not. Its witness is of the founding, and a node that keeps its own elsewhere, as under another user, never changes that.
 //
 // A starts late, and decides a block with B and the liar L while C is off. A's disk then goes back to an image of the
 // founding, and it is started where the founding was run. B is away, and L forgets the block. Only L is faulty.
@@ -175,15 +175,15 @@ func TestAnImageOfTheFoundingDoesNotReviveTheLogOnTheFoundingsWitness(t *testing
 	for i := range c.configs {
 		c.configs[i].Pace = time.Second // So that nodes can be stopped between two blocks.
 	}
-	founding, foundingSignState := c.image(a), c.copySignState(a)
+	founding, foundingMark := c.image(a), c.copyMark(a)
 	c.start(b, l, cc)
 	c.order(b, b)
 
-	usual := os.Getenv(guardDirVariable)
+	usual := os.Getenv(witnessVariable)
 	t.Setenv(anywhereVariable, "1")
-	t.Setenv(guardDirVariable, t.TempDir())
+	t.Setenv(witnessVariable, t.TempDir())
 	c.start(a)
-	t.Setenv(guardDirVariable, usual)
+	t.Setenv(witnessVariable, usual)
 	c.awaitVoting(a)
 	cleared := c.nodes[a].Head()
 	c.block(cc, cleared)
@@ -196,7 +196,7 @@ func TestAnImageOfTheFoundingDoesNotReviveTheLogOnTheFoundingsWitness(t *testing
 	c.stop(a, b, l)
 	forget()
 	c.restore(a, founding)
-	if err := os.Rename(foundingSignState, c.configs[a].SignState); err != nil {
+	if err := os.Rename(foundingMark, c.configs[a].Mark); err != nil {
 		t.Fatal(err)
 	}
 	c.start(l)
@@ -234,7 +234,7 @@ func TestTheNewerTwinTakesOverAndTheOlderStops(t *testing.T) {
 			c := newCluster(t, 4).run()
 			c.order(c.all()...)
 			twin := c.configs[0]
-			twin.Listen, twin.SignState = freeAddr(t), c.copySignState(0)
+			twin.Listen, twin.Mark = freeAddr(t), c.copyMark(0)
 			c.configs, c.disks, c.nodes = append(c.configs, twin), append(c.disks, disk(c)), append(c.nodes, nil)
 			c.start(4)
 			c.await("the takeover", func() bool {
@@ -246,7 +246,7 @@ func TestTheNewerTwinTakesOverAndTheOlderStops(t *testing.T) {
 			}
 			older := c.nodes[0]
 			c.stop(0, 1)
-			if last, from := older.signer.signState.Last.Height, c.nodes[4].signGate.heldAt+1; last >= from {
+			if last, from := older.signer.mark.Last.Height, c.nodes[4].clearance.heldAt+1; last >= from {
 				t.Errorf("one twin signed at height %d, and the other may from %d", last, from)
 			}
 			c.order(4)
@@ -267,7 +267,7 @@ func twinOfAVoter(t *testing.T) (s script, twin int) {
 func (s script) twin() int {
 	self, twin := s.victim.cfg.Self, len(s.nodes)
 	cfg := s.configs[self]
-	cfg.Listen, cfg.SignState = freeAddr(s.t), s.copySignState(self)
+	cfg.Listen, cfg.Mark = freeAddr(s.t), s.copyMark(self)
 	s.configs, s.disks, s.nodes = append(s.configs, cfg), append(s.disks, s.image(self)), append(s.nodes, nil)
 	s.start(twin)
 	s.call(turnL, turnC)
@@ -291,11 +291,11 @@ func TestATwinDoesNotVoteBesideTheOlderWhileTheLogStandsStill(t *testing.T) {
 	}
 }
 
-// slotsUsed returns every slot in which a node has signed, proposals too. Its sign state's file has a line for each of its first few hundred.
+// slotsUsed returns every slot in which a node has signed, proposals too. Its mark's file has a line for each of its first few hundred.
 func (c *cluster) slotsUsed(node int) (used []slot) {
-	file, _ := os.ReadFile(c.configs[node].SignState) // Without it, there are none.
+	file, _ := os.ReadFile(c.configs[node].Mark) // Without it, there are none.
 	for line := range bytes.Lines(file) {
-		if m, ok := parseSignState(line); ok && m.Last != (slot{}) {
+		if m, ok := parseMark(line); ok && m.Last != (slot{}) {
 			used = append(used, m.Last)
 		}
 	}
@@ -329,9 +329,7 @@ func TestATwinThatTakesTheAddressDoesNotVoteBesideTheOlder(t *testing.T) {
 			t.Parallel()
 			s := newScript(t)
 			older := s.victim
-			sendReports(t, s.member(turnB), func(round int32) roundReport {
-				return roundReport{position: position{1, max(round, furthest)}, firm: true}
-			})
+			takeStands(t, s.member(turnB), func(round int32) stand { return stand{position: position{1, max(round, furthest)}, firm: true} })
 			twin := s.twin()
 			s.victim = older
 			for round := range furthest + 1 {
@@ -366,7 +364,7 @@ func TestAMemberThatHearsTheOlderDoesNotAnswerItsTwin(t *testing.T) {
 			}
 			defer link.Close()
 			_ = link.Write(newFrame(kindAsk, position{}, nil)) // The read tells.
-			f, err := readFrame(link, reportLimits, patience)
+			f, err := readFrame(link, standLimits, patience)
 			return err == nil && f.at().height > 0 == atAHeight
 		}
 	}
@@ -381,7 +379,7 @@ func TestAKeyThatVotesOnTwoMachinesForksNothing(t *testing.T) {
 	const older, twin = 0, 4
 	c := newCluster(t, 4)
 	second := c.configs[older]
-	second.Listen, second.SignState = freeAddr(t), c.copySignState(older)
+	second.Listen, second.Mark = freeAddr(t), c.copyMark(older)
 	c.configs, c.disks, c.nodes = append(c.configs, second), append(c.disks, c.image(older)), append(c.nodes, nil)
 	c.wire()
 	c.configs[2].Members[older].Addr, c.configs[3].Members[older].Addr = second.Listen, second.Listen

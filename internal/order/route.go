@@ -25,14 +25,14 @@ type route struct {
 	wake   chan struct{}
 	called time.Time // when a roll call last tried it; for the roll call alone
 
-	mu          sync.Mutex
-	state       routeState
-	outbox      [][]byte
-	bytes       int
-	asked       time.Time // of the oldest unanswered question, or zero
-	answered    time.Time
-	roundReport roundReport // the last answer
-	answerer    *mesh.Link  // on which it came
+	mu       sync.Mutex
+	state    routeState
+	outbox   [][]byte
+	bytes    int
+	asked    time.Time // of the oldest unanswered question, or zero
+	answered time.Time
+	stand    stand      // the last answer
+	answerer *mesh.Link // on which it came
 }
 
 // send queues a frame, or drops it if too much is queued. The nil route leads
@@ -138,12 +138,12 @@ func (r *route) deliver(link *mesh.Link) {
 func (r *route) readAnswers(link *mesh.Link) {
 	defer link.Close()
 	for {
-		f, err := readFrame(link, reportLimits, 0)
+		f, err := readFrame(link, standLimits, 0)
 		if err != nil {
 			return
 		}
 		r.mu.Lock()
-		r.asked, r.answered, r.roundReport, r.answerer = time.Time{}, time.Now(), reportIn(f), link
+		r.asked, r.answered, r.stand, r.answerer = time.Time{}, time.Now(), standIn(f), link
 		r.mu.Unlock()
 	}
 }

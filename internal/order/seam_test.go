@@ -37,7 +37,7 @@ func TestSeamConsensusWritesToOurNotebookBeforeItSigns(t *testing.T) {
 	}
 }
 
-// A first prevote waits for no notes, so the sign state alone must bar a second one, and bring back the first.
+// A first prevote waits for no notes, so the mark alone must bar a second one, and bring back the first.
 func TestSeamAFirstPrevoteOutlastsItsNotes(t *testing.T) {
 	t.Parallel()
 	s := newScript(t)
@@ -55,7 +55,7 @@ func TestSeamAFirstPrevoteOutlastsItsNotes(t *testing.T) {
 	s.await("its precommit, which takes its own prevote", func() bool { return s.precommitted(0, nothing) != nil })
 }
 
-// A node that came back in an earlier round would belie its report.
+// A node that came back in an earlier round would belie its stand.
 func TestSeamAPrevoteAfterTheFirstRoundWaitsForItsNotes(t *testing.T) {
 	t.Parallel()
 	s := newScript(t)

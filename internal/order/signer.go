@@ -23,29 +23,29 @@ var (
 )
 
 // A signer holds the key for consensus. It uses slots in increasing order, and
-// only at heights for which it was cleared, because its sign state may be old. See signGate.
+// only at heights for which it was cleared, because its mark may be old. See clearance.
 type signer struct {
-	cfg           Config
-	disk          vfs.FS // of the sign state
-	voter         voter
-	rollbackGuard rollbackGuard
-	fail          func(error)
+	cfg     Config
+	disk    vfs.FS // of the mark
+	voter   voter
+	witness witness
+	fail    func(error)
 
 	mu          sync.Mutex
-	signState   signState
-	confirmed   bool  // the sign state is known to be the newest: by its rollback guard, its operator, or a block that was decided in this run
+	mark        mark
+	confirmed   bool  // the mark is known to be the newest: by its witness, its operator, or a block that was decided in this run
 	noted       int   // signatures in this run
 	from, until int64 // the heights cleared
-	cleared     int64 // the sign state's Cleared, from its next signature on
-	forgotten   int64 // a height at which the key signed something that the sign state lacks
-	// rejoined is the first round in which it may sign with a sign state that is not confirmed. See roundReport.
+	cleared     int64 // the mark's Cleared, from its next signature on
+	forgotten   int64 // a height at which the key signed something that the mark lacks
+	// rejoined is the first round in which it may sign with a mark that is not confirmed. See stand.
 	rejoined position
-	// unheld is the sign state's lock, until consensus shows that it holds it too, by asking
+	// unheld is the mark's lock, until consensus shows that it holds it too, by asking
 	// for that very precommit while it replays its notes. Asking for a later vote shows
 	// nothing: notes that were made after the data was lost lead there as well.
 	unheld    *types.Vote
 	replaying bool
-	// withheld are the votes at the newest height that were refused for want of sign gate. Consensus
+	// withheld are the votes at the newest height that were refused for want of clearance. Consensus
 	// asks for a vote only once, so a halted log needs these to move again.
 	withheld []cmtproto.Vote
 }
@@ -55,38 +55,38 @@ type voter interface {
 	onVoting(*cmtproto.Vote) time.Time
 }
 
-func newSigner(cfg Config, m signState, v voter, fail func(error)) *signer {
-	s := &signer{cfg: cfg, disk: vfs.Default, voter: v, rollbackGuard: guardOf(cfg.SignState), fail: fail, signState: m, cleared: m.Cleared, unheld: m.lock(), replaying: true}
-	if misplacedGuard() {
-		cfg.Logger.Warn(guardDirVariable + " names no directory in memory, and is not used: every restart counts as a reboot")
+func newSigner(cfg Config, m mark, v voter, fail func(error)) *signer {
+	s := &signer{cfg: cfg, disk: vfs.Default, voter: v, witness: witnessOf(cfg.Mark), fail: fail, mark: m, cleared: m.Cleared, unheld: m.lock(), replaying: true}
+	if misplacedWitness() {
+		cfg.Logger.Warn(witnessVariable + " names no directory in memory, and is not used: every restart counts as a reboot")
 	}
-	switch heard := s.rollbackGuard.hear(); {
+	switch heard := s.witness.hear(); {
 	case heard.confirms(m):
 		if err := s.confirm(); err != nil {
 			fail(err)
 		}
-	case heard.outdates(guardRecordOf(cfg.LogID(), m)):
+	case heard.outdates(testimonyOf(cfg.LogID(), m)):
 		s.forgotten = heard.last.Height
 	}
 	return s
 }
 
-// confirm takes the sign state for the newest, in this run and in the next.
+// confirm takes the mark for the newest, in this run and in the next.
 func (s *signer) confirm() error {
 	s.confirmed = true
-	return s.updateGuard()
+	return s.testify()
 }
 
-// updateGuard brings the rollback guard up to date. It confirms no sign state that this run is unsure of.
-func (s *signer) updateGuard() error {
-	t := guardRecordOf(s.cfg.LogID(), s.signState)
+// testify brings the witness up to date. It confirms no mark that this run is unsure of.
+func (s *signer) testify() error {
+	t := testimonyOf(s.cfg.LogID(), s.mark)
 	if !s.confirmed {
 		t.sum = ""
 	}
-	return s.rollbackGuard.note(t)
+	return s.witness.note(t)
 }
 
-// onDecided confirms a sign state that has rejoined at this height. The block must hold this run's nonce, or
+// onDecided confirms a mark that has rejoined at this height. The block must hold this run's nonce, or
 // an earlier run may have seen it decided, and have signed at the next height.
 func (s *signer) onDecided(height int64) {
 	s.mu.Lock()
@@ -156,7 +156,7 @@ func (s *signer) SignVote(chainID string, v *cmtproto.Vote) error {
 
 func (s *signer) signVote(chainID string, v *cmtproto.Vote) error {
 	at := slot{v.Height, v.Round, v.Type}
-	if at.compare(s.signState.Last) <= 0 {
+	if at.compare(s.mark.Last) <= 0 {
 		return s.repeat(at, v)
 	}
 	if err := s.allows(at); err != nil {
@@ -175,7 +175,7 @@ func (s *signer) repeat(at slot, v *cmtproto.Vote) error {
 	if lock := s.unheld; s.replaying && lock != nil && at == (slot{lock.Height, lock.Round, lock.Type}) && bytes.Equal(lock.BlockID.Hash, v.BlockID.Hash) {
 		s.unheld = nil
 	}
-	for _, old := range s.signState.votes() {
+	for _, old := range s.mark.votes() {
 		if (slot{old.Height, old.Round, old.Type}) == at && bytes.Equal(encode(&old.BlockID), encode(&v.BlockID)) {
 			v.Timestamp, v.Signature = old.Timestamp, old.Signature
 			return nil
@@ -186,7 +186,7 @@ func (s *signer) repeat(at slot, v *cmtproto.Vote) error {
 
 func (s *signer) allows(at slot) error {
 	switch {
-	case at.compare(s.signState.Last) <= 0:
+	case at.compare(s.mark.Last) <= 0:
 		return errSignedAlready
 	case at.Height == s.forgotten:
 		return errNotCleared
@@ -201,28 +201,28 @@ func (s *signer) allows(at slot) error {
 // note makes a slot's use durable. If it fails, the signature must not leave.
 func (s *signer) note(at slot, vote *cmtproto.Vote) error {
 	defer func(began time.Time) { s.cfg.Watch.Wrote(time.Since(began), true) }(time.Now())
-	s.signState, s.unheld = s.signState.after(at, vote), nil
-	s.signState.Cleared = s.cleared
+	s.mark, s.unheld = s.mark.after(at, vote), nil
+	s.mark.Cleared = s.cleared
 	const rewriteEvery = 256 // and at the first, which drops a line that a crash has torn
-	write := s.signState.add
+	write := s.mark.add
 	if s.noted%rewriteEvery == 0 {
-		write = s.signState.save
+		write = s.mark.save
 	}
 	s.noted++
 	var err error
 	confirms := !s.confirmed && at.Height != s.rejoined.height
 	if confirms {
-		err = s.rollbackGuard.expect(s.signState)
+		err = s.witness.expect(s.mark)
 	}
 	if err == nil {
-		err = write(s.disk, s.cfg.SignState)
+		err = write(s.disk, s.cfg.Mark)
 	}
 	if err == nil {
 		s.confirmed = s.confirmed || confirms
-		err = s.updateGuard()
+		err = s.testify()
 	}
 	if err != nil {
-		s.signState.Votes = nil
+		s.mark.Votes = nil
 		s.fail(err)
 	}
 	return err
@@ -270,7 +270,7 @@ func (s *signer) rejoin(fresh position) (round int32) {
 	return s.rejoined.round
 }
 
-// clearRound signs the votes withheld in one round, as a [roundReport] allows. Its prevote is for the given block, if any.
+// clearRound signs the votes withheld in one round, as a [stand] allows. Its prevote is for the given block, if any.
 func (s *signer) clearRound(chainID string, at position, bound types.BlockID) (votes []*cmtproto.Vote) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -279,7 +279,7 @@ func (s *signer) clearRound(chainID string, at position, bound types.BlockID) (v
 	}
 	for _, v := range s.withheld {
 		next := slot{at.height, at.round, v.Type}
-		if (position{v.Height, v.Round}) != at || next.compare(s.signState.Last) <= 0 {
+		if (position{v.Height, v.Round}) != at || next.compare(s.mark.Last) <= 0 {
 			continue
 		}
 		if v.Type == cmtproto.PrevoteType && !bound.IsZero() {
@@ -297,12 +297,12 @@ func (s *signer) clearRound(chainID string, at position, bound types.BlockID) (v
 func (s *signer) doubt(height, from int64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	m := s.signState
+	m := s.mark
 	switch {
 	case m.Lost:
-		return errors.New("the record of how far its key has signed is lost")
+		return errors.New("the mark of how far its key has signed is lost")
 	case s.forgotten >= height:
-		return fmt.Errorf("its key has signed at height %d, and its sign state is older than that", s.forgotten)
+		return fmt.Errorf("its key has signed at height %d, and its mark is older than that", s.forgotten)
 	case m.Last.Height > height:
 		return fmt.Errorf("its key has signed at height %d, and no peer has given it the blocks after %d", m.Last.Height, height-1)
 	case m.Last.Height == height && s.unheld != nil:
@@ -317,7 +317,7 @@ func (s *signer) doubt(height, from int64) error {
 		return nil
 	}
 	if height != from {
-		return fmt.Errorf("its sign state shows no vote since height %d, and may be a copy from then", from)
+		return fmt.Errorf("its mark shows no vote since height %d, and may be a copy from then", from)
 	}
 	return nil
 }
@@ -329,25 +329,25 @@ func (s *signer) forgottenLock() *types.Vote {
 	return s.unheld
 }
 
-// onRecovery notes recoveries in the sign state, which outlasts the data. They make void
+// onRecovery notes recoveries in the mark, which outlasts the data. They make void
 // what the key had signed above them, as they do for those who took part.
 func (s *signer) onRecovery(all recoveries) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	news := slices.DeleteFunc(slices.Clone(all), s.signState.Recoveries.has)
+	news := slices.DeleteFunc(slices.Clone(all), s.mark.Recoveries.has)
 	if len(news) == 0 {
 		return
 	}
-	if news.void(s.signState.Last.Height, s.signState.Time) {
-		s.signState, s.unheld = signState{Time: s.signState.Time, Line: s.signState.Line}, nil
+	if news.void(s.mark.Last.Height, s.mark.Time) {
+		s.mark, s.unheld = mark{Time: s.mark.Time, Line: s.mark.Line}, nil
 	}
-	s.signState.Cleared, s.cleared = 0, 0 // Heights begin again, and no older nonce counts.
-	if s.signState.Recoveries = all; s.signState.Lost {
+	s.mark.Cleared, s.cleared = 0, 0 // Heights begin again, and no older nonce counts.
+	if s.mark.Recoveries = all; s.mark.Lost {
 		return // They are saved with its first signature.
 	}
-	err := s.signState.save(s.disk, s.cfg.SignState)
+	err := s.mark.save(s.disk, s.cfg.Mark)
 	if err == nil && s.confirmed {
-		err = s.updateGuard()
+		err = s.testify()
 	}
 	if err != nil {
 		s.fail(err)
@@ -358,25 +358,25 @@ func (s *signer) onRecovery(all recoveries) {
 func (s *signer) signed() (height int64, votes []*cmtproto.Vote) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.signState.Last.Height, s.signState.votes()
+	return s.mark.Last.Height, s.mark.votes()
 }
 
 // hasSignedAfter reports whether the key has signed in a later round.
 func (s *signer) hasSignedAfter(at position) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slot{at.height, at.round, cmtproto.PrecommitType}.compare(s.signState.Last) < 0
+	return slot{at.height, at.round, cmtproto.PrecommitType}.compare(s.mark.Last) < 0
 }
 
 // hasNotSigned reports whether a vote is beyond the last slot used.
 func (s *signer) hasNotSigned(v *types.Vote) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slot{v.Height, v.Round, v.Type}.compare(s.signState.Last) > 0
+	return slot{v.Height, v.Round, v.Type}.compare(s.mark.Last) > 0
 }
 
 // onStrayVote takes a valid vote under this key that it has not signed, which proves
-// that the sign state was rolled back, or that the key runs elsewhere too.
+// that the mark was rolled back, or that the key runs elsewhere too.
 func (s *signer) onStrayVote(v *types.Vote) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -18,14 +18,14 @@ type punctual struct{}
 
 func (punctual) onVoting(*cmtproto.Vote) time.Time { return time.Now().UTC() }
 
-// restarts returns a function that starts a signer from one sign state, again and again.
+// restarts returns a function that starts a signer from one mark, again and again.
 func restarts(t *testing.T) func() *signer {
 	cfg := newCluster(t, 1).configs[0]
 	if err := cfg.complete(); err != nil {
 		t.Fatal(err)
 	}
 	return func() *signer {
-		m, err := readSignState(cfg)
+		m, err := readMark(cfg)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -62,7 +62,7 @@ func TestTheSignerUsesEachSlotOnce(t *testing.T) {
 	}
 	expect(t, s, vote(6, "a"), errNotCleared)
 
-	// A peer shows a vote that the sign state lacks, which rules out the exception.
+	// A peer shows a vote that the mark lacks, which rules out the exception.
 	s.onStrayVote(&types.Vote{Type: cmtproto.PrevoteType, Height: 7})
 	s.clearOnly("test", 7)
 	expect(t, s, vote(7, "a"), errNotCleared)
@@ -104,8 +104,8 @@ func TestATornLineOfTheMarkIsPassedOver(t *testing.T) {
 		for i := range int64(3) {
 			expect(t, s, voteFor(cmtproto.PrevoteType, height+i, "a"), nil)
 		}
-		file, _ := os.ReadFile(s.cfg.SignState)
-		if err := os.WriteFile(s.cfg.SignState, append(file, `{"last":{"hei`...), 0o600); err != nil {
+		file, _ := os.ReadFile(s.cfg.Mark)
+		if err := os.WriteFile(s.cfg.Mark, append(file, `{"last":{"hei`...), 0o600); err != nil {
 			t.Fatal(err)
 		}
 		if signed, _ := restart().signed(); signed != height+2 {
@@ -126,17 +126,17 @@ func TestNothingIsSignedOnceTheDiskCannotBeSynced(t *testing.T) {
 }
 
 // The power fails as each signature leaves, and takes all that was not synced. That
-// is done often enough to meet both ways of writing the sign state, and each after the other.
+// is done often enough to meet both ways of writing the mark, and each after the other.
 func TestASignatureLeavesOnlyOnceItsMarkIsOnTheDisk(t *testing.T) {
 	t.Parallel()
 	restart, disk := restarts(t), vfs.NewCrashableMem()
 	s := restart()
-	onDisk := s.cfg.SignState
-	s.disk, s.cfg.SignState = disk, "/signed"
+	onDisk := s.cfg.Mark
+	s.disk, s.cfg.Mark = disk, "/signed"
 	s.clearAbove(0)
-	expectSignState := func(want slot) {
+	expectMark := func(want slot) {
 		t.Helper()
-		file, err := disk.CrashClone(vfs.CrashCloneCfg{}).Open(s.cfg.SignState)
+		file, err := disk.CrashClone(vfs.CrashCloneCfg{}).Open(s.cfg.Mark)
 		if err != nil {
 			t.Fatalf("after signing at %+v: %v", want, err)
 		}
@@ -144,7 +144,7 @@ func TestASignatureLeavesOnlyOnceItsMarkIsOnTheDisk(t *testing.T) {
 		if err = errors.Join(err, os.WriteFile(onDisk, left, 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		if got := restart().signState.Last; got != want {
+		if got := restart().mark.Last; got != want {
 			t.Fatalf("it signed at %+v, and the disk says %+v", want, got)
 		}
 	}
@@ -152,10 +152,10 @@ func TestASignatureLeavesOnlyOnceItsMarkIsOnTheDisk(t *testing.T) {
 		if err := s.SignProposal("test", &cmtproto.Proposal{Height: height}); err != nil {
 			t.Fatal(err)
 		}
-		expectSignState(slot{height, 0, 0})
+		expectMark(slot{height, 0, 0})
 		for _, step := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
 			expect(t, s, voteFor(step, height, "a"), nil)
-			expectSignState(slot{height, 0, step})
+			expectMark(slot{height, 0, step})
 		}
 	}
 }
@@ -168,10 +168,10 @@ func TestAFlippedBitInTheMarkDoesNotSilenceANode(t *testing.T) {
 		c.order(0)
 	}
 	c.stop(0)
-	file, _ := os.ReadFile(c.configs[0].SignState)
+	file, _ := os.ReadFile(c.configs[0].Mark)
 	field := []byte(`{"last":{"height":`)
 	file[bytes.LastIndex(file, field)+len(field)] ^= 8
-	if err := os.WriteFile(c.configs[0].SignState, file, 0o600); err != nil {
+	if err := os.WriteFile(c.configs[0].Mark, file, 0o600); err != nil {
 		t.Fatal(err)
 	}
 	c.start(0)
@@ -188,19 +188,19 @@ func TestAFlippedBitInTheMarkDoesNotSilenceANode(t *testing.T) {
 	}
 }
 
-// A sign state that went back by one line would let the key sign that slot again.
+// A mark that went back by one line would let the key sign that slot again.
 func TestNoFlippedBitTakesAMarkBack(t *testing.T) {
 	t.Parallel()
 	s := restarts(t)()
 	s.clearAbove(0)
 	expect(t, s, voteFor(cmtproto.PrevoteType, 1, "a"), nil)
 	expect(t, s, voteFor(cmtproto.PrevoteType, 2, "a"), nil)
-	sound, _ := os.ReadFile(s.cfg.SignState)
+	sound, _ := os.ReadFile(s.cfg.Mark)
 	for bit := range 8 * len(sound) {
 		file := bytes.Clone(sound)
 		file[bit/8] ^= 1 << (bit % 8)
-		err := os.WriteFile(s.cfg.SignState, file, 0o600)
-		if m, failed := readSignState(s.cfg); errors.Join(err, failed) != nil || !m.Lost && m.sum() != s.signState.sum() {
+		err := os.WriteFile(s.cfg.Mark, file, 0o600)
+		if m, failed := readMark(s.cfg); errors.Join(err, failed) != nil || !m.Lost && m.sum() != s.mark.sum() {
 			t.Fatalf("with bit %d flipped, the mark is %+v: %v", bit, m, errors.Join(err, failed))
 		}
 	}
@@ -210,14 +210,14 @@ func TestNoFlippedBitTakesAMarkBack(t *testing.T) {
 func TestTheMarkOfAnUnusedKeyIsNoOtherKeysMark(t *testing.T) {
 	public, unused, _ := ed25519.GenerateKey(nil)
 	_, restored, _ := ed25519.GenerateKey(nil)
-	file := newSignState(t)
+	file := newMark(t)
 	if err := Found(file, public); err != nil {
 		t.Fatal(err)
 	}
-	if m, err := readSignState(Config{SignState: file, Key: unused}); err != nil || m.Lost {
+	if m, err := readMark(Config{Mark: file, Key: unused}); err != nil || m.Lost {
 		t.Errorf("its own key has no mark: %v", err)
 	}
-	if m, err := readSignState(Config{SignState: file, Key: restored}); err != nil || !m.Lost {
+	if m, err := readMark(Config{Mark: file, Key: restored}); err != nil || !m.Lost {
 		t.Errorf("another key is taken never to have voted: %v", err)
 	}
 }
@@ -226,11 +226,11 @@ func TestTheMarkOfAnUnusedKeyIsNoOtherKeysMark(t *testing.T) {
 func TestANewKeyGetsItsOwnMarkBesideAnothers(t *testing.T) {
 	first, _, _ := ed25519.GenerateKey(nil)
 	public, second, _ := ed25519.GenerateKey(nil)
-	file := newSignState(t)
+	file := newMark(t)
 	if err := errors.Join(Found(file, first), Found(file, public)); err != nil {
 		t.Fatal(err)
 	}
-	if m, err := readSignState(Config{SignState: file, Key: second}); err != nil || m.Lost {
+	if m, err := readMark(Config{Mark: file, Key: second}); err != nil || m.Lost {
 		t.Errorf("its mark counts as lost: %v", err)
 	}
 }

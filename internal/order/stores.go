@@ -117,7 +117,7 @@ func resume(cfg Config, c *chain, d *disk) (sm.State, *blockStore, error) {
 
 // A notebook is consensus's write-ahead log. Consensus writes each input before
 // acting on it, and has all of them synced before it asks for a signature. What
-// is signed needs no sync of its own: a replay asks again, and the sign state has it.
+// is signed needs no sync of its own: a replay asks again, and the mark has it.
 type notebook struct {
 	disk    *disk
 	encoder *consensus.WALEncoder // onto the disk
@@ -161,9 +161,9 @@ func (n *notebook) SearchForEndHeight(height int64, _ *consensus.WALSearchOption
 }
 
 // FlushAndSync is called before signing. Consensus signs a proposal even if it fails,
-// and the sign state would then be ahead of the disk, as if that were an old one.
+// and the mark would then be ahead of the disk, as if that were an old one.
 //
-// A first prevote needs no notes. It follows from no lock and sets none, and the sign state has it.
+// A first prevote needs no notes. It follows from no lock and sets none, and the mark has it.
 func (n *notebook) FlushAndSync() error {
 	prevoting := n.prevoting > n.disk.height()
 	n.prevoting = 0

@@ -27,11 +27,6 @@ func Value[T any](p *T) {
 // Line fetches the first byte of something, and so its line. It takes no call, so more of these can wait at once.
 func Line[T any](p *T) { runtime.KeepAlive(*(*byte)(unsafe.Pointer(p))) }
 
-// Between fetches one part of a value and all that follows it, up to another part.
-func Between[From, To any](from *From, to *To) {
-	read(unsafe.Pointer(from), uintptr(unsafe.Pointer(to))-uintptr(unsafe.Pointer(from)))
-}
-
 // List fetches the first items of one.
 func List[T any](list []T) {
 	read(unsafe.Pointer(unsafe.SliceData(list)), uintptr(len(list))*unsafe.Sizeof(list[0]))

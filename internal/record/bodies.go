@@ -15,12 +15,9 @@ type Policy struct {
 	Askers     []string        `json:"askers,omitempty"`     // other applications that may ask and appeal
 	Appellants []string        `json:"appellants,omitempty"` // other applications that may only appeal
 	Holder     string          `json:"holder,omitempty"`     // a public key in hexadecimal, which may ask and appeal without being enrolled
-	Adjuster   string          `json:"adjuster,omitempty"`   // an application that may answer what validators could not
 	Public     bool            `json:"public,omitempty"`     // anyone may read it and its questions
 	Cover      Cover           `json:"cover,omitzero"`
 	Watch      *Schedule       `json:"watch,omitempty"`
-	Currency   string          `json:"currency,omitempty"` // these two are its [Label]
-	Metadata   json.RawMessage `json:"metadata,omitempty"`
 }
 
 // A Cover is the time in which an incident must begin for a policy to pay.

@@ -91,7 +91,7 @@ func TestArticlesThatAreKnownAreNamedByTheirPlaces(t *testing.T) {
 func TestPlacesNameNoMoreThanWouldFitInFull(t *testing.T) {
 	known := []string{strings.Repeat("a", 600), strings.Repeat("b", 600)}
 	c := Commit{Articles: []byte{firstKnown, '\n', firstKnown + 1}}
-	someVoter.encipher(forArticles, c.Articles, Salt{1})
+	someVoter.encipher("hide articles", c.Articles, Salt{1})
 	if got := c.Named(someVoter, known, Salt{1}); !slices.Equal(got, known[:1]) {
 		t.Errorf("it names %d articles", len(got))
 	}

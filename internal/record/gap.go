@@ -1,9 +1,6 @@
 package record
 
-import (
-	"regexp"
-	"slices"
-)
+import "slices"
 
 // A Gap says why a seat has neither a report nor silence from one site. It is for people, and decides nothing.
 type Gap struct {
@@ -12,16 +9,6 @@ type Gap struct {
 	Cause   Cause
 	Address string // of the page at fault
 	Detail  string // in the words of the site, the model or the reader
-}
-
-var otherBytes = regexp.MustCompile(`^its SHA-256 is [0-9a-f]{64}, and it is pinned to [0-9a-f]{64}$`)
-
-// InOwnWords gives the cause, and no detail in which a site or a seat could have put words of its own.
-func (g Gap) InOwnWords() string {
-	if g.Cause == OtherForm && otherBytes.MatchString(g.Detail) {
-		return "the document is another: " + g.Detail
-	}
-	return g.Cause.String()
 }
 
 // A Cause is the reason for a gap. Results keep its number, so new ones go last.

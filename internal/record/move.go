@@ -9,7 +9,6 @@ type MoveBody struct {
 	Template string          `json:"template,omitempty"` // the one that it has, unless this says otherwise
 	Params   json.RawMessage `json:"params,omitempty"`   // those that change
 	Earlier  Earlier         `json:"earlier,omitempty"`  // Offer, unless this says otherwise
-	Adjuster string          `json:"adjuster,omitempty"` // an application; a move that names one changes nothing else
 	// Propose has a move that needs the claimant's consent wait for it, where it would be refused.
 	Propose bool `json:"propose,omitempty"`
 }

@@ -1,7 +1,5 @@
 package record
 
-import "encoding/json"
-
 // A Standing is where an open question is, at one moment.
 type Standing struct {
 	_ struct{} `cbor:",toarray"`
@@ -13,20 +11,6 @@ type Standing struct {
 
 	Trouble      Trouble // if it is parked: why,
 	Since, Until int64   // since when, and until when at most, in Unix milliseconds
-}
-
-// SetGaps notes the sites that a parked question waits for. They take the place of
-// its reason, which only an ended one has, so other notices are no longer for them.
-func (s *Standing) SetGaps(gaps []Gap) {
-	if len(gaps) > 0 {
-		s.State.Reason = string(must(json.Marshal(gaps)))
-	}
-}
-
-// Gaps returns those that were set.
-func (s *Standing) Gaps() (gaps []Gap) {
-	_ = json.Unmarshal([]byte(s.State.Reason), &gaps) // There may be none.
-	return gaps
 }
 
 // A Window is one side's chance to appeal: first the payer's, then the claimant's.

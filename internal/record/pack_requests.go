@@ -62,7 +62,6 @@ func (u *unpacker) requests(present bool) []Request {
 		start := len(u.rest)
 		r.Kind = Kind(u.byte())
 		if r.Kind != inBundle {
-			u.together(1+leadingTexts, ed25519.SignatureSize)
 			r.App = u.text()
 			u.contents(r)
 			u.signature(r)
@@ -75,19 +74,14 @@ func (u *unpacker) requests(present bool) []Request {
 			u.require(len(r.App) <= MaxName) // It is sent once, and hashed for each.
 			u.signature(r)
 		}
-		u.together(leadingTexts, 0)
 		u.contents(r)
 		u.take(uint64(max(leastRequest-(start-len(u.rest)), 0)))
 	})
-	u.room = nil
 	for _, first := range firsts {
 		first.Bundle.root = u.tree(first.Bundle, requests, 0)
 	}
 	return requests
 }
-
-// leadingTexts is how many of a request's contents come before its links.
-const leadingTexts = 4
 
 func (u *unpacker) contents(r *Request) {
 	r.Key, r.Subject, r.Body, r.Metadata, r.Links, r.Text = u.text(), u.text(), u.bytes(), u.bytes(), u.addresses(), u.bytes()

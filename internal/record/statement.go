@@ -34,8 +34,6 @@ type Statement struct {
 	// expires. Accepted says how the question then stood. Its signer can thus tell that this is news of its own call.
 	Until    int64 `cbor:"11,keyasint,omitempty"`
 	Accepted bool  `cbor:"12,keyasint,omitempty"`
-	// Period comes with the Receipt for a request to seal one.
-	Period *Period `cbor:"19,keyasint,omitempty"`
 	// Notices comes with a Total, if there have been any since the last sealed height: see [ChainNotice].
 	Notices *Digest `cbor:"10,keyasint,omitempty"`
 }
@@ -87,7 +85,6 @@ type Binding struct {
 	// policy was made, and whoever is handed a proof should be able to see that.
 	Version           int   // of the policy's terms, from 1
 	MadeAt, CoverFrom int64 // in Unix milliseconds
-	Label             Label `cbor:"-" json:",omitempty"` // label.go encodes it
 }
 
 // TemplateDigest identifies a template by its source.

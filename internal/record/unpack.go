@@ -3,9 +3,7 @@ package record
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 	"time"
-	"unsafe"
 )
 
 // An unpacker reads what a packer wrote. Once it has failed, it reads zeros.
@@ -13,7 +11,6 @@ import (
 type unpacker struct {
 	rest   []byte
 	failed bool
-	room   []byte // for what it copies: see [unpacker.together]
 }
 
 func (u *unpacker) require(ok bool) bool {
@@ -39,33 +36,8 @@ func (u *unpacker) number() uint64 {
 }
 
 func (u *unpacker) fixed(into []byte) { copy(into, u.take(uint64(len(into)))) }
-func (u *unpacker) bytes() []byte {
-	taken, from := u.take(u.number()), len(u.room)
-	if len(taken) == 0 || len(taken) > cap(u.room)-from {
-		return append([]byte(nil), taken...)
-	}
-	u.room = append(u.room, taken...)
-	return slices.Clip(u.room[from:])
-}
-
-func (u *unpacker) text() string {
-	own := u.bytes() // Nothing else refers to them.
-	return unsafe.String(unsafe.SliceData(own), len(own))
-}
-
-// together has the next so many texts lie in one piece of memory, with a few bytes more, unless they are long.
-// They are then one thing to the collector, and come into a cache at once.
-func (u *unpacker) together(texts, more int) {
-	const most = 1 << 10
-	ahead := unpacker{rest: u.rest}
-	for range texts {
-		more += len(ahead.take(ahead.number()))
-	}
-	u.room = nil
-	if more <= most {
-		u.room = make([]byte, 0, more)
-	}
-}
+func (u *unpacker) bytes() []byte     { return append([]byte(nil), u.take(u.number())...) }
+func (u *unpacker) text() string      { return string(u.take(u.number())) }
 
 // commits reads a list of them. The starts of their hidden votes share one allocation.
 func (u *unpacker) commits(present bool) []Commit {

@@ -42,7 +42,7 @@ func (s Sources) Has(source int) bool { return s>>source&1 != 0 }
 // to find the place, and decides nothing.
 type Explanation struct {
 	_        struct{} `cbor:",toarray"`
-	Wording  []byte   // what its vote lacks of the answer: the fields that no rule checks, or only a model
+	Wording  []byte   // the answer as abridged JSON, for the fields that no rule checks
 	Evidence []Evidence
 	Gaps     []Gap
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -81,7 +80,7 @@ func changesEntry(n kernel.Notice) bool { return n.Kind != kernel.Parked }
 func (r *Register) Turn(h *hall.Hall, batches []record.Verified, effects *hall.Effects) *Page {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for notice := range h.Fetching(effects.Notices) {
+	for _, notice := range effects.Notices {
 		if changesEntry(notice) {
 			r.put(h, notice.Question)
 		}
@@ -92,9 +91,6 @@ func (r *Register) Turn(h *hall.Hall, batches []record.Verified, effects *hall.E
 	page := &Page{Height: effects.Now.Height, reading: record.Encode(record.Statement{Reading: new(view.Reading(h))})}
 	leaves := []record.Digest{readingLeaf: seal.Leaf(page.reading)}
 	for i := range effects.Replies {
-		if i%prefetch.Group == 0 {
-			fetchAsked(h, effects.Replies[i:min(i+prefetch.Group, len(effects.Replies))])
-		}
 		switch reply := &effects.Replies[i]; {
 		case reply.Spent != nil:
 			leaves = append(leaves, r.leaf(record.Statement{Refusal: new(view.Refusal(reply.Request, reply.Spent, reply.Refusal))}))
@@ -116,16 +112,6 @@ func (r *Register) Turn(h *hall.Hall, batches []record.Verified, effects *hall.E
 	page.Root = page.tree.Root()
 	r.pages = append(r.pages[max(len(r.pages)+1-recentPages, 0):], page)
 	return page
-}
-
-func fetchAsked(h *hall.Hall, replies []accounts.Reply) {
-	asked := make([]*certificate.Question, 0, prefetch.Group)
-	for i := range replies {
-		if replies[i].Kind == record.Ask && replies[i].Refusal == nil {
-			asked = append(asked, h.Near(replies[i].Question))
-		}
-	}
-	h.Fetch(slices.DeleteFunc(asked, func(q *certificate.Question) bool { return q == nil }))
 }
 
 // shares divide one block's room among the validators.

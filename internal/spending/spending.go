@@ -7,7 +7,6 @@
 //	tab.go    a validator's own count, and its reports to the log
 //	bill.go   what a hearing cost, by its seats' reports; it is shown, and charged to nobody
 //	meter.go  what an application has spent, by all validators' reports; a cap goes by this
-//	timesheet.go  what each validator did in a month, and the tokens to pay it for
 package spending
 
 import (

@@ -25,9 +25,6 @@ type budget struct {
 	// Delay is about how long the credit for those would take. A late seat is waited for so much longer, since to replace it would lengthen that.
 	Delay Clock
 
-	Block     Clock // how long the last few took
-	QuickStep Clock // how long a step takes while load does not draw it out
-
 	turn *kernel.Hearing // that is being served from its queue
 }
 
@@ -57,9 +54,6 @@ type callQueue struct {
 	Ahead        int                // by how many seats it has overrun its turns
 	// Seats is how many the lane has lately called in all, and Starts for how many new questions' hearings.
 	Seats, Starts int
-	// Surplus is how many would wait even if the lane's hearings ended a third faster than they have at best. The rest
-	// wait because seats have become dear, as during a correction or after a crash, and not because more is being asked.
-	Surplus int
 }
 
 // startsMemory is about how many hearings a lane's cost is averaged over, for each validator.
@@ -102,34 +96,13 @@ func (q *callQueue) pop() (id record.HearingID) {
 	return id
 }
 
-// seatRate is how many seats may be called a second: as many as both the halls and the log can take.
+// seatRate is how many seats may be called a second.
 func (s *Steering) seatRate() int {
-	b := &s.is.Budget
-	rate := min(cmp.Or(s.settings.MostSeats, usualMostSeats), b.logRate(cmp.Or(s.settings.BlockSeats, usualBlockSeats)))
-	if b.Pace > 0 {
-		rate = min(rate, b.Pace*cmp.Or(s.settings.PaceShare, usualPaceShare)/100)
+	ceiling := cmp.Or(s.settings.MostSeats, usualMostSeats)
+	if s.is.Budget.Pace == 0 {
+		return ceiling
 	}
-	return max(rate, 1)
-}
-
-const (
-	// Where distance makes a step longer than nearStep, they do carry more, and may be up to twice as large.
-	nearStep = 300 * time.Millisecond
-	// In blocks. A quick step is remembered through an overload of several minutes.
-	blockMemory, quickMemory = 4, 1024
-)
-
-// logRate is how many seats a second keep blocks to their size. Past it they grow until they are full, and votes then
-// wait behind new questions where the hall cannot see them. It is never under one block's, so slow proposers cannot stop the calls.
-func (b *budget) logRate(blockSeats int) int {
-	seats := Clock(blockSeats) * min(max(b.QuickStep, nearStep), 2*nearStep) / nearStep
-	return int(seats * time.Second / max(b.Block, time.Millisecond))
-}
-
-// timeBlock takes one that lasted for at most a second.
-func (b *budget) timeBlock(elapsed, step Clock) {
-	b.Block += (elapsed - b.Block) / blockMemory
-	b.QuickStep = min(cmp.Or(b.QuickStep+b.QuickStep/quickMemory, step), step)
+	return min(max(s.is.Budget.Pace*cmp.Or(s.settings.PaceShare, usualPaceShare)/100, 1), ceiling)
 }
 
 const (
@@ -141,18 +114,12 @@ const (
 // frugal reports whether so much of the budget is being spent that processors are short. More seats then slow every
 // step of every question, and make others late.
 func (s *Steering) frugal() bool {
-	return 100*s.is.Budget.Lately > int64(frugalShare*s.rate)*spendingMemory.Milliseconds()
+	return 100*s.is.Budget.Lately > int64(frugalShare*s.seatRate())*spendingMemory.Milliseconds()
 }
 
 // leeway is how much longer than usual a late seat is waited for.
 func (s *Steering) leeway() Clock {
 	return max(s.is.Budget.Delay, Clock(oneIf(s.frugal()))*frugalLeeway)
-}
-
-// isCritical reports whether a hearing is of an appeal on one of the few busiest contracts. Those take
-// few seats, and most of the longest waits are behind them, so nothing is saved on them.
-func (s *Steering) isCritical(h *kernel.Hearing) bool {
-	return h.Appeal() && h.Awaited() && s.hot(h.Waiting()[0])
 }
 
 // middleStatement returns the median of what validators have said of themselves, or 0 if liars could be half of those who have.
@@ -175,9 +142,7 @@ func (s *Steering) middleStatement(of func(*Validator) int) int {
 func (s *Steering) earnCredit(elapsed Clock) {
 	b := &s.is.Budget
 	b.Pace = s.middleStatement(func(v *Validator) int { return v.Pace })
-	b.timeBlock(elapsed, s.is.Step.Usual)
-	s.rate = s.seatRate()
-	rate := int64(s.rate)
+	rate := int64(s.seatRate())
 	b.Lately -= b.Lately * elapsed.Milliseconds() / spendingMemory.Milliseconds()
 	b.Credit = min(b.Credit+rate*elapsed.Milliseconds(), rate*burst.Milliseconds())
 }
@@ -245,28 +210,20 @@ func (s *Steering) creditTime(l *lane) Clock {
 	return max(time.Second*Clock(seats)/Clock(starts*s.seatRate()), 1)
 }
 
-// settleSurplus ends a block.
-func (l *lane) settleSurplus(elapsed Clock) {
-	served := int64(l.BestRate) * elapsed.Milliseconds() * 4 / 3 / time.Hour.Milliseconds()
-	l.Calls.Surplus = min(max(l.Calls.Surplus-int(served), 0), l.Calls.len())
-}
-
-// lacksCredit reports whether a payer's new question would wait too long for credit. A surplus may wait
-// only briefly: it would grow for as long as it is let in, and taking it uses the room that votes need.
-func (s *Steering) lacksCredit(payer string, l *lane, longest, longestSurplus Clock) bool {
+// creditWait is how long a payer's new question would wait for credit.
+func (s *Steering) creditWait(payer string, l *lane) Clock {
 	if l.Calls.len() == 0 {
-		return false
+		return 0
 	}
-	each, parked := min(s.creditTime(l)*Clock(s.is.Budget.Short), longestQueue), s.k.Queued(payer)
-	coming := s.k.Undrawn(payer)
-	return each*Clock(l.Calls.len()+parked+coming) > longest || each*Clock(l.Calls.Surplus+parked+min(coming, l.Calls.Surplus)) > longestSurplus
+	ahead := l.Calls.len() + s.k.Queued(payer) + s.k.Undrawn(payer)
+	return min(s.creditTime(l)*Clock(s.is.Budget.Short), longestQueue) * Clock(ahead)
 }
 
-func longestSurplus(patience Clock) Clock { return min(patience/5, longestQueue) }
+// longestCreditWait is short, since a queue for credit means that processors are short, and it drains only by what they have to spare.
+func longestCreditWait(patience Clock) Clock { return min(patience/5, longestQueue) }
 
-// NearlyCrowded reports whether a payer's new question would wait for credit for so long that a node should not carry it.
-// Seconds of a surplus may be on their way to the log, and [Steering.Crowded] must still take those.
+// NearlyCrowded reports whether a payer's new question would wait for credit for over half as long as [Steering.Crowded] allows.
 func (s *Steering) NearlyCrowded(payer string, patience Clock) bool {
 	l := s.is.Lanes[payer]
-	return l != nil && s.lacksCredit(payer, l, longestWait(patience)*3/4, longestSurplus(patience)/5)
+	return l != nil && s.creditWait(payer, l) > longestCreditWait(patience)/2
 }

@@ -106,8 +106,6 @@ func (s *Steering) holdsUpMany(v *survey, q *kernel.Question) bool {
 func (s *Steering) spare(v *survey, q *kernel.Question) int {
 	hot := oneIf(s.hot(q))
 	switch {
-	case s.isCritical(v.Hearing):
-		return s.settings.AppealSpare
 	case s.is.Budget.Short > 0, v.WasParked() && !v.Appeal(), v.Limits().Thrifty && hot == 0:
 		return 0
 	case s.holdsUpMany(v, q) && s.frugal():
@@ -162,21 +160,15 @@ func (s *Steering) outlook(v *survey, t *count.Tally) outlook {
 // A sum counts the first so many seats.
 type sum struct{ seats, agreed, dissented, hidden, expected, doubted int }
 
-// stanceBits is room for a count of seats, so that one addition can count any of the stances that a sum tells apart.
-const stanceBits, stanceMask = 16, 1<<16 - 1
-
-var stanceUnits = [stances]uint64{awaited: 1, hidden: 1 << stanceBits, answered: 1 << (2 * stanceBits), doubted: 1 << (3 * stanceBits)}
-
 func (c *sum) extend(v *survey, t *count.Tally, seats int) {
-	var others uint64
-	agreed, leading, stances := 0, t.Leading, v.stances
-	for i := c.seats; i < seats; i++ {
-		leads := oneIf(leading.Has(i))
-		agreed, others = agreed+leads, others+stanceUnits[stances[i]]*uint64(1-leads)
+	for ; c.seats < seats; c.seats++ {
+		stance, leads := v.stances[c.seats], oneIf(t.Leading.Has(c.seats))
+		c.agreed += leads
+		c.dissented += oneIf(stance == answered) &^ leads
+		c.doubted += oneIf(stance == doubted) &^ leads
+		c.expected += oneIf(stance <= hidden) &^ leads
+		c.hidden += oneIf(stance == hidden) &^ leads
 	}
-	awaited, hidden := int(others&stanceMask), int(others>>stanceBits&stanceMask)
-	c.seats, c.agreed, c.hidden, c.expected = max(c.seats, seats), c.agreed+agreed, c.hidden+hidden, c.expected+awaited+hidden
-	c.dissented, c.doubted = c.dissented+int(others>>(2*stanceBits)&stanceMask), c.doubted+int(others>>(3*stanceBits))
 }
 
 // expects reports whether have answers, and more seats that each add one with
@@ -258,11 +250,10 @@ func (s *Steering) lookAhead(v *survey, seats int) {
 	if seats <= len(v.stances) {
 		return
 	}
-	v.order = s.k.Draw(v.Hearing, seats)
+	v.order = s.k.Draw(v.Hearing, 2*seats)
 	for _, next := range v.order[len(v.stances):] {
 		stance := awaited
 		switch validator := &s.is.Validators[next]; {
-		case !s.hindered[next] && !validator.Benched && !s.k.IsOfEarlierEpoch(v.Hearing):
 		case s.behind(v.Hearing, next):
 			stance = doubted
 		case validator.Away || s.k.Void(v.Hearing, next):

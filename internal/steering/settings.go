@@ -40,15 +40,9 @@ type Settings struct {
 	// For either, zero means the usual one. journal/a-budget-of-seats.md says how they were chosen.
 	PaceShare int `json:"pace_share,omitzero" cbor:"pace_share,omitempty"`
 	MostSeats int `json:"most_seats,omitzero" cbor:"most_seats,omitempty"`
-	// BlockSeats also bounds it, to so many for each block. Zero means the usual one: see journal/a-full-log.md.
-	BlockSeats int `json:"block_seats,omitzero" cbor:"block_seats,omitempty"`
 }
 
-const (
-	usualPaceShare, usualMostSeats = 50, 200_000
-	// These and their questions take two fifths of a block's room. Larger blocks carry no more a second, and lengthen every step.
-	usualBlockSeats = 28_000
-)
+const usualPaceShare, usualMostSeats = 50, 200_000
 
 // Defaults returns the settings that the scenarios were measured with.
 func Defaults() Settings {
@@ -72,8 +66,8 @@ func (s Settings) Check() error {
 		return errors.New("steering.recall_payouts and first_spell must be from 0 to an hour")
 	case s.MostLive < 1 || s.MostLive > most:
 		return errors.New("steering.most_live must be from 1 to 10000")
-	case min(s.PaceShare, s.MostSeats, s.BlockSeats) < 0 || s.PaceShare > most || max(s.MostSeats, s.BlockSeats) > most*most:
-		return errors.New("steering.pace_share must be from 0 to 10000 percent, and most_seats and block_seats from 0 to 100000000")
+	case min(s.PaceShare, s.MostSeats) < 0 || s.PaceShare > most || s.MostSeats > most*most:
+		return errors.New("steering.pace_share must be from 0 to 10000 percent, and most_seats from 0 to 100000000")
 	}
 	return nil
 }

@@ -63,11 +63,9 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	p.Assessed = h.Seats()
 	s.convictHinters(h, from)
 	if !p.Passed || h.WasParked() || from == h.Seats() {
-		s.enterSeats(h, from, false, nil)
 		return
 	}
 	strays := h.Strays()
-	s.enterSeats(h, from, true, strays)
 	lean := s.familiesLean(h, strays)
 	manyLeft := 10*s.is.Present < 9*s.k.Roster().Size() // Forecasts allow for them by name, and must not expect as many again.
 	for i := from; i < h.Seats(); i++ {

@@ -21,7 +21,6 @@
 //	validators.go  who is present, and the pressure on them
 //	roll.go        how far behind each is
 //	standing.go    who is benched
-//	timesheet.go   what each is to be paid for
 //	gauge.go       how long things usually take
 package steering
 
@@ -35,7 +34,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/spending"
 )
 
 // Clock is the network's own time.
@@ -43,14 +41,11 @@ type Clock = certificate.Clock
 
 // A Steering belongs to one kernel. It is changed only within a block.
 type Steering struct {
-	Timesheet *spending.Timesheet // where it enters seats; whoever sets this keeps it, and steering never reads it
-
 	k        *kernel.Kernel
 	settings Settings
 	is       state
 	plans    plans
 	now      certificate.Moment
-	rate     int    // in this block: see [Steering.seatRate]
 	anyQueue bool   // in this block, some validator says that its model has one
 	hindered []bool // in this block, by validator
 
@@ -94,7 +89,7 @@ type payout struct {
 
 // New returns the steering of a kernel on whose log nothing has happened yet.
 func New(k *kernel.Kernel, settings Settings) *Steering {
-	s := &Steering{Timesheet: new(spending.Timesheet), k: k, lean: map[string]int{}, is: state{Step: *newGauge(firstStep), Reading: map[string]*gauge{}, Lanes: map[string]*lane{}, Paid: map[[16]byte]payout{}}}
+	s := &Steering{k: k, lean: map[string]int{}, is: state{Step: *newGauge(firstStep), Reading: map[string]*gauge{}, Lanes: map[string]*lane{}, Paid: map[[16]byte]payout{}}}
 	s.Change(settings, nil)
 	return s
 }
@@ -118,18 +113,14 @@ func (s *Steering) Change(settings Settings, newKeys []record.Validator) {
 
 // Steer makes this block's moves, once all of its records are in.
 func (s *Steering) Steer() {
-	s.now, s.rate = s.k.Now(), s.seatRate()
+	s.now = s.k.Now()
 	leavers := s.callRoll()
 	s.noteHindered()
-	elapsed := s.now.Clock - s.is.Resumed
 	s.resume()
 	s.steerAll(s.due(&leavers))
 	s.steerTouched()
 	s.callWaiting()
 	s.steerTouched()
-	for _, l := range s.is.Lanes {
-		l.settleSurplus(elapsed)
-	}
 	s.is.Step.settle()
 	for _, g := range s.is.Reading {
 		g.settle()
@@ -222,7 +213,7 @@ func (s *Steering) Freeze() iter.Seq[[]byte] {
 
 // Restore returns the steering that a snapshot starts with, and what follows it.
 func Restore(k *kernel.Kernel, settings Settings, snapshot []byte) (_ *Steering, rest []byte, err error) {
-	s := &Steering{Timesheet: new(spending.Timesheet), k: k, settings: settings, lean: map[string]int{}, now: k.Now()}
+	s := &Steering{k: k, settings: settings, lean: map[string]int{}, now: k.Now()}
 	rest, err = record.DecodeFirst(snapshot, &s.is)
 	for id, p := range s.is.Plans {
 		h := k.Hearing(id)

@@ -22,18 +22,17 @@ import (
 
 // A lane is what steering knows of a payer that has hearings, under way or parked.
 type lane struct {
-	_        struct{} `cbor:",toarray"`
-	Live     int      // those that are under way
-	Stay     Clock    // for how long they have lately been, on average
-	Rate     int      // at which they have lately left, in an hour, less the repeats, wordings and appeals that followed them
-	BestRate int      // the highest that has been, in about the last [bestMemory]
-	Left     int      // how many have in this block
-	Next     Clock    // the place of the first that is due and still parked, or 0
-	Owed     int      // turns that new hearings have given up to older ones, in this block
-	Senior   bool     // the odd turn went by seniority, the last time
-	Cramped  bool     // that first one waits for memory
-	Owes     bool     // as the block began, so that lines which share a ration do not starve each other
-	Calls    callQueue
+	_       struct{} `cbor:",toarray"`
+	Live    int      // those that are under way
+	Stay    Clock    // for how long they have lately been, on average
+	Rate    int      // at which they have lately left, in an hour, less the repeats, wordings and appeals that followed them
+	Left    int      // how many have in this block
+	Next    Clock    // the place of the first that is due and still parked, or 0
+	Owed    int      // turns that new hearings have given up to older ones, in this block
+	Senior  bool     // the odd turn went by seniority, the last time
+	Cramped bool     // that first one waits for memory
+	Owes    bool     // as the block began, so that lines which share a ration do not starve each other
+	Calls   callQueue
 }
 
 const (
@@ -41,7 +40,6 @@ const (
 	firstStay    = 10 * time.Second
 	stayMemory   = 64 // hearings
 	rateMemory   = 10 * time.Second
-	bestMemory   = 4 * time.Minute
 	saturatedFor = 30 * time.Second // after the models' queue has gone, if it grew to half a reading
 	// longestQueue is the longest that a new question is let wait for its turn, however patient it is.
 	longestQueue = 10 * time.Minute
@@ -58,7 +56,6 @@ func (s *Steering) lane(payer string) *lane {
 func (l *lane) settleRate(elapsed Clock, outage bool) {
 	if !outage {
 		l.Rate += int((int64(l.Left)*time.Hour.Milliseconds() - int64(l.Rate)*elapsed.Milliseconds()) / rateMemory.Milliseconds())
-		l.BestRate = max(l.Rate, int(int64(l.BestRate)*(bestMemory-elapsed).Milliseconds()/bestMemory.Milliseconds()))
 	}
 	l.Left = 0
 }
@@ -77,7 +74,6 @@ func (s *Steering) admit(h *kernel.Hearing, p *plan, payer string) {
 	l := s.lane(payer)
 	p.Payer, p.Entered = payer, s.now.Clock
 	l.Live, l.Left = l.Live+1, l.Left-oneIf(isSequel(h) && !h.WasParked())
-	l.Calls.Surplus += oneIf(isFresh(h))
 	s.is.Live++
 }
 
@@ -224,7 +220,7 @@ func (s *Steering) Crowded(payer string, patience Clock) bool {
 	if l == nil {
 		return false
 	}
-	return l.Cramped || s.expectedWait(payer, l) > longestWait(patience) || s.lacksCredit(payer, l, longestWait(patience), longestSurplus(patience))
+	return l.Cramped || s.expectedWait(payer, l) > longestWait(patience) || s.creditWait(payer, l) > longestCreditWait(patience)
 }
 
 func longestWait(patience Clock) Clock { return min(patience/2, longestQueue) }
@@ -264,9 +260,9 @@ func (s *Steering) inHand(payer string, l *lane) int {
 	return l.Live + s.k.Queued(payer) + s.k.Undrawn(payer)
 }
 
-// timeFor is how long some hearings take to leave, at the lane's rate. That dips whenever many are read again, which soon passes.
+// timeFor is how long some hearings take to leave, at the lane's rate.
 func (l *lane) timeFor(hearings int) Clock {
-	return min(time.Hour/Clock(max(l.Rate, l.BestRate*2/3, 1)), longestQueue) * Clock(hearings)
+	return min(time.Hour/Clock(max(l.Rate, 1)), longestQueue) * Clock(hearings)
 }
 
 // expectedWait is how long a payer's line will take. While the models work as fast as they can, hearings that are under

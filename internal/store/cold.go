@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -85,7 +86,7 @@ func (s *Store) MoveRecords(ctx context.Context, before time.Time, to *Cold) (mo
 func (s *Store) copyRecords(ctx context.Context, oldest, last uint64, to *sstable.Writer, sum hash.Hash) (through uint64, _ error) {
 	var size int
 	var coldErr error
-	err := s.span(votes, oldest, func(it cursor) error {
+	err := s.span(votes, oldest, func(it *pebble.Iterator) error {
 		for more := it.First(); more && coldErr == nil; more = it.Next() {
 			height := numberIn(it.Key())
 			if height > last {

@@ -28,7 +28,7 @@ func (s *Store) recordedBefore(before time.Time) (oldest, last uint64, err error
 	if err != nil || oldest == 0 {
 		return 0, 0, err
 	}
-	err = s.span(levels, oldest, func(it cursor) error {
+	err = s.span(levels, oldest, func(it *pebble.Iterator) error {
 		for more := it.First(); more; more = it.Next() {
 			level, err := s.Level(numberIn(it.Key()))
 			if err != nil || level.Total.Unix >= before.UnixMilli() {
@@ -68,12 +68,11 @@ func (s *Store) removeExpired() error {
 	if err := s.Flush(); err != nil {
 		return err
 	}
-	s.pruning.Lock()
-	defer s.pruning.Unlock()
+	s.expiring.Lock()
+	defer s.expiring.Unlock()
 	if files, err = s.finishExpired(files); err != nil {
 		return err
 	}
-	s.readers.await()
 	return s.segments.Remove(files) // This may take seconds, and blocks are written meanwhile.
 }
 

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"slices"
-
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -12,23 +10,6 @@ type Notices struct {
 	Ended  uint64   // the seq of the last result before the block
 	Height uint64
 	List   []record.Notice
-
-	encoded []record.Encoded // see [Notices.Encode]
-}
-
-// atPlace is encoded as [Notices] or [Placed] is.
-type atPlace[T any] struct {
-	_             struct{} `cbor:",toarray"`
-	Ended, Height uint64
-	Told          T
-}
-
-// Encode encodes each notice, once for both the chain and the store. The list must not change afterward.
-func (n *Notices) Encode(arena *record.Arena) {
-	n.encoded = slices.Grow(n.encoded, len(n.List)-len(n.encoded))
-	for i := len(n.encoded); i < len(n.List); i++ {
-		n.encoded = append(n.encoded, arena.Encode(&n.List[i]))
-	}
 }
 
 // A Placed is one notice, with its block's place.
@@ -43,10 +24,9 @@ func (p Placed) Digest() record.Digest { return noticeDigest(record.Encode(p)) }
 
 // Chain returns a chain of digests, with those of these notices added.
 func (n Notices) Chain(chain record.Digest) record.Digest {
-	n.Encode(new(record.Arena))
-	placed := atPlace[record.Encoded]{Ended: n.Ended, Height: n.Height}
+	var placed Placed
 	var encoded []byte
-	for _, placed.Told = range n.encoded {
+	for placed = range n.All {
 		encoded = record.AppendEncoded(encoded[:0], &placed)
 		chain = record.ChainNotice(chain, noticeDigest(encoded))
 	}
@@ -87,6 +67,8 @@ func (s *Store) Notices(ended, height uint64, visit func(Notices) bool) error {
 }
 
 func (s *Store) noticesFrom(ended, height uint64) (n Notices, found bool, err error) {
+	s.expiring.RLock()
+	defer s.expiring.RUnlock()
 	found, err = s.seek(numberKey(notices, ended, height), []byte{notices + 1}, func(_, address []byte) error {
 		_, payload, err := s.frame(address)
 		if err != nil {

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -11,12 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/store/ids"
 	"github.com/tallyhall/tallyhall/internal/store/lthash"
 )
 
-// A Location is what the hall needs to know of an ended question. Once that is in the archive, [Store.Locate]
-// gives the floor for its height, and for its request something that only [Store.AskedBy] can read.
+// A Location is what the hall needs to know of an ended question.
 type Location struct {
 	_       struct{} `cbor:",toarray"`
 	Seq     uint64   // its place in the order of ending, from 1
@@ -39,56 +36,45 @@ type Result struct {
 	Asker    string `cbor:"-"`
 	Contract string `cbor:"-"`
 	Rank     uint64 `cbor:"-"`
-	Gap      bool   `cbor:"-"` // it has a position and is undetermined, so it may have ended before those ahead of it
 }
 
 // NewResult returns a result as Write takes it, but for its vote record.
 func NewResult(r *record.Result, seq, height uint64, leaf int, statement []byte) Result {
 	return Result{
 		Location: Location{Seq: seq, Height: height, Request: r.Request}, ID: r.Question, Leaf: leaf, Statement: statement,
-		Owner: r.Owner, Asker: r.Asked.App, Contract: r.Contract, Rank: r.Rank(seq), Gap: r.Position > 0 && !r.Final,
+		Owner: r.Owner, Asker: r.Asked.App, Contract: r.Contract, Rank: r.Rank(seq),
 	}
 }
 
 // Find returns the result of a question, if it has ended.
 func (s *Store) Find(id record.QuestionID) (_ Result, found bool, _ error) {
 	seqs, err := s.seqsOf(id)
-	if err != nil || seqs[0].Seq() == 0 {
+	if err != nil || seqs[0] == 0 {
 		return Result{}, false, err
 	}
-	result, err := s.resultOf(id, seqs[0].Seq())
+	result, err := s.resultOf(id, seqs[0])
 	return result, err == nil, err
 }
 
 // Locate is a quicker [Store.Find], for the location alone.
 func (s *Store) Locate(id record.QuestionID) (_ Location, found bool, _ error) {
 	seqs, err := s.seqsOf(id)
-	if err != nil || seqs[0].Seq() == 0 {
+	if err != nil || seqs[0] == 0 {
 		return Location{}, false, err
 	}
 	location, err := s.locationOf(id, seqs[0])
 	return location, err == nil, err
 }
 
-func (s *Store) locationOf(id record.QuestionID, indexed ids.Value) (Location, error) {
-	seq := indexed.Seq()
+func (s *Store) locationOf(id record.QuestionID, seq uint64) (Location, error) {
 	s.indexing.RLock()
 	location, isRecent := s.recent.get(seq)
 	s.indexing.RUnlock()
 	if isRecent {
 		return location, nil
 	}
-	if seq > s.Dropped() {
-		if result, err := s.resultOf(id, seq); !errors.Is(err, ErrArchived) { // The floor may have just moved.
-			return result.Location, err
-		}
-	}
-	return Location{Seq: seq, Height: s.Floor(), Request: indexed.Tag()}, nil
-}
-
-// AskedBy reports whether a request is the one that asked the question at a location.
-func (s *Store) AskedBy(l Location, request record.Digest) bool {
-	return l.Request == request || l.Request == s.ids.Tag(request)
+	result, err := s.resultOf(id, seq)
+	return result.Location, err
 }
 
 // LocateAll is a quicker [Store.Locate] for many questions. The location of one that is not found is zero.
@@ -101,11 +87,11 @@ func (s *Store) LocateAll(ids []record.QuestionID) (map[record.QuestionID]Locati
 	var ended []int
 	for i, id := range ids {
 		locations[id] = Location{}
-		if seqs[i].Seq() > 0 {
+		if seqs[i] > 0 {
 			ended = append(ended, i)
 		}
 	}
-	slices.SortFunc(ended, func(i, j int) int { return cmp.Compare(seqs[i].Seq(), seqs[j].Seq()) }) // so that no frame is read twice
+	slices.SortFunc(ended, func(i, j int) int { return cmp.Compare(seqs[i], seqs[j]) }) // so that no frame is read twice
 	for _, i := range ended {
 		if locations[ids[i]], err = s.locationOf(ids[i], seqs[i]); err != nil {
 			return nil, err
@@ -114,10 +100,10 @@ func (s *Store) LocateAll(ids []record.QuestionID) (map[record.QuestionID]Locati
 	return locations, nil
 }
 
-func (s *Store) seqsOf(questions ...record.QuestionID) ([]ids.Value, error) {
+func (s *Store) seqsOf(ids ...record.QuestionID) ([]uint64, error) {
 	s.indexing.RLock()
 	defer s.indexing.RUnlock()
-	seqs, err := s.ids.Find(questions...)
+	seqs, err := s.ids.Find(ids...)
 	return seqs, cmp.Or(s.Fail(err), s.Err()) // After any failure a write may be missing, so "not found" would be a guess.
 }
 
@@ -140,11 +126,6 @@ type IDSum struct {
 func (s *IDSum) Add(id record.QuestionID, seq uint64) {
 	s.Through = max(s.Through, seq)
 	s.Sum.AddLightly(record.Hash("id", id[:], record.Number(seq)))
-}
-
-func (s *IDSum) merge(other *IDSum) {
-	s.Through = max(s.Through, other.Through)
-	s.Sum.Merge(&other.Sum)
 }
 
 // SumIDs reads the whole index, and sums the results up to a seq. It calls rest now and then, and stops at its error.
@@ -192,7 +173,7 @@ func (s *Store) ResultAfter(seq uint64) (next Result, err error) {
 // After visits the results that follow seq in the order of ending, for as long
 // as visit returns true.
 func (s *Store) After(seq uint64, visit func(Result) bool) error {
-	return s.span(results, seq, func(it cursor) error {
+	return s.span(results, seq, func(it *pebble.Iterator) error {
 		for more := it.SeekGE(append(numberKey(results, seq), 0)); more; more = it.Next() {
 			_, rows, err := s.rows(it.Value())
 			if err != nil {
@@ -209,7 +190,7 @@ func (s *Store) After(seq uint64, visit func(Result) bool) error {
 
 // Among visits the results with some rising sequence numbers, and reads no frame twice. It passes over a number that none has.
 func (s *Store) Among(seqs []uint64, visit func(Result) bool) error {
-	return s.span(results, 0, func(it cursor) error {
+	return s.span(results, 0, func(it *pebble.Iterator) error {
 		for len(seqs) > 0 && it.SeekGE(numberKey(results, seqs[0])) {
 			_, rows, err := s.rows(it.Value())
 			if err != nil {
@@ -229,7 +210,7 @@ func (s *Store) Among(seqs []uint64, visit func(Result) bool) error {
 // Before visits the results that come before seq, newest first, for as long as
 // visit returns true.
 func (s *Store) Before(seq uint64, visit func(Result) bool) error {
-	return s.span(results, 0, func(it cursor) error {
+	return s.span(results, 0, func(it *pebble.Iterator) error {
 		for more := seekHolder(it, numberKey(results, seq)); more; more = it.Prev() {
 			_, rows, err := s.rows(it.Value())
 			if err != nil {
@@ -246,7 +227,7 @@ func (s *Store) Before(seq uint64, visit func(Result) bool) error {
 }
 
 // seekHolder is for keys that each stand for a run of numbers, and end in its last. It goes to the highest that may hold one below key's.
-func seekHolder(it cursor, key []byte) bool {
+func seekHolder(it *pebble.Iterator, key []byte) bool {
 	if it.SeekGE(key) {
 		return true
 	}
@@ -264,14 +245,14 @@ func visitRows(rows []row, visit func(Result) bool) (more bool, _ error) {
 }
 
 // named lends an iterator over the keys of one name in a table.
-func (s *Store) named(table byte, name string, use func(cursor) error) error {
+func (s *Store) named(table byte, name string, use func(*pebble.Iterator) error) error {
 	return s.iterate(&pebble.IterOptions{LowerBound: nameKey(table, name, 0), UpperBound: append(nameKey(table, name, math.MaxUint64), 0)}, use)
 }
 
 // OfOwner visits the sequence numbers below seq of the results on one owner's
 // contracts, newest first, for as long as visit returns true.
 func (s *Store) OfOwner(owner string, seq uint64, visit func(seq uint64) bool) error {
-	return s.named(byOwner, owner, func(it cursor) error {
+	return s.named(byOwner, owner, func(it *pebble.Iterator) error {
 		for more := seekHolder(it, nameKey(byOwner, owner, seq)); more; more = it.Prev() {
 			for _, owned := range slices.Backward(seqsIn(it.Value())) {
 				if owned < seq && !visit(owned) {
@@ -283,24 +264,9 @@ func (s *Store) OfOwner(owner string, seq uint64, visit func(seq uint64) bool) e
 	})
 }
 
-// LastOfOwner returns the first of those, or 0. The number must be above the floor, and then the archive is not needed.
-func (s *Store) LastOfOwner(owner string, seq uint64) (last uint64, err error) {
-	err = s.OfOwner(owner, seq, func(found uint64) bool {
-		last = found
-		return false
-	})
-	if errors.Is(err, ErrArchived) {
-		_, err = s.get(appendList([]byte{lastOf}, nameKey(byOwner, owner, 0)), func(value []byte) error {
-			last = binary.BigEndian.Uint64(value)
-			return nil
-		})
-	}
-	return last, err
-}
-
 // NextOfOwner returns the first sequence number above seq of a result on one owner's contracts, or 0.
 func (s *Store) NextOfOwner(owner string, seq uint64) (next uint64, err error) {
-	err = s.named(byOwner, owner, func(it cursor) error {
+	err = s.named(byOwner, owner, func(it *pebble.Iterator) error {
 		if it.SeekGE(append(nameKey(byOwner, owner, seq), 0)) {
 			owned := seqsIn(it.Value())
 			i, _ := slices.BinarySearch(owned, seq+1)
@@ -314,13 +280,13 @@ func (s *Store) NextOfOwner(owner string, seq uint64) (next uint64, err error) {
 // SeqsOfApp returns the first so many sequence numbers above seq of the results on an application's contracts, and of what it asked. A few others may be among them.
 func (s *Store) SeqsOfApp(app string, seq uint64, most int) ([]uint64, error) {
 	var owned, asked []uint64
-	errOwned := s.named(byOwner, app, func(it cursor) error {
+	errOwned := s.named(byOwner, app, func(it *pebble.Iterator) error {
 		for more := it.SeekGE(append(nameKey(byOwner, app, seq), 0)); more && len(owned) < most; more = it.Next() {
 			owned = append(owned, slices.DeleteFunc(seqsIn(it.Value()), func(own uint64) bool { return own <= seq })...)
 		}
 		return nil
 	})
-	errAsked := s.named(byApp, app, func(it cursor) error {
+	errAsked := s.named(byApp, app, func(it *pebble.Iterator) error {
 		for more := it.SeekGE(nameKey(byApp, app, seq)); more && len(asked) < most; more = it.Next() {
 			asked = append(asked, 1+lastNumberIn(it.Key()))
 		}
@@ -346,21 +312,21 @@ func (s *Store) NextOfApp(app string, seq uint64) (next uint64, err error) {
 // OnContract visits a contract's results whose [record.Result.Rank] is above
 // the given one, in that order, for as long as visit returns true.
 func (s *Store) OnContract(contract string, rank uint64, visit func(Result) bool) error {
-	return s.named(byContract, contract, func(it cursor) error {
-		it.SeekGE(nameKey(byContract, contract, max(rank, rank+1))) // If the disk has this very key, the archive is not asked.
+	return s.named(byContract, contract, func(it *pebble.Iterator) error {
+		it.SeekGE(append(nameKey(byContract, contract, rank), 0))
 		return s.visitListed(it, it.Next, visit)
 	})
 }
 
 // DownContract is [Store.OnContract] the other way: downward, from below the given rank.
 func (s *Store) DownContract(contract string, rank uint64, visit func(Result) bool) error {
-	return s.named(byContract, contract, func(it cursor) error {
+	return s.named(byContract, contract, func(it *pebble.Iterator) error {
 		it.SeekLT(nameKey(byContract, contract, rank))
 		return s.visitListed(it, it.Prev, visit)
 	})
 }
 
-func (s *Store) visitListed(it cursor, step func() bool, visit func(Result) bool) error {
+func (s *Store) visitListed(it *pebble.Iterator, step func() bool, visit func(Result) bool) error {
 	for more := it.Valid(); more; more = step() {
 		seq, _ := binary.Uvarint(it.Value())
 		if result, err := s.Result(seq); err != nil || !visit(result) {

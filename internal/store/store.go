@@ -11,13 +11,11 @@
 //
 //	writing     write.go rows.go
 //	reading     results.go levels.go notices.go records.go files.go
-//	letting go  expiry.go cold.go limiter.go readers.go
-//	an archive  catalog.go packing.go moving.go cursor.go adopting.go
+//	letting go  expiry.go cold.go limiter.go
 //	the state   checkpoint.go
 package store
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -26,13 +24,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
-	"github.com/tallyhall/tallyhall/internal/store/archive"
 	"github.com/tallyhall/tallyhall/internal/store/ids"
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 	"github.com/tallyhall/tallyhall/internal/store/segment"
@@ -42,7 +38,7 @@ import (
 // Every key starts with its table. A frame's kind is the table of the key that finds it.
 const (
 	byApp      = 'a' // application, results before an event of its own that byOwner lacks → nothing
-	byContract = 'c' // contract, rank → seq, and one more byte for a gap
+	byContract = 'c' // contract, rank → seq
 	notices    = 'e' // results before a block, its height → the frame of its notices; pruned
 	lacking    = 'g' // height → nothing, while its vote records or notices are yet to be fetched
 	spotless   = 'k' // height → nothing
@@ -51,13 +47,6 @@ const (
 	results    = 'r' // the last seq in a frame of results → that frame
 	seals      = 's' // height → the frame of its signature
 	votes      = 'v' // height, the last leaf in a frame of vote records → that frame; pruned
-
-	floorKey = 'F' // → the floor
-	adopted  = 'I' // → the sum of all ids up to the last pack that was adopted
-	packsOf  = 'L' // a list → the packs below the floor that have keys of it
-	lastOf   = 'O' // an owner's list → its last seq below the floor
-	unlisted = 'U' // → the first pack that has been adopted, and is not yet in its contracts' rows of packsOf
-	catalog  = 'P' // a pack's number → that pack
 )
 
 // What a store's directory holds of history.
@@ -70,8 +59,7 @@ const (
 // A Store is safe for concurrent use.
 type Store struct {
 	*shared
-	reader     vfs.FS // opens segments to be read
-	forClients bool
+	reader vfs.FS // opens segments to be read
 }
 
 // shared is what a store has in common with its view for clients.
@@ -81,24 +69,19 @@ type shared struct {
 	Halt func(error)
 	// Shelf is as of the checkpoint when the store opens. The replica alone changes it.
 	Shelf *shelf.Shelf
-	// Archive, if there is one, is set before the store is used.
-	Archive *archive.Archive
 
-	fs           vfs.FS
-	dir          string
-	db           *pebble.DB
-	segments     *segment.Dir
-	ids          *ids.Index
-	floor        atomic.Pointer[floor]
-	unlistedFrom atomic.Uint64 // or 0
-	readers      readers
-	fate         context.Context
-	fail         context.CancelCauseFunc
+	fs       vfs.FS
+	dir      string
+	db       *pebble.DB
+	segments *segment.Dir
+	ids      *ids.Index
+	fate     context.Context
+	fail     context.CancelCauseFunc
 
 	saving sync.Mutex // held while the checkpoint and the shelf on disk differ
 
 	// These are taken in this order.
-	pruning  sync.Mutex // so that nothing goes during a backup
+	expiring sync.RWMutex // so that no segment of records goes while it is read
 	writing  sync.Mutex
 	indexing sync.RWMutex // held while the database has results that the index of ids lacks
 	writer   writer
@@ -110,15 +93,11 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 	fs = patient{fs}
 	s := &Store{shared: &shared{Halt: func(err error) { panic(err) }, fs: fs, dir: dir}, reader: fs}
 	s.fate, s.fail = context.WithCancelCause(context.Background())
-	s.readers.current.Store(new(sync.RWMutex))
 	if err := s.openHistory(); err != nil {
 		return nil, s.Fail(err)
 	}
 	if err := s.openShelf(); err != nil {
 		return nil, err
-	}
-	if height, _ := s.Shelf.Saved(); height >= s.Floor() && !s.Indexed() {
-		return nil, s.Fail(errors.New("its index of ids lacks some that are in the archive"))
 	}
 	return s, nil
 }
@@ -136,29 +115,15 @@ func (s *Store) openHistory() (err error) {
 	if s.db, err = pebble.Open(path, options); err != nil {
 		return err
 	}
-	if err := s.openFloor(); err != nil {
-		return err
-	}
 	last, err := s.last(results, math.MaxUint64)
-	if errors.Is(err, ErrArchived) {
-		last = s.Dropped()
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	if s.ids, err = ids.Open(s.fs, s.fs.PathJoin(s.dir, idsDir), s, last); err != nil {
 		return err
 	}
-	return s.indexRest()
-}
-
-// indexRest gives the index the results on the disk that its tables lack, once it has all those before them.
-func (s *Store) indexRest() error {
-	s.ids.ExpectMany(false)
-	if !s.Indexed() {
-		return nil
-	}
 	return s.After(s.ids.Last(), func(r Result) bool {
-		s.ids.Add(r.ID, r.Location.Request, r.Location.Seq)
+		s.ids.Add(r.ID, r.Location.Seq)
 		return true
 	})
 }
@@ -188,9 +153,9 @@ func (s *Store) Done() <-chan struct{} { return s.fate.Done() }
 func (s *Store) Err() error { return context.Cause(s.fate) }
 
 // Fail ends the store with err, if there is one, and returns [Store.Err]. Unless
-// the system refused a call, that is a [*durable.Damage]. [ErrNoFile] ends nothing, and nor does the archive.
+// the system refused a call, that is a [*durable.Damage]. [ErrNoFile] ends nothing.
 func (s *Store) Fail(err error) error {
-	if err == nil || errors.Is(err, ErrNoFile) || errors.Is(err, ErrArchived) || errors.Is(err, archive.ErrUnavailable) {
+	if err == nil || errors.Is(err, ErrNoFile) {
 		return err
 	}
 	s.fail(durable.Failure(s.dir, err))
@@ -230,7 +195,7 @@ func (s *Store) get(key []byte, read func(value []byte) error) (found bool, err 
 
 // seek lends to read the first key in a range, and its value.
 func (s *Store) seek(from, below []byte, read func(key, value []byte) error) (found bool, err error) {
-	err = s.iterate(&pebble.IterOptions{LowerBound: from, UpperBound: below}, func(it cursor) error {
+	err = s.iterate(&pebble.IterOptions{LowerBound: from, UpperBound: below}, func(it *pebble.Iterator) error {
 		found = it.First()
 		if !found {
 			return nil
@@ -241,24 +206,11 @@ func (s *Store) seek(from, below []byte, read func(key, value []byte) error) (fo
 }
 
 // span lends an iterator over one table, from the key that starts with a number.
-func (s *Store) span(table byte, from uint64, use func(cursor) error) error {
+func (s *Store) span(table byte, from uint64, use func(*pebble.Iterator) error) error {
 	return s.iterate(&pebble.IterOptions{LowerBound: numberKey(table, from), UpperBound: []byte{table + 1}}, use)
 }
 
-// iterate lends a cursor over part of one table, wherever its keys are.
-func (s *Store) iterate(options *pebble.IterOptions, use func(cursor) error) error {
-	return s.onDisk(options, func(it *pebble.Iterator) error {
-		floor := s.floor.Load() // It is at least as high as the iterator has it.
-		if floor.Packs == 0 || strings.IndexByte(packedTables, options.LowerBound[0]) < 0 {
-			return use(it)
-		}
-		both := &joined{store: s, floor: floor, disk: it, lower: options.LowerBound, upper: options.UpperBound}
-		return cmp.Or(use(both), both.Error())
-	})
-}
-
-func (s *Store) onDisk(options *pebble.IterOptions, use func(*pebble.Iterator) error) error {
-	defer s.readers.enter().RUnlock()
+func (s *Store) iterate(options *pebble.IterOptions, use func(*pebble.Iterator) error) error {
 	if err := s.Err(); err != nil {
 		return err // a write may be missing, so "not found" would be a guess
 	}
@@ -271,7 +223,7 @@ func (s *Store) onDisk(options *pebble.IterOptions, use func(*pebble.Iterator) e
 
 // first returns the number that starts a table's first key from the given one on, or 0.
 func (s *Store) first(table byte, from uint64) (n uint64, err error) {
-	err = s.span(table, from, func(it cursor) error {
+	err = s.span(table, from, func(it *pebble.Iterator) error {
 		if it.First() {
 			n = numberIn(it.Key())
 		}
@@ -282,7 +234,7 @@ func (s *Store) first(table byte, from uint64) (n uint64, err error) {
 
 // last returns the number that starts a table's last key below the given one, or 0.
 func (s *Store) last(table byte, below uint64) (n uint64, err error) {
-	err = s.span(table, 0, func(it cursor) error {
+	err = s.span(table, 0, func(it *pebble.Iterator) error {
 		if it.SeekLT(numberKey(table, below)) {
 			n = numberIn(it.Key())
 		}

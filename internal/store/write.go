@@ -35,21 +35,28 @@ func (s *Store) Write(b Block) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	w, batch := &s.writer, s.db.NewBatch()
-	defer batch.Close()
-	w.batch, w.err = batch, nil
-	w.add(&b, s.Floor())
+	w := &s.writer
+	w.batch, w.err = s.db.NewBatch(), nil
+	defer w.batch.Close()
+	w.addLevel(&b)
+	w.addResults(b.Results)
+	w.addLists(b.Results)
+	w.addRecords(b.Results)
+	w.addNotices(&b.Notices)
+	for _, height := range slices.Sorted(maps.Keys(b.Seals)) {
+		w.addFrame(segment.Results, height, numberKey(seals, height), b.Seals[height])
+	}
 	if err := cmp.Or(w.err, s.segments.Commit()); err != nil {
 		return s.Fail(err)
 	}
 
 	s.indexing.Lock()
 	defer s.indexing.Unlock()
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	if err := w.batch.Commit(pebble.NoSync); err != nil {
 		return s.Fail(err)
 	}
 	for i := range b.Results {
-		s.ids.Add(b.Results[i].ID, b.Results[i].Location.Request, b.Results[i].Location.Seq)
+		s.ids.Add(b.Results[i].ID, b.Results[i].Location.Seq)
 		s.recent.add(b.Results[i].Location)
 	}
 	return nil
@@ -57,39 +64,14 @@ func (s *Store) Write(b Block) error {
 
 // A writer turns a block into frames, and the keys that find them. Its buffers serve every block.
 type writer struct {
-	segments frameSink
-	batch    keySink
+	segments *segment.Dir
+	batch    *pebble.Batch
 	err      error
 
 	key, value, payload []byte
 
 	partsFile segment.File
 	parts     map[record.Digest]partPlace // that lie in it
-}
-
-// These are the segments and the database, or else a pack.
-type (
-	frameSink interface {
-		Next(series segment.Series, height uint64) segment.Address
-		Append(segment.Series, segment.Frame) segment.Address
-	}
-	keySink interface {
-		Set(key, value []byte, _ *pebble.WriteOptions) error
-	}
-)
-
-// add leaves out the seals of heights below the floor, which a replay may bring again.
-func (w *writer) add(b *Block, floor uint64) {
-	w.addLevel(b)
-	w.addResults(b.Results)
-	w.addLists(b.Results)
-	w.addRecords(b.Results)
-	w.addNotices(&b.Notices)
-	for _, height := range slices.Sorted(maps.Keys(b.Seals)) {
-		if height >= floor {
-			w.addFrame(segment.Results, height, numberKey(seals, height), b.Seals[height])
-		}
-	}
 }
 
 func (w *writer) set(key, value []byte) { w.err = cmp.Or(w.err, w.batch.Set(key, value, nil)) }
@@ -136,9 +118,6 @@ func (w *writer) addLists(ended []Result) {
 	for i := range ended {
 		r := &ended[i]
 		w.key, w.value = appendNameKey(w.key[:0], byContract, r.Contract, r.Rank), binary.AppendUvarint(w.value[:0], r.Location.Seq)
-		if r.Gap {
-			w.value = append(w.value, 1)
-		}
 		w.set(w.key, w.value)
 		owned[r.Owner] = append(owned[r.Owner], r.Location.Seq)
 		if r.Asker != r.Owner {
@@ -155,8 +134,7 @@ func (w *writer) addNotices(n *Notices) {
 	if len(n.List) == 0 {
 		return
 	}
-	n.Encode(new(record.Arena))
-	w.value = record.AppendEncoded(w.value[:0], &atPlace[[]record.Encoded]{Ended: n.Ended, Height: n.Height, Told: n.encoded})
+	w.value = record.AppendEncoded(w.value[:0], n)
 	w.addFrame(segment.Records, n.Height, numberKey(notices, n.Ended, n.Height), w.value)
 	for app := range n.applications() {
 		w.set(nameKey(byApp, app, n.Ended), nil)

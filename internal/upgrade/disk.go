@@ -14,7 +14,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/store"
-	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
+	"github.com/tallyhall/tallyhall/internal/upgrade/format4"
 )
 
 // What a working copy holds. The first two are named as in a node's data.
@@ -32,23 +32,15 @@ const (
 type workingCopy struct {
 	home *home.Home
 	dir  string
-	from legacy.Format
 }
 
 // These are within the data, which may be a disk of its own.
 func workDir(h *home.Home) string  { return filepath.Join(h.Data(), "upgrading") }
 func trialDir(h *home.Home) string { return filepath.Join(h.Data(), "upgrade-trial") }
 
-// OldData is where an upgrade has left the old data, for its operator to remove.
+// OldData is where an upgrade leaves the old data, for its operator to remove.
 func OldData(h *home.Home) string {
-	if dir := oldDir(h, legacy.Format1); exists(dir) {
-		return dir
-	}
-	return oldDir(h, legacy.Format4)
-}
-
-func oldDir(h *home.Home, format legacy.Format) string {
-	return filepath.Join(h.Data(), fmt.Sprint("format-", format))
+	return filepath.Join(h.Data(), fmt.Sprint("format-", format4.Number))
 }
 
 func (w workingCopy) path(names ...string) string {
@@ -70,7 +62,7 @@ func (w workingCopy) withOldHistory(ctx context.Context, name string, counted fu
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(convertHistory(ctx, w.from, w.path(resultsDir), s, counted), os.RemoveAll(w.path(resultsDir))); err != nil {
+	if err := cmp.Or(convertHistory(ctx, w.path(resultsDir), s, counted), os.RemoveAll(w.path(resultsDir))); err != nil {
 		_ = s.Close() // It is only a copy.
 		return nil, err
 	}
@@ -116,8 +108,8 @@ func (w workingCopy) complete(certificate *Certificate) error {
 
 // install moves the old databases aside, and the new ones into their place. It goes on from wherever it was stopped.
 func (w workingCopy) install() error {
-	data, aside := w.home.Data(), oldDir(w.home, w.from)
-	if err := cmp.Or(os.MkdirAll(aside, 0o700), durable.Replace(filepath.Join(aside, home.FormatFile), []byte(home.FormatMark(int(w.from))), 0o600)); err != nil {
+	data, aside := w.home.Data(), OldData(w.home)
+	if err := cmp.Or(os.MkdirAll(aside, 0o700), durable.Replace(filepath.Join(aside, home.FormatFile), []byte(home.FormatMark(format4.Number)), 0o600)); err != nil {
 		return err
 	}
 	for _, name := range []string{storeDir, logDir} {

@@ -12,20 +12,18 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/epoch"
-	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
-	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
+	"github.com/tallyhall/tallyhall/internal/upgrade/format4"
 )
 
 // A source is a copy of the old store, whose checkpoint and shelf have been held to their seal.
-// Its history has been converted. The old formats keep the shelf, blocks and a checkpoint's label as today's does, so today's code opens those.
+// Its history has been converted. Format 4 keeps the shelf, blocks and a checkpoint's label as today's does, so today's code opens those.
 type source struct {
-	*legacy.Checkpoint
-	format  legacy.Format
+	*format4.Checkpoint
 	store   *store.Store
 	epoch   *epoch.Epoch
 	vouched uint64      // the height whose seal covers the checkpoint
@@ -42,7 +40,7 @@ func (r *Run) open(ctx context.Context, work workingCopy) (*source, error) {
 	if err != nil {
 		return nil, err
 	}
-	old := &source{format: work.from, store: s, epoch: r.Home.Genesis.Epoch(r.Home.Network)}
+	old := &source{store: s, epoch: r.Home.Genesis.Epoch(r.Home.Network)}
 	if err := r.read(ctx, old, work.path(sourceDir)); err != nil {
 		_ = s.Close() // It is only a copy.
 		return nil, err
@@ -77,7 +75,7 @@ func (r *Run) read(ctx context.Context, old *source, dir string) error {
 	} else if content == nil {
 		return fmt.Errorf("%w: it has no checkpoint yet", ErrNotQuiet)
 	}
-	if old.Checkpoint, err = old.format.Open(content, old.store.Shelf); err != nil {
+	if old.Checkpoint, err = format4.Open(content, old.store.Shelf); err != nil {
 		return err
 	}
 	if old.Head.EpochFirst > 0 {
@@ -115,7 +113,7 @@ func (old *source) checkQuiet(work workingCopy, cfg order.Config) error {
 	}
 	what, err := old.storedAfter()
 	if err == nil && what == "" {
-		what, err = old.loggedAfter(work.home, cfg)
+		what, err = old.loggedAfter(work.home.Network, cfg)
 	}
 	if err != nil || what == "" {
 		return err
@@ -162,7 +160,7 @@ func unseen(height uint64) string {
 
 // loggedAfter does the same for the log, since a node that is killed loses what it had lately stored.
 // Nothing is acknowledged or final without a seal, and the shares of every seal are on the log.
-func (old *source) loggedAfter(h *home.Home, cfg order.Config) (what string, _ error) {
+func (old *source) loggedAfter(network record.Network, cfg order.Config) (what string, _ error) {
 	documents, err := order.Documents(cfg)
 	if err != nil {
 		return "", err
@@ -170,9 +168,9 @@ func (old *source) loggedAfter(h *home.Home, cfg order.Config) (what string, _ e
 		return "a change of the network was decided", nil
 	}
 	signers, keys := map[uint64]map[record.Validator]bool{}, old.epoch.Keys()
-	noteShares := func(b order.Block) {
+	head, err := order.ReadClosed(cfg, old.link.Height+1, func(b order.Block) {
 		for _, entry := range b.Entries {
-			from, heights := old.format.Shares(entry, h.Network.In(b.History), keys)
+			from, heights := format4.Shares(entry, network.In(b.History), keys)
 			for _, height := range heights {
 				if height < old.link.Height || height >= b.Height {
 					continue
@@ -183,25 +181,16 @@ func (old *source) loggedAfter(h *home.Home, cfg order.Config) (what string, _ e
 				signers[height][from] = true
 			}
 		}
-	}
-	head, err := order.ReadClosed(cfg, old.link.Height+1, noteShares)
+	})
 	if err != nil {
 		return "", err
-	}
-	reachesSeal := len(signers[old.link.Height]) >= seal.Threshold(old.epoch.Size())
-
-	// Format 1 acted on a block before that was on the disk, but never before its vote for it was.
-	if signed, isOld := oldSignState(h); isOld && signed.Locked && signed.Last.Height > head {
-		if found, err := order.ReadLocked(cfg, signed.Votes, noteShares); !found {
-			return fmt.Sprintf("this node voted for block %d, which may have been decided and then lost", signed.Last.Height), err
-		}
 	}
 	for height := old.link.Height + 1; height <= head; height++ {
 		if len(signers[height]) > ballot.Liars(old.epoch.Size()) {
 			return unseen(height), nil
 		}
 	}
-	if !reachesSeal {
+	if len(signers[old.link.Height]) < seal.Threshold(old.epoch.Size()) {
 		return "this node's log does not reach its last seal", nil
 	}
 	return "", nil

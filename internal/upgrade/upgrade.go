@@ -24,7 +24,7 @@
 //	convert.go   from the old checkpoint to the new
 //	report.go    what the operators are told; faults.go knows the examples that were faulty
 //	agree.go     signatures, the seal and the certificate
-//	disk.go      the working copy, and putting it in place; files.go converts those beside the data
+//	disk.go      the working copy, and putting it in place
 package upgrade
 
 import (
@@ -33,10 +33,11 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/tallyhall/tallyhall/internal/node"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/recovery"
 	"github.com/tallyhall/tallyhall/internal/order"
-	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
+	"github.com/tallyhall/tallyhall/internal/upgrade/format4"
 )
 
 var (
@@ -58,22 +59,15 @@ type Run struct {
 
 // Needed returns nil if a directory's data is of a format that can be upgraded. Otherwise the error may be [ErrCurrent].
 func Needed(h *home.Home) error {
-	_, err := oldFormat(h)
-	return err
-}
-
-func oldFormat(h *home.Home) (legacy.Format, error) {
-	number, err := home.FormatOf(h.Data())
-	format := legacy.Format(number)
-	switch {
+	switch format, err := home.FormatOf(h.Data()); {
 	case err != nil:
-		return 0, err
+		return err
 	case format == home.Format:
-		return 0, ErrCurrent
-	case format != legacy.Format1 && format != legacy.Format4:
-		return 0, fmt.Errorf("%s is in format %d, and this program upgrades only formats %d and %d; use the release that wrote it", h.Data(), format, legacy.Format1, legacy.Format4)
+		return ErrCurrent
+	case format != format4.Number:
+		return fmt.Errorf("%s is in format %d, and this program upgrades only format %d; use the release that wrote it", h.Data(), format, format4.Number)
 	}
-	return format, nil
+	return nil
 }
 
 // Do returns once this validator may be started. It can be killed at any point, and run again.
@@ -84,12 +78,11 @@ func (r *Run) Do(ctx context.Context) (*Certificate, *Report, error) {
 		return nil, nil, fmt.Errorf("stop the node first: %w", err)
 	}
 	defer lock.Close()
-	format, err := oldFormat(r.Home)
-	if err != nil {
+	if err := Needed(r.Home); err != nil {
 		return nil, nil, err
 	}
 	var report *Report
-	work := workingCopy{r.Home, workDir(r.Home), format}
+	work := workingCopy{r.Home, workDir(r.Home)}
 	if !work.isComplete() {
 		if report, err = r.prepare(ctx, work); err != nil {
 			return nil, nil, errors.Join(err, os.RemoveAll(work.dir))
@@ -121,10 +114,11 @@ func (r *Run) prepare(ctx context.Context, work workingCopy) (report *Report, er
 }
 
 func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Report, error) {
-	log, err := work.logConfig()
+	log, err := node.LogConfig(r.Home)
 	if err != nil {
 		return nil, nil, err
 	}
+	log.Dir = work.path(logDir)
 	old, err := r.open(ctx, work)
 	if err != nil {
 		return nil, nil, err
@@ -152,10 +146,6 @@ func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Re
 	if err := a.reach(ctx); err != nil {
 		return nil, nil, err
 	}
-	if err := convertFiles(r.Home); err != nil {
-		return nil, nil, err
-	}
-	stop.Log.SignState = r.Home.SignStateFile()
 	if err := stop.Finish(ctx, plan); err != nil {
 		return nil, nil, err
 	}
@@ -176,19 +166,15 @@ func (r *Run) follow(ctx context.Context, certificate *Certificate, work working
 	if err := work.keepResultsThrough(ctx, certificate.lastOldSeal, r.progress("results converted")); err != nil {
 		return err
 	}
-	if err := r.fence(home.Upgrade{Rules: home.Version, Height: certificate.Height(), Root: certificate.root.String()}); err != nil {
-		return err
-	}
-	return convertFiles(r.Home)
+	return r.fence(home.Upgrade{Rules: home.Version, Height: certificate.Height(), Root: certificate.root.String()})
 }
 
 // Try converts a copy of the data, and changes nothing. The node may be running. If it is not, the report says whether it stopped quietly.
 func (r *Run) Try(ctx context.Context) (*Report, error) {
-	format, err := oldFormat(r.Home)
-	if err != nil {
+	if err := Needed(r.Home); err != nil {
 		return nil, err
 	}
-	work := workingCopy{r.Home, trialDir(r.Home), format}
+	work := workingCopy{r.Home, trialDir(r.Home)}
 	defer os.RemoveAll(work.dir)
 	running := r.Home.Holder() != 0
 	old, err := r.open(ctx, work)
@@ -207,10 +193,11 @@ func (r *Run) Try(ctx context.Context) (*Report, error) {
 	if running {
 		return converted.report, nil
 	}
-	log, err := work.logConfig()
+	log, err := node.LogConfig(r.Home)
 	if err != nil {
 		return nil, err
 	}
+	log.Dir = work.path(logDir)
 	err = old.checkQuiet(work, log)
 	if errors.Is(err, ErrNotQuiet) {
 		converted.report.NotQuiet, err = err.Error(), nil

@@ -16,7 +16,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
-	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
+	"github.com/tallyhall/tallyhall/internal/upgrade/format4"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
@@ -29,8 +29,8 @@ func check(t *testing.T, errs ...error) {
 
 func TestEarlierExamplesStillRunAndTheFaultyAreKnown(t *testing.T) {
 	sound := []string{"bounty", "event_market", "inspection_score", "port_reports", "who_won"}
-	files, _ := filepath.Glob("testdata/rules-*/*.yaml")
-	if len(files) != len(faults)+len(sound)+1 { // Both earthquake_covers have one fault.
+	files, _ := filepath.Glob("testdata/rules-2/*.yaml")
+	if len(files) != len(faults)+len(sound) {
 		t.Fatalf("there are %d examples and recipes", len(files))
 	}
 	for _, file := range files {
@@ -41,8 +41,7 @@ func TestEarlierExamplesStillRunAndTheFaultyAreKnown(t *testing.T) {
 		if refusal := parsed.Outdated(); refusal != nil {
 			t.Errorf("%s is refused: %v", parsed.Name, refusal)
 		}
-		isSound := slices.Contains(sound, parsed.Name) && strings.Contains(file, "rules-2")
-		if fault := faultOf(source); strings.Contains(fault, parsed.Name) == isSound {
+		if fault := faultOf(source); strings.Contains(fault, parsed.Name) == slices.Contains(sound, parsed.Name) {
 			t.Errorf("%s is said to have the fault %q", parsed.Name, fault)
 		}
 	}
@@ -63,8 +62,8 @@ func TestEarlierExamplesStillRunAndTheFaultyAreKnown(t *testing.T) {
 func TestAnInstallGoesOnFromAnyStep(t *testing.T) {
 	for done := range 5 {
 		h := &home.Home{Dir: t.TempDir()}
-		work := workingCopy{h, workDir(h), legacy.Format4}
-		for dir, format := range map[string]int{h.Data(): int(legacy.Format4), work.dir: home.Format} {
+		work := workingCopy{h, workDir(h)}
+		for dir, format := range map[string]int{h.Data(): format4.Number, work.dir: home.Format} {
 			for _, name := range []string{storeDir, logDir, "."} {
 				check(t, os.MkdirAll(filepath.Join(dir, name), 0o700), os.WriteFile(filepath.Join(dir, name, home.FormatFile), []byte(home.FormatMark(format)), 0o600))
 			}
@@ -79,7 +78,7 @@ func TestAnInstallGoesOnFromAnyStep(t *testing.T) {
 		}
 
 		check(t, work.install())
-		for dir, want := range map[string]int{OldData(h): int(legacy.Format4), h.Data(): home.Format} {
+		for dir, want := range map[string]int{OldData(h): format4.Number, h.Data(): home.Format} {
 			for _, name := range []string{storeDir, logDir, "."} {
 				if mark, _ := os.ReadFile(filepath.Join(dir, name, home.FormatFile)); string(mark) != home.FormatMark(want) {
 					t.Errorf("after %d steps and a new try, %s has %q", done, filepath.Join(dir, name), mark)
@@ -112,7 +111,7 @@ func TestNothingThatAClientCouldSeeMayFollowTheCheckpoint(t *testing.T) {
 		for _, b := range blocks {
 			check(t, s.Write(b))
 		}
-		old := &source{Checkpoint: &legacy.Checkpoint{Head: stream.Head{Now: stream.Moment{Height: 10}}}, store: s, vouched: 14}
+		old := &source{Checkpoint: &format4.Checkpoint{Head: stream.Head{Now: stream.Moment{Height: 10}}}, store: s, vouched: 14}
 		old.link.Height, err = s.LastSealed()
 		what, failed := old.storedAfter()
 		check(t, err, failed, s.Close())
@@ -128,7 +127,7 @@ func TestALatecomerGivesUpNoSeal(t *testing.T) {
 	check(t, err)
 	level := append(record.Encode(record.Total{}), make([]byte, 4*len(record.Digest{}))...)
 	check(t, old.Set(oldKey(oldLevels, 20), level, nil), old.Set(oldKey(oldSeals, 20), []byte{1}, nil), old.Flush(), old.Close())
-	work := workingCopy{h, workDir(h), legacy.Format4}
+	work := workingCopy{h, workDir(h)}
 	check(t, work.keepResultsThrough(t.Context(), 20, nil))
 	if err := work.keepResultsThrough(t.Context(), 14, nil); err == nil || !strings.Contains(err.Error(), "has a seal of block 20") {
 		t.Errorf("got %v", err)

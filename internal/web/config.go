@@ -15,7 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-// Config is an operator's settings, which docs/SETTINGS.md explains. The zero value
+// Config is an operator's settings, which docs/SOURCES.md explains. The zero value
 // fetches directly from the public web, politely.
 type Config struct {
 	// Proxy is a URL such as http://user:password@host:3128. It may be a private

@@ -136,9 +136,6 @@ func (f *Fetcher) share(key readKey, rank uint64) (shared *sharedRead, isFirst b
 }
 
 func (f *Fetcher) read(ctx context.Context, request source.Request, as role, sending func()) document {
-	if as == asPage && request.IsPinned() {
-		return document{Page: f.readPinned(ctx, request, sending)}
-	}
 	t := trip{began: time.Now(), left: f.timeout}
 	if as != asPage {
 		t.sent = 1 // for its page, whose turn would be wasted if this gave up on its own

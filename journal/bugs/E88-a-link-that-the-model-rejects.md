@@ -43,6 +43,3 @@ A correction is still passed over if it lacks one of the template's words and th
 
 The void has grown. An appellant can have a true answer end undetermined by linking, on enough sites, any later article that most validators' models refuse. It need no longer have the template's words, and one that is too long for most of them will do.
 That is no limit, since another model could read it. `TestOddNewsOfTheSamePlaceVoidsNoAnswer` is still expected to fail.
-
-**A hold would not end it.** To treat such a link as one that is down takes two words in `voice.doWithout`. But a refusal does not pass with time, so the kept count would stand after three days,
-and pay over a correction that every seat had downloaded. That is the wrong payment above, only later.

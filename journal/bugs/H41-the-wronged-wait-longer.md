@@ -18,7 +18,4 @@ A mark lets any failure pass, so `TestNoWrongedClaimIsStoppedOrRefused` holds th
 Of seeds 20 to 34 at that size, 21 lost a claim to [censors](H44-censors-at-a-windows-end.md), and 26 missed the wait, with 41.4 s. Nothing smaller had shown it: the whole scenario gives 34 s among 100 and 200,
 and a run of 20 s among 280 misses the limit on the old rules too.
 
-**Since then.** With [hints](../the-slowest-percent.md), the whole scenario among 400 gave 35.4 s on seed 9103. Among 100, seeds 26 to 41 now keep the limit, and 42 misses it with 42.2 s. So this stays open.
-
-**Seed 42, traced.** Five liars give a wrong answer with a text, near the head of the busiest policy. The claimant's appeal takes two calls and a vote on the text, and the payer appeals twice. Each needs over 80 seats, and 76 claims wait behind them.
-It is the only miss of the 30 seeds. Having such wide appeals read every site at once gave 43.1 s, and was dropped. Weighing an appeal's text beside its count would save up to 3.7 s, and is not built. Among 400, seed 18102 keeps every limit.
+**Since then.** With [hints](../the-slowest-percent.md), the whole scenario among 400 gave 35.4 s on seed 9103. Among 100, seeds 26 to 41 now keep the limit, and 42 misses it with 42.2 s. That was not traced, so this stays open.

@@ -97,8 +97,3 @@ No flood of half a block was run on real nodes.
 
 **Tests.** `TestAFloodOfAppealsClosesNoWindow` is the hall's. `TestAnAppealBehindAFloodLandsInTheFirstHonestBlock`, `TestAProposerTakesEachMembersUrgentEntriesFirst`, `TestCopiesOfAFloodAtEveryMemberSoonClear`
 and `TestStaleEntriesLoseTheirUrgencyOnlyInAFlood` are the log's. `TestAnAppealWithNoReceiptGoesToAnotherNodeEachSecond` is in `client`, and its like in the other two SDKs.
-
-## The design in brief
-
-**Voters refuse a block that leaves out an appeal.** Other entries go straight to the next proposer, and a censor costs them a turn. An appeal could miss its window that way, so its node also floods it as a *demand*.
-Each member may demand a small share of a block, so an honest proposer can always meet them all. A distant node's demands come too late, so its peers repeat them from their own shares. Longer windows would have slowed every answer, and stopped only short runs of censors.

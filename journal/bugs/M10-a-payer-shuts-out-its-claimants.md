@@ -72,5 +72,3 @@ It was called a limit for a while, and its two tests were given 40 minutes and f
 No order of turns can meet the old limits, since those 12,000 alone take 21 minutes of the ration. Sharing by key or by template would pass both tests, and a payer would get round it with more keys or templates, so neither was built.
 
 What is safe has tests that pass. The holder gets in after 34 minutes (`TestAHolderGetsInAfterPoliciesThatItsPayerHasSaved`), and is paid after four and a half hours behind questions that hang (`TestAClaimBehindQuestionsThatHangIsPaidInTheEnd`).
-
-Sharing by price was not built. It would let cheap, newer junk pass an older policy whose template is dear, which the present order rules out, and the payer writes both templates.

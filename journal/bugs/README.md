@@ -266,12 +266,6 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [ST-64](ST-64-beginning-a-founding-again.md): founders could not begin again with their cards once a founding had ended
 - [ST-66](ST-66-an-empty-key-in-the-index.md): the statements' index had a key that its tables may not hold
 - [ST-67](ST-67-a-stand-that-was-left.md): rebooted nodes waited for ever in a round that two of them had left
-- [ST-68](ST-68-an-archive-hid-an-askers-results.md): an archive hid results from the application that had asked
-- [ST-69](ST-69-mended-votes-were-dropped.md): votes that came after their pack was copied were dropped with it
-- [ST-70](ST-70-packs-of-two-histories.md): packs of two histories could be joined
-- [ST-71](ST-71-a-crash-while-adopting-passed-for-damage.md): a crash while taking packs passed for damage
-- [ST-72](ST-72-one-operators-closed-marks.md): one operator's unreadable marks kept every wiped node from the archive
-- [ST-73](ST-73-a-lost-pack-blocks-every-rejoin.md): one lost pack keeps every empty disk from joining
 
 ## Keys, changes and recoveries
 
@@ -439,13 +433,3 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [T2](T2-liars-filled-pages-with-challenges.md): liars filled every node's memory with challenges
 - [T3](T3-a-teller-kept-every-repeat.md): a teller kept something for every repeat of a vote
 - [T4](T4-a-slow-payer-paid-for-a-quick-one.md): a payer that checked daily paid for a quicker one's sure checks
-
-## Found in retries, rulings and pins
-
-- [U1](U1-a-ruling-took-the-payers-edition.md): a ruling took the payer's edition
-- [U2](U2-a-ruling-and-a-look-back-both-paid.md): a ruling and a look-back both paid one claim
-- [U3](U3-a-move-spoiled-a-retry.md): a move spoiled a retry
-- [U4](U4-a-ruling-appealed-at-once-did-not-verify.md): a ruling that was appealed in its own block did not verify
-- [U5](U5-what-a-follow-up-cannot-know.md): what a follow-up cannot know
-- [U6](U6-a-fragment-undid-a-pin.md): a fragment undid a pin
-- [U7](U7-a-short-fault-let-a-swap-void-an-answer.md): a short fault let a swapped file void an answer

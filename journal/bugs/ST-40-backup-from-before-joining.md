@@ -12,7 +12,7 @@ The log went on from that one's height. A final claim got 404, and ended with an
 **Fix.** `init` writes that mark, as it makes the key, and no ceremony does (`founding/founder.go`). No backup holds it, so a restored key's mark is lost. That holds too for a `founder.json` that was copied by hand,
 and for a snapshot whose `signed` was deleted, which a fix in `restore` would have missed. An image from before the ceremony has the mark, but no witness that confirms it.
 
-The mark names its key until that signs, and counts as lost beside any other (`order/signstate.go`). Otherwise an old key that is restored into a directory fresh from `init` would take the new key's mark.
+The mark names its key until that signs, and counts as lost beside any other (`order/mark.go`). Otherwise an old key that is restored into a directory fresh from `init` would take the new key's mark.
 
 **Where else a mark without votes is made.** `recover` makes one, but only for a plan that is dated after its operator came to it, so an old folder makes none. A node makes one when it learns of a recovery
 that voids its last vote; a lost mark has no last vote, and stays lost. The lab's clusters make one together with their keys.

@@ -73,6 +73,3 @@ A single question there can take 156 s, in five readings, and the drain is 120 s
 And a hearing was priced at 24 seats where they had been taking 45. All three are mended: `TestTheDoorStaysShutBehindABurstThatFillsTheModels`. Of the 24 seeds, 5 then failed, for 12.
 
 Those are the first 15 to 20 questions, which are in within seconds. In the two runs that were traced, an answer and its appeal each took about a patience, and the drain is shorter than two. Taking half as many before any reading is timed left 8 of 72 failing, and was dropped.
-
-**It is not the root of [a full log](../a-full-log.md),** since these runs never wait for credit. We also counted parked hearings at the door, with half as many taken before a reading is timed: 7 of 72 seeds failed, for 5, so that was dropped.
-In all seven, the question that stayed open was asked in the first five seconds, and once it was the second of the run. Each needed four to six readings, and was under appeal at the end. A door would have to take almost nothing to prevent that.

@@ -7,7 +7,7 @@ fault at all, 600 questions a second kept older ones parked for as long as they 
 
 **Cause.** All applications shared one room for hearings and one line. The room that a block freed was taken by that block's new hearings, before any that was parked.
 
-**Fix.** The waiting was designed again (`steering/turns.go`, `kernel/shelf_lines.go`, and [Turns](../../internal/steering/README.md#turns)). Each application has a line of its own, and may always have an equal share of the room.
+**Fix.** The waiting was designed again (`steering/turns.go`, `kernel/shelf_lines.go`, and [Turns](../../docs/PROTOCOL.md#turns)). Each application has a line of its own, and may always have an equal share of the room.
 A new hearing does not pass an older one of its application that is due: it joins the line, and gives its turn to the oldest. A line with room moves in every block.
 
 **Tests.** `TestNewQuestionsTakeAllTheRoomFromParkedOnes` and `TestSitesThatHangDelayOnlyTheirOwnApplication`, in `internal/hall`, and `TestOneApplicationsHangingSitesDoNotStopAnother` on four real validators.

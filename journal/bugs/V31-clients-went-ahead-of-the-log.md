@@ -39,6 +39,3 @@ So a node that was cut off, with one processor that had other work, refused 162 
 And since the log moved while reads were refused, a party could hear of an answer too late to appeal it.
 
 Three other forms were tried on that core. To yield only once, or to rest as long as the yield took, kept the log moving, but the change was not done after four minutes. With no limit on the wait, the nodes served only requests whose clients had left.
-
-**Two more trials failed,** in one run each. With the validators linked directly, and not through the clients' process, a block still took about 3 s, and a node's profile was flat.
-Then a node answered new questions with 503 once three turns of the turnstile running had each taken 200 ms, and let them back in by degrees. The change of validators was done, but the test had not ended after nine minutes.

@@ -34,8 +34,3 @@ that median came near, and the next proposer then took it for its date, 2 s ahea
 `TestAMedianOfClocksThatHadJumpedDatesNoBlock` and a further row of the faulty proposer's test show the two.
 
 A date is never surer than the honest clocks. A run in which they are a second slow, and a request is sent at noon, looks the same to every node as one in which they are right, and it was sent a second before.
-
-## The design in brief
-
-**A request waits a block for its date.** A faulty proposer can date its own block a few seconds back, but the next cannot be dated before that one was decided.
-Dating every block by its commit would do too, but would double each step of a hearing.

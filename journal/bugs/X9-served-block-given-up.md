@@ -65,7 +65,7 @@ A liar could have put `now` at such a number, to have an SDK's events refused. T
 The store then takes itself for large, and does without its deepest filters. That was not timed. A webhook also waits if the lost results that it passed were only other applications'.
 
 A reader is told only once a new result has ended. One who is not told gets the new results all the same, so a question can come twice, with two results: from a lying node that does not refuse, unless it reads by an SDK's `stream`, or by a webhook whose own place was lost or behind.
-That is a case of [two histories](../../docs/RECOVERY.md#two-histories).
+That is a case of [two histories](../../docs/OPERATING.md#two-histories).
 
 ## What an independent tester of that fix found
 

@@ -1,7 +1,6 @@
-"""drill.py OLD NEW [VALIDATORS]: upgrades real processes of one release to another, under load, as docs/UPGRADING.md says.
+"""drill.py OLD NEW: upgrades real processes of one release to another, under load, as docs/UPGRADING.md says.
 
 One validator is killed early, and joins afterward. Another is killed in mid-upgrade. The first stop is spoiled, and must be refused.
-There are four by default. Version 1 of the rules needs seven, since three of four that differ wait for the last.
 """
 
 import itertools
@@ -18,7 +17,6 @@ from network import Json, Network, each, until
 from specimen import Book, Receiver
 
 RATE = 20  # questions a second
-STOP_TRIES = {1: 3, 2: 1}  # by the old rules. Under version 1 a stop has fallen just after a call for a seal, and was rightly refused.
 
 
 class Load:
@@ -33,7 +31,7 @@ class Load:
         return self.net.send(f"/v1/contracts/p{i % 12}/questions", {"args": {}}, f"load-{i}", v=v)
 
     def note(self, i: int) -> None:
-        code, question = self.ask(i, i % self.net.validators)
+        code, question = self.ask(i, i % 4)
         if code == 202:
             self.acknowledged[question["id"]] = i
 
@@ -51,14 +49,11 @@ def drill(net: Network, new: str) -> None:
     def upgrade(folder: str, v: int) -> subprocess.Popen[bytes]:
         return net.spawn(new, "upgrade", folder, "--dir", net.home(v), "--without", 3)
 
-    def stopped_in_mid_seal(v: int) -> bool:
-        return "called for a seal" in subprocess.run([new, "upgrade", "--dry-run", "--dir", net.home(v)], capture_output=True, text=True).stdout
-
     began, book = time.time(), Book(net)
     book.set_up()
     load = Load(net)
     book.claim()
-    net.stop(net.up.pop(3), signal.SIGKILL)
+    net.stop(net.up.pop(), signal.SIGKILL)
     net.await_checkpoint()
     book.leave_open()
     told = book.quieten()
@@ -69,30 +64,22 @@ def drill(net: Network, new: str) -> None:
     each(lambda v: net.stop(v, signal.SIGKILL), net.up)
     assert all(upgrade("spoiled", v).wait() == 1 for v in net.up)
     say("a token was revoked after the checkpoint, and all were killed: each upgrade is refused")
-    for _ in range(STOP_TRIES[net.rules]):
-        each(net.start, net.up)
-        net.await_checkpoint()
-        say("the old program went on:", {key: net.call("/v1/status")[key] for key in ("height", "open", "ended")})
-        each(net.stop, net.up)
-        if not any(each(stopped_in_mid_seal, net.up)):
-            break
-        say("the stop cut a seal short")
-    else:
-        raise AssertionError("a stop that followed a checkpoint was refused")
+    each(net.start, net.up)
+    net.await_checkpoint()
+    say("the old program went on:", {key: net.call("/v1/status")[key] for key in ("height", "open", "ended")})
     net.close()
 
     stopped = time.time()
-    others = [upgrade("shared", v) for v in net.up]
-    killed = others.pop(2)
+    *others, killed = [upgrade("shared", v) for v in net.up]
     until((net.folder / "shared/consent-2.json").exists)
     killed.kill()
     assert killed.wait() == -signal.SIGKILL
     assert net.spawn(net.program, "node", "--dir", net.home(2)).wait() == net.spawn(new, "node", "--dir", net.home(2)).wait() == 1
-    assert [process.wait() for process in [upgrade("shared", 2), *others]] == [0] * len(net.up)
+    assert [process.wait() for process in [upgrade("shared", 2), *others]] == [0, 0, 0]
     say(f"upgraded in {time.time() - stopped:.1f} s, though one was killed; neither program started on its half")
     assert upgrade("shared", 3).wait() == 0
     net.open(new)
-    say(f"all are ready, {time.time() - stopped:.1f} s after the stop")
+    say(f"all four are ready, {time.time() - stopped:.1f} s after the stop")
 
     before = len(load.acknowledged)
     each(lambda app: net.order("resume", app), ["demo", "acme"])
@@ -118,7 +105,7 @@ def drill(net: Network, new: str) -> None:
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as folder:
-        network = Network(Path(folder), *map(int, sys.argv[3:]))
+        network = Network(Path(folder))
         try:
             network.open(sys.argv[1])
             drill(network, os.path.abspath(sys.argv[2]))

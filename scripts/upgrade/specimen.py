@@ -1,4 +1,4 @@
-"""specimen.py PROGRAM VALIDATORS FILE: fills a network of a release under load, stops it quietly, and saves it for e2e/upgrade_test.go.
+"""specimen.py PROGRAM FILE: fills a network of a release under load, stops it quietly, and saves it for e2e/upgrade_test.go.
 
 FILE is a .tar.gz with each validator's own files, the databases of the first, and book.json, which says what clients were told.
 In later-log/ it has the log again, after a token was revoked. Its keys serve nothing else. It takes a little over two minutes.
@@ -18,7 +18,6 @@ from pathlib import Path
 from network import Json, Network, each, web
 
 STOCK_PAY = "math.least(award, math.greatest(params.cover - state.paid_so_far, 0))"
-INCIDENT = "incident: {began: began, within: 72h}"
 FAR = "2100-01-01T00:00:00Z"
 
 
@@ -61,17 +60,12 @@ class Book:
         asked: Json = {"app": app, "policy": policy, "key": key, "body": {"args": {}} | body}
         asked["id"] = self.net.call(f"/v1/contracts/{policy}/questions", asked["body"], key, self.tokens[app])["id"]
         if wait:
-            question = self.net.call(f"/v1/questions/{asked['id']}?wait={wait}", token=self.tokens[app])
-            assert question["status"] == wait, question
+            assert self.net.call(f"/v1/questions/{asked['id']}?wait={wait}", token=self.tokens[app])["status"] == wait, key
         if wait == "final":
             self.ended.append(asked)
         else:
             self.open[key] = asked
         return asked
-
-    def appeal(self, key: str) -> None:
-        body = {"reason": "It was shorter."} | ({"overturns": 0} if self.net.rules > 1 else {})
-        self.net.call(f"/v1/questions/{self.open[key]['id']}/appeals", body, f"appeal-{key}")
 
     def report(self, place: str, incident: str, began: str, section: str = "port", **facts: object) -> None:
         self.to_world("/stories", {"place": place, "incident": incident, "began": began, "section": section, "facts": facts})
@@ -95,17 +89,12 @@ class Book:
         self.publish("slow", "port_closure", more="appeal_window: 75s")
         self.publish("lasting", "port_closure", more="appeal_window: 90d")
         self.publish("deductible", "port_closure", (STOCK_PAY, "math.greatest(award - params.cover / 25, 0)"))
-        self.publish("reads_text", "outage_cause", ("answer.category in params.covered", "size(answer.cause) > 3"), more="appeal_window: 90d")
+        self.publish("reads_text", "outage_cause", ("answer.category in params.covered", 'answer.cause.contains("cable")'), more="appeal_window: 90d")
         for month in 1, 2, 3, 4:
             self.report("brill", f"storm{month}", f"2025-0{month}-10T06:00:00Z", hours=70)
         self.report("mail", "latest", "2025-03-01T06:00:00Z", "outage", cause="a severed fibre cable")
         each(lambda i: self.insure(f"p{i}", params={"threshold_hours": 60 if i % 4 == 3 else 48}), range(12))
-        each(self.insure, ["pending", "appealed", "cancelled", "disputed"])
-        self.publish("sole", "port_closure", (INCIDENT, "pays: once"))
-        self.insure("sole", "sole")
-        if net.rules == 1:  # No later rules take a date without its zone.
-            self.publish("by_day", "port_closure", ("began: {type: time", "began: {type: date"), ("began: {within: 12h}", "began: exact"))
-            self.insure("by-day", "by_day", params={"place": "brill"})
+        each(self.insure, ["pending", "appealed", "cancelled"])
         self.insure("acme-1", app="acme", askers=["demo"])
         self.insure("watched", watch={"every": "5s"})
         self.insure("watched-calm", params={"place": "calm"}, watch={"every": "5s"})
@@ -132,17 +121,10 @@ class Book:
             charter = re.findall("[0-9a-f]{64}", net.run("change", "propose", "next", "--dir", net.home(0), "--reshare", "--set", "max_appeals=3"))[0]
             each(lambda v: net.run("change", "join", "next", "--dir", net.home(v), "--charter", charter), net.up)
 
-        def dispute() -> None:
-            self.ask("disputed", "disputed", "accepted", statement="It was long.")
-            self.appeal("disputed")
-            self.ask("disputed", self.open.pop("disputed")["key"], "final", statement="It was long.")
-
         each(lambda do: do(), [
-            dispute,
             change,
             lambda: each(load, range(128)),
-            lambda: each(storms, self.owners.keys() & {"limited", "renewed", "deductible", "by-day"}),
-            lambda: self.ask("sole", "sole", "final"),
+            lambda: each(storms, ["limited", "renewed", "deductible"]),
             lambda: self.ask("kessa-port", "held", "final", "holder"),
             lambda: self.ask("acme-1", "theirs", "final", "acme"),
             lambda: self.ask("outage", "outage", "final"),
@@ -160,11 +142,10 @@ class Book:
         for policy, key in ("slow", "slow-1"), ("slow", "slow-2"), ("lasting", "lasting"), ("reads-text", "reads-text"), ("appealed", "appealed"):
             self.ask(policy, key, "accepted")
         self.to_world("/quirks", {"delay": "10m"})
-        self.appeal("appealed")
-        self.ask("kessa-port", "held-pending", "", "holder", args={"detail": "north"})
+        net.call(f"/v1/questions/{self.open['appealed']['id']}/appeals", {"reason": "It was shorter.", "overturns": 0}, "appeal")
         self.ask("pending", "pending", "", args={"detail": "north"}, statement="Still waiting.")
         self.ask("reads-text", "reads-text-pending", "", args={"detail": "north"})
-        self.quarantined = ["pending", "appealed", "reads-text", "kessa-port"]
+        self.quarantined = ["pending", "appealed", "reads-text"]
         each(lambda policy: net.order("quarantine", policy), self.quarantined)
 
     def reads(self) -> list[Json]:
@@ -185,7 +166,7 @@ class Book:
             asked["stood"] = net.call(f"/v1/questions/{asked['id']}")
         stood = {key: asked["stood"] for key, asked in self.open.items()}
         assert stood["pending"]["status"] == stood["reads-text-pending"]["status"] == "pending" and stood["appealed"]["disputed"]
-        exported = [q for q in self.ended if q["key"] in ("k1", "outage", "disputed", "limited-storm2")]
+        exported = [q for q in self.ended if q["key"] in ("k1", "outage", "limited-storm2")]
         return {
             "network": net.info["network"], "public_key": net.info["public_key"], "tokens": self.tokens, "quarantined": self.quarantined,
             "ended": self.ended, "open": self.open, "reads": self.reads(), "exports": {q["id"]: net.call(f"/v1/questions/{q['id']}/export") for q in exported},
@@ -211,10 +192,10 @@ def save(net: Network, file: str) -> None:
 
     def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
         entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
-        return None if re.fullmatch(r"node./([a-z]+\.log|lock|control.json|changes|signed|grounds)|node[1-9]/data/(store|log)", entry.name) else entry
+        return None if re.fullmatch(r"node./([a-z]+\.log|lock|control.json|changes|signed|grounds)|node[123]/data/(store|log)", entry.name) else entry
 
     with tarfile.open(file, "w:gz") as archive:
-        for name in "book.json", *(net.home(v).name for v in net.up):
+        for name in "book.json", "node0", "node1", "node2", "node3":
             archive.add(net.folder / name, name, filter=anonymous)
         each(net.start, net.up)
         net.run("token", "revoke", "desk", "--dir", net.folder)
@@ -224,9 +205,9 @@ def save(net: Network, file: str) -> None:
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as folder:
-        network = Network(Path(folder), int(sys.argv[2]))
+        network = Network(Path(folder))
         try:
             network.open(sys.argv[1])
-            save(network, sys.argv[3])
+            save(network, sys.argv[2])
         finally:
             network.close()

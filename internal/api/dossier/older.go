@@ -5,7 +5,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/strictjson"
-	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
+	"github.com/tallyhall/tallyhall/internal/upgrade/format4"
 )
 
 // Decode reads a sealed vote record, which may be older than these rules.
@@ -13,7 +13,7 @@ func Decode(encoded []byte) (q *certificate.Question, older bool, _ error) {
 	if q, err := certificate.Decode(encoded); err == nil {
 		return q, false, nil
 	}
-	was, err := legacy.Record(encoded)
+	was, err := format4.Record(encoded)
 	if err != nil {
 		return nil, false, err
 	}

@@ -32,10 +32,7 @@ func Bequeath(ctx context.Context, dir string, rules Rules, heirs func(owner str
 		byOwner := map[string][]Entry{}
 		for _, h := range page {
 			if h.Entry != nil && !k.erasedAfterFiling(h.Entry) { // It cannot sync any more.
-				owner, err := rules.Owner(h.Contract)
-				if err != nil {
-					return err
-				}
+				owner := rules.Owner(h.Contract)
 				byOwner[owner] = append(byOwner[owner], *h.Entry)
 			}
 		}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -111,13 +113,32 @@ func TestTheIndexHasNoEmptyKey(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.close()
-	s = &safe{dir: s.dir}
-	defer s.close()
-	if page, err := s.page(nil, 0, 10); err != nil || len(page) != 1 || page[0].Entry == nil {
-		t.Errorf("it lists %v: %v", page, err)
+	earlier := &safe{dir: t.TempDir()}
+	if err := earlier.put(kept); err != nil {
+		t.Fatal(err)
 	}
-	if _, closer, err := s.index.Get(nil); err == nil {
-		closer.Close()
-		t.Error("it has the empty key")
+	earlier.close()
+	path := filepath.Join(earlier.dir, "index")
+	if err := os.RemoveAll(path); err != nil {
+		t.Fatal(err)
+	}
+	index, err := pebble.Open(path, &pebble.Options{DisableWAL: true, Logger: quiet{}})
+	if err == nil {
+		err = errors.Join(index.Set(nil, record.Number(0), pebble.NoSync), index.Flush(), index.Close())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	for name, dir := range map[string]string{"a new index": s.dir, "an earlier build's": earlier.dir} {
+		s := &safe{dir: dir}
+		if page, err := s.page(nil, 0, 10); err != nil || len(page) != 1 || page[0].Entry == nil {
+			t.Errorf("%s lists %v: %v", name, page, err)
+		}
+		if _, closer, err := s.index.Get(nil); err == nil {
+			closer.Close()
+			t.Errorf("%s has the empty key", name)
+		}
+		s.close()
 	}
 }

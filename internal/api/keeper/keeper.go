@@ -48,13 +48,10 @@ type Entry struct {
 	Text     record.Text
 
 	// These say whether a request that is not on the log could still come.
-	Kind   record.Kind  `since:"4"`
-	Signer record.KeyID `since:"4"`
-	Until  int64        `since:"4"` // when its signature expires
+	Kind   record.Kind
+	Signer record.KeyID
+	Until  int64 // when its signature expires
 }
-
-// IsUnnoted reports whether an entry is of data format 1, whose books took no note of an appeal's reason.
-func (e *Entry) IsUnnoted() bool { return e.Kind == 0 }
 
 func (e *Entry) label() label { return label{Question: e.Question, Request: e.Request} }
 
@@ -71,8 +68,8 @@ type Rules interface {
 	Orphaned(*Entry) bool
 	// Filed reports whether the log has the entry's request, with its question, contract, author and hash.
 	Filed(*Entry) (bool, error)
-	// Owner returns the application that owns a contract, or "". That of an old one-off question is in the archive.
-	Owner(contract string) (string, error)
+	// Owner returns the application that owns a contract, or "".
+	Owner(contract string) string
 	// Keepers returns the validators that an owner names.
 	Keepers(owner string) []record.Validator
 	// Sync returns once this node has applied all that was ordered before the call.
@@ -204,17 +201,10 @@ func (k *Keeper) review(ctx context.Context) error {
 	}
 	synced := time.Now()
 	return k.safe.destroy(ctx, nil, func(e *Entry) bool {
-		k.noteOwner(e)
+		k.owners.Store(k.rules.Owner(e.Contract), true)
 		age := synced.Sub(time.UnixMilli(e.Unix))
 		return k.erased(e) || age > orphanAge && age < provenAge && k.rules.Orphaned(e)
 	})
-}
-
-// noteOwner leaves one that cannot be told just now to the next review.
-func (k *Keeper) noteOwner(e *Entry) {
-	if owner, err := k.rules.Owner(e.Contract); err == nil {
-		k.owners.Store(owner, true)
-	}
 }
 
 // answer does what a validator asks, be it this one or another.
@@ -287,7 +277,7 @@ func (k *Keeper) store(entries ...*Entry) error {
 		return err
 	}
 	for _, e := range entries {
-		k.noteOwner(e)
+		k.owners.Store(k.rules.Owner(e.Contract), true)
 		if k.erased(e) { // The erasure came meanwhile, and may have been acted on already.
 			k.OnErasure(e.Question)
 		}

@@ -174,13 +174,7 @@ func (r *repair) pass(ctx context.Context, owners []string) (worked time.Duratio
 			break
 		}
 		after = page[len(page)-1].slot
-		page = slices.DeleteFunc(page, func(h held) bool {
-			if h.Entry == nil {
-				return true
-			}
-			owner, err := r.rules.Owner(h.Contract)
-			return err == nil && !slices.Contains(owners, owner)
-		})
+		page = slices.DeleteFunc(page, func(h held) bool { return h.Entry == nil || !slices.Contains(owners, r.rules.Owner(h.Contract)) })
 		worked += time.Since(began)
 
 		lacking, err := r.offer(ctx, page)
@@ -232,8 +226,8 @@ func (r *repair) offer(ctx context.Context, page []held) (lacking []held, err er
 
 // due reports whether the keeper should have an entry.
 func (r *repair) due(e *Entry) (bool, error) {
-	if owner, err := r.rules.Owner(e.Contract); err != nil || !slices.Contains(r.rules.Keepers(owner), r.to) {
-		return false, err
+	if !slices.Contains(r.rules.Keepers(r.rules.Owner(e.Contract)), r.to) {
+		return false, nil
 	}
 	return r.stands(e)
 }

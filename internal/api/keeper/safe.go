@@ -18,7 +18,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
 
 const (
@@ -157,6 +156,9 @@ func (s *safe) openIndex() error {
 
 // catchUp indexes the entries that a crash left out.
 func (s *safe) catchUp() (err error) {
+	if _, closer, err := s.index.Get(nil); err == nil {
+		return errors.Join(errors.New("an earlier build has left the empty key"), closer.Close())
+	}
 	s.end, _ = s.indexedSize() // If that cannot be read, all is indexed again.
 	info, err := s.file.Stat()
 	if err != nil || info.Size() < s.end {
@@ -214,7 +216,7 @@ func scan(file io.ReaderAt, from, to int64, visit func(slot, *Entry) error) (end
 // decode returns nil for an entry that has been destroyed, or damaged.
 func decode(stored []byte) *Entry {
 	var e Entry
-	if crc32.ChecksumIEEE(stored[headerSize:]) != binary.BigEndian.Uint32(stored[4:]) || legacy.Decode(stored[headerSize:], &e) != nil {
+	if crc32.ChecksumIEEE(stored[headerSize:]) != binary.BigEndian.Uint32(stored[4:]) || record.Decode(stored[headerSize:], &e) != nil {
 		return nil
 	}
 	return &e

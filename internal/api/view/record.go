@@ -20,9 +20,6 @@ func Record(q *certificate.Question, c *contract.Case) *client.Record {
 		Note: q.Note, Cause: q.Cause.String(), Reason: q.Reason,
 		Asked: moment(q.Asked), Accepted: moment(q.Accepted), Ended: moment(q.Ended), Rounds: []client.Round{}, Appeals: Appeals(q),
 	}
-	if tie := record.TieIn(q.Submission.Args); tie.Of() != "" {
-		shown.RetryOf, shown.RulingOf, shown.AsOf = tie.RetryOf, tie.RulingOf, record.Instant(tie.AsOf)
-	}
 	brief, _ := c.Brief() // A contract that fails at this has no sources.
 	for i := range q.Rounds {
 		r := round(&q.Rounds[i], c, q.Before(i).SureReport(c.Template()), brief)
@@ -96,7 +93,7 @@ func round(r *certificate.Round, c *contract.Case, against *contract.Ruled, brie
 	}
 	switch {
 	case r.Answer != nil:
-		shown.Proposal = &client.Proposal{Answer: r.Answer, Ranges: ifJSON(rangesOf(r)), Award: r.Ruling.Award, Note: r.Ruling.Note}
+		shown.Proposal = &client.Proposal{Answer: r.Answer, Ranges: ifJSON(r.Ranges), Award: r.Ruling.Award, Note: r.Ruling.Note}
 	case len(h.Seats) > 0 && h.Seats[leader].Vote > 0:
 		shown.Proposal = &proposals[h.Seats[leader].Vote-1]
 	}

@@ -12,12 +12,11 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/contract"
-	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // Summary puts a record into words. links are those that the question was asked with.
 // An export has no summary, so that better wording never spoils an old one.
-func Summary(r *client.Record, c *contract.Case, links []string, currency string) *client.Summary {
+func Summary(r *client.Record, c *contract.Case, links []string) *client.Summary {
 	brief, _ := c.Brief() // A contract that fails at this asks nothing.
 	s := &client.Summary{Question: strings.Join(strings.Fields(brief.Prompt), " "), TakesLinks: c.Template().TakesLinks()}
 	for _, a := range r.Appeals {
@@ -46,24 +45,11 @@ func Summary(r *client.Record, c *contract.Case, links []string, currency string
 		}
 		unsettled := inconclusive(r, c, answer)
 		if unsettled != "" && r.Paid > 0 {
-			unsettled += ". " + verdict(r, 0, currency) + ", which this policy still owed since an earlier incident was claimed late"
+			unsettled += ". " + verdict(r, 0) + ", which this policy still owed since an earlier incident was claimed late"
 		}
-		s.Why = cmp.Or(unsettled, verdict(r, round.Proposal.Award, currency)+": "+why) + "."
-		if record.IsOneOff(r.Contract) && unsettled == "" {
-			s.Why = fmt.Sprintf("The answer is %s.", oneOffValue(round.Proposal.Answer))
-		}
+		s.Why = cmp.Or(unsettled, verdict(r, round.Proposal.Award)+": "+why) + "."
 	}
 	return s
-}
-
-func oneOffValue(answer json.RawMessage) string {
-	var only struct{ Value json.RawMessage }
-	_ = json.Unmarshal(answer, &only) // It has been counted.
-	var bounds map[string]any
-	if json.Unmarshal(only.Value, &bounds) == nil {
-		return inWords(bounds)
-	}
-	return string(only.Value)
 }
 
 // inconclusive returns "" for an answer that says yes or no.
@@ -94,15 +80,14 @@ func coverDates(gap contract.Gap) string {
 	return ". It began on " + day(gap.Began) + ", and cover " + strings.Join(edges, " and ")
 }
 
-func verdict(r *client.Record, award int64, currency string) string {
-	money := func(sum int64) string { return strings.TrimSpace(amount(sum) + " " + currency) }
+func verdict(r *client.Record, award int64) string {
 	switch {
 	case r.Status == client.Final && r.Paid > 0:
-		return "Paid " + money(r.Paid)
+		return "Paid " + amount(r.Paid)
 	case r.Status == client.Final:
 		return "Not paid"
 	case award > 0:
-		return "Awarded " + money(award) + " so far"
+		return "Awarded " + amount(award) + " so far"
 	}
 	return "Nothing awarded so far"
 }
@@ -128,7 +113,7 @@ func reason(r *client.Record, p *client.Proposal, attribution string, factors []
 	case noted(accounts.NoteAlreadyPaid):
 		return report + ", but this policy has settled that incident already"
 	case noted(contract.AtLeast) && (r.Status != client.Final || r.Paid == p.Award):
-		return report + ", which is worth at least " + amount(p.Award) + ", and an exact figure may bring " + most(p)
+		return report + ", which is worth at least " + amount(p.Award) + ", and an exact figure may bring more"
 	case noted(accounts.NoteDifference):
 		return report + ", which is worth " + amount(p.Award) + " less what was settled on that incident before"
 	case r.Status == client.Final && r.Paid < p.Award:
@@ -145,15 +130,6 @@ func reason(r *client.Record, p *client.Proposal, attribution string, factors []
 	return report + ", which this policy does not pay for"
 }
 
-func most(p *client.Proposal) string {
-	var ranges map[string]readings
-	_ = json.Unmarshal(p.Ranges, &ranges) // What is missing goes unsaid.
-	if award := ranges[awardRange]; award.Max > 0 {
-		return "up to " + amount(int64(award.Max)) + " in all"
-	}
-	return "more"
-}
-
 // attribution says whose word a round's answer is. The sites in its evidence are said to
 // report it only if each did: a deadline's answer is no site's, nor is a number made of several.
 func attribution(round *client.Round, c *contract.Case) string {
@@ -162,8 +138,6 @@ func attribution(round *client.Round, c *contract.Case) string {
 		addresses = append(addresses, e.URL)
 	}
 	switch sites := contract.CountSites(addresses); {
-	case round.Verdict == "adjusted":
-		return "the adjuster finds"
 	case bySilence(round, c):
 		return "too few sites had reported by the deadline, which counts as"
 	case sites == 0:
@@ -232,7 +206,13 @@ func fact(f client.Factor, v any) string {
 	case readings:
 		measure, whose = decimal(v.Min)+" to "+decimal(v.Max), "what the validators read as "
 	case map[string]any:
-		measure = inWords(v)
+		var bounds []string
+		for _, bound := range []string{"at_least", "over", "at_most", "under"} {
+			if n, stated := v[bound].(float64); stated {
+				bounds = append(bounds, strings.ReplaceAll(bound, "_", " ")+" "+decimal(n))
+			}
+		}
+		measure = strings.Join(bounds, " and ")
 	}
 	switch {
 	case measure == "":
@@ -241,17 +221,6 @@ func fact(f client.Factor, v any) string {
 		return whose + measure + " " + f.Unit
 	}
 	return whose + name + " " + measure
-}
-
-// inWords words a number that is known only by its bounds.
-func inWords(bounds map[string]any) string {
-	var words []string
-	for _, bound := range []string{"at_least", "over", "at_most", "under"} {
-		if n, stated := bounds[bound].(float64); stated {
-			words = append(words, strings.ReplaceAll(bound, "_", " ")+" "+decimal(n))
-		}
-	}
-	return strings.Join(words, " and ")
 }
 
 func decimal(n float64) string { return strconv.FormatFloat(n, 'f', -1, 64) }

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -29,10 +28,11 @@ func Question(h *hall.Hall, o *kernel.Open) client.Question {
 	}
 	shown := open(new(standing(h, o, until)))
 	if shown.Parked != nil {
-		shown.Parked.Gaps = showGaps(awaitedSites(h, o))
+		shown.Parked.Gaps = showGaps(o.Gaps)
 	}
-	if o.Held() != nil {
+	if held := o.Held(); held != nil {
 		shown.Parked.Detail = "its appeal waits for a link that could not be read, and that could change the payment"
+		shown.Parked.Gaps = showGaps(slices.Concat(o.Unread(held.Kept, h.Case(o.Question)), o.Gaps))
 	}
 	if h.Books().Held(o.Contract) {
 		shown.Parked = &client.Parked{For: "quarantine", Detail: "the validators have put its contract in quarantine"}
@@ -46,26 +46,19 @@ func Question(h *hall.Hall, o *kernel.Open) client.Question {
 	return shown
 }
 
-func awaitedSites(h *hall.Hall, o *kernel.Open) []record.Gap {
-	if held := o.Held(); held != nil {
-		return slices.Concat(o.Unread(held.Kept, h.Case(o.Question)), o.Gaps)
-	}
-	return o.Gaps
-}
-
 // AppendNotices adds those of the block that the hall has just applied, ready to be stored.
 // Seals cover them, so a change here is a change of the rules.
 func AppendNotices(notices []record.Notice, h *hall.Hall, effects hall.Effects) []record.Notice {
 	now := effects.Now
 	notices = slices.Grow(notices, len(effects.Notices))
-	for n := range h.Fetching(effects.Notices) {
+	for _, n := range effects.Notices {
 		q := n.Question
 		if q.Limits.Check {
 			continue
 		}
 		o := &kernel.Open{Question: q, Trouble: n.Trouble}
 		if n.Trouble != record.Well {
-			o.Parked, o.Gaps = now, n.Lacks.Gaps()
+			o.Parked = now
 		}
 		var until appealable
 		for side, opened := range q.Windows {
@@ -74,9 +67,6 @@ func AppendNotices(notices []record.Notice, h *hall.Hall, effects hall.Effects) 
 			}
 		}
 		notice := record.Notice{Kind: n.Kind.String(), Unix: now.Unix, Standing: standing(h, o, until)}
-		if n.Kind == kernel.Parked {
-			notice.Standing.SetGaps(awaitedSites(h, o))
-		}
 		if n.Appeal > 0 {
 			notice.Side = q.Appeals[n.Appeal-1].Side.String()
 		}
@@ -101,7 +91,7 @@ func Result(q *certificate.Question, encoded record.Digest) record.Result {
 		Asked: q.Submission, Bound: q.Bound, Owner: q.Owner, AskedAt: q.Asked.Unix, EndedAt: q.Ended.Unix, Cause: q.Cause.String(), Tokens: q.Tokens,
 	}
 	if outcome := q.Outcome(); result.Final {
-		result.Answer, result.Ranges, result.Award = outcome.Answer, rangesOf(outcome), outcome.Ruling.Award
+		result.Answer, result.Ranges, result.Award = outcome.Answer, outcome.Ranges, outcome.Ruling.Award
 		result.Note = strings.Trim(q.Notes()+","+q.Note, ",")
 		if q.Rounds[len(q.Rounds)-1].Without != contract.NoLink {
 			result.Note = strings.Trim(result.Note+","+linkUnread, ",")
@@ -112,11 +102,10 @@ func Result(q *certificate.Question, encoded record.Digest) record.Result {
 
 func standing(h *hall.Hall, o *kernel.Open, until appealable) record.Standing {
 	s := record.Standing{State: Result(o.Question, record.Digest{}), Disputed: o.Disputed()}
-	policy := h.Books().Peek(o.Contract).Under(o.Edition)
-	s.State.Bound.Template, s.State.Bound.Label = accounts.ShownTemplate(policy.Template), policy.Label
+	s.State.Bound.Template = h.Books().Peek(o.Contract).Under(o.Edition).Template
 	if o.Status == certificate.Accepted {
 		outcome := o.Outcome()
-		s.State.Answer, s.State.Ranges, s.State.Award, s.State.Note = outcome.Answer, rangesOf(outcome), outcome.Ruling.Award, o.Notes()
+		s.State.Answer, s.State.Ranges, s.State.Award, s.State.Note = outcome.Answer, outcome.Ranges, outcome.Ruling.Award, o.Notes()
 	} else {
 		s.State.Position = 0 // A template may give it one before it is accepted.
 	}
@@ -151,10 +140,8 @@ var awaited = [record.Troubles + 1]string{
 
 func open(s *record.Standing) client.Question {
 	shown := client.Entered(&record.Entry{State: s.State, Disputed: s.Disputed, Heard: s.Heard, Overturns: s.Overturns}, s.Windows)
-	shown.Reason = ""
 	if s.Since != 0 {
 		shown.Parked = &client.Parked{For: awaited[min(s.Trouble, record.Troubles)], Detail: s.Trouble.String(), Since: record.Instant(s.Since), Until: record.Instant(s.Until)}
-		shown.Parked.Gaps = showGaps(s.Gaps())
 	}
 	return shown
 }

@@ -88,7 +88,7 @@ type Board struct {
 
 type hook struct {
 	App string            `json:"app"`
-	Key ed25519.PublicKey `json:"key"` // that set it; the hook lasts no longer. Data format 1 did not note it, so those last as long as their application
+	Key ed25519.PublicKey `json:"key"` // that set it; the hook lasts no longer
 	client.Webhook
 	Through string   `json:"through"`
 	Serial  uint64   `json:"serial,omitempty"` // of the [Note] that it was set with
@@ -238,19 +238,13 @@ func (b *Board) Run(ctx context.Context, feed Feed) {
 	}
 }
 
-func isSecret(text string) bool {
-	encoded, prefixed := strings.CutPrefix(text, "whsec_")
-	secret, err := base64.StdEncoding.DecodeString(encoded)
-	return prefixed && err == nil && len(secret) >= 24 && len(secret) <= 64
-}
-
 func (b *Board) check(w client.Webhook) *Refusal {
+	encoded, prefixed := strings.CutPrefix(w.Secret, "whsec_")
+	secret, err := base64.StdEncoding.DecodeString(encoded)
 	switch {
 	case !validName.MatchString(w.Name):
 		return &Refusal{"name", "use up to 128 letters, digits, dots, dashes and underscores"}
-	case w.OldSecret != "" && !isSecret(w.OldSecret):
-		return &Refusal{"old_secret", "send the secret that the webhook had, or leave this out"}
-	case !isSecret(w.Secret):
+	case !prefixed || err != nil || len(secret) < 24 || len(secret) > 64:
 		return &Refusal{"secret", "send whsec_ and then 24 to 64 random bytes, in base64"}
 	case len(w.URL) > maxURL:
 		return &Refusal{"url", fmt.Sprintf("send at most %d bytes", maxURL)}

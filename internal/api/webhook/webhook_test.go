@@ -782,22 +782,3 @@ func TestABusyReceiverIsLeftAloneForItsRetryAfter(t *testing.T) {
 		t.Errorf("it had %d requests meanwhile, which is more than were under way", early.Load())
 	}
 }
-
-func TestBothSecretsSignWhileOneReplacesTheOther(t *testing.T) {
-	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, history{1, 1})
-	newer, verdicts := client.NewWebhookSecret(), make(chan error, 64)
-	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		for _, known := range []string{secret, newer} {
-			checker, _ := standard.NewWebhook(known)
-			verdicts <- checker.Verify(body, r.Header)
-		}
-	}))
-	defer receiver.Close()
-	if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: "books", URL: receiver.URL, Secret: newer, OldSecret: secret}, nil); err != nil {
-		t.Fatal(err)
-	}
-	if err := errors.Join(<-verdicts, <-verdicts); err != nil {
-		t.Error(err)
-	}
-}

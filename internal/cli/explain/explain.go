@@ -41,21 +41,13 @@ func Status(q *client.Question) string {
 	case client.Accepted:
 		add("position %d, award %d, %s", q.Position, q.Award, q.Answer)
 	case client.Final:
-		add("position %d, award %d, paid %s, %s", q.Position, q.Award, Money(q.Paid, q.Currency), q.Answer)
-	}
-	if q.IsOneOff() && q.Answer != nil { // It is alone on its contract, and pays nothing.
-		details = []string{string(q.Answer)}
+		add("position %d, award %d, paid %d, %s", q.Position, q.Award, q.Paid, q.Answer)
 	}
 	if q.Reason != "" {
 		add("%s", q.Reason)
 	}
 	if q.Note != "" {
 		add("%s", words(q.Note))
-	}
-	if q.RetryOf != "" {
-		add("a retry of %s", q.RetryOf)
-	} else if q.RulingOf != "" {
-		add("a ruling on %s", q.RulingOf)
 	}
 	if q.Disputed {
 		add("disputed")
@@ -86,9 +78,6 @@ func Story(w io.Writer, r *client.Record, statements ...client.Statement) {
 	t := teller{w, r, statements}
 	Printf(w, "Question %s on %s", r.ID, r.Contract)
 	t.at(r.Asked, "asked by %s as %s, with %s", r.App, r.Key, r.Args)
-	if !r.AsOf.IsZero() {
-		t.note("it takes up %s, which got no answer, and is judged as of %s", cmp.Or(r.RetryOf, r.RulingOf), r.AsOf.Format(time.RFC3339))
-	}
 	t.quote(r.Request)
 	filed := 0
 	for i := range r.Rounds {
@@ -174,15 +163,7 @@ func (t teller) quote(request string) {
 	}
 }
 
-// adjusted is the verdict of a round that has no seats.
-const adjusted = "adjusted"
-
 func (t teller) round(number int, r *client.Round) {
-	if p := r.Proposal; p != nil && r.Verdict == adjusted {
-		Printf(t.w, "Round %d, by the policy's adjuster: no validator read the sources", number)
-		t.note("%s", strings.TrimSuffix(fmt.Sprintf("%s rules %s, worth %d: %s", t.App, p.Answer, p.Award, words(p.Note)), ": "))
-		return
-	}
 	if r.Leader < 0 {
 		Printf(t.w, "Round %d, not yet drawn", number)
 		return
@@ -274,8 +255,6 @@ func (t teller) upshot(r *client.Round) {
 	switch a := t.Appeals[r.Appeal-1]; {
 	case a.Result == "won":
 		t.at(a.Decided, "the %s won the appeal: this answer replaces the one before", a.Side)
-	case t.Rounds[0].Verdict == adjusted && !slices.ContainsFunc(t.Appeals[:r.Appeal], func(a client.Appeal) bool { return a.Result == "won" }):
-		t.at(a.Decided, "the adjuster's answer stands: the %s's appeal found no conclusive report against it", a.Side)
 	case a.Result == "lost":
 		t.at(a.Decided, "the %s lost the appeal: the answer stands", a.Side)
 	case t.Status == client.Undetermined && a.Decided.Height == t.Ended.Height:
@@ -294,8 +273,3 @@ func (t teller) at(m client.Moment, format string, args ...any) {
 }
 
 func (t teller) note(format string, args ...any) { t.at(client.Moment{}, format, args...) }
-
-// Money writes an amount, and its currency if it has one.
-func Money(amount any, currency string) string {
-	return strings.TrimSpace(fmt.Sprintf("%d %s", amount, currency))
-}

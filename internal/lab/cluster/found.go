@@ -96,7 +96,7 @@ func Found(dir string, plan Plan) (*Cluster, error) {
 			if err != nil {
 				return err
 			}
-			return order.Found(h.SignStateFile(), h.First.Validators[v].Key)
+			return order.Found(h.MarkFile(), h.First.Validators[v].Key)
 		})
 	}
 	if err := founding.Wait(); err != nil {

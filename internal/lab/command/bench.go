@@ -31,7 +31,7 @@ func benchCommand() *cobra.Command {
 It exits with 1 if the run misses one of the scenario's limits.
 
 To use many machines, run the same command on each, with --hosts, --start, --out
-and its own --shard. Then gather their files for bench merge. See internal/lab/README.md.`,
+and its own --shard. Then gather their files for bench merge. See docs/BENCHMARKS.md.`,
 		Example: `  tallyhall-lab bench --scenario scenarios/smoke.yaml
   tallyhall-lab bench --scenario scenarios/peak.yaml --validators 40 --html peak.html`,
 		Args: cobra.NoArgs,

@@ -63,7 +63,7 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 	cmd.Flags().DurationVar(&options.ByteCost, "byte-cost", 0, "what each byte adds to the time that a block takes, such as 330ns")
 	// --crowded shows what 400 real validators did on 100 shared machines (journal/slow-machines.md). It is off since
 	// it describes those machines. Give it with --log-delay 100ms, --vote-cost and --byte-cost, to study their slow ones.
-	cmd.Flags().BoolVar(&options.Crowded, "crowded", false, "machines are short of cores: a busy one slows down further, and a proposer waits for responses to the last block")
+	cmd.Flags().BoolVar(&options.Crowded, "crowded", false, "machines are short of cores: a busy one slows down further, and voting on a block takes 180ms")
 	// --slowest and --cpuprofile explain a run that missed a limit, or was slow. They are off since most runs need no
 	// explaining. Not measured; the nearest entry is journal/simulator.md.
 	cmd.Flags().IntVar(&options.Slowest, "slowest", 0, "say where the time went, with the stories of `N` slow, undetermined and wrong questions")

@@ -22,11 +22,11 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/lab/ports"
+	"github.com/tallyhall/tallyhall/internal/lab/saved"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/saved"
 )
 
 // What the dev command does unless it is told otherwise.
@@ -54,8 +54,6 @@ type Options struct {
 	AppealWindow    time.Duration
 	CheckpointEvery time.Duration
 	ReviseEvery     time.Duration // how often the sites reword each page; every minute by default
-	Archive         string        // a folder that all validators move history to,
-	Keep            time.Duration // once it is this old
 	Pages           string        // a directory of saved pages to serve, besides the examples'
 	Program         string        // the tallyhall binary; by default, this program
 	UpgradeFrom     string        // the tallyhall binary of the earlier release that last ran the cluster
@@ -110,9 +108,6 @@ func Start(ctx context.Context, options Options) (*Dev, error) {
 	if _, err := os.Stat(cmp.Or(options.Pages, ".")); err != nil {
 		return nil, fmt.Errorf("the saved pages: %w", err)
 	}
-	if err := options.prepareArchive(); err != nil {
-		return nil, err
-	}
 	if err := upgradeIfDue(ctx, options); err != nil {
 		return nil, err
 	}
@@ -122,9 +117,6 @@ func Start(ctx context.Context, options Options) (*Dev, error) {
 	}
 	if err != nil {
 		return nil, err
-	}
-	if err := options.shareArchive(c); err != nil {
-		return nil, errors.Join(err, listener.Close())
 	}
 	for _, n := range c.Nodes {
 		n.Command[0] = cmp.Or(options.Program, n.Command[0])
@@ -141,7 +133,6 @@ func Start(ctx context.Context, options Options) (*Dev, error) {
 		d.World.AddSaved(saved.Pages{os.DirFS(options.Pages)})
 	}
 	d.World.AddSaved(saved.Pages{examples.Pages})
-	d.World.ReachLoopback()
 	d.serveWorld(listener)
 	ctx, cancel := context.WithTimeout(ctx, startLimit)
 	defer cancel()
@@ -186,7 +177,6 @@ func found(options Options) (*cluster.Cluster, net.Listener, error) {
 		Hall: cfg, Places: places, App: "demo", Ceremony: true, CheckpointEvery: options.CheckpointEvery,
 		Settings: func(v int, s *home.Settings) {
 			s.Web, s.Model = server.WebConfig(url, v), server.ModelConfig(url, v)
-			s.Web.AllowPrivate = true      // its proxy, the world, reaches only loopback
 			s.Webhooks.AllowPrivate = true // receivers are on this machine
 		},
 	})

@@ -159,7 +159,7 @@ func parse[T any](text string) (value T) {
 	return value
 }
 
-// hash is H of "Signing" in sdk/README.md.
+// hash is H of "Signing" in docs/API.md.
 func hash(purpose string, parts ...string) string {
 	h := sha256.New()
 	for _, part := range append([]string{"tallyhall/" + purpose}, parts...) {

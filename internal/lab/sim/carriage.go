@@ -14,39 +14,28 @@ type carriage struct {
 	perByte time.Duration
 	voting  time.Duration // that every block takes, among crowded machines; otherwise 0
 	loaded  bool
-	lull    time.Duration // for which the next proposer waits for responses to it
-	carried int           // bytes, in all
 	entries []entry
 	owed    time.Duration // before it arrives. It takes the nearest turn, and the next block makes up the difference.
 }
 
-// crowdedVoting is what 400 real validators take over a block, beside its bytes. Half of all its time is the next proposer's wait.
-const crowdedVoting = 80 * time.Millisecond
+// crowdedVoting is what 400 real validators take over an empty block.
+const crowdedVoting = 180 * time.Millisecond
 
 // load takes what fits in a block, unless one is still on its way, and returns the rest.
 func (c *carriage) load(ready []entry) (left []entry) {
-	if c.loaded || c.lull > 0 {
+	if c.loaded {
 		return ready
 	}
 	taken, bytes := len(ready), 0
 	if c.perByte > 0 {
 		taken, bytes = fit(ready)
 	}
-	takes := c.voting + time.Duration(bytes)*c.perByte
-	if c.voting > 0 {
-		takes /= 2
-		c.lull += takes
-	}
-	c.loaded, c.entries, c.owed, c.carried = true, ready[:taken], c.owed+takes, c.carried+bytes
+	c.loaded, c.entries, c.owed = true, ready[:taken], c.owed+c.voting+time.Duration(bytes)*c.perByte
 	return ready[taken:]
 }
 
 // unload returns the block's entries, if this turn is nearer its arrival than the next.
 func (c *carriage) unload(untilNext time.Duration) (_ []entry, arrived bool) {
-	if !c.loaded {
-		c.lull -= untilNext
-		return nil, false
-	}
 	if c.owed > untilNext/2 {
 		c.owed -= untilNext
 		return nil, false

@@ -48,8 +48,8 @@ func TestAQuestionKeepsToItsBytesAndAllocations(t *testing.T) {
 		source string
 		most   map[string]float64
 	}{
-		"peak":    {string(scenarios.Source("peak")), map[string]float64{"log-B": 790, "allocs": 102, "alloc-B": 28_000}},
-		"joiners": {joiners, map[string]float64{"log-B": 212, "allocs": 54, "alloc-B": 18_000}},
+		"peak":    {string(scenarios.Source("peak")), map[string]float64{"log-B": 850, "allocs": 116, "alloc-B": 28_500}},
+		"joiners": {joiners, map[string]float64{"log-B": 212, "allocs": 66, "alloc-B": 20_000}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const from, until = 20 * time.Second, 35 * time.Second

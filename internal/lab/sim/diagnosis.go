@@ -42,9 +42,7 @@ type holder struct {
 
 func (h holder) held() time.Duration { return h.record.Ended.Clock - h.record.Accepted.Clock }
 
-func (d dossier) lived() time.Duration {
-	return cmp.Or(d.record.Ended.Clock, never) - d.record.Asked.Clock
-}
+func (d dossier) lived() time.Duration { return d.record.Ended.Clock - d.record.Asked.Clock }
 
 func newDiagnosis(s *stage, keep int) *diagnosis {
 	return &diagnosis{stage: s, keep: keep, seats: map[string]int{}, hearings: map[string]int{}, troubles: map[string]int{}}

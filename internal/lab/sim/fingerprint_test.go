@@ -168,7 +168,7 @@ type endedAt struct {
 	height  uint64
 }
 
-func (e endings) Ended(id record.QuestionID, request record.Digest) (bool, uint64, bool) {
+func (e endings) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
 	at, ok := e[id]
-	return at.request == request, at.height, ok
+	return at.request, at.height, ok
 }

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/steering"
 )
 
 const crash = `
@@ -90,33 +88,4 @@ func TestASlowLogCostsTimeAndNoAnswer(t *testing.T) {
 // blockInterval is that of seconds 10 to 15.
 func blockInterval(r *report.Report) float64 {
 	return r.Steps[2].Figures["block_interval_seconds"].Median
-}
-
-// This is a fiftieth of the peak's network. Its log carries about 50 questions a second, and its halls could apply any number.
-func TestAFullLogRefusesASurgeAndTakesAPeak(t *testing.T) {
-	t.Parallel()
-	playAt := func(before, during, blockSeats int) *report.Report {
-		o := options()
-		o.LogDelay, o.ByteCost, o.Crowded, o.VoteCost = 200*time.Millisecond, 16*time.Microsecond, true, time.Microsecond
-		o.Steer = func(s *steering.Settings) error { s.BlockSeats = blockSeats; return nil }
-		return play(t, parse(fmt.Sprintf(`
-duration: 60s
-cluster: {validators: 16}
-policies: {count: 800, places: 80}
-load: {rate: %d, steps: [{at: 20s, rate: %d}]}`, before, during)), o)
-	}
-	ended := func(r *report.Report) (perSecond float64) {
-		for _, step := range r.Steps[7:12] {
-			perSecond += step.Final / 5
-		}
-		return perSecond
-	}
-	unbounded, bounded := playAt(20, 150, 100_000), playAt(20, 150, 400)
-	t.Logf("%.0f ended a second, and %.0f with no bound on a block's seats", ended(bounded), ended(unbounded))
-	if ended(bounded) < 1.4*ended(unbounded) || *bounded.RefusedShare == 0 {
-		t.Errorf("the surge slowed it down, and %v were refused", *bounded.RefusedShare)
-	}
-	if peak := playAt(50, 76, 400); *peak.RefusedShare > 0 || peak.Steps[11].Figures["waiting_hearings"].Median == 0 {
-		t.Errorf("of a little more than it can carry, %v were refused, and %v waited", *peak.RefusedShare, peak.Steps[11].Figures["waiting_hearings"].Median)
-	}
 }

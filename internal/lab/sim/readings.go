@@ -12,7 +12,6 @@ type readings struct {
 	all            []report.Reading
 	at             time.Duration // of the last, and the counts then
 	height, called uint64
-	carried        int
 }
 
 // read takes a reading, if one is due.
@@ -25,13 +24,12 @@ func (sim *simulation) read(now time.Duration) {
 	r.at += report.Step
 	r.all = append(r.all, report.Reading{At: r.at, Figures: map[string]float64{
 		"block_interval_seconds": report.Step.Seconds() / float64(blocks), "step_seconds": p.Step.Seconds(), "pressure_seconds": p.Pressure.Seconds(),
-		"late_validators": float64(p.Late), "absent_validators": float64(p.Absent), "benched_validators": float64(p.Benched), "missed_ratio": p.Misses,
+		"late_validators": float64(p.Late), "absent_validators": float64(p.Absent), "benched_validators": float64(p.Benched), "missed_share": p.Misses,
 		"drawn_last":  float64(min(p.Late+p.Absent+p.Benched+p.Troubled, ballot.Liars(len(sim.cast)))),
 		"middle_pace": float64(p.Pace), "seat_budget": float64(p.Budget), "waiting_hearings": float64(p.Waiting),
-		"open_hearings": float64(p.Hearings), "open_questions": float64(sim.hall.Open()), "block_bytes": float64(sim.log.carriage.carried-r.carried) / float64(blocks),
 		"seats_called_per_s": float64(p.Called-r.called) / report.Step.Seconds(),
 	}})
-	r.height, r.called, r.carried = sim.log.height, p.Called, sim.log.carriage.carried
+	r.height, r.called = sim.log.height, p.Called
 	if sim.voteCost == 0 {
 		return
 	}

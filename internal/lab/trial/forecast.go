@@ -41,7 +41,7 @@ type Estimate struct {
 	Money        float64 `json:"money"`
 }
 
-func ofSeats(c Cost, seats int) Estimate {
+func (c Cost) ofSeats(seats int) Estimate {
 	return Estimate{float64(seats), float64(c.Calls), float64(c.InputTokens), float64(c.OutputTokens), c.Money}
 }
 
@@ -57,14 +57,14 @@ func (e Estimate) plus(more Estimate) Estimate {
 func (p Plan) forecast(t *contract.Template, seats []*seat) *Forecast {
 	var reading, checking, judging Cost
 	for _, s := range seats {
-		reading.Add(s.reading)
-		checking.Add(s.checking)
-		judging.Add(s.Cost)
+		reading.add(s.reading)
+		checking.add(s.checking)
+		judging.add(s.cost)
 	}
 	// A member weighs the text of each of the others, and a seat on a network that of one leader.
 	members := float64(len(seats))
-	wording := ofSeats(judging, 0).plus(ofSeats(reading, 0).times(-1)).times(1 / members / (members - 1))
-	seat := ofSeats(reading, len(seats)).times(1 / members).plus(wording)
+	wording := judging.ofSeats(0).plus(reading.ofSeats(0).times(-1)).times(1 / members / (members - 1))
+	seat := reading.ofSeats(len(seats)).times(1 / members).plus(wording)
 
 	population := ballot.Population{Validators: p.Validators, Committee: hall.DefaultConfig(nil).Committee}
 	ladders := ballot.LaddersFor(population, ballot.Strictness{Nines: ballot.NinesOf(t.Risk), TwoThirds: t.TwoThirds}.For(0, 0))
@@ -78,7 +78,7 @@ func (p Plan) forecast(t *contract.Template, seats []*seat) *Forecast {
 	}
 	f := &Forecast{Seat: seat, Denial: seat.times(float64(denial)), Payout: seat.times(float64(payout)), Everyone: seat.times(float64(p.Validators))}
 	if t.PaysOnce() {
-		f.Watch = new(ofSeats(checking, len(seats)).times(p.freshSeats(check) / members))
+		f.Watch = new(checking.ofSeats(len(seats)).times(p.freshSeats(check) / members))
 	}
 	return f
 }

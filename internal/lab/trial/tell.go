@@ -123,7 +123,7 @@ func Summarise(w io.Writer, results []Result) {
 	dissents := map[string]int{}
 	for _, r := range results {
 		votes, agreed, seats = votes+r.Votes, agreed+r.Agreed, seats+len(r.Opinions)
-		cost.Add(r.Cost)
+		cost.add(r.Cost)
 		for field, n := range r.Dissents {
 			dissents[field] += n
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/judge/desk"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -67,6 +68,16 @@ type Opinion struct {
 	outcome string
 }
 
+// A Reading is what one member made of one text.
+type Reading struct {
+	Source  string          `json:"source"`
+	Rest    string          `json:"rest,omitempty"`    // the lines that it read, if they were not the page's own text
+	Verdict string          `json:"verdict,omitempty"` // in place of an answer: disputed, site_error or half_answer
+	Answer  json.RawMessage `json:"answer,omitempty"`
+	Passage string          `json:"passage,omitempty"`
+	Error   string          `json:"error,omitempty"`
+}
+
 // Run tries one case.
 func (t Trial) Run(ctx context.Context, c Case) Result {
 	r := Result{Case: c.Name, Expect: c.Expect, Dissents: map[string]int{}}
@@ -92,7 +103,7 @@ func (t Trial) run(ctx context.Context, c Case, r *Result) error {
 	pages := &library{web: t.Web, pages: map[source.Request]source.Page{}}
 	seats := make([]*seat, len(t.Panel))
 	for i, member := range t.Panel {
-		seats[i] = &seat{Seat: member.Seat(pages, asked, c.Asked)}
+		seats[i] = &seat{meter: meter{Member: member, said: map[judge.Page]said{}}, web: pages, asked: asked, now: c.Asked}
 	}
 	together(seats, func(_ int, s *seat) { s.answer(ctx) })
 	r.Sources = pages.sources
@@ -116,9 +127,8 @@ func (t Trial) run(ctx context.Context, c Case, r *Result) error {
 		if err := s.settle(state); err != nil {
 			fault = fmt.Errorf("the contract fails on %s: %w", s.own, err)
 		}
-		s.opinion.Gaps, s.opinion.Readings = s.Gaps, s.Readings
 		r.Opinions = append(r.Opinions, s.opinion)
-		r.Cost.Add(s.Cost)
+		r.Cost.add(s.cost)
 	}
 	if t.Plan != (Plan{}) {
 		r.Forecast = t.Plan.forecast(t.Template, seats)
@@ -173,7 +183,7 @@ func (s *seat) settle(state []byte) (err error) {
 	}
 	o.Award = s.ruled.Ruling.Award
 	o.outcome = strconv.FormatInt(o.Award, 10)
-	_, o.Paid, err = s.Asked.Settle(state, s.own, o.Award)
+	_, o.Paid, err = s.asked.Settle(state, s.own, o.Award)
 	return err
 }
 

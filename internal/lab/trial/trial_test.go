@@ -12,9 +12,9 @@ import (
 
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/lab/saved"
 	"github.com/tallyhall/tallyhall/internal/lab/skim"
 	"github.com/tallyhall/tallyhall/internal/model"
-	"github.com/tallyhall/tallyhall/internal/saved"
 )
 
 func must[T any](v T, err error) T {

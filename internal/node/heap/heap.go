@@ -9,10 +9,10 @@ import (
 	"time"
 )
 
-// A validator must stay within 2.5 GB. Its stacks, its program, its databases' buffers and the gaps in its heap take up to 700 MB of that.
+// A validator must stay within 2.5 GB. Its stacks, its program, its databases' buffers and the gaps in its heap take about 450 MB of that.
 const (
 	NodeGrowth = 200 // per cent
-	NodeLimit  = 1650 << 20
+	NodeLimit  = 1750 << 20
 )
 
 // A plan says how large the heap may be when it is collected.
@@ -23,7 +23,7 @@ type plan struct {
 
 // goal gives way to a process that needs more than the most, which would otherwise spend all its time collecting.
 func (p plan) goal(live int64) int64 {
-	const leastGrowth = 50 // per cent
+	const leastGrowth = 70 // per cent
 	return max(min(max(live+live*p.growth/100, p.least), p.most), live+live*leastGrowth/100)
 }
 

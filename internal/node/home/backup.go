@@ -25,7 +25,7 @@ import (
 // A backup is a tar archive of a validator's directory, compressed by zstd, whose
 // checksum shows damage.
 
-// notBackedUp belong to one run or one machine, or are added apart. An old sign state of what the validator
+// notBackedUp belong to one run or one machine, or are added apart. An old mark of what the validator
 // has signed would be worse than none.
 var notBackedUp = []string{lockFile, controlFile, "signed", "*.log", "*.log.*", "*.new", groundsDir, dataDir + "*"}
 
@@ -105,7 +105,7 @@ func addFile(archive *tar.Writer, path, name string) error {
 // Restore puts a backup, encrypted or not, into dir. If dir still has a validator's
 // keys, it restores only the data, since the keys, shares and epochs there are newer
 // than the backup's, and the shares too if it has none. It replaces no file but
-// the sign state, and changes nothing unless the backup is whole.
+// the mark, and changes nothing unless the backup is whole.
 func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 	h := &Home{Dir: dir}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -181,13 +181,13 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 }
 
 // distrustMark comes before anything is restored. The validator may have moved away from
-// this directory, and voted elsewhere, so no rollback guard here may confirm its sign state. Without
-// the keys, a sign state that shows no vote may never have been in use beside them.
+// this directory, and voted elsewhere, so no witness here may confirm its mark. Without
+// the keys, a mark that shows no vote may never have been in use beside them.
 func (h *Home) distrustMark(hasKeys bool) error {
-	if hasKeys || order.HasVoted(h.SignStateFile()) {
-		return order.Unconfirm(h.SignStateFile())
+	if hasKeys || order.HasVoted(h.MarkFile()) {
+		return order.Unconfirm(h.MarkFile())
 	}
-	if err := os.Remove(h.SignStateFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(h.MarkFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return durable.SyncDir(h.Dir)

@@ -139,7 +139,7 @@ func TestARestoreDoesNotLeaveAMarkAsItWas(t *testing.T) {
 		noError(t, errors.Join(os.MkdirAll(h.Data(), 0o700), h.Archive(&backup, h.Data())))
 		for _, keys := range []string{FounderFile, KeysFile} {
 			left := directory(t, map[string]string{keys: "{}"})
-			noError(t, order.Found(left.SignStateFile(), make([]byte, 32)))
+			noError(t, order.Found(left.MarkFile(), make([]byte, 32)))
 			before := left.content("signed")
 			_, err := Restore(bytes.NewReader(backup.Bytes()), left.Dir)
 			if after := left.content("signed"); err == nil && (after == before || (after != "") != (keys == KeysFile)) {
@@ -158,9 +158,9 @@ func TestARestoreKeepsAMarkThatShowsVotes(t *testing.T) {
 	noError(t, directory(t, map[string]string{SettingsFile: "{}", KeysFile: "{}"}).Archive(&backup, ""))
 	lostKeys := directory(t, nil)
 	public, key, _ := ed25519.GenerateKey(nil)
-	noError(t, order.Found(lostKeys.SignStateFile(), public))
+	noError(t, order.Found(lostKeys.MarkFile(), public))
 	log, err := order.Open(order.Config{
-		Dir: t.TempDir(), SignState: lostKeys.SignStateFile(), Network: "test", Genesis: time.Now(),
+		Dir: t.TempDir(), Mark: lostKeys.MarkFile(), Network: "test", Genesis: time.Now(),
 		Members: []order.Member{{Key: public, Addr: "127.0.0.1:0"}}, Key: key,
 	})
 	noError(t, err)
@@ -169,7 +169,7 @@ func TestARestoreKeepsAMarkThatShowsVotes(t *testing.T) {
 
 	_, err = Restore(&backup, lostKeys.Dir)
 	noError(t, err)
-	if !order.HasVoted(lostKeys.SignStateFile()) {
+	if !order.HasVoted(lostKeys.MarkFile()) {
 		t.Error("the mark no longer shows that its key has voted")
 	}
 }

@@ -96,9 +96,9 @@ func (h *Home) GroundsDir() string { return filepath.Join(h.Dir, groundsDir) }
 // EvidenceDir is outside Data too, since this node may be the only witness.
 func (h *Home) EvidenceDir() string { return filepath.Join(h.Dir, "evidence") }
 
-// SignStateFile says how far the signing key has voted on the log. It is outside Data, so
+// MarkFile says how far the signing key has voted on the log. It is outside Data, so
 // that it shows when Data is old, and must never be restored from a copy.
-func (h *Home) SignStateFile() string { return filepath.Join(h.Dir, "signed") }
+func (h *Home) MarkFile() string { return filepath.Join(h.Dir, "signed") }
 
 // LogDir is where the log lives.
 func (h *Home) LogDir() string { return filepath.Join(h.Data(), "log") }

@@ -1,7 +1,6 @@
 package home
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -25,7 +24,6 @@ func ReadPrivate(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	file = bytes.TrimPrefix(file, []byte("\ufeff")) // Some editors begin a file so.
 	if err := strictjson.Unmarshal(file, v); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

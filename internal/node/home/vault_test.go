@@ -39,7 +39,7 @@ func TestEncryptedKeysNeedTheirPassphrase(t *testing.T) {
 	}
 }
 
-// docs/SETTINGS.md puts the passphrase in a systemd credential, and has the node stopped for
+// docs/OPERATING.md puts the passphrase in a systemd credential, and has the node stopped for
 // `keys decrypt`. A credential's file is there only while its service runs.
 func TestDecryptWithoutThePassphraseFileKeepsTheKeys(t *testing.T) {
 	for _, file := range []string{"wrong", "missing"} { // The first is the control.

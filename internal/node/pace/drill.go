@@ -84,8 +84,8 @@ func (d *drill) round() (seats int, took time.Duration) {
 }
 
 // Ended implements [hall.Archive]. No question is asked twice.
-func (*drill) Ended(record.QuestionID, record.Digest) (bool, uint64, bool) {
-	return false, 0, false
+func (*drill) Ended(record.QuestionID) (record.Digest, uint64, bool) {
+	return record.Digest{}, 0, false
 }
 
 func (d *drill) request(kind record.Kind, key, subject, body string) {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -54,12 +53,7 @@ func (r *Replica) Rehearse(block *Block) {
 	}
 	block.rehearsal.done = true
 	var parts sync.WaitGroup
-	parts.Go(func() {
-		block.rehearsal.seals = r.sealsOf(block)
-		for _, s := range block.rehearsal.seals {
-			r.hall.RehearseSeal(hall.Seal{Height: s.Height, Seed: s.Signature.Seed()})
-		}
-	})
+	parts.Go(func() { block.rehearsal.seals = r.sealsOf(block) })
 	parts.Go(func() { block.rehearsal.archived = r.lookUp(block) })
 	if block.Votes != nil {
 		parts.Go(func() { r.hall.Rehearse(block.Votes, onEveryCore) })

@@ -320,7 +320,7 @@ func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
 	want, err := s.History(0, 100, true)
 	s.must(err)
 
-	recalled, digest := 0, s.digest() // Taking it cuts the shelf, so a second would differ.
+	recalled := 0
 	for i, disk := range disks {
 		// A node trusts its store only for blocks that are well behind the head of the log.
 		for _, late := range []int{0, i - 1, len(s.log)} {
@@ -340,7 +340,7 @@ func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
 					t.Fatalf("crash %d: height %d has another root", i, raw.Height)
 				}
 			}
-			if got, _ := r.History(0, 100, true); !reflect.DeepEqual(got, want) || r.digest() != digest {
+			if got, _ := r.History(0, 100, true); !reflect.DeepEqual(got, want) || r.digest() != s.digest() {
 				t.Fatalf("crash %d: the history or the state differs", i)
 			}
 		}

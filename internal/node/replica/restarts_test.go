@@ -59,11 +59,11 @@ type fragileNode struct {
 // memoryArchive serves a hall that has no disk.
 type memoryArchive map[record.QuestionID]*certificate.Question
 
-func (a memoryArchive) Ended(id record.QuestionID, request record.Digest) (bool, uint64, bool) {
+func (a memoryArchive) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
 	if q := a[id]; q != nil {
-		return q.Request == request, q.Ended.Height, true
+		return q.Request, q.Ended.Height, true
 	}
-	return false, 0, false
+	return record.Digest{}, 0, false
 }
 
 // Random logs with long windows, appeals, parked questions, quarantines, watches, sweeps, and policies that expire and are renewed.

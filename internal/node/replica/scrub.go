@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -41,7 +40,7 @@ func (r *Replica) checkCheckpoint(saved io.Reader) (Label, error) {
 	if err != nil || record.Digest(sum.Sum(nil)) != label.Sum || !bytes.Equal(label.Proof.Statement, record.Encode(label.Statement())) {
 		return label, r.store.Fail(errors.New("its checkpoint is not one that was sealed"))
 	}
-	return label, unlessArchived(r.checkHeight(label.Proof.Height))
+	return label, r.checkHeight(label.Proof.Height)
 }
 
 // checkShelf makes sure that the shelf is that of a checkpoint, as far as can be told without reading its rows.
@@ -66,36 +65,18 @@ func (r *Replica) scrubState(ctx context.Context, rest func(context.Context) err
 	return rows.Check(label.Shelf, func() error { return rest(ctx) })
 }
 
-// SavedIDs returns the sum of ids that the saved checkpoint begins with. It is empty if there is none.
-func (r *Replica) SavedIDs() (sealed store.IDSum, _ error) {
+// scrubIDs holds the index of ids to the sum that the checkpoint begins with.
+func (r *Replica) scrubIDs(ctx context.Context, rest func(context.Context) error) error {
 	saved, rows, err := r.store.OpenState()
 	if saved == nil {
-		return sealed, err
+		return err
 	}
+	var sealed store.IDSum
 	_, labelErr := ReadLabel(saved)
 	start, err := io.ReadAll(io.LimitReader(saved, 2*int64(len(sealed.Sum))))
 	_, decodeErr := record.DecodeFirst(start, &sealed)
-	return sealed, r.store.Fail(errors.Join(labelErr, err, decodeErr, saved.Close(), rows.Close()))
-}
-
-// CheckIDs holds the ids that the store has taken from an archive to their sum in a peer's checkpoint.
-func (r *Replica) CheckIDs(c *Checkpoint) error {
-	var sealed store.IDSum
-	own, err := r.SavedIDs()
-	if err == nil {
-		_, err = record.DecodeFirst(c.Content[0], &sealed)
-	}
-	if err != nil {
-		return err
-	}
-	return r.store.CheckAdopted(own, sealed)
-}
-
-// scrubIDs holds the index of ids to the checkpoint's sum.
-func (r *Replica) scrubIDs(ctx context.Context, rest func(context.Context) error) error {
-	sealed, err := r.SavedIDs()
-	if err != nil || sealed.Through == 0 {
-		return err
+	if err := errors.Join(labelErr, err, decodeErr, saved.Close(), rows.Close()); err != nil {
+		return r.store.Fail(err)
 	}
 	found, err := r.store.SumIDs(sealed.Through, func() error { return rest(ctx) })
 	if err == nil && found != sealed {
@@ -127,11 +108,11 @@ func (r *Replica) Scrub(ctx context.Context, rest func(context.Context) error) e
 
 func (r *Replica) scrub(ctx context.Context, after, through uint64, rest func(context.Context) error) error {
 	for {
-		height, err := r.store.NextSealed(max(after, r.store.Floor()) + 1)
+		height, err := r.store.NextSealed(after + 1)
 		if err != nil || height == 0 || height > through {
-			return unlessArchived(err)
+			return err
 		}
-		if err := unlessArchived(r.checkHeight(height)); err != nil {
+		if err := r.checkHeight(height); err != nil {
 			return err
 		}
 		if err := rest(ctx); err != nil {
@@ -141,17 +122,9 @@ func (r *Replica) scrub(ctx context.Context, after, through uint64, rest func(co
 	}
 }
 
-// unlessArchived lets a check pass over what has left the disk.
-func unlessArchived(err error) error {
-	if errors.Is(err, store.ErrArchived) {
-		return nil
-	}
-	return err
-}
-
 // checkHeight holds a sealed height, with its results and their indexes, to its seal.
 func (r *Replica) checkHeight(height uint64) error {
-	before, ended, err := sealedBefore(r.store, height)
+	before, ended, err := r.sealedBefore(height)
 	if err != nil {
 		return err
 	}
@@ -184,12 +157,12 @@ func (r *Replica) checkHeight(height uint64) error {
 }
 
 // sealedBefore returns the link that a height should have, and the results up to there.
-func sealedBefore(from *store.Store, height uint64) (link record.Link, ended uint64, err error) {
-	link.Height, err = from.SealedBefore(height)
+func (r *Replica) sealedBefore(height uint64) (link record.Link, ended uint64, err error) {
+	link.Height, err = r.store.SealedBefore(height)
 	if err != nil || link.Height == 0 {
 		return link, 0, err
 	}
-	level, err := from.Level(link.Height)
+	level, err := r.store.Level(link.Height)
 	if err != nil {
 		return link, 0, err
 	}
@@ -216,9 +189,9 @@ func (r *Replica) checkResult(level store.Level, before uint64, stored store.Res
 	})
 	byOwner := r.previous(result.Owner, seq+1)
 	votes, err := r.store.Record(stored)
-	switch err := cmp.Or(r.store.Err(), idErr, contractErr, err); {
-	case err != nil || level.Height <= r.store.Floor():
-		return err
+	switch {
+	case errors.Join(idErr, contractErr, err, r.store.Err()) != nil:
+		return r.store.Err()
 	case byID.Location != want || byContract != want || byOwner != seq:
 		return r.store.Fail(fmt.Errorf("result %d is missing from an index", seq))
 	case votes != nil && !result.Covers(votes):

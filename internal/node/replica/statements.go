@@ -11,7 +11,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
-	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
@@ -34,7 +33,6 @@ func (s *statements) release() {
 	s.encoded, s.endings = s.encoded[:0], emptied(s.endings)
 	for _, e := range s.encoders {
 		e.records.Reset()
-		e.encoded = e.encoded[:0]
 	}
 	spareStatements.Put(s)
 }
@@ -45,7 +43,6 @@ func emptied[T any](list []T) []T { return slices.Delete(list, 0, len(list)) }
 // reply that took its request. Snapshots rely on the link and the total coming first.
 func (r *Replica) state(leaves *statements, applied Applied, d *draft, block *Block) (receipts []int) {
 	level, ended, stored := &leaves.block.Level, applied.Effects.Ended, block.stored
-	r.completePeriods(applied.Effects.Replies)
 	var skipped uint64
 	if len(ended) > 0 {
 		skipped = block.spentSeqs - min(block.spentSeqs, r.ended.Load())
@@ -60,7 +57,18 @@ func (r *Replica) state(leaves *statements, applied Applied, d *draft, block *Bl
 	if from := len(level.Leaves); len(stored) >= from+len(ended) {
 		level.Leaves, ended = append(level.Leaves, stored[from:from+len(ended)]...), nil
 	}
-	leaves.addResults(r.hall, r.number(leaves.endings, ended, level.Total.Ended, skipped))
+	leaves.block.Results = slices.Grow(leaves.block.Results, len(ended))
+	latest := map[string]uint64{} // by owner
+	endings := leaves.encodeAll(r.hall, ended)
+	for i := range endings {
+		e := &endings[i]
+		seq, owner := level.Total.Ended-uint64(len(ended)-1-i), e.result.Owner
+		if latest[owner] == 0 {
+			latest[owner] = r.previous(owner, seq)
+		}
+		leaves.addResult(e, seq, skipped, latest[owner])
+		latest[owner], skipped = seq, 0
+	}
 	if d != nil {
 		d.height = level.Height
 		d.leaf, _ = leaves.add(d.Statement())
@@ -68,19 +76,13 @@ func (r *Replica) state(leaves *statements, applied Applied, d *draft, block *Bl
 	return receipts
 }
 
-// completePeriods gives each period that is to be sealed its owner's last result, which the hall has forgotten.
-func (r *Replica) completePeriods(replies []accounts.Reply) {
-	for i := range replies {
-		if p := replies[i].Period; p != nil {
-			p.Last = r.previous(p.Owner, r.ended.Load()+1)
-		}
-	}
-}
-
 // previous returns the seq of an owner's last result before the given one, or 0.
 // The caller must then look at the store's Err.
 func (r *Replica) previous(owner string, seq uint64) (previous uint64) {
-	previous, _ = r.store.LastOfOwner(owner, seq)
+	_ = r.store.OfOwner(owner, seq, func(found uint64) bool {
+		previous = found
+		return false
+	})
 	return previous
 }
 
@@ -103,78 +105,44 @@ func (s *statements) addReceipts(replies []accounts.Reply) []int {
 	return leaves
 }
 
-// An ending is a question with the numbers of its [record.Statement].
+// An ending is a question's vote record, and the result that sums it up.
 type ending struct {
-	question               *certificate.Question
-	seq, skipped, previous uint64
+	question *certificate.Question
+	head     []byte
+	parts    []record.Part
+	result   record.Result
+	grounds  record.Digest
 }
 
-// number appends an ending for each of a block's questions, given the seq of the last.
-func (r *Replica) number(endings []ending, ended []*certificate.Question, last, skipped uint64) []ending {
-	for _, q := range ended {
-		prefetch.Line(&q.Owner)
-	}
-	latest := map[string]uint64{} // by owner
-	for i, q := range ended {
-		seq := last - uint64(len(ended)-1-i)
-		if latest[q.Owner] == 0 {
-			latest[q.Owner] = r.previous(q.Owner, seq)
-		}
-		endings = append(endings, ending{q, seq, skipped, latest[q.Owner]})
-		latest[q.Owner], skipped = seq, 0
-	}
-	return endings
-}
-
-// An encoder makes all that is sealed and stored of one ending after another, while that is in its core's caches.
 type encoder struct {
-	records  certificate.Encoder
-	digester dossier.Digester
-	encoded  record.Arena
-
-	// These are encoded from here, so that none needs memory of its own.
-	statement record.Statement
-	result    record.Result
-	grounds   record.Digest
+	records certificate.Encoder
+	grounds dossier.Digester
 }
 
-func (s *statements) addResults(h *hall.Hall, endings []ending) {
-	cores, level := runtime.GOMAXPROCS(0), &s.block.Level
+func (s *statements) encodeAll(h *hall.Hall, ended []*certificate.Question) []ending {
+	cores := runtime.GOMAXPROCS(0)
 	for len(s.encoders) < cores {
 		s.encoders = append(s.encoders, new(encoder))
 	}
-	firstLeaf := len(level.Leaves)
-	s.endings, level.Leaves = endings, append(level.Leaves, make([]record.Digest, len(endings))...)
-	s.block.Results = slices.Grow(s.block.Results, len(endings))[:len(endings)]
+	for _, q := range ended {
+		s.endings = append(s.endings, ending{question: q})
+	}
 	var taken atomic.Int64
-	inGroups(endings, cores, func(share []ending) []struct{} {
+	inGroups(s.endings, cores, func(group []ending) []struct{} {
 		own := s.encoders[taken.Add(1)-1]
-		for group := range slices.Chunk(share, prefetch.Group) {
-			fetchEnded(h, group)
-			for _, e := range group {
-				i := int(e.seq - endings[0].seq)
-				s.block.Results[i] = own.encode(h, e, level.Height, firstLeaf+i)
-				level.Leaves[firstLeaf+i] = seal.Leaf(s.block.Results[i].Statement)
-			}
+		for i := range group {
+			e, q := &group[i], group[i].question
+			e.head, e.parts = own.records.Encode(q)
+			e.result, e.grounds = view.Result(q, record.RecordDigest(e.head)), own.grounds.Digest(h, q)
 		}
 		return nil
 	})
+	return s.endings
 }
 
-func fetchEnded(h *hall.Hall, group []ending) {
-	questions := make([]*certificate.Question, 0, prefetch.Group)
-	for _, e := range group {
-		questions = append(questions, e.question)
-	}
-	h.Fetch(questions)
-	certificate.FetchHearings(questions)
-}
-
-func (own *encoder) encode(h *hall.Hall, e ending, height uint64, leaf int) store.Result {
-	head, parts := own.records.Encode(e.question)
-	own.result, own.grounds = view.Result(e.question, record.RecordDigest(head)), own.digester.Digest(h, e.question)
-	own.statement = record.Statement{Result: &own.result, Seq: e.seq, Skipped: e.skipped, Previous: e.previous, Grounds: &own.grounds}
-	stored := store.NewResult(&own.result, e.seq, height, leaf, own.encoded.Encode(&own.statement))
-	stored.Record, stored.Parts = head, parts
-	return stored
+func (s *statements) addResult(e *ending, seq, skipped, previous uint64) {
+	leaf, statement := s.add(record.Statement{Result: &e.result, Seq: seq, Skipped: skipped, Previous: previous, Grounds: &e.grounds})
+	stored := store.NewResult(&e.result, seq, s.block.Level.Height, leaf, statement)
+	stored.Record, stored.Parts = e.head, e.parts
+	s.block.Results = append(s.block.Results, stored)
 }

@@ -63,9 +63,6 @@ type Asker struct {
 	Began time.Time
 	// Recovered returns the height up to which a recovery may have left the history on one disk.
 	Recovered func() uint64
-	// Shortcut, if set, may add to the store's history before each turn. If it fails, that turn is lost.
-	// It can learn the height of the donor's checkpoint, or 0, and must stay below that: after a recovery there may be no later one.
-	Shortcut func(_ context.Context, offered func() uint64) error
 
 	slow     map[int]bool // the donors whose turns, at this length, ran out with nothing to show
 	haste    uint64
@@ -83,7 +80,7 @@ func (a *Asker) Fetch(ctx context.Context, least func() uint64) (*Snapshot, erro
 	a.givenBy = map[int]int{}
 	for turn := 0; least() > 0; turn++ {
 		donor := a.Donors[turn%len(a.Donors)]
-		snapshot, err := a.tryDonor(ctx, donor, least)
+		snapshot, err := a.takeTurn(ctx, donor, least())
 		a.givenBy[donor] = a.given
 		if err == nil {
 			return snapshot, nil
@@ -98,36 +95,6 @@ func (a *Asker) Fetch(ctx context.Context, least func() uint64) (*Snapshot, erro
 		}
 	}
 	return nil, nil
-}
-
-func (a *Asker) tryDonor(ctx context.Context, donor int, least func() uint64) (*Snapshot, error) {
-	if a.Shortcut != nil {
-		if err := a.Shortcut(ctx, func() uint64 { return a.offeredBy(ctx, donor) }); err != nil {
-			return nil, err
-		}
-	}
-	return a.takeTurn(ctx, donor, least())
-}
-
-// offeredBy asks for no history, so that the label comes first.
-func (a *Asker) offeredBy(ctx context.Context, donor int) (height uint64) {
-	ctx, cancel := context.WithTimeout(ctx, wantPatience)
-	defer cancel()
-	link, err := a.Call(ctx, donor)
-	if err != nil {
-		return 0
-	}
-	defer link.Close()
-	var h heading
-	if link.Write(record.Encode(want{After: math.MaxUint64})) != nil || (&transfer{link: link}).read(chunkBytes, &h) != nil || h.Label == nil || !a.isSealed(*h.Label) {
-		return 0
-	}
-	return h.Label.Height
-}
-
-func (a *Asker) isSealed(label replica.Label) bool {
-	_, err := a.Verifier.Verify(label.Proof)
-	return err == nil && label.Network == a.Network && bytes.Equal(label.Proof.Statement, record.Encode(label.Statement()))
 }
 
 // A transfer is one donor's turn.
@@ -216,8 +183,9 @@ func (t *transfer) read(limit int, v any) error {
 }
 
 func (t *transfer) readCheckpoint(label replica.Label) (*Snapshot, error) {
+	_, err := t.Verifier.Verify(label.Proof)
 	switch {
-	case !t.isSealed(label):
+	case err != nil || label.Network != t.Network || !bytes.Equal(label.Proof.Statement, record.Encode(label.Statement())):
 		return nil, fmt.Errorf("%w: its checkpoint was not sealed", errLie)
 	case label.Height < t.want.Least:
 		return nil, fmt.Errorf("%w: its checkpoint is too old", errLie)

@@ -49,8 +49,8 @@ func found(t *testing.T, size int) (configs []order.Config) {
 		defer l.Close()
 		public, private, _ := ed25519.GenerateKey(nil)
 		members[i] = order.Member{Key: public, Addr: l.Addr().String()}
-		cfg := order.Config{Dir: t.TempDir(), SignState: filepath.Join(t.TempDir(), "signed"), Network: "test", Genesis: genesis, Members: members, Self: i, Key: private}
-		if err := order.Found(cfg.SignState, public); err != nil {
+		cfg := order.Config{Dir: t.TempDir(), Mark: filepath.Join(t.TempDir(), "signed"), Network: "test", Genesis: genesis, Members: members, Self: i, Key: private}
+		if err := order.Found(cfg.Mark, public); err != nil {
 			t.Fatal(err)
 		}
 		configs = append(configs, cfg)

@@ -113,7 +113,7 @@ func (h hearing) undecided() Note {
 // Rule returns the ruling on a vote. old is the one that stands, in an appeal against a report that a sure count has seen,
 // and otherwise nil. If it is not patient it waits only where it could not even bound the award.
 func Rule(vote []Voice, form Form, terms Terms, old *Ruling, patient bool) Ruling {
-	h := form.hear(vote, old, make([]Voice, 0, len(vote)))
+	h := form.hear(vote, old, make([]Voice, 0, usualSites))
 	if len(h.filled) < h.quorum {
 		return without(Nothing)
 	}

@@ -42,7 +42,7 @@ func idOf(seq uint64) (id record.QuestionID) {
 
 func (x *Index) addThrough(last uint64) {
 	for seq := x.Last() + 1; seq <= last; seq++ {
-		x.Add(idOf(seq), record.Digest{}, seq)
+		x.Add(idOf(seq), seq)
 		if seq%uint64(x.least) == 0 {
 			x.workers.Wait()
 		}
@@ -58,7 +58,7 @@ func (x *Index) holds(t *testing.T) {
 		if seq > last {
 			want = 0
 		}
-		if got, err := x.Find(idOf(seq)); err != nil || got[0].Seq() != want {
+		if got, err := x.Find(idOf(seq)); err != nil || got[0] != want {
 			t.Fatalf("among %d, id %d gives %v, %v", last, seq, got, err)
 		}
 	}
@@ -75,7 +75,7 @@ func (x *Index) holds(t *testing.T) {
 }
 
 func TestALargeIndexHasFewTablesAndIsSmall(t *testing.T) {
-	const results, mostBytes = 50_000, 30
+	const results, mostBytes = 50_000, 28
 	x := open(t, vfs.NewMem(), "ids", 0)
 	defer x.Close()
 	x.least = 100
@@ -91,36 +91,13 @@ func TestALargeIndexHasFewTablesAndIsSmall(t *testing.T) {
 	}
 }
 
-func TestManyTablesAreMergedAtOnce(t *testing.T) {
-	x := open(t, vfs.NewMem(), "ids", 0)
-	defer x.Close()
-	x.least = 100
-	x.ExpectMany(true)
-	x.addThrough(100 * (2*growth + 3))
-	x.holds(t)
-	during := len(x.tables)
-	x.ExpectMany(false)
-	x.workers.Wait()
-	x.holds(t)
-	if during != 2+3 || len(x.tables) != 2 {
-		t.Errorf("it had %d tables, and then %d", during, len(x.tables))
-	}
-}
-
-func TestARequestsTagIsANodesSecret(t *testing.T) {
-	one, other := open(t, vfs.NewMem(), "ids", 0), open(t, vfs.NewMem(), "ids", 0)
-	if tag := one.Tag(record.Digest{}); tag == other.Tag(record.Digest{}) || tag == one.Tag(record.Digest{0: 1}) || tag == one.Tag(record.Digest{31: 1}) {
-		t.Error("two tags are the same")
-	}
-}
-
 func TestIDsAreFoundWhileTablesAreMadeAndMerged(t *testing.T) {
 	x := open(t, vfs.NewMem(), "ids", 0)
 	defer x.Close()
 	x.least = 20
 	for seq := uint64(1); seq <= 1000; seq++ {
-		x.Add(idOf(seq), record.Digest{}, seq)
-		x.Add(idOf(seq/2), record.Digest{}, seq/2) // as a replay would
+		x.Add(idOf(seq), seq)
+		x.Add(idOf(seq/2), seq/2) // as a replay would
 		if seq%20 == 0 {
 			x.holds(t)
 		}
@@ -162,7 +139,7 @@ func TestADamagedTableDeniesNoID(t *testing.T) {
 	for at := pageBytes; at < len(file); at += 97 {
 		file[at] ^= 4
 		for seq := uint64(1); seq <= 500; seq++ {
-			if got, err := x.Find(idOf(seq)); err == nil && got[0].Seq() != seq {
+			if got, err := x.Find(idOf(seq)); err == nil && got[0] != seq {
 				t.Fatalf("with byte %d changed, id %d gives %v", at, seq, got)
 			}
 		}

@@ -3,7 +3,6 @@ package ids
 import (
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,36 +15,15 @@ const growth = 16
 
 var errClosed = errors.New("the index is closed")
 
-// Save returns once the tables have the results up to a seq, so that the owner need not add those again.
-func (x *Index) Save(through uint64) error {
-	for {
-		x.mu.Lock()
-		done := x.inTables() >= min(through, x.last)
-		if !done && x.saving == nil {
-			x.beginSaving()
-		}
-		saved := x.saved
-		x.mu.Unlock()
-		if done {
-			return nil
-		} else if err := saved(); err != nil {
-			return err
-		}
-	}
-}
-
-func (x *Index) inTables() (through uint64) {
-	if len(x.tables) == 0 {
-		return 0
-	}
-	return x.tables[len(x.tables)-1].through
-}
-
 // beginSaving makes a table of the ids in memory. Its caller holds the lock.
 func (x *Index) beginSaving() {
-	s, saving := span{x.inTables(), x.last}, x.recent
-	x.saving, x.recent = saving, make(map[record.QuestionID]Value, x.least)
-	x.saved = x.work(func() error {
+	s := span{through: x.last}
+	if len(x.tables) > 0 {
+		s.after = x.tables[len(x.tables)-1].through
+	}
+	saving := x.recent
+	x.saving, x.recent = saving, make(map[record.QuestionID]uint64, x.least)
+	x.work(func() error {
 		if err := x.owner.Flush(); err != nil {
 			return err
 		}
@@ -61,12 +39,12 @@ func (x *Index) beginSaving() {
 	})
 }
 
-func (x *Index) sorted(values map[record.QuestionID]Value) cursor {
-	entries, block := make([]entry, 0, len(values)), new(record.QuestionID)
-	for id, value := range values {
+func (x *Index) sorted(seqs map[record.QuestionID]uint64) cursor {
+	entries, block := make([]entry, 0, len(seqs)), new(record.QuestionID)
+	for id, seq := range seqs {
 		*block = id
 		x.cipher.Encrypt(block[:], block[:])
-		entries = append(entries, entry{keyIn(block[:]), value})
+		entries = append(entries, entry{keyIn(block[:]), seq})
 	}
 	slices.SortFunc(entries, func(a, b entry) int { return a.key.compare(b.key) })
 	return func() (e entry, _ error) {
@@ -84,71 +62,40 @@ func (x *Index) level(t *table) (level int) {
 	return level
 }
 
-// ExpectMany says whether ids are about to come far faster than they are looked up. Tables are then merged many at a time, and so less often.
-func (x *Index) ExpectMany(many bool) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	x.many = many
-	x.beginMerges()
-}
-
 // beginMerges joins neighbours until each table is of a higher level than the next. Each merge goes on by
 // itself, so one that takes an hour keeps no ids in memory. Its caller holds the lock.
 func (x *Index) beginMerges() {
-	least := 2
-	if x.many {
-		least = growth
-	}
-	for rest := x.tables; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && !rest[n-1].merging && !rest[n].merging && x.level(rest[n-1]) <= x.level(rest[n]) {
-			n++
+	for i := 1; i < len(x.tables); i++ {
+		older, newer := x.tables[i-1], x.tables[i]
+		if !older.merging && !newer.merging && x.level(older) <= x.level(newer) {
+			older.merging, newer.merging = true, true
+			x.work(func() error { return x.merge(older, newer) })
 		}
-		if run := slices.Clone(rest[:n]); n >= least {
-			for _, t := range run {
-				t.merging = true
-			}
-			x.work(func() error { return x.merge(run) })
-		}
-		rest = rest[n:]
 	}
 }
 
-func entriesOf(run []*table) (_ cursor, count uint64) {
-	if len(run) == 1 {
-		return run[0].entries(), run[0].count
-	}
-	older, olderCount := entriesOf(run[:len(run)/2])
-	newer, newerCount := entriesOf(run[len(run)/2:])
-	return merged(older, newer), olderCount + newerCount
-}
-
-func (x *Index) merge(run []*table) error {
-	entries, count := entriesOf(run)
-	all, err := x.create(span{run[0].after, run[len(run)-1].through}, count, entries)
+func (x *Index) merge(older, newer *table) error {
+	both, err := x.create(span{older.after, newer.through}, older.count+newer.count, merged(older.entries(), newer.entries()))
 	if err != nil {
 		return err
 	}
 	x.mu.Lock()
-	i := slices.Index(x.tables, run[0])
-	x.tables = slices.Replace(x.tables, i, i+len(run), all)
+	i := slices.Index(x.tables, older)
+	x.tables = slices.Replace(x.tables, i, i+2, both)
 	x.beginMerges()
 	x.mu.Unlock()
-	for _, t := range run {
+	for _, t := range []*table{older, newer} {
 		err = errors.Join(err, t.file.Close(), x.fs.Remove(x.fs.PathJoin(x.dir, t.String())))
 	}
 	return err
 }
 
-// work begins a job, and returns a way to wait for it.
-func (x *Index) work(job func() error) (wait func() error) {
-	job = sync.OnceValue(job)
+func (x *Index) work(job func() error) {
 	x.workers.Go(func() {
 		if err := job(); !errors.Is(err, errClosed) {
 			_ = x.owner.Fail(err) // The owner then stops.
 		}
 	})
-	return job
 }
 
 func (x *Index) alive() error {

@@ -16,13 +16,13 @@ import (
 
 const (
 	pageBytes   = 2048
-	entryBytes  = 16 + len(Value{})
-	pageEntries = 73
-	// meanEntries leaves room in most pages, so that most lookups read only one. An id takes 29.3 bytes.
-	meanEntries = 70
+	entryBytes  = 24
+	pageEntries = 85
+	// meanEntries leaves room in most pages, so that four lookups in five read only one. An id takes 27 bytes.
+	meanEntries = 76
 
-	sumAt       = pageBytes - 4
-	streamBytes = 256 << 10
+	countAt, sumAt = pageEntries * entryBytes, pageBytes - 4
+	streamBytes    = 256 << 10
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -45,21 +45,22 @@ func (k key) compare(other key) int {
 
 type entry struct {
 	key key
-	Value
+	seq uint64
 }
 
-// A page has its entries, zero ones in the room that is left, and a checksum that also covers its number.
+// A page has its entries, their count, and a checksum that also covers its number.
 type page [pageBytes]byte
 
-func (p *page) has(i int) bool { return i < pageEntries && p.entry(i).Seq() > 0 }
+func (p *page) count() int { return int(p[countAt]) }
 
 func (p *page) entry(i int) entry {
 	b := p[i*entryBytes:]
-	return entry{keyIn(b), Value(b[entryBytes-len(Value{}):])}
+	return entry{keyIn(b), binary.BigEndian.Uint64(b[entryBytes-8:])}
 }
 
-func (p *page) set(i int, e entry) {
-	copy(p[len(e.key.appendTo(p[:i*entryBytes])):], e.Value[:])
+func (p *page) add(e entry) {
+	binary.BigEndian.AppendUint64(e.key.appendTo(p[:p.count()*entryBytes]), e.seq)
+	p[countAt]++
 }
 
 func (p *page) sum(number uint64) uint32 { return crc32.Update(uint32(number), castagnoli, p[:sumAt]) }
@@ -97,7 +98,7 @@ func openTable(fs vfs.FS, dir string, s span) (*table, error) {
 	if err := t.read(first, 0); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	t.secret, t.count = first.entry(0).key, first.entry(0).Seq()
+	t.secret, t.count = first.entry(0).key, first.entry(0).seq
 	return t, nil
 }
 
@@ -116,22 +117,17 @@ func (t *table) check(p *page, number uint64, readErr error) error {
 	return nil
 }
 
-// find returns a key's value, or zero. It reads into p.
-func (t *table) find(k key, p *page) (_ Value, _ error) {
+// find returns a key's seq, or 0. It reads into p.
+func (t *table) find(k key, p *page) (seq uint64, _ error) {
 	for number := t.home(k); ; number++ {
 		if err := t.read(p, number); err != nil {
-			return Value{}, err
+			return 0, err
 		}
-		i, found := sort.Find(pageEntries, func(i int) int {
-			if e := p.entry(i); e.Seq() > 0 {
-				return k.compare(e.key)
-			}
-			return -1
-		})
+		i, found := sort.Find(p.count(), func(i int) int { return k.compare(p.entry(i).key) })
 		if found {
-			return p.entry(i).Value, nil
+			return p.entry(i).seq, nil
 		} else if i < pageEntries {
-			return Value{}, nil
+			return 0, nil
 		}
 	}
 }
@@ -148,7 +144,7 @@ func (t *table) entries() cursor {
 		if left == 0 {
 			return entry{}, nil
 		}
-		for !p.has(i) {
+		for i == p.count() {
 			number, i = number+1, 0
 			_, err := io.ReadFull(from, p[:])
 			if err := t.check(p, number, err); err != nil {
@@ -169,9 +165,9 @@ func merged(a, b cursor) cursor {
 	}
 	return func() (entry, error) {
 		i := 0
-		if heads[0].Seq() == 0 {
+		if heads[0].seq == 0 {
 			i = 1
-		} else if heads[1].Seq() > 0 && heads[1].key.compare(heads[0].key) < 0 {
+		} else if heads[1].seq > 0 && heads[1].key.compare(heads[0].key) < 0 {
 			i = 1
 		}
 		least, err := heads[i], cmp.Or(errs[0], errs[1])
@@ -186,27 +182,25 @@ func merged(a, b cursor) cursor {
 func (t *table) write(file io.Writer, next cursor, alive func() error) error {
 	to, p := bufio.NewWriterSize(file, streamBytes), new(page)
 	var number uint64
-	var count int // on this page
 	var failure error
 	endPage := func() {
 		binary.BigEndian.PutUint32(p[sumAt:], p.sum(number))
 		_, err := to.Write(p[:])
-		*p, count, number, failure = page{}, 0, number+1, cmp.Or(failure, err, alive())
+		*p, number, failure = page{}, number+1, cmp.Or(failure, err, alive())
 	}
-	p.set(0, entry{t.secret, newValue(t.count, 0)})
+	p.add(entry{t.secret, t.count})
 	for failure == nil {
 		e, err := next()
 		if err != nil {
 			return err
-		} else if e.Seq() == 0 {
+		} else if e.seq == 0 {
 			break
 		}
 		for number < t.home(e.key) {
 			endPage()
 		}
-		p.set(count, e)
-		count++
-		if count == pageEntries {
+		p.add(e)
+		if p.count() == pageEntries {
 			endPage()
 		}
 	}

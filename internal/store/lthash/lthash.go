@@ -39,13 +39,6 @@ func (s *Sum) add(member [sha256.Size]byte, invert uint64) {
 	}
 }
 
-// Merge puts in all the members of another set.
-func (s *Sum) Merge(other *Sum) {
-	for i := 0; i < len(s); i += 8 {
-		s.addWord(i, binary.LittleEndian.Uint64(other[i:]), 0)
-	}
-}
-
 // AddLightly is [Sum.Add] for a set whose members are all added so. It stretches by ChaCha8Rand, which takes no memory.
 func (s *Sum) AddLightly(member [sha256.Size]byte) {
 	var stretched rand.ChaCha8

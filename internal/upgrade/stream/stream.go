@@ -82,7 +82,8 @@ type Application struct {
 	Meter   spending.Meter
 	Cap     record.Cap
 
-	Owed time.Duration // when its lost appeals will have been forgiven
+	Owed      time.Duration  // when its lost appeals will have been forgiven
+	Appealing map[string]int // its undecided appeals, by the payer of their questions
 }
 
 // A Template is one published version. Its source never changes, since results name its digest.
@@ -108,6 +109,7 @@ type Policy struct {
 
 	Positions, Questions uint64        // handed out, and asked, so far
 	HolderOwes           time.Duration // when its holder's ration will be whole again
+	HolderOpen           int           // its holder's open questions
 }
 
 // A Revision is one version of a policy's terms.

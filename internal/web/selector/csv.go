@@ -15,8 +15,8 @@ import (
 
 // decodeCSV returns an object for each row, whose members the header names.
 func (s *Selector) decodeCSV(body []byte) (node, error) {
-	t := OpenTable(body, s.spec)
-	if err := bound.CSV(t.body, byte(t.Separator())); err != nil {
+	t, err := openTable(body, s.spec)
+	if err != nil {
 		return nil, err
 	}
 	names, err := t.header(namesIn(s.path))
@@ -70,12 +70,10 @@ func addCell(row map[string]any, name string, cell any) {
 	}
 }
 
-// A Table reads CSV from its header on.
-type Table struct {
+// A table reads CSV from its header on.
+type table struct {
 	reader     *csv.Reader
-	body       []byte
 	above      int  // lines
-	last       int  // the line of body on which the last row began
 	mayBeProse bool // its first line has one cell, or a space after a comma
 }
 
@@ -84,9 +82,9 @@ var statedSeparator = regexp.MustCompile(`^"?(?i:sep)=([,;|\t:^~ ])"?[,;|\t]*$`)
 
 var lineEnds = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
 
-// OpenTable passes over the lines that are to be skipped, blank ones, and notes. Further down, "#1" may be data.
-func OpenTable(body []byte, spec Spec) *Table {
-	t := new(Table)
+// openTable passes over the lines that are to be skipped, blank ones, and notes. Further down, "#1" may be data.
+func openTable(body []byte, spec Spec) (*table, error) {
+	t := new(table)
 	body = []byte(lineEnds.Replace(string(body)))
 	var first []byte
 	for skip := spec.Skip; len(body) > 0; t.above++ {
@@ -105,12 +103,8 @@ func OpenTable(body []byte, spec Spec) *Table {
 	t.mayBeProse = bytes.IndexByte(first, separator) < 0 || bytes.Contains(first, []byte(", "))
 	t.reader = csv.NewReader(bytes.NewReader(body))
 	t.reader.Comma, t.reader.FieldsPerRecord, t.reader.TrimLeadingSpace = rune(separator), -1, separator != '\t'
-	t.body = body
-	return t
+	return t, bound.CSV(body, separator)
 }
-
-// Separator returns the mark between cells.
-func (t *Table) Separator() rune { return t.reader.Comma }
 
 const separators = "\t;,|"
 
@@ -134,8 +128,8 @@ func separatorOf(header []byte) byte {
 
 const headerHint = "if the header is further down, say how many lines are above it with skip, or name its separator with separator"
 
-func (t *Table) header(wanted []string) ([]string, error) {
-	names, err := t.Next()
+func (t *table) header(wanted []string) ([]string, error) {
+	names, err := t.next()
 	switch {
 	case errors.Is(err, io.EOF):
 		return nil, otherForm("it has no header")
@@ -148,7 +142,7 @@ func (t *Table) header(wanted []string) ([]string, error) {
 	for _, name := range wanted {
 		i := slices.Index(names, InAnyCase(name, names))
 		if i < 0 {
-			return nil, otherForm("it has no column %q, since line %d has %s; %s", name, t.Line(), sketchNames(names), headerHint)
+			return nil, otherForm("it has no column %q, since line %d has %s; %s", name, t.line(), sketchNames(names), headerHint)
 		}
 		names[i] = name
 	}
@@ -161,17 +155,17 @@ func InAnyCase(name string, names []string) string {
 }
 
 // columns reads the rows. One that is too short is an error, since that is how a file that was cut ends. An empty cell is nil.
-func (t *Table) columns(width int) ([][]any, error) {
+func (t *table) columns(width int) ([][]any, error) {
 	columns := make([][]any, width)
 	for {
-		cells, err := t.Next()
+		cells, err := t.next()
 		if errors.Is(err, io.EOF) {
 			return columns, nil
 		} else if err != nil {
 			return nil, err
 		}
 		if cells = withoutEmptyEnd(cells, width); len(cells) != width {
-			return nil, otherForm("line %d has %d cells, and the header has %d; %s", t.Line(), len(cells), width, headerHint)
+			return nil, otherForm("line %d has %d cells, and the header has %d; %s", t.line(), len(cells), width, headerHint)
 		}
 		for c, text := range cells {
 			var cell any
@@ -190,17 +184,15 @@ func withoutEmptyEnd(cells []string, least int) []string {
 	return cells
 }
 
-// Next returns the cells of the next row that has any. If its quotes are broken, the error comes with the cells before those.
-func (t *Table) Next() ([]string, error) {
+// next returns the cells of the next row that has any.
+func (t *table) next() ([]string, error) {
 	for {
 		cells, err := t.reader.Read()
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			t.last = bad.StartLine
-			return cells, otherForm("line %d: %v", t.Line(), bad.Err)
+			return nil, otherForm("line %d: %v", t.above+bad.StartLine, bad.Err)
 		} else if err != nil {
 			return nil, err
 		}
-		t.last, _ = t.reader.FieldPos(0)
 		for i := range cells {
 			cells[i] = strings.TrimSpace(cells[i])
 		}
@@ -210,5 +202,8 @@ func (t *Table) Next() ([]string, error) {
 	}
 }
 
-// Line returns that of the last row, in the file.
-func (t *Table) Line() int { return t.above + t.last }
+// line returns that of the last row, in the file.
+func (t *table) line() int {
+	line, _ := t.reader.FieldPos(0)
+	return t.above + line
+}

@@ -40,8 +40,6 @@ type Spec struct {
 	Dates     notation.Order
 	Skip      int  // lines above the header of CSV
 	Separator byte // of its cells
-
-	Memo *Memo // no template sets it
 }
 
 // MaxPath is the length of the longest selector, in bytes.
@@ -90,7 +88,7 @@ func Compile(spec Spec) (_ *Selector, err error) {
 // encoding/json uses, with a [json.Number] for a number. Arrays, rows and elements keep their order, and an
 // object's members come in the order of their names. A document that stops short is an error.
 func (s *Selector) Select(body []byte) ([]any, error) {
-	root, err := s.spec.Memo.decode(s, body)
+	root, err := s.decode(body)
 	if err != nil {
 		return nil, err
 	}

@@ -297,11 +297,3 @@ func FuzzSelect(f *testing.F) {
 		}
 	})
 }
-
-func TestALongListOfOptionalColumnsHidesNoOther(t *testing.T) {
-	spec := Spec{Format: CSV, Optional: Optional("flag\nwind" + strings.Repeat("\nsnow", maxShownParts))}
-	err := spec.Excuse("flag", []string{"WIND", "qc", "Flag"}, nil)
-	if err == nil || !strings.Contains(err.Error(), `add "qc", "Flag" to optional`) {
-		t.Errorf("got %v", err)
-	}
-}

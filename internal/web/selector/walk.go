@@ -160,8 +160,7 @@ func (s Spec) Excuse(name string, siblings, read []string) error {
 		wanted = append(wanted, name)
 	}
 	for _, sibling := range siblings {
-		isColumn := func(other string) bool { return s.Format == CSV && other != name && strings.EqualFold(other, sibling) }
-		if len(wanted) <= maxShownParts && !isIn(listed, sibling) && !isIn(read, sibling) && !slices.ContainsFunc(listed, isColumn) {
+		if len(wanted) <= maxShownParts && !isIn(listed, sibling) && !isIn(read, sibling) {
 			wanted = append(wanted, sibling)
 		}
 	}
@@ -170,8 +169,6 @@ func (s Spec) Excuse(name string, siblings, read []string) error {
 		return nil
 	case s.Format == CSV && !isIn(listed, name):
 		return errors.New("is not a column; " + headerHint)
-	case len(listed)+len(wanted) > maxShownParts && len(listed) > 0:
-		return fmt.Errorf("is missing; if it is left out on purpose, and has not been renamed, add %s to optional", sketchNames(wanted))
 	}
 	return fmt.Errorf("is missing; if it is left out on purpose, and has not been renamed, say optional: [%s]", sketchNames(append(listed, wanted...)))
 }

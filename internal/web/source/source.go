@@ -22,7 +22,6 @@ type Request struct {
 	Select selector.Spec // if set, the page is data, and only what this matches is kept
 	List   bool          // the page is a feed, a sitemap or a list of links, and its entries are wanted
 	Search bool          // the list is a search for the subject, so few entries may be all that there are
-	Copies string        // other addresses of a pinned document, a line each
 
 	Encoding string // a label that overrules the one which the publisher states
 

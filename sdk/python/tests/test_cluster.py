@@ -1,17 +1,13 @@
 """The client against a running network. One of the nodes that it is given is dead."""
 
-import json
 import os
 import queue
-import re
-import subprocess
 import threading
 from base64 import b64encode
 from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import islice
-from pathlib import Path
 from typing import Any
 
 import pytest
@@ -203,93 +199,3 @@ def test_one_node_proves_an_open_question_and_a_refusal(dev: Any, hall: Tallyhal
         hall.get("00" * 16)
     with pytest.raises(RefusedError, check=lambda refusal: refusal.proved):
         hall.ask("no-such", "refused")
-
-
-def test_an_undetermined_claim_is_retried_and_then_settled_by_its_adjuster(dev: Any, hall: Tallyhall) -> None:
-    failing = SOURCE.replace("? params.payout", "? params.payout / (answer.hours > 50.0 ? 0 : 1)")  # on what the sites report
-    hall.publish(failing.replace("name: port_closure", "name: failing"))
-    hall.create("failing", [policy(dev, "failing")])
-    hall.move("failing", "name-adjuster", {"adjuster": dev["app"]})
-    first = hall.ask("failing", "fails", metadata={"file": 7}).id
-    with pytest.raises(tallyhall.UndeterminedError):
-        hall.wait(first)
-
-    [second] = hall.retry(hall.unresolved(contract="failing"))
-    assert isinstance(second, Acknowledged)
-    with pytest.raises(tallyhall.UndeterminedError) as ended:
-        hall.wait(second.id)
-    assert ended.value.question.retry_of == first
-    assert hall.follow_ups(first) == {"retry": second.id, "unresolved": False}
-
-    ruling = hall.adjust(second.id, {"closed": True, "began": "2025-03-01T06:00:00Z", "hours": 49}, reason="From the port's log.")
-    assert hall.get(ruling.id).status in ("accepted", "final")
-    final = hall.wait(ruling.id)
-    assert (final.ruling_of, final.note, final.paid, final.metadata) == (second.id, "adjusted", 1000, {"file": 7})
-    assert hall.unresolved(contract="failing") == []
-
-
-def test_a_period_is_audited_and_a_reinsurer_sees_only_its_treaty(dev: Any, hall: Tallyhall) -> None:
-    start, terms = datetime.now(UTC), policy(dev, "treaty-1")
-    terms["currency"] = "CHF"
-    hall.create("port_closure", [terms])
-    for key in ("audited-1", '"paid":"1"<&>'):
-        hall.decide("treaty-1", key)
-    lines, verifier = list(hall.audit(start)), tallyhall.Verifier(dev["network"], dev["public_key"])
-    assert tallyhall.verify_audit(verifier, lines).paid["CHF"] == 1000
-    command = [dev["program"], "verify", "-", "--network", dev["network"], "--public-key", dev["public_key"]]
-    assert "1000 CHF" in subprocess.check_output(command, input="".join(lines), text=True)
-    for i, line in enumerate(lines):
-        for instead in ([], [line, line], [re.sub('"(paid|last|final)":', r"\g<0>1", line)]):
-            with pytest.raises(BadProofError):
-                tallyhall.verify_audit(verifier, [*lines[:i], *instead, *lines[i + 1 :]])
-
-    token, _ = hall.create_token("reinsurer", ["read"], limit={"prefix": "treaty-", "template": "port_closure"})
-    with connect(dev, token=token) as reinsurer:
-        assert reinsurer.totals()["count"] == 2
-        assert any(work["votes"] for work in reinsurer.timesheet()["validators"])
-        assert reinsurer.dissents(0)["count"] >= 0
-
-
-def test_a_one_off_question_is_one_call(dev: Any, hall: Tallyhall) -> None:
-    sources = [site + "/port/kessa/latest" for site in dev["sites"]]
-    question = '港 "{x}"\nWas the port of Kessa closed for over 48 hours?'
-    final = hall.decide_one_off("once", question=question, sources=sources, answer="bool", metadata={"n": 1})
-    assert (final.answer, final.args["question"], final.metadata) == ({"value": True}, question, {"n": 1})
-
-
-def test_a_book_is_imported_and_its_labels_come_back(dev: Any, hall: Tallyhall) -> None:
-    book = "ID;Cover from;Place;Sites;Threshold hours;Payout;Cover;Currency;Broker\r\n"
-    book += f"BW/07;01.02.2020;kessa;{' '.join(dev['sites'])};48;1.000;5.000;NOK;Sør 0042\r\n"
-    with pytest.raises(tallyhall.RejectedRowsError) as bad:
-        hall.import_csv("port_closure", book, columns={"Broker": "metadata"})
-    assert [(row["row"], row["column"]) for row in bad.value.rejected] == [(2, "Cover from")]
-    for file in (book, book.encode("cp1252")):
-        made = hall.import_csv(
-            "port_closure", file, dates="D.M.Y", decimal=",", encoding="cp1252", columns={"Broker": "metadata"}
-        )
-        assert [policy["id"] for policy in made] == ["BW/07"]
-
-    accepted = hall.wait(hall.ask("BW/07", "imported").id, "accepted")
-    assert not isinstance(accepted, tallyhall.Open) or accepted.reported["policy_metadata"] == {"broker": "Sør 0042"}
-    result = hall.wait(accepted.id)
-    assert (result.paid, result.currency, result.policy_metadata) == (1000, "NOK", {"broker": "Sør 0042"})
-    totals = hall.totals(contract="BW/07")
-    assert (totals["paid"], totals["currencies"]) == (0, {"NOK": {"awarded": 1000, "paid": 1000}})
-
-
-def test_a_backtest_equals_the_commands(dev: Any, hall: Tallyhall, tmp_path: Path) -> None:
-    example, gauge = ROOT / "examples/books", "gauge.example/daily.csv"
-    template, book = (example / "rain.yaml").read_text(encoding="utf-8"), (example / "book.csv").read_bytes()
-    pages, first, last = {gauge: (example / "pages" / gauge).read_bytes()}, "2024-11-01", "2025-01-31"
-    with pytest.raises(RefusedError, match="row 4, column Cover from"):
-        hall.backtest(template, book, pages, first, last)
-    with pytest.raises(ValueError, match="contract backtest"):
-        hall.backtest(template, "x" * (5 << 20), pages, first, last)
-    report = hall.backtest(template, book, pages, first, last, yearly=True, dates="D.M.Y")
-
-    command = f"contract backtest rain.yaml --book book.csv --dates D.M.Y --from {first} --until {last} --yearly --json"
-    csv, html = tmp_path / "paid.csv", tmp_path / "paid.html"
-    printed = subprocess.check_output([dev["program"], *command.split(), "--csv", csv, "--html", html], cwd=example)
-    assert [{**version, "model_calls": 0} for version in report["versions"]] == json.loads(printed)["versions"]
-    assert (report["csv"].encode(), report["html"].encode()) == (csv.read_bytes(), html.read_bytes())
-    assert report["versions"][0]["totals"][1]["paid"] == 30_000

@@ -1,4 +1,3 @@
-import { audit, type AuditOptions } from "./audit.js";
 import { BadProofError, RefusedError, UndeterminedError } from "./errors.js";
 import { Office } from "./office.js";
 import { askInBatches, type RowResult } from "./batch.js";
@@ -29,20 +28,6 @@ export class Tallyhall extends Office {
   async decide(row: Row, options?: CallOptions): Promise<Final> {
     const signal = this.#session.signal(options);
     return this.wait((await this.ask(row, { signal })).id, "final", { signal });
-  }
-
-  /** `decide`, for a question that needs no template or contract. Its answer is `{ value }`. */
-  async decideOneOff(question: api.OneOff, options?: CallOptions): Promise<Final> {
-    return this.decide(this.#oneOff(question), options);
-  }
-
-  /** `ask`, for a question that needs no template or contract. */
-  async askOneOff(question: api.OneOff, options?: CallOptions): Promise<Acknowledged> {
-    return this.ask(this.#oneOff(question), options);
-  }
-
-  #oneOff({ key, metadata, ...args }: api.OneOff): Row {
-    return { contract: `@${questionId(this.#session.author.app, key)}`, key, args, metadata: metadata ?? undefined };
   }
 
   /** Resolves once the question is on the log. */
@@ -101,38 +86,6 @@ export class Tallyhall extends Office {
     }
   }
 
-  /** Returns the undetermined questions that a filter picks, and that have had no retry or ruling, oldest first. */
-  async unresolved(filter: api.QuestionFilter = {}, options?: CallOptions): Promise<Reported[]> {
-    const found: Reported[] = [];
-    for await (const q of this.questions({ limit: 1000, ...filter, unresolved: true }, options)) found.push(q);
-    return found.reverse();
-  }
-
-  /**
-   * Asks again some questions that got no answer, and returns what `askAll` does. The network copies each one's
-   * args, metadata and links, and judges it as of when it was first asked. None is ever retried twice.
-   */
-  retry(questions: { id: string; contract: string }[], options?: CallOptions): Promise<RowResult[]> {
-    const rows = questions.map(({ id, contract }) => ({ contract, key: `${id}/retry`, args: { "@retry_of": id } }));
-    return this.askAll(rows, options);
-  }
-
-  /**
-   * As a policy's adjuster, gives the facts for a question that validators could not settle. The ruling is a new
-   * question, open to appeal. Give the policy's `version` to have it refused if that has changed since you read it.
-   */
-  async adjust(
-    id: string,
-    answer: object,
-    options?: CallOptions & { reason?: string; version?: number },
-  ): Promise<Acknowledged> {
-    const signal = this.#session.signal(options);
-    const q = await this.get(id, { signal });
-    const version = options?.version ?? (await this.contract(q.contract, { signal })).version;
-    const args = { "@ruling_of": q.id, "@version": version, "@answer": answer };
-    return this.ask({ contract: q.contract, key: `${q.id}/ruling`, args, statement: options?.reason }, { signal });
-  }
-
   /** Returns a question as it stands. An open one is proved to have stood so during the call. */
   async get(id: string, options?: CallOptions): Promise<Question> {
     return (await read(this.#session, id, {}, options)).question;
@@ -174,14 +127,6 @@ export class Tallyhall extends Office {
   }
 
   /**
-   * Yields the lines of a bundle, each with its newline: every result of a period on the application's contracts, the
-   * proof that there is no other, and their total. `verifyAudit` and `tallyhall verify` check it offline.
-   */
-  audit(options: AuditOptions = {}): AsyncGenerator<string> {
-    return audit(this.#session, options, (after) => this.stream({ after, signal: options.signal }));
-  }
-
-  /**
    * Yields what happens to every question that the client may read. Results are proved. The other
    * events are one node's word, and a node could leave any event out, so keep books by `stream`.
    * To resume, keep the `id` of the last result: any other may be false.
@@ -215,11 +160,6 @@ export class Tallyhall extends Office {
     return this.#session.read(`/v1/questions/${part(id)}/record`, options);
   }
 
-  /** Finds a question's retry, and its adjuster's ruling. */
-  followUps(id: string, options?: CallOptions): Promise<api.FollowUps> {
-    return this.#session.read(`/v1/questions/${part(id)}/follow-ups`, options);
-  }
-
   /** Lists open questions and then ended ones, each newest first. */
   questions(filter: api.QuestionFilter = {}, options?: CallOptions): AsyncGenerator<Reported> {
     return this.#list("/v1/questions", filter, options);
@@ -234,23 +174,18 @@ export class Tallyhall extends Office {
   async totals(filter: api.TotalsFilter = {}, options?: CallOptions): Promise<Omit<api.Totals, "next">> {
     const sum: Record<string, number> = {};
     const tokens = { input: 0, output: 0 };
-    const currencies: NonNullable<api.Totals["currencies"]> = {};
-    for await (const { next: _next, tokens: spent, currencies: apart = {}, ...some } of this.#session.pages<api.Totals>(
+    for await (const { next: _next, tokens: spent, ...some } of this.#session.pages<api.Totals>(
       "/v1/questions/totals",
       filter,
       options,
     )) {
       for (const [name, n] of Object.entries(some)) sum[name] = (sum[name] ?? 0) + n;
-      for (const [code, { awarded, paid }] of Object.entries(apart)) {
-        const before = currencies[code] ?? { awarded: 0, paid: 0 };
-        currencies[code] = { awarded: before.awarded + awarded, paid: before.paid + paid };
-      }
       tokens.input += spent.input;
       tokens.output += spent.output;
     }
-    if (![sum, ...Object.values(currencies)].flatMap(Object.values).every(Number.isSafeInteger))
+    if (!Object.values(sum).every(Number.isSafeInteger))
       throw new RangeError("the totals are too large for a number to hold exactly; narrow the filter");
-    return { ...sum, tokens, ...(Object.keys(currencies).length > 0 && { currencies }) } as Omit<api.Totals, "next">;
+    return { ...sum, tokens } as Omit<api.Totals, "next">;
   }
 
   async #ask(row: Row, salt: string | undefined, options?: CallOptions): Promise<Acknowledged> {

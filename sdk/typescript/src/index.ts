@@ -1,8 +1,6 @@
-export { verifyAudit, type Audited, type AuditOptions } from "./audit.js";
 export { Tallyhall, type RowResult } from "./client.js";
 export type { Config } from "./session.js";
 export { BadProofError, ForkError, GaveUpError, RefusedError, UndeterminedError, type Load } from "./errors.js";
-export { RejectedRowsError } from "./import.js";
 export type { components, operations, paths } from "./openapi.js";
 export { generateHolder, generateKey, questionId, templateDigest, termsDigest } from "./signing.js";
 export type { EventOptions, StreamOptions } from "./stream.js";

@@ -1,9 +1,7 @@
 // All that an application does besides asking: templates, policies, keys and webhooks.
 // What it reads is one node's word, but for the account and its keys.
 import { base64, hex } from "@scure/base";
-import { runBacktest } from "./backtest.js";
 import { BadProofError, RefusedError, type Load } from "./errors.js";
-import { readBook } from "./import.js";
 import { clashes, lotsAtOnce, lotsOf, placed, withLoad, type Lot } from "./load.js";
 import { eachLot, inFull } from "./nodes.js";
 import { json, part, type Draft, type Session } from "./session.js";
@@ -86,26 +84,6 @@ export class Office {
         refused.set(first + index, placed(problem, first));
     });
     return new Map([...refused].sort(([a], [b]) => a - b));
-  }
-
-  /**
-   * Makes a policy of each row of a CSV file, and returns them. With any bad row it makes none, and throws
-   * a `RejectedRowsError`. After any other error, call it again: no policy is made twice.
-   */
-  async importCsv(
-    template: string,
-    csv: Uint8Array | string,
-    format: api.BookFormat = {},
-    options?: CallOptions & { dryRun?: boolean },
-  ): Promise<api.Policy[]> {
-    const policies = await readBook(this.#session, template, csv, format, options);
-    if (!options?.dryRun) await this.create(template, policies, options);
-    return policies;
-  }
-
-  /** Has a node work out what a book would have been paid over saved pages of data. It changes nothing. */
-  backtest(test: api.Backtest, options?: CallOptions): Promise<api.BacktestReport> {
-    return runBacktest(this.#session, test, options);
   }
 
   /** A book may be of any size, so the timeout is for each of its requests. */
@@ -278,8 +256,7 @@ export class Office {
 
   /** Lets another key sign too. It can have no more scopes, and no longer a life, than the client's own. */
   async addKey(key: api.Key, options?: CallOptions): Promise<void> {
-    onlyMembers(key, "name", "public_key", "scopes", "expires_at", "limit");
-    onlyMembers(key.limit ?? {}, "template", "prefix");
+    onlyMembers(key, "name", "public_key", "scopes", "expires_at");
     const expires = key.expires_at == null ? undefined : Date.parse(key.expires_at);
     // On the log, 0 is never.
     if (Number.isNaN(expires) || expires === 0) throw new TypeError("expires_at is a time, like 2027-01-31T00:00:00Z");
@@ -288,9 +265,6 @@ export class Office {
       public: base64.encode(hex.decode(key.public_key)),
       scopes: allScopes.filter((scope) => key.scopes.includes(scope)),
       expires,
-      limit: key.limit
-        ? { template: key.limit.template || undefined, prefix: key.limit.prefix || undefined }
-        : undefined,
     });
     await this.#session.acknowledge(
       { kind: "add_key", key: crypto.randomUUID(), body: signed },
@@ -383,17 +357,6 @@ export class Office {
   /** Lists the validators of the present epoch. */
   validators(options?: CallOptions): Promise<api.Validator[]> {
     return this.#session.read("/v1/validators", options);
-  }
-
-  /** What each validator did in a month, such as "2027-01". Over a third of the nodes agree on one that is closed. */
-  timesheet(month = "", options?: CallOptions): Promise<api.Timesheet> {
-    const word = (sheet: api.Timesheet) => (sheet.closed ? inFull(sheet) : `open ${sheet.month}`);
-    return this.#session.readAgreed(`/v1/validators/timesheet?month=${part(month)}`, options, word);
-  }
-
-  /** A validator's latest dissents in a month. */
-  dissents(validator: number, month = "", options?: CallOptions): Promise<api.DissentList> {
-    return this.#session.read(`/v1/dissents?validator=${validator}&month=${part(month)}`, options);
   }
 
   /** Returns an epoch that has begun. The present one's number is in the status. */

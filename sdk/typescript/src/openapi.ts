@@ -108,47 +108,6 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
-    "/v1/audit": {
-        parameters: {
-            query?: never;
-            header?: never;
-            path?: never;
-            cookie?: never;
-        };
-        /**
-         * Have the network seal a period of your results
-         * @description Gives the first two lines of a bundle. For the rest, read your results from `/v1/events`, after the `seq` of `before`, until one has ended after the period or has the seq `last`. Each proof names the result before it, so none can be left out. `tallyhall audit` and the SDKs do all this.
-         */
-        get: operations["start-audit"];
-        put?: never;
-        post?: never;
-        delete?: never;
-        options?: never;
-        head?: never;
-        patch?: never;
-        trace?: never;
-    };
-    "/v1/backtests": {
-        parameters: {
-            query?: never;
-            header?: never;
-            path?: never;
-            cookie?: never;
-        };
-        get?: never;
-        put?: never;
-        /**
-         * Work out what a book would have been paid over saved history
-         * @description Runs a book over the saved pages that you send, as `tallyhall contract backtest` does. It fetches nothing and changes nothing, and the reply is this node's word.
-         *     A template that needs a model is refused. The request must be under 6 MiB, and the run under 30 s; docs/BOOKS.md has the other limits. The command has none.
-         */
-        post: operations["backtest"];
-        delete?: never;
-        options?: never;
-        head?: never;
-        patch?: never;
-        trace?: never;
-    };
     "/v1/changes": {
         parameters: {
             query?: never;
@@ -398,7 +357,7 @@ export interface paths {
         put?: never;
         /**
          * Have the network check a policy, and claim by itself
-         * @description The template must pay an incident once. A schedule that would take your watches past their limit is refused: 10 checks a second for each validator, from 100 to 500.
+         * @description The template must pay an incident once. A schedule that would take your watches past 100 checks a second is refused.
          */
         post: operations["watch"];
         /**
@@ -406,26 +365,6 @@ export interface paths {
          * @description Claims that the watch has opened go on. To sign it, the body of the request is `null`.
          */
         delete: operations["unwatch"];
-        options?: never;
-        head?: never;
-        patch?: never;
-        trace?: never;
-    };
-    "/v1/dissents": {
-        parameters: {
-            query?: never;
-            header?: never;
-            path?: never;
-            cookie?: never;
-        };
-        /**
-         * List a validator's latest dissents in a month
-         * @description The record of each question shows the vote, beside the others.
-         */
-        get: operations["list-dissents"];
-        put?: never;
-        post?: never;
-        delete?: never;
         options?: never;
         head?: never;
         patch?: never;
@@ -480,7 +419,7 @@ export interface paths {
         };
         /**
          * Follow what happens to questions
-         * @description Streams the events on your contracts, and on the questions that you asked. To act on each exactly once, store its id in the same transaction as what you do about it, and pass that as `after`. An idle stream sends an `id` line every five seconds.
+         * @description Streams the events on the contracts that you may read. To act on each exactly once, store its id in the same transaction as what you do about it, and pass that as `after`. An idle stream sends an `id` line every five seconds.
          */
         get: operations["stream-events"];
         put?: never;
@@ -540,7 +479,7 @@ export interface paths {
         };
         /**
          * Page through this node's ended questions, in the order that they ended
-         * @description Gives the ended questions that you may read, with their proofs or their whole records, as this node has them.
+         * @description Gives the ended questions that you may read, with their proofs or their whole records, as this node has them. It is for audits.
          */
         get: operations["list-history"];
         put?: never;
@@ -566,7 +505,7 @@ export interface paths {
         put?: never;
         /**
          * Add a key, or a token
-         * @description Make the key pair yourself, and send the public half. It can have no more scopes, and no longer a life, than the key that adds it. To rotate with no downtime, add the new key, deploy it, and then revoke the old one. A key with a `limit` reads only those policies, with their questions and events, and gets 403 from all else that is not open to anyone.
+         * @description Make the key pair yourself, and send the public half. It can have no more scopes, and no longer a life, than the key that adds it. To rotate with no downtime, add the new key, deploy it, and then revoke the old one.
          */
         post: operations["add-key"];
         delete?: never;
@@ -590,23 +529,6 @@ export interface paths {
          * @description Any key may revoke itself. The last key with every scope and no expiry cannot be revoked.
          */
         delete: operations["revoke-key"];
-        options?: never;
-        head?: never;
-        patch?: never;
-        trace?: never;
-    };
-    "/v1/one-offs": {
-        parameters: {
-            query?: never;
-            header?: never;
-            path?: never;
-            cookie?: never;
-        };
-        get?: never;
-        put?: never;
-        /** Ask a one-off question, with no template or contract */
-        post: operations["ask-one-off"];
-        delete?: never;
         options?: never;
         head?: never;
         patch?: never;
@@ -750,26 +672,6 @@ export interface paths {
          * @description Gives one file with the result, its proof, the record, the seals of its draws, the template and the terms. `tallyhall verify` recomputes it all without a node.
          */
         get: operations["export"];
-        put?: never;
-        post?: never;
-        delete?: never;
-        options?: never;
-        head?: never;
-        patch?: never;
-        trace?: never;
-    };
-    "/v1/questions/{id}/follow-ups": {
-        parameters: {
-            query?: never;
-            header?: never;
-            path?: never;
-            cookie?: never;
-        };
-        /**
-         * Find a question's retry, and its adjuster's ruling
-         * @description A question that ended undetermined or inconclusive takes one retry and one ruling, for a year. Each is a new question on the same contract. Ask it with the args `{"@retry_of": ID}` or, as the policy's adjuster, `{"@ruling_of": ID, "@version": POLICY_VERSION, "@answer": {…}}`. The network copies the other args, the metadata and the links.
-         */
-        get: operations["get-follow-ups"];
         put?: never;
         post?: never;
         delete?: never;
@@ -963,27 +865,6 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
-    "/v1/templates/{name}/imports": {
-        parameters: {
-            query?: never;
-            header?: never;
-            path?: never;
-            cookie?: never;
-        };
-        get?: never;
-        put?: never;
-        /**
-         * Make a contract of each row of a CSV file
-         * @description Reads a file of up to 4 MiB and 10,000 rows, as `tallyhall contract import` does. If any row is rejected, the reply lists them, and `made` is false.
-         *     Sending the same file again makes no policy twice. Making them needs a token: with a signature, ask for a dry run, and create the contracts that it returns.
-         */
-        post: operations["import-contracts"];
-        delete?: never;
-        options?: never;
-        head?: never;
-        patch?: never;
-        trace?: never;
-    };
     "/v1/templates/{name}/retirement": {
         parameters: {
             query?: never;
@@ -1013,26 +894,6 @@ export interface paths {
          * @description A validator that is benched or absent is drawn last.
          */
         get: operations["list-validators"];
-        put?: never;
-        post?: never;
-        delete?: never;
-        options?: never;
-        head?: never;
-        patch?: never;
-        trace?: never;
-    };
-    "/v1/validators/timesheet": {
-        parameters: {
-            query?: never;
-            header?: never;
-            path?: never;
-            cookie?: never;
-        };
-        /**
-         * Read each validator's seats, dissents, absences and tokens for a month
-         * @description It follows from the log, so a month that is closed is the same at every node.
-         */
-        get: operations["get-timesheet"];
         put?: never;
         post?: never;
         delete?: never;
@@ -1076,7 +937,7 @@ export interface paths {
         put?: never;
         /**
          * Add or change a webhook, at this node
-         * @description Sends the events on your contracts, and on the questions that you asked. Posting the same name again changes the URL, the secret and the types, and keeps its place. A webhook pauses once the key that set it has expired or been revoked, until it is set again.
+         * @description Sends the events on every contract that names your application. Posting the same name again changes the URL, the secret and the types, and keeps its place. A webhook pauses once the key that set it has expired or been revoked, until it is set again.
          */
         post: operations["set-webhook"];
         delete?: never;
@@ -1249,7 +1110,7 @@ export interface components {
             type: string;
         };
         AskBody: {
-            /** @description The arguments that the contract's template declares; {} if there are none. A retry has only @retry_of, and a ruling only @ruling_of, @version and @answer. */
+            /** @description The arguments that the contract's template declares; {} if there are none. */
             args: {
                 [key: string]: unknown;
             };
@@ -1263,132 +1124,6 @@ export interface components {
             salt?: string | null;
             /** @description The claimant's own words, for people. They stay off the log, reach no model, and can be erased. With a token, args.statement means the same. */
             statement?: string | null;
-        };
-        AuditStart: {
-            /** @description The owner's last result before the period, if it has one. */
-            before?: components["schemas"]["Question"];
-            period: components["schemas"]["Period"];
-        };
-        Backtest: {
-            /** @description Another template, to run the same book under. */
-            against?: string | null;
-            /** @description The claims to put to every policy, in place of one for each day. */
-            cases?: components["schemas"]["BacktestCase"][] | null;
-            /** @description What a column is, by its heading: another column's name, metadata or ignore. */
-            columns?: {
-                [key: string]: string;
-            } | null;
-            /** @description The book, as text. Give this or file. */
-            csv?: string | null;
-            /** @description The order of a date in figures, such as D.M.Y or M/D/Y. */
-            dates?: string | null;
-            /** @description The mark before a number's fraction. */
-            decimal?: string | null;
-            /** @description Of a file with no byte-order mark, such as windows-1252. By default, UTF-8. */
-            encoding?: string | null;
-            /** @description The book's bytes, in base64. */
-            file?: string | null;
-            /**
-             * Format: date
-             * @description The first day, on which any cover with no start begins.
-             */
-            from: string;
-            /** @description The saved pages in base64, each by its HOST/PATH, such as gauge.example/daily.csv. */
-            pages: {
-                [key: string]: string;
-            };
-            /** @description The template, as YAML. It need not be published. */
-            template: string;
-            /**
-             * Format: date
-             * @description The last day.
-             */
-            until: string;
-            /** @description Give each policy its season of cover in every year, with its limits renewed. */
-            yearly?: boolean | null;
-        };
-        BacktestCase: {
-            args?: unknown;
-            /** Format: date-time */
-            asked: string;
-            name?: string | null;
-        };
-        BacktestGap: {
-            /**
-             * Format: int64
-             * @description On all the policies together.
-             */
-            claims: number;
-            first: string;
-            last: string;
-            reason: string;
-            /** @description undetermined or inconclusive. */
-            status: string;
-        };
-        BacktestPayment: {
-            currency?: string;
-            /** @description Before deductibles and limits. */
-            due: number;
-            /**
-             * Format: int64
-             * @description Those that were awarded anything, each once.
-             */
-            incidents: number;
-            /** Format: int64 */
-            inconclusive: number;
-            paid: number;
-            policy: string;
-            /** Format: int64 */
-            undetermined: number;
-            /** Format: int64 */
-            year?: number;
-        };
-        BacktestReport: {
-            /** @description A row for each policy and year. */
-            csv: string;
-            /** @description A page with a chart. */
-            html: string;
-            /** @description Under the template, and then under any other. */
-            versions: components["schemas"]["BacktestResult"][];
-        };
-        BacktestResult: {
-            /** @description In these no policy has cover, so their sums say nothing of the risk. */
-            bare_years?: number[] | null;
-            /** @description Claims that were neither paid nor denied. They count as nothing. */
-            gaps: components["schemas"]["BacktestGap"][];
-            /** @description Pages that are not saved, and so report nothing. */
-            missing?: string[] | null;
-            /** @description By policy, and then by year. */
-            payments: components["schemas"]["BacktestPayment"][];
-            /** Format: int64 */
-            policies: number;
-            /** @description By currency. */
-            totals: components["schemas"]["BacktestTotal"][];
-            /**
-             * Format: int64
-             * @description Policies whose cover is all outside the history.
-             */
-            uncovered: number;
-            version: string;
-            /** @description By currency, and then by year. */
-            years: components["schemas"]["BacktestTotal"][];
-        };
-        BacktestTotal: {
-            currency?: string;
-            /** @description Before deductibles and limits. */
-            due: number;
-            /**
-             * Format: int64
-             * @description Those that were awarded anything, each once.
-             */
-            incidents: number;
-            /** Format: int64 */
-            inconclusive: number;
-            paid: number;
-            /** Format: int64 */
-            undetermined: number;
-            /** Format: int64 */
-            year?: number;
         };
         BatchInputBody: {
             /** @description One signature for the rows that have none of their own. Not needed with a token. */
@@ -1467,8 +1202,6 @@ export interface components {
             contracts: unknown[] | null;
         };
         Contract: {
-            /** @description The application that may answer a question that validators could not. */
-            adjuster?: string;
             appellants?: string[] | null;
             askers?: string[] | null;
             /** @description From its first start to its latest end. Its history shows any gaps. */
@@ -1483,7 +1216,6 @@ export interface components {
              * @description With a waiting period: when the first one ends, and incidents begin to be covered.
              */
             covers_from?: string;
-            currency?: string;
             /** @description The oldest accepted outcomes that have yet to end, at most 100. */
             docket: string[] | null;
             /** @description Oldest first. Absent if it has never moved. */
@@ -1492,7 +1224,6 @@ export interface components {
             id: string;
             /** Format: date-time */
             made_at: string;
-            metadata?: unknown;
             /** @description Why its questions end undetermined, until it is moved. Its cover goes on. */
             needs_move?: string;
             /**
@@ -1556,46 +1287,19 @@ export interface components {
             contracts: components["schemas"]["Policy"][];
         };
         CreateOneInputBody: {
-            /** @description An application that may read the policy, and answer a question that validators could not. */
-            adjuster?: string | null;
             /** @description Other applications that may only appeal. */
             appellants?: string[] | null;
             /** @description Other applications that may ask and appeal. */
             askers?: string[] | null;
             cover?: components["schemas"]["Cover"];
-            /** @description Of its amounts, such as EUR. Totals keep currencies apart. It never changes. */
-            currency?: string | null;
             /** @description A public key, which may read, ask and appeal without being enrolled. */
             holder?: string | null;
             id: string;
-            /** @description A JSON object of up to 1 KiB, which comes back with each of its questions. It never changes, and goes on the log, so it should hold nothing personal. */
-            metadata?: unknown;
             params: unknown;
             /** @description Anyone may read it and its questions. */
             public?: boolean | null;
             template: string;
             watch?: components["schemas"]["Schedule"];
-        };
-        Dissent: {
-            /** Format: date-time */
-            at: string;
-            contract?: string;
-            /**
-             * Format: int64
-             * @description Its number, as in a record.
-             */
-            hearing: number;
-            /** @description That the hearing was called for. Absent if you may not read it, or it was a watch's check. */
-            question?: string;
-        };
-        DissentList: {
-            /**
-             * Format: int64
-             * @description All of its dissents in the month.
-             */
-            count: number;
-            /** @description The latest 100. */
-            dissents: components["schemas"]["Dissent"][];
         };
         Dossier: {
             /** @description The bytes that the result's record_digest covers. */
@@ -1749,14 +1453,6 @@ export interface components {
             /** @description The problem and its fix. */
             message: string;
         };
-        FollowUps: {
-            /** @description The question whose retry_of this is. */
-            retry?: string;
-            /** @description The question whose ruling_of this is. */
-            ruling?: string;
-            /** @description It is undetermined, and waits for one or the other. */
-            unresolved: boolean;
-        };
         Fork: {
             one: components["schemas"]["Proof"];
             other: components["schemas"]["Proof"];
@@ -1804,18 +1500,16 @@ export interface components {
              */
             award: number;
             /**
-             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or the sources of a one-off give no answer.
+             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, or the policy needs a move.
              * @enum {string}
              */
-            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "inconclusive";
+            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move";
             contract: string;
             /**
              * Format: date-time
              * @description When the policy's cover began. The payer may have signed a start before it was made.
              */
             cover_from?: string;
-            /** @description The policy's, in which award and paid are. */
-            currency?: string;
             /** @description The answer is under appeal. */
             disputed: boolean;
             /** Format: date-time */
@@ -1848,8 +1542,6 @@ export interface components {
             parked?: components["schemas"]["Parked"];
             /** Format: date-time */
             policy_made_at?: string;
-            /** @description As the policy was made with it. */
-            policy_metadata?: unknown;
             /**
              * Format: int64
              * @description The revision of the policy that those parameters are from.
@@ -1862,7 +1554,7 @@ export interface components {
             position?: number;
             /** @description Of the result, once it has ended. */
             proof?: components["schemas"]["Proof"];
-            /** @description With the answer: for each of its numbers, the min and the max among the validators who agreed. If more than the award may be owed, $award has the least as min, and the most as max if there is one. */
+            /** @description With the answer: for each of its numbers, the min and the max among the validators who agreed. */
             ranges?: unknown;
             /** @description The same, as a sentence. With the note link_unread, it names the link. */
             reason?: string;
@@ -1872,15 +1564,11 @@ export interface components {
             record_digest?: string;
             /** @description The digest of the request that asked it. */
             request: string;
-            /** @description The question that this asks again. */
-            retry_of?: string;
             /**
              * Format: int64
              * @description How many hearings have been called for it, or read again.
              */
             rounds: number;
-            /** @description The question on which this is the adjuster's ruling. It has the note adjusted, unless an appeal has overturned that. */
-            ruling_of?: string;
             /** @description The salted hash of the asker's statement, which the parties can read at /statements. */
             statement_hash?: string;
             /** @enum {string} */
@@ -1944,10 +1632,10 @@ export interface components {
             /** @description It passed a bar that a third of liars reach only with the contract's risk. */
             sure?: boolean;
             /**
-             * @description adjusted: the policy's adjuster gave the answer, and no seat was called. split: honest validators were on both sides. short: no bar was reached. repeated: no bar was reached, so the same draw read again.
+             * @description split: honest validators were on both sides. short: no bar was reached. repeated: no bar was reached, so the same draw read again.
              * @enum {string}
              */
-            verdict: "open" | "passed" | "split" | "short" | "repeated" | "adjusted";
+            verdict: "open" | "passed" | "split" | "short" | "repeated";
         };
         Hold: {
             /**
@@ -1959,41 +1647,6 @@ export interface components {
             kept?: components["schemas"]["Round"];
             since: components["schemas"]["Moment"];
         };
-        Import: {
-            /** @description What a column is, by its heading: another column's name, metadata or ignore. */
-            columns?: {
-                [key: string]: string;
-            } | null;
-            /** @description The file, as text. Give this or file. */
-            csv?: string | null;
-            /** @description The order of a date in figures, such as D.M.Y or M/D/Y. */
-            dates?: string | null;
-            /** @description The mark before a number's fraction. */
-            decimal?: string | null;
-            /** @description Make none, and return the contracts that would be made. */
-            dry_run?: boolean | null;
-            /** @description Of a file with no byte-order mark, such as windows-1252. By default, UTF-8. */
-            encoding?: string | null;
-            /** @description The file's bytes, in base64. */
-            file?: string | null;
-            /** @description Also return any rejected rows as a file. */
-            with_rejected_csv?: boolean | null;
-        };
-        ImportReport: {
-            /** @description After a dry run that rejected no row: what to create. */
-            contracts?: components["schemas"]["Policy"][] | null;
-            /** @description Each of them is now a policy. */
-            made: boolean;
-            /** @description If there are any, no policy was made. */
-            rejected: components["schemas"]["RejectedRow"][];
-            /** @description If it was asked for: the rejected rows, each after its number and its cause. */
-            rejected_csv?: string;
-            /**
-             * Format: int64
-             * @description How many the file has below its header, empty ones aside.
-             */
-            rows: number;
-        };
         Keepers: {
             /** @description Their numbers, each once. */
             keepers: number[];
@@ -2004,8 +1657,6 @@ export interface components {
              * @description Absent if it never does.
              */
             expires_at?: string | null;
-            /** @description Keeps it to some of your own policies, with their questions and events. Its only scope must be read. */
-            limit?: components["schemas"]["Limit"];
             /** @description For people, and for the access log. */
             name?: string | null;
             /** @description Ed25519, in hexadecimal. */
@@ -2015,12 +1666,6 @@ export interface components {
         };
         KeyList: {
             keys: components["schemas"]["Key"][] | null;
-        };
-        Limit: {
-            /** @description Only policies whose ids begin so. */
-            prefix?: string | null;
-            /** @description Only policies that are now on a version of the template with this name. */
-            template?: string | null;
         };
         Limits: {
             /** Format: double */
@@ -2067,8 +1712,6 @@ export interface components {
             time: string;
         };
         Move: {
-            /** @description In place of those three: the application to name as the policy's adjuster. Every claimant must consent. */
-            adjuster?: string | null;
             /**
              * @description Which edition judges the incidents that began before the move. offer, the default: either, as whoever asks chooses. keep: the old one. replace: the new one.
              * @enum {string|null}
@@ -2154,44 +1797,6 @@ export interface components {
             /** Format: int64 */
             validators: number;
         };
-        OneOffBody: {
-            /**
-             * @description The kind of answer, which comes back as answer.value.
-             * @enum {string}
-             */
-            answer: "bool" | "choice" | "number";
-            /** @description Such as 24h. By default the network's. */
-            appeal_window?: string | null;
-            /** @description Other applications that may read it and appeal. */
-            appellants?: string[] | null;
-            /** @description For a choice: two or more. */
-            choices?: string[] | null;
-            /** @description A CSS selector for comments and adverts, which then cannot object; img for the pictures in a PDF. */
-            ignore?: string | null;
-            /** @description Up to 1 KiB of your own, which comes back with the question. */
-            metadata?: {
-                [key: string]: unknown;
-            } | null;
-            /** @description A CSS selector for the publisher's own text. By default the article. */
-            own?: string | null;
-            /** @description How long to wait for a source that cannot be read. By default 30s. */
-            patience?: string | null;
-            /** @description Anyone may read it. */
-            public?: boolean | null;
-            /** @description In plain words. It goes on the log, and is never read as a template. */
-            question: string;
-            /**
-             * Format: int64
-             * @description How many sites must report the answer. By default most of them.
-             */
-            quorum?: number | null;
-            /** @description The pages to read. End an address with #sha256=HEX to take only those very bytes. */
-            sources: string[];
-            /** @description For a number, such as hours. */
-            unit?: string | null;
-            /** @description For a number: by how much readings may differ, such as 2 or 5%. By default they must be equal. */
-            within?: string | null;
-        };
         OpenProof: {
             /** @description Some readers' challenges, of 16 bytes each. */
             challenges: string;
@@ -2255,7 +1860,7 @@ export interface components {
              * @enum {string}
              */
             for: "pages" | "models" | "validators" | "votes" | "quarantine";
-            /** @description The sites that it waits for. */
+            /** @description The sites that it waits for. An event does not have them. */
             gaps?: components["schemas"]["Gap"][] | null;
             /** Format: date-time */
             since?: string;
@@ -2265,43 +1870,15 @@ export interface components {
              */
             until?: string;
         };
-        Period: {
-            /**
-             * Format: date-time
-             * @description By the log's time.
-             */
-            from: string;
-            /**
-             * Format: int64
-             * @description The seq of the owner's last result when this was sealed, or 0.
-             */
-            last: number;
-            /** @description As it was sent. */
-            nonce: string;
-            /** @description The application whose contracts they are on. */
-            owner: string;
-            proof: components["schemas"]["Proof"];
-            /**
-             * Format: date-time
-             * @description Which is left out. It had passed when this was sealed.
-             */
-            until: string;
-        };
         Policy: {
-            /** @description An application that may read the policy, and answer a question that validators could not. */
-            adjuster?: string | null;
             /** @description Other applications that may only appeal. */
             appellants?: string[] | null;
             /** @description Other applications that may ask and appeal. */
             askers?: string[] | null;
             cover?: components["schemas"]["Cover"];
-            /** @description Of its amounts, such as EUR. Totals keep currencies apart. It never changes. */
-            currency?: string | null;
             /** @description A public key, which may read, ask and appeal without being enrolled. */
             holder?: string | null;
             id: string;
-            /** @description A JSON object of up to 1 KiB, which comes back with each of its questions. It never changes, and goes on the log, so it should hold nothing personal. */
-            metadata?: unknown;
             params: unknown;
             /** @description Anyone may read it and its questions. */
             public?: boolean | null;
@@ -2408,18 +1985,16 @@ export interface components {
              */
             award: number;
             /**
-             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or the sources of a one-off give no answer.
+             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, or the policy needs a move.
              * @enum {string}
              */
-            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "inconclusive";
+            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move";
             contract: string;
             /**
              * Format: date-time
              * @description When the policy's cover began. The payer may have signed a start before it was made.
              */
             cover_from?: string;
-            /** @description The policy's, in which award and paid are. */
-            currency?: string;
             /** @description The answer is under appeal. */
             disputed: boolean;
             /** Format: date-time */
@@ -2452,8 +2027,6 @@ export interface components {
             parked?: components["schemas"]["Parked"];
             /** Format: date-time */
             policy_made_at?: string;
-            /** @description As the policy was made with it. */
-            policy_metadata?: unknown;
             /**
              * Format: int64
              * @description The revision of the policy that those parameters are from.
@@ -2466,7 +2039,7 @@ export interface components {
             position?: number;
             /** @description Of the result, once it has ended. */
             proof?: components["schemas"]["Proof"];
-            /** @description With the answer: for each of its numbers, the min and the max among the validators who agreed. If more than the award may be owed, $award has the least as min, and the most as max if there is one. */
+            /** @description With the answer: for each of its numbers, the min and the max among the validators who agreed. */
             ranges?: unknown;
             /** @description The same, as a sentence. With the note link_unread, it names the link. */
             reason?: string;
@@ -2476,15 +2049,11 @@ export interface components {
             record_digest?: string;
             /** @description The digest of the request that asked it. */
             request: string;
-            /** @description The question that this asks again. */
-            retry_of?: string;
             /**
              * Format: int64
              * @description How many hearings have been called for it, or read again.
              */
             rounds: number;
-            /** @description The question on which this is the adjuster's ruling. It has the note adjusted, unless an appeal has overturned that. */
-            ruling_of?: string;
             /** @description The salted hash of the asker's statement, which the parties can read at /statements. */
             statement_hash?: string;
             /** @enum {string} */
@@ -2549,14 +2118,9 @@ export interface components {
             /** @description In the order that they were filed, and are heard. */
             appeals: components["schemas"]["Appeal"][] | null;
             args: unknown;
-            /**
-             * Format: date-time
-             * @description With either: when the claim was first asked, which it is judged by.
-             */
-            as_of?: string;
             asked: components["schemas"]["Moment"];
             /** @enum {string} */
-            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "inconclusive";
+            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move";
             contract: string;
             /** @description On request, for an ended question: the bytes that record_digest covers. */
             encoded?: string;
@@ -2574,10 +2138,8 @@ export interface components {
             position?: number;
             reason?: string;
             request: string;
-            retry_of?: string;
             /** @description Oldest first. The last may be under way. */
             rounds: components["schemas"]["Round"][] | null;
-            ruling_of?: string;
             /**
              * Format: int64
              * @description The round whose answer stands, from 1.
@@ -2601,16 +2163,6 @@ export interface components {
              */
             index: number;
             problem: components["schemas"]["Problem"];
-        };
-        RejectedRow: {
-            cause: string;
-            /** @description Its heading. Absent if the fault is in no one cell. */
-            column?: string;
-            /**
-             * Format: int64
-             * @description As a spreadsheet numbers it, from 1.
-             */
-            row: number;
         };
         Removed: {
             name: string;
@@ -2740,10 +2292,10 @@ export interface components {
             /** @description Its answer is equivalent to the one under appeal. */
             upholds?: boolean;
             /**
-             * @description adjusted: the policy's adjuster gave the answer, and no seat was called. split: honest validators were on both sides. short: no bar was reached. repeated: no bar was reached, so the same draw read again.
+             * @description split: honest validators were on both sides. short: no bar was reached. repeated: no bar was reached, so the same draw read again.
              * @enum {string}
              */
-            verdict: "open" | "passed" | "split" | "short" | "repeated" | "adjusted";
+            verdict: "open" | "passed" | "split" | "short" | "repeated";
             /** @description Hearings by the same draw, on text that only a model can compare. */
             wordings?: components["schemas"]["Hearing"][] | null;
         };
@@ -2913,10 +2465,6 @@ export interface components {
             /** @description One sentence: where it stands, a colon, and the reason. Its wording may change. */
             why: string;
         };
-        Sums: {
-            awarded: number;
-            paid: number;
-        };
         Sweep: {
             /**
              * Format: int64
@@ -2948,8 +2496,6 @@ export interface components {
         Template: {
             /** @description Its promise, in its author's words. */
             about?: string;
-            /** @description The fields of an answer, which an adjuster must give. */
-            answer?: components["schemas"]["Arg"][] | null;
             /** @description What a question on it may bring. */
             args?: components["schemas"]["Arg"][] | null;
             /** @description What a site can carry on this network, in words. */
@@ -2995,19 +2541,6 @@ export interface components {
              */
             waiting_ms: number;
         };
-        Timesheet: {
-            /** @description The month has ended, so its figures never change. */
-            closed: boolean;
-            /** @description Like 2027-01. */
-            month: string;
-            /**
-             * Format: date-time
-             * @description The first block that it counts. Absent if the month has had none.
-             */
-            since?: string;
-            /** @description The members, and any others who had a seat. */
-            validators: components["schemas"]["Work"][];
-        };
         Tokens: {
             /**
              * Format: int64
@@ -3023,21 +2556,16 @@ export interface components {
         Totals: {
             /** Format: int64 */
             accepted: number;
-            /** @description The sum of the awards, accepted and final, on policies that have no currency. */
+            /** @description The sum of the awards, accepted and final. */
             awarded: number;
             /** Format: int64 */
             count: number;
-            /** @description The sums on policies that have a currency, by its code. */
-            currencies?: {
-                [key: string]: components["schemas"]["Sums"];
-            };
             /** Format: int64 */
             disputed: number;
             /** Format: int64 */
             final: number;
             /** @description Present if there were too many to count at once. Pass it as cursor, and add what comes back. */
             next?: string;
-            /** @description On policies that have no currency. */
             paid: number;
             /** Format: int64 */
             parked: number;
@@ -3083,8 +2611,6 @@ export interface components {
             tokens: components["schemas"]["Tokens"];
             /** @description Why it says that it cannot work. */
             trouble?: string;
-            /** @description The log stands still, and it does not answer this node. */
-            unreachable?: boolean;
         };
         Watch: {
             /**
@@ -3134,8 +2660,6 @@ export interface components {
             after?: string | null;
             /** @example books */
             name: string;
-            /** @description The secret that this one replaces. Deliveries have both signatures, until you set the webhook without it. */
-            old_secret?: string | null;
             /** @description Other applications whose events to send too, on those of their contracts that name you. */
             payers?: string[] | null;
             /** @description whsec_ and then 24 to 64 random bytes, in base64. */
@@ -3194,33 +2718,6 @@ export interface components {
             claimant: components["schemas"]["Window"];
             /** @description The contract's owner. */
             payer: components["schemas"]["Window"];
-        };
-        Work: {
-            /**
-             * Format: int64
-             * @description Its seats in those hearings for which it gave no vote in time.
-             */
-            absences: number;
-            /**
-             * Format: int64
-             * @description Its votes that were outside the tolerance of the middle one, in hearings that passed.
-             */
-            dissents: number;
-            /** Format: int64 */
-            index: number;
-            name?: string;
-            operator: string;
-            /** @description What it says that its model spent. That is its own word. */
-            reported: components["schemas"]["Tokens"];
-            /**
-             * Format: int64
-             * @description Its votes and its absences. A hearing counts once, however many questions shared it.
-             */
-            seats: number;
-            /** @description Pay by these: its votes, at the middle of what the other validators reported for a vote. */
-            tokens: components["schemas"]["Tokens"];
-            /** Format: int64 */
-            votes: number;
         };
     };
     responses: {
@@ -3500,70 +2997,6 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Acknowledgement"];
-                };
-            };
-            400: components["responses"]["BadRequest"];
-            401: components["responses"]["Unauthorized"];
-            403: components["responses"]["Forbidden"];
-            404: components["responses"]["NotFound"];
-            409: components["responses"]["Conflict"];
-            413: components["responses"]["RequestEntityTooLarge"];
-            422: components["responses"]["UnprocessableEntity"];
-            429: components["responses"]["TooManyRequests"];
-            503: components["responses"]["ServiceUnavailable"];
-        };
-    };
-    "start-audit": {
-        parameters: {
-            query?: {
-                /** @description When the period begins, in RFC 3339. By default, with the network. */
-                from?: string;
-                /** @description When it ends, which must have passed. By default, now. */
-                until?: string;
-                /** @description Random letters and digits, which the seal covers, so that no older one can pass for it. */
-                nonce?: string;
-            };
-            header?: never;
-            path?: never;
-            cookie?: never;
-        };
-        requestBody?: never;
-        responses: {
-            /** @description OK */
-            200: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["AuditStart"];
-                };
-            };
-            401: components["responses"]["Unauthorized"];
-            403: components["responses"]["Forbidden"];
-            422: components["responses"]["UnprocessableEntity"];
-            503: components["responses"]["ServiceUnavailable"];
-        };
-    };
-    backtest: {
-        parameters: {
-            query?: never;
-            header?: never;
-            path?: never;
-            cookie?: never;
-        };
-        requestBody: {
-            content: {
-                "application/json": components["schemas"]["Backtest"];
-            };
-        };
-        responses: {
-            /** @description OK */
-            200: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["BacktestReport"];
                 };
             };
             400: components["responses"]["BadRequest"];
@@ -3909,10 +3342,6 @@ export interface operations {
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
                 /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */
                 outcome?: "awarded" | "denied" | "inconclusive";
-                /** @description Only those that are undetermined for this cause. */
-                cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "inconclusive";
-                /** @description Only those that are undetermined, and have had no retry or ruling. */
-                unresolved?: boolean;
                 /** @description Without an owner or a contract: also those on any contract that names you, as its holder, an asker or an appellant. Anyone can make one that does. */
                 named?: boolean;
                 /** @description Only those in dispute now. */
@@ -3921,8 +3350,6 @@ export interface operations {
                 parked?: boolean;
                 /** @description Only those that have paid something. */
                 paid?: boolean;
-                /** @description Only those that are final, and have paid nothing. */
-                unpaid?: boolean;
                 /** @description Only those asked at or after this time, in RFC 3339. */
                 asked_after?: string;
                 /** @description Only those asked before this time. */
@@ -3935,8 +3362,6 @@ export interface operations {
                 appealable_before?: string;
                 /** @description csv gives every page as one file. */
                 format?: "json" | "csv";
-                /** @description In which a CSV file gives its times, each with its offset. */
-                zone?: string;
             };
             header?: never;
             path: {
@@ -4180,35 +3605,6 @@ export interface operations {
             409: components["responses"]["Conflict"];
             422: components["responses"]["UnprocessableEntity"];
             429: components["responses"]["TooManyRequests"];
-            503: components["responses"]["ServiceUnavailable"];
-        };
-    };
-    "list-dissents": {
-        parameters: {
-            query: {
-                /** @description In UTC. By default, the present one. */
-                month?: string;
-                /** @description Its index. */
-                validator: number;
-            };
-            header?: never;
-            path?: never;
-            cookie?: never;
-        };
-        requestBody?: never;
-        responses: {
-            /** @description OK */
-            200: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["DissentList"];
-                };
-            };
-            401: components["responses"]["Unauthorized"];
-            403: components["responses"]["Forbidden"];
-            422: components["responses"]["UnprocessableEntity"];
             503: components["responses"]["ServiceUnavailable"];
         };
     };
@@ -4491,45 +3887,6 @@ export interface operations {
             503: components["responses"]["ServiceUnavailable"];
         };
     };
-    "ask-one-off": {
-        parameters: {
-            query?: {
-                /** @description Reply once the question has got this far, or after two minutes. */
-                wait?: "accepted" | "heard" | "final";
-            };
-            header: {
-                /** @description Names the question. The same key and body at any node give the same question. */
-                "Idempotency-Key": string;
-            };
-            path?: never;
-            cookie?: never;
-        };
-        requestBody: {
-            content: {
-                "application/json": components["schemas"]["OneOffBody"];
-            };
-        };
-        responses: {
-            /** @description Accepted */
-            202: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["Question"];
-                };
-            };
-            400: components["responses"]["BadRequest"];
-            401: components["responses"]["Unauthorized"];
-            403: components["responses"]["Forbidden"];
-            404: components["responses"]["NotFound"];
-            409: components["responses"]["Conflict"];
-            413: components["responses"]["RequestEntityTooLarge"];
-            422: components["responses"]["UnprocessableEntity"];
-            429: components["responses"]["TooManyRequests"];
-            503: components["responses"]["ServiceUnavailable"];
-        };
-    };
     "get-overview": {
         parameters: {
             query?: never;
@@ -4573,10 +3930,6 @@ export interface operations {
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
                 /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */
                 outcome?: "awarded" | "denied" | "inconclusive";
-                /** @description Only those that are undetermined for this cause. */
-                cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "inconclusive";
-                /** @description Only those that are undetermined, and have had no retry or ruling. */
-                unresolved?: boolean;
                 /** @description Without an owner or a contract: also those on any contract that names you, as its holder, an asker or an appellant. Anyone can make one that does. */
                 named?: boolean;
                 /** @description Only those in dispute now. */
@@ -4585,8 +3938,6 @@ export interface operations {
                 parked?: boolean;
                 /** @description Only those that have paid something. */
                 paid?: boolean;
-                /** @description Only those that are final, and have paid nothing. */
-                unpaid?: boolean;
                 /** @description Only those asked at or after this time, in RFC 3339. */
                 asked_after?: string;
                 /** @description Only those asked before this time. */
@@ -4599,8 +3950,6 @@ export interface operations {
                 appealable_before?: string;
                 /** @description csv gives every page as one file. */
                 format?: "json" | "csv";
-                /** @description In which a CSV file gives its times, each with its offset. */
-                zone?: string;
                 /** @description Only this contract's. */
                 contract?: string;
             };
@@ -4679,10 +4028,6 @@ export interface operations {
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
                 /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */
                 outcome?: "awarded" | "denied" | "inconclusive";
-                /** @description Only those that are undetermined for this cause. */
-                cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "inconclusive";
-                /** @description Only those that are undetermined, and have had no retry or ruling. */
-                unresolved?: boolean;
                 /** @description Without an owner or a contract: also those on any contract that names you, as its holder, an asker or an appellant. Anyone can make one that does. */
                 named?: boolean;
                 /** @description Only those in dispute now. */
@@ -4691,8 +4036,6 @@ export interface operations {
                 parked?: boolean;
                 /** @description Only those that have paid something. */
                 paid?: boolean;
-                /** @description Only those that are final, and have paid nothing. */
-                unpaid?: boolean;
                 /** @description Only those asked at or after this time, in RFC 3339. */
                 asked_after?: string;
                 /** @description Only those asked before this time. */
@@ -4866,34 +4209,6 @@ export interface operations {
             404: components["responses"]["NotFound"];
             409: components["responses"]["Conflict"];
             410: components["responses"]["Gone"];
-            422: components["responses"]["UnprocessableEntity"];
-            503: components["responses"]["ServiceUnavailable"];
-        };
-    };
-    "get-follow-ups": {
-        parameters: {
-            query?: never;
-            header?: never;
-            path: {
-                /** @description The question. */
-                id: string;
-            };
-            cookie?: never;
-        };
-        requestBody?: never;
-        responses: {
-            /** @description OK */
-            200: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["FollowUps"];
-                };
-            };
-            401: components["responses"]["Unauthorized"];
-            403: components["responses"]["Forbidden"];
-            404: components["responses"]["NotFound"];
             422: components["responses"]["UnprocessableEntity"];
             503: components["responses"]["ServiceUnavailable"];
         };
@@ -5193,42 +4508,6 @@ export interface operations {
             503: components["responses"]["ServiceUnavailable"];
         };
     };
-    "import-contracts": {
-        parameters: {
-            query?: never;
-            header?: never;
-            path: {
-                /** @description The template. */
-                name: string;
-            };
-            cookie?: never;
-        };
-        requestBody: {
-            content: {
-                "application/json": components["schemas"]["Import"];
-            };
-        };
-        responses: {
-            /** @description OK */
-            200: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["ImportReport"];
-                };
-            };
-            400: components["responses"]["BadRequest"];
-            401: components["responses"]["Unauthorized"];
-            403: components["responses"]["Forbidden"];
-            404: components["responses"]["NotFound"];
-            409: components["responses"]["Conflict"];
-            413: components["responses"]["RequestEntityTooLarge"];
-            422: components["responses"]["UnprocessableEntity"];
-            429: components["responses"]["TooManyRequests"];
-            503: components["responses"]["ServiceUnavailable"];
-        };
-    };
     retire: {
         parameters: {
             query?: never;
@@ -5275,34 +4554,6 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Validator"][] | null;
-                };
-            };
-            422: components["responses"]["UnprocessableEntity"];
-            503: components["responses"]["ServiceUnavailable"];
-        };
-    };
-    "get-timesheet": {
-        parameters: {
-            query?: {
-                /** @description In UTC. By default, the present one. */
-                month?: string;
-                /** @description csv gives a row for each validator. */
-                format?: "json" | "csv";
-            };
-            header?: never;
-            path?: never;
-            cookie?: never;
-        };
-        requestBody?: never;
-        responses: {
-            /** @description The month. */
-            200: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["Timesheet"];
-                    "text/csv": string;
                 };
             };
             422: components["responses"]["UnprocessableEntity"];

@@ -2,14 +2,7 @@
 import { hex } from "@scure/base";
 import type { Reported, Undetermined } from "./types.js";
 
-export type Binding = [
-  template: string,
-  terms: Uint8Array,
-  version: number,
-  madeAt: number,
-  coverFrom: number,
-  label?: string,
-];
+export type Binding = [template: string, terms: Uint8Array, version: number, madeAt: number, coverFrom: number];
 export type Bytes = Uint8Array | null;
 
 export type SealedResult = [
@@ -49,17 +42,14 @@ export function entered(
   reading: Reading,
   reported: Reported,
 ): Reported {
-  const [id, request, contract, , , position, answer, award, , , , asked, bound, owner, askedAt, , ranges, note] =
+  const [id, request, contract, , , position, answer, award, , , , asked, [template], owner, askedAt, , ranges, note] =
     state;
-  const [template] = bound;
   const [app, key, args, metadata, links, text] = asked;
   const window = (opening: Opening) => ({ ...dated(deadline(opening, reading)), appeals_left: opening[2] });
   const latest = Math.max(deadline(payer, reading), deadline(claimant, reading));
   const optional = {
-    ...labelOf(bound, parsed),
     links,
     metadata: parsed(metadata),
-    ...tied(parsed(args)),
     statement_hash: text && hex.encode(text),
     position,
     note,
@@ -85,19 +75,6 @@ export function entered(
   };
 }
 
-/** A policy's label is its currency, and then its metadata. Either may be absent. */
-export function labelOf([, , , , , label = ""]: Binding, parse: typeof parsed) {
-  const [currency = ""] = label.split("{", 1);
-  const metadata = parse(new TextEncoder().encode(label.slice(currency.length)));
-  return { ...(currency ? { currency } : {}), ...(metadata ? { policy_metadata: metadata } : {}) };
-}
-
-/** A retry or a ruling names the question that it follows among its args. */
-export function tied(args: Record<string, unknown> = {}): Pick<Reported, "retry_of" | "ruling_of"> {
-  const { "@retry_of": retry_of, "@ruling_of": ruling_of } = args as Record<string, string | undefined>;
-  return { ...(retry_of && { retry_of }), ...(ruling_of && { ruling_of }) };
-}
-
 /** When a window is expected to close, in Unix milliseconds, or 0 if it is not open. */
 function deadline([height, ends]: Opening, [unix, clock, passedHeight, passedClock]: Reading): number {
   const passed = height <= passedHeight && ends <= passedClock;
@@ -106,7 +83,7 @@ function deadline([height, ends]: Opening, [unix, clock, passedHeight, passedClo
 
 const dated = (until: number) => (until ? { appealable_until: written(until) } : {});
 
-export const written = (milliseconds: number) => new Date(milliseconds).toISOString().replace(/\.?0*Z$/, "Z");
+const written = (milliseconds: number) => new Date(milliseconds).toISOString().replace(/\.?0*Z$/, "Z");
 
 function parsed(bytes: Bytes): Record<string, unknown> | undefined {
   const text = bytes ? new TextDecoder().decode(bytes).trim() : "";

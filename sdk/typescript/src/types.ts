@@ -8,26 +8,13 @@ export type Account = Schemas["Account"];
 export type Cap = Schemas["Cap"];
 export type Spending = Schemas["Spending"];
 export type Tokens = Schemas["Tokens"];
-export type FollowUps = Schemas["FollowUps"];
 export type Key = Schemas["Key"];
 export type Statement = Schemas["Statement"];
 export type TemplateSummary = Schemas["TemplateSummary"];
 export type SiteRate = Schemas["SiteRate"];
 export type SiteList = Schemas["SiteList"];
-export type RejectedRow = Schemas["RejectedRow"];
-/** What a CSV file cannot say of itself. */
-export type BookFormat = Pick<Schemas["Import"], "dates" | "decimal" | "encoding" | "columns">;
-export type Backtest = Omit<Schemas["Backtest"], "csv" | "file" | "pages"> & {
-  /** The contents of a CSV file, as for an import. */
-  book: Uint8Array | string;
-  /** The contents of each saved page, by its HOST/PATH. */
-  pages: { [name: string]: Uint8Array | string };
-};
-export type BacktestReport = Schemas["BacktestReport"];
-export type ImportReport = Schemas["ImportReport"];
 export type Totals = Schemas["Totals"];
 export type Amendment = Schemas["Amendment"];
-export type OneOff = Schemas["OneOffBody"] & { key: string };
 export type Move = Schemas["Move"];
 export type PolicyChange = Schemas["PolicyChange"];
 export type ChangeCheck = Schemas["ChangeCheck"];
@@ -51,11 +38,6 @@ export type Proof = Schemas["Proof"];
 export type QuestionList = Schemas["QuestionList"];
 export type Receipt = Schemas["Receipt"];
 export type Template = Schemas["Template"];
-export type AuditStart = Schemas["AuditStart"];
-/** A span of one application's results, as the network has sealed it. */
-export type Period = Omit<Schemas["Period"], "from" | "until"> & { from: Date; until: Date };
-export type Timesheet = Schemas["Timesheet"];
-export type DissentList = Schemas["DissentList"];
 export type Validator = Schemas["Validator"];
 export type VoteRecord = Schemas["Record"];
 export type Webhook = Schemas["Webhook"];
@@ -83,12 +65,8 @@ type Asked =
   | "key"
   | "args"
   | "metadata"
-  | "currency"
-  | "policy_metadata"
   | "links"
   | "statement_hash"
-  | "retry_of"
-  | "ruling_of"
   | "request";
 
 interface Sealed extends Pick<Reported, Asked | "rounds" | "tokens"> {

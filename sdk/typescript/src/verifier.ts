@@ -5,8 +5,6 @@ import { Webhook } from "standardwebhooks";
 import { BadProofError, ForkError } from "./errors.js";
 import {
   entered,
-  tied,
-  labelOf,
   type Binding,
   type Bytes,
   type Entry,
@@ -15,18 +13,7 @@ import {
   type SealedResult,
 } from "./sealed.js";
 import { digest, eightBytes, hash, type Request } from "./signing.js";
-import type {
-  Ended,
-  Event,
-  Open,
-  Period,
-  Problem,
-  Proof,
-  Question,
-  Receipt,
-  Reported,
-  ReportedEvent,
-} from "./types.js";
+import type { Ended, Event, Open, Problem, Proof, Question, Receipt, Reported, ReportedEvent } from "./types.js";
 
 const suite = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 const maxDepth = 52;
@@ -34,7 +21,7 @@ const recentSeals = 4096;
 const otherRefusal = "the proof is not of this refusal";
 
 /** A statement is a CBOR map, with these keys among others. */
-const field = { receipt: 1, result: 2, seq: 6, bound: 7, previous: 8, until: 11, accepted: 12, period: 19 };
+const field = { receipt: 1, result: 2, seq: 6, bound: 7, previous: 8, until: 11, accepted: 12 };
 const register = { entry: 14, reading: 15, challenges: 16, unknown: 17, refusal: 18 };
 
 /** Members that an application may take for a sign of a proof. */
@@ -87,7 +74,6 @@ export class Verifier {
     const [id, request, contract, final, reason, position, answer, award, paid, rounds, record, ...rest] = result;
     const [[app, key, args, metadata, links, text], bound, owner, askedAt, endedAt, ranges, note, cause, tokens] = rest;
     const [template, terms, version, madeAt, coverFrom] = bound;
-    const given = json(args) ?? {};
     const sealed = {
       id: hex.encode(id),
       request: hex.encode(request),
@@ -101,11 +87,9 @@ export class Verifier {
       policy_version: version,
       policy_made_at: new Date(madeAt),
       cover_from: new Date(coverFrom),
-      ...labelOf(bound, json),
       app,
       key,
-      args: given,
-      ...tied(given),
+      args: json(args) ?? {},
       metadata: json(metadata),
       links: links ?? undefined,
       statement_hash: text?.length ? hex.encode(text) : undefined,
@@ -126,14 +110,6 @@ export class Verifier {
       award: BigInt(award),
       paid: BigInt(paid),
     };
-  }
-
-  /** Returns the period of an audit as the network sealed it. */
-  period(proof: Proof | undefined): Period {
-    const sealed = this.#open(proof).get(field.period) as [string, number, number, string, number] | undefined;
-    if (!proof || !sealed) throw new BadProofError("the proof is not of a period");
-    const [owner, from, until, nonce, last] = sealed;
-    return { owner, from: new Date(from), until: new Date(until), nonce, last, proof };
   }
 
   /** Returns an open question as it was reported, and an ended one only as it was sealed. */

@@ -7,16 +7,12 @@ import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 
 export interface Cluster {
-  /** The path of `tallyhall`, in a directory that goes with the cluster. */
-  program: string;
   token: string;
   app: string;
   network: string;
   public_key: string;
   sites: string[];
   nodes: { url: string; pid: number }[];
-  /** Runs a command of `tallyhall` on it, and returns what that printed. */
-  run(args: string[], input: string): string;
   stop(): Promise<void>;
 }
 
@@ -33,8 +29,6 @@ export async function startCluster(): Promise<Cluster> {
   }
   return {
     ...JSON.parse(readFileSync(join(dir, "dev.json"), "utf8")),
-    program,
-    run: (args, input) => execFileSync(program, [...args, "--dir", dir], { input, encoding: "utf8" }),
     async stop() {
       dev.kill();
       await exited;

@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
@@ -19,7 +18,6 @@ import {
   termsDigest,
   UndeterminedError,
   Verifier,
-  verifyAudit,
 } from "../src/index.js";
 import type { Config, Ended, Event, Policy } from "../src/index.js";
 import { startCluster, type Cluster } from "./cluster.js";
@@ -438,103 +436,4 @@ test("one node proves an open question, and a refusal", async () => {
     assert.ok(q.status === "accepted" && q.appealable && q.open_proof);
   await assert.rejects(hall.get("00".repeat(16)), { proved: true });
   await assert.rejects(hall.ask({ contract: "no-such", key: "refused" }), { proved: true });
-});
-
-test("an undetermined claim is retried, and then settled by its adjuster", async () => {
-  // The award fails on what the sites report.
-  const failing = template.replace("? params.payout", "? params.payout / (answer.hours > 50.0 ? 0 : 1)");
-  await hall.publish(failing.replace("name: generous", "name: failing"));
-  const params = { place: "kessa", threshold_hours: 48, payout: 1000, cover: 5000, sites: cluster.sites };
-  await hall.create("failing", [{ id: "failing", params, cover: { from: "2025-01-01T00:00:00Z" }, adjuster: "acme" }]);
-  await assert.rejects(hall.decide({ contract: "failing", key: "fails", metadata: { file: 7 } }), UndeterminedError);
-
-  const first = questionId("acme", "fails");
-  const [retried] = await hall.retry(await hall.unresolved({ contract: "failing" }));
-  const second = retried!.question!.id;
-  await assert.rejects(hall.wait(second, "final"), UndeterminedError);
-  assert.equal((await hall.get(second)).retry_of, first);
-  assert.deepEqual(await hall.followUps(first), { retry: second, unresolved: false });
-
-  const answer = { closed: true, began: "2025-03-01T06:00:00Z", hours: 49 };
-  const ruling = await hall.adjust(second, answer, { reason: "From the port's log." });
-  assert.equal((await hall.get(ruling.id)).ruling_of, second);
-  const { ruling_of, note, paid, metadata } = await hall.wait(ruling.id, "final");
-  assert.deepEqual([ruling_of, note, paid, metadata], [second, "adjusted", 1000n, { file: 7 }]);
-  assert.deepEqual(await hall.unresolved({ contract: "failing" }), []);
-});
-
-test("a period is audited, and a reinsurer sees only its treaty", async () => {
-  const from = new Date();
-  await hall.decide({ contract: await insure("treaty-1", { currency: "CHF" }), key: "audited-1" });
-  await hall.decide({ contract: "treaty-1", key: '"paid":"1"<&>' });
-  const lines: string[] = [];
-  for await (const line of hall.audit({ from })) lines.push(line);
-  assert.deepEqual((await verifyAudit(hall.verifier, lines)).paid.get("CHF"), { payments: 2, amount: 150n });
-  assert.match(cluster.run(["verify", "-"], lines.join("")), /150 CHF/);
-  for (const [i, line] of lines.entries()) {
-    for (const instead of [[], [line, line], [line.replace(/"(paid|last|final)":/, "$&1")]]) {
-      const forged = [...lines.slice(0, i), ...instead, ...lines.slice(i + 1)];
-      await assert.rejects(verifyAudit(hall.verifier, forged), BadProofError);
-    }
-  }
-
-  const limit = { prefix: "treaty-", template: "generous" };
-  const { token } = await hall.createToken({ scopes: ["read"], limit });
-  const reinsurer = new Tallyhall({ ...config, key: undefined, token });
-  assert.equal((await reinsurer.totals()).count, 2);
-  assert.ok((await reinsurer.timesheet()).validators.some((work) => work.votes > 0));
-  assert.ok((await reinsurer.dissents(0)).count >= 0);
-});
-
-test("a one-off question is one call", async () => {
-  const sources = cluster.sites.map((site) => `${site}/port/kessa/latest`);
-  const question = '港 "{x}"\nWas the port of Kessa closed for over 48 hours?';
-  const { answer, args } = await hall.decideOneOff({ key: "one-off", question, sources, answer: "bool" });
-  assert.deepEqual([answer, args], [{ value: true }, { question, sources, answer: "bool" }]);
-});
-
-test("a book is imported, and its labels come back", async () => {
-  const book =
-    "ID;Cover from;Place;Sites;Threshold hours;Payout;Cover;Currency;metadata.broker\r\n" +
-    `BW/07;01.02.2020;kessa;${cluster.sites.join(" ")};48;1.000;5.000;NOK;Sør 0042\r\n`;
-  await assert.rejects(hall.importCsv("generous", book), /RejectedRowsError.*row 2, column Cover from/s);
-  for (const file of [book, Buffer.from(book, "latin1")]) {
-    const made = await hall.importCsv("generous", file, { dates: "D.M.Y", decimal: ",", encoding: "windows-1252" });
-    assert.equal(made.map(({ id }) => id).join(), "BW/07");
-  }
-
-  const { id } = await hall.ask({ contract: "BW/07", key: "imported" });
-  for (const { currency, policy_metadata } of [await hall.wait(id, "accepted"), await hall.wait(id, "final")])
-    assert.deepEqual([currency, policy_metadata], ["NOK", { broker: "Sør 0042" }]);
-  const { paid, currencies } = await hall.totals({ contract: "BW/07" });
-  assert.deepEqual([paid, currencies], [0, { NOK: { awarded: 1000, paid: 1000 } }]);
-});
-
-test("a back-test equals the command's", async () => {
-  const [example, gauge] = ["../../examples/books", "gauge.example/daily.csv"];
-  const [from, until, csv, html] = ["2024-11-01", "2025-01-31", `${cluster.program}.csv`, `${cluster.program}.html`];
-  const [template, book] = [readFileSync(`${example}/rain.yaml`, "utf8"), readFileSync(`${example}/book.csv`)];
-  const rain = {
-    template,
-    book,
-    pages: { [gauge]: readFileSync(`${example}/pages/${gauge}`, "utf8") },
-    from,
-    until,
-    yearly: true,
-  };
-  await assert.rejects(hall.backtest(rain), /row 4, column Cover from/);
-  await assert.rejects(hall.backtest({ ...rain, book: "x".repeat(5 << 20) }), /RangeError.*contract backtest/);
-  const report = await hall.backtest({ ...rain, dates: "D.M.Y" });
-
-  const command = `contract backtest rain.yaml --book book.csv --dates D.M.Y --from ${from} --until ${until} --yearly --json`;
-  const printed = execFileSync(cluster.program, [...command.split(" "), "--csv", csv, "--html", html], {
-    cwd: example,
-    encoding: "utf8",
-  });
-  assert.deepEqual(
-    { versions: report.versions.map((version) => ({ ...version, model_calls: 0 })) },
-    JSON.parse(printed),
-  );
-  assert.deepEqual([report.csv, report.html], [readFileSync(csv, "utf8"), readFileSync(html, "utf8")]);
-  assert.equal(report.versions[0]?.totals[1]?.paid, 30_000);
 });

@@ -6,7 +6,7 @@ const exactly = (key, value, context) =>
 
 // The token goes only to this node, and is forgotten when the tab is closed.
 export const session = {
-  ...JSON.parse(sessionStorage.getItem("session")), // token, app, scopes and limit
+  ...JSON.parse(sessionStorage.getItem("session")), // token, app and scopes
   may(scope) { return this.scopes?.includes(scope) ?? false; },
 };
 
@@ -33,10 +33,8 @@ export const call = async (path, request) => JSON.parse(await (await send(path, 
 export const post = (path, key, body) => call(path, { method: "POST", headers: { "Idempotency-Key": key, "Content-Type": "application/json" }, body });
 
 // A plain link could not carry the token.
-export const download = async (path, name) => saveAs(await (await send(path, { signal: undefined })).blob(), name);
-
-export function saveAs(blob, name) {
-  const href = URL.createObjectURL(blob);
+export async function download(path, name) {
+  const href = URL.createObjectURL(await (await send(path, { signal: undefined })).blob());
   Object.assign(document.createElement("a"), { href, download: name }).click();
   URL.revokeObjectURL(href);
 }

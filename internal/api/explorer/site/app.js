@@ -8,19 +8,14 @@ import { download, failedLoad, forgetLoads, query as queryOf, session } from "./
 import { amended, button, empty, heading, link, sentence, tick } from "./parts.js";
 import { openAppeal } from "./appeal.js";
 import { openAsk } from "./ask.js";
-import { openAudit } from "./audit.js";
 import { claim } from "./claim.js";
-import { claims, exportPath, filterOf } from "./claims.js";
-import { openRetry, openRetryAll, openRuling } from "./followups.js";
-import { openBacktest } from "./backtest.js";
-import { openImport } from "./import.js";
-import { openOneOff } from "./oneoff.js";
+import { claims, exportPath } from "./claims.js";
 import { overview } from "./overview.js";
 import { policies, policy, watches } from "./policies.js";
 import { openTrust } from "./proof.js";
 import { queues } from "./queues.js";
 import { search } from "./search.js";
-import { signInFromLink, signInOrOut, welcome } from "./session.js";
+import { signInOrOut, welcome } from "./session.js";
 import { validator, validators } from "./validators.js";
 
 const refreshEvery = 2000;
@@ -47,13 +42,10 @@ function trouble({ status, message }) {
 
 let latest = 0; // Only the latest call of show may touch the page.
 let shown, shownPath, failure;
-let typed = {}; // the field that is being typed in, and the address that goes with it
 
 function draw() {
   document.title = `${shown.title} · Tallyhall`;
-  const hadFocus = main.contains(document.activeElement);
   patch(main, el("main", typeof shown.view === "function" ? shown.view() : shown.view));
-  if (hadFocus && !main.contains(document.activeElement)) main.focus({ preventScroll: true }); // Its button has gone.
   const error = failure ?? failedLoad(), warning = error ? `${sentence(error.message).replace(/\.?$/, ".")} What you see may be out of date.` : "";
   if (stale.textContent !== warning) stale.textContent = warning;
 }
@@ -75,7 +67,7 @@ async function show(arriving) {
   if (moved) main.replaceChildren();
   main.ariaBusy = null;
   draw();
-  if (arriving) for (const form of main.querySelectorAll(typed.hash ? "form:not(:focus-within)" : "form")) form.reset();
+  if (arriving) for (const form of main.querySelectorAll("form:not(:focus-within)")) form.reset();
   if (moved && shownPath !== undefined) main.focus({ preventScroll: true });
   if (moved || arriving && query.has("after")) scrollTo(0, 0);
   shownPath = path;
@@ -94,7 +86,6 @@ function refresh(mine) {
 const dismiss = () => document.querySelector("dialog[open]")?.close();
 
 function arrive() {
-  if (location.hash !== typed.hash) typed = {};
   const { section } = route(), current = { "": session.token && "claims", questions: "claims" }[section] ?? section;
   for (const a of document.querySelectorAll("#sections a")) a.ariaCurrent = a.hash === "#/" + current ? "page" : null;
   if (section !== "search") searchForm.reset();
@@ -105,49 +96,33 @@ function arrive() {
 }
 
 async function save(control, path = control.dataset.path) {
-  if (control.ariaDisabled) return;
-  control.ariaDisabled = true; // To disable it would drop the focus.
+  control.disabled = true;
   await download(path, control.dataset.name).catch(error => alert("The file could not be made. " + sentence(error.message)));
-  control.ariaDisabled = null;
+  control.disabled = false;
 }
 
-const complain = error => alert(sentence(error.message));
-
 const actions = {
-  skip: () => main.focus(), session: signInOrOut, trust: openTrust, download: save, audit: openAudit, dismiss, import: openImport, backtest: openBacktest,
+  skip: () => main.focus(), session: signInOrOut, trust: openTrust, download: save, dismiss,
   // The click on one of these may just have ended the typing of a filter, which is in the address but not yet on the page.
   export: control => save(control, exportPath(route().query)),
   tab: control => { control.href = "#/" + amended(route().path || "claims", route().query, { show: control.dataset.show }); },
   ask: control => openAsk(control.dataset.policy, control.dataset.args),
-  oneOff: control => openOneOff(control.dataset.args),
-  retry: control => openRetry([{ id: control.dataset.claim, contract: control.dataset.policy }]),
-  retryAll: () => openRetryAll(filterOf(route().query)).catch(complain),
-  rule: control => openRuling(control.dataset.claim).catch(complain),
   appeal: control => openAppeal(control.dataset.claim, Number(control.dataset.overturns), control.dataset.links === "true"),
 };
 
 // A form in a page holds that page's filters, which live in the address so that they can be shared.
 function filter(event) {
   event.preventDefault();
-  // A date changes with each digit. Its year is 0202 on the way, and all the changes are one step of the history.
-  const field = event.target, isDate = ["date", "month"].includes(field.type);
-  const unfinished = field.validity?.badInput || field.value?.startsWith("0");
-  if (isDate && unfinished) return;
-  const hash = `#/${route().path}?${queryOf(Object.fromEntries(new FormData(field.closest("form"))))}`;
-  location[isDate && typed.field === field ? "replace" : "assign"](hash);
-  typed = { field, hash };
+  const form = event.target.closest("form");
+  location.hash = `#/${route().path}?${queryOf(Object.fromEntries(new FormData(form)))}`;
 }
 
-main.addEventListener("input", () => { typed.hash ??= location.hash; });
 main.addEventListener("change", filter);
 main.addEventListener("submit", filter);
 addEventListener("hashchange", arrive);
 addEventListener("changed", () => show());
 addEventListener("loaded", () => main.ariaBusy || paused() && !shown.still || draw());
 addEventListener("click", event => actions[event.target.dataset?.action]?.(event.target));
-addEventListener("close", event => { // The button that opened a dialog may have gone meanwhile.
-  if (document.activeElement === document.body || event.target.contains(document.activeElement)) main.focus({ preventScroll: true });
-}, { capture: true });
 addEventListener("keydown", event => {
   if (event.key !== "/" || event.target.matches("input, textarea")) return;
   event.preventDefault();
@@ -159,5 +134,4 @@ searchForm.addEventListener("submit", event => {
   location.hash = "#/search?" + queryOf({ q: searchForm.text.value.trim() });
 });
 setInterval(tick, 500);
-await signInFromLink();
 arrive();

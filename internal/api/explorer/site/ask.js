@@ -1,6 +1,6 @@
 // The form for a new claim. Its fields are the arguments of the policy's template.
 import { el, set } from "./dom.js";
-import { call, part, post, query, session, template } from "./api.js";
+import { call, part, post, query, template } from "./api.js";
 import { linksIn, offerLinks, onSubmit, open, safeToRepeat } from "./dialog.js";
 import { sentence, value, words } from "./parts.js";
 
@@ -36,7 +36,7 @@ async function loadFields(given) {
   return changed;
 }
 
-export function field(arg, given) {
+function field(arg, given) {
   const choices = arg.type === "bool" ? ["true", "false"] : arg.choices;
   const control = choices ? el("select", ["", ...choices].map(c => set(el("option", { true: "yes", false: "no" }[c] ?? c), { value: c })))
     : set(el("input"), { type: inputTypes[arg.type] ?? "text", step: ["number", "time"].includes(arg.type) && "any", autocomplete: "off", autocapitalize: "off" });
@@ -60,12 +60,6 @@ function typed(arg, text) {
   }
 }
 
-// valuesIn reads the controls that field made.
-export const valuesIn = (form, args) => Object.fromEntries(args.flatMap(arg => {
-  const text = form.elements["args." + arg.name].value.trim();
-  return text ? [[arg.name, typed(arg, text)]] : [];
-}));
-
 form.policy.addEventListener("input", () => {
   clearTimeout(typing);
   typing = setTimeout(async () => {
@@ -77,13 +71,14 @@ form.policy.addEventListener("input", () => {
 
 onSubmit(form, async () => {
   if (await loadFields() && shown.args) throw Object.assign(new Error("Check this policy’s own fields, and file the claim again."), { status: 422 });
-  const args = valuesIn(form, shown.args ?? []);
+  const args = Object.fromEntries((shown.args ?? []).flatMap(arg => {
+    const text = form.elements["args." + arg.name].value.trim();
+    return text ? [[arg.name, typed(arg, text)]] : [];
+  }));
   const body = JSON.stringify({ args, links: linksIn(form), statement: form.statement.value.trim() || undefined });
-  const { questions } = await call("search?q=" + part(form.key.value));
-  const filedBefore = questions.some(q => q.key === form.key.value && q.app === session.app);
   const { id } = await post(`contracts/${part(form.policy.value.trim())}/questions`, form.key.value, body).catch(error => {
     if (error.code === "idempotency_key_reused") error.message = "Another claim has that number already.";
     throw error;
   });
-  location.hash = `#/claims/${part(id)}${filedBefore ? "?filed=before" : ""}`;
+  location.hash = "#/claims/" + part(id);
 }, safeToRepeat);

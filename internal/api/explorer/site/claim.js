@@ -1,8 +1,7 @@
 // A claim's page: its number, the question, why, and then the grounds.
 import { el, set } from "./dom.js";
 import { call, lazily, part, session } from "./api.js";
-import { button, card, claimLink, count, countdown, date, empty, faint, fields, heading, isOneOff, link, masthead, moment, money, notice, outsideLink, party, policyLink, sentence, tokens } from "./parts.js";
-import { followUpButtons, followUpNotices, followUps, ownArgs } from "./followups.js";
+import { button, card, claimLink, count, countdown, date, empty, faint, fields, heading, link, masthead, moment, notice, number, outsideLink, party, policyLink, sentence, tokens } from "./parts.js";
 import { check, proofCard } from "./proof.js";
 import { spread } from "./spread.js";
 import { sideOf, standing, standingBadge } from "./standing.js";
@@ -11,7 +10,7 @@ import { history, rounds } from "./timeline.js";
 const unless = status => error => { if (error.status !== status) throw error; };
 const hasEnded = q => q.status === "final" || q.status === "undetermined";
 
-export async function claim(id, query) {
+export async function claim(id) {
   const path = "questions/" + part(id), read = () => Promise.all([call(path), call(path + "/record").catch(unless(410))]); // Votes expire.
   let [q, record] = await read();
   if (record && record.status !== q.status) [q, record] = await read(); // It moved on between the two.
@@ -21,27 +20,24 @@ export async function claim(id, query) {
   const summary = record?.summary, inStep = record?.status === q.status;
   const written = q.statement_hash || record?.appeals.some(a => a.reason_hash);
   const statements = () => written && session.token ? lazily("statements", () => call(path + "/statements").catch(unless(403)))?.statements : []; // Only a party may read them.
-  const followed = () => lazily("follow-ups " + q.status, () => followUps(q)) ?? {};
   const round = record && (record.rounds[record.standing - 1] ?? record.rounds.findLast(r => r.reveals > 0));
 
   return { title: q.key, every: 1000, still: hasEnded(q) && (inStep || !record), view: () => [
-    query.has("filed") && notice("warn", `This claim was filed before, on ${date(q.asked_at)}, so nothing new was filed. Another claim needs a new number.`),
-    masthead(heading([link("claims", "Claims"), !isOneOff(q.contract) && [" / ", policyLink(q.contract)]], [el("bdi", q.key), " ", standingBadge(q)]), followUpButtons(q, followed()), buttons(q, summary, followed())),
+    masthead(heading([link("claims", "Claims"), " / ", policyLink(q.contract)], [el("bdi", q.key), " ", standingBadge(q)]), buttons(q, summary)),
     el("p.question", summary?.question),
-    set(el("div", verdict(q, q.parked && !q.answer ? `Parked: ${q.parked.detail}.` : inStep ? summary.why : plainly(q)), outlook(q, summary), followUpNotices(q, followed())), { role: "status" }),
+    set(el("div", verdict(q, q.parked && !q.answer ? `Parked: ${q.parked.detail}.` : inStep ? summary.why : plainly(q)), outlook(q, summary)), { role: "status" }),
     el("div.columns.story",
       el("div.side",
         el("div.first", q.windows && windows(q)),
         el("div", proof && proofCard(q, record && path)),
         el("div", q.answer && !q.answer.inconclusive && card(hasEnded(q) ? "The answer" : "The answer so far", fields(q.answer))),
         details(q),
-        el("div", q.metadata && card("Metadata, in the asker’s own words", fields(q.metadata))),
-        el("div", q.policy_metadata && card("The policy’s metadata", fields(q.policy_metadata)))),
+        el("div", q.metadata && card("Metadata, in the asker’s own words", fields(q.metadata)))),
       el("div", !record ? card("What happened", empty("This node no longer keeps the votes. The result and its proof are kept for good.")) : [
         el("div", round?.evidence.length > 0 && card("What the sources say", round.evidence.map(passage))),
         el("div", q.answer && q.parked?.gaps && card("What it waits for", q.parked.gaps.map(gap))),
         el("div", round?.gaps && card("Sites that were not heard", round.gaps.map(gap))),
-        el("div", round?.seats.length > 0 && card("How the validators answered", spread(round, summary.factors))),
+        el("div", round && card("How the validators answered", spread(round, summary.factors))),
         card("What happened", history(record, statements()), rounds(record))])),
   ] };
 }
@@ -53,13 +49,13 @@ const disproved = proof => [
 ];
 
 // plainly stands in for the record's sentence.
-const plainly = q => `${standing(q).label}${q.paid > 0 ? " " + money(q.paid, q.currency) : ""}${q.reason ? ": " + q.reason : ""}.`;
+const plainly = q => `${standing(q).label}${q.paid > 0 ? " " + number(q.paid) : ""}${q.reason ? ": " + q.reason : ""}.`;
 
 function verdict(q, why) {
   const [, lead, rest] = /^([^:]*:?)(.*)$/s.exec(why), unsettled = q.answer?.inconclusive;
   return el("div.verdict." + standing(q).tone, el("p.why", el("b", lead), rest),
     unsettled && el("p", "This is not a denial. Ask again, under a new claim number, once there is more news."),
-    q.status === "undetermined" && el("p", "This is not a denial. Nothing was decided, and the claim can be asked again."));
+    q.status === "undetermined" && el("p", "This is not a denial. Nothing was decided, and the claim can be made again under a new number."));
 }
 
 function outlook(q, summary) {
@@ -74,12 +70,11 @@ function outlook(q, summary) {
   ];
 }
 
-function buttons(q, summary, followed) {
-  const isTakenUp = Object.values(followed).some(Boolean);
+function buttons(q, summary) {
   const unsettled = q.status === "undetermined" || q.status === "final" && q.answer.inconclusive;
   return [
     session.may("appeal") && q.windows?.[sideOf(q)].appealable_until && button("button.primary", "appeal", "Appeal…", { claim: q.id, overturns: q.overturns ?? 0, links: summary?.takes_links }),
-    session.may("ask") && unsettled && !isTakenUp && button("button.primary", isOneOff(q.contract) ? "oneOff" : "ask", "Ask again…", { policy: q.contract, args: JSON.stringify(q.args, (_, v) => typeof v === "bigint" ? String(v) : v) }),
+    session.may("ask") && unsettled && button("button.primary", "ask", "Ask again…", { policy: q.contract, args: JSON.stringify(q.args, (_, v) => typeof v === "bigint" ? String(v) : v) }),
   ];
 }
 
@@ -93,9 +88,9 @@ const windows = q => card("Time left to appeal", el("dl.windows", ["claimant", "
 
 const details = q => card("The claim",
   fields({ policy: policyLink(q.contract), template: q.template, asked_by: party(q.app), asked: q.asked_at, ended: q.ended_at }),
-  fields(ownArgs(q)),
+  fields(q.args),
   fields({
-    links: q.links?.map(outsideLink), award: q.answer && q.award, paid: q.status === "final" ? q.paid : undefined, currency: q.currency, position: q.position,
+    links: q.links?.map(outsideLink), award: q.answer && q.award, paid: q.status === "final" ? q.paid : undefined, position: q.position,
     terms: q.policy_version && `version ${q.policy_version}`, tokens: q.rounds > 0 ? tokens(q.tokens) : undefined, id: el("code", q.id),
   }));
 

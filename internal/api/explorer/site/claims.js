@@ -1,7 +1,7 @@
 // The list of claims, which the API calls questions.
 import { el, set } from "./dom.js";
 import { call, lazily, query as queryOf, session } from "./api.js";
-import { amended, button, card, claimLink, count, empty, faint, figures, heading, input, link, masthead, midnight, moment, notice, number, pager, policyLink, select, sums, table, tabs } from "./parts.js";
+import { amended, button, claimLink, count, empty, faint, figures, heading, input, link, masthead, moment, number, pager, policyLink, select, table, tabs } from "./parts.js";
 import { amount, finding, standingBadge } from "./standing.js";
 
 const pageSize = 25;
@@ -9,10 +9,8 @@ const mostCalls = 5; // for one page or one sum, each of which a node may cut sh
 
 const views = new Map([
   ["", ["All", {}]], ["open", ["Open", { status: "open" }]], ["paid", ["Paid", { paid: true }]],
-  ["nothing", ["Nothing due", { outcome: "awarded", unpaid: true }]],
   ["denied", ["Denied", { outcome: "denied" }]], ["early", ["Too early or unclear", { outcome: "inconclusive" }]],
   ["disputed", ["Under appeal", { disputed: true }]], ["parked", ["Parked", { parked: true }]], ["undetermined", ["No answer", { status: "undetermined" }]],
-  ["unresolved", ["Unresolved", { unresolved: true }]],
 ]);
 export const viewTabs = (route, query) => tabs(route, query, Object.fromEntries([...views].map(([show, [label]]) => [show, label])));
 export const viewFilter = query => views.get(query.get("show") ?? "")?.[1];
@@ -26,15 +24,20 @@ export const ownApp = () => session.token && !session.app.startsWith("holder:") 
 export const isHolder = () => Boolean(session.token) && !ownApp();
 
 // filterOf turns the page's query into the API's. Days are the reader's own, and both ends count.
-export function filterOf(query) {
+function filterOf(query) {
   const text = name => query.get(name)?.trim(), by = query.get("by") === "ended" ? "ended" : "asked";
+  const midnight = (name, daysOn) => {
+    const day = new Date(text(name) + "T00:00");
+    day.setDate(day.getDate() + daysOn);
+    return day.toJSON();
+  };
   return {
     ...viewFilter(query), contract: text("policy"), template: text("template"), app: text("app"), owner: text("payer") === "all" ? "*" : text("payer") === "any" ? undefined : ownApp(),
-    named: isHolder() || text("payer") === "any", [by + "_after"]: midnight(text("from"), 0), [by + "_before"]: midnight(text("to"), 1),
+    named: isHolder() || text("payer") === "any", [by + "_after"]: midnight("from", 0), [by + "_before"]: midnight("to", 1),
   };
 }
 
-export const exportPath = query => "questions?" + queryOf({ ...filterOf(query), format: "csv", zone: Intl.DateTimeFormat().resolvedOptions().timeZone });
+export const exportPath = query => "questions?" + queryOf({ ...filterOf(query), format: "csv" });
 
 // fill reads on past short pages.
 export async function fill(path, filter, cursor, limit = pageSize) {
@@ -49,12 +52,10 @@ export async function fill(path, filter, cursor, limit = pageSize) {
 
 // totals has a next if it has not counted them all.
 export async function totals(filter) {
-  const sum = { currencies: {} };
-  const add = (to, some) => { for (const [name, n] of Object.entries(some)) to[name] = (to[name] ?? 0n) + BigInt(n); };
+  const sum = {};
   for (let calls = 0; calls === 0 || sum.next && calls < mostCalls; calls++) {
-    const { next, tokens, currencies = {}, ...some } = await call("questions/totals?" + queryOf({ ...filter, cursor: sum.next }));
-    add(sum, some);
-    for (const [code, amounts] of Object.entries(currencies)) add(sum.currencies[code] ??= {}, amounts);
+    const { next, tokens, ...some } = await call("questions/totals?" + queryOf({ ...filter, cursor: sum.next }));
+    for (const [name, n] of Object.entries(some)) sum[name] = (sum[name] ?? 0n) + BigInt(n);
     sum.next = next;
   }
   return sum;
@@ -70,43 +71,26 @@ export async function claims(_, query) {
   sum();
   const { questions, next } = await fill("questions", filter, query.get("after"));
 
-  const meant = filter.contract && !questions.length ? await policiesMeant(filter.contract, query) : [];
-  // An adjuster pays no policy, so all of its work is here.
-  const mayBeElsewhere = ownApp() && !questions.length && !query.get("payer") && !query.has("after");
-  const asParty = () => mayBeElsewhere && lazily("as a party", () => fill("questions", { ...filter, owner: undefined, named: true }, "", 1))?.questions.some(q => q.owner !== ownApp());
   return { title: "Claims", view: () => [
-    masthead(heading(session.token ? session.limit && "Only those within your token’s limit" : "Only those on public policies, until you sign in", "Claims"),
-      ownApp() && !session.limit && button("button", "audit", "Audit…"),
+    masthead(heading(!session.token && "Only those on public policies, until you sign in", "Claims"),
       button("button", "export", "Export CSV", { name: "claims.csv" }),
-      session.may("ask") && filter.unresolved && questions.length > 0 && button("button", "retryAll", "Retry all…"),
-      session.may("ask") && ownApp() && button("button", "oneOff", "One-off…"),
       session.may("ask") && button("button.primary", "ask", "New claim")),
     totalFigures(sum()),
     viewTabs("claims", query),
     filters(query, filtered),
     el("div", questions.length ? claimTable(questions, query.get("by") === "ended" ? ["Ended", q => q.ended_at && faint(moment(q.ended_at))] : undefined)
       : empty(next ? "None among the latest. There are older ones to look through." : query.size ? "No claim matches." : ownApp() ? "There are no claims yet on policies that you pay." : "There are no claims yet.")),
-    asParty() && notice("calm", "There are some on policies that others pay, and that name you. ", link(amended("claims", query, { payer: "any" }), "Show those")),
-    meant.length > 0 && card("Policies with that in their ids", el("ul.names", meant.map(id => el("li", link(amended("claims", query, { policy: id }), id))))),
     pager("claims", query, next),
   ] };
-}
-
-// policiesMeant returns those that part of an id could mean. If there is only one, the page moves on to its claims.
-async function policiesMeant(text, query) {
-  const at = location.hash, { contracts } = await call("search?" + queryOf({ q: text })).catch(() => ({ contracts: [] }));
-  if (contracts.includes(text)) return [];
-  if (contracts.length === 1 && location.hash === at) location.replace("#/" + amended("claims", query, { policy: contracts[0] }));
-  return contracts;
 }
 
 function totalFigures(t) {
   const show = n => t ? number(n(t)) + (t.next ? "+" : "") : "…";
   return figures(
     ["Claims", show(t => t.count), t ? `${number(t.final)} final` : "counting"],
-    ["Paid", t ? sums(t, "paid").map(sum => el("div.sum", show(() => sum))) : "…", t ? "all that is due on final claims" : "counting"],
+    ["Paid", show(t => t.paid), t ? `of ${number(t.awarded)} awarded` : "counting"],
     ["Open", show(t => t.pending + t.accepted), t ? `${number(t.disputed)} under appeal, ${number(t.parked)} parked` : "counting"],
-    ["No answer", show(t => t.undetermined), "ended undetermined"]);
+    ["No answer", show(t => t.undetermined), "for a person to decide"]);
 }
 
 const filters = (query, active) => set(el("details.filters",

@@ -1,23 +1,14 @@
 // What the forms in dialogs share. They live outside the page, which is redrawn as one types.
-import { el, set } from "./dom.js";
-import { button, notice, sentence } from "./parts.js";
+import { sentence } from "./parts.js";
 
 const problemOf = form => form.querySelector("[role=alert]");
-
-// dialog adds one to the document, and returns its form.
-export function dialog(id, title, action, ...body) {
-  const form = el("form", set(el("h2", title), { id: id + "-title" }), body, set(notice("bad"), { role: "alert" }),
-    el("div.actions", el("button.primary", action), set(button("button", "dismiss", "Cancel"), { type: "button" })));
-  document.body.append(set(el("dialog", form), { id, "aria-labelledby": id + "-title" }));
-  return form;
-}
 
 export function open(form) {
   problemOf(form).textContent = "";
   form.closest("dialog").showModal();
 }
 
-// onSubmit closes the dialog once send is done, unless that returns { staysOpen: true }, or else shows why not. doubt is added if a write may have been taken.
+// onSubmit closes the dialog once send is done, or else shows why not. doubt is added if a write may have been taken.
 export function onSubmit(form, send, doubt = "") {
   const submit = form.querySelector(".primary");
   form.addEventListener("submit", async event => {
@@ -26,7 +17,8 @@ export function onSubmit(form, send, doubt = "") {
     submit.ariaDisabled = true; // To disable it would drop the focus.
     problemOf(form).textContent = "";
     try {
-      if (!(await send())?.staysOpen) form.closest("dialog").close();
+      await send();
+      form.closest("dialog").close();
     } catch (error) {
       problemOf(form).textContent = sentence(error.message) + (error.status < 500 ? "" : doubt);
     }

@@ -3,14 +3,6 @@ import { el, set } from "./dom.js";
 import { now, part } from "./api.js";
 
 export const number = n => n.toLocaleString("en");
-export const money = (n, currency) => currency ? `${number(n)}\u00a0${currency}` : number(n);
-
-// sums lists what totals have paid, or awarded, in each currency.
-export function sums(t, name) {
-  const apart = Object.keys(t.currencies).sort().map(code => money(t.currencies[code][name], code));
-  return [...t[name] > 0 || !apart.length ? [number(t[name])] : [], ...apart];
-}
-
 export const count = (n, one, many = one + "s") => `${number(n)} ${n === 1 ? one : many}`;
 export const tokens = t => t && `${number(t.input)} in, ${number(t.output)} out`;
 export const words = name => name.replaceAll("_", " ");
@@ -21,13 +13,6 @@ const dayParts = { day: "numeric", month: "short", year: "numeric" }, clockParts
 const format = parts => { const formatter = new Intl.DateTimeFormat("en-GB", parts); return time => formatter.format(new Date(time)); };
 export const day = format(dayParts), moment = format({ ...dayParts, ...clockParts }), date = format({ ...dayParts, ...clockParts, timeZoneName: "short" });
 export const clock = format({ ...clockParts, second: "2-digit" });
-
-// midnight is when a day begins where the reader is, or so many days on, as the API takes it. It is null for no day.
-export function midnight(day, daysOn) {
-  const time = new Date(day + "T00:00");
-  time.setDate(time.getDate() + daysOn);
-  return time.toJSON();
-}
 
 function timeLeft(until) {
   const s = Math.ceil((Date.parse(until) - now()) / 1000), whole = (unit, of = Infinity) => Math.floor(s / unit) % of;
@@ -46,8 +31,7 @@ export function tick() {
 export const faint = (...text) => el("span.faint", text);
 export const link = (route, ...text) => set(el("a", text), { href: "#/" + route });
 export const claimLink = q => link("claims/" + part(q.id), el("bdi", q.key ?? q.id.slice(0, 8)));
-export const isOneOff = contract => contract.startsWith("@");
-export const policyLink = id => isOneOff(id) ? "One-off" : link("policies/" + part(id), id);
+export const policyLink = id => link("policies/" + part(id), id);
 export const validatorLink = v => link("validators/" + v, "v" + v);
 
 // Only a web address becomes a link, since a stranger chose it.

@@ -2,7 +2,7 @@
 import { el } from "./dom.js";
 import { call, lazily, part, query as queryOf, session, template } from "./api.js";
 import { fill, totals, viewFilter, viewTabs } from "./claims.js";
-import { badge, button, card, claimLink, count, date, day, empty, faint, fields, figures, gist, heading, input, link, masthead, moment, notice, number, pager, party, policyLink, select, sums, table, tabs, value, words } from "./parts.js";
+import { badge, button, card, claimLink, count, date, day, empty, faint, fields, figures, gist, heading, input, link, masthead, moment, notice, number, pager, party, policyLink, select, table, tabs, value, words } from "./parts.js";
 import { amount, finding, standingBadge } from "./standing.js";
 
 const pageSize = 25;
@@ -10,9 +10,7 @@ const tones = { active: "good", upcoming: "calm", waiting: "calm", ok: "good", f
 const status = ({ status }) => badge(status === "ok" ? "watching" : status, tones[status]);
 // 1h0m0s is 1h, and 48h0m0s is 2 days.
 const tidy = duration => duration.replace(/(?<=[hm])0[ms]/g, "").replace(/^(\d+)h$/, (text, hours) => hours % 24 ? text : count(hours / 24, "day"));
-// Cover that is to take in every incident is dated from the calendar's first days.
-const start = (from, show = day) => !from || from < "0002" ? "any date" : show(from);
-const period = ({ from, until }, show = day) => `${start(from, show)}${until ? " to " + show(until) : " onward"}`;
+const period = ({ from, until }, show = day) => `${from ? show(from) : "Always"}${until ? " to " + show(until) : " onward"}`;
 
 // find takes the ids that begin with the text, which is quick among a million. Only if none does, it looks inside them.
 async function find(query) {
@@ -27,7 +25,7 @@ async function find(query) {
 export async function policies(_, query) {
   const [{ contracts, next, more }, { templates }] = await Promise.all([find(query), call("templates?limit=1000")]);
   return { title: "Policies", still: true, view: [
-    masthead(heading(!session.token && "Only the public ones, until you sign in", "Policies"), session.may("manage") && [button("button", "backtest", "Back-test"), button("button.primary", "import", "Import CSV")]),
+    heading(!session.token && "Only the public ones, until you sign in", "Policies"),
     el("div.filters", el("form",
       input(query, "q", "Policy", { type: "search", placeholder: "Any part of its id" }),
       select(query, "template", "Template", { "": "Any", ...Object.fromEntries(templates.map(t => [t.name, t.name])) }), el("button", "Search"))),
@@ -52,16 +50,16 @@ export async function policy(id, query) {
       el("p.question", about),
       el("div", c.quarantined && notice("bad", "The validators have quarantined this policy. They hold its claims, and take no new ones.")),
       el("div", c.needs_move && notice("bad", `Its cover goes on, but its claims get no answer: ${c.needs_move}`)),
-      el("div", c.proposed && notice("bad", c.proposed.move.adjuster ? `Naming ${c.proposed.move.adjuster} as adjuster` : `A move to ${c.proposed.move.template}`, " waits for the claimant's consent.")),
+      el("div", c.proposed && notice("bad", `A move to ${c.proposed.move.template} waits for the claimant's consent.`)),
       figures(
-        ["Paid", show(t => sums(t, "paid")[0]), "in all its periods"], ["Claims", show(t => t.count), `${show(t => t.pending + t.accepted)} open`],
-        ["Cover from", start(c.covers_from ?? c.cover.from), c.cover.waiting && `after waiting ${tidy(c.cover.waiting)} from ${day(c.cover.from)}`], ["Cover until", c.cover.until ? day(c.cover.until) : "No end", `version ${c.version}`]),
+        ["Paid", show(t => t.paid), "in all its periods"], ["Claims", show(t => t.count), `${show(t => t.pending + t.accepted)} open`],
+        ["Cover from", day(c.covers_from ?? c.cover.from), c.cover.waiting && `after waiting ${tidy(c.cover.waiting)} from ${day(c.cover.from)}`], ["Cover until", c.cover.until ? day(c.cover.until) : "No end", `version ${c.version}`]),
       card("Claims", viewTabs(route, query),
         el("div", questions.length ? table(["@Claim", "Status", "#Amount", "Finding", "Asked"], questions.map(q =>
           [claimLink(q), standingBadge(q), amount(q), finding(q), faint(moment(q.asked_at))])) : empty("There are none.")),
         pager(route, query, next)),
       el("div.columns.even",
-        el("div", card("Terms now", fields({ currency: c.currency, ...c.params })), c.metadata && card("Metadata", fields(c.metadata)), card("Where it stands", fields(c.state)), card("Parties", parties(c))),
+        el("div", card("Terms now", fields(c.params)), card("Where it stands", fields(c.state)), card("Parties", parties(c))),
         el("div", card("Watch", c.watch ? watchFields(c.watch) : empty("It is not watched, so it pays only when someone asks.")),
           card("History", el("ol.timeline", revisions.map((r, i) => revision(r, revisions.slice(0, i))).reverse())))),
     ];
@@ -69,7 +67,7 @@ export async function policy(id, query) {
 }
 
 const parties = c => fields({
-  payer: c.owner, holder: c.holder && party("holder:" + c.holder), may_ask: c.askers, may_appeal: c.appellants, adjuster: c.adjuster,
+  payer: c.owner, holder: c.holder && party("holder:" + c.holder), may_ask: c.askers, may_appeal: c.appellants,
   readable_by: c.public ? "anyone" : "these parties only", template: c.template,
 });
 

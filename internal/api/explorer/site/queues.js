@@ -28,8 +28,8 @@ async function closingSoonest() {
 const all = [
   { title: "Windows about to close", about: "These can be appealed for less than a day more.", filter: () => closingWithin(day),
     load: closingSoonest, last: ["Closes in", q => countdown(deadline(q))], more: "open", moreText: "All open" },
-  { title: "No answer", about: "These ended undetermined. That is not a denial: retry them, or have the policy’s adjuster rule.",
-    filter: () => ({ unresolved: true, named: true }), last: ["Ended", q => faint(moment(q.ended_at))], more: "unresolved" },
+  { title: "No answer", about: "These ended undetermined in the last week. That is not a denial: decide each by hand, or ask again.",
+    filter: () => ({ status: "undetermined", ended_after: fromNow(-7 * day) }), last: ["Ended", q => faint(moment(q.ended_at))], more: "undetermined" },
   { title: "Parked", about: "These wait for pages, models or validators, and go on by themselves when those are back.",
     filter: () => ({ parked: true }), last: ["Gives up in", q => q.parked.until && countdown(q.parked.until)], more: "parked" },
   { title: "Under appeal", about: "These are being heard again. Later claims on their policies wait for them.", filter: () => ({ disputed: true }), more: "disputed" },

@@ -8,7 +8,7 @@ const form = document.querySelector("#sign-in form");
 
 function showWho() {
   document.getElementById("session").textContent = "Sign out";
-  document.getElementById("who").replaceChildren(el("bdi", party(session.app)));
+  document.getElementById("who").append(el("bdi", party(session.app)));
 }
 
 if (session.token) showWho();
@@ -19,24 +19,13 @@ export function signInOrOut() {
   location.reload();
 }
 
-async function signIn(token) {
+onSubmit(form, async () => {
+  const token = form.token.value.trim();
   if (!/^th_[!-~]+$/.test(token)) throw new Error("That is not a token. A token begins with th_.");
   const { app, key } = await call("account", { headers: { Authorization: "Bearer " + token } });
-  sessionStorage.setItem("session", JSON.stringify(Object.assign(session, { token, app, scopes: key.scopes, limit: key.limit })));
-  showWho();
-}
-
-// The demo's link brings its token. Anywhere but on this machine, a stranger's link could so show a clerk a false book.
-export async function signInFromLink() {
-  const [address, token] = location.hash.split("?token=");
-  if (!token) return;
-  history.replaceState(null, "", address);
-  if (["127.0.0.1", "localhost"].includes(location.hostname)) await signIn(token).catch(() => {}); // The page then asks for one.
-}
-
-onSubmit(form, async () => {
-  await signIn(form.token.value.trim());
+  sessionStorage.setItem("session", JSON.stringify(Object.assign(session, { token, app, scopes: key.scopes })));
   form.reset();
+  showWho();
   dispatchEvent(new Event("hashchange")); // The same page, with other eyes.
 });
 

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/lab/saved"
 	"github.com/tallyhall/tallyhall/internal/lab/skim"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
-	"github.com/tallyhall/tallyhall/internal/saved"
 )
 
 // AddSaved puts saved pages on the world's web, in front of its own, for
@@ -49,7 +49,7 @@ func (s *Server) skims(p prompt) bool {
 		return false
 	}
 	_, _, err := s.savedFile(p.url)
-	return p.foreign || err == nil || skim.IsOneOff(p.instructions)
+	return p.foreign || err == nil
 }
 
 // skim has a reader's usual delays and faults, but not its mistakes.

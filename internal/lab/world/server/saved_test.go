@@ -5,7 +5,7 @@ import (
 	"testing"
 	"testing/fstest"
 
-	"github.com/tallyhall/tallyhall/internal/saved"
+	"github.com/tallyhall/tallyhall/internal/lab/saved"
 )
 
 func TestAPageThatWasFetchedByHTTPSIsServedByHTTP(t *testing.T) {

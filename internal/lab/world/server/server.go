@@ -28,9 +28,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/lab/saved"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/model/gather"
-	"github.com/tallyhall/tallyhall/internal/saved"
 )
 
 // A Server is one copy of the world. It is safe for concurrent use.
@@ -40,7 +40,6 @@ type Server struct {
 	start     atomic.Pointer[time.Time]
 	readers   []reader // the validators, and last of all any stranger
 	saved     saved.Pages
-	loopback  http.Handler // nil unless it is reached
 	news      newsroom
 	quirks    quirks
 	envelopes envelopes
@@ -102,10 +101,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Method == "PRI" {
 		s.serveCalls(w, r)
-		return
-	}
-	if s.loopback != nil && r.Method == http.MethodGet && isLoopback(r.URL.Hostname()) {
-		s.loopback.ServeHTTP(w, r)
 		return
 	}
 	if (r.Method == http.MethodGet || r.Method == http.MethodHead) && (r.URL.IsAbs() || strings.HasSuffix(r.Host, ".example")) {

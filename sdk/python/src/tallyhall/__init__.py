@@ -1,7 +1,5 @@
 """A Tallyhall client that signs, retries, moves between nodes, and believes only what the network proves."""
 
-from .audit import Audited, verify_audit
-from .books import RejectedRowsError
 from .client import Tallyhall
 from .errors import BadProofError, ForkError, GaveUpError, Load, RefusedError, TallyhallError, UndeterminedError
 from .models import Acknowledged, Ended, Event, Final, Open, Question, Receipt, Row, Undetermined
@@ -11,6 +9,6 @@ from .verifier import Verifier
 
 __all__ = [
     "Acknowledged", "BadProofError", "Ended", "Event", "Final", "ForkError", "GaveUpError", "Load", "Open", "Policy", "Question",
-    "Receipt", "RefusedError", "RejectedRowsError", "Row", "Tallyhall", "TallyhallError", "Undetermined", "UndeterminedError",
-    "Verifier", "generate_holder", "generate_key", "question_id", "template_digest", "terms_digest", "Audited", "verify_audit",
+    "Receipt", "RefusedError", "Row", "Tallyhall", "TallyhallError", "Undetermined", "UndeterminedError", "Verifier",
+    "generate_holder", "generate_key", "question_id", "template_digest", "terms_digest",
 ]  # fmt: skip

@@ -3,7 +3,6 @@
 import time
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from datetime import datetime
 from functools import partial
 from typing import Any, Literal, Self, Unpack, cast, overload
 from uuid import uuid4
@@ -12,21 +11,20 @@ import httpx
 
 from . import asking
 from . import openapi as api
-from .audit import audit
-from .books import Books
 from .errors import BadProofError, GaveUpError, RefusedError, UndeterminedError
 from .models import Acknowledged, Ended, Event, Filter, Final, Open, Question, Receipt, Row, Undetermined
 from .nodes import Nodes, Witnesses
 from .office import Office
+from .policies import Policies
 from .reading import believed, read
 from .session import Session, part
-from .signing import Kind, Signer, compact, question_id, text_hash
+from .signing import Kind, Signer, compact, text_hash
 from .status import submit, witnessed_page
 from .stream import RECOVERED_SEQS, events, follow
 from .verifier import Verifier
 
 
-class Tallyhall(Books, Office):
+class Tallyhall(Policies, Office):
     """Knows several nodes, and relies on none of them. Every write is safe to repeat. Threads may share it.
 
     Args:
@@ -103,16 +101,6 @@ class Tallyhall(Books, Office):
         asked = self.ask(contract, key, args, metadata=metadata, links=links, statement=statement)
         return self.wait(asked.id, timeout=timeout)
 
-    def ask_one_off(self, key: str, **question: Unpack[api.OneOffBody]) -> Acknowledged:
-        """`ask`, for a question that needs no template or contract."""
-        args: dict[str, Any] = dict(question)
-        metadata = args.pop("metadata", None)
-        return self.ask("@" + question_id(self._session.author.app, key), key, args, metadata=metadata)
-
-    def decide_one_off(self, key: str, *, timeout: float | None = None, **question: Unpack[api.OneOffBody]) -> Final:
-        """`decide`, for a question that needs no template or contract. Its answer is `{"value": ...}`."""
-        return self.wait(self.ask_one_off(key, **question).id, timeout=timeout)
-
     def ask_all(self, rows: Iterable[Row]) -> list[asking.RowResult]:
         """Asks any number of questions, which reach the log in no particular order.
 
@@ -157,28 +145,6 @@ class Tallyhall(Books, Office):
         except RefusedError as refusal:
             return send(asking.first_salt(refusal))
 
-    def unresolved(self, **filters: Unpack[Filter]) -> list[api.Question]:
-        """Returns the undetermined questions that a filter picks, and that have had no retry or ruling, oldest first."""
-        filters["unresolved"] = True
-        return list(self.questions(**filters))[::-1]
-
-    def retry(self, questions: Iterable[api.Question | Question]) -> list[asking.RowResult]:
-        """Asks again some questions that got no answer, and returns what `ask_all` does. None is ever retried twice.
-
-        The network copies each one's args, metadata and links, and judges it as of when it was first asked.
-        """
-        old = ((q["id"], q["contract"]) if isinstance(q, dict) else (q.id, q.contract) for q in questions)
-        return self.ask_all(Row(contract, f"{id}/retry", {"@retry_of": id}) for id, contract in old)
-
-    def adjust(self, id: str, answer: Mapping[str, Any], *, reason: str = "", version: int | None = None) -> Acknowledged:
-        """As a policy's adjuster, gives the facts for a question that validators could not settle.
-
-        The ruling is a new question, open to appeal. Give the policy's `version` to have it refused if that has changed.
-        """
-        q = self.get(id)
-        args = {"@ruling_of": q.id, "@version": version or self.contract(q.contract)["version"], "@answer": answer}
-        return self.ask(q.contract, f"{q.id}/ruling", args, statement=reason)
-
     def get(self, id: str) -> Question:
         """Returns a question as it stands. An open one is proved to have stood so during the call."""
         return read(self._session, id).question
@@ -216,14 +182,6 @@ class Tallyhall(Books, Office):
         results = {"owner": owner, "types": "question.final,question.undetermined"}
         return (cast(Ended, event.question) for event in follow(self._session, str(after), results, check))
 
-    def audit(self, start: datetime | None = None, until: datetime | None = None) -> Iterator[str]:
-        """Yields the lines of a bundle, each with its newline, for `verify_audit` or `tallyhall verify` to check offline.
-
-        It has every result on the application's contracts that ended in a period, the proof that there is no
-        other, and their total. By default the period runs from the network's start until now.
-        """
-        return audit(self._session, start, until, self.stream)
-
     def events(self, after: str = "0", *, types: Sequence[str] = (), contract: str = "", owner: str = "") -> Iterator[Event]:
         """Yields what happens to every question that the client may read, after an event's id or "now".
 
@@ -246,10 +204,6 @@ class Tallyhall(Books, Office):
     def record(self, id: str) -> api.Record:
         return cast(api.Record, self._session.look(f"/v1/questions/{part(id)}/record"))
 
-    def follow_ups(self, id: str) -> api.FollowUps:
-        """Finds a question's retry, and its adjuster's ruling."""
-        return cast(api.FollowUps, self._session.look(f"/v1/questions/{part(id)}/follow-ups"))
-
     def questions(self, **filters: Unpack[Filter]) -> Iterator[api.Question]:
         """Lists open questions and then ended ones, each newest first."""
         return self._session.items("/v1/questions", "questions", filters, partial(witnessed_page, self._session))
@@ -264,11 +218,7 @@ class Tallyhall(Books, Office):
         """Counts the questions that a filter picks, and adds up what they paid."""
         total: Counter[str] = Counter()
         tokens: Counter[str] = Counter()
-        currencies: dict[str, Counter[str]] = {}
         for page in self._session.pages("/v1/questions/totals", filters):
             total.update({name: n for name, n in page.items() if isinstance(n, int)})
             tokens.update(page["tokens"])
-            for code, sums in page.get("currencies", {}).items():
-                currencies.setdefault(code, Counter()).update(sums)
-        apart = {"currencies": {code: dict(sums) for code, sums in currencies.items()}} if currencies else {}
-        return cast(api.Totals, {**total, "tokens": dict(tokens), **apart})
+        return cast(api.Totals, {**total, "tokens": dict(tokens)})

@@ -18,13 +18,11 @@ def entered(entry: list[Any], reading: list[int], reported: api.Question) -> api
     question: dict[str, Any] = {name: value for name, value in reported.items() if name in (*PROGRESS, "open_proof")}
     question |= {"id": id.hex(), "contract": contract, "owner": owner, "template": bound[0], "status": "pending"}
     question |= {"app": app, "key": key, "args": json.loads((args or b"").strip() or "{}"), "request": request.hex()}
-    question |= {"asked_at": written(asked_at), "award": award, "paid": 0, "disputed": disputed}
+    question |= {"asked_at": _written(asked_at), "award": award, "paid": 0, "disputed": disputed}
     optional = {"links": links, "statement_hash": (text or b"").hex(), "position": position, "note": note}
     optional |= {"appeals_heard": heard, "overturns": overturns}
-    optional |= tied(question["args"])
     if metadata:
         question["metadata"] = json.loads(metadata)
-    question |= label_of(bound)
     if answer:
         deadlines = [_deadline(opening, reading) for opening in openings]
         payer, claimant = (
@@ -36,17 +34,6 @@ def entered(entry: list[Any], reading: list[int], reported: api.Question) -> api
     return cast(api.Question, question | {name: value for name, value in optional.items() if value})
 
 
-def label_of(bound: list[Any]) -> dict[str, Any]:
-    """A binding may end with its policy's label: the currency, and then the metadata. Either may be absent."""
-    currency, brace, rest = "".join(bound[5:]).partition("{")
-    return ({"currency": currency} if currency else {}) | ({"policy_metadata": json.loads(brace + rest)} if brace else {})
-
-
-def tied(args: dict[str, Any] | None) -> dict[str, Any]:
-    """A retry or a ruling names the question that it follows among its args."""
-    return {name: (args or {}).get("@" + name) for name in ("retry_of", "ruling_of")}
-
-
 def _deadline(opening: list[int], reading: list[int]) -> int:
     """Returns when a window is expected to close, in Unix milliseconds, or 0 if it is not open."""
     (height, ends, _), (unix, clock, passed_height, passed_clock) = opening, reading
@@ -55,9 +42,9 @@ def _deadline(opening: list[int], reading: list[int]) -> int:
 
 
 def _dated(deadline: int) -> dict[str, Any]:
-    return {DEADLINE: written(deadline)} if deadline else {}
+    return {DEADLINE: _written(deadline)} if deadline else {}
 
 
-def written(milliseconds: int) -> str:
+def _written(milliseconds: int) -> str:
     seconds, rest = divmod(milliseconds, 1000)
     return datetime.fromtimestamp(seconds, UTC).strftime("%Y-%m-%dT%H:%M:%S") + f".{rest:03}".rstrip("0").rstrip(".") + "Z"

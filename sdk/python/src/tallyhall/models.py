@@ -59,19 +59,12 @@ class Sealed:
     policy_version: int
     policy_made_at: datetime
     cover_from: datetime
-    currency: str = ""
-    """The policy's, if it has one."""
-    policy_metadata: dict[str, Any] | None = None
     app: str
     key: str
     args: dict[str, Any]
     metadata: dict[str, Any] | None
     links: list[str]
     statement_hash: str
-    retry_of: str | None
-    """The question that this asks again."""
-    ruling_of: str | None
-    """The question on which this is the adjuster's ruling."""
     request: str
     asked_at: datetime
     ended_at: datetime
@@ -121,19 +114,6 @@ class Receipt:
 
 
 @dataclass(frozen=True)
-class Period:
-    """A span of one application's results, as the network has sealed it for an audit."""
-
-    owner: str
-    start: datetime
-    until: datetime
-    nonce: str
-    last: int
-    """The `seq` of the owner's last result when this was sealed, or 0."""
-    proof: api.Proof = field(repr=False)
-
-
-@dataclass(frozen=True)
 class Acknowledged:
     """A question, with the proof that a request about it is on the log."""
 
@@ -168,8 +148,6 @@ class Filter(TypedDict, total=False):
     key: str
     status: Literal["pending", "accepted", "final", "undetermined", "open", "ended"]
     outcome: Literal["awarded", "denied", "inconclusive"]
-    cause: Literal["disagreement", "contract_failed", "fault", "needs_move", "inconclusive"]
-    unresolved: bool
     named: bool
     disputed: bool
     parked: bool

@@ -9,11 +9,10 @@ from uuid import uuid4
 from . import openapi as api
 from .models import Receipt
 from .nodes import Call, in_full
-from .session import Session, part, query
+from .session import Session, part
 from .signing import Kind, compact, generate_key
 
 Scope = Literal["read", "ask", "appeal", "manage"]
-LIMITS = ("template", "prefix")
 
 
 class Office:
@@ -38,15 +37,7 @@ class Office:
     def keys(self) -> list[api.Key]:
         return list(self._session.agreed("/v1/keys")["keys"] or ())
 
-    def add_key(
-        self,
-        public_key: str,
-        scopes: Sequence[Scope],
-        *,
-        name: str = "",
-        expires_at: datetime | None = None,
-        limit: api.Limit | None = None,
-    ) -> Receipt:
+    def add_key(self, public_key: str, scopes: Sequence[Scope], *, name: str = "", expires_at: datetime | None = None) -> Receipt:
         """Lets another key sign too. It can have no more scopes, and no longer a life, than the client's own."""
         named: dict[str, object] = {"name": name} if name else {}
         signed = named | {"public": _base64(public_key), "scopes": [s for s in get_args(Scope) if s in scopes]}
@@ -56,19 +47,13 @@ class Office:
             signed["expires"] = 1000 * int(whole.timestamp())
             if not signed["expires"]:  # On the log, 0 is never.
                 raise ValueError("expires_at has passed")
-        if limit is not None:
-            if limit.keys() - LIMITS:  # No node looks at what is not signed.
-                raise ValueError("a limit has a template, a prefix or both")
-            signed["limit"] = sent["limit"] = {part: limit.get(part) for part in LIMITS if limit.get(part)}
         request = self._session.request(Kind.ADD_KEY, uuid4().hex, body=compact(signed))
         return self._session.acknowledge(request, "/v1/keys", compact(sent))
 
-    def create_token(
-        self, name: str, scopes: Sequence[Scope], *, expires_at: datetime | None = None, limit: api.Limit | None = None
-    ) -> tuple[str, str]:
+    def create_token(self, name: str, scopes: Sequence[Scope], *, expires_at: datetime | None = None) -> tuple[str, str]:
         """Returns a new token, and the public key by which to revoke it. No node learns its secret."""
         secret, public_key = generate_key()
-        self.add_key(public_key, scopes, name=name, expires_at=expires_at, limit=limit)
+        self.add_key(public_key, scopes, name=name, expires_at=expires_at)
         return f"th_{secret}_{self._session.author.app}", public_key
 
     def revoke_key(self, public_key: str) -> Receipt:
@@ -120,19 +105,6 @@ class Office:
     def validators(self) -> list[api.Validator]:
         """Lists the validators of the present epoch."""
         return self._session.read("/v1/validators", list)
-
-    def timesheet(self, month: str = "") -> api.Timesheet:
-        """What each validator did in a month, such as "2027-01". Over a third of the nodes agree on one that is closed."""
-
-        def word(sheet: api.Timesheet) -> str:
-            return in_full(sheet) if sheet.get("closed") else f"open {sheet.get('month')}"
-
-        path = "/v1/validators/timesheet" + query({"month": month})
-        return self._session.read(path, lambda reply: cast(api.Timesheet, dict(reply)), word)
-
-    def dissents(self, validator: int, month: str = "") -> api.DissentList:
-        """A validator's latest dissents in a month."""
-        return cast(api.DissentList, self._session.look("/v1/dissents" + query({"validator": validator, "month": month})))
 
     def epoch(self, number: int) -> api.Epoch:
         """Returns an epoch that has begun. The present one's number is in the status."""

@@ -58,41 +58,6 @@ class AskBody(TypedDict):
     statement: NotRequired[str | None]
 
 
-class BacktestCase(TypedDict):
-    args: NotRequired[Any]
-    asked: str
-    name: NotRequired[str | None]
-
-
-class BacktestGap(TypedDict):
-    claims: int
-    first: str
-    last: str
-    reason: str
-    status: str
-
-
-class BacktestPayment(TypedDict):
-    currency: NotRequired[str]
-    due: int
-    incidents: int
-    inconclusive: int
-    paid: int
-    policy: str
-    undetermined: int
-    year: NotRequired[int]
-
-
-class BacktestTotal(TypedDict):
-    currency: NotRequired[str]
-    due: int
-    incidents: int
-    inconclusive: int
-    paid: int
-    undetermined: int
-    year: NotRequired[int]
-
-
 class Behind(TypedDict):
     disputed: bool
     id: str
@@ -140,18 +105,6 @@ Cover = TypedDict(
         "waiting": NotRequired[str | None],
     },
 )
-
-
-class Dissent(TypedDict):
-    at: str
-    contract: NotRequired[str]
-    hearing: int
-    question: NotRequired[str]
-
-
-class DissentList(TypedDict):
-    count: int
-    dissents: list[Dissent]
 
 
 class Draw(TypedDict):
@@ -204,29 +157,12 @@ class Fault(TypedDict):
     message: str
 
 
-class FollowUps(TypedDict):
-    retry: NotRequired[str]
-    ruling: NotRequired[str]
-    unresolved: bool
-
-
 class Gap(TypedDict):
     cause: str
     reason: str
     site: str
     status: Literal["unheard", "unclear"]
     url: str
-
-
-class Import(TypedDict):
-    columns: NotRequired[dict[str, Any] | None]
-    csv: NotRequired[str | None]
-    dates: NotRequired[str | None]
-    decimal: NotRequired[str | None]
-    dry_run: NotRequired[bool | None]
-    encoding: NotRequired[str | None]
-    file: NotRequired[str | None]
-    with_rejected_csv: NotRequired[bool | None]
 
 
 Keeper: TypeAlias = int
@@ -236,9 +172,15 @@ class Keepers(TypedDict):
     keepers: list[Keeper]
 
 
-class Limit(TypedDict):
-    prefix: NotRequired[str | None]
-    template: NotRequired[str | None]
+class Key(TypedDict):
+    expires_at: NotRequired[str | None]
+    name: NotRequired[str | None]
+    public_key: str
+    scopes: list[Literal["read", "ask", "appeal", "manage"]]
+
+
+class KeyList(TypedDict):
+    keys: list[Key] | None
 
 
 class Limits(TypedDict):
@@ -261,28 +203,10 @@ class Moment(TypedDict):
 
 
 class Move(TypedDict):
-    adjuster: NotRequired[str | None]
     earlier: NotRequired[Literal["offer", "keep", "replace"]]
     params: NotRequired[Any]
     propose: NotRequired[bool | None]
     template: NotRequired[str | None]
-
-
-class OneOffBody(TypedDict):
-    answer: Literal["bool", "choice", "number"]
-    appeal_window: NotRequired[str | None]
-    appellants: NotRequired[list[str] | None]
-    choices: NotRequired[list[str] | None]
-    ignore: NotRequired[str | None]
-    metadata: NotRequired[dict[str, Any] | None]
-    own: NotRequired[str | None]
-    patience: NotRequired[str | None]
-    public: NotRequired[bool | None]
-    question: str
-    quorum: NotRequired[int | None]
-    sources: list[str]
-    unit: NotRequired[str | None]
-    within: NotRequired[str | None]
 
 
 Parked = TypedDict(
@@ -347,12 +271,6 @@ class Receipt(TypedDict):
     template: NotRequired[str]
     terms: NotRequired[str]
     text_hash: NotRequired[str]
-
-
-class RejectedRow(TypedDict):
-    cause: str
-    column: NotRequired[str]
-    row: int
 
 
 class Removed(TypedDict):
@@ -461,11 +379,6 @@ class Summary(TypedDict):
     why: str
 
 
-class Sums(TypedDict):
-    awarded: int
-    paid: int
-
-
 class Sweep(TypedDict):
     asked: int
     contract: str
@@ -481,7 +394,6 @@ class SweepBody(TypedDict):
 
 class Template(TypedDict):
     about: NotRequired[str]
-    answer: NotRequired[list[Arg] | None]
     args: NotRequired[list[Arg] | None]
     capacity: NotRequired[str]
     name: str
@@ -516,7 +428,6 @@ class Totals(TypedDict):
     accepted: int
     awarded: int
     count: int
-    currencies: NotRequired[dict[str, Sums]]
     disputed: int
     final: int
     next: NotRequired[str]
@@ -540,7 +451,6 @@ class Validator(TypedDict):
     sat: int
     tokens: Tokens
     trouble: NotRequired[str]
-    unreachable: NotRequired[bool]
 
 
 class Watch(TypedDict):
@@ -569,7 +479,6 @@ Payer: TypeAlias = str
 class Webhook(TypedDict):
     after: NotRequired[str | None]
     name: str
-    old_secret: NotRequired[str | None]
     payers: NotRequired[list[Payer] | None]
     secret: str
     types: NotRequired[
@@ -606,52 +515,15 @@ class Windows(TypedDict):
     payer: Window
 
 
-class Work(TypedDict):
-    absences: int
-    dissents: int
-    index: int
-    name: NotRequired[str]
-    operator: str
-    reported: Tokens
-    seats: int
-    tokens: Tokens
-    votes: int
+class Account(TypedDict):
+    admin: bool
+    app: str
+    keepers: list[int] | None
+    key: Key
 
 
 class Acknowledgement(TypedDict):
     receipt: Receipt
-
-
-Backtest = TypedDict(
-    "Backtest",
-    {
-        "against": NotRequired[str | None],
-        "cases": NotRequired[list[BacktestCase] | None],
-        "columns": NotRequired[dict[str, Any] | None],
-        "csv": NotRequired[str | None],
-        "dates": NotRequired[str | None],
-        "decimal": NotRequired[str | None],
-        "encoding": NotRequired[str | None],
-        "file": NotRequired[str | None],
-        "from": str,
-        "pages": dict[str, str],
-        "template": str,
-        "until": str,
-        "yearly": NotRequired[bool | None],
-    },
-)
-
-
-class BacktestResult(TypedDict):
-    bare_years: NotRequired[list[int] | None]
-    gaps: list[BacktestGap]
-    missing: NotRequired[list[str] | None]
-    payments: list[BacktestPayment]
-    policies: int
-    totals: list[BacktestTotal]
-    uncovered: int
-    version: str
-    years: list[BacktestTotal]
 
 
 class BatchInputBody(TypedDict):
@@ -660,19 +532,16 @@ class BatchInputBody(TypedDict):
 
 
 class Contract(TypedDict):
-    adjuster: NotRequired[str]
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
     cover: Cover
     cover_left: NotRequired[int]
     covers_from: NotRequired[str]
-    currency: NotRequired[str]
     docket: list[str] | None
     editions: NotRequired[list[Edition] | None]
     holder: NotRequired[str]
     id: str
     made_at: str
-    metadata: NotRequired[Any]
     needs_move: NotRequired[str]
     owed: NotRequired[int]
     owner: str
@@ -694,14 +563,11 @@ class ContractList(TypedDict):
 
 
 class CreateOneInputBody(TypedDict):
-    adjuster: NotRequired[str | None]
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
     cover: NotRequired[Cover]
-    currency: NotRequired[str | None]
     holder: NotRequired[str | None]
     id: str
-    metadata: NotRequired[Any]
     params: Any
     public: NotRequired[bool | None]
     template: str
@@ -727,19 +593,7 @@ class Hearing(TypedDict):
     rung: NotRequired[int]
     seats: list[Seat] | None
     sure: NotRequired[bool]
-    verdict: Literal["open", "passed", "split", "short", "repeated", "adjusted"]
-
-
-class Key(TypedDict):
-    expires_at: NotRequired[str | None]
-    limit: NotRequired[Limit]
-    name: NotRequired[str | None]
-    public_key: str
-    scopes: list[Literal["read", "ask", "appeal", "manage"]]
-
-
-class KeyList(TypedDict):
-    keys: list[Key] | None
+    verdict: Literal["open", "passed", "split", "short", "repeated"]
 
 
 class NodeStatus(TypedDict):
@@ -773,28 +627,12 @@ class OpenProof(TypedDict):
     time: Proof
 
 
-Period = TypedDict(
-    "Period",
-    {
-        "from": str,
-        "last": int,
-        "nonce": str,
-        "owner": str,
-        "proof": Proof,
-        "until": str,
-    },
-)
-
-
 class Policy(TypedDict):
-    adjuster: NotRequired[str | None]
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
     cover: NotRequired[Cover]
-    currency: NotRequired[str | None]
     holder: NotRequired[str | None]
     id: str
-    metadata: NotRequired[Any]
     params: Any
     public: NotRequired[bool | None]
     watch: NotRequired[Schedule]
@@ -831,10 +669,9 @@ class Question(TypedDict):
     args: Any
     asked_at: str
     award: int
-    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move", "inconclusive"]]
+    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move"]]
     contract: str
     cover_from: NotRequired[str]
-    currency: NotRequired[str]
     disputed: bool
     ended_at: NotRequired[str]
     id: str
@@ -848,7 +685,6 @@ class Question(TypedDict):
     paid: int
     parked: NotRequired[Parked]
     policy_made_at: NotRequired[str]
-    policy_metadata: NotRequired[Any]
     policy_version: NotRequired[int]
     position: NotRequired[int]
     proof: NotRequired[Proof]
@@ -857,9 +693,7 @@ class Question(TypedDict):
     receipt: NotRequired[Receipt]
     record_digest: NotRequired[str]
     request: str
-    retry_of: NotRequired[str]
     rounds: int
-    ruling_of: NotRequired[str]
     statement_hash: NotRequired[str]
     status: Literal["pending", "accepted", "final", "undetermined"]
     template: str
@@ -921,7 +755,7 @@ class Round(TypedDict):
     shared: NotRequired[bool]
     sure: NotRequired[bool]
     upholds: NotRequired[bool]
-    verdict: Literal["open", "passed", "split", "short", "repeated", "adjusted"]
+    verdict: Literal["open", "passed", "split", "short", "repeated"]
     wordings: NotRequired[list[Hearing] | None]
 
 
@@ -949,13 +783,6 @@ class TemplateList(TypedDict):
     templates: list[TemplateSummary] | None
 
 
-class Timesheet(TypedDict):
-    closed: bool
-    month: str
-    since: NotRequired[str]
-    validators: list[Work]
-
-
 class WebhookStatus(TypedDict):
     name: str
     payers: NotRequired[list[str] | None]
@@ -963,24 +790,6 @@ class WebhookStatus(TypedDict):
     trouble: NotRequired[WebhookTrouble]
     types: NotRequired[list[str] | None]
     url: str
-
-
-class Account(TypedDict):
-    admin: bool
-    app: str
-    keepers: list[int] | None
-    key: Key
-
-
-class AuditStart(TypedDict):
-    before: NotRequired[Question]
-    period: Period
-
-
-class BacktestReport(TypedDict):
-    csv: str
-    html: str
-    versions: list[BacktestResult]
 
 
 class BatchReply(TypedDict):
@@ -1033,10 +842,9 @@ class Glance(TypedDict):
     args: Any
     asked_at: str
     award: int
-    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move", "inconclusive"]]
+    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move"]]
     contract: str
     cover_from: NotRequired[str]
-    currency: NotRequired[str]
     disputed: bool
     ended_at: NotRequired[str]
     id: str
@@ -1050,7 +858,6 @@ class Glance(TypedDict):
     paid: int
     parked: NotRequired[Parked]
     policy_made_at: NotRequired[str]
-    policy_metadata: NotRequired[Any]
     policy_version: NotRequired[int]
     position: NotRequired[int]
     proof: NotRequired[Proof]
@@ -1059,9 +866,7 @@ class Glance(TypedDict):
     receipt: NotRequired[Receipt]
     record_digest: NotRequired[str]
     request: str
-    retry_of: NotRequired[str]
     rounds: int
-    ruling_of: NotRequired[str]
     statement_hash: NotRequired[str]
     status: Literal["pending", "accepted", "final", "undetermined"]
     template: str
@@ -1076,14 +881,6 @@ class Hold(TypedDict):
     for_s: float
     kept: NotRequired[Round]
     since: Moment
-
-
-class ImportReport(TypedDict):
-    contracts: NotRequired[list[Policy] | None]
-    made: bool
-    rejected: list[RejectedRow]
-    rejected_csv: NotRequired[str]
-    rows: int
 
 
 class Matches(TypedDict):
@@ -1143,9 +940,8 @@ class Record(TypedDict):
     app: str
     appeals: list[Appeal] | None
     args: Any
-    as_of: NotRequired[str]
     asked: Moment
-    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move", "inconclusive"]]
+    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move"]]
     contract: str
     encoded: NotRequired[str]
     encoded_hearings: NotRequired[str]
@@ -1158,9 +954,7 @@ class Record(TypedDict):
     position: NotRequired[int]
     reason: NotRequired[str]
     request: str
-    retry_of: NotRequired[str]
     rounds: list[Round] | None
-    ruling_of: NotRequired[str]
     standing: NotRequired[int]
     status: Literal["pending", "accepted", "final", "undetermined"]
     summary: NotRequired[Summary]

@@ -14,9 +14,9 @@ from py_arkworks_bls12381 import GT, G1Point, G2Point
 from standardwebhooks.webhooks import Webhook, WebhookVerificationError
 
 from . import openapi as api
-from .entry import entered, label_of, tied
+from .entry import entered
 from .errors import BadProofError, ForkError
-from .models import Ended, Event, Final, Open, Period, Question, Receipt, Undetermined
+from .models import Ended, Event, Final, Open, Question, Receipt, Undetermined
 from .signing import Request, hash_of
 
 SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"
@@ -25,7 +25,7 @@ RECENT_SEALS = 4096
 
 # A statement is a CBOR map, with these keys among others.
 RECEIPT, RESULT, SEQ, BOUND, PREVIOUS, UNTIL, ACCEPTED = 1, 2, 6, 7, 8, 11, 12
-ENTRY, READING, CHALLENGES, UNKNOWN, REFUSAL, PERIOD = 14, 15, 16, 17, 18, 19
+ENTRY, READING, CHALLENGES, UNKNOWN, REFUSAL = 14, 15, 16, 17, 18
 
 
 class Verifier:
@@ -53,7 +53,7 @@ class Verifier:
             raise BadProofError("the proof is not of a result")
         id, request, contract, final, reason, position, answer, award, paid, rounds, record, *rest = statement[RESULT]
         (app, key, args, metadata, links, text), bound, owner, asked_at, ended_at, ranges, note, cause, tokens = rest
-        template, terms, version, made_at, cover_from, *_ = bound
+        template, terms, version, made_at, cover_from = bound
         sealed: dict[str, Any] = {
             "id": id.hex(),
             "seq": statement[SEQ],
@@ -65,7 +65,6 @@ class Verifier:
             "policy_version": version,
             "policy_made_at": _moment(made_at),
             "cover_from": _moment(cover_from),
-            **label_of(bound),
             "app": app,
             "key": key,
             "args": json.loads((args or b"").strip() or "{}"),
@@ -81,18 +80,9 @@ class Verifier:
             "record_digest": record.hex(),
             "proof": proof,
         }
-        sealed |= tied(sealed["args"])
         if not final:
             return Undetermined(**sealed, cause=cause, reason=reason)
         return Final(**sealed, answer=json.loads(answer), ranges=json.loads(ranges or "{}"), note=note, award=award, paid=paid)
-
-    def period(self, proof: api.Proof) -> Period:
-        """Returns the period of an audit as the network sealed it."""
-        statement = self._open(proof)
-        if PERIOD not in statement:
-            raise BadProofError("the proof is not of a period")
-        owner, start, until, nonce, last = statement[PERIOD]
-        return Period(owner, _moment(start), _moment(until), nonce, last, proof)
 
     def question(self, reported: api.Question) -> Question:
         """Returns an open question as it was reported, and an ended one only as it was sealed."""

@@ -1,0 +1,24 @@
+package order
+
+import (
+	"os"
+	"testing"
+)
+
+// The whole directory goes back to an image, with the witness in it.
+func TestAWitnessOnADiskConfirmsNothing(t *testing.T) {
+	dir := t.TempDir()
+	t.Setenv(witnessVariable, dir)
+	t.Setenv(anywhereVariable, "1")
+	restart := restarts(t)
+	if !restart().isConfirmed() {
+		t.Fatal("a founder's mark is not confirmed")
+	}
+	os.Unsetenv(anywhereVariable)
+	if confirmed := restart().isConfirmed(); confirmed == onDisk(dir) {
+		t.Errorf("on a disk: %v, confirmed: %v", onDisk(dir), confirmed)
+	}
+	if !onDisk("/proc") || !onDisk(dir+"/missing") {
+		t.Error("what is not known to be memory passes for it")
+	}
+}

@@ -1,0 +1,152 @@
+package format4
+
+import (
+	"cmp"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
+)
+
+type contract struct {
+	_                    struct{} `cbor:",toarray"`
+	Template, Owner      string
+	Askers, Appellants   []string
+	Holder               []byte
+	Public               bool
+	Waiting              time.Duration
+	History              []revision
+	Watch                *schedule
+	Positions, Questions uint64
+	HolderOwes           time.Duration
+	HolderOpen, Reserved int
+	Origin               [8]byte
+}
+
+type revision struct {
+	_                              struct{} `cbor:",toarray"`
+	Kind                           record.Kind
+	At, From, Until                int64
+	Params, State                  []byte
+	InOrder, Short, Earned, Replay skipped
+	Arrears                        int64
+	Behind                         bool
+}
+
+type event struct {
+	_                   struct{} `cbor:",toarray"`
+	Anchor, First, Last int64
+	Award, Paid         int64
+	Edges               [2]int64
+	Early, Late         stream.Beginnings
+	Doubted             bool
+}
+
+type schedule struct {
+	_       struct{} `cbor:",toarray"`
+	Every   time.Duration
+	Args    []byte
+	Subject [16]byte
+}
+
+type member struct {
+	_               struct{} `cbor:",toarray"`
+	Every           time.Duration
+	Question        record.QuestionID
+	Began, Award    int64
+	Misses, Unasked int
+	Rested, Review  int64
+}
+
+type watch struct {
+	Finding        []byte
+	Found, Checked int64
+	Lapsed         bool
+	Tokens         record.Tokens
+	Claims         struct{ Opened uint64 }
+}
+
+func (s *streaming) givePolicy(id string, value []byte) {
+	c := decode[contract](s, value)
+	if s.err != nil {
+		return
+	}
+	p := &stream.Policy{
+		ID: id, Template: c.Template, Owner: c.Owner, Askers: c.Askers, Appellants: c.Appellants, Holder: c.Holder, Public: c.Public,
+		Waiting: c.Waiting, Origin: c.Origin, Arrears: c.History[0].Arrears, Watch: s.watchOf(id, c),
+		Positions: c.Positions, Questions: c.Questions, HolderOwes: c.HolderOwes, HolderOpen: c.HolderOpen,
+	}
+	p.Unsettled = s.shelf.Get([]byte("al"+id+"\x00")) != nil
+	for i, r := range c.History {
+		p.History = append(p.History, stream.Revision{Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, Paid: s.paid[version{id, i + 1}]})
+		p.Unsettled = p.Unsettled || r.Behind
+		if r.State != nil { // Each amended limit had a state of its own, and the last of a period has all its outcomes.
+			p.History[c.periodOf(i)].State = r.State
+		}
+	}
+	s.scan("ai"+id+"\x00", func(_, value []byte) {
+		e := decode[event](s, value)
+		p.Incidents = append(p.Incidents, stream.Incident{
+			Beginnings: stream.Beginnings{Anchor: e.Anchor, First: e.First, Last: e.Last}, Early: e.Early, Late: e.Late, Doubted: e.Doubted,
+			Award: e.Award, Paid: e.Paid, Edges: e.Edges,
+		})
+	})
+	s.give(p)
+	s.giveQuestions(id)
+}
+
+// periodOf returns the revision that began another's period. A cancellation goes on from the terms in force just before it.
+func (c *contract) periodOf(i int) int {
+	for c.History[i].Kind == record.Amend || c.History[i].Kind == record.Cancel {
+		r := &c.History[i]
+		i--
+		for r.Kind == record.Cancel && i > 0 && c.History[i].From >= r.From {
+			i--
+		}
+	}
+	return i
+}
+
+func (s *streaming) watchOf(id string, c *contract) *stream.Watch {
+	if c.Watch == nil {
+		return nil
+	}
+	name := c.Owner + "\x00" + hex.EncodeToString(c.Watch.Subject[:]) + "\x00"
+	m, w := decode[member](s, s.shelf.Get([]byte("am"+name+id))), decode[watch](s, s.shelf.Get([]byte("aw"+name)))
+	return &stream.Watch{
+		Every: c.Watch.Every, Args: c.Watch.Args, Pace: m.Every, Claim: m.Question, Began: m.Began, Award: m.Award, Misses: m.Misses, Rested: m.Rested,
+		Finding: w.Finding, Found: w.Found, Checked: w.Checked, Lapsed: w.Lapsed, Tokens: w.Tokens, Opened: w.Claims.Opened,
+	}
+}
+
+// giveQuestions merges a policy's questions in memory with those on the shelf, which are in order of position there.
+func (s *streaming) giveQuestions(policy string) {
+	held := s.questions[policy]
+	slices.SortStableFunc(held, func(a, b *openQuestion) int { return cmp.Compare(a.Record.Position, b.Record.Position) })
+	s.scan("kp"+policy+"\x00", func(_, address []byte) {
+		shelved := decode[openQuestion](s, s.shelf.Get(append([]byte("qq"), address...)))
+		for ; len(held) > 0 && held[0].Record.Position <= shelved.Record.Position; held = held[1:] {
+			s.giveQuestion(held[0])
+		}
+		s.giveQuestion(shelved)
+	})
+	for _, q := range held {
+		s.giveQuestion(q)
+	}
+}
+
+func (s *streaming) giveQuestion(open *openQuestion) {
+	if s.err != nil || open.Record.Limits.Check {
+		return
+	}
+	q, err := open.Record.plain()
+	if err != nil {
+		s.err = err
+		return
+	}
+	q.Read, q.SurelyRead = open.Read, open.SurelyRead
+	s.found++
+	s.give(q)
+}
