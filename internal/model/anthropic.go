@@ -36,18 +36,18 @@ func (anthropic) decode(body []byte) (Reply, error) {
 		Content    content
 		StopReason string `json:"stop_reason"`
 		Usage      struct {
-			Input  int `json:"input_tokens"`
-			Output int `json:"output_tokens"`
+			Input  count `json:"input_tokens"`
+			Output count `json:"output_tokens"`
 			// These are input too, and are left out of the first.
-			Cached   int `json:"cache_creation_input_tokens"`
-			Recalled int `json:"cache_read_input_tokens"`
+			Cached   count `json:"cache_creation_input_tokens"`
+			Recalled count `json:"cache_read_input_tokens"`
 		}
 	}
 	if json.Unmarshal(body, &response) != nil || response.StopReason == "" {
 		return Reply{}, errNoReply
 	}
 	usage := response.Usage
-	reply := Reply{Tokens: Tokens{usage.Input + usage.Cached + usage.Recalled, usage.Output}}
+	reply := Reply{Tokens: Tokens{int(usage.Input + usage.Cached + usage.Recalled), int(usage.Output)}}
 	reply.Text = string(response.Content)
 	return reply, ending(response.StopReason)
 }

@@ -45,14 +45,14 @@ func (openAI) decode(body []byte) (Reply, error) {
 			Error        any
 		}
 		Usage struct {
-			Input  int `json:"prompt_tokens"`
-			Output int `json:"completion_tokens"`
+			Input  count `json:"prompt_tokens"`
+			Output count `json:"completion_tokens"`
 		}
 	}
 	if json.Unmarshal(body, &response) != nil || len(response.Choices) == 0 || response.Error != nil || response.Choices[0].Error != nil {
 		return Reply{}, errNoReply
 	}
-	choice, reply := response.Choices[0], Reply{Model: response.Model, Tokens: Tokens(response.Usage)}
+	choice, reply := response.Choices[0], Reply{Model: response.Model, Tokens: Tokens{int(response.Usage.Input), int(response.Usage.Output)}}
 	if choice.Message.Refusal != "" {
 		return reply, ErrRefused
 	}

@@ -207,7 +207,7 @@ func (p *provider) post(ctx context.Context, r Request) (Reply, error) {
 		return Reply{}, err
 	}
 	reply, err := p.protocol.decode(text)
-	reply.Tokens = Tokens{max(reply.Input, 0), max(reply.Output, 0)}
+	reply.Tokens = reply.believable(r, p.cfg.MaxTokens)
 	switch {
 	case errors.Is(err, errNoReply): // Some gateways send an error with the status 200.
 		return reply, fmt.Errorf("%w: %w", errNoReply, failure(response.StatusCode, p.withoutKey(text)))

@@ -141,7 +141,8 @@ func contradictsItself(value []byte, levels int) bool {
 // doubt: a comma before a closing bracket, and a bare quotation mark or line
 // break inside a string. It drops white space, so that equal objects compare equal.
 func mend(text string) (object []byte, rest string) {
-	object = make([]byte, 0, len(text))
+	const usual = 1 << 10 // bytes. The text may hold a great many more objects.
+	object = make([]byte, 0, min(len(text), usual))
 	depth, inString := 0, false
 	for i := 0; i < len(text); i++ {
 		switch c := text[i]; {

@@ -103,7 +103,7 @@ func malformed(fault error) (judge.Reply, error) {
 func (f *form) sortFields(answer json.RawMessage) (stated map[string]json.RawMessage, unstated int) {
 	given := maps.Collect(contract.JSONMembers(answer))
 	if echoed := given["properties"]; echoed != nil && f.answer.Properties["properties"] == nil {
-		return f.sortFields(echoed) // It filled in the schema itself.
+		given = maps.Collect(contract.JSONMembers(echoed)) // It filled in the schema itself.
 	}
 	for name, value := range given {
 		if f.answer.Properties[name] == nil {
