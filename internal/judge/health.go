@@ -17,11 +17,11 @@ const (
 	trustFor = 5 * time.Second
 	// downAfter is how long probes must fail, with nothing else succeeding, before it is the validator's fault.
 	downAfter = 1500 * time.Millisecond
-	// If every page that has worked is one application's, it may be only its sites that
-	// are down. The validator then offers to try again this often, for the sake of any other.
-	retrialEvery = time.Minute
-	// These bound the addresses kept for probing.
-	provenApps, provenSites = 3, 3
+	// retrialAfter is how long a doubt about the web stands that probes cannot clear. It may be only their own sites
+	// that are down, and the hall calls no validator that says it is blind, so nothing else would ever show that.
+	retrialAfter = 20 * time.Second
+	// These bound the addresses kept for probing. The first probes are only of the latest applications' pages.
+	provenApps, latestApps, provenSites = 32, 3, 3
 
 	// leastBacklog is the least that is worth reporting.
 	leastBacklog = 200 * time.Millisecond
@@ -40,6 +40,7 @@ type gauge struct {
 	probedAt time.Time
 	failures int // of probes, since then
 	down     bool
+	retryAt  time.Time // when the doubt lapses; zero until probes have failed to clear it
 }
 
 func (g *gauge) inDoubt() bool { return !g.since.IsZero() }
@@ -72,23 +73,48 @@ func (g *gauge) probe(now time.Time) bool {
 }
 
 func (j *Judge) checkWeb(f *Fetch) {
-	switch reached := f.got.Outcome != source.Unavailable; {
-	case reached && f.phase != probing:
+	reached, isProbe := f.got.Outcome != source.Unavailable, f.phase == probing
+	if reached && !isProbe {
 		j.prove(f)
-	case !reached && (f.got.Reason != source.Unreachable || j.proven.Len() == 0):
-		return
 	}
-	if j.web.note(j.now, &f.job, f.got.Outcome != source.Unavailable) {
+	tells := reached || f.got.Reason == source.Unreachable && j.proven.Len() > 0
+	if tells && j.web.note(j.now, &f.job, reached) {
 		j.resume()
 	}
+	isStuck := j.web.down || j.web.inDoubt() && isProbe && !tells
+	if isStuck && j.web.retryAt.IsZero() {
+		j.web.retryAt = j.now.Add(retrialAfter)
+	}
+}
+
+// A provenPage is one that has been reached.
+type provenPage struct {
+	source.Request
+	site string
 }
 
 // prove keeps, as probes, the latest few sites that worked for each of the latest few applications.
 func (j *Judge) prove(f *Fetch) {
 	own, _ := j.proven.Get(f.App)
-	if !slices.ContainsFunc(own, func(other *Fetch) bool { return other.site == f.site }) {
-		j.proven.Add(f.App, append(own[max(len(own)+1-provenSites, 0):], f))
+	if !slices.ContainsFunc(own, func(other provenPage) bool { return other.site == f.site }) {
+		j.proven.Add(f.App, append(own[max(len(own)+1-provenSites, 0):], provenPage{f.Request, f.site}))
 	}
+}
+
+// probeRequests returns the pages of the latest applications, and if need be one of each earlier
+// application's, since a few applications may well have only dead sites between them.
+func (j *Judge) probeRequests(widely bool) (requests []source.Request) {
+	apps := j.proven.Values()
+	earlier := max(len(apps)-latestApps, 0)
+	for _, p := range slices.Concat(apps[earlier:]...) {
+		requests = append(requests, p.Request)
+	}
+	for _, pages := range apps[:earlier] {
+		if last := pages[len(pages)-1].Request; widely && !slices.Contains(requests, last) {
+			requests = append(requests, last)
+		}
+	}
+	return requests
 }
 
 // checkModel takes any reply, even nonsense, as a sign of life. A rejection is none: a provider may reject everything.
@@ -109,12 +135,16 @@ func (j *Judge) resume() {
 
 func (j *Judge) probes() (fetches []*Fetch, calls []*Call) {
 	probe := job{phase: probing, since: j.now}
-	if j.web.down && j.now.Sub(j.web.since) >= retrialEvery && j.proven.Len() == 1 {
+	if !j.web.retryAt.IsZero() && !j.now.Before(j.web.retryAt) {
+		if j.web.down {
+			j.resume() // or its tasks would blame their sites for what may be its own trouble
+		}
 		j.web = gauge{}
 	}
+	hasProbed := j.web.probedAt.After(j.web.since)
 	if j.web.probe(j.now) {
-		for _, f := range slices.Concat(j.proven.Values()...) {
-			fetches = append(fetches, &Fetch{Request: f.Request, job: probe, got: nothingYet})
+		for _, request := range j.probeRequests(hasProbed) {
+			fetches = append(fetches, &Fetch{Request: request, job: probe, got: nothingYet})
 		}
 	}
 	if j.model.probe(j.now) {

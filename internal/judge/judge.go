@@ -68,8 +68,8 @@ type Judge struct {
 	chores  queue[*Chore]
 
 	web, model gauge
-	proven     *simplelru.LRU[string, []*Fetch] // by application
-	refused    bool                             // the model's last word was that it is busy
+	proven     *simplelru.LRU[string, []provenPage] // by application
+	refused    bool                                 // the model's last word was that it is busy
 	said       record.Health
 	saidAt     time.Time
 	saidPace   uint32
@@ -94,7 +94,7 @@ func New(cfg Config) *Judge {
 		memory:  newLRU[callKey, Reply](max(cfg.Memory, leastMemory)),
 		undone:  newLRU[callKey, *Call](maxUndone),
 		heard:   newHeard(),
-		proven:  newLRU[string, []*Fetch](provenApps),
+		proven:  newLRU[string, []provenPage](provenApps),
 		chores:  queue[*Chore]{limit: maxChores, perApp: maxChores / 2},
 		fetches: queue[*Fetch]{limit: maxFetches, perApp: maxFetches / 2},
 		calls:   queue[*Call]{limit: slots, perApp: slots, latency: time.Second},
