@@ -174,6 +174,7 @@ func TestAttackHoardingMemory(t *testing.T) {
 func heapInUse() int {
 	var stats runtime.MemStats
 	runtime.GC()
+	runtime.GC() // Pools keep what they have through one collection.
 	runtime.ReadMemStats(&stats)
 	return int(stats.HeapAlloc)
 }
@@ -188,15 +189,16 @@ func TestMemoryIsChargedAsItIsHeld(t *testing.T) {
 	items := "[" + strings.Repeat("{},", 255) + "{}]"
 	fat := fmt.Sprintf(`{"a":%s,"b":%[1]s,"c":%[1]s}`, items)
 
-	s, _ := trusting(t)
-	s.want(taken, s.request("stranger", record.Publish, "", fmt.Sprintf("name: fat\nprompt: p\nparams: {a: %s, b: %[1]s, c: %[1]s}\nargs: {a: %[1]s, b: %[1]s, c: %[1]s}\n%s", list, plainEnd)))
-	account := s.books.Accounts["stranger"]
-	for what, request := range map[string]func(i int) record.Request{
-		"contracts": func(i int) record.Request {
-			return s.request("stranger", record.Create, "fat", fmt.Sprintf(`[{"id":"p%d","params":%s}]`, i, fat))
-		},
-		"questions": asks("stranger", "first", fat),
-	} {
+	// Each has books of its own, so that neither can hide what is kept once in the other's slack.
+	for _, what := range []string{"contracts", "questions"} {
+		s, _ := trusting(t)
+		s.want(taken, s.request("stranger", record.Publish, "", fmt.Sprintf("name: fat\nprompt: p\nparams: {a: %s, b: %[1]s, c: %[1]s}\nargs: {a: %[1]s, b: %[1]s, c: %[1]s}\n%s", list, plainEnd)))
+		account, request := s.books.Accounts["stranger"], asks("stranger", "first", fat)
+		if what == "contracts" {
+			request = func(i int) record.Request {
+				return s.request("stranger", record.Create, "fat", fmt.Sprintf(`[{"id":"p%d","params":%s}]`, i, fat))
+			}
+		}
 		s.want(taken, s.request("stranger", record.Create, "fat", `[{"id":"first","params":`+fat+`}]`))
 		heap, charged := heapInUse(), account.Kept+account.OpenBytes
 		if codes := s.flood(300, request); codes[taken] != 300 {
@@ -206,6 +208,7 @@ func TestMemoryIsChargedAsItIsHeld(t *testing.T) {
 		if t.Logf("%s hold %d bytes, and are charged %d", what, heap, charged); heap > charged*5/4 {
 			t.Errorf("%s hold more than they are charged for", what)
 		}
+		runtime.KeepAlive(s)
 	}
 }
 

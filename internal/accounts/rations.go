@@ -198,11 +198,17 @@ type carried struct {
 
 type batchID [16]byte
 
+// maxScratch bounds the room for encoding that is kept between batches, since nobody is charged for it.
+const maxScratch = 64 << 10
+
 func (b *Books) idOf(batch *record.Batch) batchID {
 	b.scratch = record.AppendEncoded(b.scratch[:0], &batch.Nonces)
 	nonces := len(b.scratch)
 	b.scratch = record.AppendEncoded(b.scratch, &batch.Requests)
 	digest := record.Hash("carried", record.Number(batch.From), record.Number(batch.Height), b.scratch[:nonces], b.scratch[nonces:])
+	if cap(b.scratch) > maxScratch {
+		b.scratch = nil
+	}
 	return batchID(digest[:])
 }
 
