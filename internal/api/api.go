@@ -56,6 +56,8 @@ type Config struct {
 	DefaultRate, DefaultMaxRate float64
 	// Trouble says why the node is not caught up, and what to do. It may be nil.
 	Trouble func() (trouble, nextStep string)
+	// Unreachable says which validators do not answer, by number, while the log stands still. Otherwise it returns nil. It may be nil.
+	Unreachable func() []bool
 }
 
 type server struct {
@@ -89,5 +91,5 @@ func New(cfg Config, backend Backend) http.Handler {
 	describe(routes.OpenAPI())
 	reference.Mount(mux, routes.OpenAPI())
 	explorer.Mount(mux)
-	return s.withProbes(s.withVisits(guard(mux, s.signedRoutes())))
+	return s.withProbes(withReconnects(s.withVisits(guard(mux, s.signedRoutes()))))
 }
