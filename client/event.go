@@ -40,6 +40,12 @@ func ResultEvent(seq uint64, q Question) Event {
 	return Event{ID: strconv.FormatUint(seq, 10), Type: EventType("question." + q.Status), At: q.EndedAt, Seq: seq, Question: q}
 }
 
+// Event checks that an event is that of its question. If it is a result, it checks its proof too.
+func (v *Verifier) Event(e *Event) error {
+	_, err := checkEvent(v, e)
+	return err
+}
+
 // checkEvent lets nothing pass for a result that is not proved, if there is a
 // verifier. For a result it returns the seq of the same owner's last one.
 func checkEvent(v *Verifier, e *Event) (previous uint64, err error) {

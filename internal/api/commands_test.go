@@ -72,6 +72,40 @@ func (n *network) oneLiarOfFour(lie http.HandlerFunc) []string {
 	return urls
 }
 
+// verify returns the code with which that command exits, given this file.
+func (n *network) verify(text string) int {
+	file := filepath.Join(n.t.TempDir(), "file.json")
+	check(n.t, os.WriteFile(file, []byte(text), 0o600))
+	return n.command("verify", file)
+}
+
+func TestVerifyChecksWhatEventsPrints(t *testing.T) {
+	n := newNetwork(t)
+	n.runUntil(n.ask("first"), certificate.Final)
+	n.runUntil(n.ask("second"), certificate.Final)
+	events := func(kind, limit string) string {
+		return n.written(&os.Stdout, "events", "--node", n.urls[0], "--after", "0", "--json", "--type", kind, "--limit", limit)
+	}
+	two := events("final", "2")
+	for _, c := range []struct {
+		name, file string
+		code       int
+	}{
+		{"one result", events("final", "1"), 0},
+		{"two results", two, 0},
+		{"two, as Notepad saves them", "\ufeff" + strings.ReplaceAll(two, "\n", "\r\n"), 0},
+		{"an event that is no result", two + events("accepted", "1"), 7},
+		{"another number for the second", strings.Replace(two, `"seq":2`, `"seq":3`, 1), 5},
+		{"another sum", strings.Replace(two, `"paid":100`, `"paid":900`, 1), 5},
+		{"another type", strings.Replace(two, "question.final", "question.undetermined", 1), 5},
+		{"half of the second", two[:len(two)-50], 5},
+	} {
+		if code := n.verify(c.file); code != c.code {
+			t.Errorf("%s: verify exits with %d, not %d", c.name, code, c.code)
+		}
+	}
+}
+
 func TestVerifyRefusesAFileThatSaysSomethingFalse(t *testing.T) {
 	n := newNetwork(t)
 	id := n.ask("decided")
@@ -81,11 +115,7 @@ func TestVerifyRefusesAFileThatSaysSomethingFalse(t *testing.T) {
 	_, pending := n.curl(0, ask, `{"args":{}}`)
 	var reply struct{ Receipt json.RawMessage }
 	check(t, json.Unmarshal([]byte(pending), &reply))
-	verify := func(text string) int {
-		file := filepath.Join(t.TempDir(), "file.json")
-		check(t, os.WriteFile(file, []byte(text), 0o600))
-		return n.command("verify", file)
-	}
+	verify := n.verify
 	if verify(result) != 0 || verify(export) != 0 || verify(strings.Replace(result, `"paid":100`, `"paid":9000000`, 1)) != 5 {
 		t.Fatal("control")
 	}

@@ -138,7 +138,7 @@ func (s session) mentionNewer(ctx context.Context, name string) {
 }
 
 func readPolicies(file string) (policies []client.Policy, err error) {
-	data, err := readInput(file)
+	data, err := readJSON(file)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
 // readInput reads a file, or standard input for "-".
@@ -16,11 +18,17 @@ func readInput(name string) ([]byte, error) {
 	return os.ReadFile(name)
 }
 
+// readJSON is readInput for a file of JSON.
+func readJSON(name string) ([]byte, error) {
+	file, err := readInput(name)
+	return strictjson.WithoutMark(file), err
+}
+
 // jsonArgument reads JSON that is given in place, or as @FILE.
 func jsonArgument(name, text string) (data []byte, err error) {
 	data = []byte(text)
 	if file, ok := strings.CutPrefix(text, "@"); ok {
-		if data, err = readInput(file); err != nil {
+		if data, err = readJSON(file); err != nil {
 			return nil, err
 		}
 	}

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,39 +23,44 @@ func verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Check a saved result, acknowledgement or exported record, offline",
-		Long: `Verify checks a reply of the API, what a command printed with --json, or a record
-from export with all its votes, against the network's public key. Of a record, it also
-works out every draw, bar and count again. It talks to no node.
+		Long: `Verify checks a question, a receipt or a template, as the API gives it or as --json
+prints it, against the network's public key. It also takes a record from export, and works
+out every draw, bar and count again. Of what events --json prints, it checks each event by
+itself, and so does not show that none is missing. It talks to no node.
 FILE may be - for standard input.
 
 It exits 0 if the file is proved, 3 if what is proved is that the question is
 undetermined, and 5 if the file is not proved. It exits 7 for the proof of a question
-that was still open, and for a true receipt beside an answer that is only accepted. A file that
-repeats a member, or has one that its kind of reply lacks, is not proved.`,
+that was still open, and for a true receipt beside an answer that is only accepted. Of several
+events, the first that is not final sets the code. A file that repeats a member, or has one that its kind of reply lacks, is not proved.`,
 		Example: "  tallyhall ask kessa-port --wait final --json > result.json\n  tallyhall verify result.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if r.config.PublicKey == "" {
 				if err := r.readDev(); err != nil {
-					return err
+					return fmt.Errorf("%w\nto verify with no node, give --network and --public-key, as the network's founders published them", err)
 				}
 			}
 			verifier, err := client.NewVerifier(r.config.Network, r.config.PublicKey)
 			if err != nil {
 				return exitError{exitUsage, err}
 			}
-			data, err := readInput(args[0])
+			data, err := readJSON(args[0])
 			if err != nil {
 				return err
 			}
-			proved, err := verify(verifier, data)
+			all, err := verifyAll(verifier, data)
 			if err != nil {
 				return withExitCode(err)
 			}
-			if err := printerOf(cmd).print(proved, func() { proved.tell(cmd.OutOrStdout(), story) }); err != nil {
-				return err
+			var outcome error
+			for _, proved := range all {
+				if err := printerOf(cmd).print(proved, func() { proved.tell(cmd.OutOrStdout(), story) }); err != nil {
+					return err
+				}
+				outcome = cmp.Or(outcome, proved.outcome())
 			}
-			return proved.outcome()
+			return outcome
 		},
 	}
 	r.dirFlag(cmd)
@@ -75,6 +82,40 @@ type proved struct {
 }
 
 var errNothingProved = fmt.Errorf("%w: the file has no receipt, and no question that has ended", client.ErrBadProof)
+
+// verifyAll checks a file that has one reply, or any number of events.
+func verifyAll(verifier *client.Verifier, file []byte) (all []proved, _ error) {
+	var first struct{ Type, Question json.RawMessage }
+	_ = json.NewDecoder(bytes.NewReader(file)).Decode(&first) // If it is no object, readPlainly says so.
+	if first.Type == nil || first.Question == nil {
+		p, err := verify(verifier, file)
+		return []proved{p}, err
+	}
+	for events := json.NewDecoder(bytes.NewReader(file)); ; {
+		var event json.RawMessage
+		if err := events.Decode(&event); err == io.EOF {
+			return all, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("event %d: %w: %w", len(all)+1, client.ErrBadProof, err)
+		}
+		p, err := verifyEvent(verifier, event)
+		if err != nil {
+			return nil, fmt.Errorf("event %d: %w", len(all)+1, err)
+		}
+		all = append(all, p)
+	}
+}
+
+func verifyEvent(verifier *client.Verifier, file []byte) (proved, error) {
+	event, err := readPlainly[client.Event](file)
+	if err != nil {
+		return proved{}, err
+	}
+	if !event.Type.IsResult() {
+		return proved{hearsay: true}, verifier.Event(event)
+	}
+	return proved{Result: &event.Question}, verifier.Event(event)
+}
 
 // verify checks a file as the one kind of reply that its members say it is.
 func verify(verifier *client.Verifier, file []byte) (proved, error) {
@@ -164,6 +205,8 @@ func (p proved) tell(out io.Writer, story bool) {
 		explain.Printf(out, "proved at height %d: %s on %s is %s", q.Proof.Height, q.ID, q.Contract, explain.Status(q))
 	} else if q := p.Open; q != nil {
 		explain.Printf(out, "no result is proved: at height %d, %s on %s was %s", q.OpenProof.Entry.Height, q.ID, q.Contract, explain.Status(q))
+	} else if p.Receipt == nil {
+		explain.Printf(out, "no result is proved: an event that is no result has no proof")
 	} else {
 		explain.Printf(out, "no result is proved: a receipt says nothing of a status or an answer")
 	}

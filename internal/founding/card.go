@@ -28,7 +28,7 @@ var plainName = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{0,62}$`)
 
 // ParseCard reads a card, and checks that its owner signed it.
 func ParseCard(file []byte) (card Card, err error) {
-	if err := strictjson.Unmarshal(file, &card); err != nil {
+	if err := strictjson.Unmarshal(strictjson.WithoutMark(file), &card); err != nil {
 		return card, fmt.Errorf("not a validator's card: %w", err)
 	}
 	return card, card.check()

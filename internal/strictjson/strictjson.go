@@ -10,6 +10,9 @@ import (
 	"io"
 )
 
+// WithoutMark drops the byte-order mark with which some editors begin a file.
+func WithoutMark(file []byte) []byte { return bytes.TrimPrefix(file, []byte("\ufeff")) }
+
 // Unmarshal is like [json.Unmarshal], but refuses a key that v has no field for.
 func Unmarshal(data []byte, v any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))

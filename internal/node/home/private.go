@@ -24,7 +24,7 @@ func ReadPrivate(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	if err := strictjson.Unmarshal(file, v); err != nil {
+	if err := strictjson.Unmarshal(strictjson.WithoutMark(file), v); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
