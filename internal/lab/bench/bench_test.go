@@ -319,3 +319,12 @@ func TestSaysWhenTheLabWasTheLimit(t *testing.T) {
 		t.Error(notes)
 	}
 }
+
+func TestALateShardKeepsTheAgreedTimeZero(t *testing.T) {
+	agreed := time.Unix(1_800_000_000, 0)
+	for _, late := range []time.Duration{-3 * time.Second, 3 * time.Second} {
+		if zero := timeZero(agreed.Add(late), agreed); !zero.Equal(agreed) {
+			t.Errorf("a shard that is %v late counts from %v, and the others from %v", late, zero, agreed)
+		}
+	}
+}

@@ -112,17 +112,21 @@ func (s *shard) prepare(ctx context.Context) error {
 		return err
 	}
 
-	// Counting from now puts the start on the monotonic clock. It is the same at a shard that is late, since the checker compares their times.
 	now := time.Now()
-	s.start = now.Add(s.Start.Sub(now))
-	if s.Start.IsZero() {
-		s.start = now.Add(time.Second)
-	}
+	s.start = timeZero(now, s.Start)
 	if late := now.Sub(s.Start); s.Early && late > 0 {
 		s.note("IT BEGAN %v AFTER THE OTHERS, since it heard too late that they were ready", late)
 	}
 	s.say("ready after %v, with %v to spare; time zero is %d", spent(), s.start.Sub(now).Round(time.Second), s.start.Unix())
 	return errors.Join(s.announceStart(ctx), s.saveLogbook())
+}
+
+// timeZero puts an agreed start, if there is one, on the monotonic clock. It is the same at a shard that is late, since the checker compares their times.
+func timeZero(now, agreed time.Time) time.Time {
+	if agreed.IsZero() {
+		return now.Add(time.Second)
+	}
+	return now.Add(agreed.Sub(now))
 }
 
 // readScenario takes a while at full size, so it is done while the validators start.
