@@ -45,6 +45,7 @@ type Validator struct {
 	Family   string `json:"family" doc:"Of its model."`
 
 	Absent      bool   `json:"absent" doc:"It is off the log, or well behind."`
+	Unreachable bool   `json:"unreachable,omitempty" doc:"The log stands still, and it does not answer this node."`
 	Trouble     string `json:"trouble,omitempty" doc:"Why it says that it cannot work."`
 	Benched     bool   `json:"benched" doc:"It is drawn last, for having been marked far more often than others."`
 	Sat         uint64 `json:"sat" doc:"Its seats in hearings that passed."`

@@ -46,7 +46,9 @@ func TestExplorer(t *testing.T) {
 		"a manager looks around":                   aManagerLooksAround,
 		"strangers' words are only text":           strangersWordsAreOnlyText,
 		"a result that is not sealed is shown up":  aResultThatIsNotSealedIsShownUp,
+		"a clerk closes the month":                 aClerkClosesTheMonth,
 	})
+	together(t, d, map[string]func(lab){"the desk names those who are down": theDeskNamesThoseWhoAreDown})
 }
 
 func aClerkAppealsByKeyboard(l lab) {
@@ -63,6 +65,7 @@ func aClerkAppealsByKeyboard(l lab) {
 	b.await(`document.querySelector("#appeal").open`, "false")
 	second := l.ask("orvik-freight", "pilots-strike")
 	b.see("demo appealed, as the payer", "open again on Tuesday", "The payer lost the appeal")
+	b.await(`document.querySelector("main").contains(document.activeElement)`, "true")
 
 	b.visit("claims/" + second)
 	b.see("It waits behind an earlier claim")
@@ -337,7 +340,7 @@ func aResultThatIsNotSealedIsShownUp(l lab) {
 		q, _ := reply.(map[string]any)
 		proof, sealed := q["proof"].(map[string]any)
 		if sealed && name == inflated {
-			q["paid"] = 100
+			q["paid"], q["note"] = 100, "at_least"
 		}
 		if sealed && name == forged {
 			proof["height"] = 1
@@ -346,7 +349,7 @@ func aResultThatIsNotSealedIsShownUp(l lab) {
 	})
 	b := l.signIn(site, l.Info.Token)
 	b.visit("claims/" + inflated)
-	b.see("Do not act on", "differs from what the network sealed, in: paid")
+	b.see("Do not act on", "differs from what the network sealed, in: note, paid")
 	b.look("disproved")
 	b.visit("claims/" + forged)
 	b.see("Do not act on", "its seal does not cover its statement")

@@ -38,7 +38,11 @@ func (s *server) reach(risk float64, twoThirds bool) client.Reach {
 }
 
 func (s *server) validators(context.Context, *struct{}) (validators []client.Validator, _ error) {
-	if err := s.whole(); err != nil {
+	var unreachable []bool
+	if s.cfg.Unreachable != nil {
+		unreachable = s.cfg.Unreachable()
+	}
+	if err := s.whole(); err != nil && unreachable == nil {
 		return nil, err
 	}
 	s.backend.Read(func(h *hall.Hall) {
@@ -48,7 +52,7 @@ func (s *server) validators(context.Context, *struct{}) (validators []client.Val
 			shown := client.Validator{
 				Index: int(v), Name: known.Name, Key: known.Key, Operator: member.Operator, Family: member.Family,
 				Benched: standing.Benched, Absent: standing.Absent, Sat: standing.Sat, Marked: standing.Marked, FalseShares: standing.FalseShares,
-				Tokens: client.TokensOf(h.Books().SpentBy(v)),
+				Tokens: client.TokensOf(h.Books().SpentBy(v)), Unreachable: int(v) < len(unreachable) && unreachable[v],
 			}
 			if standing.Health.Trouble != record.Well {
 				shown.Trouble = standing.Health.Trouble.String()

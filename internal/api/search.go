@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/accounts"
@@ -112,9 +113,9 @@ func (s *server) questionsLike(ctx context.Context, who *reader, text string) ([
 }
 
 // contractsLike finds those whose ids begin with text, which is quick, and then, if there
-// is room, those that have it anywhere. It puts the shortest first, and so an exact match.
+// is room, those that have its letters anywhere. It puts the shortest first, and so an exact match.
 func (s *server) contractsLike(ctx context.Context, who *reader, text string) ([]string, error) {
-	found, lower := []string{}, strings.ToLower(text)
+	found, letters := []string{}, cmp.Or(lettersOf(text), text)
 	take := func(h *hall.Hall, id string) (room bool) {
 		if who.seesIn(h, id) {
 			found = append(found, id)
@@ -126,11 +127,21 @@ func (s *server) contractsLike(ctx context.Context, who *reader, text string) ([
 	})
 	if err == nil && len(found) <= matchesShown {
 		err = s.eachContract(ctx, who, "", func(h *hall.Hall, id string, _ func() *accounts.Contract) bool {
-			return !strings.Contains(strings.ToLower(id), lower) || strings.HasPrefix(id, text) || take(h, id)
+			return !strings.Contains(lettersOf(id), letters) || strings.HasPrefix(id, text) || take(h, id)
 		})
 	}
 	slices.SortFunc(found, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) })
 	return found, err
+}
+
+// lettersOf drops case, spaces and punctuation, so that "Acme Freight" finds acme-freight.
+func lettersOf(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, text)
 }
 
 // eachContract visits the contracts' ids in order, from one on, until visit returns false. Blocks

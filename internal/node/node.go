@@ -68,6 +68,7 @@ type node struct {
 	keeper    *keeper.Keeper
 	accessLog *accesslog.File
 	pace      pace.Meter
+	roll      rollCall
 
 	donor   atomic.Pointer[snapshot.Donor] // nil until the log is open
 	fetched *snapshot.Snapshot             // to be installed

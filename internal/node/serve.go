@@ -25,7 +25,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 	handler := api.New(api.Config{
 		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Self: h.Settings.Self,
 		SiteRate: n.pages.Rate, DefaultRate: web.DefaultRate, DefaultMaxRate: web.DefaultMaxRate,
-		Keeper: n.keeper, AccessLog: slog.New(slog.NewJSONHandler(n.accessLog, nil)), Webhooks: n.webhooks, Forked: n.compare, Trouble: n.trouble,
+		Keeper: n.keeper, AccessLog: slog.New(slog.NewJSONHandler(n.accessLog, nil)), Webhooks: n.webhooks, Forked: n.compare, Trouble: n.trouble, Unreachable: n.unreachable,
 	}, backend{n})
 	if n.hooks.HTTP != nil {
 		handler = n.hooks.HTTP(handler)

@@ -2611,6 +2611,8 @@ export interface components {
             tokens: components["schemas"]["Tokens"];
             /** @description Why it says that it cannot work. */
             trouble?: string;
+            /** @description The log stands still, and it does not answer this node. */
+            unreachable?: boolean;
         };
         Watch: {
             /**

@@ -42,10 +42,13 @@ function trouble({ status, message }) {
 
 let latest = 0; // Only the latest call of show may touch the page.
 let shown, shownPath, failure;
+let typed = {}; // the field that is being typed in, and the address that goes with it
 
 function draw() {
   document.title = `${shown.title} · Tallyhall`;
+  const hadFocus = main.contains(document.activeElement);
   patch(main, el("main", typeof shown.view === "function" ? shown.view() : shown.view));
+  if (hadFocus && !main.contains(document.activeElement)) main.focus({ preventScroll: true }); // Its button has gone.
   const error = failure ?? failedLoad(), warning = error ? `${sentence(error.message).replace(/\.?$/, ".")} What you see may be out of date.` : "";
   if (stale.textContent !== warning) stale.textContent = warning;
 }
@@ -67,7 +70,7 @@ async function show(arriving) {
   if (moved) main.replaceChildren();
   main.ariaBusy = null;
   draw();
-  if (arriving) for (const form of main.querySelectorAll("form:not(:focus-within)")) form.reset();
+  if (arriving) for (const form of main.querySelectorAll(typed.hash ? "form:not(:focus-within)" : "form")) form.reset();
   if (moved && shownPath !== undefined) main.focus({ preventScroll: true });
   if (moved || arriving && query.has("after")) scrollTo(0, 0);
   shownPath = path;
@@ -86,6 +89,7 @@ function refresh(mine) {
 const dismiss = () => document.querySelector("dialog[open]")?.close();
 
 function arrive() {
+  if (location.hash !== typed.hash) typed = {};
   const { section } = route(), current = { "": session.token && "claims", questions: "claims" }[section] ?? section;
   for (const a of document.querySelectorAll("#sections a")) a.ariaCurrent = a.hash === "#/" + current ? "page" : null;
   if (section !== "search") searchForm.reset();
@@ -96,9 +100,10 @@ function arrive() {
 }
 
 async function save(control, path = control.dataset.path) {
-  control.disabled = true;
+  if (control.ariaDisabled) return;
+  control.ariaDisabled = true; // To disable it would drop the focus.
   await download(path, control.dataset.name).catch(error => alert("The file could not be made. " + sentence(error.message)));
-  control.disabled = false;
+  control.ariaDisabled = null;
 }
 
 const actions = {
@@ -113,16 +118,25 @@ const actions = {
 // A form in a page holds that page's filters, which live in the address so that they can be shared.
 function filter(event) {
   event.preventDefault();
-  const form = event.target.closest("form");
-  location.hash = `#/${route().path}?${queryOf(Object.fromEntries(new FormData(form)))}`;
+  // A date changes with each digit. Its year is 0202 on the way, and all the changes are one step of the history.
+  const field = event.target, isDate = ["date", "month"].includes(field.type);
+  const unfinished = field.validity?.badInput || field.value?.startsWith("0");
+  if (isDate && unfinished) return;
+  const hash = `#/${route().path}?${queryOf(Object.fromEntries(new FormData(field.closest("form"))))}`;
+  location[isDate && typed.field === field ? "replace" : "assign"](hash);
+  typed = { field, hash };
 }
 
+main.addEventListener("input", () => { typed.hash ??= location.hash; });
 main.addEventListener("change", filter);
 main.addEventListener("submit", filter);
 addEventListener("hashchange", arrive);
 addEventListener("changed", () => show());
 addEventListener("loaded", () => main.ariaBusy || paused() && !shown.still || draw());
 addEventListener("click", event => actions[event.target.dataset?.action]?.(event.target));
+addEventListener("close", event => { // The button that opened a dialog may have gone meanwhile.
+  if (document.activeElement === document.body || event.target.contains(document.activeElement)) main.focus({ preventScroll: true });
+}, { capture: true });
 addEventListener("keydown", event => {
   if (event.key !== "/" || event.target.matches("input, textarea")) return;
   event.preventDefault();

@@ -1,6 +1,6 @@
 // The form for a new claim. Its fields are the arguments of the policy's template.
 import { el, set } from "./dom.js";
-import { call, part, post, query, template } from "./api.js";
+import { call, part, post, query, session, template } from "./api.js";
 import { linksIn, offerLinks, onSubmit, open, safeToRepeat } from "./dialog.js";
 import { sentence, value, words } from "./parts.js";
 
@@ -76,9 +76,11 @@ onSubmit(form, async () => {
     return text ? [[arg.name, typed(arg, text)]] : [];
   }));
   const body = JSON.stringify({ args, links: linksIn(form), statement: form.statement.value.trim() || undefined });
+  const { questions } = await call("search?q=" + part(form.key.value)).catch(() => ({ questions: [] })); // Searches are rationed, and must stop no claim.
+  const filedBefore = questions.some(q => q.key === form.key.value && q.app === session.app);
   const { id } = await post(`contracts/${part(form.policy.value.trim())}/questions`, form.key.value, body).catch(error => {
     if (error.code === "idempotency_key_reused") error.message = "Another claim has that number already.";
     throw error;
   });
-  location.hash = "#/claims/" + part(id);
+  location.hash = `#/claims/${part(id)}${filedBefore ? "?filed=before" : ""}`;
 }, safeToRepeat);

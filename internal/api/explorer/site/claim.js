@@ -10,7 +10,7 @@ import { history, rounds } from "./timeline.js";
 const unless = status => error => { if (error.status !== status) throw error; };
 const hasEnded = q => q.status === "final" || q.status === "undetermined";
 
-export async function claim(id) {
+export async function claim(id, query) {
   const path = "questions/" + part(id), read = () => Promise.all([call(path), call(path + "/record").catch(unless(410))]); // Votes expire.
   let [q, record] = await read();
   if (record && record.status !== q.status) [q, record] = await read(); // It moved on between the two.
@@ -23,6 +23,7 @@ export async function claim(id) {
   const round = record && (record.rounds[record.standing - 1] ?? record.rounds.findLast(r => r.reveals > 0));
 
   return { title: q.key, every: 1000, still: hasEnded(q) && (inStep || !record), view: () => [
+    query.has("filed") && notice("warn", `This claim was filed before, on ${date(q.asked_at)}, so nothing new was filed. Another claim needs a new number.`),
     masthead(heading([link("claims", "Claims"), " / ", policyLink(q.contract)], [el("bdi", q.key), " ", standingBadge(q)]), buttons(q, summary)),
     el("p.question", summary?.question),
     set(el("div", verdict(q, q.parked && !q.answer ? `Parked: ${q.parked.detail}.` : inStep ? summary.why : plainly(q)), outlook(q, summary)), { role: "status" }),

@@ -88,7 +88,7 @@ function totalFigures(t) {
   const show = n => t ? number(n(t)) + (t.next ? "+" : "") : "…";
   return figures(
     ["Claims", show(t => t.count), t ? `${number(t.final)} final` : "counting"],
-    ["Paid", show(t => t.paid), t ? `of ${number(t.awarded)} awarded` : "counting"],
+    ["Paid", show(t => t.paid), t ? "on final claims" : "counting"],
     ["Open", show(t => t.pending + t.accepted), t ? `${number(t.disputed)} under appeal, ${number(t.parked)} parked` : "counting"],
     ["No answer", show(t => t.undetermined), "for a person to decide"]);
 }

@@ -1,7 +1,8 @@
 import { el, set } from "./dom.js";
-import { call } from "./api.js";
+import { call, lazily } from "./api.js";
 import { claimTable } from "./claims.js";
 import { card, count, faint, figures, heading, link, notice, number, seconds } from "./parts.js";
+import { isMissing, whoIsDown } from "./validators.js";
 
 const watched = 120_000;
 let samples = []; // of the load, while this tab has been watching
@@ -10,18 +11,19 @@ export async function overview() {
   const o = await call("overview"), node = o.node, now = Date.now();
   samples = [...samples.filter(s => now - s.at < watched), { at: now, open: node.open, ended: node.ended }];
   const timed = o.latest, waits = timed.map(q => q.wait_s).sort((a, b) => a - b);
-  const serving = node.validators - o.absent;
+  const members = lazily("validators", () => call("validators")) ?? [], missing = Math.max(o.absent, members.filter(isMissing).length);
 
   return { title: "Network", every: 1000, view: [
     heading(`Validator ${node.validator} · height ${number(node.height)}`, "Network"),
     el("div",
       !node.caught_up && notice("bad", "This node is behind the log, or the log has halted. What it shows may be out of date."),
+      whoIsDown(members),
       node.overloaded && notice("warn", "This node is refusing new claims until it has caught up with its work. Open claims and appeals carry on.")),
     figures(
       ["Open claims", number(node.open), `${number(o.pending)} being judged, ${number(o.accepted)} accepted`],
       ["Usual wait", waits.length ? seconds(waits[waits.length >> 1]) : "–", waits.length ? `slowest of the last ${waits.length}: ${seconds(waits.at(-1))}` : "none that you may read has ended"],
       ["Disputes", number(o.disputed), "under appeal", o.disputed ? "warn" : "plain"],
-      ["Validators", link("validators", `${serving} of ${node.validators}`), `present, and ${o.benched} benched`, o.absent || o.benched ? "warn" : "plain"]),
+      ["Validators", link("validators", `${node.validators - missing} of ${node.validators}`), `present, and ${o.benched} benched`, missing || o.benched ? "warn" : "plain"]),
     el("div.columns.even",
       card("Load, in open claims", loadChart(), el("p.faint", `${pace()} · ${count(o.hearings, "hearing")} under way · model queue ${seconds(o.backlog_s)}`)),
       card("Waits", waitChart(timed.toReversed()), el("p.faint", `From claim to result, for the last ${timed.length} that you may read. The newest of all is number ${number(node.ended)}.`))),

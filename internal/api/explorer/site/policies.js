@@ -10,7 +10,9 @@ const tones = { active: "good", upcoming: "calm", waiting: "calm", ok: "good", f
 const status = ({ status }) => badge(status === "ok" ? "watching" : status, tones[status]);
 // 1h0m0s is 1h, and 48h0m0s is 2 days.
 const tidy = duration => duration.replace(/(?<=[hm])0[ms]/g, "").replace(/^(\d+)h$/, (text, hours) => hours % 24 ? text : count(hours / 24, "day"));
-const period = ({ from, until }, show = day) => `${from ? show(from) : "Always"}${until ? " to " + show(until) : " onward"}`;
+// Cover that is to take in every incident is dated from the calendar's first days.
+const start = (from, show = day) => !from || from < "0002" ? "any date" : show(from);
+const period = ({ from, until }, show = day) => `${start(from, show)}${until ? " to " + show(until) : " onward"}`;
 
 // find takes the ids that begin with the text, which is quick among a million. Only if none does, it looks inside them.
 async function find(query) {
@@ -53,7 +55,7 @@ export async function policy(id, query) {
       el("div", c.proposed && notice("bad", `A move to ${c.proposed.move.template} waits for the claimant's consent.`)),
       figures(
         ["Paid", show(t => t.paid), "in all its periods"], ["Claims", show(t => t.count), `${show(t => t.pending + t.accepted)} open`],
-        ["Cover from", day(c.covers_from ?? c.cover.from), c.cover.waiting && `after waiting ${tidy(c.cover.waiting)} from ${day(c.cover.from)}`], ["Cover until", c.cover.until ? day(c.cover.until) : "No end", `version ${c.version}`]),
+        ["Cover from", start(c.covers_from ?? c.cover.from), c.cover.waiting && `after waiting ${tidy(c.cover.waiting)} from ${day(c.cover.from)}`], ["Cover until", c.cover.until ? day(c.cover.until) : "No end", `version ${c.version}`]),
       card("Claims", viewTabs(route, query),
         el("div", questions.length ? table(["@Claim", "Status", "#Amount", "Finding", "Asked"], questions.map(q =>
           [claimLink(q), standingBadge(q), amount(q), finding(q), faint(moment(q.asked_at))])) : empty("There are none.")),

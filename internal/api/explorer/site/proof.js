@@ -7,6 +7,17 @@ import { button, card, number } from "./parts.js";
 const pinned = () => JSON.parse(localStorage.getItem("network"));
 const verifierOf = async ({ network, public_key }) => new (await import("./verifier.js")).Verifier(network, public_key);
 let verifier; // One for the whole visit, so that it can notice two seals that contradict each other.
+let trusted; // the id and key that it was made with
+
+async function theVerifier() {
+  if (verifier) return verifier;
+  trusted = pinned() ?? await call("status");
+  verifier = await verifierOf(trusted);
+  return verifier;
+}
+
+// The verifier has found the id and the key to be hexadecimal, so a node cannot slip a command of its own in.
+const verifyCommand = file => el("code.command", `tallyhall verify ${file} --network ${trusted.network} --public-key ${trusted.public_key}`);
 
 // All that a page shows of a result. Amounts are compared as text, since the SDK's are big integers.
 const shown = ["id", "key", "contract", "owner", "template", "app", "status", "args", "metadata", "links", "answer", "reason", "tokens"];
@@ -15,7 +26,7 @@ const json = v => JSON.stringify(v ?? null, (_, n) => typeof n === "bigint" ? Nu
 
 // check returns { trouble } unless the network sealed the very result that the node reports for this id.
 export async function check(id, q, record) {
-  verifier ??= await verifierOf(pinned() ?? await call("status"));
+  await theVerifier();
   let sealed;
   try {
     sealed = verifier.result(q.proof);
@@ -25,6 +36,7 @@ export async function check(id, q, record) {
   const wrong = [
     ...sealed.id === id.toLowerCase() ? [] : ["id"],
     ...shown.filter(name => json(q[name]) !== json(sealed[name])),
+    ...(q.note ?? "") === (sealed.note ?? "") ? [] : ["note"],
     ...numbers.filter(name => String(q[name] ?? 0) !== String(sealed[name] ?? 0)),
     ...times.filter(name => Date.parse(q[name]) !== sealed[name].getTime()),
     ...record?.status === q.status && record.paid !== q.paid ? ["record"] : [],
@@ -32,14 +44,16 @@ export async function check(id, q, record) {
   return { trouble: wrong.length > 0 && `what it reports differs from what the network sealed, in: ${wrong.join(", ")}` };
 }
 
+const fileOf = q => `claim-${q.id.slice(0, 8)}.json`;
+
 export const proofCard = (q, path) => card("",
   el("h2.proved", "Proof checked"),
   el("p", `The validators sealed this result at height ${number(q.proof.height)}.`),
   el("p.faint", pinned() ? "This browser checked that, with the key that you gave. " : "This browser checked that, with the key that this node gives. ",
     button("button.quiet", "trust", pinned() ? "Change it…" : "Use the founders’ key…")),
   path && [
-    el("p.actions", button("button", "download", "Download the record", { path: path + "/export", name: `claim-${q.id.slice(0, 8)}.json` })),
-    el("p.faint", "With that file, ", el("code", "tallyhall verify"), " checks the votes too, offline.")]);
+    el("p.actions", button("button", "download", "Download the record", { path: path + "/export", name: fileOf(q) })),
+    el("details", el("summary", "Check its votes too, offline"), verifyCommand(fileOf(q)))]);
 
 const form = document.querySelector("#trust form");
 

@@ -2,8 +2,8 @@ import { el, set } from "./dom.js";
 import { call } from "./api.js";
 import { badge, card, count, empty, figures, heading, notice, number, table, tabs, validatorLink } from "./parts.js";
 
-const standing = v => v.absent ? "absent" : v.trouble ? "troubled" : v.benched ? "benched" : "serving";
-const tones = { serving: "good", absent: "warn", troubled: "warn", benched: "bad" };
+const standing = v => v.unreachable ? "down" : v.absent ? "absent" : v.trouble ? "troubled" : v.benched ? "benched" : "serving";
+const tones = { serving: "good", absent: "warn", troubled: "warn", benched: "bad", down: "bad" };
 const agreement = v => v.sat ? `${(100 * (v.sat - v.marked) / v.sat).toFixed(1)}%` : "–";
 const troubled = v => standing(v) !== "serving" || v.false_shares;
 
@@ -11,15 +11,24 @@ export const validatorTable = list => table(["Validator", "Standing", "@Operator
   validatorLink(v.index), [badge(standing(v), tones[standing(v)]), " ", v.false_shares && el("span.badge.bad", "misconduct")], v.operator, v.family,
   [v.sat > 0 && set(el("progress"), { max: v.sat, value: v.sat - v.marked, "aria-hidden": true }), agreement(v)], number(v.sat), number(v.marked)]));
 
+export const isMissing = v => v.absent || v.unreachable;
+
+export function whoIsDown(all) {
+  const down = all.filter(v => v.unreachable);
+  return down.length > 0 && notice("bad", `The log stands still, and ${down.length} of ${all.length} do not answer this node: `,
+    down.map((v, i) => [i > 0 && ", ", validatorLink(v.index)]), ". Claims go on when over two thirds are back.");
+}
+
 export async function validators(_, query) {
   const all = await call("validators"), distinct = key => new Set(all.map(v => v[key])).size;
   const shown = query.get("show") === "troubled" ? all.filter(troubled) : all;
   const those = (label, test, note) => [label, all.filter(test).length, note, all.some(test) ? "warn" : "plain"];
   return { title: "Validators", every: 5000, view: [
     heading(`${count(distinct("operator"), "operator")} · ${count(distinct("family"), "model family", "model families")}`, "Validators"),
+    el("div", whoIsDown(all)),
     figures(
       ["Serving", all.filter(v => standing(v) === "serving").length, `of ${all.length}`],
-      those("Absent", v => v.absent, "not heard on the log"),
+      those("Absent", isMissing, "not heard on the log"),
       those("Benched", v => v.benched, "drawn last, for a poor record"),
       those("Misconduct", v => v.false_shares, "proved by their own signatures")),
     tabs("validators", query, { "": "All", troubled: "In trouble" }),

@@ -451,6 +451,7 @@ class Validator(TypedDict):
     sat: int
     tokens: Tokens
     trouble: NotRequired[str]
+    unreachable: NotRequired[bool]
 
 
 class Watch(TypedDict):
