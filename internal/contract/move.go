@@ -93,7 +93,10 @@ func (t *Template) Amendable(from *Template, changed Members) Members {
 // Carry returns params that were bound to any template, without those that this one lacks, and with some changed.
 func (t *Template) Carry(params []byte, changed Members) []byte {
 	carried := Members{}
-	_ = json.Unmarshal(params, &carried) // they have been bound
+	_ = json.Unmarshal(params, &carried)    // they have been bound
+	if carried == nil && len(changed) > 0 { // They are null, which binds as the defaults.
+		carried = Members{}
+	}
 	maps.DeleteFunc(carried, func(name string, _ json.RawMessage) bool { return t.params.index(name) < 0 })
 	maps.Copy(carried, changed)
 	params, _ = json.Marshal(carried) // it has just been decoded
