@@ -130,6 +130,18 @@ func (q *Queue) release(r *request, lasted time.Duration) {
 		q.swept = now
 		maps.DeleteFunc(q.debts, func(_ name, paid time.Time) bool { return paid.Before(now) })
 	}
+	q.grantFree(now)
+}
+
+// Add makes so many more turns, or fewer. Those that are held stay held.
+func (q *Queue) Add(turns int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.free += turns
+	q.grantFree(time.Now())
+}
+
+func (q *Queue) grantFree(now time.Time) {
 	for q.free > 0 {
 		i := q.neediest(now)
 		if i < 0 {

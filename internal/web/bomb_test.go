@@ -105,7 +105,7 @@ func TestOneSiteCannotTakeEveryWorker(t *testing.T) {
 	if page := f.Read(t.Context(), source.Request{URL: hostile.URL}); page.Reason != source.Unreadable {
 		t.Errorf("the bomb gave %v", page.Err())
 	}
-	if !f.bytes.TryAcquire(allBytes) {
+	if f.bytes.free != allBytes {
 		t.Error("a download's memory was not released")
 	}
 }
@@ -150,7 +150,7 @@ func TestDownloadsAreChargedToTheirSite(t *testing.T) {
 	for _, d := range held[:len(held)-1] {
 		d.release()
 	}
-	if !f.bytes.TryAcquire(allBytes) {
+	if f.bytes.free != allBytes {
 		t.Error("a download's memory was not released")
 	}
 }
@@ -184,4 +184,42 @@ func FuzzTagSoup(f *testing.F) {
 		Parse(source.Request{}, page, "text/html")
 		Parse(source.Request{List: true}, page, "text/html")
 	})
+}
+
+// Should a page ever outlast every bound, it holds up only its own application and its own site.
+func TestJobsThatNeverEndLeaveWorkersForOthers(t *testing.T) {
+	f := fetcher(t, Config{})
+	from := func(site string) download {
+		return download{address: &url.URL{Scheme: "https", Host: site + ".example"}}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f.pool = newPool()
+		var stuck atomic.Int32
+		for _, in := range []lane{quickLane, slowLane} {
+			for i := range 20 {
+				f.work(For(t.Context(), fmt.Sprint("hostile-", i%2)), from(fmt.Sprint("bad-", i)), in, func(context.Context) { stuck.Add(1); <-t.Context().Done() })
+			}
+			if err := f.work(For(t.Context(), "honest"), from("port"), in, func(context.Context) {}); err != nil {
+				t.Error(err)
+			}
+		}
+		if most := int32(2 * (quickWorkers + slowWorkers)); stuck.Load() > most {
+			t.Errorf("two applications have left %d jobs running", stuck.Load())
+		}
+	})
+}
+
+func TestAFewApplicationsCannotHoldAllTheMemoryForDownloads(t *testing.T) {
+	body := make([]byte, 900<<10)
+	f := internet(t, Config{}, func(_ string, w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/robots.txt" {
+			w.Write(body)
+		}
+	})
+	for i := range 160 {
+		f.download(For(t.Context(), fmt.Sprint("greedy-", i%2)), fmt.Sprintf("https://bad-%d.example/", i%8), func() {})
+	}
+	if _, err := f.download(For(t.Context(), "honest"), "https://port.example/", func() {}); err != nil {
+		t.Error(err)
+	}
 }

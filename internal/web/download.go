@@ -170,10 +170,10 @@ func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose) (downl
 		return download{}, fmt.Errorf("it is packed with %s, which was not asked for", encoding)
 	}
 	if why == forRobots {
-		d.body, d.release, err = f.readBody(address, io.LimitReader(response.Body, robots.MaxSize+1), 0)
+		d.body, d.release, err = f.readBody(ctx, address, io.LimitReader(response.Body, robots.MaxSize+1), 0)
 		return d, err
 	}
-	d.body, d.release, err = f.readBody(address, response.Body, response.ContentLength)
+	d.body, d.release, err = f.readBody(ctx, address, response.Body, response.ContentLength)
 	if err == nil {
 		f.keepCopy(key, d)
 	}
@@ -261,20 +261,20 @@ func (f *Fetcher) keepCopy(key string, d download) {
 	f.copies.put(key, d, cap(d.body)+2*len(key)+len(d.etag)+len(d.contentType)+copyOverhead)
 }
 
-// readBody charges what it holds beyond a small page to the site and to the fetcher.
+// readBody charges what it holds beyond a small page to the site and to the application.
 // It fails rather than waits, since downloads that each held a part could all be waiting.
-func (f *Fetcher) readBody(address *url.URL, from io.Reader, announced int64) (body []byte, release func(), err error) {
-	s, held := f.siteOf(address), int64(0)
+func (f *Fetcher) readBody(ctx context.Context, address *url.URL, from io.Reader, announced int64) (body []byte, release func(), err error) {
+	s, application, held := f.siteOf(address), applicationOf(ctx), int64(0)
 	release = func() {
 		s.bytes.Release(held)
-		f.bytes.Release(held)
+		f.bytes.release(application, held)
 	}
 	grow := func(size int64) error {
 		if more := size - smallPage - held; more > 0 {
 			if !s.bytes.TryAcquire(more) {
 				return errBusy
 			}
-			if !f.bytes.TryAcquire(more) {
+			if !f.bytes.take(application, more) {
 				s.bytes.Release(more)
 				return errBusy
 			}

@@ -21,6 +21,7 @@ const (
 	maxSheets    = 64        // with those that they import
 	maxSheetBulk = 512 << 10 // bytes of one sheet's rules that hide, which are held while others load
 	maxFrames    = 4
+	maxResolved  = 2000 // addresses of either kind in a document, each of which repeats its base
 )
 
 // A role is what a document is read as.
@@ -164,9 +165,9 @@ func readHTML(request source.Request, body []byte, l *links) (source.Page, error
 	}
 	if !l.hasSheets {
 		sheets, base := article.Sheets(body, request)
-		l.sheets = resolveAll(cmp.Or(fetchable(own, base), own), sheets)
-		if len(l.sheets) > 0 {
-			return source.Page{}, nil
+		l.sheets, err = resolveAll(cmp.Or(fetchable(own, base), own), sheets)
+		if len(l.sheets) > 0 || err != nil {
+			return source.Page{}, err
 		}
 	}
 	a, err := article.Read(body, request, l.styles)
@@ -180,7 +181,11 @@ func readHTML(request source.Request, body []byte, l *links) (source.Page, error
 		}
 		a.Frames = append(a.Frames, article.Frame{Address: next.String(), Near: true})
 	}
-	for _, f := range a.Frames {
+	for i, f := range a.Frames {
+		if i == maxResolved {
+			a.Lacks(fmt.Sprintf("it has over %d frames", maxResolved))
+			break
+		}
 		l.noteFrame(&a.Page, f, own, base)
 	}
 	return a.Page, nil
@@ -250,13 +255,16 @@ func fetchable(base *url.URL, address string) *url.URL {
 	return to
 }
 
-func resolveAll(base *url.URL, addresses []string) (resolved []string) {
+func resolveAll(base *url.URL, addresses []string) (resolved []string, _ error) {
+	if len(addresses) > maxResolved {
+		return nil, fmt.Errorf("%w: it names a style sheet over %d times", bound.ErrTooLarge, maxResolved)
+	}
 	for _, address := range addresses {
 		if to := fetchable(base, address); to != nil {
 			resolved = appendNew(resolved, to.String())
 		}
 	}
-	return resolved
+	return resolved, nil
 }
 
 // readSheet takes a page of HTML for a sheet that is missing, as a browser does, unless that is a wall or an outage.
@@ -276,6 +284,7 @@ func readSheet(address string, body []byte, contentType string, l *links) error 
 	if sheet.Bulk() > maxSheetBulk {
 		return fmt.Errorf("%w: it has over %d kB of rules that hide text", bound.ErrTooLarge, maxSheetBulk>>10)
 	}
-	l.styles, l.sheets = []article.Sheet{sheet}, resolveAll(own, sheet.Imports)
-	return nil
+	l.styles = []article.Sheet{sheet}
+	l.sheets, err = resolveAll(own, sheet.Imports)
+	return err
 }

@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyhall/tallyhall/internal/errand"
@@ -48,8 +47,9 @@ type Fetcher struct {
 	rates        Config // only its rates
 	hosts        map[string]Host
 
-	bytes *semaphore.Weighted
+	bytes memory
 	pool  pool
+	late  atomic.Int32 // jobs
 	beat  errand.Beat
 
 	mu     sync.Mutex
@@ -75,7 +75,7 @@ func New(cfg Config) (*Fetcher, error) {
 	return &Fetcher{
 		transport: transport, allowPrivate: cfg.AllowPrivate, userAgent: cfg.userAgent(), hosts: hosts,
 		maxBytes: min(cmp.Or(cfg.MaxBytes, bound.MaxData), bound.MaxData), timeout: cfg.Timeout.Or(defaultTimeout), rates: Config{Rate: cfg.Rate, MaxRate: cfg.MaxRate},
-		bytes: semaphore.NewWeighted(allBytes), pool: newPool(), unsent: map[readKey]*sharedRead{},
+		bytes: memory{free: allBytes, held: map[string]int64{}}, pool: newPool(), unsent: map[readKey]*sharedRead{},
 		domains: newCache[string](knownHosts, 1), sites: newCache[*site](knownSites, 1), holds: newCache[hold](4*knownSites, 1),
 		robots: newCache[robotsFile](robotsBytes, robotsOverhead), copies: newCache[download](copiesBytes, copyOverhead),
 		sheets: newCache[links](sheetsBytes, copyOverhead),

@@ -35,6 +35,7 @@ const (
 	quickPage    = 1 << 20
 	quickWorkers = 4
 	slowWorkers  = 3
+	maxReplaced  = 16 // workers, whose jobs are late and still running
 
 	parseTimeout = 10 * time.Second // on a worker
 )
@@ -92,8 +93,7 @@ func (f *Fetcher) parseInPool(ctx context.Context, request source.Request, d dow
 
 var errLate = errors.New("it was not parsed in time")
 
-// work runs a job on a worker. After an error the job may still be running, and
-// keeps its worker until it ends, which the limits in packages bound and selector see to.
+// work runs a job on a worker. After an error the job may still be running.
 func (f *Fetcher) work(ctx context.Context, d download, in lane, job func(context.Context)) error {
 	timeout := parseTimeout
 	if in == pdfLane {
@@ -107,16 +107,30 @@ func (f *Fetcher) work(ctx context.Context, d download, in lane, job func(contex
 	defer cancel()
 	done := make(chan error, 1)
 	go func() {
-		defer release()
 		errand.GrowStack()
 		done <- survive(func() { job(ctx) })
 	}()
 	select {
 	case err := <-done:
+		release()
 		return err
 	case <-ctx.Done():
+		go f.outlast(in, done, release)
 		return errLate
 	}
+}
+
+// outlast has another worker stand in until a late job ends, since that cannot be stopped. The
+// job keeps its turn, which counts against its application and its site, so only they wait for it.
+func (f *Fetcher) outlast(in lane, done <-chan error, release func()) {
+	defer release()
+	defer f.late.Add(-1)
+	late := f.late.Add(1)
+	if late <= maxReplaced && in != pdfLane { // A PDF's process is killed.
+		f.pool[in].Add(1)
+		defer f.pool[in].Add(-1)
+	}
+	<-done
 }
 
 // survive turns a panic into an error. Every validator would be sent the page

@@ -106,13 +106,18 @@ func linksSheet(n *html.Node) bool {
 
 // applies reports whether a browser would use a <style> or a <link> on every screen.
 func (t *tree) applies(n *html.Node) bool {
-	for outer := range n.Ancestors() {
-		if outer.DataAtom == atom.Template && !isShadowRoot(outer) {
-			return false
-		}
-	}
 	isForScreen := isForEveryScreen(attribute(n, "media")) || strings.Contains(attribute(n, "onload"), "media") // which loads it late
-	return isForScreen && t.marksAround(n)&ignored == 0
+	return isForScreen && !t.isInert(n)
+}
+
+// isInert reports whether a node is, or is in, a template or something ignored. It looks at each node once.
+func (t *tree) isInert(n *html.Node) bool {
+	isInert, isKnown := t.inert[n]
+	if !isKnown && n != nil {
+		isInert = t.marks[n]&ignored != 0 || n.DataAtom == atom.Template && !isShadowRoot(n) || t.isInert(n.Parent)
+		t.inert[n] = isInert
+	}
+	return isInert
 }
 
 func isShadowRoot(n *html.Node) bool {

@@ -2,19 +2,16 @@ package article
 
 import (
 	"iter"
-	"regexp"
 	"strings"
 
-	"github.com/andybalholm/cascadia"
 	"golang.org/x/net/html"
-
-	"github.com/tallyhall/tallyhall/internal/web/dfa"
 )
 
 // maxSteps bounds the matching of one page's styles. Steps are counted, so that every validator stops at the same place.
 const maxSteps = 20_000_000
 
-const maxCompound = 4 << 10 // bytes
+// A step is the work of passing one node, or of going through so many bytes.
+const bytesInAStep = 32
 
 // A matcher finds the elements that selectors may match. cascadia tests each element, and the
 // matcher walks between them, since cascadia's own walk cannot be stopped and a hostile selector makes it endless.
@@ -22,12 +19,15 @@ const maxCompound = 4 << 10 // bytes
 // Invariant: what is not known not to match, for want of steps or of a pseudo-class, matches.
 type matcher struct {
 	*tree
+	isOfSheets bool // and not of a template
 	steps      int
 	hasGuessed bool          // something was taken to match, untested
 	taken      map[name]bool // the names all of whose elements were, once the steps were spent
 }
 
 func newMatcher(t *tree) *matcher { return &matcher{tree: t, taken: map[name]bool{}} }
+
+func (m *matcher) isSpent() bool { return m.steps >= maxSteps }
 
 // A name is a class, an id or a tag. The zero value stands for any element.
 type name struct {
@@ -44,34 +44,6 @@ func (key name) mayBeOf(n *html.Node) bool {
 		return attribute(n, "id") == key.text
 	}
 	return key.text == "" || key.text == n.Data
-}
-
-// A compound is the part of a selector that tests one element, such as p.note:first-child.
-type compound struct {
-	text       string
-	name       name
-	combinator byte // that leads to the compound on its left
-	cost       int  // of one test, at most, but for its searches
-	compiled
-}
-
-// compiled is what a compound is on any page.
-type compiled struct {
-	test cascadia.Sel // nil if cascadia does not know it
-
-	// How often its pseudo-classes make cascadia look at an element's ancestors, at its siblings, and through it, as :has does.
-	climbs, passes, searches int
-}
-
-func compileCompound(text string) (c compiled) {
-	if len(text) <= maxCompound {
-		c.test, _ = cascadia.ParseWithPseudoElement(text)
-	}
-	if strings.Contains(text, ":") {
-		count := func(pattern *regexp.Regexp) int { return len(pattern.FindAllStringIndex(text, -1)) }
-		c.climbs, c.passes, c.searches = count(looksUp), count(looksAlong), count(looksWithin)
-	}
-	return c
 }
 
 // keysOf yields an element's tag, its id and its classes.
@@ -113,20 +85,6 @@ func (t *tree) named(wanted name) []*html.Node {
 	return found
 }
 
-func (t *tree) mostChildren() int {
-	if t.widest > 0 {
-		return t.widest
-	}
-	for _, n := range t.elements {
-		children := 0
-		for range n.ChildNodes() {
-			children++
-		}
-		t.widest = max(t.widest, children)
-	}
-	return t.widest
-}
-
 // each visits the elements that a list of selectors may match, some of them more than once.
 func (m *matcher) each(selectors string, visit func(*html.Node)) {
 	for selector := range splitOutsideBrackets(selectors, ",") {
@@ -135,14 +93,15 @@ func (m *matcher) each(selectors string, visit func(*html.Node)) {
 			continue
 		}
 		subject := chain[len(chain)-1].name
-		if m.steps >= maxSteps {
+		if m.isSpent() {
 			if m.taken[subject] {
 				continue
 			}
 			m.taken[subject] = true
 		}
 		for _, n := range m.named(subject) {
-			if m.matches(n, chain) {
+			if m.matches(n, chain) || m.isSpent() {
+				m.hasGuessed = m.hasGuessed || m.isSpent()
 				visit(n)
 			}
 		}
@@ -150,35 +109,30 @@ func (m *matcher) each(selectors string, visit func(*html.Node)) {
 }
 
 // compile returns nil for a selector that can match no element of the page.
-func (m *matcher) compile(selector string) (chain []compound) {
-	combinator := byte(' ')
-	for text, separator := range splitOutsideBrackets(selector, " \t\n>+~") {
-		if text != "" {
-			c := compound{text: text, name: nameIn(text), combinator: combinator}
-			if len(m.named(c.name)) == 0 || strings.Contains(text, "::") {
-				return nil
-			}
-			chain, combinator = append(chain, c), ' '
-		}
-		if separator > ' ' {
-			combinator = separator
+func (m *matcher) compile(selector string) []compound {
+	chain := chainOf(selector)
+	for _, c := range chain {
+		if len(m.named(c.name)) == 0 || strings.Contains(c.text, "::") {
+			return nil
 		}
 	}
 	for i := range chain {
 		c := &chain[i]
-		if mayHavePattern.MatchString(c.text) { // which can take thousands of times its length, and so is not kept
-			c.compiled = compileCompound(c.text)
-		} else {
+		inner := strings.Count(c.text, "(")
+		if len(c.text) <= maxCompound {
+			m.steps += inner * len(c.text) / 2 // Each level may read again all that it holds.
+		}
+		switch {
+		case inner > maxInner && m.isSpent():
+			continue
+		case !hasPattern(c.text):
 			c.compiled = m.compounds.get(c.text, compileCompound)
+		case !m.isOfSheets: // It can take thousands of times its length, and so is not kept.
+			c.compiled = compileCompound(c.text)
 		}
-		isOfNothing := c.test == nil && c.name == name{} // such as :-moz-placeholder
-		isOfPseudoElement := c.test != nil && c.test.PseudoElement() != ""
-		if isOfNothing || isOfPseudoElement {
+		isOfNothing := c.tests == nil && c.name == name{} // such as :-moz-placeholder
+		if isOfNothing || c.isOfPseudoElement {
 			return nil
-		}
-		c.cost = times(1+len(c.text)/maxWord, m.deepest, c.climbs)
-		if c.passes > 0 {
-			c.cost = times(c.cost, m.mostChildren(), c.passes)
 		}
 	}
 	return chain
@@ -216,52 +170,24 @@ func unescaped(text string) (plain string, isPlain bool) {
 
 const hexDigits = "0123456789abcdefABCDEF"
 
-var (
-	looksUp     = regexp.MustCompile(`(?i)[^\s(,>+~]\s+(\b|[*.#:[\\])|:lang|abled`)
-	looksAlong  = regexp.MustCompile(`(?i)~[^=]|:nth-|-of-type`)
-	looksWithin = regexp.MustCompile(`(?i):(has|contains|matches)`)
-
-	mayHavePattern = dfa.MustCompile(`(?i)#=|:matches|\\.*\(`)
-)
-
-// times returns a cost times a power of a factor, or maxSteps if that is less.
-func times(cost, factor, power int) int {
-	for range power {
-		cost = min(cost*factor, maxSteps)
-	}
-	return cost
-}
-
-func (c compound) costAt(n *html.Node) int {
-	size, within := 1, 1
-	for _, a := range n.Attr {
-		size += maxWord + len(a.Val)
-	}
-	if c.searches > 0 {
-		if strings.ContainsAny(c.text, "+~") && n.Parent != nil {
-			n = n.Parent
-		}
-		for inner := range n.Descendants() {
-			within += 1 + len(inner.Data)/maxHeadline
-		}
-	}
-	return times(times(c.cost, 1+size/maxHeadline, 1), within, c.searches)
-}
-
+// matches follows a chain from its right. What it returns means nothing once the steps are spent.
 func (m *matcher) matches(n *html.Node, chain []compound) bool {
-	last, left := chain[len(chain)-1], chain[:len(chain)-1]
-	if m.steps < maxSteps {
-		if !last.name.mayBeOf(n) { // which spares most elements a costly test
-			return false
-		}
-		m.steps += last.costAt(n)
-	}
-	m.hasGuessed = m.hasGuessed || last.test == nil || m.steps >= maxSteps
-	if m.steps >= maxSteps {
+	last, left := &chain[len(chain)-1], chain[:len(chain)-1]
+	if m.isSpent() {
 		return true
 	}
-	if last.test != nil && !last.test.Match(n) {
-		return false
+	m.steps++
+	if last.tests == nil {
+		m.steps += len(n.Attr) + maxHeadline/bytesInAStep
+		if !last.name.mayBeOf(n) {
+			return false
+		}
+		m.hasGuessed = true
+	}
+	for i := range last.tests {
+		if !m.passes(n, &last.tests[i]) {
+			return false
+		}
 	}
 	if len(left) == 0 {
 		return true

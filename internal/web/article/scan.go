@@ -132,7 +132,7 @@ func endOfRawText(s, element string) int {
 
 // endOfScript passes over the end tag of a script that this one spells out between <!-- and -->.
 func endOfScript(s string) int {
-	commentEnd, isNested := 0, false
+	commentEnd, arrow, isNested := 0, 0, false
 	for i := find(s, 0, "<"); i < len(s); i = find(s, i+1, "<") {
 		isInComment := i < commentEnd
 		isNested = isNested && isInComment
@@ -147,7 +147,10 @@ func endOfScript(s string) int {
 		case isInComment:
 			isNested = isNested || beginsWithName(s[i:], "<script")
 		case strings.HasPrefix(s[i:], "<!--"):
-			commentEnd = find(s, i, "-->")
+			if arrow <= i { // or each comment could search the whole page
+				arrow = find(s, i, "-->")
+			}
+			commentEnd = arrow
 		}
 	}
 	return len(s)

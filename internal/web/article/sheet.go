@@ -44,6 +44,7 @@ type block struct {
 	selectors string // empty in an at-rule at the top
 	applies   bool   // on every screen
 	style     style
+	marks     setting // of the blocks within it that have its selectors
 }
 
 // maxNested bounds what a nested rule repeats of its parent's selectors, in bytes.
@@ -55,7 +56,11 @@ func ParseSheet(text string) (s Sheet) {
 	closeBlock := func() {
 		closed := open[len(open)-1]
 		open = open[:max(len(open)-1, 1)]
-		if marks := closed.style.marks(); closed.applies && closed.selectors != "" && marks != 0 {
+		switch marks, outer := closed.style.marks()|closed.marks, &open[len(open)-1]; {
+		case !closed.applies || closed.selectors == "" || marks == 0:
+		case closed.selectors == outer.selectors: // They may be long, so they make only one rule.
+			outer.marks |= marks
+		default:
 			s.rules = append(s.rules, rule{closed.selectors, marks})
 		}
 	}

@@ -23,9 +23,12 @@ import (
 // placeStreamed does to the tree what those scripts would.
 func (t *tree) placeStreamed() {
 	places := map[string]*html.Node{} // by the id of the vessel
-	hasScripts := false
+	hidden, hasScripts, room := map[*html.Node]bool{}, false, maxMoved
 	for _, n := range t.elements {
 		hasScripts = hasScripts || n.DataAtom == atom.Script
+		if hasAttribute(n, "hidden") {
+			hidden[n] = true
+		}
 		if id := vesselFor(n); id != "" {
 			places[id] = n
 		}
@@ -33,8 +36,8 @@ func (t *tree) placeStreamed() {
 	for _, n := range t.elements {
 		id := attribute(n, "id")
 		switch place := places[id]; {
-		case n.Parent == nil || !t.isOutOfSight(n):
-		case place != nil && mayMove(n, place):
+		case n.Parent == nil || !t.isOutOfSight(n, hidden):
+		case place != nil && mayMove(n, place, &room):
 			fill(place, n)
 			delete(places, id)
 		case isForScript(n, hasScripts):
@@ -43,13 +46,13 @@ func (t *tree) placeStreamed() {
 	}
 }
 
-func (t *tree) isOutOfSight(n *html.Node) bool {
+func (t *tree) isOutOfSight(n *html.Node, hidden map[*html.Node]bool) bool {
 	style := attribute(n, "style")
 	isAbsent := strings.Contains(style, "none") && t.styles.get(style, inlineStyle).absent
-	isRows := n.Parent.DataAtom == atom.Table && hasAttribute(n.Parent, "hidden")
-	isCells := n.Parent.DataAtom == atom.Tbody && n.Parent.Parent != nil && hasAttribute(n.Parent.Parent, "hidden")
+	isRows := n.Parent.DataAtom == atom.Table && hidden[n.Parent]
+	isCells := n.Parent.DataAtom == atom.Tbody && hidden[n.Parent.Parent]
 	isInert := n.DataAtom == atom.Template && !isShadowRoot(n)
-	return isInert || hasAttribute(n, "hidden") || isAbsent || isRows || isCells
+	return isInert || hidden[n] || isAbsent || isRows || isCells
 }
 
 // vesselFor returns the id of the vessel that a placeholder of React's or Solid's waits for, or "".
@@ -69,8 +72,11 @@ func vesselFor(n *html.Node) string {
 
 var reactPlaceholder = regexp.MustCompile(`^(.*)[BP](:[0-9a-f]+)$`)
 
-// mayMove reports whether a place lies outside a vessel, and is not too deep.
-func mayMove(vessel, place *html.Node) bool {
+// maxMoved bounds the nodes that are moved in a page, since a vessel may be filled and then moved itself.
+const maxMoved = 1 << 20
+
+// mayMove reports whether a place lies outside a vessel, and neither is too deep. It takes the vessel's nodes from the room.
+func mayMove(vessel, place *html.Node, room *int) bool {
 	depth := 0
 	for outer := range place.Ancestors() {
 		depth++
@@ -78,7 +84,17 @@ func mayMove(vessel, place *html.Node) bool {
 			return false
 		}
 	}
-	return depth > 0
+	return depth > 0 && fits(vessel, bound.MaxDepth, room)
+}
+
+func fits(n *html.Node, levels int, room *int) bool {
+	for child := range n.ChildNodes() {
+		*room--
+		if *room < 0 || levels == 0 || !fits(child, levels-1, room) {
+			return false
+		}
+	}
+	return true
 }
 
 // fill puts a vessel's content where a placeholder and its fallback were.
@@ -255,13 +271,13 @@ func sentencesIn(text string, most int) (sentences []string) {
 
 // carriedSentences returns those that the page holds and does not show, whatever the framework that would show them.
 func (o *outline) carriedSentences() (lines []source.Line) {
-	const most = 1000
-	left := most
+	const most, maxSearched = 1000, 256 << 10 // sentences, and bytes
+	left, shown := most, o.text[:min(len(o.text), maxSearched)]
 	for _, text := range o.carried {
 		for _, sentence := range sentencesIn(text, left) {
 			left--
 			sentence = strings.TrimRight(sentence, " \t\r\n\"'<\\`")
-			if !bytes.Contains(o.text, []byte(sentence)) {
+			if !bytes.Contains(shown, []byte(sentence)) {
 				lines = append(lines, source.Line{Text: strings.Clone(sentence), Near: true})
 			}
 		}

@@ -19,16 +19,15 @@ import (
 type tree struct {
 	root, body *html.Node
 	elements   []*html.Node // in the order in which they were sent
-	deepest    int
-	cut        bool // it was too deep or too wide to read to its end
-	stopsShort bool // it ends inside a part that needs an end tag
+	cut        bool         // it was too deep or too wide to read to its end
+	stopsShort bool         // it ends inside a part that needs an end tag
 
 	// marks are what styles, scripts and the template make of an element, beyond what it says of itself.
 	marks map[*html.Node]setting
 
 	byName    map[name][]*html.Node // of the names that selectors have needed
 	isIndexed bool                  // byName has all of them
-	widest    int                   // the most children of any element, once a selector has needed that
+	inert     map[*html.Node]bool   // see [tree.isInert]
 
 	memos
 
@@ -56,7 +55,7 @@ type treeBuilder struct {
 // treeOf makes no copy of a page, which must not change while the tree or any text of it is in use.
 func treeOf(page []byte) *tree {
 	b := &treeBuilder{tree: trees.Get().(*tree)}
-	b.marks = map[*html.Node]setting{}
+	b.marks, b.inert = map[*html.Node]setting{}, map[*html.Node]bool{}
 	b.open = []*html.Node{{Type: html.DocumentNode}}
 	b.root = b.push(atom.Html, "html")
 	tokens := tokenizer{unread: unsafe.String(unsafe.SliceData(page), len(page)), attributes: b.attributes}
@@ -94,7 +93,7 @@ func (b *treeBuilder) add(kind html.NodeType, data string) *html.Node {
 
 func (b *treeBuilder) push(tag atom.Atom, name string) *html.Node {
 	n := b.add(html.ElementNode, name)
-	n.DataAtom, b.deepest = tag, max(b.deepest, len(b.open))
+	n.DataAtom = tag
 	b.open, b.elements = append(b.open, n), append(b.elements, n)
 	return n
 }
