@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/web/pdf"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -222,4 +223,25 @@ func TestAFewApplicationsCannotHoldAllTheMemoryForDownloads(t *testing.T) {
 	if _, err := f.download(For(t.Context(), "honest"), "https://port.example/", func() {}); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestPreparingAWorkerTakesNoneOfAPagesTime(t *testing.T) {
+	f := fetcher(t, Config{})
+	synctest.Test(t, func(t *testing.T) {
+		f.pool = newPool()
+		ready := time.After(2*pdf.Timeout - time.Second)
+		prepare := func(ctx context.Context) error {
+			select {
+			case <-ready:
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		}
+		for _, want := range []error{source.Busy, nil} {
+			d := download{address: &url.URL{Scheme: "https", Host: "port.example"}}
+			if err := f.workAfter(t.Context(), d, pdfLane, prepare, func(context.Context) { time.Sleep(pdf.Timeout / 2) }); err != want {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		}
+	})
 }

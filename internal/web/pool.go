@@ -76,7 +76,7 @@ func (f *Fetcher) parseInPool(ctx context.Context, request source.Request, d dow
 		}
 	})
 	if err == nil && next != quickLane {
-		err = f.work(ctx, d, next, func(ctx context.Context) {
+		err = f.workAfter(ctx, d, next, preparations[next], func(ctx context.Context) {
 			body, contentType, err := unpack(d.body, d.contentType, f.maxBytes)
 			if err != nil {
 				page = failure(request.URL, source.Unreadable, err)
@@ -95,6 +95,13 @@ var errLate = errors.New("it was not parsed in time")
 
 // work runs a job on a worker. After an error the job may still be running.
 func (f *Fetcher) work(ctx context.Context, d download, in lane, job func(context.Context)) error {
+	return f.workAfter(ctx, d, in, nil, job)
+}
+
+var preparations = map[lane]func(context.Context) error{pdfLane: pdf.Prepare}
+
+// workAfter first has the worker prepare, if need be. That takes none of the job's time, and is no fault of the page's.
+func (f *Fetcher) workAfter(ctx context.Context, d download, in lane, prepare func(context.Context) error, job func(context.Context)) error {
 	timeout := parseTimeout
 	if in == pdfLane {
 		timeout = pdf.Timeout
@@ -102,6 +109,14 @@ func (f *Fetcher) work(ctx context.Context, d download, in lane, job func(contex
 	release, err := f.pool[in].AwaitFor(ctx, timeout*3/2, applicationOf(ctx), f.siteOf(d.address).name) // It outlasts the longest job ahead.
 	if err != nil {
 		return source.Busy
+	}
+	if prepare != nil {
+		preparing, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if prepare(preparing) != nil {
+			release()
+			return source.Busy
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

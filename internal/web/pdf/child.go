@@ -1,6 +1,7 @@
 package pdf
 
 import (
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -29,8 +30,8 @@ const (
 	maxPages    = 500
 )
 
-// extract runs in the child, which exits at once, and so closes nothing.
-func extract(r request) (d Document, err error) {
+// extractWith runs in the child, which exits at once, and so closes nothing.
+func extractWith(library pdfium.Pdfium, r request) (d Document, err error) {
 	defer func() {
 		switch problem := recover().(type) {
 		case nil:
@@ -40,10 +41,6 @@ func extract(r request) (d Document, err error) {
 			panic(problem)
 		}
 	}()
-	library, err := start(r.Cache)
-	if err != nil {
-		return Document{}, err
-	}
 	opened, err := library.OpenDocument(&requests.OpenDocument{File: &r.File})
 	if err != nil {
 		return Document{}, err
@@ -78,6 +75,7 @@ func extract(r request) (d Document, err error) {
 	return d, nil
 }
 
+// start does without a cache that fails, as one that is damaged, full or read-only does.
 func start(cacheFolder string) (pdfium.Pdfium, error) {
 	config := wazero.NewRuntimeConfig().WithCoreFeatures(api.CoreFeaturesV2 | experimental.CoreFeaturesExceptionHandling).WithMemoryLimitPages(memoryPages)
 	if cacheFolder != "" {
@@ -89,10 +87,13 @@ func start(cacheFolder string) (pdfium.Pdfium, error) {
 		MaxTotal: 1, MaxIdle: 1, RuntimeConfig: config, Stdout: io.Discard, Stderr: io.Discard,
 		FSConfig: wazero.NewFSConfig(), // Without this it would see the whole disk.
 	})
-	if err != nil {
+	switch {
+	case err != nil && cacheFolder != "":
+		return start("")
+	case err != nil:
 		return nil, err
 	}
-	return pool.GetInstance(Timeout)
+	return pool.GetInstanceWithContext(context.Background())
 }
 
 type reader struct {
@@ -122,7 +123,7 @@ func (r *reader) countMark() { r.spend(&r.marks, 1, maxMarks) }
 // A failure is PDFium's, and makes the file unreadable.
 type failure struct{ error }
 
-// must spares each of the many calls to PDFium its own check. extract recovers.
+// must spares each of the many calls to PDFium its own check. extractWith recovers.
 func must[T any](reply T, err error) T {
 	if err != nil {
 		panic(failure{err})

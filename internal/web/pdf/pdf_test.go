@@ -41,9 +41,12 @@ func text(y int, words string) string {
 const picture = "0 0 100 100 re f"
 
 // These call extract, which has no deadline, since PDFium may first have to be compiled on a busy machine.
+// extract reads a file in this process, with no deadline.
+func extract(r request) (Document, error) { return extractWith(must(start(cacheFolder())), r) }
+
 func TestText(t *testing.T) {
 	notice := text(700, "The port is closed") + text(680, "for 53 hours.") + text(5000, "Obey.")
-	d, err := extract(request{File: file(notice, text(700, "Harbour master")), MaxText: 1000, Cache: cacheFolder()})
+	d, err := extract(request{File: file(notice, text(700, "Harbour master")), MaxText: 1000})
 	if got := strings.Join(strings.Fields(d.Text), " "); got != "The port is closed for 53 hours. Harbour master" || d.Cut || err != nil {
 		t.Errorf("got %q, cut %v, %v", d.Text, d.Cut, err)
 	}
@@ -51,7 +54,6 @@ func TestText(t *testing.T) {
 		t.Errorf("got %q of %v", d.Title, d.Created)
 	}
 	for name, r := range map[string]request{"a scanned page": {File: file(notice, picture), MaxText: 1000}, "too much text": {File: file(notice, notice), MaxText: 10}} {
-		r.Cache = cacheFolder()
 		if d, err := extract(r); !d.Cut {
 			t.Errorf("%s: got %+v, %v", name, d, err)
 		}
@@ -60,7 +62,6 @@ func TestText(t *testing.T) {
 
 func TestAChildReads(t *testing.T) {
 	whole := file(text(700, "Closed"))
-	extract(request{File: whole, Cache: cacheFolder()}) // fills the cache
 	if d, err := Read(t.Context(), whole, 1000); d.Text != "Closed\n" {
 		t.Errorf("got %q, %v", d.Text, err)
 	}
@@ -78,7 +79,7 @@ func TestAChildReads(t *testing.T) {
 
 func read(t *testing.T, file []byte) Document {
 	t.Helper()
-	d, err := extract(request{File: file, MaxText: 5000, Cache: cacheFolder()})
+	d, err := extract(request{File: file, MaxText: 5000})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -150,7 +151,7 @@ func TestPlacingMarksAmongLettersIsBounded(t *testing.T) {
 		want  error
 	}{{"Text", 300, nil}, {"Text", 5000, errTooMarked.error}, {"StrikeOut", 5000, errTooMarked.error}} {
 		pages := file(crowded.String() + "|" + strings.Repeat("7 0 R ", c.marks) + "|<</Subtype/" + c.kind + "/Rect[50 600 90 640]/Contents(x)>>")
-		d, err := extract(request{File: pages, MaxText: 100_000, Cache: cacheFolder()})
+		d, err := extract(request{File: pages, MaxText: 100_000})
 		if err != c.want || d.Cut || strings.Contains(d.Text, "ab") != (err == nil) {
 			t.Errorf("%+v: got %.20q, cut %v, %v", c, d.Text, d.Cut, err)
 		}
@@ -175,7 +176,7 @@ func TestAnnotationsAreBounded(t *testing.T) {
 
 func refuses(t *testing.T, name, page string) {
 	t.Helper()
-	if d, err := extract(request{File: file(page), MaxText: 5000, Cache: cacheFolder()}); err != errTooMarked.error {
+	if d, err := extract(request{File: file(page), MaxText: 5000}); err != errTooMarked.error {
 		t.Errorf("%s: got %.40q, %v", name, d.Text, err)
 	}
 }
