@@ -147,7 +147,12 @@ func simpleTest(pseudoClass, text string) test {
 	if err != nil || simple.String() != text || isPattern && afterPattern.MatchString(text) {
 		return test{}
 	}
-	t := test{pseudoClass: pseudoClass, simple: simple, reads: strings.ToLower(text) + " class lang size type"}
+	t := test{pseudoClass: pseudoClass, simple: simple, reads: strings.ToLower(text)}
+	if pseudoClass != "" {
+		t.reads += " size type"
+	} else if strings.Contains(text, ".") {
+		t.reads += " class"
+	}
 	t.weight = max(1, strings.Count(text, ".")+strings.Count(text, "#")+strings.Count(text, "[")) + len(text)/bytesInAStep
 	if isPattern {
 		t.weight = len(text) * repeatsIn(text) * maxWord

@@ -176,7 +176,6 @@ func (m *matcher) matches(n *html.Node, chain []compound) bool {
 	if m.isSpent() {
 		return true
 	}
-	m.steps++
 	if last.tests == nil {
 		m.steps += len(n.Attr) + maxHeadline/bytesInAStep
 		if !last.name.mayBeOf(n) {

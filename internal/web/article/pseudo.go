@@ -10,6 +10,7 @@ import (
 
 // passes makes one test of a compound. What it returns means nothing once the steps are spent.
 func (m *matcher) passes(n *html.Node, t *test) bool {
+	m.steps++
 	switch {
 	case t.simple != nil:
 		m.charge(n, t)
@@ -78,7 +79,7 @@ func (m *matcher) isNth(n *html.Node, t *test) bool {
 
 // charge counts the steps for all that cascadia may look at in a simple test.
 func (m *matcher) charge(n *html.Node, t *test) {
-	m.look(n, t)
+	m.steps += t.stepsFor(n)
 	switch t.pseudoClass {
 	case "first-child", "last-child", "only-child":
 		m.across(n, '+')
@@ -135,13 +136,17 @@ func (m *matcher) passSiblings(n *html.Node) {
 	}
 }
 
-func (m *matcher) look(n *html.Node, t *test) {
-	size := len(n.Data)
+func (m *matcher) look(n *html.Node, t *test) { m.steps += 1 + t.stepsFor(n) }
+
+// stepsFor returns what it takes to go through a node's name or text, and its attributes.
+func (t *test) stepsFor(n *html.Node) int {
+	const ofAName = 4 // bytes, as a rule, before it differs from another
+	size := ofAName + len(n.Data)
 	for _, a := range n.Attr {
-		size += maxWord
+		size += ofAName
 		if strings.Contains(t.reads, a.Key) {
 			size += len(a.Val)
 		}
 	}
-	m.steps += 1 + t.weight*(maxWord+size)/bytesInAStep
+	return t.weight * size / bytesInAStep
 }
