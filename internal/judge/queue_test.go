@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -122,18 +123,19 @@ func TestPassingAFetchOnCostsNoMoreThanItsGuests(t *testing.T) {
 			s.duties[0].Guests = append(s.duties[0].Guests, fmt.Sprint("guest-", i))
 		}
 		quickest, fetches := time.Hour, s.begin()
-		tries := 3000 / guests // in each sample, so that a busy machine interrupts both alike
+		tries := 3000 / guests // in each sample, so that both do as much work
 		for range 20 {
-			began := time.Now()
-			for range tries {
-				for _, f := range fetches {
-					page := source.Failed(f.URL, source.AskedToWait, "")
-					page.RetryAt = s.now().Add(time.Second)
-					s.judge.OnFetched(s.now(), f, new(page))
+			took := known.CPU(func() {
+				for range tries {
+					for _, f := range fetches {
+						page := source.Failed(f.URL, source.AskedToWait, "")
+						page.RetryAt = s.now().Add(time.Second)
+						s.judge.OnFetched(s.now(), f, new(page))
+					}
+					fetches = s.begin()
 				}
-				fetches = s.begin()
-			}
-			quickest = min(quickest, time.Since(began)/time.Duration(tries))
+			})
+			quickest = min(quickest, took/time.Duration(tries))
 		}
 		return quickest
 	}

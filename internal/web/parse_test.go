@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -254,9 +255,10 @@ func TestHeavyStylesLeaveAPageReadable(t *testing.T) {
 		"many that search":              "<style>" + strings.Repeat("div:has(> .ad:empty),div:not( .a > * , div),", 50) + "i{display:none}</style>" + strings.Repeat("<div><p>News.</div>", 3000),
 		"many siblings":                 "<style>i~p{display:none}</style>" + strings.Repeat("<p>News.", 90_000),
 	} {
-		began := time.Now()
-		if got, err := extract([]byte(page), "text/html"); !strings.HasPrefix(got, "News.") || time.Since(began) > 20*time.Second {
-			t.Errorf("%s: got %.40q, %v, after %v", name, got, err, time.Since(began))
+		var got source.Page
+		took := known.CPU(func() { got = Parse(source.Request{}, []byte(page), "text/html") })
+		if !strings.HasPrefix(got.Text, "News.") || took > 20*time.Second {
+			t.Errorf("%s: got %.40q, %v, after %v", name, got.Text, got.Err(), took)
 		}
 	}
 }
@@ -274,9 +276,8 @@ func TestLongNamesAndAddressesAreNotReadAgainAndAgain(t *testing.T) {
 		"a frame":         {false, "text/html", `<p>News.</p><iframe src="` + upAndDown + `"></iframe>`},
 		"a refresh":       {false, "text/html", `<meta http-equiv=refresh content="5; url=` + upAndDown + `"><p>News.</p>`},
 	} {
-		began := time.Now()
-		Parse(source.Request{URL: "https://news.example/", List: c.list}, []byte(c.body), c.kind)
-		if took := time.Since(began); took > 20*time.Second {
+		took := known.CPU(func() { Parse(source.Request{URL: "https://news.example/", List: c.list}, []byte(c.body), c.kind) })
+		if took > 20*time.Second {
 			t.Errorf("%s: it took %v", name, took)
 		}
 	}

@@ -49,6 +49,10 @@ func TestTwoDocumentsStopEverySelector(t *testing.T) {
 			if !inAChild(t) {
 				return
 			}
+			took := known.CPU(func() { Parse(source.Request{Select: c.spec}, []byte(c.body), "") })
+			if took > parseTimeout {
+				t.Errorf("it takes %v of a processor", took)
+			}
 			f := internet(t, Config{}, func(dialled string, w http.ResponseWriter, r *http.Request) {
 				switch {
 				case r.URL.Path == "/robots.txt":

@@ -54,7 +54,7 @@ pays: once`
 
 // "Applications share the model's slots and the fetches equally." A site's rate of two requests a second is not shared at all. With half of it,
 // the insurer's three pages on each site would take about three seconds. The stranger only names pages that do not exist.
-// Who gets each turn is a race, so this test can pass by luck: it did in one run of six, on one core.
+// The wait is counted in the turns of the two sites, which a busy machine cannot multiply.
 func TestOneApplicationTakesASitesWholeRate(t *testing.T) {
 	greedy := must(contract.Parse([]byte(`
 name: greedy
@@ -75,12 +75,11 @@ award: 0`)))
 			}
 			s.desk.Assign(1, duties)
 			time.Sleep(4 * time.Second)
-			began := time.Now()
+			const most = 45 * 2 * web.DefaultRate // in 45 s
+			before := s.requests.Load()
 			s.expect(hearing{}, notPaid)
-			if took := time.Since(began); took > 45*time.Second {
-				t.Errorf("it took %s", took)
-			} else {
-				t.Log("it took", took)
+			if turns := s.requests.Load() - before; turns > most {
+				t.Errorf("it took %d turns", turns)
 			}
 		})
 	}
