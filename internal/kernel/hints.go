@@ -20,7 +20,7 @@ func (k *Kernel) takeHint(h *Hearing, seat int, hint *record.Hint) {
 		return
 	}
 	if hint.Pays {
-		h.is.Paying = ballot.SetOf(h.roster.Committee, func(i int) bool { return i == seat || h.is.Paying.Has(i) })
+		h.is.Paying = ballot.SetOf(min(h.roster.Committee, len(h.roster.Members)), func(i int) bool { return i == seat || h.is.Paying.Has(i) })
 	}
 	if hint.Pays && h.is.Paying.Len() == 1 {
 		k.touch(h)
