@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/binary"
 	"encoding/pem"
 	"fmt"
 	"io"
@@ -18,7 +17,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
@@ -85,45 +83,13 @@ func TestStalledReadersCannotFillANodesMemory(t *testing.T) {
 	}
 }
 
+// Requests are bounded only by the limit on connections, so one connection must not carry many at once, as it would under HTTP/2.
 func TestRequestsInProgressAreBoundedOverTLS(t *testing.T) {
-	const limit, connections, streams = 8192, 100, 250
-	frame := func(kind, flags byte, stream int, payload string) []byte {
-		head := append(binary.BigEndian.AppendUint32(nil, uint32(len(payload)))[1:], kind, flags)
-		return append(binary.BigEndian.AppendUint32(head, uint32(stream)), payload...)
-	}
-	field := func(index byte, value string) string { return string([]byte{index, byte(len(value))}) + value }
-	const settings, headers, endHeaders, endStream, get, post, https, authority, path = 4, 1, 4, 1, "\x82", "\x83", "\x87", 1, 4
-
-	for name, attack := range map[string]struct {
-		settings, request string
-		flags             byte
-	}{
-		"a body that never comes":     {"", post + https + field(authority, "node") + field(path, "/v1/webhooks"), endHeaders},
-		"a reply that is never taken": {"\x00\x04\x00\x00\x00\x00", get + https + field(authority, "node") + field(path, "/healthz"), endHeaders | endStream},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t)
-			addr := n.listen(true)
-			goroutines, memory := runtime.NumGoroutine(), liveMB()
-			for range connections {
-				conn, err := tls.Dial("tcp", addr, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2", "http/1.1"}})
-				check(t, err)
-				defer conn.Close()
-				if conn.ConnectionState().NegotiatedProtocol != "h2" {
-					return // One connection is then one request.
-				}
-				go io.Copy(io.Discard, conn)
-				sent := append([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), frame(settings, 0, 0, attack.settings)...)
-				for i := range streams {
-					sent = append(sent, frame(headers, attack.flags, 2*i+1, attack.request)...)
-				}
-				_, _ = conn.Write(sent)
-			}
-			time.Sleep(3 * time.Second)
-			if held := runtime.NumGoroutine() - goroutines - 4*connections; held > limit {
-				t.Errorf("%d connections with no credentials hold about %d requests and %d MB; one address may open 13,107", connections, held, liveMB()-memory)
-			}
-		})
+	conn, err := tls.Dial("tcp", newNetwork(t).listen(true), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2", "http/1.1"}})
+	check(t, err)
+	defer conn.Close()
+	if protocol := conn.ConnectionState().NegotiatedProtocol; protocol == "h2" {
+		t.Errorf("the node speaks %q", protocol)
 	}
 }
 

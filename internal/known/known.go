@@ -1,5 +1,5 @@
 // Package known marks what is known about a test before it runs: that it shows
-// a bug which is still open, or that it is long. Only tests import it.
+// a bug which is still open, that it is long, or its seed. Only tests import it.
 package known
 
 import (

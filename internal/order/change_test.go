@@ -3,11 +3,12 @@ package order
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // All these tests also fail if any key signs twice. See watchVotes.
@@ -120,10 +121,7 @@ func TestAWipedNewcomerCannotReviveTheLog(t *testing.T) {
 	c.block(0, epoch.First-1) // or its nonce might still get into a block
 	c.start(4)
 	c.await("the halt", func() bool { return c.nodes[4].Head() == epoch.First-1 && c.nodes[4].progress.get().halted() })
-	time.Sleep(time.Second)
-	if c.hasSigned(4) {
-		t.Fatal("an empty disk signed without its nonce on the log")
-	}
+	c.expectBarred(4)
 	c.start(3)
 	c.awaitVoting(3, 4)
 }
@@ -285,7 +283,7 @@ func TestAllLosePowerAroundBoundaries(t *testing.T) {
 		document, clerk := c.decree(stage+1, members...), members[0]
 		if stage == 0 {
 			_ = c.nodes[clerk].Change(document)
-			time.Sleep(rand.N(40 * time.Millisecond))
+			time.Sleep(known.Below(t, 40*time.Millisecond))
 		} else {
 			c.block(clerk, c.change(clerk, document).First+uint64(stage)-3)
 		}

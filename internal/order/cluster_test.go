@@ -22,6 +22,7 @@ import (
 	"github.com/cometbft/cometbft/libs/events"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/ports"
 )
 
@@ -140,7 +141,7 @@ func (c *cluster) stop(nodes ...int) {
 // was synced, and none, some or all of the rest.
 func (c *cluster) image(node int) vfs.FS {
 	return c.disks[node].(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{
-		UnsyncedDataPercent: 50 * rand.N(3), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+		UnsyncedDataPercent: 50 * known.Below(c.t, 3), RNG: rand.New(rand.NewPCG(known.Random(c.t).Uint64(), 0)),
 	})
 }
 
@@ -184,6 +185,16 @@ func (c *cluster) copyMark(node int) string {
 func (c *cluster) hasSigned(node int) bool {
 	height, _ := c.nodes[node].signer.signed()
 	return height > 0
+}
+
+// expectBarred checks that a node at a halt knows that it may not sign, and does not. Waiting alone would pass on a slow machine.
+func (c *cluster) expectBarred(node int) {
+	c.t.Helper()
+	c.await("an empty disk to know that it may not sign", func() bool { return c.nodes[node].Barred() != nil })
+	time.Sleep(time.Second)
+	if c.hasSigned(node) {
+		c.t.Fatal("an empty disk signed without its nonce on the log")
+	}
 }
 
 func (c *cluster) await(what string, done func() bool) {

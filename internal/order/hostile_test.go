@@ -3,7 +3,6 @@ package order
 import (
 	"crypto/ed25519"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -189,7 +189,7 @@ func TestAFloodOfForgedVotesIsCutShort(t *testing.T) {
 	l := newLiar(t)
 	for range 1000 {
 		v := l.vote(1, cmtproto.PrevoteType, types.BlockID{})
-		v.Signature[rand.N(32)]++
+		v.Signature[known.Below(t, 32)]++
 		if errors.Is(l.tell(kindVote, position{height: 1}, encode(v.ToProto())), errFlooding) {
 			return
 		}

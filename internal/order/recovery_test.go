@@ -5,7 +5,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"reflect"
 	"slices"
@@ -15,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // All these tests also fail if any key signs twice between recoveries. See watchVotes.
@@ -342,8 +343,8 @@ func TestRestoresAtRandomInstants(t *testing.T) {
 func (c *cluster) restoreSome() {
 	size := len(c.nodes)
 	third := (size + 2) / 3
-	shuffled := rand.Perm(size)
-	count := third + rand.N(size-third)
+	shuffled := known.Random(c.t).Perm(size)
+	count := third + known.Below(c.t, size-third)
 	lost, intact, backups := shuffled[:count], shuffled[count:], map[int]vfs.FS{}
 	for _, i := range lost {
 		c.busy(c.all()...)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -15,14 +14,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // All these tests also fail if any key signs twice. See watchVotes.
 
 // busy keeps the nodes voting for a moment, and returns mid-height.
 func (c *cluster) busy(nodes ...int) {
-	for end := time.Now().Add(rand.N(150 * time.Millisecond)); time.Now().Before(end); time.Sleep(time.Millisecond) {
-		c.append(nodes[rand.N(len(nodes))])
+	for end := time.Now().Add(known.Below(c.t, 150*time.Millisecond)); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		c.append(nodes[known.Below(c.t, len(nodes))])
 	}
 }
 
@@ -67,7 +68,7 @@ func TestAnyNodesMayLosePower(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()
 	for count := range 4 {
-		down := rand.Perm(4)[:1+count%3]
+		down := known.Random(t).Perm(4)[:1+count%3]
 		c.busy(c.all()...)
 		c.cutPower(down...)
 		c.start(down...)
@@ -114,10 +115,7 @@ func TestAnEmptyDiskCannotReviveAHaltedLog(t *testing.T) {
 			c.await("the halt", func() bool {
 				return c.nodes[0].Head() == c.nodes[2].Head() && c.nodes[0].progress.get().halted()
 			})
-			time.Sleep(time.Second)
-			if c.hasSigned(0) {
-				t.Fatal("an empty disk signed without its nonce on the log")
-			}
+			c.expectBarred(0)
 			c.start(1) // An intact disk can.
 			c.find(0, entry)
 			c.awaitVoting(0, 1)

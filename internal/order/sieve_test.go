@@ -3,7 +3,6 @@ package order
 import (
 	"crypto/ed25519"
 	"errors"
-	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -12,6 +11,8 @@ import (
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/types"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func packed(votes ...*types.Vote) frame {
@@ -58,7 +59,7 @@ func TestAForgeryInAGroupNeitherPassesNorSinksTheRest(t *testing.T) {
 	l := newLiar(t)
 	_, block := l.makeBlock("entry")
 	forgeries := []func(a, b *types.Vote){
-		func(a, _ *types.Vote) { a.Signature[rand.N(64)] ^= 1 << rand.N(8) },
+		func(a, _ *types.Vote) { a.Signature[known.Below(t, 64)] ^= 1 << known.Below(t, 8) },
 		func(a, _ *types.Vote) { clear(a.Signature) },
 		func(a, _ *types.Vote) { a.Timestamp = a.Timestamp.Add(1) },
 		func(a, _ *types.Vote) { a.BlockID = nothing },
@@ -73,7 +74,7 @@ func TestAForgeryInAGroupNeitherPassesNorSinksTheRest(t *testing.T) {
 			for j := range votes {
 				votes[j] = l.vote(int64(j), prevote, block)
 			}
-			forge(votes[rand.N(size)], votes[rand.N(size)])
+			forge(votes[known.Below(t, size)], votes[known.Below(t, size)])
 			lent := memory.lend(l.state.Validators)
 			for j, passed := range memory.check(l.victim.chain, votes...) {
 				v := votes[j]

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +16,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -561,8 +561,8 @@ func TestALogGoesOnAfterEveryMachineLosesPowerAmidItsVotes(t *testing.T) {
 	for range 4 {
 		c.order(c.all()...)
 		history := c.agree(0)
-		c.append(rand.N(4))
-		time.Sleep(rand.N(20 * time.Millisecond))
+		c.append(known.Below(t, 4))
+		time.Sleep(known.Below(t, 20*time.Millisecond))
 		c.cutPower(c.all()...)
 		c.reboot(c.all()...)
 		c.run().keeps(1, history)
@@ -582,8 +582,8 @@ func TestImagesFromJustBeforeAHaltSignNothingTwice(t *testing.T) {
 		c.order(c.all()...)
 		history := c.agree(2)
 		marks, images := []string{c.copyMark(0), c.copyMark(1)}, []vfs.FS{c.image(0), c.image(1)}
-		c.append(rand.N(4))
-		time.Sleep(rand.N(20 * time.Millisecond))
+		c.append(known.Below(t, 4))
+		time.Sleep(known.Below(t, 20*time.Millisecond))
 		c.cutPower(c.all()...)
 		c.reboot(0, 1)
 		for i, image := range images {
