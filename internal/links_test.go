@@ -67,15 +67,32 @@ func anchors(text string) (names []string) {
 	return names
 }
 
+// untested matches the bugs of which the README says that they have no test yet.
+var untested = regexp.MustCompile(`^DESK([1-9]|10)$`)
+
 func TestTheKnownIssuesAreTheBugsThatTestsShow(t *testing.T) {
-	listed := firstGroups(`(?m)^\| \[([\w-]+)\]`, prose(t, "../docs/KNOWN-ISSUES.md"))
+	_, issues, _ := strings.Cut(prose(t, "../README.md"), "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+	ids := firstGroups(`(?m)^- (.*?): `, localLink.ReplaceAllString(issues, "]"))
+	listed := slices.DeleteFunc(firstGroups(`([\w-]+)`, strings.Join(ids, " ")), untested.MatchString)
 
 	var tests string
 	for _, file := range glob("../*/*_test.go", "../*/*/*_test.go", "../*/*/*/*_test.go", "../*/*/*/*/*_test.go") {
 		tests += prose(t, file)
 	}
-	if marked := firstGroups(`known\.Bug\w*\(t, "([\w-]+)"`, tests); !slices.Equal(listed, marked) {
-		t.Errorf("docs/KNOWN-ISSUES.md lists %v, and tests are marked with %v", listed, marked)
+	marked := firstGroups(`known\.Bug\w*\(t, "([\w-]+)"`, tests)
+	scripted := firstGroups(`bugs.([A-Z]+\d+)-`, strings.Join(glob("../promises/bugs/*.py"), "\n"))
+	shown := slices.Concat(marked, scripted)
+
+	for _, id := range listed {
+		if !slices.Contains(shown, id) {
+			t.Errorf("README.md lists %s, which has no marked test and no script in promises/bugs", id)
+		}
+	}
+	for _, id := range shown {
+		if !slices.Contains(listed, id) {
+			t.Errorf("a test shows %s, which the known issues of README.md lack", id)
+		}
 	}
 }
 

@@ -32,7 +32,7 @@ func Long(t *testing.T) {
 	}
 }
 
-// Bug marks a top-level test as showing the open bug id, which docs/KNOWN-ISSUES.md lists. The test is run, and must
+// Bug marks a top-level test as showing the open bug id, which README.md lists. The test is run, and must
 // fail with the symptom in its output: any other failure shows only that the test is broken. Once it passes, the mark has to go.
 //
 // It runs in a process of its own, since a bug may panic. To watch it fail, give `go test -v`.
@@ -67,7 +67,7 @@ func expectFailure(t *testing.T, id, symptom string, ifPassed func(string, ...an
 		t.Skipf("known bug %s cannot be shown here", id)
 	default:
 		tally(t, id, "passed")
-		ifPassed("known bug %s did not show: if it is fixed, take off its mark and its row in docs/KNOWN-ISSUES.md", id)
+		ifPassed("known bug %s did not show: if it is fixed, take off its mark and its line in README.md", id)
 	}
 	t.Skipf("known bug %s is open", id)
 }

@@ -1,7 +1,7 @@
 # Bugs
 
 Most of these were reproduced by independent reviews, or found in attacking a fix. Each page says who found one, if that was recorded, how it showed, what caused it, how it was fixed and at what cost,
-and which test shows it. Those that are still open are in the [known issues](../../docs/KNOWN-ISSUES.md). The letters say which review's series a bug is in.
+and which test shows it. Those that are still open are in the [known issues](../../README.md#known-issues). The letters say which review's series a bug is in.
 
 ## Counts, appeals and hearings
 
