@@ -43,6 +43,12 @@ func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) 
 	}
 }
 
+// isReplaying implements [order.Config.Replaying]. A node that needs a snapshot is not: there may be none until the log moves.
+func (n *node) isReplaying(head uint64) bool {
+	isOpen := n.donor.Load() != nil
+	return !isOpen || n.replica.Height() < head && n.leastSnapshot() == 0
+}
+
 func (n *node) inspect(raw order.Block) (*replica.Block, error) {
 	if n.log.Head() > raw.Height+blocksAhead {
 		return n.replica.InspectLate(raw)

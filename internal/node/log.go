@@ -37,7 +37,7 @@ func (n *node) logConfig() (order.Config, error) {
 	}
 	cfg.Logger, cfg.Watch, cfg.SignedTwice = n.logger, n.metrics, n.keepEvidence
 	cfg.Check, cfg.Serve, cfg.Gather = n.replica.Check, n.answerCall, n.gather
-	cfg.ServeLeaver = n.answerLeaver
+	cfg.ServeLeaver, cfg.Replaying = n.answerLeaver, n.isReplaying
 	cfg.Made, cfg.Proposed, cfg.LastCall = n.onBlockMade, n.onProposed, n.onLastCall
 	if n.hooks.Log != nil {
 		n.hooks.Log(&cfg)

@@ -70,6 +70,10 @@ type Config struct {
 	// peer offered. It is called concurrently, and filters neither blocks nor demands.
 	Check func(entry []byte) error
 
+	// Replaying, if set, reports whether the log's reader is still on its way to a height.
+	// Until it has the newest block, this node does not help to restart a halted log.
+	Replaying func(head uint64) bool
+
 	// Gather, if set, is called before this node chooses the entries for a height,
 	// and may wait for more to be offered. It must return when ctx ends.
 	Gather func(ctx context.Context, height uint64)

@@ -26,6 +26,9 @@ import (
 // A mark that was rolled back with its data would pass too. So a node whose mark
 // no [witness] confirms needs every member's [stand], since any honest one that
 // has gone further would say so, or else [Comet.Vouch].
+//
+// A node also waits for its own reader. Blocks move the reader's clock, so a log
+// that ran while all were replaying would close windows in which nobody could appeal.
 func (c *Comet) reviveHaltedLog() {
 	var revived, repeated int64
 	moving := time.Now() // when the log last seemed alive
@@ -50,6 +53,8 @@ func (c *Comet) reviveHaltedLog() {
 		case !open || !due || c.signer.doubt(now.height, from) != nil:
 			moving = time.Now()
 		case now.height == revived:
+		case c.cfg.Replaying != nil && c.cfg.Replaying(uint64(now.height-1)):
+			moving = time.Now() // What the others say meanwhile may be stale by the end.
 		case !c.signer.isConfirmed():
 			c.voteInStep(now, later(moving, now.roundSince))
 		case 1+len(c.courier.rollCall(position{height: now.height}, moving, func(stand) bool { return true })) >= roster.supermajority():

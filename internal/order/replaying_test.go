@@ -1,0 +1,25 @@
+package order
+
+import (
+	"sync/atomic"
+	"testing"
+)
+
+func TestAHaltedLogWaitsForItsReaders(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.order(c.all()...)
+	c.stop(c.all()...)
+	var done atomic.Bool
+	var asked atomic.Int32
+	for _, i := range c.all()[1:] { // The first does not wait, as a liar would not.
+		c.configs[i].Replaying = func(uint64) bool { asked.Add(1); return !done.Load() }
+	}
+	c.start(c.all()...)
+	c.await("many chances to restart the log", func() bool { return asked.Load() > 150 || c.nodes[0].Voting() })
+	if c.nodes[0].Voting() {
+		t.Fatal("the log went on while its readers were replaying")
+	}
+	done.Store(true)
+	c.order(c.all()...)
+}
