@@ -90,7 +90,7 @@ type shared struct {
 
 // Open opens the store in dir, or makes one. The real disk is [vfs.Default].
 func Open(fs vfs.FS, dir string) (*Store, error) {
-	fs = patient{fs}
+	fs = pebblefs.Patient(fs)
 	s := &Store{shared: &shared{Halt: func(err error) { panic(err) }, fs: fs, dir: dir}, reader: fs}
 	s.fate, s.fail = context.WithCancelCause(context.Background())
 	if err := s.openHistory(); err != nil {
