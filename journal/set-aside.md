@@ -9,7 +9,6 @@ We read its journal and changelog, and its changes to the files that those point
 
 | bug of 249af7a7 | page |
 |---|---|
-| A link that half of the validators can load ended the claim | [X18](bugs/X18-a-link-that-only-some-can-read.md) |
 | An `EventSource` stopped for good | [OLD25](bugs/OLD25-eventsource-stops-for-good.md) |
 | `verify` refused events | [OLD26](bugs/OLD26-verify-refuses-events.md) |
 | The desk did not check a result's note, and misled in smaller ways | [KNOWN58](bugs/KNOWN58-the-desk-misled.md) |
@@ -33,4 +32,5 @@ We read its journal and changelog, and its changes to the files that those point
 ## The tests that it changed
 
 None of these changes was taken back: it ran two fault tests in a quiet turn and fewer clusters at once, raised a simulation's load and an id's size, weakened promises R22 and R24, and gave three rows of the outside check an exception.
-Of its tests that came back, those of X18 are stricter than the ones that they replace.
+
+Its fix of X18 changes the rules, and waits in commit 3a6de20a.
