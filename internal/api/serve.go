@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -36,8 +37,14 @@ func Serve(ctx context.Context, listener net.Listener, connections int, handler 
 		}
 		door.tls = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}}
 	}
+	var handling sync.RWMutex // held for reading by each handler, and for good once the server has closed
+	defer awaitHandlers(&handling)
 	web := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !handling.TryRLock() {
+				panic(http.ErrAbortHandler)
+			}
+			defer handling.RUnlock()
 			r.Context().Value(connectionKey{}).(*connection).headLines.Store(pastTheHead)
 			handler.ServeHTTP(w, r)
 		}),
@@ -62,6 +69,20 @@ func Serve(ctx context.Context, listener net.Listener, connections int, handler 
 		return err
 	}
 	return nil
+}
+
+// awaitHandlers lets requests end before what they read is closed. Their clients are gone, so one that is stuck holds up no stop.
+func awaitHandlers(handling *sync.RWMutex) {
+	const patience = 3 * time.Second
+	ended := make(chan struct{})
+	go func() {
+		handling.Lock()
+		close(ended)
+	}()
+	select {
+	case <-ended:
+	case <-time.After(patience):
+	}
 }
 
 // A door hangs up on a client that has its share of connections.

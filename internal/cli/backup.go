@@ -12,7 +12,9 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/node/control"
+	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/order"
 )
 
 func init() { register(groupRun, backupCommand, restoreCommand, keysCommand) }
@@ -33,10 +35,11 @@ func backupCommand() *cobra.Command {
 		Long: `Backup saves all of a validator's directory as one file. A node that is running goes on.
 
 The file holds the validator's keys, so it is encrypted with the passphrase in the file that
-$` + home.PassphraseVariable + ` names. FILE is replaced only once the new backup is whole.`,
+$` + home.PassphraseVariable + ` names. FILE is replaced only once the new backup is whole: all the
+data is checked first, and the backup fails if that is damaged, or could not run by itself.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			err := writeWhole(args[0], !unencrypted, func(w io.Writer) error { return archive(cmd.Context(), dir, !noData, w) })
+			err := writeWhole(args[0], !unencrypted, func(w io.Writer) error { return archive(cmd.Context(), dir, args[0], !noData, w) })
 			if errors.Is(err, home.ErrNoPassphrase) {
 				return misused(cmd, fmt.Errorf("a backup holds keys: %w, or give --unencrypted", err))
 			} else if err != nil {
@@ -59,12 +62,24 @@ $` + home.PassphraseVariable + ` names. FILE is replaced only once the new backu
 }
 
 // archive has the node write the backup if it is running, and otherwise keeps it from starting.
-func archive(ctx context.Context, dir string, withData bool, w io.Writer) error {
+func archive(ctx context.Context, dir, file string, withData bool, w io.Writer) error {
 	h, err := home.LoadSettings(dir)
 	if err != nil {
 		return err
 	}
-	if _, err := os.Lstat(h.Data()); !withData || errors.Is(err, os.ErrNotExist) {
+	_, err = os.Lstat(h.Data())
+	hasData := !errors.Is(err, os.ErrNotExist)
+	if err := h.LoadGenesis(); errors.Is(err, os.ErrNotExist) && !hasData {
+		return h.Archive(w, "") // It is from before the founding.
+	} else if err != nil {
+		return err
+	}
+	if _, err := home.Load(dir); err != nil && !h.IsLocked() {
+		return fmt.Errorf("nothing was saved, since no node could start on these files: %w", err)
+	}
+	_, err = os.Lstat(file)
+	isFirst := errors.Is(err, os.ErrNotExist) && !order.HasVoted(h.MarkFile()) // Or else its data is lost, and not yet to come.
+	if !withData || !hasData && isFirst {
 		return h.Archive(w, "")
 	}
 	backup, err := control.Open(ctx, dir, control.Backup, nil)
@@ -72,15 +87,17 @@ func archive(ctx context.Context, dir string, withData bool, w io.Writer) error 
 		defer backup.Close()
 		_, err = io.Copy(w, backup)
 		return err
+	} else if errors.Is(err, control.ErrNoAnswer) {
+		return fmt.Errorf("%w\nA node that is stopped can be backed up too", err)
 	} else if !errors.Is(err, control.ErrNotRunning) {
-		return fmt.Errorf("%w\nA node that is stopped can always be backed up", err)
+		return err
 	}
 	lock, err := h.Lock()
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	return h.Archive(w, h.Data())
+	return custody.BackUpClosed(ctx, h, w)
 }
 
 // writeWhole gives a private file its name only once it is all on the disk.
@@ -96,7 +113,10 @@ func writeWhole(path string, encrypted bool, write func(io.Writer) error) error 
 	} else {
 		err = write(file)
 	}
-	if err := errors.Join(err, file.Sync()); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
 		return err
 	}
 	return errors.Join(os.Rename(file.Name(), path), durable.SyncDir(filepath.Dir(path)))

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -56,6 +57,9 @@ finished, start your node again.`,
 			}
 			return printerOf(cmd).print(plan, func() {
 				fmt.Fprintf(cmd.OutOrStdout(), "Recovered: the log goes on after block %d. Start the node.\n%s\n", plan.Height, mayBeLost(plan.Height))
+				if kept, _ := os.ReadDir(h.KeptDir()); len(kept) > 0 {
+					fmt.Fprintf(cmd.OutOrStdout(), "%s may have the only copy of results that were given up. The node never deletes it, and no backup holds it: copy it elsewhere.\n", h.KeptDir())
+				}
 			})
 		},
 	}, &dir)

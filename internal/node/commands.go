@@ -8,8 +8,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/control"
+	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
@@ -30,19 +32,22 @@ func (n *node) serveCommands(ctx context.Context) error {
 func (n *node) serveHaltedCommands(ctx context.Context, reason error) error {
 	refuse := func(context.Context, []byte, io.Writer) error { return fmt.Errorf("the node has halted: %w", reason) }
 	return control.Serve(ctx, n.home, map[string]control.Handler{
-		control.Backup: func(_ context.Context, _ []byte, w io.Writer) error { return n.home.Archive(w, n.home.Data()) },
+		control.Backup: func(ctx context.Context, _ []byte, w io.Writer) error { return custody.BackUpClosed(ctx, n.home, w) },
 		control.HandIn: refuse, control.Vote: refuse, control.Orders: refuse, control.Vouch: refuse, control.Rules: refuse,
 	})
 }
 
 // backUp writes a backup from copies of the databases, which share their files and
 // so take little time or room. The log's is the later, so it holds every block that the store's needs.
-func (n *node) backUp(_ context.Context, _ []byte, w io.Writer) error {
+func (n *node) backUp(ctx context.Context, _ []byte, w io.Writer) error {
 	if !n.backingUp.TryLock() {
 		return errors.New("another backup is being taken")
 	}
 	defer n.backingUp.Unlock()
-	staged := &home.Home{Dir: filepath.Join(n.home.Data(), home.StagingDir)}
+	if n.rebuilding.Load() {
+		return custody.NotWhole(custody.ErrRebuilding)
+	}
+	staged := staging(n.home)
 	if err := os.RemoveAll(staged.Dir); err != nil {
 		return err
 	}
@@ -50,7 +55,16 @@ func (n *node) backUp(_ context.Context, _ []byte, w io.Writer) error {
 	if err := errors.Join(staged.CheckFormat(), n.store.Backup(staged.StoreDir()), n.log.Backup(staged.LogDir())); err != nil {
 		return err
 	}
-	return n.home.Archive(w, staged.Data())
+	err := custody.BackUp(ctx, n.home, staged, w)
+	if _, damaged := errors.AsType[*durable.Damage](err); damaged {
+		replace(n.suspicions, err)
+	}
+	return err
+}
+
+// staging is where a backup is put together.
+func staging(h *home.Home) *home.Home {
+	return &home.Home{Dir: filepath.Join(h.Data(), home.StagingDir)}
 }
 
 // handIn returns once the epoch in a document has begun.

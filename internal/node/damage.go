@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/order"
 )
 
 const (
@@ -37,10 +39,7 @@ func (n *node) scrub(ctx context.Context) error {
 		return ctx.Err()
 	}
 	for pass := 0; ; pass++ {
-		if err := n.replica.Scrub(ctx, rest); err != nil {
-			return err
-		}
-		if err := n.log.Scrub(ctx, rest); err != nil {
+		if err := n.readAll(ctx, rest); err != nil {
 			return err
 		}
 		n.metrics.scrubs.Inc()
@@ -55,24 +54,50 @@ func (n *node) scrub(ctx context.Context) error {
 	}
 }
 
+func (n *node) readAll(ctx context.Context, rest func(context.Context) error) error {
+	if err := n.replica.Scrub(ctx, rest); err != nil {
+		return err
+	}
+	return n.log.Scrub(ctx, rest)
+}
+
+// followSuspicions reads all the data at once when a backup has met damage. That was in a copy, which proves nothing of the original.
+func (n *node) followSuspicions(ctx context.Context) error {
+	for {
+		select {
+		case reason := <-n.suspicions:
+			n.logger.Warn("a backup has failed its check; reading all the data", "error", reason)
+			sleep(ctx, time.Second) // so that the operator is told why before the node starts over
+			n.store.Forget()
+			if err := n.readAll(ctx, context.Context.Err); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
 func restAfter(worked time.Duration) time.Duration { return min(scrubRest*worked, scrubNap) }
 
 // startOver marks a damaged database, and runs this program again in the same
 // process. Nothing less would be rid of a database that has failed while open, or
-// of a block that is half applied. It returns only if it cannot.
-func startOver(logger *slog.Logger, damage *durable.Damage) error {
+// of a block that is half applied. It returns only if it cannot, or if the node was told to stop.
+func startOver(ctx context.Context, logger *slog.Logger, damage *durable.Damage) error {
 	logger.Error("the data is damaged; setting it aside, to rebuild it from peers", "error", damage)
 	program, err := os.Executable()
 	if err == nil {
-		err = home.MarkDamaged(damage)
+		err = custody.MarkDamaged(damage)
 	}
-	if err == nil {
+	if err == nil && ctx.Err() != nil {
+		return damage
+	} else if err == nil {
 		err = syscall.Exec(program, os.Args, os.Environ())
 	}
 	return fmt.Errorf("%v; remove that directory and start the node, since it could not do so itself: %w", damage, err)
 }
 
-// awaitRebuilt deletes the damaged data once the node has caught up without it.
+// awaitRebuilt deletes the damaged data once the node has caught up without it, and has read all that replaces it.
 func (n *node) awaitRebuilt(ctx context.Context) error {
 	for !n.caughtUp() {
 		sleep(ctx, 100*time.Millisecond)
@@ -80,11 +105,46 @@ func (n *node) awaitRebuilt(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	if !n.rebuilding.Swap(false) {
+	n.rebuilding.Store(false)
+	if custody.Copies(n.home) == 0 {
 		return nil
 	}
-	n.logger.Info("the damaged data has been rebuilt")
-	return n.home.DropDamaged()
+	if err := n.readAll(ctx, context.Context.Err); err != nil {
+		return err
+	}
+	if err := n.awaitRecords(ctx); err != nil {
+		return err
+	}
+	var err error
+	if recovered := lastRecovery(n.home); recovered.Equal(n.knownRecovery) {
+		err = custody.DropDamaged(n.home, recovered)
+	} else {
+		err = custody.KeepDamaged(n.home) // It had missed a recovery, so its old data may be of another history.
+	}
+	if err == nil {
+		n.logger.Info("the damaged data has been rebuilt")
+	}
+	return err
+}
+
+// awaitRecords waits for the vote records that a snapshot came without, unless no peer has them.
+func (n *node) awaitRecords(ctx context.Context) error {
+	for ; ctx.Err() == nil; sleep(ctx, time.Second) {
+		if lacking, err := n.store.NextLacking(n.forgone.Load() + 1); err != nil || lacking == 0 {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// lastRecovery returns the time of the last one that may have given blocks up, or zero.
+func lastRecovery(h *home.Home) (last time.Time) {
+	for _, r := range order.RecoveriesIn(h.MarkFile()) {
+		if !r.Planned {
+			last = r.Time
+		}
+	}
+	return last
 }
 
 // sleep returns early if ctx ends.

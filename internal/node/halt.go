@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -16,6 +17,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store"
 )
 
 // reminders is how often the log repeats what is wrong.
@@ -109,16 +111,19 @@ func (n *node) tellTrouble(ctx context.Context) error {
 }
 
 // fail does what it can about an error that ends a life of the node.
-func fail(logger *slog.Logger, err error) error {
+func fail(ctx context.Context, logger *slog.Logger, err error) error {
 	if damage, ok := errors.AsType[*durable.Damage](err); ok {
-		err = startOver(logger, damage)
+		err = startOver(ctx, logger, damage)
 	}
 	logger.Error("failed", "error", err)
 	return err
 }
 
-// abort is fail for one who cannot return.
-func (n *node) abort(err error) {
-	fmt.Fprintln(os.Stderr, "tallyhall:", fail(n.logger, err))
+// abort is fail for one who cannot return. A reader that has outlasted its store ends alone.
+func (n *node) abort(ctx context.Context, err error) {
+	if errors.Is(err, store.ErrClosed) {
+		runtime.Goexit()
+	}
+	fmt.Fprintln(os.Stderr, "tallyhall:", fail(ctx, n.logger, err))
 	os.Exit(1)
 }

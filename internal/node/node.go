@@ -39,6 +39,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/judge/desk"
 	"github.com/tallyhall/tallyhall/internal/model"
+	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/outbox"
 	"github.com/tallyhall/tallyhall/internal/node/pace"
@@ -80,14 +81,16 @@ type node struct {
 	post      post        // belongs to the goroutine that applies blocks
 	shareless atomic.Bool // it lacks its share of the seal's key for this epoch
 
-	damagedAt   int64                     // in Unix seconds; 0 unless this process began with damaged data
-	rebuilding  atomic.Bool               // damaged data has been set aside, and it has not caught up since
-	moved       atomic.Pointer[time.Time] // when it last applied a block, or else started
-	fork        atomic.Pointer[seal.Fork] // the first that is found
-	forked      chan struct{}             // closed by then
-	comparisons peerLimiter
-	backingUp   sync.Mutex
-	oldRecords  sync.Mutex // or one that came during a move to cold storage could be dropped uncopied
+	damagedAt     int64                     // in Unix seconds; 0 unless this process began with damaged data
+	knownRecovery time.Time                 // the last that it knew of when this process began
+	rebuilding    atomic.Bool               // damaged data has been set aside, and it has not caught up since
+	moved         atomic.Pointer[time.Time] // when it last applied a block, or else started
+	fork          atomic.Pointer[seal.Fork] // the first that is found
+	forked        chan struct{}             // closed by then
+	suspicions    chan error                // the latest damage that a backup met
+	comparisons   peerLimiter
+	backingUp     sync.Mutex
+	oldRecords    sync.Mutex // or one that came during a move to cold storage could be dropped uncopied
 
 	signed      func()                    // lets the outbox go on, once the block being applied has its share
 	proposals   chan order.Block          // the latest
@@ -106,14 +109,19 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 	if err := h.CheckFormat(); err != nil {
 		return err
 	}
-	damaged, err := h.SetAsideDamaged()
-	if err != nil {
+	if err := os.RemoveAll(staging(h).Dir); err != nil { // A backup that was killed would pin old files.
+		return err
+	}
+	logger := h.Settings.Logger(os.Stderr)
+	if err := custody.Settle(ctx, h, logger); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("set damaged data aside: %w", err)
 	}
+	damaged, recovered := custody.Copies(h), lastRecovery(h)
 	sleep(ctx, time.Duration(damaged-1)*rebuildBackoff)
-	logger := h.Settings.Logger(os.Stderr)
 	if mended, err := h.MendEpochs(); err != nil {
-		return fail(logger, err)
+		return fail(ctx, logger, err)
 	} else if mended {
 		logger.Warn("epochs.json is damaged, or of another genesis; it is kept as epochs.json.damaged, and will be written again")
 	}
@@ -124,14 +132,14 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 	cold := coldRecords(h)
 	for {
 		n := newNode(h, hooks, logger)
-		n.damagedAt, n.cold = damagedAt, cold
+		n.damagedAt, n.knownRecovery, n.cold = damagedAt, recovered, cold
 		n.rebuilding.Store(damaged > 0)
 		err := n.live(ctx)
 		switch {
 		case nextStep(err) != "":
 			return n.halted(ctx, err)
 		case err != nil:
-			return fail(logger, err)
+			return fail(ctx, logger, err)
 		case n.fetched == nil:
 			return nil
 		case !n.rebuilding.Load():
@@ -142,7 +150,7 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 
 func newNode(h *home.Home, hooks Hooks, logger *slog.Logger) *node {
 	n := &node{
-		home: h, hooks: hooks, logger: logger, signed: func() {},
+		home: h, hooks: hooks, logger: logger, signed: func() {}, suspicions: make(chan error, 1),
 		proposals: make(chan order.Block, 1), checkpoints: make(chan *replica.Checkpoint, 1), forked: make(chan struct{}),
 	}
 	n.keeper, n.accessLog = n.newKeeper(), accesslog.New(h.AccessLogFile(), accessLogBytes)
@@ -179,7 +187,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	if n.store, err = store.Open(vfs.Default, h.StoreDir()); err != nil {
 		return err
 	}
-	n.store.Halt = n.abort
+	n.store.Halt = func(err error) { n.abort(ctx, err) }
 	defer func() { err = cmp.Or(err, n.store.Close()) }()
 	if n.replica, err = replica.Open(h.Network, h.Genesis, h.Settings.Self, n.store); err != nil {
 		return err
@@ -243,6 +251,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.repeatChanges(ctx) })
 	parts.Go(func() error { return n.followAddress(ctx) })
 	parts.Go(func() error { return n.scrub(ctx) })
+	parts.Go(func() error { return n.followSuspicions(ctx) })
 	parts.Go(func() error { return n.awaitRebuilt(ctx) })
 	parts.Go(func() error { return n.watchForForks(ctx) })
 	parts.Go(func() error { return n.tellTrouble(ctx) })

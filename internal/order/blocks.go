@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
 )
 
 // recentBlocks is how many blocks are served from memory.
@@ -91,7 +93,7 @@ func (c *Comet) Block(ctx context.Context, height uint64) (Block, error) {
 func (c *Comet) readBlock(height int64) (Block, error) {
 	data, err := c.disk.block(height)
 	if errors.Is(err, pebble.ErrNotFound) {
-		c.disk.blow(err) // the height is neither pruned nor yet to come
+		c.disk.blow(durable.Corrupt(err)) // the height is neither pruned nor yet to come
 		return Block{}, context.Cause(c.disk.fate)
 	} else if err != nil {
 		return Block{}, err

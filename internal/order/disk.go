@@ -63,7 +63,7 @@ func openDisk(cfg Config, fs vfs.FS) (*disk, error) {
 	d := &disk{fuse: newFuse(cfg.Dir, cfg.Logger), watch: cfg.Watch, files: map[int64]bulkFile{}, places: map[*byte]place{}}
 	options := d.guard(diskOptions(fs))
 	err := d.attempt(func() (err error) {
-		d.db, err = pebble.Open(filepath.Join(cfg.Dir, "blocks"), options)
+		d.db, err = pebblefs.Open(filepath.Join(cfg.Dir, "blocks"), options)
 		return err
 	})
 	if err != nil {
@@ -152,7 +152,7 @@ func (d *disk) get(k []byte) ([]byte, error) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, err
 	} else if err != nil {
-		d.blow(err)
+		d.blow(durable.Corrupt(err)) // Pebble does not mark all that is wrong with a file of large values.
 		return nil, context.Cause(d.fate)
 	}
 	return value, nil
@@ -163,7 +163,7 @@ func (d *disk) get(k []byte) ([]byte, error) {
 func (d *disk) read(k []byte) (value []byte, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("a value cannot be read: %v", cause)
+			err = durable.Corruptf("a value cannot be read: %v", cause)
 		}
 	}()
 	value, closer, err := d.db.Get(k)
@@ -182,7 +182,7 @@ func (d *disk) getExpanded(height int64, k []byte) ([]byte, error) {
 	}
 	value, err = d.bulk.expand(value)
 	if err != nil && height >= d.base.Load() { // or else it was pruned meanwhile
-		d.blow(err)
+		d.blow(durable.Corrupt(err))
 		return nil, context.Cause(d.fate)
 	}
 	return value, err

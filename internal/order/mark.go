@@ -273,3 +273,10 @@ func HasVoted(markFile string) bool {
 	m, _ := lastMark(file)
 	return m.Last.Height > 0
 }
+
+// RecoveriesIn returns those that a mark knows of, oldest first.
+func RecoveriesIn(markFile string) []Recovery {
+	file, _ := os.ReadFile(markFile)
+	m, _ := lastMark(file)
+	return m.Recoveries
+}

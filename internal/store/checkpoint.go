@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 	"github.com/tallyhall/tallyhall/internal/store/segment"
 	"github.com/tallyhall/tallyhall/internal/store/shelf"
@@ -98,6 +99,10 @@ func (s *Store) stage(height uint64, pieces [][]byte) error {
 
 // OpenState returns the newest checkpoint that was saved, and its shelf; or nil for both.
 func (s *Store) OpenState() (io.ReadCloser, *shelf.View, error) {
+	if !s.using.TryRLock() {
+		return nil, nil, ErrClosed
+	}
+	defer s.using.RUnlock()
 	s.saving.Lock()
 	defer s.saving.Unlock()
 	saved, err := s.openCheckpoint()
@@ -143,7 +148,7 @@ type checkpointReader struct {
 func (r checkpointReader) Read(p []byte) (int, error) {
 	n, err := r.decoder.Read(p)
 	if err != nil && err != io.EOF {
-		err = r.store.Fail(fmt.Errorf("read %s: %w", checkpointFile, err))
+		err = r.store.Fail(durable.Corruptf("read %s: %w", checkpointFile, err))
 	}
 	return n, err
 }

@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -46,14 +48,17 @@ func DecodeLevel(height uint64, value []byte) (level Level, err error) {
 	return level, err
 }
 
-// Level returns the level of a height that the store gave out.
+// ErrNoLevel is no failure of the store: a block that needs no seal has no level.
+var ErrNoLevel = errors.New("has no leaves here")
+
+// Level returns the level of a height, or [ErrNoLevel].
 func (s *Store) Level(height uint64) (level Level, err error) {
 	found, err := s.getFrame(numberKey(levels, height), func(value []byte) (err error) {
 		level, err = DecodeLevel(height, value)
-		return err
+		return durable.Corrupt(err)
 	})
 	if err == nil && !found {
-		err = s.Fail(fmt.Errorf("the leaves of height %d are missing", height))
+		err = fmt.Errorf("height %d %w", height, ErrNoLevel)
 	}
 	return level, err
 }

@@ -103,5 +103,9 @@ func (s *Store) NextLacking(from uint64) (height uint64, err error) { return s.f
 
 // ForgetLack takes a height out of those.
 func (s *Store) ForgetLack(height uint64) error {
+	if !s.using.TryRLock() {
+		return ErrClosed
+	}
+	defer s.using.RUnlock()
 	return s.Fail(s.db.Delete(numberKey(lacking, height), pebble.NoSync))
 }

@@ -3,12 +3,12 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store/lthash"
 )
@@ -101,6 +101,10 @@ func (s *Store) LocateAll(ids []record.QuestionID) (map[record.QuestionID]Locati
 }
 
 func (s *Store) seqsOf(ids ...record.QuestionID) ([]uint64, error) {
+	if !s.using.TryRLock() {
+		return nil, ErrClosed
+	}
+	defer s.using.RUnlock()
 	s.indexing.RLock()
 	defer s.indexing.RUnlock()
 	seqs, err := s.ids.Find(ids...)
@@ -110,7 +114,7 @@ func (s *Store) seqsOf(ids ...record.QuestionID) ([]uint64, error) {
 func (s *Store) resultOf(id record.QuestionID, seq uint64) (Result, error) {
 	result, err := s.Result(seq)
 	if err == nil && result.ID != id {
-		err = s.Fail(fmt.Errorf("result %d is indexed under another id", seq))
+		err = s.Fail(durable.Corruptf("result %d is indexed under another id", seq))
 	}
 	return result, err
 }
@@ -153,7 +157,7 @@ func (s *Store) SumIDs(through uint64, rest func() error) (sum IDSum, _ error) {
 func (s *Store) Result(seq uint64) (Result, error) {
 	result, err := s.ResultAfter(seq - 1)
 	if err == nil && result.Location.Seq != seq {
-		err = s.Fail(fmt.Errorf("result %d is indexed, but missing", seq))
+		err = s.Fail(durable.Corruptf("result %d is indexed, but missing", seq))
 	}
 	return result, err
 }
@@ -165,7 +169,7 @@ func (s *Store) ResultAfter(seq uint64) (next Result, err error) {
 		return false
 	})
 	if err == nil && next.Location.Seq == 0 {
-		err = s.Fail(fmt.Errorf("the result after %d is missing", seq))
+		err = s.Fail(durable.Corruptf("the result after %d is missing", seq))
 	}
 	return next, err
 }
@@ -238,7 +242,7 @@ func visitRows(rows []row, visit func(Result) bool) (more bool, _ error) {
 	for _, r := range rows {
 		var result Result
 		if err := record.Decode(r.bytes, &result); err != nil || !visit(result) {
-			return false, err
+			return false, durable.Corrupt(err)
 		}
 	}
 	return true, nil

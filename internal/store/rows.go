@@ -2,13 +2,13 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store/segment"
 )
 
-var errMalformed = errors.New("a row is malformed")
+var errMalformed = durable.Corruptf("a row is malformed")
 
 // A row is one of the things in a frame. It is packed as its number and its length, both varints, and then its bytes.
 type row struct {

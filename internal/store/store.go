@@ -10,7 +10,7 @@
 // from the checkpoint writes the same again.
 //
 //	writing     write.go rows.go
-//	reading     results.go levels.go notices.go records.go files.go
+//	reading     results.go levels.go notices.go records.go files.go examine.go
 //	letting go  expiry.go cold.go limiter.go
 //	the state   checkpoint.go
 package store
@@ -78,6 +78,8 @@ type shared struct {
 	fate     context.Context
 	fail     context.CancelCauseFunc
 
+	// using is held for reading while the databases are used, and for good by Close. Users only try it, so their calls may nest.
+	using  sync.RWMutex
 	saving sync.Mutex // held while the checkpoint and the shelf on disk differ
 
 	// These are taken in this order.
@@ -90,16 +92,25 @@ type shared struct {
 
 // Open opens the store in dir, or makes one. The real disk is [vfs.Default].
 func Open(fs vfs.FS, dir string) (*Store, error) {
-	fs = patient{fs}
-	s := &Store{shared: &shared{Halt: func(err error) { panic(err) }, fs: fs, dir: dir}, reader: fs}
-	s.fate, s.fail = context.WithCancelCause(context.Background())
-	if err := s.openHistory(); err != nil {
-		return nil, s.Fail(err)
-	}
-	if err := s.openShelf(); err != nil {
+	s := unopened(fs, dir)
+	if err := s.open(); err != nil {
 		return nil, err
 	}
 	return s, nil
+}
+
+func unopened(fs vfs.FS, dir string) *Store {
+	fs = patient{fs}
+	s := &Store{shared: &shared{Halt: func(err error) { panic(err) }, fs: fs, dir: dir}, reader: fs}
+	s.fate, s.fail = context.WithCancelCause(context.Background())
+	return s
+}
+
+func (s *Store) open() error {
+	if err := s.openHistory(); err != nil {
+		return s.Fail(err)
+	}
+	return s.openShelf()
 }
 
 func (s *Store) openHistory() (err error) {
@@ -112,7 +123,7 @@ func (s *Store) openHistory() (err error) {
 	options.CacheSize = 16 << 20
 	// Every node writes the same bytes, and with one size all would flush at once.
 	options.MemTableSize = 4<<20 + rand.Uint64N(2<<20)
-	if s.db, err = pebble.Open(path, options); err != nil {
+	if s.db, err = pebblefs.Open(path, options); err != nil {
 		return err
 	}
 	last, err := s.last(results, math.MaxUint64)
@@ -146,14 +157,14 @@ func (fs framesFirst) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 
 func (fs framesFirst) Unwrap() vfs.FS { return fs.FS }
 
-// Done is closed once the disk has failed, or the store has proved damaged. The node must then stop.
+// Done is closed once the disk has failed, or the store has proved damaged or been closed. The node must then stop.
 func (s *Store) Done() <-chan struct{} { return s.fate.Done() }
 
-// Err says how the disk failed, or is nil.
+// Err says how the disk failed, or is [ErrClosed], or nil.
 func (s *Store) Err() error { return context.Cause(s.fate) }
 
-// Fail ends the store with err, if there is one, and returns [Store.Err]. Unless
-// the system refused a call, that is a [*durable.Damage]. [ErrNoFile] ends nothing.
+// Fail ends the store with err, if there is one, and returns [Store.Err]. If
+// err proves corruption, that is a [*durable.Damage]. [ErrNoFile] ends nothing.
 func (s *Store) Fail(err error) error {
 	if err == nil || errors.Is(err, ErrNoFile) {
 		return err
@@ -162,18 +173,41 @@ func (s *Store) Fail(err error) error {
 	return s.Err()
 }
 
-// Close writes out what is in memory and releases the files. A store that has
+// ErrClosed is what a store gives to those who still use it once it is being closed.
+var ErrClosed = shelf.ErrClosed
+
+// Close writes out what is in memory, waits for the calls in progress, and releases the files. A store that has
 // failed is left as it is, since Pebble would wait for the disk to recover.
 func (s *Store) Close() error {
 	if err := s.Flush(); err != nil {
 		return err
 	}
+	s.fail(ErrClosed)
+	s.using.Lock()
 	s.segments.Finish()
-	return errors.Join(s.ids.Close(), s.Shelf.Close(), s.db.Close(), s.segments.Sync())
+	return errors.Join(s.release(), s.segments.Sync())
+}
+
+// release closes those of the databases that were opened.
+func (s *Store) release() (err error) {
+	if s.ids != nil {
+		err = s.ids.Close()
+	}
+	if s.Shelf != nil {
+		err = errors.Join(err, s.Shelf.Close())
+	}
+	if s.db != nil {
+		err = errors.Join(err, s.db.Close())
+	}
+	return err
 }
 
 // Flush makes durable the blocks that have been written.
 func (s *Store) Flush() error {
+	if !s.using.TryRLock() {
+		return ErrClosed
+	}
+	defer s.using.RUnlock()
 	if err := s.Err(); err != nil {
 		return err
 	}
@@ -211,6 +245,10 @@ func (s *Store) span(table byte, from uint64, use func(*pebble.Iterator) error) 
 }
 
 func (s *Store) iterate(options *pebble.IterOptions, use func(*pebble.Iterator) error) error {
+	if !s.using.TryRLock() {
+		return ErrClosed
+	}
+	defer s.using.RUnlock()
 	if err := s.Err(); err != nil {
 		return err // a write may be missing, so "not found" would be a guess
 	}

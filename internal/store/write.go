@@ -30,6 +30,10 @@ const resultFrameBytes, recordFrameBytes = 16 << 10, 56 << 10
 // Write adds a block, all at once. It can be read as soon as Write returns.
 // A block may be written again, but no result before all that precede it.
 func (s *Store) Write(b Block) error {
+	if !s.using.TryRLock() {
+		return ErrClosed
+	}
+	defer s.using.RUnlock()
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if err := s.Err(); err != nil {

@@ -50,8 +50,7 @@ const (
 
 	groundsDir   = "grounds"
 	dataDir      = "data"
-	damagedDir   = "damaged"   // in the data
-	restoringDir = "restoring" // likewise
+	restoringDir = "restoring" // in the data
 	// lostAndFound is in any directory that is a disk of its own, and only root can read it.
 	lostAndFound = "lost+found"
 	// StagingDir is where, in the data, a backup is put together.
@@ -112,6 +111,12 @@ func (h *Home) StatementsDir() string { return filepath.Join(h.Data(), "statemen
 // StoreDir is where results and checkpoints live.
 func (h *Home) StoreDir() string { return filepath.Join(h.Data(), "store") }
 
+// DamagedDir holds databases that are out of use, until they have been replaced.
+func (h *Home) DamagedDir() string { return filepath.Join(h.Data(), "damaged") }
+
+// KeptDir holds databases that are out of use, and may have the only copy of some results.
+func (h *Home) KeptDir() string { return filepath.Join(h.Data(), "kept") }
+
 // Create writes a new validator's files. It never replaces a key. The keys come last,
 // so a directory that has them is whole, and after a crash it can be created again.
 func Create(dir string, genesis []byte, settings Settings, keys Keys) (*Home, error) {
@@ -142,14 +147,10 @@ func prepare(dir string) error {
 // Load reads a validator's files, and checks that they belong together.
 func Load(dir string) (*Home, error) {
 	h := &Home{Dir: dir}
-	file, err := os.ReadFile(filepath.Join(dir, genesisFile))
-	if err != nil {
-		return nil, fmt.Errorf("%s is not a validator's directory: %w", dir, err)
+	if err := h.LoadGenesis(); err != nil {
+		return nil, err
 	}
-	if h.Genesis, h.Network, err = ParseGenesis(file); err != nil {
-		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, genesisFile), err)
-	}
-	err = errors.Join(
+	err := errors.Join(
 		ReadPrivate(filepath.Join(dir, SettingsFile), &h.Settings),
 		ReadSecret(dir, KeysFile, &h.Keys),
 		h.loadAdmission(),
@@ -161,6 +162,19 @@ func Load(dir string) (*Home, error) {
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
 	return h, nil
+}
+
+// LoadGenesis reads which network the validator is of, which takes no passphrase.
+func (h *Home) LoadGenesis() error {
+	path := filepath.Join(h.Dir, genesisFile)
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("%s is not a validator's directory: %w", h.Dir, err)
+	}
+	if h.Genesis, h.Network, err = ParseGenesis(file); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
 
 // LoadSettings reads only the operator's settings, which are there before any network is.

@@ -242,3 +242,9 @@ func secretFiles(dir string) (names []string, _ error) {
 	}
 	return append(shareFiles(dir), names...), nil
 }
+
+// IsLocked reports whether the keys are encrypted, and the passphrase at hand does not open them.
+func (h *Home) IsLocked() bool {
+	_, err := openVault(h.Dir)
+	return err != nil
+}

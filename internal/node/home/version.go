@@ -43,14 +43,10 @@ func CheckVersion(file []byte) error {
 // CheckFormat refuses data in any format but this program's, before anything
 // can misread or change it. It marks a new directory, and mends a damaged mark.
 func (h *Home) CheckFormat() error {
-	format, err := FormatOf(h.Data())
-	if err != nil {
+	if err := h.MatchFormat(); err != nil {
 		return err
 	}
-	if err := checkFormat(format); err != nil {
-		return fmt.Errorf("%s %w", h.Data(), err)
-	}
-	err = os.MkdirAll(h.Data(), 0o700)
+	err := os.MkdirAll(h.Data(), 0o700)
 	for _, name := range []string{FormatFile, spareFormatFile} {
 		path := filepath.Join(h.Data(), name)
 		if mark, _ := os.ReadFile(path); string(mark) != FormatMark(Format) {
@@ -58,6 +54,18 @@ func (h *Home) CheckFormat() error {
 		}
 	}
 	return err
+}
+
+// MatchFormat is [Home.CheckFormat] for one who may write nothing.
+func (h *Home) MatchFormat() error {
+	format, err := FormatOf(h.Data())
+	if err != nil {
+		return err
+	}
+	if err := checkFormat(format); err != nil {
+		return fmt.Errorf("%s %w", h.Data(), err)
+	}
+	return nil
 }
 
 func checkFormat(format int) error {

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/store"
@@ -70,7 +72,7 @@ type Run struct {
 
 // Do returns once this validator may be started again. It may be interrupted and repeated.
 func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
-	if err := r.lookAtStore(); err != nil {
+	if err := r.lookAtStore(ctx); err != nil {
 		return plan, err
 	}
 	agreed, err := r.Plan(ctx)
@@ -78,6 +80,9 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 		return agreed.Recovery, err
 	}
 	if err := r.checkNothingLost(agreed.draft); err != nil && !r.AcceptLoss {
+		if r.applied > agreed.Height {
+			err = fmt.Errorf("%w\nThis validator's own store has results up to block %d. If you go on, it is kept in %s, and no longer served", err, r.applied, r.Home.KeptDir())
+		}
 		return agreed.Recovery, err
 	}
 	return agreed.Recovery, r.Finish(ctx, agreed)
@@ -113,14 +118,15 @@ func (r *Run) Finish(ctx context.Context, p Plan) error {
 	}
 	// A store that outlasted its log may hold results of blocks that are given up.
 	if r.applied > plan.Height {
-		reason := fmt.Errorf("it has results up to block %d, and a recovery goes on from block %d", r.applied, plan.Height)
-		if err := home.MarkDamaged(&durable.Damage{Dir: r.Home.StoreDir(), Cause: reason}); err != nil {
+		if err := custody.SetStoreAside(r.Home); err != nil { // If the recovery is broken off, it is taken back.
 			return err
 		}
 	}
 	for {
 		missing, err := order.Recover(r.Log, plan, holdings, readAll[order.Endorsement](r.Folder, "endorsement-*.json"), r.Without)
-		if !errors.Is(err, order.ErrTooFew) {
+		if err == nil {
+			return custody.KeepDamaged(r.Home)
+		} else if !errors.Is(err, order.ErrTooFew) {
 			return err
 		}
 		if err := r.Wait(ctx, "endorsements", missing); err != nil {
@@ -130,8 +136,8 @@ func (r *Run) Finish(ctx context.Context, p Plan) error {
 }
 
 // lookAtStore finds out how far the node's results reach. Data that is known to be damaged does not count.
-func (r *Run) lookAtStore() error {
-	if _, err := r.Home.SetAsideDamaged(); err != nil {
+func (r *Run) lookAtStore(ctx context.Context) error {
+	if err := custody.Settle(ctx, r.Home, slog.Default()); err != nil {
 		return err
 	}
 	results, err := store.Open(vfs.Default, r.Home.StoreDir())

@@ -15,7 +15,6 @@ package replica
 import (
 	"cmp"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -26,6 +25,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -225,7 +225,7 @@ func (r *Replica) root(block *Block, d *Decision) error {
 		r.responses.noneNeeded(block.Height)
 	}
 	if d.replayed && !slices.Equal(written.Level.Leaves, block.stored) {
-		return r.store.Fail(errors.New("replaying a block gave another root than the store has"))
+		return r.store.Fail(durable.Corruptf("replaying a block gave another root than the store has"))
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
@@ -27,7 +28,7 @@ import (
 func (r *Replica) checkCheckpoint(saved io.Reader) (Label, error) {
 	label, err := ReadLabel(saved)
 	if err != nil {
-		return label, r.store.Fail(fmt.Errorf("its checkpoint cannot be read: %w", err))
+		return label, r.store.Fail(durable.Corruptf("its checkpoint cannot be read: %w", err))
 	}
 	if label.Network != r.network {
 		return label, fmt.Errorf("the data directory belongs to network %s, not %s", label.Network, r.network)
@@ -38,7 +39,7 @@ func (r *Replica) checkCheckpoint(saved io.Reader) (Label, error) {
 	}
 	_, err = r.verifier.Verify(label.Proof)
 	if err != nil || record.Digest(sum.Sum(nil)) != label.Sum || !bytes.Equal(label.Proof.Statement, record.Encode(label.Statement())) {
-		return label, r.store.Fail(errors.New("its checkpoint is not one that was sealed"))
+		return label, r.store.Fail(durable.Corruptf("its checkpoint is not one that was sealed"))
 	}
 	return label, r.checkHeight(label.Proof.Height)
 }
@@ -46,15 +47,18 @@ func (r *Replica) checkCheckpoint(saved io.Reader) (Label, error) {
 // checkShelf makes sure that the shelf is that of a checkpoint, as far as can be told without reading its rows.
 func (r *Replica) checkShelf(label Label) error {
 	if height, summary := r.store.Shelf.Saved(); height != label.Height || summary != label.Shelf {
-		return r.store.Fail(fmt.Errorf("its shelf, of height %d, is not that of its checkpoint, of height %d", height, label.Height))
+		return r.store.Fail(durable.Corruptf("its shelf, of height %d, is not that of its checkpoint, of height %d", height, label.Height))
 	}
 	return nil
 }
 
 // scrubState holds the checkpoint, and every row of its shelf, to the seal.
 func (r *Replica) scrubState(ctx context.Context, rest func(context.Context) error) error {
+	shelved, _ := r.store.Shelf.Saved() // First, since a checkpoint may be saved meanwhile.
 	saved, rows, err := r.store.OpenState()
-	if saved == nil {
+	if saved == nil && err == nil && shelved > 0 {
+		return r.store.Fail(durable.Corruptf("its checkpoint of height %d is missing", shelved))
+	} else if saved == nil {
 		return err
 	}
 	defer rows.Close()
@@ -80,7 +84,7 @@ func (r *Replica) scrubIDs(ctx context.Context, rest func(context.Context) error
 	}
 	found, err := r.store.SumIDs(sealed.Through, func() error { return rest(ctx) })
 	if err == nil && found != sealed {
-		err = r.store.Fail(errors.New("its index of ids is not the one that was sealed"))
+		err = r.store.Fail(durable.Corruptf("its index of ids is not the one that was sealed"))
 	}
 	return err
 }
@@ -95,6 +99,13 @@ func (r *Replica) Scrub(ctx context.Context, rest func(context.Context) error) e
 	if err := r.scrubIDs(ctx, rest); err != nil {
 		return err
 	}
+	if err := r.scrubHeights(ctx, rest); err != nil {
+		return err
+	}
+	return r.store.ReadAll(func() error { return rest(ctx) }) // for the events, and whatever else no height has led to
+}
+
+func (r *Replica) scrubHeights(ctx context.Context, rest func(context.Context) error) error {
 	last, err := r.store.LastSealed()
 	if err != nil || last == 0 {
 		return err
@@ -128,7 +139,7 @@ func (r *Replica) checkHeight(height uint64) error {
 	if err != nil {
 		return err
 	}
-	level, err := r.store.Level(height)
+	level, err := r.sealedLevel(height)
 	if err != nil {
 		return err
 	}
@@ -138,10 +149,10 @@ func (r *Replica) checkHeight(height uint64) error {
 	}
 	link, total := record.Encode(record.Statement{Link: &before}), record.Encode(level.Summary())
 	if len(signature) != len(seal.Signature{}) || len(level.Leaves) < 2 || level.Leaves[1] != seal.Leaf(total) {
-		return r.store.Fail(fmt.Errorf("height %d lacks its seal or its count of results", height))
+		return r.store.Fail(durable.Corruptf("height %d lacks its seal or its count of results", height))
 	}
 	if _, err := r.verifier.Verify(seal.NewTree(level.Leaves).Prove(height, seal.Signature(signature), 0, link)); err != nil {
-		return r.store.Fail(fmt.Errorf("height %d is not what was sealed after height %d", height, before.Height))
+		return r.store.Fail(durable.Corruptf("height %d is not what was sealed after height %d", height, before.Height))
 	}
 	for ended < level.Total.Ended {
 		next, err := r.store.ResultAfter(ended)
@@ -156,13 +167,22 @@ func (r *Replica) checkHeight(height uint64) error {
 	return nil
 }
 
+// sealedLevel is for a height that the store itself says was sealed. Only then is a missing level damage.
+func (r *Replica) sealedLevel(height uint64) (store.Level, error) {
+	level, err := r.store.Level(height)
+	if errors.Is(err, store.ErrNoLevel) {
+		err = r.store.Fail(durable.Corruptf("height %d was sealed, and its leaves are missing", height))
+	}
+	return level, err
+}
+
 // sealedBefore returns the link that a height should have, and the results up to there.
 func (r *Replica) sealedBefore(height uint64) (link record.Link, ended uint64, err error) {
 	link.Height, err = r.store.SealedBefore(height)
 	if err != nil || link.Height == 0 {
 		return link, 0, err
 	}
-	level, err := r.store.Level(link.Height)
+	level, err := r.sealedLevel(link.Height)
 	if err != nil {
 		return link, 0, err
 	}
@@ -174,10 +194,10 @@ func (r *Replica) checkResult(level store.Level, before uint64, stored store.Res
 	seq := stored.Location.Seq
 	var sealed record.Statement
 	if stored.Leaf != slices.Index(level.Leaves, seal.Leaf(stored.Statement)) || record.Decode(stored.Statement, &sealed) != nil || sealed.Seq != seq {
-		return r.store.Fail(fmt.Errorf("result %d is not the one that was sealed", seq))
+		return r.store.Fail(durable.Corruptf("result %d is not the one that was sealed", seq))
 	}
 	if seq-sealed.Skipped != before+1 {
-		return r.store.Fail(fmt.Errorf("the result after %d is missing", before))
+		return r.store.Fail(durable.Corruptf("the result after %d is missing", before))
 	}
 	result := sealed.Result
 	want := store.Location{Seq: seq, Height: level.Height, Request: result.Request}
@@ -193,9 +213,9 @@ func (r *Replica) checkResult(level store.Level, before uint64, stored store.Res
 	case errors.Join(idErr, contractErr, err, r.store.Err()) != nil:
 		return r.store.Err()
 	case byID.Location != want || byContract != want || byOwner != seq:
-		return r.store.Fail(fmt.Errorf("result %d is missing from an index", seq))
+		return r.store.Fail(durable.Corruptf("result %d is missing from an index", seq))
 	case votes != nil && !result.Covers(votes):
-		return r.store.Fail(fmt.Errorf("the vote record of result %d is not the one that was sealed", seq))
+		return r.store.Fail(durable.Corruptf("the vote record of result %d is not the one that was sealed", seq))
 	}
 	return nil
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 )
@@ -86,7 +87,7 @@ func (x *Index) openTables(lastResult uint64) error {
 		if err != nil {
 			return err
 		} else if x.last > 0 && t.secret != x.secret {
-			return fmt.Errorf("%s is of another index", t.span)
+			return durable.Corruptf("%s is of another index", t.span)
 		}
 		x.tables, x.secret, x.last = append(x.tables, t), t.secret, t.through
 		names = slices.DeleteFunc(names, func(name string) bool { return name == t.String() })

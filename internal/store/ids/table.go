@@ -9,9 +9,12 @@ import (
 	"hash/crc32"
 	"io"
 	"math/bits"
+	"os"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
 )
 
 const (
@@ -91,7 +94,9 @@ func (t *table) home(k key) uint64 {
 
 func openTable(fs vfs.FS, dir string, s span) (*table, error) {
 	file, err := fs.Open(fs.PathJoin(dir, s.String()))
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, durable.Corrupt(err)
+	} else if err != nil {
 		return nil, err
 	}
 	t, first := &table{span: s, file: file}, new(page)
@@ -109,7 +114,9 @@ func (t *table) read(p *page, number uint64) error {
 
 func (t *table) check(p *page, number uint64, readErr error) error {
 	if readErr == nil && p.sum(number) != binary.BigEndian.Uint32(p[sumAt:]) {
-		readErr = errors.New("it is damaged")
+		readErr = durable.Corruptf("it is damaged")
+	} else if errors.Is(readErr, io.EOF) || errors.Is(readErr, io.ErrUnexpectedEOF) {
+		readErr = durable.Corruptf("it is cut short")
 	}
 	if readErr != nil {
 		return fmt.Errorf("page %d of %s: %w", number, t.span, readErr)

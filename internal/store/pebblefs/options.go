@@ -3,10 +3,13 @@ package pebblefs
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
 )
 
 // Options are for a database in dir that is durable only as far as it has been flushed. Its failures go to fail.
@@ -24,6 +27,21 @@ func Options(fs vfs.FS, dir string, fail func(error) error) *pebble.Options {
 		options.TargetFileSizes[level] = 16 << 20 << min(level, 2)
 	}
 	return options
+}
+
+// Open is Pebble's. That works from the files alone, and does not mark all that it finds wrong with them, such as
+// a manifest that is missing. So once the lock is taken, any failure but a refused call is the files' fault.
+func Open(dir string, options *pebble.Options) (*pebble.DB, error) {
+	if lock, err := pebble.LockDirectory(dir, options.FS); err == nil {
+		_ = lock.Close() // Pebble takes it again.
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	if _, inMemory := vfs.Root(options.FS).(scratch); inMemory {
+		options.DisableAutomaticCompactions, options.DisableTableStats, options.L0StopWritesThreshold = true, true, math.MaxInt32
+	}
+	db, err := pebble.Open(dir, options)
+	return db, durable.Corrupt(err)
 }
 
 // quiet silences Pebble, whose errors reach us as events.

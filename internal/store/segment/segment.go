@@ -22,6 +22,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
 )
 
 // SpanHeights is how many heights a segment covers: 25 minutes at the peak, and about an hour of an idle log.
@@ -95,7 +97,7 @@ func (f Frame) appendTo(to []byte) []byte {
 }
 
 // ErrTorn means that there is no whole frame at a place.
-var ErrTorn = errors.New("a frame is cut short or damaged")
+var ErrTorn = durable.Corruptf("a frame is cut short or damaged")
 
 // FirstOffset is that of every file's first frame.
 const FirstOffset = int64(len(magic))
@@ -133,7 +135,7 @@ func (d *Dir) Read(fs vfs.FS, at Address) ([]byte, error) {
 	}
 	file, err := fs.Open(d.path(at.File))
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%s is missing", at.File)
+		return nil, durable.Corruptf("%s is missing", at.File)
 	} else if err != nil {
 		return nil, err
 	}
@@ -151,3 +153,6 @@ func (d *Dir) Read(fs vfs.FS, at Address) ([]byte, error) {
 	}
 	return frame.Payload, nil
 }
+
+// Forget drops the frames that readers share.
+func (d *Dir) Forget() { d.cache.Purge() }

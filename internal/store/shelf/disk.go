@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"sync/atomic"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 )
@@ -50,7 +50,7 @@ func openDisk(fs vfs.FS, dir string, keeper Keeper) (*disk, error) {
 		return pebble.SpanPolicy{}, end, nil
 	}
 	var err error
-	d.db, err = pebble.Open(dir, options)
+	d.db, err = pebblefs.Open(dir, options)
 	if err != nil {
 		return nil, d.Fail(err)
 	}
@@ -145,7 +145,7 @@ func (r row) appendChecked(to []byte) []byte {
 func checked(key, stored []byte) (value []byte, _ error) {
 	end := len(stored) - checksumBytes
 	if end <= 0 || (row{key, stored[:end]}).checksum() != binary.BigEndian.Uint32(stored[end:]) {
-		return nil, fmt.Errorf("the row %q of its shelf is not what was put there", key)
+		return nil, durable.Corruptf("the row %q of its shelf is not what was put there", key)
 	}
 	return stored[:end], nil
 }

@@ -16,6 +16,7 @@ package shelf
 
 import (
 	"bytes"
+	"errors"
 	"iter"
 	"slices"
 	"sync"
@@ -39,8 +40,9 @@ type Keeper interface {
 // Nobody changes a value that has been handed over, in either direction, and none is empty.
 type Shelf struct {
 	*disk
-	halt  func(error)
-	users sync.WaitGroup // of the disk: views, and layers being summed
+	halt    func(error)
+	users   sync.WaitGroup // of the disk: views, and layers being summed
+	reading sync.RWMutex   // held for reading by Get and From, which only try it, and for good by Close
 
 	layers   atomic.Pointer[[]*Layer] // newest first; only the first still changes
 	relaying sync.Mutex               // held to replace them
@@ -61,8 +63,12 @@ func Open(fs vfs.FS, dir string, keeper Keeper, halt func(error)) (*Shelf, error
 	return s, nil
 }
 
-// Close waits for every view to be closed. What was not saved is lost.
+// ErrClosed is what a read halts with once the shelf is being closed.
+var ErrClosed = errors.New("the store is closed")
+
+// Close waits for every read, and for every view to be closed. What was not saved is lost.
 func (s *Shelf) Close() error {
+	s.reading.Lock()
 	s.users.Wait()
 	return s.db.Close()
 }
@@ -76,6 +82,8 @@ func (s *Shelf) Get(key []byte) []byte {
 		s.must(s.Err())
 		return nil
 	}
+	s.beginRead()
+	defer s.reading.RUnlock()
 	value, err := s.read(key)
 	s.must(err)
 	return value
@@ -106,6 +114,8 @@ func (s *Shelf) From(key []byte) iter.Seq2[[]byte, []byte] {
 		if bytes.Compare(c.at, c.end) >= 0 {
 			return
 		}
+		s.beginRead()
+		defer s.reading.RUnlock()
 		var err error
 		c.disk, err = s.iterate(s.db, c.at, c.end)
 		s.must(err)
@@ -120,6 +130,12 @@ func (s *Shelf) From(key []byte) iter.Seq2[[]byte, []byte] {
 			r, err = c.next()
 			s.must(err)
 		}
+	}
+}
+
+func (s *Shelf) beginRead() {
+	if !s.reading.TryRLock() {
+		s.halt(ErrClosed)
 	}
 }
 

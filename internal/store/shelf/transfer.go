@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 )
 
@@ -60,10 +61,10 @@ func (v *View) Check(want Summary, rest func() error) error {
 		if err != nil {
 			return err
 		} else if piece == nil {
-			return v.shelf.Fail(t.finish())
+			return v.shelf.Fail(durable.Corrupt(t.finish()))
 		}
 		if err := t.take(piece, func(row) {}); err != nil {
-			return v.shelf.Fail(err)
+			return v.shelf.Fail(durable.Corrupt(err))
 		}
 		if err := rest(); err != nil {
 			return err

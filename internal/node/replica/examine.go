@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store"
+)
+
+// A Reach is how far a store has come. What it lacks is zero.
+type Reach struct {
+	Checkpoint uint64    // the height from which it would replay the log
+	Applied    uint64    // the highest of which it has anything
+	At         time.Time // of that block
+}
+
+// ReachOf takes a store at its word.
+func ReachOf(s *store.Store) (reach Reach, err error) {
+	if reach.Applied, err = s.LastApplied(); err != nil {
+		return reach, err
+	}
+	if reach.Applied > 0 {
+		level, err := s.Level(reach.Applied)
+		if err != nil {
+			return reach, err
+		}
+		reach.At = time.UnixMilli(level.Total.Unix)
+	}
+	saved, rows, err := s.OpenState()
+	if saved == nil {
+		return reach, err
+	}
+	label, err := ReadLabel(saved)
+	reach.Checkpoint = label.Height
+	return reach, errors.Join(err, saved.Close(), rows.Close())
+}
+
+// CheckStore is [Replica.Scrub] at full speed, for a store that needs no hall.
+func CheckStore(ctx context.Context, h *home.Home, s *store.Store) error {
+	verifier, err := seal.NewVerifier(h.Network, h.Genesis.Seal.Key)
+	if err != nil {
+		return err
+	}
+	return (&Replica{Inspector: NewInspector(h.Network, h.Genesis), store: s, verifier: verifier}).Scrub(ctx, context.Context.Err)
+}
