@@ -1,0 +1,70 @@
+package custody
+
+import (
+	"crypto/rand"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// accused returns a validator whose store has one block, and is marked as damaged.
+func accused(t *testing.T) *home.Home {
+	h := &home.Home{Dir: t.TempDir(), Genesis: &home.Genesis{}}
+	h.Genesis.Seal, _, _ = seal.Deal(4, rand.Reader)
+	s, err := store.Open(vfs.Default, h.StoreDir())
+	must(t, err)
+	must(t, errors.Join(s.Write(store.Block{Level: store.Level{Height: 1, Leaves: []record.Digest{{1}}}}), s.Close()))
+	must(t, MarkDamaged(&durable.Damage{Dir: h.StoreDir(), Cause: os.ErrClosed}))
+	return h
+}
+
+func TestOnlyASoundStoreIsTakenBack(t *testing.T) {
+	for _, sound := range []bool{true, false} {
+		h := accused(t)
+		if files, _ := filepath.Glob(h.StoreDir() + "/segments/*"); !sound {
+			must(t, os.Truncate(files[0], 30))
+		}
+		must(t, errors.Join(SetStoreAside(h), os.Mkdir(h.StoreDir(), 0o700)))
+		must(t, Settle(t.Context(), h, slog.New(slog.DiscardHandler)))
+		if reach, err := reachOf(h.StoreDir()); err != nil || (reach.Applied == 1) != sound || len(marked(h)) > 0 || Copies(h) != 1 {
+			t.Errorf("sound %v: the store in use has %+v, %v, and %d are aside", sound, reach, err, Copies(h))
+		}
+	}
+}
+
+func TestWhatWasSetAsideBeforeARecoveryIsKept(t *testing.T) {
+	h := accused(t)
+	must(t, errors.Join(SetStoreAside(h), DropDamaged(h, time.Now().Add(time.Hour))))
+	if kept, _ := filepath.Glob(h.KeptDir() + "/store-*/segments/*"); len(kept) == 0 {
+		t.Error("it was deleted")
+	}
+}
+
+func TestThereIsNoBackupOfMissingOrDamagedData(t *testing.T) {
+	for _, h := range []*home.Home{accused(t), {Dir: t.TempDir()}} {
+		must(t, os.MkdirAll(h.Data(), 0o700))
+		must(t, h.Archive(io.Discard, h.Data()))
+		if BackUpClosed(t.Context(), h, io.Discard) == nil {
+			t.Error("it was saved")
+		}
+	}
+}
