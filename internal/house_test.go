@@ -46,7 +46,7 @@ var mayKnow = map[string]string{
 	"model/gather":    "",
 	"seal":            "record",
 	"epoch":           "record hall seal strictjson",
-	"store/pebblefs":  "",
+	"store/pebblefs":  "durable",
 	"order":           "durable store/pebblefs",
 	"store":           "record durable",
 	"client":          "record seal",

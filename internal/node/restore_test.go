@@ -138,8 +138,14 @@ func TestARecoveryGivesUpNoBlockUnlessItIsToldTo(t *testing.T) {
 	}
 	n.must(n.recover("--accept-loss"))
 	n.startAll()
-	n.await("the log to run, with none of the lost results", func() bool { return n.said(0, "has been rebuilt") > 0 })
-	n.must(n.Cluster.Nodes[0].WaitReady(n.ctx))
+	n.await("the log to run, with none of the lost results", func() bool { return n.Cluster.Nodes[0].WaitReady(n.ctx) == nil })
+	n.awaitSound(0)
+	if page, err := n.Client.HistoryAt(n.ctx, 0, 0, 100, client.Proofs); err != nil || len(page.Ended) > 0 {
+		t.Errorf("it serves %+v, and %v", page, err)
+	}
+	if kept, _ := filepath.Glob(n.Cluster.Nodes[0].Home.KeptDir() + "/store-*/segments/results-*"); len(kept) == 0 {
+		t.Error("the only copy of the lost results is gone")
+	}
 }
 
 func TestARecoveryFromBackupsAloneIsNotTakenForWhole(t *testing.T) {

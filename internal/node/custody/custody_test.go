@@ -62,6 +62,7 @@ func TestWhatWasSetAsideBeforeARecoveryIsKept(t *testing.T) {
 func TestThereIsNoBackupOfMissingOrDamagedData(t *testing.T) {
 	for _, h := range []*home.Home{accused(t), {Dir: t.TempDir()}} {
 		must(t, os.MkdirAll(h.Data(), 0o700))
+		must(t, os.WriteFile(filepath.Join(h.Dir, home.KeysFile), []byte("{}"), 0o600))
 		must(t, h.Archive(io.Discard, h.Data()))
 		if BackUpClosed(t.Context(), h, io.Discard) == nil {
 			t.Error("it was saved")
