@@ -47,9 +47,9 @@ type oldQuestion struct {
 }
 
 // unpackSpecimen gives every validator the first one's databases, and this test's ports and world.
-func unpackSpecimen(t *testing.T) *oldNetwork {
+func unpackSpecimen(t *testing.T, rules string) *oldNetwork {
 	n := &oldNetwork{founders: prepare(t, 4)}
-	plain, err := gzip.NewReader(bytes.NewReader(n.read(filepath.Join("testdata", "formats", "rules-2", "network.tar.gz"))))
+	plain, err := gzip.NewReader(bytes.NewReader(n.read(filepath.Join("testdata", "formats", rules, "network.tar.gz"))))
 	n.check(err)
 	archive := tar.NewReader(plain)
 	for header, err := archive.Next(); err != io.EOF; header, err = archive.Next() {

@@ -18,7 +18,7 @@ import (
 
 func TestAnUpgradeKeepsTheBook(t *testing.T) {
 	sideBySide(t)
-	n := unpackSpecimen(t)
+	n := unpackSpecimen(t, "rules-2")
 	nodes, before := n.Cluster.Nodes, n.contents(n.path("node0", "data"))
 	n.run("node --dir node0", "error: convert it with tallyhall upgrade")
 	n.dryRunNamesTheConcerns()
@@ -54,6 +54,54 @@ func TestAnUpgradeKeepsTheBook(t *testing.T) {
 	n.sealsFormOneChain()
 }
 
+func TestAnUpgradeFromRules3KeepsTheBook(t *testing.T) {
+	sideBySide(t)
+	n := unpackSpecimen(t, "rules-3")
+	n.run("node --dir node0", "error: convert it with tallyhall upgrade")
+	n.upgradeWithOneDownAndOneKilled()
+	n.run("upgrade shared --dir node3", "will get the state from them")
+	n.check(n.Cluster.Start())
+	for _, node := range n.Cluster.Nodes {
+		n.check(node.WaitReady(n.ctx))
+	}
+	n.saysWhatItSaid(0)
+	n.saysWhatItSaid(3)
+
+	n.resume()
+	n.openQuestionsEnd()
+	n.keysAndTokensHold()
+	n.noIncidentIsPaidAgain()
+	n.movesHold()
+	n.recordsVerify()
+	for id, export := range n.Exports {
+		var was, now any
+		n.check(json.Unmarshal(export, &was))
+		n.call(3, "demo", "/v1/questions/"+id+"/export", "", "", &now)
+		if lack := lacking(was, now); lack != "" {
+			n.Errorf("the export of %s: %s", id, lack)
+		}
+	}
+	n.sealsFormOneChain()
+}
+
+func (n *oldNetwork) movesHold() {
+	claims := map[string]int64{
+		n.claim("moved", "paid-before-the-move", `{"args": {"incident": "storm1"}}`):         0,
+		n.claim("moved", "first-edition", `{"args": {"incident": "storm3", "@edition": 1}}`): 50,
+	}
+	for id, paid := range claims {
+		if q := n.await(id, "final"); q.Status != client.Final || q.Award != 100 || q.Paid != paid {
+			n.Errorf("want %d paid on the policy that had moved, and got %+v", paid, q)
+		}
+	}
+	var reply any
+	var policy client.Contract
+	n.call(0, "acme", "/v1/contracts/proposed/moves", "consent", `{"template": "port_closure@7", "earlier": "replace"}`, &reply)
+	if n.call(0, "demo", "/v1/contracts/proposed", "", "", &policy); policy.Template != "port_closure@7" {
+		n.Errorf("a consent to the proposed move got %v", reply)
+	}
+}
+
 // sealsFormOneChain restarts every node, which then holds each seal to the one before it.
 func (n *oldNetwork) sealsFormOneChain() {
 	n.Cluster.Stop()
@@ -80,7 +128,7 @@ func (n *oldNetwork) sealsFormOneChain() {
 // The store is as a node that was killed leaves it, and knows nothing of the revocation. Only the log does.
 func TestAnUpgradeRefusesWhatHappenedAfterTheCheckpoint(t *testing.T) {
 	sideBySide(t)
-	n := unpackSpecimen(t)
+	n := unpackSpecimen(t, "rules-2")
 	h := n.Cluster.Node(0).Home
 	n.check(os.RemoveAll(h.LogDir()))
 	n.check(os.Rename(n.path("later-log"), h.LogDir()))

@@ -39,6 +39,10 @@ func (b *Books) Load(entry stream.Entry) error {
 	case *stream.Refusal:
 		b.put(refusedSection.key(e.Name), refused{Until: e.Until, Forget: e.Forget, Code: RefusalCode(e.Code), Field: e.Field})
 		b.schedule(e.Forget, forgetChore, e.Name)
+	case *stream.Untaken:
+		b.loadUntaken(e)
+	case *stream.LookBack:
+		b.keepLookingBack(e.Name, &lookBack{Contract: e.Contract, Claim: e.Claim, Editions: e.Editions}, b.Now.Unix)
 	case *stream.Note:
 		b.host.Shelf.Put(append(noteSections[e.Kind].key(), e.Key...), e.Value)
 	default:
@@ -52,12 +56,27 @@ var noteSections = [...]section{
 	stream.Erasure: erasureSection, stream.RevokedKey: revokedSection, stream.Webhooks: hookSection,
 }
 
+// loadUntaken spends a signature. Why the old rules refused it is not known, so its sender is only told to sign again.
+func (b *Books) loadUntaken(r *stream.Untaken) {
+	key, live := b.Key(r.App, r.Signer)
+	name := signedName(r.App, key, r.Request)
+	if before := b.refused(name); live && r.Until > b.Now.Unix && (before == nil || before.Until < r.Until) {
+		b.keepRefusal(name, r.Until, spent)
+	}
+}
+
 func (b *Books) loadTemplate(was *stream.Template) error {
 	parsed, err := contract.Parse(was.Source)
 	if err != nil {
 		return fmt.Errorf("template %s: %w", was.Name, err)
 	}
 	b.publish(newTemplate(was.Owner, was.Source, parsed))
+	if was.Retired {
+		if b.Retired == nil {
+			b.Retired = map[string]bool{}
+		}
+		b.Retired[was.Name] = true
+	}
 	return nil
 }
 
@@ -65,15 +84,19 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 	c := &Contract{
 		ID: p.ID, Template: p.Template, Owner: p.Owner, Askers: p.Askers, Appellants: p.Appellants, Holder: p.Holder, Public: p.Public,
 		Owed: p.Arrears, Waiting: p.Waiting, Origin: p.Origin, Positions: p.Positions, Questions: p.Questions, HolderOwes: p.HolderOwes, HolderOpen: p.HolderOpen,
+		OwnerAhead: p.OwnerAhead,
+	}
+	for _, m := range p.Moves {
+		c.Moves = append(c.Moves, Move{At: m.At, From: m.From, Earlier: record.Earlier(m.Earlier), Template: m.Template, Params: m.Params, Outdated: m.Outdated})
+	}
+	if p.Proposal != nil {
+		c.Proposal = &Proposal{Move: p.Proposal.Move, Waiting: p.Proposal.Waiting}
 	}
 	for _, r := range p.History {
 		c.History = append(c.History, Revision{Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, State: r.State, Paid: r.Paid})
 	}
 	for _, in := range p.Incidents {
-		b.keepEvent(c, event{
-			Anchor: in.Anchor, First: in.First, Last: in.Last, Award: in.Award,
-			Edges: in.Edges, Early: boundsOf(in.Early), Late: boundsOf(in.Late), Doubted: in.Doubted,
-		})
+		b.keepEvent(c, loadEvent(in))
 	}
 	template := b.Template(c.Template)
 	terms, err := template.parsed.Rebind(c.Params(len(c.History) - 1))
@@ -105,6 +128,17 @@ func (c *Contract) loadPeriods(template *contract.Template, now int64) {
 	}
 }
 
+func loadEvent(in stream.Incident) event {
+	e := event{
+		Anchor: in.Anchor, First: in.First, Last: in.Last, Award: in.Award, Edges: in.Edges,
+		Early: boundsOf(in.Early), Late: boundsOf(in.Late), Doubted: in.Doubted, Offered: in.Offered, Moves: in.Moves,
+	}
+	for _, w := range in.Withheld {
+		e.withhold(w.Revision, w.Sum)
+	}
+	return e
+}
+
 func boundsOf(b stream.Beginnings) bounds {
 	return bounds{Anchor: b.Anchor, First: b.First, Last: b.Last}
 }
@@ -117,7 +151,7 @@ func (b *Books) loadWatch(c *Contract, terms *contract.Terms, was *stream.Watch)
 	}
 	c.Watch.Class = c.class()
 	w := cmp.Or(b.watchOf(c), &watch{Owner: c.Owner, Subject: c.Watch.Subject, Claims: progress{Opened: was.Opened}})
-	b.put(c.memberKey(), member{Every: was.Pace, Question: was.Claim, Began: was.Began, Award: was.Award, Misses: was.Misses, Rested: was.Rested})
+	b.put(c.memberKey(), member{Every: was.Pace, Question: was.Claim, Began: was.Began, Award: was.Award, Misses: was.Misses, Unasked: was.Unasked, Rested: was.Rested})
 	b.recount(w, was.Pace, +1)
 	if w.Policies == 1 {
 		b.loadFinding(w, was)
@@ -131,6 +165,9 @@ func (b *Books) loadFinding(w *watch, was *stream.Watch) {
 	u.Checked, u.sharer(w.Owner).Tokens = max(u.Checked, was.Checked), was.Tokens
 	if was.Finding != nil && was.Found >= u.Finding.At {
 		u.Finding = finding{Answer: was.Finding, At: was.Found, Lapsed: was.Lapsed}
+		for _, v := range was.Votes {
+			u.Finding.Votes = append(u.Finding.Votes, &sampledVote{Vote: v.Vote, Seats: v.Seats})
+		}
 	}
 	if u.Finding.Answer != nil {
 		b.startPasses(u, true)
@@ -158,7 +195,7 @@ func (b *Books) loadSweep(was *stream.Sweep) error {
 
 // SizeOf returns the [Ask.Size] of a question that an upgrade carries over.
 func (b *Books) SizeOf(ask *Ask) (int, error) {
-	c := b.Contract(ask.Contract)
+	c := b.Contract(ask.Contract).Under(ask.Edition)
 	_, size, err := c.caseOf(b.Template(c.Template), ask)
 	return ask.bytes() + size + contract.Weight(ask.Args) + c.paramWeight() - len(ask.Args), err
 }

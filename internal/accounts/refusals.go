@@ -73,9 +73,13 @@ func (v *visit) mustRemember(r *Refusal) bool {
 }
 
 func (b *Books) remember(v *visit, r *Refusal) {
-	name, forget := signedName(v.App, v.key, v.digest), min(v.Until, b.Now.Unix+longestRemembered.Milliseconds())
 	v.work += rememberWork
-	b.put(refusedSection.key(name), refused{Until: v.Until, Forget: forget, Code: r.Code, Field: r.Field})
+	b.keepRefusal(signedName(v.App, v.key, v.digest), v.Until, r)
+}
+
+func (b *Books) keepRefusal(name string, until int64, r *Refusal) {
+	forget := min(until, b.Now.Unix+longestRemembered.Milliseconds())
+	b.put(refusedSection.key(name), refused{Until: until, Forget: forget, Code: r.Code, Field: r.Field})
 	b.schedule(forget, forgetChore, name)
 }
 

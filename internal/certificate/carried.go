@@ -13,7 +13,8 @@ func Carry(was *stream.Question) *Question {
 	l := was.Limits
 	q := &Question{
 		ID: was.ID, Request: was.Request, Contract: was.Contract, Owner: was.Owner, Version: was.Version, Submission: was.Submission,
-		Limits:  Limits{Window: l.Window, Appeals: l.Appeals, Patience: l.Patience, MaxAge: l.MaxAge, Thrifty: l.Thrifty, Sure: l.Sure},
+		Limits:  Limits{Window: l.Window, Appeals: l.Appeals, Patience: l.Patience, MaxAge: l.MaxAge, Thrifty: l.Thrifty, Sure: l.Sure, Hold: was.Hold},
+		Edition: record.Edition{Moves: was.Edition.Moves, From: was.Edition.From, Until: was.Edition.Until}, Reheard: CarryMoment(was.Reheard),
 		Earlier: was.Earlier, Joint: was.Joint, Begun: was.Begun, Status: named[Status](was.Status), Position: was.Position, Tokens: was.Tokens,
 		Standing: was.Standing, Sure: was.Sure, Since: CarryMoment(was.Since), Windows: [...]Moment{CarryMoment(was.Windows[Payer]), CarryMoment(was.Windows[Claimant])},
 		Asked: CarryMoment(was.Asked), Accepted: CarryMoment(was.Accepted), Ended: CarryMoment(was.Ended),
@@ -27,30 +28,33 @@ func Carry(was *stream.Question) *Question {
 		if a.Claimant {
 			side = Claimant
 		}
+		hold := Hold{Since: CarryMoment(a.HeldSince), Until: a.HeldUntil}
+		if a.Kept != nil {
+			hold.Kept = new(carryRound(a.Kept))
+		}
 		q.Appeals = append(q.Appeals, Appeal{
-			Request: a.Request, App: a.App, Side: side, Text: a.Text, Links: a.Links,
+			Request: a.Request, App: a.App, Side: side, Text: a.Text, Links: a.Links, Hold: hold,
 			Filed: CarryMoment(a.Filed), Decided: CarryMoment(a.Decided), Elapsed: CarryElapsed(a.Elapsed), Result: named[AppealResult](a.Result),
 		})
 	}
 	return q
 }
 
+var carriedLinks = map[string]contract.Link{"missing": contract.LinkMissing, "down": contract.LinkDown}
+
 func carryRound(was *stream.Round) Round {
-	d := was.Draw
-	h := &Hearing{
-		ID: was.Hearing, Subject: was.Subject, Called: CarryMoment(was.Called), Repeat: was.Repeat,
-		Draw: Draw{Height: d.Height, Number: d.Number, Epoch: d.Epoch, Last: d.Last, Seed: d.Seed},
-	}
-	for i, s := range was.Seats {
-		h.Seats = append(h.Seats, Seat{Validator: s.Validator, Trouble: s.Trouble, Committed: s.Committed, Closed: s.Closed, Revealed: s.Revealed})
-		if len(s.Passages) > 0 {
-			h.Accounts = append(h.Accounts, Account{Seat: i, Explanation: carryPassages(s.Passages)})
-		}
-	}
 	r := Round{
-		Carried: true, Appeal: was.Appeal, Hearing: h, Decided: CarryMoment(was.Decided), Answer: was.Answer, Ranges: was.Ranges,
-		Count:  Count{Verdict: named[Verdict](was.Verdict), Seats: was.Rung, Bar: was.Bar, Sure: was.Sure, Upholds: was.Upholds, Leader: was.Leader, Agreed: was.Agreed},
-		Ruling: contract.Ruling{Award: was.Award, Terms: was.Terms, Note: was.Note},
+		Carried: true, Appeal: was.Appeal, Hearing: carryHearing(&was.Hearing), Count: carryCount(was.Count), Decided: CarryMoment(was.Decided),
+		Without: carriedLinks[was.Without], Answer: was.Answer, Ranges: was.Ranges, Gone: was.Gone, Ruling: carryRuling(was.Ruling),
+	}
+	for _, w := range was.Wordings {
+		r.Wordings = append(r.Wordings, Wording{Hearing: carryHearing(&w), Count: carryCount(w.Count)})
+	}
+	if p := was.Placing; p != nil {
+		r.Began, r.Reported = contract.Span{First: p.Began[0], Last: p.Began[1]}, p.Reported
+		for _, ruling := range p.Rulings {
+			r.Rulings = append(r.Rulings, carryRuling(ruling))
+		}
 	}
 	for _, a := range was.Articles {
 		r.Articles = append(r.Articles, Article{Address: a.Address, Relied: a.Relied})
@@ -61,7 +65,7 @@ func carryRound(was *stream.Round) Round {
 // CarryOutcome works out what appeals and settlement need of an open question's answer, and earlier rules did not keep.
 func (q *Question) CarryOutcome(c *contract.Case, was *stream.Question) {
 	r := q.Outcome()
-	if r == nil {
+	if r == nil || was.Rounds[q.Standing-1].Placing != nil {
 		return
 	}
 	answer, doubt := r.Ruled(c.Template()).Answer, &was.Rounds[q.Standing-1]
@@ -75,9 +79,56 @@ func (q *Question) CarryOutcome(c *contract.Case, was *stream.Question) {
 	r.Reported = c.IsReport(r.Ruled(c.Template()))
 }
 
-func carryPassages(passages []stream.Passage) *record.Explanation {
-	e := new(record.Explanation)
-	for _, p := range passages {
+func carryRuling(r stream.Ruling) contract.Ruling {
+	return contract.Ruling{Award: r.Award, High: r.High, Terms: r.Terms, Note: r.Note}
+}
+
+func carryCount(c stream.Count) Count {
+	return Count{Verdict: named[Verdict](c.Verdict), Seats: c.Rung, Bar: c.Bar, Sure: c.Sure, Upholds: c.Upholds, Leader: c.Leader, Agreed: c.Agreed}
+}
+
+func carryHearing(was *stream.Hearing) *Hearing {
+	d := was.Draw
+	h := &Hearing{
+		ID: was.ID, Subject: was.Subject, Called: CarryMoment(was.Called), Repeat: was.Repeat, Offered: was.Offered, Lacks: carryLacks(was.Lacks),
+		Draw: Draw{Height: d.Height, Number: d.Number, Epoch: d.Epoch, Last: d.Last, Seed: d.Seed},
+	}
+	for _, s := range was.Seats {
+		seat := Seat{Validator: s.Validator, Trouble: s.Trouble, Vote: s.Vote, Committed: s.Committed, Closed: s.Closed, Revealed: s.Revealed}
+		copy(seat.Commitment[:], s.Commitment)
+		copy(seat.Salt[:], s.Salt)
+		h.Seats = append(h.Seats, seat)
+	}
+	for _, vote := range was.Votes {
+		h.Votes = append(h.Votes, vote)
+	}
+	for _, a := range was.Accounts {
+		h.Accounts = append(h.Accounts, Account{Seat: a.Seat, Explanation: carryExplanation(a)})
+	}
+	return h
+}
+
+func carryLacks(was *stream.Lacks) *Lacks {
+	if was == nil {
+		return nil
+	}
+	lacks := &Lacks{Excuses: was.Excuses}
+	for _, site := range was.Sites {
+		lacks.Sites = append(lacks.Sites, Lack{Gap: carryGap(site.Gap), Lead: site.Lead})
+	}
+	return lacks
+}
+
+func carryGap(g stream.Gap) record.Gap {
+	return record.Gap{Site: g.Site, Cause: g.Cause, Address: g.Address, Detail: g.Detail}
+}
+
+func carryExplanation(a stream.Account) *record.Explanation {
+	e := &record.Explanation{Wording: a.Wording}
+	for _, g := range a.Gaps {
+		e.Gaps = append(e.Gaps, carryGap(g))
+	}
+	for _, p := range a.Passages {
 		e.Evidence = append(e.Evidence, record.Evidence{Source: p.Source, Address: p.Address, ReadAt: p.ReadAt, Passage: p.Text, Cut: p.Cut})
 	}
 	return e

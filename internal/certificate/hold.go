@@ -252,7 +252,7 @@ func (c Context) checkHeld(q *Question, r *Round, said Hold) error {
 	case said.Kept == nil:
 		q.Held().Release(r.Decided)
 		return nil
-	case r.Count.Verdict != Passed || r.Carried:
+	case r.Count.Verdict != Passed || r.Carried && !first.Carried:
 		return errors.New("it replaced a kept count, and did not pass")
 	}
 	return c.checkRound(q, r)

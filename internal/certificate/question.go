@@ -137,6 +137,8 @@ type Question struct {
 	Reheard Moment // when a hearing that an upgrade broke off was called again
 
 	Edition record.Edition // of its policy
+
+	Rules int // the version under which it ended
 }
 
 // A Cause is one of the reasons for which a question may end without an answer.

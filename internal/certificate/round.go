@@ -21,7 +21,7 @@ type Round struct {
 	Wordings []Wording
 	Decided  Moment
 	Articles []Article // that its seats named, the most named first
-	Carried  bool      // it was counted under earlier rules, and its hearing has no votes
+	Carried  bool      // it was counted under earlier rules, so its hearing may lack its votes
 	// Without is the worst link that an appeal's agreeing seats could not read, if that could change the payment.
 	Without contract.Link
 

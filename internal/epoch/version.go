@@ -14,9 +14,9 @@ import (
 // A genesis and an epoch outlast the version that they were signed under. So a new field of
 // either must be left out while it is zero, and no field may ever be taken away.
 const (
-	Version       = 3 // the rules that this program runs
-	Released      = 2 // the newest that a release has run; their behaviour may never change
-	OldestVersion = 2 // the oldest that a network can have been founded with, and upgraded since
+	Version       = record.Rules // the rules that this program runs
+	Released      = 3            // the newest that a release has run; their behaviour may never change
+	OldestVersion = 2            // the oldest that a network can have been founded with, and upgraded since
 )
 
 //go:embed behaviour.txt

@@ -230,6 +230,7 @@ func (k *Kernel) end(q *Question, status certificate.Status) {
 		k.is.Census.Accepted--
 	}
 	r.Status, r.Ended, r.Bound = status, k.is.Now, k.host.Books.Binding(r)
+	r.Rules = record.Rules
 	k.dispute(q, false)
 	k.forget(q)
 	k.out.Ended, k.out.NeedsSeal = append(k.out.Ended, r), true

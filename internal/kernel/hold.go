@@ -36,6 +36,9 @@ func (k *Kernel) afterTry(q *Question, try *Hearing, r *certificate.Round, state
 
 // wake brings a held question's try to steering's notice, from the shelf if need be.
 func (k *Kernel) wake(q *Question) {
+	if q.is.Waits == 0 { // An upgrade broke its try off, and [Kernel.Rehear] has yet to reach it.
+		return
+	}
 	if q.hearing == nil {
 		t := shelving.Decode[ticket](k.host.Shelf.Get(ticketKey(*q.is.Stay.Ticket)))
 		h := k.parked(t.Hearing).restore(k.slabs)
@@ -56,6 +59,15 @@ func (k *Kernel) GiveWay(h *Hearing) {
 // callTry has the same draw read the subject again, after a pause. It is given the articles
 // that the last reading named, or a link that is down could outwait a correction in a feed.
 func (k *Kernel) callTry(q *Question, last *Hearing, r *certificate.Round) {
+	o, draw := q.origin(), r.Hearing.Draw
+	o.Subject, o.LinksDue, o.Seen = last.Subject(), last.is.Origin.LinksDue, last.is.Origin.Seen
+	if k.Deserted(last) {
+		draw = k.draw()
+	}
+	k.tryAfterPause(q, o, draw, r)
+}
+
+func (k *Kernel) tryAfterPause(q *Question, o origin, draw certificate.Draw, r *certificate.Round) {
 	held, now := q.is.Record.Held(), k.is.Now.Clock
 	after := func(since certificate.Clock) certificate.Clock { return now + max((now-since)/2, soonestTry) }
 	q.is.TryDue = min(after(held.Since.Clock), held.Until)
@@ -64,13 +76,9 @@ func (k *Kernel) callTry(q *Question, last *Hearing, r *certificate.Round) {
 	}
 	q.is.KeptWaiting, q.is.Queued, q.is.Extended = 0, 0, 0
 
-	o, named := q.origin(), certificate.Naming{Articles: r.Articles}
-	o.Subject, o.LinksDue, o.Seen, o.Due = last.Subject(), last.is.Origin.LinksDue, named.Seen(last.is.Origin.Seen), q.is.TryDue
-	try := certificate.Hearing{Subject: r.Hearing.Subject, Draw: r.Hearing.Draw, Repeat: true}
-	if k.Deserted(last) {
-		try.Draw = k.draw()
-	}
-	h := k.call(try, o, q.asked, false)
+	named := certificate.Naming{Articles: r.Articles}
+	o.Seen, o.Due = named.Seen(o.Seen), q.is.TryDue
+	h := k.call(certificate.Hearing{Subject: o.Subject.Key, Draw: draw, Repeat: true}, o, q.asked, false)
 	h.is.Parked, h.is.Trouble = held.Since, record.NoPages
 	k.wait(q, h)
 }

@@ -64,7 +64,9 @@ func (k *Kernel) Rehear() {
 		q := k.peek(record.QuestionID(id))
 		k.load(q)
 		spent.takeUp(q)
-		q.is.Record.Reheard = k.is.Now
+		if q.is.Record.Held() == nil {
+			q.is.Record.Reheard = k.is.Now
+		}
 		k.hear(q)
 	}
 }

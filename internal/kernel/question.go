@@ -92,6 +92,12 @@ func (k *Kernel) hear(q *Question) {
 	if len(cited) > 0 {
 		q.extend()
 	}
+	if held := r.Held(); held != nil { // An upgrade broke its try off.
+		o := q.origin()
+		o.Subject, o.LinksDue = subject, held.Since.Clock
+		k.tryAfterPause(q, o, held.Kept.Hearing.Draw, held.Kept)
+		return
+	}
 	h := k.shared[subject.Key]
 	if stage > 0 || h == nil || k.is.Now.Age(h.Called()) > r.Limits.MaxAge {
 		o := q.origin()

@@ -47,6 +47,11 @@ func (r *Run) convert(ctx context.Context, old *source, work workingCopy, height
 	if err != nil {
 		return nil, err
 	}
+	for _, entry := range old.untaken {
+		if err := c.Load(entry); err != nil {
+			return nil, err
+		}
+	}
 	return c, c.Finish(rulesStatement())
 }
 

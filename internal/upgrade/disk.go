@@ -14,7 +14,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/store"
-	"github.com/tallyhall/tallyhall/internal/upgrade/format4"
+	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
 
 // What a working copy holds. The first two are named as in a node's data.
@@ -30,17 +30,27 @@ const (
 // Invariant: it gets its format mark last, and the node's data takes that mark last. So
 // neither program starts on half of an upgrade, and a copy with a mark needs only to be installed.
 type workingCopy struct {
-	home *home.Home
-	dir  string
+	home   *home.Home
+	dir    string
+	format int // of the old data
 }
 
 // These are within the data, which may be a disk of its own.
 func workDir(h *home.Home) string  { return filepath.Join(h.Data(), "upgrading") }
 func trialDir(h *home.Home) string { return filepath.Join(h.Data(), "upgrade-trial") }
 
-// OldData is where an upgrade leaves the old data, for its operator to remove.
-func OldData(h *home.Home) string {
-	return filepath.Join(h.Data(), fmt.Sprint("format-", format4.Number))
+// OldData is where the latest upgrade has left the old data, for its operator to remove.
+func OldData(h *home.Home) (dir string) {
+	for _, format := range legacy.Formats {
+		if exists(asideDir(h, format)) {
+			dir = asideDir(h, format)
+		}
+	}
+	return dir
+}
+
+func asideDir(h *home.Home, format int) string {
+	return filepath.Join(h.Data(), fmt.Sprint("format-", format))
 }
 
 func (w workingCopy) path(names ...string) string {
@@ -53,12 +63,23 @@ func (w workingCopy) clear() error {
 
 func (w workingCopy) isComplete() bool { return exists(w.path(home.FormatFile)) }
 
-// withOldHistory opens a store in the working copy, and gives it the old results.
-func (w workingCopy) withOldHistory(ctx context.Context, name string, counted func()) (*store.Store, error) {
-	if err := cmp.Or(os.RemoveAll(w.path(name, resultsDir)), copyTree(filepath.Join(w.home.StoreDir(), resultsDir), w.path(resultsDir))); err != nil {
+// openOld starts the working copy afresh, with a copy of the old store whose history is in today's form.
+func (w workingCopy) openOld(ctx context.Context, counted func()) (*store.Store, error) {
+	if err := cmp.Or(w.clear(), copyTree(w.home.StoreDir(), w.path(sourceDir))); err != nil {
 		return nil, err
 	}
-	s, err := store.Open(vfs.Default, w.path(name))
+	if w.format < legacy.Format5 {
+		return w.withOldHistory(ctx, counted)
+	}
+	return store.Open(vfs.Default, w.path(sourceDir))
+}
+
+// withOldHistory opens that copy, and converts its database of results.
+func (w workingCopy) withOldHistory(ctx context.Context, counted func()) (*store.Store, error) {
+	if err := cmp.Or(os.RemoveAll(w.path(sourceDir, resultsDir)), copyTree(filepath.Join(w.home.StoreDir(), resultsDir), w.path(resultsDir))); err != nil {
+		return nil, err
+	}
+	s, err := store.Open(vfs.Default, w.path(sourceDir))
 	if err != nil {
 		return nil, err
 	}
@@ -79,16 +100,18 @@ func (w workingCopy) newStore(from *store.Store) (*store.Store, error) {
 
 // keepResultsThrough leaves only the old results, unless the node has applied a block that the others did without.
 func (w workingCopy) keepResultsThrough(ctx context.Context, lastOldSeal uint64, counted func()) error {
-	if err := cmp.Or(w.clear(), os.Mkdir(w.path(logDir), 0o700)); err != nil {
+	old, err := w.openOld(ctx, counted)
+	if err != nil {
 		return err
 	}
-	s, err := w.withOldHistory(ctx, storeDir, counted)
+	defer old.Close()
+	s, err := w.newStore(old)
 	if err != nil {
 		return err
 	}
 	sealed, sealedErr := s.LastSealed()
 	applied, appliedErr := s.LastApplied()
-	switch err := cmp.Or(sealedErr, appliedErr, s.Close()); {
+	switch err := cmp.Or(sealedErr, appliedErr, s.Close(), os.Mkdir(w.path(logDir), 0o700)); {
 	case err != nil:
 		return err
 	case sealed > lastOldSeal:
@@ -108,8 +131,8 @@ func (w workingCopy) complete(certificate *Certificate) error {
 
 // install moves the old databases aside, and the new ones into their place. It goes on from wherever it was stopped.
 func (w workingCopy) install() error {
-	data, aside := w.home.Data(), OldData(w.home)
-	if err := cmp.Or(os.MkdirAll(aside, 0o700), durable.Replace(filepath.Join(aside, home.FormatFile), []byte(home.FormatMark(format4.Number)), 0o600)); err != nil {
+	data, aside := w.home.Data(), asideDir(w.home, w.format)
+	if err := cmp.Or(os.MkdirAll(aside, 0o700), durable.Replace(filepath.Join(aside, home.FormatFile), []byte(home.FormatMark(w.format)), 0o600)); err != nil {
 		return err
 	}
 	for _, name := range []string{storeDir, logDir} {
@@ -129,7 +152,7 @@ func (w workingCopy) install() error {
 	if err := move(home.FormatFile, w.dir, data); err != nil {
 		return err
 	}
-	return cmp.Or(os.RemoveAll(w.dir), os.RemoveAll(trialDir(w.home)))
+	return cmp.Or(w.home.CheckFormat(), os.RemoveAll(w.dir), os.RemoveAll(trialDir(w.home)))
 }
 
 func move(name, from, to string) error {
@@ -151,7 +174,7 @@ func copyTree(from, to string) error {
 			return cmp.Or(err, statErr)
 		case info.IsDir():
 			err = copyTree(source, target)
-		case slices.Contains([]string{".sst", ".blob", ".zst"}, filepath.Ext(source)):
+		case slices.Contains([]string{".sst", ".blob", ".zst", ".s2", ".ids"}, filepath.Ext(source)):
 			err = vfs.LinkOrCopy(vfs.Default, source, target)
 		default:
 			err = vfs.Copy(vfs.Default, source, target)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -17,30 +18,30 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
-	"github.com/tallyhall/tallyhall/internal/upgrade/format4"
+	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
+	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
 // A source is a copy of the old store, whose checkpoint and shelf have been held to their seal.
-// Its history has been converted. Format 4 keeps the shelf, blocks and a checkpoint's label as today's does, so today's code opens those.
+// Both old formats keep the shelf, blocks and a checkpoint's label as today's does, and format 5 its history too, so today's code opens those.
 type source struct {
-	*format4.Checkpoint
+	*legacy.Checkpoint
+	format  int
 	store   *store.Store
 	epoch   *epoch.Epoch
-	vouched uint64      // the height whose seal covers the checkpoint
-	sealed  store.Level // the last that was
-	link    record.Link // to that
+	vouched uint64         // the height whose seal covers the checkpoint
+	sealed  store.Level    // the last that was
+	link    record.Link    // to that
+	untaken []stream.Entry // once the stop has been found quiet
 }
 
 func (r *Run) open(ctx context.Context, work workingCopy) (*source, error) {
 	r.Say("Checking the checkpoint against its seal.")
-	if err := cmp.Or(work.clear(), copyTree(r.Home.StoreDir(), work.path(sourceDir))); err != nil {
-		return nil, err
-	}
-	s, err := work.withOldHistory(ctx, sourceDir, r.progress("results converted"))
+	s, err := work.openOld(ctx, r.progress("results converted"))
 	if err != nil {
 		return nil, err
 	}
-	old := &source{store: s, epoch: r.Home.Genesis.Epoch(r.Home.Network)}
+	old := &source{format: work.format, store: s, epoch: r.Home.Genesis.Epoch(r.Home.Network)}
 	if err := r.read(ctx, old, work.path(sourceDir)); err != nil {
 		_ = s.Close() // It is only a copy.
 		return nil, err
@@ -75,7 +76,7 @@ func (r *Run) read(ctx context.Context, old *source, dir string) error {
 	} else if content == nil {
 		return fmt.Errorf("%w: it has no checkpoint yet", ErrNotQuiet)
 	}
-	if old.Checkpoint, err = format4.Open(content, old.store.Shelf); err != nil {
+	if old.Checkpoint, err = legacy.Open(old.format, content, old.store.Shelf); err != nil {
 		return err
 	}
 	if old.Head.EpochFirst > 0 {
@@ -91,6 +92,9 @@ func (r *Run) read(ctx context.Context, old *source, dir string) error {
 		return err
 	}
 	old.vouched, old.link = label.Proof.Height, record.Link{Height: old.sealed.Height, Root: seal.NewTree(old.sealed.Leaves).Root()}
+	if !old.NeedsResults() {
+		return nil
+	}
 
 	counted := r.progress("results read")
 	scanErr := old.store.After(0, func(result store.Result) bool {
@@ -124,7 +128,10 @@ func (old *source) checkQuiet(work workingCopy, cfg order.Config) error {
 // storedAfter names the first thing that the node has stored since the checkpoint, and that a client could have seen.
 // A seal that only drew a hearing or called the roll covers nothing, and does no harm once it is complete.
 func (old *source) storedAfter() (what string, _ error) {
-	const linkAndTotal = 2
+	always := 2 // the link and the total
+	if old.format >= legacy.Format5 {
+		always++ // and the register
+	}
 	err := old.store.Notices(old.Head.Ended, old.Head.Now.Height+1, func(n store.Notices) bool {
 		what = fmt.Sprintf("a question took a step in block %d", n.Height)
 		return false
@@ -139,7 +146,7 @@ func (old *source) storedAfter() (what string, _ error) {
 			return "", err
 		}
 		height = next
-		covered := len(level.Leaves) - linkAndTotal
+		covered := len(level.Leaves) - always
 		if height == old.vouched {
 			covered--
 		}
@@ -168,17 +175,20 @@ func (old *source) loggedAfter(network record.Network, cfg order.Config) (what s
 		return "a change of the network was decided", nil
 	}
 	signers, keys := map[uint64]map[record.Validator]bool{}, old.epoch.Keys()
-	head, err := order.ReadClosed(cfg, old.link.Height+1, func(b order.Block) {
+	head, err := order.ReadClosed(cfg, old.Head.Now.Height+1, func(b order.Block) {
 		for _, entry := range b.Entries {
-			from, heights := format4.Shares(entry, network.In(b.History), keys)
-			for _, height := range heights {
+			e := legacy.ReadEntry(old.format, entry, network.In(b.History), keys)
+			if b.Height <= old.link.Height { // All must come to the same state, and their logs may end anywhere after that.
+				old.noteUntaken(e.Requests)
+			}
+			for _, height := range e.Heights {
 				if height < old.link.Height || height >= b.Height {
 					continue
 				}
 				if signers[height] == nil {
 					signers[height] = map[record.Validator]bool{}
 				}
-				signers[height][from] = true
+				signers[height][e.From] = true
 			}
 		}
 	})
@@ -194,4 +204,13 @@ func (old *source) loggedAfter(network record.Network, cfg order.Config) (what s
 		return "this node's log does not reach its last seal", nil
 	}
 	return "", nil
+}
+
+// noteUntaken takes requests from after the checkpoint. In a quiet stop none changed anything, and the checkpoint lacks their refusals.
+func (old *source) noteUntaken(requests []record.Request) {
+	for _, r := range requests {
+		if r.Until != 0 && r.Check() == nil {
+			old.untaken = append(old.untaken, &stream.Untaken{App: strings.Clone(r.App), Signer: r.Signer, Request: r.Digest(), Until: r.Until})
+		}
+	}
 }

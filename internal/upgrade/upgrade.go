@@ -32,12 +32,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/node"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/recovery"
 	"github.com/tallyhall/tallyhall/internal/order"
-	"github.com/tallyhall/tallyhall/internal/upgrade/format4"
+	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
 
 var (
@@ -59,15 +60,20 @@ type Run struct {
 
 // Needed returns nil if a directory's data is of a format that can be upgraded. Otherwise the error may be [ErrCurrent].
 func Needed(h *home.Home) error {
-	switch format, err := home.FormatOf(h.Data()); {
+	_, err := oldFormat(h)
+	return err
+}
+
+func oldFormat(h *home.Home) (int, error) {
+	format, err := home.FormatOf(h.Data())
+	switch {
 	case err != nil:
-		return err
 	case format == home.Format:
-		return ErrCurrent
-	case format != format4.Number:
-		return fmt.Errorf("%s is in format %d, and this program upgrades only format %d; use the release that wrote it", h.Data(), format, format4.Number)
+		err = ErrCurrent
+	case !slices.Contains(legacy.Formats, format):
+		err = fmt.Errorf("%s is in format %d, and this program upgrades only the formats %v; use the release that wrote it", h.Data(), format, legacy.Formats)
 	}
-	return nil
+	return format, err
 }
 
 // Do returns once this validator may be started. It can be killed at any point, and run again.
@@ -78,11 +84,12 @@ func (r *Run) Do(ctx context.Context) (*Certificate, *Report, error) {
 		return nil, nil, fmt.Errorf("stop the node first: %w", err)
 	}
 	defer lock.Close()
-	if err := Needed(r.Home); err != nil {
+	format, err := oldFormat(r.Home)
+	if err != nil {
 		return nil, nil, err
 	}
 	var report *Report
-	work := workingCopy{r.Home, workDir(r.Home)}
+	work := workingCopy{r.Home, workDir(r.Home), format}
 	if !work.isComplete() {
 		if report, err = r.prepare(ctx, work); err != nil {
 			return nil, nil, errors.Join(err, os.RemoveAll(work.dir))
@@ -171,10 +178,11 @@ func (r *Run) follow(ctx context.Context, certificate *Certificate, work working
 
 // Try converts a copy of the data, and changes nothing. The node may be running. If it is not, the report says whether it stopped quietly.
 func (r *Run) Try(ctx context.Context) (*Report, error) {
-	if err := Needed(r.Home); err != nil {
+	format, err := oldFormat(r.Home)
+	if err != nil {
 		return nil, err
 	}
-	work := workingCopy{r.Home, trialDir(r.Home)}
+	work := workingCopy{r.Home, trialDir(r.Home), format}
 	defer os.RemoveAll(work.dir)
 	running := r.Home.Holder() != 0
 	old, err := r.open(ctx, work)

@@ -16,7 +16,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
-	"github.com/tallyhall/tallyhall/internal/upgrade/format4"
+	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
@@ -62,13 +62,13 @@ func TestEarlierExamplesStillRunAndTheFaultyAreKnown(t *testing.T) {
 func TestAnInstallGoesOnFromAnyStep(t *testing.T) {
 	for done := range 5 {
 		h := &home.Home{Dir: t.TempDir()}
-		work := workingCopy{h, workDir(h)}
-		for dir, format := range map[string]int{h.Data(): format4.Number, work.dir: home.Format} {
+		work := workingCopy{h, workDir(h), legacy.Format4}
+		for dir, format := range map[string]int{h.Data(): legacy.Format4, work.dir: home.Format} {
 			for _, name := range []string{storeDir, logDir, "."} {
 				check(t, os.MkdirAll(filepath.Join(dir, name), 0o700), os.WriteFile(filepath.Join(dir, name, home.FormatFile), []byte(home.FormatMark(format)), 0o600))
 			}
 		}
-		check(t, os.Mkdir(OldData(h), 0o700))
+		check(t, os.Mkdir(asideDir(h, work.format), 0o700))
 		steps := [][3]string{{storeDir, h.Data(), OldData(h)}, {storeDir, work.dir, h.Data()}, {logDir, h.Data(), OldData(h)}, {logDir, work.dir, h.Data()}}
 		for _, step := range steps[:done] {
 			check(t, move(step[0], step[1], step[2]))
@@ -78,7 +78,7 @@ func TestAnInstallGoesOnFromAnyStep(t *testing.T) {
 		}
 
 		check(t, work.install())
-		for dir, want := range map[string]int{OldData(h): format4.Number, h.Data(): home.Format} {
+		for dir, want := range map[string]int{OldData(h): legacy.Format4, h.Data(): home.Format} {
 			for _, name := range []string{storeDir, logDir, "."} {
 				if mark, _ := os.ReadFile(filepath.Join(dir, name, home.FormatFile)); string(mark) != home.FormatMark(want) {
 					t.Errorf("after %d steps and a new try, %s has %q", done, filepath.Join(dir, name), mark)
@@ -111,7 +111,7 @@ func TestNothingThatAClientCouldSeeMayFollowTheCheckpoint(t *testing.T) {
 		for _, b := range blocks {
 			check(t, s.Write(b))
 		}
-		old := &source{Checkpoint: &format4.Checkpoint{Head: stream.Head{Now: stream.Moment{Height: 10}}}, store: s, vouched: 14}
+		old := &source{Checkpoint: &legacy.Checkpoint{Head: stream.Head{Now: stream.Moment{Height: 10}}}, store: s, vouched: 14}
 		old.link.Height, err = s.LastSealed()
 		what, failed := old.storedAfter()
 		check(t, err, failed, s.Close())
@@ -127,7 +127,7 @@ func TestALatecomerGivesUpNoSeal(t *testing.T) {
 	check(t, err)
 	level := append(record.Encode(record.Total{}), make([]byte, 4*len(record.Digest{}))...)
 	check(t, old.Set(oldKey(oldLevels, 20), level, nil), old.Set(oldKey(oldSeals, 20), []byte{1}, nil), old.Flush(), old.Close())
-	work := workingCopy{h, workDir(h)}
+	work := workingCopy{h, workDir(h), legacy.Format4}
 	check(t, work.keepResultsThrough(t.Context(), 20, nil))
 	if err := work.keepResultsThrough(t.Context(), 14, nil); err == nil || !strings.Contains(err.Error(), "has a seal of block 20") {
 		t.Errorf("got %v", err)

@@ -67,6 +67,7 @@ def drill(net: Network, new: str) -> None:
     each(net.start, net.up)
     net.await_checkpoint()
     say("the old program went on:", {key: net.call("/v1/status")[key] for key in ("height", "open", "ended")})
+    each(lambda v: net.stop(v, signal.SIGKILL), net.up)
     net.close()
 
     stopped = time.time()

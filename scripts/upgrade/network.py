@@ -94,5 +94,5 @@ class Network:
 
     def await_checkpoint(self) -> None:
         """Returns once every node that is up has saved one that was taken after now."""
-        since, files = time.time() + 6, [self.home(v) / "data/store/checkpoint.zst" for v in self.up]
-        until(lambda: all(file.exists() and file.stat().st_mtime > since for file in files))
+        since, stores = time.time() + 6, [self.home(v) / "data/store" for v in self.up]
+        until(lambda: all(any(file.stat().st_mtime > since for file in store.glob("checkpoint.*") if file.suffix in (".s2", ".zst")) for store in stores))

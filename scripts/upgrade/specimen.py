@@ -40,6 +40,7 @@ class Book:
         self.ended: list[Json] = []
         self.open: dict[str, Json] = {}
         self.quarantined: list[str] = []
+        self.has_moves = " move " in net.run("contract", "--help")  # Such a release refuses the templates that need one.
 
     def publish(self, name: str, base: str, *edits: tuple[str, str], more: str = "") -> None:
         source = self.net.call(f"/v1/templates/{base}")["source"].replace(f"name: {base}", f"name: {name}")
@@ -88,8 +89,12 @@ class Book:
 
         self.publish("slow", "port_closure", more="appeal_window: 75s")
         self.publish("lasting", "port_closure", more="appeal_window: 90d")
-        self.publish("deductible", "port_closure", (STOCK_PAY, "math.greatest(award - params.cover / 25, 0)"))
-        self.publish("reads_text", "outage_cause", ("answer.category in params.covered", 'answer.cause.contains("cable")'), more="appeal_window: 90d")
+        if not self.has_moves:
+            self.publish("deductible", "port_closure", (STOCK_PAY, "math.greatest(award - params.cover / 25, 0)"))
+        else:
+            self.publish("deductible", "port_closure")
+        reads_text = [] if self.has_moves else [("answer.category in params.covered", 'answer.cause.contains("cable")')]
+        self.publish("reads_text", "outage_cause", *reads_text, more="appeal_window: 90d")
         for month in 1, 2, 3, 4:
             self.report("brill", f"storm{month}", f"2025-0{month}-10T06:00:00Z", hours=70)
         self.report("mail", "latest", "2025-03-01T06:00:00Z", "outage", cause="a severed fibre cable")
@@ -136,6 +141,16 @@ class Book:
         net.call("/v1/contracts/cancelled/cancellations", {}, "cancel")
         net.call(f"/v1/questions/{next(q['id'] for q in self.ended if q['key'] == 'k11')}/erasures", {}, "erase")
 
+    def move(self) -> None:
+        """Leaves a policy that has been paid under each of two editions, and a move that waits for consent."""
+        self.publish("port_closure", "port_closure", more="version: 7")
+        self.insure("moved", params={"place": "brill"})
+        self.insure("proposed", askers=["acme"])
+        self.ask("moved", "moved-storm1", "final", args={"incident": "storm1"})
+        self.net.call("/v1/contracts/moved/moves", {"template": "port_closure@7"}, "move")
+        self.ask("moved", "moved-storm2", "final", args={"incident": "storm2"})
+        self.net.call("/v1/contracts/proposed/moves", {"template": "port_closure@7", "earlier": "replace", "propose": True}, "propose")
+
     def leave_open(self) -> None:
         """Must come just after a checkpoint, so that the slow windows outlast the next."""
         net = self.net
@@ -166,7 +181,7 @@ class Book:
             asked["stood"] = net.call(f"/v1/questions/{asked['id']}")
         stood = {key: asked["stood"] for key, asked in self.open.items()}
         assert stood["pending"]["status"] == stood["reads-text-pending"]["status"] == "pending" and stood["appealed"]["disputed"]
-        exported = [q for q in self.ended if q["key"] in ("k1", "outage", "limited-storm2")]
+        exported = [q for q in self.ended if q["key"] in ("k1", "outage", "limited-storm2", "moved-storm2")]
         return {
             "network": net.info["network"], "public_key": net.info["public_key"], "tokens": self.tokens, "quarantined": self.quarantined,
             "ended": self.ended, "open": self.open, "reads": self.reads(), "exports": {q["id"]: net.call(f"/v1/questions/{q['id']}/export") for q in exported},
@@ -181,6 +196,8 @@ def save(net: Network, file: str) -> None:
     book = Book(net)
     book.set_up()
     book.claim()
+    if book.has_moves:
+        book.move()
     net.await_checkpoint()
     book.leave_open()
     told = book.quieten()

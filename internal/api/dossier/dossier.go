@@ -38,7 +38,8 @@ type Dossier struct {
 
 	EncodedHearings []byte `json:"encoded_hearings,omitempty" doc:"The hearings that those bytes name by their digests, joined."`
 
-	older, whollyOlder bool
+	older bool
+	rules int // under which its question ended
 }
 
 // Older reports whether a dossier that has been verified has rounds that were counted under rules that are gone, and so rest on its seal alone.
@@ -96,8 +97,9 @@ func Verify(verifier *client.Verifier, file []byte) (*Dossier, error) {
 	if err != nil {
 		return nil, err
 	}
-	if sealed.whollyOlder {
-		file, err = withoutVotes(file)
+	if sealed.rules < record.Rules {
+		again, _ = withoutRulings(again, sealed.rules) // It has just been encoded.
+		file, err = withoutRulings(file, sealed.rules)
 	}
 	if err := cmp.Or(err, compare(file, again)); err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrBadProof, err)
@@ -116,7 +118,7 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 	} else if err := d.Grounds.check(&statement); err != nil {
 		return nil, err
 	}
-	q, older, err := Decode(d.Whole())
+	q, rules, err := Decode(d.Whole())
 	if err != nil {
 		return nil, errors.New("the record that was sealed is of a version that this program does not know")
 	}
@@ -129,6 +131,7 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 		return nil, err
 	}
 	seed := func(height uint64) (record.Digest, bool) { return seeds[height], seeds[height] != record.Digest{} }
+	older := rules < record.Rules
 	if !older {
 		err = certificate.Verify(q, certificate.Context{Case: asked, Roster: d.RosterOf, Seal: seed})
 	}
@@ -136,7 +139,7 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 		return nil, fmt.Errorf("the network sealed a record that breaks its own rules: %w", err)
 	}
 	sealed := New(d.Result.Proof, q, d.Whole(), asked, d.Grounds, d.Seals)
-	sealed.whollyOlder = older
+	sealed.rules = rules
 	sealed.older = older || slices.ContainsFunc(q.Rounds, func(r certificate.Round) bool { return r.Carried })
 	return sealed, nil
 }

@@ -58,7 +58,7 @@ func round(r *certificate.Round, c *contract.Case, against *contract.Ruled, brie
 	h, passed := r.Hearing, r.Count.Verdict == certificate.Passed
 	shown := client.Round{Appeal: r.Appeal, Hearing: hearing(h, r.Count), Upholds: passed && r.Count.Upholds, Decided: moment(r.Decided)}
 	if r.Carried {
-		hideVotes(&shown.Hearing)
+		hideLostVotes(&shown.Hearing, h)
 	}
 	for _, w := range r.Wordings {
 		wording := hearing(w.Hearing, w.Count)
@@ -152,12 +152,14 @@ func hearing(h *certificate.Hearing, count certificate.Count) client.Hearing {
 	return shown
 }
 
-// hideVotes is for a hearing of earlier rules. Its seats are known, and their votes are not.
-func hideVotes(h *client.Hearing) {
-	for i := range h.Seats {
+// hideLostVotes is for a hearing of earlier rules. Its seats are known, and their votes may not be.
+func hideLostVotes(h *client.Hearing, carried *certificate.Hearing) {
+	for i, was := range carried.Seats {
 		seat := &h.Seats[i]
-		seat.Commitment = ""
-		if seat.Revealed > 0 {
+		if was.Commitment == (record.Commitment{}) {
+			seat.Commitment = ""
+		}
+		if was.Revealed > 0 && was.Vote == 0 {
 			seat.Trouble = ""
 			h.Reveals++
 		}

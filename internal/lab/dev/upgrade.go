@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -136,8 +137,8 @@ func (o *operators) runToCheckpoint(ctx context.Context, report *upgrade.Report)
 	if err := old.Start(); err != nil {
 		return fmt.Errorf("run the old program: %w", errors.Unwrap(err))
 	}
-	defer o.Stop()
 	defer old.Stop()
+	defer o.killNodes()
 	await := func(done func() bool) error {
 		for !done() {
 			select {
@@ -159,8 +160,24 @@ func (o *operators) runToCheckpoint(ctx context.Context, report *upgrade.Report)
 	since := time.Now()
 	return await(func() bool {
 		return !slices.ContainsFunc(o.Nodes, func(n *cluster.Node) bool {
-			return changedAt(filepath.Join(n.Home.StoreDir(), "checkpoint.zst")).Before(since)
+			return !hasCheckpointSince(n, since)
 		})
+	})
+}
+
+// killNodes gives them no chance to stop by themselves: a busy node of rules 3 may then take its own store for damaged.
+func (o *operators) killNodes() {
+	var killing sync.WaitGroup
+	for _, n := range o.Nodes {
+		killing.Go(n.Kill)
+	}
+	killing.Wait()
+}
+
+// hasCheckpointSince knows the file's name in each old format.
+func hasCheckpointSince(n *cluster.Node, since time.Time) bool {
+	return slices.ContainsFunc([]string{"checkpoint.zst", "checkpoint.s2"}, func(name string) bool {
+		return changedAt(filepath.Join(n.Home.StoreDir(), name)).After(since)
 	})
 }
 

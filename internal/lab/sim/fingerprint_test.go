@@ -41,7 +41,7 @@ func TestRulesMatchTheirFingerprint(t *testing.T) {
 	var r recording
 	err := record.Decode(must(must(zstd.NewReader(nil)).DecodeAll(must(os.ReadFile(recordingFile)), nil)), &r)
 	if err != nil || r.behaviour() != rules.Behaviour() {
-		t.Fatalf("The rules have changed. If that is meant, raise epoch.Version unless it is above epoch.Released, and run scripts/fingerprint.")
+		t.Fatalf("The rules have changed. If that is meant, raise record.Rules unless it is above epoch.Released, and run scripts/fingerprint.")
 	}
 	r.Config.MaxAppeals++
 	if r.behaviour() == rules.Behaviour() {
@@ -51,7 +51,7 @@ func TestRulesMatchTheirFingerprint(t *testing.T) {
 
 func saveRecording(t *testing.T) {
 	if rules.Version <= rules.Released {
-		t.Fatalf("version %d of the rules has been released; raise epoch.Version, and have internal/upgrade read the data of this one", rules.Version)
+		t.Fatalf("version %d of the rules has been released; raise record.Rules, and have internal/upgrade read the data of this one", rules.Version)
 	}
 	s, o := parse(recorded), options()
 	r := recording{Config: newStage(s, o).config()}

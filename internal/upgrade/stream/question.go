@@ -14,10 +14,12 @@ type Question struct {
 	Contract, Owner string
 	Version         int // of the policy's terms, when it was asked
 	Submission      record.Submission
+	Edition         Edition
 	Limits          Limits
-	Earlier         uint64  // questions on its policy
-	Joint           bool    // the claimant's side is a holder and applications too
-	Begun           []int64 // the beginnings of its policy's incidents that outlast their terms
+	Hold            time.Duration // for which its appeals may wait for links; 0 for the default
+	Earlier         uint64        // questions on its policy
+	Joint           bool          // the claimant's side is a holder and applications too
+	Begun           []int64       // the beginnings of its policy's incidents that outlast their terms
 
 	Status   string // pending, accepted, final or undetermined
 	Position uint64
@@ -33,11 +35,19 @@ type Question struct {
 	Read, SurelyRead uint16 // by bit, the named pages that its hearings may have found, and that they did
 
 	Asked, Accepted, Ended Moment
+	Reheard                Moment // after an earlier upgrade
 
 	// Only one that has ended has these.
 	Bound               record.Binding
 	Paid                int64
 	Note, Cause, Reason string
+}
+
+// An Edition is the one of its policy that a question was asked under.
+type Edition struct {
+	_           struct{} `cbor:",toarray"`
+	Moves       int
+	From, Until int64
 }
 
 // Limits were fixed when a question was asked.
@@ -52,27 +62,85 @@ type Limits struct {
 
 // A Round is one hearing, as it was counted.
 type Round struct {
-	Appeal          int // which it heard, from 1; 0 for the first answer
-	Hearing         record.HearingID
-	Subject         [16]byte
-	Called, Decided Moment
-	Draw            Draw
-	Repeat          bool
-	Seats           []Seat
+	Appeal int // which it heard, from 1; 0 for the first answer
+	Hearing
+	Wordings []Hearing
+	Decided  Moment
+	Articles []Article
+	Without  string // the worst link that it did without: missing, down or ""
 
-	Verdict       string // passed, split, short or repeated
+	// What it found, if it passed.
+	Answer, Ranges []byte // canonical JSON
+	Ruling
+	Gone bool // it bore out an answer that too few sites still report
+
+	Placing        *Placing // nil if its rules kept only
+	Earlier, Later int64    // the seconds by which its incident's beginning is in doubt
+}
+
+// A Ruling is what an answer is worth.
+type Ruling struct {
+	Award, High int64
+	Terms       int // the revision that applied, from 0
+	Note        string
+}
+
+// A Placing is what appeals and settlement need of an answer.
+type Placing struct {
+	Began    [2]int64 // the earliest and the latest, in Unix seconds
+	Reported bool
+	Rulings  []Ruling // under each of the earlier terms that could apply, and then its own
+}
+
+// A Hearing is a draw, what its seats said, and how that was counted.
+type Hearing struct {
+	ID       record.HearingID
+	Subject  [16]byte
+	Called   Moment
+	Draw     Draw
+	Repeat   bool
+	Offered  []int // the seats whose texts it weighed
+	Seats    []Seat
+	Votes    [][]byte // packed; none from before rules 3, which today's cannot read
+	Lacks    *Lacks
+	Accounts []Account
+	Count
+}
+
+// A Count is how a hearing ended.
+type Count struct {
+	Verdict       string // open, passed, split, short or repeated
 	Rung, Bar     int
 	Sure, Upholds bool
 	Leader        int    // a seat
 	Agreed        []byte // the seats, by bit
+}
 
-	// What it found, if it passed.
-	Answer, Ranges []byte // canonical JSON
-	Award          int64
-	Terms          int // the revision that applied, from 0
-	Note           string
-	Earlier, Later int64 // the seconds by which its incident's beginning is in doubt
-	Articles       []Article
+// An Account is what one seat gave beside its vote.
+type Account struct {
+	Seat     int
+	Wording  []byte
+	Passages []Passage
+	Gaps     []Gap
+}
+
+// Lacks are the sites for which a hearing's seats excused themselves.
+type Lacks struct {
+	_       struct{} `cbor:",toarray"`
+	Excuses int
+	Sites   []struct {
+		_    struct{} `cbor:",toarray"`
+		Gap  Gap
+		Lead int
+	}
+}
+
+// A Gap is why a seat could not hear a site.
+type Gap struct {
+	_               struct{} `cbor:",toarray"`
+	Site            uint8
+	Cause           record.Cause
+	Address, Detail string
 }
 
 // A Draw fixed the order in which validators were seated.
@@ -85,12 +153,13 @@ type Draw struct {
 	Seed   record.Digest
 }
 
-// A Seat is one validator's part in a hearing. What it voted is left out, since only the rules of its day could read that.
+// A Seat is one validator's part in a hearing.
 type Seat struct {
 	Validator                   record.Validator
 	Trouble                     record.Trouble
 	Committed, Closed, Revealed uint64 // heights, or 0
-	Passages                    []Passage
+	Vote                        uint16 // its place in the hearing's Votes, from 1; or 0
+	Commitment, Salt            []byte
 }
 
 // A Passage is what a seat quoted of one source.
@@ -120,4 +189,9 @@ type Appeal struct {
 	Filed, Decided Moment
 	Elapsed        Elapsed // when it was filed
 	Result         string  // open, lost, won or lapsed
+
+	// If it was held for a link:
+	HeldSince Moment
+	HeldUntil time.Duration
+	Kept      *Round // the count without the link, unless that has come to stand
 }

@@ -6,7 +6,7 @@
 //	Application  each, by name
 //	Template     each, in order of publication
 //	Policy       each, followed by its open Questions, by position
-//	Sweep, Refusal and Note, in any order
+//	Sweep, LookBack, Refusal, Untaken and Note, in any order
 //
 // It has only what cannot be worked out again. Indexes, timers, rations, validators' standing, watches'
 // checks and hearings under way are left out. Results are not in it either: their seals cover
@@ -23,7 +23,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/spending"
 )
 
-// An Entry is an *[Application], *[Template], *[Policy], *[Question], *[Sweep], *[Refusal] or *[Note].
+// An Entry is an *[Application], *[Template], *[Policy], *[Question], *[Sweep], *[LookBack], *[Refusal], *[Untaken] or *[Note].
 type Entry any
 
 // A Head says where a network stood.
@@ -90,6 +90,7 @@ type Application struct {
 type Template struct {
 	Name, Owner string
 	Source      []byte
+	Retired     bool
 }
 
 // A Policy is a contract, with all that it has had.
@@ -106,10 +107,28 @@ type Policy struct {
 	Arrears   int64      // what it has earned, and no result has paid
 	Unsettled bool       // it may have earned more: outcomes were yet to be settled again, or its sole payment rests on bounds
 	Watch     *Watch
+	Moves     []Move // oldest first
+	Proposal  *Proposal
 
 	Positions, Questions uint64        // handed out, and asked, so far
 	HolderOwes           time.Duration // when its holder's ration will be whole again
 	HolderOpen           int           // its holder's open questions
+	OwnerAhead           bool          // its owner has a question open that the holder's would wait for
+}
+
+// A Move ended one edition of a policy, and keeps what that had.
+type Move struct {
+	At, From int64
+	Earlier  string // keep, offer or replace
+	Template string
+	Params   [][]byte // by revision
+	Outdated bool
+}
+
+// A Proposal is a move that waits for consent.
+type Proposal struct {
+	Move    []byte // JSON
+	Waiting []string
 }
 
 // A Revision is one version of a policy's terms.
@@ -128,6 +147,16 @@ type Incident struct {
 	Doubted     bool
 	Award, Paid int64
 	Edges       [2]int64 // what was due to beginnings near each end of its hours
+	Offered     bool     // its anchor is only an offered edition's word
+	Moves       int      // before the edition that gave its anchor
+	Withheld    []Withheld
+}
+
+// Withheld is what the limit of one revision left unpaid of an award.
+type Withheld struct {
+	_        struct{} `cbor:",toarray"`
+	Revision int
+	Sum      int64
 }
 
 // Beginnings are an incident's first to be settled, its earliest and its latest.
@@ -146,14 +175,39 @@ type Watch struct {
 	Claim        record.QuestionID // zero once that has ended
 	Began, Award int64
 	Misses       int   // claims for as much that fell short
+	Unasked      int   // periods behind the finding that are yet to have a claim
 	Rested       int64 // another needs a finding from after this
 
 	// All of an owner's policies on one subject have the same of these.
-	Finding        []byte // the answer that a sure count last settled, as JSON
+	Finding        []byte    // the answer that a sure count last settled, as JSON
+	Votes          []Sampled // that gave it, if they were kept
 	Found, Checked int64
 	Lapsed         bool // it found only silence, past the deadline
 	Tokens         record.Tokens
 	Opened         uint64 // claims, in all
+}
+
+// Sampled is a packed vote, and how many seats gave it.
+type Sampled struct {
+	_     struct{} `cbor:",toarray"`
+	Vote  []byte
+	Seats int
+}
+
+// A LookBack is a claim that is yet to be asked under earlier editions of its policy.
+type LookBack struct {
+	Name     string // the policy's owner, a zero byte and the claim's id
+	Contract string
+	Claim    record.Submission
+	Editions []int // by the moves before each
+}
+
+// Untaken is a signed request that reached the log after the checkpoint, and changed nothing. Its sender may have been told so.
+type Untaken struct {
+	App     string
+	Signer  record.KeyID
+	Request record.Digest
+	Until   int64
 }
 
 // A Sweep asks one question of every policy that shares a subject with the one that it names.

@@ -1,7 +1,9 @@
-package format4
+package legacy
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
@@ -110,7 +112,7 @@ type appeal struct {
 
 var (
 	statuses      = map[uint8]string{0: "pending", 1: "accepted", 2: "final", 3: "undetermined"}
-	causes        = map[uint8]string{1: "disagreement", 2: "contract_failed", 3: "fault"}
+	causes        = map[uint8]string{1: "disagreement", 2: "contract_failed", 3: "fault", 4: "needs_move"}
 	verdicts      = map[uint8]string{1: "passed", 2: "split", 3: "short", 4: "repeated"}
 	appealResults = map[uint8]string{0: "open", 1: "lost", 2: "won", 3: "lapsed"}
 )
@@ -132,54 +134,74 @@ func (q *question) plain() (*stream.Question, error) {
 		Bound: q.Bound, Paid: q.Paid, Note: q.Note, Cause: causes[q.Cause], Reason: q.Reason,
 	}
 	for _, r := range q.Rounds {
-		h, count := &r.Hearing, &r.Count
-		seats, err := h.seats()
+		h, err := r.Hearing.plain(r.Count)
 		if err != nil {
 			return nil, err
 		}
+		h.Leader = r.author()
 		plain.Rounds = append(plain.Rounds, stream.Round{
-			Appeal: r.Appeal, Hearing: h.ID, Subject: h.Subject, Called: h.Called, Decided: r.Decided, Draw: h.Draw, Repeat: h.Repeat, Seats: seats,
-			Verdict: verdicts[count.Verdict], Rung: count.Seats, Bar: count.Bar, Sure: count.Sure, Upholds: count.Upholds, Leader: r.author(), Agreed: count.Agreed,
-			Answer: r.Answer, Ranges: r.Ranges, Award: r.Ruling.Award, Terms: r.Ruling.Terms, Note: r.Ruling.Note,
+			Appeal: r.Appeal, Hearing: h, Decided: r.Decided, Answer: r.Answer, Ranges: r.Ranges,
+			Ruling:  stream.Ruling{Award: r.Ruling.Award, Terms: r.Ruling.Terms, Note: r.Ruling.Note},
 			Earlier: r.Doubt[0], Later: r.Doubt[1], Articles: r.Articles,
 		})
 	}
 	for _, a := range q.Appeals {
-		plain.Appeals = append(plain.Appeals, stream.Appeal{
-			Request: a.Request, App: a.App, Claimant: a.Side == 1, Text: a.Text, Links: a.Links,
-			Filed: a.Filed, Decided: a.Decided, Elapsed: a.Elapsed, Result: appealResults[a.Result],
-		})
+		plain.Appeals = append(plain.Appeals, a.plain())
 	}
 	return plain, nil
 }
 
+func (a *appeal) plain() stream.Appeal {
+	return stream.Appeal{
+		Request: a.Request, App: a.App, Claimant: a.Side == 1, Text: a.Text, Links: a.Links,
+		Filed: a.Filed, Decided: a.Decided, Elapsed: a.Elapsed, Result: appealResults[a.Result],
+	}
+}
+
+func (c count) plain() stream.Count {
+	return stream.Count{Verdict: cmp.Or(verdicts[c.Verdict], "open"), Rung: c.Seats, Bar: c.Bar, Sure: c.Sure, Upholds: c.Upholds, Leader: c.Leader, Agreed: c.Agreed}
+}
+
+// plain leaves out what the seats voted, since only the rules of its day could read that.
+func (h *hearing) plain(c count) (plain stream.Hearing, err error) {
+	plain = stream.Hearing{ID: h.ID, Subject: h.Subject, Called: h.Called, Draw: h.Draw, Repeat: h.Repeat, Count: c.plain()}
+	plain.Seats, err = unpackSeats(h.Seats, saltBytes)
+	for i := range plain.Seats {
+		s := &plain.Seats[i]
+		s.Vote, s.Commitment, s.Salt = 0, nil, nil
+	}
+	for _, a := range h.Accounts {
+		if a.Seat >= uint(len(plain.Seats)) {
+			return plain, errSeats
+		} else if len(a.Explanation.Evidence) > 0 {
+			plain.Accounts = slices.DeleteFunc(plain.Accounts, func(earlier stream.Account) bool { return earlier.Seat == int(a.Seat) })
+			plain.Accounts = append(plain.Accounts, stream.Account{Seat: int(a.Seat), Passages: a.Explanation.Evidence})
+		}
+	}
+	return plain, err
+}
+
 var errSeats = errors.New("a hearing's seats are malformed")
 
-// seats unpacks them. Each has six numbers, as steps from the seat before, and then its commitment and salt if it gave those.
-func (h *hearing) seats() (seats []stream.Seat, _ error) {
-	u := &unpacker{rest: h.Seats}
+// unpackSeats reads those of a hearing. Each has six numbers, as steps from the seat before, and then its commitment and salt if it gave those.
+func unpackSeats(packed []byte, saltBytes uint64) (seats []stream.Seat, _ error) {
+	u := &unpacker{rest: packed}
 	var n [6]int64
 	u.list(true, func() {
 		for i := range n {
 			n[i] += u.step()
 		}
-		s := stream.Seat{Validator: record.Validator(n[0]), Trouble: record.Trouble(n[1]), Committed: uint64(n[3]), Closed: uint64(n[4]), Revealed: uint64(n[5])}
+		s := stream.Seat{Validator: record.Validator(n[0]), Trouble: record.Trouble(n[1]), Vote: uint16(n[2]), Committed: uint64(n[3]), Closed: uint64(n[4]), Revealed: uint64(n[5])}
 		if s.Committed > 0 {
-			u.take(commitmentBytes)
+			s.Commitment = u.take(commitmentBytes)
 		}
 		if s.Revealed > 0 {
-			u.take(saltBytes)
+			s.Salt = u.take(saltBytes)
 		}
 		seats = append(seats, s)
 	})
 	if u.failed {
 		return nil, errSeats
-	}
-	for _, a := range h.Accounts {
-		if a.Seat >= uint(len(seats)) {
-			return nil, errSeats
-		}
-		seats[a.Seat].Passages = a.Explanation.Evidence
 	}
 	return seats, nil
 }

@@ -1,9 +1,11 @@
-// Package format4 reads what version 2 of the rules stored: a checkpoint with its shelf, vote records, and the log's entries.
+// Package legacy reads what earlier releases stored: a checkpoint with its shelf, vote records, and the log's entries.
 //
-// Its types are the layouts of that release, and never change. A struct that was encoded by name lists only the fields that are wanted.
-package format4
+// Its types are the layouts of those releases, and never change. A name that ends in 5 is of format 5, and the others began with format 4.
+// A struct that was encoded by name lists only the fields that are wanted.
+package legacy
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,8 +15,14 @@ import (
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
-// Number is what data/format says.
-const Number = 4
+// The formats that it reads, as data/format says them.
+const (
+	Format4 = 4 // of rules 2
+	Format5 = 5 // of rules 3
+)
+
+// Formats lists them, oldest first.
+var Formats = []int{Format4, Format5}
 
 // skipped stands for a field that a stream has no use for.
 type skipped struct{}
@@ -36,8 +44,11 @@ type (
 			Accounts  map[string]*stream.Application
 			Emergency struct{ Applications, Contracts map[string]uint64 }
 			Reported  map[record.Validator]record.Tokens
+			Retired   map[string]bool
 		}
-		Templates, Contracts int
+		Templates       int
+		Contracts       int // only in format 4
+		Shelved, Recent int // only in format 5
 	}
 	row struct {
 		_          struct{} `cbor:",toarray"`
@@ -69,12 +80,14 @@ type (
 type Checkpoint struct {
 	Head stream.Head
 
+	format    int
 	shelf     shelving.Shelf
 	accounts  map[string]*stream.Application
 	templates []stream.Template
-	contracts []row                      // those in memory
-	questions map[string][]*openQuestion // likewise, by contract
-	open      int                        // questions, there and on the shelf
+	contracts []row                         // those in memory
+	questions map[string][]*stream.Question // likewise, by contract
+	tallies   map[string]tally
+	open      int // questions, there and on the shelf
 	paid      map[version]int64
 }
 
@@ -85,45 +98,96 @@ type version struct {
 }
 
 // Open reads a checkpoint's content, which must be known to be genuine, as must its shelf.
-func Open(content []byte, shelf shelving.Shelf) (*Checkpoint, error) {
-	var err error
-	next := func(v any) {
-		if err == nil {
-			content, err = record.DecodeFirst(content, v)
-		}
+func Open(format int, content []byte, shelf shelving.Shelf) (*Checkpoint, error) {
+	c := &Checkpoint{format: format, shelf: shelf, questions: map[string][]*stream.Question{}, tallies: map[string]tally{}, paid: map[version]int64{}}
+	parts := &sequence{rest: content}
+	if format == Format5 {
+		c.read5(parts)
+	} else {
+		c.read(parts)
 	}
-	var s summary
-	var b books
-	var k kernel
-	next(&s)
-	next(&b)
-	c := &Checkpoint{
-		shelf: shelf, accounts: b.State.Accounts, templates: make([]stream.Template, b.Templates), contracts: make([]row, b.Contracts),
-		questions: map[string][]*openQuestion{}, paid: map[version]int64{},
-	}
-	for i := range c.templates {
-		next(&c.templates[i])
-	}
-	for i := range c.contracts {
-		next(&c.contracts[i])
-	}
-	next(&k)
-	for range k.Questions {
-		q := new(openQuestion)
-		next(q)
-		c.questions[q.Record.Contract] = append(c.questions[q.Record.Contract], q)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("the checkpoint is not in format %d: %w", Number, err)
-	}
-	c.open = k.State.Census.Pending + k.State.Census.Accepted
-	c.Head = stream.Head{
-		Now: k.State.Now, Elapsed: k.State.Elapsed, Ended: s.Ended, LogBytes: s.LogBytes,
-		Epoch: s.Epoch, EpochFirst: s.First, Rosters: k.State.Rosters, Keyed: k.State.Keyed, LastHearing: k.State.LastHearing,
-		Spent: b.State.Reported, Suspensions: b.State.Emergency.Applications, Quarantines: b.State.Emergency.Contracts,
+	if parts.err != nil {
+		return nil, fmt.Errorf("the checkpoint is not in format %d: %w", format, parts.err)
 	}
 	return c, nil
 }
+
+// A sequence is one encoding after another. It does nothing more after its first error.
+type sequence struct {
+	rest []byte
+	err  error
+}
+
+func (s *sequence) next(v any) {
+	if s.err == nil {
+		s.rest, s.err = record.DecodeFirst(s.rest, v)
+	}
+}
+
+func (c *Checkpoint) read(content *sequence) {
+	var s summary
+	content.next(&s)
+	c.Head = stream.Head{Ended: s.Ended, LogBytes: s.LogBytes, Epoch: s.Epoch, EpochFirst: s.First}
+	c.contracts = make([]row, c.readBooks(content).Contracts)
+	for i := range c.contracts {
+		content.next(&c.contracts[i])
+	}
+	for range c.readKernel(content) {
+		q := new(openQuestion)
+		content.next(q)
+		c.hold(content, q)
+	}
+}
+
+func (c *Checkpoint) readBooks(content *sequence) (b books) {
+	content.next(&b)
+	c.accounts, c.Head.Spent = b.State.Accounts, b.State.Reported
+	c.Head.Suspensions, c.Head.Quarantines = b.State.Emergency.Applications, b.State.Emergency.Contracts
+	for range b.Templates {
+		var t struct {
+			Name, Owner string
+			Source      []byte
+		}
+		content.next(&t)
+		c.templates = append(c.templates, stream.Template{Name: t.Name, Owner: t.Owner, Source: t.Source, Retired: b.State.Retired[t.Name]})
+	}
+	return b
+}
+
+// readKernel returns how many questions follow.
+func (c *Checkpoint) readKernel(content *sequence) int {
+	var k kernel
+	content.next(&k)
+	h, is := &c.Head, &k.State
+	h.Now, h.Elapsed, h.Rosters, h.Keyed, h.LastHearing = is.Now, is.Elapsed, is.Rosters, is.Keyed, is.LastHearing
+	c.open = is.Census.Pending + is.Census.Accepted
+	return k.Questions
+}
+
+// A storedQuestion is an open one, in any format.
+type storedQuestion interface {
+	plain() (*stream.Question, error)
+}
+
+func (open *openQuestion) plain() (*stream.Question, error) {
+	q, err := open.Record.plain()
+	if err == nil {
+		q.Read, q.SurelyRead = open.Read, open.SurelyRead
+	}
+	return q, err
+}
+
+// hold keeps a question that has just been read, until its policy's turn.
+func (c *Checkpoint) hold(content *sequence, stored storedQuestion) {
+	q, err := stored.plain()
+	content.err = cmp.Or(content.err, err)
+	if content.err == nil {
+		c.questions[q.Contract] = append(c.questions[q.Contract], q)
+	}
+}
+
+// NeedsResults reports whether [Checkpoint.Count] is called for.
+func (c *Checkpoint) NeedsResults() bool { return c.format < Format5 }
 
 // Count must be given every result before [Checkpoint.Stream]. Only they say what was paid under each version of a policy.
 func (c *Checkpoint) Count(r *record.Result) {
@@ -146,6 +210,9 @@ func (c *Checkpoint) Stream(take func(stream.Entry) error) error {
 	}
 	s.scan("ac", func(id, value []byte) { s.givePolicy(string(id[:len(id)-1]), value) })
 	s.scan("as", s.giveSweep)
+	if s.format == Format5 {
+		s.scan("ab", s.giveLookBack)
+	}
 	s.scan("an", s.giveRefusal)
 	for kind, table := range noteTables {
 		s.scan(table, func(key, value []byte) { s.give(&stream.Note{Kind: stream.NoteKind(kind), Key: key, Value: value}) })

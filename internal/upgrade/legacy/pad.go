@@ -1,4 +1,4 @@
-package format4
+package legacy
 
 import (
 	"reflect"

@@ -1,4 +1,4 @@
-package format4
+package legacy
 
 import (
 	"crypto/ed25519"
@@ -10,6 +10,7 @@ import (
 const (
 	batchVersion               = 3
 	commitmentBytes, saltBytes = 16, 16
+	saltBytes5                 = 8
 	signerBytes                = 4
 )
 
@@ -23,12 +24,33 @@ const (
 	hasShares
 )
 
-// Shares returns the sender of an entry of the log, and the heights whose seals it signs. A false entry has none.
-func Shares(entry []byte, network record.Network, keys []ed25519.PublicKey) (from record.Validator, heights []uint64) {
+// An Entry is what an upgrade needs of one on the log.
+type Entry struct {
+	From     record.Validator
+	Heights  []uint64 // whose seals it signs
+	Requests []record.Request
+}
+
+// ReadEntry returns the zero Entry for a false one. Format 5 packs them as today's does. If that
+// ceased to be so, no share would be found, and every upgrade from it would be refused.
+func ReadEntry(format int, entry []byte, network record.Network, keys []ed25519.PublicKey) (e Entry) {
+	if format < Format5 {
+		return readEntry(entry, network, keys)
+	}
+	if batch, err := record.Open(entry, network, keys); err == nil {
+		e.From, e.Requests = batch.From, batch.Requests
+		for _, share := range batch.Shares {
+			e.Heights = append(e.Heights, share.Height)
+		}
+	}
+	return e
+}
+
+func readEntry(entry []byte, network record.Network, keys []ed25519.PublicKey) (e Entry) {
 	u := &unpacker{rest: entry}
 	u.take(ed25519.SignatureSize)
 	version, sender, height, flags := u.byte(), u.number(), u.number(), u.byte()
-	u.list(flags&hasRequests != 0, u.skipRequest)
+	u.list(flags&hasRequests != 0, func() { e.Requests = append(e.Requests, u.request()) })
 	u.list(flags&hasHealth != 0, func() { u.byte(); u.skipNumbers(2) })
 	u.list(flags&hasCommits != 0, func() { u.step(); u.take(commitmentBytes); u.skipTexts(2) })
 	u.list(flags&hasReveals != 0, func() { u.step(); u.take(saltBytes); u.skipNumbers(3) })
@@ -38,28 +60,31 @@ func Shares(entry []byte, network record.Network, keys []ed25519.PublicKey) (fro
 	u.list(flags&hasExcuses != 0, func() { u.step(); u.byte() })
 	u.list(flags&hasShares != 0, func() {
 		height += uint64(u.step())
-		heights = append(heights, height)
+		e.Heights = append(e.Heights, height)
 		u.skipTexts(1)
 	})
 	batch := record.Batch{From: record.Validator(sender)}
-	if u.failed || version != batchVersion || heights == nil || !batch.Signing(entry, network, keys).Genuine() {
-		return 0, nil
+	if u.failed || version != batchVersion || !batch.Signing(entry, network, keys).Genuine() {
+		return Entry{}
 	}
-	return batch.From, heights
+	e.From = batch.From
+	return e
 }
 
-func (u *unpacker) skipRequest() {
-	kind := record.Kind(u.byte())
-	u.skipTexts(5)
-	u.list(true, func() { u.skipTexts(1) })
-	u.skipTexts(1)
-	u.number()
-	if kind == record.Appeal {
-		u.number()
+func (u *unpacker) request() (r record.Request) {
+	r.Kind = record.Kind(u.byte())
+	r.App, r.Key, r.Subject, r.Body, r.Metadata = string(u.text()), string(u.text()), string(u.text()), u.text(), u.text()
+	u.list(true, func() { r.Links = append(r.Links, string(u.text())) })
+	r.Text, r.Until = u.text(), int64(u.number())
+	if r.Kind == record.Appeal {
+		r.Overturns = u.number()
 	}
-	u.take(signerBytes)
-	u.skipTexts(1)
+	copy(r.Signer[:], u.take(signerBytes))
+	r.Signature = u.text()
+	return r
 }
+
+func (u *unpacker) text() []byte { return u.take(u.number()) }
 
 // skipRemark passes over a reveal's voices and its explanation.
 func (u *unpacker) skipRemark() {
@@ -112,7 +137,7 @@ func (u *unpacker) skipNumbers(n int) {
 
 func (u *unpacker) skipTexts(n int) {
 	for range n {
-		u.take(u.number())
+		u.text()
 	}
 }
 

@@ -1,4 +1,4 @@
-package format4
+package legacy
 
 import (
 	"crypto/ed25519"
@@ -15,7 +15,10 @@ func FuzzOtherBytesAreRefusedWithoutAPanic(f *testing.F) {
 		if q, err := Record(data); (q == nil) == (err == nil) {
 			t.Errorf("got %v and %v", q, err)
 		}
-		if _, heights := Shares(data, record.Network{}, nil); heights != nil {
+		if q, err := Record5(data); q == nil && err == nil {
+			t.Error("got neither a record nor an error")
+		}
+		if heights := ReadEntry(Format4, data, record.Network{}, nil).Heights; heights != nil {
 			t.Errorf("an entry that no validator signed has shares of %v", heights)
 		}
 	})

@@ -1,4 +1,4 @@
-package format4
+package legacy
 
 import (
 	"cmp"
@@ -69,9 +69,18 @@ type watch struct {
 }
 
 func (s *streaming) givePolicy(id string, value []byte) {
+	if s.format == Format5 {
+		s.give(s.policy5(id, value))
+	} else {
+		s.give(s.policy(id, value))
+	}
+	s.giveQuestions(id)
+}
+
+func (s *streaming) policy(id string, value []byte) *stream.Policy {
 	c := decode[contract](s, value)
 	if s.err != nil {
-		return
+		return nil
 	}
 	p := &stream.Policy{
 		ID: id, Template: c.Template, Owner: c.Owner, Askers: c.Askers, Appellants: c.Appellants, Holder: c.Holder, Public: c.Public,
@@ -93,8 +102,7 @@ func (s *streaming) givePolicy(id string, value []byte) {
 			Award: e.Award, Paid: e.Paid, Edges: e.Edges,
 		})
 	})
-	s.give(p)
-	s.giveQuestions(id)
+	return p
 }
 
 // periodOf returns the revision that began another's period. A cancellation goes on from the terms in force just before it.
@@ -124,10 +132,11 @@ func (s *streaming) watchOf(id string, c *contract) *stream.Watch {
 // giveQuestions merges a policy's questions in memory with those on the shelf, which are in order of position there.
 func (s *streaming) giveQuestions(policy string) {
 	held := s.questions[policy]
-	slices.SortStableFunc(held, func(a, b *openQuestion) int { return cmp.Compare(a.Record.Position, b.Record.Position) })
+	slices.SortStableFunc(held, func(a, b *stream.Question) int { return cmp.Compare(a.Position, b.Position) })
 	s.scan("kp"+policy+"\x00", func(_, address []byte) {
-		shelved := decode[openQuestion](s, s.shelf.Get(append([]byte("qq"), address...)))
-		for ; len(held) > 0 && held[0].Record.Position <= shelved.Record.Position; held = held[1:] {
+		shelved, err := s.shelvedQuestion(s.shelf.Get(append([]byte("qq"), address...))).plain()
+		s.err = cmp.Or(s.err, err)
+		for ; s.err == nil && len(held) > 0 && held[0].Position <= shelved.Position; held = held[1:] {
 			s.giveQuestion(held[0])
 		}
 		s.giveQuestion(shelved)
@@ -137,16 +146,16 @@ func (s *streaming) giveQuestions(policy string) {
 	}
 }
 
-func (s *streaming) giveQuestion(open *openQuestion) {
-	if s.err != nil || open.Record.Limits.Check {
-		return
+func (s *streaming) shelvedQuestion(value []byte) storedQuestion {
+	if s.format == Format5 {
+		return decode[openQuestion5](s, value)
 	}
-	q, err := open.Record.plain()
-	if err != nil {
-		s.err = err
-		return
+	return decode[openQuestion](s, value)
+}
+
+func (s *streaming) giveQuestion(q *stream.Question) {
+	if s.err == nil && !q.Limits.Check {
+		s.found++
+		s.give(q)
 	}
-	q.Read, q.SurelyRead = open.Read, open.SurelyRead
-	s.found++
-	s.give(q)
 }
