@@ -34,6 +34,8 @@ type Settings struct {
 	Members      int                         // numbers given out to validators so far
 	Gone         func(record.Validator) bool // which of them have left; nil means none
 	MaxOpen      int                         // questions in memory
+
+	Window, Patience time.Duration // of a template that leaves them to the network
 }
 
 // A Host is what the books need from their node.

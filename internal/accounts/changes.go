@@ -141,8 +141,8 @@ func readChange(body []byte) (*change, *Refusal) {
 	}
 	if err := strictjson.Unmarshal(ch.body, &ch.revision); err != nil {
 		return nil, refusal(Invalid, ch.kind.String(), "%v", err)
-	} else if ch.kind == record.Renew && strings.HasPrefix(ch.revision.Ends, "+") {
-		return nil, refusal(Invalid, "renew.ends", "give a date or a moment, since a time from now would renew the policies again at each run")
+	} else if ch.kind != record.Cancel && isFromNow(ch.revision.Ends) {
+		return nil, refusal(Invalid, ch.kind.String()+".ends", "give a date or a moment, since a time from now would %s the policies again at each run", ch.kind)
 	}
 	return ch, nil
 }
@@ -157,11 +157,13 @@ var notPicked = refusal(Conflict, "filter", "it is not one of this application's
 
 func (b *Books) planChange(v *visit, ch *change, c *Contract) (e *edit) {
 	var refused *Refusal
+	hasAudience := *cmp.Or(ch.revision.Public, &c.Public) == c.Public // Planning changes it.
 	if ch.kind == record.Move {
 		e, refused = b.planMove(v, c, ch.body)
 	} else {
 		e, refused = b.planRevision(v, c, ch.kind, ch.body)
 	}
+	refused = cmp.Or(refused, ch.mayRevive(c, b.Now.Unix))
 	if refused != nil { // It counts only if the filter picks the policy, and the change is still to be made.
 		e = b.newEdit(c)
 		e.work = func() *Refusal { return refused }
@@ -173,7 +175,7 @@ func (b *Books) planChange(v *visit, ch *change, c *Contract) (e *edit) {
 		}
 		if !c.newestHas(template, ch.Filter.Params) {
 			return notPicked
-		} else if ch.isMade(c, template, e.now) {
+		} else if hasAudience && ch.isMade(v, c, template, e.now) {
 			return nil
 		}
 		return work()
@@ -181,21 +183,48 @@ func (b *Books) planChange(v *visit, ch *change, c *Contract) (e *edit) {
 	return e
 }
 
-// isMade reports whether a policy has the terms that a revision would give it. So a change of many can be run again after any failure.
-func (ch *change) isMade(c *Contract, template *Template, now int64) bool {
-	wanted, refused := c.calendar(template, now).date(ch.revision)
-	var params contract.Members
+// mayRevive keeps the renewal of a book from bringing back a policy that has left it, unless the filter names that one.
+func (ch *change) mayRevive(c *Contract, now int64) *Refusal {
 	switch {
-	case refused != nil, ch.kind == record.Move: // A move that has been made begins no edition.
-		return false
-	case ch.kind == record.Cancel:
-		return c.End() <= unixOr(wanted.From, now)
-	case ch.kind == record.Renew && wanted.Until.IsZero(), wanted.Params == nil && wanted.Until.IsZero():
-		return false
-	case wanted.Params != nil && strictjson.Unmarshal(wanted.Params, &params) != nil:
+	case ch.kind != record.Renew || ch.Filter.ID != "":
+	case c.History[len(c.History)-1].Kind == record.Cancel:
+		return refusal(Conflict, "contract", "it has been cancelled; skip it, or renew it by its id")
+	case c.End() < now-sweepsReachBack.Milliseconds():
+		return refusal(Conflict, "contract", "its cover ended long ago, at %s; skip it, or renew it by its id", timeText(c.End()))
+	}
+	return nil
+}
+
+// isMade reports whether a revision would change no moment's terms. So a change of many can be run again after any failure.
+func (ch *change) isMade(v *visit, c *Contract, template *Template, now int64) bool {
+	days := c.calendar(template, now)
+	wanted, refused := days.date(ch.revision)
+	if refused != nil || ch.kind == record.Move { // A move that has been made begins no edition.
 		return false
 	}
-	return c.End() == unixOr(wanted.Until, c.End()) && c.newestHas(template, params)
+	r, _ := c.revision(template.parsed, ch.kind, wanted, days) // One that has been made is often refused, and has its times all the same.
+	var params contract.Members
+	switch {
+	case ch.kind == record.Cancel:
+		return c.End() <= r.From
+	case ch.kind == record.Renew && wanted.Until.IsZero(), wanted.Params == nil && wanted.Until.IsZero():
+		return false
+	case wanted.Params != nil && strictjson.Unmarshal(wanted.Params, &params) != nil, c.End() != r.Until:
+		return false
+	case ch.kind == record.Renew && c.hasGapFrom(days.onADay(unixOr(wanted.From, max(now, c.Start())))):
+		return false
+	}
+	return c.hasFrom(v, r.From, template, params)
+}
+
+// hasGapFrom reports whether some time between a moment and the end of cover has no revision in force.
+func (c *Contract) hasGapFrom(unix int64) bool {
+	for i, span := range c.Spans(len(c.History)) {
+		if c.History[i].From <= unix {
+			unix = max(unix, span.Until)
+		}
+	}
+	return unix < c.End()
 }
 
 func (b *Books) considerChangeAll(v *visit) (Action, *Refusal) {

@@ -180,8 +180,10 @@ func (d *draft) contract(v *visit, template *Template, now int64) (*Contract, *R
 	if from := time.UnixMilli(first.From).UTC(); !from.After(time.Time{}) || from.Year() > lastYear {
 		return nil, d.refusal(Invalid, "cover.from", "give a time between the years 1 and %d", lastYear)
 	}
-	if first.Until <= first.From+c.Waiting.Milliseconds() {
-		return nil, d.refusal(Invalid, "cover.until", "the cover would end before it begins; give a later end, or an earlier cover.from")
+	if first.Until <= days.afterWaiting(first.From, c.Waiting) {
+		refused = d.refusal(Invalid, "cover.until", "the cover would end before it begins; give a later end, or an earlier cover.from")
+		refused.passing = isFromNow(d.Cover.Ends)
+		return nil, refused
 	}
 	if err := first.open(terms); err != nil {
 		return nil, d.refusal(Invalid, "params", "%v", err)

@@ -30,11 +30,16 @@ type Move struct {
 	Outdated bool     // see [Contract.Outdated]
 }
 
-// Edition returns the one that followed so many moves, as things stand.
+// Edition returns the one that followed so many moves, as things stand. An offer reaches only as far back as the edition before it.
 func (c *Contract) Edition(moves int) record.Edition {
 	e := record.Edition{Moves: moves}
-	if moves > 0 && c.Moves[moves-1].Earlier == record.Keep {
-		e.From = c.Moves[moves-1].From
+	for _, move := range c.Moves[:moves] {
+		switch move.Earlier {
+		case record.Keep:
+			e.From = move.From
+		case record.Replace:
+			e.From = 0
+		}
 	}
 	if moves < len(c.Moves) {
 		e.Until = c.Moves[moves].From
@@ -147,6 +152,14 @@ func (c *Contract) editionFor(args []byte) (record.Edition, *Refusal) {
 		return e, refusal(Invalid, "args", "edition %d has been replaced for all incidents; leave %s out", number, EditionArg)
 	}
 	return e, nil
+}
+
+// badArgs refuses a question's args. Unless they name an edition, a move could bring one that takes them.
+func badArgs(args []byte, err error) *Refusal {
+	_, named := cutEdition(args)
+	r := refusal(Invalid, "args", "%v", err)
+	r.passing = named == nil
+	return r
 }
 
 // passing marks a refusal that a later block might not give.

@@ -88,16 +88,34 @@ func (c *Contract) RevisionAt(unix int64) int {
 	return i
 }
 
+// RevisionFrom returns the revision that judges the first covered moment from some time on.
+// If no cover is to come, it returns [Contract.RevisionAt] and false.
+func (c *Contract) RevisionFrom(template *Template, unix int64) (revision int, covers bool) {
+	for i, span := range c.Covers(template, len(c.History)) {
+		if span.Until > max(unix, span.From) {
+			return i, true
+		}
+	}
+	return c.RevisionAt(unix), false
+}
+
 // A Span is the time in which an incident must begin to be judged by one
 // revision. It is empty if Until is not after From.
 type Span struct{ From, Until int64 }
 
-// Spans returns the span of each of the first n revisions.
-func (c *Contract) Spans(n int) []Span {
+// Covers returns the span of each of the first n revisions.
+func (c *Contract) Covers(template *Template, n int) []Span {
+	return c.spansBy(c.waitingCalendar(template, n), n)
+}
+
+// Spans is [Contract.Covers] for a caller that asks when revisions end, or which were replaced. It counts waiting by the clock.
+func (c *Contract) Spans(n int) []Span { return c.spansBy(calendar{}, n) }
+
+func (c *Contract) spansBy(days calendar, n int) []Span {
 	spans := make([]Span, n)
 	pays := make([]int64, n) // when the waiting period of each ends
 	for i, r := range c.History[:n] {
-		pays[i] = r.From + c.Waiting.Milliseconds() // cover begins, or begins again after a gap
+		pays[i] = days.afterWaiting(r.From, c.Waiting) // cover begins, or begins again after a gap
 		if before := c.follows(i, r.From); before >= 0 && r.From <= c.History[before].Until {
 			pays[i] = pays[before]
 		}
@@ -185,6 +203,9 @@ func (b *Books) planRevision(v *visit, c *Contract, kind record.Kind, body []byt
 		return e, nil // who may read it is no part of its terms
 	}
 	r, refused := c.revision(template.parsed, kind, change, days)
+	if refused == nil && change.Params != nil && c.sharesOneAward(template.parsed, e.now) {
+		refused = refusal(Conflict, "params", "the policy pays once and its cover has begun, so the claimant's side must consent; send them as a move, with propose")
+	}
 	e.work, e.store = func() *Refusal { return c.revise(v, template, r, change.Params) }, func() { b.storeRevised(c) }
 	e.watched, e.ends = kind == record.Renew, kind == record.Cancel
 	return e, refused
@@ -314,6 +335,12 @@ func (c *Contract) mayRevise(template *contract.Template, r *Revision, params js
 		return refusal(Conflict, "contract", "it pays once and has had a question, so its cover can only be extended")
 	}
 	return nil
+}
+
+// sharesOneAward reports whether new params would compete with a claimant's earlier loss for a policy's only award.
+// Its payer could then use that up on a trifle.
+func (c *Contract) sharesOneAward(template *contract.Template, now int64) bool {
+	return template.Sole() && template.Dated() && len(c.claimants()) > 0 && c.Start() <= now
 }
 
 // merge returns an object with some of its members replaced, or nil if changed is not an object.

@@ -31,8 +31,8 @@ func (b *Books) LookBack(ask *Ask, began int64) {
 		template := b.Template(move.Template)
 		if move.Earlier == record.Replace {
 			break
-		} else if template.outdated != nil || template.parsed.WhyMovesNeedConsent() != "" {
-			continue // It gives no answer, or the claimant agreed to leave it.
+		} else if template.outdated != nil || !template.parsed.PaysByIncident() {
+			continue // It gives no answer, or pays no difference: a second question could pay twice, or close the policy.
 		}
 		foundEarlier := began != 0 && (began-slices.Max(template.parsed.BeginningsAt(0)))*1000 < move.From
 		if foundEarlier || ask.Unix < move.From+linger.Milliseconds() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -33,6 +34,7 @@ type moving struct {
 	record.MoveBody
 	changed  contract.Members
 	from, to *Template
+	delays   bool // a question could stay open for longer after it
 }
 
 // considerMove takes a move from a policy's owner, or a consent from its claimant's side.
@@ -82,7 +84,7 @@ func (b *Books) planMove(v *visit, c *Contract, body []byte) (*edit, *Refusal) {
 		if refused := m.apply(v, c, e.now); refused != nil {
 			return refused
 		}
-		why := m.whyConsent(&before, c)
+		why := m.whyConsent(&before, c, e.now)
 		switch {
 		case consents || why == "":
 			c.Proposal, e.watched = nil, true
@@ -115,9 +117,16 @@ func (b *Books) readMove(c *Contract, body []byte) (*moving, *Refusal) {
 	case m.to == nil:
 		return nil, refusal(NotFound, "template", "none is named %.128q; publish it first", m.Template)
 	case m.to != m.from:
+		m.delays = b.settings.waitsLonger(m.to.parsed, m.from.parsed)
 		return m, b.mayAdopt(m.to)
 	}
 	return m, nil
+}
+
+// waitsLonger reports whether one template has a longer window or patience than another.
+func (s *Settings) waitsLonger(t, than *contract.Template) bool {
+	return *cmp.Or(t.Window, &s.Window) > *cmp.Or(than.Window, &s.Window) ||
+		*cmp.Or(t.Patience, &s.Patience) > *cmp.Or(than.Patience, &s.Patience)
 }
 
 // proposal spells a move in one way, however its JSON was ordered.
@@ -157,10 +166,12 @@ func (c *Contract) takeConsent(app string, m *moving) *Refusal {
 	return nil
 }
 
-// whyConsent says how a move could lessen what an earlier loss is paid, or is "".
-func (m *moving) whyConsent(before, after *Contract) string {
+// whyConsent says how a move could lessen or delay what an earlier loss is paid, or is "".
+func (m *moving) whyConsent(before, after *Contract, now int64) string {
 	sameLimit := func(a, b Revision) bool { return a.Limit == b.Limit }
 	switch {
+	case len(after.History) > len(before.History) && before.sharesOneAward(m.from.parsed, now):
+		return "the policy pays once, and its cover has begun"
 	case len(after.Moves) == len(before.Moves) || len(before.claimants()) == 0:
 		return ""
 	case m.Earlier == record.Replace:
@@ -169,8 +180,14 @@ func (m *moving) whyConsent(before, after *Contract) string {
 		return "it changes the limit that earlier incidents share"
 	}
 	why := cmp.Or(m.from.parsed.WhyMovesNeedConsent(), m.to.parsed.WhyMovesNeedConsent())
-	if why == "" && m.to.parsed.PaysLessThanAwards() {
+	switch {
+	case why != "":
+	case m.to.parsed.PaysLessThanAwards():
 		return "its settle.pay could use up an earlier incident's award without paying it"
+	case !m.to.parsed.UpdatesStateAs(m.from.parsed):
+		return "it changes settle.state, and earlier incidents share the state"
+	case m.delays:
+		return "its longer appeal_window or patience could hold up the claims on earlier incidents"
 	}
 	return why
 }
@@ -187,9 +204,9 @@ func (m *moving) apply(v *visit, c *Contract, now int64) *Refusal {
 	if refused := m.beginEdition(v, c, carried, now); refused != nil {
 		return refused
 	}
-	if !c.newestHas(m.to, amended) {
-		params, _ := json.Marshal(amended) // it has just been decoded
-		r, refused := c.revision(m.to.parsed, record.Amend, record.Amendment{Params: params}, c.calendar(m.to, now))
+	params, _ := json.Marshal(amended) // it has just been decoded
+	r, refused := c.revision(m.to.parsed, record.Amend, record.Amendment{Params: params}, c.calendar(m.to, now))
+	if !c.hasFrom(v, r.From, m.to, amended) {
 		if refused == nil {
 			refused = c.revise(v, m.to, r, params)
 		}
@@ -200,9 +217,11 @@ func (m *moving) apply(v *visit, c *Contract, now int64) *Refusal {
 	if c.Watch == nil {
 		return nil
 	}
-	var refused *Refusal
-	wanted := &record.Schedule{Every: c.Watch.Every.String(), Args: c.Watch.Args}
-	c.Watch, refused = v.scheduleOf(wanted, m.to, c.termsOf(m.to.parsed, len(c.History)-1))
+	was := c.Watch
+	c.Watch, refused = v.scheduleOf(&record.Schedule{Every: was.Every.String(), Args: was.Args}, m.to, c.termsOf(m.to.parsed, len(c.History)-1))
+	if refused == nil && c.Watch.Subject == was.Subject {
+		c.Watch.Class = was.Class
+	}
 	return refused
 }
 
@@ -210,7 +229,7 @@ func (m *moving) apply(v *visit, c *Contract, now int64) *Refusal {
 func (m *moving) beginEdition(v *visit, c *Contract, changed contract.Members, now int64) *Refusal {
 	before := c.copy()
 	ended := Move{At: now, From: c.calendar(m.from, now).onADay(now), Earlier: m.Earlier, Template: c.Template, Params: make([][]byte, len(c.History)), Outdated: c.Outdated}
-	differs := m.to != m.from || c.reachesLessThan(m.Earlier)
+	differs := m.to != m.from || m.Earlier == record.Replace && c.hasOlderEditions()
 	for i := range c.History {
 		r := &c.History[i]
 		if r.Params != nil {
@@ -236,16 +255,15 @@ func (m *moving) beginEdition(v *visit, c *Contract, changed contract.Members, n
 		return nil
 	}
 	c.Template, c.Outdated, c.Moves = m.to.Name, false, append(slices.Clip(c.Moves), ended)
-	if err := cmp.Or(c.setLimits(m.to.parsed), c.checkPeriods(m.to.parsed)); err != nil {
+	if err := cmp.Or(c.setLimits(m.to.parsed), c.checkPeriods(m.to.parsed), c.checkFixed(m.to.parsed)); err != nil {
 		return refusal(Invalid, "template", "the policy's history would not fit %s: %v", m.to.Name, err)
 	}
 	return nil
 }
 
-// reachesLessThan reports whether the last move gave its edition less of the past than this would.
-func (c *Contract) reachesLessThan(earlier record.Earlier) bool {
-	order := []record.Earlier{record.Keep, record.Offer, record.Replace}
-	return len(c.Moves) > 0 && slices.Index(order, c.Moves[len(c.Moves)-1].Earlier) < slices.Index(order, earlier)
+// hasOlderEditions reports whether any but the newest takes questions.
+func (c *Contract) hasOlderEditions() bool {
+	return len(c.Moves) > 0 && c.Moves[len(c.Moves)-1].Earlier != record.Replace
 }
 
 // setLimits works out that of each revision. One that fails is 0.
@@ -272,14 +290,41 @@ func (c *Contract) checkPeriods(template *contract.Template) error {
 	return nil
 }
 
+// checkFixed requires one value, throughout a history, of each param that no revision may change.
+func (c *Contract) checkFixed(template *contract.Template) error {
+	for i := range c.History {
+		if name := c.termsOf(template, 0).ChangedFixed(c.termsOf(template, i)); name != "" {
+			return fmt.Errorf("params.%s says what is asked, where or when, and versions 1 and %d differ in it; give it one value in the move", name, i+1)
+		}
+	}
+	return nil
+}
+
 // newestHas reports whether a policy's newest terms give some params these values.
 func (c *Contract) newestHas(template *Template, values contract.Members) bool {
+	return c.has(len(c.History)-1, template, values)
+}
+
+// hasFrom is [Contract.newestHas], and the same for all terms that are in force from a moment on.
+func (c *Contract) hasFrom(v *visit, unix int64, template *Template, values contract.Members) bool {
+	for i, span := range c.Spans(len(c.History))[:len(c.History)-1] {
+		if len(values) == 0 || span.Until <= max(unix, c.History[i].From) {
+			continue
+		}
+		v.work += time.Duration(contract.Weight(c.Params(i))) * byteWork
+		if !c.has(i, template, values) {
+			return false
+		}
+	}
+	return c.newestHas(template, values)
+}
+
+func (c *Contract) has(revision int, template *Template, values contract.Members) bool {
 	if len(values) == 0 {
 		return true
 	}
-	newest := len(c.History) - 1
-	with, err := template.parsed.Rebind(template.parsed.Carry(c.Params(newest), values))
-	return err == nil && bytes.Equal(with.JSON(), c.termsOf(template.parsed, newest).JSON())
+	with, err := template.parsed.Rebind(template.parsed.Carry(c.Params(revision), values))
+	return err == nil && bytes.Equal(with.JSON(), c.termsOf(template.parsed, revision).JSON())
 }
 
 func (c *Contract) topic(template *Template) string {

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -31,7 +32,7 @@ func (c *Contract) paysAlike(revision, other int, award int64) bool {
 
 var onlyTheFirst = []int{0}
 
-// versionsWith returns the revisions of one's period, oldest first. Any other that was replaced before its time is left out.
+// versionsWith returns the revisions of one's period, oldest first. Any other that was replaced before its time is left out, unless it has paid.
 func (c *Contract) versionsWith(revision int) (revisions []int) {
 	if len(c.History) == 1 {
 		return onlyTheFirst
@@ -44,7 +45,7 @@ func (c *Contract) versionsWith(revision int) (revisions []int) {
 		}
 	}
 	for i, span := range c.Spans(len(c.History)) {
-		counts := i == revision || span.From < span.Until
+		counts := i == revision || span.From < span.Until || c.History[i].Paid > 0
 		if counts && period[i] == period[revision] {
 			revisions = append(revisions, i)
 		}
@@ -52,8 +53,8 @@ func (c *Contract) versionsWith(revision int) (revisions []int) {
 	return revisions
 }
 
-// basisOf returns what a payment under a revision depends on, but for its incident's past. It also returns the period's newest revision.
-func (c *Contract) basisOf(revision int) (basis payout.Basis, newest int) {
+// basisOf returns what a payment under a revision depends on, but for its incident's past.
+func (c *Contract) basisOf(revision int) (basis payout.Basis) {
 	basis.State = c.History[c.periodOf(revision)].State
 	for _, i := range c.versionsWith(revision) {
 		if i == revision {
@@ -62,21 +63,32 @@ func (c *Contract) basisOf(revision int) (basis payout.Basis, newest int) {
 		if c.History[revision].Limit != payout.NoLimit {
 			basis.Versions = append(basis.Versions, payout.Version{Limit: c.History[i].Limit, Paid: c.History[i].Paid})
 		}
-		newest = i
 	}
-	return basis, newest
+	return basis
+}
+
+// newestBy returns the last revision of one's period to have come into force by some time, or that one if it is later.
+func (c *Contract) newestBy(revision int, unix int64) int {
+	for _, i := range slices.Backward(c.versionsWith(revision)) {
+		if i > revision && c.History[i].From <= unix {
+			return i
+		}
+	}
+	return revision
 }
 
 // CoverLeft returns the most that a new incident under a revision could be paid, if it has a limit.
 func (c *Contract) CoverLeft(revision int) (left int64, limited bool) {
-	basis, _ := c.basisOf(revision)
+	basis := c.basisOf(revision)
 	return basis.Room(), basis.Versions != nil
 }
 
-// ShownCoverLeft is [Contract.CoverLeft], but nothing once a policy that pays once has had its award.
+// ShownCoverLeft is [Contract.CoverLeft], but nothing once the cover has ended, or a policy that pays once has had its award.
 func (b *Books) ShownCoverLeft(c *Contract, revision int) (left int64, limited bool) {
 	left, limited = c.CoverLeft(revision)
-	if b.Template(c.Template).parsed.Sole() && b.eventOf(c.ID, contract.Incident{Sole: true}, revision).Award > 0 {
+	template := b.Template(c.Template)
+	_, covers := c.RevisionFrom(template, b.Now.Unix)
+	if !covers || template.parsed.Sole() && b.eventOf(c.ID, contract.Incident{Sole: true}, revision).Award > 0 {
 		left = 0
 	}
 	return left, limited
@@ -111,9 +123,9 @@ func (c *Contract) changesState(asCase *contract.Case, ruling contract.Ruling, a
 }
 
 // settle applies an outcome to a contract, which must be the caller's own copy, and reports whether that has changed.
-func (c *Contract) settle(ask *Ask, ruling contract.Ruling, answer contract.Answer, awarded int64) (s Settlement, changed bool, _ error) {
+func (c *Contract) settle(ask *Ask, ruling contract.Ruling, answer contract.Answer, awarded, now int64) (s Settlement, changed bool, _ error) {
 	asCase, template := ask.Case, ask.Case.Template()
-	basis, newest := c.basisOf(ruling.Terms)
+	basis, newest := c.basisOf(ruling.Terms), c.newestBy(ruling.Terms, now)
 	basis.Awarded = awarded
 	terms := asCase.Terms(ruling.Terms)
 	if newest != ruling.Terms {
@@ -121,6 +133,11 @@ func (c *Contract) settle(ask *Ask, ruling contract.Ruling, answer contract.Answ
 		terms, s.Work = edition.termsOf(template, newest), laterTermsWork(template, edition.History)
 	}
 	payment, state, err := asCase.SettleOn(basis, ruling, answer, terms)
+	if err != nil && ask.Edition.Moves < len(c.Moves) && !template.PayReadsState() {
+		// A later edition may have filled the state to the brim, which must not void what this one owes.
+		state = basis.State
+		payment, err = asCase.Pay(basis, ruling, answer)
+	}
 	if err != nil {
 		return s, false, err
 	}

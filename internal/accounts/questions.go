@@ -278,7 +278,7 @@ func (b *Books) considerOpening(v *visit, policy *Contract, ask *Ask) (Action, *
 		weight := contract.Weight(ask.Args) + c.footing.weight
 		v.work += time.Duration(weight)*byteWork + time.Duration(size)*heldByteWork
 		if err != nil {
-			return Refuse(Invalid, "args", "%v", err)
+			return nil, badArgs(ask.Args, err)
 		}
 		ask.detach()
 		ask.Case, ask.Size = asCase, ask.bytes()+size+weight-len(ask.Args)

@@ -146,7 +146,9 @@ func (b *Books) hear(carrier record.Validator, v *visit) (Action, *Refusal) {
 		b.chargePayer(v)
 	}
 	if apply == nil {
-		b.chargeCarrier(carrier, debts, v.work, v.Kind == record.Ask && refusal != nil && refusal.Code == Invalid)
+		// An honest node carries an invalid question only to have its refusal remembered.
+		dishonest := v.Kind == record.Ask && refusal != nil && refusal.Code == Invalid && !v.mustRemember(refusal)
+		b.chargeCarrier(carrier, debts, v.work, dishonest)
 	}
 	return apply, refusal
 }

@@ -38,7 +38,7 @@ func (c *Contract) stand(template *Template, version int) (err error) {
 	c.footing = footing{weight: c.paramWeight()}
 	cover := make(contract.Cover, version)
 	var terms *contract.Terms
-	for i, span := range c.Spans(version) {
+	for i, span := range c.Covers(template, version) {
 		if r := &c.History[i]; r.Params != nil {
 			if r.terms == nil || r.terms.Template() != template.parsed {
 				r.terms, err = template.parsed.Rebind(r.Params)
@@ -135,7 +135,7 @@ func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 		return Settlement{InDoubt: true}, nil
 	}
 	c, _ := b.borrow(ask.Contract)
-	settled, changed, err := c.settle(ask, p.ruling, found.Shown, p.event.Award)
+	settled, changed, err := c.settle(ask, p.ruling, found.Shown, p.event.Award, b.Now.Unix)
 	if err != nil {
 		return settled, err
 	}

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -13,6 +14,9 @@ type edge struct {
 	moment time.Time
 	words  string // a date, or a time from now such as +30d
 }
+
+// isFromNow reports whether an edge's words mean a later moment each time that they are resolved.
+func isFromNow(words string) bool { return strings.HasPrefix(words, "+") }
 
 // A calendar turns one policy's edges into moments.
 type calendar struct {
@@ -60,12 +64,43 @@ func (c calendar) onADay(unix int64) int64 {
 	if !c.byDays || unix == never {
 		return unix
 	}
-	year, month, day := time.UnixMilli(unix).In(c.zone).Date()
-	date := time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
+	date := c.dateAt(unix)
 	if contract.DayStart(c.zone, date).UnixMilli() == unix {
 		return unix
 	}
 	return contract.DayStart(c.zone, date.AddDate(0, 0, 1)).UnixMilli()
+}
+
+// dateAt returns the day that holds a moment, as its midnight in UTC.
+func (c calendar) dateAt(unix int64) time.Time {
+	year, month, day := time.UnixMilli(unix).In(c.zone).Date()
+	return time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
+}
+
+// afterWaiting returns when a waiting period ends. If cover goes by days, it counts those of the zone, however long each is.
+func (c calendar) afterWaiting(from int64, waiting time.Duration) int64 {
+	const day = 24 * time.Hour
+	if !c.byDays || c.onADay(from) != from { // Such a cover began before a move to days.
+		return from + waiting.Milliseconds()
+	}
+	return contract.DayStart(c.zone, c.dateAt(from).AddDate(0, 0, int((waiting+day-1)/day))).UnixMilli()
+}
+
+// waitingCalendar returns the one by which the first n revisions count their waiting periods.
+func (c *Contract) waitingCalendar(template *Template, n int) calendar {
+	if c.Waiting == 0 || !template.parsed.Zoned() {
+		return calendar{}
+	}
+	terms, err := template.parsed.Rebind(c.Params(n - 1))
+	if err != nil { // Then it takes no question either.
+		return calendar{}
+	}
+	return calendarOf(terms, 0)
+}
+
+// CoversFrom returns when the waiting period at the start of a policy's cover ends.
+func (c *Contract) CoversFrom(template *Template) int64 {
+	return c.waitingCalendar(template, len(c.History)).afterWaiting(c.Start(), c.Waiting)
 }
 
 // calendar returns that of a policy's newest terms.

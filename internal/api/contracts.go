@@ -162,7 +162,7 @@ func (s *server) contract(ctx context.Context, in *contractInput) (shown *client
 }
 
 func showContract(h *hall.Hall, c *accounts.Contract) *client.Contract {
-	current := c.RevisionAt(h.Books().Now.Unix)
+	current, _ := c.RevisionFrom(h.Books().Template(c.Template), h.Books().Now.Unix)
 	shown := &client.Contract{
 		ID: c.ID, Template: c.Template, Owner: c.Owner, Params: c.Params(current), State: h.Books().ShownState(c, current),
 		Askers: c.Askers, Appellants: c.Appellants, Positions: c.Positions, Docket: []string{},

@@ -57,7 +57,7 @@ func (s *server) policyHistory(ctx context.Context, in *ContractPath) (*client.P
 		return nil, err
 	}
 	history := new(client.PolicyHistory)
-	for i, span := range c.Spans(len(c.History)) {
+	for i, span := range c.Covers(template, len(c.History)) {
 		r := &c.History[i]
 		shown := client.Revision{Version: i + 1, Kind: r.Kind.String(), At: instant(r.At), From: instant(r.From)}
 		if r.Kind == record.Create || r.Kind == record.Renew {
@@ -84,10 +84,11 @@ func instant(unix int64) time.Time {
 
 // showLife adds to a contract all that has to do with time.
 func showLife(shown *client.Contract, books *accounts.Books, c *accounts.Contract) {
-	shown.Status, shown.Version, shown.MadeAt = policyStatus(c, books.Now.Unix), len(c.History), instant(c.History[0].At)
+	template := books.Template(c.Template)
+	shown.Status, shown.Version, shown.MadeAt = policyStatus(c, template, books.Now.Unix), len(c.History), instant(c.History[0].At)
 	shown.Cover = client.Cover{From: instant(c.Start()), Until: instant(c.End())}
 	if c.Waiting > 0 {
-		shown.Cover.Waiting, shown.CoversFrom = c.Waiting.String(), instant(c.Start()+c.Waiting.Milliseconds())
+		shown.Cover.Waiting, shown.CoversFrom = c.Waiting.String(), instant(c.CoversFrom(template))
 	}
 	shown.Holder, shown.Public, shown.Quarantined, shown.Owed = hex.EncodeToString(c.Holder), c.Public, books.Held(c.ID), c.Owed
 	showMoves(shown, books, c)
@@ -96,9 +97,9 @@ func showLife(shown *client.Contract, books *accounts.Books, c *accounts.Contrac
 	}
 }
 
-func policyStatus(c *accounts.Contract, now int64) client.PolicyStatus {
+func policyStatus(c *accounts.Contract, template *accounts.Template, now int64) client.PolicyStatus {
 	current := c.RevisionAt(now)
-	r, span := &c.History[current], c.Spans(len(c.History))[current]
+	r, span := &c.History[current], c.Covers(template, len(c.History))[current]
 	switch {
 	case now >= c.End() && c.History[len(c.History)-1].Kind == record.Cancel:
 		return client.PolicyCancelled

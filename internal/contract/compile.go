@@ -107,7 +107,7 @@ func (o objectTypes) compile(text string, vs vars, want ...*types.Type) (*progra
 func (o objectTypes) plan(env *cel.Env, tree *cel.Ast, vs vars) (*program, *Error) {
 	x := estimator{tree: tree.NativeRep(), objects: o.byName, charges: map[int64]charge{}}
 	steps := x.total(vs)
-	p := &program{tree: x.tree, once: x.fixedSteps(x.tree.Expr())}
+	p := &program{source: tree.Source().Content(), tree: x.tree, once: x.fixedSteps(x.tree.Expr())}
 	p.survey(vs)
 	switch {
 	case slices.ContainsFunc(vs, func(v *shape) bool { return v.name == "row" || v.name == "rows" }):

@@ -51,7 +51,7 @@ func (c *Case) zone() string {
 		return ""
 	}
 	params := newObject(t.params)
-	c.cover[0].Terms.params.unpack(params, 1<<t.zone) // It cannot be amended.
+	c.cover[c.current].Terms.params.unpack(params, 1<<t.zone) // These terms give the subject, which others may share.
 	return string(params.get(t.zone).(types.String))
 }
 

@@ -28,6 +28,10 @@ func (t *Terms) MayMove(next *Terms) error {
 		field = "incident.within"
 	case was.beginningKind() == dateKind && t.incidentZone() != next.incidentZone():
 		field = "the incident's zone"
+	case was.InOrder != now.InOrder:
+		return &Error{Field: "order", Problem: "cannot change in a move, since the questions of all editions stand in one line", Fix: "keep it as the policy has it under " + was.Ref()}
+	case was.PaysByIncident() && now.IncidentAt(1).Tolerance < was.IncidentAt(1).Tolerance:
+		return &Error{Field: "the tolerance on incident.began", Problem: "cannot be tightened in a move, since part of a paid incident could be paid again", Fix: "keep it at least as wide as under " + was.Ref()}
 	case !was.state.holdsSame(now.state):
 		field = "the fields of state"
 	default:
@@ -74,6 +78,14 @@ func (t *Template) WhyMovesNeedConsent() string {
 
 // PaysLessThanAwards reports whether an incident can have had an award of which the template has kept some back.
 func (t *Template) PaysLessThanAwards() bool { return t.pay != nil }
+
+// UpdatesStateAs reports whether two templates with the same fields of state have the same settle.state.
+func (t *Template) UpdatesStateAs(other *Template) bool {
+	return slices.EqualFunc(t.state.sorted, other.state.sorted, func(i, j int) bool {
+		ours, theirs := t.update[i], other.update[j]
+		return ours == theirs || ours != nil && theirs != nil && ours.source == theirs.source
+	})
+}
 
 // Members are those of a JSON object.
 type Members = map[string]json.RawMessage

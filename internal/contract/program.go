@@ -16,6 +16,7 @@ import (
 type program struct {
 	field      string
 	line       int
+	source     string
 	tree       *ast.AST
 	run        cel.Program
 	closure    closure // nil if only CEL can run it

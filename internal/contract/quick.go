@@ -12,7 +12,7 @@ import (
 // CEL boxes every value, and every node runs a dozen expressions for each question. So the usual parts of
 // the language are also compiled to closures over plain values: see quick_compile.go.
 //
-// Invariant: a closure gives what CEL would, or gives up. It gives up wherever CEL might fail or run out of
+// Invariant: a closure gives what CEL would and leaves the meter as CEL would, or gives up. It gives up wherever CEL might fail or run out of
 // steps, and CEL then runs the expression. So CEL alone says what an expression means, and words every failure.
 type closure func(*machine) plain
 
@@ -67,6 +67,9 @@ func (p *program) quickly(s *scope, texts *[]string) (v plain, ok bool) {
 	m.steps, m.stack = p.limit-p.once, m.stack[:0]
 	v = p.closure(m)
 	ok = m.steps >= 0
+	if ok && p.limit > 0 {
+		s.meter.left = m.steps
+	}
 	if ok && texts != nil {
 		for _, item := range m.items(v) {
 			*texts = append(*texts, item.text)

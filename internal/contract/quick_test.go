@@ -61,9 +61,14 @@ func TestAClosureGivesWhatCELDoesAndNeverOutrunsItsMeter(t *testing.T) {
 			if p.closure == nil {
 				t.Fatalf("%s has no closure", text)
 			}
+			left := s.meter.left
+			s.meter = meter{}
 			got, ok := p.quickly(s, nil)
 			if !ok {
 				continue
+			}
+			if s.meter.left != left {
+				t.Fatalf("%s on %s leaves %d steps, and CEL leaves %d", text, given, s.meter.left, left)
 			}
 			compared++
 			if err != nil || fmt.Sprintf("%T %[1]v", got.box(p.gives)) != fmt.Sprintf("%T %[1]v", want) {

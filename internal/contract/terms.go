@@ -73,10 +73,15 @@ func (t *Terms) MayBecome(next *Terms) error {
 	if t.template.digest != next.template.digest {
 		return &Error{Field: "template", Problem: "cannot be amended", Fix: "move the policy instead"}
 	}
-	if name := t.firstChanged(next, t.template.fixedParams()); name != "" {
+	if name := t.ChangedFixed(next); name != "" {
 		return &Error{Field: "params." + name, Problem: "says what is asked, where or when, so it cannot be amended", Fix: "move the policy instead"}
 	}
 	return nil
+}
+
+// ChangedFixed names a param that says what is asked, where or when, and has another value in next. It is "" if none does.
+func (t *Terms) ChangedFixed(next *Terms) string {
+	return t.firstChanged(next, t.template.fixedParams())
 }
 
 // fixedParams returns those that say what is asked, where or when.

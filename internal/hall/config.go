@@ -50,7 +50,7 @@ func DefaultConfig(members []Member) Config {
 
 func (c Config) accounts() accounts.Settings {
 	gone := func(v record.Validator) bool { return c.Members[v].Gone }
-	return accounts.Settings{Applications: c.Applications, Members: len(c.Members), Gone: gone, MaxOpen: c.MaxOpen}
+	return accounts.Settings{Applications: c.Applications, Members: len(c.Members), Gone: gone, MaxOpen: c.MaxOpen, Window: c.AppealWindow, Patience: c.Patience}
 }
 
 // Roster returns the members, as draws and counts see them.
