@@ -240,8 +240,6 @@ func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
 		{ask, ``, "", 400, "body"},
 		{ask, `{}`, "", 422, "args"},
 		{ask, `{"args":{},"arg":1}`, "", 422, "body.arg"},
-		{ask, `{"args":{"colour":"red"}}`, "", 422, "colour"},
-		{ask, `{"args":{"incident":7}}`, "", 422, "incident"},
 		{ask, `{"args":{"statement":"` + "\xff" + `"}}`, "", 422, "UTF-8"},
 		{ask, `{"args":null}`, "", 422, "body.args"},
 		{ask, `{"args":{"incident":"` + strings.Repeat("x", 9000) + `"}}`, "", 413, "body.args"},
@@ -281,6 +279,13 @@ func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
 	n.expect(0, ask, `{"args":{}}`, 503, "signature of request", "Tallyhall-App: acme", "Tallyhall-Signature: "+strings.Repeat("00", 64))
 	if len(n.log) != blocks {
 		t.Errorf("%d bad requests reached the log", len(n.log)-blocks)
+	}
+	// A move could make these args good, so the log notes their refusal.
+	for want, body := range map[string]string{"colour": `{"args":{"colour":"red"}}`, "incident": `{"args":{"incident":7}}`} {
+		if kind := n.expect(0, ask, body, 422, want).Header.Get("Content-Type"); kind != "application/problem+json" {
+			t.Errorf("%s: a refusal of type %q", body, kind)
+		}
+		n.expect(0, ask, body, 422, `"code":"invalid"`)
 	}
 }
 

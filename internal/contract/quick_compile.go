@@ -193,6 +193,8 @@ func (c *compiler) function(name string, parts []ast.Expr) closure {
 		return choose(args[0], args[1], func(*machine) plain { return plainBool(false) })
 	case name == operators.LogicalOr:
 		return choose(args[0], func(*machine) plain { return plainBool(true) }, args[1])
+	case name == "orValue":
+		return orValue(args[0], args[1])
 	case len(args) == 1:
 		if do, a := unary(name, c.kind(parts[0])), args[0]; do != nil {
 			return func(m *machine) plain { return do(m, a(m)) }
@@ -203,6 +205,16 @@ func (c *compiler) function(name string, parts []ast.Expr) closure {
 		}
 	}
 	return nil
+}
+
+// orValue runs its second part only if the first has no value, so that it takes the steps that CEL would.
+func orValue(optional, otherwise closure) closure {
+	return func(m *machine) plain {
+		if some := m.items(optional(m)); len(some) > 0 {
+			return some[0]
+		}
+		return otherwise(m)
+	}
 }
 
 // unary holds an optional as a list of one item or none.
@@ -287,13 +299,6 @@ func operation(name string, left, right types.Kind) func(m *machine, a, b plain)
 		return func(_ *machine, a, b plain) plain { return plain{n: max(a.n, b.n)} }
 	case name == "math.@min" && areInts:
 		return func(_ *machine, a, b plain) plain { return plain{n: min(a.n, b.n)} }
-	case name == "orValue":
-		return func(m *machine, a, b plain) plain {
-			if some := m.items(a); len(some) > 0 {
-				return some[0]
-			}
-			return b
-		}
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // The first insurer books a renewal under a template that ignores the feed, moves to the other's template, and cancels
-// the renewal. Its policy joined the other's subject by the terms of that, and now reads a feed of its own.
+// the renewal. Its policy must not join the other's subject by the terms of that, and then read a feed of its own.
 func TestAnInsurerCannotCheckAnothersSubjectOnItsOwnPages(t *testing.T) {
 	t.Parallel()
 	s := newStorm(t, 7, 2)
@@ -20,7 +20,10 @@ func TestAnInsurerCannotCheckAnothersSubjectOnItsOwnPages(t *testing.T) {
 	s.must(insurer(0), record.Publish, "", strings.NewReplacer("name: strike", "name: decoy", "params.feed", `"any"`).Replace(strike))
 	s.must(insurer(0), record.Create, "decoy", `[{"id":"decoy","params":{"feed":"own","payout":1,"cover":9},"cover":{"until":`+insuredAt(30*ledgerDay)+`},"watch":{"every":"5s"}}]`)
 	s.must(insurer(0), record.Renew, "decoy", `{"until":`+insuredAt(60*ledgerDay)+`,"params":{"feed":"news"}}`)
-	s.must(insurer(0), record.Move, "decoy", `{"template":"strike"}`)
+	if refusal := s.offer(s.sign(insurer(0), record.Move, "decoy", `{"template":"strike"}`)); refusal == nil || !strings.Contains(refusal.Detail, "params.feed") {
+		t.Fatalf("the move got %v", refusal)
+	}
+	s.must(insurer(0), record.Move, "decoy", `{"template":"strike","params":{"feed":"news"}}`)
 	s.must(insurer(0), record.Cancel, "decoy", `{"from":`+insuredAt(20*ledgerDay)+`}`)
 	s.must(insurer(1), record.Create, "strike", `[{"id":"p","params":{"feed":"news","payout":1000,"cover":1000},"cover":{"from":`+insuredAt(0)+`},"watch":{"every":"5s"}}]`)
 
