@@ -101,6 +101,9 @@ func (k *Counter) needsSure() bool {
 	if stage := k.q.Stage(); stage > 0 && k.q.IsSpent(k.q.Appeals[stage-1].Side, k.q.Appeals[stage-1].App) {
 		return true // It is its appellant's last.
 	}
+	if stage := k.q.Stage(); stage > 1 && k.q.Appeals[stage-2].Result == Lapsed {
+		return true // It decides for that one too.
+	}
 	return k.q.Sure || // a sure count has gone before
 		k.q.Held() != nil || // it would replace a kept count
 		k.h.Draw.Height < k.q.Began().Height || // its seats may have been known to whoever asked

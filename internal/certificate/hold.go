@@ -18,6 +18,9 @@ import (
 //
 // Invariant: a hold ends in the kept count, once its time is over or another appeal takes it on, or else in a sure
 // count that has read the link. So an unread link can delay an answer, and can never leave a question without one.
+//
+// A link that only some seats could read may leave no count that passes. That round is kept and held in the same way, but it has
+// no answer to fall back on, since the old one is what its readers saw corrected. A try that fails for another reason may replace it.
 type Hold struct {
 	_     struct{} `cbor:",toarray"`
 	Since Moment
@@ -43,6 +46,9 @@ func (q *Question) Held() *Hold {
 // Keep begins a hold, if a round that is over calls for one. It reports whether it does.
 func (q *Question) Keep(r Round) bool {
 	lasts := q.holdFor(r.Without)
+	if r.DividedByLink() { // As for any fault.
+		lasts = max(lasts, q.Began().Clock+q.Limits.Patience-r.Decided.Clock)
+	}
 	if lasts <= 0 || q.GivesWay(r.Decided) {
 		return false
 	}
@@ -125,33 +131,41 @@ func (k *Counter) without(agreed ballot.Set) (_ contract.Link, doubted ballot.Se
 	return contract.NoLink, nil
 }
 
-// DividedByLink reports whether some of an appeal's seats lack a link that could change the payment, while the others
-// agree, but for those who could be lying. Such a count has failed for a fault, and may pass once the link loads for all.
-func (k *Counter) DividedByLink() bool {
+// LeavesAnswer reports whether an answer stands after the round.
+func (r *Round) LeavesAnswer() bool { return r.Count.Verdict == Passed || r.Count.Upholds }
+
+// DividedByLink reports whether it leaves none, and might have if all of its seats had read a link.
+func (r *Round) DividedByLink() bool { return r.Without != contract.NoLink && !r.LeavesAnswer() }
+
+// Dividing returns the worst link that some of an appeal's seats lack, if the others agree, but for those
+// who could be lying. Such a count has failed for a fault, and may pass once the link loads for all.
+func (k *Counter) Dividing() (worst contract.Link) {
 	k.catchUp()
-	giving, lacking, others := make([]int, len(k.votes)), 0, 0
+	giving, others, most := make([]int, len(k.votes)), 0, 0
 	for seat, place := range k.input.Seats {
-		switch {
-		case place == 0 || k.voteOf(seat).Waits:
-		case k.voteOf(seat).lacks != contract.NoLink:
-			lacking++
-		default:
+		if place == 0 {
+			continue
+		}
+		v := k.voteOf(seat)
+		worst = max(worst, v.lacks)
+		if v.lacks == contract.NoLink && !v.Waits {
 			giving[place-1]++
 			others++
 		}
 	}
-	for i := 0; lacking > 0 && i < len(giving); i++ {
-		differing := others
-		for j, seats := range giving {
-			if k.votes[i].Ruling.Agrees(k.votes[j].Ruling) && k.asCase.Alike(k.votes[i].resolved, k.votes[j].resolved) {
-				differing -= seats
+	for i := range giving {
+		agreeing := 0
+		for j, isNear := range k.near(i) {
+			if isNear {
+				agreeing += giving[j]
 			}
 		}
-		if giving[i] > 0 && differing <= ballot.Liars(k.roster.Size()) {
-			return true
-		}
+		most = max(most, agreeing)
 	}
-	return false
+	if others-most > ballot.Liars(k.roster.Size()) {
+		return contract.NoLink
+	}
+	return worst
 }
 
 // awaitLinks holds an appeal's count open while more seats could show whether a link is down. A few could otherwise cause a hold.
@@ -166,9 +180,11 @@ func (k *Counter) awaitLinks(t *count.Tally) {
 
 // Without returns a round's [Round.Without], once it has its verdict.
 func (k *Counter) Without(r *Round) contract.Link {
-	leavesAnswer := r.Count.Verdict == Passed || r.Count.Upholds
-	if k.old == nil || !leavesAnswer || r.Count.Verdict == Repeated {
+	if k.old == nil || r.Count.Verdict == Repeated || k.q.Held() != nil {
 		return contract.NoLink
+	}
+	if !r.LeavesAnswer() {
+		return k.Dividing()
 	}
 	k.catchUp()
 	if !r.Count.Upholds && k.voteOf(r.Count.Leader).failure != nil { // That ends the question.
@@ -208,10 +224,14 @@ func (q *Question) Unread(r *Round, c *contract.Case) (unread []record.Gap) {
 	return unread
 }
 
-// linksBySite returns, for each site, the worst link that over a third of the agreeing seats did without.
+// linksBySite returns, for each site, the worst link that over a third of the agreeing seats did without. If a link divided them, any one seat is enough.
 func (r *Round) linksBySite(t *contract.Template) (worst []contract.Link) {
 	votes, lacking := r.Hearing.Said(t), map[int]int{} // One that lacks a link has no twin.
-	for seat := range r.Count.Agreed.All {
+	seats, tooFew := r.Count.Agreed, r.Count.Agreed.Len()/3
+	if r.DividedByLink() {
+		seats, tooFew = r.Hearing.Revealed(), 0
+	}
+	for seat := range seats.All {
 		for site, voice := range votes[r.Hearing.Seats[seat].Vote-1].Voices {
 			if site == len(worst) {
 				worst = append(worst, contract.NoLink)
@@ -219,7 +239,7 @@ func (r *Round) linksBySite(t *contract.Template) (worst []contract.Link) {
 			if voice.Without != contract.NoLink {
 				lacking[site]++
 			}
-			if 3*lacking[site] > r.Count.Agreed.Len() {
+			if lacking[site] > tooFew {
 				worst[site] = max(worst[site], voice.Without)
 			}
 		}
@@ -252,7 +272,7 @@ func (c Context) checkHeld(q *Question, r *Round, said Hold) error {
 	case said.Kept == nil:
 		q.Held().Release(r.Decided)
 		return nil
-	case r.Count.Verdict != Passed || r.Carried && !first.Carried:
+	case r.Carried && !first.Carried, r.Count.Verdict != Passed && first.LeavesAnswer():
 		return errors.New("it replaced a kept count, and did not pass")
 	}
 	return c.checkRound(q, r)

@@ -328,7 +328,8 @@ func (q *Question) Conclude(r Round) (hopeless bool) {
 		q.stand(r.Decided)
 	}
 	q.openWindow(appeal.Side, r.Decided)
-	return !passed && !r.Count.Upholds
+	isHandedOn := r.DividedByLink() && q.Stage() > 0 // The next appeal reads the same link.
+	return !r.LeavesAnswer() && !isHandedOn
 }
 
 // Elapsed is how far windows had run when a block ended.

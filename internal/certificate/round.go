@@ -76,7 +76,7 @@ func (r *Round) Lapsed(c *contract.Case) bool {
 // In a hold, a kept count that overturns that answer takes its place, or silence would undo a correction that has been read.
 func (q *Question) SureReport(t *contract.Template) *contract.Ruled {
 	outcome, sure := q.Outcome(), q.Sure
-	if held := q.Held(); held != nil && !held.Kept.Count.Upholds {
+	if held := q.Held(); held != nil && held.Kept.Count.Verdict == Passed && !held.Kept.Count.Upholds {
 		outcome, sure = held.Kept, held.Kept.Count.Sure
 	}
 	if outcome != nil && sure && outcome.Reported {

@@ -12,7 +12,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -357,7 +356,7 @@ func (c linkCase) appealWithPatchyLink() {
 func TestALinkThatLoadsForOnlySomeSeatsIsWaitedFor(t *testing.T) {
 	t.Parallel()
 	for _, validators := range []int{4, 7, 40} {
-		for _, outage := range []time.Duration{10 * time.Second, holdPatience / 2, holdPatience - 5*time.Second} {
+		for _, outage := range []time.Duration{10 * time.Second, holdPatience / 2, holdPatience - 5*time.Second, shortHold - 5*time.Second} {
 			c := newLinkCase(t, validators)
 			c.appealWithPatchyLink()
 			c.run(outage)
@@ -373,17 +372,48 @@ func TestALinkThatNeverLoadsForSomeSeatsIsNoDisagreement(t *testing.T) {
 		c := newLinkCase(t, validators)
 		c.appealWithPatchyLink()
 		q := c.end(c.id)
-		if waited := q.Ended.Clock - q.Appeals[0].Filed.Clock; q.Cause != certificate.Fault || waited < holdPatience {
+		if waited := q.Ended.Clock - q.Appeals[0].Filed.Clock; q.Cause != certificate.Fault || waited < shortHold || !strings.Contains(q.Reason, errata) {
 			t.Errorf("among %d, it is %s after %v", validators, tellOf(q), waited)
 		}
 	}
 }
 
 func TestALinkThatLoadsForOnlySomeSeatsOutlastsThePatience(t *testing.T) {
-	known.Bug(t, "X18", "some validators could not read")
 	c := newLinkCase(t, 7)
 	c.appealWithPatchyLink()
 	c.run(3 * holdPatience)
 	c.all(reads(31))
 	c.expect(0, certificate.Won)
+}
+
+func TestAnAppealThatALinkDividesShowsItAndGivesWay(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{0, 3 * holdPatience} {
+		c := newLinkCase(t, 7, func(cfg *hall.Config) { cfg.AppealWindow = 4 * holdPatience })
+		c.appealWithPatchyLink()
+		c.run(after)
+		c.appealWith(certificate.Claimant)
+		c.run(2 * holdPatience)
+		shown := view.Question(c.hall, c.hall.Question(c.id))
+		if p := shown.Parked; shown.Award != 100 || len(p.Gaps) != 1 || p.Gaps[0].URL != errata {
+			t.Errorf("it shows %+v, and waits for %+v", shown, p)
+		}
+		c.all(reads(31))
+		c.expect(0, certificate.Lapsed, certificate.Won)
+	}
+}
+
+// Once the link has loaded for all, their models read it differently.
+func TestADisagreementIsNotHeldForALinkThatHasLoaded(t *testing.T) {
+	t.Parallel()
+	for _, validators := range []int{4, 7, 40} {
+		c := newLinkCase(t, validators)
+		c.appealWithPatchyLink()
+		c.run(20 * time.Second)
+		c.mind = func(d kernel.Duty) conduct { return reads([...]float64{31, 90}[d.To%2]) }
+		q := c.end(c.id)
+		if waited := q.Ended.Clock - q.Appeals[0].Filed.Clock; q.Cause != certificate.Disagreement || waited > holdPatience {
+			t.Errorf("among %d, it is %s after %v", validators, tellOf(q), waited)
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -16,6 +15,7 @@ const soonestTry = 2 * time.Second
 
 // hold has an appeal wait for a link, now that its count has been kept. See [certificate.Hold].
 func (k *Kernel) hold(q *Question, counted *Hearing, kept *certificate.Round) {
+	q.is.TryDivided = false
 	k.callTry(q, counted, kept)
 	k.notify(Parked, q, kept.Appeal)
 }
@@ -30,8 +30,28 @@ func (k *Kernel) afterTry(q *Question, try *Hearing, r *certificate.Round, state
 		k.callTry(q, try, r)
 		return
 	}
-	q.is.Record.Conclude(held.Release(k.is.Now))
+	hopeless := q.is.Record.Conclude(held.Release(k.is.Now))
+	if hopeless {
+		k.endDivided(q)
+		return
+	}
 	k.afterAppeal(q, r.Appeal)
+}
+
+// noteTry reports whether a try that has not passed ends its hold. It does if no answer
+// is kept, and this is the second in a row whose seats disagree though they have read the link.
+func (q *Question) noteTry(t count.Tally, c *counter) (ends bool) {
+	wasDivided, isHopeless := q.is.TryDivided, t.State.Lapsed() && c.Dividing() == contract.NoLink
+	q.is.TryDivided = t.State == count.Split || isHopeless
+	return wasDivided && q.is.TryDivided && q.is.Record.Held().Kept.DividedByLink()
+}
+
+// endDivided ends a question whose link has never loaded for enough seats. Too many have read it for the old answer to stand.
+func (k *Kernel) endDivided(q *Question) {
+	r := &q.is.Record
+	r.Cause = certificate.Fault
+	r.Reason = "some validators could not read the pages at a link, for as long as an appeal may wait" + inWords(r.Unread(&r.Rounds[len(r.Rounds)-1], q.asked))
+	k.end(q, certificate.Undetermined)
 }
 
 // wake brings a held question's try to steering's notice, from the shelf if need be.
@@ -85,17 +105,6 @@ func (k *Kernel) tryAfterPause(q *Question, o origin, draw certificate.Draw, r *
 
 // Due returns when a hearing's seats may first be called. Only a try in a hold has to wait for that.
 func (h *Hearing) Due() certificate.Clock { return h.due }
-
-// DividedByLink is [certificate.Counter.DividedByLink] for a reading that no hold covers.
-func (q *Question) DividedByLink() bool {
-	return q.is.Record.Stage() > 0 && q.is.Passed == nil && q.is.Record.Held() == nil && q.counting().DividedByLink()
-}
-
-// LackedLink reports whether any seat did without a link in the reading that the present one repeats.
-func (q *Question) LackedLink() bool {
-	rounds, lacks := q.is.Record.Rounds, func(said certificate.Said) bool { return said.Vote.Without() != contract.NoLink }
-	return q.Repeats() > 0 && slices.ContainsFunc(rounds[len(rounds)-1].Hearing.Said(q.asked.Template()), lacks)
-}
 
 // unreadLinks names those that a question's last appeal did without, if they could have changed the payment.
 func (q *Question) unreadLinks() string {

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -52,6 +53,7 @@ type questionState struct {
 	LackedPages certificate.Clock // until when it has waited for those
 	MissedPages certificate.Clock // and until when for ones that were only gone, with no site down
 	TryDue      certificate.Clock // in a hold, when its present try is
+	TryDivided  bool              // and whether the last one was, for another reason than the link
 	Stay        stay              // while it is parked
 }
 
@@ -223,7 +225,6 @@ func (q *Question) countAgain() {
 func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble record.Trouble) {
 	h, tally, counter := q.hearing, q.Tally(), q.counting()
 	defer k.recycleCounter(q, q.counter)
-	outwaitedLink := k.is.Now.Clock >= q.Deadline() && q.DividedByLink()
 	round := certificate.NewRound(q.is.Record.Stage(), h.frozen(), tally)
 	round.Articles = h.naming(&q.is.Record).Articles
 	if q.is.Passed != nil {
@@ -240,8 +241,11 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 		round.Count.Verdict = otherwise
 	}
 	if q.is.Record.Held() != nil && round.Count.Verdict != certificate.Passed {
-		k.afterTry(q, h, &round, tally.State)
-		return
+		if !q.noteTry(tally, counter) {
+			k.afterTry(q, h, &round, tally.State)
+			return
+		}
+		round.Count.Verdict = cmp.Or(certificate.CountOf(tally).Verdict, certificate.Short)
 	}
 	var failure error
 	if round.Count.Verdict == certificate.Passed {
@@ -261,9 +265,8 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	switch hopeless := q.is.Record.Conclude(round); {
 	case failure != nil:
 		k.fail(q, failure)
-	case hopeless && outwaitedLink:
-		q.is.Record.Cause, q.is.Record.Reason = certificate.Fault, "some validators could not read the pages at a link, for longer than the contract's patience"
-		k.end(q, certificate.Undetermined)
+	case hopeless && round.DividedByLink():
+		k.endDivided(q)
 	case hopeless:
 		q.is.Record.Cause, q.is.Record.Reason = whyNoAnswer(h, tally, trouble)
 		k.end(q, certificate.Undetermined)

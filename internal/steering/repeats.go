@@ -30,18 +30,13 @@ func (s *Steering) readsAgain(v *survey, p *plan, want want, q *kernel.Question)
 }
 
 // hasRound reports whether a question has a round for another reading. An appeal holds up its contract, so it takes more
-// than its own only within its patience, and only if the pages are moving, some seats lack a link, or a fault drew out a reading that found something new.
+// than its own only within its patience, and only if the pages are moving, or a fault drew out a reading that found something new.
 func (s *Steering) hasRound(h *kernel.Hearing, p *plan, q *kernel.Question) bool {
-	if !q.MayRepeat() || !h.Appeal() || q.Repeats()+1 < certificate.AppealRounds || s.awaitsLink(q) {
+	if !q.MayRepeat() || !h.Appeal() || q.Repeats()+1 < certificate.AppealRounds {
 		return q.MayRepeat()
 	}
 	t := s.trend(q)
 	return h.Called().Clock < q.Deadline() && (t.Moving() || t.New > 0 && s.drawnOut(h, p)) || s.newsCameLate(h, q)
-}
-
-// awaitsLink reports whether a question still has patience for a link that has loaded for only some of its seats.
-func (s *Steering) awaitsLink(q *kernel.Question) bool {
-	return s.now.Clock < q.Deadline() && q.DividedByLink()
 }
 
 // doesWithoutTheAway reports whether a divided count has waited long enough for seats that may be liars, and that
@@ -68,9 +63,6 @@ func (s *Steering) readsAgainInstead(h *kernel.Hearing, p *plan, waiting []*kern
 // An appeal's links may come back in its last reading, so that is followed by one more if it brings news, by whichever rule it is the last.
 func (s *Steering) hasTimeToRepeat(h *kernel.Hearing, p *plan, waiting ...*kernel.Question) bool {
 	return !slices.ContainsFunc(waiting, func(q *kernel.Question) bool {
-		if s.awaitsLink(q) {
-			return false
-		}
 		at := s.now.Clock
 		if s.drawnOut(h, p) {
 			at = h.Called().Clock
@@ -107,8 +99,6 @@ func (s *Steering) deservesAnother(h *kernel.Hearing, p *plan, q *kernel.Questio
 		return false
 	case !s.hasRound(h, p, q) || s.settings.Repeats == 0 || t.Ended().State == count.BorneOut || !s.hasTimeToRepeat(h, p, q) || s.conflictsForGood(q) && s.trend(q).Witnessed:
 		return false
-	case s.awaitsLink(q):
-		return true
 	case mostVersions*t.Agreed.Len() < t.Revealed:
 		return q.Repeats() == 0 && s.now.Age(h.Called()) > promptReading || s.trend(q).Moving()
 	case q.Repeats() == 0:
@@ -155,7 +145,7 @@ func (s *Steering) conflictsForGood(q *kernel.Question) bool {
 	return len(t.Conflicts) >= lastingConflicts && s.now.Age(t.Conflicts[0]) > longestCorrection && !t.Moving()
 }
 
-// rest returns how long a new reading of moving pages, or of a link that was down, should wait, lest the rounds run out before the pages have settled or the
+// rest returns how long a new reading of moving pages should wait, lest the rounds run out before the pages have settled or the
 // validators have caught up. The last few are spread over the patience.
 func (s *Steering) rest(h *kernel.Hearing, waiting []*kernel.Question) Clock {
 	q, left, rest := waiting[0], deadline(waiting)-s.now.Clock, Clock(0)
@@ -164,9 +154,7 @@ func (s *Steering) rest(h *kernel.Hearing, waiting []*kernel.Question) Clock {
 	case !h.WasParked():
 		rest = left >> (2 * q.Spare())
 	}
-	switch {
-	case rest < soonestRetry:
-	case s.trend(q).Moving(), q.LackedLink():
+	if rest >= soonestRetry && s.trend(q).Moving() {
 		return rest
 	}
 	return 0

@@ -1,6 +1,6 @@
 # X18: a link that only some seats could read made a disagreement
 
-**Open,** but only if that lasts for the whole patience.
+**Fixed, but for a link that stays so for the whole hold.**
 
 **Found by** [the outside check](../outside-checks.md), which broke `P7.undetermined` once on seed 295110, among seven validators.
 
@@ -9,12 +9,15 @@ The second reading went the same way. The claim ended "the validators disagreed"
 
 **Cause.** Only a count that passes is [held for a link](E4-links-down.md). One that the link divided was taken for any other split, which gets two readings.
 
-**Fix.** A count is divided by a link if some seats lack one that could change the payment, and the rest agree, but for those who could be lying (`DividedByLink`, in `certificate/hold.go`).
-It may use all its rounds, spread over the patience. If it ends after that, the cause is a fault.
+**The first fix** spread such an appeal's rounds over its patience. After that the claim still ended undetermined, where a link that nobody can read is waited for three days.
 
-**Tests.** `TestALinkThatLoadsForOnlySomeSeatsIsWaitedFor` and `TestALinkThatNeverLoadsForSomeSeatsIsNoDisagreement`, in `internal/hall`. Both ended in a disagreement before.
+**Fix.** A count that a link has divided is now kept and held like one that passed (`Counter.Dividing`). It uses no round or patience, shows its link, and gives way to the next appeal. Steering's rules for it are gone.
+One seat's timeout must not hold a true disagreement for three days, so two tries in a row whose readers disagree end the hold.
 
-**Cost.** Liars who say that they lack a link can make an appeal that is truly split take its patience, and end as a fault.
+**Tests.** In `internal/hall`: `TestALinkThatLoadsForOnlySomeSeatsOutlastsThePatience`, `TestALinkThatLoadsForOnlySomeSeatsIsWaitedFor`, `TestAnAppealThatALinkDividesShowsItAndGivesWay` and `TestADisagreementIsNotHeldForALinkThatHasLoaded`.
 
-**Still open.** A link that nobody can read is waited for three days, and never ends a question. One that only some can read still ends it after the patience: `TestALinkThatLoadsForOnlySomeSeatsOutlastsThePatience` is expected to fail.
-A hold needs a count to fall back on, and here none has passed. Falling back on the old answer would pay what many seats had seen corrected, so that was not tried.
+**Cost.** Liars who say that they lack a link can have an appeal held that is only narrowly split. A question's saved state has one more field.
+
+**What is left.** If the link loads for only those seats throughout the hold, the claim ends undetermined, and its reason names the link (`TestALinkThatNeverLoadsForSomeSeatsIsNoDisagreement`).
+In one world, four honest seats of seven have read a correction. In the other, the page corrects nothing, two of the four lie, and two have misread it. The log is the same in both, and they need different answers.
+Falling back on the old answer would pay what most seats had seen corrected. Where enough seats bear a sure answer out, it does stand, as after any hold.
