@@ -33,4 +33,4 @@ We read its journal and changelog, and its changes to the files that those point
 
 None of these changes was taken back: it ran two fault tests in a quiet turn and fewer clusters at once, raised a simulation's load and an id's size, weakened promises R22 and R24, and gave three rows of the outside check an exception.
 
-Its fix of X18 changes the rules, and waits in commit 3a6de20a.
+Its fix of [X18](bugs/X18-a-link-that-only-some-can-read.md) changed the rules, and so went in with rules 4.
