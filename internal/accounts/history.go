@@ -346,8 +346,11 @@ func (c *Contract) sharesOneAward(template *contract.Template, now int64) bool {
 // merge returns an object with some of its members replaced, or nil if changed is not an object.
 func merge(object, changed []byte) []byte {
 	var all, some map[string]json.RawMessage
-	if json.Unmarshal(object, &all) != nil || json.Unmarshal(changed, &some) != nil || all == nil || some == nil {
+	if json.Unmarshal(object, &all) != nil || json.Unmarshal(changed, &some) != nil || some == nil {
 		return nil
+	}
+	if all == nil { // It is null, which stands for the defaults.
+		all = contract.Members{}
 	}
 	maps.Copy(all, some)
 	merged, _ := json.Marshal(all) // it has just been decoded

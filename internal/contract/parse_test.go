@@ -100,6 +100,7 @@ var refusals = []struct {
 	{"award: size(answer.aside)", 8, "award", "unchecked"},
 	{"award: size([answer][0].aside)", 8, "award", "unchecked"},
 	{"award: '[answer].filter(a, has(a.aside)).size()'", 8, "award", "unchecked"},
+	{"award: int(math.pow(2.0, 3.0))", 8, "award", "calls math.pow, which"},
 	{"award: size(dyn(answer).aside)", 8, "award", "may not use"},
 	{"settle: {pay: size(answer.aside)}", 9, "settle.pay", "unchecked"},
 

@@ -36,6 +36,9 @@ func vetSyntax(tree *ast.AST) *Error {
 				return refuse(tree, e, "has too many loops to bound its cost", fmt.Sprintf("use at most %d", maxLoops))
 			}
 		case ast.CallKind:
+			if name := mathFunction(e.AsCall()); name != "" && !slices.Contains(functions, name) { // The type checker would blame "math".
+				return notAllowed(tree, e, name)
+			}
 			if call := e.AsCall(); call.FunctionName() == "join" && slices.ContainsFunc(call.Args(), isLongOrComputed) {
 				return refuse(tree, e, "joins with a separator whose cost is not bounded", fmt.Sprintf("write it as a constant of up to %d bytes", maxSeparator))
 			}
@@ -56,6 +59,18 @@ func vetSyntax(tree *ast.AST) *Error {
 	return nil
 }
 
+// mathFunction returns the whole name of a call such as math.pow, or "". A loop's variable may be named math, and have methods.
+func mathFunction(call ast.CallExpr) string {
+	if !call.IsMemberFunction() || call.Target().AsIdent() != "math" || slices.Contains(functions, call.FunctionName()) {
+		return ""
+	}
+	return "math." + call.FunctionName()
+}
+
+func notAllowed(tree *ast.AST, e ast.Expr, function string) *Error {
+	return refuse(tree, e, "calls "+function+", which contracts may not use", "see the list of functions in docs/CONTRACTS.md")
+}
+
 func isLongOrComputed(separator ast.Expr) bool {
 	text, ok := separator.AsLiteral().(types.String)
 	return !ok || len(text) > maxSeparator
@@ -65,7 +80,7 @@ func isLongOrComputed(separator ast.Expr) bool {
 func vetTypes(tree *ast.AST) *Error {
 	for _, e := range subexpressions(tree) {
 		if e.Kind() == ast.CallKind && !slices.Contains(functions, e.AsCall().FunctionName()) {
-			return refuse(tree, e, "calls "+e.AsCall().FunctionName()+", which contracts may not use", "see the list of functions in docs/CONTRACTS.md")
+			return notAllowed(tree, e, e.AsCall().FunctionName())
 		}
 		if e.AsCall().FunctionName() == "timestamp" && !slices.ContainsFunc(e.AsCall().Args(), func(arg ast.Expr) bool { return isUniversal(tree, arg) }) {
 			return refuse(tree, e, "reads a time that is not a constant in UTC", `write timestamp("2027-01-31T18:00:00Z"), or use at(date, clock, zone) or a field of type time`)

@@ -34,3 +34,11 @@ func TestAPolicyWhoseParamsAreNullCanBeChanged(t *testing.T) {
 		}
 	}
 }
+
+func TestAPolicyWhoseParamsAreNullCanBeAmended(t *testing.T) {
+	s := newNullPolicy(t)
+	s.must("payer", record.Amend, "p", `{"params":{"threshold":60}}`)
+	if got := string(s.hall.Books().Contract("p").Params(1)); got != `{"threshold":60}` {
+		t.Errorf("its params are %s", got)
+	}
+}
