@@ -211,17 +211,17 @@ func (ch *change) isMade(v *visit, c *Contract, template *Template, now int64) b
 		return false
 	case wanted.Params != nil && strictjson.Unmarshal(wanted.Params, &params) != nil, c.End() != r.Until:
 		return false
-	case ch.kind == record.Renew && c.hasGapFrom(days.onADay(unixOr(wanted.From, max(now, c.Start())))):
+	case ch.kind == record.Renew && c.hasGapFrom(days, days.onADay(unixOr(wanted.From, max(now, c.Start())))):
 		return false
 	}
 	return c.hasFrom(v, r.From, template, params)
 }
 
 // hasGapFrom reports whether some time between a moment and the end of cover has no revision in force.
-func (c *Contract) hasGapFrom(unix int64) bool {
+func (c *Contract) hasGapFrom(days calendar, unix int64) bool {
 	for i, span := range c.Spans(len(c.History)) {
 		if c.History[i].From <= unix {
-			unix = max(unix, span.Until)
+			unix = max(unix, days.onADay(span.Until))
 		}
 	}
 	return unix < c.End()

@@ -189,10 +189,6 @@ func (b *Books) openCheck(s *shift, u *subject, own *sharer) bool {
 		return false
 	}
 	c := b.policyToAsk(s, u, own)
-	if b.hasStrayed(s, c) { // Its answer would pass for the subject's.
-		own.Trouble = "the terms of " + c.ID + " now ask about something else; set its watch again"
-		return false
-	}
 	refused := b.open(s, c, &Ask{
 		Submission: record.Submission{App: Watcher, Key: fmt.Sprintf("%x/%d", u.Key, b.Now.Height), Args: c.Watch.Args},
 		Check:      true, Sure: u.Doubt.Confirm != 0,

@@ -166,6 +166,7 @@ func (b *Books) store(c *Contract) {
 
 // storeRevised is store, for a contract whose terms have changed, and whose cover may now end at another time.
 func (b *Books) storeRevised(c *Contract) {
+	b.followCancellation(c)
 	b.storeWatched(c)
 	b.retire(c)
 }

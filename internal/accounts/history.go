@@ -116,7 +116,7 @@ func (c *Contract) spansBy(days calendar, n int) []Span {
 	pays := make([]int64, n) // when the waiting period of each ends
 	for i, r := range c.History[:n] {
 		pays[i] = days.afterWaiting(r.From, c.Waiting) // cover begins, or begins again after a gap
-		if before := c.follows(i, r.From); before >= 0 && r.From <= c.History[before].Until {
+		if before := c.follows(i, r.From); before >= 0 && r.From <= days.onADay(c.History[before].Until) {
 			pays[i] = pays[before]
 		}
 		for j := range spans[:i] {

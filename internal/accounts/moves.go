@@ -114,6 +114,8 @@ func (b *Books) readMove(c *Contract, body []byte) (*moving, *Refusal) {
 		return nil, refusal(Invalid, "params", "send a JSON object of those that change")
 	case !slices.Contains([]record.Earlier{record.Keep, record.Offer, record.Replace}, m.Earlier):
 		return nil, refusal(Invalid, "earlier", "write offer, keep or replace")
+	case m.Earlier == record.Keep && c.needsMove(m.from) != "":
+		return nil, refusal(Conflict, "earlier", "the policy needs a move, so keep would leave earlier incidents with no terms that can judge them; write offer or replace")
 	case m.to == nil:
 		return nil, refusal(NotFound, "template", "none is named %.128q; publish it first", m.Template)
 	case m.to != m.from:
@@ -174,6 +176,8 @@ func (m *moving) whyConsent(before, after *Contract, now int64) string {
 		return "the policy pays once, and its cover has begun"
 	case len(after.Moves) == len(before.Moves) || len(before.claimants()) == 0:
 		return ""
+	case before.needsMove(m.from) != "" && before.Start() <= now:
+		return "the policy needs a move, and only the new terms could judge an earlier incident"
 	case m.Earlier == record.Replace:
 		return "it replaces the terms of earlier incidents"
 	case !slices.EqualFunc(before.History, after.History[:len(before.History)], sameLimit):
@@ -277,10 +281,13 @@ func (c *Contract) setLimits(template *contract.Template) (failure error) {
 	return failure
 }
 
-// checkPeriods holds every amendment in a history to [contract.Terms.MayAmend].
+// checkPeriods holds every amendment in a history to [contract.Terms.MayAmend]. So it does a renewal
+// that would need a state of its own and has none, as an upgrade leaves those of a policy that pays once.
 func (c *Contract) checkPeriods(template *contract.Template) error {
 	for i := range c.History {
-		if c.History[i].Kind != record.Amend {
+		r := &c.History[i]
+		lacksState := r.Kind == record.Renew && r.State == nil && template.PayReadsState()
+		if r.Kind != record.Amend && !lacksState {
 			continue
 		}
 		if err := c.termsOf(template, i-1).MayAmend(c.termsOf(template, i)); err != nil {
@@ -335,6 +342,10 @@ func (c *Contract) topic(template *Template) string {
 func (b *Books) storeMoved(before, c *Contract, left, joined string) {
 	b.host.Shelf.Delete(append(topicSection.key(left), c.ID...))
 	b.host.Shelf.Put(append(topicSection.key(joined), c.ID...), []byte{1})
+	if m := b.member(before); m != nil && len(c.Moves) > len(before.Moves) { // Its claims fell short under another edition.
+		m.Misses, m.Rested = 0, 0
+		b.put(before.memberKey(), m)
+	}
 	if left := b.reschedule(before, c); left != nil {
 		c.Watch.Class = c.class()
 		b.enter(c, &member{Every: left.Every})

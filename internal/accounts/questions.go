@@ -52,6 +52,7 @@ type Ask struct {
 	// These are for its admission alone.
 	Yield     Yield         `cbor:"-"`
 	MayShare  bool          `cbor:"-"` // an earlier hearing, though a watch asks it: the sure check has displaced any from before the news
+	IsNotice  bool          `cbor:"-"` // it only tells the parties something, so it is none of its policy's [Contract.Questions]
 	HasPlace  bool          `cbor:"-"` // in its line, however long that is
 	HeadStart time.Duration `cbor:"-"` // it stands there as if it had been asked so much earlier
 

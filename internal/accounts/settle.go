@@ -130,6 +130,9 @@ type Settlement struct {
 func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 	defer b.claimEnded(ask, answered)
 	b.recent.add(b.borrow(ask.Contract)) // After a long window it has left.
+	if err := b.checkSettles(ask); err != nil {
+		return Settlement{}, err
+	}
 	p := b.place(ask, found)
 	if p.certainty == inDoubt {
 		return Settlement{InDoubt: true}, nil

@@ -160,16 +160,28 @@ func subjectOf(terms *contract.Terms, args []byte) (key [16]byte, _ error) {
 	return [16]byte(digest[:]), nil
 }
 
-// hasStrayed reports whether a policy's newest terms have another subject than its watch. Only a move can give it revisions
-// that differ in that, and a cancellation can then bring an earlier one back.
-func (b *Books) hasStrayed(s *shift, c *Contract) bool {
-	if len(c.Moves) == 0 || b.NeedsMove(c) != "" {
-		return false
+// followCancellation keeps a policy on the subject of its newest terms, or its answers would pass for another subject's. Earlier
+// rules let a move give it revisions that differ in that, and a cancellation can bring an earlier one back.
+func (b *Books) followCancellation(c *Contract) {
+	last := len(c.History) - 1
+	if c.Watch == nil || len(c.Moves) == 0 || c.History[last].Kind != record.Cancel || c.History[last].Params == nil {
+		return
 	}
 	template := b.Template(c.Template).parsed
-	s.work += template.Work.Policy + template.Work.Question
-	key, err := subjectOf(c.termsOf(template, len(c.History)-1), c.Watch.Args)
-	return err != nil || key != c.Watch.Subject
+	terms := c.termsOf(template, last)
+	if c.termsOf(template, last-1).ChangedFixed(terms) == "" {
+		return
+	}
+	key, err := subjectOf(terms, c.Watch.Args)
+	left := b.leave(c)
+	if err != nil {
+		c.Watch = nil
+		return
+	}
+	c.Watch = &Schedule{Every: c.Watch.Every, Args: c.Watch.Args, Subject: key, Class: c.class()}
+	if left != nil {
+		b.enter(c, &member{Every: left.Every})
+	}
 }
 
 // roomToWatch refuses schedules that would flood the network. It needs the

@@ -39,7 +39,7 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 			ID: ask.ID, Request: ask.Request, Contract: ask.Contract, Owner: ask.Owner, Version: ask.Version,
 			Submission: ask.Submission, Limits: limits, Begun: ask.Begun, Edition: ask.Edition,
 		}
-		if !ask.Check { // which can pay nothing, and so takes none of the risk
+		if !ask.Check && !ask.IsNotice { // which can pay nothing, and so take none of the risk
 			q.Earlier, q.Joint = h.books.Enter(ask.Contract)
 		}
 		h.kernel.Ask(q, ask.Case, ask.Size, ask.HeadStart)
@@ -135,7 +135,7 @@ func (l ledger) Settle(q *certificate.Question, c *contract.Case, found contract
 }
 
 func (l ledger) NeedsMove(q *certificate.Question) string {
-	return l.Books.NeedsMove(l.Peek(q.Contract).Under(q.Edition))
+	return l.WhyUnheard(askOf(q, nil, 0))
 }
 
 func (l ledger) Binding(q *certificate.Question) record.Binding {

@@ -337,16 +337,24 @@ func (k *Kernel) endCheck(q *Question) {
 }
 
 func (k *Kernel) fail(q *Question, err error) {
+	if k.needsMove(q) {
+		return
+	}
 	q.is.Record.Cause, q.is.Record.Reason = certificate.ContractFailed, "the contract failed: "+err.Error()
 	k.end(q, certificate.Undetermined)
 }
 
-// needsMove ends a question that has no answer yet, if the rules no longer take its policy. It reports whether it has.
+// needsMove ends a question that is to be heard or has failed, if the rules no longer take its policy. It reports whether it has.
+// An answer that is appealed ends too: to let it stand would take the appeal away, and a hearing would misread the template.
 func (k *Kernel) needsMove(q *Question) bool {
 	r := &q.is.Record
 	why := k.host.Books.NeedsMove(r)
-	if why == "" || r.Status != certificate.Pending {
+	if why == "" {
 		return false
+	}
+	if r.Held() != nil {
+		r.Appeals = slices.Clone(r.Appeals) // copies of the record share them
+		r.Appeals[r.Stage()-1].Hold = certificate.Hold{}
 	}
 	r.Cause, r.Reason = certificate.NeedsMove, why
 	k.end(q, certificate.Undetermined)
