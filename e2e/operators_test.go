@@ -245,3 +245,19 @@ func TestOperatorsActInAnEmergency(t *testing.T) {
 		f.run(f.as("acme", "ask shaky"), "")
 	}
 }
+
+func TestNewKeysAreHandedInOnlyOnceTheirNodeRuns(t *testing.T) {
+	sideBySide(t)
+	f := prepare(t, 5)
+	f.foundTogether("ada", "ben", "cho", "dia")
+	f.Cluster.Node(2).Stop() // The log can spare nobody else.
+	f.run("change propose next --dir ada --replace "+f.initialise("dia", "dia-again", 4), "")
+	ada, ben := f.begin("change join next --dir ada", "yes\n"), f.begin("change join next --dir ben", "yes\n")
+	f.all("change join next", "", "cho", "dia-again")
+	ada.says("its node does not answer")
+	again := f.adopt("dia-again", 4)
+	f.check(again.Start())
+	ada.ends("Epoch 1 has begun")
+	ben.ends("Epoch 1 has begun")
+	f.check(again.WaitReady(f.ctx))
+}

@@ -164,21 +164,34 @@ func (n *oldNetwork) upgradeWithOneDownAndOneKilled() {
 	const command = "upgrade shared --without 3 --dir "
 	others := []*terminal{n.begin(command+"node0", ""), n.begin(command+"node1", "")}
 	for _, file := range []string{"holding-2.json", "converted-2.json", "consent-2.json"} {
-		killed := n.command(command + "node2")
-		n.check(killed.Start())
-		for _, err := os.Stat(n.path("shared", file)); err != nil; _, err = os.Stat(n.path("shared", file)) {
-			n.check(n.ctx.Err())
-			time.Sleep(time.Millisecond)
-		}
-		_, _ = killed.Process.Kill(), killed.Wait()
+		n.killOncePosted(command+"node2", file)
 	}
-	n.check(os.Rename(n.path("node2"), n.path("moved"))) // Its witness is lost, as in a reboot.
-	n.check(os.Symlink(n.path("moved"), n.path("node2")))
+	n.reboot("node2")
 	n.run(command+"node2", "")
 	for _, other := range others {
 		other.ends("Upgraded: the log goes on after block")
 	}
 	n.run(command+"node2", "There is nothing to do")
+}
+
+func (n *oldNetwork) killOncePosted(command, file string) {
+	killed := n.command(command)
+	n.check(killed.Start())
+	n.awaitPosted(file)
+	_, _ = killed.Process.Kill(), killed.Wait()
+}
+
+func (n *oldNetwork) awaitPosted(file string) {
+	for _, err := os.Stat(n.path("shared", file)); err != nil; _, err = os.Stat(n.path("shared", file)) {
+		n.check(n.ctx.Err())
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// reboot parts a directory from its witness.
+func (n *oldNetwork) reboot(dir string) {
+	n.check(os.Rename(n.path(dir), n.path(dir+"-moved")))
+	n.check(os.Symlink(n.path(dir+"-moved"), n.path(dir)))
 }
 
 var ofARunningWatch = []string{"next_at", "status", "trouble", "subject"}

@@ -51,7 +51,6 @@ Four validators on one shared machine of 32 cores, with stub models.
 ## What is left
 
 - Old votes cannot be unpacked without the old templates' code, so an old record shows its seats and not their votes, and `verify` says that it has not checked those.
-- A request that was refused after the checkpoint is not remembered as refused. Its signature lasts ten minutes at most.
 - A paid incident keeps the beginning that the old rules found, though that may be a guess at an hour. If its page gives only a day, a later claim on it can end undetermined.
-- A suspended application can still appeal or revoke a key, and so spoil a stop.
-- Format 4 keeps results, seals and blocks as format 5 does, so today's `store` and `order` open them. Whoever changes those must move the old way into `format4`.
+- A lying validator can still carry a request, and so spoil a stop. The refusal names it, and the others must then shut it out.
+- Format 4 keeps results, seals and blocks as format 5 does, so today's `store` and `order` open them. Whoever changes those must move the old way into `legacy`.

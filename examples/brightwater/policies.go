@@ -27,7 +27,7 @@ func (o *office) importPolicies(ctx context.Context, file string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := o.network.Publish(ctx, examples.Source(template)); err != nil {
+	if err := o.publish(ctx); err != nil {
 		return err
 	}
 	bar, inForce := progress(len(rows), "policies"), 0
@@ -53,6 +53,19 @@ func (o *office) importPolicies(ctx context.Context, file string) error {
 	}
 	fmt.Printf("%d policies are in force\n", inForce)
 	return bad.err(file)
+}
+
+// publish goes on with the office's own template, if an earlier release published it in other words. A template never changes,
+// and the policies that were made from it could not be imported again under another.
+func (o *office) publish(ctx context.Context) error {
+	_, err := o.network.Publish(ctx, examples.Source(template))
+	problem, refused := errors.AsType[*client.Problem](err)
+	ofVersion := func(f client.Fault) bool { return strings.HasSuffix(f.Location, "version") } // Another's would clash in its name.
+	if !refused || problem.Code != client.CodeConflict || !slices.ContainsFunc(problem.Errors, ofVersion) {
+		return err
+	}
+	fmt.Printf("Using %s as this office first published it. For later terms, publish them as a new version, and move the policies.\n", template)
+	return nil
 }
 
 func policyIn(cells []string) (client.Policy, error) {

@@ -61,7 +61,7 @@ func (b *Books) loadUntaken(r *stream.Untaken) {
 	key, live := b.Key(r.App, r.Signer)
 	name := signedName(r.App, key, r.Request)
 	if before := b.refused(name); live && r.Until > b.Now.Unix && (before == nil || before.Until < r.Until) {
-		b.keepRefusal(name, r.Until, spent)
+		b.keepRefusal(name, r.Until, &Refusal{Code: Forbidden, Field: "signature"})
 	}
 }
 

@@ -76,17 +76,23 @@ func contractCreateCommand() *cobra.Command {
 		if every != "" {
 			one.Watch = &client.Schedule{Every: every}
 		}
-		policies := []client.Policy{one}
+		var policies []client.Policy
 		if from != "" {
 			policies, err = readPolicies(from)
 		} else {
-			one.ID, policies[0].ID = args[1], args[1]
-			policies[0].Params, err = jsonArgument("PARAMS", args[2])
+			one.ID = args[1]
+			one.Params, err = jsonArgument("PARAMS", args[2])
 		}
 		if err != nil {
 			return err
 		}
-		if err := s.Create(ctx, args[0], policies...); err != nil {
+		err = orAsMoments(cmd, func() error {
+			if from == "" {
+				policies = []client.Policy{one}
+			}
+			return s.Create(ctx, args[0], policies...)
+		})
+		if err != nil {
 			if left, ok := errors.AsType[*client.LoadError](err); ok {
 				return errors.Join(err, s.printLoad(left))
 			}

@@ -171,8 +171,8 @@ func (a *attendance) awaitNewcomers(ctx context.Context, w io.Writer, folder *fo
 			return nil
 		}
 		missing := map[string]string{}
-		for _, card := range folder.Change.Add {
-			if !slices.Contains(a.away, card.Name) && doctor.Greet(ctx, card.Addr, card.Key) != nil {
+		for _, card := range slices.Concat(folder.Change.Add, folder.Change.Replace) {
+			if !slices.Contains(a.away, card.Name) && isAwaited(ctx, folder, card) {
 				missing[card.Name] = "its node does not answer at " + card.Addr
 			}
 		}
@@ -188,4 +188,15 @@ func (a *attendance) awaitNewcomers(ctx context.Context, w io.Writer, folder *fo
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// isAwaited reports whether a card's node has yet to start, and can. It cannot while the node that it replaces has its address.
+func isAwaited(ctx context.Context, folder *founding.Folder, card founding.Card) bool {
+	before := folder.History.Chain.Last()
+	for _, v := range before.Members() {
+		if founding.NameOf(before, v) == card.Name && doctor.Greet(ctx, card.Addr, before.Validators[v].Key) == nil {
+			return false
+		}
+	}
+	return doctor.Greet(ctx, card.Addr, card.Key) != nil
 }

@@ -6,10 +6,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
@@ -42,6 +44,32 @@ func (f *edgeFlag) Set(text string) (err error) {
 		return errors.New("write it like 2027-01-31, 2027-01-31T12:00:00Z or +30d")
 	}
 	return nil
+}
+
+// orAsMoments sends a request. If its id or key is taken, that may be by this very command, from a release that sent a bare date as
+// its midnight in UTC. So it is sent in that form too, in which it can only prove a repeat, or be refused again.
+func orAsMoments(cmd *cobra.Command, send func() error) error {
+	refusal, hasDates := send(), false
+	if !isTaken(refusal) {
+		return refusal
+	}
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		edge, isEdge := flag.Value.(*edgeFlag)
+		if midnight, err := time.Parse(time.DateOnly, flag.Value.String()); isEdge && err == nil {
+			*edge.moment, *edge.words, hasDates = midnight, "", true
+		}
+	})
+	if !hasDates {
+		return refusal
+	}
+	return send()
+}
+
+// isTaken reports whether a request was refused since its policy's id, or its key, belongs to another for good.
+func isTaken(err error) bool {
+	problem, ok := errors.AsType[*client.Problem](err)
+	ofID := func(f client.Fault) bool { return strings.HasSuffix("."+f.Location, ".id") }
+	return ok && (problem.Code == client.CodeKeyReused || problem.Code == client.CodeConflict && slices.ContainsFunc(problem.Errors, ofID))
 }
 
 const (
@@ -81,7 +109,7 @@ func revising(cmd *cobra.Command, changeOf func(params []byte) client.PolicyChan
 			return s.changeAll(ctx, &sel, changeOf(params))
 		}
 		key = cmp.Or(key, rand.Text())
-		if err := s.changeOne(ctx, args[0], key, changeOf(params)); err != nil {
+		if err := orAsMoments(cmd, func() error { return s.changeOne(ctx, args[0], key, changeOf(params)) }); err != nil {
 			return withKey(err, key)
 		}
 		show := s.showHistory

@@ -17,8 +17,8 @@ import (
 
 func init() { register(groupRun, upgradeCommand) }
 
-const stopAgain = "Nothing has been changed. Start the old program again at every validator, let the network go quiet, " +
-	"and stop it just after its next checkpoint. Then use a new folder. See docs/UPGRADING.md"
+const stopAgain = "Nothing has been changed. Start the old program again at every validator, with its API closed to applications: " +
+	"set api in settings.json to a spare port on 127.0.0.1. Let the network go quiet, and kill it just after its next checkpoint. Then use a new folder. See docs/UPGRADING.md"
 
 func upgradeCommand() *cobra.Command {
 	var dir string
@@ -30,8 +30,9 @@ func upgradeCommand() *cobra.Command {
 		Long: `Upgrade converts the data of an earlier release. The network keeps its id, key and heights, and
 its applications, policies, results and open questions. Over two thirds of the validators must take part.
 
-With the old program, suspend every application, wait for a checkpoint, and stop every node. Then run
-this with a new FOLDER that all the operators share. It refuses if anything happened after that checkpoint.
+With the old program, suspend every application, close every API to them, wait for a checkpoint, and
+stop every node with kill -9.
+Then run this with a new FOLDER that all the operators share. It refuses if anything happened after that checkpoint.
 It can be killed and run again, and leaves the old data whole. A validator that was down runs it
 later, with the same FOLDER, or one that holds a copy of another's upgrade.json.
 
@@ -74,8 +75,8 @@ func doUpgrade(cmd *cobra.Command, run *upgrade.Run) error {
 	if err != nil {
 		return err
 	}
-	p := printerOf(cmd)
-	return p.print(map[string]any{"height": certificate.Height(), "rules": certificate.Rules, "old_data": upgrade.OldData(run.Home), "report": report}, func() {
+	p, linked := printerOf(cmd), upgrade.OldLinkedData(run.Home)
+	return p.print(map[string]any{"height": certificate.Height(), "rules": certificate.Rules, "old_data": upgrade.OldData(run.Home), "old_linked_data": linked, "report": report}, func() {
 		if report != nil {
 			describeBook(p.out, report)
 			listNames(p.out, "Once the network runs, resume these applications", report.Suspended)
@@ -83,6 +84,7 @@ func doUpgrade(cmd *cobra.Command, run *upgrade.Run) error {
 		}
 		fmt.Fprintf(p.out, "Upgraded: the log goes on after block %d, under version %d of the rules. Start the node with this program.\n"+
 			"The old data is whole in %s. Remove that once the network is working.\n", certificate.Height(), certificate.Rules, upgrade.OldData(run.Home))
+		listNames(p.out, "It has links to other disks, where the new data now lies beside the old. Remove these with it", linked)
 	})
 }
 

@@ -97,7 +97,7 @@ func TestBackupsUnderLoadAreWhole(t *testing.T) {
 		n.must(r.Scrub(ctx, func(context.Context) error { return nil }))
 		applied, _ := s.LastApplied()
 		cfg, _ := node.LogConfig(h)
-		held, err := order.Survey(cfg, 0)
+		held, err := order.Survey(cfg, 0, false)
 		if n.must(errors.Join(err, s.Close(), os.RemoveAll(dir))); uint64(held.Height) < applied {
 			t.Errorf("a backup's log ends at %d, and its store at %d", held.Height, applied)
 		}

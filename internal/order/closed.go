@@ -7,24 +7,98 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ReadClosed proves and visits the blocks of a closed log, from a height on. It returns the height of the last.
-func ReadClosed(cfg Config, from uint64, visit func(Block)) (head uint64, err error) {
-	err = withClosed(cfg, vfs.Default, func(c closed) error {
-		head = uint64(c.disk.height())
-		for height := int64(from); height <= int64(head); height++ {
-			data, err := c.disk.block(height)
-			if err != nil {
-				return err
-			}
-			d, err := c.chain.prove(height, data)
+// A Tail is the last blocks of a log, with their commits, by height. They prove themselves.
+type Tail map[uint64][]byte
+
+// TailOf returns a closed log's blocks, from a height on.
+func TailOf(cfg Config, from uint64) (Tail, error) {
+	tail := Tail{}
+	return tail, withClosed(cfg, vfs.Default, func(c closed) (err error) {
+		for height := from; err == nil && height <= uint64(c.disk.height()); height++ {
+			tail[height], err = c.disk.block(int64(height))
+		}
+		return err
+	})
+}
+
+// ReadClosed proves and visits some blocks, by the epochs of a closed log. For each, one of the tails must be true.
+func ReadClosed(cfg Config, from, through uint64, tails []Tail, visit func(Block)) error {
+	return withClosed(cfg, vfs.Default, func(c closed) error {
+		for height := from; height <= through; height++ {
+			d, err := c.find(height, tails)
 			if err != nil {
 				return fmt.Errorf("block %d: %w", height, err)
 			}
-			visit(c.chain.block(height, d.block.Time, d.block.ProposerAddress, d.block.Txs.ToSliceOfBytes()))
+			visit(c.chain.block(int64(height), d.block.Time, d.block.ProposerAddress, d.block.Txs.ToSliceOfBytes()))
 		}
 		return nil
 	})
-	return head, err
+}
+
+func (c closed) find(height uint64, tails []Tail) (d decided, err error) {
+	err = errors.New("nobody has shown it")
+	for _, tail := range tails {
+		if err != nil && tail[height] != nil {
+			d, err = c.chain.prove(int64(height), tail[height])
+		}
+	}
+	return d, err
+}
+
+// HistoryIn returns the [Block.History] that follows all the recoveries in a mark.
+func HistoryIn(markFile string) []byte { return recoveries(RecoveriesIn(markFile)).list() }
+
+// CheckHistory gives [ErrGivenUp] if a closed log, or a reader that has applied it up to a height, has
+// blocks that a history has given up. Those above a planned stop at that history's end were never sealed, and do not count.
+func CheckHistory(cfg Config, history []byte, applied uint64) error {
+	return withClosed(cfg, vfs.Default, func(c closed) error { return c.checkHistory(history, applied) })
+}
+
+func (c closed) checkHistory(history []byte, applied uint64) error {
+	all := parseRecoveries(history)
+	stop := all.last()
+	if stop.Planned {
+		all = all.below(stop.Height)
+	}
+	if err := all.keeps(c.chain.recoveries().below(stop.Height), int64(applied)); err != nil || c.disk.height() == 0 {
+		return err
+	}
+	data, err := c.disk.block(c.disk.height())
+	if err != nil {
+		return err
+	}
+	newest, err := decodeDecided(data)
+	if err != nil {
+		return err
+	}
+	return all.keeps(listedIn(&newest.block.Header), c.disk.height()) // The mark may have heard of recoveries that the blocks have not.
+}
+
+// HeedHistory notes in a stopped node's mark the recoveries of a history that has been proved, as a decided header would.
+func HeedHistory(cfg Config, history []byte) error {
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	m, err := readMark(cfg)
+	if err != nil || m.Lost {
+		return err
+	}
+	next, _ := m.heeding(m.Recoveries.told(parseRecoveries(history)))
+	w := witnessOf(cfg.Mark)
+	heard := w.hear()
+	if !heard.confirms(m) {
+		return next.unconfirmed().save(vfs.Default, cfg.Mark)
+	}
+	next.Follows = heard.sum
+	if err := next.save(vfs.Default, cfg.Mark); err != nil {
+		return err
+	}
+	return w.note(testimonyOf(cfg.LogID(), next))
+}
+
+// HasVotedSince reports whether a mark shows a signature after a recovery from a height.
+func HasVotedSince(markFile string, height uint64) bool {
+	return HasVoted(markFile) && recoveries(RecoveriesIn(markFile)).last().Height >= int64(height)
 }
 
 // KeepOnlyLast leaves a closed log with its epochs and a recovery's block, which one of the holdings must have.

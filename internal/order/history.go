@@ -39,6 +39,18 @@ func (all recoveries) orLater(others recoveries) recoveries {
 	return all
 }
 
+// told returns what is known once a decided header has been seen. The header also
+// says which were planned: a release that knew no such thing may have rewritten the mark.
+func (all recoveries) told(listed recoveries) recoveries {
+	all = slices.Clone(all.orLater(listed))
+	for _, r := range listed {
+		if i := slices.IndexFunc(all, r.is); i >= 0 {
+			all[i].Planned = r.Planned
+		}
+	}
+	return all
+}
+
 func (all recoveries) last() (r Recovery) {
 	if len(all) > 0 {
 		r = all[len(all)-1]
@@ -144,7 +156,7 @@ func (c *chain) checkPast(h *types.Header) error {
 }
 
 // recall adds the recoveries of a header from this node's own disk.
-func (c *chain) recall(h *types.Header) { c.recovered.Store(new(c.recoveries().orLater(listedIn(h)))) }
+func (c *chain) recall(h *types.Header) { c.recovered.Store(new(c.recoveries().told(listedIn(h)))) }
 
 // heed adds the recoveries of a header that was vouched for. It gives [ErrGivenUp]
 // if this node has followed a history that one of them gave up.
@@ -152,16 +164,22 @@ func (c *chain) heed(h *types.Header) (err error) {
 	c.heeding.Lock()
 	defer c.heeding.Unlock()
 	known := c.recoveries()
-	all := known.orLater(listedIn(h))
+	all := known.told(listedIn(h))
+	c.recovered.Store(&all)
 	if all.equal(known) {
 		return nil
 	}
-	c.recovered.Store(&all)
-	if followed, shared := max(c.disk.height(), c.latest().first-epochDelay), all.parting(known); followed > shared {
-		err = fmt.Errorf("this node has the log up to block %d, and after block %d %w", followed, shared, ErrGivenUp)
-	}
+	err = all.keeps(known, max(c.disk.height(), c.latest().first-epochDelay))
 	c.onRecovery(err)
 	return err
+}
+
+// keeps gives [ErrGivenUp] unless this history has all of another's blocks, up to a height.
+func (all recoveries) keeps(others recoveries, followed int64) error {
+	if shared := all.parting(others); followed > shared {
+		return fmt.Errorf("this node has the log up to block %d, and after block %d %w", followed, shared, ErrGivenUp)
+	}
+	return nil
 }
 
 // heed checks a header from a peer, and learns its recoveries.

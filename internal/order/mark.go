@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -226,6 +227,19 @@ func (m mark) after(at slot, vote *cmtproto.Vote) mark {
 		m.Lock = encode(vote)
 	}
 	return m
+}
+
+// heeding returns the mark in a history, and whether that has recoveries which it lacked.
+func (m mark) heeding(all recoveries) (_ mark, lacked bool) {
+	news := slices.DeleteFunc(slices.Clone(all), m.Recoveries.has)
+	if news.void(m.Last.Height, m.Time) {
+		m = mark{Time: m.Time, Line: m.Line}
+	}
+	if len(news) > 0 {
+		m.Cleared = 0 // Heights begin again, and no older nonce counts.
+	}
+	m.Recoveries = all
+	return m, len(news) > 0
 }
 
 // locks reports whether a vote binds its key to a block for the rest of the height.

@@ -128,9 +128,12 @@ func Documents(cfg Config) (documents [][]byte, err error) {
 
 // Survey says what a closed log holds. Its reader has applied the blocks up to a height,
 // which shows how far the log had come just as a vote does.
-func Survey(cfg Config, applied int64) (h Holding, err error) {
+//
+// For a planned stop, the first survey stands through a reboot. Its caller must then see to it that no member endorses a
+// plan until over two thirds have ended this log for good, so that an image of the disk has no later block to give up.
+func Survey(cfg Config, applied int64, planned bool) (h Holding, err error) {
 	err = withClosed(cfg, vfs.Default, func(c closed) error {
-		h, err = c.survey()
+		h, err = c.survey(planned)
 		h.Signed = max(h.Signed, applied)
 		h.Signature = ed25519.Sign(cfg.Key, h.message(c.chain.id))
 		return err
@@ -140,10 +143,12 @@ func Survey(cfg Config, applied int64) (h Holding, err error) {
 
 // survey notes when the operator came to the recovery. An earlier such note stands only
 // if the witness has it too, since the disk may be an image from during an old recovery.
-func (c closed) survey() (Holding, error) {
+func (c closed) survey(planned bool) (Holding, error) {
 	w, now := witnessOf(c.cfg.Mark), c.cfg.Clock().Round(0).UTC()
 	heard := w.hear()
-	if came := c.mark.Surveyed; came.Equal(time.Unix(0, heard.surveyed)) && !came.After(now) {
+	came := c.mark.Surveyed
+	stands := came.Equal(time.Unix(0, heard.surveyed)) || planned && !came.IsZero()
+	if stands && !came.After(now) {
 		return c.holding()
 	}
 	if heard.confirms(c.mark) {
@@ -315,6 +320,9 @@ func Recover(cfg Config, r Recovery, holdings []Holding, endorsements []Endorsem
 
 func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorsement, without []int) (missing []int, err error) {
 	if c.mark.Recoveries.has(r) {
+		if r.Planned && c.mark.Recoveries.last().is(r) && c.mark.Last == (slot{}) {
+			return nil, c.mark.begin(c.cfg.Mark) // A reboot may have taken its witness, before any node could run.
+		}
 		return nil, nil
 	}
 	if err := c.check(r, holdings); err != nil {

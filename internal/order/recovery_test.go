@@ -34,7 +34,7 @@ func (c *cluster) survey(nodes ...int) (holdings []Holding, r Recovery) {
 	var err error
 	for _, i := range nodes {
 		err = errors.Join(err, c.closed(i, func(l closed) error {
-			h, err := l.survey()
+			h, err := l.survey(false)
 			holdings = append(holdings, h)
 			return err
 		}))

@@ -334,15 +334,15 @@ func (s *signer) forgottenLock() *types.Vote {
 func (s *signer) onRecovery(all recoveries) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	news := slices.DeleteFunc(slices.Clone(all), s.mark.Recoveries.has)
-	if len(news) == 0 {
+	next, news := s.mark.heeding(all)
+	if !news {
 		return
 	}
-	if news.void(s.mark.Last.Height, s.mark.Time) {
-		s.mark, s.unheld = mark{Time: s.mark.Time, Line: s.mark.Line}, nil
+	s.mark, s.cleared = next, 0
+	if next.Lock == nil {
+		s.unheld = nil
 	}
-	s.mark.Cleared, s.cleared = 0, 0 // Heights begin again, and no older nonce counts.
-	if s.mark.Recoveries = all; s.mark.Lost {
+	if s.mark.Lost {
 		return // They are saved with its first signature.
 	}
 	err := s.mark.save(s.disk, s.cfg.Mark)

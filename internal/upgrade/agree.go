@@ -11,18 +11,18 @@ import (
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/recovery"
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
 )
-
-const certificateFile = "upgrade.json"
 
 // The steps of an agreement, as its files are named.
 const (
 	converted = "converted"
 	consent   = "consent"
 	share     = "share"
+	history   = "history"
 )
 
 // An agreement is one operator's way from a converted state to its seal.
@@ -134,24 +134,37 @@ func (a *agreement) secret() (seal.Secret, error) {
 	return secret, nil
 }
 
-// seal posts this validator's share, and waits for enough true ones.
-func (a *agreement) seal(ctx context.Context) (none seal.Signature, _ error) {
+// certify has the network seal the level, and sign the history that the log goes on in.
+func (a *agreement) certify(ctx context.Context, link record.Link) (*Certificate, error) {
+	sealed, err := a.sign(ctx, share, a.Home.Network)
+	if err != nil {
+		return nil, err
+	}
+	c := newCertificate(a.level, link, sealed)
+	c.History = order.HistoryIn(a.Home.MarkFile())
+	signature, err := a.sign(ctx, history, c.domain(a.Home.Network))
+	c.HistorySignature = signature[:]
+	return c, err
+}
+
+// sign posts this validator's share, and waits for enough true ones.
+func (a *agreement) sign(ctx context.Context, step string, domain record.Network) (none seal.Signature, _ error) {
 	secret, err := a.secret()
 	if err != nil {
 		return none, err
 	}
 	height := a.level.Height
-	if err := a.post(share, secret.Sign(a.Home.Network, height, a.root()).Signature); err != nil {
+	if err := a.post(step, secret.Sign(domain, height, a.root()).Signature); err != nil {
 		return none, err
 	}
-	collector, err := seal.NewCollector(a.Home.Network, a.epoch.Seal)
+	collector, err := seal.NewCollector(domain, a.epoch.Seal)
 	if err != nil {
 		return none, err
 	}
 	collector.Expect(height, a.root())
 	for missing := a.members(); ; {
 		missing = slices.DeleteFunc(missing, func(v int) bool {
-			w, err := a.wordOf(share, record.Validator(v))
+			w, err := a.wordOf(step, record.Validator(v))
 			if err == nil {
 				collector.Add(record.Validator(v), record.Share{Height: height, Signature: w.Signature})
 			}
@@ -165,52 +178,4 @@ func (a *agreement) seal(ctx context.Context) (none seal.Signature, _ error) {
 			return none, err
 		}
 	}
-}
-
-// A Certificate is the network's word, under its seal, that it has gone over to some rules.
-type Certificate struct {
-	Rules   int        `json:"rules"`
-	Upgrade seal.Proof `json:"upgrade"` // of [rulesStatement], at the old log's last height
-	Link    seal.Proof `json:"link"`    // from that height to the last that the old rules sealed
-
-	root        record.Digest
-	lastOldSeal uint64
-}
-
-// Height is that of the last block under the old rules.
-func (c *Certificate) Height() uint64 { return c.Upgrade.Height }
-
-// rulesStatement is the last leaf under an upgrade's seal.
-func rulesStatement() record.Statement {
-	return record.Statement{State: new(record.Hash("upgrade", record.Number(epoch.Version)))}
-}
-
-func newCertificate(level store.Level, link record.Link, signature seal.Signature) *Certificate {
-	tree := seal.NewTree(level.Leaves)
-	return &Certificate{
-		Rules:   epoch.Version,
-		Upgrade: tree.Prove(level.Height, signature, len(level.Leaves)-1, record.Encode(rulesStatement())),
-		Link:    tree.Prove(level.Height, signature, 0, record.Encode(record.Statement{Link: &link})),
-	}
-}
-
-// readCertificate checks the one in a directory. The error may be [os.ErrNotExist].
-func readCertificate(h *home.Home, dir string) (*Certificate, error) {
-	path := filepath.Join(dir, certificateFile)
-	c, err := recovery.Read[Certificate](path)
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
-	}
-	verifier, err := seal.NewVerifier(h.Network, h.Genesis.Seal.Key)
-	if err != nil {
-		return nil, err
-	}
-	rules, rulesErr := verifier.Verify(c.Upgrade)
-	link, linkErr := verifier.Verify(c.Link)
-	if cmp.Or(rulesErr, linkErr) != nil || rules.State == nil || *rules.State != *rulesStatement().State || link.Link == nil || c.Link.Height != c.Height() {
-		return nil, fmt.Errorf("%s does not prove that this network has gone over to version %d of the rules", path, epoch.Version)
-	}
-	c.lastOldSeal = link.Link.Height
-	c.root, err = c.Upgrade.Root()
-	return &c, err
 }

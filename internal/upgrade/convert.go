@@ -47,8 +47,16 @@ func (r *Run) convert(ctx context.Context, old *source, work workingCopy, height
 	if err != nil {
 		return nil, err
 	}
-	for _, entry := range old.untaken {
-		if err := c.Load(entry); err != nil {
+	for _, request := range old.untaken {
+		var genuine bool // or a validator could have any request refused, by carrying a forgery of it
+		c.Read(func(h *hall.Hall) {
+			key, live := h.Books().Key(request.App, request.Signer)
+			genuine = live && request.SignedBy(r.Home.Network, key.Public)
+		})
+		if !genuine {
+			continue
+		}
+		if err := c.Load(&stream.Untaken{App: request.App, Signer: request.Signer, Request: request.Digest(), Until: request.Until}); err != nil {
 			return nil, err
 		}
 	}

@@ -12,7 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/node"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/store"
 	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
@@ -22,7 +24,7 @@ const (
 	storeDir   = "store"
 	logDir     = "log"
 	sourceDir  = "source"  // the old store
-	resultsDir = "results" // in the old store, and a copy while that is converted
+	resultsDir = "results" // in the old store
 )
 
 // A workingCopy is where the new data is put together, so that no old database is so much as opened.
@@ -58,14 +60,27 @@ func (w workingCopy) path(names ...string) string {
 }
 
 func (w workingCopy) clear() error {
-	return cmp.Or(os.RemoveAll(w.dir), os.MkdirAll(w.path(storeDir), 0o700))
+	if err := cmp.Or(checkLinks(w.home.StoreDir()), checkLinks(w.home.LogDir())); err != nil {
+		return err
+	}
+	return cmp.Or(removeLinked(w.dir), os.MkdirAll(w.dir, 0o700), w.renew(storeDir), w.renew(logDir), w.renew(sourceDir))
+}
+
+// log returns the node's log, as it is in the working copy.
+func (w workingCopy) log() (order.Config, error) {
+	cfg, err := node.LogConfig(w.home)
+	cfg.Dir = w.path(logDir)
+	return cfg, err
 }
 
 func (w workingCopy) isComplete() bool { return exists(w.path(home.FormatFile)) }
 
 // openOld starts the working copy afresh, with a copy of the old store whose history is in today's form.
 func (w workingCopy) openOld(ctx context.Context, counted func()) (*store.Store, error) {
-	if err := cmp.Or(w.clear(), copyTree(w.home.StoreDir(), w.path(sourceDir))); err != nil {
+	if err := w.clear(); err != nil {
+		return nil, err
+	}
+	if err := copyTree(w.home.StoreDir(), w.path(sourceDir)); err != nil {
 		return nil, err
 	}
 	if w.format < legacy.Format5 {
@@ -76,14 +91,15 @@ func (w workingCopy) openOld(ctx context.Context, counted func()) (*store.Store,
 
 // withOldHistory opens that copy, and converts its database of results.
 func (w workingCopy) withOldHistory(ctx context.Context, counted func()) (*store.Store, error) {
-	if err := cmp.Or(os.RemoveAll(w.path(sourceDir, resultsDir)), copyTree(filepath.Join(w.home.StoreDir(), resultsDir), w.path(resultsDir))); err != nil {
+	results := w.path(sourceDir, "old-"+resultsDir)
+	if err := cmp.Or(os.RemoveAll(w.path(sourceDir, resultsDir)), copyTree(filepath.Join(w.home.StoreDir(), resultsDir), results)); err != nil {
 		return nil, err
 	}
 	s, err := store.Open(vfs.Default, w.path(sourceDir))
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(convertHistory(ctx, w.path(resultsDir), s, counted), os.RemoveAll(w.path(resultsDir))); err != nil {
+	if err := cmp.Or(convertHistory(ctx, results, s, counted), os.RemoveAll(results)); err != nil {
 		_ = s.Close() // It is only a copy.
 		return nil, err
 	}
@@ -96,30 +112,6 @@ func (w workingCopy) newStore(from *store.Store) (*store.Store, error) {
 		return nil, err
 	}
 	return store.Open(vfs.Default, w.path(storeDir))
-}
-
-// keepResultsThrough leaves only the old results, unless the node has applied a block that the others did without.
-func (w workingCopy) keepResultsThrough(ctx context.Context, lastOldSeal uint64, counted func()) error {
-	old, err := w.openOld(ctx, counted)
-	if err != nil {
-		return err
-	}
-	defer old.Close()
-	s, err := w.newStore(old)
-	if err != nil {
-		return err
-	}
-	sealed, sealedErr := s.LastSealed()
-	applied, appliedErr := s.LastApplied()
-	switch err := cmp.Or(sealedErr, appliedErr, s.Close(), os.Mkdir(w.path(logDir), 0o700)); {
-	case err != nil:
-		return err
-	case sealed > lastOldSeal:
-		return fmt.Errorf("this node has a seal of block %d, and the upgrade went on from that of block %d; keep this directory as it is, and tell the other operators", sealed, lastOldSeal)
-	case applied > lastOldSeal:
-		return cmp.Or(os.RemoveAll(w.path(storeDir)), os.Mkdir(w.path(storeDir), 0o700))
-	}
-	return nil
 }
 
 func (w workingCopy) complete(certificate *Certificate) error {
@@ -136,8 +128,11 @@ func (w workingCopy) install() error {
 		return err
 	}
 	for _, name := range []string{storeDir, logDir} {
-		if !exists(w.path(name)) {
+		if _, err := os.Lstat(w.path(name)); errors.Is(err, os.ErrNotExist) {
 			continue
+		}
+		if err := anchorLink(filepath.Join(data, name)); err != nil {
+			return err
 		}
 		if err := move(name, data, aside); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
@@ -146,13 +141,13 @@ func (w workingCopy) install() error {
 			return err
 		}
 	}
-	if err := os.RemoveAll(w.path(sourceDir)); err != nil {
+	if err := removeWithTarget(w.path(sourceDir)); err != nil {
 		return err
 	}
 	if err := move(home.FormatFile, w.dir, data); err != nil {
 		return err
 	}
-	return cmp.Or(w.home.CheckFormat(), os.RemoveAll(w.dir), os.RemoveAll(trialDir(w.home)))
+	return cmp.Or(w.home.CheckFormat(), os.RemoveAll(w.dir), removeLinked(trialDir(w.home)))
 }
 
 func move(name, from, to string) error {

@@ -9,22 +9,27 @@
 //
 // The operators share a folder, which they need not trust. Beside the files of a [recovery.Run] it has:
 //
+//	tail-N.json       the blocks that validator N has after its checkpoint
 //	converted-N.json  the root that validator N has come to, signed
 //	consent-N.json    the same again, once its directory is closed to the old program
 //	share-N.json      its share of the seal of H
+//	history-N.json    its share of the signature of the recoveries
 //	upgrade.json      the [Certificate]
 //
 // Invariant: no honest share of H's seal exists until over two thirds have consented to one root.
 // The old log then has no quorum, even with the liars, so it cannot go on past that seal. Until an
 // operator consents, its directory is as the old program left it.
 //
-//	upgrade.go   one operator's steps
-//	source.go    opening the old data, and checking that the stop was quiet
-//	history.go   from the old database of results to segments
-//	convert.go   from the old checkpoint to the new
-//	report.go    what the operators are told; faults.go knows the examples that were faulty
-//	agree.go     signatures, the seal and the certificate
-//	disk.go      the working copy, and putting it in place
+//	upgrade.go      one operator's steps
+//	latecomer.go    those of one who took no part
+//	source.go       opening the old data
+//	quiet.go        checking that the stop was quiet
+//	history.go      from the old database of results to segments
+//	convert.go      from the old checkpoint to the new
+//	report.go       what the operators are told; faults.go knows the examples that were faulty
+//	agree.go        signatures and the seal
+//	certificate.go  the proof of all that
+//	disk.go         the working copy, and putting it in place; links.go keeps it on the right disks
 package upgrade
 
 import (
@@ -34,10 +39,10 @@ import (
 	"os"
 	"slices"
 
-	"github.com/tallyhall/tallyhall/internal/node"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/recovery"
 	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
 
@@ -92,7 +97,7 @@ func (r *Run) Do(ctx context.Context) (*Certificate, *Report, error) {
 	work := workingCopy{r.Home, workDir(r.Home), format}
 	if !work.isComplete() {
 		if report, err = r.prepare(ctx, work); err != nil {
-			return nil, nil, errors.Join(err, os.RemoveAll(work.dir))
+			return nil, nil, errors.Join(err, removeLinked(work.dir))
 		}
 	}
 	certificate, err := readCertificate(r.Home, r.Home.Dir)
@@ -109,8 +114,12 @@ func (r *Run) prepare(ctx context.Context, work workingCopy) (report *Report, er
 	case errors.Is(err, os.ErrNotExist):
 		certificate, report, err = r.takePart(ctx, work)
 	case err != nil:
-	case r.hasConsentedInFolder():
-		certificate, report, err = r.takePart(ctx, work)
+	case r.hasConsentedInFolder() && !r.hasRunSince(certificate):
+		// It may be the only one left to come to the state. But its data may be an older copy by now.
+		_, report, err = r.takePart(ctx, work)
+		if errors.Is(err, ErrNotQuiet) {
+			err = r.follow(ctx, certificate, work)
+		}
 	default:
 		err = r.follow(ctx, certificate, work)
 	}
@@ -121,25 +130,25 @@ func (r *Run) prepare(ctx context.Context, work workingCopy) (report *Report, er
 }
 
 func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Report, error) {
-	log, err := node.LogConfig(r.Home)
+	log, err := work.log()
 	if err != nil {
 		return nil, nil, err
 	}
-	log.Dir = work.path(logDir)
 	old, err := r.open(ctx, work)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer old.store.Close()
-	if err := old.checkQuiet(work, log); err != nil {
+	tail, err := old.checkOwnLog(work, log)
+	if err != nil {
 		return nil, nil, err
 	}
 
 	stop := &recovery.Run{
-		Home: r.Home, Log: log, Folder: r.Folder, Without: r.Without, Planned: true, Resumed: r.hasConsentedInFolder(),
+		Home: r.Home, Log: log, Folder: r.Folder, Without: r.Without, Planned: true,
 		Waiting: func(what string) { r.Say("Waiting for %s.", what) },
 	}
-	plan, err := stop.Plan(ctx)
+	plan, err := r.plan(ctx, stop, old, tail)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -159,21 +168,29 @@ func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Re
 	if err := order.KeepOnlyLast(log, plan.Recovery, plan.Posted); err != nil {
 		return nil, nil, err
 	}
-	signature, err := a.seal(ctx)
+	certificate, err := a.certify(ctx, old.link)
 	if err != nil {
 		return nil, nil, err
 	}
-	certificate := newCertificate(converted.Level, old.link, signature)
-	return certificate, converted.report, errors.Join(converted.Save(signature), stop.PostFirst(certificateFile, certificate))
+	if err := converted.Save(seal.Signature(certificate.Upgrade.Signature)); err != nil {
+		return nil, nil, err
+	}
+	return certificate, converted.report, stop.PostFirst(certificateFile, certificate)
 }
 
-// follow readies a validator that took no part. It keeps its results, and will get the state from its peers.
-func (r *Run) follow(ctx context.Context, certificate *Certificate, work workingCopy) error {
-	r.Say("The others have upgraded, at block %d. This validator will get the state from them.", certificate.Height())
-	if err := work.keepResultsThrough(ctx, certificate.lastOldSeal, r.progress("results converted")); err != nil {
-		return err
+// plan finds the block to go on from. The logs may end anywhere before it, so each operator reads the rest in the others' tails.
+func (r *Run) plan(ctx context.Context, stop *recovery.Run, old *source, tail order.Tail) (plan recovery.Plan, err error) {
+	if err := stop.Post(fileOf("tail", r.Home.Settings.Self), tail); err != nil {
+		return plan, err
 	}
-	return r.fence(home.Upgrade{Rules: home.Version, Height: certificate.Height(), Root: certificate.root.String()})
+	if plan, err = stop.Plan(ctx); err != nil {
+		return plan, err
+	}
+	tails := append(recovery.ReadAll[order.Tail](r.Folder, "tail-*.json"), tail)
+	if err := old.checkQuiet(r.Home.Network, stop.Log, uint64(plan.Height), tails); err != nil {
+		return plan, err
+	}
+	return plan, stop.Check(ctx, plan)
 }
 
 // Try converts a copy of the data, and changes nothing. The node may be running. If it is not, the report says whether it stopped quietly.
@@ -183,7 +200,7 @@ func (r *Run) Try(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	work := workingCopy{r.Home, trialDir(r.Home), format}
-	defer os.RemoveAll(work.dir)
+	defer func() { _ = removeLinked(work.dir) }() // The next run clears what is left.
 	running := r.Home.Holder() != 0
 	old, err := r.open(ctx, work)
 	if err != nil && running {
@@ -201,12 +218,11 @@ func (r *Run) Try(ctx context.Context) (*Report, error) {
 	if running {
 		return converted.report, nil
 	}
-	log, err := node.LogConfig(r.Home)
+	log, err := work.log()
 	if err != nil {
 		return nil, err
 	}
-	log.Dir = work.path(logDir)
-	err = old.checkQuiet(work, log)
+	_, err = old.checkOwnLog(work, log)
 	if errors.Is(err, ErrNotQuiet) {
 		converted.report.NotQuiet, err = err.Error(), nil
 	}

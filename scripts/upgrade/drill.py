@@ -1,6 +1,6 @@
 """drill.py OLD NEW: upgrades real processes of one release to another, under load, as docs/UPGRADING.md says.
 
-One validator is killed early, and joins afterward. Another is killed in mid-upgrade. The first stop is spoiled, and must be refused.
+One validator is killed early, and joins afterward. Another is rebooted in mid-upgrade. The first stop is spoiled, and must be refused.
 """
 
 import itertools
@@ -42,6 +42,13 @@ class Load:
                 return
 
 
+def keep_revoking(net: Network, keys: list[str]) -> None:
+    """Does what a suspended application still may, whenever a node will hear it."""
+    for key in keys:
+        until(lambda: net.send(f"/v1/keys/{key}", method="DELETE")[0] // 100 == 2, 600)
+        time.sleep(0.5)
+
+
 def drill(net: Network, new: str) -> None:
     def say(*words: object) -> None:
         print(f"{time.time() - began:4.0f} s", *words, flush=True)
@@ -51,6 +58,8 @@ def drill(net: Network, new: str) -> None:
 
     began, book = time.time(), Book(net)
     book.set_up()
+    spare_keys = [net.run("app", "keygen", f"spare{i}.key") for i in range(130)]
+    each(lambda key: net.call("/v1/keys", {"public_key": key, "scopes": ["read"]}, key), spare_keys)
     load = Load(net)
     book.claim()
     net.stop(net.up.pop(), signal.SIGKILL)
@@ -64,17 +73,20 @@ def drill(net: Network, new: str) -> None:
     each(lambda v: net.stop(v, signal.SIGKILL), net.up)
     assert all(upgrade("spoiled", v).wait() == 1 for v in net.up)
     say("a token was revoked after the checkpoint, and all were killed: each upgrade is refused")
-    each(net.start, net.up)
+    threading.Thread(target=keep_revoking, args=[net, spare_keys], daemon=True).start()
+    each(net.start_closed, net.up)
     net.await_checkpoint()
-    say("the old program went on:", {key: net.call("/v1/status")[key] for key in ("height", "open", "ended")})
+    say("the old program went on:", {key: net.status(0)[key] for key in ("height", "open", "ended")})
     each(lambda v: net.stop(v, signal.SIGKILL), net.up)
     net.close()
+    each(net.reopen, net.up)
 
     stopped = time.time()
     *others, killed = [upgrade("shared", v) for v in net.up]
     until((net.folder / "shared/consent-2.json").exists)
     killed.kill()
     assert killed.wait() == -signal.SIGKILL
+    net.reboot(2)
     assert net.spawn(net.program, "node", "--dir", net.home(2)).wait() == net.spawn(new, "node", "--dir", net.home(2)).wait() == 1
     assert [process.wait() for process in [upgrade("shared", 2), *others]] == [0, 0, 0]
     say(f"upgraded in {time.time() - stopped:.1f} s, though one was killed; neither program started on its half")

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 import urllib.error
@@ -64,11 +65,11 @@ class Network:
         assert done.returncode == 0, (args, done.stderr)
         return done.stdout.strip()
 
-    def send(self, path: str, body: Json | None = None, key: str = "", token: str = "", v: int = 0) -> tuple[int, Json]:
+    def send(self, path: str, body: Json | None = None, key: str = "", token: str = "", v: int = 0, url: str = "", method: str | None = None) -> tuple[int, Json]:
         headers = {"Authorization": "Bearer " + (token or self.info["token"])} | ({"Idempotency-Key": key} if key else {})
         data = None if body is None else json.dumps(body).encode()
         try:
-            with web.open(urllib.request.Request(self.info["nodes"][v]["url"] + path, data, headers), timeout=60) as reply:
+            with web.open(urllib.request.Request((url or self.info["nodes"][v]["url"]) + path, data, headers, method=method), timeout=60) as reply:
                 return reply.status, json.loads(reply.read() or "{}")
         except urllib.error.HTTPError as refusal:
             return refusal.code, json.loads(refusal.read())
@@ -80,14 +81,37 @@ class Network:
         assert code // 100 == 2, (path, code, reply)
         return reply
 
+    def settings(self, v: int) -> Json:
+        return json.loads((self.home(v) / "settings.json").read_text())
+
+    def status(self, v: int) -> Json:
+        """Asks as its operator does, wherever its API is. It is empty if the node is down."""
+        return self.send("/v1/status", url="http://" + self.settings(v)["api"])[1]
+
+    def serve_at(self, v: int, address: str) -> None:
+        (self.home(v) / "settings.json").write_text(json.dumps(self.settings(v) | {"api": address}))
+
+    def start_closed(self, v: int) -> None:
+        """Starts a node with its API where no application looks for it."""
+        with socket.create_server(("127.0.0.1", 0)) as spare:
+            self.serve_at(v, f"127.0.0.1:{spare.getsockname()[1]}")
+        self.start(v)
+
+    def reopen(self, v: int) -> None:
+        self.serve_at(v, self.info["nodes"][v]["url"].removeprefix("http://"))
+
     def start(self, v: int) -> None:
         self.pids[v] = self.spawn(self.program, "node", "--dir", self.home(v)).pid
-        until(lambda: self.send("/v1/status", v=v)[1].get("caught_up"))
+        until(lambda: self.status(v).get("caught_up"))
 
     def stop(self, v: int, how: int = signal.SIGTERM) -> None:
         os.kill(self.pids[v], how)
-        until(lambda: self.send("/v1/status", v=v)[0] == 0)
+        until(lambda: not self.status(v))
         time.sleep(1)
+
+    def reboot(self, v: int) -> None:
+        """Parts a stopped validator from its witness, which is named after its directory."""
+        self.home(v).symlink_to(self.home(v).rename(self.folder / f"rebooted{v}"))
 
     def order(self, action: str, target: str) -> None:
         each(lambda v: self.run("emergency", action, target, "--dir", self.home(v)), self.up)

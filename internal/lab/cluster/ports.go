@@ -46,11 +46,15 @@ func listenAt(base, offset int) (net.Listener, error) {
 // MoveAPIs has the validators serve at port and those after it, from their next start.
 func (c *Cluster) MoveAPIs(port int) error {
 	for _, n := range c.Nodes {
-		n.Home.Settings.API = ports.Addr(port + n.Index)
-		n.URL = "http://" + n.Home.Settings.API
-		if err := n.Home.SaveSettings(); err != nil {
+		if err := n.MoveAPI(ports.Addr(port + n.Index)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// MoveAPI has a stopped node serve at another address.
+func (n *Node) MoveAPI(addr string) error {
+	n.Home.Settings.API, n.URL = addr, "http://"+addr
+	return n.Home.SaveSettings()
 }

@@ -62,7 +62,7 @@ func upgradeIfDue(ctx context.Context, options Options) error {
 		return err
 	}
 	if !slices.ContainsFunc(c.Nodes, func(n *cluster.Node) bool { return n.Home.Settings.Upgrade.Rules == home.Version }) {
-		if err := cmp.Or(os.RemoveAll(o.folder()), o.stopQuietly(ctx)); err != nil {
+		if err := cmp.Or(os.RemoveAll(o.folder()), o.stopQuietly(ctx), o.reopenAPIs()); err != nil {
 			return err
 		}
 	}
@@ -130,7 +130,7 @@ func (o *operators) runToCheckpoint(ctx context.Context, report *upgrade.Report)
 	defer cancel()
 	stage := filepath.Join(o.folder(), "old")
 	defer os.RemoveAll(stage)
-	if err := o.LinkFrom(stage); err != nil {
+	if err := cmp.Or(o.closeAPIs(), o.LinkFrom(stage)); err != nil {
 		return err
 	}
 	old := &cluster.Node{Home: &home.Home{Dir: stage}, Command: []string{o.UpgradeFrom, "dev", "--dir", stage, "--port", "0", "--pages", o.Pages}}

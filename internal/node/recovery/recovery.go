@@ -60,8 +60,6 @@ type Run struct {
 	AcceptLoss bool
 	// Planned says that the operators stopped the log on purpose. See [order.Recovery.Planned].
 	Planned bool
-	// Resumed says that the folder has this validator's holding, and that its node cannot have run since.
-	Resumed bool
 
 	// Waiting is told what is waited for, whenever that changes.
 	Waiting func(what string)
@@ -106,6 +104,12 @@ func (r *Run) Plan(ctx context.Context) (p Plan, err error) {
 	return p, err
 }
 
+// Check says why this validator could not endorse a plan, or returns nil. It commits the validator to nothing.
+func (r *Run) Check(ctx context.Context, p Plan) error {
+	_, err := r.endorse(ctx, p.Recovery, p.Posted)
+	return err
+}
+
 // Finish endorses a plan, and carries it out once the others have.
 func (r *Run) Finish(ctx context.Context, p Plan) error {
 	plan, holdings := p.Recovery, p.Posted
@@ -123,7 +127,7 @@ func (r *Run) Finish(ctx context.Context, p Plan) error {
 		}
 	}
 	for {
-		missing, err := order.Recover(r.Log, plan, holdings, readAll[order.Endorsement](r.Folder, "endorsement-*.json"), r.Without)
+		missing, err := order.Recover(r.Log, plan, holdings, ReadAll[order.Endorsement](r.Folder, "endorsement-*.json"), r.Without)
 		if err == nil {
 			return custody.KeepDamaged(r.Home)
 		} else if !errors.Is(err, order.ErrTooFew) {
@@ -157,7 +161,7 @@ func (r *Run) gather(ctx context.Context) (holdings []order.Holding, draft order
 		return nil, draft, err
 	}
 	for {
-		holdings = slices.DeleteFunc(readAll[order.Holding](r.Folder, "holding-*.json"), func(h order.Holding) bool {
+		holdings = slices.DeleteFunc(ReadAll[order.Holding](r.Folder, "holding-*.json"), func(h order.Holding) bool {
 			return h.Member == own.Member || r.givesUp(h)
 		})
 		holdings = append(holdings, own)
@@ -186,17 +190,13 @@ func (r *Run) givesUp(h order.Holding) bool {
 	return !r.Planned || err != nil || plan.Height != h.Height
 }
 
-// survey posts what this member holds. After a reboot a new survey would void the folder's plan, which others may have carried out.
+// survey posts what this member holds.
 func (r *Run) survey() (order.Holding, error) {
-	name := fmt.Sprintf("holding-%d.json", r.Log.Self)
-	if r.Resumed {
-		return Read[order.Holding](filepath.Join(r.Folder, name))
-	}
-	own, err := order.Survey(r.Log, r.applied)
+	own, err := order.Survey(r.Log, r.applied, r.Planned)
 	if err != nil {
 		return own, err
 	}
-	return own, r.Post(name, own)
+	return own, r.Post(fmt.Sprintf("holding-%d.json", r.Log.Self), own)
 }
 
 // agree returns the folder's plan, and makes it this one if there is none.
@@ -317,8 +317,8 @@ func Read[T any](path string) (value T, err error) {
 	return value, err
 }
 
-// readAll passes over what cannot be read: its writer is then shown as missing.
-func readAll[T any](folder, pattern string) (values []T) {
+// ReadAll passes over what cannot be read: its writer is then shown as missing.
+func ReadAll[T any](folder, pattern string) (values []T) {
 	names, _ := fs.Glob(os.DirFS(folder), pattern) // The patterns are sound.
 	for _, name := range names {
 		if value, err := Read[T](filepath.Join(folder, name)); err == nil {

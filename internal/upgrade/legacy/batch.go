@@ -29,6 +29,7 @@ type Entry struct {
 	From     record.Validator
 	Heights  []uint64 // whose seals it signs
 	Requests []record.Request
+	Reads    bool // it asks for a proof of how things stand
 }
 
 // ReadEntry returns the zero Entry for a false one. Format 5 packs them as today's does. If that
@@ -38,7 +39,7 @@ func ReadEntry(format int, entry []byte, network record.Network, keys []ed25519.
 		return readEntry(entry, network, keys)
 	}
 	if batch, err := record.Open(entry, network, keys); err == nil {
-		e.From, e.Requests = batch.From, batch.Requests
+		e.From, e.Requests, e.Reads = batch.From, batch.Requests, len(batch.Challenges)+len(batch.Looks) > 0
 		for _, share := range batch.Shares {
 			e.Heights = append(e.Heights, share.Height)
 		}
@@ -84,7 +85,8 @@ func (u *unpacker) request() (r record.Request) {
 	return r
 }
 
-func (u *unpacker) text() []byte { return u.take(u.number()) }
+// text is nil if it is empty, since a request that may have no text is checked for that.
+func (u *unpacker) text() []byte { return append([]byte(nil), u.take(u.number())...) }
 
 // skipRemark passes over a reveal's voices and its explanation.
 func (u *unpacker) skipRemark() {
