@@ -174,9 +174,12 @@ func (s *script) step() {
 	}
 }
 
-func fuzzStage(t testing.TB) *stage {
+func fuzzStage(t testing.TB, changes ...func(*hall.Config)) *stage {
 	cfg := hall.DefaultConfig(make([]hall.Member, 7))
 	cfg.AppealWindow, cfg.Patience = 2*time.Second, 20*time.Second
+	for _, change := range changes {
+		change(&cfg)
+	}
 	s := newStage(t, cfg)
 	inOrder := strings.Replace(rich, "name: rich", "name: rich-in-order\norder: submission\nappeal_window: 21s\nmax_age: 10s", 1)
 	s.mustTake(record.Request{Kind: record.Publish, App: "payer", Body: []byte(rich)}, record.Request{Kind: record.Publish, App: "payer", Body: []byte(inOrder)})
