@@ -60,6 +60,7 @@ type disk struct {
 type place struct{ chunk, start, size int64 }
 
 func openDisk(cfg Config, fs vfs.FS) (*disk, error) {
+	fs = pebblefs.Patient(fs)
 	d := &disk{fuse: newFuse(cfg.Dir, cfg.Logger), watch: cfg.Watch, files: map[int64]bulkFile{}, places: map[*byte]place{}}
 	options := d.guard(diskOptions(fs))
 	err := d.attempt(func() (err error) {

@@ -15,6 +15,8 @@ import (
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 )
 
 var (
@@ -56,7 +58,7 @@ type voter interface {
 }
 
 func newSigner(cfg Config, m mark, v voter, fail func(error)) *signer {
-	s := &signer{cfg: cfg, disk: vfs.Default, voter: v, witness: witnessOf(cfg.Mark), fail: fail, mark: m, cleared: m.Cleared, unheld: m.lock(), replaying: true}
+	s := &signer{cfg: cfg, disk: pebblefs.Patient(vfs.Default), voter: v, witness: witnessOf(cfg.Mark), fail: fail, mark: m, cleared: m.Cleared, unheld: m.lock(), replaying: true}
 	if misplacedWitness() {
 		cfg.Logger.Warn(witnessVariable + " names no directory in memory, and is not used: every restart counts as a reboot")
 	}

@@ -100,7 +100,7 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 }
 
 func unopened(fs vfs.FS, dir string) *Store {
-	fs = patient{fs}
+	fs = pebblefs.Patient(fs)
 	s := &Store{shared: &shared{Halt: func(err error) { panic(err) }, fs: fs, dir: dir}, reader: fs}
 	s.fate, s.fail = context.WithCancelCause(context.Background())
 	return s
