@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"strings"
 	"syscall"
@@ -34,12 +35,19 @@ const ownFiles = 8192
 
 // ConnectionLimit is how many connections this process can spare for clients. Under a low limit on open files, that is a quarter of them.
 func ConnectionLimit() int {
+	files := min(fileLimit(), maxConnections+ownFiles)
+	return max(files-ownFiles, files/4)
+}
+
+// WebhookSockets is half of the files that clients cannot take.
+func WebhookSockets() int { return (fileLimit() - ConnectionLimit()) / 2 }
+
+func fileLimit() int {
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return maxConnections
+		return math.MaxInt32
 	}
-	files := int(min(limit.Cur, maxConnections+ownFiles))
-	return max(files-ownFiles, files/4)
+	return int(min(limit.Cur, math.MaxInt32))
 }
 
 // requestLimit leaves some connections that no waiting request can hold, for probes and refusals.

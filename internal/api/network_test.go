@@ -580,7 +580,7 @@ func (n *network) serve(handler http.Handler) int {
 
 // withWebhooks serves a node again, with webhooks.
 func (n *network) withWebhooks(v int) int {
-	board, err := webhook.Open(filepath.Join(n.t.TempDir(), "webhooks.json"), webhook.Config{AllowPrivate: true}, api.Ledger(n.nodes[v], n.nodes[v].config.Self), slog.New(slog.DiscardHandler))
+	board, err := webhook.Open(filepath.Join(n.t.TempDir(), "webhooks.json"), webhook.Config{AllowPrivate: true}, api.WebhookSockets(), api.Ledger(n.nodes[v], n.nodes[v].config.Self), slog.New(slog.DiscardHandler))
 	check(n.t, err)
 	var running sync.WaitGroup
 	running.Go(func() { board.Run(n.t.Context(), api.Feed(n.nodes[v])) })

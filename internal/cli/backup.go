@@ -85,8 +85,7 @@ func archive(ctx context.Context, dir, file string, withData bool, w io.Writer) 
 	backup, err := control.Open(ctx, dir, control.Backup, nil)
 	if err == nil {
 		defer backup.Close()
-		_, err = io.Copy(w, backup)
-		return err
+		return custody.Save(h, filepath.Dir(file), w, backup)
 	} else if errors.Is(err, control.ErrNoAnswer) {
 		return fmt.Errorf("%w\nA node that is stopped can be backed up too", err)
 	} else if !errors.Is(err, control.ErrNotRunning) {

@@ -3,11 +3,11 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/internal/node"
+	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/recovery"
 )
@@ -57,8 +57,8 @@ finished, start your node again.`,
 			}
 			return printerOf(cmd).print(plan, func() {
 				fmt.Fprintf(cmd.OutOrStdout(), "Recovered: the log goes on after block %d. Start the node.\n%s\n", plan.Height, mayBeLost(plan.Height))
-				if kept, _ := os.ReadDir(h.KeptDir()); len(kept) > 0 {
-					fmt.Fprintf(cmd.OutOrStdout(), "%s may have the only copy of results that were given up. The node never deletes it, and no backup holds it: copy it elsewhere.\n", h.KeptDir())
+				for _, kept := range custody.Kept(h) {
+					fmt.Fprintf(cmd.OutOrStdout(), "%s may have the only copy of results that were given up. The node never deletes it, and no backup holds it: copy it elsewhere.\n", kept)
 				}
 			})
 		},

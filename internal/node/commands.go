@@ -48,7 +48,7 @@ func (n *node) backUp(ctx context.Context, _ []byte, w io.Writer) error {
 		return custody.NotWhole(custody.ErrRebuilding)
 	}
 	staged := staging(n.home)
-	if err := os.RemoveAll(staged.Dir); err != nil {
+	if err := errors.Join(os.RemoveAll(staged.Dir), custody.CheckRoomToStage(n.home)); err != nil {
 		return err
 	}
 	defer os.RemoveAll(staged.Dir)

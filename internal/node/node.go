@@ -109,9 +109,6 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 	if err := h.CheckFormat(); err != nil {
 		return err
 	}
-	if err := os.RemoveAll(staging(h).Dir); err != nil { // A backup that was killed would pin old files.
-		return err
-	}
 	logger := h.Settings.Logger(os.Stderr)
 	if err := custody.Settle(ctx, h, logger); ctx.Err() != nil {
 		return nil
@@ -180,7 +177,7 @@ func (n *node) live(ctx context.Context) (err error) {
 		return fmt.Errorf("the model settings: %w", err)
 	}
 	defer reader.Close()
-	if n.webhooks, err = webhook.Open(h.WebhooksFile(), h.Settings.Webhooks, api.Ledger(backend{n}, h.Settings.Self), n.logger); err != nil {
+	if n.webhooks, err = webhook.Open(h.WebhooksFile(), h.Settings.Webhooks, api.WebhookSockets(), api.Ledger(backend{n}, h.Settings.Self), n.logger); err != nil {
 		return fmt.Errorf("the webhooks: %w", err)
 	}
 

@@ -143,7 +143,7 @@ func TestARecoveryGivesUpNoBlockUnlessItIsToldTo(t *testing.T) {
 	if page, err := n.Client.HistoryAt(n.ctx, 0, 0, 100, client.Proofs); err != nil || len(page.Ended) > 0 {
 		t.Errorf("it serves %+v, and %v", page, err)
 	}
-	if kept, _ := filepath.Glob(n.Cluster.Nodes[0].Home.KeptDir() + "/store-*/segments/results-*"); len(kept) == 0 {
+	if kept, _ := filepath.Glob(n.Cluster.Nodes[0].Home.Data() + "/kept/store-*/segments/results-*"); len(kept) == 0 {
 		t.Error("the only copy of the lost results is gone")
 	}
 }

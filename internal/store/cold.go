@@ -86,6 +86,7 @@ func (s *Store) MoveRecords(ctx context.Context, before time.Time, to *Cold) (mo
 func (s *Store) copyRecords(ctx context.Context, oldest, last uint64, to *sstable.Writer, sum hash.Hash) (through uint64, _ error) {
 	var size int
 	var coldErr error
+	var copied []byte // the last key. A block that was written again may have a record in two frames.
 	err := s.span(votes, oldest, func(it *pebble.Iterator) error {
 		for more := it.First(); more && coldErr == nil; more = it.Next() {
 			height := numberIn(it.Key())
@@ -99,12 +100,17 @@ func (s *Store) copyRecords(ctx context.Context, oldest, last uint64, to *sstabl
 				return err
 			}
 			for _, r := range slices.DeleteFunc(rows, func(r row) bool { return r.number == partRow }) {
+				key := numberKey(votes, height, r.number-1)
+				if bytes.Compare(key, copied) <= 0 {
+					continue
+				}
+				copied = key
 				whole, err := s.join(file, r.bytes)
 				if err != nil || coldErr != nil {
 					return err
 				}
 				sum.Write(whole)
-				through, size, coldErr = height, size+len(whole), cmp.Or(to.Set(numberKey(votes, height, r.number-1), whole), ctx.Err())
+				through, size, coldErr = height, size+len(whole), cmp.Or(to.Set(key, whole), ctx.Err())
 			}
 		}
 		through = last

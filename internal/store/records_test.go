@@ -297,3 +297,20 @@ func TestReadsGiveUpOnASilentDiskAndHoldFewThreads(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockThatWasWrittenAgainMovesToColdStorage(t *testing.T) {
+	s, cold := open(t, vfs.NewMem()), NewCold(vfs.NewMem(), "", "")
+	defer s.Close()
+	b := sharing(1)
+	for i := range b.Results { // The first write ends a frame after this part, which the second leaves out.
+		b.Results[i].Parts = []record.Part{hearings[0], record.NewPart(make([]byte, recordFrameBytes))}
+	}
+	must(t, errors.Join(s.Write(b), s.Write(b), s.Write(sharing(2))))
+	_, err := s.MoveRecords(t.Context(), time.UnixMilli(2), cold)
+	must(t, err)
+	for _, r := range b.Results {
+		if whole, err := sealedIn(cold)(r); whole == nil {
+			t.Errorf("record %d was not moved: %v", r.Leaf, err)
+		}
+	}
+}

@@ -1,9 +1,11 @@
 package keeper
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -141,4 +143,39 @@ func TestTheIndexHasNoEmptyKey(t *testing.T) {
 		}
 		s.close()
 	}
+}
+
+func wantErased(t *testing.T, s *safe, words string) {
+	t.Helper()
+	err := s.destroy(t.Context(), nil, func(e *Entry) bool { return e.Author == words })
+	if file, _ := os.ReadFile(s.path()); err != nil || bytes.Contains(file, []byte(words)) || !bytes.Contains(file, []byte("another")) {
+		t.Errorf("after the erasure the file has %q: %v", file, err)
+	}
+}
+
+func TestAFailedSyncIsGotOverAndLeavesNoCopy(t *testing.T) {
+	s, e := &safe{dir: t.TempDir()}, &Entry{Question: record.QuestionFor("app", "1"), Author: "private words"}
+	defer s.close()
+	if err := s.put(&Entry{Question: record.QuestionFor("app", "2"), Author: "another"}); err != nil {
+		t.Fatal(err)
+	}
+	s.broken = syscall.EIO
+	if first, second := s.put(e), s.put(e); first == nil || second != nil {
+		t.Errorf("the first try gave %v, and the second %v", first, second)
+	}
+	wantErased(t, s, e.Author)
+}
+
+func TestADamagedTextThatTheIndexLacksIsDestroyed(t *testing.T) {
+	s, e := &safe{dir: t.TempDir()}, &Entry{Question: record.QuestionFor("app", "1"), Author: "private words"}
+	err := s.put(e, &Entry{Question: record.QuestionFor("app", "2"), Author: "another"})
+	s.close()
+	file, _ := os.ReadFile(s.path())
+	file[headerSize+3] ^= 1
+	if err := errors.Join(err, os.WriteFile(s.path(), file, 0o600), os.RemoveAll(filepath.Join(s.dir, "index"))); err != nil {
+		t.Fatal(err)
+	}
+	s = &safe{dir: s.dir}
+	defer s.close()
+	wantErased(t, s, e.Author)
 }

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -44,7 +45,7 @@ type safe struct {
 	stuck chan struct{} // receives when the index has failed to write, as on a full disk
 	shut  bool
 
-	damaged atomic.Bool // the index has proved so, and is to be made again
+	damaged atomic.Bool // the index has proved so, or a write has failed, and it is to be made again
 
 	// generation changes whenever entries may have been lost. It starts at random, since a stopped node's disk may lose any.
 	generation atomic.Uint64
@@ -54,7 +55,8 @@ type safe struct {
 	unsynced  []slot
 
 	syncing sync.Mutex // writers that queue here share one sync
-	broken  error      // after a failed sync nobody knows what the file holds
+	synced  int64      // how much of the file is on the disk
+	broken  error      // after a failed write, nobody knows what the file holds beyond that
 }
 
 // A slot is a key of the index: a question, a request, and where its entry lies.
@@ -105,6 +107,12 @@ func (s *safe) open() (err error) {
 	case s.index != nil && !s.damaged.Load():
 		return nil
 	case s.index != nil:
+		if s.broken != nil {
+			if err := s.cut(s.synced, s.end); err != nil {
+				return errors.Join(s.broken, err)
+			}
+			s.broken, s.unsynced = nil, nil
+		}
 		_ = errors.Join(s.index.Close(), s.file.Close()) // All that was confirmed is synced.
 		s.index = nil
 		s.generation.Add(1)
@@ -164,11 +172,44 @@ func (s *safe) catchUp() (err error) {
 	if err != nil || info.Size() < s.end {
 		return errors.Join(err, io.ErrUnexpectedEOF)
 	}
-	s.end, err = scan(s.file, s.end, info.Size(), func(key slot, _ *Entry) error { return s.addToIndex(key) })
+	sound := s.end
+	s.end, err = scan(s.file, s.end, info.Size(), func(key slot, _ *Entry) error {
+		offset, size := key.span()
+		err := s.wipe(sound, offset) // No erasure would find what the index lacks.
+		sound = offset + int64(size)
+		return errors.Join(err, s.addToIndex(key))
+	})
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.file.Truncate(s.end), s.file.Sync())
+	s.synced = s.end
+	return s.cut(s.end, info.Size())
+}
+
+// cut durably destroys the end of the file.
+func (s *safe) cut(from, to int64) error {
+	if err := errors.Join(s.wipe(from, to), s.file.Sync()); err != nil {
+		return err
+	}
+	return errors.Join(s.file.Truncate(from), s.file.Sync())
+}
+
+// wipe writes zeros over whatever else the file has between two offsets.
+func (s *safe) wipe(from, to int64) error {
+	for ; from < to; from += maxEntry {
+		found := make([]byte, min(maxEntry, to-from))
+		size, err := s.file.ReadAt(found, from)
+		if errors.Is(err, io.EOF) {
+			err = nil
+		}
+		if err == nil && slices.Max(found) > 0 {
+			_, err = s.file.WriteAt(make([]byte, size), from)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *safe) indexedSize() (int64, error) {
@@ -264,10 +305,10 @@ func (s *safe) put(entries ...*Entry) error {
 	return s.use(func() error {
 		for _, e := range fresh {
 			if err := s.append(e); err != nil {
-				return err
+				return s.sync(err)
 			}
 		}
-		return s.sync()
+		return s.sync(nil)
 	})
 }
 
@@ -277,19 +318,21 @@ func (s *safe) append(e *Entry) error {
 	stored = append(binary.BigEndian.AppendUint32(stored, crc32.ChecksumIEEE(encoded)), encoded...)
 	s.appending.Lock()
 	defer s.appending.Unlock()
-	if _, err := s.file.WriteAt(stored, s.end); err != nil {
-		return err
+	_, err := s.file.WriteAt(stored, s.end)
+	if err == nil {
+		s.unsynced = append(s.unsynced, slotOf(e, s.end, len(stored)))
 	}
-	s.unsynced = append(s.unsynced, slotOf(e, s.end, len(stored)))
-	s.end += int64(len(stored))
-	return nil
+	s.end += int64(len(stored)) // If it failed, a part may be there.
+	return err
 }
 
-func (s *safe) sync() error {
+// sync makes durable what has been appended, unless that has failed.
+func (s *safe) sync(failure error) error {
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
+	s.broken = cmp.Or(s.broken, failure)
 	s.appending.Lock()
-	slots := s.unsynced
+	slots, end := s.unsynced, s.end
 	s.unsynced = nil
 	s.appending.Unlock()
 	if s.broken == nil && len(slots) > 0 {
@@ -297,6 +340,11 @@ func (s *safe) sync() error {
 	}
 	if s.broken == nil && len(slots) > 0 {
 		s.broken = s.addToIndex(slots...)
+	}
+	if s.broken == nil {
+		s.synced = end
+	} else {
+		s.damaged.Store(true)
 	}
 	return s.broken
 }

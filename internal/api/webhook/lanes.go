@@ -18,6 +18,12 @@ const (
 	maxAhead    = 1024 // events that are held past the oldest undelivered one
 )
 
+// turnsWithin shares out sockets among the most hooks that there can be. As many may be idle as are spare.
+func turnsWithin(sockets int) (own, spare int) {
+	spare = max(1, min(spareTurns, sockets/6))
+	return max(1, min(maxPosting, (sockets-2*spare)/maxHooks)), spare
+}
+
 // A parcel is an event on its way, or only a stretch of history with none to send.
 type parcel struct {
 	event     *client.Event
@@ -45,7 +51,7 @@ type lanes struct {
 // follow delivers a hook's events until ctx ends.
 func (b *Board) follow(ctx context.Context, h *hook, feed Feed) {
 	l := &lanes{board: b, hook: h, feed: feed, room: make(chan struct{}, maxAhead), queue: map[string][]*parcel{}}
-	l.posting, l.own = make(chan struct{}, maxPosting+maxBorrowed), make(chan struct{}, maxPosting)
+	l.posting, l.own = make(chan struct{}, maxPosting+maxBorrowed), make(chan struct{}, b.own)
 	defer l.running.Wait()
 	if !b.persist(ctx, h, "", func() error { return b.confirm(ctx, h) }) {
 		return

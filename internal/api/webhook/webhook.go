@@ -70,6 +70,7 @@ func (r *Refusal) Error() string { return r.Field + ": " + r.Detail }
 
 // A Board holds one node's hooks. It is safe for concurrent use.
 type Board struct {
+	own     int           // the turns that each hook has, whatever the others do
 	spare   chan struct{} // one for each turn that a hook has borrowed
 	file    string
 	private bool // receivers may have private addresses
@@ -102,13 +103,14 @@ type hook struct {
 }
 
 // Open reads the hooks that are kept in a file, if it exists.
-func Open(file string, cfg Config, ledger Ledger, logger *slog.Logger) (*Board, error) {
+func Open(file string, cfg Config, sockets int, ledger Ledger, logger *slog.Logger) (*Board, error) {
 	transport, err := web.Transport(web.Config{Proxy: cfg.Proxy, AllowPrivate: cfg.AllowPrivate})
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = spareTurns, maxPosting+maxBorrowed
-	b := &Board{spare: make(chan struct{}, spareTurns), file: file, private: cfg.AllowPrivate, logger: logger, added: make(chan struct{}, 1), http: &http.Client{
+	own, spare := turnsWithin(sockets)
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = spare, maxPosting+maxBorrowed
+	b := &Board{own: own, spare: make(chan struct{}, spare), file: file, private: cfg.AllowPrivate, logger: logger, added: make(chan struct{}, 1), http: &http.Client{
 		Transport: transport, Timeout: receiverLate,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}

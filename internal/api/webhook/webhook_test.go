@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -117,7 +118,7 @@ func (m *memory) arrive() {
 }
 
 func run(t testing.TB, file string, cfg Config, feed Feed) (_ *Board, stop func()) {
-	b, err := Open(file, cfg, ledgerOf(file), slog.New(slog.DiscardHandler))
+	b, err := Open(file, cfg, math.MaxInt32, ledgerOf(file), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -240,7 +241,7 @@ func set(t *testing.T, b *Board, path string) error {
 
 // reopen returns the board after a restart. It delivers nothing.
 func reopen(t *testing.T, file string) *Board {
-	b, err := Open(file, Config{AllowPrivate: true}, ledgerOf(file), slog.New(slog.DiscardHandler))
+	b, err := Open(file, Config{AllowPrivate: true}, math.MaxInt32, ledgerOf(file), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -566,7 +567,7 @@ func TestEitherFileOfTheHooksMayBeLost(t *testing.T) {
 		if err := os.Remove(lost); err != nil {
 			t.Fatal(err)
 		}
-		if b, err := Open(file, Config{}, nil, slog.New(slog.DiscardHandler)); err != nil || b.Status("acme", "books") == nil {
+		if b, err := Open(file, Config{}, math.MaxInt32, nil, slog.New(slog.DiscardHandler)); err != nil || b.Status("acme", "books") == nil {
 			t.Fatalf("without %s, the hook is gone: %v", lost, err)
 		}
 	}
@@ -578,7 +579,7 @@ func TestNoFlippedBitChangesAHook(t *testing.T) {
 	receive(t, b, "books", func(string, *http.Request) int { return 200 })
 	until(func() bool { return b.Status("acme", "books").Through == "3" })
 	stop()
-	want, _ := Open(file, Config{}, nil, logger)
+	want, _ := Open(file, Config{}, math.MaxInt32, nil, logger)
 	sound, _ := os.ReadFile(file)
 	flip := func(file string, at int) {
 		content := []byte(string(sound))
@@ -590,14 +591,14 @@ func TestNoFlippedBitChangesAHook(t *testing.T) {
 	for at := range sound {
 		for _, damaged := range []string{file, file + ".copy"} { // Each is mended before the other is hit.
 			flip(damaged, at)
-			if got, err := Open(file, Config{}, nil, logger); err != nil || !reflect.DeepEqual(got.hooks, want.hooks) {
+			if got, err := Open(file, Config{}, math.MaxInt32, nil, logger); err != nil || !reflect.DeepEqual(got.hooks, want.hooks) {
 				t.Fatalf("with byte %d of %s changed, the hook is another: %v", at, damaged, err)
 			}
 		}
 	}
 	flip(file, 20)
 	flip(file+".copy", 20)
-	if _, err := Open(file, Config{}, nil, logger); err == nil {
+	if _, err := Open(file, Config{}, math.MaxInt32, nil, logger); err == nil {
 		t.Error("both files are damaged, and nobody is told")
 	}
 }
@@ -780,5 +781,39 @@ func TestABusyReceiverIsLeftAloneForItsRetryAfter(t *testing.T) {
 	until(func() bool { return b.Status("acme", "books").Through == fmt.Sprint(events) })
 	if early.Load() > maxPosting+maxBorrowed {
 		t.Errorf("it had %d requests meanwhile, which is more than were under way", early.Load())
+	}
+}
+
+func TestHungReceiversTakeOnlyTheSocketsThatTheNodeCanSpare(t *testing.T) {
+	const sockets = 384 // of a process that may open 1,024 files
+	file := filepath.Join(t.TempDir(), "webhooks.json")
+	b, err := Open(file, Config{AllowPrivate: true}, sockets, ledgerOf(file), slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var hung, most atomic.Int32
+	for i := range maxPerApp - 1 {
+		receive(t, b, fmt.Sprint("hung-", i), func(_ string, r *http.Request) int {
+			if now := hung.Add(1); now > sockets {
+				most.Store(now)
+			}
+			<-r.Context().Done()
+			hung.Add(-1)
+			return 500
+		})
+	}
+	receive(t, b, "sound", func(string, *http.Request) int { return 204 })
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { b.Run(ctx, history{2000, 2000}) })
+	until(func() bool { return b.Status("acme", "sound").Through == "2000" })
+	cancel()
+	if running.Wait(); most.Load() > 0 {
+		t.Errorf("they held %d sockets", most.Load())
+	}
+	for _, sockets := range []int{384, 1536, 4096, 24576} {
+		if own, spare := turnsWithin(sockets); own*maxHooks+2*spare > sockets {
+			t.Errorf("of %d sockets, each hook has %d, and %d are spare", sockets, own, spare)
+		}
 	}
 }

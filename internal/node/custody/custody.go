@@ -8,12 +8,13 @@
 //
 //	custody.go   marking, setting aside, keeping and deleting
 //	takeback.go  using again a store that proves sound after all
+//	move.go      moving a database, on whatever disk it lies
 //	backup.go    what a backup must have
+//	room.go      the room that it may take
 package custody
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -34,9 +35,24 @@ func MarkDamaged(d *durable.Damage) error {
 	return durable.Replace(filepath.Join(d.Dir, damageMark), []byte(d.Error()+"\n"), 0o600)
 }
 
+func databases(h *home.Home) []string { return []string{h.StoreDir(), h.LogDir()} }
+
+// folders returns those of a name: in the data, and in each database that has a disk of its own.
+func folders(h *home.Home, name string) (found []string) {
+	for _, dir := range append(databases(h), h.Data()) {
+		if folder := filepath.Join(dir, name); exists(folder) {
+			found = append(found, folder)
+		}
+	}
+	return found
+}
+
+// Kept returns the folders that only the operator empties.
+func Kept(h *home.Home) []string { return folders(h, home.KeptDir) }
+
 // marked returns those of the databases in use that have been marked.
 func marked(h *home.Home) (dirs []string) {
-	for _, dir := range []string{h.StoreDir(), h.LogDir()} {
+	for _, dir := range databases(h) {
 		if _, err := os.Stat(filepath.Join(dir, damageMark)); err == nil {
 			dirs = append(dirs, dir)
 		}
@@ -52,11 +68,13 @@ type aside struct {
 }
 
 func asides(h *home.Home) (all []aside) {
-	entries, _ := os.ReadDir(h.DamagedDir()) // There is seldom any.
-	for _, entry := range entries {
-		kind, number, _ := strings.Cut(entry.Name(), "-")
-		nanos, _ := strconv.ParseInt(number, 10, 64) // Any other name counts as very old.
-		all = append(all, aside{filepath.Join(h.DamagedDir(), entry.Name()), kind == filepath.Base(h.StoreDir()), time.Unix(0, nanos)})
+	for _, folder := range folders(h, home.DamagedDir) {
+		entries, _ := os.ReadDir(folder) // What cannot be listed is not deleted.
+		for _, entry := range entries {
+			kind, number, _ := strings.Cut(entry.Name(), "-")
+			nanos, _ := strconv.ParseInt(number, 10, 64) // Any other name counts as very old.
+			all = append(all, aside{filepath.Join(folder, entry.Name()), kind == filepath.Base(h.StoreDir()), time.Unix(0, nanos)})
+		}
 	}
 	return all
 }
@@ -64,30 +82,19 @@ func asides(h *home.Home) (all []aside) {
 // Copies counts the databases that were set aside, and still await their replacement.
 func Copies(h *home.Home) int { return len(asides(h)) }
 
-// retire moves a database that was in use into a folder, under a name of its own.
-func retire(dir, folder string) error {
-	return move(dir, filepath.Join(folder, fmt.Sprintf("%s-%d", filepath.Base(dir), time.Now().UnixNano())))
+func (a aside) keptDir() string {
+	return filepath.Join(filepath.Dir(filepath.Dir(a.dir)), home.KeptDir)
 }
 
-func move(from, to string) error {
-	folder := filepath.Dir(to)
-	if err := errors.Join(os.MkdirAll(folder, 0o700), durable.SyncDir(filepath.Dir(folder))); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(from, to), durable.SyncDir(folder), durable.SyncDir(filepath.Dir(from)))
-}
-
-func (a aside) keep(h *home.Home) error {
-	return move(a.dir, filepath.Join(h.KeptDir(), filepath.Base(a.dir)))
-}
+func (a aside) keep() error { return move(a.dir, filepath.Join(a.keptDir(), filepath.Base(a.dir))) }
 
 // SetStoreAside takes a closed store out of use.
-func SetStoreAside(h *home.Home) error { return retire(h.StoreDir(), h.DamagedDir()) }
+func SetStoreAside(h *home.Home) error { return retire(h.StoreDir()) }
 
 // KeepDamaged is for a recovery, after which no peer may have what was set aside.
 func KeepDamaged(h *home.Home) (err error) {
 	for _, a := range asides(h) {
-		err = errors.Join(err, a.keep(h))
+		err = errors.Join(err, a.keep())
 	}
 	return err
 }
@@ -99,11 +106,11 @@ func DropDamaged(h *home.Home, recovered time.Time) (err error) {
 		if a.since.After(recovered) {
 			err = errors.Join(err, os.RemoveAll(a.dir))
 		} else {
-			err = errors.Join(err, a.keep(h))
+			err = errors.Join(err, a.keep())
 		}
 	}
-	if err != nil {
-		return err
+	for _, folder := range folders(h, home.DamagedDir) {
+		err = errors.Join(err, os.Remove(folder))
 	}
-	return os.RemoveAll(h.DamagedDir())
+	return err
 }

@@ -1,12 +1,15 @@
 package custody
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -54,7 +57,7 @@ func TestOnlyASoundStoreIsTakenBack(t *testing.T) {
 func TestWhatWasSetAsideBeforeARecoveryIsKept(t *testing.T) {
 	h := accused(t)
 	must(t, errors.Join(SetStoreAside(h), DropDamaged(h, time.Now().Add(time.Hour))))
-	if kept, _ := filepath.Glob(h.KeptDir() + "/store-*/segments/*"); len(kept) == 0 {
+	if kept, _ := filepath.Glob(h.Data() + "/kept/store-*/segments/*"); len(kept) == 0 {
 		t.Error("it was deleted")
 	}
 }
@@ -67,5 +70,39 @@ func TestThereIsNoBackupOfMissingOrDamagedData(t *testing.T) {
 		if BackUpClosed(t.Context(), h, io.Discard) == nil {
 			t.Error("it was saved")
 		}
+	}
+}
+
+func TestALinkedStoreStaysOnItsDisk(t *testing.T) {
+	for _, crash := range []string{"", leaving, returning} {
+		h, disk := accused(t), filepath.Join(t.TempDir(), "disk")
+		must(t, errors.Join(os.Rename(h.StoreDir(), disk), os.Symlink(disk, h.StoreDir())))
+		if crash != "" {
+			must(t, move(filepath.Join(disk, "segments"), filepath.Join(disk, home.DamagedDir, crash, "segments")))
+		}
+		must(t, Settle(t.Context(), h, slog.New(slog.DiscardHandler)))
+		if reach, err := reachOf(h.StoreDir()); err != nil || reach.Applied != 1 {
+			t.Fatalf("after a crash while %q, the store in use has %+v, %v", crash, reach, err)
+		}
+		must(t, errors.Join(SetStoreAside(h), DropDamaged(h, time.Unix(1, 0))))
+		left, err := os.ReadDir(disk)
+		if link, _ := os.Readlink(h.StoreDir()); link != disk || err != nil || len(left) > 0 {
+			t.Errorf("the store is now at %q, and its disk has %v, %v", link, left, err)
+		}
+	}
+}
+
+func TestABackupStopsShortOfTheNodesRoom(t *testing.T) {
+	var file bytes.Buffer
+	if err := copyWithin(10, &file, strings.NewReader("more than ten bytes")); !errors.Is(err, syscall.ENOSPC) || file.Len() > 10 {
+		t.Errorf("it wrote %d bytes, and gave %v", file.Len(), err)
+	}
+	h := accused(t)
+	must(t, CheckRoomToStage(h))
+	usage, err := vfs.Default.GetDiskUsage(h.Dir)
+	sparse := filepath.Join(h.StoreDir(), "000009.log")
+	must(t, errors.Join(err, os.WriteFile(sparse, nil, 0o600), os.Truncate(sparse, int64(usage.TotalBytes))))
+	if err := CheckRoomToStage(h); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("with more to copy than the disk holds: %v", err)
 	}
 }

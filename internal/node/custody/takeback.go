@@ -23,8 +23,13 @@ const pardonMark = "TAKEN-BACK"
 // Settle comes before the databases are opened. It sets aside those that have been marked, and
 // takes back any store that was set aside, is sound, and has more than the one in use.
 func Settle(ctx context.Context, h *home.Home, logger *slog.Logger) error {
+	for _, dir := range databases(h) {
+		if err := finishMoves(dir); err != nil {
+			return err
+		}
+	}
 	for _, dir := range marked(h) {
-		if err := retire(dir, h.DamagedDir()); err != nil {
+		if err := retire(dir); err != nil {
 			return err
 		}
 	}
@@ -46,8 +51,8 @@ func (a aside) reconsider(ctx context.Context, h *home.Home, logger *slog.Logger
 		return nil
 	}
 	if isGivenUp(reach, order.RecoveriesIn(h.MarkFile())) {
-		logger.Warn("a store that was set aside has results that a recovery gave up; it is kept for good", "in", h.KeptDir())
-		return a.keep(h)
+		logger.Warn("a store that was set aside has results that a recovery gave up; it is kept for good", "in", a.keptDir())
+		return a.keep()
 	}
 	inUse, _ := reachOf(h.StoreDir()) // What cannot be read is worth nothing.
 	if !hasMore(reach, inUse) || a.hasRelapsed() {
@@ -68,7 +73,7 @@ func (a aside) takeBack(h *home.Home) error {
 	if err := unlessMissing(SetStoreAside(h)); err != nil {
 		return err
 	}
-	if err := move(a.dir, dir); err != nil {
+	if err := reinstate(a.dir, dir); err != nil {
 		return err
 	}
 	return unlessMissing(move(filepath.Join(dir, damageMark), filepath.Join(dir, pardonMark)))

@@ -44,18 +44,34 @@ func (h *Home) Archive(w io.Writer, data string) error {
 	}
 	archive := tar.NewWriter(compressed)
 	err = addTree(archive, h.Dir, "", func(name string) bool {
-		return !slices.ContainsFunc(notBackedUp, func(pattern string) bool {
+		return !h.isCold(name) && !slices.ContainsFunc(notBackedUp, func(pattern string) bool {
 			matched, _ := path.Match(pattern, name) // The patterns are sound.
 			return matched
 		})
 	})
 	if err == nil && data != "" {
-		err = addTree(archive, data, dataDir, func(name string) bool { return slices.Contains(backedUpData, name) })
+		err = addTree(archive, data, dataDir, func(name string) bool {
+			return slices.Contains(backedUpData, strings.Split(name, "/")[1]) && IsOfDatabase(path.Base(name))
+		})
 	}
 	if err != nil {
 		return err // and the archive is left without its end
 	}
 	return errors.Join(archive.Close(), compressed.Close())
+}
+
+// isCold reports whether a name in the validator's directory leads to its old votes, even if their disk is away.
+func (h *Home) isCold(name string) bool {
+	resolve := func(path string) string {
+		path, _ = filepath.Abs(path) // It fails only without a working directory.
+		if target, err := filepath.EvalSymlinks(path); err == nil {
+			return target
+		}
+		return path
+	}
+	from := filepath.Join(h.Dir, name)
+	info, err := os.Lstat(from)
+	return h.Settings.ColdRecords != "" && err == nil && !info.Mode().IsRegular() && resolve(from) == resolve(h.Settings.ColdRecords)
 }
 
 // addTree follows links, since keys or data may be kept on another disk, and fails if that is away.
@@ -65,15 +81,15 @@ func addTree(archive *tar.Writer, dir, under string, wanted func(name string) bo
 		return err
 	}
 	for _, entry := range entries {
-		if entry.Name() == lostAndFound || !wanted(entry.Name()) {
+		from, name := filepath.Join(dir, entry.Name()), path.Join(under, entry.Name())
+		if entry.Name() == lostAndFound || !wanted(name) {
 			continue
 		}
-		from, name := filepath.Join(dir, entry.Name()), path.Join(under, entry.Name())
 		info, err := os.Stat(from)
 		switch {
 		case err != nil:
 		case info.IsDir():
-			err = addTree(archive, from, name, func(string) bool { return true })
+			err = addTree(archive, from, name, wanted)
 		case info.Mode().IsRegular():
 			err = addFile(archive, from, name)
 		}
@@ -123,10 +139,10 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 		defer os.Remove(h.Data()) // unless it has been filled
 	}
 	// The data may have a disk of its own, so each part is unpacked where it is to stay.
-	files, data := &Home{Dir: filepath.Join(dir, dataDir+"-"+restoringDir)}, filepath.Join(h.Data(), restoringDir)
+	files, data := h.restoring(), filepath.Join(h.Data(), restoringDir)
 	defer os.RemoveAll(files.Dir)
 	defer os.RemoveAll(data)
-	if err := errors.Join(os.RemoveAll(files.Dir), os.RemoveAll(data), os.MkdirAll(data, 0o700)); err != nil {
+	if err := os.MkdirAll(data, 0o700); err != nil {
 		return false, err
 	}
 	if err := unpack(backup, files.Dir, data); err != nil {
@@ -179,6 +195,9 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 	}
 	return false, copyMissing(files.Dir, dir)
 }
+
+// restoring is where a backup's keys and settings are unpacked.
+func (h *Home) restoring() *Home { return &Home{Dir: filepath.Join(h.Dir, dataDir+"-"+restoringDir)} }
 
 // distrustMark comes before anything is restored. The validator may have moved away from
 // this directory, and voted elsewhere, so no witness here may confirm its mark. Without

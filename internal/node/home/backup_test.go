@@ -272,3 +272,32 @@ func TestARestorePassesNothingOver(t *testing.T) {
 		t.Error("keys were restored beside a vault that does not open them")
 	}
 }
+
+func TestABackupHasNeitherOldVotesNorDamagedData(t *testing.T) {
+	h := directory(t, map[string]string{
+		SettingsFile: "{}", KeysFile: "{}", genesisFile: ourGenesis, "tls/cert": "ours",
+		"data/format": FormatMark(Format), "data/store/results": "ours", "data/store/kept/store-1/results": "old",
+	})
+	h.Settings.ColdRecords = directory(t, map[string]string{"records": "old"}).Dir
+	var backup bytes.Buffer
+	noError(t, errors.Join(os.Symlink(h.Settings.ColdRecords, filepath.Join(h.Dir, "cold")), h.Archive(&backup, h.Data())))
+	fresh := directory(t, nil)
+	_, err := Restore(&backup, fresh.Dir)
+	noError(t, err)
+	if got := fresh.content("tls/cert") + fresh.content("data/store/results") + fresh.content("cold/records") + fresh.content("data/store/kept/store-1/results"); got != "oursours" {
+		t.Errorf("it restored %q", got)
+	}
+}
+
+func TestWhatAKilledRestoreOrBackupLeftIsRemoved(t *testing.T) {
+	left := map[string]string{"data-restoring/keys.json": "old", "data/restoring/store/results": "old", "data/staging/data/store/results": "old"}
+	h := directory(t, left)
+	lock, err := h.Lock()
+	noError(t, err)
+	defer lock.Close()
+	for name := range left {
+		if h.content(name) != "" {
+			t.Errorf("%s is still there", name)
+		}
+	}
+}

@@ -55,6 +55,10 @@ const (
 	lostAndFound = "lost+found"
 	// StagingDir is where, in the data, a backup is put together.
 	StagingDir = "staging"
+	// DamagedDir holds databases that are out of use, until they have been replaced.
+	DamagedDir = "damaged"
+	// KeptDir holds databases that are out of use, and may have the only copy of some results.
+	KeptDir = "kept"
 )
 
 // A Home is what a validator knows before it reads the log.
@@ -111,11 +115,10 @@ func (h *Home) StatementsDir() string { return filepath.Join(h.Data(), "statemen
 // StoreDir is where results and checkpoints live.
 func (h *Home) StoreDir() string { return filepath.Join(h.Data(), "store") }
 
-// DamagedDir holds databases that are out of use, until they have been replaced.
-func (h *Home) DamagedDir() string { return filepath.Join(h.Data(), "damaged") }
-
-// KeptDir holds databases that are out of use, and may have the only copy of some results.
-func (h *Home) KeptDir() string { return filepath.Join(h.Data(), "kept") }
+// IsOfDatabase tells a database's own files from what else it may hold, if it has a disk of its own.
+func IsOfDatabase(name string) bool {
+	return name != DamagedDir && name != KeptDir && name != lostAndFound
+}
 
 // Create writes a new validator's files. It never replaces a key. The keys come last,
 // so a directory that has them is whole, and after a crash it can be created again.

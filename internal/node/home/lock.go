@@ -11,6 +11,8 @@ import (
 
 // Lock claims the directory for this process, until it ends or closes the lock.
 // Two processes with one key would be a validator that signs twice.
+//
+// It removes what a killed backup or restore has left, which would pin old files, or hold old keys.
 func (h *Home) Lock() (io.Closer, error) {
 	f, err := os.OpenFile(h.lockFile(), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
@@ -18,6 +20,11 @@ func (h *Home) Lock() (io.Closer, error) {
 	}
 	if err := syscall.FcntlFlock(f.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil {
 		return nil, errors.Join(fmt.Errorf("another validator is running in %s: %w", h.Dir, err), f.Close())
+	}
+	for _, left := range []string{h.restoring().Dir, filepath.Join(h.Data(), restoringDir), filepath.Join(h.Data(), StagingDir)} {
+		if err := os.RemoveAll(left); err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
 	}
 	return f, nil
 }

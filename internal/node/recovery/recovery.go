@@ -81,7 +81,7 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 	}
 	if err := r.checkNothingLost(agreed.draft); err != nil && !r.AcceptLoss {
 		if r.applied > agreed.Height {
-			err = fmt.Errorf("%w\nThis validator's own store has results up to block %d. If you go on, it is kept in %s, and no longer served", err, r.applied, r.Home.KeptDir())
+			err = fmt.Errorf("%w\nThis validator's own store has results up to block %d. If you go on, it is kept, and no longer served", err, r.applied)
 		}
 		return agreed.Recovery, err
 	}
