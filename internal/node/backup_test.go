@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -119,6 +121,41 @@ func TestBackupsUnderLoadAreWhole(t *testing.T) {
 		n.await("every acknowledged question to end", func() bool { return int64(n.status(i).Ended) >= acknowledged.Load() })
 		if n.said(i, "damaged") > 0 {
 			t.Error(n.lastLoggedLineWith(i, "damaged"))
+		}
+	}
+}
+
+// backUp runs the operator's command.
+func (n *network) backUp(v int, file string) error {
+	if said, err := exec.CommandContext(n.ctx, os.Args[0], "backup", file, "--unencrypted", "--dir", n.Cluster.Nodes[v].Home.Dir).CombinedOutput(); err != nil {
+		return complaint(said)
+	}
+	return nil
+}
+
+func TestABackupThatWouldNotRestoreLeavesTheEarlierOne(t *testing.T) {
+	n, file := start(t), filepath.Join(t.TempDir(), "backup")
+	n.ask(10)
+	n.agree(1)
+	n.checkpointed(1)
+	n.must(n.backUp(1, file))
+	n.Cluster.Stop()
+	h := n.Cluster.Nodes[1].Home
+	flipInUse := func(b []byte) []byte { b[len(bytes.TrimRight(b, "\x00"))/2] ^= 16; return b }
+	for _, pattern := range []string{"store/segments/results-*", "store/segments/records-*", "store/checkpoint.s2", "../" + home.KeysFile, ""} {
+		n.must(n.backUp(1, file))
+		good, _ := os.ReadFile(file)
+		if pattern == "" { // a mount point with no disk
+			n.must(errors.Join(os.RemoveAll(h.Data()), os.Symlink(t.TempDir(), h.Data())))
+		} else {
+			n.harm(1, pattern, flipInUse)
+		}
+		err := n.backUp(1, file)
+		if now, _ := os.ReadFile(file); err == nil || !bytes.Equal(now, good) {
+			t.Errorf("with harm to %q, the backup gave %v", pattern, err)
+		}
+		if pattern != "" {
+			n.harm(1, pattern, flipInUse)
 		}
 	}
 }

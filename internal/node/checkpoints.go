@@ -32,6 +32,10 @@ func (n *node) save(checkpoint *replica.Checkpoint) error {
 		return err
 	}
 	n.metrics.checkpointBytes.Set(float64(checkpoint.Size))
+	if !n.copying.TryLock() {
+		return nil // The next checkpoint will do it.
+	}
+	defer n.copying.Unlock()
 	keepLog, _ := n.home.Settings.Retention()
 	if err := n.log.Prune(checkpoint.Height, keepLog); err != nil {
 		return fmt.Errorf("prune the log: %w", err)

@@ -52,7 +52,7 @@ func (n *node) backUp(ctx context.Context, _ []byte, w io.Writer) error {
 		return err
 	}
 	defer os.RemoveAll(staged.Dir)
-	if err := errors.Join(staged.CheckFormat(), n.store.Backup(staged.StoreDir()), n.log.Backup(staged.LogDir())); err != nil {
+	if err := n.copyTo(staged); err != nil {
 		return err
 	}
 	err := custody.BackUp(ctx, n.home, staged, w)
@@ -60,6 +60,12 @@ func (n *node) backUp(ctx context.Context, _ []byte, w io.Writer) error {
 		replace(n.suspicions, err)
 	}
 	return err
+}
+
+func (n *node) copyTo(staged *home.Home) error {
+	n.copying.Lock()
+	defer n.copying.Unlock()
+	return errors.Join(staged.CheckFormat(), n.store.Backup(staged.StoreDir()), n.log.Backup(staged.LogDir()))
 }
 
 // staging is where a backup is put together.

@@ -90,6 +90,7 @@ type node struct {
 	suspicions    chan error                // the latest damage that a backup met
 	comparisons   peerLimiter
 	backingUp     sync.Mutex
+	copying       sync.Mutex // held for a backup's copies, between which the log must not be pruned
 	oldRecords    sync.Mutex // or one that came during a move to cold storage could be dropped uncopied
 
 	signed      func()                    // lets the outbox go on, once the block being applied has its share

@@ -148,6 +148,7 @@ func (c *cluster) pleader(node *Comet, member int) func(height int64, entries ..
 func TestWhatANodeSeconds(t *testing.T) {
 	t.Parallel()
 	l := newLiar(t)
+	l.await("its own prevote, at which it seconds too", func() bool { return l.victim.consensus.GetRoundState().Step >= cstypes.RoundStepPrevote })
 	g, far := l.victim.gossip, l.victim.chain.latest().proposer(1)
 	ofLiar, ofFar := l.pleader(l.victim, l.self), l.pleader(l.victim, far)
 	// seconded moves gossip alone to a height, and returns what it demands there, and their weight.

@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -174,5 +177,25 @@ func TestAnotherHistoryIsContradictedByWhoeverIsAhead(t *testing.T) {
 		if fork, _ := ahead.Contradict(*newest); fork != nil {
 			t.Errorf("%s: a false seal made a fork", name)
 		}
+	}
+}
+
+func TestAScrubReadsTheEvents(t *testing.T) {
+	s := settled(t)
+	notices := store.Notices{Height: s.Now().Height, Ended: s.EndedCount()}
+	notices.List = slices.Grow(notices.List, 1)[:1]
+	s.must(errors.Join(s.store.Write(store.Block{Notices: notices}), s.store.Flush()))
+	disk := s.disk.CrashClone(vfs.CrashCloneCfg{})
+	names, err := disk.List("store/segments")
+	s.must(err)
+	last := slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "records-") }))
+	s.harm(disk, "store/segments/"+last, func(b []byte) []byte { b[len(bytes.TrimRight(b, "\x00"))-1] ^= 16; return b })
+	db, err := store.Open(disk, "store")
+	s.must(err)
+	defer db.Close()
+	r, err := Open(s.network, s.genesis, 0, db)
+	s.must(err)
+	if err := r.Scrub(t.Context(), tireless); !isDamage(err) {
+		t.Errorf("the scrub gives %v", err)
 	}
 }
