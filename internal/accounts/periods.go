@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -118,7 +119,10 @@ func (c *Contract) settle(ask *Ask, ruling contract.Ruling, answer contract.Answ
 	terms := asCase.Terms(ruling.Terms)
 	if newest != ruling.Terms {
 		edition := c.Under(ask.Edition)
-		terms, s.Work = edition.termsOf(template, newest), laterTermsWork(template, edition.History)
+		s.Work = laterTermsWork(template, edition.History)
+		if slices.ContainsFunc(edition.History[ruling.Terms+1:newest+1], func(r Revision) bool { return r.Params != nil }) {
+			terms = edition.termsOf(template, newest) // Its own would be other terms only at a node that has bound them again.
+		}
 	}
 	payment, state, err := asCase.SettleOn(basis, ruling, answer, terms)
 	if err != nil {

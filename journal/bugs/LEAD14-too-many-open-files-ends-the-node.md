@@ -4,10 +4,10 @@
 
 **How it showed.** Under a limit of 1,024 files, eight webhooks whose receiver hung ended a node with "open signed: too many open files".
 
-**Cause.** The log took one refused `open` as fatal, and the webhooks' sockets do not follow the limit.
+**Cause.** The log took one refused `open` as fatal, and the webhooks' sockets did not follow the limit.
 
-**Fix.** The log's blocks and its mark wait for a file, as the store does, through `pebblefs.Patient`.
+**Fix.** All webhooks together get half of the files that clients cannot take, and each has a share that no other can use. The log's blocks and its mark wait for a file, as the store does.
 
-**Test.** `TestOneRefusedOpenDoesNotEndTheLog`.
+**Test.** `TestHungReceiversTakeOnlyTheSocketsThatTheNodeCanSpare`, `TestOneRefusedOpenDoesNotEndTheLog`.
 
-**Left.** Webhooks can still use up the files, and the node then stalls until a socket closes. The witness does not wait.
+**Cost.** Under a limit below 53,248 files, fewer events go side by side.

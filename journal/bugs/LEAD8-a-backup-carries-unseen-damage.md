@@ -1,5 +1,15 @@
 # LEAD8: a backup with a flipped bit replaced the good one
 
-A tester of disks and backups found it on real processes.
+**Found by** a tester of leads.
 
-Files were copied unread. The data is now scrubbed first, on a disk that keeps its changes in memory. That costs one more reading of it all. `TestOnlyASoundStoreIsTakenBack` shows that the same check finds a spoilt segment.
+**How it showed.** It said "Saved", and restored nothing.
+
+**Cause.** Files were copied unread.
+
+**Fix.** The data is scrubbed first, on a disk that keeps its changes in memory.
+
+**Test.** `TestABackupThatWouldNotRestoreLeavesTheEarlierOne`.
+
+**Cost.** One more reading of all the data.
+
+**What the check then found.** On a busy machine the log was pruned between the copy of the store and its own, so the two did not meet. A node now prunes nothing while it makes those copies. That race has no test that fails every time.
