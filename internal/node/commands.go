@@ -48,11 +48,11 @@ func (n *node) backUp(ctx context.Context, _ []byte, w io.Writer) error {
 		return custody.NotWhole(custody.ErrRebuilding)
 	}
 	staged := staging(n.home)
-	if err := os.RemoveAll(staged.Dir); err != nil {
+	if err := errors.Join(os.RemoveAll(staged.Dir), custody.CheckRoomToStage(n.home)); err != nil {
 		return err
 	}
 	defer os.RemoveAll(staged.Dir)
-	if err := errors.Join(staged.CheckFormat(), n.store.Backup(staged.StoreDir()), n.log.Backup(staged.LogDir())); err != nil {
+	if err := n.copyTo(staged); err != nil {
 		return err
 	}
 	err := custody.BackUp(ctx, n.home, staged, w)
@@ -60,6 +60,12 @@ func (n *node) backUp(ctx context.Context, _ []byte, w io.Writer) error {
 		replace(n.suspicions, err)
 	}
 	return err
+}
+
+func (n *node) copyTo(staged *home.Home) error {
+	n.copying.Lock()
+	defer n.copying.Unlock()
+	return errors.Join(staged.CheckFormat(), n.store.Backup(staged.StoreDir()), n.log.Backup(staged.LogDir()))
 }
 
 // staging is where a backup is put together.

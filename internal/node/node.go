@@ -90,6 +90,7 @@ type node struct {
 	suspicions    chan error                // the latest damage that a backup met
 	comparisons   peerLimiter
 	backingUp     sync.Mutex
+	copying       sync.Mutex // held for a backup's copies, between which the log must not be pruned
 	oldRecords    sync.Mutex // or one that came during a move to cold storage could be dropped uncopied
 
 	signed      func()                    // lets the outbox go on, once the block being applied has its share
@@ -107,9 +108,6 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 	}
 	defer lock.Close()
 	if err := h.CheckFormat(); err != nil {
-		return err
-	}
-	if err := os.RemoveAll(staging(h).Dir); err != nil { // A backup that was killed would pin old files.
 		return err
 	}
 	logger := h.Settings.Logger(os.Stderr)
@@ -180,7 +178,7 @@ func (n *node) live(ctx context.Context) (err error) {
 		return fmt.Errorf("the model settings: %w", err)
 	}
 	defer reader.Close()
-	if n.webhooks, err = webhook.Open(h.WebhooksFile(), h.Settings.Webhooks, api.Ledger(backend{n}, h.Settings.Self), n.logger); err != nil {
+	if n.webhooks, err = webhook.Open(h.WebhooksFile(), h.Settings.Webhooks, api.WebhookSockets(), api.Ledger(backend{n}, h.Settings.Self), n.logger); err != nil {
 		return fmt.Errorf("the webhooks: %w", err)
 	}
 
