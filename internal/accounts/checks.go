@@ -42,8 +42,7 @@ type subject struct {
 
 	Due     int64
 	Rests   int64 // until when, after a split
-	Served  int64 // when the latest check to give an answer began,
-	Checked int64 // and when it ended
+	Served  int64 // when the latest check to give an answer began
 	Settled int64 // when the latest began that called for no sure check
 
 	Finding finding
@@ -56,6 +55,9 @@ type sharer struct {
 	Owner  string
 	Every  time.Duration
 	Checks int // a day, that it answers for
+
+	Joined  int64
+	Checked int64 // when its latest period first had an answer. It is shown no other check, which would tell it a rival's pace.
 
 	Asked     int64  // when it last had a turn
 	CheckedOn string // the policy on which it asked then, whose quarantine would hold the check
@@ -97,7 +99,7 @@ func (u *subject) sharer(owner string) *sharer {
 func (b *Books) share(w *watch) {
 	u := cmp.Or(b.subject(w.Subject), &subject{Key: w.Subject})
 	if u.sharer(w.Owner) == nil {
-		u.Sharers = append(u.Sharers, sharer{Owner: w.Owner, Asked: b.Now.Unix})
+		u.Sharers = append(u.Sharers, sharer{Owner: w.Owner, Joined: b.Now.Unix, Asked: b.Now.Unix})
 	}
 	u.sharer(w.Owner).Every = w.Every
 	b.divideChecks(u)
@@ -118,9 +120,13 @@ func (u *subject) slot(every time.Duration, at int64) int64 {
 func (u *subject) nextSlot(now int64) int64 {
 	next := int64(never)
 	for _, s := range u.Sharers {
-		next = min(next, u.slot(s.Every, max(now, u.Rests))+s.Every.Milliseconds())
+		next = min(next, u.nextSlotOf(s.Every, now))
 	}
 	return next
+}
+
+func (u *subject) nextSlotOf(every time.Duration, now int64) int64 {
+	return u.slot(every, max(now, u.Rests)) + every.Milliseconds()
 }
 
 // scheduleCheck keeps a subject that is shared out of any one application's queue, which that could fill.
@@ -227,10 +233,10 @@ type Finding struct {
 	Answer  contract.Answer // zero if there was none
 	Votes   []record.Vote   // of the seats that agreed with it
 	Lapsed  bool            // they found only silence
-	Sure    bool
-	Split   bool   // there was none because the validators disagreed,
-	Fault   bool   // or because of a fault. Any other cause lies in the policy on which it was asked.
-	Trouble string // why there was none, in words for the watch's owner
+	Sure    bool            // it was asked as a sure check, and so had readings of its own
+	Split   bool            // there was none because the validators disagreed,
+	Fault   bool            // or because of a fault. Any other cause lies in the policy on which it was asked.
+	Trouble string          // why there was none, in words for the watch's owner
 	Tokens  record.Tokens
 }
 
@@ -250,8 +256,11 @@ func (b *Books) Checked(ask *Ask, found Finding) {
 		own.Failed, own.Trouble = b.Now.Unix, found.Trouble
 		b.noteFailure(u, found)
 	default:
-		u.Served, u.Checked, u.Rests, u.Doubt.Splits = ask.Unix, b.Now.Unix, 0, 0
-		u.tellAll("")
+		own.Checked, own.Trouble = b.Now.Unix, ""
+		for _, other := range u.awaiting(ask.Unix) {
+			other.Checked, other.Trouble = b.Now.Unix, ""
+		}
+		u.Served, u.Rests, u.Doubt.Splits = ask.Unix, 0, 0
 		b.weigh(u, ask.Case, found)
 		if u.Doubt.Confirm == 0 {
 			u.Settled = ask.Unix
@@ -262,7 +271,9 @@ func (b *Books) Checked(ask *Ask, found Finding) {
 
 func (b *Books) noteFailure(u *subject, found Finding) {
 	if found.Split || found.Fault {
-		u.tellAll(found.Trouble)
+		for _, other := range u.awaiting(b.Now.Unix) {
+			other.Trouble = found.Trouble
+		}
 	}
 	if found.Split {
 		every := slices.MinFunc(u.Sharers, func(x, y sharer) int { return cmp.Compare(x.Every, y.Every) }).Every
@@ -272,8 +283,12 @@ func (b *Books) noteFailure(u *subject, found Finding) {
 	}
 }
 
-func (u *subject) tellAll(trouble string) {
+// awaiting returns the sharers whose own schedules called for a check by some time, and that have had no answer since.
+func (u *subject) awaiting(at int64) (sharers []*sharer) {
 	for i := range u.Sharers {
-		u.Sharers[i].Trouble = trouble
+		if own := &u.Sharers[i]; own.Trouble != "" || u.slot(own.Every, at) > max(own.Joined, u.Served) {
+			sharers = append(sharers, own)
+		}
 	}
+	return sharers
 }

@@ -14,7 +14,7 @@ import (
 // A watch has one rule for claims: if its finding would bring a policy anything, and no claim for as much is
 // open, it opens one. A policy is held against that rule whenever the outcome may have changed:
 // in a pass over them all when there is a finding, and by itself when it joins, is changed or
-// has something settled, and when time alone may tell. What the finding may hide counts too: see [contract.Case.Behind].
+// has an answer accepted or settled, and when time alone may tell. What the finding may hide counts too: see [contract.Case.Behind].
 
 const (
 	// retryAfter is how long work waits when its application has no room.
@@ -102,6 +102,8 @@ func (p *pass) nextClaim(m member, found prospect) (_ member, isWanted bool) {
 		m.Award, m.Misses, m.Unasked = 0, 0, 0 // no claim has been for as much
 	case open:
 		return m, false
+	case found.behind != nil && found.sought > m.Sought+in.Tolerance:
+		m.Misses, m.Unasked = 0, 0 // no claim has been on that stretch
 	case m.Unasked > 0:
 	case p.subject.Finding.At <= m.Rested:
 		p.recheck = min(p.recheck, m.Rested)
@@ -111,6 +113,7 @@ func (p *pass) nextClaim(m member, found prospect) (_ member, isWanted bool) {
 		m.Award, m.Unasked = found.award, 0
 	} else { // The award stays, or a finding that wavers would seem new each time, and never rest.
 		m.Unasked = min(cmp.Or(m.Unasked, len(found.behind)), len(found.behind)) - 1
+		m.Sought = max(m.Sought, found.sought)
 	}
 	m.Began, m.Rested, m.Plain = found.incident.Began, 0, found.plain
 	return m, true
@@ -131,6 +134,7 @@ type prospect struct {
 	award    int64
 	due      bool          // it would bring more than the policy has had, or close a market
 	behind   [][]byte      // if not, the args of claims for what the finding may hide
+	sought   int64         // when the last stretch of cover that those ask about began, in Unix seconds
 	changes  time.Time     // when that may be otherwise; zero if never
 	work     time.Duration // that it took to find
 
@@ -176,7 +180,7 @@ func (b *Books) worth(c *Contract, f *finding, draft *contract.Draft) (p prospec
 		votes = unanimous(asCase, answer)
 	}
 	found, work := votes.rule(asCase)
-	ruling := b.Rule(c.ID, asCase, found)
+	ruling := b.expected(c.ID, asCase, found)
 	p.incident, p.award, p.work, p.changes = template.parsed.IncidentOf(found), ruling.Award, p.work+work, asCase.NextChange(answer)
 	p.plain = found.Earlier == nil && len(c.History) == 1 && p.changes.IsZero() && !p.incident.Sole && !template.parsed.Spans()
 	if p.plain && p.award == 0 {
@@ -193,9 +197,26 @@ func (b *Books) worth(c *Contract, f *finding, draft *contract.Draft) (p prospec
 	if p.incident.Sole && !p.due {
 		p.due = new(c.copy()).changesState(asCase, ruling, asCase.Resolve(found.Shown))
 	}
-	if !p.due {
-		p.behind, work = asCase.Behind(answer, max(ruling.Award, earlier.Award))
-		p.work += work
+	if p.due && !p.plain && !p.incident.Sole {
+		p.due, p.work = ruling.Award > b.standingAward(c.ID, p.incident), p.work+shelfWork
+	}
+	if !p.due && template.parsed.Spans() {
+		b.lookBehind(c, asCase, answer, ruling, &p)
 	}
 	return p
+}
+
+// lookBehind adds to a prospect what its finding may hide.
+func (b *Books) lookBehind(c *Contract, asCase *contract.Case, answer contract.Answer, ruling contract.Ruling, p *prospect) {
+	var had []contract.Awarded
+	if in := p.incident; in.Began != 0 {
+		// What came before the finding's own hours was in plain view until then, if the policy was there to see it.
+		seen := contract.Span{First: c.History[0].At / 1000, Last: in.Began - in.Within}
+		had, p.work = append(b.awardedAround(c.ID, in, ruling.Terms), contract.Awarded{Span: seen, Award: ruling.Award}), p.work+2*shelfWork
+	}
+	hidden := asCase.Behind(answer, had)
+	p.behind, p.sought, p.work = hidden.Args, hidden.Latest.Unix(), p.work+hidden.Work
+	if !hidden.Next.IsZero() && (p.changes.IsZero() || hidden.Next.Before(p.changes)) {
+		p.changes = hidden.Next
+	}
 }

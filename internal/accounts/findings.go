@@ -24,7 +24,7 @@ type finding struct {
 // A doubt follows the answers that differ from a finding, until a sure count has spoken.
 type doubt struct {
 	_       struct{} `cbor:",toarray"`
-	Answer  []byte   // packed
+	Answer  []byte   // packed, with the gist of its votes
 	Streak  int      // checks running that gave it
 	Unlike  int      // checks running that did not give the finding
 	Tries   int      // sure hearings that did not bear a small correction out
@@ -44,9 +44,14 @@ func (b *Books) weigh(u *subject, asCase *contract.Case, found Finding) {
 	if lapsed && err == nil { // Pages vanish, so not even at the deadline does silence undo a report.
 		answer = settled
 	}
-	packed := template.Pack(answer)
+	votes := u.Finding.Votes
+	if !lapsed {
+		votes = sampleOf(found.Votes)
+	}
+	// Claims go by what each site states, and a correction there can leave the middle answer as it was.
+	packed := slices.Concat(template.Pack(answer), votes.gist())
 	far := err != nil || lapsed != u.Finding.Lapsed || !asCase.Alike(settled, answer)
-	differs := far || !bytes.Equal(packed, template.Pack(settled))
+	differs := far || !bytes.Equal(packed, slices.Concat(template.Pack(settled), u.Finding.Votes.gist()))
 	recheck := slices.ContainsFunc(u.Sharers, b.wantsRecheck)
 	switch d := &u.Doubt; {
 	case found.Sure && (far || recheck || d.Confirm != 0):
@@ -58,10 +63,7 @@ func (b *Books) weigh(u *subject, asCase *contract.Case, found Finding) {
 		}
 		*d = doubt{Tries: tries}
 		if differs || recheck {
-			u.Finding.Answer, u.Finding.At, u.Finding.Lapsed = answer.JSON(), b.Now.Unix, lapsed
-			if !lapsed {
-				u.Finding.Votes = sampleOf(found.Votes)
-			}
+			u.Finding = finding{Answer: answer.JSON(), Votes: votes, At: b.Now.Unix, Lapsed: lapsed}
 			b.startPasses(u, differs)
 		}
 	case far || recheck || d.persists(packed, differs):

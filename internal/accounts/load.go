@@ -162,7 +162,8 @@ func (b *Books) loadWatch(c *Contract, terms *contract.Terms, was *stream.Watch)
 // loadFinding gives a subject the latest that any of its watches had, and has all their policies held against that.
 func (b *Books) loadFinding(w *watch, was *stream.Watch) {
 	u := b.subject(w.Subject)
-	u.Checked, u.sharer(w.Owner).Tokens = max(u.Checked, was.Checked), was.Tokens
+	own := u.sharer(w.Owner)
+	own.Checked, own.Tokens = was.Checked, was.Tokens
 	if was.Finding != nil && was.Found >= u.Finding.At {
 		u.Finding = finding{Answer: was.Finding, At: was.Found, Lapsed: was.Lapsed}
 		for _, v := range was.Votes {

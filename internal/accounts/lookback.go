@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,8 +10,8 @@ import (
 )
 
 // A claimant need not know that its payer has moved the policy, and the newest edition may pay less for an earlier
-// loss, or not find it. So when a claim that named no edition has ended, the network asks it again under each
-// earlier one that could apply. The payer bears that cost, and a greater award pays the difference.
+// loss, or not find it. So the network asks a claim that named no edition under each earlier one too, as soon
+// as that could apply: its sources may not keep their reports. The payer bears that cost, and a greater award pays the difference.
 
 // A lookBack is such a claim, while it has editions left to be asked under. It lives on the shelf.
 type lookBack struct {
@@ -20,26 +21,32 @@ type lookBack struct {
 	Editions []int // by the moves before each
 }
 
-// LookBack takes the end of a question on a policy that had moved. Its answer gave a beginning, in Unix seconds, or else that is 0.
+// LookBack takes a question as it is asked, and each answer that comes to stand. That gives a beginning, in Unix seconds, or else that is 0.
 func (b *Books) LookBack(ask *Ask, began int64) {
-	if _, named := cutEdition(ask.Args); named != nil || ask.App == ask.Owner || ask.App == Watcher {
+	if ask.Edition.Moves == 0 || ask.App == ask.Owner || ask.App == Watcher {
+		return
+	} else if _, named := cutEdition(ask.Args); named != nil {
 		return
 	}
 	c := b.Peek(ask.Contract)
 	back := lookBack{Contract: c.ID, Claim: record.Submission{App: Watcher, Key: ask.ID.String(), Args: ask.Args, Metadata: ask.Metadata, Links: ask.Links}}
+	name := c.Owner + "\x00" + ask.ID.String()
+	waiting := cmp.Or(shelving.Decode[lookBack](b.host.Shelf.Get(askBackSection.key(name))), new(lookBack)).Editions
 	for moves, move := range slices.Backward(c.Moves[:ask.Edition.Moves]) {
 		template := b.Template(move.Template)
 		if move.Earlier == record.Replace {
 			break
-		} else if template.outdated != nil || !template.parsed.PaysByIncident() {
-			continue // It gives no answer, or pays no difference: a second question could pay twice, or close the policy.
+		} else if !template.parsed.PaysByIncident() {
+			continue // It pays no difference: a second question could pay twice, or close the policy.
+		} else if (template.outdated != nil || move.Outdated) && move.Earlier != record.Keep {
+			continue // It gives no answer. If earlier rules let it be kept, so that no other does, the question says why.
 		}
 		foundEarlier := began != 0 && (began-slices.Max(template.parsed.BeginningsAt(0)))*1000 < move.From
-		if foundEarlier || ask.Unix < move.From+linger.Milliseconds() {
+		if foundEarlier || ask.Unix < move.From+linger.Milliseconds() || slices.Contains(waiting, moves) {
 			back.Editions = append(back.Editions, moves)
 		}
 	}
-	b.keepLookingBack(c.Owner+"\x00"+ask.ID.String(), &back, b.Now.Unix)
+	b.keepLookingBack(name, &back, b.Now.Unix)
 }
 
 func (b *Books) keepLookingBack(name string, back *lookBack, at int64) {
@@ -52,6 +59,9 @@ func (b *Books) keepLookingBack(name string, back *lookBack, at int64) {
 // askBack asks a claim under the next of its editions. One that does not take its args is passed over.
 func (b *Books) askBack(s *shift, name string) {
 	back := shelving.Decode[lookBack](b.host.Shelf.Get(askBackSection.key(name)))
+	if back == nil { // An earlier entry has seen to it.
+		return
+	}
 	b.host.Shelf.Delete(askBackSection.key(name))
 	ask, edition := &Ask{Submission: back.Claim, Sure: true}, back.Editions[0]+1
 	ask.Key, ask.Args = fmt.Sprintf("%s/edition-%d", ask.Key, edition), merge(ask.Args, fmt.Appendf(nil, `{%q:%d}`, EditionArg, edition))

@@ -11,15 +11,15 @@ import (
 // mostMisses keeps the rest between claims from overflowing. It is years by then.
 const mostMisses = 12
 
-// A member is what a watch knows of one policy: above all, the last claim that it opened there. An
-// award reaches the policy's events only when it is final, and a window may be days long.
+// A member is what a watch knows of one policy: above all, the last claim that it opened there.
 type member struct {
 	_            struct{}          `cbor:",toarray"`
 	Every        time.Duration     // its pace, which is that of its schedule until well after its cover
-	Question     record.QuestionID // zero once it has ended
+	Question     record.QuestionID // zero once it has ended, or has an answer from which the watch goes on: see standing.go
 	Began, Award int64             // by the finding that it was opened for
 	Misses       int               // claims for as much that have been heard, if it is still due
 	Unasked      int               // periods behind the finding that are to have a claim before the next rest
+	Sought       int64             // when the latest of those began, in Unix seconds
 	Rested       int64             // another needs a finding from after this; 0 until one has ended
 	Review       int64             // when the policy is next looked at by itself, or 0
 

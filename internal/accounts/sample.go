@@ -40,6 +40,21 @@ func sampleOf(votes []record.Vote) (s sample) {
 	return s
 }
 
+// gist is a digest of the vote that most seats gave, or of all their votes if there is none such.
+func (s sample) gist() []byte {
+	var votes [][]byte
+	seats := 0
+	for _, v := range s {
+		votes, seats = append(votes, v.Vote), seats+v.Seats
+	}
+	if len(s) > 0 && s[0].Seats > seats/2 {
+		votes = votes[:1]
+	}
+	slices.SortFunc(votes, bytes.Compare)
+	digest := record.Hash("sample", votes...)
+	return digest[:]
+}
+
 // unanimous returns the sample in which every site gives one answer.
 func unanimous(c *contract.Case, answer contract.Answer) sample {
 	return sample{{Vote: c.Template().PackVote(c.VoteOf(answer)), Seats: 1}}

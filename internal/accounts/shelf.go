@@ -18,6 +18,7 @@ const (
 	appealSection   section = 'a' // application, question, idempotency key: the digest of an appeal that was taken, at what height, and when its signature expires
 	askBackSection  section = 'b' // owner, question: a [lookBack]
 	contractSection section = 'c' // its id: a [Contract]
+	standingSection section = 'd' // contract, beginning, question: a [standing] answer
 	erasureSection  section = 'e' // contract, question, author: when its texts were erased
 	everySection    section = 'f' // owner, subject, schedule: how many of a watch's policies ask for it
 	holderSection   section = 'h' // holder's key, contract: a policy that it holds

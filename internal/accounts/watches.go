@@ -101,7 +101,10 @@ func (b *Books) keepWatch(w *watch) { b.put(watchSection.key(w.name()), w) }
 func (b *Books) show(w *watch) *Watch {
 	u := b.subject(w.Subject)
 	own := u.sharer(w.Owner)
-	return &Watch{watch: *w, Due: u.Due, Checked: u.Checked, Trouble: own.Trouble, Tokens: own.Tokens, Finding: u.Finding.Answer, Found: u.Finding.At}
+	return &Watch{
+		watch: *w, Due: u.nextSlotOf(own.Every, b.Now.Unix), Checked: max(own.Checked, u.Finding.At),
+		Trouble: own.Trouble, Tokens: own.Tokens, Finding: u.Finding.Answer, Found: u.Finding.At,
+	}
 }
 
 // WatchOf returns the watch that a contract shares, or nil if it has none or has left it.
@@ -258,7 +261,7 @@ func (b *Books) onScheduleUntil(c *Contract) int64 {
 	latest := end
 	if u := b.subject(c.Watch.Subject); u != nil && u.Finding.At > end {
 		finding, _ := template.ParseResult(u.Finding.Answer) // the watch wrote it
-		in := template.IncidentAt(template.Beginning(finding))
+		in := template.IncidentAt(template.Span(finding).First)
 		ahead := slices.Max(template.BeginningsAt(0)) // A date may begin so long before it does in UTC.
 		if in.Began != 0 && (in.Began-ahead)*1000 < end || len(b.beginningsOf(c.ID, in)) > 0 {
 			latest = u.Finding.At

@@ -14,15 +14,15 @@ import (
 func (c *Case) MapAgain(i int, values []any, report Answer) (Answer, error) {
 	t := c.template
 	found, err := c.Map(i, values)
-	if err != nil || !t.Spans() || report.IsZero() || t.Beginning(report) == 0 {
+	if err != nil || !t.Spans() || report.IsZero() || t.Span(report).First == 0 {
 		return found, err
 	}
-	first := t.IncidentAt(t.Beginning(report))
-	if began := t.Beginning(found); began <= first.Began+first.Tolerance || !c.afterAsking(c.onClock(began)) {
+	first := t.IncidentAt(t.Span(report).First)
+	if began := t.Span(found).First; began <= first.Began+first.Tolerance || !c.afterAsking(c.onClock(began)) {
 		return found, nil
 	}
 	earlier, err := c.untilAsked().Map(i, values)
-	if err == nil && (earlier.Inconclusive() != "" || c.Misses(found, report) && t.Beginning(earlier) > first.Began+first.Tolerance) {
+	if err == nil && (earlier.Inconclusive() != "" || c.Misses(found, report) && t.Span(earlier).First > first.Began+first.Tolerance) {
 		return found, nil
 	}
 	return earlier, err

@@ -10,40 +10,81 @@ import (
 // Some sources give the greatest of several incidents. One that a policy does not cover can then hide one that it
 // does. Their templates name two args that narrow a question to a span of time, so that a watch can look behind it.
 
-// hidesFor is how far from an incident's beginning another is looked for.
-const hidesFor = 30 * 24 * time.Hour
+// HidesFor is how far from an incident's beginning another is looked for.
+const HidesFor = 30 * 24 * time.Hour
 
-// Behind returns args that ask about each other period of cover, nearest first, in which
-// an answer may hide an incident that is worth over so much. What is hidden is no greater than it.
-// It also returns about the most time that this took.
-func (c *Case) Behind(a Answer, worth int64) (args [][]byte, work time.Duration) {
+// Awarded is a span of beginnings in which an incident would get only what it is worth beyond some award.
+type Awarded struct {
+	Span
+	Award int64
+}
+
+// Hidden says where to look behind an answer.
+type Hidden struct {
+	Args   [][]byte      // that ask about each stretch of cover, nearest first
+	Latest time.Time     // when the last of those began
+	Next   time.Time     // when the first begins that cannot be asked about yet; zero if there is none
+	Work   time.Duration // about the most that it took to find them
+}
+
+// A stretch is a part of one period of cover, all of which has had the same award.
+type stretch struct {
+	from, until time.Time
+	award       int64
+}
+
+// Behind returns the stretches of cover in which an answer may hide an incident that
+// is worth more than they have had. What is hidden is no greater than the answer.
+func (c *Case) Behind(a Answer, had []Awarded) (h Hidden) {
 	t := c.template
 	a, err := t.adopt(a)
-	if t.span == nil || err != nil || t.Beginning(a) == 0 {
-		return nil, 0
+	if t.span == nil || err != nil || !t.dates(a) {
+		return h
 	}
 	began := c.start(a)
 	first, last := c.searched(began)
-	from := func(i int) time.Time { return slices.MaxFunc([]time.Time{c.cover[i].From, first}, time.Time.Compare) }
-	until := func(i int) time.Time {
-		return slices.MinFunc([]time.Time{cmp.Or(c.cover[i].Until, last), last}, time.Time.Compare)
-	}
-	distance := func(i int) time.Duration { return max(from(i).Sub(began), began.Sub(until(i))) }
-	own, covered := c.cover.at(began)
-	var near []int
-	for i := range c.cover {
-		if !(covered && i == own) && from(i).Before(until(i)) && from(i).Before(c.asked) {
-			near = append(near, i)
+	var wanted []stretch
+	for i, p := range c.cover {
+		stretches := c.divide(laterOf(p.From, first), earlierOf(cmp.Or(p.Until, last), last), had)
+		if stretches != nil {
+			worth := c.worthUnder(i, a).Least
+			wanted = append(wanted, slices.DeleteFunc(stretches, func(s stretch) bool { return worth <= s.award })...)
+			h.Work += max(workOf(t.award, t.premature)+c.VoteWork(c.VoteOf(a)), ordinaryRuling)
 		}
 	}
-	slices.SortStableFunc(near, func(i, j int) int { return cmp.Compare(distance(i), distance(j)) })
-	for _, i := range near {
-		if c.worthUnder(i, a).Least > worth {
-			args = append(args, t.SpanArgs(from(i), until(i)))
-		}
+	if i := slices.IndexFunc(wanted, func(s stretch) bool { return !s.from.Before(c.asked) }); i >= 0 {
+		h.Next, wanted = wanted[i].from, wanted[:i]
 	}
-	return args, time.Duration(len(near)) * max(workOf(t.award, t.premature)+c.VoteWork(c.VoteOf(a)), ordinaryRuling)
+	distance := func(s stretch) time.Duration { return max(s.from.Sub(began), began.Sub(s.until)) }
+	slices.SortStableFunc(wanted, func(x, y stretch) int { return cmp.Compare(distance(x), distance(y)) })
+	for _, s := range wanted {
+		h.Args, h.Latest = append(h.Args, t.SpanArgs(s.from, s.until)), laterOf(h.Latest, s.from)
+	}
+	return h
 }
+
+// divide cuts some time wherever the most that it has been awarded changes. Or else an incident that has been paid would hide the next.
+func (c *Case) divide(from, until time.Time, had []Awarded) (stretches []stretch) {
+	for from.Before(until) {
+		s := stretch{from: from, until: until}
+		for _, h := range had {
+			start, end := c.onClock(h.First), c.onClock(h.Last+1)
+			if start.After(from) {
+				s.until = earlierOf(s.until, start)
+			} else if end.After(from) {
+				s.until, s.award = earlierOf(s.until, end), max(s.award, h.Award)
+			}
+		}
+		if n := len(stretches); n > 0 && stretches[n-1].award == s.award {
+			s.from, stretches = stretches[n-1].from, stretches[:n-1]
+		}
+		stretches, from = append(stretches, s), s.until
+	}
+	return stretches
+}
+
+func earlierOf(times ...time.Time) time.Time { return slices.MinFunc(times, time.Time.Compare) }
+func laterOf(times ...time.Time) time.Time   { return slices.MaxFunc(times, time.Time.Compare) }
 
 // Spans reports whether the sources give the greatest of several incidents, and a question can be narrowed to a span of time.
 func (t *Template) Spans() bool { return t.span != nil }
@@ -60,7 +101,7 @@ func (t *Template) SpanArgs(from, before time.Time) []byte {
 func (c *Case) searched(began time.Time) (from, before time.Time) {
 	t, given := c.template, newObject(c.template.args)
 	c.args.unpack(given, allFields)
-	from, before = began.Add(-hidesFor), began.Add(hidesFor)
+	from, before = began.Add(-HidesFor), began.Add(HidesFor)
 	if v := given.values[t.args.index(t.span[0])]; v != nil && timeOf(v).After(from) {
 		from = timeOf(v)
 	}

@@ -43,6 +43,7 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 			q.Earlier, q.Joint = h.books.Enter(ask.Contract)
 		}
 		h.kernel.Ask(q, ask.Case, ask.Size, ask.HeadStart)
+		h.books.LookBack(ask, 0)
 	}, nil
 }
 
@@ -195,12 +196,20 @@ func (h *Hall) tellAppeals(notices []kernel.Notice, ended []*certificate.Questio
 	}
 }
 
-// tellBooks reports how the watches' checks came out, which questions have ended, and which of those got no answer.
-func (h *Hall) tellBooks(checked, ended []*certificate.Question) {
+// tellBooks reports which answers have come to stand, how the watches' checks came out, which questions have ended, and which of those got no answer.
+func (h *Hall) tellBooks(notices []kernel.Notice, checked, ended []*certificate.Question) {
+	for _, n := range notices {
+		if n.Kind == kernel.Overturned {
+			h.tellFallen(n.Question)
+		}
+		if n.Kind == kernel.Accepted || n.Kind == kernel.Overturned {
+			h.tellStanding(n.Question)
+		}
+	}
 	for _, q := range checked {
 		asCase, found := h.Case(q), accounts.Finding{Trouble: q.Reason, Split: q.Cause == certificate.Disagreement, Fault: q.Cause == certificate.Fault, Tokens: q.Tokens}
 		if outcome := q.Outcome(); outcome != nil && q.Reason == "" {
-			found.Answer, found.Sure = outcome.Ruled(asCase.Template()).Answer, q.Sure
+			found.Answer, found.Sure = outcome.Ruled(asCase.Template()).Answer, q.Sure && q.Limits.Sure
 			for seat := range outcome.Count.Agreed.All {
 				found.Votes = append(found.Votes, outcome.Hearing.Vote(seat))
 			}
@@ -210,21 +219,25 @@ func (h *Hall) tellBooks(checked, ended []*certificate.Question) {
 	}
 	for _, q := range ended {
 		h.books.Closed(askOf(q, nil, 0))
-		if q.Edition.Moves > 0 {
-			h.books.LookBack(askOf(q, nil, 0), h.beginningOf(q))
-		}
+		h.tellFallen(q)
 		if q.Status == certificate.Undetermined {
 			h.books.Undetermined(askOf(q, nil, 0), q.Cause == certificate.Fault)
 		}
 	}
 }
 
-// beginningOf returns when a question's answer says that its incident began, in Unix seconds, or 0.
-func (h *Hall) beginningOf(q *certificate.Question) int64 {
-	if q.Outcome() == nil {
-		return 0
+func (h *Hall) tellStanding(q *certificate.Question) {
+	h.books.LookBack(askOf(q, nil, 0), q.Outcome().Began.First)
+	if h.books.IsWatched(q.Contract) {
+		asCase := h.Case(q)
+		h.books.Stands(askOf(q, asCase, 0), q.Outcome().Ruled(asCase.Template()))
 	}
-	template := h.Case(q).Template()
-	answer, _ := template.ParseResult(q.Outcome().Answer) // The kernel wrote it.
-	return template.Beginning(answer)
+}
+
+func (h *Hall) tellFallen(q *certificate.Question) {
+	for i := range q.Rounds {
+		if r := &q.Rounds[i]; r.Began.First != 0 && (r.Ruling.Award > 0 || r.Rulings != nil) {
+			h.books.Fell(askOf(q, nil, 0), r.Began.First)
+		}
+	}
 }

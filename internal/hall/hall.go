@@ -106,7 +106,7 @@ func (h *Hall) Apply(block Block) Effects {
 	out.Effects = h.kernel.End(block.Proposer)
 
 	h.tellAppeals(out.Notices, out.Ended)
-	h.tellBooks(out.Checked, out.Ended)
+	h.tellBooks(out.Notices, out.Checked, out.Ended)
 	for _, reply := range out.Replies {
 		out.NeedsSeal = out.NeedsSeal || reply.Refusal == nil
 	}

@@ -35,5 +35,10 @@ func (l *Loader) Load(entry stream.Entry) error {
 		return fmt.Errorf("question %s: %w", q.ID, err)
 	}
 	l.kernel.LoadQuestion(q, size, open)
+	if q.Outcome() == nil {
+		l.books.LookBack(askOf(q, nil, 0), 0)
+	} else {
+		l.tellStanding(q)
+	}
 	return nil
 }

@@ -201,3 +201,20 @@ func (s *winter) wantNonePaidTwice() {
 		}
 	}
 }
+
+func TestAWatcherIsShownOnlyTheChecksOfItsOwnSchedule(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", strike)
+	l.create("strike", "rival", oldTerms, `"watch":{"every":"5s"}`)
+	l.must("claimant", record.Create, "strike", `[{"id":"spy","params":`+oldTerms+`,"watch":{"every":"7d"}}]`)
+	seen := map[string]bool{}
+	for _, answer := range []string{"nothing", "nothing", "no-pages", "nothing"} {
+		l.reportFor(time.Minute, answer)
+		w := l.hall.Books().WatchOf(l.hall.Books().Contract("spy"))
+		seen[fmt.Sprint(w.Checked, w.Due, w.Trouble)] = true
+	}
+	if len(seen) != 1 {
+		t.Errorf("in four minutes, a weekly watch showed %v", seen)
+	}
+}

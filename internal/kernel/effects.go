@@ -190,7 +190,20 @@ func (m *Matter) Opinion() certificate.Clock {
 	case m.Repeat:
 		return m.Called
 	}
-	return 0
+	return firstOpinion(m.Asker.Limits)
+}
+
+// firstOpinion gives a watch's sure checks one of their own, and its claims another. Checks never stop, so one
+// is misread sooner or later, and that reading must not pass the counts that are there to catch it.
+func firstOpinion(limits certificate.Limits) certificate.Clock {
+	const ofOthers, ofSureChecks, ofClaims = 0, -1, -2
+	switch {
+	case !limits.Sure:
+		return ofOthers
+	case limits.Check:
+		return ofSureChecks
+	}
+	return ofClaims
 }
 
 // MayDoWithout reports whether seats may vote without a site that is down, and that matters only under some terms. In a first reading

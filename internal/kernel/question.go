@@ -101,7 +101,7 @@ func (k *Kernel) hear(q *Question) {
 		return
 	}
 	h := k.shared[subject.Key]
-	if stage > 0 || h == nil || k.is.Now.Age(h.Called()) > r.Limits.MaxAge {
+	if stage > 0 || h == nil || k.is.Now.Age(h.Called()) > r.Limits.MaxAge || r.Limits.Sure && firstOpinion(h.is.Origin.Asker.Limits) != firstOpinion(r.Limits) {
 		o := q.origin()
 		o.Subject, o.LinksDue = subject, q.LinksDue()
 		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, stage == 0)

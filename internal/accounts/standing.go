@@ -1,0 +1,135 @@
+package accounts
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/shelving"
+)
+
+// An award reaches a policy's events only when it is final, and a window may outlast the reports. So a watch goes on
+// from each answer as soon as that is accepted. This only chooses what it asks, and settling still pays each incident once.
+
+// A standing answer is an accepted one that awards something, on a watched policy. It lives on the shelf until its question ends.
+type standing struct {
+	_     struct{} `cbor:",toarray"`
+	Began int64
+	Award int64 // 0 unless the network asked. A party's answer spares the watch no claim, since that party need not defend it.
+}
+
+// mostWeighed bounds the events, and the standing answers, that a finding is held against.
+const mostWeighed = 16
+
+func standingKey(ask *Ask, began int64) []byte {
+	return append(appendTime(standingSection.key(ask.Contract), began), ask.ID[:]...)
+}
+
+// standingAround returns a policy's standing answers that began within reach of an incident, oldest first.
+func (b *Books) standingAround(policy string, in contract.Incident) (answers []standing) {
+	for _, value := range shelving.Under(b.host.Shelf, standingSection.key(policy), appendTime(nil, in.Began-in.Reach())) {
+		s := shelving.Decode[standing](value)
+		if s.Began > in.Began+in.Reach() || len(answers) == mostWeighed {
+			break
+		}
+		answers = append(answers, *s)
+	}
+	return answers
+}
+
+// expected is [Books.Rule], or the ruling as a later part of a standing answer's incident if that awards more.
+func (b *Books) expected(policy string, asCase *contract.Case, found contract.Ruled) contract.Ruling {
+	best := b.Rule(policy, asCase, found)
+	if found.Earlier == nil {
+		return best
+	}
+	for _, s := range b.standingAround(policy, asCase.Template().IncidentOf(found)) {
+		if r := asCase.RulingFrom([]int64{s.Began}, found); r.Award > best.Award {
+			best = r
+		}
+	}
+	return best
+}
+
+// awardedAround returns the hours of a policy's events and standing answers, as far from an incident as it may hide another.
+func (b *Books) awardedAround(policy string, in contract.Incident, revision int) (had []contract.Awarded) {
+	wide := in
+	wide.Within += int64(contract.HidesFor / time.Second)
+	events := b.eventsAround(policy, wide)
+	for _, s := range b.standingAround(policy, wide) {
+		events = append(events, s.event())
+	}
+	slices.SortStableFunc(events, func(x, y event) int { return int(x.distance(in) - y.distance(in)) })
+	for _, e := range events[:min(len(events), mostWeighed)] {
+		hours := contract.Span{First: min(e.Anchor-in.Within, e.First), Last: max(e.Anchor+in.Within, e.Last)}
+		if e.includes(in) {
+			hours = contract.Span{First: min(hours.First, in.Began), Last: max(hours.Last, in.Began)}
+		}
+		had = append(had, contract.Awarded{Span: hours, Award: e.under(revision).Award})
+	}
+	return had
+}
+
+// event returns the one that it would begin.
+func (s standing) event() event {
+	return event{Anchor: s.Began, First: s.Began, Last: s.Began, Award: s.Award}
+}
+
+// standingAward returns the most that the network's own standing answers award an incident.
+func (b *Books) standingAward(policy string, in contract.Incident) (most int64) {
+	in.Within = 0 // Which event another beginning will be part of is not known yet.
+	for _, s := range b.standingAround(policy, in) {
+		most = max(most, s.Award)
+	}
+	return most
+}
+
+// IsWatched reports whether a policy asks for a watch.
+func (b *Books) IsWatched(policy string) bool { return b.Peek(policy).Watch != nil }
+
+// Stands takes an answer on a watched policy that has been accepted, or has overturned another. The ask must have its case.
+func (b *Books) Stands(ask *Ask, found contract.Ruled) {
+	c, template := b.Peek(ask.Contract), ask.Case.Template()
+	m := b.member(c)
+	if m == nil {
+		return
+	}
+	award := b.expected(c.ID, ask.Case, found).Award
+	isKept := award > 0 && template.PaysByIncident()
+	if isKept {
+		s := standing{Began: found.Began.First}
+		if ask.App == Watcher {
+			s.Award = award
+		}
+		b.put(standingKey(ask, s.Began), s)
+	}
+	switch {
+	case m.Question == ask.ID && !m.isContent(ask.Case, found, award):
+		b.claimEnded(ask, answered)
+	case isKept && !m.Plain:
+		b.reconsider(c)
+	}
+}
+
+// isContent reports whether the answer to a member's claim leaves nothing more to ask while it stands.
+func (m *member) isContent(asCase *contract.Case, found contract.Ruled, award int64) bool {
+	template := asCase.Template()
+	if template.Sole() { // One that awards nothing may have been opened to close a market.
+		return award > 0 || m.Award == 0 && !template.Spans() && found.Ruling.Decides() && asCase.Resolve(found.Answer).Inconclusive() == ""
+	}
+	claimed := standing{Began: found.Began.First}.event()
+	return m.Plain && award >= m.Award && claimed.includes(template.IncidentAt(m.Began))
+}
+
+// Fell takes the news that an answer which gave some beginning stands no longer: its question has ended, or has another.
+func (b *Books) Fell(ask *Ask, began int64) {
+	key := standingKey(ask, began)
+	if b.host.Shelf.Get(key) == nil {
+		return
+	}
+	b.host.Shelf.Delete(key)
+	c := b.Peek(ask.Contract)
+	if m := b.member(c); m != nil && !m.Plain {
+		b.reconsider(c)
+	}
+}
