@@ -37,9 +37,9 @@ class Network:
         self.folder = folder
         self.started: list[subprocess.Popen[bytes]] = []
 
-    def open(self, program: str) -> None:
+    def open(self, program: str, *flags: object) -> None:
         self.program = os.path.abspath(program)
-        self.spawn(self.program, "dev", "--validators", 4, "--dir", self.folder, "--port", 0)
+        self.spawn(self.program, "dev", "--validators", 4, "--dir", self.folder, "--port", 0, *flags)
         until((self.folder / "dev.json").exists)
         self.info: Json = json.loads((self.folder / "dev.json").read_text())
         self.pids: list[int] = [node["pid"] for node in self.info["nodes"]]
