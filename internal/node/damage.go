@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/order"
 )
 
@@ -132,6 +133,17 @@ func (n *node) awaitRecords(ctx context.Context) error {
 	for ; ctx.Err() == nil; sleep(ctx, time.Second) {
 		if lacking, err := n.store.NextLacking(n.forgone.Load() + 1); err != nil || lacking == 0 {
 			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// watchForRecoveries ends the node if one has given up results that its store had at the start.
+// The log tells that only of its own blocks, which may have been lost.
+func (n *node) watchForRecoveries(ctx context.Context, had replica.Reach) error {
+	for ; ctx.Err() == nil; sleep(ctx, rescueInterval) {
+		if custody.IsGivenUp(had, n.log.Recoveries()) {
+			return fmt.Errorf("this node's store has come to block %d, and %w", had.Applied, order.ErrGivenUp)
 		}
 	}
 	return ctx.Err()

@@ -235,6 +235,11 @@ func (n *node) run(parent context.Context) error {
 		n.hooks.Start(Voice{Say: n.outbox.Say, Append: n.log.Append})
 	}
 
+	had, err := replica.ReachOf(n.store)
+	if err != nil {
+		return err
+	}
+
 	parts, ctx := errgroup.WithContext(parent)
 	blocks, previews, toKeep := make(chan *replica.Block, blocksAhead), make(chan *replica.Block, 1), make(chan decided)
 	parts.Go(func() error { return n.inspectBlocks(ctx, blocks) })
@@ -252,6 +257,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.followSuspicions(ctx) })
 	parts.Go(func() error { return n.awaitRebuilt(ctx) })
 	parts.Go(func() error { return n.watchForForks(ctx) })
+	parts.Go(func() error { return n.watchForRecoveries(ctx, had) })
 	parts.Go(func() error { return n.tellTrouble(ctx) })
 	parts.Go(func() error { n.outbox.Run(ctx); return nil })
 	parts.Go(func() error { n.weedAppeals(ctx); return nil })
@@ -267,7 +273,7 @@ func (n *node) run(parent context.Context) error {
 		parts.Go(func() error { return serve(ctx, settings.Pprof, operatorConnections, profiler(), "", "") })
 	}
 
-	err := parts.Wait()
+	err = parts.Wait()
 	if parent.Err() != nil && errors.Is(err, parent.Err()) {
 		n.logger.Info("stopping", "height", n.replica.Now().Height)
 		return nil

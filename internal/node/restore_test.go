@@ -603,3 +603,29 @@ func (n *network) forgetResults() {
 	n.must(err)
 	n.Client, n.asked, n.results = fresh, nil, map[string]*client.Question{}
 }
+
+func TestAStoreThatOutlastsItsLogAndARecoveryServesNothing(t *testing.T) {
+	n := start(t)
+	all := n.Cluster.Nodes
+	for _, v := range all {
+		v.Kill()
+		n.must(errors.Join(v.Backup(), v.Start(), v.WaitReady(n.ctx)))
+	}
+	n.ask(1)
+	n.agree(0, 1, 2, 3)
+	n.checkpointed(0)
+	for _, v := range all {
+		v.Kill()
+		v.Home.Settings.ExcuseForksThrough = 1 << 40
+		n.must(v.Home.SaveSettings())
+	}
+	n.Cluster.Nodes = all[1:]
+	for _, v := range n.Cluster.Nodes {
+		n.must(v.Rollback())
+	}
+	n.must(n.recover("--accept-loss", "--without", "0"))
+	n.Cluster.Nodes = all
+	n.must(os.RemoveAll(all[0].Home.LogDir()))
+	n.startAll()
+	n.await("it to halt", func() bool { return n.said(0, "A recovery that you missed") > 0 })
+}

@@ -35,6 +35,7 @@ type clearance struct {
 	mu      sync.Mutex
 	nonce   []byte // the transaction on offer; nil once it is in a block
 	adrift  bool   // the nonce is held back. See [Config.Adrift].
+	early   bool   // likewise. See [Config.Replaying].
 	history []byte // the latest that this node knows of, in which alone nonces count
 	heldAt  int64  // the height of that block
 	// harmless are the nonces that can clear no other run from now on: this
@@ -70,17 +71,17 @@ func (c *clearance) offerNonce(seen int64) {
 	rand.Read(tx[17:])
 	c.nonce = append(tx, ed25519.Sign(c.key, c.message(tx))...)
 	c.harmless = append(c.harmless, string(c.nonce))
-	if !c.adrift {
+	if !c.adrift && !c.early {
 		c.pool.setNonce(c.nonce)
 	}
 }
 
-// release offers a nonce, if that was held back.
-func (c *clearance) release(seen int64) {
+// release ends one of the reasons for which a nonce may have been held back.
+func (c *clearance) release(reason *bool, seen int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.adrift {
-		c.adrift = false
+	if *reason {
+		*reason = false
 		c.offerNonce(seen)
 	}
 }

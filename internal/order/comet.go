@@ -132,6 +132,7 @@ func (c *Comet) assemble() (err error) {
 	c.conduct = newConduct(c.cfg, c.mesh, func() bool { return c.progress.get().halted() })
 	c.gossip, c.courier = newGossip(c, at), newCourier(c)
 	c.clearance = &clearance{key: c.cfg.Key, line: mark.Line, chain: c.chain, history: c.chain.recoveries().list(), signer: c.signer, pool: c.pool, adrift: c.cfg.Adrift}
+	c.clearance.early = c.cfg.Replaying != nil && head > 0
 	c.clearance.offerNonce(head)
 	c.chain.grown, c.chain.onRecovery = c.onEpoch, c.onRecovery
 	c.signer.onRecovery(c.chain.recoveries())
@@ -214,6 +215,7 @@ func (c *Comet) start() error {
 	go c.gossip.catchUp()
 	go c.gossip.sift(c.gossip.sieve)
 	go c.gossip.sift(c.gossip.told)
+	go c.awaitReader(c.Head())
 	go c.reviveHaltedLog()
 	return nil
 }
@@ -254,7 +256,7 @@ func (c *Comet) Move(addr string) error {
 	if err := c.mesh.Move(addr); err != nil {
 		return fmt.Errorf("listening for the log's peers: %w", err)
 	}
-	c.clearance.release(int64(c.Head()))
+	c.clearance.release(&c.clearance.adrift, int64(c.Head()))
 	return nil
 }
 

@@ -71,7 +71,7 @@ type Config struct {
 	Check func(entry []byte) error
 
 	// Replaying, if set, reports whether the log's reader is still on its way to a height.
-	// Until it has the newest block, this node does not help to restart a halted log.
+	// Until it has the newest block, a node that has started does not vote.
 	Replaying func(head uint64) bool
 
 	// Gather, if set, is called before this node chooses the entries for a height,

@@ -172,6 +172,9 @@ func (c *Comet) heed(h *types.SignedHeader) error {
 	return c.chain.heed(h.Header)
 }
 
+// Recoveries returns those that this node knows of, oldest first.
+func (c *Comet) Recoveries() []Recovery { return c.chain.recoveries() }
+
 // Recovered returns the height of the block from which the latest recovery went on, or 0.
 func (c *Comet) Recovered() uint64 {
 	all := c.chain.recoveries()

@@ -23,3 +23,22 @@ func TestAHaltedLogWaitsForItsReaders(t *testing.T) {
 	done.Store(true)
 	c.order(c.all()...)
 }
+
+// Or nodes that restart one after another would keep the log running while all their readers replay.
+func TestANodeVotesInARunningLogOnlyOnceItsReaderHasReplayed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.order(c.all()...)
+	c.stop(3)
+	var done atomic.Bool
+	c.configs[3].Replaying = func(uint64) bool { return !done.Load() }
+	c.start(3)
+	for range 6 {
+		c.order(c.all()...)
+	}
+	if c.nodes[3].Voting() {
+		t.Fatal("it votes while its reader is replaying")
+	}
+	done.Store(true)
+	c.awaitVoting(3)
+}

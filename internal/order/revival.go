@@ -27,8 +27,7 @@ import (
 // no [witness] confirms needs every member's [stand], since any honest one that
 // has gone further would say so, or else [Comet.Vouch].
 //
-// A node also waits for its own reader. Blocks move the reader's clock, so a log
-// that ran while all were replaying would close windows in which nobody could appeal.
+// It too waits for the node's reader: see [Comet.awaitReader].
 func (c *Comet) reviveHaltedLog() {
 	var revived, repeated int64
 	moving := time.Now() // when the log last seemed alive
@@ -53,7 +52,7 @@ func (c *Comet) reviveHaltedLog() {
 		case !open || !due || c.signer.doubt(now.height, from) != nil:
 			moving = time.Now()
 		case now.height == revived:
-		case c.cfg.Replaying != nil && c.cfg.Replaying(uint64(now.height-1)):
+		case c.isReplaying(uint64(now.height - 1)):
 			moving = time.Now() // What the others say meanwhile may be stale by the end.
 		case !c.signer.isConfirmed():
 			c.voteInStep(now, later(moving, now.roundSince))
@@ -62,6 +61,21 @@ func (c *Comet) reviveHaltedLog() {
 			c.cast(c.signer.clearOnly(c.chain.id, now.height))
 		}
 	}
+}
+
+// awaitReader lets the node vote once its reader has come back to a height. Blocks move the reader's
+// clock, so a log that ran while all were replaying would close windows in which nobody could appeal.
+func (c *Comet) awaitReader(height uint64) {
+	for c.isReplaying(height) {
+		if !sleep(c.ctx, 10*time.Millisecond) {
+			return
+		}
+	}
+	c.clearance.release(&c.clearance.early, int64(c.Head()))
+}
+
+func (c *Comet) isReplaying(height uint64) bool {
+	return c.cfg.Replaying != nil && c.cfg.Replaying(height)
 }
 
 // voteInStep waits for every other member to say that it has reached this node's round.

@@ -50,7 +50,7 @@ func (a aside) reconsider(ctx context.Context, h *home.Home, logger *slog.Logger
 		logger.Warn("a store that was set aside cannot be taken back", "error", err)
 		return nil
 	}
-	if isGivenUp(reach, order.RecoveriesIn(h.MarkFile())) {
+	if IsGivenUp(reach, order.RecoveriesIn(h.MarkFile())) {
 		logger.Warn("a store that was set aside has results that a recovery gave up; it is kept for good", "in", a.keptDir())
 		return a.keep()
 	}
@@ -106,8 +106,8 @@ func hasMore(a, b replica.Reach) bool {
 	return cmp.Or(cmp.Compare(a.Checkpoint, b.Checkpoint), cmp.Compare(a.Applied, b.Applied)) > 0
 }
 
-// isGivenUp reports whether a store has a block that was made before some recovery, and above where that went on from.
-func isGivenUp(reach replica.Reach, recoveries []order.Recovery) bool {
+// IsGivenUp reports whether a store has a block that was made before some recovery, and above where that went on from.
+func IsGivenUp(reach replica.Reach, recoveries []order.Recovery) bool {
 	return slices.ContainsFunc(recoveries, func(r order.Recovery) bool {
 		return !r.Planned && reach.Applied > uint64(r.Height) && reach.At.Before(r.Time.Truncate(time.Millisecond))
 	})

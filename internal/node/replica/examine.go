@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -29,13 +30,19 @@ func ReachOf(s *store.Store) (reach Reach, err error) {
 		}
 		reach.At = time.UnixMilli(level.Total.Unix)
 	}
+	label, err := labelOf(s)
+	reach.Checkpoint = label.Height
+	return reach, err
+}
+
+// labelOf returns that of a store's checkpoint, or zero.
+func labelOf(s *store.Store) (Label, error) {
 	saved, rows, err := s.OpenState()
 	if saved == nil {
-		return reach, err
+		return Label{}, err
 	}
 	label, err := ReadLabel(saved)
-	reach.Checkpoint = label.Height
-	return reach, errors.Join(err, saved.Close(), rows.Close())
+	return label, errors.Join(err, saved.Close(), rows.Close())
 }
 
 // CheckStore is [Replica.Scrub] at full speed, for a store that needs no hall.
@@ -44,5 +51,10 @@ func CheckStore(ctx context.Context, h *home.Home, s *store.Store) error {
 	if err != nil {
 		return err
 	}
-	return (&Replica{Inspector: NewInspector(h.Network, h.Genesis), store: s, verifier: verifier}).Scrub(ctx, context.Context.Err)
+	r := &Replica{Inspector: NewInspector(h.Network, h.Genesis), store: s, verifier: verifier}
+	label, err := labelOf(s)
+	if err == nil {
+		err = r.checkShelf(label)
+	}
+	return cmp.Or(r.Scrub(ctx, context.Context.Err), err)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
 )
@@ -197,5 +198,19 @@ func TestAScrubReadsTheEvents(t *testing.T) {
 	s.must(err)
 	if err := r.Scrub(t.Context(), tireless); !isDamage(err) {
 		t.Errorf("the scrub gives %v", err)
+	}
+}
+
+func TestAStoreWhoseShelfIsOfAnotherHeightIsNotWhole(t *testing.T) {
+	s := settled(t)
+	h := &home.Home{Network: s.network, Genesis: s.genesis}
+	s.must(CheckStore(t.Context(), h, s.store))
+	var earlier []byte
+	s.harm(s.disk, "store/checkpoint.s2", func(b []byte) []byte { earlier = b; return b })
+	for s.block(s.shares()...).Checkpoint == nil {
+	}
+	s.harm(s.disk, "store/checkpoint.s2", func([]byte) []byte { return earlier })
+	if err := CheckStore(t.Context(), h, s.store); !isDamage(err) || !strings.Contains(err.Error(), "of height") {
+		t.Errorf("the check gives %v", err)
 	}
 }
