@@ -14,7 +14,7 @@ type specimen struct{ Network, PublicKey string }
 
 func TestEarlierProofsHoldAndEarlierBackupsAreRefused(t *testing.T) {
 	sideBySide(t)
-	for name, refusal := range map[string]string{"rules-1": "the oldest that it knows is", "rules-2": "convert it with tallyhall upgrade"} {
+	for _, name := range []string{"rules-1", "rules-2"} {
 		t.Run(name, func(t *testing.T) {
 			f := prepare(t, 1)
 			f.check(os.CopyFS(f.root, os.DirFS(filepath.Join("testdata", "formats", name))))
@@ -23,7 +23,7 @@ func TestEarlierProofsHoldAndEarlierBackupsAreRefused(t *testing.T) {
 			for _, file := range []string{"receipt.json", "result.json", "export.json"} {
 				f.run(fmt.Sprintf("verify %s --network %s --public-key %s", file, saved.Network, saved.PublicKey), "proved at height")
 			}
-			f.run("restore backup.tar.zst --dir old", "error: "+refusal)
+			f.run("restore backup.tar.zst --dir old", "error: convert it with tallyhall upgrade")
 			if left, _ := os.ReadDir(f.path("old")); len(left) != 1 || left[0].Name() != "lock" {
 				t.Errorf("a backup that cannot run left %v", left)
 			}

@@ -26,6 +26,7 @@ import (
 // scripts/upgrade/specimen.py made it, and noted what its clients were told.
 type oldNetwork struct {
 	founders `json:"-"`
+	rules    string // the folder of its specimen
 
 	Network     string
 	PublicKey   string            `json:"public_key"`
@@ -46,10 +47,8 @@ type oldQuestion struct {
 	Stood                client.Question // if it was open
 }
 
-// unpackSpecimen gives every validator the first one's databases, and this test's ports and world.
-func unpackSpecimen(t *testing.T, rules string) *oldNetwork {
-	n := &oldNetwork{founders: prepare(t, 4)}
-	plain, err := gzip.NewReader(bytes.NewReader(n.read(filepath.Join("testdata", "formats", rules, "network.tar.gz"))))
+func (n *oldNetwork) unpack(name string) {
+	plain, err := gzip.NewReader(bytes.NewReader(n.read(filepath.Join("testdata", "formats", n.rules, name))))
 	n.check(err)
 	archive := tar.NewReader(plain)
 	for header, err := archive.Next(); err != io.EOF; header, err = archive.Next() {
@@ -62,6 +61,12 @@ func unpackSpecimen(t *testing.T, rules string) *oldNetwork {
 			n.check(os.WriteFile(n.path(header.Name), content, 0o600))
 		}
 	}
+}
+
+// unpackSpecimen gives every validator the first one's databases, and this test's ports and world.
+func unpackSpecimen(t *testing.T, rules string) *oldNetwork {
+	n := &oldNetwork{founders: prepare(t, 4), rules: rules}
+	n.unpack("network.tar.gz")
 	n.check(json.Unmarshal(n.read(n.path("book.json")), n))
 	for v, place := range n.places {
 		h := n.adopt(fmt.Sprint("node", v), v).Home

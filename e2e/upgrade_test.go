@@ -18,14 +18,17 @@ import (
 
 func TestAnUpgradeKeepsTheBook(t *testing.T) {
 	sideBySide(t)
-	n := unpackSpecimen(t, "rules-2")
+	unpackSpecimen(t, "rules-2").keepsTheBook()
+}
+
+func (n *oldNetwork) keepsTheBook() {
 	nodes, before := n.Cluster.Nodes, n.contents(n.path("node0", "data"))
 	n.run("node --dir node0", "error: convert it with tallyhall upgrade")
 	n.dryRunNamesTheConcerns()
 	n.upgradeWithOneDownAndOneKilled()
 	for _, node := range nodes[:3] {
 		if !maps.Equal(n.contents(upgrade.OldData(node.Home)), before) {
-			t.Errorf("the old data of validator %d is not as it was", node.Index)
+			n.Errorf("the old data of validator %d is not as it was", node.Index)
 		}
 		n.check(os.RemoveAll(upgrade.OldData(node.Home)))
 		n.check(node.Start())
@@ -48,6 +51,10 @@ func TestAnUpgradeKeepsTheBook(t *testing.T) {
 	n.keysAndTokensHold()
 	n.noIncidentIsPaidAgain()
 	n.aRefusedPolicyIsMoved()
+	if n.rules == "rules-1" {
+		n.whatFormat1LackedHolds()
+		n.aDayIsGivenItsZone()
+	}
 	n.recordsVerify()
 	n.run("change propose next --dir node0 --reshare", "")
 	n.all("change join next", "Epoch 2 has begun", "node0", "node1", "node2", "node3")
@@ -146,7 +153,11 @@ func (n *oldNetwork) dryRunNamesTheConcerns() {
 	n.check(err)
 	var report upgrade.Report
 	n.check(json.Unmarshal(out, &report))
-	if report.NotQuiet != "" || report.Pending != 2 || report.Accepted != 5 {
+	pending, refused := 2, "[deductible reads-text]"
+	if n.rules == "rules-1" {
+		pending, refused = 3, "[by-day deductible reads-text]"
+	}
+	if report.NotQuiet != "" || report.Pending != pending || report.Accepted != 5 {
 		n.Errorf("the dry run says %s", out)
 	}
 	var needMoves []string
@@ -155,7 +166,7 @@ func (n *oldNetwork) dryRunNamesTheConcerns() {
 			needMoves = append(needMoves, c.Policy)
 		}
 	}
-	if fmt.Sprint(needMoves) != "[deductible reads-text]" || len(report.Concerns) != report.Policies { // Each is on a copy of a faulty example.
+	if fmt.Sprint(needMoves) != refused || len(report.Concerns) != report.Policies { // Each is on a copy of a faulty example.
 		n.Errorf("the dry run lists %+v", report.Concerns)
 	}
 }
@@ -212,7 +223,11 @@ func (n *oldNetwork) saysWhatItSaid(v int) {
 		}
 		var reply any
 		n.call(v, read.App, read.Path, "", "", &reply)
-		if lack := lacking(read.Reply, reply, mayDiffer[read.Path]...); lack != "" {
+		passed := mayDiffer[read.Path]
+		if n.rules == "rules-1" && strings.HasPrefix(read.Path, "/v1/templates/") {
+			passed = []string{"warnings"} // Later rules warn of more.
+		}
+		if lack := lacking(read.Reply, reply, passed...); lack != "" {
 			n.Errorf("validator %d, GET %s: %s", v, read.Path, lack)
 		}
 	}
@@ -336,16 +351,21 @@ func (n *oldNetwork) aRefusedPolicyIsMoved() {
 	if q := n.await(n.claim("deductible", "before-the-move", third), "final"); q.Cause != "needs_move" {
 		n.Errorf("a claim under an amended deductible is %+v", q)
 	}
-	source, _ := json.Marshal(map[string]string{"source": string(examples.Source("port_closure")) + "\nversion: 2\n"})
-	for _, step := range [][2]string{{"/v1/templates", string(source)}, {"/v1/contracts/deductible/moves", `{"template": "port_closure@2"}`}} {
-		var reply any
-		if n.call(0, "demo", step[0], "mend", step[1], &reply)/100 != 2 {
-			n.Fatalf("POST %s got %v", step[0], reply)
-		}
-	}
+	n.mend("deductible", string(examples.Source("port_closure")), `{"template": "port_closure@2"}`)
 	for id, paid := range map[string]int64{n.claim("deductible", "paid-before", second): 0, n.claim("deductible", "after-the-move", third): 70} {
 		if q := n.await(id, "final"); q.Status != client.Final || q.Paid != paid { // Of its limit of 250, it had had 180.
 			n.Errorf("want %d paid after the move, and got %+v", paid, q)
+		}
+	}
+}
+
+// mend publishes a template's second version, and moves a policy.
+func (n *oldNetwork) mend(policy, source, move string) {
+	template, _ := json.Marshal(map[string]string{"source": source + "\nversion: 2\n"})
+	for _, step := range [][2]string{{"/v1/templates", string(template)}, {"/v1/contracts/" + policy + "/moves", move}} {
+		var reply any
+		if n.call(0, "demo", step[0], "mend-"+policy, step[1], &reply)/100 != 2 {
+			n.Fatalf("POST %s got %v", step[0], reply)
 		}
 	}
 }

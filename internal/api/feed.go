@@ -280,7 +280,7 @@ type feed struct {
 
 func (f feed) Live(app string, key ed25519.PublicKey) (live bool) {
 	f.backend.Read(func(h *hall.Hall) { _, live = liveKey(h, app, key) })
-	return live && len(key) > 0
+	return live
 }
 
 func (f feed) Next(ctx context.Context, app string, payers []string, withNotices bool, after webhook.Place) ([]client.Event, webhook.Place, error) {

@@ -287,8 +287,8 @@ func (r rules) Orphaned(e *keeper.Entry) bool {
 }
 
 func (r rules) Filed(e *keeper.Entry) (bool, error) {
-	seen, err := r.look(e.Question, false)
-	hash, filed := r.filing(e, &seen.question)
+	seen, err := r.look(e.Question, e.IsUnnoted())
+	hash, filed := r.filing(e, &seen)
 	switch {
 	case !filed.IsZero():
 		return hash == hex.EncodeToString(e.Text.Hash()) && e.Text.Check() == nil, nil
@@ -299,10 +299,18 @@ func (r rules) Filed(e *keeper.Entry) (bool, error) {
 }
 
 // filing returns the hash that the log has for an entry's request, and since when, or a zero time.
-// It reads no vote record, which this node may lack while others still show the text.
-func (r rules) filing(e *keeper.Entry, q *client.Question) (hash string, filed time.Time) {
+// It needs no vote record, which this node may lack while others still show the text, unless nothing else has the hash.
+func (r rules) filing(e *keeper.Entry, seen *sighting) (hash string, filed time.Time) {
+	q := &seen.question
 	if q.StatementHash != "" && q.Request == e.Request.String() && q.App == e.Author && q.Contract == e.Contract {
 		return q.StatementHash, q.AskedAt
+	}
+	if e.IsUnnoted() && q.Contract == e.Contract {
+		for _, text := range written(*seen) {
+			if text.Request == e.Request.String() && text.App == e.Author {
+				return text.Hash, text.FiledAt
+			}
+		}
 	}
 	r.backend.Read(func(h *hall.Hall) {
 		if reason, unix := h.Books().Reason(e.Contract, e.Question, e.Author, e.Request); reason != nil {
@@ -323,13 +331,15 @@ func (r rules) fateOf(e *keeper.Entry) fate {
 	r.backend.Read(func(h *hall.Hall) {
 		void = e.Until <= h.Now().Unix || h.Books().Spent(e.Author, e.Signer, e.Request, e.Until)
 	})
-	seen, err := r.look(e.Question, false)
-	_, filed := r.filing(e, &seen.question)
+	seen, err := r.look(e.Question, e.IsUnnoted())
+	_, filed := r.filing(e, &seen)
 	switch {
 	case !filed.IsZero():
 		return fate{filed: filed}
 	case err != nil || seen.stage == unsealed:
 		return fate{mayCome: true}
+	case seen.stage == sealed && e.IsUnnoted() && seen.record == nil:
+		return fate{filed: time.UnixMilli(e.Unix)}
 	case seen.stage == sealed:
 		return fate{}
 	}

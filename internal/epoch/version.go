@@ -16,7 +16,7 @@ import (
 const (
 	Version       = record.Rules // the rules that this program runs
 	Released      = 3            // the newest that a release has run; their behaviour may never change
-	OldestVersion = 2            // the oldest that a network can have been founded with, and upgraded since
+	OldestVersion = 1            // the oldest that a network can have been founded with, and upgraded since
 )
 
 //go:embed behaviour.txt

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
 
 // The steps of an agreement, as its files are named.
@@ -73,7 +74,13 @@ func (a *agreement) reach(ctx context.Context) error {
 // fence closes the directory to the old program, which refuses a setting that it does not know.
 func (r *Run) fence(upgrade home.Upgrade) error {
 	r.Home.Settings.Upgrade = upgrade
-	return r.Home.SaveSettings()
+	if err := r.Home.SaveSettings(); err != nil {
+		return err
+	}
+	if format, err := oldFormat(r.Home); format != legacy.Format1 {
+		return err
+	}
+	return convertFiles(r.Home)
 }
 
 func (r *Run) hasConsentedInFolder() bool {

@@ -12,9 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
-	"github.com/tallyhall/tallyhall/internal/node"
 	"github.com/tallyhall/tallyhall/internal/node/home"
-	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/store"
 	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
@@ -66,13 +64,6 @@ func (w workingCopy) clear() error {
 	return cmp.Or(removeLinked(w.dir), os.MkdirAll(w.dir, 0o700), w.renew(storeDir), w.renew(logDir), w.renew(sourceDir))
 }
 
-// log returns the node's log, as it is in the working copy.
-func (w workingCopy) log() (order.Config, error) {
-	cfg, err := node.LogConfig(w.home)
-	cfg.Dir = w.path(logDir)
-	return cfg, err
-}
-
 func (w workingCopy) isComplete() bool { return exists(w.path(home.FormatFile)) }
 
 // openOld starts the working copy afresh, with a copy of the old store whose history is in today's form.
@@ -99,7 +90,7 @@ func (w workingCopy) withOldHistory(ctx context.Context, counted func()) (*store
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(convertHistory(ctx, results, s, counted), os.RemoveAll(results)); err != nil {
+	if err := cmp.Or(convertHistory(ctx, w.format, results, s, counted), os.RemoveAll(results)); err != nil {
 		_ = s.Close() // It is only a copy.
 		return nil, err
 	}

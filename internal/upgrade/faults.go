@@ -7,6 +7,10 @@ import "strings"
 type fault struct{ has, lacks, harm string }
 
 var faults = []fault{
+	{`== (params.backed == "yes")`, "winner", "like the first event_market, it has a contract for each side, and both can be paid"},
+	{"answer.result == params.backed", "abandoned", "like the first match_market, it has a contract for each side, of which several can be paid, and does not rule out an abandoned match"},
+	{"args.inspection in state.rewarded ||", "incident:", "like the first inspection_score, it pays again for an inspection under another name, and for one outside its cover"},
+	{"won or lost this contest?", "state.closed", "like the first who_won, it can pay after an outcome that paid nothing"},
 	{"!rows.exists(r, r.date == params.last)", "exists_one", "like drought_cover, it takes a day that is missing, empty or marked -999 for a dry one, and counts a repeated day twice"},
 	{"interval=1m&limit=1&", "where:", "like price_at_noon, it takes a later candle if there is none at the time"},
 	{"interval=1h&limit=1000&", "where:", "like price_reached, it counts the hour after its end, and misses all after 1,000 hours"},

@@ -14,9 +14,10 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
+	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
 
-// Format 4 kept all history in one database, whose keys are a table and big-endian numbers. Its other tables follow from these.
+// Formats 1 and 4 kept all history in one database, whose keys are a table and big-endian numbers. Its other tables follow from these.
 const (
 	oldNotices = 'e' // results before a block, its height → its notices
 	oldLacking = 'g' // height → nothing
@@ -37,8 +38,9 @@ type oldCut struct {
 
 // An oldHistory is a copy of that database. Every sealed byte is carried over as it is, so all proofs stay the same.
 type oldHistory struct {
-	db  *pebble.DB
-	ctx context.Context
+	db     *pebble.DB
+	ctx    context.Context
+	format int
 }
 
 func oldKey(table byte, numbers ...uint64) []byte {
@@ -50,14 +52,14 @@ func oldKey(table byte, numbers ...uint64) []byte {
 }
 
 // convertHistory writes the history in dir to a store that has none. It calls counted for each result.
-func convertHistory(ctx context.Context, dir string, to *store.Store, counted func()) error {
+func convertHistory(ctx context.Context, format int, dir string, to *store.Store, counted func()) error {
 	options := pebblefs.Options(vfs.Default, dir, to.Fail)
 	options.DisableAutomaticCompactions = true
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return fmt.Errorf("open the old results: %w", err)
 	}
-	old := oldHistory{db, ctx}
+	old := oldHistory{db, ctx, format}
 	var ended uint64
 	err = old.each(oldKey(oldLevels), oldKey(oldLevels+1), func(height uint64, value []byte) error {
 		block, err := old.block(height, value, ended, counted)
@@ -80,6 +82,9 @@ func convertHistory(ctx context.Context, dir string, to *store.Store, counted fu
 }
 
 func (old oldHistory) block(height uint64, level []byte, after uint64, counted func()) (b store.Block, err error) {
+	if level, err = legacy.Level(old.format, level); err != nil {
+		return b, err
+	}
 	b.Level, err = store.DecodeLevel(height, level)
 	signature, sealErr := old.get(oldKey(oldSeals, height))
 	lack, lackErr := old.get(oldKey(oldLacking, height))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -27,11 +28,11 @@ func (old *source) checkOwnLog(work workingCopy, cfg order.Config) (order.Tail, 
 	if err != nil {
 		return nil, err
 	}
-	return tail, old.checkQuiet(work.home.Network, cfg, checkpoint+uint64(len(tail)), []order.Tail{tail})
+	return tail, old.checkQuiet(work.home, cfg, checkpoint+uint64(len(tail)), []order.Tail{tail})
 }
 
 // checkQuiet refuses a stop at a height if it was not quiet, and notes the requests that were refused until then.
-func (old *source) checkQuiet(network record.Network, cfg order.Config, height uint64, tails []order.Tail) error {
+func (old *source) checkQuiet(h *home.Home, cfg order.Config, height uint64, tails []order.Tail) error {
 	documents, err := order.Documents(cfg)
 	if err != nil {
 		return err
@@ -42,10 +43,16 @@ func (old *source) checkQuiet(network record.Network, cfg order.Config, height u
 	if err != nil {
 		return err
 	}
-	after := aftermath{source: old, network: network, signers: map[uint64]validators{}, carriers: validators{}}
+	after := aftermath{source: old, network: h.Network, signers: map[uint64]validators{}, carriers: validators{}}
 	old.untaken = nil
 	if err := order.ReadClosed(cfg, old.Head.Now.Height+1, height, tails, after.read); err != nil {
 		return err
+	}
+	// Format 1 acted on a block before that was on the disk, but never before its vote for it was.
+	if signed, isOld := oldMark(h); stored == "" && isOld && signed.Locked && uint64(signed.Last.Height) > height {
+		if found, err := order.ReadLocked(cfg, signed.Votes, after.read); !found {
+			return cmp.Or(err, old.notQuiet(fmt.Sprintf("this node voted for block %d, which may have been decided and then lost", signed.Last.Height)))
+		}
 	}
 	what := cmp.Or(stored, after.unstored())
 	if what == "" {

@@ -30,9 +30,11 @@
 //	agree.go        signatures and the seal
 //	certificate.go  the proof of all that
 //	disk.go         the working copy, and putting it in place; links.go keeps it on the right disks
+//	files.go        those beside the data
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -162,10 +164,11 @@ func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Re
 	if err := a.reach(ctx); err != nil {
 		return nil, nil, err
 	}
+	stop.Log.Mark = r.Home.MarkFile() // Any stand-in has taken its place.
 	if err := stop.Finish(ctx, plan); err != nil {
 		return nil, nil, err
 	}
-	if err := order.KeepOnlyLast(log, plan.Recovery, plan.Posted); err != nil {
+	if err := order.KeepOnlyLast(stop.Log, plan.Recovery, plan.Posted); err != nil {
 		return nil, nil, err
 	}
 	certificate, err := a.certify(ctx, old.link)
@@ -180,14 +183,17 @@ func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Re
 
 // plan finds the block to go on from. The logs may end anywhere before it, so each operator reads the rest in the others' tails.
 func (r *Run) plan(ctx context.Context, stop *recovery.Run, old *source, tail order.Tail) (plan recovery.Plan, err error) {
-	if err := stop.Post(fileOf("tail", r.Home.Settings.Self), tail); err != nil {
+	if err := cmp.Or(makeStandIn(r.Home), stop.Post(fileOf("tail", r.Home.Settings.Self), tail)); err != nil {
 		return plan, err
 	}
 	if plan, err = stop.Plan(ctx); err != nil {
 		return plan, err
 	}
+	if uint64(plan.Height) <= old.link.Height {
+		return plan, old.notQuiet("no log goes on past the last seal")
+	}
 	tails := append(recovery.ReadAll[order.Tail](r.Folder, "tail-*.json"), tail)
-	if err := old.checkQuiet(r.Home.Network, stop.Log, uint64(plan.Height), tails); err != nil {
+	if err := old.checkQuiet(r.Home, stop.Log, uint64(plan.Height), tails); err != nil {
 		return plan, err
 	}
 	return plan, stop.Check(ctx, plan)

@@ -29,8 +29,8 @@ func check(t *testing.T, errs ...error) {
 
 func TestEarlierExamplesStillRunAndTheFaultyAreKnown(t *testing.T) {
 	sound := []string{"bounty", "event_market", "inspection_score", "port_reports", "who_won"}
-	files, _ := filepath.Glob("testdata/rules-2/*.yaml")
-	if len(files) != len(faults)+len(sound) {
+	files, _ := filepath.Glob("testdata/rules-*/*.yaml")
+	if len(files) != len(faults)+len(sound)+1 { // Both earthquake_covers have one fault.
 		t.Fatalf("there are %d examples and recipes", len(files))
 	}
 	for _, file := range files {
@@ -41,7 +41,8 @@ func TestEarlierExamplesStillRunAndTheFaultyAreKnown(t *testing.T) {
 		if refusal := parsed.Outdated(); refusal != nil {
 			t.Errorf("%s is refused: %v", parsed.Name, refusal)
 		}
-		if fault := faultOf(source); strings.Contains(fault, parsed.Name) == slices.Contains(sound, parsed.Name) {
+		isSound := slices.Contains(sound, parsed.Name) && strings.Contains(file, "rules-2")
+		if fault := faultOf(source); strings.Contains(fault, parsed.Name) == isSound {
 			t.Errorf("%s is said to have the fault %q", parsed.Name, fault)
 		}
 	}

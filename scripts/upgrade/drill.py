@@ -1,6 +1,7 @@
-"""drill.py OLD NEW: upgrades real processes of one release to another, under load, as docs/UPGRADING.md says.
+"""drill.py OLD NEW [VALIDATORS]: upgrades real processes of one release to another, under load, as docs/UPGRADING.md says.
 
 One validator is killed early, and joins afterward. Another is rebooted in mid-upgrade. The first stop is spoiled, and must be refused.
+There are four by default. Rules 1 need seven, since three of four that differ wait for the last.
 """
 
 import itertools
@@ -31,7 +32,7 @@ class Load:
         return self.net.send(f"/v1/contracts/p{i % 12}/questions", {"args": {}}, f"load-{i}", v=v)
 
     def note(self, i: int) -> None:
-        code, question = self.ask(i, i % 4)
+        code, question = self.ask(i, i % self.net.validators)
         if code == 202:
             self.acknowledged[question["id"]] = i
 
@@ -62,7 +63,7 @@ def drill(net: Network, new: str) -> None:
     each(lambda key: net.call("/v1/keys", {"public_key": key, "scopes": ["read"]}, key), spare_keys)
     load = Load(net)
     book.claim()
-    net.stop(net.up.pop(), signal.SIGKILL)
+    net.stop(net.up.pop(3), signal.SIGKILL)
     net.await_checkpoint()
     book.leave_open()
     told = book.quieten()
@@ -82,17 +83,18 @@ def drill(net: Network, new: str) -> None:
     each(net.reopen, net.up)
 
     stopped = time.time()
-    *others, killed = [upgrade("shared", v) for v in net.up]
+    others = [upgrade("shared", v) for v in net.up]
+    killed = others.pop(2)
     until((net.folder / "shared/consent-2.json").exists)
     killed.kill()
     assert killed.wait() == -signal.SIGKILL
     net.reboot(2)
     assert net.spawn(net.program, "node", "--dir", net.home(2)).wait() == net.spawn(new, "node", "--dir", net.home(2)).wait() == 1
-    assert [process.wait() for process in [upgrade("shared", 2), *others]] == [0, 0, 0]
+    assert [process.wait() for process in [upgrade("shared", 2), *others]] == [0] * len(net.up)
     say(f"upgraded in {time.time() - stopped:.1f} s, though one was killed; neither program started on its half")
     assert upgrade("shared", 3).wait() == 0
     net.open(new)
-    say(f"all four are ready, {time.time() - stopped:.1f} s after the stop")
+    say(f"all are ready, {time.time() - stopped:.1f} s after the stop")
 
     before = len(load.acknowledged)
     each(lambda app: net.order("resume", app), ["demo", "acme"])
@@ -118,7 +120,7 @@ def drill(net: Network, new: str) -> None:
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as folder:
-        network = Network(Path(folder))
+        network = Network(Path(folder), *map(int, sys.argv[3:]))
         try:
             network.open(sys.argv[1])
             drill(network, os.path.abspath(sys.argv[2]))

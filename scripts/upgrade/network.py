@@ -31,19 +31,20 @@ def until(holds: Callable[[], object], seconds: float = 180) -> None:
 
 
 class Network:
-    """Four validators. Its world runs until close(), whatever becomes of them."""
+    """Some validators. Its world runs until close(), whatever becomes of them."""
 
-    def __init__(self, folder: Path) -> None:
-        self.folder = folder
+    def __init__(self, folder: Path, validators: int = 4) -> None:
+        self.folder, self.validators = folder, validators
         self.started: list[subprocess.Popen[bytes]] = []
 
     def open(self, program: str, *flags: object) -> None:
         self.program = os.path.abspath(program)
-        self.spawn(self.program, "dev", "--validators", 4, "--dir", self.folder, "--port", 0, *flags)
+        self.spawn(self.program, "dev", "--validators", self.validators, "--dir", self.folder, "--port", 0, *flags)
         until((self.folder / "dev.json").exists)
         self.info: Json = json.loads((self.folder / "dev.json").read_text())
         self.pids: list[int] = [node["pid"] for node in self.info["nodes"]]
-        self.up = [0, 1, 2, 3]
+        self.up = list(range(self.validators))
+        self.rules: int = json.loads((self.home(0) / "genesis.json").read_text())["version"]  # that it was founded with
 
     def close(self) -> None:
         for process in self.started:

@@ -18,6 +18,7 @@ from pathlib import Path
 from network import Json, Network, each, web
 
 STOCK_PAY = "math.least(award, math.greatest(params.cover - state.paid_so_far, 0))"
+INCIDENT = "incident: {began: began, within: 72h}"
 FAR = "2100-01-01T00:00:00Z"
 
 
@@ -68,6 +69,10 @@ class Book:
             self.open[key] = asked
         return asked
 
+    def appeal(self, key: str) -> None:
+        body = {"reason": "It was shorter."} | ({"overturns": 0} if self.net.rules > 1 else {})
+        self.net.call(f"/v1/questions/{self.open[key]['id']}/appeals", body, f"appeal-{key}")
+
     def report(self, place: str, incident: str, began: str, section: str = "port", **facts: object) -> None:
         self.to_world("/stories", {"place": place, "incident": incident, "began": began, "section": section, "facts": facts})
 
@@ -93,13 +98,19 @@ class Book:
             self.publish("deductible", "port_closure", (STOCK_PAY, "math.greatest(award - params.cover / 25, 0)"))
         else:
             self.publish("deductible", "port_closure")
-        reads_text = [] if self.has_moves else [("answer.category in params.covered", 'answer.cause.contains("cable")')]
+        reads_text = [] if self.has_moves else [("answer.category in params.covered", "size(answer.cause) > 3")]
         self.publish("reads_text", "outage_cause", *reads_text, more="appeal_window: 90d")
         for month in 1, 2, 3, 4:
             self.report("brill", f"storm{month}", f"2025-0{month}-10T06:00:00Z", hours=70)
         self.report("mail", "latest", "2025-03-01T06:00:00Z", "outage", cause="a severed fibre cable")
         each(lambda i: self.insure(f"p{i}", params={"threshold_hours": 60 if i % 4 == 3 else 48}), range(12))
         each(self.insure, ["pending", "appealed", "cancelled"])
+        if net.rules == 1:
+            self.insure("disputed")
+            self.publish("sole", "port_closure", (INCIDENT, "pays: once"))
+            self.insure("sole", "sole")
+            self.publish("by_day", "port_closure", ("began: {type: time", "began: {type: date"), ("began: {within: 12h}", "began: exact"))
+            self.insure("by-day", "by_day", params={"place": "brill"})
         self.insure("acme-1", app="acme", askers=["demo"])
         self.insure("watched", watch={"every": "5s"})
         self.insure("watched-calm", params={"place": "calm"}, watch={"every": "5s"})
@@ -135,6 +146,12 @@ class Book:
             lambda: self.ask("outage", "outage", "final"),
             lambda: net.call("/v1/contracts/acme-1/sweeps", {"args": {}}, "sweep", self.tokens["acme"]),
         ])
+        if net.rules == 1:
+            storms("by-day")
+            self.ask("sole", "sole", "final")
+            self.ask("disputed", "disputed", "accepted", statement="It was long.")
+            self.appeal("disputed")
+            self.ask("disputed", self.open.pop("disputed")["key"], "final", statement="It was long.")
         net.call("/v1/contracts/limited/amendments", {"params": {"cover": 1000}}, "raise")
         net.call("/v1/contracts/deductible/amendments", {"params": {"cover": 500}}, "deduct")
         net.call("/v1/contracts/renewed/renewals", {"until": "2101-01-01T00:00:00Z", "params": {"payout": 120}}, "renew")
@@ -157,10 +174,13 @@ class Book:
         for policy, key in ("slow", "slow-1"), ("slow", "slow-2"), ("lasting", "lasting"), ("reads-text", "reads-text"), ("appealed", "appealed"):
             self.ask(policy, key, "accepted")
         self.to_world("/quirks", {"delay": "10m"})
-        net.call(f"/v1/questions/{self.open['appealed']['id']}/appeals", {"reason": "It was shorter.", "overturns": 0}, "appeal")
+        self.appeal("appealed")
         self.ask("pending", "pending", "", args={"detail": "north"}, statement="Still waiting.")
         self.ask("reads-text", "reads-text-pending", "", args={"detail": "north"})
         self.quarantined = ["pending", "appealed", "reads-text"]
+        if net.rules == 1:
+            self.ask("kessa-port", "held-pending", "", "holder", args={"detail": "north"})
+            self.quarantined.append("kessa-port")
         each(lambda policy: net.order("quarantine", policy), self.quarantined)
 
     def reads(self) -> list[Json]:
@@ -181,7 +201,7 @@ class Book:
             asked["stood"] = net.call(f"/v1/questions/{asked['id']}")
         stood = {key: asked["stood"] for key, asked in self.open.items()}
         assert stood["pending"]["status"] == stood["reads-text-pending"]["status"] == "pending" and stood["appealed"]["disputed"]
-        exported = [q for q in self.ended if q["key"] in ("k1", "outage", "limited-storm2", "moved-storm2")]
+        exported = [q for q in self.ended if q["key"] in ("k1", "outage", "disputed", "limited-storm2", "moved-storm2")]
         return {
             "network": net.info["network"], "public_key": net.info["public_key"], "tokens": self.tokens, "quarantined": self.quarantined,
             "ended": self.ended, "open": self.open, "reads": self.reads(), "exports": {q["id"]: net.call(f"/v1/questions/{q['id']}/export") for q in exported},

@@ -48,10 +48,13 @@ type Entry struct {
 	Text     record.Text
 
 	// These say whether a request that is not on the log could still come.
-	Kind   record.Kind
-	Signer record.KeyID
-	Until  int64 // when its signature expires
+	Kind   record.Kind  `since:"4"`
+	Signer record.KeyID `since:"4"`
+	Until  int64        `since:"4"` // when its signature expires
 }
+
+// IsUnnoted reports whether an entry is of data format 1, whose books took no note of an appeal's reason.
+func (e *Entry) IsUnnoted() bool { return e.Kind == 0 }
 
 func (e *Entry) label() label { return label{Question: e.Question, Request: e.Request} }
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
 
 const (
@@ -257,7 +258,7 @@ func scan(file io.ReaderAt, from, to int64, visit func(slot, *Entry) error) (end
 // decode returns nil for an entry that has been destroyed, or damaged.
 func decode(stored []byte) *Entry {
 	var e Entry
-	if crc32.ChecksumIEEE(stored[headerSize:]) != binary.BigEndian.Uint32(stored[4:]) || record.Decode(stored[headerSize:], &e) != nil {
+	if crc32.ChecksumIEEE(stored[headerSize:]) != binary.BigEndian.Uint32(stored[4:]) || legacy.Decode(stored[headerSize:], &e) != nil {
 		return nil
 	}
 	return &e

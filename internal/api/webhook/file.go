@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -29,6 +30,12 @@ func save(file string, hooks []*hook) error {
 	if err != nil {
 		return err
 	}
+	return SaveList(file, list)
+}
+
+// SaveList writes hooks that are in JSON already, as an upgrade has them.
+func SaveList(file string, list []byte) error {
+	list = bytes.TrimSpace(list)
 	content := fmt.Appendf(nil, "{\"hooks\":%s,\"sum\":%q}\n", list, sumOf(list))
 	if err := durable.Replace(file+copySuffix, content, 0o600); err != nil {
 		return err

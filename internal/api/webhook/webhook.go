@@ -89,7 +89,7 @@ type Board struct {
 
 type hook struct {
 	App string            `json:"app"`
-	Key ed25519.PublicKey `json:"key"` // that set it; the hook lasts no longer
+	Key ed25519.PublicKey `json:"key"` // that set it; the hook lasts no longer. One of data format 1 has none, and lasts as long as its application
 	client.Webhook
 	Through string   `json:"through"`
 	Serial  uint64   `json:"serial,omitempty"` // of the [Note] that it was set with

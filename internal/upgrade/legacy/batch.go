@@ -8,11 +8,12 @@ import (
 )
 
 const (
-	batchVersion               = 3
 	commitmentBytes, saltBytes = 16, 16
 	saltBytes5                 = 8
 	signerBytes                = 4
 )
+
+var batchVersions = map[int]byte{Format1: 2, Format4: 3}
 
 // A batch's flags say which lists it has. They come in this order.
 const (
@@ -36,7 +37,7 @@ type Entry struct {
 // ceased to be so, no share would be found, and every upgrade from it would be refused.
 func ReadEntry(format int, entry []byte, network record.Network, keys []ed25519.PublicKey) (e Entry) {
 	if format < Format5 {
-		return readEntry(entry, network, keys)
+		return readEntry(format, entry, network, keys)
 	}
 	if batch, err := record.Open(entry, network, keys); err == nil {
 		e.From, e.Requests, e.Reads = batch.From, batch.Requests, len(batch.Challenges)+len(batch.Looks) > 0
@@ -47,14 +48,18 @@ func ReadEntry(format int, entry []byte, network record.Network, keys []ed25519.
 	return e
 }
 
-func readEntry(entry []byte, network record.Network, keys []ed25519.PublicKey) (e Entry) {
+func readEntry(format int, entry []byte, network record.Network, keys []ed25519.PublicKey) (e Entry) {
 	u := &unpacker{rest: entry}
+	var added int // to each report of health, commitment and reveal
+	if format == Format4 {
+		added = 1
+	}
 	u.take(ed25519.SignatureSize)
 	version, sender, height, flags := u.byte(), u.number(), u.number(), u.byte()
-	u.list(flags&hasRequests != 0, func() { e.Requests = append(e.Requests, u.request()) })
-	u.list(flags&hasHealth != 0, func() { u.byte(); u.skipNumbers(2) })
-	u.list(flags&hasCommits != 0, func() { u.step(); u.take(commitmentBytes); u.skipTexts(2) })
-	u.list(flags&hasReveals != 0, func() { u.step(); u.take(saltBytes); u.skipNumbers(3) })
+	u.list(flags&hasRequests != 0, func() { e.Requests = append(e.Requests, u.request(format)) })
+	u.list(flags&hasHealth != 0, func() { u.byte(); u.skipNumbers(1 + added) })
+	u.list(flags&hasCommits != 0, func() { u.step(); u.take(commitmentBytes); u.skipTexts(1 + added) })
+	u.list(flags&hasReveals != 0, func() { u.step(); u.take(saltBytes); u.skipNumbers(2 + added) })
 	for flags&hasReveals != 0 && u.number() > 0 {
 		u.skipRemark()
 	}
@@ -65,19 +70,22 @@ func readEntry(entry []byte, network record.Network, keys []ed25519.PublicKey) (
 		u.skipTexts(1)
 	})
 	batch := record.Batch{From: record.Validator(sender)}
-	if u.failed || version != batchVersion || !batch.Signing(entry, network, keys).Genuine() {
+	if u.failed || version != batchVersions[format] || !batch.Signing(entry, network, keys).Genuine() {
 		return Entry{}
 	}
 	e.From = batch.From
 	return e
 }
 
-func (u *unpacker) request() (r record.Request) {
+func (u *unpacker) request(format int) (r record.Request) {
 	r.Kind = record.Kind(u.byte())
 	r.App, r.Key, r.Subject, r.Body, r.Metadata = string(u.text()), string(u.text()), string(u.text()), u.text(), u.text()
 	u.list(true, func() { r.Links = append(r.Links, string(u.text())) })
-	r.Text, r.Until = u.text(), int64(u.number())
-	if r.Kind == record.Appeal {
+	r.Text = u.text()
+	if format == Format4 {
+		r.Until = int64(u.number())
+	}
+	if format == Format4 && r.Kind == record.Appeal {
 		r.Overturns = u.number()
 	}
 	copy(r.Signer[:], u.take(signerBytes))

@@ -1,6 +1,7 @@
 // Package legacy reads what earlier releases stored: a checkpoint with its shelf, vote records, and the log's entries.
 //
 // Its types are the layouts of those releases, and never change. A name that ends in 5 is of format 5, and the others began with format 4.
+// Format 1 has those without some fields, but for what format1.go says.
 // A struct that was encoded by name lists only the fields that are wanted.
 package legacy
 
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/shelving"
@@ -17,12 +19,13 @@ import (
 
 // The formats that it reads, as data/format says them.
 const (
+	Format1 = 1 // of rules 1; no release had the next two
 	Format4 = 4 // of rules 2
 	Format5 = 5 // of rules 3
 )
 
 // Formats lists them, oldest first.
-var Formats = []int{Format4, Format5}
+var Formats = []int{Format1, Format4, Format5}
 
 // skipped stands for a field that a stream has no use for.
 type skipped struct{}
@@ -32,12 +35,15 @@ func (*skipped) UnmarshalCBOR([]byte) error { return nil }
 // A checkpoint is a summary, the books with their templates and contracts, and the kernel with its questions. Nothing after those is wanted.
 type (
 	summary struct {
-		_                     struct{} `cbor:",toarray"`
-		Link, Noticed, Shares skipped
-		Ended, LogBytes       uint64
-		Epoch                 []byte
-		First                 uint64
-		Due, Lobby            skipped
+		_               struct{} `cbor:",toarray"`
+		Link            skipped
+		Noticed         skipped `since:"4"`
+		Shares          skipped
+		Ended, LogBytes uint64
+		Epoch           []byte
+		First           uint64
+		Due             skipped
+		Lobby           skipped `since:"4"`
 	}
 	books struct {
 		State struct {
@@ -58,7 +64,7 @@ type (
 		_     struct{} `cbor:",toarray"`
 		State struct {
 			Now         stream.Moment
-			Elapsed     stream.Elapsed
+			Elapsed     [3]uint64 // by the clock, proposers and seals; format 1 lacks the last
 			Rosters     []stream.Roster
 			Keyed       []uint64
 			LastHearing record.HearingID
@@ -67,12 +73,14 @@ type (
 		Questions, Hearings int
 	}
 	openQuestion struct {
-		_                                   struct{} `cbor:",toarray"`
-		Record                              question
-		Size, Waits, Turn, Disputed, Passed skipped
-		Read, SurelyRead                    uint16
+		_                struct{} `cbor:",toarray"`
+		Record           question
+		Size, Waits      skipped
+		Turn             skipped `since:"4"`
+		Disputed, Passed skipped
+		Read, SurelyRead uint16 `since:"4"`
 
-		Voices, HeadStart, KeptWaiting, Queued, Extended, LackedPages, Stay skipped
+		Voices, HeadStart, KeptWaiting, Queued, Extended, LackedPages, Stay skipped `since:"4"`
 	}
 )
 
@@ -89,6 +97,7 @@ type Checkpoint struct {
 	tallies   map[string]tally
 	open      int // questions, there and on the shelf
 	paid      map[version]int64
+	counts    counts1
 }
 
 // A version is one of a policy's terms, from 1.
@@ -100,6 +109,7 @@ type version struct {
 // Open reads a checkpoint's content, which must be known to be genuine, as must its shelf.
 func Open(format int, content []byte, shelf shelving.Shelf) (*Checkpoint, error) {
 	c := &Checkpoint{format: format, shelf: shelf, questions: map[string][]*stream.Question{}, tallies: map[string]tally{}, paid: map[version]int64{}}
+	c.counts = counts1{}
 	parts := &sequence{rest: content}
 	if format == Format5 {
 		c.read5(parts)
@@ -119,8 +129,12 @@ type sequence struct {
 }
 
 func (s *sequence) next(v any) {
+	whole := s.rest
 	if s.err == nil {
-		s.rest, s.err = record.DecodeFirst(s.rest, v)
+		s.rest, s.err = record.DecodeFirst(whole, new(skipped))
+	}
+	if s.err == nil {
+		s.err = Decode(whole[:len(whole)-len(s.rest)], v)
 	}
 }
 
@@ -159,7 +173,8 @@ func (c *Checkpoint) readKernel(content *sequence) int {
 	var k kernel
 	content.next(&k)
 	h, is := &c.Head, &k.State
-	h.Now, h.Elapsed, h.Rosters, h.Keyed, h.LastHearing = is.Now, is.Elapsed, is.Rosters, is.Keyed, is.LastHearing
+	h.Elapsed = stream.Elapsed{Clock: time.Duration(is.Elapsed[0]), Spanned: is.Elapsed[1], Sealed: is.Elapsed[2]}
+	h.Now, h.Rosters, h.Keyed, h.LastHearing = is.Now, is.Rosters, is.Keyed, is.LastHearing
 	c.open = is.Census.Pending + is.Census.Accepted
 	return k.Questions
 }
@@ -191,6 +206,9 @@ func (c *Checkpoint) NeedsResults() bool { return c.format < Format5 }
 
 // Count must be given every result before [Checkpoint.Stream]. Only they say what was paid under each version of a policy.
 func (c *Checkpoint) Count(r *record.Result) {
+	if c.format == Format1 {
+		c.counts.of(r.Contract).asked++
+	}
 	if r.Paid != 0 {
 		c.paid[version{r.Contract, r.Bound.Version}] += r.Paid
 	}
@@ -199,6 +217,9 @@ func (c *Checkpoint) Count(r *record.Result) {
 // Stream gives every entry to take, and stops at its error. It fails unless it has found as many open questions as the checkpoint counts.
 func (c *Checkpoint) Stream(take func(stream.Entry) error) error {
 	s := &streaming{Checkpoint: c, take: take}
+	if c.format == Format1 {
+		s.eachOpen(s.count)
+	}
 	for _, name := range slices.Sorted(maps.Keys(c.accounts)) {
 		s.give(c.accounts[name])
 	}
@@ -254,7 +275,7 @@ func (s *streaming) scan(prefix string, visit func(key, value []byte)) {
 func decode[T any](s *streaming, value []byte) *T {
 	decoded := new(T)
 	if s.err == nil && value != nil {
-		s.err = record.Decode(value, decoded)
+		s.err = Decode(value, decoded)
 	}
 	return decoded
 }

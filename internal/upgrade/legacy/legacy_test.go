@@ -10,7 +10,7 @@ import (
 // A liar can put anything on the log, and a later release can seal a record of any layout.
 func FuzzOtherBytesAreRefusedWithoutAPanic(f *testing.F) {
 	f.Add(record.Encode([]any{nil, nil, []any{1}}))
-	f.Add(append(make([]byte, ed25519.SignatureSize), batchVersion, 0, 9, hasReveals|hasShares, 0xff, 0xff, 0xff, 0x7f))
+	f.Add(append(make([]byte, ed25519.SignatureSize), batchVersions[Format4], 0, 9, hasReveals|hasShares, 0xff, 0xff, 0xff, 0x7f))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if q, err := Record(data); (q == nil) == (err == nil) {
 			t.Errorf("got %v and %v", q, err)

@@ -2,24 +2,28 @@ package legacy
 
 import (
 	"reflect"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// decodePadded also reads a record of version 1 of the rules. That lacks the fields which were added later, always at the end of a struct.
-func decodePadded(encoded []byte, q *question) error {
+// Decode reads a value of any format. Format 1 lacks the fields that are tagged `since:"4"`, which are left zero.
+func Decode(encoded []byte, v any) error {
+	if record.Decode(encoded, v) == nil {
+		return nil
+	}
 	var plain any
 	if err := record.Decode(encoded, &plain); err != nil {
 		return err
 	}
-	return record.Decode(record.Encode(pad(plain, reflect.TypeFor[question]())), q)
+	return record.Decode(record.Encode(pad(plain, reflect.TypeOf(v).Elem())), v)
 }
 
-// pad gives each struct in a decoded value all the fields of its type.
+// pad gives each struct in a decoded value the fields that format 4 added to its type.
 func pad(v any, t reflect.Type) any {
 	list, isList := v.([]any)
 	switch {
-	case !isList || t == reflect.TypeFor[skipped]():
+	case !isList:
 		return v
 	case t.Kind() == reflect.Slice || t.Kind() == reflect.Array:
 		for i := range list {
@@ -29,16 +33,14 @@ func pad(v any, t reflect.Type) any {
 	case t.Kind() != reflect.Struct:
 		return v // It is of other rules, and will not decode.
 	}
-	i := 0
-	for field := range t.Fields() {
-		if !field.IsExported() || field.Tag.Get("cbor") == "-" {
-			continue
+	fields := slices.DeleteFunc(slices.Collect(t.Fields()), func(f reflect.StructField) bool { return !f.IsExported() || f.Tag.Get("cbor") == "-" })
+	short := len(list) < len(fields)
+	for i, field := range fields {
+		if short && field.Tag.Get("since") != "" && i <= len(list) {
+			list = slices.Insert(list, i, nil)
+		} else if i < len(list) {
+			list[i] = pad(list[i], field.Type)
 		}
-		if i == len(list) {
-			list = append(list, nil)
-		}
-		list[i] = pad(list[i], field.Type)
-		i++
 	}
 	return list
 }

@@ -19,9 +19,10 @@ type contract struct {
 	Waiting              time.Duration
 	History              []revision
 	Watch                *schedule
-	Positions, Questions uint64
+	Positions            uint64
+	Questions            uint64 `since:"4"`
 	HolderOwes           time.Duration
-	HolderOpen, Reserved int
+	HolderOpen, Reserved int `since:"4"`
 	Origin               [8]byte
 }
 
@@ -30,18 +31,19 @@ type revision struct {
 	Kind                           record.Kind
 	At, From, Until                int64
 	Params, State                  []byte
-	InOrder, Short, Earned, Replay skipped
-	Arrears                        int64
-	Behind                         bool
+	InOrder, Short, Earned, Replay skipped `since:"4"`
+	Arrears                        int64   `since:"4"`
+	Behind                         bool    `since:"4"`
 }
 
 type event struct {
 	_                   struct{} `cbor:",toarray"`
 	Anchor, First, Last int64
-	Award, Paid         int64
-	Edges               [2]int64
-	Early, Late         stream.Beginnings
-	Doubted             bool
+	Award               int64
+	Paid                int64             `since:"4"`
+	Edges               [2]int64          `since:"4"`
+	Early, Late         stream.Beginnings `since:"4"`
+	Doubted             bool              `since:"4"`
 }
 
 type schedule struct {
@@ -87,6 +89,9 @@ func (s *streaming) policy(id string, value []byte) *stream.Policy {
 		Waiting: c.Waiting, Origin: c.Origin, Arrears: c.History[0].Arrears, Watch: s.watchOf(id, c),
 		Positions: c.Positions, Questions: c.Questions, HolderOwes: c.HolderOwes, HolderOpen: c.HolderOpen,
 	}
+	if s.format == Format1 {
+		p.Questions, p.HolderOpen = s.counts.of(id).asked, s.counts.of(id).ofHolder
+	}
 	p.Unsettled = s.shelf.Get([]byte("al"+id+"\x00")) != nil
 	for i, r := range c.History {
 		p.History = append(p.History, stream.Revision{Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, Paid: s.paid[version{id, i + 1}]})
@@ -97,6 +102,9 @@ func (s *streaming) policy(id string, value []byte) *stream.Policy {
 	}
 	s.scan("ai"+id+"\x00", func(_, value []byte) {
 		e := decode[event](s, value)
+		if s.format == Format1 {
+			e.complete()
+		}
 		p.Incidents = append(p.Incidents, stream.Incident{
 			Beginnings: stream.Beginnings{Anchor: e.Anchor, First: e.First, Last: e.Last}, Early: e.Early, Late: e.Late, Doubted: e.Doubted,
 			Award: e.Award, Paid: e.Paid, Edges: e.Edges,
@@ -122,7 +130,7 @@ func (s *streaming) watchOf(id string, c *contract) *stream.Watch {
 		return nil
 	}
 	name := c.Owner + "\x00" + hex.EncodeToString(c.Watch.Subject[:]) + "\x00"
-	m, w := decode[member](s, s.shelf.Get([]byte("am"+name+id))), decode[watch](s, s.shelf.Get([]byte("aw"+name)))
+	m, w := s.memberOf(s.shelf.Get([]byte("am"+name+id)), c.Watch.Every), decode[watch](s, s.shelf.Get([]byte("aw"+name)))
 	return &stream.Watch{
 		Every: c.Watch.Every, Args: c.Watch.Args, Pace: m.Every, Claim: m.Question, Began: m.Began, Award: m.Award, Misses: m.Misses, Rested: m.Rested,
 		Finding: w.Finding, Found: w.Found, Checked: w.Checked, Lapsed: w.Lapsed, Tokens: w.Tokens, Opened: w.Claims.Opened,
@@ -155,6 +163,9 @@ func (s *streaming) shelvedQuestion(value []byte) storedQuestion {
 
 func (s *streaming) giveQuestion(q *stream.Question) {
 	if s.err == nil && !q.Limits.Check {
+		if s.format == Format1 { // It did not number them, and the last needs the surest count.
+			q.Earlier = s.counts.of(q.Contract).asked - 1
+		}
 		s.found++
 		s.give(q)
 	}

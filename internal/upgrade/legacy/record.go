@@ -32,9 +32,9 @@ type question struct {
 	Cause                  uint8
 	Reason                 string
 	Asked, Accepted, Ended stream.Moment
-	Earlier                uint64
-	Joint                  bool
-	Begun                  []int64
+	Earlier                uint64  `since:"4"`
+	Joint                  bool    `since:"4"`
+	Begun                  []int64 `since:"4"`
 }
 
 type round struct {
@@ -54,9 +54,9 @@ type round struct {
 		Terms int
 		Note  string
 	}
-	Doubt    [2]int64
-	Articles []stream.Article
-	Reworded bool
+	Doubt    [2]int64         `since:"4"`
+	Articles []stream.Article `since:"4"`
+	Reworded bool             `since:"4"`
 }
 
 type count struct {
@@ -107,7 +107,7 @@ type appeal struct {
 	Filed   stream.Moment
 	Result  uint8
 	Decided stream.Moment
-	Elapsed stream.Elapsed
+	Elapsed stream.Elapsed `since:"4"`
 }
 
 var (
@@ -120,7 +120,7 @@ var (
 // Record reads a vote record of version 1 or 2 of the rules.
 func Record(encoded []byte) (*stream.Question, error) {
 	var q question
-	if err := decodePadded(encoded, &q); err != nil {
+	if err := Decode(encoded, &q); err != nil {
 		return nil, err
 	}
 	return q.plain()
@@ -146,6 +146,9 @@ func (q *question) plain() (*stream.Question, error) {
 		})
 	}
 	for _, a := range q.Appeals {
+		if a.Elapsed == (stream.Elapsed{}) { // Format 1 did not note how far windows had run. This shows none as over.
+			a.Elapsed.Clock = a.Filed.Clock
+		}
 		plain.Appeals = append(plain.Appeals, a.plain())
 	}
 	return plain, nil
