@@ -195,25 +195,6 @@ func (a *Articles) hasWords(normal string) bool {
 	return !slices.ContainsFunc(a.Words, func(word string) bool { return !mentions(normal, word) })
 }
 
-// mentions looks for one of "a|b" at the start of a word of the text, so "clos" finds "closed"
-// and "closure", and "port" does not find "report". A script without spaces has no starts.
-func mentions(text, choices string) bool {
-	for word := range strings.SplitSeq(choices, "|") {
-		if hasStart(text, word) || !isASCII(word) && hasStart(text, umlauts.Replace(strings.ToLower(word))) {
-			return true
-		}
-	}
-	return false
-}
-
-func hasStart(text, word string) bool {
-	word = normalise(unaccented(word))
-	if word != "" && word[0] < utf8.RuneSelf {
-		word = " " + word
-	}
-	return strings.Contains(text, word)
-}
-
 // searchable returns a text as [mentions] takes it.
 func searchable(text string) string { return " " + normalise(unaccented(text)) }
 

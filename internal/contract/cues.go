@@ -12,7 +12,10 @@ import (
 )
 
 // Cues are the signs that a line may speak of a subject: one of its words, or a figure in one of its answer's units.
-type Cues struct{ words, units []string }
+type Cues struct {
+	words starts
+	units []string
+}
 
 // Cues takes the subject's words from the template's articles, or else from the texts that are filled into its prompt.
 func (c *Case) Cues(articles *Articles) (cues Cues) {
@@ -22,12 +25,15 @@ func (c *Case) Cues(articles *Articles) (cues Cues) {
 		}
 	}
 	if articles != nil && len(articles.Words) > 0 {
-		cues.words = articles.Words
+		cues.words = startsOf(articles.Words...)
 		return cues
 	}
 	s := c.scope()
 	s.unpack(usesOf(c.template.prompt.holes()...))
-	cues.words = append(s.params.subjectWords(), s.args.subjectWords()...)
+	if words := append(s.params.subjectWords(), s.args.subjectWords()...); len(words) > 0 {
+		slices.Sort(words)
+		cues.words = startsOf(slices.Compact(words)...)
+	}
 	return cues
 }
 
@@ -55,8 +61,7 @@ var figure = dfa.MustCompile(`([$€£]?)(?:\d[\d.,]*|\b(?:` + strings.Join(numb
 
 // In reports whether a line has one. If a subject has no words, any line may speak of it.
 func (c Cues) In(line string) bool {
-	text := searchable(line)
-	if len(c.words) == 0 || slices.ContainsFunc(c.words, func(word string) bool { return mentions(text, word) }) {
+	if len(c.words) == 0 || c.words.in(searchable(line)) {
 		return true
 	}
 	line = strings.ToLower(line)

@@ -85,7 +85,7 @@ func (p *parser) groupKey(g *sourceGroup, n node, key source.Key, subject vars) 
 	case bad != nil:
 		n.fail(bad.Problem, bad.Fix)
 	case alone.Check() != nil:
-		n.fail("is not a CSS selector", `write one such as "div.story, p.lead"`)
+		n.fail("is not a CSS selector", `write one such as "div.story, p.lead", with no regular expression`)
 	}
 }
 

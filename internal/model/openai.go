@@ -69,10 +69,12 @@ func (c *content) UnmarshalJSON(raw []byte) error {
 	}
 	var parts []struct{ Type, Text string }
 	err := json.Unmarshal(raw, &parts)
+	var whole strings.Builder
 	for _, part := range parts {
 		if part.Type == "text" { // and not its thinking, which may hold drafts of an answer
-			*c += content(part.Text)
+			whole.WriteString(part.Text)
 		}
 	}
+	*c = content(whole.String())
 	return err
 }

@@ -2,8 +2,6 @@ package article
 
 import (
 	"fmt"
-	"regexp"
-	"strconv"
 	"strings"
 
 	"github.com/andybalholm/cascadia"
@@ -139,12 +137,10 @@ func pseudoTest(name, argument string, room int) (t test, isKnown bool) {
 
 var holdsSelectors = wordSet("not is where has haschild")
 
-// simpleTest returns the zero test unless a text is no more than it seems. The brackets and quotes
-// of a regular expression need not pair up, so one can hide where its own pseudo-class ends.
+// simpleTest returns the zero test unless a text is no more than it seems.
 func simpleTest(pseudoClass, text string) test {
 	simple, err := cascadia.Parse(text)
-	isPattern := hasPattern(text)
-	if err != nil || simple.String() != text || isPattern && afterPattern.MatchString(text) {
+	if err != nil || simple.String() != text {
 		return test{}
 	}
 	t := test{pseudoClass: pseudoClass, simple: simple, reads: strings.ToLower(text)}
@@ -154,39 +150,5 @@ func simpleTest(pseudoClass, text string) test {
 		t.reads += " class"
 	}
 	t.weight = max(1, strings.Count(text, ".")+strings.Count(text, "#")+strings.Count(text, "[")) + len(text)/bytesInAStep
-	if isPattern {
-		t.weight = len(text) * repeatsIn(text) * maxWord
-	}
 	return t
-}
-
-// repeatsIn returns how many times over a regular expression may repeat any part of itself.
-func repeatsIn(pattern string) int {
-	const most = 1000 // that package regexp allows
-	repeats := 1
-	for _, match := range repeat.FindAllStringSubmatch(pattern, -1) {
-		times, _ := strconv.Atoi(match[1])
-		repeats = min(repeats*max(times, 1), most)
-	}
-	return repeats
-}
-
-var (
-	afterPattern = regexp.MustCompile(`(?s)[)\]].*:[\w\\]`)
-	repeat       = regexp.MustCompile(`(\d{1,4}),?\}`)
-	escape       = regexp.MustCompile(`(?s)\\(?:[[:xdigit:]]{1,6}(?:\r\n|\s)?|.)`)
-)
-
-// hasPattern reports whether a compound may have a regular expression, which cascadia knows and no browser does.
-func hasPattern(text string) bool {
-	if !strings.Contains(text, "(") || strings.Contains(text, "#=") {
-		return strings.Contains(text, "#=")
-	}
-	plain := escape.ReplaceAllStringFunc(text, func(escaped string) string {
-		if number, err := strconv.ParseUint(strings.TrimSpace(escaped[1:]), 16, 32); err == nil {
-			return string(rune(number))
-		}
-		return escaped[1:]
-	})
-	return strings.Contains(strings.ToLower(plain), ":matches")
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"golang.org/x/net/html"
+
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // maxSteps bounds the matching of one page's styles. Steps are counted, so that every validator stops at the same place.
@@ -19,7 +21,6 @@ const bytesInAStep = 32
 // Invariant: what is not known not to match, for want of steps or of a pseudo-class, matches.
 type matcher struct {
 	*tree
-	isOfSheets bool // and not of a template
 	steps      int
 	hasGuessed bool          // something was taken to match, untested
 	taken      map[name]bool // the names all of whose elements were, once the steps were spent
@@ -125,10 +126,8 @@ func (m *matcher) compile(selector string) []compound {
 		switch {
 		case inner > maxInner && m.isSpent():
 			continue
-		case !hasPattern(c.text):
+		case !source.HasPattern(c.text):
 			c.compiled = m.compounds.get(c.text, compileCompound)
-		case !m.isOfSheets: // It can take thousands of times its length, and so is not kept.
-			c.compiled = compileCompound(c.text)
 		}
 		isOfNothing := c.tests == nil && c.name == name{} // such as :-moz-placeholder
 		if isOfNothing || c.isOfPseudoElement {

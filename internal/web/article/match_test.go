@@ -17,12 +17,12 @@ func TestTheMatcherAgreesWithCascadia(t *testing.T) {
 	}
 	var selector func(depth int) string
 	selector = func(depth int) string {
-		text := pick(`*|*|div|b|.a|.b\,|#\31 x|[title]|[title="a:b) of c"]|[title*=A i]|[title#=^a]|option`)
+		text := pick(`*|*|div|b|.a|.b\,|#\31 x|[title]|[title="a:b) of c"]|[title*=A i]|option`)
 		switch {
 		case depth > 0 && random.IntN(2) == 0:
 			text += pick(`:not(|:IS(|:where(|:is(b, |:has(|:\has(> |:has(+ |:has(~ |:haschild(|:nth-child(2 of |:nth-last-child(odd of |:nth-child(-n+2 of `) + selector(depth-1) + ")" + pick("||.a")
 		case random.IntN(3) == 0:
-			text += pick(`:first-child|:last-of-type|:only-child|:nth-child(2n)|:nth-of-type(1)|:empty|:root|:lang(en)|:checked|:disabled|:hover|:contains(x)|:containsOwn("x y")|:matches(^x)|:is(:what)`)
+			text += pick(`:first-child|:last-of-type|:only-child|:nth-child(2n)|:nth-of-type(1)|:empty|:root|:lang(en)|:checked|:disabled|:hover|:contains(x)|:containsOwn("x y")|:is(:what)`)
 		}
 		if random.IntN(3) == 0 {
 			text += pick(" |>|+| ~ ") + selector(depth)

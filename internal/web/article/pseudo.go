@@ -86,11 +86,11 @@ func (m *matcher) charge(n *html.Node, t *test) {
 		m.anyBeyond(n, '+', func(*html.Node) bool { return true })
 	case "nth-child", "nth-last-child", "nth-of-type", "nth-last-of-type", "first-of-type", "last-of-type", "only-of-type":
 		m.passSiblings(n)
-	case "empty", "placeholder-shown", "containsOwn", "matchesOwn":
+	case "empty", "placeholder-shown", "containsOwn":
 		for child := range n.ChildNodes() {
 			m.look(child, t)
 		}
-	case "contains", "matches":
+	case "contains":
 		for inner := range n.Descendants() {
 			m.look(inner, t)
 		}

@@ -7,7 +7,6 @@ import (
 // markStyled doubts each element that a sheet may hide.
 func (t *tree) markStyled(sheets []Sheet) {
 	m, seen := newMatcher(t), map[rule]bool{}
-	m.isOfSheets = true
 	for _, sheet := range sheets {
 		for _, r := range sheet.rules {
 			if !seen[r] {

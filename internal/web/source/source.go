@@ -47,6 +47,9 @@ func (r Request) Check() error {
 		if key[1] == "" || selectors.Contains(key[1]) {
 			continue
 		}
+		if HasPattern(key[1]) {
+			return fmt.Errorf("%s: %w", key[0], errPattern)
+		}
 		if _, err := cascadia.ParseGroup(key[1]); err != nil {
 			return fmt.Errorf("%s: %.80q is not a CSS selector: %w", key[0], key[1], err)
 		}
