@@ -19,7 +19,7 @@ const EditionArg = "@edition"
 // A Move ended one edition of a policy and began the next.
 //
 // Invariant: unless the claimant's side has consented to a Replace, an incident that began
-// before From can be claimed under Template and Params, exactly as it could before the move.
+// before [Move.Ends] can be claimed under Template and Params, exactly as it could before the move.
 type Move struct {
 	_        struct{} `cbor:",toarray"`
 	At       int64    // when it reached the log, in Unix milliseconds
@@ -28,7 +28,11 @@ type Move struct {
 	Template string   // of the edition that it ended
 	Params   [][]byte // and those of each revision that there was then
 	Outdated bool     // see [Contract.Outdated]
+	Notice   int64    // when the day on which it came is over, if its claimants have notice: see [Contract.calendar]
 }
+
+// Ends returns when the edition that it ended takes no more incidents. From the move until then, both editions do.
+func (m *Move) Ends() int64 { return max(m.From, m.Notice) }
 
 // Edition returns the one that followed so many moves, as things stand. An offer reaches only as far back as the edition before it.
 func (c *Contract) Edition(moves int) record.Edition {
@@ -42,7 +46,7 @@ func (c *Contract) Edition(moves int) record.Edition {
 		}
 	}
 	if moves < len(c.Moves) {
-		e.Until = c.Moves[moves].From
+		e.Until = c.Moves[moves].Ends()
 	}
 	return e
 }
@@ -93,7 +97,8 @@ func (c *Contract) onlyOffers(ask *Ask, in contract.Incident) bool {
 		return false
 	}
 	move, ahead := c.Moves[ask.Edition.Moves-1], slices.Max(ask.Case.Template().BeginningsAt(0))
-	return move.Earlier == record.Offer && (in.Began-ahead)*1000 < move.From
+	overlaps := move.Earlier == record.Offer || move.Earlier == record.Keep && move.From < move.Ends()
+	return overlaps && (in.Began-ahead)*1000 < move.Ends()
 }
 
 // trusted returns what to keep of an event that a question's outcome has just been added to.

@@ -245,7 +245,10 @@ func (c *Contract) revision(template *contract.Template, kind record.Kind, chang
 		r.Until = r.From
 	}
 	backward := r.From < now
-	r.From, r.Until = days.onADay(r.From), days.onADay(r.Until)
+	asked := Span{days.onADay(r.From), days.onADay(r.Until)}
+	days.putOff(&r, end)
+	// The notice may put off both ends of an amendment to one moment. It then still ends the cover, but has no time for new terms.
+	onlyEnds := change.Params == nil && asked.From < asked.Until
 	var refused *Refusal
 	switch {
 	case backward:
@@ -254,7 +257,7 @@ func (c *Contract) revision(template *contract.Template, kind record.Kind, chang
 		refused = refusal(Invalid, "body", "a cancellation has no params and no until; give the time as from")
 	case kind == record.Cancel && len(c.History) > maxRevisions && !change.From.IsZero():
 		refused = refusal(Forbidden, "from", "the policy's history is as long as one may be; leave this out to cancel it now")
-	case kind != record.Renew && r.From >= end:
+	case kind != record.Renew && asked.From >= end:
 		refused = refusal(Conflict, "from", "the cover ends at %s; renew the policy to go on from there", timeText(end))
 	case kind == record.Renew && end == never:
 		refused = refusal(Conflict, "contract", "its cover has no end; amend it with an until first")
@@ -268,7 +271,10 @@ func (c *Contract) revision(template *contract.Template, kind record.Kind, chang
 		refused = refusal(Conflict, "contract", "the cover that was booked last has been cancelled; renew the policy to go on")
 	case kind == record.Amend && r.From < newest.From:
 		refused = refusal(Invalid, "from", "the policy already has terms from %s; amend it from then or later", timeText(newest.From))
-	case kind != record.Cancel && r.Until <= r.From:
+	case kind == record.Cancel, r.From < r.Until, onlyEnds:
+	case asked.From < asked.Until:
+		refused = refusal(Conflict, "params", "the cover would end at %s, and no change takes effect until today is over; give a later until, or renew the policy with them", timeText(r.Until))
+	default:
 		refused = refusal(Invalid, "until", "it must be after %s", timeText(r.From))
 	}
 	return r, cmp.Or(refused, c.mayRevise(template, &r, change.Params))

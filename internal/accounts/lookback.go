@@ -41,8 +41,8 @@ func (b *Books) LookBack(ask *Ask, began int64) {
 		} else if (template.outdated != nil || move.Outdated) && move.Earlier != record.Keep {
 			continue // It gives no answer. If earlier rules let it be kept, so that no other does, the question says why.
 		}
-		foundEarlier := began != 0 && (began-slices.Max(template.parsed.BeginningsAt(0)))*1000 < move.From
-		if foundEarlier || ask.Unix < move.From+linger.Milliseconds() || slices.Contains(waiting, moves) {
+		foundEarlier := began != 0 && (began-slices.Max(template.parsed.BeginningsAt(0)))*1000 < move.Ends()
+		if foundEarlier || ask.Unix < move.Ends()+linger.Milliseconds() || slices.Contains(waiting, moves) {
 			back.Editions = append(back.Editions, moves)
 		}
 	}

@@ -231,8 +231,11 @@ func (m *moving) apply(v *visit, c *Contract, now int64) *Refusal {
 
 // beginEdition rewrites a history for the new template, and keeps what it had. If that would change nothing, it begins none.
 func (m *moving) beginEdition(v *visit, c *Contract, changed contract.Members, now int64) *Refusal {
-	before := c.copy()
-	ended := Move{At: now, From: c.calendar(m.from, now).onADay(now), Earlier: m.Earlier, Template: c.Template, Params: make([][]byte, len(c.History)), Outdated: c.Outdated}
+	before, days := c.copy(), c.calendar(m.from, now)
+	ended := Move{
+		At: now, From: days.onADay(now), Notice: days.notice, Earlier: m.Earlier,
+		Template: c.Template, Params: make([][]byte, len(c.History)), Outdated: c.Outdated,
+	}
 	differs := m.to != m.from || m.Earlier == record.Replace && c.hasOlderEditions()
 	for i := range c.History {
 		r := &c.History[i]

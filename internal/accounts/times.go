@@ -23,6 +23,7 @@ type calendar struct {
 	now    time.Time
 	zone   *time.Location // nil if the policy has none
 	byDays bool           // its incidents are dated by the day, so its cover changes only as a day begins
+	notice int64          // no change to its cover takes effect before this: see [Contract.calendar]
 }
 
 func calendarOf(terms *contract.Terms, now int64) calendar {
@@ -104,8 +105,29 @@ func (c *Contract) CoversFrom(template *Template) int64 {
 }
 
 // calendar returns that of a policy's newest terms.
+//
+// A loss that is known only by its day cannot be shown to have begun before a change on that day. So while cover runs, its
+// claimants have notice: no change cuts a day that has begun. A move to a template that gives none does not shorten that.
 func (c *Contract) calendar(template *Template, now int64) calendar {
-	return calendarOf(c.termsOf(template.parsed, len(c.History)-1), now)
+	terms := c.termsOf(template.parsed, len(c.History)-1)
+	days := calendarOf(terms, now)
+	if r := &c.History[c.RevisionAt(now)]; len(c.claimants()) == 0 || now < r.From || r.Until <= now {
+		return days
+	}
+	days.notice = terms.DayOverAt(days.now).UnixMilli()
+	for _, move := range c.Moves {
+		days.notice = max(days.notice, move.Notice)
+	}
+	return days
+}
+
+// putOff gives the ends of a revision the moments at which they can take effect, on cover that would otherwise last until end.
+func (c calendar) putOff(r *Revision, end int64) {
+	if c.notice != 0 {
+		soonest := min(c.notice, end)
+		r.From, r.Until = max(r.From, soonest), max(r.Until, soonest)
+	}
+	r.From, r.Until = c.onADay(r.From), c.onADay(r.Until)
 }
 
 // date returns a change with both of its ends as moments.

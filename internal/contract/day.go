@@ -15,6 +15,19 @@ import (
 // Zoned reports whether a template dates its incidents by the day, and says in which zone.
 func (t *Template) Zoned() bool { return t.zone >= 0 && t.beginningKind() == dateKind }
 
+// DayOverAt returns when every day is over that has begun by a moment, if a model reads the policy's incidents as times:
+// a page may give only their day. Under any other terms it returns that moment.
+func (t *Terms) DayOverAt(moment time.Time) time.Time {
+	readByModel := slices.ContainsFunc(t.template.sources, func(g *sourceGroup) bool { return g.mapping == nil })
+	switch {
+	case t.template.beginningKind() != timeKind || !readByModel:
+		return moment
+	case t.template.zone < 0:
+		return dateOf(moment.UTC().Add(furthestEast)).Add(day - furthestWest)
+	}
+	return DayStart(t.Zone(), dateOf(moment.In(t.Zone())).Add(day))
+}
+
 // CheckZone refuses a template that dates incidents by the day, and does not say where.
 // [Parse] takes one, in UTC, so that the results of those that were once published can be read.
 func (t *Template) CheckZone() *Error {
