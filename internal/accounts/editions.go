@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -101,6 +102,21 @@ func (c *Contract) onlyOffers(ask *Ask, in contract.Incident) bool {
 	return overlaps && (in.Began-ahead)*1000 < move.Ends()
 }
 
+// keptBy returns the edition, by the moves before it, that a keep has left an incident to. Its later parts
+// belong there too: a question's own edition has no cover for their first, and so not its terms.
+func (b *Books) keptBy(ask *Ask, in contract.Incident) (moves int, isKept bool) {
+	if ask.Edition.From == 0 || in.Began == 0 {
+		return 0, false
+	}
+	beginnings, c := b.beginningsOf(ask.Contract, in), b.Peek(ask.Contract)
+	for moves = ask.Edition.Moves; moves > 0 && len(beginnings) > 0; moves-- {
+		if from := c.Edition(moves).From; from == 0 || !ask.Case.BeganBefore(beginnings[0], time.UnixMilli(from)) {
+			break
+		}
+	}
+	return moves, moves < ask.Edition.Moves
+}
+
 // trusted returns what to keep of an event that a question's outcome has just been added to.
 //
 // An offered edition may read its payer's own site. What it awards counts as paid. But a beginning that it gives
@@ -116,11 +132,11 @@ func (b *Books) trusted(ask *Ask, e event, p placement) event {
 	case was == nil:
 		e.Offered, e.Moves = offered, ask.Edition.Moves
 	case offered && !was.Offered:
-		was.Award, was.Withheld, was.Edges = e.Award, e.Withheld, e.Edges
+		was.Portions, was.Edges = e.Portions, e.Edges
 		return *was
 	case !offered && was.Offered && ask.Edition.Moves < len(c.Moves):
 		b.host.Shelf.Delete(key)
-		own := event{Anchor: in.Began, First: in.Began, Last: in.Began, Award: e.Award, Withheld: e.Withheld, Moves: ask.Edition.Moves}
+		own := event{Anchor: in.Began, First: in.Began, Last: in.Began, Portions: e.Portions, Moves: ask.Edition.Moves}
 		own.inherit(p.span)
 		return own
 	}

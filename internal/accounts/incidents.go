@@ -20,9 +20,8 @@ import (
 type event struct {
 	_           struct{} `cbor:",toarray"`
 	Anchor      int64
-	First, Last int64    // the beginnings that have been settled
-	Award       int64    // the highest so far
-	Edges       [2]int64 // what was due to beginnings within the tolerance of each end of its hours
+	First, Last int64           // the beginnings that have been settled
+	Edges       [2]payout.Tally // of the beginnings within the tolerance of each end of its hours
 
 	// Its anchor, first and last again, had each beginning been as early as its span allows, and as late.
 	Early, Late bounds
@@ -31,32 +30,11 @@ type event struct {
 	Offered bool // its anchor is only an offered edition's word, so it lends no terms: see [Books.trusted]
 	Moves   int  // that its policy had had, by the edition that gave its anchor
 
-	Withheld []withheld // of Award, in the order of their revisions
-}
+	Portions []portion
 
-// withheld is what the limit of one revision left unpaid.
-type withheld struct {
-	_        struct{} `cbor:",toarray"`
-	Revision int
-	Sum      int64
-}
-
-// under returns the event as a claim under one revision finds it. What only a later limit withheld
-// is due again, or a payer could cut the limit and then use up the incident on a later part of it.
-func (e event) under(revision int) event {
-	for n := len(e.Withheld); n > 0 && e.Withheld[n-1].Revision > revision; n-- {
-		e.Award, e.Withheld = e.Award-e.Withheld[n-1].Sum, e.Withheld[:n-1]
-	}
-	return e
-}
-
-// withhold notes what a limit has left unpaid. The event must be [event.under] that revision.
-func (e *event) withhold(revision int, sum int64) {
-	if n := len(e.Withheld); n > 0 && e.Withheld[n-1].Revision == revision {
-		e.Withheld[n-1].Sum += sum
-	} else if sum > 0 {
-		e.Withheld = append(e.Withheld, withheld{Revision: revision, Sum: sum})
-	}
+	// These are as one claim finds it: see [event.under].
+	had   payout.Tally
+	Award int64 `cbor:"-"` // only a greater one brings it more
 }
 
 type bounds struct {
@@ -96,7 +74,7 @@ func (e *event) includes(in contract.Incident) bool {
 }
 
 // edge returns the entry of Edges that is on an incident's side.
-func (e *event) edge(in contract.Incident) *int64 {
+func (e *event) edge(in contract.Incident) *payout.Tally {
 	if in.Began < e.Anchor {
 		return &e.Edges[0]
 	}
@@ -159,18 +137,23 @@ func (e *event) lendsTerms(in contract.Incident) bool { return e.First >= in.Beg
 // an event, it brings along what it was due there.
 func (b *Books) eventOf(contract string, in contract.Incident, revision int) event {
 	var including []event
-	fresh := event{Anchor: in.Began, First: in.Began, Last: in.Began}
+	var brought payout.Tally
 	for _, e := range b.eventsAround(contract, in) {
 		if e.includes(in) {
-			including = append(including, e.under(revision))
-		} else if e.near(in) {
-			fresh.Award = max(fresh.Award, *e.edge(in))
+			including = append(including, e.under(b.Peek(contract), revision))
+		} else if e.near(in) && e.edge(in).Awarded > brought.Awarded {
+			brought = *e.edge(in)
 		}
 	}
-	if including == nil {
+	if including != nil {
+		return slices.MaxFunc(including, byAward)
+	}
+	fresh := event{Anchor: in.Began, First: in.Began, Last: in.Began}
+	if brought.Awarded == 0 {
 		return fresh
 	}
-	return slices.MaxFunc(including, byAward)
+	fresh.portion(anyRevision).Had = brought
+	return fresh.under(b.Peek(contract), revision)
 }
 
 func byAward(a, b event) int { return cmp.Compare(a.Award, b.Award) }
@@ -208,16 +191,22 @@ func (b *Books) begun(v *visit, c *Contract, template *contract.Template) (begin
 func (b *Books) noteAward(ask *Ask, p placement, payment payout.Payment) event {
 	e, in := p.event, p.incident
 	e.inherit(p.span)
-	e.withhold(p.ruling.Terms, payment.Withheld)
+	own := e.portion(p.ruling.Terms)
+	own.Had, own.Charged = own.Had.Plus(payment.Tally()), own.Charged+payment.Paid
 	if e.distance(in) > in.Within-in.Tolerance {
-		*e.edge(in) += payment.Due - payment.Withheld
+		*e.edge(in) = e.edge(in).Plus(broughtBy(payment))
 	}
 	isFulfilled := b.fulfil(ask, &e, p.ruling.Award)
 	if in.Began <= e.First && !isFulfilled { // A watch's finding may be a later part of it, and now have other terms.
 		b.reconsider(b.Peek(ask.Contract))
 	}
-	e.First, e.Last, e.Award = min(e.First, in.Began), max(e.Last, in.Began), e.Award+payment.Due
+	e.First, e.Last = min(e.First, in.Began), max(e.Last, in.Began)
 	return b.trusted(ask, e, p)
+}
+
+// broughtBy returns what a payment counts for, if its beginning leaves the event: the money, and what the template's pay kept back.
+func broughtBy(p payout.Payment) payout.Tally {
+	return payout.Tally{Awarded: p.Due - p.Owed + p.Paid, Owed: p.Paid, Paid: p.Paid}
 }
 
 // keepEvent reports whether it has changed the contract, which the caller must then store.

@@ -130,11 +130,17 @@ func (c *Contract) loadPeriods(template *contract.Template, now int64) {
 
 func loadEvent(in stream.Incident) event {
 	e := event{
-		Anchor: in.Anchor, First: in.First, Last: in.Last, Award: in.Award, Edges: in.Edges,
+		Anchor: in.Anchor, First: in.First, Last: in.Last,
 		Early: boundsOf(in.Early), Late: boundsOf(in.Late), Doubted: in.Doubted, Offered: in.Offered, Moves: in.Moves,
 	}
+	// Earlier rules did not keep what a template's pay left of an award, so all that no limit withheld counts as paid.
+	had := inFull(in.Award)
 	for _, w := range in.Withheld {
-		e.withhold(w.Revision, w.Sum)
+		had.Paid -= w.Sum
+	}
+	e.portion(anyRevision).Had = had
+	for i, due := range in.Edges {
+		e.Edges[i] = inFull(due)
 	}
 	return e
 }

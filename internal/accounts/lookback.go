@@ -29,8 +29,7 @@ func (b *Books) LookBack(ask *Ask, began int64) {
 		return
 	}
 	c := b.Peek(ask.Contract)
-	back := lookBack{Contract: c.ID, Claim: record.Submission{App: Watcher, Key: ask.ID.String(), Args: ask.Args, Metadata: ask.Metadata, Links: ask.Links}}
-	name := c.Owner + "\x00" + ask.ID.String()
+	name, back := lookBackOf(ask)
 	waiting := cmp.Or(shelving.Decode[lookBack](b.host.Shelf.Get(askBackSection.key(name))), new(lookBack)).Editions
 	for moves, move := range slices.Backward(c.Moves[:ask.Edition.Moves]) {
 		template := b.Template(move.Template)
@@ -69,4 +68,18 @@ func (b *Books) askBack(s *shift, name string) {
 		back.Editions = back.Editions[1:]
 	}
 	b.keepLookingBack(name, back, b.Now.Unix+retryAfter.Milliseconds())
+}
+
+// handBack asks a question under the edition that has kept its incident, whoever asked it and however late.
+func (b *Books) handBack(ask *Ask, moves int) {
+	if _, named := cutEdition(ask.Args); named == nil {
+		name, back := lookBackOf(ask)
+		back.Editions = []int{moves}
+		b.keepLookingBack(name+"/kept", &back, b.Now.Unix)
+	}
+}
+
+func lookBackOf(ask *Ask) (name string, _ lookBack) {
+	claim := record.Submission{App: Watcher, Key: ask.ID.String(), Args: ask.Args, Metadata: ask.Metadata, Links: ask.Links}
+	return ask.Owner + "\x00" + ask.ID.String(), lookBack{Contract: ask.Contract, Claim: claim}
 }

@@ -20,16 +20,6 @@ func (c *Contract) periodOf(revision int) int {
 	return revision
 }
 
-// paysAlike reports whether two revisions are of one period, and their limits leave as much of an award.
-func (c *Contract) paysAlike(revision, other int, award int64) bool {
-	if revision == other {
-		return true
-	}
-	left, _ := c.CoverLeft(revision)
-	otherLeft, _ := c.CoverLeft(other)
-	return c.periodOf(revision) == c.periodOf(other) && min(award, left) == min(award, otherLeft)
-}
-
 var onlyTheFirst = []int{0}
 
 // versionsWith returns the revisions of one's period, oldest first. Any other that was replaced before its time is left out, unless it has paid.
@@ -122,11 +112,43 @@ func (c *Contract) changesState(asCase *contract.Case, ruling contract.Ruling, a
 	return err == nil && !bytes.Equal(next, state)
 }
 
+// wouldPay returns what a placed claim's award comes to under one revision.
+func (c *Contract) wouldPay(p *placement, revision int) (payout.Payment, error) {
+	basis, ruling := c.basisOf(revision), p.ruling
+	basis.Had, ruling.Terms = p.event.under(c, revision).had, revision
+	p.work += p.asCase.Template().Work.Settle
+	return p.asCase.Pay(basis, ruling, p.answer)
+}
+
+// supposing returns the policy and a claim's event as they would be, had all of that incident been charged to one revision.
+func (c *Contract) supposing(p *placement, revision int) (*Contract, event) {
+	if !p.event.isChargedBeyond(revision) {
+		return c, p.event
+	}
+	payment, _ := c.wouldPay(p, revision) // Terms that fail owe nothing.
+	supposed, e := c.copy(), p.event
+	supposed.recharge(&e, revision, payment.Worth)
+	return &supposed, e
+}
+
 // settle applies an outcome to a contract, which must be the caller's own copy, and reports whether that has changed.
-func (c *Contract) settle(ask *Ask, ruling contract.Ruling, answer contract.Answer, awarded, now int64) (s Settlement, changed bool, _ error) {
-	asCase, template := ask.Case, ask.Case.Template()
+func (c *Contract) settle(ask *Ask, p *placement, now int64) (s Settlement, changed bool, err error) {
+	next := c
+	if p.hasOwnTerms {
+		next, p.event = c.supposing(p, p.ruling.Terms)
+	}
+	s, changed, err = next.pay(ask, p, now)
+	if err != nil || next == c {
+		return s, changed, err
+	}
+	copy(c.History, next.History)
+	return s, true, nil
+}
+
+func (c *Contract) pay(ask *Ask, p *placement, now int64) (s Settlement, changed bool, _ error) {
+	asCase, template, ruling, answer := ask.Case, ask.Case.Template(), p.ruling, p.answer
 	basis, newest := c.basisOf(ruling.Terms), c.newestBy(ruling.Terms, now)
-	basis.Awarded = awarded
+	basis.Had, basis.Doubted, basis.Kept = p.event.had, p.doubted, p.isKept
 	terms := asCase.Terms(ruling.Terms)
 	if newest != ruling.Terms {
 		edition := c.Under(ask.Edition)

@@ -49,6 +49,8 @@ type Ask struct {
 	Template *contract.Template `cbor:"-"`
 	Case     *contract.Case     `cbor:"-"`
 
+	Seen int64 `cbor:"-"` // for its settlement: when a sure count first saw its incident reported; 0 means now
+
 	// These are for its admission alone.
 	Yield     Yield         `cbor:"-"`
 	MayShare  bool          `cbor:"-"` // an earlier hearing, though a watch asks it: the sure check has displaced any from before the news

@@ -133,16 +133,23 @@ func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 	if err := b.checkSettles(ask); err != nil {
 		return Settlement{}, err
 	}
-	p := b.place(ask, found)
+	present, err := b.presentCase(ask, found)
+	if err != nil {
+		return Settlement{}, err
+	}
+	p := b.place(ask, present, found)
 	if p.certainty == inDoubt {
-		return Settlement{InDoubt: true}, nil
+		return Settlement{InDoubt: true, Work: p.work}, nil
 	}
 	c, _ := b.borrow(ask.Contract)
-	settled, changed, err := c.settle(ask, p.ruling, found.Shown, p.event.Award, b.Now.Unix)
+	settled, changed, err := c.settle(ask, &p, b.Now.Unix)
+	settled.Work += p.work
 	if err != nil {
 		return settled, err
 	}
-	if ask.Case.Template().PaysOnce() && p.ruling.Award > 0 {
+	if p.isKept {
+		b.handBack(ask, p.keeper)
+	} else if ask.Case.Template().PaysOnce() && p.ruling.Award > 0 {
 		changed = b.keepEvent(c, b.noteAward(ask, p, settled.Payment)) || changed
 	}
 	if changed {

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,25 +20,48 @@ const (
 // A placement is where a claim stands among its policy's terms and events.
 type placement struct {
 	certainty
+	asCase   *contract.Case // with all the terms that its span may fall under
+	answer   contract.Answer
 	span     contract.Span
 	ruling   contract.Ruling
 	incident contract.Incident
 	event    event // that it counts as part of, if its policy keeps any
+
+	hasOwnTerms bool  // its incident surely began under those of its ruling
+	doubted     int64 // see [payout.Basis]
+	isKept      bool  // by an earlier edition,
+	keeper      int   // which followed so many moves
+	work        time.Duration
 }
 
 // InDoubt reports whether an answer that may pay would have another incident, award, period or limit in some part of its span.
 func (b *Books) InDoubt(policy string, asCase *contract.Case, found contract.Ruled) bool {
-	return b.place(&Ask{Contract: policy, Case: asCase}, found).certainty != sameThroughout
+	return b.place(&Ask{Contract: policy, Case: asCase}, asCase, found).certainty != sameThroughout
 }
 
-func (b *Books) place(ask *Ask, found contract.Ruled) placement {
+// presentCase returns a question's case with the changes that have been made since it was asked, if its incident may have begun after those.
+func (b *Books) presentCase(ask *Ask, found contract.Ruled) (*contract.Case, error) {
+	if found.Began.First == found.Began.Last {
+		return ask.Case, nil
+	}
+	c, present := b.Peek(ask.Contract), *ask
+	present.Version, present.Edition.Until = len(c.History), c.Edition(ask.Edition.Moves).Until
+	if present.Version == ask.Version && present.Edition == ask.Edition {
+		return ask.Case, nil
+	}
+	return b.Case(&present)
+}
+
+func (b *Books) place(ask *Ask, present *contract.Case, found contract.Ruled) placement {
 	template := ask.Case.Template()
-	p := placement{span: found.Began, ruling: b.Rule(ask.Contract, ask.Case, found), incident: template.IncidentOf(found)}
-	if !found.Pays() {
+	p := placement{asCase: present, answer: found.Shown, span: found.Began, ruling: b.Rule(ask.Contract, ask.Case, found), incident: template.IncidentOf(found)}
+	p.keeper, p.isKept = b.keptBy(ask, p.incident)
+	if !found.Pays() || p.isKept {
 		return p
 	}
-	parts, last := ask.Case.Throughout(found, time.UnixMilli(b.Now.Unix))
-	p.certainty = b.Peek(ask.Contract).across(parts, p.ruling.Award, template.PaysByIncident())
+	c := b.Peek(ask.Contract)
+	parts, last := present.Throughout(found, time.UnixMilli(cmp.Or(ask.Seen, b.Now.Unix)))
+	p.certainty = across(parts, p.ruling.Award, template.PaysByIncident())
 	if parts != nil && template.PaysByIncident() {
 		p.incident.Began = last // It had surely begun by these terms. For the others, see [Books.possibleRulings].
 	}
@@ -47,13 +71,44 @@ func (b *Books) place(ask *Ask, found contract.Ruled) placement {
 	if template.PaysByIncident() {
 		b.placeAmongEvents(ask, &p)
 	}
-	for _, r := range b.possibleRulings(ask.Contract, ask.Case, found) {
-		due := p.event.owes(p.incident, p.ruling.Award)
-		if due > 0 && !b.Peek(ask.Contract).paysAlike(r.Terms, p.ruling.Terms, due) {
-			p.certainty = inDoubt
-		}
+	others := otherTerms(slices.Concat(parts, b.possibleRulings(ask.Contract, ask.Case, found)), p.ruling.Terms)
+	p.hasOwnTerms = len(others) == 0 && p.certainty == sameThroughout && p.ruling.Award > 0 && !c.onlyOffers(ask, p.incident)
+	if p.certainty != inDoubt && (len(others) > 0 || !p.hasOwnTerms && p.event.isChargedBeyond(p.ruling.Terms)) {
+		p.certainty = max(p.certainty, c.holdToLeast(&p, others))
 	}
 	return p
+}
+
+// otherTerms returns the revisions that some rulings are under, but for one.
+func otherTerms(rulings []contract.Ruling, own int) (revisions []int) {
+	for _, r := range rulings {
+		if r.Terms != own && !slices.Contains(revisions, r.Terms) {
+			revisions = append(revisions, r.Terms)
+		}
+	}
+	return revisions
+}
+
+// holdToLeast lets a claim be paid only what it would be if its incident belonged to its own revision, or to any of some others, and says what that leaves open.
+func (c *Contract) holdToLeast(p *placement, others []int) (worst certainty) {
+	own, err := c.wouldPay(p, p.ruling.Terms)
+	least, most := own.Paid, int64(0)
+	for _, revision := range append(others, p.ruling.Terms) {
+		supposed, _ := c.supposing(p, revision)
+		other, failure := supposed.wouldPay(p, revision)
+		least, most, err = min(least, other.Paid), max(most, other.Paid), cmp.Or(err, failure)
+		if c.periodOf(revision) != c.periodOf(p.ruling.Terms) || c.History[revision].Limit != c.History[p.ruling.Terms].Limit {
+			worst = leastIsKnown
+		}
+	}
+	p.doubted = own.Paid - least
+	switch {
+	case err == nil && least == most:
+		return worst
+	case err == nil && least > 0 && p.asCase.Template().PaysByIncident():
+		return leastIsKnown
+	}
+	return inDoubt
 }
 
 // possibleRulings returns those that an answer may have as a later part of an incident whose beginning is known only by a span.
@@ -78,21 +133,14 @@ func (b *Books) possibleRulings(policy string, asCase *contract.Case, found cont
 }
 
 // across says what the rulings on the parts of a span leave of an award.
-func (c *Contract) across(parts []contract.Ruling, award int64, topsUp bool) (worst certainty) {
-	for _, r := range parts {
-		if !c.paysAlike(parts[0].Terms, r.Terms, award) {
-			return inDoubt
-		}
-		if !r.Agrees(parts[0]) || c.History[r.Terms].Limit != c.History[parts[0].Terms].Limit {
-			worst = leastIsKnown
-		}
+func across(parts []contract.Ruling, award int64, topsUp bool) certainty {
+	switch {
+	case !slices.ContainsFunc(parts, func(r contract.Ruling) bool { return !r.Agrees(parts[0]) }):
+		return sameThroughout
+	case topsUp && !slices.ContainsFunc(parts, func(r contract.Ruling) bool { return r.Award < award }):
+		return leastIsKnown
 	}
-	differ := slices.ContainsFunc(parts, func(r contract.Ruling) bool { return !r.Agrees(parts[0]) })
-	isLeast := topsUp && !slices.ContainsFunc(parts, func(r contract.Ruling) bool { return r.Award < award })
-	if differ && !isLeast {
-		return inDoubt
-	}
-	return worst
+	return inDoubt
 }
 
 // placeAmongEvents allows for the events to which a claim would stand otherwise, if its beginning or theirs were elsewhere in their spans.
@@ -115,7 +163,7 @@ func (b *Books) placeAmongEvents(ask *Ask, p *placement) {
 		if !same && !e.isStraddled(earliest, latest) {
 			continue
 		}
-		p.event = slices.MaxFunc([]event{e.under(p.ruling.Terms), p.event}, byAward)
+		p.event = slices.MaxFunc([]event{e.under(b.Peek(ask.Contract), p.ruling.Terms), p.event}, byAward)
 		mayJoin := e.holds(p.span) || e.Moves > ask.Edition.Moves
 		switch {
 		case same:

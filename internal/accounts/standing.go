@@ -65,14 +65,14 @@ func (b *Books) awardedAround(policy string, in contract.Incident, revision int)
 		if e.includes(in) {
 			hours = contract.Span{First: min(hours.First, in.Began), Last: max(hours.Last, in.Began)}
 		}
-		had = append(had, contract.Awarded{Span: hours, Award: e.under(revision).Award})
+		had = append(had, contract.Awarded{Span: hours, Award: e.under(b.Peek(policy), revision).Award})
 	}
 	return had
 }
 
 // event returns the one that it would begin.
 func (s standing) event() event {
-	return event{Anchor: s.Began, First: s.Began, Last: s.Began, Award: s.Award}
+	return event{Anchor: s.Began, First: s.Began, Last: s.Began, Award: s.Award, Portions: []portion{{Revision: anyRevision, Had: inFull(s.Award)}}}
 }
 
 // standingAward returns the most that the network's own standing answers award an incident.

@@ -85,6 +85,16 @@ func (q *Question) SureReport(t *contract.Template) *contract.Ruled {
 	return nil
 }
 
+// Seen returns when a sure count first awarded anything for the beginning that stands, or else when that was found. Its incident had begun by then.
+func (q *Question) Seen() Moment {
+	for i := range q.Rounds[:q.Standing] {
+		if r := &q.Rounds[i]; r.Count.Sure && r.Ruling.Award > 0 && r.Began == q.Outcome().Began {
+			return r.Decided
+		}
+	}
+	return q.Outcome().Decided
+}
+
 // Notes returns those of the answer that stands, joined by commas. Its latest appeal may add that its sources have gone.
 func (q *Question) Notes() string {
 	ruling, gone := q.Outcome().Ruling, false

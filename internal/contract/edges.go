@@ -37,16 +37,21 @@ func (c *Case) firstBeginningFrom(moment time.Time) int64 {
 }
 
 // Throughout returns the ruling that an answer would get in each part of its span that has terms of its own, and the start of
-// the last, or nil if it has only one. A part that has yet to come is none, since the incident has been reported.
-func (c *Case) Throughout(found Ruled, now time.Time) (rulings []Ruling, last int64) {
+// the last, or nil if it has only one. A part that had yet to come when the incident was seen reported is none.
+func (c *Case) Throughout(found Ruled, seen time.Time) (rulings []Ruling, last int64) {
 	starts := slices.DeleteFunc(c.Edges(), func(edge int64) bool {
-		return edge <= found.Began.First || edge > found.Began.Last || c.onClock(edge).After(now)
+		return edge <= found.Began.First || edge > found.Began.Last || c.onClock(edge).After(seen)
 	})
 	if len(starts) == 0 {
 		return nil, 0
 	}
 	for _, start := range slices.Insert(starts, 0, found.Began.First) {
-		ruling, err := c.Rule(c.template.WithSpan(found.Shown, Span{First: start, Last: start}))
+		part := c
+		if c.afterAsking(c.onClock(start)) && !c.afterAsking(c.onClock(found.Began.First)) { // The question is about all of a span that had begun.
+			part = c.copy()
+			part.asked = c.onClock(start)
+		}
+		ruling, err := part.Rule(c.template.WithSpan(found.Shown, Span{First: start, Last: start}))
 		if err != nil {
 			ruling.Note = NotWorkedOut
 		}
@@ -63,6 +68,11 @@ func (c *Case) RulingFrom(beginnings []int64, found Ruled) Ruling {
 		}
 	}
 	return found.Ruling
+}
+
+// BeganBefore reports whether a beginning, as [Template.Beginning] gives it, is before a moment.
+func (c *Case) BeganBefore(began int64, moment time.Time) bool {
+	return c.onClock(began).Before(moment)
 }
 
 // Under returns the ruling under one version of the terms, if those are earlier ones that can apply, and otherwise its own.

@@ -27,7 +27,7 @@ func (c *Case) Pay(basis payout.Basis, ruling Ruling, a Answer) (payout.Payment,
 
 func (c *Case) payOn(basis payout.Basis, ruling Ruling, reading *object) (payout.Payment, error) {
 	t := c.template
-	return payout.Settle(ruling.Award, basis, payout.Terms{Once: t.Sole(), Pay: func(state []byte, due int64) (_ int64, err error) {
+	return payout.Settle(ruling.Award, basis, payout.Terms{Once: t.Sole(), Stateful: t.PayReadsState(), Pay: func(state []byte, due int64) (_ int64, err error) {
 		if t.pay == nil {
 			return due, nil
 		}
@@ -50,7 +50,7 @@ func (c *Case) SettleOn(basis payout.Basis, ruling Ruling, a Answer, newest *Ter
 	if err == nil && reading != nil {
 		p, err = c.payOn(basis, ruling, reading)
 	}
-	if err != nil || reading == nil || p.Note == payout.AlreadyPaid {
+	if err != nil || reading == nil || p.IsIdle() {
 		_, unreadable := decode(c.template.state, basis.State, MaxState)
 		return p, basis.State, cmp.Or(unreadable, err)
 	}

@@ -131,7 +131,9 @@ func (l ledger) Case(q *certificate.Question) *contract.Case {
 }
 
 func (l ledger) Settle(q *certificate.Question, c *contract.Case, found contract.Ruled) (kernel.Settlement, error) {
-	settled, err := l.Books.Settle(askOf(q, c, 0), found)
+	ask := askOf(q, c, 0)
+	ask.Seen = q.Seen().Unix
+	settled, err := l.Books.Settle(ask, found)
 	return kernel.Settlement{Paid: settled.Paid, Note: settled.Note, Basis: settled.Basis, Work: settled.Work, InDoubt: settled.InDoubt}, err
 }
 

@@ -34,11 +34,18 @@ func (r removal) wantInAll(want int64) {
 	}
 }
 
+// newBooked is [newRemoval], with a change that was booked at the start.
+func newBooked(t *testing.T, from time.Duration, kind record.Kind, change string) removal {
+	r := newStrikePolicy(t)
+	r.book(from, kind, change)
+	r.skipTo(30 * ledgerDay)
+	return r
+}
+
 func TestAnAmendmentOnTheDayOfALossLeavesWhatBothTermsOwe(t *testing.T) {
 	for params, want := range map[string]int64{`{"payout":1001}`: 1000, `{"payout":999}`: 999, `{"cover":3501}`: 1000, `{"cover":1000}`: 1000} {
 		t.Run(params, func(t *testing.T) {
-			r := newRemoval(t)
-			r.must("payer", record.Amend, "p", `{"params":`+params+`}`)
+			r := newBooked(t, 720*time.Hour, record.Amend, `{"params":`+params+`}`)
 			r.skipTo(34 * ledgerDay)
 			r.try(1, strikeOn(719, 60))
 			r.try(1, strikeOn(719, 60))
@@ -117,25 +124,22 @@ func TestALossThatWasPaidByItsDayIsToppedUpByItsHour(t *testing.T) {
 }
 
 func TestADayEndsNoLaterThanItsClaim(t *testing.T) {
-	r := newRemoval(t)
-	r.must("payer", record.Cancel, "p", `{"from":`+insuredAt(736*time.Hour)+`}`)
+	r := newBooked(t, 736*time.Hour, record.Cancel, "{}")
 	r.try(1, strikeOn(719, 60))
 	r.wantInAll(1000)
 }
 
 func TestADayIsNotCutAtAClaimThatWasReadAfterTheCoverEnded(t *testing.T) {
-	r := newRemoval(t)
-	r.must("payer", record.Cancel, "p", `{"from":`+insuredAt(720*time.Hour+2*time.Second)+`}`)
+	r := newBooked(t, 720*time.Hour+time.Second, record.Cancel, "{}")
 	r.try(1, strikeOn(719, 60))
 	r.wantInAll(0)
 }
 
 // A strike an hour before the change reads as one an hour after it does.
 func TestADayOnWhichCoverEndsIsNeitherPaidNorDenied(t *testing.T) {
-	for kind, body := range map[record.Kind]string{record.Cancel: `{}`, record.Amend: `{"params":{"cover":0}}`, record.Move: `{"params":{"feed":"new"},"earlier":"keep"}`} {
+	for kind, body := range map[record.Kind]string{record.Cancel: `{}`, record.Amend: `{"params":{"cover":0}}`} {
 		t.Run(body, func(t *testing.T) {
-			r := newRemoval(t)
-			r.must("payer", kind, "p", body)
+			r := newBooked(t, 720*time.Hour-time.Second, kind, body)
 			r.try(1, strikeOn(719, 60))
 			r.wantInAll(0)
 			r.wantPaid(1, 719, 1000)
@@ -193,4 +197,14 @@ func TestAWatchPaysAGrowingStoryOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADayOnWhichAnEditionEndsIsPaidOnlyByTheNext(t *testing.T) {
+	r := newRemoval(t)
+	r.must("payer", record.Move, "p", `{"params":{"feed":"new"},"earlier":"keep"}`)
+	r.skipTo(34 * ledgerDay)
+	r.try(1, strikeOn(747, 60))
+	r.wantInAll(0)
+	r.try(2, strikeOn(747, 60))
+	r.wantInAll(1000)
 }

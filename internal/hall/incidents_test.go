@@ -1,6 +1,7 @@
 package hall_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -182,13 +183,30 @@ func TestAClosureThatIsRedatedOutOfAnIncidentKeepsWhatItHad(t *testing.T) {
 	}
 }
 
-// ledgerAmended returns a hall on day 5, with a policy whose owner changed it on day 2.
+// createToChange makes the policy "p" with cover that starts in a few seconds, so that a change can still be booked for any moment.
+func (s *stage) createToChange(template, params string) {
+	s.create(template, "p", params, `"cover":{"starts":"+5s"}`)
+}
+
+// book changes the policy "p" from some time after the founding.
+func (s *stage) book(from time.Duration, kind record.Kind, change string) {
+	s.t.Helper()
+	body := map[string]any{"from": founded.Add(from)}
+	if err := json.Unmarshal([]byte(change), &body); err != nil {
+		s.t.Fatal(err)
+	}
+	s.must("payer", kind, "p", string(must(json.Marshal(body))))
+	if history := s.hall.Books().Contract("p").History; history[len(history)-1].From != founded.Add(from).UnixMilli() {
+		s.t.Fatal("the change was put off")
+	}
+}
+
+// ledgerAmended returns a hall on day 5, with a policy that changed on day 2.
 func ledgerAmended(t *testing.T, source string, kind record.Kind, change string) *stage {
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", source)
-	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`)
-	l.skipTo(2 * ledgerDay)
-	l.must("payer", kind, "p", change)
+	l.createToChange("tiered", `{"threshold":48,"payout":1000,"cover":1000000}`)
+	l.book(2*ledgerDay, kind, change)
 	l.skipTo(5 * ledgerDay)
 	return l
 }
@@ -281,7 +299,9 @@ func TestAttackVoidingALaterPartWithTermsThatDoNotJudgeIt(t *testing.T) {
 				l.must("payer", record.Amend, "p", `{"params":`+params+`}`)
 			}
 			l.skipTo(12 * ledgerDay)
-			l.mind = func(d kernel.Duty) conduct { return conduct{answer: ledgerLasted(3*ledgerDay, 200+int(d.To)%2)} }
+			l.mind = func(d kernel.Duty) conduct {
+				return conduct{answer: ledgerLasted(3*ledgerDay+12*time.Hour, 200+int(d.To)%2)}
+			}
 			q := l.await(l.ask("p", "later"), time.Minute)
 			if q == nil || q.Paid != 3000 || q.Outcome().Ruling != (contract.Ruling{Award: 4000, Note: contract.EarlierTerms}) {
 				t.Fatalf("it is %s", ledgerTell(q))
@@ -317,9 +337,8 @@ func TestAnAmendmentBetweenHonestBeginningsVoidsNoClaim(t *testing.T) {
 	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", ledgerByIncident)
-	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000}`)
-	l.skipTo(ledgerDay + 30*time.Minute)
-	l.must("payer", record.Amend, "p", `{"params":{"threshold":47}}`)
+	l.createToChange("tiered", `{"threshold":48,"payout":1000,"cover":50000}`)
+	l.book(ledgerDay+30*time.Minute, record.Amend, `{"params":{"threshold":47}}`)
 	l.skipTo(12 * ledgerDay)
 	l.mind = func(d kernel.Duty) conduct {
 		return conduct{answer: ledgerLasted(ledgerDay+time.Duration(d.To%2)*time.Hour, 53)}
@@ -341,15 +360,14 @@ func TestHonestBeginningsOnBothSidesOfAnAmendmentArePaid(t *testing.T) {
 		"more before a raise":        {`{"cover":50000}`, 90, 110, 100},
 		"more after a raise":         {`{"cover":50000}`, 110, 90, 1000},
 		"liars outvote a few":        {`{"cover":50000}`, 66, 60, 0},
-		"liars, slips and an outage": {`{"cover":50000}`, 80, 75, 0},
+		"liars, slips and an outage": {`{"cover":50000}`, 80, 75, 100},
 		"liars and slips":            {`{"cover":50000}`, 80, 120, 100},
 		"the awards are unlike":      {`{"payout":1001}`, 100, 100, 0},
 	} {
 		l := newLedgerHall(t, 200)
 		l.must("payer", record.Publish, "", ledgerByIncident)
-		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":100}`)
-		l.skipTo(ledgerDay + 30*time.Minute)
-		l.must("payer", record.Amend, "p", `{"params":`+c.change+`}`)
+		l.createToChange("tiered", `{"threshold":48,"payout":1000,"cover":100}`)
+		l.book(ledgerDay+30*time.Minute, record.Amend, `{"params":`+c.change+`}`)
 		l.skipTo(12 * ledgerDay)
 		l.mind = func(d kernel.Duty) conduct {
 			switch v := int(d.To); {
@@ -377,9 +395,8 @@ func TestHonestBeginningsOnBothSidesOfAnAmendmentArePaid(t *testing.T) {
 func straddled(t *testing.T, amendment string, answer func(v int) string) *certificate.Question {
 	l := newLedgerHall(t, 200)
 	l.must("payer", record.Publish, "", ledgerByIncident)
-	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":100}`)
-	l.skipTo(ledgerDay + 30*time.Minute)
-	l.must("payer", record.Amend, "p", amendment)
+	l.createToChange("tiered", `{"threshold":48,"payout":1000,"cover":100}`)
+	l.book(ledgerDay+30*time.Minute, record.Amend, amendment)
 	l.skipTo(12 * ledgerDay)
 	l.mind = func(d kernel.Duty) conduct { return conduct{answer: answer(int(d.To))} }
 	return l.await(l.ask("p", "storm"), 5*time.Minute)
@@ -396,9 +413,9 @@ func TestLiarsStopNoClaimWhoseBeginningsStraddleAnAmendment(t *testing.T) {
 }
 
 // Either half could be the liars and one slip, with the silent honest. One would be owed 100, and the other 1,000.
-func TestASpanAcrossAChangeOfLimitIsNeitherPaidNorDenied(t *testing.T) {
+func TestASpanAcrossAChangeOfLimitIsPaidWhatBothLeave(t *testing.T) {
 	t.Parallel()
-	if q := straddled(t, raisedCover, evenlyBeside("silent")); q == nil || q.Reason != certificate.InDoubt || q.Paid > 0 {
+	if q := straddled(t, raisedCover, evenlyBeside("silent")); q == nil || q.Status != certificate.Final || q.Paid != 100 {
 		t.Errorf("it is %s", ledgerTell(q))
 	}
 }
@@ -436,9 +453,8 @@ func TestABeginningThatIsCorrectedAcrossAnAmendmentGetsItsOwnLimit(t *testing.T)
 	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", ledgerByIncident)
-	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":100}`)
-	l.skipTo(ledgerDay + 30*time.Minute)
-	l.must("payer", record.Amend, "p", `{"params":{"cover":50000}}`)
+	l.createToChange("tiered", `{"threshold":48,"payout":1000,"cover":100}`)
+	l.book(ledgerDay+30*time.Minute, record.Amend, `{"params":{"cover":50000}}`)
 	l.skipTo(12 * ledgerDay)
 	l.pages["storm"] = ledgerLasted(ledgerDay+time.Hour, 53)
 	id := l.ask("p", "storm")

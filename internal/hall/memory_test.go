@@ -40,9 +40,8 @@ func TestARestoredHallHearsALaterPartUnderTheSameTerms(t *testing.T) {
 	closure := func(hours int, began time.Duration) string {
 		return fmt.Sprintf(`{"hours": %d, "began": %q}`, hours, afterFounding(began))
 	}
-	l.create("dated", "p", `{"threshold": 48}`)
-	l.skipTo(20 * time.Second)
-	l.must("payer", record.Amend, "p", `{"params": {"threshold": 90}}`)
+	l.createToChange("dated", `{"threshold": 48}`)
+	l.book(20*time.Second, record.Amend, `{"params": {"threshold": 90}}`)
 	l.skipTo(time.Minute)
 	l.claim("p", closure(55, 10*time.Second))
 

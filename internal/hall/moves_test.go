@@ -32,12 +32,17 @@ settle: {state: {claims: 'paid > 0 ? state.claims + 1 : state.claims'}}
 type removal struct{ *stage }
 
 func newRemoval(t *testing.T, more ...string) removal {
+	r := newStrikePolicy(t, more...)
+	r.skipTo(30 * ledgerDay)
+	return r
+}
+
+func newStrikePolicy(t *testing.T, more ...string) removal {
 	t.Parallel()
 	r := removal{newLedgerHall(t, 16)}
 	r.alone = false
 	r.must("payer", record.Publish, "", strike)
 	r.create("strike", "p", `{"feed":"old","payout":1000,"cover":3500}`, more...)
-	r.skipTo(30 * ledgerDay)
 	return r
 }
 
@@ -196,7 +201,7 @@ func TestAttackAnOfferedEditionInventsABeginning(t *testing.T) {
 		r.skipTo(40 * ledgerDay)
 		offerOwnSite(r)
 		r.wantPaid(2, 700, 1)
-		r.wantPaid(1, 740, 2999)
+		r.wantPaid(1, 750, 2999)
 	})
 	t.Run("between two true ones", func(t *testing.T) {
 		r := newRemoval(t)

@@ -500,7 +500,7 @@ func TestAPeriodCanHaveASeventeenthLimit(t *testing.T) {
 	}
 	l.skipTo(10 * limits * ledgerDay)
 	for _, c := range []struct{ limit, paid int64 }{{256, 5000}, {17, 5000}, {3, 3000}, {1, 0}} {
-		if q := l.claim("p", ledgerClosed(time.Duration(10*c.limit-9)*ledgerDay, 53)); q.Paid != c.paid {
+		if q := l.claim("p", ledgerClosed(time.Duration(10*c.limit-8)*ledgerDay, 53)); q.Paid != c.paid {
 			t.Errorf("the closure under limit %d is %s, want %d paid", c.limit, ledgerTell(q), c.paid)
 		}
 	}

@@ -24,9 +24,8 @@ func TestALaterPartGetsTheLeastOfTheTermsThatItsIncidentMayHave(t *testing.T) {
 	} {
 		l := newLedgerHall(t, 4)
 		l.must("payer", record.Publish, "", ledgerByIncident)
-		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`)
-		l.skipTo(amended)
-		l.must("payer", record.Amend, "p", `{"params":`+params+`}`)
+		l.createToChange("tiered", `{"threshold":48,"payout":1000,"cover":1000000}`)
+		l.book(amended, record.Amend, `{"params":`+params+`}`)
 		l.skipTo(20 * ledgerDay)
 		first, later := l.claim("p", lastedFromDay(amended, 59)), l.claim("p", ledgerLasted(amended+40*time.Hour, 150))
 		if paid := l.paidOn("p"); paid != want {
@@ -41,10 +40,9 @@ func TestALimitThatIsPutBackWithinASpanLeavesOnlyWhatItHasLeft(t *testing.T) {
 	const raised = 2*ledgerDay + time.Hour
 	l := newLedgerHall(t, 4)
 	l.must("payer", record.Publish, "", ledgerByIncident+"pays: every_time\n")
-	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000}`)
+	l.createToChange("tiered", `{"threshold":48,"payout":1000,"cover":1000}`)
 	for hour, cover := range []int{2000, 1000} {
-		l.skipTo(raised + time.Duration(hour)*time.Hour)
-		l.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d}}`, cover))
+		l.book(raised+time.Duration(hour)*time.Hour, record.Amend, fmt.Sprintf(`{"params":{"cover":%d}}`, cover))
 	}
 	l.skipTo(20 * ledgerDay)
 	l.claim("p", ledgerLasted(raised+time.Minute, 60))

@@ -123,7 +123,7 @@ var mutants = map[string][5]string{
 	"liars choose the terms":                 {"rules/count/span.go", "if h.hasEdge(min(", "if false && h.hasEdge(min(", "rules/count", "Count"},
 	"a late report needs no sure count":      {"certificate/count.go", "v.reported && k.asCase.PastDeadline()", "false"},
 	"a leader shows what it likes":           {"certificate/count.go", "agrees && k.mayShow(centre, v)", "agrees"},
-	"a span may straddle a limit":            {"accounts/spans.go", "range parts {", "range parts[:0] {", "hall", "ChangeOfLimit"},
+	"a span may straddle a limit":            {"accounts/spans.go", "p.doubted = own.Paid - least", "p.doubted = 0", "hall", "WithinBothLimits"},
 	"a try need not read the link":           {"certificate/count.go", "v.lacks != contract.NoLink && k.q.Held() != nil", "false", "hall", "ALinkThatComesBack"},
 	"silence undoes a kept count":            {"certificate/round.go", "held != nil && held.Kept.Count.Verdict == Passed", "held != nil && false", "hall", "CostsTheKeptCount"},
 	"a few seats cause a hold":               {"certificate/hold.go", "doubted != nil {", "doubted != nil && false {", "hall", "NorResizeAHold"},

@@ -37,4 +37,4 @@ That is now a planted fault. An undetermined claim can be made again, so the bar
 Under [one count](../one-count.md), seats need not agree on the version of the terms. The result names that of its span's start, and is settled if every version in the span gives one award, period and limit:
 `TestAnAmendmentBetweenHonestBeginningsVoidsNoClaim` and `TestLiarsStopNoClaimWhoseBeginningsStraddleAnAmendment`.
 
-Across a change of limit, the two worlds above are owed 100 and 1,000. The claim ends undetermined: `TestASpanAcrossAChangeOfLimitIsNeitherPaidNorDenied`.
+Across a change of limit, the two worlds above are owed 100 and 1,000. The claim ends undetermined: `TestASpanAcrossAChangeOfLimitIsPaidWhatBothLeave`.

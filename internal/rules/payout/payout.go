@@ -5,7 +5,7 @@
 //
 //   - No result pays more than its award, and no incident is paid more than its highest award.
 //   - The incidents up to any version of the terms are paid no more than the highest limit so far.
-//   - Nothing that was settled is settled again.
+//   - No period counts an award twice, and all that an incident was paid counts toward what it is owed.
 package payout
 
 import (
@@ -20,6 +20,7 @@ const NoLimit = math.MaxInt64
 const (
 	AlreadyPaid = "already_paid"    // its incident has had as much before
 	Difference  = "paid_difference" // its incident has had a smaller award before
+	OldEdition  = "earlier_edition" // its incident began under an edition that has kept it
 )
 
 // A Version is one version of the terms within a period of cover.
@@ -29,49 +30,97 @@ type Version struct {
 	Paid  int64    // for the incidents that began under it
 }
 
+// A Tally is what an incident has had. If the policy pays once, all its incidents are one.
+type Tally struct {
+	_       struct{} `cbor:",toarray"`
+	Awarded int64    // its highest award in one period of cover
+	Owed    int64    // what the template's pay left of that, before the limit
+	Paid    int64    // in any period
+}
+
+// Plus adds two.
+func (t Tally) Plus(o Tally) Tally {
+	return Tally{Awarded: t.Awarded + o.Awarded, Owed: t.Owed + o.Owed, Paid: t.Paid + o.Paid}
+}
+
 // A Basis is all of a policy's past that one payment depends on.
 type Basis struct {
 	_        struct{}  `cbor:",toarray"`
-	Awarded  int64     // the most that the incident has had before; if the policy pays once, the most that any has
+	Had      Tally     // by the incident before
 	Versions []Version // of the incident's period, oldest first; none if there is no limit
 	Own      int       // which of them the incident began under
 	State    []byte    // the period's, if the template's pay reads it
+	Doubted  int64     // how much less other terms would pay, under which the incident may have begun
+	Kept     bool      // an earlier edition has kept the incident
 }
 
 // Terms are what a template says about paying.
 type Terms struct {
-	Once bool // the policy pays once in all, and so no difference
+	Once     bool // the policy pays once in all, and so no difference
+	Stateful bool // Pay reads the state
 	// Pay returns how much of what is due is paid before the limit, as after a deductible.
 	Pay func(state []byte, due int64) (int64, error)
 }
 
-// A Payment is what an award comes to. Invariant: 0 <= Paid <= Due <= the award.
+// A Payment is what an award comes to. Invariant: 0 <= Paid <= Worth <= the award.
 type Payment struct {
-	Due      int64 // the part of the award that its incident has not had
-	Paid     int64
-	Withheld int64 // by the limit
-	Note     string
+	Due   int64 // the part of the award that its incident has not had in this period
+	Owed  int64 // what the template's pay leaves of that
+	Worth int64 // and of the whole award
+	Paid  int64
+	Note  string
 }
 
-// Settle returns the payment for an award.
-func Settle(award int64, basis Basis, terms Terms) (Payment, error) {
-	p := Payment{Due: Due(award, basis.Awarded, terms.Once)}
-	if award > 0 && p.Due == 0 {
+// Tally returns what the payment adds to its incident's.
+func (p Payment) Tally() Tally { return Tally{Awarded: p.Due, Owed: p.Owed, Paid: p.Paid} }
+
+// IsIdle reports whether an award adds nothing to what has been settled.
+func (p Payment) IsIdle() bool { return p.Note != "" && p.Tally() == Tally{} }
+
+// Settle returns the payment for an award: what it is worth, less the money that its incident has had, as far as the limit goes.
+func Settle(award int64, basis Basis, terms Terms) (p Payment, _ error) {
+	had := basis.Had
+	switch {
+	case award > 0 && basis.Kept:
+		return Payment{Note: OldEdition}, nil
+	case award > 0 && terms.Once && had.Paid > 0:
 		return Payment{Note: AlreadyPaid}, nil
 	}
-	if p.Due < award {
-		p.Note = Difference
+	p.Due = Due(award, had.Awarded, terms.Once)
+	before, err := terms.owedOf(award-p.Due, had)
+	if err == nil && (p.Due > 0 || award == 0) {
+		p.Owed, err = terms.pay(basis.State, p.Due)
 	}
-	paid, err := terms.Pay(basis.State, p.Due)
 	if err != nil {
 		return Payment{}, err
 	}
-	if paid < 0 || paid > p.Due {
-		return Payment{}, fmt.Errorf("settle.pay: is %d; pay from 0 up to the award, %d", paid, p.Due)
+	p.Worth = before + p.Owed
+	p.Paid = max(min(p.Worth-max(had.Paid, 0), basis.Room())-max(basis.Doubted, 0), 0)
+	switch {
+	case award == 0 || had.Awarded <= 0 && had.Paid <= 0:
+	case p.Paid == 0 && (p.Due == 0 || p.Owed > 0 && p.Worth <= had.Paid):
+		p.Note = AlreadyPaid
+	default:
+		p.Note = Difference
 	}
-	p.Paid = min(paid, basis.Room())
-	p.Withheld = paid - p.Paid
 	return p, nil
+}
+
+// owedOf returns what was owed of as much of an incident's award as its period has counted already.
+func (t Terms) owedOf(counted int64, had Tally) (int64, error) {
+	if counted == 0 || counted >= had.Awarded || t.Stateful { // The state that pay read is gone, so all that it kept back stays so.
+		return max(min(had.Owed-max(had.Awarded-counted, 0), counted), 0), nil
+	}
+	owed, err := t.pay(nil, counted)
+	return min(owed, had.Owed), err
+}
+
+func (t Terms) pay(state []byte, due int64) (int64, error) {
+	owed, err := t.Pay(state, due)
+	if err == nil && (owed < 0 || owed > due) {
+		return 0, fmt.Errorf("settle.pay: is %d; pay from 0 up to the award, %d", owed, due)
+	}
+	return owed, err
 }
 
 // Due returns the part of an award that is left after an earlier one.

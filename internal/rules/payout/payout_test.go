@@ -8,6 +8,10 @@ import (
 
 var inFull = Terms{Pay: func(_ []byte, due int64) (int64, error) { return due, nil }}
 
+func after(awarded, paid int64) Basis {
+	return Basis{Had: Tally{Awarded: awarded, Owed: awarded, Paid: paid}}
+}
+
 func TestWhatAnAwardIsPaid(t *testing.T) {
 	raised := []Version{{Limit: 100}, {Limit: 1000, Paid: 950}}
 	for name, c := range map[string]struct {
@@ -15,16 +19,18 @@ func TestWhatAnAwardIsPaid(t *testing.T) {
 		once  bool
 		want  Payment
 	}{
-		"with no limit":                     {Basis{}, false, Payment{300, 300, 0, ""}},
-		"again":                             {Basis{Awarded: 300}, false, Payment{0, 0, 0, AlreadyPaid}},
-		"after a smaller award":             {Basis{Awarded: 100}, false, Payment{200, 200, 0, Difference}},
-		"after a sole payment":              {Basis{Awarded: 100}, true, Payment{0, 0, 0, AlreadyPaid}},
-		"a raise does not reach backward":   {Basis{Versions: []Version{{Limit: 100}, {Limit: 1000}}}, false, Payment{300, 100, 200, ""}},
-		"nor does a cut":                    {Basis{Versions: []Version{{Limit: 1000}, {Limit: 0}}}, false, Payment{300, 300, 0, ""}},
-		"a cut holds for what comes after":  {Basis{Versions: []Version{{Limit: 1000, Paid: 300}, {Limit: 200}}, Own: 1}, false, Payment{300, 0, 300, ""}},
-		"a late claim fits the later limit": {Basis{Versions: raised}, false, Payment{300, 50, 250, ""}},
+		"with no limit":                     {Basis{}, false, Payment{300, 300, 300, 300, ""}},
+		"again":                             {after(300, 300), false, Payment{0, 0, 300, 0, AlreadyPaid}},
+		"after a smaller award":             {after(100, 100), false, Payment{200, 200, 300, 200, Difference}},
+		"after a sole payment":              {after(100, 100), true, Payment{Note: AlreadyPaid}},
+		"after another period's payment":    {after(0, 100), false, Payment{300, 300, 300, 200, Difference}},
+		"after another limit's payment":     {after(900, 100), false, Payment{0, 0, 300, 200, Difference}},
+		"a raise does not reach backward":   {Basis{Versions: []Version{{Limit: 100}, {Limit: 1000}}}, false, Payment{300, 300, 300, 100, ""}},
+		"nor does a cut":                    {Basis{Versions: []Version{{Limit: 1000}, {Limit: 0}}}, false, Payment{300, 300, 300, 300, ""}},
+		"a cut holds for what comes after":  {Basis{Versions: []Version{{Limit: 1000, Paid: 300}, {Limit: 200}}, Own: 1}, false, Payment{300, 300, 300, 0, ""}},
+		"a late claim fits the later limit": {Basis{Versions: raised}, false, Payment{300, 300, 300, 50, ""}},
 	} {
-		if got, err := Settle(300, c.basis, Terms{c.once, inFull.Pay}); got != c.want || err != nil {
+		if got, err := Settle(300, c.basis, Terms{Once: c.once, Pay: inFull.Pay}); got != c.want || err != nil {
 			t.Errorf("%s: got %+v, %v", name, got, err)
 		}
 	}
@@ -32,7 +38,7 @@ func TestWhatAnAwardIsPaid(t *testing.T) {
 
 func TestNoTemplateCanPayMoreThanIsDue(t *testing.T) {
 	for _, pays := range []int64{-1, 201} {
-		if got, err := Settle(300, Basis{Awarded: 100}, Terms{Pay: func([]byte, int64) (int64, error) { return pays, nil }}); err == nil {
+		if got, err := Settle(300, after(100, 100), Terms{Pay: func([]byte, int64) (int64, error) { return pays, nil }}); err == nil {
 			t.Errorf("a pay of %d gives %+v", pays, got)
 		}
 	}

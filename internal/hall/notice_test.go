@@ -1,0 +1,114 @@
+package hall_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// dayOver is when the day on which a [removal] starts is over in every zone.
+const dayOver = 748 * time.Hour
+
+func TestNoChangeCutsADayThatHasBegun(t *testing.T) {
+	for body, kind := range map[string]record.Kind{
+		`{}`: record.Cancel, `{"from":` + insuredAt(721*time.Hour) + `}`: record.Cancel,
+		`{"params":{"cover":0}}`: record.Amend, `{"params":{"payout":1}}`: record.Amend, `{"until":` + insuredAt(721*time.Hour) + `}`: record.Amend,
+		`{"params":{"feed":"new"},"earlier":"keep"}`: record.Move, `{"params":{"feed":"new","payout":1}}`: record.Move,
+	} {
+		t.Run(body, func(t *testing.T) {
+			r := newRemoval(t)
+			r.must("payer", kind, "p", body)
+			r.skipTo(34 * ledgerDay)
+			if q := r.try(1, strikeAt(dayOver/time.Hour)); q.Paid > 1 {
+				t.Errorf("the change did not come with the next day: it is %s", ledgerTell(q))
+			}
+			r.try(1, strikeOn(719, 60))
+			r.wantInAll(1000)
+		})
+	}
+}
+
+func TestAChangeWaitsOnlyForMidnightInItsZone(t *testing.T) {
+	r := newRemoval(t)
+	r.publish(2, "params: {", "params: {zone: zone, ", "within: 72h", "within: 72h, zone: zone")
+	r.create("strike@2", "zoned", `{"feed":"old","payout":1000,"cover":3500,"zone":"Asia/Tokyo"}`)
+	r.must("payer", record.Cancel, "zoned", "{}")
+	if end := time.UnixMilli(r.hall.Books().Contract("zoned").End()); end.Sub(founded) != 727*time.Hour {
+		t.Errorf("it ends at %v", end.UTC())
+	}
+}
+
+func TestCoverCanBeExtendedOnItsLastDay(t *testing.T) {
+	r := newRemoval(t, `"cover":{"until":`+insuredAt(721*time.Hour)+`}`)
+	if refused := r.offer(r.sign("payer", record.Amend, "p", `{"params":{"payout":1}}`)); refused == nil || refused.Code != accounts.Conflict {
+		t.Errorf("terms that could never apply got %v", refused)
+	}
+	r.must("payer", record.Amend, "p", `{"ends":"+30d"}`)
+	r.skipTo(34 * ledgerDay)
+	r.try(1, strikeOn(719, 60))
+	r.wantInAll(1000)
+}
+
+func TestALossOnTheDayOfARenewalIsPaidWithinBothLimits(t *testing.T) {
+	for cover, want := range map[int]int64{3500: 1000, 400: 400} {
+		t.Run(fmt.Sprint(cover), func(t *testing.T) {
+			r := newRemoval(t, `"cover":{"until":`+insuredAt(721*time.Hour)+`}`)
+			r.must("payer", record.Renew, "p", fmt.Sprintf(`{"ends":"+300d","params":{"cover":%d}}`, cover))
+			r.skipTo(34 * ledgerDay)
+			r.try(1, strikeOn(719, 60))
+			r.try(1, strikeOn(719, 60))
+			r.wantInAll(want)
+			r.try(1, strikeAt(719))
+			r.wantInAll(1000)
+		})
+	}
+}
+
+// accepted has the payer ask on a policy, and returns once an answer stands.
+func (r removal) accepted(policy, report string) record.QuestionID {
+	r.allAnswer(report)
+	id := r.must("payer", record.Ask, policy, "{}")
+	(&newsroom{stage: r.stage}).accept(id)
+	return id
+}
+
+func TestAnAcceptedClaimOutlivesItsCover(t *testing.T) {
+	for name, appealFinds := range map[string]int{"with no appeal": 0, "upheld": 60, "corrected": 90} {
+		t.Run(name, func(t *testing.T) {
+			r := newRemoval(t, `"cover":{"until":`+insuredAt(721*time.Hour)+`}`)
+			id := r.accepted("p", strikeOn(719, 60))
+			r.skipTo(722 * time.Hour)
+			if appealFinds > 0 {
+				r.allAnswer(strikeOn(719, appealFinds))
+				r.must("payer", record.Appeal, id.String(), "")
+			}
+			r.wantExportable(r.await(id, 5*time.Minute))
+			r.wantInAll(1000)
+		})
+	}
+}
+
+// The policy has no claimant, so it changes at once. The strike is first reported after that.
+func TestAnEarlyClaimIsNotPaidByTermsThatHaveEndedSince(t *testing.T) {
+	for kind, body := range map[record.Kind]string{record.Cancel: `{}`, record.Amend: `{"params":{"payout":100}}`, record.Move: `{"params":{"feed":"new"},"earlier":"keep"}`} {
+		t.Run(body, func(t *testing.T) {
+			r := newRemoval(t)
+			r.must("payer", record.Create, "strike", `[{"id":"own","params":{"feed":"old","payout":1000,"cover":3500}}]`)
+			r.skipTo(40 * ledgerDay)
+			id := r.accepted("own", "nothing")
+			r.must("payer", kind, "own", body)
+			r.skipTo(40*ledgerDay + time.Hour)
+			r.allAnswer(strikeOn(960, 60))
+			r.must("payer", record.Appeal, id.String(), "")
+			q := r.await(id, 5*time.Minute)
+			if q.Paid != 0 || q.Reason != certificate.InDoubt {
+				t.Errorf("it is %s", ledgerTell(q))
+			}
+			r.wantExportable(q)
+		})
+	}
+}
