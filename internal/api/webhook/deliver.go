@@ -50,6 +50,8 @@ var errGone = errors.New("the receiver answered 410, so the webhook is removed")
 // persist tries until it succeeds or the hook is stopped. It never gives an
 // event up: a receiver that is back after a week gets them all.
 func (b *Board) persist(ctx context.Context, h *hook, event string, try func() error) (succeeded bool) {
+	trouble := new(client.WebhookTrouble)
+	defer b.forget(h, trouble)
 	for failures := 1; ; failures++ {
 		err := try()
 		if err == nil || ctx.Err() != nil {
@@ -59,7 +61,10 @@ func (b *Board) persist(ctx context.Context, h *hook, event string, try func() e
 		told, _ := errors.AsType[answered](err)
 		pause = max(pause-rand.N(pause/4), told.retryAfter)
 		b.mu.Lock()
-		h.trouble = &client.WebhookTrouble{Event: event, Failures: failures, Last: tell(err), Retry: time.Now().Add(pause).UTC()}
+		*trouble = client.WebhookTrouble{Event: event, Failures: failures, Last: tell(err), Retry: time.Now().Add(pause).UTC()}
+		if failures == 1 {
+			h.troubles = append(h.troubles, trouble)
+		}
 		if errors.Is(err, errGone) && !h.Gone && slices.Contains(b.hooks, h) {
 			gone := h.clone()
 			gone.Gone = true
@@ -73,6 +78,13 @@ func (b *Board) persist(ctx context.Context, h *hook, event string, try func() e
 			return false
 		}
 	}
+}
+
+// forget stops showing a trouble that has passed.
+func (b *Board) forget(h *hook, trouble *client.WebhookTrouble) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	h.troubles = slices.DeleteFunc(h.troubles, func(t *client.WebhookTrouble) bool { return t == trouble })
 }
 
 func (b *Board) post(ctx context.Context, h *hook, event *client.Event) error {

@@ -24,7 +24,7 @@ func turnsWithin(sockets int) (own, spare int) {
 	return max(1, min(maxPosting, (sockets-2*spare)/maxHooks)), spare
 }
 
-// A parcel is an event on its way, or only a stretch of history with none to send.
+// A parcel is an event on its way, with any stretch of history after it that has none to send.
 type parcel struct {
 	event     *client.Event
 	through   string
@@ -38,7 +38,7 @@ type lanes struct {
 	hook    *hook
 	feed    Feed
 	room    chan struct{} // one for each parcel in ahead
-	posting chan struct{} // one for each request, or wait for a turn
+	posting window        // has each request, or wait for a turn
 	own     chan struct{} // one for each that has not borrowed its turn
 	running sync.WaitGroup
 
@@ -51,7 +51,7 @@ type lanes struct {
 // follow delivers a hook's events until ctx ends.
 func (b *Board) follow(ctx context.Context, h *hook, feed Feed) {
 	l := &lanes{board: b, hook: h, feed: feed, room: make(chan struct{}, maxAhead), queue: map[string][]*parcel{}}
-	l.posting, l.own = make(chan struct{}, maxPosting+maxBorrowed), make(chan struct{}, b.own)
+	l.posting.size, l.own = maxPosting, make(chan struct{}, b.own)
 	defer l.running.Wait()
 	if !b.persist(ctx, h, "", func() error { return b.confirm(ctx, h) }) {
 		return
@@ -72,7 +72,7 @@ func (b *Board) follow(ctx context.Context, h *hook, feed Feed) {
 				l.add(ctx, &parcel{event: &event, through: event.ID})
 			}
 		}
-		l.add(ctx, &parcel{through: cmp.Or(after.Missed, after.ID), delivered: true})
+		l.pass(ctx, cmp.Or(after.Missed, after.ID))
 	}
 }
 
@@ -91,14 +91,23 @@ func (l *lanes) add(ctx context.Context, p *parcel) {
 	l.board.mu.Lock()
 	defer l.board.mu.Unlock()
 	l.ahead = append(l.ahead, p)
-	if p.event == nil {
-		l.advance()
-		return
-	}
 	contract := p.event.Question.Contract
 	l.queue[contract] = append(l.queue[contract], p)
 	if len(l.queue[contract]) == 1 {
 		l.running.Go(func() { l.run(ctx, p) })
+	}
+}
+
+// pass has the cursor go on to through, once all that is ahead has been delivered.
+func (l *lanes) pass(ctx context.Context, through string) {
+	l.board.mu.Lock()
+	defer l.board.mu.Unlock()
+	switch {
+	case ctx.Err() != nil: // An event may have been left out.
+	case len(l.ahead) > 0:
+		l.ahead[len(l.ahead)-1].through = through
+	default:
+		l.hook.Through, l.board.moved = through, true
 	}
 }
 
@@ -115,12 +124,10 @@ func (l *lanes) run(ctx context.Context, p *parcel) {
 
 // try holds a turn for one request only, or the lanes that a receiver refuses would shut out the rest.
 func (l *lanes) try(ctx context.Context, p *parcel) error {
-	select {
-	case l.posting <- struct{}{}:
-		defer func() { <-l.posting }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := l.posting.enter(ctx); err != nil {
+		return err
 	}
+	defer l.posting.leave()
 	for wait := l.restFor(0); wait > 0; wait = l.restFor(0) {
 		select {
 		case <-time.After(wait):
@@ -133,7 +140,9 @@ func (l *lanes) try(ctx context.Context, p *parcel) error {
 	if !l.feed.Live(l.hook.App, l.hook.Key) {
 		return errKeyEnded
 	}
+	began := time.Now()
 	err := l.board.post(ctx, l.hook, p.event)
+	l.posting.note(time.Since(began), err == nil)
 	if a, ok := errors.AsType[answered](err); ok && a.isBusy() {
 		l.restFor(a.retryAfter)
 	}
@@ -170,9 +179,6 @@ func (l *lanes) finish(p *parcel) (next *parcel) {
 	defer l.board.mu.Unlock()
 	p.delivered = true
 	l.advance()
-	if trouble := l.hook.trouble; trouble != nil && (trouble.Event == p.event.ID || trouble.Event == "") {
-		l.hook.trouble = nil
-	}
 	contract := p.event.Question.Contract
 	if len(l.queue[contract]) == 1 {
 		delete(l.queue, contract)

@@ -160,13 +160,11 @@ func (b *Board) awaitLedger(ctx context.Context, h *hook) error {
 		return err
 	case <-time.After(ledgerLate):
 	}
-	show := func(trouble *client.WebhookTrouble) {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		h.trouble = trouble
-	}
-	show(&client.WebhookTrouble{Failures: 1, Last: errUnheard.Error(), Retry: time.Now().UTC()})
-	defer show(nil)
+	trouble := &client.WebhookTrouble{Failures: 1, Last: errUnheard.Error(), Retry: time.Now().UTC()}
+	b.mu.Lock()
+	h.troubles = append(h.troubles, trouble)
+	b.mu.Unlock()
+	defer b.forget(h, trouble)
 	return <-synced
 }
 

@@ -98,8 +98,8 @@ type hook struct {
 
 	// These are not saved, so a restart tries every receiver again at once.
 	standing standing
-	trouble  *client.WebhookTrouble
-	stop     context.CancelFunc // nil until it runs
+	troubles []*client.WebhookTrouble // that have not passed, the most lasting first
+	stop     context.CancelFunc       // nil until it runs
 }
 
 // Open reads the hooks that are kept in a file, if it exists.
@@ -181,7 +181,7 @@ func (b *Board) moveCursor(app, name, after string) (*client.WebhookStatus, erro
 // clone returns a hook that has yet to run.
 func (h *hook) clone() *hook {
 	clone := *h
-	clone.trouble, clone.stop = nil, nil
+	clone.troubles, clone.stop = nil, nil
 	return &clone
 }
 
@@ -258,7 +258,13 @@ func (b *Board) check(w client.Webhook) *Refusal {
 }
 
 func (h *hook) status() *client.WebhookStatus {
-	return &client.WebhookStatus{Name: h.Name, URL: h.URL, Types: h.Types, Payers: h.Payers, Through: h.Through, Trouble: h.trouble}
+	status := &client.WebhookStatus{Name: h.Name, URL: h.URL, Types: h.Types, Payers: h.Payers, Through: h.Through}
+	for i, trouble := range h.troubles {
+		if i == 0 || trouble.Event == "" { // One that is of no event holds up them all.
+			status.Trouble = new(*trouble)
+		}
+	}
+	return status
 }
 
 func (b *Board) find(app, name string) *hook {
