@@ -47,9 +47,15 @@ func newNetwork(t testing.TB) *network {
 	return &network{t: t, id: record.Network{7}, group: group, secrets: secrets}
 }
 
-func (n *network) prove(statement record.Statement) client.Proof {
-	encoded := record.Encode(statement)
-	tree := seal.NewTree([]record.Digest{seal.Leaf(encoded)})
+func (n *network) prove(statement record.Statement) client.Proof { return n.proveAll(statement)[0] }
+
+// proveAll seals statements at one height.
+func (n *network) proveAll(statements ...record.Statement) (proofs []client.Proof) {
+	var leaves []record.Digest
+	for _, statement := range statements {
+		leaves = append(leaves, seal.Leaf(record.Encode(statement)))
+	}
+	tree := seal.NewTree(leaves)
 	collector, _ := seal.NewCollector(n.id, n.group)
 	root := tree.Root()
 	height := 1 + uint64(binary.BigEndian.Uint32(root[:])) // of its own, or the network would have forked
@@ -58,7 +64,10 @@ func (n *network) prove(statement record.Statement) client.Proof {
 		collector.Add(record.Validator(v), secret.Sign(n.id, height, tree.Root()))
 	}
 	seals, _, _ := collector.Combine(height + 1)
-	return tree.Prove(height, seals[0].Signature, 0, encoded)
+	for i, statement := range statements {
+		proofs = append(proofs, tree.Prove(height, seals[0].Signature, i, record.Encode(statement)))
+	}
+	return proofs
 }
 
 func request(key string) *record.Request {

@@ -24,9 +24,11 @@ const (
 )
 
 var (
-	errAnonymous  = errors.New("a write needs an application's key or a token")
-	errWorn       = errors.New("the signature is near its expiry")
-	errUnsendable = errors.New("the request cannot be sent")
+	errAnonymous = errors.New("a write needs an application's key or a token")
+	errWorn      = errors.New("the signature is near its expiry")
+
+	// ErrUnsendable means that the caller's input is at fault, and that no node has seen the request.
+	ErrUnsendable = errors.New("the request cannot be sent")
 )
 
 // post prepares a write, in the application's name.
@@ -59,10 +61,10 @@ func post[T any](c *Client, r *record.Request, path string, body []byte) (*call[
 func (c *Client) adopt(r *record.Request) error {
 	r.App = c.cfg.App
 	if err := r.Check(); err != nil {
-		return fmt.Errorf("%w: %w", errUnsendable, err)
+		return fmt.Errorf("%w: %w", ErrUnsendable, err)
 	}
 	if !record.Printable(r.Key) {
-		return fmt.Errorf("%w: an idempotency key is printable ASCII, without spaces", errUnsendable)
+		return fmt.Errorf("%w: an idempotency key is printable ASCII, without spaces", ErrUnsendable)
 	}
 	return nil
 }

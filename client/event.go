@@ -50,6 +50,9 @@ func (v *Verifier) Event(e *Event) error {
 // verifier. For a result it returns the seq of the same owner's last one.
 func checkEvent(v *Verifier, e *Event) (previous uint64, err error) {
 	q := &e.Question
+	if q.Receipt != nil || q.OpenProof != nil {
+		return 0, fmt.Errorf("%w: an event has no receipt, and no proof of an open question", ErrBadProof)
+	}
 	if !q.Status.Ended() {
 		if e.Type.IsResult() || e.Seq != 0 {
 			return 0, fmt.Errorf("%w: a question that is %s has no result", ErrBadProof, q.Status)
@@ -67,7 +70,7 @@ func checkEvent(v *Verifier, e *Event) (previous uint64, err error) {
 		}
 		seq, previous = statement.Seq, statement.Previous
 	}
-	if sealed := ResultEvent(seq, *q); e.ID != sealed.ID || e.Seq != seq || e.Type != sealed.Type || !e.At.Equal(sealed.At) {
+	if sealed := ResultEvent(seq, *q); e.ID != sealed.ID || e.Seq != seq || e.Type != sealed.Type || !e.At.Equal(sealed.At) || e.Side != "" {
 		return 0, fmt.Errorf("%w: the event is not that of its result", ErrBadProof)
 	}
 	return previous, nil

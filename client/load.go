@@ -13,8 +13,6 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -73,7 +71,7 @@ func (c *Client) Create(ctx context.Context, template string, policies ...Policy
 	var refused []*RowError
 	lots, err := pack(policies)
 	if err == nil {
-		refused, err = c.checkLots(ctx, template, policies, lots)
+		refused, lots, err = c.checkLots(ctx, template, policies, lots)
 	}
 	if len(refused) > 0 {
 		err = refused[0]
@@ -90,12 +88,14 @@ func (c *Client) CheckPolicies(ctx context.Context, template string, policies []
 	if err != nil {
 		return nil, err
 	}
-	return c.checkLots(ctx, template, policies, lots)
+	refused, _, err = c.checkLots(ctx, template, policies, lots)
+	return refused, err
 }
 
-func (c *Client) checkLots(ctx context.Context, template string, policies []Policy, lots []*lot) (refused []*RowError, _ error) {
+// checkLots also returns the lots, cut to what one request may hold.
+func (c *Client) checkLots(ctx context.Context, template string, policies []Policy, lots []*lot) (refused []*RowError, _ []*lot, _ error) {
 	problems := clashes(policies, lots)
-	err := eachLot(lots, lotsAtOnce, func(l *lot) error {
+	lots, err := eachPart(lots, func(l *lot) error {
 		k := dryRun[PolicyCheck]("/v1/templates/"+url.PathEscape(template)+"/checks", l.body())
 		k.word = inFull
 		k.check = func(found *PolicyCheck) (bool, error) {
@@ -114,14 +114,14 @@ func (c *Client) checkLots(ctx context.Context, template string, policies []Poli
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for i, problem := range problems {
 		if problem != nil {
 			refused = append(refused, &RowError{i + 1, fmt.Errorf("policy %q: %w", policies[i].ID, problem)})
 		}
 	}
-	return refused, nil
+	return refused, lots, nil
 }
 
 func dryRun[T any](path string, body []byte) *call[T] {
@@ -157,7 +157,7 @@ func (c *Client) load(ctx context.Context, template string, policies []Policy) e
 }
 
 func (c *Client) loadLots(ctx context.Context, template string, policies []Policy, lots []*lot) error {
-	err := eachLot(lots, lotsAtOnce, func(l *lot) error {
+	lots, err := eachPart(lots, func(l *lot) error {
 		r := record.Request{Kind: record.Create, Subject: template, Body: l.array()}
 		err := c.acknowledge(ctx, r, "/v1/templates/"+url.PathEscape(template)+"/contracts", l.body())
 		l.made, l.inDoubt = err == nil, err != nil && !RefusedForGood(err)
@@ -217,19 +217,30 @@ func (l *lot) place(err error) error {
 	return err
 }
 
-// eachLot starts no more after a failure. It lets those under way end, so that their fate is known.
-func eachLot[Lot any](lots []Lot, atOnce int, do func(Lot) error) error {
-	group, failed := errgroup.WithContext(context.Background())
-	group.SetLimit(atOnce)
-	for _, l := range lots {
-		group.Go(func() error {
-			if failed.Err() != nil {
-				return nil
-			}
-			return do(l)
-		})
+// inParts does a lot, or else its halves, if a node says that they are too many for one request. It returns the parts.
+func (l *lot) inParts(do func(*lot) error) ([]*lot, error) {
+	err := do(l)
+	problem, _ := errors.AsType[*Problem](err)
+	if len(l.items) == 1 || ErrorCode(err) != CodeInvalid || !strings.HasPrefix(problem.Detail, "contracts: ") {
+		return []*lot{l}, err
 	}
-	return group.Wait()
+	half := len(l.items) / 2
+	parts, err := (&lot{first: l.first, items: l.items[:half]}).inParts(do)
+	if err != nil {
+		return parts, err
+	}
+	more, err := (&lot{first: l.first + half, items: l.items[half:]}).inParts(do)
+	return append(parts, more...), err
+}
+
+// eachPart does every lot in parts, and returns those in order.
+func eachPart(lots []*lot, do func(*lot) error) ([]*lot, error) {
+	parts := make([][]*lot, len(lots))
+	err := eachLot(lots, lotsAtOnce, func(l *lot) (err error) {
+		parts[slices.Index(lots, l)], err = l.inParts(do)
+		return err
+	})
+	return slices.Concat(parts...), err
 }
 
 func pack(policies []Policy) (lots []*lot, _ error) {
@@ -259,7 +270,7 @@ func (c *Client) CreateEach(ctx context.Context, template string, policies []Pol
 		err := errors.Unwrap(c.load(ctx, template, some))
 		_, unencodable := errors.AsType[*json.MarshalerError](err)
 		switch status := StatusCode(err); {
-		case !unencodable && !errors.Is(err, errUnsendable) && status != http.StatusConflict && status != http.StatusUnprocessableEntity:
+		case !unencodable && !errors.Is(err, ErrUnsendable) && status != http.StatusConflict && status != http.StatusUnprocessableEntity:
 			return err // nil, or no fault of any one policy
 		case len(some) == 1:
 			if problem, ok := errors.AsType[*Problem](err); ok {

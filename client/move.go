@@ -116,9 +116,12 @@ func (c *Client) ChangeAll(ctx context.Context, change PolicyChange, skipRefused
 
 // checkChange also returns the ids for each request.
 func (c *Client) checkChange(ctx context.Context, change PolicyChange) (found *ChangeCheck, pages [][]string, _ error) {
+	if change.Contracts != nil {
+		return nil, nil, fmt.Errorf("%w: the filter alone picks the policies, so leave out contracts", ErrUnsendable)
+	}
 	body, err := json.Marshal(change)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", errUnsendable, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrUnsendable, err)
 	}
 	found = &ChangeCheck{Changed: []string{}, Proposed: []string{}, Refused: []RefusedChange{}}
 	for query, more := "", true; more; {

@@ -109,7 +109,7 @@ func (c *Client) Cancel(ctx context.Context, contract, key string, cancellation 
 func (c *Client) change(ctx context.Context, kind record.Kind, contract, key, path string, change any) error {
 	body, err := json.Marshal(change)
 	if err != nil {
-		return fmt.Errorf("%w: %w", errUnsendable, err)
+		return fmt.Errorf("%w: %w", ErrUnsendable, err)
 	}
 	return c.acknowledge(ctx, record.Request{Kind: kind, Key: key, Subject: contract, Body: body}, contractPath(contract)+path, body)
 }

@@ -75,8 +75,8 @@ func (c *Client) witnessed(ctx context.Context, k *call[Question]) (*Question, e
 		earliest[word] = merged
 	}
 	q, err := k.anywhere(ctx, c)
-	if err != nil {
-		return nil, err
+	if err != nil || unproved(q) == "" { // Proved replies may be of different states, and each is whole.
+		return q, err
 	}
 	return earliest[unproved(q)], nil
 }

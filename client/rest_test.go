@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -81,10 +83,20 @@ func TestAWaitIsHeldAndNotPolled(t *testing.T) {
 	}
 }
 
-func TestBatchesGoSideBySide(t *testing.T) {
-	stalls := func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
-	if got := requestsIn(t, time.Second, stalls, askMany(10*client.MaxBatch)); got != 8 {
-		t.Errorf("%d were under way", got)
+func TestBatchesGoSideBySideOnceSomeWereQuick(t *testing.T) {
+	var stalled atomic.Int32
+	node := func(w http.ResponseWriter, r *http.Request) {
+		var batch struct{ Questions []client.Row }
+		_ = json.NewDecoder(r.Body).Decode(&batch)
+		if first, _ := strconv.Atoi(batch.Questions[0].Key); first < 10*client.MaxBatch {
+			_ = json.NewEncoder(w).Encode(client.BatchReply{Results: slices.Repeat([]client.RowResult{{Problem: &client.Problem{Status: 404}}}, client.MaxBatch)})
+			return
+		}
+		stalled.Add(1)
+		<-r.Context().Done()
+	}
+	if requestsIn(t, time.Second, node, askMany(20*client.MaxBatch)); stalled.Load() != 8 {
+		t.Errorf("%d were under way", stalled.Load())
 	}
 }
 

@@ -78,21 +78,21 @@ func (c *Client) asking(row Row, salt []byte) (r record.Request, members []byte,
 	}
 	r = record.Request{Kind: record.Ask, Key: row.Key, Subject: row.Contract, Links: row.Links}
 	if r.Body, err = compact(row.Args, "{}"); err != nil {
-		return r, nil, fmt.Errorf("the arguments are not JSON: %w", err)
+		return r, nil, fmt.Errorf("%w: the arguments are not JSON: %w", ErrUnsendable, err)
 	}
 	if r.Metadata, err = compact(row.Metadata, ""); err != nil {
-		return r, nil, fmt.Errorf("the metadata is not JSON: %w", err)
+		return r, nil, fmt.Errorf("%w: the metadata is not JSON: %w", ErrUnsendable, err)
 	}
 	var lifted string
 	if r.Body, lifted, err = record.LiftStatement(r.Body); err != nil {
-		return r, nil, fmt.Errorf("the arguments: %w", err)
+		return r, nil, fmt.Errorf("%w: the arguments: %w", ErrUnsendable, err)
 	}
 	text := record.NewText(cmp.Or(row.Statement, lifted), &r, c.cfg.Key)
 	if salt != nil {
 		text.Salt = salt
 	}
 	if err := text.Check(); err != nil {
-		return r, nil, fmt.Errorf("%w: the statement: %w", errUnsendable, err)
+		return r, nil, fmt.Errorf("%w: the statement: %w", ErrUnsendable, err)
 	}
 	r.Text = text.Hash()
 
@@ -145,7 +145,7 @@ func (c *Client) Decide(ctx context.Context, contract, key string, args json.Raw
 type AppealBody struct {
 	Reason string   `json:"reason,omitempty" maxLength:"2048" doc:"For people. It stays off the log, reaches no model, and can be erased."`
 	Salt   string   `json:"salt,omitempty" pattern:"^[0-9a-f]{32}$" doc:"Of the reason. Only a signed request sends it."`
-	Links  []string `json:"links,omitempty" maxItems:"8" pattern:"^https?://[!-~]{1,500}$" doc:"Articles for the validators to read too, such as a correction. The template says which it admits."`
+	Links  []string `json:"links,omitempty" maxItems:"8" maxLength:"512" pattern:"^https?://[!-~]+$" doc:"Articles for the validators to read too, such as a correction. The template says which it admits."`
 
 	Overturns *uint64 `json:"overturns,omitempty" doc:"Names the answer that is appealed: the question's overturns, as you read it, or 0 if it had none. Without it a signed appeal is of the first answer, and a bearer's of the one that stands."`
 }
@@ -172,7 +172,7 @@ func (c *Client) AppealAnswer(ctx context.Context, read *Question, key, reason s
 	r := record.Request{Kind: record.Appeal, Key: key, Subject: read.ID, Links: links, Overturns: uint64(read.Overturns)}
 	text := record.NewText(reason, &r, c.cfg.Key)
 	if err := text.Check(); err != nil {
-		return nil, fmt.Errorf("%w: the reason: %w", errUnsendable, err)
+		return nil, fmt.Errorf("%w: the reason: %w", ErrUnsendable, err)
 	}
 	q, err := c.appeal(ctx, r, text)
 	if salt := firstSalt(err); salt != nil {

@@ -138,6 +138,11 @@ func (b *books) close(o outcome, seq uint64) (news []outcome, err error) {
 	return news, err
 }
 
+// dismiss closes a claim that is not the office's to pay, and books nothing.
+func (b *books) dismiss(id string) error {
+	return b.Update(func(tx *bbolt.Tx) error { return tx.Bucket(openClaims).Delete([]byte(id)) })
+}
+
 func placeOf(seq uint64) []byte { return binary.BigEndian.AppendUint64(nil, seq) }
 
 // undoBetween marks the outcomes between two results that follow each other in the stream. There are any only after a rewind.

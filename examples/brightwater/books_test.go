@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -10,9 +11,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // A recovery gives up three results, and two of their questions end again. A watch finds the third's incident again, as d2.
@@ -94,7 +97,7 @@ func TestAClaimThatHasItsReceiptIsSentAgainWhileItIsOpen(t *testing.T) {
 	lost := []claim{{ID: "lost", Reference: "BW-2", Policy: "p", Incident: "latest"}}
 	books.enter(lost)
 	books.sent(lost, nil)
-	(&office{network: network, books: books}).remind(ctx, time.Millisecond)
+	(&office{network: network, books: books}).remind(ctx, time.Millisecond, func(string) {})
 	if _, open, _ := books.standing(); ctx.Err() != context.Canceled || len(open) != 1 {
 		t.Errorf("the wait for it ended with %q, and %v are open", ctx.Err(), open)
 	}
@@ -126,4 +129,41 @@ func TestAnEarlierRunsClaimIsNotStruckOutInSilence(t *testing.T) {
 	if said, _ := os.ReadFile(os.Stderr.Name()); err == nil || !strings.Contains(string(said), `claim "MON-1"`) {
 		t.Errorf("the run ended with %v, and said %q", err, said)
 	}
+}
+
+// A rivalsNode has one result, on a policy of another owner's. So the office's stream has none.
+type rivalsNode struct{ asked *record.Request }
+
+func (n rivalsNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodGet {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	q := client.Sealed(&record.Result{Question: record.QuestionFor("office", n.asked.Key), Request: n.asked.Digest(), Contract: "p", Owner: "rival", Final: true})
+	q.Receipt = &client.Receipt{Request: q.Request}
+	reply := httptest.NewRecorder()
+	err := json.NewEncoder(reply).Encode(client.BatchReply{Results: []client.RowResult{{Row: 1, Question: &q}}})
+	return reply.Result(), err
+}
+
+func TestPayEndsAfterAClaimOnAnotherOwnersPolicy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		filed := claim{ID: client.QuestionID("office", "BW-3"), Reference: "BW-3", Policy: "p", Incident: "latest"}
+		row := filed.question()
+		node := rivalsNode{&record.Request{Kind: record.Ask, App: "office", Key: row.Key, Subject: "p", Body: row.Args, Metadata: row.Metadata}}
+		_, key, _ := ed25519.GenerateKey(nil)
+		network, _ := client.New(client.Config{Nodes: []string{"http://127.0.0.1"}, App: "office", Key: key, Network: strings.Repeat("00", 32), HTTP: &http.Client{Transport: node}})
+		books, err := openBooks(filepath.Join(t.TempDir(), "books"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer books.Close()
+		books.enter([]claim{filed})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		err = (&office{app: "office", network: network, books: books}).pay(ctx, false)
+		if _, open, _ := books.standing(); err != nil || len(open) > 0 {
+			t.Errorf("it ended with %v, and %v are open", err, open)
+		}
+	})
 }

@@ -128,13 +128,24 @@ func (o *office) pay(ctx context.Context, forEver bool) error {
 	if err != nil || len(open) == 0 && !forEver {
 		return err
 	}
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancelCause(ctx)
+	var closing sync.Mutex
+	closed := func(id string) {
+		closing.Lock()
+		defer closing.Unlock()
+		delete(open, id)
+		if len(open) == 0 && !forEver {
+			stop(errNoneOpen)
+		}
+	}
 	var reminding sync.WaitGroup
-	reminding.Go(func() { o.remind(ctx, firstReminder) })
+	reminding.Go(func() { o.remind(ctx, firstReminder, closed) })
 	defer reminding.Wait()
-	defer stop()
+	defer stop(nil)
 	for entry, err := range o.network.Stream(ctx, cursor) {
-		if client.StatusCode(err) == http.StatusUnprocessableEntity {
+		if context.Cause(ctx) == errNoneOpen {
+			break
+		} else if client.StatusCode(err) == http.StatusUnprocessableEntity {
 			return fmt.Errorf("%w; to go on, run `brightwater rewind`, and then this again", err)
 		} else if err != nil {
 			return err
@@ -142,19 +153,20 @@ func (o *office) pay(ctx context.Context, forEver bool) error {
 		if err := o.book(entry); err != nil {
 			return err
 		}
-		delete(open, entry.Question.ID)
-		if len(open) == 0 && !forEver {
-			break
-		}
+		closed(entry.Question.ID)
 	}
 	return nil
 }
+
+var errNoneOpen = errors.New("no claim is open")
 
 const firstReminder, lastReminder = 30 * time.Second, time.Hour
 
 // remind sends the open claims again, ever more rarely. A recovery of the network can lose one that
 // has its receipt, and nothing shows that. A refusal strikes none out: its policy may have been lost too.
-func (o *office) remind(ctx context.Context, wait time.Duration) {
+//
+// It also closes a claim that has ended on another owner's policy, which the stream will never bring.
+func (o *office) remind(ctx context.Context, wait time.Duration, closed func(id string)) {
 	for ; ; wait = min(2*wait, lastReminder) {
 		select {
 		case <-ctx.Done():
@@ -164,8 +176,15 @@ func (o *office) remind(ctx context.Context, wait time.Duration) {
 		var rows []client.Row
 		trouble := each(o.books, openClaims, func(c claim) { rows = append(rows, c.question()) })
 		for some := range slices.Chunk(rows, stride) {
-			_, failures, err := o.network.AskAll(ctx, some)
+			questions, failures, err := o.network.AskAll(ctx, some)
 			trouble = errors.Join(trouble, err)
+			for _, q := range questions {
+				if q != nil && q.Status.Ended() && q.Owner != o.app {
+					fmt.Printf("%s on %s: %s, and it is for %s to pay, not this office\n", q.Key, q.Contract, q.Status, q.Owner)
+					trouble = errors.Join(trouble, o.books.dismiss(q.ID))
+					closed(q.ID)
+				}
+			}
 			for _, f := range failures {
 				trouble = errors.Join(trouble, fmt.Errorf("claim %q is still open: %w", some[f.Row-1].Key, f.Err))
 			}

@@ -201,7 +201,7 @@ func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.Con
 			return false
 		}
 		c := read()
-		if id == in.Cursor || !matches(in.Template, c.Template) || !matches(owner, c.Owner) || !who.lists(c) {
+		if id == in.Cursor || !matches(contract.CanonicalRef(in.Template), c.Template) || !matches(owner, c.Owner) || !who.lists(c) {
 			return true
 		}
 		if n := len(page.Contracts); n == in.Limit || size > maxPageBytes {

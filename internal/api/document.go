@@ -30,6 +30,7 @@ func document() huma.Config {
 	// No $schema links in replies, and no page that loads scripts from elsewhere.
 	config.CreateHooks, config.SchemasPath, config.DocsPath = nil, "", ""
 	config.RejectUnknownQueryParameters = true // A misspelt filter must not pass for no filter.
+	config.OnAddOperation = append(config.OnAddOperation, func(_ *huma.OpenAPI, op *huma.Operation) { op.BodyReadTimeout = bodyLate })
 	format := huma.Format{
 		Marshal: func(w io.Writer, v any) error {
 			encoder := json.NewEncoder(w)

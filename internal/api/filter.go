@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 )
 
 // A Filter picks questions for a list, among those that the reader may see.
@@ -38,7 +39,7 @@ func (f *Filter) wantsEnded() bool {
 
 func (f *Filter) passes(q *client.Question) bool {
 	status := matches(f.Status, string(q.Status)) || f.Status == "ended" && q.Status.Ended() || f.Status == "open" && !q.Status.Ended()
-	names := matches(f.Template, q.Template) && matches(f.Owner, q.Owner) && matches(f.App, q.App) && matches(f.Key, q.Key) && matches(f.Outcome, string(q.Outcome()))
+	names := matches(contract.CanonicalRef(f.Template), q.Template) && matches(f.Owner, q.Owner) && matches(f.App, q.App) && matches(f.Key, q.Key) && matches(f.Outcome, string(q.Outcome()))
 	flags := (!f.Disputed || q.Disputed) && (!f.Parked || q.Parked != nil) && (!f.Paid || q.Paid > 0)
 	times := within(q.AskedAt, f.AskedAfter, f.AskedBefore) && within(q.EndedAt, f.EndedAfter, f.EndedBefore) &&
 		within(q.AppealableUntil, time.Time{}, f.AppealableBefore)

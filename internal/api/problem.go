@@ -42,6 +42,8 @@ func init() {
 			}
 		}
 		switch {
+		case status == http.StatusRequestTimeout: // It says nothing of the request.
+			return unsure(errors.New("the body took too long to arrive"))
 		case status == http.StatusRequestEntityTooLarge:
 			faults = []client.Fault{{Location: "body", Message: detail + "; send less, in several requests if need be"}}
 		case status == http.StatusInternalServerError && detail == "cannot read request body":

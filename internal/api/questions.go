@@ -27,7 +27,7 @@ func (object) Schema(huma.Registry) *huma.Schema {
 type AskBody struct {
 	Args      object   `json:"args" doc:"The arguments that the contract's template declares; {} if there are none."`
 	Metadata  object   `json:"metadata,omitempty" doc:"Up to 1 KiB of your own, which comes back with the question, its events and its proof. It goes on the log, so it should hold nothing personal."`
-	Links     []string `json:"links,omitempty" maxItems:"8" pattern:"^https?://[!-~]{1,500}$" doc:"Articles for the validators to read too. The template says which it admits."`
+	Links     []string `json:"links,omitempty" maxItems:"8" maxLength:"512" pattern:"^https?://[!-~]+$" doc:"Articles for the validators to read too. The template says which it admits."`
 	Statement string   `json:"statement,omitempty" maxLength:"2048" doc:"The claimant's own words, for people. They stay off the log, reach no model, and can be erased. With a token, args.statement means the same."`
 	Salt      string   `json:"salt,omitempty" pattern:"^[0-9a-f]{32}$" doc:"Of the statement. Only a signed request sends it."`
 }

@@ -20,6 +20,9 @@ const (
 	linesAtOnce  = 32  // so that few of the next request's can come with the end of a body
 )
 
+// bodyLate is how long a request may take to arrive.
+const bodyLate = 30 * time.Second
+
 var errLongHead = errors.New("the request has too many headers")
 
 // Serve answers so many connections at a time until ctx ends, with TLS if it is given a
@@ -59,7 +62,7 @@ func Serve(ctx context.Context, listener net.Listener, connections int, handler 
 			}
 		},
 		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       30 * time.Second,
+		ReadTimeout:       bodyLate,
 		WriteTimeout:      maxWait + 30*time.Second,
 		IdleTimeout:       90 * time.Second,
 		MaxHeaderBytes:    maxHeadBytes,

@@ -38,6 +38,8 @@ func withExitCode(err error) error {
 		return exitError{exitUndetermined, err}
 	case errors.Is(err, client.ErrBadProof):
 		return exitError{exitNotProved, err}
+	case errors.Is(err, client.ErrUnsendable):
+		return BadInput(err)
 	case status >= 400 && status < 500, client.ErrorCode(err) == client.CodeUnverified:
 		return exitError{exitRefused, err}
 	}

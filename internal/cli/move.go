@@ -73,11 +73,11 @@ func (sel *selection) read(args []string) (params []byte, err error) {
 	named := len(args) > 0 && !strings.ContainsAny(args[0], "{@") && args[0] != "-"
 	switch {
 	case filtered && named:
-		return nil, errors.New("give an ID or a filter, not both: --template picks the policies that have it, and a move names its new one with --to")
+		return nil, BadInput(errors.New("give an ID or a filter, not both: --template picks the policies that have it, and a move names its new one with --to"))
 	case filtered && len(args) > 1:
-		return nil, errors.New("with a filter, give PARAMS alone")
+		return nil, BadInput(errors.New("with a filter, give PARAMS alone"))
 	case !filtered && !named:
-		return nil, errors.New("give a policy's ID, or pick policies with --template, --prefix or --where")
+		return nil, BadInput(errors.New("give a policy's ID, or pick policies with --template, --prefix or --where"))
 	case named:
 		sel.ID, args = args[0], args[1:]
 	}
@@ -107,7 +107,7 @@ func (s session) changeAll(ctx context.Context, sel *selection, change client.Po
 	}
 	switch {
 	case stopped:
-		return fmt.Errorf("nothing was changed; mend the change, or leave out the %d refused with --skip-refused", len(found.Refused))
+		return exitError{exitRefused, fmt.Errorf("nothing was changed; mend the change, or leave out the %d refused with --skip-refused", len(found.Refused))}
 	case len(found.Changed)+len(found.Proposed)+len(found.Refused)+found.Unchanged == 0:
 		return errors.New("none of your policies matches, so nothing was changed")
 	}

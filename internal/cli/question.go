@@ -46,10 +46,10 @@ func askCommand() *cobra.Command {
 	return cmd
 }
 
-// withKey adds a write's key to its error, unless that is a refusal for good. A node that
+// withKey adds a write's key to its error, unless it was never sent, or refused for good. A node that
 // has seen the request may still carry it, and under a new key it would be taken twice.
 func withKey(err error, key string) error {
-	if client.RefusedForGood(err) {
+	if client.RefusedForGood(err) || errors.Is(err, client.ErrUnsendable) {
 		return err
 	}
 	return fmt.Errorf("%w\nit may yet be taken; to be sure, ask again with --key %s", err, key)

@@ -1,6 +1,7 @@
 // How many questions are asked, some hundreds in each request.
 import { BadProofError, RefusedError } from "./errors.js";
-import { backoff, eachLot, enough, kept, Rests, sleep, Witnesses, type Call } from "./nodes.js";
+import { eachLot } from "./lots.js";
+import { backoff, enough, kept, Rests, sleep, wellTyped, Witnesses, type Call } from "./nodes.js";
 import { bytes, json, runsOf, type Session } from "./session.js";
 import { digest, worn, type Bundle, type Request } from "./signing.js";
 import { beside } from "./status.js";
@@ -104,7 +105,7 @@ class Batch {
         const { question, problem } = reply.results?.[i] ?? {};
         if (!question && !problem) throw new BadProofError(`row ${i + 1} has no result`);
         const taken = question && beside(this.session, this.check(question, r.request), r.request, this.#bundle.until);
-        return { ...r, node, problem, question: taken?.question, word: taken?.word };
+        return { ...r, node, problem: problem && wellTyped(problem), question: taken?.question, word: taken?.word };
       });
     const replies: ReturnType<typeof believe> = [];
     const wanted = sent.every((r) => r.witnesses.has(kept)) ? kept : "answered";

@@ -28,6 +28,24 @@ export function* lotsOf(policies: Policy[]): Generator<Lot> {
   }
 }
 
+/** Sends a lot of a book, or else its halves, if the nodes say that it is too much for one request. */
+export async function inParts(book: Policy[], lot: Lot, send: (lot: Lot) => Promise<void>): Promise<void> {
+  try {
+    await send(lot);
+  } catch (error) {
+    const tooMany =
+      error instanceof RefusedError && error.code === "invalid" && error.problem.detail?.startsWith("contracts: ");
+    if (!tooMany || lot.ids.length === 1) throw error;
+    const [middle, end] = [lot.first + (lot.ids.length >> 1), lot.first + lot.ids.length];
+    for (const [first, past] of [
+      [lot.first, middle],
+      [middle, end],
+    ] as const) {
+      for (const half of lotsOf(book.slice(first, past))) await inParts(book, { ...half, first }, send);
+    }
+  }
+}
+
 /** Refuses the policies that have the id of another. No node sees them all. */
 export function clashes(policies: Policy[]): Load["refused"] {
   const [first, refused] = [new Map<string, Policy>(), new Map<number, RefusedError>()];

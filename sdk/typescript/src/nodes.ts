@@ -1,5 +1,6 @@
 // How a call finds a node that will answer it truly.
 import { BadProofError, ForkError, GaveUpError, RefusedError } from "./errors.js";
+import { parseReply } from "./numbers.js";
 import type { Problem } from "./types.js";
 
 const maxInFlight = 3; // unless witnesses are needed
@@ -120,7 +121,8 @@ function add(said: Map<string, Set<string>>, word: string, node: string): number
 export const enough = ({ given, needed }: Count) => given >= needed;
 
 /** Has witnesses agree on the whole of a reply. */
-export const inFull = (reply: unknown) => JSON.stringify(reply);
+export const inFull = (reply: unknown) =>
+  JSON.stringify(reply, (_, value) => (typeof value === "bigint" ? { bigint: String(value) } : value));
 
 export const nodeUrl = (url: string) => new URL(url).href.replace(/\/+$/, "");
 
@@ -222,7 +224,7 @@ export class Nodes {
         signal: attempt.signal,
       });
       const text = await readBounded(response, attempt.signal);
-      if (response.ok) return call.believe(JSON.parse(text), node);
+      if (response.ok) return call.believe(parseReply(text), node);
       const problem = problemIn(text, response);
       throw new RefusedError(problem, call.proves?.(problem));
     } finally {
@@ -260,7 +262,7 @@ export class Nodes {
           if (rests.wait > 0) return nextIn(rests.wait, wanted);
           const { patience, doublings, width } = this.#hedging(call, urgent());
           nextIn(patience << Math.min(inFlight, doublings));
-          for (; wanted > 0 && inFlight < width + heard; wanted--) void attempt(tour.next().value);
+          for (; wanted > 0 && inFlight < width + heard; wanted--) attempt(tour.next().value).catch(reject);
         };
         const attempt = async (node: string) => {
           const began = Date.now();
@@ -403,26 +405,19 @@ export function problemIn(text: string, { status, statusText, headers }: Respons
   const after = headers.get("Retry-After") ?? "";
   const seconds = /^\d+$/.test(after) ? Number(after) : Math.ceil((Date.parse(after) - Date.now()) / 1000);
   const told = seconds > 0 ? { status, retry_after_s: seconds } : { status };
+  let said: object;
   try {
-    return { title: statusText, code: "", ...JSON.parse(text), ...told };
+    said = JSON.parse(text);
   } catch {
-    return { title: statusText, code: "", ...told }; // A proxy may answer in HTML.
+    said = {}; // A proxy may answer in HTML.
   }
+  return wellTyped({ title: statusText, code: "", ...said, ...told });
 }
 
-/** Sends a few at once. It starts no more after a failure, and lets those under way end, so that their fate is known. */
-export async function eachLot<Lot>(
-  lots: Iterable<Lot>,
-  atOnce: number,
-  signal: AbortSignal,
-  send: (lot: Lot, signal: AbortSignal) => Promise<void>,
-): Promise<void> {
-  const left = lots[Symbol.iterator]();
-  const failures: unknown[] = [];
-  const work = async () => {
-    const own = AbortSignal.any([signal]); // Node warns of a signal with over ten listeners.
-    for (let next = left.next(); !next.done && failures.length === 0; next = left.next()) await send(next.value, own);
-  };
-  await Promise.all(Array.from({ length: atOnce }, () => work().catch((error) => failures.push(error))));
-  if (failures.length > 0) throw failures[0];
+/** Throws unless the members that the client acts on have their types, so that nothing need fail later. */
+export function wellTyped(problem: Problem): Problem {
+  const { status, retry_after_s = 0, title = "", code = "", detail = "", salt = "" } = problem;
+  const numbers = [status, retry_after_s].every((member) => typeof member === "number");
+  if (numbers && [title, code, detail, salt].every((member) => typeof member === "string")) return problem;
+  throw new Error("the node's problem is malformed");
 }

@@ -2,8 +2,9 @@
 // What it reads is one node's word, but for the account and its keys.
 import { base64, hex } from "@scure/base";
 import { BadProofError, RefusedError, type Load } from "./errors.js";
-import { clashes, lotsAtOnce, lotsOf, placed, withLoad, type Lot } from "./load.js";
-import { eachLot, inFull } from "./nodes.js";
+import { clashes, inParts, lotsAtOnce, lotsOf, placed, withLoad, type Lot } from "./load.js";
+import { eachLot } from "./lots.js";
+import { inFull } from "./nodes.js";
 import { json, part, type Draft, type Session } from "./session.js";
 import { generateKey, templateDigest } from "./signing.js";
 import type * as api from "./types.js";
@@ -94,7 +95,7 @@ export class Office {
   ) {
     const whole = options?.signal ?? new AbortController().signal;
     return eachLot(lotsOf(book), lotsAtOnce, whole, (lot, own) =>
-      send(lot, options?.signal ? own : this.#session.signal()),
+      inParts(book, lot, (some) => send(some, options?.signal ? own : this.#session.signal())),
     );
   }
 
@@ -153,6 +154,7 @@ export class Office {
   }
 
   async #checkPages(change: api.PolicyChange, signal: AbortSignal): Promise<api.ChangeCheck[]> {
+    if (change.contracts) throw new TypeError("the filter alone picks the policies, so leave out contracts");
     const [author, body] = [this.#session.author, json(change)];
     const pages: api.ChangeCheck[] = [];
     const believe = (page: api.ChangeCheck) => ({ ...page, ...joined([page]) });

@@ -1,5 +1,6 @@
 // What sealed statements hold, and how an open question follows from them.
 import { hex } from "@scure/base";
+import { parseSealed } from "./numbers.js";
 import type { Reported, Undetermined } from "./types.js";
 
 export type Binding = [template: string, terms: Uint8Array, version: number, madeAt: number, coverFrom: number];
@@ -49,7 +50,7 @@ export function entered(
   const latest = Math.max(deadline(payer, reading), deadline(claimant, reading));
   const optional = {
     links,
-    metadata: parsed(metadata),
+    metadata: parseSealed(metadata),
     statement_hash: text && hex.encode(text),
     position,
     note,
@@ -60,7 +61,7 @@ export function entered(
   const pending = {
     ...Object.fromEntries(Object.entries(reported).filter(([name]) => [...progress, "open_proof"].includes(name))),
     ...Object.fromEntries(Object.entries(optional).filter(([, value]) => value)),
-    ...{ id: hex.encode(id), contract, owner, template, status: "pending", app, key, args: parsed(args) ?? {} },
+    ...{ id: hex.encode(id), contract, owner, template, status: "pending", app, key, args: parseSealed(args) ?? {} },
     ...{ request: hex.encode(request), asked_at: written(askedAt), award: Number(award), paid: 0, disputed },
   } as Reported;
   if (!answer?.length) return pending;
@@ -68,8 +69,8 @@ export function entered(
   return {
     ...pending,
     status: "accepted",
-    answer: parsed(answer),
-    ranges: parsed(ranges) ?? {},
+    answer: parseSealed(answer),
+    ranges: parseSealed(ranges) ?? {},
     windows,
     ...dated(latest),
   };
@@ -84,8 +85,3 @@ function deadline([height, ends]: Opening, [unix, clock, passedHeight, passedClo
 const dated = (until: number) => (until ? { appealable_until: written(until) } : {});
 
 const written = (milliseconds: number) => new Date(milliseconds).toISOString().replace(/\.?0*Z$/, "Z");
-
-function parsed(bytes: Bytes): Record<string, unknown> | undefined {
-  const text = bytes ? new TextDecoder().decode(bytes).trim() : "";
-  return text ? JSON.parse(text) : undefined;
-}

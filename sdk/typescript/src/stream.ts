@@ -1,6 +1,7 @@
 import { createParser, type EventSourceMessage } from "eventsource-parser";
 import { BadProofError, ForkError, RefusedError } from "./errors.js";
 import { backoff, pieces, problemIn, readBounded, enough, Rests, sleep, within, Witnesses } from "./nodes.js";
+import { parseReply } from "./numbers.js";
 import type { Session } from "./session.js";
 import type { CallOptions, Event } from "./types.js";
 import { hasEnded } from "./verifier.js";
@@ -150,7 +151,7 @@ export async function* follow(
           if (options.scans && eventId.test(id)) cursor.scanned.set(node, id);
           continue;
         }
-        const event = verifier.event(JSON.parse(data));
+        const event = verifier.event(parseReply(data));
         check(event, node);
         failures = 0;
         if (cursor.advance(event, node)) yield event;

@@ -96,6 +96,8 @@ export interface Final extends Sealed {
   ranges: Record<string, { min: number; max: number }>;
   /** Codes for why less is due than the answer alone suggests, joined by commas. */
   note: string;
+  /** Empty, unless something was passed over, such as a link that could not be read. */
+  reason: string;
   award: bigint;
   paid: bigint;
 }

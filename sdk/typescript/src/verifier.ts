@@ -3,15 +3,8 @@ import { base64, hex } from "@scure/base";
 import { decode } from "cborg";
 import { Webhook } from "standardwebhooks";
 import { BadProofError, ForkError } from "./errors.js";
-import {
-  entered,
-  type Binding,
-  type Bytes,
-  type Entry,
-  type Reading,
-  type Refusal,
-  type SealedResult,
-} from "./sealed.js";
+import { parseReply, parseSealed } from "./numbers.js";
+import { entered, type Binding, type Entry, type Reading, type Refusal, type SealedResult } from "./sealed.js";
 import { digest, eightBytes, hash, type Request } from "./signing.js";
 import type { Ended, Event, Open, Problem, Proof, Question, Receipt, Reported, ReportedEvent } from "./types.js";
 
@@ -26,25 +19,6 @@ const register = { entry: 14, reading: 15, challenges: 16, unknown: 17, refusal:
 
 /** Members that an application may take for a sign of a proof. */
 const onlyIfProved = ["paid", "proof", "receipt", "seq", "previous"];
-
-/** Reads sealed JSON. An integer that a number cannot hold becomes a bigint. */
-function json(bytes: Bytes) {
-  const text = bytes ? new TextDecoder().decode(bytes).trim() : "";
-  if (!text) return undefined;
-  const quoted = text.replace(/"(?:[^"\\]|\\.)*"|(-?\d[\d.eE+-]*)/g, (token, number) =>
-    number ? `"${number}"` : token,
-  );
-  return exact(JSON.parse(text), JSON.parse(quoted));
-}
-
-/** Walks a value beside its twin, in which each number is the text that it was written as. */
-// eslint-disable-next-line @typescript-eslint/no-explicit-any -- decoded CBOR has no static type
-function exact(value: any, written: any): any {
-  if (typeof value === "number") return Number.isSafeInteger(value) || /[.eE]/.test(written) ? value : BigInt(written);
-  if (Array.isArray(value)) return value.map((item, i) => exact(item, written[i]));
-  if (typeof value !== "object" || value === null) return value;
-  return Object.fromEntries(Object.entries(value).map(([name, item]) => [name, exact(item, written[name])]));
-}
 
 /** Only the status tells what is proved. A node can give an open question any other member. */
 export const hasEnded = (q: Question): q is Ended => q.status === "final" || q.status === "undetermined";
@@ -89,8 +63,8 @@ export class Verifier {
       cover_from: new Date(coverFrom),
       app,
       key,
-      args: json(args) ?? {},
-      metadata: json(metadata),
+      args: parseSealed(args) ?? {},
+      metadata: parseSealed(metadata),
       links: links ?? undefined,
       statement_hash: text?.length ? hex.encode(text) : undefined,
       asked_at: new Date(askedAt),
@@ -98,14 +72,15 @@ export class Verifier {
       position,
       rounds,
       tokens: { input: tokens[0], output: tokens[1] },
+      reason,
       proof,
     };
-    if (!final) return { ...sealed, status: "undetermined", cause, reason };
+    if (!final) return { ...sealed, status: "undetermined", cause };
     return {
       ...sealed,
       status: "final",
-      answer: json(answer),
-      ranges: json(ranges) ?? {},
+      answer: parseSealed(answer),
+      ranges: parseSealed(ranges) ?? {},
       note,
       award: BigInt(award),
       paid: BigInt(paid),
@@ -194,7 +169,8 @@ export class Verifier {
    * payout on a contract of their own. The same event may come more than once.
    */
   webhook(body: string, headers: Record<string, string>, secret: string, owner: string): Event {
-    const event = this.event((new Webhook(secret).verify(body, headers) as { data: ReportedEvent }).data);
+    new Webhook(secret).verify(body, headers);
+    const event = this.event(parseReply(String(body)).data);
     if (Object.entries(headers).some(([name, id]) => name.toLowerCase() === "webhook-id" && id !== event.id))
       throw new BadProofError("the delivery has another event's id");
     if (event.question.owner !== owner)

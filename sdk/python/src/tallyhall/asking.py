@@ -3,14 +3,14 @@
 import re
 import time
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from typing import Any
 
 from . import openapi as api
 from .errors import BadProofError, GaveUpError, RefusedError
+from .lots import each_lot
 from .models import Acknowledged, Row
-from .nodes import KEPT, Call, Count, Rests, Witnesses, backoff, in_full
+from .nodes import KEPT, Call, Count, Rests, Witnesses, backoff, in_full, well_typed
 from .session import Session, packs, part
 from .signing import Kind, Signature, compact, question_id, text_hash
 from .status import Beside, beside, submit
@@ -143,8 +143,7 @@ def ask_all(session: Session, rows: Sequence[Row]) -> list[RowResult]:
             left = again
             time.sleep(backoff(2 * vain))
 
-    with ThreadPoolExecutor(BATCHES_AT_ONCE) as pool:
-        list(pool.map(send, packs([row.text for row in sound], MAX_BATCH, MAX_BATCH_BYTES)))
+    each_lot(packs([row.text for row in sound], MAX_BATCH, MAX_BATCH_BYTES), BATCHES_AT_ONCE, send)
     return [results[i] for i in range(len(rows))]
 
 
@@ -171,7 +170,7 @@ def _send_batch(
             return beside(session, row.submission.believe(result["question"]), row.submission.request, row.signature.until)
         # The detail counts the rows of one request, not the caller's.
         detail = re.sub(r"^row \d+: ", "", result["problem"].get("detail", ""))
-        return RefusedError(result["problem"] | {"detail": detail, "status": int(result["problem"]["status"])})
+        return RefusedError(well_typed(result["problem"] | {"detail": detail, "status": int(result["problem"]["status"])}))
 
     def believe(reply: Any, node: str) -> bool:
         said.extend([(row, read(row, result), node) for row, result in zip(sent, reply["results"], strict=True)])

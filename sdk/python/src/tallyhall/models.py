@@ -86,6 +86,8 @@ class Final(Sealed):
     ranges: dict[str, dict[str, float]]
     note: str
     """Codes for why less is due than the answer alone suggests, joined by commas."""
+    reason: str
+    """Empty, unless something was passed over, such as a link that could not be read."""
     award: int
     paid: int
 

@@ -331,7 +331,15 @@ def check_status(response: httpx.Response, deadline: float) -> None:
         told["retry_after_s"] = (
             int(after) if after.isdigit() else math.ceil(parsedate_to_datetime(after).timestamp() - time.time())
         )
-    raise RefusedError(cast(Problem, problem | told))
+    raise RefusedError(well_typed(problem | told))
+
+
+def well_typed(problem: Any) -> Problem:
+    """Raises unless the members that the client acts on have their types, so that nothing need fail later."""
+    types = {"title": str, "code": str, "detail": str, "salt": str, "retry_after_s": int}
+    if not all(isinstance(problem[name], kind) for name, kind in types.items() if name in problem):
+        raise httpx.DecodingError(f"it answered {problem['status']}, with a malformed problem")
+    return cast(Problem, problem)
 
 
 def _read(response: httpx.Response, deadline: float) -> str:

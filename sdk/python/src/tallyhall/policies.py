@@ -2,13 +2,13 @@
 
 import json
 import re
-from collections.abc import Iterable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, cast
 from uuid import uuid4
 
 from . import openapi as api
 from .errors import BadProofError, Load, RefusedError, TallyhallError
+from .lots import each_lot
 from .models import Receipt
 from .nodes import Call, in_full
 from .session import Session, packs, part
@@ -49,11 +49,8 @@ class Policies:
         """
         book, load = list(policies), Load()
         texts = [compact(policy) for policy in book]
-        failures: list[TallyhallError] = []
 
         def create(rows: range) -> None:
-            if failures:
-                return
             ids = [book[i].get("id", "") for i in rows]
             try:
                 self._create(template, texts, rows)
@@ -61,15 +58,15 @@ class Policies:
             except TallyhallError as error:
                 if not (isinstance(error, RefusedError) and error.for_good):
                     load.in_doubt += ids
-                failures.append(_placed(error.problem, rows) if isinstance(error, RefusedError) else error)
+                if isinstance(error, RefusedError):
+                    raise _placed(error.problem, rows) from None
+                raise
 
         try:
             load.refused = self.check_policies(template, book) if len(book) > 1 else {}
-            failures += load.refused.values()
-            with ThreadPoolExecutor(LOTS_AT_ONCE) as pool:
-                list(pool.map(create, _requests(texts)))
-            if failures:
-                raise failures[0]
+            if load.refused:
+                raise next(iter(load.refused.values()))
+            _each_request(texts, create)
         except TallyhallError as error:
             error.load = load if len(book) > 1 else None
             raise
@@ -94,8 +91,7 @@ class Policies:
             for found in session.nodes.anywhere(call, session.deadline()):
                 refused[rows[found["index"]]] = _placed(found["problem"], rows)
 
-        with ThreadPoolExecutor(LOTS_AT_ONCE) as pool:
-            list(pool.map(check, _requests(texts)))
+        _each_request(texts, check)
         return dict(sorted(refused.items()))
 
     def create_each(self, template: str, policies: Iterable[api.Policy]) -> dict[int, RefusedError]:
@@ -121,8 +117,7 @@ class Policies:
                     i = min(int(blame[1]), len(rows) - 1) if blame else len(rows) // 2
                     left += filter(None, (rows[i + 1 :], rows[i : i + 1], rows[:i]))
 
-        with ThreadPoolExecutor(LOTS_AT_ONCE) as pool:
-            list(pool.map(create, _requests(texts)))
+        _each_request(texts, create)
         return dict(sorted(refused.items()))
 
     def _create(self, template: str, texts: list[str], rows: range) -> None:
@@ -169,11 +164,12 @@ class Policies:
             request = self._session.request(Kind.CHANGE_ALL, uuid4().hex, body=compact({**change, "contracts": ids}))
             self._session.acknowledge(request, "/v1/changes", request.body)
 
-        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
-            list(pool.map(send, filter(None, (page["changed"] + page["proposed"] for page in pages))))
+        each_lot(filter(None, (page["changed"] + page["proposed"] for page in pages)), REQUESTS_AT_ONCE, send)
         return found
 
     def _check_pages(self, change: api.PolicyChange) -> list[api.ChangeCheck]:
+        if "contracts" in change:
+            raise ValueError("the filter alone picks the policies, so leave out contracts")
         pages: list[api.ChangeCheck] = [self._dry_run("/v1/changes/checks", compact(change))]
         while cursor := pages[-1].get("next"):
             pages.append(self._dry_run(f"/v1/changes/checks?cursor={part(cursor)}", compact(change)))
@@ -234,8 +230,19 @@ def _joined(pages: list[api.ChangeCheck]) -> api.ChangeCheck:
     }
 
 
-def _requests(texts: list[str]) -> Iterator[range]:
-    return packs(texts, len(texts), MAX_POLICIES_BYTES)
+def _each_request(texts: list[str], send: Callable[[range], None]) -> None:
+    """Sends a book in lots, and halves any of which the nodes say that it is too much for one request."""
+
+    def in_parts(rows: range) -> None:
+        try:
+            send(rows)
+        except RefusedError as error:
+            if len(rows) == 1 or error.code != "invalid" or not error.problem.get("detail", "").startswith("contracts: "):
+                raise
+            in_parts(rows[: len(rows) // 2])
+            in_parts(rows[len(rows) // 2 :])
+
+    each_lot(packs(texts, len(texts), MAX_POLICIES_BYTES), LOTS_AT_ONCE, in_parts)
 
 
 def _clashes(book: list[api.Policy], texts: list[str]) -> dict[int, RefusedError]:

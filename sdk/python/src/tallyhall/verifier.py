@@ -78,10 +78,11 @@ class Verifier:
             "rounds": rounds,
             "tokens": {"input": tokens[0], "output": tokens[1]},
             "record_digest": record.hex(),
+            "reason": reason,
             "proof": proof,
         }
         if not final:
-            return Undetermined(**sealed, cause=cause, reason=reason)
+            return Undetermined(**sealed, cause=cause)
         return Final(**sealed, answer=json.loads(answer), ranges=json.loads(ranges or "{}"), note=note, award=award, paid=paid)
 
     def question(self, reported: api.Question) -> Question:

@@ -1,0 +1,58 @@
+"""The client against nodes whose replies are scripted."""
+
+import json
+from base64 import b64decode
+
+import cbor2
+import httpx
+import pytest
+from test_liars import FINAL, PUBLIC_KEY, client, in_turn, sealed
+
+from tallyhall import Final, RefusedError
+from tallyhall import openapi as api
+
+
+def book(size: int) -> list[api.Policy]:
+    return [{"id": f"p-{i}", "params": {}} for i in range(size)]
+
+
+def test_a_final_result_names_the_link_that_was_not_read() -> None:
+    statement = cbor2.loads(b64decode(FINAL["proof"]["statement"]))
+    statement[2][4] = reason = "http://a.example/correction could not be read"
+    result = client(in_turn(), public_key=PUBLIC_KEY).verifier.result(sealed(7, statement))
+    assert isinstance(result, Final)
+    assert result.reason == reason
+
+
+def test_a_malformed_problem_is_no_refusal() -> None:
+    lie = httpx.Response(404, json={"code": [[]]})
+    assert client(in_turn(lie, httpx.Response(200, json={"id": "p"})), 1).contract("p")["id"] == "p"
+
+
+def test_a_lot_that_is_too_much_for_one_request_is_halved() -> None:
+    def check(request: httpx.Request) -> httpx.Response:
+        ids = [policy["id"] for policy in json.loads(request.content)["contracts"]]
+        if len(ids) > 30:
+            return httpx.Response(422, json={"code": "invalid", "detail": "contracts: send at most 30"})
+        refused = [{"index": i, "problem": {"status": 422}} for i, id in enumerate(ids) if id == "p-77"]
+        return httpx.Response(200, json={"refused": refused})
+
+    assert list(client(check).check_policies("t", book(100))) == [77]
+
+
+def test_a_books_first_lot_goes_alone_since_the_link_may_be_slow() -> None:
+    sent = set()
+
+    def refuse(request: httpx.Request) -> httpx.Response:
+        sent.add(request.content)
+        return httpx.Response(404)
+
+    with pytest.raises(RefusedError):
+        client(refuse).check_policies("t", book(40_000))
+    assert len(sent) == 1
+
+
+def test_a_change_of_many_ignores_no_list_of_ids() -> None:
+    hall = client(in_turn(httpx.Response(200, json={"changed": [], "proposed": [], "refused": [], "unchanged": 0})))
+    with pytest.raises(ValueError, match="contracts"):
+        hall.change_all({"contracts": ["p"], "filter": {"template": "t"}, "cancel": {}})
