@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
 )
 
@@ -24,7 +26,7 @@ type Article struct {
 // one out, liars must be three times as many as the seats that name it.
 const (
 	mostArticles     = 48
-	mostArticleBytes = 4 << 10
+	mostArticleBytes = 4 * record.MaxArticles
 )
 
 // A Naming is what a hearing's seats have named so far.
@@ -87,6 +89,29 @@ func (q *Question) Cited() []string {
 		links = append(links, a.Links...)
 	}
 	return append(links, q.articles(false)...)
+}
+
+// Linked returns the parties' links, up to the present stage.
+func (q *Question) Linked() []string { return q.linkedBy(q.Stage()) }
+
+func (q *Question) linkedBy(stage int) []string {
+	links := slices.Clone(q.Submission.Links)
+	for _, a := range q.Appeals[:stage] {
+		links = append(links, a.Links...)
+	}
+	return links
+}
+
+// Weighed returns the articles that the standing answer has been found or upheld on, and those that came before it.
+func (q *Question) Weighed() (addresses []string) {
+	for _, r := range q.Rounds {
+		for _, a := range r.Articles {
+			if r.Appeal == 0 || r.LeavesAnswer() && r.Without == contract.NoLink {
+				addresses = append(addresses, a.Address)
+			}
+		}
+	}
+	return addresses
 }
 
 // articles leaves out the rounds of the present stage, since reading again does not change the subject.

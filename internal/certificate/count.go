@@ -127,6 +127,7 @@ func (k *Counter) Tally() count.Tally { return k.TallyOf(len(k.h.Seats)) }
 func (k *Counter) TallyOf(revealed int) count.Tally {
 	k.catchUpTo(revealed)
 	t := k.input.Count()
+	k.heedReaders(&t)
 	k.awaitLinks(&t)
 	k.confirmSplit(&t)
 	return t

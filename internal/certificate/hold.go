@@ -168,6 +168,29 @@ func (k *Counter) Dividing() (worst contract.Link) {
 	return worst
 }
 
+// heedReaders fails an appeal's count that needs seats which lack a link, if more who lack none differ from it than could be lying.
+// The link is then known to be there, and to matter, so the count is no answer to fall back on.
+func (k *Counter) heedReaders(t *count.Tally) {
+	if ended := t.Ended().State; k.old == nil || k.q.Held() != nil || !ended.Passes() && ended != count.BorneOut {
+		return
+	}
+	readers := ballot.SetOf(len(k.input.Seats), func(seat int) bool {
+		return k.input.Seats[seat] > 0 && !t.Agreed.Has(seat) && k.voteOf(seat).lacks == contract.NoLink && !k.voteOf(seat).Waits
+	})
+	if link, _ := k.without(t.Agreed); link == contract.NoLink || readers.Len() <= ballot.Liars(k.roster.Size()) {
+		return
+	}
+	strict := k.input
+	strict.Votes = slices.Clone(strict.Votes)
+	for i, v := range k.votes {
+		strict.Votes[i].Waits = v.Waits || v.lacks != contract.NoLink
+	}
+	*t = strict.Count()
+	if t.State == count.Unheard && len(k.h.Seats) == k.roster.Size() {
+		t.State = count.Hopeless
+	}
+}
+
 // awaitLinks holds an appeal's count open while more seats could show whether a link is down. A few could otherwise cause a hold.
 func (k *Counter) awaitLinks(t *count.Tally) {
 	if k.old == nil || !t.State.Passes() || t.Revealed > 2*ballot.Liars(k.roster.Size()) {
@@ -200,10 +223,7 @@ func (q *Question) Unread(r *Round, c *contract.Case) (unread []record.Gap) {
 	if r.Without == contract.NoLink {
 		return nil
 	}
-	links := slices.Clone(q.Submission.Links)
-	for _, a := range q.Appeals[:r.Appeal] {
-		links = append(links, a.Links...)
-	}
+	links := q.linkedBy(r.Appeal)
 	brief, _ := c.Brief() // It had a subject.
 	for site, link := range r.linksBySite(c.Template()) {
 		if link == contract.NoLink || site >= len(brief.Voices) {
@@ -216,7 +236,7 @@ func (q *Question) Unread(r *Round, c *contract.Case) (unread []record.Gap) {
 		}
 		gap.Cause = [...]record.Cause{contract.LinkMissing: record.PageMissing, contract.LinkDown: record.PageDown}[link]
 		for _, gap.Address = range links {
-			if contract.SiteOf(gap.Address) == brief.Voices[site] {
+			if brief.VoiceOf(contract.SiteOf(gap.Address)) == brief.Voices[site] {
 				unread = append(unread, gap)
 			}
 		}

@@ -328,8 +328,7 @@ func (q *Question) Conclude(r Round) (hopeless bool) {
 		q.stand(r.Decided)
 	}
 	q.openWindow(appeal.Side, r.Decided)
-	isHandedOn := r.DividedByLink() && q.Stage() > 0 // The next appeal reads the same link.
-	return !r.LeavesAnswer() && !isHandedOn
+	return !r.LeavesAnswer() && q.Stage() == 0 // An appeal that waits reads the same links, and decides for both.
 }
 
 // Elapsed is how far windows had run when a block ended.

@@ -71,6 +71,27 @@ func (r *Round) Lapsed(c *contract.Case) bool {
 	return c.Event(vote, false).Answer == contract.NothingReported
 }
 
+// Quiet returns the sites, by their voices, that most of a round's agreeing seats found silent. They have nothing to withdraw.
+func (r *Round) Quiet(t *contract.Template) (quiet []int) {
+	if r.Carried {
+		return nil
+	}
+	silent := map[int]int{}
+	for seat := range r.Count.Agreed.All {
+		vote, _ := t.UnpackVote(r.Hearing.Vote(seat)) // It was taken.
+		for site, voice := range vote.Voices {
+			if voice.Kind != contract.Silent {
+				continue
+			}
+			silent[site]++
+			if silent[site] == r.Count.Agreed.Len()/2+1 {
+				quiet = append(quiet, site)
+			}
+		}
+	}
+	return quiet
+}
+
 // SureReport returns the answer that stands, if it is a report that a sure count has seen, and otherwise nil. An appeal's
 // votes are ruled against it, since feeds roll over and pages vanish. Liars may have made up any other report.
 // In a hold, a kept count that overturns that answer takes its place, or silence would undo a correction that has been read.

@@ -1,31 +1,94 @@
 package contract
 
 import (
+	"errors"
 	"time"
 
 	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
 )
+
+// ErrWithdrawn means that data no longer gives a report, and has not just moved on past it.
+var ErrWithdrawn = errors.New("its data still covers the time of the report, and no longer gives it")
 
 // MapAgain is [Case.Map] for an appeal against a report that a sure count has seen, or just that if report is zero.
 //
 // Where the sources give the greatest of several incidents, one that began after the question takes the report's place without
-// correcting it, and hides whether it was corrected. So such incidents are left out, if anything earlier is there
-// that could be the report's. An aftershock alone would overturn a report that has only rolled off.
+// correcting it, and hides whether it was corrected. So such incidents are left out, unless the data has rolled past the report.
+// Silence would uphold the report, so only data that has rolled past it can be silent. Any other gives [ErrWithdrawn].
 func (c *Case) MapAgain(i int, values []any, report Answer) (Answer, error) {
 	t := c.template
 	found, err := c.Map(i, values)
-	if err != nil || !t.Spans() || report.IsZero() || t.Span(report).First == 0 {
+	if err != nil || report.IsZero() {
 		return found, err
 	}
-	first := t.IncidentAt(t.Span(report).First)
-	if began := t.Span(found).First; began <= first.Began+first.Tolerance || !c.afterAsking(c.onClock(began)) {
-		return found, nil
+	isOther := func(a Answer) bool { return t.beginsAfter(t.Span(a).First, report) }
+	if t.Spans() && isOther(found) && c.afterAsking(c.onClock(t.Span(found).First)) {
+		earlier, err := c.untilAsked().Map(i, values)
+		isAftershock := c.Misses(found, report) && isOther(earlier) // Alone, it would overturn a report that has only rolled off.
+		if err != nil || earlier.Inconclusive() == "" && !isAftershock {
+			return earlier, err
+		}
 	}
-	earlier, err := c.untilAsked().Map(i, values)
-	if err == nil && (earlier.Inconclusive() != "" || c.Misses(found, report) && t.Span(earlier).First > first.Began+first.Tolerance) {
-		return found, nil
+	if c.Misses(found, report) && c.withdraws(i, values, report) {
+		return Answer{}, ErrWithdrawn
 	}
-	return earlier, err
+	return found, nil
+}
+
+// withdraws reports whether data that does not give a report should still do so. If rows are dated, that is when one is as
+// old as the report, whatever `where` makes of it, and none that is kept gives the report. Otherwise it is when any is kept.
+func (c *Case) withdraws(i int, values []any, report Answer) (withdraws bool) {
+	t, s := c.template, c.scope()
+	var b Brief
+	_ = t.listSources(&b, s) // The values have been mapped.
+	m, d := b.readings[i].group.mapping, c.dating()
+	s.meter.left = 2 * maxDataSteps
+	reader := newRowReader(m, b.Request(i).Select, values, s, &d)
+	for _, value := range values {
+		if s.row, _ = reader.read(value); s.row == nil {
+			return true
+		}
+		kept, _ := evalOr(m.where, types.True, s)
+		s.rows = newList([]ref.Val{s.row})
+		began, isDated := m.beginning(t, s)
+		if !isDated || t.Span(report) == (Span{}) {
+			withdraws = withdraws || kept == types.True
+			continue
+		}
+		if t.beginsAfter(began, report) {
+			continue
+		}
+		if kept == types.True {
+			if alone, err := m.answerOf(t, s); err == nil && t.Satisfies(alone, report) {
+				return false
+			}
+		}
+		withdraws = true
+	}
+	return withdraws
+}
+
+// beginning returns when the incident of some rows began, in seconds.
+func (m *mapping) beginning(t *Template, s *scope) (_ int64, isDated bool) {
+	if t.began < 0 || m.answer[t.began] == nil {
+		return 0, false
+	}
+	began, _ := m.answer[t.began].eval(s) // If that fails, so does the answer.
+	if moment, isMoment := began.(types.Timestamp); isMoment {
+		return moment.Unix(), true
+	}
+	answer, err := m.answerOf(t, s)
+	if err != nil {
+		return 0, false
+	}
+	return t.Span(answer).First, t.Span(answer) != Span{}
+}
+
+// beginsAfter reports whether a beginning is later than a report's, by more than the tolerance.
+func (t *Template) beginsAfter(began int64, report Answer) bool {
+	own := t.Span(report)
+	return own != Span{} && began > own.Last && !t.mayBeOne(own, Span{First: began, Last: began})
 }
 
 // untilAsked returns the same question, about the incidents that had begun when it was asked.

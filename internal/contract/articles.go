@@ -179,6 +179,9 @@ func (a *Articles) Early(t time.Time) bool {
 	return t.Before(a.From)
 }
 
+// Late reports whether a date is after the last that counts.
+func (a *Articles) Late(t time.Time) bool { return !t.IsZero() && !a.Early(t) && !a.Dated(t) }
+
 func isBare(t time.Time) bool { return t.Equal(t.Truncate(day)) }
 
 // Mentions reports whether a text has all of the words.

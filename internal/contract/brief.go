@@ -22,16 +22,17 @@ const (
 
 // A Brief tells a validator what to read and what to ask.
 type Brief struct {
-	Prompt    string
-	Day       string   // on which the question was asked, in UTC, as in 2027-01-31
-	Zone      string   // in which the incident is dated, or ""; the prompt names it
-	Sources   []string // addresses; [Brief.Request] says how to read each
-	Sites     int      // how many different sites they are on
-	Voices    []string // the sites that a vote has a voice for: those, in order, and then any that only articles are on
-	Quorum    int      // how many sites must report an answer
-	Authority bool     // the one site decides alone
-	Primary   string   // a site whose report is the answer, so that the quorum counts only if it is silent; or ""
-	Links     []string // articles that the parties have added
+	Prompt      string
+	Day         string   // on which the question was asked, in UTC, as in 2027-01-31
+	Zone        string   // in which the incident is dated, or ""; the prompt names it
+	Sources     []string // addresses; [Brief.Request] says how to read each
+	Sites       int      // how many different sites they are on
+	Voices      []string // the sites that a vote has a voice for: those, in order, and then any that only articles are on
+	Quorum      int      // how many sites must report an answer
+	Authority   bool     // the one site decides alone
+	Primary     string   // a site whose report is the answer, so that the quorum counts only if it is silent; or ""
+	PrimaryList string   // the index by which the template names it, if it does. That may be on another site than its articles
+	Links       []string // articles that the parties have added
 
 	// Articles says which entries of an index, and which links, may be read. It is nil if none may.
 	Articles *Articles
@@ -68,7 +69,7 @@ func (b Brief) ListRequest(i int, address string) source.Request {
 // ArticleRequest returns how to read an article, whoever has listed or linked it. What counts is
 // the first group with an index on its site, or else with pages there, or else the template's first index.
 func (b Brief) ArticleRequest(address string) source.Request {
-	site := source.Site(address)
+	site := b.VoiceOf(source.Site(address))
 	best, request := 0, source.Request{}
 	for _, readings := range [][]reading{b.readings, b.outlying} {
 		for _, r := range readings {
@@ -132,9 +133,6 @@ func (c *Case) brief(b *Brief, s *scope) error {
 	voters := b.Sites
 	if t.primary != nil {
 		voters--
-		if b.Primary, err = t.primaryOf(*b, s); err != nil {
-			return err
-		}
 	}
 	if b.Quorum, err = t.quorumOf(voters, s); err != nil {
 		return err
@@ -147,8 +145,13 @@ func (c *Case) brief(b *Brief, s *scope) error {
 	}
 	for _, pattern := range cmp.Or(b.Articles, new(Articles)).patterns {
 		host, _ := splitPattern(pattern)
-		if site, ok := siteOf("https://" + host); ok && !slices.Contains(b.Voices, site) {
+		if site, ok := siteOf("https://" + host); ok && !slices.Contains(b.Voices, b.VoiceOf(site)) {
 			b.Voices = append(b.Voices, site)
+		}
+	}
+	if t.primary != nil {
+		if err := t.findPrimary(b, s); err != nil {
+			return err
 		}
 	}
 	prompt, err := t.prompt.fill(s, verbatim)
@@ -200,21 +203,6 @@ func (t *Template) listSources(b *Brief, s *scope) error {
 	}
 	b.Sites, b.Voices = len(sites), sites
 	return nil
-}
-
-func (t *Template) primaryOf(b Brief, s *scope) (site string, _ error) {
-	addresses, err := t.primary.evalTexts(s)
-	if err != nil {
-		return "", err
-	}
-	site = source.Site(addresses[0])
-	switch {
-	case !slices.ContainsFunc(b.Sources, func(address string) bool { return source.Site(address) == site }):
-		return "", t.primary.failure("is not on the site of any source", "give the address of one of the sources")
-	case b.Sites == 1:
-		return "", t.primary.failure("is the only site", "list others too, or say quorum: authority")
-	}
-	return site, nil
 }
 
 func (t *Template) quorumOf(sites int, s *scope) (int, error) {
@@ -300,3 +288,13 @@ func (b Brief) AddressOf(voice int) string {
 
 // SiteOf returns whose voice a page adds to.
 func SiteOf(address string) string { return source.Site(address) }
+
+// VoiceOf returns the name that a site has among the voices, or else its own. Patterns
+// overlook "www.", and so must this where that is all that stands before a public suffix, as in www.gov.uk.
+func (b *Brief) VoiceOf(site string) string {
+	isSame := func(voice string) bool { return strings.TrimPrefix(voice, "www.") == strings.TrimPrefix(site, "www.") }
+	if i := slices.IndexFunc(b.Voices, isSame); i >= 0 && !slices.Contains(b.Voices, site) {
+		return b.Voices[i]
+	}
+	return site
+}

@@ -36,10 +36,7 @@ func (m *mapping) programs() []*program {
 // [NothingReported] if the source is silent. Data that is not as the template describes
 // it is an error, and never a guess: the site of a feed that has changed its form is unclear.
 func (c *Case) Map(i int, values []any) (Answer, error) {
-	t, d := c.template, dating{}
-	if t.Zoned() {
-		d.zone = findZone(c.zone())
-	}
+	t, d := c.template, c.dating()
 	asMoments, err := c.mapDated(i, values, &d)
 	if err != nil || !d.inDoubt {
 		return asMoments, err
@@ -59,6 +56,13 @@ func (c *Case) Map(i int, values []any) (Answer, error) {
 		}
 	}
 	return answer, nil
+}
+
+func (c *Case) dating() (d dating) {
+	if c.template.Zoned() {
+		d.zone = findZone(c.zone())
+	}
+	return d
 }
 
 func (c *Case) mapDated(i int, values []any, d *dating) (Answer, error) {
@@ -86,8 +90,12 @@ func (c *Case) mapDated(i int, values []any, d *dating) (Answer, error) {
 	if silent == types.True {
 		return NothingReported, nil
 	}
-	// Through JSON, the answer is held to all that a model's would be.
-	answer := newObject(c.template.answer)
+	return m.answerOf(c.template, s)
+}
+
+// answerOf returns that of a scope's rows. Through JSON, it is held to all that a model's would be.
+func (m *mapping) answerOf(t *Template, s *scope) (_ Answer, err error) {
+	answer := newObject(t.answer)
 	for field, p := range m.answer {
 		if p == nil {
 			continue
@@ -96,7 +104,7 @@ func (c *Case) mapDated(i int, values []any, d *dating) (Answer, error) {
 			return Answer{}, err
 		}
 	}
-	return c.template.ParseResult(appendJSON(nil, answer))
+	return t.ParseResult(appendJSON(nil, answer))
 }
 
 // rows returns the rows that are kept, in order. A value that does not fit its field does no harm in a row that is left out without it.

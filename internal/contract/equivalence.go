@@ -46,6 +46,11 @@ func (r *rule) applies(answer *object) bool {
 	return r.onlyIf < 0 || answer.get(r.onlyIf) == types.True
 }
 
+// isDropped reports whether the field means nothing in either answer, so that they need not agree on it.
+func (r *rule) isDropped(a, b Answer) bool {
+	return !r.applies(&a.body.checked) && !r.applies(&b.body.checked)
+}
+
 // judged reports whether a rule is left to a model.
 func (r *rule) judged() bool { return r.kind == principleRule || r.kind == criteriaRule }
 
@@ -85,7 +90,7 @@ func (c *Case) Alike(centre, a Answer) bool {
 	}
 	for i := 0; t.hasPredicates && i < len(t.rules); i++ {
 		r := &t.rules[i]
-		if r.kind != predicateRule {
+		if r.kind != predicateRule || r.isDropped(centre, a) {
 			continue
 		}
 		if agree, _ := r.agrees(c, centre.body.checked.values[i], a.body.checked.values[i]); !agree {
@@ -151,10 +156,13 @@ func (r *rule) view(v ref.Val) (ref.Val, error) {
 	case uncheckedRule:
 		return types.NullValue, nil
 	case normalisedRule, principleRule:
-		return types.String(normalise(string(v.(types.String)))), nil
+		return types.String(normaliseName(string(v.(types.String)))), nil
 	case synonymsRule:
 		wording := string(v.(types.String))
 		if name, ok := r.canonical[normalise(wording)]; ok {
+			return name, nil
+		}
+		if name, ok := r.canonical[normaliseName(wording)]; ok {
 			return name, nil
 		}
 		bad := notOneOf(wording, r.names)
@@ -181,6 +189,9 @@ func (c *Case) Differs(centre, a Answer) (string, error) {
 	}
 	for i := 0; ok && i < len(t.rules); i++ {
 		r := &t.rules[i]
+		if r.isDropped(x, y) {
+			continue
+		}
 		agree, err := r.agrees(c, x.body.checked.values[i], y.body.checked.values[i])
 		if err != nil || !agree && !r.judged() {
 			return r.field.name, err

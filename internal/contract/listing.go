@@ -20,12 +20,17 @@ const maxCandidates = 48
 // A list proves only what it states. An entry is ruled out by its stated date, by a title that
 // lacks the words, or by an address that spells a name of its own. Any other may be a correction.
 type Listing struct {
-	Picked []source.Entry // the newest, those with a preferred word, and then the next newest
-	Beyond []source.Entry // stand for those on the subject that are not read: the newest, and the last, which may have no date
-	Barred []source.Entry // stand likewise for those on another site than the list, at addresses that are not safe to ask for
-	Site   string         // that its first article is on, whatever the subject; "" if it lists none
-	Reach  Reach
-	Since  time.Time // it has a title for all that its site has published from then on; zero if that is not shown
+	Picked   []source.Entry // the newest, those with a preferred word, and then the next newest
+	Beyond   []source.Entry // stand for those on the subject that are not read: the newest, and the last, which may have no date
+	Barred   []source.Entry // stand likewise for those on another site than the list, at addresses that are not safe to ask for
+	Site     string         // that its first article is on, whatever the subject; "" if it lists none
+	IsHosted bool           // so are all the others, and the list is not
+	Reach    Reach
+	Since    time.Time // it has a title for all that its site has published from then on; zero if that is not shown
+
+	// These cannot report, and may correct a report.
+	Notices []source.Entry // the newest of the others that have a word of correction in their titles
+	Later   []source.Entry // the first on the subject from after the dates
 }
 
 // A Reach says whether lists can show that their site has published nothing else. That of several is the greatest.
@@ -49,6 +54,7 @@ func (a *Articles) Survey(list *source.Page) Listing {
 	var l Listing
 	if i := slices.IndexFunc(list.Entries, a.isArticle); i >= 0 {
 		l.Site = source.Site(list.Entries[i].URL)
+		l.IsHosted = l.Site != list.Site() && !slices.ContainsFunc(list.Entries, func(e source.Entry) bool { return source.Site(e.URL) != l.Site && a.isArticle(e) })
 	}
 	l.Reach, l.Since = a.reach(list)
 	if l.Site == "" {
@@ -73,7 +79,33 @@ func (a *Articles) Survey(list *source.Page) Listing {
 		nameless, l.Reach = nil, HasGaps // To read some of them would show nothing of the others.
 	}
 	l.Picked, l.Barred = slices.Concat(a.preferredFirst(named), nameless), endsOf(l.Barred)
+	l.Notices, l.Later = a.notices(list)
 	return l
+}
+
+// maxNotices is how many of each kind are read.
+const maxNotices = 8
+
+const correctionWords = "correction|corrected|clarif|retract|errat|for the record|editor s note|korrektur|berichtig|rectifi|correcci|correcao|rettific|исправлен"
+
+func (a *Articles) notices(list *source.Page) (notices, later []source.Entry) {
+	for _, e := range list.Entries {
+		isLate, corrects := !e.Changed && a.Late(e.Date), mentions(searchable(e.Title), correctionWords)
+		if !isLate && !corrects || e.Date.IsZero() || a.Early(e.Date) {
+			continue
+		}
+		isSafe := a.Admits(e.URL) || a.isArticle(e) && source.Site(e.URL) == list.Site()
+		switch onSubject := a.hasWords(textOf(e)); {
+		case !isSafe, onSubject && !isLate:
+		case corrects:
+			notices = append(notices, e)
+		case onSubject:
+			later = append(later, e)
+		}
+	}
+	slices.SortFunc(notices, newestFirst)
+	slices.SortFunc(later, newestFirst)
+	return notices[:min(len(notices), maxNotices)], later[max(len(later)-maxNotices, 0):]
 }
 
 // preferredFirst leaves the newest entry in its place.

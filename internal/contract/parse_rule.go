@@ -115,7 +115,7 @@ func (r *rule) readTolerance(n node) {
 // readSynonyms reads a mapping from each canonical name to its other wordings.
 func (r *rule) readSynonyms(n node) {
 	r.canonical = make(map[string]ref.Val)
-	var glossary []string
+	var glossary, all []string
 	for _, entry := range n.entries() {
 		wordings := []string{entry.key}
 		for _, item := range entry.items() {
@@ -132,9 +132,14 @@ func (r *rule) readSynonyms(n node) {
 			}
 			r.canonical[plain] = name
 		}
-		r.names = append(r.names, entry.key)
+		r.names, all = append(r.names, entry.key), append(all, wordings...)
 		if len(wordings) > 1 {
 			glossary = append(glossary, fmt.Sprintf("%q covers: %s.", entry.key, strings.Join(wordings[1:], ", ")))
+		}
+	}
+	for _, wording := range all {
+		if joined := normaliseName(wording); r.canonical[joined] == nil {
+			r.canonical[joined] = r.canonical[normalise(wording)]
 		}
 	}
 	r.glossary = strings.Join(glossary, " ")

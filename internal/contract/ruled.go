@@ -30,7 +30,7 @@ func (c *Case) RuleVote(vote Vote, old *Ruled, patient bool) (Ruled, error) {
 	}
 	p, fits := c.panelFor(vote)
 	if !fits {
-		return c.inconclusive(SourcesConflict)
+		return Ruled{Waits: true}, nil // It says nothing of these sites, so it is a missing seat.
 	}
 	r := c.rank(vote, p, old, anyTerms, patient)
 	switch r.note {

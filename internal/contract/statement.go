@@ -58,3 +58,13 @@ func (t *Template) BeginsOutside(a Answer, articles *Articles) bool {
 	began := t.Span(a)
 	return articles != nil && began != Span{} && !articles.Meets(time.Unix(began.First, 0).UTC(), time.Unix(began.Last, 0).UTC())
 }
+
+// BeginTogether reports whether two answers both date their incidents, and those may be one.
+func (t *Template) BeginTogether(a, b Answer) bool { return t.mayBeOne(t.Span(a), t.Span(b)) }
+
+func (t *Template) mayBeOne(a, b Span) bool {
+	if a == (Span{}) || b == (Span{}) {
+		return false
+	}
+	return float64(max(a.First, b.First)-min(a.Last, b.Last)) <= t.rules[t.began].absolute
+}

@@ -16,7 +16,12 @@ const maxLinks = 64
 type Subject struct {
 	Key   [16]byte // of the template, the prompt, the sources, the links and all else that a seat's answer depends on
 	Pages [16]byte // of the sources alone
+
+	Marks [maxSources]PageMark `cbor:"-"` // of each source's address
 }
+
+// A PageMark stands for an address, where it does no great harm to take one for another.
+type PageMark [4]byte
 
 var briefs = sync.Pool{New: func() any { return new(Brief) }}
 
@@ -33,7 +38,10 @@ func (c *Case) Subject() (Subject, error) {
 		return Subject{}, err
 	}
 	text := make([]byte, 0, 1024)
+	var marks [maxSources]PageMark
 	for i, address := range b.Sources {
+		digest := sha256.Sum256(append(text[len(text):], address...))
+		marks[i] = PageMark(digest[:])
 		text = appendCounted(appendCounted(text, address), b.readings[i].request.Select.Path)
 		text = append(text, b.readings[i].declared...)
 	}
@@ -48,6 +56,10 @@ func (c *Case) Subject() (Subject, error) {
 	}
 	if b.Primary != "" {
 		text = appendCounted(text, b.Primary)
+	}
+	isBeside := func(address string) bool { return address != b.PrimaryList && SiteOf(address) == b.Primary }
+	if b.PrimaryList != "" && slices.ContainsFunc(b.Sources, isBeside) {
+		text = appendCounted(text, b.PrimaryList)
 	}
 	text = appendTexts(appendCounted(text, b.Prompt), b.Links)
 	if a := b.Articles; a != nil {
@@ -73,7 +85,7 @@ func (c *Case) Subject() (Subject, error) {
 		text = appendTime(text, moment)
 	}
 	key := sha256.Sum256(text)
-	return Subject{Key: [16]byte(key[:]), Pages: [16]byte(pages[:])}, nil
+	return Subject{Key: [16]byte(key[:]), Pages: [16]byte(pages[:]), Marks: marks}, nil
 }
 
 // Course returns what two cases must share, besides their subject on one day, to have the same on every other.
@@ -98,7 +110,10 @@ func appendTexts(b []byte, texts []string) []byte {
 
 // WithLinks returns the same question with more addresses to read. It drops those that
 // the template does not admit, those that it reads already, and any after the first 64.
-func (c *Case) WithLinks(links []string) *Case {
+func (c *Case) WithLinks(links []string) *Case { return c.WithArticles(links, nil) }
+
+// WithArticles is [Case.WithLinks], given which of them honest seats have relied on. Their own sites have listed those, so they may have any form.
+func (c *Case) WithArticles(links, relied []string) *Case {
 	if c.template.articles == nil || len(links) == 0 {
 		return c
 	}
@@ -110,7 +125,8 @@ func (c *Case) WithLinks(links []string) *Case {
 	linked.links = b.Links
 	for _, link := range links {
 		known := slices.Contains(linked.links, link) || slices.Contains(b.Sources, link)
-		if !known && len(linked.links) < maxLinks && b.Articles.Admits(link) {
+		isArticle := b.Articles.Admits(link) || slices.Contains(relied, link) && b.Articles.Fits(link)
+		if !known && len(linked.links) < maxLinks && isArticle {
 			linked.links = append(linked.links, link)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // can tell those apart, unless one site is the primary. It finds only the usual twins, whose sites all said the same or were
 // skipped. It unpacks nothing, and a third of a hearing's distinct votes are such twins.
 func (t *Template) Twins(known Vote, knownPacked, packed []byte) bool {
-	if len(packed) != len(knownPacked) || packed[0] != knownPacked[0] || t.primary != nil {
+	if len(packed) != len(knownPacked) || packed[0] != knownPacked[0] || packed[0] == deflatedMark || t.primary != nil {
 		return false
 	}
 	knownHead, size := binary.Uvarint(knownPacked[1:])

@@ -44,13 +44,13 @@ const (
 	Speaks  = ruling.Speaks
 )
 
-// A Link says what became of a party's link that an appeal's seat did without. A greater one is waited for longer.
+// A Link says what became of a link that an appeal's seat did without. A greater one is waited for longer.
 type Link uint8
 
 const (
 	NoLink      Link = iota
-	LinkMissing      // its site says that there is no such page
-	LinkDown
+	LinkMissing      // only seats that could all be liars have named it, and its site says that there is no such page
+	LinkDown         // any other, whatever its status
 )
 
 // A Voice is one site's part of a vote.
@@ -161,7 +161,13 @@ const (
 var errNoVote = &Error{Field: "vote", Problem: "is not a packed vote of this template"}
 
 // PackVote returns a vote as the log holds it, with no free text, in at most [MaxAnswer] bytes. It is nil if the vote does not fit.
-func (t *Template) PackVote(v Vote) []byte { return v.pack(make([]byte, 0, 16)) }
+func (t *Template) PackVote(v Vote) []byte {
+	packed := v.pack(make([]byte, 0, 16))
+	if len(packed) > MaxAnswer {
+		return deflated(packed)
+	}
+	return packed
+}
 
 func (v Vote) pack(packed []byte) []byte {
 	type group struct {
@@ -201,15 +207,16 @@ func (v Vote) pack(packed []byte) []byte {
 	for _, g := range groups {
 		packed = append(binary.AppendUvarint(packed, g.sites<<tagBits|g.tag), g.body...)
 	}
-	if len(v.Voices) == 0 || len(v.Voices) > maxVoices || len(packed) > MaxAnswer {
+	if len(v.Voices) == 0 || len(v.Voices) > maxVoices || len(packed) > maxInflated {
 		return nil
 	}
 	return packed
 }
 
-// UnpackVote is the inverse of [Template.PackVote]. It refuses any bytes that PackVote would not write.
+// UnpackVote is the inverse of [Template.PackVote]. It refuses any bytes that PackVote would not write, but takes a long vote however it is deflated.
 func (t *Template) UnpackVote(b []byte) (Vote, error) {
-	if len(b) == 0 || len(b) > MaxAnswer {
+	b = inflated(b)
+	if len(b) == 0 {
 		return Vote{}, errNoVote
 	}
 	known := &unpackedVote{template: t}

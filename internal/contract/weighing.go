@@ -44,7 +44,7 @@ func (w *weighing) start(c *Case, vote Vote, p panel) bool {
 	t := c.template
 	w.Case, w.voices, w.numbers, w.said, w.stated, w.bounds, w.spoken = c, w.voices[:0], w.numbers[:0], w.said[:0], w.stated[:0], w.bounds[:0], w.spoken[:0]
 	w.form = ruling.Form{Quorum: p.quorum(), Primary: p.primary(), Near: w.form.Near, Numbers: w.form.Numbers[:0]}
-	w.terms.TopsUp, w.made = t.topsUp(), w.made[:0]
+	w.terms.TopsUp, w.terms.Dates, w.made = t.topsUp(), t.PaysByIncident(), w.made[:0]
 	for i := range t.rules {
 		if r := &t.rules[i]; i == t.began {
 			w.form.BeganWithin = r.absolute
@@ -110,6 +110,7 @@ func (w *weighing) near(event, report ruling.Statement) bool {
 		r, agree := &w.template.rules[i], true
 		proposed, own := w.said[event.Origin].body.checked.values[i], w.said[report.Origin].body.checked.values[i]
 		switch {
+		case r.isDropped(w.said[event.Origin], w.said[report.Origin]):
 		case r.kind == predicateRule:
 			agree, _ = r.agrees(w.Case, proposed, own)
 		case r.ranked() && !r.combined() && i != w.template.began:

@@ -31,6 +31,34 @@ func normalise(text string) string {
 	return string(out)
 }
 
+// normaliseName is [normalise], and closes the gaps that are only punctuation within a word: "F.C." is "fc", and "Mary's" is "marys".
+func normaliseName(text string) string {
+	words, isInitial := strings.Split(normalise(withoutElisions(text)), " "), func(word string) bool {
+		r, size := utf8.DecodeRuneInString(word)
+		return size == len(word) && unicode.IsLetter(r)
+	}
+	var name strings.Builder
+	for i, word := range words {
+		if i > 0 && word != "s" && !(isInitial(word) && isInitial(words[i-1])) {
+			name.WriteByte(' ')
+		}
+		name.WriteString(word)
+	}
+	return name.String()
+}
+
+// withoutElisions drops each apostrophe that follows a letter.
+func withoutElisions(text string) string {
+	var last rune
+	return strings.Map(func(r rune) rune {
+		if (r == '\'' || r == '’') && unicode.IsLetter(last) {
+			return -1
+		}
+		last = r
+		return r
+	}, text)
+}
+
 // matters reports whether a character bears on meaning, as spaces and most punctuation do not.
 func matters(r rune) bool {
 	if r < utf8.RuneSelf {

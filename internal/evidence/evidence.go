@@ -33,7 +33,7 @@ type Role uint8
 const (
 	Reports Role = iota // its own text may be the site's report
 	Objects             // nothing shows that it is the site's news of the time, so it can only contradict
-	Outside             // it states a date outside the template's, so it matters only if it contradicts a report
+	Outside             // it matters only if it contradicts a report, as when it states a date outside the template's
 	Hides               // its fault may hide a report, but none that is later than one which was found
 )
 

@@ -19,8 +19,9 @@ func (v *Voice) state(template *contract.Template, articles *contract.Articles, 
 			answer, objects := whole(template, r, reports)
 			isSatisfied := slices.ContainsFunc(reports, func(s Statement) bool { return template.Satisfies(s.Answer, answer) })
 			isRepeated := slices.ContainsFunc(statements, func(s Statement) bool { return same(template, s.Answer, answer) })
+			isOfReport := slices.ContainsFunc(reports, func(s Statement) bool { return template.BeginTogether(s.Answer, answer) })
 			switch {
-			case !objects || isSatisfied || isRepeated || template.BeginsOutside(answer, articles):
+			case !objects || isSatisfied || isRepeated || !isOfReport && template.BeginsOutside(answer, articles):
 			case r.Passage == "" && reports != nil:
 				unquoted = append(unquoted, i)
 			case reports == nil:

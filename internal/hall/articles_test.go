@@ -386,8 +386,8 @@ func TestAnAppealIsToldWhichNamedPagesWereRead(t *testing.T) {
 	l, heard := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.AppealWindow = time.Minute }), false
 	l.mind = func(d kernel.Duty) conduct {
 		heard = heard || d.Appeal
-		if d.Appeal && (d.Read != honest || d.SurelyRead != honest) {
-			t.Errorf("the appeal is told of the pages %b, and is sure of %b", d.Read, d.SurelyRead)
+		if d.Appeal && d.Read != honest {
+			t.Errorf("the appeal is told of the pages %b", d.Read)
 		}
 		if d.To == 0 {
 			return conduct{answer: reads(53).answer, read: lie}
@@ -435,9 +435,8 @@ func appealsMisled(t *testing.T, hours float64, honest, lie record.Sources, isMi
 func TestAttackCuttingShortTheWaitForAPage(t *testing.T) {
 	t.Parallel()
 	hidden := appealsMisled(t, 53, 0b01, 0b00, func(d kernel.Duty) bool { return !d.Read.Has(0) })
-	planted := appealsMisled(t, 53, 0b01, 0b11, func(d kernel.Duty) bool { return d.SurelyRead.Has(1) })
-	if hidden > 2 || planted > 2 {
-		t.Errorf("of 300 appeals, %d are not told of the page that was read, and %d are sure of one on another site", hidden, planted)
+	if hidden > 2 {
+		t.Errorf("of 300 appeals, %d are not told of the page that was read", hidden)
 	}
 }
 

@@ -68,6 +68,7 @@ type stage struct {
 	cold       bool                       // the twin parses its own templates, so that they remember nothing either
 	mind       func(kernel.Duty) conduct  // if it is set, it chooses the conduct for each duty
 	articles   func(kernel.Duty) []string // that a seat names, if it is set
+	seats      func(hall.Effects)         // if it is set, it plays the validators
 	tamper     func(*hall.Block)          // what a block's proposer does to it
 
 	pages map[string]string // by a question's args.incident: an answer, or a way of not answering; see [stage.page]
@@ -275,6 +276,10 @@ func (s *stage) allAnswer(answer string) {
 func (s *stage) act(effects hall.Effects) {
 	if effects.NeedsSeal {
 		s.unsealed = append(s.unsealed, effects.Now.Height)
+	}
+	if s.seats != nil {
+		s.seats(effects)
+		return
 	}
 	for i, c := range s.conduct {
 		switch v := record.Validator(i); {

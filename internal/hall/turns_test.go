@@ -330,7 +330,6 @@ func claimBehindJunk(t *testing.T, within time.Duration) *certificate.Question {
 
 // The sites have asked the payer to wait, so seats can read them only in another name.
 func TestAPayerHasASitePutOffItsHolder(t *testing.T) {
-	known.Bug(t, "M10", "though its sites would answer anyone else")
 	l, _ := heldJunk(t, 0, 0)
 	l.mind = func(d kernel.Duty) conduct {
 		if len(d.Guests) == 0 {

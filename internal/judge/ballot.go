@@ -1,7 +1,10 @@
 package judge
 
 import (
+	"slices"
+
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/evidence"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -18,6 +21,9 @@ func (t *task) ballot() (b ballot) {
 	for i, s := range t.sites {
 		b.vote.Voices[i] = s.voice.inVote()
 	}
+	for t.Case.Template().PackVote(b.vote) == nil {
+		t.dropLongest(b.vote)
+	}
 	b.event = t.Case.Event(b.vote, t.Appeal)
 	b.conflicts = b.event.Answer == contract.SourcesConflict
 	if t.Appeal {
@@ -29,6 +35,30 @@ func (t *task) ballot() (b ballot) {
 	}
 	return b
 }
+
+// dropLongest takes the site with the longest statements for unheard, but first those that differ from most.
+func (t *task) dropLongest(vote contract.Vote) {
+	sizes := make([]int, len(t.sites))
+	for i, voice := range vote.Voices {
+		for _, said := range voice.Statements {
+			sizes[i] += len(t.Case.Template().Pack(said))
+		}
+	}
+	odd := slices.Clone(sizes)
+	for _, i := range t.Case.Event(vote, t.Appeal).Backers {
+		odd[i] = 0
+	}
+	if slices.Max(odd) > 0 {
+		sizes = odd
+	}
+	longest := slices.Index(sizes, slices.Max(sizes))
+	v := &t.sites[longest].voice
+	v.fail(v.statements[0].page, evidence.Fault{Cause: record.TooLong})
+	vote.Voices[longest] = v.inVote()
+}
+
+// isEnough reports whether the sites that are yet to be read may be skipped. The count takes one that lacks a link for unheard.
+func (b ballot) isEnough() bool { return b.event.Settled && b.vote.Without() == contract.NoLink }
 
 func (v *voice) inVote() (voted contract.Voice) {
 	switch v.state {
@@ -47,13 +77,7 @@ func (v *voice) inVote() (voted contract.Voice) {
 	default:
 		return contract.Voice{Kind: contract.Unheard, Cause: uint8(record.NotNeeded)}
 	}
-	switch v.lacking {
-	case noFault:
-	case missing:
-		voted.Without = contract.LinkMissing
-	default:
-		voted.Without = contract.LinkDown
-	}
+	voted.Without = v.link
 	return voted
 }
 

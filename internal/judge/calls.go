@@ -15,7 +15,7 @@ const (
 	maxUndone = 4 << 10
 	// nonsenseRest is how long a call is left alone that was rejected, or got nonsense twice. It doubles each time.
 	nonsenseRest, maxDoublings = 10 * time.Second, 6
-	// A rejection may be a fault that passes, so its rest grows only to this share of the patience, and a try comes near the end of that.
+	// Either may be a fault that passes, so a rest is at most this share of the patience, and a try comes near the end of that.
 	leastTries = 60
 )
 
@@ -124,20 +124,19 @@ func (j *Judge) OnAnswered(now time.Time, c *Call, reply Reply, err error) {
 	case errors.Is(err, ErrMalformed) && c.Repair == "":
 		next, c.Repair = queued, err.Error()
 	case errors.Is(err, ErrMalformed):
-		c.setAside(now, record.ModelNonsense, c.rest())
+		c.setAside(now, record.ModelNonsense)
 		c.nonsense = true
 	case errors.Is(err, ErrRejected):
-		c.setAside(now, record.ModelRefused, min(c.rest(), max(nonsenseRest, c.patience/leastTries)))
+		c.setAside(now, record.ModelRefused)
 	default:
 		next, c.cause = c.fail(), record.ModelDown
 	}
 	j.progressAll(j.calls.end(now, c, next))
 }
 
-func (c *Call) rest() time.Duration { return nonsenseRest << min(c.rests, maxDoublings) }
-
 // setAside gives up on a call that asking again at once would not mend.
-func (c *Call) setAside(now time.Time, cause record.Cause, rest time.Duration) {
+func (c *Call) setAside(now time.Time, cause record.Cause) {
+	rest := min(nonsenseRest<<min(c.rests, maxDoublings), c.patience/leastTries)
 	c.cause, c.retryAt = cause, now.Add(rest)
 	c.rests++
 }

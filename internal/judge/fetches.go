@@ -47,10 +47,10 @@ func (t *task) wouldPassOver(f *Fetch) bool {
 	return t.Appeal && f.got.Reason == source.Unreachable && f.began < t.Called
 }
 
-// hasOutwaited reports whether a fetch found nothing before the end of an appeal's wait for it. The page may have come back since.
+// hasOutwaited reports whether a fetch found nothing before the end of a task's wait for it. The page may have come back since.
 func (j *Judge) hasOutwaited(t *task, f *Fetch) bool {
 	hasPassed := func(due certificate.Clock) bool { return f.began < due && due <= j.clock }
-	return t.Appeal && (f.got.Outcome == source.Missing || f.got.Emptied) && (hasPassed(t.Called+missingFor) || hasPassed(t.LinksDue))
+	return (f.got.Outcome == source.Missing || f.got.Emptied) && (hasPassed(t.Called+missingFor) || hasPassed(t.LinksDue))
 }
 
 // lastRead returns the latest fetch of this page that succeeded, if any.
@@ -80,7 +80,7 @@ func (f *Fetch) For() string { return cmp.Or(f.standIn, f.App) }
 // wantedBy yields the applications that still wait for a fetch, perhaps more than once.
 func (f *Fetch) wantedBy(yield func(string) bool) {
 	for _, t := range f.waiting {
-		for _, app := range t.applications() {
+		for _, app := range t.names() {
 			if !t.done && !yield(app) {
 				return
 			}
@@ -103,7 +103,7 @@ func (f *Fetch) passOn(now time.Time) bool {
 	}
 	f.held[f.For()] = true
 	for app := range f.wantedBy {
-		if !f.held[app] {
+		if !f.held[app] && (f.isPutOff() || !source.IsDependent(app)) {
 			f.standIn = app
 			return true
 		}
@@ -115,6 +115,9 @@ func (f *Fetch) passOn(now time.Time) bool {
 // A span is from the first time that a site put an application off to the last. A wait
 // in line between them does not start it afresh, since the retries may be what fills the line.
 type span struct{ first, last time.Time }
+
+// isPutOff reports whether the site itself has asked for time.
+func (f *Fetch) isPutOff() bool { return f.got.Reason == source.AskedToWait && !f.got.NoTurn }
 
 func (f *Fetch) notePutOff(now time.Time) {
 	if f.putOff == nil {
@@ -143,7 +146,7 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page *source.Page) {
 		return
 	}
 	next, isHeld := failed, page.Reason == source.AskedToWait || page.Reason == source.Busy
-	putOff := page.Reason == source.AskedToWait && !page.NoTurn
+	putOff := f.isPutOff()
 	if putOff {
 		f.notePutOff(now)
 	} else {

@@ -63,6 +63,7 @@ type Judge struct {
 	memory  *simplelru.LRU[callKey, Reply]
 	undone  *simplelru.LRU[callKey, *Call]
 	heard   *heard
+	listed  *simplelru.LRU[appeal, []string]
 	fetches queue[*Fetch]
 	calls   queue[*Call]
 	chores  queue[*Chore]
@@ -94,6 +95,7 @@ func New(cfg Config) *Judge {
 		memory:  newLRU[callKey, Reply](max(cfg.Memory, leastMemory)),
 		undone:  newLRU[callKey, *Call](maxUndone),
 		heard:   newHeard(),
+		listed:  newLRU[appeal, []string](maxAppeals),
 		proven:  newLRU[string, []provenPage](provenApps),
 		chores:  queue[*Chore]{limit: maxChores, perApp: maxChores / 2},
 		fetches: queue[*Fetch]{limit: maxFetches, perApp: maxFetches / 2},

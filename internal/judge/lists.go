@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -47,10 +48,23 @@ func (j *Judge) follow(t *task, s *site, p *page) {
 		article := &page{kind: hearsay, source: p.source, nameless: e.Nameless}
 		if t.site(source.Site(e.URL)).trusts(lister) {
 			article.kind, article.listed = found, spanOf(e)
+			j.noteListed(t, e)
 		}
 		j.add(t, t.brief.ArticleRequest(e.URL), article)
 	}
+	notices := p.listing.Notices
+	if t.Against != nil {
+		notices = slices.Concat(notices, p.listing.Later)
+	}
+	for _, e := range notices {
+		if t.site(source.Site(e.URL)).trusts(lister) {
+			j.add(t, t.brief.ArticleRequest(e.URL), &page{kind: notice, source: p.source, nameless: true, listed: spanOf(e)})
+		}
+	}
 	if name := p.listing.Site; name != "" && t.site(name).trusts(lister) {
+		if primary := t.site(lister); t.brief.Sources[p.source] == t.brief.PrimaryList && p.listing.IsHosted && t.site(name) != primary {
+			primary.publisher = t.site(name)
+		}
 		s = t.site(name) // A feed may be on another domain than its articles.
 	}
 	for _, e := range slices.Concat(p.listing.Beyond, p.listing.Barred) {
@@ -58,6 +72,24 @@ func (j *Judge) follow(t *task, s *site, p *page) {
 		beyond.listed, beyond.fault = spanOf(e), evidence.Fault{Cause: record.ListShort, Detail: "it has too many articles on the subject to read"}
 	}
 	s.noteReach(p, j.followSublists(t, p), t.Appeal)
+}
+
+// An appeal is one stage of one question, whichever of its hearings a seat is on.
+type appeal struct {
+	question record.QuestionID
+	stage    int
+}
+
+// A judge keeps the listed articles of so many appeals, and so many of each.
+const maxAppeals, maxListed = 1 << 12, 64
+
+// noteListed keeps an article for an appeal's later tries. It may leave its list while it, or the model, is down.
+func (j *Judge) noteListed(t *task, e source.Entry) {
+	key := appeal{t.Asker.ID, t.Stage}
+	listed, _ := j.listed.Get(key)
+	if t.Appeal && !e.Nameless && len(listed) < maxListed && !slices.Contains(listed, e.URL) {
+		j.listed.Add(key, append(listed, strings.Clone(e.URL)))
+	}
 }
 
 func spanOf(e source.Entry) source.Span {
@@ -117,14 +149,14 @@ func (j *Judge) followSublists(t *task, p *page) contract.Reach {
 		case p.kind == sublist || followed == source.MaxSublists || source.Site(index.URL) != got.Site():
 			reach = contract.HasGaps
 		default:
-			j.add(t, t.brief.ListRequest(p.source, index.URL), &page{kind: sublist, source: p.source})
+			j.addAt(t, t.site(t.brief.Site(p.source)), t.brief.ListRequest(p.source, index.URL), &page{kind: sublist, source: p.source})
 			followed++
 		}
 	}
 	return reach
 }
 
-// strayList returns a list on another site that has not been read, and may be this one's own. It could have the correction of a link.
+// strayList returns a list on another site that has not been read, and may be this one's own. It could have a report, or the correction of a link.
 func (t *task) strayList(s *site) (stray *page) {
 	if t.brief.Articles == nil || s.unlisted != nil || slices.ContainsFunc(s.pages, (*page).isList) {
 		return nil
@@ -137,7 +169,7 @@ func (t *task) strayList(s *site) (stray *page) {
 			case !p.isList():
 			case !p.opened && mayNeedOne:
 				return p
-			case p.fault != noFault && isLinked:
+			case p.fault != noFault && mayNeedOne:
 				stray = p
 			}
 		}

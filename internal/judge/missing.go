@@ -4,45 +4,104 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/evidence"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-// missingFor is how long an appeal doubts that a named page does not exist, if nobody is known to have read it.
+// missingFor is how long a seat doubts that a named page does not exist, if nobody is known to have read it.
 // It is brief, since that is how most sites say nothing.
 const missingFor = certificate.MissingFor
 
 var missing = evidence.Fault{Cause: record.PageMissing}
 
-// openMissing takes "no such page" for silence, once an appeal has waited in case the page comes back with a correction.
-// One that was there before is waited for to the end, unless several sites bear each other out that the whole story has gone.
+// openMissing takes "no such page" for silence, once the seat has waited in case the page comes back with a correction.
+// One that was there before is waited for to the end. If it may have spoken against a payment, it never becomes silence.
 func (j *Judge) openMissing(t *task, p *page) (_ evidence.Fault, opened bool) {
-	due := min(t.Called+missingFor, t.LinksDue)
+	due := t.briefWait()
 	switch {
 	case p.hasMoved():
 		return p.ledAway(), true
 	case p.isList() || p.kind == found || t.isNewLink(p): // A site that lists an article has not denied that there is one.
 		return missing, true
+	case p.kind == linked && slices.Contains(t.Contested, p.fetch.URL):
+		return missing, true
+	case t.wasRead(p) && !t.TooEarly, p.recalled != nil:
+		due = t.LinksDue
 	case !t.Appeal || t.TooEarly || p.kind == hearsay:
 		return noFault, true
 	case p.kind == linked:
-		due = t.LinksDue
-	case !t.wasRead(p):
-	case slices.ContainsFunc(t.namedPages(), func(other *page) bool { return !other.fetch.over() }):
-		return noFault, false
-	case !t.hasVanished():
 		due = t.LinksDue
 	}
 	if !j.hasTriedUntil(due, p) {
 		return missing, true
 	}
+	p.isLost = p.recalled != nil && p.recalled.Opposes
+	if p.isLost {
+		return missing, true
+	}
 	return noFault, true
 }
+
+func (t *task) briefWait() certificate.Clock { return min(t.Called+missingFor, t.LinksDue) }
 
 func (j *Judge) hasTriedUntil(due certificate.Clock, p *page) bool {
 	isRecent := p.fetch.began >= due-2*shelfLife // The seat may have stood in the model's queue since.
 	return j.clock >= due && isRecent
+}
+
+// absences returns the sites that were taken for silent and have not shown it, if a vote would make no answer
+// otherwise. Each has the page that it lacks. What is absent may uphold an answer, but may not make one.
+func (j *Judge) absences(t *task, b ballot) (absent map[*site]*page) {
+	closes := b.event.Answer == contract.NothingReported && t.Case.PastDeadline()
+	if t.Against != nil || t.Offered != nil || b.backers == nil && !closes || !slices.ContainsFunc(t.sites, (*site).isSilent) {
+		return nil
+	}
+	due := t.briefWait()
+	if closes {
+		due = t.LinksDue
+	}
+	doubted, absent := contract.Vote{Voices: slices.Clone(b.vote.Voices)}, map[*site]*page{}
+	for i, s := range t.sites {
+		if p := j.absentFrom(t, s, b, due); p != nil {
+			doubted.Voices[i], absent[s] = contract.Voice{Kind: contract.Unheard}, p
+		}
+	}
+	if len(absent) == 0 || !t.Case.Event(doubted, false).Answer.IsZero() {
+		return nil
+	}
+	return absent
+}
+
+func (s *site) isSilent() bool { return s.voice.state == silent }
+
+func (j *Judge) awaitAbsent(t *task, absent map[*site]*page) {
+	for s, p := range absent {
+		fault := missing
+		if p == s.unlisted {
+			fault.Cause = record.ListShort
+		}
+		s.voice.fail(p, fault)
+	}
+	j.giveUp(t, record.NoPages)
+}
+
+// absentFrom returns the page for want of which a site is silent, or nil. That is a named page
+// that may yet come back, or what a feed has dropped since the answer that an appeal would replace with a payment.
+func (j *Judge) absentFrom(t *task, s *site, b ballot, due certificate.Clock) *page {
+	if !s.isSilent() {
+		return nil
+	}
+	for _, p := range s.pages {
+		if p.kind == named && p.fetch.got.Outcome == source.Missing && !j.hasTriedUntil(due, p) {
+			return p
+		}
+	}
+	if s.unlisted != nil && !s.reach.ShowsSilence() && b.backers != nil && (t.TooEarly || t.Rule(b.vote).Pays()) {
+		return s.unlisted
+	}
+	return nil
 }
 
 // isNewLink reports whether an appeal has a page as a link that no honest seat is known to have relied on.
@@ -50,38 +109,14 @@ func (t *task) isNewLink(p *page) bool {
 	return t.Appeal && p.kind == linked && !slices.Contains(t.Relied, p.fetch.URL)
 }
 
-// hasVanished reports whether the pages that were read before are all missing, on more than one site, and no other is there.
-// A seat votes once it has heard enough, so a page that was slow may not be among those that were read.
-func (t *task) hasVanished() bool {
-	sites := map[string]bool{}
-	for _, p := range t.namedPages() {
-		switch outcome := p.fetch.got.Outcome; {
-		case outcome == source.Read, t.wasRead(p) && outcome != source.Missing:
-			return false
-		case t.SurelyRead.Has(p.source): // Or liars could make up the second site.
-			sites[p.fetch.site] = true
-		}
-	}
-	return len(sites) > 1
-}
-
 func (t *task) wasRead(p *page) bool { return p.kind == named && t.Read.Has(p.source) }
 
-func (t *task) namedPages() (pages []*page) {
+func (t *task) namedPagesRead() (read record.Sources) {
 	for _, s := range t.sites {
 		for _, p := range s.pages {
-			if p.kind == named {
-				pages = append(pages, p)
+			if p.kind == named && p.fetch.got.Outcome == source.Read {
+				read |= 1 << p.source
 			}
-		}
-	}
-	return pages
-}
-
-func (t *task) namedPagesRead() (read record.Sources) {
-	for _, p := range t.namedPages() {
-		if p.fetch.got.Outcome == source.Read {
-			read |= 1 << p.source
 		}
 	}
 	return read

@@ -2,11 +2,14 @@ package judge
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/evidence"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -21,6 +24,9 @@ type page struct {
 	listed   source.Span // as its own site's lists date it
 	nameless bool        // they show nothing of its subject
 
+	recalled *kernel.Recalled // if an earlier question on the policy read it
+	isLost   bool             // it then spoke against a payment, and has since stayed missing for a whole patience
+
 	controls []*Fetch         // of a list that looks like a search: whether its site heeds one,
 	ignored  bool             // and that these did not show it
 	chore    *Chore           // that works out one of the next three
@@ -32,6 +38,9 @@ type page struct {
 	fault     evidence.Fault // why it may say more than is read of it
 	partRead  evidence.Fault // the same, unless its own text reports
 	own, rest *query         // by which a model reads it, if it does
+	erratum   *page          // stands for those of its lines that are marked as corrections, if any
+	parts     []*page        // stand for all of it, once the model has refused a link whole
+	whole     *page          // that it is such a part of
 }
 
 type mapping struct {
@@ -54,11 +63,12 @@ const (
 	found               // an article on its site's own list
 	linked              // an article that a party added, or that an earlier hearing cited
 	hearsay             // an article on another site's list
+	notice              // an entry of its own list that the template's words or dates leave out, and that may still be a correction
 	omitted             // it stands for articles that a list has not shown, or that are too many to read
 )
 
 func (p *page) isList() bool    { return p.kind == list || p.kind == sublist }
-func (p *page) isArticle() bool { return p.kind == found || p.kind == linked || p.kind == hearsay }
+func (p *page) isArticle() bool { return found <= p.kind && p.kind <= notice }
 
 // content returns the page as it is to be taken. Only one that the template names can be a status board.
 func (p *page) content() *source.Page {
@@ -90,10 +100,10 @@ func (j *Judge) addAt(t *task, s *site, request source.Request, p *page) {
 }
 
 // openAll looks at the pages that have arrived, awaits the others, and reports whether a list has yet to.
-func (j *Judge) openAll(t *task) (listing bool) {
+func (j *Judge) openAll(t *task, sites []*site) (listing bool) {
 	for again := true; again; { // A list adds pages, which may be on the shelf.
 		again, listing = false, false
-		for _, s := range t.sites {
+		for _, s := range sites {
 			for _, p := range s.pages {
 				if t.canOpen(p) {
 					p.fault, p.opened = j.open(t, s, p)
@@ -131,7 +141,10 @@ func (j *Judge) awaitPage(t *task, p *page) {
 	}
 }
 
-var noFault evidence.Fault
+var (
+	noFault        evidence.Fault
+	passingReasons = []source.Reason{source.Unreachable, source.AskedToWait, source.Busy}
+)
 
 // open does what can be done with a page before any model has read it. If that takes a chore, it is called again after.
 func (j *Judge) open(t *task, s *site, p *page) (_ evidence.Fault, opened bool) {
@@ -139,6 +152,8 @@ func (j *Judge) open(t *task, s *site, p *page) (_ evidence.Fault, opened bool) 
 		p.fetch = last // A page that could not be fetched once more stands as this hearing first found it.
 	}
 	switch got := p.fetch.got; {
+	case p.kind == notice && got.Outcome != source.Read && !slices.Contains(passingReasons, got.Reason):
+		return noFault, true // Or one column behind a paywall would void every claim.
 	case got.Reason == source.OtherForm:
 		return evidence.Fault{Cause: record.OtherForm, Detail: got.Detail}, true
 	case got.Outcome == source.Unavailable:
@@ -175,6 +190,12 @@ func (t *task) openData(p *page) (_ evidence.Fault, opened bool) {
 		p.chore = newChore(p.fetch, func(got *source.Page) { mapped.answer, mapped.err = t.Case.MapAgain(p.source, got.Values, t.Report) })
 		return noFault, false
 	}
+	if errors.Is(p.mapped.err, contract.ErrWithdrawn) {
+		if slices.Contains(t.Quiet, slices.Index(t.brief.Voices, t.brief.Site(p.source))) {
+			return noFault, true
+		}
+		return evidence.Fault{Cause: record.Disputed, Detail: p.mapped.err.Error()}, true
+	}
 	if p.mapped.err != nil {
 		return evidence.Fault{Cause: record.OtherForm, Detail: p.mapped.err.Error()}, true
 	}
@@ -185,13 +206,13 @@ func (j *Judge) openArticle(t *task, s *site, p *page) evidence.Fault {
 	articles := t.brief.Articles
 	isDated := articles.Dated(p.content().Stated.From.At)
 	isArticle := articles.Admits
-	if p.kind == found {
+	if p.kind == found || !articles.Admits(p.fetch.URL) {
 		isArticle = articles.Fits
 	}
 	switch {
 	case p.hasMoved() && !isArticle(p.fetch.got.URL):
 		return p.ledAway() // to a wall or an apology, for all that we know
-	case p.fetch.site != s.name && p.kind != found:
+	case t.ownerOf(p) != s.name && p.kind != found:
 		return noFault // Nobody but a site itself can give it another's words.
 	case p.kind == hearsay && !isDated:
 		return noFault // Or one site could cloud another's voice, by listing its old stories as news.
@@ -239,6 +260,10 @@ func (j *Judge) prepare(t *task, p *page) evidence.Fault {
 	if p.own == nil {
 		shown := Page{URL: p.fetch.got.URL, Text: got.Text, Date: cmp.Or(got.Stated.From.At, p.listed.From.At), Cut: got.Cut && !got.OnlyEmbeds}
 		p.own = j.reading(t, shown)
+		if marked := evidence.Errata(got); marked != "" {
+			lines := Page{URL: shown.URL, Text: marked, Date: shown.Date, Rest: true, Headline: got.Headline}
+			p.erratum = &page{kind: p.kind, source: p.source, fetch: p.fetch, opened: true, own: j.reading(t, lines)}
+		}
 		if p.sifted != nil {
 			shown.Text, shown.Cut = p.sifted.text, p.sifted.cut
 			shown.Rest, shown.Headline = true, got.Headline

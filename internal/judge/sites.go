@@ -22,6 +22,10 @@ type site struct {
 	reach    contract.Reach // of its lists
 	since    time.Time      // from when one of them has a title for every article, if any has
 	unlisted *page          // stands for what they do not show; nil until one has been read
+
+	// Only the primary has these.
+	publisher *site   // that its articles are on, if it is only the host of their feed
+	elsewhere []*site // see [Judge.otherPages]
 }
 
 // A voice is what a site says, or why that is not known.
@@ -35,6 +39,7 @@ type voice struct {
 
 	without *page // a link that an appeal could not read, and has left out
 	lacking evidence.Fault
+	link    contract.Link
 }
 
 type statement struct {
@@ -55,14 +60,16 @@ const (
 	unavailable
 )
 
-// site returns the task's site of a name, which it adds if need be.
+// site returns the task's site of a name. One that the template gives no voice is never heard.
 func (t *task) site(name string) *site {
-	i := slices.IndexFunc(t.sites, func(s *site) bool { return s.name == name })
-	if i < 0 {
-		i, t.sites = len(t.sites), append(t.sites, &site{name: name})
+	if i := slices.Index(t.brief.Voices, t.brief.VoiceOf(name)); i >= 0 {
+		return t.sites[i]
 	}
-	return t.sites[i]
+	return &site{name: name}
 }
+
+// ownerOf returns the name of the site that served a page, after any redirects.
+func (t *task) ownerOf(p *page) string { return t.brief.VoiceOf(p.fetch.site) }
 
 // trusts reports whether another's list, or its own, may say what a site has published.
 func (s *site) trusts(lister string) bool { return lister == s.name || !s.named }
@@ -70,14 +77,28 @@ func (s *site) trusts(lister string) bool { return lister == s.name || !s.named 
 // hear returns a site's voice, and sets about reading the pages that it still needs.
 func (j *Judge) hear(t *task, s *site) voice {
 	stray := t.strayList(s)
-	pages := s.pages
+	pages := append(slices.Clip(s.pages), t.ledTo(s)...)
 	if stray != nil {
-		pages = append(slices.Clip(pages), stray)
+		pages = append(pages, stray)
 	}
 	if slices.ContainsFunc(pages, func(p *page) bool { return !p.opened }) {
 		return voice{state: fetching}
 	}
-	var v voice
+	v := j.hearPages(t, s, pages, stray)
+	for j.divide(t, v) {
+		v = j.hearPages(t, s, pages, stray)
+	}
+	if errata := t.errataBehind(v, s.pages); errata != nil {
+		v = j.hearPages(t, s, slices.Concat(pages, errata), stray)
+	}
+	if isDivided := v.state == unclear || len(v.statements) > 1; isDivided && stray != nil {
+		v.fail(stray, stray.fault) // That list may put a link in its order.
+	}
+	return v
+}
+
+func (j *Judge) hearPages(t *task, s *site, pages []*page, stray *page) (v voice) {
+	pages = inParts(pages)
 	j.known = slices.Grow(j.known[:0], len(pages))
 	known := j.known[:len(pages)]
 	for i, p := range pages {
@@ -85,6 +106,7 @@ func (j *Judge) hear(t *task, s *site) voice {
 		if p.mapped != nil && p.fault == noFault {
 			known[i].Own = Reply{Answer: p.mapped.answer}.reading()
 		}
+		t.putAside(p, &known[i])
 		v.doWithout(t, p, &known[i])
 	}
 	for progressed := true; progressed; {
@@ -93,6 +115,7 @@ func (j *Judge) hear(t *task, s *site) voice {
 		progressed = false
 		for _, i := range heard.Needs {
 			if j.read(t, s, pages[i], &known[i], &v) {
+				t.putAside(pages[i], &known[i])
 				v.doWithout(t, pages[i], &known[i])
 				progressed = true
 			}
@@ -101,14 +124,11 @@ func (j *Judge) hear(t *task, s *site) voice {
 			j.check(t, pages[i], heard.Statements[0].Passage, &v)
 		}
 	}
-	if isDivided := v.state == unclear || len(v.statements) > 1; isDivided && stray != nil {
-		v.fail(stray, stray.fault) // That list may put a link in its order.
-	}
 	return v
 }
 
 func (v *voice) take(heard evidence.Voice, pages []*page) {
-	*v = voice{state: silent, without: v.without, lacking: v.lacking}
+	*v = voice{state: silent, without: v.without, lacking: v.lacking, link: v.link}
 	for _, i := range heard.Stating {
 		v.stating = append(v.stating, pages[i])
 	}
@@ -134,8 +154,12 @@ func (v *voice) doWithout(t *task, p *page, known *evidence.Page) {
 	if !t.isNewLink(p) || p.fetch.inLine() || known.Pending || !slices.Contains(unloaded, known.Fault.Cause) {
 		return
 	}
-	if v.without == nil || v.lacking == missing { // Any other fault is waited for longer.
-		v.without, v.lacking = p, known.Fault
+	link := contract.LinkDown
+	if known.Fault == missing && slices.Contains(t.Rumoured, p.fetch.URL) {
+		link = contract.LinkMissing
+	}
+	if link > v.link {
+		v.without, v.lacking, v.link = p, known.Fault, link
 	}
 	known.Fault = noFault
 }
@@ -145,7 +169,9 @@ func (v *voice) doWithout(t *task, p *page, known *evidence.Page) {
 func (t *task) span(p *page) source.Span {
 	stated, reason := p.content().Stated, p.fetch.got.Reason
 	switch {
-	case p.fault.Cause == record.PageMoved:
+	case p.recalled != nil && p.own == nil && p.fault != noFault: // What was published since it was read supersedes it.
+		return source.Span{}.Published(source.Stamp{At: time.UnixMilli(p.recalled.Unix), HasOffset: true})
+	case p.fault.Cause == record.PageMoved, p.isErratum():
 	case p.kind == named && t.brief.Articles != nil && t.brief.Articles.Early(stated.From.At): // It is a board that is kept up to date.
 	case stated.IsStated(), p.isDatedByFeed(), p.kind == omitted, reason == source.Paywall, reason == source.Robots:
 		return stated.Published(p.listed.From).Changed(p.listed.To)
@@ -164,13 +190,19 @@ func (t *task) role(s *site, p, stray *page) evidence.Role {
 	switch {
 	case p == stray, p == s.unlisted && !s.reach.HasGap(), p.kind == hearsay && p.fault != noFault:
 		return evidence.Hides
+	case p.whole != nil:
+		return max(evidence.Objects, t.role(s, p.whole, stray))
+	case p.isLost, !slices.Contains(s.pages, p), p.kind == notice && t.Against == nil:
+		return evidence.Outside
 	case p.kind == named:
 		return evidence.Reports
 	case p.own == nil || p.fault.Cause == record.PageMoved || published.IsZero():
 		return evidence.Objects
+	case t.Against != nil && t.brief.Articles.Late(published.At): // Silence would stand for the report that it may correct.
+		return evidence.Objects
 	case !t.brief.Articles.Dated(published.At):
 		return evidence.Outside
-	case stray != nil || p.fetch.site != s.name:
+	case stray != nil || p.kind == notice || t.ownerOf(p) != s.name:
 		return evidence.Objects
 	}
 	return evidence.Reports

@@ -40,9 +40,6 @@ func (j *Judge) cast(t *task, b ballot) {
 		j.heard.add(t.occasion(), t.sites)
 	}
 	packed := t.Case.Template().PackVote(b.vote)
-	if packed == nil { // The sites say too many different things for the log to hold.
-		packed = t.Case.Template().PackVote(t.Case.VoteOf(contract.SourcesConflict))
-	}
 	j.commit(t, packed, g, t.hint(packed, worded))
 	if t.sequel != nil {
 		j.progress(t.sequel)
@@ -67,7 +64,11 @@ func (t *task) articles() (addresses []string) {
 			if pages == nil && s.voice.page != nil && s.voice.fault == noFault {
 				pages = []*page{s.voice.page}
 			}
-			if nth < len(pages) && pages[nth].isArticle() {
+			if pages == nil && s.voice.state == fetching {
+				pages = slices.DeleteFunc(slices.Clone(s.pages), func(p *page) bool { return p.kind != found || p.nameless })
+				pages = pages[:min(len(pages), 1)]
+			}
+			if nth < len(pages) && pages[nth].isArticle() && !slices.Contains(addresses, pages[nth].fetch.URL) {
 				addresses = append(addresses, pages[nth].fetch.URL)
 			}
 		}

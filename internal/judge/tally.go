@@ -16,28 +16,17 @@ type tally struct {
 	trouble record.Trouble // of a site that is unavailable
 }
 
-// hearAll hears the primary site alone, if the template has one, and the others only once that has had nothing to say.
-func (j *Judge) hearAll(t *task) tally {
-	for _, s := range t.sites {
-		s.voice = voice{state: unread}
-	}
-	if i := slices.IndexFunc(t.sites, t.isPrimary); i >= 0 {
-		if alone := j.hearEach(t, t.sites[i:i+1], 1); alone.count[silent] == 0 {
-			return alone
-		}
-	}
-	return j.hearEach(t, t.sites, t.brief.Quorum)
-}
-
-func (t *task) isPrimary(s *site) bool { return t.brief.Primary != "" && s.name == t.brief.Primary }
-
 func (j *Judge) hearEach(t *task, sites []*site, quorum int) tally {
-	all := tally{sites: sites, quorum: quorum}
 	for _, s := range sites {
 		s.voice = j.hear(t, s)
 	}
+	return t.tallyOf(sites, quorum)
+}
+
+func (t *task) tallyOf(sites []*site, quorum int) tally {
+	all := tally{sites: sites, quorum: quorum}
 	for _, s := range sites {
-		if s.voice.state == reports && !all.admit(s) {
+		if s.voice.state == reports && !all.admit(t, s) {
 			s.voice = voice{state: silent}
 		}
 		all.count[s.voice.state]++
@@ -49,11 +38,11 @@ func (j *Judge) hearEach(t *task, sites []*site, quorum int) tally {
 }
 
 // admit adds a site's report, unless its page redirects to a site that speaks for itself, or to which another's has led already.
-func (all *tally) admit(s *site) bool {
+func (all *tally) admit(t *task, s *site) bool {
 	report := s.voice.statements[0]
-	owner := report.page.fetch.site
+	owner := t.ownerOf(report.page)
 	speaks := func(other *site) bool { return other != s && other.name == owner && other.voice.state != silent }
-	if slices.ContainsFunc(all.sites, speaks) || slices.ContainsFunc(all.reports, func(other statement) bool { return other.page.fetch.site == owner }) {
+	if slices.ContainsFunc(all.sites, speaks) || slices.ContainsFunc(all.reports, func(other statement) bool { return t.ownerOf(other.page) == owner }) {
 		return false
 	}
 	all.reports = append(all.reports, report)

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // A task is one seat on a hearing, up to its commitment, or up to its explanation if it has forgotten that. [Judge.progress] works
@@ -61,12 +62,18 @@ func (j *Judge) newTask(duty kernel.Duty) *task {
 }
 
 // applications returns those whose turns a task may take. It has the first that comes, so none waits behind another's work.
-func (t *task) applications() []string { return append([]string{t.Asker.Owner}, t.Guests...) }
+func (t *task) applications() []string { return slices.DeleteFunc(t.names(), source.IsDependent) }
+
+// names returns all in whose names it may ask a site.
+func (t *task) names() []string { return append([]string{t.Asker.Owner}, t.Guests...) }
 
 // welcome notes the applications that have joined a task's hearing since it began.
 func (j *Judge) welcome(t *task, guests []string) {
 	for _, guest := range guests[min(len(t.Guests), len(guests)):] {
 		t.Guests = append(slices.Clip(t.Guests), guest)
+		if source.IsDependent(guest) {
+			continue
+		}
 		j.fetches.welcome(t, guest)
 		j.calls.welcome(t, guest)
 		j.chores.welcome(t, guest)
@@ -78,7 +85,7 @@ func (j *Judge) begin(t *task) {
 	t.sites = make([]*site, 0, t.brief.Sites)
 	clear(t.judgments)
 	for _, name := range t.brief.Voices {
-		t.site(name)
+		t.sites = append(t.sites, &site{name: name})
 	}
 	for i := range t.brief.Sources {
 		request, p := t.brief.Request(i), &page{source: i}
@@ -89,8 +96,10 @@ func (j *Judge) begin(t *task) {
 		s.named = true
 		j.addAt(t, s, request, p)
 	}
-	for _, link := range t.brief.Links {
-		j.add(t, t.brief.ArticleRequest(link), &page{kind: linked})
+	listed, _ := j.listed.Get(appeal{t.Asker.ID, t.Stage})
+	for _, link := range slices.Concat(t.brief.Links, listed) {
+		recalled := t.Recalls(link) // It may be on another of the policy's subjects.
+		j.add(t, t.brief.ArticleRequest(link), &page{kind: linked, recalled: recalled, nameless: recalled != nil})
 	}
 }
 
@@ -139,10 +148,11 @@ func (s *site) hasLine() bool {
 
 // step does the next thing, and reports whether another may follow at once.
 func (j *Judge) step(t *task) bool {
-	listing := j.openAll(t)
+	listing := j.openAll(t, t.sites)
 	all := j.hearAll(t)
 	b := t.ballot()
-	isOpen := !b.event.Settled && all.pending() > 0
+	absent := j.absences(t, b)
+	isOpen := (!b.isEnough() || absent != nil) && all.pending() > 0
 	switch {
 	case b.backers != nil && t.Offered != nil:
 		return j.voteOnWordings(t, &all)
@@ -160,6 +170,8 @@ func (j *Judge) step(t *task) bool {
 			j.doubt(t)
 			return true
 		}
+	case absent != nil:
+		j.awaitAbsent(t, absent)
 	case j.mustWait(t, b):
 		j.giveUp(t, max(all.trouble, record.NoPages))
 	case t.Offered != nil:

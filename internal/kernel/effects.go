@@ -158,13 +158,16 @@ type Matter struct {
 	Early   bool              // it was asked before the template's earliest moment, so the sites have no say
 
 	// An appeal waits for the links that honest seats have relied on: until LinksDue if they are missing, and to the end if they are down.
-	LinksDue   certificate.Clock
-	Relied     []string
-	Read       record.Sources  // the named pages that earlier hearings may have found to exist
-	SurelyRead record.Sources  // and those that they did
-	TooEarly   bool            // the answer under appeal is that, so it pays nothing and denies nothing
-	Report     contract.Answer // under appeal, if finding nothing would uphold it. No model sees it.
-	OldText    contract.Answer // under appeal, if it has a text that a model compares. Only such a comparison sees it.
+	LinksDue  certificate.Clock
+	Relied    []string
+	Read      record.Sources // the named pages that earlier hearings may have found to exist
+	Contested []string       // those relied on that no answer has taken into account, so that they may not expire
+	Rumoured  []string       // the links that no party gave
+	Recalled  []Recalled
+	Quiet     []int           // the sites that were silent when the answer under appeal was found
+	TooEarly  bool            // the answer under appeal is that, so it pays nothing and denies nothing
+	Report    contract.Answer // under appeal, if finding nothing would uphold it. No model sees it.
+	OldText   contract.Answer // under appeal, if it has a text that a model compares. Only such a comparison sees it.
 
 	Asker  *certificate.Question // without its rounds and appeals
 	Draw   certificate.Draw
@@ -230,10 +233,11 @@ func (h *Hearing) describe(asked *contract.Case) {
 	cited, relied := o.links()
 	m := &h.matter
 	*m = Matter{
-		Hearing: r.ID, Case: asked.WithLinks(cited), Subject: o.Subject, Called: h.Due(), Appeal: h.Appeal(), Stage: o.Stage,
+		Hearing: r.ID, Case: asked.WithArticles(cited, relied), Subject: o.Subject, Called: h.Due(), Appeal: h.Appeal(), Stage: o.Stage,
 		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: relied,
-		Read: o.Read, SurelyRead: o.SurelyRead,
+		Read: o.Read, Recalled: o.Recalled, Quiet: o.Quiet, Rumoured: except(cited, o.Linked),
 	}
+	m.Contested = slices.DeleteFunc(except(relied, o.Weighed), func(address string) bool { return m.Recalls(address) != nil && !slices.Contains(o.Relied, address) })
 	if r.Earlier != nil {
 		m.Rereads = new(o.Opinion)
 	}
@@ -264,13 +268,21 @@ func (m *Matter) describeAppealed(r *certificate.Round, sure bool) {
 
 // links returns what the seats read besides the question's own sources, and which of that honest seats have relied on.
 func (o *origin) links() (cited, relied []string) {
+	for _, a := range o.Recalled {
+		relied = append(relied, a.Address)
+	}
+	recalled := slices.Clip(relied)
 	for _, a := range o.Seen {
 		cited = append(cited, a.Address)
 		if a.Relied {
 			relied = append(relied, a.Address)
 		}
 	}
-	return append(cited, o.Cited...), append(relied, o.Relied...)
+	return slices.Concat(cited, o.Relied, o.Linked, recalled, o.Cited), append(relied, o.Relied...)
+}
+
+func except(addresses, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return slices.Contains(others, address) })
 }
 
 func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {

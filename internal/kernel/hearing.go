@@ -72,21 +72,24 @@ type hearingState struct {
 
 // An origin is enough to tell a seat what to do, after the question that called the hearing has gone.
 type origin struct {
-	_          struct{}              `cbor:",toarray"`
-	Asker      *certificate.Question // It may be the question's own record, of which only [asAsked] may be read or saved.
-	Cited      []string
-	Relied     []string
-	Seen       []certificate.Article // by seats that then had to wait; the articles may leave their lists meanwhile
-	Read       record.Sources
-	SurelyRead record.Sources
-	LinksDue   certificate.Clock
-	Due        certificate.Clock  // see [Hearing.Due]
-	Opinion    certificate.Clock  // see [Matter.Opinion]: that of the reading before
-	Appealed   *certificate.Round // what the answer under appeal found,
-	Sure       bool               // and whether a sure count has seen that
-	Subject    contract.Subject
-	Stage      int                  // which appeal, or 0
-	Parent     *certificate.Hearing // whose texts it weighs, if it is on wordings
+	_        struct{}              `cbor:",toarray"`
+	Asker    *certificate.Question // It may be the question's own record, of which only [asAsked] may be read or saved.
+	Cited    []string
+	Relied   []string
+	Seen     []certificate.Article // by seats that then had to wait; the articles may leave their lists meanwhile
+	Read     record.Sources
+	Linked   []string // by the parties
+	Weighed  []string // see [certificate.Question.Weighed]
+	Recalled []Recalled
+	Quiet    []int // see [certificate.Round.Quiet]
+	LinksDue certificate.Clock
+	Due      certificate.Clock  // see [Hearing.Due]
+	Opinion  certificate.Clock  // see [Matter.Opinion]: that of the reading before
+	Appealed *certificate.Round // what the answer under appeal found,
+	Sure     bool               // and whether a sure count has seen that
+	Subject  contract.Subject
+	Stage    int                  // which appeal, or 0
+	Parent   *certificate.Hearing // whose texts it weighs, if it is on wordings
 }
 
 // draw calls for a new draw. It is made from the seal of this very block, which
@@ -103,7 +106,7 @@ func (k *Kernel) call(r certificate.Hearing, o origin, asked *contract.Case, sha
 	h := k.spareHearings.take()
 	*h = Hearing{}
 	h.is.Record, h.is.Origin, h.is.Shared = r, o, shared
-	if earlier := k.shared[r.Subject]; shared && earlier != nil {
+	if earlier := k.shared[h.shareKey()]; shared && earlier != nil {
 		k.unshare(earlier)
 	}
 	h.waiting = h.firstAsked[:0]
@@ -133,7 +136,7 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 	}
 	h.drawTo(h.Seats())
 	if h.is.Shared {
-		k.shared[r.Subject] = h
+		k.shared[h.shareKey()] = h
 	}
 	if h.Drawn() {
 		return
@@ -188,7 +191,7 @@ func (k *Kernel) leave(h *Hearing) {
 func (k *Kernel) unshare(h *Hearing) {
 	if h.is.Shared {
 		h.is.Shared = false
-		delete(k.shared, h.is.Record.Subject)
+		delete(k.shared, h.shareKey())
 	}
 }
 
@@ -244,6 +247,9 @@ func (h *Hearing) read(isSure bool) (maybe, surely record.Sources) {
 	}
 	return maybe, surely
 }
+
+// LacksOnlyGone reports whether its seats have excused themselves for nothing but pages that are missing.
+func (h *Hearing) LacksOnlyGone() bool { return h.is.Record.Lacks.OnlyGone() }
 
 // Seal makes the draws that were called for at a height. Seals come in order.
 func (k *Kernel) Seal(height uint64, seed record.Digest) {

@@ -46,6 +46,12 @@ func (q *Question) noteTry(t count.Tally, c *counter) (ends bool) {
 	return wasDivided && q.is.TryDivided && q.is.Record.Held().Kept.DividedByLink()
 }
 
+// isDividedByLink reports whether an appeal's count has failed, and might have passed if all of its seats had read a link.
+func (q *Question) isDividedByLink() bool {
+	state := q.Tally().State
+	return (state == count.Hopeless || state == count.Split) && q.counting().Dividing() != contract.NoLink
+}
+
 // endDivided ends a question whose link has never loaded for enough seats. Too many have read it for the old answer to stand.
 func (k *Kernel) endDivided(q *Question) {
 	r := &q.is.Record

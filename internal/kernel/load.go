@@ -28,7 +28,7 @@ func (k *Kernel) LoadHead(head stream.Head) {
 // Those of one contract must come in order of position.
 func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Question) {
 	r.CarryOutcome(k.host.Books.Case(r), was)
-	q := &Question{is: questionState{Record: *r, Size: size, Read: record.Sources(was.Read), SurelyRead: record.Sources(was.SurelyRead)}, payer: k.host.Books.Payer(r)}
+	q := &Question{is: questionState{Record: *r, Size: size, Read: record.Sources(was.Read)}, payer: k.host.Books.Payer(r)}
 	if r.Status == certificate.Pending {
 		k.is.Census.Pending++
 	} else {

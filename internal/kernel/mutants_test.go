@@ -85,7 +85,7 @@ var mutants = map[string][5]string{
 	"a reveal need not open":              {"kernel/votes.go", "if !opens {", "if !opens && vote == nil {"},
 	"a seat may commit again":             {"kernel/votes.go", "if seat.Committed > 0 {", "if false {"},
 	"new keys vote in an old draw":        {"kernel/kernel.go", " || k.is.Keyed[v] > epoch", ""},
-	"a hearing of any age is shared":      {"kernel/question.go", "k.is.Now.Age(h.Called()) > r.Limits.MaxAge", "r.Limits.MaxAge < 0"},
+	"a hearing of any age is shared":      {"kernel/memory.go", "k.is.Now.Age(h.Called()) > r.Limits.MaxAge", "r.Limits.MaxAge < 0"},
 	"a hearing does not age in a halt":    {"certificate/question.go", "time.Duration(m.Unix-earlier.Unix)*time.Millisecond", "0"},
 	"an appeal shares the first hearing":  {"kernel/question.go", "if stage > 0 || h == nil", "if h == nil"},
 	"a fault needs no patience":           {"kernel/moves.go", "|| k.is.Now.Clock >= q.Deadline()", "|| true"},

@@ -146,7 +146,7 @@ func (w *world) checkEnding(q *certificate.Question) error {
 			return errors.New("promise 9: it is final with an appeal unheard")
 		case a.Result == certificate.Won:
 			windows, found = append(windows, a.Decided), last
-		case a.Result == certificate.Lapsed && !w.outlives(q, last):
+		case a.Result == certificate.Lapsed && !w.outlives(q, last) && !w.isDecidedLater(q, i+1):
 			return errors.New("promises 7 and 8: an answer outlived an appeal that reached no count, and was not sure or not borne out")
 		}
 	}
@@ -429,4 +429,12 @@ func (w *world) checkText(q *certificate.Question, r *certificate.Round) error {
 		}
 	}
 	return errors.New("promise 4: a text was accepted that the seats did not agree to")
+}
+
+// isDecidedLater reports whether an appeal that lapsed had another waiting behind it, which then had a sure count, or lapsed too and is checked in its turn.
+func (w *world) isDecidedLater(q *certificate.Question, appeal int) bool {
+	if appeal == len(q.Appeals) || q.Appeals[appeal].Filed.Height > q.Appeals[appeal-1].Decided.Height {
+		return false
+	}
+	return q.Appeals[appeal].Result == certificate.Lapsed || q.Rounds[lastRoundOf(q, appeal+1)].Count.Sure
 }

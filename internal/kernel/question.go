@@ -36,15 +36,17 @@ type attendance struct {
 }
 
 type questionState struct {
-	_          struct{} `cbor:",toarray"`
-	Record     certificate.Question
-	Size       int                // in memory, as the books reckon it
-	Waits      record.HearingID   // or 0
-	Turn       uint64             // the height at which it joined that, or last was not set aside
-	Disputed   bool               // it is in the census as such
-	Passed     *certificate.Round // a round whose count has passed, and whose text is being weighed
-	Read       record.Sources     // the named pages that its hearings may have found to exist
-	SurelyRead record.Sources     // and those that they did
+	_        struct{} `cbor:",toarray"`
+	Record   certificate.Question
+	Size     int                   // in memory, as the books reckon it
+	Waits    record.HearingID      // or 0
+	Turn     uint64                // the height at which it joined that, or last was not set aside
+	Disputed bool                  // it is in the census as such
+	Passed   *certificate.Round    // a round whose count has passed, and whose text is being weighed
+	Read     record.Sources        // the named pages that its hearings may have found to exist
+	Known    record.Sources        // those that its policy's have, as of its present stage,
+	Recalled []Recalled            // and the articles
+	Seen     []certificate.Article // by the seats of its appeals, in hearings that left no round
 
 	HeadStart   certificate.Clock // it stands in line as if it had been asked so much earlier
 	KeptWaiting certificate.Clock // by the network itself, in its present stage
@@ -91,6 +93,7 @@ func (k *Kernel) hear(q *Question) {
 	}
 	q.is.KeptWaiting, q.is.Queued = 0, 0
 	q.is.Extended, q.is.LackedPages, q.is.MissedPages, q.is.TryDue = 0, 0, 0, 0
+	k.recall(q, &subject)
 	if len(cited) > 0 {
 		q.extend()
 	}
@@ -100,10 +103,10 @@ func (k *Kernel) hear(q *Question) {
 		k.tryAfterPause(q, o, held.Kept.Hearing.Draw, held.Kept)
 		return
 	}
-	h := k.shared[subject.Key]
-	if stage > 0 || h == nil || k.is.Now.Age(h.Called()) > r.Limits.MaxAge || r.Limits.Sure && firstOpinion(h.is.Origin.Asker.Limits) != firstOpinion(r.Limits) {
+	h, heeded := k.sharedWith(q, subject)
+	if stage > 0 || h == nil || r.Limits.Sure && firstOpinion(h.is.Origin.Asker.Limits) != firstOpinion(r.Limits) {
 		o := q.origin()
-		o.Subject, o.LinksDue = subject, q.LinksDue()
+		o.Subject, o.LinksDue, o.Read = subject, q.LinksDue(), o.Read|heeded
 		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, stage == 0)
 	}
 	k.wait(q, h)
@@ -112,8 +115,9 @@ func (k *Kernel) hear(q *Question) {
 // origin describes the question's present stage, all but its subject.
 func (q *Question) origin() origin {
 	r := &q.is.Record
-	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read, SurelyRead: q.is.SurelyRead, Stage: r.Stage(), Sure: r.Sure}
+	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read | q.is.Known, Recalled: q.is.Recalled, Stage: r.Stage(), Sure: r.Sure}
 	if old := r.Outcome(); old != nil {
+		o.Seen, o.Linked, o.Weighed, o.Quiet = q.is.Seen, r.Linked(), r.Weighed(), old.Quiet(q.asked.Template())
 		o.Appealed = &certificate.Round{Answer: old.Answer, Began: old.Began, Reported: old.Reported, Ruling: old.Ruling, Rulings: old.Rulings}
 	}
 	return o
@@ -140,14 +144,15 @@ func (k *Kernel) wait(q *Question, h *Hearing) {
 	q.is.Waits, q.is.Turn = h.ID(), k.is.Now.Height
 	h.is.Joined++
 	k.attach(h, q)
-	k.welcome(h, q)
+	k.welcome(h, q.side())
+	k.welcome(h, q.payer)
 	k.touch(h)
 }
 
 // welcome lets a hearing's seats work in the name of a question's application too. Whoever
 // called the hearing, or owns the contract, could otherwise keep it behind older work of its own.
-func (k *Kernel) welcome(h *Hearing, q *Question) {
-	app := q.side()
+// An owner's holders and watches have names too, or it could have a site put their claims off.
+func (k *Kernel) welcome(h *Hearing, app string) {
 	if app == h.is.Origin.Asker.Owner || slices.Contains(h.is.Guests, app) {
 		return
 	}
@@ -234,8 +239,9 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	}
 	q.hearing, q.counter, q.is.Waits, q.is.Passed = nil, nil, 0, nil
 	q.is.Record.Tokens = q.is.Record.Tokens.Plus(h.is.Bill.Take())
-	maybe, surely := h.read(round.Count.Sure)
-	q.is.Read, q.is.SurelyRead = q.is.Read|maybe, q.is.SurelyRead|surely
+	maybe, _ := h.read(round.Count.Sure)
+	q.is.Read, q.is.Seen = q.is.Read|maybe, h.is.Origin.Seen
+	k.memorisePages(q, h, &round)
 
 	if round.Count.Verdict == certificate.Open || otherwise == certificate.Repeated {
 		round.Count.Verdict = otherwise
@@ -257,6 +263,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 		round.Ruling = k.rule(q, &round)
 	}
 	round.Decided, round.Without = k.is.Now, counter.Without(&round)
+	k.memoriseArticles(q, h, &round)
 	isKept := q.is.Record.Keep(round)
 	if isKept {
 		k.hold(q, h, &round)
@@ -320,7 +327,7 @@ func (k *Kernel) weighsTexts(q *Question, last *Hearing, r *certificate.Round, c
 func (k *Kernel) wordings(q *Question, last *Hearing, parent *certificate.Hearing, offered []int) *Hearing {
 	key := record.Hash("wordings", record.Number(parent.ID), record.Encode(offered))
 	subject := [16]byte(key[:])
-	h := k.shared[subject]
+	h := k.shared[shareKey(subject, q.is.Recalled)]
 	if h == nil {
 		o := q.origin()
 		o.Subject, o.LinksDue, o.Seen, o.Parent = last.Subject(), q.LinksDue(), last.is.Origin.Seen, parent

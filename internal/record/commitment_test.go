@@ -89,7 +89,7 @@ func TestArticlesThatAreKnownAreNamedByTheirPlaces(t *testing.T) {
 
 // A few liars could otherwise crowd the honest seats' articles out of a round.
 func TestPlacesNameNoMoreThanWouldFitInFull(t *testing.T) {
-	known := []string{strings.Repeat("a", 600), strings.Repeat("b", 600)}
+	known := []string{strings.Repeat("a", MaxArticles*3/5), strings.Repeat("b", MaxArticles*3/5)}
 	c := Commit{Articles: []byte{firstKnown, '\n', firstKnown + 1}}
 	someVoter.encipher("hide articles", c.Articles, Salt{1})
 	if got := c.Named(someVoter, known, Salt{1}); !slices.Equal(got, known[:1]) {

@@ -35,6 +35,8 @@ const (
 	ManyStatements
 	MostlyRest
 
+	TooLong // the vote had no room for what it says
+
 	Causes // how many there are
 )
 
@@ -55,6 +57,7 @@ var causes = [Causes + 1]struct{ code, words string }{
 	OnlyObjections: {"only_objections", "the answer is stated only where it cannot count as the site's report"},
 	ManyStatements: {"many_statements", "the site gives more than three different answers"},
 	MostlyRest:     {"mostly_rest", "most of the page could not be told from other people's text"},
+	TooLong:        {"too_long", "its answer is too long to fit in a vote beside the others"},
 	Causes:         {"unknown", "unknown"},
 }
 

@@ -16,7 +16,7 @@ const (
 	MaxEvidence = 16
 	MaxAddress  = 2000
 	MaxPassage  = 400
-	MaxArticles = 1 << 10 // bytes, of all the addresses that a vote names
+	MaxArticles = 4 << 10 // bytes, of all the addresses that a vote names
 )
 
 // A Reveal opens a commitment.

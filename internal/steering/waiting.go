@@ -40,14 +40,14 @@ func (s *Steering) nextTry(v *survey, p *plan, waiting []*kernel.Question, rest 
 	return min(s.now.Clock+rest, s.retryBy(v, p, waiting))
 }
 
-// retryBy is the latest time for the next try of a parked hearing. An appeal that has waited for missing pages in vain must
+// retryBy is the latest time for the next try of a parked hearing. One that has waited for missing pages in vain must
 // have the time to be heard without them. Seats that are only late get their last chance within the patience, if there is time.
 func (s *Steering) retryBy(v *survey, p *plan, waiting []*kernel.Question) Clock {
 	by := deadline(waiting)
 	if last := by - s.timeToFinish(); v.stopped == 0 && s.now.Clock < last {
 		by = last
 	}
-	if due := waiting[0].LinksDue(); v.Appeal() && p.Entered < due {
+	if due := waiting[0].LinksDue(); (v.Appeal() || v.LacksOnlyGone()) && p.Entered < due {
 		by = min(by, due)
 	}
 	return by

@@ -105,6 +105,10 @@ func (f *Fetcher) noteRetryAfter(ctx context.Context, address *url.URL, response
 	}
 	refused := hold{time.Now().Add(min(wait, longestWait)), applicationOf(ctx)}
 	ofAddress, ofApplication, ofAll := holdsOn(address, refused.application)
+	if source.IsDependent(refused.application) { // A payer can pose as its own holder, and must not hold the host for the others.
+		f.extendHold(ofAddress, refused)
+		return waitError{until: refused.until}
+	}
 	if longest, _ := f.holds.get(originOf(address)); longest.application != refused.application {
 		f.extendHold(ofAll, hold{until: slices.MinFunc([]time.Time{longest.until, refused.until}, time.Time.Compare)})
 	}

@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -237,11 +236,11 @@ func TestAnAppealDoesNotWaitLongForAPageThatNobodyReliedOn(t *testing.T) {
 	t.Run("an incident that no site has heard of", func(t *testing.T) {
 		newSeat(t, byPages).expect(hearing{appeal: true, retried: true}, nothing)
 	})
-	t.Run("an invented link", func(t *testing.T) {
+	t.Run("an article that a liar has invented", func(t *testing.T) {
 		s := newSeat(t, byFeeds)
 		cited := s.reported()
 		links := append([]string{s.serve("times/news/invented", http.NotFound)}, cited...)
-		s.expect(hearing{appeal: true, retried: true, links: links, relied: cited}, paid)
+		s.expect(hearing{appeal: true, retried: true, links: links, relied: cited, rumoured: links[:1]}, paid)
 	})
 	t.Run("control: an article that was relied on", func(t *testing.T) {
 		s := newSeat(t, byFeeds)
@@ -250,12 +249,12 @@ func TestAnAppealDoesNotWaitLongForAPageThatNobodyReliedOn(t *testing.T) {
 	})
 }
 
-// Both papers list a correction, which will not stay in their feeds for ever. A claimant's link and an article that one liar has named come to a seat alike.
+// Both papers list a correction, which will not stay in their feeds for ever. One liar has named the article.
 func TestAnInventedLinkDoesNotOutwaitACorrection(t *testing.T) {
 	s := newSeat(t, byFeeds)
 	cited := s.corrected(article(tuesday, says31))
 	links := append([]string{s.serve("times/news/invented", http.NotFound)}, cited...)
-	s.expect(hearing{appeal: true, retried: true, links: links, relied: cited}, notPaid)
+	s.expect(hearing{appeal: true, retried: true, links: links, relied: cited, rumoured: links[:1]}, notPaid)
 }
 
 // The first try is counted, while the correction is still listed. The hall keeps that count, and waits for the link.
@@ -263,7 +262,8 @@ func TestALinkThatIsDownDoesNotOutwaitACorrection(t *testing.T) {
 	for flag, link := range map[contract.Link]http.HandlerFunc{contract.LinkDown: down, contract.LinkMissing: http.NotFound} {
 		s := newSeat(t, byFeeds)
 		cited := s.corrected(article(tuesday, says31))
-		s.hear(hearing{appeal: true, late: true, links: append([]string{s.serve("times/news/invented", link)}, cited...), relied: cited})
+		invented := []string{s.serve("times/news/invented", link)}
+		s.hear(hearing{appeal: true, late: true, links: append(invented, cited...), relied: cited, rumoured: invented})
 		if s.counted != notPaid || s.vote.Without() != flag {
 			t.Errorf("its vote comes to %s, and is without %v", s.counted, s.vote.Without())
 		}
@@ -327,7 +327,7 @@ func TestAnAppealWaitsLongForANamedPageThatWasRead(t *testing.T) {
 		"two pages of three":                                  {byPages, all, []string{"post"}, waits, nothing},
 		"one that could change nothing":                       {byPages, all, twoPapers, paid, paid},
 		"two pages, beside one that came too late to be read": {byPages, 0b011, []string{"post"}, waits, nothing},
-		"every page, on several sites":                        {byPages, all, nil, nothing, nothing},
+		"every page, on several sites":                        {byPages, all, nil, waits, nothing},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSeat(t, c.template)
@@ -340,9 +340,8 @@ func TestAnAppealWaitsLongForANamedPageThatWasRead(t *testing.T) {
 	}
 }
 
-// Or liars could make a primary page that is missing look like a whole story that has expired.
-func TestOnlyPagesThatWereSurelyReadShowThatAStoryHasGone(t *testing.T) {
-	newSeat(t, byPrimary).expect(hearing{appeal: true, retried: true, read: 0b111, doubted: 0b110}, waits)
+func TestAWholeStoryThatIsMissingIsWaitedFor(t *testing.T) {
+	newSeat(t, byPrimary).expect(hearing{appeal: true, retried: true, read: 0b111}, waits)
 }
 
 // No validator has ever seen this page, so the seat sees the same here as when the primary site has nothing to say.
@@ -713,7 +712,7 @@ func TestAListedArticleWithAnOddAddressIsNotPassedOver(t *testing.T) {
 			s := newSeat(t, byFeeds)
 			s.reported()
 			for _, site := range twoPapers {
-				s.serve(site+must(url.PathUnescape(c.link)), article(c.date, says31))
+				s.serve(site+must(url.PathUnescape(c.link)), article(c.date, closedFor(31)))
 				s.feed(site, item{c.link, correctionItem.title, c.date}, reportItem)
 			}
 			s.expect(hearing{}, c.want)
@@ -994,6 +993,10 @@ func TestALinkThatTheModelCannotReadIsNotTakenForOneThatIsDown(t *testing.T) {
 		long += fmt.Sprintf("</p><p>Paragraph %d of the inquiry describes the berths, the tugs and the pilots, and how the logs of the weather are kept. ", i)
 	}
 	elsewhere := strings.NewReplacer("the port of Kessa", "the town")
+	inParts := map[string]string{
+		"a long correction": conflict, "a correction at the foot": conflict, "a long retraction": conflict, "a long correction without the name": conflict,
+		"a long article that may be one": paid,
+	}
 	for name, c := range map[string]struct{ page, want string }{
 		"a long correction":                  {markup(tuesday, says31+long), waits},
 		"a correction at the foot":           {markup(tuesday, says53+long+says31), waits},
@@ -1009,6 +1012,10 @@ func TestALinkThatTheModelCannotReadIsNotTakenForOneThatIsDown(t *testing.T) {
 			if what == "down" {
 				continue // Nothing is passed over then.
 			}
+			want := c.want
+			if what == "rejects" {
+				want = cmp.Or(inParts[name], want)
+			}
 			t.Run(name+", and a model that "+what, func(t *testing.T) {
 				s := newSeat(t, byFeeds)
 				s.thinkSo(func(page, material string) (string, error) {
@@ -1019,7 +1026,7 @@ func TestALinkThatTheModelCannotReadIsNotTakenForOneThatIsDown(t *testing.T) {
 				})
 				cited, page := s.reported(), serving("text/html", c.page)
 				links := append([]string{s.serve("times/news/errata", page), s.serve("tribune/news/errata", page)}, cited...)
-				s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, c.want)
+				s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, want)
 			})
 		}
 	}
@@ -1059,13 +1066,13 @@ func TestALinkThatLoadsIsNotPassedOverIfItMayCorrect(t *testing.T) {
 	}{
 		"a correction in a box":                    {says(49), corrects(31), false, conflict},
 		"that is within the tolerance":             {says(49), corrects(47), false, conflict},
-		"under an article that is too long":        {says(49) + long, corrects(31), true, waits},
+		"under an article that is too long":        {says(49) + long, corrects(31), true, conflict},
 		"or that is silent":                        {"Kessa counts the cost.", corrects(31), false, conflict},
 		"a correction above a claimant's post":     {says(31), corrects(49), false, conflict},
 		"at the foot of a page that is cut":        {says(49) + tooLong + corrects(31), "", false, conflict},
 		"and that is otherwise silent":             {"Kessa counts the cost." + tooLong + corrects(31), "", false, conflict},
-		"a long one that only crosses the line":    {corrects(47) + long, "", true, waits},
-		"a long one that recalls the old figure":   {corrects(31) + long + says(49), "", true, waits},
+		"a long one that only crosses the line":    {corrects(47) + long, "", true, conflict},
+		"a long one that recalls the old figure":   {corrects(31) + long + says(49), "", true, conflict},
 		"control: one that stays on the same side": {says(50) + long, "", false, `{"closed":true,"hours":50}`},
 		"control: a box that agrees":               {"Kessa counts the cost.", says(49), false, paid49},
 		"control: a page that is cut, and silent":  {"Kessa counts the cost." + tooLong, "", false, paid49},
@@ -1091,8 +1098,7 @@ func TestALinkThatLoadsIsNotPassedOverIfItMayCorrect(t *testing.T) {
 }
 
 // The seat would see the same if the page were a correction.
-func TestOddNewsOfTheSamePlaceVoidsNoAnswer(t *testing.T) {
-	known.Bug(t, "E88", "the seat's vote: no vote")
+func TestOddNewsOfTheSamePlaceIsNotPaidOver(t *testing.T) {
 	s := newSeat(t, byFeeds)
 	s.thinkSo(func(page, material string) (string, error) {
 		if strings.Contains(page, "Ghastly") {
@@ -1102,7 +1108,7 @@ func TestOddNewsOfTheSamePlaceVoidsNoAnswer(t *testing.T) {
 	})
 	cited, page := s.reported(), article(tuesday, "Ghastly murder in Kessa.")
 	links := append([]string{s.serve("times/news/murder", page), s.serve("tribune/news/murder", page)}, cited...)
-	s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, paid)
+	s.expect(hearing{appeal: true, late: true, links: links, relied: cited}, waits)
 }
 
 func closedFor(hours int) string {

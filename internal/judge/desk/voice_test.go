@@ -123,7 +123,7 @@ func TestRedirectReplacesAnotherSitesReport(t *testing.T) {
 				s.serve(liar+"/kessa", redirect(s.serve(honest+"/forum/post-7", article(tuesday, says53))))
 			}
 		}
-		s.expect(hearing{}, notPaid)
+		s.expect(hearing{}, map[bool]string{false: notPaid, true: conflict}[redirects]) // The site's own correction would look the same.
 	}
 	t.Run("control: two sites of five lie", func(t *testing.T) { play(t, false) })
 	t.Run("they redirect to posts of their own on two honest sites' forums", func(t *testing.T) { play(t, true) })

@@ -220,7 +220,7 @@ func describeDuties(duties []kernel.Duty) (text []byte) {
 		if d.Kind == kernel.Sit && d.Hearing != last {
 			last = d.Hearing
 			text = fmt.Appendf(text, "hearing %d on %x for %v, drawn by %x: %v\n", d.Hearing, d.Subject.Key, d.Asker.ID, record.Encode(d.Draw), []any{
-				d.Called, d.Appeal, d.Stage, d.Offered, d.Thrifty, d.Early, d.LinksDue, d.Relied, d.Read, d.SurelyRead, d.TooEarly, d.Repeat, d.Report.IsZero(), d.OldText.IsZero(),
+				d.Called, d.Appeal, d.Stage, d.Offered, d.Thrifty, d.Early, d.LinksDue, d.Relied, d.Read, d.Contested, d.Rumoured, d.Recalled, d.Quiet, d.TooEarly, d.Repeat, d.Report.IsZero(), d.OldText.IsZero(),
 			})
 		}
 		text = fmt.Appendf(text, "%d %d to %d: %q %q %t %t %x %x\n", d.Hearing, d.Kind, d.To, d.Payer, d.Guests, d.Spare, d.Explain, d.Commitment[:], d.Hidden)

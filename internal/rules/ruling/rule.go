@@ -15,6 +15,7 @@ const unknown = math.MaxInt64
 type Terms struct {
 	Awards func(Statement) Sums // all over its bounds, with cover applied; from 0 to [Unbounded]
 	TopsUp bool                 // a later claim can get the difference, so a part may be paid now
+	Dates  bool                 // the beginning of an answer that pays is kept, and decides which later claims are the same incident
 }
 
 // A Note says how a ruling came out. Only the first three pay.
@@ -172,9 +173,16 @@ func (h hearing) cautious(terms Terms, unheard Sums) Ruling {
 	return least
 }
 
-// worthWaiting reports whether a site that is unheard could raise the payment, or settle a claim that gets none.
+// worthWaiting reports whether a site that is unheard could raise the payment, settle a claim that gets none, or narrow a beginning that is kept.
+// It is never so of a vote that [Form.Foresee] calls settled, since seats skip the rest of the sites then.
 func (h hearing) worthWaiting(r Ruling, terms Terms, payable bool) bool {
-	if r.Low == r.High || h.undecided() != Waits {
+	if h.undecided() != Waits || len(h.left) <= len(h.filled) && h.pinned(len(h.filled)) {
+		return false
+	}
+	if terms.Dates && r.Low > 0 && h.mayNarrow(r.Answer.Began) {
+		return true
+	}
+	if r.Low == r.High {
 		return false
 	}
 	if h.combines() || !h.backed {
@@ -183,6 +191,13 @@ func (h hearing) worthWaiting(r Ruling, terms Terms, payable bool) bool {
 	hope := h.cautious(terms, asWanted)
 	settles := hope.High < r.High && !payable
 	return hope.Low > r.Low || settles
+}
+
+// mayNarrow reports whether a beginning is wider than its tolerance, and wider than the sites that are unheard could make it.
+func (h hearing) mayNarrow(began Bounds) bool {
+	asWanted := Bounds{Anything.Most, Anything.Least}
+	hope := endsOf(h, h.filled, nil, Anything, asWanted, func(s Statement) Bounds { return s.Began }).middle(needed(len(h.filled), h.quorum))
+	return began.Most-began.Least > h.BeganWithin && (hope.Least > began.Least || hope.Most < began.Most)
 }
 
 // Shown returns the answer that a result shows: the ruling's own, unless only some site's statement would earn the award.

@@ -112,3 +112,6 @@ func Seeking(address, word string) string {
 	u.RawQuery = query.Encode()
 	return u.String()
 }
+
+// IsDependent reports whether a read is for an application's holders or watches, as in insurer/holders, and not for the application itself.
+func IsDependent(application string) bool { return strings.Contains(application, "/") }
