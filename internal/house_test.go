@@ -31,7 +31,7 @@ var mayKnow = map[string]string{
 	"steering":       "record ballot rules/count certificate kernel prefetch",
 	"hall":           "record accounts contract ballot certificate kernel steering upgrade/stream",
 	"evidence":       "record contract web/dfa web/source",
-	"judge":          "record evidence contract certificate kernel web/source",
+	"judge":          "record evidence contract certificate kernel web/article web/source",
 	"judge/desk":     "record contract certificate kernel judge spending web model durable errand",
 	"web":            "config errand turns",
 	"config":         "",

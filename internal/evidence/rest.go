@@ -5,7 +5,6 @@ import (
 	"unicode"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
-	"github.com/tallyhall/tallyhall/internal/web/article"
 	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -40,17 +39,6 @@ func Rest(page *source.Page, cues contract.Cues, wholeBox bool) (_ string, cut b
 		}
 	}
 	return strings.Join(kept, "\n"), false
-}
-
-// Errata returns the lines of a page's own text that are marked as corrections.
-func Errata(page *source.Page) string {
-	var marked []string
-	for line := range strings.SplitSeq(page.Text, "\n") {
-		if article.IsCorrection(line) && !strings.HasPrefix(strings.ToLower(line), "update") { // An update tells of its own time.
-			marked = append(marked, line)
-		}
-	}
-	return strings.Join(marked, "\n")
 }
 
 // AllText returns every word of a page, whoever wrote it.

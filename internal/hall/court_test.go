@@ -145,17 +145,15 @@ func (c *court) strike(part string, instead source.Page, lasts time.Duration) {
 	}
 }
 
-func (c *court) failModel(err error, lasts time.Duration) {
+func (c *court) stopModel(lasts time.Duration) {
 	until := c.now.Add(lasts)
 	c.modelFail = func(judge.Page) error {
 		if c.now.Before(until) {
-			return err
+			return errors.New("HTTP 503")
 		}
 		return nil
 	}
 }
-
-var errModelDown = errors.New("HTTP 503")
 
 func january(day int) time.Time { return time.Date(2027, time.January, day, 6, 0, 0, 0, time.UTC) }
 

@@ -1,6 +1,7 @@
 package hall_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -12,7 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-var plots = flag.Int("plots", 150, "how many stories TestAFaultNeverRaisesWhatIsPaid plays")
+var plots = flag.Int("plots", 48, "how many stories TestAFaultNeverRaisesWhatIsPaid plays")
 
 // A plot is a claim, what the sites then change, an appeal, and the same claim again. A mishap may begin with any of those three.
 type plot struct {
@@ -22,23 +23,42 @@ type plot struct {
 
 	mishap     string
 	act        int
+	at         string // what the addresses that it strikes have in them
 	struck     []bool // by site
 	validators int    // of four, who meet it
 	lasts      time.Duration
 }
 
-func newPlot(seed int) (p plot) {
-	random := rand.New(rand.NewPCG(uint64(seed), 58))
-	oneOf := func(choices ...string) string { return choices[random.IntN(len(choices))] }
-	p.byFeeds, p.hasPrimary, p.act, p.validators = random.IntN(2) == 0, random.IntN(4) == 0, random.IntN(3), []int{1, 2, 3, 4, 4, 4}[random.IntN(6)]
+func anyOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func newPlot(random *rand.Rand) (p plot) {
+	p.byFeeds, p.hasPrimary = random.IntN(2) == 0, random.IntN(3) == 0
+	usually := anyOf(random, "in place", "listed", "linked", "linked")
 	for range 3 + random.IntN(3) {
-		p.first = append(p.first, oneOf(closedHours(55), closedHours(55), closedHours(56), closedHours(31), stayedOpen, ""))
-		p.then = append(p.then, oneOf("", closedHours(31), closedHours(31), stayedOpen, closedHours(55)))
-		p.how, p.struck = append(p.how, oneOf("in place", "listed", "linked")), append(p.struck, random.IntN(2) == 0)
+		p.first = append(p.first, anyOf(random, closedHours(55), closedHours(56), anyOf(random, closedHours(31), stayedOpen, "")))
+		p.then = append(p.then, anyOf(random, closedHours(31), closedHours(31), anyOf(random, closedHours(55), stayedOpen, "")))
+		p.how = append(p.how, anyOf(random, usually, usually, anyOf(random, "in place", "listed", "linked")))
 	}
-	p.mishap = oneOf("down", "missing", "redirected", "slow", "rolled")
+	return p
+}
+
+// with aims most mishaps at the sites that oppose a payment.
+func (p plot) with(random *rand.Rand, mishap string, act int) plot {
+	p.mishap, p.act, p.validators = mishap, act, anyOf(random, 1, 2, 3, 4, 4, 4, 4)
+	isAimed, isUnread := random.IntN(3) > 0, act == 0
+	for i, says := range p.first {
+		if act > 0 {
+			says = cmp.Or(p.then[i], says)
+		}
+		opposes := says == closedHours(31) || says == stayedOpen
+		p.struck = append(p.struck, isAimed && opposes || !isAimed && random.IntN(2) == 0)
+		isUnread = isUnread || p.struck[i] && p.first[i] == ""
+	}
+	if p.byFeeds && mishap != "rolled" {
+		p.at = anyOf(random, "", "feed", "news", "news/2", "news/2")
+	}
 	p.lasts = time.Duration(1+random.IntN(int(courtPatience/2/time.Second))) * time.Second
-	if p.mishap == "missing" && !p.byFeeds { // A page that nobody has read, and that stays missing, is how a site says nothing.
+	if mishap == "missing" && !p.byFeeds && isUnread { // A page that nobody has read, and that stays missing, is how a site says nothing.
 		p.lasts = min(p.lasts, certificate.MissingFor-5*time.Second)
 	}
 	return p
@@ -46,7 +66,9 @@ func newPlot(seed int) (p plot) {
 
 func (p plot) befall(c *court) {
 	until := c.now.Add(p.lasts)
-	isStruck := func(address string) bool { return p.struck[address[0]-'a'] && c.now.Before(until) }
+	isStruck := func(address string) bool {
+		return p.struck[address[0]-'a'] && strings.Contains(address, p.at) && c.now.Before(until)
+	}
 	for address := range c.web {
 		if p.mishap == "slow" && isStruck(address) {
 			c.slow[address] = 4 * time.Second
@@ -64,8 +86,9 @@ func (p plot) befall(c *court) {
 	}
 }
 
-// play returns what each of the two claims is paid.
-func (p plot) play(t *testing.T, withMishap bool) (paid [2]int64) {
+type payouts struct{ accepted, appealed, again int64 }
+
+func (p plot) play(t *testing.T, withMishap bool) (paid payouts) {
 	c, sites := newCourt(t, 4), "a b c d e"[:2*len(p.first)-1]
 	begin := func(act int) {
 		if withMishap && act == p.act {
@@ -89,11 +112,12 @@ func (p plot) play(t *testing.T, withMishap bool) (paid [2]int64) {
 		links = append(links, p.say(c, site, p.then[i], p.how[i])...)
 	}
 	if begin(1); c.ended[id] == nil {
+		paid.accepted = c.hall.Record(id).Outcome().Ruling.Award
 		c.appeal(certificate.Payer, id, links...)
 	}
-	paid[0] = c.result(id).Paid
+	paid.appealed = c.result(id).Paid
 	begin(2)
-	paid[1] = c.result(c.claim()).Paid
+	paid.again = c.result(c.claim()).Paid
 	return paid
 }
 
@@ -118,22 +142,41 @@ func (p plot) say(c *court, site, says, how string) (links []string) {
 	return links
 }
 
-// Each mishap ends within the patience, so it may change nothing.
+// A mishap that ends within the patience changes nothing, and one that lasts pays no more.
 func TestAFaultNeverRaisesWhatIsPaid(t *testing.T) {
 	t.Parallel()
-	for seed := range *plots {
+	seeds := *plots
+	if testing.Short() || racing {
+		seeds /= 16
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			p := newPlot(seed)
-			calm, struck := p.play(t, false), p.play(t, true)
-			if struck != calm {
-				t.Errorf("the claims are paid %v, and %v with no fault: %+v", struck, calm, p)
-			}
-			if p.lasts = forGood; p.mishap == "missing" && !p.byFeeds || p.byFeeds && p.act < 2 { // A link that never loads looks invented.
-				return
-			}
-			if struck = p.play(t, true); struck[0]+struck[1] > calm[0]+calm[1] {
-				t.Errorf("the claims are paid %v, and %v with no fault: %+v", struck, calm, p)
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 58))
+			p := newPlot(random)
+			for _, mishap := range []string{"down", "missing", "redirected", "slow", "rolled"} {
+				for act := range 3 {
+					p.with(random, mishap, act).check(t)
+				}
 			}
 		})
+	}
+}
+
+func (p plot) check(t *testing.T) {
+	calm, struck := p.play(t, false), p.play(t, true)
+	looksSilent := p.mishap == "missing" && !p.byFeeds
+	if looksSilent && struck.accepted < calm.accepted {
+		return // Its pages looked unpublished. That denies nothing, and the story goes another way.
+	}
+	if struck != calm {
+		t.Errorf("the claims are paid %v, and %v with no fault: %+v", struck, calm, p)
+	}
+	if looksInvented := p.byFeeds && p.act < 2; looksSilent || looksInvented { // So does a link that never loads.
+		return
+	}
+	p.lasts = forGood
+	if struck := p.play(t, true); struck.appealed+struck.again > calm.appealed+calm.again {
+		t.Errorf("the claims are paid %v, and %v with no fault: %+v", struck, calm, p)
 	}
 }

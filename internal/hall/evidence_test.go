@@ -186,6 +186,17 @@ func TestWhatWasReadStaysKnown(t *testing.T) {
 			c.expectFault(c.claim(), "news/2")
 			c.expectFault(c.claim(), "news/2")
 		},
+		"denials have gone, and left their feeds": func(c *court) {
+			c.report("a b", "1", closedHours(55))
+			c.report("c d e", "2", stayedOpen)
+			c.coverByFeeds("a b c d e")
+			c.expectFinal(c.claim(), 0)
+			for site := range strings.FieldsSeq("c d e") {
+				c.list(site)
+			}
+			c.strike("news/2", pageGone, forGood)
+			c.expectFault(c.claim(), "news/2")
+		},
 		"a later correction supersedes them": func(c *court) {
 			overturned(c)
 			c.expectPrompt(c.claim(c.publish("a b c", "3", january(15), closedHours(60))...), 1000)
@@ -221,7 +232,7 @@ func TestWhatWasReadStaysKnown(t *testing.T) {
 			c.expectFinal(id, 0)
 		},
 		"a listed correction is down until its feed rolls": listedThenLost(func(c *court) { c.strike("news/2", pageDown, 20*time.Second) }),
-		"the models are": listedThenLost(func(c *court) { c.failModel(errModelDown, 20*time.Second) }),
+		"the models are": listedThenLost(func(c *court) { c.stopModel(20 * time.Second) }),
 		"a cited address has a query": func(c *court) {
 			for _, address := range c.report("a b c", "story.php?id=7", closedHours(55)) {
 				c.web[address[:1]+"/feed"].Entries[1].URL = longAddress(address + "0")
@@ -446,12 +457,6 @@ func TestAFaultCostsTimeAndItsReasonIsTrue(t *testing.T) {
 			c.fault = func(v int, address string) (source.Page, bool) { return pageDown, v < 2 && address[0] == 'c' }
 			c.coverByPages("a b c", "")
 			c.expectFault(c.claim(), "c.example")
-		},
-		"the models talk nonsense for most of the patience": func(c *court) {
-			c.board(closedHours(55), closedHours(55), closedHours(55))
-			c.coverByPages("a b c", "")
-			c.failModel(judge.ErrMalformed, courtPatience-5*time.Second)
-			c.expectFinal(c.claim(), 1000)
 		},
 		"an appeal waits behind one that lapses": func(c *court) {
 			c.board(closedHours(55), closedHours(55), closedHours(55))

@@ -7,6 +7,8 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/evidence"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/article"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // A date, a title or a redirect may keep a page from reporting, but never from correcting a report.
@@ -95,4 +97,15 @@ func (t *task) putAside(p *page, known *evidence.Page) {
 	case isOutside && t.Case.Template().Satisfies(t.Report, own):
 		known.Role = evidence.Outside
 	}
+}
+
+// markedLines returns the lines of a page's own text that are marked as corrections.
+func markedLines(page *source.Page) string {
+	var marked []string
+	for line := range strings.SplitSeq(page.Text, "\n") {
+		if article.IsCorrection(line) && !strings.HasPrefix(strings.ToLower(line), "update") { // An update tells of its own time.
+			marked = append(marked, line)
+		}
+	}
+	return strings.Join(marked, "\n")
 }

@@ -20,6 +20,7 @@ var missing = evidence.Fault{Cause: record.PageMissing}
 // One that was there before is waited for to the end. If it may have spoken against a payment, it never becomes silence.
 func (j *Judge) openMissing(t *task, p *page) (_ evidence.Fault, opened bool) {
 	due := t.briefWait()
+	p.isLost = false
 	switch {
 	case p.hasMoved():
 		return p.ledAway(), true
@@ -88,13 +89,14 @@ func (j *Judge) awaitAbsent(t *task, absent map[*site]*page) {
 }
 
 // absentFrom returns the page for want of which a site is silent, or nil. That is a named page
-// that may yet come back, or what a feed has dropped since the answer that an appeal would replace with a payment.
+// that may yet come back, a denial that is lost, or what a feed has dropped since the answer that an appeal would replace with a payment.
 func (j *Judge) absentFrom(t *task, s *site, b ballot, due certificate.Clock) *page {
 	if !s.isSilent() {
 		return nil
 	}
 	for _, p := range s.pages {
-		if p.kind == named && p.fetch.got.Outcome == source.Missing && !j.hasTriedUntil(due, p) {
+		mayReturn := p.kind == named && p.fetch.got.Outcome == source.Missing && !j.hasTriedUntil(due, p)
+		if mayReturn || p.isLost && b.backers != nil {
 			return p
 		}
 	}

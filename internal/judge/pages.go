@@ -260,7 +260,7 @@ func (j *Judge) prepare(t *task, p *page) evidence.Fault {
 	if p.own == nil {
 		shown := Page{URL: p.fetch.got.URL, Text: got.Text, Date: cmp.Or(got.Stated.From.At, p.listed.From.At), Cut: got.Cut && !got.OnlyEmbeds}
 		p.own = j.reading(t, shown)
-		if marked := evidence.Errata(got); marked != "" {
+		if marked := markedLines(got); marked != "" {
 			lines := Page{URL: shown.URL, Text: marked, Date: shown.Date, Rest: true, Headline: got.Headline}
 			p.erratum = &page{kind: p.kind, source: p.source, fetch: p.fetch, opened: true, own: j.reading(t, lines)}
 		}

@@ -28,7 +28,7 @@ import (
 //	sites ADDRESS=PAGE…   a PAGE is hours, (any text), down, walled, paywalled or crowded; an ADDRESS is a, or a/news/x
 //	page ADDRESS says=PAGE [day=N] [listed=N] [headline=TEXT] [to=ADDRESS] [cut] [unlisted] [rows=(N,…)] [lists=(ADDRESS,…)] [entries=(ADDRESS,…)] [wait=TIME]
 //	web up | down
-//	model up | down | busy | rejects
+//	model up | down | busy | rejects | babbles
 //	slip ADDRESS=TEXT   the next reading of that page goes so; "slip judgment" turns the next judgment round
 //	slow ADDRESS   its next reading takes five seconds
 //	sit H [place=kessa] [app=NAME] [ago=TIME] [thrifty] [spare] [appeal[=N]] [repeat] [links=(ADDRESS,…)] [due=TIME] [relied=(ADDRESS,…)] [after=H offered=(CAUSE,…)]
@@ -101,7 +101,7 @@ func (s *stage) run(t *testing.T, c command) {
 	case "web":
 		s.webDown = c.subject() == "down"
 	case "model":
-		s.failure = map[string]error{"down": errors.New("HTTP 503"), "busy": judge.ErrBusy, "rejects": judge.ErrRejected}[c.subject()]
+		s.failure = map[string]error{"down": errors.New("HTTP 503"), "busy": judge.ErrBusy, "rejects": judge.ErrRejected, "babbles": judge.ErrMalformed}[c.subject()]
 	case "slip":
 		s.slips[c.subject()] = c.text(c.subject(), "")
 	case "slow":
@@ -380,5 +380,16 @@ func TestASiteThatIsDownAndCouldMoveNoMiddleIsNotWaitedFor(t *testing.T) {
 		if s.play(t, "sites a=56 b=55 c=55 d=55 e=down", sit, "advance 30s"); !strings.Contains(s.out.String(), `commits to {"hours":55}, which pays`) {
 			t.Errorf("%s:\n%s", sit, s.out.String())
 		}
+	}
+}
+
+func TestARestAfterNonsenseDoesNotOutlastThePatience(t *testing.T) {
+	s := newStage(edited("three"), 16)
+	s.play(t, "sites a=53 b=53 c=53", "model babbles", "sit h1 patience=1m")
+	for range 14 {
+		s.play(t, "advance 3s", "release h1", "again h1")
+	}
+	if s.play(t, "model up", "advance 3s", "release h1", "again h1", "advance 3s"); !strings.Contains(s.out.String(), "which pays") {
+		t.Errorf("the model is well, and is not asked:\n%s", s.out.String())
 	}
 }

@@ -127,7 +127,8 @@ func (k *Kernel) memoriseArticles(q *Question, h *Hearing, r *certificate.Round)
 		}
 	}
 	old := q.is.Record.Outcome()
-	lowers := r.Ruling.Award == 0 || old != nil && r.Ruling.Award < old.Ruling.Award
+	isTooEarly := string(r.Answer) == contract.TooEarly.String()
+	lowers := r.Ruling.Award == 0 && !isTooEarly || old != nil && r.Ruling.Award < old.Ruling.Award
 	k.keepRecalled(q, withRecalled(known, relied, Recalled{Opposes: lowers && !r.Count.Upholds && r.Count.Verdict != certificate.Repeated, Unix: k.endOfDay()}))
 }
 
