@@ -146,7 +146,7 @@ func (p plot) say(c *court, site, says, how string) (links []string) {
 func TestAFaultNeverRaisesWhatIsPaid(t *testing.T) {
 	t.Parallel()
 	seeds := *plots
-	if testing.Short() || racing {
+	if testing.Short() || slowdown > 1 {
 		seeds /= 16
 	}
 	for seed := range seeds {
