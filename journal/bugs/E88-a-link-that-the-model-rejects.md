@@ -42,4 +42,4 @@ A correction is still passed over if it lacks one of the template's words and th
 `TestAnOddCorrectionWithoutTheTemplatesWordsIsNotPaidOver` passes.
 
 The void has grown. An appellant can have a true answer end undetermined by linking, on enough sites, any later article that most validators' models refuse. It need no longer have the template's words, and one that is too long for most of them will do.
-That is no limit, since another model could read it. `TestOddNewsOfTheSamePlaceVoidsNoAnswer` is still expected to fail.
+Since then, a link that is too long is [read in parts](OLD17-long-link-is-a-veto.md). One that most models refuse for its content stays a limit: to those validators, news and a correction look alike. `TestOddNewsOfTheSamePlaceIsNotPaidOver` holds that nothing is paid over it.
