@@ -25,7 +25,7 @@ We read its journal and changelog, and its changes to the files that those point
 
 ## What it found in 249af7a7, and left
 
-- A shard of the lab writes its part only after it has waited for the others, so interrupting it loses the part.
+- A shard of the lab that is interrupted before the others have drained writes no part. Its run has not ended by then, so we count that as no bug.
 - A question that joins a divided hearing's second reading can end with it, after one reading of its own. Its outside check saw that once in 2,136 cases, and was then changed to allow it.
 - An outage of every model for a whole patience ends an appeal, which is a stated limit.
 

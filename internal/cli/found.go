@@ -35,14 +35,16 @@ func (c *charterFlags) flags(cmd *cobra.Command) {
 	flags.StringVar(&c.name, "name", "", "the network's name")
 	flags.StringVar(&c.when, "time", "", "when the network begins (default: when the first founder comes)")
 	flags.StringToStringVar(&c.admins, "admin", nil, "an application that may enrol others, and its public key")
-	flags.StringToStringVar(&c.settings, "set", nil, "a setting and its value, such as appeal_window=2h")
+	flags.StringToStringVar(&c.settings, "set", nil, "a setting and its value, such as appeal_window=24h")
 	jsonFlag(cmd)
 	require(cmd, "name", "admin")
 }
 
 // usualConfig returns the settings of a network of this size that has chosen none.
 func usualConfig(validators int) hall.Config {
-	return hall.DefaultConfig(make([]hall.Member, validators))
+	cfg := hall.DefaultConfig(make([]hall.Member, validators))
+	cfg.AppealWindow = 2 * time.Hour // A person needs that, and it leaves a margin against validators that censor.
+	return cfg
 }
 
 func (c *charterFlags) charter(cmd *cobra.Command, cards []string) (charter founding.Charter, err error) {
