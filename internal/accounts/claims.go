@@ -191,7 +191,8 @@ func (b *Books) worth(c *Contract, f *finding, draft *contract.Draft) (p prospec
 		earlier = b.eventOf(c.ID, p.incident, ruling.Terms)
 	}
 	if p.incident.Sole && earlier.Award > 0 {
-		return prospect{work: p.work}
+		refined := b.refined(c, asCase, ruling, found.Shown)
+		return prospect{incident: p.incident, award: p.award, due: refined > 0 && p.award > refined, work: p.work}
 	}
 	p.due = earlier.owes(p.incident, ruling.Award) > 0
 	if p.incident.Sole && !p.due {

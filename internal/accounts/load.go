@@ -95,15 +95,17 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 	for _, r := range p.History {
 		c.History = append(c.History, Revision{Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, State: r.State, Paid: r.Paid})
 	}
-	for _, in := range p.Incidents {
-		b.keepEvent(c, loadEvent(in))
-	}
 	template := b.Template(c.Template)
 	terms, err := template.parsed.Rebind(c.Params(len(c.History) - 1))
 	if err != nil {
 		return err
 	}
 	c.loadPeriods(template.parsed, b.Now.Unix)
+	b.loadEvents(c, p)
+	if n := len(p.Results); n > 0 && template.parsed.Sole() {
+		last := p.Results[n-1]
+		b.noteProvisional(c.ID, provisional{Ruling: contract.Ruling{Award: last.Award, Terms: last.Revision, Note: last.Note}, Args: last.Args, Answer: last.Answer})
+	}
 	if p.Watch != nil {
 		if refusal := b.loadWatch(c, terms, p.Watch); refusal != nil {
 			return refusal
@@ -126,27 +128,6 @@ func (c *Contract) loadPeriods(template *contract.Template, now int64) {
 		}
 		c.History[0].State = present
 	}
-}
-
-func loadEvent(in stream.Incident) event {
-	e := event{
-		Anchor: in.Anchor, First: in.First, Last: in.Last,
-		Early: boundsOf(in.Early), Late: boundsOf(in.Late), Doubted: in.Doubted, Offered: in.Offered, Moves: in.Moves,
-	}
-	// Earlier rules did not keep what a template's pay left of an award, so all that no limit withheld counts as paid.
-	had := inFull(in.Award)
-	for _, w := range in.Withheld {
-		had.Paid -= w.Sum
-	}
-	e.portion(anyRevision).Had = had
-	for i, due := range in.Edges {
-		e.Edges[i] = inFull(due)
-	}
-	return e
-}
-
-func boundsOf(b stream.Beginnings) bounds {
-	return bounds{Anchor: b.Anchor, First: b.First, Last: b.Last}
 }
 
 // loadWatch works the subject out again, since new rules may group policies otherwise.

@@ -149,6 +149,9 @@ func (c *Contract) pay(ask *Ask, p *placement, now int64) (s Settlement, changed
 	asCase, template, ruling, answer := ask.Case, ask.Case.Template(), p.ruling, p.answer
 	basis, newest := c.basisOf(ruling.Terms), c.newestBy(ruling.Terms, now)
 	basis.Had, basis.Doubted, basis.Kept = p.event.had, p.doubted, p.isKept
+	if p.afresh != nil {
+		basis.State, basis.Replaces = p.afresh, true
+	}
 	terms := asCase.Terms(ruling.Terms)
 	if newest != ruling.Terms {
 		edition := c.Under(ask.Edition)

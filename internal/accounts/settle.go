@@ -142,7 +142,7 @@ func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 		return Settlement{InDoubt: true, Work: p.work}, nil
 	}
 	c, _ := b.borrow(ask.Contract)
-	settled, changed, err := c.settle(ask, &p, b.Now.Unix)
+	settled, changed, err := b.settleOrRefine(c, ask, &p)
 	settled.Work += p.work
 	if err != nil {
 		return settled, err

@@ -15,25 +15,26 @@ import (
 type section byte
 
 const (
-	appealSection   section = 'a' // application, question, idempotency key: the digest of an appeal that was taken, at what height, and when its signature expires
-	askBackSection  section = 'b' // owner, question: a [lookBack]
-	contractSection section = 'c' // its id: a [Contract]
-	standingSection section = 'd' // contract, beginning, question: a [standing] answer
-	erasureSection  section = 'e' // contract, question, author: when its texts were erased
-	everySection    section = 'f' // owner, subject, schedule: how many of a watch's policies ask for it
-	holderSection   section = 'h' // holder's key, contract: a policy that it holds
-	incidentSection section = 'i' // contract, beginning: an [event]
-	hookSection     section = 'k' // application, validator: a [record.HookList]
-	memberSection   section = 'm' // owner, subject, class, contract: a [member] of a watch
-	refusedSection  section = 'n' // application, public key and a request's digest: a [refused]
-	reasonSection   section = 'q' // contract, question, author, an appeal's digest: when it was filed, and its reason's hash
-	requestSection  section = 'r' // application, idempotency key: the digest of a request that was taken
-	revokedSection  section = 'v' // application, public key: one that was revoked
-	sweepSection    section = 's' // application, idempotency key: a [Sweep]
-	topicSection    section = 't' // topic, contract: a policy that a sweep would include
-	subjectSection  section = 'u' // its key: a [subject]
-	watchSection    section = 'w' // owner, subject: a [watch]
-	agendaSection   section = 'x' // queue, time, name: see agenda.go
+	appealSection      section = 'a' // application, question, idempotency key: the digest of an appeal that was taken, at what height, and when its signature expires
+	askBackSection     section = 'b' // owner, question: a [lookBack]
+	contractSection    section = 'c' // its id: a [Contract]
+	standingSection    section = 'd' // contract, beginning, question: a [standing] answer
+	erasureSection     section = 'e' // contract, question, author: when its texts were erased
+	everySection       section = 'f' // owner, subject, schedule: how many of a watch's policies ask for it
+	holderSection      section = 'h' // holder's key, contract: a policy that it holds
+	incidentSection    section = 'i' // contract, beginning: an [event]
+	hookSection        section = 'k' // application, validator: a [record.HookList]
+	provisionalSection section = 'l' // contract: a [provisional]
+	memberSection      section = 'm' // owner, subject, class, contract: a [member] of a watch
+	refusedSection     section = 'n' // application, public key and a request's digest: a [refused]
+	reasonSection      section = 'q' // contract, question, author, an appeal's digest: when it was filed, and its reason's hash
+	requestSection     section = 'r' // application, idempotency key: the digest of a request that was taken
+	revokedSection     section = 'v' // application, public key: one that was revoked
+	sweepSection       section = 's' // application, idempotency key: a [Sweep]
+	topicSection       section = 't' // topic, contract: a policy that a sweep would include
+	subjectSection     section = 'u' // its key: a [subject]
+	watchSection       section = 'w' // owner, subject: a [watch]
+	agendaSection      section = 'x' // queue, time, name: see agenda.go
 )
 
 // key ends each name with a zero byte, which only the last name, or one of a fixed length, may hold.

@@ -27,10 +27,11 @@ type placement struct {
 	incident contract.Incident
 	event    event // that it counts as part of, if its policy keeps any
 
-	hasOwnTerms bool  // its incident surely began under those of its ruling
-	doubted     int64 // see [payout.Basis]
-	isKept      bool  // by an earlier edition,
-	keeper      int   // which followed so many moves
+	afresh      []byte // if it takes the place of a [provisional], the state from before that
+	hasOwnTerms bool   // its incident surely began under those of its ruling
+	doubted     int64  // see [payout.Basis]
+	isKept      bool   // by an earlier edition,
+	keeper      int    // which followed so many moves
 	work        time.Duration
 }
 

@@ -88,9 +88,6 @@ func (r *Run) read(ctx context.Context, old *source, dir string) error {
 		return err
 	}
 	old.vouched, old.link = label.Proof.Height, record.Link{Height: old.sealed.Height, Root: seal.NewTree(old.sealed.Leaves).Root()}
-	if !old.NeedsResults() {
-		return nil
-	}
 
 	counted := r.progress("results read")
 	scanErr := old.store.After(0, func(result store.Result) bool {

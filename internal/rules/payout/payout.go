@@ -51,6 +51,7 @@ type Basis struct {
 	Own      int       // which of them the incident began under
 	State    []byte    // the period's, if the template's pay reads it
 	Doubted  int64     // how much less other terms would pay, under which the incident may have begun
+	Replaces bool // it takes the place of a sole award that earlier rules gave on bounds
 	Kept     bool      // an earlier edition has kept the incident
 }
 
@@ -81,6 +82,8 @@ func (p Payment) IsIdle() bool { return p.Note != "" && p.Tally() == Tally{} }
 func Settle(award int64, basis Basis, terms Terms) (p Payment, _ error) {
 	had := basis.Had
 	switch {
+	case basis.Replaces:
+		had = Tally{Paid: had.Paid}
 	case award > 0 && basis.Kept:
 		return Payment{Note: OldEdition}, nil
 	case award > 0 && terms.Once && had.Paid > 0:

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -97,6 +98,8 @@ type Checkpoint struct {
 	tallies   map[string]tally
 	open      int // questions, there and on the shelf
 	paid      map[version]int64
+	results   map[string][]stream.Result // by policy
+	notices   map[string]uint64          // that it needs a move, which rules 3 counted among its questions
 	counts    counts1
 }
 
@@ -110,6 +113,7 @@ type version struct {
 func Open(format int, content []byte, shelf shelving.Shelf) (*Checkpoint, error) {
 	c := &Checkpoint{format: format, shelf: shelf, questions: map[string][]*stream.Question{}, tallies: map[string]tally{}, paid: map[version]int64{}}
 	c.counts = counts1{}
+	c.results, c.notices = map[string][]stream.Result{}, map[string]uint64{}
 	parts := &sequence{rest: content}
 	if format == Format5 {
 		c.read5(parts)
@@ -201,13 +205,18 @@ func (c *Checkpoint) hold(content *sequence, stored storedQuestion) {
 	}
 }
 
-// NeedsResults reports whether [Checkpoint.Count] is called for.
-func (c *Checkpoint) NeedsResults() bool { return c.format < Format5 }
-
-// Count must be given every result before [Checkpoint.Stream]. Only they say what was paid under each version of a policy.
+// Count must be given every result before [Checkpoint.Stream]. Only they say what was paid for each incident, and under each version of a policy.
 func (c *Checkpoint) Count(r *record.Result) {
 	if c.format == Format1 {
 		c.counts.of(r.Contract).asked++
+	}
+	if r.Asked.App == "tallyhall:watch" && r.Asked.Key == r.Contract+"/needs_move" {
+		c.notices[r.Contract]++
+	}
+	if r.Paid > 0 || r.Final && r.Award > 0 && !strings.Contains(r.Note, "already_paid") {
+		c.results[r.Contract] = append(c.results[r.Contract], stream.Result{
+			Template: r.Bound.Template, Revision: r.Bound.Version - 1, Args: r.Asked.Args, Answer: r.Answer, Award: r.Award, Paid: r.Paid, Note: r.Note,
+		})
 	}
 	if r.Paid != 0 {
 		c.paid[version{r.Contract, r.Bound.Version}] += r.Paid

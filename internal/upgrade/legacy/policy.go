@@ -71,11 +71,16 @@ type watch struct {
 }
 
 func (s *streaming) givePolicy(id string, value []byte) {
+	read := s.policy
 	if s.format == Format5 {
-		s.give(s.policy5(id, value))
-	} else {
-		s.give(s.policy(id, value))
+		read = s.policy5
 	}
+	p := read(id, value)
+	if s.err != nil {
+		return
+	}
+	p.Results, p.Questions = s.results[id], p.Questions-s.notices[id]
+	s.give(p)
 	s.giveQuestions(id)
 }
 
@@ -92,7 +97,6 @@ func (s *streaming) policy(id string, value []byte) *stream.Policy {
 	if s.format == Format1 {
 		p.Questions, p.HolderOpen = s.counts.of(id).asked, s.counts.of(id).ofHolder
 	}
-	p.Unsettled = s.shelf.Get([]byte("al"+id+"\x00")) != nil
 	for i, r := range c.History {
 		p.History = append(p.History, stream.Revision{Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, Paid: s.paid[version{id, i + 1}]})
 		p.Unsettled = p.Unsettled || r.Behind
@@ -107,7 +111,7 @@ func (s *streaming) policy(id string, value []byte) *stream.Policy {
 		}
 		p.Incidents = append(p.Incidents, stream.Incident{
 			Beginnings: stream.Beginnings{Anchor: e.Anchor, First: e.First, Last: e.Last}, Early: e.Early, Late: e.Late, Doubted: e.Doubted,
-			Award: e.Award, Paid: e.Paid, Edges: e.Edges,
+			Award: e.Award, Edges: e.Edges,
 		})
 	})
 	return p

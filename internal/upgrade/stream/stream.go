@@ -9,7 +9,7 @@
 //	Sweep, LookBack, Refusal, Untaken and Note, in any order
 //
 // It has only what cannot be worked out again. Indexes, timers, rations, validators' standing, watches'
-// checks and hearings under way are left out. Results are not in it either: their seals cover
+// checks and hearings under way are left out. Results are not in it whole: their seals cover
 // their bytes, so the store keeps them as they are.
 //
 // Times are in Unix milliseconds, but for an incident's. A [time.Duration] that names a moment is on the hall's clock.
@@ -104,8 +104,9 @@ type Policy struct {
 
 	History   []Revision
 	Incidents []Incident // that have had an award, oldest first
+	Results   []Result   // that added to those, in order
 	Arrears   int64      // what it has earned, and no result has paid
-	Unsettled bool       // it may have earned more: outcomes were yet to be settled again, or its sole payment rests on bounds
+	Unsettled bool       // it may have earned more: outcomes were yet to be settled again
 	Watch     *Watch
 	Moves     []Move // oldest first
 	Proposal  *Proposal
@@ -145,11 +146,20 @@ type Incident struct {
 	Beginnings
 	Early, Late Beginnings // had each been as early as the seats' doubt allowed, and as late
 	Doubted     bool
-	Award, Paid int64
+	Award       int64
 	Edges       [2]int64 // what was due to beginnings near each end of its hours
 	Offered     bool     // its anchor is only an offered edition's word
 	Moves       int      // before the edition that gave its anchor
 	Withheld    []Withheld
+}
+
+// A Result is what a final answer came to.
+type Result struct {
+	Template     string // of its edition
+	Revision     int    // from 0
+	Args, Answer []byte
+	Award, Paid  int64
+	Note         string
 }
 
 // Withheld is what the limit of one revision left unpaid of an award.
