@@ -4,7 +4,7 @@
 
 **Cause.** The notice of `needs_move` is a question, and was counted as one.
 
-**Fix.** It is not counted. A party's claim that ends in the same way still is, or a payer could cancel on seeing it.
+**Fix.** It is not counted, and an upgrade takes out the one that rules 3 counted. A party's claim that ends in the same way still is, or a payer could cancel on seeing it.
 
 **Test.** `TestTheNoticeOfAMoveBarsNoCancellation`, in `internal/hall`.
 
