@@ -20,5 +20,6 @@ while time.time() < until:
     for watch in net.ok("GET", "/v1/watches", app="spy")["watches"]:
         seen.setdefault(watch["some"][0], set()).update([watch["checked_at"][11:19]] if watch.get("checked_at") else [])
     sleep(1)
-say("claims that the network opened for the spy:", sorted(q["contract"] for q in net.ok("GET", "/v1/questions", app="spy")["questions"]))
-verdict(all(len(times) < 3 for times in seen.values()), "a weekly watcher saw these checks in 40 s: %s" % {name: sorted(times) for name, times in seen.items()})
+claimed = sorted(q["contract"] for q in net.ok("GET", "/v1/questions", app="spy")["questions"])
+verdict(not claimed and all(len(times) < 3 for times in seen.values()), "in 40 s, a weekly watcher had claims on %s, and saw these checks: %s" % (
+    claimed, {name: sorted(times) for name, times in seen.items()}))
