@@ -51,7 +51,7 @@ type Basis struct {
 	Own      int       // which of them the incident began under
 	State    []byte    // the period's, if the template's pay reads it
 	Doubted  int64     // how much less other terms would pay, under which the incident may have begun
-	Replaces bool // it takes the place of a sole award that earlier rules gave on bounds
+	Replaces bool      // it takes the place of a sole award that earlier rules gave on bounds
 	Kept     bool      // an earlier edition has kept the incident
 }
 
