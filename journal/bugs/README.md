@@ -433,3 +433,142 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [T2](T2-liars-filled-pages-with-challenges.md): liars filled every node's memory with challenges
 - [T3](T3-a-teller-kept-every-repeat.md): a teller kept something for every repeat of a vote
 - [T4](T4-a-slow-payer-paid-for-a-quick-one.md): a payer that checked daily paid for a quicker one's sure checks
+
+## Found in 249af7a7, and in its fixes
+
+- [ADMIN1](ADMIN1-a-backup-of-an-unmounted-disk.md): a backup of an unmounted disk replaced the good one
+- [ADMIN2](ADMIN2-a-backup-of-keys-that-cannot-be-opened.md): a backup of keys that could not be opened replaced the good one
+- [ADMIN3](ADMIN3-a-replacement-halts-the-log.md): new keys were handed in before their node ran, which halted the log
+- [ADMIN4](ADMIN4-a-killed-restore-keeps-old-shares.md): a killed restore left plain keys on the disk
+- [API1](API1-null-params-halt.md): a policy with `"params": null` and a move crashed every validator, and again at every start
+- [API3](API3-long-answers-conflict.md): sites that agree on a long answer end as "the sources contradict each other"
+- [API4](API4-waits-for-a-site-nobody-reads.md): with `combine`, a claim on healthy sites waits out its patience, and ends as "the sources could not be read"
+- [API5](API5-page-keeps-parsers-for-ever.md): a page of 2 kB took every validator's page readers for good
+- [API6](API6-link-adds-a-voice.md): a link without "www." turns a true claim into "the sources conflict"
+- [API7](API7-moved-order-export-fails.md): after a move that drops `order: submission`, an honest export fails `verify`
+- [API11](API11-token-count-crashes-node.md): a huge token count in a model's reply crashed the validator
+- [CI1](CI1-the-books-kept-their-largest-batch.md): the books kept their largest batch, and a test failed by chance
+- [DISK1](DISK1-a-repeat-wipes-the-store.md): one repeated claim made every node give up its store
+- [DISK2](DISK2-cold-storage-jams.md): after a snapshot, a node never again moved old votes
+- [DISK3](DISK3-a-keeper-after-one-failed-sync.md): after one failed sync, a keeper piled up copies that no erasure reached
+- [DISK4](DISK4-a-backup-with-no-results.md): a backup with no results replaced the good one
+- [DISK5](DISK5-events-are-never-scrubbed.md): the scrub never read stored events
+- [DISK6](DISK6-damage-on-a-disk-of-its-own.md): a damaged store on a disk of its own was not rebuilt there
+- [DISK7](DISK7-a-backup-without-room-stops-the-node.md): a backup that found no room could stop the node
+- [DISK8](DISK8-a-stop-under-load-wipes-the-store.md): a stop under load made a node give up its store
+- [DISK9](DISK9-a-damaged-text-outlives-its-erasure.md): a text with one flipped bit outlived its erasure
+- [KNOWN58](KNOWN58-the-desk-misled.md): the desk misled in several small ways
+- [KNOWN59](KNOWN59-a-byte-order-mark.md): a byte-order mark broke the settings, and the TypeScript SDK did not install from git
+- [KNOWN69](KNOWN69-the-default-window-was-too-short.md): the default appeal window was too short to use
+- [LEAD1](LEAD1-a-payer-moved-away-alone.md): after an upgrade, a payer alone moved a policy away from an owed loss
+- [LEAD2](LEAD2-renewal-by-filter-revives-the-cancelled.md): a renewal by filter revives cancelled policies, at once
+- [LEAD3](LEAD3-primary-is-outvoted.md): a `primary` whose feed is on another domain is outvoted by the press
+- [LEAD4](LEAD4-a-watch-stopped-looking-behind.md): once an aftershock was paid, a watch stopped looking behind the main shock
+- [LEAD8](LEAD8-a-backup-carries-unseen-damage.md): a backup with a flipped bit replaced the good one
+- [LEAD9](LEAD9-recover-deletes-the-only-results.md): `recover` deleted the only copy of results
+- [LEAD10](LEAD10-a-booked-amendment-writes-the-state.md): an amendment that is booked for next month writes today's state
+- [LEAD14](LEAD14-too-many-open-files-ends-the-node.md): one application's webhooks used up a node's files, and the node exited
+- [LEAD16](LEAD16-a-notice-barred-a-cancellation.md): the network's own notice barred a cancellation
+- [LEAD17](LEAD17-an-upgrade-moves-a-linked-store.md): an upgrade moved a linked store onto the main disk
+- [LEAD18](LEAD18-a-killed-backup-keeps-its-files.md): a kill during a backup left `data/staging`
+- [LEAD19](LEAD19-a-claimant-steers-round-the-primary.md): a claimant steers round the `primary` by its choice of slug, and is paid
+- [LEAD21](LEAD21-an-early-claim-outlives-a-lowered-payout.md): a claim that was filed early was paid the old sum for a loss after a cut
+- [LEAD22](LEAD22-a-shared-hearing-has-anothers-zone.md): one application's policy gives a shared hearing the wrong zone, so another's claims are paid and denied wrongly
+- [LEAD23](LEAD23-a-sweep-misses-a-moved-policy.md): a sweep misses a moved policy whose booked renewal has another subject
+- [LEAD24](LEAD24-cold-files-go-into-a-backup.md): a linked cold directory went into every backup
+- [LEAD25](LEAD25-bare-dates-get-409-after-an-upgrade.md): a command with a bare date could not be run again after an upgrade
+- [LIE3](LIE3-one-policy-stops-every-judge.md): one application's long param stopped every validator's judge
+- [LIE4](LIE4-a-selector-holds-up-the-log.md): a template's selectors took every validator 13 s to check
+- [LOG1](LOG1-a-422-is-not-for-good.md): a claim gets 422, and is paid all the same
+- [LOG3](LOG3-windows-run-while-all-replay.md): appeal windows ran out while every node was replaying
+- [LOG4](LOG4-known-a-link-that-is-404.md): 50 s of 404 has an appeal pay over a correction
+- [LOG5](LOG5-known-a-link-that-half-can-load.md): a link that half can load ends the claim
+- [LOG8](LOG8-a-missed-link-leaves-no-note.md): a link that is 404 for most validators is missed, and the wrong payout does not say so
+- [OLD1](OLD1-corrected-shock-is-paid.md): a later incident hides a correction, and the appeal pays
+- [OLD2](OLD2-withdrawn-row-is-paid.md): an appeal pays an earthquake that the feed marks as deleted
+- [OLD5](OLD5-short-404-in-an-appeal.md): 50 s of 404 has an appeal pay over a correction
+- [OLD6](OLD6-short-404-at-first.md): 10 s of 404 pays a claim that was just refused
+- [OLD7](OLD7-correction-in-plain-view.md): a correction in plain view is not read, even if an appeal links it
+- [OLD8](OLD8-won-appeal-is-forgotten.md): a won appeal is forgotten, and the same claim is then paid
+- [OLD9](OLD9-read-correction-is-forgotten.md): an appeal pays over a correction that most of its seats have read
+- [OLD13](OLD13-cancel-on-the-day.md): a payer escaped a loss by changing the policy on the same day
+- [OLD14](OLD14-limit-change-voids.md): raising a limit voided a claim
+- [OLD15](OLD15-renewal-leaves-a-hole.md): a plain renewal left days on which no loss was paid
+- [OLD16](OLD16-short-404-closes-a-market.md): 10 s of 404 closes a market on the wrong side, for good
+- [OLD17](OLD17-long-link-is-a-veto.md): one long link is a payer's free veto, again and again
+- [OLD18](OLD18-half-loaded-link-voids.md): a link that half can load ends the claim
+- [OLD20](OLD20-payer-has-sites-put-off.md): a payer voids its holder's claim by having the sites put it off
+- [OLD22](OLD22-one-application-spoils-every-stop.md): one suspended application spoils every stop for an upgrade
+- [OLD23](OLD23-refusal-is-forgotten-in-an-upgrade.md): a request that was refused for good was taken after an upgrade
+- [OLD25](OLD25-eventsource-stops-for-good.md): a standard EventSource stopped for good after a short halt
+- [OLD26](OLD26-verify-refuses-events.md): `verify` called the true output of `events` a bad proof
+- [OLD27](OLD27-early-claim-outlives-its-cover.md): a claim that was filed early was paid for a loss after the cancellation
+- [OLD28](OLD28-accepted-claim-dies-with-its-cover.md): an accepted claim died if its cover ended during the appeal window
+- [OPS1](OPS1-an-appeal-under-a-refused-template.md): after an upgrade, an appeal paid an excluded claim
+- [OPS2](OPS2-one-policy-blinded-a-watch.md): one policy that needed a move stopped the watch of the others
+- [OPS3](OPS3-reboot-in-mid-upgrade.md): a reboot in mid-upgrade could leave a network that neither release starts
+- [OPS4](OPS4-huge-committee-halts-for-good.md): with a huge `committee`, the next paying claim stopped every node for good
+- [OPS5](OPS5-a-renewal-lost-its-state.md): an upgrade gave a renewal the state of another period
+- [OPS7](OPS7-a-waiting-period-ran-again.md): after an upgrade, a timely renewal had its waiting period again
+- [OPS8](OPS8-latecomer-cannot-help-to-start-the-log.md): a validator that upgraded late could not help to start the log
+- [OPS9](OPS9-missed-recovery-goes-unnoticed.md): a validator that missed a recovery and then an upgrade was never told
+- [OPS10](OPS10-old-backup-disables-a-validator.md): a backup from before an upgrade disabled its validator for good
+- [PAY1](PAY1-a-watch-missed-a-correction.md): a watch missed a correction that left the middle answer as it was
+- [PAY2](PAY2-keep-gives-a-later-part-new-terms.md): after a move with `keep`, a later part of an incident was paid by later terms
+- [PAY3](PAY3-no-look-behind-under-pays-once.md): under `pays: once`, a watch never looked behind a stronger incident
+- [PAY4](PAY4-a-later-move-undoes-keep.md): a later, ordinary move undoes an earlier `keep`, and pays a loss that was never covered
+- [PAY5](PAY5-withheld-sum-is-cut-twice.md): what a limit had withheld was cut by coinsurance a second time
+- [PAY6](PAY6-amend-by-filter-skips-silently.md): an amendment by filter skips a policy whose booked renewal has the value, and says that it had the change
+- [PAY7](PAY7-filters-cannot-be-run-again.md): a change by filter that is run again does not leave alone the policies that have it
+- [PAY8](PAY8-upcoming-policy-shows-dead-terms.md): a policy that is amended before its cover starts shows a false `cover_left`, and terms that will never apply
+- [PAY9](PAY9-a-move-poisons-the-state.md): a payer voids an owed loss for good, by a move that needs no consent
+- [PAY10](PAY10-a-payment-escapes-the-limit.md): a payment is left out of its period's limit, so the policy pays over it and `cover_left` is false
+- [PAY11](PAY11-a-move-pays-an-incident-again.md): a move to a template with a tighter tolerance on `began` pays a settled incident again
+- [PAY12](PAY12-closures-deny-a-bound.md): closures make a tiered award give up on a bound, so an owed claim is final with nothing paid
+- [PAY13](PAY13-waiting-ends-after-midnight.md): a waiting period that crosses the start of summer time loses a whole day of cover
+- [PAY14](PAY14-pays-once-is-used-up-by-later-terms.md): under `pays: once` with an `incident`, a payer voids a loss by amending after it
+- [PAY15](PAY15-a-move-holds-a-loss-for-months.md): a payer holds up an owed loss for 90 days, by a move that needs no consent
+- [PAY16](PAY16-null-params-stop-every-node.md): moving a policy whose params were `null` crashed every validator
+- [PAY17](PAY17-a-watch-waited-out-a-window.md): a watch never claimed a main shock while the foreshock's claim was in its window
+- [PAY18](PAY18-a-renewal-uses-up-an-incident.md): a renewal's deductible used up an incident that began before it
+- [PAY19](PAY19-no-look-back-with-a-deductible.md): on a policy with an aggregate deductible, a claim is not asked again under the old edition
+- [PAY20](PAY20-null-params-cannot-be-amended.md): a policy whose params are null could not be amended
+- [PAY21](PAY21-an-unknown-function-blames-math.md): a call of `math.pow` was refused as if `math` did not exist
+- [READ28](READ28-pdf-reader-never-warms-up.md): on a busy machine, no PDF was ever read
+- [REC3](REC3-a-staggered-restart-closed-a-window.md): nodes that restarted one after another closed an appeal window
+- [SDK1](SDK1-change-by-filter-says-made.md): a change by filter reports success, is not made, and the wrong sum is paid
+- [SDK2](SDK2-refused-claim-taken-after-a-move.md): around a move, a claim gets 422 and is paid all the same
+- [SDK6](SDK6-change-by-filter-cannot-be-run-again.md): a change by filter that stopped halfway cannot be run again, if cover goes by days
+- [SDK15](SDK15-brightwater-cannot-import-after-the-release-before.md): Brightwater could not import where its earlier release had run
+- [SEQ1](SEQ1-a-restarted-node-settled-otherwise.md): a node that had restarted settled a claim otherwise than the rest
+- [STORE1](STORE1-a-backup-with-a-stale-shelf.md): a backup passed its check with a shelf of another height
+- [STORE2](STORE2-a-given-up-store-went-on-serving.md): a store that outlasted its log served results that a recovery had given up
+- [SUM1](SUM1-a-look-back-came-too-late.md): after a move, the old edition was asked a whole window late
+- [SUM2](SUM2-a-watch-slept-as-cover-started.md): a watch did not look behind a shock that it found before the cover started
+- [SUM3](SUM3-own-feed-uses-up-a-loss.md): a payer voided a loss by dating it into a spent period
+- [SUM4](SUM4-a-later-part-stays-on-the-renewals-limit.md): a later part that was claimed first stayed charged to the renewal's limit
+- [UP1](UP1-open-apis-spoil-a-stop-of-rules-3.md): no stop of rules 3 was quiet while clients kept asking
+- [UP2](UP2-data-format-1-is-refused.md): data of format 1 was refused
+- [VOTE1](VOTE1-a-later-day-drops-corrections.md): a claimant who names a later day is paid on a corrected figure
+- [VOTE2](VOTE2-feed-host-down-is-silence.md): a feed service that is down for ten seconds closes a market as No
+- [VOTE3](VOTE3-appeal-skips-cited-query.md): an appeal never fetches a cited article whose address has a query
+- [VOTE4](VOTE4-one-moved-sitemap-voids.md): one site's redirected sitemap makes every vote "the sources conflict"
+- [VOTE5](VOTE5-short-outage-keeps-a-wide-span.md): eight seconds of one site's outage cost a later claim its payout, for good
+- [VOTE6](VOTE6-redirected-correction-dropped.md): a correction that is reached by a redirect is thrown away
+- [VOTE7](VOTE7-linked-correction-unread.md): an appeal loads three linked corrections, reads none, and pays
+- [VOTE8](VOTE8-skipped-site-causes-a-hold.md): a skipped site holds an appeal for three days, for a link that cannot matter
+- [VOTE9](VOTE9-outage-called-disagreement.md): a site that is down for half of the validators is reported as a disagreement
+- [VOTE10](VOTE10-rest-outlasts-the-patience.md): a model's fault that ended within the patience still voids the claim
+- [VOTE11](VOTE11-predicate-on-a-dropped-field.md): identical answers disagree, since a predicate runs on a dropped field
+- [VOTE12](VOTE12-normalised-keeps-punctuation.md): "F.C. Orvik" and "FC Orvik" do not settle under `normalised`
+- [VOTE13](VOTE13-long-vote-becomes-a-conflict.md): sites that agree on a long answer end as "the sources contradict each other"
+- [VOTE14](VOTE14-verify-rejects-after-a-move.md): `verify` rejects a true, paid record after a move that changes `order`
+- [VOTE15](VOTE15-appeal-pays-on-rolled-feeds.md): an appeal of "too early" takes rolled feeds for silence, and pays a minority's report
+- [VOTE16](VOTE16-outage-loses-a-listed-correction.md): an outage during an appeal loses a listed correction, and the old payout stands
+- [VOTE17](VOTE17-primary-moves-on-press-unread.md): an appeal never reads the press if the primary has moved on, and voids a true payout
+- [VOTE18](VOTE18-repeat-forgets-a-correction.md): an appeal forgets a correction that every seat has read, and pays
+- [VOTE19](VOTE19-dead-sites-blind-the-network.md): three dead pages stopped all judging
+- [VOTE20](VOTE20-clear-claims-join-a-waiting-repeat.md): clear claims are parked for an hour, for a site that only another policy needs
+- [VOTE21](VOTE21-skipped-sites-are-not-cited.md): a site that was skipped as slow is never cited, so an appeal pays against the majority
+- [VOTE22](VOTE22-long-addresses-are-not-cited.md): a vote names only 1 KiB of addresses, so an appeal misses retractions and pays
+- [VOTE23](VOTE23-waiting-appeal-is-never-heard.md): an acknowledged appeal is never heard if the one ahead of it lapses

@@ -1,6 +1,6 @@
 # REC3: nodes that restarted one after another closed an appeal window
 
-**Found by** a tester who checked a record against the promises.
+**Found by** a tester who checked a record against the promises, and as STORE3 by a tester of backups.
 
 **How it showed.** After heavy load, four nodes were restarted 1.5 s apart. No node took an appeal until the claim was final.
 
