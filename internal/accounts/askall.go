@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -30,6 +31,38 @@ type Sweep struct {
 	Asked    int
 	Skipped  int // policies that are quarantined, or long expired
 	Done     bool
+	Height   uint64 // at which it was taken
+}
+
+// A departure takes the place of a policy's row under a topic that it left while a sweep was under way. That sweep still asks it.
+type departure struct {
+	_      struct{} `cbor:",toarray"`
+	Height uint64
+	Moves  int // before the edition that had the topic
+}
+
+// onTopic is the row of a policy under its present topic.
+var onTopic = []byte{1}
+
+func (b *Books) changeTopic(before *Contract, left, joined string) {
+	if key := append(topicSection.key(left), before.ID...); b.Accounts[before.Owner].Sweeps > 0 {
+		b.put(key, departure{Height: b.Now.Height, Moves: len(before.Moves)})
+	} else {
+		b.host.Shelf.Delete(key)
+	}
+	b.host.Shelf.Put(append(topicSection.key(joined), before.ID...), onTopic)
+}
+
+// argsFor returns those of a sweep's question on a policy, given its row under the topic. isIncluded is false if it had left by then.
+func (sweep *Sweep) argsFor(c *Contract, row []byte) (args []byte, isIncluded bool) {
+	if bytes.Equal(row, onTopic) {
+		return sweep.Args, true
+	}
+	left, args := shelving.Decode[departure](row), sweep.Args
+	if !c.Withdrawn(c.Edition(left.Moves)) {
+		args = withEdition(sweep.Args, left.Moves+1)
+	}
+	return args, left.Height >= sweep.Height
 }
 
 // topicOf names all that an owner's policies must share, for the same args to have the same subject.
@@ -67,7 +100,7 @@ func (b *Books) considerAskAll(v *visit) (Action, *Refusal) {
 		if err != nil {
 			return Refuse(Invalid, "args", "%v", err)
 		}
-		sweep := Sweep{Submission: v.Submission(), Contract: c.ID, Topic: topicOf(c.Owner, template, terms)}
+		sweep := Sweep{Submission: v.Submission(), Contract: c.ID, Topic: topicOf(c.Owner, template, terms), Height: b.Now.Height}
 		return func() {
 			v.account.Sweeps++
 			b.put(sweepSection.key(v.App, v.Key), sweep)
@@ -87,7 +120,7 @@ func (b *Books) askMore(s *shift, name string) {
 			b.schedule(b.Now.Unix, askAllChore, name)
 			return
 		}
-		if b.askOne(s, sweep, b.fetch(s, string(policy.Key))) != nil {
+		if b.askOne(s, sweep, b.fetch(s, string(policy.Key)), policy.Value) != nil {
 			b.putOff(s, askAllChore, name)
 			return
 		}
@@ -102,14 +135,18 @@ func (b *Books) askMore(s *shift, name string) {
 }
 
 // askOne returns a refusal only if it is to be tried again.
-func (b *Books) askOne(s *shift, sweep *Sweep, c *Contract) *Refusal {
+func (b *Books) askOne(s *shift, sweep *Sweep, c *Contract, row []byte) *Refusal {
+	args, isIncluded := sweep.argsFor(c, row)
+	if !isIncluded {
+		return nil
+	}
 	if b.Held(c.ID) || c.End() < b.Now.Unix-sweepsReachBack.Milliseconds() {
 		s.work += shelfWork
 		sweep.Skipped++
 		return nil
 	}
 	ask := &Ask{Submission: sweep.Submission}
-	ask.Key += "/" + c.ID
+	ask.Key, ask.Args = ask.Key+"/"+c.ID, args
 	if b.keyIsTaken(s, c, ask) {
 		ask.Key += fmt.Sprint("#", b.Now.Height)
 		s.work += shelfWork

@@ -163,7 +163,7 @@ func (b *Books) planChange(v *visit, ch *change, c *Contract) (e *edit) {
 	} else {
 		e, refused = b.planRevision(v, c, ch.kind, ch.body)
 	}
-	refused = cmp.Or(refused, ch.mayRevive(c, b.Now.Unix))
+	refused = cmp.Or(refused, ch.mayRevive(c, b.Template(c.Template), b.Now.Unix))
 	if refused != nil { // It counts only if the filter picks the policy, and the change is still to be made.
 		e = b.newEdit(c)
 		e.work = func() *Refusal { return refused }
@@ -183,12 +183,13 @@ func (b *Books) planChange(v *visit, ch *change, c *Contract) (e *edit) {
 	return e
 }
 
-// mayRevive keeps the renewal of a book from bringing back a policy that has left it, unless the filter names that one.
-func (ch *change) mayRevive(c *Contract, now int64) *Refusal {
+// mayRevive keeps the renewal or extension of a book from bringing back a policy that has left it, unless the filter names that one.
+func (ch *change) mayRevive(c *Contract, template *Template, now int64) *Refusal {
+	wanted, _ := c.calendar(template, now).date(ch.revision) // If that fails, so does the change.
 	switch {
-	case ch.kind != record.Renew || ch.Filter.ID != "":
-	case c.History[len(c.History)-1].Kind == record.Cancel:
-		return refusal(Conflict, "contract", "it has been cancelled; skip it, or renew it by its id")
+	case ch.kind != record.Renew && unixOr(wanted.Until, c.End()) <= c.End(), ch.Filter.ID != "":
+	case c.IsCancelled():
+		return refusal(Conflict, "contract", "it has been cancelled; skip it, or %s it by its id", ch.kind)
 	case c.End() < now-sweepsReachBack.Milliseconds():
 		return refusal(Conflict, "contract", "its cover ended long ago, at %s; skip it, or renew it by its id", timeText(c.End()))
 	}

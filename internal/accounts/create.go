@@ -86,7 +86,7 @@ func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
 
 // index lets a new contract be found by its topic, and by its holder.
 func (b *Books) index(c *Contract, topic string) {
-	b.host.Shelf.Put(append(topicSection.key(topic), c.ID...), []byte{1})
+	b.host.Shelf.Put(append(topicSection.key(topic), c.ID...), onTopic)
 	if c.Holder != nil {
 		b.host.Shelf.Put(append(holderSection.key(string(c.Holder)), c.ID...), []byte{1})
 	}

@@ -3,6 +3,7 @@ package accounts
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
@@ -141,6 +142,14 @@ func (b *Books) trusted(ask *Ask, e event, p placement) event {
 		return own
 	}
 	return e
+}
+
+// withEdition returns args that name an edition, from 1.
+func withEdition(args []byte, edition int) []byte {
+	if len(args) == 0 {
+		args = []byte("{}")
+	}
+	return merge(args, fmt.Appendf(nil, `{%q:%d}`, EditionArg, edition))
 }
 
 // cutEdition returns args without the [EditionArg], and that as JSON if they have one.

@@ -55,6 +55,15 @@ func unixOr(t time.Time, otherwise int64) int64 {
 // End returns when the policy's cover ends, in Unix milliseconds.
 func (c *Contract) End() int64 { return c.History[len(c.History)-1].Until }
 
+// IsCancelled reports whether a cancellation gave the cover its end, or a later one that amendments have only brought forward.
+func (c *Contract) IsCancelled() bool {
+	last := len(c.History) - 1
+	for c.History[last].Kind == record.Amend && c.History[last].Until <= c.History[last-1].Until {
+		last--
+	}
+	return c.History[last].Kind == record.Cancel
+}
+
 // Params returns the params of one revision, counted from 0.
 func (c *Contract) Params(revision int) []byte {
 	for c.History[revision].Params == nil {

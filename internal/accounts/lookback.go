@@ -63,7 +63,7 @@ func (b *Books) askBack(s *shift, name string) {
 	}
 	b.host.Shelf.Delete(askBackSection.key(name))
 	ask, edition := &Ask{Submission: back.Claim, Sure: true}, back.Editions[0]+1
-	ask.Key, ask.Args = fmt.Sprintf("%s/edition-%d", ask.Key, edition), merge(ask.Args, fmt.Appendf(nil, `{%q:%d}`, EditionArg, edition))
+	ask.Key, ask.Args = fmt.Sprintf("%s/edition-%d", ask.Key, edition), withEdition(ask.Args, edition)
 	if refusal := b.open(s, b.fetch(s, back.Contract), ask); refusal == nil || refusal.Code == Invalid {
 		back.Editions = back.Editions[1:]
 	}

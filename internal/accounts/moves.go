@@ -343,8 +343,7 @@ func (c *Contract) topic(template *Template) string {
 
 // storeMoved has sweeps and the policy's watch follow it to its new subject.
 func (b *Books) storeMoved(before, c *Contract, left, joined string) {
-	b.host.Shelf.Delete(append(topicSection.key(left), c.ID...))
-	b.host.Shelf.Put(append(topicSection.key(joined), c.ID...), []byte{1})
+	b.changeTopic(before, left, joined)
 	if m := b.member(before); m != nil && len(c.Moves) > len(before.Moves) { // Its claims fell short under another edition.
 		m.Misses, m.Rested = 0, 0
 		b.put(before.memberKey(), m)

@@ -170,3 +170,30 @@ func TestAPolicyShowsTheTermsThatWillJudgeItsNextIncident(t *testing.T) {
 		s.pass(25 * day)
 	}
 }
+
+func TestAnAmendmentDuringItsNoticeLeavesAPolicyCancelled(t *testing.T) {
+	s := newStage(t)
+	s.create("p", "")
+	s.want(taken, s.request("insurer", record.Cancel, "p", `{"starts":"+30d"}`))
+	s.changeOnce(`"amend":{"params":{"payout":200}}`)
+	s.wantEffect(accounts.Refused, `"renew":{"ends":"2028-06-01"}`)
+	s.wantEffect(accounts.Refused, `"amend":{"ends":"2028-06-01"}`)
+	s.want(taken, s.request("insurer", record.Amend, "p", `{"ends":"2028-01-01"}`))
+	s.changeOnce(`"renew":{"ends":"2028-06-01"}`)
+}
+
+func TestASweepAsksAPolicyThatMovesWhileItRuns(t *testing.T) {
+	s := newStage(t)
+	s.create("p", "")
+	s.create("q", "")
+	s.carry(0, s.request("insurer", record.AskAll, "p", "{}"), s.request("insurer", record.Move, "q", `{"params":{"place":"orvik"}}`))
+	s.pass(time.Second)
+	if asked := s.drain(); len(asked) != 2 || asked[1].Edition.Moves != 0 || len(s.books.Contract("q").Moves) != 1 {
+		t.Errorf("it asked %d, and must ask both under the edition that it named", len(asked))
+	}
+	s.want(taken, s.request("insurer", record.AskAll, "p", "{}"))
+	s.pass(time.Second)
+	if asked := s.drain(); len(asked) != 1 {
+		t.Errorf("a later sweep asked %d", len(asked))
+	}
+}

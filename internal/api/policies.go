@@ -101,7 +101,7 @@ func policyStatus(c *accounts.Contract, template *accounts.Template, now int64) 
 	current := c.RevisionAt(now)
 	r, span := &c.History[current], c.Covers(template, len(c.History))[current]
 	switch {
-	case now >= c.End() && c.History[len(c.History)-1].Kind == record.Cancel:
+	case now >= c.End() && c.IsCancelled():
 		return client.PolicyCancelled
 	case now >= c.End():
 		return client.PolicyExpired

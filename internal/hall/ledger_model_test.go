@@ -282,7 +282,7 @@ type ledgerResult struct {
 	hours       int64
 	award, paid int64
 	own, piece  *ledgerPiece // the terms of its own beginning, and those that judged it
-	limitLeft   int64        // under those terms, before it
+	isLimited   bool         // a limit left some of it unpaid
 }
 
 // A ledgerRun is one history on its way through a hall.
@@ -312,22 +312,33 @@ type ledgerWorld struct {
 
 type ledgerAnchor struct {
 	began   time.Duration
-	highest int64
-	unpaid  map[int]int64 // of that, for lack of limit, by version
+	had     int64
+	charged map[int]int64 // to the limit of each version
 }
 
-// under returns the incident as a claim under one version finds it: "What only a later limit left unpaid is due again."
-func (a ledgerAnchor) under(version int) ledgerAnchor {
-	earlier := map[int]int64{}
-	for v, sum := range a.unpaid {
-		if v > version {
-			a.highest -= sum
-		} else {
-			earlier[v] = sum
+// charged returns what counts against the limit of each version.
+func (w ledgerWorld) charged() map[int]int64 {
+	all := map[int]int64{}
+	for _, in := range w.incidents {
+		for version, sum := range in.charged {
+			all[version] += sum
 		}
 	}
-	a.unpaid = earlier
-	return a
+	return all
+}
+
+// recharge gives an incident the terms of a result: "That money then counts against their limit, as far as they owe it."
+func (r *ledgerRun) recharge(w ledgerWorld, i int, n ledgerResult) {
+	charged, own := maps.Clone(w.incidents[i].charged), n.piece.version
+	w.incidents[i].charged = charged
+	for _, version := range slices.Sorted(maps.Keys(charged)) {
+		if wanted := min(charged[version], n.award-charged[own]); version != own && wanted > 0 {
+			charged[version] -= wanted
+			moved := min(wanted, r.limitLeft(n.piece, w.charged()))
+			charged[version] += wanted - moved
+			charged[own] += moved
+		}
+	}
 }
 
 func (r *ledgerRun) clock() time.Duration { return r.now.Sub(founded) }
@@ -544,6 +555,10 @@ func (r *ledgerRun) change(s ledgerStep) {
 		return
 	}
 	r.tell("%s", told)
+	from = max(from, r.soonestChange(now))
+	if until != 0 {
+		until = max(until, r.soonestChange(now))
+	}
 	r.cover.changes++
 	switch s.Do {
 	case "amend":
@@ -561,6 +576,15 @@ func (r *ledgerRun) change(s ledgerStep) {
 		r.cover.periods++
 		r.cover.pieces, r.ends = append(r.cover.pieces, ledgerPiece{from, until, terms, r.cover.periods, r.cover.changes}), until
 	}
+}
+
+// soonestChange is "when today is over everywhere" for cover that is running: noon in UTC, 26 to 50 hours on.
+func (r *ledgerRun) soonestChange(now time.Duration) time.Duration {
+	if !slices.ContainsFunc(r.cover.pieces, func(p ledgerPiece) bool { return p.from <= now && now < p.until }) || r.history.Once {
+		return now
+	}
+	noon := founded.Add(now + 38*time.Hour).Truncate(ledgerDay).Add(12 * time.Hour)
+	return min(noon.Sub(founded), r.ends)
 }
 
 // pace is how far apart the watch's checks may be by now: twice as far for each 30 days since the cover.
@@ -613,12 +637,12 @@ func (r *ledgerRun) judge(q *certificate.Question) {
 	n.own = r.cover.at(n.began)
 	var due int64
 	if n.piece = r.termsOf(n, q.Outcome().Ruling); n.piece != nil {
-		due, n.limitLeft = n.piece.terms.award(n.hours), r.limitLeft(n.piece)
+		due = n.piece.terms.award(n.hours)
 	}
 	if r.history.Once {
 		r.judgeOnce(n, due)
 	} else {
-		r.judgeIncident(n, due)
+		n.isLimited = r.judgeIncident(n, due)
 	}
 	r.results = append(r.results, n)
 }
@@ -641,7 +665,7 @@ func (r *ledgerRun) termsOf(n ledgerResult, ruling contract.Ruling) *ledgerPiece
 // limitLeft returns what is left for an incident under some terms. "What later incidents were paid under a raised limit is
 // not held against an earlier one, which gains nothing by that limit either." So for its own terms, and for any later ones,
 // all that began until their end must stay within the highest limit from its own to those.
-func (r *ledgerRun) limitLeft(p *ledgerPiece) int64 {
+func (r *ledgerRun) limitLeft(p *ledgerPiece, charged map[int]int64) int64 {
 	paid, limits := map[int]int64{p.version: 0}, map[int]int64{p.version: p.terms.Cover}
 	for _, other := range r.cover.pieces {
 		if other.period == p.period {
@@ -649,8 +673,8 @@ func (r *ledgerRun) limitLeft(p *ledgerPiece) int64 {
 		}
 	}
 	for _, e := range r.results {
-		if e.paid > 0 && e.piece != nil && e.piece.period == p.period {
-			paid[e.piece.version] += e.paid
+		if e.piece != nil && charged[e.piece.version] > 0 && e.piece.period == p.period {
+			paid[e.piece.version] = charged[e.piece.version]
 			limits[e.piece.version] = e.piece.terms.Cover
 		}
 	}
@@ -668,19 +692,23 @@ func (r *ledgerRun) limitLeft(p *ledgerPiece) int64 {
 func (r *ledgerRun) judgeOnce(n ledgerResult, due int64) {
 	awarded := slices.ContainsFunc(r.results, func(e ledgerResult) bool { return e.award > 0 })
 	paid := slices.ContainsFunc(r.results, func(e ledgerResult) bool { return e.paid > 0 })
+	var left int64
+	if n.piece != nil {
+		left = r.limitLeft(n.piece, nil)
+	}
 	switch {
 	case n.award != due:
 		r.breaks(ledgerTermsRule, "the award is %d by the documents", due)
 	case paid && n.paid > 0:
 		r.breaks(ledgerOnce, "it has paid twice")
-	case n.paid > n.limitLeft:
-		r.breaks(ledgerLimit, "only %d was left of the limit", n.limitLeft)
-	case !awarded && n.paid != min(due, n.limitLeft):
-		r.breaks(ledgerApart, "%d is due", min(due, n.limitLeft))
+	case n.paid > left:
+		r.breaks(ledgerLimit, "only %d was left of the limit", left)
+	case !awarded && n.paid != min(due, left):
+		r.breaks(ledgerApart, "%d is due", min(due, left))
 	}
 }
 
-func (r *ledgerRun) judgeIncident(n ledgerResult, due int64) {
+func (r *ledgerRun) judgeIncident(n ledgerResult, due int64) (isLimited bool) {
 	var had, highest int64 // of this closure
 	var near []ledgerResult
 	byAward := func(a, b ledgerResult) int { return int(a.award - b.award) }
@@ -690,7 +718,7 @@ func (r *ledgerRun) judgeIncident(n ledgerResult, due int64) {
 		if e.closure == n.closure {
 			had, highest = had+e.paid, max(highest, e.award)
 		}
-		if e.began == n.began && e.hours == n.hours && n.paid > 0 && e.award == n.award {
+		if e.began == n.began && e.hours == n.hours && n.paid > 0 && e.award == n.award && !e.isLimited {
 			r.breaks(ledgerRepeat, "the very same finding was final before")
 		}
 		// A beginning within the tolerance of the hours is a close call, and one closure's reports differ by up to another tolerance.
@@ -705,7 +733,7 @@ func (r *ledgerRun) judgeIncident(n ledgerResult, due int64) {
 		r.breaks(ledgerTermsRule, "the award is %d by the documents", due)
 	}
 	if r.broken[ledgerTermsRule] != "" { // Whatever follows from wrong terms is the same fault.
-		return
+		return false
 	}
 	if len(near) > 0 && (near[0].began-n.began).Abs() < ledgerWithin-ledgerTolerance && near[0].began < n.began && near[0].closure != n.closure &&
 		!slices.ContainsFunc(r.results, func(e ledgerResult) bool { return e.award > 0 && e.closure != n.closure && e.began != near[0].began }) {
@@ -713,22 +741,25 @@ func (r *ledgerRun) judgeIncident(n ledgerResult, due int64) {
 			r.breaks(ledgerBegun, "it is part of the incident that began with c%d, under whose terms its award is %d", near[0].closure, first)
 		}
 	}
-	if n.paid > n.limitLeft {
-		r.breaks(ledgerLimit, "only %d was left of the limit", n.limitLeft)
+	if n.award == 0 || len(r.worlds) == 0 {
+		return n.award > 0
 	}
-	explains := func(owed int64) bool { return n.paid == min(owed, n.limitLeft) }
-	if alone && highest == 0 && !explains(n.award) {
-		r.breaks(ledgerApart, "no other closure is near, and %d is due", min(n.award, n.limitLeft))
+	least, most := r.match(n)
+	if n.paid > most {
+		r.breaks(ledgerLimit, "only %d was left of the limit", most)
 	}
-	if n.award > 0 && len(r.worlds) > 0 {
-		r.match(n, explains)
+	if alone && highest == 0 && n.paid < min(n.award, least) {
+		r.breaks(ledgerApart, "no other closure is near, and %d is due", min(n.award, least))
 	}
+	return n.paid >= least
 }
 
 // match keeps each way of matching closures into incidents that explains every payment so far. A new closure may join any incident
 // whose first beginning is within the hours, and must join one unless that is a close call. One that has joined an incident may
 // be counted with another that it is also within the hours of, or with all of them, but never so that it is paid more.
-func (r *ledgerRun) match(n ledgerResult, explains func(owed int64) bool) {
+// It returns the least and the most that any of those ways had left of the limit.
+func (r *ledgerRun) match(n ledgerResult) (leastLeft, mostLeft int64) {
+	leastLeft = n.piece.terms.Cover
 	var worlds []ledgerWorld
 	var allowed []int64
 	known := map[string]bool{}
@@ -745,7 +776,7 @@ func (r *ledgerRun) match(n ledgerResult, explains func(owed int64) bool) {
 		}
 		choices := near
 		if hasJoined {
-			most = max(n.award-w.incidents[joined].under(n.piece.version).highest, 0)
+			most = max(n.award-w.incidents[joined].had, 0)
 		} else if !mustJoin {
 			choices = append(slices.Clone(near), len(w.incidents))
 		}
@@ -753,21 +784,22 @@ func (r *ledgerRun) match(n ledgerResult, explains func(owed int64) bool) {
 			for _, raised := range [][]int{{i}, append(slices.Clone(near), i)} {
 				next := ledgerWorld{slices.Clone(w.incidents), maps.Clone(w.of)}
 				if i == len(next.incidents) {
-					next.incidents = append(next.incidents, ledgerAnchor{began: n.began})
+					next.incidents = append(next.incidents, ledgerAnchor{began: n.began, charged: map[int]int64{}})
 				}
-				next.incidents[i] = next.incidents[i].under(n.piece.version)
-				owed := max(n.award-next.incidents[i].highest, 0)
-				if owed > n.limitLeft {
-					next.incidents[i].unpaid[n.piece.version] += owed - n.limitLeft
-				}
+				owed := max(n.award-next.incidents[i].had, 0)
 				if owed > most {
 					continue
 				}
-				next.of[n.closure], allowed = i, append(allowed, min(owed, n.limitLeft))
+				r.recharge(next, i, n)
+				left := r.limitLeft(n.piece, next.charged())
+				leastLeft, mostLeft = min(leastLeft, left), max(mostLeft, left)
+				next.of[n.closure], allowed = i, append(allowed, min(owed, left))
+				next.incidents[i].had += n.paid
+				next.incidents[i].charged[n.piece.version] += n.paid
 				for _, j := range raised {
-					next.incidents[j].highest = max(next.incidents[j].highest, n.award)
+					next.incidents[j].had = max(next.incidents[j].had, min(n.award, next.incidents[i].had))
 				}
-				if name := fmt.Sprint(next); explains(owed) && !known[name] {
+				if name := fmt.Sprint(next); n.paid == min(owed, left) && !known[name] {
 					worlds, known[name] = append(worlds, next), true
 				}
 			}
@@ -780,6 +812,7 @@ func (r *ledgerRun) match(n ledgerResult, explains func(owed int64) bool) {
 	if len(worlds) > 5000 { // too many to follow, so this history says no more on this rule
 		r.worlds = nil
 	}
+	return leastLeft, mostLeft
 }
 
 // ledgerShrink leaves out steps and details for as long as the history still breaks a rule, and returns its story.
