@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/shelving"
@@ -21,8 +22,17 @@ type lookBack struct {
 	Editions []int // by the moves before each
 }
 
-// LookBack takes a question as it is asked, and each answer that comes to stand. That gives a beginning, in Unix seconds, or else that is 0.
-func (b *Books) LookBack(ask *Ask, began int64) {
+// claimsLead is how long a claim may take to be answered, before it is asked under earlier editions all the
+// same. So it usually has the earlier position, and its own result brings what all editions owe.
+const claimsLead = 30 * time.Second
+
+// LookBackSoon takes a question that has no answer yet. Its payer's new sources could keep it so for days.
+func (b *Books) LookBackSoon(ask *Ask) { b.planLookBack(ask, 0, claimsLead) }
+
+// LookBack takes each answer that comes to stand. That gives a beginning, in Unix seconds, or else that is 0.
+func (b *Books) LookBack(ask *Ask, began int64) { b.planLookBack(ask, began, 0) }
+
+func (b *Books) planLookBack(ask *Ask, began int64, after time.Duration) {
 	if ask.Edition.Moves == 0 || ask.App == ask.Owner || ask.App == Watcher {
 		return
 	} else if _, named := cutEdition(ask.Args); named != nil {
@@ -45,7 +55,7 @@ func (b *Books) LookBack(ask *Ask, began int64) {
 			back.Editions = append(back.Editions, moves)
 		}
 	}
-	b.keepLookingBack(name, &back, b.Now.Unix)
+	b.keepLookingBack(name, &back, b.Now.Unix+after.Milliseconds())
 }
 
 func (b *Books) keepLookingBack(name string, back *lookBack, at int64) {

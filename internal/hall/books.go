@@ -43,7 +43,7 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 			q.Earlier, q.Joint = h.books.Enter(ask.Contract)
 		}
 		h.kernel.Ask(q, ask.Case, ask.Size, ask.HeadStart)
-		h.books.LookBack(ask, 0)
+		h.books.LookBackSoon(ask)
 	}, nil
 }
 

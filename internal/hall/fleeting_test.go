@@ -169,11 +169,11 @@ func TestAnOldEditionIsAskedWhileItsReportIsThere(t *testing.T) {
 	for name, c := range map[string]struct {
 		after   time.Duration
 		newFeed string
-	}{"which the new feed lacks": {ledgerDay, "nothing"}, "a year later": {365 * ledgerDay, strikeOn(710, 1)}} {
+	}{"which the new feed lacks": {ledgerDay, "nothing"}, "while the new feed is down": {ledgerDay, "no-pages"}, "a year later": {365 * ledgerDay, strikeOn(710, 1)}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			l := newLedgerHall(t, 4)
-			l.must("payer", record.Publish, "", longWindow+strike)
+			l.must("payer", record.Publish, "", "patience: 10m\n"+longWindow+strike)
 			l.create("strike", "p", oldTerms)
 			l.skipTo(30 * ledgerDay)
 			l.must("payer", record.Move, "p", `{"params":{"feed":"own"}}`)

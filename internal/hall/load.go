@@ -36,7 +36,7 @@ func (l *Loader) Load(entry stream.Entry) error {
 	}
 	l.kernel.LoadQuestion(q, size, open)
 	if q.Outcome() == nil {
-		l.books.LookBack(askOf(q, nil, 0), 0)
+		l.books.LookBackSoon(askOf(q, nil, 0))
 	} else {
 		l.tellStanding(q)
 	}

@@ -4,7 +4,7 @@
 
 **Cause.** The network looked back only when a claim had ended.
 
-**Fix.** It does so as the claim is asked, and again whenever an answer comes to stand. Each edition is still asked once.
+**Fix.** It does so whenever an answer comes to stand, or when the claim has waited 30 seconds. Each edition is still asked once. The first version asked both at once. That let the network's question overtake the claim, whose own result would then say `already_paid`.
 
 **Test.** `TestAnOldEditionIsAskedWhileItsReportIsThere`, in `internal/hall`.
 
