@@ -44,12 +44,14 @@ sources:
       status: {type: text, at: properties.status, default: automatic}
       magnitude: {type: number, at: properties.mag, default: 0, max: 9.8} # Some catalogues write 9.9 or 99 for none.
       time: {type: time, at: properties.time, unit: milliseconds}
-      longitude: {type: number, at: geometry.coordinates.0}
-      latitude: {type: number, at: geometry.coordinates.1}
+      longitude: {type: number, at: geometry.coordinates.0, min: -360, max: 360} # Some feeds count on past 180.
+      latitude: {type: number, at: geometry.coordinates.1, min: -90, max: 90}
     where: >-
       row.kind == "earthquake" && row.status.lowerAscii() != "deleted" && has(row.magnitude) &&
       params.south <= row.latitude && row.latitude <= params.north &&
-      params.west <= row.longitude && row.longitude <= params.east &&
+      (params.west <= row.longitude && row.longitude <= params.east ||
+        params.west + 360.0 <= row.longitude && row.longitude <= params.east + 360.0 ||
+        params.west - 360.0 <= row.longitude && row.longitude <= params.east - 360.0) &&
       (!has(args.day) || date(row.time, "UTC") == args.day) &&
       args.from <= row.time && row.time < args.before
     sort: -row.magnitude

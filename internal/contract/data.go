@@ -156,10 +156,21 @@ func evalOr(p *program, fallback ref.Val, s *scope) (ref.Val, error) {
 	return p.eval(s)
 }
 
-// splitPath reads a path such as geometry.coordinates.1. A lone dot is the value itself.
-func splitPath(path string) []string {
-	if path == "." {
-		return nil
+// pathOf reads where a field lies, such as geometry.coordinates.1, or [air, PM2.5] if a name has a dot.
+// A lone dot is the value itself. The rows of CSV are flat, so any other there is part of a column's name.
+func pathOf(at node, field string, format selector.Format) (path []string) {
+	if at.is(sequence) {
+		for _, name := range at.items() {
+			path = append(path, name.text())
+		}
+		return path
 	}
-	return strings.Split(path, ".")
+	switch text := cmp.Or(at.text(), field); {
+	case text == ".":
+		return nil
+	case format == selector.CSV:
+		return []string{text}
+	default:
+		return strings.Split(text, ".")
+	}
 }

@@ -146,3 +146,30 @@ func TestASitesKeysReachAllOfItsPages(t *testing.T) {
 		t.Error("questions that read different parts of a page share a hearing")
 	}
 }
+
+func TestACellIsExactlyAsDeclared(t *testing.T) {
+	for _, c := range []struct{ unit, cell, want string }{
+		{"degrees", "86.5W", "-86.5"}, {"degrees", "18.5°S", "-18.5"}, {"degrees", "18.5 N", "18.5"}, {"degrees", "-18.5S", ""}, {"degrees", "18.5X", ""},
+		{"degrees", "86.5 West", ""}, {"degrees", "80F", ""}, {"degrees", "8s", ""},
+		{"kelvin", "280 K", "280"}, {"mm", "0.5K", ""}, {"mm", "0.5k", ""}, {"mm", "4 mm", "4"}, {"m", "4M", ""}, {"hours", "4D", ""}, {"hours", "90 min", "1.5"},
+		{"dollars", "₹500", ""}, {"dollars", "450¢", ""}, {"dollars", "₪5", ""}, {"dollars", "$5", "5"}, {"rupees", "₹500", "500"}, {"celsius", "5°C", "5"},
+	} {
+		got := mapped(caseOfOneField("csv", "{type: number, unit: "+c.unit+"}"), "day,n\n1,"+c.cell+"\n")
+		if isRefused := strings.HasPrefix(got, "rows[0].n"); isRefused != (c.want == "") || !isRefused && got != `{"n":`+c.want+`}` {
+			t.Errorf("%s in %s: got %s, want %q", c.cell, c.unit, got, c.want)
+		}
+	}
+}
+
+func TestANameMayHaveADot(t *testing.T) {
+	for _, c := range [][3]string{{"csv", "PM2.5", "day,PM2.5\n1,212\n"}, {"json", "[air, PM2.5]", `[{"air": {"PM2.5": 212}}]`}} {
+		if got := mapped(caseOfOneField(c[0], "{type: number, at: "+c[1]+"}"), c[2]); got != `{"n":212}` {
+			t.Errorf("%s: got %s", c[0], got)
+		}
+	}
+}
+
+func caseOfOneField(format, field string) *Case {
+	return editedCase("quorum: authority", "prompt:", "answer: {n: number}", "equivalence: {n: exact}", "award: 1",
+		`sources: [{data: '"https://a.example/f"', format: `+format+`, select: "$[*]", row: {n: `+field+`}, answer: {n: "rows[0].n"}}]`)
+}

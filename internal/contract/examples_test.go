@@ -111,7 +111,7 @@ func TestADayBeginsInThePolicysZone(t *testing.T) {
 		{"Australia/Sydney", "2027-04-05", "2027-04-05T00:00:00+10:00"},
 		{"America/Los_Angeles", "2027-03-14", "2027-03-14T00:00:00-08:00"},
 		{"America/Los_Angeles", "2027-03-15", "2027-03-15T00:00:00-07:00"},
-		{"America/Havana", "2027-03-14", "2027-03-14T01:00:00-04:00"}, // It has no midnight,
+		{"America/Havana", "2026-03-08", "2026-03-08T01:00:00-04:00"}, // It has no midnight,
 		{"America/Havana", "2027-11-07", "2027-11-07T00:00:00-04:00"}, // and this has two.
 		{"America/Santiago", "2027-04-04", "2027-04-04T00:00:00-04:00"},
 	} {

@@ -22,7 +22,7 @@ const maxCandidates = 48
 type Listing struct {
 	Picked   []source.Entry // the newest, those with a preferred word, and then the next newest
 	Beyond   []source.Entry // stand for those on the subject that are not read: the newest, and the last, which may have no date
-	Barred   []source.Entry // stand likewise for those on another site than the list, at addresses that are not safe to ask for
+	Barred   []source.Entry // stand likewise for those with no address, or with one on another site than the list that is not safe to ask for
 	Site     string         // that its first article is on, whatever the subject; "" if it lists none
 	IsHosted bool           // so are all the others, and the list is not
 	Reach    Reach
@@ -72,6 +72,15 @@ func (a *Articles) Survey(list *source.Page) Listing {
 			named = append(named, e)
 		}
 	}
+	for _, e := range list.Entries {
+		if e.URL != "" {
+			continue
+		}
+		if e, isOutside := a.place(e); !isOutside && (!hasTitle(e, list) || a.hasWords(textOf(e))) {
+			l.Barred = append(l.Barred, e)
+		}
+	}
+	slices.SortFunc(l.Barred, newestFirst)
 	if len(named) > maxCandidates {
 		named, l.Beyond = named[:maxCandidates], endsOf(named[maxCandidates:])
 	}
@@ -123,32 +132,55 @@ func (a *Articles) preferredFirst(entries []source.Entry) (sorted []source.Entry
 
 // candidates returns the articles that a list does not rule out, each once and the newest first.
 func (a *Articles) candidates(list *source.Page) (found []source.Entry) {
-	articles := a.articlesOf(list)
-	paths, names := map[string]int{}, map[string]int{}
-	for _, e := range articles {
-		paths[source.WithoutQuery(e.URL)]++
-		names[nameIn(e.URL)]++
+	byPage, names := map[string][]source.Entry{}, map[string]int{}
+	for _, e := range a.articlesOf(list) {
+		e.URL = source.WithoutTracking(e.URL)
+		if byPage[e.URL] == nil {
+			names[nameIn(e.URL)]++
+		}
+		byPage[e.URL] = append(byPage[e.URL], e)
 	}
-	seen := map[string]bool{}
-	for _, e := range articles {
-		address, name := e.URL, nameIn(e.URL)
-		e, isOutside := a.place(e)
-		if paths[e.URL] > 1 {
-			e.URL = address // Its query is what tells it from another.
-		}
-		if isOutside || seen[e.URL] {
-			continue
-		}
-		e.Nameless = !a.hasWords(textOf(e))
+	for address, entries := range byPage {
+		name := nameIn(address)
 		hasOwnName := names[name] == 1 && a.couldShowWords(name) // What several share is a section's.
-		showsSubject := hasTitle(e, list) || hasOwnName
-		if !e.Nameless || !showsSubject {
-			found, seen[e.URL] = append(found, e), true
+		if e, isWanted := a.candidate(entries, list, hasOwnName); isWanted {
+			found = append(found, spanning(e, entries))
 		}
 	}
 	slices.SortFunc(found, newestFirst)
 	return found
 }
+
+// candidate judges each of the entries that share a page, and returns the one that best shows why to read it.
+func (a *Articles) candidate(entries []source.Entry, list *source.Page, hasOwnName bool) (best source.Entry, isWanted bool) {
+	isTitled := func(e source.Entry) bool { return hasTitle(e, list) }
+	showsSubject := hasOwnName || isOfLinks(list) && slices.ContainsFunc(entries, isTitled)
+	for _, e := range entries {
+		e, isOutside := a.place(e)
+		switch {
+		case isOutside:
+		case a.hasWords(textOf(e)):
+			return e, true
+		case !showsSubject && !isTitled(e):
+			e.Nameless = true
+			best, isWanted = e, true
+		}
+	}
+	return best, isWanted
+}
+
+// spanning gives a dated entry the dates of all that share its page.
+func spanning(e source.Entry, all []source.Entry) source.Entry {
+	all = slices.DeleteFunc(slices.Clone(all), isUndated)
+	if !isUndated(e) && slices.ContainsFunc(all, func(other source.Entry) bool { return !other.Date.Equal(e.Date) }) {
+		e.First, e.Date = slices.MaxFunc(all, newestFirst).Date, slices.MinFunc(all, newestFirst).Date
+	}
+	return e
+}
+
+func isUndated(e source.Entry) bool { return e.Date.IsZero() }
+
+func isOfLinks(list *source.Page) bool { return list.Loose || list.Echoes || list.Denies }
 
 // textOf returns all that a list shows of an entry, as [mentions] takes it.
 func textOf(e source.Entry) string {
@@ -166,8 +198,8 @@ func mentionsAny(e source.Entry, words []string) bool {
 // hasTitle reports whether a list states what an entry is about. A link's "Read more" does not, nor a title whose letters were lost in decoding.
 func hasTitle(e source.Entry, list *source.Page) bool {
 	const shortestLink = 20 // bytes
-	text, isLink := e.Title+e.Summary, list.Loose || list.Echoes || list.Denies
-	if isLink && len(text) < shortestLink {
+	text := e.Title + e.Summary
+	if isOfLinks(list) && len(text) < shortestLink {
 		return false
 	}
 	return text != "" && !selector.IsDamaged(e.Title)
@@ -199,7 +231,6 @@ func (a *Articles) couldShowWords(name string) bool {
 
 // place returns an entry as it is to be taken, and whether that is outside the dates.
 func (a *Articles) place(e source.Entry) (_ source.Entry, isOutside bool) {
-	e.URL = source.WithoutQuery(e.URL) // such as ?utm_source=rss
 	if e.Changed && !a.Dated(e.Date) && !a.Early(e.Date) {
 		e.Date = time.Time{} // It was edited after the dates. Only its page can say when it was published.
 	}
@@ -215,48 +246,6 @@ func endsOf(entries []source.Entry) []source.Entry {
 		return nil
 	}
 	return slices.Compact([]source.Entry{entries[0], entries[len(entries)-1]})
-}
-
-// reach returns what a list shows of the past, and from when on it has a title for every article.
-func (a *Articles) reach(list *source.Page) (_ Reach, since time.Time) {
-	dated := slices.DeleteFunc(slices.Clone(list.Entries), func(e source.Entry) bool { return e.Date.IsZero() })
-	oldestFirst := slices.IsSortedFunc(dated, func(x, y source.Entry) int { return x.Date.Compare(y.Date) })
-	rolls := a.rolls(list)
-	if rolls && !oldestFirst {
-		// Old entries above the newest are pinned there, and show nothing of those that were dropped.
-		dated = dated[max(slices.IndexFunc(dated, func(e source.Entry) bool { return !a.Early(e.Date) }), 0):]
-	}
-	if !oldestFirst {
-		slices.Reverse(dated)
-	}
-	isUntitled := func(e source.Entry) bool { return !hasTitle(e, list) && a.isArticle(e) }
-	if len(dated) > 0 && !slices.ContainsFunc(list.Entries, isUntitled) {
-		since = dated[0].Date
-	}
-	switch {
-	case list.Cut:
-		return HasGaps, time.Time{}
-	case slices.ContainsFunc(dated, func(e source.Entry) bool { return a.Early(e.Date) }):
-		return ReachesBack, since
-	case rolls, len(list.Entries) >= source.FullList && len(dated) > 0:
-		return RolledOver, since
-	case len(list.Entries) > 0 && len(dated) == 0:
-		return ReachesBack, since // So a sitemap or a search with no dates is taken to have all.
-	}
-	return NoReach, since
-}
-
-// rolls reports whether a list may have dropped entries. A search may, if it has other news or a page's worth of finds.
-func (a *Articles) rolls(list *source.Page) bool {
-	switch {
-	case list.Rolls:
-		return true
-	case list.Found:
-		return slices.ContainsFunc(list.Entries, a.isOtherNews)
-	case list.Echoes:
-		return len(a.articlesOf(list)) >= source.FullList
-	}
-	return false
 }
 
 func (a *Articles) articlesOf(list *source.Page) []source.Entry {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/web/index"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -74,5 +75,48 @@ func TestOnlyAListWithTitlesSaysSinceWhenItIsWhole(t *testing.T) {
 	}
 	if got := surveyed(feed, entry(8, "Cup"), entry(5, "")).Since; !got.IsZero() {
 		t.Errorf("a sitemap is whole since %v", got)
+	}
+}
+
+func TestOneOldEntryDoesNotMakeAFeedReachBack(t *testing.T) {
+	feedOf := func(days ...int) *source.Page {
+		feed := &source.Page{URL: "http://a.example/feed", Rolls: true}
+		for i, day := range days {
+			feed.Entries = append(feed.Entries, source.Entry{URL: fmt.Sprint("http://a.example/news/", i), Title: "Cup", Date: inJanuary(day)})
+		}
+		return feed
+	}
+	standing := feedOf(9, 9, 8, 8, -90)
+	standing.Entries[4].URL = "http://a.example/app"
+	for i, c := range []struct {
+		feed *source.Page
+		want Reach
+	}{
+		{feedOf(9, 9, -90, 8, 8), RolledOver}, {feedOf(9, 8, 9, 8, -90), RolledOver}, {standing, RolledOver},
+		{feedOf(9, 8, -90), ReachesBack}, {feedOf(-90, 8, 9), ReachesBack}, {feedOf(9, 7, 8, -2, -1, -5, -9, -20), ReachesBack},
+	} {
+		got := must(newsCase().Brief()).Articles.Survey(c.feed)
+		if got.Reach != c.want || c.want == RolledOver && !got.Since.Equal(inJanuary(8)) {
+			t.Errorf("feed %d has the reach %v, since %v", i, got.Reach, got.Since)
+		}
+	}
+}
+
+func TestEveryEntryOfAFeedIsJudged(t *testing.T) {
+	survey := func(link string) Listing {
+		feed := must(index.Parse([]byte(`<rss><channel>
+			<item><title>Council to raise its parking charges</title><link>/news/live#2</link><pubDate>2027-01-08T12:00:00Z</pubDate></item>
+			<item><title>Port Kessa shut</title>`+link+`<pubDate>2027-01-06T12:00:00Z</pubDate></item></channel></rss>`), source.Request{URL: "http://a.example/feed"}))
+		feed.URL = "http://a.example/feed"
+		return must(newsCase().Brief()).Articles.Survey(&feed)
+	}
+	if got := survey("<link>/news/live#1</link>").Picked; len(got) != 1 || !got[0].First.Equal(inJanuary(6)) || !got[0].Date.Equal(inJanuary(8)) {
+		t.Errorf("of entries that share a page, %v are read", got)
+	}
+	if got := survey("<link>/news/notice?utm_source=x&amp;id=71</link>").Picked; len(got) != 1 || got[0].URL != "http://a.example/news/notice?id=71" {
+		t.Errorf("for an address with a query, %v are read", got)
+	}
+	if got := survey(""); len(got.Barred) != 1 {
+		t.Errorf("an entry with no link leaves no gap: %+v", got)
 	}
 }

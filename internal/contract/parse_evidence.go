@@ -1,7 +1,6 @@
 package contract
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -90,14 +89,17 @@ func (p *parser) sourceGroup(n node, subject vars) *sourceGroup {
 		g.addresses = p.expression(n.get("data"), subject, textsTypes...)
 		path := n.get("select").required("give a JSONPath, or an XPath for XML")
 		g.selector, g.selectorLine = p.pattern(path, subject), path.line
-		g.mapping = p.mapping(n, subject)
+		g.mapping = p.mapping(n, g.format, subject)
+		if g.format == selector.CSV && g.mapping != nil {
+			g.request.Select.Columns = strings.Join(slices.Concat(g.mapping.paths...), "\n")
+		}
 	default:
 		n.fail("is not a group of sources", "start it with pages, index or data; or write all of sources as one expression, in quotes")
 	}
 	return g
 }
 
-func (p *parser) mapping(n node, subject vars) *mapping {
+func (p *parser) mapping(n node, format selector.Format, subject vars) *mapping {
 	answer := n.get("answer")
 	if !answer.present() {
 		for _, key := range []string{"row", "where", "sort", "silent"} {
@@ -113,7 +115,7 @@ func (p *parser) mapping(n node, subject vars) *mapping {
 		return m
 	}
 	for _, f := range m.row.fields {
-		m.paths = append(m.paths, splitPath(cmp.Or(row.get(f.name).get("at").text(), f.name)))
+		m.paths = append(m.paths, pathOf(row.get(f.name).get("at"), f.name, format))
 	}
 	one := subject.with("row", m.row)
 	all := subject.with("rows", &shape{kind: listKind, item: m.row, max: maxRows, celType: types.NewListType(m.row.celType)})

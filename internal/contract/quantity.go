@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"cel.dev/cel-go/common/types/ref"
 )
@@ -68,7 +69,8 @@ func (s *shape) looseQuantity(text string) ref.Val {
 
 // currencies has what a unit may call the money that a sign stands for.
 var currencies = map[string][]string{
-	"$": {"$", "dollar", "usd", "cad", "aud", "nzd", "peso"}, "€": {"€", "eur"}, "£": {"£", "pound", "gbp", "sterling"}, "¥": {"¥", "yen", "jpy", "yuan", "cny"},
+	"$": {"dollar", "usd", "cad", "aud", "nzd", "peso"}, "€": {"eur"}, "£": {"pound", "gbp", "sterling"}, "¥": {"yen", "jpy", "yuan", "cny"},
+	"₹": {"rupee", "inr"}, "₩": {"won", "krw"}, "₽": {"rouble", "ruble"}, "¢": {"cents"},
 }
 
 var (
@@ -97,10 +99,11 @@ func fitsCurrency(text, unit string) bool {
 		return false
 	}
 	wanted, zeros := splitUnit(unit)
-	for sign, names := range currencies {
-		if !strings.Contains(text, sign) {
+	for _, sign := range text {
+		if !unicode.Is(unicode.Sc, sign) {
 			continue
 		}
+		names := append([]string{string(sign)}, currencies[string(sign)]...)
 		if wanted != "" && !slices.ContainsFunc(names, func(name string) bool { return strings.Contains(unit, name) }) {
 			return false
 		}
@@ -139,7 +142,8 @@ func looseNumber(text, unit string) (float64, bool) {
 	}
 	wanted, wantedZeros := splitUnit(unit)
 	zeros := 0
-	if match[2] != "" && wantedZeros == 0 && mayMultiply(unit) {
+	mayBeKelvin := match[2] == "k" && (wanted == "kelvin" || wanted == "celsius" || wanted == "fahrenheit" || isDegrees(unit))
+	if mayBeKelvin || match[2] != "" && wantedZeros == 0 && mayMultiply(unit) {
 		return 0, false
 	} else if match[2] != "" {
 		zeros = zerosIn[match[2]] - wantedZeros
@@ -165,6 +169,9 @@ func looseNumber(text, unit string) (float64, bool) {
 		return f, true
 	case from > 0 && to > 0:
 		return converted(digits, from, to)
+	}
+	if isDegrees(unit) && slices.Contains([]string{"s", "w", "south", "west"}, given) {
+		return 0, false // It stands for a sign, or else for a direction.
 	}
 	return f, wanted == "" && !slices.Contains(doubtful, given)
 }

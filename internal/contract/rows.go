@@ -243,8 +243,13 @@ func (r *rowReader) number(f *shape, leaf any) (ref.Val, error) {
 		return nil, err
 	case !fitsCurrency(money+unit, f.unit):
 		return nil, errors.New("is not in the field's unit")
+	case isAngle(f.unit) && sign+money == "" && n[0] != '-' && isCompassPoint(unit):
+		return f.exactNumber(json.Number(compassSigns[unit]) + n), nil
 	case hasLetters && f.unit == "":
 		return nil, errors.New("has a unit or a flag after its number; if that is a unit, declare it as the field's")
+	case hasLetters && isNameOf(unit, f.unit):
+	case hasLetters && !isConvertible(unit, f.unit):
+		return nil, nil
 	case hasLetters, unit == "%":
 		return f.looseQuantity(string(n) + " " + unit), nil
 	}

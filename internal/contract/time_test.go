@@ -158,3 +158,11 @@ func TestAPriceThatIsNotYetReachedLeavesTheQuestionOpen(t *testing.T) {
 		}
 	}
 }
+
+func TestTheZonesHaveTheChangesOf2026(t *testing.T) {
+	for name, want := range map[string]int{"America/Vancouver": -7, "America/Edmonton": -6, "America/Los_Angeles": -8} {
+		if _, offset := inJanuary(1).In(findZone(name)).Zone(); offset != want*3600 {
+			t.Errorf("%s is %d s from UTC", name, offset)
+		}
+	}
+}

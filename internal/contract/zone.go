@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// zoneinfo is release 2025c of the IANA time zone database, which is in the public domain,
+// zoneinfo is release 2026f of the IANA time zone database, which is in the public domain,
 // as Go packs it. The standard library would prefer the machine's copy, and those differ.
 // Results depend on this file, so replacing it changes the protocol.
 //

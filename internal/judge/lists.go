@@ -69,7 +69,7 @@ func (j *Judge) follow(t *task, s *site, p *page) {
 	}
 	for _, e := range slices.Concat(p.listing.Beyond, p.listing.Barred) {
 		beyond := s.omit(p)
-		beyond.listed, beyond.fault = spanOf(e), evidence.Fault{Cause: record.ListShort, Detail: "it has too many articles on the subject to read"}
+		beyond.listed, beyond.fault = spanOf(e), evidence.Fault{Cause: record.ListShort, Detail: "its articles on the subject are too many, or one has no usable address"}
 	}
 	s.noteReach(p, j.followSublists(t, p), t.Appeal)
 }
@@ -96,7 +96,7 @@ func spanOf(e source.Entry) source.Span {
 	if e.Changed {
 		return source.Span{}.Changed(source.StampOf(e.Date))
 	}
-	return source.Span{}.Published(source.StampOf(e.Date))
+	return source.Span{}.Published(source.StampOf(e.First)).Published(source.StampOf(e.Date))
 }
 
 // omit gives a site a page that stands for some articles of a list.

@@ -8,9 +8,13 @@ import (
 
 const maxFrames = 256
 
+// oldLimit is the name that max_completion_tokens replaced. Some models refuse it.
+const oldLimit = "max_tokens"
+
 // A frame is the body of a request on either side of its material. It is the same for all calls about one template.
 type frame struct {
 	schema        json.RawMessage
+	hasOldLimit   bool
 	before, after []byte
 }
 
@@ -29,17 +33,21 @@ func (p *provider) bodyOf(r Request) (*bytes.Buffer, error) {
 
 func (p *provider) frameOf(r Request) (frame, error) {
 	f, isKnown := p.frames.Get(r.Instructions)
-	if isKnown && bytes.Equal(f.schema, r.Schema) {
+	needsOldLimit := p.needsOldLimit.Load()
+	if isKnown && f.hasOldLimit == needsOldLimit && bytes.Equal(f.schema, r.Schema) {
 		return f, nil
 	}
 	r.Material = rand.Text() // which nothing else in the body can have
 	fields := p.protocol.encode(&p.cfg, r)
+	if needsOldLimit {
+		fields[oldLimit] = p.cfg.MaxTokens
+	}
 	overlay(fields, p.cfg.Parameters)
 	var body bytes.Buffer
 	if err := writeJSON(&body, fields); err != nil {
 		return frame{}, err
 	}
-	f.schema = r.Schema
+	f.schema, f.hasOldLimit = r.Schema, needsOldLimit
 	f.before, f.after, _ = bytes.Cut(body.Bytes(), []byte(`"`+r.Material+`"`))
 	p.frames.Add(r.Instructions, f)
 	return f, nil

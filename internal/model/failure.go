@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"strconv"
 	"strings"
 )
 
@@ -54,7 +55,19 @@ var (
 	noCredit   = regexp.MustCompile(`(?i)insufficient_quota|credit.balance|spend_limit|usage_limit_exceeded|API usage limits|billing_(error|hard_limit)`)
 	filtered   = regexp.MustCompile(`content_filter|content_policy_violation`)
 	overloaded = regexp.MustCompile(`(?i)overloaded|slow.down`)
+	tooLarge   = regexp.MustCompile(`(?i)(request|prompt|input)[ _](is )?too[ _](large|long)|context_length_exceeded`)
+	overLimit  = regexp.MustCompile(`(?i)limit:? (\d+),.{0,30}requested:? ~?(\d+)`)
 )
+
+// neverFits reports whether a provider says that one request alone is over a limit, so that no wait will help.
+func neverFits(body string) bool {
+	var limit, requested int
+	if match := overLimit.FindStringSubmatch(body); match != nil {
+		limit, _ = strconv.Atoi(match[1])
+		requested, _ = strconv.Atoi(match[2])
+	}
+	return requested > limit || tooLarge.MatchString(body)
+}
 
 // failure names what a response with no reply means.
 func failure(status int, body string) error {
@@ -64,10 +77,13 @@ func failure(status int, body string) error {
 	}
 	switch status {
 	case http.StatusTooManyRequests, statusOverloaded:
-		return ErrBusy
+		if neverFits(body) {
+			return fmt.Errorf("%w: %w", ErrRejected, said)
+		}
+		return fmt.Errorf("%w: %w", ErrBusy, said)
 	case http.StatusServiceUnavailable:
 		if overloaded.MatchString(body) {
-			return ErrBusy
+			return fmt.Errorf("%w: %w", ErrBusy, said)
 		}
 	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
 		if filtered.MatchString(body) {

@@ -181,3 +181,49 @@ func TestADensePromptThatATinyContextCutGivesNoReply(t *testing.T) {
 		t.Errorf("the cut went unnoticed: %v", err)
 	}
 }
+
+func TestAPromptThatWasCutInBlocksGivesNoReply(t *testing.T) {
+	const context, block = 16384, 8192
+	client := newFake(t, "openai", func(w http.ResponseWriter, r *http.Request) {
+		var request struct{ Messages [2]message }
+		_ = json.NewDecoder(r.Body).Decode(&request)
+		tokens := strings.Count(request.Messages[1].Content, " ") + 1
+		if tokens >= context {
+			tokens = block + tokens%block
+		}
+		fmt.Fprintf(w, `{"choices":[{"message":{"content":"pong"}}],"usage":{"prompt_tokens":%d}}`, tokens)
+	}).client(t)
+	for _, tokens := range []int{18100, 500, 6000, 15000, 18100, 9000, 16400, 33000} {
+		_, err := client.Complete(t.Context(), Request{Material: strings.Repeat(" 1", tokens)})
+		if errors.Is(err, ErrPromptCut) != (tokens > context) || tokens < context && err != nil {
+			t.Errorf("%d tokens: got %v", tokens, err)
+		}
+	}
+}
+
+func TestARequestThatCanNeverPassIsNotWaitedFor(t *testing.T) {
+	for body, want := range map[string]error{
+		"Request too large for m": ErrRejected, "Limit 6000, Used 0, Requested 7900": ErrRejected, "Limit 6000, Used 5900, Requested 900": ErrBusy,
+	} {
+		if err := failure(http.StatusTooManyRequests, body); !errors.Is(err, want) || !strings.Contains(err.Error(), body) {
+			t.Errorf("%s: got %v", body, err)
+		}
+	}
+}
+
+func TestAServerThatIgnoresTheLimitIsGivenItsOldName(t *testing.T) {
+	f := newFake(t, "openai", func(w http.ResponseWriter, r *http.Request) {
+		request := struct {
+			Limit int `json:"max_tokens"`
+		}{5000}
+		_ = json.NewDecoder(r.Body).Decode(&request)
+		fmt.Fprintf(w, `{"choices":[{"message":{"content":"pong"}}],"usage":{"completion_tokens":%d}}`, request.Limit)
+	})
+	f.MaxTokens = 200
+	client := f.client(t)
+	for _, want := range []int{5000, 200, 200} {
+		if got, err := client.Complete(t.Context(), Request{}); got.Output != want {
+			t.Errorf("got %d tokens, %v; want %d", got.Output, err, want)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -43,6 +44,9 @@ type provider struct {
 	// refused holds the schemas that it would not take. They are told apart,
 	// lest one template's odd schema switch structured output off for all.
 	refused *lru.Cache[string, struct{}]
+
+	// needsOldLimit is set once a reply has passed max_completion_tokens, which some servers ignore.
+	needsOldLimit atomic.Bool
 
 	frames *lru.Cache[string, frame] // by their instructions
 }
@@ -201,6 +205,9 @@ func (p *provider) post(ctx context.Context, r Request) (Reply, error) {
 	text, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponse))
 	if response.StatusCode != http.StatusOK {
 		p.limits.heed(time.Now(), response.Header)
+		if strings.Contains(string(text), oldLimit) {
+			p.needsOldLimit.Store(false)
+		}
 		return Reply{}, failure(response.StatusCode, p.withoutKey(text))
 	}
 	if err != nil {
@@ -208,6 +215,9 @@ func (p *provider) post(ctx context.Context, r Request) (Reply, error) {
 	}
 	reply, err := p.protocol.decode(text)
 	reply.Tokens = reply.believable(r, p.cfg.MaxTokens)
+	if p.cfg.MaxTokens > 0 && reply.Output > p.cfg.MaxTokens {
+		p.needsOldLimit.Store(true)
+	}
 	switch {
 	case errors.Is(err, errNoReply): // Some gateways send an error with the status 200.
 		return reply, fmt.Errorf("%w: %w", errNoReply, failure(response.StatusCode, p.withoutKey(text)))

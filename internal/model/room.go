@@ -12,14 +12,14 @@ import (
 
 const (
 	countSlack   = 16   // tokens by which the counts of two prompts that were both cut may differ
-	leastPadding = 2000 // tokens, so that one probe covers all short prompts
+	leastPadding = 4000 // tokens, so that one probe covers all short prompts
 )
 
 // room is how long a prompt a provider has been shown to take whole.
 //
 // Some servers cut a prompt that is longer than the model's context, and answer as if they had not. The only sign
-// is their count of its tokens, and we do not have their tokenizer. But a count that has stopped at the context
-// cannot grow. So a count is trusted once the server has counted more, for a longer prompt.
+// is their count of its tokens, and we do not have their tokenizer. Some keep as much as fits, and some as little as half
+// of that. So a count is trusted once the server has counted twice as many, for a longer prompt.
 type room struct {
 	shown   atomic.Int64        // tokens
 	probing *semaphore.Weighted // one probe serves all the calls that wait for it
@@ -39,7 +39,7 @@ func (r *room) check(ctx context.Context, request Request, counted int, probe fu
 	if looksShort && counted < len(strings.Fields(request.Material)) {
 		return cut() // No word takes less than a token.
 	}
-	isShown := func() bool { return !looksShort && int64(counted) <= r.shown.Load() }
+	isShown := func() bool { return !looksShort && 2*int64(counted) <= r.shown.Load() }
 	if isShown() {
 		return nil
 	}
@@ -50,19 +50,52 @@ func (r *room) check(ctx context.Context, request Request, counted int, probe fu
 	if isShown() {
 		return nil
 	}
-	// Each probe adds a quarter, so about a dozen cover any page.
-	request.Material += "\nPay no heed to this padding:" + strings.Repeat(" pad", max(counted/4, leastPadding))
-	more, err := probe(request)
+	// Each probe covers a quarter more, so about a dozen cover any page.
+	padded := request
+	padded.Material += "\nPay no heed to this padding:" + strings.Repeat(" pad", max(counted*3/2, leastPadding))
+	more, err := probe(padded)
 	switch {
-	case more >= counted+countSlack:
-		r.shown.Store(max(r.shown.Load(), int64(more-countSlack)))
-	case more > 0:
-		r.shown.Store(int64(counted - countSlack))
-		return cut()
-	case errors.Is(err, ErrRejected) && !errors.Is(err, ErrRefused): // It refuses what is too long, so it does not cut.
-		r.shown.Store(int64(counted))
-	default:
+	case more == 0 && errors.Is(err, ErrRejected) && !errors.Is(err, ErrRefused): // It refuses what is too long, so it does not cut.
+		r.shown.Store(2 * int64(counted))
+		return nil
+	case more == 0:
 		return err
+	case more >= 2*counted+countSlack:
+		r.shown.Store(max(r.shown.Load(), int64(more-countSlack)))
+		return nil
 	}
-	return nil
+	r.shown.Store(int64(max(more, counted) - countSlack))
+	if counted-countSlack < more && more < counted+countSlack { // It has stopped at the context.
+		return cut()
+	}
+	isWhole, err := addsUp(request, counted, probe)
+	if err == nil && !isWhole {
+		return cut()
+	}
+	return err
+}
+
+// addsUp has the material counted in pieces that surely fit, since no token is shorter than a byte, and compares their sum.
+func addsUp(request Request, counted int, probe func(Request) (int, error)) (bool, error) {
+	const mostPieces, tokensAtAnEdge = 16, 4
+	left := request.Material
+	request.Material = "."
+	bare, err := probe(request)
+	if bare == 0 && err != nil {
+		return false, err
+	}
+	sum, size := bare, max(counted-bare, countSlack)
+	if len(left) > mostPieces*size {
+		return false, nil
+	}
+	for left != "" {
+		end := min(size, len(left))
+		request.Material, left = strings.ToValidUTF8(left[:end], ""), left[end:]
+		n, err := probe(request)
+		if n == 0 && err != nil {
+			return false, err
+		}
+		sum += n - bare - tokensAtAnEdge
+	}
+	return sum <= counted+countSlack, nil
 }

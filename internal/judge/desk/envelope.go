@@ -6,6 +6,7 @@ import (
 	"errors"
 	"regexp"
 	"strings"
+	"unicode"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 )
@@ -55,6 +56,9 @@ func findEnvelope(text string) (envelope, error) {
 	}
 	var found envelope
 	for start := strings.IndexByte(text, '{'); start >= 0; start = strings.IndexByte(text, '{') {
+		if found.isOnlyADraft(text[:start]) {
+			return envelope{}, errDraft
+		}
 		if next := strings.TrimSpace(text[start+1:]); next != "" && next[0] != '"' {
 			text = next // a brace in the prose
 			continue
@@ -75,7 +79,25 @@ func findEnvelope(text string) (envelope, error) {
 	if found.Answer == nil {
 		return envelope{}, errors.New("it has no JSON object")
 	}
+	if found.isOnlyADraft(text) {
+		return envelope{}, errDraft
+	}
 	return found, nil
+}
+
+var (
+	errDraft = errors.New("it goes on thinking, or gives another answer, after its JSON object")
+	// bareAnswer finds one that a model may give with no object.
+	bareAnswer = regexp.MustCompile(`(?i)\b(not|nothing)_reported\b|\b(?:` + notThePage + `|sources_conflict)\b|(^|[\n.:,])\W*(` + disputed + `|not reported)\W*$`)
+)
+
+// isOnlyADraft reports whether the prose after an answer takes it back.
+func (e envelope) isOnlyADraft(after string) bool {
+	if e.Answer == nil {
+		return false
+	}
+	other := strings.ToLower(strings.TrimFunc(bareAnswer.FindString(after), func(r rune) bool { return !unicode.IsLetter(r) }))
+	return endOfThought.MatchString(after) || other != "" && other != asWord(string(e.Answer))
 }
 
 // openEnvelope takes the last of each member, in any case of letters.

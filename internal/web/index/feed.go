@@ -226,6 +226,7 @@ func parseJSONFeed(body []byte) (l list, err error) {
 		Version string
 		Next    string `json:"next_url"`
 		Items   []struct {
+			ID                  any
 			URL, Title, Summary string
 			Text                string `json:"content_text"`
 			HTML                string `json:"content_html"`
@@ -237,6 +238,9 @@ func parseJSONFeed(body []byte) (l list, err error) {
 	}
 	l.rolls = feed.Next != "" || len(feed.Items) >= source.FullList
 	for _, i := range feed.Items {
+		if id, _ := i.ID.(string); i.URL == "" && strings.HasPrefix(id, "http") {
+			i.URL = id
+		}
 		l.add(&l.entries, source.Entry{URL: i.URL, Title: plain(i.Title), Summary: plain(cmp.Or(i.Summary, i.Text, i.HTML)), Date: date.Find(i.Published)})
 	}
 	return l, nil

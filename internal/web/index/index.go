@@ -32,7 +32,7 @@ type list struct {
 	entries, indexes   []source.Entry
 	cut, rolls, loose  bool
 	isSitemap, emptied bool
-	found              bool
+	found, isOfLinks   bool
 	echoes, denies     bool
 	hasOtherItems      bool // it has links in elements that are not known as entries
 }
@@ -53,7 +53,7 @@ func (l *list) doubtIfShort(isSearch bool) {
 	}
 }
 
-// Parse returns the pages that a UTF-8 document lists, each once and in its order,
+// Parse returns the pages that a UTF-8 document lists, in its order,
 // and the further lists that it names, newest first. It goes by the content, since
 // feeds are served under every type. Addresses are absolute, and may be on any site.
 func Parse(body []byte, request source.Request) (source.Page, error) {
@@ -76,15 +76,15 @@ func Parse(body []byte, request source.Request) (source.Page, error) {
 	case bytes.HasPrefix(body, []byte("<")):
 		var links source.Page
 		links, err = article.Links(body, base)
-		l = list{entries: links.Entries, cut: links.Cut, rolls: links.Loose, loose: links.Loose, echoes: links.Echoes, denies: links.Denies}
+		l = list{isOfLinks: true, entries: links.Entries, cut: links.Cut, rolls: links.Loose, loose: links.Loose, echoes: links.Echoes, denies: links.Denies}
 	default:
 		err = ErrNoList
 	}
 	if err != nil {
 		return source.Page{}, err
 	}
-	entries, entriesCut := tidy(l.entries, base)
-	indexes, indexesCut := tidy(l.indexes, base)
+	entries, entriesCut := tidy(l.entries, base, l.isOfLinks)
+	indexes, indexesCut := tidy(l.indexes, base, false)
 	if len(indexes) > source.MaxSublists {
 		indexes = fromBothEnds(indexes)
 	}
@@ -115,22 +115,32 @@ func parseLines(body []byte) (l list) {
 	return l
 }
 
-// tidy makes addresses absolute, and joins the entries that share one, as a picture's and a title's do.
-func tidy(listed []source.Entry, base *url.URL) (entries []source.Entry, cut bool) {
-	seen, room := map[string]int{}, maxAddresses
+// tidy makes addresses absolute, and drops repeats. Links to one place are joined, as a picture's and a title's are.
+// A feed's entries are not, since each says something of its own, even one that shares its page or has none.
+func tidy(listed []source.Entry, base *url.URL, areLinks bool) (entries []source.Entry, cut bool) {
+	seen, room := map[source.Entry]int{}, maxAddresses
 	for _, e := range listed {
+		_, fragment, _ := strings.Cut(e.URL, "#")
+		isEmpty := strings.TrimSpace(e.URL+e.Title+e.Summary) == ""
 		e.URL = resolve(base, e.URL)
 		room -= len(e.URL)
 		if room < 0 {
 			cut = true
 			break
 		}
-		if e.URL == "" || len(e.URL) > maxAddress {
+		if len(e.URL) > maxAddress {
+			e.URL = ""
+		}
+		if isEmpty || e.URL == "" && areLinks {
 			continue
 		}
-		i, repeated := seen[e.URL]
+		key := e
+		if areLinks {
+			key = source.Entry{URL: e.URL, Title: fragment}
+		}
+		i, repeated := seen[key]
 		if !repeated {
-			i, seen[e.URL] = len(entries), len(entries)
+			i, seen[key] = len(entries), len(entries)
 			entries = append(entries, source.Entry{URL: e.URL})
 		}
 		kept := &entries[i]

@@ -27,7 +27,7 @@ func TestParse(t *testing.T) {
 		{"RSS", `<?xml version="1.0"?><rss xmlns:media="http://search.yahoo.com/mrss/"><channel><link>/</link><image><url>/logo</url></image>
 			<item><media:title>Photo</media:title><title>Wind & rain</title><link>/a?x=1&y=2#top</link><description><![CDATA[<p>Port <b>shut</b></p>]]></description>
 			<pubDate>Tue, 05 Jan 2027 08:00:00 AEST</pubDate></item><item><guid>https://news.example/b</guid></item><item><link>javascript:x</link></item></channel></rss>`,
-			"/a?x=1&y=2|Wind & rain|Port shut|2027-01-04\n/b|||"},
+			"/a?x=1&y=2|Wind & rain|Port shut|2027-01-04\n/b|||\n|||"},
 		{"Atom", `<feed xmlns="http://www.w3.org/2005/Atom"><entry><source><title>Other</title></source><title type="xhtml"><div>Port <b>shut</b></div></title>
 			<link rel="edit" href="/edit"/><link href="a"/><updated>2027-01-05T00:00:00Z</updated><published>2027-01-04T00:00:00Z</published></entry></feed>`,
 			"/list/a|Port shut||2027-01-04"},
@@ -37,7 +37,7 @@ func TestParse(t *testing.T) {
 		{"a plain sitemap", "https://news.example/a\r\nhttps://news.example/b\n", "/a|||\n/b|||"},
 		{"one whose lines end in returns", "https://news.example/a\rhttps://news.example/b\r", "/a|||\n/b|||"},
 		{"Atom with bases", `<feed xml:base="/news/"><entry xml:base="2027/"><link href="a"/></entry><entry><link href="b"/></entry>
-			<entry><link rel="edit" xml:base="/edit/" href="c"/><link xml:base="/old/" href="c"/></entry><entry><title>No link</title></entry></feed>`, "/news/2027/a|||\n/news/b|||\n/old/c|||"},
+			<entry><link rel="edit" xml:base="/edit/" href="c"/><link xml:base="/old/" href="c"/></entry><entry><title>No link</title></entry></feed>`, "/news/2027/a|||\n/news/b|||\n/old/c|||\n|No link||"},
 		{"JSON Feed", `{"version": "https://jsonfeed.org/version/1.1", "items": [{"url": "/a", "title": "Port shut", "date_published": "2027-01-04T00:00:00Z"}]}`, "/a|Port shut||2027-01-04"},
 		{"an empty feed", `<rss><channel></channel></rss>`, ""},
 		{"search results", `<!DOCTYPE html><nav><a href="/">Home</a></nav><h1>Results</h1><ul>

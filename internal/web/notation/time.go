@@ -31,9 +31,10 @@ var (
 // layouts are how models and feeds write times. None has a zone's abbreviation,
 // whose meaning depends on the reader, or a date such as 03/04/2025, which needs a guess.
 var layouts = func() []string {
-	all := []string{time.RFC3339, time.DateOnly, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05", "2006-01-02T15:04"}
+	all := []string{time.RFC3339, time.DateOnly, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05", "2006-01-02T15:04",
+		"2006-01-02T15:04:05Z07", "20060102T150405Z0700", "20060102T150405", "20060102T1504Z0700"}
 	for _, day := range []string{"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "Mon, 2 Jan 2006", "2 January 2006", "2 Jan 2006", "2-Jan-2006", "January 2, 2006", "Jan 2, 2006", "Jan 2 2006"} {
-		for _, clock := range []string{"", " 15:04", " 15:04:05", " 15:04Z07:00", " 15:04:05Z07:00", " 15:04:05 Z07:00", " 15:04:05 -0700", " 3:04 PM", " 3:04:05 PM"} {
+		for _, clock := range []string{"", " 15:04", " 15:04:05", " 15:04Z07:00", " 15:04:05Z07:00", " 15:04:05Z0700", " 15:04:05Z07", " 15:04:05 Z07:00", " 15:04:05 -0700", " 3:04 PM", " 3:04:05 PM"} {
 			all = append(all, day+clock)
 		}
 	}

@@ -23,6 +23,7 @@ type comparer struct {
 	decimal notation.Decimal
 	moment  time.Time // the constant, if that is a date or a time
 	isLocal bool      // it has no offset, so it goes by the row's own clock
+	isDay   bool      // it has no hour, so it stands for all of its day
 }
 
 // isoDay finds a constant that is a date, and not a name such as 20270104.
@@ -35,7 +36,7 @@ func (w *walk) comparerOf(t test, rows []node) comparer {
 		if isoDay.MatchString(constant) {
 			var fixed bool
 			c.moment, fixed, _ = notation.Order("").Time(constant) // What is no time is compared as text.
-			c.isLocal = !fixed
+			c.isLocal, c.isDay = !fixed, !strings.Contains(constant, ":")
 			w.left -= stepsPerTime
 		}
 	case json.Number:
@@ -174,6 +175,9 @@ func (c comparer) compareTime(text string) (int, error) {
 	t, _, err := c.spec.Dates.Time(text)
 	if _, offset := t.Zone(); c.isLocal {
 		t = t.Add(time.Duration(offset) * time.Second)
+	}
+	if c.isDay {
+		t = t.Truncate(24 * time.Hour)
 	}
 	return t.Compare(c.moment), err
 }

@@ -15,7 +15,7 @@ import (
 
 // decodeCSV returns an object for each row, whose members the header names.
 func (s *Selector) decodeCSV(body []byte) (node, error) {
-	t, err := openTable(body, s.spec)
+	t, err := openTable(body, s.spec, slices.Concat(namesIn(s.path), s.spec.neededColumns()))
 	if err != nil {
 		return nil, err
 	}
@@ -28,6 +28,9 @@ func (s *Selector) decodeCSV(body []byte) (node, error) {
 		return nil, err
 	}
 	rows := make([]any, len(columns[0]))
+	if name := firstMissing(s.spec.neededColumns(), names); name != "" && len(rows) == 0 { // A row would show that itself.
+		return nil, otherForm("it has no column %q, since its only line has %s", name, sketchNames(names))
+	}
 	if len(rows) == 0 && len(namesIn(s.path)) == 0 && t.mayBeProse {
 		return nil, otherForm("it has one line, which is not a header")
 	}
@@ -41,6 +44,25 @@ func (s *Selector) decodeCSV(body []byte) (node, error) {
 		}
 	}
 	return datum{rows}, nil
+}
+
+func (s Spec) neededColumns() []string {
+	optional := linesOf(string(s.Optional))
+	return slices.DeleteFunc(linesOf(s.Columns), func(name string) bool { return slices.Contains(optional, name) })
+}
+
+func linesOf(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return r == '\n' })
+}
+
+// firstMissing returns a column that a header lacks, or "".
+func firstMissing(wanted, header []string) string {
+	for _, name := range wanted {
+		if !slices.Contains(header, InAnyCase(name, header)) {
+			return name
+		}
+	}
+	return ""
 }
 
 // markNumbers gives their type to the cells that are surely numbers, and are written as JSON would. So 007 stays a text.
@@ -83,25 +105,45 @@ var statedSeparator = regexp.MustCompile(`^"?(?i:sep)=([,;|\t:^~ ])"?[,;|\t]*$`)
 var lineEnds = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
 
 // openTable passes over the lines that are to be skipped, blank ones, and notes. Further down, "#1" may be data.
-func openTable(body []byte, spec Spec) (*table, error) {
-	t := new(table)
-	body = []byte(lineEnds.Replace(string(body)))
-	var first []byte
-	for skip := spec.Skip; len(body) > 0; t.above++ {
+// The header is the first other line, unless that lacks the wanted columns and the last note has them.
+func openTable(body []byte, spec Spec, wanted []string) (*table, error) {
+	const endOfFile = "\x1a" // as DOS marked it
+	body = []byte(strings.TrimSuffix(lineEnds.Replace(string(body)), endOfFile))
+	var fromNote []byte
+	above, aboveNote := 0, 0
+	for skip := spec.Skip; len(body) > 0; above++ {
 		line, rest, _ := bytes.Cut(body, []byte("\n"))
 		if stated := statedSeparator.FindSubmatch(line); stated != nil {
 			spec.Separator = cmp.Or(spec.Separator, stated[1][0])
 		} else if skip > 0 {
 			skip--
 		} else if !isNote(line) {
-			first = line
 			break
+		} else if bytes.HasPrefix(line, []byte("#")) {
+			fromNote, aboveNote = bytes.TrimLeft(body, "# "), above
 		}
 		body = rest
 	}
-	separator := cmp.Or(spec.Separator, separatorOf(first))
+	hasWanted := func(from []byte) bool {
+		line, _, _ := bytes.Cut(from, []byte("\n"))
+		t, err := newTable(line, spec.Separator, 0)
+		if err == nil {
+			_, err = t.header(wanted)
+		}
+		return err == nil
+	}
+	if fromNote != nil && len(wanted) > 0 && !hasWanted(body) && hasWanted(fromNote) {
+		body, above = fromNote, aboveNote
+	}
+	return newTable(body, spec.Separator, above)
+}
+
+// newTable takes a file from its header on, and the separator if that is stated.
+func newTable(body []byte, separator byte, above int) (*table, error) {
+	first, _, _ := bytes.Cut(body, []byte("\n"))
+	separator = cmp.Or(separator, separatorOf(first))
+	t := &table{reader: csv.NewReader(bytes.NewReader(body)), above: above}
 	t.mayBeProse = bytes.IndexByte(first, separator) < 0 || bytes.Contains(first, []byte(", "))
-	t.reader = csv.NewReader(bytes.NewReader(body))
 	t.reader.Comma, t.reader.FieldsPerRecord, t.reader.TrimLeadingSpace = rune(separator), -1, separator != '\t'
 	return t, bound.CSV(body, separator)
 }
@@ -163,6 +205,9 @@ func (t *table) columns(width int) ([][]any, error) {
 			return columns, nil
 		} else if err != nil {
 			return nil, err
+		}
+		if len(cells) == 1 && width > 1 && strings.HasPrefix(cells[0], "# ") { // a note, where "#1" may be a row that was cut
+			continue
 		}
 		if cells = withoutEmptyEnd(cells, width); len(cells) != width {
 			return nil, otherForm("line %d has %d cells, and the header has %d; %s", t.line(), len(cells), width, headerHint)

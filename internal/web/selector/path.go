@@ -264,6 +264,8 @@ func (s *scanner) comparison() (t test, ok bool) {
 	return t, hasConstant && hasOperator && hasMember
 }
 
+func (t test) isIndex() bool { return t.operator == "" }
+
 func (t test) orders() bool { return strings.ContainsAny(t.operator, "<>") }
 
 func (s *scanner) constant() (constant any, ok bool) {

@@ -34,6 +34,7 @@ type Spec struct {
 	Format Format
 	Path   string
 
+	Columns   string // of CSV that the template reads beyond those in the path, a line for each
 	Optional  Optional
 	Whole     Whole
 	Decimal   notation.Decimal

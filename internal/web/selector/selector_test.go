@@ -124,7 +124,7 @@ func TestWorkIsBounded(t *testing.T) {
 	}{
 		{inJSON("$[?" + strings.Repeat("@!=2&&", 150) + "@!=2]"), "[" + strings.Repeat("1,", 20_000) + "1]", ErrTooCostly},
 		{inJSON("$[?" + strings.Repeat("@.a!=2&&", 100) + "@.a!=2]"), "[" + strings.Repeat("1,{},", 2000) + "1]", ErrTooCostly},
-		{inXML("//a//a//a//b").optional("a", "b"), deep, ErrTooCostly},
+		{inXML(strings.Repeat("//a", 300)+"//b").optional("a", "b"), deep, ErrTooCostly},
 		{inJSON("$"), "[" + strings.Repeat(`{"":0},`, 1<<17) + "0]", bound.ErrTooLarge},
 		{inJSON("$"), strings.Repeat("[", 5000), bound.ErrTooLarge},
 		{inCSV("$"), strings.Repeat("a\n", 1<<20), bound.ErrTooLarge},
@@ -295,5 +295,57 @@ func FuzzSelect(f *testing.F) {
 				t.Fatalf("got %s, %v, and then %s, %v", got, err, again, errAgain)
 			}
 		}
+	})
+}
+
+func TestADayMeansAllOfIt(t *testing.T) {
+	const rain = "at,mm\n2026-01-05T00:00:00,1\n2026-01-05T23:30:00-05:00,2\n2026-01-06T00:00:00,3\n"
+	tell(t, []story{
+		{inCSV(`$[?@.at == '2026-01-05'].mm`), rain, `[1,2]`},
+		{inCSV(`$[?@.at <= '2026-01-05'].mm`), rain, `[1,2]`},
+		{inCSV(`$[?@.at > '2026-01-05'].mm`), rain, `[3]`},
+		{inCSV(`$[?@.at == '2026-01-05T00:00'].mm`), rain, `[1]`},
+	})
+}
+
+func TestXPathCountsWithinEachParentAndGivesASet(t *testing.T) {
+	const river, nested = `<r><g><v>1</v><v>7</v></g><g><v>2</v><v>3</v></g></r>`, `<r><g><v>1</v><g><v n="5">2</v></g><v>3</v></g></r>`
+	tell(t, []story{
+		{inXML(`//v[last()]`), river, `["7","3"]`},
+		{inXML(`//v[1]`), river, `["1","2"]`},
+		{inXML(`//v[. > 1][1]`), river, `["7","2"]`},
+		{inXML(`//g//v/text()`), nested, `["1","2","3"]`},
+		{inXML(`//g/v[last()]/text()`), nested, `["2","3"]`},
+		{inXML(`//g//@n`), nested, `["5"]`},
+	})
+}
+
+func TestARowIsNotTakenForTheHeader(t *testing.T) {
+	all := Spec{Format: CSV, Path: `$[*]`, Columns: "mag"}
+	tell(t, []story{
+		{all, "#Id|Mag\nx|6.8\n", `[{"Id":"x","Mag":6.8}]`},
+		{all, "# Shocks\n# id, mag\n\nx, 6.8\n", `[{"id":"x","mag":6.8}]`},
+		{all, "#Id|Mag\n", `[]`},
+		{all, "# id,mag\nid,mag\nx,6.8\n# The end\n\x1a", `[{"id":"x","mag":6.8}]`},
+		{inCSV(`$[*].Mag`), "#Id|Mag\nx|6.8\n", `[6.8]`},
+		{all, "x|6.8\n", `no column "mag"`},
+		{all, "id,size\n", `no column "mag"`},
+	})
+}
+
+func TestASignOfANextPageCountsAnywhereOutsideTheRows(t *testing.T) {
+	for _, sign := range []string{
+		`"properties": {"exceededTransferLimit": true}`, `"links": [{"rel": "next", "href": "items?f=2"}]`, `"pagination": {"next": "/b"}`,
+		`"links": {"next": {"href": "/b"}}`, `"data": {"pageInfo": {"hasNextPage": true}}`, `"meta": {"next_token": "b"}`,
+		`"numberMatched": 3, "numberReturned": 1`, `"meta": {"page": 1, "total_pages": 2}`, `"next_page": 2`,
+	} {
+		tell(t, []story{{inJSON(`$.rows[*]`), `{"rows": [1], ` + sign + `}`, "one page"}})
+	}
+	tell(t, []story{
+		{inJSON(`$.rows[*].n`), `{"rows": [{"n": 1, "next": "/b"}], "links": [{"rel": "prev", "href": "/a"}], "meta": {"page": 2, "pages": 2, "next": null}}`, `[1]`},
+		{inXML(`//entry`), `<feed><link rel="self" href="/a"/><link rel="next" href="/b"/><entry>1</entry></feed>`, "one page"},
+		{inXML(`//item`), `<rss><channel><atom:link rel="next" href="/b"/><item>1</item></channel></rss>`, "one page"},
+		{inXML(`//Key`), `<List><IsTruncated>true</IsTruncated><Key>1</Key></List>`, "one page"},
+		{inXML(`//entry/n`), `<feed><entry><link rel="next" href="/b"/><n>1</n></entry></feed>`, `["1"]`},
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 )
 
 // A node is a part of a document.
@@ -43,14 +42,21 @@ func (w *walk) follow(path []step, from node) ([]node, error) {
 				}
 				return nil, err
 			}
-			if found, err = w.filter(found, s.tests); err != nil {
-				return nil, err
+			w.left -= stepsPerVisit
+			for _, family := range byParent(found, s) {
+				kept, err := w.filter(family, s.tests)
+				if err != nil {
+					return nil, err
+				}
+				w.left -= len(kept) * stepsPerVisit
+				next = append(next, kept...)
 			}
-			w.left -= (1 + len(found)) * stepsPerVisit
 			if w.left < 0 {
 				return nil, ErrTooCostly
 			}
-			next = append(next, found...)
+		}
+		if w.spec.Format == XML {
+			next = asSet(next)
 		}
 		nodes = next
 	}
@@ -76,7 +82,7 @@ func (w *walk) filter(rows []node, tests []test) ([]node, error) {
 	if len(tests) == 0 {
 		return rows, nil
 	}
-	i := slices.IndexFunc(tests, func(t test) bool { return t.operator == "" })
+	i := slices.IndexFunc(tests, test.isIndex)
 	if i < 0 {
 		return w.passing(rows, tests)
 	}
@@ -151,7 +157,7 @@ type Optional string
 // Excuse returns nil if a name may be missing beside some others. It must be optional, and each of those must be
 // optional too, or be read by the template. Any other may be the same member under a new name.
 func (s Spec) Excuse(name string, siblings, read []string) error {
-	listed := strings.FieldsFunc(string(s.Optional), func(r rune) bool { return r == '\n' })
+	listed := linesOf(string(s.Optional))
 	isIn := func(names []string, name string) bool {
 		return slices.Contains(names, name) || slices.Contains(names, localName(name))
 	}

@@ -3,7 +3,6 @@ package selector
 import (
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 
@@ -26,7 +25,7 @@ func (w *walk) checkWhole(root node, values []any) error {
 	if len(values) == 0 && reportsError(root) {
 		return otherForm("it reports an error")
 	}
-	if top, isJSON := root.(datum); isJSON && w.goesOn(top.any) && !w.spec.PicksOneRow(values) {
+	if w.goesOn(root) && !w.spec.PicksOneRow(values) {
 		return ErrGoesOn
 	}
 	if w.next != nil {
@@ -113,23 +112,6 @@ func reportsError(root node) bool {
 	return slices.ContainsFunc(errorNames, func(name string) bool { return !isBlank(top[name]) })
 }
 
-// JSON that comes in pages says at its top that there is another: with a flag, a token, or its address.
-var (
-	moreFlags  = []string{"has_more", "hasMore", "exceededTransferLimit"}
-	moreTokens = []string{"next_page_token", "nextPageToken", "next_cursor", "nextCursor"}
-	moreLinks  = [][]string{{"next"}, {"next_url"}, {"next_page"}, {"nextPage"}, {"@odata.nextLink"}, {"links", "next"}, {"_links", "next", "href"}}
-	pageLink   = regexp.MustCompile(`^(https?://|/|\?)`)
-	paging     = regexp.MustCompile(`(?i)page|offset|cursor|skip`)
-)
-
-// goesOn takes any next address for more of the same data, unless the template says that a record is whole.
-func (s *Selector) goesOn(root any) bool {
-	if IsFirstPage(root) {
-		return true
-	}
-	return !s.spec.Whole.File && len(nextAddresses(root)) > 0
-}
-
 // PicksOneRow reports whether a selector has found one row by its place from the start, as $.results[0].price does.
 // That stays the same, whatever a next page holds. Rows within it might go on.
 func (s Spec) PicksOneRow(values []any) bool {
@@ -137,49 +119,4 @@ func (s Spec) PicksOneRow(values []any) bool {
 	isIndex := func(s step) bool { return s.kind == byIndex }
 	needsAll := func(s step) bool { return s.chooses() || s.index < 0 }
 	return slices.ContainsFunc(path, isIndex) && !slices.ContainsFunc(path, needsAll) && len(values) == 1 && !holdsRows(values[0], 0)
-}
-
-// IsFirstPage reports whether JSON says that it has more rows. The next of a record with no rows may be another record,
-// unless its address looks like a page's.
-func IsFirstPage(root any) bool {
-	next := nextAddresses(root)
-	if hasMore(root) || slices.ContainsFunc(next, paging.MatchString) {
-		return true
-	}
-	return len(next) > 0 && holdsRows(root, 0)
-}
-
-// holdsRows reports whether a value has a list in it, or objects within an inner object, as rows that are keyed by id are.
-func holdsRows(value any, depth int) bool {
-	object, isObject := value.(map[string]any)
-	if !isObject {
-		_, isList := value.([]any)
-		return isList
-	}
-	for name, inner := range object {
-		if name != "_links" && holdsRows(inner, depth+1) {
-			return true
-		}
-	}
-	return depth > 1
-}
-
-func hasMore(root any) bool {
-	top, _ := root.(map[string]any)
-	return slices.ContainsFunc(moreFlags, func(name string) bool { return top[name] == true }) ||
-		slices.ContainsFunc(moreTokens, func(name string) bool { token, _ := top[name].(string); return token != "" })
-}
-
-func nextAddresses(root any) (addresses []string) {
-	for _, path := range moreLinks {
-		value := root
-		for _, name := range path {
-			object, _ := value.(map[string]any)
-			value = object[name]
-		}
-		if address, _ := value.(string); pageLink.MatchString(address) {
-			addresses = append(addresses, address)
-		}
-	}
-	return addresses
 }

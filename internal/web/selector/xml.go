@@ -2,6 +2,7 @@ package selector
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ import (
 type element struct {
 	name, text           string
 	attributes, children []*element
+	parent               *element
+	place                int // in the document's order
 }
 
 const (
@@ -53,6 +56,7 @@ func decodeXML(body []byte) (node, error) {
 			if err != nil {
 				return nil, err
 			}
+			e.parent, e.place = open[last], nodes+1
 			open[last].children = append(open[last].children, e)
 			open, texts, nodes = append(open, e), append(texts, nil), nodes+1
 		case xml.EndElement:
@@ -72,7 +76,7 @@ func newElement(tag xml.StartElement) (*element, error) {
 	e := &element{name: qualified(tag.Name)}
 	for _, a := range tag.Attr {
 		if a.Name.Space != "xmlns" && a.Name.Local != "xmlns" {
-			e.attributes = append(e.attributes, &element{name: "@" + qualified(a.Name), text: strings.TrimSpace(a.Value)})
+			e.attributes = append(e.attributes, &element{name: "@" + qualified(a.Name), text: strings.TrimSpace(a.Value), parent: e})
 		}
 	}
 	if isLong(e.name) || slices.ContainsFunc(namesOf(e.attributes), isLong) {
@@ -121,7 +125,7 @@ func namesOf(elements []*element) []string {
 
 func (e *element) step(s step, w *walk) (found []node, _ error) {
 	if s.name == ownText && s.kind == byName && len(e.children) == 0 {
-		return []node{&element{text: e.text}}, nil
+		return []node{&element{text: e.text, parent: e}}, nil
 	}
 	within := e.appendWithin(nil, s.kind == byDepth)
 	w.left -= len(within) * stepsPerVisit
@@ -144,11 +148,37 @@ func (e *element) step(s step, w *walk) (found []node, _ error) {
 	return nil, w.absent(s.name, names)
 }
 
+// byParent groups the nodes that a step has found. XPath counts positions among the children of one parent, even after "//".
+func byParent(found []node, s step) (families [][]node) {
+	if s.kind != byDepth || !slices.ContainsFunc(s.tests, test.isIndex) {
+		return [][]node{found}
+	}
+	places := map[*element]int{}
+	for _, n := range found {
+		parent := n.(*element).parent
+		if _, isKnown := places[parent]; !isKnown {
+			places[parent], families = len(families), append(families, nil)
+		}
+		families[places[parent]] = append(families[places[parent]], n)
+	}
+	return families
+}
+
+// asSet returns what one step of XPath has found in the document's order, and each once, though elements that nest both lead to it.
+func asSet(found []node) []node {
+	placeOf := func(n node) int {
+		e := n.(*element)
+		return cmp.Or(e.place, e.parent.place) // An attribute or a text is its element's only one of that name.
+	}
+	slices.SortStableFunc(found, func(a, b node) int { return placeOf(a) - placeOf(b) })
+	return slices.CompactFunc(found, func(a, b node) bool { return placeOf(a) == placeOf(b) })
+}
+
 // appendWithin adds an element's attributes, text and children, and if deep all that is within those.
 func (e *element) appendWithin(all []*element, deep bool) []*element {
 	all = append(all, e.attributes...)
 	if e.text != "" {
-		all = append(all, &element{name: ownText, text: e.text})
+		all = append(all, &element{name: ownText, text: e.text, parent: e})
 	}
 	for _, child := range e.children {
 		all = append(all, child)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -83,6 +84,16 @@ func Moved(from, to string) bool {
 func WithoutQuery(address string) string {
 	address, _, _ = strings.Cut(address, "?")
 	return address
+}
+
+// tracking finds a parameter that only says where a reader came from.
+var tracking = regexp.MustCompile(`(?i)^((utm|at|ns|mc|mtm|pk|wt)[_.]\w+|fbclid|gclid|ocid|ncid|cmpid|cmp|ito|xtor|smid|maca|traffic_source)=|=(rss\w*|feed|atom)$`)
+
+// WithoutTracking keeps the rest of an address's query, which may name its article.
+func WithoutTracking(address string) string {
+	address, query, _ := strings.Cut(address, "?")
+	kept := slices.DeleteFunc(strings.Split(query, "&"), tracking.MatchString)
+	return strings.TrimSuffix(address+"?"+strings.Join(kept, "&"), "?")
 }
 
 // searchParameters are the names under which sites take a search. Most others only choose a format or a page.

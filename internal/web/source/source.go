@@ -138,12 +138,13 @@ const FullList = 5
 // MaxSublists is how many of the lists that a list names are read, the newest first.
 const MaxSublists = 12
 
-// An Entry is one item of a list. Only its URL is sure to be set.
+// An Entry is one item of a list. Its URL is empty if it has none that can be fetched.
 type Entry struct {
 	URL, Title, Summary string
 	Date                time.Time
-	Changed             bool // the date is of its last change, so it may have been published at any time before
-	Nameless            bool // its list could not show whether it has the subject's words, so its page must
+	First               time.Time // of the entries that share its page, if that is earlier
+	Changed             bool      // the date is of its last change, so it may have been published at any time before
+	Nameless            bool      // its list could not show whether it has the subject's words, so its page must
 }
 
 // Bulk returns about how much memory a page's rest, values and entries take, in bytes.
