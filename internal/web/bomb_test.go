@@ -78,7 +78,7 @@ func TestOneSiteCannotTakeEveryWorker(t *testing.T) {
 		w.Write(packed)
 	})
 	f := fetcher(t, Config{AllowPrivate: true})
-	d, _ := f.download(t.Context(), hostile.URL, func() {})
+	d, _ := f.download(t.Context(), source.Request{URL: hostile.URL})
 
 	// The site's costly pages are parsed one at a time, and while one is, any other site's page is read.
 	var running atomic.Int32
@@ -142,7 +142,7 @@ func TestDownloadsAreChargedToTheirSite(t *testing.T) {
 	var held []download
 	for err == nil && len(held) < 10 {
 		var d download
-		d, err = f.download(t.Context(), large.URL, func() {})
+		d, err = f.download(t.Context(), source.Request{URL: large.URL})
 		held = append(held, d)
 	}
 	if err != errBusy {
@@ -218,9 +218,9 @@ func TestAFewApplicationsCannotHoldAllTheMemoryForDownloads(t *testing.T) {
 		}
 	})
 	for i := range 160 {
-		f.download(For(t.Context(), fmt.Sprint("greedy-", i%2)), fmt.Sprintf("https://bad-%d.example/", i%8), func() {})
+		f.download(For(t.Context(), fmt.Sprint("greedy-", i%2)), source.Request{URL: fmt.Sprintf("https://bad-%d.example/", i%8)})
 	}
-	if _, err := f.download(For(t.Context(), "honest"), "https://port.example/", func() {}); err != nil {
+	if _, err := f.download(For(t.Context(), "honest"), source.Request{URL: "https://port.example/"}); err != nil {
 		t.Error(err)
 	}
 }

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"strings"
 	"unicode/utf8"
 
+	"golang.org/x/net/html"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
@@ -46,7 +48,7 @@ func statedLabel(body []byte, inHeader string, isProse bool) string {
 		return inHeader
 	}
 	if isProse {
-		return cmp.Or(statedIn(body, prolog), statedIn(body, meta))
+		return cmp.Or(statedIn(body, prolog), statedInMeta(body))
 	}
 	if encoding, _ := htmlindex.Get(inHeader); encoding == charmap.Windows1252 {
 		inHeader = ""
@@ -57,12 +59,33 @@ func statedLabel(body []byte, inHeader string, isProse bool) string {
 var (
 	proseKind = dfa.MustCompile(`html|^text/plain$`)
 	prolog    = regexp.MustCompile(`^\s*<\?xml[^>]*\sencoding\s*=\s*["']([\w-]+)`)
-	meta      = regexp.MustCompile(`<(?i:meta[^>]*charset)\s*=\s*["']?([\w-]+)`)
+	parameter = regexp.MustCompile(`(?i:charset)\s*=\s*["']?([\w-]+)`)
 )
 
-// statedIn looks further into a page than the standard asks, as browsers do.
+// searched is further into a page than the standard asks, as browsers look.
+const searched = 32 << 10
+
+// statedInMeta goes by tokens, so that no comment, script or description can state an encoding.
+func statedInMeta(body []byte) (label string) {
+	tokens := html.NewTokenizer(bytes.NewReader(body[:min(len(body), searched)]))
+	for label == "" && tokens.Next() != html.ErrorToken {
+		name, hasMore := tokens.TagName()
+		attributes := map[string]string{}
+		for hasMore && string(name) == "meta" {
+			var key, value []byte
+			key, value, hasMore = tokens.TagAttr()
+			attributes[string(key)] = string(value)
+		}
+		if stated := attributes["charset"]; stated != "" {
+			label = statedIn([]byte("charset="+stated), parameter)
+		} else if strings.EqualFold(attributes["http-equiv"], "content-type") {
+			label = statedIn([]byte(attributes["content"]), parameter)
+		}
+	}
+	return label
+}
+
 func statedIn(body []byte, statement *regexp.Regexp) string {
-	const searched = 32 << 10
 	match := statement.FindSubmatch(body[:min(len(body), searched)])
 	if match == nil || bytes.HasPrefix(bytes.ToLower(match[1]), []byte("utf-16")) { // If it were, this could not have been read.
 		return ""

@@ -199,9 +199,14 @@ func TestAnArticleThatIsHiddenOrStruckOutWithItsHeadlineIsNotOwnText(t *testing.
 	}
 }
 
-func TestAPageThatIsHiddenWholeStillKeepsItsWordsApart(t *testing.T) {
-	page := readArticle(datedHead+`<style>body,.old{display:none}</style>`,
-		`<script src=reveal.js></script><article>`+brief+`<p class=old>It was closed for 90 hours.</p></article><aside><p>The harbour master disputes that figure.</p></aside>`)
+func TestAPageThatIsHiddenWholeReportsOnlyWhatIsDeclared(t *testing.T) {
+	const body = `<script src=reveal.js></script><article>` + brief + `<p class=old>It was closed for 90 hours.</p></article><aside><p>The harbour master disputes that figure.</p></aside>`
+	for _, style := range []string{`body{display:none}`, `article,aside{opacity:0}`} {
+		if page := readArticle(datedHead+`<style>`+style+`</style>`, body); page.Err() == nil {
+			t.Errorf("under %s it says %q", style, page.Text)
+		}
+	}
+	page := Parse(source.Request{Own: "body article"}, []byte(datedHead+`<style>body,.old{display:none}</style>`+body), "text/html")
 	for words, want := range map[string]string{"31 hours": "text", "90 hours": "rest", "disputes": "rest"} {
 		if got := fateOf(page, words); got != want {
 			t.Errorf("%s: got %s, want %s", words, got, want)

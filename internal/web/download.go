@@ -2,6 +2,7 @@ package web
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,7 +10,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 	"github.com/tallyhall/tallyhall/internal/web/pdf"
 	"github.com/tallyhall/tallyhall/internal/web/robots"
+	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -40,6 +41,7 @@ var (
 	errAddress    = errors.New("it is not an address like https://example.com/path")
 	errOtherCopy  = errors.New("it says that another copy than ours is unchanged")
 	errStopsShort = errors.New("it has no stated length and no end of its own, so it may stop short")
+	errStale      = errors.New("its cache sent a copy that is out of date")
 	errBusy       = errors.New("too much is being downloaded at once")
 )
 
@@ -54,8 +56,9 @@ type download struct {
 	body        []byte
 	release     func()
 
-	unframed bool // only the end of the connection ended it, as a break would have
-	goesOn   bool // its headers name a next page
+	unframed bool   // only the end of the connection ended it, as a break would have
+	goesOn   bool   // its headers name a next page
+	refresh  string // what they say of loading a page in its place
 
 	etag, lastModified string
 	sent               time.Time
@@ -70,14 +73,15 @@ const (
 
 // A trip is all the requests of one read, those for a robots.txt included.
 type trip struct {
+	accept    string // the header that names the kinds of document which are wanted
 	began     time.Time
 	left      time.Duration // of the time that the sites are given. Waiting for a turn uses none of it
 	sent      int           // requests, each of which took a turn
 	forRobots int           // of those. After as many as one file may need, it asks for no other, but the next read goes on from there
 }
 
-func (f *Fetcher) download(ctx context.Context, address string, sending func()) (download, error) {
-	return f.follow(ctx, &trip{began: time.Now(), left: f.timeout}, address, forPage, sending)
+func (f *Fetcher) download(ctx context.Context, request source.Request) (download, error) {
+	return f.follow(ctx, &trip{accept: acceptFor(request, asPage), began: time.Now(), left: f.timeout}, request.URL, forPage, func() {})
 }
 
 // follow takes redirects one at a time, so that each host on the way gets its own manners and keys.
@@ -99,7 +103,7 @@ func (f *Fetcher) follow(ctx context.Context, t *trip, address string, why purpo
 		sending()
 		deadline := time.Now().Add(t.left)
 		getting, cancel := context.WithDeadline(ctx, deadline)
-		d, getErr := f.get(getting, to, why)
+		d, getErr := f.get(getting, to, why, t.accept)
 		cancel()
 		t.left = time.Until(deadline)
 		if getErr != nil || d.location == "" {
@@ -128,12 +132,13 @@ func resolve(base *url.URL, address string) (*url.URL, error) {
 		return nil, err
 	}
 	to.Host, to.Fragment = source.Host(to.Host), ""
+	to.RawQuery = strings.ReplaceAll(to.RawQuery, " ", "%20")
 	return to, nil
 }
 
-func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose) (download, error) {
-	key := address.String()
-	request, err := f.newRequest(ctx, http.MethodGet, key)
+func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose, accept string) (download, error) {
+	key := accept + address.String()
+	request, err := f.newRequest(ctx, http.MethodGet, address.String())
 	if err != nil {
 		return download{}, err
 	}
@@ -142,6 +147,7 @@ func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose) (downl
 		earlier, isKept = download{}, false
 	}
 	if why == forPage {
+		request.Header.Set("Accept", accept)
 		request.Header.Set("Accept-Encoding", "gzip") // Asking for it ourselves stops the transport from unpacking it.
 		setIf(request.Header, "If-None-Match", earlier.etag)
 		setIf(request.Header, "If-Modified-Since", earlier.lastModified)
@@ -154,6 +160,9 @@ func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose) (downl
 	defer response.Body.Close()
 
 	d := describe(address, response)
+	if why == forPage && accept != acceptSheet && (d.status < http.StatusBadRequest || d.isMissing()) && isStale(response.Header, d.sent) {
+		return download{}, errStale
+	}
 	if response.StatusCode == http.StatusNotModified && isKept {
 		if stated := response.Header.Get("Last-Modified"); earlier.etag != "" || stated == "" || stated == earlier.lastModified {
 			earlier.goesOn = earlier.goesOn || d.goesOn // A page that is full stays the same when the next is begun.
@@ -186,9 +195,32 @@ func (f *Fetcher) newRequest(ctx context.Context, method, address string) (*http
 		return nil, errAddress
 	}
 	request.Header.Set("User-Agent", f.userAgent)
-	request.Header.Set("Accept", "text/html, application/json;q=0.9, application/xml;q=0.9, */*;q=0.8")
+	request.Header.Set("Accept", acceptPage)
 	request.Header.Set("Cache-Control", "no-cache")
 	return request, nil
+}
+
+const (
+	acceptPage  = "text/html, application/json;q=0.9, application/xml;q=0.9, */*;q=0.8"
+	acceptList  = "application/rss+xml, application/atom+xml, application/feed+json, application/xml;q=0.9, text/html;q=0.9, */*;q=0.1"
+	acceptSheet = "text/css, */*;q=0.1"
+)
+
+var acceptData = map[selector.Format]string{
+	selector.JSON: "application/json, application/geo+json, */*;q=0.1",
+	selector.CSV:  "text/csv, text/plain;q=0.9, */*;q=0.1",
+	selector.XML:  "application/xml, text/xml, application/atom+xml, application/rss+xml, */*;q=0.1",
+}
+
+// acceptFor asks for what a read can use, since some addresses serve several kinds.
+func acceptFor(request source.Request, as role) string {
+	switch {
+	case as == asSheet:
+		return acceptSheet
+	case request.List:
+		return acceptList
+	}
+	return cmp.Or(acceptData[request.Select.Format], acceptPage)
 }
 
 func setIf(header http.Header, name, value string) {
@@ -197,16 +229,13 @@ func setIf(header http.Header, name, value string) {
 	}
 }
 
-// nextPage finds rel="next" in a Link header (RFC 8288).
-var nextPage = regexp.MustCompile(`(?i);\s*rel\s*=\s*("([^"]*\s)?|'?)next(["'\s;,]|$)`)
-
 func describe(address *url.URL, response *http.Response) download {
 	header := response.Header
 	d := download{
 		address: address, status: response.StatusCode, contentType: header.Get("Content-Type"), release: func() {},
 		challenged: header.Get("Cf-Mitigated") != "" || header.Get("X-Amzn-Waf-Action") != "", etag: header.Get("ETag"), sent: time.Now(),
 		unframed: response.ProtoMajor == 1 && response.ContentLength < 0 && len(response.TransferEncoding) == 0,
-		goesOn:   slices.ContainsFunc(header.Values("Link"), nextPage.MatchString),
+		goesOn:   goesOn(header), refresh: header.Get("Refresh"),
 	}
 	if d.status/100 == 3 {
 		d.location = header.Get("Location")
@@ -227,6 +256,10 @@ func describe(address *url.URL, response *http.Response) download {
 
 func (d download) hasPage() bool {
 	return !d.challenged && (d.status == http.StatusOK || d.status == http.StatusNonAuthoritativeInfo)
+}
+
+func (d download) isMissing() bool {
+	return d.status == http.StatusNotFound || d.status == http.StatusGone || d.status == http.StatusNoContent
 }
 
 func (d download) isHTML() bool {

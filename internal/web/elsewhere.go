@@ -94,7 +94,7 @@ func loadAll(like source.Request, addresses []string, as role, load loader) []do
 }
 
 // loadSheets fails unless each sheet is read or missing, since one that is not read may strike out any word.
-// One that robots.txt forbids counts as missing: its publisher has said that programs are to do without it.
+// A host of fonts hides nothing, so it may forbid robots.
 func loadSheets(addresses []string, load loader) (styles []article.Sheet, failed *source.Page) {
 	for done := 0; done < len(addresses); {
 		if len(addresses) > maxSheets {
@@ -103,7 +103,8 @@ func loadSheets(addresses []string, load loader) (styles []article.Sheet, failed
 		next := addresses[done:]
 		done = len(addresses)
 		for i, sheet := range loadAll(source.Request{}, next, asSheet, load) {
-			if sheet.Outcome == source.Unavailable && sheet.Reason != source.Robots {
+			isSpared := sheet.Reason == source.Robots && ofFonts.MatchString(next[i])
+			if sheet.Outcome == source.Unavailable && !isSpared {
 				sheet.Detail = strings.TrimSuffix(fmt.Sprintf("its style sheet %.200s: %s", next[i], sheet.Detail), ": ")
 				return nil, &sheet.Page
 			}
@@ -112,6 +113,8 @@ func loadSheets(addresses []string, load loader) (styles []article.Sheet, failed
 	}
 	return styles, nil
 }
+
+var ofFonts = regexp.MustCompile(`^https?://((web)?fonts?\.[^/]+|[^/]*\.(typekit\.net|fontawesome\.com|typography\.com|fonts\.net|myfonts\.net))/`)
 
 // appendNew stops once there are too many.
 func appendNew(addresses []string, more ...string) []string {
@@ -175,11 +178,13 @@ func readHTML(request source.Request, body []byte, l *links) (source.Page, error
 		return source.Page{}, err
 	}
 	base := cmp.Or(fetchable(own, a.Base), own)
-	if next, isAtOnce := refreshOf(a.Refresh, base); next != nil && !isSamePage(next, own) {
-		if isAtOnce { // Nobody would have the time to read this one.
-			return source.Page{}, fmt.Errorf("it sends its readers on to %.200s", next)
+	if err := l.noteRefresh(&a.Page, a.Refresh, own, base); err != nil {
+		return source.Page{}, err
+	}
+	if other := otherPage(a.Links, own, base); other != nil {
+		for page := &a.Page; page != nil; page = page.IfArticle {
+			page.Lacks(fmt.Sprintf("it has another page at %.200s", other))
 		}
-		a.Frames = append(a.Frames, article.Frame{Address: next.String(), Near: true})
 	}
 	for i, f := range a.Frames {
 		if i == maxResolved {
@@ -189,6 +194,18 @@ func readHTML(request source.Request, body []byte, l *links) (source.Page, error
 		l.noteFrame(&a.Page, f, own, base)
 	}
 	return a.Page, nil
+}
+
+// noteRefresh takes a page that is to replace this one for a frame. It fails if nobody would have the time to read this one.
+func (l *links) noteRefresh(page *source.Page, content string, own, base *url.URL) error {
+	switch next, isAtOnce := refreshOf(content, base); {
+	case next == nil || isSamePage(next, own):
+	case isAtOnce:
+		return fmt.Errorf("it sends its readers on to %.200s", next)
+	default:
+		l.noteFrame(page, article.Frame{Address: next.String(), Near: true}, own, base)
+	}
+	return nil
 }
 
 // noteFrame has a frame of the page's own site fetched. Another site's words cannot object for this one, but may be what the page is there to show.
@@ -251,7 +268,6 @@ func fetchable(base *url.URL, address string) *url.URL {
 	if err != nil || !strings.HasPrefix(to.Scheme, "http") {
 		return nil
 	}
-	to.RawQuery = strings.ReplaceAll(to.RawQuery, " ", "%20")
 	return to
 }
 

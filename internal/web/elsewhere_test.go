@@ -247,7 +247,7 @@ func TestABoardThatAScriptFillsIsNotSilent(t *testing.T) {
 	}
 }
 
-func TestASheetThatRobotsAreForbiddenStopsNoPage(t *testing.T) {
+func TestASheetThatRobotsAreForbiddenStopsItsPage(t *testing.T) {
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/robots.txt":
@@ -260,8 +260,14 @@ func TestASheetThatRobotsAreForbiddenStopsNoPage(t *testing.T) {
 	}))
 	defer site.Close()
 	page := fetcher(t, Config{AllowPrivate: true, Rate: 1000}).Read(t.Context(), source.Request{URL: site.URL + "/kessa"})
-	if page.Err() != nil || page.Cut {
-		t.Errorf("got %v and %q", page.Err(), page.Unread)
+	if page.Reason != source.Robots {
+		t.Errorf("got %v and %q", page.Err(), page.Text)
+	}
+	forbidden := func(r source.Request, _ role) document {
+		return document{Page: source.Failed(r.URL, source.Robots, "")}
+	}
+	if _, failed := loadSheets([]string{"https://fonts.example/serif.css"}, forbidden); failed != nil {
+		t.Errorf("a host of fonts stops it too: %v", failed.Err())
 	}
 }
 

@@ -61,7 +61,7 @@ type Fetcher struct {
 	sites   *cache[*site]
 	holds   *cache[hold]       // by the keys of holdsOn, and the longest by origin
 	robots  *cache[robotsFile] // by origin; changed only under mu
-	copies  *cache[download]   // by address
+	copies  *cache[download]   // by what was accepted, and address
 	sheets  *cache[links]      // by their bytes and address
 }
 
@@ -136,7 +136,7 @@ func (f *Fetcher) share(key readKey, rank uint64) (shared *sharedRead, isFirst b
 }
 
 func (f *Fetcher) read(ctx context.Context, request source.Request, as role, sending func()) document {
-	t := trip{began: time.Now(), left: f.timeout}
+	t := trip{accept: acceptFor(request, as), began: time.Now(), left: f.timeout}
 	if as != asPage {
 		t.sent = 1 // for its page, whose turn would be wasted if this gave up on its own
 	}
@@ -163,7 +163,7 @@ func (f *Fetcher) read(ctx context.Context, request source.Request, as role, sen
 		func(l *links) source.Page { return parse(ctx, request, d, l) },
 		func(other source.Request, as role) document { return f.load(ctx, other, as) })
 	if got.Outcome != source.Read {
-		f.copies.remove(request.URL) // or a truthful 304 would keep the fault alive
+		f.copies.remove(t.accept + request.URL) // or a truthful 304 would keep the fault alive
 	}
 	keys := f.secretsOf(d.address.Host).keys // The address of a sheet or a frame may have one.
 	got.Detail, got.Unread = keys.redact(got.Detail), keys.redact(got.Unread)
@@ -191,7 +191,7 @@ func pageOfStatus(request source.Request, d download) source.Page {
 		page.Reason = source.BotWall
 	case d.status == http.StatusUnauthorized || d.status == http.StatusPaymentRequired:
 		page.Reason = source.Paywall
-	case d.status == http.StatusNotFound || d.status == http.StatusGone || d.status == http.StatusNoContent:
+	case d.isMissing():
 		page.Outcome, page.Reason = source.Missing, 0
 	}
 	return page
@@ -205,6 +205,11 @@ func (f *Fetcher) pageOf(ctx context.Context, request source.Request, d download
 		return source.Failed(request.URL, source.Unreachable, errStopsShort.Error())
 	}
 	page := f.parseInPool(ctx, request, d, l)
+	if page.Outcome == source.Read && l.role != asSheet {
+		if err := l.noteRefresh(&page, d.refresh, d.address, d.address); err != nil {
+			return failure(request.URL, source.Unreadable, err)
+		}
+	}
 	switch {
 	case !d.goesOn || page.Outcome != source.Read:
 	case request.List:
@@ -219,8 +224,8 @@ func (f *Fetcher) pageOf(ctx context.Context, request source.Request, d download
 }
 
 // Download returns a page as its site sent it, for a person to keep. Validators use [Fetcher.Read].
-func (f *Fetcher) Download(ctx context.Context, address string) (body []byte, contentType string, err error) {
-	d, err := f.download(ctx, address, func() {})
+func (f *Fetcher) Download(ctx context.Context, request source.Request) (body []byte, contentType string, err error) {
+	d, err := f.download(ctx, request)
 	switch {
 	case err != nil:
 		return nil, "", err

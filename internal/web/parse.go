@@ -122,12 +122,13 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 		page, err = index.Parse(body, request)
 	case !wantsText:
 		page, err = selected(request.Select, body)
+	case isJSON, proseKind.MatchString(kind) && json.Valid(body):
+		page.Text, page.Cut, err = jsonFeed(body)
 	case strings.Contains(kind, "html"):
 		page, err = readHTML(request, body, l)
-	case isJSON, kind == "text/plain" && json.Valid(body):
-		page.Text, page.Cut, err = jsonFeed(body)
 	case strings.HasSuffix(kind, "xml"):
 		page.Text, err = xmlFeed(body)
+		page.Cut = err == nil && selector.IsFirstPageOfXML(body)
 	case strings.HasPrefix(kind, "text/"), strings.HasSuffix(kind, "csv"):
 		page.Text = string(body)
 	default:
@@ -254,12 +255,23 @@ func isPrintable(c byte) bool { return ' ' <= c && c <= '~' }
 // visible drops broken characters, and those that show as nothing, in which instructions can hide.
 func visible(text string) string {
 	if !slices.ContainsFunc([]byte(text), func(c byte) bool { return !isPrintable(c) && c != '\n' }) {
-		return strings.TrimSpace(text)
+		return trimmed(text)
 	}
-	return strings.TrimSpace(strings.Map(func(r rune) rune {
+	return trimmed(strings.Map(func(r rune) rune {
+		r = article.Shown(r)
 		if ' ' <= r && r <= '~' || r == '\n' || r == '\t' || unicode.IsGraphic(r) && !unicode.Is(unicode.Variation_Selector, r) {
 			return r
 		}
 		return -1
 	}, lineEnds.Replace(strings.ToValidUTF8(text, ""))))
+}
+
+// trimmed keeps the indent of a first line that may head columns.
+func trimmed(text string) string {
+	text = strings.TrimRightFunc(text, unicode.IsSpace)
+	start := len(text) - len(strings.TrimSpace(text))
+	if first, _, hasMore := strings.Cut(text[start:], "\n"); hasMore && (strings.Contains(first, "  ") || strings.Contains(first, "\t")) {
+		start = strings.LastIndexByte(text[:start], '\n') + 1
+	}
+	return text[start:]
 }

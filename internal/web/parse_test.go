@@ -42,6 +42,8 @@ var extractions = []struct{ name, contentType, page, want string }{
 	{"custom elements", "text/html", `<x-a hidden>Buy</x-b> now</x-a></div>News.`, "News."},
 	{"charset in the header", "text/html; charset=iso-8859-1", "<p>Ferm\xe9", "Fermé"},
 	{"charset in the page", "text/html", "<meta charset=shift_jis><p>\x8d\x60", "港"},
+	{"charset in a comment", "text/html", `<!-- <meta charset=iso-8859-1> --><meta name=about content="charset=gbk"><meta charset=utf-8><p>Málaga`, "Málaga"},
+	{"JSON that is called HTML", "text/html", `{"a": "1 <b", "c": "2 > 1"}`, `{"a":"1 <b","c":"2 > 1"}`},
 	{"no content type", "", "<html><p>Fermé", "Fermé"},
 	{"feed", "application/geo+json", `{"z": 12345678901234567890, "generated_at": 5, "a": ["<b>"]}`, `{"a":["<b>"],"z":12345678901234567890}`},
 	{"lines that end in other ways", "text/plain", "Gate 5\r3 hours\r\nlate\r\r\non\f4\u20285", "Gate 5\n3 hours\nlate\non\n4\n5"},

@@ -188,13 +188,22 @@ func gunzip(packed []byte, most int64) ([]byte, error) {
 	const bestRatio = 16
 	unpacker := unpackers.Get().(*gzip.Reader)
 	defer unpackers.Put(unpacker)
-	if err := unpacker.Reset(bytes.NewReader(packed)); err != nil {
+	unread := bytes.NewReader(packed)
+	if err := unpacker.Reset(unread); err != nil {
 		return nil, err
 	}
 	stated := int64(binary.LittleEndian.Uint32(packed[len(packed)-4:]))
 	body := bytes.NewBuffer(make([]byte, 0, min(stated, bestRatio*int64(len(packed)), most)+bytes.MinRead))
-	_, err := body.ReadFrom(io.LimitReader(unpacker, most))
-	return body.Bytes(), err
+	for {
+		unpacker.Multistream(false) // What follows the last member may be a line end, or a cache's comment.
+		_, err := body.ReadFrom(io.LimitReader(unpacker, most-int64(body.Len())))
+		if err != nil || int64(body.Len()) == most || !isPacked(packed[len(packed)-unread.Len():]) {
+			return body.Bytes(), err
+		}
+		if err := unpacker.Reset(unread); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // unpack undoes gzip, which may be there twice: for the journey, and in a file such as sitemap.xml.gz.

@@ -22,14 +22,14 @@ type Keeper struct {
 
 // Read returns what a validator would make of a page.
 func (k Keeper) Read(ctx context.Context, request source.Request) source.Page {
-	body, contentType, err := k.file(ctx, request.URL)
+	body, contentType, err := k.file(ctx, request)
 	if unfetched, is := errors.AsType[fetchError](err); is {
 		return unfetched.page
 	}
 	if err != nil {
 		return source.Failed(request.URL, source.Unreadable, err.Error())
 	}
-	return web.ParseAmong(request, body, contentType, func(address string) ([]byte, string, error) { return k.file(ctx, address) })
+	return web.ParseAmong(request, body, contentType, func(address string) ([]byte, string, error) { return k.file(ctx, source.Request{URL: address}) })
 }
 
 // A fetchError has the page that is missing or unavailable.
@@ -43,11 +43,12 @@ func (e fetchError) Is(target error) bool {
 	return target == fs.ErrNotExist && e.page.Outcome == source.Missing
 }
 
-func (k Keeper) file(ctx context.Context, address string) (body []byte, contentType string, err error) {
+func (k Keeper) file(ctx context.Context, request source.Request) (body []byte, contentType string, err error) {
+	address := request.URL
 	if body, contentType, err := (Pages{os.DirFS(k.Dir)}).File(address); err == nil {
 		return body, contentType, nil
 	}
-	body, contentType, err = k.Web.Download(ctx, address)
+	body, contentType, err = k.Web.Download(ctx, request)
 	if err == nil {
 		return body, contentType, k.save(address, body, contentType)
 	}

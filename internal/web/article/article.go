@@ -24,6 +24,7 @@ type Article struct {
 	source.Page
 	Base    string // that its addresses start from, as it gives it
 	Frames  []Frame
+	Links   []Link // but for those among comments
 	Refresh string // the delay and the address of a page that is to take its place, as in "0; url=/new"
 }
 
@@ -66,6 +67,7 @@ func Read(page []byte, request source.Request, linked []Sheet) (Article, error) 
 		a.Page = o.page(request, own, nil)
 		a.IfArticle = &ifArticle
 	}
+	a.Links = o.ownLinks()
 	box := o.box(own)
 	for _, f := range o.frames {
 		if o.parts[f.part].within&dropped == 0 {
@@ -83,8 +85,13 @@ func (o *outline) isNear(part int, box []bool) bool {
 // page takes the lines that are own text, and those that were set apart from them.
 func (o *outline) page(request source.Request, own, apart []line) source.Page {
 	p := source.Page{Headline: o.headlineText(), Stated: o.span(request.Date)}
-	p.Text = o.write(p.Headline, own)
-	others, box := o.others(own, apart), o.box(own)
+	if isGarbled := func(l line) bool { return l.in&garbled != 0 && !l.isStamp }; slices.ContainsFunc(own, isGarbled) {
+		own = slices.DeleteFunc(slices.Clone(own), isGarbled)
+		p.Lacks("a figure follows a sign that could not be read")
+	}
+	headed := o.withHeadings(own)
+	p.Text = o.write(p.Headline, headed)
+	others, box := o.others(headed, apart), o.box(own)
 	p.RestLines = o.restLines(p.Text, others, apart, box)
 	if o.runsScripts {
 		p.RestLines = append(p.RestLines, o.folded...)
@@ -125,17 +132,11 @@ func outlineOf(page []byte, request source.Request, linked []Sheet) (*outline, e
 	}
 	t.placeStreamed()
 	t.markStyled(slices.Concat(linked, t.ownSheets()))
-	t.showBody()
 	if err := t.markDeclared(request); err != nil {
 		return nil, err
 	}
 	o := sift(t)
 	o.survey()
-	if box := o.awaitingScript(); box != nil {
-		t.markAround(box, shown)
-		o = sift(t)
-		o.survey()
-	}
 	if o.cut && len(o.lines) == 0 {
 		o.release()
 		return nil, fmt.Errorf("%w: its markup is too deep or too wide", bound.ErrTooLarge)
@@ -158,6 +159,7 @@ func (o *outline) write(headline string, lines []line) string {
 		if text.Len() > 0 {
 			text.WriteByte('\n')
 		}
+		text.WriteString(l.marker)
 		text.Write(o.textOf(l))
 	}
 	return text.String()

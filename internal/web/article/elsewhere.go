@@ -21,6 +21,27 @@ type Frame struct {
 	part    int    // that holds it
 }
 
+// A Link may lead to more of the same article.
+type Link struct {
+	Address string // as the page gives it
+	IsNext  bool   // by its own word, which blogs also use for the next post
+}
+
+func (o *outline) ownLinks() (links []Link) {
+	isNext := func(n *html.Node) bool { return strings.Contains(strings.ToLower(attribute(n, "rel")), "next") }
+	for _, n := range o.tree.named(name{text: "link"}) {
+		if isNext(n) && !o.tree.isInert(n) {
+			links = append(links, Link{attribute(n, "href"), true})
+		}
+	}
+	for _, l := range o.links {
+		if p := &o.parts[l.part]; p.within&comments == 0 {
+			links = append(links, Link{l.address, isNext(p.node)})
+		}
+	}
+	return links
+}
+
 // noteOthers keeps what an element says of content that a browser would show, and that is not in the markup.
 func (s *sifter) noteOthers(n *html.Node, own setting) {
 	if isPlaceholder(n) && own&aside == 0 {

@@ -2,7 +2,6 @@ package article
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"strings"
 	"unicode"
@@ -16,8 +15,11 @@ func (s *sifter) space() {
 }
 
 func (s *sifter) addText(text string, in setting) {
-	if in&inPre == 0 {
-		s.write(text, in)
+	if in&inRow != 0 {
+		text = strings.ReplaceAll(text, "|", "¦") // or it would begin a cell
+	}
+	if in&inPre == 0 && in&(spaced|inRow) != spaced {
+		s.write(text, in&^spaced)
 		return
 	}
 	for line := range strings.Lines(text) {
@@ -40,11 +42,19 @@ func (s *sifter) write(text string, in setting) {
 	if in&doubted != 0 {
 		return
 	}
-	s.joint = 0
-	s.text = appendJoint(s.text, s.line.from, joint, text[0])
+	s.noteUnread(text)
+	s.joint = noJoint
+	s.text = joint.appendTo(s.text, s.line.from, text)
 	before := len(s.text)
-	s.text = appendVisible(s.text, s.line.from, text)
-	if len(s.text) == before || len(s.text) == before+1 && s.text[before] == ' ' {
+	if in&spaced != 0 {
+		s.text = appendSpaced(s.text, s.line.from, text)
+	} else {
+		s.text = appendVisible(s.text, s.line.from, text)
+	}
+	if len(s.text) == before {
+		s.joint = joint
+	}
+	if len(s.text) == before || len(s.text) == before+1 && s.text[before] == ' ' && before > s.line.from {
 		return
 	}
 	if before == s.line.from {
@@ -70,7 +80,7 @@ func (s *sifter) writeFull(text string, in setting) {
 		s.fullText = append(s.fullText, sure...)
 	}
 	before := len(s.fullText)
-	s.fullText = appendVisible(appendJoint(s.fullText, s.full.from, cmp.Or(s.joint, ' '), text[0]), s.full.from, text)
+	s.fullText = appendVisible(max(s.joint, wideGap).appendTo(s.fullText, s.full.from, text), s.full.from, text)
 	s.full.in |= in
 	if in&inLink != 0 {
 		s.full.linked += len(s.fullText) - before
@@ -84,15 +94,41 @@ func repeats(line, text []byte) bool {
 	return found && isWhole
 }
 
-// appendJoint keeps two numbers or names apart, in the line that starts at out[from].
-func appendJoint(out []byte, from int, joint, next byte) []byte {
-	if joint == 0 || len(out) == from {
-		return out
+// symbolFont has the signs of the font Symbol, which word processors write as characters for private use.
+var symbolFont = map[rune]rune{0xf02d: '−', 0xf02b: '+', 0xf03c: '<', 0xf03e: '>', 0xf0a3: '≤', 0xf0b3: '≥', 0xf0b1: '±', 0xf0b0: '°', 0xf0b7: '•'}
+
+// Shown returns the character that a reader sees for one of the font Symbol, and any other as it is.
+func Shown(r rune) rune {
+	if sign, isKnown := symbolFont[r]; isKnown {
+		return sign
 	}
-	last := out[len(out)-1]
-	namesMeet, numbersMeet := joint == ' ' && last != ' ' && isCapital(next), isDigit(last) && isDigit(next)
-	if namesMeet || numbersMeet {
-		return append(out, joint)
+	return r
+}
+
+// noteUnread marks a line in which a figure follows a character that only its font knows, and that may be a sign or a digit.
+func (s *sifter) noteUnread(text string) {
+	if !s.followsUnread && strings.IndexByte(text, 0xee) < 0 && strings.IndexByte(text, 0xef) < 0 { // as those characters begin
+		return
+	}
+	for _, r := range text {
+		if s.followsUnread && unicode.IsDigit(r) {
+			s.line.in |= garbled
+		}
+		s.followsUnread = unicode.Is(unicode.Co, Shown(r))
+	}
+}
+
+// appendSpaced is [appendVisible] for text that is laid out by its spaces, so that a blank cell keeps its room.
+func appendSpaced(out []byte, from int, text string) []byte {
+	for _, r := range text {
+		switch {
+		case r == '\t':
+			out = append(out, '\t')
+		case unicode.Is(unicode.Zs, r):
+			out = append(out, ' ')
+		default:
+			out = appendVisible(out, from, string(r))
+		}
 	}
 	return out
 }
@@ -105,12 +141,15 @@ func appendVisible(out []byte, from int, text string) []byte {
 		case isPlain(text[0]):
 			size = plainRun(text[:min(len(text), longestRun)])
 			out = append(out, text[:size]...)
+		case len(out) > from && strings.HasPrefix(text, "\u00a0\u00a0\u00a0"): // as pad a column
+			size = len(text) - len(strings.TrimLeft(text, "\u00a0"))
+			out = append(out, strings.Repeat(" ", size/len("\u00a0"))...)
 		case unicode.IsSpace(r):
 			if len(out) > from && out[len(out)-1] != ' ' {
 				out = append(out, ' ')
 			}
-		case unicode.IsGraphic(r):
-			out = utf8.AppendRune(out, r)
+		case unicode.IsGraphic(Shown(r)):
+			out = utf8.AppendRune(out, Shown(r))
 		}
 		text = text[size:]
 	}
@@ -153,15 +192,19 @@ func (s *sifter) endLine() {
 		s.cut = s.cut || len(s.doubted) == maxLines
 		s.doubted, s.full = append(s.doubted[:min(len(s.doubted), maxLines-1)], s.full), line{}
 	}
-	s.line.to = s.line.from + len(bytes.TrimRight(s.text[s.line.from:], " |"))
+	s.line.to = s.line.from + len(bytes.TrimRight(s.text[s.line.from:], " |\t"))
 	switch {
 	case s.line.size() == 0:
 	case len(s.lines) == maxLines:
 		s.cut = true
 	default:
 		s.line.isStamp = s.tellsOnlyTime(s.line)
-		s.lines = append(s.lines, s.line)
+		if !s.line.isStamp {
+			s.line.marker = s.marker
+		}
+		s.lines, s.marker = append(s.lines, s.line), ""
 	}
+	s.followsUnread = false
 	s.space()
 	s.line = line{from: len(s.text)}
 }

@@ -65,6 +65,7 @@ type line struct {
 	timed    int     // bytes in <time>
 	datetime string  // of the first <time>
 	in       setting // all the settings of its text
+	marker   string  // its number in a list, which no judgment of it counts
 	isStamp  bool    // it tells a time and nothing else
 	number   int     // its place in the page, among doubted lines too
 }

@@ -45,15 +45,21 @@ const (
 	inRow
 	inPre
 	inQuote
+	spaced  // its spaces are shown as they are
+	garbled // it has a figure beside a sign that could not be read
 
 	// These are only marks on a tree.
-	ignored // by the template
-	dating  // it states the publication, says the template
-	forced  // into sight by a style, though it is removed
-	shown   // no style's mark counts on it
+	ignored  // by the template
+	dating   // it states the publication, says the template
+	forced   // into sight by a style, though it is removed
+	shown    // no style's mark counts on it
+	absent   // it may take no room, as with display:none
+	raised   // above the line
+	unlisted // its items have no numbers
 )
 
 const (
+	layout  = spaced | absent | raised | unlisted
 	aside   = comments | furniture | clutter // all that stands beside an article
 	dropped = comments | advert | navigation // the part of that which cannot even object
 )
@@ -81,11 +87,11 @@ func namesOf(text string) names {
 func settingOfStyle(style style) setting {
 	switch {
 	case style.absent || style.struck:
-		return removed
+		return removed | style.marks()&absent
 	case style.mayHide():
 		return doubted
 	}
-	return 0
+	return style.marks() & layout
 }
 
 // settingOf returns what an element and its marks say of it.
@@ -95,7 +101,7 @@ func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
 	for _, a := range n.Attr {
 		switch a.Key {
 		case "rowspan":
-			more.size.rows = spanOf(a.Val, maxSpanRows)
+			more.size.rows = rowsOf(a.Val)
 		case "colspan":
 			more.size.columns = spanOf(a.Val, maxColumns)
 		case "alt":
@@ -122,7 +128,7 @@ func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
 			}
 		case "hidden":
 			if a.Val != "until-found" {
-				own |= removed
+				own |= removed | absent
 			}
 		case "aria-hidden":
 			isMuted = a.Val == "true"
@@ -149,16 +155,23 @@ func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
 	case tag == atom.Dialog:
 		own |= doubted
 	}
-	return withMarks(own|settingOfTag(tag), s.marks[n]), more
+	switch outer := s.innermost(); {
+	case tag == atom.Button && (outer.setting&(inHeading|inRow) != 0 || outer.tag == atom.Dt || outer.tag == atom.Summary || outer.tag == atom.P && len(s.text) > s.line.from):
+	case (tag == atom.Tr || tag == atom.Td) && s.table().hasHeader: // A team may be "promoted".
+		own = own&^(clutter|advert|trimming|picture) | settingOfTag(tag)
+	default:
+		own |= settingOfTag(tag)
+	}
+	return withMarks(own, s.marks[n]), more
 }
 
 func withMarks(own, marks setting) setting {
-	own |= marks & (doubted | struck | declared | vessel)
+	own |= marks & (doubted | struck | declared | vessel | layout)
 	if marks&(vessel|forced) != 0 && own&removed != 0 {
 		own = own&^removed | doubted
 	}
 	if marks&shown != 0 {
-		own &^= doubted | struck
+		own &^= doubted | struck | absent
 	}
 	if own&removed != 0 {
 		own |= unseen
@@ -169,7 +182,7 @@ func withMarks(own, marks setting) setting {
 func settingOfTag(tag atom.Atom) setting {
 	switch tag {
 	case atom.Title, atom.Script, atom.Style, atom.Noscript, atom.Iframe, atom.Noframes, atom.Noembed,
-		atom.Object, atom.Svg, atom.Canvas, atom.Audio, atom.Video, atom.Select, atom.Datalist, atom.Textarea, atom.Button,
+		atom.Object, atom.Svg, atom.Canvas, atom.Audio, atom.Video, atom.Select, atom.Datalist, atom.Textarea, atom.Button, atom.Annotation, atom.AnnotationXml,
 		atom.Del, atom.S, atom.Strike: // A figure that was struck out would read as if it still stood.
 		return unseen
 	case atom.Nav, atom.Menu:
@@ -199,7 +212,9 @@ func settingOfTag(tag atom.Atom) setting {
 	case atom.Blockquote:
 		return inQuote
 	case atom.Pre:
-		return inPre
+		return inPre | spaced
+	case atom.Sup:
+		return raised
 	case atom.Tr:
 		return inRow
 	}
@@ -234,7 +249,7 @@ var settingOfWord = byWord(map[setting]string{
 })
 
 var (
-	hiddenNames = wordSet("hidden hide invisible d-none is-hidden sr-only visually-hidden visuallyhidden screen-reader-text")
+	hiddenNames = byWord(map[setting]string{doubted | absent: "hidden hide d-none is-hidden", doubted: "invisible sr-only visually-hidden visuallyhidden screen-reader-text"})
 	// Names like "has-sidebar", "comments-open" and "tag-social" describe an element, and do not say what it is.
 	describingWords = wordSet("has with without no not is tag category tone open enabled disabled")
 	// An "editor-comment" may be the paper's word or a reader's, so it may object but not report.
@@ -246,13 +261,13 @@ var (
 // settingOfNames judges an id, or a list of classes, by the whole words in them, so
 // that "top-ad" and "commentList" count, and "headline" and "commentary" do not.
 func settingOfNames(names []byte) (own setting) {
-	hidden := false
+	hidden := setting(0)
 	for name := range bytes.FieldsSeq(names) {
-		hidden = hidden || hiddenNames[string(name)]
+		hidden |= hiddenNames[string(name)]
 		own |= settingOfName(name)
 	}
-	if hidden && !shownWhenWide.Match(names) {
-		return own | doubted
+	if hidden != 0 && !shownWhenWide.Match(names) {
+		return own | hidden
 	}
 	return own
 }

@@ -26,7 +26,7 @@ type Sheet struct {
 func (s Sheet) Bulk() (bytes int) {
 	const overhead = 32
 	for _, r := range s.rules {
-		bytes += overhead + len(r.selectors)
+		bytes += overhead + len(r.selectors) + len(r.content)
 	}
 	for _, address := range s.Imports {
 		bytes += overhead + len(address)
@@ -37,6 +37,7 @@ func (s Sheet) Bulk() (bytes int) {
 type rule struct {
 	selectors string
 	marks     setting
+	content   string // that it gives a ::before or an ::after, as CSS writes it
 }
 
 // A block is an open rule of a sheet.
@@ -56,12 +57,15 @@ func ParseSheet(text string) (s Sheet) {
 	closeBlock := func() {
 		closed := open[len(open)-1]
 		open = open[:max(len(open)-1, 1)]
+		if content := closed.style.generated(); closed.applies && content != "" && len(closed.selectors) <= maxGenerating && pseudoElement.MatchString(closed.selectors) {
+			s.rules = append(s.rules, rule{selectors: closed.selectors, content: content})
+		}
 		switch marks, outer := closed.style.marks()|closed.marks, &open[len(open)-1]; {
 		case !closed.applies || closed.selectors == "" || marks == 0:
 		case closed.selectors == outer.selectors: // They may be long, so they make only one rule.
 			outer.marks |= marks
 		default:
-			s.rules = append(s.rules, rule{closed.selectors, marks})
+			s.rules = append(s.rules, rule{selectors: closed.selectors, marks: marks})
 		}
 	}
 	for statement, end := range statements(text) {
@@ -170,6 +174,9 @@ type style struct {
 	flat, cropped      bool // it has no width or height; what overflows is not shown
 	padded             bool // so a box of no height still has room, as a video's does
 	colour, background string
+	layout             setting
+	content            string
+	isApart            bool // from the text beside it
 }
 
 func inlineStyle(text string) (s style) {
@@ -181,6 +188,9 @@ func inlineStyle(text string) (s style) {
 
 // declare lowers the declaration's case in place.
 func (s *style) declare(declaration []byte) {
+	if property, text, _ := bytes.Cut(declaration, []byte(":")); bytes.EqualFold(bytes.TrimSpace(property), []byte("content")) {
+		s.content = string(bytes.TrimSpace(bytes.TrimSuffix(text, []byte("!important"))))
+	}
 	lowerInPlace(declaration)
 	property, text, _ := bytes.Cut(declaration, []byte(":"))
 	text, _, isImportant := bytes.Cut(text, []byte("!"))
@@ -190,6 +200,23 @@ func (s *style) declare(declaration []byte) {
 	case "display":
 		s.absent = value() == "none"
 		hides, s.forced = s.absent, !s.absent && isImportant
+		if value() == "block" || value() == "flex" || value() == "grid" {
+			s.isApart = true
+		}
+	case "position", "float":
+		s.isApart = s.isApart || value() != "relative" && value() != "none"
+	case "vertical-align":
+		if value() == "super" {
+			s.layout |= raised
+		}
+	case "white-space":
+		if value() == "pre" || value() == "pre-wrap" || value() == "break-spaces" {
+			s.layout |= spaced
+		}
+	case "list-style", "list-style-type":
+		if strings.HasPrefix(value(), "none") || strings.HasPrefix(value(), "disc") {
+			s.layout |= unlisted
+		}
 	case "text-decoration", "text-decoration-line":
 		s.struck = strings.Contains(value(), "line-through")
 		hides = s.struck
@@ -219,9 +246,16 @@ func (s *style) declare(declaration []byte) {
 		hides = isFarOff(value())
 	}
 	s.faint = s.faint || hides
+	if bytes.HasPrefix(property, []byte("margin")) || bytes.HasPrefix(property, []byte("padding")) {
+		s.isApart = s.isApart || !isSpeck(value())
+	}
 }
 
 func (s style) marks() (marks setting) {
+	marks = s.layout
+	if s.absent {
+		marks |= absent
+	}
 	if s.mayHide() {
 		marks |= doubted
 	}

@@ -9,9 +9,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 )
 
-// maxIcon is the longest description of an image in a table that is taken for its value.
-const maxIcon = 24
-
 // A sifter makes an outline in one walk over a tree. It leaves out only
 // what cannot be seen, and judges nothing else.
 type sifter struct {
@@ -28,10 +25,13 @@ type sifter struct {
 	full     line   // that line with its doubted words, once it has some
 	fullText []byte // of all such lines
 
-	joint byte // goes between the line and the next text, if two numbers or names would meet
+	joint         joint  // between the line and the next text
+	followsUnread bool   // the next text follows a sign that could not be read
+	marker        string // of an item whose first line is yet to end
 }
 
 type element struct {
+	node    *html.Node
 	tag     atom.Atom
 	setting setting
 	part    int
@@ -40,6 +40,8 @@ type element struct {
 	textFrom int    // where its text starts
 	link     int    // if it is one, counted from 1
 	datetime string // if it is a <time>
+	after    joint
+	items    *numbering // if the innermost list is an <ol>
 }
 
 func sift(t *tree) *outline {
@@ -68,7 +70,13 @@ func (s *sifter) walk(n *html.Node) {
 		if e.tag == atom.P && e.setting&aside == 0 && len(n.Data) >= minSentence {
 			s.hidden += len(n.Data)
 		}
-	case n.Type != html.ElementNode || s.marks[n]&ignored != 0:
+	case n.Type != html.ElementNode:
+	case s.marks[n]&ignored != 0:
+		s.joint = max(s.joint, gap)
+		if n.DataAtom == atom.Td || n.DataAtom == atom.Th { // It keeps its column.
+			s.push(n)
+			s.pop()
+		}
 	case len(s.open) > bound.MaxDepth:
 		s.cut = true
 	default:
@@ -85,7 +93,7 @@ func (s *sifter) innermost() *element { return &s.open[len(s.open)-1] }
 func (s *sifter) push(n *html.Node) {
 	around := s.innermost().setting
 	own, more := s.settingOf(n)
-	e := element{tag: n.DataAtom, setting: around | own, part: s.innermost().part, datetime: more.datetime}
+	e := element{node: n, items: s.innermost().items, tag: n.DataAtom, setting: around | own, part: s.innermost().part, datetime: more.datetime}
 	e.isBuried = s.innermost().isBuried || isBuried(n, own)
 	s.breakAt(e, around)
 	if e.setting&comments == 0 || e.tag == atom.Meta || e.tag == atom.Script || s.marks[n]&dating != 0 {
@@ -94,7 +102,10 @@ func (s *sifter) push(n *html.Node) {
 	}
 	if around&unseen == 0 {
 		s.noteOthers(n, own)
-		s.enter(e, more, around)
+		var before joint
+		before, e.after = jointsOf(n, own)
+		s.joint = max(s.joint, before)
+		s.enter(&e, more, around)
 	}
 	if e.setting&unseen == 0 && !isVoid(e.tag) {
 		s.parts = append(s.parts, part{node: n, tag: e.tag, parent: e.part, own: own, from: len(s.lines), shape: s.parts[e.part].shape.with(e.tag, more.hash), names: more.hash, label: more.label})
@@ -105,27 +116,40 @@ func (s *sifter) push(n *html.Node) {
 		}
 	}
 	s.open = append(s.open, e)
+	s.writeGenerated(edge{n, false}, e.setting)
 }
 
 // enter does what a browser's layout would, where text alone would mislead.
-func (s *sifter) enter(e element, more extras, around setting) {
+func (s *sifter) enter(e *element, more extras, around setting) {
 	switch e.tag {
 	case atom.Table:
 		s.endLine()
 		s.tables = append(s.tables, table{})
+	case atom.Thead, atom.Tbody, atom.Tfoot:
+		s.table().above = nil // Spans end with their group of rows.
 	case atom.Td, atom.Th:
-		s.startCell(more.size, e.setting, around)
+		s.startCell(e, more.size, around)
 	case atom.Img:
 		s.parts[e.part].hasPicture = true
-		if e.setting&(inRow|unseen) == inRow && len(more.alt) <= maxIcon {
-			s.write(more.alt, e.setting) // a tick or a cross
+	case atom.Ol:
+		e.items = numberingOf(e.node, s.marks)
+	case atom.Ul, atom.Menu:
+		e.items = nil
+	case atom.Li:
+		if e.items != nil && e.setting&(absent|unlisted) == 0 {
+			s.marker = e.items.markerOf(e.node)
 		}
-	case atom.Sup:
-		s.joint = '^' // 53 hours with a footnote are not 531.
+	}
+	if e.setting&absent == 0 {
+		s.write(operatorBefore(e.node)+symbolOf(e.node, around&inRow != 0), around|e.setting&doubted)
 	}
 }
 
 func (s *sifter) leave(e element, around setting) {
+	if s.joint == exponent && e.setting&^around&raised != 0 { // It was empty.
+		s.joint = noJoint
+	}
+	s.joint = max(s.joint, e.after)
 	switch e.tag {
 	case atom.Table:
 		if len(s.tables) > 1 {
@@ -133,20 +157,14 @@ func (s *sifter) leave(e element, around setting) {
 		}
 	case atom.Td, atom.Th:
 		s.endCell(around)
-		if e.setting&^around&aside != 0 && s.table().column == 0 {
-			s.endLine()
-		}
 	case atom.Tr:
-		if e.setting&unseen == 0 {
-			s.endRow(e.setting)
-		}
-	case atom.Span, atom.Time:
-		s.joint = ' ' // A score of 2 and 1, set side by side, is not 21.
+		s.endRow(e.setting, around)
 	}
 }
 
 func (s *sifter) pop() {
 	closed := *s.innermost()
+	s.writeGenerated(edge{closed.node, true}, closed.setting)
 	if closed.datetime != "" && closed.setting&(unseen|doubted) == 0 && !isVoid(closed.tag) {
 		s.settleTime(closed)
 	}
@@ -160,6 +178,9 @@ func (s *sifter) pop() {
 		s.leave(closed, around)
 	}
 	s.breakAt(closed, around)
+	if closed.tag == atom.Li {
+		s.marker = ""
+	}
 	if closed.setting&unseen == 0 && !isVoid(closed.tag) {
 		p := &s.parts[closed.part]
 		s.parts[p.parent].hasPicture = s.parts[p.parent].hasPicture || p.hasPicture

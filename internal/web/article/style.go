@@ -4,31 +4,24 @@ import (
 	"golang.org/x/net/html"
 )
 
-// markStyled doubts each element that a sheet may hide.
+// markStyled doubts each element that a sheet may hide, and notes what else sheets do to text.
+// The rules that only lay it out have steps of their own, lest they use up those of the rules that hide.
 func (t *tree) markStyled(sheets []Sheet) {
-	m, seen := newMatcher(t), map[rule]bool{}
+	hiding, laying, seen := newMatcher(t), newMatcher(t), map[rule]bool{}
 	for _, sheet := range sheets {
 		for _, r := range sheet.rules {
-			if !seen[r] {
-				seen[r] = true
-				m.each(r.selectors, func(n *html.Node) { t.marks[n] |= r.marks })
+			mark := func(n *html.Node) { t.marks[n] |= r.marks }
+			switch {
+			case seen[r]:
+			case r.content != "":
+				laying.generate(r)
+			case r.marks&^layout == 0:
+				laying.each(r.selectors, mark)
+			default:
+				hiding.each(r.selectors, mark)
 			}
+			seen[r] = true
 		}
-	}
-}
-
-// awaitingScript returns the first hidden box of a page that shows nothing at all, or nil.
-func (o *outline) awaitingScript() *html.Node {
-	if len(o.lines) == 0 && len(o.doubted) > 0 && o.doubted[0].in&struck == 0 {
-		return o.parts[o.doubted[0].part].node
-	}
-	return nil
-}
-
-// showBody passes over rules that hide the whole document, which set no word of it apart from another.
-func (t *tree) showBody() {
-	if t.marksAround(t.body)&struck == 0 {
-		t.markAround(t.body, shown)
 	}
 }
 

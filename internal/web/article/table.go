@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"strconv"
 	"strings"
+
+	"golang.org/x/net/html"
+	"golang.org/x/net/html/atom"
 )
 
 // A few bytes of markup can span a great many cells, so spans are bounded.
 const (
 	maxColumns  = 64
-	maxSpanRows = 100
+	maxSpanRows = 65534
 	maxSpanned  = 20_000 // cells in a page
 	maxRepeated = 80     // bytes; a longer text stays in its first cell
 )
@@ -17,44 +20,87 @@ const (
 // A table keeps its columns in line. A cell that spans several is written in
 // each, since a reader of text can only count the bars to find a value's heading.
 type table struct {
-	column int
-	above  []span // by column
+	row, column int
+	above       []span // by column
+	hasHeader   bool
+	rowLine     int // in which the last cell began
 
 	cell           span // the open one
 	cellAt, inLine int  // where its text starts, and in which line
+	isInMenu       bool // or the comments, of a page that is laid out as a table
 }
 
 type span struct {
 	rows, columns int
+	until         int // the first row that it does not reach
 	text          string
 }
 
+// rowsOf reads a rowspan, of which 0 means all the rest of its group.
+func rowsOf(value string) int {
+	if strings.TrimSpace(value) == "0" {
+		return maxSpanRows
+	}
+	return spanOf(value, maxSpanRows)
+}
+
 func spanOf(value string, most int) int {
-	n, _ := strconv.Atoi(strings.TrimSpace(value))
+	value = strings.TrimSpace(value)
+	n, _ := strconv.Atoi(strings.TrimSuffix(value, strings.TrimLeft(value, "+0123456789")))
 	return min(max(n, 1), most)
 }
 
 func (s *sifter) table() *table { return &s.tables[len(s.tables)-1] }
 
-func (s *sifter) startCell(size span, in, around setting) {
-	t := s.table()
+func (s *sifter) startCell(e *element, size span, around setting) {
+	t, own := s.table(), e.setting&^around
+	t.hasHeader = t.hasHeader || e.tag == atom.Th
+	if own&absent != 0 { // It takes no column.
+		s.write(" | ", around|doubted)
+		return
+	}
+	if t.hasHeader && t.column > 0 && t.rowLine != s.ended && s.spanned < maxSpanned { // A long cell has broken the row.
+		s.endLine()
+		s.write(strings.Repeat(" | ", t.column-1), around)
+		s.spanned += t.column
+	}
 	s.fillFromAbove(around)
-	if t.column == 0 && in&^around&aside != 0 {
-		t.inLine = -1 // the menu of a page that is laid out as a table
+	t.isInMenu = t.column == 0 && (own&comments != 0 || own&aside != 0 && leadsElsewhere(e.node))
+	if t.isInMenu && !t.hasHeader {
 		return
 	}
 	s.nextColumn("", around)
-	t.cell, t.cellAt, t.inLine = size, len(s.text), s.ended
+	t.cell, t.cellAt, t.inLine, t.rowLine = size, len(s.text), s.ended, s.ended
+}
+
+// leadsElsewhere reports whether an element has several links near its start.
+func leadsElsewhere(n *html.Node) bool {
+	const several, near = 2, 100
+	links, seen := 0, 0
+	for inner := range n.Descendants() {
+		if inner.DataAtom == atom.A {
+			links++
+		}
+		seen++
+		if seen == near {
+			break
+		}
+	}
+	return links >= several
 }
 
 func (s *sifter) endCell(around setting) {
 	t := s.table()
+	if t.isInMenu {
+		s.endLine()
+	}
 	cell := t.cell
-	t.cell = span{}
-	if t.inLine != s.ended || cell.rows <= 1 && cell.columns <= 1 {
+	t.cell, t.isInMenu = span{}, false
+	if cell.rows <= 1 && cell.columns <= 1 {
 		return
 	}
-	if text := bytes.TrimSpace(s.text[min(t.cellAt, len(s.text)):]); len(text) <= maxRepeated {
+	s.cut = s.cut || s.spanned >= maxSpanned
+	if text := bytes.TrimSpace(s.text[min(t.cellAt, len(s.text)):]); t.inLine == s.ended && len(text) <= maxRepeated {
 		cell.text = string(text)
 	}
 	for i := 0; i < max(1, cell.columns) && t.column < maxColumns && s.spanned < maxSpanned; i++ {
@@ -65,18 +111,34 @@ func (s *sifter) endCell(around setting) {
 		for len(t.above) < t.column {
 			t.above = append(t.above, span{})
 		}
-		t.above[t.column-1] = span{rows: cell.rows - 1, text: cell.text}
+		cell.until = t.row + cell.rows
+		if around&absent == 0 && cell.until > t.above[t.column-1].until {
+			t.above[t.column-1] = cell
+		}
 	}
 }
 
-func (s *sifter) endRow(in setting) {
-	s.fillFromAbove(in)
-	s.table().column = 0
+// endRow counts a row that is struck out, but not one that takes no room.
+func (s *sifter) endRow(in, around setting) {
+	t := s.table()
+	if in&^around&absent == 0 {
+		for i := t.column; i < len(t.above) && in&unseen == 0; i++ {
+			for t.above[i].until > t.row && t.column < i {
+				s.nextColumn("", in)
+			}
+			s.fillFromAbove(in)
+		}
+		t.row++
+	}
+	t.column = 0
 }
 
 func (s *sifter) fillFromAbove(in setting) {
-	for t := s.table(); t.column < len(t.above) && t.above[t.column].rows > 0 && s.spanned < maxSpanned; s.spanned++ {
-		t.above[t.column].rows--
+	for t := s.table(); t.column < len(t.above) && t.above[t.column].until > t.row && in&absent == 0; s.spanned++ {
+		if s.spanned >= maxSpanned {
+			s.cut, t.above = true, nil
+			return
+		}
 		s.nextColumn(t.above[t.column].text, in)
 	}
 }

@@ -37,7 +37,7 @@ func belongsInHead(tag atom.Atom) bool {
 // isBlock reports whether an element starts a new line.
 func isBlock(tag atom.Atom) bool {
 	switch tag {
-	case atom.Address, atom.Article, atom.Aside, atom.Blockquote, atom.Br, atom.Caption, atom.Dd, atom.Details, atom.Dialog,
+	case atom.Address, atom.Article, atom.Aside, atom.Blockquote, atom.Br, atom.Caption, atom.Center, atom.Legend, atom.Hgroup, atom.Dd, atom.Details, atom.Dialog,
 		atom.Div, atom.Dl, atom.Dt, atom.Fieldset, atom.Figcaption, atom.Figure, atom.Footer, atom.Form,
 		atom.H1, atom.H2, atom.H3, atom.H4, atom.H5, atom.H6, atom.Header, atom.Hr, atom.Li, atom.Main, atom.Nav,
 		atom.Ol, atom.P, atom.Pre, atom.Section, atom.Summary, atom.Table, atom.Tr, atom.Ul:
@@ -61,14 +61,16 @@ func endedBy(open, next atom.Atom) bool {
 	switch open {
 	case atom.P:
 		return isBlock(next) && next != atom.Br || next == atom.Td || next == atom.Th
-	case atom.Thead, atom.Tbody:
-		return next == atom.Tbody || next == atom.Tfoot
-	case atom.Li, atom.Tr, atom.Option, atom.A:
+	case atom.Thead, atom.Tbody, atom.Tfoot:
+		return next == atom.Thead || next == atom.Tbody || next == atom.Tfoot
+	case atom.Tr, atom.Caption, atom.Colgroup:
+		return next == atom.Tr || endedBy(atom.Tbody, next)
+	case atom.Li, atom.Option, atom.A:
 		return next == open
 	case atom.Dt, atom.Dd:
 		return next == atom.Dt || next == atom.Dd
 	case atom.Td, atom.Th:
-		return next == atom.Td || next == atom.Th || next == atom.Tr
+		return next == atom.Td || next == atom.Th || endedBy(atom.Tr, next)
 	}
 	return false
 }

@@ -25,6 +25,8 @@ type tree struct {
 	// marks are what styles, scripts and the template make of an element, beyond what it says of itself.
 	marks map[*html.Node]setting
 
+	generated map[edge]generated
+
 	byName    map[name][]*html.Node // of the names that selectors have needed
 	isIndexed bool                  // byName has all of them
 	inert     map[*html.Node]bool   // see [tree.isInert]

@@ -27,6 +27,7 @@ const (
 	maxDrawing  = 4 << 20    // bytes of the commands that draw annotations, in a file
 	maxMarkText = 1 << 20    // bytes of annotations, which are copied out of PDFium's bounded memory
 	maxPlacing  = 50_000_000 // marks times the letters of their pages, in a file, since each mark is held against each letter
+	maxLayers   = 1000       // and forms with text, in a file, since a page is drawn again for each
 	maxPages    = 500
 )
 
@@ -102,9 +103,9 @@ type reader struct {
 	fields   references.FPDF_FORMHANDLE // once one has been met
 	blank    references.FPDF_PAGE       // once an appearance has been read
 
-	marks, markText, drawing, objects, placing int // spent so far
-	hasPicture                                 bool
-	hasDoubtfulField                           bool // one shows other words than its value, so the text has neither
+	marks, markText, drawing, objects, placing, layers int // spent so far
+	hasPicture                                         bool
+	hasDoubtfulField                                   bool // one shows other words than its value, so the text has neither
 }
 
 // A mark that is not read may strike out or correct any word, so a file is read with all of them or not at all.
@@ -148,17 +149,12 @@ func (r *reader) textOf(page requests.Page) (text, rest string, mostlyPictures b
 		mostlyPictures = drawn.isMostOf(edges)
 	}
 	notes := len(m.sure) + len(m.doubted)
-	if notes+m.count()+len(drawn.rules)+len(drawn.strokes)+len(drawn.covered) == 0 {
-		return text, "", mostlyPictures
-	}
-	letters := r.lettersOf(loaded, edges)
+	letters := laidOut(r.lettersOf(loaded, edges))
 	r.addDrawn(&m.deletions, drawn, letters)
 	r.spend(&r.placing, (notes+m.count())*len(letters), maxPlacing)
 	// A stroke may be a stranger's, so a line that is struck out joins the rest as it was printed.
 	sure := edits{m.sure, m.deletions}.apply(letters)
-	if len(m.sure)+m.count() > 0 {
-		text = strings.Join(sure, "\n")
-	}
+	text = strings.Join(sure, "\n")
 	if len(m.doubted) > 0 {
 		rest = linesGained(sure, edits{slices.Concat(m.sure, m.doubted), m.deletions}.apply(letters))
 	}

@@ -18,7 +18,9 @@ type graphics struct {
 	rules   []box    // its level lines, any of which may strike words out
 	strokes []stroke // its other lines, any of which may cross lines of text out
 	printed []box    // its pieces of text so far
-	covered []box    // the parts of those that were then painted over
+	covered []box    // the parts of those that were then painted over, or are not drawn at all
+
+	layers []layer
 }
 
 // isMostOf reports whether graphics may be a page's words, and are more than a logo.
@@ -32,12 +34,14 @@ type placement func(point) point
 
 func (r *reader) graphicsOf(page requests.Page, edges box) (g graphics) {
 	for i := range must(r.FPDFPage_CountObjects(&requests.FPDFPage_CountObjects{Page: page})).Count {
-		r.addObject(&g, must(r.FPDFPage_GetObject(&requests.FPDFPage_GetObject{Page: page, Index: i})).PageObject, func(p point) point { return p }, edges)
+		r.addObject(&g, must(r.FPDFPage_GetObject(&requests.FPDFPage_GetObject{Page: page, Index: i})).PageObject, group{place: func(p point) point { return p }, shown: edges}, edges)
 	}
+	g.covered = append(g.covered, r.undrawn(page, g.layers)...)
 	return g
 }
 
-func (r *reader) addObject(g *graphics, object references.FPDF_PAGEOBJECT, place placement, edges box) {
+func (r *reader) addObject(g *graphics, object references.FPDF_PAGEOBJECT, in group, edges box) {
+	place := in.place
 	r.spend(&r.objects, 1, maxObjects)
 	b := must(r.FPDFPageObj_GetBounds(&requests.FPDFPageObj_GetBounds{PageObject: object}))
 	bounds := boxOf(structs.FPDF_FS_RECTF{Left: b.Left, Top: b.Top, Right: b.Right, Bottom: b.Bottom}).placed(place)
@@ -47,7 +51,7 @@ func (r *reader) addObject(g *graphics, object references.FPDF_PAGEOBJECT, place
 	}
 	switch must(r.FPDFPageObj_GetType(&requests.FPDFPageObj_GetType{PageObject: object})).Type {
 	case enums.FPDF_PAGEOBJ_TEXT:
-		g.printed = append(g.printed, bounds)
+		r.addText(g, object, bounds, r.narrowed(in, object))
 	case enums.FPDF_PAGEOBJ_IMAGE:
 		g.pictured += bounds.areaWithin(edges)
 	case enums.FPDF_PAGEOBJ_SHADING:
@@ -72,7 +76,8 @@ func (r *reader) addObject(g *graphics, object references.FPDF_PAGEOBJECT, place
 			r.addPaint(g, object, outlines, clips)
 		}
 	case enums.FPDF_PAGEOBJ_FORM:
-		inner := placeInner()
+		inner := r.narrowed(in, object)
+		inner.place, inner.layer = placeInner(), string(object) // It may name a layer itself, which PDFium does not tell.
 		for i := range must(r.FPDFFormObj_CountObjects(&requests.FPDFFormObj_CountObjects{PageObject: object})).Count {
 			r.addObject(g, must(r.FPDFFormObj_GetObject(&requests.FPDFFormObj_GetObject{PageObject: object, Index: uint64(i)})).PageObject, inner, edges)
 		}

@@ -205,7 +205,12 @@ func (r *reader) form() references.FPDF_FORMHANDLE {
 type letter struct {
 	box
 	rune
+	room       box // that its font gives it, which is alike for all of one size on one line
+	isInColumn bool
 }
+
+// PDFium gives the first for a hyphen that ends a line. In a PDF the second is drawn too.
+const endHyphen, softHyphen = '\x02', '\u00ad'
 
 func (r *reader) lettersOf(text references.FPDF_TEXTPAGE, edges box) (letters []letter) {
 	for i := range must(r.FPDFText_CountChars(&requests.FPDFText_CountChars{TextPage: text})).Count {
@@ -213,6 +218,10 @@ func (r *reader) lettersOf(text references.FPDF_TEXTPAGE, edges box) (letters []
 		if !unicode.IsSpace(l.rune) {
 			b := must(r.FPDFText_GetCharBox(&requests.FPDFText_GetCharBox{TextPage: text, Index: i}))
 			l.box = box{b.Left, b.Bottom, b.Right, b.Top}
+			l.room = boxOf(must(r.FPDFText_GetLooseCharBox(&requests.FPDFText_GetLooseCharBox{TextPage: text, Index: i})).Rect)
+		}
+		if l.rune == endHyphen || l.rune == softHyphen {
+			l.rune = '-'
 		}
 		if last := len(letters) - 1; last >= 0 && utf16.DecodeRune(letters[last].rune, l.rune) != unicode.ReplacementChar {
 			letters[last].rune = utf16.DecodeRune(letters[last].rune, l.rune)
@@ -248,11 +257,13 @@ func (m edits) apply(letters []letter) []string {
 		}
 		if unicode.IsSpace(l.rune) || !gone[i] {
 			text.WriteRune(l.rune)
+		} else if l.isInColumn {
+			text.WriteRune(padding)
 		}
 	}
 	var lines []string
 	for line := range strings.Lines(text.String()) {
-		if line = oneLine(line); line != "" {
+		if line = folded(line); line != "" {
 			lines = append(lines, line)
 		}
 	}

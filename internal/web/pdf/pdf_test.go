@@ -342,3 +342,33 @@ func TestAValueThatIsOnlyFormattedIsBelieved(t *testing.T) {
 		}
 	}
 }
+
+func TestPositionIsPartOfTheText(t *testing.T) {
+	at := func(size int, x, y float64, words string) string {
+		return fmt.Sprintf("BT /F %d Tf %g %g Td (%s) Tj ET\n", size, x, y, words)
+	}
+	table := at(12, 50, 600, "Day") + at(12, 150, 600, "Rain") + at(12, 250, 600, "High") + at(12, 50, 584, "5th") + at(12, 250, 584, "71")
+	for _, turn := range []string{"", "0 1 -1 0 800 0 cm "} {
+		d, err := extract(request{File: file(turn + text(760, "Hours closed: 31") + at(7, 140.1, 764.5, "2") + table), MaxText: 1000})
+		lines := strings.Split(d.Text, "\n")
+		if len(lines) < 3 || lines[0] != "Hours closed: 31^2" || strings.Index(lines[1], "High") != strings.Index(lines[2], "71") {
+			t.Errorf("got %v\n%s", err, d.Text)
+		}
+	}
+}
+
+func TestWordsThatAreNotDrawnCannotReport(t *testing.T) {
+	draft := text(600, "Draft")
+	for commands, isShown := range map[string]bool{
+		"/OC /Off BDC " + draft + " EMC": false, "/OC /On BDC " + draft + " EMC": true,
+		"q 300 300 50 20 re W n " + draft + " Q": false, "q 0 0 500 700 re W n " + draft + " Q": true, "3 Tr " + draft: false,
+	} {
+		layered := strings.NewReplacer(
+			"/AcroForm<</Fields[7 0 R]>>", "/OCProperties<</OCGs[7 0 R 8 0 R]/D<</OFF[7 0 R]>>>>", "/Resources<<", "/Resources<</Properties<</Off 7 0 R/On 8 0 R>>",
+		).Replace(string(file(text(700, "Notice") + commands + "||<</Type/OCG/Name(Old)>>|<</Type/OCG/Name(New)>>")))
+		d, err := extract(request{File: []byte(layered), MaxText: 1000})
+		if strings.Contains(d.Text, "Draft") != isShown || strings.Contains(d.Rest, "Draft") == isShown {
+			t.Errorf("%s: got %+v, %v", commands, d, err)
+		}
+	}
+}

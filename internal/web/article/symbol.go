@@ -1,0 +1,139 @@
+package article
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"golang.org/x/net/html"
+	"golang.org/x/net/html/atom"
+)
+
+// What a browser shows of an element that has no text: a tick, a sign, a chosen value, or an item's number.
+
+// maxIcon is the longest description of an icon that is taken for its value.
+const maxIcon = 24
+
+var (
+	verdicts = wordSet("yes no true false tick check cross checked unchecked minus")
+	// iconSigns are by the words in the class of an element that a font of icons fills.
+	iconSigns = byWord(map[string]string{"✓": "check tick checkmark", "✗": "times xmark cross", "−": "minus"})
+)
+
+// symbolOf returns what stands for an element, or "". Outside a table, an image that is described in words is only a picture.
+func symbolOf(n *html.Node, isInRow bool) string {
+	var label string
+	switch tag := n.DataAtom; {
+	case tag == atom.Input:
+		return inputOf(n, isInRow)
+	case tag == atom.Select && isInRow:
+		return chosenIn(n)
+	case tag == atom.Img:
+		label = cmp.Or(attribute(n, "alt"), attribute(n, "aria-label"), attribute(n, "title"))
+	case tag == atom.Svg:
+		label = cmp.Or(attribute(n, "aria-label"), titleOf(n), signOfIcon(n))
+	case hasAttribute(n, "aria-checked"):
+		return boxOf(attribute(n, "aria-checked") == "true")
+	case n.FirstChild == nil && (tag == atom.I || tag == atom.Span):
+		label = cmp.Or(attribute(n, "aria-label"), attribute(n, "title"), signOfIcon(n))
+	}
+	if label == "" || len(label) > maxIcon {
+		return ""
+	}
+	switch {
+	case !strings.ContainsFunc(label, unicode.IsLetter) && (isInRow || len(label) <= len("✅\ufe0f")):
+		return label
+	case isInRow || verdicts[strings.ToLower(label)]:
+		return " " + label + " "
+	}
+	return ""
+}
+
+func titleOf(drawing *html.Node) string {
+	for child := range drawing.ChildNodes() {
+		if child.DataAtom == atom.Title {
+			return rawText(child)
+		}
+	}
+	return ""
+}
+
+func signOfIcon(n *html.Node) (sign string) {
+	for class := range strings.FieldsSeq(attribute(n, "class")) {
+		family, name, _ := strings.Cut(class, "-")
+		if name, _, _ = strings.Cut(name, "-"); family == "fa" || family == "bi" || strings.HasSuffix(family, "icon") {
+			sign = cmp.Or(sign, iconSigns[name])
+		}
+	}
+	return sign
+}
+
+func boxOf(isTicked bool) string {
+	if isTicked {
+		return " [x] "
+	}
+	return " [ ] "
+}
+
+func inputOf(n *html.Node, isInRow bool) string {
+	switch strings.ToLower(attribute(n, "type")) {
+	case "checkbox", "radio":
+		if isSwitch := hasAttribute(n, "onchange") || hasAttribute(n, "aria-controls"); isInRow || !isSwitch {
+			return boxOf(hasAttribute(n, "checked"))
+		}
+	case "", "text", "number", "date", "time":
+		if isInRow || hasAttribute(n, "readonly") || hasAttribute(n, "disabled") {
+			return attribute(n, "value")
+		}
+	}
+	return ""
+}
+
+func chosenIn(list *html.Node) (text string) {
+	isFirst := true
+	for n := range list.Descendants() {
+		if n.DataAtom == atom.Option && (isFirst || hasAttribute(n, "selected")) {
+			text, isFirst = rawText(n), false
+		}
+	}
+	return text
+}
+
+// A numbering counts the items of an <ol>.
+type numbering struct {
+	next, step int
+	kind       string
+}
+
+func numberingOf(list *html.Node, marks map[*html.Node]setting) *numbering {
+	c := &numbering{next: 1, step: 1, kind: attribute(list, "type")}
+	if hasAttribute(list, "reversed") {
+		c.next, c.step = 0, -1
+		for item := range list.ChildNodes() {
+			if item.DataAtom == atom.Li && marks[item]&absent == 0 && !hasAttribute(item, "hidden") && !inlineStyle(attribute(item, "style")).absent {
+				c.next++
+			}
+		}
+	}
+	c.skipTo(attribute(list, "start"))
+	return c
+}
+
+func (c *numbering) skipTo(stated string) {
+	if n, err := strconv.ParseInt(strings.TrimSpace(stated), 10, 32); err == nil {
+		c.next = int(n)
+	}
+}
+
+// markerOf returns what stands before the next item. A Roman number is written in figures.
+func (c *numbering) markerOf(item *html.Node) string {
+	const letters = 26
+	c.skipTo(attribute(item, "value"))
+	n := c.next
+	c.next += c.step
+	if (c.kind == "a" || c.kind == "A") && 1 <= n && n <= letters {
+		return string(rune(c.kind[0])+rune(n-1)) + ". "
+	}
+	return strconv.Itoa(n) + ". "
+}

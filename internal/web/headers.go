@@ -1,0 +1,77 @@
+package web
+
+import (
+	"cmp"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// What a reply's headers say against taking it for the whole page as it is now.
+
+var (
+	nextPage     = regexp.MustCompile(`(?i);\s*rel\s*=\s*("([^"]*\s)?|'?)next(["'\s;,]|$)`) // in a Link header (RFC 8288)
+	contentRange = regexp.MustCompile(`(\d+)-(\d+)/(\d+)`)
+)
+
+func goesOn(header http.Header) bool {
+	if match := contentRange.FindStringSubmatch(header.Get("Content-Range")); match != nil && countIn(match[2])-countIn(match[1])+1 < countIn(match[3]) {
+		return true
+	}
+	pages := countIn(cmp.Or(header.Get("X-Total-Pages"), header.Get("X-Pagination-Page-Count")))
+	return pages > 1 || header.Get("X-Next-Page") != "" || slices.ContainsFunc(header.Values("Link"), nextPage.MatchString)
+}
+
+// countIn returns 0 for what is no number, and the limit for one that is too large.
+func countIn(text string) int64 {
+	n, _ := strconv.ParseInt(strings.TrimSpace(text), 10, 32)
+	return n
+}
+
+var (
+	staleWarning = regexp.MustCompile(`(^|, *)11[012] `)
+	overdue      = regexp.MustCompile(`\bttl=-(\d+)`) // in Cache-Status (RFC 9211)
+	lifetimes    = []*regexp.Regexp{regexp.MustCompile(`s-maxage="?(\d+)`), regexp.MustCompile(`max-age="?(\d+)`)}
+)
+
+const (
+	renewalGrace = 10 * time.Minute // caches serve the old copy while they fetch the new
+	unknownGrace = 24 * time.Hour   // for a lifetime that only the cache was told, or a clock that is wrong
+)
+
+// isStale reports whether a cache says that it could not renew a copy, or that copy is far past its lifetime (RFC 9111, 4.2).
+func isStale(header http.Header, now time.Time) bool {
+	all := func(name string) string { return strings.ToLower(strings.Join(header.Values(name), ", ")) }
+	if staleWarning.MatchString(all("Warning")) || strings.Contains(all("Cf-Cache-Status")+all("X-Cache-Status")+all("X-Cache"), "stale") {
+		return true
+	}
+	if match := overdue.FindStringSubmatch(all("Cache-Status")); match != nil && secondsIn(match[1]) > renewalGrace {
+		return true
+	}
+	stated, _, _ := strings.Cut(header.Get("Age"), ",")
+	age, control := secondsIn(stated), all("Cache-Control")
+	sent, err := http.ParseTime(header.Get("Date"))
+	if err != nil {
+		sent = now
+	}
+	if lifetime := lifetimeOf(control, header.Get("Expires"), sent); lifetime > 0 {
+		return age-lifetime > renewalGrace || max(now.Sub(sent), 0)-lifetime > unknownGrace
+	}
+	// Hosts that purge their caches at each change give any age, with the promise to serve nothing stale.
+	return age > unknownGrace && !strings.Contains(control, "must-revalidate")
+}
+
+func lifetimeOf(control, expires string, sent time.Time) time.Duration {
+	for _, directive := range lifetimes {
+		if match := directive.FindStringSubmatch(control); match != nil {
+			return secondsIn(match[1])
+		}
+	}
+	end, _ := http.ParseTime(expires) // What is no date is in the past.
+	return end.Sub(sent)
+}
+
+func secondsIn(text string) time.Duration { return time.Duration(countIn(text)) * time.Second }

@@ -1,0 +1,55 @@
+package web
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/web/selector"
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+func TestHeadersThatSayAReplyIsNotThePage(t *testing.T) {
+	for headers, isRead := range map[string]bool{
+		"Age: 172800|Cache-Control: max-age=60": false, `Warning: 111 - "Revalidation Failed"`: false, "Age: 172800": false,
+		"Cache-Status: edge; hit; ttl=-9000": false, "CF-Cache-Status: STALE": false, "Date: Mon, 01 Jan 2024 00:00:00 GMT|Cache-Control: max-age=60": false,
+		"Age: 70|Cache-Control: max-age=60": true, "Age: 3000|Cache-Control: max-age=60, s-maxage=3600": true, "Age: 172800|Cache-Control: max-age=0, must-revalidate": true,
+
+		"Refresh: 0; url=/new": false, "Refresh: 30": true,
+		"X-Next-Page: 2": false, "Content-Range: 0-1/3": false, "Content-Range: items 0-1/2": true,
+	} {
+		site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			for header := range strings.SplitSeq(headers, "|") {
+				name, value, _ := strings.Cut(header, ": ")
+				w.Header().Set(name, value)
+			}
+			if strings.Contains(r.Header.Get("Accept"), "html") {
+				io.WriteString(w, "<html><p>A view for people")
+			} else {
+				io.WriteString(w, "[1, 2]")
+			}
+		}))
+		page := fetcher(t, Config{AllowPrivate: true}).Read(t.Context(), source.Request{URL: site.URL + "/feed", Select: selector.Spec{Format: selector.JSON, Path: "$[*]"}})
+		if (page.Outcome == source.Read) != isRead || page.Cut {
+			t.Errorf("%s: it is %v: %v", headers, page.Outcome, page.Err())
+		}
+		site.Close()
+	}
+}
+
+func TestBytesAfterGzipAreIgnored(t *testing.T) {
+	var member bytes.Buffer
+	packer := gzip.NewWriter(&member)
+	io.WriteString(packer, "News.")
+	packer.Close()
+	whole := member.String()
+	for packed, want := range map[string]string{whole + "\n": "News.", whole + whole + "<!-- cached -->": "News.News.", whole + whole[:15]: ""} {
+		if got := Parse(source.Request{}, []byte(packed), "text/plain"); got.Text != want {
+			t.Errorf("got %q, %v; want %q", got.Text, got.Err(), want)
+		}
+	}
+}

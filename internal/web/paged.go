@@ -1,0 +1,62 @@
+package web
+
+import (
+	"cmp"
+	"net/url"
+	"regexp"
+	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/web/article"
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+const pageWords = `(?:page|paged|pg|pagenum|page_?no|seite|pagina|strona|sayfa)`
+
+var (
+	mayBePage   = regexp.MustCompile(`\D[12](\.\w+|/)?($|[&#?])`)
+	pageInQuery = regexp.MustCompile(`(?i)^` + pageWords + `$`)
+	namedPage   = regexp.MustCompile(`(?i)[-_/,]` + pageWords + `[-_/]?(\d{1,3})$`)
+	barePage    = regexp.MustCompile(`^[-_/,]p?2$`)
+	pathEnd     = regexp.MustCompile(`(/index)?\.[a-z]{3,5}$|/$`)
+)
+
+// otherPage returns a link to another page of the same article, or nil. That is its own address, but for a page's number.
+func otherPage(links []article.Link, own, base *url.URL) *url.URL {
+	stem, query, number := splitPage(own)
+	resolved := 0
+	for _, l := range links {
+		if !l.IsNext && !(strings.ContainsAny(l.Address, "12") && mayBePage.MatchString(l.Address)) || resolved == maxResolved {
+			continue
+		}
+		resolved++
+		to := fetchable(base, l.Address)
+		if to == nil || source.SiteOf(to) != source.SiteOf(own) {
+			continue
+		}
+		toStem, toQuery, toNumber := splitPage(to)
+		added, isLonger := strings.CutPrefix(toStem, stem)
+		switch {
+		case toStem == stem && toQuery == query && toNumber != number,
+			toStem == stem && l.IsNext && len(to.Query()) > len(own.Query()),
+			isLonger && toQuery == query && barePage.MatchString(added) && (l.IsNext || added[0] != '-'): // "-2" also tells two posts of one title apart.
+			return to
+		}
+	}
+	return nil
+}
+
+// splitPage takes a page's number out of an address.
+func splitPage(address *url.URL) (stem, query, number string) {
+	stem = pathEnd.ReplaceAllString(address.Path, "")
+	if match := namedPage.FindStringSubmatch(stem); match != nil {
+		stem, number = strings.TrimSuffix(stem, match[0]), match[1]
+	}
+	parameters, _ := url.ParseQuery(strings.TrimPrefix(source.WithoutTracking("?"+address.RawQuery), "?")) // What is malformed is left out.
+	for name, values := range parameters {
+		if pageInQuery.MatchString(name) {
+			number = max(number, values[0])
+			delete(parameters, name)
+		}
+	}
+	return stem, parameters.Encode(), cmp.Or(number, "1")
+}
