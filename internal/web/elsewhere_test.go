@@ -293,3 +293,22 @@ func TestACorrectionThatIsALinkOrIsFoldedAwayIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestParsedSheetsAreChargedUntilTheirPageIsRead(t *testing.T) {
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/kessa":
+			fmt.Fprint(w, wholePage(`<link rel=stylesheet href=/s?1><link rel=stylesheet href=/s?2>`, brief))
+		case "/s":
+			w.Write(gzipped([]byte("." + strings.Repeat("a", 400<<10) + "{display:none}")))
+		}
+	}))
+	defer site.Close()
+	for free, want := range map[int64]source.Reason{1 << 20: source.Busy, 2 << 20: 0} {
+		f := fetcher(t, Config{AllowPrivate: true})
+		f.bytes.free = free
+		if page := f.Read(t.Context(), source.Request{URL: site.URL + "/kessa"}); page.Reason != want || f.bytes.free != free {
+			t.Errorf("with %d bytes free: got %v, and %d are left", free, page.Err(), f.bytes.free)
+		}
+	}
+}

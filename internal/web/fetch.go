@@ -159,15 +159,36 @@ func (f *Fetcher) read(ctx context.Context, request source.Request, as role, sen
 	if as == asSheet {
 		parse = f.sheetOf
 	}
-	got := assemble(request, as,
-		func(l *links) source.Page { return parse(ctx, request, d, l) },
-		func(other source.Request, as role) document { return f.load(ctx, other, as) })
+	load, release := f.chargedLoader(ctx)
+	defer release()
+	got := assemble(request, as, func(l *links) source.Page { return parse(ctx, request, d, l) }, load)
 	if got.Outcome != source.Read {
 		f.copies.remove(t.accept + request.URL) // or a truthful 304 would keep the fault alive
 	}
 	keys := f.secretsOf(d.address.Host).keys // The address of a sheet or a frame may have one.
 	got.Detail, got.Unread = keys.redact(got.Detail), keys.redact(got.Unread)
 	return got
+}
+
+// chargedLoader counts a page's parsed sheets among its application's downloads until release is called.
+// They are held until the last has come, and may be hundreds of times their packed size.
+func (f *Fetcher) chargedLoader(ctx context.Context) (_ loader, release func()) {
+	var held atomic.Int64
+	load := func(other source.Request, as role) document {
+		d := f.load(ctx, other, as)
+		if as != asSheet {
+			return document{Page: d.Page}
+		}
+		for _, sheet := range d.styles {
+			bulk := int64(sheet.Bulk())
+			if bulk > 0 && !f.bytes.take(applicationOf(ctx), bulk) {
+				return document{Page: source.Failed(other.URL, source.Busy, errBusy.Error())}
+			}
+			held.Add(bulk)
+		}
+		return d
+	}
+	return load, func() { f.bytes.release(applicationOf(ctx), held.Load()) }
 }
 
 // sheetOf parses a sheet's bytes once, since all of a site's pages link the same few.

@@ -145,6 +145,7 @@ func TestReadersPostUnderAnUnknownNameAfterOneParagraph(t *testing.T) {
 		`<section id="keskustelu"><article><div class="post-content">` + falsePost + someProse + `</div></article></section>`,
 		`<div class="article-content__keskustelu">` + falsePost + someProse + `</div>`,
 		`<section>` + falsePost + someProse + `</section>`,
+		`<div class="Article_body__Posts" data-testid="article-body-posts">` + falsePost + someProse + `</div>`,
 	} {
 		page := readArticle(datedHead, `<article><div>`+brief+`</div>`+posts+`</article>`)
 		if strings.Contains(page.Text, "53 hours") || !strings.Contains(page.Text, "31 hours") || !strings.Contains(restOf(page), "53 hours") {
@@ -208,6 +209,10 @@ func TestASummaryLeadsOnToItsArticle(t *testing.T) {
 		`<p>` + lead + `</p><div class="row"><div class="article-body">` + body + `</div></div>`,
 		`<p>` + lead + `</p><div class="juttu" itemprop="articleBody">` + body + `</div>`,
 		`<p>` + lead + `</p><div class="entry-content">` + body + `</div>`,
+		`<p>` + lead + `</p><div class="x"><div class="Article_body__60Liu">` + body + `</div></div>`,
+		`<p>` + lead + `</p><div class="x" data-testid="ArticleBody">` + body + `</div>`,
+		`<p>` + lead + `</p><div class="x"><div class="article-fulltext">` + body + `</div></div>`,
+		`<p>` + lead + `</p><div class="cell article">` + body + `</div>`,
 		`<div class="ingressi">` + lead + `</div>` + body,
 	} {
 		if page := readArticle(datedHead, `<article>`+headline+markup+`</article>`); !strings.Contains(page.Text, "31 hours") || restOf(page) != "" {

@@ -142,6 +142,10 @@ func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
 				own |= named.setting
 			}
 			more.hash, more.label = more.hash+named.hash, max(more.label, named.label)
+		case "data-testid", "data-component", "data-module", "data-qa": // Sites whose classes are hashes name their parts here.
+			if s.tree.names.get(a.Val, namesOf).label == articleText {
+				more.label = articleText
+			}
 		case "style":
 			own |= settingOfStyle(s.tree.styles.get(a.Val, inlineStyle))
 		}

@@ -56,30 +56,44 @@ const (
 )
 
 var (
-	textWords    = wordSet("body text content contents")
+	textWords    = wordSet("body text content contents fulltext mainbody bodytext richtext copy")
 	summaryWords = wordSet(`summary standfirst abstract excerpt blurb dek deck lede lead intro subtitle subhead subheading subheadline highlights quote disclaimer
 		vorspann chapo entradilla sommario ingress perex`)
 	articleWords = wordSet("article story")
 	tableWords   = wordSet("table tbl datatable wikitable tablepress data facts results") // A table that is called so is as plain as one with no name.
-	plainWords   = wordSet("c body text content contents article story post entry single main the page field name container wrapper and ads")
+	plainWords   = wordSet("c body text content contents article story post entry single main the page field name container wrapper wrap inner and ads fulltext mainbody bodytext richtext")
+	wholeNames   = wordSet("articlebody articletext articlecontent storybody storytext storycontent artikeltext")
+	ownBoxes     = wordSet("article story article-main post-entry") // A reader's post may be "post" or "entry", but not these.
 )
 
 func labelOf(names []byte) (l label) {
 	for name := range bytes.FieldsSeq(names) {
+		name = withoutHash(name)
 		switch isText := anyWord(name, textWords) && onlyWords(name, plainWords); {
-		case isText && anyWord(name, articleWords), endsAsArticleText(name):
+		case isText && anyWord(name, articleWords), endsAsArticleText(name), wholeNames[string(name)]:
 			return articleText
 		case anyWord(name, summaryWords):
 			l = summary
 		case bytes.Equal(name, []byte("twitter-tweet")):
 			l = max(l, quotation)
-		case isText:
+		case isText, ownBoxes[string(bytes.ToLower(name))]:
 			l = max(l, someText)
 		default:
 			l = max(l, unknownName)
 		}
 	}
 	return l
+}
+
+// withoutHash drops what CSS modules add to a name, as in "Article_body__60Liu".
+func withoutHash(name []byte) []byte {
+	const hashSize = 5
+	end := max(len(name)-hashSize, 0)
+	stem, isMarked := bytes.CutSuffix(name[:end], []byte("__"))
+	if isMarked && (isDigit(name[end]) || slices.ContainsFunc(name[end+1:], isCapital)) {
+		return stem
+	}
+	return name
 }
 
 // endsAsArticleText allows for a site's own prefix, as in "times__article-body". A name's last words say what it is.
