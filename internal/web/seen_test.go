@@ -20,6 +20,7 @@ func TestAModelIsShownWhatAPersonSees(t *testing.T) {
 		`<style>.n::before{content:"\2212"}</style><p>At <span class=n>12</span>`:                            "At −12",
 		`<p>At <img alt="-">12 or &#xF02D;12`:                                                                "At -12 or −12",
 		`<ul><li><input type=checkbox>Shut<li><input type=checkbox checked>Open</ul>`:                        "[ ] Shut\n[x] Open",
+		"<pre>A   B\r    1</pre>":                                                                            "A   B\n    1",
 		`<ol reversed><li>Tarn<li>Kessa</ol>`:                                                                "2. Tarn\n1. Kessa",
 		"<p style='white-space:pre'>Day  Low  High\n5th         71":                                          "Day  Low  High\n5th         71",
 		head + `<td><svg aria-label=no></svg><td><i class="fa fa-check"></i><td><button>70</button></table>`: "no | ✓ | 70",

@@ -14,6 +14,8 @@ func (s *sifter) space() {
 	}
 }
 
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
 func (s *sifter) addText(text string, in setting) {
 	if in&inRow != 0 {
 		text = strings.ReplaceAll(text, "|", "¦") // or it would begin a cell
@@ -22,7 +24,7 @@ func (s *sifter) addText(text string, in setting) {
 		s.write(text, in&^spaced)
 		return
 	}
-	for line := range strings.Lines(text) {
+	for line := range strings.Lines(lineEnds.Replace(text)) {
 		s.write(line, in)
 		if line[len(line)-1] == '\n' {
 			s.endLine()

@@ -138,6 +138,8 @@ func openTable(body []byte, spec Spec, wanted []string) (*table, error) {
 	return newTable(body, spec.Separator, above)
 }
 
+var quotedCell = regexp.MustCompile(`(?m)(^|[,;|:^~\s\p{Z}])"`)
+
 // newTable takes a file from its header on, and the separator if that is stated.
 func newTable(body []byte, separator byte, above int) (*table, error) {
 	first, _, _ := bytes.Cut(body, []byte("\n"))
@@ -145,6 +147,7 @@ func newTable(body []byte, separator byte, above int) (*table, error) {
 	t := &table{reader: csv.NewReader(bytes.NewReader(body)), above: above}
 	t.mayBeProse = bytes.IndexByte(first, separator) < 0 || bytes.Contains(first, []byte(", "))
 	t.reader.Comma, t.reader.FieldsPerRecord, t.reader.TrimLeadingSpace = rune(separator), -1, separator != '\t'
+	t.reader.LazyQuotes = bytes.IndexByte(body, '"') >= 0 && !quotedCell.Match(body) // Then a mark, as in 5", can open nothing.
 	return t, bound.CSV(body, separator)
 }
 

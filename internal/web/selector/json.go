@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/web/bound"
@@ -21,14 +22,42 @@ func decodeJSON(body []byte) (node, error) {
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.UseNumber()
-	var root any
-	if err := decoder.Decode(&root); err != nil {
+	root, err := decodeValue(decoder)
+	if err != nil {
 		return nil, fmt.Errorf("decode JSON: %w", err)
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return nil, errors.New("decode JSON: it goes on after its first value")
 	}
 	return datum{root}, nil
+}
+
+// decodeValue refuses an object that gives one name two values, of which Decode would keep the last.
+func decodeValue(decoder *json.Decoder) (any, error) {
+	opening, err := decoder.Token()
+	if _, isCompound := opening.(json.Delim); !isCompound {
+		return opening, err
+	}
+	parts := []any{} // of an object, each name and then its value
+	for decoder.More() {
+		part, err := decodeValue(decoder)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part)
+	}
+	if _, err := decoder.Token(); err != nil || opening == json.Delim('[') {
+		return parts, err
+	}
+	members := make(map[string]any, len(parts)/2)
+	for member := range slices.Chunk(parts, 2) {
+		name := member[0].(string)
+		if earlier, isRepeated := members[name]; isRepeated && !reflect.DeepEqual(earlier, member[1]) {
+			return nil, otherForm("an object has two values for %.40q", name)
+		}
+		members[name] = member[1]
+	}
+	return members, nil
 }
 
 func (d datum) value(*walk) any { return d.any }

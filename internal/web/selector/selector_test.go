@@ -349,3 +349,13 @@ func TestASignOfANextPageCountsAnywhereOutsideTheRows(t *testing.T) {
 		{inXML(`//entry/n`), `<feed><entry><link rel="next" href="/b"/><n>1</n></entry></feed>`, `["1"]`},
 	})
 }
+
+func TestARepeatedNameAndABareQuotationMark(t *testing.T) {
+	tell(t, []story{
+		{inJSON(`$[*].mag`), `[{"mag": 5.7, "mag": 6.3}]`, `two values for "mag"`},
+		{inJSON(`$[*].mag`), `[{"mag": 5.7, "mag": 5.7}]`, `[5.7]`},
+		{inCSV(`$[*].n`), "gauge,n\n8\" pipe,4\n", `[4]`},
+		{inCSV(`$[*].n`), "n,gauge\n4,\"north\n5,south\n", `line 2`},
+		{inCSV(`$[?@.at == '2026-01-05T17:00:00Z'].n`), "at,n\n2026-01-05 17:00:00+00,1\n20260105T170000Z,2\n2026-01-05 12:00:00-0500,3\n", `[1,2,3]`},
+	})
+}
