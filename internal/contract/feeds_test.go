@@ -173,7 +173,7 @@ func TestTheEarthquakeExamplePaysOnlyForEarthquakes(t *testing.T) {
 }
 
 func TestTheEarthquakeExampleTakesLongitudesPast180(t *testing.T) {
-	for place, want := range map[string]string{"181,10": "1000", "-179,10": "1000", "191,10": silent, "999,10": unclear, "10,181": unclear} {
+	for place, want := range map[string]string{"181,10": "1000", "-179,10": "1000", "191,10": silent, "999,10": unclear, "-179,181": unclear} {
 		feed := `{"features":[{"properties":{"time":1798761600000,"mag":7.4},"geometry":{"coordinates":[` + place + `]}}]}`
 		const params = `{"feed":"http://agency.example/week.json","east":-170,"tiers":[{"magnitude":6,"payout":1000}]}`
 		if got := outcomeOnFeed(examples.Source("earthquake_cover"), params, feed); got != want {
