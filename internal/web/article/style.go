@@ -31,11 +31,3 @@ func (t *tree) markAround(n *html.Node, mark setting) {
 		t.marks[n] |= mark
 	}
 }
-
-// marksAround returns the marks of an element and of all that hold it.
-func (t *tree) marksAround(n *html.Node) (marks setting) {
-	for ; n != nil; n = n.Parent {
-		marks |= t.marks[n]
-	}
-	return marks
-}
