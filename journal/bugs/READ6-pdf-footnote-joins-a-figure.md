@@ -8,4 +8,4 @@ A tester of the reader found it. 31 with a raised 2 was read as 312.
 
 **Test.** `TestPositionIsPartOfTheText`.
 
-**Cost, and what was tried.** Every letter of every page now takes three calls to PDFium.
+**Cost, and what was tried.** Every letter of every page now takes three calls to PDFium. Its letters have line breaks that its flat text lacks, which a file printed by Chromium showed, so those between letters that touch are dropped.

@@ -15,7 +15,7 @@ func laidOut(letters []letter) (out []letter) {
 	turnUpright(letters)
 	margin, unit := gridOf(letters)
 	followsColumns := false
-	for _, line := range linesOf(letters) {
+	for _, line := range linesOf(rejoined(letters)) {
 		run := withFiguresApart(line.letters)
 		cells := cellsOf(run)
 		if len(cells) > 1 || followsColumns {
@@ -41,6 +41,26 @@ func turnUpright(letters []letter) {
 			letters[i].room = box{-b.top, b.left, -b.bottom, b.right}
 		}
 	}
+}
+
+// rejoined drops the line breaks that PDFium puts between letters which touch, as it does within some forms.
+func rejoined(letters []letter) (out []letter) {
+	last := -1
+	for _, l := range letters {
+		if isInWord(l) {
+			if last >= 0 && out[len(out)-1].rune == '\n' && l.room.continues(out[last].room) {
+				out = out[:last+1]
+			}
+			last = len(out)
+		}
+		out = append(out, l)
+	}
+	return out
+}
+
+func (b box) continues(before box) bool {
+	const slack = 0.1 // of the height
+	return max(math.Abs(b.left-before.right), math.Abs(b.bottom-before.bottom)) < slack*b.height()
 }
 
 // gridOf returns where a page's text begins, and a width so narrow that a cell's letters seldom outrun it.
