@@ -13,8 +13,11 @@ params:
 # A slug cannot lead away from the reviewers' sites, as a URL could.
 args:
   submission: slug
+  sha256: {type: slug, min: 40, about: "The first 40 hex digits of the work's SHA-256"}
 
-sources: params.sites.map(site, site + "/bounty/" + params.bounty + "/" + args.submission)
+# Reviewers publish under the digest of the bytes that they reviewed. So an author cannot
+# hold a place with empty work, swap in a rival's, and appeal.
+sources: params.sites.map(site, site + "/bounty/" + params.bounty + "/" + args.submission + "-" + args.sha256)
 
 prompt: |
   Does the submission {{ args.submission }} meet every one of these criteria?

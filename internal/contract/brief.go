@@ -78,7 +78,7 @@ func (b Brief) ArticleRequest(address string) source.Request {
 			}
 		}
 	}
-	request.URL = address
+	request.URL, request.SHA256 = address, ""
 	return request
 }
 

@@ -93,7 +93,7 @@ func (d declaration) set(request *source.Request, text string) *Error {
 	if len(text) > maxDeclared {
 		return tooLarge(d.field, maxDeclared)
 	}
-	if text == "" {
+	if text == "" && d.key.Name != "sha256" { // Or an asker could leave its file unpinned.
 		return nil
 	}
 	if err := d.key.Set(request, text); err != nil {

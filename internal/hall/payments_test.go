@@ -144,9 +144,9 @@ func TestABountyIsWonTwice(t *testing.T) {
 	// The sponsor books a higher reward for next month, in case nobody has won by then.
 	n.offer(n.sign("payer", record.Amend, "csv", `{"params":{"reward":5000},"from":`+insuredAt(30*ledgerDay)+`}`))
 	const meets = `{"meets":true,"reason":"All criteria are met."}`
-	first := n.claimWith("csv", `{"submission":"pr-38"}`, meets)
+	first := n.claimWith("csv", `{"submission":"pr-38", "sha256": "b9d2815b40a23d33fc8275beb3b05986aa3c33c4"}`, meets)
 	n.skipTo(31 * ledgerDay)
-	second := n.claimWith("csv", `{"submission":"pr-41"}`, meets)
+	second := n.claimWith("csv", `{"submission":"pr-41", "sha256": "9d9e2c5d64aacd6b867318fedc47ff1bcddd39a7"}`, meets)
 	if c := n.hall.Books().Contract("csv"); first.Paid != 1000 || second.Paid != 0 {
 		t.Errorf("the first was paid %d and the second %d; the state is %s", first.Paid, second.Paid, c.State(len(c.History)-1))
 	}

@@ -155,6 +155,10 @@ func (f *Fetcher) read(ctx context.Context, request source.Request, as role, sen
 	if !d.hasPage() {
 		return document{Page: pageOfStatus(request, d)}
 	}
+	if !request.Takes(d.body) {
+		f.copies.remove(request.URL)
+		return document{Page: source.Page{URL: request.URL, Outcome: source.Missing, Detail: "the file there has another SHA-256"}}
+	}
 	parse := f.pageOf
 	if as == asSheet {
 		parse = f.sheetOf

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"compress/gzip"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -354,5 +356,16 @@ func TestAPageThatNamesTheNextArticleIsWhole(t *testing.T) {
 	})
 	if page := f.Read(t.Context(), source.Request{URL: "https://times.example/news/1"}); page.Cut {
 		t.Error("it is cut")
+	}
+}
+
+func TestAPinnedFileThatIsSwappedIsMissing(t *testing.T) {
+	const submitted = "An essay on the cities of Europe. The capital of France is to be filled in."
+	for body, want := range map[string]source.Outcome{submitted: source.Read, "An essay on the cities of Europe. The capital of France is Paris.": source.Missing} {
+		f := internet(t, Config{}, func(_ string, w http.ResponseWriter, _ *http.Request) { io.WriteString(w, body) })
+		page := f.Read(t.Context(), source.Request{URL: "https://agency.example/work", SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(submitted)))[:40]})
+		if page.Outcome != want {
+			t.Errorf("%q is %v, want %v", body, page.Outcome, want)
+		}
 	}
 }

@@ -1,6 +1,8 @@
 package source
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"strconv"
 	"strings"
@@ -45,6 +47,7 @@ var Keys = []Key{
 		return nil
 	}},
 	{"encoding", "the character encoding, such as windows-1252", ForPages | forData, setEncoding},
+	{"sha256", "the SHA-256 of the file, in hex", ForPages | forData, setDigest},
 	{"decimal", `the decimal mark of numbers that are written as text: "." or ","`, forData, setDecimal},
 	{"dates", "the order of day, month and year, such as D.M.Y", forData, func(r *Request, text string) (err error) {
 		r.Select.Dates, err = notation.ParseOrder(text)
@@ -86,6 +89,24 @@ func setEncoding(r *Request, label string) error {
 	}
 	r.Encoding = label
 	return nil
+}
+
+func setDigest(r *Request, text string) error {
+	const fewestBytes = 20 // as many as a slug can hold
+	if digest, err := hex.DecodeString(text); err != nil || len(digest) < fewestBytes || len(digest) > sha256.Size {
+		return errors.New("give the 64 hex digits that sha256sum prints, or the first 40")
+	}
+	r.SHA256 = strings.ToLower(text)
+	return nil
+}
+
+// Takes reports whether some bytes are the file that a request is for.
+func (r Request) Takes(body []byte) bool {
+	if r.SHA256 == "" {
+		return true
+	}
+	digest := sha256.Sum256(body)
+	return strings.HasPrefix(hex.EncodeToString(digest[:]), r.SHA256)
 }
 
 func setDecimal(r *Request, text string) error {

@@ -24,6 +24,7 @@ type Request struct {
 	Search bool          // the list is a search for the subject, so few entries may be all that there are
 
 	Encoding string // a label that overrules the one which the publisher states
+	SHA256   string // in hex. If it is set, a file with any other bytes is missing
 
 	// What a template declares about its site's articles. Each is a list of CSS selectors, or empty for the default.
 	Own    string // the publisher's text
