@@ -464,19 +464,25 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [LEAD2](LEAD2-renewal-by-filter-revives-the-cancelled.md): a renewal by filter revives cancelled policies, at once
 - [LEAD3](LEAD3-primary-is-outvoted.md): a `primary` whose feed is on another domain is outvoted by the press
 - [LEAD4](LEAD4-a-watch-stopped-looking-behind.md): once an aftershock was paid, a watch stopped looking behind the main shock
+- [LEAD5](LEAD5-a-minus-is-dropped.md): a minus sign is dropped, and minus 12 is paid as 12
+- [LEAD6](LEAD6-page-one-is-taken-as-whole.md): page one of an article proves silence, and closes a market on the wrong side
+- [LEAD7](LEAD7-longitude-181.md): a shock at longitude 181 is left out, and the claim is denied
 - [LEAD8](LEAD8-a-backup-carries-unseen-damage.md): a backup with a flipped bit replaced the good one
 - [LEAD9](LEAD9-recover-deletes-the-only-results.md): `recover` deleted the only copy of results
 - [LEAD10](LEAD10-a-booked-amendment-writes-the-state.md): an amendment that is booked for next month writes today's state
 - [LEAD14](LEAD14-too-many-open-files-ends-the-node.md): one application's webhooks used up a node's files, and the node exited
+- [LEAD15](LEAD15-an-upgrade-forgot-what-was-paid.md): an upgrade forgot what a later limit had withheld
 - [LEAD16](LEAD16-a-notice-barred-a-cancellation.md): the network's own notice barred a cancellation
 - [LEAD17](LEAD17-an-upgrade-moves-a-linked-store.md): an upgrade moved a linked store onto the main disk
 - [LEAD18](LEAD18-a-killed-backup-keeps-its-files.md): a kill during a backup left `data/staging`
 - [LEAD19](LEAD19-a-claimant-steers-round-the-primary.md): a claimant steers round the `primary` by its choice of slug, and is paid
+- [LEAD20](LEAD20-a-cell-is-dropped-or-split.md): a dropped or split cell shifts a table's row, and the wrong bracket is paid
 - [LEAD21](LEAD21-an-early-claim-outlives-a-lowered-payout.md): a claim that was filed early was paid the old sum for a loss after a cut
 - [LEAD22](LEAD22-a-shared-hearing-has-anothers-zone.md): one application's policy gives a shared hearing the wrong zone, so another's claims are paid and denied wrongly
 - [LEAD23](LEAD23-a-sweep-misses-a-moved-policy.md): a sweep misses a moved policy whose booked renewal has another subject
 - [LEAD24](LEAD24-cold-files-go-into-a-backup.md): a linked cold directory went into every backup
 - [LEAD25](LEAD25-bare-dates-get-409-after-an-upgrade.md): a command with a bare date could not be run again after an upgrade
+- [LIE1](LIE1-style-sheets-fill-the-memory.md): four claims on pages with many small style sheets run every validator out of memory
 - [LIE3](LIE3-one-policy-stops-every-judge.md): one application's long param stopped every validator's judge
 - [LIE4](LIE4-a-selector-holds-up-the-log.md): a template's selectors took every validator 13 s to check
 - [LOG1](LOG1-a-422-is-not-for-good.md): a claim gets 422, and is paid all the same
@@ -486,11 +492,15 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [LOG8](LOG8-a-missed-link-leaves-no-note.md): a link that is 404 for most validators is missed, and the wrong payout does not say so
 - [OLD1](OLD1-corrected-shock-is-paid.md): a later incident hides a correction, and the appeal pays
 - [OLD2](OLD2-withdrawn-row-is-paid.md): an appeal pays an earthquake that the feed marks as deleted
+- [OLD3](OLD3-hidden-page-is-paid.md): a page that is hidden whole is paid on
+- [OLD4](OLD4-forbidden-sheet-pays.md): words that a forbidden sheet hides are paid on
 - [OLD5](OLD5-short-404-in-an-appeal.md): 50 s of 404 has an appeal pay over a correction
 - [OLD6](OLD6-short-404-at-first.md): 10 s of 404 pays a claim that was just refused
 - [OLD7](OLD7-correction-in-plain-view.md): a correction in plain view is not read, even if an appeal links it
 - [OLD8](OLD8-won-appeal-is-forgotten.md): a won appeal is forgotten, and the same claim is then paid
 - [OLD9](OLD9-read-correction-is-forgotten.md): an appeal pays over a correction that most of its seats have read
+- [OLD10](OLD10-one-reading-passed-three-counts.md): one misreading passed all three of a watch's counts
+- [OLD11](OLD11-swapped-work-wins.md): a cheat swaps its work, appeals, and takes a rival's prize
 - [OLD13](OLD13-cancel-on-the-day.md): a payer escaped a loss by changing the policy on the same day
 - [OLD14](OLD14-limit-change-voids.md): raising a limit voided a claim
 - [OLD15](OLD15-renewal-leaves-a-hole.md): a plain renewal left days on which no loss was paid
@@ -500,6 +510,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [OLD20](OLD20-payer-has-sites-put-off.md): a payer voids its holder's claim by having the sites put it off
 - [OLD22](OLD22-one-application-spoils-every-stop.md): one suspended application spoils every stop for an upgrade
 - [OLD23](OLD23-refusal-is-forgotten-in-an-upgrade.md): a request that was refused for good was taken after an upgrade
+- [OLD24](OLD24-a-watcher-saw-a-rivals-checks.md): a watcher saw which subjects a rival watches, and how often
 - [OLD25](OLD25-eventsource-stops-for-good.md): a standard EventSource stopped for good after a short halt
 - [OLD26](OLD26-verify-refuses-events.md): `verify` called the true output of `events` a bad proof
 - [OLD27](OLD27-early-claim-outlives-its-cover.md): a claim that was filed early was paid for a loss after the cancellation
@@ -509,6 +520,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [OPS3](OPS3-reboot-in-mid-upgrade.md): a reboot in mid-upgrade could leave a network that neither release starts
 - [OPS4](OPS4-huge-committee-halts-for-good.md): with a huge `committee`, the next paying claim stopped every node for good
 - [OPS5](OPS5-a-renewal-lost-its-state.md): an upgrade gave a renewal the state of another period
+- [OPS6](OPS6-at-least-was-never-topped-up.md): after an upgrade, a sole payment on bounds never got the rest
 - [OPS7](OPS7-a-waiting-period-ran-again.md): after an upgrade, a timely renewal had its waiting period again
 - [OPS8](OPS8-latecomer-cannot-help-to-start-the-log.md): a validator that upgraded late could not help to start the log
 - [OPS9](OPS9-missed-recovery-goes-unnoticed.md): a validator that missed a recovery and then an upgrade was never told
@@ -534,7 +546,38 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [PAY19](PAY19-no-look-back-with-a-deductible.md): on a policy with an aggregate deductible, a claim is not asked again under the old edition
 - [PAY20](PAY20-null-params-cannot-be-amended.md): a policy whose params are null could not be amended
 - [PAY21](PAY21-an-unknown-function-blames-math.md): a call of `math.pow` was refused as if `math` did not exist
+- [READ1](READ1-stale-copy-is-believed.md): A copy that says it is stale is paid on
+- [READ2](READ2-hemisphere-letter-dropped.md): 86.5W is read as 86.5 east
+- [READ3](READ3-old-entry-hides-a-rolled-feed.md): One old entry makes a rolled feed prove silence
+- [READ4](READ4-linked-heading-dropped.md): A linked heading vanishes, and its section joins the one above
+- [READ5](READ5-feed-entries-share-an-address.md): Entries that share a page keep only the longest title
+- [READ6](READ6-pdf-footnote-joins-a-figure.md): A PDF's footnote mark becomes a digit
+- [READ7](READ7-first-page-with-a-nested-sign.md): A first page that says so is taken for the whole
+- [READ8](READ8-csv-header-behind-a-hash.md): A header that begins with # makes the first row vanish
+- [READ9](READ9-time-zones-out-of-date.md): The built-in time zones are wrong today
+- [READ10](READ10-table-columns-shift.md): A hidden cell or a long rowspan shifts a row
+- [READ11](READ11-pdf-hidden-layer-is-read.md): Words that a PDF does not show are paid on
+- [READ12](READ12-prompt-cut-in-blocks.md): A prompt that was cut in blocks passes the probe
+- [READ13](READ13-day-matches-only-midnight.md): A day in a selector matches only its midnight
+- [READ14](READ14-xpath-index-after-two-slashes.md): `//level[last()]` does not mean what XPath says
+- [READ15](READ15-ticks-and-list-numbers-lost.md): Pages that say opposite things are read alike
+- [READ16](READ16-draft-in-the-thinking-is-paid.md): A draft in a model's thinking is taken for its answer
+- [READ17](READ17-html-digits-run-together.md): Digits in neighbouring elements become one number
+- [READ18](READ18-blank-cells-close-up.md): Blank cells close up in `<pre>` and in PDFs
+- [READ19](READ19-feed-entry-with-no-link.md): An entry with no link leaves its site silent
+- [READ20](READ20-letter-after-a-number-is-guessed.md): In data, K multiplies by 1,000, and ₹ passes for dollars
+- [READ21](READ21-listed-link-loses-its-query.md): A listed address loses the query that names its article
+- [READ22](READ22-refresh-header-is-silence.md): A `Refresh` header's stub is read as the page
+- [READ23](READ23-dot-in-a-column-name.md): A column with a dot in its name cannot be a field
+- [READ24](READ24-data-source-asks-for-html.md): A JSON source is asked for HTML
+- [READ25](READ25-request-too-large-is-busy.md): A 429 that can never pass is taken for a busy provider
+- [READ26](READ26-charset-in-a-comment.md): A `<meta>` in a comment sets the encoding
+- [READ27](READ27-gzip-with-bytes-after-it.md): A line end after gzip makes a page unreadable
 - [READ28](READ28-pdf-reader-never-warms-up.md): on a busy machine, no PDF was ever read
+- [READ29](READ29-max-tokens-not-heeded.md): some servers ignore the limit on a reply
+- [READ30](READ30-a-body-after-an-introduction.md): an article's body after a short introduction is not own text
+- [REC1](REC1-filter-revives-cancelled.md): a renewal by filter revived a cancelled policy that had been amended since
+- [REC2](REC2-sweep-misses-moved.md): a sweep dropped the policies that were moved while it ran
 - [REC3](REC3-a-staggered-restart-closed-a-window.md): nodes that restarted one after another closed an appeal window
 - [SDK1](SDK1-change-by-filter-says-made.md): a change by filter reports success, is not made, and the wrong sum is paid
 - [SDK2](SDK2-refused-claim-taken-after-a-move.md): around a move, a claim gets 422 and is paid all the same
