@@ -30,7 +30,7 @@ type Move struct {
 	Template string   // of the edition that it ended
 	Params   [][]byte // and those of each revision that there was then
 	Outdated bool     // see [Contract.Outdated]
-	Notice   int64    // when the day on which it came is over, if its claimants have notice: see [Contract.calendar]
+	Notice   int64    // when the day on which it came is over, or the cover is, if its claimants have notice: see [Contract.calendar]
 }
 
 // Ends returns when the edition that it ended takes no more incidents. From the move until then, both editions do.

@@ -233,7 +233,7 @@ func (m *moving) apply(v *visit, c *Contract, now int64) *Refusal {
 func (m *moving) beginEdition(v *visit, c *Contract, changed contract.Members, now int64) *Refusal {
 	before, days := c.copy(), c.calendar(m.from, now)
 	ended := Move{
-		At: now, From: days.onADay(now), Notice: days.notice, Earlier: m.Earlier,
+		At: now, From: days.onADay(now), Notice: min(days.notice, c.End()), Earlier: m.Earlier,
 		Template: c.Template, Params: make([][]byte, len(c.History)), Outdated: c.Outdated,
 	}
 	differs := m.to != m.from || m.Earlier == record.Replace && c.hasOlderEditions()
