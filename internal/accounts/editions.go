@@ -135,7 +135,7 @@ func (b *Books) trusted(ask *Ask, e event, p placement) event {
 	case offered && !was.Offered:
 		was.Portions, was.Edges = e.Portions, e.Edges
 		return *was
-	case !offered && was.Offered && ask.Edition.Moves < len(c.Moves):
+	case !offered && was.Offered && (ask.Edition.Moves < len(c.Moves) || c.Withdrawn(c.Edition(was.Moves))):
 		b.host.Shelf.Delete(key)
 		own := event{Anchor: in.Began, First: in.Began, Last: in.Began, Portions: e.Portions, Moves: ask.Edition.Moves}
 		own.inherit(p.span)

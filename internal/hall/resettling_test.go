@@ -87,3 +87,16 @@ func TestALaterPartIsLeftToTheEditionThatHasKeptItsIncident(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgreedEditionConfirmsAnOfferedBeginning(t *testing.T) {
+	r := newGraded(t, `{"until":`+insuredAt(730*time.Hour)+`}`)
+	r.must("payer", record.Move, "p", `{"params":{"feed":"new"}}`)
+	r.try(2, strikeAt(719))
+	for _, app := range []string{"payer", "claimant"} {
+		r.must(app, record.Move, "p", `{"params":{"feed":"agreed"},"earlier":"replace","propose":true}`)
+	}
+	r.skipTo(50 * ledgerDay)
+	r.try(3, strikeAt(719))
+	r.try(3, longStrikeAt(750))
+	r.wantInAll(10000)
+}
