@@ -20,7 +20,7 @@ async function theVerifier() {
 const verifyCommand = file => el("code.command", `tallyhall verify ${file} --network ${trusted.network} --public-key ${trusted.public_key}`);
 
 // All that a page shows of a result. Amounts are compared as text, since the SDK's are big integers.
-const shown = ["id", "key", "contract", "owner", "template", "app", "status", "args", "metadata", "links", "answer", "reason", "tokens"];
+const shown = ["id", "key", "contract", "owner", "template", "app", "status", "args", "metadata", "links", "answer", "tokens"];
 const numbers = ["award", "paid", "position", "policy_version"], times = ["asked_at", "ended_at"];
 const json = v => JSON.stringify(v ?? null, (_, n) => typeof n === "bigint" ? Number(n) : n);
 
@@ -36,7 +36,7 @@ export async function check(id, q, record) {
   const wrong = [
     ...sealed.id === id.toLowerCase() ? [] : ["id"],
     ...shown.filter(name => json(q[name]) !== json(sealed[name])),
-    ...(q.note ?? "") === (sealed.note ?? "") ? [] : ["note"],
+    ...["note", "reason"].filter(name => (q[name] ?? "") !== (sealed[name] ?? "")),
     ...numbers.filter(name => String(q[name] ?? 0) !== String(sealed[name] ?? 0)),
     ...times.filter(name => Date.parse(q[name]) !== sealed[name].getTime()),
     ...record?.status === q.status && record.paid !== q.paid ? ["record"] : [],
