@@ -105,6 +105,9 @@ func (b *Books) newPolicies(v *visit, template *Template) (drafts, made []draft,
 		if !validName.MatchString(p.ID) {
 			return nil, nil, d.refusal(Invalid, "id", nameRule)
 		}
+		if p.Public && !v.key.Scopes.Has(record.ScopeRead) && b.stored(p.ID) == nil {
+			return nil, nil, blindPublisher()
+		}
 		earlier, taken := origins[p.ID]
 		if encoded := b.stored(p.ID); encoded != nil {
 			v.work += time.Duration(len(encoded)) * heldByteWork
@@ -123,6 +126,10 @@ func (b *Books) newPolicies(v *visit, template *Template) (drafts, made []draft,
 		}
 	}
 	return drafts, made, nil
+}
+
+func blindPublisher() *Refusal {
+	return refusal(Forbidden, "key", "it cannot make public what it may not read")
 }
 
 // tooCostly refuses a request for its price. That can fall if it repeats contracts, which are priced by their size.

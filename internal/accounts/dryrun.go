@@ -46,13 +46,14 @@ func NewDryRun(app string, key record.Key, body []byte) (*DryRun, *Refusal) {
 // Filter returns that of the change.
 func (d *DryRun) Filter() record.Filter { return d.change.Filter }
 
-// Plan adds a policy if the filter may pick it, and only looks things up. It reports false if no request could hold another.
+// Plan adds a policy if the filter may pick it, and only looks things up. It reports false if no request could hold that too.
+// It never does so of another application's policy, whose id is private.
 func (d *DryRun) Plan(b *Books, id string) bool {
-	if len(d.edits) == MaxChanged || d.work > maxCreateWork {
-		return false
-	}
 	v := &visit{Request: &record.Request{Kind: record.ChangeAll, App: d.app}, key: d.key}
 	if c, _ := b.findContract(v, id); c != nil && d.change.mayPick(d.app, c) {
+		if len(d.edits) == MaxChanged || d.work > maxCreateWork {
+			return false
+		}
 		d.visits, d.edits = append(d.visits, v), append(d.edits, b.planChange(v, d.change, c))
 		d.work += v.work
 	}

@@ -196,7 +196,7 @@ func (b *Books) planRevision(v *visit, c *Contract, kind record.Kind, body []byt
 		_, refused := refuseForGood(Invalid, "public", "only an amendment changes that")
 		return nil, refused
 	case *change.Public && !v.key.Scopes.Has(record.ScopeRead):
-		return nil, refusal(Forbidden, "key", "it cannot make public what it may not read")
+		return nil, blindPublisher()
 	}
 	e, template := b.newEdit(c), b.Template(c.Template)
 	v.work += time.Duration(contract.Weight(c.Params(len(c.History)-1))) * byteWork

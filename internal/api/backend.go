@@ -26,6 +26,10 @@ type Backend interface {
 	// before the call: a nonce made after the call has come back on the log.
 	Sync(context.Context) error
 
+	// SyncLately is Sync, but for the blocks of the last few seconds. It seldom waits, and works
+	// on a halted log too, if enough validators say that they have got no further.
+	SyncLately(context.Context) error
+
 	// Challenge is Sync with a reader's challenge for the nonce. It returns what can prove a question to that reader.
 	// While no seals are being made, it returns [ErrNoProof] at once.
 	Challenge(context.Context, record.Challenge, record.QuestionID) (Prover, error)

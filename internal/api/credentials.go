@@ -109,8 +109,9 @@ func liveKey(h *hall.Hall, app string, public ed25519.PublicKey) (key record.Key
 
 // stillLive reports whether a key has neither expired nor been revoked since it was identified.
 func (s *server) stillLive(who identity) (live bool) {
-	s.backend.Read(func(h *hall.Hall) { _, live = liveKey(h, who.app, who.key.Public) })
-	return live
+	var now record.Key // One that expired may have been added again, with other scopes.
+	s.backend.Read(func(h *hall.Hall) { now, live = liveKey(h, who.app, who.key.Public) })
+	return live && now.Scopes.Has(who.key.Scopes)
 }
 
 func noSuchKey(field, app string) *problem {

@@ -279,8 +279,9 @@ type feed struct {
 }
 
 func (f feed) Live(app string, key ed25519.PublicKey) (live bool) {
-	f.backend.Read(func(h *hall.Hall) { _, live = liveKey(h, app, key) })
-	return live
+	var now record.Key // One that expired may have been added again, with other scopes.
+	f.backend.Read(func(h *hall.Hall) { now, live = liveKey(h, app, key) })
+	return live && now.Scopes.Has(webhookScopes)
 }
 
 func (f feed) Next(ctx context.Context, app string, payers []string, withNotices bool, after webhook.Place) ([]client.Event, webhook.Place, error) {

@@ -38,6 +38,7 @@ type wish struct {
 	until   client.Until
 	timeout time.Duration
 	record  bool
+	terms   bool    // of its contract are shown too, and a sponsor may not see those
 	reader  *reader // who must be allowed to see it; nil for the reply to a write
 	fresh   bool    // the node has synced since the request arrived
 
@@ -55,7 +56,7 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 	look := func() (sighting, error) {
 		seen, err := s.look(want.id, want.record)
 		if err == nil && want.reader != nil && seen.question.ID != "" {
-			err = want.reader.permitQuestion(ctx, &seen.question)
+			err = want.reader.permitQuestion(ctx, &seen.question, want.terms)
 		}
 		return seen, err
 	}
@@ -66,10 +67,10 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 
 	limit := syncLimit
 	if want.until != client.Now {
-		limit = want.timeout + time.Second // A reader's own timeout holds on a halted log too.
+		limit = want.timeout + waitSlack
 	}
-	call := ctx // A proof may take longer than the wait.
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	call := ctx // Each later wait for the log has a limit of its own.
+	ctx, cancel := untilDue(ctx, limit)
 	defer cancel()
 	synced := make(chan error, 1)
 	prover := s.proverFor(ctx, want)

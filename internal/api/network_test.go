@@ -225,6 +225,7 @@ type node struct {
 	lags       bool // it applies blocks only when it must
 	replaying  bool // it knows that it is behind
 	cutOff     bool
+	stale      bool // it has lagged for longer than a private read allows
 	overloaded bool
 	lacking    uint64 // a height whose notices it has not got
 	forgone    uint64
@@ -389,6 +390,16 @@ func (n *node) Sync(context.Context) error {
 	}
 	n.catchUp()
 	return nil
+}
+
+func (n *node) SyncLately(ctx context.Context) error {
+	n.mu.Lock()
+	stale := n.stale
+	n.mu.Unlock()
+	if !stale {
+		return nil
+	}
+	return n.Sync(ctx)
 }
 
 func (n *node) Read(read func(*hall.Hall)) {

@@ -165,8 +165,8 @@ func (r *reader) permit(ctx context.Context, contract string) (refusal error) {
 	return cmp.Or(err, refusal)
 }
 
-func (r *reader) permitQuestion(ctx context.Context, q *client.Question) error {
-	if r.owns(q) {
+func (r *reader) permitQuestion(ctx context.Context, q *client.Question, withTerms bool) error {
+	if r.owns(q) && !withTerms {
 		return nil
 	}
 	return r.permit(ctx, q.Contract)

@@ -19,7 +19,7 @@ func (s *server) proverFor(ctx context.Context, want wish) lazyProver {
 		} else if err := s.whole(); err != nil {
 			return nil, err
 		}
-		ctx, cancel := context.WithTimeout(ctx, syncLimit)
+		ctx, cancel := untilDue(ctx, syncLimit)
 		defer cancel()
 		prover, err := s.backend.Challenge(ctx, *want.challenge, want.id)
 		if errors.Is(err, ErrNoProof) {
@@ -27,6 +27,7 @@ func (s *server) proverFor(ctx context.Context, want wish) lazyProver {
 		} else if err != nil {
 			return nil, unsure(err)
 		}
+		visitOf(ctx).synced.Store(true)
 		return prover, nil
 	})
 }
@@ -39,7 +40,7 @@ func withProof(ctx context.Context, seen sighting, lazily lazyProver) (sighting,
 	} else if prover == nil {
 		return unproved(ctx, seen), nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, syncLimit)
+	ctx, cancel := untilDue(ctx, syncLimit)
 	defer cancel()
 	proof, err := prover.Open(ctx)
 	switch {
@@ -74,7 +75,7 @@ func neverAsked(ctx context.Context, want wish, lazily lazyProver) *problem {
 	if !want.provesUnknown(ctx) {
 		return p
 	}
-	ctx, cancel := context.WithTimeout(ctx, syncLimit)
+	ctx, cancel := untilDue(ctx, syncLimit)
 	defer cancel()
 	if prover, _ := lazily(); prover != nil {
 		p.OpenProof, _ = prover.Unknown(ctx) // Without that, it is this node's word.

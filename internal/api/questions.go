@@ -173,6 +173,9 @@ type QuestionPath struct {
 
 // read finds the question that a path names, for whoever is asking.
 func (s *server) read(ctx context.Context, path QuestionPath, want wish) (sighting, error) {
+	if want.until != client.Now {
+		visitOf(ctx).due = time.Now().Add(want.timeout + waitSlack)
+	}
 	who, err := s.reader(ctx)
 	if err != nil {
 		return sighting{}, err

@@ -40,7 +40,7 @@ func (s *server) record(ctx context.Context, in *recordInput) (*client.Record, e
 }
 
 func (s *server) export(ctx context.Context, in *QuestionPath) (*dossier.Dossier, error) {
-	seen, err := s.read(ctx, *in, wish{record: true})
+	seen, err := s.read(ctx, *in, wish{record: true, terms: true})
 	switch {
 	case err != nil:
 		return nil, err

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
 )
@@ -35,11 +36,34 @@ func (s *server) sync(ctx context.Context) error {
 func showsUnsealed(ctx context.Context) {
 	if v, ok := ctx.Value(visitKey{}).(*visit); ok {
 		v.unsealed.Store(true)
+		v.synced.Store(true)
 	}
 }
 
+// waitSlack is how long after a reader's timeout it gets a reply, on a halted log too.
+const waitSlack = time.Second
+
+// untilDue limits a wait for the log, which also ends when the reply is due.
+func untilDue(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	if v, ok := ctx.Value(visitKey{}).(*visit); ok && !v.due.IsZero() {
+		limit = min(limit, time.Until(v.due))
+	}
+	return context.WithTimeout(ctx, limit)
+}
+
+// syncLately returns once this node has heard of every revocation but those of the last few seconds.
+func (s *server) syncLately(ctx context.Context) error {
+	const limit = 3 * time.Second
+	ctx, cancel := untilDue(ctx, limit)
+	defer cancel()
+	if err := s.backend.SyncLately(ctx); err != nil {
+		return unsure(errors.New("it is behind or cut off, and may have missed the revocation of a key"))
+	}
+	return nil
+}
+
 func (s *server) hearBack(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, syncLimit)
+	ctx, cancel := untilDue(ctx, syncLimit)
 	defer cancel()
 	if err := s.backend.Sync(ctx); err != nil {
 		return unsure(errors.New("it has not heard back from the log"))

@@ -25,6 +25,8 @@ type visit struct {
 	caller   identity           // once that is proved
 	reading  bool               // the reply is for the caller's key alone
 	unsealed atomic.Bool        // see showsUnsealed
+	synced   atomic.Bool        // the node is known to have been level with the log as the request came, or just before
+	due      time.Time          // of the reply, if the reader has set a timeout
 
 	status   int
 	begun    bool // the status has been sent
@@ -98,9 +100,15 @@ func (v *visit) WriteHeader(status int) {
 	}
 }
 
-// Write checks the key after the reply was read from the node's state. A key that has ended
-// never returns, so if it is live now, nothing in the reply was written after its end.
+// Write checks the key after the reply was read from the node's state. If it may
+// read now, nothing in the reply was written after it lost that right.
 func (v *visit) Write(reply []byte) (int, error) {
+	isPrivate := v.reading && v.request.Method == http.MethodGet && v.status < http.StatusBadRequest
+	if isPrivate && !v.begun && !v.synced.Load() {
+		if err := v.server.syncLately(v.context()); err != nil {
+			return 0, v.withhold(asProblem(err))
+		}
+	}
 	if v.reading && !v.server.stillLive(v.caller) {
 		return 0, v.withhold(noSuchKey("header.Authorization", v.caller.app))
 	}
@@ -110,7 +118,7 @@ func (v *visit) Write(reply []byte) (int, error) {
 	}
 	defer release()
 	if v.unsealed.Swap(false) && v.status < http.StatusInternalServerError {
-		if err := v.server.hearBack(v.request.Context()); err != nil {
+		if err := v.server.hearBack(v.context()); err != nil {
 			return 0, v.withhold(asProblem(err))
 		}
 	}
@@ -119,6 +127,10 @@ func (v *visit) Write(reply []byte) (int, error) {
 	}
 	v.begin()
 	return v.ResponseWriter.Write(reply)
+}
+
+func (v *visit) context() context.Context {
+	return context.WithValue(v.request.Context(), visitKey{}, v)
 }
 
 func (v *visit) begin() {

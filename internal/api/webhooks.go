@@ -15,6 +15,9 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
+// webhookScopes are what a key needs to set a webhook, and to keep it.
+const webhookScopes = record.ScopeManage | record.ScopeRead
+
 const webhooksPath = "/v1/webhooks"
 
 // errDisk stands in for the real error, whose paths are the operator's business.
@@ -179,7 +182,7 @@ func (s *server) removeWebhook(ctx context.Context, in *removeWebhookInput) (Rem
 // webhookOwner returns who made a call. A webhook sends claims
 // to any address, so setting one takes the right to read them too.
 func (s *server) webhookOwner(ctx context.Context, at AtNode) (*reader, error) {
-	who, err := s.caller(ctx, record.ScopeManage|record.ScopeRead)
+	who, err := s.caller(ctx, webhookScopes)
 	switch {
 	case err != nil:
 		return nil, err

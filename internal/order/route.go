@@ -31,7 +31,9 @@ type route struct {
 	bytes    int
 	asked    time.Time // of the oldest unanswered question, or zero
 	answered time.Time
+	polled   time.Time  // when [Comet.Frontier] last asked
 	stand    stand      // the last answer
+	asOf     time.Time  // when its question left, after all that was queued before
 	answerer *mesh.Link // on which it came
 }
 
@@ -82,10 +84,18 @@ func (r *route) askAfresh(from position) {
 	r.ask(from)
 }
 
-func (r *route) takeOutbox() (frames [][]byte) {
+// questions holds when each of those on one link left, oldest first. Its route's lock guards it.
+type questions []time.Time
+
+func (r *route) takeOutbox(unanswered *questions) (frames [][]byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	frames, r.outbox, r.bytes = r.outbox, nil, 0
+	for _, f := range frames {
+		if frame(f).kind() == kindAsk {
+			*unanswered = append(*unanswered, time.Now())
+		}
+	}
 	return frames
 }
 
@@ -99,11 +109,12 @@ func (r *route) run(ctx context.Context, dial func() (*mesh.Link, error)) {
 		r.setState(routeDialing)
 		if link, err := dial(); err == nil {
 			r.setState(routeLinked)
-			go r.readAnswers(link)
-			r.deliver(link)
+			unanswered := new(questions)
+			go r.readAnswers(link, unanswered)
+			r.deliver(link, unanswered)
 			link.Close()
 		} else {
-			r.takeOutbox()
+			r.takeOutbox(new(questions))
 		}
 		r.setState(routeIdle)
 		sleep(ctx, 50*time.Millisecond)
@@ -117,9 +128,9 @@ func (r *route) setState(s routeState) {
 }
 
 // deliver empties the outbox into link until the link fails or goes silent.
-func (r *route) deliver(link *mesh.Link) {
+func (r *route) deliver(link *mesh.Link, unanswered *questions) {
 	opened := time.Now()
-	for link.Write(r.takeOutbox()...) == nil {
+	for link.Write(r.takeOutbox(unanswered)...) == nil {
 		select {
 		case <-link.Done():
 			return
@@ -135,7 +146,7 @@ func (r *route) deliver(link *mesh.Link) {
 	}
 }
 
-func (r *route) readAnswers(link *mesh.Link) {
+func (r *route) readAnswers(link *mesh.Link, unanswered *questions) {
 	defer link.Close()
 	for {
 		f, err := readFrame(link, standLimits, 0)
@@ -144,6 +155,9 @@ func (r *route) readAnswers(link *mesh.Link) {
 		}
 		r.mu.Lock()
 		r.asked, r.answered, r.stand, r.answerer = time.Time{}, time.Now(), standIn(f), link
+		if len(*unanswered) > 0 {
+			r.asOf, *unanswered = (*unanswered)[0], (*unanswered)[1:]
+		}
 		r.mu.Unlock()
 	}
 }

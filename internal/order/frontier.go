@@ -1,0 +1,52 @@
+package order
+
+import (
+	"slices"
+	"time"
+)
+
+// Frontier returns a height that was at most one short of the log's last block at the given time, if
+// enough members have said where they stand since then. It asks those who have not.
+//
+// A block takes over two thirds, all of whom have the one before. So it is enough that the rest could decide none.
+// This trusts members' words, and so serves only what a liar could do anyway, such as to show the log to a stranger.
+func (c *Comet) Frontier(since time.Time) (height uint64, isKnown bool) {
+	roster := c.chain.latest()
+	var open []int64
+	for _, member := range roster.turns {
+		if at := c.heightOf(member, since); at > 0 {
+			open = append(open, at)
+		}
+	}
+	slices.Sort(open)
+	if spare := roster.size() - roster.supermajority(); len(open) > spare {
+		return uint64(open[spare] - 1), true
+	}
+	return 0, false
+}
+
+// heightOf returns 0 for a member that has not answered since then, or may once have been further.
+func (c *Comet) heightOf(member int, since time.Time) int64 {
+	r := c.courier.route(member)
+	if r == nil {
+		at := c.progress.get().height
+		if member == c.cfg.Self && c.doubt(at) == nil && (c.clearance.granted() || c.signer.isConfirmed()) {
+			return at
+		}
+		return 0
+	}
+	r.mu.Lock()
+	said, asOf := r.stand, r.asOf
+	isDue := time.Since(r.polled) > reofferInterval
+	if isDue {
+		r.polled = time.Now()
+	}
+	r.mu.Unlock()
+	if isDue {
+		r.ask(position{})
+	}
+	if asOf.Before(since) {
+		return 0
+	}
+	return said.height
+}
