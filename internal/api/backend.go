@@ -131,6 +131,7 @@ type Ended struct {
 // Health is how a node is doing.
 type Health struct {
 	CaughtUp   bool
+	Unheard    bool          // the log has long taken nothing that this node sends
 	Overloaded bool          // new questions should be refused
 	Hogs       []string      // if set, only those of these applications
 	Backlog    time.Duration // how long new work would queue

@@ -18,11 +18,13 @@ func (s *server) withProbes(next http.Handler) http.Handler {
 			return
 		}
 		w.Header().Set("Cache-Control", "no-store")
-		if r.URL.Path == "/readyz" && !s.backend.Health().CaughtUp {
-			unsure(errors.New("it is behind the log, or the log has halted")).write(w)
+		if r.URL.Path == "/readyz" && !s.backend.Health().isReady() {
+			unsure(errors.New("it is behind the log, or the log has halted, or takes nothing from it")).write(w)
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
 		_, _ = io.WriteString(w, `{"ok":true}`+"\n")
 	})
 }
+
+func (h Health) isReady() bool { return h.CaughtUp && !h.Unheard }

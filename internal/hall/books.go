@@ -27,7 +27,7 @@ func (h intake) Asked(id record.QuestionID, height uint64) (request record.Diges
 func (h intake) Stands(id record.QuestionID) (open, accepted bool) { return h.kernel.Stands(id) }
 
 func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refusal) {
-	if h.Shut() {
+	if h.clock.lagging() || h.steering.Swamps(h.books.Payer(ask)) {
 		return accounts.Refuse(accounts.Full, "network", "its validators are far behind with their work; retry in a few seconds")
 	}
 	limits := h.limits(ask)

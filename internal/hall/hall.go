@@ -132,7 +132,7 @@ func (h *Hall) Config() Config { return h.cfg }
 // Books returns the applications, templates and contracts. Callers only read them.
 func (h *Hall) Books() *accounts.Books { return h.books }
 
-// Shut reports whether the hall takes no new questions, for want of models or processors.
+// Shut reports whether the hall refuses new questions: everyone's for want of processors, or the busiest applications' for want of models.
 func (h *Hall) Shut() bool { return h.steering.Swamped() || h.clock.lagging() }
 
 // Vet returns what the next block would say to a request, its signature aside. See [forecast] for where it is stricter.

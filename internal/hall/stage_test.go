@@ -81,6 +81,7 @@ type stage struct {
 	wordings map[record.Voter][]byte // each seat's answer, if it has text that a model compares
 	change   *hall.Change
 	unsealed []uint64
+	late     []lateSnapshot
 	ended    map[record.QuestionID]*certificate.Question
 }
 
@@ -225,27 +226,6 @@ func (s *stage) rehearseInVain(block hall.Block) {
 	block.Read()
 	defer block.Votes.Release()
 	s.hall.Rehearse(block.Votes, kernel.InTurn)
-}
-
-func (s *stage) apply(block hall.Block) hall.Effects {
-	rehearsed := block // A twin rehearses none.
-	if block.Height%3 == 0 {
-		s.rehearseInVain(block)
-	}
-	if block.Height%4 > 0 {
-		rehearsed.Read()
-		defer rehearsed.Votes.Release()
-		s.hall.Rehearse(rehearsed.Votes, kernel.InTurn)
-	}
-	if s.alone {
-		return s.hall.Apply(rehearsed)
-	}
-	twin := must(hall.Restore(s.hall.Config(), s.host(), snapshotOf(s.hall)))
-	effects := s.hall.Apply(rehearsed)
-	if twin.Apply(block); !bytes.Equal(snapshotOf(twin), snapshotOf(s.hall)) {
-		s.t.Fatalf("at height %d, a hall that was restored went another way", block.Height)
-	}
-	return effects
 }
 
 // mustTake applies a block with these requests, and with any that were made before.

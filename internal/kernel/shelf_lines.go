@@ -405,8 +405,8 @@ func (k *Kernel) rejoin(h *Hearing, t *ticket, spent *work) {
 			k.host.Shelf.Delete(rearKey(q.place()))
 		}
 		q.is.KeptWaiting, q.is.Stay = q.is.KeptWaiting+k.keptWaiting(q), stay{}
-		if q.is.Record.Held() == nil {
-			h.is.Origin.LinksDue = max(h.is.Origin.LinksDue, q.LinksDue()) // An appeal's hearing has one question.
+		if q.is.Record.Held() == nil && q.LinksDue() > h.is.Origin.LinksDue { // An appeal's hearing has one question.
+			h.is.Origin.LinksDue, h.matter.LinksDue, h.served = q.LinksDue(), q.LinksDue(), nil
 		}
 		spent.takeUp(q)
 		k.attach(h, q)

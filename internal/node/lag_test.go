@@ -49,14 +49,16 @@ func TestASlowNodeTurnsReadersAwayAndCatchesUp(t *testing.T) {
 	if n.said(1, "fell behind") > fell {
 		t.Error("it took readers until it was so far behind that it dropped its tasks")
 	}
-	_, err := n.Client.GetAt(n.ctx, 1, n.asked[0], client.UntilFinal, 0) // A sealed result is still served.
-	n.must(err)
-	_, err = n.Client.GetAt(n.ctx, 1, n.asked[len(n.asked)-1], client.UntilFinal, 0)
+	_, err := n.Client.GetAt(n.ctx, 1, n.asked[len(n.asked)-1], client.UntilFinal, 0)
 	if problem, ok := errors.AsType[*client.Problem](err); !ok || problem.Status != http.StatusServiceUnavailable {
 		t.Errorf("a question that it has not come to gives %v", err)
 	}
 	for n.said(1, "fell behind") == fell {
 		n.ask(1)
+	}
+	_, err = n.Client.GetAt(n.ctx, 1, n.asked[0], client.Now, 0)
+	if client.StatusCode(err) != http.StatusServiceUnavailable {
+		t.Errorf("it may have missed a revocation, and yet a private result gives %v", err)
 	}
 	n.must(os.Remove(slow))
 	n.agree(1)

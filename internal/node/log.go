@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/node/outbox"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -37,7 +38,7 @@ func (n *node) logConfig() (order.Config, error) {
 	}
 	cfg.Logger, cfg.Watch, cfg.SignedTwice = n.logger, n.metrics, n.keepEvidence
 	cfg.Check, cfg.Serve, cfg.Gather = n.replica.Check, n.answerCall, n.gather
-	cfg.ServeLeaver, cfg.Replaying = n.answerLeaver, n.isReplaying
+	cfg.ServeLeaver, cfg.Replaying, cfg.Lifetime = n.answerLeaver, n.isReplaying, outbox.Lifetime
 	cfg.Made, cfg.Proposed, cfg.LastCall = n.onBlockMade, n.onProposed, n.onLastCall
 	if n.hooks.Log != nil {
 		n.hooks.Log(&cfg)

@@ -129,6 +129,7 @@ func (c *Comet) assemble() (err error) {
 	c.recent.head, c.recent.grown = uint64(head), make(chan struct{})
 	c.progress = newProgress(at, c.chain.at(at.height), c.cfg.Pace)
 	c.pool = newPool(c.cfg.Self, c.cfg.Self+1, at.height)
+	c.pool.lifetime = c.cfg.Lifetime
 	c.conduct = newConduct(c.cfg, c.mesh, func() bool { return c.progress.get().halted() })
 	c.gossip, c.courier = newGossip(c, at), newCourier(c)
 	c.clearance = &clearance{key: c.cfg.Key, line: mark.Line, chain: c.chain, history: c.chain.recoveries().list(), signer: c.signer, pool: c.pool, adrift: c.cfg.Adrift}
@@ -203,7 +204,9 @@ func (c *Comet) start() error {
 	})
 
 	peers, inquiries := newPeers(c), newInquiries(c)
+	hearsay := &hearsay{Comet: c, heard: map[int]sighting{}}
 	go c.mesh.Serve(c.ctx,
+		mesh.Service{Name: hearsay.service(), Serve: c.conduct.guard(hearsay.serve)},
 		mesh.Service{Name: peers.service(), Serve: peers.serve},
 		mesh.Service{Name: c.courier.service(), Serve: c.conduct.guard(c.courier.serve)},
 		mesh.Service{Name: inquiries.service(), Serve: c.conduct.guard(inquiries.serve), Public: true},
@@ -216,13 +219,13 @@ func (c *Comet) start() error {
 	go c.gossip.sift(c.gossip.sieve)
 	go c.gossip.sift(c.gossip.told)
 	go c.awaitReader(c.Head())
-	go c.reviveHaltedLog()
+	go c.reviveHaltedLog(hearsay)
 	return nil
 }
 
 // Append offers an entry and returns at once. The caller must not modify it
 // afterwards. The log keeps offering the entry until it is in a block, but
-// forgets it in a restart, so only [Comet.Block] can tell that it arrived.
+// forgets it in a restart or after [Config.Lifetime], so only [Comet.Block] can tell that it arrived.
 func (c *Comet) Append(entry []byte) error { return c.enqueue(entry, false) }
 
 // Demand is [Comet.Append] for a short entry that faulty proposers must not be able to keep waiting. Every node hears

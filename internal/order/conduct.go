@@ -62,6 +62,7 @@ type conduct struct {
 // An account is kept by key, so that calling again does not clear it.
 type account struct {
 	idle, served *rate.Limiter
+	summonses    *rate.Limiter // that are passed on for it, each of which takes a handshake
 	signedTwice  bool
 }
 
@@ -74,7 +75,7 @@ func (c *conduct) account(key mesh.Key) *account {
 	defer c.mu.Unlock()
 	if c.accounts[key] == nil {
 		const burst = 2 * maxDecidedBytes
-		c.accounts[key] = &account{idle: rate.NewLimiter(idleRate, burst), served: rate.NewLimiter(servedRate, burst)}
+		c.accounts[key] = &account{idle: rate.NewLimiter(idleRate, burst), served: rate.NewLimiter(servedRate, burst), summonses: rate.NewLimiter(mostSummoned, mostSummoned)}
 	}
 	return c.accounts[key]
 }

@@ -70,6 +70,9 @@ type Config struct {
 	// peer offered. It is called concurrently, and filters neither blocks nor demands.
 	Check func(entry []byte) error
 
+	// Lifetime, if set, is the number of blocks after which an entry that is in none is given up.
+	Lifetime int64
+
 	// Replaying, if set, reports whether the log's reader is still on its way to a height.
 	// Until it has the newest block, a node that has started does not vote.
 	Replaying func(head uint64) bool

@@ -42,7 +42,8 @@ type courier struct {
 	// hundreds of signatures. Liars who use it up delay an honest one until the
 	// turn of the node that was handed it.
 	changes   *rate.Limiter
-	reach     reach // for run alone
+	reach     reach   // for run alone
+	transit   transit // likewise
 	promising atomic.Pointer[promising]
 
 	mu     sync.Mutex
@@ -83,7 +84,7 @@ func (c *courier) hasBlock(at position) bool {
 }
 
 func newCourier(c *Comet) *courier {
-	return &courier{Comet: c, wake: make(chan struct{}, 1), changes: rate.NewLimiter(1, 2), askers: map[int]position{}}
+	return &courier{Comet: c, wake: make(chan struct{}, 1), changes: rate.NewLimiter(1, 2), askers: map[int]position{}, transit: transit{}}
 }
 
 // grow makes room for the members with numbers below this one, and divides the
@@ -164,7 +165,12 @@ func (c *courier) offer(now moment, txs []waiting, before map[txID]int64) (after
 	further, block := c.reach.beyond(now.turn(), txs), c.promising.Load()
 	unsure := further > 0 || now.round > 0 || c.routeAt(now.height, now.turn()).owesAnswer()
 	after = make(map[txID]int64, len(txs))
+	c.transit.sweep()
 	for _, w := range txs {
+		if c.transit.isFull(w.id) {
+			after[w.id] = before[w.id]
+			continue
+		}
 		turn, last, kind := first, first, kindOffer
 		if w.urgent {
 			kind = kindUrgent
@@ -180,7 +186,7 @@ func (c *courier) offer(now moment, txs []waiting, before map[txID]int64) (after
 		}
 		for ; turn <= last; turn++ {
 			for ahead := turn; ahead <= turn+further; ahead += guestHeights {
-				c.routeAt(now.height+ahead-now.turn(), ahead).send(newFrame(kind, now.position, w.tx))
+				c.transit.send(c.routeAt(now.height+ahead-now.turn(), ahead), w.id, newFrame(kind, now.position, w.tx))
 			}
 		}
 		after[w.id] = last
@@ -243,9 +249,9 @@ func (c *courier) silent(height, turn int64) bool {
 //
 // It opens few links at a time. When a whole network starts at once, handshakes
 // among all pairs would otherwise slow each other until every one timed out.
-func (c *courier) rollCall(from position, since time.Time, willDo func(stand) bool) (present []stand) {
+func (c *courier) rollCall(from position, since time.Time, willDo func(stand) bool) map[int]stand {
 	const maxDialing = 16
-	dialing, unlinked := 0, []*route{}
+	dialing, unlinked, present := 0, []*route{}, map[int]stand{}
 	roster := c.chain.at(from.height)
 	for _, member := range roster.turns {
 		r := c.route(member)
@@ -261,7 +267,7 @@ func (c *courier) rollCall(from position, since time.Time, willDo func(stand) bo
 			link.Close() // A replaced key does not speak for its member.
 			r.ask(from)
 		case here:
-			present = append(present, said)
+			present[member] = said
 		case state == routeDialing:
 			dialing++
 		case state == routeIdle:

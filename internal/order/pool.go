@@ -59,7 +59,8 @@ func (q *queue) urgent() []waiting {
 // they are in a block, and others' for the few heights around its turn. Each
 // member has a queue of its own, so none can crowd out another.
 type pool struct {
-	self int
+	self     int
+	lifetime int64 // of its own, in blocks, if they have one
 
 	mu     sync.Mutex
 	height int64 // the open one
@@ -221,8 +222,12 @@ func (p *pool) onBlock(height int64, txs [][]byte) {
 		p.recent[idOf(tx)] = height
 	}
 	for member := range p.queues {
+		kept := int64(guestHeights)
+		if member == p.self {
+			kept = p.lifetime
+		}
 		p.drop(&p.queues[member], func(w waiting) bool {
-			return p.recent[w.id] > 0 || member != p.self && w.height <= p.height-guestHeights
+			return p.recent[w.id] > 0 || kept > 0 && w.height <= p.height-kept
 		})
 	}
 	vary(p.queues[p.self].urgent())

@@ -2,7 +2,9 @@ package order
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -28,7 +30,7 @@ import (
 // has gone further would say so, or else [Comet.Vouch].
 //
 // It too waits for the node's reader: see [Comet.awaitReader].
-func (c *Comet) reviveHaltedLog() {
+func (c *Comet) reviveHaltedLog(others *hearsay) {
 	var revived, repeated int64
 	moving := time.Now() // when the log last seemed alive
 	for !c.clearance.granted() && sleep(c.ctx, 50*time.Millisecond) {
@@ -56,7 +58,7 @@ func (c *Comet) reviveHaltedLog() {
 			moving = time.Now() // What the others say meanwhile may be stale by the end.
 		case !c.signer.isConfirmed():
 			c.voteInStep(now, later(moving, now.roundSince))
-		case 1+len(c.courier.rollCall(position{height: now.height}, moving, func(stand) bool { return true })) >= roster.supermajority():
+		case 1+others.rollCall(now.height, moving) >= roster.supermajority():
 			revived = now.height
 			c.cast(c.signer.clearOnly(c.chain.id, now.height))
 		}
@@ -94,7 +96,7 @@ func (c *Comet) voteInStep(now moment, since time.Time) {
 		furthest = max(furthest, min(s.round, math.MaxInt32-2))
 	}
 	if fresh := c.signer.rejoin(position{at.height, furthest + 2}); at.round >= fresh && at.round == furthest {
-		if block, ok := boundBy(stands, rs.Votes, at.round); ok {
+		if block, ok := boundBy(slices.Collect(maps.Values(stands)), rs.Votes, at.round); ok {
 			c.cast(c.signer.clearRound(c.chain.id, at, block))
 		}
 	} else if now.step >= cstypes.RoundStepPrevote && time.Since(now.roundSince) > now.roundLimit { // or a liar could race the rounds

@@ -16,6 +16,7 @@ const (
 type gauge struct {
 	Usual   Clock
 	Recent  []Clock // the latest samples, oldest first
+	Sampled Clock   // when the last was taken
 	samples []Clock // from the block being applied
 }
 
@@ -35,10 +36,11 @@ func (g *gauge) observe(delay Clock) { g.samples = append(g.samples, min(max(del
 
 // settle keeps an even spread of this block's samples. The median is taken across blocks,
 // since on a quiet network the late have whole blocks to themselves.
-func (g *gauge) settle() {
+func (g *gauge) settle(now Clock) {
 	if len(g.samples) == 0 {
 		return
 	}
+	g.Sampled = now
 	slices.Sort(g.samples)
 	kept := min(len(g.samples), mostFromABlock)
 	g.Recent = slices.Clone(g.Recent[max(len(g.Recent)+kept-gaugeMemory, 0):]) // a snapshot may hold the old one

@@ -121,9 +121,9 @@ func (s *Steering) Steer() {
 	s.steerTouched()
 	s.callWaiting()
 	s.steerTouched()
-	s.is.Step.settle()
+	s.is.Step.settle(s.now.Clock)
 	for _, g := range s.is.Reading {
-		g.settle()
+		g.settle(s.now.Clock)
 	}
 	s.is.Misses.fade()
 	if s.now.Clock >= s.is.Reviewed+reviewEvery {

@@ -229,6 +229,8 @@ func longestWait(patience Clock) Clock { return min(patience/2, longestQueue) }
 // as its lane's have lately taken. Each seat holds a slot for each of its sites, for as long as a whole reading takes.
 const (
 	dearSeats, usualSites = 24, 3
+	// Unless a site or an operator allows more, a validator fetches one of the site's pages this often.
+	usualSiteTurn = 500 * time.Millisecond
 	// A few hearings that end together say nothing of a rate. This is 16 in its memory.
 	leastTellingRate = 16 * int(time.Hour/rateMemory)
 	// A little is taken however short the patience, and no more than untimedQueue while the time of a reading is a guess.
@@ -236,7 +238,7 @@ const (
 )
 
 // Overbooked reports whether a payer has more hearings than the network is known to be able to end in time, either by the
-// rate at which it has lately ended them, or by its slots. A burst, or what an outage stores up, is in before any queue shows it.
+// rate at which it has lately ended them, or by its slots and its sites. A burst, or what an outage stores up, is in before any queue shows it.
 func (s *Steering) Overbooked(payer, template string, patience Clock) bool {
 	l, within := cmp.Or(s.is.Lanes[payer], new(lane)), max(longestWait(patience), shortestQueue)
 	all, reading, validators := s.inHand(payer, l), firstReading, s.k.Roster().Size()
@@ -244,13 +246,16 @@ func (s *Steering) Overbooked(payer, template string, patience Clock) bool {
 	if s.is.Slots == 0 || keepsUp {
 		return false
 	}
+	seats := max(min(dearSeats, validators), l.Calls.Seats/(l.Calls.Starts+1))
+	if all > 2*s.mostLive() && usualSiteTurn*Clock(all*seats/validators) > within { // Up to that many show their rate as they end.
+		return true
+	}
 	if g := s.is.Reading[template]; g != nil && !g.isGuess() {
 		reading = max(reading, g.Usual)
 	} else {
 		within = min(within, untimedQueue)
 	}
 	others := min(s.is.Live-l.Live, all*len(s.is.Lanes)) // The models serve the applications in turn.
-	seats := max(min(dearSeats, validators), l.Calls.Seats/(l.Calls.Starts+1))
 	each := reading * Clock(seats*usualSites) / Clock(validators*s.is.Slots)
 	return each*Clock(all+others) > within
 }

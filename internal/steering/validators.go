@@ -157,16 +157,25 @@ func (s *Steering) dark() bool { return 5*s.is.Present < 2*s.k.Roster().Size() }
 // pressed reports whether most models have a queue, so that a spare seat would slow the others.
 func (s *Steering) pressed() bool { return s.is.Pressure > s.is.Step.Usual/4 }
 
-// Swamped reports whether the validators are so far behind with their work that new questions
+// Swamped reports whether the validators are so far behind with their work that some new questions
 // should be refused. A node does that by its own queue too, but a lying one would not.
 func (s *Steering) Swamped() bool {
 	return s.settings.MostBacklog > 0 && s.is.Pressure > percent(s.slowestReading(), s.settings.MostBacklog)
 }
 
+// Swamps reports whether a payer has at least half of an equal share of what swamps the validators.
+// The models serve the applications in turn, so any other's question would be answered promptly.
+func (s *Steering) Swamps(payer string) bool {
+	return s.Swamped() && 2*s.inHand(payer, cmp.Or(s.is.Lanes[payer], new(lane)))*max(len(s.is.Lanes), 1) >= s.is.Live
+}
+
+// slowestReading leaves out the templates that are no longer read, or one would loosen every limit for good.
 func (s *Steering) slowestReading() Clock {
 	usual := firstReading
 	for _, g := range s.is.Reading {
-		usual = max(usual, g.Usual)
+		if s.k.Now().Clock <= g.Sampled+longestDelay {
+			usual = max(usual, g.Usual)
+		}
 	}
 	return usual
 }

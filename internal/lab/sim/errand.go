@@ -114,7 +114,7 @@ func (cs *clients) carry(node int, request record.Request) {
 
 // turnsAway reports whether a node refuses a new question without carrying it to the log.
 func (cs *clients) turnsAway(e *errand) bool {
-	if cs.shut || slices.Contains(cs.hogs[e.node], e.request.App) {
+	if slices.Contains(cs.hogs[e.node], e.request.App) {
 		return true
 	}
 	if cs.vet == nil {

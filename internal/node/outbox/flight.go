@@ -19,6 +19,7 @@ type flight struct {
 	height  uint64
 	records record.Records
 	size    int
+	load    int // on the window
 	sent    time.Time
 }
 
@@ -87,10 +88,15 @@ func (o *Outbox) launch(batch *record.Batch, maxBytes int, offer func(entry []by
 	}
 
 	id := signature(entry)
+	f.load = load(f.records.Requests...)
 	o.mu.Lock()
 	o.forget(id) // the very same batch may be on its way
 	o.flights[id] = f
 	o.inFlightBytes += f.size
+	o.window.used += f.load
+	if o.unheardSince.IsZero() {
+		o.unheardSince = f.sent
+	}
 	o.mu.Unlock()
 
 	for _, entry := range entries {
@@ -111,7 +117,12 @@ func (o *Outbox) Applied(height uint64, arrivals []Arrival, behind bool) {
 	o.height, o.behind, o.launching = height, behind, false
 	o.prompt = slices.ContainsFunc(arrivals, func(a Arrival) bool { return a.Batch.Height+1 == height && len(a.Batch.Shares) > 0 })
 	for _, a := range arrivals {
-		if f := o.forget(signature(a.Entry)); f != nil && o.Landed != nil {
+		o.unheardSince = time.Time{}
+		f := o.forget(signature(a.Entry))
+		if f != nil {
+			o.window.learn(f, height)
+		}
+		if f != nil && o.Landed != nil {
 			o.Landed(time.Since(f.sent))
 		}
 		for _, nonce := range a.Batch.Nonces {
@@ -127,7 +138,7 @@ func (o *Outbox) Applied(height uint64, arrivals []Arrival, behind bool) {
 		}
 	}
 	o.recallBelow(max(height+1, Lifetime) - Lifetime)
-	if !o.due.IsZero() {
+	if !o.due.IsZero() || len(o.waiting.Requests) > 0 {
 		o.sendBy(time.Now())
 	}
 	o.nudge()
@@ -137,6 +148,7 @@ func (o *Outbox) Applied(height uint64, arrivals []Arrival, behind bool) {
 func (o *Outbox) recallBelow(height uint64) {
 	for id, f := range o.flights {
 		if f.height < height || f.network != o.Network {
+			o.window.learn(f, o.height)
 			o.recall(id)
 		}
 	}
@@ -157,6 +169,7 @@ func (o *Outbox) forget(id signature) *flight {
 	f := o.flights[id]
 	if f != nil {
 		o.inFlightBytes -= f.size
+		o.window.used -= f.load
 		delete(o.flights, id)
 	}
 	return f

@@ -98,13 +98,15 @@ type Outbox struct {
 
 	flights       map[signature]*flight
 	inFlightBytes int
+	window        window
+	unheardSince  time.Time // when the first batch left after the last had come back, or zero
 }
 
 // New returns an outbox that sends nothing until it is told of a height.
 func New(cfg Config) *Outbox {
 	o := &Outbox{
 		Config: cfg, wake: make(chan struct{}, 1), behind: true, greeting: freshNonce(), greeted: make(chan struct{}),
-		flights: map[signature]*flight{}, doubted: map[string]int{},
+		flights: map[signature]*flight{}, doubted: map[string]int{}, window: window{size: leastWindow},
 	}
 	o.fences = map[record.Nonce]chan struct{}{o.greeting: o.greeted}
 	o.add(record.Records{Nonces: []record.Nonce{o.greeting}})
@@ -136,6 +138,16 @@ func (o *Outbox) Greeted() bool {
 	default:
 		return false
 	}
+}
+
+// Unheard returns for how long this node has sent batches, and none has come back.
+func (o *Outbox) Unheard() time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.unheardSince.IsZero() {
+		return 0
+	}
+	return time.Since(o.unheardSince)
 }
 
 // Say sends a validator's own records.
@@ -314,6 +326,10 @@ func (o *Outbox) take(now time.Time) (batch *record.Batch, next time.Time) {
 		return batch, time.Time{}
 	}
 	batch.Records, o.waiting, o.requestBytes = o.waiting, record.Records{}, 0
+	batch.Requests, o.waiting.Requests = o.window.admit(batch.Requests)
+	for i := range o.waiting.Requests {
+		o.requestBytes += o.waiting.Requests[i].Size()
+	}
 	// In order, ballots take fewer bytes.
 	slices.SortStableFunc(batch.Commits, func(a, b record.Commit) int { return cmp.Compare(a.Hearing, b.Hearing) })
 	slices.SortStableFunc(batch.Reveals, func(a, b record.Reveal) int { return cmp.Compare(a.Hearing, b.Hearing) })

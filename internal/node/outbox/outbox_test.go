@@ -365,3 +365,31 @@ func TestANodeWhoseResponsesAreAwaitedSendsOneBatchABlock(t *testing.T) {
 		d.sent(0, 1)
 	})
 }
+
+func TestABurstOfRequestsLeavesNoFasterThanTheLogTakesIt(t *testing.T) {
+	run(t, func(d *rig) {
+		const burst = 900
+		for i := range burst {
+			d.Carry(record.Request{Kind: record.Ask, Until: int64(i), Signature: make([]byte, ed25519.SignatureSize), Body: make([]byte, 1000)})
+		}
+		d.greet()
+		first := d.sent(time.Second, 1)[0]
+		if len(first.Entry) > 100<<10 {
+			t.Fatalf("%d bytes left before any had come back", len(first.Entry))
+		}
+		d.Say(commit(1))
+		vote := d.sent(2*time.Second, 1)[0]
+		if len(vote.Batch.Commits) != 1 || len(vote.Batch.Requests) > 0 {
+			t.Fatal("a vote did not pass the waiting requests")
+		}
+		d.block(first, vote)
+		for carried, blocks := len(first.Batch.Requests), 0; carried < burst; blocks++ {
+			next := d.sent(100*time.Millisecond, 1)[0]
+			if next.Batch.Requests[0].Until != int64(carried) || blocks > 4 {
+				t.Fatalf("after %d blocks and %d requests came request %d", blocks, carried, next.Batch.Requests[0].Until)
+			}
+			carried += len(next.Batch.Requests)
+			d.block(next)
+		}
+	})
+}

@@ -62,6 +62,7 @@ type Service struct {
 
 // A Mesh is one member's end of all its links.
 type Mesh struct {
+	run      string
 	cert     tls.Certificate
 	intended tls.Certificate // shown in its place to a member that answers at its own address
 
@@ -95,6 +96,7 @@ func Listen(addr string, key ed25519.PrivateKey) (*Mesh, error) {
 	}
 	return &Mesh{
 		links:    map[*Link]bool{},
+		run:      run,
 		cert:     cert,
 		intended: intended,
 		listener: listener,
@@ -104,6 +106,9 @@ func Listen(addr string, key ed25519.PrivateKey) (*Mesh, error) {
 		banned:   map[Key]time.Time{},
 	}, nil
 }
+
+// Run returns what others see as this mesh's [Link.Run].
+func (m *Mesh) Run() string { return m.run }
 
 // meant is the name on the certificate of a caller who has reached the member that it meant to.
 const meant = "meant for you"

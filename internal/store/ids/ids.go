@@ -44,6 +44,8 @@ type Index struct {
 	secret key
 	cipher cipher.Block
 
+	removing sync.Mutex // the files of tables that have been merged
+
 	mu      sync.RWMutex
 	last    uint64 // seq
 	recent  map[record.QuestionID]uint64
@@ -196,9 +198,12 @@ func (x *Index) freeze() (unsaved map[record.QuestionID]uint64, tables []*table,
 	return unsaved, tables, nil
 }
 
-// Backup shares the tables with a new directory.
+// Backup shares the tables with a new directory. It may have to copy them, so no result waits for it.
 func (x *Index) Backup(dir string) error {
+	x.removing.Lock()
+	defer x.removing.Unlock()
 	x.mu.RLock()
-	defer x.mu.RUnlock()
-	return pebblefs.Share(x.fs, x.dir, dir, x.tables)
+	tables := slices.Clone(x.tables)
+	x.mu.RUnlock()
+	return pebblefs.Share(x.fs, x.dir, dir, tables)
 }

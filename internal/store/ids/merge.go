@@ -84,6 +84,8 @@ func (x *Index) merge(older, newer *table) error {
 	x.tables = slices.Replace(x.tables, i, i+2, both)
 	x.beginMerges()
 	x.mu.Unlock()
+	x.removing.Lock()
+	defer x.removing.Unlock()
 	for _, t := range []*table{older, newer} {
 		err = errors.Join(err, t.file.Close(), x.fs.Remove(x.fs.PathJoin(x.dir, t.String())))
 	}

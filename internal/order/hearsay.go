@@ -1,0 +1,151 @@
+package order
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"maps"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
+)
+
+// hearsay makes a roll call by way of other members. Votes find their way around a broken
+// link, so a log that ran before a node restarted must not need that link to run again.
+//
+// An answer is signed, and names the caller's nonce, so whoever passes it on can only withhold it.
+type hearsay struct {
+	*Comet
+
+	mu     sync.Mutex
+	asking bool
+	heard  map[int]sighting // by member
+}
+
+// A sighting says that a member stood at a height, at some moment after a time.
+type sighting struct {
+	height int64
+	after  time.Time
+}
+
+// A summons asks whether a member stands at a height.
+type summons struct {
+	Member int
+	Height int64
+	Caller mesh.Key
+	Run    string // the caller's
+	Nonce  string
+}
+
+// mostSummoned is at a time, since a network that is starting has handshakes enough.
+const mostSummoned = 4
+
+var (
+	summonsLimits  = limits{kindAsk: 1 << 10}
+	presenceLimits = limits{kindStand: ed25519.SignatureSize}
+)
+
+func (s summons) frame() frame {
+	body, _ := json.Marshal(s) // It has only texts and numbers.
+	return newFrame(kindAsk, position{}, body)
+}
+
+func (s summons) signed(r *roster) []byte {
+	return fmt.Appendf(nil, "tallyhall stand %s %s", r.chainID, s.frame().body())
+}
+
+func (h *hearsay) service() string { return h.cfg.Service("stands") }
+
+// rollCall counts the other members who have stood at a height since the given time. It asks after some of the rest.
+func (h *hearsay) rollCall(height int64, since time.Time) (sighted int) {
+	stands := h.courier.rollCall(position{height: height}, since, func(stand) bool { return true })
+	present := slices.Collect(maps.Keys(stands))
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var absent []int
+	for _, member := range h.chain.at(height).turns {
+		switch s := h.heard[member]; {
+		case member == h.cfg.Self || slices.Contains(present, member):
+		case s.height == height && s.after.After(since):
+			sighted++
+		default:
+			absent = append(absent, member)
+		}
+	}
+	if !h.asking && len(present) > 0 && time.Since(since) > answerPatience {
+		h.asking = true
+		go h.askAfter(height, absent, present)
+	}
+	return len(present) + sighted
+}
+
+func (h *hearsay) askAfter(height int64, absent, present []int) {
+	var calls sync.WaitGroup
+	for _, i := range mathrand.Perm(len(absent))[:min(len(absent), mostSummoned)] {
+		calls.Go(func() { h.summon(absent[i], height, present[mathrand.N(len(present))]) })
+	}
+	calls.Wait()
+	sleep(h.ctx, time.Second)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.asking = false
+}
+
+func (h *hearsay) summon(member int, height int64, byWayOf int) {
+	began, r := time.Now(), h.chain.at(height)
+	s := summons{member, height, mesh.Key(h.public()), h.mesh.Run(), rand.Text()}
+	answer, err := h.pass(s, byWayOf, 2*answerPatience)
+	if err != nil || !ed25519.Verify(r.members[member].Key, s.signed(r), answer.body()) {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.heard[member] = sighting{height, began}
+}
+
+func (h *hearsay) pass(s summons, to int, patience time.Duration) (frame, error) {
+	ctx, cancel := context.WithTimeout(h.ctx, patience)
+	defer cancel()
+	link, err := h.mesh.Dial(ctx, to, h.service())
+	if err != nil {
+		return nil, err
+	}
+	defer link.Close()
+	if err := link.Write(s.frame()); err != nil {
+		return nil, err
+	}
+	return readFrame(link, presenceLimits, patience)
+}
+
+// serve answers a summons of this node, or passes on one of the caller's own. It says nothing unless the answer is yes.
+func (h *hearsay) serve(link *mesh.Link) error {
+	f, err := readFrame(link, summonsLimits, answerPatience)
+	if err != nil {
+		return err
+	}
+	var s summons
+	if err := cmp.Or(h.conduct.charge(link, f), json.Unmarshal(f.body(), &s)); err != nil {
+		return err
+	}
+	if s.Height <= 0 || h.standFor(&mesh.Link{Key: s.Caller, Run: s.Run}).height != s.Height {
+		return nil
+	}
+	r := h.chain.at(s.Height)
+	if s.Member == h.cfg.Self {
+		return link.Write(newFrame(kindStand, position{}, ed25519.Sign(h.cfg.Key, s.signed(r))))
+	}
+	if s.Caller != link.Key || !slices.Contains(r.turns, s.Member) || !h.conduct.account(link.Key).summonses.Allow() {
+		return nil
+	}
+	answer, err := h.pass(s, s.Member, answerPatience)
+	if err != nil {
+		return nil // That is no fault of the caller's.
+	}
+	return link.Write(answer)
+}
