@@ -88,11 +88,11 @@ func (o *Outbox) launch(batch *record.Batch, maxBytes int, offer func(entry []by
 	}
 
 	id := signature(entry)
-	f.load = load(f.records.Requests...)
 	o.mu.Lock()
 	o.forget(id) // the very same batch may be on its way
 	o.flights[id] = f
 	o.inFlightBytes += f.size
+	f.load = o.window.load(f.records.Requests...)
 	o.window.used += f.load
 	if o.unheardSince.IsZero() {
 		o.unheardSince = f.sent

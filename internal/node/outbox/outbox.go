@@ -106,7 +106,7 @@ type Outbox struct {
 func New(cfg Config) *Outbox {
 	o := &Outbox{
 		Config: cfg, wake: make(chan struct{}, 1), behind: true, greeting: freshNonce(), greeted: make(chan struct{}),
-		flights: map[signature]*flight{}, doubted: map[string]int{}, window: window{size: leastWindow},
+		flights: map[signature]*flight{}, doubted: map[string]int{}, window: window{size: firstWindow},
 	}
 	o.fences = map[record.Nonce]chan struct{}{o.greeting: o.greeted}
 	o.add(record.Records{Nonces: []record.Nonce{o.greeting}})

@@ -15,7 +15,7 @@ type window struct {
 }
 
 const (
-	leastWindow, mostWindow = 64 << 10, 8 << 20
+	leastWindow, firstWindow, mostWindow = 16 << 10, 64 << 10, 8 << 20
 
 	// A batch is prompt if it keeps to either bound, and late if it passes both.
 	promptBlocks, promptTime = 4, 500 * time.Millisecond
@@ -23,10 +23,10 @@ const (
 )
 
 // load is how much of a window some requests use. An appeal never waits, and no one request holds up all the others.
-func load(requests ...record.Request) (bytes int) {
+func (w *window) load(requests ...record.Request) (bytes int) {
 	for i := range requests {
 		if requests[i].Kind != record.Appeal {
-			bytes += min(requests[i].Size(), leastWindow/2)
+			bytes += min(requests[i].Size(), w.size/2)
 		}
 	}
 	return bytes
@@ -36,7 +36,7 @@ func load(requests ...record.Request) (bytes int) {
 func (w *window) admit(requests []record.Request) (leave, wait []record.Request) {
 	leave, room := requests[:0], w.size-w.used
 	for _, r := range requests {
-		if bytes := load(r); room > 0 || bytes == 0 {
+		if bytes := w.load(r); room > 0 || bytes == 0 {
 			leave, room = append(leave, r), room-bytes
 		} else {
 			wait = append(wait, r)
