@@ -78,6 +78,7 @@ type trip struct {
 	left      time.Duration // of the time that the sites are given. Waiting for a turn uses none of it
 	sent      int           // requests, each of which took a turn
 	forRobots int           // of those. After as many as one file may need, it asks for no other, but the next read goes on from there
+	isOfPart  bool          // a sheet or a frame
 }
 
 func (f *Fetcher) download(ctx context.Context, request source.Request) (download, error) {
@@ -100,12 +101,17 @@ func (f *Fetcher) follow(ctx context.Context, t *trip, address string, why purpo
 		if err := f.takeTurn(ctx, t, to); err != nil {
 			return download{}, err
 		}
+		release, hasSocket := f.takeSocket(ctx, t)
+		if !hasSocket {
+			return download{}, source.Busy
+		}
 		sending()
 		deadline := time.Now().Add(t.left)
 		getting, cancel := context.WithDeadline(ctx, deadline)
 		d, getErr := f.get(getting, to, why, t.accept)
 		cancel()
 		t.left = time.Until(deadline)
+		release()
 		if getErr != nil || d.location == "" {
 			return d, getErr
 		}
@@ -120,6 +126,15 @@ func (f *Fetcher) follow(ctx context.Context, t *trip, address string, why purpo
 		}
 	}
 	return download{}, errRedirects
+}
+
+// takeSocket counts a request for a sheet or a frame, since one page may make hundreds at once.
+func (f *Fetcher) takeSocket(ctx context.Context, t *trip) (release func(), ok bool) {
+	if !t.isOfPart {
+		return func() {}, true
+	}
+	application := applicationOf(ctx)
+	return func() { f.sockets.release(application, 1) }, f.sockets.take(application, 1)
 }
 
 func isAddress(text string) bool { return len(text) <= maxAddress && CheckURL(text, true) == nil }

@@ -31,6 +31,8 @@ const (
 	allBytes  = 128 << 20 // of downloads
 	siteBytes = allBytes / 4
 
+	partSockets = 1024 // An application can have half, and one page 256.
+
 	copiesBytes, copyOverhead   = 32 << 20, 512
 	robotsBytes, robotsOverhead = 16 << 20, 1024
 	sheetsBytes                 = 16 << 20
@@ -47,10 +49,11 @@ type Fetcher struct {
 	rates        Config // only its rates
 	hosts        map[string]Host
 
-	bytes memory
-	pool  pool
-	late  atomic.Int32 // jobs
-	beat  errand.Beat
+	bytes   memory
+	sockets memory // of sheets and frames. Those of pages are their caller's to bound
+	pool    pool
+	late    atomic.Int32 // jobs
+	beat    errand.Beat
 
 	mu     sync.Mutex
 	unsent map[readKey]*sharedRead // the reads that are waiting for their sites
@@ -76,6 +79,7 @@ func New(cfg Config) (*Fetcher, error) {
 		transport: transport, allowPrivate: cfg.AllowPrivate, userAgent: cfg.userAgent(), hosts: hosts,
 		maxBytes: min(cmp.Or(cfg.MaxBytes, bound.MaxData), bound.MaxData), timeout: cfg.Timeout.Or(defaultTimeout), rates: Config{Rate: cfg.Rate, MaxRate: cfg.MaxRate},
 		bytes: memory{free: allBytes, held: map[string]int64{}}, pool: newPool(), unsent: map[readKey]*sharedRead{},
+		sockets: memory{free: partSockets, held: map[string]int64{}},
 		domains: newCache[string](knownHosts, 1), sites: newCache[*site](knownSites, 1), holds: newCache[hold](4*knownSites, 1),
 		robots: newCache[robotsFile](robotsBytes, robotsOverhead), copies: newCache[download](copiesBytes, copyOverhead),
 		sheets: newCache[links](sheetsBytes, copyOverhead),
@@ -138,7 +142,7 @@ func (f *Fetcher) share(key readKey, rank uint64) (shared *sharedRead, isFirst b
 func (f *Fetcher) read(ctx context.Context, request source.Request, as role, sending func()) document {
 	t := trip{accept: acceptFor(request, as), began: time.Now(), left: f.timeout}
 	if as != asPage {
-		t.sent = 1 // for its page, whose turn would be wasted if this gave up on its own
+		t.isOfPart, t.sent = true, 1 // for its page, whose turn would be wasted if this gave up on its own
 	}
 	d, err := f.follow(ctx, &t, request.URL, forPage, sending)
 	if err != nil {

@@ -2,7 +2,7 @@ package web
 
 import "sync"
 
-// memory is the bytes that downloads share. An application may hold only as
+// memory is the bytes, or the sockets, that downloads share. An application may hold only as
 // much as it leaves free, so a few that take all they can leave some for the next.
 type memory struct {
 	mu   sync.Mutex

@@ -70,7 +70,7 @@ func (f *Fetcher) renewRobots(ctx context.Context, t *trip, origin string) robot
 		file = robotsFile{rules: rules, known: true, line: f.statedLine(rules.Delay, file), expires: time.Now().Add(robotsLife)}
 	case file.known:
 		file.expires = time.Now().Add(time.Minute)
-	case mustWait || ctx.Err() != nil: // That says nothing of the site to anyone else.
+	case mustWait || errors.Is(err, source.Busy) || ctx.Err() != nil: // That says nothing of the site to anyone else.
 		return robotsFile{err: fmt.Errorf("robots.txt: %w", err)}
 	default:
 		file = robotsFile{err: fmt.Errorf("robots.txt: %w", err), expires: time.Now().Add(robotsRetry)}
@@ -81,7 +81,7 @@ func (f *Fetcher) renewRobots(ctx context.Context, t *trip, origin string) robot
 
 func (f *Fetcher) fetchRobots(ctx context.Context, t *trip, origin string) (robots.Rules, error) {
 	// Reads of every rank wait for it, and a failure is kept for all. So it has its own time, however little this one has left.
-	own := trip{began: t.began, left: f.timeout, sent: t.sent}
+	own := trip{began: t.began, left: f.timeout, sent: t.sent, isOfPart: t.isOfPart}
 	d, err := f.follow(Ranked(ctx, 0), &own, origin+"/robots.txt", forRobots, func() {})
 	t.left, t.sent, t.forRobots = t.left-(f.timeout-own.left), own.sent, t.forRobots+own.sent-t.sent
 	switch {

@@ -277,7 +277,11 @@ func TestRequestsAreBoundedAndSplit(t *testing.T) {
 			carried++
 		}
 		d.block(greeting...)
-		d.sent(time.Second, carried) // two do not fit in one entry
+		for range carried / 2 { // Two fill the window, and do not fit in one entry.
+			d.height += lateBlocks
+			d.block(d.sent(2*lateTime, 2)...)
+		}
+		d.sent(time.Second, 0)
 	})
 }
 
