@@ -86,7 +86,7 @@ func linesOf(h *hall.Hall, e hall.Effects) (lines []string) {
 		lines = append(lines, fmt.Sprintf("reply %x %v", record.Encode(r.Receipt()), r.Refusal))
 	}
 	for _, d := range e.Duties {
-		lines = append(lines, fmt.Sprint("duty ", d.Kind, d.To, d.Hearing, d.Subject, d.LinksDue, d.Relied, d.Hidden, d.Commitment, d.Explain))
+		lines = append(lines, fmt.Sprint("duty ", d.Kind, d.To, d.Hearing, d.Subject.Key, d.Subject.Pages, d.LinksDue, d.Relied, d.Hidden, d.Commitment, d.Explain))
 	}
 	return append(lines, fmt.Sprintf("notices %x %v", record.Hash("", record.Encode(view.AppendNotices(nil, h, e))), e.NeedsSeal))
 }
