@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
@@ -242,6 +243,19 @@ func TestACarriedIncidentIsPaidAsOnANetworkThatWasNeverUpgraded(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestACarriedPolicyWithArrearsGetsWhatALaterLimitWithheld(t *testing.T) {
+	known.Bug(t, "LEAD15", "and not 900")
+	r := newCarried(t)
+	cut := withPaid(oldRevision(record.Amend, -ledgerDay, endless, cutTerms, ""), 100)
+	p := oldPolicy("p", oldRevision(record.Create, -9*ledgerDay, -ledgerDay, oldTerms, freshState), cut)
+	p.Arrears = 1
+	r.carry(settled(p, -20*time.Hour, stream.Result{Revision: 1, Answer: []byte(strikeAt(-20)), Award: 1000, Paid: 100}))
+	r.skipTo(30 * ledgerDay)
+	if q := r.claim("p", strikeAt(-30)); q.Paid != 900 {
+		t.Errorf("it was paid %d, and not 900", q.Paid)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -218,6 +219,15 @@ func TestASummaryLeadsOnToItsArticle(t *testing.T) {
 		if page := readArticle(datedHead, `<article>`+headline+markup+`</article>`); !strings.Contains(page.Text, "31 hours") || restOf(page) != "" {
 			t.Errorf("of %.120s…, this is kept apart: %.80q", markup, restOf(page))
 		}
+	}
+}
+
+func TestAnIntroductionLeadsOnToABodyOfAnUnknownName(t *testing.T) {
+	known.Bug(t, "READ30", "the body is kept apart")
+	const body = `<div class="css-1r7ky0e"><p>The port of Kessa was closed for 31 hours, its harbour master said on Monday.</p>` + someProse + `</div>`
+	page := readArticle(datedHead, `<article><h1>Storm closes the port of Kessa</h1><p>Ships wait outside the harbour after the worst gale in ten years.</p>`+body+`</article>`)
+	if !strings.Contains(page.Text, "31 hours") {
+		t.Errorf("the body is kept apart: %.80q", restOf(page))
 	}
 }
 
