@@ -12,6 +12,8 @@
 - A block was not synced before it was applied. So the check for quiet also reads the block that a node last voted for.
 
 **What failed.** The first drill refused a quiet stop: a killed node had lost the very block that completed its last seal. The block that it voted for now counts toward that seal too.
+In the second, every node had lost it, which leaves no height for the upgrade's seal. That stop is refused, and the guide and the drill stop rules 1 with SIGTERM.
+The third cut short a seal that a waiting question had called for. That is rightly refused, so for rules 1 the drill now stops again, as the guide says.
 
 **Tests.** `e2e/upgrade_format1_test.go`, on networks that fb83952 wrote, and `scripts/upgrade/drill.py OLD NEW 7`.
 

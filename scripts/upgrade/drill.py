@@ -18,6 +18,7 @@ from network import Json, Network, each, until
 from specimen import Book, Receiver
 
 RATE = 20  # questions a second
+STOP_TRIES = 5  # under rules 1, where a waiting question calls for a seal every two seconds
 
 
 class Load:
@@ -57,6 +58,9 @@ def drill(net: Network, new: str) -> None:
     def upgrade(folder: str, v: int) -> subprocess.Popen[bytes]:
         return net.spawn(new, "upgrade", folder, "--dir", net.home(v), "--without", 3)
 
+    def stopped_quietly(v: int) -> bool:
+        return b"stopped quietly" in subprocess.run([new, "upgrade", "--dry-run", "--dir", net.home(v)], capture_output=True).stdout
+
     began, book = time.time(), Book(net)
     book.set_up()
     spare_keys = [net.run("app", "keygen", f"spare{i}.key") for i in range(130)]
@@ -75,10 +79,14 @@ def drill(net: Network, new: str) -> None:
     assert all(upgrade("spoiled", v).wait() == 1 for v in net.up)
     say("a token was revoked after the checkpoint, and all were killed: each upgrade is refused")
     threading.Thread(target=keep_revoking, args=[net, spare_keys], daemon=True).start()
-    each(net.start_closed, net.up)
-    net.await_checkpoint()
-    say("the old program went on:", {key: net.status(0)[key] for key in ("height", "open", "ended")})
-    each(lambda v: net.stop(v, signal.SIGKILL), net.up)
+    for _ in range(STOP_TRIES if net.rules == 1 else 1):
+        each(net.start_closed, net.up)
+        net.await_checkpoint()
+        say("the old program went on:", {key: net.status(0)[key] for key in ("height", "open", "ended")})
+        each(lambda v: net.stop(v, signal.SIGKILL if net.rules > 1 else signal.SIGTERM), net.up)
+        if all(each(stopped_quietly, net.up)):
+            break
+        say("the stop was not quiet")
     net.close()
     each(net.reopen, net.up)
 

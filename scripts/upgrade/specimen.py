@@ -208,11 +208,15 @@ class Book:
         }
 
 
-def save(net: Network, file: str) -> None:
-    net.stop(0)  # to keep little of the log
+def keep_little_log(net: Network) -> None:
+    net.stop(0)
     settings = net.home(0) / "settings.json"
     settings.write_text(json.dumps(json.loads(settings.read_text()) | {"keep_log": "1s"}))
     net.start(0)
+
+
+def fill(net: Network) -> Json:
+    keep_little_log(net)
     book = Book(net)
     book.set_up()
     book.claim()
@@ -220,7 +224,10 @@ def save(net: Network, file: str) -> None:
         book.move()
     net.await_checkpoint()
     book.leave_open()
-    told = book.quieten()
+    return book.quieten()
+
+
+def save(net: Network, told: Json, file: str) -> None:
     (net.folder / "book.json").write_text(json.dumps(told))
     net.stop(0)  # which empties the log's write-ahead files
     net.start(0)
@@ -245,6 +252,6 @@ if __name__ == "__main__":
         network = Network(Path(folder))
         try:
             network.open(sys.argv[1])
-            save(network, sys.argv[2])
+            save(network, fill(network), sys.argv[2])
         finally:
             network.close()
