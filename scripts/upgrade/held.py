@@ -5,6 +5,7 @@ import json
 import sys
 import tempfile
 import threading
+import time
 from http.client import HTTPConnection
 from pathlib import Path
 
@@ -49,13 +50,14 @@ def hold(net: Network) -> Json:
     net.run("token", "create", "desk", "--dir", net.folder)
     book, params = Book(net), {"feeds": [f"{site}/feed.xml" for site in SITES], "articles": ["/port/news/*"], "port": "Orvik", "payout": 100}
     net.call("/v1/contracts", {"template": "port_reports", "id": "held", "params": params, "cover": {"from": "2025-01-01T00:00:00Z"}})
+    net.await_checkpoint()
+    time.sleep(30)  # The hold is then young at the next, and so its tries come soon.
     asked = book.ask("held", "held", "accepted", args={"day": "2025-11-04"})
     path = f"/v1/questions/{asked['id']}"
     net.call(f"{path}/appeals", {"reason": "It was corrected.", "overturns": 0, "links": [f"{site}/news/correction" for site in SITES]}, "appeal")
     until(lambda: "parked" in net.call(path))
     asked["stood"] = net.call(path)
     net.order("suspend", "demo")
-    net.await_checkpoint()  # By then its tries are far apart.
     return {"network": net.info["network"], "public_key": net.info["public_key"], "tokens": book.tokens, "open": book.open}
 
 
