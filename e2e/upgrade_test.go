@@ -13,6 +13,9 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
+	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/store"
 	"github.com/tallyhall/tallyhall/internal/upgrade"
 )
 
@@ -109,23 +112,21 @@ func (n *oldNetwork) movesHold() {
 	}
 }
 
-// sealsFormOneChain restarts every node, which then holds each seal to the one before it.
+// sealsFormOneChain checks every stopped node's data as its scrub would, but without the rests, which take minutes on a busy machine. It then restarts them all.
 func (n *oldNetwork) sealsFormOneChain() {
 	n.Cluster.Stop()
 	for _, node := range n.Cluster.Nodes {
+		_, _, err := order.Examine(n.ctx, node.Home.LogDir())
+		n.check(err)
+		n.check(store.Examine(node.Home.StoreDir(), func(s *store.Store) error { return replica.CheckStore(n.ctx, node.Home, s) }))
 		n.check(os.Truncate(node.LogFile(), 0))
 	}
 	n.check(n.Cluster.Start())
 	for _, node := range n.Cluster.Nodes {
-		said := ""
-		for ; !strings.Contains(said, "found sound"); said = string(n.read(node.LogFile())) {
-			n.check(n.ctx.Err())
-			time.Sleep(50 * time.Millisecond)
-		}
-		if strings.Contains(said, "damaged") {
+		n.check(node.WaitReady(n.ctx))
+		if said := string(n.read(node.LogFile())); strings.Contains(said, "damaged") {
 			n.Fatalf("validator %d says:\n%s", node.Index, said)
 		}
-		n.check(node.WaitReady(n.ctx))
 		if status := node.Status(n.ctx); status.Network != n.Network || status.Ended > 1000 {
 			n.Errorf("validator %d has not gone on with the same history: %+v", node.Index, status)
 		}
