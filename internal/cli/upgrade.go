@@ -18,7 +18,7 @@ import (
 func init() { register(groupRun, upgradeCommand) }
 
 const stopAgain = "Nothing has been changed. Start the old program again at every validator, with its API closed to applications: " +
-	"set api in settings.json to a spare port on 127.0.0.1. Let the network go quiet, and kill it just after its next checkpoint. Then use a new folder. See docs/UPGRADING.md"
+	"set api in settings.json to a spare port on 127.0.0.1. Let the network go quiet, and stop it just after its next checkpoint. Then use a new folder. See docs/UPGRADING.md"
 
 func upgradeCommand() *cobra.Command {
 	var dir string
@@ -31,7 +31,7 @@ func upgradeCommand() *cobra.Command {
 its applications, policies, results and open questions. Over two thirds of the validators must take part.
 
 With the old program, suspend every application, close every API to them, wait for a checkpoint, and
-stop every node with kill -9.
+stop every node: with kill -9, unless it is of rules 1.
 Then run this with a new FOLDER that all the operators share. It refuses if anything happened after that checkpoint.
 It can be killed and run again, and leaves the old data whole. A validator that was down runs it
 later, with the same FOLDER, or one that holds a copy of another's upgrade.json.
