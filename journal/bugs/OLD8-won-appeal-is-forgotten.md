@@ -9,3 +9,13 @@ Found by a tester of the stated limits. The payer won an appeal with three links
 **Test.** `TestWhatWasReadStaysKnown`.
 
 **Cost, and what is left.** Up to 4 kB a policy, which its owner is not charged for. Policies that recall different articles do not share hearings. An upgrade from rules 3 begins with no memory.
+
+With this and the other changes to hearings, these ran in simulation among 400 validators, on seed 5801. None had a violation or paid a cheater, and each kept its limits.
+
+| scenario | p99 wait | pages read for a question |
+|---|---|---|
+| `cheaters` | 18.3 s | 41.1 |
+| `targeted` | 33.9 s | 43.2 |
+| `third` | 30.4 s | 63.9 |
+| `story` | 24.9 s | 52.3 |
+| `outage` | 157 s | 43.7 |
