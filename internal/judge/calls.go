@@ -15,7 +15,7 @@ const (
 	maxUndone = 4 << 10
 	// nonsenseRest is how long a call is left alone that was rejected, or got nonsense twice. It doubles each time.
 	nonsenseRest, maxDoublings = 10 * time.Second, 6
-	// Either may be a fault that passes, so a rest is at most this share of the patience, and a try comes near the end of that.
+	// Either may be a fault that passes, so a rest grows only to this share of the patience.
 	leastTries = 60
 )
 
@@ -44,7 +44,7 @@ func (q *query) newCall(n int) *Call {
 }
 
 // nth returns one of a query's calls, which another hearing may have had answered already.
-func (j *Judge) nth(q *query, n int) *Call {
+func (j *Judge) nth(t *task, q *query, n int) *Call {
 	if q.calls[n] != nil {
 		return q.calls[n]
 	}
@@ -55,7 +55,7 @@ func (j *Judge) nth(q *query, n int) *Call {
 		return q.calls[n]
 	}
 	c, known := j.undone.Get(key)
-	if !known || c.phase == failed && !j.now.Before(c.retryAt) {
+	if !known || c.phase == failed && j.hasRested(t, c) {
 		last := c
 		c = q.newCall(n)
 		c.key = key
@@ -68,6 +68,12 @@ func (j *Judge) nth(q *query, n int) *Call {
 	return c
 }
 
+// hasRested reports whether a call that failed may be made afresh. The last tries of a patience really ask, or a fault that ended in time could cost the answer.
+func (j *Judge) hasRested(t *task, c *Call) bool {
+	isLastTry := t.Called < t.LinksDue && t.LinksDue <= j.clock
+	return !j.now.Before(c.retryAt) || isLastTry && c.setAsideAt.Before(t.began)
+}
+
 // bestOfThree returns the call that another bears out, or else the first, or
 // nil until it can tell. It makes the third call only if two do not suffice.
 //
@@ -76,7 +82,7 @@ func (j *Judge) nth(q *query, n int) *Call {
 func (j *Judge) bestOfThree(t *task, q *query) *Call {
 	for a := range q.calls {
 		for b := range a {
-			if t.sayAlike(j.nth(q, b), j.nth(q, a)) {
+			if t.sayAlike(j.nth(t, q, b), j.nth(t, q, a)) {
 				return q.calls[b]
 			}
 		}
@@ -136,8 +142,8 @@ func (j *Judge) OnAnswered(now time.Time, c *Call, reply Reply, err error) {
 
 // setAside gives up on a call that asking again at once would not mend.
 func (c *Call) setAside(now time.Time, cause record.Cause) {
-	rest := min(nonsenseRest<<min(c.rests, maxDoublings), c.patience/leastTries)
-	c.cause, c.retryAt = cause, now.Add(rest)
+	rest := min(nonsenseRest<<min(c.rests, maxDoublings), max(nonsenseRest, c.patience/leastTries))
+	c.cause, c.setAsideAt, c.retryAt = cause, now, now.Add(rest)
 	c.rests++
 }
 

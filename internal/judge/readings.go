@@ -45,7 +45,7 @@ func (r Reply) reading() evidence.Reading {
 
 // ask returns the call whose outcome stands for a reading, or nil until there is one. A call that another hearing is paying for is taken unasked.
 func (j *Judge) ask(t *task, s *site, q *query, v *voice) *Call {
-	c := j.nth(q, 0)
+	c := j.nth(t, q, 0)
 	if c.phase == idle && !s.chosen {
 		v.state = unread
 		return nil

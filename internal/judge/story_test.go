@@ -385,7 +385,7 @@ func TestASiteThatIsDownAndCouldMoveNoMiddleIsNotWaitedFor(t *testing.T) {
 
 func TestARestAfterNonsenseDoesNotOutlastThePatience(t *testing.T) {
 	s := newStage(edited("three"), 16)
-	s.play(t, "sites a=53 b=53 c=53", "model babbles", "sit h1 patience=1m")
+	s.play(t, "sites a=53 b=53 c=53", "model babbles", "sit h1 patience=1m due=30s")
 	for range 14 {
 		s.play(t, "advance 3s", "release h1", "again h1")
 	}

@@ -197,10 +197,10 @@ func (j *Judge) firstReply(t *task, q *query) *Call {
 	if q.first != nil {
 		return q.first
 	}
-	c := j.nth(q, 0)
+	c := j.nth(t, q, 0)
 	j.calls.await(t, c)
 	for n := 1; !c.over() && n < j.racers(t, q); n++ {
-		j.calls.await(t, j.nth(q, n))
+		j.calls.await(t, j.nth(t, q, n))
 	}
 	for _, raced := range q.calls {
 		if raced != nil && raced.phase == done {

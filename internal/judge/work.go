@@ -97,13 +97,14 @@ type Call struct {
 	Repair   string            // what was wrong with the last reply, if anything
 
 	job
-	key      callKey
-	reply    Reply
-	cause    record.Cause  // if it has failed
-	retryAt  time.Time     // and when it may be made afresh
-	patience time.Duration // of the question that it was made for
-	rests    int           // how often it has been set aside,
-	nonsense bool          // and whether that was ever for nonsense
+	key        callKey
+	reply      Reply
+	cause      record.Cause  // if it has failed,
+	setAsideAt time.Time     // when,
+	retryAt    time.Time     // and when it may be made afresh
+	patience   time.Duration // of the question that it was made for
+	rests      int           // how often it has been set aside,
+	nonsense   bool          // and whether that was ever for nonsense
 }
 
 // Reads reports whether the call is to read a page.

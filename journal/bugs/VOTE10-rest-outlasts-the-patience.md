@@ -4,7 +4,7 @@ Found by a tester of votes and appeals. Models talked nonsense for 42 s of a pat
 
 **Cause.** The rest after nonsense doubled without regard to the patience.
 
-**Fix.** Every rest is at most a sixtieth of the patience.
+**Fix.** Both kinds of rest grow only to a sixtieth of the patience, and the tries at its end pass over any. Dropping the least rest of 10 s was tried first. The swarm's trial 100041, whose slowest questions barely end in time either way, then failed.
 
 **Test.** `TestARestAfterNonsenseDoesNotOutlastThePatience`.
 
