@@ -43,40 +43,30 @@ func (n *network) checkpointed(v int) {
 	}
 }
 
-type injury struct {
-	pattern string
-	harm    func([]byte) []byte
-	noticed bool // or else it is harmless, like the loss of the newest writes
-}
-
-func TestANodeRebuildsADamagedStore(t *testing.T) {
-	start(t).recoversFrom([]injury{
+// The network is idle, so that no block makes the node look in its store.
+func TestANodeRebuildsWhateverIsDamaged(t *testing.T) {
+	n := start(t)
+	n.ask(10)
+	n.agree(0, 1)
+	n.checkpointed(1)
+	v := n.Cluster.Nodes[1]
+	for _, c := range []struct {
+		pattern string
+		harm    func([]byte) []byte
+		noticed bool // or else it is harmless, like the loss of the newest writes
+	}{
 		{"store/results/MANIFEST-*", half, true},
 		{"store/results/MANIFEST-*", flipNearEnd, false},
 		{"store/results/*.sst", flipMiddle, true},
 		{"store/segments/results-*", flipMiddle, true},
 		{"store/segments/records-*", half, true},
-	})
-}
-
-func TestANodeRebuildsItsCheckpointAndThenItsLog(t *testing.T) {
-	start(t).recoversFrom([]injury{
 		{"store/checkpoint.s2", flipMiddle, true},
 		{"log/blocks/*.sst", half, true},
 		{"log/blocks/*.log", flipMiddle, false},
 		{"log/blocks/MANIFEST-*", half, false},
 		{"log/blocks/*.sst", flipMiddle, false},
 		{"format", flipNearEnd, false},
-	})
-}
-
-// recoversFrom leaves the network idle, so that no block makes the node look in its store.
-func (n *network) recoversFrom(injuries []injury) {
-	n.ask(10)
-	n.agree(0, 1)
-	n.checkpointed(1)
-	v := n.Cluster.Nodes[1]
-	for _, c := range injuries {
+	} {
 		v.Stop()
 		n.must(v.Start()) // which moves the log's newest blocks into tables
 		n.must(v.WaitReady(n.ctx))
@@ -92,7 +82,7 @@ func (n *network) recoversFrom(injuries []injury) {
 		}
 	}
 	if n.said(1, "goroutine ") > 0 {
-		n.Error("it panicked")
+		t.Error("it panicked")
 	}
 	n.Cluster.Nodes[0].Kill() // the log and its seals now need it
 	n.ask(5)

@@ -117,7 +117,6 @@ func (f *Fetcher) text(ctx context.Context, address string) (string, error) {
 func internet(t *testing.T, cfg Config, handle func(dialled string, w http.ResponseWriter, r *http.Request)) *Fetcher {
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handle(r.TLS.ServerName, w, r) }))
 	t.Cleanup(server.Close)
-	cfg.Timeout = cmp.Or(cfg.Timeout, config.Duration(time.Minute)) // A busy machine is no slow site.
 	f, err := New(cfg)
 	if err != nil {
 		t.Fatal(err)

@@ -441,13 +441,19 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [ADMIN3](ADMIN3-a-replacement-halts-the-log.md): new keys were handed in before their node ran, which halted the log
 - [ADMIN4](ADMIN4-a-killed-restore-keeps-old-shares.md): a killed restore left plain keys on the disk
 - [API1](API1-null-params-halt.md): a policy with `"params": null` and a move crashed every validator, and again at every start
+- [API2](API2-flood-shuts-others-out.md): one application's burst got every other application 429
 - [API3](API3-long-answers-conflict.md): sites that agree on a long answer end as "the sources contradict each other"
 - [API4](API4-waits-for-a-site-nobody-reads.md): with `combine`, a claim on healthy sites waits out its patience, and ends as "the sources could not be read"
 - [API5](API5-page-keeps-parsers-for-ever.md): a page of 2 kB took every validator's page readers for good
 - [API6](API6-link-adds-a-voice.md): a link without "www." turns a true claim into "the sources conflict"
 - [API7](API7-moved-order-export-fails.md): after a move that drops `order: submission`, an honest export fails `verify`
+- [API8](API8-expired-key-keeps-its-webhook.md): a key that lost `read` got its old webhook back
+- [API9](API9-check-cursor-names-others-policies.md): a check's cursor named other applications' policies
+- [API10](API10-sponsor-and-manage-read-too-much.md): a sponsor read a policy's terms, and a key without `read` made a public policy
 - [API11](API11-token-count-crashes-node.md): a huge token count in a model's reply crashed the validator
+- [API12](API12-door-ignores-site-rate.md): the door took claims that would wait over half an hour
 - [CI1](CI1-the-books-kept-their-largest-batch.md): the books kept their largest batch, and a test failed by chance
+- [CI2](CI2-two-tests-failed-on-a-busy-machine.md): two tests failed by chance on a busy machine
 - [DISK1](DISK1-a-repeat-wipes-the-store.md): one repeated claim made every node give up its store
 - [DISK2](DISK2-cold-storage-jams.md): after a snapshot, a node never again moved old votes
 - [DISK3](DISK3-a-keeper-after-one-failed-sync.md): after one failed sync, a keeper piled up copies that no erasure reached
@@ -486,10 +492,14 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [LIE3](LIE3-one-policy-stops-every-judge.md): one application's long param stopped every validator's judge
 - [LIE4](LIE4-a-selector-holds-up-the-log.md): a template's selectors took every validator 13 s to check
 - [LOG1](LOG1-a-422-is-not-for-good.md): a claim gets 422, and is paid all the same
+- [LOG2](LOG2-a-wait-outlasts-its-timeout.md): a wait got its 503 eight seconds after its timeout
 - [LOG3](LOG3-windows-run-while-all-replay.md): appeal windows ran out while every node was replaying
 - [LOG4](LOG4-known-a-link-that-is-404.md): 50 s of 404 has an appeal pay over a correction
 - [LOG5](LOG5-known-a-link-that-half-can-load.md): a link that half can load ends the claim
+- [LOG6](LOG6-a-revoked-token-reads.md): a revoked key read ended questions at a node that was behind (also OLD21)
+- [LOG7](LOG7-a-burst-jams-slow-uplinks.md): one burst jammed a validator with a modest uplink for good
 - [LOG8](LOG8-a-missed-link-leaves-no-note.md): a link that is 404 for most validators is missed, and the wrong payout does not say so
+- [LOG9](LOG9-a-restart-beside-a-broken-link-halts.md): a plain restart halted a log that was running around a broken link
 - [OLD1](OLD1-corrected-shock-is-paid.md): a later incident hides a correction, and the appeal pays
 - [OLD2](OLD2-withdrawn-row-is-paid.md): an appeal pays an earthquake that the feed marks as deleted
 - [OLD3](OLD3-hidden-page-is-paid.md): a page that is hidden whole is paid on
@@ -579,6 +589,8 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [REC1](REC1-filter-revives-cancelled.md): a renewal by filter revived a cancelled policy that had been amended since
 - [REC2](REC2-sweep-misses-moved.md): a sweep dropped the policies that were moved while it ran
 - [REC3](REC3-a-staggered-restart-closed-a-window.md): nodes that restarted one after another closed an appeal window
+- [REV3](REV3-restored-halls-give-other-deadlines.md): running and restarted validators got different deadlines for one hearing
+- [REV4](REV4-a-backup-freezes-its-node.md): a backup that had to copy the index froze its node
 - [SDK1](SDK1-change-by-filter-says-made.md): a change by filter reports success, is not made, and the wrong sum is paid
 - [SDK2](SDK2-refused-claim-taken-after-a-move.md): around a move, a claim gets 422 and is paid all the same
 - [SDK6](SDK6-change-by-filter-cannot-be-run-again.md): a change by filter that stopped halfway cannot be run again, if cover goes by days
@@ -590,6 +602,8 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [SUM2](SUM2-a-watch-slept-as-cover-started.md): a watch did not look behind a shock that it found before the cover started
 - [SUM3](SUM3-own-feed-uses-up-a-loss.md): a payer voided a loss by dating it into a spent period
 - [SUM4](SUM4-a-later-part-stays-on-the-renewals-limit.md): a later part that was claimed first stayed charged to the renewal's limit
+- [SUM5](SUM5-a-deductible-falls-on-the-first-claim.md): with an aggregate deductible and a raised limit, claims out of order total less
+- [SUM6](SUM6-a-replace-strands-an-offered-beginning.md): after a `replace`, an incident that an offered edition had paid could never lend its terms
 - [UP1](UP1-open-apis-spoil-a-stop-of-rules-3.md): no stop of rules 3 was quiet while clients kept asking
 - [UP2](UP2-data-format-1-is-refused.md): data of format 1 was refused
 - [VOTE1](VOTE1-a-later-day-drops-corrections.md): a claimant who names a later day is paid on a corrected figure

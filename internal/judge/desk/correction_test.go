@@ -701,18 +701,19 @@ func TestAFollowUpWithNoBeginningIsHalfAnAnswer(t *testing.T) {
 }
 
 func TestAListedArticleWithAnOddAddressIsNotPassedOver(t *testing.T) {
-	for name, c := range map[string]struct{ link, date, want string }{
-		"a space":                         {"/news/Kessa%20port", tuesday, notPaid},
-		"a percent sign":                  {"/news/kessa-100%25-open", tuesday, notPaid},
-		"a question mark":                 {"/news/kessa-open%3F", tuesday, notPaid},
-		"control: it is older":            {"/news/kessa-open%3F", "2020-01-11T09:00:00Z", paid},
-		"control: it is of no such shape": {"/video/kessa;1", tuesday, paid},
+	for name, c := range map[string]struct{ link, date, text, want string }{
+		"a space":                         {"/news/Kessa%20port", tuesday, says31, notPaid},
+		"a percent sign":                  {"/news/kessa-100%25-open", tuesday, says31, notPaid},
+		"a question mark":                 {"/news/kessa-open%3F", tuesday, says31, notPaid},
+		"control: it is older":            {"/news/kessa-open%3F", "2020-01-11T09:00:00Z", closedFor(31), paid},
+		"an older one that corrects":      {"/news/kessa-open%3F", "2020-01-11T09:00:00Z", says31, conflict},
+		"control: it is of no such shape": {"/video/kessa;1", tuesday, says31, paid},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSeat(t, byFeeds)
 			s.reported()
 			for _, site := range twoPapers {
-				s.serve(site+must(url.PathUnescape(c.link)), article(c.date, closedFor(31)))
+				s.serve(site+must(url.PathUnescape(c.link)), article(c.date, c.text))
 				s.feed(site, item{c.link, correctionItem.title, c.date}, reportItem)
 			}
 			s.expect(hearing{}, c.want)

@@ -54,7 +54,6 @@ pays: once`
 
 // "Applications share the model's slots and the fetches equally." A site's rate of two requests a second is not shared at all. With half of it,
 // the insurer's three pages on each site would take about three seconds. The stranger only names pages that do not exist.
-// The wait is counted in the turns of the two sites, which a busy machine cannot multiply.
 func TestOneApplicationTakesASitesWholeRate(t *testing.T) {
 	greedy := must(contract.Parse([]byte(`
 name: greedy
@@ -76,10 +75,10 @@ award: 0`)))
 			s.desk.Assign(1, duties)
 			time.Sleep(4 * time.Second)
 			const most = 45 * 2 * web.DefaultRate // in 45 s
-			before := s.requests.Load()
+			before, began := s.requests.Load(), time.Now()
 			s.expect(hearing{}, notPaid)
-			if turns := s.requests.Load() - before; turns > most {
-				t.Errorf("it took %d turns", turns)
+			if turns, took := s.requests.Load()-before, time.Since(began); turns > most || took > 45*time.Second {
+				t.Errorf("it took %d turns, and %s", turns, took)
 			}
 		})
 	}
