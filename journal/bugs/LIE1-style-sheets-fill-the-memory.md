@@ -8,4 +8,4 @@ A tester of hostile users found it. Four claims on pages with many small, packed
 
 **Test.** `TestParsedSheetsAreChargedUntilTheirPageIsRead`.
 
-**Cost, and what was tried.** Sheets and frames still do not count among the fetches in flight.
+**Cost, and what was tried.** Requests for sheets and frames had also escaped the bound on sockets. They now share 1,024 (`TestSheetsTakeOnlySoManySockets`).

@@ -8,4 +8,4 @@ A tester of the log found it, with one of four down and one link broken.
 
 **Test.** `TestARestartBesideABrokenLinkHaltsNothing`.
 
-**Cost, and what was tried.** A node that has rebooted, or was off for over a minute, still needs direct links for its stricter roll call or its briefing.
+**Cost, and what was tried.** A node that has rebooted, or was off for over a minute, still needs direct links for its stricter roll call or its briefing. That is still open, and the bug's script now shows it.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One of four is down, and one link among the rest is broken. The log runs. Then one process restarts."""
+"""One of four is down, and one link among the rest is broken. The log runs. Then one process is off for over a minute."""
 
 from kit import log as rig
 from kit.log import asyncio, book, now
@@ -27,6 +27,7 @@ async def play(net, c):
         raise rig.Broken("it did not work before the restart")
     print("with 3 down, claims are acknowledged at 0, 1 and 2")
     await net.kill([0])
+    await asyncio.sleep(65)  # It must then ask whether there has been a recovery.
     net.start(0)
     if await works(90):
         return False, "ok: the log went on after the restart"
@@ -35,4 +36,4 @@ async def play(net, c):
     return True, f"BUG: no claim was acknowledged for 90 s after the restart; node 0 says {trouble!r}; with the link mended it works: {await works(30)}"
 
 
-rig.main(play)
+rig.main(play, limit=330)

@@ -24,23 +24,6 @@ except ImportError:
 CONTROL = "--control" in sys.argv
 
 
-def around(net, nodes):
-    """The ways to cut, so that some nodes are apart from the rest."""
-    return [(a, b) for a in net.members for b in net.members if (a in nodes) != (b in nodes)]
-
-
-def keep_genesis():
-    """Leaves `checkpoint_every` at its default. promises/check would shorten it."""
-    edit = Cluster.edit
-    Cluster.edit = lambda self, v, name, **changes: None if name == "genesis.json" else edit(self, v, name, **changes)
-
-
-def with_uplinks():
-    """Has uplinks.py carry the links between validators."""
-    start, uplinks = Child.start, os.path.join(os.path.dirname(os.path.abspath(__file__)), "uplinks.py")
-    Child.start = lambda self, name, first: start(self, uplinks if name == "relay.py" else name, first)
-
-
 def main(play, validators=4, limit=280):
     """play(net, clients) returns whether the bug showed, and a line that says what it saw."""
     folder = tempfile.mkdtemp(prefix="find-")
