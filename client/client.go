@@ -23,7 +23,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -77,7 +76,7 @@ type Client struct {
 	verifier *Verifier                       // nil if nodes are taken at their word
 	doubts   doubts
 	pace     *pace
-	alarm    *sync.Once
+	alarm    *alarm
 	changing []*semaphore.Weighted // by node; held during a change of its webhooks
 	first    int                   // the node to try first, or -1 for any
 }
@@ -118,7 +117,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Key != nil && (len(cfg.Key) != ed25519.PrivateKeySize || cfg.App == "") {
 		return nil, errors.New("client: signing needs App and a 64-byte Ed25519 Key")
 	}
-	c := &Client{cfg: cfg, network: new(atomic.Pointer[record.Network]), doubts: make(doubts, len(nodes)), pace: new(pace), alarm: new(sync.Once), first: -1}
+	c := &Client{cfg: cfg, network: new(atomic.Pointer[record.Network]), doubts: make(doubts, len(nodes)), pace: new(pace), alarm: new(alarm), first: -1}
 	for range nodes {
 		c.changing = append(c.changing, semaphore.NewWeighted(1))
 	}

@@ -291,7 +291,7 @@ func TestALyingNodeCannotRenameATemplate(t *testing.T) {
 		return func(w http.ResponseWriter, _ *http.Request) {
 			receipt := client.ReceiptFor(r, proof)
 			receipt.Template = inReceipt
-			_ = json.NewEncoder(w).Encode(client.Template{Name: name, Source: source, Receipt: receipt})
+			_ = json.NewEncoder(w).Encode(client.Template{Name: name, Owner: r.App, Source: source, Receipt: receipt})
 		}
 	}
 	for _, liar := range []http.HandlerFunc{names("port_c1osure", "port_closure"), names("port_c1osure", "port_c1osure")} {

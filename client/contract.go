@@ -56,7 +56,8 @@ type Contract struct {
 	Version     int           `json:"version" doc:"The length of its history. params and state are those in force now."`
 	MadeAt      time.Time     `json:"made_at"`
 	CoversFrom  time.Time     `json:"covers_from,omitzero" required:"false" doc:"With a waiting period: when the first one ends, and incidents begin to be covered."`
-	Cover       Cover         `json:"cover" doc:"From its first start to its latest end. Its history shows any gaps."`
+	Cover       Cover         `json:"cover" doc:"From its first start to its latest end."`
+	Lapses      []Span        `json:"lapses,omitempty" doc:"The gaps in that, with the waiting period after each."`
 	Holder      string        `json:"holder,omitempty"`
 	Public      bool          `json:"public"`
 	Editions    []Edition     `json:"editions,omitempty" doc:"Oldest first. Absent if it has never moved."`

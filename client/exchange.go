@@ -106,7 +106,7 @@ func (k *call[T]) once(ctx context.Context, c *Client, node int) (*T, error) {
 		return nil, fork
 	}
 	if x.Err != nil {
-		return nil, fmt.Errorf("%s: %w", c.cfg.Nodes[node], x.Err)
+		return nil, fmt.Errorf("%s: %w", c.cfg.Nodes[node], pastFork(x.Err))
 	}
 	return reply, nil
 }

@@ -34,6 +34,8 @@ type Edition struct {
 	Edition   int             `json:"edition" doc:"From 1. A question names it with the arg @edition, and otherwise gets the newest."`
 	Template  string          `json:"template"`
 	Params    json.RawMessage `json:"params" doc:"Of the policy's newest terms under it."`
+	Original  json.RawMessage `json:"original,omitempty" doc:"The params as the move to it left them."`
+	Follows   int             `json:"follows,omitempty" doc:"The policy's version when it was moved to it."`
 	At        time.Time       `json:"at" doc:"When the policy was made, or moved to it."`
 	From      time.Time       `json:"from,omitzero" required:"false" doc:"It judges no incident that began earlier."`
 	Until     time.Time       `json:"until,omitzero" required:"false" doc:"It judges none that began then or later."`

@@ -73,10 +73,11 @@ type Revision struct {
 	From    time.Time `json:"from" doc:"When it takes effect."`
 	Until   time.Time `json:"until,omitzero" required:"false" doc:"The end of cover that it gave."`
 
-	Covers *Span           `json:"covers,omitempty" doc:"The incidents that it judges, after the waiting period and later changes. Absent if there are none."`
-	Params json.RawMessage `json:"params,omitempty"`
-	Terms  string          `json:"terms,omitempty" doc:"The digest that a result under these terms has."`
-	State  json.RawMessage `json:"state,omitempty" doc:"Of the period of cover that it began, which the amendments after it share."`
+	Covers   *Span           `json:"covers,omitempty" doc:"The incidents that it judges, after the waiting period and later changes. Absent if there are none."`
+	Params   json.RawMessage `json:"params,omitempty" doc:"Under the policy's newest edition."`
+	Original json.RawMessage `json:"original,omitempty" doc:"Its params as they were made, if the policy has since moved."`
+	Terms    string          `json:"terms,omitempty" doc:"The digest that a result under these terms has."`
+	State    json.RawMessage `json:"state,omitempty" doc:"Of the period of cover that it began, which the amendments after it share."`
 }
 
 // A Span is a stretch of time. Until is not included.

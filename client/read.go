@@ -62,7 +62,12 @@ func (c *Client) witnessed(ctx context.Context, k *call[Question]) (*Question, e
 		c.challenge(k)
 	}
 	earliest := map[string]*Question{} // by word
-	k.word = unproved
+	k.word = func(q *Question) string {
+		if q.Status.Ended() && c.alarm.excused.Load() {
+			return stands(q)
+		}
+		return unproved(q)
+	}
 	k.heed = func(_ int, q *Question) {
 		word := unproved(q)
 		merged, deadlines := q.withDeadlines()

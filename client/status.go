@@ -23,9 +23,8 @@ const (
 // sealedStatus returns the open status that a proved receipt gives its question, if that is for r's present
 // signature, or else "". The question stood so during this very call, so no earlier read can have shown more.
 func sealedStatus(receipt *Receipt, r *record.Request) Status {
-	var sealed record.Statement
-	switch {
-	case record.Decode(receipt.Proof.Statement, &sealed) != nil || sealed.Until != r.Until:
+	switch sealed := receipt.sealed(); {
+	case sealed.Until != r.Until:
 		return ""
 	case sealed.Accepted:
 		return Accepted
@@ -41,14 +40,28 @@ func (c *Client) beside(q *Question, r *record.Request) (shown *Question, word s
 	if q.Status == Accepted && sealed == Pending && c.toBelieve() > 1 {
 		q = q.asPending()
 	}
-	proved := q.Status.Ended() || q.Status == sealed
 	switch {
-	case !proved:
+	case q.Status.Ended():
+		return q, stands(q)
+	case q.Status != sealed:
 		return q, string(q.Status)
 	case r.Text != nil:
 		return q, kept
 	}
 	return q, ""
+}
+
+// stands is the word of a node that shows a result. Its proof does not say that no recovery has since given it up.
+func stands(q *Question) string {
+	return fmt.Sprint(q.Status, " ", q.RecordDigest, " ", q.EndedAt.UnixMilli())
+}
+
+// unlessFresh is the word of a node that shows r's receipt. One for an earlier signature may be from a block that a recovery has given up.
+func unlessFresh(receipt *Receipt, r *record.Request) string {
+	if receipt.sealed().Until == r.Until {
+		return ""
+	}
+	return "taken"
 }
 
 // asPending returns q without all that only an accepted question has.

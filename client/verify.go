@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -48,8 +49,7 @@ func ReceiptFor(r *record.Request, proof Proof) *Receipt {
 		receipt.Key, receipt.Subject, receipt.Body = r.Key, r.Subject, string(r.Body)
 		receipt.Metadata, receipt.Links, receipt.TextHash = string(r.Metadata), r.Links, hex.EncodeToString(r.Text)
 	}
-	var sealed record.Statement
-	if record.Decode(proof.Statement, &sealed) == nil && sealed.Bound != nil {
+	if sealed := receipt.sealed(); sealed.Bound != nil {
 		receipt.Template, receipt.Terms = sealed.Bound.Template, sealed.Bound.Terms.String()
 	}
 	return receipt
@@ -180,10 +180,22 @@ func (v *Verifier) Acknowledgement(q *Question) error {
 	if !asks && !appeals {
 		return fmt.Errorf("%w: the receipt is for another question", ErrBadProof)
 	}
-	return v.Receipt(r)
+	if err := v.Receipt(r); err != nil {
+		return err
+	}
+	if cmp.Or(r.sealed().Owner, q.Owner) != q.Owner || cmp.Or(r.Template, q.Template) != q.Template {
+		return fmt.Errorf("%w: the receipt is for another owner or template", ErrBadProof)
+	}
+	return nil
 }
 
-// Template checks that t's receipt holds, and binds its name to its source.
+// sealed returns what a receipt's proof says, without checking it.
+func (r *Receipt) sealed() (statement record.Statement) {
+	_ = record.Decode(r.Proof.Statement, &statement) // What cannot be read says nothing.
+	return statement
+}
+
+// Template checks that t's receipt holds, and binds its name to its owner and its source.
 func (v *Verifier) Template(t *Template) error {
 	if err := t.checkBinding(); err != nil {
 		return err
@@ -192,7 +204,8 @@ func (v *Verifier) Template(t *Template) error {
 }
 
 func (t *Template) checkBinding() error {
-	if r := t.Receipt; r == nil || t.Name != r.Template || r.Terms != record.TemplateDigest([]byte(t.Source)).String() {
+	published := record.Request{Kind: record.Publish, App: t.Owner, Body: []byte(t.Source)}
+	if r := t.Receipt; r == nil || r.Request != published.Digest().String() || t.Name != r.Template || r.Terms != record.TemplateDigest([]byte(t.Source)).String() {
 		return fmt.Errorf("%w: there is no receipt for this template", ErrBadProof)
 	}
 	return nil

@@ -215,6 +215,7 @@ func (c *Client) Publish(ctx context.Context, source []byte) (*Template, error) 
 		}
 		return proved, err
 	}
+	k.word = func(t *Template) string { return unlessFresh(t.Receipt, k.write) }
 	return k.anywhere(ctx, c)
 }
 
@@ -230,6 +231,7 @@ func (c *Client) acknowledge(ctx context.Context, r record.Request, path string,
 		return err
 	}
 	k.check = func(a *Acknowledgement) (bool, error) { return c.acknowledged(a.Receipt, r) }
+	k.word = func(a *Acknowledgement) string { return unlessFresh(a.Receipt, k.write) }
 	k.patient = r.Kind == record.Create
 	_, err = k.anywhere(ctx, c)
 	return err

@@ -18,8 +18,8 @@ type Questions interface {
 	// Asked returns the request that asked a question, open or ended, as the block
 	// at height must see it. The contract may be "" if the question has ended.
 	Asked(id record.QuestionID, height uint64) (request record.Digest, contract string, ok bool)
-	// Stands says how far a question has got.
-	Stands(record.QuestionID) (open, accepted bool)
+	// Stands returns the owner of an open question, or else "", and whether it has an answer.
+	Stands(record.QuestionID) (owner string, accepted bool)
 	// ConsiderAsk returns the action that opens a question. The ask gets its
 	// Case and Size only after this, in time for the action.
 	ConsiderAsk(*Ask) (Action, *Refusal)

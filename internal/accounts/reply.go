@@ -14,15 +14,16 @@ type Reply struct {
 	Kind     record.Kind
 	Question record.QuestionID // for Ask, Appeal and Erase
 	Bound    record.Binding    // what a Publish, a Create or a new Ask that was taken is bound to
-	Until    int64             // of an Ask or an Appeal that was taken, if its question is open
-	Accepted bool              // and whether that has an answer
+	Owner    string            // of the contract, for an Ask that was taken, if its question is open
+	Until    int64             // of a request that was taken, unless its question has ended
+	Accepted bool              // whether its question has an answer
 	Refusal  *Refusal          // nil if it was taken
 	Spent    []byte            // its signature, if a seal is to prove the refusal
 }
 
 // Receipt returns what is sealed for a request that was taken.
 func (r *Reply) Receipt() record.Statement {
-	receipt := record.Statement{Receipt: &r.Request, Until: r.Until, Accepted: r.Accepted}
+	receipt := record.Statement{Receipt: &r.Request, Owner: r.Owner, Until: r.Until, Accepted: r.Accepted}
 	if r.Bound.Template != "" {
 		receipt.Bound = &r.Bound
 	}

@@ -85,14 +85,27 @@ func (b *Books) Take(batch record.Verified, questions Questions) []Reply {
 		} else if b.provable(v, refusal) {
 			replies[i].Spent = r.Signature
 		}
-		if refusal == nil && showsQuestion(r.Kind) && r.Until != 0 {
-			if open, accepted := questions.Stands(replies[i].Question); open {
-				replies[i].Until, replies[i].Accepted = r.Until, accepted
-			}
+		if refusal == nil && r.Until != 0 {
+			replies[i].date(r, questions)
 		}
 	}
 	*v = visit{} // It may hold a thousand policies.
 	return replies
+}
+
+// date ties a receipt to the signature that was taken, and has it say how an open question then stood.
+func (reply *Reply) date(r *record.Request, questions Questions) {
+	if !showsQuestion(r.Kind) {
+		reply.Until = r.Until
+		return
+	}
+	owner, accepted := questions.Stands(reply.Question)
+	if owner != "" {
+		reply.Until, reply.Accepted = r.Until, accepted
+	}
+	if r.Kind == record.Ask {
+		reply.Owner = owner
+	}
 }
 
 func showsQuestion(kind record.Kind) bool { return kind == record.Ask || kind == record.Appeal }

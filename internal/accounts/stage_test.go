@@ -102,7 +102,7 @@ func bareStage(t testing.TB) *stage {
 	return s
 }
 
-func (*stage) Stands(record.QuestionID) (open, accepted bool) { return false, false }
+func (*stage) Stands(record.QuestionID) (owner string, accepted bool) { return "", false }
 
 func (s *stage) Asked(id record.QuestionID, _ uint64) (record.Digest, string, bool) {
 	if ask := s.asked[id]; ask != nil {

@@ -119,6 +119,10 @@ func showMoves(shown *client.Contract, books *accounts.Books, c *accounts.Contra
 		e := c.Edition(moves)
 		under := c.Under(e)
 		edition := client.Edition{Edition: moves + 1, Template: under.Template, Params: under.Params(len(c.History) - 1), At: instant(at), Withdrawn: c.Withdrawn(e)}
+		if moves > 0 {
+			edition.Follows = len(c.Moves[moves-1].Params)
+			edition.Original = under.Params(edition.Follows - 1)
+		}
 		if e.From != 0 {
 			edition.From = instant(e.From)
 		}

@@ -4,6 +4,8 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -57,4 +59,19 @@ func TestAHolderConsentsToAMove(t *testing.T) {
 	n.expect(0, "POST /v1/contracts/kessa/moves", "{"+move+"}", 403, "", holder)
 	n.expect(0, "POST /v1/changes", `{"contracts":["p"],"filter":{"id":"p"},"cancel":{}}`, 403, "", holder)
 	n.expect(0, "POST /v1/templates/port_closure/retirement", "", 403, "", holder)
+}
+
+func TestTheCommandsShowAMoveAndTheCoverThatIsLeft(t *testing.T) {
+	n := newNetwork(t)
+	c, ctx := n.client(), t.Context()
+	check(t, c.Create(ctx, "port_closure", client.Policy{ID: "p", Params: []byte(kessa), Cover: always}))
+	check(t, c.Amend(ctx, "p", "1", client.Amendment{Params: []byte(`{"payout":7}`)}))
+	check(t, c.Move(ctx, "p", "2", client.Move{Params: []byte(`{"payout":9}`), Earlier: "replace"}))
+	check(t, c.Cancel(ctx, "p", "3", client.Cancellation{}))
+	said := n.written(&os.Stdout, "contract", "history", "p", "--node", n.urls[0]) + n.written(&os.Stdout, "contract", "show", "p", "--node", n.urls[0])
+	for _, want := range []string{`"payout":7`, "edition 2, moved", `"payout":9`, "left      0"} {
+		if !strings.Contains(said, want) {
+			t.Errorf("they do not say %s:\n%s", want, said)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -65,6 +66,7 @@ func (s *server) policyHistory(ctx context.Context, in *ContractPath) (*client.P
 		}
 		if r.Kind != record.Cancel {
 			shown.Until, shown.Params, shown.Terms = instant(r.Until), c.Params(i), c.Binding(template, i).Terms.String()
+			shown.Original = originalParams(c, i)
 		}
 		if span.From < span.Until {
 			shown.Covers = &client.Span{From: instant(span.From), Until: instant(span.Until)}
@@ -72,6 +74,26 @@ func (s *server) policyHistory(ctx context.Context, in *ContractPath) (*client.P
 		history.Revisions = append(history.Revisions, shown)
 	}
 	return history, nil
+}
+
+// originalParams returns a revision's under the edition that it was made in, or nil if that is the newest.
+func originalParams(c *accounts.Contract, revision int) []byte {
+	moves := slices.IndexFunc(c.Moves, func(m accounts.Move) bool { return revision < len(m.Params) })
+	if moves < 0 {
+		return nil
+	}
+	return c.Under(c.Edition(moves)).Params(revision)
+}
+
+// lapses returns the gaps between the spans that a policy's revisions cover.
+func lapses(covers []accounts.Span) (gaps []client.Span) {
+	covers = slices.DeleteFunc(covers, func(s accounts.Span) bool { return s.From >= s.Until })
+	for i := 1; i < len(covers); i++ {
+		if end := covers[i-1].Until; end < covers[i].From {
+			gaps = append(gaps, client.Span{From: instant(end), Until: instant(covers[i].From)})
+		}
+	}
+	return gaps
 }
 
 // instant reads Unix milliseconds. A time too far off to be written, as the end of endless cover is, is zero.
@@ -87,6 +109,7 @@ func showLife(shown *client.Contract, books *accounts.Books, c *accounts.Contrac
 	template := books.Template(c.Template)
 	shown.Status, shown.Version, shown.MadeAt = policyStatus(c, template, books.Now.Unix), len(c.History), instant(c.History[0].At)
 	shown.Cover = client.Cover{From: instant(c.Start()), Until: instant(c.End())}
+	shown.Lapses = lapses(c.Covers(template, len(c.History)))
 	if c.Waiting > 0 {
 		shown.Cover.Waiting, shown.CoversFrom = c.Waiting.String(), instant(c.CoversFrom(template))
 	}

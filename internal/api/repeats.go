@@ -33,7 +33,7 @@ func (s *server) takingOf(r *record.Request) (t *taking) {
 		case record.Ask:
 			if q := h.Record(record.QuestionFor(r.App, r.Key)); q != nil && q.Request == digest {
 				bound := h.Books().Binding(&accounts.Ask{Contract: q.Contract, Edition: q.Edition}, q.Version-1)
-				t = &taking{q.Asked.Height, record.Statement{Receipt: &digest, Bound: &bound, Until: r.Until}}
+				t = &taking{q.Asked.Height, record.Statement{Receipt: &digest, Bound: &bound, Owner: q.Owner, Until: r.Until}}
 			}
 		}
 	})

@@ -203,8 +203,19 @@ func (s session) showHistory(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
+	c, err := s.Contract(ctx, id)
+	if err != nil {
+		return err
+	}
 	return s.print(client.PolicyHistory{Revisions: revisions}, func() {
-		for i, r := range revisions {
+		var last string
+		showParams := func(params string) {
+			if params != "" && params != last {
+				explain.Printf(s.out, "  %s", params)
+				last = params
+			}
+		}
+		for _, r := range revisions {
 			effect := "judges no incident"
 			if r.Covers != nil {
 				effect = "covers " + spanText(r.Covers.From, r.Covers.Until)
@@ -212,8 +223,12 @@ func (s session) showHistory(ctx context.Context, id string) error {
 				effect = "no cover from " + r.From.Format(time.RFC3339)
 			}
 			explain.Printf(s.out, "version %d, %s %s: %s", r.Version, pastTense[r.Kind], r.At.Format(time.RFC3339), effect)
-			if r.Params != nil && (i == 0 || string(r.Params) != string(revisions[i-1].Params)) {
-				explain.Printf(s.out, "  %s", r.Params)
+			showParams(cmp.Or(string(r.Original), string(r.Params)))
+			for i, e := range c.Editions {
+				if i > 0 && e.Follows == r.Version {
+					explain.Printf(s.out, "edition %d, moved %s from %s to %s: %s", e.Edition, e.At.Format(time.RFC3339), c.Editions[i-1].Template, e.Template, editionText(e))
+					showParams(string(e.Original))
+				}
 			}
 		}
 	})
@@ -245,6 +260,12 @@ func (s session) showLife(c *client.Contract) {
 	explain.Printf(s.out, "cover     %s, %s (version %d)", c.Status, spanText(c.Cover.From, c.Cover.Until), c.Version)
 	if c.Cover.Waiting != "" {
 		explain.Printf(s.out, "          with a waiting period until %s", c.CoversFrom.Format(time.RFC3339))
+	}
+	for _, gap := range c.Lapses {
+		explain.Printf(s.out, "          but not %s", spanText(gap.From, gap.Until))
+	}
+	if c.CoverLeft != nil {
+		explain.Printf(s.out, "left      %d can still be paid for a new incident", *c.CoverLeft)
 	}
 	if c.Watch != nil {
 		explain.Printf(s.out, "watch     %s", watchText(c.Watch))

@@ -446,10 +446,13 @@ func (k *View) Look(id record.QuestionID) *certificate.Question {
 	return nil
 }
 
-// Stands says whether a question is open, and whether it has an answer.
-func (k *View) Stands(id record.QuestionID) (open, accepted bool) {
+// Stands returns the owner of an open question, or else "", and whether it has an answer.
+func (k *View) Stands(id record.QuestionID) (owner string, accepted bool) {
 	q := k.peek(id)
-	return q != nil, q != nil && q.is.Record.Status == certificate.Accepted
+	if q == nil {
+		return "", false
+	}
+	return q.is.Record.Owner, q.is.Record.Status == certificate.Accepted
 }
 
 // Question returns a copy of one that has not ended, or nil.

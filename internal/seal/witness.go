@@ -114,6 +114,21 @@ func (w *Witness) Verify(p Proof) (record.Statement, error) {
 	return statement, nil
 }
 
+// Fork returns the one that it has seen, or nil.
+func (w *Witness) Fork() *Fork {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.fork
+}
+
+// Forget makes it a witness that has seen nothing.
+func (w *Witness) Forget() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.fork = nil
+	w.seen.Purge()
+}
+
 func (p Proof) clone() Proof {
 	p.Path, p.Signature, p.Statement = bytes.Clone(p.Path), bytes.Clone(p.Signature), bytes.Clone(p.Statement)
 	return p

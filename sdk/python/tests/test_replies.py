@@ -8,8 +8,9 @@ import httpx
 import pytest
 from test_liars import FINAL, PUBLIC_KEY, client, in_turn, sealed
 
-from tallyhall import Final, RefusedError
+from tallyhall import Final, GaveUpError, RefusedError
 from tallyhall import openapi as api
+from tallyhall.signing import Kind, Request
 
 
 def book(size: int) -> list[api.Policy]:
@@ -56,3 +57,23 @@ def test_a_change_of_many_ignores_no_list_of_ids() -> None:
     hall = client(in_turn(httpx.Response(200, json={"changed": [], "proposed": [], "refused": [], "unchanged": 0})))
     with pytest.raises(ValueError, match="contracts"):
         hall.change_all({"contracts": ["p"], "filter": {"template": "t"}, "cancel": {}})
+
+
+def test_one_nodes_old_receipt_does_not_pass_for_a_write() -> None:
+    taken = Request(Kind.CANCEL, "acme_mutual", "k", "policy", "{}")
+    old = httpx.Response(200, json={"receipt": {"proof": sealed(7, {1: taken.digest, 11: 1})}})
+    with pytest.raises(GaveUpError):
+        client(in_turn(old, httpx.Response(503)), 4, public_key=PUBLIC_KEY, timeout=1).cancel("policy", "k")
+
+
+def test_a_fork_that_the_nodes_excuse_stops_no_client() -> None:
+    statement = cbor2.loads(b64decode(FINAL["proof"]["statement"]))
+    lost, kept = sealed(7, statement), sealed(8, statement | {6: 10**14 + 1})
+
+    def node(request: httpx.Request) -> httpx.Response:
+        proof = lost if request.url.host == "n0" else kept
+        return httpx.Response(422 if request.url.path == "/v1/forks" else 200, json={"status": "final", "proof": proof})
+
+    hall = client(node, 4, public_key=PUBLIC_KEY)
+    result = hall.verifier.result(kept)
+    assert all(hall.get(FINAL["id"]) == result for _ in range(60))

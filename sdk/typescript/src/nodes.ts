@@ -67,7 +67,7 @@ export class Witnesses {
 
   /** Counts a refusal. Two are enough for "busy", since asking many more would add to the load. */
   refusal({ status, code, salt }: Problem, node: string): Count {
-    const needed = Math.min(this.among, status === 429 ? 2 : Math.max(2, this.#beyondLiars));
+    const needed = status === 429 ? Math.min(this.among, 2) : this.toRefuse;
     const unverified = status === 503 && code === "unverified"; // It would be so however often it was sent.
     if (!((status >= 400 && status < 500) || unverified) || status === 408) return { given: 0, needed };
     return { given: add(this.#refusals, status === 429 ? "busy" : inFull([status, code, salt]), node), needed };
@@ -104,6 +104,10 @@ export class Witnesses {
   /** All who have refused. */
   refusers(): string[] {
     return [...this.#refusals.values()].flatMap((nodes) => [...nodes]);
+  }
+
+  get toRefuse(): number {
+    return Math.min(this.among, Math.max(2, this.#beyondLiars));
   }
 
   get #beyondLiars(): number {
@@ -171,12 +175,15 @@ export class Nodes {
   readonly urls: string[];
   /** When each last sent a false proof, or refused what another then did. */
   readonly #doubted = new Map<string, number>();
-  #alarm: Promise<unknown> | undefined;
+  readonly #alarms = new WeakMap<ForkError, Promise<boolean>>();
+  /** Some fork was excused, so some true proofs are of a history that was given up. */
+  excused = false;
 
   constructor(
     urls: string[],
     readonly patience: number,
     readonly fetch: typeof globalThis.fetch,
+    private readonly forgetFork = () => {},
   ) {
     if (urls.length === 0) throw new TypeError("name at least one node");
     this.urls = [...new Set(urls.map(nodeUrl))];
@@ -186,16 +193,35 @@ export class Nodes {
     this.#doubted.set(node, Date.now());
   }
 
-  /** The first time, logs a fork and shows it to every node, each of which halts. */
-  async raiseAlarm(fork: ForkError): Promise<ForkError> {
+  /**
+   * The first time, logs a fork and shows it to every node, each of which halts. It resolves to false
+   * if over a third of them say that their operators have dealt with it, as they do after a recovery.
+   */
+  raiseAlarm(fork: ForkError): Promise<boolean> {
+    if (!this.#alarms.has(fork)) this.#alarms.set(fork, this.#report(fork));
+    return this.#alarms.get(fork)!;
+  }
+
+  async #report(fork: ForkError): Promise<boolean> {
     const body = JSON.stringify(fork.evidence);
-    if (!this.#alarm) console.error(`tallyhall: ${fork.message}`, body);
-    const report = { method: "POST", headers: { "Content-Type": "application/json" }, body };
-    this.#alarm ??= Promise.allSettled(
+    const report = {
+      method: "POST",
+      headers: { "Content-Type": "application/json" },
+      body,
+      redirect: "error",
+    } as const;
+    const replies = await Promise.allSettled(
       this.urls.map((url) => this.fetch(`${url}/v1/forks`, { ...report, signal: AbortSignal.timeout(reportLimit) })),
     );
-    await this.#alarm;
-    return fork;
+    const excusers = replies.filter((reply) => reply.status === "fulfilled" && reply.value.status === 422);
+    if (excusers.length < new Witnesses(this.urls.length).toRefuse) {
+      console.error(`tallyhall: ${fork.message}`, body);
+      return true;
+    }
+    console.warn("tallyhall: a node has shown a proof from a history that the network gave up", body);
+    this.excused = true;
+    this.forgetFork();
+    return false;
   }
 
   /** Visits every node in a random order, the doubted last, again and again. It passes over those that rest, unless all do. */
@@ -281,7 +307,7 @@ export class Nodes {
               }
             }
           } catch (error) {
-            if (error instanceof ForkError) return reject(await this.raiseAlarm(error));
+            if (error instanceof ForkError && (await this.raiseAlarm(error))) return reject(error);
             if (error instanceof BadProofError) this.doubt(node);
             if (error instanceof RefusedError && !urgent()) rests.note(node, error.problem);
             if (error instanceof RefusedError && counts(error)) {

@@ -31,14 +31,13 @@ export class Office {
   /** Publishes a template, given as YAML. The name that it returns is proved. */
   async publish(source: string, options?: CallOptions): Promise<api.Template> {
     const request = this.#session.adopt({ kind: "publish", body: source });
-    const believe = (reply: api.Template) => {
-      const receipt = this.#session.verifier.receipt(reply.receipt, request);
+    const believe = (reply: api.Template, receipt: api.Receipt) => {
       if (reply.name !== receipt.template || receipt.terms !== templateDigest(source)) {
         throw new BadProofError("the reply is about another template");
       }
       return { ...reply, source, receipt };
     };
-    return this.#session.write(request, { path: "/v1/templates", body: json({ source }) }, believe, options);
+    return this.#session.take(request, { path: "/v1/templates", body: json({ source }) }, believe, options);
   }
 
   template(name: string, options?: CallOptions): Promise<api.Template> {

@@ -1204,7 +1204,7 @@ export interface components {
         Contract: {
             appellants?: string[] | null;
             askers?: string[] | null;
-            /** @description From its first start to its latest end. Its history shows any gaps. */
+            /** @description From its first start to its latest end. */
             cover: components["schemas"]["Cover"];
             /**
              * Format: int64
@@ -1222,6 +1222,8 @@ export interface components {
             editions?: components["schemas"]["Edition"][] | null;
             holder?: string;
             id: string;
+            /** @description The gaps in that, with the waiting period after each. */
+            lapses?: components["schemas"]["Span"][] | null;
             /** Format: date-time */
             made_at: string;
             /** @description Why its questions end undetermined, until it is moved. Its cover goes on. */
@@ -1345,10 +1347,17 @@ export interface components {
              */
             edition: number;
             /**
+             * Format: int64
+             * @description The policy's version when it was moved to it.
+             */
+            follows?: number;
+            /**
              * Format: date-time
              * @description It judges no incident that began earlier.
              */
             from?: string;
+            /** @description The params as the move to it left them. */
+            original?: unknown;
             /** @description Of the policy's newest terms under it. */
             params: unknown;
             template: string;
@@ -2209,6 +2218,9 @@ export interface components {
             from: string;
             /** @enum {string} */
             kind: "create" | "amend" | "renew" | "cancel";
+            /** @description Its params as they were made, if the policy has since moved. */
+            original?: unknown;
+            /** @description Under the policy's newest edition. */
             params?: unknown;
             /** @description Of the period of cover that it began, which the amendments after it share. */
             state?: unknown;

@@ -4,7 +4,7 @@ import { BadProofError } from "./errors.js";
 import { inFull, type Call } from "./nodes.js";
 import { progress } from "./sealed.js";
 import { part, type Session } from "./session.js";
-import type { CallOptions, Open, Question, Reported, Until } from "./types.js";
+import type { CallOptions, Ended, Open, Question, Reported, Until } from "./types.js";
 import { hasEnded } from "./verifier.js";
 
 /** A node is asked to hold a wait for so many times the patience. It holds none for longer than `longestHold`. */
@@ -46,12 +46,16 @@ export function read(
       return reached(question, until) ? { question, reported: { ...reported, status: question.status } } : undefined;
     },
     word({ question, reported }) {
-      if (hasEnded(question) || reported.open_proof) return undefined;
+      if (hasEnded(question)) return session.nodes.excused ? stands(question) : undefined;
+      if (reported.open_proof) return undefined;
       return onlyStatus ? question.status : steady(question);
     },
   };
   return session.nodes.anywhere(call, session.signal(options));
 }
+
+/** The word of a node that shows a result. Its proof does not say that no recovery has since given it up. */
+export const stands = ({ seq }: Ended): string => `result ${seq}`;
 
 function reached(q: Question, until: Until | undefined): boolean {
   if (!until || hasEnded(q)) return true;

@@ -47,7 +47,12 @@ export class Session {
     const { network, key, app, token } = config;
     if (key && !app) throw new TypeError("a key needs the name of its application");
     this.verifier = new Verifier(network, config.publicKey);
-    this.nodes = new Nodes(config.nodes, config.patience ?? 3000, config.fetch ?? ((url, init) => fetch(url, init)));
+    this.nodes = new Nodes(
+      config.nodes,
+      config.patience ?? 3000,
+      config.fetch ?? ((url, init) => fetch(url, init)),
+      () => this.verifier.forget(),
+    );
     this.signer = key ? new Signer(network, key, app) : token ? Signer.ofToken(network, token) : undefined;
     if (app && this.signer && this.signer.app !== app) throw new TypeError(`the token is not ${app}'s`);
     this.#timeout = config.timeout ?? 120_000;
@@ -163,13 +168,21 @@ export class Session {
 
   /** Makes a write whose reply proves only its receipt. */
   acknowledge(draft: Draft, to: Envelope, options?: CallOptions): Promise<Receipt> {
-    const request = this.adopt(draft);
-    return this.write(
-      request,
-      to,
-      (reply: { receipt?: Receipt }) => this.verifier.receipt(reply.receipt, request),
-      options,
-    );
+    return this.take(this.adopt(draft), to, (_, receipt) => receipt, options);
+  }
+
+  /** A receipt for an earlier signature takes witnesses, since it may be from a block that a recovery has given up. */
+  async take<Reply extends { receipt?: Receipt }, T>(
+    request: Request,
+    to: Envelope,
+    show: (reply: Reply, receipt: Receipt) => T,
+    options?: CallOptions,
+  ): Promise<T> {
+    const believe = (reply: Reply, until: number) => {
+      const receipt = this.verifier.receipt(reply.receipt, request);
+      return { shown: show(reply, receipt), word: this.verifier.statusIn(receipt, until) ? undefined : "taken" };
+    };
+    return (await this.write(request, to, believe, options, ({ word }) => word)).shown;
   }
 
   /**

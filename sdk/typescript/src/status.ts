@@ -2,6 +2,7 @@
 // each would cost too much, so these are the ways in which most can do without.
 import { BadProofError, RefusedError } from "./errors.js";
 import { enough, kept, Witnesses } from "./nodes.js";
+import { stands } from "./reading.js";
 import type { Session } from "./session.js";
 import type { Request } from "./signing.js";
 import type { Acknowledged, CallOptions, Reported } from "./types.js";
@@ -30,8 +31,8 @@ export function beside({ verifier }: Session, question: Acknowledged, request: R
     const rest = Object.entries(question).filter(([name]) => !onlyIfAccepted.includes(name));
     question = { ...Object.fromEntries(rest), status: "pending", award: 0, disputed: false } as Acknowledged;
   }
-  const proved = hasEnded(question) || question.status === sealed;
-  if (!proved) return { question, word: question.status };
+  if (hasEnded(question)) return { question, word: stands(question) };
+  if (question.status !== sealed) return { question, word: question.status };
   return { question, word: request.text_hash ? kept : undefined };
 }
 

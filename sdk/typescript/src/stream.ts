@@ -158,7 +158,7 @@ export async function* follow(
         if (!hasEnded(event.question) && ++notices === noticesInTurn) break;
       }
     } catch (error) {
-      if (error instanceof ForkError) throw await nodes.raiseAlarm(error);
+      if (error instanceof ForkError && (await nodes.raiseAlarm(error))) throw error;
       if (error instanceof RefusedError && error.problem.status === 422 && cursor.scanned.has(node)) {
         cursor.scanned.delete(node); // A recovery may have given up that place, and none of the reader's.
       } else if (

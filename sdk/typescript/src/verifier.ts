@@ -178,6 +178,12 @@ export class Verifier {
     return event;
   }
 
+  /** Forgets every proof that it has seen, and any fork among them. */
+  forget(): void {
+    this.#fork = undefined;
+    this.#seen.clear();
+  }
+
   /** Returns the statements of a proof's entry and time, if those are no older than a challenge. */
   #since(proof: Reported["open_proof"], challenge: string) {
     if (!proof) throw new BadProofError("the question has no proof");

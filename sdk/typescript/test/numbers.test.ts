@@ -5,8 +5,8 @@ import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { base64, hex } from "@scure/base";
 import { decode, encode } from "cborg";
 import { Tallyhall } from "../src/client.js";
-import { RefusedError } from "../src/errors.js";
-import { eightBytes, hash } from "../src/signing.js";
+import { GaveUpError, RefusedError } from "../src/errors.js";
+import { digest, eightBytes, hash } from "../src/signing.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../../docs/vectors.json", import.meta.url), "utf8"));
 const final = vectors.results[1].question;
@@ -84,4 +84,33 @@ test("a liar cannot hide that a stream's last result is undone", async () => {
       .next();
   await assert.rejects(first(1), RefusedError);
   assert.equal((await first(4)).value.previous, 3); // For another reader, 5 was a rival's, and stands.
+});
+
+/** A client of four nodes, the first of which keeps to a history that was given up. */
+function recovered(lost: object, others: (url: string) => Response) {
+  return new Tallyhall({
+    nodes: [0, 1, 2, 3].map((i) => `http://127.0.0.1/${i}`),
+    network: vectors.network,
+    publicKey: publicKey.toHex(),
+    app: "acme",
+    key: "01".repeat(32),
+    fetch: async (url) => (String(url).startsWith("http://127.0.0.1/0") ? Response.json(lost) : others(String(url))),
+  });
+}
+
+test("one node's old receipt does not pass for a write", async () => {
+  const request = digest({ kind: "cancel", app: "acme", key: "k", subject: "policy", body: "{}" });
+  const receipt = { request, kind: "cancel", app: "acme", proof: sealed(7, new Map([[1, hex.decode(request)]])) };
+  const hall = recovered({ receipt }, () => Response.json({}, { status: 503 }));
+  await assert.rejects(hall.cancel("policy", "k", {}, { signal: AbortSignal.timeout(1000) }), GaveUpError);
+});
+
+test("a fork that the nodes excuse stops no client", async (t) => {
+  t.mock.method(console, "warn", () => {});
+  const kept = sealed(8, result().set(6, 1e14 + 1));
+  const hall = recovered({ status: "final", proof: sealed(7, result()) }, (url) =>
+    Response.json({ status: "final", proof: kept }, { status: url.endsWith("/v1/forks") ? 422 : 200 }),
+  );
+  const truth = hall.verifier.result(kept);
+  for (let i = 0; i < 60; i++) assert.deepEqual(await hall.get(final.id), truth);
 });

@@ -19,6 +19,7 @@ import { signInOrOut, welcome } from "./session.js";
 import { validator, validators } from "./validators.js";
 
 const refreshEvery = 2000;
+const longPause = 10_000; // after which a page that holds still says so
 const pages = new Map(Object.entries({
   "": (id, query) => session.token ? claims(id, query) : welcome(),
   claims, "claims/": claim, "questions/": claim, queues, policies, "policies/": policy,
@@ -49,7 +50,11 @@ function draw() {
   const hadFocus = main.contains(document.activeElement);
   patch(main, el("main", typeof shown.view === "function" ? shown.view() : shown.view));
   if (hadFocus && !main.contains(document.activeElement)) main.focus({ preventScroll: true }); // Its button has gone.
-  const error = failure ?? failedLoad(), warning = error ? `${sentence(error.message).replace(/\.?$/, ".")} What you see may be out of date.` : "";
+  warn((failure ?? failedLoad())?.message);
+}
+
+function warn(why) {
+  const warning = why ? `${sentence(why).replace(/\.?$/, ".")} What you see may be out of date.` : "";
   if (stale.textContent !== warning) stale.textContent = warning;
 }
 
@@ -80,16 +85,23 @@ async function show(arriving) {
 // A list holds still under the keyboard, lest Enter open a row that has just taken another's place.
 const paused = () => document.hidden || main.querySelector("tbody :focus-visible");
 
-function refresh(mine) {
+function refresh(mine, due = Date.now()) {
   if (mine !== latest) return;
-  if (paused()) setTimeout(refresh, refreshEvery, mine);
-  else show();
+  if (!paused()) return show();
+  if (Date.now() - due >= longPause) warn("This page holds still while it is hidden, or the keyboard is in its list");
+  setTimeout(refresh, refreshEvery, mine, due);
+}
+
+// The boxes follow the address at once. The page may be long in coming, and a change meanwhile starts from them.
+function showFilters() {
+  typed = {};
+  for (const field of main.querySelectorAll("form [name]")) field.value = route().query.get(field.name) ?? "";
 }
 
 const dismiss = () => document.querySelector("dialog[open]")?.close();
 
 function arrive() {
-  if (location.hash !== typed.hash) typed = {};
+  if (location.hash !== typed.hash) showFilters();
   const { section } = route(), current = { "": session.token && "claims", questions: "claims" }[section] ?? section;
   for (const a of document.querySelectorAll("#sections a")) a.ariaCurrent = a.hash === "#/" + current ? "page" : null;
   if (section !== "search") searchForm.reset();
@@ -112,7 +124,7 @@ const actions = {
   export: control => save(control, exportPath(route().query)),
   tab: control => { control.href = "#/" + amended(route().path || "claims", route().query, { show: control.dataset.show }); },
   ask: control => openAsk(control.dataset.policy, control.dataset.args),
-  appeal: control => openAppeal(control.dataset.claim, Number(control.dataset.overturns), control.dataset.links === "true"),
+  appeal: control => openAppeal(control.dataset.claim, Number(control.dataset.overturns), Number(control.dataset.filed), control.dataset.links === "true"),
 };
 
 // A form in a page holds that page's filters, which live in the address so that they can be shared.

@@ -2,39 +2,61 @@
 import { el, set } from "./dom.js";
 import { call, part, post, query, session, template } from "./api.js";
 import { linksIn, offerLinks, onSubmit, open, safeToRepeat } from "./dialog.js";
-import { sentence, value, words } from "./parts.js";
+import { date, sentence, value, words } from "./parts.js";
 
 const form = document.querySelector("#ask form");
-const [about, argsBox, suggestions] = ["ask-about", "ask-args", "ask-policies"].map(id => document.getElementById(id));
+const [about, editionBox, argsBox, suggestions] = ["ask-about", "ask-edition", "ask-args", "ask-policies"].map(id => document.getElementById(id));
 const inputTypes = { int: "number", number: "number", date: "date", time: "datetime-local", url: "url" };
 const typingPause = 250;
 let shown; // the template whose fields are in the form
+let offered; // the policy and the editions that the form offers
+let given; // the args of the claim that is being asked again
 let typing;
 
 export async function openAsk(policy = "", args = "{}") {
   form.reset();
+  given = JSON.parse(args);
   form.policy.value = policy;
+  offerEditions(policy, []);
   show(undefined);
   open(form);
   if (!policy) return;
   form.key.focus();
-  await loadFields(JSON.parse(args)).catch(() => {}); // It is tried again when the form is sent.
+  await loadFields().catch(() => {}); // It is tried again when the form is sent.
 }
 
-function show(t, given = {}) {
+function show(t) {
   shown = t;
   about.replaceChildren(el("span", t?.about));
   argsBox.replaceChildren(...(t?.args ?? []).map(arg => field(arg, given[arg.name])));
   offerLinks(form, t?.takes_links ?? false);
 }
 
+// Only the clerk knows when the incident began, and under the wrong edition it is denied. So none is chosen for them.
+function offerEditions(id, editions) {
+  const offer = JSON.stringify([id, editions.map(e => e.edition)]);
+  if (offer === offered) return;
+  offered = offer;
+  const when = e => sentence([e.from && "from " + date(e.from), e.until && "before " + date(e.until)].filter(Boolean).join(", and ") || "at any time");
+  const options = editions.map(e => set(el("option", `${when(e)} (edition ${e.edition}, ${e.template})`), { value: e.edition, selected: e.edition === given["@edition"] && "" }));
+  editionBox.replaceChildren(editions.length < 2 ? "" : el("label", "When the incident began",
+    el("small", "This policy has moved, and each edition judges its own incidents."), set(el("select", el("option"), options), { name: "edition", required: "" })));
+}
+
+const chosenEdition = () => Number(form.elements.edition?.value) || undefined;
+
 // loadFields reports whether the form has changed.
-async function loadFields(given) {
-  const id = form.policy.value.trim(), t = await template((await call("contracts/" + part(id))).template);
-  const changed = id === form.policy.value.trim() && t !== shown;
-  if (changed) show(t, given);
+async function loadFields() {
+  const id = form.policy.value.trim(), c = await call("contracts/" + part(id)), isCurrent = () => id === form.policy.value.trim();
+  if (!isCurrent()) return false;
+  offerEditions(id, c.editions?.filter(e => !e.withdrawn) ?? []);
+  const edition = chosenEdition(), name = form.elements.edition ? c.editions[edition - 1]?.template : c.template, t = name && await template(name);
+  const changed = isCurrent() && edition === chosenEdition() && t !== shown;
+  if (changed) show(t);
   return changed;
 }
+
+editionBox.addEventListener("change", () => loadFields().catch(() => {}));
 
 function field(arg, given) {
   const choices = arg.type === "bool" ? ["true", "false"] : arg.choices;
@@ -70,12 +92,12 @@ form.policy.addEventListener("input", () => {
 });
 
 onSubmit(form, async () => {
-  if (await loadFields() && shown.args) throw Object.assign(new Error("Check this policy’s own fields, and file the claim again."), { status: 422 });
+  if (await loadFields() && shown?.args || !shown) throw Object.assign(new Error("Check this policy’s own fields, and file the claim again."), { status: 422 });
   const args = Object.fromEntries((shown.args ?? []).flatMap(arg => {
     const text = form.elements["args." + arg.name].value.trim();
     return text ? [[arg.name, typed(arg, text)]] : [];
   }));
-  const body = JSON.stringify({ args, links: linksIn(form), statement: form.statement.value.trim() || undefined });
+  const body = JSON.stringify({ args: { ...args, "@edition": chosenEdition() }, links: linksIn(form), statement: form.statement.value.trim() || undefined });
   const { questions } = await call("search?q=" + part(form.key.value)).catch(() => ({ questions: [] })); // Searches are rationed, and must stop no claim.
   const filedBefore = questions.some(q => q.key === form.key.value && q.app === session.app);
   const { id } = await post(`contracts/${part(form.policy.value.trim())}/questions`, form.key.value, body).catch(error => {

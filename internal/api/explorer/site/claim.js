@@ -1,8 +1,9 @@
 // A claim's page: its number, the question, why, and then the grounds.
 import { el, set } from "./dom.js";
-import { call, lazily, part, session } from "./api.js";
+import { call, lazily, part, query as queryOf, session } from "./api.js";
 import { button, card, claimLink, count, countdown, date, empty, faint, fields, heading, link, masthead, moment, notice, number, outsideLink, party, policyLink, sentence, tokens } from "./parts.js";
 import { check, proofCard } from "./proof.js";
+import { mayAsk, ownWindow } from "./rights.js";
 import { spread } from "./spread.js";
 import { sideOf, standing, standingBadge } from "./standing.js";
 import { history, rounds } from "./timeline.js";
@@ -17,31 +18,43 @@ export async function claim(id, query) {
   const proof = hasEnded(q) ? await check(id, q, record) : undefined;
   if (proof?.trouble) return { title: "Not proved", still: true, view: disproved(proof) };
 
+  const policy = await call("contracts/" + part(q.contract)), appeals = record?.appeals ?? [], own = ownWindow(q, policy, appeals);
+  const moved = hasEnded(q) && policy.editions, again = () => moved && lazily("again", () => askedAgain(q, policy.editions));
   const summary = record?.summary, inStep = record?.status === q.status;
   const written = q.statement_hash || record?.appeals.some(a => a.reason_hash);
   const statements = () => written && session.token ? lazily("statements", () => call(path + "/statements").catch(unless(403)))?.statements : []; // Only a party may read them.
   const round = record && (record.rounds[record.standing - 1] ?? record.rounds.findLast(r => r.reveals > 0));
+  const unheard = round?.gaps?.filter(g => !round.evidence.some(e => e.url === g.url));
 
-  return { title: q.key, every: 1000, still: hasEnded(q) && (inStep || !record), view: () => [
+  return { title: q.key, every: moved ? 5000 : 1000, still: hasEnded(q) && !moved && (inStep || !record), view: () => [
     query.has("filed") && notice("warn", `This claim was filed before, on ${date(q.asked_at)}, so nothing new was filed. Another claim needs a new number.`),
-    masthead(heading([link("claims", "Claims"), " / ", policyLink(q.contract)], [el("bdi", q.key), " ", standingBadge(q)]), buttons(q, summary)),
+    masthead(heading([link("claims", "Claims"), " / ", policyLink(q.contract)], [el("bdi", q.key), " ", standingBadge(q)]), buttons(q, summary, policy, own, appeals)),
     el("p.question", summary?.question),
-    set(el("div", verdict(q, q.parked && !q.answer ? `Parked: ${q.parked.detail}.` : inStep ? summary.why : plainly(q)), outlook(q, summary)), { role: "status" }),
+    set(el("div", verdict(q, q.parked && !q.answer ? `Parked: ${q.parked.detail}.` : inStep ? summary.why : plainly(q)), outlook(q, summary), (again() || []).map(sequel)), { role: "status" }),
     el("div.columns.story",
       el("div.side",
-        el("div.first", q.windows && windows(q)),
+        el("div.first", q.windows && windows(q, own)),
         el("div", proof && proofCard(q, record && path)),
         el("div", q.answer && !q.answer.inconclusive && card(hasEnded(q) ? "The answer" : "The answer so far", fields(q.answer))),
         details(q),
         el("div", q.metadata && card("Metadata, in the asker’s own words", fields(q.metadata)))),
       el("div", !record ? card("What happened", empty("This node no longer keeps the votes. The result and its proof are kept for good.")) : [
-        el("div", round?.evidence.length > 0 && card("What the sources say", round.evidence.map(passage))),
-        el("div", q.answer && q.parked?.gaps && card("What it waits for", q.parked.gaps.map(gap))),
-        el("div", round?.gaps && card("Sites that were not heard", round.gaps.map(gap))),
+        el("div", round?.evidence.length > 0 && card("What the sources say", round.evidence.map(e => passage(e, round.gaps?.find(g => g.url === e.url))))),
+        el("div", q.parked?.gaps && card("What it waits for", q.parked.gaps.map(gap))),
+        el("div", unheard?.length > 0 && card("Sites that were not heard", unheard.map(gap))),
         el("div", round && card("How the validators answered", spread(round, summary.factors))),
         card("What happened", history(record, statements()), rounds(record))])),
   ] };
 }
+
+// askedAgain finds the questions in which the network has put a claim to its policy's earlier editions.
+async function askedAgain(q, editions) {
+  const pages = await Promise.all(editions.slice(0, -1).map(({ edition }) =>
+    call("questions?" + queryOf({ contract: q.contract, app: "tallyhall:watch", key: `${q.id}/edition-${edition}` }))));
+  return pages.flatMap(page => page.questions);
+}
+
+const sequel = q => notice("calm", "The network has ", claimLink({ id: q.id, key: `asked it again under edition ${q.args["@edition"]}` }), ": ", standingBadge(q));
 
 const disproved = proof => [
   heading(link("claims", "Claims"), "Not proved"),
@@ -71,17 +84,18 @@ function outlook(q, summary) {
   ];
 }
 
-function buttons(q, summary) {
+function buttons(q, summary, policy, own, appeals) {
+  const filed = appeals.filter(a => a.app === session.app).length;
   const unsettled = q.status === "undetermined" || q.status === "final" && q.answer.inconclusive;
   return [
-    session.may("appeal") && q.windows?.[sideOf(q)].appealable_until && button("button.primary", "appeal", "Appeal…", { claim: q.id, overturns: q.overturns ?? 0, links: summary?.takes_links }),
-    session.may("ask") && unsettled && button("button.primary", "ask", "Ask again…", { policy: q.contract, args: JSON.stringify(q.args, (_, v) => typeof v === "bigint" ? String(v) : v) }),
+    session.may("appeal") && own?.appealable_until && button("button.primary", "appeal", "Appeal…", { claim: q.id, overturns: q.overturns ?? 0, filed, links: summary?.takes_links }),
+    mayAsk(policy) && unsettled && button("button.primary", "ask", "Ask again…", { policy: q.contract, args: JSON.stringify(q.args, (_, v) => typeof v === "bigint" ? String(v) : v) }),
   ];
 }
 
-const windows = q => card("Time left to appeal", el("dl.windows", ["claimant", "payer"].map(side => {
-  const { appealable_until: until, appeals_left: left } = q.windows[side];
-  return el("div", el("dt", sentence(side), session.token && side === sideOf(q) && " (you)"),
+const windows = (q, own) => card("Time left to appeal", el("dl.windows", ["claimant", "payer"].map(side => {
+  const yours = side === sideOf(q) && own, { appealable_until: until, appeals_left: left } = yours || q.windows[side];
+  return el("div", el("dt", sentence(side), yours && " (you)"),
     el("dd.value", until ? countdown(until) : faint(left && q.disputed ? "On hold" : "Closed")),
     el("dd.faint", until ? moment(until) : left && q.disputed ? "while the appeal is heard" : ""),
     el("dd.faint", (until || !left) && `${left ? count(left, "appeal") : "no appeals"} left`));
@@ -97,5 +111,5 @@ const details = q => card("The claim",
 
 const gap = g => el("figure.passage", el("p", `${g.site} is ${g.status}: ${g.reason}.`), el("figcaption", outsideLink(g.url)));
 
-const passage = e => el("figure.passage", e.passage ? el("blockquote", e.passage) : el("p.faint", "No passage was quoted."),
-  el("figcaption", e.url ? outsideLink(e.url) : `source ${e.source}`, e.cut && " · only part of the page was read"));
+const passage = (e, missed) => el("figure.passage", e.passage ? el("blockquote", e.passage) : el("p.faint", "No passage was quoted."),
+  el("figcaption", e.url ? outsideLink(e.url) : `source ${e.source}`, e.cut && " · only part of the page was read", missed && ` · not every validator could use it: ${missed.reason}`));

@@ -1,8 +1,10 @@
 // Policies, which the API calls contracts, and their watches.
 import { el } from "./dom.js";
 import { call, lazily, part, query as queryOf, session, template } from "./api.js";
-import { fill, totals, viewFilter, viewTabs } from "./claims.js";
-import { badge, button, card, claimLink, count, date, day, empty, faint, fields, figures, gist, heading, input, link, masthead, moment, notice, number, pager, party, policyLink, select, table, tabs, value, words } from "./parts.js";
+import { fill, ownApp, totals, viewFilter, viewTabs } from "./claims.js";
+import { history, lastMoment, period, start } from "./cover.js";
+import { badge, button, card, claimLink, count, date, day, empty, faint, fields, figures, gist, heading, input, link, masthead, moment, notice, number, pager, party, policyLink, select, table, tabs, value } from "./parts.js";
+import { mayAsk } from "./rights.js";
 import { amount, finding, standingBadge } from "./standing.js";
 
 const pageSize = 25;
@@ -10,14 +12,13 @@ const tones = { active: "good", upcoming: "calm", waiting: "calm", ok: "good", f
 const status = ({ status }) => badge(status === "ok" ? "watching" : status, tones[status]);
 // 1h0m0s is 1h, and 48h0m0s is 2 days.
 const tidy = duration => duration.replace(/(?<=[hm])0[ms]/g, "").replace(/^(\d+)h$/, (text, hours) => hours % 24 ? text : count(hours / 24, "day"));
-// Cover that is to take in every incident is dated from the calendar's first days.
-const start = (from, show = day) => !from || from < "0002" ? "any date" : show(from);
-const period = ({ from, until }, show = day) => `${start(from, show)}${until ? " to " + show(until) : " onward"}`;
+// The limit, a cancellation and a move all bear on the cover that is left, so a template's own figure gives way to the API's.
+const stateOf = c => ({ ...c.state, ...c.cover_left !== undefined && { cover_left: c.cover_left } });
 
 // find takes the ids that begin with the text, which is quick among a million. Only if none does, it looks inside them.
 async function find(query) {
   const [text, kind, cursor] = [query.get("q")?.trim(), query.get("template"), query.get("after")];
-  const page = await call("contracts?" + queryOf({ prefix: text, template: kind, cursor, limit: pageSize }));
+  const page = await call("contracts?" + queryOf({ prefix: text, template: kind, owner: query.get("payer") === "all" && "*", cursor, limit: pageSize }));
   if (page.contracts.length || !text || cursor) return page;
   const { contracts: ids, more } = await call("search?q=" + part(text));
   const contracts = await Promise.all(ids.map(id => call("contracts/" + part(id))));
@@ -26,15 +27,19 @@ async function find(query) {
 
 export async function policies(_, query) {
   const [{ contracts, next, more }, { templates }] = await Promise.all([find(query), call("templates?limit=1000")]);
-  return { title: "Policies", still: true, view: [
+  return { title: "Policies", every: 10_000, view: [
     heading(!session.token && "Only the public ones, until you sign in", "Policies"),
     el("div.filters", el("form",
       input(query, "q", "Policy", { type: "search", placeholder: "Any part of its id" }),
-      select(query, "template", "Template", { "": "Any", ...Object.fromEntries(templates.map(t => [t.name, t.name])) }), el("button", "Search"))),
+      select(query, "template", "Template", { "": "Any", ...Object.fromEntries(templates.map(t => [t.name, t.name])) }),
+      ownApp() && select(query, "payer", "Paid by", { "": "Us", all: "Anyone" }), el("button", "Search"))),
     el("div", contracts.length
       ? table(["@Policy", "Status", "@Template", "Cover", "State"], contracts.map(c =>
-        [policyLink(c.id), [status(c), " ", c.watch && status(c.watch)], c.template, faint(period({ ...c.cover, from: c.covers_from ?? c.cover.from })), gist(c.state, true)]))
-      : query.size ? empty("No policy matches.") : empty("There are none yet. ", el("code", "tallyhall contract create"), " makes one.")),
+        [policyLink(c.id), [status(c), " ", c.watch && status(c.watch)], c.template,
+          faint(period({ from: c.covers_from ?? c.cover.from, until: lastMoment(c.cover.until) }), c.lapses && `, with ${count(c.lapses.length, "gap")}`), gist(stateOf(c), true)]))
+      : query.size ? empty("No policy matches.")
+      : ownApp() ? empty("You pay none. ", link("policies?payer=all", "See all that you may read"), ", or make one with ", el("code", "tallyhall contract create"), ".")
+      : empty("There are none that you may read.")),
     more && el("p.faint", "There are more. Type more of the id."),
     pager("policies", query, next),
   ] };
@@ -44,26 +49,28 @@ export async function policy(id, query) {
   const route = "policies/" + part(id), path = "contracts/" + part(id);
   const [c, { revisions }, { questions, next }] = await Promise.all([
     call(path), call(path + "/history"), fill("questions", { contract: id, ...viewFilter(query) }, query.get("after"), 10)]);
-  const { about } = await template(c.template);
+  const { about } = await template(c.template), end = lastMoment(c.cover.until);
   return { title: c.id, view: () => {
     const sum = lazily("totals", () => totals({ contract: id })), show = n => sum ? number(n(sum)) : "…";
     return [
-      masthead(heading(link("policies", "Policies"), [el("bdi", c.id), " ", status(c)]), session.may("ask") && button("button.primary", "ask", "New claim", { policy: id })),
+      masthead(heading(link("policies", "Policies"), [el("bdi", c.id), " ", status(c)]), mayAsk(c) && button("button.primary", "ask", "New claim", { policy: id })),
       el("p.question", about),
       el("div", c.quarantined && notice("bad", "The validators have quarantined this policy. They hold its claims, and take no new ones.")),
       el("div", c.needs_move && notice("bad", `Its cover goes on, but its claims get no answer: ${c.needs_move}`)),
-      el("div", c.proposed && notice("bad", `A move to ${c.proposed.move.template} waits for the claimant's consent.`)),
+      el("div", c.proposed && notice("bad", `A move to ${c.proposed.move.template}${c.proposed.move.params ? `, with ${value(c.proposed.move.params)},` : ""} waits for the claimant's consent.`)),
+      el("div", c.lapses?.map(gap => notice("warn", `There is no cover from ${period(gap, moment)}.`))),
       figures(
         ["Paid", show(t => t.paid), "in all its periods"], ["Claims", show(t => t.count), `${show(t => t.pending + t.accepted)} open`],
-        ["Cover from", start(c.covers_from ?? c.cover.from), c.cover.waiting && `after waiting ${tidy(c.cover.waiting)} from ${day(c.cover.from)}`], ["Cover until", c.cover.until ? day(c.cover.until) : "No end", `version ${c.version}`]),
+        ["Cover from", start(c.covers_from ?? c.cover.from), c.cover.waiting && `after waiting ${tidy(c.cover.waiting)} from ${day(c.cover.from)}`],
+        ["Cover until", end ? day(end) : "No end", `${end ? `through ${date(end)}; ` : ""}version ${c.version}`]),
       card("Claims", viewTabs(route, query),
         el("div", questions.length ? table(["@Claim", "Status", "#Amount", "Finding", "Asked"], questions.map(q =>
           [claimLink(q), standingBadge(q), amount(q), finding(q), faint(moment(q.asked_at))])) : empty("There are none.")),
         pager(route, query, next)),
       el("div.columns.even",
-        el("div", card("Terms now", fields(c.params)), card("Where it stands", fields(c.state)), card("Parties", parties(c))),
+        el("div", card("Terms now", fields(c.params)), card("Where it stands", fields(stateOf(c))), card("Parties", parties(c))),
         el("div", card("Watch", c.watch ? watchFields(c.watch) : empty("It is not watched, so it pays only when someone asks.")),
-          card("History", el("ol.timeline", revisions.map((r, i) => revision(r, revisions.slice(0, i))).reverse())))),
+          card("History", history(revisions, c.editions)))),
     ];
   } };
 }
@@ -77,17 +84,6 @@ const watchFields = w => fields({
   status: status(w), trouble: w.trouble, checked_every: tidy(w.every), last_checked: w.checked_at, next_check: w.next_at,
   latest_finding: w.finding && gist(w.finding, true), found: w.found_at,
 });
-
-const kinds = { create: ["Created", "good"], amend: ["Amended", "calm"], renew: ["Renewed", "good"], cancel: ["Cancelled", "bad"] };
-
-function revision(r, earlier) {
-  const [title, tone] = kinds[r.kind], before = earlier.findLast(e => e.params)?.params;
-  const changed = before && r.params ? Object.keys({ ...before, ...r.params }).filter(name => value(before[name]) !== value(r.params[name])) : [];
-  const shown = v => v === undefined ? "its default" : value(v);
-  return el("li." + tone, el("h3", `${title}, as version ${r.version} `, el("time", moment(r.at))),
-    changed.map(name => el("p", `${words(name)}: ${shown(before[name])} → `, el("b", shown(r.params[name])))),
-    el("p.faint", r.covers ? `It judges incidents that begin from ${period(r.covers, moment)}.` : r.kind === "cancel" ? `Cover ends on ${date(r.from)}.` : "It judges no incidents."));
-}
 
 export async function watches(_, query) {
   const { watches, next } = await call("watches?" + queryOf({ failing: query.get("show") === "failing", cursor: query.get("after"), limit: pageSize }));

@@ -14,7 +14,7 @@ export async function search(_, query) {
   const routes = [...questions.map(q => "claims/" + part(q.id)), ...contracts.map(id => "policies/" + part(id)), ...validators.map(v => "validators/" + v.index)];
   if (routes.length === 1 && new URLSearchParams(location.hash.split("?")[1]).get("q") === text) location.replace("#/" + routes[0]);
 
-  return { title: "Search", still: true, view: [
+  return { title: "Search", every: 10_000, view: [
     heading("Search", el("bdi", text)),
     !routes.length && empty("This node found nothing that you may read. Try a whole claim number, part of a policy’s id, or a validator such as v3."),
     questions.length > 0 && card("Claims", claimTable(questions)),

@@ -569,8 +569,8 @@ t,e],[n,r,o,s]){return t<=o&&e<=s||t===0?0:n+Math.max(e-r,0)}var Ti=t=>t?{appeal
 ing"?a=Bf.encodeInto(c,o.subarray(s+4)).written:o.set(c,s+4);for(let f=0;f<4;f++)o[s+f]=a>>>24-8*f;s+=4+a}let i=tn(o.subarray(0,s));return o.fill(0,0,s),i}function Ni(t){let e=new Uint8Array(8);return new DataView(
 e.buffer).setBigUint64(0,BigInt(t)),e}function qn({kind:t,app:e,key:n="",subject:r="",body:o="",metadata:s="",links:i,text_hash:c=""}){let a=s||i?.length||c?[s,(i??[]).join(" "),oe.decode(c)]:[];return oe.
 encode(_t("request",Uint8Array.of(Ef[t]),e,n,r,o,...a))}var _f="BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_",Of=52,Ii=4096,Ui="the proof is not of this refusal",tt={receipt:1,result:2,seq:6,bound:7,previous:8,until:11,accepted:12},Ot={entry:14,reading:15,challenges:16,
-unknown:17,refusal:18},Af=["paid","proof","receipt","seq","previous"],Tf=t=>t.status==="final"||t.status==="undetermined",Fi=class{#r;#o;#n=new Set;#t=new Map;#s;constructor(e,n){if(this.#r=oe.decode(
-e),this.#o=Pt.G2.Point.fromHex(n),this.#r.length!==32||this.#o.is0())throw new TypeError("that is not a network's id and public key")}result(e){let n=this.#e(e),r=n.get(tt.result);if(!e||!r)throw new _e(
+unknown:17,refusal:18},Af=["paid","proof","receipt","seq","previous"],Tf=t=>t.status==="final"||t.status==="undetermined",Fi=class{#o;#s;#n=new Set;#t=new Map;#r;constructor(e,n){if(this.#o=oe.decode(
+e),this.#s=Pt.G2.Point.fromHex(n),this.#o.length!==32||this.#s.is0())throw new TypeError("that is not a network's id and public key")}result(e){let n=this.#e(e),r=n.get(tt.result);if(!e||!r)throw new _e(
 "the proof is not of a result");let[o,s,i,c,a,f,u,l,h,b,p,...y]=r,[[w,T,A,M,x,U],z,W,fe,ce,pe,Oe,Le,se]=y,[be,de,ve,S,j]=z,_={id:oe.encode(o),request:oe.encode(s),record_digest:oe.encode(p),seq:n.get(
 tt.seq),previous:n.get(tt.previous)??0,contract:i,owner:W,template:be,terms:oe.encode(de),policy_version:ve,policy_made_at:new Date(S),cover_from:new Date(j),app:w,key:T,args:We(A)??{},metadata:We(M),
 links:x??void 0,statement_hash:U?.length?oe.encode(U):void 0,asked_at:new Date(fe),ended_at:new Date(ce),position:f,rounds:b,tokens:{input:se[0],output:se[1]},reason:a,proof:e};return c?{..._,status:"\
@@ -584,16 +584,16 @@ includes("-"))throw new _e("an event that is no result has the id of one");retur
 !(o instanceof Uint8Array)||oe.encode(o)!==qn(n))throw new _e("the receipt is for another request");let c=n.kind==="ask"||n.kind==="appeal"?e:{...n,kind:e.kind,app:e.app};if(e.request!==oe.encode(o)||
 qn(c)!==e.request)throw new _e("the receipt is not what the network sealed");return{...e,template:s?.[0],terms:s&&oe.encode(s[1])}}statusIn({proof:e},n){let r=this.#e(e);if(r.get(tt.until)===n)return r.
 get(tt.accepted)?"accepted":"pending"}webhook(e,n,r,o){new _i(r).verify(e,n);let s=this.event(Oi(String(e)).data);if(Object.entries(n).some(([i,c])=>i.toLowerCase()==="webhook-id"&&c!==s.id))throw new _e(
-"the delivery has another event's id");if(s.question.owner!==o)throw new _e(`the contract is ${s.question.owner}'s, not ${o}'s`);return s}#i(e,n){if(!e)throw new _e("the question has no proof");let[r,
-o,s]=[this.#e(e.since),this.#e(e.entry),this.#e(e.time)],[i,c]=[Vt.decode(e.challenges),r.get(Ot.challenges)],a=oe.encode(i).match(/.{32}/g)??[];if(!c||oe.encode(c)!==oe.encode(_t("challenges",i))||!a.
-includes(n))throw new _e("the proof is for another read");if(e.since.height>e.entry.height||e.time.height!==e.entry.height)throw new _e("the proof is older than its challenges");return{entry:o,time:s}}#e(e){
-let n,r;try{if(!e)throw new Error("there is none");if(!Number.isSafeInteger(e.height)||e.height<0)throw new Error("its height is out of range");let o=Vt.decode(e.statement);n=vf(o,e),this.#a(e,n),r=Ur(
-o,{useMaps:!0})}catch(o){throw new _e(`the proof does not hold: ${o.message}`,{cause:o})}return this.#c({...e},oe.encode(n),r),r}#c(e,n,r){let o=[`height ${e.height}`],s=r.get(tt.result);s&&o.push(`qu\
-estion ${oe.encode(s[0])}`,`seq ${r.get(tt.seq)}`);for(let i of o){let c=this.#t.get(i);c?c.root!==n&&(this.#s??=new Cn({one:c.proof,other:e})):this.#t.set(i,{root:n,proof:e})}for(let i of this.#t.keys()){
-if(this.#t.size<=4*Ii)break;this.#t.delete(i)}if(this.#s)throw this.#s}#a({height:e,signature:n},r){let o=_t("seal",this.#r,Ni(e),r),s=oe.encode(o)+n;if(this.#n.has(s))return;let i=Pt.shortSignatures;
-if(!i.verify(Vt.decode(n),i.hash(o,_f),this.#o))throw new Error("its seal does not cover its statement");this.#n.size>=Ii&&this.#n.clear(),this.#n.add(s)}};function vf(t,e){let n=Vt.decode(e.path),r=n.
-length/32;if(!Number.isInteger(r)||r>Of||!Number.isInteger(e.index)||e.index<0||e.index>=2**r)throw new Error("its path does not fit its index");let o=_t("leaf",t);for(let s=0;s<r;s++){let i=n.subarray(
-32*s,32*(s+1));o=Math.floor(e.index/2**s)%2?_t("branch",i,o):_t("branch",o,i)}return o}export{Fi as Verifier,Tf as hasEnded};
+"the delivery has another event's id");if(s.question.owner!==o)throw new _e(`the contract is ${s.question.owner}'s, not ${o}'s`);return s}forget(){this.#r=void 0,this.#t.clear()}#i(e,n){if(!e)throw new _e(
+"the question has no proof");let[r,o,s]=[this.#e(e.since),this.#e(e.entry),this.#e(e.time)],[i,c]=[Vt.decode(e.challenges),r.get(Ot.challenges)],a=oe.encode(i).match(/.{32}/g)??[];if(!c||oe.encode(c)!==
+oe.encode(_t("challenges",i))||!a.includes(n))throw new _e("the proof is for another read");if(e.since.height>e.entry.height||e.time.height!==e.entry.height)throw new _e("the proof is older than its c\
+hallenges");return{entry:o,time:s}}#e(e){let n,r;try{if(!e)throw new Error("there is none");if(!Number.isSafeInteger(e.height)||e.height<0)throw new Error("its height is out of range");let o=Vt.decode(
+e.statement);n=vf(o,e),this.#a(e,n),r=Ur(o,{useMaps:!0})}catch(o){throw new _e(`the proof does not hold: ${o.message}`,{cause:o})}return this.#c({...e},oe.encode(n),r),r}#c(e,n,r){let o=[`height ${e.height}`],
+s=r.get(tt.result);s&&o.push(`question ${oe.encode(s[0])}`,`seq ${r.get(tt.seq)}`);for(let i of o){let c=this.#t.get(i);c?c.root!==n&&(this.#r??=new Cn({one:c.proof,other:e})):this.#t.set(i,{root:n,proof:e})}
+for(let i of this.#t.keys()){if(this.#t.size<=4*Ii)break;this.#t.delete(i)}if(this.#r)throw this.#r}#a({height:e,signature:n},r){let o=_t("seal",this.#o,Ni(e),r),s=oe.encode(o)+n;if(this.#n.has(s))return;
+let i=Pt.shortSignatures;if(!i.verify(Vt.decode(n),i.hash(o,_f),this.#s))throw new Error("its seal does not cover its statement");this.#n.size>=Ii&&this.#n.clear(),this.#n.add(s)}};function vf(t,e){let n=Vt.
+decode(e.path),r=n.length/32;if(!Number.isInteger(r)||r>Of||!Number.isInteger(e.index)||e.index<0||e.index>=2**r)throw new Error("its path does not fit its index");let o=_t("leaf",t);for(let s=0;s<r;s++){
+let i=n.subarray(32*s,32*(s+1));o=Math.floor(e.index/2**s)%2?_t("branch",i,o):_t("branch",o,i)}return o}export{Fi as Verifier,Tf as hasEnded};
 /*! Bundled license information:
 
 @noble/curves/utils.js:

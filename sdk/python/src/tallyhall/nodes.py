@@ -130,6 +130,7 @@ class Witnesses:
 
     def __init__(self, among: int) -> None:
         self._among, self._beyond_liars = among, among // 3 + 1
+        self.to_refuse = min(among, max(2, self._beyond_liars))
         self.reports: defaultdict[str, set[str]] = defaultdict(set)
         self._refusals: defaultdict[str, set[str]] = defaultdict(set)
 
@@ -142,7 +143,7 @@ class Witnesses:
     def refusal(self, error: RefusedError, node: str) -> Count:
         """Counts a refusal. Two are enough for "busy", since asking many more would add to the load."""
         busy = error.status == 429
-        needed = min(self._among, 2 if busy else max(2, self._beyond_liars))
+        needed = min(self._among, 2) if busy else self.to_refuse
         unverified = (error.status, error.code) == (503, "unverified")  # It would be so however often it was sent.
         if not (400 <= error.status < 500 or unverified) or error.status == 408:
             return Count(0, needed)
@@ -194,25 +195,37 @@ class Nodes:
         self._doubted: dict[str, float] = {}  # until when, for a false proof or for refusing what another then did
         self._alarm_lock = threading.Lock()
         self._alarm_raised = False
+        self.excused = ""  # the last fork that was; if there is one, some true proofs are of a history that was given up
+        self.forget_fork: Callable[[ForkError], None] = lambda fork: None
 
     def doubt(self, node: str) -> None:
         self._doubted[node] = time.monotonic() + GRUDGE
 
-    def raise_alarm(self, fork: ForkError) -> None:
-        """The first time, logs a fork and shows it to every node, each of which halts."""
+    def raise_alarm(self, fork: ForkError) -> bool:
+        """The first time, logs a fork and shows it to every node, each of which halts.
 
-        def tell(node: str) -> None:
-            with suppress(Exception):
+        It returns False if over a third of them say that their operators have dealt with it, as they do after a recovery.
+        """
+
+        def excuses(node: str) -> bool:
+            try:
                 self._once(node, report, REPORT_LIMIT)
+            except Exception as error:  # A hostile reply can fail in any way.
+                return isinstance(error, RefusedError) and error.status == 422
+            return False
 
         report = Call("POST", "/v1/forks", lambda reply, node: True, body=json.dumps(fork.evidence))
         with self._alarm_lock:
-            if self._alarm_raised:
-                return
-            self._alarm_raised = True
-            log.critical("%s: %s", fork, report.body)
+            if self._alarm_raised or report.body == self.excused:
+                return self._alarm_raised
             with ThreadPoolExecutor(64) as pool:
-                pool.map(tell, self.urls)
+                self._alarm_raised = sum(pool.map(excuses, self.urls)) < Witnesses(len(self.urls)).to_refuse
+            if self._alarm_raised:
+                log.critical("%s: %s", fork, report.body)
+            else:
+                log.warning("a node has shown a proof from a history that the network gave up: %s", report.body)
+                self.excused = report.body
+            return self._alarm_raised
 
     def tour(self, rests: Rests) -> Iterator[str]:
         """Visits every node in a random order, the doubted last, again and again. It skips those that rest, unless all do."""
@@ -296,16 +309,17 @@ class Nodes:
                 self._pace.note(time.monotonic() - sent)
             replies.put((node, sent, reply))
         except Exception as error:  # A hostile reply can fail in any way, and costs only this attempt.
-            self.note(node, error)
-            replies.put((node, sent, error))
+            replies.put((node, sent, self.note(node, error)))
 
-    def note(self, node: str, error: Exception) -> None:
-        """Acts on what a failure shows about a node, or about the network."""
+    def note(self, node: str, error: Exception) -> Exception:
+        """Acts on what a failure shows about a node, or about the network, and returns what is left of it."""
         log.debug("%s failed: %r", node, error)
-        if isinstance(error, ForkError):
-            self.raise_alarm(error)
+        if isinstance(error, ForkError) and not self.raise_alarm(error):
+            self.forget_fork(error)
+            return BadProofError("its proof, or an earlier one, is from a history that the network gave up")
         if isinstance(error, BadProofError):
             self.doubt(node)
+        return error
 
     def _once(self, node: str, call: Call[T], limit: float) -> T | None:
         deadline = time.monotonic() + limit

@@ -119,7 +119,9 @@ Edition = TypedDict(
     {
         "at": str,
         "edition": int,
+        "follows": NotRequired[int],
         "from": NotRequired[str],
+        "original": NotRequired[Any],
         "params": Any,
         "template": str,
         "until": NotRequired[str],
@@ -542,6 +544,7 @@ class Contract(TypedDict):
     editions: NotRequired[list[Edition] | None]
     holder: NotRequired[str]
     id: str
+    lapses: NotRequired[list[Span] | None]
     made_at: str
     needs_move: NotRequired[str]
     owed: NotRequired[int]
@@ -726,6 +729,7 @@ Revision = TypedDict(
         "covers": NotRequired[Span],
         "from": str,
         "kind": Literal["create", "amend", "renew", "cancel"],
+        "original": NotRequired[Any],
         "params": NotRequired[Any],
         "state": NotRequired[Any],
         "terms": NotRequired[str],

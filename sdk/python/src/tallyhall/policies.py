@@ -26,14 +26,13 @@ class Policies:
         """Publishes a template, given as YAML. The name that it returns is proved."""
         request = self._session.request(Kind.PUBLISH, body=source)
 
-        def believe(reply: api.Template, until: int) -> api.Template:
-            receipt = self._session.receipt(reply, request)
+        def believe(reply: api.Template, receipt: Receipt) -> api.Template:
             if (receipt.template, receipt.terms) != (reply["name"], template_digest(source)):
                 raise BadProofError("the reply is about another template")
             reply["source"] = source
             return reply
 
-        return self._session.write(request, "/v1/templates", compact({"source": source}), believe)
+        return self._session.take(request, "/v1/templates", compact({"source": source}), believe)
 
     def template(self, name: str) -> api.Template:
         return cast(api.Template, self._session.look(f"/v1/templates/{part(name)}"))

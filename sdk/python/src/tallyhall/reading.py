@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, cast
 from . import openapi as api
 from .entry import DEADLINE, PROGRESS
 from .errors import BadProofError
-from .models import Open, Question
+from .models import Ended, Open, Question
 from .nodes import Call, in_full
 from .session import Session, part
 
@@ -48,13 +48,20 @@ def read(session: Session, id: str, until: str = "", timeout: float | None = Non
         return Read(q, cast(api.Question, {**reported, "status": q.status})) if _reached(q, until) else None
 
     def word(seen: Read) -> str | None:
-        if not isinstance(seen.question, Open) or "open_proof" in seen.reported:
+        if not isinstance(seen.question, Open):
+            return stands(seen.question) if session.nodes.excused else None
+        if "open_proof" in seen.reported:
             return None
         return seen.question.status if only_status else unproved(seen.question)
 
     proves = partial(session.verifier.unknown, id, challenge)
     call = Call("GET", path, believe, headers, hold=hold, patient=bool(until), word=word, proves=proves)
     return session.nodes.anywhere(call, session.deadline(timeout))
+
+
+def stands(result: Ended) -> str:
+    """The word of a node that shows a result. Its proof does not say that no recovery has since given it up."""
+    return f"result {result.seq}"
 
 
 def _reached(q: Question, until: str) -> bool:

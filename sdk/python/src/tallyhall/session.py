@@ -38,6 +38,7 @@ class Session:
         self, nodes: Nodes, verifier: Verifier, signer: Signer | None, timeout: float, validators: Mapping[str, int]
     ) -> None:
         self.nodes, self.verifier, self.signer, self.timeout = nodes, verifier, signer, timeout
+        nodes.forget_fork = verifier.forget
         self._validators = {node_url(url): number for url, number in validators.items()}
         self._changing: dict[str, threading.Lock] = {}  # by node; held during a change of its webhooks
 
@@ -131,7 +132,16 @@ class Session:
 
     def acknowledge(self, request: Request, path: str, body: str = "", method: str = "POST") -> Receipt:
         """Makes a write whose reply proves only its receipt."""
-        return self.write(request, path, body, lambda reply, _: self.receipt(reply, request), method)
+        return self.take(request, path, body, lambda _, receipt: receipt, method)
+
+    def take(self, request: Request, path: str, body: str, show: Callable[[Any, Receipt], T], method: str = "POST") -> T:
+        """A receipt for an earlier signature takes witnesses, since it may be from a block that a recovery has given up."""
+
+        def believe(reply: Any, until: int) -> tuple[T, str | None]:
+            receipt = self.receipt(reply, request)
+            return show(reply, receipt), None if self.verifier.status_in(receipt, until) else "taken"
+
+        return self.write(request, path, body, believe, method, itemgetter(1))[0]
 
     def change_at(self, node: str, method: str, path: str, body: str = "") -> Any:
         """Changes a webhook, naming the serial that the change follows.

@@ -12,7 +12,7 @@ from . import openapi as api
 from .errors import BadProofError, RefusedError
 from .models import Acknowledged, Open
 from .nodes import KEPT, Call, Witnesses
-from .reading import read
+from .reading import read, stands
 from .session import Session
 from .signing import Request
 
@@ -38,9 +38,10 @@ def beside(session: Session, taken: Acknowledged, request: Request, until: int) 
     if isinstance(q, Open) and q.status == "accepted" and sealed == "pending":
         rest = {name: value for name, value in q.reported.items() if name not in ONLY_IF_ACCEPTED}
         q = session.verifier.question(cast(api.Question, rest | {"status": "pending", "award": 0, "disputed": False}))
-    proved = not isinstance(q, Open) or q.status == sealed
+    if not isinstance(q, Open):
+        return Beside(taken, stands(q))
     kept = KEPT if request.text_hash else None
-    return Beside(Acknowledged(q, taken.receipt), kept if proved else q.status)
+    return Beside(Acknowledged(q, taken.receipt), kept if q.status == sealed else q.status)
 
 
 def submit(session: Session, request: Request, path: str, body: str, check: Callable[[Any], Acknowledged]) -> Acknowledged:

@@ -144,9 +144,9 @@ def follow(
                 if notices == NOTICES_IN_TURN:
                     break
         except Exception as error:  # A hostile reply can fail in any way, and costs only this visit.
-            nodes.note(node, error)
+            left = nodes.note(node, error)
             rests.note(node, error)
-            if isinstance(error, ForkError) or nodes.http.is_closed:
+            if isinstance(left, ForkError) or nodes.http.is_closed:
                 raise
             if isinstance(error, RefusedError) and error.status == 422 and node in cursor.scanned:
                 del cursor.scanned[node]  # A recovery may have given up that place, and none of the reader's.

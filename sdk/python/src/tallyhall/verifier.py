@@ -173,6 +173,13 @@ class Verifier:
             raise BadProofError(f"the contract is {event.question.owner}'s, not {owner}'s")
         return event
 
+    def forget(self, fork: ForkError) -> None:
+        """Forgets a fork, and every proof that it has seen, unless it has met another since."""
+        with self._lock:
+            if self._fork == (fork.evidence["one"], fork.evidence["other"]):
+                self._fork = None
+                self._seen.clear()
+
     def _since(self, proof: api.OpenProof, challenge: bytes) -> tuple[dict[int, Any], dict[int, Any]]:
         """Returns the statements of a proof's entry and time, if those are no older than a challenge."""
         since, entry, time = self._open(proof["since"]), self._open(proof["entry"]), self._open(proof["time"])

@@ -1,0 +1,81 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// cancels acknowledges a cancellation, with the receipt of the signature that it is sent or of an earlier one.
+func (n *network) cancels(fresh bool) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		request := &record.Request{Kind: record.Cancel, App: "acme", Key: "k", Subject: "kessa", Body: []byte("{}")}
+		receipt := record.Statement{Receipt: new(request.Digest()), Until: 1}
+		if fresh {
+			receipt.Until, _ = strconv.ParseInt(r.Header.Get(client.HeaderUntil), 10, 64)
+		}
+		_ = json.NewEncoder(w).Encode(client.Acknowledgement{Receipt: client.ReceiptFor(request, n.prove(receipt))})
+	}
+}
+
+func TestOneNodesOldReceiptDoesNotPassForAWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		believed := func(node http.HandlerFunc, write func(context.Context, *client.Client) error) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			return write(ctx, n.clientInMemory(time.Second, node, fails(503), fails(503), fails(503))) == nil
+		}
+		cancel := func(ctx context.Context, c *client.Client) error {
+			return c.Cancel(ctx, "kessa", "k", client.Cancellation{})
+		}
+		if old, fresh := believed(n.cancels(false), cancel), believed(n.cancels(true), cancel); old || !fresh {
+			t.Errorf("an old receipt is believed: %t; a fresh one: %t", old, fresh)
+		}
+		lost := n.ended("k", true)
+		lost.Receipt = n.acknowledged("k").Receipt
+		ask := func(ctx context.Context, c *client.Client) error {
+			_, err := c.Ask(ctx, "kessa", "k", nil)
+			return err
+		}
+		if believed(says(lost), ask) {
+			t.Error("an old result is believed")
+		}
+	})
+}
+
+func TestAForkThatTheNodesExcuseStopsNoClient(t *testing.T) {
+	n := newNetwork(t)
+	node := func(q client.Question) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/forks" {
+				w.WriteHeader(http.StatusUnprocessableEntity)
+			}
+			says(q)(w, r)
+		}
+	}
+	kept := n.ended("k", false)
+	c := n.clientInTurn(node(n.ended("k", true)), node(kept), node(kept), node(kept))
+	for _, from := range []int{1, 0, 0, 1} {
+		if q, err := c.From(from).Get(t.Context(), kept.ID); err != nil || q.Status != kept.Status {
+			t.Errorf("from node %d: %+v, %v", from, q, err)
+		}
+	}
+}
+
+func TestAReadTakesNoLostResultFromOneNode(t *testing.T) {
+	known.Bug(t, "SDK10", "a lost payout is believed")
+	n := newNetwork(t)
+	lost := n.ended("k", true)
+	if _, err := n.clientInTurn(says(lost), fails(404), fails(404), fails(404)).Get(t.Context(), lost.ID); err == nil {
+		t.Error("a lost payout is believed")
+	}
+}

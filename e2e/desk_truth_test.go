@@ -1,0 +1,228 @@
+package e2e
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/dev"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+func TestTheDeskStatesNothingFalse(t *testing.T) {
+	sideBySide(t)
+	needBrowser(t)
+	d := startWith(t, dev.Options{Validators: 4, AppealWindow: time.Second})
+	lab{t, d, t.Context()}.publishVariant("long_window", "risk: 1e-9", "risk: 1e-9\n"+longWindow)
+	togetherFor(t, d, 4*patience, map[string]func(lab){
+		"a loss from before a move is paid":      aLossFromBeforeAMoveIsPaid,
+		"history shows a move and past terms":    historyShowsAMoveAndPastTerms,
+		"every page says when it is out of date": everyPageSaysWhenItIsOutOfDate,
+		"a cancelled policy has no cover left":   aCancelledPolicyHasNoCoverLeft,
+		"each party is offered its own rights":   eachPartyIsOfferedItsOwnRights,
+		"the boxes show the filter that applies": theBoxesShowTheFilterThatApplies,
+		"an edited appeal is not filed twice":    anEditedAppealIsNotFiledTwice,
+		"cover has its last day and its gaps":    coverHasItsLastDayAndItsGaps,
+		"an asker sees true counts":              anAskerSeesTrueCounts,
+		"a quoted site is not called unheard":    aQuotedSiteIsNotCalledUnheard,
+	})
+}
+
+const pageText = `document.querySelector("main").innerText.replace(/\s+/g, " ")`
+
+func (b browser) lacks(text string) {
+	b.Helper()
+	if page := b.eval(pageText); strings.Contains(page, text) {
+		b.Errorf("the page says %q:\n%s", text, page)
+	}
+}
+
+func (l lab) desk() browser { return l.signIn(l.Info.Nodes[0].URL, l.Info.Token) }
+
+// insure makes a policy on the port of the same name, which a gale has closed.
+func (l lab) insure(template string, p client.Policy) {
+	p.Cover, p.Params = client.Cover{From: world.Dawn}, l.termsAt(p.ID)
+	l.check(l.Client.Create(l.ctx, template, p))
+	l.report(closure(p.ID, "gale", 60))
+}
+
+func (l lab) enrolled(app string) (token string) {
+	public, private, err := ed25519.GenerateKey(nil)
+	l.check(err)
+	l.check(l.Client.Enrol(l.ctx, client.Application{Name: app, Key: public, Allowance: 10}))
+	return record.Token(app, private)
+}
+
+func aLossFromBeforeAMoveIsPaid(l lab) {
+	holder, token := client.NewHolder()
+	l.insure("port_closure", client.Policy{ID: "arvik"})
+	l.insure("port_closure", client.Policy{ID: "asker", Holder: holder})
+	l.publishVariant("second")
+	for _, id := range []string{"arvik", "asker"} {
+		l.check(l.Client.Move(l.ctx, id, id+"/move", client.Move{Template: "second", Earlier: "keep"}))
+	}
+	b := l.desk()
+	b.visit("policies/arvik")
+	b.tabTo("New claim")
+	b.press("\rCLM-1")
+	b.see("When the incident began")
+	b.press("\tBefore")
+	b.await(`document.querySelector("[name='args.incident']")?.name`, "args.incident")
+	b.press("\tgale\r")
+	b.see("Paid 250,000")
+
+	claimant, err := client.New(client.Config{Nodes: l.Cluster.URLs(), Token: token})
+	l.check(err)
+	q, err := claimant.Ask(l.ctx, "asker", "CLM-2", []byte(`{"incident":"gale"}`))
+	l.check(err)
+	b.visit("claims/" + q.ID)
+	b.see("The network has asked it again under edition 1")
+}
+
+func historyShowsAMoveAndPastTerms(l lab) {
+	l.insure("port_closure", client.Policy{ID: "brevik"})
+	l.check(l.Client.Amend(l.ctx, "brevik", "brevik/1", client.Amendment{Params: []byte(`{"payout":7000}`)}))
+	l.check(l.Client.Move(l.ctx, "brevik", "brevik/2", client.Move{Template: "long_window", Params: []byte(`{"payout":9000}`), Earlier: "replace"}))
+	b := l.desk()
+	b.visit("policies/brevik")
+	b.see("Moved, as edition 2", "template: port_closure → long_window", "payout: 250,000 → 7,000", "payout: 7,000 → 9,000")
+	b.look("moved")
+}
+
+func everyPageSaysWhenItIsOutOfDate(l lab) {
+	l.insure("port_closure", client.Policy{ID: "dalvik"})
+	l.ask("dalvik", "gale")
+	site, down := l.meddle(1, func(_ string, reply any) any { return reply })
+	b := l.signIn(site, l.Info.Token)
+	for _, route := range []string{"policies", "search?q=operator", "claims?policy=dalvik"} {
+		down.Store(false)
+		b.visit(route)
+		if strings.HasPrefix(route, "claims") {
+			b.tabTo("dalvik/gale")
+		}
+		down.Store(true)
+		b.see("What you see may be out of date")
+	}
+}
+
+func aCancelledPolicyHasNoCoverLeft(l lab) {
+	l.insure("port_closure", client.Policy{ID: "eidvik"})
+	l.check(l.Client.Cancel(l.ctx, "eidvik", "eidvik/1", client.Cancellation{}))
+	b := l.desk()
+	b.visit("policies/eidvik")
+	b.await(pageText, "Cover left 0")
+}
+
+func eachPartyIsOfferedItsOwnRights(l lab) {
+	holder, token := client.NewHolder()
+	auditor, stranger := l.enrolled("auditor"), l.enrolled("stranger")
+	l.enrolled("agent")
+	l.insure("long_window", client.Policy{ID: "fosvik", Holder: holder, Askers: []string{"agent"}, Appellants: []string{"auditor"}, Public: true})
+	id := l.ask("fosvik", "gale")
+	l.wait(id, client.UntilAccepted)
+	b := l.signIn(l.Info.Nodes[0].URL, token)
+	b.visit("claims/" + id)
+	b.see("Appeal…", "Claimant (you)")
+	b.lacks("4 appeals left")
+
+	b = l.signIn(l.Info.Nodes[0].URL, stranger)
+	b.visit("claims/" + id)
+	b.see("Time left to appeal")
+	b.lacks("Appeal…")
+	b.lacks("(you)")
+
+	b = l.signIn(l.Info.Nodes[0].URL, auditor)
+	b.visit("policies/fosvik")
+	b.see("Terms now")
+	b.lacks("New claim")
+}
+
+func theBoxesShowTheFilterThatApplies(l lab) {
+	const to = `document.querySelector("main [name=to]")`
+	b := l.desk()
+	b.visit("claims?from=2025-03-03&to=2025-03-03")
+	b.eval(to + ".focus()")
+	b.press("04")
+	b.await(`location.hash.includes("to=2025-03-03")`, "false")
+	b.eval("history.back()")
+	b.await(`location.hash + " " + `+to+".value", "to=2025-03-03 2025-03-03")
+
+	// The next page never comes, and a filter is changed meanwhile.
+	b.eval(`window.fetch = () => new Promise(() => {}), addEventListener("hashchange", () => window.moved = true), location.hash = "#/claims?app=agent"`)
+	b.await("window.moved", "true")
+	b.eval(`document.querySelector("main [name=policy]").focus()`)
+	b.press("gull\r")
+	b.await("location.hash", "policy=gull", "app=agent")
+}
+
+func anEditedAppealIsNotFiledTwice(l lab) {
+	l.insure("long_window", client.Policy{ID: "gravik"})
+	id := l.ask("gravik", "gale")
+	b := l.desk()
+	b.visit("claims/" + id)
+	b.eval(`(real => window.fetch = async (path, request) => {
+		const reply = await real(path, request);
+		if (request.method !== "POST") return reply;
+		window.fetch = real;
+		throw new Error("the reply is lost");
+	})(fetch)`)
+	b.tabTo("Appeal…")
+	b.press("\rThe port was open.\t\r")
+	b.see("Sending it again is safe", "The payer lost the appeal")
+	b.eval(`document.querySelector("#appeal textarea").focus()`)
+	b.press(" On Tuesday.\t\r")
+	b.see("Your appeal has been filed already")
+	if _, heard := l.wait(id, client.UntilHeard); len(heard.Appeals) != 1 {
+		l.Errorf("%d appeals were filed", len(heard.Appeals))
+	}
+}
+
+func coverHasItsLastDayAndItsGaps(l lab) {
+	year := time.Now().Year() + 2
+	midnight := func(month time.Month) time.Time { return time.Date(year, month, 11, 0, 0, 0, 0, time.Local) }
+	l.check(l.Client.Create(l.ctx, "port_closure", client.Policy{ID: "husvik", Cover: client.Cover{Until: midnight(time.February)}, Params: l.termsAt("husvik")}))
+	b := l.desk()
+	b.visit("policies/husvik")
+	b.await(pageText, "Cover until 10 Feb")
+	l.check(l.Client.Renew(l.ctx, "husvik", "husvik/1", client.Renewal{From: midnight(time.April), Until: midnight(time.May)}))
+	b.await(pageText, "Cover until 10 May", fmt.Sprintf("no cover from 11 Feb %d, 00:00 to 11 Apr", year))
+}
+
+func anAskerSeesTrueCounts(l lab) {
+	broker := l.enrolled("broker")
+	l.insure("long_window", client.Policy{ID: "isvik", Askers: []string{"broker"}})
+	l.ask("isvik", "gale")
+	b := l.signIn(l.Info.Nodes[0].URL, broker)
+	// An appeal is over in a moment, so every open claim stands in for one under appeal.
+	b.eval(`(real => window.fetch = (path, request) => real(path.replace("disputed=true", "status=open"), request))(fetch)`)
+	b.visit("queues")
+	b.await(pageText, "Under appeal 1")
+	b.visit("policies")
+	b.lacks("There are none yet")
+	b.tabTo("See all that you may read")
+	b.press("\r")
+	b.await(rows, "isvik")
+}
+
+func aQuotedSiteIsNotCalledUnheard(l lab) {
+	l.insure("long_window", client.Policy{ID: "jarvik"})
+	id := l.ask("jarvik", "gale")
+	l.wait(id, client.UntilAccepted)
+	site, _ := l.meddle(2, func(_ string, reply any) any {
+		told, _ := reply.(map[string]any)
+		rounds, _ := told["rounds"].([]any)
+		for _, round := range rounds {
+			round.(map[string]any)["evidence"] = []client.Evidence{{URL: "http://a.example/gale", Passage: "It was closed."}}
+			round.(map[string]any)["gaps"] = []client.Gap{{Site: "a.example", URL: "http://a.example/gale", Status: "unheard", Reason: "it is down"}}
+		}
+		return reply
+	})
+	b := l.signIn(site, l.Info.Token)
+	b.visit("claims/" + id)
+	b.see("It was closed.", "it is down")
+	b.lacks("not heard")
+}

@@ -1,0 +1,11 @@
+# SDK8: Python and TypeScript dropped the unread link from a result
+
+**Found by** a tester of the SDKs.
+
+**How it showed.** It had the note `link_unread`, and no `reason`.
+
+**Cause.** Only an undetermined result kept that field.
+
+**Fix.** Every result has it.
+
+**Test.** "a final result names the link that was not read", in both.
