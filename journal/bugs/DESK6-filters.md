@@ -8,4 +8,4 @@
 
 **Fix.** They follow the address at once.
 
-**Test.** `TestTheDeskStatesNothingFalse`: "the boxes show the filter that applies".
+**Test.** `TestTheDeskStatesNothingFalse`: "the boxes show the filter that applies". Only its dropped filter failed before the fix: it did not show the old date after Back.

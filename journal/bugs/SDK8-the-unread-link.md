@@ -6,6 +6,6 @@
 
 **Cause.** Only an undetermined result kept that field.
 
-**Fix.** Every result has it.
+**Fix.** Every result has it. That first made the desk call every final result unproved, since it held an empty reason against none. Its browser tests showed that.
 
 **Test.** "a final result names the link that was not read", in both.
