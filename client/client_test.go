@@ -700,8 +700,8 @@ func TestAReceiptOfThisCallProvesAnOpenStatusByItself(t *testing.T) {
 		"pending":                    {false, 0, client.Pending, client.Pending, 1},
 		"accepted":                   {true, 0, client.Accepted, client.Accepted, 1},
 		"ahead of its receipt":       {false, 0, client.Accepted, client.Pending, 1},
-		"behind its receipt":         {true, 0, client.Pending, client.Final, 2},
-		"an earlier call's, pending": {false, 1, client.Pending, client.Final, 2},
+		"behind its receipt":         {true, 0, client.Pending, client.Final, 3},
+		"an earlier call's, pending": {false, 1, client.Pending, client.Final, 3},
 	} {
 		n := newNetwork(t)
 		final := n.ended("k", true)

@@ -266,6 +266,8 @@ func emptiness(t reflect.Type) func(at unsafe.Pointer) bool {
 		return nil
 	}
 	switch t.Kind() {
+	case reflect.String:
+		return isZero[string]
 	case reflect.Bool:
 		return isZero[bool]
 	case reflect.Int:
