@@ -24,7 +24,9 @@ func (h intake) Asked(id record.QuestionID, height uint64) (request record.Diges
 	return request, "", ok && ended < height
 }
 
-func (h intake) Stands(id record.QuestionID) (owner string, accepted bool) { return h.kernel.Stands(id) }
+func (h intake) Stands(id record.QuestionID) (owner string, accepted bool) {
+	return h.kernel.Stands(id)
+}
 
 func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refusal) {
 	if h.clock.lagging() || h.steering.Swamps(h.books.Payer(ask)) {

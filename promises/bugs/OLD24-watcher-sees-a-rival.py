@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A rival watches two ports of four, every 5 s and every 12 s. A spy watches all four once a week, and reads only its own list. In the control nobody else watches."""
 
-from kit.old import BEGAN, CONTROL, LATEST, Network, World, article, closed, closure_terms, example, say, sites_of, sleep, time, verdict
+from kit.old import BEGAN, CONTROL, LATEST, Network, World, article, closed, closure_terms, example, sites_of, sleep, time, verdict
 
 world, net = World(), Network()
 net.publish(example("port_closure", appeal_window="1s"))
