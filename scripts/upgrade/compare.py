@@ -79,7 +79,7 @@ def draw_life(dice: random.Random, id: str, start: int) -> Life:
     template = dice.choice(sorted(templates()))
     edges = [moment(start + APART * i - 1) for i in sorted(dice.sample(range(1, SHOCKS), 3))]
     policy = {"id": id, "template": template, "params": params(VALUES), "cover": {"from": moment(start - 3600), "until": edges[1]}}
-    changes = [("amendments", {"from": edges[0]})] * dice.randrange(2)
+    changes: list[tuple[str, Json]] = [("amendments", {"from": edges[0]})] * dice.randrange(2)
     if "once" not in template:  # Today's rules renew no such policy.
         changes += [("renewals", {"until": "2100-01-01T00:00:00Z"}), ("amendments", {"from": edges[2]})][: dice.randrange(3)]
     amendable = ["payout"] if "rest" in template else ["payout", "cover"]
