@@ -111,3 +111,13 @@ func (n *oldNetwork) startOnly(validators ...int) {
 		n.check(n.Cluster.Node(v).WaitReady(n.ctx))
 	}
 }
+
+func TestAnUpgradeRefusesWhileAStoreIsSetAside(t *testing.T) {
+	sideBySide(t)
+	n := unpackSpecimen(t, "rules-3")
+	h := n.Cluster.Node(0).Home
+	n.check(os.Mkdir(filepath.Join(h.Data(), "damaged"), 0o700))
+	n.check(os.Rename(h.StoreDir(), filepath.Join(h.Data(), "damaged", "store-1")))
+	n.run("upgrade --dry-run --dir node0", "error: has been set aside")
+	n.run("upgrade shared --dir node0", "error: has been set aside")
+}

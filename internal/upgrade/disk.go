@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/store"
 	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
@@ -58,6 +59,10 @@ func (w workingCopy) path(names ...string) string {
 }
 
 func (w workingCopy) clear() error {
+	if custody.Copies(w.home) > 0 { // It may be the only copy, and a later start would take it back unconverted.
+		return errors.New("data has been set aside in a folder named damaged, and not yet replaced\nLet the old program rebuild it from its peers first. " +
+			"If none has a store left, bring the network back as step 2 of docs/UPGRADING.md says. If the others have upgraded, move that folder to a safe place")
+	}
 	if err := cmp.Or(checkLinks(w.home.StoreDir()), checkLinks(w.home.LogDir())); err != nil {
 		return err
 	}

@@ -228,7 +228,10 @@ func (r *Run) Try(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = old.checkOwnLog(work, log)
+	tail, err := old.checkOwnLog(work, log)
+	if err == nil && tail[old.link.Height+1] == nil { // Another may have that block, but a trial cannot know.
+		err = old.notQuiet("this node has lost the block that completed its last seal")
+	}
 	if errors.Is(err, ErrNotQuiet) {
 		converted.report.NotQuiet, err = err.Error(), nil
 	}

@@ -4,7 +4,7 @@
 
 **Cause.** A suspension still takes revocations and appeals, and what was acknowledged after the checkpoint must not be lost.
 
-**Fix.** No new program can make a released one refuse them, so the cure is a step: the operators close their APIs first, as for [UP1](UP1-open-apis-spoil-a-stop-of-rules-3.md).
+**Fix.** No new program can make a released one refuse them, so the cure is a step: the operators close their APIs first, as for [UPG1](UPG1-open-apis-spoil-a-stop-of-rules-3.md).
 A refusal now names the validators that carried requests.
 
 **Test.** `scripts/upgrade/drill.py` has a suspended application go on revoking keys through the last stop.

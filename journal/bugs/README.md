@@ -606,6 +606,8 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [SUM6](SUM6-a-replace-strands-an-offered-beginning.md): after a `replace`, an incident that an offered edition had paid could never lend its terms
 - [UP1](UP1-open-apis-spoil-a-stop-of-rules-3.md): no stop of rules 3 was quiet while clients kept asking
 - [UP2](UP2-data-format-1-is-refused.md): data of format 1 was refused
+- [UP1](UPG1-open-apis-spoil-a-stop-of-rules-3.md): no stop of rules 3 was quiet while clients kept asking
+- [UP2](UPG2-data-format-1-is-refused.md): data of format 1 was refused
 - [VOTE1](VOTE1-a-later-day-drops-corrections.md): a claimant who names a later day is paid on a corrected figure
 - [VOTE2](VOTE2-feed-host-down-is-silence.md): a feed service that is down for ten seconds closes a market as No
 - [VOTE3](VOTE3-appeal-skips-cited-query.md): an appeal never fetches a cited article whose address has a query

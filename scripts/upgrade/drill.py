@@ -58,8 +58,8 @@ def drill(net: Network, new: str) -> None:
     def upgrade(folder: str, v: int) -> subprocess.Popen[bytes]:
         return net.spawn(new, "upgrade", folder, "--dir", net.home(v), "--without", 3)
 
-    def stopped_quietly(v: int) -> bool:
-        return b"stopped quietly" in subprocess.run([new, "upgrade", "--dry-run", "--dir", net.home(v)], capture_output=True).stdout
+    def dry_run(v: int) -> str:
+        return subprocess.run([new, "upgrade", "--dry-run", "--dir", net.home(v)], capture_output=True, text=True).stdout
 
     began, book = time.time(), Book(net)
     book.set_up()
@@ -78,15 +78,22 @@ def drill(net: Network, new: str) -> None:
     each(lambda v: net.stop(v, signal.SIGKILL), net.up)
     assert all(upgrade("spoiled", v).wait() == 1 for v in net.up)
     say("a token was revoked after the checkpoint, and all were killed: each upgrade is refused")
-    threading.Thread(target=keep_revoking, args=[net, spare_keys], daemon=True).start()
-    for _ in range(STOP_TRIES if net.rules == 1 else 1):
-        each(net.start_closed, net.up)
+    closes_apis = net.rules != 2  # Rules 2 seal no refusal, so their stop must hold under load.
+    if closes_apis:
+        threading.Thread(target=keep_revoking, args=[net, spare_keys], daemon=True).start()
+    for attempt in range(STOP_TRIES if net.rules == 1 else 1):
+        each(net.start_closed if closes_apis else net.start, net.up)
         net.await_checkpoint()
         say("the old program went on:", {key: net.status(0)[key] for key in ("height", "open", "ended")})
-        each(lambda v: net.stop(v, signal.SIGKILL if net.rules > 1 else signal.SIGTERM), net.up)
-        if all(each(stopped_quietly, net.up)):
+        each(lambda v: net.stop(v, signal.SIGTERM if attempt else signal.SIGKILL), net.up)
+        said = each(dry_run, net.up)
+        if any("stopped quietly" in one for one in said) and all("stopped quietly" in one or "has lost the block" in one for one in said):
             break
-        say("the stop was not quiet")
+        attempts = {v: upgrade(f"unquiet{attempt}", v) for v in net.up}
+        until(lambda attempts=attempts: any(process.poll() is not None for process in attempts.values()))
+        assert {process.poll() for process in attempts.values()} <= {1, None}
+        each(lambda process: (process.kill(), process.wait()), attempts.values())
+        say("the stop was not quiet, and is refused")
     net.close()
     each(net.reopen, net.up)
 

@@ -1,4 +1,4 @@
-# UP2: data of format 1 was refused
+# UPG2: data of format 1 was refused
 
 **Found by** reading the promise that stored data opens in every later release. No program after fb83952 could open or convert its networks.
 

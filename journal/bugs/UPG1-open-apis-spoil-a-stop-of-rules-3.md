@@ -1,4 +1,4 @@
-# UP1: no stop of rules 3 was quiet while clients kept asking
+# UPG1: no stop of rules 3 was quiet while clients kept asking
 
 **Found by** `scripts/upgrade/drill.py`, from 249af7a7. Every stop was refused: "block N called for a seal, which this node has not stored".
 
@@ -11,6 +11,6 @@ without reaching the log. Whoever combined them could set that seal against the 
 **Fix.** The operators close their APIs before the last checkpoint, and `dev --upgrade-from` does so by itself. A refusal says that, and names the validators that carried requests.
 The check became stricter: under rules 3, any request or sealed read after the last stored seal spoils the stop, though no share of it is on the log.
 
-**Tests.** `TestARequestAfterTheLastSealCounts`. The drill keeps its load and its faults, and takes the guide's new step.
+**Tests.** `TestARequestAfterTheLastSealCounts`. The drill keeps its load and its faults, and takes the guide's new step. From rules 2 it still stops with the APIs open.
 
 **Cost.** Applications cannot read either, for up to a minute before the stop.
