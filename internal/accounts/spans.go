@@ -73,7 +73,8 @@ func (b *Books) place(ask *Ask, present *contract.Case, found contract.Ruled) pl
 		b.placeAmongEvents(ask, &p)
 	}
 	others := otherTerms(slices.Concat(parts, b.possibleRulings(ask.Contract, ask.Case, found)), p.ruling.Terms)
-	p.hasOwnTerms = len(others) == 0 && p.certainty == sameThroughout && p.ruling.Award > 0 && !c.onlyOffers(ask, p.incident)
+	hasFirstTerms := p.event.Offered || p.event.lendsTerms(p.incident)
+	p.hasOwnTerms = hasFirstTerms && len(others) == 0 && p.certainty == sameThroughout && p.ruling.Award > 0 && !c.onlyOffers(ask, p.incident)
 	if p.certainty != inDoubt && (len(others) > 0 || !p.hasOwnTerms && p.event.isChargedBeyond(p.ruling.Terms)) {
 		p.certainty = max(p.certainty, c.holdToLeast(&p, others))
 	}

@@ -106,10 +106,11 @@ func (q *Question) SureReport(t *contract.Template) *contract.Ruled {
 	return nil
 }
 
-// Seen returns when a sure count first awarded anything for the beginning that stands, or else when that was found. Its incident had begun by then.
+// Seen returns when a sure count first awarded anything for a beginning in the span that stands, or else when that was found. Its incident had begun by then.
 func (q *Question) Seen() Moment {
+	stands := q.Outcome().Began
 	for i := range q.Rounds[:q.Standing] {
-		if r := &q.Rounds[i]; r.Count.Sure && r.Ruling.Award > 0 && r.Began == q.Outcome().Began {
+		if r := &q.Rounds[i]; r.Count.Sure && r.Ruling.Award > 0 && r.Began.First <= stands.Last && stands.First <= r.Began.Last {
 			return r.Decided
 		}
 	}

@@ -121,3 +121,13 @@ func TestAnOldEditionDoesNotLastIntoALaterRenewal(t *testing.T) {
 	r.wantPaid(1, 730, 0)
 	r.wantPaid(2, 730, 10)
 }
+
+func TestAnAppealThatFindsOnlyTheDayKeepsWhenALossWasSeen(t *testing.T) {
+	r := newRemoval(t, `"cover":{"until":`+insuredAt(721*time.Hour)+`}`)
+	id := r.accepted("p", strikeAt(719))
+	r.skipTo(722 * time.Hour)
+	r.allAnswer(strikeOn(719, 60))
+	r.must("payer", record.Appeal, id.String(), "")
+	r.wantExportable(r.await(id, 5*time.Minute))
+	r.wantInAll(1000)
+}

@@ -100,3 +100,9 @@ func TestAnAgreedEditionConfirmsAnOfferedBeginning(t *testing.T) {
 	r.try(3, longStrikeAt(750))
 	r.wantInAll(10000)
 }
+
+func TestAPartOutOfReachOfTheFirstMovesNoCharge(t *testing.T) {
+	r := newRenewed(t)
+	r.tryEach(longStrikeAt(750), longStrikeAt(719), longStrikeAt(815), longStrikeAt(1000))
+	r.wantInAll(20000)
+}
