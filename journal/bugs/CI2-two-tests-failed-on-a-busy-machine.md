@@ -6,7 +6,7 @@
 
 **Cause.** In the first, the node's own prevote fell in the middle of the test's plea. The second waits for 36 checkpoints, and shared the cores with some sixty clusters.
 
-**Fix.** The first waits for that prevote. The second has a turn of its own in `scripts/check`, and is unchanged.
+**Fix.** The first waits for that prevote. The second has a turn of its own in `scripts/check`, and is unchanged. The other clusters run twenty at a time in each package, on 32 cores.
 
 **Test.** Themselves.
 

@@ -206,7 +206,7 @@ func TestAStoreWhoseShelfIsOfAnotherHeightIsNotWhole(t *testing.T) {
 	h := &home.Home{Network: s.network, Genesis: s.genesis}
 	s.must(CheckStore(t.Context(), h, s.store))
 	var earlier []byte
-	s.harm(s.disk, "store/checkpoint.s2", func(b []byte) []byte { earlier = b; return b })
+	s.harm(s.disk, "store/checkpoint.s2", func(b []byte) []byte { earlier = bytes.Clone(b); return b })
 	for s.block(s.shares()...).Checkpoint == nil {
 	}
 	s.harm(s.disk, "store/checkpoint.s2", func([]byte) []byte { return earlier })
