@@ -57,17 +57,20 @@ func isStale(header http.Header, now time.Time) bool {
 	if err != nil {
 		sent = now
 	}
-	if lifetime := lifetimeOf(control, header.Get("Expires"), sent); lifetime > 0 {
+	if lifetime := lifetimeOf(header.Get("Expires"), sent, all("CDN-Cache-Control"), all("Surrogate-Control"), control); lifetime > 0 {
 		return age-lifetime > renewalGrace || max(now.Sub(sent), 0)-lifetime > unknownGrace
 	}
 	// Hosts that purge their caches at each change give any age, with the promise to serve nothing stale.
 	return age > unknownGrace && !strings.Contains(control, "must-revalidate")
 }
 
-func lifetimeOf(control, expires string, sent time.Time) time.Duration {
-	for _, directive := range lifetimes {
-		if match := directive.FindStringSubmatch(control); match != nil {
-			return secondsIn(match[1])
+// lifetimeOf takes the first that is stated. A CDN's own goes before a browser's (RFC 9213).
+func lifetimeOf(expires string, sent time.Time, controls ...string) time.Duration {
+	for _, control := range controls {
+		for _, directive := range lifetimes {
+			if match := directive.FindStringSubmatch(control); match != nil {
+				return secondsIn(match[1])
+			}
 		}
 	}
 	end, _ := http.ParseTime(expires) // What is no date is in the past.

@@ -18,6 +18,8 @@ func TestHeadersThatSayAReplyIsNotThePage(t *testing.T) {
 		"Age: 172800|Cache-Control: max-age=60": false, `Warning: 111 - "Revalidation Failed"`: false, "Age: 172800": false,
 		"Cache-Status: edge; hit; ttl=-9000": false, "CF-Cache-Status: STALE": false, "Date: Mon, 01 Jan 2024 00:00:00 GMT|Cache-Control: max-age=60": false,
 		"Age: 70|Cache-Control: max-age=60": true, "Age: 3000|Cache-Control: max-age=60, s-maxage=3600": true, "Age: 172800|Cache-Control: max-age=0, must-revalidate": true,
+		"Age: 3600|Cache-Control: max-age=60|CDN-Cache-Control: max-age=86400": true, "Age: 3600|Cache-Control: s-maxage=60|Surrogate-Control: max-age=86400": true,
+		"Age: 3600|Cache-Control: max-age=86400|CDN-Cache-Control: max-age=60": false,
 
 		"Refresh: 0; url=/new": false, "Refresh: 30": true,
 		"X-Next-Page: 2": false, "Content-Range: 0-1/3": false, "Content-Range: items 0-1/2": true,
@@ -47,7 +49,7 @@ func TestBytesAfterGzipAreIgnored(t *testing.T) {
 	io.WriteString(packer, "News.")
 	packer.Close()
 	whole := member.String()
-	for packed, want := range map[string]string{whole + "\n": "News.", whole + whole + "<!-- cached -->": "News.News.", whole + whole[:15]: ""} {
+	for packed, want := range map[string]string{whole + "\n": "News.", whole + whole + "<!-- cached -->": "News.News.", whole + whole[:15]: "", whole + "\n" + whole: ""} {
 		if got := Parse(source.Request{}, []byte(packed), "text/plain"); got.Text != want {
 			t.Errorf("got %q, %v; want %q", got.Text, got.Err(), want)
 		}

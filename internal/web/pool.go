@@ -179,7 +179,9 @@ func (f *Fetcher) parseRedacted(ctx context.Context, request source.Request, d d
 	return page
 }
 
-func isPacked(body []byte) bool { return bytes.HasPrefix(body, []byte("\x1f\x8b")) }
+const gzipMagic = "\x1f\x8b"
+
+func isPacked(body []byte) bool { return bytes.HasPrefix(body, []byte(gzipMagic)) }
 
 var unpackers = sync.Pool{New: func() any { return new(gzip.Reader) }}
 
@@ -197,7 +199,7 @@ func gunzip(packed []byte, most int64) ([]byte, error) {
 	for {
 		unpacker.Multistream(false) // What follows the last member may be a line end, or a cache's comment.
 		_, err := body.ReadFrom(io.LimitReader(unpacker, most-int64(body.Len())))
-		if err != nil || int64(body.Len()) == most || !isPacked(packed[len(packed)-unread.Len():]) {
+		if err != nil || int64(body.Len()) == most || !bytes.Contains(packed[len(packed)-unread.Len():], []byte(gzipMagic)) {
 			return body.Bytes(), err
 		}
 		if err := unpacker.Reset(unread); err != nil {

@@ -18,7 +18,7 @@ func TestAModelIsShownWhatAPersonSees(t *testing.T) {
 		`<p>For 31<span class=f>1/2</span> or <b>5</b>3`:                                                     "For 31 1/2 or 53",
 		`<p>For <math><mn>31</mn><mfrac><mn>1</mn><mn>2</mn></mfrac></math>`:                                 "For 31 1/2",
 		`<style>.n::before{content:"\2212"}</style><p>At <span class=n>12</span>`:                            "At −12",
-		`<p>At <img alt="-">12 or &#xF02D;12`:                                                                "At -12 or −12",
+		`<p>At <img alt="-">12 or <font face=Symbol>&#xF02D;</font>12`:                                       "At -12 or −12",
 		`<ul><li><input type=checkbox>Shut<li><input type=checkbox checked>Open</ul>`:                        "[ ] Shut\n[x] Open",
 		"<pre>A   B\r    1</pre>":                                                                            "A   B\n    1",
 		`<ol reversed><li>Tarn<li>Kessa</ol>`:                                                                "2. Tarn\n1. Kessa",
@@ -29,14 +29,14 @@ func TestAModelIsShownWhatAPersonSees(t *testing.T) {
 		head + `<td>Tarn<td>` + long + `<br>54<td>70</table>`:                                                "\n| | 70",
 		`<table><thead><tr><th rowspan=2>Port<th>High<tbody><tr class=promoted><td>Tarn<td>70</table>`:       "\nTarn | 70",
 	} {
-		if page := readArticle(datedHead, `<article>`+brief+someProse+markup+paragraphs(3)+`</article>`); !strings.Contains(page.Text, want) {
+		if page := amidProse(markup); !strings.Contains(page.Text, want) {
 			t.Errorf("%s: %q is not in %q", markup, want, page.Text)
 		}
 	}
 }
 
 func TestAFigureAfterAnUnknownSignCannotReport(t *testing.T) {
-	for _, figure := range []string{`&#xE001;77`, `<style>.n::before{content:"-"}p .n::before{content:none}</style><span class=n>77</span>`} {
+	for _, figure := range []string{`&#xE001;77`, `&#xF02D;77`, `<style>.n::before{content:"-"}p .n::before{content:none}</style><span class=n>77</span>`} {
 		page := readArticle(datedHead, `<article>`+brief+`<p>The high was `+figure+` degrees.`+someProse+`</article>`)
 		if strings.Contains(page.Text, "77") || !page.Cut || len(page.RestLines) == 0 {
 			t.Errorf("%s: got %+v", figure, page)
@@ -52,6 +52,70 @@ func TestOnePageOfAnArticleIsCut(t *testing.T) {
 		page := Parse(source.Request{URL: "https://a.example/news/71"}, []byte(wholePage(datedHead, brief+someProse+link)), "text/html")
 		if page.Cut != want {
 			t.Errorf("%s: it lacks %q", link, page.Unread)
+		}
+	}
+}
+
+func amidProse(markup string) source.Page {
+	return readArticle(datedHead, `<article>`+brief+someProse+markup+paragraphs(3)+`</article>`)
+}
+
+func TestACellThatMayBeShownShiftsNoColumn(t *testing.T) {
+	const head, undone = `<table><tr><th>Port<th>Shut<th>Open<tr>`, `<style>.v{display:none}@media(min-width:9em){.v{display:revert}}</style>`
+	for markup, want := range map[string]string{
+		undone + head + `<td>Varn<td class=v>0<td>168`:                                                       "",
+		head + `<td>Varn<td class=hidden>0<td>168`:                                                           "",
+		`<style>.v{display:none}</style>` + head + `<td>Varn<td class=v style="display:table-cell">0<td>168`: "",
+		undone + head + `<td rowspan=2>Tarn<td>0<tr class=v><td>2<tr><td>Varn<td>168`:                        "",
+		undone + `<table><tr><th>Port<th class=v>Shut<th>Open<tr><td>Varn<td class=v>0<td>168`:               "Port | | Open\nVarn | | 168",
+		`<style>td:empty{display:none}</style>` + head + `<td>Varn<td> <td>168`:                              "Varn | | 168",
+		`<style>.hidden{display:none}</style>` + head + `<td>Varn<td class=hidden>7<td>0<td>168`:             "Varn | 0 | 168",
+	} {
+		page, isUnsure := amidProse(markup+`</table>`), want == ""
+		if !strings.Contains(page.Text, want) || page.Cut != isUnsure || isUnsure && (strings.Contains(page.Text, "168") || !strings.Contains(restOf(page), "168")) {
+			t.Errorf("%s: got %+v", markup, page)
+		}
+	}
+}
+
+func TestALinkedHeadingCannotReport(t *testing.T) {
+	for markup, mayOpenSection := range map[string]bool{
+		`<div class=teaser><h3><a href=/old>Varn Shut</a></h3></div>`: false,
+		`<h3 class=related><a href=/old>Varn Shut</a></h3>`:           false,
+		`<h3><a rel="nofollow sponsored" href=/ad>Varn Shut</a></h3>`: false,
+		`<h3><a href=/old>Varn Shut For 96 Hours</a></h3>`:            true,
+		`<h3><a href=/old>Varn is shut</a></h3>`:                      true,
+	} {
+		page := amidProse(markup)
+		if strings.Contains(page.Text, "Varn") || strings.Contains(page.Text, "\n* * *\n") != mayOpenSection || strings.Contains(restOf(page), "Varn") != mayOpenSection {
+			t.Errorf("%s: got %+v", markup, page)
+		}
+	}
+}
+
+func TestAChangeOfFaceSplitsNoFigure(t *testing.T) {
+	for figure, isSure := range map[string]bool{
+		`1<span style="color:#000; font-weight:bold">20</span>`: true, `<span lang=en>1</span><span lang=de>20</span>`: true,
+		`1<font face=Arial>20</font>`: true, `1<del>1</del><ins>2</ins>0`: true, `1<span hidden>1</span>20`: true,
+		`<b class=x>1</b><b class=x>20</b>`: false, `1<span class=x>20</span>`: false,
+	} {
+		page := amidProse(`<p>It was shut for ` + figure + ` hours.`)
+		if strings.Contains(page.Text, "1 20") || strings.Contains(page.Text, "for 120 hours") != isSure || page.Cut == isSure {
+			t.Errorf("%s: got %+v", figure, page)
+		}
+	}
+}
+
+func TestNoSignIsMadeUp(t *testing.T) {
+	for markup, sign := range map[string]string{
+		`<style>.v::before{content:"-";display:inline-block;width:2em}</style><p class=v>14 degrees`: "-14",
+		`<style>.v::before{content:"-"}p.v::before{margin-right:2em}</style><p class=v>14 degrees`:   "-14",
+		`<style>p.v::before{margin-right:2em}.v::before{content:"-"}</style><p class=v>14 degrees`:   "-14",
+		`<p>For <span style="font-family:'Wingdings 2'">&#xF0A3;</span> 24 hours`:                    "≤",
+		`<table><tr><th>Port<th>Shut<tr><td>Varn<td><i class=icon-check-empty></i></table>`:          "✓",
+	} {
+		if page := amidProse(markup); strings.Contains(page.Text, sign) || page.Text == "" {
+			t.Errorf("%s: got %q", markup, page.Text)
 		}
 	}
 }

@@ -87,11 +87,11 @@ func (o *outline) page(request source.Request, own, apart []line) source.Page {
 	p := source.Page{Headline: o.headlineText(), Stated: o.span(request.Date)}
 	if isGarbled := func(l line) bool { return l.in&garbled != 0 && !l.isStamp }; slices.ContainsFunc(own, isGarbled) {
 		own = slices.DeleteFunc(slices.Clone(own), isGarbled)
-		p.Lacks("a figure follows a sign that could not be read")
+		p.Lacks("a sign, a figure or a column could not be read for sure")
 	}
-	headed := o.withHeadings(own)
-	p.Text = o.write(p.Headline, headed)
-	others, box := o.others(headed, apart), o.box(own)
+	headings, unsure := o.headingsOf(own)
+	p.Text = o.write(p.Headline, merged(own, headings, breaksAt(unsure)))
+	others, box := o.others(merged(own, headings), merged(apart, unsure)), o.box(own)
 	p.RestLines = o.restLines(p.Text, others, apart, box)
 	if o.runsScripts {
 		p.RestLines = append(p.RestLines, o.folded...)
@@ -153,7 +153,7 @@ func (o *outline) write(headline string, lines []line) string {
 	text.Grow(size)
 	text.WriteString(headline)
 	for _, l := range lines {
-		if string(o.textOf(l)) == headline {
+		if l.size() > 0 && string(o.textOf(l)) == headline {
 			continue
 		}
 		if text.Len() > 0 {

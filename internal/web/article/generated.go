@@ -19,7 +19,12 @@ type edge struct {
 type generated struct {
 	text     string
 	isUnsure bool // rules differ on it, and there is no cascade to choose among them
+	isStated bool // some rule gives its content
+	isApart  bool // some rule sets it apart from the text beside it
 }
+
+// onlyApart stands for the content of a rule that gives none, but sets apart what another gives.
+const onlyApart = "apart"
 
 // In bytes.
 const (
@@ -41,6 +46,8 @@ func (s style) generated() string {
 		return "none"
 	case s.content != "" && s.isApart:
 		return `" " ` + s.content + ` " "`
+	case s.isApart:
+		return onlyApart
 	}
 	return s.content
 }
@@ -67,12 +74,17 @@ func (m *matcher) generate(r rule) {
 				}
 			}
 			at := edge{n, strings.EqualFold(suffix[1], "after")}
-			other, hasOther := m.generated[at]
-			isUnsure := other.isUnsure || m.isSpent() || hasOther && strings.TrimSpace(other.text) != strings.TrimSpace(text)
+			other := m.generated[at]
+			if r.content == onlyApart {
+				other.isApart = true
+				m.generated[at] = other
+				return
+			}
+			isUnsure := other.isUnsure || m.isSpent() || other.isStated && strings.TrimSpace(other.text) != strings.TrimSpace(text)
 			if !isTelling(text) {
 				text = other.text
 			}
-			m.generated[at] = generated{text, isUnsure}
+			m.generated[at] = generated{text: text, isUnsure: isUnsure, isStated: true, isApart: other.isApart || strings.HasSuffix(text, " ")}
 		})
 	}
 }
@@ -93,14 +105,16 @@ func isTelling(text string) bool {
 
 // writeGenerated believes a sign that all rules agree on. Words may only object, since a rule may be for a state that the page is not in.
 func (s *sifter) writeGenerated(at edge, in setting) {
-	switch g := s.tree.generated[at]; {
+	g := s.tree.generated[at]
+	mayBeMinus := !at.isAfter && strings.TrimRight(g.text, "-−–") != g.text
+	switch {
 	case g.text == "" || in&unseen != 0:
 	case strings.ContainsFunc(g.text, unicode.IsLetter):
 		s.write(g.text, in|doubted)
 	case at.node.DataAtom == atom.Li && strings.Trim(g.text, "-–+> ") == "": // a bullet
+	case mayBeMinus && (g.isUnsure || g.isApart):
+		s.followsUnread = true
 	case !g.isUnsure:
 		s.write(g.text, in)
-	case !at.isAfter && strings.TrimRight(g.text, "-−–") != g.text:
-		s.followsUnread = true
 	}
 }

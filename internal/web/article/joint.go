@@ -1,6 +1,8 @@
 package article
 
 import (
+	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -14,26 +16,46 @@ type joint uint8
 
 const (
 	noJoint  joint = iota
+	maybeGap       // Only a cascade could tell whether digits on its two sides are one figure.
 	gap            // A score of 2 and 1, set side by side, is not 21.
 	wideGap        // which parts names too
 	exponent       // 53 hours with a footnote are not 531.
 )
 
 // jointsOf returns those at an element's start and end.
-func jointsOf(n *html.Node, own setting) (before, after joint) {
+func (s *sifter) jointsOf(n *html.Node, own setting) (before, after joint) {
 	if own&raised != 0 || n.DataAtom == atom.A && strings.HasPrefix(attribute(n, "href"), "#") {
 		return exponent, gap
 	}
+	style := s.tree.styles.get(attribute(n, "style"), inlineStyle)
+	isOnlyFace := !style.reshapes && !slices.ContainsFunc(n.Attr, func(a html.Attribute) bool { return !faceAttributes[a.Key] })
+	before = maybeGap
+	if style.isApart {
+		before = gap
+	}
 	switch n.DataAtom {
-	case atom.Span, atom.Time:
+	case atom.Time:
 		return gap, wideGap
-	case atom.B, atom.Strong, atom.I, atom.Em, atom.U, atom.Mark, atom.Wbr:
-		if len(n.Attr) == 0 { // It changes only the face, as where an editor has made half of a figure bold.
+	case atom.Span: // One that is bare is there for a sheet to style.
+		if own&removed != 0 || isOnlyFace && len(n.Attr) > 0 {
 			return noJoint, noJoint
+		}
+		return before, wideGap
+	case atom.B, atom.Strong, atom.I, atom.Em, atom.U, atom.Mark, atom.Wbr, atom.Font, atom.Ins, atom.Del, atom.S, atom.Strike:
+		if isOnlyFace { // as where an editor has mended half of a figure
+			return noJoint, noJoint
+		}
+		if n.FirstChild != nil { // or it is an icon
+			return before, before
 		}
 	}
 	return gap, gap
 }
+
+var (
+	faceAttributes = wordSet("style lang dir color face datetime cite")
+	fraction       = regexp.MustCompile(`^\d{1,2}[/⁄]\d`)
+)
 
 // appendTo continues the line that starts at out[from], before the next text.
 func (j joint) appendTo(out []byte, from int, next string) []byte {

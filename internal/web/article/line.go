@@ -17,6 +17,9 @@ func (s *sifter) space() {
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 func (s *sifter) addText(text string, in setting) {
+	if in&inSymbol != 0 {
+		text = strings.Map(Shown, text)
+	}
 	if in&inRow != 0 {
 		text = strings.ReplaceAll(text, "|", "¦") // or it would begin a cell
 	}
@@ -46,8 +49,12 @@ func (s *sifter) write(text string, in setting) {
 	}
 	s.noteUnread(text)
 	s.joint = noJoint
+	end := len(s.text)
 	s.text = joint.appendTo(s.text, s.line.from, text)
 	before := len(s.text)
+	if joint == maybeGap && before > end && !fraction.MatchString(text) {
+		s.line.in |= garbled
+	}
 	if in&spaced != 0 {
 		s.text = appendSpaced(s.text, s.line.from, text)
 	} else {
@@ -116,7 +123,7 @@ func (s *sifter) noteUnread(text string) {
 		if s.followsUnread && unicode.IsDigit(r) {
 			s.line.in |= garbled
 		}
-		s.followsUnread = unicode.Is(unicode.Co, Shown(r))
+		s.followsUnread = unicode.Is(unicode.Co, r)
 	}
 }
 
@@ -150,8 +157,8 @@ func appendVisible(out []byte, from int, text string) []byte {
 			if len(out) > from && out[len(out)-1] != ' ' {
 				out = append(out, ' ')
 			}
-		case unicode.IsGraphic(Shown(r)):
-			out = utf8.AppendRune(out, Shown(r))
+		case unicode.IsGraphic(r):
+			out = utf8.AppendRune(out, r)
 		}
 		text = text[size:]
 	}

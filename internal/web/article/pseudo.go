@@ -12,6 +12,9 @@ import (
 func (m *matcher) passes(n *html.Node, t *test) bool {
 	m.steps++
 	switch {
+	case t.pseudoClass == "empty":
+		m.charge(n, t)
+		return !m.isSpent() && isEmpty(n)
 	case t.simple != nil:
 		m.charge(n, t)
 		return !m.isSpent() && t.simple.Match(n)
@@ -27,6 +30,16 @@ func (m *matcher) passes(n *html.Node, t *test) bool {
 		})
 	}
 	return m.matchesAny(n, t.inner) && m.isNth(n, t)
+}
+
+// isEmpty counts white space as content, as browsers do and cascadia does not.
+func isEmpty(n *html.Node) bool {
+	for child := range n.ChildNodes() {
+		if child.Type != html.CommentNode {
+			return false
+		}
+	}
+	return true
 }
 
 func (m *matcher) matchesAny(n *html.Node, chains [][]compound) bool {

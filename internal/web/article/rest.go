@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"golang.org/x/net/html"
-	"golang.org/x/net/html/atom"
 
 	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -39,40 +38,6 @@ func (o *outline) declaredLines() []line {
 		return matched
 	}
 	return o.withoutClock(meant)
-}
-
-// withHeadings adds each heading that own text follows, whatever wraps or names it. Without it, a section would join the one above.
-func (o *outline) withHeadings(own []line) []line {
-	var headings []line
-	leadsToOwn := false
-	for i, l := range slices.Backward(o.lines) {
-		isOwn := isAmong(own, l)
-		leadsToOwn = isOwn || leadsToOwn && l.from > min(own[0].from, o.lines[max(o.headline, 0)].from) && o.isSectionHeading(i)
-		if leadsToOwn && !isOwn {
-			headings = append(headings, l)
-		}
-	}
-	return slices.SortedFunc(slices.Values(append(headings, own...)), inPageOrder)
-}
-
-// isSectionHeading tells one from the title of a teaser or of a box beside the article.
-func (o *outline) isSectionHeading(line int) bool {
-	const longestName = 40 // bytes
-	l := o.lines[line]
-	heading := &o.parts[l.part]
-	for heading.own&inHeading == 0 && heading.tag != atom.Dt && heading.tag != atom.Summary && heading.tag != atom.Caption {
-		if heading.parent == 0 {
-			return false
-		}
-		heading = &o.parts[heading.parent]
-	}
-	box := heading
-	for box.parent > 0 && !o.parts[box.parent].holds(line+1) {
-		box = &o.parts[box.parent]
-	}
-	isBoxed := box.shape != o.parts[box.parent].shape
-	mayBeTeaser := l.isLink() && (l.size() > longestName && (isBoxed || !o.isParagraph(o.lines[line+1])) || isBoxed && box.from < heading.from)
-	return !mayBeTeaser && o.parts[heading.parent].within&notProse == 0 && heading.within&dropped == 0
 }
 
 // others returns the lines that are neither own text nor dropped, in the page's order.

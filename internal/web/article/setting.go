@@ -45,24 +45,29 @@ const (
 	inRow
 	inPre
 	inQuote
-	spaced  // its spaces are shown as they are
-	garbled // it has a figure beside a sign that could not be read
+	spaced   // its spaces are shown as they are
+	garbled  // it has a sign, a figure or a column that could not be read for sure
+	inSymbol // its font is Symbol
+	wavering // it is absent only by a guess, and may well take room
 
 	// These are only marks on a tree.
-	ignored  // by the template
-	dating   // it states the publication, says the template
-	forced   // into sight by a style, though it is removed
-	shown    // no style's mark counts on it
-	absent   // it may take no room, as with display:none
-	raised   // above the line
-	unlisted // its items have no numbers
+	ignored   // by the template
+	dating    // it states the publication, says the template
+	forced    // into sight by a style, though it is removed
+	shown     // no style's mark counts on it
+	absent    // it may take no room, as with display:none
+	displayed // some style gives it room, on some screen
+	raised    // above the line
+	unlisted  // its items have no numbers
 )
 
 const (
-	layout  = spaced | absent | raised | unlisted
+	layout  = spaced | absent | raised | unlisted | inSymbol
 	aside   = comments | furniture | clutter // all that stands beside an article
 	dropped = comments | advert | navigation // the part of that which cannot even object
 )
+
+func (s setting) takesNoRoom() bool { return s&(absent|wavering) == absent }
 
 // extras are attributes that do not bear on the setting.
 type extras struct {
@@ -96,7 +101,7 @@ func settingOfStyle(style style) setting {
 
 // settingOf returns what an element and its marks say of it.
 func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
-	tag := n.DataAtom
+	tag, marks := n.DataAtom, s.marks[n]
 	isMuted, isIcon, holdsFacts := false, tag == atom.I, false
 	for _, a := range n.Attr {
 		switch a.Key {
@@ -147,7 +152,13 @@ func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
 				more.label = articleText
 			}
 		case "style":
-			own |= settingOfStyle(s.tree.styles.get(a.Val, inlineStyle))
+			style := s.tree.styles.get(a.Val, inlineStyle)
+			own |= settingOfStyle(style)
+			if style.displayed {
+				marks |= displayed
+			}
+		case "face":
+			own |= settingOfFont(strings.ToLower(a.Val))
 		}
 	}
 	if holdsFacts {
@@ -166,16 +177,21 @@ func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
 	default:
 		own |= settingOfTag(tag)
 	}
-	return withMarks(own, s.marks[n]), more
+	return withMarks(own, marks), more
 }
 
 func withMarks(own, marks setting) setting {
 	own |= marks & (doubted | struck | declared | vessel | layout)
-	if marks&(vessel|forced) != 0 && own&removed != 0 {
-		own = own&^removed | doubted
+	switch {
+	case marks&(vessel|forced) != 0 && own&removed != 0:
+		own = own&^removed | doubted | wavering
+	case own&removed != 0, marks&(absent|displayed) == absent:
+		own &^= wavering
+	case marks&absent != 0:
+		own |= wavering
 	}
 	if marks&shown != 0 {
-		own &^= doubted | struck | absent
+		own &^= doubted | struck | absent | wavering
 	}
 	if own&removed != 0 {
 		own |= unseen
@@ -253,7 +269,7 @@ var settingOfWord = byWord(map[setting]string{
 })
 
 var (
-	hiddenNames = byWord(map[setting]string{doubted | absent: "hidden hide d-none is-hidden", doubted: "invisible sr-only visually-hidden visuallyhidden screen-reader-text"})
+	hiddenNames = byWord(map[setting]string{doubted | absent | wavering: "hidden hide d-none is-hidden", doubted: "invisible sr-only visually-hidden visuallyhidden screen-reader-text"})
 	// Names like "has-sidebar", "comments-open" and "tag-social" describe an element, and do not say what it is.
 	describingWords = wordSet("has with without no not is tag category tone open enabled disabled")
 	// An "editor-comment" may be the paper's word or a reader's, so it may object but not report.

@@ -16,7 +16,7 @@ import (
 )
 
 // A Sheet is what a style sheet may hide or strike out. There is no cascade: a rule that would show
-// the text again is not looked for, since a needless mark only moves words to the rest.
+// the text again does not undo one that hides it, since a needless mark only moves words to the rest.
 type Sheet struct {
 	rules   []rule
 	Imports []string // the addresses of further sheets, as it gives them
@@ -60,8 +60,15 @@ func ParseSheet(text string) (s Sheet) {
 		if content := closed.style.generated(); closed.applies && content != "" && len(closed.selectors) <= maxGenerating && pseudoElement.MatchString(closed.selectors) {
 			s.rules = append(s.rules, rule{selectors: closed.selectors, content: content})
 		}
-		switch marks, outer := closed.style.marks()|closed.marks, &open[len(open)-1]; {
-		case !closed.applies || closed.selectors == "" || marks == 0:
+		marks := closed.marks
+		if closed.applies {
+			marks |= closed.style.marks()
+		}
+		if closed.style.displayed {
+			marks |= displayed
+		}
+		switch outer := &open[len(open)-1]; {
+		case closed.selectors == "" || marks == 0:
 		case closed.selectors == outer.selectors: // They may be long, so they make only one rule.
 			outer.marks |= marks
 		default:
@@ -169,6 +176,7 @@ func isForEveryScreen(media string) bool {
 // A style is what the declarations of one rule, or of one element, do to text.
 type style struct {
 	absent, struck     bool // by display:none, and by line-through
+	displayed          bool // by any other display
 	forced             bool // by an !important display
 	faint              bool // in any other way that one declaration has
 	flat, cropped      bool // it has no width or height; what overflows is not shown
@@ -177,6 +185,7 @@ type style struct {
 	layout             setting
 	content            string
 	isApart            bool // from the text beside it
+	reshapes           bool // it sets more than a colour or a face
 }
 
 func inlineStyle(text string) (s style) {
@@ -198,7 +207,7 @@ func (s *style) declare(declaration []byte) {
 	hides := false
 	switch string(bytes.TrimPrefix(bytes.TrimSpace(property), []byte("-webkit-"))) {
 	case "display":
-		s.absent = value() == "none"
+		s.absent, s.displayed = value() == "none", value() != "none"
 		hides, s.forced = s.absent, !s.absent && isImportant
 		if value() == "block" || value() == "flex" || value() == "grid" {
 			s.isApart = true
@@ -224,6 +233,8 @@ func (s *style) declare(declaration []byte) {
 		hides = value() == "hidden" || value() == "collapse"
 	case "opacity", "max-height", "scale":
 		hides = isZero(value())
+	case "font-family":
+		s.layout |= settingOfFont(value())
 	case "font-size":
 		hides = isSpeck(value())
 	case "font":
@@ -246,9 +257,23 @@ func (s *style) declare(declaration []byte) {
 		hides = isFarOff(value())
 	}
 	s.faint = s.faint || hides
-	if bytes.HasPrefix(property, []byte("margin")) || bytes.HasPrefix(property, []byte("padding")) {
+	if bytes.HasPrefix(property, []byte("margin")) || bytes.HasPrefix(property, []byte("padding")) || widths[string(bytes.TrimSpace(property))] {
 		s.isApart = s.isApart || !isSpeck(value())
 	}
+	s.reshapes = s.reshapes || len(text) > 0 && !faceProperties[string(bytes.TrimSpace(property))] && !bytes.HasPrefix(property, []byte("mso-"))
+}
+
+var (
+	widths         = wordSet("width min-width inline-size")
+	faceProperties = wordSet("color background background-color font-family font-weight font-style text-decoration letter-spacing line-height")
+)
+
+// settingOfFont takes a list of families in lower case.
+func settingOfFont(families string) setting {
+	if first, _, _ := strings.Cut(families, ","); strings.Trim(first, `"' `) == "symbol" {
+		return inSymbol
+	}
+	return 0
 }
 
 func (s style) marks() (marks setting) {

@@ -103,7 +103,7 @@ func (s *sifter) push(n *html.Node) {
 	if around&unseen == 0 {
 		s.noteOthers(n, own)
 		var before joint
-		before, e.after = jointsOf(n, own)
+		before, e.after = s.jointsOf(n, own)
 		s.joint = max(s.joint, before)
 		s.enter(&e, more, around)
 	}

@@ -2,6 +2,7 @@ package article
 
 import (
 	"golang.org/x/net/html"
+	"golang.org/x/net/html/atom"
 )
 
 // markStyled doubts each element that a sheet may hide, and notes what else sheets do to text.
@@ -10,17 +11,42 @@ func (t *tree) markStyled(sheets []Sheet) {
 	hiding, laying, seen := newMatcher(t), newMatcher(t), map[rule]bool{}
 	for _, sheet := range sheets {
 		for _, r := range sheet.rules {
-			mark := func(n *html.Node) { t.marks[n] |= r.marks }
+			mark := func(n *html.Node) { t.marks[n] |= r.marks &^ displayed }
 			switch {
-			case seen[r]:
+			case seen[r], r.marks == displayed:
 			case r.content != "":
 				laying.generate(r)
-			case r.marks&^layout == 0:
+			case r.marks&^(layout|displayed) == 0:
 				laying.each(r.selectors, mark)
 			default:
 				hiding.each(r.selectors, mark)
 			}
 			seen[r] = true
+		}
+	}
+	t.markDisplayed(sheets, hiding.hasGuessed)
+}
+
+// markDisplayed looks for rules that give room back, if a table's columns depend on that.
+func (t *tree) markDisplayed(sheets []Sheet, isGuessed bool) {
+	matters := false
+	for n, marks := range t.marks {
+		if marks&absent != 0 && (n.DataAtom == atom.Td || n.DataAtom == atom.Th || n.DataAtom == atom.Tr) {
+			matters = true
+			if isGuessed {
+				t.marks[n] |= displayed
+			}
+		}
+	}
+	if !matters {
+		return
+	}
+	showing := newMatcher(t)
+	for _, sheet := range sheets {
+		for _, r := range sheet.rules {
+			if r.marks&displayed != 0 {
+				showing.each(r.selectors, func(n *html.Node) { t.marks[n] |= displayed })
+			}
 		}
 	}
 }

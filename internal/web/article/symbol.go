@@ -19,6 +19,8 @@ var (
 	verdicts = wordSet("yes no true false tick check cross checked unchecked minus")
 	// iconSigns are by the words in the class of an element that a font of icons fills.
 	iconSigns = byWord(map[string]string{"✓": "check tick checkmark", "✗": "times xmark cross", "−": "minus"})
+	// iconForms may end its name. Another ending, as in "check-empty", may mean the opposite.
+	iconForms = wordSet("circle circle-o circle-fill square square-o square-fill sign mark lg small bold solid alt")
 )
 
 // symbolOf returns what stands for an element, or "". Outside a table, an image that is described in words is only a picture.
@@ -62,7 +64,8 @@ func titleOf(drawing *html.Node) string {
 func signOfIcon(n *html.Node) (sign string) {
 	for class := range strings.FieldsSeq(attribute(n, "class")) {
 		family, name, _ := strings.Cut(class, "-")
-		if name, _, _ = strings.Cut(name, "-"); family == "fa" || family == "bi" || strings.HasSuffix(family, "icon") {
+		name, form, _ := strings.Cut(name, "-")
+		if (family == "fa" || family == "bi" || strings.HasSuffix(family, "icon")) && (form == "" || iconForms[form]) {
 			sign = cmp.Or(sign, iconSigns[name])
 		}
 	}

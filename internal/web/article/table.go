@@ -2,6 +2,7 @@ package article
 
 import (
 	"bytes"
+	"math/bits"
 	"strconv"
 	"strings"
 
@@ -24,6 +25,10 @@ type table struct {
 	above       []span // by column
 	hasHeader   bool
 	rowLine     int // in which the last cell began
+
+	wavers, headWavers uint64 // the columns whose cells may take no room, in this row and in the header
+	hasData            bool   // this row is no header
+	unsureUntil        int    // the first row that no span can reach, whichever rows take room
 
 	cell           span // the open one
 	cellAt, inLine int  // where its text starts, and in which line
@@ -55,7 +60,7 @@ func (s *sifter) table() *table { return &s.tables[len(s.tables)-1] }
 func (s *sifter) startCell(e *element, size span, around setting) {
 	t, own := s.table(), e.setting&^around
 	t.hasHeader = t.hasHeader || e.tag == atom.Th
-	if own&absent != 0 { // It takes no column.
+	if own.takesNoRoom() {
 		s.write(" | ", around|doubted)
 		return
 	}
@@ -69,8 +74,20 @@ func (s *sifter) startCell(e *element, size span, around setting) {
 	if t.isInMenu && !t.hasHeader {
 		return
 	}
+	t.hasData = t.hasData || e.tag == atom.Td
+	if own&wavering != 0 {
+		t.wavers |= (1<<max(size.columns, 1) - 1) << t.column
+	} else if t.mayBeShifted() {
+		s.line.in |= garbled
+	}
 	s.nextColumn("", around)
 	t.cell, t.cellAt, t.inLine, t.rowLine = size, len(s.text), s.ended, s.ended
+}
+
+// mayBeShifted reports whether the next cell's heading depends on a guess at what takes room.
+func (t *table) mayBeShifted() bool {
+	inHeader := bits.OnesCount64(t.headWavers & (1<<t.column - 1))
+	return t.row < t.unsureUntil || t.row > 0 && t.hasData && bits.OnesCount64(t.wavers) != inHeader
 }
 
 // leadsElsewhere reports whether an element has several links near its start.
@@ -112,7 +129,7 @@ func (s *sifter) endCell(around setting) {
 			t.above = append(t.above, span{})
 		}
 		cell.until = t.row + cell.rows
-		if around&absent == 0 && cell.until > t.above[t.column-1].until {
+		if !around.takesNoRoom() && cell.until > t.above[t.column-1].until {
 			t.above[t.column-1] = cell
 		}
 	}
@@ -121,20 +138,34 @@ func (s *sifter) endCell(around setting) {
 // endRow counts a row that is struck out, but not one that takes no room.
 func (s *sifter) endRow(in, around setting) {
 	t := s.table()
-	if in&^around&absent == 0 {
+	if (in&^around)&wavering != 0 {
+		reach := 0
+		for _, cell := range t.above {
+			if cell.rows > 1 {
+				reach = max(reach, cell.until, t.unsureUntil)
+			}
+		}
+		if reach > t.row {
+			t.unsureUntil = reach + 1
+		}
+	}
+	if !(in &^ around).takesNoRoom() {
 		for i := t.column; i < len(t.above) && in&unseen == 0; i++ {
 			for t.above[i].until > t.row && t.column < i {
 				s.nextColumn("", in)
 			}
 			s.fillFromAbove(in)
 		}
+		if t.row == 0 || !t.hasData && t.wavers != 0 {
+			t.headWavers = t.wavers
+		}
 		t.row++
 	}
-	t.column = 0
+	t.column, t.wavers, t.hasData = 0, 0, false
 }
 
 func (s *sifter) fillFromAbove(in setting) {
-	for t := s.table(); t.column < len(t.above) && t.above[t.column].until > t.row && in&absent == 0; s.spanned++ {
+	for t := s.table(); t.column < len(t.above) && t.above[t.column].until > t.row && !in.takesNoRoom(); s.spanned++ {
 		if s.spanned >= maxSpanned {
 			s.cut, t.above = true, nil
 			return

@@ -14,10 +14,14 @@ const padding = '\u2007'
 func laidOut(letters []letter) (out []letter) {
 	turnUpright(letters)
 	margin, unit := gridOf(letters)
-	followsColumns := false
+	var rows [][][]letter
 	for _, line := range linesOf(rejoined(letters)) {
-		run := withFiguresApart(line.letters)
-		cells := cellsOf(run)
+		cells := cellsOf(withFiguresApart(line.letters))
+		rows, unit = append(rows, cells), narrowed(unit, cells)
+	}
+	followsColumns := false
+	for _, cells := range rows {
+		run := cells[0]
 		if len(cells) > 1 || followsColumns {
 			run = padded(cells, margin, unit)
 		}
@@ -75,9 +79,19 @@ func gridOf(letters []letter) (margin, unit float64) {
 	return margin, max(share*unit/max(count, 1), 1)
 }
 
+// narrowed returns a unit by which no cell of a row outruns the start of the next, however small its print.
+func narrowed(unit float64, cells [][]letter) float64 {
+	const narrowest, between = 2, 2 // points, and letters
+	for i, cell := range cells[:len(cells)-1] {
+		cell = cell[slices.IndexFunc(cell, isInWord):]
+		unit = min(unit, max((cells[i+1][0].room.left-cell[0].room.left)/float64(len(cell)+between), narrowest))
+	}
+	return unit
+}
+
 // withFiguresApart parts digits that touch but differ in size or height, as a footnote's mark does.
 func withFiguresApart(run []letter) (out []letter) {
-	const leastShift = 0.15 // of the height
+	const leastShift, small = 0.15, 0.78 // of the height
 	for i, l := range run {
 		before := i - 1
 		if before > 0 && strings.ContainsRune(".,", run[before].rune) {
@@ -89,7 +103,7 @@ func withFiguresApart(run []letter) (out []letter) {
 			switch shift := leastShift * max(a.height(), b.height()); {
 			case b.bottom-a.bottom > shift:
 				out = append(out, letter{box: l.box, room: l.room, rune: '^'})
-			case a.bottom-b.bottom > shift || math.Abs(a.top-b.top) > shift:
+			case a.bottom-b.bottom > shift || min(a.height(), b.height()) < small*max(a.height(), b.height()):
 				out = append(out, letter{rune: ' '})
 			}
 		}

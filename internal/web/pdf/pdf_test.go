@@ -343,10 +343,11 @@ func TestAValueThatIsOnlyFormattedIsBelieved(t *testing.T) {
 	}
 }
 
+func at(size int, x, y float64, words string) string {
+	return fmt.Sprintf("BT /F %d Tf %g %g Td (%s) Tj ET\n", size, x, y, words)
+}
+
 func TestPositionIsPartOfTheText(t *testing.T) {
-	at := func(size int, x, y float64, words string) string {
-		return fmt.Sprintf("BT /F %d Tf %g %g Td (%s) Tj ET\n", size, x, y, words)
-	}
 	table := at(12, 50, 600, "Day") + at(12, 150, 600, "Rain") + at(12, 250, 600, "High") + at(12, 50, 584, "5th") + at(12, 250, 584, "71")
 	for _, turn := range []string{"", "0 1 -1 0 800 0 cm "} {
 		d, err := extract(request{File: file(turn + text(760, "Hours closed: 31") + at(7, 140.1, 764.5, "2") + table), MaxText: 1000})
@@ -378,5 +379,21 @@ func TestABreakBetweenLettersThatTouchIsNone(t *testing.T) {
 	letters := []letter{at(0, 20, '5'), {rune: '\n'}, at(6, 20, '3'), {rune: '\n'}, at(12, 0, '7')}
 	if got := strings.Join(edits{}.apply(laidOut(letters)), "|"); got != "53|7" {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestSmallPrintSplitsNoFigureAndShiftsNoColumn(t *testing.T) {
+	page := at(15, 50, 780, "1") + at(12, 58.34, 780, "20")
+	for y := 760.0; y > 620; y -= 15 {
+		page += at(12, 50, y, "The harbour master gave his weekly report on the ports.")
+	}
+	page += at(8, 50, 560, "Port") + at(8, 218, 560, "Open") + at(8, 50, 548, "Kessa container terminal and inner harbour") + at(8, 218, 548, "168")
+	d, err := extract(request{File: file(page), MaxText: 2000})
+	lines := strings.Split(strings.TrimSpace(d.Text), "\n")
+	if lines[0] != "120" {
+		t.Errorf("120 is read as %q", lines[0])
+	}
+	if n := len(lines); n < 3 || !strings.HasSuffix(lines[n-1], "168") || strings.Index(lines[n-2], "Open") != strings.Index(lines[n-1], "168") {
+		t.Errorf("got %v\n%s", err, d.Text)
 	}
 }

@@ -105,7 +105,7 @@ var statedSeparator = regexp.MustCompile(`^"?(?i:sep)=([,;|\t:^~ ])"?[,;|\t]*$`)
 var lineEnds = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
 
 // openTable passes over the lines that are to be skipped, blank ones, and notes. Further down, "#1" may be data.
-// The header is the first other line, unless that lacks the wanted columns and the last note has them.
+// The header is the first other line, unless that is plainly a row and the last note has the wanted columns.
 func openTable(body []byte, spec Spec, wanted []string) (*table, error) {
 	const endOfFile = "\x1a" // as DOS marked it
 	body = []byte(strings.TrimSuffix(lineEnds.Replace(string(body)), endOfFile))
@@ -124,18 +124,36 @@ func openTable(body []byte, spec Spec, wanted []string) (*table, error) {
 		}
 		body = rest
 	}
-	hasWanted := func(from []byte) bool {
-		line, _, _ := bytes.Cut(from, []byte("\n"))
-		t, err := newTable(line, spec.Separator, 0)
-		if err == nil {
-			_, err = t.header(wanted)
+	if fromNote != nil && len(wanted) > 0 {
+		names := firstCells(fromNote, spec.Separator, wanted)
+		if names != nil && (len(body) == 0 || isRowUnder(names, firstCells(body, spec.Separator, nil))) {
+			body, above = fromNote, aboveNote
 		}
-		return err == nil
-	}
-	if fromNote != nil && len(wanted) > 0 && !hasWanted(body) && hasWanted(fromNote) {
-		body, above = fromNote, aboveNote
 	}
 	return newTable(body, spec.Separator, above)
+}
+
+// firstCells returns those of the first line, or nil if it lacks one that is wanted.
+func firstCells(body []byte, separator byte, wanted []string) []string {
+	line, _, _ := bytes.Cut(body, []byte("\n"))
+	t, err := newTable(line, separator, 0)
+	if err != nil {
+		return nil
+	}
+	cells, _ := t.header(wanted) // The caller reads the line again, and reports what is wrong.
+	return cells
+}
+
+var startsAsFigure = regexp.MustCompile(`^[-+.]?\d`)
+
+// isRowUnder tells a row from a newer header: it has a figure, and none of the names.
+func isRowUnder(names, cells []string) bool {
+	known := map[string]bool{}
+	for _, name := range names {
+		known[strings.ToLower(name)] = name != ""
+	}
+	isName := func(cell string) bool { return known[strings.ToLower(cell)] }
+	return slices.ContainsFunc(cells, startsAsFigure.MatchString) && !slices.ContainsFunc(cells, isName)
 }
 
 var quotedCell = regexp.MustCompile(`(?m)(^|[,;|:^~\s\p{Z}])"`)
@@ -208,9 +226,6 @@ func (t *table) columns(width int) ([][]any, error) {
 			return columns, nil
 		} else if err != nil {
 			return nil, err
-		}
-		if len(cells) == 1 && width > 1 && strings.HasPrefix(cells[0], "# ") { // a note, where "#1" may be a row that was cut
-			continue
 		}
 		if cells = withoutEmptyEnd(cells, width); len(cells) != width {
 			return nil, otherForm("line %d has %d cells, and the header has %d; %s", t.line(), len(cells), width, headerHint)

@@ -1,7 +1,6 @@
 package selector
 
 import (
-	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
@@ -10,17 +9,16 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/notation"
 )
 
-// Data that comes in pages says so outside its rows: with a flag, a token, an address, or two counts.
+// Data that comes in pages says so outside its rows: with a flag, a token, an address, or a count.
 // The names are in lower case, with no prefix and no marks between their words.
 var (
 	moreFlags  = strings.Fields("hasmore hasnext hasnextpage hasmorepages hasmoreresults moreresults exceededtransferlimit istruncated incompleteresults")
 	moreTokens = strings.Fields("nextpagetoken nextcursor nexttoken continuationtoken nextcontinuationtoken nextpage nextoffset")
 	moreLinks  = strings.Fields("next nexturl nexturi nextlink nextpageurl nextpageuri nextrecordsurl odatanextlink")
-	// There is more if the first of a pair is less than the second, in one object.
-	moreCounts = [][2]string{
-		{"numberreturned", "numbermatched"}, {"page", "pages"}, {"page", "totalpages"}, {"page", "pagecount"},
-		{"currentpage", "totalpages"}, {"currentpage", "lastpage"},
-	}
+	pageTotals = strings.Fields("totalpages lastpage totalpagecount")
+	// A book has pages too, so these count only beside a page's own number or size.
+	pageCounts = strings.Fields("pages pagecount numpages nbpages numberofpages")
+	pagePlaces = strings.Fields("page currentpage pagenumber pagenum pageno pageindex current perpage pagesize limit offset")
 
 	nameMarks = strings.NewReplacer("_", "", "-", "", "@", "", ".", "")
 	pageLink  = regexp.MustCompile(`^(https?://|/|\?)|^[\w./-]+\?\S+=`)
@@ -30,12 +28,14 @@ var (
 // signs are what a document says of a next page.
 type signs struct {
 	hasMore   bool
+	hasToken  bool // which some services always send, for a later visit
 	addresses []string
 }
 
 // goesOn takes any next address for more of the same data, unless the template says that a record is whole.
 func (s *Selector) goesOn(root node) bool {
 	found := signsIn(root)
+	found.hasToken = found.hasToken && s.spec.Whole.Total == "" && s.spec.Whole.Next == ""
 	return found.showFirstPage(root) || !s.spec.Whole.File && len(found.addresses) > 0
 }
 
@@ -50,7 +50,7 @@ func IsFirstPageOfXML(body []byte) bool {
 
 // showFirstPage allows that the next of a record with no rows may be another record, unless its address looks like a page's.
 func (s signs) showFirstPage(root node) bool {
-	if s.hasMore || slices.ContainsFunc(s.addresses, paging.MatchString) {
+	if s.hasMore || s.hasToken || slices.ContainsFunc(s.addresses, paging.MatchString) {
 		return true
 	}
 	top, isJSON := root.(datum)
@@ -60,8 +60,15 @@ func (s signs) showFirstPage(root node) bool {
 func signsIn(root node) (s signs) {
 	if document, isXML := root.(*element); isXML {
 		s.seek("", envelopeOf(document.children[0]))
-	} else {
-		s.seek("", root.(datum).any)
+		return s
+	}
+	top := root.(datum).any
+	s.seek("", top)
+	isList := func(item any) bool { _, is := item.([]any); return is }
+	if items, _ := top.([]any); slices.ContainsFunc(items, isList) { // The rows are that list, and what stands beside it is about them.
+		for _, item := range items {
+			s.seek("", item)
+		}
 	}
 	return s
 }
@@ -108,7 +115,7 @@ func (s *signs) seek(name string, value any) {
 		case slices.Contains(moreFlags, name):
 			s.hasMore = s.hasMore || value == true || text == "true" || text == "1"
 		case slices.Contains(moreTokens, name):
-			s.hasMore = s.hasMore || !isBlank(value) && text != "-1"
+			s.hasToken = s.hasToken || !isBlank(value) && text != "-1"
 		case slices.Contains(moreLinks, name) && pageLink.MatchString(text):
 			s.addresses = append(s.addresses, text)
 		}
@@ -116,22 +123,29 @@ func (s *signs) seek(name string, value any) {
 }
 
 func (s *signs) seekAmong(holder string, members map[string]any) {
-	counts := map[string]int{}
+	counts, isLast := map[string]int{}, false
+	var tokens signs
 	for key, member := range members {
 		name := nameMarks.Replace(strings.ToLower(key))
 		if slices.Contains(moreLinks, holder) && (name == "href" || name == "url" || name == "link") {
 			name = holder
 		}
-		s.seek(name, member)
 		text, _ := notation.Text(member)
+		if slices.Contains(moreTokens, name) && text != "" {
+			tokens.seek(name, member)
+		} else {
+			s.seek(name, member)
+		}
+		isLast = isLast || strings.HasPrefix(name, "has") && slices.Contains(moreFlags, name) && (member == false || text == "false")
 		if count, err := strconv.Atoi(text); err == nil {
-			counts[name] = max(counts[name], cmp.Or(count, 1)) // Some call their first page 0.
+			counts[name] = max(counts[name], count, 1) // Some call their first page 0.
 		}
 	}
-	for _, pair := range moreCounts {
-		here, isStated := counts[pair[0]]
-		s.hasMore = s.hasMore || isStated && here < counts[pair[1]]
-	}
+	isStated := func(name string) bool { return counts[name] > 0 }
+	isSeveral := func(name string) bool { return counts[name] > 1 }
+	hasPages := slices.ContainsFunc(pageTotals, isSeveral) || slices.ContainsFunc(pageCounts, isSeveral) && slices.ContainsFunc(pagePlaces, isStated)
+	s.hasMore = s.hasMore || hasPages || isStated("numberreturned") && counts["numberreturned"] < counts["numbermatched"]
+	s.hasToken = s.hasToken || tokens.hasToken && !isLast
 }
 
 // holdsRows reports whether a value has a list in it, or objects within an inner object, as rows that are keyed by id are.

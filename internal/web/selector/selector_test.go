@@ -326,9 +326,12 @@ func TestARowIsNotTakenForTheHeader(t *testing.T) {
 		{all, "#Id|Mag\nx|6.8\n", `[{"Id":"x","Mag":6.8}]`},
 		{all, "# Shocks\n# id, mag\n\nx, 6.8\n", `[{"id":"x","mag":6.8}]`},
 		{all, "#Id|Mag\n", `[]`},
-		{all, "# id,mag\nid,mag\nx,6.8\n# The end\n\x1a", `[{"id":"x","mag":6.8}]`},
+		{all, "# id,mag\nid,mag\nx,6.8\n\x1a", `[{"id":"x","mag":6.8}]`},
 		{inCSV(`$[*].Mag`), "#Id|Mag\nx|6.8\n", `[6.8]`},
 		{all, "x|6.8\n", `no column "mag"`},
+		{all, "id,mag\nx,6.8\n# ERROR: timed out\n", "line 3 has 1 cells"},
+		{inCSV(`$[*].mag`), "# id,mag\nid,2027\nx,6.8\n", `no column "mag"`},
+		{inCSV(`$[*].mag`), "# id,mag\nname,depth\nx,6.8\n", `no column "mag"`},
 		{all, "id,size\n", `no column "mag"`},
 	})
 }
@@ -338,11 +341,14 @@ func TestASignOfANextPageCountsAnywhereOutsideTheRows(t *testing.T) {
 		`"properties": {"exceededTransferLimit": true}`, `"links": [{"rel": "next", "href": "items?f=2"}]`, `"pagination": {"next": "/b"}`,
 		`"links": {"next": {"href": "/b"}}`, `"data": {"pageInfo": {"hasNextPage": true}}`, `"meta": {"next_token": "b"}`,
 		`"numberMatched": 3, "numberReturned": 1`, `"meta": {"page": 1, "total_pages": 2}`, `"next_page": 2`,
+		`"number": 0, "totalPages": 3`, `"currentPage": 1, "pageCount": 3`, `"page": 2, "pages": 2`, `"incomplete_results": false, "next_cursor": "b"`,
 	} {
 		tell(t, []story{{inJSON(`$.rows[*]`), `{"rows": [1], ` + sign + `}`, "one page"}})
 	}
 	tell(t, []story{
-		{inJSON(`$.rows[*].n`), `{"rows": [{"n": 1, "next": "/b"}], "links": [{"rel": "prev", "href": "/a"}], "meta": {"page": 2, "pages": 2, "next": null}}`, `[1]`},
+		{inJSON(`$.rows[*].n`), `{"rows": [{"n": 1, "next": "/b"}], "links": [{"rel": "prev", "href": "/a"}], "meta": {"page": 1, "pages": 1, "next": null}}`, `[1]`},
+		{inJSON(`$[1][*]`), `[{"page": 1, "pages": 3}, [1]]`, "one page"},
+		{inJSON(`$.authors[*]`), `{"pages": 300, "authors": [1]}`, `[1]`},
 		{inXML(`//entry`), `<feed><link rel="self" href="/a"/><link rel="next" href="/b"/><entry>1</entry></feed>`, "one page"},
 		{inXML(`//item`), `<rss><channel><atom:link rel="next" href="/b"/><item>1</item></channel></rss>`, "one page"},
 		{inXML(`//Key`), `<List><IsTruncated>true</IsTruncated><Key>1</Key></List>`, "one page"},
@@ -357,5 +363,17 @@ func TestARepeatedNameAndABareQuotationMark(t *testing.T) {
 		{inCSV(`$[*].n`), "gauge,n\n8\" pipe,4\n", `[4]`},
 		{inCSV(`$[*].n`), "n,gauge\n4,\"north\n5,south\n", `line 2`},
 		{inCSV(`$[?@.at == '2026-01-05T17:00:00Z'].n`), "at,n\n2026-01-05 17:00:00+00,1\n20260105T170000Z,2\n2026-01-05 12:00:00-0500,3\n", `[1,2,3]`},
+	})
+}
+
+func TestATokenForLaterIsNoNextPage(t *testing.T) {
+	rows := func(whole Whole) Spec { return Spec{Format: JSON, Path: `$.rows[*]`, Whole: whole} }
+	const polled = `{"rows": [1], "total": 1, "more": false, "meta": {"next_cursor": "b"}}`
+	tell(t, []story{
+		{rows(Whole{}), `{"rows": [1], "meta": {"has_more": false, "next_offset": 1}}`, `[1]`},
+		{rows(Whole{}), `{"rows": [1], "tags": {"has_more": false}, "next_offset": 1}`, "one page"},
+		{rows(Whole{}), polled, "one page"},
+		{rows(Whole{Total: "$.total"}), polled, `[1]`},
+		{rows(Whole{Next: "$.more"}), polled, `[1]`},
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/notation"
 )
 
-// Whole says how data shows that it is not one page of several. The usual signs of a next page count whatever it says.
+// Whole says how data shows that it is not one page of several. The usual signs of a next page count too, but for a token beside a Total or a Next.
 type Whole struct {
 	File  bool   // one record is all, though it may link to the next
 	Total string // the path of the number of all rows, which must be here
