@@ -67,14 +67,11 @@ func anchors(text string) (names []string) {
 	return names
 }
 
-// untested matches the bugs of which the README says that they have no test yet.
-var untested = regexp.MustCompile(`^DESK([1-9]|10)$`)
-
 func TestTheKnownIssuesAreTheBugsThatTestsShow(t *testing.T) {
 	_, issues, _ := strings.Cut(prose(t, "../README.md"), "\n## Known issues\n")
 	issues, _, _ = strings.Cut(issues, "\n## ")
 	ids := firstGroups(`(?m)^- (.*?): `, localLink.ReplaceAllString(issues, "]"))
-	listed := slices.DeleteFunc(firstGroups(`([\w-]+)`, strings.Join(ids, " ")), untested.MatchString)
+	listed := firstGroups(`([\w-]+)`, strings.Join(ids, " "))
 
 	var tests string
 	for _, file := range glob("../*/*_test.go", "../*/*/*_test.go", "../*/*/*/*_test.go", "../*/*/*/*/*_test.go") {
