@@ -452,8 +452,23 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [API10](API10-sponsor-and-manage-read-too-much.md): a sponsor read a policy's terms, and a key without `read` made a public policy
 - [API11](API11-token-count-crashes-node.md): a huge token count in a model's reply crashed the validator
 - [API12](API12-door-ignores-site-rate.md): the door took claims that would wait over half an hour
+- [APP1](APP1-totals-of-a-first-version.md): totals for `NAME@1` were zero
+- [APP2](APP2-a-change-ignores-its-ids.md): `change_all` cancelled policies that its list left out
+- [APP3](APP3-long-integers.md): TypeScript rounded a long integer in an open question
 - [CI1](CI1-the-books-kept-their-largest-batch.md): the books kept their largest batch, and a test failed by chance
 - [CI2](CI2-two-tests-failed-on-a-busy-machine.md): two tests failed by chance on a busy machine
+- [CURE4](CURE4-an-aftershock-moves-the-charge.md): a question on an aftershock charged its incident to the renewal's limit
+- [CURE5](CURE5-a-wider-span-voids-an-accepted-claim.md): an appeal after the cover's end voided an accepted claim
+- [DESK1](DESK1-no-edition.md): a loss from before a move was denied
+- [DESK2](DESK2-a-false-history.md): a moved policy showed its new terms as if they had always applied
+- [DESK3](DESK3-old-pages.md): pages showed old figures with no warning
+- [DESK4](DESK4-cover-left.md): the cover that was left was wrong
+- [DESK5](DESK5-rights.md): the desk miscounted appeals, and offered what would be refused
+- [DESK6](DESK6-filters.md): the boxes did not show the filter that applied
+- [DESK7](DESK7-an-appeal-twice.md): an edited appeal was filed twice
+- [DESK8](DESK8-the-last-day.md): "Cover until" named a day that was not covered
+- [DESK9](DESK9-an-askers-counts.md): an asker saw false counts
+- [DESK10](DESK10-quoted-and-unheard.md): one address was both quoted and "not heard"
 - [DISK1](DISK1-a-repeat-wipes-the-store.md): one repeated claim made every node give up its store
 - [DISK2](DISK2-cold-storage-jams.md): after a snapshot, a node never again moved old votes
 - [DISK3](DISK3-a-keeper-after-one-failed-sync.md): after one failed sync, a keeper piled up copies that no erasure reached
@@ -476,6 +491,9 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [LEAD8](LEAD8-a-backup-carries-unseen-damage.md): a backup with a flipped bit replaced the good one
 - [LEAD9](LEAD9-recover-deletes-the-only-results.md): `recover` deleted the only copy of results
 - [LEAD10](LEAD10-a-booked-amendment-writes-the-state.md): an amendment that is booked for next month writes today's state
+- [LEAD11](LEAD11-a-changed-owner.md): `verify` passed a changed owner
+- [LEAD12](LEAD12-a-slow-receiver-is-swamped.md): a webhook swamped a receiver with one worker
+- [LEAD13](LEAD13-an-old-seal-stops-a-client.md): after a recovery, one old seal stopped every client
 - [LEAD14](LEAD14-too-many-open-files-ends-the-node.md): one application's webhooks used up a node's files, and the node exited
 - [LEAD15](LEAD15-an-upgrade-forgot-what-was-paid.md): an upgrade forgot what a later limit had withheld
 - [LEAD16](LEAD16-a-notice-barred-a-cancellation.md): the network's own notice barred a cancellation
@@ -488,7 +506,9 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [LEAD23](LEAD23-a-sweep-misses-a-moved-policy.md): a sweep misses a moved policy whose booked renewal has another subject
 - [LEAD24](LEAD24-cold-files-go-into-a-backup.md): a linked cold directory went into every backup
 - [LEAD25](LEAD25-bare-dates-get-409-after-an-upgrade.md): a command with a bare date could not be run again after an upgrade
+- [LEAD26](LEAD26-a-link-of-512-bytes.md): a link of the stated 512 bytes was refused
 - [LIE1](LIE1-style-sheets-fill-the-memory.md): four claims on pages with many small style sheets run every validator out of memory
+- [LIE2](LIE2-a-receipt-in-an-event.md): `verify` showed a forged receipt inside an event as proved
 - [LIE3](LIE3-one-policy-stops-every-judge.md): one application's long param stopped every validator's judge
 - [LIE4](LIE4-a-selector-holds-up-the-log.md): a template's selectors took every validator 13 s to check
 - [LOG1](LOG1-a-422-is-not-for-good.md): a claim gets 422, and is paid all the same
@@ -535,6 +555,16 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [OPS8](OPS8-latecomer-cannot-help-to-start-the-log.md): a validator that upgraded late could not help to start the log
 - [OPS9](OPS9-missed-recovery-goes-unnoticed.md): a validator that missed a recovery and then an upgrade was never told
 - [OPS10](OPS10-old-backup-disables-a-validator.md): a backup from before an upgrade disabled its validator for good
+- [PAGE1](PAGE1-a-doubted-cell-shifts-its-row.md): a cell that a style only may hide shifts its row
+- [PAGE2](PAGE2-a-teaser-becomes-own-text.md): a teaser's title becomes own text
+- [PAGE3](PAGE3-a-figure-is-split-in-two.md): 120 is read as "1 20"
+- [PAGE4](PAGE4-signs-and-ticks-that-are-not-there.md): the reader writes signs that the page does not show
+- [PAGE5](PAGE5-a-stale-note-replaces-the-header.md): a CSV's old note is taken for its header
+- [PAGE6](PAGE6-page-one-of-three-is-the-data.md): page 1 of 3 is taken for all the data
+- [PAGE7](PAGE7-whole-data-is-refused.md): whole data with a token for later is refused
+- [PAGE8](PAGE8-small-print-shifts-a-pdf-column.md): small print shifts a PDF's column
+- [PAGE9](PAGE9-a-broken-off-csv-is-whole.md): a CSV that breaks off with an error note is read as whole
+- [PAGE10](PAGE10-a-fresh-copy-is-called-stale.md): a fresh page behind a CDN is refused
 - [PAY1](PAY1-a-watch-missed-a-correction.md): a watch missed a correction that left the middle answer as it was
 - [PAY2](PAY2-keep-gives-a-later-part-new-terms.md): after a move with `keep`, a later part of an incident was paid by later terms
 - [PAY3](PAY3-no-look-behind-under-pays-once.md): under `pays: once`, a watch never looked behind a stronger incident
@@ -593,7 +623,18 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [REV4](REV4-a-backup-freezes-its-node.md): a backup that had to copy the index froze its node
 - [SDK1](SDK1-change-by-filter-says-made.md): a change by filter reports success, is not made, and the wrong sum is paid
 - [SDK2](SDK2-refused-claim-taken-after-a-move.md): around a move, a claim gets 422 and is paid all the same
+- [SDK3](SDK3-others-events-fill-a-webhook.md): one failing event stopped a whole webhook
+- [SDK4](SDK4-a-reply-kills-typescript.md): one reply killed a TypeScript process
+- [SDK5](SDK5-deadlines-from-an-old-proof.md): Go's `Wait` showed an open window as closed
 - [SDK6](SDK6-change-by-filter-cannot-be-run-again.md): a change by filter that stopped halfway cannot be run again, if cover goes by days
+- [SDK7](SDK7-short-rows.md): a sound book was refused because its rows were short
+- [SDK8](SDK8-the-unread-link.md): Python and TypeScript dropped the unread link from a result
+- [SDK9](SDK9-a-stuck-webhook-shows-no-trouble.md): a webhook that was stuck showed no trouble
+- [SDK10](SDK10-lost-proofs.md): after a recovery, lost writes passed for made
+- [SDK11](SDK11-a-load-on-a-slow-link.md): a book never loaded over a slow link
+- [SDK12](SDK12-a-slow-upload-is-refused.md): a slow upload counted as a refusal
+- [SDK13](SDK13-exit-codes.md): a refusal and bad usage exited as timeouts
+- [SDK14](SDK14-pay-never-ends.md): `brightwater pay` never ended
 - [SDK15](SDK15-brightwater-cannot-import-after-the-release-before.md): Brightwater could not import where its earlier release had run
 - [SEQ1](SEQ1-a-restarted-node-settled-otherwise.md): a node that had restarted settled a claim otherwise than the rest
 - [STORE1](STORE1-a-backup-with-a-stale-shelf.md): a backup passed its check with a shelf of another height
@@ -604,10 +645,9 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [SUM4](SUM4-a-later-part-stays-on-the-renewals-limit.md): a later part that was claimed first stayed charged to the renewal's limit
 - [SUM5](SUM5-a-deductible-falls-on-the-first-claim.md): with an aggregate deductible and a raised limit, claims out of order total less
 - [SUM6](SUM6-a-replace-strands-an-offered-beginning.md): after a `replace`, an incident that an offered edition had paid could never lend its terms
-- [UP1](UP1-open-apis-spoil-a-stop-of-rules-3.md): no stop of rules 3 was quiet while clients kept asking
-- [UP2](UP2-data-format-1-is-refused.md): data of format 1 was refused
-- [UP1](UPG1-open-apis-spoil-a-stop-of-rules-3.md): no stop of rules 3 was quiet while clients kept asking
-- [UP2](UPG2-data-format-1-is-refused.md): data of format 1 was refused
+- [UP1](UP1-a-store-that-was-set-aside.md): an upgrade did not notice a store that had been set aside
+- [UPG1](UPG1-open-apis-spoil-a-stop-of-rules-3.md): no stop of rules 3 was quiet while clients kept asking
+- [UPG2](UPG2-data-format-1-is-refused.md): data of format 1 was refused
 - [VOTE1](VOTE1-a-later-day-drops-corrections.md): a claimant who names a later day is paid on a corrected figure
 - [VOTE2](VOTE2-feed-host-down-is-silence.md): a feed service that is down for ten seconds closes a market as No
 - [VOTE3](VOTE3-appeal-skips-cited-query.md): an appeal never fetches a cited article whose address has a query
