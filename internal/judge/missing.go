@@ -111,6 +111,12 @@ func (t *task) isNewLink(p *page) bool {
 	return t.Appeal && p.kind == linked && !slices.Contains(t.Relied, p.fetch.URL)
 }
 
+// isOfOtherDates reports whether a page is read only because a claim on other dates relied on it. What it says counts, but it is not waited for.
+func (t *task) isOfOtherDates(p *page) bool {
+	isOnlyRecalled := p.kind == linked && p.recalled != nil && !p.recalled.IsPrimary && slices.Contains(t.Rumoured, p.fetch.URL)
+	return isOnlyRecalled && !p.recalled.Meets(t.brief.Articles) && !t.brief.Articles.Dated(p.content().Stated.From.At)
+}
+
 func (t *task) wasRead(p *page) bool { return p.kind == named && t.Read.Has(p.source) }
 
 func (t *task) namedPagesRead() (read record.Sources) {

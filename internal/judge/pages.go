@@ -107,6 +107,9 @@ func (j *Judge) openAll(t *task, sites []*site) (listing bool) {
 			for _, p := range s.pages {
 				if t.canOpen(p) {
 					p.fault, p.opened = j.open(t, s, p)
+					if t.isOfOtherDates(p) {
+						p.fault, p.isLost = noFault, false
+					}
 					if p.isList() && p.opened {
 						again = true
 					}

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -31,6 +32,24 @@ type Recalled struct {
 	IsPrimary bool  // it is no article, but a page of the primary's, which other args would not name
 	Opposes   bool  // that hearing paid nothing, or less than the one before it
 	Unix      int64 // the end of that hearing's day, in milliseconds; so policies that read it on one day can still share
+
+	From, Until int64 // span the dates of the questions that relied on it, in milliseconds
+}
+
+// Meets reports whether a question's dates meet those for which the article was relied on.
+func (a *Recalled) Meets(dates *contract.Articles) bool {
+	from, until := datesOf(dates)
+	return from < a.Until && a.From < until
+}
+
+func datesOf(a *contract.Articles) (from, until int64) {
+	switch {
+	case a == nil:
+		return math.MinInt64, math.MaxInt64
+	case a.Until.IsZero():
+		return a.From.UnixMilli(), math.MaxInt64
+	}
+	return a.From.UnixMilli(), a.Until.UnixMilli()
 }
 
 func (q *Question) keyIn(table string) []byte {
@@ -129,7 +148,10 @@ func (k *Kernel) memoriseArticles(q *Question, h *Hearing, r *certificate.Round)
 	old := q.is.Record.Outcome()
 	isTooEarly := string(r.Answer) == contract.TooEarly.String()
 	lowers := r.Ruling.Award == 0 && !isTooEarly || old != nil && r.Ruling.Award < old.Ruling.Award
-	k.keepRecalled(q, withRecalled(known, relied, Recalled{Opposes: lowers && !r.Count.Upholds && r.Count.Verdict != certificate.Repeated, Unix: k.endOfDay()}))
+	read := Recalled{Opposes: lowers && !r.Count.Upholds && r.Count.Verdict != certificate.Repeated, Unix: k.endOfDay()}
+	brief, _ := q.asked.Brief() // It has a subject.
+	read.From, read.Until = datesOf(brief.Articles)
+	k.keepRecalled(q, withRecalled(known, relied, read))
 }
 
 func (k *Kernel) hasWaited(h *Hearing, r *certificate.Round) bool {
@@ -145,13 +167,20 @@ func (k *Kernel) endOfDay() int64 {
 	return time.UnixMilli(k.is.Now.Unix).Truncate(day).Add(day).UnixMilli() - 1
 }
 
-// withRecalled adds some addresses, which are otherwise alike. Reading one again does not renew it.
-func withRecalled(known []Recalled, addresses []string, a Recalled) (kept []Recalled) {
+// withRecalled adds some addresses, which are otherwise alike. Reading one again only widens its dates, unless it now weighs more.
+func withRecalled(known []Recalled, addresses []string, read Recalled) (kept []Recalled) {
 	var all []Recalled
-	for _, a.Address = range addresses {
-		if !slices.ContainsFunc(known, func(old Recalled) bool { return old.Address == a.Address && (old.Opposes || !a.Opposes) }) {
-			all = append(all, a)
+	for _, read.Address = range addresses {
+		a := read
+		if i := slices.IndexFunc(known, func(old Recalled) bool { return old.Address == a.Address }); i >= 0 {
+			old := &known[i]
+			a.From, a.Until = min(a.From, old.From), max(a.Until, old.Until)
+			if old.Opposes || !a.Opposes {
+				old.From, old.Until = a.From, a.Until
+				continue
+			}
 		}
+		all = append(all, a)
 	}
 	size := 0
 	for _, opposes := range []bool{true, false} {

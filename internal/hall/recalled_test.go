@@ -1,0 +1,39 @@
+package hall_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+// claimClosure has three papers list a closure that began on some day of January, and claims it.
+func (c *court) claimClosure(day, hours int, links ...string) record.QuestionID {
+	for _, address := range c.publish("a b c", fmt.Sprint("day", day), january(day+3), closedSince(january(day), hours)) {
+		c.list(address[:1], address)
+	}
+	return c.claimOn("p", fmt.Sprintf(`{"day": %q}`, january(day).Format(time.DateOnly)), links...)
+}
+
+// afterAnotherClosure claims a loss once two articles on another closure have given way to some page.
+func afterAnotherClosure(other, hours int, instead source.Page, day int) func(*court) {
+	return func(c *court) {
+		c.coverByFeeds("a b c")
+		c.result(c.claimClosure(other, hours))
+		c.web[fmt.Sprint("a/news/day", other)], c.web[fmt.Sprint("b/news/day", other)] = instead, instead
+		c.expectPrompt(c.claimClosure(day, 55), 1000)
+	}
+}
+
+func TestALostArticleOfOtherDatesVoidsNoClaim(t *testing.T) {
+	wall := source.Failed("", source.Paywall, "")
+	inCourt(t, map[string]func(*court){
+		"a report is behind a wall":        afterAnotherClosure(-40, 60, wall, 9),
+		"it is down":                       afterAnotherClosure(-40, 60, pageDown, 9),
+		"it leads to a front page":         afterAnotherClosure(-40, 60, source.Page{Outcome: source.Read, URL: longAddress("a/"), Text: "Welcome"}, 9),
+		"a denial has gone":                afterAnotherClosure(-40, 5, pageGone, 9),
+		"the earlier loss is claimed last": afterAnotherClosure(9, 5, wall, -40),
+	})
+}
