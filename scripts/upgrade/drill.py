@@ -13,6 +13,7 @@ import tempfile
 import threading
 import time
 from pathlib import Path
+from typing import Any
 
 from network import Json, Network, each, until
 from specimen import Book, Receiver
@@ -42,6 +43,14 @@ class Load:
             threading.Thread(target=self.note, args=[i], daemon=True).start()
             if self.over.wait(1 / RATE):
                 return
+
+
+def expect_refusal(attempts: list[subprocess.Popen[Any]]) -> None:
+    until(lambda: any(process.poll() is not None for process in attempts))
+    assert {process.poll() for process in attempts} <= {1, None}
+    for process in attempts:
+        process.kill()
+        process.wait()
 
 
 def keep_revoking(net: Network, keys: list[str]) -> None:
@@ -89,10 +98,7 @@ def drill(net: Network, new: str) -> None:
         said = each(dry_run, net.up)
         if any("stopped quietly" in one for one in said) and all("stopped quietly" in one or "has lost the block" in one for one in said):
             break
-        attempts = {v: upgrade(f"unquiet{attempt}", v) for v in net.up}
-        until(lambda attempts=attempts: any(process.poll() is not None for process in attempts.values()))
-        assert {process.poll() for process in attempts.values()} <= {1, None}
-        each(lambda process: (process.kill(), process.wait()), attempts.values())
+        expect_refusal([upgrade(f"unquiet{attempt}", v) for v in net.up])
         say("the stop was not quiet, and is refused")
     net.close()
     each(net.reopen, net.up)
