@@ -6,6 +6,6 @@ A tester of the reader's fixes found it. A bullet became a minus, and empty boxe
 
 **Fix.** A width sets a sign apart, and spacing from another rule makes a dash unsure. In HTML the font must be Symbol. An icon's whole name must be known.
 
-**Test.** `TestNoSignIsMadeUp`.
+**Test.** `TestNoSignIsMadeUp`, `TestABoxOfWingdingsIsNoSignOfSymbol`.
 
-**Cost, and what is left.** A PDF's characters for private use are still taken for those of Symbol, whatever their font.
+**Cost, and what is left.** A PDF's characters for private use are taken for those of Symbol unless their font is named as one of pictures, since a font may be renamed and a lost minus is worse.

@@ -2,6 +2,7 @@ package pdf
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -212,6 +213,20 @@ type letter struct {
 // PDFium gives the first for a hyphen that ends a line. In a PDF the second is drawn too.
 const endHyphen, softHyphen = '\x02', '\u00ad'
 
+// Fonts of pictures share their characters with the signs of Symbol, so theirs become one that is no sign.
+var pictureFont = regexp.MustCompile(`(?i)dings|dingbats|awesome|icon`)
+
+const unknownPicture = '\ue000'
+
+// fontAt returns the name of a letter's font, or "" if it has none.
+func (r *reader) fontAt(text references.FPDF_TEXTPAGE, index int) string {
+	font, err := r.FPDFText_GetFontInfo(&requests.FPDFText_GetFontInfo{TextPage: text, Index: index})
+	if err != nil {
+		return ""
+	}
+	return font.FontName
+}
+
 func (r *reader) lettersOf(text references.FPDF_TEXTPAGE, edges box) (letters []letter) {
 	for i := range must(r.FPDFText_CountChars(&requests.FPDFText_CountChars{TextPage: text})).Count {
 		l := letter{rune: rune(must(r.FPDFText_GetUnicode(&requests.FPDFText_GetUnicode{TextPage: text, Index: i})).Unicode)}
@@ -219,6 +234,9 @@ func (r *reader) lettersOf(text references.FPDF_TEXTPAGE, edges box) (letters []
 			b := must(r.FPDFText_GetCharBox(&requests.FPDFText_GetCharBox{TextPage: text, Index: i}))
 			l.box = box{b.Left, b.Bottom, b.Right, b.Top}
 			l.room = boxOf(must(r.FPDFText_GetLooseCharBox(&requests.FPDFText_GetLooseCharBox{TextPage: text, Index: i})).Rect)
+		}
+		if unicode.Is(unicode.Co, l.rune) && pictureFont.MatchString(r.fontAt(text, i)) {
+			l.rune = unknownPicture
 		}
 		if l.rune == endHyphen || l.rune == softHyphen {
 			l.rune = '-'

@@ -397,3 +397,13 @@ func TestSmallPrintSplitsNoFigureAndShiftsNoColumn(t *testing.T) {
 		t.Errorf("got %v\n%s", err, d.Text)
 	}
 }
+
+func TestABoxOfWingdingsIsNoSignOfSymbol(t *testing.T) {
+	for font, isSign := range map[string]bool{"ABCDEF+SymbolMT": true, "ABCDEF+Wingdings2": false} {
+		encoded := strings.Replace(string(file(text(700, "A 24 hours"))), "/Helvetica", "/"+font+"/Encoding<</Differences[65/uniF0A3]>>", 1)
+		d, err := extract(request{File: []byte(encoded), MaxText: 1000})
+		if strings.ContainsRune(d.Text, '\uf0a3') != isSign || err != nil {
+			t.Errorf("%s: got %q, %v", font, d.Text, err)
+		}
+	}
+}
