@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -35,5 +36,37 @@ func TestALostArticleOfOtherDatesVoidsNoClaim(t *testing.T) {
 		"it leads to a front page":         afterAnotherClosure(-40, 60, source.Page{Outcome: source.Read, URL: longAddress("a/"), Text: "Welcome"}, 9),
 		"a denial has gone":                afterAnotherClosure(-40, 5, pageGone, 9),
 		"the earlier loss is claimed last": afterAnotherClosure(9, 5, wall, -40),
+	})
+}
+
+func TestARememberedCorrectionIsNotTakenForSilence(t *testing.T) {
+	replaced := func(by func(c *court, site string) source.Page) func(*court) {
+		return func(c *court) {
+			id, links := c.reportedClaim(), c.correct("a b c")
+			c.appeal(certificate.Payer, id, links...)
+			c.expectFinal(id, 0)
+			for _, link := range links {
+				c.web[link] = by(c, link[:1])
+			}
+			c.expectFault(c.claim(), "news/2")
+			c.expectFault(c.claim(links...), "news/2")
+		}
+	}
+	inCourt(t, map[string]func(*court){
+		"it lacks the port's name": func(c *court) {
+			id, links := c.reportedClaim(), c.correct("a b c")
+			for _, link := range links {
+				c.web[link] = source.Page{Outcome: source.Read, Headline: "For the record", Text: closedHours(31), Stated: c.web[link].Stated}
+			}
+			c.appeal(certificate.Payer, id, links...)
+			c.expectFinal(id, 0)
+			c.expectPrompt(c.claim(), 0)
+		},
+		"an apology stands in for it": replaced(func(*court, string) source.Page { return source.Page{Outcome: source.Read, Text: "Sorry"} }),
+		"it leads to the first report": replaced(func(c *court, site string) source.Page {
+			report := c.web[site+"/news/1"]
+			report.URL = longAddress(site + "/news/1")
+			return report
+		}),
 	})
 }

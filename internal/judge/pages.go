@@ -25,7 +25,7 @@ type page struct {
 	nameless bool        // they show nothing of its subject
 
 	recalled *kernel.Recalled // if an earlier question on the policy read it
-	isLost   bool             // it then spoke against a payment, and has since stayed missing for a whole patience
+	isLost   bool             // it then spoke against a payment, and has since been replaced, or stayed missing for a whole patience
 
 	controls []*Fetch         // of a list that looks like a search: whether its site heeds one,
 	ignored  bool             // and that these did not show it
@@ -212,17 +212,27 @@ func (j *Judge) openArticle(t *task, s *site, p *page) evidence.Fault {
 	if p.kind == found || !articles.Admits(p.fetch.URL) {
 		isArticle = articles.Fits
 	}
+	isRecalled := p.kind == linked && p.recalled != nil
+	opposes := p.recalled != nil && p.recalled.Opposes
+	p.isLost = false
 	switch {
 	case p.hasMoved() && !isArticle(p.fetch.got.URL):
 		return p.ledAway() // to a wall or an apology, for all that we know
+	case p.hasMoved() && isRecalled && opposes:
+		p.isLost = true
+		return p.ledAway() // perhaps to the report that it corrected
 	case t.ownerOf(p) != s.name && p.kind != found:
 		return noFault // Nobody but a site itself can give it another's words.
 	case p.kind == hearsay && !isDated:
 		return noFault // Or one site could cloud another's voice, by listing its old stories as news.
-	case isDated && !p.hasMoved() && !p.nameless, articles.Mentions(evidence.AllText(p.content())):
+	case isDated && !p.hasMoved() && (!p.nameless || p.recalled != nil), articles.Mentions(evidence.AllText(p.content())):
 		return j.prepare(t, p)
-	case p.nameless && !p.hasMoved():
-		return noFault
+	case opposes && !p.hasMoved() && p.content().Stated.IsStated():
+		return j.prepare(t, p) // A correction may be later than the template's dates.
+	case opposes && !p.hasMoved():
+		p.isLost = true
+	case (p.nameless || isRecalled) && !p.hasMoved():
+		return noFault // It may be on another subject.
 	}
 	j.prepare(t, p)
 	return evidence.Fault{Cause: record.PageMoved, Detail: "it lacks the template's words, and may stand in for the article"}

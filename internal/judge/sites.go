@@ -169,7 +169,7 @@ func (v *voice) doWithout(t *task, p *page, known *evidence.Page) {
 func (t *task) span(p *page) source.Span {
 	stated, reason := p.content().Stated, p.fetch.got.Reason
 	switch {
-	case p.recalled != nil && p.own == nil && p.fault != noFault: // What was published since it was read supersedes it.
+	case p.isLost, p.recalled != nil && p.own == nil && p.fault != noFault: // What was published since it was read supersedes it.
 		return source.Span{}.Published(source.Stamp{At: time.UnixMilli(p.recalled.Unix), HasOffset: true})
 	case p.fault.Cause == record.PageMoved, p.isErratum():
 	case p.kind == named && t.brief.Articles != nil && t.brief.Articles.Early(stated.From.At): // It is a board that is kept up to date.

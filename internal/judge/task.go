@@ -98,8 +98,7 @@ func (j *Judge) begin(t *task) {
 	}
 	listed, _ := j.listed.Get(appeal{t.Asker.ID, t.Stage})
 	for _, link := range slices.Concat(t.brief.Links, listed) {
-		recalled := t.Recalls(link) // It may be on another of the policy's subjects.
-		j.add(t, t.brief.ArticleRequest(link), &page{kind: linked, recalled: recalled, nameless: recalled != nil})
+		j.add(t, t.brief.ArticleRequest(link), &page{kind: linked, recalled: t.Recalls(link)})
 	}
 }
 
