@@ -70,3 +70,25 @@ func TestARememberedCorrectionIsNotTakenForSilence(t *testing.T) {
 		}),
 	})
 }
+
+// crowdMemory makes claims that pay nothing, on more articles than a policy keeps.
+func (c *court) crowdMemory() {
+	for day := -50; day < -10; day += 10 {
+		var links []string
+		for alias := range 4 {
+			links = append(links, c.publish("a b", fmt.Sprint("day", day, "-", alias), january(day+3), closedSince(january(day), 5))...)
+		}
+		c.expectFinal(c.claimClosure(day, 5, links...), 0)
+	}
+}
+
+func TestUnpaidClaimsDoNotCrowdOutACorrectionThatWonAnAppeal(t *testing.T) {
+	t.Parallel()
+	c := newCourt(t, 4)
+	id := c.reportedClaim()
+	c.appeal(certificate.Payer, id, c.correct("a b c")...)
+	c.expectFinal(id, 0)
+	c.crowdMemory()
+	c.report("a b c", "1", closedHours(55))
+	c.expectFinal(c.claim(), 0)
+}

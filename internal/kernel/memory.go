@@ -16,7 +16,7 @@ import (
 // addresses, which later seats fetch afresh, so it can freeze no answer. A check serves many policies, and has none.
 const (
 	pagesTable    = "kn" // contract → the marks of the named pages that were there, the newest first
-	recalledTable = "km" // contract → articles: those that oppose first, and then the newest
+	recalledTable = "km" // contract → articles: the weightiest first, and then the newest
 )
 
 const (
@@ -31,9 +31,21 @@ type Recalled struct {
 	Address   string
 	IsPrimary bool  // it is no article, but a page of the primary's, which other args would not name
 	Opposes   bool  // that hearing paid nothing, or less than the one before it
+	Overturns bool  // it was the latter, which no claimant can bring about just by asking
 	Unix      int64 // the end of that hearing's day, in milliseconds; so policies that read it on one day can still share
 
 	From, Until int64 // span the dates of the questions that relied on it, in milliseconds
+}
+
+// weight says which articles are kept when there is no room for all.
+func (a *Recalled) weight() int {
+	switch {
+	case a.Overturns:
+		return 2
+	case a.Opposes:
+		return 1
+	}
+	return 0
 }
 
 // Meets reports whether a question's dates meet those for which the article was relied on.
@@ -147,8 +159,10 @@ func (k *Kernel) memoriseArticles(q *Question, h *Hearing, r *certificate.Round)
 	}
 	old := q.is.Record.Outcome()
 	isTooEarly := string(r.Answer) == contract.TooEarly.String()
-	lowers := r.Ruling.Award == 0 && !isTooEarly || old != nil && r.Ruling.Award < old.Ruling.Award
+	overturns := old != nil && r.Ruling.Award < old.Ruling.Award
+	lowers := r.Ruling.Award == 0 && !isTooEarly || overturns
 	read := Recalled{Opposes: lowers && !r.Count.Upholds && r.Count.Verdict != certificate.Repeated, Unix: k.endOfDay()}
+	read.Overturns = read.Opposes && overturns
 	brief, _ := q.asked.Brief() // It has a subject.
 	read.From, read.Until = datesOf(brief.Articles)
 	k.keepRecalled(q, withRecalled(known, relied, read))
@@ -175,7 +189,7 @@ func withRecalled(known []Recalled, addresses []string, read Recalled) (kept []R
 		if i := slices.IndexFunc(known, func(old Recalled) bool { return old.Address == a.Address }); i >= 0 {
 			old := &known[i]
 			a.From, a.Until = min(a.From, old.From), max(a.Until, old.Until)
-			if old.Opposes || !a.Opposes {
+			if old.weight() >= a.weight() {
 				old.From, old.Until = a.From, a.Until
 				continue
 			}
@@ -183,12 +197,12 @@ func withRecalled(known []Recalled, addresses []string, read Recalled) (kept []R
 		all = append(all, a)
 	}
 	size := 0
-	for _, opposes := range []bool{true, false} {
-		for _, a := range slices.Concat(all, known) {
-			isKept := slices.ContainsFunc(kept, func(other Recalled) bool { return other.Address == a.Address })
-			if a.Opposes == opposes && !isKept && len(kept) < mostRecalled && size+len(a.Address) <= mostRecalledBytes {
-				kept, size = append(kept, a), size+len(a.Address)
-			}
+	all = append(all, known...)
+	slices.SortStableFunc(all, func(a, b Recalled) int { return b.weight() - a.weight() })
+	for _, a := range all {
+		isKept := slices.ContainsFunc(kept, func(other Recalled) bool { return other.Address == a.Address })
+		if !isKept && len(kept) < mostRecalled && size+len(a.Address) <= mostRecalledBytes {
+			kept, size = append(kept, a), size+len(a.Address)
 		}
 	}
 	return kept
