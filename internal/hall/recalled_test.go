@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -91,4 +92,22 @@ func TestUnpaidClaimsDoNotCrowdOutACorrectionThatWonAnAppeal(t *testing.T) {
 	c.crowdMemory()
 	c.report("a b c", "1", closedHours(55))
 	c.expectFinal(c.claim(), 0)
+}
+
+func TestUnpaidClaimsDoNotCrowdOutACorrectionThatAFirstHearingRead(t *testing.T) {
+	known.Bug(t, "CURE3", "the corrected report was paid")
+	c := newCourt(t, 4)
+	c.report("a b c", "1", closedHours(55))
+	c.coverByFeeds("a b c")
+	c.expectFinal(c.claim(c.correct("a b c")...), 0)
+	c.crowdMemory()
+	c.report("a b c", "1", closedHours(55))
+	if q := c.result(c.claim()); q.Paid != 0 {
+		t.Errorf("the corrected report was paid %d", q.Paid)
+	}
+}
+
+func TestALostArticleOnANearbyIncidentVoidsNoClaim(t *testing.T) {
+	known.Bug(t, "CURE2", "it is undetermined (fault)")
+	afterAnotherClosure(-1, 60, source.Failed("", source.Paywall, ""), 9)(newCourt(t, 4))
 }
