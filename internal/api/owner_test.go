@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func TestAReceiptBindsItsOwner(t *testing.T) {
@@ -24,5 +26,21 @@ func TestAReceiptBindsItsOwner(t *testing.T) {
 		if !errors.Is(err, client.ErrBadProof) {
 			t.Errorf("change %d gives %v", i, err)
 		}
+	}
+}
+
+func TestAnAppealsReceiptBindsItsOwner(t *testing.T) {
+	known.Bug(t, "LEAD11", "another owner gives <nil>")
+	n := newNetwork(t)
+	verifier, err := client.NewVerifier(n.config.Network.String(), n.group.Key.String())
+	check(t, err)
+	id := n.ask("k")
+	n.runUntil(id, certificate.Accepted)
+	q, err := n.client().Appeal(t.Context(), id, "a", "too long")
+	check(t, err)
+	check(t, verifier.Acknowledgement(q))
+	q.Owner = "brightwater"
+	if err := verifier.Acknowledgement(q); !errors.Is(err, client.ErrBadProof) {
+		t.Errorf("another owner gives %v", err)
 	}
 }

@@ -294,3 +294,17 @@ func TestASolePaymentOnBoundsGetsItsRest(t *testing.T) {
 		t.Errorf("the watch was paid %d", r.paidOn("watched"))
 	}
 }
+
+// Rules 1 settled hours 0 and 72 as one incident, and let hour 75 join it, from within twice the tolerance. Format 1 kept no note of that.
+func TestABeginningThatJoinedAnIncidentUnderRules1IsNotPaidAgain(t *testing.T) {
+	known.Bug(t, "UPG2", "was paid 1000 again")
+	r, p := newCarried(t), settled(oldPolicy("p"), 0, stream.Result{Revision: 1, Answer: []byte(strikeAt(75)), Award: 1000, Paid: 1000})
+	in := &p.Incidents[0]
+	in.Last = founded.Add(72 * time.Hour).Unix()
+	in.Early, in.Late, in.Edges[1] = in.Beginnings, in.Beginnings, in.Award
+	r.carry(p)
+	r.skipTo(30 * ledgerDay)
+	if q := r.claim("p", strikeAt(75)); q.Paid != 0 {
+		t.Errorf("the incident was paid %d again", q.Paid)
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -513,4 +514,41 @@ func TestALinkThatIsTooLongForTheModelIsReadInParts(t *testing.T) {
 		}
 	}
 	inCourt(t, map[string]func(*court){"it is on gardening": linking("", 1000), "it ends in a correction": linking(closedHours(31), 0)})
+}
+
+// The correction's links load for nobody at first, and then for four seats of seven.
+func TestAKeptCountDoesNotPayOverACorrectionThatWasReadLater(t *testing.T) {
+	known.Bug(t, "OLD9", "paid over the correction")
+	c := newCourt(t, 7)
+	id := c.reportedClaim()
+	comes := c.now.Add(20 * time.Second)
+	c.fault = func(v int, address string) (source.Page, bool) {
+		return pageGone, strings.Contains(address, "news/2") && (v >= 4 || c.now.Before(comes))
+	}
+	c.appeal(certificate.Payer, id, c.correct("a b c")...)
+	if q := c.result(id); q.Paid != 0 {
+		t.Errorf("it was paid over the correction: %s", tellOf(q))
+	}
+}
+
+func TestAnAppealSeesThatTheOnlyRowOfUndatedDataIsWithdrawn(t *testing.T) {
+	known.Bug(t, "OLD2", "the withdrawn row was paid")
+	rain := func(flag string) source.Page {
+		return source.Page{Outcome: source.Read, Values: []any{map[string]any{"mm": 1.0, "flag": flag}}}
+	}
+	c := newCourt(t, 4)
+	c.web["a/rain"] = rain("ok")
+	c.cover("p", `name: dry
+sources: [{data: '"http://a.example/rain"', select: "$[*]", row: {mm: number, flag: text}, where: 'row.flag == "ok"', answer: {mm: "rows[0].mm"}}]
+quorum: authority
+answer: {mm: number}
+equivalence: {mm: {within: 0.1}}
+award: "answer.mm < 5.0 ? 1000 : 0"
+pays: once`, "{}")
+	id := c.accepted(c.claim(), 1000)
+	c.web["a/rain"] = rain("deleted")
+	c.appeal(certificate.Payer, id)
+	if q := c.result(id); q.Paid != 0 {
+		t.Errorf("the withdrawn row was paid: %s", tellOf(q))
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func TestEachFaultIsNamedAndGoesToTheFallback(t *testing.T) {
@@ -182,17 +184,33 @@ func TestADensePromptThatATinyContextCutGivesNoReply(t *testing.T) {
 	}
 }
 
-func TestAPromptThatWasCutInBlocksGivesNoReply(t *testing.T) {
-	const context, block = 16384, 8192
-	client := newFake(t, "openai", func(w http.ResponseWriter, r *http.Request) {
+// cuttingInBlocks returns the client of a server that keeps under two blocks of a prompt that fills its context.
+func cuttingInBlocks(t *testing.T, context, block int) *Client {
+	return newFake(t, "openai", func(w http.ResponseWriter, r *http.Request) {
 		var request struct{ Messages [2]message }
 		_ = json.NewDecoder(r.Body).Decode(&request)
-		tokens := strings.Count(request.Messages[1].Content, " ") + 1
+		tokens := strings.Count(request.Messages[1].Content, " ") + strings.Count(request.Messages[1].Content, "7") + 1 // A 7 is a token by itself.
 		if tokens >= context {
 			tokens = block + tokens%block
 		}
 		fmt.Fprintf(w, `{"choices":[{"message":{"content":"pong"}}],"usage":{"prompt_tokens":%d}}`, tokens)
 	}).client(t)
+}
+
+func TestAServerThatKeepsUnderHalfItsContextGivesNoReply(t *testing.T) {
+	known.Bug(t, "READ12", "a cut prompt gives <nil>")
+	client := cuttingInBlocks(t, 16384, 4096)
+	if _, err := client.Complete(t.Context(), Request{Material: strings.Repeat(" 1", 6000)}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := client.Complete(t.Context(), Request{Material: strings.Repeat("7", 16400)}); !errors.Is(err, ErrPromptCut) {
+		t.Errorf("a cut prompt gives %v", err)
+	}
+}
+
+func TestAPromptThatWasCutInBlocksGivesNoReply(t *testing.T) {
+	const context = 16384
+	client := cuttingInBlocks(t, context, 8192)
 	for _, tokens := range []int{18100, 500, 6000, 15000, 18100, 9000, 16400, 33000} {
 		_, err := client.Complete(t.Context(), Request{Material: strings.Repeat(" 1", tokens)})
 		if errors.Is(err, ErrPromptCut) != (tokens > context) || tokens < context && err != nil {

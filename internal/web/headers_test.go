@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -53,5 +54,18 @@ func TestBytesAfterGzipAreIgnored(t *testing.T) {
 		if got := Parse(source.Request{}, []byte(packed), "text/plain"); got.Text != want {
 			t.Errorf("got %q, %v; want %q", got.Text, got.Err(), want)
 		}
+	}
+}
+
+func TestWordPressesCountOfPagesIsASignOfANextPage(t *testing.T) {
+	known.Bug(t, "READ7", "taken for the whole")
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("X-WP-TotalPages", "3")
+		io.WriteString(w, "[1, 2]")
+	}))
+	defer site.Close()
+	page := fetcher(t, Config{AllowPrivate: true}).Read(t.Context(), source.Request{URL: site.URL + "/posts", Select: selector.Spec{Format: selector.JSON, Path: "$[*]"}})
+	if page.Outcome == source.Read {
+		t.Error("one page of three is taken for the whole")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -116,6 +117,39 @@ func TestNoSignIsMadeUp(t *testing.T) {
 	} {
 		if page := amidProse(markup); strings.Contains(page.Text, sign) || page.Text == "" {
 			t.Errorf("%s: got %q", markup, page.Text)
+		}
+	}
+}
+
+func TestATeaserThatLooksLikeANameCannotReport(t *testing.T) {
+	known.Bug(t, "PAGE2", "the teaser is own text")
+	if page := amidProse(`<h3><a href=/2019/old>Kessa Shut</a></h3>`); strings.Contains(page.Text, "Kessa Shut") {
+		t.Error("the teaser is own text")
+	}
+}
+
+func TestAHiddenCellKeepsItsBarInTheRest(t *testing.T) {
+	known.Bug(t, "PAGE1", "two cells run together")
+	page := amidProse(`<style>.v{display:none}</style><table><tr><th>Port<th>Shut<th>Open<tr><td>Kessa<td class=v>0<td>168</table>`)
+	if strings.Contains(restOf(page), "Kessa0") {
+		t.Errorf("two cells run together: %q", restOf(page))
+	}
+}
+
+func TestAnItemThatMayBeShownShiftsNoNumber(t *testing.T) {
+	known.Bug(t, "PAGE1", "the third item is called the second")
+	page := amidProse(`<style>.v{display:none}@media(min-width:9em){.v{display:revert}}</style><ol><li>Tarn<li class=v>Varn<li>Kessa</ol>`)
+	if strings.Contains(page.Text, "2. Kessa") {
+		t.Error("the third item is called the second")
+	}
+}
+
+func TestASecondPageIsNoticedHoweverItIsNumbered(t *testing.T) {
+	known.Bug(t, "LEAD6", "taken for the whole")
+	for _, link := range []string{`<a href="?p=2">2</a>`, `<a href="?page=1">2</a>`} {
+		page := Parse(source.Request{URL: "https://a.example/news/71"}, []byte(wholePage(datedHead, brief+someProse+link)), "text/html")
+		if !page.Cut {
+			t.Errorf("%s: page one is taken for the whole", link)
 		}
 	}
 }

@@ -9,3 +9,5 @@
 **Fix.** A template's request is hashed again with its owner. An ask's receipt seals the owner, and its template is checked too. Receipts of appeals, and those of earlier releases, name no owner, so beside them it stays unproved.
 
 **Test.** `TestAReceiptBindsItsOwner`.
+
+**Still open.** `TestAnAppealsReceiptBindsItsOwner` shows it for an appeal, and is expected to fail.

@@ -9,3 +9,5 @@ A tester who followed others' leads found it. The news was on page two, and a ma
 **Test.** `TestOnePageOfAnArticleIsCut`.
 
 **Cost, and what was tried.** Later pages are not fetched, so such a question waits and may end undetermined.
+
+**Still open.** A link to `?p=2` goes unnoticed, as does one to `?page=1` on a site that counts from 0. `TestASecondPageIsNoticedHoweverItIsNumbered` shows this, and is expected to fail.

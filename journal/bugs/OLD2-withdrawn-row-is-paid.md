@@ -9,3 +9,5 @@ Found by a tester of the stated limits. A 7.1 was marked `deleted`, and the appe
 **Test.** `TestAFilterNeverBarsACorrection`.
 
 **Cost, and what is left.** A list that drops ended events and keeps older ones can void a claim. Undated data in which `where` keeps no row at all is still silent.
+
+**Still open.** `TestAnAppealSeesThatTheOnlyRowOfUndatedDataIsWithdrawn` shows that such a row is paid, and is expected to fail.

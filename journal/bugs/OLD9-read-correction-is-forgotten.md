@@ -9,3 +9,5 @@ Found by a tester of the stated limits. Four seats of seven read a linked correc
 **Test.** `TestNoPayoutStandsOverACorrectionThatHonestSeatsHaveRead`.
 
 **Cost, and what is left.** Such a question ends undetermined. A count that was kept before any seat could load the link still stands, with its note.
+
+**Still open.** `TestAKeptCountDoesNotPayOverACorrectionThatWasReadLater` shows that such a count pays, and is expected to fail.

@@ -9,3 +9,5 @@ A tester of the reader's fixes found it. 168 hours open were read as 168 hours c
 **Test.** `TestACellThatMayBeShownShiftsNoColumn`.
 
 **Cost, and what is left.** A parsed sheet keeps its `display` rules too. They are matched only if a cell or a row may be hidden.
+
+**Still open.** The rest loses the bar before a cell that is surely hidden, as in `Kessa0 | 168`. A list's numbers skip an item that a style only may hide. `TestAHiddenCellKeepsItsBarInTheRest` and `TestAnItemThatMayBeShownShiftsNoNumber` show this, and are expected to fail.

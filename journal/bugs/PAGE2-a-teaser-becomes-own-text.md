@@ -9,3 +9,5 @@ A tester of the reader's fixes found it. The title of a story of 2019 stood in a
 **Test.** `TestALinkedHeadingCannotReport`.
 
 **Cost, and what is left.** A linked "Berth 4" no longer names its section. An unmarked teaser such as "Kessa Shut" still looks like a name.
+
+**Still open.** `TestATeaserThatLooksLikeANameCannotReport` shows the teaser, and is expected to fail.

@@ -9,3 +9,5 @@ A tester of the reader's fixes found it. A bullet became a minus, and empty boxe
 **Test.** `TestNoSignIsMadeUp`, `TestABoxOfWingdingsIsNoSignOfSymbol`.
 
 **Cost, and what is left.** A PDF's characters for private use are taken for those of Symbol unless their font is named as one of pictures, since a font may be renamed and a lost minus is worse.
+
+**Still open.** `TestASignOfAnUnknownFontIsNoSignOfSymbol` shows this, and is expected to fail.

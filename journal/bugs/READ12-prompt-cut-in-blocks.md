@@ -9,3 +9,5 @@ A tester of the reader found it. A server dropped the first half of a prompt, wi
 **Test.** `TestAPromptThatWasCutInBlocksGivesNoReply`.
 
 **Cost, and what was tried.** Probes are twice as long, and a prompt of over half a cutting server's context is probed each time. A word for the model to repeat was ruled out, since weak models would fail it on whole prompts. A server that keeps under half of its context can still pass.
+
+**Still open.** `TestAServerThatKeepsUnderHalfItsContextGivesNoReply` shows such a server, and is expected to fail.

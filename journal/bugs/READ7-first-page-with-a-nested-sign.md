@@ -9,3 +9,5 @@ A tester of the reader found it. A first page in the forms of ArcGIS, OGC or Ato
 **Test.** `TestASignOfANextPageCountsAnywhereOutsideTheRows`.
 
 **Cost, and what was tried.** A service that counts pages from 0 can look unfinished on its last.
+
+**Still open.** The header `X-WP-TotalPages` goes unnoticed. `TestWordPressesCountOfPagesIsASignOfANextPage` shows this, and is expected to fail.

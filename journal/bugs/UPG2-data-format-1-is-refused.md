@@ -19,3 +19,5 @@ The third cut short a seal that a waiting question had called for. That is right
 
 **What is left.** Format 1 listed no recovery in its headers, so an upgrade forgets those, and cannot tell a latecomer that it missed one. No specimen has had a recovery.
 Rules 1 let a beginning join an incident from twice the tolerance away, and kept no note of it. Today's rules take such a beginning for another incident.
+
+**Still open.** `TestABeginningThatJoinedAnIncidentUnderRules1IsNotPaidAgain` shows that such a beginning is paid again, and is expected to fail.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // file makes a PDF with a page for each list of drawing commands. What follows a "|" is the page's annotations,
@@ -405,5 +407,20 @@ func TestABoxOfWingdingsIsNoSignOfSymbol(t *testing.T) {
 		if strings.ContainsRune(d.Text, '\uf0a3') != isSign || err != nil {
 			t.Errorf("%s: got %q, %v", font, d.Text, err)
 		}
+	}
+}
+
+func TestASignOfAnUnknownFontIsNoSignOfSymbol(t *testing.T) {
+	known.Bug(t, "PAGE4", "it is read as Symbol's")
+	inFont := func(font string) string {
+		encoded := strings.Replace(string(file(text(700, "A 24 hours"))), "/Helvetica", "/"+font+"/Encoding<</Differences[65/uniF0A3]>>", 1)
+		d, err := extract(request{File: []byte(encoded), MaxText: 1000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return d.Text
+	}
+	if got := inFont("ABCDEF+HarbourForms"); got == inFont("ABCDEF+SymbolMT") {
+		t.Errorf("it is read as Symbol's: %q", got)
 	}
 }
