@@ -457,6 +457,9 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [APP3](APP3-long-integers.md): TypeScript rounded a long integer in an open question
 - [CI1](CI1-the-books-kept-their-largest-batch.md): the books kept their largest batch, and a test failed by chance
 - [CI2](CI2-two-tests-failed-on-a-busy-machine.md): two tests failed by chance on a busy machine
+- [CURE1](CURE1-a-remembered-correction-is-ignored.md): a remembered correction was taken for silence
+- [CURE2](CURE2-an-old-article-voids-a-new-loss.md): an article on an old incident voided every claim on a new loss
+- [CURE3](CURE3-unpaid-claims-wipe-a-correction.md): unpaid claims pushed a correction out of a policy's memory
 - [CURE4](CURE4-an-aftershock-moves-the-charge.md): a question on an aftershock charged its incident to the renewal's limit
 - [CURE5](CURE5-a-wider-span-voids-an-accepted-claim.md): an appeal after the cover's end voided an accepted claim
 - [DESK1](DESK1-no-edition.md): a loss from before a move was denied
