@@ -72,6 +72,19 @@ func TestARememberedCorrectionIsNotTakenForSilence(t *testing.T) {
 	})
 }
 
+func TestADatedApologyDoesNotUndoARememberedCorrection(t *testing.T) {
+	known.Bug(t, "CURE1", "paid 1000")
+	inCourt(t, map[string]func(*court){"it keeps the correction's date": func(c *court) {
+		id, links := c.reportedClaim(), c.correct("a b c")
+		c.appeal(certificate.Payer, id, links...)
+		c.expectFinal(id, 0)
+		for _, link := range links {
+			c.web[link] = source.Page{Outcome: source.Read, Text: "Sorry", Stated: c.web[link].Stated}
+		}
+		c.expectFault(c.claim(), "news/2")
+	}})
+}
+
 // crowdMemory makes claims that pay nothing, on more articles than a policy keeps.
 func (c *court) crowdMemory() {
 	for day := -50; day < -10; day += 10 {

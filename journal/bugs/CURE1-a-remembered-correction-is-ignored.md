@@ -7,3 +7,5 @@ A tester of payments won an appeal with corrections, and claimed again. The clai
 **Fix.** A dated one is read as a link is, which costs some model calls. One that opposed is lost if it has neither date nor words, or is unlisted and redirects. A harmless redirect then also stops a payment, until a later report supersedes it. A listed address is still followed, since many feeds redirect every entry.
 
 **Test.** `TestARememberedCorrectionIsNotTakenForSilence`.
+
+**Open.** An apology with a date still reads as silence: `TestADatedApologyDoesNotUndoARememberedCorrection`.
