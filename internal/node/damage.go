@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	scrubHaste = time.Second      // of work at full speed after a start, which is all of a small store
+	scrubHaste = 10 * time.Second // of work at full speed after a start, which is all of a small store, even on a busy machine
 	scrubRest  = 100              // times as long as it has worked, from then on
 	scrubNap   = time.Second      // the longest rest, since time in which the process stood still looks like work
 	scrubPause = 10 * time.Minute // between two passes over everything

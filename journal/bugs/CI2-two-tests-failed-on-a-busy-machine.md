@@ -13,3 +13,5 @@
 **Cost.** CI takes about three minutes longer.
 
 **What was undone.** Splitting the second in two doubled its time, which a review called a loosening.
+
+**A third test.** `TestQuestionsInLongWindowsOutlastKillingWipingAndDamage` ran out of time too, with 76 s in one scrub of a tiny store. A scrub counts waiting for a core as work, and after its first second it rests a hundred times as long. It now has ten seconds at full speed. The test is unchanged.
