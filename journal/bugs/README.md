@@ -457,6 +457,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [APP3](APP3-long-integers.md): TypeScript rounded a long integer in an open question
 - [CI1](CI1-the-books-kept-their-largest-batch.md): the books kept their largest batch, and a test failed by chance
 - [CI2](CI2-two-tests-failed-on-a-busy-machine.md): two tests failed by chance on a busy machine
+- [CI3](CI3-the-log-stood-still-with-no-teller.md): the log stood still when no teller could be reached
 - [CURE1](CURE1-a-remembered-correction-is-ignored.md): a remembered correction was taken for silence
 - [CURE2](CURE2-an-old-article-voids-a-new-loss.md): an article on an old incident voided every claim on a new loss
 - [CURE3](CURE3-unpaid-claims-wipe-a-correction.md): unpaid claims pushed a correction out of a policy's memory
