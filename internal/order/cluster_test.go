@@ -7,9 +7,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -217,7 +215,9 @@ func (c *cluster) String() (s string) {
 	for i, node := range c.nodes {
 		if node != nil {
 			now := node.progress.get()
-			s += fmt.Sprintf("node %d: %v %v voting=%v barred=%v err=%v\n", i, now.position, now.step, node.Voting(), node.Barred(), node.Err())
+			signed, _ := node.signer.signed()
+			unlinked, _ := node.gossip.survey(node.chain.latest())
+			s += fmt.Sprintf("node %d: %v %v voting=%v signed=%d unlinked=%v barred=%v err=%v\n", i, now.position, now.step, node.Voting(), signed, unlinked, node.Barred(), node.Err())
 		}
 	}
 	return s
@@ -280,119 +280,4 @@ func (c *cluster) agree(nodes ...int) (log []Block) {
 		log = append(log, want)
 	}
 	return log
-}
-
-// wires relay the traffic between each pair of nodes, and can swallow it.
-type wires struct {
-	mu  sync.Mutex
-	cut func(a, b int) bool
-	far map[int]time.Duration // how long a node's traffic takes, each way
-}
-
-// distance delays a node's traffic, each way. Call it before starting any node.
-func (w *wires) distance(node int, delay time.Duration) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.far = map[int]time.Duration{node: delay}
-}
-
-// wire routes all traffic through wires. Call it before starting any node.
-func (c *cluster) wire() {
-	c.wires = &wires{}
-	direct := c.configs[0].Members
-	for from := range c.configs {
-		members := append([]Member(nil), direct...)
-		for to := range members {
-			if to == from {
-				continue
-			}
-			l, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil {
-				c.t.Fatal(err)
-			}
-			c.t.Cleanup(func() { l.Close() })
-			members[to].Addr = l.Addr().String()
-			go c.wires.relay(l, direct[to].Addr, from, to)
-		}
-		c.configs[from].Members = members
-	}
-}
-
-// partition silences every pair for which cut is true. Nil heals.
-func (c *cluster) partition(cut func(a, b int) bool) {
-	c.wires.mu.Lock()
-	defer c.wires.mu.Unlock()
-	c.wires.cut = cut
-}
-
-func (w *wires) relay(l net.Listener, addr string, from, to int) {
-	for {
-		in, err := l.Accept()
-		if err != nil {
-			return
-		}
-		out, err := net.Dial("tcp", addr)
-		if err != nil {
-			in.Close()
-			continue
-		}
-		go w.carry(in, out, from, to)
-		go w.carry(out, in, from, to)
-	}
-}
-
-// carry copies until the pair is cut. The connection then stays open and
-// silent for good, which is the worst that a partition can do to it.
-func (w *wires) carry(src, dst net.Conn, a, b int) {
-	defer src.Close()
-	var from io.Reader = src
-	w.mu.Lock()
-	delay := w.far[a] + w.far[b]
-	w.mu.Unlock()
-	if delay > 0 {
-		from = delayed(src, delay)
-	}
-	buffer := make([]byte, 32<<10)
-	for {
-		n, err := from.Read(buffer)
-		w.mu.Lock()
-		cut := w.cut != nil && (w.cut(a, b) || w.cut(b, a))
-		w.mu.Unlock()
-		if cut {
-			io.Copy(io.Discard, from)
-			return
-		}
-		if _, lost := dst.Write(buffer[:n]); err != nil || lost != nil {
-			dst.Close()
-			return
-		}
-	}
-}
-
-// delayed gives what a reader gives, so much later.
-func delayed(src io.Reader, delay time.Duration) io.Reader {
-	type packet struct {
-		data []byte
-		due  time.Time
-	}
-	r, w := io.Pipe()
-	inFlight := make(chan packet, 1<<12)
-	go func() {
-		defer close(inFlight)
-		for buffer := make([]byte, 32<<10); ; {
-			n, err := src.Read(buffer)
-			if err != nil {
-				return
-			}
-			inFlight <- packet{bytes.Clone(buffer[:n]), time.Now().Add(delay)}
-		}
-	}()
-	go func() {
-		defer w.Close()
-		for p := range inFlight {
-			time.Sleep(time.Until(p.due))
-			w.Write(p.data)
-		}
-	}()
-	return r
 }

@@ -9,7 +9,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -117,7 +116,6 @@ func TestATellerFloodsOneTallyOnceItHasAMajority(t *testing.T) {
 
 // Each node can reach only its neighbours, so no teller hears from a majority.
 func TestBlocksAreDecidedWhenNoTellerCanBeReached(t *testing.T) {
-	known.BugByTiming(t, "CI3", "RoundStepPrevote")
 	t.Parallel()
 	c := newCluster(t, 13)
 	c.wire()
