@@ -99,6 +99,29 @@ func (b *briefing) unheard() []string {
 	return addrs
 }
 
+// attendance parts the other members into those who have yet to answer, and those who have.
+func (b *briefing) attendance(r *roster) (absent, present []int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, member := range r.turns {
+		switch _, heard := b.answers[mesh.Key(r.members[member].Key)]; {
+		case member == b.cfg.Self:
+		case heard:
+			present = append(present, member)
+		default:
+			absent = append(absent, member)
+		}
+	}
+	return absent, present
+}
+
+// hearOf counts a member who has said, by [hearsay], that it knows of no other recoveries.
+func (b *briefing) hearOf(member mesh.Key) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.onAnswer(member, b.answers[member])
+}
+
 // hear takes one frame of an answer, which has so far shown the chain told.
 func (b *briefing) hear(from mesh.Key, told *chain, f frame) (err error) {
 	b.mu.Lock()

@@ -213,7 +213,7 @@ func (c *Comet) start() error {
 		mesh.Service{Name: c.leaverService(), Serve: c.conduct.guard(c.serveLeaver), Public: true},
 		mesh.Service{Name: c.callService(), Serve: c.conduct.guard(c.serveCall)})
 	go peers.run()
-	go inquiries.run()
+	go inquiries.run(hearsay)
 	go c.courier.run()
 	go c.gossip.catchUp()
 	go c.gossip.sift(c.gossip.sieve)

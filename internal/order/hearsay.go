@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -16,16 +17,17 @@ import (
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
-// hearsay makes a roll call by way of other members. Votes find their way around a broken
+// hearsay makes a roll call, or ends a briefing, by way of other members. Votes find their way around a broken
 // link, so a log that ran before a node restarted must not need that link to run again.
 //
 // An answer is signed, and names the caller's nonce, so whoever passes it on can only withhold it.
 type hearsay struct {
 	*Comet
 
-	mu     sync.Mutex
-	asking bool
-	heard  map[int]sighting // by member
+	asking sync.Mutex
+
+	mu    sync.Mutex
+	heard map[int]sighting // by member
 }
 
 // A sighting says that a member stood at a height, at some moment after a time.
@@ -34,13 +36,14 @@ type sighting struct {
 	after  time.Time
 }
 
-// A summons asks whether a member stands at a height.
+// A summons asks whether a member stands at a height. With no height, it asks whether that knows of just these recoveries.
 type summons struct {
-	Member int
-	Height int64
-	Caller mesh.Key
-	Run    string // the caller's
-	Nonce  string
+	Member     int
+	Height     int64
+	Recoveries [sha256.Size]byte
+	Caller     mesh.Key
+	Run        string // the caller's
+	Nonce      string
 }
 
 // mostSummoned is at a time, since a network that is starting has handshakes enough.
@@ -56,8 +59,8 @@ func (s summons) frame() frame {
 	return newFrame(kindAsk, position{}, body)
 }
 
-func (s summons) signed(r *roster) []byte {
-	return fmt.Appendf(nil, "tallyhall stand %s %s", r.chainID, s.frame().body())
+func (s summons) signed(log string) []byte {
+	return fmt.Appendf(nil, "tallyhall stand %s %s", log, s.frame().body())
 }
 
 func (h *hearsay) service() string { return h.cfg.Service("stands") }
@@ -78,35 +81,58 @@ func (h *hearsay) rollCall(height int64, since time.Time) (sighted int) {
 			absent = append(absent, member)
 		}
 	}
-	if !h.asking && len(present) > 0 && time.Since(since) > answerPatience {
-		h.asking = true
-		go h.askAfter(height, absent, present)
+	if time.Since(since) > answerPatience {
+		began := time.Now()
+		go h.askAfter(h.chain.at(height), summons{Height: height}, absent, present, func(member int) {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			h.heard[member] = sighting{height, began}
+		})
 	}
 	return len(present) + sighted
 }
 
-func (h *hearsay) askAfter(height int64, absent, present []int) {
+// brief asks after some of the members who have not answered the briefing. Those who have tell the recoveries, and these bear them out.
+func (h *hearsay) brief() {
+	r := h.chain.latest()
+	absent, present := h.briefing.attendance(r)
+	h.askAfter(r, summons{Recoveries: sha256.Sum256(h.chain.recoveries().list())}, absent, present, func(member int) {
+		h.briefing.hearOf(mesh.Key(r.members[member].Key))
+	})
+}
+
+// askAfter summons a few of the absent, unless that was done in the last second.
+func (h *hearsay) askAfter(r *roster, s summons, absent, present []int, onYes func(member int)) {
+	if len(present) == 0 || !h.asking.TryLock() {
+		return
+	}
+	defer h.asking.Unlock()
 	var calls sync.WaitGroup
 	for _, i := range mathrand.Perm(len(absent))[:min(len(absent), mostSummoned)] {
-		calls.Go(func() { h.summon(absent[i], height, present[mathrand.N(len(present))]) })
+		one := s
+		one.Member = absent[i]
+		calls.Go(func() {
+			if h.summon(r, one, present[mathrand.N(len(present))]) {
+				onYes(one.Member)
+			}
+		})
 	}
 	calls.Wait()
 	sleep(h.ctx, time.Second)
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.asking = false
 }
 
-func (h *hearsay) summon(member int, height int64, byWayOf int) {
-	began, r := time.Now(), h.chain.at(height)
-	s := summons{member, height, mesh.Key(h.public()), h.mesh.Run(), rand.Text()}
+func (h *hearsay) summon(r *roster, s summons, byWayOf int) (yes bool) {
+	s.Caller, s.Run, s.Nonce = mesh.Key(h.public()), h.mesh.Run(), rand.Text()
 	answer, err := h.pass(s, byWayOf, 2*answerPatience)
-	if err != nil || !ed25519.Verify(r.members[member].Key, s.signed(r), answer.body()) {
-		return
+	return err == nil && ed25519.Verify(r.members[s.Member].Key, s.signed(h.chain.id), answer.body())
+}
+
+func (h *hearsay) affirms(s summons) bool {
+	if s.Height > 0 {
+		return h.standFor(&mesh.Link{Key: s.Caller, Run: s.Run}).height == s.Height
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.heard[member] = sighting{height, began}
+	_, counts := h.briefing.standing() // first, so that the recoveries cover it
+	return counts && sha256.Sum256(h.chain.recoveries().list()) == s.Recoveries
 }
 
 func (h *hearsay) pass(s summons, to int, patience time.Duration) (frame, error) {
@@ -133,14 +159,13 @@ func (h *hearsay) serve(link *mesh.Link) error {
 	if err := cmp.Or(h.conduct.charge(link, f), json.Unmarshal(f.body(), &s)); err != nil {
 		return err
 	}
-	if s.Height <= 0 || h.standFor(&mesh.Link{Key: s.Caller, Run: s.Run}).height != s.Height {
+	if !h.affirms(s) {
 		return nil
 	}
-	r := h.chain.at(s.Height)
 	if s.Member == h.cfg.Self {
-		return link.Write(newFrame(kindStand, position{}, ed25519.Sign(h.cfg.Key, s.signed(r))))
+		return link.Write(newFrame(kindStand, position{}, ed25519.Sign(h.cfg.Key, s.signed(h.chain.id))))
 	}
-	if s.Caller != link.Key || !slices.Contains(r.turns, s.Member) || !h.conduct.account(link.Key).summonses.Allow() {
+	if s.Caller != link.Key || !h.conduct.account(link.Key).summonses.Allow() {
 		return nil
 	}
 	answer, err := h.pass(s, s.Member, answerPatience)

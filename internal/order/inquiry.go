@@ -37,7 +37,8 @@ func newInquiries(c *Comet) *inquiries {
 func (q *inquiries) service() string { return q.cfg.Service("epochs") }
 
 // run asks around whenever this node gets no blocks, or is no member.
-func (q *inquiries) run() {
+func (q *inquiries) run(others *hearsay) {
+	began := time.Now()
 	var contacts []string
 	var known *roster
 	for ok := true; ok; ok = sleep(q.ctx, inquiryInterval) {
@@ -46,6 +47,9 @@ func (q *inquiries) run() {
 		if !q.briefing.over() {
 			for _, addr := range q.briefing.unheard() {
 				q.askOnce(addr)
+			}
+			if time.Since(began) > answerPatience {
+				go others.brief()
 			}
 			continue
 		}

@@ -6,6 +6,8 @@ A tester of the log found it, with one of four down and one link broken.
 
 **Fix.** After 2 s, a node asks after the absent by way of those present (`order/hearsay.go`). The answer is signed over the caller's key, run and nonce.
 
-**Test.** `TestARestartBesideABrokenLinkHaltsNothing`.
+A node that was off for over a minute must first hear whether there has been a recovery. It asks that in the same way, and a member signs only if it knows of just the recoveries that the caller does.
 
-**Cost, and what was tried.** A node that has rebooted, or was off for over a minute, still needs direct links for its stricter roll call or its briefing. That is still open, and the bug's script now shows it.
+**Tests.** `TestARestartBesideABrokenLinkHaltsNothing` and `TestNobodyBriefsByHearsayANodeThatHasMissedARecovery`.
+
+**Cost, and what was tried.** The first fix left out the briefing. A node that has rebooted must hear every member at that member's own address, or have its operator's word. With one member down it needs that word anyway.
