@@ -65,7 +65,7 @@ func (c *Contract) hasClaimants() bool { return c.Holder != nil || len(c.Askers)
 func (c *Contract) toReserve(template *Template) (bytes int) {
 	for i := range c.History {
 		if state := c.History[i].State; state != nil && c.hasClaimants() {
-			bytes += max(template.parsed.StateSize()-len(state), 0)
+			bytes += max(template.parsed.StateSize()-len(state), 0) + c.standbyGrowth(template.parsed, i)
 		}
 	}
 	return bytes

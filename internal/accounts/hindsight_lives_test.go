@@ -11,7 +11,7 @@ import (
 // A life is one policy, and all that happens to it. The zero of each field is its plainest value.
 type life struct {
 	Pays   string // "" for once per incident, "once", or "undated" for every time
-	Settle string // "", "half" or "deductible"
+	Settle string // "", "half", "deductible" or "both"
 	Vague  bool   // the pages give only the day
 	Zone   string // in which their days are, if the policy says
 	Differ bool   // one site has each loss begin two hours sooner, and a little greater
@@ -91,11 +91,12 @@ answer: {began: time, size: {type: int, min: 0, max: 100}}
 equivalence: {began: {within: 12h}, size: exact}
 award: 'answer.size >= params.threshold ? answer.size * params.payout : 0'
 limit: params.limit
-state: {claims: {type: int, initial: 0}, losses: {type: int, initial: 0}}
+state: {claims: {type: int, initial: 0}, losses: {type: int, initial: 0}, total: {type: int, initial: 0}}
 settle:
-  state: {claims: state.claims + 1, losses: state.losses + award}
+  state: {claims: state.claims + 1, losses: state.losses + award, total: state.total + paid}
 `, version+1)
-	source += map[string]string{"half": "  pay: award / 2\n", "deductible": "  pay: math.greatest(award - math.greatest(params.deductible - state.losses, 0), 0)\n"}[l.Settle]
+	const lessDeductible = "  pay: math.greatest(award - math.greatest(params.deductible - state.losses, 0), 0)"
+	source += map[string]string{"half": "  pay: award / 2\n", "deductible": lessDeductible + "\n", "both": lessDeductible + " / 2\n"}[l.Settle]
 	incident := "incident: {began: began, within: 72h, from: from, before: before}\n"
 	if l.Zone != "" {
 		source = strings.Replace(source, "params:\n", "params:\n  zone: {type: zone, default: "+l.Zone+"}\n", 1)
@@ -119,6 +120,9 @@ func randomLife(seed int) life {
 		Pays: word("", "", "", "", "", "once", "undated"), Settle: word("", "", "half", "deductible"), Vague: trait("vague", 5), Rolls: trait("rolls", 2),
 		Null: trait("null", 100), Window: one(0, 0, 30, 200), Limit: one(0, 0, 400, 1000, 2000), Until: one(0, 0, 0, 110, 130, 340), Wait: one(0, 0, 0, 0, 12, 108),
 		Zone: word("", "", "Asia/Tokyo", "America/Los_Angeles"), Differ: trait("differ", 5),
+	}
+	if l.Settle == "deductible" && seed%3 == 0 {
+		l.Settle = "both"
 	}
 	kinds, plot := []string{"claim"}, []string{}
 	for _, group := range [][]string{{"amend", "amend", "amend"}, {"cancel"}, {"renew", "renew"}, {"move", "move", "move"}, {"all"}} {

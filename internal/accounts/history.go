@@ -39,6 +39,9 @@ type Revision struct {
 	Limit  int64  // on what its period pays in all
 	Paid   int64  // for the incidents that began under it
 
+	Credit  int64    // that those have given up, to bear the deductible in place of later ones
+	Standby *standby // of the period that it begins, if it has one
+
 	terms *contract.Terms // its Params, once they have been parsed; no part of what is stored
 }
 

@@ -101,6 +101,15 @@ func (b *Books) eventsAround(contract string, in contract.Incident) (events []ev
 	return events
 }
 
+func (b *Books) hasEventAfter(c *Contract, anchor int64) bool {
+	if c.mayHaveEventsFrom(anchor) {
+		for range shelving.Under(b.host.Shelf, incidentSection.key(c.ID), appendTime(nil, anchor+1)) {
+			return true
+		}
+	}
+	return false
+}
+
 // mayHaveEventsFrom spares most claims a look at the shelf, since they are on a new incident.
 func (c *Contract) mayHaveEventsFrom(anchor int64) bool {
 	return dayOf(anchor) < binary.BigEndian.Uint32(c.EventsEnd[:])
@@ -194,10 +203,10 @@ func (b *Books) noteAward(ask *Ask, p placement, payment payout.Payment) event {
 	own := e.portion(p.ruling.Terms)
 	own.Had, own.Charged = own.Had.Plus(payment.Tally()), own.Charged+payment.Paid
 	if e.distance(in) > in.Within-in.Tolerance {
-		*e.edge(in) = e.edge(in).Plus(broughtBy(payment))
+		*e.edge(in) = e.edge(in).Plus(broughtBy(payment, p.relieved))
 	}
 	isFulfilled := b.fulfil(ask, &e, p.ruling.Award)
-	if in.Began <= e.First && !isFulfilled { // A watch's finding may be a later part of it, and now have other terms.
+	if in.Began <= e.First && !isFulfilled || p.relieved < 0 { // A watch's finding may now have other terms, as a later part of it, or be due its credit.
 		b.reconsider(b.Peek(ask.Contract))
 	}
 	e.First, e.Last = min(e.First, in.Began), max(e.Last, in.Began)
@@ -205,8 +214,8 @@ func (b *Books) noteAward(ask *Ask, p placement, payment payout.Payment) event {
 }
 
 // broughtBy returns what a payment counts for, if its beginning leaves the event: the money, and what the template's pay kept back.
-func broughtBy(p payout.Payment) payout.Tally {
-	return payout.Tally{Awarded: p.Due - p.Owed + p.Paid, Owed: p.Paid, Paid: p.Paid}
+func broughtBy(p payout.Payment, relieved int64) payout.Tally {
+	return payout.Tally{Awarded: p.Due - p.Owed - relieved + p.Paid, Owed: p.Paid, Paid: p.Paid}
 }
 
 // keepEvent reports whether it has changed the contract, which the caller must then store.

@@ -116,6 +116,7 @@ func (c *Contract) changesState(asCase *contract.Case, ruling contract.Ruling, a
 func (c *Contract) wouldPay(p *placement, revision int) (payout.Payment, error) {
 	basis, ruling := c.basisOf(revision), p.ruling
 	basis.Had, ruling.Terms = p.event.under(c, revision).had, revision
+	basis.Had.Owed += c.relief(p, basis, ruling)
 	p.work += p.asCase.Template().Work.Settle
 	return p.asCase.Pay(basis, ruling, p.answer)
 }
@@ -149,6 +150,8 @@ func (c *Contract) pay(ask *Ask, p *placement, now int64) (s Settlement, changed
 	asCase, template, ruling, answer := ask.Case, ask.Case.Template(), p.ruling, p.answer
 	basis, newest := c.basisOf(ruling.Terms), c.newestBy(ruling.Terms, now)
 	basis.Had, basis.Doubted, basis.Kept = p.event.had, p.doubted, p.isKept
+	relief := c.relief(p, basis, ruling)
+	basis.Had.Owed += relief
 	if p.afresh != nil {
 		basis.State, basis.Replaces = p.afresh, true
 	}
@@ -170,7 +173,11 @@ func (c *Contract) pay(ask *Ask, p *placement, now int64) (s Settlement, changed
 		return s, false, err
 	}
 	changed = payment.Paid > 0 || !bytes.Equal(state, basis.State)
-	c.History[c.periodOf(ruling.Terms)].State = state
+	period := &c.History[c.periodOf(ruling.Terms)]
+	if hasDeductible(template) || period.Standby != nil {
+		state, changed = c.placeDeductible(p, payment, relief, state, terms), true
+	}
+	period.State = state
 	c.History[ruling.Terms].Paid = plus(c.History[ruling.Terms].Paid, payment.Paid)
 	if !template.PayReadsState() {
 		basis.State = nil

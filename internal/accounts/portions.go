@@ -33,7 +33,8 @@ func (e event) under(c *Contract, revision int) event {
 		e.had = e.had.Plus(s.Had)
 	}
 	e.Award = e.had.Awarded
-	if withheld := e.had.Owed - e.had.Paid; withheld > 0 && c.basisOf(revision).Room() > 0 {
+	mostRelief := min(c.creditFor(revision), e.had.Awarded-e.had.Owed)
+	if withheld := e.had.Owed + mostRelief - e.had.Paid; withheld > 0 && c.basisOf(revision).Room() > 0 {
 		e.Award -= withheld
 	}
 	e.Award = max(e.Award, e.had.Paid)

@@ -30,6 +30,8 @@ type placement struct {
 	afresh      []byte // if it takes the place of a [provisional], the state from before that
 	hasOwnTerms bool   // its incident surely began under those of its ruling
 	doubted     int64  // see [payout.Basis]
+	isLate      bool   // it has a deductible, and a later incident was settled first
+	relieved    int64  // of so much deductible, once it is settled; negative if it has taken some on
 	isKept      bool   // by an earlier edition,
 	keeper      int    // which followed so many moves
 	work        time.Duration
@@ -71,6 +73,7 @@ func (b *Books) place(ask *Ask, present *contract.Case, found contract.Ruled) pl
 	}
 	if template.PaysByIncident() {
 		b.placeAmongEvents(ask, &p)
+		p.isLate = hasDeductible(template) && b.hasEventAfter(c, p.event.Anchor)
 	}
 	others := otherTerms(slices.Concat(parts, b.possibleRulings(ask.Contract, ask.Case, found)), p.ruling.Terms)
 	hasFirstTerms := p.event.Offered || p.event.lendsTerms(p.incident)

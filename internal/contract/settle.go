@@ -43,8 +43,7 @@ func (c *Case) payOn(basis payout.Basis, ruling Ruling, reading *object) (payout
 	}})
 }
 
-// SettleOn is [Case.Pay], and also returns the state that follows the basis's. That is worked out under the period's
-// newest terms, unless they fail: then under the incident's own, or an amendment could void what was due.
+// SettleOn is [Case.Pay], and then [Case.StateAfter] on the basis's state.
 func (c *Case) SettleOn(basis payout.Basis, ruling Ruling, a Answer, newest *Terms) (p payout.Payment, state []byte, _ error) {
 	reading, err := c.readingOf(ruling, a)
 	if err == nil && reading != nil {
@@ -54,20 +53,35 @@ func (c *Case) SettleOn(basis payout.Basis, ruling Ruling, a Answer, newest *Ter
 		_, unreadable := decode(c.template.state, basis.State, MaxState)
 		return p, basis.State, cmp.Or(unreadable, err)
 	}
+	state, err = c.stateOn(basis.State, p, ruling, reading, newest)
+	return p, state, err
+}
+
+// StateAfter returns the state that a payment leaves. That is worked out under the period's
+// newest terms, unless they fail: then under the incident's own, or an amendment could void what was due.
+func (c *Case) StateAfter(before []byte, p payout.Payment, ruling Ruling, a Answer, newest *Terms) ([]byte, error) {
+	reading, err := c.readingOf(ruling, a)
+	if err != nil || reading == nil {
+		return before, err
+	}
+	return c.stateOn(before, p, ruling, reading, newest)
+}
+
+func (c *Case) stateOn(before []byte, p payout.Payment, ruling Ruling, reading *object, newest *Terms) (state []byte, err error) {
 	under := func(terms *Terms) ([]byte, error) {
-		return stateAfter(basis.State, &scope{terms: terms, question: c, answer: reading, award: types.Int(p.Due), paid: types.Int(p.Paid)})
+		return stateAfter(before, &scope{terms: terms, question: c, answer: reading, award: types.Int(p.Due), paid: types.Int(p.Paid)})
 	}
 	state, err = under(newest)
 	own := c.Terms(ruling.Terms)
 	if err == nil || own == newest {
-		return p, state, err
+		return state, err
 	}
 	state, err = under(own)
 	if err != nil { // Outcomes under the later terms may have filled it to the brim.
-		state = basis.State
+		state = before
 		_, err = decode(c.template.state, state, MaxState)
 	}
-	return p, state, err
+	return state, err
 }
 
 // stateAfter runs a template's updates. Most outcomes pay nothing, and leave a state that many policies have just as it was.

@@ -10,4 +10,4 @@ Found by the test of random lives of a policy.
 
 **Test.** `TestAnIncidentIsChargedToThePeriodInWhichItBegan`.
 
-**Cost.** Results are final, so those that name one version can sum to more than its limit. A template's own state is not rewritten either.
+**Cost.** Results are final, so those that name one version can sum to more than its limit. A template's own state follows only if its payments read it ([SUM5](SUM5-a-deductible-falls-on-the-first-claim.md)).

@@ -1,0 +1,157 @@
+package accounts
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/rules/payout"
+)
+
+// A deductible is here whatever a template's pay keeps back because of the state. It falls on the first claims to be settled,
+// which need not be on the first incidents. That changes the total in two ways, and both are put right as they come to light.
+//
+//   - An earlier incident would have borne it for nothing, since its limit withholds as much. That incident then gives up what is
+//     withheld, as its revision's credit, and those that bore it can claim that. So the sum that a period owes never changes.
+//   - The incident that bore it turns out to belong to the period before. The renewal then takes its [standby].
+
+func hasDeductible(t *contract.Template) bool { return t.PayReadsState() && t.PaysByIncident() }
+
+// placeDeductible records who bears the deductible after a payment. It takes the state that the payment leaves, and returns the one to keep.
+func (c *Contract) placeDeductible(p *placement, payment payout.Payment, relief int64, state []byte, newest *contract.Terms) []byte {
+	revision, period := p.ruling.Terms, &c.History[c.periodOf(p.ruling.Terms)]
+	p.relieved = relief - p.forgone(payment)
+	if p.relieved != 0 {
+		p.event.portion(revision).Had.Owed += p.relieved
+		c.spendCredit(revision, p.relieved)
+	}
+	brought := c.release(p)
+	if brought > 0 {
+		payment.Paid, p.work = plus(payment.Paid, brought), p.work+p.asCase.Template().Work.Settle
+		if withAll, err := p.asCase.StateAfter(period.State, payment, p.ruling, p.answer, newest); err == nil {
+			state = withAll
+		}
+	}
+	period.Standby = c.standbyAfter(p, payment, newest)
+	return state
+}
+
+// creditFor returns what the incidents up to a revision have given up, and none has claimed.
+func (c *Contract) creditFor(revision int) (credit int64) {
+	for _, i := range c.versionsWith(revision) {
+		if i <= revision {
+			credit = plus(credit, c.History[i].Credit)
+		}
+	}
+	return credit
+}
+
+// relief returns as much of the credit as makes up for the deductible that an incident bore, and can be paid now.
+func (c *Contract) relief(p *placement, basis payout.Basis, ruling contract.Ruling) int64 {
+	credit, had := c.creditFor(ruling.Terms), basis.Had
+	if credit == 0 || !hasDeductible(p.asCase.Template()) || had.Owed >= had.Awarded || ruling.Award < had.Awarded {
+		return 0
+	}
+	p.work += 2 * p.asCase.Template().Work.Settle
+	payment, err := p.asCase.Pay(basis, ruling, p.answer)
+	owedNow, failure := p.owedOn(basis.State, ruling, had.Awarded)
+	if err != nil || failure != nil {
+		return 0
+	}
+	return max(min(credit, owedNow-had.Owed, plus(basis.Room(), had.Paid)-payment.Worth), 0)
+}
+
+// forgone returns as much of what a limit withholds as the deductible would have taken, had the incident been claimed first.
+func (p *placement) forgone(payment payout.Payment) int64 {
+	withheld := payment.Worth - p.event.had.Paid - payment.Paid - p.doubted
+	if !p.isLate || withheld <= 0 {
+		return 0
+	}
+	p.work += p.asCase.Template().Work.Policy + p.asCase.Template().Work.Settle
+	initial, err := p.asCase.Terms(p.ruling.Terms).InitialState()
+	owedFirst, failure := p.owedOn(initial, p.ruling, payment.Due)
+	if err != nil || failure != nil {
+		return 0
+	}
+	return max(min(withheld, payment.Owed-owedFirst), 0)
+}
+
+// owedOn returns what the template's pay leaves of an award, given a state.
+func (p *placement) owedOn(state []byte, ruling contract.Ruling, award int64) (int64, error) {
+	ruling.Award = award
+	payment, err := p.asCase.Pay(payout.Basis{State: state}, ruling, p.answer)
+	return payment.Owed, err
+}
+
+// spendCredit takes a sum from the credit of the revisions up to one, the latest first. A negative sum adds to that one's.
+func (c *Contract) spendCredit(revision int, sum int64) {
+	for _, i := range slices.Backward(c.versionsWith(revision)) {
+		if i <= revision {
+			spent := min(sum, c.History[i].Credit)
+			c.History[i].Credit, sum = c.History[i].Credit-spent, sum-spent
+		}
+	}
+}
+
+// A standby is the state that a renewal would have without its first incident, if that may be a later part of one from
+// before it. Every other outcome updates both states, since no update can be undone. A standby is replaced, and never changed.
+type standby struct {
+	_      struct{} `cbor:",toarray"`
+	Anchor int64    // of the event that it leaves out
+	State  []byte
+}
+
+// standbyGrowth returns by how many bytes a period's standby could still grow.
+func (c *Contract) standbyGrowth(template *contract.Template, period int) int {
+	if s := c.History[period].Standby; s != nil {
+		return max(template.StateSize()-len(s.State), 0)
+	} else if period > 0 && hasDeductible(template) {
+		return template.StateSize()
+	}
+	return 0
+}
+
+// standbyAfter returns that of a claim's period, once the claim is settled on the state that the period still has.
+func (c *Contract) standbyAfter(p *placement, payment payout.Payment, newest *contract.Terms) *standby {
+	period := c.periodOf(p.ruling.Terms)
+	first := &c.History[period]
+	if period == 0 {
+		return nil
+	}
+	isNew := payment.Due > 0 && p.event.had.Awarded == 0
+	reachesBack := isNew && p.asCase.BeganBefore(p.span.First-p.incident.Reach(), time.UnixMilli(first.From))
+	switch {
+	case reachesBack && (first.Standby == nil || p.event.Anchor < first.Standby.Anchor):
+		return &standby{Anchor: p.event.Anchor, State: first.State}
+	case first.Standby == nil || first.Standby.Anchor == p.event.Anchor || payment.IsIdle():
+		return first.Standby
+	}
+	p.work += p.asCase.Template().Work.Settle
+	state, err := p.asCase.StateAfter(first.Standby.State, payment, p.ruling, p.answer, newest)
+	if err != nil {
+		return nil
+	}
+	return &standby{Anchor: first.Standby.Anchor, State: state}
+}
+
+// release takes a claim's incident out of the state of each later period that no longer pays for any of it.
+// It returns the money that those states had counted, which that of its own period must now count.
+func (c *Contract) release(p *placement) (paid int64) {
+	for period := p.ruling.Terms + 1; p.hasOwnTerms && period < len(c.History); period++ {
+		first := &c.History[period]
+		isWithin := func(s portion) bool { return s.Revision != anyRevision && c.periodOf(s.Revision) == period }
+		isCharged := func(s portion) bool { return isWithin(s) && s.Charged > 0 }
+		if first.Standby == nil || first.Standby.Anchor != p.event.Anchor || slices.ContainsFunc(p.event.Portions, isCharged) {
+			continue
+		}
+		first.State, first.Standby = first.Standby.State, nil
+		for _, s := range p.event.Portions {
+			if isWithin(s) {
+				p.event.portion(s.Revision).Had = payout.Tally{}
+				p.event.portion(p.ruling.Terms).Had.Paid += s.Had.Paid
+				paid += s.Had.Paid
+			}
+		}
+	}
+	return paid
+}
