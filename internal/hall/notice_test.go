@@ -113,6 +113,27 @@ func TestAnEarlyClaimIsNotPaidByTermsThatHaveEndedSince(t *testing.T) {
 	}
 }
 
+// A loss on the day of a change may have come just before it or just after, and the pages are the same. Both are owed
+// the old sum, since the change waits. From the next day on, a claim that was filed early gets no more than a new one.
+func TestAnEarlyClaimGainsNothingOnceAChangeIsPutOff(t *testing.T) {
+	for kind, body := range map[record.Kind]string{record.Cancel: `{}`, record.Amend: `{"params":{"payout":100}}`} {
+		later := map[record.Kind]int64{record.Amend: 100}[kind]
+		for report, owed := range map[string]int64{strikeOn(719, 60): 1000, strikeOn(743, 60): later, strikeOn(767, 60): later, strikeAt(dayOver / time.Hour): later} {
+			t.Run(body+report, func(t *testing.T) {
+				r := newRemoval(t)
+				early := r.accepted("p", "nothing")
+				r.must("payer", kind, "p", body)
+				r.skipTo(34 * ledgerDay)
+				r.allAnswer(report)
+				r.must("payer", record.Appeal, early.String(), "")
+				r.wantExportable(r.await(early, 5*time.Minute))
+				r.try(1, report)
+				r.wantInAll(owed)
+			})
+		}
+	}
+}
+
 func TestAnOldEditionDoesNotLastIntoALaterRenewal(t *testing.T) {
 	r := newRemoval(t, `"cover":{"until":`+insuredAt(721*time.Hour)+`}`)
 	r.must("payer", record.Move, "p", `{"params":{"feed":"new"}}`)
