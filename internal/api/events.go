@@ -172,15 +172,17 @@ func (s stretch) serverSent() ([]byte, error) {
 }
 
 // nextEvents makes a reader that is catching up take turns with other heavy
-// work, since any stranger can ask for the whole of history.
+// work, since any stranger can ask for the whole of history. Live streams take turns among themselves.
 func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilter, last stretch, isStream bool) (stretch, error) {
-	if last.more {
-		done, err := s.costly(ctx)
-		if err != nil {
-			return stretch{}, err
-		}
-		defer done()
+	turn := s.costly
+	if !last.more {
+		turn = func(ctx context.Context) (func(), error) { return s.streamTurns.Await(ctx, visitOf(ctx).client()) }
 	}
+	done, err := turn(ctx)
+	if err != nil {
+		return stretch{}, err
+	}
+	defer done()
 	wanted := selection{notices: filter.wantsNotices()}
 	isOwn := filter.Owner == who.app || who.narrow
 	isScanned := wanted.notices && !isStream // A page of notices is a stretch of everyone's.

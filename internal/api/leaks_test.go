@@ -1,11 +1,17 @@
 package api_test
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -102,5 +108,68 @@ func TestNoPartOfAWaitOutlastsItsTimeout(t *testing.T) {
 		if allowed := <-backend.allowed; allowed > 2*time.Second {
 			t.Errorf("it would have waited %v for the log", allowed)
 		}
+	}
+}
+
+func TestTheWordsOfARefusedRequestAreOnNoDisk(t *testing.T) {
+	n := newNetwork(t)
+	_, early := n.client().Appeal(t.Context(), n.ask("k"), "a", "The cook was ashore.")
+	_, invalid := n.client().Ask(t.Context(), "kessa", "bad", []byte(`{"colour":"red"}`), client.WithStatement("Our cook fell ill."))
+	if client.StatusCode(early) != 409 || client.StatusCode(invalid) != 422 {
+		t.Fatal(early, invalid)
+	}
+	_, err := n.client().Ask(t.Context(), "kessa", "good", nil, client.WithStatement("These come after any others."))
+	check(t, err)
+	for v, node := range n.nodes {
+		if file, _ := os.ReadFile(filepath.Join(node.dir, "texts")); bytes.Contains(file, []byte("cook")) {
+			t.Errorf("validator %d keeps them", v)
+		}
+	}
+}
+
+// heldHistory holds each read of one application's results, from when it is told to, until it is released.
+type heldHistory struct {
+	*node
+	holds    *atomic.Bool
+	held     *atomic.Int64
+	released chan struct{}
+}
+
+func (b heldHistory) HistoryOf(app string, after uint64, limit int) ([]api.Ended, error) {
+	if app == "rival" && b.holds.Load() {
+		b.held.Add(1)
+		<-b.released
+	}
+	return b.node.HistoryOf(app, after, limit)
+}
+
+func TestOneApplicationsStreamsTakeOnlyTheirShareOfANode(t *testing.T) {
+	const streams = 100
+	n := newNetwork(t)
+	rival := n.enrol("rival")
+	backend := heldHistory{n.nodes[0], new(atomic.Bool), new(atomic.Int64), make(chan struct{})}
+	defer close(backend.released)
+	at := n.serve(api.New(backend.config, backend))
+	follow := func(token string) *bufio.Scanner {
+		r, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, n.urls[at]+"/v1/events?after=now", nil)
+		r.Header.Set("Authorization", "Bearer "+token)
+		response, err := http.DefaultClient.Do(r)
+		check(t, err)
+		t.Cleanup(func() { response.Body.Close() })
+		return bufio.NewScanner(response.Body)
+	}
+	for range streams {
+		follow(rival)
+	}
+	own := follow(token)
+	backend.holds.Store(true)
+	n.runUntil(n.ask("k"), certificate.Final)
+	for own.Text() != "event: question.final" {
+		if !own.Scan() {
+			t.Fatal("the other application's stream has ended")
+		}
+	}
+	if held := backend.held.Load(); held > streams/5 {
+		t.Errorf("%d of its streams are at work at once", held)
 	}
 }

@@ -148,6 +148,11 @@ func (s *server) deliverOnce(ctx context.Context, l letter) (*client.Question, e
 		return nil, err
 	}
 	before := s.backend.Epoch().Number
+	if receipt == nil && l.Text != nil && s.foretell(l.Request) != nil { // It goes to the log only to be refused, most likely.
+		if receipt, err = s.carry(ctx, l.Request); err != nil {
+			return nil, err
+		}
+	}
 	kept := s.keep(ctx, &l)
 	if receipt == nil {
 		receipt, err = s.carry(ctx, l.Request)

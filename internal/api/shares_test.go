@@ -45,8 +45,9 @@ func TestStrangersCannotUseUpTheRefusalsOfTrueHolders(t *testing.T) {
 	s, r := new(server), &record.Request{App: record.HolderName(make([]byte, ed25519.PublicKeySize))}
 	carried := func(code accounts.RefusalCode) (n int) {
 		for n < 1000 && s.affords(r, &accounts.Refusal{Code: code, Unsettled: true, Debt: time.Second}) {
-			n++
+			n, r.Until = n+1, r.Until+1
 		}
+		r.Until++
 		return n
 	}
 	if strangers, holders := carried(accounts.NotFound), carried(accounts.TooLate); strangers == 0 || holders < 10*strangers {

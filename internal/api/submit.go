@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/accounts"
@@ -90,6 +91,9 @@ func unsettled(ctx context.Context, refusal *accounts.Refusal) bool {
 // vet keeps off the log what the hall would refuse, unless the hall must remember that.
 func (s *server) vet(ctx context.Context, r *record.Request) error {
 	if r.Kind == record.Publish || r.Kind == record.Create {
+		if !s.waste.charge(replays(r), 0, time.Now()) { // or they would take their application's turns
+			return unsure(errRepeats)
+		}
 		done, err := s.costly(ctx)
 		if err != nil {
 			return err

@@ -2,6 +2,8 @@ package api
 
 import (
 	"errors"
+	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -17,11 +19,13 @@ import (
 type waste struct {
 	mu      sync.Mutex
 	paidOff map[string]time.Time // by debtor
+	swept   time.Time
 }
 
 const wasteGrace = accounts.WasteGrace * 3 / 4
 
 // Anyone can be a holder of what does not exist yet. Those who say so get one part in this many of what all holders may waste.
+// So does one signed request, of what its application may.
 const strangersPart = 64
 
 // These debtors have no application's name.
@@ -37,6 +41,9 @@ func (s *server) affords(r *record.Request, refusal *accounts.Refusal) bool {
 	} else {
 		s.backend.Read(func(h *hall.Hall) { debt = h.Waste(r) })
 	}
+	if debt > 0 && !s.waste.charge(replays(r), strangersPart*debt, time.Now()) {
+		return false
+	}
 	debtor := r.App
 	if record.HolderKey(r.App) != nil {
 		if refusal != nil && refusal.Code == accounts.NotFound && !s.waste.charge(strangers, strangersPart*debt, time.Now()) {
@@ -47,12 +54,19 @@ func (s *server) affords(r *record.Request, refusal *accounts.Refusal) bool {
 	return debt == 0 || s.waste.charge(debtor, debt, time.Now())
 }
 
+// replays is the debtor for the copies of one signed request.
+func replays(r *record.Request) string { return fmt.Sprint("/", r.Digest(), "/", r.Until) }
+
 func (w *waste) charge(debtor string, debt time.Duration, now time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	owed := max(w.paidOff[debtor].Sub(now), 0)
 	if owed > wasteGrace {
 		return false
+	}
+	if now.Sub(w.swept) > wasteGrace {
+		w.swept = now
+		maps.DeleteFunc(w.paidOff, func(_ string, at time.Time) bool { return at.Before(now) })
 	}
 	if w.paidOff == nil {
 		w.paidOff = map[string]time.Time{}

@@ -46,3 +46,24 @@ func TestANodeCarriesNoMoreRefusalsThanTheHallWillHear(t *testing.T) {
 	}
 	t.Error("it carried them all")
 }
+
+func TestOneReplayedRequestHoldsUpNoRetryOfAnother(t *testing.T) {
+	n := newNetwork(t)
+	policies := `[{"id":"large","params":` + kessa + `,"askers":["` + strings.Repeat(strings.Repeat("a", 120)+`","`, 2000) + `b"]}]`
+	r := record.Request{Kind: record.Create, App: "acme", Subject: "port_closure", Body: []byte(policies), Until: time.Now().Add(5 * time.Minute).UnixMilli()}
+	r.Sign(n.config.Network, n.key)
+	for range 400 {
+		response, text := n.curl(0, "POST /v1/templates/port_closure/contracts", `{"contracts":`+policies+`}`, "Idempotency-Key: ",
+			"Tallyhall-App: acme", fmt.Sprintf("Tallyhall-Signature: %x", r.Signature), fmt.Sprint("Tallyhall-Until: ", r.Until))
+		if response.StatusCode == http.StatusAccepted {
+			continue
+		} else if !strings.Contains(text, "too many repeats") {
+			t.Fatal(text)
+		}
+		for range 5 {
+			n.expect(0, "POST /v1/contracts/kessa/cancellations", "{}", http.StatusAccepted, "receipt")
+		}
+		return
+	}
+	t.Error("it carried them all")
+}
