@@ -2,12 +2,10 @@ package accounts
 
 import (
 	"cmp"
-	"math"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -94,28 +92,28 @@ func (b *Books) claimOn(p *pass, a *appraisal, m *member) *Refusal {
 
 // nextClaim reports whether a member is to have a claim now, and returns it as it would then be.
 func (p *pass) nextClaim(m member, found prospect) (_ member, isWanted bool) {
-	open := m.Question != record.QuestionID{}
+	open, own := m.Question != record.QuestionID{}, m.effort(!found.due)
 	switch in := found.incident; {
 	case !found.due && found.behind == nil:
 		return m, false
-	case !open && m.Rested == 0, max(in.Began-m.Began, m.Began-in.Began) > in.Within, found.due && found.award > m.Award:
-		m.Award, m.Misses, m.Unasked = 0, 0, 0 // no claim has been for as much
-	case open:
+	case !open && m.Due.Rested == 0 && m.Behind.Rested == 0, max(in.Began-m.Began, m.Began-in.Began) > in.Within, found.due && found.award > m.Award:
+		m.Award, m.Due, m.Behind, m.Unasked = 0, effort{}, effort{}, 0 // no claim has been for as much
+	case open && (!found.due || !m.IsBehind):
 		return m, false
-	case found.behind != nil && found.sought > m.Sought+in.Tolerance:
-		m.Misses, m.Unasked = 0, 0 // no claim has been on that stretch
-	case m.Unasked > 0:
-	case p.subject.Finding.At <= m.Rested:
-		p.recheck = min(p.recheck, m.Rested)
+	case found.sought > own.Sought+in.Tolerance:
+		own.Misses, m.Unasked = 0, 0 // no claim has been on that incident, or that stretch
+	case !found.due && m.Unasked > 0:
+	case p.subject.Finding.At <= own.Rested:
+		p.recheck = min(p.recheck, own.Rested)
 		return m, false
 	}
 	if found.due {
 		m.Award, m.Unasked = found.award, 0
 	} else { // The award stays, or a finding that wavers would seem new each time, and never rest.
 		m.Unasked = min(cmp.Or(m.Unasked, len(found.behind)), len(found.behind)) - 1
-		m.Sought = max(m.Sought, found.sought)
 	}
-	m.Began, m.Rested, m.Plain = found.incident.Began, 0, found.plain
+	own.Sought, own.Rested = max(own.Sought, found.sought), 0
+	m.Began, m.IsBehind, m.Plain = found.incident.Began, !found.due, found.plain
 	return m, true
 }
 
@@ -126,98 +124,4 @@ func (b *Books) nextLook(c *Contract, m *member) int64 {
 		return b.Now.Unix + m.Every.Milliseconds()
 	}
 	return b.Now.Unix
-}
-
-// A prospect is what a claim on one policy would come to, if it bore out the finding.
-type prospect struct {
-	incident contract.Incident
-	award    int64
-	due      bool          // it would bring more than the policy has had, or close a market
-	behind   [][]byte      // if not, the args of claims for what the finding may hide
-	sought   int64         // when the last stretch of cover that those ask about began, in Unix seconds
-	changes  time.Time     // when that may be otherwise; zero if never
-	work     time.Duration // that it took to find
-
-	// In a plain prospect, the award for the incident is all that can be due, whatever the policy's state and events, and for good.
-	plain bool
-}
-
-// prospectOf rules on a policy only if it must. One that has had no award is due just what its class is worth.
-func (b *Books) prospectOf(p *pass, a *appraisal) prospect {
-	switch c := a.policy; {
-	case c.Watch.Class == p.class && !c.hasEvents():
-		return prospect{incident: p.plain.incident, award: p.plain.award, due: p.plain.award > 0, plain: true}
-	case a.found != nil:
-		return *a.found
-	default:
-		return b.worth(c, &p.subject.Finding, nil)
-	}
-}
-
-func (c *Contract) hasEvents() bool { return c.mayHaveEventsFrom(math.MinInt64) }
-
-// worth tries a claim on a policy, and changes nothing that is stored of it. Nothing is due if its contract fails.
-func (b *Books) worth(c *Contract, f *finding, draft *contract.Draft) (p prospect) {
-	template := b.Template(c.Template)
-	c, p.work = c.Under(c.Newest()), template.parsed.Work.Question
-	asCase, _, err := c.caseOf(template, &Ask{Submission: record.Submission{Args: c.Watch.Args}, Unix: b.Now.Unix, Version: len(c.History), draft: draft})
-	if err != nil {
-		return p
-	}
-	answer, err := template.parsed.ParseResult(f.Answer)
-	if err != nil {
-		return p
-	}
-	votes := f.Votes
-	if f.Lapsed { // A claim would get the deadline's answer, which is owed only if no report has settled the matter otherwise.
-		silence := asCase.Resolve(contract.NothingReported)
-		if differs, _ := asCase.Differs(answer, silence); differs != "" && asCase.Resolve(answer) != contract.TooEarly {
-			return p
-		}
-		answer, votes = silence, unanimous(asCase, contract.NothingReported)
-	}
-	if votes == nil { // It was found under earlier rules.
-		votes = unanimous(asCase, answer)
-	}
-	found, work := votes.rule(asCase)
-	ruling := b.expected(c.ID, asCase, found)
-	p.incident, p.award, p.work, p.changes = template.parsed.IncidentOf(found), ruling.Award, p.work+work, asCase.NextChange(answer)
-	p.plain = found.Earlier == nil && len(c.History) == 1 && p.changes.IsZero() && !p.incident.Sole && !template.parsed.Spans()
-	if p.plain && p.award == 0 {
-		return p
-	}
-	var earlier event
-	if c.hasEvents() {
-		earlier = b.eventOf(c.ID, p.incident, ruling.Terms)
-	}
-	if p.incident.Sole && earlier.Award > 0 {
-		refined := b.refined(c, asCase, ruling, found.Shown)
-		return prospect{incident: p.incident, award: p.award, due: refined > 0 && p.award > refined, work: p.work}
-	}
-	p.due = earlier.owes(p.incident, ruling.Award) > 0
-	if p.incident.Sole && !p.due {
-		p.due = new(c.copy()).changesState(asCase, ruling, asCase.Resolve(found.Shown))
-	}
-	if p.due && !p.plain && !p.incident.Sole {
-		p.due, p.work = ruling.Award > b.standingAward(c.ID, p.incident), p.work+shelfWork
-	}
-	if !p.due && template.parsed.Spans() {
-		b.lookBehind(c, asCase, answer, ruling, &p)
-	}
-	return p
-}
-
-// lookBehind adds to a prospect what its finding may hide.
-func (b *Books) lookBehind(c *Contract, asCase *contract.Case, answer contract.Answer, ruling contract.Ruling, p *prospect) {
-	var had []contract.Awarded
-	if in := p.incident; in.Began != 0 {
-		// What came before the finding's own hours was in plain view until then, if the policy was there to see it.
-		seen := contract.Span{First: c.History[0].At / 1000, Last: in.Began - in.Within}
-		had, p.work = append(b.awardedAround(c.ID, in, ruling.Terms), contract.Awarded{Span: seen, Award: ruling.Award}), p.work+2*shelfWork
-	}
-	hidden := asCase.Behind(answer, had)
-	p.behind, p.sought, p.work = hidden.Args, hidden.Latest.Unix(), p.work+hidden.Work
-	if !hidden.Next.IsZero() && (p.changes.IsZero() || hidden.Next.Before(p.changes)) {
-		p.changes = hidden.Next
-	}
 }

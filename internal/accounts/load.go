@@ -138,7 +138,7 @@ func (b *Books) loadWatch(c *Contract, terms *contract.Terms, was *stream.Watch)
 	}
 	c.Watch.Class = c.class()
 	w := cmp.Or(b.watchOf(c), &watch{Owner: c.Owner, Subject: c.Watch.Subject, Claims: progress{Opened: was.Opened}})
-	b.put(c.memberKey(), member{Every: was.Pace, Question: was.Claim, Began: was.Began, Award: was.Award, Misses: was.Misses, Unasked: was.Unasked, Rested: was.Rested})
+	b.put(c.memberKey(), member{Every: was.Pace, Question: was.Claim, Began: was.Began, Award: was.Award, Due: effort{Misses: was.Misses, Rested: was.Rested}, Unasked: was.Unasked})
 	b.recount(w, was.Pace, +1)
 	if w.Policies == 1 {
 		b.loadFinding(w, was)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/shelving"
 )
@@ -13,6 +14,8 @@ import (
 // A claimant need not know that its payer has moved the policy, and the newest edition may pay less for an earlier
 // loss, or not find it. So the network asks a claim that named no edition under each earlier one too, as soon
 // as that could apply: its sources may not keep their reports. The payer bears that cost, and a greater award pays the difference.
+//
+// After a keep only the old edition can pay an earlier incident, or a later part of one. So that is asked whoever has claimed.
 
 // A lookBack is such a claim, while it has editions left to be asked under. It lives on the shelf.
 type lookBack struct {
@@ -33,13 +36,15 @@ func (b *Books) LookBackSoon(ask *Ask) { b.planLookBack(ask, 0, claimsLead) }
 func (b *Books) LookBack(ask *Ask, began int64) { b.planLookBack(ask, began, 0) }
 
 func (b *Books) planLookBack(ask *Ask, began int64, after time.Duration) {
-	if ask.Edition.Moves == 0 || ask.App == ask.Owner || ask.App == Watcher {
+	if ask.Edition.Moves == 0 {
 		return
 	} else if _, named := cutEdition(ask.Args); named != nil {
 		return
 	}
 	c := b.Peek(ask.Contract)
-	name, back := lookBackOf(ask)
+	claim := record.Submission{App: Watcher, Key: ask.ID.String(), Args: ask.Args, Metadata: ask.Metadata, Links: ask.Links}
+	name, back := ask.Owner+"\x00"+ask.ID.String(), lookBack{Contract: ask.Contract, Claim: claim}
+	isClaimants := ask.App != ask.Owner && ask.App != Watcher
 	waiting := cmp.Or(shelving.Decode[lookBack](b.host.Shelf.Get(askBackSection.key(name))), new(lookBack)).Editions
 	for moves, move := range slices.Backward(c.Moves[:ask.Edition.Moves]) {
 		template := b.Template(move.Template)
@@ -50,12 +55,17 @@ func (b *Books) planLookBack(ask *Ask, began int64, after time.Duration) {
 		} else if (template.outdated != nil || move.Outdated) && move.Earlier != record.Keep {
 			continue // It gives no answer. If earlier rules let it be kept, so that no other does, the question says why.
 		}
-		foundEarlier := began != 0 && (began-slices.Max(template.parsed.BeginningsAt(0)))*1000 < move.Ends()
-		if foundEarlier || ask.Unix < move.Ends()+linger.Milliseconds() || slices.Contains(waiting, moves) {
+		foundEarlier := move.mayJudge(template.parsed, began) && (isClaimants || move.Earlier == record.Keep)
+		if foundEarlier || isClaimants && ask.Unix < move.Ends()+linger.Milliseconds() || slices.Contains(waiting, moves) {
 			back.Editions = append(back.Editions, moves)
 		}
 	}
 	b.keepLookingBack(name, &back, b.Now.Unix+after.Milliseconds())
+}
+
+// mayJudge reports whether something that began so may be part of an incident under the edition that a move ended, which has this template.
+func (m *Move) mayJudge(template *contract.Template, began int64) bool {
+	return began != 0 && (began-template.IncidentAt(began).Reach()-slices.Max(template.BeginningsAt(0)))*1000 < m.Ends()
 }
 
 func (b *Books) keepLookingBack(name string, back *lookBack, at int64) {
@@ -65,7 +75,7 @@ func (b *Books) keepLookingBack(name string, back *lookBack, at int64) {
 	}
 }
 
-// askBack asks a claim under the next of its editions. One that does not take its args is passed over.
+// askBack asks a claim under the next of its editions, with the args that this declares. One that refuses them is passed over.
 func (b *Books) askBack(s *shift, name string) {
 	back := shelving.Decode[lookBack](b.host.Shelf.Get(askBackSection.key(name)))
 	if back == nil { // An earlier entry has seen to it.
@@ -73,23 +83,11 @@ func (b *Books) askBack(s *shift, name string) {
 	}
 	b.host.Shelf.Delete(askBackSection.key(name))
 	ask, edition := &Ask{Submission: back.Claim, Sure: true}, back.Editions[0]+1
-	ask.Key, ask.Args = fmt.Sprintf("%s/edition-%d", ask.Key, edition), withEdition(ask.Args, edition)
-	if refusal := b.open(s, b.fetch(s, back.Contract), ask); refusal == nil || refusal.Code == Invalid {
+	c := b.fetch(s, back.Contract)
+	args := b.Template(c.Moves[edition-1].Template).parsed.CarryArgs(ask.Args)
+	ask.Key, ask.Args = fmt.Sprintf("%s/edition-%d", ask.Key, edition), withEdition(args, edition)
+	if refusal := b.open(s, c, ask); refusal == nil || refusal.Code == Invalid {
 		back.Editions = back.Editions[1:]
 	}
 	b.keepLookingBack(name, back, b.Now.Unix+retryAfter.Milliseconds())
-}
-
-// handBack asks a question under the edition that has kept its incident, whoever asked it and however late.
-func (b *Books) handBack(ask *Ask, moves int) {
-	if _, named := cutEdition(ask.Args); named == nil {
-		name, back := lookBackOf(ask)
-		back.Editions = []int{moves}
-		b.keepLookingBack(name+"/kept", &back, b.Now.Unix)
-	}
-}
-
-func lookBackOf(ask *Ask) (name string, _ lookBack) {
-	claim := record.Submission{App: Watcher, Key: ask.ID.String(), Args: ask.Args, Metadata: ask.Metadata, Links: ask.Links}
-	return ask.Owner + "\x00" + ask.ID.String(), lookBack{Contract: ask.Contract, Claim: claim}
 }

@@ -17,14 +17,28 @@ type member struct {
 	Every        time.Duration     // its pace, which is that of its schedule until well after its cover
 	Question     record.QuestionID // zero once it has ended, or has an answer from which the watch goes on: see standing.go
 	Began, Award int64             // by the finding that it was opened for
-	Misses       int               // claims for as much that have been heard, if it is still due
-	Unasked      int               // periods behind the finding that are to have a claim before the next rest
-	Sought       int64             // when the latest of those began, in Unix seconds
-	Rested       int64             // another needs a finding from after this; 0 until one has ended
+	IsBehind     bool              // it was for what that may hide
+	Due, Behind  effort            // apart, since most claims behind a finding find nothing
+	Unasked      int               // stretches behind the finding that are to have a claim before the next rest
 	Review       int64             // when the policy is next looked at by itself, or 0
 
 	// Plain means that the claim is open or has brought Award, and that no finding since could bring more. See [prospect].
 	Plain bool
+}
+
+// An effort is a run of claims for one thing.
+type effort struct {
+	_      struct{} `cbor:",toarray"`
+	Sought int64    // when the latest incident or stretch that they were for began, in Unix seconds
+	Misses int      // those that have been heard, if another is still wanted
+	Rested int64    // another needs a finding from after this; 0 until one has ended
+}
+
+func (m *member) effort(isBehind bool) *effort {
+	if isBehind {
+		return &m.Behind
+	}
+	return &m.Due
 }
 
 // A class names all of a policy that a ruling reads. A watch keeps its members by class, so that one ruling
@@ -209,12 +223,13 @@ func (b *Books) fulfil(ask *Ask, e *event, award int64) bool {
 // count has found the same again. So that a close call is not heard until luck pays it, the watch rests first, four times
 // as long after each miss. A fault is no miss, and a first answer that differs may be a passing mistake, so those need no rest.
 func (m *member) rest(how ending, now int64, every time.Duration) {
-	m.Question, m.Rested = record.QuestionID{}, now
+	e := m.effort(m.IsBehind)
+	m.Question, e.Rested = record.QuestionID{}, now
 	if how == undecided {
-		m.Misses = max(m.Misses, 1)
+		e.Misses = max(e.Misses, 1)
 	}
 	if how != faulted && m.Unasked == 0 {
-		m.Rested += every.Milliseconds() * (1<<(2*m.Misses) - 1)
-		m.Misses = min(m.Misses+1, mostMisses)
+		e.Rested += every.Milliseconds() * (1<<(2*e.Misses) - 1)
+		e.Misses = min(e.Misses+1, mostMisses)
 	}
 }

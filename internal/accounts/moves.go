@@ -190,6 +190,8 @@ func (m *moving) whyConsent(before, after *Contract, now int64) string {
 		return "its settle.pay could use up an earlier incident's award without paying it"
 	case !m.to.parsed.UpdatesStateAs(m.from.parsed):
 		return "it changes settle.state, and earlier incidents share the state"
+	case !m.to.parsed.TakesArgsOf(m.from.parsed):
+		return "it drops or changes an arg, so a claim could not be asked under the old edition too"
 	case m.delays:
 		return "its longer appeal_window or patience could hold up the claims on earlier incidents"
 	}
@@ -345,7 +347,7 @@ func (c *Contract) topic(template *Template) string {
 func (b *Books) storeMoved(before, c *Contract, left, joined string) {
 	b.changeTopic(before, left, joined)
 	if m := b.member(before); m != nil && len(c.Moves) > len(before.Moves) { // Its claims fell short under another edition.
-		m.Misses, m.Rested = 0, 0
+		m.Due, m.Behind = effort{}, effort{}
 		b.put(before.memberKey(), m)
 	}
 	if left := b.reschedule(before, c); left != nil {

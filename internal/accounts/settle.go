@@ -147,9 +147,7 @@ func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 	if err != nil {
 		return settled, err
 	}
-	if p.isKept {
-		b.handBack(ask, p.keeper)
-	} else if ask.Case.Template().PaysOnce() && p.ruling.Award > 0 {
+	if !p.isKept && ask.Case.Template().PaysOnce() && p.ruling.Award > 0 {
 		changed = b.keepEvent(c, b.noteAward(ask, p, settled.Payment)) || changed
 	}
 	if changed {

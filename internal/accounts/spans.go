@@ -32,8 +32,7 @@ type placement struct {
 	doubted     int64  // see [payout.Basis]
 	isLate      bool   // it has a deductible, and a later incident was settled first
 	relieved    int64  // of so much deductible, once it is settled; negative if it has taken some on
-	isKept      bool   // by an earlier edition,
-	keeper      int    // which followed so many moves
+	isKept      bool   // by an earlier edition
 	work        time.Duration
 }
 
@@ -58,7 +57,7 @@ func (b *Books) presentCase(ask *Ask, found contract.Ruled) (*contract.Case, err
 func (b *Books) place(ask *Ask, present *contract.Case, found contract.Ruled) placement {
 	template := ask.Case.Template()
 	p := placement{asCase: present, answer: found.Shown, span: found.Began, ruling: b.Rule(ask.Contract, ask.Case, found), incident: template.IncidentOf(found)}
-	p.keeper, p.isKept = b.keptBy(ask, p.incident)
+	_, p.isKept = b.keptBy(ask, p.incident)
 	if !found.Pays() || p.isKept {
 		return p
 	}

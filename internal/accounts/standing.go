@@ -65,7 +65,7 @@ func (b *Books) awardedAround(policy string, in contract.Incident, revision int)
 		if e.includes(in) {
 			hours = contract.Span{First: min(hours.First, in.Began), Last: max(hours.Last, in.Began)}
 		}
-		had = append(had, contract.Awarded{Span: hours, Award: e.under(b.Peek(policy), revision).Award})
+		had = append(had, contract.Awarded{Span: hours, Began: e.First, Award: e.under(b.Peek(policy), revision).Award})
 	}
 	return had
 }

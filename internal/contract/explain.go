@@ -128,7 +128,7 @@ type Arg struct {
 // Args lists the template's arguments as it declares them.
 func (t *Template) Args() (args []Arg) {
 	for _, f := range t.args.fields {
-		arg := Arg{Name: f.name, Type: string(f.kind), About: f.about, Choices: slices.Clone(f.choices), Required: f.fallback == nil && !f.optional}
+		arg := Arg{Name: f.name, Type: string(f.kind), About: f.about, Choices: slices.Clone(f.choices), Required: f.isRequired()}
 		if f.fallback != nil {
 			arg.Default = appendJSON(nil, f.fallback)
 		}

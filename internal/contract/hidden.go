@@ -17,6 +17,7 @@ const HidesFor = 30 * 24 * time.Hour
 type Awarded struct {
 	Span
 	Award int64
+	Began int64 // that of the incident which had it, whose terms hold for the whole span
 }
 
 // Hidden says where to look behind an answer.
@@ -27,7 +28,7 @@ type Hidden struct {
 	Work   time.Duration // about the most that it took to find them
 }
 
-// A stretch is a part of one period of cover, all of which has had the same award.
+// A stretch is some time under one period's terms, all of which has had the same award.
 type stretch struct {
 	from, until time.Time
 	award       int64
@@ -45,7 +46,13 @@ func (c *Case) Behind(a Answer, had []Awarded) (h Hidden) {
 	first, last := c.searched(began)
 	var wanted []stretch
 	for i, p := range c.cover {
-		stretches := c.divide(laterOf(p.From, first), earlierOf(cmp.Or(p.Until, last), last), had)
+		until := cmp.Or(p.Until, last)
+		for _, incident := range had {
+			if period, covered := c.cover.at(c.onClock(incident.Began)); covered && period == i {
+				until = laterOf(until, c.onClock(incident.Last+1))
+			}
+		}
+		stretches := c.divide(laterOf(p.From, first), earlierOf(until, last), had)
 		if stretches != nil {
 			worth := c.worthUnder(i, a).Least
 			wanted = append(wanted, slices.DeleteFunc(stretches, func(s stretch) bool { return worth <= s.award })...)

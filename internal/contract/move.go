@@ -104,15 +104,32 @@ func (t *Template) Amendable(from *Template, changed Members) Members {
 
 // Carry returns params that were bound to any template, without those that this one lacks, and with some changed.
 func (t *Template) Carry(params []byte, changed Members) []byte {
+	return t.params.carry(params, changed)
+}
+
+// CarryArgs returns args that any template has taken, without those that this one lacks.
+func (t *Template) CarryArgs(args []byte) []byte { return t.args.carry(args, nil) }
+
+// TakesArgsOf reports whether a template has each of another's args, and requires those that the other does.
+func (t *Template) TakesArgsOf(other *Template) bool {
+	return !slices.ContainsFunc(other.args.fields, func(theirs *shape) bool {
+		i := t.args.index(theirs.name)
+		return i < 0 || !t.args.fields[i].holdsSame(theirs) || theirs.isRequired() && !t.args.fields[i].isRequired()
+	})
+}
+
+func (s *shape) isRequired() bool { return s.fallback == nil && !s.optional }
+
+func (s *shape) carry(object []byte, changed Members) []byte {
 	carried := Members{}
-	_ = json.Unmarshal(params, &carried)    // they have been bound
+	_ = json.Unmarshal(object, &carried)    // they have been bound
 	if carried == nil && len(changed) > 0 { // They are null, which binds as the defaults.
 		carried = Members{}
 	}
-	maps.DeleteFunc(carried, func(name string, _ json.RawMessage) bool { return t.params.index(name) < 0 })
+	maps.DeleteFunc(carried, func(name string, _ json.RawMessage) bool { return s.index(name) < 0 })
 	maps.Copy(carried, changed)
-	params, _ = json.Marshal(carried) // it has just been decoded
-	return params
+	object, _ = json.Marshal(carried) // it has just been decoded
+	return object
 }
 
 // AnyArgs returns args that the template takes, for a question that will not be heard.
