@@ -111,15 +111,9 @@ func TestAnErasedTextDoesNotStayWithARefusedRequest(t *testing.T) {
 			n := newNetwork(t)
 			q, err := n.client().Ask(t.Context(), "kessa", "k", nil, client.WithStatement(words))
 			check(t, err)
-			keep := func(r record.Request, words string) {
-				text := record.NewText(words, &r, n.key)
-				r.App, r.Text, r.Until = "acme", text.Hash(), time.Now().Add(record.SignatureLife).UnixMilli()
-				r.Sign(n.config.Network, n.key)
-				check(t, n.nodes[0].config.Keeper.Keep(t.Context(), keeper.Roster{Named: 1, Order: []record.Validator{0}}, &r, text))
-			}
 			refused := func() {
-				keep(record.Request{Kind: record.Ask, Key: "k", Subject: "kessa", Body: []byte(`{"incident":"another"}`)}, words)
-				keep(record.Request{Kind: record.Appeal, Key: "early", Subject: q.ID}, "An early reason.")
+				n.keepText(record.Request{Kind: record.Ask, Key: "k", Subject: "kessa", Body: []byte(`{"incident":"another"}`)}, words)
+				n.keepText(record.Request{Kind: record.Appeal, Key: "early", Subject: q.ID}, "An early reason.")
 			}
 
 			if !late {
@@ -141,6 +135,7 @@ func TestARefusedAppealsReasonDoesNotOutlastAnErasure(t *testing.T) {
 	const words = "An early reason."
 	n := newNetwork(t)
 	c, id := n.client(), n.ask("k")
+	n.keepText(record.Request{Kind: record.Appeal, Key: "early", Subject: id}, words)
 	if _, err := c.Appeal(t.Context(), id, "early", words); client.ErrorCode(err) != client.CodeNotAppealable {
 		t.Fatalf("control: %v", err)
 	}
@@ -154,6 +149,14 @@ func TestARefusedAppealsReasonDoesNotOutlastAnErasure(t *testing.T) {
 	if texts, err := c.Statements(t.Context(), id); err != nil || texts[0].Text != words {
 		t.Errorf("signed again after the erasure, its reason is %+v (%v)", texts, err)
 	}
+}
+
+// keepText has the first node keep the words of a request, as it would for a carrier that expects the log to take that.
+func (n *network) keepText(r record.Request, words string) {
+	text := record.NewText(words, &r, n.key)
+	r.App, r.Text, r.Until = "acme", text.Hash(), time.Now().Add(record.SignatureLife).UnixMilli()
+	r.Sign(n.config.Network, n.key)
+	check(t, n.nodes[0].config.Keeper.Keep(t.Context(), keeper.Roster{Named: 1, Order: []record.Validator{0}}, &r, text))
 }
 
 // awaitText waits until some words are on the first node's disk, or are not.
