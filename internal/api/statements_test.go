@@ -156,7 +156,7 @@ func (n *network) keepText(r record.Request, words string) {
 	text := record.NewText(words, &r, n.key)
 	r.App, r.Text, r.Until = "acme", text.Hash(), time.Now().Add(record.SignatureLife).UnixMilli()
 	r.Sign(n.config.Network, n.key)
-	check(t, n.nodes[0].config.Keeper.Keep(t.Context(), keeper.Roster{Named: 1, Order: []record.Validator{0}}, &r, text))
+	check(n.t, n.nodes[0].config.Keeper.Keep(n.t.Context(), keeper.Roster{Named: 1, Order: []record.Validator{0}}, &r, text))
 }
 
 // awaitText waits until some words are on the first node's disk, or are not.
