@@ -29,7 +29,7 @@ type Hold struct {
 }
 
 const (
-	// LongestHold is for how long all of a question's appeals together may be held, unless its network has chosen otherwise.
+	// LongestHold is for how long a question's appeals may be held, from the last that brought a new link, unless its network has chosen otherwise.
 	LongestHold = 72 * time.Hour
 	// MissingFor is for how long an appeal doubts that a page does not exist, if nobody is known to have read it.
 	MissingFor = 30 * time.Second
@@ -71,9 +71,15 @@ func (h *Hold) Release(at Moment) Round {
 }
 
 func (q *Question) holdFor(link contract.Link) Clock {
-	left, linked := cmp.Or(q.Limits.Hold, LongestHold), len(q.Submission.Links) > 0
+	whole, links := cmp.Or(q.Limits.Hold, LongestHold), slices.Clip(q.Submission.Links)
+	left := whole
 	for _, a := range q.Appeals[:q.Stage()] {
-		linked = linked || len(a.Links) > 0
+		for _, link := range a.Links {
+			left = max(left, min(whole, q.Limits.Patience)) // The other side may have given its address before there was such a page.
+			if !slices.Contains(links, link) {
+				left, links = whole, append(links, link)
+			}
+		}
 		if !a.Hold.Since.IsZero() {
 			left -= a.Decided.Clock - a.Hold.Since.Clock
 		}
@@ -83,7 +89,7 @@ func (q *Question) holdFor(link contract.Link) Clock {
 		return 0
 	case link == contract.LinkMissing:
 		return min(left, MissingFor)
-	case !linked: // Only seats have named it, and they may all be liars.
+	case len(links) == 0: // Only seats have named it, and they may all be liars.
 		return min(left, q.Limits.Patience)
 	}
 	return left
@@ -141,14 +147,16 @@ func (r *Round) DividedByLink() bool { return r.Without != contract.NoLink && !r
 // who could be lying. Such a count has failed for a fault, and may pass once the link loads for all.
 func (k *Counter) Dividing() (worst contract.Link) {
 	k.catchUp()
-	giving, others, most := make([]int, len(k.votes)), 0, 0
+	giving, lacking, others, most := make([]int, len(k.votes)), 0, 0, 0
 	for seat, place := range k.input.Seats {
 		if place == 0 {
 			continue
 		}
 		v := k.voteOf(seat)
 		worst = max(worst, v.lacks)
-		if v.lacks == contract.NoLink && !v.Waits {
+		if v.lacks != contract.NoLink {
+			lacking++
+		} else if !v.Waits {
 			giving[place-1]++
 			others++
 		}
@@ -162,7 +170,8 @@ func (k *Counter) Dividing() (worst contract.Link) {
 		}
 		most = max(most, agreeing)
 	}
-	if others-most > ballot.Liars(k.roster.Size()) {
+	liars := ballot.Liars(k.roster.Size())
+	if isAnotherFault := lacking <= liars && 2*(most+lacking) <= len(k.input.Seats); isAnotherFault || others-most > liars {
 		return contract.NoLink
 	}
 	return worst

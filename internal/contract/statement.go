@@ -59,6 +59,13 @@ func (t *Template) BeginsOutside(a Answer, articles *Articles) bool {
 	return articles != nil && began != Span{} && !articles.Meets(time.Unix(began.First, 0).UTC(), time.Unix(began.Last, 0).UTC())
 }
 
+// MayBeOneIncident reports whether two answers both date their incidents, and a policy may pay those as one.
+func (t *Template) MayBeOneIncident(a, b Answer) bool {
+	one, other := t.Span(a), t.Span(b)
+	within := t.IncidentAt(one.First).Within
+	return one != Span{} && t.mayBeOne(Span{First: one.First - within, Last: one.Last + within}, other)
+}
+
 // BeginTogether reports whether two answers both date their incidents, and those may be one.
 func (t *Template) BeginTogether(a, b Answer) bool { return t.mayBeOne(t.Span(a), t.Span(b)) }
 

@@ -128,7 +128,7 @@ func (c *court) think(call *judge.Call) (judge.Reply, error) {
 	}
 	said := regexp.MustCompile(`\{.*\}`).FindString(call.Page.Text)
 	if said == "" {
-		return judge.Reply{Answer: contract.NothingReported}, nil
+		return judge.Reply{Answer: contract.NothingReported, Disputed: strings.Contains(call.Page.Text, "We withdraw")}, nil
 	}
 	answer, err := call.Template.ParseAnswer([]byte(said))
 	if err != nil {

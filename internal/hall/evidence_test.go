@@ -64,6 +64,26 @@ func TestSilenceMustBeShown(t *testing.T) {
 			c.strike("a/port", pageGone, 10*time.Second)
 			c.expectFinal(c.claim(), 0)
 		},
+		"a missing page could tip close figures": func(c *court) {
+			c.board(closedHours(47), closedHours(49), closedHours(49))
+			c.coverByPages("a b c", "")
+			c.strike("c/port", pageGone, 10*time.Second)
+			c.expectFinal(c.claim(), 1000)
+		},
+		"a claim's own links to corrections are missing": func(c *court) {
+			c.report("a b c", "1", closedHours(55))
+			c.coverByFeeds("a b c")
+			links := c.publish("a b c", "2", january(13), closedHours(31))
+			c.strike("news/2", pageGone, 10*time.Second)
+			c.expectFinal(c.claim(links...), 0)
+		},
+		"or are invented": func(c *court) {
+			c.report("a b c", "1", closedHours(55))
+			c.coverByFeeds("a b c")
+			if q := c.expectFinal(c.claim(longAddress("a/news/2"), longAddress("b/news/2")), 1000); q.Accepted.Clock-q.Asked.Clock > time.Minute {
+				c.t.Error("it waited for over a minute")
+			}
+		},
 		"a missing page that cannot matter is not waited for": func(c *court) {
 			c.board(closedHours(55), closedHours(55))
 			c.coverByPages("a b c", "")
@@ -496,11 +516,13 @@ func TestThePrimaryDecides(t *testing.T) {
 		}
 	}
 	inCourt(t, map[string]func(*court){
-		"its feed is on another domain":              elsewhere("params.feeds[0]"),
-		"it is named by the site of its articles":    elsewhere(`'"http://harbour.example"'`),
-		"a claimant avoids its usual page":           steered("latest", closedHours(31), 0),
-		"or one that has been read":                  steered("storm", closedHours(31), 0),
-		"its page on another closure stops no claim": steered("latest", closedSince(january(1), 31), 1000),
+		"its feed is on another domain":                 elsewhere("params.feeds[0]"),
+		"it is named by the site of its articles":       elsewhere(`'"http://harbour.example"'`),
+		"a claimant avoids its usual page":              steered("latest", closedHours(31), 0),
+		"which says that the closure began a day later": steered("latest", closedSince(january(10), 31), 0),
+		"or withdraws its notice":                       steered("latest", "We withdraw our notice.", 0),
+		"or one that has been read":                     steered("storm", closedHours(31), 0),
+		"its page on another closure stops no claim":    steered("latest", closedSince(january(1), 31), 1000),
 	})
 }
 

@@ -147,7 +147,7 @@ func TestALinkThatCannotChangeThePaymentHoldsNothing(t *testing.T) {
 }
 
 // The claimant cannot use the hold up with a missing link, nor the payer renew it.
-func TestAQuestionsAppealsShareOneHold(t *testing.T) {
+func TestALinkThatIsGivenAgainGetsOnlyAPatienceMore(t *testing.T) {
 	t.Parallel()
 	c := newLinkCase(t, 4)
 	c.all(without(contract.LinkMissing, 53))
@@ -159,8 +159,35 @@ func TestAQuestionsAppealsShareOneHold(t *testing.T) {
 		c.answer(c.id)
 	}
 	q := c.expect(100, certificate.Lost, certificate.Lost, certificate.Lost)
-	if c.expectHeldFor(q, shortHold); !strings.Contains(q.Reason, errata) {
+	if c.expectHeldFor(q, certificate.MissingFor+shortHold+holdPatience); !strings.Contains(q.Reason, errata) {
 		t.Errorf("its reason is %q", q.Reason)
+	}
+}
+
+func TestNoAppealUsesUpTheHoldOfALaterOnesLink(t *testing.T) {
+	t.Parallel()
+	for link, outage := range map[string]time.Duration{"http://a.example/news/invented": shortHold / 2, errata: holdPatience / 2} {
+		c := newLinkCase(t, 4, func(cfg *hall.Config) { cfg.AppealWindow = 2 * shortHold })
+		c.all(without(contract.LinkDown, 53))
+		c.appealWith(certificate.Claimant, link)
+		c.answer(c.id)
+		c.appealWith(certificate.Payer, errata)
+		c.run(outage)
+		c.all(reads(31))
+		c.expect(0, certificate.Lost, certificate.Won)
+	}
+}
+
+func TestOneLiarCannotPutAnotherFaultDownToALink(t *testing.T) {
+	t.Parallel()
+	for _, validators := range []int{4, 40} {
+		c := newLinkCase(t, validators)
+		c.divide(without(contract.LinkDown, 53), conduct{answer: "no-pages"})
+		c.appealWith(certificate.Payer, errata)
+		q := c.end(c.id)
+		if waited := q.Ended.Clock - q.Appeals[0].Filed.Clock; waited > 3*holdPatience || strings.Contains(q.Reason, "link") {
+			t.Errorf("among %d, it is %s after %v", validators, tellOf(q), waited)
+		}
 	}
 }
 

@@ -52,30 +52,41 @@ func (j *Judge) hasTriedUntil(due certificate.Clock, p *page) bool {
 	return j.clock >= due && isRecent
 }
 
-// absences returns the sites that were taken for silent and have not shown it, if a vote would make no answer
-// otherwise. Each has the page that it lacks. What is absent may uphold an answer, but may not make one.
+// absences returns the sites whose silence has not been shown, if a vote would make no answer without it, or might make
+// another within half a minute. Each has the page that it lacks. What is absent may uphold an answer, but may not make one.
 func (j *Judge) absences(t *task, b ballot) (absent map[*site]*page) {
 	closes := b.event.Answer == contract.NothingReported && t.Case.PastDeadline()
-	if t.Against != nil || t.Offered != nil || b.backers == nil && !closes || !slices.ContainsFunc(t.sites, (*site).isSilent) {
+	if t.Against != nil || t.Offered != nil || b.backers == nil && !closes {
 		return nil
 	}
 	due := t.briefWait()
 	if closes {
 		due = t.LinksDue
 	}
-	doubted, absent := contract.Vote{Voices: slices.Clone(b.vote.Voices)}, map[*site]*page{}
+	var doubted contract.Vote
 	for i, s := range t.sites {
 		if p := j.absentFrom(t, s, b, due); p != nil {
+			if absent == nil {
+				doubted.Voices, absent = slices.Clone(b.vote.Voices), map[*site]*page{}
+			}
 			doubted.Voices[i], absent[s] = contract.Voice{Kind: contract.Unheard}, p
 		}
 	}
-	if len(absent) == 0 || !t.Case.Event(doubted, false).Answer.IsZero() {
+	if absent == nil {
+		return nil
+	}
+	event := t.Case.Event(doubted, false)
+	isBrief := slices.ContainsFunc(t.sites, func(s *site) bool { return absent[s] != nil && j.mayReturn(t, absent[s], t.briefWait()) })
+	if !event.Answer.IsZero() && (event.Settled || !isBrief) {
 		return nil
 	}
 	return absent
 }
 
-func (s *site) isSilent() bool { return s.voice.state == silent }
+// mayReturn reports whether a page that the template or the question names is missing, and has not been for long.
+func (j *Judge) mayReturn(t *task, p *page, due certificate.Clock) bool {
+	return (p.kind == named || p.kind == linked && !t.Appeal) && p.fetch.got.Outcome == source.Missing && !j.hasTriedUntil(due, p)
+}
 
 func (j *Judge) awaitAbsent(t *task, absent map[*site]*page) {
 	for s, p := range absent {
@@ -88,15 +99,18 @@ func (j *Judge) awaitAbsent(t *task, absent map[*site]*page) {
 	j.giveUp(t, record.NoPages)
 }
 
-// absentFrom returns the page for want of which a site is silent, or nil. That is a named page
+// absentFrom returns the page for want of which a site is silent, or nil. That is one
 // that may yet come back, a denial that is lost, or what a feed has dropped since the answer that an appeal would replace with a payment.
 func (j *Judge) absentFrom(t *task, s *site, b ballot, due certificate.Clock) *page {
-	if !s.isSilent() {
+	if s.voice.state != silent && s.voice.state != reports {
+		return nil
+	} else if i := slices.IndexFunc(s.pages, func(p *page) bool { return j.mayReturn(t, p, due) }); i >= 0 {
+		return s.pages[i]
+	} else if s.voice.state != silent {
 		return nil
 	}
 	for _, p := range s.pages {
-		mayReturn := p.kind == named && p.fetch.got.Outcome == source.Missing && !j.hasTriedUntil(due, p)
-		if mayReturn || p.isLost && b.backers != nil {
+		if p.isLost && b.backers != nil {
 			return p
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // hearAll hears the primary site alone, if the template has one, and the others only once that has had nothing to say.
@@ -39,7 +40,7 @@ func (t *task) isPrimary(s *site) bool {
 func (j *Judge) hearElsewhere(t *task, primary *site, others []statement) voice {
 	template := t.Case.Template()
 	isReported := func(a contract.Answer) bool {
-		return slices.ContainsFunc(others, func(other statement) bool { return template.BeginTogether(other.answer, a) })
+		return slices.ContainsFunc(others, func(other statement) bool { return template.MayBeOneIncident(other.answer, a) })
 	}
 	if !slices.ContainsFunc(others, func(other statement) bool { return template.Beginning(other.answer) != 0 }) {
 		return voice{state: silent}
@@ -50,7 +51,9 @@ func (j *Judge) hearElsewhere(t *task, primary *site, others []statement) voice 
 	j.openAll(t, primary.elsewhere)
 	for _, s := range primary.elsewhere {
 		v := j.hear(t, s)
-		if isOfAnother := v.state == reports && !isReported(v.statements[0].answer); !isOfAnother && v.state != silent && v.state != unclear {
+		isOfAnother := v.state == reports && !isReported(v.statements[0].answer)
+		saysNothing := v.state == silent || v.state == unclear && v.fault.Cause != record.Disputed
+		if !isOfAnother && !saysNothing {
 			return v
 		}
 	}
