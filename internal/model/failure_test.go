@@ -8,8 +8,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func TestEachFaultIsNamedAndGoesToTheFallback(t *testing.T) {
@@ -198,13 +196,17 @@ func cuttingInBlocks(t *testing.T, context, block int) *Client {
 }
 
 func TestAServerThatKeepsUnderHalfItsContextGivesNoReply(t *testing.T) {
-	known.Bug(t, "READ12", "a cut prompt gives <nil>")
-	client := cuttingInBlocks(t, 16384, 4096)
-	if _, err := client.Complete(t.Context(), Request{Material: strings.Repeat(" 1", 6000)}); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := client.Complete(t.Context(), Request{Material: strings.Repeat("7", 16400)}); !errors.Is(err, ErrPromptCut) {
-		t.Errorf("a cut prompt gives %v", err)
+	const context = 16384
+	for _, block := range []int{1024, 2048, 4096, 6000} {
+		client := cuttingInBlocks(t, context, block)
+		for _, tokens := range []int{6000, 16400, 500, 20000, 12000, 16400, 30000} {
+			for _, token := range []string{"7", " 1", " pier"} {
+				_, err := client.Complete(t.Context(), Request{Material: strings.Repeat(token, tokens)})
+				if errors.Is(err, ErrPromptCut) != (tokens > context) || tokens < context && err != nil {
+					t.Errorf("%d of %q, in blocks of %d: got %v", tokens, token, block, err)
+				}
+			}
+		}
 	}
 }
 

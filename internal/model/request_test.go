@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 )
@@ -79,5 +80,20 @@ func TestTokensAreCounted(t *testing.T) {
 		if got, _ := client.Complete(t.Context(), withSchema); got.Tokens != want {
 			t.Errorf("%s: got %+v", body, got)
 		}
+	}
+}
+
+func TestAReplyInManyPartsIsJoinedInOnePass(t *testing.T) {
+	const parts = 5000
+	body := []byte(`{"choices":[{"message":{"content":[` + strings.Repeat(`{"type":"text","text":"a harbour "},{"type":"thinking","text":"hm"},`, parts) + `{"type":"text","text":"."}]}}]}`)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	reply, err := openAI{}.decode(body)
+	runtime.ReadMemStats(&after)
+	if reply.Text != strings.Repeat("a harbour ", parts)+"." || err != nil {
+		t.Errorf("got %.40q, %v", reply.Text, err)
+	}
+	if used := after.TotalAlloc - before.TotalAlloc; used > 100*uint64(len(body)) { // A copy for each part takes 400 times its size.
+		t.Errorf("%d bytes took %d to decode", len(body), used)
 	}
 }

@@ -18,8 +18,8 @@ const (
 // room is how long a prompt a provider has been shown to take whole.
 //
 // Some servers cut a prompt that is longer than the model's context, and answer as if they had not. The only sign
-// is their count of its tokens, and we do not have their tokenizer. Some keep as much as fits, and some as little as half
-// of that. So a count is trusted once the server has counted twice as many, for a longer prompt.
+// is their count of its tokens, and we do not have their tokenizer. Some keep as much as fits, and some far less.
+// But no token is shorter than a byte. So a prompt surely fits once the server has counted as many tokens as that has bytes.
 type room struct {
 	shown   atomic.Int64        // tokens
 	probing *semaphore.Weighted // one probe serves all the calls that wait for it
@@ -39,7 +39,8 @@ func (r *room) check(ctx context.Context, request Request, counted int, probe fu
 	if looksShort && counted < len(strings.Fields(request.Material)) {
 		return cut() // No word takes less than a token.
 	}
-	isShown := func() bool { return !looksShort && 2*int64(counted) <= r.shown.Load() }
+	most := max(len(request.Instructions)+len(request.Material)+len(request.Schema), 2*counted) // A server adds words of its own.
+	isShown := func() bool { return !looksShort && int64(most) <= r.shown.Load() }
 	if isShown() {
 		return nil
 	}
@@ -52,15 +53,15 @@ func (r *room) check(ctx context.Context, request Request, counted int, probe fu
 	}
 	// Each probe covers a quarter more, so about a dozen cover any page.
 	padded := request
-	padded.Material += "\nPay no heed to this padding:" + strings.Repeat(" pad", max(counted*3/2, leastPadding))
+	padded.Material += "\nPay no heed to this padding:" + strings.Repeat(" pad", max(most*5/4-counted, leastPadding))
 	more, err := probe(padded)
 	switch {
 	case more == 0 && errors.Is(err, ErrRejected) && !errors.Is(err, ErrRefused): // It refuses what is too long, so it does not cut.
-		r.shown.Store(2 * int64(counted))
+		r.shown.Store(int64(most))
 		return nil
 	case more == 0:
 		return err
-	case more >= 2*counted+countSlack:
+	case more >= most+countSlack:
 		r.shown.Store(max(r.shown.Load(), int64(more-countSlack)))
 		return nil
 	}
@@ -68,15 +69,15 @@ func (r *room) check(ctx context.Context, request Request, counted int, probe fu
 	if counted-countSlack < more && more < counted+countSlack { // It has stopped at the context.
 		return cut()
 	}
-	isWhole, err := addsUp(request, counted, probe)
+	isWhole, err := addsUp(request, counted, max(more, counted), probe)
 	if err == nil && !isWhole {
 		return cut()
 	}
 	return err
 }
 
-// addsUp has the material counted in pieces that surely fit, since no token is shorter than a byte, and compares their sum.
-func addsUp(request Request, counted int, probe func(Request) (int, error)) (bool, error) {
+// addsUp has the material counted in pieces that surely fit, and compares their sum.
+func addsUp(request Request, counted, fits int, probe func(Request) (int, error)) (bool, error) {
 	const mostPieces, tokensAtAnEdge = 16, 4
 	left := request.Material
 	request.Material = "."
@@ -84,7 +85,7 @@ func addsUp(request Request, counted int, probe func(Request) (int, error)) (boo
 	if bare == 0 && err != nil {
 		return false, err
 	}
-	sum, size := bare, max(counted-bare, countSlack)
+	sum, size := bare, max(fits-bare, countSlack)
 	if len(left) > mostPieces*size {
 		return false, nil
 	}

@@ -4,10 +4,10 @@ A tester of the reader found it. A server dropped the first half of a prompt, wi
 
 **Cause.** The probe assumed that a count which was cut cannot grow.
 
-**Fix.** A count is trusted once the server has counted twice as many. Otherwise the page is counted in pieces that surely fit.
+**Fix.** No token is shorter than a byte, so a prompt is trusted once the server has counted as many tokens as it has bytes. Otherwise the page is counted in pieces that surely fit.
 
 **Test.** `TestAPromptThatWasCutInBlocksGivesNoReply`.
 
-**Cost, and what was tried.** Probes are twice as long, and a prompt of over half a cutting server's context is probed each time. A word for the model to repeat was ruled out, since weak models would fail it on whole prompts. A server that keeps under half of its context can still pass.
+**Cost, and what was tried.** A probe is about five times as long as its prompt. On a server that cuts, a prompt with more bytes than that keeps tokens is probed each time. A word for the model to repeat was ruled out, since weak models would fail it on whole prompts.
 
-**Still open.** `TestAServerThatKeepsUnderHalfItsContextGivesNoReply` shows such a server, and is expected to fail.
+**A wrong guess.** The first fix trusted a count once the server had counted twice as many. A server that keeps under half of its context passed that. `TestAServerThatKeepsUnderHalfItsContextGivesNoReply` shows one.
