@@ -8,6 +8,6 @@ A tester of the reader's fixes found it. A bullet became a minus, and empty boxe
 
 **Test.** `TestNoSignIsMadeUp`, `TestABoxOfWingdingsIsNoSignOfSymbol`.
 
-**Cost, and what is left.** A PDF's characters for private use are taken for those of Symbol unless their font is named as one of pictures, since a font may be renamed and a lost minus is worse.
+**Cost, and what is left.** A PDF's characters for private use are signs only if their font is named Symbol. That may have been renamed, and a lost minus is worse than none. So a line with a figure after such a character is in the rest, and the file is cut.
 
-**Still open.** `TestASignOfAnUnknownFontIsNoSignOfSymbol` shows this, and is expected to fail.
+**A second fix.** An unknown font's characters were still read as Symbol's, so a box became ≤. The test is `TestASignOfAnUnknownFontIsNoSignOfSymbol`.

@@ -65,7 +65,7 @@ func extractWith(library pdfium.Pdfium, r request) (d Document, err error) {
 	}
 	d.Cut = d.Cut || read < pages.PageCount || len(d.Rest) > r.MaxText
 	d.HasPicture = file.hasPicture
-	isPartial := hasScan || file.hasDoubtfulField
+	isPartial := hasScan || file.hasDoubtfulValue
 	d.Title, d.Created = property(library, opened.Document, "Title"), dateOf(property(library, opened.Document, "CreationDate"))
 	d.Changed = dateOf(property(library, opened.Document, "ModDate"))
 	if isPartial && !d.Cut && d.Title == "" && len(d.Text) <= r.MaxText {
@@ -105,7 +105,7 @@ type reader struct {
 
 	marks, markText, drawing, objects, placing, layers int // spent so far
 	hasPicture                                         bool
-	hasDoubtfulField                                   bool // one shows other words than its value, so the text has neither
+	hasDoubtfulValue                                   bool // a field shows other words than its value, or a sign is unknown, so the text lacks it
 }
 
 // A mark that is not read may strike out or correct any word, so a file is read with all of them or not at all.
@@ -154,9 +154,11 @@ func (r *reader) textOf(page requests.Page) (text, rest string, mostlyPictures b
 	r.spend(&r.placing, (notes+m.count())*len(letters), maxPlacing)
 	// A stroke may be a stranger's, so a line that is struck out joins the rest as it was printed.
 	sure := edits{m.sure, m.deletions}.apply(letters)
-	text = strings.Join(sure, "\n")
+	legible := slices.DeleteFunc(slices.Clone(sure), unsureFigure.MatchString)
+	text, rest = strings.Join(legible, "\n"), linesGained(legible, sure)
+	r.hasDoubtfulValue = r.hasDoubtfulValue || len(legible) < len(sure)
 	if len(m.doubted) > 0 {
-		rest = linesGained(sure, edits{slices.Concat(m.sure, m.doubted), m.deletions}.apply(letters))
+		rest += linesGained(sure, edits{slices.Concat(m.sure, m.doubted), m.deletions}.apply(letters))
 	}
 	if m.count() > 0 {
 		rest += linesGained(sure, edits{notes: m.sure}.apply(letters))

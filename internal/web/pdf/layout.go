@@ -15,8 +15,8 @@ func laidOut(letters []letter) (out []letter) {
 	turnUpright(letters)
 	margin, unit := gridOf(letters)
 	var rows [][][]letter
-	for _, line := range linesOf(rejoined(letters)) {
-		cells := cellsOf(withFiguresApart(line.letters))
+	for _, line := range inRows(linesOf(rejoined(letters))) {
+		cells := cellsOf(withFiguresApart(line))
 		rows, unit = append(rows, cells), narrowed(unit, cells)
 	}
 	followsColumns := false

@@ -2,7 +2,6 @@ package pdf
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -162,7 +161,7 @@ func (r *reader) field(a references.FPDF_ANNOTATION, at box) (n note, isShown bo
 	}
 	// Some viewers draw the appearance, and some make a new one from the value.
 	words, differ := both(n.text, r.appearance(a))
-	r.hasDoubtfulField = r.hasDoubtfulField || differ && n.text != ""
+	r.hasDoubtfulValue = r.hasDoubtfulValue || differ && n.text != ""
 	n.text = words
 	return n, isShown && !differ
 }
@@ -213,11 +212,6 @@ type letter struct {
 // PDFium gives the first for a hyphen that ends a line. In a PDF the second is drawn too.
 const endHyphen, softHyphen = '\x02', '\u00ad'
 
-// Fonts of pictures share their characters with the signs of Symbol, so theirs become one that is no sign.
-var pictureFont = regexp.MustCompile(`(?i)dings|dingbats|awesome|icon`)
-
-const unknownPicture = '\ue000'
-
 // fontAt returns the name of a letter's font, or "" if it has none.
 func (r *reader) fontAt(text references.FPDF_TEXTPAGE, index int) string {
 	font, err := r.FPDFText_GetFontInfo(&requests.FPDFText_GetFontInfo{TextPage: text, Index: index})
@@ -235,8 +229,8 @@ func (r *reader) lettersOf(text references.FPDF_TEXTPAGE, edges box) (letters []
 			l.box = box{b.Left, b.Bottom, b.Right, b.Top}
 			l.room = boxOf(must(r.FPDFText_GetLooseCharBox(&requests.FPDFText_GetLooseCharBox{TextPage: text, Index: i})).Rect)
 		}
-		if unicode.Is(unicode.Co, l.rune) && pictureFont.MatchString(r.fontAt(text, i)) {
-			l.rune = unknownPicture
+		if unicode.Is(unicode.Co, l.rune) {
+			l.rune = inFont(l.rune, r.fontAt(text, i))
 		}
 		if l.rune == endHyphen || l.rune == softHyphen {
 			l.rune = '-'

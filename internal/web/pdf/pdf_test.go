@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // file makes a PDF with a page for each list of drawing commands. What follows a "|" is the page's annotations,
@@ -411,16 +409,47 @@ func TestABoxOfWingdingsIsNoSignOfSymbol(t *testing.T) {
 }
 
 func TestASignOfAnUnknownFontIsNoSignOfSymbol(t *testing.T) {
-	known.Bug(t, "PAGE4", "it is read as Symbol's")
-	inFont := func(font string) string {
-		encoded := strings.Replace(string(file(text(700, "A 24 hours"))), "/Helvetica", "/"+font+"/Encoding<</Differences[65/uniF0A3]>>", 1)
+	for line, isSure := range map[string]bool{"A 24 hours": false, "B24 degrees": false, "A Shut for 24 hours": true, "C 24 ships": true, "D 24 ships": true} {
+		const font = "/ABCDEF+HarbourForms/Encoding<</Differences[65/uniF0A3/uniF02D/uniF0B7/uniF0A7]>>"
+		encoded := strings.Replace(string(file(text(720, "Notice")+text(700, line))), "/Helvetica", font, 1)
 		d, err := extract(request{File: []byte(encoded), MaxText: 1000})
-		if err != nil {
-			t.Fatal(err)
+		if err != nil || strings.ContainsAny(d.Text+d.Rest, "\uf0a3\uf02d") || strings.Contains(d.Text, "24") != isSure || strings.Contains(d.Rest, "24") == isSure || d.Cut == isSure {
+			t.Errorf("%s: got %+v, %v", line, d, err)
 		}
-		return d.Text
 	}
-	if got := inFont("ABCDEF+HarbourForms"); got == inFont("ABCDEF+SymbolMT") {
-		t.Errorf("it is read as Symbol's: %q", got)
+}
+
+func TestATableReadsAlikeInWhateverOrderItsColumnsAreDrawn(t *testing.T) {
+	table := [][3]string{{"Port", "Shut", "Open"}, {"Kessa harbour", "", "168"}, {"", "2", "166"}, {"Tarn", "53", "115"}}
+	cell := func(row, column int) string {
+		return at(12, float64(50+150*column), float64(700-20*row), table[row][column])
+	}
+	read := func(cells string) string {
+		return must(extract(request{File: file(text(740, "Hours this week") + cells + text(500, "The harbour master will give his next report on Friday.")), MaxText: 2000})).Text
+	}
+	var byRow string
+	for i := range 3 * len(table) {
+		byRow += cell(i/3, i%3)
+	}
+	want := read(byRow)
+	for _, order := range [][3]int{{0, 1, 2}, {2, 1, 0}, {0, 2, 1}} {
+		var byColumn string
+		for i := range 3 * len(table) {
+			byColumn += cell(i%len(table), order[i/len(table)])
+		}
+		if got := read(byColumn); got != want {
+			t.Errorf("in the order %v, got\n%s\nwant\n%s", order, got, want)
+		}
+	}
+}
+
+func TestColumnsOfProseAreReadOneAfterTheOther(t *testing.T) {
+	lines := []string{"The port of Kessa was closed", "for two hours on Monday, and", "that of Tarn stayed open for", "all 53 hours of the great gale."}
+	var page string
+	for i, line := range lines {
+		page += at(12, float64(50+200*(i/2)), float64(700-15*(i%2)), line)
+	}
+	if d, err := extract(request{File: file(page), MaxText: 2000}); strings.TrimSpace(d.Text) != strings.Join(lines, "\n") {
+		t.Errorf("got %q, %v", d.Text, err)
 	}
 }
