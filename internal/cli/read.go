@@ -93,8 +93,9 @@ func readPages(cmd *cobra.Command, request source.Request, pages []string) error
 }
 
 var typeOfFile = map[string]string{
-	".html": "text/html", ".htm": "text/html", ".xhtml": "text/html", ".json": "application/json", ".geojson": "application/json",
+	".html": "text/html", ".htm": "text/html", ".xhtml": "application/xhtml+xml", ".json": "application/json", ".geojson": "application/json",
 	".xml": "text/xml", ".rss": "text/xml", ".atom": "text/xml", ".csv": "text/csv", ".txt": "text/plain",
+	".jsonl": "application/jsonl", ".ndjson": "application/x-ndjson",
 }
 
 func readPage(ctx context.Context, fetcher *web.Fetcher, request source.Request) source.Page {
@@ -116,7 +117,7 @@ func readPage(ctx context.Context, fetcher *web.Fetcher, request source.Request)
 	if err != nil {
 		return source.Failed(name, source.Unreadable, err.Error())
 	}
-	request.URL = "http://file.invalid/" // for its relative links
+	request.URL = "http://file.invalid/saved" // for its relative links. It is no front page, whose next would be /page/2/
 	page := web.Parse(request, body, typeOfFile[strings.ToLower(filepath.Ext(strings.TrimSuffix(name, ".gz")))])
 	page.URL = ""
 	return page

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"github.com/tallyhall/tallyhall/internal/web/notation"
 )
 
 // AsWritten cuts each time in a model's fields to its day, unless the page shows that clock time.
@@ -19,7 +21,7 @@ func (t *Template) AsWritten(page string, fields map[string]json.RawMessage) {
 		}
 		given, _, ok := forgiving.moment(f, fields[f.name])
 		if ok && !showsMoment(page, given) {
-			fields[f.name] = appendText(nil, given.Format(time.DateOnly))
+			fields[f.name] = appendText(nil, notation.OnItsDay(given, bare(fields[f.name])).Format(time.DateOnly))
 		}
 	}
 }

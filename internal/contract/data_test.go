@@ -161,6 +161,19 @@ func TestACellIsExactlyAsDeclared(t *testing.T) {
 	}
 }
 
+func TestATimeInDataKeepsItsHourAndItsDay(t *testing.T) {
+	for _, c := range []struct{ kind, cell, want string }{
+		{"time", "2026-01-05T24:00:00Z", `"2026-01-06T00:00:00Z"}`}, {"date", "2026-01-05T24:00:00Z", `"2026-01-05"}`},
+		{"time", "202601051200", `"2026-01-05T12:00:00Z"}`}, {"time", "5 Jan 2026 22:00:00 EST", `"2026-01-06T03:00:00Z"}`},
+		{"time", "2026-01-05 12:00 CST", "needs an offset"},
+	} {
+		if got := mapped(editedCase("quorum: authority", "prompt:", "answer: {n: "+c.kind+"}", "equivalence: {n: exact}", "award: 1",
+			`sources: [{data: '"https://a.example/f"', format: csv, select: "$[*]", row: {n: `+c.kind+`}, answer: {n: "rows[0].n"}}]`), "day,n\n1,"+c.cell+"\n"); !strings.Contains(got, c.want) {
+			t.Errorf("%s as a %s: got %s", c.cell, c.kind, got)
+		}
+	}
+}
+
 func TestANameMayHaveADot(t *testing.T) {
 	for _, c := range [][3]string{{"csv", "PM2.5", "day,PM2.5\n1,212\n"}, {"json", "[air, PM2.5]", `[{"air": {"PM2.5": 212}}]`}} {
 		if got := mapped(caseOfOneField(c[0], "{type: number, at: "+c[1]+"}"), c[2]); got != `{"n":212}` {

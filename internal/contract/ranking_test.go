@@ -79,7 +79,7 @@ func ruleAll(t *testing.T, cases []*Case, fresh Vote) {
 }
 
 func TestACanonicalTimeIsReadAsAnyOtherIs(t *testing.T) {
-	for _, text := range []string{"2027-01-31T18:00:09Z", "2000-01-01T00:00:00Z", "2999-12-31T23:59:59Z", "2027-02-30T00:00:00Z", "2027-01-31T24:00:00Z"} {
+	for _, text := range []string{"2027-01-31T18:00:09Z", "2000-01-01T00:00:00Z", "2999-12-31T23:59:59Z", "2027-02-30T00:00:00Z", "2027-01-31T24:00:01Z"} {
 		got, ok := canonicalTime(appendText(nil, text))
 		if want, _, err := notation.Order("").Time(text); !got.Equal(want) || ok != (err == nil) {
 			t.Errorf("%s is read as %v", text, got)

@@ -299,5 +299,12 @@ func (r *rowReader) moment(f *shape, text string) (ref.Val, error) {
 	if r.zoned&(1<<r.field) != 0 {
 		raw = r.dating.rewrite(f, raw)
 	}
-	return forgiving.scalar(f, raw), nil
+	value := forgiving.scalar(f, raw)
+	if value != nil {
+		return value, nil
+	}
+	if _, _, err := notation.Order("").Time(text); errors.Is(err, notation.ErrZoneName) {
+		return nil, err
+	}
+	return nil, nil
 }

@@ -43,6 +43,9 @@ func (m manner) readTime(text string, k kind) (t time.Time, fixed, ok bool) {
 	switch {
 	case m == forgiving:
 		t, fixed, err = notation.Order("").Time(text)
+		if k == dateKind {
+			t = notation.OnItsDay(t, text)
+		}
 	case k == dateKind:
 		t, err = time.Parse(time.DateOnly, text)
 	default:
@@ -105,7 +108,7 @@ func (m manner) temporal(s *shape, raw []byte) ref.Val {
 	}
 	t, _, ok := m.moment(s, raw)
 	text := bare(raw)
-	if ok && s.unit == "" && !strings.Contains(text, ":") {
+	if ok && s.unit == "" && !notation.HasHour(text) {
 		text = t.Format(time.DateOnly)
 	}
 	switch whole, isDay := wholeDay(text); {

@@ -44,6 +44,7 @@ const encodingHint = "; name the true one under the source, as in encoding: utf-
 
 // statedLabel passes over a header that calls data Latin-1, as many servers call all that they send.
 func statedLabel(body []byte, inHeader string, isProse bool) string {
+	inHeader = ifKnown(inHeader)
 	if isProse && inHeader != "" {
 		return inHeader
 	}
@@ -90,5 +91,13 @@ func statedIn(body []byte, statement *regexp.Regexp) string {
 	if match == nil || bytes.HasPrefix(bytes.ToLower(match[1]), []byte("utf-16")) { // If it were, this could not have been read.
 		return ""
 	}
-	return string(match[1])
+	return ifKnown(string(match[1]))
+}
+
+// ifKnown takes a label that names no encoding, such as "none", for no label, as HTML's standard does.
+func ifKnown(label string) string {
+	if _, err := htmlindex.Get(label); err != nil {
+		return ""
+	}
+	return label
 }

@@ -79,3 +79,12 @@ func TestAPageIsDecodedByItsLabelAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestALabelThatNamesNoEncodingIsNone(t *testing.T) {
+	for body, want := range map[string]string{"<p>Fermé": "Fermé", "<meta charset=none><meta charset=latin1><p>Ferm\xe9": "Fermé", "<p>Ferm\xe9": ""} {
+		page := Parse(source.Request{}, []byte(body), "text/html; charset=none")
+		if page.Text != want || strings.Contains(page.Detail, "encoding: ") != (want == "") {
+			t.Errorf("%q: got %q, %v", body, page.Text, page.Err())
+		}
+	}
+}

@@ -63,6 +63,29 @@ func jsonFeed(body []byte) (_ string, goesOn bool, _ error) {
 	return text.String(), goesOn, nil
 }
 
+var linesKind = regexp.MustCompile(`ndjson|jsonl`)
+
+// linesAsList makes a list of JSON that has an object on each line, and leaves any other as it is.
+// One line is a list only if its kind says so. A line that tells of an error or a next page is no row.
+func linesAsList(body []byte, kind string) []byte {
+	text := bytes.TrimSpace(body)
+	if !bytes.Contains(text, []byte("\n")) && !linesKind.MatchString(kind) || bound.JSON(body) != nil {
+		return body
+	}
+	var rows [][]byte
+	for line := range bytes.FieldsFuncSeq(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
+		var row map[string]any
+		if json.Unmarshal(line, &row) != nil || row == nil || selector.IsFirstPage(row) || selector.IsError(row) {
+			return body
+		}
+		rows = append(rows, line)
+	}
+	if rows == nil {
+		return body
+	}
+	return slices.Concat([]byte("["), bytes.Join(rows, []byte(",")), []byte("]"))
+}
+
 func dropEnvelope(value any) {
 	object, _ := value.(map[string]any)
 	for key, inner := range object {

@@ -58,6 +58,7 @@ type download struct {
 
 	unframed bool   // only the end of the connection ended it, as a break would have
 	goesOn   bool   // its headers name a next page
+	rows     int64  // that they count on all pages, or 0
 	refresh  string // what they say of loading a page in its place
 
 	etag, lastModified string
@@ -181,6 +182,7 @@ func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose, accept
 	if response.StatusCode == http.StatusNotModified && isKept {
 		if stated := response.Header.Get("Last-Modified"); earlier.etag != "" || stated == "" || stated == earlier.lastModified {
 			earlier.goesOn = earlier.goesOn || d.goesOn // A page that is full stays the same when the next is begun.
+			earlier.rows = max(earlier.rows, d.rows)
 			return earlier, nil
 		}
 		f.copies.remove(key)
@@ -250,7 +252,7 @@ func describe(address *url.URL, response *http.Response) download {
 		address: address, status: response.StatusCode, contentType: header.Get("Content-Type"), release: func() {},
 		challenged: header.Get("Cf-Mitigated") != "" || header.Get("X-Amzn-Waf-Action") != "", etag: header.Get("ETag"), sent: time.Now(),
 		unframed: response.ProtoMajor == 1 && response.ContentLength < 0 && len(response.TransferEncoding) == 0,
-		goesOn:   goesOn(header), refresh: header.Get("Refresh"),
+		goesOn:   goesOn(header), rows: statedRows(header), refresh: header.Get("Refresh"),
 	}
 	if d.status/100 == 3 {
 		d.location = header.Get("Location")

@@ -41,6 +41,8 @@ type links struct {
 
 	sheets []string // the addresses of those that it links or imports. A page that lacks them is not read yet
 	frames []article.Frame
+
+	lacksRows bool // that its headers count
 }
 
 // A document is a page or a sheet as it was parsed. Its links mean nothing unless it was read.

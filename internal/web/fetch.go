@@ -21,6 +21,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/errand"
 	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/pdf"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -240,13 +241,13 @@ func (f *Fetcher) pageOf(ctx context.Context, request source.Request, d download
 		}
 	}
 	switch {
-	case !d.goesOn || page.Outcome != source.Read:
+	case page.Outcome != source.Read, !d.goesOn && !l.lacksRows:
 	case request.List:
 		page.Rolls = true
 	case request.Select.PicksOneRow(page.Values):
 	case request.Select != selector.Spec{}:
 		return failure(request.URL, source.Unreadable, selector.ErrGoesOn)
-	case !d.isHTML(): // Sites link each article to the next one so.
+	case !d.isHTML() && !pdf.Is(d.body): // Sites link each article to the next one so, and count the pages within a PDF.
 		page.Cut, page.Unread = true, "its headers name a next page"
 	}
 	return page

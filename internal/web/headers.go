@@ -1,13 +1,16 @@
 package web
 
 import (
-	"cmp"
+	"bytes"
+	"encoding/json"
 	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/web/bound"
 )
 
 // What a reply's headers say against taking it for the whole page as it is now.
@@ -21,8 +24,55 @@ func goesOn(header http.Header) bool {
 	if match := contentRange.FindStringSubmatch(header.Get("Content-Range")); match != nil && countIn(match[2])-countIn(match[1])+1 < countIn(match[3]) {
 		return true
 	}
-	pages := countIn(cmp.Or(header.Get("X-Total-Pages"), header.Get("X-Pagination-Page-Count")))
-	return pages > 1 || header.Get("X-Next-Page") != "" || slices.ContainsFunc(header.Values("Link"), nextPage.MatchString)
+	for name, values := range header {
+		if endsIn(name, "nextpage", "hasmore") && !slices.Contains([]string{"", "0", "-1", "false", "null"}, strings.ToLower(values[0])) {
+			return true
+		}
+	}
+	return countUnder(header, "totalpages", "pagecount") > 1 || slices.ContainsFunc(header.Values("Link"), nextPage.MatchString)
+}
+
+// statedRows returns how many there are on all pages, or 0.
+func statedRows(header http.Header) int64 {
+	return countUnder(header, "xtotal", "wptotal", "paginationtotal", "totalcount", "totalitems", "totalrecords", "totalresults")
+}
+
+func countUnder(header http.Header, endings ...string) (most int64) {
+	for name, values := range header {
+		if endsIn(name, endings...) {
+			most = max(most, countIn(values[0]))
+		}
+	}
+	return most
+}
+
+// endsIn goes by the last words of a header's name, since each service has a prefix of its own.
+func endsIn(name string, endings ...string) bool {
+	name = keySeparators.Replace(strings.ToLower(name))
+	return slices.ContainsFunc(endings, func(ending string) bool { return strings.HasSuffix(name, ending) })
+}
+
+// lacksRows reports whether a body is JSON with lists, none of which has as many rows as were stated.
+func lacksRows(body []byte, stated int64) bool {
+	var value any
+	if stated == 0 || bound.JSON(body) != nil || json.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), &value) != nil {
+		return false
+	}
+	rows := longestList(value)
+	return 0 <= rows && rows < stated
+}
+
+// longestList looks into no list, and returns -1 if there is none.
+func longestList(value any) int64 {
+	if list, isList := value.([]any); isList {
+		return int64(len(list))
+	}
+	most := int64(-1)
+	members, _ := value.(map[string]any)
+	for _, member := range members {
+		most = max(most, longestList(member))
+	}
+	return most
 }
 
 // countIn returns 0 for what is no number, and the limit for one that is too large.

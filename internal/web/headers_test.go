@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -24,6 +23,8 @@ func TestHeadersThatSayAReplyIsNotThePage(t *testing.T) {
 
 		"Refresh: 0; url=/new": false, "Refresh: 30": true,
 		"X-Next-Page: 2": false, "Content-Range: 0-1/3": false, "Content-Range: items 0-1/2": true,
+		"X-WP-TotalPages: 3": false, "X-WP-TotalPages: 1|X-WP-Total: 2": true, "Pagination-Total-Pages: 2": false, "X-Has-More: true": false, "X-Has-Next-Page: false": true,
+		"X-Total-Count: 3": false, "X-Total-Count: 2": true, "X-RateLimit-Total: 500": true,
 	} {
 		site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			for header := range strings.SplitSeq(headers, "|") {
@@ -54,18 +55,5 @@ func TestBytesAfterGzipAreIgnored(t *testing.T) {
 		if got := Parse(source.Request{}, []byte(packed), "text/plain"); got.Text != want {
 			t.Errorf("got %q, %v; want %q", got.Text, got.Err(), want)
 		}
-	}
-}
-
-func TestWordPressesCountOfPagesIsASignOfANextPage(t *testing.T) {
-	known.Bug(t, "READ7", "taken for the whole")
-	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("X-WP-TotalPages", "3")
-		io.WriteString(w, "[1, 2]")
-	}))
-	defer site.Close()
-	page := fetcher(t, Config{AllowPrivate: true}).Read(t.Context(), source.Request{URL: site.URL + "/posts", Select: selector.Spec{Format: selector.JSON, Path: "$[*]"}})
-	if page.Outcome == source.Read {
-		t.Error("one page of three is taken for the whole")
 	}
 }

@@ -25,7 +25,7 @@ func otherPage(links []article.Link, own, base *url.URL) *url.URL {
 	stem, query, number := splitPage(own)
 	resolved := 0
 	for _, l := range links {
-		if !l.IsNext && !(strings.ContainsAny(l.Address, "12") && mayBePage.MatchString(l.Address)) || resolved == maxResolved {
+		if !l.IsNext && !l.IsPager && !(strings.ContainsAny(l.Address, "12") && mayBePage.MatchString(l.Address)) || resolved == maxResolved {
 			continue
 		}
 		resolved++
@@ -38,11 +38,32 @@ func otherPage(links []article.Link, own, base *url.URL) *url.URL {
 		switch {
 		case toStem == stem && toQuery == query && toNumber != number,
 			toStem == stem && l.IsNext && len(to.Query()) > len(own.Query()),
+			toStem == stem && turnsPage(l, parametersOf(own), parametersOf(to)),
 			isLonger && toQuery == query && barePage.MatchString(added) && (l.IsNext || added[0] != '-'): // "-2" also tells two posts of one title apart.
 			return to
 		}
 	}
 	return nil
+}
+
+// turnsPage reports whether a link to a page's own path counts on from the start, under whatever name.
+func turnsPage(l article.Link, own, to url.Values) bool {
+	turns := false
+	for name, values := range to {
+		switch was, is := own.Get(name), values[0]; {
+		case was == is:
+		case len(is) <= len("999") && countIn(was) <= 1 && countIn(is) > countIn(was) && (l.IsPager || l.IsNext || name == "p" && is == "2"):
+			turns = true
+		default:
+			return false
+		}
+	}
+	return turns
+}
+
+func parametersOf(address *url.URL) url.Values {
+	parameters, _ := url.ParseQuery(strings.TrimPrefix(source.WithoutTracking("?"+address.RawQuery), "?")) // What is malformed is left out.
+	return parameters
 }
 
 // splitPage takes a page's number out of an address.
@@ -51,7 +72,7 @@ func splitPage(address *url.URL) (stem, query, number string) {
 	if match := namedPage.FindStringSubmatch(stem); match != nil {
 		stem, number = strings.TrimSuffix(stem, match[0]), match[1]
 	}
-	parameters, _ := url.ParseQuery(strings.TrimPrefix(source.WithoutTracking("?"+address.RawQuery), "?")) // What is malformed is left out.
+	parameters := parametersOf(address)
 	for name, values := range parameters {
 		if pageInQuery.MatchString(name) {
 			number = max(number, values[0])

@@ -114,16 +114,20 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 		return readPDF(ctx, request, body)
 	}
 	kind, charset := kindOf(body, contentType)
-	isJSON := strings.HasSuffix(kind, "json")
+	isJSON := strings.HasSuffix(kind, "json") || linesKind.MatchString(kind)
 	body, isDamaged, err := toUTF8(body, request, kind, charset)
 	switch {
 	case err != nil:
 	case request.List:
 		page, err = index.Parse(body, request)
+	case request.Select.Format == selector.JSON:
+		page, err = selected(request.Select, linesAsList(body, kind))
 	case !wantsText:
 		page, err = selected(request.Select, body)
 	case isJSON, proseKind.MatchString(kind) && json.Valid(body):
 		page.Text, page.Cut, err = jsonFeed(body)
+	case kind == "application/xhtml+xml":
+		page, err = readHTML(request, article.FromXHTML(body), l)
 	case strings.Contains(kind, "html"):
 		page, err = readHTML(request, body, l)
 	case strings.HasSuffix(kind, "xml"):
@@ -154,7 +158,7 @@ func readPDF(ctx context.Context, request source.Request, file []byte) (source.P
 		page.Stated = source.Span{}
 	}
 	if d.Cut {
-		page.Lacks("some of its pages or fields could not be read")
+		page.Lacks("some of its pages, fields or signs could not be read")
 	}
 	return page, err
 }

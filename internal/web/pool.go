@@ -63,6 +63,10 @@ func applicationOf(ctx context.Context) string {
 
 func (f *Fetcher) parseInPool(ctx context.Context, request source.Request, d download, l *links) source.Page {
 	var page source.Page
+	read := func(ctx context.Context, body []byte, contentType string) {
+		page = f.parseRedacted(ctx, request, d, body, contentType, l)
+		l.lacksRows = lacksRows(body, d.rows)
+	}
 	next := quickLane
 	err := f.work(ctx, d, quickLane, func(ctx context.Context) {
 		body, contentType, err := unpack(d.body, d.contentType, min(quickPage, f.maxBytes))
@@ -72,7 +76,7 @@ func (f *Fetcher) parseInPool(ctx context.Context, request source.Request, d dow
 		case err != nil || len(body) > quickPage || request.Select != selector.Spec{}:
 			next = slowLane
 		default:
-			page = f.parseRedacted(ctx, request, d, body, contentType, l)
+			read(ctx, body, contentType)
 		}
 	})
 	if err == nil && next != quickLane {
@@ -82,7 +86,7 @@ func (f *Fetcher) parseInPool(ctx context.Context, request source.Request, d dow
 				page = failure(request.URL, source.Unreadable, err)
 				return
 			}
-			page = f.parseRedacted(ctx, request, d, body, contentType, l)
+			read(ctx, body, contentType)
 		})
 	}
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -122,34 +121,66 @@ func TestNoSignIsMadeUp(t *testing.T) {
 }
 
 func TestATeaserThatLooksLikeANameCannotReport(t *testing.T) {
-	known.Bug(t, "PAGE2", "the teaser is own text")
 	if page := amidProse(`<h3><a href=/2019/old>Kessa Shut</a></h3>`); strings.Contains(page.Text, "Kessa Shut") {
 		t.Error("the teaser is own text")
 	}
 }
 
 func TestAHiddenCellKeepsItsBarInTheRest(t *testing.T) {
-	known.Bug(t, "PAGE1", "two cells run together")
-	page := amidProse(`<style>.v{display:none}</style><table><tr><th>Port<th>Shut<th>Open<tr><td>Kessa<td class=v>0<td>168</table>`)
-	if strings.Contains(restOf(page), "Kessa0") {
-		t.Errorf("two cells run together: %q", restOf(page))
+	for hidden := 1; hidden < 1<<3; hidden++ {
+		row := ""
+		for i, cell := range []string{"Kessa", "0", "168"} {
+			row += []string{"<td>", "<td class=v>"}[hidden>>i&1] + cell
+		}
+		page := amidProse(`<style>.v{display:none}</style><table><tr><th>Port<th>Shut<th>Open<tr>` + row + `</table>`)
+		if restOf(page) != "Kessa | 0 | 168" {
+			t.Errorf("%s: the rest is %q", row, restOf(page))
+		}
 	}
 }
 
 func TestAnItemThatMayBeShownShiftsNoNumber(t *testing.T) {
-	known.Bug(t, "PAGE1", "the third item is called the second")
-	page := amidProse(`<style>.v{display:none}@media(min-width:9em){.v{display:revert}}</style><ol><li>Tarn<li class=v>Varn<li>Kessa</ol>`)
-	if strings.Contains(page.Text, "2. Kessa") {
-		t.Error("the third item is called the second")
+	for _, c := range []struct{ list, sure, unsure string }{
+		{`<ol><li>Tarn<li class=v>Varn<li><p>Orsk</ol>`, "1. Tarn", "Orsk"},
+		{`<ol reversed><li>Tarn<li class=v>Varn<li>Orsk</ol>`, "1. Orsk", "Tarn"},
+		{`<ol reversed start=9><li>Tarn<li class=v>Varn<li>Orsk</ol>`, "9. Tarn", "Orsk"},
+		{`<ol><li>Tarn<li class=v>Varn<li value=3>Orsk</ol>`, "1. Tarn\n3. Orsk", ""},
+		{`<ol><li>Tarn<li>Orsk<li class=v>Varn</ol>`, "1. Tarn\n2. Orsk", ""},
+	} {
+		page := amidProse(`<style>.v{display:none}@media(min-width:9em){.v{display:revert}}</style>` + c.list)
+		isKeptApart := !strings.Contains(page.Text, c.unsure) && strings.Contains(restOf(page), c.unsure)
+		if !strings.Contains(page.Text, c.sure) || page.Cut != (c.unsure != "") || page.Cut != isKeptApart {
+			t.Errorf("%s: got %+v", c.list, page)
+		}
+	}
+}
+
+func TestARowsButtonReportsOnlyAsItsValue(t *testing.T) {
+	for row, want := range map[string]string{
+		`<td>Varn<td><button><b>Report</b> closed</button><td>7`:     "Varn | | 7",
+		`<td>Varn<td>Open <button>Close</button><td>7`:               "Varn | Open | 7",
+		`<td><button>Port of Varn</button><td><button>Shut</button>`: "Port of Varn | Shut",
+		`<td>Varn<td> <button>53 hours</button>`:                     "Varn | 53 hours",
+		`<td>Varn<td>over <button>53</button>`:                       "Varn | over 53",
+	} {
+		page := amidProse(`<table><tr><th>Port<th><button>Its state</button><th>Ships<tr>` + row + `</table>`)
+		if !strings.Contains(page.Text, "Port | Its state | Ships\n"+want+"\n") {
+			t.Errorf("%s: got %q", row, page.Text)
+		}
 	}
 }
 
 func TestASecondPageIsNoticedHoweverItIsNumbered(t *testing.T) {
-	known.Bug(t, "LEAD6", "taken for the whole")
-	for _, link := range []string{`<a href="?p=2">2</a>`, `<a href="?page=1">2</a>`} {
-		page := Parse(source.Request{URL: "https://a.example/news/71"}, []byte(wholePage(datedHead, brief+someProse+link)), "text/html")
-		if !page.Cut {
-			t.Errorf("%s: page one is taken for the whole", link)
+	for visit, want := range map[string]bool{
+		`/71 <a href="?p=2">Weiter</a>`: true, `/71 <a href="?page=1">2</a>`: true, `/71 <a href="?start=10">Next ›</a>`: true,
+		`/71?s=1 <a href="?s=2">Sivu 2</a>`: true, `/?id=71 <a href="?id=71&s=1">[2]</a>`: true,
+		`/?p=71 <a href="?p=72">Next</a>`: false, `/?p=71 <a href="?p=2">About</a>`: false, `/71 <a href="?print=1">Print</a>`: false,
+		`/71 <a href="/71#note2">2</a>`: false, `/?id=71 <a href="?id=72&s=1">Next</a>`: false,
+	} {
+		path, link, _ := strings.Cut(visit, " ")
+		page := Parse(source.Request{URL: "https://a.example" + path}, []byte(wholePage(datedHead, brief+someProse+link)), "text/html")
+		if page.Cut != want {
+			t.Errorf("%s: it lacks %q", visit, page.Unread)
 		}
 	}
 }

@@ -8,6 +8,6 @@ A tester of the reader's fixes found it. 168 hours open were read as 168 hours c
 
 **Test.** `TestACellThatMayBeShownShiftsNoColumn`.
 
-**Cost, and what is left.** A parsed sheet keeps its `display` rules too. They are matched only if a cell or a row may be hidden.
+**Cost, and what is left.** A parsed sheet keeps its `display` rules too. They are matched only if a cell, a row or a numbered item may be hidden.
 
-**Still open.** The rest loses the bar before a cell that is surely hidden, as in `Kessa0 | 168`. A list's numbers skip an item that a style only may hide. `TestAHiddenCellKeepsItsBarInTheRest` and `TestAnItemThatMayBeShownShiftsNoNumber` show this, and are expected to fail.
+**The same mistake elsewhere.** A list's numbers skipped an item that a style only may hide. An item whose number depends on that is now in the rest, and the page is cut. The rest also lost the bar beside a hidden cell, as in `Kessa0 | 168`, since doubted marks were dropped until a doubted word had come. They now wait for it. The tests are `TestAnItemThatMayBeShownShiftsNoNumber` and `TestAHiddenCellKeepsItsBarInTheRest`.

@@ -8,7 +8,9 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // passage returns the page's own words for the first quote that it really has, or "".
@@ -130,4 +132,22 @@ func (f folded) index(wanted string, at int) int {
 func shorten(passage string) string {
 	passage = strings.Join(strings.Fields(passage), " ")
 	return strings.Clone(strings.ToValidUTF8(passage[:min(len(passage), record.MaxPassage)], ""))
+}
+
+// isOfLinks reports whether a page has a passage only in headings that link to other pages, as a teaser's title does.
+func isOfLinks(found string, page judge.Page) bool {
+	if page.Rest || !strings.Contains(page.Text, source.LinkLabel) {
+		return false
+	}
+	var linked, plain []string
+	lines := strings.Split(page.Text, "\n")
+	for i, line := range lines {
+		if line == source.LinkLabel || i > 0 && lines[i-1] == source.LinkLabel {
+			linked = append(linked, line)
+		} else {
+			plain = append(plain, line)
+		}
+	}
+	has := func(lines []string) bool { return passage(strings.Join(lines, "\n"), []string{found}) != "" }
+	return has(linked) && !has(plain)
 }

@@ -71,6 +71,9 @@ func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 	if found == "" {
 		return malformed(errNoQuote)
 	}
+	if isOfLinks(found, call.Page) {
+		return malformed(errLinkQuoted)
+	}
 	if err := call.Template.CheckScale(call.Page.Text, found, stated); err != nil {
 		return malformed(err)
 	}
@@ -78,10 +81,11 @@ func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 }
 
 var (
-	silence    = judge.Reply{Answer: contract.NothingReported}
-	errNoQuote = errors.New("it has no quote that is on the page, word for word")
-	errNotice  = errors.New(`the page did load: say "` + notThePage + `" only if it holds nothing but such a notice`)
-	errForm    = errors.New(`the answer must follow the schema, or be "` + notReported + `"`)
+	errLinkQuoted = errors.New("the quote is only the title of a link to another page; go by what this page itself states")
+	silence       = judge.Reply{Answer: contract.NothingReported}
+	errNoQuote    = errors.New("it has no quote that is on the page, word for word")
+	errNotice     = errors.New(`the page did load: say "` + notThePage + `" only if it holds nothing but such a notice`)
+	errForm       = errors.New(`the answer must follow the schema, or be "` + notReported + `"`)
 )
 
 // partly returns no answer, but keeps what the page does state, since that may correct an earlier report.

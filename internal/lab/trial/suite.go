@@ -32,7 +32,7 @@ func ParseCases(source []byte) ([]Case, error) {
 		Params fields
 		Cases  []struct {
 			Name, Expect string
-			Asked        time.Time
+			Asked        moment
 			Params, Args fields
 		}
 	}
@@ -58,9 +58,20 @@ func ParseCases(source []byte) ([]Case, error) {
 		if err := errors.Join(badParams, badArgs); err != nil {
 			return nil, fmt.Errorf("%s: %w", c.Name, err)
 		}
-		cases = append(cases, Case{c.Name, params, args, c.Asked, c.Expect})
+		cases = append(cases, Case{c.Name, params, args, time.Time(c.Asked), c.Expect})
 	}
 	return cases, nil
+}
+
+// A moment is a time of YAML, in quotes or not.
+type moment time.Time
+
+func (m *moment) UnmarshalYAML(n *yaml.Node) error {
+	n.Tag, n.Style = "!!timestamp", 0
+	if n.Kind != yaml.ScalarNode || n.Decode((*time.Time)(m)) != nil {
+		return fmt.Errorf("line %d: asked must be a day or a time, such as 2027-01-31 or 2027-01-31T18:00:00Z", n.Line)
+	}
+	return nil
 }
 
 // fields are params or args. A date among them stays as it was written, where YAML would make it a time.

@@ -110,3 +110,14 @@ func TestACaseMayLeaveItsDatesUnquoted(t *testing.T) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+func TestWhenACaseIsAskedMayBeQuoted(t *testing.T) {
+	for _, asked := range []string{`2026-01-05`, `"2026-01-05"`, `'2026-01-05T01:00:00+01:00'`} {
+		if cases, err := ParseCases([]byte("cases: [{asked: " + asked + "}]")); err != nil || cases[0].Asked.UTC().String() != "2026-01-05 00:00:00 +0000 UTC" {
+			t.Errorf("%s: got %v, %v", asked, cases, err)
+		}
+	}
+	if _, err := ParseCases([]byte("cases: [{asked: Monday}]")); err == nil || !strings.Contains(err.Error(), "line 1: asked must be") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/html/atom"
 
 	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -25,18 +26,22 @@ type Frame struct {
 type Link struct {
 	Address string // as the page gives it
 	IsNext  bool   // by its own word, which blogs also use for the next post
+	IsPager bool   // its words are those of a link to a second page, such as "2"
 }
+
+var pagerWords = dfa.MustCompile(`(?i)^\W*((\pL+ )?2|next( page)?|[›»>→])\W*$`)
 
 func (o *outline) ownLinks() (links []Link) {
 	isNext := func(n *html.Node) bool { return strings.Contains(strings.ToLower(attribute(n, "rel")), "next") }
 	for _, n := range o.tree.named(name{text: "link"}) {
 		if isNext(n) && !o.tree.isInert(n) {
-			links = append(links, Link{attribute(n, "href"), true})
+			links = append(links, Link{Address: attribute(n, "href"), IsNext: true})
 		}
 	}
 	for _, l := range o.links {
 		if p := &o.parts[l.part]; p.within&comments == 0 {
-			links = append(links, Link{l.address, isNext(p.node)})
+			isPager := l.to-l.from < minSentence && l.from < l.to && l.to <= len(o.text) && pagerWords.Match(o.text[l.from:l.to])
+			links = append(links, Link{l.address, isNext(p.node), isPager})
 		}
 	}
 	return links

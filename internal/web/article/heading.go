@@ -8,6 +8,9 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/net/html/atom"
+
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // headingsOf returns each further heading that own text follows. Without it, a section would join the one above.
@@ -19,7 +22,10 @@ func (o *outline) headingsOf(own []line) (headings, unsure []line) {
 		leadsToOwn = isOwn || leadsToOwn && l.from > min(own[0].from, o.lines[max(o.headline, 0)].from) && o.isSectionHeading(i)
 		switch {
 		case isOwn || !leadsToOwn:
-		case !l.isLink() || isOnlyName(o.textOf(l)) || i == o.headline:
+		case !l.isLink() || i == o.headline:
+			headings = append(headings, l)
+		case isOnlyName(o.textOf(l)) && !datedAddress.MatchString(o.firstLink(l).address):
+			l.marker = source.LinkLabel + "\n" + l.marker
 			headings = append(headings, l)
 		default:
 			unsure = append(unsure, l)
@@ -71,15 +77,22 @@ func (o *outline) isSectionHeading(line int) bool {
 	return !mayBeTeaser && o.parts[heading.parent].within&notProse == 0 && heading.within&dropped == 0
 }
 
+// datedAddress is that of a story, and not of a place or a person.
+var datedAddress = dfa.MustCompile(`/(19|20)\d\d[-/]`)
+
+// firstLink gives a line that has none its own part, and no address.
+func (o *outline) firstLink(l line) link {
+	if i := sort.Search(len(o.links), func(i int) bool { return o.links[i].to > l.from }); i < len(o.links) && o.links[i].from < l.to {
+		return o.links[i]
+	}
+	return link{part: l.part}
+}
+
 var teaserWords = wordSet("teaser related recommended sponsored ugc")
 
 // isCalledTeaser looks at a line's first link, and at all that holds that within a box.
 func (o *outline) isCalledTeaser(l line, box *part) bool {
-	innermost := l.part
-	if i := sort.Search(len(o.links), func(i int) bool { return o.links[i].from >= l.from }); i < len(o.links) && o.links[i].from < l.to {
-		innermost = o.links[i].part
-	}
-	for i := innermost; i > box.parent; i = o.parts[i].parent {
+	for i := max(l.part, o.firstLink(l).part); i > box.parent; i = o.parts[i].parent {
 		if n := o.parts[i].node; anyWord([]byte(attribute(n, "class")+" "+attribute(n, "rel")), teaserWords) {
 			return true
 		}

@@ -48,6 +48,7 @@ func (s *sifter) write(text string, in setting) {
 		return
 	}
 	s.noteUnread(text)
+	s.leadIn = s.leadIn[:0]
 	s.joint = noJoint
 	end := len(s.text)
 	s.text = joint.appendTo(s.text, s.line.from, text)
@@ -82,11 +83,15 @@ func (s *sifter) write(text string, in setting) {
 func (s *sifter) writeFull(text string, in setting) {
 	if s.full.in&doubted == 0 {
 		sure := s.text[s.line.from:]
-		if !strings.ContainsFunc(text, isInWord) || repeats(sure, []byte(text)) {
+		if !strings.ContainsFunc(text, isInWord) {
+			s.leadIn = append(s.leadIn, text...)
+			return
+		}
+		if repeats(sure, []byte(text)) {
 			return
 		}
 		s.full = line{from: len(s.fullText), part: s.innermost().part, linked: s.line.linked, in: s.line.in}
-		s.fullText = append(s.fullText, sure...)
+		s.fullText = appendVisible(append(s.fullText, sure...), s.full.from, string(s.leadIn))
 	}
 	before := len(s.fullText)
 	s.fullText = appendVisible(max(s.joint, wideGap).appendTo(s.fullText, s.full.from, text), s.full.from, text)
@@ -209,11 +214,11 @@ func (s *sifter) endLine() {
 	default:
 		s.line.isStamp = s.tellsOnlyTime(s.line)
 		if !s.line.isStamp {
-			s.line.marker = s.marker
+			s.line.marker, s.line.in = s.marker.text, s.line.in|s.marker.in
 		}
-		s.lines, s.marker = append(s.lines, s.line), ""
+		s.lines, s.marker = append(s.lines, s.line), marker{}
 	}
-	s.followsUnread = false
+	s.followsUnread, s.leadIn = false, s.leadIn[:0]
 	s.space()
 	s.line = line{from: len(s.text)}
 }

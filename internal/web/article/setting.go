@@ -171,6 +171,8 @@ func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
 		own |= doubted
 	}
 	switch outer := s.innermost(); {
+	case tag == atom.Button && outer.setting&(inHeading|inRow) == inRow && s.isRowsControl(n):
+		own |= doubted
 	case tag == atom.Button && (outer.setting&(inHeading|inRow) != 0 || outer.tag == atom.Dt || outer.tag == atom.Summary || outer.tag == atom.P && len(s.text) > s.line.from):
 	case (tag == atom.Tr || tag == atom.Td) && s.table().hasHeader: // A team may be "promoted".
 		own = own&^(clutter|advert|trimming|picture) | settingOfTag(tag)

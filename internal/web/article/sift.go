@@ -24,10 +24,11 @@ type sifter struct {
 
 	full     line   // that line with its doubted words, once it has some
 	fullText []byte // of all such lines
+	leadIn   []byte // doubted marks since the last sure text, which count if doubted words follow
 
 	joint         joint  // between the line and the next text
 	followsUnread bool   // the next text follows a sign that could not be read
-	marker        string // of an item whose first line is yet to end
+	marker        marker // of an item whose first line is yet to end
 }
 
 type element struct {
@@ -132,12 +133,14 @@ func (s *sifter) enter(e *element, more extras, around setting) {
 	case atom.Img:
 		s.parts[e.part].hasPicture = true
 	case atom.Ol:
-		e.items = numberingOf(e.node, s.marks)
+		e.items = s.numberingOf(e.node)
 	case atom.Ul, atom.Menu:
 		e.items = nil
 	case atom.Li:
-		if e.items != nil && e.setting&(absent|unlisted) == 0 {
+		if e.items != nil && e.setting&(absent|wavering|unlisted) == 0 {
 			s.marker = e.items.markerOf(e.node)
+		} else if e.items != nil && e.setting&^around&wavering != 0 {
+			e.items.passWavering()
 		}
 	}
 	if e.setting&absent == 0 {
@@ -179,7 +182,7 @@ func (s *sifter) pop() {
 	}
 	s.breakAt(closed, around)
 	if closed.tag == atom.Li {
-		s.marker = ""
+		s.marker = marker{}
 	}
 	if closed.setting&unseen == 0 && !isVoid(closed.tag) {
 		p := &s.parts[closed.part]

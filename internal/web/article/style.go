@@ -27,11 +27,12 @@ func (t *tree) markStyled(sheets []Sheet) {
 	t.markDisplayed(sheets, hiding.hasGuessed)
 }
 
-// markDisplayed looks for rules that give room back, if a table's columns depend on that.
+// markDisplayed looks for rules that give room back, if a table's columns or a list's numbers depend on that.
 func (t *tree) markDisplayed(sheets []Sheet, isGuessed bool) {
 	matters := false
 	for n, marks := range t.marks {
-		if marks&absent != 0 && (n.DataAtom == atom.Td || n.DataAtom == atom.Th || n.DataAtom == atom.Tr) {
+		isNumbered := n.DataAtom == atom.Li && n.Parent != nil && n.Parent.DataAtom == atom.Ol
+		if marks&absent != 0 && (isNumbered || n.DataAtom == atom.Td || n.DataAtom == atom.Th || n.DataAtom == atom.Tr) {
 			matters = true
 			if isGuessed {
 				t.marks[n] |= displayed

@@ -2,7 +2,6 @@ package article
 
 import (
 	"cmp"
-	"strconv"
 	"strings"
 	"unicode"
 
@@ -10,7 +9,7 @@ import (
 	"golang.org/x/net/html/atom"
 )
 
-// What a browser shows of an element that has no text: a tick, a sign, a chosen value, or an item's number.
+// What a browser shows of an element that has no text: a tick, a sign, or a chosen value.
 
 // maxIcon is the longest description of an icon that is taken for its value.
 const maxIcon = 24
@@ -101,42 +100,4 @@ func chosenIn(list *html.Node) (text string) {
 		}
 	}
 	return text
-}
-
-// A numbering counts the items of an <ol>.
-type numbering struct {
-	next, step int
-	kind       string
-}
-
-func numberingOf(list *html.Node, marks map[*html.Node]setting) *numbering {
-	c := &numbering{next: 1, step: 1, kind: attribute(list, "type")}
-	if hasAttribute(list, "reversed") {
-		c.next, c.step = 0, -1
-		for item := range list.ChildNodes() {
-			if item.DataAtom == atom.Li && marks[item]&absent == 0 && !hasAttribute(item, "hidden") && !inlineStyle(attribute(item, "style")).absent {
-				c.next++
-			}
-		}
-	}
-	c.skipTo(attribute(list, "start"))
-	return c
-}
-
-func (c *numbering) skipTo(stated string) {
-	if n, err := strconv.ParseInt(strings.TrimSpace(stated), 10, 32); err == nil {
-		c.next = int(n)
-	}
-}
-
-// markerOf returns what stands before the next item. A Roman number is written in figures.
-func (c *numbering) markerOf(item *html.Node) string {
-	const letters = 26
-	c.skipTo(attribute(item, "value"))
-	n := c.next
-	c.next += c.step
-	if (c.kind == "a" || c.kind == "A") && 1 <= n && n <= letters {
-		return string(rune(c.kind[0])+rune(n-1)) + ". "
-	}
-	return strconv.Itoa(n) + ". "
 }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -60,8 +61,11 @@ func (s *sifter) table() *table { return &s.tables[len(s.tables)-1] }
 func (s *sifter) startCell(e *element, size span, around setting) {
 	t, own := s.table(), e.setting&^around
 	t.hasHeader = t.hasHeader || e.tag == atom.Th
-	if own.takesNoRoom() {
+	followsHidden := t.column == 0 && s.full.in&doubted != 0
+	if followsHidden || t.column > 0 && own.takesNoRoom() {
 		s.write(" | ", around|doubted)
+	}
+	if own.takesNoRoom() {
 		return
 	}
 	if t.hasHeader && t.column > 0 && t.rowLine != s.ended && s.spanned < maxSpanned { // A long cell has broken the row.
@@ -88,6 +92,14 @@ func (s *sifter) startCell(e *element, size span, around setting) {
 func (t *table) mayBeShifted() bool {
 	inHeader := bits.OnesCount64(t.headWavers & (1<<t.column - 1))
 	return t.row < t.unsureUntil || t.row > 0 && t.hasData && bits.OnesCount64(t.wavers) != inHeader
+}
+
+// isRowsControl tells a button such as "Report closed" from one that is a row's name, a figure, or a cell's only word.
+func (s *sifter) isRowsControl(button *html.Node) bool {
+	t, words := s.table(), shortText(button)
+	followsValue := bytes.ContainsFunc(s.text[min(max(t.cellAt, len(s.text)-maxRepeated), len(s.text)):], isInWord)
+	isPhrase := t.column > 1 && t.row > 0 && strings.Contains(words, " ")
+	return t.hasData && !strings.ContainsFunc(words, unicode.IsDigit) && (followsValue || isPhrase)
 }
 
 // leadsElsewhere reports whether an element has several links near its start.

@@ -50,3 +50,22 @@ func TestADateOfFiguresNeedsItsOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeIsReadIfAStandardGivesItOneMeaning(t *testing.T) {
+	for text, want := range map[string]string{
+		"2026-12-31T24:00:00Z": "2027-01-01T00:00:00Z", "2026-01-24 24:00-05:00": "2026-01-25T00:00:00-05:00", "20260105T240000Z": "2026-01-06T00:00:00Z",
+		"2026-01-05T12:24:00Z": "2026-01-05T12:24:00Z", "2026-01-05T24:00:01Z": errNoDate.Error(), "2026-01-05T24:30": errNoDate.Error(),
+		"202601051200": "2026-01-05T12:00:00Z", "20120105120007": "2012-01-05T12:00:07Z", "201201051200": errNoDate.Error(), "260105120000": errNoDate.Error(),
+		"Mon, 05 Jan 2026 12:00:00 EST": "2026-01-05T12:00:00-05:00", "5 Jul 2026 12:00 PDT": "2026-07-05T12:00:00-07:00",
+		"2026-01-05 12:00 CST": ErrZoneName.Error(), "Mon, 05 Jan 2026 12:00:00 IST": ErrZoneName.Error(),
+	} {
+		read, _, err := Order("").Time(text)
+		got := read.Format(time.RFC3339)
+		if err != nil {
+			got = err.Error()
+		}
+		if got != want {
+			t.Errorf("%s: got %s", text, got)
+		}
+	}
+}

@@ -177,7 +177,7 @@ func (c comparer) compareTime(text string) (int, error) {
 		t = t.Add(time.Duration(offset) * time.Second)
 	}
 	if c.isDay {
-		t = t.Truncate(24 * time.Hour)
+		t = notation.OnItsDay(t, text).Truncate(24 * time.Hour)
 	}
 	return t.Compare(c.moment), err
 }

@@ -27,7 +27,7 @@ func decodeJSON(body []byte) (node, error) {
 		return nil, fmt.Errorf("decode JSON: %w", err)
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, errors.New("decode JSON: it goes on after its first value")
+		return nil, errors.New("decode JSON: it goes on after its first value, but not with a row on each line")
 	}
 	return datum{root}, nil
 }

@@ -109,7 +109,12 @@ func reportsError(root node) bool {
 		})
 	}
 	top, _ := root.(datum).any.(map[string]any)
-	return slices.ContainsFunc(errorNames, func(name string) bool { return !isBlank(top[name]) })
+	return IsError(top)
+}
+
+// IsError reports whether an object of JSON tells of one.
+func IsError(object map[string]any) bool {
+	return slices.ContainsFunc(errorNames, func(name string) bool { return !isBlank(object[name]) })
 }
 
 // PicksOneRow reports whether a selector has found one row by its place from the start, as $.results[0].price does.

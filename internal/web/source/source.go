@@ -62,6 +62,9 @@ func (r Request) Check() error {
 // selectors holds some that are known to parse, since a template's are checked for each page.
 var selectors, _ = lru.New[string, struct{}](256)
 
+// LinkLabel is a line of a page's Text. The line after it is a heading that links to another page: it may name a section, but cannot report.
+const LinkLabel = "(link)"
+
 // A Page is the result of one attempt to read. Unless its outcome is [Read], only
 // the fields of its first group are set.
 type Page struct {
