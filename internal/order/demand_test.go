@@ -69,14 +69,26 @@ func TestNoRunOfCensorsPutsADemandOffByMoreThanABlock(t *testing.T) {
 // The other side has sent the same node enough appeals to use its demands of five blocks. Only a run of censors can then put one off.
 func TestAnAppealBehindAFloodLandsInTheFirstHonestBlock(t *testing.T) {
 	t.Parallel()
-	var others [][]byte
-	for i := range 5 * perShare {
-		others = append(others, padded(maxDemanded/perShare-weight(entryTx(nil)), i))
-	}
 	const censors = 2
-	if height := pastCensors(t, censors, others...); height > censors+1 {
+	if height := pastCensors(t, censors, floodOfDemands(5)...); height > censors+1 {
 		t.Errorf("%d censors kept it out until block %d", censors, height)
 	}
+}
+
+// The flood lands by block 2, and the appeal is then demanded, however many censors follow.
+func TestCensorsGainOnlyTheBlocksWhoseDemandsAFloodHasUsed(t *testing.T) {
+	t.Parallel()
+	if height := pastCensors(t, 6, floodOfDemands(1)...); height > 4 {
+		t.Errorf("they kept it out until block %d", height)
+	}
+}
+
+// floodOfDemands fills a member's share of so many blocks.
+func floodOfDemands(blocks int) (entries [][]byte) {
+	for i := range blocks * perShare {
+		entries = append(entries, padded(maxDemanded/perShare-weight(entryTx(nil)), i))
+	}
+	return entries
 }
 
 // One member has a backlog, and another calls as much junk urgent. The block has room for neither.

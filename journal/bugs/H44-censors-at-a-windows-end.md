@@ -97,3 +97,6 @@ No flood of half a block was run on real nodes.
 
 **Tests.** `TestAFloodOfAppealsClosesNoWindow` is the hall's. `TestAnAppealBehindAFloodLandsInTheFirstHonestBlock`, `TestAProposerTakesEachMembersUrgentEntriesFirst`, `TestCopiesOfAFloodAtEveryMemberSoonClear`
 and `TestStaleEntriesLoseTheirUrgencyOnlyInAFlood` are the log's. `TestAnAppealWithNoReceiptGoesToAnotherNodeEachSecond` is in `client`, and its like in the other two SDKs.
+
+The first of the log's passes even if each of its two censors succeeds. So `TestCensorsGainOnlyTheBlocksWhoseDemandsAFloodHasUsed` has six again, and wants the appeal by block 4 behind one block's flood. It passed 60 runs of 60, each on one busy core.
+The default window of two hours holds the margin even at a block every three minutes.

@@ -8,4 +8,6 @@ Found by a tester of the stated limits. A cheat submitted a blank, and a rival g
 
 **Test.** `TestAPinnedFileThatIsSwappedIsMissing`.
 
-**What is left.** With no pin, a swapped file has the bytes of a corrected page, so such a template is as open to this as before.
+With a pin added to its template, as its finder asked, the bug's script pays the rival and not the cheat, on four real validators.
+
+**The limit.** With no pin, there are two worlds. In one a cheat has swapped its work. In the other a publisher has corrected its page, and the appeal must win. Validators see the same bytes in both.
