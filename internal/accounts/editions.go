@@ -30,6 +30,7 @@ type Move struct {
 	Template string   // of the edition that it ended
 	Params   [][]byte // and those of each revision that there was then
 	Outdated bool     // see [Contract.Outdated]
+	Carried  bool     // from rules 3, which asked no consent to leave an edition that needed a move
 	Notice   int64    // when the day on which it came is over, or the cover is, if its claimants have notice: see [Contract.calendar]
 }
 

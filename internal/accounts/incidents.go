@@ -32,6 +32,10 @@ type event struct {
 
 	Portions []portion
 
+	// Only an upgrade sets these.
+	Loose    bool  // it is of rules 1, which let a beginning join from twice the tolerance away
+	Untraced []int // the revisions that it may have been paid under, if nobody can tell what it was paid
+
 	// These are as one claim finds it: see [event.under].
 	had   payout.Tally
 	Award int64 `cbor:"-"` // only a greater one brings it more
@@ -70,6 +74,9 @@ func (e *event) distance(in contract.Incident) int64 {
 
 // includes allows for a beginning that one hearing finds just inside the hours, and the next just outside.
 func (e *event) includes(in contract.Incident) bool {
+	if e.Loose {
+		in.Tolerance *= 2
+	}
 	return e.distance(in) <= in.Within || e.near(in) && e.distance(in) <= in.Reach()
 }
 

@@ -87,7 +87,7 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 		OwnerAhead: p.OwnerAhead,
 	}
 	for _, m := range p.Moves {
-		c.Moves = append(c.Moves, Move{At: m.At, From: m.From, Earlier: record.Earlier(m.Earlier), Template: m.Template, Params: m.Params, Outdated: m.Outdated})
+		c.Moves = append(c.Moves, Move{At: m.At, From: m.From, Earlier: record.Earlier(m.Earlier), Template: m.Template, Params: m.Params, Outdated: m.Outdated, Carried: true})
 	}
 	if p.Proposal != nil {
 		c.Proposal = &Proposal{Move: p.Proposal.Move, Waiting: p.Proposal.Waiting}
@@ -111,7 +111,7 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 			return refusal
 		}
 	}
-	b.noteOutdated(c)
+	b.noteOutdated(c, p.Unsettled)
 	b.index(c, topicOf(c.Owner, template, terms))
 	b.store(c)
 	b.retire(c)

@@ -1,7 +1,7 @@
 package accounts
 
 import (
-	"cmp"
+	"errors"
 	"slices"
 	"strings"
 
@@ -9,83 +9,51 @@ import (
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
-// Earlier rules kept an incident's highest award, but not what it was paid, or under which terms. Its results say
-// that. Wherever they leave any doubt, all that no limit is known to have withheld counts as paid, so nothing is paid twice.
+// Earlier rules kept an incident's highest award, but not what it was paid, or under which terms. Its results say that.
+// Where they cannot, all that no limit is known to have withheld counts as paid. That is right for as long as it keeps its terms.
+
+var errUntraced = errors.New("this incident was settled before an upgrade, perhaps under other terms, and the earlier rules kept no note of what it was paid; " +
+	"the parties must settle any rest between themselves")
+
+// checkTraced refuses a claim whose payment would turn on what an upgrade could not find out.
+func (p *placement) checkTraced() error {
+	if p.ruling.Award > 0 && slices.ContainsFunc(p.event.Untraced, func(revision int) bool { return revision != p.ruling.Terms }) {
+		return errUntraced
+	}
+	return nil
+}
 
 func (b *Books) loadEvents(c *Contract, p *stream.Policy) {
-	results := b.resultsByIncident(c, p)
-	for i, in := range p.Incidents {
+	for _, in := range b.traceIncidents(p) {
 		e := event{
-			Anchor: in.Anchor, First: in.First, Last: in.Last, Edges: [2]payout.Tally{paidInFull(in.Edges[0]), paidInFull(in.Edges[1])},
-			Early: boundsOf(in.Early), Late: boundsOf(in.Late), Doubted: in.Doubted, Offered: in.Offered, Moves: in.Moves,
-			Portions: b.portionsOf(c, in, results[i]),
+			Anchor: in.Anchor, First: in.First, Last: in.Last, Edges: [2]payout.Tally{inFull(in.Edges[0]), inFull(in.Edges[1])},
+			Early: boundsOf(in.Early), Late: boundsOf(in.Late), Doubted: in.Doubted, Offered: in.Offered, Moves: in.Moves, Loose: in.Loose,
+			Portions: b.portionsOf(c, in),
 		}
 		if e.Portions == nil {
-			had := paidInFull(in.Award)
+			had := inFull(in.Award)
 			for _, w := range in.Withheld {
 				had.Paid -= w.Sum
 			}
 			e.portion(anyRevision).Had = had
 		}
+		for _, r := range in.results {
+			if in.unsure && !slices.Contains(e.Untraced, r.Revision) {
+				e.Untraced = append(e.Untraced, r.Revision)
+			}
+		}
 		b.keepEvent(c, e)
 	}
-}
-
-func paidInFull(award int64) payout.Tally {
-	return payout.Tally{Awarded: award, Owed: award, Paid: award}
 }
 
 func boundsOf(b stream.Beginnings) bounds {
 	return bounds{Anchor: b.Anchor, First: b.First, Last: b.Last}
 }
 
-// resultsByIncident returns the results of each of a policy's incidents, or none for one that may have others too.
-func (b *Books) resultsByIncident(c *Contract, p *stream.Policy) map[int][]stream.Result {
-	results, doubted := map[int][]stream.Result{}, []int(nil)
-	for _, r := range p.Results {
-		among := b.incidentsOf(c, r, p.Incidents)
-		switch {
-		case len(among) == 0, p.Arrears > 0, strings.Contains(r.Note, "paid_arrears"): // Those were no one incident's.
-			return nil
-		case len(among) > 1:
-			doubted = append(doubted, among...)
-		default:
-			results[among[0]] = append(results[among[0]], r)
-		}
-	}
-	for _, i := range doubted {
-		delete(results, i)
-	}
-	return results
-}
-
-// incidentsOf returns the places of those that a result may have been settled as part of.
-func (b *Books) incidentsOf(c *Contract, r stream.Result, incidents []stream.Incident) (among []int) {
-	template := b.Template(r.Template).parsed
-	answer, err := template.ParseResult(r.Answer)
-	if err != nil || len(incidents) == 0 || r.Revision < 0 || r.Revision >= len(c.History) {
-		return nil
-	} else if template.Sole() {
-		return onlyTheFirst
-	}
-	span := template.Span(answer)
-	reach := template.IncidentAt(span.First).Reach()
-	i, _ := slices.BinarySearchFunc(incidents, span.First-reach, func(in stream.Incident, from int64) int { return cmp.Compare(in.Anchor, from) })
-	for ; i < len(incidents) && incidents[i].Anchor <= span.Last+reach; i++ {
-		first, last := incidents[i].First, incidents[i].Last
-		if !strings.Contains(r.Note, payout.Difference) { // It began its incident.
-			first, last = incidents[i].Anchor, incidents[i].Anchor
-		}
-		if slack := template.IncidentAt(first).Tolerance; first-slack <= span.Last && span.First <= last+slack {
-			among = append(among, i)
-		}
-	}
-	return among
-}
-
 // portionsOf returns what an incident has had under each revision, or nil if its results do not account for its whole award.
-func (b *Books) portionsOf(c *Contract, in stream.Incident, results []stream.Result) []portion {
-	if len(results) == 0 || strings.Contains(results[0].Note, payout.Difference) {
+func (b *Books) portionsOf(c *Contract, in *trace) []portion {
+	results := in.results
+	if in.unsure || len(results) == 0 || strings.Contains(results[0].Note, payout.Difference) {
 		return nil
 	}
 	keepsBack := slices.ContainsFunc(results, func(r stream.Result) bool { return b.Template(r.Template).parsed.PaysLessThanAwards() })
@@ -99,6 +67,11 @@ func (b *Books) portionsOf(c *Contract, in stream.Incident, results []stream.Res
 		}
 		own := e.portion(r.Revision)
 		own.Had, own.Charged, highest = own.Had.Plus(had), own.Charged+r.Paid, max(highest, r.Award)
+	}
+	last := &e.portion(results[len(results)-1].Revision).Had
+	last.Paid += in.arrears
+	if keepsBack {
+		last.Owed += in.arrears
 	}
 	for _, w := range in.Withheld {
 		if keepsBack {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -17,7 +18,11 @@ const tellAgainAfter = 10 * time.Second
 
 const needsMove = "the policy needs a move to a new version of its template, since "
 
-var errPayChanged = errors.New(needsMove + "a param that settle.pay reads was changed within a period of cover; use it only in award or limit")
+var (
+	errPayChanged  = errors.New(needsMove + "a param that settle.pay reads was changed within a period of cover; use it only in award or limit")
+	errUnsettled   = errors.New(needsMove + "the earlier rules had yet to settle its results again in order; more may be owed, and its state may be wrong")
+	errOnlyOffered = errors.New(needsMove + "the edition that this incident began under can no longer judge it, and the next was only offered; move with earlier: replace")
+)
 
 func (t *Template) needsMove() string {
 	if t.outdated == nil {
@@ -31,9 +36,42 @@ func (b *Books) NeedsMove(c *Contract) string { return c.needsMove(b.Template(c.
 
 func (c *Contract) needsMove(t *Template) string {
 	if t.outdated == nil && c.Outdated {
-		return errPayChanged.Error()
+		return c.whyOutdated(t.parsed).Error()
 	}
 	return t.needsMove()
+}
+
+func (c *Contract) whyOutdated(template *contract.Template) error {
+	if own := c.copy(); own.checkPeriods(template) != nil {
+		return errPayChanged
+	}
+	return errUnsettled
+}
+
+// stranded returns the latest edition, up to one that followed so many moves, whose incidents have no agreed terms that can judge them.
+func (b *Books) stranded(c *Contract, moves int) (_ record.Edition, found bool) {
+	for ; moves >= 0; moves-- {
+		e := c.Edition(moves)
+		if moves < len(c.Moves) && (c.Withdrawn(e) || len(c.claimants()) == 0 || e.Until <= c.Start()) {
+			break
+		}
+		hadConsent := moves < len(c.Moves) && !c.Moves[moves].Carried
+		if !hadConsent && b.NeedsMove(c.Under(e)) != "" {
+			return e, true
+		}
+	}
+	return record.Edition{}, false
+}
+
+// checkDenies keeps an offer from denying a loss that its claimant cannot take to the edition before. Rules 3 took such an offer from the payer alone.
+func (b *Books) checkDenies(c *Contract, ask *Ask, p *placement) error {
+	if p.ruling.Award > 0 || p.incident.Began == 0 {
+		return nil
+	}
+	if e, found := b.stranded(c, ask.Edition.Moves-1); found && ask.Case.BeganBefore(p.incident.Began, time.UnixMilli(e.Until)) {
+		return errOnlyOffered
+	}
+	return nil
 }
 
 // WhyUnheard is [Books.NeedsMove] for one question. A check serves every policy on its
@@ -48,16 +86,19 @@ func (b *Books) WhyUnheard(ask *Ask) string {
 
 // checkSettles refuses an answer that earlier rules accepted, if they would have paid it from a state that is no longer kept.
 func (b *Books) checkSettles(ask *Ask) error {
-	if ask.Case.Template().PayReadsState() && b.Peek(ask.Contract).Under(ask.Edition).Outdated {
-		return errPayChanged
+	if !ask.Case.Template().PayReadsState() {
+		return nil
+	}
+	if c := b.Peek(ask.Contract).Under(ask.Edition); c.Outdated {
+		return c.whyOutdated(ask.Case.Template())
 	}
 	return nil
 }
 
 // noteOutdated looks at a policy that an earlier release stored, and books the news if it needs a move.
-func (b *Books) noteOutdated(c *Contract) {
-	c.Outdated = c.checkPeriods(b.Template(c.Template).parsed) != nil
-	if b.NeedsMove(c) != "" && c.End() > b.Now.Unix-sweepsReachBack.Milliseconds() {
+func (b *Books) noteOutdated(c *Contract, unsettled bool) {
+	c.Outdated = unsettled || c.checkPeriods(b.Template(c.Template).parsed) != nil
+	if _, found := b.stranded(c, len(c.Moves)); found && c.End() > b.Now.Unix-sweepsReachBack.Milliseconds() {
 		b.schedule(b.Now.Unix, tellChore, c.Owner+"\x00"+c.ID)
 	}
 }
@@ -66,10 +107,14 @@ func (b *Books) noteOutdated(c *Contract) {
 func (b *Books) tellNeedsMove(s *shift, name string) {
 	_, id, _ := strings.Cut(name, "\x00")
 	c := b.fetch(s, id)
-	if b.NeedsMove(c) == "" {
+	edition, found := b.stranded(c, len(c.Moves))
+	if !found {
 		return
 	}
-	news := record.Submission{App: Watcher, Key: id + "/needs_move", Args: b.Template(c.Template).parsed.AnyArgs()}
+	news := record.Submission{App: Watcher, Key: id + "/needs_move", Args: b.Template(c.Under(edition).Template).parsed.AnyArgs()}
+	if edition.Moves < len(c.Moves) {
+		news.Args = withEdition(news.Args, edition.Moves+1)
+	}
 	if _, _, told := s.questions.Asked(record.QuestionFor(Watcher, news.Key), b.Now.Height); told { // after an earlier upgrade
 		news.Key = fmt.Sprintf("%s/rules-%d/needs_move", id, record.Rules)
 	}

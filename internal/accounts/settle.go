@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -142,6 +143,9 @@ func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 		return Settlement{InDoubt: true, Work: p.work}, nil
 	}
 	c, _ := b.borrow(ask.Contract)
+	if err := cmp.Or(p.checkTraced(), b.checkDenies(c, ask, &p)); err != nil {
+		return Settlement{Work: p.work}, err
+	}
 	settled, changed, err := b.settleOrRefine(c, ask, &p)
 	settled.Work += p.work
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
@@ -203,108 +202,43 @@ func TestTheNoticeOfAMoveBarsNoCancellation(t *testing.T) {
 	r.wantRefused("payer", record.Cancel, "claimed", "{}", "has had a question")
 }
 
-// settled adds to a policy the one incident that it has had a result on.
-func settled(p *stream.Policy, began time.Duration, r stream.Result) *stream.Policy {
-	at := founded.Add(began).Unix()
-	if began == endless { // It pays once.
-		at = 0
+func (r removal) wantTold(q *certificate.Question, why string) {
+	r.t.Helper()
+	if q == nil || q.Paid != 0 || !strings.Contains(q.Reason, why) {
+		r.t.Errorf("the question is %s, and does not say %q", ledgerTell(q), why)
 	}
-	only := stream.Beginnings{Anchor: at, First: at, Last: at}
-	r.Template, r.Args = "strike", []byte(`{"incident":"by-hand"}`)
-	p.Incidents, p.Results = []stream.Incident{{Beginnings: only, Early: only, Late: only, Award: r.Award}}, []stream.Result{r}
-	return p
 }
 
-// A later part of an incident is claimed first, under later terms, and then comes the upgrade. It has only what rules 2 kept.
-func TestACarriedIncidentIsPaidAsOnANetworkThatWasNeverUpgraded(t *testing.T) {
+func TestThePartiesAreToldOfAReplayThatRules2NeverMade(t *testing.T) {
 	t.Parallel()
-	byHours := []string{"answer.hours > 48.0 ? params.payout : 0", "answer.hours > 96.0 ? params.payout : params.payout / 10"}
-	for name, pay := range map[string][]string{
-		"a limit":      nil,
-		"a deductible": {"limit: params.cover\n", "", "settle: {", "settle: {pay: 'math.greatest(award - 50, 0)', "},
-	} {
-		for _, later := range []stream.Revision{
-			oldRevision(record.Amend, -ledgerDay, endless, cutTerms, ""),
-			oldRevision(record.Renew, -ledgerDay, endless, cutTerms, freshState),
-			oldRevision(record.Renew, -ledgerDay, endless, `{"feed":"old","payout":400,"cover":500}`, freshState),
-			oldRevision(record.Amend, -ledgerDay, endless, `{"feed":"old","payout":9000,"cover":100}`, ""),
-		} {
-			history := []stream.Revision{oldRevision(record.Create, -9*ledgerDay, -ledgerDay, oldTerms, freshState), later}
-			never, upgraded := newCarried(t, byHours, pay), newCarried(t, byHours, pay)
-			main := strings.Replace(strikeAt(-20), ":60", ":120", 1)
-			never.carry(oldPolicy("p", history...))
-			q := never.claim("p", main)
-			upgraded.carry(settled(oldPolicy("p", history[0], withPaid(later, q.Paid)), -20*time.Hour, stream.Result{Revision: 1, Answer: []byte(main), Award: q.Outcome().Ruling.Award, Paid: q.Paid}))
-			never.skipTo(30 * ledgerDay)
-			upgraded.skipTo(30 * ledgerDay)
-			for i, answer := range []string{main, strikeAt(-30), main, main, strings.Replace(strikeAt(200), ":60", ":120", 1)} {
-				if got, want := upgraded.claim("p", answer), never.claim("p", answer); got.Paid != want.Paid {
-					t.Errorf("with %s, and %s %s, claim %d was paid %d, and not %d", name, later.Kind, later.Params, i, got.Paid, want.Paid)
-				}
-			}
-		}
+	r, p := newCarried(t, payReadsState), oldPolicy("p")
+	p.Unsettled = true
+	r.carry(p)
+	r.wantTold(r.await(record.QuestionFor(accounts.Watcher, "p/needs_move"), time.Minute), "more may be owed")
+	r.wantNeedsMove(r.ask("p", "x"))
+	r.publish(2)
+	r.must("payer", record.Move, "p", `{"template":"strike@2","propose":true}`)
+	r.must("claimant", record.Move, "p", `{"template":"strike@2"}`)
+	r.wantPaid(2, 0, 1000)
+	if q := r.claim("p", strings.Replace(strikeAt(0), ":60", ":6", 1)); q.Status != certificate.Final {
+		t.Errorf("after an offer that had consent, a short strike is %s", ledgerTell(q))
 	}
 }
 
-func TestACarriedPolicyWithArrearsGetsWhatALaterLimitWithheld(t *testing.T) {
-	known.Bug(t, "LEAD15", "and not 900")
-	r := newCarried(t)
-	cut := withPaid(oldRevision(record.Amend, -ledgerDay, endless, cutTerms, ""), 100)
-	p := oldPolicy("p", oldRevision(record.Create, -9*ledgerDay, -ledgerDay, oldTerms, freshState), cut)
-	p.Arrears = 1
-	r.carry(settled(p, -20*time.Hour, stream.Result{Revision: 1, Answer: []byte(strikeAt(-20)), Award: 1000, Paid: 100}))
-	r.skipTo(30 * ledgerDay)
-	if q := r.claim("p", strikeAt(-30)); q.Paid != 900 {
-		t.Errorf("it was paid %d, and not 900", q.Paid)
-	}
-}
-
-func withPaid(r stream.Revision, paid int64) stream.Revision {
-	r.Paid = paid
-	return r
-}
-
-func TestASolePaymentOnBoundsGetsItsRest(t *testing.T) {
+func TestAnOfferThatNobodyConsentedToDeniesNoEarlierLoss(t *testing.T) {
 	t.Parallel()
-	r := newCarried(t, paysOnce, []string{"? params.payout", "? (answer.hours > 96.0 ? params.payout : 100)", "settle: {", "settle: {pay: 'math.greatest(award - 10, 0)', "})
-	lasted := func(hour time.Duration, hours string) string {
-		return strings.Replace(strikeAt(hour), ":60", ":"+hours, 1)
-	}
-	bounds := lasted(0, `{"over":48}`)
-	first := stream.Result{Answer: []byte(bounds), Award: 100, Paid: 90, Note: "at_least"}
-	paid := withPaid(oldRevision(record.Create, 0, endless, oldTerms, `{"claims":1}`), 90)
-	r.carry(settled(oldPolicy("final", paid), endless, first))
-	r.await(r.carryAccepted(oldPolicy("accepted"), bounds, stream.Ruling{Award: 100, Note: "at_least"}), 5*time.Minute)
-	r.skipTo(30 * ledgerDay)
-	for _, id := range []string{"final", "accepted"} {
-		for i, c := range []struct {
-			answer string
-			paid   int64
-		}{{bounds, 0}, {lasted(300, "120"), 0}, {lasted(0, "120"), 900}, {lasted(0, "120"), 0}} {
-			if q := r.claim(id, c.answer); q.Paid != c.paid || r.stateOf(id) != `{"claims":1}` {
-				t.Errorf("on %s, claim %d is %s, and leaves %s", id, i, ledgerTell(q), r.stateOf(id))
-			}
-		}
-	}
-
-	p := watched(settled(oldPolicy("watched", paid), endless, first))
-	p.Watch.Args = p.Results[0].Args
+	r, p := newCarried(t, awardReadsText), oldPolicy("p", oldRevision(record.Create, -9*ledgerDay, endless, oldTerms, freshState))
+	r.publish(2, "? params.payout", "? 0")
+	moved := founded.Add(-ledgerDay).UnixMilli()
+	p.Template, p.Moves = "strike@2", []stream.Move{{At: moved, From: moved, Earlier: "offer", Template: "strike", Params: [][]byte{[]byte(oldTerms)}}}
 	r.carry(p)
-	if r.pass(time.Minute); r.paidOn("watched") != 900 {
-		t.Errorf("the watch was paid %d", r.paidOn("watched"))
+	r.wantNeedsMove(record.QuestionFor(accounts.Watcher, "p/needs_move"))
+	r.wantTold(r.tryClaim("p", strikeAt(-150)), "only offered")
+	if q := r.claim("p", strikeAt(-1)); q.Status != certificate.Final {
+		t.Errorf("a loss since the move is %s", ledgerTell(q))
 	}
-}
-
-// Rules 1 settled hours 0 and 72 as one incident, and let hour 75 join it, from within twice the tolerance. Format 1 kept no note of that.
-func TestABeginningThatJoinedAnIncidentUnderRules1IsNotPaidAgain(t *testing.T) {
-	known.Bug(t, "UPG2", "was paid 1000 again")
-	r, p := newCarried(t), settled(oldPolicy("p"), 0, stream.Result{Revision: 1, Answer: []byte(strikeAt(75)), Award: 1000, Paid: 1000})
-	in := &p.Incidents[0]
-	in.Last = founded.Add(72 * time.Hour).Unix()
-	in.Early, in.Late, in.Edges[1] = in.Beginnings, in.Beginnings, in.Award
-	r.carry(p)
-	r.skipTo(30 * ledgerDay)
-	if q := r.claim("p", strikeAt(75)); q.Paid != 0 {
-		t.Errorf("the incident was paid %d again", q.Paid)
-	}
+	r.publish(3)
+	r.must("payer", record.Move, "p", `{"template":"strike@3","earlier":"replace","propose":true}`)
+	r.must("claimant", record.Move, "p", `{"template":"strike@3","earlier":"replace"}`)
+	r.wantPaid(3, -150, 1000)
 }

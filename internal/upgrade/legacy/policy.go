@@ -111,7 +111,7 @@ func (s *streaming) policy(id string, value []byte) *stream.Policy {
 		}
 		p.Incidents = append(p.Incidents, stream.Incident{
 			Beginnings: stream.Beginnings{Anchor: e.Anchor, First: e.First, Last: e.Last}, Early: e.Early, Late: e.Late, Doubted: e.Doubted,
-			Award: e.Award, Edges: e.Edges,
+			Award: e.Award, Edges: e.Edges, Loose: s.format == Format1,
 		})
 	})
 	return p

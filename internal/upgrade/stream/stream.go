@@ -150,6 +150,7 @@ type Incident struct {
 	Edges       [2]int64 // what was due to beginnings near each end of its hours
 	Offered     bool     // its anchor is only an offered edition's word
 	Moves       int      // before the edition that gave its anchor
+	Loose       bool     // beginnings joined it from twice the tolerance away, and left no mark
 	Withheld    []Withheld
 }
 
