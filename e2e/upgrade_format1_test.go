@@ -63,3 +63,13 @@ func TestAnUpgradeHeedsAndKeepsAMarkOfFormat1(t *testing.T) {
 		}
 	}
 }
+
+func TestALatecomerOfFormat1IsToldOfARecoveryThatItMissed(t *testing.T) {
+	sideBySide(t)
+	n := unpackSpecimen(t, "rules-1")
+	file := n.Cluster.Node(1).Home.MarkFile()
+	const recovered = `{"last":{"height":6},"time":"2025-01-01T00:00:00Z","recoveries":[{"height":5,"time":"2100-01-01T00:00:00Z"}]}` + "\n"
+	n.check(os.WriteFile(file, []byte(recovered), 0o600))
+	n.upgradeWithOneDownAndOneKilled()
+	n.run("upgrade shared --dir node3", "error: may have the only copy")
+}

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -16,6 +17,7 @@ import (
 //   - A suspended application can only appeal and revoke its keys and webhooks, and
 //     nobody can ask on its contracts. Its open questions go on to their end.
 //   - A quarantined contract takes no new question, and its open ones wait.
+//   - A closed network takes nothing but the votes to open it, and no window runs.
 const (
 	voteLife        = 24 * time.Hour
 	maxVotesPending = 256 // of one validator
@@ -24,8 +26,8 @@ const (
 // An emergency holds the orders so far. Each map counts the orders on a target.
 // They alternate, so an odd count means that one is in force.
 type emergency struct {
-	Applications, Contracts map[string]uint64
-	Votes                   []vote // for orders that have too few yet, oldest first
+	Applications, Contracts, Network map[string]uint64
+	Votes                            []vote // for orders that have too few yet, oldest first
 }
 
 type vote struct {
@@ -34,12 +36,15 @@ type vote struct {
 }
 
 func newEmergency() emergency {
-	return emergency{Applications: map[string]uint64{}, Contracts: map[string]uint64{}}
+	return emergency{Applications: map[string]uint64{}, Contracts: map[string]uint64{}, Network: map[string]uint64{}}
 }
 
 func (e *emergency) counts(action record.OrderAction) map[string]uint64 {
-	if action == record.Suspend || action == record.Resume {
+	switch action {
+	case record.Suspend, record.Resume:
 		return e.Applications
+	case record.Close, record.Reopen:
+		return e.Network
 	}
 	return e.Contracts
 }
@@ -50,6 +55,16 @@ func (b *Books) Suspended(app string) bool { return b.Emergency.Applications[app
 // Held reports whether a contract is quarantined. The hall evaluates nothing of
 // it meanwhile, and lets none of its questions end.
 func (b *Books) Held(contract string) bool { return b.Emergency.Contracts[contract]%2 == 1 }
+
+// IsClosed reports whether the network is closed.
+func (b *Books) IsClosed() bool { return b.Emergency.Network[record.WholeNetwork]%2 == 1 }
+
+// IsVoteToOpen reports whether a closed network takes a request. Each validator has one such, so a liar can call for one seal.
+func (b *Books) IsVoteToOpen(carrier record.Validator, r *record.Request) bool {
+	own := record.OrderBody{Validator: carrier, Action: record.Reopen, Target: record.WholeNetwork, Serial: b.Serial(record.Reopen, record.WholeNetwork)}
+	isCast := slices.ContainsFunc(b.Emergency.Votes, func(v vote) bool { return v.OrderBody == own })
+	return r.Kind == record.Order && !isCast && bytes.Equal(r.Body, own.Encode()) && r.Check() == nil
+}
 
 // Serial returns what a vote for an order must give as its serial.
 func (b *Books) Serial(action record.OrderAction, target string) uint64 {
@@ -73,10 +88,9 @@ func (b *Books) considerOrder(v *visit, mayVote func(record.Validator) bool) (Ac
 	if refusal := b.CheckOrder(o.Action, o.Target); refusal != nil {
 		return nil, refusal
 	}
-	undoes := o.Action == record.Resume || o.Action == record.Release
 	serial := b.Serial(o.Action, o.Target)
 	switch inForce := serial%2 == 1; {
-	case inForce != undoes && (o.Serial == serial || o.Serial+1 == serial):
+	case inForce != o.Action.Undoes() && (o.Serial == serial || o.Serial+1 == serial):
 		return nil, nil // enough others were quicker
 	case o.Serial != serial:
 		return Refuse(Conflict, "serial", "there have been %d orders on %q; give that number", serial, o.Target)
@@ -107,8 +121,12 @@ func (b *Books) CheckOrder(action record.OrderAction, target string) *Refusal {
 		if b.stored(target) == nil {
 			return refusal(NotFound, "target", "no contract is named %q", target)
 		}
+	case record.Close, record.Reopen:
+		if target != record.WholeNetwork {
+			return refusal(Invalid, "target", "only the whole network is closed or opened; write %q", record.WholeNetwork)
+		}
 	default:
-		return refusal(Invalid, "action", "use suspend, resume, quarantine or release")
+		return refusal(Invalid, "action", "use suspend, resume, quarantine, release, close or open")
 	}
 	return nil
 }
@@ -151,7 +169,7 @@ type Order struct {
 
 // Orders lists them, by target.
 func (b *Books) Orders() (orders []Order) {
-	for _, action := range []record.OrderAction{record.Suspend, record.Quarantine} {
+	for _, action := range []record.OrderAction{record.Suspend, record.Quarantine, record.Close} {
 		for target, count := range b.Emergency.counts(action) {
 			if count%2 == 1 {
 				orders = append(orders, Order{Action: action, Target: target, Serial: count - 1, Needed: b.votesNeeded(), InForce: true})

@@ -39,6 +39,9 @@ $` + home.PassphraseVariable + ` names. FILE is replaced only once the new backu
 data is checked first, and the backup fails if that is damaged, or could not run by itself.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if isWithin(filepath.Dir(args[0]), dir) {
+				return misused(cmd, fmt.Errorf("save the backup outside %s; it would be lost with that, and each later backup would hold it", dir))
+			}
 			err := writeWhole(args[0], !unencrypted, func(w io.Writer) error { return archive(cmd.Context(), dir, args[0], !noData, w) })
 			if errors.Is(err, home.ErrNoPassphrase) {
 				return misused(cmd, fmt.Errorf("a backup holds keys: %w, or give --unencrypted", err))
@@ -59,6 +62,22 @@ data is checked first, and the backup fails if that is damaged, or could not run
 	// else encrypts them. Not measured, and in no journal entry.
 	cmd.Flags().BoolVar(&unencrypted, "unencrypted", false, "write a plain .tar.zst, if you protect it some other way")
 	return cmd
+}
+
+// isWithin reports whether a folder is dir or lies under it, by whatever names.
+func isWithin(folder, dir string) bool {
+	top, err := os.Stat(dir)
+	var below os.FileInfo
+	for ; err == nil; folder += "/.." {
+		info, err := os.Stat(folder)
+		if err != nil || os.SameFile(info, below) {
+			break
+		} else if os.SameFile(info, top) {
+			return true
+		}
+		below = info
+	}
+	return false
 }
 
 // archive has the node write the backup if it is running, and otherwise keeps it from starting.

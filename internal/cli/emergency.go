@@ -26,6 +26,8 @@ func emergencyCommand() *cobra.Command {
 		orderCommand(record.Resume, "APP", "Undo a suspension"),
 		orderCommand(record.Quarantine, "CONTRACT", "Refuse new questions on a contract, and hold its open ones"),
 		orderCommand(record.Release, "CONTRACT", "Undo a quarantine"),
+		orderCommand(record.Close, record.WholeNetwork, "Take no request from anyone, and hold every appeal window, as before an upgrade"),
+		orderCommand(record.Reopen, record.WholeNetwork, "Open a network that was closed"),
 		ordersCommand())
 	cmd.Long = `Each operator runs the same command beside its running node, which signs that vote and puts
 it on the log. The order takes effect once over two thirds have. There is no folder and no

@@ -18,6 +18,7 @@ type clock struct {
 	Tick     time.Duration        // between blocks, lately
 	Beat     time.Duration        // the same, but hardly moved by one long gap
 	Unsealed []certificate.Moment // the heights that await their seals, oldest first
+	Stopped  bool                 // while the network is closed
 }
 
 const (
@@ -79,7 +80,9 @@ func (c *clock) sealed(height uint64) {
 // headroom is how much further the clock may run. A seal needs over half of the validators to have
 // applied its block, so one that is late shows that most have yet to see what has begun since.
 func (c *clock) headroom() time.Duration {
-	if len(c.Unsealed) == 0 {
+	if c.Stopped {
+		return 0
+	} else if len(c.Unsealed) == 0 {
 		return mostTick
 	}
 	return c.Unsealed[0].Clock + max(usualSealing*c.Tick, time.Second) - c.Now.Clock

@@ -19,9 +19,9 @@ func weightOf(a *accounts.Appeal) int {
 	return weight
 }
 
-// noteFlood comes after a block's requests, and before any window closes.
+// noteFlood comes after a block's requests, and before any window closes. A closed network shuts appeals out as a flood may.
 func (h *Hall) noteFlood() {
-	if h.appealed >= FloodWeight {
+	if h.appealed >= FloodWeight || h.books.IsClosed() {
 		h.kernel.HoldWindows()
 	}
 	h.appealed = 0

@@ -78,6 +78,7 @@ func (h *Hall) Apply(block Block) Effects {
 		block.Read()
 		defer block.Votes.Release()
 	}
+	h.clock.Stopped = h.books.IsClosed()
 	now := h.clock.tick(block)
 	h.kernel.Begin(now)
 	if block.Change != nil {

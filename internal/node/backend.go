@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -33,6 +34,9 @@ func (b backend) Submit(ctx context.Context, request *record.Request) (seal.Proo
 		if err := b.Sync(ctx); err != nil {
 			return seal.Proof{}, nil, err
 		}
+	}
+	if request.Kind != record.Order && b.replica.IsClosed() {
+		return seal.Proof{}, nil, errors.New("the validators have closed the network for a while")
 	}
 	carry := b.outbox.Carry
 	if request.Kind == record.Appeal {

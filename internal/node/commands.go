@@ -32,7 +32,7 @@ func (n *node) serveCommands(ctx context.Context) error {
 func (n *node) serveHaltedCommands(ctx context.Context, reason error) error {
 	refuse := func(context.Context, []byte, io.Writer) error { return fmt.Errorf("the node has halted: %w", reason) }
 	return control.Serve(ctx, n.home, map[string]control.Handler{
-		control.Backup: func(ctx context.Context, _ []byte, w io.Writer) error { return custody.BackUpClosed(ctx, n.home, w) },
+		control.Backup: func(ctx context.Context, _ []byte, w io.Writer) error { return custody.BackUpHalted(ctx, n.home, w) },
 		control.HandIn: refuse, control.Vote: refuse, control.Orders: refuse, control.Vouch: refuse, control.Rules: refuse,
 	})
 }

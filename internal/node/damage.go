@@ -11,7 +11,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
-	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/order"
 )
 
@@ -140,14 +139,16 @@ func (n *node) awaitRecords(ctx context.Context) error {
 
 // watchForRecoveries ends the node if one has given up results that its store had at the start.
 // The log tells that only of its own blocks, which may have been lost.
-func (n *node) watchForRecoveries(ctx context.Context, had replica.Reach) error {
+func (n *node) watchForRecoveries(ctx context.Context) error {
 	for ; ctx.Err() == nil; sleep(ctx, rescueInterval) {
-		if custody.IsGivenUp(had, n.log.Recoveries()) {
-			return fmt.Errorf("this node's store has come to block %d, and %w", had.Applied, order.ErrGivenUp)
+		if n.isGivenUp() {
+			return fmt.Errorf("this node's store has come to block %d, and %w", n.had.Applied, order.ErrGivenUp)
 		}
 	}
 	return ctx.Err()
 }
+
+func (n *node) isGivenUp() bool { return custody.IsGivenUp(n.had, n.log.Recoveries()) }
 
 // lastRecovery returns the time of the last one that may have given blocks up, or zero.
 func lastRecovery(h *home.Home) (last time.Time) {

@@ -43,11 +43,19 @@ func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) 
 	}
 }
 
-// isReplaying implements [order.Config.Replaying]. A node that needs a snapshot is not: there may be none until the log moves.
+// isReplaying implements [order.Config.Replaying]. There may be no snapshot until the log moves,
+// so a node that needs one waits only for word of a peer that can take appeals.
 func (n *node) isReplaying(head uint64) bool {
-	isOpen := n.donor.Load() != nil
-	return !isOpen || n.replica.Height() < head && n.leastSnapshot() == 0
+	switch {
+	case n.donor.Load() == nil:
+		return true
+	case n.replica.Height() >= head:
+		return false
+	}
+	return n.leastSnapshot() == 0 || !n.peerAtWork.Load()
 }
+
+func (n *node) isAtWork() bool { return n.leastSnapshot() == 0 && n.checkLag() == nil }
 
 func (n *node) inspect(raw order.Block) (*replica.Block, error) {
 	if n.log.Head() > raw.Height+blocksAhead {

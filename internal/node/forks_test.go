@@ -53,7 +53,11 @@ func TestAHaltedNodeCanBeBackedUp(t *testing.T) {
 	v, proof, file := n.Cluster.Nodes[0], n.results[n.asked[0]].Proof, filepath.Join(t.TempDir(), "backup")
 	n.report(0, client.Fork{One: *proof, Other: n.forge(proof.Height).Proof})
 	n.await("a halt", func() bool { return n.status(0).Halted != "" })
+	n.must(os.MkdirAll(filepath.Join(v.Home.Data(), home.DamagedDir, "log-1"), 0o700))
 	n.command("backup", file, "--dir", v.Home.Dir, "--unencrypted")
+	if err := n.backUp(0, filepath.Join(v.Home.Dir, "backup")); err == nil || !strings.Contains(err.Error(), "outside") {
+		t.Errorf("a backup into the node's own directory gave %v", err)
+	}
 	restored := &home.Home{Dir: filepath.Join(t.TempDir(), "restored")}
 	n.command("restore", file, "--dir", restored.Dir)
 	if held, err := os.ReadDir(restored.StoreDir()); len(held) == 0 {

@@ -21,10 +21,11 @@ func (b backend) SyncLately(ctx context.Context) error {
 		if level := b.levelAt.Load(); level != nil && called.Sub(*level) < maxStale {
 			return nil
 		}
-		if height, ok := b.log.Frontier(since); ok && (!isKnown || height < frontier) { // A liar may have been the first to answer.
+		// Peers that stand below the blocks that this node began with may have given those up.
+		if height, ok := b.log.Frontier(since); ok && height+1 >= b.hadBlocks && (!isKnown || height < frontier) { // A liar may have been the first to answer.
 			frontier, isKnown = height, true
 		}
-		if isKnown && b.replica.Height() >= frontier {
+		if isKnown && b.replica.Height() >= frontier && !b.isGivenUp() {
 			b.levelAt.Store(&since)
 			return nil
 		}

@@ -71,9 +71,10 @@ type node struct {
 	pace      pace.Meter
 	roll      rollCall
 
-	donor   atomic.Pointer[snapshot.Donor] // nil until the log is open
-	fetched *snapshot.Snapshot             // to be installed
-	forgone atomic.Uint64                  // see [api.Health]
+	donor      atomic.Pointer[snapshot.Donor] // nil until the log is open
+	fetched    *snapshot.Snapshot             // to be installed
+	peerAtWork atomic.Bool                    // see [snapshot.Donor.AtWork]
+	forgone    atomic.Uint64                  // see [api.Health]
 
 	address     address // that the epochs on file gave it
 	beganAdrift bool    // it could not listen there. Its original may be running, so it does no work until it votes.
@@ -81,6 +82,8 @@ type node struct {
 	post      post        // belongs to the goroutine that applies blocks
 	shareless atomic.Bool // it lacks its share of the seal's key for this epoch
 
+	had           replica.Reach             // by its store, at the start
+	hadBlocks     uint64                    // by that or its log
 	damagedAt     int64                     // in Unix seconds; 0 unless this process began with damaged data
 	knownRecovery time.Time                 // the last that it knew of when this process began
 	rebuilding    atomic.Bool               // damaged data has been set aside, and it has not caught up since
@@ -209,7 +212,9 @@ func (n *node) live(ctx context.Context) (err error) {
 	defer func() { err = cmp.Or(err, log.Close()) }()
 
 	n.log = log
-	n.donor.Store(snapshot.NewDonor(n.store, log.Anchor))
+	donor := snapshot.NewDonor(n.store, log.Anchor)
+	donor.AtWork = n.isAtWork
+	n.donor.Store(donor)
 	n.notebook = desk.NewNotebook(h.GroundsDir(), len(h.Genesis.Validators), n.logger)
 	n.desk = desk.New(judge.Config{
 		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Slots: h.Settings.Slots, Pace: n.pace.Seats,
@@ -240,6 +245,7 @@ func (n *node) run(parent context.Context) error {
 	if err != nil {
 		return err
 	}
+	n.had, n.hadBlocks = had, max(had.Applied, n.log.Head())
 
 	parts, ctx := errgroup.WithContext(parent)
 	blocks, previews, toKeep := make(chan *replica.Block, blocksAhead), make(chan *replica.Block, 1), make(chan decided)
@@ -258,7 +264,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.followSuspicions(ctx) })
 	parts.Go(func() error { return n.awaitRebuilt(ctx) })
 	parts.Go(func() error { return n.watchForForks(ctx) })
-	parts.Go(func() error { return n.watchForRecoveries(ctx, had) })
+	parts.Go(func() error { return n.watchForRecoveries(ctx) })
 	parts.Go(func() error { return n.tellTrouble(ctx) })
 	parts.Go(func() error { n.outbox.Run(ctx); return nil })
 	parts.Go(func() error { n.weedAppeals(ctx); return nil })

@@ -26,11 +26,21 @@ func (n *node) voteForOrder(ctx context.Context, order control.Order) (control.O
 	if voted {
 		return order, nil
 	}
+	if order.Action != record.Reopen && order.Action != record.Close && n.replica.IsClosed() {
+		return order, errors.New("the network is closed, and takes no other order; run tallyhall emergency open network first")
+	}
 	vote := record.OrderBody{Validator: n.home.Settings.Self, Action: order.Action, Target: order.Target, Serial: *order.Serial}
 	request := &record.Request{Kind: record.Order, Body: vote.Encode()}
 	request.Sign(n.home.Network, n.home.Keys.Signing)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if order.Action == record.Close { // A vote that comes too late gets no receipt.
+		go func() { n.awaitClosed(ctx); cancel() }()
+	}
 	_, refusal, err := backend{n}.Submit(ctx, request)
-	if err != nil {
+	if counted, _ := n.countVotes(order); err != nil && counted.Carried {
+		return counted, nil
+	} else if err != nil {
 		return order, err
 	} else if refusal != nil {
 		return order, fmt.Errorf("the vote is refused: %s", refusal.Detail)
@@ -38,6 +48,12 @@ func (n *node) voteForOrder(ctx context.Context, order control.Order) (control.O
 	n.logger.Warn("voted for an emergency order", "action", order.Action, "target", order.Target)
 	order, _ = n.countVotes(order)
 	return order, nil
+}
+
+func (n *node) awaitClosed(ctx context.Context) {
+	for ctx.Err() == nil && !n.replica.IsClosed() {
+		sleep(ctx, rescueInterval)
+	}
 }
 
 // countVotes says how far an order has come, and whether this validator's vote is
@@ -49,8 +65,7 @@ func (n *node) countVotes(order control.Order) (_ control.Order, voted bool) {
 		if order.Serial == nil {
 			order.Serial = &serial
 		}
-		undoes := order.Action == record.Resume || order.Action == record.Release
-		order.Carried, order.Missing = serial != *order.Serial || (serial%2 == 1) != undoes, nil
+		order.Carried, order.Missing = serial != *order.Serial || (serial%2 == 1) != order.Action.Undoes(), nil
 		voted = order.Carried
 		for _, o := range books.Orders() {
 			if o.Action == order.Action && o.Target == order.Target && !order.Carried {

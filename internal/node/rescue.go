@@ -59,7 +59,7 @@ func (n *node) rescue(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		asker.Began = began
+		asker.Began, asker.AtWork = began, func() { n.peerAtWork.Store(true) }
 		fetched, err := asker.Fetch(ctx, func() uint64 {
 			if len(n.log.Epochs()) > len(epochs) {
 				return 0 // Start over with the new members. The history so far is kept.

@@ -627,5 +627,10 @@ func TestAStoreThatOutlastsItsLogAndARecoveryServesNothing(t *testing.T) {
 	n.Cluster.Nodes = all
 	n.must(os.RemoveAll(all[0].Home.LogDir()))
 	n.startAll()
-	n.await("it to halt", func() bool { return n.said(0, "A recovery that you missed") > 0 })
+	n.await("it to halt", func() bool {
+		if n.send("GET", "/v1/questions/"+n.asked[0], "") == 200 {
+			t.Fatal("it served a result that was given up")
+		}
+		return n.said(0, "A recovery that you missed") > 0
+	})
 }

@@ -21,6 +21,15 @@ func TailOf(cfg Config, from uint64) (Tail, error) {
 	})
 }
 
+// FirstBlock returns the lowest height that a closed log has, or 0.
+func FirstBlock(cfg Config) (first uint64, err error) {
+	err = withClosed(cfg, vfs.Default, func(c closed) error {
+		first = uint64(min(c.disk.base.Load(), c.disk.height()))
+		return nil
+	})
+	return first, err
+}
+
 // ReadClosed proves and visits some blocks, by the epochs of a closed log. For each, one of the tails must be true.
 func ReadClosed(cfg Config, from, through uint64, tails []Tail, visit func(Block)) error {
 	return withClosed(cfg, vfs.Default, func(c closed) error {

@@ -83,7 +83,15 @@ const (
 	Resume     OrderAction = "resume"
 	Quarantine OrderAction = "quarantine" // a contract
 	Release    OrderAction = "release"
+	Close      OrderAction = "close" // the [WholeNetwork]
+	Reopen     OrderAction = "open"
 )
+
+// WholeNetwork is the target of [Close] and [Reopen].
+const WholeNetwork = "network"
+
+// Undoes reports whether an action ends an earlier order.
+func (a OrderAction) Undoes() bool { return a == Resume || a == Release || a == Reopen }
 
 // A HookList is a validator's note of the webhooks that one application has there, by which it can
 // tell that its own disk is out of date. It counts only in that validator's own batch, and decides nothing.

@@ -149,6 +149,7 @@ func (a *agreement) certify(ctx context.Context, link record.Link) (*Certificate
 	}
 	c := newCertificate(a.level, link, sealed)
 	c.History = order.HistoryIn(a.Home.MarkFile())
+	c.Unlisted = slices.Concat(recovery.ReadAll[[]order.Recovery](a.Folder, "recovered-*.json")...)
 	signature, err := a.sign(ctx, history, c.domain(a.Home.Network))
 	c.HistorySignature = signature[:]
 	return c, err

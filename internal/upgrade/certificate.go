@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/recovery"
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
@@ -24,6 +25,10 @@ type Certificate struct {
 	// History lists the log's recoveries, the upgrade's own included. A latecomer needs them before there is any block to list them.
 	History          []byte `json:"history"`
 	HistorySignature []byte `json:"history_signature"`
+
+	// Unlisted are the recoveries of format 1, which only those who took part in them had a note of. They are the word of
+	// those, and not the network's. A false one can only keep a latecomer from using its own copy of the results.
+	Unlisted []order.Recovery `json:"unlisted,omitempty"`
 
 	root        record.Digest
 	lastOldSeal uint64

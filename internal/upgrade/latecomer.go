@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/order"
 )
 
@@ -18,7 +20,7 @@ func (r *Run) hasRunSince(certificate *Certificate) bool {
 // follow readies a validator that took no part. It keeps its results, and will get the state from its peers.
 func (r *Run) follow(ctx context.Context, certificate *Certificate, work workingCopy) error {
 	r.Say("The others have upgraded, at block %d. This validator will get the state from them.", certificate.Height())
-	applied, err := work.keepResultsThrough(ctx, certificate.lastOldSeal, r.progress("results converted"))
+	applied, err := work.keepResults(ctx, certificate, r.progress("results converted"))
 	if err != nil {
 		return err
 	}
@@ -38,20 +40,23 @@ func (r *Run) follow(ctx context.Context, certificate *Certificate, work working
 const keepAndTell = "Its data may have the only copy of some results, so tell the other operators. " +
 	"To join them, move the data directory to a safe place, and start the node with this program"
 
-// keepResultsThrough leaves only the old results, unless the node has applied a block that the others did without.
-func (w workingCopy) keepResultsThrough(ctx context.Context, lastOldSeal uint64, counted func()) (applied uint64, _ error) {
+// keepResults leaves only the old results, unless the node has applied a block that the others did without.
+func (w workingCopy) keepResults(ctx context.Context, certificate *Certificate, counted func()) (applied uint64, _ error) {
 	old, err := w.openOld(ctx, counted)
 	if err != nil {
 		return 0, err
 	}
 	defer old.Close()
 	sealed, sealedErr := old.LastSealed()
-	applied, appliedErr := old.LastApplied()
-	switch err := cmp.Or(sealedErr, appliedErr); {
+	reach, reachErr := replica.ReachOf(old)
+	applied, lastOldSeal := reach.Applied, certificate.lastOldSeal
+	switch err := cmp.Or(sealedErr, reachErr); {
 	case err != nil:
 		return 0, err
 	case sealed > lastOldSeal:
 		return 0, fmt.Errorf("this node has a seal of block %d, and the upgrade went on from that of block %d\n%s", sealed, lastOldSeal, keepAndTell)
+	case custody.IsGivenUp(reach, certificate.Unlisted):
+		return 0, fmt.Errorf("%w\n%s", order.ErrGivenUp, keepAndTell)
 	case applied > lastOldSeal:
 		return applied, nil
 	}

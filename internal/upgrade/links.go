@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -67,11 +68,14 @@ func (w workingCopy) renew(name string) error {
 	if target == "" {
 		return os.Mkdir(w.path(name), 0o700)
 	}
-	dir, err := os.MkdirTemp(filepath.Dir(target), fmt.Sprintf("%s-format-%d-", name, home.Format))
-	if err != nil {
+	dir := filepath.Join(filepath.Dir(target), fmt.Sprintf("%s-format-%d-%d", name, home.Format, rand.Uint64()))
+	if err := cmp.Or(os.Symlink(dir, w.path(name)), durable.SyncDir(w.dir)); err != nil { // first, so that the next run finds the folder
+		return err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil {
 		return fmt.Errorf("%s is a link, so the new data goes beside what it leads to: %w", database, err)
 	}
-	return cmp.Or(durable.SyncDir(filepath.Dir(dir)), os.Symlink(dir, w.path(name)))
+	return durable.SyncDir(filepath.Dir(dir))
 }
 
 // removeWithTarget removes what [workingCopy.renew] has made.

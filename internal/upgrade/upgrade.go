@@ -10,6 +10,7 @@
 // The operators share a folder, which they need not trust. Beside the files of a [recovery.Run] it has:
 //
 //	tail-N.json       the blocks that validator N has after its checkpoint
+//	recovered-N.json  the recoveries that validator N took part in under format 1, if any
 //	converted-N.json  the root that validator N has come to, signed
 //	consent-N.json    the same again, once its directory is closed to the old program
 //	share-N.json      its share of the seal of H
@@ -183,6 +184,11 @@ func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Re
 
 // plan finds the block to go on from. The logs may end anywhere before it, so each operator reads the rest in the others' tails.
 func (r *Run) plan(ctx context.Context, stop *recovery.Run, old *source, tail order.Tail) (plan recovery.Plan, err error) {
+	if signed, _ := oldMark(r.Home); signed.Recoveries != nil {
+		if err := stop.Post(fileOf("recovered", r.Home.Settings.Self), signed.Recoveries); err != nil {
+			return plan, err
+		}
+	}
 	if err := cmp.Or(makeStandIn(r.Home), stop.Post(fileOf("tail", r.Home.Settings.Self), tail)); err != nil {
 		return plan, err
 	}

@@ -129,9 +129,9 @@ func TestALatecomerGivesUpNoSeal(t *testing.T) {
 	level := append(record.Encode(record.Total{}), make([]byte, 4*len(record.Digest{}))...)
 	check(t, old.Set(oldKey(oldLevels, 20), level, nil), old.Set(oldKey(oldSeals, 20), []byte{1}, nil), old.Flush(), old.Close())
 	work := workingCopy{h, workDir(h), legacy.Format4}
-	_, err = work.keepResultsThrough(t.Context(), 20, nil)
+	_, err = work.keepResults(t.Context(), &Certificate{lastOldSeal: 20}, nil)
 	check(t, err)
-	if _, err := work.keepResultsThrough(t.Context(), 14, nil); err == nil || !strings.Contains(err.Error(), "has a seal of block 20") {
+	if _, err := work.keepResults(t.Context(), &Certificate{lastOldSeal: 14}, nil); err == nil || !strings.Contains(err.Error(), "has a seal of block 20") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -8,4 +8,7 @@
 
 **Test.** `TestAPayerAloneCannotMoveAPolicyThatNeedsAMove`, in `internal/hall`.
 
-**Cost.** A large book waits for its holders. An offer that rules 3 took without consent is not undone.
+**Cost.** A large book waits for its holders.
+
+An offer that rules 3 took without consent still pays what it awards. But it denies no earlier loss, and both parties are told at the upgrade: see `TestAnOfferThatNobodyConsentedToDeniesNoEarlierLoss`.
+Undoing it would have stopped the claims of every payer who had followed that release's guide.

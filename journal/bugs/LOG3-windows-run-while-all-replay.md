@@ -12,4 +12,4 @@
 
 **Cost.** A restart of all takes as long as the replay of over two thirds.
 
-**Left.** A node that needs a snapshot does not wait, since there may be none until the log moves. A node still needs a few blocks after the restart before it takes requests.
+**Left.** A node still needs a few blocks after the restart before it takes requests.

@@ -9,5 +9,8 @@ A refusal now names the validators that carried requests.
 
 **Test.** `scripts/upgrade/drill.py` has a suspended application go on revoking keys through the last stop.
 
-**What is left.** With the APIs open, as in the tester's script, the upgrade is still refused. A lying validator can carry requests until the others shut it out.
-An order on the log to stop would end both for later releases, and was not built.
+**From rules 4 on,** `emergency close network` is an order on the log. Every replica then drops all requests and sealed reads, but for each validator's one vote to open it.
+The network's clock stands, and checkpoints go by the date. Holding windows as a flood does was not enough, since they would have run out meanwhile.
+The test is `TestAClosedNetworkTakesNothingAndUsesUpNoWindow`. There are no later rules yet, so no upgrade has been made from such a stop.
+
+**A limit.** With the APIs of a released program open, as in the tester's script, the upgrade is still refused. That program has acknowledged what its checkpoint lacks.

@@ -17,7 +17,8 @@ The third cut short a seal that a waiting question had called for. That is right
 
 **Tests.** `e2e/upgrade_format1_test.go`, on networks that fb83952 wrote, and `scripts/upgrade/drill.py OLD NEW 7`.
 
-**What is left.** Format 1 listed no recovery in its headers, so an upgrade forgets those, and cannot tell a latecomer that it missed one. No specimen has had a recovery.
-Rules 1 let a beginning join an incident from twice the tolerance away, and kept no note of it. Today's rules take such a beginning for another incident.
+**Two more faults.** Rules 1 let a beginning join an incident from twice the tolerance away, and kept no note of it, so today's rules paid it again. A carried incident now keeps those bounds.
+Making such a beginning an incident of its own would have swallowed the next three days' losses. The test is `TestABeginningThatJoinedAnIncidentUnderRules1IsNotPaidAgain`.
 
-**Still open.** `TestABeginningThatJoinedAnIncidentUnderRules1IsNotPaidAgain` shows that such a beginning is paid again, and is expected to fail.
+Format 1 noted a recovery only at those who took part, so a latecomer was not told that it had missed one. They now hand those on in `upgrade.json`, unsealed, since their lists may differ.
+The test is `TestALatecomerOfFormat1IsToldOfARecoveryThatItMissed`. It adds the recovery to a specimen's mark: no specimen has had a real one.

@@ -5,11 +5,15 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -177,5 +181,29 @@ func TestADamagedTextThatTheIndexLacksIsDestroyed(t *testing.T) {
 	}
 	s = &safe{dir: s.dir}
 	defer s.close()
+	wantErased(t, s, e.Author)
+}
+
+func TestAnIndexWhoseManifestMeetsAFullDiskIsMadeAgain(t *testing.T) {
+	var full atomic.Bool
+	s := &safe{dir: t.TempDir(), fs: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "MANIFEST-") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))}
+	defer s.close()
+	e := &Entry{Question: record.QuestionFor("app", "1"), Author: "private words"}
+	if err := errors.Join(s.put(e), s.put(&Entry{Question: record.QuestionFor("app", "2"), Author: "another"})); err != nil {
+		t.Fatal(err)
+	}
+	full.Store(true)
+	if _, err := s.index.AsyncFlush(); err != nil {
+		t.Fatal(err)
+	}
+	for range 5 { // Pebble tries again.
+		<-s.stuck
+	}
+	full.Store(false)
 	wantErased(t, s, e.Author)
 }

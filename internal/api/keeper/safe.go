@@ -14,8 +14,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -39,6 +41,7 @@ var errClosed = errors.New("the node is stopping")
 // The index has no text, and is never synced: it catches up from the file.
 type safe struct {
 	dir string
+	fs  vfs.FS // of the index; nil for the real one
 
 	life  sync.RWMutex // held to use the file and the index, and alone to open or close them
 	file  *os.File
@@ -137,7 +140,7 @@ func (s *safe) open() (err error) {
 }
 
 func (s *safe) openIndex() error {
-	options := &pebble.Options{DisableWAL: true, CacheSize: 2 << 20, MemTableSize: 2 << 20, Logger: quiet{}}
+	options := &pebble.Options{DisableWAL: true, CacheSize: 2 << 20, MemTableSize: 2 << 20, Logger: quiet{&s.damaged}, FS: s.fs}
 	options.FormatMajorVersion = pebble.FormatNewest // An older table's footer has no checksum, and damage to it can panic.
 	// Pebble tries a failed flush again for ever, so nothing may wait for one: neither a writer, nor close.
 	options.MemTableStopWritesThreshold, options.L0StopWritesThreshold = neverStall, neverStall
@@ -450,8 +453,18 @@ func (s *safe) close() {
 }
 
 // quiet silences Pebble, whose errors are returned.
-type quiet struct{}
+type quiet struct{ damaged *atomic.Bool }
 
-func (quiet) Infof(string, ...any)              {}
-func (quiet) Errorf(string, ...any)             {}
-func (quiet) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+func (quiet) Infof(string, ...any)  {}
+func (quiet) Errorf(string, ...any) {}
+
+// Fatalf gives the index up if the disk has refused a write to its manifest. Pebble then fails that flush as it would any other.
+func (q quiet) Fatalf(format string, args ...any) {
+	for _, arg := range args {
+		if err, ok := arg.(error); ok && errors.As(err, new(syscall.Errno)) {
+			q.damaged.Store(true)
+			return
+		}
+	}
+	panic(fmt.Sprintf(format, args...))
+}

@@ -28,6 +28,20 @@ func BackUpClosed(ctx context.Context, h *home.Home, w io.Writer) error {
 	return BackUp(ctx, h, h, w)
 }
 
+// BackUpHalted is for a node that will rebuild nothing more. What it has set aside is no bar, unless that has more than its store.
+func BackUpHalted(ctx context.Context, h *home.Home, w io.Writer) error {
+	inUse, _ := reachOf(h.StoreDir()) // BackUp says why it cannot be read.
+	for _, a := range asides(h) {
+		if !a.isStore {
+			continue
+		}
+		if reach, err := reachOf(a.dir); err == nil && hasMore(reach, inUse) {
+			return fmt.Errorf("nothing was saved, since %s has more than the store in use; copy all of %s instead", a.dir, h.Dir)
+		}
+	}
+	return BackUp(ctx, h, h, w)
+}
+
 // BackUp writes a backup of a validator, with the data of a directory that is still.
 // It writes nothing unless a network could be recovered from that data alone.
 func BackUp(ctx context.Context, h, still *home.Home, w io.Writer) error {

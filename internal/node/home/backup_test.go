@@ -301,3 +301,21 @@ func TestWhatAKilledRestoreOrBackupLeftIsRemoved(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreFillsEmptyDisksOfTheDatabases(t *testing.T) {
+	old := directory(t, map[string]string{
+		SettingsFile: "{}", KeysFile: "old", genesisFile: ourGenesis, "data/store/segments/1": "results", "data/log/1": "blocks", "data/format": FormatMark(Format),
+	})
+	var backup bytes.Buffer
+	noError(t, old.Archive(&backup, old.Data()))
+	h, disk := directory(t, map[string]string{"data/store/lost+found/1": "", "data/store/restoring/segments/1": "cut short"}), directory(t, nil)
+	noError(t, os.Symlink(disk.Dir, h.LogDir()))
+	_, err := Restore(bytes.NewReader(backup.Bytes()), h.Dir)
+	noError(t, errors.Join(err, h.CheckFormat()))
+	if h.content("data/store/segments/1") != "results" || disk.content("1") != "blocks" || exists(filepath.Join(disk.Dir, restoringDir)) {
+		t.Error("the disks did not get just the databases")
+	}
+	if _, err := Restore(&backup, h.Dir); err == nil {
+		t.Error("it was restored over them")
+	}
+}

@@ -2,6 +2,7 @@
 // operators share a folder, which they need not trust:
 //
 //	holding-N.json      what validator N has of the log, signed
+//	store-N.json        where validator N could replay from
 //	plan.json           the block to go on from, drafted by whoever comes first
 //	endorsement-N.json  validator N's signature of the plan
 //
@@ -77,6 +78,9 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 	if err != nil {
 		return agreed.Recovery, err
 	}
+	if err := r.checkSomeStore(agreed.draft); err != nil {
+		return agreed.Recovery, err
+	}
 	if err := r.checkNothingLost(agreed.draft); err != nil && !r.AcceptLoss {
 		if r.applied > agreed.Height {
 			err = fmt.Errorf("%w\nThis validator's own store has results up to block %d. If you go on, it is kept, and no longer served", err, r.applied)
@@ -150,7 +154,10 @@ func (r *Run) lookAtStore(ctx context.Context) error {
 	}
 	applied, err := results.LastApplied()
 	r.applied = int64(applied)
-	return errors.Join(err, results.Close())
+	if err := errors.Join(err, results.Close()); err != nil {
+		return err
+	}
+	return r.postFooting(ctx)
 }
 
 // gather posts what this member holds, and waits until all the others have. It returns

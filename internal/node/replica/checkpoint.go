@@ -124,6 +124,9 @@ const (
 // once the shelf's changes take more memory than it would.
 func (r *Replica) checkpointDue(before, now certificate.Moment) bool {
 	every := r.genesis.CheckpointEvery
+	if r.hall.Books().IsClosed() { // Its clock stands still.
+		return now.Unix/every.Milliseconds() > before.Unix/every.Milliseconds()
+	}
 	followsALargeOne := 2*r.last.size > leastReplay && now.Clock < r.lastTaken+every/2
 	isTime := now.Clock/every > before.Clock/every && !followsALargeOne
 	return isTime || r.logBytes.Load()-r.last.logBytes > max(2*r.last.size, leastReplay) ||
@@ -184,7 +187,7 @@ func (d *draft) encode(first []byte, rest iter.Seq[[]byte], wanted bool) {
 // dueDraft returns the draft whose statement goes under the root of the block after a moment,
 // if any. Only a node that is replaying, or starved, has to wait for it.
 func (r *Replica) dueDraft(after certificate.Moment) (d *draft) {
-	if r.taken != nil && after.Clock >= r.taken.due {
+	if r.taken != nil && (after.Clock >= r.taken.due || r.hall.Books().IsClosed()) {
 		d, r.taken = r.taken, nil
 		<-d.encoded
 		r.last.size = d.Size

@@ -29,18 +29,9 @@ func (r *Replica) noteStall(height uint64) {
 // SealsStalled reports whether seals have stopped while the log goes on, so that it is no use to wait for one.
 func (r *Replica) SealsStalled() bool { return r.stalled.Load() }
 
-// onlyAppeals drops all that calls for a seal but new appeals, whose windows do not wait.
-// A client that gets no receipt sends its request again.
-func (r *Replica) onlyAppeals(batches []record.Verified) []record.Verified {
-	kept := make([]record.Verified, len(batches))
-	for i, batch := range batches {
-		kept[i].Batch = new(*batch.Batch)
-		kept[i].Challenges, kept[i].Looks = nil, nil
-		kept[i].Requests = slices.DeleteFunc(slices.Clone(batch.Requests), func(request record.Request) bool {
-			return request.Kind != record.Appeal || r.filed(&request)
-		})
-	}
-	return kept
+// isNewAppeal picks what a jam lets through, since windows do not wait for that.
+func (r *Replica) isNewAppeal(_ record.Validator, request *record.Request) bool {
+	return request.Kind == record.Appeal && !r.filed(request)
 }
 
 func (r *Replica) filed(appeal *record.Request) bool {

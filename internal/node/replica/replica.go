@@ -6,7 +6,7 @@
 // It neither speaks nor knows the time.
 //
 //	before a block  inspect.go rehearse.go responses.go replay.go
-//	deciding it     replica.go lobby.go statements.go epoch.go jam.go
+//	deciding it     replica.go lobby.go statements.go epoch.go jam.go closed.go
 //	keeping it      keep.go checkpoint.go
 //	readers         archive.go wait.go
 //	checking it     scrub.go fork.go
@@ -168,7 +168,10 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 	r.noteStall(block.Height)
 	jammed := r.jammed()
 	if jammed {
-		d.Block.Batches, d.Block.Votes = r.onlyAppeals(d.Block.Batches), nil
+		d.Block.Batches, d.Block.Votes = only(d.Block.Batches, r.isNewAppeal), nil
+	}
+	if books := r.hall.Books(); books.IsClosed() {
+		d.Block.Batches, d.Block.Votes = only(d.Block.Batches, books.IsVoteToOpen), nil
 	}
 	before := r.hall.Now()
 

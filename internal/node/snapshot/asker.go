@@ -63,6 +63,8 @@ type Asker struct {
 	Began time.Time
 	// Recovered returns the height up to which a recovery may have left the history on one disk.
 	Recovered func() uint64
+	// AtWork, if set, hears of each donor that says so. See [Donor.AtWork].
+	AtWork func()
 
 	slow     map[int]bool // the donors whose turns, at this length, ran out with nothing to show
 	haste    uint64
@@ -160,6 +162,11 @@ func (t *transfer) run() (*Snapshot, error) {
 		switch err := t.read(maxHeadingBytes, &h); {
 		case err != nil:
 			return nil, err
+		case h.AtWork:
+			if t.AtWork != nil {
+				t.AtWork()
+			}
+			continue
 		case h.None:
 			t.empty[t.donor] = true
 			return nil, errNothingNewer

@@ -28,6 +28,9 @@ var errNothingNewer = errors.New("the donor has no checkpoint as new as that")
 
 // A Donor serves snapshots from a node's store. It is safe for concurrent use.
 type Donor struct {
+	// AtWork, if set, reports whether this node has the state, and would take requests if the log moved. Askers are told.
+	AtWork func() bool
+
 	store     *store.Store
 	anchor    func(height uint64) ([]byte, error)
 	allowance *mesh.Allowance
@@ -58,6 +61,11 @@ func (d *Donor) Serve(ctx context.Context, asker int, link Link) error {
 	}
 	if err := errors.Join(record.Decode(frame, &g.want), g.spend(chunkBytes)); err != nil {
 		return err
+	}
+	if g.want.Least > 0 && d.AtWork != nil && d.AtWork() {
+		if err := g.send(record.Encode(heading{AtWork: true})); err != nil {
+			return err
+		}
 	}
 	saved, rows, err := d.store.OpenState()
 	if saved == nil {

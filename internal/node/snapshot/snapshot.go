@@ -60,6 +60,8 @@ type heading struct {
 	Level *level         `cbor:"1,keyasint,omitempty"`
 	Label *replica.Label `cbor:"2,keyasint,omitempty"`
 	None  bool           `cbor:"3,keyasint,omitempty"` // the donor has neither a checkpoint nor any history that is of use
+
+	AtWork bool `cbor:"4,keyasint,omitempty"` // see [Donor.AtWork]; another heading follows
 }
 
 type level struct {

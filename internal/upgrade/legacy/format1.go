@@ -113,6 +113,8 @@ type Mark struct {
 	Time   time.Time
 	Votes  [][]byte // the newest few
 	Locked bool     // it had precommitted a block at that height
+
+	Recoveries json.RawMessage // that it took part in, as today's marks list them
 }
 
 // ReadMark returns the last whole line of such a file. The lines of later formats end with a sum, and so are no JSON.

@@ -1,0 +1,282 @@
+package home
+
+import (
+	"archive/tar"
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// Restore puts a backup, encrypted or not, into dir. If dir still has a validator's
+// keys, it restores only the data, since the keys, shares and epochs there are newer
+// than the backup's, and the shares too if it has none. It replaces no file but
+// the mark, and changes nothing unless the backup is whole.
+func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
+	h := &Home{Dir: dir}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return false, err
+	}
+	lock, err := h.Lock()
+	if err != nil {
+		return false, err
+	}
+	defer lock.Close()
+	if err := h.checkNoData(); err != nil {
+		return false, err
+	}
+	if !exists(h.Data()) {
+		defer os.Remove(h.Data()) // unless it has been filled
+	}
+	// The data may have a disk of its own, so each part is unpacked where it is to stay.
+	files, data := h.restoring(), filepath.Join(h.Data(), restoringDir)
+	defer func() { _ = h.clearRestoring() }() // The next restore does it first.
+	if err := cmp.Or(h.clearRestoring(), os.MkdirAll(data, 0o700)); err != nil {
+		return false, err
+	}
+	if err := unpack(backup, files.Dir, data); err != nil {
+		return false, fmt.Errorf("the backup cannot be read: %w", err)
+	}
+	if err := checkRunnable(files.Dir, data); err != nil {
+		return false, fmt.Errorf("%w; nothing was restored", err)
+	}
+	onlyData = exists(filepath.Join(dir, KeysFile))
+	if _, err := os.Stat(filepath.Join(dir, KeysFile)); onlyData && err != nil {
+		return false, fmt.Errorf("%s is a link that leads nowhere; bring its disk back, or remove the link: %w", KeysFile, err)
+	}
+	lostShares := onlyData && !hasShares(dir) && hasShares(files.Dir)
+	first, err := h.lostFirstShare(files)
+	if err != nil {
+		return false, err
+	}
+	lostFirst := first != (seal.Secret{})
+	databases, err := os.ReadDir(data)
+	switch {
+	case err != nil:
+		return false, err
+	case h.contradicts(files, genesisFile):
+		return false, fmt.Errorf("the backup is of another network than %s", dir)
+	case lostShares && (h.contradicts(files, vaultFile) || files.contradicts(h, vaultFile)):
+		return false, fmt.Errorf("%s has lost its shares, and its keys are not encrypted as the backup's are; restore into a new directory", dir)
+	case onlyData && len(databases) == 0 && !lostShares && !lostFirst:
+		return false, fmt.Errorf("the backup holds no data, and %s has its keys already; if the validator has run anywhere else since, delete its file signed before you start it", dir)
+	case !onlyData && exists(filepath.Join(files.Dir, vaultFile)) && h.contradicts(files, vaultFile):
+		return false, fmt.Errorf("%s has a %s that would not open the backup's keys; restore into a new directory", dir, vaultFile)
+	}
+	if err := h.distrustMark(onlyData); err != nil {
+		return false, err
+	}
+	if shares := filepath.Join(dir, sharesDir); lostShares {
+		if err := errors.Join(os.MkdirAll(shares, 0o700), durable.SyncDir(dir), copyMissing(filepath.Join(files.Dir, sharesDir), shares)); err != nil {
+			return false, err
+		}
+	}
+	if lostFirst {
+		if err := h.KeepShare(0, first); err != nil {
+			return false, err
+		}
+	}
+	for _, place := range h.dataPlaces() {
+		if err := moveUp(place); err != nil {
+			return false, err
+		}
+	}
+	if err := durable.SyncDir(dir); err != nil || onlyData {
+		return onlyData, err
+	}
+	return false, copyMissing(files.Dir, dir)
+}
+
+// restoring is where a backup's keys and settings are unpacked.
+func (h *Home) restoring() *Home { return &Home{Dir: filepath.Join(h.Dir, dataDir+"-"+restoringDir)} }
+
+// dataPlaces may each be a disk of its own. The last gets the mark of the format, without which no node starts.
+func (h *Home) dataPlaces() []string { return []string{h.StoreDir(), h.LogDir(), h.Data()} }
+
+func (h *Home) clearRestoring() error {
+	err := os.RemoveAll(h.restoring().Dir)
+	for _, place := range h.dataPlaces() {
+		err = cmp.Or(err, os.RemoveAll(filepath.Join(place, restoringDir)))
+	}
+	return err
+}
+
+// moveUp gives a directory what was unpacked within it.
+func moveUp(place string) error {
+	entries, err := os.ReadDir(filepath.Join(place, restoringDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		err = cmp.Or(err, os.Rename(filepath.Join(place, restoringDir, entry.Name()), filepath.Join(place, entry.Name())))
+	}
+	return cmp.Or(err, durable.SyncDir(place))
+}
+
+// distrustMark comes before anything is restored. The validator may have moved away from
+// this directory, and voted elsewhere, so no witness here may confirm its mark. Without
+// the keys, a mark that shows no vote may never have been in use beside them.
+func (h *Home) distrustMark(hasKeys bool) error {
+	if hasKeys || order.HasVoted(h.MarkFile()) {
+		return order.Unconfirm(h.MarkFile())
+	}
+	if err := os.Remove(h.MarkFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDir(h.Dir)
+}
+
+// lostFirstShare returns the share that a founder's backup has among its keys, if h has those keys and no share at all.
+func (h *Home) lostFirstShare(backup *Home) (seal.Secret, error) {
+	var ours, theirs Keys
+	if hasShares(h.Dir) || ReadSecret(h.Dir, KeysFile, &ours) != nil || ours.Seal != (seal.Secret{}) || !exists(filepath.Join(backup.Dir, KeysFile)) {
+		return seal.Secret{}, nil
+	}
+	if err := ReadSecret(backup.Dir, KeysFile, &theirs); err != nil {
+		return seal.Secret{}, fmt.Errorf("%s has lost its shares, and the backup's keys cannot be read; restore into a new directory: %w", h.Dir, err)
+	} else if !bytes.Equal(ours.Signing, theirs.Signing) {
+		return seal.Secret{}, nil
+	}
+	return theirs.Seal, nil
+}
+
+func hasShares(dir string) bool {
+	return slices.ContainsFunc(shareFiles(dir), func(name string) bool { return path.Ext(name) == ".json" })
+}
+
+func (h *Home) checkNoData() error {
+	places := h.dataPlaces()
+	for _, place := range places {
+		held, err := os.ReadDir(place)
+		if err != nil && exists(place) {
+			return fmt.Errorf("%w; if it is a link, bring its disk back, or remove it", err)
+		}
+		for _, entry := range held {
+			if name := entry.Name(); name != restoringDir && name != lostAndFound && !slices.Contains(places, filepath.Join(place, name)) {
+				return fmt.Errorf("%s is not empty, and may be newer than the backup; move it away first", h.Data())
+			}
+		}
+	}
+	return nil
+}
+
+// contradicts reports whether h has a file that another directory has not, byte for byte.
+func (h *Home) contradicts(other *Home, name string) bool {
+	ours, _ := os.ReadFile(filepath.Join(h.Dir, name))
+	theirs, _ := os.ReadFile(filepath.Join(other.Dir, name))
+	return ours != nil && !bytes.Equal(ours, theirs)
+}
+
+// copyMissing gives one directory the files of another that it lacks. The keys come
+// last, so that a restore which was cut short is not taken for a whole one.
+func copyMissing(from, to string) error {
+	entries, err := os.ReadDir(from)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == KeysFile }); i >= 0 {
+		entries = slices.Concat(entries[:i], entries[i+1:], entries[i:i+1])
+	}
+	for _, entry := range entries {
+		source, target := filepath.Join(from, entry.Name()), filepath.Join(to, entry.Name())
+		if entry.IsDir() {
+			if err = errors.Join(os.MkdirAll(target, 0o700), durable.SyncDir(to)); err == nil {
+				err = copyMissing(source, target)
+			}
+		} else if !exists(target) {
+			err = copyFile(source, target)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func copyFile(from, to string) error {
+	info, err := os.Stat(from)
+	if err != nil {
+		return err
+	}
+	content, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	return durable.Replace(to, content, info.Mode().Perm())
+}
+
+// unpack puts a backup's data in one directory, and all its other files in another.
+func unpack(backup io.Reader, dir, data string) (err error) {
+	buffered := bufio.NewReader(backup)
+	backup = buffered
+	if start, _ := buffered.Peek(len(ageHeader)); string(start) == ageHeader {
+		if backup, err = decrypting(buffered); err != nil {
+			return err
+		}
+	}
+	plain, err := zstd.NewReader(backup)
+	if err != nil {
+		return err
+	}
+	defer plain.Close()
+	archive := tar.NewReader(plain)
+	for {
+		header, err := archive.Next()
+		if err == io.EOF {
+			break
+		} else if err != nil {
+			return err
+		}
+		if err := unpackFile(archive, header, dir, data); err != nil {
+			return err
+		}
+	}
+	if _, err := io.Copy(io.Discard, plain); err != nil { // The checksum comes last.
+		return err
+	} else if !exists(filepath.Join(dir, SettingsFile)) {
+		return errors.New("it is not a validator's")
+	}
+	return nil
+}
+
+func unpackFile(content io.Reader, header *tar.Header, dir, data string) error {
+	if !filepath.IsLocal(header.Name) || header.Typeflag != tar.TypeReg {
+		return fmt.Errorf("it holds %q, which no backup does", header.Name)
+	}
+	path := filepath.Join(dir, header.Name)
+	if name, isData := strings.CutPrefix(filepath.Clean(header.Name), dataDir+"/"); isData {
+		path = filepath.Join(data, name)
+		database, rest, _ := strings.Cut(name, "/")
+		if own := filepath.Join(filepath.Dir(data), database); rest != "" && exists(own) {
+			path = filepath.Join(own, restoringDir, rest)
+		}
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, header.FileInfo().Mode().Perm())
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path)))
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return !errors.Is(err, os.ErrNotExist)
+}
