@@ -34,6 +34,7 @@ type event struct {
 
 	// Only an upgrade sets these.
 	Loose    bool  // it is of rules 1, which let a beginning join from twice the tolerance away
+	Extent   int64 // how far from its anchor a beginning had been settled, perhaps by a wider tolerance than its policy has now
 	Untraced []int // the revisions that it may have been paid under, if nobody can tell what it was paid
 
 	// These are as one claim finds it: see [event.under].
@@ -77,6 +78,9 @@ func (e *event) includes(in contract.Incident) bool {
 	if e.Loose {
 		in.Tolerance *= 2
 	}
+	if e.Extent > in.Reach() && e.near(in) {
+		in.Within = e.Extent
+	}
 	return e.distance(in) <= in.Within || e.near(in) && e.distance(in) <= in.Reach()
 }
 
@@ -95,8 +99,13 @@ func (e *event) owes(in contract.Incident, award int64) int64 {
 
 // eventsAround returns the few events that an incident may be part of or near to, oldest first.
 func (b *Books) eventsAround(contract string, in contract.Incident) (events []event) {
-	from, to := in.Began-in.Reach()-in.Tolerance, in.Began+in.Reach()+in.Tolerance
-	if d := b.recent.get(contract); d != nil && !d.mayHaveEventsFrom(from) {
+	c := b.Peek(contract)
+	if c == nil {
+		return nil
+	}
+	reach := max(in.Reach(), b.formerReach(c)) + in.Tolerance
+	from, to := in.Began-reach, in.Began+reach
+	if !c.mayHaveEventsFrom(from) {
 		return nil
 	}
 	for key, value := range shelving.Under(b.host.Shelf, incidentSection.key(contract), appendTime(nil, from)) {

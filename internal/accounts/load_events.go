@@ -23,12 +23,22 @@ func (p *placement) checkTraced() error {
 	return nil
 }
 
+// formerReach returns the widest that a policy's incidents had before the moves of rules 3, which could narrow it.
+func (b *Books) formerReach(c *Contract) (reach int64) {
+	for _, m := range c.Moves {
+		if m.Carried {
+			reach = max(reach, b.Template(m.Template).parsed.IncidentAt(0).Reach())
+		}
+	}
+	return reach
+}
+
 func (b *Books) loadEvents(c *Contract, p *stream.Policy) {
 	for _, in := range b.traceIncidents(p) {
 		e := event{
 			Anchor: in.Anchor, First: in.First, Last: in.Last, Edges: [2]payout.Tally{inFull(in.Edges[0]), inFull(in.Edges[1])},
 			Early: boundsOf(in.Early), Late: boundsOf(in.Late), Doubted: in.Doubted, Offered: in.Offered, Moves: in.Moves, Loose: in.Loose,
-			Portions: b.portionsOf(c, in),
+			Portions: b.portionsOf(c, in), Extent: max(in.Last-in.Anchor, in.Anchor-in.First),
 		}
 		if e.Portions == nil {
 			had := inFull(in.Award)

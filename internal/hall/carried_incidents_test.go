@@ -147,3 +147,19 @@ func TestABeginningThatJoinedAnIncidentUnderRules1IsNotPaidAgain(t *testing.T) {
 	}
 	r.wantPaid(1, 100, 1000)
 }
+
+// Rules 3 settled hours 0, 71 and 80 as one incident, and then took a move to a tolerance that would not have.
+func TestAMoveOfRules3ToATighterTolerancePaysNothingAgain(t *testing.T) {
+	t.Parallel()
+	r, p := newCarried(t, []string{"{within: 2h}", "{within: 12h}"}), settled(oldPolicy("p"), 0, stream.Result{Answer: []byte(strikeAt(0)), Award: 1000, Paid: 1000})
+	r.publish(2)
+	p.Template, p.Moves = "strike@2", []stream.Move{{Earlier: "replace", Template: "strike"}}
+	in := &p.Incidents[0]
+	in.Last = founded.Add(80 * time.Hour).Unix()
+	in.Early, in.Late = in.Beginnings, in.Beginnings
+	r.carry(p)
+	r.skipTo(30 * ledgerDay)
+	r.wantPaid(2, 80, 0)
+	r.wantPaid(2, 81, 0)
+	r.wantPaid(2, 90, 1000)
+}
