@@ -106,7 +106,7 @@ func (q *Question) linkedBy(stage int) []string {
 func (q *Question) Weighed() (addresses []string) {
 	for _, r := range q.Rounds {
 		for _, a := range r.Articles {
-			if r.Appeal == 0 || r.LeavesAnswer() && r.Without == contract.NoLink {
+			if a.Relied && (r.Appeal == 0 || r.LeavesAnswer() && r.Without == contract.NoLink) {
 				addresses = append(addresses, a.Address)
 			}
 		}
@@ -129,7 +129,7 @@ func (q *Question) articles(relied bool) (addresses []string) {
 // mostSeen leaves a case room for the links of its appellants, whatever liars name.
 const mostSeen = 24
 
-// Seen returns what an appeal's later tries must read, given what its seats have named in this one and had before.
+// Seen returns what a hearing's later tries must read, given what its seats have named in this one and had before.
 func (n *Naming) Seen(before []Article) (seen []Article) {
 	for _, relied := range []bool{true, false} {
 		for _, a := range slices.Concat(n.Articles, before) {

@@ -21,6 +21,7 @@ import (
 //
 // A link that only some seats could read may leave no count that passes. That round is kept and held in the same way, but it has
 // no answer to fall back on, since the old one is what its readers saw corrected. A try that fails for another reason may replace it.
+// If it is a try that such a link divides, and [Counter.Refutes], the hold ends in that try, and not in the kept count.
 type Hold struct {
 	_     struct{} `cbor:",toarray"`
 	Since Moment
@@ -183,10 +184,8 @@ func (k *Counter) heedReaders(t *count.Tally) {
 	if ended := t.Ended().State; k.old == nil || k.q.Held() != nil || !ended.Passes() && ended != count.BorneOut {
 		return
 	}
-	readers := ballot.SetOf(len(k.input.Seats), func(seat int) bool {
-		return k.input.Seats[seat] > 0 && !t.Agreed.Has(seat) && k.voteOf(seat).lacks == contract.NoLink && !k.voteOf(seat).Waits
-	})
-	if link, _ := k.without(t.Agreed); link == contract.NoLink || readers.Len() <= ballot.Liars(k.roster.Size()) {
+	readers := k.readers(func(seat int) bool { return !t.Agreed.Has(seat) })
+	if link, _ := k.without(t.Agreed); link == contract.NoLink || readers <= ballot.Liars(k.roster.Size()) {
 		return
 	}
 	strict := k.input
@@ -198,6 +197,26 @@ func (k *Counter) heedReaders(t *count.Tally) {
 	if t.State == count.Unheard && len(k.h.Seats) == k.roster.Size() {
 		t.State = count.Hopeless
 	}
+}
+
+// Refutes reports whether a try that a link divides shows the kept count to be wrong: more seats have read the link, and give another award, than could be lying.
+func (k *Counter) Refutes() bool {
+	held := k.q.Held()
+	if held == nil || !held.Kept.LeavesAnswer() || k.Dividing() == contract.NoLink {
+		return false
+	}
+	kept := held.Kept
+	if kept.Count.Upholds {
+		kept = k.q.Outcome()
+	}
+	return k.readers(func(seat int) bool { return k.voteOf(seat).Ruling.Award != kept.Ruling.Award }) > ballot.Liars(k.roster.Size())
+}
+
+// readers counts the seats that lack no link, and differ in some way.
+func (k *Counter) readers(differs func(seat int) bool) int {
+	return ballot.SetOf(len(k.input.Seats), func(seat int) bool {
+		return k.input.Seats[seat] > 0 && k.voteOf(seat).lacks == contract.NoLink && !k.voteOf(seat).Waits && differs(seat)
+	}).Len()
 }
 
 // awaitLinks holds an appeal's count open while more seats could show whether a link is down. A few could otherwise cause a hold.
@@ -212,7 +231,7 @@ func (k *Counter) awaitLinks(t *count.Tally) {
 
 // Without returns a round's [Round.Without], once it has its verdict.
 func (k *Counter) Without(r *Round) contract.Link {
-	if k.old == nil || r.Count.Verdict == Repeated || k.q.Held() != nil {
+	if k.old == nil || r.Count.Verdict == Repeated || k.q.Held() != nil && (r.LeavesAnswer() || !k.Refutes()) {
 		return contract.NoLink
 	}
 	if !r.LeavesAnswer() {
@@ -301,7 +320,7 @@ func (c Context) checkHeld(q *Question, r *Round, said Hold) error {
 	case said.Kept == nil:
 		q.Held().Release(r.Decided)
 		return nil
-	case r.Carried && !first.Carried, r.Count.Verdict != Passed && first.LeavesAnswer():
+	case r.Carried && !first.Carried, r.Count.Verdict != Passed && first.LeavesAnswer() && !r.DividedByLink():
 		return errors.New("it replaced a kept count, and did not pass")
 	}
 	return c.checkRound(q, r)

@@ -185,7 +185,7 @@ func (c Context) checkRound(q *Question, r *Round) error {
 	}
 	switch {
 	case r.Count.Verdict == Short:
-		if err := checkShort(q, &found, roster.Size()); err != nil {
+		if err := checkShort(q, &found, roster.Size()); err != nil && !counter.Refutes() {
 			return err
 		}
 		found.Count.Verdict = Short

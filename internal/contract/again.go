@@ -2,8 +2,12 @@ package contract
 
 import (
 	"errors"
+	"slices"
 	"time"
 
+	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 )
@@ -37,7 +41,7 @@ func (c *Case) MapAgain(i int, values []any, report Answer) (Answer, error) {
 }
 
 // withdraws reports whether data that does not give a report should still do so. If rows are dated, that is when one is as
-// old as the report, whatever `where` makes of it, and none that is kept gives the report. Otherwise it is when any is kept.
+// old as the report, whatever `where` makes of it, and none that is kept gives the report. Otherwise it is when any is left that names no other subject.
 func (c *Case) withdraws(i int, values []any, report Answer) (withdraws bool) {
 	t, s := c.template, c.scope()
 	var b Brief
@@ -53,7 +57,7 @@ func (c *Case) withdraws(i int, values []any, report Answer) (withdraws bool) {
 		s.rows = newList([]ref.Val{s.row})
 		began, isDated := m.beginning(t, s)
 		if !isDated || t.Span(report) == (Span{}) {
-			withdraws = withdraws || kept == types.True
+			withdraws = withdraws || !m.isOfAnother(s)
 			continue
 		}
 		if t.beginsAfter(began, report) {
@@ -67,6 +71,31 @@ func (c *Case) withdraws(i int, values []any, report Answer) (withdraws bool) {
 		withdraws = true
 	}
 	return withdraws
+}
+
+// isOfAnother reports whether a scope's row names another subject than the question's.
+func (m *mapping) isOfAnother(s *scope) bool {
+	return slices.ContainsFunc(m.naming, func(p *program) bool {
+		isNamed, _ := p.eval(s) // What fails shows nothing.
+		return isNamed == types.False
+	})
+}
+
+// namingParts returns the conditions of a `where` that name its subject. Those read a param or an arg, and are no
+// mere bounds. A row that fails any other, such as a status or a floor, may be the report's own, withdrawn.
+func (p *parser) namingParts(where *program, e ast.Expr, vs vars) []*program {
+	switch call := e.AsCall(); call.FunctionName() {
+	case operators.LogicalAnd:
+		return append(p.namingParts(where, call.Args()[0], vs), p.namingParts(where, call.Args()[1], vs)...)
+	case operators.Less, operators.LessEquals, operators.Greater, operators.GreaterEquals, operators.NotEquals:
+		return nil
+	}
+	text, _ := cel.ExprToString(e, where.tree.SourceInfo()) // What cannot be written does not compile.
+	part, bad := p.objects.compile(text, vs, types.BoolType)
+	if bad != nil || part.uses == (uses{}) {
+		return nil
+	}
+	return []*program{part}
 }
 
 // beginning returns when the incident of some rows began, in seconds.

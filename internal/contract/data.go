@@ -20,6 +20,7 @@ type mapping struct {
 	row    *shape
 	paths  [][]string // where each field of a row lies within a selected value
 	where  *program   // nil keeps every row
+	naming []*program // see [parser.namingParts]
 	sort   *program   // nil keeps their order
 	silent *program   // nil is silent when no row is kept
 	answer []*program // one for each field of the answer; nil leaves it out
@@ -46,8 +47,7 @@ func (c *Case) Map(i int, values []any) (Answer, error) {
 	if err != nil {
 		return Answer{}, err
 	}
-	x, y := t.Span(asMoments), t.Span(asDays)
-	both := Span{First: min(x.First, y.First), Last: max(x.Last, y.Last)}
+	both := t.Span(asMoments).Join(t.Span(asDays))
 	answer := t.WithSpan(asMoments, both)
 	if answer.String() != t.WithSpan(asDays, both).String() {
 		return Answer{}, &Error{

@@ -120,6 +120,9 @@ func (p *parser) mapping(n node, format selector.Format, subject vars) *mapping 
 	one := subject.with("row", m.row)
 	all := subject.with("rows", &shape{kind: listKind, item: m.row, max: maxRows, celType: types.NewListType(m.row.celType)})
 	m.where = p.expression(n.get("where"), one, types.BoolType)
+	if m.where != nil {
+		m.naming = p.namingParts(m.where, m.where.tree.Expr(), one)
+	}
 	m.sort = p.expression(n.get("sort"), one, types.DoubleType, types.IntType, types.TimestampType)
 	m.silent = p.expression(n.get("silent"), all, types.BoolType)
 	answer.only(p.answer.fieldNames()...)

@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -15,6 +16,25 @@ import (
 type Span struct {
 	_           struct{} `cbor:",toarray"`
 	First, Last int64
+}
+
+// Join returns the least span that holds both.
+func (s Span) Join(other Span) Span {
+	if s == (Span{}) || other == (Span{}) {
+		return cmp.Or(s, other)
+	}
+	return Span{First: min(s.First, other.First), Last: max(s.Last, other.Last)}
+}
+
+// Meets reports whether two spans have a moment in common.
+func (s Span) Meets(other Span) bool {
+	return s != Span{} && other != Span{} && s.First <= other.Last && other.First <= s.Last
+}
+
+// MayJoin reports whether an answer may be of one incident with something that began in a span.
+func (t *Template) MayJoin(a Answer, s Span) bool {
+	within := int64(t.sameWithin / time.Second)
+	return s != Span{} && t.Span(a).Meets(Span{First: s.First - within, Last: s.Last + within})
 }
 
 func (s Span) bounds() ruling.Bounds {

@@ -112,7 +112,8 @@ func appendTexts(b []byte, texts []string) []byte {
 // the template does not admit, those that it reads already, and any after the first 64.
 func (c *Case) WithLinks(links []string) *Case { return c.WithArticles(links, nil) }
 
-// WithArticles is [Case.WithLinks], given which of them honest seats have relied on. Their own sites have listed those, so they may have any form.
+// WithArticles is [Case.WithLinks], given which of them honest seats have relied on. Their own sites have listed those, so they may have any form,
+// and they have room of their own.
 func (c *Case) WithArticles(links, relied []string) *Case {
 	if c.template.articles == nil || len(links) == 0 {
 		return c
@@ -126,7 +127,7 @@ func (c *Case) WithArticles(links, relied []string) *Case {
 	for _, link := range links {
 		known := slices.Contains(linked.links, link) || slices.Contains(b.Sources, link)
 		isArticle := b.Articles.Admits(link) || slices.Contains(relied, link) && b.Articles.Fits(link)
-		if !known && len(linked.links) < maxLinks && isArticle {
+		if !known && len(linked.links) < maxLinks+len(relied) && isArticle {
 			linked.links = append(linked.links, link)
 		}
 	}

@@ -113,7 +113,7 @@ func unsuperseded(pages []Page) (current, needs []int) {
 			continue
 		}
 		current = append(current, i)
-		if p.reports() {
+		if p.IsReport() {
 			reporting = append(reporting, i)
 		}
 		if !p.Pending {
@@ -141,7 +141,13 @@ func latestFirst(pages []Page, room []int) []int {
 
 func byPublication(a, b *Page) int { return a.Span.From.At.Compare(b.Span.From.At) }
 
-func (p *Page) reports() bool { return p.Role == Reports && !p.Own.Answer.IsZero() }
+// IsSilent reports whether all of it was read, and says nothing.
+func (p *Page) IsSilent() bool {
+	return !p.Pending && p.Fault == Fault{} && p.Own.isSilent() && p.Rest.isSilent()
+}
+
+// IsReport reports whether its own text gives an answer that may be its site's.
+func (p *Page) IsReport() bool { return p.Role == Reports && !p.Own.Answer.IsZero() }
 
 func (p *Page) matters(besideReport bool) bool {
 	if besideReport {

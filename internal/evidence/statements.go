@@ -46,7 +46,7 @@ func (v *Voice) state(template *contract.Template, articles *contract.Articles, 
 func reportsOf(template *contract.Template, pages []Page, stating []int) (kept []Statement) {
 	var all []Statement
 	for _, i := range stating {
-		if p := &pages[i]; p.reports() {
+		if p := &pages[i]; p.IsReport() {
 			all = append(all, Statement{p.Own.Answer, p.Own.Passage, i})
 		}
 	}
@@ -67,7 +67,7 @@ func byBytes(template *contract.Template, a, b Statement) int {
 
 // objections returns a page's readings that are not a report.
 func (p *Page) objections() []Reading {
-	if p.reports() {
+	if p.IsReport() {
 		return []Reading{p.Rest}
 	}
 	return []Reading{p.Own, p.Rest}

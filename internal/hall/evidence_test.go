@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/judge"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -538,39 +537,72 @@ func TestALinkThatIsTooLongForTheModelIsReadInParts(t *testing.T) {
 	inCourt(t, map[string]func(*court){"it is on gardening": linking("", 1000), "it ends in a correction": linking(closedHours(31), 0)})
 }
 
-// The correction's links load for nobody at first, and then for four seats of seven.
+// The correction's links load for nobody at first, and then for some seats of seven.
 func TestAKeptCountDoesNotPayOverACorrectionThatWasReadLater(t *testing.T) {
-	known.Bug(t, "OLD9", "paid over the correction")
-	c := newCourt(t, 7)
-	id := c.reportedClaim()
-	comes := c.now.Add(20 * time.Second)
-	c.fault = func(v int, address string) (source.Page, bool) {
-		return pageGone, strings.Contains(address, "news/2") && (v >= 4 || c.now.Before(comes))
-	}
-	c.appeal(certificate.Payer, id, c.correct("a b c")...)
-	if q := c.result(id); q.Paid != 0 {
-		t.Errorf("it was paid over the correction: %s", tellOf(q))
+	t.Parallel()
+	for _, story := range []struct {
+		readers       int
+		stays, forAll time.Duration
+	}{{4, forGood, forGood}, {4, 40 * time.Second, forGood}, {3, forGood, forGood}, {2, forGood, forGood}, {4, forGood, 5 * time.Minute}} {
+		t.Run(fmt.Sprint(story), func(t *testing.T) {
+			c := newCourt(t, 7)
+			id := c.reportedClaim()
+			comes := c.now.Add(20 * time.Second)
+			c.fault = func(v int, address string) (source.Page, bool) {
+				since := c.now.Sub(comes)
+				return pageGone, strings.Contains(address, "news/2") && since < story.forAll && (v >= story.readers || since < 0 || since > story.stays)
+			}
+			c.appeal(certificate.Payer, id, c.correct("a b c")...)
+			switch {
+			case story.forAll < courtHold:
+				c.expectFinal(id, 0)
+			case story.readers == 2: // They could be liars.
+				c.expectFinal(id, 1000)
+			default:
+				c.expectFault(id, "news/2")
+				c.expectFault(c.claim(), "news/2")
+			}
+		})
 	}
 }
 
 func TestAnAppealSeesThatTheOnlyRowOfUndatedDataIsWithdrawn(t *testing.T) {
-	known.Bug(t, "OLD2", "the withdrawn row was paid")
-	rain := func(flag string) source.Page {
-		return source.Page{Outcome: source.Read, Values: []any{map[string]any{"mm": 1.0, "flag": flag}}}
+	rain := func(gauge string, mm float64, flag string) source.Page {
+		return source.Page{Outcome: source.Read, Values: []any{map[string]any{"gauge": gauge, "mm": mm, "flag": flag}}}
 	}
-	c := newCourt(t, 4)
-	c.web["a/rain"] = rain("ok")
-	c.cover("p", `name: dry
-sources: [{data: '"http://a.example/rain"', select: "$[*]", row: {mm: number, flag: text}, where: 'row.flag == "ok"', answer: {mm: "rows[0].mm"}}]
+	appealed := func(then source.Page, paid int64) func(*court) {
+		return func(c *court) {
+			c.web["a/rain"] = rain("kessa", 90, "ok")
+			c.cover("p", `name: wet
+params: {gauge: slug, floor: number}
+sources: [{data: '"http://a.example/rain"', select: "$[*]", row: {gauge: text, mm: number, flag: text},
+  where: 'row.flag == "ok" && row.gauge == params.gauge && row.mm > params.floor', answer: {mm: "rows[0].mm"}}]
 quorum: authority
 answer: {mm: number}
 equivalence: {mm: {within: 0.1}}
-award: "answer.mm < 5.0 ? 1000 : 0"
-pays: once`, "{}")
-	id := c.accepted(c.claim(), 1000)
-	c.web["a/rain"] = rain("deleted")
-	c.appeal(certificate.Payer, id)
-	if q := c.result(id); q.Paid != 0 {
-		t.Errorf("the withdrawn row was paid: %s", tellOf(q))
+award: "answer.mm > 50.0 ? 1000 : 0"
+pays: once`, `{"gauge": "kessa", "floor": 10}`)
+			id := c.accepted(c.claim(), 1000)
+			c.web["a/rain"] = then
+			c.appeal(certificate.Payer, id)
+			c.expectFinal(id, paid)
+		}
 	}
+	inCourt(t, map[string]func(*court){
+		"it is flagged":                    appealed(rain("kessa", 90, "deleted"), 0),
+		"it falls below a floor":           appealed(rain("kessa", 9, "ok"), 0),
+		"only another gauge's row is left": appealed(rain("lomo", 90, "ok"), 1000),
+	})
+}
+
+func TestAnAppealWaitsForDataThatHasNoRows(t *testing.T) {
+	emptied := func(lasts time.Duration, paid int64) func(*court) {
+		return func(c *court) {
+			shaken(paid, func(time.Time) []any {
+				c.strike("quakes", source.Page{Outcome: source.Read}, lasts)
+				return []any{quake(6.5, january(5), 139, "reviewed")}
+			})(c)
+		}
+	}
+	inCourt(t, map[string]func(*court){"for a moment": emptied(8*time.Second, 0), "for good": emptied(forGood, 1000)})
 }

@@ -56,9 +56,9 @@ func (j *Judge) follow(t *task, s *site, p *page) {
 	if t.Against != nil {
 		notices = slices.Concat(notices, p.listing.Later)
 	}
-	for _, e := range notices {
+	for i, e := range notices {
 		if t.site(source.Site(e.URL)).trusts(lister) {
-			j.add(t, t.brief.ArticleRequest(e.URL), &page{kind: notice, source: p.source, nameless: true, listed: spanOf(e)})
+			j.add(t, t.brief.ArticleRequest(e.URL), &page{kind: notice, source: p.source, nameless: i < len(p.listing.Notices), listed: spanOf(e)})
 		}
 	}
 	if name := p.listing.Site; name != "" && t.site(name).trusts(lister) {

@@ -94,6 +94,12 @@ func (j *Judge) awaitAbsent(t *task, absent map[*site]*page) {
 		if p == s.unlisted {
 			fault.Cause = record.ListShort
 		}
+		if p.isHushed {
+			fault = hushed
+		}
+		if p.isLost {
+			fault = p.fault
+		}
 		s.voice.fail(p, fault)
 	}
 	j.giveUp(t, record.NoPages)
@@ -110,7 +116,7 @@ func (j *Judge) absentFrom(t *task, s *site, b ballot, due certificate.Clock) *p
 		return nil
 	}
 	for _, p := range s.pages {
-		if p.isLost && b.backers != nil {
+		if (p.isLost || p.isHushed) && b.backers != nil && t.misses(p, b.event.Answer) {
 			return p
 		}
 	}
@@ -123,12 +129,6 @@ func (j *Judge) absentFrom(t *task, s *site, b ballot, due certificate.Clock) *p
 // isNewLink reports whether an appeal has a page as a link that no honest seat is known to have relied on.
 func (t *task) isNewLink(p *page) bool {
 	return t.Appeal && p.kind == linked && !slices.Contains(t.Relied, p.fetch.URL)
-}
-
-// isOfOtherDates reports whether a page is read only because a claim on other dates relied on it. What it says counts, but it is not waited for.
-func (t *task) isOfOtherDates(p *page) bool {
-	isOnlyRecalled := p.kind == linked && p.recalled != nil && !p.recalled.IsPrimary && slices.Contains(t.Rumoured, p.fetch.URL)
-	return isOnlyRecalled && !p.recalled.Meets(t.brief.Articles) && !t.brief.Articles.Dated(p.content().Stated.From.At)
 }
 
 func (t *task) wasRead(p *page) bool { return p.kind == named && t.Read.Has(p.source) }

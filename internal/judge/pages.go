@@ -26,6 +26,7 @@ type page struct {
 
 	recalled *kernel.Recalled // if an earlier question on the policy read it
 	isLost   bool             // it then spoke against a payment, and has since been replaced, or stayed missing for a whole patience
+	isHushed bool             // or it is still there, and now says nothing
 
 	controls []*Fetch         // of a list that looks like a search: whether its site heeds one,
 	ignored  bool             // and that these did not show it
@@ -44,8 +45,9 @@ type page struct {
 }
 
 type mapping struct {
-	answer contract.Answer
-	err    error
+	answer  contract.Answer
+	err     error
+	isEmpty bool // it is silent for want of any row
 }
 
 type sifting struct {
@@ -107,9 +109,6 @@ func (j *Judge) openAll(t *task, sites []*site) (listing bool) {
 			for _, p := range s.pages {
 				if t.canOpen(p) {
 					p.fault, p.opened = j.open(t, s, p)
-					if t.isOfOtherDates(p) {
-						p.fault, p.isLost = noFault, false
-					}
 					if p.isList() && p.opened {
 						again = true
 					}
@@ -155,7 +154,7 @@ func (j *Judge) open(t *task, s *site, p *page) (_ evidence.Fault, opened bool) 
 		p.fetch = last // A page that could not be fetched once more stands as this hearing first found it.
 	}
 	switch got := p.fetch.got; {
-	case p.kind == notice && got.Outcome != source.Read && !slices.Contains(passingReasons, got.Reason):
+	case p.kind == notice && p.isDenied() && (p.nameless || j.hasTriedUntil(t.LinksDue, p)):
 		return noFault, true // Or one column behind a paywall would void every claim.
 	case got.Reason == source.OtherForm:
 		return evidence.Fault{Cause: record.OtherForm, Detail: got.Detail}, true
@@ -172,12 +171,17 @@ func (j *Judge) open(t *task, s *site, p *page) (_ evidence.Fault, opened bool) 
 	case p.isArticle():
 		return j.openArticle(t, s, p), true
 	case t.brief.Mapped(p.source):
-		return t.openData(p)
+		return j.openData(t, p)
 	}
 	if p.hasMoved() {
 		p.partRead = p.ledAway()
 	}
 	return j.prepare(t, p), true
+}
+
+// isDenied reports whether its site says that it is not there, or not to be had.
+func (p *page) isDenied() bool {
+	return p.fetch.got.Outcome != source.Read && !slices.Contains(passingReasons, p.fetch.got.Reason)
 }
 
 func (p *page) hasMoved() bool { return source.Moved(p.fetch.URL, p.fetch.got.URL) }
@@ -186,21 +190,25 @@ func (p *page) ledAway() evidence.Fault {
 	return evidence.Fault{Cause: record.PageMoved, Detail: p.fetch.got.URL}
 }
 
-func (t *task) openData(p *page) (_ evidence.Fault, opened bool) {
+func (j *Judge) openData(t *task, p *page) (_ evidence.Fault, opened bool) {
 	if p.chore == nil {
 		mapped := new(mapping)
 		p.mapped = mapped
-		p.chore = newChore(p.fetch, func(got *source.Page) { mapped.answer, mapped.err = t.Case.MapAgain(p.source, got.Values, t.Report) })
+		p.chore = newChore(p.fetch, func(got *source.Page) {
+			mapped.answer, mapped.err = t.Case.MapAgain(p.source, got.Values, t.Report)
+			mapped.isEmpty = len(got.Values) == 0 && mapped.answer == contract.NothingReported
+		})
 		return noFault, false
 	}
-	if errors.Is(p.mapped.err, contract.ErrWithdrawn) {
-		if slices.Contains(t.Quiet, slices.Index(t.brief.Voices, t.brief.Site(p.source))) {
-			return noFault, true
-		}
+	gaveReport := !t.Report.IsZero() && !slices.Contains(t.Quiet, slices.Index(t.brief.Voices, t.brief.Site(p.source)))
+	switch isWithdrawn := errors.Is(p.mapped.err, contract.ErrWithdrawn); {
+	case isWithdrawn && gaveReport:
 		return evidence.Fault{Cause: record.Disputed, Detail: p.mapped.err.Error()}, true
-	}
-	if p.mapped.err != nil {
+	case isWithdrawn:
+	case p.mapped.err != nil:
 		return evidence.Fault{Cause: record.OtherForm, Detail: p.mapped.err.Error()}, true
+	case p.mapped.isEmpty && gaveReport && !j.hasTriedUntil(t.LinksDue, p): // As for a 404.
+		return evidence.Fault{Cause: record.PageMissing, Detail: "its data has no rows"}, true
 	}
 	return noFault, true
 }
@@ -218,7 +226,7 @@ func (j *Judge) openArticle(t *task, s *site, p *page) evidence.Fault {
 	switch {
 	case p.hasMoved() && !isArticle(p.fetch.got.URL):
 		return p.ledAway() // to a wall or an apology, for all that we know
-	case p.hasMoved() && isRecalled && opposes:
+	case p.hasMoved() && isRecalled && opposes && !p.whenRecalled().Precedes(lastChange(p.content().Stated)):
 		p.isLost = true
 		return p.ledAway() // perhaps to the report that it corrected
 	case t.ownerOf(p) != s.name && p.kind != found:

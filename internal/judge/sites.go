@@ -110,7 +110,7 @@ func (j *Judge) hearPages(t *task, s *site, pages []*page, stray *page) (v voice
 		v.doWithout(t, p, &known[i])
 	}
 	for progressed := true; progressed; {
-		heard := evidence.Hear(t.Case.Template(), t.brief.Articles, known)
+		heard := evidence.Hear(t.Case.Template(), t.brief.Articles, t.recollect(pages, known))
 		v.take(heard, pages)
 		progressed = false
 		for _, i := range heard.Needs {
@@ -169,8 +169,8 @@ func (v *voice) doWithout(t *task, p *page, known *evidence.Page) {
 func (t *task) span(p *page) source.Span {
 	stated, reason := p.content().Stated, p.fetch.got.Reason
 	switch {
-	case p.isLost, p.recalled != nil && p.own == nil && p.fault != noFault: // What was published since it was read supersedes it.
-		return source.Span{}.Published(source.Stamp{At: time.UnixMilli(p.recalled.Unix), HasOffset: true})
+	case p.isLost, p.recalled != nil && p.own == nil && p.fault != noFault:
+		return p.whenRecalled()
 	case p.fault.Cause == record.PageMoved, p.isErratum():
 	case p.kind == named && t.brief.Articles != nil && t.brief.Articles.Early(stated.From.At): // It is a board that is kept up to date.
 	case stated.IsStated(), p.isDatedByFeed(), p.kind == omitted, reason == source.Paywall, reason == source.Robots:

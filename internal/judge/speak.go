@@ -76,6 +76,18 @@ func (t *task) articles() (addresses []string) {
 	return addresses[:min(len(addresses), record.MaxEvidence)]
 }
 
+// withAwaited adds the listed articles that a seat waits for, unless their sites deny them. They may leave their lists meanwhile.
+func (t *task) withAwaited(addresses []string) []string {
+	for _, s := range t.sites {
+		p := s.voice.page
+		isAwaited := s.voice.state == unavailable && (p.kind == found || p.kind == notice) && !p.isDenied()
+		if isAwaited && !slices.Contains(addresses, p.fetch.URL) {
+			addresses = append(addresses, p.fetch.URL)
+		}
+	}
+	return addresses
+}
+
 func (j *Judge) commit(t *task, vote record.Vote, g *Grounds, hint *record.Hint) {
 	var articles []string
 	if g != nil {
@@ -180,10 +192,7 @@ func (j *Judge) giveUp(t *task, trouble record.Trouble) {
 func (j *Judge) excuse(t *task, trouble record.Trouble) {
 	excuse := record.Excuse{Hearing: t.Hearing, Trouble: trouble}
 	if trouble != record.Slow {
-		excuse.Gaps = t.gaps()
-	}
-	if trouble != record.Slow && t.Appeal {
-		excuse.Articles = t.articles()
+		excuse.Gaps, excuse.Articles = t.gaps(), t.withAwaited(t.articles())
 	}
 	for !excuse.Fits() && len(excuse.Articles) > 0 {
 		excuse.Articles = excuse.Articles[:len(excuse.Articles)-1]

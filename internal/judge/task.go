@@ -100,6 +100,7 @@ func (j *Judge) begin(t *task) {
 	for _, link := range slices.Concat(t.brief.Links, listed) {
 		j.add(t, t.brief.ArticleRequest(link), &page{kind: linked, recalled: t.Recalls(link)})
 	}
+	t.addForgotten()
 }
 
 // progress takes a task as far as it can go with what has arrived.
@@ -201,7 +202,7 @@ func (all *tally) mayHaveSlipped(b ballot) bool {
 	case b.backers != nil:
 		return b.conflicts
 	case b.event.Answer.IsZero():
-		return heard >= all.quorum
+		return heard >= all.quorum || slices.ContainsFunc(all.sites, func(s *site) bool { return s.voice.fault == hushed })
 	}
 	return heard > 0
 }

@@ -269,7 +269,9 @@ func (m *Matter) describeAppealed(r *certificate.Round, sure bool) {
 // links returns what the seats read besides the question's own sources, and which of that honest seats have relied on.
 func (o *origin) links() (cited, relied []string) {
 	for _, a := range o.Recalled {
-		relied = append(relied, a.Address)
+		if !a.IsForgotten() {
+			relied = append(relied, a.Address)
+		}
 	}
 	recalled := slices.Clip(relied)
 	for _, a := range o.Seen {

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -219,6 +220,15 @@ func (h *Hearing) naming(q *certificate.Question) *certificate.Naming {
 		h.named[ladders] = certificate.NamingOf(&h.is.Record, h.roster, ladders, func(seat int) []string { return h.extras[seat].Articles })
 	}
 	return h.named[ladders]
+}
+
+// seen returns the articles that its later tries must read. A first hearing cannot do without any, so it takes none that liars alone may have named.
+func (h *Hearing) seen(q *Question) []certificate.Article {
+	seen := h.naming(&q.is.Record).Seen(h.is.Origin.Seen)
+	if i := slices.IndexFunc(seen, func(a certificate.Article) bool { return !a.Relied }); i >= 0 && !h.Appeal() {
+		return slices.Concat(seen[:i])
+	}
+	return seen
 }
 
 // read returns the named pages that its seats may have found to exist, and those that they surely did. Either yes or no is sure

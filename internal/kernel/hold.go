@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -15,7 +16,7 @@ const soonestTry = 2 * time.Second
 
 // hold has an appeal wait for a link, now that its count has been kept. See [certificate.Hold].
 func (k *Kernel) hold(q *Question, counted *Hearing, kept *certificate.Round) {
-	q.is.TryDivided = false
+	q.is.TryDivided, q.is.Refuting = false, nil
 	k.callTry(q, counted, kept)
 	k.notify(Parked, q, kept.Appeal)
 }
@@ -25,17 +26,34 @@ func (k *Kernel) hold(q *Question, counted *Hearing, kept *certificate.Round) {
 func (k *Kernel) afterTry(q *Question, try *Hearing, r *certificate.Round, state count.State) {
 	held, now := q.is.Record.Held(), k.is.Now.Clock
 	mayBeBack := state != count.Unheard && now < held.Until+q.is.Record.Limits.Patience
-	hasTime := min(q.is.TryDue, now) < held.Until || mayBeBack
+	hasTime := min(q.is.TryDue, now) < held.Until || mayBeBack || q.is.Refuting != nil && now < q.is.Record.Began().Clock+q.is.Record.Limits.Patience
 	if hasTime && !q.is.Record.GivesWay(k.is.Now) {
 		k.callTry(q, try, r)
 		return
 	}
-	hopeless := q.is.Record.Conclude(held.Release(k.is.Now))
+	last := q.is.Refuting
+	if last == nil {
+		last = new(held.Release(k.is.Now))
+	}
+	ending := *last
+	ending.Decided, q.is.Refuting = k.is.Now, nil
+	k.noteOverturn(q, &ending)
+	hopeless := q.is.Record.Conclude(ending)
 	if hopeless {
 		k.endDivided(q)
 		return
 	}
 	k.afterAppeal(q, r.Appeal)
+}
+
+// noteRefuting keeps a try whose seats show the kept count to be wrong. The hold goes on, since the link may yet load for all.
+func (k *Kernel) noteRefuting(q *Question, try *Hearing, r certificate.Round, t count.Tally, c *counter) {
+	r.Count.Verdict = cmp.Or(certificate.CountOf(t).Verdict, certificate.Short)
+	r.Without = c.Without(&r)
+	if r.DividedByLink() {
+		q.is.Refuting = &r
+		k.memoriseArticles(q, try, &r)
+	}
 }
 
 // noteTry reports whether a try that has not passed ends its hold. It does if no answer

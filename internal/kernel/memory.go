@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -20,49 +19,9 @@ const (
 )
 
 const (
-	markBytes                       = len(contract.PageMark{})
-	mostPages                       = 2 * record.MaxSources
-	mostRecalled, mostRecalledBytes = 24, record.MaxArticles
+	markBytes = len(contract.PageMark{})
+	mostPages = 2 * record.MaxSources
 )
-
-// Recalled is an article that one of a policy's hearings relied on.
-type Recalled struct {
-	_         struct{} `cbor:",toarray"`
-	Address   string
-	IsPrimary bool  // it is no article, but a page of the primary's, which other args would not name
-	Opposes   bool  // that hearing paid nothing, or less than the one before it
-	Overturns bool  // it was the latter, which no claimant can bring about just by asking
-	Unix      int64 // the end of that hearing's day, in milliseconds; so policies that read it on one day can still share
-
-	From, Until int64 // span the dates of the questions that relied on it, in milliseconds
-}
-
-// weight says which articles are kept when there is no room for all.
-func (a *Recalled) weight() int {
-	switch {
-	case a.Overturns:
-		return 2
-	case a.Opposes:
-		return 1
-	}
-	return 0
-}
-
-// Meets reports whether a question's dates meet those for which the article was relied on.
-func (a *Recalled) Meets(dates *contract.Articles) bool {
-	from, until := datesOf(dates)
-	return from < a.Until && a.From < until
-}
-
-func datesOf(a *contract.Articles) (from, until int64) {
-	switch {
-	case a == nil:
-		return math.MinInt64, math.MaxInt64
-	case a.Until.IsZero():
-		return a.From.UnixMilli(), math.MaxInt64
-	}
-	return a.From.UnixMilli(), a.Until.UnixMilli()
-}
 
 func (q *Question) keyIn(table string) []byte {
 	policy := q.is.Record.Contract
@@ -102,10 +61,25 @@ func (k *Kernel) recall(q *Question, subject *contract.Subject) {
 	weighed := q.is.Record.Weighed()
 	for _, a := range k.recalledBy(q) {
 		matters := a.IsPrimary || brief.Articles.Fits(a.Address) && !brief.Articles.Early(time.UnixMilli(a.Unix))
-		if matters && !slices.Contains(weighed, a.Address) && !slices.Contains(brief.Sources, a.Address) {
+		if a.IsForgotten() {
+			matters = brief.Articles != nil && !brief.Articles.Early(time.UnixMilli(a.Unix)) && (!a.ByOwner || q.isOwners())
+		}
+		mayExpire := !(a.Opposes && q.mayRise()) && slices.Contains(weighed, a.Address)
+		if matters && !mayExpire && !slices.Contains(brief.Sources, a.Address) {
 			q.is.Recalled = append(q.is.Recalled, a)
 		}
 	}
+}
+
+// mayRise reports whether the articles that an appealed answer rests on are what keeps its award down.
+// That is so if the claimant appeals it, or if the payer won it. Otherwise they keep it up, and must void nothing by expiring.
+func (q *Question) mayRise() bool {
+	r := &q.is.Record
+	if r.Stage() == 0 {
+		return true
+	}
+	won := r.Outcome().Appeal
+	return r.Appeals[r.Stage()-1].Side == certificate.Claimant || won > 0 && r.Appeals[won-1].Side == certificate.Payer
 }
 
 // memorisePages notes the named pages that a round has read, and forgets those that it has waited for in vain.
@@ -137,8 +111,8 @@ func (k *Kernel) memorisePages(q *Question, h *Hearing, r *certificate.Round) {
 	} else {
 		k.host.Shelf.Put(key, marks)
 	}
-	if primary := h.primaryPages(surely); primary != nil {
-		k.keepRecalled(q, withRecalled(k.recalledBy(q), primary, Recalled{IsPrimary: true, Unix: k.endOfDay()}))
+	if primary := h.primaryPages(surely, k.is.Now.Unix); primary != nil {
+		k.keepRecalled(q, withRecalled(k.recalledBy(q), primary))
 	}
 }
 
@@ -151,80 +125,73 @@ func (k *Kernel) memoriseArticles(q *Question, h *Hearing, r *certificate.Round)
 	if k.hasWaited(h, r) {
 		known = slices.DeleteFunc(known, func(a Recalled) bool { return !a.Opposes && slices.Contains(q.is.Recalled, a) })
 	}
-	var relied []string
+	brief, _ := q.asked.Brief() // It has a subject.
+	each, heard := q.recollection(r, &brief), r.Heard(h.template)
+	isHeard := func(site string) bool { return slices.Contains(heard, slices.Index(brief.Voices, brief.VoiceOf(site))) }
+	var read []Recalled
 	for _, a := range slices.Concat(r.Articles, q.is.Seen) {
-		if a.Relied {
-			relied = append(relied, a.Address)
+		if a.Relied && a.Address != "" {
+			each.Address, each.Unix, each.Spoke = a.Address, k.is.Now.Unix, isHeard(contract.SiteOf(a.Address)) || isHeard(brief.Primary)
+			read = append(read, each)
 		}
 	}
-	old := q.is.Record.Outcome()
+	k.keepRecalled(q, withRecalled(known, read))
+}
+
+// recollection returns what a round shows of every article that it relied on.
+func (q *Question) recollection(r *certificate.Round, brief *contract.Brief) Recalled {
+	old, t := q.is.Record.Outcome(), q.asked.Template()
 	isTooEarly := string(r.Answer) == contract.TooEarly.String()
 	overturns := old != nil && r.Ruling.Award < old.Ruling.Award
-	lowers := r.Ruling.Award == 0 && !isTooEarly || overturns
-	read := Recalled{Opposes: lowers && !r.Count.Upholds && r.Count.Verdict != certificate.Repeated, Unix: k.endOfDay()}
-	read.Overturns = read.Opposes && overturns
-	brief, _ := q.asked.Brief() // It has a subject.
-	read.From, read.Until = datesOf(brief.Articles)
-	k.keepRecalled(q, withRecalled(known, relied, read))
+	pays := r.Ruling.Award > 0
+	bounds := !pays && !isTooEarly || overturns || pays && t.PaysByIncident() // A later claim could get the rest.
+	a := Recalled{Pays: pays, Opposes: bounds && !r.Count.Upholds && r.Count.Verdict != certificate.Repeated, Prompt: markOf(brief.Prompt), Began: r.Began}
+	a.Overturns = a.Opposes && overturns
+	if old != nil {
+		a.Began = a.Began.Join(old.Began)
+	}
+	// A beginning that the question did not ask about, or that is not covered, may be what the articles corrected.
+	mayBeRedated := r.Began != contract.Span{} && (!r.Began.Meets(datesOf(brief.Articles)) || q.asked.Uncovered(q.ruled(r).Answer) != contract.Gap{})
+	if a.Began == (contract.Span{}) || mayBeRedated || !t.PaysByIncident() {
+		a.Dates = datesOf(brief.Articles)
+	}
+	return a
 }
+
+func (q *Question) isOwners() bool { return q.is.Record.Submission.App == q.is.Record.Owner }
 
 func (k *Kernel) hasWaited(h *Hearing, r *certificate.Round) bool {
 	return r.LeavesAnswer() && k.is.Now.Clock >= h.is.Origin.LinksDue
 }
 
 func (k *Kernel) keepRecalled(q *Question, all []Recalled) {
-	k.host.Shelf.Put(q.keyIn(recalledTable), record.Encode(all))
+	t := q.asked.Template()
+	k.host.Shelf.Put(q.keyIn(recalledTable), record.Encode(trimmed(all, t.PaysByIncident() || t.Sole(), q.isOwners())))
 }
 
-func (k *Kernel) endOfDay() int64 {
-	const day = 24 * time.Hour
-	return time.UnixMilli(k.is.Now.Unix).Truncate(day).Add(day).UnixMilli() - 1
-}
-
-// withRecalled adds some addresses, which are otherwise alike. Reading one again only widens its dates, unless it now weighs more.
-func withRecalled(known []Recalled, addresses []string, read Recalled) (kept []Recalled) {
-	var all []Recalled
-	for _, read.Address = range addresses {
-		a := read
-		if i := slices.IndexFunc(known, func(old Recalled) bool { return old.Address == a.Address }); i >= 0 {
-			old := &known[i]
-			a.From, a.Until = min(a.From, old.From), max(a.Until, old.Until)
-			if old.weight() >= a.weight() {
-				old.From, old.Until = a.From, a.Until
-				continue
-			}
-		}
-		all = append(all, a)
-	}
-	size := 0
-	all = append(all, known...)
-	slices.SortStableFunc(all, func(a, b Recalled) int { return b.weight() - a.weight() })
-	for _, a := range all {
-		isKept := slices.ContainsFunc(kept, func(other Recalled) bool { return other.Address == a.Address })
-		if !isKept && len(kept) < mostRecalled && size+len(a.Address) <= mostRecalledBytes {
-			kept, size = append(kept, a), size+len(a.Address)
-		}
-	}
-	return kept
-}
-
-func (h *Hearing) primaryPages(among record.Sources) (addresses []string) {
+func (h *Hearing) primaryPages(among record.Sources, unix int64) (pages []Recalled) {
 	if !h.template.HasPrimary() || !h.template.Dated() {
 		return nil
 	}
 	brief, _ := h.matter.Case.Brief() // It has a subject.
 	for source, address := range brief.Sources {
 		if among.Has(source) && brief.IsPrimaryPage(source) {
-			addresses = append(addresses, address)
+			pages = append(pages, Recalled{Address: address, IsPrimary: true, Unix: unix})
 		}
 	}
-	return addresses
+	return pages
 }
 
 // shareKey tells apart the hearings on one subject that recall different articles. Those may be links, which one policy must not put before another's seats.
 func shareKey(subject [16]byte, recalled []Recalled) [16]byte {
 	if len(recalled) == 0 {
 		return subject
+	}
+	recalled = slices.Clone(recalled)
+	for i := range recalled {
+		if a := &recalled[i]; a.weight() <= 1 && !a.IsForgotten() { // So policies that were paid on one day can still share.
+			a.Unix, a.Spoke = time.UnixMilli(a.Unix).Truncate(24*time.Hour).UnixMilli(), false
+		}
 	}
 	key := record.Hash("recalling", subject[:], record.Encode(recalled))
 	return [16]byte(key[:])
@@ -239,18 +206,13 @@ func (k *Kernel) sharedWith(q *Question, subject contract.Subject) (_ *Hearing, 
 	if h == nil || k.is.Now.Age(h.Called()) > r.Limits.MaxAge || plain != nil && plain.Called().Height > h.Called().Height {
 		return nil, 0
 	}
+	if k.precedesOverturn(h, q) {
+		return nil, h.is.Origin.Read
+	}
 	if unheeded := q.is.Known &^ h.is.Origin.Read; unheeded != 0 {
 		if _, surely := h.read(true); unheeded&^surely != 0 || h.revealed < min(h.roster.Committee, h.Validators()) {
 			return nil, h.is.Origin.Read
 		}
 	}
 	return h, 0
-}
-
-// Recalls returns an article as an earlier question on the policy read it, or nil.
-func (m *Matter) Recalls(address string) *Recalled {
-	if i := slices.IndexFunc(m.Recalled, func(a Recalled) bool { return a.Address == address }); i >= 0 {
-		return &m.Recalled[i]
-	}
-	return nil
 }

@@ -48,15 +48,16 @@ type questionState struct {
 	Recalled []Recalled            // and the articles
 	Seen     []certificate.Article // by the seats of its appeals, in hearings that left no round
 
-	HeadStart   certificate.Clock // it stands in line as if it had been asked so much earlier
-	KeptWaiting certificate.Clock // by the network itself, in its present stage
-	Queued      certificate.Clock // the part of that which was in the models' queues
-	Extended    certificate.Clock // and the part that an appeal has after its wait for pages
-	LackedPages certificate.Clock // until when it has waited for those
-	MissedPages certificate.Clock // and until when for ones that were only gone, with no site down
-	TryDue      certificate.Clock // in a hold, when its present try is
-	TryDivided  bool              // and whether the last one was, for another reason than the link
-	Stay        stay              // while it is parked
+	HeadStart   certificate.Clock  // it stands in line as if it had been asked so much earlier
+	KeptWaiting certificate.Clock  // by the network itself, in its present stage
+	Queued      certificate.Clock  // the part of that which was in the models' queues
+	Extended    certificate.Clock  // and the part that an appeal has after its wait for pages
+	LackedPages certificate.Clock  // until when it has waited for those
+	MissedPages certificate.Clock  // and until when for ones that were only gone, with no site down
+	TryDue      certificate.Clock  // in a hold, when its present try is
+	TryDivided  bool               // and whether the last one was, for another reason than the link
+	Refuting    *certificate.Round // a try of that hold, if it [certificate.Counter.Refutes]
+	Stay        stay               // while it is parked
 }
 
 // Ask takes a new question. Its id must never have been used, and its case must have a subject.
@@ -248,6 +249,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	}
 	if q.is.Record.Held() != nil && round.Count.Verdict != certificate.Passed {
 		if !q.noteTry(tally, counter) {
+			k.noteRefuting(q, h, round, tally, counter)
 			k.afterTry(q, h, &round, tally.State)
 			return
 		}
@@ -263,12 +265,16 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 		round.Ruling = k.rule(q, &round)
 	}
 	round.Decided, round.Without = k.is.Now, counter.Without(&round)
+	if round.Appeal == 0 && round.LeavesAnswer() { // It has weighed them.
+		q.is.Seen = nil
+	}
 	k.memoriseArticles(q, h, &round)
 	isKept := q.is.Record.Keep(round)
 	if isKept {
 		k.hold(q, h, &round)
 		return
 	}
+	k.noteOverturn(q, &round)
 	switch hopeless := q.is.Record.Conclude(round); {
 	case failure != nil:
 		k.fail(q, failure)

@@ -112,9 +112,7 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 		h.is.Parked = k.is.Now
 	}
 	h.is.Trouble = why
-	if h.Appeal() {
-		h.is.Origin.Seen = h.naming(&h.waiting[0].is.Record).Seen(h.is.Origin.Seen)
-	}
+	h.is.Origin.Seen = h.seen(h.waiting[0])
 	if why == record.NoPages {
 		h.waiting[0].lackPages(due) // An appeal's hearing has one question.
 	}

@@ -35,7 +35,8 @@ const (
 	ManyStatements
 	MostlyRest
 
-	TooLong // the vote had no room for what it says
+	TooLong   // the vote had no room for what it says
+	Forgotten // the policy had none for an article that opposed
 
 	Causes // how many there are
 )
@@ -58,6 +59,7 @@ var causes = [Causes + 1]struct{ code, words string }{
 	ManyStatements: {"many_statements", "the site gives more than three different answers"},
 	MostlyRest:     {"mostly_rest", "most of the page could not be told from other people's text"},
 	TooLong:        {"too_long", "its answer is too long to fit in a vote beside the others"},
+	Forgotten:      {"forgotten", "the policy has relied on more articles than it can remember, and one may have corrected this report"},
 	Causes:         {"unknown", "unknown"},
 }
 

@@ -1,0 +1,136 @@
+package kernel
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A policy keeps so many articles. If it pays a loss only once, it has more room for those that oppose, and notes any that it must forget.
+const (
+	mostRecalled, mostRecalledBytes = 24, record.MaxArticles
+	roomToOppose                    = 4 // times as much
+)
+
+// Recalled is an article that one of a policy's hearings relied on.
+type Recalled struct {
+	_         struct{} `cbor:",toarray"`
+	Address   string   // or "", if it stands for all the opposing ones that had no room
+	IsPrimary bool     // it is no article, but a page of the primary's, which other args would not name
+	Opposes   bool     // it speaks against paying more than that hearing did, and so never becomes silence
+	Pays      bool     // that hearing paid something
+	Overturns bool     // it paid less than the one before it, which no claimant can bring about just by asking
+	Spoke     bool     // that hearing did not skip its site, so it is known to have said something,
+	Prompt    [8]byte  // in answer to this
+	ByOwner   bool     // it stands for those that the owner's own questions pushed out, and so binds nobody else
+	Unix      int64    // when that hearing ended, in milliseconds
+
+	// What it is about:
+	Began contract.Span // the incidents that its hearings found,
+	Dates contract.Span // and the dates of the questions whose hearings found none
+}
+
+// IsForgotten reports whether it stands for articles whose addresses are no longer known.
+func (a *Recalled) IsForgotten() bool { return a.Address == "" }
+
+// Answered reports whether it was read for a prompt.
+func (a *Recalled) Answered(prompt string) bool { return a.Prompt == markOf(prompt) }
+
+func markOf(prompt string) [8]byte {
+	digest := record.Hash("prompt", []byte(prompt))
+	return [8]byte(digest[:])
+}
+
+// Concerns reports whether it may be about a report's incident. If that has no beginning, the question's dates stand in for it.
+func (a *Recalled) Concerns(t *contract.Template, report contract.Answer, dates *contract.Articles) bool {
+	isUndated := t.Span(report) == contract.Span{}
+	return a.Dates.Meets(datesOf(dates)) || t.MayJoin(report, a.Began) || isUndated && a.Began.Meets(datesOf(dates))
+}
+
+func datesOf(a *contract.Articles) contract.Span {
+	switch {
+	case a == nil:
+		return contract.Span{First: math.MinInt64, Last: math.MaxInt64}
+	case a.Until.IsZero():
+		return contract.Span{First: a.From.Unix(), Last: math.MaxInt64}
+	}
+	return contract.Span{First: a.From.Unix(), Last: a.Until.Unix() - 1}
+}
+
+// weight says which articles are kept when there is no room for all.
+func (a *Recalled) weight() int {
+	switch {
+	case a.IsForgotten(): // It needs none.
+		return -1
+	case a.Overturns:
+		return 3
+	case a.Opposes && !a.Pays:
+		return 2
+	case a.Opposes:
+		return 1
+	}
+	return 0
+}
+
+func (a *Recalled) widen(other *Recalled) {
+	a.Began, a.Dates = a.Began.Join(other.Began), a.Dates.Join(other.Dates)
+}
+
+// withRecalled adds the articles that a hearing has read. Reading one again only widens what it is about, unless it now weighs more.
+func withRecalled(known, read []Recalled) []Recalled {
+	for _, a := range slices.Backward(read) {
+		i := slices.IndexFunc(known, func(old Recalled) bool { return old.Address == a.Address })
+		if i >= 0 && known[i].weight() >= a.weight() {
+			known[i].widen(&a)
+			known[i].Spoke = known[i].Spoke || a.Spoke && a.Prompt == known[i].Prompt
+			if a.Opposes { // It may have been corrected in place.
+				known[i].Unix = a.Unix
+			}
+			continue
+		}
+		if i >= 0 {
+			a.widen(&known[i])
+			known = slices.Delete(known, i, i+1)
+		}
+		known = slices.Insert(known, 0, a)
+	}
+	slices.SortStableFunc(known, func(a, b Recalled) int { return b.weight() - a.weight() })
+	return known
+}
+
+// trimmed returns the articles that there is room for, after a question by the owner or by another.
+// Where a loss is paid once, a claimant would gain by having a correction pushed out, so that leaves a mark.
+func trimmed(all []Recalled, paysOnce, byOwner bool) (kept []Recalled) {
+	forgotten, size := Recalled{Opposes: true, ByOwner: byOwner}, 0
+	for _, a := range all {
+		room, binds := 1, paysOnce && a.Opposes
+		if binds {
+			room = roomToOppose
+		}
+		fits := len(kept) < room*mostRecalled && size+len(a.Address) <= room*mostRecalledBytes
+		if a.IsForgotten() {
+			fits = a.ByOwner != byOwner // The other is made anew.
+		}
+		switch {
+		case fits:
+			kept, size = append(kept, a), size+len(a.Address)
+		case binds:
+			forgotten.widen(&a)
+			forgotten.Unix = max(forgotten.Unix, a.Unix)
+		}
+	}
+	if forgotten.Unix != 0 {
+		kept = append(kept, forgotten)
+	}
+	return kept
+}
+
+// Recalls returns an article as an earlier hearing on the policy read it, or nil.
+func (m *Matter) Recalls(address string) *Recalled {
+	if i := slices.IndexFunc(m.Recalled, func(a Recalled) bool { return a.Address == address }); i >= 0 {
+		return &m.Recalled[i]
+	}
+	return nil
+}
