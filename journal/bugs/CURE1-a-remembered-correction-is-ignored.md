@@ -8,4 +8,7 @@ A tester of payments won an appeal with corrections, and claimed again. The clai
 
 **Test.** `TestARememberedCorrectionIsNotTakenForSilence`.
 
-**Open.** An apology with a date still reads as silence: `TestADatedApologyDoesNotUndoARememberedCorrection`.
+**Second fix.** An apology with a date still read as silence. Now an opposing page that says nothing leaves its site unheard, if the report is on its incident, the prompt is the same, or the page has lost the template's words.
+Three kinds of silence are innocent, and are spared: a page that seats named and skipped, one that denied another day, and one on the subject whose site's report states a later change. So a report that is touched passes an apology that keeps the words.
+
+**Tests.** `TestAnArticleThatOpposedNeverBecomesSilence` and `TestAnArticleThatRightlySaysNothingVoidsNoClaim`.

@@ -8,4 +8,6 @@ A tester of payments claimed an old closure, put two of its articles behind a pa
 
 **Test.** `TestALostArticleOfOtherDatesVoidsNoClaim`.
 
-**Still open.** Two incidents so close that their claims' dates meet: `TestALostArticleOnANearbyIncidentVoidsNoClaim`. Telling those apart takes the article's own date or incident, which votes do not carry.
+**Second fix.** Two incidents so close that their claims' dates met were still confused. An article now keeps the beginning that its hearing found, and is missed only beside a report within `within` of that. The claimant's `day` has no say. Dates remain for hearings that found no beginning. The same test has the cases.
+
+**Limit.** A first hearing does not read a superseded report. So a correction that moves an incident by more than `within` looks like news of another, and is not missed if it vanishes.

@@ -8,4 +8,9 @@ A tester of payments lost a claim on appeal, made four claims on short closures 
 
 **Test.** `TestUnpaidClaimsDoNotCrowdOutACorrectionThatWonAnAppeal`.
 
-**Still open.** A correction that a first hearing read lowered no award, and can still be pushed out: `TestUnpaidClaimsDoNotCrowdOutACorrectionThatAFirstHearingRead`.
+**Second fix.** A correction that a first hearing read could still be pushed out. A policy that pays a loss once now keeps 96 opposing articles, and one that it must forget leaves a mark with its incident, which stands as a lost page on every site.
+Other policies get no mark, since their questions are on unrelated subjects. The owner's questions make a mark that binds only the owner, or a payer could void its holder's claims.
+
+**Test.** `TestUnpaidClaimsDoNotCrowdOutACorrectionThatAFirstHearingRead`.
+
+**Cost.** Up to 16 kB of addresses for a policy, and as many more fetches. A mark spans all its incidents, so it also stops a late claim on one between them.

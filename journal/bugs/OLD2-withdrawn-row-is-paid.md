@@ -8,6 +8,7 @@ Found by a tester of the stated limits. A 7.1 was marked `deleted`, and the appe
 
 **Test.** `TestAFilterNeverBarsACorrection`.
 
-**Cost, and what is left.** A list that drops ended events and keeps older ones can void a claim. Undated data in which `where` keeps no row at all is still silent.
+**Cost, and what is left.** A list that drops ended events and keeps older ones can void a claim.
 
-**Still open.** `TestAnAppealSeesThatTheOnlyRowOfUndatedDataIsWithdrawn` shows that such a row is paid, and is expected to fail.
+**Second fix.** Undated data in which `where` kept no row was still silent. Now only the parts of `where` that name the subject by a param or an arg put a row aside: `TestAnAppealSeesThatTheOnlyRowOfUndatedDataIsWithdrawn`.
+If a template names its subject only by a constant or by bounds, an undated row that rolls off while others stay leaves a conflict.

@@ -8,6 +8,6 @@ Found by a tester of the stated limits. Four seats of seven read a linked correc
 
 **Test.** `TestNoPayoutStandsOverACorrectionThatHonestSeatsHaveRead`.
 
-**Cost, and what is left.** Such a question ends undetermined. A count that was kept before any seat could load the link still stands, with its note.
+**Cost, and what is left.** Such a question ends undetermined.
 
-**Still open.** `TestAKeptCountDoesNotPayOverACorrectionThatWasReadLater` shows that such a count pays, and is expected to fail.
+**Second fix.** A count that was kept before any seat could load the link still stood. A try in which more seats than could be liars read the link, and give another award, is now kept, and the hold ends in it unless a later try passes: `TestAKeptCountDoesNotPayOverACorrectionThatWasReadLater`.
