@@ -73,8 +73,12 @@ func (l *Lacks) Gaps() (gaps []record.Gap) {
 // OnlyGone reports whether all that the seats lack may have expired: pages that their sites deny, or the entries of a list.
 func (l *Lacks) OnlyGone() bool {
 	gaps := l.Gaps()
-	isFault := func(gap record.Gap) bool { return gap.Cause != record.PageMissing && gap.Cause != record.ListShort }
-	return gaps != nil && !slices.ContainsFunc(gaps, isFault)
+	return gaps != nil && !slices.ContainsFunc(gaps, func(gap record.Gap) bool { return !IsGone(gap) })
+}
+
+// IsGone reports whether what a site lacks may have expired.
+func IsGone(gap record.Gap) bool {
+	return gap.Cause == record.PageMissing || gap.Cause == record.ListShort
 }
 
 // Explained gives a vote's gap the address and the words of the first agreeing seat that has explained the same.

@@ -470,6 +470,16 @@ func TestSeatsAndCountsWaitForTheSameSites(t *testing.T) {
 	})
 }
 
+func (c *court) downAndThenGone(down, gone time.Duration) {
+	back := c.now.Add(down)
+	c.fault = func(int, string) (source.Page, bool) {
+		if c.now.Before(back) {
+			return pageDown, true
+		}
+		return pageGone, c.now.Before(back.Add(gone))
+	}
+}
+
 func TestAFaultCostsTimeAndItsReasonIsTrue(t *testing.T) {
 	inCourt(t, map[string]func(*court){
 		"a site is down for half": func(c *court) {
@@ -477,6 +487,29 @@ func TestAFaultCostsTimeAndItsReasonIsTrue(t *testing.T) {
 			c.fault = func(v int, address string) (source.Page, bool) { return pageDown, v < 2 && address[0] == 'c' }
 			c.coverByPages("a b c", "")
 			c.expectFault(c.claim(), "c.example")
+		},
+		"an outage ends in some seconds of 404, as the patience does": func(c *court) {
+			c.board(closedHours(55), closedHours(55), closedHours(55))
+			c.coverByPages("a b c", "")
+			id := c.accepted(c.claim(), 1000)
+			c.board(closedHours(31), closedHours(31), closedHours(31))
+			c.downAndThenGone(courtPatience-10*time.Second, time.Minute)
+			c.appeal(certificate.Payer, id)
+			c.expectFinal(id, 0)
+		},
+		"or the pages then stay gone": func(c *court) {
+			c.board(closedHours(55), closedHours(55), closedHours(55))
+			c.coverByPages("a b c", "")
+			id := c.accepted(c.claim(), 1000)
+			c.downAndThenGone(courtPatience-10*time.Second, time.Hour)
+			c.appeal(certificate.Payer, id)
+			c.expectFinal(id, 1000)
+		},
+		"or a deadline's answer hangs on them": func(c *court) {
+			c.board(closedHours(55), closedHours(55), closedHours(55))
+			c.coverByPages("a b c", `deadline: {at: 'timestamp("2027-01-14T00:00:00Z")', answer: {closed: false, hours: 0}}`)
+			c.downAndThenGone(courtPatience/2, courtPatience*2/3)
+			c.expectFinal(c.claim(), 1000)
 		},
 		"an appeal waits behind one that lapses": func(c *court) {
 			c.board(closedHours(55), closedHours(55), closedHours(55))

@@ -50,7 +50,7 @@ func (t *task) wouldPassOver(f *Fetch) bool {
 // hasOutwaited reports whether a fetch found nothing before the end of a task's wait for it. The page may have come back since.
 func (j *Judge) hasOutwaited(t *task, f *Fetch) bool {
 	hasPassed := func(due certificate.Clock) bool { return f.began < due && due <= j.clock }
-	return (f.got.Outcome == source.Missing || f.got.Emptied) && (hasPassed(t.Called+missingFor) || hasPassed(t.LinksDue))
+	return (f.got.Outcome == source.Missing || f.got.Emptied) && (hasPassed(t.briefWaitAt(t.placeOf(f))) || hasPassed(t.GoneAt(t.placeOf(f))))
 }
 
 // lastRead returns the latest fetch of this page that succeeded, if any.

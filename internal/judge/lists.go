@@ -19,7 +19,7 @@ func (j *Judge) openList(t *task, s *site, p *page) (_ evidence.Fault, opened bo
 		got = got.Unsearched()
 	}
 	// An empty feed has in the end only rolled over, or a site that lists little could have any answer voided.
-	hasWaited := t.Appeal && j.hasTriedUntil(t.LinksDue, p)
+	hasWaited := t.Appeal && j.hasTriedUntil(t.longWait(p), p)
 	switch {
 	case p.controls == nil && got.SeemsSought():
 		for _, request := range contract.ControlsFor(p.fetch.URL, got) {

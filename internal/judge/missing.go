@@ -19,7 +19,7 @@ var missing = evidence.Fault{Cause: record.PageMissing}
 // openMissing takes "no such page" for silence, once the seat has waited in case the page comes back with a correction.
 // One that was there before is waited for to the end. If it may have spoken against a payment, it never becomes silence.
 func (j *Judge) openMissing(t *task, p *page) (_ evidence.Fault, opened bool) {
-	due := t.briefWait()
+	due := t.briefWait(p)
 	p.isLost = false
 	switch {
 	case p.hasMoved():
@@ -29,11 +29,11 @@ func (j *Judge) openMissing(t *task, p *page) (_ evidence.Fault, opened bool) {
 	case p.kind == linked && slices.Contains(t.Contested, p.fetch.URL):
 		return missing, true
 	case t.wasRead(p) && !t.TooEarly, p.recalled != nil:
-		due = t.LinksDue
+		due = t.longWait(p)
 	case !t.Appeal || t.TooEarly || p.kind == hearsay:
 		return noFault, true
 	case p.kind == linked:
-		due = t.LinksDue
+		due = t.longWait(p)
 	}
 	if !j.hasTriedUntil(due, p) {
 		return missing, true
@@ -45,7 +45,22 @@ func (j *Judge) openMissing(t *task, p *page) (_ evidence.Fault, opened bool) {
 	return noFault, true
 }
 
-func (t *task) briefWait() certificate.Clock { return min(t.Called+missingFor, t.LinksDue) }
+// A wait returns when a page that is missing counts as gone.
+type wait func(*page) certificate.Clock
+
+func (t *task) briefWait(p *page) certificate.Clock { return t.briefWaitAt(t.placeOf(p.fetch)) }
+func (t *task) longWait(p *page) certificate.Clock  { return t.GoneAt(t.placeOf(p.fetch)) }
+
+func (t *task) briefWaitAt(site int) certificate.Clock {
+	return min(max(t.Called, t.BackAt(site))+missingFor, t.GoneAt(site))
+}
+
+func (t *task) placeOf(f *Fetch) (site int) {
+	if len(t.Down.Sites) == 0 {
+		return -1 // All have the same wait.
+	}
+	return slices.Index(t.brief.Voices, t.brief.VoiceOf(source.Site(f.URL)))
+}
 
 func (j *Judge) hasTriedUntil(due certificate.Clock, p *page) bool {
 	isRecent := p.fetch.began >= due-2*shelfLife // The seat may have stood in the model's queue since.
@@ -59,9 +74,9 @@ func (j *Judge) absences(t *task, b ballot) (absent map[*site]*page) {
 	if t.Against != nil || t.Offered != nil || b.backers == nil && !closes {
 		return nil
 	}
-	due := t.briefWait()
+	due := t.briefWait
 	if closes {
-		due = t.LinksDue
+		due = t.longWait
 	}
 	var doubted contract.Vote
 	for i, s := range t.sites {
@@ -76,7 +91,7 @@ func (j *Judge) absences(t *task, b ballot) (absent map[*site]*page) {
 		return nil
 	}
 	event := t.Case.Event(doubted, false)
-	isBrief := slices.ContainsFunc(t.sites, func(s *site) bool { return absent[s] != nil && j.mayReturn(t, absent[s], t.briefWait()) })
+	isBrief := slices.ContainsFunc(t.sites, func(s *site) bool { return absent[s] != nil && j.mayReturn(t, absent[s], t.briefWait) })
 	if !event.Answer.IsZero() && (event.Settled || !isBrief) {
 		return nil
 	}
@@ -84,8 +99,8 @@ func (j *Judge) absences(t *task, b ballot) (absent map[*site]*page) {
 }
 
 // mayReturn reports whether a page that the template or the question names is missing, and has not been for long.
-func (j *Judge) mayReturn(t *task, p *page, due certificate.Clock) bool {
-	return (p.kind == named || p.kind == linked && !t.Appeal) && p.fetch.got.Outcome == source.Missing && !j.hasTriedUntil(due, p)
+func (j *Judge) mayReturn(t *task, p *page, due wait) bool {
+	return (p.kind == named || p.kind == linked && !t.Appeal) && p.fetch.got.Outcome == source.Missing && !j.hasTriedUntil(due(p), p)
 }
 
 func (j *Judge) awaitAbsent(t *task, absent map[*site]*page) {
@@ -107,7 +122,7 @@ func (j *Judge) awaitAbsent(t *task, absent map[*site]*page) {
 
 // absentFrom returns the page for want of which a site is silent, or nil. That is one
 // that may yet come back, a denial that is lost, or what a feed has dropped since the answer that an appeal would replace with a payment.
-func (j *Judge) absentFrom(t *task, s *site, b ballot, due certificate.Clock) *page {
+func (j *Judge) absentFrom(t *task, s *site, b ballot, due wait) *page {
 	if s.voice.state != silent && s.voice.state != reports {
 		return nil
 	} else if i := slices.IndexFunc(s.pages, func(p *page) bool { return j.mayReturn(t, p, due) }); i >= 0 {

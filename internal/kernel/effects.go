@@ -159,6 +159,7 @@ type Matter struct {
 
 	// An appeal waits for the links that honest seats have relied on: until LinksDue if they are missing, and to the end if they are down.
 	LinksDue  certificate.Clock
+	Down      Downtime
 	Relied    []string
 	Read      record.Sources // the named pages that earlier hearings may have found to exist
 	Contested []string       // those relied on that no answer has taken into account, so that they may not expire
@@ -235,7 +236,7 @@ func (h *Hearing) describe(asked *contract.Case) {
 	*m = Matter{
 		Hearing: r.ID, Case: asked.WithArticles(cited, relied), Subject: o.Subject, Called: h.Due(), Appeal: h.Appeal(), Stage: o.Stage,
 		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: relied,
-		Read: o.Read, Recalled: o.Recalled, Quiet: o.Quiet, Rumoured: except(cited, o.Linked),
+		Down: o.Down, Read: o.Read, Recalled: o.Recalled, Quiet: o.Quiet, Rumoured: except(cited, o.Linked),
 	}
 	m.Contested = slices.DeleteFunc(except(relied, o.Weighed), func(address string) bool { return m.Recalls(address) != nil && !slices.Contains(o.Relied, address) })
 	if r.Earlier != nil {

@@ -84,6 +84,7 @@ type origin struct {
 	Recalled []Recalled
 	Quiet    []int // see [certificate.Round.Quiet]
 	LinksDue certificate.Clock
+	Down     Downtime
 	Due      certificate.Clock  // see [Hearing.Due]
 	Opinion  certificate.Clock  // see [Matter.Opinion]: that of the reading before
 	Appealed *certificate.Round // what the answer under appeal found,

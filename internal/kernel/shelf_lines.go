@@ -113,6 +113,9 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 	}
 	h.is.Trouble = why
 	h.is.Origin.Seen = h.seen(h.waiting[0])
+	if why != record.Well {
+		h.is.Origin.Down = h.is.Origin.Down.with(h.is.Record.Lacks.Gaps(), due)
+	}
 	if why == record.NoPages {
 		h.waiting[0].lackPages(due) // An appeal's hearing has one question.
 	}
