@@ -73,7 +73,8 @@ type server struct {
 	scanTurn    *turns.Queue // see scan
 	epochTurn   sync.Mutex   // one core, for the signatures on documents that are handed in
 	streams     pools
-	replyBytes  pools // see [visit.hold]
+	lingering   *shares // see [visit.linger]
+	replyBytes  pools   // see [visit.hold]
 	searches    *rate.Limiter
 }
 
@@ -82,7 +83,7 @@ func New(cfg Config, backend Backend) http.Handler {
 	s := &server{
 		cfg: cfg, backend: backend,
 		costlyTurns: newTurns(maxCostly), streamTurns: newTurns(maxCostly), scanTurn: newTurns(1),
-		streams: newPools(maxStreams), replyBytes: newPools(maxReplyBytes),
+		streams: newPools(maxStreams), lingering: newShares(requestLimit() * 2 / 3), replyBytes: newPools(maxReplyBytes),
 		searches: rate.NewLimiter(searchesPerSecond, searchesPerSecond),
 	}
 

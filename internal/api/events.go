@@ -108,6 +108,12 @@ func (s *server) events(ctx context.Context, in *eventsInput) (*huma.StreamRespo
 			return
 		}
 		defer release()
+		leave, refusal := visitOf(r.Context()).linger()
+		if refusal != nil {
+			refusal.write(w)
+			return
+		}
+		defer leave()
 		s.stream(r.Context(), w, who, &in.EventFilter, after)
 	}}, nil
 }

@@ -278,10 +278,13 @@ type feed struct {
 	turns   *turns.Queue
 }
 
-func (f feed) Live(app string, key ed25519.PublicKey) (live bool) {
+func (f feed) Live(ctx context.Context, app string, key ed25519.PublicKey) (live bool, _ error) {
+	if err := syncLately(ctx, f.backend); err != nil {
+		return false, err
+	}
 	var now record.Key // One that expired may have been added again, with other scopes.
 	f.backend.Read(func(h *hall.Hall) { now, live = liveKey(h, app, key) })
-	return live && now.Scopes.Has(webhookScopes)
+	return live && now.Scopes.Has(webhookScopes), nil
 }
 
 func (f feed) Next(ctx context.Context, app string, payers []string, withNotices bool, after webhook.Place) ([]client.Event, webhook.Place, error) {

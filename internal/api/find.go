@@ -68,6 +68,11 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 	limit := syncLimit
 	if want.until != client.Now {
 		limit = want.timeout + waitSlack
+		leave, refusal := visitOf(ctx).linger()
+		if refusal != nil {
+			return sighting{}, refusal
+		}
+		defer leave()
 	}
 	call := ctx // Each later wait for the log has a limit of its own.
 	ctx, cancel := untilDue(ctx, limit)

@@ -28,7 +28,7 @@ func TestAWebhookNeedsItsKeysScopesAtEachDelivery(t *testing.T) {
 		_, key, err := n.client().NewToken(t.Context(), "broker", strings.Fields(scopes), time.Time{})
 		check(t, err)
 		public, _ := hex.DecodeString(key.PublicKey)
-		if got := api.Feed(n.nodes[0]).Live("acme", public); got != want {
+		if got, _ := api.Feed(n.nodes[0]).Live(t.Context(), "acme", public); got != want {
 			t.Errorf("with %s, its webhook is served: %t", scopes, got)
 		}
 	}

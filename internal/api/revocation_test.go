@@ -213,3 +213,31 @@ func TestASuspendedApplicationCanOnlyRemoveItsWebhooks(t *testing.T) {
 	}
 	check(t, c.RemoveWebhookAt(t.Context(), at, "books"))
 }
+
+func TestANodeThatIsCutOffSendsNoMoreToAStreamOrAWebhook(t *testing.T) {
+	n := newNetwork(t)
+	at := n.withWebhooks(1)
+	url, posted := receiver(t)
+	n.expect(at, "POST /v1/webhooks", fmt.Sprintf(`{"name":"x","url":%q,"secret":%q}`, url, client.NewWebhookSecret()), 200, "")
+	r, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, n.urls[1]+"/v1/events", nil)
+	r.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(r)
+	check(t, err)
+	defer response.Body.Close()
+
+	n.set(1, func(node *node) { node.cutOff, node.stale = true, true })
+	n.expect(0, ask, `{"args":{}}`, 202, "", "Idempotency-Key: private")
+	n.runUntil(client.QuestionID("acme", "private"), certificate.Final)
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if strings.Contains(lines.Text(), "private") {
+			t.Error("the stream goes on")
+			break
+		}
+	}
+	if hears(posted, "private", mustNotCome) {
+		t.Fatal("the webhook goes on")
+	}
+	if n.set(1, func(node *node) { node.cutOff = false }); !hears(posted, "private", mustCome) {
+		t.Error("the webhook has lost an event")
+	}
+}

@@ -53,11 +53,21 @@ func untilDue(ctx context.Context, limit time.Duration) (context.Context, contex
 
 // syncLately returns once this node has heard of every revocation but those of the last few seconds.
 func (s *server) syncLately(ctx context.Context) error {
-	const limit = 3 * time.Second
-	ctx, cancel := untilDue(ctx, limit)
+	ctx, cancel := untilDue(ctx, latelyLimit)
 	defer cancel()
-	if err := s.backend.SyncLately(ctx); err != nil {
-		return unsure(errors.New("it is behind or cut off, and may have missed the revocation of a key"))
+	if err := syncLately(ctx, s.backend); err != nil {
+		return unsure(err)
+	}
+	return nil
+}
+
+const latelyLimit = 3 * time.Second
+
+func syncLately(ctx context.Context, backend Backend) error {
+	ctx, cancel := context.WithTimeout(ctx, latelyLimit)
+	defer cancel()
+	if backend.SyncLately(ctx) != nil {
+		return errors.New("it is behind or cut off, and may have missed the revocation of a key")
 	}
 	return nil
 }

@@ -93,6 +93,15 @@ func (v *visit) hold(bytes int) (release func(), _ *problem) {
 	return release, nil
 }
 
+// linger counts a request that stays on purpose. Those get only a part of the room, so that an appeal finds some.
+func (v *visit) linger() (release func(), _ *problem) {
+	release, ok := v.server.lingering.take(clientAt(v.request.RemoteAddr), 1)
+	if !ok {
+		return nil, unsure(errors.New("it is holding too many waits and streams"))
+	}
+	return release, nil
+}
+
 // WriteHeader sends nothing, since the reply may yet be withheld.
 func (v *visit) WriteHeader(status int) {
 	if !v.begun {
@@ -104,7 +113,7 @@ func (v *visit) WriteHeader(status int) {
 // read now, nothing in the reply was written after it lost that right.
 func (v *visit) Write(reply []byte) (int, error) {
 	isPrivate := v.reading && v.request.Method == http.MethodGet && v.status < http.StatusBadRequest
-	if isPrivate && !v.begun && !v.synced.Load() {
+	if isPrivate && !v.withheld && (v.begun || !v.synced.Load()) {
 		if err := v.server.syncLately(v.context()); err != nil {
 			return 0, v.withhold(asProblem(err))
 		}

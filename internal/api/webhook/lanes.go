@@ -137,7 +137,9 @@ func (l *lanes) try(ctx context.Context, p *parcel) error {
 	}
 	turns := l.takeTurn()
 	defer func() { <-turns }()
-	if !l.feed.Live(l.hook.App, l.hook.Key) {
+	if live, err := l.feed.Live(ctx, l.hook.App, l.hook.Key); err != nil {
+		return errors.Join(errFeed, err)
+	} else if !live {
 		return errKeyEnded
 	}
 	began := time.Now()

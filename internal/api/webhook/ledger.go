@@ -36,7 +36,7 @@ type Ledger interface {
 // A Note lists one application's hooks. Its serial is 0 if none was ever written.
 type Note struct {
 	Serial uint64
-	Hooks  map[string]string // digests: of each one's settings, by that of its name
+	Hooks  map[string]string // the [listing] of each, by the digest of its name
 }
 
 // A pending change is saved before its note is sent, since that may arrive after its caller has left or the node has
@@ -89,7 +89,7 @@ func (b *Board) review(app string, note Note) error {
 		if h.App != app || h.standing != unchecked && !decided && !h.Gone {
 			continue
 		}
-		switch noted, listed := note.Hooks[digest(h.Name)]; {
+		switch noted, _, listed := note.listed(h.Name); {
 		case noted == h.digest(), note.Serial == 0, h.Serial > note.Serial: // A recovery can give a note up.
 			h.standing = current
 		case h.Pending != nil && h.Pending.To != nil && noted == h.Pending.To.digest():
@@ -110,14 +110,14 @@ func (b *Board) review(app string, note Note) error {
 			h.Pending, b.moved = nil, true
 		}
 	}
-	return nil
+	return b.restart(app, note)
 }
 
 // put makes a change that was noted under a serial. The cursor stays, if there is one.
 func (b *Board) put(h *hook, serial uint64) error {
 	old := b.find(h.App, h.Name)
 	if old != nil {
-		h.After, h.Through = old.After, old.Through
+		h.After, h.Through, h.Start = old.After, old.Through, old.Start
 	}
 	h.Serial, h.standing = serial, current
 	return b.replace(old, append(b.without(old), h))
@@ -215,7 +215,7 @@ func (b *Board) settle(ctx context.Context, app string) error {
 	if !slices.Contains(b.unsettledApps(), app) { // The change was only under way.
 		return nil
 	}
-	note, err := b.writeNote(ctx, app, "", nil)
+	note, err := b.writeNote(ctx, app, edit{})
 	if err != nil {
 		return err
 	}
@@ -231,7 +231,7 @@ func (b *Board) change(ctx context.Context, app, name string, h *hook, seen Seen
 		return err
 	}
 	defer done()
-	note, err := b.writeNote(ctx, app, name, h)
+	note, err := b.writeNote(ctx, app, edit{name: name, to: h})
 	if err != nil {
 		return err
 	}
@@ -250,13 +250,20 @@ func (b *Board) change(ctx context.Context, app, name string, h *hook, seen Seen
 	return b.put(h, note.Serial)
 }
 
+// An edit replaces or removes the hook of some name, or else replays one.
+type edit struct {
+	name            string
+	to              *hook
+	replayed, after string
+}
+
 // writeNote makes a change the ledger's last word. It writes even a note that says nothing new, since one
 // whose write failed, before a restart too, may still be on its way. No note was ever sent with a serial more
 // than one above the ledger's, so once this one is in, none of those can follow it.
-func (b *Board) writeNote(ctx context.Context, app, name string, changed *hook) (Note, error) {
+func (b *Board) writeNote(ctx context.Context, app string, e edit) (Note, error) {
 	for {
 		last := b.ledger.Read(app)
-		note, newest, err := b.nextNote(last, app, name, changed)
+		note, newest, err := b.nextNote(last, app, e)
 		if err != nil {
 			return Note{}, err
 		}
@@ -273,7 +280,7 @@ func (b *Board) writeNote(ctx context.Context, app, name string, changed *hook) 
 
 // nextNote returns the note that a change calls for, and the highest serial of app's hooks, which it must pass.
 // It saves the change as pending. A hook has room for one, so while an earlier is undecided the note changes nothing.
-func (b *Board) nextNote(last Note, app, name string, changed *hook) (_ Note, newest uint64, _ error) {
+func (b *Board) nextNote(last Note, app string, e edit) (_ Note, newest uint64, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.review(app, last); err != nil {
@@ -284,13 +291,18 @@ func (b *Board) nextNote(last Note, app, name string, changed *hook) (_ Note, ne
 		if h.App != app {
 			continue
 		}
-		newest, note.Hooks[digest(h.Name)] = max(newest, h.Serial), h.digest()
-		if h.Gone {
-			delete(note.Hooks, digest(h.Name))
-		} else if h.standing == outdated {
-			note.Hooks[digest(h.Name)] = last.Hooks[digest(h.Name)]
+		settings, from := h.digest(), h.Start
+		if h.standing == outdated {
+			settings, _, _ = last.listed(h.Name)
+		}
+		if h.Name == e.replayed {
+			from = start{note.Serial, e.after}
+		}
+		if newest = max(newest, h.Serial, h.Start.Serial); !h.Gone {
+			note.Hooks[digest(h.Name)] = listing(settings, from)
 		}
 	}
+	name, changed := e.name, e.to
 	old := b.find(app, name)
 	if old != nil && old.Pending != nil {
 		return note, max(newest, old.Pending.Serial), nil
@@ -303,7 +315,10 @@ func (b *Board) nextNote(last Note, app, name string, changed *hook) (_ Note, ne
 		if err := b.checkRoom(changed); err != nil {
 			return Note{}, 0, err
 		}
-		note.Hooks[digest(name)], changed = changed.digest(), changed.clone()
+		if changed.Start = (start{note.Serial, changed.After}); old != nil {
+			changed.Start = old.Start
+		}
+		note.Hooks[digest(name)], changed = listing(changed.digest(), changed.Start), changed.clone()
 	}
 	if old != nil { // A new hook that is listed and not made stops nothing.
 		old.Pending = &pending{Serial: note.Serial, To: changed}

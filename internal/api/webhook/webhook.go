@@ -51,8 +51,8 @@ type Feed interface {
 	// Without notices it gives only results, for which it never has to wait for other nodes.
 	Next(ctx context.Context, app string, payers []string, withNotices bool, after Place) (events []client.Event, through Place, err error)
 
-	// Live reports whether a key may still act for app, as of every event that Next has returned.
-	Live(app string, key ed25519.PublicKey) bool
+	// Live reports whether a key may still act for app, as of every event that Next has returned, and of a few seconds ago.
+	Live(ctx context.Context, app string, key ed25519.PublicKey) (bool, error)
 }
 
 // A Place is how far a hook has read.
@@ -93,6 +93,7 @@ type hook struct {
 	client.Webhook
 	Through string   `json:"through"`
 	Serial  uint64   `json:"serial,omitempty"` // of the [Note] that it was set with
+	Start   start    `json:"start,omitzero"`
 	Pending *pending `json:"pending,omitempty"`
 	Gone    bool     `json:"gone,omitempty"` // its receiver has removed it, so it posts nothing and stays only until that is noted
 
@@ -160,22 +161,18 @@ func (b *Board) Replay(ctx context.Context, app, name, after string, seen Seen) 
 	defer done()
 	if b.Status(app, name) == nil {
 		return nil, nil
-	} else if _, err := b.writeNote(ctx, app, "", nil); err != nil { // It lists nothing new, but uses up the serial.
+	}
+	note, err := b.writeNote(ctx, app, edit{replayed: name, after: after})
+	if err != nil {
 		return nil, err
 	}
-	return b.moveCursor(app, name, after)
-}
-
-func (b *Board) moveCursor(app, name, after string) (*client.WebhookStatus, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	old := b.find(app, name)
-	if old == nil || old.Gone {
-		return nil, nil
+	err = b.restart(app, note)
+	if h := b.find(app, name); err == nil && h != nil && !h.Gone {
+		return h.status(), nil
 	}
-	h := old.clone()
-	h.Through = after
-	return h.status(), b.replace(old, append(b.without(old), h))
+	return nil, err
 }
 
 // clone returns a hook that has yet to run.

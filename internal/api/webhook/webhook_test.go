@@ -44,7 +44,7 @@ func (h history) Next(ctx context.Context, _ string, _ []string, _ bool, after P
 	return events, through, ctx.Err()
 }
 
-func (history) Live(string, ed25519.PublicKey) bool { return true }
+func (history) Live(context.Context, string, ed25519.PublicKey) (bool, error) { return true, nil }
 
 var three = history{results: 3, contracts: 1}
 
@@ -385,7 +385,8 @@ func TestTheLedgerDecidesAChangeThatFailed(t *testing.T) {
 				t.Fatal("the wrong changes have failed", first)
 			}
 			ledger.slow = false
-			_, err := b.moveCursor("acme", "books", "7")
+			b.hooks[0].Through = "7"
+			err := save(file, b.hooks)
 			if restart {
 				b = reopen(t, file)
 				err = errors.Join(err, b.confirm(t.Context(), b.hooks[0]))
