@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 // A policy's template and history are always those of its newest edition. Each move keeps the edition that it
@@ -31,11 +30,19 @@ type Move struct {
 	Params   [][]byte // and those of each revision that there was then
 	Outdated bool     // see [Contract.Outdated]
 	Carried  bool     // from rules 3, which asked no consent to leave an edition that needed a move
-	Notice   int64    // when the day on which it came is over, or the cover is, if its claimants have notice: see [Contract.calendar]
+	Notice   int64    // when the day on which it came is over, or new params begin, if its claimants have notice: see [Contract.calendar]
 }
 
 // Ends returns when the edition that it ended takes no more incidents. From the move until then, both editions do.
 func (m *Move) Ends() int64 { return max(m.From, m.Notice) }
+
+// endNotices lets no old edition last into new params, which it would not have.
+func (c *Contract) endNotices(at int64) {
+	c.Moves = slices.Clone(c.Moves)
+	for i := range c.Moves {
+		c.Moves[i].Notice = min(c.Moves[i].Notice, at)
+	}
+}
 
 // Edition returns the one that followed so many moves, as things stand. An offer reaches only as far back as the edition before it.
 func (c *Contract) Edition(moves int) record.Edition {
@@ -94,16 +101,6 @@ func (s Span) within(e record.Edition) Span {
 	return s
 }
 
-// onlyOffers reports whether a question's edition judges an incident by its payer's choice alone, while a claimant may prefer another.
-func (c *Contract) onlyOffers(ask *Ask, in contract.Incident) bool {
-	if ask.Edition.Moves == 0 || in.Sole || len(c.claimants()) == 0 {
-		return false
-	}
-	move, ahead := c.Moves[ask.Edition.Moves-1], slices.Max(ask.Case.Template().BeginningsAt(0))
-	overlaps := move.Earlier == record.Offer || move.Earlier == record.Keep && move.From < move.Ends()
-	return overlaps && (in.Began-ahead)*1000 < move.Ends()
-}
-
 // keptBy returns the edition, by the moves before it, that a keep has left an incident to. Its later parts
 // belong there too: a question's own edition has no cover for their first, and so not its terms.
 func (b *Books) keptBy(ask *Ask, in contract.Incident) (moves int, isKept bool) {
@@ -117,32 +114,6 @@ func (b *Books) keptBy(ask *Ask, in contract.Incident) (moves int, isKept bool) 
 		}
 	}
 	return moves, moves < ask.Edition.Moves
-}
-
-// trusted returns what to keep of an event that a question's outcome has just been added to.
-//
-// An offered edition may read its payer's own site. What it awards counts as paid. But a beginning that it gives
-// could be invented, to give a true loss cheaper terms, or to lie between two true losses and make them one.
-func (b *Books) trusted(ask *Ask, e event, p placement) event {
-	c, in := b.Peek(ask.Contract), p.incident
-	if len(c.Moves) == 0 {
-		return e
-	}
-	key := eventKey(c.ID, e.Anchor)
-	was, offered := shelving.Decode[event](b.host.Shelf.Get(key)), c.onlyOffers(ask, in)
-	switch {
-	case was == nil:
-		e.Offered, e.Moves = offered, ask.Edition.Moves
-	case offered && !was.Offered:
-		was.Portions, was.Edges = e.Portions, e.Edges
-		return *was
-	case !offered && was.Offered && (ask.Edition.Moves < len(c.Moves) || c.Withdrawn(c.Edition(was.Moves))):
-		b.host.Shelf.Delete(key)
-		own := event{Anchor: in.Began, First: in.Began, Last: in.Began, Portions: e.Portions, Moves: ask.Edition.Moves}
-		own.inherit(p.span)
-		return own
-	}
-	return e
 }
 
 // withEdition returns args that name an edition, from 1.

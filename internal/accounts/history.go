@@ -218,7 +218,14 @@ func (b *Books) planRevision(v *visit, c *Contract, kind record.Kind, body []byt
 	if refused == nil && change.Params != nil && c.sharesOneAward(template.parsed, e.now) {
 		refused = refusal(Conflict, "params", "the policy pays once and its cover has begun, so the claimant's side must consent; send them as a move, with propose")
 	}
-	e.work, e.store = func() *Refusal { return c.revise(v, template, r, change.Params) }, func() { b.storeRevised(c) }
+	e.store = func() { b.storeRevised(c) }
+	e.work = func() *Refusal {
+		refused := c.revise(v, template, r, change.Params)
+		if refused == nil && c.mayCrowdOut(template.parsed, e.now) {
+			return refusal(Conflict, "params", "%s, so the claimant's side must consent; send them as a move, with propose", crowdsOut)
+		}
+		return refused
+	}
 	e.watched, e.ends = kind == record.Renew, kind == record.Cancel
 	return e, refused
 }
@@ -227,6 +234,9 @@ func (b *Books) planRevision(v *visit, c *Contract, kind record.Kind, body []byt
 func (c *Contract) revise(v *visit, template *Template, r Revision, changed json.RawMessage) *Refusal {
 	refused := c.giveTerms(v, template, &r, changed)
 	c.History = append(c.History, r)
+	if changed != nil && !bytes.Equal(r.Params, merge(c.Params(len(c.History)-2), []byte("{}"))) {
+		c.endNotices(r.From)
+	}
 	return refused
 }
 
@@ -359,6 +369,18 @@ func (c *Contract) mayRevise(template *contract.Template, r *Revision, params js
 // Its payer could then use that up on a trifle.
 func (c *Contract) sharesOneAward(template *contract.Template, now int64) bool {
 	return template.Sole() && template.Dated() && len(c.claimants()) > 0 && c.Start() <= now
+}
+
+const crowdsOut = "new awards could use up the state that settle.pay reads for earlier incidents"
+
+// mayCrowdOut reports whether the last revision changes the awards in a period that has begun, and so lets its payer
+// spend the state on trifles, as where only two claims are paid. A deductible is the better for being spent.
+func (c *Contract) mayCrowdOut(template *contract.Template, now int64) bool {
+	last := len(c.History) - 1
+	if c.History[last].Kind != record.Amend || !template.Dated() || !template.RationsByState() || len(c.claimants()) == 0 {
+		return false
+	}
+	return c.History[c.periodOf(last)].From <= now && !c.termsOf(template, last-1).AwardsAs(c.termsOf(template, last))
 }
 
 // merge returns an object with some of its members replaced, or nil if changed is not an object.

@@ -27,10 +27,11 @@ type event struct {
 	Early, Late bounds
 	Doubted     bool // any span was wide, which also leaves Edges in doubt
 
-	Offered bool // its anchor is only an offered edition's word, so it lends no terms: see [Books.trusted]
+	Offered bool // its anchor is only an offered edition's word, so it lends no worse terms: see offers.go
 	Moves   int  // that its policy had had, by the edition that gave its anchor
 
 	Portions []portion
+	Offers   []offer
 
 	// Only an upgrade sets these.
 	Loose    bool  // it is of rules 1, which let a beginning join from twice the tolerance away
@@ -56,9 +57,10 @@ func (b *bounds) add(began int64) {
 
 func (b bounds) event() *event { return &event{Anchor: b.Anchor, First: b.First, Last: b.Last} }
 
-// inherit keeps only as much of a span as could move the event's bounds. Anyone
+// grow adds a beginning, and keeps only as much of its span as could move the event's bounds. Anyone
 // may claim on it again, so liars could otherwise wait for their chance to unsettle it.
-func (e *event) inherit(span contract.Span) {
+func (e *event) grow(began int64, span contract.Span) {
+	e.First, e.Last = min(e.First, began), max(e.Last, began)
 	e.Early.add(span.First)
 	e.Late.add(span.Last)
 	e.Doubted = e.Doubted || span.First != span.Last
@@ -143,7 +145,11 @@ func (b *Books) Rule(policy string, asCase *contract.Case, found contract.Ruled)
 	if found.Earlier == nil {
 		return found.Ruling
 	}
-	least := asCase.RulingFrom(b.beginningsOf(policy, asCase.Template().IncidentOf(found)), found)
+	beginnings := b.beginningsOf(policy, asCase.Template().IncidentOf(found))
+	least := asCase.RulingFrom(beginnings, found)
+	if len(beginnings) == 0 {
+		least = b.betterByOffer(policy, asCase, found, least)
+	}
 	for _, r := range b.possibleRulings(policy, asCase, found) {
 		if r.Award < least.Award {
 			least = r
@@ -161,13 +167,22 @@ func (e *event) lendsTerms(in contract.Incident) bool { return e.First >= in.Beg
 // Otherwise it returns a new one. If corrections have carried a beginning out of
 // an event, it brings along what it was due there.
 func (b *Books) eventOf(contract string, in contract.Incident, revision int) event {
+	return b.eventFor(contract, in, revision, false)
+}
+
+// eventFor is [Books.eventOf] for a beginning that may itself be offered. Only then does an earlier offer give it room at the edge of the hours.
+func (b *Books) eventFor(contract string, in contract.Incident, revision int, isOffered bool) event {
 	var including []event
 	var brought payout.Tally
 	for _, e := range b.eventsAround(contract, in) {
-		if e.includes(in) {
+		had, isNear := e.offeredNear(in)
+		if e.near(in) && e.edge(in).Awarded > had.Awarded {
+			had = *e.edge(in)
+		}
+		if e.includes(in) || isOffered && isNear && e.distance(in) <= in.Reach() {
 			including = append(including, e.under(b.Peek(contract), revision))
-		} else if e.near(in) && e.edge(in).Awarded > brought.Awarded {
-			brought = *e.edge(in)
+		} else if had.Awarded > brought.Awarded {
+			brought = had
 		}
 	}
 	if including != nil {
@@ -215,23 +230,32 @@ func (b *Books) begun(v *visit, c *Contract, template *contract.Template) (begin
 // noteAward adds an incident to its event, and returns what to keep of that.
 func (b *Books) noteAward(ask *Ask, p placement, payment payout.Payment) event {
 	e, in := p.event, p.incident
-	e.inherit(p.span)
+	added := payment.Tally().Plus(payout.Tally{Owed: p.relieved})
 	own := e.portion(p.ruling.Terms)
 	own.Had, own.Charged = own.Had.Plus(payment.Tally()), own.Charged+payment.Paid
 	if e.distance(in) > in.Within-in.Tolerance {
-		*e.edge(in) = e.edge(in).Plus(broughtBy(payment, p.relieved))
+		*e.edge(in) = e.edge(in).Plus(portable(added))
 	}
 	isFulfilled := b.fulfil(ask, &e, p.ruling.Award)
 	if in.Began <= e.First && !isFulfilled || p.relieved < 0 { // A watch's finding may now have other terms, as a later part of it, or be due its credit.
 		b.reconsider(b.Peek(ask.Contract))
 	}
-	e.First, e.Last = min(e.First, in.Began), max(e.Last, in.Began)
-	return b.trusted(ask, e, p)
+	isOffered := b.Peek(ask.Contract).onlyOffers(ask, in)
+	if ask.Edition.Moves > 0 && p.retaken == nil && b.eventAt(ask.Contract, e.Anchor) == nil {
+		e.Offered, e.Moves = isOffered, ask.Edition.Moves
+	}
+	if isOffered || e.Offered {
+		e.noteOffer(offer{Span: p.span, Revision: p.ruling.Terms, Had: added})
+	}
+	if !isOffered || e.Offered {
+		e.grow(in.Began, p.span)
+	}
+	return e
 }
 
-// broughtBy returns what a payment counts for, if its beginning leaves the event: the money, and what the template's pay kept back.
-func broughtBy(p payout.Payment, relieved int64) payout.Tally {
-	return payout.Tally{Awarded: p.Due - p.Owed - relieved + p.Paid, Owed: p.Paid, Paid: p.Paid}
+// portable returns what a tally counts for, if its beginning leaves the event: the money, and what the template's pay kept back.
+func portable(t payout.Tally) payout.Tally {
+	return payout.Tally{Awarded: t.Awarded - t.Owed + t.Paid, Owed: t.Paid, Paid: t.Paid}
 }
 
 // keepEvent reports whether it has changed the contract, which the caller must then store.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/rules/payout"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
@@ -50,6 +51,11 @@ func (b *Books) loadEvents(c *Contract, p *stream.Policy) {
 		for _, r := range in.results {
 			if in.unsure && !slices.Contains(e.Untraced, r.Revision) {
 				e.Untraced = append(e.Untraced, r.Revision)
+			}
+		}
+		if e.Offered { // Which of its beginnings had the money is not known, so each counts all of it.
+			for _, s := range e.Portions {
+				e.noteOffer(offer{Span: contract.Span{First: e.First, Last: e.Last}, Revision: s.Revision, Had: s.Had})
 			}
 		}
 		b.keepEvent(c, e)

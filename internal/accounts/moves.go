@@ -174,6 +174,8 @@ func (m *moving) whyConsent(before, after *Contract, now int64) string {
 	switch {
 	case len(after.History) > len(before.History) && before.sharesOneAward(m.from.parsed, now):
 		return "the policy pays once, and its cover has begun"
+	case len(after.History) > len(before.History) && after.mayCrowdOut(m.to.parsed, now):
+		return crowdsOut
 	case len(after.Moves) == len(before.Moves) || len(before.claimants()) == 0:
 		return ""
 	case before.needsMove(m.from) != "" && before.Start() <= now:
@@ -235,7 +237,7 @@ func (m *moving) apply(v *visit, c *Contract, now int64) *Refusal {
 func (m *moving) beginEdition(v *visit, c *Contract, changed contract.Members, now int64) *Refusal {
 	before, days := c.copy(), c.calendar(m.from, now)
 	ended := Move{
-		At: now, From: days.onADay(now), Notice: min(days.notice, c.End()), Earlier: m.Earlier,
+		At: now, From: days.onADay(now), Notice: days.notice, Earlier: m.Earlier,
 		Template: c.Template, Params: make([][]byte, len(c.History)), Outdated: c.Outdated,
 	}
 	differs := m.to != m.from || m.Earlier == record.Replace && c.hasOlderEditions()

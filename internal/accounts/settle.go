@@ -152,6 +152,9 @@ func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 		return settled, err
 	}
 	if !p.isKept && ask.Case.Template().PaysOnce() && p.ruling.Award > 0 {
+		if p.retaken != nil {
+			changed = b.keepLeftOut(c, p.retaken) || changed
+		}
 		changed = b.keepEvent(c, b.noteAward(ask, p, settled.Payment)) || changed
 	}
 	if changed {

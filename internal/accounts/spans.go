@@ -25,7 +25,8 @@ type placement struct {
 	span     contract.Span
 	ruling   contract.Ruling
 	incident contract.Incident
-	event    event // that it counts as part of, if its policy keeps any
+	event    event  // that it counts as part of, if its policy keeps any
+	retaken  *event // what is left of one whose place that takes: see [Books.retake]
 
 	afresh      []byte // if it takes the place of a [provisional], the state from before that
 	hasOwnTerms bool   // its incident surely began under those of its ruling
@@ -68,10 +69,11 @@ func (b *Books) place(ask *Ask, present *contract.Case, found contract.Ruled) pl
 		p.incident.Began = last // It had surely begun by these terms. For the others, see [Books.possibleRulings].
 	}
 	if template.PaysOnce() {
-		p.event = b.eventOf(ask.Contract, p.incident, p.ruling.Terms)
+		p.event = b.eventFor(ask.Contract, p.incident, p.ruling.Terms, c.onlyOffers(ask, p.incident))
 	}
 	if template.PaysByIncident() {
 		b.placeAmongEvents(ask, &p)
+		b.retake(ask, &p)
 		p.isLate = hasDeductible(template) && b.hasEventAfter(c, p.event.Anchor)
 	}
 	others := otherTerms(slices.Concat(parts, b.possibleRulings(ask.Contract, ask.Case, found)), p.ruling.Terms)

@@ -31,7 +31,7 @@ var limitAsPay = []*regexp.Regexp{
 
 // spelledLimit returns the param that a settle.pay takes as a limit, if it does just that. Read as a limit, it can be amended.
 func spelledLimit(state, settle node) string {
-	bare := func(n node) string { return strings.Join(strings.Fields(n.text()), "") }
+	bare := func(n node) string { return withoutSpaces(n.text()) }
 	for _, form := range limitAsPay {
 		match := form.FindStringSubmatch(bare(settle.get("pay")))
 		if match == nil {
@@ -43,6 +43,29 @@ func spelledLimit(state, settle node) string {
 		}
 	}
 	return ""
+}
+
+// aggregateDeductible matches a settle.pay that takes one off, and perhaps a share of the rest, once its spaces are removed.
+var aggregateDeductible = regexp.MustCompile(`^math\.greatest\(award-math\.greatest\((?:params\.\w+|\d+)-state\.(\w+),0\),0\)(?:[*/](?:params\.\w+|\d+))*$`)
+
+// RationsByState reports whether one outcome's change of state could lessen what settle.pay gives another.
+func (t *Template) RationsByState() bool {
+	if !t.PayReadsState() {
+		return false
+	}
+	match := aggregateDeductible.FindStringSubmatch(withoutSpaces(t.pay.source))
+	if match == nil {
+		return true
+	}
+	update := t.update[t.state.index(match[1])]
+	return update == nil || withoutSpaces(update.source) != "state."+match[1]+"+award"
+}
+
+func withoutSpaces(source string) string { return strings.Join(strings.Fields(source), "") }
+
+// AwardsAs reports whether other terms agree in every param that the award reads.
+func (t *Terms) AwardsAs(other *Terms) bool {
+	return t.firstChanged(other, usesOf(t.template.award, t.template.premature).params) == ""
 }
 
 // payParams returns those that settle.pay reads, itself or through the state.

@@ -1,0 +1,127 @@
+package accounts
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/rules/payout"
+	"github.com/tallyhall/tallyhall/internal/shelving"
+)
+
+// An offered edition may read its payer's own site. What it awards counts as paid. But a beginning that it gives could be
+// invented, to give a true loss cheaper terms, or to lie between two true losses and make them one. So such
+// a beginning never costs a claimant anything under another edition, beyond the money that was paid for it.
+
+// onlyOffers reports whether a question's edition judges an incident by its payer's choice alone, while a claimant may prefer another.
+func (c *Contract) onlyOffers(ask *Ask, in contract.Incident) bool {
+	if ask.Edition.Moves == 0 || in.Sole || len(c.claimants()) == 0 {
+		return false
+	}
+	move, ahead := c.Moves[ask.Edition.Moves-1], slices.Max(ask.Case.Template().BeginningsAt(0))
+	overlaps := move.Earlier == record.Offer || move.Earlier == record.Keep && move.From < move.Ends()
+	return overlaps && (in.Began-ahead)*1000 < move.Ends()
+}
+
+// An offer is a beginning that an offered edition has settled as part of an event, with what that added to it.
+type offer struct {
+	_        struct{} `cbor:",toarray"`
+	Span     contract.Span
+	Revision int
+	Had      payout.Tally
+}
+
+// mostOffers bounds those of one event. Any further one widens the nearest.
+const mostOffers = 16
+
+// gap returns the time between an offer and a span, which is negative if they overlap.
+func (o offer) gap(span contract.Span) int64 {
+	return max(span.First-o.Span.Last, o.Span.First-span.Last)
+}
+
+func (e *event) noteOffer(o offer) {
+	e.Offers = slices.Clone(e.Offers)
+	i := slices.IndexFunc(e.Offers, func(known offer) bool { return known.Span == o.Span && known.Revision == o.Revision })
+	if i < 0 && len(e.Offers) < mostOffers {
+		e.Offers = append(e.Offers, o)
+		return
+	} else if i < 0 {
+		i = slices.Index(e.Offers, slices.MinFunc(e.Offers, func(x, y offer) int { return cmp.Compare(x.gap(o.Span), y.gap(o.Span)) }))
+	}
+	known := &e.Offers[i]
+	known.Span = contract.Span{First: min(known.Span.First, o.Span.First), Last: max(known.Span.Last, o.Span.Last)}
+	known.Had = known.Had.Plus(o.Had)
+}
+
+// offeredNear returns what was added by the offers that an incident cannot be told from, and whether there are any.
+func (e *event) offeredNear(in contract.Incident) (had payout.Tally, isNear bool) {
+	for _, o := range e.Offers {
+		if o.gap(contract.Span{First: in.Began, Last: in.Began}) <= in.Tolerance {
+			had, isNear = had.Plus(portable(o.Had)), true
+		}
+	}
+	return had, isNear
+}
+
+// retake lets an edition that the claimant trusts anchor an event that only offered ones had. The
+// offers that lie apart from the new anchor leave it, each with its money, and become an event of their own.
+func (b *Books) retake(ask *Ask, p *placement) {
+	c, was, in := b.Peek(ask.Contract), p.event, p.incident
+	if !was.Offered || c.onlyOffers(ask, in) || ask.Edition.Moves == len(c.Moves) && !c.Withdrawn(c.Edition(was.Moves)) {
+		return
+	}
+	own := event{Anchor: in.Began, First: in.Began, Last: in.Began, Portions: was.Portions, Moves: ask.Edition.Moves}
+	p.retaken = &event{Anchor: was.Anchor, Moves: was.Moves}
+	for _, o := range was.Offers {
+		if o.gap(p.span) <= in.Within {
+			own.noteOffer(o)
+			continue
+		}
+		had := &own.portion(o.Revision).Had
+		o.Had = payout.Tally{Awarded: min(o.Had.Awarded, had.Awarded), Owed: min(o.Had.Owed, had.Owed), Paid: min(o.Had.Paid, had.Paid)}
+		*had = had.Plus(payout.Tally{Awarded: -o.Had.Awarded, Owed: -o.Had.Owed, Paid: -o.Had.Paid})
+		p.retaken.noteOffer(o)
+	}
+	p.event = own.under(c, p.ruling.Terms)
+}
+
+// keepLeftOut replaces an event that has been retaken by one for the offers that left it, if any did.
+func (b *Books) keepLeftOut(c *Contract, retaken *event) (changed bool) {
+	b.host.Shelf.Delete(eventKey(c.ID, retaken.Anchor))
+	if retaken.Offers == nil {
+		return false
+	}
+	anchor := retaken.Offers[0].Span.First
+	e := cmp.Or(b.eventAt(c.ID, anchor), &event{Anchor: anchor, First: anchor, Last: anchor, Offered: true, Moves: retaken.Moves})
+	for _, o := range retaken.Offers {
+		own := e.portion(o.Revision)
+		own.Had = own.Had.Plus(o.Had)
+		e.noteOffer(o)
+		if e.Offered {
+			e.grow(o.Span.First, o.Span)
+		}
+	}
+	return b.keepEvent(c, *e)
+}
+
+func (b *Books) eventAt(policy string, anchor int64) *event {
+	return shelving.Decode[event](b.host.Shelf.Get(eventKey(policy, anchor)))
+}
+
+// betterByOffer returns an answer's ruling as a later part of an incident that began after a move, if that would be paid more than another.
+func (b *Books) betterByOffer(policy string, asCase *contract.Case, found contract.Ruled, other contract.Ruling) contract.Ruling {
+	c, in := b.Peek(policy), asCase.Template().IncidentOf(found)
+	for _, e := range b.eventsAround(policy, in) {
+		if !e.Offered || !e.includes(in) || !e.lendsTerms(in) || asCase.BeganBefore(e.Late.First, time.UnixMilli(c.Moves[e.Moves-1].From)) {
+			continue
+		}
+		r := asCase.RulingFrom([]int64{e.Early.First}, found)
+		isSure := r == asCase.RulingFrom([]int64{e.Late.First}, found)
+		if isSure && min(r.Award, plus(c.basisOf(r.Terms).Room(), e.under(c, r.Terms).had.Paid)) > other.Award {
+			other = r
+		}
+	}
+	return other
+}

@@ -1,0 +1,121 @@
+package hall_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// newScaled is [newRemoval], with a template that pays 1,000 for every 60 hours, and has some more of its text replaced.
+func newScaled(t *testing.T, cover string, oldNew ...string) removal {
+	t.Parallel()
+	r := removal{newLedgerHall(t, 16)}
+	r.alone = false
+	r.publish(1, append(oldNew, "? params.payout", "? params.payout * int(answer.hours) / 60", "hours: {within: 2}", "hours: exact")...)
+	r.create("strike", "p", `{"feed":"old","payout":1000,"cover":90000}`, `"cover":{`+cover+`}`)
+	r.skipTo(30 * ledgerDay)
+	return r
+}
+
+func strikeWorth(hour time.Duration, thousands int) string {
+	return fmt.Sprintf(`{"began":%s,"hours":%d}`, insuredAt(hour*time.Hour), 60*thousands)
+}
+
+func TestAnOfferThatANewAnchorLeavesOutTakesItsMoneyAlong(t *testing.T) {
+	r := newScaled(t, "")
+	r.must("payer", record.Move, "p", `{"params":{"feed":"new"}}`)
+	r.try(2, strikeWorth(150, 1))
+	r.try(2, strikeWorth(100, 5))
+	r.try(1, strikeWorth(200, 2))
+	r.wantInAll(6000)
+	for _, edition := range []int{2, 1, 2} {
+		r.try(edition, strikeWorth(100, 5))
+		r.try(edition, strikeWorth(150, 1))
+		r.try(edition, strikeWorth(200, 2))
+		r.wantInAll(7000)
+	}
+}
+
+// The offer at hour 71 may be invented, so under the old edition it cannot make the two strikes one.
+func TestAnOfferKeepsTheGiveAtTheEdgeOfTheHours(t *testing.T) {
+	r := newScaled(t, "")
+	r.try(1, strikeWorth(100, 1))
+	r.must("payer", record.Move, "p", `{"params":{"feed":"new"}}`)
+	r.try(2, strikeWorth(171, 5))
+	r.try(2, strikeWorth(173, 5))
+	r.wantInAll(5000)
+	r.try(1, strikeWorth(173, 5))
+	r.wantInAll(6000)
+}
+
+func TestAnIncidentThatBeginsJustAfterAMoveKeepsItsTerms(t *testing.T) {
+	for _, earlier := range []string{"offer", "keep"} {
+		t.Run(earlier, func(t *testing.T) {
+			r := newScaled(t, `"until":`+insuredAt(730*time.Hour))
+			r.must("payer", record.Move, "p", fmt.Sprintf(`{"params":{"feed":"new"},"earlier":%q}`, earlier))
+			r.skipTo(34 * ledgerDay)
+			r.try(2, strikeWorth(722, 1))
+			r.try(2, strikeWorth(760, 5))
+			r.wantInAll(5000)
+		})
+	}
+}
+
+func TestAnOfferLendsNoTermsWhoseLimitIsSpent(t *testing.T) {
+	r := newScaled(t, `"until":`+insuredAt(730*time.Hour))
+	r.try(1, strikeWorth(100, 90))
+	r.must("payer", record.Renew, "p", `{"ends":"+300d","params":{"payout":900}}`)
+	r.must("payer", record.Move, "p", `{"params":{"feed":"own"}}`)
+	r.skipTo(34 * ledgerDay)
+	r.try(2, strikeWorth(722, 1))
+	r.try(2, strikeWorth(760, 5))
+	r.wantInAll(94500)
+}
+
+func TestNewAwardsNeedConsentWhereTheStateRationsThem(t *testing.T) {
+	r := newScaled(t, "", "settle: {", "settle: {pay: 'state.claims < 2 ? award : 0', ")
+	r.wantRefused("payer", record.Amend, "p", `{"params":{"payout":1}}`, "consent")
+	r.wantRefused("payer", record.Move, "p", `{"params":{"payout":1}}`, "consent")
+	r.must("payer", record.Amend, "p", `{"params":{"payout":1000,"cover":5000},"ends":"+30d"}`)
+	for _, app := range []string{"payer", "claimant"} {
+		r.must(app, record.Move, "p", `{"params":{"payout":700},"propose":true}`)
+	}
+	r.must("payer", record.Renew, "p", `{"params":{"payout":1},"ends":"+90d"}`)
+	r.must("payer", record.Amend, "p", `{"params":{"payout":2},"starts":"+40d"}`)
+	r.skipTo(34 * ledgerDay)
+	r.wantPaid(1, 800, 700)
+}
+
+func TestAKeepCutsNoDayOfAPolicyWithNoClaimant(t *testing.T) {
+	known.Bug(t, "OWE10", "across_threshold")
+	r := newRemoval(t)
+	r.must("payer", record.Create, "strike", `[{"id":"own","params":{"feed":"old","payout":1000,"cover":3500}}]`)
+	r.skipTo(40 * ledgerDay)
+	r.must("payer", record.Move, "own", `{"params":{"feed":"new"},"earlier":"keep"}`)
+	r.skipTo(44 * ledgerDay)
+	r.allAnswer(strikeOn(960, 60))
+	q := r.await(r.must("payer", record.Ask, "own", `{"@edition":1}`), 5*time.Minute)
+	if q.Paid != 1000 {
+		t.Errorf("it is %s: %s", ledgerTell(q), q.Outcome().Ruling.Note)
+	}
+}
+
+func keepAndRenewOnTheLastDay(t *testing.T, params string) {
+	r := newRemoval(t, `"cover":{"until":`+insuredAt(721*time.Hour)+`}`)
+	r.must("payer", record.Move, "p", `{"params":{"feed":"new"},"earlier":"keep"}`)
+	r.must("payer", record.Renew, "p", `{"ends":"+300d","params":`+params+`}`)
+	r.skipTo(34 * ledgerDay)
+	r.try(2, strikeOn(719, 60))
+	r.try(1, strikeOn(719, 60))
+	r.wantInAll(1000)
+}
+
+func TestAKeepAndARenewalCutNoDay(t *testing.T) { keepAndRenewOnTheLastDay(t, `{"payout":1000}`) }
+
+func TestAKeepAndARenewalWithNewParamsCutNoDay(t *testing.T) {
+	known.Bug(t, "OWE10", "has paid 0, want 1000")
+	keepAndRenewOnTheLastDay(t, `{"payout":2000}`)
+}

@@ -1,0 +1,15 @@
+# OWE10: a move with keep left a day on which no loss was paid
+
+Partly fixed. Found by a tester of payments.
+
+**How it showed.** A loss was known only by the day of the move. Each edition covered a part of that day, so both paid nothing. `TestHindsight` found the same where cover was renewed on that day.
+
+**Cause.** The old edition lasted to the day's end only for a claimant, and never past the end that the cover had at the move.
+
+**Fix.** It lasts into a renewal with the same params, and a watch asks it too.
+
+**Test.** `TestAKeepAndARenewalCutNoDay`.
+
+**What is left.** With no claimant, the old edition still ends at once. Letting it last was tried. It paid that loss, but also paid the old terms for one that surely began after the move.
+A renewal with new params still ends it too, since its template may not take them. A cure for both must pay the lesser of two editions' hearings, and a result rests on one.
+`TestAKeepCutsNoDayOfAPolicyWithNoClaimant` and `TestAKeepAndARenewalWithNewParamsCutNoDay` are expected to fail.

@@ -1,0 +1,13 @@
+# OWE3: a payer escaped a loss by an amendment, where only two claims are paid
+
+Found by a tester of payments.
+
+**How it showed.** After a loss of 5,000, the payer made tremors pay 1 and 2, and claimed two. The loss was then paid nothing.
+
+**Cause.** An award reaches `settle.pay` through the state, but only params that `pay` read were guarded.
+
+**Fix.** Where `pay` reads the state, new awards need the claimant's consent once the period has begun. The documented aggregate deductible is spared, since a claim on it can only help the others.
+
+**Test.** `TestNewAwardsNeedConsentWhereTheStateRationsThem`.
+
+**Cost.** A deductible that is written in another way needs consent too.
