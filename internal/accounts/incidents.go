@@ -26,6 +26,7 @@ type event struct {
 	// Its anchor, first and last again, had each beginning been as early as its span allows, and as late.
 	Early, Late bounds
 	Doubted     bool // any span was wide, which also leaves Edges in doubt
+	IsPartial   bool // it has had only what it adds to others, with which it may be one incident
 
 	Offered bool // its anchor is only an offered edition's word, so it lends no worse terms: see offers.go
 	Moves   int  // that its policy had had, by the edition that gave its anchor
@@ -39,8 +40,9 @@ type event struct {
 	Untraced []int // the revisions that it may have been paid under, if nobody can tell what it was paid
 
 	// These are as one claim finds it: see [event.under].
-	had   payout.Tally
-	Award int64 `cbor:"-"` // only a greater one brings it more
+	beside []portion // of those others
+	had    payout.Tally
+	Award  int64 `cbor:"-"` // only a greater one brings it more
 }
 
 type bounds struct {

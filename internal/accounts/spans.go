@@ -71,12 +71,16 @@ func (b *Books) place(ask *Ask, present *contract.Case, found contract.Ruled) pl
 	if template.PaysOnce() {
 		p.event = b.eventFor(ask.Contract, p.incident, p.ruling.Terms, c.onlyOffers(ask, p.incident))
 	}
+	var beside []contract.Ruling
 	if template.PaysByIncident() {
-		b.placeAmongEvents(ask, &p)
+		beside = rulingsBeside(b.placeAmongEvents(ask, &p), ask.Case, found)
 		b.retake(ask, &p)
 		p.isLate = hasDeductible(template) && b.hasEventAfter(c, p.event.Anchor)
 	}
-	others := otherTerms(slices.Concat(parts, b.possibleRulings(ask.Contract, ask.Case, found)), p.ruling.Terms)
+	if slices.ContainsFunc(beside, func(r contract.Ruling) bool { return r.Award < p.ruling.Award }) {
+		p.certainty = inDoubt
+	}
+	others := otherTerms(slices.Concat(parts, beside, b.possibleRulings(ask.Contract, ask.Case, found)), p.ruling.Terms)
 	hasFirstTerms := p.event.Offered || p.event.lendsTerms(p.incident)
 	p.hasOwnTerms = hasFirstTerms && len(others) == 0 && p.certainty == sameThroughout && p.ruling.Award > 0 && !c.onlyOffers(ask, p.incident)
 	if p.certainty != inDoubt && (len(others) > 0 || !p.hasOwnTerms && p.event.isChargedBeyond(p.ruling.Terms)) {
@@ -128,11 +132,16 @@ func (b *Books) possibleRulings(policy string, asCase *contract.Case, found cont
 		if !e.Doubted || e.Offered || !e.includes(in) || in.Began <= e.Late.First {
 			continue
 		}
-		earliest := max(e.Early.First, in.Began-in.Reach())
-		for _, began := range append(asCase.Edges(), earliest) {
-			if earliest <= began && began <= e.Late.First {
-				rulings = append(rulings, asCase.RulingFrom([]int64{began}, found))
-			}
+		rulings = append(rulings, rulingsBetween(max(e.Early.First, in.Began-in.Reach()), e.Late.First, asCase, found)...)
+	}
+	return rulings
+}
+
+// rulingsBetween returns those that an answer has as a later part of an incident that began between two moments.
+func rulingsBetween(earliest, latest int64, asCase *contract.Case, found contract.Ruled) (rulings []contract.Ruling) {
+	for _, began := range append(asCase.Edges(), earliest) {
+		if earliest <= began && began <= latest {
+			rulings = append(rulings, asCase.RulingFrom([]int64{began}, found))
 		}
 	}
 	return rulings
@@ -147,50 +156,4 @@ func across(parts []contract.Ruling, award int64, topsUp bool) certainty {
 		return leastIsKnown
 	}
 	return inDoubt
-}
-
-// placeAmongEvents allows for the events to which a claim would stand otherwise, if its beginning or theirs were elsewhere in their spans.
-//
-// It can count as part of one whose span holds its own, as a day holds an hour. So it can of one from a later edition,
-// whose span a payer's own site may have given. It then gets what it adds to the most that any of them has had.
-func (b *Books) placeAmongEvents(ask *Ask, p *placement) {
-	earliest, latest := ask.Case.Template().IncidentAt(p.span.First), ask.Case.Template().IncidentAt(p.span.Last)
-	// A span may be a bare day in every zone, and at each end a tolerance and another such day. One that is wider still would be missed when later claims look back.
-	const anyZonesDay = 50 * 60 * 60
-	widest := 3*anyZonesDay + 2*earliest.Tolerance
-	if p.span.Last-p.span.First > widest {
-		p.certainty = inDoubt
-		return
-	}
-	wide := earliest
-	wide.Within += 2 * widest
-	for _, e := range b.eventsAround(ask.Contract, wide) {
-		same := e.Early.Anchor == p.span.First && e.Late.Anchor == p.span.Last
-		if !same && !e.isStraddled(earliest, latest) {
-			continue
-		}
-		p.event = slices.MaxFunc([]event{e.under(b.Peek(ask.Contract), p.ruling.Terms), p.event}, byAward)
-		mayJoin := e.holds(p.span) || e.Moves > ask.Edition.Moves
-		switch {
-		case same:
-		case mayJoin && p.ruling.Award > p.event.Award:
-			p.certainty = max(p.certainty, leastIsKnown)
-		default:
-			p.certainty = inDoubt
-		}
-	}
-}
-
-func (e *event) holds(span contract.Span) bool {
-	return e.Early.Anchor <= span.First && span.Last <= e.Late.Anchor
-}
-
-// isStraddled reports whether an incident that began between two others is neither surely part of the event, nor surely apart from it.
-func (e *event) isStraddled(earliest, latest contract.Incident) bool {
-	early, late := e.Early.event(), e.Late.event()
-	exact := earliest == latest && !e.Doubted
-	within := late.includes(earliest) && early.includes(latest) && late.lendsTerms(earliest) == early.lendsTerms(latest)
-	after := earliest.Began > late.Anchor && late.isApart(earliest)
-	before := latest.Began < early.Anchor && early.isApart(latest)
-	return !exact && !within && !after && !before
 }
