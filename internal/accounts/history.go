@@ -371,16 +371,16 @@ func (c *Contract) sharesOneAward(template *contract.Template, now int64) bool {
 	return template.Sole() && template.Dated() && len(c.claimants()) > 0 && c.Start() <= now
 }
 
-const crowdsOut = "new awards could use up the state that settle.pay reads for earlier incidents"
+const crowdsOut = "lower awards could use up the state that settle.pay reads for earlier incidents"
 
-// mayCrowdOut reports whether the last revision changes the awards in a period that has begun, and so lets its payer
+// mayCrowdOut reports whether the last revision may lower the awards in a period that has begun, and so lets its payer
 // spend the state on trifles, as where only two claims are paid. A deductible is the better for being spent.
 func (c *Contract) mayCrowdOut(template *contract.Template, now int64) bool {
 	last := len(c.History) - 1
 	if c.History[last].Kind != record.Amend || !template.Dated() || !template.RationsByState() || len(c.claimants()) == 0 {
 		return false
 	}
-	return c.History[c.periodOf(last)].From <= now && !c.termsOf(template, last-1).AwardsAs(c.termsOf(template, last))
+	return c.History[c.periodOf(last)].From <= now && c.termsOf(template, last-1).MayCheapen(c.termsOf(template, last))
 }
 
 // merge returns an object with some of its members replaced, or nil if changed is not an object.

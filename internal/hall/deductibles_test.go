@@ -42,8 +42,9 @@ func TestWhatSettlePayDependsOnCannotBeAmended(t *testing.T) {
 		if refusal == nil || !strings.Contains(refusal.Detail, "renew the policy") {
 			t.Errorf("where pay reads it %s, the amendment gets %v", how, refusal)
 		}
-		l.must("payer", record.Amend, "p", `{"params":{"cover":9000,"payout":7}}`)
+		l.must("payer", record.Amend, "p", `{"params":{"cover":9000}}`)
 	}
+	withDeductible(t, ledgerDeductible).must("payer", record.Amend, "p", `{"params":{"cover":9000,"payout":7}}`)
 }
 
 func TestAnEarlyRenewalChangesADeductible(t *testing.T) {

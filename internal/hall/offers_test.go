@@ -89,6 +89,15 @@ func TestNewAwardsNeedConsentWhereTheStateRationsThem(t *testing.T) {
 	r.wantPaid(1, 800, 700)
 }
 
+func TestAFlatAwardNeedsConsentOnlyToBeLowered(t *testing.T) {
+	r := newRemoval(t)
+	r.publishExample("inspection_score")
+	r.create("inspection_score", "mill", `{"sites":`+insuredSites+`,"premises":"mill","zone":"UTC","pass_mark":70,"bonus":400}`)
+	r.skipTo(34 * ledgerDay)
+	r.must("payer", record.Amend, "mill", `{"params":{"pass_mark":10,"bonus":500}}`)
+	r.wantRefused("payer", record.Amend, "mill", `{"params":{"bonus":1}}`, "consent")
+}
+
 func TestAKeepCutsNoDayOfAPolicyWithNoClaimant(t *testing.T) {
 	known.Bug(t, "OWE10", "across_threshold")
 	r := newRemoval(t)

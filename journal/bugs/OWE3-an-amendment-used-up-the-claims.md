@@ -6,8 +6,8 @@ Found by a tester of payments.
 
 **Cause.** An award reaches `settle.pay` through the state, but only params that `pay` read were guarded.
 
-**Fix.** Where `pay` reads the state, new awards need the claimant's consent once the period has begun. The documented aggregate deductible is spared, since a claim on it can only help the others.
+**Fix.** Where `pay` reads the state, params that may lower an award need the claimant's consent once the period has begun. The documented aggregate deductible is spared, since a claim on it can only help the others.
 
-**Test.** `TestNewAwardsNeedConsentWhereTheStateRationsThem`.
+**Test.** `TestNewAwardsNeedConsentWhereTheStateRationsThem`, `TestAFlatAwardNeedsConsentOnlyToBeLowered`.
 
-**Cost.** A deductible that is written in another way needs consent too.
+**Cost.** A deductible that is written in another way needs consent too. A first version also refused a new pass mark on `inspection_score`.
