@@ -81,3 +81,12 @@ func TestARenewalThatLosesALaterPartKeepsItsOtherLosses(t *testing.T) {
 		{At: 700, Do: "loss", Size: 20},
 	}}.play(t, diligently).wantPaid(1500)
 }
+
+func TestAGreatAwardUnderLaterTermsLeavesAnIncidentItsShare(t *testing.T) {
+	life{Settle: "both", Steps: []step{
+		{At: 10, Do: "amend", From: 100, Payout: 1000, Limit: 10},
+		{At: 100, Do: "loss", Size: 4},
+		{At: 120, Do: "loss", Size: 20},
+		{At: 121, Do: "claim", Loss: 120},
+	}}.play(t, diligently).wantPaid(800)
+}

@@ -59,6 +59,7 @@ type Basis struct {
 type Terms struct {
 	Once     bool // the policy pays once in all, and so no difference
 	Stateful bool // Pay reads the state
+	Deducts  bool // and only for an aggregate deductible, past which it gives the same share of any sum
 	// Pay returns how much of what is due is paid before the limit, as after a deductible.
 	Pay func(state []byte, due int64) (int64, error)
 }
@@ -90,7 +91,7 @@ func Settle(award int64, basis Basis, terms Terms) (p Payment, _ error) {
 		return Payment{Note: AlreadyPaid}, nil
 	}
 	p.Due = Due(award, had.Awarded, terms.Once)
-	before, err := terms.owedOf(award-p.Due, had)
+	before, err := terms.owedOf(award-p.Due, had, basis.State)
 	if err == nil && (p.Due > 0 || award == 0) {
 		p.Owed, err = terms.pay(basis.State, p.Due)
 	}
@@ -110,7 +111,11 @@ func Settle(award int64, basis Basis, terms Terms) (p Payment, _ error) {
 }
 
 // owedOf returns what was owed of as much of an incident's award as its period has counted already.
-func (t Terms) owedOf(counted int64, had Tally) (int64, error) {
+func (t Terms) owedOf(counted int64, had Tally, state []byte) (int64, error) {
+	if t.Deducts && 0 < counted && counted < had.Awarded {
+		ofExcess, err := t.pay(state, had.Awarded-counted)
+		return max(min(had.Owed-ofExcess, counted), 0), err
+	}
 	if counted == 0 || counted >= had.Awarded || t.Stateful { // The state that pay read is gone, so all that it kept back stays so.
 		return max(min(had.Owed-max(had.Awarded-counted, 0), counted), 0), nil
 	}
