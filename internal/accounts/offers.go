@@ -73,7 +73,7 @@ func (b *Books) retake(ask *Ask, p *placement) {
 		return
 	}
 	own := event{Anchor: in.Began, First: in.Began, Last: in.Began, Portions: was.Portions, Moves: ask.Edition.Moves}
-	own.IsPartial, own.beside = was.IsPartial, was.beside
+	own.IsPartial, own.Untraced, own.beside = was.IsPartial, was.Untraced, was.beside
 	p.retaken = &event{Anchor: was.Anchor, Moves: was.Moves}
 	for _, o := range was.Offers {
 		if o.gap(p.span) <= in.Within {
