@@ -174,6 +174,21 @@ func TestATimeInDataKeepsItsHourAndItsDay(t *testing.T) {
 	}
 }
 
+func TestWhereFindsANameHoweverItsAccentsAreEncoded(t *testing.T) {
+	spellings := []string{"M\u00e1laga", "Ma\u0301laga"}
+	for i := range 4 {
+		sought, cell := spellings[i/2], spellings[i%2]
+		for _, where := range []string{`row.port == "` + sought + `"`, "row.port in params.ports"} {
+			template := must(Parse(edited("params: {ports: {type: list, of: text}}", "quorum: authority", "prompt:", "answer: {n: int}", "equivalence: {n: exact}", "award: 1",
+				`sources: [{data: '"https://a.example/f"', format: csv, select: "$[*]", row: {port: text}, where: '`+where+`', answer: {n: "size(rows)"}}]`)))
+			c := must(must(template.Bind([]byte(`{"ports":["` + sought + `"]}`))).Ask(nil))
+			if got := mapped(c, "port,mm\nMalaga,1\n"+cell+",80\n"); got != `{"n":1}` {
+				t.Errorf("%+q under %+q: got %s", cell, where, got)
+			}
+		}
+	}
+}
+
 func TestANameMayHaveADot(t *testing.T) {
 	for _, c := range [][3]string{{"csv", "PM2.5", "day,PM2.5\n1,212\n"}, {"json", "[air, PM2.5]", `[{"air": {"PM2.5": 212}}]`}} {
 		if got := mapped(caseOfOneField(c[0], "{type: number, at: "+c[1]+"}"), c[2]); got != `{"n":212}` {

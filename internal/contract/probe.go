@@ -77,8 +77,7 @@ func eachWith(objects []*object, i int, values []ref.Val) (copies []*object) {
 func (p *program) thresholds(s *scope, field *shape) []float64 {
 	s.unpack(p.uses)
 	numbers, moments := slices.Clone(p.constants), []float64{float64(s.question.asked.Unix())}
-	var collect func(v ref.Val)
-	collect = func(v ref.Val) {
+	collect := func(v ref.Val) {
 		switch v := v.(type) {
 		case types.Int, types.Double:
 			numbers = append(numbers, asFloat(v))
@@ -91,18 +90,10 @@ func (p *program) thresholds(s *scope, field *shape) []float64 {
 			if t, _, ok := strict.readTime(string(v), field.kind); ok {
 				moments = append(moments, float64(t.Unix()))
 			}
-		case *object:
-			for i := range v.values {
-				collect(v.get(i))
-			}
-		case traits.Lister:
-			for _, item := range items(v) {
-				collect(item)
-			}
 		}
 	}
-	collect(&s.params)
-	collect(&s.args)
+	eachLeaf(&s.params, collect)
+	eachLeaf(&s.args, collect)
 	if !field.temporal() {
 		return numbers
 	}
@@ -146,4 +137,20 @@ func (n interval) hours(s *shape) (moments []ref.Val) {
 		moments = append(moments, timestamp(time.Unix(int64(at), 0)))
 	}
 	return moments
+}
+
+// eachLeaf visits all that is in a value and is no object or list.
+func eachLeaf(v ref.Val, visit func(ref.Val)) {
+	switch v := v.(type) {
+	case *object:
+		for i := range v.values {
+			eachLeaf(v.get(i), visit)
+		}
+	case traits.Lister:
+		for _, item := range items(v) {
+			eachLeaf(item, visit)
+		}
+	default:
+		visit(v)
+	}
 }

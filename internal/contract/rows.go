@@ -26,13 +26,14 @@ import (
 // A default replaces only null, an empty cell, or an optional member that is absent.
 type rowReader struct {
 	*mapping
-	spec     selector.Spec
-	values   []any
-	budget   *meter
-	dating   *dating
-	zoned    fieldSet                 // those whose dates are reckoned in the zone
-	names    []string                 // that the fields read
-	decimals map[int]notation.Decimal // of the fields in which a number has been met as text
+	spec      selector.Spec
+	values    []any
+	budget    *meter
+	dating    *dating
+	zoned     fieldSet                 // those whose dates are reckoned in the zone
+	names     []string                 // that the fields read
+	decimals  map[int]notation.Decimal // of the fields in which a number has been met as text
+	spellings spellings
 
 	field int // that is being read
 }
@@ -40,7 +41,7 @@ type rowReader struct {
 func newRowReader(m *mapping, spec selector.Spec, values []any, s *scope, d *dating) *rowReader {
 	return &rowReader{
 		mapping: m, spec: spec, values: values, budget: &s.meter, dating: d, zoned: s.question.template.zonedFields(m),
-		names: append(slices.Concat(m.paths...), spec.Names()...), decimals: map[int]notation.Decimal{},
+		names: append(slices.Concat(m.paths...), spec.Names()...), decimals: map[int]notation.Decimal{}, spellings: m.spellingsIn(s),
 	}
 }
 
@@ -222,7 +223,7 @@ func (r *rowReader) scalar(f *shape, leaf any) (ref.Val, error) {
 	case f.kind == timeKind, f.kind == dateKind:
 		return r.moment(f, text)
 	}
-	return forgiving.scalar(f, appendText(nil, text)), nil // A number that is read as a text keeps its spelling.
+	return forgiving.scalar(f, appendText(nil, r.spellings.of(text))), nil // A number that is read as a text keeps its spelling.
 }
 
 // dressedNumber parts a figure from a sign of money before it, and from a unit after it.

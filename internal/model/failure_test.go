@@ -1,6 +1,7 @@
 package model
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"golang.org/x/sync/semaphore"
 )
 
 func TestEachFaultIsNamedAndGoesToTheFallback(t *testing.T) {
@@ -244,6 +247,22 @@ func TestAServerThatIgnoresTheLimitIsGivenItsOldName(t *testing.T) {
 	for _, want := range []int{5000, 200, 200} {
 		if got, err := client.Complete(t.Context(), Request{}); got.Output != want {
 			t.Errorf("got %d tokens, %v; want %d", got.Output, err, want)
+		}
+	}
+}
+
+func TestAServerThatIsTooSlowForAProbeCountsPieces(t *testing.T) {
+	page := Request{Material: strings.Repeat("pier", 6000)}
+	for counted, want := range map[int]error{6000: nil, 5000: ErrPromptCut} {
+		r := room{probing: semaphore.NewWeighted(1)}
+		err := r.check(t.Context(), page, counted, func(probe Request) (int, error) {
+			if len(probe.Material) > len(page.Material) {
+				return 0, context.DeadlineExceeded
+			}
+			return 1 + len(probe.Material)/len("pier"), nil
+		})
+		if !errors.Is(err, want) {
+			t.Errorf("a count of %d gives %v", counted, err)
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (r *room) check(ctx context.Context, request Request, counted int, probe fu
 	case more == 0 && errors.Is(err, ErrRejected) && !errors.Is(err, ErrRefused): // It refuses what is too long, so it does not cut.
 		r.shown.Store(int64(most))
 		return nil
-	case more == 0:
+	case more == 0 && !errors.Is(err, context.DeadlineExceeded): // A server that is too slow for the padding can still count pieces.
 		return err
 	case more >= most+countSlack:
 		r.shown.Store(max(r.shown.Load(), int64(more-countSlack)))

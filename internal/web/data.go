@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/article"
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // Some keys describe one response of a feed, and not its subject. They are
@@ -65,23 +67,39 @@ func jsonFeed(body []byte) (_ string, goesOn bool, _ error) {
 
 var linesKind = regexp.MustCompile(`ndjson|jsonl`)
 
-// linesAsList makes a list of JSON that has an object on each line, and leaves any other as it is.
+func selectedOfJSON(spec selector.Spec, body []byte, kind string) (source.Page, error) {
+	if list := linesAsList(body, kind); list != nil {
+		return selected(spec, list)
+	}
+	if linesKind.MatchString(kind) {
+		return source.Page{}, errors.New("its type is lines of JSON, but it does not have a row on each line")
+	}
+	return selected(spec, body)
+}
+
+// linesAsList makes a list of JSON that has an object on each line, and returns nil for any other.
 // One line is a list only if its kind says so. A line that tells of an error or a next page is no row.
 func linesAsList(body []byte, kind string) []byte {
 	text := bytes.TrimSpace(body)
 	if !bytes.Contains(text, []byte("\n")) && !linesKind.MatchString(kind) || bound.JSON(body) != nil {
-		return body
+		return nil
 	}
 	var rows [][]byte
+	forms, hasError := map[string]bool{}, false
 	for line := range bytes.FieldsFuncSeq(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
-		var row map[string]any
-		if json.Unmarshal(line, &row) != nil || row == nil || selector.IsFirstPage(row) || selector.IsError(row) {
-			return body
+		if len(bytes.TrimSpace(line)) == 0 {
+			continue
 		}
-		rows = append(rows, line)
+		var row map[string]any
+		if json.Unmarshal(line, &row) != nil || row == nil || selector.IsFirstPage(row) {
+			return nil
+		}
+		rows, hasError = append(rows, line), hasError || selector.IsError(row)
+		forms[strings.Join(slices.Sorted(maps.Keys(row)), ",")] = true
 	}
-	if rows == nil {
-		return body
+	isColumn := len(rows) > 1 && len(forms) == 1 // such as a team's "errors"
+	if rows == nil || hasError && !isColumn {
+		return nil
 	}
 	return slices.Concat([]byte("["), bytes.Join(rows, []byte(",")), []byte("]"))
 }

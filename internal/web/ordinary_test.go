@@ -14,6 +14,8 @@ func TestLinesOfJSONAreAListOfRows(t *testing.T) {
 		{lines, row + "\n", row},
 		{plain, row + "\n", "6"},
 		{lines, "\n", ""},
+		{plain, `{"errors":3}` + "\n  \n" + `{"errors":1}`, `{"errors":3}` + "\n" + `{"errors":1}`},
+		{lines, `{"error":"timeout"}`, ""},
 		{lines, row + "\n" + row[:8], ""},
 		{lines, row + "\n" + `{"error":"timeout"}`, ""},
 		{lines, row + "\n" + `{"has_more":true}`, ""},
@@ -39,5 +41,15 @@ func TestADayInASelectorHasAllTheHoursThatNameIt(t *testing.T) {
 	request := source.Request{Select: selector.Spec{Format: selector.CSV, Path: "$[?@.at == '2026-01-05'].mm"}}
 	if page := Parse(request, []byte(rows), "text/csv"); page.Text != "2\n3\n4" {
 		t.Errorf("got %q, %v", page.Text, page.Err())
+	}
+}
+
+func TestANameMatchesHoweverItsAccentsAreEncoded(t *testing.T) {
+	spellings := []string{"M\u00e1laga", "Ma\u0301laga"}
+	for i, sought := range spellings {
+		request := source.Request{Select: selector.Spec{Format: selector.CSV, Path: "$[?@.port == '" + sought + "'].mm"}}
+		if page := Parse(request, []byte("port,mm\nMalaga,1\n"+spellings[1-i]+",80\n"), "text/csv"); page.Text != "80" {
+			t.Errorf("%+q: got %q, %v", sought, page.Text, page.Err())
+		}
 	}
 }

@@ -121,7 +121,7 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 	case request.List:
 		page, err = index.Parse(body, request)
 	case request.Select.Format == selector.JSON:
-		page, err = selected(request.Select, linesAsList(body, kind))
+		page, err = selectedOfJSON(request.Select, body, kind)
 	case !wantsText:
 		page, err = selected(request.Select, body)
 	case isJSON, proseKind.MatchString(kind) && json.Valid(body):

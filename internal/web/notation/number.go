@@ -67,6 +67,9 @@ func (d Decimal) read(text string) json.Number {
 		return ""
 	}
 	sign, whole, fraction, exponent := match[1], match[2], match[3], match[4]
+	if exponent != "" && strings.ContainsAny(whole, ".,") { // Nobody marks thousands before an exponent.
+		return ""
+	}
 	number := cmp.Or(strings.TrimLeft(strings.Map(keepDigit, whole), "0"), "0")
 	if sign != "" && sign != "+" {
 		number = "-" + number

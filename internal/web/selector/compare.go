@@ -12,6 +12,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/tallyhall/tallyhall/internal/web/notation"
 )
 
@@ -33,6 +35,7 @@ func (w *walk) comparerOf(t test, rows []node) comparer {
 	c := comparer{test: t, walk: w}
 	switch constant := t.constant.(type) {
 	case string:
+		c.constant = norm.NFC.String(constant)
 		if isoDay.MatchString(constant) {
 			var fixed bool
 			c.moment, fixed, _ = notation.Order("").Time(constant) // What is no time is compared as text.
@@ -162,7 +165,7 @@ func (c comparer) compareText(text, constant string) (int, error) {
 	case c.orders() && !hasDigitsLike(text, constant):
 		return 0, errOtherText
 	}
-	return strings.Compare(text, constant), nil
+	return strings.Compare(norm.NFC.String(text), constant), nil
 }
 
 // differsAnyway reports whether a damaged text is unequal to a constant in any encoding, since that has no letter beyond ASCII.
