@@ -22,6 +22,7 @@ import (
 // A link that only some seats could read may leave no count that passes. That round is kept and held in the same way, but it has
 // no answer to fall back on, since the old one is what its readers saw corrected. A try that fails for another reason may replace it.
 // If it is a try that such a link divides, and [Counter.Refutes], the hold ends in that try, and not in the kept count.
+// So it does in a try that passes another award while it still lacks some link, unless a later one has gone back.
 type Hold struct {
 	_     struct{} `cbor:",toarray"`
 	Since Moment
@@ -205,11 +206,32 @@ func (k *Counter) Refutes() bool {
 	if held == nil || !held.Kept.LeavesAnswer() || k.Dividing() == contract.NoLink {
 		return false
 	}
-	kept := held.Kept
-	if kept.Count.Upholds {
-		kept = k.q.Outcome()
+	return k.readers(func(seat int) bool { return k.voteOf(seat).Ruling.Award != k.q.keptAward() }) > ballot.Liars(k.roster.Size())
+}
+
+// isNews reports whether a try may give an award without a link. The count that gave the kept one
+// has been made, and pages that have gone since could bring back the old one.
+func (k *Counter) isNews(award int64) bool {
+	return award != k.q.keptAward() && award != k.q.Outcome().ownAward()
+}
+
+func (r *Round) ownAward() int64 { return r.RuledAs(contract.Answer{}).Ruling.Award }
+
+// keptAward returns that of the count which a question is held with, or of the old answer if that count gave no other.
+func (q *Question) keptAward() int64 {
+	kept := q.Held().Kept
+	if kept.Count.Verdict != Passed || kept.Count.Upholds {
+		kept = q.Outcome()
 	}
-	return k.readers(func(seat int) bool { return k.voteOf(seat).Ruling.Award != kept.Ruling.Award }) > ballot.Liars(k.roster.Size())
+	return kept.ownAward()
+}
+
+// RepeatsKept reports whether most of a try's seats, and more than could be lying, have done without a link, and come to the kept award again.
+func (k *Counter) RepeatsKept() bool {
+	repeating := ballot.SetOf(len(k.input.Seats), func(seat int) bool {
+		return k.input.Seats[seat] > 0 && k.voteOf(seat).lacks != contract.NoLink && k.voteOf(seat).Waits
+	})
+	return k.roster.beyondLiars(repeating, k.input.Ladders.Sure) && 2*repeating.Len() > len(k.input.Seats)
 }
 
 // readers counts the seats that lack no link, and differ in some way.
@@ -231,7 +253,7 @@ func (k *Counter) awaitLinks(t *count.Tally) {
 
 // Without returns a round's [Round.Without], once it has its verdict.
 func (k *Counter) Without(r *Round) contract.Link {
-	if k.old == nil || r.Count.Verdict == Repeated || k.q.Held() != nil && (r.LeavesAnswer() || !k.Refutes()) {
+	if k.old == nil || r.Count.Verdict == Repeated || k.q.Held() != nil && r.Count.Verdict != Passed && (r.LeavesAnswer() || !k.Refutes()) {
 		return contract.NoLink
 	}
 	if !r.LeavesAnswer() {
@@ -315,7 +337,7 @@ func (c Context) checkHeld(q *Question, r *Round, said Hold) error {
 		return errors.New("whether it was held for a link does not follow from its answers")
 	case !isHeld:
 		return nil
-	case said.Kept == nil && r.Decided.Clock < q.Held().Until && !q.GivesWay(r.Decided):
+	case (said.Kept == nil || r.Count.Verdict == Passed && r.Without != contract.NoLink) && r.Decided.Clock < q.Held().Until && !q.GivesWay(r.Decided):
 		return errors.New("it stood without a link before its hold was over")
 	case said.Kept == nil:
 		q.Held().Release(r.Decided)

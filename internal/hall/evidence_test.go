@@ -79,7 +79,7 @@ func TestSilenceMustBeShown(t *testing.T) {
 		"or are invented": func(c *court) {
 			c.report("a b c", "1", closedHours(55))
 			c.coverByFeeds("a b c")
-			if q := c.expectFinal(c.claim(longAddress("a/news/2"), longAddress("b/news/2")), 1000); q.Accepted.Clock-q.Asked.Clock > time.Minute {
+			if q := c.expectFinal(c.claim("a/news/2", "b/news/2"), 1000); q.Accepted.Clock-q.Asked.Clock > time.Minute {
 				c.t.Error("it waited for over a minute")
 			}
 		},
@@ -315,6 +315,28 @@ func shaken(paid int64, then func(now time.Time) []any) func(*court) {
 		c.appeal(certificate.Payer, id)
 		c.expectFinal(id, paid)
 	}
+}
+
+func TestALinkThatNeverLoadsHidesNoOtherThatDoes(t *testing.T) {
+	held := func(c *court) (id record.QuestionID) {
+		id = c.reportedClaim()
+		invented := []string{"a/news/7", "b/news/7", "c/news/7"}
+		links := c.correct("a b c")
+		c.strike("news/2", pageDown, time.Minute)
+		c.appeal(certificate.Payer, id, append(links, invented...)...)
+		return id
+	}
+	inCourt(t, map[string]func(*court){
+		"the corrections come back": func(c *court) { c.expectFinal(held(c), 0) },
+		"and are corrected again": func(c *court) {
+			id := held(c)
+			c.run(courtHold / 4)
+			for site := range strings.FieldsSeq("a b c") {
+				c.list(site, c.publish(site, "3", january(15), closedHours(55))...)
+			}
+			c.expectFinal(id, 1000)
+		},
+	})
 }
 
 func TestAFilterNeverBarsACorrection(t *testing.T) {

@@ -53,6 +53,8 @@ func (k *Kernel) noteRefuting(q *Question, try *Hearing, r certificate.Round, t 
 	if r.DividedByLink() {
 		q.is.Refuting = &r
 		k.memoriseArticles(q, try, &r)
+	} else if q.is.Refuting != nil && q.is.Refuting.LeavesAnswer() && c.RepeatsKept() {
+		q.is.Refuting = nil
 	}
 }
 

@@ -269,6 +269,11 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 		q.is.Seen = nil
 	}
 	k.memoriseArticles(q, h, &round)
+	if q.is.Record.Held() != nil && round.Count.Verdict == certificate.Passed && round.Without != contract.NoLink {
+		q.is.Refuting = &round
+		k.afterTry(q, h, &round, count.Unheard)
+		return
+	}
 	isKept := q.is.Record.Keep(round)
 	if isKept {
 		k.hold(q, h, &round)
