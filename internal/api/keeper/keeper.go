@@ -255,7 +255,7 @@ func (k *Keeper) keep(ctx context.Context, r *record.Request, text record.Text) 
 	return k.store(entry)
 }
 
-// recall gives the salt of the text that has a hash, if its author has signed its very words again with another.
+// recall gives the salt of the text that has a hash, if its author has signed its very words again with another. For other words the salt is empty.
 // The author needs that if it first signed with another key. Neither side sends the words, since either may be a liar.
 func (k *Keeper) recall(ctx context.Context, r *record.Request, salt, hash []byte) (texts []record.Text, _ error) {
 	id, _, err := k.rules.MayKeep(ctx, r)
@@ -266,8 +266,12 @@ func (k *Keeper) recall(ctx context.Context, r *record.Request, salt, hash []byt
 	first.Text = hash
 	request := first.Digest()
 	err = k.safe.each(ctx, slices.Concat(id[:], request[:]), func(_ slot, e *Entry) error {
-		if e != nil && bytes.Equal(record.Text{Salt: salt, Words: e.Text.Words}.Hash(), r.Text) && k.intact(e) {
-			texts = []record.Text{{Salt: e.Text.Salt}}
+		if e == nil || !k.intact(e) {
+			return nil
+		}
+		texts = make([]record.Text, 1)
+		if bytes.Equal(record.Text{Salt: salt, Words: e.Text.Words}.Hash(), r.Text) {
+			texts[0].Salt = e.Text.Salt
 		}
 		return nil
 	})

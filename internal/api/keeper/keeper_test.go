@@ -417,3 +417,11 @@ func TestAPanicAtAPeersMessageCostsOnlyTheAnswer(t *testing.T) {
 		t.Errorf("it answers no more: %v", err)
 	}
 }
+
+func TestWordsAreNotCalledDifferentWhileTheirKeeperIsDown(t *testing.T) {
+	n := newNetwork(t)
+	r, text := letter(1)
+	if salt, err := n.keepers[5].Recall(t.Context(), Roster{Named: 1, Order: []record.Validator{1, 3, 4}}, r, text, text.Hash()); err == nil {
+		t.Errorf("it is sure of the salt %x", salt)
+	}
+}

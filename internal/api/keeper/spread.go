@@ -54,7 +54,7 @@ func (k *Keeper) Keep(ctx context.Context, roster Roster, r *record.Request, tex
 
 func (k *Keeper) spread(ctx context.Context, roster Roster, m message) error {
 	kept := 0
-	done := k.poll(ctx, roster, m, func([]record.Text) (wanted int) {
+	done := k.poll(ctx, roster, m, func(int, []record.Text) (wanted int) {
 		kept++
 		return roster.Named - kept
 	})
@@ -76,7 +76,7 @@ func (k *Keeper) Find(ctx context.Context, roster Roster, id record.QuestionID, 
 		return found
 	}
 	answers := 0
-	k.poll(ctx, roster, message{Question: id, call: call, Hashes: hashes}, func(texts []record.Text) (wanted int) {
+	k.poll(ctx, roster, message{Question: id, call: call, Hashes: hashes}, func(_ int, texts []record.Text) (wanted int) {
 		for _, text := range texts {
 			if hash := string(text.Hash()); missing[hash] {
 				found[hash] = text
@@ -101,13 +101,16 @@ func (k *Keeper) Find(ctx context.Context, roster Roster, id record.QuestionID, 
 func (k *Keeper) Recall(ctx context.Context, roster Roster, r *record.Request, text record.Text, hash []byte) (salt []byte, _ error) {
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
-	answers := 0
-	k.poll(ctx, roster, message{Request: r, Text: record.Text{Salt: text.Salt}, Hashes: [][]byte{hash}}, func(texts []record.Text) (wanted int) {
+	answers, unheard, isKept := 0, roster.Named, false
+	k.poll(ctx, roster, message{Request: r, Text: record.Text{Salt: text.Salt}, Hashes: [][]byte{hash}}, func(place int, texts []record.Text) (wanted int) {
 		if len(texts) > 0 && bytes.Equal(record.Text{Salt: texts[0].Salt, Words: text.Words}.Hash(), hash) {
 			salt = texts[0].Salt
 			return 0
 		}
-		answers++
+		answers, isKept = answers+1, isKept || len(texts) > 0
+		if place < roster.Named {
+			unheard--
+		}
 		if answers == roster.Named {
 			time.AfterFunc(patience, enough)
 		} else if answers < roster.Named {
@@ -115,7 +118,7 @@ func (k *Keeper) Recall(ctx context.Context, roster Roster, r *record.Request, t
 		}
 		return searchWidth
 	})
-	if salt == nil && answers < roster.Named {
+	if salt == nil && (answers < roster.Named || unheard > 0 && !isKept) {
 		return nil, errors.New("too few keepers have answered")
 	}
 	return salt, nil
@@ -123,7 +126,7 @@ func (k *Keeper) Recall(ctx context.Context, roster Roster, r *record.Request, t
 
 // poll sends a message down the roster, and gives each answer to take, which
 // says how many more it wants. It reports whether take came to want none.
-func (k *Keeper) poll(ctx context.Context, roster Roster, m message, take func([]record.Text) (wanted int)) bool {
+func (k *Keeper) poll(ctx context.Context, roster Roster, m message, take func(place int, _ []record.Text) (wanted int)) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -160,7 +163,7 @@ func (k *Keeper) poll(ctx context.Context, roster Roster, m message, take func([
 			delete(hopeful, a.place)
 			if a.err == nil {
 				k.silent.Delete(roster.Order[a.place])
-				wanted = take(a.texts)
+				wanted = take(a.place, a.texts)
 			}
 		case <-slow.C:
 			for place := range hopeful {
