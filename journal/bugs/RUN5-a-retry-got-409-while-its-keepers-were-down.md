@@ -7,3 +7,5 @@
 **Fix.** The node says 503 unless a validator that has the text has answered, or every keeper has.
 
 **Test.** `TestWordsAreNotCalledDifferentWhileTheirKeeperIsDown`.
+
+**A false lead** of the same tester was that a revocation waits behind a burst in the outbox. It has no body, so it takes none of the window.

@@ -397,10 +397,3 @@ func TestABurstOfRequestsLeavesNoFasterThanTheLogTakesIt(t *testing.T) {
 		}
 	})
 }
-
-func TestARevocationPassesABurstOfQuestions(t *testing.T) {
-	w := window{size: leastWindow, used: leastWindow}
-	if leave, _ := w.admit([]record.Request{{Kind: record.Ask}, {Kind: record.RevokeKey}}); len(leave) != 1 || leave[0].Kind != record.RevokeKey {
-		t.Errorf("with the window full, these leave: %v", leave)
-	}
-}

@@ -22,10 +22,10 @@ const (
 	lateBlocks, lateTime     = 8, time.Second
 )
 
-// load is how much of a window some requests use. An appeal or a revocation never waits, and no one request holds up all the others.
+// load is how much of a window some requests use. An appeal never waits, and no one request holds up all the others.
 func (w *window) load(requests ...record.Request) (bytes int) {
 	for i := range requests {
-		if kind := requests[i].Kind; kind != record.Appeal && kind != record.RevokeKey {
+		if requests[i].Kind != record.Appeal {
 			bytes += min(requests[i].Size(), w.size/2)
 		}
 	}
