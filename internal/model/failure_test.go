@@ -251,18 +251,28 @@ func TestAServerThatIgnoresTheLimitIsGivenItsOldName(t *testing.T) {
 	}
 }
 
-func TestAServerThatIsTooSlowForAProbeCountsPieces(t *testing.T) {
-	page := Request{Material: strings.Repeat("pier", 6000)}
-	for counted, want := range map[int]error{6000: nil, 5000: ErrPromptCut} {
-		r := room{probing: semaphore.NewWeighted(1)}
-		err := r.check(t.Context(), page, counted, func(probe Request) (int, error) {
-			if len(probe.Material) > len(page.Material) {
-				return 0, context.DeadlineExceeded
+func TestAProbeThatFailsNeitherVouchesForAPromptNorLosesItsReply(t *testing.T) {
+	const longest, calls, mostFailures = 100_000, 30, 5
+	for _, fault := range []error{context.DeadlineExceeded, ErrRejected, errNoReply} {
+		for _, kept := range []int{4096, 16384, 1e6} {
+			r, failures := room{probing: semaphore.NewWeighted(1)}, 0
+			count := func(probe Request) (int, error) {
+				if len(probe.Material) > longest {
+					failures++
+					return 0, fault
+				}
+				return min(1+len(probe.Material)/len("pier"), kept), nil
 			}
-			return 1 + len(probe.Material)/len("pier"), nil
-		})
-		if !errors.Is(err, want) {
-			t.Errorf("a count of %d gives %v", counted, err)
+			for i := range calls {
+				tokens := []int{19500, 7400, 4100, 3000, 16390}[i%5]
+				err := r.check(t.Context(), Request{Material: strings.Repeat("pier", tokens)}, min(1+tokens, kept), count)
+				if errors.Is(err, ErrPromptCut) != (tokens > kept) || tokens < kept && err != nil {
+					t.Errorf("%v: %d tokens, of which it keeps %d: got %v", fault, tokens, kept, err)
+				}
+			}
+			if failures > mostFailures {
+				t.Errorf("%v: %d probes failed", fault, failures)
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ const (
 type room struct {
 	shown   atomic.Int64        // tokens
 	probing *semaphore.Weighted // one probe serves all the calls that wait for it
+	tooLong int                 // tokens, about those of the last probe that failed, or 0. It is guarded by probing
 }
 
 // check returns [ErrPromptCut] if the server, which counted so many tokens, did not take all of a request.
@@ -47,33 +49,64 @@ func (r *room) check(ctx context.Context, request Request, counted int, probe fu
 	if err := r.probing.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer r.probing.Release(1)
-	if isShown() {
-		return nil
+	var more int
+	var err error
+	if !isShown() {
+		more, err = r.stretch(ctx, request, counted, most, probe)
 	}
-	// Each probe covers a quarter more, so about a dozen cover any page.
-	padded := request
-	padded.Material += "\nPay no heed to this padding:" + strings.Repeat(" pad", max(most*5/4-counted, leastPadding))
-	more, err := probe(padded)
+	r.probing.Release(1)
 	switch {
-	case more == 0 && errors.Is(err, ErrRejected) && !errors.Is(err, ErrRefused): // It refuses what is too long, so it does not cut.
-		r.shown.Store(int64(most))
-		return nil
-	case more == 0 && !errors.Is(err, context.DeadlineExceeded): // A server that is too slow for the padding can still count pieces.
+	case err != nil, isShown(), more >= most+countSlack:
 		return err
-	case more >= most+countSlack:
-		r.shown.Store(max(r.shown.Load(), int64(more-countSlack)))
-		return nil
-	}
-	r.shown.Store(int64(max(more, counted) - countSlack))
-	if counted-countSlack < more && more < counted+countSlack { // It has stopped at the context.
+	case more > 0 && counted-countSlack < more && more < counted+countSlack: // It has stopped at the context.
 		return cut()
 	}
-	isWhole, err := addsUp(request, counted, max(more, counted), probe)
+	fits := max(more, counted)
+	if !looksShort {
+		fits = max(fits, int(r.shown.Load()))
+	}
+	isWhole, err := addsUp(request, counted, fits, probe)
 	if err == nil && !isWhole {
 		return cut()
 	}
 	return err
+}
+
+// stretch returns the count of a request that is padded past so many tokens, or as far toward that as the server may take.
+// A probe that fails proves nothing, since a gateway may refuse what the server behind it would cut. The count is then 0.
+func (r *room) stretch(ctx context.Context, request Request, counted, most int, probe func(Request) (int, error)) (more int, err error) {
+	padTo := func(tokens int) (int, error) {
+		padded := request
+		padded.Material += "\nPay no heed to this padding:" + strings.Repeat(" pad", tokens-counted)
+		return probe(padded)
+	}
+	shown := int(r.shown.Load())
+	known := max(shown, counted)
+	// Each probe covers a quarter more, so about a dozen cover any page.
+	length := max(most*5/4, counted+leastPadding)
+	if r.tooLong > 0 {
+		length = min(length, (known+r.tooLong)/2)
+		r.tooLong += r.tooLong / 100 // It may have failed by chance.
+	}
+	if r.tooLong == 0 || length > known*5/4 {
+		more, err = padTo(length)
+		if more == 0 && !errors.Is(err, ErrBusy) && !errors.Is(err, context.Canceled) {
+			r.tooLong = length
+		}
+	}
+	isHopeless := func() bool { return more == 0 && (ctx.Err() != nil || errors.Is(err, ErrBusy)) }
+	if mayBeAtContext := counted >= shown; more == 0 && mayBeAtContext && !isHopeless() {
+		more, err = padTo(counted + 4*countSlack)
+	}
+	switch {
+	case isHopeless():
+		return 0, cmp.Or(err, ctx.Err())
+	case more >= most+countSlack:
+		r.shown.Store(int64(max(shown, more-countSlack)))
+	case more > 0:
+		r.shown.Store(int64(max(more, counted) - countSlack))
+	}
+	return more, nil
 }
 
 // addsUp has the material counted in pieces that surely fit, and compares their sum.

@@ -8,6 +8,6 @@ A tester of the reader found it. A server dropped the first half of a prompt, wi
 
 **Test.** `TestAPromptThatWasCutInBlocksGivesNoReply`.
 
-**Cost, and what was tried.** A probe is about five times as long as its prompt. On a server that cuts, a prompt with more bytes than that keeps tokens is probed each time. A word for the model to repeat was ruled out, since weak models would fail it on whole prompts.
+**Cost, and what was tried.** A probe is about five times as long as its prompt. A prompt with more bytes than its server takes tokens is counted in pieces each time. A word for the model to repeat was ruled out, since weak models would fail it on whole prompts.
 
 **A wrong guess.** The first fix trusted a count once the server had counted twice as many. A server that keeps under half of its context passed that. `TestAServerThatKeepsUnderHalfItsContextGivesNoReply` shows one.
