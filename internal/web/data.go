@@ -65,9 +65,15 @@ func jsonFeed(body []byte) (_ string, goesOn bool, _ error) {
 	return text.String(), goesOn, nil
 }
 
-var linesKind = regexp.MustCompile(`ndjson|jsonl`)
+var (
+	linesKind   = regexp.MustCompile(`ndjson|jsonl`)
+	namesMember = regexp.MustCompile(`^\$(\.[^*]|\[\s*['"])`) // so the selector is not for a list
+)
 
 func selectedOfJSON(spec selector.Spec, body []byte, kind string) (source.Page, error) {
+	if namesMember.MatchString(spec.Path) {
+		return selected(spec, body)
+	}
 	if list := linesAsList(body, kind); list != nil {
 		return selected(spec, list)
 	}

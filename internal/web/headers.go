@@ -25,7 +25,7 @@ func goesOn(header http.Header) bool {
 		return true
 	}
 	for name, values := range header {
-		if endsIn(name, "nextpage", "hasmore") && !slices.Contains([]string{"", "0", "-1", "false", "null"}, strings.ToLower(values[0])) {
+		if endsIn(name, "nextpage", "hasmore") && !slices.Contains([]string{"", "0", "-1", "false", "no", "none", "null"}, strings.ToLower(values[0])) {
 			return true
 		}
 	}
@@ -52,25 +52,31 @@ func endsIn(name string, endings ...string) bool {
 	return slices.ContainsFunc(endings, func(ending string) bool { return strings.HasSuffix(name, ending) })
 }
 
-// lacksRows reports whether a body is JSON with lists, none of which has as many rows as were stated.
+// lacksRows reports whether JSON or lines of text have no room for as many rows as were stated. Under a selector, that counts them.
 func lacksRows(body []byte, stated int64) bool {
-	var value any
-	if stated == 0 || bound.JSON(body) != nil || json.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), &value) != nil {
+	body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff")))
+	if stated == 0 || bytes.HasPrefix(body, []byte("<")) {
 		return false
 	}
-	rows := longestList(value)
-	return 0 <= rows && rows < stated
+	var value any
+	if bound.JSON(body) != nil || json.Unmarshal(body, &value) != nil {
+		return int64(1+bytes.Count(body, []byte("\n"))) < stated
+	}
+	return int64(mostRows(value)) < stated
 }
 
-// longestList looks into no list, and returns -1 if there is none.
-func longestList(value any) int64 {
-	if list, isList := value.([]any); isList {
-		return int64(len(list))
+// mostRows returns the size of the largest list or object that is not within one of several rows.
+func mostRows(value any) int {
+	list, isList := value.([]any)
+	if len(list) == 1 {
+		return max(mostRows(list[0]), 1)
+	} else if isList {
+		return len(list)
 	}
-	most := int64(-1)
 	members, _ := value.(map[string]any)
+	most := len(members)
 	for _, member := range members {
-		most = max(most, longestList(member))
+		most = max(most, mostRows(member))
 	}
 	return most
 }

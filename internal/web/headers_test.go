@@ -24,7 +24,7 @@ func TestHeadersThatSayAReplyIsNotThePage(t *testing.T) {
 		"Refresh: 0; url=/new": false, "Refresh: 30": true,
 		"X-Next-Page: 2": false, "Content-Range: 0-1/3": false, "Content-Range: items 0-1/2": true,
 		"X-WP-TotalPages: 3": false, "X-WP-TotalPages: 1|X-WP-Total: 2": true, "Pagination-Total-Pages: 2": false, "X-Has-More: true": false, "X-Has-Next-Page: false": true,
-		"X-Total-Count: 3": false, "X-Total-Count: 2": true, "X-RateLimit-Total: 500": true,
+		"X-Next-Page: None": true, "X-Total-Count: 3": false, "X-Total-Count: 2": true, "X-RateLimit-Total: 500": true,
 	} {
 		site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			for header := range strings.SplitSeq(headers, "|") {
@@ -55,5 +55,33 @@ func TestBytesAfterGzipAreIgnored(t *testing.T) {
 		if got := Parse(source.Request{}, []byte(packed), "text/plain"); got.Text != want {
 			t.Errorf("got %q, %v; want %q", got.Text, got.Err(), want)
 		}
+	}
+}
+
+func TestAStatedCountIsHeldAgainstTheRowsOfAnyFormat(t *testing.T) {
+	for _, c := range []struct {
+		format           selector.Format
+		kind, body, path string
+	}{
+		{selector.JSON, "application/x-ndjson", "{\"mm\":1}\n{\"mm\":9}\n", "$[?@.mm > 5]"},
+		{selector.JSON, "application/json", `{"mon":{"mm":1},"tue":{"mm":9}}`, "$[*].mm"},
+		{selector.JSON, "application/json", `{"notes":[],"series":[{"days":[{"mm":1},{"mm":9}]}]}`, "$.series[*].days[?@.mm > 5]"},
+		{selector.CSV, "text/csv", "day,mm\nmon,1\ntue,9\n", "$[?@.mm > 5]"},
+		{selector.XML, "text/xml", "<r><o><mm>1</mm></o><o><mm>9</mm></o></r>", "//o[mm > 5]"},
+		{"", "application/json", `{"series":[{"days":[1,9]}]}`, ""},
+		{"", "application/x-ndjson", "{\"mm\":1}\n{\"mm\":9}\n", ""},
+	} {
+		site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Type", c.kind)
+			w.Header().Set("X-Total-Count", r.URL.Path[1:])
+			io.WriteString(w, c.body)
+		}))
+		for count, want := range map[string]bool{"2": true, "3": false} {
+			page := fetcher(t, Config{AllowPrivate: true}).Read(t.Context(), source.Request{URL: site.URL + "/" + count, Select: selector.Spec{Format: c.format, Path: c.path}})
+			if isWhole := page.Err() == nil && !page.Cut; isWhole != want {
+				t.Errorf("%q under %q, of %s rows: got %q, %v", c.body, c.path, count, page.Text, page.Err())
+			}
+		}
+		site.Close()
 	}
 }

@@ -53,3 +53,11 @@ func TestANameMatchesHoweverItsAccentsAreEncoded(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLineOfJSONIsARecordToASelectorThatNamesAMember(t *testing.T) {
+	for _, path := range []string{"$.mm", "$['mm']", "$[0].mm", "$[?@.mm > 1].mm"} {
+		if page := Parse(source.Request{Select: selector.Spec{Format: selector.JSON, Path: path}}, []byte(`{"mm":9}`), "application/x-ndjson"); page.Text != "9" {
+			t.Errorf("%s: got %q, %v", path, page.Text, page.Err())
+		}
+	}
+}

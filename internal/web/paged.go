@@ -46,19 +46,21 @@ func otherPage(links []article.Link, own, base *url.URL) *url.URL {
 	return nil
 }
 
-// turnsPage reports whether a link to a page's own path counts on from the start, under whatever name.
+// turnsPage reports whether a link to a page's own path leads on, and keeps its query but for a count from the start.
 func turnsPage(l article.Link, own, to url.Values) bool {
-	turns := false
-	for name, values := range to {
-		switch was, is := own.Get(name), values[0]; {
-		case was == is:
-		case len(is) <= len("999") && countIn(was) <= 1 && countIn(is) > countIn(was) && (l.IsPager || l.IsNext || name == "p" && is == "2"):
-			turns = true
-		default:
+	for name := range own {
+		was, is := own.Get(name), to.Get(name)
+		if countsOn := (was == "0" || was == "1") && countIn(is) > countIn(was); was != is && !countsOn {
 			return false
 		}
 	}
-	return turns
+	for name := range to {
+		isSecond := (name == "p" || pageInQuery.MatchString(name)) && to.Get(name) == "2"
+		if to.Get(name) != own.Get(name) && (l.IsPager || l.IsNext || isSecond) {
+			return true
+		}
+	}
+	return false
 }
 
 func parametersOf(address *url.URL) url.Values {

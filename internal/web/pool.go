@@ -63,9 +63,12 @@ func applicationOf(ctx context.Context) string {
 
 func (f *Fetcher) parseInPool(ctx context.Context, request source.Request, d download, l *links) source.Page {
 	var page source.Page
+	if request.Select.Format != "" {
+		request.Select.Whole.Stated = int(d.rows)
+	}
 	read := func(ctx context.Context, body []byte, contentType string) {
 		page = f.parseRedacted(ctx, request, d, body, contentType, l)
-		l.lacksRows = lacksRows(body, d.rows)
+		l.lacksRows = request.Select.Format == "" && lacksRows(body, d.rows)
 	}
 	next := quickLane
 	err := f.work(ctx, d, quickLane, func(ctx context.Context) {

@@ -157,14 +157,15 @@ func TestAnItemThatMayBeShownShiftsNoNumber(t *testing.T) {
 
 func TestARowsButtonReportsOnlyAsItsValue(t *testing.T) {
 	for row, want := range map[string]string{
-		`<td>Varn<td><button><b>Report</b> closed</button><td>7`:     "Varn | | 7",
-		`<td>Varn<td>Open <button>Close</button><td>7`:               "Varn | Open | 7",
-		`<td><button>Port of Varn</button><td><button>Shut</button>`: "Port of Varn | Shut",
-		`<td>Varn<td> <button>53 hours</button>`:                     "Varn | 53 hours",
-		`<td>Varn<td>over <button>53</button>`:                       "Varn | over 53",
+		`<td>Varn<td><button><b>Report</b> closed</button><td>7`:                                    "Varn | Report closed (button) | 7",
+		`<td>Varn<td>Open<td>7<td><button>Report closed</button><td><button>Report closed</button>`: "Varn | Open | 7",
+		`<td>Varn<td>Open <button>Close</button><td>7`:                                              "Varn | Open | 7",
+		`<td><button>Port of Varn</button><td><button>Shut</button>`:                                "Port of Varn | Shut",
+		`<td>Varn<td> <button>53 hours</button>`:                                                    "Varn | 53 hours",
+		`<td>Varn<td>over <button>53</button>`:                                                      "Varn | over 53",
 	} {
-		page := amidProse(`<table><tr><th>Port<th><button>Its state</button><th>Ships<tr>` + row + `</table>`)
-		if !strings.Contains(page.Text, "Port | Its state | Ships\n"+want+"\n") {
+		page := amidProse(`<table><tr><th>Port<th><button>Its state</button><th>Ships<th><th>Actions<tr>` + row + `</table>`)
+		if !strings.Contains(page.Text, "Port | Its state | Ships | | Actions\n"+want+"\n") {
 			t.Errorf("%s: got %q", row, page.Text)
 		}
 	}
@@ -174,6 +175,8 @@ func TestASecondPageIsNoticedHoweverItIsNumbered(t *testing.T) {
 	for visit, want := range map[string]bool{
 		`/71 <a href="?p=2">Weiter</a>`: true, `/71 <a href="?page=1">2</a>`: true, `/71 <a href="?start=10">Next ›</a>`: true,
 		`/71?s=1 <a href="?s=2">Sivu 2</a>`: true, `/?id=71 <a href="?id=71&s=1">[2]</a>`: true,
+		`/71 <a href="?page=2&sort=date">More</a>`: true, `/71 <a href="?n=2&cHash=9f">2</a>`: true, `/71 <a href="?after=48213">Next 20 items</a>`: true,
+		`/71 <a href="?start=20">Weiter</a>`: true, `/?p=71 <a href="?paged=2">2</a>`: false, `/71 <a href="?utm_source=a">Next</a>`: false,
 		`/?p=71 <a href="?p=72">Next</a>`: false, `/?p=71 <a href="?p=2">About</a>`: false, `/71 <a href="?print=1">Print</a>`: false,
 		`/71 <a href="/71#note2">2</a>`: false, `/?id=71 <a href="?id=72&s=1">Next</a>`: false,
 	} {

@@ -10,6 +10,6 @@ A tester who followed others' leads found it. The news was on page two, and a ma
 
 **Cost, and what was tried.** Later pages are not fetched, so such a question waits and may end undetermined.
 
-**A second fix.** A list of names missed `?p=2`, and `?page=1` on a site that counts from 0. The link's words now count too: "2" or "Next", to the same path with a small number added, under any name. `p` could not simply join the list, since WordPress numbers its posts so. The test is `TestASecondPageIsNoticedHoweverItIsNumbered`.
+**A second fix.** A list of names missed `?p=2`, and `?page=1` on a site that counts from 0. The link's words now count too: "2" or "Next", to the same path with a parameter added. `p` could not simply join the list, since WordPress numbers its posts so. The test is `TestASecondPageIsNoticedHoweverItIsNumbered`.
 
 `tallyhall read` took a saved file for its site's front page, so a link to `/page/2/` cut it. A file now has a path of its own.

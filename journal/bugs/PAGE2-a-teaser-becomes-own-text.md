@@ -12,4 +12,4 @@ A tester of the reader's fixes found it. The title of a story of 2019 stood in a
 
 **A second fix.** No rule on words tells the teaser "Kessa Shut" from the name "Kessa Port", and dropping both would bring READ4 back. So a linked name is shown under a line `(link)`, and a report that quotes nothing else is sent back to the model. One whose address has a year is in the rest. The tests are `TestALinkedNameIsNoGroundForAReport` and `TestATeaserThatLooksLikeANameCannotReport`. As with any words, a model that goes by the teaser and quotes another line is not caught.
 
-The fix of READ4 had also made a row's button, such as "Report closed", own text. It is now in the rest: see `TestARowsButtonReportsOnlyAsItsValue`. A button of one word that fills its cell is still a value, since a status may be drawn so.
+The fix of READ4 had also made a row's button, such as "Report closed", own text. TEXT7 has its fix.

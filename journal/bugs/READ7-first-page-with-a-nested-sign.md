@@ -10,4 +10,4 @@ A tester of the reader found it. A first page in the forms of ArcGIS, OGC or Ato
 
 **Cost, and what was tried.** A service that counts pages from 0 can look unfinished on its last.
 
-**A second fix.** `X-WP-TotalPages` and `X-Total-Count` went unnoticed. A header now goes by the end of its name, and a count of rows is held against the longest list of JSON. It is not held against CSV or XML. The test is `TestHeadersThatSayAReplyIsNotThePage`.
+**A second fix.** `X-WP-TotalPages` and `X-Total-Count` went unnoticed. A header now goes by the end of its name, and a count of rows is held against those that came: see TEXT2. The test is `TestHeadersThatSayAReplyIsNotThePage`.

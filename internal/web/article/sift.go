@@ -162,6 +162,10 @@ func (s *sifter) leave(e element, around setting) {
 		s.endCell(around)
 	case atom.Tr:
 		s.endRow(e.setting, around)
+	case atom.Button:
+		if e.setting&(inRow|inHeading|doubted|unseen) == inRow && s.isPhrase(e.node) {
+			s.write(buttonLabel, around)
+		}
 	}
 }
 

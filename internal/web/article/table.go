@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -22,10 +21,11 @@ const (
 // A table keeps its columns in line. A cell that spans several is written in
 // each, since a reader of text can only count the bars to find a value's heading.
 type table struct {
-	row, column int
-	above       []span // by column
-	hasHeader   bool
-	rowLine     int // in which the last cell began
+	row, column  int
+	above        []span // by column
+	hasHeader    bool
+	notForValues uint64 // columns, by their headings
+	rowLine      int    // in which the last cell began
 
 	wavers, headWavers uint64 // the columns whose cells may take no room, in this row and in the header
 	hasData            bool   // this row is no header
@@ -94,14 +94,6 @@ func (t *table) mayBeShifted() bool {
 	return t.row < t.unsureUntil || t.row > 0 && t.hasData && bits.OnesCount64(t.wavers) != inHeader
 }
 
-// isRowsControl tells a button such as "Report closed" from one that is a row's name, a figure, or a cell's only word.
-func (s *sifter) isRowsControl(button *html.Node) bool {
-	t, words := s.table(), shortText(button)
-	followsValue := bytes.ContainsFunc(s.text[min(max(t.cellAt, len(s.text)-maxRepeated), len(s.text)):], isInWord)
-	isPhrase := t.column > 1 && t.row > 0 && strings.Contains(words, " ")
-	return t.hasData && !strings.ContainsFunc(words, unicode.IsDigit) && (followsValue || isPhrase)
-}
-
 // leadsElsewhere reports whether an element has several links near its start.
 func leadsElsewhere(n *html.Node) bool {
 	const several, near = 2, 100
@@ -120,6 +112,7 @@ func leadsElsewhere(n *html.Node) bool {
 
 func (s *sifter) endCell(around setting) {
 	t := s.table()
+	s.noteHeading()
 	if t.isInMenu {
 		s.endLine()
 	}

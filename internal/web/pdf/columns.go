@@ -8,12 +8,27 @@ import (
 // A row is the lines that stand level with each other. Their boxes are those of their letters' rooms.
 type row []line
 
-// inRows returns the letters of each line, as they were drawn. But a table that was drawn a column at a time gets a line for each row.
-func inRows(lines []line) (runs [][]letter) {
-	var done, open []row
+// A run is a line as it is read.
+type run struct {
+	letters        []letter
+	isAmongColumns bool // so even a lone cell must keep its place
+}
+
+// inRows returns the lines as they were drawn. But a table that was drawn a column at a time gets a line for each row.
+func inRows(lines []line) (runs []run) {
+	var open []row
+	hasColumns := false
+	finish := func() {
+		for _, r := range open {
+			runs = append(runs, run{r.letters(), hasColumns})
+		}
+		open, hasColumns = nil, false
+	}
 	for _, column := range columnsOf(lines) {
-		if !isBeside(column, open) {
-			done, open = append(done, open...), nil
+		if isBeside(column, open) {
+			hasColumns = true
+		} else {
+			finish()
 		}
 		for _, l := range column {
 			if i, isLevel := slices.BinarySearchFunc(open, l, row.compare); isLevel {
@@ -23,9 +38,7 @@ func inRows(lines []line) (runs [][]letter) {
 			}
 		}
 	}
-	for _, r := range append(done, open...) {
-		runs = append(runs, r.letters())
-	}
+	finish()
 	return runs
 }
 

@@ -12,20 +12,23 @@ const padding = '\u2007'
 
 // laidOut adds what a page says by position alone: that two figures are not one, and in which column a value stands.
 func laidOut(letters []letter) (out []letter) {
+	const longestValue = 30 // letters
 	turnUpright(letters)
 	margin, unit := gridOf(letters)
 	var rows [][][]letter
-	for _, line := range inRows(linesOf(rejoined(letters))) {
-		cells := cellsOf(withFiguresApart(line))
+	lines := inRows(linesOf(rejoined(letters)))
+	for _, line := range lines {
+		cells := cellsOf(withFiguresApart(line.letters))
 		rows, unit = append(rows, cells), narrowed(unit, cells)
 	}
 	followsColumns := false
-	for _, cells := range rows {
+	for i, cells := range rows {
 		run := cells[0]
-		if len(cells) > 1 || followsColumns {
+		if len(cells) > 1 || followsColumns || lines[i].isAmongColumns {
 			run = padded(cells, margin, unit)
 		}
-		out, followsColumns = append(out, run...), len(cells) > 1
+		isLoneValue := run[0].rune == padding && len(cells[0]) <= longestValue
+		out, followsColumns = append(out, run...), len(cells) > 1 || isLoneValue
 	}
 	return out
 }

@@ -409,7 +409,7 @@ func TestABoxOfWingdingsIsNoSignOfSymbol(t *testing.T) {
 }
 
 func TestASignOfAnUnknownFontIsNoSignOfSymbol(t *testing.T) {
-	for line, isSure := range map[string]bool{"A 24 hours": false, "B24 degrees": false, "A Shut for 24 hours": true, "C 24 ships": true, "D 24 ships": true} {
+	for line, isSure := range map[string]bool{"A 24 hours": false, "B24 degrees": false, "D$24": false, "A Shut for 24 hours": true, "C 24 ships": true, "D 24 ships": true} {
 		const font = "/ABCDEF+HarbourForms/Encoding<</Differences[65/uniF0A3/uniF02D/uniF0B7/uniF0A7]>>"
 		encoded := strings.Replace(string(file(text(720, "Notice")+text(700, line))), "/Helvetica", font, 1)
 		d, err := extract(request{File: []byte(encoded), MaxText: 1000})
@@ -451,5 +451,24 @@ func TestColumnsOfProseAreReadOneAfterTheOther(t *testing.T) {
 	}
 	if d, err := extract(request{File: file(page), MaxText: 2000}); strings.TrimSpace(d.Text) != strings.Join(lines, "\n") {
 		t.Errorf("got %q, %v", d.Text, err)
+	}
+}
+
+func TestTheLongerOfTwoColumnsStaysUnderItsHeading(t *testing.T) {
+	page := at(12, 50, 700, "Tarn") + at(12, 50, 685, "31 hours")
+	for i, line := range []string{"Kessa", "Still shut", "Since Monday", "53 hours"} {
+		page += at(12, 300, float64(700-15*i), line)
+	}
+	d, err := extract(request{File: file(page), MaxText: 2000})
+	lines := strings.Split(strings.TrimSpace(d.Text), "\n")
+	if err != nil || strings.Index(lines[len(lines)-1], "53 hours") != max(strings.Index(lines[0], "Kessa"), 1) {
+		t.Errorf("got %v\n%s", err, d.Text)
+	}
+}
+
+func TestAMinusOfSymbolLeavesNoDoubt(t *testing.T) {
+	encoded := strings.Replace(string(file(text(700, "Low: A12"))), "/Helvetica", "/ABCDEF+SymbolMT/Encoding<</Differences[65/uniF02D]>>", 1)
+	if d, err := extract(request{File: []byte(encoded), MaxText: 1000}); !strings.Contains(d.Text, "\uf02d12") || d.Cut {
+		t.Errorf("got %+v, %v", d, err)
 	}
 }

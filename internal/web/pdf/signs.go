@@ -17,7 +17,7 @@ var (
 	pictureFont = regexp.MustCompile(`(?i)dings|dingbats|awesome|icon`)
 
 	// unsureFigure finds one that follows what may be its sign.
-	unsureFigure = regexp.MustCompile(`(\p{Co}|` + string(maybeSign) + ` ?\p{Sc}?)[.,]?\d`)
+	unsureFigure = regexp.MustCompile(`(` + string(noSign) + `|` + string(maybeSign) + ` ?)\p{Sc}?[.,]?\d`)
 )
 
 // inFont leaves a character for private use as it is only if it is surely Symbol's, or a bullet.

@@ -15,6 +15,8 @@ type Whole struct {
 	Total string // the path of the number of all rows, which must be here
 	Next  string // the path of a value that is empty on the last page
 	Under int    // a page is full at this many rows
+
+	Stated int // rows in all, by a reply's headers. No template gives it
 }
 
 // ErrGoesOn means that a row which is sought, or which should be counted, may be on another page.
@@ -27,6 +29,9 @@ func (w *walk) checkWhole(root node, values []any) error {
 	}
 	if w.goesOn(root) && !w.spec.PicksOneRow(values) {
 		return ErrGoesOn
+	}
+	if len(values) < w.spec.Whole.Stated && !w.spec.PicksOneRow(values) && w.mostRows(root) < w.spec.Whole.Stated {
+		return fmt.Errorf("%w: its headers count %d rows", ErrGoesOn, w.spec.Whole.Stated)
 	}
 	if w.next != nil {
 		next, err := w.place(w.next, root)
@@ -77,10 +82,28 @@ func (s *Selector) pathToRows() []step {
 	if i < 0 {
 		i = slices.IndexFunc(s.path, func(s step) bool { return s.kind == byIndex })
 	}
-	switch {
-	case i < 0:
+	if i < 0 {
 		return append(slices.Clone(s.path), step{kind: each})
-	case s.spec.Format == XML:
+	}
+	return s.allAt(i)
+}
+
+// mostRows returns the most that the selector chooses among at any step, since a service may count any of those.
+func (w *walk) mostRows(root node) int {
+	rows, _ := w.follow(w.pathToRows(), root) // What is no list has none.
+	most := len(rows)
+	for i, s := range w.path {
+		if s.chooses() {
+			rows, _ = w.follow(w.allAt(i), root) // Rows that were not chosen may be of another form.
+			most = max(most, len(rows))
+		}
+	}
+	return most
+}
+
+// allAt returns the selector up to a step, which then takes all that it could.
+func (s *Selector) allAt(i int) []step {
+	if s.spec.Format == XML {
 		return append(slices.Clone(s.path[:i]), step{kind: s.path[i].kind, name: s.path[i].name})
 	}
 	return append(slices.Clone(s.path[:i]), step{kind: each})
