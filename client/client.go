@@ -61,6 +61,10 @@ type Config struct {
 	// in place of 134 among 400 (journal/proving-what-is-open.md). It is off since one liar is then believed.
 	TakeOneWord bool
 
+	// NeverRecovered has a read take a result from the first node that proves it: one request, in place of 134 among 400. It is for
+	// a lab that founds its own network. It is off since a result that a recovery gave up still has its proof (journal/bugs/SDK10-lost-proofs.md).
+	NeverRecovered bool
+
 	Patience time.Duration // with one node, before another is asked too; 3 s by default, longer while all receipts are slow, and at most 1 s for an appeal
 	HTTP     *http.Client  // by default, one that keeps many connections open
 

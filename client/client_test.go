@@ -229,7 +229,7 @@ func TestAThirdOfTheNodesCannotEndAWait(t *testing.T) {
 	n := newNetwork(t)
 	final, stuck := n.ended("k", true), n.acknowledged("k")
 	stuck.Receipt = nil
-	c := n.client(fails(404), fails(404), says(stuck), says(n.ended("other", true)), fails(503), fails(503), says(final))
+	c := n.client(fails(404), fails(404), says(stuck), says(n.ended("other", true)), fails(503), says(final), says(final), says(final))
 	if q, err := c.Wait(t.Context(), final.ID, client.UntilFinal); err != nil || q.Paid != 60 {
 		t.Errorf("got %+v, %v", q, err)
 	}

@@ -67,3 +67,11 @@ type Contract struct {
 	Quarantined bool          `json:"quarantined,omitempty" doc:"The validators hold its questions, and take no new ones."`
 	Watch       *Watch        `json:"watch,omitempty"`
 }
+
+// Rights are what a reader may do on a contract, with the key that it reads with. Its caps and allowances may still refuse that.
+type Rights struct {
+	MayAsk    bool    `json:"may_ask"`
+	MayAppeal bool    `json:"may_appeal" doc:"The question that was named, now."`
+	Side      string  `json:"side,omitempty" enum:"payer,claimant" doc:"Absent for one who is no party."`
+	Window    *Window `json:"window,omitempty" doc:"The reader's share of its side's window, if the question that was named is accepted. A holder and the applications on its side each have their own appeals."`
+}

@@ -11,7 +11,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -20,9 +19,6 @@ import (
 )
 
 const (
-	maxReply    = 64 << 20
-	maxItems    = 512 << 10        // in all the lists of one reply
-	maxEvent    = 256 << 10        // of a stream or a webhook
 	maxInFlight = 3                // nodes that one call is waiting on, unless it needs witnesses
 	replyLimit  = 20 * time.Second // longer than an honest node takes to give up
 
@@ -145,47 +141,18 @@ func (k *call[T]) send(ctx context.Context, c *Client, node int, reply *T) (stat
 	if status != http.StatusOK && status != http.StatusAccepted {
 		return status, problemIn(response)
 	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxReply))
+	most := boundOf(k.method, k.path)
+	body, err := io.ReadAll(io.LimitReader(response.Body, int64(most.bytes)+1))
 	if err != nil {
 		return 0, err
 	}
-	if itemsIn(body) > maxItems {
-		return status, errors.New("the reply has too many values")
+	if len(body) > most.bytes || itemsIn(body) > most.items {
+		return status, errors.New("the reply is too long, or has too many values")
 	}
 	if err := json.Unmarshal(body, reply); err != nil {
 		return status, fmt.Errorf("unreadable reply: %w", err)
 	}
 	return status, nil
-}
-
-// itemsIn counts the items of lists in valid JSON, since two bytes of it can become a whole [Question].
-// Every value follows a bracket, a brace or a comma, and all but the items also follow a colon.
-// Those within answers, args, params and states are left out. They are kept as text, and a record, a batch or a history may have more.
-func itemsIn(body []byte) (items int) {
-	inString, inRaw := false, 0 // how deep
-	for at := 0; at < len(body); at++ {
-		switch c := body[at]; {
-		case c == '\\':
-			at++
-		case c == '"':
-			inString = !inString
-		case inString:
-		case inRaw > 0 && (c == '[' || c == '{'), c == '{' && namesRaw(body[:at]):
-			inRaw++
-		case inRaw > 0 && (c == ']' || c == '}'):
-			inRaw--
-		case inRaw > 0:
-		case c == '[', c == '{', c == ',':
-			items++
-		case c == ':':
-			items--
-		}
-	}
-	return items
-}
-
-func namesRaw(before []byte) bool {
-	return slices.ContainsFunc([]string{`"answer":`, `"args":`, `"params":`, `"state":`}, func(name string) bool { return bytes.HasSuffix(before, []byte(name)) })
 }
 
 func problemIn(response *http.Response) *Problem {

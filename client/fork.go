@@ -18,17 +18,15 @@ import (
 // Once a [Verifier] has seen one, it and its [Client] give a *Fork for every proof.
 // Stop acting on results, keep the evidence, and tell the operators.
 //
-// A Client goes on if over a third of its nodes say that their operators have dealt with it, as they do after
-// a recovery. From then on it believes a result only from as many.
+// A Client goes on if over a third of its nodes say that their operators have dealt with it, as they do after a recovery.
 type Fork = seal.Fork
 
 const reportLimit = 3 * time.Second
 
 // An alarm is what a client has done about forks.
 type alarm struct {
-	mu      sync.Mutex
-	raised  bool
-	excused atomic.Bool // some fork was, so some true proofs are of a history that was given up
+	mu     sync.Mutex
+	raised bool
 }
 
 // raiseAlarm returns the fork in err, if there is one that the nodes do not excuse. The first time, it logs it
@@ -47,7 +45,6 @@ func (c *Client) raiseAlarm(ctx context.Context, err error) *Fork {
 		return nil
 	case c.report(ctx, fork) >= c.toRefuse(http.StatusUnprocessableEntity):
 		slog.Warn("tallyhall: a node has shown a proof from a history that the network gave up", "evidence", string(marshal(fork)))
-		c.alarm.excused.Store(true)
 		c.verifier.seals.Forget()
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 
 // Get returns a question as it stands, whatever its status. An open one is proved to have
 // stood so during the call, so no liar can turn it back or put off its deadlines for appeals.
+// A result takes over a third of the nodes, since a recovery may have given it up.
 func (c *Client) Get(ctx context.Context, id string) (*Question, error) {
 	return c.witnessed(ctx, c.read(id, Now, 0))
 }
@@ -55,7 +56,7 @@ func (c *Client) read(id string, until Until, timeout time.Duration) *call[Quest
 	return k
 }
 
-// witnessed makes a read that takes witnesses for an open question, until one has a proof. None has while seals have stopped. Its deadlines
+// witnessed makes a read that takes witnesses for a result, and for an open question until one has a proof. None has while seals have stopped. Its deadlines
 // drift from block to block, so witnesses need agree only to the minute. The earliest is given, since it is safe to appeal by that.
 func (c *Client) witnessed(ctx context.Context, k *call[Question]) (*Question, error) {
 	if c.verifier != nil && k.Until != UntilFinal {
@@ -63,7 +64,7 @@ func (c *Client) witnessed(ctx context.Context, k *call[Question]) (*Question, e
 	}
 	earliest := map[string]*Question{} // by word
 	k.word = func(q *Question) string {
-		if q.Status.Ended() && c.alarm.excused.Load() {
+		if q.Status.Ended() && !c.cfg.NeverRecovered {
 			return stands(q)
 		}
 		return unproved(q)

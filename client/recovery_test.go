@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -72,10 +71,39 @@ func TestAForkThatTheNodesExcuseStopsNoClient(t *testing.T) {
 }
 
 func TestAReadTakesNoLostResultFromOneNode(t *testing.T) {
-	known.Bug(t, "SDK10", "a lost payout is believed")
 	n := newNetwork(t)
 	lost := n.ended("k", true)
-	if _, err := n.clientInTurn(says(lost), fails(404), fails(404), fails(404)).Get(t.Context(), lost.ID); err == nil {
-		t.Error("a lost payout is believed")
+	c := n.clientInTurn(says(lost), fails(404), fails(404), fails(404))
+	if _, err := c.Get(t.Context(), lost.ID); client.StatusCode(err) != http.StatusNotFound {
+		t.Errorf("a read of a lost payout gives %v", err)
+	}
+	if _, err := c.Wait(t.Context(), lost.ID, client.UntilFinal); client.StatusCode(err) != http.StatusNotFound {
+		t.Errorf("a wait for a lost payout gives %v", err)
+	}
+}
+
+func TestAListTakesNoLostResultFromOneNode(t *testing.T) {
+	n := newNetwork(t)
+	node := func(q client.Question) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/v1/questions" {
+				says(q)(w, r)
+				return
+			}
+			_ = json.NewEncoder(w).Encode(client.QuestionList{Questions: []client.Question{q}})
+		}
+	}
+	kept := n.ended("k", true)
+	lost := kept
+	lost.Paid++
+	var paid []int64
+	for q, err := range n.clientInTurn(node(lost), node(kept), node(kept), node(kept)).Questions(t.Context(), client.Filter{}) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		paid = append(paid, q.Paid)
+	}
+	if len(paid) != 1 || paid[0] != kept.Paid {
+		t.Errorf("it lists payments of %v", paid)
 	}
 }

@@ -91,7 +91,7 @@ func (c *Client) submit(ctx context.Context, k *call[Question]) (*Question, erro
 func (c *Client) witnessedPage(ctx context.Context, k *call[QuestionList]) (*QuestionList, error) {
 	var page *QuestionList
 	listed := witnesses{}
-	word := func(q *Question) string { return q.ID + " " + string(q.Status) }
+	word := func(q *Question) string { return fmt.Sprint(q.ID, " ", q.Status, " ", q.RecordDigest, " ", q.Paid) }
 	k.check, k.word = checkPage, answered
 	k.heed = func(node int, reply *QuestionList) {
 		page = cmp.Or(page, reply)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
@@ -29,6 +31,9 @@ func TestTheDeskStatesNothingFalse(t *testing.T) {
 		"cover has its last day and its gaps":    coverHasItsLastDayAndItsGaps,
 		"an asker sees true counts":              anAskerSeesTrueCounts,
 		"a quoted site is not called unheard":    aQuotedSiteIsNotCalledUnheard,
+		"no date is the calendar's first":        noDateIsTheCalendarsFirst,
+		"a phone breaks no word of a heading":    aPhoneBreaksNoWordOfAHeading,
+		"an appeal keeps the focus in the page":  anAppealKeepsTheFocusInThePage,
 	})
 }
 
@@ -139,6 +144,18 @@ func eachPartyIsOfferedItsOwnRights(l lab) {
 	b.visit("policies/fosvik")
 	b.see("Terms now")
 	b.lacks("New claim")
+
+	// The desk has no rule of its own: it shows the payer whatever the node says.
+	site, _ := l.meddle(0, func(path string, reply any) any {
+		if strings.Contains(path, "/rights") {
+			return client.Rights{Side: "payer", Window: &client.Window{Until: time.Now().Add(time.Hour), AppealsLeft: 7}}
+		}
+		return reply
+	})
+	b = l.signIn(site, l.Info.Token)
+	b.visit("claims/" + id)
+	b.see("7 appeals left")
+	b.lacks("Appeal…")
 }
 
 func theBoxesShowTheFilterThatApplies(l lab) {
@@ -225,4 +242,46 @@ func aQuotedSiteIsNotCalledUnheard(l lab) {
 	b.visit("claims/" + id)
 	b.see("It was closed.", "it is down")
 	b.lacks("not heard")
+}
+
+func noDateIsTheCalendarsFirst(l lab) {
+	cover := client.Cover{From: time.Date(1, time.January, 2, 0, 0, 0, 0, time.UTC), Waiting: "24h"}
+	l.check(l.Client.Create(l.ctx, "port_closure", client.Policy{ID: "kalvik", Cover: cover, Params: l.termsAt("kalvik")}))
+	b := l.desk()
+	for _, route := range []string{"policies?q=kalvik", "policies/kalvik"} {
+		b.visit(route)
+		b.see("any date")
+		b.lacks("Jan 1 ")
+		b.lacks("Jan 1,")
+	}
+}
+
+func aPhoneBreaksNoWordOfAHeading(l lab) {
+	const broken = `[...document.querySelectorAll("h1")].filter(h => {
+		const word = new Range(), text = document.createTreeWalker(h, NodeFilter.SHOW_TEXT).nextNode();
+		word.setStart(text, 0), word.setEnd(text, /\w*/.exec(text.data)[0].length);
+		return word.getClientRects().length > 1;
+	}).map(h => h.innerText).join()`
+	l.insure("port_closure", client.Policy{ID: "langesundfjord"})
+	b := l.desk()
+	b.do(chromedp.EmulateViewport(320, 640))
+	for _, route := range []string{"claims", "validators", "network", "policies/langesundfjord"} {
+		b.visit(route)
+		b.eval(`document.documentElement.style.fontSize = "200%"`)
+		if words := b.eval(broken); words != "" {
+			b.Errorf("%s breaks %q", route, words)
+		}
+	}
+}
+
+func anAppealKeepsTheFocusInThePage(l lab) {
+	l.insure("long_window", client.Policy{ID: "melvik"})
+	b := l.desk()
+	b.visit("claims/" + l.ask("melvik", "gale"))
+	for _, left := range []string{"1 appeal left", "no appeals left"} { // After the last, the button is gone for good.
+		b.tabTo("Appeal…")
+		b.press("\rThe port was open.\t\r")
+		b.see(left)
+		b.await(`document.querySelector("main").contains(document.activeElement)`, "true")
+	}
 }

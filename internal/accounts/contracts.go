@@ -48,13 +48,14 @@ type Contract struct {
 
 // IsParty reports whether an application or a holder is named on the contract.
 func (c *Contract) IsParty(app string) bool {
-	return c.mayAsk(app) || slices.Contains(c.Appellants, app)
+	return c.MayAsk(app) || slices.Contains(c.Appellants, app)
 }
 
 // ReadableBy reports whether app may read the contract and its questions.
 func (c *Contract) ReadableBy(app string) bool { return c.Public || c.IsParty(app) }
 
-func (c *Contract) mayAsk(app string) bool {
+// MayAsk reports whether the contract names app among those who may ask.
+func (c *Contract) MayAsk(app string) bool {
 	return app == c.Owner || slices.Contains(c.Askers, app) || c.HeldBy(app)
 }
 

@@ -111,7 +111,7 @@ func (b *Books) takeTurn(c *Contract, ask *Ask) {
 // sponsored reports whether a policy's holder has signed in the name of an application that has added its key. The
 // question is then that application's, in ration, line and bill. A payer can make any number of holders, but no applications.
 func (v *visit) sponsored(c *Contract) bool {
-	return !c.mayAsk(v.App) && c.Holder != nil && c.Holder.Equal(v.key.Public)
+	return !c.MayAsk(v.App) && c.Holder != nil && c.Holder.Equal(v.key.Public)
 }
 
 func (b *Books) chargeHolder(v *visit, c *Contract) {
@@ -222,7 +222,7 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 		return nil, refusal
 	}
 	switch sponsored := v.sponsored(c); {
-	case !sponsored && !c.mayAsk(v.App):
+	case !sponsored && !c.MayAsk(v.App):
 		return Refuse(Forbidden, "application", "the contract does not name %q among those who may ask", v.App)
 	case sponsored && len(v.Text) > 0: // Only a party's can be kept and erased.
 		return Refuse(Forbidden, "statement", "a question in a sponsor's name has none; leave it out")
@@ -409,7 +409,7 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 		return nil, refusal
 	}
 	file := func() {
-		b.host.Shelf.Put(name, slices.Concat(v.digest[:], record.Number(b.Now.Height), record.Number(uint64(v.Until))))
+		b.host.Shelf.Put(name, slices.Concat(v.digest[:], record.Number(b.Now.Height), record.Number(uint64(v.Until)), []byte(c.Owner)))
 		b.noteReason(c.ID, appeal)
 		hear()
 	}
@@ -430,17 +430,21 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 	}, nil
 }
 
-// AppealTaken returns the height at which an appeal was taken, if it was, and the expiry that its receipt has, if any.
-func (b *Books) AppealTaken(appeal *record.Request) (height uint64, until int64, taken bool) {
+// AppealTaken returns the height at which an appeal was taken, if it was, and the receipt that was then made.
+func (b *Books) AppealTaken(appeal *record.Request) (height uint64, receipt record.Statement, taken bool) {
 	id, err := record.ParseQuestionID(appeal.Subject)
 	digest := appeal.Digest()
 	filed, taken := bytes.CutPrefix(b.host.Shelf.Get(appealSection.key(appeal.App, string(id[:]), appeal.Key)), digest[:])
 	if err != nil || !taken || len(filed) == 0 {
-		return 0, 0, false
+		return 0, receipt, false
 	}
 	var numbers [16]byte
-	copy(numbers[:], filed)
-	return binary.BigEndian.Uint64(numbers[:8]), int64(binary.BigEndian.Uint64(numbers[8:])), true
+	owner := filed[copy(numbers[:], filed):]
+	reply := Reply{Request: digest, Until: int64(binary.BigEndian.Uint64(numbers[8:]))}
+	if reply.Until != 0 {
+		reply.Owner, reply.Accepted = string(owner), true
+	}
+	return binary.BigEndian.Uint64(numbers[:8]), reply.Receipt(), true
 }
 
 func (a *account) appealCost() time.Duration { return time.Hour / time.Duration(max(a.Allowance, 1)) }

@@ -14,7 +14,7 @@ type Reply struct {
 	Kind     record.Kind
 	Question record.QuestionID // for Ask, Appeal and Erase
 	Bound    record.Binding    // what a Publish, a Create or a new Ask that was taken is bound to
-	Owner    string            // of the contract, for an Ask that was taken, if its question is open
+	Owner    string            // of the contract, for an Ask or an Appeal that was taken, if its question is open
 	Until    int64             // of a request that was taken, unless its question has ended
 	Accepted bool              // whether its question has an answer
 	Refusal  *Refusal          // nil if it was taken

@@ -101,10 +101,7 @@ func (reply *Reply) date(r *record.Request, questions Questions) {
 	}
 	owner, accepted := questions.Stands(reply.Question)
 	if owner != "" {
-		reply.Until, reply.Accepted = r.Until, accepted
-	}
-	if r.Kind == record.Ask {
-		reply.Owner = owner
+		reply.Owner, reply.Until, reply.Accepted = owner, r.Until, accepted
 	}
 }
 

@@ -210,7 +210,8 @@ func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.Con
 		}
 		shown := showContract(h, c)
 		page.Contracts = append(page.Contracts, *shown)
-		size += len(shown.Params) + len(shown.State) + record.MaxName*(len(c.Askers)+len(c.Appellants)) + openBytes*len(shown.Docket)
+		past, _ := json.Marshal([]any{shown.Editions, shown.Lapses, shown.Proposed, shown.Watch}) // or else the page fails too
+		size += len(past) + len(shown.Params) + len(shown.State) + record.MaxName*(len(c.Askers)+len(c.Appellants)) + openBytes*len(shown.Docket)
 		return true
 	})
 	return page, err

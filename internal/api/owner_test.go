@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func TestAReceiptBindsItsOwner(t *testing.T) {
@@ -30,7 +29,6 @@ func TestAReceiptBindsItsOwner(t *testing.T) {
 }
 
 func TestAnAppealsReceiptBindsItsOwner(t *testing.T) {
-	known.Bug(t, "LEAD11", "another owner gives <nil>")
 	n := newNetwork(t)
 	verifier, err := client.NewVerifier(n.config.Network.String(), n.group.Key.String())
 	check(t, err)

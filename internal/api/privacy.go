@@ -177,11 +177,17 @@ func (s *server) readContract(ctx context.Context, id string, read func(*hall.Ha
 	who, err := s.reader(ctx)
 	if err != nil {
 		return err
-	} else if err := s.sync(ctx); err != nil {
+	}
+	return who.readContract(ctx, id, read)
+}
+
+func (r *reader) readContract(ctx context.Context, id string, read func(*hall.Hall, *accounts.Contract)) error {
+	err := r.server.sync(ctx)
+	if err != nil {
 		return err
 	}
-	s.backend.Read(func(h *hall.Hall) {
-		if err = who.refusal(h, id); err == nil {
+	r.server.backend.Read(func(h *hall.Hall) {
+		if err = r.refusal(h, id); err == nil {
 			read(h, h.Books().Contract(id))
 		}
 	})

@@ -27,8 +27,8 @@ func (s *server) takingOf(r *record.Request) (t *taking) {
 	s.backend.Read(func(h *hall.Hall) {
 		switch r.Kind {
 		case record.Appeal:
-			if height, until, taken := h.Books().AppealTaken(r); taken {
-				t = &taking{height, record.Statement{Receipt: &digest, Until: until, Accepted: until != 0}}
+			if height, receipt, taken := h.Books().AppealTaken(r); taken {
+				t = &taking{height, receipt}
 			}
 		case record.Ask:
 			if q := h.Record(record.QuestionFor(r.App, r.Key)); q != nil && q.Request == digest {

@@ -38,6 +38,7 @@ func (s *server) route(api huma.API) {
 	s.routeChecks(api)
 	get(api, "list-contracts", "/v1/contracts", "List contracts by id", s.contracts)
 	get(api, "get-contract", "/v1/contracts/{id}", "Read a contract and its state", s.contract)
+	get(api, "get-rights", "/v1/contracts/{id}/rights", "Read what you may do on a contract", s.rights)
 
 	post(api, "enrol", "/v1/applications", "Enrol an application", record.MaxReason+slack, s.enrol)
 	get(api, "list-applications", "/v1/applications", "List applications by name", s.applications)

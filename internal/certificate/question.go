@@ -241,7 +241,12 @@ func (q *Question) Overturns() (n int) {
 // IsSpent reports whether an appellant has filed all of its own appeals. The payer
 // names the applications on the claimant's side, so they cannot use a holder's.
 func (q *Question) IsSpent(side Side, app string) bool {
-	return q.appealsLeft(side, q.isApart(app)) <= 0
+	return q.OwnAppealsLeft(side, app) <= 0
+}
+
+// OwnAppealsLeft returns how many more appeals one of a side's appellants may file.
+func (q *Question) OwnAppealsLeft(side Side, app string) int {
+	return q.appealsLeft(side, q.isApart(app))
 }
 
 // IsWaiting reports whether an appellant's own appeal is undecided. As with [Question.IsSpent], an application's is not a holder's.

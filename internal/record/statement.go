@@ -30,7 +30,7 @@ type Statement struct {
 	Grounds *Digest `cbor:"9,keyasint,omitempty"`
 	// Bound comes with the Receipt for a template, for contracts, or for a question.
 	Bound *Binding `cbor:"7,keyasint,omitempty"`
-	// Owner comes with the Receipt for an ask whose question is open, and is that of the contract.
+	// Owner comes with the Receipt for an ask or an appeal whose question is open, and is that of the contract.
 	Owner string `cbor:"19,keyasint,omitempty"`
 	// Until comes with a Receipt, unless that is about a question that has ended, and is when the signature of the copy that was taken
 	// expires. Accepted says how the question then stood. Its signer can thus tell that this is news of its own call.

@@ -6,6 +6,8 @@
 
 **Cause.** It went by the token's scopes and the side's window alone.
 
-**Fix.** It also reads the policy's parties, and takes the reader's share of the appeals from the record. The API gives neither rights nor that share, so `rights.js` works them out. The queue lists only windows of the reader's side.
+**Fix.** The desk shows what `/v1/contracts/{id}/rights` says, which asks the rules that take or refuse the request. A first fix worked that out in JavaScript, which was a second copy of those rules. The queue lists only windows of the reader's side.
 
 **Test.** `TestTheDeskStatesNothingFalse`: "each party is offered its own rights".
+
+**Cost.** One more read each time that a claim or a policy is drawn.

@@ -6,8 +6,9 @@
 
 **Cause.** Nothing held that member against the receipt.
 
-**Fix.** A template's request is hashed again with its owner. An ask's receipt seals the owner, and its template is checked too. Receipts of appeals, and those of earlier releases, name no owner, so beside them it stays unproved.
+**Fix.** A template's request is hashed again with its owner. The receipt of an ask or an appeal on an open question seals the owner, and an ask's template is checked too.
+The books keep the owner with each appeal, so that a copy which comes after the question has ended still finds the first receipt. Receipts of earlier releases name no owner, so beside them it stays unproved.
 
-**Test.** `TestAReceiptBindsItsOwner`.
+**Tests.** `TestAReceiptBindsItsOwner` and `TestAnAppealsReceiptBindsItsOwner`.
 
-**Still open.** `TestAnAppealsReceiptBindsItsOwner` shows it for an appeal, and is expected to fail.
+**Cost.** The owner's name, in each of those receipts and for each appeal in the books.

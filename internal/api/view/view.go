@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -18,12 +19,25 @@ import (
 // appealable is when each side's window is expected to close, in Unix milliseconds; 0 if it is closed.
 type appealable [len(certificate.Sides)]int64
 
+func closes(h *hall.Hall, q *certificate.Question, side certificate.Side) int64 {
+	return unixOf(h.Now(), max(q.Windows[side].Clock+q.Limits.Window, h.Now().Clock))
+}
+
+// OwnWindow shows one appellant's share of its side's window.
+func OwnWindow(h *hall.Hall, q *certificate.Question, side certificate.Side, app string) *client.Window {
+	own := &client.Window{AppealsLeft: q.OwnAppealsLeft(side, app)}
+	if h.MayFile(q, side, app) == nil {
+		own.Until = time.UnixMilli(closes(h, q, side)).UTC()
+	}
+	return own
+}
+
 // Question shows where an open question stands, and what it waits for.
 func Question(h *hall.Hall, o *kernel.Open) client.Question {
 	var until appealable
 	for _, side := range certificate.Sides {
 		if h.MayAppeal(o.Question, side) == nil {
-			until[side] = unixOf(h.Now(), max(o.Windows[side].Clock+o.Limits.Window, h.Now().Clock))
+			until[side] = closes(h, o.Question, side)
 		}
 	}
 	shown := open(new(standing(h, o, until)))

@@ -270,7 +270,7 @@ func (s *shard) connect(plan cluster.Plan) error {
 			MaxIdleConnsPerHost: 512, IdleConnTimeout: time.Minute, DisableCompression: true,
 		}},
 	}
-	s.clients.PublicKey = string(key)
+	s.clients.PublicKey, s.clients.NeverRecovered = string(key), true
 	trusting := s.clients
 	for v, place := range s.places {
 		s.clients.Nodes = append(s.clients.Nodes, "http://"+place.API)

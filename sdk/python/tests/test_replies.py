@@ -77,3 +77,17 @@ def test_a_fork_that_the_nodes_excuse_stops_no_client() -> None:
     hall = client(node, 4, public_key=PUBLIC_KEY)
     result = hall.verifier.result(kept)
     assert all(hall.get(FINAL["id"]) == result for _ in range(60))
+
+
+def test_a_read_takes_no_lost_result_from_one_node() -> None:
+    hall = client(in_turn(httpx.Response(200, json=FINAL), httpx.Response(404)), 4)
+    with pytest.raises(RefusedError):
+        hall.get(FINAL["id"])
+
+
+@pytest.mark.parametrize("padding", ["a" * (2 << 20), [0] * 100_000], ids=["bytes", "values"])
+def test_a_reply_is_bounded_by_its_route(padding: object) -> None:
+    long = httpx.Response(200, json={**FINAL, "padding": padding})
+    with pytest.raises(RefusedError):
+        client(in_turn(long, httpx.Response(404)), 1).get(FINAL["id"])
+    assert client(in_turn(long), 1).record(FINAL["id"])["id"] == FINAL["id"]

@@ -1,4 +1,5 @@
 // How a call finds a node that will answer it truly.
+import { boundOf, small } from "./bounds.js";
 import { BadProofError, ForkError, GaveUpError, RefusedError } from "./errors.js";
 import { parseReply } from "./numbers.js";
 import type { Problem } from "./types.js";
@@ -10,8 +11,6 @@ const mostCopies = 13; // With a third lying, so many random nodes all do with a
 const appealPatience = 1_000;
 export const replyLimit = 20_000; // longer than an honest node takes to give up
 const reportLimit = 3_000;
-const maxReply = 64 << 20;
-const maxValues = 2 << 20; // in one reply; far more than a page or a batch can hold
 const longestRest = 3_600_000; // for which a Retry-After is heeded
 const grudge = 60_000; // how long a node that was shown wrong is asked last
 
@@ -176,8 +175,6 @@ export class Nodes {
   /** When each last sent a false proof, or refused what another then did. */
   readonly #doubted = new Map<string, number>();
   readonly #alarms = new WeakMap<ForkError, Promise<boolean>>();
-  /** Some fork was excused, so some true proofs are of a history that was given up. */
-  excused = false;
 
   constructor(
     urls: string[],
@@ -219,7 +216,6 @@ export class Nodes {
       return true;
     }
     console.warn("tallyhall: a node has shown a proof from a history that the network gave up", body);
-    this.excused = true;
     this.forgetFork();
     return false;
   }
@@ -249,7 +245,7 @@ export class Nodes {
         redirect: "error",
         signal: attempt.signal,
       });
-      const text = await readBounded(response, attempt.signal);
+      const text = await readBounded(response, attempt.signal, response.ok ? boundOf(method ?? "GET", path) : small);
       if (response.ok) return call.believe(parseReply(text), node);
       const problem = problemIn(text, response);
       throw new RefusedError(problem, call.proves?.(problem));
@@ -406,19 +402,19 @@ export async function* pieces(response: Response, signal: AbortSignal): AsyncGen
   }
 }
 
-export async function readBounded(response: Response, signal: AbortSignal): Promise<string> {
+export async function readBounded(response: Response, signal: AbortSignal, most = small): Promise<string> {
   let text = "";
   for await (const piece of pieces(response, signal)) {
-    if ((text += piece).length > maxReply) throw new Error("the reply is too long");
+    if ((text += piece).length > most.size) throw new Error("the reply is too long");
   }
-  if (valuesIn(text) > maxValues) throw new Error("the reply has too many values");
+  if (valuesIn(text, most.values) > most.values) throw new Error("the reply has too many values");
   return text;
 }
 
 /** Counts the values in JSON before it is parsed, since two bytes of it can take dozens of memory. */
-function valuesIn(json: string): number {
+function valuesIn(json: string, most: number): number {
   let [values, inString] = [0, false];
-  for (let at = 0; at < json.length && values <= maxValues; at++) {
+  for (let at = 0; at < json.length && values <= most; at++) {
     const c = json[at];
     if (c === "\\") at++;
     else if (c === '"') inString = !inString;

@@ -309,6 +309,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/contracts/{id}/rights": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Read what you may do on a contract */
+        get: operations["get-rights"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/contracts/{id}/sites": {
         parameters: {
             query?: never;
@@ -2237,6 +2254,18 @@ export interface components {
              */
             version: number;
         };
+        Rights: {
+            /** @description The question that was named, now. */
+            may_appeal: boolean;
+            may_ask: boolean;
+            /**
+             * @description Absent for one who is no party.
+             * @enum {string}
+             */
+            side?: "payer" | "claimant";
+            /** @description The reader's share of its side's window, if the question that was named is accepted. A holder and the applications on its side each have their own appeals. */
+            window?: components["schemas"]["Window"];
+        };
         Roster: {
             /** Format: int64 */
             committee: number;
@@ -3479,6 +3508,37 @@ export interface operations {
             413: components["responses"]["RequestEntityTooLarge"];
             422: components["responses"]["UnprocessableEntity"];
             429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "get-rights": {
+        parameters: {
+            query?: {
+                /** @description One of its questions. */
+                question?: string;
+            };
+            header?: never;
+            path: {
+                /** @description The contract. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Rights"];
+                };
+            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            422: components["responses"]["UnprocessableEntity"];
             503: components["responses"]["ServiceUnavailable"];
         };
     };

@@ -1,4 +1,4 @@
-// Reads one question. One node proves an open one. Only while seals have stopped does that take witnesses.
+// Reads one question. A result takes witnesses. One node proves an open question, unless seals have stopped.
 import { hex } from "@scure/base";
 import { BadProofError } from "./errors.js";
 import { inFull, type Call } from "./nodes.js";
@@ -46,7 +46,7 @@ export function read(
       return reached(question, until) ? { question, reported: { ...reported, status: question.status } } : undefined;
     },
     word({ question, reported }) {
-      if (hasEnded(question)) return session.nodes.excused ? stands(question) : undefined;
+      if (hasEnded(question)) return stands(question);
       if (reported.open_proof) return undefined;
       return onlyStatus ? question.status : steady(question);
     },

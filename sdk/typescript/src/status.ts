@@ -1,7 +1,7 @@
 // A status must not go backward beside a receipt or in a list either. Witnesses for
 // each would cost too much, so these are the ways in which most can do without.
 import { BadProofError, RefusedError } from "./errors.js";
-import { enough, kept, Witnesses } from "./nodes.js";
+import { enough, inFull, kept, Witnesses } from "./nodes.js";
 import { stands } from "./reading.js";
 import type { Session } from "./session.js";
 import type { Request } from "./signing.js";
@@ -54,7 +54,7 @@ export async function witnessedPage(
   options?: CallOptions,
 ): Promise<Page> {
   const [listed, borneOut] = [new Witnesses(session.nodes.urls.length), new Set<string>()];
-  const word = ({ id, status }: Reported) => JSON.stringify([id, status]);
+  const word = ({ id, status, record_digest, paid }: Reported) => inFull([id, status, record_digest, paid]);
   let first: Page | undefined;
   const believe = (page: Page, node: string) => {
     const questions = page.questions ?? [];

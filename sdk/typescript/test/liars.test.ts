@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
+import { boundOf } from "../src/bounds.js";
 import { runInNewContext } from "node:vm";
 import { Tallyhall } from "../src/client.js";
 import { BadProofError, RefusedError } from "../src/errors.js";
@@ -501,7 +502,8 @@ test("a liar cannot put now at a result that was given up", async () => {
 });
 
 test("a reply of millions of values is not parsed, but a large record is, whatever its passages hold", async () => {
-  const read = (text: string) => readBounded(new Response(text), new AbortController().signal);
+  const read = (text: string) =>
+    readBounded(new Response(text), new AbortController().signal, boundOf("GET", "/v1/questions/0/record"));
   await assert.rejects(read('["\\\\",' + "[],".repeat(1 << 20) + "0]"), /too many values/);
   const seat = Object.fromEntries(Array.from({ length: 43 }, (_, i) => [`field${i}`, i]));
   const rounds = Array(42).fill({ seats: Array(400).fill(seat) });

@@ -114,3 +114,8 @@ test("a fork that the nodes excuse stops no client", async (t) => {
   const truth = hall.verifier.result(kept);
   for (let i = 0; i < 60; i++) assert.deepEqual(await hall.get(final.id), truth);
 });
+
+test("a read takes no lost result from one node", async () => {
+  const hall = recovered({ status: "final", proof: sealed(7, result()) }, () => Response.json({}, { status: 404 }));
+  for (let i = 0; i < 60; i++) await assert.rejects(hall.get(final.id), RefusedError);
+});

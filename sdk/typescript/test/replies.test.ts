@@ -67,3 +67,16 @@ test("a change of many ignores no list of ids", async () => {
   const hall = client(() => Response.json({ changed: [], proposed: [], refused: [], unchanged: 0 }));
   await assert.rejects(hall.changeAll({ contracts: ["p"], filter: { template: "t" }, cancel: {} }), TypeError);
 });
+
+test("a reply is bounded by its route", async () => {
+  for (const padding of ["a".repeat(2 << 20), Array(100_000).fill(0)]) {
+    const [id, status] = ["0".repeat(32), "pending"];
+    let asked = 0;
+    const hall = client(() =>
+      Response.json(asked++ < 2 ? { id, status, key: "long", padding } : { id, status, key: "short" }),
+    );
+    assert.equal((await hall.get(id)).key, "short");
+    asked = 0;
+    assert.equal((await hall.record(id)).key, "long");
+  }
+});

@@ -3,9 +3,8 @@ import { el, set } from "./dom.js";
 import { call, lazily, part, query as queryOf, session } from "./api.js";
 import { button, card, claimLink, count, countdown, date, empty, faint, fields, heading, link, masthead, moment, notice, number, outsideLink, party, policyLink, sentence, tokens } from "./parts.js";
 import { check, proofCard } from "./proof.js";
-import { mayAsk, ownWindow } from "./rights.js";
 import { spread } from "./spread.js";
-import { sideOf, standing, standingBadge } from "./standing.js";
+import { standing, standingBadge } from "./standing.js";
 import { history, rounds } from "./timeline.js";
 
 const unless = status => error => { if (error.status !== status) throw error; };
@@ -18,7 +17,8 @@ export async function claim(id, query) {
   const proof = hasEnded(q) ? await check(id, q, record) : undefined;
   if (proof?.trouble) return { title: "Not proved", still: true, view: disproved(proof) };
 
-  const policy = await call("contracts/" + part(q.contract)), appeals = record?.appeals ?? [], own = ownWindow(q, policy, appeals);
+  const policyPath = "contracts/" + part(q.contract), appeals = record?.appeals ?? [];
+  const [policy, rights] = await Promise.all([call(policyPath), call(`${policyPath}/rights?question=${part(q.id)}`)]);
   const moved = hasEnded(q) && policy.editions, again = () => moved && lazily("again", () => askedAgain(q, policy.editions));
   const summary = record?.summary, inStep = record?.status === q.status;
   const written = q.statement_hash || record?.appeals.some(a => a.reason_hash);
@@ -28,12 +28,12 @@ export async function claim(id, query) {
 
   return { title: q.key, every: moved ? 5000 : 1000, still: hasEnded(q) && !moved && (inStep || !record), view: () => [
     query.has("filed") && notice("warn", `This claim was filed before, on ${date(q.asked_at)}, so nothing new was filed. Another claim needs a new number.`),
-    masthead(heading([link("claims", "Claims"), " / ", policyLink(q.contract)], [el("bdi", q.key), " ", standingBadge(q)]), buttons(q, summary, policy, own, appeals)),
+    masthead(heading([link("claims", "Claims"), " / ", policyLink(q.contract)], [el("bdi", q.key), " ", standingBadge(q)]), buttons(q, summary, rights, appeals)),
     el("p.question", summary?.question),
     set(el("div", verdict(q, q.parked && !q.answer ? `Parked: ${q.parked.detail}.` : inStep ? summary.why : plainly(q)), outlook(q, summary), (again() || []).map(sequel)), { role: "status" }),
     el("div.columns.story",
       el("div.side",
-        el("div.first", q.windows && windows(q, own)),
+        el("div.first", q.windows && windows(q, rights)),
         el("div", proof && proofCard(q, record && path)),
         el("div", q.answer && !q.answer.inconclusive && card(hasEnded(q) ? "The answer" : "The answer so far", fields(q.answer))),
         details(q),
@@ -84,17 +84,17 @@ function outlook(q, summary) {
   ];
 }
 
-function buttons(q, summary, policy, own, appeals) {
+function buttons(q, summary, rights, appeals) {
   const filed = appeals.filter(a => a.app === session.app).length;
   const unsettled = q.status === "undetermined" || q.status === "final" && q.answer.inconclusive;
   return [
-    session.may("appeal") && own?.appealable_until && button("button.primary", "appeal", "Appeal…", { claim: q.id, overturns: q.overturns ?? 0, filed, links: summary?.takes_links }),
-    mayAsk(policy) && unsettled && button("button.primary", "ask", "Ask again…", { policy: q.contract, args: JSON.stringify(q.args, (_, v) => typeof v === "bigint" ? String(v) : v) }),
+    rights.may_appeal && button("button.primary", "appeal", "Appeal…", { claim: q.id, overturns: q.overturns ?? 0, filed, links: summary?.takes_links }),
+    rights.may_ask && unsettled && button("button.primary", "ask", "Ask again…", { policy: q.contract, args: JSON.stringify(q.args, (_, v) => typeof v === "bigint" ? String(v) : v) }),
   ];
 }
 
-const windows = (q, own) => card("Time left to appeal", el("dl.windows", ["claimant", "payer"].map(side => {
-  const yours = side === sideOf(q) && own, { appealable_until: until, appeals_left: left } = yours || q.windows[side];
+const windows = (q, rights) => card("Time left to appeal", el("dl.windows", ["claimant", "payer"].map(side => {
+  const yours = side === rights.side && rights.window, { appealable_until: until, appeals_left: left } = yours || q.windows[side];
   return el("div", el("dt", sentence(side), yours && " (you)"),
     el("dd.value", until ? countdown(until) : faint(left && q.disputed ? "On hold" : "Closed")),
     el("dd.faint", until ? moment(until) : left && q.disputed ? "while the appeal is heard" : ""),

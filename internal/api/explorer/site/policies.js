@@ -4,7 +4,6 @@ import { call, lazily, part, query as queryOf, session, template } from "./api.j
 import { fill, ownApp, totals, viewFilter, viewTabs } from "./claims.js";
 import { history, lastMoment, period, start } from "./cover.js";
 import { badge, button, card, claimLink, count, date, day, empty, faint, fields, figures, gist, heading, input, link, masthead, moment, notice, number, pager, party, policyLink, select, table, tabs, value } from "./parts.js";
-import { mayAsk } from "./rights.js";
 import { amount, finding, standingBadge } from "./standing.js";
 
 const pageSize = 25;
@@ -47,13 +46,13 @@ export async function policies(_, query) {
 
 export async function policy(id, query) {
   const route = "policies/" + part(id), path = "contracts/" + part(id);
-  const [c, { revisions }, { questions, next }] = await Promise.all([
-    call(path), call(path + "/history"), fill("questions", { contract: id, ...viewFilter(query) }, query.get("after"), 10)]);
+  const [c, rights, { revisions }, { questions, next }] = await Promise.all([
+    call(path), call(path + "/rights"), call(path + "/history"), fill("questions", { contract: id, ...viewFilter(query) }, query.get("after"), 10)]);
   const { about } = await template(c.template), end = lastMoment(c.cover.until);
   return { title: c.id, view: () => {
     const sum = lazily("totals", () => totals({ contract: id })), show = n => sum ? number(n(sum)) : "…";
     return [
-      masthead(heading(link("policies", "Policies"), [el("bdi", c.id), " ", status(c)]), mayAsk(c) && button("button.primary", "ask", "New claim", { policy: id })),
+      masthead(heading(link("policies", "Policies"), [el("bdi", c.id), " ", status(c)]), rights.may_ask && button("button.primary", "ask", "New claim", { policy: id })),
       el("p.question", about),
       el("div", c.quarantined && notice("bad", "The validators have quarantined this policy. They hold its claims, and take no new ones.")),
       el("div", c.needs_move && notice("bad", `Its cover goes on, but its claims get no answer: ${c.needs_move}`)),

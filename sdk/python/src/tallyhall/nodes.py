@@ -18,6 +18,7 @@ from typing import Any, Generic, NamedTuple, TypeVar, cast
 
 import httpx
 
+from .bounds import SMALL, bound_of, read_within
 from .errors import BadProofError, ForkError, GaveUpError, RefusedError
 from .exchange import exchange
 from .openapi import Problem
@@ -31,8 +32,6 @@ MOST_COPIES = 13  # With a third lying, so many random nodes all do with a chanc
 APPEAL_PATIENCE = 1.0
 REPLY_LIMIT = 20.0  # seconds; longer than an honest node takes to give up
 REPORT_LIMIT = 3.0
-MAX_REPLY = 64 << 20
-MAX_VALUES = 2 << 20  # in one reply; far more than a page or a batch can hold
 LONGEST_REST = 3600  # for which a Retry-After is heeded
 GRUDGE = 60.0  # how long a node that was shown wrong is asked last
 
@@ -195,7 +194,7 @@ class Nodes:
         self._doubted: dict[str, float] = {}  # until when, for a false proof or for refusing what another then did
         self._alarm_lock = threading.Lock()
         self._alarm_raised = False
-        self.excused = ""  # the last fork that was; if there is one, some true proofs are of a history that was given up
+        self._excused = ""  # the last fork that was
         self.forget_fork: Callable[[ForkError], None] = lambda fork: None
 
     def doubt(self, node: str) -> None:
@@ -216,7 +215,7 @@ class Nodes:
 
         report = Call("POST", "/v1/forks", lambda reply, node: True, body=json.dumps(fork.evidence))
         with self._alarm_lock:
-            if self._alarm_raised or report.body == self.excused:
+            if self._alarm_raised or report.body == self._excused:
                 return self._alarm_raised
             with ThreadPoolExecutor(64) as pool:
                 self._alarm_raised = sum(pool.map(excuses, self.urls)) < Witnesses(len(self.urls)).to_refuse
@@ -224,7 +223,7 @@ class Nodes:
                 log.critical("%s: %s", fork, report.body)
             else:
                 log.warning("a node has shown a proof from a history that the network gave up: %s", report.body)
-                self.excused = report.body
+                self._excused = report.body
             return self._alarm_raised
 
     def tour(self, rests: Rests) -> Iterator[str]:
@@ -330,7 +329,7 @@ class Nodes:
             except RefusedError as refusal:
                 refusal.proved = bool(call.proves and call.proves(refusal.problem))
                 raise
-            return call.believe(json.loads(_read(response, deadline) or "{}"), node)
+            return call.believe(json.loads(read_within(response, bound_of(call.method, call.path), deadline) or "{}"), node)
 
 
 def check_status(response: httpx.Response, deadline: float) -> None:
@@ -338,7 +337,7 @@ def check_status(response: httpx.Response, deadline: float) -> None:
         return
     problem = {"title": response.reason_phrase, "code": ""}
     with suppress(ValueError, TypeError):  # A proxy may answer in HTML.
-        problem |= json.loads(_read(response, deadline))
+        problem |= json.loads(read_within(response, SMALL, deadline))
     told = {"status": response.status_code}
     with suppress(ValueError, OverflowError):  # Anything else asks for nothing.
         after = response.headers.get("Retry-After", "")
@@ -354,31 +353,6 @@ def well_typed(problem: Any) -> Problem:
     if not all(isinstance(problem[name], kind) for name, kind in types.items() if name in problem):
         raise httpx.DecodingError(f"it answered {problem['status']}, with a malformed problem")
     return cast(Problem, problem)
-
-
-def _read(response: httpx.Response, deadline: float) -> str:
-    body, values = bytearray(), _Values()
-    for piece in response.iter_bytes():
-        body += piece
-        values.add(piece)
-        if len(body) > MAX_REPLY or values.count > MAX_VALUES or time.monotonic() > deadline:
-            raise httpx.ReadError("the reply is too long, or too slow")
-    return body.decode()  # Given bytes, json.loads would take UTF-16 too, in which the count is wrong.
-
-
-class _Values:
-    """Counts the values in JSON before it is parsed, since two bytes of it can take a hundred of memory."""
-
-    def __init__(self) -> None:
-        self.count, self._quotes, self._escape = 0, 0, b""
-
-    def add(self, piece: bytes) -> None:
-        plain = (self._escape + piece).replace(b"\\\\", b"").replace(b'\\"', b"")
-        self._escape = b"\\" if plain.endswith(b"\\") else b""
-        parts = plain.split(b'"')
-        outside_strings = b"".join(parts[self._quotes % 2 :: 2])
-        self._quotes += len(parts) - 1
-        self.count += sum(map(outside_strings.count, b"[{,"))
 
 
 def backoff(failures: int) -> float:

@@ -739,6 +739,13 @@ Revision = TypedDict(
 )
 
 
+class Rights(TypedDict):
+    may_appeal: bool
+    may_ask: bool
+    side: NotRequired[Literal["payer", "claimant"]]
+    window: NotRequired[Window]
+
+
 class Round(TypedDict):
     agreed: int
     appeal: NotRequired[int]

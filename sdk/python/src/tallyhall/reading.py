@@ -1,4 +1,4 @@
-"""Reads one question. One node proves an open one. Only while seals have stopped does that take witnesses."""
+"""Reads one question. A result takes witnesses. One node proves an open question, unless seals have stopped."""
 
 import json
 import secrets
@@ -49,7 +49,7 @@ def read(session: Session, id: str, until: str = "", timeout: float | None = Non
 
     def word(seen: Read) -> str | None:
         if not isinstance(seen.question, Open):
-            return stands(seen.question) if session.nodes.excused else None
+            return stands(seen.question)
         if "open_proof" in seen.reported:
             return None
         return seen.question.status if only_status else unproved(seen.question)

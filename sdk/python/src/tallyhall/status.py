@@ -62,7 +62,7 @@ def witnessed_page(session: Session, path: str) -> dict[str, Any]:
     listed, borne_out, pages = Witnesses(len(session.nodes.urls)), set[str](), list[dict[str, Any]]()
 
     def word(q: api.Question) -> str:
-        return f"{q['id']} {q['status']}"
+        return f"{q['id']} {q['status']} {q.get('record_digest')} {q.get('paid')}"
 
     def believe(page: Any, node: str) -> dict[str, Any]:
         questions = list(page.get("questions") or ())

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const maxEvent = 256 << 10 // of a stream or a webhook, or a refusal
+
+// A bound is more than any true reply of a route holds, and so the most that a liar can make a client read there.
+type bound struct {
+	bytes int
+	items int // as [itemsIn] counts them
+}
+
+// The first route that matches applies. JSON can spell one byte of an application's text as six.
+var bounds = []struct {
+	route *regexp.Regexp
+	bound
+}{
+	// Votes: dozens of rounds, of hundreds of seats.
+	{regexp.MustCompile(`^GET /v1/(history|questions/[^/]+/(record|export))$`), bound{64 << 20, 512 << 10}},
+	// Rows that are limited by their number, and not by the size of the reply.
+	{regexp.MustCompile(`^(POST /v1/(questions|changes|.+/checks)|GET /v1/(watches|contracts/[^/]+/history))$`), bound{32 << 20, 64 << 10}},
+	// One question, or a receipt.
+	{regexp.MustCompile(`^(GET /v1/(status|questions/[0-9a-f]+)|POST /v1/(questions|contracts|templates)/.+)$`), bound{1 << 20, 16 << 10}},
+}
+
+// pageBound is for any other route. A page holds about 512 KiB, and one item more.
+var pageBound = bound{8 << 20, 32 << 10}
+
+func boundOf(method, target string) bound {
+	path, _, _ := strings.Cut(target, "?")
+	for _, b := range bounds {
+		if b.route.MatchString(method + " " + path) {
+			return b.bound
+		}
+	}
+	return pageBound
+}
+
+// itemsIn counts the items of lists in valid JSON, since two bytes of it can become a whole [Question].
+// Every value follows a bracket, a brace or a comma, and all but the items also follow a colon.
+// Those within answers, args, params and states are left out. They are kept as text, and a record, a batch or a history may have more.
+func itemsIn(body []byte) (items int) {
+	inString, inRaw := false, 0 // how deep
+	for at := 0; at < len(body); at++ {
+		switch c := body[at]; {
+		case c == '\\':
+			at++
+		case c == '"':
+			inString = !inString
+		case inString:
+		case inRaw > 0 && (c == '[' || c == '{'), c == '{' && namesRaw(body[:at]):
+			inRaw++
+		case inRaw > 0 && (c == ']' || c == '}'):
+			inRaw--
+		case inRaw > 0:
+		case c == '[', c == '{', c == ',':
+			items++
+		case c == ':':
+			items--
+		}
+	}
+	return items
+}
+
+func namesRaw(before []byte) bool {
+	return slices.ContainsFunc([]string{`"answer":`, `"args":`, `"params":`, `"state":`}, func(name string) bool { return bytes.HasSuffix(before, []byte(name)) })
+}
