@@ -60,7 +60,7 @@ export async function policy(id, query) {
       el("div", c.lapses?.map(gap => notice("warn", `There is no cover from ${period(gap, moment)}.`))),
       figures(
         ["Paid", show(t => t.paid), "in all its periods"], ["Claims", show(t => t.count), `${show(t => t.pending + t.accepted)} open`],
-        ["Cover from", start(c.covers_from ?? c.cover.from), c.cover.waiting && `after waiting ${tidy(c.cover.waiting)} from ${day(c.cover.from)}`],
+        ["Cover from", start(c.covers_from ?? c.cover.from), c.cover.waiting && `after waiting ${tidy(c.cover.waiting)} from ${start(c.cover.from)}`],
         ["Cover until", end ? day(end) : "No end", `${end ? `through ${date(end)}; ` : ""}version ${c.version}`]),
       card("Claims", viewTabs(route, query),
         el("div", questions.length ? table(["@Claim", "Status", "#Amount", "Finding", "Asked"], questions.map(q =>
