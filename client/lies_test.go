@@ -80,7 +80,7 @@ func TestTheLiesThatEverySDKMustSeeThrough(t *testing.T) {
 			var asked []string
 			config := client.Config{Token: given.Tokens[0].Token, Network: given.Network, PublicKey: given.PublicKey, Patience: time.Minute}
 			for range 7 {
-				web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				web := httptest.NewServer(listing(func(w http.ResponseWriter, r *http.Request) {
 					mu.Lock()
 					defer mu.Unlock()
 					if !slices.Contains(asked, r.Host) {

@@ -107,3 +107,23 @@ func TestAListTakesNoLostResultFromOneNode(t *testing.T) {
 		t.Errorf("it lists payments of %v", paid)
 	}
 }
+
+func TestAStreamTakesNoLostResultFromOneNode(t *testing.T) {
+	n := newNetwork(t)
+	lost, kept := n.result("acme", 1, 0), n.result("acme", 1e14+2, 0)
+	for _, listed := range []int{0, 1} { // A page may end before the result, which is then read by itself.
+		node := func(e client.Event) http.HandlerFunc {
+			mux := http.NewServeMux()
+			mux.Handle("/v1/events", streams(e))
+			mux.Handle("/v1/events/page", streams([]client.Event{e}[:listed]...))
+			mux.Handle("/v1/questions/"+e.Question.ID, says(e.Question))
+			return mux.ServeHTTP
+		}
+		for e, err := range n.clientInTurn(node(lost), node(kept), node(kept), node(kept)).Stream(t.Context(), 0) {
+			if err != nil || e.Seq != kept.Seq {
+				t.Errorf("it gives result %d, and %v", e.Seq, err)
+			}
+			break
+		}
+	}
+}

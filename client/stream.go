@@ -42,7 +42,7 @@ var (
 func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		last, served := after, witnesses{}
-		query := url.Values{"owner": {c.cfg.App}, "types": {string(EventFinal) + "," + string(EventUndetermined)}}
+		query := url.Values{"owner": {c.cfg.App}, "types": {resultTypes}}
 		check := func(e *Event, previous uint64, node int) error {
 			if e.Seq <= last || previous > last || e.Question.Owner != c.cfg.App {
 				return fmt.Errorf("%w: event %s is not the next result after %d", ErrBadProof, e.ID, last)
@@ -152,9 +152,10 @@ func placeOf(id string) []uint64 {
 // A follower reads events from one node after another.
 type follower struct {
 	*Client
-	after   string           // where it began, its last result, or its last notice that had enough witnesses
-	notices witnesses        // the events since then, which each node sends again
-	firsts  map[int][]string // each node's first few of those, which no junk from the others can crowd out
+	after   string                  // where it began, its last result, or its last notice that had enough witnesses
+	notices witnesses               // the events since then, which each node sends again
+	firsts  map[int][]string        // each node's first few of those, which no junk from the others can crowd out
+	listed  map[int]map[uint64]bool // the seqs in each node's latest page of results
 	query   url.Values
 	check   func(e *Event, previous uint64, node int) error
 
@@ -168,7 +169,7 @@ type follower struct {
 // that for "now", in a block or at a result that a recovery gave up.
 func (f *follower) follow(ctx context.Context, earlier func(refused string) string, yield func(Event, error) bool) {
 	c, after := f.Client, f.after
-	f.notices, f.firsts = witnesses{}, map[int][]string{}
+	f.notices, f.firsts, f.listed = witnesses{}, map[int][]string{}, map[int]map[uint64]bool{}
 	nodes, refused := tour{doubts: c.doubts, rests: rests{}, first: c.first}, witnesses{}
 	var last error
 	for hasty := 0; ctx.Err() == nil; hasty++ {
@@ -214,9 +215,9 @@ func (f *follower) follow(ctx context.Context, earlier func(refused string) stri
 // visit follows one node. Its error is nil only if take wants no more.
 func (f *follower) visit(ctx context.Context, node int, take func(e Event, isNew bool) bool) (status int, err error) {
 	// Nothing makes a turn longer, since a node that withholds results can let them out one by one.
-	ctx, cancel := context.WithTimeoutCause(ctx, 3*f.cfg.Patience, errTurnOver)
+	turn, cancel := context.WithTimeoutCause(ctx, 3*f.cfg.Patience, errTurnOver)
 	defer cancel()
-	response, err := f.open(ctx, node)
+	response, err := f.open(turn, node)
 	if err != nil {
 		return 0, err
 	}
@@ -238,7 +239,7 @@ func (f *follower) visit(ctx context.Context, node int, take func(e Event, isNew
 		if !ok {
 			continue
 		}
-		event, err := f.believe(data, node)
+		event, err := f.believe(ctx, data, node)
 		if err != nil {
 			return status, err
 		}
@@ -252,7 +253,7 @@ func (f *follower) visit(ctx context.Context, node int, take func(e Event, isNew
 			return status, errTurnOver
 		}
 	}
-	return status, errors.Join(errors.New("the stream broke off"), context.Cause(ctx), lines.Err())
+	return status, errors.Join(errors.New("the stream broke off"), context.Cause(turn), lines.Err())
 }
 
 // advance moves the cursor if an event is proved, or has enough witnesses. A false
@@ -294,11 +295,14 @@ func (f *follower) open(ctx context.Context, node int) (*http.Response, error) {
 	return f.cfg.HTTP.Do(request)
 }
 
-func (f *follower) believe(data []byte, node int) (event Event, err error) {
+func (f *follower) believe(ctx context.Context, data []byte, node int) (event Event, err error) {
 	if err := json.Unmarshal(data, &event); err != nil {
 		return event, fmt.Errorf("unreadable event: %w", err)
 	}
 	previous, err := checkEvent(f.verifier, &event)
+	if err == nil {
+		err = f.confirm(ctx, &event)
+	}
 	if err == nil {
 		err = f.check(&event, previous, node)
 	}

@@ -32,12 +32,28 @@ func (n *network) result(owner string, seq, previous uint64) client.Event {
 func streams(entries ...client.Event) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64)
-		for _, entry := range entries[min(int(after), len(entries)):] {
+		rest := entries[min(int(after), len(entries)):]
+		if r.URL.Path == "/v1/events/page" {
+			_ = json.NewEncoder(w).Encode(map[string]any{"events": rest})
+			return
+		}
+		for _, entry := range rest {
 			data, _ := json.Marshal(entry)
 			fmt.Fprintf(w, "data: %s\n\n", data)
 		}
 		w.(http.Flusher).Flush()
 		<-r.Context().Done()
+	}
+}
+
+// listing has a node bear out the results that these tests stream, whatever else it says.
+func listing(node http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/events/page" || r.FormValue("types") == "" {
+			node(w, r)
+			return
+		}
+		fmt.Fprint(w, `{"events":[{"seq":1},{"seq":7},{"seq":9},{"seq":180000000000001}]}`)
 	}
 }
 
@@ -67,7 +83,7 @@ func TestNoNodeCanPutAGapInAStream(t *testing.T) {
 func TestALiarCannotHideThatAStreamsLastResultIsUndone(t *testing.T) {
 	n := newNetwork(t)
 	result, _ := json.Marshal(n.result("acme", 180000000000001, 3))
-	serves := func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, "data: %s\n\n", result) }
+	serves := listing(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, "data: %s\n\n", result) })
 	for want, honest := range map[int]http.HandlerFunc{422: fails(422), 0: serves} {
 		for e, err := range n.client(serves, honest, honest, honest).Stream(t.Context(), 5) {
 			if client.StatusCode(err) != want || want == 0 && e.Seq == 0 {
@@ -220,7 +236,7 @@ func TestOneNodeCannotBlindEventsAtTheOthers(t *testing.T) {
 func TestEventsCrossAGapThatTakesManyTurnsToScan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t)
-		node := func(w http.ResponseWriter, r *http.Request) {
+		node := listing(func(w http.ResponseWriter, r *http.Request) {
 			switch after, _ := strconv.Atoi(r.FormValue("after")); {
 			case r.URL.Host == "0":
 				fmt.Fprint(w, "id: 999999\n\n")
@@ -236,7 +252,7 @@ func TestEventsCrossAGapThatTakesManyTurnsToScan(t *testing.T) {
 				fmt.Fprintf(w, "id: 9\ndata: %s\n\n", data)
 			}
 			<-r.Context().Done()
-		}
+		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		for e, err := range n.clientInMemory(time.Second, node, node, node, node).Events(ctx, "0") {

@@ -39,7 +39,7 @@ func TestJunkNoticesCannotStarveEvents(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		turns := 0
-		node := func(w http.ResponseWriter, r *http.Request) {
+		node := listing(func(w http.ResponseWriter, r *http.Request) {
 			const notice = `data: {"id":"0-%d-%d","question":{"status":"pending"}}` + "\n"
 			var events strings.Builder
 			switch turns++; {
@@ -55,7 +55,7 @@ func TestJunkNoticesCannotStarveEvents(t *testing.T) {
 				fmt.Fprintf(&events, "data: %s\n", result)
 			}
 			w.Write([]byte(events.String()))
-		}
+		})
 		for e := range n.clientInMemory(time.Second, slices.Repeat([]http.HandlerFunc{node}, nodes)...).Events(ctx, "0") {
 			if e.Seq == 1 {
 				return
@@ -72,7 +72,7 @@ func TestALiarCannotHaveEventsFromNowRefused(t *testing.T) {
 		n := newNetwork(t)
 		result, _ := json.Marshal(n.entry(1))
 		var liar atomic.Value
-		node := func(w http.ResponseWriter, r *http.Request) {
+		node := listing(func(w http.ResponseWriter, r *http.Request) {
 			liar.CompareAndSwap(nil, r.Host)
 			switch after, lies := r.FormValue("after"), liar.Load() == r.Host; {
 			case after == "now" && lies:
@@ -86,7 +86,7 @@ func TestALiarCannotHaveEventsFromNowRefused(t *testing.T) {
 			default:
 				fmt.Fprintf(w, "data: %s\n", result)
 			}
-		}
+		})
 		for e, err := range n.clientInMemory(time.Second, node, node, node, node).Events(t.Context(), "now") {
 			if err != nil {
 				t.Fatal(err)
@@ -103,7 +103,7 @@ func TestALiarCannotPutNowAtAResultThatWasGivenUp(t *testing.T) {
 		n := newNetwork(t)
 		result, _ := json.Marshal(n.entry(1))
 		var liar atomic.Value
-		node := func(w http.ResponseWriter, r *http.Request) {
+		node := listing(func(w http.ResponseWriter, r *http.Request) {
 			liar.CompareAndSwap(nil, r.Host)
 			switch after, lies := r.FormValue("after"), liar.Load() == r.Host; {
 			case after == "now" && lies:
@@ -115,7 +115,7 @@ func TestALiarCannotPutNowAtAResultThatWasGivenUp(t *testing.T) {
 			default:
 				fmt.Fprintf(w, "data: %s\n", result)
 			}
-		}
+		})
 		hall := n.clientInMemory(time.Second, node, node, node, node)
 		for want, events := range map[int]iter.Seq2[client.Event, error]{0: hall.Events(t.Context(), "now"), 422: hall.Stream(t.Context(), 5)} {
 			for e, err := range events {

@@ -146,8 +146,8 @@ func eachPartyIsOfferedItsOwnRights(l lab) {
 	b.lacks("New claim")
 
 	// The desk has no rule of its own: it shows the payer whatever the node says.
-	site, _ := l.meddle(0, func(path string, reply any) any {
-		if strings.Contains(path, "/rights") {
+	site, _ := l.meddle(0, func(name string, reply any) any {
+		if name == "rights" {
 			return client.Rights{Side: "payer", Window: &client.Window{Until: time.Now().Add(time.Hour), AppealsLeft: 7}}
 		}
 		return reply

@@ -59,6 +59,7 @@ var rights = map[string]right{
 	"GET /v1/events/page":      {audience: anyone, scopes: "read", query: "owner=*&after=0"},
 
 	"GET /v1/contracts/{id}":            {audience: parties, scopes: "read"},
+	"GET /v1/contracts/{id}/rights":     {audience: parties, scopes: "read"},
 	"GET /v1/contracts/{id}/history":    {audience: parties, scopes: "read"},
 	"GET /v1/contracts/{id}/questions":  {audience: parties, scopes: "read"},
 	"GET /v1/contracts/{id}/sites":      {audience: parties, scopes: "read"},

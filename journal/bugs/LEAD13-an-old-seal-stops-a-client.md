@@ -6,7 +6,7 @@
 
 **Cause.** Nodes could excuse a fork, and clients could not.
 
-**Fix.** A client already shows a fork to every node. If over a third answer that it has been dealt with, the client forgets it. From then on it reads a result only with as many witnesses.
+**Fix.** A client already shows a fork to every node. If over a third answer that it has been dealt with, the client forgets it. A result always takes as many witnesses ([SDK10](SDK10-lost-proofs.md)).
 
 **Test.** `TestAForkThatTheNodesExcuseStopsNoClient`, and its likes in Python and TypeScript.
 

@@ -6,7 +6,7 @@ from base64 import b64decode
 import cbor2
 import httpx
 import pytest
-from test_liars import FINAL, PUBLIC_KEY, client, in_turn, sealed
+from test_liars import FINAL, PUBLIC_KEY, UNDETERMINED, client, in_turn, sealed, served
 
 from tallyhall import Final, GaveUpError, RefusedError
 from tallyhall import openapi as api
@@ -91,3 +91,15 @@ def test_a_reply_is_bounded_by_its_route(padding: object) -> None:
     with pytest.raises(RefusedError):
         client(in_turn(long, httpx.Response(404)), 1).get(FINAL["id"])
     assert client(in_turn(long), 1).record(FINAL["id"])["id"] == FINAL["id"]
+
+
+@pytest.mark.parametrize("listed", [(7,), ()])
+def test_a_stream_takes_no_lost_result_from_one_node(listed: tuple[int, ...]) -> None:
+    streams = in_turn(served({"question": FINAL}), served({"question": UNDETERMINED}))
+
+    def node(request: httpx.Request) -> httpx.Response:
+        if request.url.path == "/v1/events":
+            return streams(request)
+        return httpx.Response(200, json=UNDETERMINED) if UNDETERMINED["id"] in request.url.path else httpx.Response(404)
+
+    assert next(client(node, 4, listed).events()).id == "7"

@@ -59,7 +59,7 @@ export class Witnesses {
   /** Counts a report. One with no word is proved, and needs no other. */
   report(word: string | undefined, node: string): Count {
     if (word === undefined) return { given: 1, needed: 1 };
-    const [given, needed] = [add(this.#reports, word, node), this.#beyondLiars];
+    const [given, needed] = [add(this.#reports, word, node), this.beyondLiars];
     // None more are sent a text, or liars would need only to be the quickest.
     return word === kept ? { given, needed: Math.min(needed, mostCopies), spare: 0 } : { given, needed };
   }
@@ -86,7 +86,7 @@ export class Witnesses {
 
   /** Whether it is worth asking many nodes at once: some have spoken, and many must. */
   get needsMany(): boolean {
-    return this.#reports.size + this.#refusals.size > 0 && this.#beyondLiars > maxInFlight;
+    return this.#reports.size + this.#refusals.size > 0 && this.beyondLiars > maxInFlight;
   }
 
   /** A refusal is of one signature, and says nothing of the next. */
@@ -106,10 +106,10 @@ export class Witnesses {
   }
 
   get toRefuse(): number {
-    return Math.min(this.among, Math.max(2, this.#beyondLiars));
+    return Math.min(this.among, Math.max(2, this.beyondLiars));
   }
 
-  get #beyondLiars(): number {
+  get beyondLiars(): number {
     return Math.floor(this.among / 3) + 1;
   }
 }

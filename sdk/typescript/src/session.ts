@@ -226,7 +226,7 @@ export class Session {
   }
 }
 
-const pageSize = 1000; // the most, since each page waits for the log
+export const pageSize = 1000; // the most, since each page waits for the log
 
 const changeInDoubt =
   "the change may have been made, and the webhooks have changed since it was first sent; list them, and send it again if you still want it";

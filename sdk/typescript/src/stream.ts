@@ -3,6 +3,7 @@ import { BadProofError, ForkError, RefusedError } from "./errors.js";
 import { backoff, pieces, problemIn, readBounded, enough, Rests, sleep, within, Witnesses } from "./nodes.js";
 import { parseReply } from "./numbers.js";
 import type { Session } from "./session.js";
+import { Standing } from "./standing.js";
 import type { CallOptions, Event } from "./types.js";
 import { hasEnded } from "./verifier.js";
 
@@ -123,15 +124,17 @@ function placeOf(id: string): number[] {
  * A stream takes no node's word, and the nodes find its results by an index.
  */
 export async function* follow(
-  { nodes, verifier, signer }: Session,
+  session: Session,
   options: EventOptions & { scans?: boolean },
   check: (event: Event, node: string) => void,
   earlier?: (refused: string) => string,
 ): AsyncGenerator<Event> {
+  const { nodes, verifier, signer } = session;
   let start = options.after ?? "0";
   const cursor = new Cursor(start, nodes.urls.length);
   const { types = [], contract = "", owner = "" } = options;
   let witnesses = new Witnesses(nodes.urls.length);
+  const standing = new Standing(session, { contract, owner }, options);
   let failures = 0;
   const rests = new Rests(nodes.urls);
   for (const node of nodes.tour(rests)) {
@@ -152,6 +155,7 @@ export async function* follow(
           continue;
         }
         const event = verifier.event(parseReply(data));
+        if (hasEnded(event.question)) await standing.confirm(event.question, cursor.after);
         check(event, node);
         failures = 0;
         if (cursor.advance(event, node)) yield event;

@@ -16,6 +16,7 @@ function client(
   nodes: number,
   reply: (url: URL, body: string, headers: Headers) => Response | Promise<Response>,
   patience = 20,
+  stand = [7, 9], // the results that its nodes list, whatever else they say
 ) {
   return new Tallyhall({
     nodes: Array.from({ length: nodes }, (_, i) => `http://127.0.0.1/${i}`),
@@ -23,7 +24,10 @@ function client(
     publicKey: vectors.public_key,
     token: vectors.tokens[0].token,
     patience,
-    fetch: async (url, init) => reply(new URL(String(url)), String(init?.body), new Headers(init?.headers)),
+    fetch: async (url, init) =>
+      /events\/page.*types=/.test(String(url))
+        ? Response.json({ events: stand.map((seq) => ({ seq })) })
+        : reply(new URL(String(url)), String(init?.body), new Headers(init?.headers)),
   });
 }
 
@@ -521,4 +525,18 @@ test("a book may take longer than the timeout, which is for each of its requests
   const book = ["a", "b"].map((id) => ({ id, params: {} }));
   await assert.rejects(hall.create("t", book), RefusedError);
   assert.equal(timers.length, 2);
+});
+
+test("a stream takes no lost result from one node", async () => {
+  for (const listed of [[7], []]) {
+    let visits = 0;
+    const reply = ({ pathname }: URL) => {
+      if (pathname.endsWith("/events")) return events({ question: visits++ === 0 ? final : undetermined });
+      return pathname.endsWith(undetermined.id) ? Response.json(undetermined) : Response.json({}, { status: 404 });
+    };
+    for await (const { seq } of client(4, reply, 60_000, listed).events()) {
+      assert.equal(seq, 7);
+      break;
+    }
+  }
 });

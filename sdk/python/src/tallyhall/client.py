@@ -19,6 +19,7 @@ from .policies import Policies
 from .reading import believed, read
 from .session import Session, part
 from .signing import Kind, Signer, compact, text_hash
+from .standing import RESULT_TYPES
 from .status import submit, witnessed_page
 from .stream import RECOVERED_SEQS, events, follow
 from .verifier import Verifier
@@ -179,7 +180,7 @@ class Tallyhall(Policies, Office):
                 raise LookupError(f"too few nodes have shown that result {after} stands")
             after = q.seq
 
-        results = {"owner": owner, "types": "question.final,question.undetermined"}
+        results = {"owner": owner, "types": RESULT_TYPES}
         return (cast(Ended, event.question) for event in follow(self._session, str(after), results, check))
 
     def events(self, after: str = "0", *, types: Sequence[str] = (), contract: str = "", owner: str = "") -> Iterator[Event]:

@@ -128,16 +128,16 @@ class Witnesses:
     """What has no proof does not count until more nodes have said it than could be lying."""
 
     def __init__(self, among: int) -> None:
-        self._among, self._beyond_liars = among, among // 3 + 1
-        self.to_refuse = min(among, max(2, self._beyond_liars))
+        self._among, self.beyond_liars = among, among // 3 + 1
+        self.to_refuse = min(among, max(2, self.beyond_liars))
         self.reports: defaultdict[str, set[str]] = defaultdict(set)
         self._refusals: defaultdict[str, set[str]] = defaultdict(set)
 
     def report(self, word: str | None, node: str) -> Count:
         """Counts a report. One with no word is proved, and needs no other."""
         if word == KEPT:  # None more are sent a text, or liars would need only to be the quickest.
-            return Count(_add(self.reports[word], node), min(self._beyond_liars, MOST_COPIES), spare=0)
-        return Count(1, 1) if word is None else Count(_add(self.reports[word], node), self._beyond_liars)
+            return Count(_add(self.reports[word], node), min(self.beyond_liars, MOST_COPIES), spare=0)
+        return Count(1, 1) if word is None else Count(_add(self.reports[word], node), self.beyond_liars)
 
     def refusal(self, error: RefusedError, node: str) -> Count:
         """Counts a refusal. Two are enough for "busy", since asking many more would add to the load."""
@@ -152,7 +152,7 @@ class Witnesses:
     @property
     def needs_many(self) -> bool:
         """Whether it is worth asking many nodes at once: some have spoken, and many must."""
-        return bool(self.reports or self._refusals) and self._beyond_liars > MAX_IN_FLIGHT
+        return bool(self.reports or self._refusals) and self.beyond_liars > MAX_IN_FLIGHT
 
     def forget_refusals(self) -> None:
         """A refusal is of one signature, and says nothing of the next."""

@@ -15,6 +15,7 @@ from .exchange import exchange
 from .models import Event, Open
 from .nodes import Call, Rests, Witnesses, backoff, check_status
 from .session import Session, query
+from .standing import Standing
 
 MAX_EVENT = 256 << 10
 NOTICES_IN_TURN = 10_000  # that are taken from one node, before another must bear them out
@@ -125,7 +126,7 @@ def follow(
     nodes = session.nodes
     cursor = _Cursor(after, len(nodes.urls))
     failures, witnesses = 0, Witnesses(len(nodes.urls))
-    rests = Rests(nodes.urls)
+    rests, standing = Rests(nodes.urls), Standing(session, filters)
     for node in nodes.tour(rests):
         notices, start = 0, cursor.scanned.get(node, cursor.after)
         try:
@@ -136,6 +137,8 @@ def follow(
                         cursor.scanned[node] = message.id
                     continue
                 event = session.verifier.event(message.json())
+                if not isinstance(event.question, Open):
+                    standing.confirm(event.question, cursor.after)
                 check(event, node)
                 failures = 0
                 if cursor.advance(event, node):
