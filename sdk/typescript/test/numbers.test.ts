@@ -75,10 +75,12 @@ test("a liar cannot hide that a stream's last result is undone", async () => {
       network: vectors.network,
       publicKey: publicKey.toHex(),
       token: vectors.tokens[0].token,
-      fetch: async (url) => String(url).includes("/page") ? Response.json({ events: [{ seq: 180000000000001 }] }) :
-        serving-- > 0
-          ? new Response(`data: ${JSON.stringify({ question })}\n\n`)
-          : Response.json({ code: "invalid" }, { status: 422 }),
+      fetch: async (url) =>
+        String(url).includes("/page")
+          ? Response.json({ events: [{ seq: 180000000000001 }] })
+          : serving-- > 0
+            ? new Response(`data: ${JSON.stringify({ question })}\n\n`)
+            : Response.json({ code: "invalid" }, { status: 422 }),
     })
       .stream({ after: 5 })
       .next();
