@@ -65,8 +65,8 @@ func TestACarriedPolicyWithArrearsGetsWhatALaterLimitWithheld(t *testing.T) {
 	p.Arrears = 1
 	r.carry(p)
 	r.skipTo(30 * ledgerDay)
-	if q, owed := r.claim("p", strikeAt(-30)), r.hall.Books().Peek("p").Owed; q.Paid+owed != 900 {
-		t.Errorf("it was paid %d and is owed %d, and not 900 in all", q.Paid, owed)
+	if q, owed := r.claim("p", strikeAt(-30)), r.hall.Books().Peek("p").Owed; q.Paid != 899 || owed != 1 {
+		t.Errorf("it was paid %d and is owed %d, and not 899 and 1", q.Paid, owed)
 	}
 }
 

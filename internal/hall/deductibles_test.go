@@ -43,6 +43,9 @@ func TestWhatSettlePayDependsOnCannotBeAmended(t *testing.T) {
 			t.Errorf("where pay reads it %s, the amendment gets %v", how, refusal)
 		}
 		l.must("payer", record.Amend, "p", `{"params":{"cover":9000}}`)
+		if refusal := l.offer(l.sign("payer", record.Amend, "p", `{"params":{"payout":7}}`)); refusal != nil && !strings.Contains(refusal.Detail, "consent") {
+			t.Errorf("where pay reads it %s, a lower payout gets %v", how, refusal)
+		}
 	}
 	withDeductible(t, ledgerDeductible).must("payer", record.Amend, "p", `{"params":{"cover":9000,"payout":7}}`)
 }
