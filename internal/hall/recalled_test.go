@@ -154,6 +154,9 @@ func (c *court) correctedClaim() record.QuestionID {
 	return c.claim(c.correct("a b c")...)
 }
 
+// claimsThatFit is how many of crowdMemory's claims a policy remembers beside one correction.
+const claimsThatFit = 12
+
 // crowdMemory makes claims that pay nothing, on seven articles each.
 func (c *court) crowdMemory(claims int) {
 	for n := range claims {
@@ -162,7 +165,12 @@ func (c *court) crowdMemory(claims int) {
 		for alias := range 4 {
 			links = append(links, c.publish("a b", fmt.Sprint("day", day, "-", alias), january(day+3), closedSince(january(day), 5))...)
 		}
-		c.result(c.claimClosure(day, 5, links...))
+		id := c.claimClosure(day, 5, links...)
+		if n < claimsThatFit {
+			c.expectFinal(id, 0)
+		} else if q := c.result(id); q.Paid != 0 {
+			c.t.Errorf("a claim past the memory's room is %s", tellOf(q))
+		}
 	}
 }
 
@@ -185,7 +193,7 @@ func TestUnpaidClaimsDoNotCrowdOutACorrectionThatAFirstHearingRead(t *testing.T)
 	}
 	inCourt(t, map[string]func(*court){
 		"there is room for it": func(c *court) {
-			crowded(c, 12)
+			crowded(c, claimsThatFit)
 			c.expectFinal(c.claim(), 0)
 		},
 		"there is none": func(c *court) {
@@ -329,4 +337,16 @@ func TestACorrectionThatLessenedAPayoutIsNotPassedOver(t *testing.T) {
 		}
 	}
 	inCourt(t, stories)
+}
+
+func TestACorrectionThatRedatesItsIncidentIsNotForgotten(t *testing.T) {
+	known.Bug(t, "CURE2", "the corrected report was paid")
+	c := newCourt(t, 4)
+	c.report("a b c", "1", closedSince(january(3), 55))
+	c.coverByFeeds("a b c")
+	c.expectFinal(c.claim(c.publish("a b c", "2", january(14), closedSince(january(12), 31))...), 0)
+	c.strike("news/2", pageGone, 45*time.Second)
+	if q := c.result(c.claim()); q.Paid != 0 {
+		t.Errorf("the corrected report was paid %d", q.Paid)
+	}
 }

@@ -10,4 +10,5 @@ A tester of payments claimed an old closure, put two of its articles behind a pa
 
 **Second fix.** Two incidents so close that their claims' dates met were still confused. An article now keeps the beginning that its hearing found, and is missed only beside a report within `within` of that. The claimant's `day` has no say. Dates remain for hearings that found no beginning. The same test has the cases.
 
-**Limit.** A first hearing does not read a superseded report. So a correction that moves an incident by more than `within` looks like news of another, and is not missed if it vanishes.
+**Still open.** A first hearing does not read a superseded report. So a correction that moves an incident by more than `within` looks like news of another. If it then gives 404 for 45 s, the old report is paid.
+That was first called a limit, but a hearing could note which reports an article superseded, and that has not been tried. `TestACorrectionThatRedatesItsIncidentIsNotForgotten` is expected to fail.

@@ -1,6 +1,6 @@
 # E102: a page that a style hides whole is read
 
-**A limit.**
+**Fixed** as [OLD3](OLD3-hidden-page-is-paid.md). This page tells why it was first taken for a limit.
 
 **Found by** a review of the reader's last guesses.
 

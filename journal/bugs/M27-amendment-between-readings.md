@@ -1,6 +1,6 @@
 # M27: an amendment between honest readings of a beginning voids a claim
 
-**Fixed.** A span across a change of limit or period is a limit. See [how it ended](#how-it-ended).
+**Fixed.** A span across a change of limit or period is paid the least. See [how it ended](#how-it-ended).
 
 **Found by** someone whom the record does not name.
 
@@ -37,4 +37,4 @@ That is now a planted fault. An undetermined claim can be made again, so the bar
 Under [one count](../one-count.md), seats need not agree on the version of the terms. The result names that of its span's start, and is settled if every version in the span gives one award, period and limit:
 `TestAnAmendmentBetweenHonestBeginningsVoidsNoClaim` and `TestLiarsStopNoClaimWhoseBeginningsStraddleAnAmendment`.
 
-Across a change of limit, the two worlds above are owed 100 and 1,000. The claim ends undetermined: `TestASpanAcrossAChangeOfLimitIsPaidWhatBothLeave`.
+Across a change of limit, the two worlds above are owed 100 and 1,000. Since [OLD14](OLD14-limit-change-voids.md) the claim gets 100: `TestASpanAcrossAChangeOfLimitIsPaidWhatBothLeave`.

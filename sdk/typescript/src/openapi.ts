@@ -151,7 +151,7 @@ export interface paths {
         };
         /**
          * List contracts by id
-         * @description Lists the contracts that you may read.
+         * @description Lists the contracts that you made or hold, or with `owner` others that you may read.
          */
         get: operations["list-contracts"];
         put?: never;
@@ -374,7 +374,7 @@ export interface paths {
         put?: never;
         /**
          * Have the network check a policy, and claim by itself
-         * @description The template must pay an incident once. A schedule that would take your watches past 100 checks a second is refused.
+         * @description The template must pay an incident once. Your watches may have 10 checks a second for each validator, from 100 to 500. A schedule that would pass that is refused.
          */
         post: operations["watch"];
         /**
@@ -436,7 +436,7 @@ export interface paths {
         };
         /**
          * Follow what happens to questions
-         * @description Streams the events on the contracts that you may read. To act on each exactly once, store its id in the same transaction as what you do about it, and pass that as `after`. An idle stream sends an `id` line every five seconds.
+         * @description Streams the events on the same questions as your lists. To act on each result exactly once, store its `seq` in the same transaction as what you do about it, and pass that as `after`. An idle stream sends an `id` line every five seconds.
          */
         get: operations["stream-events"];
         put?: never;
@@ -580,7 +580,7 @@ export interface paths {
         };
         /**
          * List open questions and then ended ones, newest first
-         * @description Lists the questions that you may read. Lists have no proofs. While a page has a `next`, pass it as `cursor`, to any node; a page can be short, or empty, and not be the last. To see each result exactly once, follow the events.
+         * @description Lists the questions on your own contracts and those that you asked, or with `owner` or `contract` others that you may read. Lists have no proofs. While a page has a `next`, pass it as `cursor`, to any node; a page can be short, or empty, and not be the last. To see each result exactly once, follow the events.
          */
         get: operations["list-questions"];
         put?: never;
@@ -954,7 +954,7 @@ export interface paths {
         put?: never;
         /**
          * Add or change a webhook, at this node
-         * @description Sends the events on every contract that names your application. Posting the same name again changes the URL, the secret and the types, and keeps its place. A webhook pauses once the key that set it has expired or been revoked, until it is set again.
+         * @description Sends the events on your own contracts, on the questions that you asked, and on the contracts of `payers` that name you. Posting the same name again changes the URL, the secret, the types and the payers, and keeps its place. A webhook pauses once the key that set it has expired or been revoked, until it is set again.
          */
         post: operations["set-webhook"];
         delete?: never;
