@@ -166,4 +166,5 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [attacking-hearings](attacking-hearings.md) | An independent review of hearings. Scattered answers, a dragged median and replayed health reports broke promises 7 and 8, and a leader could have an incident paid twice. |
 | [an-operator-from-the-guide](an-operator-from-the-guide.md) | An independent review founded, backed up, restored, upgraded and recovered a network from the guide. A recovery from backups alone lost results without a word. |
 | [testing-the-evidence](testing-the-evidence.md) | An independent test of pages, feeds and model servers. Boards that scripts fill were silent, and a market settled on missing candles. |
+| [accounting](accounting.md) | What became of each fault that a review of 249af7a7 listed: fixed, open, a limit, or not examined. |
 | [set-aside](set-aside.md) | Features and speed work wait in one commit, while only bugs are mended. Which of their fixes came back. |
