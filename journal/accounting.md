@@ -129,7 +129,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | W26 | A payer cannot move away from a loss | Fixed, and open | [PAY9](bugs/PAY9-a-move-poisons-the-state.md), [PAY15](bugs/PAY15-a-move-holds-a-loss-for-months.md), [SUM1](bugs/SUM1-a-look-back-came-too-late.md), [OWE6](bugs/OWE6-keep-blinded-a-watch.md). Open: SUM8, SUM9. With no `incident`, nothing dates a loss |
 | W27 | A change or a load is all or none, for one request | Fixed in part | [PAY6](bugs/PAY6-amend-by-filter-skips-silently.md) and [PAY7](bugs/PAY7-filters-cannot-be-run-again.md) make it safe to run again. One change across requests was not tried |
 | W28 | Events are kept, and come at least once | Limit | [ST-29](bugs/ST-29-liar-excused-beside-a-slow-donor.md). A webhook that is newer than the backup was on the lost disk alone |
-| W29 | A reboot of a third can need `vouch` | Limit | Row 36 |
+| W29 | A reboot of a third can need `vouch` | Limit | Row 36. MONITORING.md now says so |
 | W30 | Two thirds suffice, but seals and changes can need more | Limit | Row 37. The five sixths for a change were not examined |
 | W31 | An upgrade keeps policies, but some need a move | Fixed in part | [OPS1](bugs/OPS1-an-appeal-under-a-refused-template.md), [LEAD1](bugs/LEAD1-a-payer-moved-away-alone.md), [LEAD15](bugs/LEAD15-an-upgrade-forgot-what-was-paid.md). A template that the rules now refuse still needs a move, and nothing shows that it must |
 | W32 | A bill is exact, but liars move it | Limit | Row 51. The changelog speaks only of rounding |
