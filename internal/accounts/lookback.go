@@ -50,7 +50,7 @@ func (b *Books) planLookBack(ask *Ask, began int64, after time.Duration) {
 		template := b.Template(move.Template)
 		if move.Earlier == record.Replace {
 			break
-		} else if !template.parsed.PaysByIncident() {
+		} else if isOnlyJudge := move.Earlier == record.Keep && move.mayJudge(template.parsed, began); !template.parsed.PaysOnce() || template.parsed.Sole() && !isOnlyJudge {
 			continue // It pays no difference: a second question could pay twice, or close the policy.
 		} else if (template.outdated != nil || move.Outdated) && move.Earlier != record.Keep {
 			continue // It gives no answer. If earlier rules let it be kept, so that no other does, the question says why.

@@ -13,6 +13,7 @@ import (
 // A prospect is what a claim on one policy would come to, if it bore out the finding.
 type prospect struct {
 	incident contract.Incident
+	began    int64 // by the finding, even if the policy pays once in all
 	award    int64
 	due      bool          // it would bring more than the policy has had, or close a market
 	behind   [][]byte      // if not, the args of claims for what the finding may hide
@@ -43,15 +44,15 @@ func (b *Books) worth(c *Contract, f *finding, draft *contract.Draft) prospect {
 	p, _ := b.worthUnder(c.Under(c.Newest()), f, &Ask{Submission: record.Submission{Args: c.Watch.Args}, draft: draft})
 	for moves, move := range slices.Backward(c.Moves) {
 		template := b.Template(move.Template).parsed
-		hidden := p.incident.Began - int64(contract.HidesFor/time.Second)
-		if move.Earlier == record.Replace || p.incident.Began == 0 || !template.PaysByIncident() || !move.mayJudge(template, hidden) {
+		hidden := p.began - int64(contract.HidesFor/time.Second)
+		if move.Earlier == record.Replace || p.began == 0 || !template.PaysOnce() || !move.mayJudge(template, hidden) {
 			break
 		} else if move.Earlier != record.Keep {
 			continue
 		}
 		ask := &Ask{Submission: record.Submission{Args: template.CarryArgs(c.Watch.Args)}}
 		kept, isKnown := b.worthUnder(c.Under(c.Edition(moves)), &finding{Answer: f.Answer}, ask)
-		kept.due = kept.due || !isKnown && move.mayJudge(template, p.incident.Began)
+		kept.due = kept.due || !isKnown && move.mayJudge(template, p.began)
 		p.add(kept)
 	}
 	if p.due {
@@ -110,6 +111,7 @@ func (b *Books) worthUnder(c *Contract, f *finding, ask *Ask) (p prospect, isKno
 	found, work := votes.rule(asCase)
 	ruling := b.expected(c.ID, asCase, found)
 	p.incident, p.award, p.work, p.changes = template.parsed.IncidentOf(found), ruling.Award, p.work+work, asCase.NextChange(answer)
+	p.began = found.Began.First
 	p.plain = found.Earlier == nil && len(c.History) == 1 && p.changes.IsZero() && !p.incident.Sole && !template.parsed.Spans()
 	if p.plain && p.award == 0 {
 		return p, true

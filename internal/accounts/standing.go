@@ -15,7 +15,7 @@ import (
 type standing struct {
 	_     struct{} `cbor:",toarray"`
 	Began int64
-	Award int64 // 0 unless the network asked. A party's answer spares the watch no claim, since that party need not defend it.
+	Award int64 // 0 unless the network asked. A party's answer spares the watch no claim, since that party need not defend it. Nor does one that may end in doubt.
 }
 
 // mostWeighed bounds the events, and the standing answers, that a finding is held against.
@@ -98,7 +98,7 @@ func (b *Books) Stands(ask *Ask, found contract.Ruled) {
 	isKept := award > 0 && template.PaysByIncident()
 	if isKept {
 		s := standing{Began: found.Began.First}
-		if ask.App == Watcher {
+		if ask.App == Watcher && !b.InDoubt(c.ID, ask.Case, found) {
 			s.Award = award
 		}
 		b.put(standingKey(ask, s.Began), s)
