@@ -3,12 +3,11 @@
 What is judged is what becomes of everyone else's questions, the replies that it gets, and how its own claims end.
 """
 import asyncio
-import base64
 import random
 
 import book
 from clients import SAFELY_ALIVE, SIGNATURE_LIFE
-from wire import Reply, compact, iso, now, public_key, request_digest, signed_bundle
+from wire import Reply, compact, iso, now, request_digest, signed_bundle
 
 APP = "vandal"
 
@@ -23,8 +22,7 @@ class Hostile:
     async def enrol(self):
         if APP not in self.c.seeds:
             self.c.seeds[APP] = self.dice.randbytes(32).hex()
-            key = base64.b64encode(bytes.fromhex(public_key(self.c.seeds[APP]))).decode()
-            await self.c.must("admin", "/v1/applications", {"name": APP, "allowance": 10 ** 6, "key": key})
+            await self.c.enrol(APP)
 
     @staticmethod
     def policy(name, sites):
