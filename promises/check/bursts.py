@@ -23,17 +23,14 @@ class Burst(Trial):
         return any(facts["code"] in (0, 503) for facts in self.c.asked_all(claims, reply))
 
     async def stopped(self, nodes: list[int], damaged: set[int]) -> None:
-        c, net, batches = self.c, self.c.cluster, await self.batches(2, 150)
+        c, net, batches = self.c, self.c.cluster, await self.batches(1, 500)
 
         def alarms(v: int) -> int:
             return sum(net.logged([v], words) for words in ALARMS)
-
-        async def flow(claims: list[dict], node: int) -> bool:
-            await asyncio.sleep(self.dice.uniform(0, .3))
-            return await self.send(claims, node)
-        sent = [c.spawn(flow(claims, v)) for v in nodes for claims in batches * 4]
         before = {v: (net.processes[v], alarms(v)) for v in nodes if v not in damaged}
-        await asyncio.sleep(.25)
+        sent = [c.spawn(self.send(claims, v)) for v in nodes for claims in batches * 8]
+        for seconds in .001, .001, self.dice.uniform(.005, .04):  # The first two pass while the batches are written.
+            await asyncio.sleep(seconds)
         await net.kill(nodes, signal.SIGTERM)
         for v, (process, earlier) in before.items():
             c.note("shown", promise="O2.stop", node=v, r=now(), path="its exit code, and its alarms of damage or panic", got=[process.poll(), alarms(v) - earlier], want=[0, 0])
