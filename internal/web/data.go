@@ -84,13 +84,14 @@ func selectedOfJSON(spec selector.Spec, body []byte, kind string) (source.Page, 
 }
 
 // linesAsList makes a list of JSON that has an object on each line, and returns nil for any other.
-// One line is a list only if its kind says so. A line that tells of an error or a next page is no row.
+// One line is a list only if its kind says so. A line is no row if it tells of an error or a next page, or shares no name with the first.
 func linesAsList(body []byte, kind string) []byte {
 	text := bytes.TrimSpace(body)
 	if !bytes.Contains(text, []byte("\n")) && !linesKind.MatchString(kind) || bound.JSON(body) != nil {
 		return nil
 	}
 	var rows [][]byte
+	var first map[string]any
 	forms, hasError := map[string]bool{}, false
 	for line := range bytes.FieldsFuncSeq(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
 		if len(bytes.TrimSpace(line)) == 0 {
@@ -100,8 +101,15 @@ func linesAsList(body []byte, kind string) []byte {
 		if json.Unmarshal(line, &row) != nil || row == nil || selector.IsFirstPage(row) {
 			return nil
 		}
+		if first == nil {
+			first = row
+		}
+		names := slices.Sorted(maps.Keys(row))
+		if !slices.ContainsFunc(names, func(name string) bool { _, isShared := first[name]; return isShared }) {
+			return nil
+		}
 		rows, hasError = append(rows, line), hasError || selector.IsError(row)
-		forms[strings.Join(slices.Sorted(maps.Keys(row)), ",")] = true
+		forms[strings.Join(names, ",")] = true
 	}
 	isColumn := len(rows) > 1 && len(forms) == 1 // such as a team's "errors"
 	if rows == nil || hasError && !isColumn {

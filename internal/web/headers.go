@@ -25,11 +25,16 @@ func goesOn(header http.Header) bool {
 		return true
 	}
 	for name, values := range header {
-		if endsIn(name, "nextpage", "hasmore") && !slices.Contains([]string{"", "0", "-1", "false", "no", "none", "null"}, strings.ToLower(values[0])) {
+		if endsIn(name, "nextpage", "hasmore", "hasnext", "nextcursor", "nextpagetoken", "continuation") && !slices.Contains([]string{"", "0", "-1", "false", "no", "none", "null"}, strings.ToLower(values[0])) {
 			return true
 		}
 	}
-	return countUnder(header, "totalpages", "pagecount") > 1 || slices.ContainsFunc(header.Values("Link"), nextPage.MatchString)
+	if stated := header.Get("X-Pagination"); stated != "" {
+		if _, isFirst, _ := jsonFeed([]byte(stated)); isFirst { // What is no JSON says nothing.
+			return true
+		}
+	}
+	return countUnder(header, "totalpages", "pagecount", "lastpage") > 1 || slices.ContainsFunc(header.Values("Link"), nextPage.MatchString)
 }
 
 // statedRows returns how many there are on all pages, or 0.

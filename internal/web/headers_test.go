@@ -24,6 +24,7 @@ func TestHeadersThatSayAReplyIsNotThePage(t *testing.T) {
 		"Refresh: 0; url=/new": false, "Refresh: 30": true,
 		"X-Next-Page: 2": false, "Content-Range: 0-1/3": false, "Content-Range: items 0-1/2": true,
 		"X-WP-TotalPages: 3": false, "X-WP-TotalPages: 1|X-WP-Total: 2": true, "Pagination-Total-Pages: 2": false, "X-Has-More: true": false, "X-Has-Next-Page: false": true,
+		`X-Pagination: {"HasNext":true}`: false, `X-Pagination: {"HasNext":false,"TotalPages":1}`: true, "X-Next-Cursor: a": false, "X-Ms-Continuation: a": false, "X-Last-Page: 3": false,
 		"X-Next-Page: None": true, "X-Total-Count: 3": false, "X-Total-Count: 2": true, "X-RateLimit-Total: 500": true,
 	} {
 		site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -14,6 +14,7 @@ func TestLinesOfJSONAreAListOfRows(t *testing.T) {
 		{lines, row + "\n", row},
 		{plain, row + "\n", "6"},
 		{lines, "\n", ""},
+		{lines, row + "\n" + `{"exception":"timeout"}`, ""},
 		{plain, `{"errors":3}` + "\n  \n" + `{"errors":1}`, `{"errors":3}` + "\n" + `{"errors":1}`},
 		{lines, `{"error":"timeout"}`, ""},
 		{lines, row + "\n" + row[:8], ""},
@@ -30,7 +31,7 @@ func TestLinesOfJSONAreAListOfRows(t *testing.T) {
 
 func TestAnEmptyElementOfXHTMLSwallowsNothing(t *testing.T) {
 	const markup = `<html xmlns="http://www.w3.org/1999/xhtml"><head><title/><script src="a.js"/></head><body><p>Kessa is shut.</p><textarea/>` +
-		`<script>//<![CDATA[` + "\n" + `write("<script/>Varn is shut.")//]]></script><p>Tarn is open.</p></body></html>`
+		`<script>//<![CDATA[` + "\n" + `write("<script/>Varn is shut.")//]]></script><p><![CDATA[Tarn is open.]]></p></body></html>`
 	if page := Parse(source.Request{}, []byte(markup), "application/xhtml+xml"); page.Text != "Kessa is shut.\nTarn is open." {
 		t.Errorf("got %q, %v", page.Text, page.Err())
 	}

@@ -177,6 +177,7 @@ func TestASecondPageIsNoticedHoweverItIsNumbered(t *testing.T) {
 		`/71 <a href="?p=2">2</a>`: true, `/71?s=1 <a href="?s=2">Sivu 2</a>`: true, `/?id=71 <a href="?id=71&s=1">[2]</a>`: true,
 		`/71 <a href="?page=2&sort=date">More</a>`: true, `/71 <a href="?n=2&cHash=9f">2</a>`: true, `/71 <a href="?after=48213">Next 20 items</a>`: true,
 		`/71 <a href="?start=20">Weiter</a>`: true, `/?p=71 <a href="?paged=2">2</a>`: false, `/71 <a href="?utm_source=a">Next</a>`: false,
+		`/71 <a href="?terminal=2">Terminal 2</a>`: false, `/71 <a href="?print=1">Печать »</a>`: false,
 		`/?p=71 <a href="?p=72">Next</a>`: false, `/?p=71 <a href="?p=2">About</a>`: false, `/71 <a href="?print=1">Print</a>`: false,
 		`/71 <a href="/71#note2">2</a>`: false, `/?id=71 <a href="?id=72&s=1">Next</a>`: false,
 	} {

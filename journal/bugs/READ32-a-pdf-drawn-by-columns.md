@@ -8,4 +8,6 @@ A tester of the reader's fixes left it as a lead. All the ports came first and t
 
 **Test.** `TestATableReadsAlikeInWhateverOrderItsColumnsAreDrawn`.
 
-**Cost, and what was ruled out.** Sorting all lines by height would mix two columns of prose, which `TestColumnsOfProseAreReadOneAfterTheOther` guards against. So a table whose cells are all as wide as prose is still read a column at a time.
+**Cost, and what was ruled out.** Sorting all lines by height would mix two columns of prose, which `TestColumnsOfProseAreReadOneAfterTheOther` guards against.
+
+**Still open.** A table whose cells are all as wide as prose is read a column at a time. `TestATableOfWideColumnsKeepsItsRows` shows this, and is expected to fail.

@@ -29,7 +29,7 @@ type Link struct {
 	IsPager bool   // its words are those of a link to a second page, such as "2"
 }
 
-var pagerWords = dfa.MustCompile(`(?i)^\W*((\pL+ )?2|(next|weiter|nächste|suivante?|siguiente|successiva|próxima|volgende|далее)( \S+){0,2}|[›»>→])\W*$`)
+var pagerWords = dfa.MustCompile(`(?i)^[^\pL\d]*(((page|seite|p[aá]gina|strona|sayfa|sivu|sida|страница) )?2|(next|weiter|nächste|suivante?|siguiente|successiva|próxima|volgende|далее)( \S+){0,2}|[›»>→])[^\pL\d]*$`)
 
 func (o *outline) ownLinks() (links []Link) {
 	isNext := func(n *html.Node) bool { return strings.Contains(strings.ToLower(attribute(n, "rel")), "next") }

@@ -78,7 +78,7 @@ func (o *outline) isSectionHeading(line int) bool {
 }
 
 // datedAddress is that of a story, and not of a place or a person.
-var datedAddress = dfa.MustCompile(`/(19|20)\d\d[-/]`)
+var datedAddress = dfa.MustCompile(`/(19|20)\d\d[-/]\w`)
 
 // firstLink gives a line that has none its own part, and no address.
 func (o *outline) firstLink(l line) link {

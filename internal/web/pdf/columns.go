@@ -75,7 +75,7 @@ func (r row) compare(l line) int {
 
 // isBeside reports whether a column has further cells of some rows. Two columns of prose are both wide, and are read one after the other.
 func isBeside(column []line, rows []row) bool {
-	const widestValue, widestLabel = 7, 16 // on average, in heights of a line
+	const widestFigure, widestValue, widestLabel = 3, 7, 16 // on average, in heights of a line
 	var level, added, present float64
 	isTable := false
 	for _, l := range column {
@@ -89,7 +89,8 @@ func isBeside(column []line, rows []row) bool {
 		level, added, present = level+1, added+l.width()/l.height(), present+rows[i][0].width()/rows[i][0].height()
 		isTable = isTable || level > 1 || len(rows[i]) > 1
 	}
-	return isTable && min(added, present) < widestValue*level && max(added, present) < widestLabel*level
+	narrow, wide := min(added, present), max(added, present)
+	return isTable && (narrow < widestFigure*level || narrow < widestValue*level && wide < widestLabel*level)
 }
 
 func (r row) letters() (run []letter) {

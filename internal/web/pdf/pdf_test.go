@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // file makes a PDF with a page for each list of drawing commands. What follows a "|" is the page's annotations,
@@ -470,5 +472,28 @@ func TestAMinusOfSymbolLeavesNoDoubt(t *testing.T) {
 	encoded := strings.Replace(string(file(text(700, "Low: A12"))), "/Helvetica", "/ABCDEF+SymbolMT/Encoding<</Differences[65/uniF02D]>>", 1)
 	if d, err := extract(request{File: []byte(encoded), MaxText: 1000}); !strings.Contains(d.Text, "\uf02d12") || d.Cut {
 		t.Errorf("got %+v, %v", d, err)
+	}
+}
+
+// byColumns draws one column and then another, and returns the last line that is read.
+func byColumns(left, right string) string {
+	var page string
+	for i := range 6 {
+		page += at(10, float64(50+350*(i/3)), float64(700-15*(i%3)), []string{left, right}[i/3])
+	}
+	lines := strings.Split(strings.TrimSpace(must(extract(request{File: file(page), MaxText: 2000})).Text), "\n")
+	return lines[len(lines)-1]
+}
+
+func TestFiguresJoinLabelsOfAnyWidth(t *testing.T) {
+	if got := byColumns("Kessa container terminal, inner harbour and northern approaches", "53"); !strings.HasPrefix(got, "Kessa") || !strings.HasSuffix(got, "53") {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestATableOfWideColumnsKeepsItsRows(t *testing.T) {
+	known.Bug(t, "READ32", "its rows are lost")
+	if got := byColumns("Kessa container terminal", "Closed until further notice"); !strings.HasPrefix(got, "Kessa") {
+		t.Errorf("its rows are lost: %q", got)
 	}
 }
