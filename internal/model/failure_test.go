@@ -276,3 +276,10 @@ func TestAProbeThatFailsNeitherVouchesForAPromptNorLosesItsReply(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerThatTakesNoProbeOfAnyLengthIsStillHeard(t *testing.T) {
+	r := room{probing: semaphore.NewWeighted(1)}
+	if err := r.check(t.Context(), Request{Material: strings.Repeat("pier", 900)}, 900, func(Request) (int, error) { return 0, ErrRejected }); err != nil {
+		t.Error(err)
+	}
+}

@@ -28,7 +28,8 @@ type room struct {
 }
 
 // check returns [ErrPromptCut] if the server, which counted so many tokens, did not take all of a request.
-// It may call probe, which returns the count for another request. A server that counts nothing cannot be checked.
+// It may call probe, which returns the count for another request. A server cannot be checked
+// if it counts nothing, or rejects probes for their form and not their length.
 func (r *room) check(ctx context.Context, request Request, counted int, probe func(Request) (int, error)) error {
 	cut := func() error {
 		return fmt.Errorf("%w, and counted %d tokens of about %d", ErrPromptCut, counted, request.size())
@@ -66,6 +67,10 @@ func (r *room) check(ctx context.Context, request Request, counted int, probe fu
 		fits = max(fits, int(r.shown.Load()))
 	}
 	isWhole, err := addsUp(request, counted, fits, probe)
+	if errors.Is(err, errTakesNoProbe) {
+		r.shown.Store(int64(most))
+		return nil
+	}
 	if err == nil && !isWhole {
 		return cut()
 	}
@@ -109,12 +114,17 @@ func (r *room) stretch(ctx context.Context, request Request, counted, most int, 
 	return more, nil
 }
 
+var errTakesNoProbe = errors.New("it rejects even the shortest probe")
+
 // addsUp has the material counted in pieces that surely fit, and compares their sum.
 func addsUp(request Request, counted, fits int, probe func(Request) (int, error)) (bool, error) {
 	const mostPieces, tokensAtAnEdge = 16, 4
 	left := request.Material
 	request.Material = "."
 	bare, err := probe(request)
+	if bare == 0 && errors.Is(err, ErrRejected) && !errors.Is(err, ErrRefused) {
+		return false, errTakesNoProbe
+	}
 	if bare == 0 && err != nil {
 		return false, err
 	}

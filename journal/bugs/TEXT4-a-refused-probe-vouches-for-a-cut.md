@@ -9,3 +9,5 @@ A tester of the reader's fixes found it. A correction was cut off, and the old f
 **Test.** `TestAProbeThatFailsNeitherVouchesForAPromptNorLosesItsReply`.
 
 **Cost, and what is left.** With a context of 16,384 tokens, a prompt of over about 13 kB takes some three more calls each time, and twice the tokens.
+
+**What failed.** The first form of the fix left a dev network with no answers, since its stub models reject every probe. A server that rejects even the shortest cannot be checked, and is heard: see `TestAServerThatTakesNoProbeOfAnyLengthIsStillHeard`.
