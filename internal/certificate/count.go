@@ -206,7 +206,7 @@ func (k *Counter) placeOf(said Said, lent *ruledVote) uint16 {
 		v.Shown = v.Answer
 	}
 	v.lacks = k.lacks(vote, v.Ruled)
-	if v.lacks != contract.NoLink && k.q.Held() != nil && !k.isNews(v.Ruling.Award) {
+	if v.lacks != contract.NoLink && k.q.Held() != nil && !k.isNews(vote, v.Ruling.Award) {
 		v.Waits = true
 	}
 	v.resolved, v.reported = k.resolve(v.Ruled), k.asCase.IsReport(v.Ruled)

@@ -211,8 +211,27 @@ func (k *Counter) Refutes() bool {
 
 // isNews reports whether a try may give an award without a link. The count that gave the kept one
 // has been made, and pages that have gone since could bring back the old one.
-func (k *Counter) isNews(award int64) bool {
-	return award != k.q.keptAward() && award != k.q.Outcome().ownAward()
+func (k *Counter) isNews(vote contract.Vote, award int64) bool {
+	kept := k.q.Held().Kept
+	hasGone := func(site int) bool { return site >= len(vote.Voices) || vote.Voices[site].Kind != contract.Speaks }
+	switch award {
+	case k.q.keptAward():
+		return false
+	case k.q.Outcome().ownAward():
+		spoke := kept.speaking(k.asCase.Template())
+		return len(spoke) > 0 && !slices.ContainsFunc(spoke, hasGone)
+	}
+	return true
+}
+
+func (r *Round) speaking(t *contract.Template) (sites []int) {
+	return r.mostly(t, r.Hearing.Revealed(), contract.Speaks)
+}
+
+// HearsAllOf reports whether every site that spoke in an earlier round speaks in this one.
+func (r *Round) HearsAllOf(earlier *Round, t *contract.Template) bool {
+	speaking := r.speaking(t)
+	return !slices.ContainsFunc(earlier.speaking(t), func(site int) bool { return !slices.Contains(speaking, site) })
 }
 
 func (r *Round) ownAward() int64 { return r.RuledAs(contract.Answer{}).Ruling.Award }

@@ -318,16 +318,45 @@ func shaken(paid int64, then func(now time.Time) []any) func(*court) {
 }
 
 func TestALinkThatNeverLoadsHidesNoOtherThatDoes(t *testing.T) {
+	invented := []string{"a/news/7", "b/news/7", "c/news/7"}
+	correctedThenGone := func(linksLoad bool) func(*court) {
+		return func(c *court) {
+			id := c.reportedClaim()
+			c.appeal(certificate.Payer, id, invented...)
+			c.run(30 * time.Second)
+			reports := c.report("a b c", "1", closedHours(31))
+			c.run(time.Minute)
+			for _, address := range reports {
+				delete(c.web, address)
+			}
+			if c.roll("a b c"); linksLoad {
+				c.publish("a b c", "7", january(14), "Kessa has a new crane.")
+			}
+			c.expectFinal(id, 0)
+		}
+	}
 	held := func(c *court) (id record.QuestionID) {
 		id = c.reportedClaim()
-		invented := []string{"a/news/7", "b/news/7", "c/news/7"}
 		links := c.correct("a b c")
 		c.strike("news/2", pageDown, time.Minute)
 		c.appeal(certificate.Payer, id, append(links, invented...)...)
 		return id
 	}
 	inCourt(t, map[string]func(*court){
-		"the corrections come back": func(c *court) { c.expectFinal(held(c), 0) },
+		"the corrections come back":                    func(c *court) { c.expectFinal(held(c), 0) },
+		"reports are corrected in place, and then go":  correctedThenGone(false),
+		"and the links then load, with nothing to say": correctedThenGone(true),
+		"a claimant's links freeze no false figure": func(c *court) {
+			c.report("a b c", "1", closedHours(31))
+			c.coverByFeeds("a b c")
+			id := c.accepted(c.claim(), 0)
+			c.report("a b c", "1", closedHours(55))
+			c.appeal(certificate.Claimant, id, invented...)
+			c.run(30 * time.Second)
+			c.correct("a b c")
+			c.listCorrections("a b c")
+			c.expectFinal(id, 0)
+		},
 		"and are corrected again": func(c *court) {
 			id := held(c)
 			c.run(courtHold / 4)

@@ -200,9 +200,13 @@ func TestAHoldDoesNotKeepAnotherAppealWaiting(t *testing.T) {
 		c.appealWith(certificate.Claimant, errata)
 		c.run(after)
 		c.mind = func(d kernel.Duty) conduct { return without(contract.LinkDown, [...]float64{1: 53, 2: 31}[d.Stage]) }
+		const correction = "http://b.example/news/correction"
+		c.articles = func(d kernel.Duty) []string { return [...][]string{2: {correction}}[d.Stage] }
 		c.appealWith(certificate.Payer)
 		c.run(10 * time.Second)
-		c.all(without(contract.LinkDown, 53))
+		c.mind = func(d kernel.Duty) conduct { // Only a seat that is given its address finds it now.
+			return without(contract.LinkDown, map[bool]float64{false: 53, true: 31}[slices.Contains(d.Relied, correction)])
+		}
 		c.expectHeldFor(c.expect(0, certificate.Lost, certificate.Won), holdPatience)
 	}
 }

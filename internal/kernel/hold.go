@@ -46,6 +46,11 @@ func (k *Kernel) afterTry(q *Question, try *Hearing, r *certificate.Round, state
 	k.afterAppeal(q, r.Appeal)
 }
 
+// missesRefuting reports whether a site has fallen silent, of those that gave an earlier try another answer than the kept one.
+func (q *Question) missesRefuting(try *certificate.Round) bool {
+	return q.is.Refuting != nil && q.is.Refuting.LeavesAnswer() && !try.HearsAllOf(q.is.Refuting, q.asked.Template())
+}
+
 // noteRefuting keeps a try whose seats show the kept count to be wrong. The hold goes on, since the link may yet load for all.
 func (k *Kernel) noteRefuting(q *Question, try *Hearing, r certificate.Round, t count.Tally, c *counter) {
 	r.Count.Verdict = cmp.Or(certificate.CountOf(t).Verdict, certificate.Short)
@@ -53,7 +58,7 @@ func (k *Kernel) noteRefuting(q *Question, try *Hearing, r certificate.Round, t 
 	if r.DividedByLink() {
 		q.is.Refuting = &r
 		k.memoriseArticles(q, try, &r)
-	} else if q.is.Refuting != nil && q.is.Refuting.LeavesAnswer() && c.RepeatsKept() {
+	} else if q.is.Refuting != nil && q.is.Refuting.LeavesAnswer() && c.RepeatsKept() && !q.missesRefuting(&r) {
 		q.is.Refuting = nil
 	}
 }

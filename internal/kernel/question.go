@@ -255,6 +255,10 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 		}
 		round.Count.Verdict = cmp.Or(certificate.CountOf(tally).Verdict, certificate.Short)
 	}
+	if round.Count.Verdict == certificate.Passed && q.missesRefuting(&round) {
+		k.afterTry(q, h, &round, count.Unheard)
+		return
+	}
 	var failure error
 	if round.Count.Verdict == certificate.Passed {
 		if k.weighsTexts(q, h, &round, counter) {

@@ -1,6 +1,6 @@
 # SUM9: under `pays: once`, a claim on a kept loss is told that it is outside the cover
 
-**Found by** the rule `never_lower` of `TestHindsight`, on seed 98363. It is open, and no fix has been tried.
+**Found by** the rule `never_lower` of `TestHindsight`, on seed 98363. SUM8's fix mended it.
 
 **How it shows.** A loss of 2,000 comes, and both sides agree to a move with `keep`. The claim names no edition, and gets 0 with the note `outside_cover`. A later loss of 600 then uses up the award.
 
@@ -8,4 +8,4 @@
 
 **What was undone.** The rule was given a claimant who always names the edition. A review restored it.
 
-**Test.** `TestAClaimThatPaysOnceIsAskedUnderAKeptEdition`, which is expected to fail.
+**Test.** `TestAClaimThatPaysOnceIsAskedUnderAKeptEdition`.
