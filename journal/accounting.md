@@ -24,7 +24,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 11 | A false quorum, a shared mistake or a planted order | Limit | Validators have [nothing else to go by](a-false-quorum.md) |
 | 12 | The odds in small networks | Limit | [H11](bugs/H11-risk-spent-again.md). A template that asks for less risk is still taken, and told what the network reaches |
 | 13 | Liars pass a wrong "no" one time in a hundred | Open | KNOWN13, where it closes a market. Any other can be claimed again, and is within promise 7 |
-| 14 | A watch misses a brief incident, pays by luck, or follows one edition | Fixed, open, and a limit | [OLD10](bugs/OLD10-one-reading-passed-three-counts.md), [OWE6](bugs/OWE6-keep-blinded-a-watch.md). Open: SUM8. Nobody looks between two checks |
+| 14 | A watch misses a brief incident, pays by luck, or follows one edition | Fixed in part | [OLD10](bugs/OLD10-one-reading-passed-three-counts.md), [OWE6](bugs/OWE6-keep-blinded-a-watch.md), [SUM8](bugs/SUM8-a-watch-gets-less-than-claims-by-hand.md). Nobody looks between two checks. Checks still read only the newest sources, and no cure was tried |
 | 15 | A judged file is swapped | Fixed, and a limit | [OLD11](bugs/OLD11-swapped-work-wins.md), which also shows why it takes a pin |
 | 16 | Close calls, and 60% who lie or misread | Limit | The votes are those of a true answer: [H60](bugs/H60-an-appeal-kept-an-old-figure.md) |
 | 17 | Liars move a number or invent a passage; an old text stays | Limit | No money turns on them: [H62](bugs/H62-a-few-sites-corrected-an-answer.md) |
@@ -124,9 +124,9 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | W21 | A changed export fails, but some of it is the network's word | Mended | Both hold, since the seal covers what is not recomputed. API.md now speaks of older records |
 | W22 | An incident pays once, within a limit | Fixed, and a limit | [PAY10](bugs/PAY10-a-payment-escapes-the-limit.md), [SUM5](bugs/SUM5-a-deductible-falls-on-the-first-claim.md). A final payment cannot be taken back, and a period never passes its highest limit |
 | W23 | A covered incident is paid, but a bare day may not be | Fixed, open, and a limit | Row 30. Open: OWE10 |
-| W24 | A watched policy needs no claims | Open, and a limit | Open: SUM8. Nobody looks between checks. A payer can still pause its watches, which was not examined |
+| W24 | A watched policy needs no claims | Fixed, and a limit | [SUM8](bugs/SUM8-a-watch-gets-less-than-claims-by-hand.md). Nobody looks between checks. A payer can still pause its watches, which was not examined |
 | W25 | A payer cannot shut its claimant out | Open | M10, OLD29 |
-| W26 | A payer cannot move away from a loss | Fixed, and open | [PAY9](bugs/PAY9-a-move-poisons-the-state.md), [PAY15](bugs/PAY15-a-move-holds-a-loss-for-months.md), [SUM1](bugs/SUM1-a-look-back-came-too-late.md), [OWE6](bugs/OWE6-keep-blinded-a-watch.md). Open: SUM8, SUM9. With no `incident`, nothing dates a loss |
+| W26 | A payer cannot move away from a loss | Fixed in part | [PAY9](bugs/PAY9-a-move-poisons-the-state.md), [PAY15](bugs/PAY15-a-move-holds-a-loss-for-months.md), [SUM1](bugs/SUM1-a-look-back-came-too-late.md), [SUM9](bugs/SUM9-a-kept-loss-is-outside-cover.md). For watches, see row 14. With no `incident`, nothing dates a loss |
 | W27 | A change or a load is all or none, for one request | Fixed in part | [PAY6](bugs/PAY6-amend-by-filter-skips-silently.md) and [PAY7](bugs/PAY7-filters-cannot-be-run-again.md) make it safe to run again. One change across requests was not tried |
 | W28 | Events are kept, and come at least once | Limit | [ST-29](bugs/ST-29-liar-excused-beside-a-slow-donor.md). A webhook that is newer than the backup was on the lost disk alone |
 | W29 | A reboot of a third can need `vouch` | Limit | Row 36. MONITORING.md now says so |
