@@ -25,6 +25,7 @@ func (c *Contract) placeDeductible(p *placement, payment payout.Payment, relief 
 		p.event.portion(revision).Had.Owed += p.relieved
 		c.spendCredit(revision, p.relieved)
 	}
+	c.followAnchor(p)
 	brought := c.release(p)
 	if brought > 0 {
 		payment.Paid, p.work = plus(payment.Paid, brought), p.work+p.asCase.Template().Work.Settle
@@ -99,6 +100,19 @@ type standby struct {
 	_      struct{} `cbor:",toarray"`
 	Anchor int64    // of the event that it leaves out
 	State  []byte
+}
+
+// followAnchor keeps each standby with its event, if a claim gives that a new anchor and leaves none of the period's awards behind.
+func (c *Contract) followAnchor(p *placement) {
+	if p.retaken == nil || p.ruling.Award == 0 {
+		return
+	}
+	for period := range c.History {
+		isLeft := func(o offer) bool { return o.Had.Awarded > 0 && c.periodOf(o.Revision) == period }
+		if s := c.History[period].Standby; s != nil && s.Anchor == p.retaken.Anchor && !slices.ContainsFunc(p.retaken.Offers, isLeft) {
+			c.History[period].Standby = &standby{Anchor: p.event.Anchor, State: s.State}
+		}
+	}
 }
 
 // standbyGrowth returns by how many bytes a period's standby could still grow.

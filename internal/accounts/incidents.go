@@ -16,17 +16,20 @@ import (
 // for a policy's ten thousandth than for its first. Times are Unix seconds.
 //
 // Invariant: an event only grows. So a beginning that has been settled stays
-// part of one that has had its award, and nothing is paid for it twice.
+// part of one that has had its award, and nothing is paid for it twice. An offered
+// or partial one may give way to another, but its money goes there too.
 type event struct {
 	_           struct{} `cbor:",toarray"`
 	Anchor      int64
 	First, Last int64           // the beginnings that have been settled
-	Edges       [2]payout.Tally // of the beginnings within the tolerance of each end of its hours
+	Edges       [2]payout.Tally // of the beginnings within the tolerance of each end of its hours, but for Offers
 
 	// Its anchor, first and last again, had each beginning been as early as its span allows, and as late.
 	Early, Late bounds
 	Doubted     bool // any span was wide, which also leaves Edges in doubt
 	IsPartial   bool // it has had only what it adds to others, with which it may be one incident
+
+	Filled contract.Span // of the last beginning to add to it, whose award accounts for all that it has had
 
 	Offered bool // its anchor is only an offered edition's word, so it lends no worse terms: see offers.go
 	Moves   int  // that its policy had had, by the edition that gave its anchor
@@ -41,6 +44,7 @@ type event struct {
 
 	// These are as one claim finds it: see [event.under].
 	beside []portion // of those others
+	left   *event    // the one that it has taken offered money from, without that
 	had    payout.Tally
 	Award  int64 `cbor:"-"` // only a greater one brings it more
 }
@@ -176,21 +180,18 @@ func (b *Books) eventOf(contract string, in contract.Incident, revision int) eve
 func (b *Books) eventFor(contract string, in contract.Incident, revision int, isOffered bool) event {
 	var including []event
 	var brought payout.Tally
+	var left *event
 	for _, e := range b.eventsAround(contract, in) {
-		had, isNear := e.offeredNear(in)
-		if e.near(in) && e.edge(in).Awarded > had.Awarded {
-			had = *e.edge(in)
-		}
-		if e.includes(in) || isOffered && isNear && e.distance(in) <= in.Reach() {
+		if e.includes(in) || isOffered && e.hasOfferNear(in) && e.distance(in) <= in.Reach() {
 			including = append(including, e.under(b.Peek(contract), revision))
-		} else if had.Awarded > brought.Awarded {
-			brought = had
+		} else if had, rest := e.giveUp(in); had.Awarded > brought.Awarded {
+			brought, left = had, rest
 		}
 	}
 	if including != nil {
 		return slices.MaxFunc(including, byAward)
 	}
-	fresh := event{Anchor: in.Began, First: in.Began, Last: in.Began}
+	fresh := event{Anchor: in.Began, First: in.Began, Last: in.Began, left: left}
 	if brought.Awarded == 0 {
 		return fresh
 	}
@@ -235,8 +236,8 @@ func (b *Books) noteAward(ask *Ask, p placement, payment payout.Payment) event {
 	added := payment.Tally().Plus(payout.Tally{Owed: p.relieved})
 	own := e.portion(p.ruling.Terms)
 	own.Had, own.Charged = own.Had.Plus(payment.Tally()), own.Charged+payment.Paid
-	if e.distance(in) > in.Within-in.Tolerance {
-		*e.edge(in) = e.edge(in).Plus(portable(added))
+	if added != (payout.Tally{}) || e.Filled == (contract.Span{}) {
+		e.Filled = p.span
 	}
 	isFulfilled := b.fulfil(ask, &e, p.ruling.Award)
 	if in.Began <= e.First && !isFulfilled || p.relieved < 0 { // A watch's finding may now have other terms, as a later part of it, or be due its credit.
@@ -248,6 +249,8 @@ func (b *Books) noteAward(ask *Ask, p placement, payment payout.Payment) event {
 	}
 	if isOffered || e.Offered {
 		e.noteOffer(offer{Span: p.span, Revision: p.ruling.Terms, Had: added})
+	} else if e.distance(in) > in.Within-in.Tolerance {
+		*e.edge(in) = e.edge(in).Plus(portable(added))
 	}
 	if !isOffered || e.Offered {
 		e.grow(in.Began, p.span)

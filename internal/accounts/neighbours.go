@@ -21,15 +21,28 @@ func (b *Books) placeAmongEvents(ask *Ask, p *placement) (beside []event) {
 		return nil
 	}
 	wide := earliest
-	wide.Within += 2 * widest
-	related := slices.DeleteFunc(b.eventsAround(ask.Contract, wide), func(e event) bool {
-		return !e.includes(earliest) && !e.isStraddled(earliest, latest)
-	})
+	wide.Within += earliest.Reach() + 2*widest
+	c, around := b.Peek(ask.Contract), b.eventsAround(ask.Contract, wide)
+	around = withoutFilled(ask.Case.Template(), around, earliest, latest)
+	related := slices.DeleteFunc(slices.Clone(around), func(e event) bool { return e.excludes(earliest, latest) })
+	if !c.onlyOffers(ask, p.incident) && p.resolve(c, related, earliest, latest) {
+		return nil
+	}
 	mayJoin := func(e event) bool {
 		return !e.isStraddled(earliest, latest) || e.holds(p.span) || e.Moves > ask.Edition.Moves
 	}
-	if slices.ContainsFunc(related, func(e event) bool { return !mayJoin(e) || e.IsPartial && len(related) > 1 }) {
-		p.placeBeside(b.Peek(ask.Contract), related, mayJoin)
+	// Left open, a claim could not retake an offered event, which would then stand in the way of other losses too.
+	stays := func(e event) bool { return !c.mayRetake(ask, p.incident, e) }
+	parts := possibleParts(ask.Case.Template(), related, around)
+	if parts != nil || slices.ContainsFunc(related, func(e event) bool { return !mayJoin(e) || e.IsPartial && len(related) > 1 }) {
+		hasHadIt := func(e event) bool {
+			same := e.hasSpan(p.span)
+			return same && e.IsPartial || (same || !e.isStraddled(earliest, latest)) && p.ruling.Award <= e.under(c, p.ruling.Terms).Award
+		}
+		p.placeBeside(c, related, parts, mayJoin)
+		if !slices.ContainsFunc(related, hasHadIt) && slices.ContainsFunc(related, stays) {
+			p.mustAdd()
+		}
 		return related
 	}
 	for _, e := range related {
@@ -37,27 +50,82 @@ func (b *Books) placeAmongEvents(ask *Ask, p *placement) (beside []event) {
 		if !same && !e.isStraddled(earliest, latest) {
 			continue
 		}
-		p.event = slices.MaxFunc([]event{e.under(b.Peek(ask.Contract), p.ruling.Terms), p.event}, byAward)
+		p.event = slices.MaxFunc([]event{e.under(c, p.ruling.Terms), p.event}, byAward)
 		if !same {
+			p.certainty = max(p.certainty, leastIsKnown)
+		}
+		if !same && stays(e) {
 			p.mustAdd()
 		}
 	}
 	return nil
 }
 
-// placeBeside counts against a claim all that some events have had, since it may be one incident with them. It is owed
+// withoutFilled leaves out the partial events whose money is all for a loss apart from the event that surely includes an incident.
+func withoutFilled(template *contract.Template, around []event, earliest, latest contract.Incident) []event {
+	i := slices.IndexFunc(around, func(e event) bool { return e.includes(earliest) && !e.isStraddled(earliest, latest) })
+	if i < 0 {
+		return around
+	}
+	home := around[i]
+	return slices.DeleteFunc(around, func(e event) bool {
+		isHomeToo := e.includes(earliest) && !e.isStraddled(earliest, latest)
+		return e.IsPartial && !isHomeToo && home.excludes(template.IncidentAt(e.Filled.First), template.IncidentAt(e.Filled.Last))
+	})
+}
+
+// possibleParts returns the other partial events that may be one incident with any of some events.
+func possibleParts(template *contract.Template, related, around []event) (parts []event) {
+	for _, part := range around {
+		isIt := func(e event) bool { return e.Anchor == part.Anchor }
+		mayHaveIt := func(e event) bool {
+			return e.isStraddled(template.IncidentAt(part.Early.Anchor), template.IncidentAt(part.Late.Anchor))
+		}
+		if part.IsPartial && !part.Offered && !slices.ContainsFunc(related, isIt) && slices.ContainsFunc(related, mayHaveIt) {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// resolve lets a claim that dates a partial event better take its place: as an incident of its own, or as a part of the one
+// that surely includes it. It may be another loss of that day, so its award must account for all the money that goes with it.
+func (p *placement) resolve(c *Contract, related []event, earliest, latest contract.Incident) bool {
+	i := slices.IndexFunc(related, func(e event) bool {
+		return e.IsPartial && len(e.Offers) == 0 && len(e.Untraced) == 0 && e.holds(p.span) && !e.hasSpan(p.span)
+	})
+	if i < 0 || len(related) > 2 {
+		return false
+	}
+	own := event{Anchor: p.incident.Began, First: p.incident.Began, Last: p.incident.Began, Moves: related[i].Moves}
+	if len(related) == 2 {
+		if own = related[1-i]; own.Offered || own.isStraddled(earliest, latest) {
+			return false
+		}
+	}
+	for _, s := range related[i].Portions {
+		sum := own.portion(s.Revision)
+		sum.Had, sum.Charged = sum.Had.Plus(s.Had), sum.Charged+s.Charged
+	}
+	if own = own.under(c, p.ruling.Terms); p.ruling.Award < max(own.had.Awarded, own.had.Paid) {
+		return false
+	}
+	p.event, p.retaken = own, &event{Anchor: related[i].Anchor}
+	return true
+}
+
+// placeBeside counts against a claim all that some events and their possible parts have had, since it may be one incident with them. It is owed
 // the rest in any case. Unless it can join one, it begins its own, which a claim that is dated apart from the others can fill up.
-func (p *placement) placeBeside(c *Contract, related []event, mayJoin func(event) bool) {
+func (p *placement) placeBeside(c *Contract, related, parts []event, mayJoin func(event) bool) {
 	home := slices.IndexFunc(related, func(e event) bool { return e.hasSpan(p.span) })
-	same := home >= 0
-	if !same {
+	if home < 0 {
 		home = slices.IndexFunc(related, mayJoin)
 	}
 	own := event{Anchor: p.incident.Began, First: p.incident.Began, Last: p.incident.Began}
 	if home >= 0 {
 		own = related[home]
 	}
-	for i, e := range related {
+	for i, e := range slices.Concat(related, parts) {
 		if i != home {
 			own.beside = append(own.beside, e.Portions...)
 		}
@@ -65,16 +133,12 @@ func (p *placement) placeBeside(c *Contract, related []event, mayJoin func(event
 			p.certainty = inDoubt
 		}
 	}
-	own.IsPartial = true
+	own.IsPartial = own.IsPartial || p.ruling.Award > own.under(c, p.ruling.Terms).Award
 	p.event, p.certainty = own.under(c, p.ruling.Terms), max(p.certainty, leastIsKnown)
-	if !same {
-		p.mustAdd()
-	}
 }
 
 // mustAdd leaves a claim open if it adds nothing to what it may be part of, since it may as well be owed in full.
 func (p *placement) mustAdd() {
-	p.certainty = max(p.certainty, leastIsKnown)
 	if p.ruling.Award <= p.event.Award {
 		p.certainty = inDoubt
 	}
@@ -97,6 +161,10 @@ func (e *event) hasSpan(span contract.Span) bool {
 
 func (e *event) holds(span contract.Span) bool {
 	return e.Early.Anchor <= span.First && span.Last <= e.Late.Anchor
+}
+
+func (e *event) excludes(earliest, latest contract.Incident) bool {
+	return !e.includes(earliest) && !e.isStraddled(earliest, latest)
 }
 
 // isStraddled reports whether an incident that began between two others is neither surely part of the event, nor surely apart from it.

@@ -55,21 +55,52 @@ func (e *event) noteOffer(o offer) {
 	known.Had = known.Had.Plus(o.Had)
 }
 
-// offeredNear returns what was added by the offers that an incident cannot be told from, and whether there are any.
-func (e *event) offeredNear(in contract.Incident) (had payout.Tally, isNear bool) {
-	for _, o := range e.Offers {
-		if o.gap(contract.Span{First: in.Began, Last: in.Began}) <= in.Tolerance {
-			had, isNear = had.Plus(portable(o.Had)), true
+// near reports whether an incident cannot be told from an offer.
+func (o offer) near(in contract.Incident) bool {
+	return o.gap(contract.Span{First: in.Began, Last: in.Began}) <= in.Tolerance
+}
+
+func (e *event) hasOfferNear(in contract.Incident) bool {
+	return slices.ContainsFunc(e.Offers, func(o offer) bool { return o.near(in) })
+}
+
+// giveUp returns what an incident just outside the event brings along from it. What offers added must count only once,
+// so if any of that goes, it also returns the event without it.
+func (e event) giveUp(in contract.Incident) (brought payout.Tally, rest *event) {
+	if e.near(in) {
+		brought = *e.edge(in)
+	}
+	e.Offers = slices.Clone(e.Offers)
+	for i, o := range e.Offers {
+		middle := contract.Incident{Began: (o.Span.First + o.Span.Last) / 2}
+		isAtEdge := e.edge(middle) == e.edge(in) && e.distance(middle) > in.Within-in.Tolerance
+		if o.near(in) || e.near(in) && isAtEdge {
+			brought, rest = brought.Plus(portable(o.Had)), &e
+			e.deduct(o)
+			e.Offers[i].Had = payout.Tally{}
 		}
 	}
-	return had, isNear
+	return brought, rest
+}
+
+// deduct takes what an offer added out of the event's portions, as far as they still have it, and returns that.
+func (e *event) deduct(o offer) payout.Tally {
+	had := &e.portion(o.Revision).Had
+	taken := payout.Tally{Awarded: min(o.Had.Awarded, had.Awarded), Owed: min(o.Had.Owed, had.Owed), Paid: min(o.Had.Paid, had.Paid)}
+	*had = had.Plus(payout.Tally{Awarded: -taken.Awarded, Owed: -taken.Owed, Paid: -taken.Paid})
+	return taken
+}
+
+// mayRetake reports whether only offered editions have anchored an event, and a question's is one that the claimant trusts.
+func (c *Contract) mayRetake(ask *Ask, in contract.Incident, e event) bool {
+	return e.Offered && !c.onlyOffers(ask, in) && (ask.Edition.Moves < len(c.Moves) || c.Withdrawn(c.Edition(e.Moves)))
 }
 
 // retake lets an edition that the claimant trusts anchor an event that only offered ones had. The
 // offers that lie apart from the new anchor leave it, each with its money, and become an event of their own.
 func (b *Books) retake(ask *Ask, p *placement) {
 	c, was, in := b.Peek(ask.Contract), p.event, p.incident
-	if !was.Offered || c.onlyOffers(ask, in) || ask.Edition.Moves == len(c.Moves) && !c.Withdrawn(c.Edition(was.Moves)) {
+	if !c.mayRetake(ask, in, was) {
 		return
 	}
 	own := event{Anchor: in.Began, First: in.Began, Last: in.Began, Portions: was.Portions, Moves: ask.Edition.Moves}
@@ -80,9 +111,7 @@ func (b *Books) retake(ask *Ask, p *placement) {
 			own.noteOffer(o)
 			continue
 		}
-		had := &own.portion(o.Revision).Had
-		o.Had = payout.Tally{Awarded: min(o.Had.Awarded, had.Awarded), Owed: min(o.Had.Owed, had.Owed), Paid: min(o.Had.Paid, had.Paid)}
-		*had = had.Plus(payout.Tally{Awarded: -o.Had.Awarded, Owed: -o.Had.Owed, Paid: -o.Had.Paid})
+		o.Had = own.deduct(o)
 		p.retaken.noteOffer(o)
 	}
 	p.event = own.under(c, p.ruling.Terms)

@@ -155,6 +155,9 @@ func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 		if p.retaken != nil {
 			changed = b.keepLeftOut(c, p.retaken) || changed
 		}
+		if p.event.left != nil {
+			changed = b.keepEvent(c, *p.event.left) || changed
+		}
 		changed = b.keepEvent(c, b.noteAward(ask, p, settled.Payment)) || changed
 	}
 	if changed {

@@ -26,7 +26,7 @@ type placement struct {
 	ruling   contract.Ruling
 	incident contract.Incident
 	event    event  // that it counts as part of, if its policy keeps any
-	retaken  *event // what is left of one whose place that takes: see [Books.retake]
+	retaken  *event // what is left of one whose place that takes: see [Books.retake] and [placement.resolve]
 
 	afresh      []byte // if it takes the place of a [provisional], the state from before that
 	hasOwnTerms bool   // its incident surely began under those of its ruling

@@ -42,7 +42,7 @@ func TestWhatSettlePayDependsOnCannotBeAmended(t *testing.T) {
 		if refusal == nil || !strings.Contains(refusal.Detail, "renew the policy") {
 			t.Errorf("where pay reads it %s, the amendment gets %v", how, refusal)
 		}
-		l.must("payer", record.Amend, "p", `{"params":{"cover":9000}}`)
+		l.must("payer", record.Amend, "p", `{"params":{"cover":90000}}`)
 		if refusal := l.offer(l.sign("payer", record.Amend, "p", `{"params":{"payout":7}}`)); refusal != nil && !strings.Contains(refusal.Detail, "consent") {
 			t.Errorf("where pay reads it %s, a lower payout gets %v", how, refusal)
 		}

@@ -41,3 +41,32 @@ func TestVagueDatesNeverPayMoreThanTrueOnes(t *testing.T) {
 		})
 	}
 }
+
+// midnightBefore returns the hour at which another's day begins, in UTC.
+func midnightBefore(hour time.Duration) time.Duration {
+	return hour - time.Duration(founded.Add(hour*time.Hour).Hour())
+}
+
+// A strike of 5,000 begins at hour 0. One of 10,000 is known by a day that spans hours 46 to 96.
+func TestALossThatMayBePartOfAnotherIsPaidOnceWhenMoreIsKnown(t *testing.T) {
+	first := midnightBefore(300) - 60
+	for name, c := range map[string]struct {
+		reports []string
+		total   int64
+	}{
+		"dated apart":              {[]string{strikeWorth(first+90, 10), strikeWorth(first, 10)}, 20000},
+		"a later part dated apart": {[]string{strikeWorth(first+100, 10), strikeWorth(first, 10), strikeWorth(first-40, 11)}, 21000},
+		"dated within":             {[]string{strikeWorth(first+62, 10), strikeWorth(first+110, 5)}, 15000},
+		"an earlier part as great": {[]string{strikeWorth(first-40, 10)}, 10000},
+		"a trifle on that day":     {[]string{strikeWorth(first+90, 1), strikeWorth(first+62, 10), strikeWorth(first+90, 1)}, 11000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newScaled(t, "")
+			for range 2 {
+				r.tryEach(strikeWorth(first, 5), strikeOn(first+60, 600))
+				r.tryEach(c.reports...)
+				r.wantInAll(c.total)
+			}
+		})
+	}
+}

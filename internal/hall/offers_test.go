@@ -79,7 +79,7 @@ func TestNewAwardsNeedConsentWhereTheStateRationsThem(t *testing.T) {
 	r := newScaled(t, "", "settle: {", "settle: {pay: 'state.claims < 2 ? award : 0', ")
 	r.wantRefused("payer", record.Amend, "p", `{"params":{"payout":1}}`, "consent")
 	r.wantRefused("payer", record.Move, "p", `{"params":{"payout":1}}`, "consent")
-	r.must("payer", record.Amend, "p", `{"params":{"payout":1000,"cover":5000},"ends":"+30d"}`)
+	r.must("payer", record.Amend, "p", `{"params":{"payout":1000,"cover":95000},"ends":"+30d"}`)
 	for _, app := range []string{"payer", "claimant"} {
 		r.must(app, record.Move, "p", `{"params":{"payout":700},"propose":true}`)
 	}
@@ -96,6 +96,73 @@ func TestAFlatAwardNeedsConsentOnlyToBeLowered(t *testing.T) {
 	r.skipTo(34 * ledgerDay)
 	r.must("payer", record.Amend, "mill", `{"params":{"pass_mark":10,"bonus":500}}`)
 	r.wantRefused("payer", record.Amend, "mill", `{"params":{"bonus":1}}`, "consent")
+}
+
+func TestALowerLimitNeedsConsentWhereTheStateRationsAwards(t *testing.T) {
+	r := newRemoval(t)
+	r.publish(2, "settle: {", "settle: {pay: 'state.claims < 1 ? award : 0', ")
+	r.create("strike@2", "begun", `{"feed":"old","payout":1000,"cover":3500}`)
+	r.create("strike@2", "booked", `{"feed":"old","payout":1000,"cover":3500}`, `"cover":{"from":`+insuredAt(32*ledgerDay)+`}`)
+	r.must("payer", record.Amend, "booked", `{"params":{"cover":1},"from":`+insuredAt(34*ledgerDay)+`}`)
+	r.skipTo(36 * ledgerDay)
+	for _, kind := range []record.Kind{record.Amend, record.Move} {
+		r.wantRefused("payer", kind, "begun", `{"params":{"cover":1}}`, "consent")
+		r.wantRefused("payer", kind, "booked", `{"params":{"payout":1000000}}`, "consent")
+	}
+	r.must("payer", record.Amend, "booked", `{"ends":"+90d"}`)
+	r.must("payer", record.Amend, "booked", `{"params":{"payout":2000,"cover":3500}}`)
+}
+
+func TestAnOfferedDayVoidsNoLossOnEitherSide(t *testing.T) {
+	r := newScaled(t, "")
+	r.must("payer", record.Move, "p", `{"params":{"feed":"own"}}`)
+	midnight := midnightBefore(300)
+	for range 2 {
+		r.try(2, strikeOn(midnight, 300))
+		r.tryEach(strikeWorth(midnight-60, 5), strikeWorth(midnight+84, 5))
+		r.wantInAll(10000)
+	}
+}
+
+func TestWhatAnOfferPaidCountsAgainstOneLoss(t *testing.T) {
+	for name, c := range map[string]struct {
+		firstEdition int
+		offers       []time.Duration
+		second       time.Duration
+	}{
+		"near the second loss":     {1, []time.Duration{171}, 173},
+		"corrected toward it":      {2, []time.Duration{171, 173}, 175},
+		"corrected out of its own": {2, []time.Duration{171, 173, 175}, 175},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newScaled(t, "")
+			r.must("payer", record.Move, "p", `{"params":{"feed":"own"}}`)
+			r.try(c.firstEdition, strikeWorth(100, 5))
+			r.try(2, strikeWorth(c.offers[0], 10))
+			for _, hour := range c.offers[1:] {
+				r.try(2, strikeWorth(hour, 5))
+			}
+			for range 2 {
+				r.tryEach(strikeWorth(c.second, 5), strikeWorth(100, 10))
+				r.wantInAll(15000)
+				r.try(2, strikeWorth(c.offers[0], 10))
+			}
+		})
+	}
+}
+
+func TestARenewalGetsItsDeductibleBackAfterAnOffer(t *testing.T) {
+	r := newScaled(t, `"until":`+insuredAt(730*time.Hour),
+		"settle: {", "settle: {pay: 'math.greatest(award - math.greatest(3000 - state.claims, 0), 0)', ",
+		"paid > 0 ? state.claims + 1 : state.claims", "state.claims + award")
+	r.must("payer", record.Renew, "p", `{"ends":"+300d"}`)
+	r.skipTo(50 * ledgerDay)
+	for _, app := range []string{"payer", "claimant"} {
+		r.must(app, record.Move, "p", `{"params":{"feed":"new"},"propose":true}`)
+	}
+	r.try(2, strikeWorth(741, 10))
+	r.tryEach(strikeWorth(740, 10), strikeWorth(720, 10), strikeWorth(740, 10), strikeWorth(1000, 10))
+	r.wantInAll(14000)
 }
 
 func TestAKeepCutsNoDayOfAPolicyWithNoClaimant(t *testing.T) {
@@ -127,4 +194,13 @@ func TestAKeepAndARenewalCutNoDay(t *testing.T) { keepAndRenewOnTheLastDay(t, `{
 func TestAKeepAndARenewalWithNewParamsCutNoDay(t *testing.T) {
 	known.Bug(t, "OWE10", "has paid 0, want 1000")
 	keepAndRenewOnTheLastDay(t, `{"payout":2000}`)
+}
+
+func TestAnOfferAndARenewalWithNewParamsCutNoDay(t *testing.T) {
+	r := newRemoval(t, `"cover":{"until":`+insuredAt(721*time.Hour)+`}`)
+	r.must("payer", record.Move, "p", `{"params":{"feed":"own"}}`)
+	r.must("payer", record.Renew, "p", `{"ends":"+300d","params":{"payout":1001}}`)
+	r.skipTo(34 * ledgerDay)
+	r.try(1, strikeOn(719, 60))
+	r.wantInAll(1000)
 }
