@@ -28,20 +28,38 @@ type Move struct {
 	Earlier  record.Earlier
 	Template string   // of the edition that it ended
 	Params   [][]byte // and those of each revision that there was then
+	Later    [][]byte // and of those since: see [Books.passBack]
 	Outdated bool     // see [Contract.Outdated]
 	Carried  bool     // from rules 3, which asked no consent to leave an edition that needed a move
-	Notice   int64    // when the day on which it came is over, or new params begin, if its claimants have notice: see [Contract.calendar]
+	Notice   int64    // when the day on which it came is over, if its claimants have notice: see [Contract.calendar]
 }
 
 // Ends returns when the edition that it ended takes no more incidents. From the move until then, both editions do.
 func (m *Move) Ends() int64 { return max(m.From, m.Notice) }
 
-// endNotices lets no old edition last into new params, which it would not have.
-func (c *Contract) endNotices(at int64) {
+// passBack gives the params of a policy's last revision to each old edition that lasts into it, as far as that can take them.
+// It must not end there instead: a loss that is known only by its day would lie partly outside its cover.
+func (b *Books) passBack(v *visit, c *Contract) *Refusal {
+	last := len(c.History) - 1
+	r := &c.History[last]
 	c.Moves = slices.Clone(c.Moves)
-	for i := range c.Moves {
-		c.Moves[i].Notice = min(c.Moves[i].Notice, at)
+	for i, m := range c.Moves {
+		if r.Params == nil || m.Notice <= r.From {
+			continue
+		}
+		template, atMove := b.Template(m.Template), len(m.Params)-1
+		own := c.Under(record.Edition{Moves: i}).Params(atMove)
+		params := template.parsed.Follow(own, c.Params(atMove), r.Params)
+		v.work += time.Duration(contract.Weight(c.Params(atMove))+contract.Weight(r.Params)) * byteWork
+		if _, err := v.bind(template, params); err != nil {
+			params = own
+		}
+		if v.work > maxCreateWork && r.Kind != record.Cancel {
+			return tooManyChanges
+		}
+		c.Moves[i].Later = slices.Concat(m.Later, make([][]byte, last-len(m.Params)-len(m.Later)), [][]byte{params})
 	}
+	return nil
 }
 
 // Edition returns the one that followed so many moves, as things stand. An offer reaches only as far back as the edition before it.
@@ -84,7 +102,7 @@ func (c *Contract) Under(e record.Edition) *Contract {
 	for i := range view.History {
 		view.History[i].Params, view.History[i].terms = nil, nil
 	}
-	for i, params := range ended.Params {
+	for i, params := range slices.Concat(ended.Params, ended.Later) {
 		view.History[i].Params = params
 	}
 	return &view

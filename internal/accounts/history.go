@@ -220,7 +220,7 @@ func (b *Books) planRevision(v *visit, c *Contract, kind record.Kind, body []byt
 	}
 	e.store = func() { b.storeRevised(c) }
 	e.work = func() *Refusal {
-		refused := c.revise(v, template, r, change.Params)
+		refused := b.revise(v, c, template, r, change.Params)
 		if refused == nil && c.mayCrowdOut(template.parsed, e.now) {
 			return refusal(Conflict, "params", "%s, so the claimant's side must consent; send them as a move, with propose", crowdsOut)
 		}
@@ -231,13 +231,13 @@ func (b *Books) planRevision(v *visit, c *Contract, kind record.Kind, body []byt
 }
 
 // revise adds a revision to the caller's own copy of a policy. It is costly.
-func (c *Contract) revise(v *visit, template *Template, r Revision, changed json.RawMessage) *Refusal {
+func (b *Books) revise(v *visit, c *Contract, template *Template, r Revision, changed json.RawMessage) *Refusal {
 	refused := c.giveTerms(v, template, &r, changed)
 	c.History = append(c.History, r)
-	if changed != nil && !bytes.Equal(r.Params, merge(c.Params(len(c.History)-2), []byte("{}"))) {
-		c.endNotices(r.From)
+	if refused != nil {
+		return refused
 	}
-	return refused
+	return b.passBack(v, c)
 }
 
 // newestTerms returns the revision that an amendment would change: the latest that no

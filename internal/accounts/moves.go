@@ -81,7 +81,7 @@ func (b *Books) planMove(v *visit, c *Contract, body []byte) (*edit, *Refusal) {
 	}
 	e.work = func() *Refusal {
 		before := c.copy()
-		if refused := m.apply(v, c, e.now); refused != nil {
+		if refused := m.apply(b, v, c, e.now); refused != nil {
 			return refused
 		}
 		why := m.whyConsent(&before, c, e.now)
@@ -202,7 +202,7 @@ func (m *moving) whyConsent(before, after *Contract, now int64) string {
 
 // apply moves the caller's own copy of a policy. Short of a Replace, the params that could
 // be amended are, so a new threshold or payout never reaches back. It is costly.
-func (m *moving) apply(v *visit, c *Contract, now int64) *Refusal {
+func (m *moving) apply(b *Books, v *visit, c *Contract, now int64) *Refusal {
 	var amended contract.Members
 	if m.Earlier != record.Replace {
 		amended = m.to.parsed.Amendable(m.from.parsed, m.changed)
@@ -216,7 +216,7 @@ func (m *moving) apply(v *visit, c *Contract, now int64) *Refusal {
 	r, refused := c.revision(m.to.parsed, record.Amend, record.Amendment{Params: params}, c.calendar(m.to, now))
 	if !c.hasFrom(v, r.From, m.to, amended) {
 		if refused == nil {
-			refused = c.revise(v, m.to, r, params)
+			refused = b.revise(v, c, m.to, r, params)
 		}
 		if refused != nil {
 			return refusal(refused.Code, "params", "%.200s would be an amendment from now on, but %s", params, refused.Detail)

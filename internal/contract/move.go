@@ -107,6 +107,16 @@ func (t *Template) Carry(params []byte, changed Members) []byte {
 	return t.params.carry(params, changed)
 }
 
+// Follow returns params with the changes that lie between two others, of any template, but for those that this one lacks or fixes.
+func (t *Template) Follow(params, before, after []byte) []byte {
+	var was, now Members
+	_, _ = json.Unmarshal(t.Carry(before, nil), &was), json.Unmarshal(t.Carry(after, nil), &now) // they have been bound
+	maps.DeleteFunc(now, func(name string, value json.RawMessage) bool {
+		return slices.Equal(value, was[name]) || t.fixedParams()&(1<<t.params.index(name)) != 0
+	})
+	return t.Carry(params, now)
+}
+
 // CarryArgs returns args that any template has taken, without those that this one lacks.
 func (t *Template) CarryArgs(args []byte) []byte { return t.args.carry(args, nil) }
 

@@ -134,13 +134,13 @@ func TestAnEarlyClaimGainsNothingOnceAChangeIsPutOff(t *testing.T) {
 	}
 }
 
-func TestAnOldEditionDoesNotLastIntoALaterRenewal(t *testing.T) {
+func TestAnOldPayoutDoesNotLastIntoALaterRenewal(t *testing.T) {
 	r := newRemoval(t, `"cover":{"until":`+insuredAt(721*time.Hour)+`}`)
 	r.must("payer", record.Move, "p", `{"params":{"feed":"new"}}`)
 	r.must("payer", record.Renew, "p", `{"ends":"+300d","params":{"payout":10}}`)
 	r.skipTo(34 * ledgerDay)
-	r.wantPaid(1, 730, 0)
-	r.wantPaid(2, 730, 10)
+	r.wantPaid(1, 730, 10)
+	r.wantPaid(2, 730, 0)
 }
 
 func TestAnAppealThatFindsOnlyTheDayKeepsWhenALossWasSeen(t *testing.T) {

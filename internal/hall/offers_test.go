@@ -192,7 +192,6 @@ func keepAndRenewOnTheLastDay(t *testing.T, params string) {
 func TestAKeepAndARenewalCutNoDay(t *testing.T) { keepAndRenewOnTheLastDay(t, `{"payout":1000}`) }
 
 func TestAKeepAndARenewalWithNewParamsCutNoDay(t *testing.T) {
-	known.Bug(t, "OWE10", "has paid 0, want 1000")
 	keepAndRenewOnTheLastDay(t, `{"payout":2000}`)
 }
 
@@ -203,4 +202,24 @@ func TestAnOfferAndARenewalWithNewParamsCutNoDay(t *testing.T) {
 	r.skipTo(34 * ledgerDay)
 	r.try(1, strikeOn(719, 60))
 	r.wantInAll(1000)
+}
+
+func TestAnOldEditionHasARenewalsParamsUntilItsDayIsOver(t *testing.T) {
+	for name, c := range map[string]struct {
+		params string
+		paid   int64
+	}{
+		"that it takes":   {`{"payout":700,"note":2}`, 700},
+		"that it refuses": {`{"payout":-1}`, 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRemoval(t, `"cover":{"until":`+insuredAt(721*time.Hour)+`}`)
+			r.publish(2, "payout: {type: int, min: 0}", "payout: int, note: int")
+			r.must("payer", record.Move, "p", `{"template":"strike@2","params":{"feed":"own","note":1}}`)
+			r.must("payer", record.Renew, "p", `{"ends":"+300d","params":`+c.params+`}`)
+			r.skipTo(50 * ledgerDay)
+			r.wantPaid(1, 726, c.paid)
+			r.wantPaid(1, 900, 0)
+		})
+	}
 }

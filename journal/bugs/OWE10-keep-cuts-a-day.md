@@ -6,10 +6,10 @@ Partly fixed. Found by a tester of payments.
 
 **Cause.** The old edition lasted to the day's end only for a claimant, and never past the end that the cover had at the move.
 
-**Fix.** It lasts into a renewal with the same params, and a watch asks it too.
+**Fix.** It lasts into a renewal ([DUE6](DUE6-an-offer-and-a-renewal-cut-a-day.md)), and a watch asks it too.
 
 **Test.** `TestAKeepAndARenewalCutNoDay`.
 
 **What is left.** With no claimant, the old edition still ends at once. Letting it last was tried. It paid that loss, but also paid the old terms for one that surely began after the move.
-A renewal with new params still ends it too, since its template may not take them. A cure for both must pay the lesser of two editions' hearings, and a result rests on one.
-`TestAKeepCutsNoDayOfAPolicyWithNoClaimant` and `TestAKeepAndARenewalWithNewParamsCutNoDay` are expected to fail.
+A cure must pay the lesser of two editions' hearings, and a result rests on one.
+`TestAKeepCutsNoDayOfAPolicyWithNoClaimant` is expected to fail.
