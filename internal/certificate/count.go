@@ -250,7 +250,7 @@ func (k *Counter) plain(v *ruledVote) count.Vote {
 	// If an ordinary count passed a report after the deadline, an appeal that found its pages gone would give the deadline's answer.
 	lateReport := v.reported && k.asCase.PastDeadline()
 	return count.Vote{
-		Waits: v.Waits, Ruling: v.ruling, Began: count.Span{First: v.Began.First, Last: v.Began.Last}, Kept: v.Pays() && k.asCase.Template().PaysByIncident(),
+		Waits: v.Waits, Ruling: v.ruling, Began: count.Span{First: v.Began.First, Last: v.Began.Last}, Kept: v.Pays() && k.asCase.Template().Dated(),
 		NeedsSure: v.Pays() || lateReport || v.failure != nil, // A failure ends the question, with no appeal.
 	}
 }

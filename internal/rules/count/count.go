@@ -28,7 +28,7 @@ type Vote struct {
 	Silent bool
 
 	Began Span // zero if it does not date the incident
-	// Kept says that its beginning would stay on record, and decide which later claims are the same incident.
+	// Kept says that its beginning would stay on record beside a payout, and may decide which later claims are the same incident.
 	Kept bool
 }
 

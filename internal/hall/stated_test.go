@@ -1,0 +1,36 @@
+package hall_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+func TestNoLiarMovesTheBeginningThatAPayoutStates(t *testing.T) {
+	t.Parallel()
+	for _, pays := range []string{"", "pays: once\n", everyTime} {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", pays+strike)
+		const claims = 24
+		for i := range claims {
+			l.create("strike", fmt.Sprint("p", i), oldTerms)
+		}
+		l.skipTo(30 * ledgerDay)
+		l.mind = func(d kernel.Duty) conduct {
+			if d.To == 0 {
+				return conduct{answer: strikeAt(699)}
+			}
+			return conduct{answer: strikeAt(700)}
+		}
+		for i := range claims {
+			q := l.await(l.ask(fmt.Sprint("p", i), fmt.Sprint("x", i)), time.Minute)
+			if want := founded.Add(700 * time.Hour).UTC().Format(time.RFC3339); q.Paid == 0 || !strings.Contains(string(q.Outcome().Answer), want) {
+				t.Fatalf("under %q it is %s, and the incident began at %s", pays, tellOf(q), want)
+			}
+		}
+	}
+}
