@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -26,6 +27,9 @@ type task struct {
 	sequel    *task     // that waits to do so
 	doubted   time.Time // when it fetched again; no earlier fetch will do
 
+	lookedAt   certificate.Clock // the same, by the log
+	conflicted []*site           // as they were before its belated look, until that is over
+
 	began  time.Time
 	slow   bool // it has said so
 	wakeAt time.Time
@@ -38,17 +42,16 @@ type task struct {
 type look uint8
 
 const (
-	once   look = iota
-	again       // it has fetched again, and reads what has changed
-	thrice      // each reading is the best of three
-	lastly      // the sites still conflict, so it has given them a moment and fetched once more
+	once      look = iota
+	again          // it has fetched again, and reads what has changed
+	thrice         // each reading is the best of three
+	lastly         // the sites still conflict, so it has given them a moment and fetched once more
+	belatedly      // and once more, after [longestLag]
 )
 
 const (
 	// slowAfter is how many times the usual a task may take, before the hall is told that it is still under way.
 	slowAfter = 4
-	// siteLag is how long sites that conflict are given to come into step.
-	siteLag = 2 * time.Second
 	// seeksPassageFor is how long a seat that was recalled goes on trying to read again. Its count waits for less.
 	seeksPassageFor = time.Minute
 )
@@ -152,7 +155,7 @@ func (j *Judge) step(t *task) bool {
 	all := j.hearAll(t)
 	b := t.ballot()
 	absent := j.absences(t, b)
-	isOpen := (!b.isEnough() || absent != nil) && all.pending() > 0
+	isOpen := (!b.isEnough() || absent != nil || t.conflicted != nil) && all.pending() > 0
 	switch {
 	case b.backers != nil && t.Offered != nil:
 		return j.voteOnWordings(t, &all)
@@ -170,6 +173,18 @@ func (j *Judge) step(t *task) bool {
 			j.doubt(t)
 			return true
 		}
+	case t.mayOutwait(b) && !j.mustWait(t, b):
+		if j.clock >= t.Called+longestLag {
+			t.conflicted = t.sites
+			j.doubt(t)
+			return true
+		}
+	case t.conflicted != nil:
+		if t.seesLess() {
+			t.sites = t.conflicted
+		}
+		t.conflicted = nil
+		return true
 	case absent != nil:
 		j.awaitAbsent(t, absent)
 	case j.mustWait(t, b):
@@ -210,7 +225,7 @@ func (all *tally) mayHaveSlipped(b ballot) bool {
 func (j *Judge) doubt(t *task) {
 	t.look++
 	if t.look != thrice {
-		t.doubted = j.now
+		t.doubted, t.lookedAt = j.now, j.clock
 		j.begin(t)
 	}
 }
