@@ -180,3 +180,15 @@ func (p plot) check(t *testing.T) {
 		t.Errorf("the claims are paid %v, and %v with no fault: %+v", struck, calm, p)
 	}
 }
+
+// The appeal upholds a "no", which from then on rests on the corrections that it linked. Those then go.
+func TestCorrectionsThatUpheldANoAreNotForgotten(t *testing.T) {
+	t.Parallel()
+	plot{
+		byFeeds: true,
+		first:   []string{"", closedHours(31), closedHours(56)},
+		then:    []string{closedHours(31), closedHours(55), closedHours(31)},
+		how:     []string{"linked", "linked", "linked"},
+		mishap:  "missing", act: 2, at: "news/2", struck: []bool{true, false, true}, validators: 4, lasts: time.Second,
+	}.check(t)
+}

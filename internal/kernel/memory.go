@@ -145,7 +145,8 @@ func (q *Question) recollection(r *certificate.Round, brief *contract.Brief) Rec
 	overturns := old != nil && r.Ruling.Award < old.Ruling.Award
 	pays := r.Ruling.Award > 0
 	bounds := !pays && !isTooEarly || overturns || pays && t.PaysByIncident() // A later claim could get the rest.
-	a := Recalled{Pays: pays, Opposes: bounds && !r.Count.Upholds && r.Count.Verdict != certificate.Repeated, Prompt: markOf(brief.Prompt), Began: r.Began}
+	upholdsNo := r.Count.Verdict == certificate.Passed && !pays               // It may rest on other articles than it first did.
+	a := Recalled{Pays: pays, Opposes: bounds && (!r.Count.Upholds || upholdsNo) && r.Count.Verdict != certificate.Repeated, Prompt: markOf(brief.Prompt), Began: r.Began}
 	a.Overturns = a.Opposes && overturns
 	if old != nil {
 		a.Began = a.Began.Join(old.Began)

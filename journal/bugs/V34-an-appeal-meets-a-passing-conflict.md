@@ -1,6 +1,6 @@
 # V34: an appeal that is heard while the sites conflict for a moment overturns a true answer
 
-**Fixed where most sites would still pay, and otherwise a limit.** See [how it ended](#how-it-ended).
+**Fixed where most sites would still pay, or [the conflict ends within 15 s](OLD19-a-passing-conflict.md), and otherwise a limit.** See [how it ended](#how-it-ended).
 
 **Found by** [the swarm](../swarm.md).
 
