@@ -17,7 +17,7 @@ const (
 
 // mayOutwait reports whether a conflict would leave the question undecided, and its sites have not yet had their time.
 func (t *task) mayOutwait(b ballot) bool {
-	if !b.conflicts || t.look != lastly || t.Repeat || t.Offered != nil || t.lookedAt >= t.Called+longestLag {
+	if !b.conflicts || t.look != lastly || t.Repeat || t.Offered != nil || !t.doubted.Before(t.lagEnds) {
 		return false
 	}
 	if !t.Appeal {

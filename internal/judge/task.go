@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -27,8 +26,8 @@ type task struct {
 	sequel    *task     // that waits to do so
 	doubted   time.Time // when it fetched again; no earlier fetch will do
 
-	lookedAt   certificate.Clock // the same, by the log
-	conflicted []*site           // as they were before its belated look, until that is over
+	lagEnds    time.Time // see [longestLag]
+	conflicted []*site   // as they were before its belated look, until that is over
 
 	began  time.Time
 	slow   bool // it has said so
@@ -61,6 +60,7 @@ func (j *Judge) newTask(duty kernel.Duty) *task {
 	// A second opinion must not be the first one over again. Other questions' appeals of the same number may share it.
 	t.asking = record.Hash("asking", []byte(t.brief.Prompt), record.Number(uint64(t.Stage)), record.Number(uint64(t.Opinion())))
 	t.inherits = t.Offered != nil
+	t.lagEnds = j.now.Add(longestLag - max(j.clock-t.Called, 0))
 	return t
 }
 
@@ -174,7 +174,7 @@ func (j *Judge) step(t *task) bool {
 			return true
 		}
 	case t.mayOutwait(b) && !j.mustWait(t, b):
-		if j.clock >= t.Called+longestLag {
+		if j.due(t, t.lagEnds) {
 			t.conflicted = t.sites
 			j.doubt(t)
 			return true
@@ -225,7 +225,7 @@ func (all *tally) mayHaveSlipped(b ballot) bool {
 func (j *Judge) doubt(t *task) {
 	t.look++
 	if t.look != thrice {
-		t.doubted, t.lookedAt = j.now, j.clock
+		t.doubted = j.now
 		j.begin(t)
 	}
 }
