@@ -19,3 +19,18 @@ go build ./cmd/tallyhall-lab
 | 3 | ee81a378 | 8.77 | 14.90 | 34.0 | 0.437 |
 
 Nothing was run on 400 real validators. The page of each [bug](bugs/README.md) says what its own fix costs.
+
+## In simulation, among 400
+
+`tallyhall-lab sim --validators 400` ran each scenario whole, twice. The first figure is of 52c59763 on seed 58101. The second is of e4d7744f with the wait of [OLD19](bugs/OLD19-a-passing-conflict.md), then timed by the log, on seed 58202.
+No run had a violation, paid a cheater, or missed a limit.
+
+| scenario | p50 wait, s | p99 wait, s | pages a question | wrong, in 100,000 | undetermined, in 100,000 |
+|---|---|---|---|---|---|
+| `cheaters` | 12.7, 12.7 | 18.4, 18.3 | 41.5, 41.1 | 0, 0 | 0, 0 |
+| `targeted` | 13.9, 13.9 | 33.4, 33.2 | 42.8, 44.5 | 12, 10 | 20, 19 |
+| `third` | 15.1, 15.3 | 30.4, 31.3 | 64.2, 63.9 | 2, 0 | 0, 0 |
+| `story` | 13.1, 13.1 | 24.4, 24.7 | 52.1, 52.1 | 0, 0 | 0, 0 |
+| `outage` | 52.3, 53.8 | 161, 172 | 45.8, 47.2 | 0, 0 | 0, 0 |
+
+Without that wait, on the second seed, `targeted` took 37.1 s and 42.9 pages, and `story` 24.7 s and 51.7 pages.
