@@ -39,7 +39,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 26 | Clients all but stop a small node | Open | V31 |
 | 27 | A party or a third holds up a contract | Limit | Each looks like a real outage: [E4](bugs/E4-links-down.md), [V18](bugs/V18-a-site-passed-for-a-line.md) |
 | 28 | An outage outlasts the patience | Limit | The site may say either, and every question must end |
-| 29 | An appeal meets a passing conflict, another incident or one dissent | Open, and a limit | Open: OLD12, OLD19. For prose: [H50](bugs/H50-a-later-incident-overturns.md). For one dissent: [H53](bugs/H53-one-silent-site-overturns.md) |
+| 29 | An appeal meets a passing conflict, another incident or one dissent | Fixed, open, and a limit | [OLD19](bugs/OLD19-a-passing-conflict.md). Open: OLD12. For prose: [H50](bugs/H50-a-later-incident-overturns.md). For one dissent: [H53](bugs/H53-one-silent-site-overturns.md) |
 | 30 | A day or a span at an edge pays nothing | Fixed, open, and a limit | [OLD13](bugs/OLD13-cancel-on-the-day.md), [OLD14](bugs/OLD14-limit-change-voids.md), [OLD15](bugs/OLD15-renewal-leaves-a-hole.md), [SUM7](bugs/SUM7-a-lesser-loss-voided-a-greater.md). Open: OWE10. At an edge that was fixed before the loss: [M58](bugs/M58-a-date-is-midnight-in-utc.md) |
 | 31 | An undetermined claim is a dead end | Set aside | Retries and the adjuster |
 | 32 | Clear claims are voided in small networks | Limit | [H11](bugs/H11-risk-spent-again.md) |
@@ -75,7 +75,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 62 | Tests time out under load | Not examined | [CI2](bugs/CI2-two-tests-failed-on-a-busy-machine.md) and [CI3](bugs/CI3-the-log-stood-still-with-no-teller.md) mend some such tests. Those that this row named were not traced |
 | 63 | The test of the wronged is slow, and misses a limit | Open | H41. Its time and memory were not examined |
 | 64 | `catastrophe` at 400 reported violations | Not examined | The lab's late shard is mended, but it has not run at 400 since |
-| 65 | Failed outside checks, and rows with no case | Not examined | Seeds 221607 and 685034 have no recorded new run, and `P8.uncited` has had no case |
+| 65 | Failed outside checks, and rows with no case | Fixed in part | `P8.uncited` now has cases. Seed 221607 failed again, and 685034 has had no whole new run: see [the runs](outside-checks.md) |
 | 66 | A flood's 429s; refusals in a rejoin; a trial rule's violations | Fixed in part | [API2](bugs/API2-flood-shuts-others-out.md). The other two were not examined |
 | 67 | A corrected shock is paid | Fixed | [OLD1](bugs/OLD1-corrected-shock-is-paid.md) |
 | 68 | Signs of a next page go unseen | Fixed | [READ7](bugs/READ7-first-page-with-a-nested-sign.md), [PAGE6](bugs/PAGE6-page-one-of-three-is-the-data.md) |
@@ -93,7 +93,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | R10 | A wrong "no", and the default window | Fixed, and open | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md). Open: KNOWN13 |
 | R11 | The window is shorter than the margin against censors | Fixed | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md). Founders can still choose a short one |
 | R12 | A revoked key reads | Fixed, and open | [LOG6](bugs/LOG6-a-revoked-token-reads.md). Open for 3 s: OLD21 |
-| R13 | Sites conflict for a moment | Open | OLD19 |
+| R13 | Sites conflict for a moment | Fixed, and a limit | [OLD19](bugs/OLD19-a-passing-conflict.md). No wait outlasts every conflict |
 | R14 | A watch pays by luck | Fixed, and a limit | [OLD10](bugs/OLD10-one-reading-passed-three-counts.md) |
 | R15 | A spoilt stop, and a forgotten refusal | Fixed, and open | [OLD22](bugs/OLD22-one-application-spoils-every-stop.md), [OLD23](bugs/OLD23-refusal-is-forgotten-in-an-upgrade.md). Open for released programs: OLD22 |
 | R16 | A watcher sees a rival | Fixed, and open | [OLD24](bugs/OLD24-a-watcher-saw-a-rivals-checks.md). Open: OLD24 |
@@ -139,3 +139,4 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | W36 | A template of 64 KiB, or 32 | Open | W36 |
 | W37 | Which id to store | Mended | A result's `seq`. The OpenAPI document was wrong |
 | W38 | What exit code 7 means | Mended | API.md holds. EXPLORER.md was too narrow |
+| DUE5 | A later find: an offered award that splits off into another incident | Not examined | [DUE5](bugs/DUE5-a-retake-lost-the-standby.md) leaves that case untested |
