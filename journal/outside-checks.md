@@ -359,3 +359,63 @@ Every plan struck. No result was lost, changed, came out of order or was paid wr
 - **A link is down for half of the validators** in a trial that was added for X18.
 
 Someone else checked those changes, and that to `A11`. That to `R23` came later. Three short runs tried them, on seeds 750505, 601197 and 143203, and broke no row. The second is the specimen.
+
+## The finer promises
+
+The check had passed on 249af7a7 while 173 bugs stood. A developer who wrote none of the product gave it 59 more rows, 36 scripted trials, four plans and two networks.
+The old load and faults are as they were, and the new trials run beside them.
+
+### It now fails on 249af7a7
+
+These broke on the two new networks of seed 221607, and in one short run of the plan `stop`. Each is matched to a bug by what the record shows.
+
+| row | broken | what the record shows | bug |
+|---|---|---|---|
+| `O2.stop` | 9 of 20 | SIGTERM in the middle of a batch makes a node panic | DISK8 |
+| `O12` | 3 of 3 | Nodes throw away sound stores when a sweep's question is sent again | DISK1 |
+| `Z65` | 28 of 113 | Backups of damaged and of emptied nodes are saved, and restore no result | LEAD8, DISK4 |
+| `O2.uplink` | 1 of 1 | The node takes nothing for three minutes | LOG7 |
+| `P8.missing` | 8 of 14 | A spell of 404 pays a corrected report | OLD5, LOG4 |
+| `Z125` | 4 of 14 | An appeal takes rolled feeds for silence, and pays | VOTE15 |
+| `J1` | 4 of 4 | A claim that lost an appeal is paid when it is made again | OLD8 |
+| `Z34` | 14 of 19 | Moves with `keep` pay what is not owed | PAY2, PAY4 |
+| `L14.prompt`, `Z45` | 5 of 5, 3 of 3 | The network asks only once a long window is over | SUM1, PAY17 |
+| `Z38`, `Z30` | 4 of 4, 4 of 38 | A filter skips a policy, and revives a cancelled one | PAY6, LEAD2 |
+| `Z96`, `Z129`, `A27.ended` | 5 of 10, 4 of 36, 6 of 69 | A key that cannot read publishes, a link of 512 bytes is refused, and a revoked token reads | API10, LEAD26, LOG6 |
+
+`P6`, `P7.denied` and `R6` broke too, and so did `L4.day` and `L12.left`, which follow later rules. The plan `backups` was twice stopped early, since each backup that fails costs 90 s. The second record thus lacks one disk, which broke `A15` falsely.
+
+Two triggers first showed nothing. SIGTERM came a quarter of a second after small batches, which had then been vetted. It now comes within 40 ms of large ones.
+And the nodes that gave up their stores got them back from peers, so no client saw it. `O12` now reads their logs.
+
+### How the older rows changed
+
+- **The split across a threshold is back,** as `borderline`, beside that across a tier. `R23.zero` lets it end only in disagreement or in 0, and bounds the zeros by the luck of the draw.
+- **A conflict over a beginning** is excused only in the trial `redated`. It had been in any appeal.
+- **`P8.uncited` has cases:** an answer of "too early", which cites nothing, is appealed once the sites report. The row had looked at the last round, which has evidence whenever the appeal succeeds. No trial stages a report that cites nothing, which `R17` forbids.
+- **`vanished` has a patience of 45 s,** since a page that was read now counts as deleted only after a whole patience. With 30 minutes, 14 such claims outlasted the first network of seed 221607, at 0cf3c7c9, and broke `P1.ends`. It must end final. Its twin `overwritten` keeps the 30 minutes.
+- **Three rows follow rules that no trial had met.** `P1.rounds` counts a holder's appeals apart, `L12.left` wants 0 once cover has ended, and `A2` admits the network's repeat after a `keep`.
+
+### A liar's beginning
+
+The new specimen breaks `R6` once, and truly ([OUT1](bugs/OUT1-a-liar-dates-a-sole-payment.md)). Under `pays: once`, two wrong models of seven put a beginning ten hours early, and one had the first seat. The result states their time.
+With one wrong model of four, that happened to 14 and 13 claims of 120, and to none on policies that pay by the incident. No payment changed. The row does not excuse it.
+
+### Runs at a3f9b9a1
+
+Other work kept the load at up to six times the 32 cores, so only some networks were run, each once. No result was lost, changed, came out of order or was paid wrongly.
+
+| seed | networks | acknowledged | faults | outcome |
+|---|---|---|---|---|
+| 221607 | a, b, c, d, g | 117,064 | 124 | **failed:** `R6` twice, and `P8.reason` three times |
+| 947889 | i | 11,878 | 15 | **passed** |
+| 685034 | a, b | | | stopped within two minutes, to free the machine, and not judged |
+| 195338 | j | | | the same |
+
+Both breaks of `R6` are OUT1, one under `pays: once` and one under `pays: every_time`.
+
+Those of `P8.reason` are three claims on one story, which by chance began at exactly midnight. Every seat took that for a whole day of 50 hours, as C13 says.
+The policy had been paid for the same incident under another name, a day later. The two spans reach over 74 hours, and an incident is 72, so the claims ended undetermined, by rule 11.
+Nothing more was owed. But their `cause` is `disagreement`, though the honest seats agreed. The row is unchanged.
+
+**Seed 685034 and three whole new seeds are still to be run.** The plan `backups` has had one short run since the fixes, in which both saved backups restored.
