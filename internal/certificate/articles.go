@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -20,6 +21,7 @@ type Article struct {
 	_       struct{} `cbor:",toarray"`
 	Address string
 	Relied  bool // an honest seat is known to be among them
+	Spoke   bool // and its own text said something: to most of them, or to more than could be liars
 }
 
 // A round keeps the most named articles, up to these. To crowd
@@ -41,8 +43,11 @@ type Naming struct {
 func NamingOf(h *Hearing, roster *Roster, ladders *ballot.Ladders, namedBy func(seat int) []string) *Naming {
 	namers := map[string][]int{}
 	for seat := range h.Seats {
-		for _, address := range namedBy(seat) {
-			namers[address] = append(namers[address], seat)
+		for _, name := range namedBy(seat) {
+			address := strings.TrimPrefix(name, record.Unspoken)
+			if seats := namers[address]; len(seats) == 0 || seats[len(seats)-1] != seat {
+				namers[address] = append(seats, seat)
+			}
 		}
 	}
 	addresses := slices.SortedFunc(maps.Keys(namers), func(a, b string) int {
@@ -54,10 +59,15 @@ func NamingOf(h *Hearing, roster *Roster, ladders *ballot.Ladders, namedBy func(
 		if size > mostArticleBytes {
 			break
 		}
-		naming := ballot.SetOf(len(h.Seats), func(seat int) bool { return slices.Contains(namedBy(seat), address) })
+		naming := ballot.SetOf(len(h.Seats), func(seat int) bool {
+			_, names := slices.BinarySearch(namers[address], seat)
+			return names
+		})
+		hearing := ballot.SetOf(len(h.Seats), func(seat int) bool { return slices.Contains(namedBy(seat), address) })
 		others := ballot.SetOf(len(h.Seats), func(seat int) bool { return h.Seats[seat].Vote > 0 && !naming.Has(seat) })
 		relied := roster.beyondLiars(naming, ladders.Sure)
-		n.Articles = append(n.Articles, Article{Address: address, Relied: relied})
+		spoke := relied && (2*hearing.Len() > naming.Len() || roster.beyondLiars(hearing, ladders.Sure))
+		n.Articles = append(n.Articles, Article{Address: address, Relied: relied, Spoke: spoke})
 		if n.doubted == nil && !relied && !roster.beyondLiars(others, ladders.Sure) {
 			n.doubted = naming.Larger(others)
 		}
@@ -133,8 +143,9 @@ const mostSeen = 24
 func (n *Naming) Seen(before []Article) (seen []Article) {
 	for _, relied := range []bool{true, false} {
 		for _, a := range slices.Concat(n.Articles, before) {
-			isKept := slices.ContainsFunc(seen, func(kept Article) bool { return kept.Address == a.Address })
-			if a.Relied == relied && !isKept && len(seen) < mostSeen {
+			if i := slices.IndexFunc(seen, func(kept Article) bool { return kept.Address == a.Address }); i >= 0 {
+				seen[i].Spoke = seen[i].Spoke || a.Spoke
+			} else if a.Relied == relied && len(seen) < mostSeen {
 				seen = append(seen, a)
 			}
 		}

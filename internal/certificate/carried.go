@@ -57,7 +57,7 @@ func carryRound(was *stream.Round) Round {
 		}
 	}
 	for _, a := range was.Articles {
-		r.Articles = append(r.Articles, Article{Address: a.Address, Relied: a.Relied})
+		r.Articles = append(r.Articles, Article{Address: a.Address, Relied: a.Relied, Spoke: a.Relied})
 	}
 	return r
 }

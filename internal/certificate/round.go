@@ -1,13 +1,11 @@
 package certificate
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
-	"github.com/tallyhall/tallyhall/internal/rules/ruling"
 )
 
 // A Round is one hearing, as it stood when it was counted for this question.
@@ -74,34 +72,24 @@ func (r *Round) Lapsed(c *contract.Case) bool {
 }
 
 // Quiet returns the sites, by their voices, that most of a round's agreeing seats found silent. They have nothing to withdraw.
-func (r *Round) Quiet(t *contract.Template) []int {
-	return r.mostly(t, r.Count.Agreed, contract.Silent)
-}
-
-// Heard returns those that most of the seats which voted found to say anything.
-func (r *Round) Heard(t *contract.Template) []int {
-	return r.mostly(t, r.Hearing.Revealed(), contract.Speaks, contract.Unclear)
-}
-
-// mostly returns the sites that most of some seats gave one of some kinds of voice.
-func (r *Round) mostly(t *contract.Template, seats ballot.Set, kinds ...ruling.Kind) (sites []int) {
+func (r *Round) Quiet(t *contract.Template) (quiet []int) {
 	if r.Carried {
 		return nil
 	}
-	giving := map[int]int{}
-	for seat := range seats.All {
+	silent := map[int]int{}
+	for seat := range r.Count.Agreed.All {
 		vote, _ := t.UnpackVote(r.Hearing.Vote(seat)) // It was taken.
 		for site, voice := range vote.Voices {
-			if !slices.Contains(kinds, voice.Kind) {
+			if voice.Kind != contract.Silent {
 				continue
 			}
-			giving[site]++
-			if giving[site] == seats.Len()/2+1 {
-				sites = append(sites, site)
+			silent[site]++
+			if silent[site] == r.Count.Agreed.Len()/2+1 {
+				quiet = append(quiet, site)
 			}
 		}
 	}
-	return sites
+	return quiet
 }
 
 // SureReport returns the answer that stands, if it is a report that a sure count has seen, and otherwise nil. An appeal's

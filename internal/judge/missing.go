@@ -28,7 +28,7 @@ func (j *Judge) openMissing(t *task, p *page) (_ evidence.Fault, opened bool) {
 		return missing, true
 	case p.kind == linked && slices.Contains(t.Contested, p.fetch.URL):
 		return missing, true
-	case t.wasRead(p) && !t.TooEarly, p.recalled != nil:
+	case t.wasRead(p) && !t.TooEarly, p.recalled != nil, p.kind == linked && !t.Appeal && slices.Contains(t.Relied, p.fetch.URL):
 		due = t.longWait(p)
 	case !t.Appeal || t.TooEarly || p.kind == hearsay:
 		return noFault, true

@@ -39,6 +39,7 @@ type page struct {
 	fault     evidence.Fault // why it may say more than is read of it
 	partRead  evidence.Fault // the same, unless its own text reports
 	own, rest *query         // by which a model reads it, if it does
+	spoke     bool           // its own text has been read, and says something
 	erratum   *page          // stands for those of its lines that are marked as corrections, if any
 	parts     []*page        // stand for all of it, once the model has refused a link whole
 	whole     *page          // that it is such a part of

@@ -117,7 +117,7 @@ func (j *Judge) hearPages(t *task, s *site, pages []*page, stray *page) (v voice
 			if j.read(t, s, pages[i], &known[i], &v) {
 				t.putAside(pages[i], &known[i])
 				v.doWithout(t, pages[i], &known[i])
-				progressed = true
+				pages[i].spoke, progressed = known[i].Own != evidence.Reading{}, true
 			}
 		}
 		for _, i := range heard.Unquoted {

@@ -57,35 +57,58 @@ func (s statement) evidence() record.Evidence {
 
 // articles returns those that speak for each site, or the one that would be read first. Which sites a seat happens to
 // read is chance, and honest seats must name the same to be believed. Each site has a turn before any has a second.
-func (t *task) articles() (addresses []string) {
+func (t *task) articles() (names []string) {
 	for nth := range evidence.MaxStatements {
 		for _, s := range t.sites {
-			pages := s.voice.stating
-			if pages == nil && s.voice.page != nil && s.voice.fault == noFault {
-				pages = []*page{s.voice.page}
-			}
-			if pages == nil && s.voice.state == fetching {
-				pages = slices.DeleteFunc(slices.Clone(s.pages), func(p *page) bool { return p.kind != found || p.nameless })
-				pages = pages[:min(len(pages), 1)]
-			}
-			if nth < len(pages) && pages[nth].isArticle() && !slices.Contains(addresses, pages[nth].fetch.URL) {
-				addresses = append(addresses, pages[nth].fetch.URL)
+			if pages := s.speakers(); nth < len(pages) && pages[nth].isArticle() {
+				names = withName(names, pages[nth])
 			}
 		}
 	}
-	return addresses[:min(len(addresses), record.MaxEvidence)]
+	return names[:min(len(names), record.MaxEvidence)]
+}
+
+// speakers leaves out a page on other news, beside which some line only repeats the site's report.
+func (s *site) speakers() []*page {
+	switch v := &s.voice; {
+	case v.stating != nil:
+		return slices.DeleteFunc(slices.Clone(v.stating), func(p *page) bool {
+			return v.state == reports && !p.spoke && !slices.ContainsFunc(v.statements, func(said statement) bool { return said.page == p })
+		})
+	case v.page != nil && v.fault == noFault:
+		return []*page{v.page}
+	case v.state == fetching:
+		if i := slices.IndexFunc(s.pages, func(p *page) bool { return p.kind == found && !p.nameless }); i >= 0 {
+			return s.pages[i : i+1]
+		}
+	}
+	return nil
+}
+
+// withName names an address once, though several pages may stand for its parts.
+func withName(names []string, p *page) []string {
+	address, name := p.fetch.URL, p.fetch.URL
+	if !p.spoke {
+		name = record.Unspoken + address
+	}
+	if i := slices.Index(names, record.Unspoken+address); i >= 0 {
+		names[i] = name
+	} else if !slices.Contains(names, address) {
+		names = append(names, name)
+	}
+	return names
 }
 
 // withAwaited adds the listed articles that a seat waits for, unless their sites deny them. They may leave their lists meanwhile.
-func (t *task) withAwaited(addresses []string) []string {
+func (t *task) withAwaited(names []string) []string {
 	for _, s := range t.sites {
 		p := s.voice.page
 		isAwaited := s.voice.state == unavailable && (p.kind == found || p.kind == notice) && !p.isDenied()
-		if isAwaited && !slices.Contains(addresses, p.fetch.URL) {
-			addresses = append(addresses, p.fetch.URL)
+		if isAwaited {
+			names = withName(names, p)
 		}
 	}
-	return addresses
+	return names
 }
 
 func (j *Judge) commit(t *task, vote record.Vote, g *Grounds, hint *record.Hint) {

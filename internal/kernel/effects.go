@@ -238,7 +238,10 @@ func (h *Hearing) describe(asked *contract.Case) {
 		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: relied,
 		Down: o.Down, Read: o.Read, Recalled: o.Recalled, Quiet: o.Quiet, Rumoured: except(cited, o.Linked),
 	}
-	m.Contested = slices.DeleteFunc(except(relied, o.Weighed), func(address string) bool { return m.Recalls(address) != nil && !slices.Contains(o.Relied, address) })
+	m.Contested = slices.DeleteFunc(except(relied, o.Weighed), func(address string) bool {
+		spoke := slices.Contains(o.Seen, certificate.Article{Address: address, Relied: true, Spoke: true})
+		return (m.Recalls(address) != nil || !spoke) && !slices.Contains(o.Relied, address)
+	})
 	if r.Earlier != nil {
 		m.Rereads = new(o.Opinion)
 	}

@@ -15,7 +15,7 @@ import (
 // addresses, which later seats fetch afresh, so it can freeze no answer. A check serves many policies, and has none.
 const (
 	pagesTable    = "kn" // contract → the marks of the named pages that were there, the newest first
-	recalledTable = "km" // contract → articles: the weightiest first, and then the newest
+	recalledTable = "km" // contract → articles, as [trimmed] leaves them
 )
 
 const (
@@ -75,11 +75,13 @@ func (k *Kernel) recall(q *Question, subject *contract.Subject) {
 // That is so if the claimant appeals it, or if the payer won it. Otherwise they keep it up, and must void nothing by expiring.
 func (q *Question) mayRise() bool {
 	r := &q.is.Record
-	if r.Stage() == 0 {
-		return true
-	}
-	won := r.Outcome().Appeal
-	return r.Appeals[r.Stage()-1].Side == certificate.Claimant || won > 0 && r.Appeals[won-1].Side == certificate.Payer
+	return r.Stage() == 0 || r.Appeals[r.Stage()-1].Side == certificate.Claimant || q.payerWon()
+}
+
+// payerWon reports whether the answer that stands was found on the payer's appeal.
+func (q *Question) payerWon() bool {
+	won := q.is.Record.Outcome().Appeal
+	return won > 0 && q.is.Record.Appeals[won-1].Side == certificate.Payer
 }
 
 // memorisePages notes the named pages that a round has read, and forgets those that it has waited for in vain.
@@ -126,14 +128,18 @@ func (k *Kernel) memoriseArticles(q *Question, h *Hearing, r *certificate.Round)
 		known = slices.DeleteFunc(known, func(a Recalled) bool { return !a.Opposes && slices.Contains(q.is.Recalled, a) })
 	}
 	brief, _ := q.asked.Brief() // It has a subject.
-	each, heard := q.recollection(r, &brief), r.Heard(h.template)
-	isHeard := func(site string) bool { return slices.Contains(heard, slices.Index(brief.Voices, brief.VoiceOf(site))) }
+	each := q.recollection(r, &brief)
 	var read []Recalled
-	for _, a := range slices.Concat(r.Articles, q.is.Seen) {
-		if a.Relied && a.Address != "" {
-			each.Address, each.Unix, each.Spoke = a.Address, k.is.Now.Unix, isHeard(contract.SiteOf(a.Address)) || isHeard(brief.Primary)
-			read = append(read, each)
+	for i, named := range slices.Concat(r.Articles, q.is.Seen) {
+		if !named.Relied || named.Address == "" {
+			continue
 		}
+		a := each
+		a.Address, a.Unix, a.Spoke = named.Address, k.is.Now.Unix, named.Spoke
+		if isBehindAnswer := i < len(r.Articles) && r.LeavesAnswer(); !isBehindAnswer && !named.Spoke { // It was only awaited.
+			a.Opposes, a.Overturns = false, false
+		}
+		read = append(read, a)
 	}
 	k.keepRecalled(q, withRecalled(known, read))
 }
@@ -141,12 +147,16 @@ func (k *Kernel) memoriseArticles(q *Question, h *Hearing, r *certificate.Round)
 // recollection returns what a round shows of every article that it relied on.
 func (q *Question) recollection(r *certificate.Round, brief *contract.Brief) Recalled {
 	old, t := q.is.Record.Outcome(), q.asked.Template()
+	upholds := r.Count.Upholds && old != nil
+	isRepeated := r.Count.Verdict == certificate.Repeated
+	if upholds {
+		r = old
+	}
 	isTooEarly := string(r.Answer) == contract.TooEarly.String()
 	overturns := old != nil && r.Ruling.Award < old.Ruling.Award
 	pays := r.Ruling.Award > 0
-	bounds := !pays && !isTooEarly || overturns || pays && t.PaysByIncident() // A later claim could get the rest.
-	upholdsNo := r.Count.Verdict == certificate.Passed && !pays               // It may rest on other articles than it first did.
-	a := Recalled{Pays: pays, Opposes: bounds && (!r.Count.Upholds || upholdsNo) && r.Count.Verdict != certificate.Repeated, Prompt: markOf(brief.Prompt), Began: r.Began}
+	bounds := !pays && !isTooEarly || overturns || pays && (t.PaysByIncident() || upholds && q.payerWon()) // A later claim could get the rest.
+	a := Recalled{Pays: pays, Opposes: bounds && !isRepeated, Prompt: markOf(brief.Prompt), ByOwner: q.isOwners(), Began: r.Began}
 	a.Overturns = a.Opposes && overturns
 	if old != nil {
 		a.Began = a.Began.Join(old.Began)
@@ -167,7 +177,7 @@ func (k *Kernel) hasWaited(h *Hearing, r *certificate.Round) bool {
 
 func (k *Kernel) keepRecalled(q *Question, all []Recalled) {
 	t := q.asked.Template()
-	k.host.Shelf.Put(q.keyIn(recalledTable), record.Encode(trimmed(all, t.PaysByIncident() || t.Sole(), q.isOwners())))
+	k.host.Shelf.Put(q.keyIn(recalledTable), record.Encode(trimmed(all, t.PaysByIncident() || t.Sole())))
 }
 
 func (h *Hearing) primaryPages(among record.Sources, unix int64) (pages []Recalled) {
@@ -190,6 +200,7 @@ func shareKey(subject [16]byte, recalled []Recalled) [16]byte {
 	}
 	recalled = slices.Clone(recalled)
 	for i := range recalled {
+		recalled[i].ByOwner = false
 		if a := &recalled[i]; a.weight() <= 1 && !a.IsForgotten() { // So policies that were paid on one day can still share.
 			a.Unix, a.Spoke = time.UnixMilli(a.Unix).Truncate(24*time.Hour).UnixMilli(), false
 		}

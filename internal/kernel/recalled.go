@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -22,9 +23,9 @@ type Recalled struct {
 	Opposes   bool     // it speaks against paying more than that hearing did, and so never becomes silence
 	Pays      bool     // that hearing paid something
 	Overturns bool     // it paid less than the one before it, which no claimant can bring about just by asking
-	Spoke     bool     // that hearing did not skip its site, so it is known to have said something,
+	Spoke     bool     // its own text is known to have said something,
 	Prompt    [8]byte  // in answer to this
-	ByOwner   bool     // it stands for those that the owner's own questions pushed out, and so binds nobody else
+	ByOwner   bool     // only the owner's own questions have relied on it, so once forgotten it binds nobody else
 	Unix      int64    // when that hearing ended, in milliseconds
 
 	// What it is about:
@@ -84,6 +85,7 @@ func withRecalled(known, read []Recalled) []Recalled {
 		i := slices.IndexFunc(known, func(old Recalled) bool { return old.Address == a.Address })
 		if i >= 0 && known[i].weight() >= a.weight() {
 			known[i].widen(&a)
+			known[i].ByOwner = known[i].ByOwner && a.ByOwner
 			known[i].Spoke = known[i].Spoke || a.Spoke && a.Prompt == known[i].Prompt
 			if a.Opposes { // It may have been corrected in place.
 				known[i].Unix = a.Unix
@@ -92,33 +94,52 @@ func withRecalled(known, read []Recalled) []Recalled {
 		}
 		if i >= 0 {
 			a.widen(&known[i])
+			a.ByOwner = a.ByOwner && known[i].ByOwner
+			if known[i].Spoke && !a.Spoke {
+				a.Spoke, a.Prompt = true, known[i].Prompt
+			}
 			known = slices.Delete(known, i, i+1)
 		}
 		known = slices.Insert(known, 0, a)
 	}
-	slices.SortStableFunc(known, func(a, b Recalled) int { return b.weight() - a.weight() })
 	return known
 }
 
-// trimmed returns the articles that there is room for, after a question by the owner or by another.
-// Where a loss is paid once, a claimant would gain by having a correction pushed out, so that leaves a mark.
-func trimmed(all []Recalled, paysOnce, byOwner bool) (kept []Recalled) {
-	forgotten, size := Recalled{Opposes: true, ByOwner: byOwner}, 0
+// trimmed returns the articles that there is room for. Where a loss is paid once, those that
+// oppose on the owner's questions have a room of their own, so that neither party can push out the other's.
+func trimmed(all []Recalled, paysOnce bool) []Recalled {
+	rank := func(a *Recalled) int {
+		if paysOnce && a.weight() == 1 { // Or old denials would leave a new loss no room for its own reports.
+			return 2
+		}
+		return a.weight()
+	}
+	slices.SortStableFunc(all, func(a, b Recalled) int { return cmp.Or(rank(&b)-rank(&a), cmp.Compare(b.Unix, a.Unix)) })
+	var owners, others []Recalled
+	for _, a := range all {
+		if paysOnce && a.Opposes && a.ByOwner {
+			owners = append(owners, a)
+		} else {
+			others = append(others, a)
+		}
+	}
+	return append(fitted(owners, paysOnce), fitted(others, paysOnce)...)
+}
+
+// fitted fills one room. Where a loss is paid once, a claimant would gain by having a correction pushed out, so that leaves a mark.
+func fitted(all []Recalled, paysOnce bool) (kept []Recalled) {
+	forgotten, size := Recalled{Opposes: true}, 0
 	for _, a := range all {
 		room, binds := 1, paysOnce && a.Opposes
 		if binds {
 			room = roomToOppose
 		}
-		fits := len(kept) < room*mostRecalled && size+len(a.Address) <= room*mostRecalledBytes
-		if a.IsForgotten() {
-			fits = a.ByOwner != byOwner // The other is made anew.
-		}
 		switch {
-		case fits:
+		case !a.IsForgotten() && len(kept) < room*mostRecalled && size+len(a.Address) <= room*mostRecalledBytes:
 			kept, size = append(kept, a), size+len(a.Address)
 		case binds:
 			forgotten.widen(&a)
-			forgotten.Unix = max(forgotten.Unix, a.Unix)
+			forgotten.Unix, forgotten.ByOwner = max(forgotten.Unix, a.Unix), a.ByOwner
 		}
 	}
 	if forgotten.Unix != 0 {
