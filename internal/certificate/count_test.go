@@ -200,7 +200,7 @@ func TestACountWaitsUntilItsArticlesAreKnown(t *testing.T) {
 		tally := NewCounter(new(Question), c, h, among(400)).Tally()
 		n := NamingOf(h, among(400), tally.Ladders, func(seat int) []string { return []string{[]string{"planted", "true", "true"}[seat%3]} })
 		n.Delay(&tally)
-		if want := []Article{{Address: "true", Relied: known}, {Address: "planted"}}; !slices.Equal(n.Articles, want) || tally.State.Passes() != known {
+		if want := []Article{{Address: "true", Relied: known, Spoke: known}, {Address: "planted"}}; !slices.Equal(n.Articles, want) || tally.State.Passes() != known {
 			t.Errorf("with %d seats it is %v, and names %v", seats, tally.State, n.Articles)
 		}
 	}

@@ -65,7 +65,7 @@ var mutants = map[string][5]string{
 	"a bare third ends a doubt":           {"rules/count/span.go", "!h.vouch(h.dating(func(s Span) bool { return s.First >= firsts[i+1] }))", "h.dating(func(s Span) bool { return s.First >= firsts[i+1] }).Len() <= h.Validators/3"},
 	"a fresh draw keeps the first bars":   {"certificate/hearing.go", "h.Repeat || redrawn", "h.Repeat || redrawn && false"},
 	"a window passes unseen":              {"certificate/question.go", " && e.Sealed >= opened.Height", ""},
-	"any article is relied on":            {"certificate/articles.go", "Relied: relied}", "Relied: true}"},
+	"any article is relied on":            {"certificate/articles.go", "Relied: relied,", "Relied: true,"},
 	"liars keep an article in doubt":      {"certificate/articles.go", "if n.doubted != nil {", "if false {"},
 	"an appeal may be no larger":          {"certificate/count.go", "seats = max(seats, count.Seats+1, 2*roster.Committee+1)", "seats = 0"},
 	"one model family decides":            {"certificate/hearing.go", "if operators && families {", "if operators {"},

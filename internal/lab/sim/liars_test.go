@@ -233,7 +233,7 @@ faults: {paused: {share: 0}, liars: {stealth: 0.3}, tactic: `+string(tactic)+"}"
 func TestLiarsWhoPlantAnArticleDoNotHaveItReliedOn(t *testing.T) {
 	did := noteRounds(t, scenario.Plant, func(did deeds, r *certificate.Round) {
 		did.note("name it", slices.Contains(r.Articles, certificate.Article{Address: liar.Planted}))
-		did.note("have it relied on", r.Ruling.Award > 0 && slices.Contains(r.Articles, certificate.Article{Address: liar.Planted, Relied: true}))
+		did.note("have it relied on", r.Ruling.Award > 0 && slices.ContainsFunc(r.Articles, func(a certificate.Article) bool { return a.Address == liar.Planted && a.Relied }))
 	})
 	if did["name it"] < 20 || did["have it relied on"] > 0 {
 		t.Errorf("they did %v", did)
