@@ -1,11 +1,13 @@
 package certificate
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
+	"github.com/tallyhall/tallyhall/internal/rules/ruling"
 )
 
 // A Round is one hearing, as it stood when it was counted for this question.
@@ -72,24 +74,29 @@ func (r *Round) Lapsed(c *contract.Case) bool {
 }
 
 // Quiet returns the sites, by their voices, that most of a round's agreeing seats found silent. They have nothing to withdraw.
-func (r *Round) Quiet(t *contract.Template) (quiet []int) {
+func (r *Round) Quiet(t *contract.Template) []int {
+	return r.mostly(t, r.Count.Agreed, contract.Silent)
+}
+
+// mostly returns the sites that most of some seats gave one of some kinds of voice.
+func (r *Round) mostly(t *contract.Template, seats ballot.Set, kinds ...ruling.Kind) (sites []int) {
 	if r.Carried {
 		return nil
 	}
-	silent := map[int]int{}
-	for seat := range r.Count.Agreed.All {
+	giving := map[int]int{}
+	for seat := range seats.All {
 		vote, _ := t.UnpackVote(r.Hearing.Vote(seat)) // It was taken.
 		for site, voice := range vote.Voices {
-			if voice.Kind != contract.Silent {
+			if !slices.Contains(kinds, voice.Kind) {
 				continue
 			}
-			silent[site]++
-			if silent[site] == r.Count.Agreed.Len()/2+1 {
-				quiet = append(quiet, site)
+			giving[site]++
+			if giving[site] == seats.Len()/2+1 {
+				sites = append(sites, site)
 			}
 		}
 	}
-	return quiet
+	return sites
 }
 
 // SureReport returns the answer that stands, if it is a report that a sure count has seen, and otherwise nil. An appeal's
