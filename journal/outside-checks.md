@@ -411,6 +411,7 @@ Other work kept the load at up to six times the 32 cores, so only some networks 
 | 947889 | i | 11,878 | 15 | **passed** |
 | 685034 | a, b | | | stopped within two minutes, to free the machine, and not judged |
 | 195338 | j | | | the same |
+| 541559 | 4 validators for 50 s, with `backups` and `lull` | 1,056 | 8 | **passed.** All four saved backups restored |
 
 Both breaks of `R6` are OUT1, one under `pays: once` and one under `pays: every_time`.
 
@@ -418,4 +419,4 @@ Those of `P8.reason` are three claims on one story, which by chance began at exa
 The policy had been paid for the same incident under another name, a day later. The two spans reach over 74 hours, and an incident is 72, so the claims ended undetermined, by rule 11.
 Nothing more was owed. But their `cause` is `disagreement`, though the honest seats agreed. The row is unchanged.
 
-**Seed 685034 and three whole new seeds are still to be run.** The plan `backups` has had one short run since the fixes, in which both saved backups restored.
+**Seed 685034 and three whole new seeds are still to be run.**
