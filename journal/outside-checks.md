@@ -398,7 +398,7 @@ And the nodes that gave up their stores got them back from peers, so no client s
 
 ### A liar's beginning
 
-The new specimen breaks `R6` once, and truly ([OUT1](bugs/OUT1-a-liar-dates-a-sole-payment.md)). Under `pays: once`, two wrong models of seven put a beginning ten hours early, and one had the first seat. The result states their time.
+The new specimen breaks `R6` once, and truly ([OUT1](bugs/OUT1-a-liar-set-a-stated-beginning.md)). Under `pays: once`, two wrong models of seven put a beginning ten hours early, and one had the first seat. The result states their time.
 With one wrong model of four, that happened to 14 and 13 claims of 120, and to none on policies that pay by the incident. No payment changed. The row does not excuse it.
 
 ### Runs at a3f9b9a1

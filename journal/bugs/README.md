@@ -482,9 +482,42 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [DISK7](DISK7-a-backup-without-room-stops-the-node.md): a backup that found no room could stop the node
 - [DISK8](DISK8-a-stop-under-load-wipes-the-store.md): a stop under load made a node give up its store
 - [DISK9](DISK9-a-damaged-text-outlives-its-erasure.md): a text with one flipped bit outlived its erasure
+- [DUE1](DUE1-an-offered-day-voided-two-losses.md): an offered day voided two true losses
+- [DUE2](DUE2-a-partial-event-never-parted.md): after one report by the day, a second loss's money counted against the first
+- [DUE3](DUE3-offered-money-counted-twice.md): what an offered edition paid counted against two losses
+- [DUE4](DUE4-unpaid-trifles-used-up-the-state.md): a limit of nothing let an unpaid trifle void a loss
+- [DUE5](DUE5-a-retake-lost-the-standby.md): after an offer, a renewal did not get its deductible back
+- [DUE6](DUE6-an-offer-and-a-renewal-cut-a-day.md): an offer and a renewal cut the day of a loss
+- [HEAR1](HEAR1-an-invented-link-hid-a-correction.md): an invented link made a hold pay over a correction that every seat had read
+- [HEAR2](HEAR2-a-claim-rejoins-the-overturned-hearing.md): a repeated claim was paid from the overturned hearing
+- [HEAR3](HEAR3-a-questions-links-got-no-wait.md): eight seconds of 404 on a question's own links closed a market wrongly
+- [HEAR4](HEAR4-an-appeal-forgets-that-a-page-opposes.md): a claimant's appeal paid over the correction that won the payer's
+- [HEAR5](HEAR5-a-late-correction-is-dropped-at-any-fault.md): an appeal paid over a late correction that failed for a moment
+- [HEAR6](HEAR6-a-first-hearing-forgets-while-it-waits.md): a first hearing that waited forgot its correction
+- [HEAR7](HEAR7-a-restart-forgets-a-listed-correction.md): a rolling restart made an appeal forget a correction
+- [HEAR8](HEAR8-one-side-used-up-the-hold.md): a claimant used up the hold, and the payer's link then got no wait
+- [HEAR9](HEAR9-a-twin-claim-misses-the-correction.md): a twin claim is paid over the correction that wins an appeal
+- [HEAR10](HEAR10-a-later-report-does-not-supersede.md): a lost denial voided a true claim of the same day
+- [HEAR11](HEAR11-one-liar-lets-a-correction-expire.md): one liar let a correction expire
+- [HEAR12](HEAR12-an-empty-data-feed-upholds-at-once.md): a moment of empty data upheld a revised earthquake
+- [HEAR13](HEAR13-a-404-near-the-threshold.md): a named page's 404 got no wait, though it changed the payment
+- [HEAR14](HEAR14-a-smaller-payout-is-topped-up.md): a short fault topped up a payout that a correction had lessened
+- [HEAR15](HEAR15-a-primary-that-dates-it-later.md): a claimant steered round a primary that said that the closure began a day later
+- [HEAR16](HEAR16-one-liar-blamed-a-link.md): one liar held a failed appeal for all of `link_hold`, and chose its reason
+- [HOLD1](HOLD1-a-full-memory-voids-every-claim.md): once a policy's memory was full, any appeal voided a true claim
+- [HOLD2](HOLD2-a-hold-forgot-a-correction-that-went.md): a hold paid over a correction that every seat had read, once its pages gave 404
+- [HOLD3](HOLD3-a-sidebar-that-changes-voids-for-good.md): a teaser or a comment that left an unrelated article voided a true claim
+- [HOLD4](HOLD4-an-awaited-article-is-taken-for-a-correction.md): an unrelated article that was down for 10 s was taken for a correction
+- [HOLD5](HOLD5-dead-links-froze-a-false-payout.md): a claimant's dead links froze a false payout
+- [HOLD6](HOLD6-a-correction-that-upholds-a-no-is-forgotten.md): a correction that upheld a 0 was forgotten, and the next claim was paid
+- [KNOWN13](KNOWN13-an-ordinary-count-closes-a-market.md): a "no" that closes a market needs only an ordinary count
+- [KNOWN46](KNOWN46-a-replay-held-up-retries.md): one replayed request held up all of an application's retries
+- [KNOWN48](KNOWN48-costs-with-no-ration.md): live streams, and the words of refused requests, had no ration
+- [KNOWN49](KNOWN49-one-bound-for-every-reply.md): a lying node could cost a client hundreds of megabytes on any call
 - [KNOWN58](KNOWN58-the-desk-misled.md): the desk misled in several small ways
 - [KNOWN59](KNOWN59-a-byte-order-mark.md): a byte-order mark broke the settings, and the TypeScript SDK did not install from git
 - [KNOWN69](KNOWN69-the-default-window-was-too-short.md): the default appeal window was too short to use
+- [KNOWN70](KNOWN70-a-holders-key-is-for-good.md): a holder's key cannot be replaced, even after a leak
 - [LEAD1](LEAD1-a-payer-moved-away-alone.md): after an upgrade, a payer alone moved a policy away from an owed loss
 - [LEAD2](LEAD2-renewal-by-filter-revives-the-cancelled.md): a renewal by filter revives cancelled policies, at once
 - [LEAD3](LEAD3-primary-is-outvoted.md): a `primary` whose feed is on another domain is outvoted by the press
@@ -541,6 +574,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [OLD16](OLD16-short-404-closes-a-market.md): 10 s of 404 closes a market on the wrong side, for good
 - [OLD17](OLD17-long-link-is-a-veto.md): one long link is a payer's free veto, again and again
 - [OLD18](OLD18-half-loaded-link-voids.md): a link that half can load ends the claim
+- [OLD19](OLD19-a-passing-conflict.md): sites that conflict for 10 s void a claim
 - [OLD20](OLD20-payer-has-sites-put-off.md): a payer voids its holder's claim by having the sites put it off
 - [OLD22](OLD22-one-application-spoils-every-stop.md): one suspended application spoils every stop for an upgrade
 - [OLD23](OLD23-refusal-is-forgotten-in-an-upgrade.md): a request that was refused for good was taken after an upgrade
@@ -559,6 +593,20 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [OPS8](OPS8-latecomer-cannot-help-to-start-the-log.md): a validator that upgraded late could not help to start the log
 - [OPS9](OPS9-missed-recovery-goes-unnoticed.md): a validator that missed a recovery and then an upgrade was never told
 - [OPS10](OPS10-old-backup-disables-a-validator.md): a backup from before an upgrade disabled its validator for good
+- [OUT1](OUT1-a-liar-set-a-stated-beginning.md): under `pays: once`, one liar set the beginning that a paid result states
+- [OUT2](OUT2-a-doubtful-day-is-called-a-disagreement.md): a claim whose day is in doubt ends with the cause `disagreement`
+- [OWE1](OWE1-a-new-anchor-forgot-a-paid-shock.md): after an offer, a holder had one shock paid twice
+- [OWE2](OWE2-an-offer-lost-the-give-at-the-edge.md): after an offer, a small correction paid a shock twice
+- [OWE3](OWE3-an-amendment-used-up-the-claims.md): a payer escaped a loss by an amendment, where only two claims are paid
+- [OWE4](OWE4-a-resting-watch-missed-a-new-quake.md): a watch did not claim a new quake, because it was resting
+- [OWE5](OWE5-keep-handed-back-a-window-late.md): after a keep, the old edition was asked a whole window late
+- [OWE6](OWE6-keep-blinded-a-watch.md): after a keep and a cut, a watch never claimed the main shock
+- [OWE7](OWE7-a-hidden-later-part.md): a watch did not look behind its finding for a later part, once the terms had changed
+- [OWE8](OWE8-a-watch-assumed-that-it-was-looking.md): a watch never sought a lesser quake from a time when it could not see
+- [OWE9](OWE9-a-new-arg-stopped-the-look-back.md): a payer stopped the look back, by moving to a template with one more arg
+- [OWE10](OWE10-keep-cuts-a-day.md): a move with keep left a day on which no loss was paid
+- [OWE11](OWE11-a-loss-just-after-a-move-lost-its-terms.md): an incident that began on the day of a move did not keep its terms
+- [OWE13](OWE13-a-tightened-move-was-carried.md): a policy that rules 3 had moved to a tighter tolerance paid a settled shock again
 - [PAGE1](PAGE1-a-doubted-cell-shifts-its-row.md): a cell that a style only may hide shifts its row
 - [PAGE2](PAGE2-a-teaser-becomes-own-text.md): a teaser's title becomes own text
 - [PAGE3](PAGE3-a-figure-is-split-in-two.md): 120 is read as "1 20"
@@ -590,6 +638,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [PAY19](PAY19-no-look-back-with-a-deductible.md): on a policy with an aggregate deductible, a claim is not asked again under the old edition
 - [PAY20](PAY20-null-params-cannot-be-amended.md): a policy whose params are null could not be amended
 - [PAY21](PAY21-an-unknown-function-blames-math.md): a call of `math.pow` was refused as if `math` did not exist
+- [PLOT1](PLOT1-an-upheld-no-forgets-its-corrections.md): a claim is paid once the corrections that upheld a "no" have gone
 - [READ1](READ1-stale-copy-is-believed.md): A copy that says it is stale is paid on
 - [READ2](READ2-hemisphere-letter-dropped.md): 86.5W is read as 86.5 east
 - [READ3](READ3-old-entry-hides-a-rolled-feed.md): One old entry makes a rolled feed prove silence
@@ -620,11 +669,19 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [READ28](READ28-pdf-reader-never-warms-up.md): on a busy machine, no PDF was ever read
 - [READ29](READ29-max-tokens-not-heeded.md): some servers ignore the limit on a reply
 - [READ30](READ30-a-body-after-an-introduction.md): an article's body after a short introduction is not own text
+- [READ31](READ31-ordinary-input-is-refused.md): ordinary times, labels and files are refused
+- [READ32](READ32-a-pdf-drawn-by-columns.md): a PDF that is drawn column by column loses its rows
+- [READ33](READ33-a-decomposed-accent.md): a name with a decomposed accent matches no row
 - [REC1](REC1-filter-revives-cancelled.md): a renewal by filter revived a cancelled policy that had been amended since
 - [REC2](REC2-sweep-misses-moved.md): a sweep dropped the policies that were moved while it ran
 - [REC3](REC3-a-staggered-restart-closed-a-window.md): nodes that restarted one after another closed an appeal window
 - [REV3](REV3-restored-halls-give-other-deadlines.md): running and restarted validators got different deadlines for one hearing
 - [REV4](REV4-a-backup-freezes-its-node.md): a backup that had to copy the index froze its node
+- [RUN1](RUN1-a-restore-undid-a-replay.md): a restore undid a webhook's confirmed replay, or its remaking
+- [RUN2](RUN2-a-cut-off-node-went-on-sending.md): a node that was cut off went on sending to a revoked token's webhook and stream
+- [RUN3](RUN3-a-404-at-the-end-of-an-outage.md): some seconds of 404 at the end of an outage made a corrected payout final
+- [RUN4](RUN4-waits-shut-out-appeals.md): a payer's own waits shut out its appeals
+- [RUN5](RUN5-a-retry-got-409-while-its-keepers-were-down.md): a retry under another token got 409 while its keepers were down
 - [SDK1](SDK1-change-by-filter-says-made.md): a change by filter reports success, is not made, and the wrong sum is paid
 - [SDK2](SDK2-refused-claim-taken-after-a-move.md): around a move, a claim gets 422 and is paid all the same
 - [SDK3](SDK3-others-events-fill-a-webhook.md): one failing event stopped a whole webhook
@@ -647,11 +704,32 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [SUM2](SUM2-a-watch-slept-as-cover-started.md): a watch did not look behind a shock that it found before the cover started
 - [SUM3](SUM3-own-feed-uses-up-a-loss.md): a payer voided a loss by dating it into a spent period
 - [SUM4](SUM4-a-later-part-stays-on-the-renewals-limit.md): a later part that was claimed first stayed charged to the renewal's limit
-- [SUM5](SUM5-a-deductible-falls-on-the-first-claim.md): with an aggregate deductible and a raised limit, claims out of order total less
+- [SUM5](SUM5-a-deductible-falls-on-the-first-claim.md): an aggregate deductible made the total depend on the order of claims
 - [SUM6](SUM6-a-replace-strands-an-offered-beginning.md): after a `replace`, an incident that an offered edition had paid could never lend its terms
+- [SUM7](SUM7-a-lesser-loss-voided-a-greater.md): a lesser loss on the next day voided a greater one
+- [SUM8](SUM8-a-watch-gets-less-than-claims-by-hand.md): a watch can get less than claims by hand
+- [SUM9](SUM9-a-kept-loss-is-outside-cover.md): under `pays: once`, a claim on a kept loss is told that it is outside the cover
+- [TEXT1](TEXT1-a-right-column-falls-left.md): in a PDF, the longer right column falls under the left one's heading
+- [TEXT2](TEXT2-a-count-only-for-plain-json.md): `X-Total-Count` is ignored for CSV, XML and lines of JSON
+- [TEXT3](TEXT3-a-probe-outlasts-the-timeout.md): a slow model server cannot read a long page
+- [TEXT4](TEXT4-a-refused-probe-vouches-for-a-cut.md): a gateway's refusal of the probe vouches for a prompt that was cut
+- [TEXT5](TEXT5-a-pager-with-a-second-parameter.md): page one is whole if its pager adds a second parameter, or a cursor
+- [TEXT6](TEXT6-symbols-minus-cuts-a-pdf.md): Symbol's own minus before a figure cuts a PDF
+- [TEXT7](TEXT7-a-status-button-leaves-a-blank-cell.md): a status button of two words is left out of its row
+- [TEXT8](TEXT8-whole-json-is-refused.md): whole JSON is refused for its headers
+- [TEXT9](TEXT9-a-probe-overflows-the-context.md): a page that fits is not read, if its probe gets HTTP 500
+- [TOOL1](TOOL1-restore-refused-empty-disks.md): restore refused empty disks at data/store and data/log
+- [TOOL2](TOOL2-a-recovery-with-no-store.md): recover succeeded when nobody had a store
+- [TOOL3](TOOL3-a-halted-node-gave-no-backup.md): a halted node gave no backup beside damaged data
+- [TOOL4](TOOL4-a-backup-of-backups.md): a backup in the node's directory went into each later one
+- [TOOL5](TOOL5-a-full-disk-of-statements.md): a full disk of statements made a node panic
+- [TOOL6](TOOL6-served-before-the-halt.md): a node served a given-up payout just before it halted
+- [TOOL7](TOOL7-windows-ran-with-no-state.md): nodes that needed a snapshot let appeal windows run
 - [UP1](UP1-a-store-that-was-set-aside.md): an upgrade did not notice a store that had been set aside
 - [UPG1](UPG1-open-apis-spoil-a-stop-of-rules-3.md): no stop of rules 3 was quiet while clients kept asking
 - [UPG2](UPG2-data-format-1-is-refused.md): data of format 1 was refused
+- [UPG3](UPG3-a-replay-was-owed.md): only operators heard that rules 2 might owe a policy more
+- [UPG4](UPG4-a-stray-folder.md): a killed upgrade left a folder beside a linked store
 - [VOTE1](VOTE1-a-later-day-drops-corrections.md): a claimant who names a later day is paid on a corrected figure
 - [VOTE2](VOTE2-feed-host-down-is-silence.md): a feed service that is down for ten seconds closes a market as No
 - [VOTE3](VOTE3-appeal-skips-cited-query.md): an appeal never fetches a cited article whose address has a query
@@ -675,3 +753,4 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [VOTE21](VOTE21-skipped-sites-are-not-cited.md): a site that was skipped as slow is never cited, so an appeal pays against the majority
 - [VOTE22](VOTE22-long-addresses-are-not-cited.md): a vote names only 1 KiB of addresses, so an appeal misses retractions and pays
 - [VOTE23](VOTE23-waiting-appeal-is-never-heard.md): an acknowledged appeal is never heard if the one ahead of it lapses
+- [W36](W36-two-sizes-for-a-template.md): a template of the size that the API states is refused
