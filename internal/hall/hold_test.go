@@ -92,6 +92,16 @@ func TestALinkThatComesBackLongAfterThePatienceIsRead(t *testing.T) {
 }
 
 // A link that never loads cannot be told from an invented one.
+func TestATryThatLearnsNothingReplacesNoKeptCount(t *testing.T) {
+	t.Parallel()
+	c := newLinkCase(t, 4, func(cfg *hall.Config) { cfg.LinkHold = holdPatience })
+	c.all(without(contract.LinkDown, 53))
+	c.appealWith(certificate.Payer, errata)
+	if q := c.expect(100, certificate.Lost); q.Appeals[0].Hold.Kept != nil {
+		t.Error("the hold ended in a try that had not read the link")
+	}
+}
+
 func TestALinkThatNeverLoadsHoldsAnAnswerForThreeDays(t *testing.T) {
 	t.Parallel()
 	c, tries := newLinkCase(t, 4, func(cfg *hall.Config) { cfg.LinkHold = 0 }), map[record.HearingID]bool{}

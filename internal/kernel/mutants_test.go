@@ -124,7 +124,7 @@ var mutants = map[string][5]string{
 	"a late report needs no sure count":      {"certificate/count.go", "v.reported && k.asCase.PastDeadline()", "false"},
 	"a leader shows what it likes":           {"certificate/count.go", "agrees && k.mayShow(centre, v)", "agrees"},
 	"a span may straddle a limit":            {"accounts/spans.go", "p.doubted = own.Paid - least", "p.doubted = 0", "hall", "WithinBothLimits"},
-	"a try need not read the link":           {"certificate/count.go", "v.lacks != contract.NoLink && k.q.Held() != nil", "false", "hall", "ALinkThatComesBack"},
+	"a try need not read the link":           {"certificate/count.go", "v.lacks != contract.NoLink && k.q.Held() != nil", "false", "hall", "ATryThatLearnsNothing"},
 	"silence undoes a kept count":            {"certificate/round.go", "held != nil && held.Kept.Count.Verdict == Passed", "held != nil && false", "hall", "CostsTheKeptCount"},
 	"a few seats cause a hold":               {"certificate/hold.go", "doubted != nil {", "doubted != nil && false {", "hall", "NorResizeAHold"},
 	"a twin may have heard fewer sites":      {"contract/twins.go", "bits.OnesCount64(sites) != heard", "heard < 0", "contract", "Twin"},
