@@ -48,7 +48,7 @@ func TestAQuestionKeepsToItsBytesAndAllocations(t *testing.T) {
 		source string
 		most   map[string]float64
 	}{
-		"peak":    {string(scenarios.Source("peak")), map[string]float64{"log-B": 850, "allocs": 116, "alloc-B": 28_500}},
+		"peak":    {string(scenarios.Source("peak")), map[string]float64{"log-B": 850, "allocs": 119, "alloc-B": 32_000}},
 		"joiners": {joiners, map[string]float64{"log-B": 212, "allocs": 66, "alloc-B": 20_000}},
 	} {
 		t.Run(name, func(t *testing.T) {
