@@ -212,6 +212,7 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 		wanted   int // more witnesses, who may be asked together
 		hasty    int // attempts in a row that came back at once, and in vain
 		last     error
+		busy     *outcome // It stands once all who were asked have replied, since one of them may take the request.
 	)
 	defer next.Stop()
 	if nodes.rests == nil {
@@ -223,6 +224,12 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 			return nil, 0, gaveUp(ctx, last)
 
 		case <-next.C:
+			if busy != nil && len(agreed) == 0 {
+				if inFlight == 0 {
+					return nil, busy.node, busy.err
+				}
+				continue
+			}
 			if wait := nodes.wait(); wait > 0 {
 				next.Reset(wait)
 				continue
@@ -269,9 +276,13 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 			case problem != nil && problem.proved:
 				return nil, o.node, problem
 			case problem != nil && (isRefusal(problem) || problem.Status == http.StatusTooManyRequests):
-				if given, needed = refused.addRefusal(problem, o.node), c.toRefuse(problem.Status); given >= needed {
+				if given, needed = refused.addRefusal(problem, o.node), c.toRefuse(problem.Status); given < needed {
+					break
+				}
+				if problem.Status != http.StatusTooManyRequests {
 					return nil, o.node, problem
 				}
+				busy = &outcome{node: o.node, err: problem}
 			}
 			if given > 0 {
 				// As many more are asked as have spoken, so one liar costs a call one request.

@@ -123,3 +123,34 @@ func TestASlowLogIsNotSentEveryQuestionTwice(t *testing.T) {
 		}
 	})
 }
+
+func TestBusyNodesDoNotSpeakForOneThatHasYetToReply(t *testing.T) {
+	for _, takes := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNetwork(t)
+			reply, want := fails(503), 429
+			if takes {
+				reply, want = says(n.acknowledged("k")), 0
+			}
+			var asked atomic.Int32
+			node := func(w http.ResponseWriter, r *http.Request) {
+				switch asked.Add(1) {
+				case 1:
+					time.Sleep(10 * time.Second)
+					if asked.Load() != 3 {
+						t.Errorf("%d nodes were asked meanwhile", asked.Load()-1)
+					}
+				case 2, 3:
+					w.WriteHeader(http.StatusTooManyRequests)
+					return
+				}
+				reply(w, r)
+			}
+			_, err := n.clientInMemory(time.Second, slices.Repeat([]http.HandlerFunc{node}, 7)...).Ask(t.Context(), "kessa", "k", nil)
+			if client.StatusCode(err) != want || (err == nil) != takes {
+				t.Errorf("the slow node takes it: %v; got %v", takes, err)
+			}
+			time.Sleep(time.Minute) // for the slow node
+		})
+	}
+}

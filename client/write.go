@@ -32,7 +32,7 @@ func WithLinks(links ...string) Option { return func(r *Row) { r.Links = links }
 // call Ask again. Nil args are {}.
 //
 // A refusal is a [*Problem]. One with status 429 means that two nodes were
-// too busy; a slow node that was tried before them may still get the question in.
+// too busy, and no other that was asked has acknowledged it.
 func (c *Client) Ask(ctx context.Context, contract, key string, args json.RawMessage, options ...Option) (*Question, error) {
 	row := Row{Contract: contract, Key: key, Args: args}
 	for _, option := range options {

@@ -1,6 +1,9 @@
 """The client against nodes whose replies are scripted."""
 
+import itertools
 import json
+import threading
+import time
 from base64 import b64decode
 
 import cbor2
@@ -10,6 +13,7 @@ from test_liars import FINAL, PUBLIC_KEY, UNDETERMINED, client, in_turn, sealed,
 
 from tallyhall import Final, GaveUpError, RefusedError
 from tallyhall import openapi as api
+from tallyhall.nodes import Call, Nodes
 from tallyhall.signing import Kind, Request
 
 
@@ -103,3 +107,24 @@ def test_a_stream_takes_no_lost_result_from_one_node(listed: tuple[int, ...]) ->
         return httpx.Response(200, json=UNDETERMINED) if UNDETERMINED["id"] in request.url.path else httpx.Response(404)
 
     assert next(client(node, 4, listed).events()).id == "7"
+
+
+@pytest.mark.parametrize("status", [200, 503])
+def test_busy_nodes_do_not_speak_for_one_that_has_yet_to_reply(status: int) -> None:
+    asked, refused_twice = itertools.count(1), threading.Event()
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        if (nth := next(asked)) == 3:
+            refused_twice.set()
+        if nth > 1:
+            return httpx.Response(429)
+        refused_twice.wait()
+        time.sleep(0.3)
+        return httpx.Response(status, json={})
+
+    nodes = Nodes([f"http://127.0.0.1/{i}" for i in range(4)], 0.05, httpx.Client(transport=httpx.MockTransport(reply)))
+    try:
+        got = nodes.anywhere(Call("GET", "", lambda reply, node: 200), time.monotonic() + 60)
+    except RefusedError as error:
+        got = error.status
+    assert got == (200 if status == 200 else 429)

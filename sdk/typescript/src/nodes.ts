@@ -272,6 +272,7 @@ export class Nodes {
     let heard = 0; // the most witnesses that any word has had; so many more may be in flight
     let hasty = 0; // attempts in a row that came back at once, and in vain
     let last: unknown;
+    let busy: RefusedError | undefined; // It stands once all who were asked have replied, since one of them may take the request.
     const urgent = () => call.urgent === true && witnesses.reports === 0;
 
     try {
@@ -281,6 +282,7 @@ export class Nodes {
           if (!life.signal.aborted) timer = setTimeout(() => ask(wanted), delay);
         };
         const ask = (wanted: number) => {
+          if (busy && witnesses.reports === 0) return inFlight === 0 ? reject(busy) : undefined;
           if (rests.wait > 0) return nextIn(rests.wait, wanted);
           const { patience, doublings, width } = this.#hedging(call, urgent());
           nextIn(patience << Math.min(inFlight, doublings));
@@ -308,7 +310,8 @@ export class Nodes {
             if (error instanceof RefusedError && !urgent()) rests.note(node, error.problem);
             if (error instanceof RefusedError && counts(error)) {
               count = witnesses.refusal(error.problem, node);
-              if (error.proved || enough(count)) return reject(error);
+              if (enough(count) && error.problem.status === 429) busy = error;
+              else if (error.proved || enough(count)) return reject(error);
             }
             last = error;
           }

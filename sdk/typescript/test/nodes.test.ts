@@ -69,3 +69,22 @@ test("no copies are sent while all receipts are as slow", async () => {
   assert.ok(before > 16);
   assert.equal(sent, before + 1);
 });
+
+test("busy nodes do not speak for one that has yet to reply", async () => {
+  for (const status of [200, 503]) {
+    let asked = 0;
+    let release = () => {};
+    const refusedTwice = new Promise<void>((resolve) => (release = resolve));
+    const urls = [0, 1, 2, 3].map((i) => `http://127.0.0.1/${i}`);
+    const nodes = new Nodes(urls, 50, async () => {
+      if (++asked === 3) release();
+      if (asked > 1) return new Response("{}", { status: 429 });
+      await refusedTwice;
+      await sleep(300, new AbortController().signal);
+      return new Response("{}", { status });
+    });
+    const call = nodes.anywhere({ path: "", believe: () => true }, new AbortController().signal);
+    if (status === 200) assert.equal(await call, true);
+    else await assert.rejects(call, (error: RefusedError) => error.problem.status === 429);
+  }
+});

@@ -245,7 +245,12 @@ class Nodes:
         wanted, heard = 1, 0  # heard: the most witnesses that any word has had; so many more may be in flight
         began = next_at = time.monotonic()
         last: Exception | None = None
+        busy: RefusedError | None = None  # It stands once all who were asked have replied, since one may take the request.
         while (now := time.monotonic()) < deadline:
+            if busy and not witnesses.reports:
+                if not in_flight:
+                    raise busy
+                next_at = deadline
             urgent = call.urgent and not witnesses.reports
             patience, doublings, width = self._hedging(call, urgent)
             next_at = max(next_at, now + rests.wait)
@@ -267,8 +272,9 @@ class Nodes:
                 rests.note(node, None if urgent else outcome)
                 if isinstance(outcome, RefusedError) and call.heeds(outcome, answered=bool(witnesses.reports)):
                     count = Count(1, 1) if outcome.proved else witnesses.refusal(outcome, node)
-                if count.enough:
-                    raise outcome
+                    if count.enough and outcome.status != 429:
+                        raise outcome
+                    busy = outcome if count.enough else busy
             elif outcome is not None:
                 with suppress(Exception):  # A hostile reply can fail in any way, and costs only this attempt.
                     count = witnesses.report(call.word(outcome), node)
