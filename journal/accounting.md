@@ -54,7 +54,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 41 | Loads and runs that did not finish on a busy machine | Not examined | [SDK11](bugs/SDK11-a-load-on-a-slow-link.md) is one such cause, but these runs were not traced |
 | 42 | An `EventSource` stops for good | Fixed | [OLD25](bugs/OLD25-eventsource-stops-for-good.md) |
 | 43 | Disks grow without end | Set aside | The archive. The cost of a flipped bit and of a lying donor was not examined |
-| 44 | A revoked token reads | Fixed, and open | [LOG6](bugs/LOG6-a-revoked-token-reads.md), [RUN2](bugs/RUN2-a-cut-off-node-went-on-sending.md). Open for 3 s: OLD21 |
+| 44 | A revoked token reads | Fixed | [LOG6](bugs/LOG6-a-revoked-token-reads.md), [RUN2](bugs/RUN2-a-cut-off-node-went-on-sending.md) |
 | 45 | A past set forges proofs | Limit | It takes [over a third of one epoch](../docs/OPERATING.md#what-a-past-set-could-still-do) |
 | 46 | Floods from many addresses, and replays | Fixed, and a limit | [KNOWN46](bugs/KNOWN46-a-replay-held-up-retries.md) |
 | 47 | Censors keep an appeal out | Fixed, and a limit | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md). At a window's very end: [H44](bugs/H44-censors-at-a-windows-end.md) |
@@ -92,7 +92,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | R9 | A span across a change of limit | Fixed | [OLD14](bugs/OLD14-limit-change-voids.md) |
 | R10 | A wrong "no", and the default window | Fixed, and open | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md). Open: KNOWN13 |
 | R11 | The window is shorter than the margin against censors | Fixed | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md). Founders can still choose a short one |
-| R12 | A revoked key reads | Fixed, and open | [LOG6](bugs/LOG6-a-revoked-token-reads.md). Open for 3 s: OLD21 |
+| R12 | A revoked key reads | Fixed | [LOG6](bugs/LOG6-a-revoked-token-reads.md) |
 | R13 | Sites conflict for a moment | Fixed, and a limit | [OLD19](bugs/OLD19-a-passing-conflict.md). No wait outlasts every conflict |
 | R14 | A watch pays by luck | Fixed, and a limit | [OLD10](bugs/OLD10-one-reading-passed-three-counts.md) |
 | R15 | A spoilt stop, and a forgotten refusal | Fixed, and open | [OLD22](bugs/OLD22-one-application-spoils-every-stop.md), [OLD23](bugs/OLD23-refusal-is-forgotten-in-an-upgrade.md). Open for released programs: OLD22 |
@@ -119,7 +119,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | W16 | Proofs are checked, but not with no key or one node | Limit | No proof can be checked with no key. The desk's first trust was not examined |
 | W17 | After 400 to 422 nothing changes, with exceptions | Fixed, and a limit | [LOG1](bugs/LOG1-a-422-is-not-for-good.md). A proxy's 400 looks like a node's, and a webhook's 409 speaks for one copy |
 | W18 | A key names one question, but can get 409 | Limit | [D21](bugs/D21-keys-across-tokens.md) |
-| W19 | A token is revoked at once | Fixed, and open | Row 44. Open: OLD21 |
+| W19 | A token is revoked at once | Fixed | Row 44 |
 | W20 | Three keep a text, and erase it | Limit | [D7](bugs/D7-acknowledged-statement-lost.md). Nobody can force another to forget |
 | W21 | A changed export fails, but some of it is the network's word | Mended | Both hold, since the seal covers what is not recomputed. API.md now speaks of older records |
 | W22 | An incident pays once, within a limit | Fixed, and a limit | [PAY10](bugs/PAY10-a-payment-escapes-the-limit.md), [SUM5](bugs/SUM5-a-deductible-falls-on-the-first-claim.md). A final payment cannot be taken back, and a period never passes its highest limit |

@@ -26,9 +26,9 @@ type Backend interface {
 	// before the call: a nonce made after the call has come back on the log.
 	Sync(context.Context) error
 
-	// SyncLately is Sync, but for the blocks of the last few seconds. It seldom waits, and works
-	// on a halted log too, if enough validators say that they have got no further.
-	SyncLately(context.Context) error
+	// SyncAsOf returns once this node has applied all that was acknowledged before a moment. That takes
+	// no block, so it works on a halted log too, if enough validators say that they have got no further.
+	SyncAsOf(context.Context, time.Time) error
 
 	// Challenge is Sync with a reader's challenge for the nonce. It returns what can prove a question to that reader.
 	// While no seals are being made, it returns [ErrNoProof] at once.

@@ -279,7 +279,7 @@ type feed struct {
 }
 
 func (f feed) Live(ctx context.Context, app string, key ed25519.PublicKey) (live bool, _ error) {
-	if err := syncLately(ctx, f.backend); err != nil {
+	if err := hearOfRevocations(ctx, f.backend, time.Time{}); err != nil {
 		return false, err
 	}
 	var now record.Key // One that expired may have been added again, with other scopes.

@@ -77,13 +77,27 @@ func TestANodeThatMayHaveMissedARevocationServesNothingPrivate(t *testing.T) {
 	check(t, err)
 	id := n.ask("k")
 	n.runUntil(id, certificate.Final)
-	n.set(1, func(node *node) { node.lags, node.cutOff, node.stale = true, true, true })
+	n.set(1, func(node *node) { node.lags, node.cutOff = true, true })
 	check(t, n.client().RevokeKey(t.Context(), key.PublicKey))
 	for _, path := range []string{"questions/" + id, "questions/" + id + "/record", "questions/" + id + "/export", "overview", "history"} {
 		n.expect(1, "GET /v1/"+path, "", 503, "", bearer(stolen))
 	}
 	n.set(1, func(node *node) { node.cutOff = false })
 	n.expect(1, "GET /v1/questions/"+id, "", 401, "bad_credentials", bearer(stolen))
+}
+
+func TestARevokedKeyReadsNothingAtANodeThatWasLevelAMomentBefore(t *testing.T) {
+	n := newNetwork(t)
+	id := n.ask("k")
+	n.runUntil(id, certificate.Final)
+	for i, path := range []string{"questions/" + id, "questions/" + id + "/record", "questions/" + id + "/export", "overview", "history", "events/page"} {
+		stolen, key, err := n.client().NewToken(t.Context(), fmt.Sprint("stolen-", i), []string{"read"}, time.Time{})
+		check(t, err)
+		n.expect(1, "GET /v1/"+path, "", 200, "", bearer(stolen))
+		n.set(1, func(node *node) { node.lags, node.levelAt = true, time.Now() })
+		check(t, n.client().RevokeKey(t.Context(), key.PublicKey))
+		n.expect(1, "GET /v1/"+path, "", 401, "bad_credentials", bearer(stolen))
+	}
 }
 
 // timed says how long each wait for the log was allowed.

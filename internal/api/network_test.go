@@ -225,7 +225,7 @@ type node struct {
 	lags       bool // it applies blocks only when it must
 	replaying  bool // it knows that it is behind
 	cutOff     bool
-	stale      bool // it has lagged for longer than a private read allows
+	levelAt    time.Time // when it last knew that it was not behind
 	overloaded bool
 	lacking    uint64 // a height whose notices it has not got
 	forgone    uint64
@@ -392,11 +392,11 @@ func (n *node) Sync(context.Context) error {
 	return nil
 }
 
-func (n *node) SyncLately(ctx context.Context) error {
+func (n *node) SyncAsOf(ctx context.Context, moment time.Time) error {
 	n.mu.Lock()
-	stale := n.stale
+	isLevel := n.levelAt.After(moment)
 	n.mu.Unlock()
-	if !stale {
+	if isLevel {
 		return nil
 	}
 	return n.Sync(ctx)

@@ -180,6 +180,8 @@ func TestARevokedKeyReadsNothingNewWhileANodeReplays(t *testing.T) {
 	n.runUntil(id, certificate.Final)
 	n.set(1, func(node *node) { node.ended, node.notices, node.cutOff = n.nodes[0].ended, n.nodes[0].notices, true })
 	n.expect(1, "GET /v1/questions/"+id, "", 503, "cannot be sure", bearer(stolen))
+	n.expect(1, "GET /v1/events/page", "", 503, "cannot be sure", bearer(stolen))
+	n.set(1, func(node *node) { node.levelAt = time.Now().Add(time.Hour) }) // Liars vouch for it.
 	n.expect(1, "GET /v1/events/page", "", 200, `"events":[]`, bearer(stolen))
 }
 
@@ -226,7 +228,7 @@ func TestANodeThatIsCutOffSendsNoMoreToAStreamOrAWebhook(t *testing.T) {
 	check(t, err)
 	defer response.Body.Close()
 
-	n.set(1, func(node *node) { node.cutOff, node.stale = true, true })
+	n.set(1, func(node *node) { node.cutOff = true })
 	n.expect(0, ask, `{"args":{}}`, 202, "", "Idempotency-Key: private")
 	n.runUntil(client.QuestionID("acme", "private"), certificate.Final)
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {

@@ -51,22 +51,30 @@ func untilDue(ctx context.Context, limit time.Duration) (context.Context, contex
 	return context.WithTimeout(ctx, limit)
 }
 
-// syncLately returns once this node has heard of every revocation but those of the last few seconds.
-func (s *server) syncLately(ctx context.Context) error {
-	ctx, cancel := untilDue(ctx, latelyLimit)
+const (
+	// maxStale is how long after a key's revocation a reply that was under way, a stream or a webhook may go on with what it could read before.
+	maxStale = 3 * time.Second
+	// revocationsLimit is how long a node tries to hear of them.
+	revocationsLimit = 3 * time.Second
+)
+
+// heedRevocations returns once this node has heard of every revocation from before the request came, and of all but the latest since.
+func (v *visit) heedRevocations() error {
+	ctx, cancel := untilDue(v.context(), revocationsLimit)
 	defer cancel()
-	if err := syncLately(ctx, s.backend); err != nil {
+	if err := hearOfRevocations(ctx, v.server.backend, v.came); err != nil {
 		return unsure(err)
 	}
 	return nil
 }
 
-const latelyLimit = 3 * time.Second
-
-func syncLately(ctx context.Context, backend Backend) error {
-	ctx, cancel := context.WithTimeout(ctx, latelyLimit)
+func hearOfRevocations(ctx context.Context, backend Backend, before time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, revocationsLimit)
 	defer cancel()
-	if backend.SyncLately(ctx) != nil {
+	if time.Since(before) > maxStale {
+		before = time.Now().Add(-maxStale)
+	}
+	if backend.SyncAsOf(ctx, before) != nil {
 		return errors.New("it is behind or cut off, and may have missed the revocation of a key")
 	}
 	return nil

@@ -19,13 +19,14 @@ type visit struct {
 	http.ResponseWriter
 	server   *server
 	request  *http.Request
+	came     time.Time
 	cancel   context.CancelFunc // tells the handler that nobody is listening
 	seats    []*seat            // that it holds, besides its connection's
 	body     []byte             // only of a call, whose signature covers it
 	caller   identity           // once that is proved
 	reading  bool               // the reply is for the caller's key alone
 	unsealed atomic.Bool        // see showsUnsealed
-	synced   atomic.Bool        // the node is known to have been level with the log as the request came, or just before
+	synced   atomic.Bool        // the node is known to have been level with the log as the request came
 	due      time.Time          // of the reply, if the reader has set a timeout
 
 	status   int
@@ -112,9 +113,9 @@ func (v *visit) WriteHeader(status int) {
 // Write checks the key after the reply was read from the node's state. If it may
 // read now, nothing in the reply was written after it lost that right.
 func (v *visit) Write(reply []byte) (int, error) {
-	isPrivate := v.reading && v.request.Method == http.MethodGet && v.status < http.StatusBadRequest
+	isPrivate := v.reading && v.status < http.StatusBadRequest
 	if isPrivate && !v.withheld && (v.begun || !v.synced.Load()) {
-		if err := v.server.syncLately(v.context()); err != nil {
+		if err := v.heedRevocations(); err != nil {
 			return 0, v.withhold(asProblem(err))
 		}
 	}
@@ -182,9 +183,9 @@ func (s *server) withVisits(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()
-		v := &visit{ResponseWriter: w, server: s, request: r, cancel: cancel, status: http.StatusOK}
+		v := &visit{ResponseWriter: w, server: s, request: r, came: time.Now(), cancel: cancel, status: http.StatusOK}
 		if s.cfg.AccessLog != nil {
-			defer s.logAccess(v, time.Now())
+			defer s.logAccess(v)
 		}
 		next.ServeHTTP(v, r.WithContext(context.WithValue(ctx, visitKey{}, v)))
 		v.begin()
@@ -192,11 +193,11 @@ func (s *server) withVisits(next http.Handler) http.Handler {
 }
 
 // logAccess says who asked for what. It holds no body, token or signature.
-func (s *server) logAccess(v *visit, began time.Time) {
+func (s *server) logAccess(v *visit) {
 	const longest = 512
 	target := v.request.URL.RequestURI()
 	s.cfg.AccessLog.LogAttrs(context.Background(), slog.LevelInfo, "request",
 		slog.String("from", v.request.RemoteAddr), slog.String("app", v.caller.app), slog.String("key", v.caller.key.Name),
 		slog.String("method", v.request.Method), slog.String("target", target[:min(len(target), longest)]),
-		slog.Int("status", v.status), slog.Int64("ms", time.Since(began).Milliseconds()))
+		slog.Int("status", v.status), slog.Int64("ms", time.Since(v.came).Milliseconds()))
 }

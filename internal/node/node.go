@@ -88,7 +88,7 @@ type node struct {
 	knownRecovery time.Time                 // the last that it knew of when this process began
 	rebuilding    atomic.Bool               // damaged data has been set aside, and it has not caught up since
 	moved         atomic.Pointer[time.Time] // when it last applied a block, or else started
-	levelAt       atomic.Pointer[time.Time] // it has applied all that was acknowledged before this
+	level         level
 	fork          atomic.Pointer[seal.Fork] // the first that is found
 	forked        chan struct{}             // closed by then
 	suspicions    chan error                // the latest damage that a backup met

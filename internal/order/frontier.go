@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// However many wait for the frontier, a node asks one member only so often, and all of them together so many times a second.
+const leastPollGap, pollRate = 5 * time.Millisecond, 2000
+
 // Frontier returns a height that was at most one short of the log's last block at the given time, if
 // enough members have said where they stand since then. It asks those who have not.
 //
@@ -13,8 +16,9 @@ import (
 func (c *Comet) Frontier(since time.Time) (height uint64, isKnown bool) {
 	roster := c.chain.latest()
 	var open []int64
+	gap := max(leastPollGap, time.Duration(roster.size())*time.Second/pollRate)
 	for _, member := range roster.turns {
-		if at := c.heightOf(member, since); at > 0 {
+		if at := c.heightOf(member, since, gap); at > 0 {
 			open = append(open, at)
 		}
 	}
@@ -26,7 +30,7 @@ func (c *Comet) Frontier(since time.Time) (height uint64, isKnown bool) {
 }
 
 // heightOf returns 0 for a member that has not answered since then, or may once have been further.
-func (c *Comet) heightOf(member int, since time.Time) int64 {
+func (c *Comet) heightOf(member int, since time.Time, gap time.Duration) int64 {
 	r := c.courier.route(member)
 	if r == nil {
 		at := c.progress.get().height
@@ -35,18 +39,29 @@ func (c *Comet) heightOf(member int, since time.Time) int64 {
 		}
 		return 0
 	}
+	return r.poll(since, gap).height
+}
+
+// poll returns the member's answer to a question that left after some time. Until there is one, it asks, and returns the zero stand.
+// Only a question that has to be repeated counts as owed, since the courier goes round a member that owes an answer.
+func (r *route) poll(since time.Time, gap time.Duration) stand {
 	r.mu.Lock()
-	said, asOf := r.stand, r.asOf
-	isDue := time.Since(r.polled) > reofferInterval
+	said, isFresh, isOut := r.stand, r.asOf.After(since), r.asOf.Before(r.polled)
+	if isOut {
+		gap = reofferInterval
+	}
+	isDue := !isFresh && time.Since(r.polled) > gap
 	if isDue {
 		r.polled = time.Now()
 	}
 	r.mu.Unlock()
-	if isDue {
+	switch {
+	case isFresh:
+		return said
+	case isDue && isOut:
 		r.ask(position{})
+	case isDue:
+		r.send(newFrame(kindAsk, position{}, nil))
 	}
-	if asOf.Before(since) {
-		return 0
-	}
-	return said.height
+	return stand{}
 }

@@ -2,6 +2,7 @@ package order
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -23,4 +24,27 @@ func TestTheFrontierIsKnownThroughAHaltButNotAlone(t *testing.T) {
 	if height, isKnown := c.nodes[0].Frontier(time.Now()); isKnown {
 		t.Errorf("a node that hears nobody takes %d for the frontier", height)
 	}
+}
+
+func TestReadersShareOneQuestionAndTakeNoAnswerToAnEarlierOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &route{stand: stand{position: position{height: 7}}, asOf: time.Now()}
+		for height := int64(8); height < 10; height++ {
+			time.Sleep(2 * leastPollGap)
+			came := time.Now()
+			for range 100 {
+				if said := r.poll(came, leastPollGap); said.height != 0 {
+					t.Fatalf("a reader took height %d, from before it came", said.height)
+				}
+				time.Sleep(time.Millisecond)
+			}
+			if sent := r.takeOutbox(new(questions)); len(sent) != 1 || r.owesAnswer() {
+				t.Fatalf("%d questions left, and the member owes an answer: %t", len(sent), r.owesAnswer())
+			}
+			r.stand.height, r.asOf = height, time.Now()
+			if said := r.poll(came, leastPollGap); said.height != height {
+				t.Fatalf("a reader took height %d for %d", said.height, height)
+			}
+		}
+	})
 }
