@@ -60,7 +60,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 47 | Censors keep an appeal out | Fixed, and a limit | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md). At a window's very end: [H44](bugs/H44-censors-at-a-windows-end.md) |
 | 48 | Junk, hostile pages and costs with no ration | Fixed, and a limit | [KNOWN48](bugs/KNOWN48-costs-with-no-ration.md), [API5](bugs/API5-page-keeps-parsers-for-ever.md), [LIE1](bugs/LIE1-style-sheets-fill-the-memory.md) |
 | 49 | Lists have no proof, and a reply can be huge | Fixed, and a limit | [KNOWN49](bugs/KNOWN49-one-bound-for-every-reply.md). A status in a list takes over a third of the nodes, but one can cut a list short |
-| 50 | What validators, watchers and strangers can learn | Open, and a limit | Open: OLD24. Validators must read what they judge. Names and holders' lists were not examined |
+| 50 | What validators, watchers and strangers can learn | Fixed, and a limit | [OLD24](bugs/OLD24-a-watcher-saw-a-rivals-checks.md). Validators must read what they judge. Names and holders' lists were not examined |
 | 51 | Liars move a bill, and a cap is soft | Limit | [Only a validator knows its tokens](counting-tokens.md). A hard cap would shut claims out |
 | 52 | Late seats copy, and hints show | Limit | A seat that copies is faulty, so harm takes over a third |
 | 53 | No audit, and seals are not signed in constant time | Not tried | [LIMITS.md](../docs/LIMITS.md#not-tried) |
@@ -96,7 +96,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | R13 | Sites conflict for a moment | Fixed, and a limit | [OLD19](bugs/OLD19-a-passing-conflict.md). No wait outlasts every conflict |
 | R14 | A watch pays by luck | Fixed, and a limit | [OLD10](bugs/OLD10-one-reading-passed-three-counts.md) |
 | R15 | A spoilt stop, and a forgotten refusal | Fixed, and open | [OLD22](bugs/OLD22-one-application-spoils-every-stop.md), [OLD23](bugs/OLD23-refusal-is-forgotten-in-an-upgrade.md). Open for released programs: OLD22 |
-| R16 | A watcher sees a rival | Fixed, and open | [OLD24](bugs/OLD24-a-watcher-saw-a-rivals-checks.md). Open: OLD24 |
+| R16 | A watcher sees a rival | Fixed, and a limit | [OLD24](bugs/OLD24-a-watcher-saw-a-rivals-checks.md). A bill that is shared shows that it is |
 | R17 | A holder's key | Open | KNOWN70 |
 | R18 | A reply of 900 MB | Fixed, and a limit | [KNOWN49](bugs/KNOWN49-one-bound-for-every-reply.md). A true record can be that large |
 | R19 | PDFs, refused reasons, replays and constant time | Fixed in part | [KNOWN46](bugs/KNOWN46-a-replay-held-up-retries.md), [KNOWN48](bugs/KNOWN48-costs-with-no-ration.md). A PDF is killed after 30 s. Constant time was not tried |

@@ -35,6 +35,7 @@ const (
 // Invariant: an application is spared a check only by an answer that is as recent as its own schedule would have
 // brought, or by a check under way, for [maxCheckPatience] at most. So none can blind another by spoiling its own turn.
 // And once its own period has had an answer that left no doubt, it pays for no sure check but one that it asks for.
+// It is told a finding only by a check that its own schedule called for, or the claims on it would show a rival's pace.
 type subject struct {
 	_       struct{} `cbor:",toarray"`
 	Key     [16]byte
@@ -46,6 +47,7 @@ type subject struct {
 	Settled int64 // when the latest began that called for no sure check
 
 	Finding finding
+	News    int // how often that has changed
 	Doubt   doubt
 }
 
@@ -58,6 +60,9 @@ type sharer struct {
 
 	Joined  int64
 	Checked int64 // when its latest period first had an answer. It is shown no other check, which would tell it a rival's pace.
+
+	Awaits bool // that answer is yet to be heard surely
+	News   int  // the subject's, as of the finding that it was last told
 
 	Asked     int64  // when it last had a turn
 	CheckedOn string // the policy on which it asked then, whose quarantine would hold the check
@@ -104,7 +109,6 @@ func (b *Books) share(w *watch) {
 	u.sharer(w.Owner).Every = w.Every
 	b.divideChecks(u)
 	u.Sharers = slices.DeleteFunc(u.Sharers, func(own sharer) bool { return own.Every == 0 })
-	w.HasFinding = u.Finding.Answer != nil
 	if len(u.Sharers) > 0 {
 		b.scheduleCheck(u, min(u.nextSlot(b.Now.Unix), cmp.Or(u.Due, never)))
 	}
@@ -161,7 +165,7 @@ func (b *Books) unserved(u *subject) (due []*sharer) {
 		own := &u.Sharers[i]
 		switch slot := u.slot(own.Every, b.Now.Unix); {
 		case max(u.Served, own.Asked) >= max(slot, u.Doubt.Confirm):
-		case u.Settled >= slot && !b.wantsRecheck(*own):
+		case max(u.Settled, own.Joined) >= slot && !b.wantsRecheck(*own):
 		case !own.Checking || b.Held(own.CheckedOn) || b.Now.Unix > own.Asked+abandonAfter.Milliseconds():
 			due = append(due, own)
 		default:
@@ -256,14 +260,14 @@ func (b *Books) Checked(ask *Ask, found Finding) {
 		own.Failed, own.Trouble = b.Now.Unix, found.Trouble
 		b.noteFailure(u, found)
 	default:
-		own.Checked, own.Trouble = b.Now.Unix, ""
-		for _, other := range u.awaiting(ask.Unix) {
-			other.Checked, other.Trouble = b.Now.Unix, ""
+		for _, served := range append(u.awaiting(ask.Unix), own) {
+			served.Checked, served.Trouble, served.Awaits = b.Now.Unix, "", true
 		}
 		u.Served, u.Rests, u.Doubt.Splits = ask.Unix, 0, 0
 		b.weigh(u, ask.Case, found)
 		if u.Doubt.Confirm == 0 {
 			u.Settled = ask.Unix
+			b.tellNews(u, found.Answer.Inconclusive() == "")
 		}
 	}
 	b.keepSubject(u)

@@ -46,7 +46,7 @@ func (b *Books) review(s *shift, name string, at int64) {
 // Its caller stores the member.
 func (b *Books) claimOn(p *pass, a *appraisal, m *member) *Refusal {
 	c := a.policy
-	if p.subject.Finding.Answer == nil {
+	if p.finding.Answer == nil {
 		return nil
 	}
 	if b.Held(c.ID) {
@@ -103,7 +103,7 @@ func (p *pass) nextClaim(m member, found prospect) (_ member, isWanted bool) {
 	case found.sought > own.Sought+in.Tolerance:
 		own.Misses, m.Unasked = 0, 0 // no claim has been on that incident, or that stretch
 	case !found.due && m.Unasked > 0:
-	case p.subject.Finding.At <= own.Rested:
+	case p.finding.At <= own.Rested:
 		p.recheck = min(p.recheck, own.Rested)
 		return m, false
 	}

@@ -2,9 +2,11 @@ package accounts
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 // An answer within the tolerance of the finding is noise, or a small correction. It is heard surely once nearStreak
@@ -18,7 +20,8 @@ type finding struct {
 	Answer []byte   // as JSON; nil if there is none yet
 	Votes  sample   // that gave it, unless it is a deadline's
 	At     int64
-	Lapsed bool // it found only silence, past the deadline. That leaves a report that was found before as the answer.
+	Told   int64 // when a watch got this copy of it
+	Lapsed bool  // it found only silence, past the deadline. That leaves a report that was found before as the answer.
 }
 
 // A doubt follows the answers that differ from a finding, until a sure count has spoken.
@@ -64,7 +67,14 @@ func (b *Books) weigh(u *subject, asCase *contract.Case, found Finding) {
 		*d = doubt{Tries: tries}
 		if differs || recheck {
 			u.Finding = finding{Answer: answer.JSON(), Votes: votes, At: b.Now.Unix, Lapsed: lapsed}
-			b.startPasses(u, differs)
+		}
+		if differs {
+			u.News++
+		}
+		for i, own := range u.Sharers {
+			if b.wantsRecheck(own) {
+				b.tell(u, &u.Sharers[i], b.Now.Unix)
+			}
 		}
 	case far || recheck || d.persists(packed, differs):
 		d.Confirm = b.Now.Unix + 1
@@ -72,18 +82,33 @@ func (b *Books) weigh(u *subject, asCase *contract.Case, found Finding) {
 	}
 }
 
-func (b *Books) wantsRecheck(own sharer) bool { return own.Recheck != 0 && own.Recheck < b.Now.Unix }
+func (b *Books) wantsRecheck(own sharer) bool {
+	return own.Awaits && own.Recheck != 0 && own.Recheck < b.Now.Unix
+}
 
-// startPasses holds policies against a finding: everyone's if it is news, and otherwise those of whoever had it heard again.
-func (b *Books) startPasses(u *subject, isNews bool) {
-	for i, own := range u.Sharers {
-		if isNews || b.wantsRecheck(own) {
-			w := b.watch(watchName(own.Owner, u.Key))
-			u.Sharers[i].Recheck, w.HasFinding = 0, true
-			b.startPass(w)
-			b.keepWatch(w)
+// tellNews ends the wait of those whose check has left no doubt. One that found no report tells them nothing.
+func (b *Books) tellNews(u *subject, isReport bool) {
+	for i := range u.Sharers {
+		own := &u.Sharers[i]
+		if own.Awaits && isReport && own.News != u.News {
+			b.tell(u, own, b.Now.Unix)
 		}
+		own.Awaits = false
 	}
+}
+
+// tell gives a sharer the subject's finding, and holds its policies against that.
+func (b *Books) tell(u *subject, own *sharer, at int64) {
+	w, told := b.watch(watchName(own.Owner, u.Key)), u.Finding
+	own.News, own.Recheck, w.HasFinding, told.Told = u.News, 0, true, at
+	b.put(findingSection.key(w.name()), &told)
+	b.startPass(w)
+	b.keepWatch(w)
+}
+
+// findingOf returns the one that an application was last told of a subject. It may have no answer.
+func (b *Books) findingOf(owner string, subject [16]byte) *finding {
+	return cmp.Or(shelving.Decode[finding](b.host.Shelf.Get(findingSection.key(watchName(owner, subject)))), new(finding))
 }
 
 // persists takes an answer that is within the tolerance of the finding, and reports whether it is time to hear that surely.

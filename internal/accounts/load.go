@@ -152,13 +152,13 @@ func (b *Books) loadFinding(w *watch, was *stream.Watch) {
 	own := u.sharer(w.Owner)
 	own.Checked, own.Tokens = was.Checked, was.Tokens
 	if was.Finding != nil && was.Found >= u.Finding.At {
-		u.Finding = finding{Answer: was.Finding, At: was.Found, Lapsed: was.Lapsed}
+		u.Finding, u.News = finding{Answer: was.Finding, At: was.Found, Lapsed: was.Lapsed}, 1
 		for _, v := range was.Votes {
 			u.Finding.Votes = append(u.Finding.Votes, &sampledVote{Vote: v.Vote, Seats: v.Seats})
 		}
 	}
-	if u.Finding.Answer != nil {
-		b.startPasses(u, true)
+	for i := 0; u.Finding.Answer != nil && i < len(u.Sharers); i++ {
+		b.tell(u, &u.Sharers[i], u.Finding.At)
 	}
 	b.keepSubject(u)
 }

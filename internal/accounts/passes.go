@@ -33,6 +33,7 @@ type pass struct {
 	*shift
 	watch   *watch
 	subject *subject
+	finding *finding
 	recheck int64         // when the finding is first wanted again, or never
 	price   time.Duration // of the last policy that it read
 
@@ -44,7 +45,7 @@ type pass struct {
 }
 
 func (b *Books) beginPass(s *shift, w *watch) *pass {
-	p := &pass{shift: s, watch: w, subject: b.subject(w.Subject), recheck: never}
+	p := &pass{shift: s, watch: w, subject: b.subject(w.Subject), finding: b.findingOf(w.Owner, w.Subject), recheck: never}
 	s.work += p.subject.work()
 	return p
 }
@@ -185,7 +186,7 @@ func (b *Books) appraise(p *pass, member row, isFirstOfClass bool) (a appraisal)
 		return a
 	}
 	if isFirstOfClass {
-		a.found = new(b.worth(a.policy, &p.subject.Finding, b.draftFor(p, a.policy)))
+		a.found = new(b.worth(a.policy, p.finding, b.draftFor(p, a.policy)))
 	}
 	if a.found == nil || a.found.due {
 		a.draft = b.draftFor(p, a.policy)

@@ -33,7 +33,7 @@ func (b *Books) prospectOf(p *pass, a *appraisal) prospect {
 	case a.found != nil:
 		return *a.found
 	default:
-		return b.worth(c, &p.subject.Finding, nil)
+		return b.worth(c, p.finding, nil)
 	}
 }
 

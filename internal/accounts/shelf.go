@@ -21,6 +21,7 @@ const (
 	standingSection    section = 'd' // contract, beginning, question: a [standing] answer
 	erasureSection     section = 'e' // contract, question, author: when its texts were erased
 	everySection       section = 'f' // owner, subject, schedule: how many of a watch's policies ask for it
+	findingSection     section = 'g' // owner, subject: the [finding] that a watch was last told
 	holderSection      section = 'h' // holder's key, contract: a policy that it holds
 	incidentSection    section = 'i' // contract, beginning: an [event]
 	hookSection        section = 'k' // application, validator: a [record.HookList]

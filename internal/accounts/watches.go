@@ -100,10 +100,10 @@ func (b *Books) keepWatch(w *watch) { b.put(watchSection.key(w.name()), w) }
 
 func (b *Books) show(w *watch) *Watch {
 	u := b.subject(w.Subject)
-	own := u.sharer(w.Owner)
+	own, found := u.sharer(w.Owner), b.findingOf(w.Owner, w.Subject)
 	return &Watch{
-		watch: *w, Due: u.nextSlotOf(own.Every, b.Now.Unix), Checked: max(own.Checked, u.Finding.At),
-		Trouble: own.Trouble, Tokens: own.Tokens, Finding: u.Finding.Answer, Found: u.Finding.At,
+		watch: *w, Due: u.nextSlotOf(own.Every, b.Now.Unix), Checked: max(own.Checked, found.Told),
+		Trouble: own.Trouble, Tokens: own.Tokens, Finding: found.Answer, Found: found.Told,
 	}
 }
 
@@ -259,12 +259,12 @@ func (b *Books) onScheduleUntil(c *Contract) int64 {
 		return end
 	}
 	latest := end
-	if u := b.subject(c.Watch.Subject); u != nil && u.Finding.At > end {
-		finding, _ := template.ParseResult(u.Finding.Answer) // the watch wrote it
+	if found := b.findingOf(c.Owner, c.Watch.Subject); found.Told > end {
+		finding, _ := template.ParseResult(found.Answer) // the watch wrote it
 		in := template.IncidentAt(template.Span(finding).First)
 		ahead := slices.Max(template.BeginningsAt(0)) // A date may begin so long before it does in UTC.
 		if in.Began != 0 && (in.Began-ahead)*1000 < end || len(b.beginningsOf(c.ID, in)) > 0 {
-			latest = u.Finding.At
+			latest = found.Told
 		}
 	}
 	return max(min(latest+linger.Milliseconds(), end+longestLinger.Milliseconds()), c.History[0].At+linger.Milliseconds())
@@ -298,6 +298,7 @@ func (b *Books) recount(w *watch, every time.Duration, n int) {
 	}
 	if w.Policies == 0 {
 		b.host.Shelf.Delete(watchSection.key(w.name()))
+		b.host.Shelf.Delete(findingSection.key(w.name()))
 		return
 	}
 	b.keepWatch(w)

@@ -3,10 +3,12 @@ package hall_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -202,19 +204,49 @@ func (s *winter) wantNonePaidTwice() {
 	}
 }
 
+// A slow watcher is shown the same in each of its periods, and paid the same, with a quick rival as it is alone.
+// Reports come, change and go between its checks, and its claims fall short, so that it wants them heard again.
 func TestAWatcherIsShownOnlyTheChecksOfItsOwnSchedule(t *testing.T) {
 	t.Parallel()
-	l := newLedgerHall(t, 4)
-	l.must("payer", record.Publish, "", strike)
-	l.create("strike", "rival", oldTerms, `"watch":{"every":"5s"}`)
-	l.must("claimant", record.Create, "strike", `[{"id":"spy","params":`+oldTerms+`,"watch":{"every":"7d"}}]`)
-	seen := map[string]bool{}
-	for _, answer := range []string{"nothing", "nothing", "no-pages", "nothing"} {
-		l.reportFor(time.Minute, answer)
-		w := l.hall.Books().WatchOf(l.hall.Books().Contract("spy"))
-		seen[fmt.Sprint(w.Checked, w.Due, w.Trouble)] = true
+	const every, look = 4 * time.Minute, time.Minute
+	watch := func(hasRival bool) (seen []string) {
+		s := newStorm(t, 4, 2)
+		s.mind = func(d kernel.Duty) conduct {
+			if !d.Asker.Limits.Check && s.hours == 60 {
+				return conduct{answer: insuredClosure(ledgerDay, 1)}
+			}
+			return s.read(d)
+		}
+		s.hours = 90
+		if hasRival {
+			s.sell(insurer(0), "5s", 1, func(int) (int, float64) { return 0, 999 })
+		} else {
+			s.sell(insurer(0), "7d", 1, func(int) (int, float64) { return 1, 999 })
+		}
+		s.pass(look)
+		s.sell(insurer(1), every.String(), 1, onOnePort)
+		shown := func() *accounts.Watch { return s.hall.Books().WatchOf(s.hall.Books().Contract("p1")) }
+		first := shown().Due
+		note := func() {
+			w, minute := shown(), func(at int64) int64 { return max(at-first, -look.Milliseconds()) / look.Milliseconds() }
+			seen = append(seen, fmt.Sprintln(minute(w.Checked), minute(w.Found), minute(w.Due), w.Trouble, w.Finding != nil, w.Claims.Opened, s.paidOn("p1")))
+		}
+		note()
+		s.hours = 0
+		s.pass(time.UnixMilli(first).Sub(s.now) + look/2)
+		for _, hours := range []float64{90, 0, 0, 0, 90, 20, 20, 20, 90, 20, 60, 60, 60, 60, 60, 60, 90, 90, 90, 90, 90} {
+			s.hours = hours
+			s.pass(look)
+			note()
+		}
+		s.pass(4 * every)
+		note()
+		if s.paidOn("p1") != 100 {
+			t.Errorf("it was paid %d", s.paidOn("p1"))
+		}
+		return seen
 	}
-	if len(seen) != 1 {
-		t.Errorf("in four minutes, a weekly watch showed %v", seen)
+	if alone, beside := watch(false), watch(true); !slices.Equal(alone, beside) {
+		t.Errorf("alone it saw\n%v\nand beside a rival\n%v", alone, beside)
 	}
 }

@@ -1,15 +1,18 @@
 # OLD24: a watcher saw which subjects a rival watches, and how often
 
-Partly fixed.
+**Found by** a tester of the known bugs. An application watched four ports weekly. Within 40 s, `checked_at` and its claims showed which of them another watched, and at what pace.
 
-**Found by** a tester of the known bugs. An application watched four ports weekly. Within 40 s, `checked_at` showed which of them another watched, and at what pace.
+**Cause.** All the sharers of a subject were shown its latest check and its next, and were given each finding at once.
 
-**Cause.** All the sharers of a subject were shown its latest check, its next, and the trouble of each.
+**Fix.** Each is shown the checks that its own schedule calls for. Each has its own copy of the finding, which only such a check brings up to date. A claim that fell short has the finding heard again on that schedule too.
 
-**Fix.** Each is shown the checks that its own schedule calls for, and the time of the finding.
+**Test.** `TestAWatcherIsShownOnlyTheChecksOfItsOwnSchedule`, in `internal/hall`, runs one story with a rival and without, and compares what the watcher sees and is paid.
 
-**Test.** `TestAWatcherIsShownOnlyTheChecksOfItsOwnSchedule`, in `internal/hall`.
+**What failed.** The first fix hid only the times, for fear of delaying payouts. The claims still told.
 
-**What is left.** A finding, and the claims on it, still come at the rival's pace, and the bill shows that checks are shared. Holding findings back was not tried, since it would delay payouts and lose some. Only checks that are not shared would hide a watch, and that takes a new setting. The script now looks at the claims too.
+**Cost.** A slow watcher no longer gains from a quick one, and a new one waits for its first check. A finding is stored once more for each sharer.
 
-**Cost.** Two more times are kept for each sharer.
+## What is left
+
+The bill, and the room for more checks, show that a subject is shared. No rule can hide that while sharing is promised: if they were the same with a rival as without, nobody would be taking turns at paying.
+Separate checks would not hide it either, since a page that a validator has read that day costs nobody anything. One who watches quickly, and pays for that, can thus see which of its checks another paid for.
