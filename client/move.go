@@ -20,12 +20,14 @@ type Move struct {
 	Template string          `json:"template,omitempty" maxLength:"128" example:"port_closure@2" doc:"Leave it out to keep the one that it has."`
 	Params   json.RawMessage `json:"params,omitempty" doc:"Those that change. One that an amendment could change applies from now on, unless earlier is replace."`
 	Earlier  string          `json:"earlier,omitempty" enum:"offer,keep,replace" doc:"Which edition judges the incidents that began before the move. offer, the default: either, as whoever asks chooses. keep: the old one. replace: the new one."`
+	Holder   string          `json:"holder,omitempty" pattern:"^[0-9a-f]{64}$" doc:"A new public key for the policy's holder. It goes with no template, params or earlier, and always needs consent."`
 	Propose  bool            `json:"propose,omitempty" doc:"If the move needs the claimant's consent, wait for that. Otherwise such a move is refused."`
 }
 
 // A ProposedMove waits for the claimant's side, who consent by sending the same move.
 type ProposedMove struct {
 	Move    Move     `json:"move"`
+	Holder  string   `json:"holder,omitempty" doc:"The key that the holder would be given. The move is then empty, so that sending it back gives no policy away. Consent only to a key that the holder has made."`
 	Waiting []string `json:"waiting" doc:"Those who have yet to consent."`
 }
 

@@ -80,7 +80,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 67 | A corrected shock is paid | Fixed | [OLD1](bugs/OLD1-corrected-shock-is-paid.md) |
 | 68 | Signs of a next page go unseen | Fixed | [READ7](bugs/READ7-first-page-with-a-nested-sign.md), [PAGE6](bugs/PAGE6-page-one-of-three-is-the-data.md) |
 | 69 | The default window is 5 s | Fixed | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md) |
-| 70 | A holder's key cannot be replaced | Open | KNOWN70 |
+| 70 | A holder's key cannot be replaced | Fixed, and a limit | [KNOWN70](bugs/KNOWN70-a-holders-key-is-for-good.md), which also shows why a lost key cannot be |
 | R1 | A corrected shock is paid | Fixed | [OLD1](bugs/OLD1-corrected-shock-is-paid.md) |
 | R2 | A first page is taken as whole | Fixed, and a limit | [READ7](bugs/READ7-first-page-with-a-nested-sign.md), [PAGE6](bugs/PAGE6-page-one-of-three-is-the-data.md). With no sign at all: row 7 |
 | R3 | A page that is hidden whole | Fixed | [OLD3](bugs/OLD3-hidden-page-is-paid.md) |
@@ -97,7 +97,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | R14 | A watch pays by luck | Fixed, and a limit | [OLD10](bugs/OLD10-one-reading-passed-three-counts.md) |
 | R15 | A spoilt stop, and a forgotten refusal | Fixed, and open | [OLD22](bugs/OLD22-one-application-spoils-every-stop.md), [OLD23](bugs/OLD23-refusal-is-forgotten-in-an-upgrade.md). Open for released programs: OLD22 |
 | R16 | A watcher sees a rival | Fixed, and a limit | [OLD24](bugs/OLD24-a-watcher-saw-a-rivals-checks.md). A bill that is shared shows that it is |
-| R17 | A holder's key | Open | KNOWN70 |
+| R17 | A holder's key | Fixed | [KNOWN70](bugs/KNOWN70-a-holders-key-is-for-good.md) |
 | R18 | A reply of 900 MB | Fixed, and a limit | [KNOWN49](bugs/KNOWN49-one-bound-for-every-reply.md). A true record can be that large |
 | R19 | PDFs, refused reasons, replays and constant time | Fixed in part | [KNOWN46](bugs/KNOWN46-a-replay-held-up-retries.md), [KNOWN48](bugs/KNOWN48-costs-with-no-ration.md). A PDF is killed after 30 s. Constant time was not tried |
 | R20 | Disks grow without end | Set aside | The archive |

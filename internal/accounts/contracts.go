@@ -20,7 +20,7 @@ type Contract struct {
 	Template, Owner string
 
 	// The parties never change. If they could, a payer would shut out its
-	// claimant, or name an accomplice to use up the claimant's appeals.
+	// claimant, or name an accomplice to use up the claimant's appeals. But see holder_key.go.
 	Askers, Appellants []string
 	Holder             ed25519.PublicKey
 

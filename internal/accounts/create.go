@@ -2,7 +2,6 @@ package accounts
 
 import (
 	"cmp"
-	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -87,9 +86,7 @@ func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
 // index lets a new contract be found by its topic, and by its holder.
 func (b *Books) index(c *Contract, topic string) {
 	b.host.Shelf.Put(append(topicSection.key(topic), c.ID...), onTopic)
-	if c.Holder != nil {
-		b.host.Shelf.Put(append(holderSection.key(string(c.Holder)), c.ID...), []byte{1})
-	}
+	b.indexHolder(c)
 }
 
 // newPolicies reads a request's policies, and sets apart those that were made before.
@@ -157,10 +154,9 @@ func (d *draft) contract(v *visit, template *Template, now int64) (*Contract, *R
 		}
 	}
 	if d.Holder != "" {
-		v.work += signatureWork
-		key, err := hex.DecodeString(d.Holder)
-		if err != nil || !record.SoundKey(key) {
-			return nil, d.refusal(Invalid, "holder", "send an Ed25519 public key, in hexadecimal")
+		key, ok := v.parseHolder(d.Holder)
+		if !ok {
+			return nil, d.refusal(Invalid, "holder", notAHolderKey)
 		}
 		c.Holder = key
 	}

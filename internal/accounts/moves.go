@@ -68,6 +68,8 @@ func (b *Books) planMove(v *visit, c *Contract, body []byte) (*edit, *Refusal) {
 	m, refused := b.readMove(c, body)
 	if refused != nil {
 		return nil, refused
+	} else if m.Holder != "" {
+		return b.planNewHolderKey(v, c, m)
 	}
 	e := b.newEdit(c)
 	consents := v.App != c.Owner
@@ -94,17 +96,23 @@ func (b *Books) planMove(v *visit, c *Contract, body []byte) (*edit, *Refusal) {
 			*c, e.proposes = before, true
 			c.propose(m)
 		default:
-			return refusal(Conflict, "propose", "%s, so the claimant's side must consent; send the move with propose, and have them send the same move", why)
+			return needsConsent(why)
 		}
 		return nil
 	}
 	return e, nil
 }
 
+func needsConsent(why string) *Refusal {
+	return refusal(Conflict, "propose", "%s, so the claimant's side must consent; send the move with propose, and have them send the same move", why)
+}
+
 func (b *Books) readMove(c *Contract, body []byte) (*moving, *Refusal) {
 	m := &moving{from: b.Template(c.Template)}
 	if err := strictjson.Unmarshal(body, &m.MoveBody); err != nil {
 		return nil, refusal(Invalid, "body", "send a JSON object with a template, params or both: %v", err)
+	} else if m.Holder != "" {
+		return m, nil
 	}
 	m.to, m.Earlier = b.Template(cmp.Or(m.Template, c.Template)), cmp.Or(m.Earlier, record.Offer)
 	switch {
@@ -133,7 +141,11 @@ func (s *Settings) waitsLonger(t, than *contract.Template) bool {
 
 // proposal spells a move in one way, however its JSON was ordered.
 func (m *moving) proposal() []byte {
-	spelled, _ := json.Marshal(record.MoveBody{Template: m.to.Name, Params: sortedJSON(m.Params), Earlier: m.Earlier}) // it has just been decoded
+	body := record.MoveBody{Holder: m.Holder}
+	if m.Holder == "" {
+		body = record.MoveBody{Template: m.to.Name, Params: sortedJSON(m.Params), Earlier: m.Earlier}
+	}
+	spelled, _ := json.Marshal(body) // it has just been decoded
 	return spelled
 }
 

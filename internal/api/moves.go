@@ -110,6 +110,7 @@ func showMoves(shown *client.Contract, books *accounts.Books, c *accounts.Contra
 	if p := c.Proposal; p != nil {
 		shown.Proposed = &client.ProposedMove{Waiting: p.Waiting}
 		_ = json.Unmarshal(p.Move, &shown.Proposed.Move) // The books wrote it.
+		shown.Proposed.Holder, shown.Proposed.Move.Holder = shown.Proposed.Move.Holder, ""
 	}
 	if len(c.Moves) == 0 {
 		return

@@ -55,7 +55,7 @@ func (s *server) openAfter(ctx context.Context, l *listing, after place, n int) 
 
 func (p *openPage) consider(h *hall.Hall, open *certificate.Question) {
 	if open.Limits.Check || p.met[open.ID] || !matches(p.contract, open.Contract) || !p.mayPass(open) ||
-		p.who.app != open.Owner && p.who.app != open.Submission.App && !p.who.seesIn(h, open.Contract) {
+		!p.who.seesQuestionIn(h, open.Contract, open.Owner, open.Submission.App) {
 		return
 	}
 	candidate := &listed{place: place{p.rank(open), open.ID.String()}}

@@ -65,7 +65,7 @@ func (s *server) refresh(ctx context.Context, who *reader, o *client.Overview) {
 		again := func(old client.Glance) (_ client.Glance, open bool) {
 			id, _ := record.ParseQuestionID(old.ID) // It was written here.
 			q := h.Question(id)
-			if q == nil || !who.owns(&old.Question) && !who.seesIn(h, old.Contract) {
+			if q == nil || !who.seesQuestionIn(h, old.Contract, old.Owner, old.App) {
 				return old, false
 			}
 			return glance(view.Question(h, q), time.UnixMilli(h.Now().Unix)), true

@@ -61,6 +61,9 @@ func (s *server) caller(ctx context.Context, needs record.Scopes) (*reader, erro
 	}
 	v.note(who.identity)
 	v.reading = true
+	if record.HolderKey(who.app) != nil { // Its key is never revoked, but a policy may have gone to another, or come from one.
+		return who, v.heedRevocations()
+	}
 	return who, nil
 }
 
@@ -129,17 +132,28 @@ func (r *reader) seesIn(h *hall.Hall, contract string) (allowed bool) {
 	return r.allowed[contract]
 }
 
-// owns reports whether the reader pays on a question, or asked it. That spares the usual reader a look at the hall.
-func (r *reader) owns(q *client.Question) bool {
-	return r.app != "" && (r.app == q.Owner || r.app == q.App)
+// owns reports whether the reader is an application that pays on a question, or asked it. That spares the usual reader a look at the hall.
+func (r *reader) owns(owner, asker string) bool {
+	return r.app != "" && (r.app == owner || r.app == asker && record.HolderKey(asker) == nil)
+}
+
+// seesQuestionIn is [reader.sees] for use inside Read. A holder's key sees what it asked until it is replaced.
+func (r *reader) seesQuestionIn(h *hall.Hall, contract, owner, asker string) bool {
+	if r.owns(owner, asker) || r.seesIn(h, contract) {
+		return true
+	} else if r.app != asker {
+		return false
+	}
+	c := h.Books().Contract(contract)
+	return c != nil && c.HeldBy(asker)
 }
 
 // sees reports whether a question belongs in the reader's lists.
 func (r *reader) sees(q *client.Question) (allowed bool) {
-	if r.owns(q) {
+	if r.owns(q.Owner, q.App) {
 		return true
 	}
-	r.server.backend.Read(func(h *hall.Hall) { allowed = r.seesIn(h, q.Contract) })
+	r.server.backend.Read(func(h *hall.Hall) { allowed = r.seesQuestionIn(h, q.Contract, q.Owner, q.App) })
 	return allowed
 }
 
@@ -166,7 +180,7 @@ func (r *reader) permit(ctx context.Context, contract string) (refusal error) {
 }
 
 func (r *reader) permitQuestion(ctx context.Context, q *client.Question, withTerms bool) error {
-	if r.owns(q) && !withTerms {
+	if r.owns(q.Owner, q.App) && !withTerms {
 		return nil
 	}
 	return r.permit(ctx, q.Contract)
@@ -200,7 +214,7 @@ func (s *server) requireParty(ctx context.Context, app, contract string) error {
 	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
 		c := h.Books().Contract(contract)
 		party = c != nil && c.IsParty(app)
-		return c != nil
+		return party || c != nil && record.HolderKey(app) == nil // A holder's key may be new.
 	})
 	if err == nil && !party {
 		return notAParty(app)

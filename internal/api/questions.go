@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -147,7 +148,7 @@ func (s *server) deliverOnce(ctx context.Context, l letter) (*client.Question, e
 	if err != nil {
 		return nil, err
 	}
-	before := s.backend.Epoch().Number
+	before, isRepeat := s.backend.Epoch().Number, receipt != nil
 	if receipt == nil && l.Text != nil && s.foretell(l.Request) != nil { // It goes to the log only to be refused, most likely.
 		if receipt, err = s.carry(ctx, l.Request); err != nil {
 			return nil, err
@@ -168,7 +169,23 @@ func (s *server) deliverOnce(ctx context.Context, l letter) (*client.Question, e
 	}
 	seen, err := s.find(ctx, wish{id: l.question, fresh: true})
 	seen.question.Receipt = receipt
+	if err == nil && record.HolderKey(l.App) != nil {
+		err = s.stillHolds(ctx, l, isRepeat)
+	}
 	return &seen.question, err
+}
+
+// stillHolds keeps a holder's old key from reading a question by repeating a request. That was taken, so it gets no refusal.
+func (s *server) stillHolds(ctx context.Context, l letter, mayBeBehind bool) error {
+	if mayBeBehind {
+		if err := visitOf(ctx).heedRevocations(); err != nil {
+			return err
+		}
+	}
+	if err := s.requireParty(ctx, l.App, l.contract); err != nil {
+		return unsure(fmt.Errorf("the request was taken, but %s", asProblem(err).Detail))
+	}
+	return nil
 }
 
 // QuestionPath is the part of a path that names a question.

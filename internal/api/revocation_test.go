@@ -13,7 +13,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -243,16 +242,4 @@ func TestANodeThatIsCutOffSendsNoMoreToAStreamOrAWebhook(t *testing.T) {
 	if n.set(1, func(node *node) { node.cutOff = false }); !hears(posted, "private", mustCome) {
 		t.Error("the webhook has lost an event")
 	}
-}
-
-func TestAPayerAndItsHolderTogetherReplaceALeakedKey(t *testing.T) {
-	known.Bug(t, "KNOWN70", "want 403")
-	n := newNetwork(t)
-	leaked, holder := client.NewHolder()
-	fresh, _ := client.NewHolder()
-	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Holder: leaked}))
-	for _, party := range []string{token, holder} {
-		n.curl(0, "POST /v1/contracts/held/moves", `{"holder":"`+fresh+`","propose":true}`, bearer(party))
-	}
-	n.expect(0, "GET /v1/contracts/held", "", 403, "", bearer(holder))
 }

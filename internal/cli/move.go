@@ -29,6 +29,7 @@ A claimant consents to a proposed move by running the same command.`,
 	}
 	cmd.Flags().StringVar(&move.Template, "to", "", "the template to move to, as NAME@VERSION (default the one that it has)")
 	cmd.Flags().StringVar(&move.Earlier, "earlier", "", "for incidents that have begun: offer the new edition beside the old (default), keep only the old, or replace it")
+	cmd.Flags().StringVar(&move.Holder, "holder", "", "a new public key for the holder, in place of any other change; see token holder")
 	cmd.Flags().BoolVar(&move.Propose, "propose", false, "where the claimant must consent, propose the move and do not refuse it")
 	return revising(cmd, func(params []byte) client.PolicyChange {
 		move.Params = params

@@ -112,8 +112,12 @@ func revising(cmd *cobra.Command, changeOf func(params []byte) client.PolicyChan
 		if err := orAsMoments(cmd, func() error { return s.changeOne(ctx, args[0], key, changeOf(params)) }); err != nil {
 			return withKey(err, key)
 		}
-		show := s.showHistory
-		if changeOf(params).Move != nil {
+		show, move := s.showHistory, changeOf(params).Move
+		if move != nil && move.Holder != "" { // The old key may no longer read the policy.
+			return s.print(move, func() {
+				explain.Printf(s.out, "%s goes to the new key once its holder and all its askers have sent this.", args[0])
+			})
+		} else if move != nil {
 			show = s.showContract
 		}
 		if err := show(ctx, args[0]); err != nil {
@@ -277,7 +281,11 @@ func (s session) showLife(c *client.Contract) {
 		explain.Printf(s.out, "stopped   %s", c.NeedsMove)
 	}
 	if p := c.Proposed; p != nil {
-		explain.Printf(s.out, "proposed  a move --to %s --earlier %s %s", p.Move.Template, p.Move.Earlier, p.Move.Params)
+		if p.Holder != "" {
+			explain.Printf(s.out, "proposed  that the holder's rights go to the key %s", p.Holder)
+		} else {
+			explain.Printf(s.out, "proposed  a move --to %s --earlier %s %s", p.Move.Template, p.Move.Earlier, p.Move.Params)
+		}
 		explain.Printf(s.out, "          which waits for the consent of %s", strings.Join(p.Waiting, ", "))
 	}
 	if c.Owed > 0 {

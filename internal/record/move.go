@@ -9,6 +9,7 @@ type MoveBody struct {
 	Template string          `json:"template,omitempty"` // the one that it has, unless this says otherwise
 	Params   json.RawMessage `json:"params,omitempty"`   // those that change
 	Earlier  Earlier         `json:"earlier,omitempty"`  // Offer, unless this says otherwise
+	Holder   string          `json:"holder,omitempty"`   // a new public key for the holder, in hexadecimal, in place of all those
 	// Propose has a move that needs the claimant's consent wait for it, where it would be refused.
 	Propose bool `json:"propose,omitempty"`
 }

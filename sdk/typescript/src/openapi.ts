@@ -1743,6 +1743,8 @@ export interface components {
              * @enum {string|null}
              */
             earlier?: "offer" | "keep" | "replace" | null;
+            /** @description A new public key for the policy's holder. It goes with no template, params or earlier, and always needs consent. */
+            holder?: string | null;
             /** @description Those that change. One that an amendment could change applies from now on, unless earlier is replace. */
             params?: unknown;
             /** @description If the move needs the claimant's consent, wait for that. Otherwise such a move is refused. */
@@ -1974,6 +1976,8 @@ export interface components {
             ranges?: unknown;
         };
         ProposedMove: {
+            /** @description The key that the holder would be given. The move is then empty, so that sending it back gives no policy away. Consent only to a key that the holder has made. */
+            holder?: string;
             move: components["schemas"]["Move"];
             /** @description Those who have yet to consent. */
             waiting: string[] | null;

@@ -56,7 +56,8 @@ export async function policy(id, query) {
       el("p.question", about),
       el("div", c.quarantined && notice("bad", "The validators have quarantined this policy. They hold its claims, and take no new ones.")),
       el("div", c.needs_move && notice("bad", `Its cover goes on, but its claims get no answer: ${c.needs_move}`)),
-      el("div", c.proposed && notice("bad", `A move to ${c.proposed.move.template}${c.proposed.move.params ? `, with ${value(c.proposed.move.params)},` : ""} waits for the claimant's consent.`)),
+      el("div", c.proposed?.holder && notice("bad", `A new key for the holder, ${c.proposed.holder}, waits for the claimant's consent.`)),
+      el("div", c.proposed?.move.template && notice("bad", `A move to ${c.proposed.move.template}${c.proposed.move.params ? `, with ${value(c.proposed.move.params)},` : ""} waits for the claimant's consent.`)),
       el("div", c.lapses?.map(gap => notice("warn", `There is no cover from ${period(gap, moment)}.`))),
       figures(
         ["Paid", show(t => t.paid), "in all its periods"], ["Claims", show(t => t.count), `${show(t => t.pending + t.accepted)} open`],

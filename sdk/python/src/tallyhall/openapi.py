@@ -206,6 +206,7 @@ class Moment(TypedDict):
 
 class Move(TypedDict):
     earlier: NotRequired[Literal["offer", "keep", "replace"]]
+    holder: NotRequired[str | None]
     params: NotRequired[Any]
     propose: NotRequired[bool | None]
     template: NotRequired[str | None]
@@ -246,6 +247,7 @@ class Proposal(TypedDict):
 
 
 class ProposedMove(TypedDict):
+    holder: NotRequired[str]
     move: Move
     waiting: list[str] | None
 

@@ -1,0 +1,62 @@
+package accounts
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A move may give a policy's holder another key, and then does nothing else. That takes the consents that replacing
+// the terms of earlier incidents does. So neither the payer nor whoever has stolen the old key can do it alone.
+
+const notAHolderKey = "send an Ed25519 public key, in hexadecimal"
+
+func (v *visit) parseHolder(text string) (key ed25519.PublicKey, ok bool) {
+	v.work += signatureWork
+	key, err := hex.DecodeString(text)
+	return key, err == nil && record.SoundKey(key)
+}
+
+func (c *Contract) holderRow() []byte { return append(holderSection.key(string(c.Holder)), c.ID...) }
+
+func (b *Books) planNewHolderKey(v *visit, c *Contract, m *moving) (*edit, *Refusal) {
+	key, ok := v.parseHolder(m.Holder)
+	m.Holder = hex.EncodeToString(key)
+	e, oldRow := b.newEdit(c), c.holderRow()
+	switch {
+	case !ok:
+		return nil, refusal(Invalid, "holder", notAHolderKey)
+	case m.Template != "" || m.Params != nil || m.Earlier != "":
+		return nil, refusal(Invalid, "holder", "a move that gives the holder another key changes nothing else; send two moves")
+	case c.Holder == nil:
+		return nil, refusal(Conflict, "holder", "the policy has no holder, and no party can be added")
+	case v.App != c.Owner:
+	case c.Holder.Equal(key):
+		return e, nil
+	case !m.Propose:
+		return nil, needsConsent("it gives the holder another key")
+	default:
+		c.propose(m)
+		e.proposes = true
+		return e, nil
+	}
+	if refused := c.takeConsent(v.App, m); refused != nil {
+		return nil, refused
+	}
+	if len(c.Proposal.Waiting) == 0 {
+		c.Holder, c.Proposal = key, nil
+		e.store = func() {
+			b.host.Shelf.Delete(oldRow)
+			b.indexHolder(c)
+			b.store(c)
+		}
+	}
+	return e, nil
+}
+
+func (b *Books) indexHolder(c *Contract) {
+	if c.Holder != nil {
+		b.host.Shelf.Put(c.holderRow(), []byte{1})
+	}
+}
