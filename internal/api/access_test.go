@@ -190,7 +190,7 @@ func TestATokenExpiresThoughTheLogStandsStill(t *testing.T) {
 		return token
 	}
 	past, future := token(time.Now().Add(-time.Minute)), token(time.Now().Add(time.Hour))
-	n.set(1, func(node *node) { node.cutOff = true })
+	n.set(1, func(node *node) { node.cutOff, node.peersHalted = true, true })
 	n.expect(1, "GET /v1/questions/"+id, "", 503, "", bearer(past))
 	n.expect(1, "GET /v1/questions/"+id, "", 200, "final", bearer(future))
 }

@@ -123,12 +123,12 @@ func TestANodeThatLagsNeverAnswersFromItsPast(t *testing.T) {
 	n.expect(1, "POST /v1/contracts/new/questions", `{"args":{}}`, 202, "receipt")
 }
 
-func TestACutOffNodeServesOnlyWhatHasEnded(t *testing.T) {
+func TestANodeOfAHaltedLogServesOnlyWhatHasEnded(t *testing.T) {
 	n := newNetwork(t)
 	ended := n.ask("ended")
 	n.runUntil(ended, certificate.Final)
 	open := n.ask("open")
-	n.set(1, func(node *node) { node.cutOff = true })
+	n.set(1, func(node *node) { node.cutOff, node.peersHalted = true, true })
 
 	n.expect(1, "GET /v1/questions/"+ended, "", 200, `"proof"`)
 	n.expect(1, "GET /v1/questions/"+ended+"/record", "", 200, ended)

@@ -88,7 +88,7 @@ func TestListsJoinOpenAndEndedQuestionsAtAnyPageSize(t *testing.T) {
 	n.expect(0, "GET /v1/contracts/other/questions", "", 404, "no contract")
 	n.expect(0, "GET /v1/questions?cursor=nonsense", "", 422, "query.cursor")
 
-	n.set(0, func(node *node) { node.cutOff = true })
+	n.set(0, func(node *node) { node.cutOff, node.peersHalted = true, true })
 	n.expect(0, "GET /v1/questions?disputed=true", "", 503, "cannot be sure")
 	n.expect(0, "GET /v1/questions?status=final", "", 503, "cannot be sure")
 	n.expect(0, "GET /v1/questions/"+q[0], "", 200, q[0])

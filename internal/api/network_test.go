@@ -222,13 +222,14 @@ type node struct {
 	config api.Config
 	dir    string // of its keeper
 
-	lags       bool // it applies blocks only when it must
-	replaying  bool // it knows that it is behind
-	cutOff     bool
-	levelAt    time.Time // when it last knew that it was not behind
-	overloaded bool
-	lacking    uint64 // a height whose notices it has not got
-	forgone    uint64
+	lags        bool // it applies blocks only when it must
+	replaying   bool // it knows that it is behind
+	cutOff      bool
+	peersHalted bool      // they say that they are no further
+	levelAt     time.Time // when it last knew that it was not behind
+	overloaded  bool
+	lacking     uint64 // a height whose notices it has not got
+	forgone     uint64
 
 	hall     *hall.Hall
 	applied  int
@@ -394,7 +395,7 @@ func (n *node) Sync(context.Context) error {
 
 func (n *node) SyncAsOf(ctx context.Context, moment time.Time) error {
 	n.mu.Lock()
-	isLevel := n.levelAt.After(moment)
+	isLevel := n.peersHalted || n.levelAt.After(moment)
 	n.mu.Unlock()
 	if isLevel {
 		return nil
