@@ -17,7 +17,7 @@ import (
 
 // Limits on documents, in bytes.
 const (
-	MaxTemplate = 32 << 10
+	MaxTemplate = 64 << 10
 	MaxParams   = 16 << 10
 	MaxArgs     = 8 << 10
 	MaxAnswer   = 2000

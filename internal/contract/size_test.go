@@ -4,13 +4,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 func TestATemplateOfTheSizeThatTheAPIStatesIsTaken(t *testing.T) {
-	known.Bug(t, "W36", "too large")
 	source := string(edited()) + "\n#"
-	if _, err := Parse([]byte(source + strings.Repeat("x", 64<<10-len(source)))); err != nil {
+	if _, err := Parse([]byte(source + strings.Repeat("x", record.MaxTemplate-len(source)))); err != nil {
 		t.Error(err)
 	}
 }

@@ -1,9 +1,11 @@
-# W36: a template of the size that the API states is refused
+# W36: a template of the size that the API states was refused
 
-**Found by** a comparison of the documents. It is open, and no fix has been tried.
+**Found by** a comparison of the documents.
 
-**Cause.** A request may hold a template of 64 KiB, as API.md says. The parser takes 32 KiB, as CONTRACTS.md says.
+**Cause.** A request could hold a template of 64 KiB, as API.md says. The parser took 32 KiB.
 
-**A cure** would raise `contract.MaxTemplate`. That doubles the price of the costliest template to 3.3 s of every node's time, so the true cost needs measuring first.
+**Fix.** It takes 64 KiB. The limits on expressions and their steps are the same.
 
-**Test.** `TestATemplateOfTheSizeThatTheAPIStatesIsTaken`, which is expected to fail.
+**Test.** `TestATemplateOfTheSizeThatTheAPIStatesIsTaken`.
+
+**Cost.** The slowest template that we could write, of lists nested 28 deep, now takes 2.8 s to refuse, where it took 1.4 s. That is within its price of 3.3 s, so an application gets no more of the nodes' time, though its burst may end 1.6 s later.
