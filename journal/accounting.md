@@ -63,7 +63,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 50 | What validators, watchers and strangers can learn | Fixed, and a limit | [OLD24](bugs/OLD24-a-watcher-saw-a-rivals-checks.md). Validators must read what they judge. Names and holders' lists were not examined |
 | 51 | Liars move a bill, and a cap is soft | Limit | [Only a validator knows its tokens](counting-tokens.md). A hard cap would shut claims out |
 | 52 | Late seats copy, and hints show | Limit | A seat that copies is faulty, so harm takes over a third |
-| 53 | No audit, and seals are not signed in constant time | Not tried | [LIMITS.md](../docs/LIMITS.md#not-tried) |
+| 53 | No audit, and seals are not signed in constant time | Fixed in part | [KNOWN53](bugs/KNOWN53-signing-took-a-time-that-followed-the-key.md). There has been [no audit](../docs/LIMITS.md#not-tried) |
 | 54 | Missed targets at 400 | Set aside | Speed: [PERFORMANCE.md](../docs/PERFORMANCE.md#the-targets) |
 | 55 | Scenarios miss their limits | Open | H57, H41 |
 | 56 | Promise 4 is weaker than was asked; one source can decide; stale overviews | Limit | [H60](bugs/H60-an-appeal-kept-an-old-figure.md). A template must choose such a source. Stale history was not examined |
@@ -99,7 +99,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | R16 | A watcher sees a rival | Fixed, and a limit | [OLD24](bugs/OLD24-a-watcher-saw-a-rivals-checks.md). A bill that is shared shows that it is |
 | R17 | A holder's key | Fixed | [KNOWN70](bugs/KNOWN70-a-holders-key-is-for-good.md) |
 | R18 | A reply of 900 MB | Fixed, and a limit | [KNOWN49](bugs/KNOWN49-one-bound-for-every-reply.md). A true record can be that large |
-| R19 | PDFs, refused reasons, replays and constant time | Fixed in part | [KNOWN46](bugs/KNOWN46-a-replay-held-up-retries.md), [KNOWN48](bugs/KNOWN48-costs-with-no-ration.md). A PDF is killed after 30 s. Constant time was not tried |
+| R19 | PDFs, refused reasons, replays and constant time | Fixed | [KNOWN46](bugs/KNOWN46-a-replay-held-up-retries.md), [KNOWN48](bugs/KNOWN48-costs-with-no-ration.md), [KNOWN53](bugs/KNOWN53-signing-took-a-time-that-followed-the-key.md). A PDF is killed after 30 s |
 | R20 | Disks grow without end | Set aside | The archive |
 | W1 | A final result stands, but a recovery can undo it | Limit | [X9](bugs/X9-served-block-given-up.md). The README and the promises' assumptions now say so. [SDK10](bugs/SDK10-lost-proofs.md) keeps it from passing for paid |
 | W2 | Nothing acknowledged is lost, but a recovery can lose it | Limit | As W1 |
@@ -136,7 +136,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | W33 | The targets of speed | Open | V1, V31, H57, and row 54 |
 | W34 | Whose claims are in your lists | Mended | API.md holds. The OpenAPI document and the Python README were wrong |
 | W35 | 100 checks a second, or up to 500 | Mended | POLICIES.md holds. The OpenAPI document was wrong |
-| W36 | A template of 64 KiB, or 32 | Open | W36 |
+| W36 | A template of 64 KiB, or 32 | Fixed | [W36](bugs/W36-two-sizes-for-a-template.md) |
 | W37 | Which id to store | Mended | A result's `seq`. The OpenAPI document was wrong |
 | W38 | What exit code 7 means | Mended | API.md holds. EXPLORER.md was too narrow |
 | DUE5 | A later find: an offered award that splits off into another incident | Not examined | [DUE5](bugs/DUE5-a-retake-lost-the-standby.md) leaves that case untested |

@@ -1,18 +1,21 @@
 package founding
 
 import (
+	"bytes"
 	"crypto/cipher"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash"
 	"io"
+	"math/bits"
 
+	circl "github.com/cloudflare/circl/ecc/bls12381"
 	"github.com/consensys/gnark-crypto/ecc"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"github.com/drand/kyber"
-	"github.com/drand/kyber/group/mod"
 	"github.com/drand/kyber/xof/blake2xb"
 
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -22,11 +25,9 @@ import (
 // as long to multiply by a validator's index as by a secret.
 type g2 struct{ random cipher.Stream }
 
-var modulus = fr.Modulus()
-
 func (g2) String() string                { return "BLS12-381 G2" }
 func (g2) ScalarLen() int                { return fr.Bytes }
-func (g2) Scalar() kyber.Scalar          { return mod.NewInt64(0, modulus) }
+func (g2) Scalar() kyber.Scalar          { return new(scalar) }
 func (g2) PointLen() int                 { return bls.SizeOfG2AffineCompressed }
 func (g2) Point() kyber.Point            { return new(point) }
 func (g2) Hash() hash.Hash               { return sha256.New() }
@@ -58,19 +59,34 @@ func (p *point) Sub(a, b kyber.Point) kyber.Point {
 }
 
 func (p *point) Mul(s kyber.Scalar, q kyber.Point) kyber.Point {
-	by, base, product := &s.(*mod.Int).V, &generator, new(bls.G2Jac)
+	encoded, base, product := secretOf(s), &generator, new(bls.G2Jac)
 	if q != nil {
 		base = jac(q)
 	}
-	if !by.IsUint64() {
-		return p.become(product.ScalarMultiplication(base, by))
+	index := binary.BigEndian.Uint32(encoded[len(encoded)-4:])
+	if !s.Equal(new(scalar).SetInt64(int64(index))) {
+		return p.become(timesSecret(base, s))
 	}
-	for bit := by.BitLen() - 1; bit >= 0; bit-- { // an index: too small to repay a table
-		if product.DoubleAssign(); by.Bit(bit) == 1 {
+	for bit := bits.Len32(index) - 1; bit >= 0; bit-- {
+		if product.DoubleAssign(); index>>bit&1 == 1 {
 			product.AddAssign(base)
 		}
 	}
 	return p.become(product)
+}
+
+// timesSecret takes the same time for any scalar.
+func timesSecret(base *bls.G2Jac, s kyber.Scalar) *bls.G2Jac {
+	affine, product := new(bls.G2Affine).FromJacobian(base), new(circl.G2)
+	err := product.SetBytes(affine.Marshal())
+	if err == nil {
+		product.ScalarMult(residue(s), product)
+		err = bls.NewDecoder(bytes.NewReader(product.Bytes()), bls.NoSubgroupChecks()).Decode(affine)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("founding: every point is in the group: %v", err))
+	}
+	return new(bls.G2Jac).FromAffine(affine)
 }
 
 // weightedSum takes a fraction of the time that multiplying each point would.
@@ -78,7 +94,8 @@ func weightedSum(summands []kyber.Point, weights []kyber.Scalar) kyber.Point {
 	points, scalars := make([]bls.G2Affine, len(summands)), make([]fr.Element, len(summands))
 	for i, summand := range summands {
 		points[i].FromJacobian(jac(summand))
-		scalars[i].SetBigInt(&weights[i].(*mod.Int).V)
+		weight := secretOf(weights[i])
+		scalars[i].SetBytes(weight[:])
 	}
 	sum := new(point)
 	if _, err := sum.at.MultiExp(points, scalars, ecc.MultiExpConfig{NbTasks: 1}); err != nil {
@@ -131,11 +148,3 @@ func (p *point) Data() ([]byte, error)                   { return nil, errors.Er
 func (p *point) EmbedLen() int                           { return 0 }
 func (p *point) Embed([]byte, cipher.Stream) kyber.Point { panic("founding: points carry no data") }
 func (p *point) Pick(cipher.Stream) kyber.Point          { panic("founding: points are never drawn") }
-
-// secretOf is the scalar as the seal keeps it.
-func secretOf(s kyber.Scalar) (secret seal.Secret) {
-	s.(*mod.Int).V.FillBytes(secret[:])
-	return secret
-}
-
-func scalarOf(secret seal.Secret) kyber.Scalar { return g2{}.Scalar().SetBytes(secret[:]) }

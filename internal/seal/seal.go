@@ -11,8 +11,8 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
-	"math/big"
 
+	circl "github.com/cloudflare/circl/ecc/bls12381"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
@@ -83,26 +83,41 @@ func Deal(validators int, random io.Reader) (Group, []Secret, error) {
 // abscissa is where a validator's share lies on the polynomial. The key is at 0.
 func abscissa(v record.Validator) fr.Element { return fr.NewElement(uint64(v) + 1) }
 
+// scalar is the secret for circl, whose arithmetic takes the same time for any number. Gnark's is quicker,
+// and serves for all that is public. A secret that is out of range, as only a damaged one is, counts as zero, which has no key.
+func (s Secret) scalar() *circl.Scalar {
+	n := new(circl.Scalar)
+	_ = n.UnmarshalBinary(s[:]) // See above.
+	return n
+}
+
 // Public returns the key that checks this secret's shares.
 func (s Secret) Public() PublicKey {
-	return new(bls.G2Affine).ScalarMultiplicationBase(new(big.Int).SetBytes(s[:])).Bytes()
+	key := circl.G2Generator()
+	key.ScalarMult(s.scalar(), key)
+	return PublicKey(key.BytesCompressed())
 }
 
 // Sign returns this validator's share of the seal of a height. The same root
 // always gives the same share, so signing again after a restart is harmless.
 func (s Secret) Sign(network record.Network, height uint64, root record.Digest) record.Share {
-	point := message(network, height, root)
-	signature := point.ScalarMultiplication(&point, new(big.Int).SetBytes(s[:])).Bytes()
-	return record.Share{Height: height, Signature: signature[:]}
+	point := new(circl.G1)
+	point.Hash(signed(network, height, root), []byte(suite))
+	point.ScalarMult(s.scalar(), point)
+	return record.Share{Height: height, Signature: point.BytesCompressed()}
 }
 
 // Seed is the randomness that a seal gives.
 func (s Signature) Seed() record.Digest { return record.Hash("seed", s[:]) }
 
-// message covers the height, or else a quiet block would repeat the last seal.
-func message(network record.Network, height uint64, root record.Digest) bls.G1Affine {
+// signed covers the height, or else a quiet block would repeat the last seal.
+func signed(network record.Network, height uint64, root record.Digest) []byte {
 	digest := record.Hash("seal", network[:], record.Number(height), root[:])
-	point, err := bls.HashToG1(digest[:], []byte(suite))
+	return digest[:]
+}
+
+func message(network record.Network, height uint64, root record.Digest) bls.G1Affine {
+	point, err := bls.HashToG1(signed(network, height, root), []byte(suite))
 	if err != nil {
 		panic(fmt.Sprintf("seal: a digest must hash to the curve: %v", err))
 	}
