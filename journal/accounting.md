@@ -35,7 +35,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 22 | An upgrade forgets refusals, and shows no old votes | Fixed in part | [OLD23](bugs/OLD23-refusal-is-forgotten-in-an-upgrade.md). Records of rules 3 show their votes, and older ones keep them encoded. The archive is set aside |
 | 23 | Links that models refuse void a claim | Fixed, and a limit | [OLD17](bugs/OLD17-long-link-is-a-veto.md). A page that is refused for its content may be a correction: [E88](bugs/E88-a-link-that-the-model-rejects.md) |
 | 24 | A link that half can load | Fixed, and a limit | [OLD18](bugs/OLD18-half-loaded-link-voids.md). If that lasts the whole hold: [X18](bugs/X18-a-link-that-only-some-can-read.md) |
-| 25 | A payer keeps its holder out | Fixed, and open | [OLD20](bugs/OLD20-payer-has-sites-put-off.md). Open: M10, OLD29 |
+| 25 | A payer keeps its holder out | Fixed, and open | [OLD20](bugs/OLD20-payer-has-sites-put-off.md). And [OLD29](bugs/OLD29-a-holder-waits-behind-junk.md). Open: M10, for a payer that goes on asking |
 | 26 | Clients all but stop a small node | Open | V31 |
 | 27 | A party or a third holds up a contract | Limit | Each looks like a real outage: [E4](bugs/E4-links-down.md), [V18](bugs/V18-a-site-passed-for-a-line.md) |
 | 28 | An outage outlasts the patience | Limit | The site may say either, and every question must end |
@@ -112,7 +112,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | W9 | An unread link never ends an answer | Fixed, and a limit | Row 24. PROTOCOL.md states the exception |
 | W10 | The causes of "undetermined" | Mended | Promise 8 has all five. A liar's "I lack the link" looks like the truth, and [HEAR16](bugs/HEAR16-one-liar-blamed-a-link.md) bounds it |
 | W11 | Each wait has an end, but a quarantine has none | Limit | It takes over two thirds to order one. For queues: [V18](bugs/V18-a-site-passed-for-a-line.md) |
-| W12 | Appeals are taken, but for the allowance, censors and 5 s | Fixed, and a limit | Row 47. The 429 past the `allowance` stands, and was not examined |
+| W12 | Appeals are taken, but for the allowance, censors and 5 s | Fixed, and a limit | Row 47. The 429 past the `allowance` falls only on whoever lost the appeals: [W12](bugs/W12-an-appeal-past-the-allowance.md) |
 | W13 | Later claims are not stuck, but a link holds them | Limit | They are heard meanwhile. Promise 3 makes them wait to be final |
 | W14 | Votes are secret, but hints and late seats show | Limit | Row 52 |
 | W15 | A status never goes backward, among honest nodes | Limit | A liar can say anything, so the SDKs [ask for a proof](proving-what-is-open.md). History and paging were not examined |
@@ -125,7 +125,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | W22 | An incident pays once, within a limit | Fixed, and a limit | [PAY10](bugs/PAY10-a-payment-escapes-the-limit.md), [SUM5](bugs/SUM5-a-deductible-falls-on-the-first-claim.md). A final payment cannot be taken back, and a period never passes its highest limit |
 | W23 | A covered incident is paid, but a bare day may not be | Fixed, open, and a limit | Row 30. Open: OWE10 |
 | W24 | A watched policy needs no claims | Fixed, and a limit | [SUM8](bugs/SUM8-a-watch-gets-less-than-claims-by-hand.md). Nobody looks between checks. A payer can still pause its watches, which was not examined |
-| W25 | A payer cannot shut its claimant out | Open | M10, OLD29 |
+| W25 | A payer cannot shut its claimant out | Fixed, and open | Row 25 |
 | W26 | A payer cannot move away from a loss | Fixed in part | [PAY9](bugs/PAY9-a-move-poisons-the-state.md), [PAY15](bugs/PAY15-a-move-holds-a-loss-for-months.md), [SUM1](bugs/SUM1-a-look-back-came-too-late.md), [SUM9](bugs/SUM9-a-kept-loss-is-outside-cover.md). For watches, see row 14. With no `incident`, nothing dates a loss |
 | W27 | A change or a load is all or none, for one request | Fixed in part | [PAY6](bugs/PAY6-amend-by-filter-skips-silently.md) and [PAY7](bugs/PAY7-filters-cannot-be-run-again.md) make it safe to run again. One change across requests was not tried |
 | W28 | Events are kept, and come at least once | Limit | [ST-29](bugs/ST-29-liar-excused-beside-a-slow-donor.md). A webhook that is newer than the backup was on the lost disk alone |

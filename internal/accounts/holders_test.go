@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -104,7 +103,6 @@ func TestAPayerKeepsItsHolderOutWithNewPolicies(t *testing.T) {
 
 // The payer's policies are older than the real one, and have never been asked on.
 func TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved(t *testing.T) {
-	known.Bug(t, "M10", "the holder's claim was refused after every")
 	keepHolderOut(t, 12_000, -time.Hour, "")
 }
 
@@ -113,6 +111,23 @@ func TestAHolderGetsInAfterPoliciesThatItsPayerHasSaved(t *testing.T) {
 	if sent := holderGetsIn(t, 40*time.Minute, junk, -time.Hour, ""); sent > 2*junk {
 		t.Errorf("%d questions came before the holder's", sent)
 	}
+}
+
+// The claim is as dear as any, and its policy is new. The junk is older, and asks again as soon as it may.
+func TestADearClaimIsNotKeptOutForItsPrice(t *testing.T) {
+	const junk = 1000
+	s, _ := trusting(t)
+	s.want(taken, s.request("insurer", record.Publish, "", costlyByPrice()))
+	for i := range junk {
+		if held := fmt.Sprintf(`"holder":"%x"`, publicOf("mask")); i%2 == 0 {
+			s.create(fmt.Sprint("j", i), held)
+		} else {
+			s.want(taken, s.request("insurer", record.Create, "dear", fmt.Sprintf(`[{"id":"j%d",%s}]`, i, held)))
+		}
+	}
+	s.pass(day)
+	s.want(taken, s.request("insurer", record.Create, "dear", fmt.Sprintf(`[{"id":"p","holder":"%x"}]`, publicOf("ada"))))
+	floodUntilTaken(t, s, s.requestBy(record.HolderName(publicOf("ada")), "ada", record.Ask, "p", "{}"), junk, 2*time.Minute)
 }
 
 // The payer can pass for any number of holders, but not for an application.
@@ -146,10 +161,14 @@ func holderGetsIn(t *testing.T, within time.Duration, junk int, later time.Durat
 		s.pass(-later)
 		s.create("p", held)
 	}
-	claim, sent := s.requestBy(record.HolderName(publicOf("ada")), "ada", record.Ask, "p", "{}"), 0
+	claim := s.requestBy(record.HolderName(publicOf("ada")), "ada", record.Ask, "p", "{}")
 	if sponsor != "" {
 		claim = s.sponsor(sponsor, "ada", "p")
 	}
+	return floodUntilTaken(t, s, claim, junk, within)
+}
+
+func floodUntilTaken(t *testing.T, s *stage, claim record.Request, junk int, within time.Duration) (sent int) {
 	for range 2 * within / time.Second {
 		s.pass(time.Second / 2)
 		for {

@@ -100,12 +100,13 @@ func (b *Books) holderRationed(c *Contract) bool {
 }
 
 // takeTurn has an owner's holders take turns. Nothing tells its own keys from its customers', so the policy that has
-// been idle for longest comes first. That time is its head start in their line. Of what else they share, it yields
-// half if it was just made or asked on, and less for each doubling of the time since.
-func (b *Books) takeTurn(c *Contract, ask *Ask) {
+// been idle for longest comes first. That time is its head start in their line. Of what else they share, it yields half if it was
+// just asked on, and less each time that its idleness doubles, in multiples of its question's price. So a cheap claim soon passes dear ones on older policies.
+func (b *Books) takeTurn(c *Contract, ask *Ask, price time.Duration) {
+	const doublings = 40 // from the least price to a year
 	idle := max(b.Now.Clock-c.HolderOwes, 0)
 	ask.HeadStart, ask.HasPlace = idle, c.HolderOpen == 0
-	ask.Yield = Yield(max(50-2*bits.Len64(uint64(idle/time.Second)), 0))
+	ask.Yield = Yield(50 * max(doublings-bits.Len64(uint64(idle/max(price, leastQuestionWork))), 0) / doublings)
 }
 
 // sponsored reports whether a policy's holder has signed in the name of an application that has added its key. The
@@ -124,9 +125,11 @@ func (b *Books) chargeHolder(v *visit, c *Contract) {
 	}
 }
 
+func (b *Books) isHolders(ask *Ask) bool { return ask.App != Watcher && b.Accounts[ask.App] == nil }
+
 // Closed takes the news that a question has its result. Its policy was not idle until now.
 func (b *Books) Closed(ask *Ask) {
-	if ask.App != Watcher && b.Accounts[ask.App] == nil {
+	if b.isHolders(ask) {
 		c, _ := b.borrow(ask.Contract)
 		c.HolderOpen, c.HolderOwes = c.HolderOpen-1, max(c.HolderOwes, b.Now.Clock)
 		b.store(c)
@@ -236,9 +239,7 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 	}
 	ask := &v.ask
 	*ask = Ask{ID: id, Request: v.digest, Contract: c.ID, Owner: c.Owner, Submission: v.Submission(), draft: v.draft}
-	if v.account == nil {
-		b.takeTurn(c, ask)
-	} else {
+	if v.account != nil {
 		ask.App = v.account.Name // It is the same, and always in a cache.
 	}
 	open, refusal := b.considerOpening(v, c, ask)
@@ -266,6 +267,10 @@ func (b *Books) considerOpening(v *visit, policy *Contract, ask *Ask) (Action, *
 	template := b.Template(c.Template)
 	ask.Unix, ask.Version, ask.Template = b.Now.Unix, len(c.History), template.parsed
 	v.payer = b.payerOf(ask)
+	price, laterPrice := template.parsed.Work.Question+linkWork(ask.Links), laterTermsWork(template.parsed, c.History)
+	if b.isHolders(ask) {
+		b.takeTurn(policy, ask, price+laterPrice)
+	}
 	if refusal := b.roomFor(c, ask); refusal != nil {
 		return nil, refusal
 	}
@@ -285,8 +290,7 @@ func (b *Books) considerOpening(v *visit, policy *Contract, ask *Ask) (Action, *
 		}
 		ask.detach()
 		ask.Case, ask.Size = asCase, ask.bytes()+size+weight-len(ask.Args)
-		v.work = max(v.work+template.parsed.Work.Question+linkWork(ask.Links), leastQuestionWork)
-		v.work += laterTermsWork(template.parsed, c.History)
+		v.work = max(v.work+price, leastQuestionWork) + laterPrice
 		v.bound = c.footing.bound
 		return func() {
 			b.Resumed(ask)
@@ -418,8 +422,8 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 		v.payer, v.work = b.Accounts[c.Owner], v.work+holderAppealWork
 		return file, nil
 	}
-	if a.Allowance < 1 || a.Owed+a.appealCost() > b.Now.Clock+time.Hour {
-		return Refuse(NoAllowance, "application", "it may lose %d appeals an hour, and has used them; retry later", a.Allowance)
+	if refusal := b.withinAllowance(a); refusal != nil {
+		return nil, refusal
 	}
 	return func() {
 		if a.Appealing == nil {
@@ -448,6 +452,20 @@ func (b *Books) AppealTaken(appeal *record.Request) (height uint64, receipt reco
 }
 
 func (a *account) appealCost() time.Duration { return time.Hour / time.Duration(max(a.Allowance, 1)) }
+
+// withinAllowance refuses an appeal whose loss an application could not afford. It says for how long, since a window may close meanwhile.
+func (b *Books) withinAllowance(a *account) *Refusal {
+	wait := a.Owed + a.appealCost() - time.Hour - b.Now.Clock
+	if a.Allowance < 1 {
+		wait = longestBar
+	}
+	if wait <= 0 {
+		return nil
+	}
+	r := refusal(NoAllowance, "application", "it may lose %d appeals an hour, and has used them; retry later", a.Allowance)
+	r.RetryAfter = wait
+	return r
+}
 
 // longestBar bounds how long appeals that were lost all at once can keep an application from filing another.
 const longestBar = 24 * time.Hour

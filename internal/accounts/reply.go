@@ -40,7 +40,7 @@ type Refusal struct {
 	Field  string // the part of the request at fault
 	Detail string // the problem and its fix
 
-	RetryAfter time.Duration // until a cap lifts by itself
+	RetryAfter time.Duration // until a cap, or a bar on appeals, lifts by itself
 	Covers     int64         // if the books have noted a refusal: the latest expiry of the signatures that this holds for
 
 	// Unsettled is set by [Books.Vet] if a later block could still take the request.

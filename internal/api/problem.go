@@ -175,7 +175,7 @@ func refused(r *accounts.Refusal) *problem {
 	case accounts.Capped:
 		p.retryAfter(r.RetryAfter)
 	case accounts.NoAllowance:
-		p.retryAfter(time.Minute)
+		p.retryAfter(min(r.RetryAfter, time.Minute)) // An epoch may raise the allowance meanwhile.
 	}
 	return p
 }

@@ -305,27 +305,53 @@ func heldJunk(t *testing.T, junk int, later time.Duration) (l *stage, flood func
 
 // The junk is as old as the real policy, and has been saved.
 func TestAPayerDelaysItsHolderWithQuestionsThatHang(t *testing.T) {
-	known.Bug(t, "M10", "minutes, though its own sites work")
-	if claimBehindJunk(t, 30*time.Minute) == nil {
-		t.Error("the claim has no answer after 30 minutes, though its own sites work")
-	}
-}
-
-// The claim waits for a turn of each, which is several times its patience.
-func TestAClaimBehindQuestionsThatHangIsPaidInTheEnd(t *testing.T) {
 	t.Parallel()
-	if q := claimBehindJunk(t, 5*time.Hour); q == nil || q.Paid != 100 {
-		t.Errorf("after five hours the claim is %s", ledgerTell(q))
-	}
-}
-
-func claimBehindJunk(t *testing.T, within time.Duration) *certificate.Question {
 	l, flood := heldJunk(t, 1000, 0)
 	for range time.Minute / blockTime {
 		flood()
 		l.block()
 	}
-	return l.await(l.must(record.HolderName(fuzzHolder), record.Ask, "real", "{}"), within)
+	if q := l.await(l.must(record.HolderName(fuzzHolder), record.Ask, "real", "{}"), 5*time.Minute); q == nil || q.Paid != 100 {
+		t.Errorf("after five minutes the claim is %s, though its own sites work", ledgerTell(q))
+	}
+}
+
+func TestAPayerThatGoesOnAskingDelaysItsHolder(t *testing.T) {
+	known.Bug(t, "M10", "minutes, though its own sites work")
+	if claimAmidJunk(t, 0, 30*time.Minute) == nil {
+		t.Error("the claim has no answer after 30 minutes, though its own sites work")
+	}
+}
+
+func TestAHolderPassesNewerPoliciesThatGoOnAsking(t *testing.T) {
+	t.Parallel()
+	if q := claimAmidJunk(t, time.Second, 5*time.Minute); q == nil || q.Paid != 100 {
+		t.Errorf("after five minutes the claim is %s", ledgerTell(q))
+	}
+}
+
+// The claim waits for a turn of each, and a ninth as many for later ones, which is several times its patience.
+func TestAClaimBehindQuestionsThatHangIsPaidInTheEnd(t *testing.T) {
+	t.Parallel()
+	if q := claimAmidJunk(t, 0, 5*time.Hour); q == nil || q.Paid != 100 {
+		t.Errorf("after five hours the claim is %s", ledgerTell(q))
+	}
+}
+
+// claimAmidJunk claims after a thousand questions that hang. More of those follow, as fast as the latest get turns.
+func claimAmidJunk(t *testing.T, newer, within time.Duration) *certificate.Question {
+	l, flood := heldJunk(t, 2000, newer)
+	for range 100 {
+		flood()
+		l.block()
+	}
+	id, asked := l.must(record.HolderName(fuzzHolder), record.Ask, "real", "{}"), l.now
+	for l.ended[id] == nil && l.now.Sub(asked) < within {
+		flood()
+		l.await(id, min(4*time.Minute, within-l.now.Sub(asked)))
+	}
+	t.Log("it waited for", l.now.Sub(asked))
+	return l.ended[id]
 }
 
 // The sites have asked the payer to wait, so seats can read them only in another name.

@@ -148,8 +148,12 @@ func (q *queue[J]) welcome(t *task, guest string) {
 
 // before orders tasks alike at every validator, so that hearings end one by one, and not all late.
 func (t *task) before(other *task) bool {
-	return cmp.Or(cmp.Compare(t.Asker.Asked.Clock, other.Asker.Asked.Clock), cmp.Compare(t.Hearing, other.Hearing)) < 0
+	return cmp.Or(cmp.Compare(t.turn(), other.turn()), cmp.Compare(t.Asker.Asked.Clock, other.Asker.Asked.Clock), cmp.Compare(t.Hearing, other.Hearing)) < 0
 }
+
+// turn is the height at which the hall let a task's hearing be under way. Only so many are at once, so those
+// ahead of it are few. Any number may have been asked earlier, and would pass it with each of their tries.
+func (t *task) turn() uint64 { return max(t.Asker.Asked.Height, t.Resumed) }
 
 // requeue puts a job that has been tried back, for the tasks that still want it.
 func (q *queue[J]) requeue(work J) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/known"
@@ -274,6 +275,30 @@ func TestAnothersWantOfWorkersFailsNoFetchThatItShares(t *testing.T) {
 		if read != 3 {
 			t.Errorf("%s: %d of its 3 pages are read", name, read)
 		}
+	}
+}
+
+// A payer's questions hang, and come back for another try. All of them were asked before its holder's claim.
+func TestALaterTurnDoesNotPassAHearingThatIsUnderWay(t *testing.T) {
+	s := busyStage()
+	stamp := func(asked, resumed uint64) {
+		for _, d := range s.duties {
+			d.Asker.Asked, d.Resumed = certificate.Moment{Height: asked, Clock: time.Duration(asked) * time.Second}, resumed
+		}
+		s.begin()
+	}
+	hanging := s.flood("payer", 220)
+	s.seat("payer", "real")
+	stamp(2, 0)
+	for i := range 1000 {
+		s.seat("payer", fmt.Sprint("again-", i))
+	}
+	stamp(1, 3)
+	for _, f := range hanging {
+		s.judge.OnFetched(s.now(), f, new(source.Failed(f.URL, source.Paywall, "")))
+	}
+	if got := count(s.begin(), "real"); got != 3 {
+		t.Errorf("%d of the claim's 3 fetches begin", got)
 	}
 }
 

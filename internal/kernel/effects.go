@@ -151,6 +151,7 @@ type Matter struct {
 	Case    *contract.Case
 	Subject contract.Subject
 	Called  certificate.Clock // pages must have been fetched no earlier
+	Resumed uint64            // the height at which it last came back from the shelf, or 0
 	Appeal  bool
 	Stage   int               // which of its question's appeals, from 1
 	Offered []contract.Answer // if set, vote on these texts, and do not give an answer
@@ -234,7 +235,7 @@ func (h *Hearing) describe(asked *contract.Case) {
 	cited, relied := o.links()
 	m := &h.matter
 	*m = Matter{
-		Hearing: r.ID, Case: asked.WithArticles(cited, relied), Subject: o.Subject, Called: h.Due(), Appeal: h.Appeal(), Stage: o.Stage,
+		Hearing: r.ID, Case: asked.WithArticles(cited, relied), Subject: o.Subject, Called: h.Due(), Resumed: h.is.Resumed, Appeal: h.Appeal(), Stage: o.Stage,
 		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: relied,
 		Down: o.Down, Read: o.Read, Recalled: o.Recalled, Quiet: o.Quiet, Rumoured: except(cited, o.Linked),
 	}

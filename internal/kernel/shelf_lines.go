@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -45,8 +46,12 @@ const (
 	ByTurn      Order = iota // by when a hearing is due; if that was at once, by the earliest [Question.Since] of its questions
 	ByDeadline               // by when the first of its questions runs out of patience
 	BySeniority              // by [Question.Since] still, for those that had a head start and wait for another try
+	ByRecency                // the last to be asked first, for those that had a head start
 	orders
 )
+
+// isByTime reports whether a place in an order is the moment from which it may be served. Every ticket has those.
+func (o Order) isByTime() bool { return o == ByTurn || o == ByDeadline }
 
 // mostListed is how many questions a listed ticket holds, since it may be read for each of them. listedWork is the price of reading one's name.
 const mostListed, listedWork = 1000, time.Microsecond
@@ -58,17 +63,17 @@ func (l Line) prefix(by Order) []byte {
 	return append([]byte(lineTable+l.Payer+"\x00"+l.Contract+"\x00"), byte(l.Rank), byte(by))
 }
 
-// A length is how many hearings are in a line, how many of those were due at once, and how many stand by seniority too.
+// A length is how many hearings are in a line, how many of those were due at once, and how many stand by seniority or by recency too.
 type length struct {
-	_                        struct{} `cbor:",toarray"`
-	Hearings, Queued, Senior int
+	_                                struct{} `cbor:",toarray"`
+	Hearings, Queued, Senior, Recent int
 }
 
 // A ticket is the place in one line of its questions on one hearing, and the memory that they will need.
 type ticket struct {
 	_       struct{} `cbor:",toarray"`
 	Line    Line
-	Place   [orders]certificate.Clock // by seniority, 0 if it has none
+	Place   [orders]certificate.Clock // by seniority and by recency, 0 if it has none
 	Queued  bool                      // it was due at once
 	Hearing record.HearingID
 	Waiting []record.QuestionID
@@ -81,8 +86,8 @@ func ticketKey(first record.QuestionID) []byte { return append([]byte(ticketTabl
 // keys returns its key in each order that it stands in. After the place comes the moment from which it may be served in
 // that order. A key names a question too, since those that come out of quarantine may join a line that has others on their hearing.
 func (t *ticket) keys() (keys [][]byte) {
-	for by, from := range [orders]Order{ByTurn, ByDeadline, ByTurn} {
-		if place := t.Place[by]; place != 0 || Order(by) != BySeniority {
+	for by, from := range [orders]Order{ByTurn, ByDeadline, ByTurn, ByTurn} {
+		if place := t.Place[by]; place != 0 || Order(by).isByTime() {
 			keys = append(keys, slices.Concat(t.Line.prefix(Order(by)), record.Number(uint64(place)), record.Number(uint64(t.Place[from])), record.Number(t.Hearing), t.Waiting[0][:]))
 		}
 	}
@@ -171,6 +176,9 @@ func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket, l
 		t.Place[ByTurn], t.Place[ByDeadline] = min(t.Place[ByTurn], turn), min(t.Place[ByDeadline], q.Deadline())
 		if (q.is.HeadStart > 0 || line.Rank == Middle) && !t.Queued {
 			t.Place[BySeniority] = min(cmp.Or(t.Place[BySeniority], since), since)
+		}
+		if q.is.HeadStart > 0 {
+			t.Place[ByRecency] = max(t.Place[ByRecency], math.MaxInt64-q.is.Record.Asked.Clock)
 		}
 		t.Waiting, t.Bytes = append(t.Waiting, q.is.Record.ID), t.Bytes+q.is.Size
 		if lists {
@@ -308,6 +316,9 @@ func (k *Kernel) count(t *ticket, n int) {
 	if t.Place[BySeniority] != 0 {
 		l.Senior += n
 	}
+	if t.Place[ByRecency] != 0 {
+		l.Recent += n
+	}
 	k.is.Lines[t.Line] = l
 	if l.Hearings == 0 {
 		delete(k.is.Lines, t.Line)
@@ -326,6 +337,9 @@ func (k *View) Queued(payer string) int { return k.is.Lines[Line{Payer: payer}].
 
 // HasSeniors reports whether any in a line stand [BySeniority].
 func (k *View) HasSeniors(line Line) bool { return k.is.Lines[line].Senior > 0 }
+
+// HasRecent reports whether any in a line stand [ByRecency].
+func (k *View) HasRecent(line Line) bool { return k.is.Lines[line].Recent > 0 }
 
 // Owes reports whether a payer's line must stand still until it has paid for its last turns.
 func (k *View) Owes(payer string) bool { return k.host.Books.Owes(payer) }
@@ -357,9 +371,10 @@ func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 	var keys [][]byte
 	resting := 0
 	for key := range shelving.Under(k.host.Shelf, line.prefix(by), nil) {
-		if len(keys) > max(most, 0) || resting > mostResting || certificate.Clock(binary.BigEndian.Uint64(key)) > k.is.Now.Clock {
+		rests := certificate.Clock(binary.BigEndian.Uint64(key[8:])) > k.is.Now.Clock
+		if len(keys) > max(most, 0) || resting > mostResting || rests && by.isByTime() {
 			break
-		} else if certificate.Clock(binary.BigEndian.Uint64(key[8:])) > k.is.Now.Clock {
+		} else if rests {
 			resting++
 			continue
 		}

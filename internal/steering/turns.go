@@ -15,7 +15,8 @@ import (
 // give each a turn, whatever anyone asks afterward:
 //
 //   - A payer may always have its equal share of the room, and more while there is any.
-//   - No new hearing passes an older one of the same payer that is due. A holder's is as old as its policy has been idle.
+//   - No new hearing passes an older one of the same payer that is due. A holder's is as old as its policy has been idle,
+//     and some of the holders' turns go by other orders: see [Steering.serve].
 //   - In each block, a line whose payer has room, and has paid for its last turns, moves by at least one.
 //
 // The wait costs no patience, and nor does one in the models' queues, so it is the door that keeps it short: see [Steering.Crowded].
@@ -30,6 +31,7 @@ type lane struct {
 	Next    Clock    // the place of the first that is due and still parked, or 0
 	Owed    int      // turns that new hearings have given up to older ones, in this block
 	Senior  bool     // the odd turn went by seniority, the last time
+	Turns   int      // since one went by recency
 	Cramped bool     // that first one waits for memory
 	Owes    bool     // as the block began, so that lines which share a ration do not starve each other
 	Calls   callQueue
@@ -43,6 +45,7 @@ const (
 	saturatedFor = 30 * time.Second // after the models' queue has gone, if it grew to half a reading
 	// longestQueue is the longest that a new question is let wait for its turn, however patient it is.
 	longestQueue = 10 * time.Minute
+	latestEvery  = 10 // turns of a holders' line
 )
 
 func (s *Steering) lane(payer string) *lane {
@@ -179,7 +182,14 @@ func (s *Steering) resume() {
 func (s *Steering) serve(line kernel.Line, by kernel.Order, elapsed Clock) {
 	l := s.lane(line.Payer)
 	most := min(s.room(l, s.mostLive()), s.pace(l, elapsed)+l.Owed) * oneIf(!l.Owes && !l.Cramped) // or the rear could keep taking the memory that the front waits for
-	// Every other turn of a holders' line is for the oldest policy that is due another try. So
+	// Holders are never refused for their line, so it may be hours long. A few turns are for the
+	// latest claim, which no backlog then keeps waiting, however old its policies: only later claims can.
+	if most > 0 && by == kernel.ByTurn && s.k.HasRecent(line) {
+		turns := l.Turns + most
+		l.Turns = turns % latestEvery
+		most -= len(s.bringBack(line, kernel.ByRecency, turns/latestEvery).Resumed)
+	}
+	// Every other turn of the rest is for the oldest policy that is due another try. So
 	// newer policies cannot keep it waiting, and older ones cannot take all the turns with their tries.
 	if most > 0 && by == kernel.ByTurn && s.k.HasSeniors(line) {
 		l.Senior = !l.Senior

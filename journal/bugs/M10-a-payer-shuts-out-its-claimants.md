@@ -50,8 +50,7 @@ and the payer's junk is no matter to it. No format changed. `TestAPayerCannotKee
 `TestASponsorLendsItsHolderARationAndNothingElse` and `TestAHolderAsksThroughASponsor` show what it may and may not do. Such a question can have no statement.
 Looking for ways round it found [M37](M37-a-decoy-at-the-head.md) and [M38](M38-a-payer-has-itself-held.md).
 
-**Left, for a holder that has no sponsor.** Junk that is as old as the real policy, and has been saved, comes before it, at most twice each. 12,000 such policies keep it out for over ten minutes, and 1,000 with a question that hangs keep it
-waiting for over 30: `TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved` and `TestAPayerDelaysItsHolderWithQuestionsThatHang`.
+**Left, for a holder that has no sponsor.** Junk that is as old as the real policy, and has been saved, comes before it, at most twice each. The last section has what remains of that.
 
 No design can cure that. Take a payer with N honest holders, who all claim at once, each on sites of its own. The network serves only so many a second, so under any rule one of them waits in proportion to N.
 Now let the payer itself play all the others, with the same keys, policies, requests and pages, through the same nodes. The network sees just the same, so that holder waits just as long. It is no help to share by key, by site, by
@@ -61,14 +60,22 @@ is, at some millions. A bound low enough to matter would refuse an honest insure
 For the same reason such a holder has no name of its own at a site. If a site asks the payer to wait, its holders' claims and its watches wait too (M38). To give its holders together a second name would let one application have a host held for all
 ([E21](E21-retry-after-holds-all.md)).
 
+## What the two worlds did not explain
+
+It was called a limit for a while, and its two tests were given 40 minutes and five hours. That hid three faults, which are now mended.
+
+- A site that put off the payer stopped its holders too ([OLD20](OLD20-payer-has-sites-put-off.md)).
+- A backlog held up a claim that came after it, though nothing forces that ([OLD29](OLD29-a-holder-waits-behind-junk.md)).
+- The refusals lasted as long as the junk was dear, though the holder's own claim was cheap. A policy's share of the ration now grows with its idle time over its question's price.
+  `TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved` passes within its ten minutes, where the holder used to wait for 34. A dear claim is not starved for that: `TestADearClaimIsNotKeptOutForItsPrice`.
+  The cost is that a burst on a dear template is told to wait a little sooner.
+
 ## Why it is still open
 
-It was called a limit for a while, and its two tests were given 40 minutes and five hours. They have their ten and thirty minutes again, and are expected to fail. The two worlds above explain only a part.
+A payer can save older policies, and go on asking on fresh ones after the claim. The claim is then neither the oldest nor the latest. Behind 1,000 questions that hang, with room for 20 hearings, it is paid after 4 hours 58 minutes
+(`TestAClaimBehindQuestionsThatHangIsPaidInTheEnd`). `TestAPayerThatGoesOnAskingDelaysItsHolder` asks for 30 minutes, and is expected to fail.
 
-- 19,368 questions from 12,000 policies come first, and honest customers would explain 12,000. A policy's share grows only with each doubling of its idle time, so junk that was used 18 minutes ago ties with a holder that has waited for 21.
-- The wait is as long as the junk is dear, though the holder's own claim is cheap. Sharing by price would shorten it.
-- A site that puts off the payer stops its holders too: `TestAPayerHasASitePutOffItsHolder`, which is expected to fail. Nothing shows that this must be so.
+No order of turns can meet that for every holder. Give each junk policy a key and sites of its own, and the real one's template. Whether a site hangs shows only when it is tried. So whichever claim a rule tries last, there is a world
+in which that one was the real one, and validators saw the same until then. Sharing by key was not built for that reason. The same holds at the ration, for junk whose price is the claim's own.
 
-No order of turns can meet the old limits, since those 12,000 alone take 21 minutes of the ration. Sharing by key or by template would pass both tests, and a payer would get round it with more keys or templates, so neither was built.
-
-What is safe has tests that pass. The holder gets in after 34 minutes (`TestAHolderGetsInAfterPoliciesThatItsPayerHasSaved`), and is paid after four and a half hours behind questions that hang (`TestAClaimBehindQuestionsThatHangIsPaidInTheEnd`).
+What could still be shortened is each try. Sites that hang keep a hearing's room for three fetches or more. To cut that short would also cut short an honest claim on a slow site.

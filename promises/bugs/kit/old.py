@@ -183,10 +183,6 @@ class World:
         threading.Thread(target=Server((HOST, PORT), Handler).serve_forever, daemon=True).start()
 
 
-def slowly(seconds, page):
-    return lambda reader: sleep(seconds) or page
-
-
 # The validators.
 
 
