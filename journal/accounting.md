@@ -23,7 +23,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 10 | A PDF draws a figure from rules | Limit | It has the bytes of a table: [E78](bugs/E78-what-a-pdf-shows-beside-its-text.md) |
 | 11 | A false quorum, a shared mistake or a planted order | Limit | Validators have [nothing else to go by](a-false-quorum.md) |
 | 12 | The odds in small networks | Limit | [H11](bugs/H11-risk-spent-again.md). A template that asks for less risk is still taken, and told what the network reaches |
-| 13 | Liars pass a wrong "no" one time in a hundred | Open | KNOWN13, where it closes a market. Any other can be claimed again, and is within promise 7 |
+| 13 | Liars pass a wrong "no" one time in a hundred | Fixed, and a limit | [KNOWN13](bugs/KNOWN13-an-ordinary-count-closes-a-market.md), where it closes a market. Any other can be claimed again, and is within promise 7 |
 | 14 | A watch misses a brief incident, pays by luck, or follows one edition | Fixed in part | [OLD10](bugs/OLD10-one-reading-passed-three-counts.md), [OWE6](bugs/OWE6-keep-blinded-a-watch.md), [SUM8](bugs/SUM8-a-watch-gets-less-than-claims-by-hand.md). Nobody looks between two checks. Checks still read only the newest sources, and no cure was tried |
 | 15 | A judged file is swapped | Fixed, and a limit | [OLD11](bugs/OLD11-swapped-work-wins.md), which also shows why it takes a pin |
 | 16 | Close calls, and 60% who lie or misread | Limit | The votes are those of a true answer: [H60](bugs/H60-an-appeal-kept-an-old-figure.md) |
@@ -90,7 +90,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | R7 | A payer voids a payout by when it appeals | Open | OLD12 |
 | R8 | A payer cancels on the day of a loss | Fixed, and open | [OLD13](bugs/OLD13-cancel-on-the-day.md). Open: OWE10 |
 | R9 | A span across a change of limit | Fixed | [OLD14](bugs/OLD14-limit-change-voids.md) |
-| R10 | A wrong "no", and the default window | Fixed, and open | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md). Open: KNOWN13 |
+| R10 | A wrong "no", and the default window | Fixed | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md), [KNOWN13](bugs/KNOWN13-an-ordinary-count-closes-a-market.md) |
 | R11 | The window is shorter than the margin against censors | Fixed | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md). Founders can still choose a short one |
 | R12 | A revoked key reads | Fixed | [LOG6](bugs/LOG6-a-revoked-token-reads.md) |
 | R13 | Sites conflict for a moment | Fixed, and a limit | [OLD19](bugs/OLD19-a-passing-conflict.md). No wait outlasts every conflict |

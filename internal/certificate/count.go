@@ -251,7 +251,7 @@ func (k *Counter) plain(v *ruledVote) count.Vote {
 	lateReport := v.reported && k.asCase.PastDeadline()
 	return count.Vote{
 		Waits: v.Waits, Ruling: v.ruling, Began: count.Span{First: v.Began.First, Last: v.Began.Last}, Kept: v.Pays() && k.asCase.Template().Dated(),
-		NeedsSure: v.Pays() || lateReport || v.failure != nil, // A failure ends the question, with no appeal.
+		NeedsSure: v.Pays() || lateReport || v.failure != nil || k.asCase.Binds(v.Ruled), // A failure ends the question, with no appeal.
 	}
 }
 

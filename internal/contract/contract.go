@@ -33,6 +33,8 @@ type Template struct {
 	// AuditAll holds a "no" to the risk too. Turn it on where a wrong "no" profits someone. It is off for its cost: a sure count for
 	// every report took 34 seats a question in place of 16, at the peak among 100 (journal/bugs/H4-made-up-no.md).
 	AuditAll bool
+	// DenialBinds says that an answer which pays nothing may change a policy's state. See [Case.Binds].
+	DenialBinds bool
 	// InOrder accepts questions in the order of their submission. Turn it on where the first to ask must be the
 	// first paid. It is off since one slow question then holds up all behind it. Not measured; the nearest entry is
 	// journal/bugs/M46-a-holder-behind-its-payer.md.

@@ -108,16 +108,19 @@ func (t *Terms) MayAmend(next *Terms) error {
 	return nil
 }
 
+// followsLimit reports whether a field of the state is worked out afresh from the limit, whatever the outcome was.
+func (t *Template) followsLimit(field int) bool {
+	p := t.update[field]
+	readsOutcome := slices.ContainsFunc([]string{"answer", "args", "award"}, func(name string) bool { return p.reads(name, "") })
+	return usesOf(p).params&usesOf(t.limit).params != 0 && !readsOutcome && !p.readsClock && !p.reads("state", t.state.fields[field].name)
+}
+
 // Restate returns a state with the fields that merely follow the limit, such as the cover that is left, worked out under these terms.
 func (t *Terms) Restate(state []byte) []byte {
 	template := t.template
 	following := make([]*program, len(template.update))
 	for i, p := range template.update {
-		readsOutcome := slices.ContainsFunc([]string{"answer", "args", "award"}, func(name string) bool { return p.reads(name, "") })
-		if usesOf(p).params&usesOf(template.limit).params == 0 || readsOutcome || p.readsClock {
-			continue
-		}
-		if !p.reads("state", template.state.fields[i].name) {
+		if template.followsLimit(i) {
 			following[i] = p
 		}
 	}

@@ -74,6 +74,7 @@ func parse(source []byte) (*Template, error) {
 	p.updatesReadOutcome = slices.ContainsFunc(p.update, func(u *program) bool {
 		return slices.ContainsFunc([]string{"answer", "args", "asked", "today"}, func(name string) bool { return u.reads(name, "") })
 	})
+	p.DenialBinds = p.denialBinds()
 	p.hasPredicates, p.answersAreSmall = len(p.predicates()) > 0, p.hasSmallAnswers()
 	p.answerSchema, p.Work = p.describeAnswer(), p.divideWork()
 	if p.Work.Question > maxQuestionWork {

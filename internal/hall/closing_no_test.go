@@ -1,14 +1,9 @@
 package hall_test
 
-import (
-	"testing"
-
-	"github.com/tallyhall/tallyhall/internal/known"
-)
+import "testing"
 
 // Liars pass an ordinary count one time in a hundred, and this "no" bars every later claim.
 func TestANoThatClosesAMarketHasASureCount(t *testing.T) {
-	known.Bug(t, "KNOWN13", "an ordinary count closed it")
 	c := newCourt(t, 40)
 	c.board(closedHours(31), closedHours(31), closedHours(31))
 	c.cover("p", `name: market

@@ -1,11 +1,14 @@
 # KNOWN13: a "no" that closes a market needs only an ordinary count
 
-**Found by** a review of the limits. It is open, and no fix has been tried.
+**Found by** a review of the limits.
 
-**How it shows.** Among 40 validators, five seats pass an answer that pays nothing, and its `settle.state` then bars every later claim. Liars pass such a count about one time in a hundred. An appeal can still undo it.
+**How it showed.** Among 40 validators, five seats passed an answer that paid nothing, and its `settle.state` then barred every later claim. Liars pass such a count about one time in a hundred.
 
-**Cause.** A vote needs a sure count if it pays, and nothing asks whether it changes the state.
+**Cause.** A vote needed a sure count if it paid, and nothing asked whether it changed the state.
 
-**A cure** would ask for a sure count wherever `settle.state` can change on an award of 0. `audit: all` does that now, and the example `event_market` has it.
+**Fix.** A vote that denies needs a sure count too, unless every update plainly keeps its field when nothing is awarded. A field that only shows the cover left, and that nothing reads, does not count.
+That is read off the template. To try the update on the policy's state would be unsound, since answers that are ahead may change that before this one is final.
 
-**Test.** `TestANoThatClosesAMarketHasASureCount`, which is expected to fail.
+**Tests.** `TestANoThatClosesAMarketHasASureCount`, `TestWhichDenialsBind`, and `TestADenialThatDoesNotBindChangesNoState` on random updates.
+
+**Cost.** Such a "no" takes as many seats as a payout. Of the examples only `match_market` changes.

@@ -69,7 +69,7 @@ func (p Plan) forecast(t *contract.Template, seats []*seat) *Forecast {
 	population := ballot.Population{Validators: p.Validators, Committee: hall.DefaultConfig(nil).Committee}
 	ladders := ballot.LaddersFor(population, ballot.Strictness{Nines: ballot.NinesOf(t.Risk), TwoThirds: t.TwoThirds}.For(0, 0))
 	check, payout := ladders.Plain[0].Seats, usualSeats(ladders.Sure)
-	if t.AuditAll {
+	if t.AuditAll || t.DenialBinds {
 		check = payout
 	}
 	denial := check
