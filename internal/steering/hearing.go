@@ -29,7 +29,7 @@ func (s *Steering) steer(h *kernel.Hearing) {
 	p.Looked, p.Queued, s.latestTrend = s.now, false, nil
 	s.k.Hush(h, kernel.Hush{})
 	paced := s.k.Ration(h, excused)
-	if s.seeksPassage(h, p) {
+	if s.hearsOut(h, p) || s.seeksPassage(h, p) {
 		s.plans.keep(h, p)
 		return
 	}
