@@ -26,6 +26,9 @@ type task struct {
 	sequel    *task     // that waits to do so
 	doubted   time.Time // when it fetched again; no earlier fetch will do
 
+	lagEnds    time.Time // see [longestLag]
+	conflicted []*site   // as they were before its belated look, until that is over
+
 	began  time.Time
 	slow   bool // it has said so
 	wakeAt time.Time
@@ -38,17 +41,16 @@ type task struct {
 type look uint8
 
 const (
-	once   look = iota
-	again       // it has fetched again, and reads what has changed
-	thrice      // each reading is the best of three
-	lastly      // the sites still conflict, so it has given them a moment and fetched once more
+	once      look = iota
+	again          // it has fetched again, and reads what has changed
+	thrice         // each reading is the best of three
+	lastly         // the sites still conflict, so it has given them a moment and fetched once more
+	belatedly      // and once more, after [longestLag]
 )
 
 const (
 	// slowAfter is how many times the usual a task may take, before the hall is told that it is still under way.
 	slowAfter = 4
-	// siteLag is how long sites that conflict are given to come into step.
-	siteLag = 2 * time.Second
 	// seeksPassageFor is how long a seat that was recalled goes on trying to read again. Its count waits for less.
 	seeksPassageFor = time.Minute
 )
@@ -58,6 +60,7 @@ func (j *Judge) newTask(duty kernel.Duty) *task {
 	// A second opinion must not be the first one over again. Other questions' appeals of the same number may share it.
 	t.asking = record.Hash("asking", []byte(t.brief.Prompt), record.Number(uint64(t.Stage)), record.Number(uint64(t.Opinion())))
 	t.inherits = t.Offered != nil
+	t.lagEnds = j.now.Add(longestLag - max(j.clock-t.Called, 0))
 	return t
 }
 
@@ -152,7 +155,7 @@ func (j *Judge) step(t *task) bool {
 	all := j.hearAll(t)
 	b := t.ballot()
 	absent := j.absences(t, b)
-	isOpen := (!b.isEnough() || absent != nil) && all.pending() > 0
+	isOpen := (!b.isEnough() || absent != nil || t.conflicted != nil) && all.pending() > 0
 	switch {
 	case b.backers != nil && t.Offered != nil:
 		return j.voteOnWordings(t, &all)
@@ -170,6 +173,18 @@ func (j *Judge) step(t *task) bool {
 			j.doubt(t)
 			return true
 		}
+	case t.mayOutwait(b) && !j.mustWait(t, b):
+		if j.due(t, t.lagEnds) {
+			t.conflicted = t.sites
+			j.doubt(t)
+			return true
+		}
+	case t.conflicted != nil:
+		if t.seesLess() {
+			t.sites = t.conflicted
+		}
+		t.conflicted = nil
+		return true
 	case absent != nil:
 		j.awaitAbsent(t, absent)
 	case j.mustWait(t, b):

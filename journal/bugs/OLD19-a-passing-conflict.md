@@ -12,5 +12,3 @@ V34's second try read a passed count again, and paid over corrections that had g
 **Cost.** A true conflict takes about 12 s longer, and an appeal holds its contract meanwhile. See also [the scenarios](../cost-of-rules-4.md#in-simulation-among-400).
 
 **The limit.** Sites that still conflict when a wait ends look like sites that always will. A hearing that is read again gives them only two seconds more. Nothing is paid or closed, and the claim can be made again.
-
-**This fix was undone, and the bug is open.** With it, `targeted` among 40 stopped 3.2% of its claims, against a limit of 3%. Its tests went with it. They are in dd1914b9.
