@@ -39,7 +39,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 26 | Clients all but stop a small node | Open | V31 |
 | 27 | A party or a third holds up a contract | Limit | Each looks like a real outage: [E4](bugs/E4-links-down.md), [V18](bugs/V18-a-site-passed-for-a-line.md) |
 | 28 | An outage outlasts the patience | Limit | The site may say either, and every question must end |
-| 29 | An appeal meets a passing conflict, another incident or one dissent | Fixed, open, and a limit | [OLD19](bugs/OLD19-a-passing-conflict.md). Open: OLD12. For prose: [H50](bugs/H50-a-later-incident-overturns.md). For one dissent: [H53](bugs/H53-one-silent-site-overturns.md) |
+| 29 | An appeal meets a passing conflict, another incident or one dissent | Fixed, and a limit | [OLD19](bugs/OLD19-a-passing-conflict.md), [OLD12](bugs/OLD12-a-payer-waits-for-the-feed.md). For prose: [H50](bugs/H50-a-later-incident-overturns.md). For one dissent: [H53](bugs/H53-one-silent-site-overturns.md) |
 | 30 | A day or a span at an edge pays nothing | Fixed, open, and a limit | [OLD13](bugs/OLD13-cancel-on-the-day.md), [OLD14](bugs/OLD14-limit-change-voids.md), [OLD15](bugs/OLD15-renewal-leaves-a-hole.md), [SUM7](bugs/SUM7-a-lesser-loss-voided-a-greater.md). Open: OWE10. At an edge that was fixed before the loss: [M58](bugs/M58-a-date-is-midnight-in-utc.md) |
 | 31 | An undetermined claim is a dead end | Set aside | Retries and the adjuster |
 | 32 | Clear claims are voided in small networks | Limit | [H11](bugs/H11-risk-spent-again.md) |
@@ -87,7 +87,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | R4 | A sheet that `robots.txt` forbids | Fixed | [OLD4](bugs/OLD4-forbidden-sheet-pays.md) |
 | R5 | Half a minute of 404 hides a correction | Fixed, and open | [OLD5](bugs/OLD5-short-404-in-an-appeal.md), [OLD6](bugs/OLD6-short-404-at-first.md). Open: CURE2 |
 | R6 | A correction in plain view | Fixed | [OLD7](bugs/OLD7-correction-in-plain-view.md) |
-| R7 | A payer voids a payout by when it appeals | Open | OLD12 |
+| R7 | A payer voids a payout by when it appeals | Fixed, and a limit | [OLD12](bugs/OLD12-a-payer-waits-for-the-feed.md). A row that nobody saw beside the report may be that report, revised |
 | R8 | A payer cancels on the day of a loss | Fixed, and open | [OLD13](bugs/OLD13-cancel-on-the-day.md). Open: OWE10 |
 | R9 | A span across a change of limit | Fixed | [OLD14](bugs/OLD14-limit-change-voids.md) |
 | R10 | A wrong "no", and the default window | Fixed | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md), [KNOWN13](bugs/KNOWN13-an-ordinary-count-closes-a-market.md) |

@@ -145,13 +145,14 @@ type Question struct {
 type Cause uint8
 
 const (
-	Disagreement   Cause = iota + 1 // the validators' answers reached no bar
-	ContractFailed                  // one of its expressions did
-	Fault                           // too many answers were missing, for too long
-	NeedsMove                       // the rules no longer take its policy, so it was not heard
+	Disagreement     Cause = iota + 1 // the validators' answers reached no bar
+	ContractFailed                    // one of its expressions did
+	Fault                             // too many answers were missing, for too long
+	NeedsMove                         // the rules no longer take its policy, so it was not heard
+	BeginningInDoubt                  // its answer stood, and what that is owed turns on when an incident began
 )
 
-// InDoubt is the reason of a question whose answer stood, and could not be settled.
+// InDoubt is the reason that goes with [BeginningInDoubt].
 const InDoubt = "it is not known exactly when an incident began, and what this claim is owed depends on that"
 
 // An Appeal is one side's acknowledged request to hear a question again.

@@ -55,8 +55,10 @@ func Verify(q *Question, c Context) error {
 		return errors.New("its answer, appeals or windows are not those that its rounds lead to")
 	}
 	// Like what is paid, whether a doubt matters rests on the policy's other results.
-	unsettled := q.Cause == Disagreement && q.Reason == InDoubt && q.CheckFinal(q.Ended) == nil && c.turnsOnBeginning(q.Outcome())
+	unsettled := q.Reason == InDoubt && q.CheckFinal(q.Ended) == nil && c.turnsOnBeginning(q.Outcome())
 	switch {
+	case q.Cause == BeginningInDoubt && !unsettled, unsettled && q.Cause != BeginningInDoubt && !q.Outcome().Carried: // Earlier rules had no such cause.
+		return errors.New("its cause and its rounds differ on whether a beginning is in doubt")
 	case q.Status == Undetermined && (q.Paid != 0 || q.Cause == 0 || q.Cause != ContractFailed && q.Cause != NeedsMove && !hopeless && !unsettled):
 		return errors.New("it is undetermined without cause")
 	case q.Cause == Fault && !outlasted:
@@ -190,7 +192,7 @@ func (c Context) checkRound(q *Question, r *Round) error {
 		}
 		found.Count.Verdict = Short
 	case r.Count.Verdict == Repeated:
-		mayBeNaming := tally.State == count.Passed && c.Case.Template().TakesLinks() // The record does not show.
+		mayBeNaming := tally.State == count.Passed && (c.Case.Template().TakesLinks() || c.Case.Template().MarksRows) // The record does not show.
 		if tally.State.Passes() && !mayBeNaming {
 			return errors.New("it was read again, though its count had passed")
 		}

@@ -18,19 +18,21 @@ var ErrWithdrawn = errors.New("its data still covers the time of the report, and
 // MapAgain is [Case.Map] for an appeal against a report that a sure count has seen, or just that if report is zero.
 //
 // Where the sources give the greatest of several incidents, one that began after the question takes the report's place without
-// correcting it, and hides whether it was corrected. So such incidents are left out, unless the data has rolled past the report.
+// correcting it, and hides whether it was corrected. So such incidents are left out.
 // Silence would uphold the report, so only data that has rolled past it can be silent. Any other gives [ErrWithdrawn].
-func (c *Case) MapAgain(i int, values []any, report Answer) (Answer, error) {
+// It is silent though it keeps rows that were seen beside the report: see [Case.Beside].
+func (c *Case) MapAgain(i int, values []any, report Answer, beside []string) (Answer, error) {
 	t := c.template
 	found, err := c.Map(i, values)
 	if err != nil || report.IsZero() {
 		return found, err
 	}
-	isOther := func(a Answer) bool { return t.beginsAfter(t.Span(a).First, report) }
-	if t.Spans() && isOther(found) && c.afterAsking(c.onClock(t.Span(found).First)) {
+	if c.keepsOnlyOthers(i, values, report, beside) && !c.withdraws(i, values, report) {
+		return NothingReported, nil
+	}
+	if began := t.Span(found).First; t.Spans() && t.beginsAfter(began, report) && c.afterAsking(c.onClock(began)) {
 		earlier, err := c.untilAsked().Map(i, values)
-		isAftershock := c.Misses(found, report) && isOther(earlier) // Alone, it would overturn a report that has only rolled off.
-		if err != nil || earlier.Inconclusive() == "" && !isAftershock {
+		if err != nil || earlier.Inconclusive() == "" {
 			return earlier, err
 		}
 	}
@@ -43,12 +45,8 @@ func (c *Case) MapAgain(i int, values []any, report Answer) (Answer, error) {
 // withdraws reports whether data that does not give a report should still do so. If rows are dated, that is when one is as
 // old as the report, whatever `where` makes of it, and none that is kept gives the report. Otherwise it is when any is left that names no other subject.
 func (c *Case) withdraws(i int, values []any, report Answer) (withdraws bool) {
-	t, s := c.template, c.scope()
-	var b Brief
-	_ = t.listSources(&b, s) // The values have been mapped.
-	m, d := b.readings[i].group.mapping, c.dating()
-	s.meter.left = 2 * maxDataSteps
-	reader := newRowReader(m, b.Request(i).Select, values, s, &d)
+	t := c.template
+	m, s, reader := c.readAgain(i, values)
 	for _, value := range values {
 		if s.row, _ = reader.read(value); s.row == nil {
 			return true
@@ -71,6 +69,15 @@ func (c *Case) withdraws(i int, values []any, report Answer) (withdraws bool) {
 		withdraws = true
 	}
 	return withdraws
+}
+
+// readAgain prepares to go through values that have been mapped, a row at a time.
+func (c *Case) readAgain(i int, values []any) (*mapping, *scope, *rowReader) {
+	s, d := c.scope(), c.dating()
+	var b Brief
+	_ = c.template.listSources(&b, s) // It has done so before.
+	s.meter.left = 2 * maxDataSteps
+	return b.readings[i].group.mapping, s, newRowReader(b.readings[i].group.mapping, b.Request(i).Select, values, s, &d)
 }
 
 // isOfAnother reports whether a scope's row names another subject than the question's.

@@ -35,6 +35,8 @@ type Template struct {
 	AuditAll bool
 	// DenialBinds says that an answer which pays nothing may change a policy's state. See [Case.Binds].
 	DenialBinds bool
+	// MarksRows says that it dates incidents by rows of data. See [Case.Beside].
+	MarksRows bool
 	// InOrder accepts questions in the order of their submission. Turn it on where the first to ask must be the
 	// first paid. It is off since one slow question then holds up all behind it. Not measured; the nearest entry is
 	// journal/bugs/M46-a-holder-behind-its-payer.md.

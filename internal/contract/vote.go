@@ -11,8 +11,9 @@ import (
 
 // A Vote is what each site of a subject said to one seat. It reads no terms, so it serves policies with any thresholds and cover.
 type Vote struct {
-	Voices    []Voice // one for each of [Brief.Voices]
-	KeepsText bool    // in an appeal: its sites bear out the old answer's free text
+	Voices    []Voice  // one for each of [Brief.Voices]
+	KeepsText bool     // in an appeal: its sites bear out the old answer's free text
+	Beside    []string // see [Case.Beside]; no ruling reads it
 
 	unpacked *unpackedVote // if it came from [Template.UnpackVote]. Its voices are then shared, and must not be changed.
 }
@@ -166,7 +167,7 @@ func (t *Template) PackVote(v Vote) []byte {
 	if len(packed) > MaxAnswer {
 		return deflated(packed)
 	}
-	return packed
+	return appendMarks(packed, v.Beside)
 }
 
 func (v Vote) pack(packed []byte) []byte {
@@ -225,8 +226,12 @@ func (t *Template) UnpackVote(b []byte) (Vote, error) {
 		v.Voices = append(v.Voices, Voice{Kind: Unheard, Cause: skipped})
 	}
 	u := unpacker{rest: string(b[1:])}
-	for groups := 0; u.rest != "" && groups < maxVoices+int(LinkDown); groups++ {
+	for groups := 0; u.rest != "" && groups <= maxVoices+int(LinkDown); groups++ {
 		head := u.unsigned()
+		if head == marksHead && t.MarksRows {
+			v.Beside = unpackMarks(u.rest)
+			break
+		}
 		said := t.unpackVoice(&u, head&(1<<tagBits-1), room)
 		if u.failed {
 			return Vote{}, errNoVote
@@ -244,7 +249,7 @@ func (t *Template) UnpackVote(b []byte) (Vote, error) {
 			}
 		}
 	}
-	if string(v.pack(make([]byte, 0, 64))) != string(b) {
+	if string(appendMarks(v.pack(make([]byte, 0, 64)), v.Beside)) != string(b) {
 		return Vote{}, errNoVote
 	}
 	known.statements = v.gather(known.different[:0])

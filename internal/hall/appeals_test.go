@@ -60,9 +60,7 @@ func TestEverySeatReadsTheCorrectionAndTheOldAnswerIsPaid(t *testing.T) {
 	}
 }
 
-// firstWordCloses closes on its first conclusive outcome, as examples/event_market.yaml does. Its claimant is
-// there to appeal, so by docs/LIMITS.md it has no need of `audit: all`.
-const firstWordCloses = `
+const staysOpen = `
 name: closes
 params: {threshold: number}
 args: {incident: {type: slug, default: latest}}
@@ -72,16 +70,37 @@ answer: {hours: number}
 equivalence: {hours: {within: 2}}
 award: 'answer.hours > params.threshold ? 100 : 0'
 pays: once
-state: {resolved: {type: bool, initial: false}}
+`
+
+// firstWordCloses closes on its first conclusive outcome, as examples/event_market.yaml does.
+const firstWordCloses = staysOpen + `state: {resolved: {type: bool, initial: false}}
 settle: {pay: 'state.resolved ? 0 : award', state: {resolved: true}}
 `
+
+func TestLiarsWhoHoldACommitteeCloseNoMarket(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 100)
+	c.insure("closes", firstWordCloses, `{"threshold": 48}`)
+	c.mind = func(d kernel.Duty) conduct {
+		if slices.Contains(d.Roster.Order(d.Draw, 5), d.To) {
+			return reads(3)
+		}
+		return conduct{answer: "nothing"}
+	}
+	first := c.ask("closes", "early")
+	c.finish()
+	c.agreeOn(`{"hours": 60}`)
+	if later := c.end(c.ask("closes", "real")); later.Paid != 100 {
+		t.Errorf("the first is %s, and the real closure is %s", tellOf(c.end(first)), tellOf(later))
+	}
+}
 
 // Promise 7: a wrong "no" survives the claimant's last appeal with probability at most risk. Nothing has been reported
 // yet. The payer asks until liars hold a committee, and they make up a report. No honest validator ever sees one.
 func TestAMadeUpNoSurvivesBothAppeals(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t, 400)
-	c.insure("closes", firstWordCloses, `{"threshold": 48}`)
+	c.insure("closes", staysOpen, `{"threshold": 48}`)
 	c.mind = func(d kernel.Duty) conduct { // The draw is public, so liars lie only where they hold it.
 		if c.lies(d.To) && !d.Appeal && !slices.ContainsFunc(d.Roster.Order(d.Draw, 5), func(v record.Validator) bool { return !c.lies(v) }) {
 			return reads(3)
@@ -384,7 +403,7 @@ func TestVerifyPassesRecordsThatBreakTheRules(t *testing.T) {
 	check("control", appealed, true, func(*certificate.Question) {})
 	l.pages["brief"] = closureOf(12, 0, "gale").answer
 	check("a denial that is left in doubt", l.await(l.must("payer", record.Ask, "dated-and-worded", `{"incident":"brief"}`), time.Minute), false, func(q *certificate.Question) {
-		q.Status, q.Cause, q.Reason = certificate.Undetermined, certificate.Disagreement, certificate.InDoubt
+		q.Status, q.Cause, q.Reason = certificate.Undetermined, certificate.BeginningInDoubt, certificate.InDoubt
 	})
 	callFault := func(q *certificate.Question) {
 		r := &q.Rounds[0]

@@ -215,7 +215,7 @@ func (h *Hall) tellBooks(notices []kernel.Notice, checked, ended []*certificate.
 		if outcome := q.Outcome(); outcome != nil && q.Reason == "" {
 			found.Answer, found.Sure = outcome.Ruled(asCase.Template()).Answer, q.Sure && q.Limits.Sure
 			for seat := range outcome.Count.Agreed.All {
-				found.Votes = append(found.Votes, outcome.Hearing.Vote(seat))
+				found.Votes = append(found.Votes, asCase.Template().Unmarked(outcome.Hearing.Vote(seat)))
 			}
 			found.Lapsed = outcome.Lapsed(asCase)
 		}

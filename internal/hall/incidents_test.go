@@ -529,7 +529,7 @@ func TestAnAppealSeesAStrongerShockOnceTheReportHasRolledOff(t *testing.T) {
 	}
 }
 
-// A true shock of 7.1 has rolled off the feed, and there is only an aftershock, from before the claim or since.
+// A true shock of 7.1 has rolled off the feed, and there is only an aftershock that was not there before. It may be the same row, revised.
 func TestAnAppealDoesNotTakeAnAftershockForACorrection(t *testing.T) {
 	t.Parallel()
 	for _, at := range []time.Duration{6 * ledgerDay, 7*ledgerDay + 5*time.Second} {

@@ -48,6 +48,7 @@ type conduct struct {
 	without contract.Link // on each of its sites, in an appeal
 	excuse  record.Excuse // what it says, if it cannot vote
 	boasts  bool          // it hints that its vote pays, whatever that is
+	beside  []string      // the marks in its vote
 	terse   bool          // it gives no explanation
 }
 
@@ -337,6 +338,7 @@ func (s *stage) vote(duty kernel.Duty, c conduct) record.Vote {
 		reports = append(reports, reportOf(t, said))
 	}
 	vote, own := duty.Case.VoteOf(reports...), cmp.Or(reports...)
+	vote.Beside = c.beside
 	if c.mixed {
 		const odd = `{"closed": true, "hours": %d, "cause": "fog", "began": "2020-01-01T09:00:00Z"}`
 		vote.Voices[len(vote.Voices)-1] = contract.Saying(reportOf(t, fmt.Sprintf(odd, 500)), reportOf(t, fmt.Sprintf(odd, 600)))

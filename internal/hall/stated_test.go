@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -39,14 +38,13 @@ func TestNoLiarMovesTheBeginningThatAPayoutStates(t *testing.T) {
 
 // The second strike is known only by the day on which the first one's hours end.
 func TestADoubtfulDayIsNotCalledADisagreement(t *testing.T) {
-	known.Bug(t, "OUT2", "every seat agreed")
 	l := newLedgerHall(t, 4)
 	l.must("payer", record.Publish, "", strike)
 	l.create("strike", "p", oldTerms)
 	l.skipTo(40 * ledgerDay)
 	l.claimWith("p", `{"incident":"first"}`, strikeAt(700))
 	l.allAnswer(strikeOn(772, 60))
-	if q := l.await(l.ask("p", "second"), 10*time.Minute); q.Cause == certificate.Disagreement {
+	if q := l.await(l.ask("p", "second"), 10*time.Minute); q.Cause != certificate.BeginningInDoubt {
 		t.Errorf("every seat agreed, and it is %s", tellOf(q))
 	}
 }

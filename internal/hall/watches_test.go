@@ -533,8 +533,8 @@ func feedShock(at time.Duration, magnitude float64) any {
 // feed has every validator read these shocks as earthquake_cover does.
 func (s *stage) feed(shocks ...any) {
 	s.mind = func(d kernel.Duty) conduct {
-		if answer := must(d.Case.MapAgain(0, shocks, d.Report)); answer.Inconclusive() == "" {
-			return conduct{answer: string(answer.JSON())}
+		if answer := must(d.Case.MapAgain(0, shocks, d.Report, d.Beside)); answer.Inconclusive() == "" {
+			return conduct{answer: string(answer.JSON()), beside: d.Case.Beside(0, shocks, answer)}
 		}
 		return conduct{answer: "nothing"}
 	}

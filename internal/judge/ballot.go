@@ -32,6 +32,9 @@ func (t *task) ballot() (b ballot) {
 	}
 	for _, i := range b.event.Backers {
 		b.backers = append(b.backers, t.sites[i])
+		if data := t.sites[i].voice.statements[0].page.mapped; data != nil {
+			b.vote.Beside = append(b.vote.Beside, data.beside...)
+		}
 	}
 	return b
 }
@@ -58,7 +61,10 @@ func (t *task) dropLongest(vote contract.Vote) {
 }
 
 // isEnough reports whether the sites that are yet to be read may be skipped. The count takes one that lacks a link for unheard.
-func (b ballot) isEnough() bool { return b.event.Settled && b.vote.Without() == contract.NoLink }
+// Honest seats must mark the same rows to be believed, so one that has any skips no site.
+func (b ballot) isEnough() bool {
+	return b.event.Settled && b.vote.Without() == contract.NoLink && b.vote.Beside == nil
+}
 
 func (v *voice) inVote() (voted contract.Voice) {
 	switch v.state {

@@ -48,7 +48,8 @@ type page struct {
 type mapping struct {
 	answer  contract.Answer
 	err     error
-	isEmpty bool // it is silent for want of any row
+	beside  []string // see [contract.Case.Beside]
+	isEmpty bool     // it is silent for want of any row
 }
 
 type sifting struct {
@@ -196,7 +197,8 @@ func (j *Judge) openData(t *task, p *page) (_ evidence.Fault, opened bool) {
 		mapped := new(mapping)
 		p.mapped = mapped
 		p.chore = newChore(p.fetch, func(got *source.Page) {
-			mapped.answer, mapped.err = t.Case.MapAgain(p.source, got.Values, t.Report)
+			mapped.answer, mapped.err = t.Case.MapAgain(p.source, got.Values, t.Report, t.Beside)
+			mapped.beside = t.Case.Beside(p.source, got.Values, mapped.answer)
 			mapped.isEmpty = len(got.Values) == 0 && mapped.answer == contract.NothingReported
 		})
 		return noFault, false

@@ -209,7 +209,7 @@ func (k *Kernel) settle(q *Question) {
 	case err != nil:
 		k.fail(q, err)
 	case settled.InDoubt:
-		r.Cause, r.Reason = certificate.Disagreement, certificate.InDoubt
+		r.Cause, r.Reason = certificate.BeginningInDoubt, certificate.InDoubt
 		k.end(q, certificate.Undetermined)
 	default:
 		r.Reason = q.unreadLinks()

@@ -167,6 +167,7 @@ type Matter struct {
 	Rumoured  []string       // the links that no party gave
 	Recalled  []Recalled
 	Quiet     []int           // the sites that were silent when the answer under appeal was found
+	Beside    []string        // the marks of the rows that were seen beside it
 	TooEarly  bool            // the answer under appeal is that, so it pays nothing and denies nothing
 	Report    contract.Answer // under appeal, if finding nothing would uphold it. No model sees it.
 	OldText   contract.Answer // under appeal, if it has a text that a model compares. Only such a comparison sees it.
@@ -237,7 +238,7 @@ func (h *Hearing) describe(asked *contract.Case) {
 	*m = Matter{
 		Hearing: r.ID, Case: asked.WithArticles(cited, relied), Subject: o.Subject, Called: h.Due(), Resumed: h.is.Resumed, Appeal: h.Appeal(), Stage: o.Stage,
 		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: relied,
-		Down: o.Down, Read: o.Read, Recalled: o.Recalled, Quiet: o.Quiet, Rumoured: except(cited, o.Linked),
+		Down: o.Down, Read: o.Read, Recalled: o.Recalled, Quiet: o.Quiet, Beside: o.Beside, Rumoured: except(cited, o.Linked),
 	}
 	m.Contested = slices.DeleteFunc(except(relied, o.Weighed), func(address string) bool {
 		spoke := slices.Contains(o.Seen, certificate.Article{Address: address, Relied: true, Spoke: true})

@@ -23,7 +23,7 @@ type Hearing struct {
 	served *Matter // a copy for its duties, which outlive it
 	caller string  // the payer that called it, until it is drawn
 
-	named   map[*ballot.Ladders]*certificate.Naming // as of so many counts
+	named   map[namingKey]*certificate.Naming // as of so many counts
 	namedAt int
 }
 
@@ -82,7 +82,8 @@ type origin struct {
 	Linked   []string // by the parties
 	Weighed  []string // see [certificate.Question.Weighed]
 	Recalled []Recalled
-	Quiet    []int // see [certificate.Round.Quiet]
+	Quiet    []int    // see [certificate.Round.Quiet]
+	Beside   []string // see [Matter.Beside]
 	LinksDue certificate.Clock
 	Down     Downtime
 	Due      certificate.Clock  // see [Hearing.Due]
@@ -207,20 +208,29 @@ func (h *Hearing) frozen() *certificate.Hearing {
 
 var noNaming certificate.Naming
 
-// naming adds up the articles that its seats have named so far. Questions that have the same bars share the work.
+// naming adds up the articles that its seats have named so far.
 func (h *Hearing) naming(q *certificate.Question) *certificate.Naming {
 	if !h.takesLinks {
 		return &noNaming
 	}
-	template := h.template
+	return h.addUp(q, "", func(seat int) []string { return h.extras[seat].Articles })
+}
+
+type namingKey struct {
+	ladders *ballot.Ladders
+	marking string // the seats whose marks are added up, or none for articles
+}
+
+// addUp lets questions that have the same bars share the work.
+func (h *Hearing) addUp(q *certificate.Question, marking string, namedBy func(seat int) []string) *certificate.Naming {
 	if h.named == nil || h.namedAt != h.counts {
-		h.named, h.namedAt = map[*ballot.Ladders]*certificate.Naming{}, h.counts
+		h.named, h.namedAt = map[namingKey]*certificate.Naming{}, h.counts
 	}
-	ladders := h.roster.Ladders(&h.is.Record, template, q, q.Stage())
-	if h.named[ladders] == nil {
-		h.named[ladders] = certificate.NamingOf(&h.is.Record, h.roster, ladders, func(seat int) []string { return h.extras[seat].Articles })
+	key := namingKey{h.roster.Ladders(&h.is.Record, h.template, q, q.Stage()), marking}
+	if h.named[key] == nil {
+		h.named[key] = certificate.NamingOf(&h.is.Record, h.roster, key.ladders, namedBy)
 	}
-	return h.named[ladders]
+	return h.named[key]
 }
 
 // seen returns the articles that its later tries must read. A first hearing cannot do without any, so it takes none that liars alone may have named.

@@ -47,6 +47,7 @@ type questionState struct {
 	Known    record.Sources        // those that its policy's have, as of its present stage,
 	Recalled []Recalled            // and the articles
 	Seen     []certificate.Article // by the seats of its appeals, in hearings that left no round
+	Beside   []string              // see [Matter.Beside]
 
 	HeadStart   certificate.Clock  // it stands in line as if it had been asked so much earlier
 	KeptWaiting certificate.Clock  // by the network itself, in its present stage
@@ -119,6 +120,7 @@ func (q *Question) origin() origin {
 	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read | q.is.Known, Recalled: q.is.Recalled, Stage: r.Stage(), Sure: r.Sure}
 	if old := r.Outcome(); old != nil {
 		o.Seen, o.Linked, o.Weighed, o.Quiet = q.is.Seen, r.Linked(), r.Weighed(), old.Quiet(q.asked.Template())
+		o.Beside = q.is.Beside
 		o.Appealed = &certificate.Round{Answer: old.Answer, Began: old.Began, Reported: old.Reported, Ruling: old.Ruling, Rulings: old.Rulings}
 	}
 	return o
@@ -224,6 +226,9 @@ func (q *Question) countAgain() {
 	if c.tally.State == count.Passed && !q.is.Record.Limits.Check {
 		h.naming(&q.is.Record).Delay(&c.tally)
 	}
+	if c.tally.State == count.Passed && !q.is.Record.Limits.Check && c.tally.Sure {
+		h.marking(&q.is.Record, c.tally.Agreed).Delay(&c.tally)
+	}
 }
 
 // conclude ends a question's wait on its hearing, and takes it to whatever comes next.
@@ -261,6 +266,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	}
 	var failure error
 	if round.Count.Verdict == certificate.Passed {
+		q.noteBeside(h, round.Count)
 		if k.weighsTexts(q, h, &round, counter) {
 			return
 		}

@@ -1,6 +1,6 @@
 # H50: an appeal overturned a true payout with a different incident
 
-**The false denial is fixed.** That such a claim is not paid is a limit. See [how it ended](#how-it-ended).
+**The false denial is fixed.** Such a claim is [paid if the aftershock was seen beside its report](OLD12-a-payer-waits-for-the-feed.md), and the rest is a limit. See [how it ended](#how-it-ended).
 
 **Found by** an independent tester of the core.
 

@@ -10,5 +10,6 @@
 That is read off the template. To try the update on the policy's state would be unsound, since answers that are ahead may change that before this one is final.
 
 **Tests.** `TestANoThatClosesAMarketHasASureCount`, `TestWhichDenialsBind`, and `TestADenialThatDoesNotBindChangesNoState` on random updates.
+`TestAMadeUpNoSurvivesBothAppeals` needed five liars to close a market. It now has a policy with no state, and `TestLiarsWhoHoldACommitteeCloseNoMarket` has the market.
 
 **Cost.** Such a "no" takes as many seats as a payout. Of the examples only `match_market` changes.

@@ -41,7 +41,7 @@ func (c *checker) checkVotes() (heard map[string]bool) {
 			c.checkWindows(&votes, e)
 		} else {
 			waited := (votes.Ended.Clock - votes.Asked.Clock).Seconds()
-			c.expect(RightAnswer, votes.Cause == "disagreement" || votes.Cause == "fault" && waited >= votes.Limits.PatienceS, "it gave up without cause", e)
+			c.expect(RightAnswer, votes.Cause == "disagreement" || votes.Cause == "beginning_in_doubt" || votes.Cause == "fault" && waited >= votes.Limits.PatienceS, "it gave up without cause", e)
 		}
 	}
 	for id, result := range c.results {

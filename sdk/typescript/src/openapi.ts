@@ -1526,10 +1526,10 @@ export interface components {
              */
             award: number;
             /**
-             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, or the policy needs a move.
+             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or what is owed turns on exactly when an incident began.
              * @enum {string}
              */
-            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move";
+            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt";
             contract: string;
             /**
              * Format: date-time
@@ -2015,10 +2015,10 @@ export interface components {
              */
             award: number;
             /**
-             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, or the policy needs a move.
+             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or what is owed turns on exactly when an incident began.
              * @enum {string}
              */
-            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move";
+            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt";
             contract: string;
             /**
              * Format: date-time
@@ -2150,7 +2150,7 @@ export interface components {
             args: unknown;
             asked: components["schemas"]["Moment"];
             /** @enum {string} */
-            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move";
+            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt";
             contract: string;
             /** @description On request, for an ended question: the bytes that record_digest covers. */
             encoded?: string;

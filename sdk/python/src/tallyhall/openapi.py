@@ -675,7 +675,7 @@ class Question(TypedDict):
     args: Any
     asked_at: str
     award: int
-    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move"]]
+    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move", "beginning_in_doubt"]]
     contract: str
     cover_from: NotRequired[str]
     disputed: bool
@@ -856,7 +856,7 @@ class Glance(TypedDict):
     args: Any
     asked_at: str
     award: int
-    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move"]]
+    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move", "beginning_in_doubt"]]
     contract: str
     cover_from: NotRequired[str]
     disputed: bool
@@ -955,7 +955,7 @@ class Record(TypedDict):
     appeals: list[Appeal] | None
     args: Any
     asked: Moment
-    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move"]]
+    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move", "beginning_in_doubt"]]
     contract: str
     encoded: NotRequired[str]
     encoded_hearings: NotRequired[str]
