@@ -78,6 +78,11 @@ type Ladders struct {
 	BlockRisk           float64 // their chance to leave a clear question with no answer
 }
 
+// BeyondSlips reports whether some seats are more than liars and slips could be, on a sure rung or in all.
+func (l *Ladders) BeyondSlips(seats Set) bool {
+	return l.Sure.ReachedBy(seats) || seats.Len() >= l.Backing
+}
+
 // A Population is what seats are drawn from.
 type Population struct {
 	Validators int

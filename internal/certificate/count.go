@@ -43,13 +43,14 @@ const usualRuled = 5
 // A ruledVote is what a vote, or the answer under appeal, means for the question.
 type ruledVote struct {
 	contract.Ruled
-	failure  error           // of the contract, in ruling on it
-	resolved contract.Answer // what its answer comes to, by when the question was asked
-	reported bool            // see [Round.Reported]
-	lacks    contract.Link   // see [Counter.lacks]
-	ruling   int             // see [count.Vote.Ruling]
-	near     []bool          // to each of the counter's votes, as far as that has been needed
-	fewNear  [16]bool
+	failure         error           // of the contract, in ruling on it
+	resolved        contract.Answer // what its answer comes to, by when the question was asked
+	reported        bool            // see [Round.Reported]
+	lacks           contract.Link   // see [Counter.lacks]
+	whole, linkless uint64          // a bit for each site that it heard with all of its links, or without some
+	ruling          int             // see [count.Vote.Ruling]
+	near            []bool          // to each of the counter's votes, as far as that has been needed
+	fewNear         [16]bool
 }
 
 // NewCounter returns a counter for the question's present stage.
@@ -129,6 +130,7 @@ func (k *Counter) TallyOf(revealed int) count.Tally {
 	t := k.input.Count()
 	k.heedReaders(&t)
 	k.awaitLinks(&t)
+	k.awaitReports(&t)
 	k.confirmSplit(&t)
 	return t
 }
@@ -193,7 +195,7 @@ func (k *Counter) Borrow(from *Counter) bool {
 
 // placeOf rules on the hearing's next vote, unless it has on its twin, or is lent the ruling.
 func (k *Counter) placeOf(said Said, lent *ruledVote) uint16 {
-	if said.Twin < len(k.places) {
+	if mayLackLinks := k.old != nil && k.asCase.Template().TakesLinks(); said.Twin < len(k.places) && !mayLackLinks { // Then it matters which sites it heard.
 		return k.places[said.Twin]
 	}
 	v, vote := ruledVote{}, said.Vote
@@ -206,6 +208,7 @@ func (k *Counter) placeOf(said Said, lent *ruledVote) uint16 {
 		v.Shown = v.Answer
 	}
 	v.lacks = k.lacks(vote, v.Ruled)
+	v.noteLinks(vote)
 	if v.lacks != contract.NoLink && k.q.Held() != nil && !k.isNews(vote, v.Ruling.Award) {
 		v.Waits = true
 	}

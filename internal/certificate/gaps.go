@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -64,6 +65,17 @@ func (l *Lacks) Stale() *Lacks {
 func (l *Lacks) Gaps() (gaps []record.Gap) {
 	for _, lack := range cmp.Or(l, new(Lacks)).Sites {
 		if lack.Gap.Cause != record.NoGap {
+			gaps = append(gaps, lack.Gap)
+		}
+	}
+	return gaps
+}
+
+// Witnessed returns the accounts that lead by more than could be liars, or by over half of a hearing's seats.
+// Seats that are down give no excuse, so one liar may be all who have.
+func (l *Lacks) Witnessed(seats, validators int) (gaps []record.Gap) {
+	for _, lack := range cmp.Or(l, new(Lacks)).Sites {
+		if lack.Gap.Cause != record.NoGap && lack.Lead > min(seats/2, ballot.Liars(validators)) {
 			gaps = append(gaps, lack.Gap)
 		}
 	}

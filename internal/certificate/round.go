@@ -67,12 +67,6 @@ func (r *Round) RuledAs(answer contract.Answer) contract.Ruled {
 	return ruled
 }
 
-// Lapsed reports whether a first hearing found only silence, whatever its deadline makes of that.
-func (r *Round) Lapsed(c *contract.Case) bool {
-	vote, _ := c.Template().UnpackVote(r.Hearing.Vote(r.Count.Leader)) // It was taken.
-	return c.Event(vote, false).Answer == contract.NothingReported
-}
-
 // Quiet returns the sites, by their voices, that most of a round's agreeing seats found silent. They have nothing to withdraw.
 func (r *Round) Quiet(t *contract.Template) []int {
 	return r.mostly(t, r.Count.Agreed, contract.Silent)

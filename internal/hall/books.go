@@ -217,7 +217,7 @@ func (h *Hall) tellBooks(notices []kernel.Notice, checked, ended []*certificate.
 			for seat := range outcome.Count.Agreed.All {
 				found.Votes = append(found.Votes, asCase.Template().Unmarked(outcome.Hearing.Vote(seat)))
 			}
-			found.Lapsed = outcome.Lapsed(asCase)
+			found.Lapsed = q.FoundSilence(asCase, h.RosterOf(outcome.Hearing.Draw.Epoch))
 		}
 		h.books.Checked(askOf(q, asCase, 0), found)
 	}

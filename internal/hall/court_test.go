@@ -28,6 +28,7 @@ type court struct {
 	web       map[string]source.Page
 	fault     func(v int, address string) (source.Page, bool) // what a validator gets in a page's place
 	slow      map[string]time.Duration
+	lag       map[int]time.Duration // that each validator's model takes
 	modelFail func(judge.Page) error
 	under     []delivery
 	requests  int
@@ -80,7 +81,7 @@ func (c *court) work(v int, j *judge.Judge) {
 	}
 	for _, call := range work.Calls {
 		reply, err := c.think(call)
-		c.under = append(c.under, delivery{c.now, func() { j.OnAnswered(c.now, call, reply, err) }})
+		c.under = append(c.under, delivery{c.now.Add(c.lag[v]), func() { j.OnAnswered(c.now, call, reply, err) }})
 	}
 	for _, chore := range work.Chores {
 		chore.Do()

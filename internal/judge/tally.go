@@ -2,7 +2,6 @@ package judge
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -56,7 +55,7 @@ func (all *tally) pending() int { return all.count[fetching] + all.count[unread]
 func (t *task) gaps() (gaps []record.Gap) {
 	for i, s := range t.sites {
 		gap := func(p *page, cause record.Cause, detail string) {
-			gaps = append(gaps, record.Gap{Site: uint8(i), Cause: cause, Address: clip(p.fetch.URL), Detail: clip(detail)})
+			gaps = append(gaps, record.Gap{Site: uint8(i), Cause: cause, Address: record.GapText(p.fetch.URL), Detail: record.GapText(detail)})
 		}
 		switch v := &s.voice; {
 		case v.fault != noFault:
@@ -66,8 +65,4 @@ func (t *task) gaps() (gaps []record.Gap) {
 		}
 	}
 	return gaps
-}
-
-func clip(text string) string {
-	return strings.ToValidUTF8(text[:min(len(text), record.MaxGapText)], "")
 }

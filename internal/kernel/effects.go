@@ -79,7 +79,7 @@ func whyNoAnswer(h *Hearing, t count.Tally, trouble record.Trouble) (certificate
 	case t.State == count.Split || t.State == count.Hopeless:
 		return certificate.Disagreement, "the validators disagreed: " + votes
 	case trouble != record.Well:
-		return certificate.Fault, fmt.Sprintf("%s, for longer than the contract's patience: %s%s", trouble, votes, inWords(h.is.Record.Lacks.Gaps()))
+		return certificate.Fault, fmt.Sprintf("%s, for longer than the contract's patience: %s%s", trouble, votes, inWords(h.is.Record.Lacks.Witnessed(h.Seats(), h.Validators())))
 	}
 	var withheld []string
 	for i, seat := range h.is.Record.Seats {

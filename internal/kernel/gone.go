@@ -16,9 +16,10 @@ type Downtime struct {
 	Sites []certificate.Clock
 }
 
-// with adds a try that failed for want of some sites. The fault is taken to last until the next.
-func (d Downtime) with(gaps []record.Gap, next certificate.Clock) Downtime {
-	if len(gaps) == 0 {
+// noteDowntime takes what parked a hearing to last until its next try. Unless that was for want of some sites, nobody could look at any.
+func (h *Hearing) noteDowntime(next certificate.Clock) {
+	d, gaps := &h.is.Origin.Down, h.is.Record.Lacks.Gaps()
+	if len(gaps) == 0 || h.is.Trouble != record.NoPages {
 		d.All = next
 	}
 	d.Sites = slices.Clone(d.Sites)
@@ -28,7 +29,6 @@ func (d Downtime) with(gaps []record.Gap, next certificate.Clock) Downtime {
 			d.Sites[gap.Site] = next
 		}
 	}
-	return d
 }
 
 // BackAt returns when a site was last down, as far as the hearing's patience went, or 0.

@@ -119,7 +119,7 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 	h.is.Trouble = why
 	h.is.Origin.Seen = h.seen(h.waiting[0])
 	if why != record.Well {
-		h.is.Origin.Down = h.is.Origin.Down.with(h.is.Record.Lacks.Gaps(), due)
+		h.noteDowntime(due)
 	}
 	if why == record.NoPages {
 		h.waiting[0].lackPages(due) // An appeal's hearing has one question.
@@ -433,6 +433,7 @@ func (k *Kernel) rejoin(h *Hearing, t *ticket, spent *work) {
 // resume takes a hearing off the shelf.
 func (k *Kernel) resume(h *Hearing) {
 	k.host.Shelf.Delete(hearingKey(h.ID()))
+	h.noteDowntime(k.is.Now.Clock) // An outage may have kept it long after it was due.
 	h.is.Resumed, h.is.Record.Lacks = k.is.Now.Height, h.is.Record.Lacks.Stale()
 	k.enter(h, k.host.Books.Case(h.is.Origin.Asker))
 	for i := range h.is.Record.Seats {

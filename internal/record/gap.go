@@ -1,6 +1,9 @@
 package record
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // A Gap says why a seat has neither a report nor silence from one site. It is for people, and decides nothing.
 type Gap struct {
@@ -119,3 +122,9 @@ func (u *unpacker) gaps() []Gap {
 		*gap = Gap{Site: u.byte(), Cause: Cause(u.byte()), Address: u.text(), Detail: u.text()}
 	})
 }
+
+// GapText returns as much of an address or a detail as a gap holds.
+func GapText(text string) string { return strings.ToValidUTF8(text[:min(len(text), MaxGapText)], "") }
+
+// IsAt reports whether a gap gives an address.
+func (g Gap) IsAt(address string) bool { return g.Address == GapText(address) }

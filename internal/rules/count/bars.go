@@ -70,13 +70,8 @@ func (b *Bars) couldPass(seats ballot.Set) bool {
 	return seats.Len() >= b.Ladders.Sure.Top().Bar && b.Diverse(seats, b.Called)
 }
 
-// reach reports whether some seats are more than liars and slips could be, on a sure rung or in all.
-func (b *Bars) reach(seats ballot.Set) bool {
-	return b.Ladders.Sure.ReachedBy(seats) || seats.Len() >= b.Ladders.Backing
-}
-
 // vouch reports whether what some seats all say can be relied on as a sure count can.
-func (b *Bars) vouch(seats ballot.Set) bool { return b.reach(seats) && b.Diverse(seats, b.Called) }
+func (b *Bars) vouch(seats ballot.Set) bool { return b.Ladders.BeyondSlips(seats) && b.Diverse(seats, b.Called) }
 
 // backs reports whether some seats are enough for a sure answer to outlive an appeal. They leave too few for any other answer.
 func (b *Bars) backs(seats ballot.Set) bool {

@@ -174,7 +174,7 @@ func (h *Hearing) undecided(t Tally, answered ballot.Set) Tally {
 	lacksWaiting := hopeless && h.couldPass(t.Agreed.Union(missing).Union(waiting))
 
 	switch {
-	case h.reach(waiting), lacksWaiting && (h.Reread || waiting.Len() > ballot.Liars(h.Validators)):
+	case h.Ladders.BeyondSlips(waiting), lacksWaiting && (h.Reread || waiting.Len() > ballot.Liars(h.Validators)):
 		t.State = Unheard
 	case h.OldSure && h.backs(backers):
 		t.State, t.ifEnded = Open, BorneOut
