@@ -79,7 +79,7 @@ func whyNoAnswer(h *Hearing, t count.Tally, trouble record.Trouble) (certificate
 	case t.State == count.Split || t.State == count.Hopeless:
 		return certificate.Disagreement, "the validators disagreed: " + votes
 	case trouble != record.Well:
-		return certificate.Fault, fmt.Sprintf("%s, for longer than the contract's patience: %s%s", trouble, votes, inWords(h.is.Record.Lacks.Witnessed(h.Seats(), h.Validators())))
+		return certificate.Fault, fmt.Sprintf("%s, for longer than the contract's patience: %s%s", trouble, votes, inWords(h.lacked()))
 	}
 	var withheld []string
 	for i, seat := range h.is.Record.Seats {
@@ -92,6 +92,14 @@ func whyNoAnswer(h *Hearing, t count.Tally, trouble record.Trouble) (certificate
 	}
 	return certificate.Disagreement, fmt.Sprintf("the validators disagreed: %s, %d were needed, and these withheld their answers: %s",
 		votes, t.Needs.Top().Bar, strings.Join(withheld, " "))
+}
+
+// lacked returns the pages that enough seats have lacked, in the last try that showed any.
+func (h *Hearing) lacked() []record.Gap {
+	if gaps := h.is.Record.Lacks.Witnessed(h.Seats(), h.Validators()); gaps != nil {
+		return gaps
+	}
+	return h.is.Lacked
 }
 
 // inWords has none of a page's words, since a reason is shown as the network's own.

@@ -63,6 +63,7 @@ type hearingState struct {
 
 	Parked  certificate.Moment // when it first was
 	Trouble record.Trouble     // and why, the last time
+	Lacked  []record.Gap       // see [Hearing.lacked]
 	Resumed uint64             // the height at which it last came back
 	Tickets int                // in lines, of questions that have yet to come back to it
 

@@ -53,7 +53,7 @@ var mutants = map[string][5]string{
 	"only the commonest is a rival":       {"rules/count/span.go", "span, unsettled = h.vouchedSpan(dated), sharing", "unsettled = sharing"},
 	"an answer in between upholds":        {"rules/count/count.go", "t := h.pass(h.agreeing(Old), answered,", "t := h.pass(answered, answered,"},
 	"the leader may have any beginning":   {"certificate/draft.go", "t.WithSpan(from.shown, from.began)", "from.shown"},
-	"an outage makes a beginning firm":    {"rules/count/bars.go", "|| seats.Len() >= b.Ladders.Backing\n", "|| seats.Len() > b.Validators/3\n"},
+	"an outage makes a beginning firm":    {"ballot/ladder.go", "|| seats.Len() >= l.Backing\n", "|| seats.Len() > l.Sure.Top().Seats/3\n"},
 	"an ordinary count upholds a payout":  {"rules/count/count.go", "t := h.pass(h.agreeing(Old), answered, h.Old.NeedsSure)", "ordinary := h.Bars; ordinary.Sure = false; t := ordinary.pass(h.agreeing(Old), answered, false)"},
 	"asking again takes no share":         {"certificate/hearing.go", "For(q.Earlier, stage)", "For(0, stage)"},
 	"an appeal takes no share":            {"certificate/hearing.go", "For(q.Earlier, stage)", "For(q.Earlier, 0)"},

@@ -225,9 +225,9 @@ func (q *Question) countAgain() {
 	c.tally = q.counting().TallyOf(h.revealed)
 	if c.tally.State == count.Passed && !q.is.Record.Limits.Check {
 		h.naming(&q.is.Record).Delay(&c.tally)
-	}
-	if c.tally.State == count.Passed && !q.is.Record.Limits.Check && c.tally.Sure {
-		h.marking(&q.is.Record, c.tally.Agreed).Delay(&c.tally)
+		if c.tally.Sure && c.tally.State.Passes() {
+			h.marking(&q.is.Record, c.tally.Agreed).Delay(&c.tally)
+		}
 	}
 }
 

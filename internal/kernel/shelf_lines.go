@@ -116,7 +116,7 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 	if first {
 		h.is.Parked = k.is.Now
 	}
-	h.is.Trouble = why
+	h.is.Trouble, h.is.Lacked = why, h.lacked()
 	h.is.Origin.Seen = h.seen(h.waiting[0])
 	if why != record.Well {
 		h.noteDowntime(due)
