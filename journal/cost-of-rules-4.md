@@ -37,6 +37,6 @@ Without that wait, on the second seed, `targeted` took 37.1 s and 42.9 pages, an
 
 ## Allocations
 
-At the peak among 40, a replica's allocations for a question rose from 114.9 at 10ee9168 to between 115.9 and 116.7 at 373f9c81, in seven runs. Which fix added them was not traced.
-Its bytes ran from 27,000 to 29,600 in those runs, on one log. The cause of that spread was not traced either.
-The budgets of `TestAQuestionKeepsToItsBytesAndAllocations` were therefore raised, from 116 and 28,500 to 119 and 32,000. Nobody else has checked that change.
+At the peak among 40, a replica's allocations for a question rose from 114.5 at 10ee9168 to 115.7 at 373f9c81, and the budgets of `TestAQuestionKeepsToItsBytesAndAllocations` were raised without a search for the cause.
+It was one round in `conclude`, which a rare path made escape to the heap. That is mended, and the budget is 116 again.
+The bytes ran from 25,700 to 29,600 on one log, since each core fills pools of its own. The test now measures on two cores, where they ran from 23,500 to 24,000, and its budget is lower in proportion.

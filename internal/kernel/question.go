@@ -280,7 +280,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	}
 	k.memoriseArticles(q, h, &round)
 	if q.is.Record.Held() != nil && round.Count.Verdict == certificate.Passed && round.Without != contract.NoLink {
-		q.is.Refuting = &round
+		q.is.Refuting = new(round)
 		k.afterTry(q, h, &round, count.Unheard)
 		return
 	}

@@ -48,12 +48,14 @@ func TestAQuestionKeepsToItsBytesAndAllocations(t *testing.T) {
 		source string
 		most   map[string]float64
 	}{
-		"peak":    {string(scenarios.Source("peak")), map[string]float64{"log-B": 850, "allocs": 119, "alloc-B": 32_000}},
-		"joiners": {joiners, map[string]float64{"log-B": 212, "allocs": 66, "alloc-B": 20_000}},
+		"peak":    {string(scenarios.Source("peak")), map[string]float64{"log-B": 850, "allocs": 116, "alloc-B": 25_700}},
+		"joiners": {joiners, map[string]float64{"log-B": 212, "allocs": 66, "alloc-B": 18_700}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const from, until = 20 * time.Second, 35 * time.Second
-			figures := signLog(t, must(parse(c.source).With(scenario.Overrides{Validators: 40})), until).cost(t, from, until)
+			log := signLog(t, must(parse(c.source).With(scenario.Overrides{Validators: 40})), until)
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // Each core fills pools of its own, so on many the bytes vary by a tenth.
+			figures := log.cost(t, from, until)
 			if figures["ended"] < 0.8*figures["questions"] {
 				t.Errorf("only %v ended while %v were asked", figures["ended"], figures["questions"])
 			}
