@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"path/filepath"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
@@ -46,22 +46,51 @@ func (r *Run) postFooting(ctx context.Context) error {
 	return r.Post(footingFile(r.Log.Self), own)
 }
 
+// checkSomeStore requires logs that run without a gap from a sound store to the newest block.
 func (r *Run) checkSomeStore(plan order.Draft) error {
-	newest, first := uint64(0), uint64(math.MaxUint64)
+	var reached uint64
+	var logs []stretch
 	for _, h := range plan.Holdings {
 		f, err := Read[footing](filepath.Join(r.Folder, footingFile(h.Member)))
 		if err != nil {
 			return nil // It may have one.
 		}
 		if f.Checkpoint <= uint64(plan.Height) {
-			newest = max(newest, f.Checkpoint)
+			reached = max(reached, f.Checkpoint)
 		}
 		if f.FirstBlock > 0 {
-			first = min(first, f.FirstBlock)
+			logs = append(logs, stretch{h.Member, f.FirstBlock, uint64(h.Height)})
 		}
 	}
-	if plan.Height > 0 && first > newest+1 || newest == 0 && r.Home.Genesis.Version < home.Version {
+	if reached == 0 && r.Home.Genesis.Version < home.Version {
 		return errNoStore
 	}
+	slices.SortStableFunc(logs, func(a, b stretch) int { return cmp.Compare(a.first, b.first) })
+	for ; len(logs) > 0 && logs[0].first <= reached+1; logs = logs[1:] {
+		reached = max(reached, logs[0].last)
+	}
+	switch {
+	case plan.Height > 0 && reached == 0:
+		return errNoStore
+	case len(logs) > 0:
+		return gapBefore(logs, reached)
+	}
 	return nil
+}
+
+// A stretch is the blocks that one validator's log has.
+type stretch struct {
+	member      int
+	first, last uint64
+}
+
+func gapBefore(beyond []stretch, reached uint64) error {
+	var members []int
+	for _, log := range beyond {
+		members = append(members, log.member)
+	}
+	return fmt.Errorf("nobody who takes part has blocks %d to %d, or a sound store from after them, so no node could answer. "+
+		"Bring a newer disk or backup, and start again in a new folder.\n"+
+		"If there is none, all results after block %d are lost: first move data/log aside at validators %v, and then give --accept-loss",
+		reached+1, beyond[0].first-1, reached, members)
 }
