@@ -49,11 +49,19 @@ func (c *clock) tick(block Block) certificate.Moment {
 			elapsed = c.within(elapsed, time.Duration(min(dated, 2*mostTick.Milliseconds()))*time.Millisecond)
 		}
 	}
-	// The clock always moves, so no two blocks share a reading and none reads 0.
-	elapsed = max(min(elapsed, c.headroom()), time.Millisecond)
+	elapsed = max(min(elapsed, c.headroom()), c.leastStep())
 	c.Now = certificate.Moment{Height: block.Height, Clock: c.Now.Clock + elapsed, Unix: block.Time.UnixMilli()}
 	c.Voted = voted
 	return c.Now
+}
+
+// leastStep is how far the clock always moves, so that no two blocks share a reading and none reads 0.
+// If it is to stand still for long, the steps must add up to nothing that a window would miss.
+func (c *clock) leastStep() time.Duration {
+	if c.Stopped || c.lagging() {
+		return time.Nanosecond
+	}
+	return time.Millisecond
 }
 
 // within keeps the clock from running faster than the blocks' dates, or a window would close before

@@ -3,6 +3,8 @@ package hall
 import (
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
 )
 
 // Every third proposer dates its block as far ahead as it may, and the others can only add a millisecond to that.
@@ -60,5 +62,21 @@ func TestALiarAndOneWrongClockCannotRaceTheClock(t *testing.T) {
 	}
 	if c.Now.Clock > blocks*pace || c.Now.Clock < blocks*pace/2 {
 		t.Errorf("in %v, the clock has run for %v", blocks*pace, c.Now.Clock)
+	}
+}
+
+func TestTheClockStandsStillWhileTheNetworkIsClosedOrMakesNoSeals(t *testing.T) {
+	const pace, day = 100 * time.Millisecond, 24 * time.Hour
+	for _, c := range []clock{{Stopped: true}, {Unsealed: []certificate.Moment{{Height: 1}}}} {
+		var stoodAt time.Duration
+		for height := range uint64(day / pace) {
+			c.tick(Block{Height: height + 1, Time: time.Unix(1e9, 0).Add(time.Duration(height) * pace)})
+			if height == 100 {
+				stoodAt = c.Now.Clock
+			}
+		}
+		if moved := c.Now.Clock - stoodAt; moved <= 0 || moved > time.Millisecond {
+			t.Errorf("in a day it has moved by %v; closed: %t", moved, c.Stopped)
+		}
 	}
 }

@@ -28,7 +28,7 @@ func (n *node) answerCall(peer *mesh.Link) {
 		n.donate(peer)
 	case string(purpose) == callKeeper && n.working.Load() != nil:
 		n.keeper.Serve(peer.Context(), peer)
-	case string(purpose) == callCompare && n.comparisons.allow(peer.Member):
+	case string(purpose) == callCompare && n.donor.Load() != nil && n.comparisons.allow(peer.Member): // It has a donor once it has its log.
 		n.hearSeals(peer)
 		n.showSeals(peer)
 	}

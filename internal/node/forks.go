@@ -11,6 +11,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tallyhall/tallyhall/internal/node/custody"
+	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -28,23 +31,67 @@ const (
 	severalPeers = 4
 )
 
+// A showing is one side of an exchange. All but its proofs is its sender's word, which can only get those passed over.
+type showing struct {
+	_          struct{} `cbor:",toarray"`
+	Proofs     []seal.Proof
+	Unix       int64          // of the last block that it has applied
+	Recoveries []recoveryDate // that may have given blocks up
+}
+
+type recoveryDate struct {
+	_            struct{} `cbor:",toarray"`
+	Height, Unix int64    // in milliseconds
+}
+
+// isGivenUp reports whether the sender's history ended before a recovery that left it. Its seals then show
+// only what the operators have agreed to. A history that has run on beside the recovered one is a true fork.
+func (s showing) isGivenUp(by []recoveryDate) bool {
+	recoveries := make([]order.Recovery, len(by))
+	for i, r := range by {
+		recoveries[i] = order.Recovery{Height: r.Height, Time: time.UnixMilli(r.Unix)}
+	}
+	return len(s.Proofs) == 1 && custody.IsGivenUp(replica.Reach{Applied: s.Proofs[0].Height, At: time.UnixMilli(s.Unix)}, recoveries)
+}
+
+// mayCompare reports whether a contradiction between two nodes' newest seals would be news.
+func mayCompare(ours, theirs showing) bool {
+	known := slices.Concat(ours.Recoveries, theirs.Recoveries)
+	return !ours.isGivenUp(known) && !theirs.isGivenUp(known)
+}
+
+// standing is this node's showing, with its newest seal.
+func (n *node) standing() showing {
+	s := showing{Unix: n.replica.Now().Unix}
+	if newest, _ := n.replica.Newest(); newest != nil {
+		s.Proofs = []seal.Proof{*newest}
+	}
+	for _, r := range n.log.Recoveries() {
+		if !r.Planned {
+			s.Recoveries = append(s.Recoveries, recoveryDate{Height: r.Height, Unix: r.Time.UnixMilli()})
+		}
+	}
+	return s
+}
+
 // showSeals sends the evidence of a fork, or else the newest seal. Errors are
 // ignored here: a peer may be down, and if the store has failed the node is stopping.
 func (n *node) showSeals(peer *mesh.Link) {
-	var proofs []seal.Proof
+	ours := n.standing()
 	if fork := n.fork.Load(); fork != nil {
-		proofs = []seal.Proof{fork.One, fork.Other}
-	} else if newest, _ := n.replica.Newest(); newest != nil {
-		proofs = []seal.Proof{*newest}
+		ours.Proofs = []seal.Proof{fork.One, fork.Other}
 	}
-	_ = peer.Write(record.Encode(proofs))
+	_ = peer.Write(record.Encode(ours))
 }
 
 func (n *node) hearSeals(peer *mesh.Link) {
-	var proofs []seal.Proof
+	var theirs showing
 	frame, err := peer.Read(maxProofBytes, comparisonCap)
-	if err == nil && record.Decode(frame, &proofs) == nil && len(proofs) <= 2 {
-		n.compare(proofs...)
+	if err != nil || record.Decode(frame, &theirs) != nil {
+		return
+	}
+	if len(theirs.Proofs) == 2 || len(theirs.Proofs) == 1 && mayCompare(n.standing(), theirs) {
+		n.compare(theirs.Proofs...)
 	}
 }
 

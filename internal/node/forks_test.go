@@ -153,3 +153,39 @@ func TestNodesFindASecondHistoryByThemselves(t *testing.T) {
 		n.await("a halt", func() bool { return n.status(v).Fork != nil })
 	}
 }
+
+// Nobody has set excuse_forks_through, since nobody knows how far the log had come.
+func TestAValidatorThatMissedARecoveryHaltsAlone(t *testing.T) {
+	n := start(t)
+	all := n.Cluster.Nodes
+	for _, v := range all {
+		v.Kill()
+		n.must(errors.Join(v.Backup(), v.Start(), v.WaitReady(n.ctx)))
+	}
+	n.ask(1)
+	n.agree(0, 1, 2, 3)
+	n.checkpointed(3)
+	for _, v := range all {
+		v.Kill()
+	}
+	n.Cluster.Nodes = all[:3]
+	for _, v := range n.Cluster.Nodes {
+		n.must(v.Rollback())
+	}
+	n.must(n.recover("--accept-loss", "--without", "3"))
+	n.startAll()
+	n.forgetResults()
+	n.ask(1)
+	n.agree(0, 1, 2)
+
+	n.Cluster.Nodes = all
+	n.must(all[3].Start())
+	n.await("it to halt", func() bool { return n.said(3, "A recovery that you missed")+n.said(3, "Two histories") > 0 })
+	for _, v := range all {
+		if fork, err := v.Home.Fork(); fork != nil || err != nil {
+			t.Fatalf("a node has raised the alarm: %v, %v", fork, err)
+		}
+	}
+	n.ask(1)
+	n.agree(0, 1, 2)
+}
