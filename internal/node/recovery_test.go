@@ -151,20 +151,24 @@ func TestTheWholeClusterSurvivesBeingKilled(t *testing.T) {
 	n.agree(0, 1, 2, 3)
 }
 
-func TestACutOffNodeServesOnlyWhatHasEnded(t *testing.T) {
+func TestAHaltedLogServesWhatHasEndedButALoneNodeDoesNot(t *testing.T) {
 	n := start(t)
 	n.ask(1)
 	n.agree(0)
 	ended := n.asked[0]
-	for _, v := range n.Cluster.Nodes[1:] {
+	for _, v := range n.Cluster.Nodes[2:] {
 		v.Pause()
 	}
-	if q, err := n.Client.GetAt(n.ctx, 0, ended, client.UntilFinal, time.Second); err != nil || q.Proof == nil {
+	if q, err := n.Client.GetAt(n.ctx, 0, ended, client.UntilFinal, 5*time.Second); err != nil || q.Proof == nil {
 		t.Errorf("an ended question: got %+v, %v", q, err)
 	}
 	unknown := client.QuestionID(n.Info.App, "never asked")
 	if _, err := n.Client.GetAt(n.ctx, 0, unknown, client.UntilFinal, time.Second); client.StatusCode(err) != http.StatusServiceUnavailable {
 		t.Errorf("an unknown question: got %v, want 503", err)
+	}
+	n.Cluster.Nodes[1].Kill()
+	if _, err := n.Client.GetAt(n.ctx, 0, ended, client.UntilFinal, time.Second); client.StatusCode(err) != http.StatusServiceUnavailable {
+		t.Errorf("an ended question, whose reader's key may have been revoked: got %v, want 503", err)
 	}
 
 	twin := n.Cluster.Nodes[0].Command
