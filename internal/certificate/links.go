@@ -89,6 +89,9 @@ func (k *Counter) Dividing() (worst contract.Link) {
 	if isAnotherFault := lacking <= liars && 2*(most+lacking) <= len(k.input.Seats); isAnotherFault || others-most > liars {
 		return contract.NoLink
 	}
+	if k.readers(func(int) bool { return true }) <= liars { // It may be invented, and then something else divides the honest.
+		return contract.NoLink
+	}
 	return worst
 }
 

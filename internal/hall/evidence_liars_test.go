@@ -125,3 +125,26 @@ func TestALiarsExplanationNamesNoUnreadLink(t *testing.T) {
 		t.Errorf("it did without %v", unread)
 	}
 }
+
+// The sites raise their figure as the appeal is heard, and half of its seats see that late. Liars may claim to have read its invented link.
+func TestALinkThatNobodyHasReadIsNotWhatDividesAnAppeal(t *testing.T) {
+	t.Parallel()
+	for _, liars := range []int{0, 3} {
+		c := newCourt(t, 10)
+		c.report("a b", "1", closedHours(55))
+		c.coverByFeeds("a b")
+		id := c.accepted(c.claim(), 1000)
+		c.run(5 * time.Second)
+		c.report("a b", "1", closedHours(70))
+		c.post("earlier/1", january(12), closedHours(60))
+		settled := c.now.Add(3 * time.Second)
+		c.fault = func(v int, address string) (source.Page, bool) {
+			if address == "b/news/9" {
+				return c.web["b/news/1"], v < liars
+			}
+			return c.web["earlier/1"], v%2 == 0 && strings.HasSuffix(address, "news/1") && c.now.Before(settled)
+		}
+		c.appeal(certificate.Payer, id, "b/news/9")
+		c.expectFinal(id, 1000)
+	}
+}

@@ -21,12 +21,22 @@ func (k *Kernel) hold(q *Question, counted *Hearing, kept *certificate.Round) {
 	k.notify(Parked, q, kept.Appeal)
 }
 
+// holdEnds returns when a hold's time is over. That in which nobody could look, as in a quarantine or an outage, is no part of it.
+func (q *Question) holdEnds() certificate.Clock { return q.is.Record.Held().Until + q.is.Untried }
+
+// noteUntried adds to such time. Before the last try there is none left to give back.
+func (q *Question) noteUntried(overdue certificate.Clock) {
+	if q.is.Record.Held() != nil && q.is.TryDue < q.holdEnds() {
+		q.is.Untried += max(overdue, 0)
+	}
+}
+
 // afterTry follows a try that has replaced nothing. One is always made at the hold's end or later, so a link that is back
 // by then is read, even if the network was not working then. If that fails for anything but the link, more follow for a patience.
 func (k *Kernel) afterTry(q *Question, try *Hearing, r *certificate.Round, state count.State) {
 	held, now := q.is.Record.Held(), k.is.Now.Clock
-	mayBeBack := state != count.Unheard && now < held.Until+q.is.Record.Limits.Patience
-	hasTime := min(q.is.TryDue, now) < held.Until || mayBeBack || q.is.Refuting != nil && now < q.is.Record.Began().Clock+q.is.Record.Limits.Patience
+	mayBeBack := state != count.Unheard && now < q.holdEnds()+q.is.Record.Limits.Patience
+	hasTime := min(q.is.TryDue, now) < q.holdEnds() || mayBeBack || q.is.Refuting != nil && now < q.is.Record.Began().Clock+q.is.Record.Limits.Patience
 	if hasTime && !q.is.Record.GivesWay(k.is.Now) {
 		k.callTry(q, try, r)
 		return
@@ -121,9 +131,9 @@ func (k *Kernel) callTry(q *Question, last *Hearing, r *certificate.Round) {
 func (k *Kernel) tryAfterPause(q *Question, o origin, draw certificate.Draw, r *certificate.Round) {
 	held, now := q.is.Record.Held(), k.is.Now.Clock
 	after := func(since certificate.Clock) certificate.Clock { return now + max((now-since)/2, soonestTry) }
-	q.is.TryDue = min(after(held.Since.Clock), held.Until)
-	if now >= held.Until {
-		q.is.TryDue = after(held.Until)
+	q.is.TryDue = min(after(held.Since.Clock), q.holdEnds())
+	if now >= q.holdEnds() {
+		q.is.TryDue = after(q.holdEnds())
 	}
 	q.is.KeptWaiting, q.is.Queued, q.is.Extended = 0, 0, 0
 

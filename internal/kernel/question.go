@@ -56,6 +56,7 @@ type questionState struct {
 	LackedPages certificate.Clock  // until when it has waited for those
 	MissedPages certificate.Clock  // and until when for ones that were only gone, with no site down
 	TryDue      certificate.Clock  // in a hold, when its present try is
+	Untried     certificate.Clock  // and for how long its tries have been due, and could not be made
 	TryDivided  bool               // and whether the last one was, for another reason than the link
 	Refuting    *certificate.Round // a try of that hold, if it [certificate.Counter.Refutes]
 	Stay        stay               // while it is parked
@@ -93,7 +94,7 @@ func (k *Kernel) hear(q *Question) {
 		k.fail(q, err)
 		return
 	}
-	q.is.KeptWaiting, q.is.Queued = 0, 0
+	q.is.KeptWaiting, q.is.Queued, q.is.Untried = 0, 0, 0
 	q.is.Extended, q.is.LackedPages, q.is.MissedPages, q.is.TryDue = 0, 0, 0, 0
 	k.recall(q, &subject)
 	if len(cited) > 0 {
