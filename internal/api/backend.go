@@ -76,6 +76,9 @@ type Backend interface {
 	// height comes after, or zero. It may be called inside Notices.
 	RecoveryBefore(height uint64) time.Time
 
+	// LastRecovery returns the time of the last recovery that was not planned, or zero.
+	LastRecovery() time.Time
+
 	// WatchHistory is like Watch, and receives after History or Notices has grown.
 	WatchHistory() (grown <-chan struct{}, stop func())
 

@@ -287,6 +287,18 @@ func (f feed) Live(ctx context.Context, app string, key ed25519.PublicKey) (live
 	return live && now.Scopes.Has(webhookScopes), nil
 }
 
+func (f feed) Unbroken(id string) error {
+	place, _ := parseEventPlace(id) // It was checked when the webhook was set.
+	if spent := record.SpentSeqs(f.backend.LastRecovery()); spent == 0 || place.seq > spent {
+		return nil
+	}
+	_, err := resultsAfter(f.backend, place.seq, 1, false)
+	if lost, isLost := errors.AsType[undone](err); isLost {
+		return webhook.Undone(lost)
+	}
+	return cmp.Or[error](err, webhook.PerhapsUndone(min(place.seq, f.backend.Health().Ended)))
+}
+
 func (f feed) Next(ctx context.Context, app string, payers []string, withNotices bool, after webhook.Place) ([]client.Event, webhook.Place, error) {
 	grown, stop := f.backend.WatchHistory()
 	defer stop()

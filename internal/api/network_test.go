@@ -289,6 +289,8 @@ func (n *network) RecoveryBefore(height uint64) time.Time {
 	return time.Time{}
 }
 
+func (n *network) LastRecovery() time.Time { return n.RecoveryBefore(n.recovered.Load() + 1) }
+
 func (n *node) Epoch() *epoch.Epoch { return n.epoch }
 
 func (n *node) Began(number uint64) ([]byte, uint64, bool) { return nil, 1, number == 0 }

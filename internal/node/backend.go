@@ -112,6 +112,8 @@ func (b backend) Lacking(ended, height uint64) (uint64, error) {
 
 func (b backend) RecoveryBefore(height uint64) time.Time { return b.log.RecoveryBefore(height) }
 
+func (b backend) LastRecovery() time.Time { return b.log.LastRecovery() }
+
 func (b backend) OnContract(contract string, rank uint64, downward bool, visit func(uint64, *record.Result) bool) error {
 	return b.replica.OnContract(contract, rank, downward, visit)
 }

@@ -270,6 +270,41 @@ func TestTheSeqOfAResultThatWasGivenUpIsToldAndNotUsedAgain(t *testing.T) {
 	}
 }
 
+// The backup's cursor does not show that the receiver had a result, which is then given up.
+func TestARestoredWebhookWaitsAfterARecovery(t *testing.T) {
+	n := start(t)
+	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer receiver.Close()
+	hook, err := n.Client.SetWebhookAt(n.ctx, 0, client.Webhook{Name: "books", URL: receiver.URL, Secret: client.NewWebhookSecret()})
+	n.must(err)
+	hookHas := func(what string, has func() bool) {
+		n.await(what, func() bool { hook, err = n.Client.WebhookAt(n.ctx, 0, "books"); return err == nil && has() })
+	}
+	v, file := n.Cluster.Nodes, filepath.Join(t.TempDir(), "backup")
+	n.command("backup", file, "--dir", v[0].Home.Dir, "--unencrypted")
+	n.ask(1)
+	n.agree(3)
+	v[3].Kill()
+	n.ask(1)
+	hookHas("both results", func() bool { return hook.Through == "2" })
+	for _, lost := range v[:3] {
+		n.must(errors.Join(lost.Wipe(), os.Remove(lost.Home.MarkFile())))
+	}
+	n.must(os.RemoveAll(v[0].Home.Dir))
+	n.command("restore", file, "--dir", v[0].Home.Dir)
+	n.recoverWhole()
+	n.startAll()
+	hookHas("the webhook to tell, or go on", func() bool {
+		return hook.Through != "0" || hook.Trouble != nil && strings.Contains(hook.Trouble.Last, "replay it from 0")
+	})
+	if hook.Through != "0" {
+		t.Fatalf("the webhook has gone on to %s", hook.Through)
+	}
+	_, err = n.Client.ReplayWebhookAt(n.ctx, 0, "books", "0")
+	n.must(err)
+	hookHas("the replay", func() bool { return hook.Through != "0" })
+}
+
 // After the backup, one webhook is removed and another moved. The third must go on by itself.
 func TestARestoredNodePostsNothingToAReceiverThatWasDropped(t *testing.T) {
 	n := start(t)

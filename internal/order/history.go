@@ -209,7 +209,14 @@ func (c *Comet) RecoveryBefore(height uint64) time.Time {
 
 // Recovered returns the time of the last recovery before the block that was not planned, or zero.
 func (b Block) Recovered() time.Time {
-	return slices.DeleteFunc(parseRecoveries([]byte(b.History)), func(r Recovery) bool { return r.Planned }).last().Time
+	return parseRecoveries([]byte(b.History)).lastUnplanned()
+}
+
+// LastRecovery returns the time of the last recovery that was not planned, or zero.
+func (c *Comet) LastRecovery() time.Time { return c.chain.recoveries().lastUnplanned() }
+
+func (rs recoveries) lastUnplanned() time.Time {
+	return slices.DeleteFunc(slices.Clone(rs), func(r Recovery) bool { return r.Planned }).last().Time
 }
 
 // onRecovery acts on one that this node took no part in, or had forgotten.

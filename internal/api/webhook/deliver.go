@@ -146,6 +146,8 @@ func tell(err error) string {
 		return status.Error()
 	} else if undone, ok := errors.AsType[Undone](err); ok {
 		return undone.Error()
+	} else if undone, ok := errors.AsType[PerhapsUndone](err); ok {
+		return undone.Error()
 	} else if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return "the receiver's certificate does not hold"
 	} else if errors.Is(err, errGone) || errors.Is(err, errFeed) || errors.Is(err, errKeyEnded) || errors.Is(err, errOutdated) {

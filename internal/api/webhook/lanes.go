@@ -56,6 +56,9 @@ func (b *Board) follow(ctx context.Context, h *hook, feed Feed) {
 	if !b.persist(ctx, h, "", func() error { return b.confirm(ctx, h) }) {
 		return
 	}
+	if !b.persist(ctx, h, "", func() error { return b.trustCursor(h, feed) }) {
+		return
+	}
 	for after := (Place{ID: h.Through}); ctx.Err() == nil; {
 		var events []client.Event
 		b.persist(ctx, h, "", func() error {

@@ -107,3 +107,19 @@ func TestAReceiverWithOneWorkerGetsEveryEvent(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowReceiverIsSentManyAtOnceAgainAfterAHang(t *testing.T) {
+	const events = 2000
+	for _, each := range []time.Duration{4 * time.Second, 14 * time.Second} {
+		var requests atomic.Int32
+		status := deliverFor(t, events/10*each, history{events, events}, func(string) (int, time.Duration) {
+			if requests.Add(1) <= maxPosting {
+				return 200, time.Hour
+			}
+			return 200, each
+		})
+		if status.Through != strconv.Itoa(events) {
+			t.Errorf("at %s an event, it got through %s", each, status.Through)
+		}
+	}
+}

@@ -110,14 +110,14 @@ func (b *Board) review(app string, note Note) error {
 			h.Pending, b.moved = nil, true
 		}
 	}
-	return b.restart(app, note)
+	return b.restart(app, note, "")
 }
 
 // put makes a change that was noted under a serial. The cursor stays, if there is one.
 func (b *Board) put(h *hook, serial uint64) error {
 	old := b.find(h.App, h.Name)
 	if old != nil {
-		h.After, h.Through, h.Start = old.After, old.Through, old.Start
+		h.After, h.Through, h.Start, h.Doubted = old.After, old.Through, old.Start, old.Doubted
 	}
 	h.Serial, h.standing = serial, current
 	return b.replace(old, append(b.without(old), h))

@@ -51,6 +51,9 @@ type Feed interface {
 	// Without notices it gives only results, for which it never has to wait for other nodes.
 	Next(ctx context.Context, app string, payers []string, withNotices bool, after Place) (events []client.Event, through Place, err error)
 
+	// Unbroken gives [Undone] or [PerhapsUndone], unless the event with this id is later than every recovery that may have given results up.
+	Unbroken(id string) error
+
 	// Live reports whether a key may still act for app, as of every event that Next has returned, and of a few seconds ago.
 	Live(ctx context.Context, app string, key ed25519.PublicKey) (bool, error)
 }
@@ -95,7 +98,8 @@ type hook struct {
 	Serial  uint64   `json:"serial,omitempty"` // of the [Note] that it was set with
 	Start   start    `json:"start,omitzero"`
 	Pending *pending `json:"pending,omitempty"`
-	Gone    bool     `json:"gone,omitempty"` // its receiver has removed it, so it posts nothing and stays only until that is noted
+	Doubted bool     `json:"doubted,omitempty"` // see [DoubtCursors]
+	Gone    bool     `json:"gone,omitempty"`    // its receiver has removed it, so it posts nothing and stays only until that is noted
 
 	// These are not saved, so a restart tries every receiver again at once.
 	standing standing
@@ -168,7 +172,7 @@ func (b *Board) Replay(ctx context.Context, app, name, after string, seen Seen) 
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	err = b.restart(app, note)
+	err = b.restart(app, note, name)
 	if h := b.find(app, name); err == nil && h != nil && !h.Gone {
 		return h.status(), nil
 	}

@@ -46,6 +46,8 @@ func (h history) Next(ctx context.Context, _ string, _ []string, _ bool, after P
 
 func (history) Live(context.Context, string, ed25519.PublicKey) (bool, error) { return true, nil }
 
+func (history) Unbroken(string) error { return nil }
+
 var three = history{results: 3, contracts: 1}
 
 // A memory is a [Ledger] for one application.

@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -10,6 +11,8 @@ import (
 // brisk is how soon a reply must come to show that its receiver could take more at once.
 const brisk = receiverLate / 4
 
+const firstCalm, mostDoublings = 4, 7 // of [window.calm]
+
 // A window limits the requests that are open at one receiver to what it answers in time. With more, each would
 // wait in the receiver's queue behind those that were given up, and none would ever be answered in time again.
 // It is safe for concurrent use.
@@ -17,6 +20,10 @@ type window struct {
 	mu         sync.Mutex
 	size, open int
 	waiting    []chan struct{} // oldest first
+
+	slow        int           // replies since the last timeout that were in time, but not brisk
+	usual       time.Duration // the quickest of those
+	failedTries int           // to grow on such replies
 }
 
 // enter waits for a place. After an error the window is of no more use.
@@ -48,10 +55,30 @@ func (w *window) note(took time.Duration, taken bool) {
 	switch {
 	case taken && took < brisk:
 		w.size = min(w.size+1, maxPosting+maxBorrowed)
+	case taken:
+		w.regrow(took)
 	case took >= receiverLate && w.open > 1:
-		w.size = max(w.size/2, 1)
+		if w.slow >= w.calm() {
+			w.failedTries++
+		}
+		w.size, w.slow, w.usual = max(w.size/2, 1), 0, 0
+	}
+	if w.size >= maxPosting {
+		w.slow, w.failedTries = 0, 0
 	}
 }
+
+// regrow tries whether a receiver that is slow would be no slower with more at once.
+func (w *window) regrow(took time.Duration) {
+	w.slow++
+	w.usual = min(cmp.Or(w.usual, took), took)
+	if w.slow >= w.calm() && took <= w.usual*5/4 && w.size < maxPosting {
+		w.size++
+	}
+}
+
+// calm is how many slow replies come before such a try. Each costs a receiver that works in series some timeouts, so they get rarer.
+func (w *window) calm() int { return firstCalm << min(w.failedTries, mostDoublings) }
 
 func (w *window) admit() {
 	for ; w.open < w.size && len(w.waiting) > 0; w.open++ {

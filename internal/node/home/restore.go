@@ -17,6 +17,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -77,7 +78,7 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 	case !onlyData && exists(filepath.Join(files.Dir, vaultFile)) && h.contradicts(files, vaultFile):
 		return false, fmt.Errorf("%s has a %s that would not open the backup's keys; restore into a new directory", dir, vaultFile)
 	}
-	if err := h.distrustMark(onlyData); err != nil {
+	if err := errors.Join(h.distrustMark(onlyData), webhook.DoubtCursors(files.WebhooksFile())); err != nil {
 		return false, err
 	}
 	if shares := filepath.Join(dir, sharesDir); lostShares {

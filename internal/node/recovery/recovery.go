@@ -25,6 +25,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
@@ -86,6 +87,11 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 			err = fmt.Errorf("%w\nThis validator's own store has results up to block %d. If you go on, it is kept, and no longer served", err, r.applied)
 		}
 		return agreed.Recovery, err
+	}
+	if r.AcceptLoss { // Even a file that was not lost has each cursor at the oldest event that was still on its way.
+		if err := webhook.DoubtCursors(r.Home.WebhooksFile()); err != nil {
+			return agreed.Recovery, err
+		}
 	}
 	return agreed.Recovery, r.Finish(ctx, agreed)
 }
