@@ -99,10 +99,15 @@ func (c *Client) AskAll(ctx context.Context, rows []Row) (questions []*Question,
 	}
 	refused = slices.DeleteFunc(refused, func(refusal *RowError) bool {
 		salt := firstSalt(refusal.Err)
-		if salt != nil && err == nil {
-			questions[refusal.Row-1], err = c.ask(ctx, rows[refusal.Row-1], salt)
+		if salt == nil || err != nil {
+			return salt != nil
 		}
-		return salt != nil
+		questions[refusal.Row-1], refusal.Err = c.ask(ctx, rows[refusal.Row-1], salt)
+		if StatusCode(refusal.Err) != 0 {
+			return false
+		}
+		err = refusal.Err
+		return true
 	})
 	slices.SortFunc(refused, func(a, b *RowError) int { return cmp.Compare(a.Row, b.Row) })
 	return questions, refused, err

@@ -23,6 +23,7 @@ const (
 	replyLimit  = 20 * time.Second // longer than an honest node takes to give up
 
 	appealPatience = time.Second
+	hurry          = 10 // a hurried call has so many times less patience
 )
 
 // An Exchange is one request to one node, and what came of it.
@@ -63,6 +64,7 @@ type call[T any] struct {
 	rests   rests                                   // that outlast the call; may be nil
 	taken   bool                                    // some node has proved its receipt
 	patient bool                                    // it waits for busy nodes
+	hurried bool                                    // a stream makes it for page after page, so a silent node must cost each little
 }
 
 // get reads with the client's credentials.
@@ -327,6 +329,9 @@ func (k *call[T]) patience(c *Client, inFlight int) time.Duration {
 		return min(c.cfg.Patience, appealPatience)
 	}
 	first := c.cfg.Patience
+	if k.hurried {
+		first /= hurry
+	}
 	if k.refusal != nil && k.hold == 0 { // Any proof takes about as long as a receipt.
 		first = max(first, c.pace.overdue())
 	}

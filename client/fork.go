@@ -21,15 +21,18 @@ import (
 // A Client goes on if over a third of its nodes say that their operators have dealt with it, as they do after a recovery.
 type Fork = seal.Fork
 
-const reportLimit = 3 * time.Second
+const (
+	reportLimit = 3 * time.Second
+	reportEvery = time.Minute // Too few nodes may have been up to excuse it.
+)
 
 // An alarm is what a client has done about forks.
 type alarm struct {
 	mu     sync.Mutex
-	raised bool
+	raised time.Time // when it was last reported in vain
 }
 
-// raiseAlarm returns the fork in err, if there is one that the nodes do not excuse. The first time, it logs it
+// raiseAlarm returns the fork in err, if there is one that the nodes do not excuse. Once in a while, it logs it
 // and shows it to every node, each of which halts.
 func (c *Client) raiseAlarm(ctx context.Context, err error) *Fork {
 	fork, forked := errors.AsType[*Fork](err)
@@ -39,7 +42,7 @@ func (c *Client) raiseAlarm(ctx context.Context, err error) *Fork {
 	c.alarm.mu.Lock()
 	defer c.alarm.mu.Unlock()
 	switch {
-	case c.alarm.raised:
+	case time.Since(c.alarm.raised) < reportEvery:
 		return fork
 	case c.verifier.seals.Fork() != fork: // Another call has had it excused.
 		return nil
@@ -49,7 +52,7 @@ func (c *Client) raiseAlarm(ctx context.Context, err error) *Fork {
 		return nil
 	}
 	slog.Error("tallyhall: "+fork.Error(), "evidence", string(marshal(fork)))
-	c.alarm.raised = true
+	c.alarm.raised = time.Now()
 	return fork
 }
 

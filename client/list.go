@@ -179,13 +179,13 @@ type ContractFilter struct {
 // Over a third of the nodes bear out each status, but the rest is one node's word. A list is
 // for looking, not for paying: only [Client.Wait], [Client.Get] and [Client.Stream] check proofs.
 func (c *Client) Questions(ctx context.Context, f Filter) iter.Seq2[Question, error] {
-	return f.walk(ctx, c, "/v1/questions")
+	return f.walk(ctx, c, "/v1/questions", f.Contract)
 }
 
 // Claims lists a contract's questions by position, and then those that have
 // none. Like [Client.Questions], it checks no proof.
 func (c *Client) Claims(ctx context.Context, contract string, f Filter) iter.Seq2[Question, error] {
-	return f.walk(ctx, c, "/v1/contracts/"+url.PathEscape(contract)+"/questions")
+	return f.walk(ctx, c, "/v1/contracts/"+url.PathEscape(contract)+"/questions", contract)
 }
 
 // Contracts lists contracts by id.
@@ -195,8 +195,13 @@ func (c *Client) Contracts(ctx context.Context, f ContractFilter) iter.Seq2[Cont
 	return eachOnce(all, func(contract Contract) string { return contract.ID })
 }
 
-func (f Filter) walk(ctx context.Context, c *Client, path string) iter.Seq2[Question, error] {
-	all := walkBy(ctx, c.witnessedPage, path, f.query(), cmp.Or(f.PageSize, maxPage), func(p *QuestionList) ([]Question, string) { return p.Questions, p.Next })
+func (f Filter) walk(ctx context.Context, c *Client, path, contract string) iter.Seq2[Question, error] {
+	scope := f.query()
+	scope.Set("contract", contract)
+	read := func(ctx context.Context, k *call[QuestionList]) (*QuestionList, error) {
+		return c.witnessedPage(ctx, k, scope)
+	}
+	all := walkBy(ctx, read, path, f.query(), cmp.Or(f.PageSize, maxPage), func(p *QuestionList) ([]Question, string) { return p.Questions, p.Next })
 	return eachOnce(all, func(q Question) string { return q.ID + strconv.FormatBool(q.Status.Ended()) })
 }
 

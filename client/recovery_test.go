@@ -127,3 +127,44 @@ func TestAStreamTakesNoLostResultFromOneNode(t *testing.T) {
 		}
 	}
 }
+
+func TestAForkIsReportedAgainOnceTheNodesAreBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, back := newNetwork(t), time.Now().Add(time.Minute)
+		lost, kept := n.ended("k", true), n.ended("k", false)
+		node := func(q client.Question) http.HandlerFunc {
+			return func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/v1/forks" && time.Now().After(back) {
+					w.WriteHeader(http.StatusUnprocessableEntity)
+				}
+				says(q)(w, r)
+			}
+		}
+		c := n.clientInMemory(time.Second, node(lost), node(kept), node(kept), node(kept))
+		_, first := c.Get(t.Context(), kept.ID)
+		time.Sleep(2 * time.Minute)
+		if _, err := c.From(1).Get(t.Context(), kept.ID); first == nil || err != nil {
+			t.Errorf("it gives %v, and later %v", first, err)
+		}
+	})
+}
+
+func TestAReaderThatPausesThroughARecoveryTakesNoLostResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, recovered := newNetwork(t), time.Now().Add(time.Minute)
+		old := streams(n.entry(1), n.entry(2))
+		honest := func(w http.ResponseWriter, r *http.Request) {
+			if time.Now().After(recovered) {
+				w.WriteHeader(http.StatusUnprocessableEntity)
+				return
+			}
+			old(w, r)
+		}
+		for e := range n.clientInMemory(time.Hour, old, honest, honest, honest).Stream(t.Context(), 0) {
+			if e.Seq == 2 {
+				t.Fatal("it gives a result that was undone")
+			}
+			time.Sleep(2 * time.Minute)
+		}
+	})
+}

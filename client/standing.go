@@ -6,13 +6,21 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 const resultTypes = string(EventFinal) + "," + string(EventUndetermined)
 
+// pagesLast is how long a page bears out its results. A reader may pause through a recovery.
+const pagesLast = 10 * time.Second
+
 // confirm has over a third of the nodes bear out a streamed result, since one that a recovery gave up still has its proof.
 // No seq is used twice, so it is enough that they list it. Their pages bear out those that follow it too.
 func (f *follower) confirm(ctx context.Context, e *Event) error {
+	if time.Since(f.listedAt) > pagesLast {
+		clear(f.listed)
+		f.listedAt = time.Now()
+	}
 	if e.Seq == 0 || f.toBelieve() == 1 || f.cfg.NeverRecovered || f.isListed(e) {
 		return nil
 	}
@@ -47,7 +55,7 @@ func (f *follower) list(ctx context.Context, e *Event) error {
 	query.Set("after", f.after)
 	query.Set("types", resultTypes)
 	k := get[page]("results", "/v1/events/page?"+query.Encode())
-	k.patient = true
+	k.patient, k.hurried = true, true
 	k.heed = func(node int, p *page) {
 		f.listed[node] = map[uint64]bool{}
 		for _, r := range p.Events[:min(len(p.Events), maxPage)] {

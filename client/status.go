@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/url"
 	"slices"
 	"time"
 
@@ -88,10 +89,12 @@ func (c *Client) submit(ctx context.Context, k *call[Question]) (*Question, erro
 // two pages need be alike. Each status that over a third of them do not bear out is read by itself.
 //
 // The first page is the one that is shown, since liars could always arrange to be last.
-func (c *Client) witnessedPage(ctx context.Context, k *call[QuestionList]) (*QuestionList, error) {
+func (c *Client) witnessedPage(ctx context.Context, k *call[QuestionList], scope url.Values) (*QuestionList, error) {
 	var page *QuestionList
 	listed := witnesses{}
-	word := func(q *Question) string { return fmt.Sprint(q.ID, " ", q.Status, " ", q.RecordDigest, " ", q.Paid) }
+	word := func(q *Question) string {
+		return inFull(&[]any{q.ID, q.Contract, q.Owner, q.App, q.Key, q.Status, q.RecordDigest, q.Paid})
+	}
 	k.check, k.word = checkPage, answered
 	k.heed = func(node int, reply *QuestionList) {
 		page = cmp.Or(page, reply)
@@ -108,7 +111,7 @@ func (c *Client) witnessedPage(ctx context.Context, k *call[QuestionList]) (*Que
 		if q := &page.Questions[i]; len(listed[word(q)]) < c.toBelieve() {
 			reading.Go(func() error {
 				read, err := c.Get(ctx, q.ID)
-				if code := ErrorCode(err); code == CodeNotFound || code == CodeForbidden || code == CodeUnauthenticated {
+				if code := ErrorCode(err); code == CodeNotFound || code == CodeForbidden || code == CodeUnauthenticated || err == nil && !c.inScope(scope, read) {
 					read, err = new(Question), nil // A liar listed it.
 				}
 				if err == nil {

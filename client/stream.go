@@ -64,7 +64,7 @@ func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Event, erro
 	}
 }
 
-// Events yields what happens to every question that the client may read, from
+// Events yields what happens to the questions that the application pays or asked, from
 // the event after the one with this ID; "0" is the start, and "now" the present.
 // With types, it yields only those.
 //
@@ -152,12 +152,13 @@ func placeOf(id string) []uint64 {
 // A follower reads events from one node after another.
 type follower struct {
 	*Client
-	after   string                  // where it began, its last result, or its last notice that had enough witnesses
-	notices witnesses               // the events since then, which each node sends again
-	firsts  map[int][]string        // each node's first few of those, which no junk from the others can crowd out
-	listed  map[int]map[uint64]bool // the seqs in each node's latest page of results
-	query   url.Values
-	check   func(e *Event, previous uint64, node int) error
+	after    string                  // where it began, its last result, or its last notice that had enough witnesses
+	notices  witnesses               // the events since then, which each node sends again
+	firsts   map[int][]string        // each node's first few of those, which no junk from the others can crowd out
+	listed   map[int]map[uint64]bool // the seqs in each node's latest page of results
+	listedAt time.Time
+	query    url.Values
+	check    func(e *Event, previous uint64, node int) error
 
 	// scanned is how far past after each node says that it has looked, which may be more than it can
 	// in one turn. Only that node is told, so a liar blinds no other. It is nil for a stream, which
@@ -300,6 +301,9 @@ func (f *follower) believe(ctx context.Context, data []byte, node int) (event Ev
 		return event, fmt.Errorf("unreadable event: %w", err)
 	}
 	previous, err := checkEvent(f.verifier, &event)
+	if err == nil && event.Seq != 0 && !f.inScope(f.query, &event.Question) {
+		err = fmt.Errorf("%w: result %d is not among those that were asked for", ErrBadProof, event.Seq)
+	}
 	if err == nil {
 		err = f.confirm(ctx, &event)
 	}

@@ -285,3 +285,30 @@ func TestAThirdOfTheNodesCannotHideThatAStreamIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// The first node is always asked first, so it is met for every page.
+func TestASilentNodeCostsEachPageOfAStreamLittle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pages, patience = 10, time.Second
+		n, began := newNetwork(t), time.Now()
+		var all []client.Event
+		for seq := range uint64(pages) {
+			all = append(all, n.entry(seq+1))
+		}
+		honest := func(w http.ResponseWriter, r *http.Request) {
+			after, _ := strconv.Atoi(r.FormValue("after"))
+			streams(all[:after+1]...)(w, r)
+		}
+		silent := http.NewServeMux()
+		silent.HandleFunc("/", hangs)
+		silent.Handle("/v1/events", streams(all...))
+		for e := range n.clientInMemory(patience, silent.ServeHTTP, honest, honest, honest).Stream(t.Context(), 0) {
+			if e.Seq == pages {
+				break
+			}
+		}
+		if took := time.Since(began); took > 2*patience {
+			t.Errorf("it took %s", took)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -30,6 +31,9 @@ func TestTheDeskStatesNothingFalse(t *testing.T) {
 		"an edited appeal is not filed twice":    anEditedAppealIsNotFiledTwice,
 		"cover has its last day and its gaps":    coverHasItsLastDayAndItsGaps,
 		"an asker sees true counts":              anAskerSeesTrueCounts,
+		"a window that closes first is queued":   aWindowThatClosesFirstIsQueued,
+		"a stranger fills no queue":              aStrangerFillsNoQueue,
+		"a day with no midnight ends on time":    aDayWithNoMidnightEndsOnTime,
 		"a quoted site is not called unheard":    aQuotedSiteIsNotCalledUnheard,
 		"no date is the calendar's first":        noDateIsTheCalendarsFirst,
 		"a phone breaks no word of a heading":    aPhoneBreaksNoWordOfAHeading,
@@ -284,4 +288,57 @@ func anAppealKeepsTheFocusInThePage(l lab) {
 		b.see(left)
 		b.await(`document.querySelector("main").contains(document.activeElement)`, "true")
 	}
+}
+
+const firstQueue = `document.querySelector(".queue")?.innerText`
+
+// An appeal that is lost opens its side's window afresh, and not the other's.
+func aWindowThatClosesFirstIsQueued(l lab) {
+	holder, token := client.NewHolder()
+	l.insure("long_window", client.Policy{ID: "rorvik", Holder: holder})
+	id := l.ask("rorvik", "gale")
+	l.wait(id, client.UntilAccepted)
+	_, err := l.Client.Appeal(l.ctx, id, "rorvik/appeal", "It was shorter.")
+	l.check(err)
+	heard, _ := l.wait(id, client.UntilHeard)
+	windows := heard.Windows
+	for _, c := range []struct {
+		before time.Time
+		want   string
+	}{{windows.Payer.Until, "rorvik/gale"}, {windows.Claimant.Until.Add(-time.Minute), "There are none"}} {
+		b := l.signIn(l.Info.Nodes[0].URL, token)
+		// The node is asked as if the day ahead ended then.
+		b.eval(fmt.Sprintf(`(real => window.fetch = (path, request) => real(path.replace(/_before=[^&]*/, "_before=" + encodeURIComponent(%q)), request))(fetch)`, c.before.Format(time.RFC3339Nano)))
+		b.visit("queues")
+		b.await(firstQueue, c.want)
+	}
+}
+
+func aStrangerFillsNoQueue(l lab) {
+	token := l.enrolled("shipper")
+	shipper, err := client.New(client.Config{Nodes: l.Cluster.URLs(), Token: token})
+	l.check(err)
+	l.insure("long_window", client.Policy{ID: "svelvik", Appellants: []string{"shipper"}})
+	l.insure("long_window", client.Policy{ID: "ulvik", Askers: []string{"shipper"}})
+	ask := func(c *client.Client, contract, key string) {
+		q, err := c.Ask(l.ctx, contract, key, []byte(`{"incident":"gale"}`))
+		l.check(err)
+		l.wait(q.ID, client.UntilAccepted)
+	}
+	for i := range 8 {
+		ask(l.Client, "svelvik", fmt.Sprint("svelvik/", i))
+	}
+	ask(shipper, "ulvik", "our-claim")
+	b := l.signIn(l.Info.Nodes[0].URL, token)
+	b.visit("queues")
+	b.await(firstQueue, "our-claim", "svelvik/0")
+	b.look("queues-with-others")
+}
+
+func aDayWithNoMidnightEndsOnTime(l lab) {
+	b := l.desk()
+	_, err := chromedp.Call(b.tab, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: "America/Santiago"})
+	l.check(err)
+	b.eval(`window.fetch = path => new Promise(() => { if (path.includes("asked_before")) window.asked = path; }), location.hash = "#/claims?to=2025-09-07"`)
+	b.await("window.asked", "asked_before=2025-09-08T03")
 }

@@ -27,6 +27,7 @@ type Filter struct {
 	EndedAfter       time.Time `query:"ended_after" doc:"Only those that ended at or after this time."`
 	EndedBefore      time.Time `query:"ended_before" doc:"Only those that ended before this time."`
 	AppealableBefore time.Time `query:"appealable_before" doc:"Only those that can be appealed now, and not after this time."`
+	WindowEndsBefore time.Time `query:"window_ends_before" doc:"Only those that one side or the other can appeal now, and not after this time."`
 }
 
 func (f *Filter) wantsOpen() bool {
@@ -34,7 +35,7 @@ func (f *Filter) wantsOpen() bool {
 }
 
 func (f *Filter) wantsEnded() bool {
-	return !f.Disputed && !f.Parked && f.AppealableBefore.IsZero() && (f.Status == "" || f.Status == "ended" || client.Status(f.Status).Ended())
+	return !f.Disputed && !f.Parked && f.AppealableBefore.IsZero() && f.WindowEndsBefore.IsZero() && (f.Status == "" || f.Status == "ended" || client.Status(f.Status).Ended())
 }
 
 func (f *Filter) passes(q *client.Question) bool {
@@ -42,8 +43,13 @@ func (f *Filter) passes(q *client.Question) bool {
 	names := matches(contract.CanonicalRef(f.Template), q.Template) && matches(f.Owner, q.Owner) && matches(f.App, q.App) && matches(f.Key, q.Key) && matches(f.Outcome, string(q.Outcome()))
 	flags := (!f.Disputed || q.Disputed) && (!f.Parked || q.Parked != nil) && (!f.Paid || q.Paid > 0)
 	times := within(q.AskedAt, f.AskedAfter, f.AskedBefore) && within(q.EndedAt, f.EndedAfter, f.EndedBefore) &&
-		within(q.AppealableUntil, time.Time{}, f.AppealableBefore)
+		within(q.AppealableUntil, time.Time{}, f.AppealableBefore) && f.windowEnds(q.Windows)
 	return status && names && flags && times
+}
+
+func (f *Filter) windowEnds(both *client.Windows) bool {
+	ends := func(w client.Window) bool { return within(w.Until, time.Time{}, f.WindowEndsBefore) }
+	return f.WindowEndsBefore.IsZero() || both != nil && (ends(both.Payer) || ends(both.Claimant))
 }
 
 // mayPass rules out most open questions that do not pass, before the work of showing them.

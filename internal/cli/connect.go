@@ -26,6 +26,7 @@ type remote struct {
 	world        string // of a dev cluster
 	config       client.Config
 	timeout      time.Duration
+	awaits       client.Until // of a command that waits by looking again and again
 }
 
 func (r *remote) flags(cmd *cobra.Command) {
@@ -34,7 +35,7 @@ func (r *remote) flags(cmd *cobra.Command) {
 	f.StringSliceVar(&r.config.Nodes, "node", nil, "a node's URL; give several, so that no one node is relied on")
 	f.StringVar(&r.config.App, "app", "", "the application to act as")
 	f.StringVar(&r.keyFile, "key-file", "", "its private key; without one, the token in $TALLYHALL_TOKEN signs")
-	f.DurationVar(&r.timeout, "timeout", 2*time.Minute, "when to give up; 0 for never")
+	f.DurationVar(&r.timeout, "timeout", 2*time.Minute, "when to give up; 0 for never. Unless it is given, a wait for a question goes on while nodes reply")
 	jsonFlag(cmd)
 	r.trustFlags(cmd)
 }
@@ -114,19 +115,31 @@ func (r *remote) online(cmd *cobra.Command, run func(ctx context.Context, s sess
 	cmd.ValidArgsFunction = r.completeArgs
 	cmd.Long = cmp.Or(cmd.Long, cmd.Short+".") + "\n" + exitCodes
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, cancel := context.WithCancelCause(cmd.Context())
+		defer cancel(nil)
+		if r.timeout > 0 {
+			limit := time.AfterFunc(r.timeout, func() { cancel(fmt.Errorf("gave up after %s", r.timeout)) })
+			defer limit.Stop()
+			if !cmd.Flags().Changed("timeout") { // A window for appeals may last for days.
+				r.config.Observe = func(_ context.Context, x client.Exchange) {
+					if stillOpen(x, r.awaits) {
+						limit.Reset(r.timeout)
+					}
+				}
+			}
+		}
 		c, err := r.connect(cmd.ErrOrStderr())
 		if err != nil {
 			return err
 		}
-		ctx := cmd.Context()
-		if r.timeout > 0 {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeoutCause(ctx, r.timeout, fmt.Errorf("gave up after %s", r.timeout))
-			defer cancel()
-		}
 		return withExitCode(run(ctx, session{c, printerOf(cmd)}, args))
 	}
 	return cmd
+}
+
+// stillOpen reports whether a node has said that a wait for a question is not over.
+func stillOpen(x client.Exchange, awaited client.Until) bool {
+	return x.Op == "get" && x.Err == nil && !x.Question.Reached(cmp.Or(x.Until, awaited))
 }
 
 // withoutTimeout makes an [online] command run until it is stopped, unless told otherwise.

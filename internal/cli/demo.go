@@ -63,7 +63,7 @@ func tellStory(ctx context.Context, out io.Writer, d *dev.Dev) error {
 		return err
 	}
 	q := &claims[0]
-	story, err := told.story(ctx, q)
+	_, story, err := told.story(ctx, q.ID)
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ of its draws. An undetermined question exports too.`,
 		if q == nil {
 			return err
 		}
-		d, err := s.dossier(ctx, q.ID)
+		d, err := s.dossier(ctx, q)
 		if err != nil {
 			return err
 		}
@@ -49,14 +49,15 @@ of its draws. An undetermined question exports too.`,
 }
 
 // dossier fetches an ended question's whole record, and checks it if the network's key is known.
-func (s session) dossier(ctx context.Context, id string) (*dossier.Dossier, error) {
-	file, err := s.Export(ctx, id, func(verifier *client.Verifier, file []byte) error {
+// It must be that of this very result, since one that a recovery has undone keeps its proof.
+func (s session) dossier(ctx context.Context, q *client.Question) (*dossier.Dossier, error) {
+	file, err := s.Export(ctx, q.ID, func(verifier *client.Verifier, file []byte) error {
 		if verifier == nil {
 			return nil
 		}
 		d, err := dossier.Verify(verifier, file)
-		if err == nil && d.Result.ID != id {
-			return fmt.Errorf("%w: the file is about question %s", client.ErrBadProof, d.Result.ID)
+		if err == nil && (d.Result.ID != q.ID || d.Result.RecordDigest != q.RecordDigest || !d.Result.EndedAt.Equal(q.EndedAt)) {
+			return fmt.Errorf("%w: the file is not that of the result that stands", client.ErrBadProof)
 		}
 		return err
 	})

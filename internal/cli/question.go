@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -110,7 +112,7 @@ func (s session) show(ctx context.Context, q *client.Question, wait waitFlag) er
 	if wait.until != client.Now && !q.Status.Ended() { // Beside a receipt, all of an open question but its status is one node's word.
 		later, err := s.Wait(ctx, q.ID, wait.until)
 		if later == nil {
-			return fmt.Errorf("waiting for %s: %w", q.ID, err)
+			return fmt.Errorf("waiting for %s: %w\nto wait again, run: tallyhall show %[1]s --wait %[3]s", q.ID, err, wait.until)
 		}
 		later.Receipt, q = q.Receipt, later
 	}
@@ -126,7 +128,8 @@ func undetermined(q *client.Question) error {
 }
 
 func watchCommand() *cobra.Command {
-	return online(&cobra.Command{
+	r := &remote{awaits: client.UntilFinal}
+	return r.online(&cobra.Command{
 		Use:   "watch ID",
 		Short: "Follow a question until it ends",
 		Args:  cobra.ExactArgs(1),
@@ -179,11 +182,7 @@ func explainCommand() *cobra.Command {
 		Short: "Tell a question's story: each round, its evidence, and who voted how",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, s session, args []string) error {
-		q, err := s.Get(ctx, args[0])
-		if err != nil {
-			return err
-		}
-		story, err := s.story(ctx, q)
+		q, story, err := s.story(ctx, args[0])
 		if err != nil {
 			return err
 		}
@@ -197,16 +196,28 @@ func explainCommand() *cobra.Command {
 	})
 }
 
-// story returns a question's record. For one that has ended, all of it is proved.
-func (s session) story(ctx context.Context, q *client.Question) (*client.Record, error) {
-	if !q.Status.Ended() {
-		return s.Record(ctx, q.ID)
+// story returns a question and its record. For one that has ended, all of that is proved.
+// For an open one it is the word of the first node that agrees with the proved status.
+func (s session) story(ctx context.Context, id string) (*client.Question, *client.Record, error) {
+	const statuses = 3 // that a question may pass through meanwhile
+	for _, node := range slices.Repeat(mathrand.Perm(s.NodeCount()), statuses) {
+		q, err := s.Get(ctx, id)
+		if err != nil {
+			return nil, nil, err
+		}
+		if q.Status.Ended() {
+			d, err := s.dossier(ctx, q)
+			if err != nil {
+				return nil, nil, err
+			}
+			return q, d.Record, nil
+		}
+		r, err := s.From(node).Record(ctx, id)
+		if err != nil || r.ID == q.ID && r.Status == q.Status && r.Paid == 0 {
+			return q, r, err
+		}
 	}
-	d, err := s.dossier(ctx, q.ID)
-	if err != nil {
-		return nil, err
-	}
-	return d.Record, nil
+	return nil, nil, fmt.Errorf("%w: no node's record agrees with the question", client.ErrBadProof)
 }
 
 // A waitFlag is --wait.

@@ -25,14 +25,14 @@ func verifyCommand() *cobra.Command {
 		Short: "Check a saved result, acknowledgement or exported record, offline",
 		Long: `Verify checks a question, a receipt or a template, as the API gives it or as --json
 prints it, against the network's public key. It also takes a record from export, and works
-out every draw, bar and count again. Of what events --json prints, it checks each event by
+out every draw, bar and count again. Of what events or watch prints, it checks each value by
 itself, and so does not show that none is missing. It talks to no node.
 FILE may be - for standard input.
 
 It exits 0 if the file is proved, 3 if what is proved is that the question is
 undetermined, and 5 if the file is not proved. It exits 7 for the proof of a question
 that was still open, and for a true receipt beside an answer that is only accepted. Of several
-events, the first that is not final sets the code. A file that repeats a member, or has one that its kind of reply lacks, is not proved.`,
+values, the first that is not final sets the code. A file that repeats a member, or has one that its kind of reply lacks, is not proved.`,
 		Example: "  tallyhall ask kessa-port --wait final --json > result.json\n  tallyhall verify result.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -83,24 +83,22 @@ type proved struct {
 
 var errNothingProved = fmt.Errorf("%w: the file has no receipt, and no question that has ended", client.ErrBadProof)
 
-// verifyAll checks a file that has one reply, or any number of events.
+// verifyAll checks each of the replies or events in a file.
 func verifyAll(verifier *client.Verifier, file []byte) (all []proved, _ error) {
-	var first struct{ Type, Question json.RawMessage }
-	_ = json.NewDecoder(bytes.NewReader(file)).Decode(&first) // If it is no object, readPlainly says so.
-	if first.Type == nil || first.Question == nil {
+	if json.Valid(file) || len(bytes.TrimSpace(file)) == 0 {
 		p, err := verify(verifier, file)
 		return []proved{p}, err
 	}
-	for events := json.NewDecoder(bytes.NewReader(file)); ; {
-		var event json.RawMessage
-		if err := events.Decode(&event); err == io.EOF {
+	for values := json.NewDecoder(bytes.NewReader(file)); ; {
+		var value json.RawMessage
+		if err := values.Decode(&value); err == io.EOF {
 			return all, nil
 		} else if err != nil {
-			return nil, fmt.Errorf("event %d: %w: %w", len(all)+1, client.ErrBadProof, err)
+			return nil, fmt.Errorf("value %d: %w: %w", len(all)+1, client.ErrBadProof, err)
 		}
-		p, err := verifyEvent(verifier, event)
+		p, err := verify(verifier, value)
 		if err != nil {
-			return nil, fmt.Errorf("event %d: %w", len(all)+1, err)
+			return nil, fmt.Errorf("value %d: %w", len(all)+1, err)
 		}
 		all = append(all, p)
 	}
@@ -128,6 +126,13 @@ func verify(verifier *client.Verifier, file []byte) (proved, error) {
 			return proved{}, err
 		}
 		return proved{Result: &d.Result, Record: d.Record, older: d.Older()}, nil
+	case members["type"] != nil && members["question"] != nil:
+		return verifyEvent(verifier, file)
+	case members["limits"] != nil:
+		if _, err := readPlainly[client.Record](file); err != nil {
+			return proved{}, err
+		}
+		return proved{}, BadInput(errors.New("a record as explain prints it has no proof; save it with tallyhall export"))
 	case members["id"] != nil:
 		return verifyQuestion(verifier, file)
 	case members["source"] != nil:

@@ -11,10 +11,11 @@ import httpx
 import pytest
 from test_liars import FINAL, PUBLIC_KEY, UNDETERMINED, client, in_turn, sealed, served
 
-from tallyhall import Final, GaveUpError, RefusedError
+from tallyhall import Final, ForkError, GaveUpError, RefusedError, Row
 from tallyhall import openapi as api
 from tallyhall.nodes import Call, Nodes
 from tallyhall.signing import Kind, Request
+from tallyhall.standing import Standing
 
 
 def book(size: int) -> list[api.Policy]:
@@ -128,3 +129,73 @@ def test_busy_nodes_do_not_speak_for_one_that_has_yet_to_reply(status: int) -> N
     except RefusedError as error:
         got = error.status
     assert got == (200 if status == 200 else 429)
+
+
+@pytest.mark.parametrize("result", [FINAL, UNDETERMINED], ids=["final", "undetermined"])
+def test_a_listed_result_that_is_read_again_is_as_it_was_sealed(result: api.Question) -> None:
+    forged = {**result, "paid": 999999, "key": "another"}
+    pages = in_turn(httpx.Response(200, json={"questions": [forged]}), httpx.Response(200, json={}))
+    hall = client(lambda r: pages(r) if r.url.path == "/v1/questions" else httpx.Response(200, json=forged), 4, patience=60)
+    assert list(hall.questions()) == [result]
+
+
+@pytest.mark.parametrize("scope", [{"app": "other", "key": "01" * 32}, {}], ids=["a stranger's", "another contract's"])
+def test_a_result_that_was_not_asked_for_is_in_no_list_or_events(scope: dict[str, str]) -> None:
+    notice = {"id": "0-1-0", "type": "question.parked", "at": FINAL["asked_at"]}
+    pending = {name: value for name, value in FINAL.items() if name != "proof"} | {"status": "pending", "paid": 0}
+    routes = {
+        "/v1/events": in_turn(served({"question": FINAL}), served(notice | {"question": pending})),
+        "/v1/questions": in_turn(httpx.Response(200, json={"questions": [FINAL]}), httpx.Response(200, json={})),
+        "/v1/questions/" + FINAL["id"]: in_turn(httpx.Response(200, json=FINAL)),
+    }
+    hall, contract = client(lambda r: routes[r.url.path](r), 4, (), patience=60, **scope), "" if scope else "ours"
+    assert next(hall.events(contract=contract)).id == notice["id"]
+    assert not list(hall.questions(contract=contract))
+
+
+def test_a_fork_is_reported_in_its_plain_spelling_until_it_is_excused(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tallyhall.nodes.REPORT_EVERY", 0, raising=False)
+    statement = cbor2.loads(b64decode(FINAL["proof"]["statement"]))
+    lost, kept = sealed(7, statement), sealed(8, statement | {6: 10**14 + 1})
+    reports, reads = in_turn(httpx.Response(503), httpx.Response(422)), in_turn(httpx.Response(200, json=FINAL | {"proof": kept}))
+    hall = client(lambda r: reports(r) if r.url.path == "/v1/forks" else reads(r), 1, public_key=PUBLIC_KEY)
+    hall.verifier.result(lost | {"padding": "a" * 300_000, "index": False, "path": 0})
+    with pytest.raises(ForkError) as fork:
+        hall.get(FINAL["id"])
+    assert json.dumps(fork.value.evidence["one"], sort_keys=True) == json.dumps(lost, sort_keys=True)
+    assert hall.wait(FINAL["id"]).seq == 10**14 + 1
+
+
+def test_old_pages_bear_out_no_result(monkeypatch: pytest.MonkeyPatch) -> None:
+    hall = client(in_turn(), 4, patience=600)
+    standing, result = Standing(hall._session, {}), hall.verifier.result(FINAL["proof"])
+    standing.confirm(result, "0")
+    hall._session.nodes.http = client(in_turn(httpx.Response(404)), 4, ())._session.nodes.http
+    later = time.time() + 60
+    monkeypatch.setattr(time, "time", lambda: later)
+    with pytest.raises(LookupError):
+        standing.confirm(result, "7")
+
+
+@pytest.mark.parametrize("contract", [None, 7, "\ud800"])
+def test_a_mistyped_row_fails_no_other(contract: str) -> None:
+    hall = client(in_turn(httpx.Response(200, json={"results": [{"problem": {"status": 404}}]})), 1)
+    bad, sent = hall.ask_all([Row(contract, "a"), Row("kessa", "b")])
+    assert isinstance(bad, TypeError | ValueError)
+    assert isinstance(sent, RefusedError)
+
+
+@pytest.mark.parametrize(("timeout", "waits"), [(None, 4), (120, 1)])
+def test_only_silence_or_a_given_timeout_ends_a_wait(monkeypatch: pytest.MonkeyPatch, timeout: float | None, waits: int) -> None:
+    pending = {name: value for name, value in FINAL.items() if name != "proof"} | {"status": "pending", "paid": 0}
+    spans = itertools.count()
+
+    def time_runs_out(_nodes: Nodes, call: Call[object], _deadline: float) -> None:
+        if next(spans) < 3:
+            call.believe(pending, "n0")
+        raise GaveUpError
+
+    monkeypatch.setattr(Nodes, "anywhere", time_runs_out)
+    with pytest.raises(GaveUpError):
+        client(in_turn()).wait(FINAL["id"], timeout=timeout)
+    assert next(spans) == waits

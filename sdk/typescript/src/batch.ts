@@ -20,6 +20,7 @@ export type RowResult =
 interface BatchRow {
   row: number;
   request: Request;
+  digest: string;
   text: string;
   witnesses: Witnesses;
 }
@@ -42,7 +43,9 @@ export async function askInBatches(
       const { request, sent } = prepare(row);
       const text = json({ contract: row.contract, key: row.key, ...sent });
       if (bytes(text) > maxBatchBytes / 2) throw new RangeError("the row is too large");
-      return [{ row: i + 1, request, text, witnesses: new Witnesses(session.nodes.urls.length) }];
+      return [
+        { row: i + 1, request, digest: digest(request), text, witnesses: new Witnesses(session.nodes.urls.length) },
+      ];
     } catch (error) {
       results.push({ row: i + 1, error: error as Error });
       return [];
@@ -92,7 +95,7 @@ class Batch {
   }
 
   #sign(): void {
-    this.#bundle = this.session.author.bundle(this.rows.map(({ request }) => digest(request)));
+    this.#bundle = this.session.author.bundle(this.rows.map((row) => row.digest));
     for (const { witnesses } of this.rows) witnesses.forgetRefusals();
   }
 

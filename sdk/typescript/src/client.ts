@@ -3,6 +3,7 @@ import { Office } from "./office.js";
 import { askInBatches, type RowResult } from "./batch.js";
 import { enough, inFull, Witnesses } from "./nodes.js";
 import { believed, read } from "./reading.js";
+import { inScope, type Scope } from "./scope.js";
 import { json, part, Session, type Config, type Envelope } from "./session.js";
 import { digest, questionId, textHash, type Request } from "./signing.js";
 import { beside, witnessedPage } from "./status.js";
@@ -26,8 +27,8 @@ export class Tallyhall extends Office {
 
   /** Asks a question and waits for its end. It resolves only to a proved, final answer. */
   async decide(row: Row, options?: CallOptions): Promise<Final> {
-    const signal = this.#session.signal(options);
-    return this.wait((await this.ask(row, { signal })).id, "final", { signal });
+    const limited = this.#session.limitsWaits ? { signal: this.#session.signal(options) } : options;
+    return this.wait((await this.ask(row, limited)).id, "final", limited);
   }
 
   /** Resolves once the question is on the log. */
@@ -44,8 +45,13 @@ export class Tallyhall extends Office {
     const asked = (q: Reported, request: Request) => this.#asked(q, request);
     const results = await askInBatches(session, rows, (row) => this.#asking(row), asked, signal);
     for (const [i, { row, error }] of results.entries()) {
-      if (error instanceof RefusedError && error.problem.salt)
+      if (!(error instanceof RefusedError && error.problem.salt)) continue;
+      try {
         results[i] = { row, question: await this.#ask(rows[row - 1]!, error.problem.salt, { signal }) };
+      } catch (again) {
+        if (!(again instanceof RefusedError)) throw again;
+        results[i] = { row, error: again };
+      }
     }
     return results.sort((a, b) => a.row - b.row);
   }
@@ -127,7 +133,7 @@ export class Tallyhall extends Office {
   }
 
   /**
-   * Yields what happens to every question that the client may read. Results are proved. The other
+   * Yields what happens to your questions, or a contract's or an owner's. Results are proved. The other
    * events are one node's word, and a node could leave any event out, so keep books by `stream`.
    * To resume, keep the `id` of the last result: any other may be false.
    */
@@ -162,12 +168,12 @@ export class Tallyhall extends Office {
 
   /** Lists open questions and then ended ones, each newest first. */
   questions(filter: api.QuestionFilter = {}, options?: CallOptions): AsyncGenerator<Reported> {
-    return this.#list("/v1/questions", filter, options);
+    return this.#list("/v1/questions", filter, filter, options);
   }
 
   /** Lists a contract's questions by position, and then those that have none. */
   claims(contract: string, filter: api.ClaimFilter = {}, options?: CallOptions): AsyncGenerator<Reported> {
-    return this.#list(`/v1/contracts/${part(contract)}/questions`, filter, options);
+    return this.#list(`/v1/contracts/${part(contract)}/questions`, filter, { ...filter, contract }, options);
   }
 
   /** Counts the questions that a filter picks, and adds up what they paid. */
@@ -200,14 +206,19 @@ export class Tallyhall extends Office {
     return (await this.#session.write(request, to, believe, options, ({ word }) => word)).question;
   }
 
-  async *#list(list: string, filter: object, options?: CallOptions): AsyncGenerator<Reported> {
-    const reread = async (id: string) => (await read(this.#session, id, { onlyStatus: true }, options)).reported;
+  async *#list(list: string, filter: object, scope: Scope, options?: CallOptions): AsyncGenerator<Reported> {
+    const reread = async (id: string) => {
+      const { reported } = await read(this.#session, id, { onlyStatus: true }, options);
+      return inScope(this.#session, scope, reported) ? [reported] : [];
+    };
     const readPage = (path: string) => witnessedPage(this.#session, path, reread, options);
     yield* this.#session.list<Reported>(list, "questions", filter, options, readPage);
   }
 
   /** Returns a row's request, and the body that carries it. A statement among the arguments is taken out. */
   #asking({ contract, key, args: { statement: lifted, ...args } = {}, metadata, links, ...row }: Row, salt?: string) {
+    if (typeof contract !== "string" || typeof key !== "string")
+      throw new TypeError("a contract and a key are strings");
     const statement = row.statement ?? lifted ?? "";
     if (typeof statement !== "string") throw new TypeError("a statement is a string");
     const draft = {

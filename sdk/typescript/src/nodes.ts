@@ -9,8 +9,10 @@ const maxInFlight = 3; // unless witnesses are needed
 export const kept = "kept";
 const mostCopies = 13; // With a third lying, so many random nodes all do with a chance under one in a million.
 const appealPatience = 1_000;
+const hurry = 10; // A hurried call has so many times less patience.
 export const replyLimit = 20_000; // longer than an honest node takes to give up
 const reportLimit = 3_000;
+const reportEvery = 60_000; // Too few nodes may have been up to excuse a fork.
 const longestRest = 3_600_000; // for which a Retry-After is heeded
 const grudge = 60_000; // how long a node that was shown wrong is asked last
 
@@ -25,6 +27,8 @@ export interface Call<Reply, T> {
   hold?: number;
   /** It waits for busy nodes. */
   patient?: boolean;
+  /** A stream makes it for page after page, so a silent node must cost each little. */
+  hurried?: boolean;
   /** Those that outlast the call. */
   rests?: Rests;
   /** It is a write, so once its receipt is proved no refusal counts. */
@@ -174,7 +178,7 @@ export class Nodes {
   readonly urls: string[];
   /** When each last sent a false proof, or refused what another then did. */
   readonly #doubted = new Map<string, number>();
-  readonly #alarms = new WeakMap<ForkError, Promise<boolean>>();
+  readonly #alarms = new WeakMap<ForkError, { raised: Promise<boolean>; again: number }>();
 
   constructor(
     urls: string[],
@@ -191,12 +195,16 @@ export class Nodes {
   }
 
   /**
-   * The first time, logs a fork and shows it to every node, each of which halts. It resolves to false
+   * Once in a while, logs a fork and shows it to every node, each of which halts. It resolves to false
    * if over a third of them say that their operators have dealt with it, as they do after a recovery.
    */
-  raiseAlarm(fork: ForkError): Promise<boolean> {
-    if (!this.#alarms.has(fork)) this.#alarms.set(fork, this.#report(fork));
-    return this.#alarms.get(fork)!;
+  async raiseAlarm(fork: ForkError): Promise<boolean> {
+    const last = this.#alarms.get(fork);
+    if (last && Date.now() < last.again) return last.raised;
+    const alarm = { raised: this.#report(fork), again: Infinity };
+    this.#alarms.set(fork, alarm);
+    if (await alarm.raised) alarm.again = Date.now() + reportEvery;
+    return alarm.raised;
   }
 
   async #report(fork: ForkError): Promise<boolean> {
@@ -346,6 +354,7 @@ export class Nodes {
   /** How long to wait before another node is asked too, how often that doubles, and how many may be waited on. */
   #hedging<Reply, T>(call: Call<Reply, T>, urgent: boolean): { patience: number; doublings: number; width: number } {
     if (urgent) return { patience: Math.min(this.patience, appealPatience), doublings: 0, width: mostCopies };
+    if (call.hurried) return { patience: this.patience / hurry, doublings: 2, width: maxInFlight };
     // A liar's hold looks like any other.
     if (call.hold) return { patience: this.patience, doublings: 2, width: mostCopies };
     // When several nodes are slow it is the network, and each copy of a request slows it more.

@@ -3407,6 +3407,8 @@ export interface operations {
                 ended_before?: string;
                 /** @description Only those that can be appealed now, and not after this time. */
                 appealable_before?: string;
+                /** @description Only those that one side or the other can appeal now, and not after this time. */
+                window_ends_before?: string;
                 /** @description csv gives every page as one file. */
                 format?: "json" | "csv";
             };
@@ -4026,6 +4028,8 @@ export interface operations {
                 ended_before?: string;
                 /** @description Only those that can be appealed now, and not after this time. */
                 appealable_before?: string;
+                /** @description Only those that one side or the other can appeal now, and not after this time. */
+                window_ends_before?: string;
                 /** @description csv gives every page as one file. */
                 format?: "json" | "csv";
                 /** @description Only this contract's. */
@@ -4124,6 +4128,8 @@ export interface operations {
                 ended_before?: string;
                 /** @description Only those that can be appealed now, and not after this time. */
                 appealable_before?: string;
+                /** @description Only those that one side or the other can appeal now, and not after this time. */
+                window_ends_before?: string;
                 /** @description Only this contract's. */
                 contract?: string;
                 /** @description The next of the totals before. */

@@ -1,8 +1,8 @@
 // Reads one question. A result takes witnesses. One node proves an open question, unless seals have stopped.
 import { hex } from "@scure/base";
-import { BadProofError } from "./errors.js";
+import { BadProofError, GaveUpError } from "./errors.js";
 import { inFull, type Call } from "./nodes.js";
-import { progress } from "./sealed.js";
+import { progress, written } from "./sealed.js";
 import { part, type Session } from "./session.js";
 import type { CallOptions, Ended, Open, Question, Reported, Until } from "./types.js";
 import { hasEnded } from "./verifier.js";
@@ -23,7 +23,7 @@ export function believed({ verifier }: Session, reported: Reported, id: string):
 }
 
 /** Returns a question once it has got so far. Any witnesses agree on all of it, or only on its status. */
-export function read(
+export async function read(
   session: Session,
   id: string,
   { until, onlyStatus }: { until?: Until; onlyStatus?: boolean },
@@ -34,6 +34,7 @@ export function read(
     `/v1/questions/${part(id)}` + (until ? `?wait=${until}&timeout=${hold}ms` : ""),
   );
   const [challenge, steady] = [hex.encode(crypto.getRandomValues(new Uint8Array(16))), unproved()];
+  let replied = false;
   const call: Call<Reported, Read> = {
     path,
     hold,
@@ -43,7 +44,9 @@ export function read(
     believe(reply) {
       const reported = reply.open_proof ? session.verifier.open(reply, challenge) : reply;
       const question = believed(session, reported, id);
-      return reached(question, until) ? { question, reported: { ...reported, status: question.status } } : undefined;
+      if (reached(question, until)) return { question, reported: asReported(question) };
+      replied = true;
+      return undefined;
     },
     word({ question, reported }) {
       if (hasEnded(question)) return stands(question);
@@ -51,11 +54,30 @@ export function read(
       return onlyStatus ? question.status : steady(question);
     },
   };
-  return session.nodes.anywhere(call, session.signal(options));
+  const limited = options?.signal !== undefined || session.limitsWaits;
+  for (; ; replied = false) {
+    try {
+      return await session.nodes.anywhere(call, session.signal(options));
+    } catch (error) {
+      if (!(error instanceof GaveUpError) || limited || !replied) throw error; // A window for appeals may last for days.
+    }
+  }
 }
 
 /** The word of a node that shows a result. Its proof does not say that no recovery has since given it up. */
 export const stands = ({ seq }: Ended): string => `result ${seq}`;
+
+/** Writes a question as a node would, with nothing that one wrote beside a result's proof. */
+function asReported(q: Question): Reported {
+  if (!hasEnded(q)) return { ...q, paid: 0 };
+  const leftOut = ["seq", "previous", ...(q.policy_version ? [] : ["policy_made_at", "cover_from"])];
+  const plain = (value: unknown) =>
+    value instanceof Date ? written(value.getTime()) : typeof value === "bigint" ? Number(value) : value;
+  const members = Object.entries(q)
+    .filter(([name, value]) => value && !leftOut.includes(name))
+    .map(([name, value]) => [name, plain(value)]);
+  return { award: 0, paid: 0, disputed: false, rounds: 0, ...Object.fromEntries(members) };
+}
 
 function reached(q: Question, until: Until | undefined): boolean {
   if (!until || hasEnded(q)) return true;

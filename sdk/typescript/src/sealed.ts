@@ -84,4 +84,4 @@ function deadline([height, ends]: Opening, [unix, clock, passedHeight, passedClo
 
 const dated = (until: number) => (until ? { appealable_until: written(until) } : {});
 
-const written = (milliseconds: number) => new Date(milliseconds).toISOString().replace(/\.?0*Z$/, "Z");
+export const written = (milliseconds: number) => new Date(milliseconds).toISOString().replace(/\.?0*Z$/, "Z");

@@ -19,7 +19,10 @@ export interface Config {
   validators?: Record<string, number>;
   /** Milliseconds with one node before another is asked too; 3,000 by default. */
   patience?: number;
-  /** Milliseconds for a call that has no signal; two minutes by default. Streams have no limit. */
+  /**
+   * Milliseconds for a call that has no signal. Streams have no limit.
+   * Without it that is two minutes, and a wait for a question goes on while nodes reply.
+   */
   timeout?: number;
   fetch?: typeof fetch;
 }
@@ -38,6 +41,7 @@ export class Session {
   readonly verifier: Verifier;
   readonly nodes: Nodes;
   readonly signer?: Signer;
+  readonly limitsWaits: boolean;
   readonly #timeout: number;
   readonly #validators: Map<string, number>;
   /** The last change of each node's webhooks. */
@@ -55,6 +59,7 @@ export class Session {
     );
     this.signer = key ? new Signer(network, key, app) : token ? Signer.ofToken(network, token) : undefined;
     if (app && this.signer && this.signer.app !== app) throw new TypeError(`the token is not ${app}'s`);
+    this.limitsWaits = config.timeout !== undefined;
     this.#timeout = config.timeout ?? 120_000;
     this.#validators = new Map(Object.entries(config.validators ?? {}).map(([url, n]) => [nodeUrl(url), n]));
   }

@@ -6,10 +6,14 @@ import { pageSize, type Session } from "./session.js";
 import type { CallOptions, Ended } from "./types.js";
 import { hasEnded } from "./verifier.js";
 
+/** How long a page bears out its results. A reader may pause through a recovery. */
+const pagesLast = 10_000;
+
 /** No seq is used twice, so it is enough that they list it. Their pages bear out those that follow it too. */
 export class Standing {
   /** The seqs in each node's latest page. */
   readonly #listed = new Map<string, Set<number>>();
+  #listedAt = 0;
 
   constructor(
     private readonly session: Session,
@@ -18,6 +22,10 @@ export class Standing {
   ) {}
 
   async confirm({ id, seq }: Ended, after: string): Promise<void> {
+    if (Date.now() - this.#listedAt > pagesLast) {
+      this.#listed.clear();
+      this.#listedAt = Date.now();
+    }
     try {
       if (!this.#isListed(seq)) await this.#list(seq, after);
       if (this.#isListed(seq)) return;
@@ -43,7 +51,13 @@ export class Standing {
       this.#listed.set(node, new Set(seqs));
       return seqs.includes(seq);
     };
-    const call = { ...session.reading(`/v1/events/page?${query}`), believe, word: String, patient: true };
+    const call = {
+      ...session.reading(`/v1/events/page?${query}`),
+      believe,
+      word: String,
+      patient: true,
+      hurried: true,
+    };
     await session.nodes.anywhere(call, session.signal(this.options));
   }
 }

@@ -50,11 +50,11 @@ interface Page {
 export async function witnessedPage(
   session: Session,
   path: string,
-  reread: (id: string) => Promise<Reported>,
+  reread: (id: string) => Promise<Reported[]>,
   options?: CallOptions,
 ): Promise<Page> {
   const [listed, borneOut] = [new Witnesses(session.nodes.urls.length), new Set<string>()];
-  const word = ({ id, status, record_digest, paid }: Reported) => inFull([id, status, record_digest, paid]);
+  const word = (q: Reported) => inFull([q.id, q.contract, q.owner, q.app, q.key, q.status, q.record_digest, q.paid]);
   let first: Page | undefined;
   const believe = (page: Page, node: string) => {
     const questions = page.questions ?? [];
@@ -73,7 +73,7 @@ export async function witnessedPage(
 
   const confirm = async (q: Reported) => {
     try {
-      return [borneOut.has(word(q)) ? q : await reread(q.id)];
+      return borneOut.has(word(q)) ? [q] : await reread(q.id);
     } catch (error) {
       if (error instanceof RefusedError && unreadable.includes(error.code)) return []; // A liar listed it.
       throw error;

@@ -2,6 +2,7 @@ import { createParser, type EventSourceMessage } from "eventsource-parser";
 import { BadProofError, ForkError, RefusedError } from "./errors.js";
 import { backoff, pieces, problemIn, readBounded, enough, Rests, sleep, within, Witnesses } from "./nodes.js";
 import { parseReply } from "./numbers.js";
+import { inScope } from "./scope.js";
 import type { Session } from "./session.js";
 import { Standing } from "./standing.js";
 import type { CallOptions, Event } from "./types.js";
@@ -155,6 +156,8 @@ export async function* follow(
           continue;
         }
         const event = verifier.event(parseReply(data));
+        if (hasEnded(event.question) && !inScope(session, { contract, owner }, event.question))
+          throw new BadProofError(`result ${event.id} is not among those that were asked for`);
         if (hasEnded(event.question)) await standing.confirm(event.question, cursor.after);
         check(event, node);
         failures = 0;

@@ -214,7 +214,9 @@ export class Verifier {
     } catch (cause) {
       throw new BadProofError(`the proof does not hold: ${(cause as Error).message}`, { cause });
     }
-    this.#witness({ ...proof }, hex.encode(root), statement);
+    // Only what was checked is evidence. With more, or in another spelling, nodes might not read it.
+    const { height, index, path, signature } = proof;
+    this.#witness({ height, index, path, signature, statement: proof.statement }, hex.encode(root), statement);
     return statement;
   }
 
@@ -236,10 +238,12 @@ export class Verifier {
 
   #checkSeal({ height, signature }: Proof, root: Uint8Array): void {
     const message = hash("seal", this.#network, eightBytes(height), root);
-    const seal = hex.encode(message) + signature;
+    const seal = hex.encode(message) + hex.encode(base64.decode(signature));
     if (this.#checked.has(seal)) return;
     const bls = bls12_381.shortSignatures;
-    if (!bls.verify(base64.decode(signature), bls.hash(message, suite), this.#key)) {
+    const point = bls.Signature.fromBytes(base64.decode(signature));
+    if (base64.encode(bls.Signature.toBytes(point)) !== signature) throw new Error("its seal is misspelt");
+    if (!bls.verify(point, bls.hash(message, suite), this.#key)) {
       throw new Error("its seal does not cover its statement");
     }
     if (this.#checked.size >= recentSeals) this.#checked.clear();

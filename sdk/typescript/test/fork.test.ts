@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { base64, hex } from "@scure/base";
 import { encode } from "cborg";
-import { ForkError } from "../src/errors.js";
+import { BadProofError, ForkError } from "../src/errors.js";
 import { Nodes } from "../src/nodes.js";
 import { digest, eightBytes, hash, type Request } from "../src/signing.js";
 import type { Receipt } from "../src/types.js";
@@ -45,4 +45,32 @@ test("two seals for one height stop the client, and are shown to every node", as
   assert.deepEqual(told, ["http://a/v1/forks", "http://b/v1/forks"]);
   assert.equal(logged.mock.callCount(), 1);
   assert.throws(() => verifier.receipt(sealed(9, "d")), ForkError);
+});
+
+test("a fork is reported in its plain spelling until it is excused", async (t) => {
+  t.mock.method(console, "error", () => {});
+  t.mock.method(console, "warn", () => {});
+  t.mock.timers.enable({ apis: ["Date"] });
+  const verifier = new Verifier(hex.encode(network), publicKey.toHex());
+  const [lost, kept] = [sealed(7, "a"), sealed(7, "b")];
+  verifier.receipt({ ...lost, proof: { ...lost.proof, padding: "a".repeat(300_000) } } as Receipt);
+  const reported: unknown[] = [];
+  const fetch: typeof globalThis.fetch = async (url, init) => {
+    if (!String(url).endsWith("/v1/forks")) return Response.json(kept);
+    return new Response("", { status: reported.push(JSON.parse(String(init?.body)).one) > 1 ? 422 : 503 });
+  };
+  const nodes = new Nodes(["http://a"], 60_000, fetch, () => verifier.forget());
+  const call = { path: "/", believe: (reply: Receipt) => verifier.receipt(reply) };
+  await assert.rejects(nodes.anywhere(call, t.signal), ForkError);
+  t.mock.timers.tick(120_000);
+  await nodes.anywhere(call, t.signal);
+  assert.deepEqual(reported, [lost.proof, lost.proof]);
+});
+
+test("a seal holds only in the spelling that nodes can read", () => {
+  const receipt = sealed(7, "a");
+  receipt.proof.signature = base64.encode(
+    bls.Signature.fromBytes(base64.decode(receipt.proof.signature)).toBytes(false),
+  );
+  assert.throws(() => new Verifier(hex.encode(network), publicKey.toHex()).receipt(receipt), BadProofError);
 });

@@ -4,10 +4,12 @@ import { test, type TestContext } from "node:test";
 import { boundOf } from "../src/bounds.js";
 import { runInNewContext } from "node:vm";
 import { Tallyhall } from "../src/client.js";
-import { BadProofError, RefusedError } from "../src/errors.js";
-import { readBounded } from "../src/nodes.js";
+import { BadProofError, GaveUpError, RefusedError } from "../src/errors.js";
+import { Nodes, readBounded, type Call } from "../src/nodes.js";
+import { Session } from "../src/session.js";
+import { Standing } from "../src/standing.js";
 import type { EventOptions } from "../src/stream.js";
-import type { Open } from "../src/types.js";
+import type { Open, Row } from "../src/types.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../../docs/vectors.json", import.meta.url), "utf8"));
 const [undetermined, final] = vectors.results.map((result: { question: unknown }) => result.question);
@@ -538,5 +540,83 @@ test("a stream takes no lost result from one node", async () => {
       assert.equal(seq, 7);
       break;
     }
+  }
+});
+
+/** Only the first node lists this question, and every node shows it. */
+async function listedByOne(question: object, filter = {}): Promise<unknown[]> {
+  let pages = 0;
+  const hall = client(
+    4,
+    (url) => Response.json(url.pathname.endsWith("/questions") ? { questions: pages++ ? [] : [question] } : question),
+    60_000,
+  );
+  const listed = [];
+  for await (const q of hall.questions(filter)) listed.push(q);
+  return listed;
+}
+
+test("a listed result that is read again is as it was sealed", async () => {
+  for (const result of [final, undetermined])
+    assert.deepEqual(await listedByOne({ ...result, paid: 999999, key: "another" }), [result]);
+});
+
+test("a result that was not asked for is in no list or events", async () => {
+  const notice = { id: "0-1-0", type: "question.parked", question: { status: "pending" } };
+  for (const filter of [{ owner: "other" }, { contract: "ours" }]) {
+    let visits = 0;
+    const hall = client(4, () => events(visits++ ? notice : { question: final }), 60_000);
+    for await (const { id } of hall.events(filter)) {
+      assert.equal(id, notice.id);
+      break;
+    }
+    assert.deepEqual(await listedByOne(final, filter), []);
+  }
+});
+
+test("old pages bear out no result", async (t) => {
+  t.mock.timers.enable({ apis: ["Date"], now: 60_000 });
+  const session = new Session({
+    nodes: [0, 1, 2, 3].map((i) => `http://127.0.0.1/${i}`),
+    network: vectors.network,
+    publicKey: vectors.public_key,
+    fetch: async () => Response.json({ events: [{ seq: 9 }] }, { status: Date.now() > 60_000 ? 422 : 200 }),
+  });
+  const [standing, result] = [
+    new Standing(session, { contract: "", owner: "" }, {}),
+    session.verifier.result(final.proof),
+  ];
+  await standing.confirm(result, "0");
+  t.mock.timers.tick(60_000);
+  await assert.rejects(standing.confirm(result, "7"));
+});
+
+test("a mistyped row, or one that is refused under its first salt, fails no other", async () => {
+  const results = [{ problem: { status: 409, salt: "ab".repeat(16) } }];
+  const hall = client(1, (url) =>
+    url.pathname.includes("contracts") ? new Response("", { status: 403 }) : Response.json({ results }),
+  );
+  const rows = [
+    { contract: 7, key: "a" },
+    { contract: "kessa", key: 1041 },
+    { contract: "kessa", key: "b", statement: "We waited." },
+  ];
+  const errors = (await hall.askAll(rows as Row[])).map(({ error }) => error?.name);
+  assert.deepEqual(errors, ["TypeError", "TypeError", "RefusedError"]);
+});
+
+test("only silence or a given signal ends a wait", async (t) => {
+  let spans = 0;
+  t.mock.method(Nodes.prototype, "anywhere", async (call: Call<object, unknown>) => {
+    if (spans++ < 3) call.believe({ id: final.id, status: "pending" }, "");
+    throw new GaveUpError(AbortSignal.abort(), undefined);
+  });
+  for (const [signal, waits] of [
+    [undefined, 4],
+    [t.signal, 1],
+  ] as const) {
+    spans = 0;
+    await assert.rejects(client(4, () => new Response()).wait(final.id, "final", { signal }), GaveUpError);
+    assert.equal(spans, waits);
   }
 });

@@ -27,8 +27,9 @@ export const isHolder = () => Boolean(session.token) && !ownApp();
 function filterOf(query) {
   const text = name => query.get(name)?.trim(), by = query.get("by") === "ended" ? "ended" : "asked";
   const midnight = (name, daysOn) => {
-    const day = new Date(text(name) + "T00:00");
+    const day = new Date(text(name) + "T12:00"); // Where clocks go forward at midnight, a day begins at one.
     day.setDate(day.getDate() + daysOn);
+    day.setHours(0);
     return day.toJSON();
   };
   return {

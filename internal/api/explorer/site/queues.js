@@ -6,24 +6,22 @@ import { badge, countdown, faint, heading, link, moment, number } from "./parts.
 import { welcome } from "./session.js";
 import { sideOf } from "./standing.js";
 
-const shown = 8, minute = 60_000, day = 1440 * minute;
+const shown = 8, searched = 300, minute = 60_000, day = 1440 * minute;
 const fromNow = span => new Date(now() + span).toJSON();
 const deadline = q => q.windows[sideOf(q)].appealable_until;
 
-// You may have to appeal on any policy that names you, whoever pays it and whoever asked.
-const closingWithin = span => ({ appealable_before: fromNow(span), named: true });
-
 // Lists come newest first, so to find the soonest among thousands it narrows the span until they fit.
-async function closingSoonest() {
+async function closingSoonest(named, belongs) {
   let some = [], sum;
   for (const span of [day, 60 * minute, 5 * minute]) {
-    const { questions: eitherSides, next } = await fill("questions", closingWithin(span), "", 300), questions = eitherSides.filter(deadline);
+    const end = fromNow(span), { questions: eitherSides, next } = await fill("questions", { window_ends_before: end, named }, "", searched);
+    const questions = eitherSides.filter(q => belongs(q) && Date.parse(deadline(q)) < Date.parse(end));
     sum ??= { count: questions.length, next };
     if (questions.length >= shown || !some.length) some = questions;
     else some = [...questions, ...some.filter(q => !questions.some(sooner => sooner.id === q.id))];
     if (!next) break;
   }
-  return { sum, next: sum.next, questions: some.sort((a, b) => Date.parse(deadline(a)) - Date.parse(deadline(b))).slice(0, shown) };
+  return { sum, next: sum.next, questions: some.sort((a, b) => Date.parse(deadline(a)) - Date.parse(deadline(b))) };
 }
 
 const all = [
@@ -42,13 +40,28 @@ export function queues() {
   return { title: "Queues", view: () => [heading("What needs a person", "Queues"), all.map(queue)] };
 }
 
-function queue({ title, about, filter: wanted, load, last, more, moreText = "See all" }) {
-  const filter = () => ({ named: true, ...wanted() });
-  const page = lazily(title, load ?? (() => fill("questions", filter(), "", shown))), listed = page?.questions.length ?? 0;
-  const sum = page?.sum ?? (listed === shown && lazily(title + " in all", () => totals(filter())));
-  const size = sum ? number(sum.count) + (sum.next ? "+" : "") : listed === shown || page?.next ? listed + "+" : String(listed);
+// You may have to appeal on any policy that names you. But anyone can make one that does, so those stand apart from your own.
+const isOwn = q => q.owner === session.app || q.app === session.app, onlyNamesYou = q => !isOwn(q);
+
+function payersInTurn(questions) {
+  const turn = q => questions.filter(other => other.owner === q.owner).indexOf(q);
+  return questions.map(q => [turn(q), q]).sort(([a], [b]) => a - b).map(([, q]) => q);
+}
+
+async function latest(filter, belongs) {
+  const { questions, next } = await fill("questions", filter, "", filter.named ? searched : shown), found = questions.filter(belongs);
+  return { questions: found, next, sum: filter.named ? { count: found.length, next } : undefined };
+}
+
+function queue({ title, about, filter, load = (named, belongs) => latest({ named, ...filter() }, belongs), last, more, moreText = "See all" }) {
+  const own = lazily(title, () => load(false, isOwn)), others = lazily(title + " of others", () => load(true, onlyNamesYou));
+  const mine = own?.questions.slice(0, shown) ?? [], theirs = payersInTurn(others?.questions ?? []).slice(0, shown), listed = mine.length + theirs.length, loaded = own && others;
+  const sum = own?.sum || mine.length === shown && lazily(title + " in all", () => totals(filter())) || { count: mine.length, next: own?.next };
+  const unread = sum.next || others?.next, size = number(sum.count + (others?.sum.count ?? 0)) + (unread ? "+" : "");
   return el("section.card.queue",
-    el("div.masthead", el("h2", title, " ", page && badge(size, listed ? "warn" : "plain")), (listed > 0 || page?.next) && link("claims?payer=any&show=" + more, moreText)),
-    el("p.faint", !page ? "Looking…" : listed ? about : page.next ? "There are none among the latest." : "There are none."),
-    listed > 0 && claimTable(page.questions, last));
+    el("div.masthead", el("h2", title, " ", loaded && badge(size, listed ? "warn" : "plain")), (listed > 0 || unread) && link("claims?payer=any&show=" + more, moreText)),
+    el("p.faint", listed ? about : !loaded ? "Looking…" : unread ? "There are none among the latest." : "There are none."),
+    mine.length > 0 && claimTable(mine, last),
+    [...new Set(theirs.map(q => q.owner))].map(payer =>
+      el("div", el("h3", `On policies that ${payer} pays, which name you`), claimTable(theirs.filter(q => q.owner === payer), last))));
 }

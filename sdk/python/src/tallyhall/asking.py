@@ -37,6 +37,8 @@ class Submission:
     """A row's request, and the body that carries it. A statement among the arguments is taken out."""
 
     def __init__(self, session: Session, row: Row, salt: str = "") -> None:
+        if not isinstance(row.contract, str) or not isinstance(row.key, str):
+            raise TypeError("a contract and a key are strings")
         args = dict(row.args)
         lifted = args.pop("statement", "")
         self.session, self.row, self.words = session, row, row.statement or lifted
@@ -82,7 +84,7 @@ class _BatchRow:
         self.index, self.submission = index, submission
         self.witnesses = Witnesses(len(submission.session.nodes.urls))
         self.text = compact({"contract": submission.row.contract, "key": submission.row.key, **submission.sent})
-        self.signature = Signature(0, "")
+        self.digest, self.signature = submission.request.digest, Signature(0, "")
         if len(self.text.encode()) > MAX_BATCH_BYTES // 2:
             raise ValueError("the row is too large")
 
@@ -149,7 +151,7 @@ def ask_all(session: Session, rows: Sequence[Row]) -> list[RowResult]:
 
 def _sign(session: Session, rows: list[_BatchRow]) -> str:
     """Signs the rows together, and returns the bundle as it is sent."""
-    digests = [row.submission.request.digest for row in rows]
+    digests = [row.digest for row in rows]
     signature = session.author.sign_bundle(digests)
     for row in rows:
         row.signature = signature

@@ -35,6 +35,7 @@ class Tallyhall(Policies, Office):
         validators: The number of the validator at each URL where there is to be a webhook, from its operator or the founders.
         patience: Seconds with one node before another is asked too.
         timeout: Seconds before a call gives up; for a bulk call, seconds without progress. Streams have no limit.
+            Without it that is 120, and a wait for a question goes on while nodes reply.
         http: For proxies and certificates. It is closed with the client.
     """
 
@@ -49,7 +50,7 @@ class Tallyhall(Policies, Office):
         key: str | None = None,
         validators: Mapping[str, int] | None = None,
         patience: float = 3,
-        timeout: float = 120,
+        timeout: float | None = None,
         http: httpx.Client | None = None,
     ) -> None:
         if key and not app:
@@ -184,7 +185,7 @@ class Tallyhall(Policies, Office):
         return (cast(Ended, event.question) for event in follow(self._session, str(after), results, check))
 
     def events(self, after: str = "0", *, types: Sequence[str] = (), contract: str = "", owner: str = "") -> Iterator[Event]:
-        """Yields what happens to every question that the client may read, after an event's id or "now".
+        """Yields what happens to your questions, or to those of a contract or an owner, after an event's id or "now".
 
         Results are proved. The other events are one node's word, and a node could leave any
         event out, so keep books by `stream`. To resume, keep the `id` of the last result: any other may be false.
@@ -207,13 +208,12 @@ class Tallyhall(Policies, Office):
 
     def questions(self, **filters: Unpack[Filter]) -> Iterator[api.Question]:
         """Lists open questions and then ended ones, each newest first."""
-        return self._session.items("/v1/questions", "questions", filters, partial(witnessed_page, self._session))
+        return self._session.items("/v1/questions", "questions", filters, partial(witnessed_page, self._session, filters))
 
     def claims(self, contract: str) -> Iterator[api.Question]:
         """Lists a contract's questions by position, and then those that have none."""
-        return self._session.items(
-            f"/v1/contracts/{part(contract)}/questions", "questions", {}, partial(witnessed_page, self._session)
-        )
+        read_page = partial(witnessed_page, self._session, {"contract": contract})
+        return self._session.items(f"/v1/contracts/{part(contract)}/questions", "questions", {}, read_page)
 
     def totals(self, **filters: Unpack[Filter]) -> api.Totals:
         """Counts the questions that a filter picks, and adds up what they paid."""

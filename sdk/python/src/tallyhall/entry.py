@@ -1,10 +1,11 @@
-"""An open question, as the sealed register has it."""
+"""Writes what was sealed of a question as a node would report it."""
 
 import json
 from datetime import UTC, datetime
 from typing import Any, cast
 
 from . import openapi as api
+from .models import Ended
 
 PROGRESS = ("rounds", "tokens", "parked", "waits_behind")  # These change too fast to be sealed, or for nodes to agree on them.
 DEADLINE = "appealable_until"
@@ -34,6 +35,16 @@ def entered(entry: list[Any], reading: list[int], reported: api.Question) -> api
     return cast(api.Question, question | {name: value for name, value in optional.items() if value})
 
 
+def as_reported(result: Ended) -> api.Question:
+    """Nothing in it is taken from what a node wrote beside the proof."""
+    question: dict[str, Any] = {"award": 0, "paid": 0, "disputed": False, "rounds": 0}
+    left_out = {"seq", "previous"} | (set() if result.policy_version else {"policy_made_at", "cover_from"})
+    for name, value in vars(result).items():
+        if name not in left_out and value not in (None, "", 0, []):
+            question[name] = _written(round(1000 * value.timestamp())) if isinstance(value, datetime) else value
+    return cast(api.Question, question)
+
+
 def _deadline(opening: list[int], reading: list[int]) -> int:
     """Returns when a window is expected to close, in Unix milliseconds, or 0 if it is not open."""
     (height, ends, _), (unix, clock, passed_height, passed_clock) = opening, reading
@@ -47,4 +58,4 @@ def _dated(deadline: int) -> dict[str, Any]:
 
 def _written(milliseconds: int) -> str:
     seconds, rest = divmod(milliseconds, 1000)
-    return datetime.fromtimestamp(seconds, UTC).strftime("%Y-%m-%dT%H:%M:%S") + f".{rest:03}".rstrip("0").rstrip(".") + "Z"
+    return datetime.fromtimestamp(seconds, UTC).isoformat().replace("+00:00", f".{rest:03}".rstrip("0").rstrip(".") + "Z")

@@ -30,8 +30,10 @@ MAX_IN_FLIGHT = 3  # unless witnesses are needed
 KEPT = "kept"  # the word of a node that has acknowledged a text, if all else in its reply is proved
 MOST_COPIES = 13  # With a third lying, so many random nodes all do with a chance under one in a million.
 APPEAL_PATIENCE = 1.0
+HURRY = 10  # A hurried call has so many times less patience.
 REPLY_LIMIT = 20.0  # seconds; longer than an honest node takes to give up
 REPORT_LIMIT = 3.0
+REPORT_EVERY = 60.0  # Too few nodes may have been up to excuse a fork.
 LONGEST_REST = 3600  # for which a Retry-After is heeded
 GRUDGE = 60.0  # how long a node that was shown wrong is asked last
 
@@ -94,6 +96,8 @@ class Call(Generic[T]):
     """How long an honest node may wait on purpose."""
     patient: bool = False
     """It waits for busy nodes."""
+    hurried: bool = False
+    """A stream makes it for page after page, so a silent node must cost each little."""
     write: bool = False
     """Once its receipt is proved, no refusal counts."""
     urgent: bool = False
@@ -193,7 +197,7 @@ class Nodes:
         http.cookies.jar.set_policy(DefaultCookiePolicy(allowed_domains=[]))  # A liar's would pile up, and reach other nodes.
         self._doubted: dict[str, float] = {}  # until when, for a false proof or for refusing what another then did
         self._alarm_lock = threading.Lock()
-        self._alarm_raised = False
+        self._alarm_raised, self._report_again = False, -math.inf
         self._excused = ""  # the last fork that was
         self.forget_fork: Callable[[ForkError], None] = lambda fork: None
 
@@ -201,7 +205,7 @@ class Nodes:
         self._doubted[node] = time.monotonic() + GRUDGE
 
     def raise_alarm(self, fork: ForkError) -> bool:
-        """The first time, logs a fork and shows it to every node, each of which halts.
+        """Once in a while, logs a fork and shows it to every node, each of which halts.
 
         It returns False if over a third of them say that their operators have dealt with it, as they do after a recovery.
         """
@@ -215,11 +219,12 @@ class Nodes:
 
         report = Call("POST", "/v1/forks", lambda reply, node: True, body=json.dumps(fork.evidence))
         with self._alarm_lock:
-            if self._alarm_raised or report.body == self._excused:
+            if (self._alarm_raised and time.monotonic() < self._report_again) or report.body == self._excused:
                 return self._alarm_raised
             with ThreadPoolExecutor(64) as pool:
                 self._alarm_raised = sum(pool.map(excuses, self.urls)) < Witnesses(len(self.urls)).to_refuse
             if self._alarm_raised:
+                self._report_again = time.monotonic() + REPORT_EVERY
                 log.critical("%s: %s", fork, report.body)
             else:
                 log.warning("a node has shown a proof from a history that the network gave up: %s", report.body)
@@ -301,6 +306,8 @@ class Nodes:
         """Returns how long to wait before another node is asked too, how often that doubles, and how many may be waited on."""
         if urgent:
             return min(self.patience, APPEAL_PATIENCE), 0, MOST_COPIES
+        if call.hurried:
+            return self.patience / HURRY, 2, MAX_IN_FLIGHT
         if call.hold:  # A liar can hold too.
             return self.patience, 2, MOST_COPIES
         # When several nodes are slow it is the network, and each copy of a request slows it more.

@@ -2,14 +2,15 @@
 
 import json
 import secrets
+import threading
 from collections.abc import Callable
 from datetime import datetime
 from functools import partial
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple
 
 from . import openapi as api
-from .entry import DEADLINE, PROGRESS
-from .errors import BadProofError
+from .entry import DEADLINE, PROGRESS, as_reported
+from .errors import BadProofError, GaveUpError
 from .models import Ended, Open, Question
 from .nodes import Call, in_full
 from .session import Session, part
@@ -36,7 +37,7 @@ def read(session: Session, id: str, until: str = "", timeout: float | None = Non
     if until:
         hold = min(HOLD_FACTOR * session.nodes.patience, LONGEST_HOLD)
         path += f"?wait={until}&timeout={round(1000 * hold)}ms"
-    unproved = _unproved()
+    unproved, replied = _unproved(), threading.Event()
 
     def headers() -> dict[str, str]:
         return session.credentials(path) | {"Tallyhall-Challenge": challenge.hex()}
@@ -45,7 +46,10 @@ def read(session: Session, id: str, until: str = "", timeout: float | None = Non
         if "open_proof" in reported:
             reported = session.verifier.open(reported, challenge)
         q = believed(session, reported, id)
-        return Read(q, cast(api.Question, {**reported, "status": q.status})) if _reached(q, until) else None
+        if _reached(q, until):
+            return Read(q, reported if isinstance(q, Open) else as_reported(q))
+        replied.set()
+        return None
 
     def word(seen: Read) -> str | None:
         if not isinstance(seen.question, Open):
@@ -56,7 +60,13 @@ def read(session: Session, id: str, until: str = "", timeout: float | None = Non
 
     proves = partial(session.verifier.unknown, id, challenge)
     call = Call("GET", path, believe, headers, hold=hold, patient=bool(until), word=word, proves=proves)
-    return session.nodes.anywhere(call, session.deadline(timeout))
+    while True:
+        try:
+            return session.nodes.anywhere(call, session.deadline(timeout))
+        except GaveUpError:  # A window for appeals may last for days.
+            if timeout is not None or session.limits_waits or not replied.is_set():
+                raise
+        replied.clear()
 
 
 def stands(result: Ended) -> str:

@@ -18,6 +18,7 @@ from .signing import SIGNATURE_USE, Kind, Request, Signer, timestamp
 from .verifier import Verifier
 
 T = TypeVar("T")
+TIMEOUT = 120.0
 PAGE_SIZE = 1000
 UNKEYED = (Kind.PUBLISH, Kind.CREATE, Kind.ENROL, Kind.RETIRE)
 CHANGE_IN_DOUBT = (
@@ -35,9 +36,10 @@ IDENTITIES: dict[str, Callable[[Any], object]] = {
 
 class Session:
     def __init__(
-        self, nodes: Nodes, verifier: Verifier, signer: Signer | None, timeout: float, validators: Mapping[str, int]
+        self, nodes: Nodes, verifier: Verifier, signer: Signer | None, timeout: float | None, validators: Mapping[str, int]
     ) -> None:
-        self.nodes, self.verifier, self.signer, self.timeout = nodes, verifier, signer, timeout
+        self.nodes, self.verifier, self.signer = nodes, verifier, signer
+        self.timeout, self.limits_waits = TIMEOUT if timeout is None else timeout, timeout is not None
         nodes.forget_fork = verifier.forget
         self._validators = {node_url(url): number for url, number in validators.items()}
         self._changing: dict[str, threading.Lock] = {}  # by node; held during a change of its webhooks

@@ -1,5 +1,6 @@
 """Has over a third of the nodes bear out each streamed result, since one that a recovery gave up still has its proof."""
 
+import time
 from collections.abc import Mapping
 from typing import Any
 
@@ -10,6 +11,7 @@ from .reading import read
 from .session import PAGE_SIZE, Session, query
 
 RESULT_TYPES = "question.final,question.undetermined"
+PAGES_LAST = 10.0  # seconds for which a page bears out its results, since a reader may pause through a recovery
 
 
 class Standing:
@@ -18,8 +20,11 @@ class Standing:
     def __init__(self, session: Session, filters: Mapping[str, str | None]) -> None:
         self._session, self._filters = session, filters
         self._listed: dict[str, set[int]] = {node: set() for node in session.nodes.urls}  # the seqs in its latest page
+        self._listed_at = 0.0
 
     def confirm(self, result: Ended, after: str) -> None:
+        if time.time() - self._listed_at > PAGES_LAST:
+            self._listed, self._listed_at = {node: set() for node in self._listed}, time.time()
         try:
             if not self._is_listed(result.seq):
                 self._list(result.seq, after)
@@ -42,5 +47,5 @@ class Standing:
             self._listed[node] = {int(event["seq"]) for event in page["events"][:PAGE_SIZE]}
             return seq in self._listed[node]
 
-        call = Call("GET", path, believe, lambda: session.credentials(path), patient=True, word=str)
+        call = Call("GET", path, believe, lambda: session.credentials(path), patient=True, hurried=True, word=str)
         session.nodes.anywhere(call, session.deadline())

@@ -4,20 +4,22 @@ Witnesses for each would cost too much, so these are the ways in which most can 
 """
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, cast
 
 from . import openapi as api
 from .errors import BadProofError, RefusedError
 from .models import Acknowledged, Open
-from .nodes import KEPT, Call, Witnesses
+from .nodes import KEPT, Call, Witnesses, in_full
 from .reading import read, stands
+from .scope import in_scope
 from .session import Session
 from .signing import Request
 
 REREADS = 128  # of a page's questions, at once
 MAX_PAGE = 1000  # questions; no honest node lists more
+WITNESSED = ("id", "contract", "owner", "app", "key", "status", "record_digest", "paid")
 ONLY_IF_ACCEPTED = {"position", "answer", "ranges", "note", "waits_behind"}
 ONLY_IF_ACCEPTED |= {"appealable", "appealable_until", "windows", "appeals_heard", "overturns"}
 
@@ -53,7 +55,7 @@ def submit(session: Session, request: Request, path: str, body: str, check: Call
     return session.write(request, path, body, believe, word=lambda result: result.word).taken
 
 
-def witnessed_page(session: Session, path: str) -> dict[str, Any]:
+def witnessed_page(session: Session, filters: Mapping[str, object], path: str) -> dict[str, Any]:
     """Reads a page of questions. Honest nodes list them at different heights, so no two pages need be alike.
 
     Each status that over a third of them do not bear out is read by itself.
@@ -62,7 +64,7 @@ def witnessed_page(session: Session, path: str) -> dict[str, Any]:
     listed, borne_out, pages = Witnesses(len(session.nodes.urls)), set[str](), list[dict[str, Any]]()
 
     def word(q: api.Question) -> str:
-        return f"{q['id']} {q['status']} {q.get('record_digest')} {q.get('paid')}"
+        return in_full([q.get(name) for name in WITNESSED])
 
     def believe(page: Any, node: str) -> dict[str, Any]:
         questions = list(page.get("questions") or ())
@@ -76,13 +78,14 @@ def witnessed_page(session: Session, path: str) -> dict[str, Any]:
     call = Call("GET", path, believe, lambda: session.credentials(path), word=lambda _: "answered")
     page = session.nodes.anywhere(call, session.deadline())
     with ThreadPoolExecutor(REREADS) as pool:
-        confirmed = pool.map(lambda q: q if word(q) in borne_out else _reread(session, q["id"]), page["questions"])
+        confirmed = pool.map(lambda q: q if word(q) in borne_out else _reread(session, filters, q["id"]), page["questions"])
         return page | {"questions": [q for q in confirmed if q]}
 
 
-def _reread(session: Session, id: str) -> api.Question | None:
+def _reread(session: Session, filters: Mapping[str, object], id: str) -> api.Question | None:
     try:
-        return read(session, id, only_status=True).reported
+        question = read(session, id, only_status=True).reported
+        return question if in_scope(session, filters, question) else None
     except RefusedError as refusal:
         if refusal.code not in ("not_found", "forbidden", "unauthenticated"):
             raise

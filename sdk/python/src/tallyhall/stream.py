@@ -14,6 +14,7 @@ from .errors import BadProofError, ForkError, RefusedError
 from .exchange import exchange
 from .models import Event, Open
 from .nodes import Call, Rests, Witnesses, backoff, check_status
+from .scope import in_scope
 from .session import Session, query
 from .standing import Standing
 
@@ -138,6 +139,8 @@ def follow(
                     continue
                 event = session.verifier.event(message.json())
                 if not isinstance(event.question, Open):
+                    if not in_scope(session, filters, vars(event.question)):
+                        raise BadProofError(f"result {event.id} is not among those that were asked for")
                     standing.confirm(event.question, cursor.after)
                 check(event, node)
                 failures = 0

@@ -2,7 +2,7 @@
 
 import json
 import threading
-from base64 import b64decode
+from base64 import b64decode, b64encode
 from collections import OrderedDict
 from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
@@ -201,7 +201,7 @@ class Verifier:
         except (ValueError, LookupError, TypeError, AttributeError, OverflowError) as error:
             raise BadProofError(f"the proof does not hold: {error}") from error
         statement: dict[int, Any] = cbor2.loads(encoded)
-        self._witness(proof.copy(), root, statement)
+        self._witness(_afresh(proof), root, statement)
         return statement
 
     def _pair(self, message: bytes, signature: str) -> bool:
@@ -221,6 +221,16 @@ class Verifier:
                 self._seen.popitem(last=False)
             if self._fork:
                 raise ForkError(*self._fork)
+
+
+def _afresh(proof: api.Proof) -> api.Proof:
+    """Writes a proof that holds in its one spelling. In a liar's, nodes might not read it as evidence of a fork."""
+
+    def respelt(text: str) -> str:
+        return b64encode(b64decode(text or "")).decode()
+
+    path, signature, statement = respelt(proof["path"]), respelt(proof["signature"]), respelt(proof["statement"])
+    return api.Proof(height=int(proof["height"]), index=int(proof["index"]), path=path, signature=signature, statement=statement)
 
 
 def _root(statement: bytes, path: bytes, index: int) -> bytes:
