@@ -105,6 +105,9 @@ type session struct {
 	printer
 }
 
+// errGaveUp is the cause with which --timeout ends a command's context.
+var errGaveUp = errors.New("gave up")
+
 // online completes a command that talks to a network.
 func online(cmd *cobra.Command, run func(ctx context.Context, s session, args []string) error) *cobra.Command {
 	return new(remote).online(cmd, run)
@@ -118,7 +121,7 @@ func (r *remote) online(cmd *cobra.Command, run func(ctx context.Context, s sess
 		ctx, cancel := context.WithCancelCause(cmd.Context())
 		defer cancel(nil)
 		if r.timeout > 0 {
-			limit := time.AfterFunc(r.timeout, func() { cancel(fmt.Errorf("gave up after %s", r.timeout)) })
+			limit := time.AfterFunc(r.timeout, func() { cancel(fmt.Errorf("%w after %s", errGaveUp, r.timeout)) })
 			defer limit.Stop()
 			if !cmd.Flags().Changed("timeout") { // A window for appeals may last for days.
 				r.config.Observe = func(_ context.Context, x client.Exchange) {

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -133,5 +135,16 @@ func TestVerifyCallsNoTrueOutputFalse(t *testing.T) {
 	_, err = verifyAll(verifier, story)
 	if exit, _ := errors.AsType[exitError](withExitCode(err)); exit.code != exitUsage {
 		t.Errorf("a record gives %v", err)
+	}
+}
+
+func TestEventsFailsAtItsTimeout(t *testing.T) {
+	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer down.Close()
+	cmd := root()
+	cmd.SetArgs([]string{"events", "--node", down.URL, "--timeout", "1ms"})
+	cmd.SetErr(io.Discard)
+	if err := cmd.Execute(); err == nil || !strings.Contains(err.Error(), "gave up after 1ms") {
+		t.Errorf("it ends with %v", err)
 	}
 }

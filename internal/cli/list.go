@@ -126,7 +126,7 @@ func eventsCommand() *cobra.Command {
 					explain.Printf(s.out, "%s  %s  %s on %s: %s", e.ID, e.Type, e.Question.Key, e.Question.Contract, explain.Status(&e.Question))
 				})
 			}
-			if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+			if err != nil && (ctx.Err() == nil || errors.Is(context.Cause(ctx), errGaveUp)) {
 				return err
 			}
 		}
