@@ -190,10 +190,14 @@ func (ch *change) mayRevive(c *Contract, template *Template, now int64) *Refusal
 	case ch.kind != record.Renew && unixOr(wanted.Until, c.End()) <= c.End(), ch.Filter.ID != "":
 	case c.IsCancelled():
 		return refusal(Conflict, "contract", "it has been cancelled; skip it, or %s it by its id", ch.kind)
-	case c.End() < now-sweepsReachBack.Milliseconds():
+	case c.endedLongBefore(now):
 		return refusal(Conflict, "contract", "its cover ended long ago, at %s; skip it, or renew it by its id", timeText(c.End()))
 	}
 	return nil
+}
+
+func (c *Contract) endedLongBefore(now int64) bool {
+	return c.End() < now-sweepsReachBack.Milliseconds()
 }
 
 // isMade reports whether a revision would change no moment's terms. So a change of many can be run again after any failure.
@@ -206,8 +210,8 @@ func (ch *change) isMade(v *visit, c *Contract, template *Template, now int64) b
 	r, _ := c.revision(template.parsed, ch.kind, wanted, days) // One that has been made is often refused, and has its times all the same.
 	var params contract.Members
 	switch {
-	case ch.kind == record.Cancel:
-		return c.End() <= r.From
+	case ch.kind == record.Cancel: // Cover that merely ends by then would be renewed with its book.
+		return c.End() <= r.From && (c.IsCancelled() || c.endedLongBefore(now))
 	case ch.kind == record.Renew && wanted.Until.IsZero(), wanted.Params == nil && wanted.Until.IsZero():
 		return false
 	case wanted.Params != nil && strictjson.Unmarshal(wanted.Params, &params) != nil, c.End() != r.Until:

@@ -39,6 +39,7 @@ type Contract struct {
 
 	Moves    []Move // oldest first; see editions.go
 	Proposal *Proposal
+	Unagreed []unagreed
 	Outdated bool  // an earlier release let it be amended in a way that cannot be settled now
 	Owed     int64 // the arrears that an earlier release left. They are shown, and no result pays them.
 

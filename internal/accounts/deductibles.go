@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/rules/payout"
+	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 // A deductible is here whatever a template's pay keeps back because of the state. It falls on the first claims to be settled,
@@ -20,7 +21,7 @@ func hasDeductible(t *contract.Template) bool { return t.PayReadsState() && t.Pa
 // placeDeductible records who bears the deductible after a payment. It takes the state that the payment leaves, and returns the one to keep.
 func (c *Contract) placeDeductible(p *placement, payment payout.Payment, relief int64, state []byte, newest *contract.Terms) []byte {
 	revision, period := p.ruling.Terms, &c.History[c.periodOf(p.ruling.Terms)]
-	p.relieved = relief - p.forgone(payment)
+	p.relieved = relief - c.forgone(p, payment, state)
 	if p.relieved != 0 {
 		p.event.portion(revision).Had.Owed += p.relieved
 		c.spendCredit(revision, p.relieved)
@@ -62,19 +63,43 @@ func (c *Contract) relief(p *placement, basis payout.Basis, ruling contract.Ruli
 	return max(min(credit, owedNow-had.Owed, plus(basis.Room(), had.Paid)-payment.Worth), 0)
 }
 
-// forgone returns as much of what a limit withholds as the deductible would have taken, had the incident been claimed first.
-func (p *placement) forgone(payment payout.Payment) int64 {
-	withheld := payment.Worth - p.event.had.Paid - payment.Paid - p.doubted
-	if !p.isLate || withheld <= 0 {
+// mostLater bounds the later incidents whose deductible an earlier one takes over.
+const mostLater = 64
+
+// talliesAfter returns what the events after some anchor have had in a revision's period, if its limit could withhold anything.
+func (b *Books) talliesAfter(c *Contract, anchor int64, revision int) (later []payout.Tally) {
+	if c.History[revision].Limit == payout.NoLimit || !c.mayHaveEventsFrom(anchor) {
+		return nil
+	}
+	for _, value := range shelving.Under(b.host.Shelf, incidentSection.key(c.ID), appendTime(nil, anchor+1)) {
+		later = append(later, shelving.Decode[event](value).under(c, revision).had)
+		if len(later) == mostLater {
+			break
+		}
+	}
+	return later
+}
+
+// forgone returns as much of what a limit withholds as the deductible would have taken, had the incident been claimed before the later ones.
+// That is no more than they have borne, and no other has taken over. It takes the state that the payment leaves.
+func (c *Contract) forgone(p *placement, payment payout.Payment, state []byte) int64 {
+	withheld, price := payment.Worth-p.event.had.Paid-payment.Paid-p.doubted, p.asCase.Template().Work
+	if p.later == nil || withheld <= 0 || payment.Owed == 0 {
 		return 0
 	}
-	p.work += p.asCase.Template().Work.Policy + p.asCase.Template().Work.Settle
+	p.work += price.Policy + time.Duration(1+len(p.later))*price.Settle
 	initial, err := p.asCase.Terms(p.ruling.Terms).InitialState()
-	owedFirst, failure := p.owedOn(initial, p.ruling, payment.Due)
+	owedFirst, failure := p.owedOn(initial, p.ruling, p.ruling.Award)
 	if err != nil || failure != nil {
 		return 0
 	}
-	return max(min(withheld, payment.Owed-owedFirst), 0)
+	var borne int64
+	for _, had := range p.later {
+		whole, _ := p.owedOn(state, p.ruling, had.Awarded) // If that fails, it is not known to have borne any.
+		borne = plus(borne, max(whole-had.Owed, 0))
+	}
+	takenOver := c.creditFor(slices.Max(c.versionsWith(p.ruling.Terms)))
+	return max(min(withheld, payment.Owed, payment.Worth-owedFirst, borne-takenOver), 0)
 }
 
 // owedOn returns what the template's pay leaves of an award, given a state.

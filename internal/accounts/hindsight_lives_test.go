@@ -11,7 +11,7 @@ import (
 // A life is one policy, and all that happens to it. The zero of each field is its plainest value.
 type life struct {
 	Pays   string // "" for once per incident, "once", or "undated" for every time
-	Settle string // "", "half", "deductible" or "both"
+	Settle string // "", "half", "excess" for each incident, an aggregate "deductible", or "both" that and half
 	Vague  bool   // the pages give only the day
 	Zone   string // in which their days are, if the policy says
 	Differ bool   // one site has each loss begin two hours sooner, and a little greater
@@ -30,18 +30,21 @@ type step struct {
 	Do          string // loss, claim, all, amend, renew, cancel, move, or cut, which only marks a moment
 	Size        int    // of a loss
 	Storm       int    // the losses of one storm are one incident, and storms are far apart
-	Edge        bool   // a loss at the edge of its storm's hours
-	Loss        int    // the hour of the loss that is claimed
-	Payer       bool   // claims it
-	Appealed    bool   // its first answer was far too great
-	Shift       int    // by which the payer's own site misdates it
+	Late        bool   // a loss that is reported only with the next
+	ByDay       bool   // a loss of which the pages give only the day
+	Share       int
+	Edge        bool // a loss at the edge of its storm's hours
+	Loss        int  // the hour of the loss that is claimed
+	Payer       bool // claims it
+	Appealed    bool // its first answer was far too great
+	Shift       int  // by which the payer's own site misdates it
 	Payout      int
 	Threshold   int
 	Limit       int
 	Deductible  int
 	From, Until int    // hours from now
 	To          string // the template of a move: see drafts
-	Feed        string // true; dead, which has nothing; own, the payer's; or other, which has the losses of another place
+	Feed        string // true; dead, which has nothing; own, the payer's, which may invent some; or other, which has the losses of another place
 	Earlier     string
 	Mirror      int  // makes each change differ from the last
 	Agreed      bool // the claimant consents, which it does only to another mirror of the same pages
@@ -82,6 +85,7 @@ params:
   payout: {type: int, min: 0, max: 100000, default: 100}
   limit: {type: int, min: 0, default: 1000000}
   deductible: {type: int, min: 0, default: 400}
+  share: {type: int, min: 0, max: 100, default: 50}
 args:
   from: {type: time, default: "1970-01-01T00:00:00Z"}
   before: {type: time, default: "9999-01-01T00:00:00Z"}
@@ -96,7 +100,10 @@ settle:
   state: {claims: state.claims + 1, losses: state.losses + award, total: state.total + paid}
 `, version+1)
 	const lessDeductible = "  pay: math.greatest(award - math.greatest(params.deductible - state.losses, 0), 0)"
-	source += map[string]string{"half": "  pay: award / 2\n", "deductible": lessDeductible + "\n", "both": lessDeductible + " / 2\n"}[l.Settle]
+	const share = " * params.share / 100\n"
+	source += map[string]string{
+		"half": "  pay: award" + share, "excess": "  pay: math.greatest(award - params.deductible, 0)\n", "deductible": lessDeductible + "\n", "both": lessDeductible + share,
+	}[l.Settle]
 	incident := "incident: {began: began, within: 72h, from: from, before: before}\n"
 	if l.Zone != "" {
 		source = strings.Replace(source, "params:\n", "params:\n  zone: {type: zone, default: "+l.Zone+"}\n", 1)
@@ -235,7 +242,7 @@ func (l life) shrink(breaks func(life) string) life {
 			try(func(l *life) { reflect.ValueOf(l).Elem().Field(field).SetZero() })
 		}
 		for i := range l.Steps {
-			for _, field := range strings.Fields("Payer Appealed Shift Payout Threshold Limit Deductible From Until To Feed Earlier Agreed") {
+			for _, field := range strings.Fields("Late ByDay Share Payer Appealed Shift Payout Threshold Limit Deductible From Until To Feed Earlier Agreed") {
 				try(func(l *life) { reflect.ValueOf(&l.Steps[i]).Elem().FieldByName(field).SetZero() })
 			}
 		}

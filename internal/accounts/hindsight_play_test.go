@@ -163,7 +163,7 @@ func (p *play) change(kind record.Kind, body []byte) *accounts.Refusal {
 var signedBy = map[string]record.Request{"insurer": new(stage).request("insurer", record.Ask, "", ""), "claimant": new(stage).request("claimant", record.Ask, "", "")}
 
 func (p *play) take(s step) {
-	params := map[string]any{"payout": s.Payout, "threshold": s.Threshold, "limit": s.Limit, "deductible": s.Deductible}
+	params := map[string]any{"payout": s.Payout, "threshold": s.Threshold, "limit": s.Limit, "deductible": s.Deductible, "share": s.Share}
 	body := map[string]any{"from": moment(s.At, s.From), "until": moment(s.At+s.From, s.Until)}
 	switch s.Do {
 	case "loss":
@@ -174,7 +174,7 @@ func (p *play) take(s step) {
 		if p.filed != nil {
 			p.answer(p.filed)
 		} else {
-			p.claim(s.Loss, s.Payer, p.knowing && !s.Payer)
+			p.claim(s.Loss, s.Payer || s.Feed == "own", p.knowing && !s.Payer)
 		}
 		p.appealed = false
 	case "all":
@@ -273,6 +273,7 @@ func (p *play) pages(ask *accounts.Ask) (_ []contract.Answer, loss int) {
 		began := dawn.Add(hour(s.At) - time.Hour/2)
 		switch {
 		case params.Feed == "dead", params.Feed == "own" && ask.App != "insurer", (params.Feed == "other") != (s.Feed == "other"):
+		case s.Feed == "own" && params.Feed != "own", s.Late && s == p.losses[len(p.losses)-1]:
 		case began.Before(args.From), !args.Before.IsZero() && !began.Before(args.Before):
 		case p.Rolls && !p.diligent && p.elapsed() > hour(s.At)+7*day+time.Hour/2:
 		case s.Size > greatest.Size:
@@ -286,16 +287,16 @@ func (p *play) pages(ask *accounts.Ask) (_ []contract.Answer, loss int) {
 	if params.Feed == "own" {
 		began += hour(p.shift)
 	}
-	report := p.report(ask, began, greatest.Size)
+	report := p.report(ask, began, greatest.Size, greatest.ByDay)
 	if p.Differ {
-		return []contract.Answer{report, p.report(ask, began-2*time.Hour, greatest.Size+1)}, greatest.At
+		return []contract.Answer{report, p.report(ask, began-2*time.Hour, greatest.Size+1, greatest.ByDay)}, greatest.At
 	}
 	return []contract.Answer{report}, greatest.At
 }
 
-func (p *play) report(ask *accounts.Ask, began time.Duration, size int) contract.Answer {
+func (p *play) report(ask *accounts.Ask, began time.Duration, size int, byDay bool) contract.Answer {
 	when := dawn.Add(began).Format(time.RFC3339)
-	if p.Vague {
+	if p.Vague || byDay {
 		when = dawn.Add(began).In(cmp.Or(ask.Case.Terms(0).Zone(), time.UTC)).Format(time.DateOnly)
 	}
 	fields := map[string]json.RawMessage{"began": must(json.Marshal(when)), "size": must(json.Marshal(size))}
@@ -322,7 +323,7 @@ func (p *play) answer(ask *accounts.Ask) {
 	p.books.Enter("p")
 	p.books.LookBack(ask, 0)
 	if p.appealed && loss > 0 {
-		overturned := ruled(ask, p.report(ask, hour(loss-1), 40))
+		overturned := ruled(ask, p.report(ask, hour(loss-1), 40, false))
 		p.stands(ask, overturned)
 		p.books.Fell(ask, overturned.Began.First)
 	}

@@ -100,11 +100,6 @@ func (e *event) edge(in contract.Incident) *payout.Tally {
 	return &e.Edges[1]
 }
 
-// owes returns the part of an award that the event has not had.
-func (e *event) owes(in contract.Incident, award int64) int64 {
-	return payout.Due(award, e.Award, in.Sole)
-}
-
 // eventsAround returns the few events that an incident may be part of or near to, oldest first.
 func (b *Books) eventsAround(contract string, in contract.Incident) (events []event) {
 	c := b.Peek(contract)
@@ -123,15 +118,6 @@ func (b *Books) eventsAround(contract string, in contract.Incident) (events []ev
 		events = append(events, *shelving.Decode[event](value))
 	}
 	return events
-}
-
-func (b *Books) hasEventAfter(c *Contract, anchor int64) bool {
-	if c.mayHaveEventsFrom(anchor) {
-		for range shelving.Under(b.host.Shelf, incidentSection.key(c.ID), appendTime(nil, anchor+1)) {
-			return true
-		}
-	}
-	return false
 }
 
 // mayHaveEventsFrom spares most claims a look at the shelf, since they are on a new incident.
@@ -169,34 +155,46 @@ func (e *event) isApart(in contract.Incident) bool { return !e.includes(in) && !
 // lendsTerms reports whether an incident reaches back to the event's first beginning.
 func (e *event) lendsTerms(in contract.Incident) bool { return e.First >= in.Began-in.Reach() }
 
-// eventOf returns the event that an incident is part of: of several, the one that has had the most.
-// Otherwise it returns a new one. If corrections have carried a beginning out of
-// an event, it brings along what it was due there.
+// eventOf returns the one of [Books.eventsFor] that has had the most.
 func (b *Books) eventOf(contract string, in contract.Incident, revision int) event {
-	return b.eventFor(contract, in, revision, false)
+	return slices.MaxFunc(b.eventsFor(contract, in, revision, false), byAward)
 }
 
-// eventFor is [Books.eventOf] for a beginning that may itself be offered. Only then does an earlier offer give it room at the edge of the hours.
-func (b *Books) eventFor(contract string, in contract.Incident, revision int, isOffered bool) event {
-	var including []event
-	var brought payout.Tally
-	var left *event
+// eventsFor returns the events that an incident is part of, oldest first, or else a new one. If corrections have carried a beginning out of
+// an event, it brings along what it was due there. An earlier offer gives it room at the edge of the hours only if it is offered itself.
+func (b *Books) eventsFor(contract string, in contract.Incident, revision int, isOffered bool) (including []event) {
+	c, fresh := b.Peek(contract), newEvent(in)
 	for _, e := range b.eventsAround(contract, in) {
 		if e.includes(in) || isOffered && e.hasOfferNear(in) && e.distance(in) <= in.Reach() {
-			including = append(including, e.under(b.Peek(contract), revision))
-		} else if had, rest := e.giveUp(in); had.Awarded > brought.Awarded {
-			brought, left = had, rest
+			including = append(including, e.under(c, revision))
+		} else if heir := e.giveUp(in).under(c, revision); heir.Award > fresh.Award {
+			fresh = heir
 		}
 	}
-	if including != nil {
-		return slices.MaxFunc(including, byAward)
+	if including == nil {
+		return []event{fresh}
 	}
-	fresh := event{Anchor: in.Began, First: in.Began, Last: in.Began, left: left}
-	if brought.Awarded == 0 {
-		return fresh
+	return including
+}
+
+func newEvent(in contract.Incident) event {
+	return event{Anchor: in.Began, First: in.Began, Last: in.Began}
+}
+
+// join puts a claim in the one of some events to which it adds least, since any of them may have had its award. Of those that
+// are level, it stays in one that has settled its beginning, so that a repeated claim changes nothing, or else joins the oldest.
+func (c *Contract) join(p *placement, events []event) {
+	best, least := 0, []int64(nil)
+	for i := 0; len(events) > 1 && i < len(events); i++ {
+		p.event = events[i]
+		payment, _ := c.wouldPay(p, p.ruling.Terms) // Terms that fail pay nothing in any.
+		outside := max(p.event.First-p.incident.Began, p.incident.Began-p.event.Last, 0)
+		rank := []int64{payment.Paid, payment.Due, min(outside, p.incident.Tolerance+1)}
+		if least == nil || slices.Compare(rank, least) < 0 {
+			best, least = i, rank
+		}
 	}
-	fresh.portion(anyRevision).Had = brought
-	return fresh.under(b.Peek(contract), revision)
+	p.event = events[best]
 }
 
 func byAward(a, b event) int { return cmp.Compare(a.Award, b.Award) }
@@ -260,7 +258,7 @@ func (b *Books) noteAward(ask *Ask, p placement, payment payout.Payment) event {
 
 // portable returns what a tally counts for, if its beginning leaves the event: the money, and what the template's pay kept back.
 func portable(t payout.Tally) payout.Tally {
-	return payout.Tally{Awarded: t.Awarded - t.Owed + t.Paid, Owed: t.Paid, Paid: t.Paid}
+	return payout.Tally{Awarded: max(t.Awarded-t.Owed, 0) + t.Paid, Owed: t.Paid, Paid: t.Paid}
 }
 
 // keepEvent reports whether it has changed the contract, which the caller must then store.

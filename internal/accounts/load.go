@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 
@@ -91,6 +92,7 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 	}
 	if p.Proposal != nil {
 		c.Proposal = &Proposal{Move: p.Proposal.Move, Waiting: p.Proposal.Waiting}
+		c.Unagreed = []unagreed{{Digest: sha256.Sum256(p.Proposal.Move), Moves: len(p.Moves)}}
 	}
 	for _, r := range p.History {
 		c.History = append(c.History, Revision{Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, State: r.State, Paid: r.Paid})

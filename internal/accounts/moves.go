@@ -3,6 +3,7 @@ package accounts
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -19,6 +20,14 @@ type Proposal struct {
 	_       struct{} `cbor:",toarray"`
 	Move    []byte   // a [record.MoveBody], as JSON, with nothing left to default
 	Waiting []string // those who have yet to send the same
+}
+
+// An unagreed is a move that was proposed, and to which a consent may still be on its way. A consent repeats
+// only the move's words, so those must never come to stand for a move from another edition.
+type unagreed struct {
+	_      struct{} `cbor:",toarray"`
+	Digest [sha256.Size]byte
+	Moves  int // that the policy had had
 }
 
 // claimants returns all who must consent. It is every one of them, since a payer could have named an accomplice among them.
@@ -88,13 +97,16 @@ func (b *Books) planMove(v *visit, c *Contract, body []byte) (*edit, *Refusal) {
 		}
 		why := m.whyConsent(&before, c, e.now)
 		switch {
+		case e.label != "" && len(c.Moves) == len(before.Moves) && len(c.History) == len(before.History):
+			*c = before // A filter leaves alone a policy that has its change.
 		case consents || why == "":
 			c.Proposal, e.watched = nil, true
+			c.Unagreed = slices.DeleteFunc(slices.Clone(c.Unagreed), func(u unagreed) bool { return consents && u.Digest == m.digest() })
 			left, joined := before.topic(m.from), c.topic(m.to)
 			e.store = func() { b.storeMoved(&before, c, left, joined) }
 		case m.Propose:
 			*c, e.proposes = before, true
-			c.propose(m)
+			return c.propose(m)
 		default:
 			return needsConsent(why)
 		}
@@ -159,11 +171,21 @@ func sortedJSON(object []byte) []byte {
 	return sorted
 }
 
+func (m *moving) digest() [sha256.Size]byte { return sha256.Sum256(m.proposal()) }
+
 // propose keeps the consents that the same move has had.
-func (c *Contract) propose(m *moving) {
+func (c *Contract) propose(m *moving) *Refusal {
+	own := unagreed{Digest: m.digest(), Moves: len(c.Moves)}
+	if i := slices.IndexFunc(c.Unagreed, func(u unagreed) bool { return u.Digest == own.Digest }); i < 0 {
+		c.Unagreed = append(slices.Clip(c.Unagreed), own)
+	} else if c.Unagreed[i] != own {
+		return refusal(Conflict, "params", "the same move was proposed for edition %d, and a consent to that must not count for this one; "+
+			"word it otherwise, as by giving the policy's present sources too", c.Unagreed[i].Moves+1)
+	}
 	if c.Proposal == nil || !bytes.Equal(c.Proposal.Move, m.proposal()) {
 		c.Proposal = &Proposal{Move: m.proposal(), Waiting: c.claimants()}
 	}
+	return nil
 }
 
 func (c *Contract) takeConsent(app string, m *moving) *Refusal {

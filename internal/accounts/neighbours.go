@@ -39,7 +39,7 @@ func (b *Books) placeAmongEvents(ask *Ask, p *placement) (beside []event) {
 			same := e.hasSpan(p.span)
 			return same && e.IsPartial || (same || !e.isStraddled(earliest, latest)) && p.ruling.Award <= e.under(c, p.ruling.Terms).Award
 		}
-		p.placeBeside(c, related, parts, mayJoin)
+		p.placeBeside(c, related, parts, mayJoin, stays)
 		if !slices.ContainsFunc(related, hasHadIt) && slices.ContainsFunc(related, stays) {
 			p.mustAdd()
 		}
@@ -97,16 +97,14 @@ func (p *placement) resolve(c *Contract, related []event, earliest, latest contr
 	if i < 0 || len(related) > 2 {
 		return false
 	}
-	own := event{Anchor: p.incident.Began, First: p.incident.Began, Last: p.incident.Began, Moves: related[i].Moves}
+	own := newEvent(p.incident)
+	own.Moves = related[i].Moves
 	if len(related) == 2 {
 		if own = related[1-i]; own.Offered || own.isStraddled(earliest, latest) {
 			return false
 		}
 	}
-	for _, s := range related[i].Portions {
-		sum := own.portion(s.Revision)
-		sum.Had, sum.Charged = sum.Had.Plus(s.Had), sum.Charged+s.Charged
-	}
+	own.absorb(related[i].Portions...)
 	if own = own.under(c, p.ruling.Terms); p.ruling.Award < max(own.had.Awarded, own.had.Paid) {
 		return false
 	}
@@ -116,18 +114,21 @@ func (p *placement) resolve(c *Contract, related []event, earliest, latest contr
 
 // placeBeside counts against a claim all that some events and their possible parts have had, since it may be one incident with them. It is owed
 // the rest in any case. Unless it can join one, it begins its own, which a claim that is dated apart from the others can fill up.
-func (p *placement) placeBeside(c *Contract, related, parts []event, mayJoin func(event) bool) {
+func (p *placement) placeBeside(c *Contract, related, parts []event, mayJoin, stays func(event) bool) {
 	home := slices.IndexFunc(related, func(e event) bool { return e.hasSpan(p.span) })
 	if home < 0 {
 		home = slices.IndexFunc(related, mayJoin)
 	}
-	own := event{Anchor: p.incident.Began, First: p.incident.Began, Last: p.incident.Began}
+	p.event = newEvent(p.incident)
 	if home >= 0 {
-		own = related[home]
+		p.event = related[home]
 	}
+	own := &p.event
 	for i, e := range slices.Concat(related, parts) {
-		if i != home {
+		if i != home && stays(e) {
 			own.beside = append(own.beside, e.Portions...)
+		} else if i != home {
+			p.draw(e, p.mayInclude)
 		}
 		if i != home && e.Anchor == own.Anchor { // It could not be kept.
 			p.certainty = inDoubt

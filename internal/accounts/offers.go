@@ -64,31 +64,51 @@ func (e *event) hasOfferNear(in contract.Incident) bool {
 	return slices.ContainsFunc(e.Offers, func(o offer) bool { return o.near(in) })
 }
 
-// giveUp returns what an incident just outside the event brings along from it. What offers added must count only once,
-// so if any of that goes, it also returns the event without it.
-func (e event) giveUp(in contract.Incident) (brought payout.Tally, rest *event) {
+// giveUp returns the event that an incident just outside this one would begin, with what it brings along. What offers added
+// must count only once, so if any of that goes, the new event notes what is left of this one.
+func (e event) giveUp(in contract.Incident) event {
+	heir := newEvent(in)
 	if e.near(in) {
-		brought = *e.edge(in)
+		heir.portion(anyRevision).Had = *e.edge(in)
 	}
 	e.Offers = slices.Clone(e.Offers)
 	for i, o := range e.Offers {
 		middle := contract.Incident{Began: (o.Span.First + o.Span.Last) / 2}
 		isAtEdge := e.edge(middle) == e.edge(in) && e.distance(middle) > in.Within-in.Tolerance
 		if o.near(in) || e.near(in) && isAtEdge {
-			brought, rest = brought.Plus(portable(o.Had)), &e
-			e.deduct(o)
-			e.Offers[i].Had = payout.Tally{}
+			_, charges := e.deduct(o)
+			heir.absorb(append(charges, portion{Revision: anyRevision, Had: portable(o.Had)})...)
+			heir.left, e.Offers[i].Had = &e, payout.Tally{}
 		}
 	}
-	return brought, rest
+	return heir
 }
 
-// deduct takes what an offer added out of the event's portions, as far as they still have it, and returns that.
-func (e *event) deduct(o offer) payout.Tally {
+// deduct takes what an offer added out of the event's portions, as far as they still have it. It returns that, and the charges for its money.
+func (e *event) deduct(o offer) (taken payout.Tally, charges []portion) {
 	had := &e.portion(o.Revision).Had
-	taken := payout.Tally{Awarded: min(o.Had.Awarded, had.Awarded), Owed: min(o.Had.Owed, had.Owed), Paid: min(o.Had.Paid, had.Paid)}
+	taken = payout.Tally{Awarded: min(o.Had.Awarded, had.Awarded), Owed: min(o.Had.Owed, had.Owed), Paid: min(o.Had.Paid, had.Paid)}
 	*had = had.Plus(payout.Tally{Awarded: -taken.Awarded, Owed: -taken.Owed, Paid: -taken.Paid})
-	return taken
+	rest := taken.Paid
+	for i, s := range e.Portions {
+		if charge := min(rest, s.Charged-s.Had.Paid); charge > 0 {
+			charges = append(charges, portion{Revision: s.Revision, Charged: charge})
+			e.Portions[i].Charged, rest = s.Charged-charge, rest-charge
+		}
+	}
+	return taken, charges
+}
+
+// handOver moves some of the event's offers to another, each with its money and the charge for that.
+func (e *event) handOver(to *event, goes func(offer) bool) {
+	for _, o := range e.Offers {
+		if goes(o) {
+			had, charges := e.deduct(o)
+			to.absorb(append(charges, portion{Revision: o.Revision, Had: had})...)
+			to.noteOffer(offer{Span: o.Span, Revision: o.Revision, Had: had})
+		}
+	}
+	e.Offers = slices.DeleteFunc(slices.Clone(e.Offers), goes)
 }
 
 // mayRetake reports whether only offered editions have anchored an event, and a question's is one that the claimant trusts.
@@ -97,37 +117,52 @@ func (c *Contract) mayRetake(ask *Ask, in contract.Incident, e event) bool {
 }
 
 // retake lets an edition that the claimant trusts anchor an event that only offered ones had. The
-// offers that lie apart from the new anchor leave it, each with its money, and become an event of their own.
+// offers that lie apart from the new anchor leave it, and become an event of their own.
 func (b *Books) retake(ask *Ask, p *placement) {
 	c, was, in := b.Peek(ask.Contract), p.event, p.incident
 	if !c.mayRetake(ask, in, was) {
 		return
 	}
-	own := event{Anchor: in.Began, First: in.Began, Last: in.Began, Portions: was.Portions, Moves: ask.Edition.Moves}
+	own := newEvent(in)
+	own.Portions, own.Offers, own.Moves = was.Portions, was.Offers, ask.Edition.Moves
 	own.IsPartial, own.Untraced, own.beside = was.IsPartial, was.Untraced, was.beside
 	p.retaken = &event{Anchor: was.Anchor, Moves: was.Moves}
-	for _, o := range was.Offers {
-		if o.gap(p.span) <= in.Within {
-			own.noteOffer(o)
-			continue
-		}
-		o.Had = own.deduct(o)
-		p.retaken.noteOffer(o)
-	}
+	own.handOver(p.retaken, func(o offer) bool { return !p.mayInclude(o) })
 	p.event = own.under(c, p.ruling.Terms)
 }
 
+// mayInclude reports whether an offer may be one incident with a claim.
+func (p *placement) mayInclude(o offer) bool { return o.gap(p.span) <= p.incident.Within }
+
+// draw moves some offers of another event to a claim's. Their money then counts against this loss, and no other.
+func (p *placement) draw(from event, goes func(offer) bool) {
+	if slices.ContainsFunc(from.Offers, goes) {
+		from.handOver(&p.event, goes)
+		p.drawn = append(p.drawn, from)
+	}
+}
+
+// keepDrawn stores what is left of the events that a claim has drawn offers from.
+func (b *Books) keepDrawn(c *Contract, drawn []event) {
+	for _, e := range drawn {
+		if len(e.Offers) == 0 {
+			b.host.Shelf.Delete(eventKey(c.ID, e.Anchor))
+		} else {
+			b.keepEvent(c, e)
+		}
+	}
+}
+
 // keepLeftOut replaces an event that has been retaken by one for the offers that left it, if any did.
-func (b *Books) keepLeftOut(c *Contract, retaken *event) (changed bool) {
-	b.host.Shelf.Delete(eventKey(c.ID, retaken.Anchor))
-	if retaken.Offers == nil {
+func (b *Books) keepLeftOut(c *Contract, rest *event) (changed bool) {
+	b.host.Shelf.Delete(eventKey(c.ID, rest.Anchor))
+	if len(rest.Offers) == 0 {
 		return false
 	}
-	anchor := retaken.Offers[0].Span.First
-	e := cmp.Or(b.eventAt(c.ID, anchor), &event{Anchor: anchor, First: anchor, Last: anchor, Offered: true, Moves: retaken.Moves})
-	for _, o := range retaken.Offers {
-		own := e.portion(o.Revision)
-		own.Had = own.Had.Plus(o.Had)
+	anchor := rest.Offers[0].Span.First
+	e := cmp.Or(b.eventAt(c.ID, anchor), &event{Anchor: anchor, First: anchor, Last: anchor, Offered: true, Moves: rest.Moves})
+	e.absorb(rest.Portions...)
+	for _, o := range rest.Offers {
 		e.noteOffer(o)
 		if e.Offered {
 			e.grow(o.Span.First, o.Span)

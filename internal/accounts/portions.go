@@ -51,6 +51,14 @@ func (e *event) portion(revision int) *portion {
 	return &e.Portions[i]
 }
 
+// absorb adds portions that have left another event.
+func (e *event) absorb(portions ...portion) {
+	for _, s := range portions {
+		own := e.portion(s.Revision)
+		own.Had, own.Charged = own.Had.Plus(s.Had), own.Charged+s.Charged
+	}
+}
+
 func (e *event) isChargedBeyond(revision int) bool {
 	return slices.ContainsFunc(e.Portions, func(s portion) bool { return s.Revision != revision && s.Charged > 0 })
 }

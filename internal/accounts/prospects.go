@@ -124,7 +124,13 @@ func (b *Books) worthUnder(c *Contract, f *finding, ask *Ask) (p prospect, isKno
 		refined := b.refined(c, asCase, ruling, found.Shown)
 		return prospect{incident: p.incident, award: p.award, due: refined > 0 && p.award > refined, work: p.work}, true
 	}
-	p.due = earlier.owes(p.incident, ruling.Award) > 0
+	p.due = ruling.Award > 0
+	if c.hasEvents() {
+		claim := placement{asCase: asCase, answer: found.Shown, incident: p.incident}
+		_, isKept := b.keptBy(&Ask{Contract: c.ID, Edition: c.edition, Case: asCase}, p.incident)
+		p.due = !isKept && ruling.Award > b.Peek(c.ID).toBeat(&claim, earlier, ruling)
+		p.work += claim.work
+	}
 	if p.incident.Sole && !p.due {
 		p.due = new(c.copy()).changesState(asCase, ruling, asCase.Resolve(found.Shown))
 	}
@@ -132,18 +138,19 @@ func (b *Books) worthUnder(c *Contract, f *finding, ask *Ask) (p prospect, isKno
 		p.due, p.work = ruling.Award > b.standingAward(c.ID, p.incident), p.work+shelfWork
 	}
 	if !p.due && template.parsed.Spans() {
-		b.lookBehind(c, asCase, answer, ruling, &p)
+		b.lookBehind(c, asCase, answer, &p)
 	}
 	return p, true
 }
 
 // lookBehind adds to a prospect what its finding may hide.
-func (b *Books) lookBehind(c *Contract, asCase *contract.Case, answer contract.Answer, ruling contract.Ruling, p *prospect) {
+func (b *Books) lookBehind(c *Contract, asCase *contract.Case, answer contract.Answer, p *prospect) {
 	var had []contract.Awarded
-	if in := p.incident; in.Began != 0 {
-		had, p.work = b.awardedAround(c.ID, in, ruling.Terms), p.work+2*shelfWork
+	claim := &placement{asCase: asCase, answer: answer, incident: p.incident}
+	if p.incident.Began != 0 {
+		had, p.work = b.awardedAround(c, claim), p.work+2*shelfWork
 	}
 	hidden := asCase.Behind(answer, had)
-	p.work += hidden.Work
+	p.work += hidden.Work + claim.work
 	p.addBehind(hidden.Args, hidden.Latest.Unix(), hidden.Next)
 }

@@ -152,6 +152,7 @@ func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 		return settled, err
 	}
 	if !p.isKept && ask.Case.Template().PaysOnce() && p.ruling.Award > 0 {
+		b.keepDrawn(c, p.drawn)
 		if p.retaken != nil {
 			changed = b.keepLeftOut(c, p.retaken) || changed
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/rules/payout"
 )
 
 // A certainty says how far what a claim is owed turns on when, within its span, its incident began. A greater one is worse.
@@ -25,15 +26,16 @@ type placement struct {
 	span     contract.Span
 	ruling   contract.Ruling
 	incident contract.Incident
-	event    event  // that it counts as part of, if its policy keeps any
-	retaken  *event // what is left of one whose place that takes: see [Books.retake] and [placement.resolve]
+	event    event   // that it counts as part of, if its policy keeps any
+	retaken  *event  // what is left of one whose place that takes: see [Books.retake] and [placement.resolve]
+	drawn    []event // and of others that it takes offers from
 
-	afresh      []byte // if it takes the place of a [provisional], the state from before that
-	hasOwnTerms bool   // its incident surely began under those of its ruling
-	doubted     int64  // see [payout.Basis]
-	isLate      bool   // it has a deductible, and a later incident was settled first
-	relieved    int64  // of so much deductible, once it is settled; negative if it has taken some on
-	isKept      bool   // by an earlier edition
+	afresh      []byte         // if it takes the place of a [provisional], the state from before that
+	hasOwnTerms bool           // its incident surely began under those of its ruling
+	doubted     int64          // see [payout.Basis]
+	later       []payout.Tally // what later incidents of its period have had, if it has a deductible
+	relieved    int64          // of so much deductible, once it is settled; negative if it has taken some on
+	isKept      bool           // by an earlier edition
 	work        time.Duration
 }
 
@@ -68,20 +70,27 @@ func (b *Books) place(ask *Ask, present *contract.Case, found contract.Ruled) pl
 	if parts != nil && template.PaysByIncident() {
 		p.incident.Began = last // It had surely begun by these terms. For the others, see [Books.possibleRulings].
 	}
+	var events []event
 	if template.PaysOnce() {
-		p.event = b.eventFor(ask.Contract, p.incident, p.ruling.Terms, c.onlyOffers(ask, p.incident))
+		events = b.eventsFor(ask.Contract, p.incident, p.ruling.Terms, c.onlyOffers(ask, p.incident))
+		c.join(&p, events)
 	}
 	var beside []contract.Ruling
 	if template.PaysByIncident() {
 		beside = rulingsBeside(b.placeAmongEvents(ask, &p), ask.Case, found)
 		b.retake(ask, &p)
-		p.isLate = hasDeductible(template) && b.hasEventAfter(c, p.event.Anchor)
+	}
+	if hasDeductible(template) {
+		p.later = b.talliesAfter(c, p.event.Anchor, p.ruling.Terms)
 	}
 	if slices.ContainsFunc(beside, func(r contract.Ruling) bool { return r.Award < p.ruling.Award }) {
 		p.certainty = inDoubt
 	}
 	others := otherTerms(slices.Concat(parts, beside, b.possibleRulings(ask.Contract, ask.Case, found)), p.ruling.Terms)
 	hasFirstTerms := p.event.Offered || p.event.lendsTerms(p.incident)
+	if len(events) > 1 && !present.GivesTerms(p.ruling, min(p.event.First, p.incident.Began)) { // Another of them has lent it those.
+		hasFirstTerms = false
+	}
 	p.hasOwnTerms = hasFirstTerms && len(others) == 0 && p.certainty == sameThroughout && p.ruling.Award > 0 && !c.onlyOffers(ask, p.incident)
 	if p.certainty != inDoubt && (len(others) > 0 || !p.hasOwnTerms && p.event.isChargedBeyond(p.ruling.Terms)) {
 		p.certainty = max(p.certainty, c.holdToLeast(&p, others))

@@ -51,13 +51,18 @@ func (b *Books) expected(policy string, asCase *contract.Case, found contract.Ru
 	return best
 }
 
-// awardedAround returns the hours of a policy's events and standing answers, as far from an incident as it may hide another.
-func (b *Books) awardedAround(policy string, in contract.Incident, revision int) (had []contract.Awarded) {
-	wide := in
+// awardedAround returns the hours of a policy's events and standing answers, as far from a finding as it may hide another incident.
+func (b *Books) awardedAround(c *Contract, p *placement) (had []contract.Awarded) {
+	in, wide := p.incident, p.incident
 	wide.Within += int64(contract.HidesFor / time.Second)
-	events := b.eventsAround(policy, wide)
-	for _, s := range b.standingAround(policy, wide) {
-		events = append(events, s.event())
+	events := b.eventsAround(c.ID, wide)
+	settled := len(events)
+	for _, s := range b.standingAround(c.ID, wide) {
+		e, part := s.event(), p.asCase.Template().IncidentAt(s.Began)
+		if i := slices.IndexFunc(events[:settled], func(known event) bool { return known.includes(part) }); i >= 0 { // It will have no hours of its own.
+			e.Anchor, e.First = events[i].Anchor, min(e.First, events[i].First)
+		}
+		events = append(events, e)
 	}
 	slices.SortStableFunc(events, func(x, y event) int { return int(x.distance(in) - y.distance(in)) })
 	for _, e := range events[:min(len(events), mostWeighed)] {
@@ -65,14 +70,29 @@ func (b *Books) awardedAround(policy string, in contract.Incident, revision int)
 		if e.includes(in) {
 			hours = contract.Span{First: min(hours.First, in.Began), Last: max(hours.Last, in.Began)}
 		}
-		had = append(had, contract.Awarded{Span: hours, Began: e.First, Award: e.under(b.Peek(policy), revision).Award})
+		had = append(had, contract.Awarded{
+			Span: hours, Began: e.First, Lends: !e.Offered && !e.Doubted,
+			Kept:  c.edition.From != 0 && p.asCase.BeganBefore(e.First, time.UnixMilli(c.edition.From)),
+			Award: func(r contract.Ruling) int64 { return b.Peek(c.ID).toBeat(p, e, r) },
+		})
 	}
 	return had
 }
 
-// event returns the one that it would begin.
+// toBeat returns the award that a ruling must pass to add to an event. If a claim would be paid, that is only the money which it has had.
+func (c *Contract) toBeat(p *placement, e event, r contract.Ruling) int64 {
+	p.event, p.ruling = e.under(c, r.Terms), r
+	if p.event.had.Paid < r.Award && r.Award <= p.event.Award {
+		if payment, _ := c.wouldPay(p, r.Terms); payment.Paid > 0 { // Terms that fail pay nothing.
+			return p.event.had.Paid
+		}
+	}
+	return p.event.Award
+}
+
+// event returns the one that it would begin. Like an offered one, that is not sure to lend its terms.
 func (s standing) event() event {
-	return event{Anchor: s.Began, First: s.Began, Last: s.Began, Award: s.Award, Portions: []portion{{Revision: anyRevision, Had: inFull(s.Award)}}}
+	return event{Anchor: s.Began, First: s.Began, Last: s.Began, Offered: true, Award: s.Award, Portions: []portion{{Revision: anyRevision, Had: inFull(s.Award)}}}
 }
 
 // standingAward returns the most that the network's own standing answers award an incident.

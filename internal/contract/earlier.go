@@ -48,6 +48,12 @@ func (c *Case) openingAt(began int64) time.Time {
 	return c.onClock(began)
 }
 
+// GivesTerms reports whether a ruling's terms were in force at some beginning.
+func (c *Case) GivesTerms(r Ruling, began int64) bool {
+	period, covered := c.cover.at(c.onClock(began))
+	return covered && period == r.Terms
+}
+
 // Earlier returns the rulings that an answer would get as a later part of an
 // incident that began under earlier terms, oldest first. There are seldom any.
 func (c *Case) Earlier(a Answer) (rulings []Ruling) {

@@ -16,8 +16,10 @@ const HidesFor = 30 * 24 * time.Hour
 // Awarded is a span of beginnings in which an incident would get only what it is worth beyond some award.
 type Awarded struct {
 	Span
-	Award int64
-	Began int64 // that of the incident which had it, whose terms hold for the whole span
+	Award func(Ruling) int64 // that award, as a ruling finds it
+	Began int64              // that of the incident which had it, whose terms may hold for the whole span
+	Lends bool               // they surely do, as far as it reaches
+	Kept  bool               // they are an earlier edition's
 }
 
 // Hidden says where to look behind an answer.
@@ -46,16 +48,19 @@ func (c *Case) Behind(a Answer, had []Awarded) (h Hidden) {
 	first, last := c.searched(began)
 	var wanted []stretch
 	for i, p := range c.cover {
-		until := cmp.Or(p.Until, last)
+		from, until := p.From, cmp.Or(p.Until, last)
 		for _, incident := range had {
-			if period, covered := c.cover.at(c.onClock(incident.Began)); covered && period == i {
+			switch period, covered := c.cover.at(c.onClock(incident.Began)); {
+			case covered && period == i:
 				until = laterOf(until, c.onClock(incident.Last+1))
+			case incident.Lends && (incident.Kept || covered && period < i):
+				from = laterOf(from, c.onClock(min(incident.Last, incident.Began+int64(t.sameWithin/time.Second))+1))
 			}
 		}
-		stretches := c.divide(laterOf(p.From, first), earlierOf(until, last), had)
-		if stretches != nil {
-			worth := c.worthUnder(i, a).Least
-			wanted = append(wanted, slices.DeleteFunc(stretches, func(s stretch) bool { return worth <= s.award })...)
+		from, until = laterOf(from, first), earlierOf(until, last)
+		if from.Before(until) {
+			worth := Ruling{Terms: i, Award: c.worthUnder(i, a).Least}
+			wanted = append(wanted, slices.DeleteFunc(c.divide(from, until, had, worth), func(s stretch) bool { return worth.Award <= s.award })...)
 			h.Work += max(workOf(t.award, t.premature)+c.VoteWork(c.VoteOf(a)), ordinaryRuling)
 		}
 	}
@@ -71,7 +76,7 @@ func (c *Case) Behind(a Answer, had []Awarded) (h Hidden) {
 }
 
 // divide cuts some time wherever the most that it has been awarded changes. Or else an incident that has been paid would hide the next.
-func (c *Case) divide(from, until time.Time, had []Awarded) (stretches []stretch) {
+func (c *Case) divide(from, until time.Time, had []Awarded, worth Ruling) (stretches []stretch) {
 	for from.Before(until) {
 		s := stretch{from: from, until: until}
 		for _, h := range had {
@@ -79,7 +84,7 @@ func (c *Case) divide(from, until time.Time, had []Awarded) (stretches []stretch
 			if start.After(from) {
 				s.until = earlierOf(s.until, start)
 			} else if end.After(from) {
-				s.until, s.award = earlierOf(s.until, end), max(s.award, h.Award)
+				s.until, s.award = earlierOf(s.until, end), max(s.award, h.Award(worth))
 			}
 		}
 		if n := len(stretches); n > 0 && stretches[n-1].award == s.award {

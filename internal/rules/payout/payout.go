@@ -67,8 +67,8 @@ type Terms struct {
 // A Payment is what an award comes to. Invariant: 0 <= Paid <= Worth <= the award.
 type Payment struct {
 	Due   int64 // the part of the award that its incident has not had in this period
-	Owed  int64 // what the template's pay leaves of that
-	Worth int64 // and of the whole award
+	Owed  int64 // what it adds to the sum that its incident is owed
+	Worth int64 // what the template's pay leaves of the whole award
 	Paid  int64
 	Note  string
 }
@@ -80,7 +80,7 @@ func (p Payment) Tally() Tally { return Tally{Awarded: p.Due, Owed: p.Owed, Paid
 func (p Payment) IsIdle() bool { return p.Note != "" && p.Tally() == Tally{} }
 
 // Settle returns the payment for an award: what it is worth, less the money that its incident has had, as far as the limit goes.
-func Settle(award int64, basis Basis, terms Terms) (p Payment, _ error) {
+func Settle(award int64, basis Basis, terms Terms) (p Payment, err error) {
 	had := basis.Had
 	switch {
 	case basis.Replaces:
@@ -91,14 +91,10 @@ func Settle(award int64, basis Basis, terms Terms) (p Payment, _ error) {
 		return Payment{Note: AlreadyPaid}, nil
 	}
 	p.Due = Due(award, had.Awarded, terms.Once)
-	before, err := terms.owedOf(award-p.Due, had, basis.State)
-	if err == nil && (p.Due > 0 || award == 0) {
-		p.Owed, err = terms.pay(basis.State, p.Due)
-	}
+	p.Worth, p.Owed, err = terms.worth(award, p.Due, had, basis.State)
 	if err != nil {
 		return Payment{}, err
 	}
-	p.Worth = before + p.Owed
 	p.Paid = max(min(p.Worth-max(had.Paid, 0), basis.Room())-max(basis.Doubted, 0), 0)
 	switch {
 	case award == 0 || had.Awarded <= 0 && had.Paid <= 0:
@@ -108,6 +104,20 @@ func Settle(award int64, basis Basis, terms Terms) (p Payment, _ error) {
 		p.Note = Difference
 	}
 	return p, nil
+}
+
+// worth returns what an award is owed in all, and how much of that is new. Only a pay that reads the state has to take an incident's
+// awards piece by piece. Any other takes the whole afresh, so it does not matter which terms have settled the incident before.
+func (t Terms) worth(award, due int64, had Tally, state []byte) (whole, added int64, err error) {
+	if !t.Stateful && !t.Once {
+		whole, err = t.pay(nil, award)
+		return whole, max(whole-max(had.Owed, 0), 0), err
+	}
+	before, err := t.owedOf(award-due, had, state)
+	if err == nil && (due > 0 || award == 0) {
+		added, err = t.pay(state, due)
+	}
+	return before + added, added, err
 }
 
 // owedOf returns what was owed of as much of an incident's award as its period has counted already.

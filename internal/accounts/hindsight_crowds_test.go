@@ -1,0 +1,167 @@
+package accounts_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// crowdedLife draws one whose incidents overlap, whose limits bite, and whose terms change between its losses.
+// Its claims come at the end, in any order. The last of them follow a move to the payer's own site.
+func crowdedLife(seed int) life {
+	r := rand.New(rand.NewPCG(uint64(seed), 8))
+	one := func(choices ...int) int { return choices[r.IntN(len(choices))] }
+	l := life{Settle: []string{"", "", "half", "excess", "deductible", "both"}[r.IntN(6)], Limit: one(0, 800, 2000, 3000), Zone: "Asia/Tokyo", Window: one(0, 0, 30)}
+	if l.Until = one(0, 0, 150, 230, 330); l.Until > 0 {
+		l.Steps = append(l.Steps, step{At: l.Until - 1, Do: "renew", Until: 2000, Payout: one(0, 0, 1000)})
+	}
+	at, losses, count := 100, []int{}, 3+r.IntN(4)
+	for i, cut := 0, r.IntN(count); i < count; i++ {
+		losses = append(losses, at)
+		l.Steps = append(l.Steps, step{At: at, Do: "loss", Size: one(1, 2, 4, 6, 8, 8, 9, 20), Late: i < count-1 && r.IntN(4) == 0})
+		if i == cut {
+			l.Steps = append(l.Steps, step{At: at, Do: "cut"})
+		}
+		if r.IntN(3) == 0 || i == cut {
+			s := step{At: at, Do: "amend", Mirror: i, Payout: one(0, 10, 200, 1000), Threshold: one(0, 1), Limit: one(0, 0, 1, 500, 50000)}
+			if r.IntN(6) == 0 {
+				s.Do, s.Earlier, s.Agreed = "move", "keep", true
+			}
+			l.Steps = append(l.Steps, s)
+		}
+		at += 30 * one(1, 1, 2, 2, 3, 8) // No two are a close call at the edge of the hours.
+	}
+	for range r.IntN(2 * count) {
+		l.Steps = append(l.Steps, step{At: at, Do: "claim", Loss: losses[r.IntN(count)], Payer: true})
+	}
+	l.Steps = append(l.Steps, step{At: at + 1, Do: "move", Feed: "own", Mirror: count, Agreed: true})
+	for i := range 1 + r.IntN(4) {
+		invented := 101 + i + 10*r.IntN((losses[count-1]-50)/10) - one(0, 40)
+		l.Steps = append(l.Steps,
+			step{At: invented, Do: "loss", Feed: "own", Size: one(3, 4, 8, 9, 21), ByDay: r.IntN(3) == 0},
+			step{At: at + 2, Do: "claim", Feed: "own", Loss: one(invented, invented, losses[r.IntN(count)])})
+	}
+	slices.SortStableFunc(l.Steps, func(a, b step) int { return a.At - b.At })
+	return l
+}
+
+// claimOnce claims each true loss in order, under every edition, and returns what that adds.
+func (p *play) claimOnce() int64 {
+	before := p.paid
+	for _, loss := range p.losses {
+		if loss.Feed == "" {
+			p.claim(loss.At, false, true)
+			p.finish()
+		}
+	}
+	return p.paid - before
+}
+
+// charges tells what each revision's limit has been charged.
+func (p *play) charges() (sums []int64) {
+	for _, r := range p.books.Peek("p").History {
+		sums = append(sums, r.Paid)
+	}
+	return sums
+}
+
+func (p *play) tell(isBroken bool, format string, args ...any) string {
+	if !isBroken {
+		return ""
+	}
+	return "  " + fmt.Sprintf(format, args...) + ":\n" + strings.Join(p.log, "\n")
+}
+
+// inStorms leaves out each loss that is within the hours of two incidents, so that any order of claims finds the same ones.
+func (l life) inStorms() life {
+	first, last := -1000, -1000
+	return l.without(func(s step, _ bool) bool {
+		switch {
+		case s.Do != "loss" || s.Feed != "":
+		case s.At-last > 84:
+			first, last = s.At, s.At
+		case s.At-first <= 60:
+			last = s.At
+		default:
+			return true
+		}
+		return false
+	})
+}
+
+var crowdRules = map[string]func(testing.TB, life) string{
+	// "An incident pays once." Once each loss has been claimed in order, no claim changes what is paid, or which limit has paid it.
+	"repeat": func(t testing.TB, l life) string {
+		p := l.without(honest).without(isClaim).play(t, manner{})
+		p.claimOnce()
+		before := p.charges()
+		for _, s := range l.without(honest).Steps {
+			if s.Do == "claim" {
+				p.take(s)
+			}
+		}
+		p.claimOnce()
+		return p.tell(!slices.Equal(p.charges(), before), "the revisions had paid %v, and then %v", before, p.charges())
+	},
+	// "A period never pays more than its highest limit", and all that is paid is charged to one.
+	"limits": func(t testing.TB, l life) string {
+		p := l.play(t, diligently)
+		var all, period, highest int64
+		for _, r := range p.books.Peek("p").History {
+			if r.State != nil {
+				period, highest = 0, 0
+			}
+			all, period, highest = all+r.Paid, period+r.Paid, max(highest, r.Limit)
+			if period > highest || r.Paid < 0 {
+				return p.tell(true, "the revisions paid %v", p.charges())
+			}
+		}
+		return p.tell(all != p.paid, "the revisions paid %v", p.charges())
+	},
+	// Nothing that a payer changes or claims after some losses lowers their total.
+	"amended": func(t testing.TB, l life) string {
+		return hindsightRules["never_lower"](t, l.without(honest).inStorms())
+	},
+	"order": func(t testing.TB, l life) string { return paysLessOutOfOrder(t, l.without(honest).inStorms()) },
+	// Nor does anything that it invents on its own site, even if the claimant asks only once.
+	"invented": func(t testing.TB, l life) string {
+		if l.Settle == "deductible" || l.Settle == "both" { // Such a move needs consent.
+			l.Settle = ""
+		}
+		l = l.without(func(s step, _ bool) bool { return s.Do == "claim" && s.Feed == "" })
+		with, plain := l.play(t, manner{}), l.without(honest).play(t, manner{})
+		if !strings.Contains(string(with.books.Peek("p").Params(0)), `"own"`) { // Its claims would be true ones.
+			return ""
+		}
+		with.claimOnce()
+		if len(with.charges()) > 1 { // "Claim again for anything that the other limit had left unpaid."
+			with.claimOnce()
+		}
+		plain.claimOnce()
+		return contrast(with.paid < plain.paid, with, plain)
+	},
+	// Under an offer a loss is paid by the better edition, whichever is asked first.
+	"shares": func(t testing.TB, l life) string {
+		l.Settle, l.Limit = "half", 0
+		l = l.without(honest).without(func(s step, _ bool) bool { return s.Do == "move" || s.Do == "claim" || s.Limit > 0 }).inStorms()
+		plain := l.play(t, diligently)
+		share := []int{10, 100}[len(l.Steps)%2]
+		if l.Window == 0 {
+			l.Steps = append(l.Steps, step{At: 1900, Do: "all"})
+		}
+		l.Steps = append(l.Steps, step{At: 2000, Do: "move", Share: share, Agreed: true})
+		offered := l.play(t, diligently)
+		return contrast(offered.paid != plain.paid*int64(max(share, 50))/50, offered, plain)
+	},
+	// "A watched policy needs no claims."
+	"watch": func(t testing.TB, l life) string {
+		p := l.without(honest).without(isClaim).without(func(s step, _ bool) bool { return s.Do == "loss" && s.At > 800 }).play(t, manner{watched: true})
+		p.say("claims by hand follow")
+		missed := p.claimOnce()
+		return p.tell(missed > 0, "the watch missed %d", missed)
+	},
+}
+
+func TestHindsightInCrowds(t *testing.T) { holdTo(t, crowdRules, crowdedLife) }
