@@ -130,7 +130,7 @@ var crowdRules = map[string]func(testing.TB, life) string{
 		if l.Settle == "deductible" || l.Settle == "both" { // Such a move needs consent.
 			l.Settle = ""
 		}
-		l = l.without(func(s step, _ bool) bool { return s.Do == "claim" && s.Feed == "" })
+		l = l.without(func(s step, _ bool) bool { return s.Do == "claim" && s.Feed == "" || s.Earlier == "keep" }) // After a keep the true sites are asked too.
 		with, plain := l.play(t, manner{}), l.without(honest).play(t, manner{})
 		if !strings.Contains(string(with.books.Peek("p").Params(0)), `"own"`) { // Its claims would be true ones.
 			return ""

@@ -243,6 +243,9 @@ func (l life) shrink(breaks func(life) string) life {
 		}
 		for i := range l.Steps {
 			for _, field := range strings.Fields("Late ByDay Share Payer Appealed Shift Payout Threshold Limit Deductible From Until To Feed Earlier Agreed") {
+				if field == "Feed" && l.Steps[i].Feed == "own" && !l.Steps[i].changes() { // It would come true.
+					continue
+				}
 				try(func(l *life) { reflect.ValueOf(&l.Steps[i]).Elem().FieldByName(field).SetZero() })
 			}
 		}

@@ -249,6 +249,8 @@ func (b *Books) noteAward(ask *Ask, p placement, payment payout.Payment) event {
 		e.noteOffer(offer{Span: p.span, Revision: p.ruling.Terms, Had: added})
 	} else if e.distance(in) > in.Within-in.Tolerance {
 		*e.edge(in) = e.edge(in).Plus(portable(added))
+	} else {
+		e.confirm(payout.Tally{Awarded: p.ruling.Award, Owed: payment.Worth, Paid: payment.Worth})
 	}
 	if !isOffered || e.Offered {
 		e.grow(in.Began, p.span)

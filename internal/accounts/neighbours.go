@@ -50,7 +50,10 @@ func (b *Books) placeAmongEvents(ask *Ask, p *placement) (beside []event) {
 		if !same && !e.isStraddled(earliest, latest) {
 			continue
 		}
-		p.event = slices.MaxFunc([]event{e.under(c, p.ruling.Terms), p.event}, byAward)
+		other := e.under(c, p.ruling.Terms)
+		if other.Award >= p.event.Award {
+			p.event, p.drawn = other, nil
+		}
 		if !same {
 			p.certainty = max(p.certainty, leastIsKnown)
 		}
@@ -108,7 +111,7 @@ func (p *placement) resolve(c *Contract, related []event, earliest, latest contr
 	if own = own.under(c, p.ruling.Terms); p.ruling.Award < max(own.had.Awarded, own.had.Paid) {
 		return false
 	}
-	p.event, p.retaken = own, &event{Anchor: related[i].Anchor}
+	p.event, p.retaken, p.drawn = own, &event{Anchor: related[i].Anchor}, nil
 	return true
 }
 
@@ -119,7 +122,7 @@ func (p *placement) placeBeside(c *Contract, related, parts []event, mayJoin, st
 	if home < 0 {
 		home = slices.IndexFunc(related, mayJoin)
 	}
-	p.event = newEvent(p.incident)
+	p.event, p.drawn = newEvent(p.incident), nil
 	if home >= 0 {
 		p.event = related[home]
 	}

@@ -55,6 +55,14 @@ func (e *event) noteOffer(o offer) {
 	known.Had = known.Had.Plus(o.Had)
 }
 
+// confirm takes what a trusted claim is worth. So much has been counted against this loss, and no offer may take it away to another.
+func (e *event) confirm(worth payout.Tally) {
+	e.Offers = slices.Clone(e.Offers)
+	for i, o := range e.Offers {
+		e.Offers[i].Had = o.Had.UpTo(e.had.Beyond(worth))
+	}
+}
+
 // near reports whether an incident cannot be told from an offer.
 func (o offer) near(in contract.Incident) bool {
 	return o.gap(contract.Span{First: in.Began, Last: in.Began}) <= in.Tolerance
@@ -87,8 +95,8 @@ func (e event) giveUp(in contract.Incident) event {
 // deduct takes what an offer added out of the event's portions, as far as they still have it. It returns that, and the charges for its money.
 func (e *event) deduct(o offer) (taken payout.Tally, charges []portion) {
 	had := &e.portion(o.Revision).Had
-	taken = payout.Tally{Awarded: min(o.Had.Awarded, had.Awarded), Owed: min(o.Had.Owed, had.Owed), Paid: min(o.Had.Paid, had.Paid)}
-	*had = had.Plus(payout.Tally{Awarded: -taken.Awarded, Owed: -taken.Owed, Paid: -taken.Paid})
+	taken = o.Had.UpTo(*had)
+	*had = had.Beyond(taken)
 	rest := taken.Paid
 	for i, s := range e.Portions {
 		if charge := min(rest, s.Charged-s.Had.Paid); charge > 0 {
@@ -129,6 +137,22 @@ func (b *Books) retake(ask *Ask, p *placement) {
 	p.retaken = &event{Anchor: was.Anchor, Moves: was.Moves}
 	own.handOver(p.retaken, func(o offer) bool { return !p.mayInclude(o) })
 	p.event = own.under(c, p.ruling.Terms)
+}
+
+// joinTrusted is [Contract.join], but no offered event takes a trusted claim out of another. It only gives up what it has had for that beginning.
+func (c *Contract) joinTrusted(ask *Ask, p *placement, events []event) {
+	isOffered := func(e event) bool { return c.mayRetake(ask, p.incident, e) }
+	if !slices.ContainsFunc(events, isOffered) || !slices.ContainsFunc(events, func(e event) bool { return !e.Offered }) {
+		c.join(p, events)
+		return
+	}
+	c.join(p, slices.DeleteFunc(slices.Clone(events), isOffered))
+	for _, e := range events {
+		if isOffered(e) {
+			p.draw(e, func(o offer) bool { return o.near(p.incident) })
+		}
+	}
+	p.event = p.event.under(c, p.ruling.Terms)
 }
 
 // mayInclude reports whether an offer may be one incident with a claim.

@@ -51,6 +51,18 @@ func TestOneOfferedPaymentDeniesOneLossAtMost(t *testing.T) {
 	p.wantPaid(4100)
 }
 
+func TestAnOfferThatOneLossHasHadIsNotHeldAgainstTheNext(t *testing.T) {
+	p := life{Steps: []step{
+		loss(340, 4), {At: 421, Do: "loss", Size: 4, Feed: "own", ByDay: true}, loss(430, 8), {At: 491, Do: "move", Feed: "own"}, payerClaims(492, 421),
+	}}.play(t, manner{})
+	p.claimOnce()
+	p.wantPaid(1200)
+}
+
+func TestAnOfferTakesNoLossOutOfItsIncident(t *testing.T) {
+	life{Steps: []step{loss(430, 4), loss(460, 8), loss(520, 9), {At: 581, Do: "move", Feed: "own"}, payerClaims(582, 520)}}.play(t, diligently).wantPaid(1700)
+}
+
 func TestTheBetterEditionsShareIsPaid(t *testing.T) {
 	life{Settle: "half", Steps: []step{loss(100, 20), {At: 200, Do: "move", Share: 10, Agreed: true}}}.play(t, diligently).wantPaid(1000)
 	for _, earlier := range []string{"offer", "replace"} {

@@ -73,7 +73,7 @@ func (b *Books) place(ask *Ask, present *contract.Case, found contract.Ruled) pl
 	var events []event
 	if template.PaysOnce() {
 		events = b.eventsFor(ask.Contract, p.incident, p.ruling.Terms, c.onlyOffers(ask, p.incident))
-		c.join(&p, events)
+		c.joinTrusted(ask, &p, events)
 	}
 	var beside []contract.Ruling
 	if template.PaysByIncident() {

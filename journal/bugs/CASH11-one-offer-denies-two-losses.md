@@ -9,3 +9,6 @@ Found by a tester of payments.
 **Fix.** A claim under a trusted edition counts an offer's money only by moving it to its own event.
 
 **Test.** `TestOneOfferedPaymentDeniesOneLossAtMost`, and the rule `invented` of `TestHindsightInCrowds`.
+
+That rule then found two more. An offer that one true loss had been held to could still leave for the next, so a trusted claim now pins as much as it is worth
+(`TestAnOfferThatOneLossHasHadIsNotHeldAgainstTheNext`). And an offered event could take a true loss out of its incident, so a trusted claim now prefers a trusted event (`TestAnOfferTakesNoLossOutOfItsIncident`).

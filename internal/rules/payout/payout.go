@@ -43,6 +43,16 @@ func (t Tally) Plus(o Tally) Tally {
 	return Tally{Awarded: t.Awarded + o.Awarded, Owed: t.Owed + o.Owed, Paid: t.Paid + o.Paid}
 }
 
+// Beyond returns what it has more than another.
+func (t Tally) Beyond(o Tally) Tally {
+	return Tally{Awarded: max(t.Awarded-o.Awarded, 0), Owed: max(t.Owed-o.Owed, 0), Paid: max(t.Paid-o.Paid, 0)}
+}
+
+// UpTo returns as much of it as another has too.
+func (t Tally) UpTo(o Tally) Tally {
+	return Tally{Awarded: min(t.Awarded, o.Awarded), Owed: min(t.Owed, o.Owed), Paid: min(t.Paid, o.Paid)}
+}
+
 // A Basis is all of a policy's past that one payment depends on.
 type Basis struct {
 	_        struct{}  `cbor:",toarray"`

@@ -37,8 +37,8 @@ func TestWhatAnAwardIsPaid(t *testing.T) {
 }
 
 func TestNoTemplateCanPayMoreThanIsDue(t *testing.T) {
-	for _, pays := range []int64{-1, 201} {
-		if got, err := Settle(300, after(100, 100), Terms{Pay: func([]byte, int64) (int64, error) { return pays, nil }}); err == nil {
+	for pays, stateful := range map[int64]bool{-1: false, -2: true, 201: true, 301: false} {
+		if got, err := Settle(300, after(100, 100), Terms{Stateful: stateful, Pay: func([]byte, int64) (int64, error) { return pays, nil }}); err == nil {
 			t.Errorf("a pay of %d gives %+v", pays, got)
 		}
 	}
