@@ -6,4 +6,6 @@
 
 **Fix.** It follows the logs from that checkpoint. At a gap it refuses, names the missing blocks, and says which logs to move aside before `--accept-loss`.
 
+The tester's lead of a store with no log, beside a log with no store, ended just as dead on real nodes. There `recover` now asks for a copy of that log, with which the network came back whole.
+
 **Test.** `TestARecoveryNeedsEveryBlockFromAStoreOn`.

@@ -46,51 +46,78 @@ func (r *Run) postFooting(ctx context.Context) error {
 	return r.Post(footingFile(r.Log.Self), own)
 }
 
-// checkSomeStore requires logs that run without a gap from a sound store to the newest block.
+// A disk is what one validator has to replay from.
+type disk struct {
+	footing
+	member    int
+	lastBlock uint64
+}
+
+// disks are in the order of their first blocks.
+type disks []disk
+
+// reachFrom returns the last block to which the logs lead, without a gap, from a height.
+func (all disks) reachFrom(height uint64) uint64 {
+	for _, d := range all {
+		if d.FirstBlock <= height+1 {
+			height = max(height, d.lastBlock)
+		}
+	}
+	return height
+}
+
+// checkSomeStore requires a node that could replay up to the newest block. Its own log must begin by its store's
+// checkpoint and get there, since a log moves only block by block, or by a snapshot from such a node.
 func (r *Run) checkSomeStore(plan order.Draft) error {
-	var reached uint64
-	var logs []stretch
+	var all, stores disks
 	for _, h := range plan.Holdings {
 		f, err := Read[footing](filepath.Join(r.Folder, footingFile(h.Member)))
 		if err != nil {
 			return nil // It may have one.
 		}
-		if f.Checkpoint <= uint64(plan.Height) {
-			reached = max(reached, f.Checkpoint)
+		d := disk{f, h.Member, uint64(h.Height)}
+		all = append(all, d)
+		if f.Checkpoint <= uint64(plan.Height) && (f.Checkpoint > 0 || r.Home.Genesis.Version >= home.Version) {
+			stores = append(stores, d)
 		}
-		if f.FirstBlock > 0 {
-			logs = append(logs, stretch{h.Member, f.FirstBlock, uint64(h.Height)})
+	}
+	slices.SortStableFunc(all, func(a, b disk) int { return cmp.Compare(a.FirstBlock, b.FirstBlock) })
+	var reached uint64
+	for _, d := range stores {
+		if end := all.reachFrom(d.lastBlock); d.FirstBlock <= d.Checkpoint+1 && end >= d.Checkpoint {
+			reached = max(reached, end)
 		}
 	}
-	if reached == 0 && r.Home.Genesis.Version < home.Version {
-		return errNoStore
+	beyond := slices.DeleteFunc(slices.Clone(all), func(d disk) bool { return d.lastBlock <= reached })
+	if len(beyond) == 0 && len(stores) > 0 {
+		return nil
 	}
-	slices.SortStableFunc(logs, func(a, b stretch) int { return cmp.Compare(a.first, b.first) })
-	for ; len(logs) > 0 && logs[0].first <= reached+1; logs = logs[1:] {
-		reached = max(reached, logs[0].last)
-	}
-	switch {
-	case plan.Height > 0 && reached == 0:
-		return errNoStore
-	case len(logs) > 0:
-		return gapBefore(logs, reached)
+	return cmp.Or(fitTogether(stores, beyond), gapBefore(beyond, reached))
+}
+
+// fitTogether names a store and another validator's log that would be of use on one disk.
+func fitTogether(stores, logs disks) error {
+	for _, sound := range stores {
+		for _, log := range logs {
+			if log.FirstBlock <= sound.Checkpoint+1 && sound.Checkpoint <= log.lastBlock {
+				return fmt.Errorf("validator %d has a sound store, and validator %d the log that follows it, but neither could answer alone. "+
+					"Move data/log aside at validator %[1]d, put a copy of validator %[2]d's in its place, and start again in a new folder", sound.member, log.member)
+			}
+		}
 	}
 	return nil
 }
 
-// A stretch is the blocks that one validator's log has.
-type stretch struct {
-	member      int
-	first, last uint64
-}
-
-func gapBefore(beyond []stretch, reached uint64) error {
+func gapBefore(beyond disks, reached uint64) error {
+	if reached == 0 {
+		return errNoStore
+	}
 	var members []int
-	for _, log := range beyond {
-		members = append(members, log.member)
+	for _, d := range beyond {
+		members = append(members, d.member)
 	}
 	return fmt.Errorf("nobody who takes part has blocks %d to %d, or a sound store from after them, so no node could answer. "+
 		"Bring a newer disk or backup, and start again in a new folder.\n"+
 		"If there is none, all results after block %d are lost: first move data/log aside at validators %v, and then give --accept-loss",
-		reached+1, beyond[0].first-1, reached, members)
+		reached+1, beyond[0].FirstBlock-1, reached, members)
 }

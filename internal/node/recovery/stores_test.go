@@ -21,6 +21,8 @@ func TestARecoveryNeedsEveryBlockFromAStoreOn(t *testing.T) {
 		"a third log joins them":               {[]disk{{0, 100, 174}, {0, 40, 120}, {50, 1, 55}}, "<nil>"},
 		"a store is beyond the gap":            {[]disk{{50, 1, 55}, {150, 100, 174}}, "<nil>"},
 		"a log is whole":                       {[]disk{{0, 1, 174}, {}}, "<nil>"},
+		"a store and its log are apart":        {[]disk{{150, 0, 0}, {50, 1, 55}, {0, 100, 174}}, "a copy of validator 2's"},
+		"a store can fetch its log":            {[]disk{{150, 0, 0}, {0, 1, 120}, {0, 100, 174}}, "<nil>"},
 		"nobody has a store":                   {[]disk{{0, 100, 174}, {}}, "restore a backup"},
 	} {
 		r, plan := &Run{Folder: t.TempDir(), Home: new(home.Home)}, order.Draft{Recovery: order.Recovery{Height: 174}}
