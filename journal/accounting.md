@@ -48,7 +48,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 35 | A burst ends late | Open | V1 |
 | 36 | A third lose their disks or reboot | Limit | Each looks like an old image: [ST-62](bugs/ST-62-a-founder-that-starts-late.md) |
 | 37 | Wrong clocks, withheld shares, or one operator | Limit | [ST-5](bugs/ST-5-wrong-clock.md), [H54](bugs/H54-one-family-alone.md). Each halt takes a third or more |
-| 38 | Logging out clears the witness | Fixed in the guide | It asks for a [system user](../docs/OPERATING.md#after-an-outage) |
+| 38 | Logging out clears the witness | Fixed, and a limit | [KNOWN38](bugs/KNOWN38-a-logout-cleared-the-witness.md) |
 | 39 | A suspended application spoils an upgrade | Fixed, and open | From rules 4 on: [OLD22](bugs/OLD22-one-application-spoils-every-stop.md). Open for released programs: OLD22 |
 | 40 | Slow appeals, late signers and absent seats hold claims | Limit | Each looks like an outage, and has a bound: [H38](bugs/H38-liars-answer-before-the-honest.md). The run of 284 s was not examined |
 | 41 | Loads and runs that did not finish on a busy machine | Not examined | [SDK11](bugs/SDK11-a-load-on-a-slow-link.md) is one such cause, but these runs were not traced |

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/turns"
 )
 
 // Bounds on what clients can make a node hold and do. Connections, requests and the bytes of replies are divided
@@ -63,7 +64,7 @@ func guard(mux, signed *http.ServeMux) http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store") // A cached read could go backward.
 		v := visitOf(r.Context())
-		slot := slots.enter(clientAt(r.RemoteAddr), v.evict)
+		slot := slots.enter(turns.ClientAt(r.RemoteAddr), v.evict)
 		if slot == nil {
 			unsure(errors.New("it is serving too many requests")).write(w)
 			return

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/turns"
 )
 
 // Bounds on a request's head, which is held before any other limit has counted it.
@@ -102,7 +104,7 @@ func (d door) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		c := &connection{Conn: conn, hangUp: func() { conn.Close() }}
-		c.seat = d.connections.enter(clientAt(conn.RemoteAddr().String()), c.hangUp)
+		c.seat = d.connections.enter(turns.ClientAt(conn.RemoteAddr().String()), c.hangUp)
 		if c.seat == nil {
 			conn.Close()
 			continue

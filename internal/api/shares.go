@@ -1,7 +1,6 @@
 package api
 
 import (
-	"net/netip"
 	"sync"
 )
 
@@ -58,14 +57,4 @@ func (p pools) take(v *visit, n int) (release func(), ok bool) {
 		return p.enrolled.take(v.client(), n)
 	}
 	return p.strangers.take(v.client(), n)
-}
-
-// clientAt names the client at a host:port. A whole IPv6 network is one client, since one machine has it.
-func clientAt(remote string) string {
-	from, _ := netip.ParseAddrPort(remote) // All who have no address are one client.
-	addr := from.Addr().Unmap()
-	if addr.Is6() {
-		addr = netip.PrefixFrom(addr, 64).Masked().Addr()
-	}
-	return addr.String()
 }

@@ -7,13 +7,14 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/turns"
 )
 
 func TestOneClientCannotTakeEverySlot(t *testing.T) {
 	slots := newShares(maxRequests)
 	grab := func(remote string) (held []func()) {
 		for {
-			release, ok := slots.take(clientAt(remote), 1)
+			release, ok := slots.take(turns.ClientAt(remote), 1)
 			if !ok {
 				return held
 			}

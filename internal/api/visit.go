@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/turns"
 )
 
 // A visit is one HTTP request, as its handler and the access log see it.
@@ -79,7 +80,7 @@ func (v *visit) client() string {
 	if v.enrolled() {
 		return "application " + v.caller.app
 	}
-	return clientAt(v.request.RemoteAddr)
+	return turns.ClientAt(v.request.RemoteAddr)
 }
 
 // hold counts memory that the client can keep in use by reading slowly.
@@ -96,7 +97,7 @@ func (v *visit) hold(bytes int) (release func(), _ *problem) {
 
 // linger counts a request that stays on purpose. Those get only a part of the room, so that an appeal finds some.
 func (v *visit) linger() (release func(), _ *problem) {
-	release, ok := v.server.lingering.take(clientAt(v.request.RemoteAddr), 1)
+	release, ok := v.server.lingering.take(turns.ClientAt(v.request.RemoteAddr), 1)
 	if !ok {
 		return nil, unsure(errors.New("it is holding too many waits and streams"))
 	}

@@ -219,6 +219,7 @@ func (c *Comet) start() error {
 	go c.gossip.sift(c.gossip.sieve)
 	go c.gossip.sift(c.gossip.told)
 	go c.awaitReader(c.Head())
+	go c.keepWitness()
 	go c.reviveHaltedLog(hearsay)
 	return nil
 }

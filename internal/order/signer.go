@@ -88,6 +88,18 @@ func (s *signer) testify() error {
 	return s.witness.note(t)
 }
 
+// replaceWitness puts back one that has been cleared away, as systemd does when a user logs out.
+func (s *signer) replaceWitness() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.confirmed || s.witness.hear() != (testimony{}) {
+		return
+	}
+	if err := s.testify(); err != nil {
+		s.fail(err)
+	}
+}
+
 // onDecided confirms a mark that has rejoined at this height. The block must hold this run's nonce, or
 // an earlier run may have seen it decided, and have signed at the next height.
 func (s *signer) onDecided(height int64) {

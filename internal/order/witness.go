@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 )
 
 // A witness is a note of a key's newest mark, in the machine's memory. No image of a
@@ -132,4 +133,15 @@ func (w witness) note(t testimony) error {
 		return fmt.Errorf("the witness of the mark can be neither written nor removed: %w", err)
 	}
 	return nil
+}
+
+// keepWitness is for a halted log, which needs its witnesses most, and has no votes to renew them.
+func (c *Comet) keepWitness() {
+	for sleep(c.ctx, time.Second) {
+		c.callers.RLock() // Nothing may be written once the log is closed.
+		if c.Err() == nil {
+			c.signer.replaceWitness()
+		}
+		c.callers.RUnlock()
+	}
 }

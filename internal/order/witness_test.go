@@ -619,3 +619,30 @@ func TestAFirstMarkIsNeverOnDiskWithoutItsWitness(t *testing.T) {
 	})
 	expect(t, s, voteFor(precommit, 20, "a"), nil)
 }
+
+// A logout clears the witnesses while the log has halted, so no vote brings them back.
+func TestARunningNodePutsBackAWitnessThatWasClearedAway(t *testing.T) {
+	t.Parallel()
+	restart := restarts(t)
+	s := restart()
+	s.clearAbove(4)
+	expect(t, s, voteFor(cmtproto.PrevoteType, 5, "a"), nil)
+	os.Remove(s.witness.file)
+	s.replaceWitness()
+	if !restart().isConfirmed() {
+		t.Error("a restart counts as a reboot")
+	}
+	os.Remove(s.witness.file)
+	restart().replaceWitness()
+	if restart().isConfirmed() {
+		t.Error("a node has vouched for itself after a reboot")
+	}
+
+	c := newCluster(t, 4)
+	c.start(0)
+	w := witnessOf(c.configs[0].Mark)
+	for range 2 {
+		os.Remove(w.file)
+		c.await("the witness of a node that cannot vote", func() bool { return w.hear().sum != "" })
+	}
+}

@@ -8,5 +8,7 @@
 
 **Test.** `TestOneReplayedRequestHoldsUpNoRetryOfAnother`.
 
+**Handshakes.** Callers that said nothing could hold all 1,024 of a node's peer handshakes, even from one address. A new caller now takes the place of the oldest from the address that has most: `TestStrangersWhoFillAllHandshakesKeepNoMemberOut`.
+
 **Limits.** A replay has the bytes of a retry, so retries under that signature wait until the SDK signs again, in two minutes.
-Strangers with many addresses look like as many holders, who need no enrolment. A peer's handshake proves nothing until it is over.
+Strangers with many addresses look like as many holders, who need no enrolment. A peer's handshake proves nothing until it is over, so a thousand addresses that call during it can still end it.

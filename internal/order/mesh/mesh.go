@@ -24,7 +24,6 @@ import (
 const (
 	dialTimeout      = time.Second
 	handshakeTimeout = 3 * time.Second
-	maxHandshakes    = 1024 // beyond this, callers wait in the kernel's backlog
 
 	// A member's newest links replace its oldest, which a restart or a
 	// partition may have left open at this end only.
@@ -217,7 +216,7 @@ func (m *Mesh) Serve(ctx context.Context, services ...Service) {
 		names = append(names, s.Name)
 	}
 	config := m.tlsConfig(names...)
-	handshakes := make(chan struct{}, maxHandshakes)
+	unproved := &handshakes{from: map[string]int{}}
 	for listener := m.listening(); listener != nil; listener = m.listening() {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -226,10 +225,13 @@ func (m *Mesh) Serve(ctx context.Context, services ...Service) {
 			time.Sleep(50 * time.Millisecond) // Most likely out of file descriptors.
 			continue
 		}
-		handshakes <- struct{}{}
+		if !unproved.enter(conn) {
+			conn.Close()
+			continue
+		}
 		go func() {
 			link, err := m.handshake(ctx, tls.Server(&socket{Conn: conn}, config))
-			<-handshakes
+			unproved.leave(conn)
 			if err != nil {
 				return
 			}

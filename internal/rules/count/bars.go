@@ -71,7 +71,9 @@ func (b *Bars) couldPass(seats ballot.Set) bool {
 }
 
 // vouch reports whether what some seats all say can be relied on as a sure count can.
-func (b *Bars) vouch(seats ballot.Set) bool { return b.Ladders.BeyondSlips(seats) && b.Diverse(seats, b.Called) }
+func (b *Bars) vouch(seats ballot.Set) bool {
+	return b.Ladders.BeyondSlips(seats) && b.Diverse(seats, b.Called)
+}
 
 // backs reports whether some seats are enough for a sure answer to outlive an appeal. They leave too few for any other answer.
 func (b *Bars) backs(seats ballot.Set) bool {
