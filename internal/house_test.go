@@ -47,7 +47,7 @@ var mayKnow = map[string]string{
 	"seal":           "record",
 	"epoch":          "record hall seal strictjson",
 	"store/pebblefs": "durable",
-	"order":          "durable store/pebblefs",
+	"order":          "durable store/pebblefs turns",
 	"store":          "record durable",
 	"client":         "record seal",
 	"cli/explain":    "client",
