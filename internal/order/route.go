@@ -137,7 +137,7 @@ func (r *route) deliver(link *mesh.Link, unanswered *questions) {
 		case <-r.wake:
 		}
 		r.mu.Lock()
-		silent := !r.asked.IsZero() && min(time.Since(r.asked), time.Since(opened)) > answerPatience
+		silent := !r.asked.IsZero() && min(time.Since(r.asked), time.Since(opened)) > link.Stretch(answerPatience)
 		r.mu.Unlock()
 		if silent {
 			signal(r.wake)

@@ -85,7 +85,7 @@ func (p *peers) findNeighbours() []int {
 func (p *peers) keepCalling(member int) (hangUp context.CancelFunc) {
 	ctx, hangUp := context.WithCancel(p.ctx)
 	go func() {
-		for ok := true; ok; ok = sleep(ctx, redialInterval) {
+		for ok := true; ok; ok = sleep(ctx, p.mesh.Stretch(redialInterval)) {
 			p.call(ctx, member)
 		}
 	}()
@@ -100,7 +100,7 @@ func (p *peers) call(ctx context.Context, member int) {
 
 func (p *peers) scout() {
 	var scouts []context.CancelFunc
-	for sleep(p.ctx, redialInterval) {
+	for sleep(p.ctx, p.mesh.Stretch(redialInterval)) {
 		latest := p.chain.latest()
 		unlinked, news := p.gossip.survey(latest)
 		linked := latest.size() - 1 - len(unlinked)

@@ -24,7 +24,23 @@ A node cannot give its turn to another process's log. With the turnstile the log
 
 **Where the time goes there.** A later run had again not ended after nine minutes, with gaps of 12 to 20 s between blocks. In another, we dumped every node's goroutines after 50 s. The turnstile was doing its job:
 996 requests waited at it, and few were ready to run. But 257 fetches and 81 model calls were under way for questions that had been taken, and the log took equal turns with those.
-So the next thing to try is a turnstile for the desk, and a door that knows how little of a core the desks have. To delay 503s for a client that ignores `Retry-After` would still leave about 470 requests a second, by arithmetic, and was not built.
+To delay 503s for a client that ignores `Retry-After` would still leave about 470 requests a second, by arithmetic, and was not built.
+
+**A second cause: its links did not last.** A profile of that run showed the nodes spending as much on handshakes with each other as on their clients. A link was dropped after 2 s of silence, a handshake after 3 s,
+and a scout's call after 1.6 s. A starved node is itself that late, so it dropped sound links, and most new ones ran out of time after it had paid for them.
+
+Now a node times its own naps, and stretches those limits and its pauses between calls by up to ten times (`order/mesh/slowness.go`). The test is `TestAStarvedProcessDoesNotTakeItsOwnDelayForSilence`.
+The cost is that a starved node notices a real cut that much later. This is one run of each, side by side on a core each, for eight and a half minutes:
+
+| after the first minute | blocks | questions ended | longest stretch with no block |
+|---|---|---|---|
+| before | 25 | 125 | over 90 s |
+| with stretched limits | 61 | 752 | under 60 s |
+
+The test still does not end in time. Those nodes end about three claims a second, and are sent fifteen. At one a second it passed on such a core even before.
+
+**A door that heeds the processor was tried, and dropped.** A node gave 429 to new questions while its naps ran 100 ms over, or in a second run 300 ms. In four and a half minutes the two ended 227 and 430 questions, against 509 with no such door.
+Blocks came no faster. These clients send a refused question again in half a second, so about 800 requests waited at each turnstile. No one kind of work stood out in the profile any more, so no turnstile for the desk was built.
 
 **A fix that was undone.** Once a node had needed over 2 s to hear back from its log, requests passed one at a time for each processor. Each first let other work run, until a processor was free or for 250 ms.
 Addresses took turns, and a request that had not passed in 8 s got 503.

@@ -26,13 +26,14 @@ type Link struct {
 	Key    Key
 	Run    string // differs between any two meshes that honestly hold the key
 
-	meant   bool // its caller was calling this member's own address
-	service string
-	conn    *tls.Conn
-	in      *bufio.Reader
-	writing sync.Mutex
-	ctx     context.Context
-	cancel  context.CancelFunc
+	meant    bool // its caller was calling this member's own address
+	service  string
+	conn     *tls.Conn
+	in       *bufio.Reader
+	slowness *slowness
+	writing  sync.Mutex
+	ctx      context.Context
+	cancel   context.CancelFunc
 }
 
 func newLink(ctx context.Context, conn *tls.Conn, key Key, service string) *Link {
@@ -83,7 +84,7 @@ func (l *Link) ReadKind(limit func(first byte) int, patience time.Duration) ([]b
 func (l *Link) fill(p []byte, patience time.Duration) error {
 	for len(p) > 0 {
 		if patience > 0 && l.in.Buffered() == 0 {
-			if err := l.conn.SetReadDeadline(time.Now().Add(patience)); err != nil {
+			if err := l.conn.SetReadDeadline(time.Now().Add(l.Stretch(patience))); err != nil {
 				return err
 			}
 		}

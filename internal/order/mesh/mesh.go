@@ -64,6 +64,7 @@ type Mesh struct {
 	run      string
 	cert     tls.Certificate
 	intended tls.Certificate // shown in its place to a member that answers at its own address
+	slowness slowness
 
 	mu       sync.Mutex
 	listener net.Listener
@@ -215,6 +216,7 @@ func (m *Mesh) Serve(ctx context.Context, services ...Service) {
 	for _, s := range services {
 		names = append(names, s.Name)
 	}
+	go m.slowness.watch(ctx)
 	config := m.tlsConfig(names...)
 	unproved := &handshakes{from: map[string]int{}}
 	for listener := m.listening(); listener != nil; listener = m.listening() {
@@ -290,7 +292,7 @@ func (m *Mesh) addresses(number int) (addrs []string) {
 
 // DialAnyone is Dial to whoever answers at an address.
 func (m *Mesh) DialAnyone(ctx context.Context, addr, service string) (*Link, error) {
-	dialer := net.Dialer{Timeout: dialTimeout}
+	dialer := net.Dialer{Timeout: m.Stretch(dialTimeout)}
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
@@ -353,7 +355,7 @@ func (m *Mesh) tlsConfig(services ...string) *tls.Config {
 }
 
 func (m *Mesh) handshake(ctx context.Context, conn *tls.Conn) (*Link, error) {
-	limited, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	limited, cancel := context.WithTimeout(ctx, m.Stretch(handshakeTimeout))
 	defer cancel()
 	if err := conn.HandshakeContext(limited); err != nil {
 		conn.NetConn().Close()
@@ -366,7 +368,7 @@ func (m *Mesh) handshake(ctx context.Context, conn *tls.Conn) (*Link, error) {
 		return nil, errStranger
 	}
 	link, said := newLink(ctx, conn, Key(key), state.NegotiatedProtocol), state.PeerCertificates[0].Subject
-	link.Run, link.meant = said.SerialNumber, said.CommonName == meant
+	link.Run, link.meant, link.slowness = said.SerialNumber, said.CommonName == meant, &m.slowness
 	if err := m.recognize(link); err != nil {
 		link.Close()
 		return nil, err
