@@ -36,7 +36,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 23 | Links that models refuse void a claim | Fixed, and a limit | [OLD17](bugs/OLD17-long-link-is-a-veto.md). A page that is refused for its content may be a correction: [E88](bugs/E88-a-link-that-the-model-rejects.md) |
 | 24 | A link that half can load | Fixed, and a limit | [OLD18](bugs/OLD18-half-loaded-link-voids.md). If that lasts the whole hold: [X18](bugs/X18-a-link-that-only-some-can-read.md) |
 | 25 | A payer keeps its holder out | Fixed, and open | [OLD20](bugs/OLD20-payer-has-sites-put-off.md). And [OLD29](bugs/OLD29-a-holder-waits-behind-junk.md). Open: M10, for a payer that goes on asking |
-| 26 | Clients all but stop a small node | Open | V31 |
+| 26 | Clients all but stop a small node | Fixed in part, and open | [V31](bugs/V31-clients-went-ahead-of-the-log.md): its links now last, and a door that heeds the processor failed |
 | 27 | A party or a third holds up a contract | Limit | Each looks like a real outage: [E4](bugs/E4-links-down.md), [V18](bugs/V18-a-site-passed-for-a-line.md) |
 | 28 | An outage outlasts the patience | Limit | The site may say either, and every question must end |
 | 29 | An appeal meets a passing conflict, another incident or one dissent | Fixed, and a limit | [OLD19](bugs/OLD19-a-passing-conflict.md), [OLD12](bugs/OLD12-a-payer-waits-for-the-feed.md). For prose: [H50](bugs/H50-a-later-incident-overturns.md). For one dissent: [H53](bugs/H53-one-silent-site-overturns.md) |
@@ -45,7 +45,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 32 | Clear claims are voided in small networks | Limit | [H11](bugs/H11-risk-spent-again.md) |
 | 33 | A stranger's figure, or two in no order, stop an answer | Open, and a limit | Open: READ30. Each [may be the correction](own-text-and-the-rest.md) |
 | 34 | Rounds run out, or a claim is unclear | Limit | [X17](bugs/X17-links-come-back-late.md), [N17](bugs/N17-changes-strand-an-appeal.md), [H4](bugs/H4-made-up-no.md) |
-| 35 | A burst ends late | Open | V1 |
+| 35 | A burst ends late | Fixed, and a limit | [V1](bugs/V1-no-door.md#how-it-ended) |
 | 36 | A third lose their disks or reboot | Limit | Each looks like an old image: [ST-62](bugs/ST-62-a-founder-that-starts-late.md) |
 | 37 | Wrong clocks, withheld shares, or one operator | Limit | [ST-5](bugs/ST-5-wrong-clock.md), [H54](bugs/H54-one-family-alone.md). Each halt takes a third or more |
 | 38 | Logging out clears the witness | Fixed, and a limit | [KNOWN38](bugs/KNOWN38-a-logout-cleared-the-witness.md) |
@@ -133,7 +133,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | W30 | Two thirds suffice, but seals and changes can need more | Limit | Row 37. The five sixths for a change were not examined |
 | W31 | An upgrade keeps policies, but some need a move | Fixed in part | [OPS1](bugs/OPS1-an-appeal-under-a-refused-template.md), [LEAD1](bugs/LEAD1-a-payer-moved-away-alone.md), [LEAD15](bugs/LEAD15-an-upgrade-forgot-what-was-paid.md). A template that the rules now refuse still needs a move, and nothing shows that it must |
 | W32 | A bill is exact, but liars move it | Limit | Row 51. The changelog speaks only of rounding |
-| W33 | The targets of speed | Open | V1, V31, H57, and row 54 |
+| W33 | The targets of speed | Open | V31, H57, and row 54 |
 | W34 | Whose claims are in your lists | Mended | API.md holds. The OpenAPI document and the Python README were wrong |
 | W35 | 100 checks a second, or up to 500 | Mended | POLICIES.md holds. The OpenAPI document was wrong |
 | W36 | A template of 64 KiB, or 32 | Fixed | [W36](bugs/W36-two-sizes-for-a-template.md) |

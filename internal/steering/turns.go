@@ -267,7 +267,10 @@ func (s *Steering) Overbooked(payer, template string, patience Clock) bool {
 	}
 	others := min(s.is.Live-l.Live, all*len(s.is.Lanes)) // The models serve the applications in turn.
 	each := reading * Clock(seats*usualSites) / Clock(validators*s.is.Slots)
-	return each*Clock(all+others) > within
+	// Among many hearings, the cheap make up for one that is read again and again, and so is its appeal. Where only a few fit, they do not.
+	// So room is left for that, though never over two thirds of it.
+	spare := min(each*Clock(2*(1+s.settings.Repeats)), 2*within/3)
+	return each*Clock(all+others) > within-spare
 }
 
 // inHand counts a payer's hearings that are under way, or wait only for their draws or their turns.

@@ -44,7 +44,7 @@ Of the 1,961 questions that the swarm's trial 720874 took, 1,657 were open at th
 **Its tests.** `TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime`, in `internal/lab/sim`, holds two of the four bursts to the checker's limit on each stage. 720874 and 1030193 are among the swarm's past failures.
 The test of a burst that outlasts its patience now has the validators overstate their slots, so that the burst still gets in.
 
-**What is left, and open.** The swarm's trial 720348 showed this bug. The door now takes about 20 of its questions, but on about half of all seeds a few are still open when its drain ends.
+**What was left.** The swarm's trial 720348 showed this bug. The door now takes about 20 of its questions, but on about half of all seeds a few are still open when its drain ends.
 Its test was taken out for a while, when its own seed happened to pass. An independent review put it back, marked as expected to fail, and it now goes on to other seeds. It has the same name, in `internal/lab/swarm`.
 
 Each validator there has two slots, the sites conflict, a third of the validators lie and a third are paused. A question takes up to six readings by nearly everyone, of 20 to 50 s each, across two outages, and the models are busy throughout.
@@ -73,3 +73,19 @@ A single question there can take 156 s, in five readings, and the drain is 120 s
 And a hearing was priced at 24 seats where they had been taking 45. All three are mended: `TestTheDoorStaysShutBehindABurstThatFillsTheModels`. Of the 24 seeds, 5 then failed, for 12.
 
 Those are the first 15 to 20 questions, which are in within seconds. In the two runs that were traced, an answer and its appeal each took about a patience, and the drain is shorter than two. Taking half as many before any reading is timed left 8 of 72 failing, and was dropped.
+
+## How it ended
+
+The door priced every hearing alike. Among hundreds, the cheap make up for one that is read five times and then appealed. Among thirteen they do not. So it now leaves room for one such question, which is ten hearings,
+and never over two thirds of all the room. A higher price would have cut every network's burst. By arithmetic, this cuts that of four validators with the default slots from 854 to 844.
+
+| trial 720348 | seeds | with a question that no client saw end in the drain | questions taken |
+|---|---|---|---|
+| before | 96 | 6 | about 18 |
+| with the room left | 384 | 2 | about 8 |
+
+`TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime`, in `internal/lab/swarm`, passes on its 24 seeds without its mark. The cost is that such a network takes under half as much.
+`TestTheDoorStaysShutBehindABurstThatFillsTheModels` needs a burst that outlasts the arrivals, and the smaller one did not. It now has a patience with which the door takes as many as before, and the same drain and bound.
+
+The six were all of the first burst. The two are not: they were asked after 27 s and 55 s, and an outage of the whole network followed. The first ended within 5 s of the drain, and the second was not followed.
+No door can rule that out, short of taking nothing. A world in which the outage does not come, and one reading is enough, looks the same when the question is asked.

@@ -105,10 +105,10 @@ func TestTheRiskAllowsCheatersOnlyInSmallNetworks(t *testing.T) {
 	}
 }
 
-// These models can do very little, and nothing shows that before the first questions are in. Some are answered
-// after the drain has ended. Most seeds pass, so the trial's own is followed by others.
+// These models can do very little, and nothing shows that before the first questions are in. Some are read
+// again and again, and appealed. That takes long on only a few seeds, so the trial's own is followed by others.
 func TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime(t *testing.T) {
-	known.Bug(t, "V1", "an acknowledged submission ends")
+	t.Parallel()
 	for i := range int64(24) {
 		trial := Draw(720348)
 		trial.Scenario.Seed += i
@@ -121,10 +121,11 @@ func TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime(t *testing.T) {
 // The first questions fill the models for longer than the arrivals last. Neither the few that end together, nor
 // those that an outage parks, may open the door again. With the time for an answer and its appeal, all end.
 func TestTheDoorStaysShutBehindABurstThatFillsTheModels(t *testing.T) {
+	const patience = 160 * time.Second // with which the door takes enough to fill them
 	for i := range int64(24) {
 		trial := Draw(720348)
 		s := trial.Scenario
-		s.Seed, s.Cluster.Patience, s.Drain = s.Seed+i, s.Patience(), 2*s.Patience()
+		s.Seed, s.Cluster.Patience, s.Drain = s.Seed+i, patience, 2*s.Patience()
 		t.Run(fmt.Sprint(s.Seed), func(t *testing.T) {
 			t.Parallel()
 			result := trial.Play(t.Context())
