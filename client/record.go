@@ -117,6 +117,9 @@ type Evidence struct {
 	Cut       bool      `json:"cut,omitempty" doc:"The model was not shown all of the page."`
 }
 
+// Reviewer is the App of an appeal that the network has filed itself, since another question on the same loss has lost one.
+const Reviewer = "tallyhall:review"
+
 // An Appeal is one side's acknowledged request to hear a question again.
 type Appeal struct {
 	Request    string   `json:"request"`

@@ -14,6 +14,7 @@
 //	steady.go    comparing them with those of the split that they follow
 //	articles.go  which articles an answer rests on, and an appeal reads
 //	hold.go      an appeal's wait for a link that is down
+//	review.go    an appeal that no party has filed
 //	wording.go   text that only a model can compare
 //	verify.go    checking a whole record
 //	names.go     the words for statuses, sides and verdicts
@@ -258,7 +259,7 @@ func (q *Question) IsHearing(side Side) bool { return q.waits(side, false) || q.
 
 func (q *Question) waits(side Side, apart bool) bool {
 	return slices.ContainsFunc(q.Appeals, func(a Appeal) bool {
-		return a.Side == side && q.isApart(a.App) == apart && a.Result == Undecided
+		return q.isBy(&a, side, apart) && a.Result == Undecided
 	})
 }
 
@@ -270,10 +271,14 @@ func (q *Question) hasAppellant(side Side) bool {
 
 func (q *Question) isApart(app string) bool { return q.Joint && record.HolderKey(app) != nil }
 
+func (q *Question) isBy(a *Appeal, side Side, apart bool) bool {
+	return a.Side == side && q.isApart(a.App) == apart && !a.IsReview()
+}
+
 func (q *Question) appealsLeft(side Side, apart bool) int {
 	left := q.Limits.Appeals
 	for i := range q.Appeals {
-		if q.Appeals[i].Side == side && q.isApart(q.Appeals[i].App) == apart {
+		if q.isBy(&q.Appeals[i], side, apart) {
 			left--
 		}
 	}
@@ -333,7 +338,9 @@ func (q *Question) Conclude(r Round) (hopeless bool) {
 		appeal.Result = Won
 		q.stand(r.Decided)
 	}
-	q.openWindow(appeal.Side, r.Decided)
+	if !appeal.IsReview() {
+		q.openWindow(appeal.Side, r.Decided)
+	}
 	return !r.LeavesAnswer() && q.Stage() == 0 // An appeal that waits reads the same links, and decides for both.
 }
 

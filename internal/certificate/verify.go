@@ -114,10 +114,10 @@ func (c Context) catchUp(replay, q *Question, height uint64) error {
 		replay.Accept(q.Accepted)
 	}
 	for _, a := range q.Appeals[len(replay.Appeals):] {
-		if a.Filed.Height > height {
+		if a.Filed.Height > height || a.IsReview() && !replay.MayReview() { // That is filed after its block's counts.
 			break
 		}
-		if !replay.couldFile(a) {
+		if !a.IsReview() && !replay.couldFile(a) {
 			return fmt.Errorf("appeal %d was filed while its side had no window", len(replay.Appeals)+1)
 		}
 		a.Result, a.Decided, a.Hold = Undecided, Moment{}, Hold{}

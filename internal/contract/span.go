@@ -32,9 +32,12 @@ func (s Span) Meets(other Span) bool {
 }
 
 // MayJoin reports whether an answer may be of one incident with something that began in a span.
-func (t *Template) MayJoin(a Answer, s Span) bool {
+func (t *Template) MayJoin(a Answer, s Span) bool { return t.SpansMayJoin(t.Span(a), s) }
+
+// SpansMayJoin reports the same of two spans.
+func (t *Template) SpansMayJoin(a, b Span) bool {
 	within := int64(t.sameWithin / time.Second)
-	return s != Span{} && t.Span(a).Meets(Span{First: s.First - within, Last: s.Last + within})
+	return b != Span{} && a.Meets(Span{First: b.First - within, Last: b.Last + within})
 }
 
 func (s Span) bounds() ruling.Bounds {

@@ -169,9 +169,9 @@ func (l ledger) PayBytes(q *certificate.Question, from record.Validator, excess 
 	}
 }
 
-// clientOf has an appellant pay for its own appeal, so that neither side can run up the other's bill.
+// clientOf has an appellant pay for its own appeal, so that neither side can run up the other's bill. Whoever asked twice pays for a review.
 func clientOf(q *certificate.Question) (app string) {
-	if stage := q.Stage(); stage > 0 {
+	if stage := q.Stage(); stage > 0 && !q.InReview() {
 		return q.Appeals[stage-1].App
 	}
 	return q.Submission.App

@@ -70,7 +70,7 @@ func (c *Config) Limits(t *contract.Template) certificate.Limits {
 // MaxRounds returns the most rounds that a question can have, those of its appeals included.
 func (c *Config) MaxRounds() int {
 	const appellants = len(certificate.Sides) + 1 // a holder has appeals of its own
-	return certificate.FirstRounds + appellants*c.MaxAppeals*certificate.AppealRounds
+	return certificate.FirstRounds + (appellants*c.MaxAppeals+certificate.MostReviews)*certificate.AppealRounds
 }
 
 const (

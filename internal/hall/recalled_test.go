@@ -239,17 +239,6 @@ func TestAnOverturnOutdatesWhatWasReadBefore(t *testing.T) {
 	})
 }
 
-func TestATwinThatWasAcceptedBeforeAnOverturnIsNotPaid(t *testing.T) {
-	known.Bug(t, "HEAR9", "the twin was paid")
-	c := newCourt(t, 4)
-	id := c.reportedClaim()
-	twin := c.accepted(c.claim(), 1000)
-	c.appeal(certificate.Payer, id, c.correct("a b c")...)
-	if q := c.result(twin); q.Paid != 0 {
-		t.Errorf("the twin was paid %d", q.Paid)
-	}
-}
-
 func TestACorrectionThatLeavesItsFeedDuringAWaitStillCounts(t *testing.T) {
 	rolls := func(c *court, id record.QuestionID) {
 		c.run(10 * time.Second)

@@ -192,6 +192,8 @@ func (t *task) role(s *site, p, stray *page) evidence.Role {
 		return evidence.Hides
 	case p.whole != nil:
 		return max(evidence.Objects, t.role(s, p.whole, stray))
+	case p.isLost && t.Review && p.recalled.Overturns: // Silence would uphold what it corrected.
+		return evidence.Objects
 	case p.isLost, !slices.Contains(s.pages, p), p.kind == notice && t.Against == nil:
 		return evidence.Outside
 	case p.kind == named:

@@ -114,14 +114,14 @@ func (k *Kernel) admitInOrder(contract string) (unfinished bool) {
 		k.is.Census.Pending, k.is.Census.Accepted = k.is.Census.Pending-1, k.is.Census.Accepted+1
 		k.out.NeedsSeal = true // or its windows would never pass
 		k.notify(Accepted, q, 0)
-		k.review(q)
+		k.revisit(q)
 		k.rest(q)
 	}
 	return false
 }
 
-// review has a question looked at when this block ends, if it is the head of its docket.
-func (k *Kernel) review(q *Question) {
+// revisit has a question looked at when this block ends, if it is the head of its docket.
+func (k *Kernel) revisit(q *Question) {
 	if k.peekDocket(q.is.Record.Contract).Head == q.is.Record.Position {
 		k.setTimer(q.is.Record.Contract, k.is.Now.Clock)
 	}
@@ -170,10 +170,14 @@ func (k *Kernel) settleDocket(contract string, d *docket) {
 		r := &q.is.Record
 		if r.Status != certificate.Accepted || r.Disputed() {
 			k.bringHeadForward(q)
-			return // it is reviewed when that changes
+			return // it is looked at when that changes
 		}
 		if opened := r.LatestWindow(); !k.hasPassed(opened, r.Limits.Window) {
 			k.setTimer(contract, max(opened.Clock+r.Limits.Window, k.is.Now.Clock+1))
+			return
+		}
+		if k.needsReview(q) {
+			k.reviewHead(q)
 			return
 		}
 		k.settle(q)
@@ -236,7 +240,7 @@ func (k *Kernel) end(q *Question, status certificate.Status) {
 	k.out.Ended, k.out.NeedsSeal = append(k.out.Ended, r), true
 	if status == certificate.Undetermined && r.Position > 0 {
 		k.admitInOrder(r.Contract)
-		k.review(q)
+		k.revisit(q)
 	}
 }
 

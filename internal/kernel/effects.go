@@ -162,6 +162,7 @@ type Matter struct {
 	Resumed uint64            // the height at which it last came back from the shelf, or 0
 	Appeal  bool
 	Stage   int               // which of its question's appeals, from 1
+	Review  bool              // that is one which a twin's verdict called for
 	Offered []contract.Answer // if set, vote on these texts, and do not give an answer
 	Thrifty bool              // model calls matter more than seconds
 	Early   bool              // it was asked before the template's earliest moment, so the sites have no say
@@ -244,7 +245,7 @@ func (h *Hearing) describe(asked *contract.Case) {
 	cited, relied := o.links()
 	m := &h.matter
 	*m = Matter{
-		Hearing: r.ID, Case: asked.WithArticles(cited, relied), Subject: o.Subject, Called: h.Due(), Resumed: h.is.Resumed, Appeal: h.Appeal(), Stage: o.Stage,
+		Hearing: r.ID, Case: asked.WithArticles(cited, relied), Subject: o.Subject, Called: h.Due(), Resumed: h.is.Resumed, Appeal: h.Appeal(), Stage: o.Stage, Review: o.Review,
 		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: relied,
 		Down: o.Down, Read: o.Read, Recalled: o.Recalled, Quiet: o.Quiet, Beside: o.Beside, Rumoured: except(cited, o.Linked),
 	}

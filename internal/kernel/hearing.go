@@ -92,7 +92,8 @@ type origin struct {
 	Appealed *certificate.Round // what the answer under appeal found,
 	Sure     bool               // and whether a sure count has seen that
 	Subject  contract.Subject
-	Stage    int                  // which appeal, or 0
+	Stage    int                  // which appeal, or 0,
+	Review   bool                 // and whether that is a review
 	Parent   *certificate.Hearing // whose texts it weighs, if it is on wordings
 }
 

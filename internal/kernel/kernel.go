@@ -12,6 +12,7 @@
 //	hold.go      trying again for a link that is down
 //	moves.go     what steering may ask for
 //	docket.go    windows, and finality in order
+//	twins.go     reviewing an answer whose twin has lost an appeal
 //
 // The rest decides nothing:
 //

@@ -64,7 +64,8 @@ func (k *Kernel) recall(q *Question, subject *contract.Subject) {
 		if a.IsForgotten() {
 			matters = brief.Articles != nil && !brief.Articles.Early(time.UnixMilli(a.Unix)) && (!a.ByOwner || q.isOwners())
 		}
-		mayExpire := !(a.Opposes && q.mayRise()) && slices.Contains(weighed, a.Address)
+		binds := a.Opposes && q.mayRise() || a.Overturns && q.is.Record.InReview()
+		mayExpire := !binds && slices.Contains(weighed, a.Address)
 		if matters && !mayExpire && !slices.Contains(brief.Sources, a.Address) {
 			q.is.Recalled = append(q.is.Recalled, a)
 		}
@@ -218,7 +219,7 @@ func (k *Kernel) sharedWith(q *Question, subject contract.Subject) (_ *Hearing, 
 	if h == nil || k.is.Now.Age(h.Called()) > r.Limits.MaxAge || plain != nil && plain.Called().Height > h.Called().Height {
 		return nil, 0
 	}
-	if k.precedesOverturn(h, q) {
+	if k.precedesOverturn(h.ID(), q) {
 		return nil, h.is.Origin.Read
 	}
 	if unheeded := q.is.Known &^ h.is.Origin.Read; unheeded != 0 {

@@ -53,7 +53,7 @@ func (w *world) check(before map[record.QuestionID]*kernel.Open, was certificate
 		if before[id] != nil {
 			earlier = before[id].Question
 		}
-		if err := w.checkChange(earlier, q, was); err != nil {
+		if err := errors.Join(w.checkChange(earlier, q, was), w.checkReviews(q, was.Height+1, after)); err != nil {
 			return err
 		}
 	}
@@ -90,9 +90,43 @@ func (w *world) checkChange(before, after *certificate.Question, was certificate
 	return nil
 }
 
+func isBy(a certificate.Appeal, side certificate.Side) bool {
+	return a.Side == side && a.App != "tallyhall:review"
+}
+
+func reviewsOf(q *certificate.Question) int {
+	return len(q.Appeals) - filedBy(q, certificate.Payer) - filedBy(q, certificate.Claimant)
+}
+
+// checkReviews wants a cause for each review that a block filed, and no payment over a verdict on the same loss.
+func (w *world) checkReviews(q *certificate.Question, now uint64, open map[record.QuestionID]*certificate.Question) error {
+	last := len(q.Appeals)
+	lacksCause := last > 0 && q.Appeals[last-1].App == "tallyhall:review" && q.Appeals[last-1].Filed.Height == now
+	for _, questions := range []map[record.QuestionID]*certificate.Question{open, w.ended} {
+		for _, twin := range questions {
+			for i, a := range twin.Appeals {
+				r := &twin.Rounds[lastRoundOf(twin, i+1)]
+				if twin.ID == q.ID || twin.Contract != q.Contract || a.Result == certificate.Undecided || r.Count.Upholds {
+					continue
+				}
+				lacksCause = lacksCause && a.Decided.Height < began(q, last-1).Height
+				fell := &twin.Rounds[standingBefore(twin, lastRoundOf(twin, i+1))]
+				isDenied := a.Result == certificate.Won && r.Ruling.Award < fell.Ruling.Award && bytes.Equal(twin.Submission.Args, q.Submission.Args)
+				if q.Paid > 0 && isDenied && a.Decided.Height > began(q, last).Height && reviewsOf(q) < 2 {
+					return errors.New("it was paid, and not heard since its twin lost an appeal")
+				}
+			}
+		}
+	}
+	if lacksCause || reviewsOf(q) > 2 {
+		return errors.New("it had a review that no twin's verdict called for")
+	}
+	return nil
+}
+
 func filedBy(q *certificate.Question, side certificate.Side) (n int) {
 	for _, a := range q.Appeals {
-		if a.Side == side {
+		if isBy(a, side) {
 			n++
 		}
 	}
@@ -103,10 +137,10 @@ func filedBy(q *certificate.Question, side certificate.Side) (n int) {
 func windowOf(q *certificate.Question, side certificate.Side) (opened certificate.Moment, unused bool) {
 	opened = q.Accepted
 	for _, a := range q.Appeals {
-		if a.Side == side && a.Result == certificate.Undecided {
+		if isBy(a, side) && a.Result == certificate.Undecided {
 			return opened, false
 		}
-		if a.Result == certificate.Won || a.Side == side {
+		if a.Result == certificate.Won || isBy(a, side) {
 			opened = a.Decided
 		}
 	}
@@ -128,7 +162,7 @@ func (w *world) checkEnding(q *certificate.Question) error {
 	if err := errors.Join(record.Decode(record.Encode(q), &stored), certificate.Verify(&stored, w.context(q))); err != nil {
 		return fmt.Errorf("its certificate: %w", err)
 	}
-	if len(q.Rounds) > 12+2*3*w.limits.Appeals {
+	if len(q.Rounds) > 12+3*(2*w.limits.Appeals+reviewsOf(q)) {
 		return errors.New("promise 1: too many rounds")
 	}
 	if q.Status == certificate.Undetermined {

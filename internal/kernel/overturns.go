@@ -3,27 +3,43 @@ package kernel
 import (
 	"slices"
 
+	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
 	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
-// An appeal that lowers an award outdates the hearings that were called before its verdict. No later question on
-// that policy joins one, and one that waits on one is read again. A payer would otherwise have to appeal each of them.
-const overturnedTable = "ko" // contract → the height of the latest such verdict
+// An appeal that takes away what an answer gave outdates the hearings that were called before its verdict. No later question
+// on that policy joins one, one that waits on one is read again, and a twin that has been accepted is reviewed.
+const overturnedTable = "ko" // contract → the [verdict.Hearing] of the latest such verdict
 
 // noteOverturn follows any round that is about to be concluded.
 func (k *Kernel) noteOverturn(q *Question, r *certificate.Round) {
 	old := q.is.Record.Outcome()
-	if old != nil && r.Count.Verdict != certificate.Repeated && !r.Count.Upholds && r.Ruling.Award < old.Ruling.Award {
-		k.host.Shelf.Put(q.keyIn(overturnedTable), record.Encode(k.is.Now.Height))
+	if old == nil || r.Count.Verdict == certificate.Repeated || r.Count.Upholds {
+		return
+	}
+	v := verdict{Hearing: k.is.LastHearing, Fell: old.Began, Began: r.Began, Award: mostAward(r), Answer: markOf(string(r.Answer))}
+	if !v.refutes(q.asked.Template(), old) {
+		return
+	}
+	k.host.Shelf.Put(q.keyIn(overturnedTable), record.Encode(v.Hearing))
+	if k.hasEvidence(r) {
+		k.keepVerdict(q, v)
+		k.reviewTwins(q)
 	}
 }
 
-func (k *View) precedesOverturn(h *Hearing, q *Question) bool {
-	height := shelving.Decode[uint64](k.host.Shelf.Get(q.keyIn(overturnedTable)))
-	return height != nil && h.Called().Height <= *height && !q.is.Record.Limits.Check
+// hasEvidence reports whether a round in which an answer fell has read something against it. An outage shows nothing about a twin.
+func (k *View) hasEvidence(r *certificate.Round) bool {
+	liars := ballot.Liars(k.RosterOf(r.Hearing.Draw.Epoch).Size())
+	return r.Count.Verdict != certificate.Short || r.DividedByLink() || r.Hearing.Revealed().Len()-r.Count.Agreed.Len() > liars
+}
+
+func (k *View) precedesOverturn(hearing record.HearingID, q *Question) bool {
+	latest := shelving.Decode[record.HearingID](k.host.Shelf.Get(q.keyIn(overturnedTable)))
+	return latest != nil && hearing <= *latest && !q.is.Record.Limits.Check
 }
 
 // repeatOutdated has a first hearing read again, for each claim that it would pass without the articles that have since won an appeal on its policy.
@@ -33,7 +49,7 @@ func (k *Kernel) repeatOutdated(h *Hearing) {
 	}
 	subject, given := h.Subject(), h.is.Origin.Recalled
 	isOutdated := func(q *Question) bool {
-		if t := q.Tally(); t.State != count.Passed || !t.Sure || !q.MayRepeat() || !k.precedesOverturn(h, q) {
+		if t := q.Tally(); t.State != count.Passed || !t.Sure || !q.MayRepeat() || !k.precedesOverturn(h.ID(), q) {
 			return false
 		}
 		k.recall(q, &subject)

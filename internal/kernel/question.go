@@ -48,6 +48,7 @@ type questionState struct {
 	Recalled []Recalled            // and the articles
 	Seen     []certificate.Article // by the seats of its appeals, in hearings that left no round
 	Beside   []string              // see [Matter.Beside]
+	Informed record.HearingID      // the latest that had been called when its last stage had begun
 
 	HeadStart   certificate.Clock  // it stands in line as if it had been asked so much earlier
 	KeptWaiting certificate.Clock  // by the network itself, in its present stage
@@ -112,13 +113,14 @@ func (k *Kernel) hear(q *Question) {
 		o.Subject, o.LinksDue, o.Read = subject, q.LinksDue(), o.Read|heeded
 		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, stage == 0)
 	}
+	q.is.Informed = k.is.LastHearing
 	k.wait(q, h)
 }
 
 // origin describes the question's present stage, all but its subject.
 func (q *Question) origin() origin {
 	r := &q.is.Record
-	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read | q.is.Known, Recalled: q.is.Recalled, Stage: r.Stage(), Sure: r.Sure}
+	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), Read: q.is.Read | q.is.Known, Recalled: q.is.Recalled, Stage: r.Stage(), Review: r.InReview(), Sure: r.Sure}
 	if old := r.Outcome(); old != nil {
 		o.Seen, o.Linked, o.Weighed, o.Quiet = q.is.Seen, r.Linked(), r.Weighed(), old.Quiet(q.asked.Template())
 		o.Beside = q.is.Beside
@@ -425,10 +427,12 @@ func (k *View) MayFile(q *certificate.Question, side certificate.Side, app strin
 
 // Appeal files an appeal, if it may be. One that is filed during another waits its turn.
 func (k *Kernel) Appeal(id record.QuestionID, a certificate.Appeal) {
-	q := k.peek(id)
-	if q == nil || k.MayFile(&q.is.Record, a.Side, a.App) != nil {
-		return
+	if q := k.peek(id); q != nil && k.MayFile(&q.is.Record, a.Side, a.App) == nil {
+		k.file(q, a)
 	}
+}
+
+func (k *Kernel) file(q *Question, a certificate.Appeal) {
 	k.load(q)
 	a.Filed, a.Elapsed, a.Result = k.is.Now, k.is.Elapsed, certificate.Undecided
 	if k.is.Flood != nil {
@@ -458,6 +462,6 @@ func (k *Kernel) afterAppeal(q *Question, number int) {
 		return
 	}
 	k.dispute(q, false)
-	k.review(q)
+	k.revisit(q)
 	k.rest(q)
 }

@@ -191,7 +191,7 @@ func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket, l
 // WaitsAs names the payer whose line and share a question uses. That is its own, unless it is under appeal
 // by another application that has appealed many of that payer's, and could otherwise fill its line.
 func (k *View) WaitsAs(q *Question) string {
-	if r := &q.is.Record; r.Stage() > 0 {
+	if r := &q.is.Record; r.Stage() > 0 && !r.InReview() {
 		if app := r.Appeals[r.Stage()-1].App; app != q.side() && record.HolderKey(app) == nil && !k.host.Books.AppealsFew(app, q.payer) {
 			return k.host.Books.AppealsPayer(app, q.payer)
 		}

@@ -10,5 +10,12 @@ A tester of hearings claimed again during the payer's appeal, with links that we
 
 **Cost.** One more reading.
 
-**Still open.** A twin that was accepted before the verdict is paid, unless it is appealed too: `TestATwinThatWasAcceptedBeforeAnOverturnIsNotPaid`.
-Ending it undetermined at settlement was tried, and undone. It broke the promise that a sure answer is lost only to an appeal that does not bear it out, as `FuzzKernel` showed. It needs a hearing that no party has filed for.
+**Second fix.** A twin that had been accepted before the verdict was still paid. The network now files an appeal against it, called a review, which uses none of the parties' own.
+Those near on the docket are reviewed at once, so that they share one window. Every answer is checked again just before it is settled.
+
+**Tests.** `TestATwinThatWasAcceptedBeforeAnOverturnIsNotPaid` and `TestAReviewTakesNothingThatIsOwed`. The oracle of `FuzzKernel` wants a cause for each review, and no payment over a twin's verdict.
+
+**Cost.** A hearing and a window for each twin, and one look at the shelf for each settlement. `max_rounds` rose from 30 to 36.
+
+**What failed.** Ending the twin undetermined at settlement broke the promise that a sure answer is lost only to an appeal that does not bear it out.
+Reviewing after every lapsed appeal let a payer's junk, appealed during an outage, void its holder's claim.

@@ -143,7 +143,11 @@ func (t teller) window(side string, w client.Window) {
 
 func (t teller) filing(a *client.Appeal) {
 	fmt.Fprintln(t.w)
-	t.at(a.Filed, "%s appeals, as the %s", a.App, a.Side)
+	if a.App == client.Reviewer {
+		t.at(a.Filed, "the network reviews the answer, since another on the same loss has lost an appeal")
+	} else {
+		t.at(a.Filed, "%s appeals, as the %s", a.App, a.Side)
+	}
 	t.quote(a.Request)
 	for _, link := range a.Links {
 		t.note("  adds %s", link)

@@ -158,17 +158,19 @@ func (x *examination) checkWindows() {
 	var decided [len(certificate.Sides)]time.Duration
 	for i, a := range q.Appeals {
 		side := certificate.Claimant
-		if a.App == q.Owner {
+		if a.App == q.Owner || a.IsReview() {
 			side = certificate.Payer
 		}
-		filed[side]++
+		if !a.IsReview() {
+			filed[side]++
+			decided[side] = a.Decided.Clock
+		}
 		if a.Side != side || filed[side] > q.Limits.Appeals {
 			x.fail(WholeWindow, "appeal %d, by %s, was counted against the %v, and is that side's number %d", i+1, a.App, a.Side, filed[side])
 		}
 		if q.Status == certificate.Final && (a.Result == certificate.Undecided || a.Decided.Height <= a.Filed.Height) {
 			x.fail(AppealsHeard, "it is final, though appeal %d, filed at height %d, was not heard after that", i+1, a.Filed.Height)
 		}
-		decided[side] = a.Decided.Clock
 		if a.Result == certificate.Won {
 			changed = a.Decided.Clock
 		}

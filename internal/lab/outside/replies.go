@@ -104,8 +104,8 @@ type voteRecord struct {
 		Proposal struct{ Answer rawText }
 	}
 	Appeals []struct {
-		Request, Side, Result string
-		Filed, Decided        moment
+		Request, App, Side, Result string
+		Filed, Decided             moment
 	}
 }
 

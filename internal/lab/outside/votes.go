@@ -84,8 +84,11 @@ func (c *checker) checkAnswer(votes *voteRecord, result sight, in *Exchange) {
 func (c *checker) checkWindows(votes *voteRecord, in *Exchange) {
 	opened, filed := votes.Accepted.Clock, map[string]int{}
 	for _, appeal := range votes.Appeals {
-		filed[appeal.Side]++
-		if appeal.Result == "won" || filed[appeal.Side] < votes.Limits.Appeals {
+		byParty := appeal.App != "tallyhall:review"
+		if byParty {
+			filed[appeal.Side]++
+		}
+		if appeal.Result == "won" || byParty && filed[appeal.Side] < votes.Limits.Appeals {
 			opened = max(opened, appeal.Decided.Clock)
 		}
 	}

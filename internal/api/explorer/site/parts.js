@@ -39,7 +39,7 @@ export const outsideLink = url => /^https?:\/\//.test(url)
   ? set(el("a", url.replace(/^https?:\/\//, "")), { href: url, rel: "noreferrer noopener", target: "_blank" }) : el("span", url);
 
 // party names an application, a holder or a watch.
-export const party = app => app === "tallyhall:watch" ? "A watch" : app.startsWith("holder:") ? `Holder ${app.slice(7, 15)}` : app;
+export const party = app => app === "tallyhall:watch" ? "A watch" : app === "tallyhall:review" ? "The network" : app.startsWith("holder:") ? `Holder ${app.slice(7, 15)}` : app;
 
 // A button's action is one of those in app.js, which is handed its data.
 export const button = (kind, action, text, data = {}) =>

@@ -1,0 +1,112 @@
+package kernel
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/shelving"
+)
+
+// Twins are a policy's questions on one loss: all of them if it pays once, those on one incident if it pays for
+// each, and otherwise those with one prompt. When one loses an appeal, the others that stand as it did are reviewed.
+// A claimant could otherwise ask many times, and be paid on whichever the payer failed to appeal.
+//
+// Invariant: no answer is settled while a verdict outdates it, unless it has had a review since its turn came.
+const verdictsTable = "kv" // contract, and the prompt's mark if twins go by that → verdicts, the newest first
+
+const (
+	mostVerdicts = 8  // under one key. The last stands for all before it too.
+	nearTwins    = 16 // so many positions to each side are reviewed at once, and the rest in their turn
+)
+
+// A verdict is what an appeal put in the place of an answer.
+type verdict struct {
+	_       struct{}         `cbor:",toarray"`
+	Hearing record.HearingID // the latest that had been called by then
+	Fell    contract.Span    // when the old answer's incident began
+	Began   contract.Span
+	Award   int64
+	Answer  [8]byte // its mark
+}
+
+// refutes reports whether a twin's answer would pay more, pay for another beginning, or close the policy otherwise.
+func (v *verdict) refutes(t *contract.Template, r *certificate.Round) bool {
+	award := mostAward(r)
+	return award > v.Award || award > 0 && r.Began != v.Began || t.Sole() && markOf(string(r.Answer)) != v.Answer && r.Ruled(t).Answer.Inconclusive() == ""
+}
+
+// mostAward returns a round's award under the best terms that may turn out to apply.
+func mostAward(r *certificate.Round) int64 {
+	most := r.Ruling.Award
+	for _, ruling := range r.Rulings {
+		most = max(most, ruling.Award)
+	}
+	return most
+}
+
+func verdictsKey(q *Question, asked *contract.Case) []byte {
+	key := append(q.keyIn(verdictsTable), 0)
+	if t := asked.Template(); t.Sole() || t.PaysByIncident() {
+		return key
+	}
+	brief, _ := asked.Brief() // It has had a subject.
+	mark := markOf(brief.Prompt)
+	return append(key, mark[:]...)
+}
+
+func (k *View) verdicts(key []byte) []verdict {
+	if all := shelving.Decode[[]verdict](k.host.Shelf.Get(key)); all != nil {
+		return *all
+	}
+	return nil
+}
+
+func (k *Kernel) keepVerdict(q *Question, v verdict) {
+	key := verdictsKey(q, q.asked)
+	all := slices.Insert(k.verdicts(key), 0, v)
+	if len(all) > mostVerdicts {
+		last := &all[mostVerdicts-1]
+		*last, all = verdict{Hearing: last.Hearing, Fell: last.Fell.Join(all[mostVerdicts].Fell)}, all[:mostVerdicts]
+	}
+	k.host.Shelf.Put(key, record.Encode(all))
+}
+
+// needsReview reports whether a twin's verdict refutes a question's answer, and came after that was last heard. The question may be on the shelf.
+func (k *View) needsReview(q *Question) bool {
+	r := &q.is.Record
+	if !r.MayReview() || !k.precedesOverturn(q.is.Informed, q) {
+		return false
+	}
+	asked := q.asked
+	if asked == nil {
+		asked = k.host.Books.Case(r)
+	}
+	t, stands := asked.Template(), r.Outcome()
+	return slices.ContainsFunc(k.verdicts(verdictsKey(q, asked)), func(v verdict) bool {
+		isTwin := !t.PaysByIncident() || t.SpansMayJoin(stands.Began, v.Fell)
+		return q.is.Informed <= v.Hearing && isTwin && v.refutes(t, stands)
+	})
+}
+
+// reviewTwins spares those near a question a window each, one after another. It leaves each its last review, for when its turn comes.
+func (k *Kernel) reviewTwins(q *Question) {
+	own, d := q.place(), k.peekDocket(q.is.Record.Contract)
+	first, last := max(own.position-min(own.position, nearTwins), d.Head), min(own.position+nearTwins, d.Admitted)
+	for position := first; position <= last; position++ {
+		twin := k.peekAt(place{own.contract, position})
+		if twin != nil && twin.is.Record.Reviews() < certificate.MostReviews-1 && k.needsReview(twin) {
+			k.file(twin, twin.is.Record.NextReview())
+		}
+	}
+}
+
+// reviewHead is for the end of a block. Steering has had its look, and a restored kernel would not tell it of this hearing before its seal.
+func (k *Kernel) reviewHead(q *Question) {
+	k.file(q, q.is.Record.NextReview())
+	k.spent.settling.takeUp(q)
+	if h := q.hearing; h != nil {
+		h.touched, k.touched = false, slices.DeleteFunc(k.touched, func(other *Hearing) bool { return other == h })
+	}
+}
