@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -18,10 +17,11 @@ import (
 
 // An Article is an address that some of a hearing's seats named.
 type Article struct {
-	_       struct{} `cbor:",toarray"`
-	Address string
-	Relied  bool // an honest seat is known to be among them
-	Spoke   bool // and its own text said something: to most of them, or to more than could be liars
+	_         struct{} `cbor:",toarray"`
+	Address   string
+	Relied    bool  // an honest seat is known to be among them
+	Spoke     bool  // and its own text said something: see [witnesses.article]
+	Published int64 // if so, in seconds, as the middle one of those seats has it; or 0
 }
 
 // A round keeps the most named articles, up to these. To crowd
@@ -40,36 +40,29 @@ type Naming struct {
 
 // NamingOf adds up the articles that each seat has revealed. The bars are a question's own, since
 // liars who had an article relied on could void its answer, and so that chance must come out of its share of the risk.
-func NamingOf(h *Hearing, roster *Roster, ladders *ballot.Ladders, namedBy func(seat int) []string) *Naming {
-	namers := map[string][]int{}
+func NamingOf(h *Hearing, t *contract.Template, roster *Roster, ladders *ballot.Ladders, namedBy func(seat int) []string) *Naming {
+	namers := map[string][]namer{}
 	for seat := range h.Seats {
-		for _, name := range namedBy(seat) {
-			address := strings.TrimPrefix(name, record.Unspoken)
-			if seats := namers[address]; len(seats) == 0 || seats[len(seats)-1] != seat {
-				namers[address] = append(seats, seat)
+		for _, text := range namedBy(seat) {
+			name := record.ParseArticleName(text)
+			if seats := namers[name.Address]; len(seats) == 0 || seats[len(seats)-1].seat != seat {
+				namers[name.Address] = append(seats, namer{seat, name.Spoke, name.Published})
 			}
 		}
 	}
 	addresses := slices.SortedFunc(maps.Keys(namers), func(a, b string) int {
 		return cmp.Or(len(namers[b])-len(namers[a]), cmp.Compare(a, b))
 	})
-	n, size := new(Naming), 0
+	n, size, faultless := new(Naming), 0, h.faultless(t)
 	for _, address := range addresses[:min(len(addresses), mostArticles)] {
 		size += len(address)
 		if size > mostArticleBytes {
 			break
 		}
-		naming := ballot.SetOf(len(h.Seats), func(seat int) bool {
-			_, names := slices.BinarySearch(namers[address], seat)
-			return names
-		})
-		hearing := ballot.SetOf(len(h.Seats), func(seat int) bool { return slices.Contains(namedBy(seat), address) })
-		others := ballot.SetOf(len(h.Seats), func(seat int) bool { return h.Seats[seat].Vote > 0 && !naming.Has(seat) })
-		relied := roster.beyondLiars(naming, ladders.Sure)
-		spoke := relied && (2*hearing.Len() > naming.Len() || roster.beyondLiars(hearing, ladders.Sure))
-		n.Articles = append(n.Articles, Article{Address: address, Relied: relied, Spoke: spoke})
-		if n.doubted == nil && !relied && !roster.beyondLiars(others, ladders.Sure) {
-			n.doubted = naming.Larger(others)
+		w := witnessesOf(h, roster, ladders, faultless, namers[address])
+		n.Articles = append(n.Articles, w.article(address))
+		if n.doubted == nil && w.leaveDoubt() {
+			n.doubted = w.naming.Larger(w.others)
 		}
 	}
 	return n
@@ -144,7 +137,7 @@ func (n *Naming) Seen(before []Article) (seen []Article) {
 	for _, relied := range []bool{true, false} {
 		for _, a := range slices.Concat(n.Articles, before) {
 			if i := slices.IndexFunc(seen, func(kept Article) bool { return kept.Address == a.Address }); i >= 0 {
-				seen[i].Spoke = seen[i].Spoke || a.Spoke
+				seen[i].Spoke, seen[i].Published = seen[i].Spoke || a.Spoke, max(seen[i].Published, a.Published)
 			} else if a.Relied == relied && len(seen) < mostSeen {
 				seen = append(seen, a)
 			}

@@ -13,6 +13,7 @@
 //	draft.go     wording what a count finds, before its block is decided
 //	steady.go    comparing them with those of the split that they follow
 //	articles.go  which articles an answer rests on, and an appeal reads
+//	witnesses.go what the seats show of one of those
 //	hold.go      an appeal's wait for a link that is down
 //	review.go    an appeal that no party has filed
 //	wording.go   text that only a model can compare

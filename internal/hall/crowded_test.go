@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -69,6 +68,6 @@ func TestAClaimantCannotCrowdOutACorrectionThatTheOwnerBrought(t *testing.T) {
 }
 
 func TestWhatAnAskerCrowdsOutVoidsNoLossOfOtherDates(t *testing.T) {
-	known.Bug(t, "HOLD1", "more articles than it can remember")
+	t.Parallel()
 	afterOverfilling("claimant", certificate.Payer, -55, 5)(newCourt(t, 4))
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/judge"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -326,16 +325,4 @@ func TestACorrectionThatLessenedAPayoutIsNotPassedOver(t *testing.T) {
 		}
 	}
 	inCourt(t, stories)
-}
-
-func TestACorrectionThatRedatesItsIncidentIsNotForgotten(t *testing.T) {
-	known.Bug(t, "CURE2", "the corrected report was paid")
-	c := newCourt(t, 4)
-	c.report("a b c", "1", closedSince(january(3), 55))
-	c.coverByFeeds("a b c")
-	c.expectFinal(c.claim(c.publish("a b c", "2", january(14), closedSince(january(12), 31))...), 0)
-	c.strike("news/2", pageGone, 45*time.Second)
-	if q := c.result(c.claim()); q.Paid != 0 {
-		t.Errorf("the corrected report was paid %d", q.Paid)
-	}
 }

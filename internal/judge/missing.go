@@ -131,7 +131,7 @@ func (j *Judge) absentFrom(t *task, s *site, b ballot, due wait) *page {
 		return nil
 	}
 	for _, p := range s.pages {
-		if (p.isLost || p.isHushed) && b.backers != nil && t.misses(p, b.event.Answer) {
+		if (p.isLost || p.isHushed) && b.backers != nil && t.misses(p, b.event.Answer, source.Span{}) {
 			return p
 		}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // An article that once opposed a payment never becomes silence: not if it is gone, nor if it now says nothing, nor if
-// the policy had no room for it. But what cannot be read of a remembered article stops only a report on its own incident.
+// the policy had no room for it. But what cannot be read of a remembered article stops only a report on its own incident, or one that it superseded.
 
 var (
 	hushed    = evidence.Fault{Cause: record.PageMoved, Detail: "it spoke against a payment, and now says nothing"}
@@ -49,7 +49,7 @@ func (t *task) recollect(pages []*page, known []evidence.Page) []evidence.Page {
 		p.isHushed = p.recalled.Opposes && p.recalled.Spoke && k.IsSilent()
 		isMissed := slices.ContainsFunc(reports, func(report evidence.Page) bool {
 			isOutdated := p.isHushed && t.hasWords(p) && k.Span.Precedes(lastChange(report.Span)) // It may have had only a teaser.
-			return !isOutdated && t.misses(p, report.Own.Answer)
+			return !isOutdated && t.misses(p, report.Own.Answer, report.Span)
 		})
 		switch {
 		case !isMissed:
@@ -65,12 +65,12 @@ func (t *task) recollect(pages []*page, known []evidence.Page) []evidence.Page {
 }
 
 // misses reports whether a report, which may be zero, needs a remembered page that has failed or says nothing.
-// One that is still on the subject may rightly have nothing to say to another prompt.
-func (t *task) misses(p *page, report contract.Answer) bool {
+// One that is still on its subject, or was on another, may rightly have nothing to say to another prompt.
+func (t *task) misses(p *page, report contract.Answer, stated source.Span) bool {
 	a, template := p.recalled, t.Case.Template()
-	concerns := a.Concerns(template, report, t.brief.Articles)
+	concerns := a.Concerns(template, report, t.brief.Articles) || stated.IsStated() && a.Supersedes(stated.From.At)
 	if p.isHushed {
-		return concerns && (template.MayJoin(report, a.Began) || a.Answered(t.brief.Prompt) || !t.hasWords(p))
+		return concerns && (template.MayJoin(report, a.Began) || a.Answered(t.brief.Prompt) || a.SoughtBy(t.brief.Articles) && !t.hasWords(p))
 	}
 	isOnlyRecalled := p.kind == linked && !a.IsPrimary && slices.Contains(t.Rumoured, p.fetch.URL) || a.IsForgotten()
 	return concerns || !isOnlyRecalled || t.brief.Articles.Dated(p.content().Stated.From.At)

@@ -61,7 +61,7 @@ func (t *task) articles() (names []string) {
 	for nth := range evidence.MaxStatements {
 		for _, s := range t.sites {
 			if pages := s.speakers(); nth < len(pages) && pages[nth].isArticle() {
-				names = withName(names, pages[nth])
+				names = t.withName(names, pages[nth])
 			}
 		}
 	}
@@ -86,15 +86,16 @@ func (s *site) speakers() []*page {
 }
 
 // withName names an address once, though several pages may stand for its parts.
-func withName(names []string, p *page) []string {
-	address, name := p.fetch.URL, p.fetch.URL
-	if !p.spoke {
-		name = record.Unspoken + address
+func (t *task) withName(names []string, p *page) []string {
+	name := record.ArticleName{Address: p.fetch.URL, Spoke: p.spoke}
+	if span := t.span(p); p.spoke && span.IsStated() {
+		name.Published = span.From.At.Unix()
 	}
-	if i := slices.Index(names, record.Unspoken+address); i >= 0 {
-		names[i] = name
-	} else if !slices.Contains(names, address) {
-		names = append(names, name)
+	switch i := slices.IndexFunc(names, func(other string) bool { return record.ParseArticleName(other).Address == name.Address }); {
+	case i < 0:
+		names = append(names, name.String())
+	case !record.ParseArticleName(names[i]).Spoke:
+		names[i] = name.String()
 	}
 	return names
 }
@@ -105,7 +106,7 @@ func (t *task) withAwaited(names []string) []string {
 		p := s.voice.page
 		isAwaited := s.voice.state == unavailable && (p.kind == found || p.kind == notice) && !p.isDenied()
 		if isAwaited {
-			names = withName(names, p)
+			names = t.withName(names, p)
 		}
 	}
 	return names

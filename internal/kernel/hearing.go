@@ -230,7 +230,7 @@ func (h *Hearing) addUp(q *certificate.Question, marking string, namedBy func(se
 	}
 	key := namingKey{h.roster.Ladders(&h.is.Record, h.template, q, q.Stage()), marking}
 	if h.named[key] == nil {
-		h.named[key] = certificate.NamingOf(&h.is.Record, h.roster, key.ladders, namedBy)
+		h.named[key] = certificate.NamingOf(&h.is.Record, h.template, h.roster, key.ladders, namedBy)
 	}
 	return h.named[key]
 }

@@ -64,6 +64,7 @@ func (k *Kernel) recall(q *Question, subject *contract.Subject) {
 		if a.IsForgotten() {
 			matters = brief.Articles != nil && !brief.Articles.Early(time.UnixMilli(a.Unix)) && (!a.ByOwner || q.isOwners())
 		}
+		a.Opposes = a.Opposes || a.Pays && a.Spoke && a.Answered(brief.Prompt) // Whatever the policy, it bounds the same question.
 		binds := a.Opposes && q.mayRise() || a.Overturns && q.is.Record.InReview()
 		mayExpire := !binds && slices.Contains(weighed, a.Address)
 		if matters && !mayExpire && !slices.Contains(brief.Sources, a.Address) {
@@ -86,26 +87,33 @@ func (q *Question) payerWon() bool {
 }
 
 // memorisePages notes the named pages that a round has read, and forgets those that it has waited for in vain.
+// Two liars can leave that in doubt in a small count. A page is then kept unless the round found only silence: one that they made up costs a wait at most.
 func (k *Kernel) memorisePages(q *Question, h *Hearing, r *certificate.Round) {
-	maybe, surely := h.read(r.Count.Sure)
+	if q.is.Record.Limits.Check {
+		return
+	}
+	maybe, read := h.read(r.Count.Sure)
+	if maybe&^read&^q.is.Known != 0 && h.foundReports(r) {
+		read = maybe
+	}
 	var gone record.Sources
 	if k.hasWaited(h, r) && !h.OnWordings() {
 		gone = q.is.Known &^ maybe
 	}
-	if q.is.Record.Limits.Check || surely&^q.is.Known == 0 && gone == 0 {
+	if read&^q.is.Known == 0 && gone == 0 {
 		return
 	}
 	subject, _ := q.asked.Subject() // It has one.
 	key := q.keyIn(pagesTable)
 	before := k.host.Shelf.Get(key)
-	marks := make([]byte, 0, len(before)+markBytes*bits.OnesCount16(uint16(surely)))
+	marks := make([]byte, 0, len(before)+markBytes*bits.OnesCount16(uint16(read)))
 	for source := range subject.Marks {
-		if surely.Has(source) {
+		if read.Has(source) {
 			marks = append(marks, subject.Marks[source][:]...)
 		}
 	}
 	for mark := range slices.Chunk(before, markBytes) {
-		if sourcesOf(&subject, mark)&(surely|gone) == 0 && len(marks) < mostPages*markBytes {
+		if sourcesOf(&subject, mark)&(read|gone) == 0 && len(marks) < mostPages*markBytes {
 			marks = append(marks, mark...)
 		}
 	}
@@ -114,9 +122,18 @@ func (k *Kernel) memorisePages(q *Question, h *Hearing, r *certificate.Round) {
 	} else {
 		k.host.Shelf.Put(key, marks)
 	}
-	if primary := h.primaryPages(surely, k.is.Now.Unix); primary != nil {
+	if primary := h.primaryPages(read, k.is.Now.Unix); primary != nil {
 		k.keepRecalled(q, withRecalled(k.recalledBy(q), primary))
 	}
+}
+
+// foundReports reports whether a round has passed an answer that enough sites gave, or on which they conflict.
+func (h *Hearing) foundReports(r *certificate.Round) bool {
+	if r.Count.Verdict != certificate.Passed || h.OnWordings() {
+		return false
+	}
+	answer := h.answer(h.voteOf(r.Count.Leader))
+	return answer != contract.NothingReported && answer != contract.TooEarly
 }
 
 // memoriseArticles does the same for articles, once the round has its ruling. One that opposes is not forgotten for having gone.
@@ -130,6 +147,10 @@ func (k *Kernel) memoriseArticles(q *Question, h *Hearing, r *certificate.Round)
 	}
 	brief, _ := q.asked.Brief() // It has a subject.
 	each := q.recollection(r, &brief)
+	var unrefuted []string
+	if r.Appeal > 0 && !r.LeavesAnswer() && !k.hasEvidence(r) {
+		unrefuted = q.is.Record.Weighed()
+	}
 	var read []Recalled
 	for i, named := range slices.Concat(r.Articles, q.is.Seen) {
 		if !named.Relied || named.Address == "" {
@@ -137,7 +158,11 @@ func (k *Kernel) memoriseArticles(q *Question, h *Hearing, r *certificate.Round)
 		}
 		a := each
 		a.Address, a.Unix, a.Spoke = named.Address, k.is.Now.Unix, named.Spoke
-		if isBehindAnswer := i < len(r.Articles) && r.LeavesAnswer(); !isBehindAnswer && !named.Spoke { // It was only awaited.
+		if from := datesOf(brief.Articles).First; named.Published != 0 && from < named.Published {
+			a.Superseded = contract.Span{First: from, Last: named.Published - 1}
+		}
+		isBehindAnswer := i < len(r.Articles) && r.LeavesAnswer()
+		if !isBehindAnswer && (!named.Spoke || slices.Contains(unrefuted, a.Address)) { // It was only awaited, or an outage ended its appeal.
 			a.Opposes, a.Overturns = false, false
 		}
 		read = append(read, a)
@@ -156,8 +181,8 @@ func (q *Question) recollection(r *certificate.Round, brief *contract.Brief) Rec
 	isTooEarly := string(r.Answer) == contract.TooEarly.String()
 	overturns := old != nil && r.Ruling.Award < old.Ruling.Award
 	pays := r.Ruling.Award > 0
-	bounds := !pays && !isTooEarly || overturns || pays && (t.PaysByIncident() || upholds && q.payerWon()) // A later claim could get the rest.
-	a := Recalled{Pays: pays, Opposes: bounds && !isRepeated, Prompt: markOf(brief.Prompt), ByOwner: q.isOwners(), Began: r.Began}
+	bounds := !pays && !isTooEarly || overturns || pays && (t.PaysOnce() || upholds && q.payerWon()) // A later claim could get the rest.
+	a := Recalled{Pays: pays, Opposes: bounds && !isRepeated, Prompt: markOf(brief.Prompt), Words: wordsOf(brief.Articles), ByOwner: q.isOwners(), Began: r.Began}
 	a.Overturns = a.Opposes && overturns
 	if old != nil {
 		a.Began = a.Began.Join(old.Began)
@@ -178,7 +203,7 @@ func (k *Kernel) hasWaited(h *Hearing, r *certificate.Round) bool {
 
 func (k *Kernel) keepRecalled(q *Question, all []Recalled) {
 	t := q.asked.Template()
-	k.host.Shelf.Put(q.keyIn(recalledTable), record.Encode(trimmed(all, t.PaysByIncident() || t.Sole())))
+	k.host.Shelf.Put(q.keyIn(recalledTable), record.Encode(trimmed(all, t.PaysOnce())))
 }
 
 func (h *Hearing) primaryPages(among record.Sources, unix int64) (pages []Recalled) {

@@ -138,10 +138,6 @@ func (c Commit) Excess() int {
 	return len(c.Hidden) - usualHidden + max(len(c.Articles)-2*leastArticles, 0)
 }
 
-// Unspoken stands before the address of an article that a seat names without having found anything in its own text.
-// It has not read that, or only the lines beside it have spoken.
-const Unspoken = "?"
-
 // Naming adds as many of the articles that a vote rests on as fit. They go with the
 // commitment and are shown by its salt, so a seat that has lost its memory still names them.
 //

@@ -8,5 +8,9 @@ A tester of appeals had the payer ask 11 questions with six links each, or 20 wi
 
 **Tests.** `TestAFullMemoryVoidsNoTrueClaim` and `TestAClaimantCannotCrowdOutACorrectionThatTheOwnerBrought`.
 
-**Still open.** The holder and the named askers share a room, and its mark is one span. A true loss within that span is undetermined until a later report.
-An asker may serve either party, so sparing the holder would let its broker crowd out a correction. Several narrower marks have not been tried. `TestWhatAnAskerCrowdsOutVoidsNoLossOfOtherDates` is expected to fail.
+**Second fix.** A room's mark was one span, so forgetting articles on two distant days voided every loss between them. A room now has 32 marks, one for each time, and joins the nearest two when it needs more.
+
+**Tests.** `TestWhatAnAskerCrowdsOutVoidsNoLossOfOtherDates`, and `TestAFullMemoryMissesNoIncidentAndBlursNoneWithinItsBound` for the bound.
+
+**What is left is a limit.** Let a policy have b bits of memory, and let there be b + 1 reports, each of which may have had an unlisted correction read. Two of those pasts leave the same memory, and they differ on some report.
+A claim on that report, with no link, shows the validators the same pages and memory in both. If it is paid, it is paid over a correction in one past. Otherwise it is a true claim that is stopped in the other. We stop it. More room only moves the bound.

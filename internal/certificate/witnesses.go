@@ -1,0 +1,89 @@
+package certificate
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A namer is a seat that has named some article.
+type namer struct {
+	seat      int
+	spoke     bool
+	published int64
+}
+
+// witnesses are a hearing's seats, by what they say of one article.
+type witnesses struct {
+	roster  *Roster
+	ladders *ballot.Ladders
+
+	naming    ballot.Set
+	hearing   ballot.Set // those of them to whom it spoke
+	others    ballot.Set // those that have voted, and left it out,
+	denying   ballot.Set // and those of them that no fault kept from it
+	published int64
+}
+
+// faultless returns the seats whose votes lack no page that they sought.
+func (h *Hearing) faultless(t *contract.Template) ballot.Set {
+	if h.Offered != nil {
+		return nil
+	}
+	votes := h.Said(t)
+	lacks := func(v contract.Voice) bool {
+		return v.Without != contract.NoLink || v.Kind == contract.Unheard && record.Cause(v.Cause) != record.NotNeeded
+	}
+	return ballot.SetOf(len(h.Seats), func(seat int) bool {
+		vote := h.Seats[seat].Vote
+		return vote > 0 && !slices.ContainsFunc(votes[vote-1].Voices, lacks)
+	})
+}
+
+// witnessesOf takes namers in the order of their seats, and uses up that list.
+func witnessesOf(h *Hearing, roster *Roster, ladders *ballot.Ladders, faultless ballot.Set, namers []namer) witnesses {
+	find := func(seat int) (int, bool) {
+		return slices.BinarySearchFunc(namers, seat, func(n namer, seat int) int { return n.seat - seat })
+	}
+	w := witnesses{roster: roster, ladders: ladders}
+	w.naming = ballot.SetOf(len(h.Seats), func(seat int) bool { _, names := find(seat); return names })
+	w.hearing = ballot.SetOf(len(h.Seats), func(seat int) bool { i, names := find(seat); return names && namers[i].spoke })
+	w.others = ballot.SetOf(len(h.Seats), func(seat int) bool { return h.Seats[seat].Vote > 0 && !w.naming.Has(seat) })
+	w.denying = ballot.SetOf(len(h.Seats), func(seat int) bool { return w.others.Has(seat) && faultless.Has(seat) })
+	hearers := slices.DeleteFunc(namers, func(n namer) bool { return !n.spoke })
+	slices.SortFunc(hearers, func(a, b namer) int { return cmp.Compare(a.published, b.published) })
+	if len(hearers) > 0 {
+		w.published = hearers[len(hearers)/2].published
+	}
+	return w
+}
+
+func (w *witnesses) beyondLiars(seats ballot.Set) bool {
+	return w.roster.beyondLiars(seats, w.ladders.Sure)
+}
+
+// article returns what they show. It spoke if it did to most who name it, or to more than could be liars. But honest seats
+// also name what they have skipped or misread, so those who found nothing in it can outnumber that.
+func (w *witnesses) article(address string) Article {
+	a := Article{Address: address, Relied: w.beyondLiars(w.naming)}
+	isDenied := w.denying.Len() > w.hearing.Len()
+	if a.Relied && !isDenied && (2*w.hearing.Len() > w.naming.Len() || w.beyondLiars(w.hearing)) {
+		a.Spoke, a.Published = true, w.published
+	}
+	return a
+}
+
+// leaveDoubt reports whether those who name it could all be liars, and so could those who do not. If some say that it spoke and
+// others leave it out, one honest slip could tip that. One side must then be more than liars and slips, or half of everyone.
+func (w *witnesses) leaveDoubt() bool {
+	settles := func(seats ballot.Set) bool {
+		if w.hearing.Len() == 0 || w.denying.Len() == 0 {
+			return w.beyondLiars(seats)
+		}
+		return seats.Len() >= w.ladders.Backing || 2*seats.Len() >= w.roster.Size() || w.ladders.Sure.ReachedBy(seats)
+	}
+	return !settles(w.naming) && !settles(w.others)
+}
