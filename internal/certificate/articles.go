@@ -36,6 +36,8 @@ type Naming struct {
 	Articles []Article
 	// doubted is set if those who name some article could all be liars, and so could those who do not. It is the larger group.
 	doubted ballot.Set
+	// contested is the same for [witnesses.mayHaveSlipped].
+	contested ballot.Set
 }
 
 // NamingOf adds up the articles that each seat has revealed. The bars are a question's own, since
@@ -61,7 +63,10 @@ func NamingOf(h *Hearing, t *contract.Template, roster *Roster, ladders *ballot.
 		}
 		w := witnessesOf(h, roster, ladders, faultless, namers[address])
 		n.Articles = append(n.Articles, w.article(address))
-		if n.doubted == nil && w.leaveDoubt() {
+		if n.contested == nil && w.mayHaveSlipped() {
+			n.contested = w.naming.Larger(w.others)
+		}
+		if n.doubted == nil && w.mayBeLiars() {
 			n.doubted = w.naming.Larger(w.others)
 		}
 	}
@@ -75,9 +80,14 @@ func (r *Roster) beyondLiars(seats ballot.Set, sure ballot.Ladder) bool {
 
 // Delay holds open a count that has passed a new answer, while an article is in doubt. Liars could otherwise keep one
 // that every honest seat relies on from being known as such, by naming nothing. Whatever the answer pays, it can be appealed.
+// One that upholds an answer waits only for a contested article, since the policy remembers what it shows too.
 func (n *Naming) Delay(t *count.Tally) {
-	if n.doubted != nil {
-		t.Await(count.Naming, n.doubted)
+	leading := n.contested
+	if n.doubted != nil && t.State == count.Passed {
+		leading = n.doubted
+	}
+	if leading != nil {
+		t.Await(count.Naming, leading)
 	}
 }
 

@@ -192,7 +192,7 @@ func (c Context) checkRound(q *Question, r *Round) error {
 		}
 		found.Count.Verdict = Short
 	case r.Count.Verdict == Repeated:
-		mayBeNaming := tally.State == count.Passed && (c.Case.Template().TakesLinks() || c.Case.Template().MarksRows) // The record does not show.
+		mayBeNaming := c.Case.Template().TakesLinks() || tally.State == count.Passed && c.Case.Template().MarksRows // The record does not show.
 		if tally.State.Passes() && !mayBeNaming {
 			return errors.New("it was read again, though its count had passed")
 		}

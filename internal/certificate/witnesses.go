@@ -76,14 +76,17 @@ func (w *witnesses) article(address string) Article {
 	return a
 }
 
-// leaveDoubt reports whether those who name it could all be liars, and so could those who do not. If some say that it spoke and
-// others leave it out, one honest slip could tip that. One side must then be more than liars and slips, or half of everyone.
-func (w *witnesses) leaveDoubt() bool {
-	settles := func(seats ballot.Set) bool {
-		if w.hearing.Len() == 0 || w.denying.Len() == 0 {
-			return w.beyondLiars(seats)
-		}
-		return seats.Len() >= w.ladders.Backing || 2*seats.Len() >= w.roster.Size() || w.ladders.Sure.ReachedBy(seats)
+// mayBeLiars reports whether those who name it could all be liars, and so could those who do not.
+func (w *witnesses) mayBeLiars() bool { return !w.beyondLiars(w.naming) && !w.beyondLiars(w.others) }
+
+// mayHaveSlipped reports whether seats differ on whether it spoke, either side could be liars and slips, and the missing could change what they show.
+func (w *witnesses) mayHaveSlipped() bool {
+	if w.hearing.Len() == 0 || w.denying.Len() == 0 || w.ladders.BeyondSlips(w.naming) || w.ladders.BeyondSlips(w.others) {
+		return false
 	}
-	return !settles(w.naming) && !settles(w.others)
+	missing := w.roster.Size() - w.naming.Len() - w.others.Len()
+	if w.article("").Spoke {
+		return w.denying.Len()+missing > w.hearing.Len()
+	}
+	return missing > 0 && w.hearing.Len()+missing >= w.denying.Len()
 }

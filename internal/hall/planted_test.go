@@ -67,7 +67,7 @@ func TestLiarsAndASlipNeitherPlantNorHideAnArticleThatSpoke(t *testing.T) {
 				if c.lies(d.To) || d.To == odd {
 					return reads(12)
 				}
-				return conduct{answer: reads(12).answer, after: time.Duration(d.To) * 200 * time.Millisecond}
+				return conduct{answer: reads(12).answer, late: int(d.To)}
 			}
 			c.articles = func(d kernel.Duty) []string {
 				switch {
@@ -106,12 +106,10 @@ func TestLiarsCannotHaveAClaimJoinAHearingThatDoesNotWaitForItsPage(t *testing.T
 		if c.lies(d.To) {
 			return conduct{answer: reads(53).answer, read: 0b1}
 		}
-		return conduct{answer: reads(53).answer, after: 5 * time.Second}
+		return conduct{answer: reads(53).answer, late: 60}
 	}
 	c.ask("new", "i")
-	for !slices.ContainsFunc(c.hall.Hearings(), func(h *kernel.Hearing) bool { return h.Waiting()[0].Tally().Revealed >= 5 }) {
-		c.block()
-	}
+	c.run(8 * time.Second)
 	if q := c.await(c.ask("old", "i"), time.Minute); !waits[q.Outcome().Hearing.ID] {
 		t.Errorf("with no wait for the page, it is %s", tellOf(q))
 	}
@@ -128,4 +126,5 @@ equivalence: {hours: {within: 2}}
 award: 'answer.hours > 48 ? 100 : 0'
 pays: every_time
 max_age: 30s
+audit: all
 `

@@ -50,6 +50,7 @@ type conduct struct {
 	boasts  bool          // it hints that its vote pays, whatever that is
 	beside  []string      // the marks in its vote
 	terse   bool          // it gives no explanation
+	late    int           // blocks by which it commits later than others
 }
 
 // A stage plays the log and the validators for one hall. A duty is done in the next
@@ -76,10 +77,11 @@ type stage struct {
 	keys  int
 	final []*certificate.Question // in the order of ending
 
-	coming   [2][]record.Batch       // for the next block, and the one after
-	troubles []record.Batch          // all that have reported trouble or given an excuse
-	replays  bool                    // each block holds those again
-	wordings map[record.Voter][]byte // each seat's answer, if it has text that a model compares
+	coming   [2][]record.Batch         // for the next block, and the one after
+	delayed  map[uint64][]record.Batch // by the height after which they are sent
+	troubles []record.Batch            // all that have reported trouble or given an excuse
+	replays  bool                      // each block holds those again
+	wordings map[record.Voter][]byte   // each seat's answer, if it has text that a model compares
 	change   *hall.Change
 	unsealed []uint64
 	late     []lateSnapshot
@@ -177,6 +179,9 @@ func sealOf(height uint64) (record.Digest, bool) {
 }
 
 func (s *stage) block() hall.Effects {
+	for _, b := range s.delayed[s.hall.Now().Height] {
+		s.say(1, b.From, b.Records)
+	}
 	s.now = s.now.Add(blockTime)
 	height := s.hall.Now().Height + 1
 	block := hall.Block{Height: height, Time: s.now, Proposer: record.Validator(height % uint64(len(s.down))), Change: s.change}
@@ -318,7 +323,16 @@ func (s *stage) sit(duty kernel.Duty, c conduct, salt record.Salt) {
 			commit.Hint.Text = duty.Case.Template().TextAlone(own)
 		}
 	}
-	s.say(1, duty.To, record.Records{Commits: []record.Commit{commit}})
+	records := record.Records{Commits: []record.Commit{commit}}
+	if c.late == 0 {
+		s.say(1, duty.To, records)
+		return
+	}
+	if s.delayed == nil {
+		s.delayed = map[uint64][]record.Batch{}
+	}
+	due := s.hall.Now().Height + uint64(c.late)
+	s.delayed[due] = append(s.delayed[due], record.Batch{From: duty.To, Records: records})
 }
 
 // vote returns the one that a judge would make of a conduct, or nil if it would wait.

@@ -237,20 +237,15 @@ func shareKey(subject [16]byte, recalled []Recalled) [16]byte {
 
 func (h *Hearing) shareKey() [16]byte { return shareKey(h.is.Record.Subject, h.is.Origin.Recalled) }
 
-// sharedWith returns the hearing that a new question joins, or nil. That is the latest, if it is recent enough and takes no page that the policy knows for silence.
+// sharedWith returns the hearing that a new question joins, or nil. That is the latest, if it is recent enough and waits for every page that the policy knows.
 // If only the latter fails, heeded are the pages that the one which takes its place must wait for too. Or policies would displace each other's for ever.
 func (k *Kernel) sharedWith(q *Question, subject contract.Subject) (_ *Hearing, heeded record.Sources) {
 	r, h, plain := &q.is.Record, k.shared[shareKey(subject.Key, q.is.Recalled)], k.shared[subject.Key]
 	if h == nil || k.is.Now.Age(h.Called()) > r.Limits.MaxAge || plain != nil && plain.Called().Height > h.Called().Height {
 		return nil, 0
 	}
-	if k.precedesOverturn(h.ID(), q) {
+	if k.precedesOverturn(h.ID(), q) || q.is.Known&^h.is.Origin.Read != 0 {
 		return nil, h.is.Origin.Read
-	}
-	if unheeded := q.is.Known &^ h.is.Origin.Read; unheeded != 0 {
-		if _, surely := h.read(true); unheeded&^surely != 0 || h.revealed < min(h.roster.Committee, h.Validators()) {
-			return nil, h.is.Origin.Read
-		}
 	}
 	return h, 0
 }

@@ -226,9 +226,9 @@ func (q *Question) countAgain() {
 		return
 	}
 	c.tally = q.counting().TallyOf(h.revealed)
-	if c.tally.State == count.Passed && !q.is.Record.Limits.Check {
+	if c.tally.State.Passes() && !q.is.Record.Limits.Check {
 		h.naming(&q.is.Record).Delay(&c.tally)
-		if c.tally.Sure && c.tally.State.Passes() {
+		if c.tally.Sure && c.tally.State == count.Passed {
 			h.marking(&q.is.Record, c.tally.Agreed).Delay(&c.tally)
 		}
 	}

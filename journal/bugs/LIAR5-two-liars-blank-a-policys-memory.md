@@ -8,4 +8,7 @@ A tester of lying validators had liars agree with a refusal, and deny loading tw
 
 **Tests.** `TestLiarsCannotKeepAPageOutOfAPolicysMemory` and `TestAPageThatLiarsMakeUpDelaysNoQuestionThatFindsOnlySilence`.
 
+**The same mistake elsewhere.** A claim joined a hearing that did not wait for its policy's pages, if the first five to reveal said that they had read them. Liars can be those five.
+It now calls a hearing that does wait, which later claims share: `TestLiarsCannotHaveAClaimJoinAHearingThatDoesNotWaitForItsPage`.
+
 **Cost.** A page that a liar makes up can delay a later claim by a patience, if its site could change the payment. Calling more seats to end the doubt was rejected, since honest seats that skip a slow site would cause that too.
