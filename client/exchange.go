@@ -281,7 +281,7 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_
 				if given, needed = refused.addRefusal(problem, o.node), c.toRefuse(problem.Status); given < needed {
 					break
 				}
-				if problem.Status != http.StatusTooManyRequests {
+				if problem.Status != http.StatusTooManyRequests || k.urgent() {
 					return nil, o.node, problem
 				}
 				busy = &outcome{node: o.node, err: problem}

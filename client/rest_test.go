@@ -154,3 +154,13 @@ func TestBusyNodesDoNotSpeakForOneThatHasYetToReply(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAppealThatMeetsBusyNodesWaitsForNoSilentOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		_, err := newNetwork(t).clientInMemory(0, hangs, fails(429), fails(429), fails(429)).Appeal(t.Context(), client.QuestionID("acme", "k"), "a", "")
+		if client.StatusCode(err) != 429 || time.Since(began) > 2*time.Second {
+			t.Errorf("got %v after %v of the window", err, time.Since(began))
+		}
+	})
+}

@@ -199,3 +199,17 @@ def test_only_silence_or_a_given_timeout_ends_a_wait(monkeypatch: pytest.MonkeyP
     with pytest.raises(GaveUpError):
         client(in_turn()).wait(FINAL["id"], timeout=timeout)
     assert next(spans) == waits
+
+
+def test_an_appeal_that_meets_busy_nodes_waits_for_no_silent_one() -> None:
+    asked, over = itertools.count(1), threading.Event()
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        if next(asked) == 1:
+            over.wait(60)
+        return httpx.Response(429)
+
+    nodes = Nodes([f"http://127.0.0.1/{i}" for i in range(4)], 0.05, httpx.Client(transport=httpx.MockTransport(reply)))
+    with pytest.raises(RefusedError):
+        nodes.anywhere(Call("GET", "", lambda reply, node: 200, urgent=True), time.monotonic() + 15)
+    over.set()

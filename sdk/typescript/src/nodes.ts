@@ -318,7 +318,7 @@ export class Nodes {
             if (error instanceof RefusedError && !urgent()) rests.note(node, error.problem);
             if (error instanceof RefusedError && counts(error)) {
               count = witnesses.refusal(error.problem, node);
-              if (enough(count) && error.problem.status === 429) busy = error;
+              if (enough(count) && error.problem.status === 429 && !urgent()) busy = error;
               else if (error.proved || enough(count)) return reject(error);
             }
             last = error;

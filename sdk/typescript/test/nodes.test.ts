@@ -88,3 +88,15 @@ test("busy nodes do not speak for one that has yet to reply", async () => {
     else await assert.rejects(call, (error: RefusedError) => error.problem.status === 429);
   }
 });
+
+test("an appeal that meets busy nodes waits for no silent one", async () => {
+  let asked = 0;
+  const urls = [0, 1, 2, 3].map((i) => `http://127.0.0.1/${i}`);
+  const nodes = new Nodes(urls, 50, (_, init) =>
+    ++asked > 1
+      ? Promise.resolve(new Response("{}", { status: 429 }))
+      : new Promise((_, reject) => init!.signal!.addEventListener("abort", () => reject(new Error("silent")))),
+  );
+  const call = nodes.anywhere({ path: "", believe: () => true, urgent: true }, AbortSignal.timeout(15_000));
+  await assert.rejects(call, RefusedError);
+});

@@ -277,7 +277,7 @@ class Nodes:
                 rests.note(node, None if urgent else outcome)
                 if isinstance(outcome, RefusedError) and call.heeds(outcome, answered=bool(witnesses.reports)):
                     count = Count(1, 1) if outcome.proved else witnesses.refusal(outcome, node)
-                    if count.enough and outcome.status != 429:
+                    if count.enough and (outcome.status != 429 or urgent):
                         raise outcome
                     busy = outcome if count.enough else busy
             elif outcome is not None:
