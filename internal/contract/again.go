@@ -27,6 +27,9 @@ func (c *Case) MapAgain(i int, values []any, report Answer, beside []string) (An
 	if err != nil || report.IsZero() {
 		return found, err
 	}
+	if others := c.withoutCloseRows(i, values, report, beside); len(others) < len(values) {
+		return c.MapAgain(i, others, report, beside)
+	}
 	if c.keepsOnlyOthers(i, values, report, beside) && !c.withdraws(i, values, report) {
 		return NothingReported, nil
 	}

@@ -22,7 +22,7 @@ const (
 	MaxMarks = 3 * marksPerSource
 )
 
-// Beside returns the marks of the rows that source i keeps, and that began after what it reports. There are none unless one row gives that alone.
+// Beside returns the marks of the rows that source i keeps, and that began after what it reports, and then those of its close rows. There are none unless one row gives that alone.
 func (c *Case) Beside(i int, values []any, report Answer) (marks []string) {
 	t := c.template
 	if !t.MarksRows || report.IsZero() || report.Inconclusive() != "" {
@@ -33,14 +33,18 @@ func (c *Case) Beside(i int, values []any, report Answer) (marks []string) {
 		return nil
 	}
 	later := slices.DeleteFunc(rows, func(row Answer) bool { return !t.beginsAfter(t.Span(row).First, report) })
+	closest, _, _ := c.closeRows(i, values, report)
+	if len(closest) > mostCloseRows {
+		closest = nil
+	}
 	var sum uint64
 	for n, hash := range hashRows(i, later) {
 		sum += hash
-		if n+1 < marksPerSource || n+1 == len(later) {
+		if n+1 < marksPerSource-len(closest) || n+1 == len(later) {
 			marks, sum = append(marks, markOf(sum)), 0
 		}
 	}
-	return marks
+	return append(marks, closest...)
 }
 
 // keepsOnlyOthers reports whether source i keeps some rows, and each is surely not the report's: it was seen beside that, or came clearly after the question.

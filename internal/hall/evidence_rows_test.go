@@ -51,6 +51,39 @@ func TestRowsThatWereSeenBesideAReportDoNotCorrectIt(t *testing.T) {
 	}
 }
 
+// Another row follows the 7.1 by 30 s, which is within the tolerance on its beginning.
+func TestARowJustAfterAReportIsNotTakenForItOnceItHasRolledOff(t *testing.T) {
+	t.Parallel()
+	row := func(magnitude float64, seconds int, longitude float64) any {
+		return quake(magnitude, january(5).Add(time.Duration(seconds)*time.Second), longitude, "reviewed")
+	}
+	elsewhere, nearby, strong, later := row(2, 30, 10), row(5, 30, 139), row(7, 30, 139), row(2, 600, 10)
+	for name, story := range map[string]struct {
+		beside any
+		then   []any
+		paid   int64
+	}{
+		"it is of another place":            {elsewhere, []any{elsewhere, later}, 1000},
+		"it is an aftershock":               {nearby, []any{nearby, later}, 1000},
+		"it was not there before":           {later, []any{elsewhere, later}, 0},
+		"the report is revised to its twin": {elsewhere, []any{elsewhere, elsewhere}, 0},
+		"the report is lowered and redated": {elsewhere, []any{row(5, 10, 139), elsewhere}, 0},
+		"and it is then the strongest":      {strong, []any{row(5, 10, 139), strong}, 1000},
+		"an older row stays":                {elsewhere, []any{row(2, -600, 10), elsewhere}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCourt(t, 4)
+			c.web["a/quakes"] = source.Page{Outcome: source.Read, Values: []any{row(7.1, 0, 139), story.beside}}
+			c.cover("p", exampleText("earthquake_cover"), `{"feed": "http://a.example/quakes", "west": 100, "tiers": [{"magnitude": 7, "payout": 1000}]}`)
+			id := c.accepted(c.claim(), 1000)
+			c.run(5 * time.Second)
+			c.web["a/quakes"] = source.Page{Outcome: source.Read, Values: story.then}
+			c.appeal(certificate.Payer, id)
+			c.expectFinal(id, story.paid)
+		})
+	}
+}
+
 // A third agree with the payout. They leave out the aftershock, and mark the row that they know the shock will be revised to.
 func TestLiarsNeitherHideNorPlantARowBesideAReport(t *testing.T) {
 	t.Parallel()

@@ -67,7 +67,7 @@ func TestLiarsAndASlipNeitherPlantNorHideAnArticleThatSpoke(t *testing.T) {
 				if c.lies(d.To) || d.To == odd {
 					return reads(12)
 				}
-				return conduct{answer: reads(12).answer, late: int(d.To)}
+				return conduct{answer: reads(12).answer, late: 3 * int(d.To)}
 			}
 			c.articles = func(d kernel.Duty) []string {
 				switch {
@@ -80,7 +80,9 @@ func TestLiarsAndASlipNeitherPlantNorHideAnArticleThatSpoke(t *testing.T) {
 			}
 			for i := range 20 {
 				id := c.ask("feeds", fmt.Sprint("i", i))
-				c.run(8 * time.Second)
+				for c.block(); c.hall.Record(id).Status == certificate.Pending; {
+					c.block()
+				}
 				c.appeal(id, certificate.Payer)
 				for _, r := range c.await(id, time.Minute).Rounds {
 					spoke := slices.DeleteFunc(slices.Clone(r.Articles), func(a certificate.Article) bool { return !a.Spoke })
@@ -109,7 +111,10 @@ func TestLiarsCannotHaveAClaimJoinAHearingThatDoesNotWaitForItsPage(t *testing.T
 		return conduct{answer: reads(53).answer, late: 60}
 	}
 	c.ask("new", "i")
-	c.run(8 * time.Second)
+	revealed := func() int { return c.hall.Hearings()[len(c.hall.Hearings())-1].Waiting()[0].Tally().Revealed }
+	for c.run(time.Second); revealed() < 5; {
+		c.block()
+	}
 	if q := c.await(c.ask("old", "i"), time.Minute); !waits[q.Outcome().Hearing.ID] {
 		t.Errorf("with no wait for the page, it is %s", tellOf(q))
 	}
