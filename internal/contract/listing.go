@@ -161,7 +161,7 @@ func (a *Articles) candidate(entries []source.Entry, list *source.Page, hasOwnNa
 		case isOutside:
 		case a.hasWords(textOf(e)):
 			return e, true
-		case !showsSubject && !isTitled(e):
+		case e.Cut, !showsSubject && !isTitled(e):
 			e.Nameless = true
 			best, isWanted = e, true
 		}

@@ -32,6 +32,7 @@ func TestAnEntryIsRuledOutOnlyByWhatItsListStates(t *testing.T) {
 	}{
 		"a date":                      {entries: []source.Entry{{URL: "1", Date: inJanuary(-5)}, {URL: "2", Date: inJanuary(20)}}},
 		"a title":                     {entries: []source.Entry{{URL: "1", Title: "Football"}}},
+		"a summary that was cut":      {entries: []source.Entry{{URL: "1", Title: "Football", Cut: true}}, read: "1"},
 		"a name of its own":           {entries: []source.Entry{{URL: "48213-cup-final-replayed.html"}}},
 		"a lone section's name":       {entries: []source.Entry{{URL: "world-us-canada-48213.html"}}, read: "world-us-canada-48213.html"},
 		"a later change":              {entries: []source.Entry{{URL: "1", Date: inJanuary(20), Changed: true}}, read: "1"},

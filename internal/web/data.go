@@ -50,8 +50,9 @@ func jsonFeed(body []byte) (_ string, goesOn bool, _ error) {
 	encoder := json.NewEncoder(&text)
 	encoder.SetEscapeHTML(false)
 	for text.Len() <= MaxText {
-		var value any
-		if err := decoder.Decode(&value); errors.Is(err, io.EOF) {
+		hasMore := decoder.More()
+		value, err := selector.DecodeValue(decoder)
+		if !hasMore && errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return "", false, fmt.Errorf("decode JSON: %w", err)
@@ -135,8 +136,8 @@ func scalar(value any) string {
 	return text + string(number)
 }
 
-// xmlFeed returns a line for each element that has text or attributes. RSS and
-// Atom carry HTML in their texts, which is read as any other.
+// xmlFeed returns a line for each element, indented by its depth, since a value means nothing without those that hold it.
+// RSS and Atom carry HTML in their texts, which is read as any other.
 func xmlFeed(body []byte) (string, error) {
 	decoder := bound.NewXMLDecoder(body)
 	var text strings.Builder
@@ -157,7 +158,7 @@ func xmlFeed(body []byte) (string, error) {
 			}
 		case xml.StartElement:
 			open.writeTo(&text)
-			open = xmlElement{name: token.Name.Local, isRoot: len(holders) == 0}
+			open = xmlElement{name: token.Name.Local, depth: len(holders), isRoot: len(holders) == 0}
 			open.inEnvelope = !open.isRoot && holders[len(holders)-1]
 			open.holdsEnvelope = open.isRoot || open.inEnvelope && (open.name == "channel" || isAmong(envelopeParts, open.name))
 			holders = append(holders, open.holdsEnvelope)
@@ -166,16 +167,20 @@ func xmlFeed(body []byte) (string, error) {
 			}
 		case xml.EndElement:
 			open.writeTo(&text)
-			open, holders = xmlElement{}, holders[:len(holders)-1]
+			open, holders = xmlElement{depth: len(holders) - 1}, holders[:len(holders)-1]
 		}
 	}
 	return text.String(), nil
 }
 
+// htmlTag finds what plain words, such as "vis <one mile, gusts >50", would not have.
+var htmlTag = regexp.MustCompile(`(?i)</[a-z][\w:-]*\s*>|<!--|<(p|br|hr|li|img|div)\b[^<>]*>|<[a-z][^<>]*(/|=\s*["'][^<>]*)>`)
+
 type xmlElement struct {
 	name       string
 	attributes []xml.Attr
 	text       []byte
+	depth      int
 
 	isRoot, inEnvelope, holdsEnvelope bool
 }
@@ -192,18 +197,20 @@ func (e xmlElement) writeTo(out *strings.Builder) {
 		}
 	}
 	text := string(bytes.TrimSpace(e.text))
-	if strings.Contains(text, "<") && strings.Contains(text, ">") {
+	if htmlTag.MatchString(text) {
 		text = article.Text(e.text)
 	}
-	if text == "" && attributes == nil {
+	if text == "" && e.name == "" {
 		return
 	}
-	out.WriteString(e.name)
+	const deepest = 64
+	indent := strings.Repeat(" ", min(e.depth, deepest))
+	out.WriteString(indent + e.name)
 	if attributes != nil {
 		fmt.Fprintf(out, " (%s)", strings.Join(attributes, ", "))
 	}
 	if text != "" && e.name != "" {
 		out.WriteString(": ")
 	}
-	out.WriteString(text + "\n")
+	out.WriteString(strings.ReplaceAll(text, "\n", "\n "+indent) + "\n")
 }

@@ -47,9 +47,12 @@ var extractions = []struct{ name, contentType, page, want string }{
 	{"no content type", "", "<html><p>Fermé", "Fermé"},
 	{"feed", "application/geo+json", `{"z": 12345678901234567890, "generated_at": 5, "a": ["<b>"]}`, `{"a":["<b>"],"z":12345678901234567890}`},
 	{"lines that end in other ways", "text/plain", "Gate 5\r3 hours\r\nlate\r\r\non\f4\u20285", "Gate 5\n3 hours\nlate\non\n4\n5"},
-	{"power that was generated", "text/xml", `<r><generated>6360</generated><month generated="4"><generated>530</generated><request_id>7</request_id></month></r>`, "generated: 6360\nmonth (generated=4)\ngenerated: 530\nrequest_id: 7"},
+	{"power that was generated", "text/xml", `<r><generated>6360</generated><month generated="4"><generated>530</generated><request_id>7</request_id></month></r>`, "r\n generated: 6360\n month (generated=4)\n  generated: 530\n  request_id: 7"},
+	{"the parents of a value", "text/xml", `<day><forecast><high>54</high></forecast><observed/></day>`, "day\n forecast\n  high: 54\n observed"},
+	{"signs that are no tag", "text/xml", `<r>vis &lt;one mile, gusts &gt;50</r>`, "r: vis <one mile, gusts >50"},
 	{"the same in JSON", "application/json", `{"generated": {"wind": 530}, "meta": {"generated": 1798761600000}}`, `{"generated":{"wind":530},"meta":{}}`},
-	{"an envelope in XML", "text/xml", `<rss><channel><lastBuildDate>now</lastBuildDate><meta><generated>2027-01-04T10:00:00Z</generated></meta><title>News.</title></channel></rss>`, "title: News."},
+	{"an envelope in XML", "text/xml", `<rss><channel><lastBuildDate>now</lastBuildDate><meta><generated>2027-01-04T10:00:00Z</generated></meta><title>News.</title></channel></rss>`, "rss\n channel\n  meta\n  title: News."},
+	{"a name that is only repeated", "application/json", `{"a": [], "a": []} {"b": 1}`, "{\"a\":[]}\n{\"b\":1}"},
 	{"plain text", "text/plain", " a < b\n", "a < b"},
 }
 

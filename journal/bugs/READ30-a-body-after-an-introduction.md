@@ -1,6 +1,6 @@
 # READ30: an article's body after a short introduction is not own text
 
-A measure on publishers that the reader was not tuned on found it: 11 of 128 articles were unclear. It is only partly mended.
+A measure on publishers that the reader was not tuned on found it: 11 of 128 articles were unclear. Part is mended, and the rest is a limit.
 
 **Cause.** One paragraph and then a box of an unknown name is also how a brief with readers' posts looks.
 
@@ -12,4 +12,4 @@ A measure on publishers that the reader was not tuned on found it: 11 of 128 art
 
 **A second attempt.** A box might vouch for itself by what stands between its paragraphs. With `itemprop` taken out too, 65 of those 330 pages were unclear. Trusting a subheading left 55, an advert 58, and a captioned picture 59. None was kept: many sites let a post have a heading or a picture, and put adverts between posts.
 
-**Still open.** The page in `TestAnIntroductionLeadsOnToABodyOfAnUnknownName` has the very bytes of a brief with one reader's long post, on a site whose classes are hashes. No rule can read the one and refuse the other, so it takes `own`.
+**The limit.** The page in `TestABodyOfAnUnknownNameAfterAnIntroductionNeedsOwn` has the very bytes of a brief with one reader's long post, on a site whose classes are hashes. No rule can read the one and refuse the other, so it takes `own`.

@@ -10,4 +10,5 @@ A tester of the reader's fixes left it as a lead. All the ports came first and t
 
 **Cost, and what was ruled out.** Sorting all lines by height would mix two columns of prose, which `TestColumnsOfProseAreReadOneAfterTheOther` guards against.
 
-**Still open.** A table whose cells are all as wide as prose is read a column at a time. `TestATableOfWideColumnsKeepsItsRows` shows this, and is expected to fail.
+**Wide columns** were at first still read one at a time. Now they are joined too, unless both read as running prose and their paragraphs do not begin level. Side by side is how a person sees them, so a needless join costs only quotes that span lines.
+`TestATableOfWideColumnsKeepsItsRows` and `TestWideCellsOfSeveralLinesKeepTheirRows` show it.

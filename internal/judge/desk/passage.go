@@ -45,15 +45,19 @@ type folded struct {
 	from       []int32 // for each byte of the text, where its character begins on the page
 }
 
+// dashes may each be a minus.
+const dashes = "-\u2010\u2011\u2012–−\ufe63\uff0d"
+
 func fold(page string) folded {
 	text, from := make([]byte, 0, len(page)), make([]int32, 0, len(page))
 	for i, r := range page {
 		plain := string(r)
 		switch {
+		case strings.ContainsRune(dashes, r) && isDigitAt(page, i+len(plain)) && (i == 0 || page[i-1] == ' ' || page[i-1] == '\n'):
+			plain = "-"
 		case r >= utf8.RuneSelf:
 			plain = strings.Map(keepWord, norm.NFKD.String(plain))
 		case r == '.' && isDigitAt(page, i-1) && isDigitAt(page, i+1):
-		case r == '-' && isDigitAt(page, i+1) && (i == 0 || page[i-1] == ' '):
 		default:
 			plain = strings.Map(keepWord, plain)
 		}

@@ -39,3 +39,25 @@ func (s *sifter) noteHeading() {
 func (s *sifter) endOfCell() []byte {
 	return s.text[min(max(s.table().cellAt, len(s.text)-maxRepeated), len(s.text)):]
 }
+
+// standsAlone reports whether a button has only blocks beside it, as an accordion's has and a tab has not.
+func standsAlone(button *html.Node) bool {
+	isClear := func(n *html.Node) bool { return n == nil || isBlock(n.DataAtom) }
+	before, after := neighboursOf(button)
+	return isClear(button.Parent) && isClear(before) && isClear(after) && attribute(button, "role") != "tab"
+}
+
+// neighboursOf passes over spaces and comments.
+func neighboursOf(n *html.Node) (before, after *html.Node) {
+	isBlank := func(n *html.Node) bool {
+		return n != nil && (n.Type == html.CommentNode || strings.TrimSpace(n.Data) == "")
+	}
+	before, after = n.PrevSibling, n.NextSibling
+	for isBlank(before) {
+		before = before.PrevSibling
+	}
+	for isBlank(after) {
+		after = after.NextSibling
+	}
+	return before, after
+}

@@ -128,7 +128,7 @@ func (o *outline) lastHeadlineBefore(end int) int {
 // belongs judges a line that is within the article's bounds.
 func (o *outline) belongs(l line, sure bool) bool {
 	switch around := o.around(l); {
-	case around&comments != 0 || sure && around&teaser != 0:
+	case around&comments != 0 || l.isButton() || sure && around&teaser != 0:
 		return false
 	case around&inArticle != 0 && l.timed > 0 && l.size() <= maxStamp:
 		return true // An entry of a live blog may have its time in a footer, or beside its author.
@@ -156,7 +156,7 @@ func isStatement(text []byte) bool {
 // isBanner finds "Closed until further notice", which may be above the article and overrule it.
 func (o *outline) isBanner(l line) bool {
 	around := o.around(l)
-	if around&(aside|teaser) != 0 {
+	if around&(aside|teaser) != 0 || l.isButton() {
 		return false
 	}
 	isPlaced := around&banner != 0 || around&(inHeader|trimming|inArticle) == inHeader && !l.isLink() && isStatement(o.textOf(l))

@@ -2,6 +2,7 @@ package article
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/andybalholm/cascadia"
@@ -54,12 +55,16 @@ func chainOf(selector string) (chain []compound) {
 	return chain
 }
 
+// passingState finds those that, like :hover, no element is in until a visitor or a script acts.
+var passingState = regexp.MustCompile(`(^|[^:\\]):(popover-open|modal|(?:-webkit-|-moz-)?(?:full-?screen|autofill)|picture-in-picture|user-(?:in)?valid|` +
+	`playing|seeking|buffering|stalled|target-(?:within|current)|active-view-transition|(?:state|active-view-transition-type)\([^()]*\))($|[^\w-])`)
+
 // compileCompound goes by what cascadia writes of a compound, and not by how the page spells it.
 func compileCompound(text string) compiled {
 	if len(text) > maxCompound {
 		return compiled{}
 	}
-	parsed, err := cascadia.ParseWithPseudoElement(text)
+	parsed, err := cascadia.ParseWithPseudoElement(passingState.ReplaceAllString(text, "$1:hover$3"))
 	if err != nil || parsed.PseudoElement() != "" {
 		return compiled{isOfPseudoElement: err == nil}
 	}

@@ -19,9 +19,9 @@ func (o *outline) headingsOf(own []line) (headings, unsure []line) {
 	leadsToOwn := false
 	for i, l := range slices.Backward(o.lines) {
 		isOwn := isAmong(own, l)
-		leadsToOwn = isOwn || leadsToOwn && l.from > min(own[0].from, o.lines[max(o.headline, 0)].from) && o.isSectionHeading(i)
+		leadsToOwn = isOwn || leadsToOwn && l.from > min(own[0].from, o.lines[max(o.headline, 0)].from) && (o.isSectionHeading(i) || o.mayNameSection(i, own))
 		switch {
-		case isOwn || !leadsToOwn:
+		case isOwn || !leadsToOwn && !o.isLinkedValue(i, own):
 		case !l.isLink() || i == o.headline:
 			headings = append(headings, l)
 		case isOnlyName(o.textOf(l)) && !datedAddress.MatchString(o.firstLink(l).address):
@@ -54,9 +54,54 @@ func isOnlyName(text []byte) bool {
 	return bytes.Count(text, []byte(" ")) < mostWords && !unicode.IsLower(initial) && !bytes.ContainsFunc(text, unicode.IsDigit)
 }
 
+const longestName = 40 // bytes
+
+var titleWords = wordSet("title heading header name")
+
+// mayNameSection reports whether a line that is no heading by its tag is a short link or a button, right above own text.
+// In an article that takes some stress, since most such lines there only lead elsewhere.
+func (o *outline) mayNameSection(line int, own []line) bool {
+	l := o.lines[line]
+	if !l.isLink() || l.size() > longestName || o.around(l)&(notProse|dropped) != 0 || l.in&inHeading != 0 || !isAmong(own, o.lines[line+1]) || o.endsMenu(line) {
+		return false
+	}
+	box, isStressed := &o.parts[l.part], !o.isSure
+	for ; box.parent > 0 && !box.holds(line+1); box = &o.parts[box.parent] {
+		isStressed = isStressed || box.tag == atom.B || box.tag == atom.Strong || box.tag == atom.Button || anyWord([]byte(attribute(box.node, "class")), titleWords)
+		if o.isCalledTeaser(l, box) {
+			return false
+		}
+	}
+	return isStressed
+}
+
+// endsMenu reports whether a link follows another that lies as deep, as the last of some tabs does.
+func (o *outline) endsMenu(line int) bool {
+	if line == 0 || !o.lines[line-1].isLink() {
+		return false
+	}
+	a, b := o.lines[line-1].part, o.lines[line].part
+	for a != b && o.parts[a].tag == o.parts[b].tag && !o.parts[b].holds(line+1) {
+		a, b = o.parts[a].parent, o.parts[b].parent
+	}
+	for b > 0 && !o.parts[b].holds(line-1) {
+		b = o.parts[b].parent
+	}
+	return a == b || !o.parts[b].holds(line+1)
+}
+
+// isLinkedValue reports whether a line is a link that gives the value of a term in own text.
+func (o *outline) isLinkedValue(line int, own []line) bool {
+	l := o.lines[line]
+	if line == 0 || l.in&inList == 0 || !l.isLink() || l.isButton() || o.around(l)&notProse != 0 || !isAmong(own, o.lines[line-1]) {
+		return false
+	}
+	term := &o.parts[o.lines[line-1].part]
+	return term.tag == atom.Dt || o.parts[term.parent].tag == atom.Dt
+}
+
 // isSectionHeading tells one from the title of a teaser or of a box beside the article.
 func (o *outline) isSectionHeading(line int) bool {
-	const longestName = 40 // bytes
 	l := o.lines[line]
 	heading := &o.parts[l.part]
 	for heading.own&inHeading == 0 && heading.tag != atom.Dt && heading.tag != atom.Summary && heading.tag != atom.Caption {

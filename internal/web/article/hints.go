@@ -83,7 +83,7 @@ func (o *outline) looksLikeTeaser(p *part) bool {
 	}
 	titled, prose := false, 0
 	for _, l := range o.lines[p.from:p.to] {
-		titled = titled || prose < minSentence && l.isLink() && l.size() >= minTitle && !l.isStamp
+		titled = titled || prose < minSentence && l.isLink() && !l.isButton() && l.size() >= minTitle && !l.isStamp
 		prose += l.size() - l.linked
 	}
 	return titled && prose <= maxTeaser

@@ -19,6 +19,7 @@ const (
 	maybeGap       // Only a cascade could tell whether digits on its two sides are one figure.
 	gap            // A score of 2 and 1, set side by side, is not 21.
 	wideGap        // which parts names too
+	sureGap        // which a style leaves, and parts a figure from a dash or a point too
 	exponent       // 53 hours with a footnote are not 531.
 )
 
@@ -27,8 +28,8 @@ func (s *sifter) jointsOf(n *html.Node, own setting) (before, after joint) {
 	if own&raised != 0 || n.DataAtom == atom.A && strings.HasPrefix(attribute(n, "href"), "#") {
 		return exponent, gap
 	}
-	style := s.tree.styles.get(attribute(n, "style"), inlineStyle)
-	isOnlyFace := !style.reshapes && !slices.ContainsFunc(n.Attr, func(a html.Attribute) bool { return !faceAttributes[a.Key] })
+	style := s.tree.inlineStyleOf(n)
+	isOnlyFace := !style.reshapes && hasOnlyFace(n)
 	before = maybeGap
 	if style.isApart {
 		before = gap
@@ -57,6 +58,59 @@ var (
 	fraction       = regexp.MustCompile(`^\d{1,2}[/⁄]\d`)
 )
 
+func (s *sifter) cross(at edge, j joint, in setting) {
+	const mostEdges = 32
+	s.joint = max(s.joint, j)
+	if in&(absent|doubted|removed) == 0 && len(s.edges) < mostEdges {
+		s.edges = append(s.edges, at)
+	}
+}
+
+// jointBefore settles the joint where a text would go on with a figure, or with what may be its sign.
+func (s *sifter) jointBefore(next string) joint {
+	if len(s.edges) == 0 || s.joint == exponent {
+		return s.joint
+	}
+	last, _ := utf8.DecodeLastRune(s.text[s.line.from:])
+	first, _ := utf8.DecodeRuneInString(next)
+	const marks = "-−–+.,"
+	figuresMeet := unicode.IsDigit(last) && unicode.IsDigit(first)
+	meetsMark := unicode.IsDigit(first) && strings.ContainsRune(marks, last) || unicode.IsDigit(last) && len(next) > 1 && strings.ContainsRune(marks, first) && isDigit(next[1])
+	switch {
+	case !figuresMeet && !meetsMark:
+	case s.tree.hasRoomAt(s.edges):
+		return sureGap
+	case !figuresMeet || s.joint != wideGap || s.isBetweenScores():
+	case s.isOneRun():
+		return noJoint
+	case !slices.ContainsFunc(s.edges, func(at edge) bool { return at.node.DataAtom == atom.Time || at.node.DataAtom == atom.A }):
+		return maybeGap
+	}
+	return s.joint
+}
+
+// isBetweenScores reports whether two elements that each have only a figure meet in a box that is not one for prose.
+func (s *sifter) isBetweenScores() bool {
+	a, b := s.edges[0], s.edges[0].node.NextSibling
+	if !a.isAfter || b == nil || b.Type != html.ElementNode || a.node.Parent.DataAtom != atom.Div || s.isOneRun() {
+		return false
+	}
+	return !strings.ContainsFunc(shortText(a.node)+shortText(b), unicode.IsLetter)
+}
+
+// isOneRun reports whether the line ends between two spans with one inline style and no other name, as an editor leaves them.
+func (s *sifter) isOneRun() bool {
+	if len(s.edges) != 2 {
+		return false
+	}
+	a, b := s.edges[0].node, s.edges[1].node
+	return a.NextSibling == b && hasAttribute(a, "style") && hasOnlyFace(a) && slices.Equal(a.Attr, b.Attr) && !s.tree.inlineStyleOf(a).displayed
+}
+
+func hasOnlyFace(n *html.Node) bool {
+	return !slices.ContainsFunc(n.Attr, func(a html.Attribute) bool { return !faceAttributes[a.Key] })
+}
+
 // appendTo continues the line that starts at out[from], before the next text.
 func (j joint) appendTo(out []byte, from int, next string) []byte {
 	if j == noJoint || len(out) == from {
@@ -73,7 +127,7 @@ func (j joint) appendTo(out []byte, from int, next string) []byte {
 	switch figuresMeet := unicode.IsDigit(last) && unicode.IsDigit(first); {
 	case figuresMeet && j == exponent:
 		return append(out, '^')
-	case figuresMeet, j == wideGap && last != ' ' && isCapital(next[0]):
+	case figuresMeet, j == sureGap, j == wideGap && last != ' ' && isCapital(next[0]):
 		return append(out, ' ')
 	}
 	return out

@@ -18,6 +18,9 @@ var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 func (s *sifter) addText(text string, in setting) {
 	if in&inSymbol != 0 {
+		if strings.ContainsFunc(text, differsInSymbol) && in&doubted == 0 {
+			s.line.in |= garbled
+		}
 		text = strings.Map(Shown, text)
 	}
 	if in&inRow != 0 {
@@ -40,7 +43,7 @@ func (s *sifter) write(text string, in setting) {
 	if len(text) == 0 {
 		return
 	}
-	joint := s.joint
+	joint := s.jointBefore(text)
 	if (in|s.full.in)&doubted != 0 {
 		s.writeFull(text, in)
 	}
@@ -63,6 +66,8 @@ func (s *sifter) write(text string, in setting) {
 	}
 	if len(s.text) == before {
 		s.joint = joint
+	} else {
+		s.edges = s.edges[:0]
 	}
 	if len(s.text) == before || len(s.text) == before+1 && s.text[before] == ' ' && before > s.line.from {
 		return
@@ -71,7 +76,7 @@ func (s *sifter) write(text string, in setting) {
 		s.lowest = len(s.open)
 	}
 	s.line.part, s.line.in = s.open[s.lowest-1].part, s.line.in|in
-	if in&inLink != 0 {
+	if in&(inLink|inButton) != 0 {
 		s.line.linked += len(s.text) - before
 	}
 	if in&inTime != 0 {
@@ -96,7 +101,7 @@ func (s *sifter) writeFull(text string, in setting) {
 	before := len(s.fullText)
 	s.fullText = appendVisible(max(s.joint, wideGap).appendTo(s.fullText, s.full.from, text), s.full.from, text)
 	s.full.in |= in
-	if in&inLink != 0 {
+	if in&(inLink|inButton) != 0 {
 		s.full.linked += len(s.fullText) - before
 	}
 }
@@ -110,6 +115,11 @@ func repeats(line, text []byte) bool {
 
 // symbolFont has the signs of the font Symbol, which word processors write as characters for private use.
 var symbolFont = map[rune]rune{0xf02d: '−', 0xf02b: '+', 0xf03c: '<', 0xf03e: '>', 0xf0a3: '≤', 0xf0b3: '≥', 0xf0b1: '±', 0xf0b0: '°', 0xf0b7: '•'}
+
+// differsInSymbol finds what some browsers draw as another sign in that font, as "£5 mg" is "≤5 µg".
+func differsInSymbol(r rune) bool {
+	return r < unicode.MaxASCII && unicode.IsLetter(r) || strings.ContainsRune("£³¹´¸»", r)
+}
 
 // Shown returns the character that a reader sees for one of the font Symbol, and any other as it is.
 func Shown(r rune) rune {
@@ -218,7 +228,7 @@ func (s *sifter) endLine() {
 		}
 		s.lines, s.marker = append(s.lines, s.line), marker{}
 	}
-	s.followsUnread, s.leadIn = false, s.leadIn[:0]
+	s.followsUnread, s.leadIn, s.edges = false, s.leadIn[:0], s.edges[:0]
 	s.space()
 	s.line = line{from: len(s.text)}
 }

@@ -81,7 +81,7 @@ func (o *outline) titlesUnder() []int {
 
 func (o *outline) entryOf(k link, address string, titles []int) source.Entry {
 	const maxLines, maxSummary = 8, 1000
-	entry := source.Entry{URL: address, Title: o.textBetween(k.from, min(k.to, k.from+maxHeadline))}
+	entry := source.Entry{URL: address, Title: o.textBetween(k.from, min(k.to, k.from+maxHeadline)), Cut: k.to-k.from > maxHeadline}
 	item := &o.parts[k.part]
 	if titles[k.part] == 0 {
 		return entry
@@ -95,7 +95,8 @@ func (o *outline) entryOf(k link, address string, titles []int) source.Entry {
 	}
 	var summary []string
 	for _, l := range o.lines[min(item.from, item.to):min(item.to, item.from+maxLines)] {
-		if text := o.textBetween(l.from, min(l.to, l.from+maxSummary)); text != entry.Title && !l.isStamp {
+		entry.Cut = entry.Cut || l.size() > maxSummary
+		if text := o.textBetween(l.from, min(l.to, l.from+maxSummary)); text != entry.Title && !l.isStamp && !l.isButton() {
 			summary = append(summary, text)
 		}
 	}

@@ -75,6 +75,8 @@ func (l line) size() int { return l.to - l.from }
 // isLink reports whether a line does little but lead elsewhere.
 func (l line) isLink() bool { return 4*l.linked > 3*l.size() && l.in&(inRow|inPre) == 0 }
 
+func (l line) isButton() bool { return l.in&inButton != 0 }
+
 type link struct {
 	address  string
 	part     int

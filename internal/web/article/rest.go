@@ -26,7 +26,7 @@ func (o *outline) isDropped(l line) bool {
 func (o *outline) declaredLines() []line {
 	var matched, meant []line
 	for _, l := range o.lines {
-		if l.in&declared == 0 {
+		if l.in&declared == 0 || l.isButton() {
 			continue
 		}
 		matched = append(matched, l)

@@ -49,6 +49,7 @@ const (
 	garbled  // it has a sign, a figure or a column that could not be read for sure
 	inSymbol // its font is Symbol
 	wavering // it is absent only by a guess, and may well take room
+	inButton // that has a line to itself, and may name the section under it
 
 	// These are only marks on a tree.
 	ignored   // by the template
@@ -59,12 +60,25 @@ const (
 	displayed // some style gives it room, on some screen
 	raised    // above the line
 	unlisted  // its items have no numbers
+
+	speck          // its font may be too small to see
+	sized          // a style gives its font a size that can be read
+	sizedByRoot    // so does this, unless the root's is a speck
+	sizedOtherwise // as by its parent's
+	holdsLegible   // its font is a speck, but not that of all within it
+
+	roomBefore
+	roomAfter
+	roomWithin // between its children
 )
 
 const (
-	layout  = spaced | absent | raised | unlisted | inSymbol
-	aside   = comments | furniture | clutter // all that stands beside an article
-	dropped = comments | advert | navigation // the part of that which cannot even object
+	layout   = spaced | absent | raised | unlisted | inSymbol
+	sizes    = speck | sized | sizedByRoot | sizedOtherwise
+	room     = roomBefore | roomAfter | roomWithin
+	onDemand = displayed | room | sizes&^speck // so many rules give these that they are matched only where they matter
+	aside    = comments | furniture | clutter  // all that stands beside an article
+	dropped  = comments | advert | navigation  // the part of that which cannot even object
 )
 
 func (s setting) takesNoRoom() bool { return s&(absent|wavering) == absent }
@@ -143,6 +157,9 @@ func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
 				holdsFacts = true
 			}
 			named := s.tree.names.get(a.Val, namesOf)
+			if a.Key == "id" && named.setting&dropped != 0 {
+				named.setting = settingOfAnchor(n, named.setting)
+			}
 			if tag != atom.Html && tag != atom.Body {
 				own |= named.setting
 			}
@@ -174,6 +191,9 @@ func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
 	case tag == atom.Button && outer.setting&(inHeading|inRow) == inRow && s.isRowsControl(n):
 		own |= doubted
 	case tag == atom.Button && (outer.setting&(inHeading|inRow) != 0 || outer.tag == atom.Dt || outer.tag == atom.Summary || outer.tag == atom.P && len(s.text) > s.line.from):
+	case tag == atom.Button && len(s.text) == s.line.from && standsAlone(n):
+		own |= inButton
+	case tag == atom.Label && !hasAttribute(n, "for") && n.FirstChild == n.LastChild: // It names a value, and no control.
 	case (tag == atom.Tr || tag == atom.Td) && s.table().hasHeader: // A team may be "promoted".
 		own = own&^(clutter|advert|trimming|picture) | settingOfTag(tag)
 	default:

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"iter"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -62,7 +61,7 @@ func ParseSheet(text string) (s Sheet) {
 		}
 		marks := closed.marks
 		if closed.applies {
-			marks |= closed.style.marks()
+			marks |= closed.style.marks() | closed.style.size | closed.style.room
 		}
 		if closed.style.displayed {
 			marks |= displayed
@@ -182,7 +181,7 @@ type style struct {
 	flat, cropped      bool // it has no width or height; what overflows is not shown
 	padded             bool // so a box of no height still has room, as a video's does
 	colour, background string
-	layout             setting
+	layout, size, room setting
 	content            string
 	isApart            bool // from the text beside it
 	reshapes           bool // it sets more than a colour or a face
@@ -236,10 +235,9 @@ func (s *style) declare(declaration []byte) {
 	case "font-family":
 		s.layout |= settingOfFont(value())
 	case "font-size":
-		hides = isSpeck(value())
+		s.size |= markOfSize(value())
 	case "font":
-		size, _, _ := strings.Cut(value(), "/")
-		hides = slices.ContainsFunc(strings.Fields(size), isSpeck)
+		s.size |= markOfFont(value())
 	case "color", "text-fill-color":
 		s.colour = strings.ReplaceAll(value(), " ", "")
 		hides = transparent.MatchString(s.colour)
@@ -257,6 +255,7 @@ func (s *style) declare(declaration []byte) {
 		hides = isFarOff(value())
 	}
 	s.faint = s.faint || hides
+	s.room |= roomOf(string(bytes.TrimSpace(property)), value())
 	if bytes.HasPrefix(property, []byte("margin")) || bytes.HasPrefix(property, []byte("padding")) || widths[string(bytes.TrimSpace(property))] {
 		s.isApart = s.isApart || !isSpeck(value())
 	}

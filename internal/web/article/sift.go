@@ -27,6 +27,7 @@ type sifter struct {
 	leadIn   []byte // doubted marks since the last sure text, which count if doubted words follow
 
 	joint         joint  // between the line and the next text
+	edges         []edge // that lie there
 	followsUnread bool   // the next text follows a sign that could not be read
 	marker        marker // of an item whose first line is yet to end
 }
@@ -65,7 +66,11 @@ func sift(t *tree) *outline {
 func (s *sifter) walk(n *html.Node) {
 	switch e := s.innermost(); {
 	case n.Type == html.TextNode && e.setting&unseen == 0:
-		s.addText(n.Data, e.setting)
+		in := e.setting
+		if s.marks[n.Parent]&(speck|shown) == speck && s.marks[n.Parent]&holdsLegible != 0 {
+			in |= doubted
+		}
+		s.addText(n.Data, in)
 	case n.Type == html.TextNode:
 		s.noteCarried(n.Data)
 		if e.tag == atom.P && e.setting&aside == 0 && len(n.Data) >= minSentence {
@@ -105,7 +110,7 @@ func (s *sifter) push(n *html.Node) {
 		s.noteOthers(n, own)
 		var before joint
 		before, e.after = s.jointsOf(n, own)
-		s.joint = max(s.joint, before)
+		s.cross(edge{n, false}, before, own)
 		s.enter(&e, more, around)
 	}
 	if e.setting&unseen == 0 && !isVoid(e.tag) {
@@ -143,6 +148,9 @@ func (s *sifter) enter(e *element, more extras, around setting) {
 			e.items.passWavering()
 		}
 	}
+	if t := s.table(); around&inRow != 0 && e.setting&(absent|doubted) == 0 && t.icon == "" {
+		t.icon = unreadIcon(e.node)
+	}
 	if e.setting&absent == 0 {
 		s.write(operatorBefore(e.node)+symbolOf(e.node, around&inRow != 0), around|e.setting&doubted)
 	}
@@ -152,7 +160,7 @@ func (s *sifter) leave(e element, around setting) {
 	if s.joint == exponent && e.setting&^around&raised != 0 { // It was empty.
 		s.joint = noJoint
 	}
-	s.joint = max(s.joint, e.after)
+	s.cross(edge{e.node, true}, e.after, e.setting)
 	switch e.tag {
 	case atom.Table:
 		if len(s.tables) > 1 {
@@ -218,7 +226,7 @@ func (s *sifter) settleTime(e element) {
 func (s *sifter) breakAt(e element, around setting) {
 	const longCell = 200 // bytes; a table with such cells lays out a page
 	switch {
-	case e.setting&^around&declared != 0: // No line is partly own text.
+	case e.setting&^around&declared != 0, e.setting&^around&inButton != 0 && around&unseen == 0: // No line is partly own text.
 		s.endLine()
 	case !isBlock(e.tag) || around&unseen != 0:
 	case around&doubted != 0 && len(s.text) > s.line.from: // What may be hidden breaks no line that is in sight.

@@ -11,12 +11,12 @@ func (t *tree) markStyled(sheets []Sheet) {
 	hiding, laying, seen := newMatcher(t), newMatcher(t), map[rule]bool{}
 	for _, sheet := range sheets {
 		for _, r := range sheet.rules {
-			mark := func(n *html.Node) { t.marks[n] |= r.marks &^ displayed }
+			mark := func(n *html.Node) { t.marks[n] |= r.marks &^ onDemand }
 			switch {
-			case seen[r], r.marks == displayed:
+			case seen[r], r.marks&^onDemand == 0 && r.content == "":
 			case r.content != "":
 				laying.generate(r)
-			case r.marks&^(layout|displayed) == 0:
+			case r.marks&^(layout|onDemand) == 0:
 				laying.each(r.selectors, mark)
 			default:
 				hiding.each(r.selectors, mark)
@@ -24,11 +24,35 @@ func (t *tree) markStyled(sheets []Sheet) {
 			seen[r] = true
 		}
 	}
-	t.markDisplayed(sheets, hiding.hasGuessed)
+	t.applied = sheets
+	t.markDisplayed(hiding.hasGuessed)
+	t.markSpecks()
+}
+
+// markByRules gives some marks to the elements that their rules may match, or only to those that they surely do.
+func (t *tree) markByRules(wanted setting, onlySure bool) {
+	m := newMatcher(t)
+	for _, sheet := range t.applied {
+		for _, r := range sheet.rules {
+			if r.marks&wanted == 0 {
+				continue
+			}
+			m.hasGuessed = false
+			m.each(r.selectors, func(n *html.Node) {
+				if !onlySure || !m.hasGuessed {
+					t.marks[n] |= r.marks & wanted
+				}
+			})
+		}
+	}
+}
+
+func (t *tree) inlineStyleOf(n *html.Node) style {
+	return t.styles.get(attribute(n, "style"), inlineStyle)
 }
 
 // markDisplayed looks for rules that give room back, if a table's columns or a list's numbers depend on that.
-func (t *tree) markDisplayed(sheets []Sheet, isGuessed bool) {
+func (t *tree) markDisplayed(isGuessed bool) {
 	matters := false
 	for n, marks := range t.marks {
 		isNumbered := n.DataAtom == atom.Li && n.Parent != nil && n.Parent.DataAtom == atom.Ol
@@ -39,16 +63,8 @@ func (t *tree) markDisplayed(sheets []Sheet, isGuessed bool) {
 			}
 		}
 	}
-	if !matters {
-		return
-	}
-	showing := newMatcher(t)
-	for _, sheet := range sheets {
-		for _, r := range sheet.rules {
-			if r.marks&displayed != 0 {
-				showing.each(r.selectors, func(n *html.Node) { t.marks[n] |= displayed })
-			}
-		}
+	if matters {
+		t.markByRules(displayed, false)
 	}
 }
 

@@ -14,13 +14,7 @@ import (
 // maxIcon is the longest description of an icon that is taken for its value.
 const maxIcon = 24
 
-var (
-	verdicts = wordSet("yes no true false tick check cross checked unchecked minus")
-	// iconSigns are by the words in the class of an element that a font of icons fills.
-	iconSigns = byWord(map[string]string{"✓": "check tick checkmark", "✗": "times xmark cross", "−": "minus"})
-	// iconForms may end its name. Another ending, as in "check-empty", may mean the opposite.
-	iconForms = wordSet("circle circle-o circle-fill square square-o square-fill sign mark lg small bold solid alt")
-)
+var verdicts = wordSet("yes no true false tick check cross checked unchecked minus")
 
 // symbolOf returns what stands for an element, or "". Outside a table, an image that is described in words is only a picture.
 func symbolOf(n *html.Node, isInRow bool) string {
@@ -33,11 +27,11 @@ func symbolOf(n *html.Node, isInRow bool) string {
 	case tag == atom.Img:
 		label = cmp.Or(attribute(n, "alt"), attribute(n, "aria-label"), attribute(n, "title"))
 	case tag == atom.Svg:
-		label = cmp.Or(attribute(n, "aria-label"), titleOf(n), signOfIcon(n))
+		label = cmp.Or(attribute(n, "aria-label"), titleOf(n), signOfIcon(iconName(n)))
 	case hasAttribute(n, "aria-checked"):
 		return boxOf(attribute(n, "aria-checked") == "true")
-	case n.FirstChild == nil && (tag == atom.I || tag == atom.Span):
-		label = cmp.Or(attribute(n, "aria-label"), attribute(n, "title"), signOfIcon(n))
+	case mayBeIcon(n):
+		label = cmp.Or(attribute(n, "aria-label"), attribute(n, "title"), signOfIcon(iconName(n)))
 	}
 	if label == "" || len(label) > maxIcon {
 		return ""
@@ -58,17 +52,6 @@ func titleOf(drawing *html.Node) string {
 		}
 	}
 	return ""
-}
-
-func signOfIcon(n *html.Node) (sign string) {
-	for class := range strings.FieldsSeq(attribute(n, "class")) {
-		family, name, _ := strings.Cut(class, "-")
-		name, form, _ := strings.Cut(name, "-")
-		if (family == "fa" || family == "bi" || strings.HasSuffix(family, "icon")) && (form == "" || iconForms[form]) {
-			sign = cmp.Or(sign, iconSigns[name])
-		}
-	}
-	return sign
 }
 
 func boxOf(isTicked bool) string {

@@ -31,9 +31,10 @@ type table struct {
 	hasData            bool   // this row is no header
 	unsureUntil        int    // the first row that no span can reach, whichever rows take room
 
-	cell           span // the open one
-	cellAt, inLine int  // where its text starts, and in which line
-	isInMenu       bool // or the comments, of a page that is laid out as a table
+	cell           span   // the open one
+	cellAt, inLine int    // where its text starts, and in which line
+	icon           string // what stands for one in it that was not read
+	isInMenu       bool   // or the comments, of a page that is laid out as a table
 }
 
 type span struct {
@@ -85,7 +86,7 @@ func (s *sifter) startCell(e *element, size span, around setting) {
 		s.line.in |= garbled
 	}
 	s.nextColumn("", around)
-	t.cell, t.cellAt, t.inLine, t.rowLine = size, len(s.text), s.ended, s.ended
+	t.cell, t.cellAt, t.inLine, t.rowLine, t.icon = size, len(s.text), s.ended, s.ended, ""
 }
 
 // mayBeShifted reports whether the next cell's heading depends on a guess at what takes room.
@@ -113,6 +114,9 @@ func leadsElsewhere(n *html.Node) bool {
 func (s *sifter) endCell(around setting) {
 	t := s.table()
 	s.noteHeading()
+	if t.hasHeader && t.hasData && t.cellAt == len(s.text) && t.column > 0 && t.notForValues>>(t.column-1)&1 == 0 {
+		s.write(t.icon, around)
+	}
 	if t.isInMenu {
 		s.endLine()
 	}

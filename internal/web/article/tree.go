@@ -17,6 +17,9 @@ import (
 // Invariant: it has at most one node for each token, and those that HTML implies. html.Parse
 // has no such bound: it reopens every unclosed <b> in each later paragraph.
 type tree struct {
+	applied   []Sheet
+	knowsRoom bool // its marks have all the room that those leave
+
 	root, body *html.Node
 	elements   []*html.Node // in the order in which they were sent
 	cut        bool         // it was too deep or too wide to read to its end

@@ -49,7 +49,8 @@ func (o *outline) isLabel(l line) bool {
 
 var (
 	byline = dfa.MustCompile(`^(By|BY|by|Von|Por|Par) \p{Lu}|^(?i:posted|published|written)( (?i:by|on|at|in)|:)`)
-	appeal = dfa.MustCompile(`(?i)subscri|sign up|newsletter|click here|follow (us|@|\S+ (\S+ )?on )|read more|more information|contact us|facebook|twitter`)
+	appeal = dfa.MustCompile(`(?i)subscri|sign up|newsletter|click here|follow (us|@|\S+ (\S+ )?on )|read more|more information|contact us|` +
+		`\b(like|find|join|follow|share|connect|reach(ed)?|us|our)\b.*(facebook|twitter)|(facebook|twitter)(:| (at )?@)`)
 )
 
 func (o *outline) isByline(l line) bool {

@@ -146,10 +146,10 @@ func (f item) entry() source.Entry {
 		address = id
 	}
 	published := cmp.Or(f["published"], f["pubDate"], f["publication_date"], f["date"])
-	return source.Entry{
-		URL: address, Title: plain(f["title"]), Summary: plain(cmp.Or(f["description"], f["summary"], f["encoded"], f["content"], f["keywords"])),
+	return inWords(source.Entry{
+		URL: address, Title: f["title"], Summary: cmp.Or(f["description"], f["summary"], f["encoded"], f["content"], f["keywords"]),
 		Date: date.Find(cmp.Or(published, f["updated"], f["lastmod"])), Changed: published == "",
-	}
+	})
 }
 
 // readItem reads up to the end of an item. A field's text includes that of the markup in it.
@@ -241,7 +241,7 @@ func parseJSONFeed(body []byte) (l list, err error) {
 		if id, _ := i.ID.(string); i.URL == "" && strings.HasPrefix(id, "http") {
 			i.URL = id
 		}
-		l.add(&l.entries, source.Entry{URL: i.URL, Title: plain(i.Title), Summary: plain(cmp.Or(i.Summary, i.Text, i.HTML)), Date: date.Find(i.Published)})
+		l.add(&l.entries, inWords(source.Entry{URL: i.URL, Title: i.Title, Summary: cmp.Or(i.Summary, i.Text, i.HTML), Date: date.Find(i.Published)}))
 	}
 	return l, nil
 }

@@ -22,7 +22,9 @@ const (
 	maxAddress   = 2048
 	maxAddresses = 16 << 20 // of one list, once they are absolute
 	maxTitle     = 400
-	maxSummary   = 1000
+	maxSummary   = 32 << 10 // Some feeds give each article whole.
+	maxSummaries = 2 << 20  // of one list, after which each has only shortSummary
+	shortSummary = 1000
 )
 
 // ErrNoList means that a document is of no kind that lists pages.
@@ -119,6 +121,7 @@ func parseLines(body []byte) (l list) {
 // A feed's entries are not, since each says something of its own, even one that shares its page or has none.
 func tidy(listed []source.Entry, base *url.URL, areLinks bool) (entries []source.Entry, cut bool) {
 	seen, room := map[source.Entry]int{}, maxAddresses
+	summaries := 0
 	for _, e := range listed {
 		_, fragment, _ := strings.Cut(e.URL, "#")
 		isEmpty := strings.TrimSpace(e.URL+e.Title+e.Summary) == ""
@@ -147,7 +150,10 @@ func tidy(listed []source.Entry, base *url.URL, areLinks bool) (entries []source
 		if len(e.Title) > len(kept.Title) {
 			kept.Title = shorten(e.Title, maxTitle)
 		}
-		kept.Summary = cmp.Or(kept.Summary, shorten(e.Summary, maxSummary))
+		longest := max(min(maxSummary, maxSummaries-summaries), shortSummary)
+		kept.Summary = cmp.Or(kept.Summary, shorten(e.Summary, longest))
+		summaries += len(kept.Summary)
+		kept.Cut = kept.Cut || e.Cut || len(e.Title) > maxTitle || len(e.Summary) > longest
 		if kept.Date.IsZero() {
 			kept.Date, kept.Changed = e.Date, e.Changed
 		}
@@ -191,11 +197,20 @@ func shorten(text string, most int) string {
 	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), most)], ""))
 }
 
+// maxMarkup is how much of a title or a summary is read, in bytes.
+const maxMarkup = 8 * maxSummary
+
+// inWords takes an entry whose title and summary are as its feed gives them.
+func inWords(e source.Entry) source.Entry {
+	e.Cut = max(len(e.Title), len(e.Summary)) > maxMarkup
+	e.Title, e.Summary = plain(e.Title), plain(e.Summary)
+	return e
+}
+
 // plain returns the words of a title or a summary, which may be HTML, on one line.
 func plain(markup string) string {
-	const enough = 8 * maxSummary
 	if strings.ContainsAny(markup, "<&") {
-		markup = article.Text([]byte(markup[:min(len(markup), enough)]))
+		markup = article.Text([]byte(markup[:min(len(markup), maxMarkup)]))
 	}
-	return strings.Join(strings.Fields(markup[:min(len(markup), enough)]), " ")
+	return strings.Join(strings.Fields(markup[:min(len(markup), maxMarkup)]), " ")
 }

@@ -109,3 +109,13 @@ func TestAPageOfLinksDatesNoEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestALongSummaryIsWholeOrSaysThatItIsCut(t *testing.T) {
+	for words, isCut := range map[int]bool{2000: false, maxSummary: true} {
+		feed := `<rss><channel><item><link>/1</link><description>` + strings.Repeat("news ", words) + `bridge</description></item></channel></rss>`
+		list, err := Parse([]byte(feed), source.Request{URL: "https://a.example/"})
+		if err != nil || list.Entries[0].Cut != isCut || strings.HasSuffix(list.Entries[0].Summary, "bridge") == isCut {
+			t.Errorf("with %d words: %v", words, err)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -54,8 +55,9 @@ func extractWith(library pdfium.Pdfium, r request) (d Document, err error) {
 		return Document{}, errors.New("it is a form that only a script can show")
 	}
 	read, hasScan, file := 0, false, reader{Pdfium: library, document: opened.Document}
-	for ; read < min(pages.PageCount, maxPages) && len(d.Text) <= r.MaxText; read++ {
-		text, rest, mostlyPictures := file.textOf(requests.Page{ByIndex: &requests.PageByIndex{Document: opened.Document, Index: read}})
+	layouts, shared := file.layouts(min(pages.PageCount, maxPages), r.MaxText)
+	for ; read < len(layouts) && len(d.Text) <= r.MaxText; read++ {
+		text, rest, mostlyPictures := file.textOf(read, layouts[read].on(shared))
 		d.Text += text[:min(len(text), r.MaxText+1)] + "\n"
 		d.Rest += rest[:min(len(rest), r.MaxText+1-len(d.Rest))]
 		d.Cut, hasScan = d.Cut || mostlyPictures && text == "", hasScan || mostlyPictures
@@ -132,11 +134,33 @@ func must[T any](reply T, err error) T {
 	return reply
 }
 
-// textOf returns the text within a page's edges, since more can be hidden beyond them.
-func (r *reader) textOf(page requests.Page) (text, rest string, mostlyPictures bool) {
-	const maxImprint = 300 // bytes, which a scanner, a registry or a page's number may add to a scan
+// load returns a page with its edges, and its text, which the caller closes.
+func (r *reader) load(index int) (requests.Page, box, references.FPDF_TEXTPAGE) {
+	page := requests.Page{ByIndex: &requests.PageByIndex{Document: r.document, Index: index}}
 	edges := boxOf(must(r.FPDF_GetPageBoundingBox(&requests.FPDF_GetPageBoundingBox{Page: page})).Rect)
-	loaded := must(r.FPDFText_LoadPage(&requests.FPDFText_LoadPage{Page: page})).TextPage
+	return page, edges, must(r.FPDFText_LoadPage(&requests.FPDFText_LoadPage{Page: page})).TextPage
+}
+
+// layouts returns those of as many pages as the text and the rest can hold, and a grid that suits them all.
+func (r *reader) layouts(pages, maxText int) (all []layout, shared grid) {
+	var before layout
+	shared = grid{math.Inf(1), math.Inf(1)}
+	for count := 0; len(all) < pages && count <= 2*maxText; {
+		_, edges, loaded := r.load(len(all))
+		letters := r.lettersOf(loaded, edges)
+		must(r.FPDFText_ClosePage(&requests.FPDFText_ClosePage{TextPage: loaded}))
+		l := layoutOf(letters)
+		l.shift = before.shift + l.shiftFrom(before)
+		shared = grid{min(shared.margin, l.margin-l.shift), min(shared.unit, l.unit)}
+		all, before, count = append(all, l), l, count+len(letters)
+	}
+	return all, shared
+}
+
+// textOf returns the text within a page's edges, since more can be hidden beyond them.
+func (r *reader) textOf(index int, letters []letter) (text, rest string, mostlyPictures bool) {
+	const maxImprint = 300 // bytes, which a scanner, a registry or a page's number may add to a scan
+	page, edges, loaded := r.load(index)
 	defer r.FPDFText_ClosePage(&requests.FPDFText_ClosePage{TextPage: loaded})
 	text = r.textWithin(loaded, edges)
 	m, drawn := r.marksOf(page, edges, text), r.graphicsOf(page, edges)
@@ -149,7 +173,6 @@ func (r *reader) textOf(page requests.Page) (text, rest string, mostlyPictures b
 		mostlyPictures = drawn.isMostOf(edges)
 	}
 	notes := len(m.sure) + len(m.doubted)
-	letters := laidOut(r.lettersOf(loaded, edges))
 	r.addDrawn(&m.deletions, drawn, letters)
 	r.spend(&r.placing, (notes+m.count())*len(letters), maxPlacing)
 	// A stroke may be a stranger's, so a line that is struck out joins the rest as it was printed.

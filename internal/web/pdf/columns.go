@@ -2,6 +2,7 @@ package pdf
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -14,48 +15,77 @@ type run struct {
 	isAmongColumns bool // so even a lone cell must keep its place
 }
 
-// inRows returns the lines as they were drawn. But a table that was drawn a column at a time gets a line for each row.
-func inRows(lines []line) (runs []run) {
-	var open []row
-	hasColumns := false
-	finish := func() {
-		for _, r := range open {
-			runs = append(runs, run{r.letters(), hasColumns})
-		}
-		open, hasColumns = nil, false
+// A passage is some rows that are read together, from the top down.
+type passage struct {
+	rows       []row
+	hasColumns bool
+}
+
+func (p *passage) add(l line) {
+	if i, isLevel := slices.BinarySearchFunc(p.rows, l, row.compare); isLevel {
+		p.rows[i] = append(p.rows[i], l)
+	} else {
+		p.rows = slices.Insert(p.rows, i, row{l})
 	}
+}
+
+// inRows returns the lines as they were drawn. But what was drawn late joins its row, as a table's column or a form's value does.
+func inRows(lines []line) (runs []run) {
+	var passages []*passage
 	for _, column := range columnsOf(lines) {
-		if isBeside(column, open) {
-			hasColumns = true
+		home := homeOf(column, passages)
+		if home != nil {
+			home.hasColumns = true
 		} else {
-			finish()
+			column = slices.DeleteFunc(column, func(l line) bool { return fillsBlank(l, passages) })
+			home = new(passage)
+			passages = append(passages, home)
 		}
 		for _, l := range column {
-			if i, isLevel := slices.BinarySearchFunc(open, l, row.compare); isLevel {
-				open[i] = append(open[i], l)
-			} else {
-				open = slices.Insert(open, i, row{l})
-			}
+			home.add(l)
 		}
 	}
-	finish()
+	for _, p := range passages {
+		for _, r := range p.rows {
+			runs = append(runs, run{r.letters(), p.hasColumns})
+		}
+	}
 	return runs
+}
+
+// homeOf returns the nearest passage whose rows a column has further cells of, or nil.
+func homeOf(column []line, passages []*passage) (home *passage) {
+	nearest := math.Inf(1)
+	for i, p := range slices.Backward(passages) {
+		pairs := pairsOf(column, p.rows)
+		isMostlyLevel := 2*len(pairs) >= len(column)
+		isNext := i == len(passages)-1 && (len(pairs) > 1 || len(pairs) == 1 && len(pairs[0].row) > 1)
+		if (isMostlyLevel || isNext) && (isOfValues(pairs) || isWideTable(pairs, column, p.rows)) && pairs[0].distance() < nearest {
+			home, nearest = p, pairs[0].distance()
+		}
+	}
+	return home
+}
+
+// fillsBlank adds a line to a row that has left a place for it, if there is one.
+func fillsBlank(l line, passages []*passage) bool {
+	for _, p := range slices.Backward(passages) {
+		if pairs := pairsOf([]line{l}, p.rows); pairs != nil && pairs[0].distance() == 0 {
+			p.add(l)
+			return true
+		}
+	}
+	return false
 }
 
 // columnsOf parts lines wherever the next is no further down the page.
 func columnsOf(lines []line) (columns [][]line) {
 	var last line
 	for _, l := range lines {
-		var corners outline
-		for _, each := range l.letters {
-			if isInWord(each) {
-				corners = append(corners, each.room.outline()...)
-			}
-		}
-		if corners == nil {
+		if !slices.ContainsFunc(l.letters, isInWord) {
 			continue
 		}
-		l.box = corners.bounds()
+		l.box = roomOf(l.letters)
 		if columns == nil || (row{last}).compare(l) >= 0 {
 			columns = append(columns, nil)
 		}
@@ -73,28 +103,16 @@ func (r row) compare(l line) int {
 	return 0
 }
 
-// isBeside reports whether a column has further cells of some rows. Two columns of prose are both wide, and are read one after the other.
-func isBeside(column []line, rows []row) bool {
-	const widestFigure, widestValue, widestLabel = 3, 7, 16 // on average, in heights of a line
-	var level, added, present float64
-	isTable := false
-	for _, l := range column {
-		i, isLevel := slices.BinarySearchFunc(rows, l, row.compare)
-		if !isLevel {
-			continue
-		}
-		if slices.ContainsFunc(rows[i], func(cell line) bool { return cell.left < l.right && l.left < cell.right }) {
-			return false
-		}
-		level, added, present = level+1, added+l.width()/l.height(), present+rows[i][0].width()/rows[i][0].height()
-		isTable = isTable || level > 1 || len(rows[i]) > 1
-	}
-	narrow, wide := min(added, present), max(added, present)
-	return isTable && (narrow < widestFigure*level || narrow < widestValue*level && wide < widestLabel*level)
-}
-
 func (r row) letters() (run []letter) {
-	slices.SortStableFunc(r, func(a, b line) int { return cmp.Compare(a.left, b.left) })
+	byLeft := func(a, b line) int { return cmp.Compare(a.left, b.left) }
+	slices.SortStableFunc(r, byLeft)
+	for i := 1; i < len(r); i++ {
+		if r[i].left < r[i-1].right { // One lies in a blank of the other.
+			r = r.phrases()
+			slices.SortStableFunc(r, byLeft)
+			break
+		}
+	}
 	for _, l := range r {
 		run = append(run, l.letters...)
 		for !isInWord(run[len(run)-1]) {
@@ -105,3 +123,27 @@ func (r row) letters() (run []letter) {
 	run[len(run)-1].rune = '\n'
 	return run
 }
+
+// phrases parts a row's lines at their blanks: after a rule to write on, and wherever a figure would fit.
+func (r row) phrases() (phrases row) {
+	const leastGap = 0.6 // of the height
+	for _, l := range r {
+		var last *letter
+		for i, each := range l.letters {
+			if isInWord(each) {
+				endsRule := last != nil && isRule(*last) && !isRule(each) && (last.rune == '_' || !isInWord(l.letters[i-1]))
+				if last == nil || endsRule || each.room.left-last.room.right > leastGap*each.room.height() {
+					phrases = append(phrases, line{box: each.room})
+				}
+				last = &l.letters[i]
+			}
+			if last != nil {
+				phrases[len(phrases)-1].letters = append(phrases[len(phrases)-1].letters, each)
+			}
+		}
+	}
+	return phrases
+}
+
+// isRule reports whether a letter may be part of a line to write on.
+func isRule(l letter) bool { return l.rune == '_' || l.rune == '.' || l.rune == '…' }

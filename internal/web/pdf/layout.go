@@ -10,22 +10,79 @@ import (
 // padding stands for the room of one letter between columns. Unlike other spaces, it is not folded.
 const padding = '\u2007'
 
-// laidOut adds what a page says by position alone: that two figures are not one, and in which column a value stands.
-func laidOut(letters []letter) (out []letter) {
-	const longestValue = 30 // letters
+// A layout is a page's lines, with what it says by position alone: that two figures are not one, and in which column a value stands.
+type layout struct {
+	lines []run
+	rows  [][][]letter // the cells of each line
+	grid               // that this page alone would need
+	shift float64      // of its columns from those of the first page, as facing pages have
+}
+
+// A grid turns places into counts of letters. A file has one, since a table may run on to the next page without its header.
+type grid struct{ margin, unit float64 }
+
+func layoutOf(letters []letter) (l layout) {
 	turnUpright(letters)
-	margin, unit := gridOf(letters)
-	var rows [][][]letter
-	lines := inRows(linesOf(rejoined(letters)))
-	for _, line := range lines {
+	l.margin, l.unit = gridOf(letters)
+	l.lines = inRows(linesOf(rebroken(letters)))
+	for _, line := range l.lines {
 		cells := cellsOf(withFiguresApart(line.letters))
-		rows, unit = append(rows, cells), narrowed(unit, cells)
+		l.rows, l.unit = append(l.rows, cells), narrowed(l.unit, cells)
 	}
+	return l
+}
+
+// shiftFrom returns how far the page's fullest row has moved from one like it on the page before, or else 0.
+func (l layout) shiftFrom(before layout) float64 {
+	const slack = 1 // point
+	if len(l.rows) == 0 || len(before.rows) == 0 {
+		return 0
+	}
+	byCells := func(a, b [][]letter) int { return len(a) - len(b) }
+	fullest := slices.MaxFunc(l.rows, byCells)
+	if len(fullest) != len(slices.MaxFunc(before.rows, byCells)) { // A blank cell could pass for a shift.
+		return 0
+	}
+	for _, cells := range slices.Backward(before.rows) {
+		if len(cells) != len(fullest) || len(cells) == 1 {
+			continue
+		}
+		shifts := shiftsOf(cells[0], fullest[0])
+		for i := range cells {
+			shifts = slices.DeleteFunc(shifts, func(a float64) bool {
+				return !slices.ContainsFunc(shiftsOf(cells[i], fullest[i]), func(b float64) bool { return math.Abs(a-b) < slack })
+			})
+		}
+		if len(shifts) > 0 {
+			return shifts[0]
+		}
+	}
+	return 0
+}
+
+// shiftsOf returns how far a cell has moved if it is set left, set right or centred.
+func shiftsOf(from, to []letter) []float64 {
+	a, b := roomOf(from), roomOf(to)
+	return []float64{b.left - a.left, b.right - a.right, b.x() - a.x()}
+}
+
+func roomOf(letters []letter) box {
+	var corners outline
+	for _, l := range letters {
+		if isInWord(l) {
+			corners = append(corners, l.room.outline()...)
+		}
+	}
+	return corners.bounds()
+}
+
+func (l layout) on(g grid) (out []letter) {
+	const longestValue = 30 // letters
 	followsColumns := false
-	for i, cells := range rows {
+	for i, cells := range l.rows {
 		run := cells[0]
-		if len(cells) > 1 || followsColumns || lines[i].isAmongColumns {
-			run = padded(cells, margin, unit)
+		if len(cells) > 1 || followsColumns || l.lines[i].isAmongColumns {
+			run = padded(cells, g.margin+l.shift, g.unit)
 		}
 		isLoneValue := run[0].rune == padding && len(cells[0]) <= longestValue
 		out, followsColumns = append(out, run...), len(cells) > 1 || isLoneValue
@@ -50,19 +107,34 @@ func turnUpright(letters []letter) {
 	}
 }
 
-// rejoined drops the line breaks that PDFium puts between letters which touch, as it does within some forms.
-func rejoined(letters []letter) (out []letter) {
+// rebroken ends lines by where letters stand. PDFium guesses, and in a form or a sparse table it breaks a line and joins two.
+func rebroken(letters []letter) (out []letter) {
 	last := -1
 	for _, l := range letters {
-		if isInWord(l) {
-			if last >= 0 && out[len(out)-1].rune == '\n' && l.room.continues(out[last].room) {
-				out = out[:last+1]
-			}
-			last = len(out)
+		if !isInWord(l) {
+			out = append(out, l)
+			continue
 		}
-		out = append(out, l)
+		if last >= 0 && last < len(out)-1 {
+			before, isBroken := out[last].room, slices.ContainsFunc(out[last:], func(l letter) bool { return l.rune == '\n' })
+			switch {
+			case isBroken && l.room.continues(before):
+				out = out[:last+1]
+			case isBroken && l.room.left > before.right && row{{box: before}}.compare(line{box: l.room}) == 0:
+				out = append(out[:last+1], letter{rune: ' '})
+			case !isBroken && l.room.within(before).height() < 0 && !isTurned(out[:last+1]):
+				out = append(out, letter{rune: '\n'})
+			}
+		}
+		last, out = len(out), append(out, l)
 	}
 	return out
+}
+
+// isTurned reports whether the last two letters stand one above the other, as in a word that is set sideways.
+func isTurned(letters []letter) bool {
+	a, b := letters[max(len(letters)-2, 0)], letters[len(letters)-1]
+	return isInWord(a) && math.Abs(a.room.y()-b.room.y()) > math.Abs(a.room.x()-b.room.x())
 }
 
 func (b box) continues(before box) bool {
@@ -79,7 +151,10 @@ func gridOf(letters []letter) (margin, unit float64) {
 			margin, unit, count = min(margin, l.room.left), unit+l.room.width(), count+1
 		}
 	}
-	return margin, max(share*unit/max(count, 1), 1)
+	if count == 0 {
+		return margin, math.Inf(1)
+	}
+	return margin, max(share*unit/count, 1)
 }
 
 // narrowed returns a unit by which no cell of a row outruns the start of the next, however small its print.

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // file makes a PDF with a page for each list of drawing commands. What follows a "|" is the page's annotations,
@@ -379,7 +377,8 @@ func TestWordsThatAreNotDrawnCannotReport(t *testing.T) {
 func TestABreakBetweenLettersThatTouchIsNone(t *testing.T) {
 	at := func(x, y float64, r rune) letter { return letter{rune: r, room: box{x, y, x + 6, y + 12}} }
 	letters := []letter{at(0, 20, '5'), {rune: '\n'}, at(6, 20, '3'), {rune: '\n'}, at(12, 0, '7')}
-	if got := strings.Join(edits{}.apply(laidOut(letters)), "|"); got != "53|7" {
+	page := layoutOf(letters)
+	if got := strings.Join(edits{}.apply(page.on(page.grid)), "|"); got != "53|7" {
 		t.Errorf("got %q", got)
 	}
 }
@@ -492,7 +491,6 @@ func TestFiguresJoinLabelsOfAnyWidth(t *testing.T) {
 }
 
 func TestATableOfWideColumnsKeepsItsRows(t *testing.T) {
-	known.Bug(t, "READ32", "its rows are lost")
 	if got := byColumns("Kessa container terminal", "Closed until further notice"); !strings.HasPrefix(got, "Kessa") {
 		t.Errorf("its rows are lost: %q", got)
 	}

@@ -22,7 +22,7 @@ func decodeJSON(body []byte) (node, error) {
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.UseNumber()
-	root, err := decodeValue(decoder)
+	root, err := DecodeValue(decoder)
 	if err != nil {
 		return nil, fmt.Errorf("decode JSON: %w", err)
 	}
@@ -32,15 +32,15 @@ func decodeJSON(body []byte) (node, error) {
 	return datum{root}, nil
 }
 
-// decodeValue refuses an object that gives one name two values, of which Decode would keep the last.
-func decodeValue(decoder *json.Decoder) (any, error) {
+// DecodeValue refuses an object that gives one name two values, of which Decode would keep the last.
+func DecodeValue(decoder *json.Decoder) (any, error) {
 	opening, err := decoder.Token()
 	if _, isCompound := opening.(json.Delim); !isCompound {
 		return opening, err
 	}
 	parts := []any{} // of an object, each name and then its value
 	for decoder.More() {
-		part, err := decodeValue(decoder)
+		part, err := DecodeValue(decoder)
 		if err != nil {
 			return nil, err
 		}

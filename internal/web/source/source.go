@@ -148,6 +148,7 @@ type Entry struct {
 	Date                time.Time
 	First               time.Time // of the entries that share its page, if that is earlier
 	Changed             bool      // the date is of its last change, so it may have been published at any time before
+	Cut                 bool      // its list has more of its title or its summary than was kept
 	Nameless            bool      // its list could not show whether it has the subject's words, so its page must
 }
 

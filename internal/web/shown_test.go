@@ -1,0 +1,117 @@
+package web
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+func TestAMarkJoinsOnlyTheFigureThatItTouches(t *testing.T) {
+	for markup, want := range map[string]string{
+		`<i class="fa fa-minus-circle"></i>54`:                                          "⊖ 54",
+		`<span style="width:9em">-</span><span style="width:9em">54</span>`:             "- 54",
+		`<style>.r{margin:0 1em 0 0}</style><span class=r>1.</span><span>54</span>`:     "1. 54",
+		`<style>.r{gap:1em}</style><b class=r><span>3</span><span>-54</span></b>`:       "3 -54",
+		`<style>.r{margin-left:1em}</style><span class=r>-</span><span>54</span>`:       "-54",
+		`<style>*{margin:0 auto}</style><span class=a>1.</span><span class=b>54</span>`: "1.54",
+		`<style>.r{padding:4px}</style><span class=r>1</span><span class=r>20</span>`:   "1 20",
+		`<span style="font-size:12pt">1</span><span style="font-size:12pt">20</span>`:   "120",
+		`<span class=s1>1</span><span class=s1>20</span>`:                               "",
+		`<font face=Symbol>£</font>5`:                                                   "",
+		`<span class=s1>1</span>20`:                                                     "",
+	} {
+		page := amidProse(`<p>It was ` + markup + ` at noon.`)
+		if page.Cut != (want == "") || !page.Cut && !strings.Contains(page.Text, "It was "+want+" at") || page.Cut && strings.Contains(page.Text, "noon") {
+			t.Errorf("%s: got %+v", markup, page)
+		}
+	}
+}
+
+func TestOnlyTextWhoseOwnFontIsASpeckIsHidden(t *testing.T) {
+	for css, isSeen := range map[string]bool{
+		`html{font-size:1px} body{font-size:16rem}`:               true,
+		`article{font-size:0} p,h1{font:bold 1rem/2 serif}`:       true,
+		`body:has(.menu:popover-open) article{visibility:hidden}`: true,
+		`.x:not(:popover-open){display:none}`:                     false,
+		`html{font-size:1px} body{font-size:1rem}`:                false,
+		`article{font-size:0} p{font-size:2em}`:                   false,
+		`p{font-size:16px} .x{font-size:0}`:                       false,
+		`article{font:0/0 a} p{font-size:16px} .x{font:inherit}`:  false,
+		`article{font-size:0} @media print{p{font-size:16px}}`:    false,
+		`article{font-size:0} p:unheard-of{font-size:16px}`:       false,
+	} {
+		if page := amidProse(`<style>` + css + `</style><p class=x>Varn was shut.</p>`); strings.Contains(page.Text, "Varn") != isSeen {
+			t.Errorf("%s: got %+v", css, page)
+		}
+	}
+	if page := amidProse(`<style>article{font-size:0}p{font-size:16px}</style>Varn was shut.`); strings.Contains(page.Text, "Varn") || !strings.Contains(restOf(page), "Varn") {
+		t.Errorf("loose words: got %+v", page)
+	}
+}
+
+func TestACellWithAnIconIsNotBlank(t *testing.T) {
+	for icon, want := range map[string]string{
+		`<svg class="lucide lucide-circle-check"><path d="M0 0"/></svg>`: "✓ ",
+		`<svg><use href="/a.svg#icon-check"/></svg>`:                     "✓ ",
+		`<span class=material-icons aria-hidden=true>check</span>`:       "✓ ",
+		`<i class="fa fa-check">&nbsp;</i>`:                              "✓ ",
+		` <i class="fa fa-lock"></i> `:                                   "(icon: lock) ",
+		`<svg><path d="M0 0"/></svg>`:                                    "(icon) ",
+		`<i class="fa fa-lock"></i> Yes`:                                 "Yes ",
+		`<i class="fa fa-lock" hidden></i><span></span>`:                 "",
+	} {
+		if page := amidProse(`<table><tr><th>Port<th>Shut<th>Ships<tr><td>Varn<td>` + icon + `<td>7</table>`); !strings.Contains(page.Text, "Varn | "+want+"| 7") {
+			t.Errorf("%s: got %q", icon, page.Text)
+		}
+	}
+}
+
+func TestASectionKeepsItsNameInAnyMarkup(t *testing.T) {
+	for name, want := range map[string]string{
+		`<button class=accordion>Kessa</button>`:                      "(link)\nKessa\n",
+		`<div><button>Report Kessa closed</button></div>`:             "* * *\n",
+		`<p><strong><a href=/kessa>Kessa</a></strong></p>`:            "(link)\nKessa\n",
+		`<div class=card-title><a href=/kessa>Kessa</a></div>`:        "(link)\nKessa\n",
+		`<dl><dt>State<dd><a href=/closed>Closed</a></dl>`:            "State\n(link)\nClosed\n",
+		`<ul><li><a href=/varn>Varn</a><li><a href=/k>Kessa</a></ul>`: "",
+		`<div><button>Varn</button> <button>Kessa</button></div>`:     "",
+	} {
+		page := readArticle("", `<main><h1>Status</h1><p>Tarn was shut for 6 hours.</p>`+name+`<p>Shut for 53 hours.</p></main>`)
+		if !strings.Contains(page.Text, "6 hours.\n"+want+"Shut") {
+			t.Errorf("%s: got %q", name, page.Text)
+		}
+	}
+}
+
+func TestASectionWhoseIDIsItsTitleMayObject(t *testing.T) {
+	for start, mayObject := range map[string]bool{
+		`<section id=discussion><h2>3. Discussion</h2>`: true, `<section id=ad-hoc-inquiry> <h2>Ad hoc inquiry</h2>`: true,
+		`<section id=comments><h2>Comments</h2>`: false, `<section id=discussion><h2>What you think</h2>`: false,
+		`<section id=discussion class=comments><h2>Discussion</h2>`: false,
+	} {
+		page := amidProse(start + `<p>Varn was shut for only 31 hours.</p></section>`)
+		if strings.Contains(page.Text, "Varn") || strings.Contains(restOf(page), "Varn") != mayObject {
+			t.Errorf("%s: got %+v", start, page)
+		}
+	}
+}
+
+func TestALabelAndACitedPostAreOwnText(t *testing.T) {
+	for markup, want := range map[string]string{
+		`<p><label>Hours closed</label></p><p>53</p>` + someProse:                                            "Hours closed\n53",
+		`<p>The port said on <a href=//social.example/1>Twitter</a> that it had been shut for 53 hours.</p>`: "53 hours",
+	} {
+		if page := readArticle(datedHead, `<article>`+brief+someProse+markup+`</article>`); !strings.Contains(page.Text, want) {
+			t.Errorf("%s: got %q", markup, page.Text)
+		}
+	}
+}
+
+func TestJSONWithNoSelectorMustHaveOneMeaning(t *testing.T) {
+	for _, body := range []string{`{"hours": 53, "hours": 31}`, `{"hours": 53} {"hours": 31`, `{"hours": 53} [`, `{"hours": 53}]`} {
+		if page := Parse(source.Request{}, []byte(body), "application/json"); page.Err() == nil {
+			t.Errorf("%s: got %q", body, page.Text)
+		}
+	}
+}
