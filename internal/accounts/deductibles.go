@@ -18,15 +18,42 @@ import (
 
 func hasDeductible(t *contract.Template) bool { return t.PayReadsState() && t.PaysByIncident() }
 
+func hasAggregate(t *contract.Template) bool { return hasDeductible(t) && !t.RationsByState() }
+
+// owedAfresh returns what is owed of the awards that an incident has had. Another edition may have settled those with a
+// lesser share or a greater deductible, so a claim's own pay is tried on the state that the incident first met.
+func (c *Contract) owedAfresh(p *placement, had payout.Tally, ruling contract.Ruling) int64 {
+	for _, s := range p.event.Portions {
+		if s.Met != nil && len(c.Moves) > 0 && c.periodOf(s.Revision) == c.periodOf(ruling.Terms) && hasAggregate(p.asCase.Template()) {
+			p.work += p.asCase.Template().Work.Settle
+			owed, _ := p.owedOn(s.Met, ruling, had.Awarded) // Terms that fail add nothing.
+			return max(owed, had.Owed)
+		}
+	}
+	return had.Owed
+}
+
+// forgetMet is for an event that takes over a deductible, and so bears more than the state that it met would give it.
+func (e *event) forgetMet() {
+	for _, s := range e.Portions {
+		e.portion(s.Revision).Met = nil
+	}
+}
+
 // placeDeductible records who bears the deductible after a payment. It takes the state that the payment leaves, and returns the one to keep.
 func (c *Contract) placeDeductible(p *placement, payment payout.Payment, relief int64, state []byte, newest *contract.Terms) []byte {
 	revision, period := p.ruling.Terms, &c.History[c.periodOf(p.ruling.Terms)]
 	p.relieved = relief - c.forgone(p, payment, state)
+	if p.relieved < 0 {
+		p.event.forgetMet()
+	} else if payment.Due > 0 && p.event.had.Awarded == 0 && hasAggregate(p.asCase.Template()) {
+		p.event.portion(revision).Met = period.State
+	}
 	if p.relieved != 0 {
 		p.event.portion(revision).Had.Owed += p.relieved
 		c.spendCredit(revision, p.relieved)
 	}
-	c.followAnchor(p)
+	c.followAnchor(p, newest)
 	brought := c.release(p)
 	if brought > 0 {
 		payment.Paid, p.work = plus(payment.Paid, brought), p.work+p.asCase.Template().Work.Settle
@@ -127,16 +154,26 @@ type standby struct {
 	State  []byte
 }
 
-// followAnchor keeps each standby with its event, if a claim gives that a new anchor and leaves none of the period's awards behind.
-func (c *Contract) followAnchor(p *placement) {
+// followAnchor keeps each standby with its event, if a claim gives that a new anchor. The offers
+// that it leaves behind are now another incident, so the standby counts them. If it leaves all of a period's, the standby stays with those.
+func (c *Contract) followAnchor(p *placement, newest *contract.Terms) {
 	if p.retaken == nil || p.ruling.Award == 0 {
 		return
 	}
-	for period := range c.History {
-		isLeft := func(o offer) bool { return o.Had.Awarded > 0 && c.periodOf(o.Revision) == period }
-		if s := c.History[period].Standby; s != nil && s.Anchor == p.retaken.Anchor && !slices.ContainsFunc(p.retaken.Offers, isLeft) {
-			c.History[period].Standby = &standby{Anchor: p.event.Anchor, State: s.State}
+	for period, r := range c.History {
+		if r.Standby == nil || r.Standby.Anchor != p.retaken.Anchor {
+			continue
 		}
+		state, left := r.Standby.State, p.retaken.under(c, period).had
+		if left.Awarded > 0 {
+			p.work += p.asCase.Template().Work.Settle
+			counted, err := p.asCase.StateAfter(state, payout.Payment{Due: left.Awarded, Paid: left.Paid}, p.ruling, p.answer, newest)
+			if err != nil || p.event.under(c, period).had.Awarded == 0 {
+				continue
+			}
+			state = counted
+		}
+		c.History[period].Standby = &standby{Anchor: p.event.Anchor, State: state}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/rules/payout"
 )
 
 // A policy's template and history are always those of its newest edition. Each move keeps the edition that it
@@ -31,7 +32,7 @@ type Move struct {
 	Later    [][]byte // and of those since: see [Books.passBack]
 	Outdated bool     // see [Contract.Outdated]
 	Carried  bool     // from rules 3, which asked no consent to leave an edition that needed a move
-	Notice   int64    // when the day on which it came is over, if its claimants have notice: see [Contract.calendar]
+	Notice   int64    // when the day on which it came is over, if it keeps, or its claimants have notice: see [Contract.calendar]
 }
 
 // Ends returns when the edition that it ended takes no more incidents. From the move until then, both editions do.
@@ -132,6 +133,26 @@ func (b *Books) keptBy(ask *Ask, in contract.Incident) (moves int, isKept bool) 
 		}
 	}
 	return moves, moves < ask.Edition.Moves
+}
+
+// elsewhere returns the note for an answer whose incident a keep has left to another edition, or "". With no claimant to give notice
+// to, the old edition lasts out the day only for a loss that may have begun before the move.
+func (b *Books) elsewhere(ask *Ask, found contract.Ruled) string {
+	in := ask.Case.Template().IncidentOf(found)
+	if _, isKept := b.keptBy(ask, in); isKept {
+		return payout.OldEdition
+	} else if ask.Edition.Until == 0 || found.Began.First == 0 || !found.Ruling.Decides() {
+		return ""
+	}
+	c := b.Peek(ask.Contract)
+	move := c.Moves[ask.Edition.Moves]
+	if move.Earlier != record.Keep || len(c.claimants()) > 0 {
+		return ""
+	}
+	if first := append(b.beginningsOf(c.ID, in), found.Began.First)[0]; ask.Case.BeganBefore(first, time.UnixMilli(move.From)) {
+		return ""
+	}
+	return payout.NewEdition
 }
 
 // withEdition returns args that name an edition, from 1.

@@ -144,7 +144,10 @@ var crowdRules = map[string]func(testing.TB, life) string{
 	},
 	// Under an offer a loss is paid by the better edition, whichever is asked first.
 	"shares": func(t testing.TB, l life) string {
-		l.Settle, l.Limit = "half", 0
+		l.Limit = 0
+		if l.Settle != "both" {
+			l.Settle = "half"
+		}
 		l = l.without(honest).without(func(s step, _ bool) bool { return s.Do == "move" || s.Do == "claim" || s.Limit > 0 }).inStorms()
 		plain := l.play(t, diligently)
 		share := []int{10, 100}[len(l.Steps)%2]
@@ -157,7 +160,7 @@ var crowdRules = map[string]func(testing.TB, life) string{
 	},
 	// "A watched policy needs no claims."
 	"watch": func(t testing.TB, l life) string {
-		p := l.without(honest).without(isClaim).without(func(s step, _ bool) bool { return s.Do == "loss" && s.At > 800 }).play(t, manner{watched: true})
+		p := l.without(honest).without(isClaim).play(t, manner{watched: true})
 		p.say("claims by hand follow")
 		missed := p.claimOnce()
 		return p.tell(missed > 0, "the watch missed %d", missed)

@@ -274,6 +274,9 @@ func (m *moving) beginEdition(v *visit, c *Contract, changed contract.Members, n
 		At: now, From: days.onADay(now), Notice: days.notice, Earlier: m.Earlier,
 		Template: c.Template, Params: make([][]byte, len(c.History)), Outdated: c.Outdated,
 	}
+	if m.Earlier == record.Keep && len(c.claimants()) == 0 { // Or neither edition would have all of today: see [Books.elsewhere].
+		ended.Notice = c.termsOf(m.from.parsed, len(c.History)-1).DayOverAt(days.now).UnixMilli()
+	}
 	differs := m.to != m.from || m.Earlier == record.Replace && c.hasOlderEditions()
 	for i := range c.History {
 		r := &c.History[i]

@@ -25,6 +25,11 @@ func (b *Books) placeAmongEvents(ask *Ask, p *placement) (beside []event) {
 	c, around := b.Peek(ask.Contract), b.eventsAround(ask.Contract, wide)
 	around = withoutFilled(ask.Case.Template(), around, earliest, latest)
 	related := slices.DeleteFunc(slices.Clone(around), func(e event) bool { return e.excludes(earliest, latest) })
+	if slices.ContainsFunc(related, func(e event) bool { return !e.Offered && !e.isStraddled(earliest, latest) }) { // See [Contract.joinTrusted].
+		related = slices.DeleteFunc(related, func(e event) bool {
+			return c.mayRetake(ask, p.incident, e) && !slices.ContainsFunc(e.Offers, p.mayBe)
+		})
+	}
 	if !c.onlyOffers(ask, p.incident) && p.resolve(c, related, earliest, latest) {
 		return nil
 	}

@@ -149,11 +149,14 @@ func (c *Contract) joinTrusted(ask *Ask, p *placement, events []event) {
 	c.join(p, slices.DeleteFunc(slices.Clone(events), isOffered))
 	for _, e := range events {
 		if isOffered(e) {
-			p.draw(e, func(o offer) bool { return o.near(p.incident) })
+			p.draw(e, p.mayBe)
 		}
 	}
 	p.event = p.event.under(c, p.ruling.Terms)
 }
+
+// mayBe reports whether a claim's beginning cannot be told from an offer's.
+func (p *placement) mayBe(o offer) bool { return o.gap(p.span) <= p.incident.Tolerance }
 
 // mayInclude reports whether an offer may be one incident with a claim.
 func (p *placement) mayInclude(o offer) bool { return o.gap(p.span) <= p.incident.Within }

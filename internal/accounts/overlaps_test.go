@@ -61,6 +61,9 @@ func TestAnOfferThatOneLossHasHadIsNotHeldAgainstTheNext(t *testing.T) {
 
 func TestAnOfferTakesNoLossOutOfItsIncident(t *testing.T) {
 	life{Steps: []step{loss(430, 4), loss(460, 8), loss(520, 9), {At: 581, Do: "move", Feed: "own"}, payerClaims(582, 520)}}.play(t, diligently).wantPaid(1700)
+	life{Zone: "Asia/Tokyo", Steps: []step{
+		loss(190, 3), loss(220, 9), loss(280, 8), {At: 281, Do: "loss", Size: 4, Feed: "own", ByDay: true}, {At: 341, Do: "move", Feed: "own"}, payerClaims(342, 281),
+	}}.play(t, diligently).wantPaid(1700)
 }
 
 func TestTheBetterEditionsShareIsPaid(t *testing.T) {
@@ -69,6 +72,14 @@ func TestTheBetterEditionsShareIsPaid(t *testing.T) {
 		life{Settle: "half", Steps: []step{
 			loss(100, 20), payerClaims(101, 100), {At: 200, Do: "move", Share: 80, Earlier: earlier, Agreed: true},
 		}}.play(t, diligently).wantPaid(1600)
+	}
+}
+
+func TestTheBetterEditionIsPaidPastAnAggregateDeductible(t *testing.T) {
+	for offer, total := range map[step]int64{{Share: 10}: 1300, {Share: 100}: 2600, {Deductible: 200}: 1400, {Deductible: 2400}: 1300} {
+		offer.At, offer.Do, offer.Agreed = 500, "move", true
+		life{Settle: "both", Steps: []step{loss(100, 20), loss(400, 10), offer}}.play(t, diligently).wantPaid(total)
+		life{Settle: "both", Steps: []step{loss(100, 20), loss(400, 10), {At: 401, Do: "all"}, offer}}.play(t, diligently).wantPaid(total)
 	}
 }
 
@@ -99,6 +110,12 @@ func TestAWatchLooksBehindAnAwardThatWasNotPaid(t *testing.T) {
 	hidden := step{At: 300, Do: "loss", Size: 8, Late: true}
 	life{Steps: []step{{At: 10, Do: "amend", From: 300, Limit: 1}, hidden, loss(330, 9)}}.wantToKeep(t, "watch")
 	life{Settle: "deductible", Until: 310, Steps: []step{{At: 10, Do: "renew", Until: 2000}, loss(20, 5), hidden, loss(330, 9)}}.wantToKeep(t, "watch")
+}
+
+func TestARepeatedAnswerHidesNothingFromAWatchWhileItStands(t *testing.T) {
+	life{Window: 30, Steps: []step{
+		loss(160, 8), {At: 250, Do: "loss", Size: 4, Late: true}, {At: 250, Do: "move", Earlier: "keep", Limit: 1, Payout: 1000}, loss(310, 4),
+	}}.wantToKeep(t, "watch")
 }
 
 func TestACancellationByFilterNearTheEndKeepsAPolicyOutOfItsBook(t *testing.T) {

@@ -14,7 +14,8 @@ type portion struct {
 	_        struct{} `cbor:",toarray"`
 	Revision int      // or anyRevision
 	Had      payout.Tally
-	Charged  int64 // to the revision's limit
+	Charged  int64  // to the revision's limit
+	Met      []byte // the state that the event first met in this period, if that holds an aggregate deductible: see [Contract.owedAfresh]
 }
 
 // anyRevision marks a portion whose terms are not known. It counts in every period, and its charge stays where it is.
@@ -39,6 +40,14 @@ func (e event) under(c *Contract, revision int) event {
 	}
 	e.Award = max(e.Award, e.had.Paid)
 	return e
+}
+
+// awarded returns all that the event has been awarded, under any terms.
+func (e *event) awarded() (sum int64) {
+	for _, s := range e.Portions {
+		sum = plus(sum, s.Had.Awarded)
+	}
+	return sum
 }
 
 // portion returns that of a revision, to be changed.

@@ -124,11 +124,10 @@ func (b *Books) worthUnder(c *Contract, f *finding, ask *Ask) (p prospect, isKno
 		refined := b.refined(c, asCase, ruling, found.Shown)
 		return prospect{incident: p.incident, award: p.award, due: refined > 0 && p.award > refined, work: p.work}, true
 	}
-	p.due = ruling.Award > 0
-	if c.hasEvents() {
+	p.due = ruling.Award > 0 && b.elsewhere(&Ask{Contract: c.ID, Edition: c.edition, Case: asCase}, found) == ""
+	if p.due && c.hasEvents() {
 		claim := placement{asCase: asCase, answer: found.Shown, incident: p.incident}
-		_, isKept := b.keptBy(&Ask{Contract: c.ID, Edition: c.edition, Case: asCase}, p.incident)
-		p.due = !isKept && ruling.Award > b.Peek(c.ID).toBeat(&claim, earlier, ruling)
+		p.due = ruling.Award > b.Peek(c.ID).toBeat(&claim, earlier, ruling)
 		p.work += claim.work
 	}
 	if p.incident.Sole && !p.due {

@@ -151,7 +151,7 @@ func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 	if err != nil {
 		return settled, err
 	}
-	if !p.isKept && ask.Case.Template().PaysOnce() && p.ruling.Award > 0 {
+	if p.elsewhere == "" && ask.Case.Template().PaysOnce() && p.ruling.Award > 0 {
 		b.keepDrawn(c, p.drawn)
 		if p.retaken != nil {
 			changed = b.keepLeftOut(c, p.retaken) || changed

@@ -35,7 +35,7 @@ type placement struct {
 	doubted     int64          // see [payout.Basis]
 	later       []payout.Tally // what later incidents of its period have had, if it has a deductible
 	relieved    int64          // of so much deductible, once it is settled; negative if it has taken some on
-	isKept      bool           // by an earlier edition
+	elsewhere   string         // see [payout.Basis]
 	work        time.Duration
 }
 
@@ -60,8 +60,8 @@ func (b *Books) presentCase(ask *Ask, found contract.Ruled) (*contract.Case, err
 func (b *Books) place(ask *Ask, present *contract.Case, found contract.Ruled) placement {
 	template := ask.Case.Template()
 	p := placement{asCase: present, answer: found.Shown, span: found.Began, ruling: b.Rule(ask.Contract, ask.Case, found), incident: template.IncidentOf(found)}
-	_, p.isKept = b.keptBy(ask, p.incident)
-	if !found.Pays() || p.isKept {
+	p.elsewhere = b.elsewhere(ask, found)
+	if !found.Pays() || p.elsewhere != "" {
 		return p
 	}
 	c := b.Peek(ask.Contract)

@@ -59,7 +59,9 @@ func (b *Books) awardedAround(c *Contract, p *placement) (had []contract.Awarded
 	settled := len(events)
 	for _, s := range b.standingAround(c.ID, wide) {
 		e, part := s.event(), p.asCase.Template().IncidentAt(s.Began)
-		if i := slices.IndexFunc(events[:settled], func(known event) bool { return known.includes(part) }); i >= 0 { // It will have no hours of its own.
+		if i := slices.IndexFunc(events[:settled], func(known event) bool { return known.includes(part) }); i >= 0 && s.Award <= events[i].awarded() {
+			continue // It repeats an award, which may not have been paid.
+		} else if i >= 0 { // It will have no hours of its own.
 			e.Anchor, e.First = events[i].Anchor, min(e.First, events[i].First)
 		}
 		events = append(events, e)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -151,7 +150,8 @@ func TestWhatAnOfferPaidCountsAgainstOneLoss(t *testing.T) {
 	}
 }
 
-func TestARenewalGetsItsDeductibleBackAfterAnOffer(t *testing.T) {
+// newOfferedDeductible has an aggregate deductible of 3,000, a renewal from hour 730, and then an offer.
+func newOfferedDeductible(t *testing.T) removal {
 	r := newScaled(t, `"until":`+insuredAt(730*time.Hour),
 		"settle: {", "settle: {pay: 'math.greatest(award - math.greatest(3000 - state.claims, 0), 0)', ",
 		"paid > 0 ? state.claims + 1 : state.claims", "state.claims + award")
@@ -160,21 +160,44 @@ func TestARenewalGetsItsDeductibleBackAfterAnOffer(t *testing.T) {
 	for _, app := range []string{"payer", "claimant"} {
 		r.must(app, record.Move, "p", `{"params":{"feed":"new"},"propose":true}`)
 	}
+	return r
+}
+
+func TestARenewalsDeductibleCountsOnlyTheOfferThatStaysInIt(t *testing.T) {
+	r := newOfferedDeductible(t)
+	r.try(2, strikeWorth(741, 2))
+	r.try(2, strikeWorth(810, 3))
+	r.tryEach(strikeWorth(720, 10), strikeWorth(810, 3), strikeWorth(1000, 10))
+	r.wantInAll(17000)
+}
+
+func TestARenewalGetsItsDeductibleBackAfterAnOffer(t *testing.T) {
+	r := newOfferedDeductible(t)
 	r.try(2, strikeWorth(741, 10))
 	r.tryEach(strikeWorth(740, 10), strikeWorth(720, 10), strikeWorth(740, 10), strikeWorth(1000, 10))
 	r.wantInAll(14000)
 }
 
 func TestAKeepCutsNoDayOfAPolicyWithNoClaimant(t *testing.T) {
-	known.Bug(t, "OWE10", "across_threshold")
+	for params, sum := range map[string]int64{`{"feed":"new"}`: 1000, `{"feed":"new","payout":400}`: 400, `{"feed":"new","payout":2000}`: 1000} {
+		t.Run(params, func(t *testing.T) { keepWithNoClaimant(t, params, sum) })
+	}
+}
+
+func keepWithNoClaimant(t *testing.T, params string, sum int64) {
 	r := newRemoval(t)
 	r.must("payer", record.Create, "strike", `[{"id":"own","params":{"feed":"old","payout":1000,"cover":3500}}]`)
 	r.skipTo(40 * ledgerDay)
-	r.must("payer", record.Move, "own", `{"params":{"feed":"new"},"earlier":"keep"}`)
+	r.must("payer", record.Move, "own", `{"params":`+params+`,"earlier":"keep"}`)
 	r.skipTo(44 * ledgerDay)
+	r.allAnswer(strikeWorth(965, 1))
+	if q := r.await(r.must("payer", record.Ask, "own", `{"@edition":1}`), 5*time.Minute); q.Paid != 0 {
+		t.Errorf("a loss from after the move is %s", ledgerTell(q))
+	}
+	r.skipTo(45 * ledgerDay)
 	r.allAnswer(strikeOn(960, 60))
 	q := r.await(r.must("payer", record.Ask, "own", `{"@edition":1}`), 5*time.Minute)
-	if q.Paid != 1000 {
+	if q.Paid != sum {
 		t.Errorf("it is %s: %s", ledgerTell(q), q.Outcome().Ruling.Note)
 	}
 }

@@ -8,4 +8,4 @@ Found by a tester of payments.
 
 **Fix.** It is worked out for each stretch's terms, and the real payment says whether a claim would bring anything. That costs one more run of `pay` where an award was not paid in full.
 
-**Test.** `TestAWatchLooksBehindAnAwardThatWasNotPaid`.
+**Test.** `TestAWatchLooksBehindAnAwardThatWasNotPaid`. The rule `watch` of `TestHindsightInCrowds` then found that a standing answer which repeated the unpaid award hid the loss again. Such an answer is now passed over (`TestARepeatedAnswerHidesNothingFromAWatchWhileItStands`).

@@ -6,6 +6,7 @@ Found by a tester of policies.
 
 **Cause.** The renewal's spare state names its incident by the anchor, and the old edition gave that another.
 
-**Fix.** The spare state follows the anchor, unless an award of its period stays behind as an incident of its own.
+**Fix.** The spare state follows the anchor. If an offered award of its period splits off as an incident of its own, the spare state counts that.
+The first fix left the spare state behind in that case, untested, and the renewal then paid too much.
 
-**Test.** `TestARenewalGetsItsDeductibleBackAfterAnOffer`.
+**Test.** `TestARenewalGetsItsDeductibleBackAfterAnOffer`, `TestARenewalsDeductibleCountsOnlyTheOfferThatStaysInIt`.

@@ -1,6 +1,6 @@
 # OWE10: a move with keep left a day on which no loss was paid
 
-Partly fixed. Found by a tester of payments.
+Found by a tester of payments.
 
 **How it showed.** A loss was known only by the day of the move. Each edition covered a part of that day, so both paid nothing. `TestHindsight` found the same where cover was renewed on that day.
 
@@ -10,6 +10,6 @@ Partly fixed. Found by a tester of payments.
 
 **Test.** `TestAKeepAndARenewalCutNoDay`.
 
-**What is left.** With no claimant, the old edition still ends at once. Letting it last was tried. It paid that loss, but also paid the old terms for one that surely began after the move.
-A cure must pay the lesser of two editions' hearings, and a result rests on one.
-`TestAKeepCutsNoDayOfAPolicyWithNoClaimant` is expected to fail.
+**With no claimant.** Simply letting the old edition last was tried first. It paid that loss, but also paid the old terms for one that surely began after the move.
+So it lasts, and settling pays nothing under it for a loss that surely began later. A loss that may lie on either side gets the lesser of any params that the move amended, under the old template.
+`TestAKeepCutsNoDayOfAPolicyWithNoClaimant` has both losses.

@@ -21,6 +21,7 @@ const (
 	AlreadyPaid = "already_paid"    // its incident has had as much before
 	Difference  = "paid_difference" // its incident has had a smaller award before
 	OldEdition  = "earlier_edition" // its incident began under an edition that has kept it
+	NewEdition  = "outside_cover"   // its incident surely began after the keep that ended its edition
 )
 
 // A Version is one version of the terms within a period of cover.
@@ -55,14 +56,14 @@ func (t Tally) UpTo(o Tally) Tally {
 
 // A Basis is all of a policy's past that one payment depends on.
 type Basis struct {
-	_        struct{}  `cbor:",toarray"`
-	Had      Tally     // by the incident before
-	Versions []Version // of the incident's period, oldest first; none if there is no limit
-	Own      int       // which of them the incident began under
-	State    []byte    // the period's, if the template's pay reads it
-	Doubted  int64     // how much less other terms would pay, under which the incident may have begun
-	Replaces bool      // it takes the place of a sole award that earlier rules gave on bounds
-	Kept     bool      // an earlier edition has kept the incident
+	_         struct{}  `cbor:",toarray"`
+	Had       Tally     // by the incident before
+	Versions  []Version // of the incident's period, oldest first; none if there is no limit
+	Own       int       // which of them the incident began under
+	State     []byte    // the period's, if the template's pay reads it
+	Doubted   int64     // how much less other terms would pay, under which the incident may have begun
+	Replaces  bool      // it takes the place of a sole award that earlier rules gave on bounds
+	Elsewhere string    // OldEdition or NewEdition, if a keep has left the incident to another edition
 }
 
 // Terms are what a template says about paying.
@@ -95,8 +96,8 @@ func Settle(award int64, basis Basis, terms Terms) (p Payment, err error) {
 	switch {
 	case basis.Replaces:
 		had = Tally{Paid: had.Paid}
-	case award > 0 && basis.Kept:
-		return Payment{Note: OldEdition}, nil
+	case award > 0 && basis.Elsewhere == OldEdition, basis.Elsewhere == NewEdition:
+		return Payment{Note: basis.Elsewhere}, nil
 	case award > 0 && terms.Once && had.Paid > 0:
 		return Payment{Note: AlreadyPaid}, nil
 	}
