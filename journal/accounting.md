@@ -40,7 +40,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 27 | A party or a third holds up a contract | Limit | Each looks like a real outage: [E4](bugs/E4-links-down.md), [V18](bugs/V18-a-site-passed-for-a-line.md) |
 | 28 | An outage outlasts the patience | Limit | The site may say either, and every question must end |
 | 29 | An appeal meets a passing conflict, another incident or one dissent | Fixed, and a limit | [OLD19](bugs/OLD19-a-passing-conflict.md), [OLD12](bugs/OLD12-a-payer-waits-for-the-feed.md). For prose: [H50](bugs/H50-a-later-incident-overturns.md). For one dissent: [H53](bugs/H53-one-silent-site-overturns.md) |
-| 30 | A day or a span at an edge pays nothing | Fixed, open, and a limit | [OLD13](bugs/OLD13-cancel-on-the-day.md), [OLD14](bugs/OLD14-limit-change-voids.md), [OLD15](bugs/OLD15-renewal-leaves-a-hole.md), [SUM7](bugs/SUM7-a-lesser-loss-voided-a-greater.md). Open: OWE10. At an edge that was fixed before the loss: [M58](bugs/M58-a-date-is-midnight-in-utc.md) |
+| 30 | A day or a span at an edge pays nothing | Fixed, and a limit | [OLD13](bugs/OLD13-cancel-on-the-day.md), [OLD14](bugs/OLD14-limit-change-voids.md), [OLD15](bugs/OLD15-renewal-leaves-a-hole.md), [SUM7](bugs/SUM7-a-lesser-loss-voided-a-greater.md), [OWE10](bugs/OWE10-keep-cuts-a-day.md). At an edge that was fixed before the loss: [M58](bugs/M58-a-date-is-midnight-in-utc.md) |
 | 31 | An undetermined claim is a dead end | Set aside | Retries and the adjuster |
 | 32 | Clear claims are voided in small networks | Limit | [H11](bugs/H11-risk-spent-again.md) |
 | 33 | A stranger's figure, or two in no order, stop an answer | Open, and a limit | Open: READ30. Each [may be the correction](own-text-and-the-rest.md) |
@@ -88,7 +88,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | R5 | Half a minute of 404 hides a correction | Fixed, and open | [OLD5](bugs/OLD5-short-404-in-an-appeal.md), [OLD6](bugs/OLD6-short-404-at-first.md). Open: CURE2 |
 | R6 | A correction in plain view | Fixed | [OLD7](bugs/OLD7-correction-in-plain-view.md) |
 | R7 | A payer voids a payout by when it appeals | Fixed, and a limit | [OLD12](bugs/OLD12-a-payer-waits-for-the-feed.md). A row that nobody saw beside the report may be that report, revised |
-| R8 | A payer cancels on the day of a loss | Fixed, and open | [OLD13](bugs/OLD13-cancel-on-the-day.md). Open: OWE10 |
+| R8 | A payer cancels on the day of a loss | Fixed | [OLD13](bugs/OLD13-cancel-on-the-day.md) |
 | R9 | A span across a change of limit | Fixed | [OLD14](bugs/OLD14-limit-change-voids.md) |
 | R10 | A wrong "no", and the default window | Fixed | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md), [KNOWN13](bugs/KNOWN13-an-ordinary-count-closes-a-market.md) |
 | R11 | The window is shorter than the margin against censors | Fixed | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md). Founders can still choose a short one |
@@ -123,7 +123,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | W20 | Three keep a text, and erase it | Limit | [D7](bugs/D7-acknowledged-statement-lost.md). Nobody can force another to forget |
 | W21 | A changed export fails, but some of it is the network's word | Mended | Both hold, since the seal covers what is not recomputed. API.md now speaks of older records |
 | W22 | An incident pays once, within a limit | Fixed, and a limit | [PAY10](bugs/PAY10-a-payment-escapes-the-limit.md), [SUM5](bugs/SUM5-a-deductible-falls-on-the-first-claim.md). A final payment cannot be taken back, and a period never passes its highest limit |
-| W23 | A covered incident is paid, but a bare day may not be | Fixed, open, and a limit | Row 30. Open: OWE10 |
+| W23 | A covered incident is paid, but a bare day may not be | Fixed, and a limit | Row 30 |
 | W24 | A watched policy needs no claims | Fixed, and a limit | [SUM8](bugs/SUM8-a-watch-gets-less-than-claims-by-hand.md). Nobody looks between checks. A payer can still pause its watches, which was not examined |
 | W25 | A payer cannot shut its claimant out | Fixed, and open | Row 25 |
 | W26 | A payer cannot move away from a loss | Fixed in part | [PAY9](bugs/PAY9-a-move-poisons-the-state.md), [PAY15](bugs/PAY15-a-move-holds-a-loss-for-months.md), [SUM1](bugs/SUM1-a-look-back-came-too-late.md), [SUM9](bugs/SUM9-a-kept-loss-is-outside-cover.md). For watches, see row 14. With no `incident`, nothing dates a loss |

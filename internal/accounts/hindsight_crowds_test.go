@@ -160,6 +160,7 @@ var crowdRules = map[string]func(testing.TB, life) string{
 	},
 	// "A watched policy needs no claims."
 	"watch": func(t testing.TB, l life) string {
+		l = l.without(func(s step, _ bool) bool { return s.Do == "loss" && s.At > 800 }) // It looks 30 days behind a finding.
 		p := l.without(honest).without(isClaim).play(t, manner{watched: true})
 		p.say("claims by hand follow")
 		missed := p.claimOnce()

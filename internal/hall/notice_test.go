@@ -94,7 +94,7 @@ func TestAnAcceptedClaimOutlivesItsCover(t *testing.T) {
 
 // The policy has no claimant, so it changes at once. The strike is first reported after that.
 func TestAnEarlyClaimIsNotPaidByTermsThatHaveEndedSince(t *testing.T) {
-	for kind, body := range map[record.Kind]string{record.Cancel: `{}`, record.Amend: `{"params":{"payout":100}}`, record.Move: `{"params":{"feed":"new"},"earlier":"keep"}`} {
+	for kind, body := range map[record.Kind]string{record.Cancel: `{}`, record.Amend: `{"params":{"payout":100}}`, record.Move: `{"params":{"feed":"new","payout":100},"earlier":"keep"}`} {
 		t.Run(body, func(t *testing.T) {
 			r := newRemoval(t)
 			r.must("payer", record.Create, "strike", `[{"id":"own","params":{"feed":"old","payout":1000,"cover":3500}}]`)

@@ -6,7 +6,7 @@ Found by a tester of policies.
 
 **Cause.** New params ended the old edition at once, since its template might not take them.
 
-**Fix.** It lasts until the day is over, with those of the new params that it declares and does not fix. If it refuses them, it keeps its own. That mends half of [OWE10](OWE10-keep-cuts-a-day.md) too.
+**Fix.** It lasts until the day is over, with those of the new params that it declares and does not fix. If it refuses them, it keeps its own. That mended half of [OWE10](OWE10-keep-cuts-a-day.md) too.
 
 **Test.** `TestAnOfferAndARenewalWithNewParamsCutNoDay`, `TestAKeepAndARenewalWithNewParamsCutNoDay`, `TestAnOldEditionHasARenewalsParamsUntilItsDayIsOver`.
 
