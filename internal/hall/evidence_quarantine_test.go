@@ -26,6 +26,11 @@ func TestTimeInWhichNobodyLooksUsesUpNoWait(t *testing.T) {
 			c.run(courtHold)
 			c.order(record.Release, "p")
 		}),
+		"a hold, in an outage of the models": heldThrough(func(c *court) {
+			c.fault = nil
+			c.stopModel(courtHold)
+			c.run(courtHold)
+		}),
 		"a 404, after a quarantine": func(c *court) {
 			c.board(closedHours(55), closedHours(55))
 			c.coverByPages("a b c d", "")

@@ -1,6 +1,6 @@
 # REC3: a quarantine uses up `link_hold`
 
-**Found by** a tester of clients' records.
+**Found by** a tester of clients' records, who also showed it with an outage of the models, as REC7.
 
 **How it showed.** An appeal was held for three links, and its policy was then in quarantine for the whole hold. The links loaded all that time, and were down for 10 s at the release. The payout stood.
 
