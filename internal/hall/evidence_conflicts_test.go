@@ -67,3 +67,28 @@ func TestAFaultNeverEndsAConflict(t *testing.T) {
 		}
 	}
 }
+
+// Every site has raised its figure, and half of the seats see that ten seconds late. Each vote pays.
+func TestSeatsThatSeeAnUpdateLateVoidNoClaim(t *testing.T) {
+	t.Parallel()
+	for _, isAppeal := range []bool{false, true} {
+		c := newCourt(t, 10)
+		c.board(closedHours(55), closedHours(55))
+		c.coverByPages("a b", "")
+		var id record.QuestionID
+		if isAppeal {
+			id = c.accepted(c.claim(), 1000)
+		}
+		stale, fresh := c.web["a/port/kessa/latest"], c.now.Add(10*time.Second)
+		c.board(closedHours(60), closedHours(60))
+		c.fault = func(v int, _ string) (source.Page, bool) { return stale, v%2 == 0 && c.now.Before(fresh) }
+		if isAppeal {
+			c.appeal(certificate.Payer, id)
+		} else {
+			id = c.claim()
+		}
+		if q := c.result(id); q.Paid == 0 {
+			t.Errorf("appealed: %v; it is %s", isAppeal, tellOf(q))
+		}
+	}
+}

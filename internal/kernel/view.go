@@ -318,6 +318,9 @@ func (q *Question) Unheard(seat int, after certificate.Clock) (n int) {
 	return n
 }
 
+// Began returns when the question's present stage did.
+func (q *Question) Began() certificate.Clock { return q.is.Record.Began().Clock }
+
 // Spare counts the readings that may still follow its present one.
 func (q *Question) Spare() int { return q.is.Record.RoundsLeft() - 1 }
 

@@ -146,6 +146,9 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		s.park(h, p, s.now.Clock+rest, record.Slow)
 		return
 	}
+	if s.outwaitsStale(h, p, waiting) {
+		return
+	}
 	if h.Seats() == 0 {
 		p.Sure = slices.ContainsFunc(waiting, func(q *kernel.Question) bool { return s.startsSure(h, q) })
 	}

@@ -39,13 +39,18 @@ func (s *Steering) hasRound(h *kernel.Hearing, p *plan, q *kernel.Question) bool
 	return h.Called().Clock < q.Deadline() && (t.Moving() || t.New > 0 && s.drawnOut(h, p)) || s.newsCameLate(h, q)
 }
 
+// ownRepeats returns how often a stage is read again, if nothing earns it more.
+func (s *Steering) ownRepeats(h *kernel.Hearing) int {
+	if h.Appeal() {
+		return certificate.AppealRounds - 1
+	}
+	return s.settings.Repeats
+}
+
 // doesWithoutTheAway reports whether a divided count has waited long enough for seats that may be liars, and that
 // it would not need if the rest came to agree. It keeps one reading for their return, when they will see later pages.
 func (s *Steering) doesWithoutTheAway(v *survey, q *kernel.Question) bool {
-	t, repeats := q.Tally(), s.settings.Repeats
-	if v.Appeal() {
-		repeats = certificate.AppealRounds - 1
-	}
+	t, repeats := q.Tally(), s.ownRepeats(v.Hearing)
 	return t.Revealed >= t.Needs.Top().Bar && s.now.Clock >= v.Called().Clock+record.LongTask && (q.Repeats()+1 < repeats || q.Spare() > 1 && s.trend(q).Moving())
 }
 
@@ -158,4 +163,21 @@ func (s *Steering) rest(h *kernel.Hearing, waiting []*kernel.Question) Clock {
 		return rest
 	}
 	return 0
+}
+
+// staleFor is how long an update is given to reach every seat.
+const staleFor = 15 * time.Second
+
+// outwaitsStale puts off a stage's last reading if the two before it were alike, and reports whether it does. Some seats may only have stale copies.
+func (s *Steering) outwaitsStale(h *kernel.Hearing, p *plan, waiting []*kernel.Question) bool {
+	q := waiting[0]
+	if h.Seats() > 0 || h.OnWordings() || q.Repeats() != max(s.ownRepeats(h), 2) {
+		return false
+	}
+	until := q.Began() + min(staleFor, (deadline(waiting)-q.Began())/2)
+	if s.now.Clock >= until || s.trend(q).New > 0 {
+		return false
+	}
+	p.Alarm = until
+	return true
 }

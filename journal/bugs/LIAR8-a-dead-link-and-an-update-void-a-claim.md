@@ -11,3 +11,8 @@
 **Test.** `TestALinkThatNobodyHasReadIsNotWhatDividesAnAppeal`.
 
 **Cost.** If a true link loads for under a third, and liars then keep any count from passing, the question ends undetermined after its rounds, with no hold.
+
+## Its control failed too
+
+With no link, the script ended in `disagreement` in 2 runs of 9. The appeal had begun all three of its readings within the 3 s.
+A stage's last reading now waits until the stage is 15 s old, if the two before it were alike: `TestSeatsThatSeeAnUpdateLateVoidNoClaim`. Seats that really differ on a figure take about 10 s longer to end.
