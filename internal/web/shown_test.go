@@ -19,6 +19,7 @@ func TestAMarkJoinsOnlyTheFigureThatItTouches(t *testing.T) {
 		`<span style="font-size:12pt">1</span><span style="font-size:12pt">20</span>`:   "120",
 		`<span class=s1>1</span><span class=s1>20</span>`:                               "",
 		`<font face=Symbol>£</font>5`:                                                   "",
+		`<svg class=lucide-minus></svg>54`:                                              "",
 		`<span class=s1>1</span>20`:                                                     "",
 	} {
 		page := amidProse(`<p>It was ` + markup + ` at noon.`)

@@ -29,7 +29,8 @@ func titleSpeltBy(n *html.Node) string {
 	heading := n
 	if settingOfTag(n.DataAtom)&inHeading == 0 {
 		heading = n.FirstChild
-		for heading != nil && heading.FirstChild == nil { // as a space or a further anchor is
+		const mostBefore = 8
+		for i := 0; i < mostBefore && heading != nil && heading.FirstChild == nil; i++ { // as a space or a further anchor is
 			heading = heading.NextSibling
 		}
 	}

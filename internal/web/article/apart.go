@@ -3,8 +3,6 @@ package article
 import (
 	"slices"
 	"strings"
-
-	"golang.org/x/net/html"
 )
 
 // Whether a style leaves room between an element and the text beside it.
@@ -51,13 +49,17 @@ func (t *tree) hasRoomAt(edges []edge) bool {
 	if !t.knowsRoom {
 		t.knowsRoom = true
 		t.markByRules(room, true)
+		for _, n := range t.elements {
+			if inline := t.inlineStyleOf(n).room; inline != 0 {
+				t.marks[n] |= inline
+			}
+		}
 	}
-	roomOf := func(n *html.Node) setting { return t.marks[n] | t.inlineStyleOf(n).room }
 	return slices.ContainsFunc(edges, func(at edge) bool {
 		side := roomBefore
 		if at.isAfter {
 			side = roomAfter
 		}
-		return roomOf(at.node)&side != 0 || at.node.Parent != nil && roomOf(at.node.Parent)&roomWithin != 0
+		return t.marks[at.node]&side != 0 || t.marks[at.node.Parent]&roomWithin != 0
 	})
 }

@@ -68,11 +68,8 @@ func (o *outline) mayNameSection(line int, own []line) bool {
 	box, isStressed := &o.parts[l.part], !o.isSure
 	for ; box.parent > 0 && !box.holds(line+1); box = &o.parts[box.parent] {
 		isStressed = isStressed || box.tag == atom.B || box.tag == atom.Strong || box.tag == atom.Button || anyWord([]byte(attribute(box.node, "class")), titleWords)
-		if o.isCalledTeaser(l, box) {
-			return false
-		}
 	}
-	return isStressed
+	return isStressed && !o.isCalledTeaser(l, box)
 }
 
 // endsMenu reports whether a link follows another that lies as deep, as the last of some tabs does.

@@ -152,7 +152,11 @@ func (s *sifter) enter(e *element, more extras, around setting) {
 		t.icon = unreadIcon(e.node)
 	}
 	if e.setting&absent == 0 {
-		s.write(operatorBefore(e.node)+symbolOf(e.node, around&inRow != 0), around|e.setting&doubted)
+		symbol := symbolOf(e.node, around&inRow != 0)
+		s.write(operatorBefore(e.node)+symbol, around|e.setting&doubted)
+		if symbol == "−" && e.tag != atom.Img && e.setting&doubted == 0 { // Such an icon may as well mean "steady".
+			s.followsUnread = true
+		}
 	}
 }
 

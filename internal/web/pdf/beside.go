@@ -90,11 +90,14 @@ func isWideTable(pairs []pair, column []line, rows []row) bool {
 
 // runsOn reports whether many lines go on with the sentence of a full line just above.
 func runsOn(lines []line) bool {
-	const full = 0.75 // of the next line's width
-	count := 0
+	const full = 0.8 // of the widest
+	count, widest := 0, 0.0
+	for _, l := range lines {
+		widest = max(widest, l.width())
+	}
 	for i, l := range lines[1:] {
 		first := l.letters[slices.IndexFunc(l.letters, isInWord)].rune
-		if unicode.IsLetter(first) && !unicode.IsUpper(first) && lines[i].width() > full*l.width() {
+		if unicode.IsLetter(first) && !unicode.IsUpper(first) && lines[i].width() > full*widest {
 			count++
 		}
 	}

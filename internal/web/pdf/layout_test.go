@@ -61,3 +61,13 @@ func TestWideCellsOfSeveralLinesKeepTheirRows(t *testing.T) {
 		t.Errorf("got\n%s", strings.Join(lines, "\n"))
 	}
 }
+
+func TestWideCellsInLowerCaseKeepTheirRows(t *testing.T) {
+	var page string
+	for i, cell := range []string{"the container terminal", "the ferry berths at Varn", "the grain quay and the southern breakwater", "open as usual to all ships", "", "closed until further notice"} {
+		page += at(10, float64(50+300*(i/3)), float64(700-12*(i%3)), cell)
+	}
+	if got := unpadded(linesRead(page)); !strings.Contains(got, "breakwater closed") {
+		t.Errorf("got %q", got)
+	}
+}
