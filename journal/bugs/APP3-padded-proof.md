@@ -6,7 +6,7 @@
 
 **Cause.** Python and TypeScript kept the liar's own object as evidence.
 
-**Fix.** They keep the five members that were checked, in one spelling. TypeScript takes only a compressed seal, as nodes do. So no liar can have a real fork excused as unreadable either.
+**Fix.** They keep the five members that were checked, in one spelling. TypeScript also took a seal that it had seen before if that came inside an array, and now refuses it. So no liar can have a real fork excused as unreadable either.
 
 **Beside it,** all three SDKs reported a fork only once, and stopped for good if too few nodes were up just then. They now report it again after a minute.
 

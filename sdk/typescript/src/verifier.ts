@@ -241,9 +241,7 @@ export class Verifier {
     const seal = hex.encode(message) + hex.encode(base64.decode(signature));
     if (this.#checked.has(seal)) return;
     const bls = bls12_381.shortSignatures;
-    const point = bls.Signature.fromBytes(base64.decode(signature));
-    if (base64.encode(bls.Signature.toBytes(point)) !== signature) throw new Error("its seal is misspelt");
-    if (!bls.verify(point, bls.hash(message, suite), this.#key)) {
+    if (!bls.verify(base64.decode(signature), bls.hash(message, suite), this.#key)) {
       throw new Error("its seal does not cover its statement");
     }
     if (this.#checked.size >= recentSeals) this.#checked.clear();

@@ -68,9 +68,9 @@ test("a fork is reported in its plain spelling until it is excused", async (t) =
 });
 
 test("a seal holds only in the spelling that nodes can read", () => {
-  const receipt = sealed(7, "a");
-  receipt.proof.signature = base64.encode(
-    bls.Signature.fromBytes(base64.decode(receipt.proof.signature)).toBytes(false),
-  );
-  assert.throws(() => new Verifier(hex.encode(network), publicKey.toHex()).receipt(receipt), BadProofError);
+  const verifier = new Verifier(hex.encode(network), publicKey.toHex());
+  const { proof, ...receipt } = verifier.receipt(sealed(7, "a"));
+  const uncompressed = base64.encode(bls.Signature.fromBytes(base64.decode(proof.signature)).toBytes(false));
+  for (const signature of [uncompressed, [proof.signature]])
+    assert.throws(() => verifier.receipt({ ...receipt, proof: { ...proof, signature } } as Receipt), BadProofError);
 });
