@@ -76,7 +76,7 @@ func (b *Books) weigh(u *subject, asCase *contract.Case, found Finding) {
 				b.tell(u, &u.Sharers[i], b.Now.Unix)
 			}
 		}
-	case far || recheck || d.persists(packed, differs):
+	case far || recheck || d.persists(packed, differs) || differs && slices.ContainsFunc(u.Sharers, u.owesNews):
 		d.Confirm = b.Now.Unix + 1
 		b.scheduleCheck(u, d.Confirm)
 	}
@@ -86,11 +86,14 @@ func (b *Books) wantsRecheck(own sharer) bool {
 	return own.Awaits && own.Recheck != 0 && own.Recheck < b.Now.Unix
 }
 
+// owesNews reports whether a sharer is about to be told a finding from another's checks. That must be just what its own check has read.
+func (u *subject) owesNews(own sharer) bool { return own.Awaits && own.News != u.News }
+
 // tellNews ends the wait of those whose check has left no doubt. One that found no report tells them nothing.
 func (b *Books) tellNews(u *subject, isReport bool) {
 	for i := range u.Sharers {
 		own := &u.Sharers[i]
-		if own.Awaits && isReport && own.News != u.News {
+		if isReport && u.owesNews(*own) {
 			b.tell(u, own, b.Now.Unix)
 		}
 		own.Awaits = false

@@ -33,6 +33,7 @@ func (b *Books) planNewHolderKey(v *visit, c *Contract, m *moving) (*edit, *Refu
 		return nil, refusal(Conflict, "holder", "the policy has no holder, and no party can be added")
 	case v.App != c.Owner:
 	case c.Holder.Equal(key):
+		c.Proposal = nil
 		return e, nil
 	case !m.Propose:
 		return nil, needsConsent("it gives the holder another key")

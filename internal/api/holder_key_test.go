@@ -106,3 +106,23 @@ func TestNobodyTakesAHoldersRightsAlone(t *testing.T) {
 		n.expect(0, "GET /v1/contracts/"+id, "", 200, `"holder":"`+key, bearer(holder))
 	}
 }
+
+func TestProposingThePresentKeyWithdrawsAnother(t *testing.T) {
+	n := replaceHolderKey(t)
+	thief, _ := client.NewHolder()
+	shown, err := n.client().Contract(t.Context(), "held")
+	check(t, err)
+	check(t, n.client().Move(t.Context(), "held", "mistake", client.Move{Holder: thief, Propose: true}))
+	check(t, n.client().Move(t.Context(), "held", "withdrawal", client.Move{Holder: shown.Holder, Propose: true}))
+	n.expect(0, moveHeld, `{"holder":"`+thief+`"}`, 403, "proposed no move", bearer(n.holder))
+}
+
+func TestAnAppealThatWasTakenIsNotRefusedAfterAChangeOfKey(t *testing.T) {
+	n := replaceHolderKey(t)
+	next, _ := client.NewHolder()
+	appeal := "POST /v1/questions/" + n.open + "/appeals"
+	n.expect(0, appeal, "{}", 202, "", bearer(n.holder), "Idempotency-Key: appeal")
+	check(t, n.client().Move(t.Context(), "held", "again", client.Move{Holder: next, Propose: true}))
+	check(t, n.clientWith(n.holder).Move(t.Context(), "held", "again", client.Move{Holder: next}))
+	n.expect(0, appeal, "{}", 503, "was taken", bearer(n.holder), "Idempotency-Key: appeal")
+}

@@ -106,6 +106,9 @@ func (s *server) appeal(ctx context.Context, in *appealInput) (*client.Question,
 	} else if err != nil {
 		return nil, err
 	} else if err := s.requireParty(ctx, l.App, l.contract); err != nil {
+		if s.takingOf(l.Request) != nil { // The holder has had a new key since.
+			err = takenBut(err)
+		}
 		return nil, err
 	}
 	for {
@@ -183,9 +186,13 @@ func (s *server) stillHolds(ctx context.Context, l letter, mayBeBehind bool) err
 		}
 	}
 	if err := s.requireParty(ctx, l.App, l.contract); err != nil {
-		return unsure(fmt.Errorf("the request was taken, but %s", asProblem(err).Detail))
+		return takenBut(err)
 	}
 	return nil
+}
+
+func takenBut(err error) error {
+	return unsure(fmt.Errorf("the request was taken, but %s", asProblem(err).Detail))
 }
 
 // QuestionPath is the part of a path that names a question.

@@ -13,14 +13,17 @@ import (
 // slack is room for a body's envelope and white space.
 const slack = 4 << 10
 
+// escaped is the most bytes in which JSON spells one of a text.
+const escaped = 6
+
 // writers are the two ways to act as an application.
 var writers = []map[string][]string{{"token": {}}, {"app": {}, "signature": {}}}
 
 func (s *server) route(api huma.API) {
-	post(api, "ask", "/v1/contracts/{id}/questions", "Ask a question", 2*(record.MaxArgs+record.MaxText)+slack, s.ask)
+	post(api, "ask", "/v1/contracts/{id}/questions", "Ask a question", 2*record.MaxArgs+escaped*record.MaxText+slack, s.ask)
 	s.routeBatch(api)
 	get(api, "get-question", "/v1/questions/{id}", "Read a question, or wait for it", s.question)
-	post(api, "appeal", "/v1/questions/{id}/appeals", "Appeal an accepted outcome", 2*record.MaxText+2*slack, s.appeal)
+	post(api, "appeal", "/v1/questions/{id}/appeals", "Appeal an accepted outcome", escaped*record.MaxText+2*slack, s.appeal)
 	get(api, "get-record", "/v1/questions/{id}/record", "Read a question's rounds and votes", s.record)
 	get(api, "export", "/v1/questions/{id}/export", "Export an ended question's whole record, to verify offline", s.export)
 	get(api, "list-statements", "/v1/questions/{id}/statements", "Read what the parties wrote about a question", s.statements)
@@ -30,7 +33,7 @@ func (s *server) route(api huma.API) {
 	s.routeWebhooks(api)
 	get(api, "list-history", "/v1/history", "Page through this node's ended questions, in the order that they ended", s.history)
 
-	post(api, "publish", "/v1/templates", "Publish a template", 2*record.MaxTemplate+slack, s.publish)
+	post(api, "publish", "/v1/templates", "Publish a template", escaped*record.MaxTemplate+slack, s.publish)
 	get(api, "list-templates", "/v1/templates", "List templates by name", s.templates)
 	get(api, "get-template", "/v1/templates/{name}", "Read a template", s.template)
 	post(api, "create-contract", "/v1/contracts", "Create a contract", record.MaxPolicies, s.createOne)

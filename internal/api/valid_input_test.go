@@ -92,3 +92,8 @@ func TestAChangeOfManyIgnoresNoListOfIDs(t *testing.T) {
 	}
 	n.expect(0, "GET /v1/contracts/kessa", "", 200, `"status":"active"`)
 }
+
+func TestATemplateIsTakenHoweverJSONSpellsIt(t *testing.T) {
+	source := `{name: t, sources: '[\"http://a.example\", \"http://b.example\"]', prompt: p, award: '0', answer: {a: bool}, equivalence: {a: exact}}\n#`
+	newNetwork(t).expect(0, "POST /v1/templates", `{"source":"`+source+strings.Repeat(`\u003e`, 64<<10-len(source))+`"}`, 202, "")
+}

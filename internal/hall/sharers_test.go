@@ -250,3 +250,19 @@ func TestAWatcherIsShownOnlyTheChecksOfItsOwnSchedule(t *testing.T) {
 		t.Errorf("alone it saw\n%v\nand beside a rival\n%v", alone, beside)
 	}
 }
+
+// To the rival, the correction is within the tolerance of its finding. The slow watcher has had no finding.
+func TestAWatcherIsNotToldARivalsFindingInPlaceOfWhatItsCheckRead(t *testing.T) {
+	t.Parallel()
+	s := newStorm(t, 4, 2)
+	s.hours = 46.5
+	s.sell(insurer(0), "20s", 1, func(int) (int, float64) { return 0, 999 })
+	s.pass(time.Minute)
+	s.sell(insurer(1), "10m", 1, onOnePort)
+	s.pass(time.UnixMilli(s.hall.Books().WatchOf(s.hall.Books().Contract("p1")).Due).Sub(s.now) - 2*time.Second)
+	s.hours = 48.25
+	s.pass(3 * time.Minute)
+	if s.paidOn("p1") != 100 {
+		t.Errorf("it was paid %d, and has %s", s.paidOn("p1"), s.findingOf("p1"))
+	}
+}
