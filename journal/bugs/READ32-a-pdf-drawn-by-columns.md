@@ -13,4 +13,4 @@ A tester of the reader's fixes left it as a lead. All the ports came first and t
 **Wide columns** were at first still read one at a time. Now they are joined too, unless both read as running prose and their paragraphs do not begin level. Side by side is how a person sees them, so a needless join costs only quotes that span lines.
 `TestATableOfWideColumnsKeepsItsRows` and `TestWideCellsOfSeveralLinesKeepTheirRows` show it.
 
-**What is left.** If both columns have full lines that begin with no capital, and no space between rows, their letters stand just as those of prose do. Rules drawn between the rows could tell, and are not used.
+**Still open.** If both columns have full lines that begin with no capital, and no space between rows, their letters stand just as those of prose do. Rules drawn between the rows could tell, and are not yet used. `TestRulesTellATableFromProse` shows this, and is expected to fail.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func linesRead(pages ...string) []string {
@@ -69,5 +71,16 @@ func TestWideCellsInLowerCaseKeepTheirRows(t *testing.T) {
 	}
 	if got := unpadded(linesRead(page)); !strings.Contains(got, "breakwater closed") {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestRulesTellATableFromProse(t *testing.T) {
+	known.Bug(t, "READ32", "its rows are lost")
+	page := "50 696 m 500 696 l S 50 682 m 500 682 l S\n"
+	for i, cell := range []string{"the container terminal", "the ferry berths at Varn", "the grain quay at Tarn", "open as usual to all ships", "open to ships with a pilot", "closed until further notice"} {
+		page += at(10, float64(50+300*(i/3)), float64(700-14*(i%3)), cell)
+	}
+	if got := unpadded(linesRead(page)); !strings.Contains(got, "Tarn closed") {
+		t.Errorf("its rows are lost: %q", got)
 	}
 }
