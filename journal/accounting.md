@@ -35,7 +35,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 22 | An upgrade forgets refusals, and shows no old votes | Fixed in part | [OLD23](bugs/OLD23-refusal-is-forgotten-in-an-upgrade.md). Records of rules 3 show their votes, and older ones keep them encoded. The archive is set aside |
 | 23 | Links that models refuse void a claim | Fixed, and a limit | [OLD17](bugs/OLD17-long-link-is-a-veto.md). A page that is refused for its content may be a correction: [E88](bugs/E88-a-link-that-the-model-rejects.md) |
 | 24 | A link that half can load | Fixed, and a limit | [OLD18](bugs/OLD18-half-loaded-link-voids.md). If that lasts the whole hold: [X18](bugs/X18-a-link-that-only-some-can-read.md) |
-| 25 | A payer keeps its holder out | Fixed, and open | [OLD20](bugs/OLD20-payer-has-sites-put-off.md). And [OLD29](bugs/OLD29-a-holder-waits-behind-junk.md). Open: M10, for a payer that goes on asking |
+| 25 | A payer keeps its holder out | Fixed, and open | [OLD20](bugs/OLD20-payer-has-sites-put-off.md). And [OLD29](bugs/OLD29-a-holder-waits-behind-junk.md). Open: M10, for a payer that goes on asking, and OLD29 on a very busy machine |
 | 26 | Clients all but stop a small node | Fixed in part, and open | [V31](bugs/V31-clients-went-ahead-of-the-log.md): its links now last, and a door that heeds the processor failed |
 | 27 | A party or a third holds up a contract | Limit | Each looks like a real outage: [E4](bugs/E4-links-down.md), [V18](bugs/V18-a-site-passed-for-a-line.md) |
 | 28 | An outage outlasts the patience | Limit | The site may say either, and every question must end |
@@ -51,7 +51,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 38 | Logging out clears the witness | Fixed, and a limit | [KNOWN38](bugs/KNOWN38-a-logout-cleared-the-witness.md) |
 | 39 | A suspended application spoils an upgrade | Fixed, and open | From rules 4 on: [OLD22](bugs/OLD22-one-application-spoils-every-stop.md). Open for released programs: OLD22 |
 | 40 | Slow appeals, late signers and absent seats hold claims | Limit | Each looks like an outage, and has a bound: [H38](bugs/H38-liars-answer-before-the-honest.md). The run of 284 s was not examined |
-| 41 | Loads and runs that did not finish on a busy machine | Not examined | [SDK11](bugs/SDK11-a-load-on-a-slow-link.md) is one such cause, but these runs were not traced |
+| 41 | Loads and runs that did not finish on a busy machine | Slow, and no hang | [Run again, starved, to their ends](bugs/KNOWN41-runs-that-did-not-finish.md). A starved payout still has ordinary claims refused |
 | 42 | An `EventSource` stops for good | Fixed | [OLD25](bugs/OLD25-eventsource-stops-for-good.md) |
 | 43 | Disks grow without end | Set aside | The archive. The cost of a flipped bit and of a lying donor was not examined |
 | 44 | A revoked token reads | Fixed | [LOG6](bugs/LOG6-a-revoked-token-reads.md), [RUN2](bugs/RUN2-a-cut-off-node-went-on-sending.md) |

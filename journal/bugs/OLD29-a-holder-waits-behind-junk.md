@@ -11,7 +11,8 @@ So a claim that did get its turn waited at the validators, behind all the junk t
 A validator now works in the order of the hall's turns, so only the hearings that were under way before a claim are ahead of it.
 
 **Tests.** `TestAPayerDelaysItsHolderWithQuestionsThatHang`, in `internal/hall`, which now allows five minutes for thirty. `TestALaterTurnDoesNotPassAHearingThatIsUnderWay`, in `internal/judge`.
-In the bug's script the claim is paid after 32 s.
+The bug's script was run twice with this fix. Once the claim was paid after 32 s. Once, on a machine with a load of about 140, it was still pending after 133 s.
+It had then been heard, but the fetches of its own sites timed out. The script's one server plays both those and the junk's, and may have been starved. That was not traced.
 
 **Cost.** A claim in the middle of a line waits up to a ninth longer, and may be passed by a later holder's. A holder's parked question has one more row on the shelf.
 
