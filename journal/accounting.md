@@ -35,7 +35,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 22 | An upgrade forgets refusals, and shows no old votes | Fixed in part | [OLD23](bugs/OLD23-refusal-is-forgotten-in-an-upgrade.md). Records of rules 3 show their votes, and older ones keep them encoded. The archive is set aside |
 | 23 | Links that models refuse void a claim | Fixed, and a limit | [OLD17](bugs/OLD17-long-link-is-a-veto.md). A page that is refused for its content may be a correction: [E88](bugs/E88-a-link-that-the-model-rejects.md) |
 | 24 | A link that half can load | Fixed, and a limit | [OLD18](bugs/OLD18-half-loaded-link-voids.md). If that lasts the whole hold: [X18](bugs/X18-a-link-that-only-some-can-read.md) |
-| 25 | A payer keeps its holder out | Fixed, and open | [OLD20](bugs/OLD20-payer-has-sites-put-off.md). And [OLD29](bugs/OLD29-a-holder-waits-behind-junk.md). Open: M10, for a payer that goes on asking, and OLD29 on a very busy machine |
+| 25 | A payer keeps its holder out | Fixed, and open | [OLD20](bugs/OLD20-payer-has-sites-put-off.md). And [OLD29](bugs/OLD29-a-holder-waits-behind-junk.md). Open: M10, for a payer that goes on asking, or a very busy machine |
 | 26 | Clients all but stop a small node | Fixed in part, and open | [V31](bugs/V31-clients-went-ahead-of-the-log.md): its links now last, and a door that heeds the processor failed |
 | 27 | A party or a third holds up a contract | Limit | Each looks like a real outage: [E4](bugs/E4-links-down.md), [V18](bugs/V18-a-site-passed-for-a-line.md) |
 | 28 | An outage outlasts the patience | Limit | The site may say either, and every question must end |
