@@ -38,7 +38,7 @@ func (b *Books) planNewHolderKey(v *visit, c *Contract, m *moving) (*edit, *Refu
 	case !m.Propose:
 		return nil, needsConsent("it gives the holder another key")
 	default:
-		c.propose(m)
+		c.awaitConsent(m) // A key means the same under every edition.
 		e.proposes = true
 		return e, nil
 	}

@@ -173,7 +173,6 @@ func sortedJSON(object []byte) []byte {
 
 func (m *moving) digest() [sha256.Size]byte { return sha256.Sum256(m.proposal()) }
 
-// propose keeps the consents that the same move has had.
 func (c *Contract) propose(m *moving) *Refusal {
 	own := unagreed{Digest: m.digest(), Moves: len(c.Moves)}
 	if i := slices.IndexFunc(c.Unagreed, func(u unagreed) bool { return u.Digest == own.Digest }); i < 0 {
@@ -182,10 +181,15 @@ func (c *Contract) propose(m *moving) *Refusal {
 		return refusal(Conflict, "params", "the same move was proposed for edition %d, and a consent to that must not count for this one; "+
 			"word it otherwise, as by giving the policy's present sources too", c.Unagreed[i].Moves+1)
 	}
+	c.awaitConsent(m)
+	return nil
+}
+
+// awaitConsent keeps the consents that the same move has had.
+func (c *Contract) awaitConsent(m *moving) {
 	if c.Proposal == nil || !bytes.Equal(c.Proposal.Move, m.proposal()) {
 		c.Proposal = &Proposal{Move: m.proposal(), Waiting: c.claimants()}
 	}
-	return nil
 }
 
 func (c *Contract) takeConsent(app string, m *moving) *Refusal {

@@ -43,7 +43,7 @@ func TestANodeThatIsBehindHeedsAHoldersNewKey(t *testing.T) {
 		"a read by the old": func(n replacement) { n.expect(1, "GET /v1/questions/"+n.ended, "", 403, "", bearer(n.old)) },
 		"a read by the new": func(n replacement) { n.expect(1, "GET /v1/questions/"+n.ended, "", 200, "", bearer(n.holder)) },
 		"a repeat": func(n replacement) {
-			n.expect(1, askHeld, `{"args":{}}`, 503, "was taken", bearer(n.old), "Idempotency-Key: ended")
+			n.expect(1, askHeld, `{"args":{}}`, 409, "was taken", bearer(n.old), "Idempotency-Key: ended")
 		},
 		"an appeal": func(n replacement) {
 			n.expect(1, "POST /v1/questions/"+n.open+"/appeals", "{}", 202, "", bearer(n.holder))
@@ -124,5 +124,18 @@ func TestAnAppealThatWasTakenIsNotRefusedAfterAChangeOfKey(t *testing.T) {
 	n.expect(0, appeal, "{}", 202, "", bearer(n.holder), "Idempotency-Key: appeal")
 	check(t, n.client().Move(t.Context(), "held", "again", client.Move{Holder: next, Propose: true}))
 	check(t, n.clientWith(n.holder).Move(t.Context(), "held", "again", client.Move{Holder: next}))
-	n.expect(0, appeal, "{}", 503, "was taken", bearer(n.holder), "Idempotency-Key: appeal")
+	n.expect(0, appeal, "{}", 409, "was taken", bearer(n.holder), "Idempotency-Key: appeal")
+}
+
+func TestAKeyCanBeProposedAgainAfterAMove(t *testing.T) {
+	n := replaceHolderKey(t)
+	next, token := client.NewHolder()
+	propose := client.Move{Holder: next, Propose: true}
+	check(t, n.client().Move(t.Context(), "held", "first", propose))
+	for _, party := range []*client.Client{n.client(), n.clientWith(n.holder)} {
+		check(t, party.Move(t.Context(), "held", "sites", client.Move{Params: []byte(`{"sites":["http://c.example","http://d.example"]}`), Propose: true}))
+	}
+	check(t, n.client().Move(t.Context(), "held", "second", propose))
+	check(t, n.clientWith(n.holder).Move(t.Context(), "held", "consent", client.Move{Holder: next}))
+	n.expect(0, "GET /v1/contracts/held", "", 200, next, bearer(token))
 }

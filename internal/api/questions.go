@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -178,7 +177,7 @@ func (s *server) deliverOnce(ctx context.Context, l letter) (*client.Question, e
 	return &seen.question, err
 }
 
-// stillHolds keeps a holder's old key from reading a question by repeating a request. That was taken, so it gets no refusal.
+// stillHolds keeps a holder's old key from reading a question by repeating a request.
 func (s *server) stillHolds(ctx context.Context, l letter, mayBeBehind bool) error {
 	if mayBeBehind {
 		if err := visitOf(ctx).heedRevocations(); err != nil {
@@ -191,8 +190,13 @@ func (s *server) stillHolds(ctx context.Context, l letter, mayBeBehind bool) err
 	return nil
 }
 
+// takenBut keeps a 403 from passing for word that a request had no effect.
 func takenBut(err error) error {
-	return unsure(fmt.Errorf("the request was taken, but %s", asProblem(err).Detail))
+	if asProblem(err).Status != http.StatusForbidden {
+		return err
+	}
+	const stands = "this same request was taken, and stands; the policy's holder has had a new key since, so read the question with that"
+	return refuse(http.StatusConflict, "Idempotency-Key", stands).coded(client.CodeKeyReused)
 }
 
 // QuestionPath is the part of a path that names a question.

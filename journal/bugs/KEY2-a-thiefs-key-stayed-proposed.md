@@ -1,4 +1,4 @@
-# KEY2: a proposed key for a holder could not be withdrawn
+# KEY2: a proposed key for a holder could not be withdrawn (also DEBT2)
 
 **Found by** a tester of keys. A payer proposed a thief's key, and then the present one. The thief could still consent to the first.
 

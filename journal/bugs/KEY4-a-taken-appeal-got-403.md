@@ -4,6 +4,8 @@
 
 **Cause.** The route checked for a party before it looked for an earlier copy.
 
-**Fix.** It gets 503, which says that it was taken, as a repeated question does.
+**Fix.** It gets 409, which says that it stands, and so does a repeated question.
+
+**What failed.** Both first got 503. A tester of payments showed that an outbox then retries for ever (DEBT3).
 
 **Test.** `TestAnAppealThatWasTakenIsNotRefusedAfterAChangeOfKey`.
