@@ -177,7 +177,7 @@ func (k *Kernel) settleDocket(contract string, d *docket) {
 			return
 		}
 		if k.needsReview(q) {
-			k.reviewHead(q)
+			k.reviewFrom(contract, d)
 			return
 		}
 		k.settle(q)

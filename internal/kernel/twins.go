@@ -13,12 +13,12 @@ import (
 // each, and otherwise those with one prompt. When one loses an appeal, the others that stand as it did are reviewed.
 // A claimant could otherwise ask many times, and be paid on whichever the payer failed to appeal.
 //
-// Invariant: no answer is settled while a verdict outdates it, unless it has had a review since its turn came.
+// Invariant: no answer is settled while a verdict outdates it, unless it has had all of its reviews.
 const verdictsTable = "kv" // contract, and the prompt's mark if twins go by that → verdicts, the newest first
 
 const (
 	mostVerdicts = 8  // under one key. The last stands for all before it too.
-	nearTwins    = 16 // so many positions to each side are reviewed at once, and the rest in their turn
+	nearTwins    = 16 // so many positions to each side are reviewed at once, and the rest when one of them has its turn
 )
 
 // A verdict is what an appeal put in the place of an answer.
@@ -90,7 +90,7 @@ func (k *View) needsReview(q *Question) bool {
 	})
 }
 
-// reviewTwins spares those near a question a window each, one after another. It leaves each its last review, for when its turn comes.
+// reviewTwins spares those near a question a window each, one after another. It leaves each its last review, for when one is about to be settled.
 func (k *Kernel) reviewTwins(q *Question) {
 	own, d := q.place(), k.peekDocket(q.is.Record.Contract)
 	first, last := max(own.position-min(own.position, nearTwins), d.Head), min(own.position+nearTwins, d.Admitted)
@@ -102,11 +102,18 @@ func (k *Kernel) reviewTwins(q *Question) {
 	}
 }
 
-// reviewHead is for the end of a block. Steering has had its look, and a restored kernel would not tell it of this hearing before its seal.
-func (k *Kernel) reviewHead(q *Question) {
-	k.file(q, q.is.Record.NextReview())
-	k.spent.settling.takeUp(q)
-	if h := q.hearing; h != nil {
-		h.touched, k.touched = false, slices.DeleteFunc(k.touched, func(other *Hearing) bool { return other == h })
+// reviewFrom reviews a docket's head, and all behind it that need that too, or each would add a window to the wait of the rest.
+func (k *Kernel) reviewFrom(contract string, d *docket) {
+	told := len(k.touched)
+	for position := d.Head; position <= min(d.Admitted, d.Head+nearPlaces) && !k.spent.settling.over(); position++ {
+		k.spent.settling += work(leastWork)
+		if q := k.peekAt(place{contract, position}); q != nil && k.needsReview(q) {
+			k.file(q, q.is.Record.NextReview())
+			k.spent.settling.takeUp(q)
+		}
 	}
+	for _, h := range k.touched[told:] { // Steering has had its look, and a restored kernel would not tell it of these before their seal.
+		h.touched = false
+	}
+	k.touched = k.touched[:told]
 }

@@ -19,3 +19,4 @@ Those near on the docket are reviewed at once, so that they share one window. Ev
 
 **What failed.** Ending the twin undetermined at settlement broke the promise that a sure answer is lost only to an appeal that does not bear it out.
 Reviewing after every lapsed appeal let a payer's junk, appealed during an outage, void its holder's claim.
+Keeping each twin's last review for its own turn cost a window each, and a busy policy whose story kept changing fell ever further behind, as `TestSwarm` showed. A review at the head now takes along all that need one.
