@@ -452,17 +452,44 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [API10](API10-sponsor-and-manage-read-too-much.md): a sponsor read a policy's terms, and a key without `read` made a public policy
 - [API11](API11-token-count-crashes-node.md): a huge token count in a model's reply crashed the validator
 - [API12](API12-door-ignores-site-rate.md): the door took claims that would wait over half an hour
+- [APP1](APP1-forged-list.md): one liar set `paid` in a list
 - [APP1](APP1-totals-of-a-first-version.md): totals for `NAME@1` were zero
 - [APP2](APP2-a-change-ignores-its-ids.md): `change_all` cancelled policies that its list left out
+- [APP2](APP2-explain.md): `explain` told an open claim as paid
 - [APP3](APP3-long-integers.md): TypeScript rounded a long integer in an open question
+- [APP3](APP3-padded-proof.md): a padded proof stopped a client for good
+- [APP4](APP4-strangers-payout.md): `events` gave a stranger's payout as yours
+- [APP5](APP5-restored-webhook.md): after a recovery, a webhook posted one payout twice
+- [APP6](APP6-undone-export.md): `export` and `explain` gave an undone result
+- [APP7](APP7-closing-window.md): the desk missed a closing window
+- [APP8](APP8-slow-receiver.md): after one hang, a webhook stayed at one event at a time
+- [APP9](APP9-bad-row.md): one bad row failed a whole batch
+- [APP10](APP10-long-wait.md): the guide's first claim timed out
+- [APP11](APP11-verify.md): `verify` called true output false
+- [APP12](APP12-paused-node.md): one paused node throttled a stream
+- [APP13](APP13-strangers-queue.md): a stranger pushed your claims out of the desk's queue
+- [CASH1](CASH1-a-repeated-claim-refills-a-limit.md): claiming an old aftershock again refilled the renewal's limit
+- [CASH2](CASH2-a-cancellation-by-filter-is-dropped.md): a cancellation by filter was dropped near the end of cover
+- [CASH3](CASH3-a-raise-blinds-a-watch.md): after a raise within an incident's hours, a watch missed the next incident
+- [CASH4](CASH4-an-unpaid-award-hides-a-loss.md): an award that was not paid hid an earlier loss from a watch
+- [CASH5](CASH5-a-consent-is-spent-on-another-edition.md): a consent applied to a policy that had been moved since it was read
+- [CASH6](CASH6-the-first-edition-fixes-the-share.md): the first edition to settle fixed the coinsurance
+- [CASH7](CASH7-a-loss-in-two-incidents-is-paid-twice.md): a shock within the hours of two incidents was paid twice
+- [CASH8](CASH8-an-offer-leaves-its-charge-behind.md): an offer charged last year's loss to this year's limit
+- [CASH9](CASH9-small-parts-use-up-an-award.md): an amendment and small aftershocks used up an earlier award unpaid
+- [CASH10](CASH10-a-deductible-is-taken-twice.md): after a loss, a payer took the aggregate deductible again
+- [CASH11](CASH11-one-offer-denies-two-losses.md): one offered payment made two true losses `already_paid`
 - [CI1](CI1-the-books-kept-their-largest-batch.md): the books kept their largest batch, and a test failed by chance
 - [CI2](CI2-two-tests-failed-on-a-busy-machine.md): two tests failed by chance on a busy machine
 - [CI3](CI3-the-log-stood-still-with-no-teller.md): the log stood still when no teller could be reached
+- [CI4](CI4-busy-nodes-spoke-for-a-slow-one.md): two busy nodes spoke for a slow one that had taken the question
+- [CI5](CI5-a-scenario-was-timed-on-a-full-machine.md): a scenario's limit on time was held against starved validators
 - [CURE1](CURE1-a-remembered-correction-is-ignored.md): a remembered correction was taken for silence
 - [CURE2](CURE2-an-old-article-voids-a-new-loss.md): an article on an old incident voided every claim on a new loss
 - [CURE3](CURE3-unpaid-claims-wipe-a-correction.md): unpaid claims pushed a correction out of a policy's memory
 - [CURE4](CURE4-an-aftershock-moves-the-charge.md): a question on an aftershock charged its incident to the renewal's limit
 - [CURE5](CURE5-a-wider-span-voids-an-accepted-claim.md): an appeal after the cover's end voided an accepted claim
+- [DEBT1](DEBT1-a-proposed-key-was-dropped.md): a proposal of a holder's new key was acknowledged and dropped
 - [DESK1](DESK1-no-edition.md): a loss from before a move was denied
 - [DESK2](DESK2-a-false-history.md): a moved policy showed its new terms as if they had always applied
 - [DESK3](DESK3-old-pages.md): pages showed old figures with no warning
@@ -510,14 +537,22 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [HOLD4](HOLD4-an-awaited-article-is-taken-for-a-correction.md): an unrelated article that was down for 10 s was taken for a correction
 - [HOLD5](HOLD5-dead-links-froze-a-false-payout.md): a claimant's dead links froze a false payout
 - [HOLD6](HOLD6-a-correction-that-upholds-a-no-is-forgotten.md): a correction that upheld a 0 was forgotten, and the next claim was paid
+- [KEY1](KEY1-a-watch-was-told-a-rivals-stale-finding.md): a watch was told a rival's old finding in place of what its own check read
+- [KEY2](KEY2-a-thiefs-key-stayed-proposed.md): a proposed key for a holder could not be withdrawn (also DEBT2)
+- [KEY3](KEY3-an-appeal-sat-on-a-429.md): with a node paused, an SDK sat on an appeal's 429 while the window closed
+- [KEY4](KEY4-a-taken-appeal-got-403.md): an appeal that was taken got 403 when it was sent again after a change of key
+- [KEY5](KEY5-an-escaped-template-got-413.md): a template under 64 KiB got 413 if JSON escaped much of it
 - [KNOWN13](KNOWN13-an-ordinary-count-closes-a-market.md): a "no" that closes a market needs only an ordinary count
+- [KNOWN38](KNOWN38-a-logout-cleared-the-witness.md): a logout cleared the witness, so that a restart counted as a reboot
+- [KNOWN41](KNOWN41-runs-that-did-not-finish.md): two loads and two payouts did not finish on a busy machine
 - [KNOWN46](KNOWN46-a-replay-held-up-retries.md): one replayed request held up all of an application's retries
 - [KNOWN48](KNOWN48-costs-with-no-ration.md): live streams, and the words of refused requests, had no ration
 - [KNOWN49](KNOWN49-one-bound-for-every-reply.md): a lying node could cost a client hundreds of megabytes on any call
+- [KNOWN53](KNOWN53-signing-took-a-time-that-followed-the-key.md): the time to sign a seal followed the secret share
 - [KNOWN58](KNOWN58-the-desk-misled.md): the desk misled in several small ways
 - [KNOWN59](KNOWN59-a-byte-order-mark.md): a byte-order mark broke the settings, and the TypeScript SDK did not install from git
 - [KNOWN69](KNOWN69-the-default-window-was-too-short.md): the default appeal window was too short to use
-- [KNOWN70](KNOWN70-a-holders-key-is-for-good.md): a holder's key cannot be replaced, even after a leak
+- [KNOWN70](KNOWN70-a-holders-key-is-for-good.md): a holder's key could not be replaced, even after a leak
 - [LEAD1](LEAD1-a-payer-moved-away-alone.md): after an upgrade, a payer alone moved a policy away from an owed loss
 - [LEAD2](LEAD2-renewal-by-filter-revives-the-cancelled.md): a renewal by filter revives cancelled policies, at once
 - [LEAD3](LEAD3-primary-is-outvoted.md): a `primary` whose feed is on another domain is outvoted by the press
@@ -544,6 +579,15 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [LEAD24](LEAD24-cold-files-go-into-a-backup.md): a linked cold directory went into every backup
 - [LEAD25](LEAD25-bare-dates-get-409-after-an-upgrade.md): a command with a bare date could not be run again after an upgrade
 - [LEAD26](LEAD26-a-link-of-512-bytes.md): a link of the stated 512 bytes was refused
+- [LIAR1](LIAR1-one-liar-undoes-a-finding.md): one liar makes a watch forget its finding, and pay a deadline's award
+- [LIAR2](LIAR2-liars-skip-the-hold.md): liars and one slip make a payout final while its correction is down
+- [LIAR3](LIAR3-an-invented-link-voids-a-claim.md): an invented link voids a true claim, given liars and one slip
+- [LIAR4](LIAR4-a-planted-article-voids-later-claims.md): liars planted an article in a policy's memory, which voided a later claim
+- [LIAR5](LIAR5-two-liars-blank-a-policys-memory.md): two liars kept a policy from remembering its pages
+- [LIAR6](LIAR6-a-model-outage-uses-up-the-wait.md): an outage of the models uses up the wait for a missing page
+- [LIAR7](LIAR7-a-liar-writes-the-reason.md): one liar puts a false fault, and words of its own, in a sealed reason
+- [LIAR8](LIAR8-a-dead-link-and-an-update-void-a-claim.md): a dead link voids a true claim, if the story is updated during the appeal
+- [LIAR9](LIAR9-liars-hide-a-winning-correction.md): liars and one slip kept a winning correction out of a policy's memory
 - [LIE1](LIE1-style-sheets-fill-the-memory.md): four claims on pages with many small style sheets run every validator out of memory
 - [LIE2](LIE2-a-receipt-in-an-event.md): `verify` showed a forged receipt inside an event as proved
 - [LIE3](LIE3-one-policy-stops-every-judge.md): one application's long param stopped every validator's judge
@@ -557,6 +601,9 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [LOG7](LOG7-a-burst-jams-slow-uplinks.md): one burst jammed a validator with a modest uplink for good
 - [LOG8](LOG8-a-missed-link-leaves-no-note.md): a link that is 404 for most validators is missed, and the wrong payout does not say so
 - [LOG9](LOG9-a-restart-beside-a-broken-link-halts.md): a plain restart halted a log that was running around a broken link
+- [MEM1](MEM1-what-opposes-a-payment.md): the wrong articles were remembered as opposing a payment
+- [MEM2](MEM2-a-close-row-passes-for-the-report.md): a row just after a report was taken for it, once it had rolled off
+- [MEM3](MEM3-a-watch-reads-one-edition.md): a watch misses a loss that only an older edition's sources report
 - [OLD1](OLD1-corrected-shock-is-paid.md): a later incident hides a correction, and the appeal pays
 - [OLD2](OLD2-withdrawn-row-is-paid.md): an appeal pays an earthquake that the feed marks as deleted
 - [OLD3](OLD3-hidden-page-is-paid.md): a page that is hidden whole is paid on
@@ -568,6 +615,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [OLD9](OLD9-read-correction-is-forgotten.md): an appeal pays over a correction that most of its seats have read
 - [OLD10](OLD10-one-reading-passed-three-counts.md): one misreading passed all three of a watch's counts
 - [OLD11](OLD11-swapped-work-wins.md): a cheat swaps its work, appeals, and takes a rival's prize
+- [OLD12](OLD12-a-payer-waits-for-the-feed.md): a payer voids a true earthquake by when it appeals
 - [OLD13](OLD13-cancel-on-the-day.md): a payer escaped a loss by changing the policy on the same day
 - [OLD14](OLD14-limit-change-voids.md): raising a limit voided a claim
 - [OLD15](OLD15-renewal-leaves-a-hole.md): a plain renewal left days on which no loss was paid
@@ -583,6 +631,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [OLD26](OLD26-verify-refuses-events.md): `verify` called the true output of `events` a bad proof
 - [OLD27](OLD27-early-claim-outlives-its-cover.md): a claim that was filed early was paid for a loss after the cancellation
 - [OLD28](OLD28-accepted-claim-dies-with-its-cover.md): an accepted claim died if its cover ended during the appeal window
+- [OLD29](OLD29-a-holder-waits-behind-junk.md): a holder's claim waited behind its payer's junk
 - [OPS1](OPS1-an-appeal-under-a-refused-template.md): after an upgrade, an appeal paid an excluded claim
 - [OPS2](OPS2-one-policy-blinded-a-watch.md): one policy that needed a move stopped the watch of the others
 - [OPS3](OPS3-reboot-in-mid-upgrade.md): a reboot in mid-upgrade could leave a network that neither release starts
@@ -674,7 +723,11 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [READ33](READ33-a-decomposed-accent.md): a name with a decomposed accent matches no row
 - [REC1](REC1-filter-revives-cancelled.md): a renewal by filter revived a cancelled policy that had been amended since
 - [REC2](REC2-sweep-misses-moved.md): a sweep dropped the policies that were moved while it ran
+- [REC3](REC3-a-quarantine-uses-up-a-hold.md): a quarantine uses up `link_hold`
 - [REC3](REC3-a-staggered-restart-closed-a-window.md): nodes that restarted one after another closed an appeal window
+- [REC4](REC4-recovered-with-a-gap-in-the-log.md): `recover` said "Recovered" though no store could reach the newest log
+- [REC5](REC5-windows-ran-while-closed.md): windows ran on while the network was closed
+- [REC6](REC6-an-absent-validator-halted-the-recovered.md): a validator that missed a recovery halted the whole recovered network
 - [REV3](REV3-restored-halls-give-other-deadlines.md): running and restarted validators got different deadlines for one hearing
 - [REV4](REV4-a-backup-freezes-its-node.md): a backup that had to copy the index froze its node
 - [RUN1](RUN1-a-restore-undid-a-replay.md): a restore undid a webhook's confirmed replay, or its remaking
@@ -698,6 +751,18 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [SDK14](SDK14-pay-never-ends.md): `brightwater pay` never ended
 - [SDK15](SDK15-brightwater-cannot-import-after-the-release-before.md): Brightwater could not import where its earlier release had run
 - [SEQ1](SEQ1-a-restarted-node-settled-otherwise.md): a node that had restarted settled a claim otherwise than the rest
+- [SHOW1](SHOW1-a-printed-tables-second-page.md): a printed table lost its rows on its second page
+- [SHOW2](SHOW2-columns-shift-between-pages.md): a PDF's columns shifted between pages
+- [SHOW3](SHOW3-a-sections-name-vanishes.md): a section's name vanished if it was a button or a bold link
+- [SHOW4](SHOW4-a-section-named-by-its-title.md): a section was dropped because its id spelled its title
+- [SHOW5](SHOW5-a-figure-split-by-an-editor.md): a figure that an editor split was read as two
+- [SHOW6](SHOW6-a-dash-becomes-a-minus.md): a dash or an icon became a figure's minus
+- [SHOW7](SHOW7-a-plain-page-is-no-longer-read.md): an article in plain sight was taken as hidden
+- [SHOW8](SHOW8-xml-loses-its-parents.md): XML lost the names of its parents
+- [SHOW9](SHOW9-a-long-summary-is-cut.md): an entry was passed over though its summary had the words
+- [SHOW10](SHOW10-a-tick-is-a-blank-cell.md): a tick from a common set was a blank cell
+- [SHOW11](SHOW11-a-quote-with-a-plain-minus.md): a true quote was refused for its hyphen
+- [SHOW12](SHOW12-a-filled-value-takes-the-last-label.md): a value on a PDF form took the last label
 - [STORE1](STORE1-a-backup-with-a-stale-shelf.md): a backup passed its check with a shelf of another height
 - [STORE2](STORE2-a-given-up-store-went-on-serving.md): a store that outlasted its log served results that a recovery had given up
 - [SUM1](SUM1-a-look-back-came-too-late.md): after a move, the old edition was asked a whole window late
@@ -753,4 +818,5 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [VOTE21](VOTE21-skipped-sites-are-not-cited.md): a site that was skipped as slow is never cited, so an appeal pays against the majority
 - [VOTE22](VOTE22-long-addresses-are-not-cited.md): a vote names only 1 KiB of addresses, so an appeal misses retractions and pays
 - [VOTE23](VOTE23-waiting-appeal-is-never-heard.md): an acknowledged appeal is never heard if the one ahead of it lapses
-- [W36](W36-two-sizes-for-a-template.md): a template of the size that the API states is refused
+- [W12](W12-an-appeal-past-the-allowance.md): an appeal past the allowance was told to wait for too long
+- [W36](W36-two-sizes-for-a-template.md): a template of the size that the API states was refused
