@@ -39,13 +39,13 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 26 | Clients all but stop a small node | Fixed in part, and open | [V31](bugs/V31-clients-went-ahead-of-the-log.md): its links now last, and a door that heeds the processor failed |
 | 27 | A party or a third holds up a contract | Limit | Each looks like a real outage: [E4](bugs/E4-links-down.md), [V18](bugs/V18-a-site-passed-for-a-line.md) |
 | 28 | An outage outlasts the patience | Limit | The site may say either, and every question must end |
-| 29 | An appeal meets a passing conflict, another incident or one dissent | Fixed, and a limit | [OLD19](bugs/OLD19-a-passing-conflict.md), [OLD12](bugs/OLD12-a-payer-waits-for-the-feed.md). For prose: [H50](bugs/H50-a-later-incident-overturns.md). For one dissent: [H53](bugs/H53-one-silent-site-overturns.md) |
+| 29 | An appeal meets a passing conflict, another incident or one dissent | Fixed, and open | [OLD19](bugs/OLD19-a-passing-conflict.md), [OLD12](bugs/OLD12-a-payer-waits-for-the-feed.md). For prose: [H50](bugs/H50-a-later-incident-overturns.md). For one dissent: [H53](bugs/H53-one-silent-site-overturns.md) |
 | 30 | A day or a span at an edge pays nothing | Fixed, and a limit | [OLD13](bugs/OLD13-cancel-on-the-day.md), [OLD14](bugs/OLD14-limit-change-voids.md), [OLD15](bugs/OLD15-renewal-leaves-a-hole.md), [SUM7](bugs/SUM7-a-lesser-loss-voided-a-greater.md), [OWE10](bugs/OWE10-keep-cuts-a-day.md). At an edge that was fixed before the loss: [M58](bugs/M58-a-date-is-midnight-in-utc.md) |
 | 31 | An undetermined claim is a dead end | Set aside | Retries and the adjuster |
 | 32 | Clear claims are voided in small networks | Limit | [H11](bugs/H11-risk-spent-again.md) |
 | 33 | A stranger's figure, or two in no order, stop an answer | Open, and a limit | Open: READ30. Each [may be the correction](own-text-and-the-rest.md) |
 | 34 | Rounds run out, or a claim is unclear | Limit | [X17](bugs/X17-links-come-back-late.md), [N17](bugs/N17-changes-strand-an-appeal.md), [H4](bugs/H4-made-up-no.md) |
-| 35 | A burst ends late | Fixed, and a limit | [V1](bugs/V1-no-door.md#how-it-ended) |
+| 35 | A burst ends late | Fixed, and open | [V1](bugs/V1-no-door.md#how-it-ended) |
 | 36 | A third lose their disks or reboot | Limit | Each looks like an old image: [ST-62](bugs/ST-62-a-founder-that-starts-late.md) |
 | 37 | Wrong clocks, withheld shares, or one operator | Limit | [ST-5](bugs/ST-5-wrong-clock.md), [H54](bugs/H54-one-family-alone.md). Each halt takes a third or more |
 | 38 | Logging out clears the witness | Fixed, and a limit | [KNOWN38](bugs/KNOWN38-a-logout-cleared-the-witness.md) |
@@ -60,7 +60,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 47 | Censors keep an appeal out | Fixed, and a limit | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md). At a window's very end: [H44](bugs/H44-censors-at-a-windows-end.md) |
 | 48 | Junk, hostile pages and costs with no ration | Fixed, and a limit | [KNOWN48](bugs/KNOWN48-costs-with-no-ration.md), [API5](bugs/API5-page-keeps-parsers-for-ever.md), [LIE1](bugs/LIE1-style-sheets-fill-the-memory.md) |
 | 49 | Lists have no proof, and a reply can be huge | Fixed, and a limit | [KNOWN49](bugs/KNOWN49-one-bound-for-every-reply.md). A status in a list takes over a third of the nodes, but one can cut a list short |
-| 50 | What validators, watchers and strangers can learn | Fixed, and a limit | [OLD24](bugs/OLD24-a-watcher-saw-a-rivals-checks.md). Validators must read what they judge. Names and holders' lists were not examined |
+| 50 | What validators, watchers and strangers can learn | Fixed, and open | [OLD24](bugs/OLD24-a-watcher-saw-a-rivals-checks.md). Validators must read what they judge. Names and holders' lists were not examined |
 | 51 | Liars move a bill, and a cap is soft | Limit | [Only a validator knows its tokens](counting-tokens.md). A hard cap would shut claims out |
 | 52 | Late seats copy, and hints show | Limit | A seat that copies is faulty, so harm takes over a third |
 | 53 | No audit, and seals are not signed in constant time | Fixed in part | [KNOWN53](bugs/KNOWN53-signing-took-a-time-that-followed-the-key.md). There has been [no audit](../docs/LIMITS.md#not-tried) |
@@ -87,7 +87,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | R4 | A sheet that `robots.txt` forbids | Fixed | [OLD4](bugs/OLD4-forbidden-sheet-pays.md) |
 | R5 | Half a minute of 404 hides a correction | Fixed, and open | [OLD5](bugs/OLD5-short-404-in-an-appeal.md), [OLD6](bugs/OLD6-short-404-at-first.md). Open: CURE2 |
 | R6 | A correction in plain view | Fixed | [OLD7](bugs/OLD7-correction-in-plain-view.md) |
-| R7 | A payer voids a payout by when it appeals | Fixed, and a limit | [OLD12](bugs/OLD12-a-payer-waits-for-the-feed.md). A row that nobody saw beside the report may be that report, revised |
+| R7 | A payer voids a payout by when it appeals | Fixed, and open | [OLD12](bugs/OLD12-a-payer-waits-for-the-feed.md). A row that nobody saw beside the report may be that report, revised |
 | R8 | A payer cancels on the day of a loss | Fixed | [OLD13](bugs/OLD13-cancel-on-the-day.md) |
 | R9 | A span across a change of limit | Fixed | [OLD14](bugs/OLD14-limit-change-voids.md) |
 | R10 | A wrong "no", and the default window | Fixed | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md), [KNOWN13](bugs/KNOWN13-an-ordinary-count-closes-a-market.md) |
@@ -96,7 +96,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | R13 | Sites conflict for a moment | Fixed, and a limit | [OLD19](bugs/OLD19-a-passing-conflict.md). No wait outlasts every conflict |
 | R14 | A watch pays by luck | Fixed, and a limit | [OLD10](bugs/OLD10-one-reading-passed-three-counts.md) |
 | R15 | A spoilt stop, and a forgotten refusal | Fixed, and open | [OLD22](bugs/OLD22-one-application-spoils-every-stop.md), [OLD23](bugs/OLD23-refusal-is-forgotten-in-an-upgrade.md). Open for released programs: OLD22 |
-| R16 | A watcher sees a rival | Fixed, and a limit | [OLD24](bugs/OLD24-a-watcher-saw-a-rivals-checks.md). A bill that is shared shows that it is |
+| R16 | A watcher sees a rival | Fixed, and open | [OLD24](bugs/OLD24-a-watcher-saw-a-rivals-checks.md). A bill that is shared shows that it is |
 | R17 | A holder's key | Fixed | [KNOWN70](bugs/KNOWN70-a-holders-key-is-for-good.md) |
 | R18 | A reply of 900 MB | Fixed, and a limit | [KNOWN49](bugs/KNOWN49-one-bound-for-every-reply.md). A true record can be that large |
 | R19 | PDFs, refused reasons, replays and constant time | Fixed | [KNOWN46](bugs/KNOWN46-a-replay-held-up-retries.md), [KNOWN48](bugs/KNOWN48-costs-with-no-ration.md), [KNOWN53](bugs/KNOWN53-signing-took-a-time-that-followed-the-key.md). A PDF is killed after 30 s |

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -264,5 +265,24 @@ func TestAWatcherIsNotToldARivalsFindingInPlaceOfWhatItsCheckRead(t *testing.T) 
 	s.pass(3 * time.Minute)
 	if s.paidOn("p1") != 100 {
 		t.Errorf("it was paid %d, and has %s", s.paidOn("p1"), s.findingOf("p1"))
+	}
+}
+
+func TestAWatchersBillShowsNoRival(t *testing.T) {
+	known.Bug(t, "OLD24", "beside a rival")
+	turns := func(rivalsPort int) (paidFor int) {
+		s := newStorm(t, 4, 2)
+		s.sell(insurer(0), "10s", 1, func(int) (int, float64) { return rivalsPort, 999 })
+		s.sell(insurer(1), "10s", 1, onOnePort)
+		s.pass(4 * time.Minute)
+		for _, owner := range s.checks {
+			if owner == insurer(1) {
+				paidFor++
+			}
+		}
+		return paidFor
+	}
+	if alone, beside := turns(1), turns(0); alone != beside {
+		t.Errorf("it paid for %d checks alone, and for %d beside a rival", alone, beside)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // afterDenials returns a policy's memory once it has read seven articles against a loss at each of some moments.
@@ -38,6 +39,20 @@ func TestAFullMemoryMissesNoIncidentAndBlursNoneWithinItsBound(t *testing.T) {
 			if isDenied := slices.Contains(denied, moment); isDenied && !isKept || isKept && !isDenied && incidents <= mostForgotten {
 				t.Errorf("of %d incidents, one at %d: denied %v, remembered %v", incidents, moment, isDenied, isKept)
 			}
+		}
+	}
+}
+
+func TestAFullMemoryOpposesNoLossThatNobodyDenied(t *testing.T) {
+	known.Bug(t, "HOLD1", "which no article denied")
+	var denied []int
+	for i := range 60 {
+		denied = append(denied, 2*i)
+	}
+	kept := afterDenials(denied)
+	for _, moment := range denied {
+		if slices.ContainsFunc(kept, func(a Recalled) bool { return a.Began.Meets(spanAt(moment + 1)) }) {
+			t.Fatalf("it opposes a loss at %d, which no article denied", moment+1)
 		}
 	}
 }

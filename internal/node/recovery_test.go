@@ -159,7 +159,7 @@ func TestAHaltedLogServesWhatHasEndedButALoneNodeDoesNot(t *testing.T) {
 	for _, v := range n.Cluster.Nodes[2:] {
 		v.Pause()
 	}
-	if q, err := n.Client.GetAt(n.ctx, 0, ended, client.UntilFinal, 5*time.Second); err != nil || q.Proof == nil {
+	if q, err := n.Client.GetAt(n.ctx, 0, ended, client.UntilFinal, time.Second); err != nil || q.Proof == nil {
 		t.Errorf("an ended question: got %+v, %v", q, err)
 	}
 	unknown := client.QuestionID(n.Info.App, "never asked")

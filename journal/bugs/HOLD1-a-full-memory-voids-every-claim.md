@@ -12,5 +12,6 @@ A tester of appeals had the payer ask 11 questions with six links each, or 20 wi
 
 **Tests.** `TestWhatAnAskerCrowdsOutVoidsNoLossOfOtherDates`, and `TestAFullMemoryMissesNoIncidentAndBlursNoneWithinItsBound` for the bound.
 
-**What is left is a limit.** Let a policy have b bits of memory, and let there be b + 1 reports, each of which may have had an unlisted correction read. Two of those pasts leave the same memory, and they differ on some report.
+**Still open.** Let a policy have b bits of memory, and let there be b + 1 reports, each of which may have had an unlisted correction read. Two of those pasts leave the same memory, and they differ on some report.
 A claim on that report, with no link, shows the validators the same pages and memory in both. If it is paid, it is paid over a correction in one past. Otherwise it is a true claim that is stopped in the other. We stop it. More room only moves the bound.
+But the bound is our choice: every node keeps the records of those hearings, so validators could tell the two pasts apart. A memory that grows with them has not been tried. `TestAFullMemoryOpposesNoLossThatNobodyDenied` is expected to fail.

@@ -14,5 +14,6 @@ That replaces the rule by which any aftershock was silence behind a later, stron
 
 **Cost.** Such a vote is up to 97 bytes longer for each source, and its seat goes through the rows once more. Liars can make its count climb.
 
-**The limit.** A row that nobody saw beside the report may be that report, revised: the two feeds are the same, and only one is owed anything. That was the second case of the tester's script, and `TestAnAppealDoesNotTakeAnAftershockForACorrection` holds it to a conflict.
+**Still open.** A row that nobody saw beside the report may be that report, revised, and `TestAnAppealDoesNotTakeAnAftershockForACorrection` holds it to a conflict. Where rows have no ids, the two feeds are the same.
+But in the second case of the script in `promises/bugs` they have ids, which tell the two apart. Reading those has not been tried, and that case still loses its payout for good.
 So it is for an aftershock that has been revised since. The sources also conflict once over 15 of the later rows have rolled off and some stay, which is a bound on a vote's size.

@@ -16,3 +16,5 @@
 
 The bill, and the room for more checks, show that a subject is shared. No rule can hide that while sharing is promised: if they were the same with a rival as without, nobody would be taking turns at paying.
 Separate checks would not hide it either, since a page that a validator has read that day costs nobody anything. One who watches quickly, and pays for that, can thus see which of its checks another paid for.
+
+It is still open, since billing each watcher by its own schedule has not been tried. `TestAWatchersBillShowsNoRival` is expected to fail.

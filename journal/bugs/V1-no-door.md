@@ -86,6 +86,9 @@ and never over two thirds of all the room. A higher price would have cut every n
 
 `TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime`, in `internal/lab/swarm`, passes on its 24 seeds without its mark. The cost is that such a network takes under half as much.
 `TestTheDoorStaysShutBehindABurstThatFillsTheModels` needs a burst that outlasts the arrivals, and the smaller one did not. It now has a patience with which the door takes as many as before, and the same drain and bound.
+`TestTheDoorTakesFewBehindABurstThatLeavesRoom` keeps the old patience. It allows 15 questions in all, where the old ratio came to about 25.
 
 The six were all of the first burst. The two are not: they were asked after 27 s and 55 s, and an outage of the whole network followed. The first ended within 5 s of the drain, and the second was not followed.
 No door can rule that out, short of taking nothing. A world in which the outage does not come, and one reading is enough, looks the same when the question is asked.
+
+**Still open.** That explains a delay, but does not show that these questions could not have ended in the drain. A review ran the 384 seeds again, and one failed. `TestAQuestionThatTheDoorTookEndsInTimeOnAHardSeed` has it.

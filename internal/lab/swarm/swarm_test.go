@@ -118,10 +118,29 @@ func TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime(t *testing.T) {
 	}
 }
 
+// About one seed in 300 still leaves a question open. Any change to the course of a run may move that to another.
+func TestAQuestionThatTheDoorTookEndsInTimeOnAHardSeed(t *testing.T) {
+	known.BugByTiming(t, "V1", "an acknowledged submission ends")
+	trial := Draw(720348)
+	trial.Scenario.Seed = 720432
+	if err := trial.Play(t.Context()).Failure; err != nil {
+		t.Fatal(err)
+	}
+}
+
 // The first questions fill the models for longer than the arrivals last. Neither the few that end together, nor
 // those that an outage parks, may open the door again. With the time for an answer and its appeal, all end.
 func TestTheDoorStaysShutBehindABurstThatFillsTheModels(t *testing.T) {
-	const patience = 160 * time.Second // with which the door takes enough to fill them
+	wantFewAfterTheBurst(t, 160*time.Second, 0) // With this patience the door takes enough to fill them.
+}
+
+// With the trial's own patience the first questions do not fill the models, so more may follow. It takes 15 to fill them.
+func TestTheDoorTakesFewBehindABurstThatLeavesRoom(t *testing.T) {
+	wantFewAfterTheBurst(t, Draw(720348).Scenario.Patience(), 15)
+}
+
+// wantFewAfterTheBurst lets the door take half as many again as it did at first, or so many in all.
+func wantFewAfterTheBurst(t *testing.T, patience time.Duration, inAll float64) {
 	for i := range int64(24) {
 		trial := Draw(720348)
 		s := trial.Scenario
@@ -133,7 +152,7 @@ func TestTheDoorStaysShutBehindABurstThatFillsTheModels(t *testing.T) {
 				t.Fatal(result.Failure)
 			}
 			first := result.Report.Steps[0]
-			if burst := (first.Sent - first.Refused) * first.Until; float64(result.Report.Acknowledged) > 1.5*burst {
+			if burst := (first.Sent - first.Refused) * first.Until; float64(result.Report.Acknowledged) > max(1.5*burst, inAll) {
 				t.Errorf("it took %.0f questions at first, and %d in all", burst, result.Report.Acknowledged)
 			}
 		})

@@ -323,6 +323,9 @@ class Network:
     def ask(self, policy, args=None, app="admin", **more):
         return self.ok("POST", "/v1/contracts/%s/questions" % policy, {"args": args or {}, **more}, app=app)["id"]
 
+    def appeal(self, question, *links, app="admin"):
+        return self.ok("POST", "/v1/questions/%s/appeals" % question, {"links": list(links)} if links else {}, app=app)
+
     def wait(self, question, status="final", seconds=120, app="admin"):
         """The question, once it has that status or has ended, or when the time is over."""
         until = time.time() + seconds
@@ -368,3 +371,38 @@ def closure_terms(sites, **more):
 
 
 LATEST, BEGAN = "/port/kessa/latest", MIDNIGHT - 10 * DAY + 6 * HOUR
+
+
+def shock(id, mag, at, lon=140.5, **more):
+    return {
+        "type": "Feature",
+        "id": id,
+        "properties": {"mag": mag, "time": int(at * 1000), "type": "earthquake", "status": "reviewed", "ids": ",%s," % id, **more},
+        "geometry": {"type": "Point", "coordinates": [lon, 35.5, 10]},
+    }
+
+
+def shocks(*rows):
+    return 200, {"Content-Type": "application/json"}, json.dumps({"type": "FeatureCollection", "features": rows})
+
+
+def quake_terms(feed):
+    return {"feed": feed, "south": 35, "north": 36, "west": 140, "east": 141, "tiers": [{"magnitude": 7, "payout": 1000}]}
+
+
+def side_by_side(case, names):
+    """Runs case(name) for all at once. CASES picks some of them."""
+    from concurrent.futures import ThreadPoolExecutor
+
+    names = os.environ["CASES"].split(",") if os.environ.get("CASES") else list(names)
+    with ThreadPoolExecutor(len(names)) as pool:
+        return dict(zip(names, pool.map(case, names)))
+
+
+def judge(results, is_wrong, words):
+    """results has a question for each case. One whose name starts with "note-" is shown, and not judged."""
+    for name, q in results.items():
+        say(name + ":", brief(q)[:420])
+    judged = [name for name in results if not name.startswith("note-")]
+    wrong = [name for name in judged if is_wrong(results[name])]
+    verdict(not wrong, "%d of %d cases %s %s" % (len(wrong), len(judged), words, wrong or ""))
