@@ -124,6 +124,22 @@ var crowdRules = map[string]func(testing.TB, life) string{
 	"amended": func(t testing.TB, l life) string {
 		return hindsightRules["never_lower"](t, l.without(honest).inStorms())
 	},
+	// Not even if it makes the later losses dear, cuts their limit, and claims the last first.
+	"backward": func(t testing.TB, l life) string {
+		l = l.without(honest).without(isClaim).inStorms()
+		var claims []step
+		for i := len(l.Steps) - 1; l.Steps[i].Do != "cut"; i-- {
+			switch s := &l.Steps[i]; s.Do {
+			case "amend":
+				s.Payout, s.Threshold, s.Limit = 1000, 1, 1
+			case "loss":
+				claims = append(claims, payerClaims(2000, s.At))
+			}
+		}
+		l.Steps = append(l.Steps, claims...)
+		return hindsightRules["never_lower"](t, l)
+	},
+	// Claims out of order never total less.
 	"order": func(t testing.TB, l life) string { return paysLessOutOfOrder(t, l.without(honest).inStorms()) },
 	// Nor does anything that it invents on its own site, even if the claimant asks only once.
 	"invented": func(t testing.TB, l life) string {

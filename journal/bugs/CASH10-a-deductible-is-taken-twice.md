@@ -8,4 +8,4 @@ Found by a tester of payments.
 
 **Fix.** What later events have borne is worked out from them each time, and an incident takes over no more than is left of that. It reads up to 64 of them; beyond those, the claimant keeps the difference.
 
-**Test.** `TestAnAggregateDeductibleIsBorneOnce`.
+**Test.** `TestAnAggregateDeductibleIsBorneOnce`, and the rule `backward` of `TestHindsightInCrowds`.
