@@ -53,7 +53,12 @@ func (c *Contract) placeDeductible(p *placement, payment payout.Payment, relief 
 		p.event.portion(revision).Had.Owed += p.relieved
 		c.spendCredit(revision, p.relieved)
 	}
-	c.followAnchor(p, newest)
+	for _, from := range p.drawn {
+		c.followAnchor(p, from, newest)
+	}
+	if p.retaken != nil {
+		c.followAnchor(p, *p.retaken, newest)
+	}
 	brought := c.release(p)
 	if brought > 0 {
 		payment.Paid, p.work = plus(payment.Paid, brought), p.work+p.asCase.Template().Work.Settle
@@ -156,15 +161,20 @@ type standby struct {
 
 // followAnchor keeps each standby with its event, if a claim gives that a new anchor. The offers
 // that it leaves behind are now another incident, so the standby counts them. If it leaves all of a period's, the standby stays with those.
-func (c *Contract) followAnchor(p *placement, newest *contract.Terms) {
-	if p.retaken == nil || p.ruling.Award == 0 {
+func (c *Contract) followAnchor(p *placement, from event, newest *contract.Terms) {
+	if p.ruling.Award == 0 || !from.Offered && from.Portions != nil {
 		return
 	}
 	for period, r := range c.History {
-		if r.Standby == nil || r.Standby.Anchor != p.retaken.Anchor {
+		if r.Standby == nil || r.Standby.Anchor != from.Anchor {
 			continue
 		}
-		state, left := r.Standby.State, p.retaken.under(c, period).had
+		state, left := r.Standby.State, payout.Tally{}
+		for _, o := range from.Offers {
+			if o.Revision != anyRevision && c.periodOf(o.Revision) == period {
+				left = left.Plus(o.Had)
+			}
+		}
 		if left.Awarded > 0 {
 			p.work += p.asCase.Template().Work.Settle
 			counted, err := p.asCase.StateAfter(state, payout.Payment{Due: left.Awarded, Paid: left.Paid}, p.ruling, p.answer, newest)

@@ -157,15 +157,18 @@ func (e *event) lendsTerms(in contract.Incident) bool { return e.First >= in.Beg
 
 // eventOf returns the one of [Books.eventsFor] that has had the most.
 func (b *Books) eventOf(contract string, in contract.Incident, revision int) event {
-	return slices.MaxFunc(b.eventsFor(contract, in, revision, false), byAward)
+	return slices.MaxFunc(b.eventsFor(contract, in, revision, nil), byAward)
 }
 
 // eventsFor returns the events that an incident is part of, oldest first, or else a new one. If corrections have carried a beginning out of
-// an event, it brings along what it was due there. An earlier offer gives it room at the edge of the hours only if it is offered itself.
-func (b *Books) eventsFor(contract string, in contract.Incident, revision int, isOffered bool) (including []event) {
+// an event, it brings along what it was due there. An earlier offer gives it room at the edge of the hours only if its question, which may be nil, is offered too.
+func (b *Books) eventsFor(contract string, in contract.Incident, revision int, ask *Ask) (including []event) {
 	c, fresh := b.Peek(contract), newEvent(in)
+	isOffered := ask != nil && c.onlyOffers(ask, in)
 	for _, e := range b.eventsAround(contract, in) {
-		if e.includes(in) || isOffered && e.hasOfferNear(in) && e.distance(in) <= in.Reach() {
+		if ask != nil && c.overlooks(ask, in, e) {
+			continue
+		} else if e.includes(in) || isOffered && e.hasOfferNear(in) && e.distance(in) <= in.Reach() {
 			including = append(including, e.under(c, revision))
 		} else if heir := e.giveUp(in).under(c, revision); heir.Award > fresh.Award {
 			fresh = heir

@@ -4,15 +4,12 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/rules/payout"
 )
 
-// placeAmongEvents allows for the events to which a claim would stand otherwise, if its beginning or theirs were elsewhere in their spans.
-//
-// It can count as part of one whose span holds its own, as a day holds an hour. So it can of one from a later edition,
-// whose span a payer's own site may have given. It then gets what it adds to the most that any of them has had.
-// If it is only placed beside some events, it returns those.
-func (b *Books) placeAmongEvents(ask *Ask, p *placement) (beside []event) {
-	earliest, latest := ask.Case.Template().IncidentAt(p.span.First), ask.Case.Template().IncidentAt(p.span.Last)
+// neighbours returns all the events that a claim could have to do with, wherever it and they began.
+func (b *Books) neighbours(ask *Ask, p *placement) []event {
+	earliest := ask.Case.Template().IncidentAt(p.span.First)
 	// A span may be a bare day in every zone, and at each end a tolerance and another such day. One that is wider still would be missed when later claims look back.
 	const anyZonesDay = 50 * 60 * 60
 	widest := 3*anyZonesDay + 2*earliest.Tolerance
@@ -22,30 +19,32 @@ func (b *Books) placeAmongEvents(ask *Ask, p *placement) (beside []event) {
 	}
 	wide := earliest
 	wide.Within += earliest.Reach() + 2*widest
-	c, around := b.Peek(ask.Contract), b.eventsAround(ask.Contract, wide)
+	return b.eventsAround(ask.Contract, wide)
+}
+
+// placeAmongEvents allows for the events to which a claim would stand otherwise, if its beginning or theirs were elsewhere in their spans.
+//
+// It can count as part of one whose span holds its own, as a day holds an hour. So it can of one from a later edition,
+// whose span a payer's own site may have given. It then gets what it adds to the most that any of them has had.
+// If it is only placed beside some events, it returns those.
+func (c *Contract) placeAmongEvents(ask *Ask, p *placement, around []event) (beside []event) {
+	earliest, latest := ask.Case.Template().IncidentAt(p.span.First), ask.Case.Template().IncidentAt(p.span.Last)
 	around = withoutFilled(ask.Case.Template(), around, earliest, latest)
 	related := slices.DeleteFunc(slices.Clone(around), func(e event) bool { return e.excludes(earliest, latest) })
-	if slices.ContainsFunc(related, func(e event) bool { return !e.Offered && !e.isStraddled(earliest, latest) }) { // See [Contract.joinTrusted].
-		related = slices.DeleteFunc(related, func(e event) bool {
-			return c.mayRetake(ask, p.incident, e) && !slices.ContainsFunc(e.Offers, p.mayBe)
-		})
-	}
 	if !c.onlyOffers(ask, p.incident) && p.resolve(c, related, earliest, latest) {
 		return nil
 	}
 	mayJoin := func(e event) bool {
 		return !e.isStraddled(earliest, latest) || e.holds(p.span) || e.Moves > ask.Edition.Moves
 	}
-	// Left open, a claim could not retake an offered event, which would then stand in the way of other losses too.
-	stays := func(e event) bool { return !c.mayRetake(ask, p.incident, e) }
 	parts := possibleParts(ask.Case.Template(), related, around)
 	if parts != nil || slices.ContainsFunc(related, func(e event) bool { return !mayJoin(e) || e.IsPartial && len(related) > 1 }) {
 		hasHadIt := func(e event) bool {
 			same := e.hasSpan(p.span)
 			return same && e.IsPartial || (same || !e.isStraddled(earliest, latest)) && p.ruling.Award <= e.under(c, p.ruling.Terms).Award
 		}
-		p.placeBeside(c, related, parts, mayJoin, stays)
-		if !slices.ContainsFunc(related, hasHadIt) && slices.ContainsFunc(related, stays) {
+		p.placeBeside(c, related, parts, mayJoin)
+		if !slices.ContainsFunc(related, hasHadIt) {
 			p.mustAdd()
 		}
 		return related
@@ -55,14 +54,9 @@ func (b *Books) placeAmongEvents(ask *Ask, p *placement) (beside []event) {
 		if !same && !e.isStraddled(earliest, latest) {
 			continue
 		}
-		other := e.under(c, p.ruling.Terms)
-		if other.Award >= p.event.Award {
-			p.event, p.drawn = other, nil
-		}
+		p.event = slices.MaxFunc([]event{e.under(c, p.ruling.Terms), p.event}, byAward)
 		if !same {
 			p.certainty = max(p.certainty, leastIsKnown)
-		}
-		if !same && stays(e) {
 			p.mustAdd()
 		}
 	}
@@ -116,27 +110,38 @@ func (p *placement) resolve(c *Contract, related []event, earliest, latest contr
 	if own = own.under(c, p.ruling.Terms); p.ruling.Award < max(own.had.Awarded, own.had.Paid) {
 		return false
 	}
-	p.event, p.retaken, p.drawn = own, &event{Anchor: related[i].Anchor}, nil
+	p.event, p.retaken = own, &event{Anchor: related[i].Anchor}
 	return true
+}
+
+// narrow anchors an event on a claim that gives a moment within its first span, and accounts for all its money. That may be another
+// loss of the same day. But its hours must hold all that the event has settled, so the event is as if that claim had come first.
+func (p *placement) narrow(around []event) {
+	e, in := &p.event, p.incident
+	isBetter := p.span.First == p.span.Last && e.holds(p.span) && !e.hasSpan(p.span) && p.ruling.Award >= e.awarded()
+	holdsAll := in.Began-e.Early.First <= in.Within && e.Late.Last-in.Began <= in.Within && e.Edges == [2]payout.Tally{}
+	isTaken := slices.ContainsFunc(around, func(other event) bool { return other.Anchor == in.Began && other.Anchor != e.Anchor })
+	if isBetter && holdsAll && !isTaken && !e.IsPartial && len(e.Offers) == 0 && p.retaken == nil {
+		p.retaken = &event{Anchor: e.Anchor}
+		e.Anchor, e.Early.Anchor, e.Late.Anchor = in.Began, in.Began, in.Began
+	}
 }
 
 // placeBeside counts against a claim all that some events and their possible parts have had, since it may be one incident with them. It is owed
 // the rest in any case. Unless it can join one, it begins its own, which a claim that is dated apart from the others can fill up.
-func (p *placement) placeBeside(c *Contract, related, parts []event, mayJoin, stays func(event) bool) {
+func (p *placement) placeBeside(c *Contract, related, parts []event, mayJoin func(event) bool) {
 	home := slices.IndexFunc(related, func(e event) bool { return e.hasSpan(p.span) })
 	if home < 0 {
 		home = slices.IndexFunc(related, mayJoin)
 	}
-	p.event, p.drawn = newEvent(p.incident), nil
+	p.event = newEvent(p.incident)
 	if home >= 0 {
 		p.event = related[home]
 	}
 	own := &p.event
 	for i, e := range slices.Concat(related, parts) {
-		if i != home && stays(e) {
+		if i != home {
 			own.beside = append(own.beside, e.Portions...)
-		} else if i != home {
-			p.draw(e, p.mayInclude)
 		}
 		if i != home && e.Anchor == own.Anchor { // It could not be kept.
 			p.certainty = inDoubt

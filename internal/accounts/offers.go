@@ -86,6 +86,7 @@ func (e event) giveUp(in contract.Incident) event {
 		if o.near(in) || e.near(in) && isAtEdge {
 			_, charges := e.deduct(o)
 			heir.absorb(append(charges, portion{Revision: anyRevision, Had: portable(o.Had)})...)
+			heir.noteOffer(offer{Span: contract.Span{First: in.Began, Last: in.Began}, Revision: anyRevision, Had: portable(o.Had)})
 			heir.left, e.Offers[i].Had = &e, payout.Tally{}
 		}
 	}
@@ -105,97 +106,6 @@ func (e *event) deduct(o offer) (taken payout.Tally, charges []portion) {
 		}
 	}
 	return taken, charges
-}
-
-// handOver moves some of the event's offers to another, each with its money and the charge for that.
-func (e *event) handOver(to *event, goes func(offer) bool) {
-	for _, o := range e.Offers {
-		if goes(o) {
-			had, charges := e.deduct(o)
-			to.absorb(append(charges, portion{Revision: o.Revision, Had: had})...)
-			to.noteOffer(offer{Span: o.Span, Revision: o.Revision, Had: had})
-		}
-	}
-	e.Offers = slices.DeleteFunc(slices.Clone(e.Offers), goes)
-}
-
-// mayRetake reports whether only offered editions have anchored an event, and a question's is one that the claimant trusts.
-func (c *Contract) mayRetake(ask *Ask, in contract.Incident, e event) bool {
-	return e.Offered && !c.onlyOffers(ask, in) && (ask.Edition.Moves < len(c.Moves) || c.Withdrawn(c.Edition(e.Moves)))
-}
-
-// retake lets an edition that the claimant trusts anchor an event that only offered ones had. The
-// offers that lie apart from the new anchor leave it, and become an event of their own.
-func (b *Books) retake(ask *Ask, p *placement) {
-	c, was, in := b.Peek(ask.Contract), p.event, p.incident
-	if !c.mayRetake(ask, in, was) {
-		return
-	}
-	own := newEvent(in)
-	own.Portions, own.Offers, own.Moves = was.Portions, was.Offers, ask.Edition.Moves
-	own.IsPartial, own.Untraced, own.beside = was.IsPartial, was.Untraced, was.beside
-	p.retaken = &event{Anchor: was.Anchor, Moves: was.Moves}
-	own.handOver(p.retaken, func(o offer) bool { return !p.mayInclude(o) })
-	p.event = own.under(c, p.ruling.Terms)
-}
-
-// joinTrusted is [Contract.join], but no offered event takes a trusted claim out of another. It only gives up what it has had for that beginning.
-func (c *Contract) joinTrusted(ask *Ask, p *placement, events []event) {
-	isOffered := func(e event) bool { return c.mayRetake(ask, p.incident, e) }
-	if !slices.ContainsFunc(events, isOffered) || !slices.ContainsFunc(events, func(e event) bool { return !e.Offered }) {
-		c.join(p, events)
-		return
-	}
-	c.join(p, slices.DeleteFunc(slices.Clone(events), isOffered))
-	for _, e := range events {
-		if isOffered(e) {
-			p.draw(e, p.mayBe)
-		}
-	}
-	p.event = p.event.under(c, p.ruling.Terms)
-}
-
-// mayBe reports whether a claim's beginning cannot be told from an offer's.
-func (p *placement) mayBe(o offer) bool { return o.gap(p.span) <= p.incident.Tolerance }
-
-// mayInclude reports whether an offer may be one incident with a claim.
-func (p *placement) mayInclude(o offer) bool { return o.gap(p.span) <= p.incident.Within }
-
-// draw moves some offers of another event to a claim's. Their money then counts against this loss, and no other.
-func (p *placement) draw(from event, goes func(offer) bool) {
-	if slices.ContainsFunc(from.Offers, goes) {
-		from.handOver(&p.event, goes)
-		p.drawn = append(p.drawn, from)
-	}
-}
-
-// keepDrawn stores what is left of the events that a claim has drawn offers from.
-func (b *Books) keepDrawn(c *Contract, drawn []event) {
-	for _, e := range drawn {
-		if len(e.Offers) == 0 {
-			b.host.Shelf.Delete(eventKey(c.ID, e.Anchor))
-		} else {
-			b.keepEvent(c, e)
-		}
-	}
-}
-
-// keepLeftOut replaces an event that has been retaken by one for the offers that left it, if any did.
-func (b *Books) keepLeftOut(c *Contract, rest *event) (changed bool) {
-	b.host.Shelf.Delete(eventKey(c.ID, rest.Anchor))
-	if len(rest.Offers) == 0 {
-		return false
-	}
-	anchor := rest.Offers[0].Span.First
-	e := cmp.Or(b.eventAt(c.ID, anchor), &event{Anchor: anchor, First: anchor, Last: anchor, Offered: true, Moves: rest.Moves})
-	e.absorb(rest.Portions...)
-	for _, o := range rest.Offers {
-		e.noteOffer(o)
-		if e.Offered {
-			e.grow(o.Span.First, o.Span)
-		}
-	}
-	return b.keepEvent(c, *e)
 }
 
 func (b *Books) eventAt(policy string, anchor int64) *event {

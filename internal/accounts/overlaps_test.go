@@ -48,7 +48,7 @@ func TestOneOfferedPaymentDeniesOneLossAtMost(t *testing.T) {
 		{At: 400, Do: "move", Feed: "own"}, payerClaims(401, 242), payerClaims(402, 170),
 	}}.play(t, manner{})
 	p.claimOnce()
-	p.wantPaid(4100)
+	p.wantPaid(4000)
 }
 
 func TestAnOfferThatOneLossHasHadIsNotHeldAgainstTheNext(t *testing.T) {

@@ -152,9 +152,9 @@ func (b *Books) Settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 		return settled, err
 	}
 	if p.elsewhere == "" && ask.Case.Template().PaysOnce() && p.ruling.Award > 0 {
-		b.keepDrawn(c, p.drawn)
+		changed = b.keepDrawn(c, &p) || changed
 		if p.retaken != nil {
-			changed = b.keepLeftOut(c, p.retaken) || changed
+			b.host.Shelf.Delete(eventKey(c.ID, p.retaken.Anchor))
 		}
 		if p.event.left != nil {
 			changed = b.keepEvent(c, *p.event.left) || changed

@@ -27,8 +27,8 @@ type placement struct {
 	ruling   contract.Ruling
 	incident contract.Incident
 	event    event   // that it counts as part of, if its policy keeps any
-	retaken  *event  // what is left of one whose place that takes: see [Books.retake] and [placement.resolve]
-	drawn    []event // and of others that it takes offers from
+	retaken  *event  // one whose place that takes: see [placement.resolve]
+	drawn    []event // what is left of those whose offers it draws on
 
 	afresh      []byte         // if it takes the place of a [provisional], the state from before that
 	hasOwnTerms bool           // its incident surely began under those of its ruling
@@ -72,13 +72,18 @@ func (b *Books) place(ask *Ask, present *contract.Case, found contract.Ruled) pl
 	}
 	var events []event
 	if template.PaysOnce() {
-		events = b.eventsFor(ask.Contract, p.incident, p.ruling.Terms, c.onlyOffers(ask, p.incident))
-		c.joinTrusted(ask, &p, events)
+		events = b.eventsFor(ask.Contract, p.incident, p.ruling.Terms, ask)
+		c.join(&p, events)
 	}
 	var beside []contract.Ruling
 	if template.PaysByIncident() {
-		beside = rulingsBeside(b.placeAmongEvents(ask, &p), ask.Case, found)
-		b.retake(ask, &p)
+		around := b.neighbours(ask, &p)
+		seen := slices.DeleteFunc(slices.Clone(around), func(e event) bool { return c.overlooks(ask, p.incident, e) })
+		beside = rulingsBeside(c.placeAmongEvents(ask, &p, seen), ask.Case, found)
+		if !c.onlyOffers(ask, p.incident) {
+			c.draw(ask, &p, slices.Clone(around))
+			p.narrow(around)
+		}
 	}
 	if hasDeductible(template) {
 		p.later = b.talliesAfter(c, p.event.Anchor, p.ruling.Terms)

@@ -6,9 +6,9 @@ Found by a tester of payments.
 
 **Cause.** A claim beside several offered events counted the money of all, but took over only one of them.
 
-**Fix.** A claim under a trusted edition counts an offer's money only by moving it to its own event.
+**Fix.** A claim under a trusted edition counts an offer's money only by drawing it into its own event. Drawing whole offers caused [DEBT4](DEBT4-an-offer-is-paid-in-every-round.md), so it now draws what it needs.
 
 **Test.** `TestOneOfferedPaymentDeniesOneLossAtMost`, and the rule `invented` of `TestHindsightInCrowds`.
 
 That rule then found two more. An offer that one true loss had been held to could still leave for the next, so a trusted claim now pins as much as it is worth
-(`TestAnOfferThatOneLossHasHadIsNotHeldAgainstTheNext`). And an offered event could take a true loss out of its incident, so a trusted claim now prefers a trusted event (`TestAnOfferTakesNoLossOutOfItsIncident`).
+(`TestAnOfferThatOneLossHasHadIsNotHeldAgainstTheNext`). And an offered event could take a true loss out of its incident, so a trusted claim is now placed without regard to offered events (`TestAnOfferTakesNoLossOutOfItsIncident`).
