@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
-	"github.com/tallyhall/tallyhall/internal/rules/payout"
 )
 
 // neighbours returns all the events that a claim could have to do with, wherever it and they began.
@@ -112,19 +111,6 @@ func (p *placement) resolve(c *Contract, related []event, earliest, latest contr
 	}
 	p.event, p.retaken = own, &event{Anchor: related[i].Anchor}
 	return true
-}
-
-// narrow anchors an event on a claim that gives a moment within its first span, and accounts for all its money. That may be another
-// loss of the same day. But its hours must hold all that the event has settled, so the event is as if that claim had come first.
-func (p *placement) narrow(around []event) {
-	e, in := &p.event, p.incident
-	isBetter := p.span.First == p.span.Last && e.holds(p.span) && !e.hasSpan(p.span) && p.ruling.Award >= e.awarded()
-	holdsAll := in.Began-e.Early.First <= in.Within && e.Late.Last-in.Began <= in.Within && e.Edges == [2]payout.Tally{}
-	isTaken := slices.ContainsFunc(around, func(other event) bool { return other.Anchor == in.Began && other.Anchor != e.Anchor })
-	if isBetter && holdsAll && !isTaken && !e.IsPartial && len(e.Offers) == 0 && p.retaken == nil {
-		p.retaken = &event{Anchor: e.Anchor}
-		e.Anchor, e.Early.Anchor, e.Late.Anchor = in.Began, in.Began, in.Began
-	}
 }
 
 // placeBeside counts against a claim all that some events and their possible parts have had, since it may be one incident with them. It is owed

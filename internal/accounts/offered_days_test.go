@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -71,6 +72,7 @@ func TestTrueOffersAndDaysNeverPayTooMuch(t *testing.T) {
 }
 
 func TestALossThatIsDatedBetterNoLongerCutsTheNext(t *testing.T) {
+	known.Bug(t, "DEBT8", "it paid 5000")
 	first := 242 - dawn.Hour()
 	day, exact, next := telling{1, first, 40, true}, telling{1, first, 40, false}, telling{1, first + 97, 50, false}
 	tell(t, "", day, exact, next, day, exact, next).wantPaid(9000)

@@ -81,8 +81,7 @@ func (b *Books) place(ask *Ask, present *contract.Case, found contract.Ruled) pl
 		seen := slices.DeleteFunc(slices.Clone(around), func(e event) bool { return c.overlooks(ask, p.incident, e) })
 		beside = rulingsBeside(c.placeAmongEvents(ask, &p, seen), ask.Case, found)
 		if !c.onlyOffers(ask, p.incident) {
-			c.draw(ask, &p, slices.Clone(around))
-			p.narrow(around)
+			c.draw(ask, &p, around)
 		}
 	}
 	if hasDeductible(template) {

@@ -1,11 +1,12 @@
 # DEBT8: a loss once known by its day cut the next one for good
 
-Found by a tester of payments.
+Open. Found by a tester of payments.
 
 **How it showed.** Final answers put two losses 97 hours apart, but the second got only what it added to the first.
 
 **Cause.** An event kept the span of its first claim for ever.
 
-**Fix.** A claim that gives a moment in that span, and whose award accounts for all that the event has had, becomes its anchor. Its hours must hold all that was settled there. An event that holds offers, or money at the edge of its hours, keeps its span.
+**What was tried.** A claim that gave a moment in that span, and accounted for all of the event's money, became its anchor. That paid this case in full.
+But the claim may be on another loss within the span, and validators see the two alike. `TestWhatIsSettledInDoubtIsWhatIsOwed` then found one incident paid twice, so it was undone.
 
-**Test.** `TestALossThatIsDatedBetterNoLongerCutsTheNext`.
+**Test.** `TestALossThatIsDatedBetterNoLongerCutsTheNext` is expected to fail.
