@@ -41,6 +41,7 @@ func (c *Contract) draw(ask *Ask, p *placement, around []event) {
 		reaches := mayBeIt
 		if c.overlooks(ask, p.incident, e) {
 			reaches, p.event.Untraced = mayBePart, slices.Concat(p.event.Untraced, e.Untraced)
+			p.event.Carried = p.event.Carried || e.Carried
 			moved := e.handOver(&p.event, isPart)
 			if slices.ContainsFunc(e.Offers, mayBePart) { // See [event.lend].
 				e.absorb(portion{Revision: anyRevision, Had: moved})

@@ -38,6 +38,7 @@ type event struct {
 	Offers   []offer
 
 	// Only an upgrade sets these.
+	Carried  bool  // see [payout.Basis]
 	Loose    bool  // it is of rules 1, which let a beginning join from twice the tolerance away
 	Extent   int64 // how far from its anchor a beginning had been settled, perhaps by a wider tolerance than its policy has now
 	Untraced []int // the revisions that it may have been paid under, if nobody can tell what it was paid

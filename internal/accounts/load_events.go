@@ -39,7 +39,7 @@ func (b *Books) loadEvents(c *Contract, p *stream.Policy) {
 		e := event{
 			Anchor: in.Anchor, First: in.First, Last: in.Last, Edges: [2]payout.Tally{inFull(in.Edges[0]), inFull(in.Edges[1])},
 			Early: boundsOf(in.Early), Late: boundsOf(in.Late), Doubted: in.Doubted, Offered: in.Offered, Moves: in.Moves, Loose: in.Loose,
-			Portions: b.portionsOf(c, in), Extent: max(in.Last-in.Anchor, in.Anchor-in.First),
+			Carried: true, Portions: b.portionsOf(c, in), Extent: max(in.Last-in.Anchor, in.Anchor-in.First),
 		}
 		if e.Portions == nil {
 			had := inFull(in.Award)

@@ -115,7 +115,7 @@ func (c *Contract) changesState(asCase *contract.Case, ruling contract.Ruling, a
 // wouldPay returns what a placed claim's award comes to under one revision.
 func (c *Contract) wouldPay(p *placement, revision int) (payout.Payment, error) {
 	basis, ruling := c.basisOf(revision), p.ruling
-	basis.Had, ruling.Terms = p.event.under(c, revision).had, revision
+	basis.Had, basis.Carried, ruling.Terms = p.event.under(c, revision).had, p.event.Carried, revision
 	basis.Had.Owed = c.owedAfresh(p, basis.Had, ruling)
 	basis.Had.Owed += c.relief(p, basis, ruling)
 	p.work += p.asCase.Template().Work.Settle
@@ -150,7 +150,7 @@ func (c *Contract) settle(ask *Ask, p *placement, now int64) (s Settlement, chan
 func (c *Contract) pay(ask *Ask, p *placement, now int64) (s Settlement, changed bool, _ error) {
 	asCase, template, ruling, answer := ask.Case, ask.Case.Template(), p.ruling, p.answer
 	basis, newest := c.basisOf(ruling.Terms), c.newestBy(ruling.Terms, now)
-	basis.Had, basis.Doubted, basis.Elsewhere = p.event.had, p.doubted, p.elsewhere
+	basis.Had, basis.Carried, basis.Doubted, basis.Elsewhere = p.event.had, p.event.Carried, p.doubted, p.elsewhere
 	basis.Had.Owed = c.owedAfresh(p, basis.Had, ruling)
 	relief := c.relief(p, basis, ruling)
 	basis.Had.Owed += relief

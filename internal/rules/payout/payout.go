@@ -62,6 +62,7 @@ type Basis struct {
 	Own       int       // which of them the incident began under
 	State     []byte    // the period's, if the template's pay reads it
 	Doubted   int64     // how much less other terms would pay, under which the incident may have begun
+	Carried   bool      // earlier rules have settled the incident, so what their pay kept back stays so
 	Replaces  bool      // it takes the place of a sole award that earlier rules gave on bounds
 	Elsewhere string    // OldEdition or NewEdition, if a keep has left the incident to another edition
 }
@@ -102,7 +103,7 @@ func Settle(award int64, basis Basis, terms Terms) (p Payment, err error) {
 		return Payment{Note: AlreadyPaid}, nil
 	}
 	p.Due = Due(award, had.Awarded, terms.Once)
-	p.Worth, p.Owed, err = terms.worth(award, p.Due, had, basis.State)
+	p.Worth, p.Owed, err = terms.worth(award, p.Due, had, basis)
 	if err != nil {
 		return Payment{}, err
 	}
@@ -119,14 +120,14 @@ func Settle(award int64, basis Basis, terms Terms) (p Payment, err error) {
 
 // worth returns what an award is owed in all, and how much of that is new. Only a pay that reads the state has to take an incident's
 // awards piece by piece. Any other takes the whole afresh, so it does not matter which terms have settled the incident before.
-func (t Terms) worth(award, due int64, had Tally, state []byte) (whole, added int64, err error) {
-	if !t.Stateful && !t.Once {
+func (t Terms) worth(award, due int64, had Tally, basis Basis) (whole, added int64, err error) {
+	if !t.Stateful && !t.Once && !basis.Carried {
 		whole, err = t.pay(nil, award)
 		return whole, max(whole-max(had.Owed, 0), 0), err
 	}
-	before, err := t.owedOf(award-due, had, state)
+	before, err := t.owedOf(award-due, had, basis.State)
 	if err == nil && (due > 0 || award == 0) {
-		added, err = t.pay(state, due)
+		added, err = t.pay(basis.State, due)
 	}
 	return before + added, added, err
 }
