@@ -62,7 +62,7 @@ type Basis struct {
 	Own       int       // which of them the incident began under
 	State     []byte    // the period's, if the template's pay reads it
 	Doubted   int64     // how much less other terms would pay, under which the incident may have begun
-	Carried   bool      // earlier rules have settled the incident, so what their pay kept back stays so
+	Carried   bool      // earlier rules have settled the incident, so only a greater award is worked out afresh
 	Replaces  bool      // it takes the place of a sole award that earlier rules gave on bounds
 	Elsewhere string    // OldEdition or NewEdition, if a keep has left the incident to another edition
 }
@@ -121,7 +121,7 @@ func Settle(award int64, basis Basis, terms Terms) (p Payment, err error) {
 // worth returns what an award is owed in all, and how much of that is new. Only a pay that reads the state has to take an incident's
 // awards piece by piece. Any other takes the whole afresh, so it does not matter which terms have settled the incident before.
 func (t Terms) worth(award, due int64, had Tally, basis Basis) (whole, added int64, err error) {
-	if !t.Stateful && !t.Once && !basis.Carried {
+	if !t.Stateful && !t.Once && (due > 0 || !basis.Carried) {
 		whole, err = t.pay(nil, award)
 		return whole, max(whole-max(had.Owed, 0), 0), err
 	}
