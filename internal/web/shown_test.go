@@ -4,23 +4,31 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 func TestAMarkJoinsOnlyTheFigureThatItTouches(t *testing.T) {
 	for markup, want := range map[string]string{
-		`<i class="fa fa-minus-circle"></i>54`:                                          "⊖ 54",
-		`<span style="width:9em">-</span><span style="width:9em">54</span>`:             "- 54",
-		`<style>.r{margin:0 1em 0 0}</style><span class=r>1.</span><span>54</span>`:     "1. 54",
-		`<style>.r{gap:1em}</style><b class=r><span>3</span><span>-54</span></b>`:       "3 -54",
-		`<style>.r{margin-left:1em}</style><span class=r>-</span><span>54</span>`:       "-54",
-		`<style>*{margin:0 auto}</style><span class=a>1.</span><span class=b>54</span>`: "1.54",
-		`<style>.r{padding:4px}</style><span class=r>1</span><span class=r>20</span>`:   "1 20",
-		`<span style="font-size:12pt">1</span><span style="font-size:12pt">20</span>`:   "120",
-		`<span class=s1>1</span><span class=s1>20</span>`:                               "",
-		`<font face=Symbol>£</font>5`:                                                   "",
-		`<svg class=lucide-minus></svg>54`:                                              "",
-		`<span class=s1>1</span>20`:                                                     "",
+		`<i class="fa fa-minus-circle"></i>54`:                                                                         "⊖ 54",
+		`<span style="width:9em">-</span><span style="width:9em">54</span>`:                                            "",
+		`<style>.r{margin:0 1em 0 0}</style><span class=r>1.</span><span>54</span>`:                                    "",
+		`<style>p{column-gap:2em}</style>5<b>3</b>`:                                                                    "",
+		`<style>b{display:block} p b{display:inline}</style><b>5</b><b>3</b>`:                                          "",
+		`<style>.r{min-width:2ch}</style>-<span class=r>12</span>`:                                                     "",
+		`<style>.r{width:3em}</style><span class=r>31</span><span>.75</span>`:                                          "",
+		`<style>.r{padding:4px}</style><span class=r>2</span>-<span class=r>1</span>`:                                  "2- 1",
+		`<style>.r{font-size:0} b{font-size:16px}</style><span class=r><b>5</b> <b>3</b> | <b>1</b></span>`:            "5 3 1",
+		`<style>.r{font-size:0} b{font-size:16px} u{font-size:var(--x)}</style><span class=r><u>-</u><b>12</b></span>`: "",
+		`<style>.r{gap:1em}</style><b class=r><span>3</span><span>-54</span></b>`:                                      "3 -54",
+		`<style>.r{margin-left:1em}</style><span class=r>-</span><span>54</span>`:                                      "-54",
+		`<style>*{margin:0 auto}</style><span class=a>1.</span><span class=b>54</span>`:                                "1.54",
+		`<style>.r{padding:4px}</style><span class=r>1</span><span class=r>20</span>`:                                  "1 20",
+		`<span style="font-size:12pt">1</span><span style="font-size:12pt">20</span>`:                                  "120",
+		`<span class=s1>1</span><span class=s1>20</span>`:                                                              "",
+		`<font face=Symbol>£</font>5`:                                                                                  "",
+		`<svg class=lucide-minus></svg>54`:                                                                             "",
+		`<span class=s1>1</span>20`:                                                                                    "",
 	} {
 		page := amidProse(`<p>It was ` + markup + ` at noon.`)
 		if page.Cut != (want == "") || !page.Cut && !strings.Contains(page.Text, "It was "+want+" at") || page.Cut && strings.Contains(page.Text, "noon") {
@@ -70,13 +78,20 @@ func TestACellWithAnIconIsNotBlank(t *testing.T) {
 
 func TestASectionKeepsItsNameInAnyMarkup(t *testing.T) {
 	for name, want := range map[string]string{
-		`<button class=accordion>Kessa</button>`:                      "(link)\nKessa\n",
-		`<div><button>Report Kessa closed</button></div>`:             "* * *\n",
-		`<p><strong><a href=/kessa>Kessa</a></strong></p>`:            "(link)\nKessa\n",
-		`<div class=card-title><a href=/kessa>Kessa</a></div>`:        "(link)\nKessa\n",
-		`<dl><dt>State<dd><a href=/closed>Closed</a></dl>`:            "State\n(link)\nClosed\n",
-		`<ul><li><a href=/varn>Varn</a><li><a href=/k>Kessa</a></ul>`: "",
-		`<div><button>Varn</button> <button>Kessa</button></div>`:     "",
+		`<ul><li>Kessa<li><a href=/varn>Varn</a></ul>`:                           "Kessa\n",
+		`<div><div>Kessa</div><div><a href=/varn>Varn</a></div></div>`:           "Kessa\n* * *\n",
+		`<h2>Kessa</h2><a rel=next href=/varn>Varn</a>`:                          "Kessa\n",
+		`<button>Kessa container terminal and outer anchorage</button>`:          "* * *\n",
+		`<button><h3>Kessa container terminal and outer anchorage</h3></button>`: "* * *\n",
+		`<button><h3>Kessa</h3><p>North coast</p></button>`:                      "(link)\nKessa\n* * *\n",
+		`<dl><dt>Shut<dd><a href=/v>Varn</a><dd><a href=/k>Kessa</a></dl>`:       "Shut\n(link)\nVarn\n(link)\nKessa\n",
+		`<button class=accordion>Kessa</button>`:                                 "(link)\nKessa\n",
+		`<div><button>Report Kessa closed</button></div>`:                        "* * *\n",
+		`<p><strong><a href=/kessa>Kessa</a></strong></p>`:                       "(link)\nKessa\n",
+		`<div class=card-title><a href=/kessa>Kessa</a></div>`:                   "(link)\nKessa\n",
+		`<dl><dt>State<dd><a href=/closed>Closed</a></dl>`:                       "State\n(link)\nClosed\n",
+		`<ul><li><a href=/varn>Varn</a><li><a href=/k>Kessa</a></ul>`:            "",
+		`<div><button>Varn</button> <button>Kessa</button></div>`:                "",
 	} {
 		page := readArticle("", `<main><h1>Status</h1><p>Tarn was shut for 6 hours.</p>`+name+`<p>Shut for 53 hours.</p></main>`)
 		if !strings.Contains(page.Text, "6 hours.\n"+want+"Shut") {
@@ -95,6 +110,28 @@ func TestASectionWhoseIDIsItsTitleMayObject(t *testing.T) {
 		if strings.Contains(page.Text, "Varn") || strings.Contains(restOf(page), "Varn") != mayObject {
 			t.Errorf("%s: got %+v", start, page)
 		}
+	}
+}
+
+func TestOwnDoesNotMeanASectionThatMayBeOfPosts(t *testing.T) {
+	const post = `<p>Varn was shut for 53 hours.</p>`
+	for own, posts := range map[string]string{
+		"article p":       `<section id=discussion><h2>Discussion (1)</h2>` + post + `</section>`,
+		"body p":          `<section id=sponsored><h2>Sponsored</h2>` + post + `</section>`,
+		source.OwnArticle: `<h2 id=discussion>Discussion</h2>` + post,
+	} {
+		page := readDeclared(source.Request{Own: own}, datedHead, `<article>`+brief+someProse+posts+`</article>`)
+		if strings.Contains(page.Text, "Varn") || (page.Err() != nil) != (own == source.OwnArticle) {
+			t.Errorf("%s: got %+v", own, page)
+		}
+	}
+}
+
+func TestRoomThatIsUndonePartsNoSpans(t *testing.T) {
+	known.Bug(t, "MARK3", "the figure is split")
+	page := amidProse(`<style>span{display:block} p span{display:inline}</style><p>It was <span>5</span><span>3</span> at noon.`)
+	if strings.Contains(page.Text, "5 3") {
+		t.Error("the figure is split")
 	}
 }
 

@@ -10,13 +10,19 @@ import (
 // settingOfAnchor takes what an element's id says of it. Many tools make every section's id of its title,
 // and then "discussion" may as well be the author's as the readers'. So that section may object, but not report.
 func settingOfAnchor(n *html.Node, byName setting) setting {
+	unsure := byName &^ (aside | dropped)
+	if byName&comments != 0 {
+		unsure |= mayBeComments
+	} else {
+		unsure |= mayBeClutter
+	}
 	before, after := neighboursOf(n)
 	switch title := titleSpeltBy(n); {
 	case title == "" || commentsHeading.MatchString(title):
 	case settingOfTag(n.DataAtom)&inHeading != 0:
-		return byName &^ (aside | dropped)
+		return unsure
 	case titleSpeltBy(before)+titleSpeltBy(after)+titleSpeltBy(n.Parent) != "", isWithinArticle(n):
-		return byName&^(aside|dropped) | doubted
+		return unsure | doubted
 	}
 	return byName
 }

@@ -16,14 +16,21 @@ import (
 // headingsOf returns each further heading that own text follows. Without it, a section would join the one above.
 // A link that says more than a name is unsure: it may as well be the title of another page, and must not report.
 func (o *outline) headingsOf(own []line) (headings, unsure []line) {
-	leadsToOwn := false
+	leadsToOwn, isValue := false, o.linkedValues(own)
 	for i, l := range slices.Backward(o.lines) {
 		isOwn := isAmong(own, l)
 		leadsToOwn = isOwn || leadsToOwn && l.from > min(own[0].from, o.lines[max(o.headline, 0)].from) && (o.isSectionHeading(i) || o.mayNameSection(i, own))
+		if isOwn || !leadsToOwn && !isValue[i] {
+			continue
+		}
+		isGuessed := !isValue[i] && !o.isSectionHeading(i)
 		switch {
-		case isOwn || !leadsToOwn && !o.isLinkedValue(i, own):
 		case !l.isLink() || i == o.headline:
 			headings = append(headings, l)
+		case isGuessed && !l.isButton() && l.size() > longestName && o.isDropped(l): // Most are teasers, which must not object.
+			headings = append(headings, breaksAt([]line{l})...)
+		case isGuessed && o.boxEndingAt(i).from < i: // What comes first in its box may be the name.
+			unsure = append(unsure, l)
 		case isOnlyName(o.textOf(l)) && !datedAddress.MatchString(o.firstLink(l).address):
 			l.marker = source.LinkLabel + "\n" + l.marker
 			headings = append(headings, l)
@@ -58,18 +65,46 @@ const longestName = 40 // bytes
 
 var titleWords = wordSet("title heading header name")
 
-// mayNameSection reports whether a line that is no heading by its tag is a short link or a button, right above own text.
+// mayNameSection reports whether a line that is no heading by its tag is a link or a button, right above own text.
 // In an article that takes some stress, since most such lines there only lead elsewhere.
 func (o *outline) mayNameSection(line int, own []line) bool {
 	l := o.lines[line]
-	if !l.isLink() || l.size() > longestName || o.around(l)&(notProse|dropped) != 0 || l.in&inHeading != 0 || !isAmong(own, o.lines[line+1]) || o.endsMenu(line) {
+	if !l.isLink() || o.around(l)&(notProse|dropped) != 0 || !isAmong(own, o.lines[line+1]) || o.endsList(line) {
+		return false
+	}
+	if l.isButton() {
+		return true
+	}
+	if l.in&inHeading != 0 || o.endsMenu(line) || o.turnsPage(l) {
 		return false
 	}
 	box, isStressed := &o.parts[l.part], !o.isSure
 	for ; box.parent > 0 && !box.holds(line+1); box = &o.parts[box.parent] {
-		isStressed = isStressed || box.tag == atom.B || box.tag == atom.Strong || box.tag == atom.Button || anyWord([]byte(attribute(box.node, "class")), titleWords)
+		isStressed = isStressed || box.tag == atom.B || box.tag == atom.Strong || anyWord([]byte(attribute(box.node, "class")), titleWords)
 	}
 	return isStressed && !o.isCalledTeaser(l, box)
+}
+
+// boxEndingAt returns the greatest part that holds a line and not the next.
+func (o *outline) boxEndingAt(line int) part {
+	box := part{from: line, to: line + 1}
+	for i := o.lines[line].part; i > 0 && !o.parts[i].holds(line+1); i = o.parts[i].parent {
+		box = o.parts[i]
+	}
+	return box
+}
+
+// endsList reports whether a line is the last of several in a list, as a tab beside the open one is.
+func (o *outline) endsList(line int) bool {
+	box := o.boxEndingAt(line)
+	return box.from < line && o.lines[line-1].in&o.lines[line].in&inList != 0 && o.parts[box.parent].within&inList == 0
+}
+
+var turningWords = wordSet("next prev previous")
+
+func (o *outline) turnsPage(l line) bool {
+	n := o.parts[o.firstLink(l).part].node
+	return n != nil && anyWord([]byte(attribute(n, "rel")), turningWords)
 }
 
 // endsMenu reports whether a link follows another that lies as deep, as the last of some tabs does.
@@ -87,14 +122,28 @@ func (o *outline) endsMenu(line int) bool {
 	return a == b || !o.parts[b].holds(line+1)
 }
 
-// isLinkedValue reports whether a line is a link that gives the value of a term in own text.
-func (o *outline) isLinkedValue(line int, own []line) bool {
-	l := o.lines[line]
-	if line == 0 || l.in&inList == 0 || !l.isLink() || l.isButton() || o.around(l)&notProse != 0 || !isAmong(own, o.lines[line-1]) {
-		return false
+// linkedValues marks the lines that are links, and give the values of a term in own text.
+func (o *outline) linkedValues(own []line) []bool {
+	isValue := make([]bool, len(o.lines))
+	for i, l := range o.lines {
+		if i == 0 || l.in&inList == 0 || !l.isLink() || l.isButton() || o.around(l)&notProse != 0 {
+			continue
+		}
+		before := o.lines[i-1]
+		term, list := &o.parts[before.part], o.listOfValue(l)
+		followsTerm := term.tag == atom.Dt || o.parts[term.parent].tag == atom.Dt
+		isValue[i] = (isValue[i-1] || isAmong(own, before)) && (followsTerm || list > 0 && list == o.listOfValue(before))
 	}
-	term := &o.parts[o.lines[line-1].part]
-	return term.tag == atom.Dt || o.parts[term.parent].tag == atom.Dt
+	return isValue
+}
+
+// listOfValue returns the part that holds a line's <dd>, or 0.
+func (o *outline) listOfValue(l line) int {
+	i := l.part
+	for i > 0 && o.parts[i].tag != atom.Dd {
+		i = o.parts[i].parent
+	}
+	return o.parts[i].parent
 }
 
 // isSectionHeading tells one from the title of a teaser or of a box beside the article.

@@ -37,7 +37,7 @@ func (o *outline) markComments() {
 }
 
 func (o *outline) takesComments() bool {
-	return slices.ContainsFunc(o.parts, func(p part) bool { return p.own&comments != 0 })
+	return slices.ContainsFunc(o.parts, func(p part) bool { return p.own&(comments|mayBeComments) != 0 })
 }
 
 // markCaptions finds the boxes that are named for a picture, and have no more text than goes under one.
@@ -94,7 +94,7 @@ func (o *outline) looksLikeTeaser(p *part) bool {
 // part marked as main or named as the article's text, or most of the page's prose. Comments and furniture may
 // outweigh any article, so prose does not excuse them.
 func (o *outline) unwrap() {
-	const hints = aside | dropped | trimming | teaser | banner
+	const hints = aside | dropped | mayBeDropped | trimming | teaser | banner
 	o.spread()
 	o.weigh(comments | furniture | teaser)
 	for i := len(o.parts) - 1; i > 0; i-- {

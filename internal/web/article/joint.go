@@ -15,12 +15,13 @@ import (
 type joint uint8
 
 const (
-	noJoint  joint = iota
-	maybeGap       // Only a cascade could tell whether digits on its two sides are one figure.
-	gap            // A score of 2 and 1, set side by side, is not 21.
-	wideGap        // which parts names too
-	sureGap        // which a style leaves, and parts a figure from a dash or a point too
-	exponent       // 53 hours with a footnote are not 531.
+	noJoint    joint = iota
+	maybeGap         // Only a cascade could tell whether digits on its two sides are one figure.
+	gap              // A score of 2 and 1, set side by side, is not 21.
+	wideGap          // which parts names too
+	sureGap          // which a style leaves, and parts two figures with a dash between them too
+	maybeApart       // Room after a sign, or beside a point, may as well only align one figure.
+	exponent         // 53 hours with a footnote are not 531.
 )
 
 // jointsOf returns those at an element's start and end.
@@ -66,20 +67,28 @@ func (s *sifter) cross(at edge, j joint, in setting) {
 	}
 }
 
+const leadingSigns, points = "-−–+", ".,"
+
 // jointBefore settles the joint where a text would go on with a figure, or with what may be its sign.
 func (s *sifter) jointBefore(next string) joint {
 	if len(s.edges) == 0 || s.joint == exponent {
 		return s.joint
 	}
-	last, _ := utf8.DecodeLastRune(s.text[s.line.from:])
+	last, size := utf8.DecodeLastRune(s.text[s.line.from:])
+	beforeLast, _ := utf8.DecodeLastRune(s.text[s.line.from : len(s.text)-size])
 	first, _ := utf8.DecodeRuneInString(next)
-	const marks = "-−–+.,"
+	const marks = leadingSigns + points
 	figuresMeet := unicode.IsDigit(last) && unicode.IsDigit(first)
 	meetsMark := unicode.IsDigit(first) && strings.ContainsRune(marks, last) || unicode.IsDigit(last) && len(next) > 1 && strings.ContainsRune(marks, first) && isDigit(next[1])
 	switch {
 	case !figuresMeet && !meetsMark:
+	case figuresMeet && s.tree.hasRoomAt(s.edges):
+		return max(s.joint, maybeGap) // Another rule may undo the room, so it only bears out a gap in the markup.
 	case s.tree.hasRoomAt(s.edges):
-		return sureGap
+		if strings.ContainsRune(leadingSigns, first) || strings.ContainsRune(leadingSigns, last) && unicode.IsDigit(beforeLast) {
+			return sureGap
+		}
+		return maybeApart
 	case !figuresMeet || s.joint != wideGap || s.isBetweenScores():
 	case s.isOneRun():
 		return noJoint
@@ -127,7 +136,7 @@ func (j joint) appendTo(out []byte, from int, next string) []byte {
 	switch figuresMeet := unicode.IsDigit(last) && unicode.IsDigit(first); {
 	case figuresMeet && j == exponent:
 		return append(out, '^')
-	case figuresMeet, j == sureGap, j == wideGap && last != ' ' && isCapital(next[0]):
+	case figuresMeet, j == sureGap, j == maybeApart, j == wideGap && last != ' ' && isCapital(next[0]):
 		return append(out, ' ')
 	}
 	return out

@@ -56,7 +56,7 @@ func (s *sifter) write(text string, in setting) {
 	end := len(s.text)
 	s.text = joint.appendTo(s.text, s.line.from, text)
 	before := len(s.text)
-	if joint == maybeGap && before > end && !fraction.MatchString(text) {
+	if (joint == maybeGap || joint == maybeApart) && before > end && !fraction.MatchString(text) {
 		s.line.in |= garbled
 	}
 	if in&spaced != 0 {

@@ -30,7 +30,7 @@ func (o *outline) declaredLines() []line {
 			continue
 		}
 		matched = append(matched, l)
-		if isTeaser := o.isSure && o.around(l)&teaser != 0; o.around(l)&dropped == 0 && !isTeaser {
+		if isTeaser := o.isSure && o.around(l)&teaser != 0; o.around(l)&(dropped|mayBeDropped) == 0 && !isTeaser {
 			meant = append(meant, l)
 		}
 	}

@@ -51,6 +51,9 @@ const (
 	wavering // it is absent only by a guess, and may well take room
 	inButton // that has a line to itself, and may name the section under it
 
+	mayBeComments // by an id that may as well only spell its title
+	mayBeClutter  // likewise, an advert or a menu
+
 	// These are only marks on a tree.
 	ignored   // by the template
 	dating    // it states the publication, says the template
@@ -79,6 +82,8 @@ const (
 	onDemand = displayed | room | sizes&^speck // so many rules give these that they are matched only where they matter
 	aside    = comments | furniture | clutter  // all that stands beside an article
 	dropped  = comments | advert | navigation  // the part of that which cannot even object
+
+	mayBeDropped = mayBeComments | mayBeClutter
 )
 
 func (s setting) takesNoRoom() bool { return s&(absent|wavering) == absent }

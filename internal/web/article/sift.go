@@ -65,12 +65,10 @@ func sift(t *tree) *outline {
 
 func (s *sifter) walk(n *html.Node) {
 	switch e := s.innermost(); {
+	case n.Type == html.TextNode && e.setting&unseen == 0 && s.marks[n.Parent]&(speck|shown) == speck:
+		s.addSpeck(n.Data, e.setting)
 	case n.Type == html.TextNode && e.setting&unseen == 0:
-		in := e.setting
-		if s.marks[n.Parent]&(speck|shown) == speck && s.marks[n.Parent]&holdsLegible != 0 {
-			in |= doubted
-		}
-		s.addText(n.Data, in)
+		s.addText(n.Data, e.setting)
 	case n.Type == html.TextNode:
 		s.noteCarried(n.Data)
 		if e.tag == atom.P && e.setting&aside == 0 && len(n.Data) >= minSentence {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -38,6 +40,20 @@ func markOfFont(font string) setting {
 		}
 	}
 	return sizedOtherwise
+}
+
+// addSpeck adds text that may be too small to see. Leaving it out must neither join its neighbours nor take a figure's sign.
+func (s *sifter) addSpeck(text string, in setting) {
+	s.addText(text, in|doubted)
+	if in&absent != 0 {
+		return
+	}
+	if strings.ContainsFunc(text, unicode.IsSpace) {
+		s.space()
+	}
+	if last, _ := utf8.DecodeLastRuneInString(text); strings.ContainsRune(leadingSigns+points, last) {
+		s.followsUnread = true
+	}
 }
 
 // markSpecks doubts the elements whose font may be a speck. One that holds legible text has only its loose words doubted.

@@ -74,7 +74,7 @@ func isOfValues(pairs []pair) bool {
 }
 
 // isWideTable takes wide columns whose lines are level for a table, unless both read as running prose.
-// Side by side is how a person sees them, so that is the harmless mistake.
+// A needless join refuses quotes that span lines, but a missed one may give a row another's value.
 func isWideTable(pairs []pair, column []line, rows []row) bool {
 	var beside []line
 	for _, r := range rows {
@@ -105,12 +105,13 @@ func runsOn(lines []line) bool {
 }
 
 // breakAlike reports whether all the paragraphs of one column begin level with those of another, as cells of several lines do.
+// One break in each is too often level by chance.
 func breakAlike(a, b []line) bool {
 	a, b = afterBreaks(a), afterBreaks(b)
 	if len(a) > len(b) {
 		a, b = b, a
 	}
-	return len(a) > 0 && !slices.ContainsFunc(a, func(l line) bool {
+	return len(a) > 0 && len(b) > 1 && !slices.ContainsFunc(a, func(l line) bool {
 		return !slices.ContainsFunc(b, func(other line) bool { return row{l}.compare(other) == 0 })
 	})
 }

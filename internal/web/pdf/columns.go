@@ -21,11 +21,13 @@ type passage struct {
 	hasColumns bool
 }
 
-func (p *passage) add(l line) {
-	if i, isLevel := slices.BinarySearchFunc(p.rows, l, row.compare); isLevel {
-		p.rows[i] = append(p.rows[i], l)
-	} else {
-		p.rows = slices.Insert(p.rows, i, row{l})
+func (p *passage) add(lines ...line) {
+	for _, l := range lines {
+		if i, isLevel := slices.BinarySearchFunc(p.rows, l, row.compare); isLevel {
+			p.rows[i] = append(p.rows[i], l)
+		} else {
+			p.rows = slices.Insert(p.rows, i, row{l})
+		}
 	}
 }
 
@@ -35,15 +37,23 @@ func inRows(lines []line) (runs []run) {
 	for _, column := range columnsOf(lines) {
 		home := homeOf(column, passages)
 		if home != nil {
-			home.hasColumns = true
+			since := passages[slices.Index(passages, home):]
+			for _, p := range since {
+				p.hasColumns = true
+			}
+			// What runs on below may begin a table's next row, so it must not overtake the cells that were drawn since.
+			below := slices.IndexFunc(column, func(l line) bool { return home.rows[len(home.rows)-1].compare(l) < 0 })
+			if below >= 0 && len(since) > 1 {
+				home.add(column[:below]...)
+				home, column = &passage{hasColumns: true}, column[below:]
+				passages = append(passages, home)
+			}
 		} else {
 			column = slices.DeleteFunc(column, func(l line) bool { return fillsBlank(l, passages) })
 			home = new(passage)
 			passages = append(passages, home)
 		}
-		for _, l := range column {
-			home.add(l)
-		}
+		home.add(column...)
 	}
 	for _, p := range passages {
 		for _, r := range p.rows {

@@ -109,6 +109,7 @@ func turnUpright(letters []letter) {
 
 // rebroken ends lines by where letters stand. PDFium guesses, and in a form or a sparse table it breaks a line and joins two.
 func rebroken(letters []letter) (out []letter) {
+	const touching, spaced = 0.1, 0.8 // of the height
 	last := -1
 	for _, l := range letters {
 		if !isInWord(l) {
@@ -118,9 +119,9 @@ func rebroken(letters []letter) (out []letter) {
 		if last >= 0 && last < len(out)-1 {
 			before, isBroken := out[last].room, slices.ContainsFunc(out[last:], func(l letter) bool { return l.rune == '\n' })
 			switch {
-			case isBroken && l.room.continues(before):
+			case isBroken && (l.room.continues(before) || l.room.stepsFrom(before, touching)):
 				out = out[:last+1]
-			case isBroken && l.room.left > before.right && row{{box: before}}.compare(line{box: l.room}) == 0:
+			case isBroken && l.room.left > before.right && (row{{box: before}}.compare(line{box: l.room}) == 0 || l.room.stepsFrom(before, spaced)):
 				out = append(out[:last+1], letter{rune: ' '})
 			case !isBroken && l.room.within(before).height() < 0 && !isTurned(out[:last+1]):
 				out = append(out, letter{rune: '\n'})
@@ -140,6 +141,13 @@ func isTurned(letters []letter) bool {
 func (b box) continues(before box) bool {
 	const slack = 0.1 // of the height
 	return max(math.Abs(b.left-before.right), math.Abs(b.bottom-before.bottom)) < slack*b.height()
+}
+
+// stepsFrom reports whether a line goes on, within some gap, into small raised or lowered letters or out of them.
+func (b box) stepsFrom(before box, gap float64) bool {
+	const smallest, largest = 0.5, 0.9 // of the larger's height
+	small, large := min(b.height(), before.height()), max(b.height(), before.height())
+	return smallest*large <= small && small < largest*large && b.within(before).height() > small/3 && math.Abs(b.left-before.right) < gap*large
 }
 
 // gridOf returns where a page's text begins, and a width so narrow that a cell's letters seldom outrun it.

@@ -74,6 +74,45 @@ func TestWideCellsInLowerCaseKeepTheirRows(t *testing.T) {
 	}
 }
 
+func TestARowDoesNotOvertakeAWrappedCell(t *testing.T) {
+	page := at(10, 50, 700, "Kessa") + at(10, 50, 688, "outer") + at(10, 50, 676, "basin") + at(10, 150, 694, "Shut for") + at(10, 150, 682, "53 hours") +
+		at(10, 250, 700, "Pilots") + at(10, 250, 688, "stayed") + at(10, 250, 676, "ashore") + at(10, 50, 650, "Tarn")
+	if got := unpadded(linesRead(page)); !strings.HasSuffix(got, "53 hours / Tarn") {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestRaisedLettersStayInTheirLine(t *testing.T) {
+	var letters []letter
+	for i, r := range "5a31b" {
+		x, raised := 6*float64(i), float64(i%2)
+		letters = append(letters, letter{rune: r, room: box{x, 5 * raised, x + 6, 12 + 3*raised}}, letter{rune: '\n'})
+	}
+	page := layoutOf(letters)
+	if got := unpadded(edits{}.apply(page.on(page.grid))); !strings.HasPrefix(got, "5a3^1b") {
+		t.Errorf("got %q", got)
+	}
+}
+
+func wantProseWhole(t *testing.T, paragraphs int) {
+	t.Helper()
+	var page string
+	for i := range 2 * paragraphs {
+		x, y := float64(50+250*(i/paragraphs)), float64(700-40*(i%paragraphs))
+		page += at(10, x, y, "The port of Tarn was closed to all") + at(10, x, y-12, "shipping for 53 hours on Monday.")
+	}
+	if got := unpadded(linesRead(page)); strings.Count(got, "all / shipping") != 2*paragraphs {
+		t.Errorf("the columns are mixed: %q", got)
+	}
+}
+
+func TestOneLevelBreakMakesNoTableOfProse(t *testing.T) { wantProseWhole(t, 2) }
+
+func TestSeveralLevelBreaksMakeNoTableOfProse(t *testing.T) {
+	known.Bug(t, "MARK8", "the columns are mixed")
+	wantProseWhole(t, 3)
+}
+
 func TestRulesTellATableFromProse(t *testing.T) {
 	known.Bug(t, "READ32", "its rows are lost")
 	page := "50 696 m 500 696 l S 50 682 m 500 682 l S\n"
