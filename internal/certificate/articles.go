@@ -80,14 +80,16 @@ func (r *Roster) beyondLiars(seats ballot.Set, sure ballot.Ladder) bool {
 
 // Delay holds open a count that has passed a new answer, while an article is in doubt. Liars could otherwise keep one
 // that every honest seat relies on from being known as such, by naming nothing. Whatever the answer pays, it can be appealed.
-// One that upholds an answer waits only for a contested article, since the policy remembers what it shows too.
 func (n *Naming) Delay(t *count.Tally) {
-	leading := n.contested
-	if n.doubted != nil && t.State == count.Passed {
-		leading = n.doubted
+	if n.doubted != nil {
+		t.Await(count.Naming, n.doubted)
 	}
-	if leading != nil {
-		t.Await(count.Naming, leading)
+}
+
+// DelayContested holds open any count that passes, while an article is contested, since the policy remembers what it shows.
+func (n *Naming) DelayContested(t *count.Tally) {
+	if n.contested != nil {
+		t.Await(count.Naming, n.contested)
 	}
 }
 

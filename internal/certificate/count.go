@@ -46,6 +46,7 @@ type ruledVote struct {
 	failure         error           // of the contract, in ruling on it
 	resolved        contract.Answer // what its answer comes to, by when the question was asked
 	reported        bool            // see [Round.Reported]
+	isMute          bool            // no site spoke to it
 	lacks           contract.Link   // see [Counter.lacks]
 	whole, linkless uint64          // a bit for each site that it heard with all of its links, or without some
 	ruling          int             // see [count.Vote.Ruling]
@@ -214,7 +215,7 @@ func (k *Counter) placeOf(said Said, lent *ruledVote) uint16 {
 	}
 	v.resolved, v.reported = k.resolve(v.Ruled), k.asCase.IsReport(v.Ruled)
 	plain := k.plain(&v)
-	plain.Silent = k.against != nil && !vote.Speaks()
+	plain.Silent = k.against != nil && v.isMute
 	k.votes, k.input.Votes = append(k.votes, v), append(k.input.Votes, plain)
 	return uint16(len(k.votes))
 }

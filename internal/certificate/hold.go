@@ -16,16 +16,18 @@ import (
 //
 // Invariant: a hold ends in the kept count, once its time is over or another appeal takes it on, or else in a sure
 // count that has read the link. So an unread link can delay an answer, and can never leave a question without one.
+// Another fault can, as in any appeal, if it outlasts the last try's patience: see [Counter.LeavesKept].
 //
 // A link that only some seats could read may leave no count that passes. That round is kept and held in the same way, but it has
 // no answer to fall back on, since the old one is what its readers saw corrected. A try that fails for another reason may replace it.
-// If it is a try that such a link divides, and [Counter.Refutes], the hold ends in that try, and not in the kept count.
+// If a try fails, and [Counter.Refutes], the hold ends in that try, and not in the kept count.
 // So it does in a try that passes another award while it still lacks some link, unless a later one has gone back.
 type Hold struct {
-	_     struct{} `cbor:",toarray"`
-	Since Moment
-	Until Clock
-	Kept  *Round // nil once it stands, since it is then among the question's rounds
+	_       struct{} `cbor:",toarray"`
+	Since   Moment
+	Until   Clock
+	Untried Clock  // it lasts so much longer, since its tries could not be made. Only the seal vouches for that.
+	Kept    *Round // nil once it stands, since it is then among the question's rounds
 }
 
 const (
@@ -81,7 +83,7 @@ func (q *Question) holdFor(link contract.Link) Clock {
 			}
 		}
 		if !a.Hold.Since.IsZero() {
-			left -= a.Decided.Clock - a.Hold.Since.Clock
+			left -= a.Decided.Clock - a.Hold.Since.Clock - a.Hold.Untried
 		}
 	}
 	switch {
@@ -179,17 +181,21 @@ func (c Context) checkHeld(q *Question, r *Round, said Hold) error {
 		return err
 	}
 	isHeld := q.Keep(first)
+	if isHeld {
+		q.Held().Untried = max(said.Untried, 0)
+	}
+	isEarly := isHeld && r.Decided.Clock < q.Held().Until && !q.GivesWay(r.Decided)
 	switch {
 	case isHeld == said.Since.IsZero():
 		return errors.New("whether it was held for a link does not follow from its answers")
 	case !isHeld:
 		return nil
-	case (said.Kept == nil || r.Count.Verdict == Passed && r.Without != contract.NoLink) && r.Decided.Clock < q.Held().Until && !q.GivesWay(r.Decided):
+	case (said.Kept == nil || r.Count.Verdict == Passed && r.Without != contract.NoLink) && isEarly:
 		return errors.New("it stood without a link before its hold was over")
 	case said.Kept == nil:
 		q.Held().Release(r.Decided)
 		return nil
-	case r.Carried && !first.Carried, r.Count.Verdict != Passed && first.LeavesAnswer() && !r.DividedByLink():
+	case r.Carried && !first.Carried, r.Count.Verdict != Passed && first.LeavesAnswer() && !r.DividedByLink() && (isEarly || r.LeavesAnswer()):
 		return errors.New("it replaced a kept count, and did not pass")
 	}
 	return c.checkRound(q, r)

@@ -26,6 +26,7 @@ func (k *Counter) lacks(vote contract.Vote, ruled contract.Ruled) contract.Link 
 }
 
 func (v *ruledVote) noteLinks(vote contract.Vote) {
+	v.isMute = !vote.Speaks()
 	for site, voice := range vote.Voices {
 		if voice.Without != contract.NoLink {
 			v.linkless |= 1 << site
@@ -116,13 +117,48 @@ func (k *Counter) heedReaders(t *count.Tally) {
 	}
 }
 
-// Refutes reports whether a try that a link divides shows the kept count to be wrong: more seats have read the link, and give another award, than could be lying.
-func (k *Counter) Refutes() bool {
+// Refutes reports whether a try shows the kept count to be wrong, whatever it has failed for: more seats have read a link, and give
+// another award, than could be lying. A vote does not say which of a site's links it lacks, so the try's articles may show that one has loaded.
+func (k *Counter) Refutes(try *Round) bool {
 	held := k.q.Held()
-	if held == nil || !held.Kept.LeavesAnswer() || k.Dividing() == contract.NoLink {
+	if held == nil || !held.Kept.LeavesAnswer() {
 		return false
 	}
-	return k.readers(func(seat int) bool { return k.voteOf(seat).Ruling.Award != k.q.keptAward() }) > ballot.Liars(k.roster.Size())
+	k.catchUp()
+	lacked := k.lackedSites() | k.heldSites()
+	hasLoaded := slices.ContainsFunc(k.q.Linked(), func(link string) bool { return try.heard(link) && !held.Kept.heard(link) })
+	differing := k.seatsWhose(func(v *ruledVote) bool {
+		return (hasLoaded || v.whole&lacked != 0) && !v.Waits && v.Ruling.Award != k.q.keptAward()
+	})
+	return differing.Len() > ballot.Liars(k.roster.Size())
+}
+
+// LeavesKept reports whether a try shows that there is nothing new to read: its seats still do without a link, or come to the
+// kept award, or find that the pages have gone. Seats that a fault keeps from voting show nothing, since the link may be back.
+func (k *Counter) LeavesKept() bool {
+	k.catchUp()
+	leaving := k.seatsWhose(func(v *ruledVote) bool {
+		return v.linkless != 0 || v.isMute || !v.Waits && v.Ruling.Award == k.q.keptAward()
+	})
+	return k.roster.beyondLiars(leaving, k.input.Ladders.Sure) || 2*leaving.Len() > len(k.input.Seats)
+}
+
+func (k *Counter) seatsWhose(vote func(*ruledVote) bool) ballot.Set {
+	return ballot.SetOf(len(k.input.Seats), func(seat int) bool { return k.input.Seats[seat] > 0 && vote(k.voteOf(seat)) })
+}
+
+// heldSites has a bit for each site on which the kept count lacks a link.
+func (k *Counter) heldSites() (sites uint64) {
+	for site, link := range k.q.Held().Kept.linksBySite(k.asCase.Template()) {
+		if link != contract.NoLink {
+			sites |= 1 << site
+		}
+	}
+	return sites
+}
+
+func (r *Round) heard(address string) bool {
+	return slices.ContainsFunc(r.Articles, func(a Article) bool { return a.Spoke && a.Address == address })
 }
 
 // isNews reports whether a try may give an award without a link. The count that gave the kept one
@@ -163,9 +199,7 @@ func (q *Question) keptAward() int64 {
 
 // RepeatsKept reports whether most of a try's seats, and more than could be lying, have done without a link, and come to the kept award again.
 func (k *Counter) RepeatsKept() bool {
-	repeating := ballot.SetOf(len(k.input.Seats), func(seat int) bool {
-		return k.input.Seats[seat] > 0 && k.voteOf(seat).lacks != contract.NoLink && k.voteOf(seat).Waits
-	})
+	repeating := k.seatsWhose(func(v *ruledVote) bool { return v.lacks != contract.NoLink && v.Waits })
 	return k.roster.beyondLiars(repeating, k.input.Ladders.Sure) && 2*repeating.Len() > len(k.input.Seats)
 }
 
@@ -213,7 +247,7 @@ func (k *Counter) awaitLinks(t *count.Tally) {
 
 // Without returns a round's [Round.Without], once it has its verdict.
 func (k *Counter) Without(r *Round) contract.Link {
-	if k.old == nil || r.Count.Verdict == Repeated || k.q.Held() != nil && r.Count.Verdict != Passed && (r.LeavesAnswer() || !k.Refutes()) {
+	if k.old == nil || r.Count.Verdict == Repeated || k.q.Held() != nil && r.Count.Verdict != Passed && (r.LeavesAnswer() || !k.Refutes(r)) {
 		return contract.NoLink
 	}
 	if !r.LeavesAnswer() {

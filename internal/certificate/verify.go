@@ -187,7 +187,7 @@ func (c Context) checkRound(q *Question, r *Round) error {
 	}
 	switch {
 	case r.Count.Verdict == Short:
-		if err := checkShort(q, &found, roster.Size()); err != nil && !counter.Refutes() {
+		if err := checkShort(q, &found, roster.Size()); err != nil && !counter.Refutes(r) {
 			return err
 		}
 		found.Count.Verdict = Short

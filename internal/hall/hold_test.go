@@ -221,23 +221,36 @@ func TestAHoldDoesNotKeepAnotherAppealWaiting(t *testing.T) {
 	}
 }
 
-func TestNothingThatHappensInAHoldCostsTheKeptCount(t *testing.T) {
+// Each strike lasts to the end, so no seat says that the link is still down.
+func TestAKeptCountFallsOnlyToReadersOrToALastingFault(t *testing.T) {
 	t.Parallel()
-	for name, strike := range map[string]func(linkCase){
-		"the sites go down": func(c linkCase) { c.agreeOn("no-pages") },
-		"the pages go":      func(c linkCase) { c.agreeOn("nothing") },
-		"half are silent":   func(c linkCase) { c.divideAt(2, conduct{answer: "silent"}, reads(10)) },
-		"the seats split":   func(c linkCase) { c.divideAt(2, reads(90), reads(10)) },
+	for name, row := range map[string]struct {
+		strike func(linkCase)
+		fall   []float64 // by the hours that are kept
+	}{
+		"the sites go down": {func(c linkCase) { c.agreeOn("no-pages") }, []float64{53, 31}},
+		"the pages go":      {func(c linkCase) { c.agreeOn("nothing") }, nil},
+		"half are silent":   {func(c linkCase) { c.divideAt(2, conduct{answer: "silent"}, reads(10)) }, []float64{53}},
+		"the seats split":   {func(c linkCase) { c.divideAt(2, reads(90), reads(10)) }, []float64{53, 31}},
+		"both halves pay":   {func(c linkCase) { c.divideAt(2, reads(90), reads(70)) }, []float64{31}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			for hours, paid := range map[float64]int64{53: 100, 31: 0} {
 				c := newLinkCase(t, 4)
 				c.all(without(contract.LinkDown, hours))
 				c.appealWith(certificate.Payer, errata)
 				c.run(20 * time.Second)
-				strike(c)
+				row.strike(c)
 				q := c.await(c.id, shortHold+holdPatience+2*time.Minute)
-				if q == nil || q.Status != certificate.Final || q.Paid != paid || string(q.Outcome().Answer) != fmt.Sprintf(`{"hours":%v}`, hours) {
+				if q == nil {
+					t.Fatalf("with %v hours kept, it has not ended", hours)
+				}
+				isRight := q.Status == certificate.Final && q.Paid == paid && string(q.Outcome().Answer) == fmt.Sprintf(`{"hours":%v}`, hours)
+				if slices.Contains(row.fall, hours) {
+					isRight = q.Status == certificate.Undetermined && q.Ended.Clock >= q.Appeals[0].Hold.Until+holdPatience
+				}
+				if !isRight {
 					t.Errorf("with %v hours kept, it is %s", hours, ledgerTell(q))
 				}
 			}

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -16,26 +17,68 @@ const soonestTry = 2 * time.Second
 
 // hold has an appeal wait for a link, now that its count has been kept. See [certificate.Hold].
 func (k *Kernel) hold(q *Question, counted *Hearing, kept *certificate.Round) {
-	q.is.TryDivided, q.is.Refuting = false, nil
+	q.is.TryDivided, q.is.Refuting, q.is.Lapse = false, nil, nil
 	k.callTry(q, counted, kept)
 	k.notify(Parked, q, kept.Appeal)
 }
 
 // holdEnds returns when a hold's time is over. That in which nobody could look, as in a quarantine or an outage, is no part of it.
-func (q *Question) holdEnds() certificate.Clock { return q.is.Record.Held().Until + q.is.Untried }
+func (q *Question) holdEnds() certificate.Clock {
+	held := q.is.Record.Held()
+	return held.Until + held.Untried
+}
 
-// noteUntried adds to such time. Before the last try there is none left to give back.
-func (q *Question) noteUntried(overdue certificate.Clock) {
-	if q.is.Record.Held() != nil && q.is.TryDue < q.holdEnds() {
-		q.is.Untried += max(overdue, 0)
+// noteUntried adds a stay on the shelf to such time: the part for which a try was overdue, or all of it if it lacked the models.
+// Liars can say that they do, so that at most doubles a hold. Before the last try there is no time left to give back.
+func (q *Question) noteUntried(now certificate.Clock, parkedFor record.Trouble) {
+	held, since := q.is.Record.Held(), q.is.Stay.Due
+	if held == nil || q.is.TryDue >= q.holdEnds() {
+		return
 	}
+	if parkedFor == record.NoModel && held.Untried < held.Until-held.Since.Clock {
+		since = q.is.Stay.Since
+	}
+	if now > since {
+		q.is.Record.Appeals = slices.Clone(q.is.Record.Appeals) // copies of the record share them
+		q.is.Record.Held().Untried += now - since
+	}
+}
+
+// A lapse is why a try has left no answer.
+type lapse struct {
+	_      struct{} `cbor:",toarray"`
+	Cause  certificate.Cause
+	Reason string
+}
+
+// afterFailedTry follows one that has not passed. It is kept if its seats show the kept count to be wrong, and the hold goes
+// on, since a later one may pass. So is the last of all, if it cannot show that the link is still down.
+func (k *Kernel) afterFailedTry(q *Question, try *Hearing, r certificate.Round, t count.Tally, c *counter, trouble record.Trouble) {
+	r.Count.Verdict = cmp.Or(certificate.CountOf(t).Verdict, certificate.Short)
+	r.Without = c.Without(&r)
+	isBlind := !r.LeavesAnswer() && q.fallback().LeavesAnswer() && !c.LeavesKept()
+	isLast := k.is.Now.Clock >= q.holdEnds()+q.is.Record.Limits.Patience && !q.is.Record.GivesWay(k.is.Now)
+	switch {
+	case !r.LeavesAnswer() && c.Refutes(&r), isBlind && isLast:
+		cause, reason := whyNoAnswer(try, t, trouble)
+		q.is.Refuting, q.is.Lapse = &r, &lapse{Cause: cause, Reason: reason}
+		k.memoriseArticles(q, try, &r)
+	case q.is.Refuting != nil && q.is.Refuting.LeavesAnswer() && c.RepeatsKept() && !q.missesRefuting(&r):
+		q.is.Refuting = nil
+	}
+	k.afterTry(q, try, &r, t.State == count.Unheard && !isBlind)
+}
+
+// fallback returns the round in which a hold would end now.
+func (q *Question) fallback() *certificate.Round {
+	return cmp.Or(q.is.Refuting, q.is.Record.Held().Kept)
 }
 
 // afterTry follows a try that has replaced nothing. One is always made at the hold's end or later, so a link that is back
 // by then is read, even if the network was not working then. If that fails for anything but the link, more follow for a patience.
-func (k *Kernel) afterTry(q *Question, try *Hearing, r *certificate.Round, state count.State) {
+func (k *Kernel) afterTry(q *Question, try *Hearing, r *certificate.Round, lacksLink bool) {
 	held, now := q.is.Record.Held(), k.is.Now.Clock
-	mayBeBack := state != count.Unheard && now < q.holdEnds()+q.is.Record.Limits.Patience
+	mayBeBack := !lacksLink && now < q.holdEnds()+q.is.Record.Limits.Patience
 	hasTime := min(q.is.TryDue, now) < q.holdEnds() || mayBeBack || q.is.Refuting != nil && now < q.is.Record.Began().Clock+q.is.Record.Limits.Patience
 	if hasTime && !q.is.Record.GivesWay(k.is.Now) {
 		k.callTry(q, try, r)
@@ -45,32 +88,23 @@ func (k *Kernel) afterTry(q *Question, try *Hearing, r *certificate.Round, state
 	if last == nil {
 		last = new(held.Release(k.is.Now))
 	}
-	ending := *last
-	ending.Decided, q.is.Refuting = k.is.Now, nil
+	ending, why := *last, q.is.Lapse
+	ending.Decided, q.is.Refuting, q.is.Lapse = k.is.Now, nil, nil
 	k.noteOverturn(q, &ending)
-	hopeless := q.is.Record.Conclude(ending)
-	if hopeless {
+	switch hopeless := q.is.Record.Conclude(ending); {
+	case !hopeless:
+		k.afterAppeal(q, r.Appeal)
+	case ending.DividedByLink():
 		k.endDivided(q)
-		return
+	default:
+		q.is.Record.Cause, q.is.Record.Reason = why.Cause, why.Reason
+		k.end(q, certificate.Undetermined)
 	}
-	k.afterAppeal(q, r.Appeal)
 }
 
 // missesRefuting reports whether a site has fallen silent, of those that gave an earlier try another answer than the kept one.
 func (q *Question) missesRefuting(try *certificate.Round) bool {
 	return q.is.Refuting != nil && q.is.Refuting.LeavesAnswer() && !try.HearsAllOf(q.is.Refuting, q.asked.Template())
-}
-
-// noteRefuting keeps a try whose seats show the kept count to be wrong. The hold goes on, since the link may yet load for all.
-func (k *Kernel) noteRefuting(q *Question, try *Hearing, r certificate.Round, t count.Tally, c *counter) {
-	r.Count.Verdict = cmp.Or(certificate.CountOf(t).Verdict, certificate.Short)
-	r.Without = c.Without(&r)
-	if r.DividedByLink() {
-		q.is.Refuting = &r
-		k.memoriseArticles(q, try, &r)
-	} else if q.is.Refuting != nil && q.is.Refuting.LeavesAnswer() && c.RepeatsKept() && !q.missesRefuting(&r) {
-		q.is.Refuting = nil
-	}
 }
 
 // noteTry reports whether a try that has not passed ends its hold. It does if no answer

@@ -66,7 +66,7 @@ var mutants = map[string][5]string{
 	"a fresh draw keeps the first bars":   {"certificate/hearing.go", "h.Repeat || redrawn", "h.Repeat || redrawn && false"},
 	"a window passes unseen":              {"certificate/question.go", " && e.Sealed >= opened.Height", ""},
 	"any article is relied on":            {"certificate/witnesses.go", "Relied: w.beyondLiars(w.naming)", "Relied: true"},
-	"liars keep an article in doubt":      {"certificate/articles.go", "if leading != nil {", "if false {"},
+	"liars keep an article in doubt":      {"certificate/articles.go", "if n.doubted != nil {", "if false {"},
 	"an appeal may be no larger":          {"certificate/count.go", "seats = max(seats, count.Seats+1, 2*roster.Committee+1)", "seats = 0"},
 	"one model family decides":            {"certificate/hearing.go", "if operators && families {", "if operators {"},
 	"a text needs no agreement":           {"certificate/wording.go", "if r.wording() == nil {", "if false {"},

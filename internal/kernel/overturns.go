@@ -49,7 +49,7 @@ func (k *Kernel) repeatOutdated(h *Hearing) {
 	}
 	subject, given := h.Subject(), h.is.Origin.Recalled
 	isOutdated := func(q *Question) bool {
-		if t := q.Tally(); t.State != count.Passed || !t.Sure || !q.MayRepeat() || !k.precedesOverturn(h.ID(), q) {
+		if t := q.Tally().Ended(); t.State != count.Passed || !t.Sure || !q.MayRepeat() || !k.precedesOverturn(h.ID(), q) {
 			return false
 		}
 		k.recall(q, &subject)

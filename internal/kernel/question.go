@@ -57,9 +57,9 @@ type questionState struct {
 	LackedPages certificate.Clock  // until when it has waited for those
 	MissedPages certificate.Clock  // and until when for ones that were only gone, with no site down
 	TryDue      certificate.Clock  // in a hold, when its present try is
-	Untried     certificate.Clock  // and for how long its tries have been due, and could not be made
 	TryDivided  bool               // and whether the last one was, for another reason than the link
 	Refuting    *certificate.Round // a try of that hold, if it [certificate.Counter.Refutes]
+	Lapse       *lapse             // and why it left no answer, if so
 	Stay        stay               // while it is parked
 }
 
@@ -95,7 +95,7 @@ func (k *Kernel) hear(q *Question) {
 		k.fail(q, err)
 		return
 	}
-	q.is.KeptWaiting, q.is.Queued, q.is.Untried = 0, 0, 0
+	q.is.KeptWaiting, q.is.Queued = 0, 0
 	q.is.Extended, q.is.LackedPages, q.is.MissedPages, q.is.TryDue = 0, 0, 0, 0
 	k.recall(q, &subject)
 	if len(cited) > 0 {
@@ -225,13 +225,23 @@ func (q *Question) countAgain() {
 		c.tally = certificate.TallyWordings(&q.is.Record, &q.is.Passed.Count, &h.is.Record, h.roster, q.asked.Template())
 		return
 	}
-	c.tally = q.counting().TallyOf(h.revealed)
+	c.tally = q.uncontested()
 	if c.tally.State.Passes() && !q.is.Record.Limits.Check {
-		h.naming(&q.is.Record).Delay(&c.tally)
-		if c.tally.Sure && c.tally.State == count.Passed {
-			h.marking(&q.is.Record, c.tally.Agreed).Delay(&c.tally)
+		h.naming(&q.is.Record).DelayContested(&c.tally)
+	}
+}
+
+// uncontested returns its tally on the subject, but for [certificate.Naming.DelayContested].
+func (q *Question) uncontested() count.Tally {
+	h := q.hearing
+	t := q.counting().TallyOf(h.revealed)
+	if t.State == count.Passed && !q.is.Record.Limits.Check {
+		h.naming(&q.is.Record).Delay(&t)
+		if t.Sure && t.State == count.Passed {
+			h.marking(&q.is.Record, t.Agreed).Delay(&t)
 		}
 	}
+	return t
 }
 
 // conclude ends a question's wait on its hearing, and takes it to whatever comes next.
@@ -257,14 +267,13 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	}
 	if q.is.Record.Held() != nil && round.Count.Verdict != certificate.Passed {
 		if !q.noteTry(tally, counter) {
-			k.noteRefuting(q, h, round, tally, counter)
-			k.afterTry(q, h, &round, tally.State)
+			k.afterFailedTry(q, h, round, tally, counter, trouble)
 			return
 		}
 		round.Count.Verdict = cmp.Or(certificate.CountOf(tally).Verdict, certificate.Short)
 	}
 	if round.Count.Verdict == certificate.Passed && q.missesRefuting(&round) {
-		k.afterTry(q, h, &round, count.Unheard)
+		k.afterTry(q, h, &round, true)
 		return
 	}
 	var failure error
@@ -284,7 +293,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	k.memoriseArticles(q, h, &round)
 	if q.is.Record.Held() != nil && round.Count.Verdict == certificate.Passed && round.Without != contract.NoLink {
 		q.is.Refuting = new(round)
-		k.afterTry(q, h, &round, count.Unheard)
+		k.afterTry(q, h, &round, true)
 		return
 	}
 	isKept := q.is.Record.Keep(round)

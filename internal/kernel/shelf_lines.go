@@ -420,7 +420,7 @@ func (k *Kernel) rejoin(h *Hearing, t *ticket, spent *work) {
 		if q.is.Record.Stage() > 0 && t.Listed {
 			k.host.Shelf.Delete(rearKey(q.place()))
 		}
-		q.noteUntried(k.is.Elapsed.Clock - q.is.Stay.Due)
+		q.noteUntried(k.is.Elapsed.Clock, h.is.Trouble)
 		q.is.KeptWaiting, q.is.Stay = q.is.KeptWaiting+k.keptWaiting(q), stay{}
 		if q.is.Record.Held() == nil && q.LinksDue() > h.is.Origin.LinksDue { // An appeal's hearing has one question.
 			h.is.Origin.LinksDue, h.matter.LinksDue, h.served = q.LinksDue(), q.LinksDue(), nil

@@ -417,7 +417,6 @@ type Open struct {
 	Gaps    []record.Gap       // and for which sites
 	// KeptWaiting is how much of its present stage has used up no patience.
 	KeptWaiting certificate.Clock
-	Untried     certificate.Clock // by which its hold has been drawn out
 	// Behind is the first question of its contract's docket, if that is another.
 	Behind record.QuestionID
 }
@@ -465,7 +464,7 @@ func (k *View) Question(id record.QuestionID) *Open {
 	if q == nil || q.is.Record.Limits.Check {
 		return nil
 	}
-	o := &Open{Question: q.copy(), KeptWaiting: q.is.KeptWaiting, Untried: q.is.Untried}
+	o := &Open{Question: q.copy(), KeptWaiting: q.is.KeptWaiting}
 	if d := k.peekDocket(o.Contract); o.Position > 0 && o.Position > d.Head {
 		if head := k.peekAt(place{o.Contract, d.Head}); head != nil {
 			o.Behind = head.is.Record.ID

@@ -190,7 +190,7 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 	return true
 }
 
-// takesSpans stops waiting for a narrower beginning, once every seat that is present has had its last chance. It reports whether any question has.
+// takesSpans stops waiting for a narrower beginning or a contested article, once every seat that is present has had its last chance. It reports whether any question has.
 func (s *Steering) takesSpans(v *survey, p *plan) bool {
 	for i, stance := range v.stances[:v.Seats()] {
 		if stance == silent && !p.Withheld.Has(i) {
@@ -202,6 +202,7 @@ func (s *Steering) takesSpans(v *survey, p *plan) bool {
 	}
 	waiting := len(v.Waiting())
 	s.k.TakeSpans(v.Hearing)
+	s.k.TakeContested(v.Hearing)
 	return len(v.Waiting()) < waiting
 }
 

@@ -136,7 +136,7 @@ func standing(h *hall.Hall, o *kernel.Open, until appealable) record.Standing {
 		s.Trouble, s.Since, s.Until = o.Trouble, o.Parked.Unix, unixOf(h.Now(), o.Began().Clock+o.Limits.Patience+o.KeptWaiting)
 	}
 	if held := o.Held(); held != nil {
-		s.Trouble, s.Since, s.Until = record.NoPages, held.Since.Unix, unixOf(h.Now(), held.Until+o.Untried)
+		s.Trouble, s.Since, s.Until = record.NoPages, held.Since.Unix, unixOf(h.Now(), held.Until+held.Untried)
 	}
 	return s
 }
