@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -230,6 +231,8 @@ type hookLedger struct {
 }
 
 func (l hookLedger) Sync(ctx context.Context) error { return l.backend.Sync(ctx) }
+
+func (l hookLedger) LastRecovery() time.Time { return l.backend.LastRecovery() }
 
 func (l hookLedger) Read(app string) webhook.Note {
 	var list record.HookList

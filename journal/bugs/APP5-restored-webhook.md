@@ -9,7 +9,7 @@
 **Fix.** `restore` and `recover --accept-loss` mark each cursor as doubted. Once the node has heard from the log, a doubted cursor from before an unplanned recovery waits for a replay. Any other loses its mark.
 
 A mark from `restore` alone would not do: one failing event holds a cursor back while other contracts' results go out.
-A file that is copied back by hand, at a node that takes no part in the recovery, gets no mark.
+A file that is copied back by hand, at a node that takes no part in the recovery, gets no mark. [USE1](USE1-a-missed-recovery-posts-twice.md) mended that.
 
 **Tests.** `TestARestoredWebhookWaitsAfterARecovery` and `TestADoubtedHookWaitsForItsReplayOnlyAfterARecovery`.
 

@@ -6,28 +6,45 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 type recovered struct{ history }
 
 func (recovered) Unbroken(string) error { return PerhapsUndone(0) }
 
-func TestADoubtedHookWaitsForItsReplayOnlyAfterARecovery(t *testing.T) {
+func TestAHookWaitsForItsReplayAfterARecoveryThatItWasNotSpared(t *testing.T) {
+	const lossy, whole = false, true
 	for _, story := range []struct {
-		feed           Feed
+		recoveries     []bool
 		doubted, waits bool
-	}{{three, true, false}, {recovered{three}, false, false}, {recovered{three}, true, true}} {
+	}{
+		{doubted: true},
+		{recoveries: []bool{whole, whole}},
+		{recoveries: []bool{whole}, doubted: true, waits: true},
+		{recoveries: []bool{lossy}, waits: true},
+		{recoveries: []bool{lossy, whole}, waits: true},
+		{recoveries: []bool{whole, lossy}, waits: true},
+	} {
 		file := filepath.Join(t.TempDir(), "webhooks.json")
 		receive(t, reopen(t, file), "books", func(string, *http.Request) int { return 200 })
+		var err error
 		if story.doubted {
-			doubted := DoubtCursors(file)
-			b := reopen(t, file)
-			_, setAgain := b.Set(t.Context(), "acme", nil, b.hooks[0].Webhook, nil) // That is no replay.
-			if err := errors.Join(doubted, setAgain); err != nil {
-				t.Fatal(err)
-			}
+			err = DoubtCursors(file)
 		}
-		b, _ := run(t, file, Config{AllowPrivate: true}, story.feed)
+		for i, isWhole := range story.recoveries {
+			ledger, at := ledgerOf(file), time.Unix(int64(i), 1)
+			if isWhole {
+				err = errors.Join(err, Spare(file, ledger.recovered, at))
+			}
+			ledger.recovered = at
+		}
+		b := reopen(t, file)
+		_, setAgain := b.Set(t.Context(), "acme", nil, b.hooks[0].Webhook, nil) // That is no replay.
+		if err := errors.Join(err, setAgain); err != nil {
+			t.Fatal(err)
+		}
+		b, _ = run(t, file, Config{AllowPrivate: true}, recovered{three})
 		waits := func() bool {
 			trouble := b.Status("acme", "books").Trouble
 			return trouble != nil && strings.Contains(trouble.Last, "replay it from 0")

@@ -123,3 +123,19 @@ func TestASlowReceiverIsSentManyAtOnceAgainAfterAHang(t *testing.T) {
 		}
 	}
 }
+
+func TestQuickerRepliesPinNoWindow(t *testing.T) {
+	for _, every := range []int{3, 20, 1000} {
+		w := window{size: 1}
+		for i := range 300 {
+			took := 14 * time.Second
+			if i%every == 0 {
+				took = brisk + time.Duration(min(i, 1))*2*time.Second
+			}
+			w.note(took, true)
+		}
+		if w.size != maxPosting {
+			t.Errorf("with one quicker reply in %d, it has grown to %d", every, w.size)
+		}
+	}
+}

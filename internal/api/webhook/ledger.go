@@ -29,6 +29,8 @@ type Ledger interface {
 	// Sync returns once Read has all that was written before the call.
 	Sync(context.Context) error
 	Read(app string) Note
+	// LastRecovery returns the time of the last recovery that may have given results up, or zero.
+	LastRecovery() time.Time
 	// Write fails unless the note's serial is one above the last. If it fails, the note may still be written.
 	Write(ctx context.Context, app string, note Note) error
 }
@@ -117,7 +119,7 @@ func (b *Board) review(app string, note Note) error {
 func (b *Board) put(h *hook, serial uint64) error {
 	old := b.find(h.App, h.Name)
 	if old != nil {
-		h.After, h.Through, h.Start, h.Doubted = old.After, old.Through, old.Start, old.Doubted
+		h.After, h.Through, h.Start, h.Doubted, h.Passed = old.After, old.Through, old.Start, old.Doubted, old.Passed
 	}
 	h.Serial, h.standing = serial, current
 	return b.replace(old, append(b.without(old), h))

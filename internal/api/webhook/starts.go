@@ -26,13 +26,15 @@ func (n Note) listed(name string) (settings string, from start, isListed bool) {
 }
 
 // restart moves the cursors of those of app's hooks that a note has a later start for. The caller holds the lock.
-// Only a replay that is being made now ends a doubt, since any other may be from before the recovery.
+// Only a replay that is being made now takes a hook past a recovery, since any other may be from before it.
 func (b *Board) restart(app string, note Note, replayed string) error {
 	for _, old := range b.hooks {
 		if _, from, _ := note.listed(old.Name); old.App == app && !old.Gone && from.Serial > old.Start.Serial {
 			h := old.clone()
 			h.Start, h.Through = from, from.After
-			h.Doubted = h.Doubted && h.Name != replayed
+			if h.Name == replayed {
+				h.Passed = b.ledger.LastRecovery()
+			}
 			if err := b.replace(old, append(b.without(old), h)); err != nil {
 				return err
 			}

@@ -101,6 +101,8 @@ type hook struct {
 	Doubted bool     `json:"doubted,omitempty"` // see [DoubtCursors]
 	Gone    bool     `json:"gone,omitempty"`    // its receiver has removed it, so it posts nothing and stays only until that is noted
 
+	Passed time.Time `json:"passed,omitzero"` // the last recovery that it may go on from; see [Board.trustCursor]
+
 	// These are not saved, so a restart tries every receiver again at once.
 	standing standing
 	troubles []*client.WebhookTrouble // that have not passed, the most lasting first
@@ -134,7 +136,7 @@ func (b *Board) Set(ctx context.Context, app string, key ed25519.PublicKey, w cl
 	if refusal := b.check(w); refusal != nil {
 		return nil, refusal
 	}
-	h := &hook{App: app, Key: key, Webhook: w, Through: w.After, standing: current}
+	h := &hook{App: app, Key: key, Webhook: w, Through: w.After, Passed: b.ledger.LastRecovery(), standing: current}
 	if err := b.change(ctx, app, w.Name, h, seen); err != nil {
 		return nil, err
 	}

@@ -60,7 +60,11 @@ type memory struct {
 	slow    bool          // a write fails, and stays on its way
 	late    []Note        // on their way
 	overrun bool          // they arrive just ahead of the next write
+
+	recovered time.Time
 }
+
+func (m *memory) LastRecovery() time.Time { return m.recovered }
 
 var ledgers sync.Map
 

@@ -13,6 +13,8 @@ const brisk = receiverLate / 4
 
 const firstCalm, mostDoublings = 4, 7 // of [window.calm]
 
+const usualOver = 16 // about so many replies make up a receiver's usual time
+
 // A window limits the requests that are open at one receiver to what it answers in time. With more, each would
 // wait in the receiver's queue behind those that were given up, and none would ever be answered in time again.
 // It is safe for concurrent use.
@@ -22,7 +24,7 @@ type window struct {
 	waiting    []chan struct{} // oldest first
 
 	slow        int           // replies since the last timeout that were in time, but not brisk
-	usual       time.Duration // the quickest of those
+	usual       time.Duration // a moving mean of those
 	failedTries int           // to grow on such replies
 }
 
@@ -71,7 +73,7 @@ func (w *window) note(took time.Duration, taken bool) {
 // regrow tries whether a receiver that is slow would be no slower with more at once.
 func (w *window) regrow(took time.Duration) {
 	w.slow++
-	w.usual = min(cmp.Or(w.usual, took), took)
+	w.usual = (cmp.Or(w.usual, took)*(usualOver-1) + took) / usualOver
 	if w.slow >= w.calm() && took <= w.usual*5/4 && w.size < maxPosting {
 		w.size++
 	}

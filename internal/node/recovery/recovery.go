@@ -88,12 +88,21 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 		}
 		return agreed.Recovery, err
 	}
-	if r.AcceptLoss { // Even a file that was not lost has each cursor at the oldest event that was still on its way.
-		if err := webhook.DoubtCursors(r.Home.WebhooksFile()); err != nil {
-			return agreed.Recovery, err
+	if err := r.Finish(ctx, agreed); err != nil || r.AcceptLoss || agreed.Planned {
+		return agreed.Recovery, err
+	}
+	return agreed.Recovery, r.spareWebhooks(agreed.Time)
+}
+
+// spareWebhooks passes on the operator's word that the recovery of this time has lost nothing.
+func (r *Run) spareWebhooks(at time.Time) error {
+	var previous time.Time
+	for _, known := range order.RecoveriesIn(r.Home.MarkFile()) {
+		if !known.Planned && known.Time.Before(at) {
+			previous = known.Time
 		}
 	}
-	return agreed.Recovery, r.Finish(ctx, agreed)
+	return webhook.Spare(r.Home.WebhooksFile(), previous, at)
 }
 
 // A Plan is the recovery that a folder holds.
