@@ -305,6 +305,26 @@ func TestARestoredWebhookWaitsAfterARecovery(t *testing.T) {
 	hookHas("the replay", func() bool { return hook.Through != "0" })
 }
 
+func TestAWebhookGoesOnAfterARecoveryThatLostNothing(t *testing.T) {
+	n := start(t)
+	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer receiver.Close()
+	_, err := n.Client.SetWebhookAt(n.ctx, 0, client.Webhook{Name: "books", URL: receiver.URL, Secret: client.NewWebhookSecret()})
+	n.must(err)
+	n.ask(1)
+	n.agree(0)
+	for _, v := range n.Cluster.Nodes {
+		v.Kill()
+	}
+	n.recoverWhole()
+	n.startAll()
+	n.ask(1)
+	n.await("the webhook to pass the new result", func() bool {
+		hook, err := n.Client.WebhookAt(n.ctx, 0, "books")
+		return err == nil && regexp.MustCompile(`^\d{15}`).MatchString(hook.Through)
+	})
+}
+
 // After the backup, one webhook is removed and another moved. The third must go on by itself.
 func TestARestoredNodePostsNothingToAReceiverThatWasDropped(t *testing.T) {
 	n := start(t)

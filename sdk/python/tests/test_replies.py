@@ -185,6 +185,18 @@ def test_a_mistyped_row_fails_no_other(contract: str) -> None:
     assert isinstance(sent, RefusedError)
 
 
+def test_a_row_that_is_nested_too_deep_fails_no_other() -> None:
+    deep: list[object] = []
+    for _ in range(1_000_000):
+        deep = [deep]
+    hall = client(in_turn(httpx.Response(200, json={"results": [{"problem": {"status": 404}}]})), 1)
+    rows = [Row("kessa", "a", args={"x": deep}), Row("kessa", "b", metadata={"x": deep}), Row("kessa", "c")]
+    args, metadata, sent = hall.ask_all(rows)
+    assert isinstance(args, ValueError)
+    assert isinstance(metadata, ValueError)
+    assert isinstance(sent, RefusedError)
+
+
 @pytest.mark.parametrize(("timeout", "waits"), [(None, 4), (120, 1)])
 def test_only_silence_or_a_given_timeout_ends_a_wait(monkeypatch: pytest.MonkeyPatch, timeout: float | None, waits: int) -> None:
     pending = {name: value for name, value in FINAL.items() if name != "proof"} | {"status": "pending", "paid": 0}

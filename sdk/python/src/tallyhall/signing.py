@@ -111,8 +111,15 @@ def _plain(value: object) -> object:
     raise TypeError(f"a {type(value).__name__} cannot be sent as JSON")
 
 
-compact = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=_plain).encode
-"""Writes JSON as it is both signed and sent."""
+_encode = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=_plain).encode
+
+
+def compact(value: object) -> str:
+    """Writes JSON as it is both signed and sent."""
+    try:
+        return _encode(value)
+    except RecursionError:
+        raise ValueError("it is nested too deep to be sent as JSON") from None
 
 
 def text_hash(words: str, salt: str) -> str:
