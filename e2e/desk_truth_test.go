@@ -11,6 +11,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -333,6 +334,30 @@ func aStrangerFillsNoQueue(l lab) {
 	b.visit("queues")
 	b.await(firstQueue, "our-claim", "svelvik/0")
 	b.look("queues-with-others")
+}
+
+func TestOnePayersFloodHidesNoOthersClaim(t *testing.T) {
+	known.Bug(t, "APP13", "the queue lacks the insurer's claim")
+	needBrowser(t)
+	l := lab{t, startWith(t, dev.Options{Validators: 4, AppealWindow: time.Second}), t.Context()}
+	l.publishVariant("long_window", "risk: 1e-9", "risk: 1e-9\n"+longWindow)
+	token := l.enrolled("shipper")
+	l.insure("long_window", client.Policy{ID: "svelvik", Appellants: []string{"shipper"}})
+	l.wait(l.ask("svelvik", "gale"), client.UntilAccepted)
+	b := l.signIn(l.Info.Nodes[0].URL, token)
+	// Lists are paged as if there were 300 such claims, and before them one that another pays.
+	b.eval(`(real => window.fetch = async (path, request) => {
+		if (!path.includes("questions?")) return real(path, request);
+		const query = new URLSearchParams(path.split("?")[1]), from = Number(query.get("cursor")), to = from + Number(query.get("limit"));
+		const { questions } = await (await real(path.replace(/&cursor=\d+/, ""), request)).json();
+		const all = questions.flatMap(q => [...Array(300).fill(q), { ...q, id: "other", owner: "insurer", contract: "ulvik", key: "ulvik" }]);
+		return Response.json({ questions: all.slice(from, to), next: to < all.length ? String(to) : undefined });
+	})(fetch)`)
+	b.visit("queues")
+	b.await(firstQueue, "svelvik")
+	if !strings.Contains(b.eval(firstQueue), "ulvik") {
+		t.Error("the queue lacks the insurer's claim")
+	}
 }
 
 func aDayWithNoMidnightEndsOnTime(l lab) {

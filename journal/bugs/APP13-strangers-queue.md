@@ -10,4 +10,6 @@
 
 **Tests.** `aStrangerFillsNoQueue`, in a browser.
 
-**Cost.** Each queue makes two requests. The rest are picked from the newest 300, so a flood can still hide one payer's among them. The count then ends in a plus.
+**Cost.** Each queue makes two requests.
+
+**Still open.** The rest are picked from the newest 300, so a flood can still hide one payer's among them. The count then ends in a plus. `TestOnePayersFloodHidesNoOthersClaim` shows it. No cure was tried: to read further only moves the bound, so the API would have to list the payers that name you.
