@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -160,4 +161,9 @@ func TestAMoveByFilterThatIsRunAgainDropsNoProposal(t *testing.T) {
 	if p.books.Peek("p").Proposal == nil {
 		t.Error("the proposal is gone")
 	}
+}
+
+func TestClaimingTheMiddleOfThreeLossesFirstJoinsNoIncidents(t *testing.T) {
+	known.Bug(t, "CASH12", "it paid 800")
+	life{Steps: []step{loss(130, 8), loss(190, 8), loss(250, 8), payerClaims(310, 190)}}.play(t, diligently).wantPaid(1600)
 }

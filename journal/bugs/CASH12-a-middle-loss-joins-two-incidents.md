@@ -1,0 +1,11 @@
+# CASH12: a loss in the middle, claimed first, makes one incident of two
+
+**Found by** the rule `order` of `TestHindsightInCrowds`, which 18 of 300 lives break if it is given losses that lie within the hours of two incidents.
+
+**How it showed.** Three losses of 800 lie 60 hours apart, and an incident lasts 72. In order they are two incidents, and get 1,600. If the middle one is claimed first, by either side, they get 800. POLICIES says that claims out of order never total less.
+
+**Cause,** by that trace. The middle loss founds the incident, which then takes in both others. It keeps the later one even once its beginning is known to be earlier.
+
+**Fix.** None has been tried.
+
+**Test.** `TestClaimingTheMiddleOfThreeLossesFirstJoinsNoIncidents`, which is expected to fail. Once it passes, the rule `order` needs no `inStorms`.
