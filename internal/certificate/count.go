@@ -215,7 +215,7 @@ func (k *Counter) placeOf(said Said, lent *ruledVote) uint16 {
 	}
 	v.resolved, v.reported = k.resolve(v.Ruled), k.asCase.IsReport(v.Ruled)
 	plain := k.plain(&v)
-	plain.Silent = k.against != nil && v.isMute
+	plain.Silent = k.against != nil && v.isMute && !k.against.Refuted
 	k.votes, k.input.Votes = append(k.votes, v), append(k.input.Votes, plain)
 	return uint16(len(k.votes))
 }
@@ -311,6 +311,18 @@ func (k *Counter) mayShow(leader, v *ruledVote) bool {
 }
 
 func (k *Counter) voteOf(seat int) *ruledVote { return &k.votes[k.input.Seats[seat]-1] }
+
+// Dissenters counts the seats whose votes do not agree with the answer under appeal.
+func (k *Counter) Dissenters() (seats int) {
+	k.catchUp()
+	agrees := k.near(count.Old)
+	for _, place := range k.input.Seats {
+		if place > 0 && !agrees[place-1] {
+			seats++
+		}
+	}
+	return seats
+}
 
 // Find fills in what a round found, once its count has passed and its wordings
 // are over. The error is the contract's, if it cannot rule on that answer.

@@ -27,6 +27,12 @@ func (q *Question) Reviews() (n int) {
 // InReview reports whether one is being heard.
 func (q *Question) InReview() bool { return q.Stage() > 0 && q.Appeals[q.Stage()-1].IsReview() }
 
+// isRefuted reports whether a review is being heard, and has yet to pass a count.
+func (q *Question) isRefuted() bool {
+	held := q.Held()
+	return q.InReview() && (held == nil || held.Kept.Count.Verdict != Passed)
+}
+
 // MayReview reports whether a question can have one now. Whether it is due rests on the policy's other questions.
 func (q *Question) MayReview() bool {
 	return q.Status == Accepted && !q.Disputed() && q.Reviews() < MostReviews

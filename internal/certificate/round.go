@@ -102,7 +102,9 @@ func (q *Question) SureReport(t *contract.Template) *contract.Ruled {
 		outcome, sure = held.Kept, held.Kept.Count.Sure
 	}
 	if outcome != nil && sure && outcome.Reported {
-		return new(outcome.Ruled(t))
+		report := outcome.Ruled(t)
+		report.Refuted = q.isRefuted()
+		return &report
 	}
 	return nil
 }
@@ -135,6 +137,9 @@ func (q *Question) Notes() string {
 // Before returns as much of a question as shows which answer stood before one of its rounds, by index.
 func (q *Question) Before(round int) *Question {
 	before := &Question{Appeals: make([]Appeal, len(q.Appeals))}
+	for i := range q.Appeals {
+		before.Appeals[i].App = q.Appeals[i].App
+	}
 	for _, r := range q.Rounds[:round] {
 		before.Conclude(r)
 	}

@@ -9,6 +9,7 @@ import (
 // Ruled is what one vote means for one question. It is plain values, which a count compares with no expression.
 type Ruled struct {
 	Waits   bool     // for a site that is unheard; the rest is then zero
+	Refuted bool     // see [ruling.Ruling.Refuted]
 	Answer  Answer   // what seats compare, before it is resolved
 	Shown   Answer   // what a result shows: the same, unless only some site's statement would earn the award
 	Ruling  Ruling   // under the terms of its own beginning

@@ -190,7 +190,7 @@ func (w *weighing) standing(old *Ruled) *ruling.Ruling {
 		return nil
 	}
 	answer, _ := w.template.adopt(w.template.WithSpan(old.Answer, old.Began)) // It was accepted.
-	stands, was := &ruling.Ruling{Answer: w.add(answer)}, old.Ruling
+	stands, was := &ruling.Ruling{Answer: w.add(answer), Refuted: old.Refuted}, old.Ruling
 	if w.period != anyTerms {
 		sums := w.awards(stands.Answer)
 		was = Ruling{Award: sums.Least, High: sums.Most}

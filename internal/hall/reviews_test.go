@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 func (c *court) expectReviews(id record.QuestionID, paid int64, reviews int) {
@@ -133,4 +134,64 @@ func TestAReviewTakesNothingThatIsOwed(t *testing.T) {
 			c.expectReviews(twin, 1000, 1)
 		},
 	})
+}
+
+// claimTwiceOnABoard returns two accepted claims on named pages, which are then corrected.
+func (c *court) claimTwiceOnABoard() (id, twin record.QuestionID) {
+	c.board(closedHours(55), closedHours(55), closedHours(55))
+	c.coverByPages("a b c", "")
+	id, twin = c.accepted(c.claim(), 1000), c.accepted(c.claim(), 1000)
+	c.board(closedHours(31), closedHours(31), closedHours(31))
+	return id, twin
+}
+
+func TestSilenceUpholdsNoReportThatATwinsAppealHasRefuted(t *testing.T) {
+	leaving := func(paid int64, says ...string) func(*court) {
+		return func(c *court) {
+			id, twin := c.claimTwiceOnABoard()
+			c.overturn(id)
+			c.board(says...)
+			c.expectReviews(twin, paid, 1)
+		}
+	}
+	const quiet = "There is no news."
+	inCourt(t, map[string]func(*court){
+		"every site is silent":      leaving(0, quiet, quiet, quiet),
+		"one lags":                  leaving(0, closedHours(55), quiet, quiet),
+		"a quorum reports it again": leaving(1000, closedHours(55), closedHours(55), quiet),
+		"its claimant's appeals are heard first": func(c *court) {
+			c.alone = false
+			c.board(closedHours(55), closedHours(55), closedHours(55))
+			c.coverByPages("a b c", "")
+			id := c.accepted(c.claim(), 1000)
+			var empty record.QuestionID
+			for range 16 {
+				empty = c.claimOn("p", `{"incident": "none"}`)
+			}
+			c.accepted(empty, 0)
+			twin := c.accepted(c.claim(), 1000)
+			c.board(closedHours(31), closedHours(31), closedHours(31))
+			c.overturn(id)
+			c.board(quiet, quiet, quiet)
+			c.appeal(certificate.Claimant, twin)
+			c.expectReviews(twin, 0, 1)
+			if c.result(twin).Appeals[0].IsReview() {
+				c.t.Error("the review came first")
+			}
+		},
+	})
+}
+
+func TestAnAppealThatLapsesCallsForReviewsIfItReadACorrection(t *testing.T) {
+	readBy := func(readers int, paid int64, reviews int) func(*court) {
+		return func(c *court) {
+			id, twin := c.claimTwiceOnABoard()
+			c.fault = func(v int, _ string) (source.Page, bool) { return pageDown, v >= readers }
+			c.appeal(certificate.Payer, id)
+			c.expectFault(id, "")
+			c.fault = nil
+			c.expectReviews(twin, paid, reviews)
+		}
+	}
+	inCourt(t, map[string]func(*court){"two of four did": readBy(2, 0, 1), "one did, who may be lying": readBy(1, 1000, 0)})
 }

@@ -274,6 +274,7 @@ func (m *Matter) describeAppealed(r *certificate.Round, sure bool) {
 	old := r.Ruled(t)
 	m.TooEarly = old.Answer == contract.TooEarly
 	if sure && r.Reported {
+		old.Refuted = m.Review
 		m.Report, m.Against = old.Answer, &old
 	}
 	if t.HasText(old.Answer) {

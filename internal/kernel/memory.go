@@ -148,7 +148,7 @@ func (k *Kernel) memoriseArticles(q *Question, h *Hearing, r *certificate.Round)
 	brief, _ := q.asked.Brief() // It has a subject.
 	each := q.recollection(r, &brief)
 	var unrefuted []string
-	if r.Appeal > 0 && !r.LeavesAnswer() && !k.hasEvidence(r) {
+	if r.Appeal > 0 && !r.LeavesAnswer() && !k.hasEvidence(q, r) {
 		unrefuted = q.is.Record.Weighed()
 	}
 	var read []Recalled

@@ -98,6 +98,14 @@ func reviewsOf(q *certificate.Question) int {
 	return len(q.Appeals) - filedBy(q, certificate.Payer) - filedBy(q, certificate.Claimant)
 }
 
+// lastReview returns the number of the last among a question's first few appeals, or 0.
+func lastReview(q *certificate.Question, among int) int {
+	for among > 0 && q.Appeals[among-1].App != "tallyhall:review" {
+		among--
+	}
+	return max(among, 0)
+}
+
 // checkReviews wants a cause for each review that a block filed, and no payment over a verdict on the same loss.
 func (w *world) checkReviews(q *certificate.Question, now uint64, open map[record.QuestionID]*certificate.Question) error {
 	last := len(q.Appeals)
@@ -109,11 +117,14 @@ func (w *world) checkReviews(q *certificate.Question, now uint64, open map[recor
 				if twin.ID == q.ID || twin.Contract != q.Contract || a.Result == certificate.Undecided || r.Count.Upholds {
 					continue
 				}
-				lacksCause = lacksCause && a.Decided.Height < began(q, last-1).Height
+				lacksCause = lacksCause && a.Decided.Height < began(q, lastReview(q, last-1)).Height
 				fell := &twin.Rounds[standingBefore(twin, lastRoundOf(twin, i+1))]
 				isDenied := a.Result == certificate.Won && r.Ruling.Award < fell.Ruling.Award && bytes.Equal(twin.Submission.Args, q.Submission.Args)
 				if q.Paid > 0 && isDenied && a.Decided.Height > began(q, last).Height && reviewsOf(q) < 2 {
 					return errors.New("it was paid, and not heard since its twin lost an appeal")
+				}
+				if q.Paid > 0 && isDenied && q.Overturns() == 0 && a.Decided.Height > began(q, lastReview(q, last)).Height && reviewsOf(q) < 2 {
+					return errors.New("a party's appeal took the place of its review")
 				}
 			}
 		}

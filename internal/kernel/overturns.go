@@ -25,16 +25,19 @@ func (k *Kernel) noteOverturn(q *Question, r *certificate.Round) {
 		return
 	}
 	k.host.Shelf.Put(q.keyIn(overturnedTable), record.Encode(v.Hearing))
-	if k.hasEvidence(r) {
+	if k.hasEvidence(q, r) {
 		k.keepVerdict(q, v)
 		k.reviewTwins(q)
 	}
 }
 
 // hasEvidence reports whether a round in which an answer fell has read something against it. An outage shows nothing about a twin.
-func (k *View) hasEvidence(r *certificate.Round) bool {
-	liars := ballot.Liars(k.RosterOf(r.Hearing.Draw.Epoch).Size())
-	return r.Count.Verdict != certificate.Short || r.DividedByLink() || r.Hearing.Revealed().Len()-r.Count.Agreed.Len() > liars
+func (k *View) hasEvidence(q *Question, r *certificate.Round) bool {
+	if r.Count.Verdict != certificate.Short || r.DividedByLink() {
+		return true
+	}
+	roster := k.RosterOf(r.Hearing.Draw.Epoch)
+	return certificate.NewCounter(&q.is.Record, q.asked, r.Hearing, roster).Dissenters() > ballot.Liars(roster.Size())
 }
 
 func (k *View) precedesOverturn(hearing record.HearingID, q *Question) bool {

@@ -48,7 +48,7 @@ type questionState struct {
 	Recalled []Recalled            // and the articles
 	Seen     []certificate.Article // by the seats of its appeals, in hearings that left no round
 	Beside   []string              // see [Matter.Beside]
-	Informed record.HearingID      // the latest that had been called when its last stage had begun
+	Informed record.HearingID      // the latest that had been called when its last stage had begun, unless that left a review due
 
 	HeadStart   certificate.Clock  // it stands in line as if it had been asked so much earlier
 	KeptWaiting certificate.Clock  // by the network itself, in its present stage
@@ -113,7 +113,9 @@ func (k *Kernel) hear(q *Question) {
 		o.Subject, o.LinksDue, o.Read = subject, q.LinksDue(), o.Read|heeded
 		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, stage == 0)
 	}
-	q.is.Informed = k.is.LastHearing
+	if stage == 0 || r.InReview() || !k.isOutdated(q) { // Silence could uphold it in a party's appeal.
+		q.is.Informed = k.is.LastHearing
+	}
 	k.wait(q, h)
 }
 

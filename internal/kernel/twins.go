@@ -73,10 +73,12 @@ func (k *Kernel) keepVerdict(q *Question, v verdict) {
 	k.host.Shelf.Put(key, record.Encode(all))
 }
 
-// needsReview reports whether a twin's verdict refutes a question's answer, and came after that was last heard. The question may be on the shelf.
-func (k *View) needsReview(q *Question) bool {
+func (k *View) needsReview(q *Question) bool { return q.is.Record.MayReview() && k.isOutdated(q) }
+
+// isOutdated reports whether a twin's verdict refutes an accepted answer, and no review has begun since. The question may be on the shelf.
+func (k *View) isOutdated(q *Question) bool {
 	r := &q.is.Record
-	if !r.MayReview() || !k.precedesOverturn(q.is.Informed, q) {
+	if !k.precedesOverturn(q.is.Informed, q) {
 		return false
 	}
 	asked := q.asked

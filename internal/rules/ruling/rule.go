@@ -39,6 +39,7 @@ const (
 type Ruling struct {
 	Low, High int64
 	Note      Note
+	Refuted   bool      // it is under appeal, and other evidence has gone against it, so silence does not keep it
 	Answer    Statement // what seats compare; see [Ruling.Answers]
 }
 
@@ -128,6 +129,9 @@ func Rule(vote []Voice, form Form, terms Terms, old *Ruling, patient bool) Rulin
 	payable := r.Low > 0 && terms.TopsUp
 	if patient && h.worthWaiting(r, terms, payable) {
 		return without(Waits)
+	}
+	if old != nil && old.Refuted && len(h.left) < h.quorum {
+		return without(Conflict)
 	}
 	r.High = max(r.High, terms.Awards(r.Answer).Least) // 71, 72 and 74 do not deny "72 to 73".
 	r = r.Paying(terms.TopsUp)
