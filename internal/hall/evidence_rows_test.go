@@ -9,20 +9,44 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-// A 7.1 is accepted beside forty aftershocks. The payer appeals once the feed has other rows.
+func shockAfter(magnitude float64, minutes int) []any {
+	return []any{quake(magnitude, january(5).Add(time.Duration(minutes)*time.Minute), 139, "reviewed")}
+}
+
+func fortyAftershocks() (after []any) {
+	for hour := range 40 {
+		after = append(after, shockAfter(3, 60*(1+hour))...)
+	}
+	return after
+}
+
+// appealAmidAftershocks has a 7.1 accepted beside forty of them. The payer appeals once the feed has other rows.
+func appealAmidAftershocks(t *testing.T, feed []any, paid int64) {
+	c := newCourt(t, 4)
+	c.web["a/quakes"] = source.Page{Outcome: source.Read, Values: slices.Concat(fortyAftershocks(), shockAfter(7.1, 0))}
+	c.cover("p", exampleText("earthquake_cover"), `{"feed": "http://a.example/quakes", "west": 100, "tiers": [{"magnitude": 7, "payout": 1000}]}`)
+	id := c.accepted(c.claim(), 1000)
+	c.run(5 * time.Second)
+	c.web["a/quakes"] = source.Page{Outcome: source.Read, Values: feed}
+	c.appeal(certificate.Payer, id)
+	c.expectFinal(id, paid)
+}
+
+func TestAftershocksThatRollOffOrAreRevisedVoidNothing(t *testing.T) {
+	known.Bug(t, "SEAT6", "sources_conflict")
+	after := fortyAftershocks()
+	t.Run("sixteen have rolled off", func(t *testing.T) { appealAmidAftershocks(t, after[16:], 1000) })
+	t.Run("one is revised", func(t *testing.T) { appealAmidAftershocks(t, slices.Concat(after[:39], shockAfter(3.1, 2400)), 1000) })
+}
+
 func TestRowsThatWereSeenBesideAReportDoNotCorrectIt(t *testing.T) {
 	t.Parallel()
-	shock := func(magnitude float64, minutes int) []any {
-		return []any{quake(magnitude, january(5).Add(time.Duration(minutes)*time.Minute), 139, "reviewed")}
-	}
-	var after []any
-	for hour := range 40 {
-		after = append(after, shock(3, 60*(1+hour))...)
-	}
+	shock, after := shockAfter, fortyAftershocks()
 	for name, then := range map[string]struct {
 		feed []any
 		paid int64
@@ -38,16 +62,7 @@ func TestRowsThatWereSeenBesideAReportDoNotCorrectIt(t *testing.T) {
 		"it is marked as deleted":          {append([]any{quake(7.1, january(5), 139, "deleted")}, after...), 0},
 		"it has gone, and older ones stay": {append([]any{quake(4, january(1), 10, "reviewed")}, after...), 0},
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCourt(t, 4)
-			c.web["a/quakes"] = source.Page{Outcome: source.Read, Values: slices.Concat(after, shock(7.1, 0))}
-			c.cover("p", exampleText("earthquake_cover"), `{"feed": "http://a.example/quakes", "west": 100, "tiers": [{"magnitude": 7, "payout": 1000}]}`)
-			id := c.accepted(c.claim(), 1000)
-			c.run(5 * time.Second)
-			c.web["a/quakes"] = source.Page{Outcome: source.Read, Values: then.feed}
-			c.appeal(certificate.Payer, id)
-			c.expectFinal(id, then.paid)
-		})
+		t.Run(name, func(t *testing.T) { appealAmidAftershocks(t, then.feed, then.paid) })
 	}
 }
 
