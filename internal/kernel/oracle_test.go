@@ -98,6 +98,11 @@ func reviewsOf(q *certificate.Question) int {
 	return len(q.Appeals) - filedBy(q, certificate.Payer) - filedBy(q, certificate.Claimant)
 }
 
+// inReview reports whether silence backs no report in a round.
+func inReview(q *certificate.Question, r *certificate.Round) bool {
+	return q.Appeals[r.Appeal-1].App == "tallyhall:review"
+}
+
 // lastReview returns the number of the last among a question's first few appeals, or 0.
 func lastReview(q *certificate.Question, among int) int {
 	for among > 0 && q.Appeals[among-1].App != "tallyhall:review" {
@@ -306,7 +311,7 @@ func (w *world) outlives(q *certificate.Question, i int) bool {
 		inSpan := span.First%60 <= int64(hours) && int64(hours) <= span.Last%60 // see [answerFor]
 		redates := awardOf(q, old) > 0 && span.First != 0 && !inSpan
 		backs := agrees && !redates
-		backing[seat] = backs || hours == silence
+		backing[seat] = backs || hours == silence && !inReview(q, r)
 	}
 	inAll := ballot.Ladder{{Seats: len(backing), Bar: w.ladders(q, r.Appeal, r.Hearing).Backing}}
 	return w.reaches(r.Hearing, inAll, 0, func(seat int) bool { return backing[seat] })
@@ -391,11 +396,12 @@ func (w *world) checkRound(q *certificate.Question, i int) error {
 		old := hoursIn(q.Rounds[standing].Answer)
 		reported := old != silence && sureBefore(q, i)
 		for seat := range answers {
-			if answers[seat] == silence && reported && found == old {
+			if answers[seat] == silence && reported && found == old && !inReview(q, r) {
 				answers[seat] = old
 			}
 		}
-		if found == silence && reported || r.Count.Upholds && (math.Abs(found-old) > 4 || awardOf(q, found) != awardOf(q, old)) {
+		isRefuted := inReview(q, r) && string(r.Answer) == contract.SourcesConflict.String()
+		if found == silence && reported && !isRefuted || r.Count.Upholds && (math.Abs(found-old) > 4 || awardOf(q, found) != awardOf(q, old)) {
 			return errors.New("silence overturned a report, or another answer upheld it")
 		}
 		side := q.Appeals[r.Appeal-1].Side
