@@ -479,6 +479,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [CASH9](CASH9-small-parts-use-up-an-award.md): an amendment and small aftershocks used up an earlier award unpaid
 - [CASH10](CASH10-a-deductible-is-taken-twice.md): after a loss, a payer took the aggregate deductible again
 - [CASH11](CASH11-one-offer-denies-two-losses.md): one offered payment made two true losses `already_paid`
+- [CASH12](CASH12-a-middle-loss-joins-two-incidents.md): a loss in the middle, claimed first, makes one incident of two
 - [CI1](CI1-the-books-kept-their-largest-batch.md): the books kept their largest batch, and a test failed by chance
 - [CI2](CI2-two-tests-failed-on-a-busy-machine.md): two tests failed by chance on a busy machine
 - [CI3](CI3-the-log-stood-still-with-no-teller.md): the log stood still when no teller could be reached
@@ -490,6 +491,11 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [CURE4](CURE4-an-aftershock-moves-the-charge.md): a question on an aftershock charged its incident to the renewal's limit
 - [CURE5](CURE5-a-wider-span-voids-an-accepted-claim.md): an appeal after the cover's end voided an accepted claim
 - [DEBT1](DEBT1-a-proposed-key-was-dropped.md): a proposal of a holder's new key was acknowledged and dropped
+- [DEBT4](DEBT4-an-offer-is-paid-in-every-round.md): one offered loss was paid again in every round
+- [DEBT5](DEBT5-a-day-carries-off-an-offer.md): a loss dated by its day carried off another's offer
+- [DEBT6](DEBT6-a-later-part-burns-an-offer.md): a later part of a paid loss used up the next loss's offer
+- [DEBT7](DEBT7-an-idle-offer-hides-a-paid-one.md): an offer that paid nothing hid the one that paid
+- [DEBT8](DEBT8-a-day-cuts-the-next-loss.md): a loss once known by its day cut the next one for good
 - [DESK1](DESK1-no-edition.md): a loss from before a move was denied
 - [DESK2](DESK2-a-false-history.md): a moved policy showed its new terms as if they had always applied
 - [DESK3](DESK3-old-pages.md): pages showed old figures with no warning
@@ -601,6 +607,14 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [LOG7](LOG7-a-burst-jams-slow-uplinks.md): one burst jammed a validator with a modest uplink for good
 - [LOG8](LOG8-a-missed-link-leaves-no-note.md): a link that is 404 for most validators is missed, and the wrong payout does not say so
 - [LOG9](LOG9-a-restart-beside-a-broken-link-halts.md): a plain restart halted a log that was running around a broken link
+- [MARK1](MARK1-a-wrapped-cell-moves-to-another-row.md): a PDF's wrapped cell moved to another row
+- [MARK2](MARK2-the-other-tab-names-the-section.md): the other tab named the open tab's text
+- [MARK3](MARK3-a-style-splits-a-figure.md): a style split a figure
+- [MARK4](MARK4-readers-posts-become-own-text.md): readers' posts became own text
+- [MARK5](MARK5-a-long-section-name-is-dropped.md): a section's long name was dropped
+- [MARK6](MARK6-font-size-0-joins-figures.md): a font size of 0 joined two figures
+- [MARK7](MARK7-superscripts-turn-a-line-around.md): superscripts turned a PDF's line around
+- [MARK8](MARK8-columns-of-prose-are-mixed.md): two columns of prose were read side by side
 - [MEM1](MEM1-what-opposes-a-payment.md): the wrong articles were remembered as opposing a payment
 - [MEM2](MEM2-a-close-row-passes-for-the-report.md): a row just after a report was taken for it, once it had rolled off
 - [MEM3](MEM3-a-watch-reads-one-edition.md): a watch misses a loss that only an older edition's sources report
@@ -750,6 +764,14 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [SDK13](SDK13-exit-codes.md): a refusal and bad usage exited as timeouts
 - [SDK14](SDK14-pay-never-ends.md): `brightwater pay` never ended
 - [SDK15](SDK15-brightwater-cannot-import-after-the-release-before.md): Brightwater could not import where its earlier release had run
+- [SEAT1](SEAT1-a-hold-paid-whatever-its-last-try-failed-for.md): a hold ended in its kept count, whatever its last try had failed for
+- [SEAT4](SEAT4-empty-claims-put-off-a-review.md): a twin's review comes after the feed has rolled, and silence pays it
+- [SEAT5](SEAT5-a-review-reads-no-page-that-won.md): a twin's own pages fall silent, and it is paid over the correction
+- [SEAT6](SEAT6-many-aftershocks-void-a-payout.md): a payer voids a true earthquake once many aftershocks have rolled off, or one is revised
+- [SEAT7](SEAT7-an-appeal-took-back-a-holds-time.md): after a quarantine, another appeal wiped out a hold
+- [SEAT9](SEAT9-a-twin-is-paid-over-a-read-correction.md): a twin has no review, though all who answered the appeal read the correction
+- [SEAT10](SEAT10-one-absent-validator-stalled-a-claim.md): one absent validator stalled a clear claim for its whole patience
+- [SEAT11](SEAT11-a-claimants-appeal-cancels-the-review.md): a claimant's appeal of its own twin cancels the review
 - [SEQ1](SEQ1-a-restarted-node-settled-otherwise.md): a node that had restarted settled a claim otherwise than the rest
 - [SHOW1](SHOW1-a-printed-tables-second-page.md): a printed table lost its rows on its second page
 - [SHOW2](SHOW2-columns-shift-between-pages.md): a PDF's columns shifted between pages
@@ -795,6 +817,9 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [UPG2](UPG2-data-format-1-is-refused.md): data of format 1 was refused
 - [UPG3](UPG3-a-replay-was-owed.md): only operators heard that rules 2 might owe a policy more
 - [UPG4](UPG4-a-stray-folder.md): a killed upgrade left a folder beside a linked store
+- [USE1](USE1-a-missed-recovery-posts-twice.md): a webhook at a node that missed a recovery posted one payout twice
+- [USE2](USE2-one-quicker-reply-pins-a-webhook.md): one quicker reply kept a slow receiver at one event at a time
+- [USE3](USE3-a-deep-row-failed-a-batch.md): a row nested 2,000 deep failed a whole Python batch
 - [VOTE1](VOTE1-a-later-day-drops-corrections.md): a claimant who names a later day is paid on a corrected figure
 - [VOTE2](VOTE2-feed-host-down-is-silence.md): a feed service that is down for ten seconds closes a market as No
 - [VOTE3](VOTE3-appeal-skips-cited-query.md): an appeal never fetches a cited article whose address has a query
